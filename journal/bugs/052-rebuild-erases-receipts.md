@@ -16,7 +16,7 @@
   forging one. A disk that ends before settlement's oldest block keeps only the blocks up to its checkpoint, since
   nothing can confirm the later ones. A block with damaged legs is lost whole if settlement has pruned it.
 - **Cost:** A new kind of log record, and a new transfer from the sequencers, which each read their whole log once. The
-  transfer also shows a chain its refused transactions. Bugs 183, 185 and 189 were gaps in this fix.
+  transfer also shows a chain its refused transactions. Bugs 183, 185, 189 and 273 were gaps in this fix.
 - **Test:** `TestARebuildKeepsAndFetchesEveryTransactionThatStillExists` and
   `TestADamagedLengthInTheLogLosesNoTransaction`, which fail without the fix,
   `TestADamagedCheckpointIsRecomputedFromTheLog` and `TestFinalBlocksOutliveTheChainsDisk`. The tester's script now

@@ -13,6 +13,7 @@
   sound backup fail. And a directory that has lost its last writes in every file is, byte for byte, that of a member
   which stopped earlier, so no program that reads only this directory can refuse the one and accept the other.
 - **Cost:** If every given member has a last block that a crash tore, the commands fail until one has been restarted.
+  Bug 274 was a gap in this fix.
 - **Test:** `TestArchiveAndReplayFailOnARecordThatTheyCanReadOnlyInPart`,
   `TestAnArchiveIsNotUpToDateWithARecordThatEndsBeforeIt` and `TestArchiveAndReplayFailOnALogThatHasLostItsEnd`, which
   fail without the fix. The tester's script now passes. `TestAReplayFailsOnARecordWhoseEndHasBeenWipedOut` is expected

@@ -13,7 +13,8 @@
   covers a member that wrongly claims to have pruned, and blocks that have lost their checkpoint.
 - **Cost:** A node that has seen the contradiction needs an empty disk from the operator. Each time that a node stays
   away until the others have pruned its next block, up to `retain_mib` stays on its disk until the operator deletes it;
-  the node logs a warning. On a file system without hard links it stops instead.
+  the node logs a warning. On a file system without hard links it stops instead. That filled disks, so a record that
+  the members confirm as their own history is no longer kept (bug 272).
 - **Test:** `TestALostHistoryIsNotGivenUpForACheckpoint`, `TestAnOracleThatHoldsALostHistoryIsNotReady`,
   `TestALostHistoryIsKeptByANodeThatStartsAfterTheOthersHavePruned` and
   `TestEveryRecordThatIsGivenUpIsSetAsideWithItsCheckpoint`, which fail without the fix. The tester's script now passes.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -69,15 +70,16 @@ func (s *segment) beyondBadRecord() (*segment, error) {
 			return nil, err
 		}
 		badEnd := badStart + headerBytes + int64(binary.LittleEndian.Uint32(header)&^referencesFlag)
+		// This comes first, because a wrong length may still lead to the next record, and so skip an intact one.
+		if rest, err := s.fromBadLength(in, badStart); rest != nil || err != nil {
+			return rest, err
+		}
 		for _, start := range []int64{badEnd, pageEnd(badEnd)} {
 			if found, err := rest.scanRecord(in, start, &buffer); err != nil {
 				return nil, err
 			} else if found {
 				return rest, rest.scan()
 			}
-		}
-		if rest, err := s.fromBadLength(in, badStart); rest != nil || err != nil {
-			return rest, err
 		}
 	}
 	return nil, nil
@@ -87,7 +89,8 @@ func (s *segment) beyondBadRecord() (*segment, error) {
 const maxRepairedLength = 8 << 20
 
 // fromBadLength is beyondBadRecord for a record at start of which only the length is damaged, and includes that record.
-// The record ends where its checksum fits. Among so many places one may fit by chance, so a valid record must follow.
+// The record ends where its checksum fits. Among so many places one may fit by chance, so a valid record must follow,
+// or the length must be wrong in only one byte.
 func (s *segment) fromBadLength(in *scanBuffer, start int64) (*segment, error) {
 	stored, err := in.at(start, min(headerBytes+maxRepairedLength, s.allocated-start))
 	if err != nil || binary.LittleEndian.Uint64(stored) == 0 {
@@ -97,12 +100,23 @@ func (s *segment) fromBadLength(in *scanBuffer, start int64) (*segment, error) {
 	for end := int64(headerBytes); end < int64(len(stored)); end++ {
 		// This is crc32.Update for one byte, without the cost of a call.
 		sum = ^(castagnoli[byte(^sum)^stored[end]] ^ ^sum>>8)
-		if sum != want {
+		flag := sum ^ want
+		if flag&^referencesFlag != 0 {
 			continue
 		}
+		r := record{start: start, end: start + end + 1}
+		if flag != 0 {
+			if r.refs, err = s.decodeReferences(stored[headerBytes : end+1]); err != nil {
+				return nil, err
+			} else if r.refs == nil {
+				continue
+			}
+		}
+		wrongBits := binary.LittleEndian.Uint32(stored) ^ (uint32(end+1-headerBytes) | flag)
+		isOneByte := wrongBits>>(bits.TrailingZeros32(wrongBits)&^7) <= 0xff
 		rest := &segment{file: s.file, first: s.next(), salt: s.salt, links: s.links}
-		rest.add(record{start: start, end: start + end + 1})
-		if err := rest.scan(); err != nil || len(rest.records) > 1 {
+		rest.add(r)
+		if err := rest.scan(); err != nil || len(rest.records) > 1 || isOneByte {
 			return rest, err
 		}
 	}

@@ -1,0 +1,21 @@
+# 272. Each long outage of a member or an oracle leaves a whole record on its disk
+
+- **State:** partly fixed
+- **Found by:** an independent tester
+- **How it showed:** An oracle that was down until the members had pruned its next block filled its disk with
+  `set-aside`, and stopped. That breaks G42.
+- **Cause:** The fix of bug 231 kept every record that a node gave up, because nothing showed whether it was a lost
+  history.
+- **Fix:** Every store remembers eight bytes of each block's hash for 2^22 blocks, and a member that offers a checkpoint
+  sends those of the asker's last block. If half of the members that it asks confirm that block, the node's record is a
+  part of their history which they have pruned, and it is dropped. Without that proof it is still set aside, since it
+  may be the only copy of a lost history. The entry for DiskLow now names the directory.
+- **Cost:** A file of up to 32 MiB, with a small write for each block. The header of a record stream that starts with a
+  checkpoint has a fourth number. A confirmed record is dropped even if its node has a larger `retain_mib` than the
+  members.
+- **Test:** `TestARecordThatHalfOfTheMembersConfirmIsNotSetAside`, which fails without the fix, and
+  `TestANodeThatHasGivenUpALostHistoryDoesNotConfirmIt`. The tester's scripts now pass, as do those of bug 231.
+  `TestNothingIsSetAsideAfterAnOutageInWhichTheMembersGotNewDisks` is expected to fail.
+- **Known issue:** A member or an oracle that returns after the others have pruned its next block leaves its old record
+  under `set-aside` if most members cannot confirm it: they are down, have new disks, or were away too, or 48 days have
+  passed. Delete it unless settlement was restored from a backup.
