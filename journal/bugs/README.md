@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 264 bugs, 227 are fixed, 28 are partly fixed and 9 are open. The README's [known
+Of 274 bugs, 236 are fixed, 29 are partly fixed and 9 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -274,3 +274,13 @@ issues](../../README.md#known-issues) say what remains.
 | 262 | [An override can record a promise that was never made, under the number of a lost one](262-override-records-a-promise-never-made.md) | partly fixed |
 | 263 | [A leader whose link from the gateways lags keeps the lead, and no request is answered](263-leader-with-lagging-gateways-keeps-lead.md) | fixed |
 | 264 | [While its chain is paused, the resend of a payment that is in a block is reported as refused](264-landed-resend-not-already-known.md) | fixed |
+| 265 | [Lowering `retain_mib` makes every settlement member erase nearly its whole record](265-lowered-retain-erases-too-much.md) | fixed |
+| 266 | [Setting `retain_mib` to the largest number erases all history](266-huge-retain-erases-history.md) | fixed |
+| 267 | [`retain_for = 2592000` is taken for 2.6 milliseconds, and erases the record](267-retain-for-without-unit.md) | fixed |
+| 268 | [Lowering `retain_mib` does not bring back a member or an oracle whose disk is full](268-full-record-disk-stays-down.md) | fixed |
+| 269 | [Lowering `retain_mib` erases a chain's old blocks and frees none of their space](269-lowered-retain-frees-nothing.md) | fixed |
+| 270 | [`keelhaul status` is green although a node's TLS files would fail at the next restart](270-status-misses-broken-tls-key.md) | fixed |
+| 271 | [`keelhaul status` is green for a gateway that reaches no node's HTTP port](271-status-misses-gateway-without-reads.md) | fixed |
+| 272 | [Each long outage of a member or an oracle leaves a whole record on its disk](272-outages-fill-disk-with-old-records.md) | partly fixed |
+| 273 | [One flipped bit in the length of a file's last log record loses a chain's transactions](273-bad-length-at-end-of-file.md) | fixed |
+| 274 | [One flipped bit in a block's length still makes `replay` and `archive` stop early without an error](274-one-bit-still-shortens-replay.md) | fixed |
