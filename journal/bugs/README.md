@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 274 bugs, 236 are fixed, 29 are partly fixed and 9 are open. The README's [known
+Of 276 bugs, 238 are fixed, 29 are partly fixed and 9 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -284,3 +284,5 @@ issues](../../README.md#known-issues) say what remains.
 | 272 | [Each long outage of a member or an oracle leaves a whole record on its disk](272-outages-fill-disk-with-old-records.md) | partly fixed |
 | 273 | [One flipped bit in the length of a file's last log record loses a chain's transactions](273-bad-length-at-end-of-file.md) | fixed |
 | 274 | [One flipped bit in a block's length still makes `replay` and `archive` stop early without an error](274-one-bit-still-shortens-replay.md) | fixed |
+| 275 | [`keelhaul archive` says "up to date" although an older file of the archive is cut short or missing](275-archive-misses-damaged-files.md) | fixed |
+| 276 | [`keelhaul up` kills a gateway that is still answering its last calls](276-up-kills-draining-gateway.md) | fixed |

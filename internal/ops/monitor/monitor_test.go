@@ -87,7 +87,7 @@ func TestProblems(t *testing.T) {
 		"gateway cannot reach the HTTP port of quay, oracle": func(s []*nodeStatus) {
 			s[gateway].Unreachable = []string{"quay", "oracle"}
 		},
-		"quay could not restart, because a TLS key or certificate of its is missing or does not fit": func(s []*nodeStatus) {
+		"quay could not restart, because its TLS keys or certificates cannot be loaded": func(s []*nodeStatus) {
 			s[quay].BadCertificates = true
 		},
 		"oracle is not ready": func(s []*nodeStatus) {

@@ -272,7 +272,7 @@ func (o *Overview) addNode(node config.Node, s *nodeStatus) {
 		o.report("%s could not lead after a restart, because its key file holds no active signing key", n.Name)
 	}
 	if s != nil && s.BadCertificates {
-		o.report("%s could not restart, because a TLS key or certificate of its is missing or does not fit", n.Name)
+		o.report("%s could not restart, because its TLS keys or certificates cannot be loaded", n.Name)
 	}
 	o.Nodes = append(o.Nodes, n)
 }

@@ -129,7 +129,24 @@ func Archive(ctx context.Context, dataDirs []string, dir string) (added []Archiv
 		err = fmt.Errorf("the archive has blocks up to %d, and the members only up to %d; "+
 			"their disks are old, or this is the archive of another network", next-1, records.end)
 	}
-	return added, errors.Join(err, checkNoGap(files))
+	return added, errors.Join(err, checkNoGap(files), checkRetained(files[:len(files)-len(added)], records.start()))
+}
+
+// checkRetained checks that an archive's files are intact from block start on, which is the oldest that the members
+// hold, so that a loss is noticed while it can be made good. To read the older files too would take ever longer.
+func checkRetained(files []ArchiveFile, start uint64) error {
+	if start == 1 && len(files) > 0 && files[0].First > 1 {
+		return fmt.Errorf("the blocks before %s are missing; restore their file, or start another archive", files[0].Path)
+	}
+	for _, file := range files {
+		if file.Last < start {
+			continue
+		}
+		if err := disk.ReadFile(file.Path, func(*bufio.Reader) error { return nil }); err != nil {
+			return fmt.Errorf("%w; restore that file from a copy, or start another archive", err)
+		}
+	}
+	return nil
 }
 
 // checkNoGap checks that each of an archive's files starts where the one before it ends.

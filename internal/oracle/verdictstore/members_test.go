@@ -1,6 +1,7 @@
 package verdictstore
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -138,6 +139,26 @@ func TestAnArchiveThatLacksAFileIsNotUpToDate(t *testing.T) {
 	must(t, os.Remove(files[1].Path))
 	if _, err := Archive(t.Context(), []string{dir}, archive); err == nil {
 		t.Fatal("the archive is said to be up to date")
+	}
+}
+
+func TestAnArchiveIsNotUpToDateIfItHasLostBlocksThatTheMembersStillHold(t *testing.T) {
+	for name, lose := range map[string]func(path string) error{
+		"deleted":   os.Remove,
+		"truncated": func(path string) error { return errors.Join(os.Chmod(path, 0o644), os.Truncate(path, 99)) },
+	} {
+		g, dir, archive := bulkyGame(t), t.TempDir(), t.TempDir()
+		var files []ArchiveFile
+		for _, height := range []uint64{5, 10} {
+			fill(t, g, dir, 1, height)
+			added, err := Archive(t.Context(), []string{dir}, archive)
+			must(t, err)
+			files = append(files, added...)
+		}
+		must(t, lose(files[0].Path))
+		if _, err := Archive(t.Context(), []string{dir}, archive); err == nil {
+			t.Errorf("with its first file %s, the archive is said to be up to date", name)
+		}
 	}
 }
 

@@ -189,7 +189,9 @@ func (store *Store) rebuild(in streamReader, header StreamHeader, isConfirmed bo
 
 // refill stores the blocks and verdicts from start up to a received checkpoint, and then the checkpoint. It stores a
 // block only once the next block, or the checkpoint, has confirmed its hash.
-func (store *Store) refill(in streamReader, start uint64, state *rules.State, checkpoint []byte, isConfirmed bool) error {
+func (store *Store) refill(
+	in streamReader, start uint64, state *rules.State, checkpoint []byte, isConfirmed bool,
+) error {
 	first, last := store.blocks.Range()
 	continuesOwn := first <= min(last, state.OldestNeeded()) && start <= last+1
 	var own *record.Block // the last of the Store's own blocks, if they are kept

@@ -75,7 +75,7 @@ func (n *Network) RemoveGateway(name string) error {
 	if err != nil {
 		return err
 	}
-	n.terminate([]process{running})
+	n.terminateGateways([]process{running})
 	if err := config.RemoveGateway(n.Config.Dir, name); err != nil {
 		return err
 	}

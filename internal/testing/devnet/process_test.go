@@ -1,6 +1,8 @@
 package devnet
 
 import (
+	"errors"
+	"log/slog"
 	"os/exec"
 	"syscall"
 	"testing"
@@ -25,4 +27,15 @@ func TestASignalDoesNotReachANewProcessWithTheSamePid(t *testing.T) {
 	if got := cmd.ProcessState.Sys().(syscall.WaitStatus).Signal(); got != syscall.SIGTERM {
 		t.Fatalf("the successor was ended by %v", got)
 	}
+}
+
+func TestAGatewayIsNotKilledWhileItDrains(t *testing.T) {
+	cmd := exec.CommandContext(t.Context(), "sh", "-c", `trap "" TERM; echo; sleep 7`)
+	out, err := cmd.StdoutPipe()
+	check(t, errors.Join(err, cmd.Start()))
+	_, err = out.Read(make([]byte, 1)) // The signal is ignored from here on.
+	check(t, err)
+	gateway, _ := inspect(cmd.Process.Pid)
+	(&Network{log: slog.New(slog.DiscardHandler)}).terminateGateways([]process{gateway})
+	check(t, cmd.Wait())
 }

@@ -14,6 +14,8 @@ import (
 const (
 	// exitTimeout is how long a node has to exit, after SIGTERM and again after SIGKILL.
 	exitTimeout = 5 * time.Second
+	// gatewayExitTimeout is longer, because a gateway first answers the calls that it has started, for up to 12 s.
+	gatewayExitTimeout = 15 * time.Second
 	// drainSlots is how many slots drain waits at most. That covers a promise with the default maxBlocksAhead that was
 	// made just before the stop.
 	drainSlots = 4
@@ -40,7 +42,7 @@ func (n *Network) stop() error {
 		_ = n.postFault(context.Background(), m) // a node that cannot be healed is about to end anyway
 	}
 
-	n.terminate(n.processesOf(config.Gateway))
+	n.terminateGateways(n.processesOf(config.Gateway))
 	if served {
 		n.drain()
 	}
@@ -91,13 +93,19 @@ func (n *Network) terminateLeftovers() {
 	}))
 }
 
-// terminate sends SIGTERM to the processes, and kills those that do not exit in time.
-func (n *Network) terminate(processes []process) {
+func (n *Network) terminate(processes []process) { n.terminateWithin(exitTimeout, processes) }
+
+func (n *Network) terminateGateways(processes []process) {
+	n.terminateWithin(gatewayExitTimeout, processes)
+}
+
+// terminateWithin sends SIGTERM to the processes, and kills those that do not exit in time.
+func (n *Network) terminateWithin(timeout time.Duration, processes []process) {
 	for _, p := range processes {
 		p.signal(syscall.SIGTERM)
 		p.signal(syscall.SIGCONT)
 	}
-	deadline := time.Now().Add(exitTimeout)
+	deadline := time.Now().Add(timeout)
 	for _, p := range processes {
 		if !p.await(deadline) {
 			n.log.Warn("killing a node that did not end in time", "pid", p.pid)
