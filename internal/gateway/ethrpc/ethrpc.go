@@ -143,7 +143,8 @@ func Server(net *config.Network, chain int, backend Backend) *jsonrpc.Server {
 	for _, name := range relayedMethods {
 		methods[name] = func(ctx context.Context, p jsonrpc.Params) (any, error) { return e.relay(ctx, name, p) }
 	}
-	return &jsonrpc.Server{Methods: methods, Ordered: map[string]jsonrpc.Ordered{
+	companions := map[string]bool{"eth_blockNumber": true, "eth_chainId": true}
+	return &jsonrpc.Server{Methods: methods, Companions: companions, Ordered: map[string]jsonrpc.Ordered{
 		"eth_sendRawTransaction": e.sendRawTransaction, "eth_sendRawTransactionSync": e.sendRawTransactionSync,
 	}}
 }

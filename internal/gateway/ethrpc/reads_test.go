@@ -3,6 +3,8 @@ package ethrpc
 import (
 	"context"
 	"errors"
+	"net"
+	"net/http"
 	"net/http/httptest"
 	"strings"
 	"sync/atomic"
@@ -19,6 +21,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -257,5 +260,32 @@ func TestBothFormsOfPendingCountPromisedTransactions(t *testing.T) {
 		if err != nil || count != 3 {
 			t.Errorf("the count at %v is %d: %v", tag, count, err)
 		}
+	}
+}
+
+func TestTheRateLimitRefusesASendBeforeTheReadsThatGoWithIt(t *testing.T) {
+	r := newReadRig(t)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	limits := config.DefaultTuning().Limits
+	limits.AddressRate = 1
+	server := &http.Server{Handler: Server(r.network, 0, r)}
+	go ratelimit.NewPortGuard(limits, nil).Serve(server, listener, nil)
+	defer server.Close()
+	url := "http://" + listener.Addr().String()
+	isLimited := func(method string) bool {
+		return errors.Is(jsonrpc.Call(t.Context(), url, nil, method), refusal.RateLimited)
+	}
+	for !isLimited("eth_accounts") {
+	}
+	if isLimited("eth_chainId") {
+		t.Error("a read that goes with a send is refused as soon as other calls are")
+	}
+	for !isLimited("eth_blockNumber") {
+	}
+	if !isLimited("eth_sendRawTransaction") {
+		t.Error("a send passes after its read was refused")
 	}
 }

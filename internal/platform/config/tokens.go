@@ -21,8 +21,10 @@ const (
 	// tokenWindow is how many later tokens may overtake a token on its way. It is twice the calls that a gateway can
 	// have in progress.
 	tokenWindow = 4096
-	// maxTokenRuns is how many runs of one sender a receiver remembers. It forgets the run that began first.
+	// maxTokenRuns is for how many runs of one sender a receiver keeps a window of tokens.
 	maxTokenRuns = 8
+	// maxClosedRuns is for how many further runs it keeps only the highest number.
+	maxClosedRuns = 4096
 )
 
 // NodeTokens issues and checks node tokens. A token lets a node distinguish the HTTP requests of gateways and oracles
@@ -54,6 +56,11 @@ type tokenSender struct {
 	mu sync.Mutex
 	// used holds, for each run, the highest number that has been accepted with each remainder modulo tokenWindow.
 	used map[uint64]*[tokenWindow]uint64
+	// runs lists the keys of used, in the order in which they came. Their values say nothing about which run is the
+	// current one, because the sender's clock may have been wrong.
+	runs []uint64
+	// closed holds the highest accepted number of each run that has left used.
+	closed map[uint64]uint64
 }
 
 // NodeTokens returns the NodeTokens of the named node.
@@ -136,7 +143,9 @@ func (t *NodeTokens) senderOf(der []byte) *tokenSender {
 	if err != nil || !maySendTokens {
 		return nil
 	}
-	sender := &tokenSender{Node: node, key: key, used: map[uint64]*[tokenWindow]uint64{}}
+	sender := &tokenSender{
+		Node: node, key: key, used: map[uint64]*[tokenWindow]uint64{}, closed: map[uint64]uint64{},
+	}
 	known, _ := t.senders.LoadOrStore(signedPart, sender)
 	return known.(*tokenSender)
 }
@@ -146,14 +155,10 @@ func (s *tokenSender) use(run, number uint64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.used[run] == nil {
-		if len(s.used) == maxTokenRuns {
-			first := slices.Min(slices.Collect(maps.Keys(s.used)))
-			if run < first {
-				return false
-			}
-			delete(s.used, first)
+		if number <= s.closed[run] {
+			return false
 		}
-		s.used[run] = new([tokenWindow]uint64)
+		s.openWindow(run)
 	}
 	highest := &s.used[run][number%tokenWindow]
 	if number <= *highest {
@@ -161,6 +166,27 @@ func (s *tokenSender) use(run, number uint64) bool {
 	}
 	*highest = number
 	return true
+}
+
+// openWindow adds a run to s.used, and closes the run that came first if there are too many. A closed run can be opened
+// again, so that no token of another run can lock the sender out. The caller holds s.mu.
+func (s *tokenSender) openWindow(run uint64) {
+	window := new([tokenWindow]uint64)
+	for i := range window {
+		window[i] = s.closed[run]
+	}
+	delete(s.closed, run)
+	s.used[run], s.runs = window, append(s.runs, run)
+	if len(s.runs) <= maxTokenRuns {
+		return
+	}
+	if len(s.closed) == maxClosedRuns {
+		delete(s.closed, slices.Min(slices.Collect(maps.Keys(s.closed))))
+	}
+	first := s.runs[0]
+	s.closed[first] = slices.Max(s.used[first][:])
+	delete(s.used, first)
+	s.runs = s.runs[1:]
 }
 
 // IsRevoked reports whether the tokens of the named node are no longer valid, because it is a removed gateway.

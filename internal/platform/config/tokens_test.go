@@ -46,3 +46,24 @@ func BenchmarkNodeToken(b *testing.B) {
 		}
 	}
 }
+
+func TestNoOtherRunLocksASenderOut(t *testing.T) {
+	n := smallNetwork(t)
+	checker := must(n.NodeTokens("settlement"))
+	current := must(n.NodeTokens("gateway"))
+	var used []string
+	for round := range uint64(2) {
+		for run := range uint64(maxTokenRuns) {
+			other := must(n.NodeTokens("gateway"))
+			other.run = current.run + 1 + round*maxTokenRuns + run // Its clock was ahead.
+			checker.Check(other.issue("settlement"))
+		}
+		used = append(used, current.issue("settlement"))
+		if _, ok := checker.Check(used[round]); !ok {
+			t.Errorf("in round %d, the current run's token is refused", round)
+		}
+	}
+	if _, ok := checker.Check(used[0]); ok {
+		t.Error("a token is accepted again after its run was closed and opened")
+	}
+}

@@ -118,12 +118,17 @@ func (d *dispatcher) parse(parser *fastjson.Parser, text []byte) (m *message, he
 }
 
 // charge counts a message against the client's rate limit. If the client is over the limit, all the calls of the
-// message are refused before any work is done.
+// message are refused before any work is done, except the Server's Companions while the client may overdraw.
 func (d *dispatcher) charge(m *message, units int) {
 	m.client = d.client
-	if !d.client.Charge(units) {
-		for i := range m.calls {
-			m.calls[i].err = refusal.RateLimited
+	if d.client.Charge(units) {
+		return
+	}
+	for i := range m.calls {
+		c := &m.calls[i]
+		isCompanion := d.server.Companions[string(c.method)] && len(c.params) == 0
+		if !isCompanion || !d.client.Overdraw(1) {
+			c.err = refusal.RateLimited
 		}
 	}
 }

@@ -57,6 +57,9 @@ type Reply func(result any, err error)
 type Server struct {
 	Methods Methods
 	Ordered map[string]Ordered
+	// Companions names the Methods, without parameters, that a library calls along with an Ordered call, and whose
+	// refusal it takes for that call's. The rate limit refuses them only when it is sure to refuse that call too.
+	Companions map[string]bool
 	// Poller, if set, reads the server's WebSockets, and starts their small Ordered calls on its own thread.
 	// The Ordered methods must then take microseconds, and wait for nothing.
 	Poller *poll.Poller

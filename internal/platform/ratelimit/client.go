@@ -143,6 +143,17 @@ func (c *Client) Charge(units int) bool {
 	return c.principal.calls.take(now, int64(units), c.rate)
 }
 
+// Overdraw charges the principal for calls that Charge has refused, and reports whether its debt was less than two
+// bursts. So when Overdraw fails, Charge keeps failing for a whole burst.
+func (c *Client) Overdraw(units int) bool {
+	now := time.Now()
+	if c.principal.calls.debt(now) >= 2*burst {
+		return false
+	}
+	c.principal.calls.spend(now, int64(units), c.rate)
+	return true
+}
+
 // ChargeSpare is like Charge, for work that the client has not asked for and that can wait. It fails once half of the
 // burst is spent, so that the other half remains for the client's own calls.
 func (c *Client) ChargeSpare(units int) bool {
