@@ -10,7 +10,8 @@
 - **Fix:** Before a connection is read after a gap, the kernel is asked whether input has lain there unread
   (`poll/age.go`). If so, all that follows keeps that input's date, until the socket has been emptied and the client has
   acknowledged an answer. A client that has closed never does. That holds for HTTP and WebSockets alike. An earlier
-  attempt used a fixed time instead, and either missed requests or refused clients that had stayed.
+  attempt used a fixed time instead, and either missed requests or refused clients that had stayed. A WebSocket that
+  was closed with a close frame still acknowledged answers: see bug 281.
 - **Cost:** After a stall, a client that has stayed is refused as `overloaded` until its backlog is read, for at most 16
   MiB. A read of a connection that was idle for 250 ms costs one or two more system calls.
 - **Test:** `TestRequestsThatWaitedOnTheClientsMachineAreDatedBack`, which fails without the fix, and

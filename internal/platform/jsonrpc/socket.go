@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"net"
 	"net/http"
@@ -81,9 +82,17 @@ func (s *Server) serveSocket(w http.ResponseWriter, r *http.Request) {
 	early, _ := buffered.Peek(buffered.Reader.Buffered())
 	k.input.buffer = bytes.NewBuffer(slices.Clone(early))
 	if k.moveToPoller() == nil {
+		k.tcp.UsePings(k.ping)
 		defer s.Sockets.add(k)()
 		k.readUntilEnd()
 	}
+}
+
+// ping asks the client to send a mark back. If the write fails, the socket's reader finds out why.
+func (k *socket) ping(mark uint64) {
+	k.writing.Lock()
+	defer k.writing.Unlock()
+	_ = k.writeAndWait(ws.MustCompileFrame(ws.NewPingFrame(binary.BigEndian.AppendUint64(nil, mark))))
 }
 
 // moveToPoller moves the connection from the Go runtime's network poller to the server's Poller, or to the shared one.

@@ -3,6 +3,7 @@ package jsonrpc
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"io"
 	"log/slog"
@@ -194,6 +195,9 @@ func (k *socket) takeFrame(header ws.Header, payload []byte) error {
 		return k.writeControl(ws.NewPongFrame(payload))
 	case header.OpCode == ws.OpPong:
 		k.client.ChargeMistake()
+		if len(payload) == binary.Size(uint64(0)) {
+			k.tcp.NotePong(binary.BigEndian.Uint64(payload))
+		}
 	case header.Fin && !in.fragmented:
 		in.message = payload
 		in.complete = true

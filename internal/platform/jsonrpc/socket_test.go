@@ -385,3 +385,48 @@ func TestMethodsThatStandAsideHoldUpNoLaterCall(t *testing.T) {
 		c.ask()
 	})
 }
+
+func TestLateInputStaysLateUntilTheClientAnswersAPing(t *testing.T) {
+	const stall = time.Second
+	onEveryPort(t, func(t *testing.T, p *port) {
+		stalled, resume := make(chan struct{}), make(chan struct{})
+		ages := make(chan time.Duration, 4)
+		var calls atomic.Int64
+		p.serve(t, config.LoadTestLimits(), func(ctx context.Context, _ []*fastjson.Value) (Start, error) {
+			if calls.Add(1) == 1 {
+				close(stalled)
+				<-resume
+			} else {
+				age, _ := ratelimit.Of(ctx).InputAge()
+				ages <- age
+			}
+			return func(reply Reply) { reply("a", nil) }, nil
+		})
+		c := p.dial(t)
+		call := textFrame(echoCall(0, "a"))
+		c.send(call)
+		<-stalled
+		c.send(call)
+		time.Sleep(stall)
+		close(resume)
+		<-ages
+		var mark []byte
+		for range 3 { // The two answers and the ping come in any order.
+			frame, err := ws.ReadFrame(c.in)
+			must(t, err)
+			if frame.Header.OpCode == ws.OpPing {
+				mark = frame.Payload
+			}
+		}
+
+		// The client's kernel has acknowledged the answers, as it does for a client that has sent its close frame.
+		c.ask()
+		if age := <-ages; age < stall/2 {
+			t.Errorf("before the pong, a call is %v old", age)
+		}
+		c.send(append(clientFrame(ws.OpPong, true, string(mark)), call...))
+		if age := <-ages; age >= stall {
+			t.Errorf("behind the pong, a call is %v old", age)
+		}
+	})
+}

@@ -12,11 +12,17 @@ const (
 	minLateness = 250 * time.Millisecond
 	// maxLateBytes is more than the sockets at both ends of a connection hold together, with Linux's default limits.
 	maxLateBytes = 16 << 20
+	// pongPatience is the pause in a peer's input after which the answer to a ping is no longer awaited. A backlog
+	// arrives without such pauses.
+	pongPatience = time.Second
 )
 
 // A lateInput follows input that has lain unread in a socket. What did not fit into the socket waits on the peer's
 // machine, even after the peer has closed the connection, and arrives like new data once there is room. So input stays
 // late until the socket has been emptied, and the peer has acknowledged more data, which a closed socket never does.
+//
+// A peer that has said goodbye in its own protocol does acknowledge data. So if that protocol has pings, input stays
+// late until one is answered: the answer follows all of the backlog, and the goodbye.
 type lateInput struct {
 	// since is when the late input had arrived. It is zero if no input is late.
 	since time.Time
@@ -26,6 +32,27 @@ type lateInput struct {
 	bytesRead int
 	// wasEmptied is set if the last read did not fill its buffer.
 	wasEmptied bool
+	// readAt is the time of the last read that returned data.
+	readAt time.Time
+	// ping is the mark of the ping that was sent since the input was found, or 0.
+	ping uint64
+}
+
+// UsePings gives the connection a way to ask its peer to send a mark back. The function ping runs on a goroutine of its
+// own, and only if InputAge finds late input. The reader must pass each mark that comes back to NotePong.
+func (c *Conn) UsePings(ping func(mark uint64)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.ping = ping
+}
+
+// NotePong ends the lateness of the input if mark is that of the awaited ping.
+func (c *Conn) NotePong(mark uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.late.ping != 0 && c.late.ping == mark {
+		c.late = lateInput{}
+	}
 }
 
 // InputAge returns how long ago the peer may have sent what was read last, to within a few milliseconds. That is when
@@ -37,10 +64,15 @@ func (c *Conn) InputAge() (time.Duration, error) {
 	if err != nil {
 		return 0, err
 	}
-	if !c.late.since.IsZero() {
-		return max(silence(info), time.Since(c.late.since)), nil
+	if c.late.since.IsZero() {
+		return silence(info), nil
 	}
-	return silence(info), nil
+	if c.ping != nil && c.late.ping == 0 {
+		c.pings++
+		c.late.ping = c.pings
+		go c.ping(c.pings)
+	}
+	return max(silence(info), time.Since(c.late.since)), nil
 }
 
 // lookForLateInput asks the kernel for late input, if the connection has not been read for long enough to have any.
@@ -69,7 +101,12 @@ func (c *Conn) noteRead(n, size int) {
 		return
 	}
 	late.bytesRead += n
-	if n > 0 && (late.wasEmptied || late.bytesRead > maxLateBytes) {
+	awaitsPong := late.ping != 0 && time.Since(late.readAt) < pongPatience
+	isBehindBacklog := late.wasEmptied && !awaitsPong
+	if n > 0 {
+		late.readAt = time.Now()
+	}
+	if n > 0 && (isBehindBacklog || late.bytesRead > maxLateBytes) {
 		if info, err := askKernel(c, tcpInfo); err == nil && info.Bytes_acked > late.acked {
 			c.late = lateInput{}
 			return

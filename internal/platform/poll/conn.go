@@ -48,6 +48,9 @@ type Conn struct {
 	// lookedAt is the time of the last call of lookForLateInput, and late is what the calls have found.
 	lookedAt time.Time
 	late     lateInput
+	// ping is the function that UsePings was given, or nil. pings counts its calls.
+	ping  func(mark uint64)
+	pings uint64
 }
 
 // NewConn wraps a TCP connection, which stays with Go's poller until MoveTo.
