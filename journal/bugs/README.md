@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 279 bugs, 241 are fixed, 29 are partly fixed and 9 are open. The README's [known
+Of 280 bugs, 242 are fixed, 29 are partly fixed and 9 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -289,3 +289,4 @@ issues](../../README.md#known-issues) say what remains.
 | 277 | [Over its rate limit, ethers says `rate_limited` of a payment that is made](277-ethers-rate-limited-but-paid.md) | fixed |
 | 278 | [After its clock is set back, a gateway that had restarted eight times has its node tokens refused](278-gateway-locked-out-after-clock-correction.md) | fixed |
 | 281 | [After a pause, a gateway executes the old requests of a client that closed its WebSocket politely](281-backlog-after-polite-close.md) | fixed |
+| 282 | [`eth_getTransactionByHash` gives up early for a client that has closed its sending side](282-half-closed-lookup-gives-up.md) | fixed |

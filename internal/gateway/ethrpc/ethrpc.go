@@ -200,9 +200,10 @@ func (e *endpoint) transactionByHash(ctx context.Context, p jsonrpc.Params) (any
 	if err := e.read(ctx, callTimeout, &tx, method, hash); err != nil || tx != nil {
 		return tx, err
 	}
-	waiting, cancel := context.WithTimeout(ctx, e.inclusionTimeout())
+	deadline := time.Now().Add(e.inclusionTimeout())
+	asking, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	block, err := e.promisedBlock(waiting, hash)
+	block, err := e.promisedBlock(asking, hash)
 	if err != nil {
 		// The transaction may have landed while the call waited for the leader. If not, it may still be promised.
 		if err := e.read(ctx, callTimeout, &tx, method, hash); err != nil || tx != nil {
@@ -214,10 +215,14 @@ func (e *endpoint) transactionByHash(ctx context.Context, p jsonrpc.Params) (any
 		return nil, nil
 	}
 	jsonrpc.StandAside(ctx)
+	waiting, stopWaiting := whileConnected(ctx, deadline)
+	defer stopWaiting()
 	if _, err := e.awaitHeader(waiting, block); err != nil {
 		return nil, refusal.Unavailable.Because("the transaction is promised for block %d, not shown yet", block)
 	}
-	return e.relay(ctx, method, p)
+	reading, stopReading := whileConnected(ctx, time.Now().Add(callTimeout))
+	defer stopReading()
+	return e.relay(reading, method, p)
 }
 
 // promisedBlock returns the block for which a transaction is promised, or 0. The leader finds a promise by a hash only

@@ -42,6 +42,8 @@ type readRig struct {
 	polls    atomic.Uint64
 	balance  atomic.Uint64
 	requests atomic.Int64
+	// beforeHeader is optional. It is called whenever the chain is asked for a header.
+	beforeHeader atomic.Pointer[func()]
 	// isCatchingUp makes the chain refuse eth_blockNumber.
 	isCatchingUp atomic.Bool
 	// spentNonces makes the leader refuse every request as nonce_too_low.
@@ -97,6 +99,9 @@ func newReadRig(t *testing.T) *readRig {
 }
 
 func (r *readRig) header(_ context.Context, p jsonrpc.Params) (any, error) {
+	if meanwhile := r.beforeHeader.Load(); meanwhile != nil {
+		(*meanwhile)()
+	}
 	var number hexutil.Uint64
 	if err := p.Bind(&number); err != nil || r.polls.Add(1)%2 == 1 {
 		return nil, refusal.Unavailable
@@ -287,5 +292,17 @@ func TestTheRateLimitRefusesASendBeforeTheReadsThatGoWithIt(t *testing.T) {
 	}
 	if !isLimited("eth_sendRawTransaction") {
 		t.Error("a send passes after its read was refused")
+	}
+}
+
+func TestALookUpWaitsForAClientThatClosedItsSendingSide(t *testing.T) {
+	r := newReadRig(t)
+	// A call's context ends soon after its client has closed its sending side.
+	ctx, hangUp := context.WithCancel(t.Context())
+	defer hangUp()
+	r.beforeHeader.Store(new(func() { hangUp() }))
+	hash := []byte(`"` + common.Hash{1}.Hex() + `"`)
+	if _, err := newEndpoint(r.network, 0, r).transactionByHash(ctx, jsonrpc.Params{hash}); err != nil {
+		t.Error(err)
 	}
 }

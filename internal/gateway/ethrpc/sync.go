@@ -87,9 +87,8 @@ func (e *endpoint) awaitInclusion(
 	// A client that has closed only its sending side still waits for the receipt, so the polls outlast ctx. Only the
 	// request for a new promise does not.
 	client := ratelimit.Of(ctx)
-	waiting, cancel := context.WithDeadline(context.WithoutCancel(ctx), deadline)
+	waiting, cancel := whileConnected(ctx, deadline)
 	defer cancel()
-	defer context.AfterFunc(client.Connection(), cancel)()
 	// The task makes the polls count as reads of this client.
 	task := client.NewTask()
 	defer task.End()
@@ -124,6 +123,17 @@ func (e *endpoint) awaitInclusion(
 			return nil, fmt.Errorf("promise %d broke, and the request for a new one failed: %w",
 				p.Sequence, withGethMessage(next.err))
 		}
+	}
+}
+
+// whileConnected returns a context that ends at the deadline or with the client's connection. Unlike the call's own
+// context, it goes on if the client has closed only its sending side.
+func whileConnected(ctx context.Context, deadline time.Time) (context.Context, context.CancelFunc) {
+	waiting, cancel := context.WithDeadline(context.WithoutCancel(ctx), deadline)
+	stop := context.AfterFunc(ratelimit.Of(ctx).Connection(), cancel)
+	return waiting, func() {
+		stop()
+		cancel()
 	}
 }
 
