@@ -16,6 +16,7 @@
 - **Test:** `TestARecordThatHalfOfTheMembersConfirmIsNotSetAside`, which fails without the fix, and
   `TestANodeThatHasGivenUpALostHistoryDoesNotConfirmIt`. The tester's scripts now pass, as do those of bug 231.
   `TestNothingIsSetAsideAfterAnOutageInWhichTheMembersGotNewDisks` is expected to fail.
+  `TestTheBlocksOfARebuildThatBrokeOffAreNotSetAside` covers blocks without a checkpoint, and failed before.
 - **Known issue:** A member or an oracle that returns after the others have pruned its next block leaves its old record
   under `set-aside` if most members cannot confirm it: they are down, have new disks, or were away too, or 48 days have
   passed. Delete it unless settlement was restored from a backup.

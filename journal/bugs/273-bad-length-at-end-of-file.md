@@ -7,6 +7,7 @@
   in the same file. It also skipped the record if the wrong length still led to the next one.
 - **Fix:** The search by checksum comes first, and also accepts a record whose length is wrong in only one byte. Wider
   damage to a file's last record still loses that record, as bug 52 says.
+  Two damaged lengths in a row are searched for in the same way, which no test covers.
 - **Cost:** none
 - **Test:** `TestARecordWithABadLengthIsSetAsideWhereverItLies`, which fails without the fix. The tester's script now
   passes.

@@ -62,12 +62,13 @@ func (store *Store) forgetFingerprints() error {
 // isConfirmed reports whether the Store's blocks all belong to the history that the sources of these headers have. It
 // takes half of the sources, so that one member which lies cannot make an oracle erase its blocks.
 func (store *Store) isConfirmed(headers []StreamHeader) bool {
+	_, last := store.blocks.Range()
+	hash, isRetained := store.HashOf(last)
 	confirmations := 0
 	for _, header := range headers {
-		if header.Parent == fingerprintOf(store.state.Hash) {
+		if header.Parent == fingerprintOf(hash) {
 			confirmations++
 		}
 	}
-	_, last := store.blocks.Range()
-	return last > 0 && last == store.state.Height && 2*confirmations >= len(headers)
+	return isRetained && 2*confirmations >= len(headers)
 }

@@ -224,6 +224,23 @@ func TestARecordThatHalfOfTheMembersConfirmIsNotSetAside(t *testing.T) {
 	wantSetAside(t, f, own.Digest)
 }
 
+func TestTheBlocksOfARebuildThatBrokeOffAreNotSetAside(t *testing.T) {
+	g := longGame(t)
+	for g.Height < 400 {
+		g.Seal(rulestest.Ferrow, bytes.Repeat([]byte{1}, 1000)...)
+		g.EndBlock()
+	}
+	f := filledStore(t, g, 1, 0)
+	breaksOff := func(stream []byte) []byte { return stream[:len(stream)-1] }
+	_, err := f.Pull(t.Context(), sourceOf(filledStore(t, g, 1, 200), breaksOff), time.Minute)
+	if first, last := f.blocks.Range(); err == nil || last < first {
+		t.Fatalf("it holds blocks %d to %d, and Pull gave %v", first, last, err)
+	}
+	_, err = f.Pull(t.Context(), sourceOf(filledStore(t, g, 1, 400), intact), time.Minute)
+	must(t, err)
+	wantSetAside(t, f)
+}
+
 func TestANodeThatHasGivenUpALostHistoryDoesNotConfirmIt(t *testing.T) {
 	g := longGame(t)
 	source := filledStore(t, g, 1, g.Height)

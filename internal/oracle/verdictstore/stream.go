@@ -91,7 +91,7 @@ func (store *Store) writeBlock(w io.Writer, number uint64, withVerdicts bool) er
 func (store *Store) Pull(
 	ctx context.Context, source Source, timeout time.Duration, others ...Source,
 ) (header StreamHeader, err error) {
-	err = store.openStream(ctx, source, timeout, &header, func(in streamReader) error {
+	err = openStream(ctx, source, store.state.Height+1, timeout, &header, func(in streamReader) error {
 		if header.Rebuild > 0 || header.Height > store.state.Height+MaxLag {
 			store.SetReady(false)
 		}
@@ -101,11 +101,17 @@ func (store *Store) Pull(
 			}
 			headers := []StreamHeader{header}
 			for _, other := range others {
-				offer := store.headerOf(ctx, other, timeout)
+				offer := headerOf(ctx, other, store.state.Height+1, timeout)
 				if offer.Rebuild < header.Rebuild && offer.Height >= header.Rebuild {
 					return fmt.Errorf("its record starts at block %d, and another's earlier", header.Rebuild)
 				}
 				headers = append(headers, offer)
+			}
+			// Blocks without a checkpoint, as of a rebuild that broke off, end elsewhere than the state does.
+			if _, last := store.blocks.Range(); last != store.state.Height && last+1 < header.Rebuild {
+				for i, member := range append([]Source{source}, others...) {
+					headers[i] = headerOf(ctx, member, last+1, timeout)
+				}
 			}
 			return store.rebuild(in, header, store.isConfirmed(headers))
 		}
@@ -133,15 +139,16 @@ func (store *Store) addPulled(b *record.Block) error {
 	return store.Add(b)
 }
 
-// openStream asks a source for the blocks beyond the Store's head, decodes the header, and passes the rest to read.
-func (store *Store) openStream(
-	ctx context.Context, source Source, timeout time.Duration, header *StreamHeader, read func(streamReader) error,
+// openStream asks a source for the blocks from block from on, decodes the header, and passes the rest to read.
+func openStream(
+	ctx context.Context, source Source, from uint64, timeout time.Duration, header *StreamHeader,
+	read func(streamReader) error,
 ) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	timer := time.AfterFunc(timeout, cancel)
 	defer timer.Stop()
-	return source(ctx, store.state.Height+1, func(r *bufio.Reader) error {
+	return source(ctx, from, func(r *bufio.Reader) error {
 		in := streamReader{r, timer, timeout}
 		if err := in.decode(header); err != nil {
 			return err
@@ -150,9 +157,9 @@ func (store *Store) openStream(
 	})
 }
 
-// headerOf returns the header that a source sends for the blocks beyond the Store's head, or a zero one if it fails.
-func (store *Store) headerOf(ctx context.Context, source Source, timeout time.Duration) (header StreamHeader) {
-	if store.openStream(ctx, source, timeout, &header, func(streamReader) error { return nil }) != nil {
+// headerOf returns the header that a source sends for the blocks from block from on, or a zero one if it fails.
+func headerOf(ctx context.Context, source Source, from uint64, timeout time.Duration) (header StreamHeader) {
+	if openStream(ctx, source, from, timeout, &header, func(streamReader) error { return nil }) != nil {
 		return StreamHeader{}
 	}
 	return header
