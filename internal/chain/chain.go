@@ -248,13 +248,13 @@ func (c *Chain) sealDue(now time.Time) {
 
 // sealAlone seals for a chain that has started, and has no sequencer to give it the legs that it may have lost. Sealing
 // an empty block would drop such legs, and waiting breaks nothing else. So the chain seals only as far as it holds
-// legs, and only once those can wait no longer.
+// legs, and only once those can wait no longer. Even then, healthy sequencers get catchUpLimit for their first Pings.
 func (c *Chain) sealAlone(now time.Time) {
 	s := c.state
 	switch {
 	case len(s.unsealed) == 0:
 		c.catchUpStart = now // The time for fetching legs has yet to begin.
-	case !c.hasTimeToWait(now):
+	case now.Sub(c.catchUpStart) >= catchUpLimit && !c.hasTimeToWait(now):
 		c.sealThrough(min(s.Cursor().Block, s.genesis.BlockAt(s.chain, now.UnixMilli())))
 	}
 }

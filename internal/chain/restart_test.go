@@ -134,6 +134,7 @@ func TestABlockThatLostSomeOfItsLegsWaitsForTheSequencers(t *testing.T) {
 func TestARestartedChainDoesNotWaitUntilItsOwnLegsMissTheirDeadline(t *testing.T) {
 	for _, outage := range []time.Duration{0, 35 * time.Second} { // how long settlement was down too
 		r := newRigThatHoldsALeg(t, outage+18*time.Second)
+		r.run(catchUpLimit)
 		for blocksLeft := uint64(12); blocksLeft >= 10; blocksLeft-- {
 			want(t, "sealed early", r.sealed(), 0)
 			noneFinal := []protocol.ChainFinality{{FinalHash: r.state.block(0).hash}}
@@ -142,6 +143,18 @@ func TestARestartedChainDoesNotWaitUntilItsOwnLegsMissTheirDeadline(t *testing.T
 		}
 		want(t, "sealed", r.sealed(), 1)
 	}
+}
+
+func TestAChainThatRestartsNearADeadlineStillWaitsForTheFirstPings(t *testing.T) {
+	r := newRigThatHoldsALeg(t, 21*time.Second)
+	noneFinal := []protocol.ChainFinality{{FinalHash: r.state.block(0).hash}}
+	r.deliver("l1", &protocol.SettlementStatus{Height: heldDeadline - 9, Chains: noneFinal})
+	r.run(catchUpLimit / 2)
+	r.pingAll(protocol.Cursor{Block: 1, Next: 2})
+	r.run(tick)
+	r.legs(1, 1, alice.pay(1))
+	r.run(catchUpLimit)
+	wantHashes(t, r.state.block(1).Hashes, alice.pay(0), alice.pay(1))
 }
 
 func TestARestartedChainWaitsForItsLostLegsHoweverLongSettlementWasDownToo(t *testing.T) {

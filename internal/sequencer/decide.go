@@ -342,8 +342,9 @@ func (s *Sequencer) placeAnew() {
 	}
 	entry := s.newEntry()
 	entry.PlacesAnew = true
-	// Until an override has skipped them, the next numbers may be those of lost promises. So the requests are refused.
-	entry.Stale = entry.Stale || s.overridePending()
+	// The requests are refused while the next numbers may be those of lost promises, which an override has yet to skip,
+	// or if the book would back them with collateral that has long gone.
+	entry.Stale = entry.Stale || s.overridePending() || s.bookCountsOnLostEscrow()
 	s.proposeEntry(entry)
 	s.leadership.placingAnew = true
 	s.placeAnewCount++

@@ -119,6 +119,13 @@ func (s *Sequencer) settlementIsStale() bool {
 	return s.awaitsStatement() && s.settlement.Height > s.awaited.since+s.network.Genesis.GraceBlocks/2
 }
 
+// bookCountsOnLostEscrow reports whether the book's own settlement status is stale, and the escrow has shrunk since, by
+// penalties or a withdrawal. After a long stall, the book decides the held entries before it gets a newer status.
+func (s *Sequencer) bookCountsOnLostEscrow() bool {
+	isStale := s.settlement != nil && s.settlement.Height > s.book.Height+s.network.Genesis.GraceBlocks/2
+	return isStale && s.settlement.Escrow.Lt(&s.book.Escrow)
+}
+
 // hasRecentStatus reports whether the settlement status is that of the newest block, or of the one before.
 func (s *Sequencer) hasRecentStatus() bool {
 	blockTime := time.Duration(s.network.Genesis.SettlementBlockMs) * time.Millisecond

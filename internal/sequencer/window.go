@@ -31,8 +31,11 @@ func (s *Sequencer) blockWindow(chain int, commitMargin time.Duration) admission
 	tuning := &s.network.Tuning
 	link := &s.chains[chain]
 	status := link.bestStatus(s.now)
-	if !status.Known || s.settlement == nil {
+	if s.settlement == nil {
 		return admission.BlockWindow{}
+	}
+	if !status.Known {
+		return s.windowWithoutStatus(chain)
 	}
 	chainMs := int64(status.ArrivalMs - status.DelayMs) // a lower bound for the chain's clock now
 	window := admission.BlockWindow{Due: max(g.BlockAt(chain, chainMs), status.Sealed)}
@@ -80,6 +83,25 @@ func (s *Sequencer) blockWindow(chain int, commitMargin time.Duration) admission
 	delay := max(silence, backlog+commitMargin, time.Duration(status.DelayMs)*time.Millisecond)
 	window.Healthy = delay <= tuning.SilenceLimit && finalityLag <= tuning.FinalityLimit
 	return window
+}
+
+// windowWithoutStatus returns the closed window of a chain from which no replica has heard since its start. Once the
+// chain has been halted for long, the window says so, for isClosedSinceBook. Only this replica's clock can tell, so Due
+// goes no further than it must: a clock that is far ahead would otherwise close the chain for as long.
+func (s *Sequencer) windowWithoutStatus(chain int) admission.BlockWindow {
+	if last := s.lastOpenable(chain); s.network.Genesis.BlockAt(chain, s.now.UnixMilli()) >= last {
+		return admission.BlockWindow{Due: last}
+	}
+	return admission.BlockWindow{}
+}
+
+// lastOpenable returns the last block at which a chain's window can begin until more of its blocks are final.
+// blockWindow opens a chain only within halfGrace of the seal of its first block that is not final, and only if the
+// book's first open block is then at most maxTotalMargin away.
+func (s *Sequencer) lastOpenable(chain int) promise.BlockNumber {
+	g := s.network.Genesis
+	lastOpenMs := g.SealMs(chain, s.settlement.Chains[chain].Final+1) + s.halfGrace().Milliseconds()
+	return g.BlockAt(chain, lastOpenMs+maxTotalMargin.Milliseconds()) + 1
 }
 
 // heldLegs returns BlockWindow.HeldAfter and BlockWindow.Held. After a long stall, the chain has forgotten blocks that

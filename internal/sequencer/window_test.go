@@ -127,3 +127,23 @@ func TestALegThatMissedItsBlockStopsItsSenderAfterAStallOfAnyLength(t *testing.T
 		}
 	}
 }
+
+func TestHeldRequestsAreNotPromisedAgainstEscrowThatLeftDuringAStall(t *testing.T) {
+	c := newCluster(t)
+	c.stalled = true
+	c.propose()
+	c.loses = func(sent envelope) bool {
+		if m, isStatus := sent.message.(*protocol.SettlementStatus); isStatus {
+			m.Height = uint64(c.now.UnixMilli()-c.network.Genesis.TimeMs) / 1000
+			m.Chains[0].Final = c.network.Genesis.BlockAt(0, c.now.UnixMilli())
+			m.Escrow.Clear()
+		}
+		return false
+	}
+	c.run(24 * time.Second)
+	c.stalled = false
+	c.run(time.Second)
+	if got := c.parts[0].Decisions.List[0].Refusal; got != refusal.Unavailable {
+		t.Errorf("with an empty escrow, the held request got the refusal %q", got)
+	}
+}

@@ -140,16 +140,10 @@ func (s *Sequencer) awaitsWitnesses() bool {
 }
 
 // isClosedSinceBook reports whether a witness is a chain on which no later state of this book can have made a promise.
-// blockWindow opens a chain only within halfGrace of the seal of its first block that is not final, and only if the
-// book's first open block is then at most maxTotalMargin away. That block never goes back. So once it is beyond both,
-// the chain stays closed until more of its blocks are final.
+// The book's first open block never goes back. So once it is beyond lastOpenable, the chain stays closed until more of
+// its blocks are final.
 func (s *Sequencer) isClosedSinceBook(witness int) bool {
-	if witness >= len(s.chains) || !s.hasRecentStatus() {
-		return false
-	}
-	g := s.network.Genesis
-	lastOpenMs := g.SealMs(witness, s.settlement.Chains[witness].Final+1) + s.halfGrace().Milliseconds()
-	return s.book.FirstOpen(witness) > g.BlockAt(witness, lastOpenMs+maxTotalMargin.Milliseconds())+1
+	return witness < len(s.chains) && s.hasRecentStatus() && s.book.FirstOpen(witness) > s.lastOpenable(witness)
 }
 
 // lacksPromises is fallsShort for a leader's book, which must have decided every promise that was ever sent.

@@ -7,8 +7,10 @@
 - **Cause:** Held entries are decided before the book gets a newer settlement status. Only the block window could show
   the miss, and since the fix of bug 100 it left out the blocks that the chain had forgotten.
 - **Fix:** The leader describes those blocks from its own settlement status, so the window covers every block that is
-  not final in the book. The book's rules are unchanged. The held requests still meet the escrow and the budget from
-  before the stall, in which the missed promises count as open.
-- **Cost:** none
-- **Test:** `TestALegThatMissedItsBlockStopsItsSenderAfterAStallOfAnyLength`, which fails without the fix. The tester's
-  script now passes.
+  not final in the book. The book's rules are unchanged. The held requests also met the escrow from before the stall,
+  although penalties or a withdrawal may have emptied it (G9). They are now refused if the book's status is over 15
+  blocks old and the escrow has shrunk since.
+- **Cost:** Those requests get `unavailable`, even if the remaining escrow would have covered them.
+- **Test:** `TestALegThatMissedItsBlockStopsItsSenderAfterAStallOfAnyLength` and
+  `TestHeldRequestsAreNotPromisedAgainstEscrowThatLeftDuringAStall`, which fail without the fix. The tester's script now
+  passes.

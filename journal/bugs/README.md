@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 280 bugs, 242 are fixed, 29 are partly fixed and 9 are open. The README's [known
+Of 282 bugs, 244 are fixed, 29 are partly fixed and 9 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -288,5 +288,7 @@ issues](../../README.md#known-issues) say what remains.
 | 276 | [`keelhaul up` kills a gateway that is still answering its last calls](276-up-kills-draining-gateway.md) | fixed |
 | 277 | [Over its rate limit, ethers says `rate_limited` of a payment that is made](277-ethers-rate-limited-but-paid.md) | fixed |
 | 278 | [After its clock is set back, a gateway that had restarted eight times has its node tokens refused](278-gateway-locked-out-after-clock-correction.md) | fixed |
+| 279 | [A chain that restarts near a deadline seals at once, without asking the sequencers for its legs](279-late-start-seals-before-asking.md) | fixed |
+| 280 | [Restarted sequencers wait for a long dead chain, if they had restarted once soon after it died](280-restart-waits-for-long-dead-chain.md) | fixed |
 | 281 | [After a pause, a gateway executes the old requests of a client that closed its WebSocket politely](281-backlog-after-polite-close.md) | fixed |
 | 282 | [`eth_getTransactionByHash` gives up early for a client that has closed its sending side](282-half-closed-lookup-gives-up.md) | fixed |

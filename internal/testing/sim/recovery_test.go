@@ -519,6 +519,21 @@ func TestRestartedSequencersDoNotWaitForAChainThatHaltedLongBefore(t *testing.T)
 	s.expect("request alice chains=(ferrow)", "promise 1,")
 }
 
+// After the first restart, no sequencer has ever heard from the chain.
+func TestSequencersThatRestartTwiceDoNotWaitForAChainThatHaltedLongBefore(t *testing.T) {
+	s := newStory(t)
+	s.do("kill quay")
+	for _, sequencer := range s.sequencers {
+		s.do("kill " + sequencer.Name)
+		s.do("restart " + sequencer.Name)
+		s.runFor(3000)
+	}
+	s.runFor(16_000)
+	s.restartFrom(s.backUp()...)
+	s.runFor(3000)
+	s.expect("request alice chains=(ferrow)", "promise 1,")
+}
+
 // The restored log shows a halted chain, but the chain has come back since, and is the only witness of a promise.
 func TestRestoredSequencersWaitForAHaltedChainThatHasReopenedSince(t *testing.T) {
 	s := newStory(t)

@@ -1,0 +1,12 @@
+# 279. A chain that restarts near a deadline seals at once, without asking the sequencers for its legs
+
+- **State:** fixed
+- **Found by:** an independent tester
+- **How it showed:** A chain came back 20 to 30 s after its crash, and dropped the five legs that it lacked, although
+  three healthy sequencers held them and the deadline was 8 blocks away.
+- **Cause:** Since the fix of bug 4, a chain that hears no sequencer seals the legs that it holds once their deadline is
+  near. If settlement's status came before the first Ping, it did so in that very tick.
+- **Fix:** Such a chain waits for at least 1 s, as every other chain that catches up does.
+- **Cost:** A chain that starts in the last second before a deadline, with no sequencer, may miss it.
+- **Test:** `TestAChainThatRestartsNearADeadlineStillWaitsForTheFirstPings`, which fails without the fix. The tester's
+  script now passes. `TestARestartedChainDoesNotWaitUntilItsOwnLegsMissTheirDeadline` now lets that second pass first.
