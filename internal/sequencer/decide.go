@@ -116,6 +116,13 @@ func (s *Sequencer) Apply(at raftlog.EntryID, data []byte) {
 	if err != nil {
 		panic(err) // No later entry may be applied, let alone signed.
 	}
+	if entry.PlacesAnew && entry.Decided < s.decided.Index {
+		s.diverged = true
+		s.Replica.Abort(errors.New("this disk holds promises that an override gave up; keep a copy, empty the data directory and start again"))
+	}
+	if s.diverged {
+		return
+	}
 	s.decideThrough(entry.Decided)
 	held := &heldEntry{at: at, Entry: entry}
 	held.windowSource = held
@@ -369,13 +376,24 @@ func (s *Sequencer) resolveInherited() {
 	if leader.waitingSince.IsZero() {
 		leader.waitingSince = s.now
 	}
-	bound, allResigned := s.decidedByResigned()
+	resigned, allResigned := s.decidedByResigned()
+	bound := resigned
 	if !allResigned {
 		permitted, known := s.permittedEarlier()
 		if !known {
 			return
 		}
 		bound = max(bound, permitted)
+	}
+	if s.inheritsFromBeforeOverride() {
+		if s.awaitsWitnesses() && s.now.Sub(leader.waitingSince) < testimonyLifetime {
+			return
+		}
+		if s.lostLogWentOn() {
+			// The lost log may have replaced these entries, or placed them anew, and signed other promises under their
+			// numbers. So only what a book has decided stands.
+			bound = max(resigned, leader.permits.decided)
+		}
 	}
 	// An entry that was placed anew can only have been decided together with the entry that did so.
 	mayBeDecided := s.held[:len(s.held)-1]

@@ -22,6 +22,7 @@ type permits struct {
 	wanted  uint64            // the highest index that the leader has asked for
 	given   map[string]uint64 // for each replica, the highest index that it has permitted in this term
 	earlier map[string]uint64 // for each replica, a bound on the indexes that it permitted in earlier terms
+	decided uint64            // the highest index that one of those replicas has decided
 }
 
 func newPermits() permits { return permits{given: map[string]uint64{}, earlier: map[string]uint64{}} }
@@ -33,7 +34,7 @@ func (s *Sequencer) givePermit(m *protocol.WantPermit) *protocol.Permit {
 	if !trusted || m.Term != s.Replica.Term() {
 		return nil
 	}
-	permit := &protocol.Permit{Term: m.Term, Index: m.Index, Earlier: max(s.permitted, barrier)}
+	permit := &protocol.Permit{Term: m.Term, Index: m.Index, Earlier: max(s.permitted, barrier), Decided: s.decided.Index}
 	s.permitted = max(s.permitted, m.Index)
 	return permit
 }
@@ -46,6 +47,7 @@ func (s *Sequencer) keepPermit(from string, m *protocol.Permit) {
 	}
 	p := &leader.permits
 	p.given[from] = max(p.given[from], m.Index)
+	p.decided = max(p.decided, m.Decided)
 	if _, known := p.earlier[from]; !known { // Later answers include the permits of this term.
 		p.earlier[from] = m.Earlier
 	}

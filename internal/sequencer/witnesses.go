@@ -55,10 +55,12 @@ type bookEnd struct {
 func endOf(book *admission.Book) bookEnd { return bookEnd{book.NextSequence, book.OverriddenIn} }
 
 // consultWitnesses asks the witnesses while only a unanimous election can succeed, and keeps this replica from winning
-// such an election unless its log holds every promise that they know.
+// such an election unless its log holds every promise that they know. The first leader after an override asks them
+// too.
 func (s *Sequencer) consultWitnesses() {
 	w := &s.witnesses
-	if s.Replica.Leader() != "" || !s.Replica.TooFewTrusted() {
+	needsUnanimity := s.Replica.Leader() == "" && s.Replica.TooFewTrusted()
+	if !needsUnanimity && !s.inheritsFromBeforeOverride() {
 		w.askingSince = time.Time{}
 		clear(w.answeredAt)
 		s.Replica.SetLogInDoubt(true)
@@ -77,7 +79,7 @@ func (s *Sequencer) consultWitnesses() {
 	// Only the replica with the best log checks it, because the others may well lack promises. The witnesses must
 	// answer even if an override seems pending, because that override may be among the undecided entries of an old
 	// disk.
-	cleared := s.Replica.DelayedByDoubt() && !s.awaitsWitnesses() && !s.logLacksPromises()
+	cleared := needsUnanimity && s.Replica.DelayedByDoubt() && !s.awaitsWitnesses() && !s.logLacksPromises()
 	s.Replica.SetLogInDoubt(!cleared)
 }
 
@@ -144,6 +146,24 @@ func (s *Sequencer) awaitsWitnesses() bool {
 // its blocks are final.
 func (s *Sequencer) isClosedSinceBook(witness int) bool {
 	return witness < len(s.chains) && s.hasRecentStatus() && s.book.FirstOpen(witness) > s.lastOpenable(witness)
+}
+
+// inheritsFromBeforeOverride reports whether this replica leads, and has yet to resolve entries whose block windows were
+// chosen before an override.
+func (s *Sequencer) inheritsFromBeforeOverride() bool {
+	return s.leadership != nil && len(s.held) > 0 && s.isInEraAfter(promise.Epoch(s.held[0].windowSource.at.Term))
+}
+
+// lostLogWentOn reports whether a witness knows of a promise whose basis is later than every entry that is held from
+// before the override.
+func (s *Sequencer) lostLogWentOn() bool {
+	var last protocol.Basis
+	for _, held := range s.held {
+		if s.isInEraAfter(promise.Epoch(held.at.Term)) {
+			last = protocol.Basis(held.at)
+		}
+	}
+	return s.witnesses.basis.Max(last) != last
 }
 
 // lacksPromises is fallsShort for a leader's book, which must have decided every promise that was ever sent.

@@ -9,7 +9,7 @@
 - **Fix:** Settlement gets every statement that the book holds. One that was never signed harms no lost receipt, which
   can still be claimed, and only two signed receipts make a conflict. The override still drops legs that are undelivered
   by then, because they could take the position of a lost promise. Their promises are now recorded, and so are paid
-  without a claim.
+  without a claim. Bug 262 makes an exception of the last entries, if later promises are known to be lost.
 - **Cost:** After an override, the operator may pay the penalties of a deposed leader's last promises, which nobody
   signed.
 - **Test:** `TestAnOverrideRecordsThePromisesThatTheSurvivingDisksHold`, which fails without the fix. The tester's

@@ -151,8 +151,8 @@ type Resigned struct{ Term, Decided uint64 }
 type WantPermit struct{ Term, Index uint64 }
 
 // Permit answers a WantPermit, and repeats its Term and Index. Earlier is at least the highest index that the sequencer
-// has permitted before, in any term.
-type Permit struct{ Term, Index, Earlier uint64 }
+// has permitted before, in any term. Decided is the index of the last entry that its book has decided.
+type Permit struct{ Term, Index, Earlier, Decided uint64 }
 
 // The following messages pass between gateways and sequencers.
 

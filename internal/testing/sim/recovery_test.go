@@ -233,6 +233,24 @@ func TestTheLeadStaysWhenTheLeadersOwnLoadDelaysTheGateways(t *testing.T) {
 	}
 }
 
+// The leader cannot tell this from the overload of the test above.
+func TestALeaderWhoseLinksFromTheGatewaysGrowSlowHandsOver(t *testing.T) {
+	s := newStory(t)
+	leader := s.sequencers[0]
+	for range 300 {
+		for _, gateway := range s.gateways {
+			gateway.links[leader.index].lag += 20
+		}
+		s.runFor(100)
+	}
+	knownbug.Expect(t, 263, func() error {
+		if s.leader(config.Sequencer) == leader.replica {
+			return errors.New("requests take 6 s to reach the leader, while two healthy sequencers stand by")
+		}
+		return nil
+	})
+}
+
 func TestTheLeadStaysWhenAGatewayDiesAndReturns(t *testing.T) {
 	s := newStory(t)
 	term := s.sequencers[0].log.Term()
@@ -636,16 +654,14 @@ func TestADiskOfALostHistoryIsNotElectedOverATrustedMajority(t *testing.T) {
 
 // overrideFromDeposedLeader loses a promise, and goes on from a deposed leader whose log ends with another attempt
 // at the same number. It returns an error if the record then holds a promise that conflicts with the lost one.
-func overrideFromDeposedLeader(t *testing.T, survivorRestarts bool) error {
+func overrideFromDeposedLeader(t *testing.T, afterThePromise func(story)) error {
 	s := newStory(t)
 	backup := s.backUp()
 	sequencers := s.nodesOf(config.Sequencer)
 	s.disconnect(sequencers, s.nodesOf(config.Settlement), 600)
 	s.disconnect(sequencers[:1], sequencers[1:], 600)
 	s.expect("request alice chains=(ferrow)", "promise 1,")
-	if survivorRestarts {
-		s.restartFrom(func() {})
-	}
+	afterThePromise(s)
 	for i, lost := range s.sequencers[1:] {
 		lost.kill(true)
 		backup[i+1]()
@@ -663,12 +679,59 @@ func overrideFromDeposedLeader(t *testing.T, survivorRestarts bool) error {
 }
 
 func TestAnOverrideMakesNoNewPromiseUnderALostNumber(t *testing.T) {
-	if err := overrideFromDeposedLeader(t, false); err != nil {
+	if err := overrideFromDeposedLeader(t, func(story) {}); err != nil {
 		t.Fatal(err)
 	}
 }
 
-// After its restart, the survivor must assume that it has signed the last entries of its log.
+// After its restart, only the chain can tell the survivor that it has not signed the last entries of its log.
 func TestAnOverrideRecordsNoPromiseThatWasNeverSigned(t *testing.T) {
-	knownbug.Expect(t, 262, func() error { return overrideFromDeposedLeader(t, true) })
+	if err := overrideFromDeposedLeader(t, func(s story) { s.restartFrom(func() {}) }); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestAnOverrideWithoutTheOnlyWitnessRecordsNoPromiseThatWasNeverSigned(t *testing.T) {
+	knownbug.Expect(t, 262, func() error {
+		return overrideFromDeposedLeader(t, func(s story) {
+			s.do("kill ferrow")
+			s.restartFrom(func() {})
+		})
+	})
+}
+
+// Only one sequencer still knows that the last entry was decided, and a chain says that a lost log went further. If
+// that sequencer takes part in the override, the promise stands. If not, it must not go on with a book of its own.
+func TestTheBooksAgreeAfterAnOverrideIfOnlyOneHadDecidedTheLastEntry(t *testing.T) {
+	for knowing := range 3 {
+		s := newStory(t)
+		s.scenario = disaster // A replica may stop itself, and then gets an empty disk.
+		s.disconnect(s.nodesOf(config.Sequencer), s.nodesOf(config.Settlement), 1000)
+		s.expect("request alice chains=(quay)", "promise 1,")
+		s.runFor(10)
+		for i, sequencer := range s.sequencers {
+			if i != knowing {
+				sequencer.kill(true)
+				sequencer.revive()
+			}
+		}
+		s.isolate(s.sequencers[2].node, 2000)
+		if knowing == 2 {
+			s.judge.forgetLog()
+		}
+		s.overrideFirst(2)
+		lost := &protocol.Testimony{HighestSequence: protocol.HighestSequence{Basis: protocol.Basis{Term: 100}}}
+		for range 2000 {
+			s.sequencers[0].core.Receive(s.sequencers[0].clock(), "sequencer-2", lost)
+			s.sequencers[1].core.Receive(s.sequencers[1].clock(), "sequencer-1", lost)
+			s.runFor(1)
+		}
+		s.runFor(10_000)
+		if knowing < 2 {
+			s.expect("verdict alice", "oracle-1: honored\noracle-2: honored")
+		}
+		if len(s.violations) > 0 {
+			t.Errorf("if only sequencer-%d knows of the promise: %v", knowing+1, s.violations)
+		}
+	}
 }
