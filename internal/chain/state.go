@@ -34,7 +34,7 @@ type State struct {
 	durable  promise.BlockNumber // the last block that is fsynced or final, and so may be posted
 	shown    promise.BlockNumber // the last block that settlement has accepted, and that clients may therefore see
 	sequence promise.Sequence    // the highest sequence number that the chain has received
-	basis    protocol.Basis      // the latest that came with legs
+	basis    protocol.Basis      // the latest that came with legs or a Ping
 	// needsRebuild marks a state that could not be restored. Only its final, sequence and basis are valid.
 	needsRebuild bool
 

@@ -87,6 +87,7 @@ func (s *Sequencer) pingChains() {
 			SuggestedGasPrice: s.openSlot(i).SuggestedGasPrice,
 			Skipped:           max(s.book.Fence, 1) - 1,
 			Behind:            s.mayLackSignedLegs(),
+			Basis:             s.refusalBasis,
 		}
 		c.nextPing++
 		c.unanswered = append(c.unanswered[max(0, len(c.unanswered)-historyLength):], ping{s.now, m.Final})
@@ -103,7 +104,7 @@ func (s *Sequencer) reportChainStatus(toAll bool) {
 		return
 	}
 	report := &protocol.ChainStatusReport{
-		Next: s.book.NextSequence, Gateways: s.reach.count(), StolenPercent: s.starvation.stolenPercent,
+		Next: s.book.NextSequence, Gateways: s.reach.quickGateways(), StolenPercent: s.starvation.stolenPercent,
 	}
 	for i := range s.chains {
 		report.Chains = append(report.Chains, s.chains[i].ownStatus(s.now))

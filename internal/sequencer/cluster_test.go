@@ -273,9 +273,10 @@ func (c *cluster) deliver(sent envelope) {
 		}
 	case *protocol.WantSettlementStatus:
 		answer(&protocol.SettlementStatus{
-			Height: 1,
-			Escrow: genesis.Ether(100),
-			Chains: make([]protocol.ChainFinality, len(g.Chains)),
+			AskedMs: m.SentMs,
+			Height:  1,
+			Escrow:  genesis.Ether(100),
+			Chains:  make([]protocol.ChainFinality, len(g.Chains)),
 		})
 	}
 	for _, r := range c.replicas {

@@ -263,6 +263,9 @@ func (s *Sequencer) decideEntry(held *heldEntry) {
 	if s.book.NextSequence > firstSequence {
 		s.basis = protocol.Basis(held.windowSource.at)
 	}
+	if len(held.Frames) > 0 && (held.windowSource != held || held.at.Term > s.refusalBasis.Term) {
+		s.refusalBasis = protocol.Basis(held.windowSource.at)
+	}
 	if isOwn {
 		serving.confirmPauses(len(held.Pauses))
 	}

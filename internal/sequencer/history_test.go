@@ -49,9 +49,10 @@ func TestImpossibleVoidPositionsDoNotReachTheBook(t *testing.T) {
 		block := c.propose()
 		c.run(100 * time.Millisecond)
 		status := &protocol.SettlementStatus{
-			Height: 2,
-			Escrow: genesis.Ether(100),
-			Chains: make([]protocol.ChainFinality, len(c.network.Genesis.Chains)),
+			AskedMs: uint64(c.now.UnixMilli()),
+			Height:  2,
+			Escrow:  genesis.Ether(100),
+			Chains:  make([]protocol.ChainFinality, len(c.network.Genesis.Chains)),
 		}
 		status.Chains[0].Final = block
 		status.Chains[0].Inclusions = []protocol.Inclusion{{Block: block, End: 2, Voids: voids}}

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"maps"
+	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 )
@@ -17,50 +18,107 @@ const (
 	// heartbeatsUntilHandOver is how long a follower must have reached more gateways than the leader: 150 ms. A gateway
 	// that starts or dies makes the counts differ for less than that. The sum of both waits is well within G18.
 	heartbeatsUntilHandOver = 6
-	// heartbeatsUntilLagging is the round trip above which a gateway does not count as reached: 1 s.
+	// heartbeatsUntilLagging is the round trip above which a link to a gateway is not quick: 1 s.
 	heartbeatsUntilLagging = 40
+	// heartbeatsUntilUseless is the round trip above which hardly a request is answered in time: 4 s.
+	heartbeatsUntilUseless = 160
+	// heartbeatsOfOverload is how long overload may keep a link useless: 5 s. Gateways send less when answers are slow,
+	// so a leader that is merely overloaded has caught up by then.
+	heartbeatsOfOverload = 200
 )
+
+// A linkSpeed is what the acknowledgements of a gateway say about its link.
+type linkSpeed uint8
+
+const (
+	quick   linkSpeed = iota
+	delayed           // slow, but perhaps only because this replica leads, and reads the gateway's frames first
+	lagging
+)
+
+// A gatewayLink is what a replica knows of a gateway that it hears.
+type gatewayLink struct {
+	speed    linkSpeed
+	heardAt  uint64 // the heartbeat of the gateway's last message
+	usefulAt uint64 // the last heartbeat at which the link was not known to be useless
+}
 
 // gatewayReach is what a replica knows of the gateways that it and its peers reach.
 type gatewayReach struct {
-	heartbeat uint64            // counts the heartbeat intervals
-	heardAt   map[string]uint64 // for each gateway that is heard, the heartbeat of its last message
-	lagging   map[string]bool   // those in heardAt whose link is too slow
-	ofPeers   []reachReport     // in the order of Sequencer.peers
-	behindFor int               // the consecutive heartbeats at which a peer reached more gateways
+	heartbeat uint64 // counts the heartbeat intervals
+	links     map[string]*gatewayLink
+	ofPeers   []reachReport // in the order of Sequencer.peers
+	behindFor int           // the consecutive heartbeats at which a peer reached more gateways
 }
 
-// A reachReport is the number of gateways that a peer reaches, and the heartbeat at which the peer said so.
-type reachReport struct{ gateways, at uint64 }
+// A reachReport names the gateways to which a peer has quick links, and the heartbeat at which the peer said so.
+type reachReport struct {
+	gateways []string
+	at       uint64
+}
 
-func (r *gatewayReach) hear(gateway string) { r.heardAt[gateway] = r.heartbeat }
+func (r *gatewayReach) hear(gateway string) *gatewayLink {
+	if r.links[gateway] == nil {
+		r.links[gateway] = &gatewayLink{usefulAt: r.heartbeat}
+	}
+	link := r.links[gateway]
+	link.heardAt = r.heartbeat
+	return link
+}
 
 // hearAck also judges the link by the round trip. An overloaded leader gets its acknowledgements late too, behind the
-// frames, and must keep the lead (G16). So only a follower's heartbeat can show that a link lags.
+// frames, and must keep the lead (G16). So a leader's heartbeats show a lag only if it is too great for overload.
 func (r *gatewayReach) hearAck(gateway string, ack *protocol.HeartbeatAck) {
-	r.hear(gateway)
-	if r.heartbeat-ack.Interval <= heartbeatsUntilLagging {
-		delete(r.lagging, gateway)
-	} else if !ack.Leading {
-		r.lagging[gateway] = true
+	link := r.hear(gateway)
+	roundTrip := r.heartbeat - ack.Interval
+	if roundTrip <= heartbeatsUntilUseless {
+		link.usefulAt = r.heartbeat
+	}
+	switch {
+	case roundTrip <= heartbeatsUntilLagging:
+		link.speed = quick
+	case !ack.Leading || r.heartbeat-link.usefulAt > heartbeatsOfOverload:
+		link.speed = lagging
+	default:
+		link.speed = max(link.speed, delayed)
 	}
 }
 
-func (r *gatewayReach) keepReport(peer int, gateways uint64) {
+func (r *gatewayReach) keepReport(peer int, gateways []string) {
 	r.ofPeers[peer] = reachReport{gateways, r.heartbeat}
 }
 
-// count returns the number of gateways that this replica reaches.
-func (r *gatewayReach) count() uint64 { return uint64(len(r.heardAt) - len(r.lagging)) }
+// quickGateways returns the gateways to which this replica has quick links, sorted by name.
+func (r *gatewayReach) quickGateways() (gateways []string) {
+	for gateway, link := range r.links {
+		if link.speed == quick {
+			gateways = append(gateways, gateway)
+		}
+	}
+	slices.Sort(gateways)
+	return gateways
+}
+
+// advantageOf returns how many more gateways a peer reaches than this replica. A delayed link counts only if the
+// peer's is quick, because otherwise it is the gateway that is slow, and it is of no use to either.
+func (r *gatewayReach) advantageOf(peer int) int {
+	ofPeer := r.ofPeers[peer].gateways
+	advantage := len(ofPeer)
+	for gateway, link := range r.links {
+		if link.speed == quick || (link.speed == delayed && slices.Contains(ofPeer, gateway)) {
+			advantage--
+		}
+	}
+	return advantage
+}
 
 // advance begins the next heartbeat interval, and returns the peers that have long reached more gateways.
 func (r *gatewayReach) advance() (better []int) {
 	r.heartbeat++
 	isOld := func(at uint64) bool { return r.heartbeat-at > heartbeatsUntilUnreached }
-	maps.DeleteFunc(r.lagging, func(gateway string, _ bool) bool { return isOld(r.heardAt[gateway]) })
-	maps.DeleteFunc(r.heardAt, func(_ string, at uint64) bool { return isOld(at) })
+	maps.DeleteFunc(r.links, func(_ string, link *gatewayLink) bool { return isOld(link.heardAt) })
 	for peer, report := range r.ofPeers {
-		if !isOld(report.at) && report.gateways > r.count() {
+		if !isOld(report.at) && r.advantageOf(peer) > 0 {
 			better = append(better, peer)
 		}
 	}

@@ -74,7 +74,10 @@ type Sequencer struct {
 	progress []progress // where the book stood at each recent heartbeat, oldest first
 
 	settlement   *protocol.SettlementStatus // the newest settlement status, or nil before the first
-	settlementAt time.Time                  // when the height of that status was first seen
+	heightSeenAt time.Time                  // when the height of that status was first seen
+	// settlementAt is heightSeenAt, or the time of the latest question that was answered if that is earlier. An answer
+	// that was long on its way says nothing of the blocks since the question.
+	settlementAt time.Time
 	// directStatusAt is when this replica asked for the last status that it kept from settlement's leader itself.
 	directStatusAt time.Time
 	// awaited is a promise that the book held at some settlement height. It shows how long statements wait.
@@ -91,6 +94,9 @@ type Sequencer struct {
 	leaderDecided protocol.Decided // the newest that the leader has sent
 	// basis is the entry whose block windows the book's last promise got, or else that of the restored checkpoint.
 	basis protocol.Basis
+	// refusalBasis is the last entry that placed decided requests anew, or had the first requests of its term. A log that
+	// ends before it may hold requests that were refused, and would promise them.
+	refusalBasis protocol.Basis
 	// diverged is set once the book differs from the leader's. Until the node has stopped, that book is neither saved
 	// nor streamed to the chains.
 	diverged bool
@@ -137,7 +143,7 @@ func New(network *config.Network, name string, seed uint64, host Host, logger *s
 		peers:             slices.DeleteFunc(network.Names(config.Sequencer), isSelf),
 	}
 	s.witnesses.answeredAt = make([]time.Time, len(network.Genesis.Chains)+1)
-	s.reach = gatewayReach{heardAt: map[string]uint64{}, lagging: map[string]bool{}}
+	s.reach = gatewayReach{links: map[string]*gatewayLink{}}
 	s.reach.ofPeers = make([]reachReport, len(s.peers))
 	s.starvation.ofPeers = map[string]uint64{}
 	firstPing := seed >> 1 // The top bit is clear, so ping IDs never overflow.
@@ -241,7 +247,7 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 		s.handleSettlementStatus(m)
 	case *protocol.RelayedSettlementStatus:
 		if slices.Contains(s.peers, from) {
-			s.keepSettlementStatus(m.Status)
+			s.keepSettlementStatus(m.Status, now.Add(-time.Duration(m.AgeMs)*time.Millisecond))
 		} else {
 			s.shareSettlementStatus(m.Status)
 		}

@@ -85,8 +85,9 @@ func newRig(t *testing.T) *rig {
 		r.Receive(r.now, chain.name, &protocol.HighestSequence{})
 	}
 	r.Receive(r.now, "settlement", &protocol.SettlementStatus{
-		Escrow: new(uint256.Int),
-		Chains: make([]protocol.ChainFinality, len(r.chains)),
+		AskedMs: uint64(r.now.UnixMilli()),
+		Escrow:  new(uint256.Int),
+		Chains:  make([]protocol.ChainFinality, len(r.chains)),
 	})
 	r.run(2 * silentChainWait)
 	if !r.Serving() {
@@ -306,9 +307,10 @@ func TestABurstClosesTheBlockEarlier(t *testing.T) {
 	r := newRig(t)
 	r.network.Tuning.ChainLegsPerSecond = 1
 	r.Receive(r.now, "settlement", &protocol.SettlementStatus{
-		Height: 1,
-		Escrow: genesis.Ether(1),
-		Chains: make([]protocol.ChainFinality, len(r.chains)),
+		AskedMs: uint64(r.now.UnixMilli()),
+		Height:  1,
+		Escrow:  genesis.Ether(1),
+		Chains:  make([]protocol.ChainFinality, len(r.chains)),
 	})
 	r.answerPings()
 	open := r.blockWindow(0, 0).First
@@ -375,7 +377,8 @@ func TestNothingIsSoldWhileSettlementMakesBlocksWithoutTheStatements(t *testing.
 		for range count {
 			height++
 			r.Receive(r.now, "settlement", &protocol.SettlementStatus{
-				Height: height, Accepted: accepted,
+				AskedMs: uint64(r.now.UnixMilli()),
+				Height:  height, Accepted: accepted,
 				Escrow: genesis.Ether(1), Chains: make([]protocol.ChainFinality, len(r.chains)),
 			})
 		}

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -47,22 +48,24 @@ func (s *Sequencer) handleSettlementStatus(status *protocol.SettlementStatus) {
 	}
 }
 
-// shareSettlementStatus keeps a settlement member's answer. A status of a new height is relayed to the other replicas,
+// shareSettlementStatus keeps a settlement member's answer. A status that has news is relayed to the other replicas,
 // so the leader needs no connection to settlement (G20).
 func (s *Sequencer) shareSettlementStatus(status *protocol.SettlementStatus) {
 	highest := protocol.HighestSequence{Sequence: max(status.Accepted, status.Recorded), Basis: status.Basis}
 	s.handleWitnessAnswer(len(s.chains), highest)
-	isNewHeight := s.keepSettlementStatus(status)
-	if !isNewHeight {
+	askedAt := status.AskedAt(s.now)
+	hasNews := s.keepSettlementStatus(status, askedAt)
+	if !hasNews {
 		return
 	}
 	for _, peer := range s.peers {
-		s.host.Send(peer, &protocol.RelayedSettlementStatus{Status: status})
+		s.host.Send(peer, &protocol.RelayedSettlementStatus{Status: status, AgeMs: millis(s.now.Sub(askedAt))})
 	}
 }
 
-// keepSettlementStatus keeps a status if this book can use the status, and reports whether its height is new.
-func (s *Sequencer) keepSettlementStatus(status *protocol.SettlementStatus) (isNewHeight bool) {
+// keepSettlementStatus keeps a status if this book can use the status, and reports whether its height is new, or
+// more recent than was known.
+func (s *Sequencer) keepSettlementStatus(status *protocol.SettlementStatus, askedAt time.Time) (hasNews bool) {
 	isOlder := s.settlement != nil && status.Height < s.settlement.Height
 	if isOlder || len(status.Chains) != len(s.chains) || !hasValidVoids(status) {
 		return false
@@ -72,16 +75,18 @@ func (s *Sequencer) keepSettlementStatus(status *protocol.SettlementStatus) (isN
 			return false // The status was made for a book that is ahead, and omits inclusions that this book needs.
 		}
 	}
-	isNewHeight = s.settlement == nil || status.Height > s.settlement.Height
-	if isNewHeight {
-		s.settlementAt = s.now
+	if s.settlement == nil || status.Height > s.settlement.Height {
+		s.heightSeenAt, hasNews = s.now, true
+	}
+	if at := slices.MinFunc([]time.Time{askedAt, s.heightSeenAt}, time.Time.Compare); at.After(s.settlementAt) {
+		s.settlementAt, hasNews = at, true
 	}
 	s.settlement = status
 	s.Replica.RaiseWatermark(uint64(max(status.Accepted, status.Recorded)))
 	if !s.awaitsStatement() {
 		s.awaited = awaitedStatement{sequence: s.book.LastStatement(), since: status.Height}
 	}
-	return isNewHeight
+	return hasNews
 }
 
 // hasValidVoids reports whether the void positions of each block ascend, and lie within the block. The book relies on

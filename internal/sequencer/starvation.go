@@ -69,7 +69,7 @@ func (s *Sequencer) handOverIfStarved(times processorTimes) {
 		return
 	}
 	for _, peer := range better {
-		reachesGateways := s.reach.ofPeers[slices.Index(s.peers, peer)].gateways >= s.reach.count()
+		reachesGateways := s.reach.advantageOf(slices.Index(s.peers, peer)) >= 0
 		if reachesGateways && s.Replica.HandOver(peer) == nil {
 			s.starvation.worseFor = 0
 			s.logger.Warn("handing over: this machine's host withholds processor time",

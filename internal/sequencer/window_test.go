@@ -32,9 +32,10 @@ func TestASmallSilenceLimitDoesNotStopProposals(t *testing.T) {
 func TestNoChainIsAcceptingWhileTheLogStalls(t *testing.T) {
 	r := newRig(t)
 	r.Receive(r.now, "settlement", &protocol.SettlementStatus{
-		Height: 1,
-		Escrow: genesis.Ether(1),
-		Chains: make([]protocol.ChainFinality, len(r.chains)),
+		AskedMs: uint64(r.now.UnixMilli()),
+		Height:  1,
+		Escrow:  genesis.Ether(1),
+		Chains:  make([]protocol.ChainFinality, len(r.chains)),
 	})
 	r.run(time.Second)
 	r.submit("a", 1, 1, 0, 1)
@@ -145,5 +146,26 @@ func TestHeldRequestsAreNotPromisedAgainstEscrowThatLeftDuringAStall(t *testing.
 	c.run(time.Second)
 	if got := c.parts[0].Decisions.List[0].Refusal; got != refusal.Unavailable {
 		t.Errorf("with an empty escrow, the held request got the refusal %q", got)
+	}
+}
+
+func TestADeadlineAllowsForTheTimeThatAStatusWasOnItsWay(t *testing.T) {
+	c := newCluster(t)
+	c.loses = func(sent envelope) bool {
+		_, isStatus := sent.message.(*protocol.SettlementStatus)
+		return isStatus
+	}
+	c.run(11 * time.Second)
+	asker := c.leader()
+	before := asker.blockWindow(0, 0).SealHeight
+	late := *asker.settlement
+	late.Height++
+	late.AskedMs = uint64(asker.settlementAt.Add(time.Second).UnixMilli())
+	asker.Receive(c.now, "settlement", &late)
+	c.step()
+	for _, r := range c.replicas {
+		if got := r.blockWindow(0, 0).SealHeight; got+1 < before || got > before+1 {
+			t.Errorf("%s expects the seal at height %d, want about %d", r.name, got, before)
+		}
 	}
 }

@@ -275,6 +275,8 @@ type Ping struct {
 	Skipped promise.Sequence
 	// Behind is set while CommitCursor may leave out legs whose receipts were signed, as after a restart.
 	Behind bool
+	// Basis is that of the requests that an older log might decide otherwise. Refusals bring no legs to carry it.
+	Basis Basis
 }
 
 // WantHighestSequence asks a chain for a HighestSequence. Sequencers that may all have lost promises send it before
@@ -284,7 +286,7 @@ type WantHighestSequence struct{}
 // HighestSequence says how far the promises go that a witness has received.
 type HighestSequence struct {
 	Sequence promise.Sequence // as in Pong
-	Basis    Basis            // the latest that came with a promise
+	Basis    Basis            // the latest that came with a promise or a Ping
 }
 
 // Pong answers a Ping, and all earlier Pings of the same sequencer.
@@ -330,8 +332,8 @@ type Legs struct {
 type ChainStatusReport struct {
 	Next   promise.Sequence // the sequence number that the sender's book has reached
 	Chains []ChainStatus
-	// Gateways is the number of gateways that answer the sender's heartbeats.
-	Gateways uint64
+	// Gateways names the gateways that answer the sender's heartbeats quickly.
+	Gateways []string
 	// StolenPercent is how much of the processor time that the sender's machine wanted was withheld by its host.
 	StolenPercent uint64
 }
@@ -477,6 +479,9 @@ func (s SettlementStatus) ForBook() *SettlementStatus {
 // settlement (G20). It is also how a follower of settlement passes on its leader's status; see Relay.
 type RelayedSettlementStatus struct {
 	Status *SettlementStatus
+	// AgeMs is how long ago the relaying sequencer asked for the status. The receiver cannot tell from AskedMs, which is
+	// by another clock.
+	AgeMs uint64
 }
 
 // MaxInclusions is how many of a chain's newest non-empty blocks a SettlementStatus can describe. The sequencers never

@@ -127,6 +127,28 @@ func TestABackupThatWouldGiveTheLastNumbersToOtherBlocksDoesNotServe(t *testing.
 	}
 }
 
+// The request is placed anew while its chain is down, and so is refused.
+func TestABackupThatWouldPromiseARefusedRequestDoesNotServe(t *testing.T) {
+	s := newStory(t)
+	sequencers := s.nodesOf(config.Sequencer)
+	for _, follower := range sequencers[1:] {
+		s.stallDisk(follower, 1600)
+	}
+	s.do("send alice chains=(ferrow)")
+	s.runFor(100)
+	s.stallDisk(sequencers[0], 1500)
+	backup := s.backUp()
+	s.do("kill ferrow")
+	s.expect("answer alice", "refused")
+	s.do("restart ferrow")
+	s.runFor(2000)
+	s.restartFrom(backup...)
+	s.runFor(6000)
+	if leader := s.leader(config.Sequencer); leader != nil {
+		t.Fatalf("%s leads", leader.Name)
+	}
+}
+
 func TestANewerDiskThatIsPutBackAfterARestoreWins(t *testing.T) {
 	for name, othersRestart := range map[string]bool{"while the others run": false, "with all restarted": true} {
 		t.Run(name, func(t *testing.T) {
@@ -233,7 +255,6 @@ func TestTheLeadStaysWhenTheLeadersOwnLoadDelaysTheGateways(t *testing.T) {
 	}
 }
 
-// The leader cannot tell this from the overload of the test above.
 func TestALeaderWhoseLinksFromTheGatewaysGrowSlowHandsOver(t *testing.T) {
 	s := newStory(t)
 	leader := s.sequencers[0]
@@ -243,12 +264,40 @@ func TestALeaderWhoseLinksFromTheGatewaysGrowSlowHandsOver(t *testing.T) {
 		}
 		s.runFor(100)
 	}
-	knownbug.Expect(t, 263, func() error {
-		if s.leader(config.Sequencer) == leader.replica {
-			return errors.New("requests take 6 s to reach the leader, while two healthy sequencers stand by")
-		}
-		return nil
-	})
+	s.runFor(1000)
+	if s.leader(config.Sequencer) == leader.replica {
+		t.Error("requests take 6 s to reach the leader, while two healthy sequencers stand by")
+	}
+}
+
+// newStoryWithALaggingGateway returns a story in which the last gateway has long lagged to every sequencer.
+func newStoryWithALaggingGateway(t *testing.T) story {
+	s := newStory(t)
+	for _, sequencer := range s.sequencers {
+		s.gateways[len(s.gateways)-1].links[sequencer.index].lag = 3000
+	}
+	s.runFor(5000)
+	return s
+}
+
+func TestALaggingGatewayDoesNotMakeUpForOneThatTheLeaderHasLost(t *testing.T) {
+	s := newStoryWithALaggingGateway(t)
+	leader := s.leader(config.Sequencer)
+	s.disconnect([]*node{leader.node}, []*node{s.gateways[0].node}, 5000)
+	s.runFor(500)
+	if s.leader(config.Sequencer) == leader {
+		t.Error("the leader keeps the lead without the healthy gateway")
+	}
+}
+
+func TestALaggingGatewayUndoesNoHandOver(t *testing.T) {
+	s := newStoryWithALaggingGateway(t)
+	leader, successor := s.sequencers[0], s.sequencers[1]
+	leader.after(1, func() { _ = leader.log.HandOver(successor.Name) })
+	s.runFor(1000)
+	if s.leader(config.Sequencer) != successor.replica {
+		t.Error("the hand-over did not last")
+	}
 }
 
 func TestTheLeadStaysWhenAGatewayDiesAndReturns(t *testing.T) {
