@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 282 bugs, 243 are fixed, 30 are partly fixed and 9 are open. The README's [known
+Of 288 bugs, 250 are fixed, 29 are partly fixed and 9 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -272,7 +272,7 @@ issues](../../README.md#known-issues) say what remains.
 | 260 | [The dashboard calls a retired key's genuine receipt invalid](260-dashboard-rejects-retired-key.md) | fixed |
 | 261 | [A burst from many accounts makes the TypeScript SDK time out its own calls](261-typescript-burst-of-many-accounts.md) | fixed |
 | 262 | [An override can record a promise that was never made, under the number of a lost one](262-override-records-a-promise-never-made.md) | partly fixed |
-| 263 | [A leader whose link from the gateways lags keeps the lead, and no request is answered](263-leader-with-lagging-gateways-keeps-lead.md) | partly fixed |
+| 263 | [A leader whose link from the gateways lags keeps the lead, and no request is answered](263-leader-with-lagging-gateways-keeps-lead.md) | fixed |
 | 264 | [While its chain is paused, the resend of a payment that is in a block is reported as refused](264-landed-resend-not-already-known.md) | fixed |
 | 265 | [Lowering `retain_mib` makes every settlement member erase nearly its whole record](265-lowered-retain-erases-too-much.md) | fixed |
 | 266 | [Setting `retain_mib` to the largest number erases all history](266-huge-retain-erases-history.md) | fixed |
@@ -292,3 +292,9 @@ issues](../../README.md#known-issues) say what remains.
 | 280 | [Restarted sequencers wait for a long dead chain, if they had restarted once soon after it died](280-restart-waits-for-long-dead-chain.md) | fixed |
 | 281 | [After a pause, a gateway executes the old requests of a client that closed its WebSocket politely](281-backlog-after-polite-close.md) | fixed |
 | 282 | [`eth_getTransactionByHash` gives up early for a client that has closed its sending side](282-half-closed-lookup-gives-up.md) | fixed |
+| 283 | [While one gateway lags, a leader that loses the healthy one keeps the lead](283-lagging-gateway-pins-the-leader.md) | fixed |
+| 284 | [While one gateway lags, the lead goes straight back after a hand-over](284-lagging-gateway-undoes-hand-over.md) | fixed |
+| 285 | [A leader whose links from the gateways lag keeps the lead, unless it was a follower when the lag began](285-leader-keeps-lead-after-shared-lag.md) | fixed |
+| 286 | [If settlement's answers arrive late, promises get short deadlines](286-lagging-status-shortens-deadlines.md) | fixed |
+| 287 | [Sequencers restored from a backup make promises of requests that they had refused](287-restore-promises-refused-requests.md) | fixed |
+| 288 | [A leader that hears its followers later and later keeps the lead](288-deaf-leader-with-growing-lag.md) | fixed |

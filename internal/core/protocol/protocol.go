@@ -97,11 +97,15 @@ type Raft struct {
 	Leading       bool   // the sender leads; Raft itself does not announce that a leader steps down
 	Voting        bool   // a vote of the sender waits for the sender's disk
 	Unheard       bool   // the sender has had no message from the receiver for several election timeouts
+	WellLinked    bool   // the sender has quick round trips to a majority
 
 	Term, Commit              uint64 // the sender's term and commit index
 	DurableIndex, DurableTerm uint64 // the last entry on the sender's disk
 	Installed                 uint64 // the index of the last checkpoint that the sender got from a peer
 	Watermark                 uint64 // see raftlog.Replica.Watermark
+
+	// Beat counts the sender's heartbeat intervals. Echo is the last Beat that the sender got from ToIncarnation.
+	Beat, Echo uint64
 
 	Message []byte  // the encoded raft message; empty if only the fields above are sent
 	Entries []Entry // Message's entries, kept apart so that the sender's event loop need not copy them

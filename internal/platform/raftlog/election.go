@@ -3,6 +3,7 @@ package raftlog
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -35,6 +36,9 @@ const (
 	// heartbeatsUntilDeaf is the number of heartbeat intervals after which a leader that hears no majority steps down.
 	// With the default timeout that is 300 ms, which leaves time for an election within the 500 ms of G18.
 	heartbeatsUntilDeaf = 25
+	// heartbeatsUntilLagging is the round trip to a majority at which a leader makes way for one with quick links. With
+	// the default timeout that is 600 ms. At 900 ms, a commit and a permit take longer than any window allows.
+	heartbeatsUntilLagging = 50
 )
 
 // timers is the state of a replica's heartbeat and election timers.
@@ -145,7 +149,7 @@ func (r *Replica) onHeartbeatInterval(s raft.BasicStatus) {
 		return
 	}
 	r.raft.Tick()
-	if !r.hearsMajority() {
+	if !r.hearsMajorityWithin(math.MaxUint64) || r.lagsBehindAnother() {
 		r.stepDown()
 		return
 	}
@@ -162,19 +166,33 @@ func (r *Replica) onHeartbeatInterval(s raft.BasicStatus) {
 	}
 }
 
-// hearsMajority reports whether a majority of the replicas, this one included, has been heard from lately.
-func (r *Replica) hearsMajority() bool {
+// hears reports whether a peer has been heard from lately.
+func (r *Replica) hears(p *peer) bool {
+	return p.silence < heartbeatsUntilDeaf*r.ElectionTimeout/heartbeatsPerElection
+}
+
+// hearsMajorityWithin reports whether a majority of the replicas, this one included, has been heard from lately, with
+// round trips of at most that many heartbeat intervals.
+func (r *Replica) hearsMajorityWithin(roundTrip uint64) bool {
 	heard := 0
 	for i := range r.peers {
-		if uint64(i+1) == r.id || r.peers[i].silence < heartbeatsUntilDeaf*r.ElectionTimeout/heartbeatsPerElection {
+		if p := &r.peers[i]; uint64(i+1) == r.id || (r.hears(p) && p.roundTrip <= roundTrip) {
 			heard++
 		}
 	}
 	return heard >= r.Majority()
 }
 
-// stepDown ends the term of a leader that hears no majority. Followers that still hear the leader would not campaign.
-// Raft has no call for this, so raft is ticked through the two checks of the quorum that it needs to notice by itself.
+// lagsBehindAnother reports whether this replica's links lag, while a peer that could lead has quick ones. If all links
+// are slow, an election would not help, and might never end.
+func (r *Replica) lagsBehindAnother() bool {
+	isBetter := func(p peer) bool { return r.hears(&p) && p.canLead && p.wellLinked }
+	return !r.hearsMajorityWithin(heartbeatsUntilLagging) && slices.ContainsFunc(r.peers, isBetter)
+}
+
+// stepDown ends the term of a leader that hears no majority in time. Followers that still hear the leader would not
+// campaign. Raft has no call for this, so raft is ticked through the two checks of the quorum that it needs to notice
+// by itself.
 func (r *Replica) stepDown() {
 	for range 2 * quorumCheckTicks {
 		if r.raft.BasicStatus().RaftState == raft.StateLeader {

@@ -200,6 +200,7 @@ func (r *Replica) sendEnvelope(to, toIncarnation uint64, message []byte, entries
 		Incarnation: r.incarnation, ToIncarnation: toIncarnation, Suspect: !r.trusted, ForceTrusted: r.forceTrusted,
 		CanLead: r.canLead(), Leading: s.RaftState == raft.StateLeader,
 		Voting: r.unsyncedVotes > 0, Unheard: r.isLost(r.peer(to).silence),
+		WellLinked: r.hearsMajorityWithin(heartbeatsPerElection), Beat: uint64(r.heartbeats), Echo: r.peer(to).beat,
 		Term: s.GetTerm(), Commit: s.GetCommit(),
 		DurableIndex: durable.Index, DurableTerm: durable.Term, Installed: r.installed, Watermark: r.watermark,
 		Message: message, Entries: entries,

@@ -270,6 +270,28 @@ func TestALeaderWhoseLinksFromTheGatewaysGrowSlowHandsOver(t *testing.T) {
 	}
 }
 
+func TestALeaderThatHearsItsFollowersLaterAndLaterIsReplacedIfOthersDoBetter(t *testing.T) {
+	for slowListeners, wantsElection := range map[int]bool{1: true, 3: false} {
+		s := newStory(t)
+		leader := s.sequencers[0]
+		term := leader.log.Term()
+		for range 50 {
+			for _, listener := range s.sequencers[:slowListeners] {
+				for _, sender := range s.sequencers {
+					sender.links[listener.index].lag += 20
+				}
+			}
+			s.runFor(100)
+		}
+		if isReplaced := s.sequencers[1].log.Term() > term; isReplaced != wantsElection {
+			t.Errorf("with %d replicas that hear the others late, there is an election: %t", slowListeners, isReplaced)
+		}
+		if wantsElection {
+			s.expect("request alice chains=(ferrow)", "promise 1,")
+		}
+	}
+}
+
 // newStoryWithALaggingGateway returns a story in which the last gateway has long lagged to every sequencer.
 func newStoryWithALaggingGateway(t *testing.T) story {
 	s := newStory(t)
