@@ -13,6 +13,7 @@ import (
 type gatewayStatus struct {
 	Unreachable     []string
 	BadCertificates bool
+	BadSettings     bool
 }
 
 // awaitStatus waits until the gateway's /status is as wanted.
@@ -46,4 +47,11 @@ func TestTheStatusSaysThatAMissingTLSKeyWouldStopARestart(t *testing.T) {
 	s.awaitStatus(func(got gatewayStatus) bool { return !got.BadCertificates })
 	must(0, os.Remove(filepath.Join(s.Dir, "keys", "gateway-1.key")))
 	s.awaitStatus(func(got gatewayStatus) bool { return got.BadCertificates })
+}
+
+func TestTheStatusSaysThatAnInvalidSettingWouldStopARestart(t *testing.T) {
+	s := newTestNetwork(t)
+	s.awaitStatus(func(got gatewayStatus) bool { return !got.BadSettings })
+	must(0, os.WriteFile(filepath.Join(s.Dir, "network.toml"), []byte("[tuning]\nretain_for = '30d'\n"), 0o644))
+	s.awaitStatus(func(got gatewayStatus) bool { return got.BadSettings })
 }

@@ -9,7 +9,7 @@
 - **Fix:** A client works on 64 batches of requests at once, and on 32 claims and reads of verdicts. The others wait for
   their turn, and their timeouts start only then.
 - **Cost:** In an outage, or behind 64 slow signers, the calls that wait for a turn take longer than ten seconds, as
-  those in one account's queue already did. A waiting `waitForVerdict` sees its abort signal only at its turn. A client
-  makes about 32 claims in each settlement block.
+  those in one account's queue already did. A waiting `waitForVerdict` sees its abort signal only at its turn. The turns
+  held up claims, and promises behind a halted chain, until bugs 289 and 290 were fixed.
 - **Test:** "a burst from many accounts takes turns" and "a burst of reads of verdicts takes turns" in the SDK, which
   fail without the fix. The tester's script now passes.

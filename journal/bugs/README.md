@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 288 bugs, 250 are fixed, 29 are partly fixed and 9 are open. The README's [known
+Of 293 bugs, 255 are fixed, 29 are partly fixed and 9 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -298,3 +298,8 @@ issues](../../README.md#known-issues) say what remains.
 | 286 | [If settlement's answers arrive late, promises get short deadlines](286-lagging-status-shortens-deadlines.md) | fixed |
 | 287 | [Sequencers restored from a backup make promises of requests that they had refused](287-restore-promises-refused-requests.md) | fixed |
 | 288 | [A leader that hears its followers later and later keeps the lead](288-deaf-leader-with-growing-lag.md) | fixed |
+| 289 | [The TypeScript SDK's claims wait for their turn until the claim window has closed](289-typescript-claims-wait-past-their-window.md) | fixed |
+| 290 | [In the TypeScript SDK, look-ups on a halted chain hold up promises on other chains](290-typescript-halted-chain-holds-all-turns.md) | fixed |
+| 291 | [A cancelled call sends the Go client's other calls back to a silent gateway](291-cancelled-call-returns-to-dead-gateway.md) | fixed |
+| 292 | [`keelhaul status` is green although a host's settings would fail at the next restart](292-status-misses-unloadable-settings.md) | fixed |
+| 293 | [Lowering `retain_for` erases old blocks and frees none of their space](293-lowering-retain-for-frees-nothing.md) | fixed |

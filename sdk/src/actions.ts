@@ -35,8 +35,8 @@ export type KeelhaulConfig = {
  * The methods of `client.keelhaul`. Every receipt that they return has been verified offline, and every failure of a
  * call is a `KeelhaulError`. When a gateway fails, stays silent or cannot tell the outcome, the same call goes to the
  * next gateway, for up to ten seconds. Of the calls of `promise` and `getReceipt`, and the batches of `send`, 64 are
- * under way at once, and so are 32 claims and reads of verdicts. The others wait for their turn, and their ten seconds
- * start then.
+ * under way at once, and so are 32 reads of verdicts or batches of claims. The others wait for their turn, and their
+ * ten seconds start then.
  */
 export type KeelhaulActions = {
   /**
@@ -103,9 +103,9 @@ export function keelhaulActions(config: KeelhaulConfig = {}) {
   return (client: Pick<Client, 'account' | 'transport'>): { keelhaul: KeelhaulActions } => {
     const pool = new EndpointPool(config.gateways ?? [gatewayOf(client.transport.url)])
     const record = new SettlementRecord(config.settlement ? new EndpointPool(config.settlement) : pool)
-    const gateways = new Gateways(pool, record)
-    const fees = new Fees(gateways)
     const turns = new Turns(maxBatches)
+    const gateways = new Gateways(pool, record, turns)
+    const fees = new Fees(gateways)
     const pipelines = new Map<Address, Pipeline>()
     const keelhaul: KeelhaulActions = {
       getNetwork: () => gateways.network(),

@@ -3,6 +3,7 @@ import { callTimeoutMs, type EndpointPool, type Outcome, RpcCall } from './endpo
 import { asKeelhaulError, InvalidReceiptError, isReason, KeelhaulError, MayExpireError } from './errors.js'
 import { type Network, parseNetwork, parseSlot, type Slot } from './network.js'
 import { parseQuantity, parseReceipt, type Receipt, requestId as requestIdOf, type Wire } from './receipt.js'
+import { Turns } from './pacing.js'
 import type { SettlementRecord } from './record.js'
 import { explainSpentNonce, UnresolvedRequests } from './unresolved.js'
 import { type CurrentNetwork, checkNewReceipt, checkSignerLasts, type Request, verifyReceipt } from './verify.js'
@@ -12,6 +13,11 @@ import { type CurrentNetwork, checkNewReceipt, checkSignerLasts, type Request, v
  * those 30 s, a gateway's copy of the list may use up 10 s, this limit 10 s, and the call that follows 10 s.
  */
 const networkTtlMs = 10_000
+/**
+ * How many of the client's turns may go to looking transactions up on their chains. The others stay free, so that a
+ * halted chain holds up no promise on another.
+ */
+const maxLookups = 32
 
 /** Asks the gateways for receipts, and checks every receipt before returning it. */
 export class Gateways {
@@ -19,10 +25,12 @@ export class Gateways {
   private fetchedMs = 0
   private pendingRefresh?: Promise<CurrentNetwork>
   private readonly unresolved = new UnresolvedRequests()
+  private readonly lookupTurns = new Turns(maxLookups)
 
   constructor(
     private readonly pool: EndpointPool,
     private readonly record: SettlementRecord,
+    private readonly turns: Turns,
   ) {}
 
   /**
@@ -39,7 +47,7 @@ export class Gateways {
 
   /**
    * Sends the requests in order, as one JSON-RPC batch, and returns a receipt or an error for each. `areNew` says that
-   * their transactions have never been sent before.
+   * their transactions have never been sent before. The caller must hold one of the turns.
    */
   async promiseAll(requests: Request[], { areNew = false } = {}): Promise<Outcome<Receipt>[]> {
     const check = this.checker()
@@ -64,18 +72,28 @@ export class Gateways {
     }
     const sentMs = Date.now()
     await this.pool.batch({ name: 'keelhaul_promise', writes: true, mayRunLate: true }, calls)
-    const lookups = { pool: this.pool, network: this.known as Network, endMs: Date.now() + callTimeoutMs }
-    for (const [i, call] of calls.entries()) {
-      const request = requests[i] as Request
-      const { error } = call.outcome
-      if (!error) continue
-      const firstSentMs = this.unresolved.firstSentMs(request) ?? (areNew ? sentMs : 0)
-      if (isReason(error, 'nonce_too_low') && (call.mayHaveRun || !areNew))
-        call.outcome = { error: await explainSpentNonce(lookups, request.txs, error, call.mayHaveRun, firstSentMs) }
-      if (isReason(call.outcome.error, 'outcome_unknown')) this.unresolved.add(request, firstSentMs)
-      if (call.outcome.error) Object.assign(call.outcome.error, { txs: request.txs })
+    const needsLookup = (call: RpcCall<Receipt>) =>
+      isReason(call.outcome.error, 'nonce_too_low') && (call.mayHaveRun || !areNew)
+    const explainErrors = async () => {
+      const lookups = { pool: this.pool, network: this.known as Network, endMs: Date.now() + callTimeoutMs }
+      for (const [i, call] of calls.entries()) {
+        const request = requests[i] as Request
+        const error = call.outcome.error as KeelhaulError | undefined
+        if (!error) continue
+        const firstSentMs = this.unresolved.firstSentMs(request) ?? (areNew ? sentMs : 0)
+        if (needsLookup(call))
+          call.outcome = { error: await explainSpentNonce(lookups, request.txs, error, call.mayHaveRun, firstSentMs) }
+        if (isReason(call.outcome.error, 'outcome_unknown')) this.unresolved.add(request, firstSentMs)
+        if (call.outcome.error) Object.assign(call.outcome.error, { txs: request.txs })
+      }
     }
+    await (calls.some(needsLookup) ? this.inLookupTurn(explainErrors) : explainErrors())
     return calls.map((call) => call.outcome)
+  }
+
+  /** Exchanges the caller's turn for one of the few in which a chain may be waited for. */
+  private inLookupTurn(work: () => Promise<void>): Promise<void> {
+    return this.turns.standAside(() => this.lookupTurns.take(() => this.turns.take(work)))
   }
 
   async receipt(requestId: Hash): Promise<Receipt | null> {

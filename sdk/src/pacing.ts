@@ -28,16 +28,34 @@ export class Turns {
 
   constructor(private readonly limit: number) {}
 
-  /** Runs `work` in its turn. The work must not wait for another turn. */
+  /** Runs `work` in its turn. The work may wait for another turn only while it stands aside. */
   async take<T>(work: () => Promise<T>): Promise<T> {
-    if (this.running < this.limit) this.running++
-    else await new Promise<void>((resolve) => this.waiting.push(resolve))
+    await this.enter()
     try {
       return await work()
     } finally {
-      const next = this.waiting.shift()
-      if (next) next()
-      else this.running--
+      this.leave()
     }
+  }
+
+  /** Lends the caller's turn to others while `work` runs, and then waits for a turn again. */
+  async standAside<T>(work: () => Promise<T>): Promise<T> {
+    this.leave()
+    try {
+      return await work()
+    } finally {
+      await this.enter()
+    }
+  }
+
+  private async enter() {
+    if (this.running < this.limit) this.running++
+    else await new Promise<void>((resolve) => this.waiting.push(resolve))
+  }
+
+  private leave() {
+    const next = this.waiting.shift()
+    if (next) next()
+    else this.running--
   }
 }

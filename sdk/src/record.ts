@@ -1,7 +1,7 @@
 import type { Address, Hash, Hex } from 'viem'
 import { isTransient, isReason, KeelhaulError } from './errors.js'
 import { hashPromise, parseQuantity, parseStatement, type Receipt, type Statement, type Wire } from './receipt.js'
-import type { EndpointPool } from './endpoint-pool.js'
+import { type EndpointPool, RpcCall } from './endpoint-pool.js'
 import { sleep, Turns } from './pacing.js'
 
 const pollIntervalMs = 200
@@ -18,10 +18,15 @@ const spareBlocks = 2n
  */
 const claimDelayMs = 3_000
 /**
- * How many claims and reads of verdicts are under way at once. With the client's batches of requests, they stay within
- * the 100 connections that a gateway allows one address.
+ * How many batches of claims and reads of verdicts are under way at once. With the client's batches of requests, they
+ * stay within the 100 connections that a gateway allows one address.
  */
 const maxCalls = 32
+/**
+ * How many claims share a turn. A claim is answered only by the next settlement block, so one at a time, a backlog of
+ * claims would outlast their claim window.
+ */
+const maxClaimsInBatch = 64
 
 /** The oracle's judgment of a promise. The status `unknown` means that the promise is not in the record yet. */
 export type Verdict = {
@@ -61,6 +66,7 @@ type BlockSummary = { number: bigint; timeMs: number; nextSequence: bigint; inte
 export class SettlementRecord {
   /** These are not the turns of requests, which an outage of settlement must not hold up. */
   private readonly turns = new Turns(maxCalls)
+  private readonly unsentClaims: { call: RpcCall<Hash>; done: () => void }[] = []
 
   constructor(private readonly pool: EndpointPool) {}
 
@@ -90,7 +96,21 @@ export class SettlementRecord {
       if (claimed !== hash) throw new Error('the answer to the claim names another promise')
       return hash
     }
-    return this.turns.take(() => this.pool.call({ name: 'keelhaul_claim', writes: true }, accept, receipt))
+    const call = new RpcCall([receipt], accept)
+    await new Promise<void>((done, fail) => {
+      this.unsentClaims.push({ call, done })
+      this.turns.take(() => this.sendClaims()).catch(fail)
+    })
+    if (call.outcome.error) throw call.outcome.error
+    return call.outcome.result
+  }
+
+  /** Sends the oldest unsent claims as one batch. An earlier turn may have left none. */
+  private async sendClaims() {
+    const claims = this.unsentClaims.splice(0, maxClaimsInBatch)
+    const calls = claims.map(({ call }) => call)
+    await this.pool.batch({ name: 'keelhaul_claim', writes: true }, calls)
+    for (const { done } of claims) done()
   }
 
   balance(address: Address): Promise<bigint> {

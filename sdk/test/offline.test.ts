@@ -220,6 +220,21 @@ test('a burst from many accounts takes turns', async (t) => {
   assert.ok(most <= 64, `${most} accounts signed at once`)
 })
 
+test('look-ups on a halted chain leave turns for other calls', async (t) => {
+  let isHalted = true
+  const keelhaul = await clientOf(t, {
+    keelhaul_promise: () => 'nonce_too_low',
+    keelhaul_getReceipt: () => null,
+    eth_getTransactionCount: () => (isHalted ? 'unavailable' : '0x1'),
+    eth_getTransactionReceipt: () => ({ blockNumber: 7n }),
+  })
+  const resend = () => assert.rejects(keelhaul.promise({ txs }), { reason: 'already_included' })
+  const resends = Promise.all(Array.from({ length: 64 }, resend))
+  await keelhaul.getReceipt({ requestId: zeroHash }) // If this waits for a look-up to end, that resend fails.
+  isHalted = false
+  await resends
+})
+
 describe('unknown outcomes', { concurrency: true }, () => {
   const mayBeHeld = ['outcome_unknown', 'nonce_too_low']
   const cases: [string, string[], Hex, unknown, Reason][] = [
@@ -354,6 +369,19 @@ describe('the record', { concurrency: true }, () => {
     const { keelhaul } = createClient({ transport: http(url) }).extend(keelhaulActions())
     await Promise.all(Array.from({ length: 64 }, () => keelhaul.getVerdict({ receipt: parseReceipt(good) })))
     assert.ok(most < 64, `${most} reads were open at once`)
+  })
+
+  test('claims that wait for a turn share one', async (t) => {
+    const receipt = parseReceipt(good)
+    let messages = 0
+    const url = await serve(t, async (request, response) => {
+      messages++
+      const calls = (await json(request)) as { id: number }[]
+      response.end(JSON.stringify(calls.map(({ id }) => ({ id, result: hashPromise(receipt.promise) }))))
+    })
+    const { keelhaul } = createClient({ transport: http(url) }).extend(keelhaulActions())
+    await Promise.all(Array.from({ length: 200 }, () => keelhaul.claim({ receipt })))
+    assert.ok(messages < 100, `200 claims took ${messages} messages`)
   })
 
   test('a stream starts where it was opened', async (t) => {

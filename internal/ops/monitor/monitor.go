@@ -49,6 +49,7 @@ type nodeStatus struct {
 	Addresses       string
 	Moved           bool
 	BadCertificates bool
+	BadSettings     bool
 
 	// Unreachable comes from a gateway.
 	Unreachable []string

@@ -90,6 +90,9 @@ func TestProblems(t *testing.T) {
 		"quay could not restart, because its TLS keys or certificates cannot be loaded": func(s []*nodeStatus) {
 			s[quay].BadCertificates = true
 		},
+		"quay could not restart, because of a change to its network.toml or genesis.json": func(s []*nodeStatus) {
+			s[quay].BadSettings = true
+		},
 		"oracle is not ready": func(s []*nodeStatus) {
 			s[oracle].Ready = false
 			s[oracle].Digest = "suspect"

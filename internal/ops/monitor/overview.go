@@ -274,6 +274,9 @@ func (o *Overview) addNode(node config.Node, s *nodeStatus) {
 	if s != nil && s.BadCertificates {
 		o.report("%s could not restart, because its TLS keys or certificates cannot be loaded", n.Name)
 	}
+	if s != nil && s.BadSettings {
+		o.report("%s could not restart, because of a change to its network.toml or genesis.json", n.Name)
+	}
 	o.Nodes = append(o.Nodes, n)
 }
 

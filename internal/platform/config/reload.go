@@ -98,6 +98,15 @@ func (n *Network) URLs(role Role) func() []string {
 	}
 }
 
+// CanLoadAgain reports whether a restart would accept the directory's genesis.json and network.toml as they are now.
+func (n *Network) CanLoadAgain() bool {
+	if n.reloader == nil {
+		return true
+	}
+	again, err := Load(n.Dir)
+	return err == nil && again.Genesis.Hash() == n.Genesis.Hash()
+}
+
 // topology returns a shallow copy of the latest topology.
 func (r *reloader) topology(n *Network) *Topology {
 	r.mu.Lock()

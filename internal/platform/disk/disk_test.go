@@ -289,6 +289,21 @@ func TestALogThatStopsGrowingFreesItsRecycledFiles(t *testing.T) {
 	}
 }
 
+func TestALogThatDropsMoreThanItHasGrownFreesTheFiles(t *testing.T) {
+	dir := t.TempDir()
+	l, err := Open(dir, Options{SegmentBytes: 1})
+	must(t, err)
+	for range 20 {
+		must(t, l.Append([]byte("keel")))
+	}
+	must(t, errors.Join(l.Sync(), l.Close()))
+	l, err = Open(dir, Options{SegmentBytes: 1})
+	must(t, errors.Join(err, l.Prune(19), l.Close()))
+	if files, _ := os.ReadDir(dir); len(files) != 4 {
+		t.Fatalf("%d files are left, want one segment and three recycled files", len(files))
+	}
+}
+
 // After a crash, a segment from before a Reset would be mistaken for the log, and every record that was synced since
 // the Reset would be dropped.
 func TestAResetLeavesNothingOfAPruneUnderWay(t *testing.T) {

@@ -26,6 +26,8 @@ type recycledFiles struct {
 
 	mu    sync.Mutex
 	paths []string
+	// needed counts the files that the log has needed since it was opened or last dropped some.
+	needed int
 }
 
 // find lists the recycled files that an earlier process left. It must run after MakeDir has synced the directory, so
@@ -96,8 +98,10 @@ func (s *recycledFiles) add(segments []*segment) error {
 	s.mu.Lock()
 	s.paths = append(s.paths, paths...)
 	// Before the next Prune, the log is expected to need about as many files as it has just dropped. Keeping twice as
-	// many, plus one, is a margin for a next interval that is longer or busier.
-	keep := 2*len(segments) + 1
+	// many, plus one, is a margin for a next interval that is longer or busier. But a log that drops more than it has
+	// grown is shrinking, as when its limits were lowered, and then its growth is the measure.
+	keep := 2*min(len(segments), max(s.needed, 1)) + 1
+	s.needed = 0
 	surplus := slices.Clone(s.paths[:max(0, len(s.paths)-keep)])
 	s.paths = s.paths[len(surplus):]
 	s.mu.Unlock()
@@ -126,6 +130,7 @@ func (l *Log) FreeRecycled() (err error) {
 func (s *recycledFiles) reuse(path string) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.needed++
 	if len(s.paths) == 0 {
 		return nil
 	}

@@ -140,6 +140,9 @@ func (n *Node) takeStatus() (status, error) {
 	if !n.canLoadCertificates() {
 		fields["badCertificates"] = true
 	}
+	if !n.Net.CanLoadAgain() {
+		fields["badSettings"] = true
+	}
 	var ready bool
 	var extra map[string]any
 	if n.Status != nil {

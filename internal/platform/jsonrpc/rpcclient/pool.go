@@ -17,7 +17,13 @@ import (
 type Pool struct {
 	urls      func() []string
 	preferred atomic.Int32 // the index of the endpoint to try first, modulo the number of endpoints
+	// abandoned is the time that attempts have waited before their contexts ended, since one last had an outcome.
+	abandoned atomic.Int64
 }
+
+// maxAbandoned is how long impatient callers may wait in vain, all together, before the pool prefers another endpoint.
+// A caller that gives up sooner has learned nothing about the endpoint.
+const maxAbandoned = 250 * time.Millisecond
 
 // NewPool returns a pool of the one or more endpoints that urls returns. The pool calls urls at the start of each
 // Retry and Hedge, so the list may change.
@@ -51,13 +57,19 @@ const (
 // Retry calls attempt with one endpoint after another, until an attempt is Done or ctx ends. Retry reports whether an
 // attempt was Done. The pool prefers the next endpoint once the preferred one has Failed, and any endpoint that settles
 // a call which another could not. An Inconclusive attempt changes nothing, or one call that no endpoint can settle
-// would keep sending all others to a dead one.
+// would keep sending all others to a dead one. Nor does a short attempt that ended with ctx (see maxAbandoned).
 func (p *Pool) Retry(ctx context.Context, backoff Backoff, attempt func(url string) Attempt) bool {
 	urls := p.urls()
 	first := int(p.preferred.Load())
 	for tried := 0; ctx.Err() == nil; tried++ {
 		endpoint := (first + tried) % len(urls)
-		switch attempt(urls[endpoint]) {
+		began := time.Now()
+		outcome := attempt(urls[endpoint])
+		if outcome == Failed && ctx.Err() != nil && p.abandoned.Add(int64(time.Since(began))) < int64(maxAbandoned) {
+			return false
+		}
+		p.abandoned.Store(0)
+		switch outcome {
 		case Done:
 			if tried > 0 {
 				p.preferred.Store(int32(endpoint))

@@ -65,3 +65,29 @@ func TestHedgePassesSilentAndFailedEndpointsAndRemembersTheAnswer(t *testing.T) 
 		}
 	})
 }
+
+func TestCallersThatGiveUpMoveThePoolOnlyOnceTheyHaveWaitedAWhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := NewPool(Fixed("a", "b"))
+		var asked string
+		giveUpAfter := func(wait time.Duration) {
+			ctx, cancel := context.WithTimeout(t.Context(), wait)
+			defer cancel()
+			pool.Retry(ctx, Backoff{}, func(url string) Attempt {
+				asked += url
+				<-ctx.Done()
+				return Failed
+			})
+		}
+		for range 3 {
+			giveUpAfter(maxAbandoned / 2)
+			pool.Retry(t.Context(), Backoff{}, func(string) Attempt { return Done })
+		}
+		for range 3 {
+			giveUpAfter(maxAbandoned / 2)
+		}
+		if want := "aaaaab"; asked != want {
+			t.Fatalf("the attempts went to %s, want %s", asked, want)
+		}
+	})
+}
