@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"fmt"
 	"slices"
 	"sort"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -94,12 +96,13 @@ func TestAnOverrideIsDatedAfterEarlierOnesWhateverTheClockSays(t *testing.T) {
 	}
 }
 
-// An era's promises are lost with settlement's disks too, so two overrides start from the same knowledge.
-func TestAnOverrideSkipsTheNumbersOfAnEraThatNobodyKnows(t *testing.T) {
+// overrideTwice returns an error if an override runs into the numbers of one that was made 30 s before. That era's
+// promises are lost with settlement's disks too, so both start from the same knowledge, whose era has the given age.
+func overrideTwice(t *testing.T, knownEraAge int64) error {
 	const now, fullLoad = 1_800_000_000, 40_000
 	firstSequence := func(at int64) promise.Sequence {
 		r := newRig(t)
-		r.Replica.RaiseWatermark((now-60)<<eraShift + 5)
+		r.Replica.RaiseWatermark(uint64(now-knownEraAge)<<eraShift + 5)
 		date := OverrideTime(time.Unix(at, 0), []AdminStatus{{HighestSeen: r.highestKnown()}})
 		if err := r.Override(time.Unix(int64(date), 0)); err != nil {
 			t.Fatal(err)
@@ -107,8 +110,19 @@ func TestAnOverrideSkipsTheNumbersOfAnEraThatNobodyKnows(t *testing.T) {
 		return r.planOverride(nil).NextSequence
 	}
 	if lost, next := firstSequence(now), firstSequence(now+30); next <= lost+30*fullLoad {
-		t.Errorf("the lost era began at %d, and the next begins at %d", lost, next)
+		return fmt.Errorf("the lost era began at %d, and the next begins at %d", lost, next)
 	}
+	return nil
+}
+
+func TestAnOverrideSkipsTheNumbersOfAnEraThatNobodyKnows(t *testing.T) {
+	if err := overrideTwice(t, 60); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAnOverrideWhoseClockIsBehindSkipsAnEraThatNobodyKnows(t *testing.T) {
+	knownbug.Expect(t, 146, func() error { return overrideTwice(t, -86_400) })
 }
 
 func TestNoReportOfAChainTakesAnOverrideBeyondTheNumbersOfJavaScript(t *testing.T) {

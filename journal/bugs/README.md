@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 293 bugs, 255 are fixed, 29 are partly fixed and 9 are open. The README's [known
+Of 293 bugs, 254 are fixed, 30 are partly fixed and 9 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -155,7 +155,7 @@ issues](../../README.md#known-issues) say what remains.
 | 143 | [The receipt of a final transaction turns from `pruned` to null](143-pruned-transaction-reads-null.md) | open |
 | 144 | [`keelhaul archive` says "up to date" if the directory holds an earlier network's archive](144-archive-of-old-network-says-up-to-date.md) | fixed |
 | 145 | [Restored sequencers give a position twice if its chain is silent for a moment](145-restored-sequencers-give-position-twice.md) | fixed |
-| 146 | [A third override within about an hour signs a lost sequence number again](146-later-override-repeats-numbers.md) | fixed |
+| 146 | [A third override within about an hour signs a lost sequence number again](146-later-override-repeats-numbers.md) | partly fixed |
 | 147 | [`admin hand-over --to` deposes the leader for a sequencer whose key is not active](147-hand-over-to-inactive-key.md) | fixed |
 | 148 | [After a chain's fast clock is corrected, the sequencers promise a block that is over a minute away](148-far-promises-after-chain-clock-step.md) | fixed |
 | 149 | [A withdrawal falls due while the sequencers are down, and a promise that is recorded afterwards has no reserve](149-late-statement-has-no-reserve.md) | fixed |
