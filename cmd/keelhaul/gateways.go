@@ -7,6 +7,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/ops/monitor"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
@@ -23,9 +24,17 @@ func (c *addGatewayCmd) Run(ctx context.Context, parent *adminCmd) error {
 	if notAHost(c.Host) {
 		return errors.New("give --host as a name or an IP address without a port")
 	}
-	added, err := config.AddGateway(parent.Config, c.Host, int(c.HTTPPort))
+	network, err := config.Load(parent.Config)
 	if err != nil {
 		return err
+	}
+	taken := monitor.New(network, 2*time.Second).GatewayNames(ctx)
+	added, err := config.AddGateway(parent.Config, c.Host, int(c.HTTPPort), taken...)
+	if err != nil {
+		return err
+	}
+	if len(taken) == 0 {
+		fmt.Println("No sequencer could be asked. If this directory comes from a backup, check that the name is unused.")
 	}
 	fmt.Printf("Added %s, for %s. The sequencers accept it as soon as it runs.\n", added.Name, added.URL())
 	fmt.Printf("Copy the new %s to the other gateways too, so that their dashboards and clients learn of it.\n",

@@ -91,7 +91,7 @@ func (s *Sequencer) handleAdminRequest(request *AdminRequest, done chan<- error)
 			done <- err
 		}
 	case request.HandOver:
-		done <- s.Replica.HandOver(request.To)
+		done <- s.Replica.HandOverPatiently(request.To)
 	case request.OverrideAt > 0:
 		done <- s.Override(time.Unix(int64(request.OverrideAt), 0))
 	default:

@@ -11,12 +11,13 @@
   part of their history which they have pruned, and it is dropped. Without that proof it is still set aside, since it
   may be the only copy of a lost history. The entry for DiskLow now names the directory.
 - **Cost:** A file of up to 32 MiB, with a small write for each block. The header of a record stream that starts with a
-  checkpoint has a fourth number. A confirmed record is dropped even if its node has a larger `retain_mib` than the
-  members.
+  checkpoint has a fourth number. A confirmed record was dropped even if its node had a larger `retain_mib` than the
+  members: see bug 294.
 - **Test:** `TestARecordThatHalfOfTheMembersConfirmIsNotSetAside`, which fails without the fix, and
   `TestANodeThatHasGivenUpALostHistoryDoesNotConfirmIt`. The tester's scripts now pass, as do those of bug 231.
   `TestNothingIsSetAsideAfterAnOutageInWhichTheMembersGotNewDisks` is expected to fail.
   `TestTheBlocksOfARebuildThatBrokeOffAreNotSetAside` covers blocks without a checkpoint, and failed before.
 - **Known issue:** A member or an oracle that returns after the others have pruned its next block leaves its old record
   under `set-aside` if most members cannot confirm it: they are down, have new disks, or were away too, or 48 days have
-  passed. Delete it unless settlement was restored from a backup.
+  passed. So does one with higher limits of retention than theirs. Delete it unless you need it, or settlement was
+  restored from a backup.

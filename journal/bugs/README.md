@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 293 bugs, 254 are fixed, 30 are partly fixed and 9 are open. The README's [known
+Of 297 bugs, 258 are fixed, 30 are partly fixed and 9 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -303,3 +303,7 @@ issues](../../README.md#known-issues) say what remains.
 | 291 | [A cancelled call sends the Go client's other calls back to a silent gateway](291-cancelled-call-returns-to-dead-gateway.md) | fixed |
 | 292 | [`keelhaul status` is green although a host's settings would fail at the next restart](292-status-misses-unloadable-settings.md) | fixed |
 | 293 | [Lowering `retain_for` erases old blocks and frees none of their space](293-lowering-retain-for-frees-nothing.md) | fixed |
+| 294 | [An oracle that keeps a longer history than the members erases all of it after one outage](294-long-retention-oracle-erased-after-outage.md) | fixed |
+| 295 | [`admin override` reports a failure, and takes effect later](295-override-fails-yet-takes-effect.md) | fixed |
+| 296 | [A configuration directory from a backup gives a new gateway the name of a running one](296-restored-directory-reissues-gateway-name.md) | fixed |
+| 297 | [On slow disks `admin hand-over` often fails](297-hand-over-fails-on-slow-disks.md) | fixed |

@@ -51,6 +51,9 @@ type nodeStatus struct {
 	BadCertificates bool
 	BadSettings     bool
 
+	// GatewayNames comes from a sequencer.
+	GatewayNames []string
+
 	// Unreachable comes from a gateway.
 	Unreachable []string
 
@@ -125,6 +128,17 @@ func (m *Monitor) Poll(ctx context.Context) *Overview {
 	m.polledAt = now
 	m.counters = latest
 	return overview
+}
+
+// GatewayNames returns the names that the sequencers know gateways to have or to have had. It may repeat names, and
+// returns none if no sequencer answers.
+func (m *Monitor) GatewayNames(ctx context.Context) (names []string) {
+	for _, node := range m.network.Of(config.Sequencer) {
+		if s := get(ctx, m.client, node.URL()+"/status", readStatus(node.Name)); s != nil {
+			names = append(names, s.GatewayNames...)
+		}
+	}
+	return names
 }
 
 // get fetches a URL and decodes the body with read. It returns nil if the node gives no valid answer.

@@ -41,7 +41,7 @@ func (store *Store) setAside() error {
 			return err
 		}
 	}
-	store.log.Warn("no member can confirm this disk's old blocks, so they were set aside; "+
-		"delete them unless settlement was restored from a backup", "directory", dir)
+	store.log.Warn("this disk's old blocks were set aside, because the members cannot confirm them or keep less than "+
+		"this node; delete them unless you need them, or settlement was restored from a backup", "directory", dir)
 	return errors.Join(disk.OS.SyncDir(filepath.Join(dir, recordDir)), disk.OS.SyncDir(dir))
 }

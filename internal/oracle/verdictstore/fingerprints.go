@@ -60,15 +60,23 @@ func (store *Store) forgetFingerprints() error {
 }
 
 // isConfirmed reports whether the Store's blocks all belong to the history that the sources of these headers have. It
-// takes half of the sources, so that one member which lies cannot make an oracle erase its blocks.
+// takes half of the sources, so that one member which lies cannot make an oracle erase its blocks. A source with
+// lower limits of retention does not count, because it prunes blocks that this Store is meant to keep.
 func (store *Store) isConfirmed(headers []StreamHeader) bool {
 	_, last := store.blocks.Range()
 	hash, isRetained := store.HashOf(last)
+	retainMiB, retainMs := store.retention()
 	confirmations := 0
 	for _, header := range headers {
-		if header.Parent == fingerprintOf(hash) {
+		keepsAsMuch := header.RetainMiB >= retainMiB && header.RetainMs >= retainMs
+		if header.Parent == fingerprintOf(hash) && keepsAsMuch {
 			confirmations++
 		}
 	}
 	return isRetained && 2*confirmations >= len(headers)
+}
+
+// retention returns the Store's limits of retention, as a StreamHeader states them.
+func (store *Store) retention() (mib, ms uint64) {
+	return uint64(store.tuning.RetainMiB), uint64(store.tuning.RetainFor.Milliseconds())
 }

@@ -224,6 +224,16 @@ func TestARecordThatHalfOfTheMembersConfirmIsNotSetAside(t *testing.T) {
 	wantSetAside(t, f, own.Digest)
 }
 
+func TestANodeThatKeepsMoreThanTheMembersSetsItsRecordAside(t *testing.T) {
+	g := longGame(t)
+	member := sourceOf(filledStore(t, g, 1, g.Height), intact)
+	f := filledStore(t, g, 1024, 20)
+	own := f.Head()
+	_, err := f.Pull(t.Context(), member, time.Minute, member, member)
+	must(t, err)
+	wantSetAside(t, f, own.Digest)
+}
+
 func TestTheBlocksOfARebuildThatBrokeOffAreNotSetAside(t *testing.T) {
 	g := longGame(t)
 	for g.Height < 400 {

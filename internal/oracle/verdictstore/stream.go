@@ -25,6 +25,8 @@ type StreamHeader struct {
 	// Parent comes only with Rebuild. It is what the sender recalls as the fingerprint of the block before the one that
 	// was asked for.
 	Parent uint64 `rlp:"optional"`
+	// RetainMiB and RetainMs come only with Rebuild too. They are the sender's limits of retention.
+	RetainMiB, RetainMs uint64 `rlp:"optional"`
 }
 
 // A Source opens a record stream that starts at block from, and passes it to read.
@@ -52,6 +54,7 @@ func (store *Store) WriteStream(w io.Writer, from uint64) error {
 	})
 	if header.Rebuild > 0 {
 		header.Parent = store.recall(parent)
+		header.RetainMiB, header.RetainMs = store.retention()
 	}
 	if err == nil {
 		err = record.WriteChunk(w, record.Encode(&header))

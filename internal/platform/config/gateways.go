@@ -19,8 +19,8 @@ const portRangeSize = 49
 
 // AddGateway adds a new gateway to the configuration directory dir, and issues its certificate. If port is 0, the
 // gateway gets the lowest of the network's ports that no node on the host uses. The new gateway serves TLS if the first
-// gateway does.
-func AddGateway(dir, host string, port int) (added Node, err error) {
+// gateway does. It gets none of the names in taken, which a directory that was restored from a backup may not know.
+func AddGateway(dir, host string, port int, taken ...string) (added Node, err error) {
 	err = EditTopology(dir, func(n *Network) error {
 		issuer, err := n.gatewayAuthority()
 		if err != nil {
@@ -31,7 +31,7 @@ func AddGateway(dir, host string, port int) (added Node, err error) {
 			return err
 		}
 		gateways := n.Of(Gateway)
-		added = Node{Name: n.unusedGatewayName(), Role: Gateway, HTTP: address, HTTPS: gateways[0].HTTPS}
+		added = Node{Name: n.unusedGatewayName(taken), Role: Gateway, HTTP: address, HTTPS: gateways[0].HTTPS}
 		last := slices.Index(n.Nodes, gateways[len(gateways)-1])
 		n.Nodes = slices.Insert(n.Nodes, last+1, added)
 		if err := n.Topology.Validate(n.Genesis); err != nil {
@@ -103,13 +103,13 @@ func (n *Network) gatewayAuthority() (authority, error) {
 }
 
 // unusedGatewayName returns a name that no node has or had, and for which no certificate has been issued.
-func (n *Network) unusedGatewayName() string {
+func (n *Network) unusedGatewayName(taken []string) string {
 	for number := 1; ; number++ {
 		name := fmt.Sprintf("%s-%d", Gateway, number)
 		_, listed := n.Node(name)
 		_, err := os.Stat(filepath.Join(n.Dir, keyFile(name, "crt")))
 		issued := !errors.Is(err, fs.ErrNotExist)
-		if !listed && !issued && !slices.Contains(n.RemovedGateways, name) {
+		if !listed && !issued && !slices.Contains(n.RemovedGateways, name) && !slices.Contains(taken, name) {
 			return name
 		}
 	}

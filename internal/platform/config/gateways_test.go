@@ -42,6 +42,11 @@ func TestAGatewaysNameIsNeverUsedTwice(t *testing.T) {
 	if third := must(AddGateway(n.Dir, "host", 0)); third.Name != "gateway-3" {
 		t.Errorf("after a restore the new gateway is %s", third.Name)
 	}
+
+	// The whole directory is restored, and only the running nodes know of gateway-4.
+	if next := must(AddGateway(n.Dir, "host", 0, "gateway-4")); next.Name != "gateway-5" {
+		t.Errorf("beside a running gateway-4 the new gateway is %s", next.Name)
+	}
 }
 
 func TestANodeTokenIsValidFromAGatewaysAdditionUntilItsRemoval(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -131,6 +132,9 @@ func (n *Node) takeStatus() (status, error) {
 		"genesis":         n.Net.Genesis.Hash(),
 		"addresses":       n.Net.AddressDigest(),
 	}
+	if n.Role == config.Sequencer {
+		fields["gatewayNames"] = n.gatewayNames()
+	}
 	if n.Net.Locate(n.Name) != n.Node {
 		fields["moved"] = true
 	}
@@ -169,4 +173,13 @@ func (n *Node) canLoadCertificates() bool {
 		_, err = n.Net.Identity(n.Name)
 	}
 	return err == nil
+}
+
+// gatewayNames returns the names of the gateways that are connected, listed or removed.
+func (n *Node) gatewayNames() []string {
+	current := config.Topology{Nodes: n.Net.CurrentNodes()}
+	names := slices.Concat(n.Transport.Gateways(), n.Net.Names(config.Gateway), current.Names(config.Gateway),
+		n.Net.Removed())
+	slices.Sort(names)
+	return slices.Compact(names)
 }

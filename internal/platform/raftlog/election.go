@@ -23,6 +23,8 @@ const (
 	// slowDiskThreshold is the age of an unfinished write at which a disk counts as slow. A leader with a slow disk
 	// hands over if its followers' disks are ahead.
 	slowDiskThreshold = time.Second
+	// handOverPatience is how long HandOverPatiently waits for the successor's disk: a write in progress, and one more.
+	handOverPatience = 3 * slowDiskThreshold
 	// maxLagEntries is the most entries by which a replica may lag and still be able to serve at once as leader.
 	maxLagEntries = 256
 	// longSilence is the silence after which a follower that comes back may need longer to catch up than a failover
@@ -50,6 +52,7 @@ type timers struct {
 	lastTick      time.Time     // lastTick is when Tick last ran.
 	lastHeartbeat time.Time     // lastHeartbeat is when the current heartbeat interval began.
 	keptUpAt      time.Time     // keptUpAt is when this leader last had every committed entry on its disk.
+	patientUntil  time.Time     // patientUntil is when this leader stops renewing the hand-over in progress.
 	lastLeader    uint64        // lastLeader is the raft ID of the most recent leader, or 0.
 	leaderCommit  uint64        // leaderCommit is the leader's commit index, which may lie far beyond this log.
 	silence       time.Duration // silence is the time since the last message from the leader.
@@ -152,6 +155,9 @@ func (r *Replica) onHeartbeatInterval(s raft.BasicStatus) {
 	if !r.hearsMajorityWithin(math.MaxUint64) || r.lagsBehindAnother() {
 		r.stepDown()
 		return
+	}
+	if to := s.LeadTransferee; to != raft.None && r.now.Before(r.patientUntil) && !r.isLost(r.peer(to).silence) {
+		r.renewHandOver(to)
 	}
 	if s.GetCommit() <= r.durableIndex() {
 		r.keptUpAt = r.now
@@ -331,5 +337,23 @@ func (r *Replica) HandOver(to string) error {
 		return errors.New("no such replica is ready to lead; wait until its /readyz answers 200")
 	}
 	r.raft.TransferLeader(best)
+	r.patientUntil = time.Time{}
 	return nil
+}
+
+// HandOverPatiently is HandOver for the operator. Raft drops a hand-over whose successor has not written the whole log
+// within two election timeouts. This one is renewed for handOverPatience, although nothing is proposed meanwhile.
+func (r *Replica) HandOverPatiently(to string) error {
+	if err := r.HandOver(to); err != nil {
+		return err
+	}
+	r.patientUntil = r.now.Add(handOverPatience)
+	return nil
+}
+
+// renewHandOver starts a hand-over again if raft has just dropped it.
+func (r *Replica) renewHandOver(to uint64) {
+	if s := r.raft.BasicStatus(); s.RaftState == raft.StateLeader && s.LeadTransferee == raft.None {
+		r.raft.TransferLeader(to)
+	}
 }

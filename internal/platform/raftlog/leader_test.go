@@ -310,3 +310,20 @@ func TestALeaderKeepsMoreOfItsLogUntilAFollowerThatFetchesHasCaughtUp(t *testing
 		t.Fatalf("the leader keeps more before the fetch: %t, during it: %t, after it: %t", before, during, after)
 	}
 }
+
+func TestAPatientHandOverWaitsForASlowDiskButNotForEver(t *testing.T) {
+	e := elect(t, 10)
+	e.acknowledge(2, 9)
+	e.peer(2).canLead = true
+	if err := e.HandOverPatiently("second"); err != nil {
+		t.Fatal(err)
+	}
+	began := e.now
+	for e.raft.BasicStatus().LeadTransferee != 0 && e.now.Sub(began) < time.Minute {
+		e.tick()
+		e.deliver(2, 9, &pb.Message{Type: pb.MsgHeartbeatResp.Enum()})
+	}
+	if waited := e.now.Sub(began); waited < handOverPatience || waited > 2*handOverPatience {
+		t.Fatalf("the leader waited for %v", waited)
+	}
+}

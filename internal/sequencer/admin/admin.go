@@ -23,6 +23,8 @@ import (
 const (
 	// leaderWait is longer than any failover, so a network that has no leader for this long is down.
 	leaderWait = 5 * time.Second
+	// successorWait allows for the several writes that a hand-over, an election and a first commit take on slow disks.
+	successorWait = 10 * time.Second
 	// overrideWait allows for replaying a whole log.
 	overrideWait = 2 * time.Minute
 	// pollTimeout bounds one round of asking every replica for its status.
@@ -30,6 +32,11 @@ const (
 	// pollInterval is the delay between two such rounds.
 	pollInterval = 50 * time.Millisecond
 )
+
+// errOverridePending is the error of an override that a replica may have received. Nothing takes such an override back.
+var errOverridePending = errors.New("the outcome is unknown: the override may still take effect, for example once " +
+	"settlement and the chains run; keep the sequencers that it did not reach stopped, watch keelhaul status, " +
+	"and override again if none serves")
 
 // An Operator sends admin requests to the sequencers of one network.
 type Operator struct {
@@ -93,9 +100,9 @@ func (o *Operator) HandOver(ctx context.Context, to string) (sequencer.AdminStat
 	if _, err := (sequencer.AdminRequest{HandOver: true, To: to}).Send(ctx, o.transport, old.Name); err != nil {
 		return old, err
 	}
-	next, err := o.awaitLeader(ctx, old.Epoch, leaderWait)
+	next, err := o.awaitLeader(ctx, old.Epoch, successorWait)
 	if err != nil {
-		return next, err
+		return next, fmt.Errorf("the hand-over is not confirmed, and keelhaul status shows who leads: %w", err)
 	}
 	wrongSuccessor := to != "" && next.Name != to
 	if next.Name == old.Name || wrongSuccessor {
@@ -139,8 +146,12 @@ func (o *Operator) Override(ctx context.Context) (sequencer.AdminStatus, error) 
 	request := sequencer.AdminRequest{OverrideAt: sequencer.OverrideTime(time.Now(), statuses)}
 	for _, status := range statuses[:majority] {
 		if _, err := request.Send(ctx, o.transport, status.Name); err != nil {
-			return status, fmt.Errorf("%w; if the sequencers stay down, override again", err)
+			return status, fmt.Errorf("%w: %w", errOverridePending, err)
 		}
 	}
-	return o.awaitLeader(ctx, 0, overrideWait)
+	leader, err := o.awaitLeader(ctx, 0, overrideWait)
+	if err != nil {
+		return leader, fmt.Errorf("%w: %w", errOverridePending, err)
+	}
+	return leader, nil
 }

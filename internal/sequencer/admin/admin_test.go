@@ -1,0 +1,83 @@
+package admin
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/transport"
+	"github.com/keelhaul/keelhaul/internal/sequencer"
+	"github.com/keelhaul/keelhaul/internal/testing/devnet"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// operatorOf returns the Operator of three fake sequencers that never lead. They pass each request to receive.
+func operatorOf(t *testing.T, receive func(*sequencer.AdminRequest)) *Operator {
+	g := genesis.Default(time.Now())
+	g.Chains = g.Chains[:3]
+	hosts := map[config.Role][]string{}
+	for _, role := range config.Roles {
+		hosts[role] = []string{"127.0.0.1", "127.0.0.1", "127.0.0.1"}
+	}
+	topology := config.Topology{Tuning: config.DefaultTuning(), Nodes: must(devnet.Place(g, hosts, 1000))}
+	listeners := map[string]net.Listener{}
+	for i, node := range topology.Nodes {
+		if node.Role == config.Sequencer {
+			listeners[node.Name] = must(net.Listen("tcp", "127.0.0.1:0"))
+			topology.Nodes[i].Peer = listeners[node.Name].Addr().String()
+		}
+	}
+	network := must(config.Create(t.TempDir(), g, topology))
+	var mu sync.Mutex
+	for name, listener := range listeners {
+		replica := must(transport.New(network, name, slog.New(slog.DiscardHandler)))
+		t.Cleanup(func() { replica.Close() })
+		replica.Offer("admin", func(_ config.Node, argument []byte, w io.Writer) error {
+			var request sequencer.AdminRequest
+			if err := rlp.DecodeBytes(argument, &request); err != nil {
+				return err
+			}
+			status := sequencer.AdminStatus{Name: name, Epoch: 1}
+			mu.Lock()
+			defer mu.Unlock()
+			receive(&request)
+			return rlp.Encode(w, &status)
+		})
+		go replica.Serve(listener, func(string, []any) {})
+	}
+	return must(Open(network.Dir))
+}
+
+func TestAnOverrideThatWasSentAndIsNotConfirmedHasAnUnknownOutcome(t *testing.T) {
+	for _, requests := range []int{1, 3} { // The operator gives up during the override, or while awaiting a leader.
+		ctx, giveUp := context.WithCancel(t.Context())
+		since := 0
+		operator := operatorOf(t, func(request *sequencer.AdminRequest) {
+			if request.OverrideAt > 0 || since > 0 {
+				since++
+			}
+			if since == requests {
+				giveUp()
+			}
+		})
+		if _, err := operator.Override(ctx); err == nil || !strings.Contains(err.Error(), "outcome is unknown") {
+			t.Errorf("after %d requests the error is %v", requests, err)
+		}
+		giveUp()
+	}
+}
