@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 297 bugs, 258 are fixed, 30 are partly fixed and 9 are open. The README's [known
+Of 298 bugs, 259 are fixed, 30 are partly fixed and 9 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -307,3 +307,4 @@ issues](../../README.md#known-issues) say what remains.
 | 295 | [`admin override` reports a failure, and takes effect later](295-override-fails-yet-takes-effect.md) | fixed |
 | 296 | [A configuration directory from a backup gives a new gateway the name of a running one](296-restored-directory-reissues-gateway-name.md) | fixed |
 | 297 | [On slow disks `admin hand-over` often fails](297-hand-over-fails-on-slow-disks.md) | fixed |
+| 301 | [After a chain's restart, ethers is still told "not admitted" of a payment that is made](301-ethers-websocket-still-pays-twice.md) | fixed |

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 )
@@ -25,7 +26,7 @@ const (
 // So the call fails with that advice only if no send around its time can have a promise. Otherwise it waits for the
 // chain.
 func (e *endpoint) blockNumber(ctx context.Context, p jsonrpc.Params) (any, error) {
-	began := time.Now()
+	began := jsonrpc.Arrival(ctx) // The companion send waits for no turn.
 	ctx, cancel := context.WithTimeout(ctx, e.inclusionTimeout())
 	defer cancel()
 	for {
@@ -43,7 +44,7 @@ func (e *endpoint) blockNumber(ctx context.Context, p jsonrpc.Params) (any, erro
 			return nil, err
 		}
 		jsonrpc.StandAside(ctx)
-		rpcclient.Sleep(ctx, blockNumberPause)
+		fairqueue.Wait(ctx, func() { rpcclient.Sleep(ctx, blockNumberPause) })
 	}
 }
 

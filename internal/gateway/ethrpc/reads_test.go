@@ -20,6 +20,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 	"github.com/keelhaul/keelhaul/promise"
@@ -173,6 +174,40 @@ func TestAPromisedTransactionIsNotDenied(t *testing.T) {
 		if err != nil || got != c.want {
 			t.Errorf("%s: got %v, %v; want %v", c.hash, got, err, c.want)
 		}
+	}
+}
+
+func TestAReadThatWaitsLongForItsTurnDoesNotDenyItsSend(t *testing.T) {
+	t.Parallel()
+	r := newReadRig(t)
+	r.isCatchingUp.Store(true)
+	r.requests.Store(1)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	scheduler := fairqueue.NewScheduler(1)
+	guard := ratelimit.NewPortGuard(config.DefaultTuning().Limits, nil)
+	guard.ScheduleTasks(scheduler)
+	server := &http.Server{Handler: Server(r.network, 0, r)}
+	go guard.Serve(server, listener, nil)
+	defer server.Close()
+	wallet, err := rpc.Dial("http://" + listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer wallet.Close()
+
+	other := scheduler.NewTask(fairqueue.Flow{})
+	other.Resume()
+	time.AfterFunc(2*companionWindow, other.End)
+	time.AfterFunc(5*companionWindow, func() { r.isCatchingUp.Store(false) })
+	calls := []rpc.BatchElem{
+		{Method: "eth_blockNumber", Result: new(any)},
+		{Method: "eth_sendRawTransaction", Args: []any{sign(r.chainID, 0, 21_000)}, Result: new(any)},
+	}
+	if err := errors.Join(wallet.BatchCall(calls), calls[0].Error, calls[1].Error); err != nil {
+		t.Fatal(err)
 	}
 }
 

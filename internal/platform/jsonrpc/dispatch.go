@@ -239,6 +239,7 @@ func (d *dispatcher) prepare(c *call) {
 		c.err = tooLarge("the parameters of this method take at most %d MiB", maxParamBytes>>20)
 		return
 	}
+	arrived := time.Now()
 	c.start = func(reply Reply) {
 		select {
 		case d.running <- struct{}{}:
@@ -246,7 +247,7 @@ func (d *dispatcher) prepare(c *call) {
 			d.task.Wait(func() { d.running <- struct{}{} })
 		}
 		go func() {
-			place := &runningPlace{dispatcher: d}
+			place := &runningPlace{dispatcher: d, arrived: arrived}
 			reply(d.run(context.WithValue(d.callCtx, runningPlaceKey{}, place), c.message, method, params))
 			place.leave()
 		}()
@@ -257,9 +258,18 @@ func (d *dispatcher) prepare(c *call) {
 type runningPlace struct {
 	*dispatcher
 	isAside bool
+	arrived time.Time // when the Method's message was dispatched
 }
 
 type runningPlaceKey struct{}
+
+// Arrival returns when a Method's message was dispatched. The Method may have waited long for its turn since.
+func Arrival(ctx context.Context) time.Time {
+	if p, ok := ctx.Value(runningPlaceKey{}).(*runningPlace); ok {
+		return p.arrived
+	}
+	return time.Now()
+}
 
 // StandAside keeps a Method that is about to wait long from holding up its client's later calls. Only the Method's own
 // goroutine may call it.
