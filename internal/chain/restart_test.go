@@ -133,15 +133,21 @@ func TestABlockThatLostSomeOfItsLegsWaitsForTheSequencers(t *testing.T) {
 
 func TestARestartedChainDoesNotWaitUntilItsOwnLegsMissTheirDeadline(t *testing.T) {
 	for _, outage := range []time.Duration{0, 35 * time.Second} { // how long settlement was down too
-		r := newRigThatHoldsALeg(t, outage+18*time.Second)
-		r.run(catchUpLimit)
-		for blocksLeft := uint64(12); blocksLeft >= 10; blocksLeft-- {
-			want(t, "sealed early", r.sealed(), 0)
-			noneFinal := []protocol.ChainFinality{{FinalHash: r.state.block(0).hash}}
-			r.deliver("l1", &protocol.SettlementStatus{Height: heldDeadline - blocksLeft, Chains: noneFinal})
-			r.run(tick)
+		for _, hearsAMinority := range []bool{false, true} {
+			r := newRigThatHoldsALeg(t, outage+18*time.Second)
+			r.run(catchUpLimit)
+			if hearsAMinority {
+				r.ping("a", protocol.Cursor{Block: 1, Next: 1})
+			}
+			for blocksLeft := uint64(12); blocksLeft >= 10; blocksLeft-- {
+				want(t, "sealed early", r.sealed(), 0)
+				noneFinal := []protocol.ChainFinality{{FinalHash: r.state.block(0).hash}}
+				r.deliver("l1", &protocol.SettlementStatus{Height: heldDeadline - blocksLeft, Chains: noneFinal})
+				r.run(tick)
+			}
+			want(t, "sealed the leg's block", r.sealed() > 0, true)
+			want(t, "sealed later blocks", r.sealed() > 1, hearsAMinority)
 		}
-		want(t, "sealed", r.sealed(), 1)
 	}
 }
 
