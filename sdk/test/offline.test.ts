@@ -411,6 +411,23 @@ describe('the record', { concurrency: true }, () => {
     }
   const emptyBlock = { timeMs: 0n, firstSequence: 1n, statementCount: 0n, settlementBlockMs: 1_000_000n }
 
+  test('a stream goes back by every interval that it has waited', async (t) => {
+    // The stream opens after block 1,000, and no node answers until eight more have followed. A slow machine only
+    // makes it start earlier.
+    let firstCallMs: number
+    const keelhaul = await clientOf(t, {
+      keelhaul_getSettlementBlock(tag: string) {
+        return { ...emptyBlock, number: tag === 'latest' ? 1008n : BigInt(tag), settlementBlockMs: 100n }
+      },
+      keelhaul_getEvents(topic: string, { from = toHex(1009) }) {
+        firstCallMs ??= performance.now()
+        return performance.now() - firstCallMs < 800 ? 'unavailable' : verdictsFrom(0n)(topic, { from })
+      },
+    })
+    const { settlementBlock } = (await keelhaul.watchVerdicts().next()).value
+    assert.ok(settlementBlock <= 1001n, `the stream skips block 1001, and starts at block ${settlementBlock}`)
+  })
+
   test('a stream goes back only for a block that may have come since it was opened', async (t) => {
     for (const [ageMs, first] of [[0n, 11n] as const, [3_600_000n, 13n] as const]) {
       const keelhaul = await clientOf(t, {
