@@ -154,12 +154,14 @@ func (s *Sequencer) inheritsFromBeforeOverride() bool {
 	return s.leadership != nil && len(s.held) > 0 && s.isInEraAfter(promise.Epoch(s.held[0].windowSource.at.Term))
 }
 
-// lostLogWentOn reports whether a witness knows of a promise whose basis is later than every entry that is held from
-// before the override.
+// lostLogWentOn reports whether a witness knows of a promise whose basis is later than every held entry of the era in
+// which the first one got its block windows. Later eras do not count: an override that got no further than its empty
+// entry ranks above the lost log, but has not seen it.
 func (s *Sequencer) lostLogWentOn() bool {
+	era := s.held[0].windowSource.at.Term >> eraShift
 	var last protocol.Basis
 	for _, held := range s.held {
-		if s.isInEraAfter(promise.Epoch(held.at.Term)) {
+		if held.at.Term>>eraShift == era {
 			last = protocol.Basis(held.at)
 		}
 	}

@@ -10,6 +10,7 @@
   that form. A survivor that has restarted cannot tell whether it decided its last entries, so the new leader asks the
   chains and settlement. If one knows of a promise from a later entry, the leader refuses every request that no
   surviving book has decided. A replica that had decided more, and took no part, stops and asks for an empty disk.
+  Bug 298 was a case that this missed.
   One case is left: no node that answers knows of the lost log's promises. The survivors then hold the same bytes and
   hear the same answers as if they had signed their last entries, and lost nothing. To leave those out of the record
   would drop real receipts in every override that is due to a dead chain, and those are the receipts that must be paid.

@@ -7,7 +7,7 @@
 - **Cause:** It read only the newest file, and looked only for gaps between files.
 - **Fix:** It verifies every file whose blocks the members still hold, and fails if they hold block 1 and the archive
   does not. It does not read older files, to which it could add nothing: a run would take ever longer, and fall behind
-  pruning. `replay` reports their damage.
+  pruning. `replay` reports their damage. Bug 300 was a case that this missed.
 - **Cost:** Each run reads up to about `retain_mib` of the archive.
 - **Test:** `TestAnArchiveIsNotUpToDateIfItHasLostBlocksThatTheMembersStillHold`, which fails without the fix. There is
   no tester's script.

@@ -7,7 +7,7 @@
 - **Cause:** The fix of bug 228 took an acknowledged answer as proof that the client is still there. A client that waits
   for the gateway's close frame acknowledges answers too, while the rest of its backlog is still on its machine.
 - **Fix:** After a stall, the gateway pings a WebSocket that has late input, and the input stays late until the pong.
-  That follows all of the backlog, and a close frame comes first.
+  That follows all of the backlog, and a close frame comes first. Bug 299 was a case that this missed.
 - **Cost:** A WebSocket may get a ping after a stall. A client that ignores pings is refused as `overloaded` until it
   pauses for a second, has sent 16 MiB, or a minute has passed.
 - **Test:** `TestLateInputStaysLateUntilTheClientAnswersAPing`, which fails without the fix. The tester's script now

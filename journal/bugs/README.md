@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 298 bugs, 259 are fixed, 30 are partly fixed and 9 are open. The README's [known
+Of 301 bugs, 262 are fixed, 30 are partly fixed and 9 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -307,4 +307,7 @@ issues](../../README.md#known-issues) say what remains.
 | 295 | [`admin override` reports a failure, and takes effect later](295-override-fails-yet-takes-effect.md) | fixed |
 | 296 | [A configuration directory from a backup gives a new gateway the name of a running one](296-restored-directory-reissues-gateway-name.md) | fixed |
 | 297 | [On slow disks `admin hand-over` often fails](297-hand-over-fails-on-slow-disks.md) | fixed |
+| 298 | [An override that is run a second time records promises that were never made](298-repeated-override-records-promise-never-made.md) | fixed |
+| 299 | [After a pause, a gateway executes the batch of a client that closed its WebSocket, if a read came before it](299-batch-after-polite-close.md) | fixed |
+| 300 | [`keelhaul archive` does not miss its first file once the members have pruned block 1](300-archive-misses-lost-first-file.md) | fixed |
 | 301 | [After a chain's restart, ethers is still told "not admitted" of a payment that is made](301-ethers-websocket-still-pays-twice.md) | fixed |

@@ -135,7 +135,7 @@ func Archive(ctx context.Context, dataDirs []string, dir string) (added []Archiv
 // checkRetained checks that an archive's files are intact from block start on, which is the oldest that the members
 // hold, so that a loss is noticed while it can be made good. To read the older files too would take ever longer.
 func checkRetained(files []ArchiveFile, start uint64) error {
-	if start == 1 && len(files) > 0 && files[0].First > 1 {
+	if len(files) > 0 && files[0].First > start {
 		return fmt.Errorf("the blocks before %s are missing; restore their file, or start another archive", files[0].Path)
 	}
 	for _, file := range files {

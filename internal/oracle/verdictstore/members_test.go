@@ -162,6 +162,24 @@ func TestAnArchiveIsNotUpToDateIfItHasLostBlocksThatTheMembersStillHold(t *testi
 	}
 }
 
+func TestAnArchiveMissesItsFirstFileAfterTheMembersHavePrunedAPartOfIt(t *testing.T) {
+	g, dir, archive := longGame(t), t.TempDir(), t.TempDir()
+	var files []ArchiveFile
+	for _, height := range []uint64{g.Height - 1, g.Height} {
+		fill(t, g, dir, 3, height)
+		added, err := Archive(t.Context(), []string{dir}, archive)
+		must(t, err)
+		files = append(files, added...)
+	}
+	if files[0].First == 1 {
+		t.Fatal("the member has not pruned")
+	}
+	must(t, os.Remove(files[0].Path))
+	if _, err := Archive(t.Context(), []string{dir}, archive); err == nil {
+		t.Error("without its first file, the archive is said to be up to date")
+	}
+}
+
 func TestAnotherNetworksRecordIsRefused(t *testing.T) {
 	g, own, archive := bulkyGame(t), t.TempDir(), t.TempDir()
 	fill(t, g, own, 1, 20)

@@ -152,6 +152,9 @@ func (c *client) pack(pieces ...[]byte) []byte {
 func (c *client) next(code ws.OpCode) []byte {
 	c.t.Helper()
 	frame, err := ws.ReadFrame(c.in)
+	for err == nil && frame.Header.OpCode == ws.OpPing { // The server pings whenever it has been slow to read.
+		frame, err = ws.ReadFrame(c.in)
+	}
 	must(c.t, err)
 	if frame.Header.OpCode != code || !frame.Header.Fin {
 		c.t.Fatalf("got %+v with %.100q, and not a frame of kind %d", frame.Header, frame.Payload, code)
@@ -393,10 +396,12 @@ func TestLateInputStaysLateUntilTheClientAnswersAPing(t *testing.T) {
 		ages := make(chan time.Duration, 4)
 		var calls atomic.Int64
 		p.serve(t, config.LoadTestLimits(), func(ctx context.Context, _ []*fastjson.Value) (Start, error) {
-			if calls.Add(1) == 1 {
+			switch calls.Add(1) {
+			case 1:
 				close(stalled)
 				<-resume
-			} else {
+			case 2: // The backlog starts with a call that does not ask for its age, as a read does not.
+			default:
 				age, _ := ratelimit.Of(ctx).InputAge()
 				ages <- age
 			}
@@ -409,7 +414,6 @@ func TestLateInputStaysLateUntilTheClientAnswersAPing(t *testing.T) {
 		c.send(call)
 		time.Sleep(stall)
 		close(resume)
-		<-ages
 		var mark []byte
 		for range 3 { // The two answers and the ping come in any order.
 			frame, err := ws.ReadFrame(c.in)

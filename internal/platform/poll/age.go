@@ -39,7 +39,7 @@ type lateInput struct {
 }
 
 // UsePings gives the connection a way to ask its peer to send a mark back. The function ping runs on a goroutine of its
-// own, and only if InputAge finds late input. The reader must pass each mark that comes back to NotePong.
+// own, and only if there is late input. The reader must pass each mark that comes back to NotePong.
 func (c *Conn) UsePings(ping func(mark uint64)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -67,12 +67,17 @@ func (c *Conn) InputAge() (time.Duration, error) {
 	if c.late.since.IsZero() {
 		return silence(info), nil
 	}
+	c.pingOnce() // The input may have been found before UsePings.
+	return max(silence(info), time.Since(c.late.since)), nil
+}
+
+// pingOnce sends a ping for the late input, unless it has had one. The caller holds c.mu.
+func (c *Conn) pingOnce() {
 	if c.ping != nil && c.late.ping == 0 {
 		c.pings++
 		c.late.ping = c.pings
 		go c.ping(c.pings)
 	}
-	return max(silence(info), time.Since(c.late.since)), nil
 }
 
 // lookForLateInput asks the kernel for late input, if the connection has not been read for long enough to have any.
@@ -90,6 +95,7 @@ func (c *Conn) lookForLateInput() {
 	}
 	if unread, err := askKernel(c, unreadBytes); err == nil && unread > 0 {
 		c.late = lateInput{since: cmp.Or(c.late.since, now.Add(-silence(info))), acked: info.Bytes_acked}
+		c.pingOnce()
 	}
 }
 

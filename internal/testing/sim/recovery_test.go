@@ -725,7 +725,7 @@ func TestADiskOfALostHistoryIsNotElectedOverATrustedMajority(t *testing.T) {
 
 // overrideFromDeposedLeader loses a promise, and goes on from a deposed leader whose log ends with another attempt
 // at the same number. It returns an error if the record then holds a promise that conflicts with the lost one.
-func overrideFromDeposedLeader(t *testing.T, afterThePromise func(story)) error {
+func overrideFromDeposedLeader(t *testing.T, afterThePromise, override func(story)) error {
 	s := newStory(t)
 	backup := s.backUp()
 	sequencers := s.nodesOf(config.Sequencer)
@@ -739,7 +739,7 @@ func overrideFromDeposedLeader(t *testing.T, afterThePromise func(story)) error 
 		lost.revive()
 	}
 	s.judge.forgetLog()
-	s.overrideFirst(2)
+	override(s)
 	s.runFor(5000)
 	for _, violation := range s.violations {
 		if violation.Rule == Unique {
@@ -749,15 +749,31 @@ func overrideFromDeposedLeader(t *testing.T, afterThePromise func(story)) error 
 	return nil
 }
 
+func overrideOnce(s story) { s.overrideFirst(2) }
+
 func TestAnOverrideMakesNoNewPromiseUnderALostNumber(t *testing.T) {
-	if err := overrideFromDeposedLeader(t, func(story) {}); err != nil {
+	if err := overrideFromDeposedLeader(t, func(story) {}, overrideOnce); err != nil {
 		t.Fatal(err)
 	}
 }
 
 // After its restart, only the chain can tell the survivor that it has not signed the last entries of its log.
 func TestAnOverrideRecordsNoPromiseThatWasNeverSigned(t *testing.T) {
-	if err := overrideFromDeposedLeader(t, func(s story) { s.restartFrom(func() {}) }); err != nil {
+	if err := overrideFromDeposedLeader(t, func(s story) { s.restartFrom(func() {}) }, overrideOnce); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Without settlement, the first override's leader gets no further than its empty entry.
+func TestARepeatedOverrideRecordsNoPromiseThatWasNeverSigned(t *testing.T) {
+	overrideTwice := func(s story) {
+		s.disconnect(s.nodesOf(config.Sequencer), s.nodesOf(config.Settlement), 4000)
+		for range 2 {
+			s.overrideFirst(2)
+			s.runFor(2000)
+		}
+	}
+	if err := overrideFromDeposedLeader(t, func(s story) { s.restartFrom(func() {}) }, overrideTwice); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -767,7 +783,7 @@ func TestAnOverrideWithoutTheOnlyWitnessRecordsNoPromiseThatWasNeverSigned(t *te
 		return overrideFromDeposedLeader(t, func(s story) {
 			s.do("kill ferrow")
 			s.restartFrom(func() {})
-		})
+		}, overrideOnce)
 	})
 }
 
