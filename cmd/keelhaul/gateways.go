@@ -34,9 +34,10 @@ func (c *addGatewayCmd) Run(ctx context.Context, parent *adminCmd) error {
 		return err
 	}
 	if len(taken) == 0 {
-		fmt.Println("No sequencer could be asked. If this directory comes from a backup, check that the name is unused.")
+		fmt.Println("No sequencer could be asked which names are taken.")
 	}
 	fmt.Printf("Added %s, for %s. The sequencers accept it as soon as it runs.\n", added.Name, added.URL())
+	fmt.Println("If this directory comes from a backup, check that no stopped gateway has that name.")
 	fmt.Printf("Copy the new %s to the other gateways too, so that their dashboards and clients learn of it.\n",
 		config.TopologyFile)
 	printInstructions([]config.Node{added})

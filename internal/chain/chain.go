@@ -123,6 +123,8 @@ type Chain struct {
 	sources  legSources
 	finality finality
 	skipped  promise.Sequence // the highest Ping.Skipped since the start
+	// pingBasis is the latest Ping.Basis since the start. The host saves it.
+	pingBasis protocol.Basis
 
 	// suggestedTip is what wallets should add to the base fee. Any goroutine may read it.
 	suggestedTip atomic.Uint64
@@ -181,6 +183,7 @@ func (c *Chain) Receive(now time.Time, from string, message any) {
 		c.skipped = max(c.skipped, m.Skipped)
 		if c.checked() {
 			c.state.basis = c.state.basis.Max(m.Basis)
+			c.pingBasis = c.pingBasis.Max(m.Basis)
 		}
 		c.onPing(now, sender, m)
 	case *protocol.WantHighestSequence:

@@ -74,6 +74,7 @@ func (c *Chain) progress() progress {
 // Tick runs the chain's timers, and starts a checkpoint if one is due.
 func (p *process) Tick(now time.Time) {
 	p.Chain.Tick(now)
+	p.disk.basis.note(p.pingBasis)
 	if s := p.State(); s != nil {
 		p.disk.noteFinal(p.finality.height, s.final)
 		p.disk.checkpointIfDue(now, s)

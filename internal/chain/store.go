@@ -34,6 +34,7 @@ const (
 	// setAsideDir has the intact part of the log that lay beyond damage, until a rebuild has copied its transactions.
 	setAsideDir = "blocks-beyond-damage"
 	agesFile    = "ages"
+	basisFile   = "basis"
 	// The checkpoint's name ends with the version of the disk's format.
 	checkpointPrefix = "accounts.v"
 	checkpointFile   = checkpointPrefix + "1"
@@ -54,6 +55,7 @@ type diskStore struct {
 	// newestMark is nil until the chain has been checked against settlement.
 	newestMark atomic.Pointer[ageMark]
 	ages       *blockAges // Only the goroutine that prunes uses it.
+	basis      savedBasis // The goroutine that prunes saves it.
 
 	waiting atomic.Pointer[func()] // the callback for the next fsync
 	wake    chan struct{}          // wakes the goroutine that fsyncs
@@ -76,6 +78,7 @@ func openStore(n *node.Node, chain int) (*diskStore, *State, error) {
 		chain: chain,
 		fetch: n.Transport.Fetch,
 		ages:  loadBlockAges(filepath.Join(n.DataDir, agesFile)),
+		basis: savedBasis{path: filepath.Join(n.DataDir, basisFile)},
 		wake:  make(chan struct{}, 1),
 		jobs:  make(chan func(context.Context) error, 2),
 	}
@@ -97,9 +100,10 @@ func openStore(n *node.Node, chain int) (*diskStore, *State, error) {
 			return nil, nil, errors.Join(fmt.Errorf("open %s: %w", n.DataDir, err), log.Close())
 		}
 	}
-	if err := d.notePromisesSetAside(state); err != nil {
+	if err := errors.Join(d.notePromisesSetAside(state), d.basis.load()); err != nil {
 		return nil, nil, errors.Join(err, log.Close())
 	}
+	state.basis = state.basis.Max(d.basis.onDisk)
 	d.log = log
 	d.history = newHistory(log, n.Net.Genesis, chain)
 	for number := max(state.sealed[0].resume, log.First()); number < log.Next(); number++ {
@@ -184,7 +188,8 @@ func (d *diskStore) start() (stop func() error) {
 	ticker := time.NewTicker(pruneInterval)
 	workers.Go(func() { d.failOnError(handleEach(ctx, d.wake, func(struct{}) error { return d.fsync() })) })
 	workers.Go(func() {
-		d.failOnError(handleEach(ctx, ticker.C, func(time.Time) error { return d.indexAndPrune() }))
+		tick := func(time.Time) error { return errors.Join(d.basis.save(), d.indexAndPrune()) }
+		d.failOnError(handleEach(ctx, ticker.C, tick))
 	})
 	workers.Go(func() {
 		d.failOnError(handleEach(ctx, d.jobs, func(job func(context.Context) error) error { return job(ctx) }))
@@ -192,7 +197,7 @@ func (d *diskStore) start() (stop func() error) {
 	return func() error {
 		cancel()
 		workers.Wait()
-		return d.log.Close()
+		return errors.Join(d.basis.save(), d.log.Close())
 	}
 }
 

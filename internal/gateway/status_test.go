@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"encoding/json"
 	"net/http"
 	"os"
@@ -53,5 +54,14 @@ func TestTheStatusSaysThatAnInvalidSettingWouldStopARestart(t *testing.T) {
 	s := newTestNetwork(t)
 	s.awaitStatus(func(got gatewayStatus) bool { return !got.BadSettings })
 	must(0, os.WriteFile(filepath.Join(s.Dir, "network.toml"), []byte("[tuning]\nretain_for = '30d'\n"), 0o644))
+	s.awaitStatus(func(got gatewayStatus) bool { return got.BadSettings })
+}
+
+func TestTheStatusSaysThatAFileWithoutThisNodeWouldStopARestart(t *testing.T) {
+	s := newTestNetwork(t)
+	path := filepath.Join(s.Dir, "network.toml")
+	others := bytes.ReplaceAll(must(os.ReadFile(path)), []byte("gateway-1"), []byte("gateway-9"))
+	must(0, os.WriteFile(path+".new", others, 0o644))
+	must(0, os.Rename(path+".new", path))
 	s.awaitStatus(func(got gatewayStatus) bool { return got.BadSettings })
 }

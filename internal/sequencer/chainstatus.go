@@ -105,6 +105,7 @@ func (s *Sequencer) reportChainStatus(toAll bool) {
 	}
 	report := &protocol.ChainStatusReport{
 		Next: s.book.NextSequence, Gateways: s.reach.quickGateways(), StolenPercent: s.starvation.stolenPercent,
+		HasUsefulGateway: s.reach.hasUsefulLink(heartbeatsUntilUnreached),
 	}
 	for i := range s.chains {
 		report.Chains = append(report.Chains, s.chains[i].ownStatus(s.now))

@@ -20,8 +20,9 @@ const (
 	heartbeatsUntilHandOver = 6
 	// heartbeatsUntilLagging is the round trip above which a link to a gateway is not quick: 1 s.
 	heartbeatsUntilLagging = 40
-	// heartbeatsUntilUseless is the round trip above which hardly a request is answered in time: 4 s.
-	heartbeatsUntilUseless = 160
+	// heartbeatsUntilUseless is the round trip above which no request is answered: 2 s. By then a gateway has started a
+	// new session, and discards the answers of the old one.
+	heartbeatsUntilUseless = 80
 	// heartbeatsOfOverload is how long overload may keep a link useless: 5 s. Gateways send less when answers are slow,
 	// so a leader that is merely overloaded has caught up by then.
 	heartbeatsOfOverload = 200
@@ -53,8 +54,9 @@ type gatewayReach struct {
 
 // A reachReport names the gateways to which a peer has quick links, and the heartbeat at which the peer said so.
 type reachReport struct {
-	gateways []string
-	at       uint64
+	gateways  []string
+	hasUseful bool // the peer has a link that is not useless
+	at        uint64
 }
 
 func (r *gatewayReach) hear(gateway string) *gatewayLink {
@@ -84,8 +86,18 @@ func (r *gatewayReach) hearAck(gateway string, ack *protocol.HeartbeatAck) {
 	}
 }
 
-func (r *gatewayReach) keepReport(peer int, gateways []string) {
-	r.ofPeers[peer] = reachReport{gateways, r.heartbeat}
+func (r *gatewayReach) keepReport(peer int, report *protocol.ChainStatusReport) {
+	r.ofPeers[peer] = reachReport{report.Gateways, report.HasUsefulGateway, r.heartbeat}
+}
+
+// hasUsefulLink reports whether a link has been of use within that many heartbeats.
+func (r *gatewayReach) hasUsefulLink(within uint64) bool {
+	for _, link := range r.links {
+		if r.heartbeat-link.usefulAt <= within {
+			return true
+		}
+	}
+	return false
 }
 
 // quickGateways returns the gateways to which this replica has quick links, sorted by name.
@@ -100,9 +112,13 @@ func (r *gatewayReach) quickGateways() (gateways []string) {
 }
 
 // advantageOf returns how many more gateways a peer reaches than this replica. A delayed link counts only if the
-// peer's is quick, because otherwise it is the gateway that is slow, and it is of no use to either.
+// peer's is quick, because otherwise it is the gateway that is slow, and it is of no use to either. But even a slow
+// link is better than none.
 func (r *gatewayReach) advantageOf(peer int) int {
 	ofPeer := r.ofPeers[peer].gateways
+	if r.ofPeers[peer].hasUseful && !r.hasUsefulLink(heartbeatsOfOverload) {
+		return max(len(ofPeer), 1)
+	}
 	advantage := len(ofPeer)
 	for gateway, link := range r.links {
 		if link.speed == quick || (link.speed == delayed && slices.Contains(ofPeer, gateway)) {

@@ -239,7 +239,7 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 		s.chains[s.network.Genesis.ChainByName(from)].handleAck(m)
 	case *protocol.ChainStatusReport:
 		s.handleReport(from, m)
-		s.reach.keepReport(slices.Index(s.peers, from), m.Gateways)
+		s.reach.keepReport(slices.Index(s.peers, from), m)
 		s.starvation.ofPeers[from] = m.StolenPercent
 	case *protocol.WantStatements:
 		s.sendStatements(from, m)

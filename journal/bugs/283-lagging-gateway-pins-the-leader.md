@@ -7,6 +7,7 @@
 - **Fix:** Every replica reports the names of the gateways to which it has quick links. When a leader compares itself
   with a follower, a slow link of its own counts only if that follower's is quick. A starved leader compares in the same
   way.
+  Bug 303 showed that this was not enough, and changed it.
 - **Cost:** A field of a message has changed.
 - **Test:** `TestALaggingGatewayDoesNotMakeUpForOneThatTheLeaderHasLost`, which fails without the fix. The tester's
   script now passes.

@@ -8,6 +8,7 @@
 - **Fix:** Pings give the chains a basis too: the last entry that placed requests anew, or had the first requests of a
   term. A log that ends before it wins no unanimous election. As with a promise, a witness must have heard of it: a
   chain does so within 25 ms, and stores it with its next legs or checkpoint.
+  Bug 302 showed that this was not enough, and changed it.
 - **Cost:** A new field in a message. Such a backup needs an override, even if no promise has followed it.
 - **Test:** `TestABackupThatWouldPromiseARefusedRequestDoesNotServe`, which fails without the fix. The tester's script
   now passes.

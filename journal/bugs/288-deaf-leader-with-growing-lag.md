@@ -8,6 +8,7 @@
 - **Fix:** Replicas measure their round trips. A leader whose round trip to a majority is over five election timeouts
   steps down, if a replica that could lead has quick ones. This holds for settlement too. If all links are slow, the
   leader stays.
+  Bug 304 showed that this was not enough, and changed it.
 - **Cost:** New fields in a message.
 - **Test:** `TestALeaderThatHearsItsFollowersLaterAndLaterIsReplacedIfOthersDoBetter`, which fails without the fix. The
   tester's script now passes.

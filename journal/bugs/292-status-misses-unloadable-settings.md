@@ -7,6 +7,7 @@
 - **Cause:** A running node ignores an invalid file, and told nobody.
 - **Fix:** For `/status`, a node loads `network.toml` and `genesis.json` as a start does, and `keelhaul status` reports
   a failure or a changed genesis.
+  Bug 308 showed that this was not enough, and changed it.
 - **Cost:** Each snapshot of `/status` reads the two files.
 - **Test:** `TestTheStatusSaysThatAnInvalidSettingWouldStopARestart` and `TestProblems`, which fail without the fix. The
   tester's script now passes.

@@ -8,6 +8,7 @@
 - **Fix:** Each sequencer's `/status` lists the gateways that are connected to it, or that it knows as listed or
   removed, and the command skips those names. If no sequencer answers, nothing knows more than the directory, and the
   command says so.
+  Bug 309 showed that this was not enough, and changed it.
 - **Cost:** The command waits up to 2 s for each silent sequencer. It still does not put the missing gateway back into
   `network.toml`.
 - **Test:** `TestAGatewaysNameIsNeverUsedTwice` has a new case for the choice of the name. On real processes the command

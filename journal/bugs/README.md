@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 301 bugs, 262 are fixed, 30 are partly fixed and 9 are open. The README's [known
+Of 313 bugs, 274 are fixed, 30 are partly fixed and 9 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -311,3 +311,15 @@ issues](../../README.md#known-issues) say what remains.
 | 299 | [After a pause, a gateway executes the batch of a client that closed its WebSocket, if a read came before it](299-batch-after-polite-close.md) | fixed |
 | 300 | [`keelhaul archive` does not miss its first file once the members have pruned block 1](300-archive-misses-lost-first-file.md) | fixed |
 | 301 | [After a chain's restart, ethers is still told "not admitted" of a payment that is made](301-ethers-websocket-still-pays-twice.md) | fixed |
+| 302 | [Restored sequencers promise requests that they had refused, if the chains were restarted too](302-restarted-chains-forget-refusals.md) | fixed |
+| 303 | [A leader that is cut off from every gateway keeps the lead, if the gateways are over 1 s from the followers](303-cut-off-leader-stays-if-gateways-lag.md) | fixed |
+| 304 | [A leader that hears its followers seconds late keeps the lead, if they are over 120 ms from each other](304-deaf-leader-stays-on-distant-links.md) | fixed |
+| 305 | [A leader whose links from the gateways lag by 2 to 4 s keeps the lead, and answers nobody](305-leader-with-lag-under-4s-serves-nobody.md) | fixed |
+| 306 | [Cancelling a group of calls sends the Go client back to a silent gateway](306-cancelled-group-returns-to-dead-gateway.md) | fixed |
+| 307 | [An oracle erases history that only it has, if the members' limits were low for a while](307-oracle-erased-after-members-limits-return.md) | fixed |
+| 308 | [`keelhaul status` is green although a gateway is missing from its host's `network.toml`](308-status-misses-node-absent-from-its-file.md) | fixed |
+| 309 | [A configuration directory from a backup reissues the name of a stopped gateway, without a warning](309-stopped-gateways-name-is-reissued.md) | fixed |
+| 310 | [`admin hand-over` to a follower whose disk has just stalled stops all promising for over 3 s](310-hand-over-to-stalled-follower.md) | fixed |
+| 311 | [In the TypeScript SDK, resends for a halted chain hold up other chains for as long as it is down](311-typescript-resends-hold-all-turns.md) | fixed |
+| 312 | [At the public rate limit, the TypeScript SDK's polls crowd out its claims](312-typescript-claims-starve-at-public-rate.md) | fixed |
+| 313 | [The TypeScript SDK sends a gateway more claims at once than it relays, and some expire](313-typescript-claims-swamp-the-gateway.md) | fixed |

@@ -14,8 +14,8 @@ import { type CurrentNetwork, checkNewReceipt, checkSignerLasts, type Request, v
  */
 const networkTtlMs = 10_000
 /**
- * How many of the client's turns may go to looking transactions up on their chains. The others stay free, so that a
- * halted chain holds up no promise on another.
+ * How many of the client's turns may go to looking transactions up on their chains, and to resending requests whose
+ * outcome is unknown. The others stay free, so that a halted chain holds up no promise on another.
  */
 const maxLookups = 32
 
@@ -71,7 +71,9 @@ export class Gateways {
       })
     }
     const sentMs = Date.now()
-    await this.pool.batch({ name: 'keelhaul_promise', writes: true, mayRunLate: true }, calls)
+    const send = () => this.pool.batch({ name: 'keelhaul_promise', writes: true, mayRunLate: true }, calls)
+    // No refusal of a halted chain settles a request that may have run, so each resend lasts for all of its time.
+    await (calls.some((call) => call.mayHaveRun) ? this.inLookupTurn(send) : send())
     const needsLookup = (call: RpcCall<Receipt>) =>
       isReason(call.outcome.error, 'nonce_too_low') && (call.mayHaveRun || !areNew)
     const explainErrors = async () => {

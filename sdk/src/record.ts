@@ -24,9 +24,11 @@ const claimDelayMs = 3_000
 const maxCalls = 32
 /**
  * How many claims share a turn. A claim is answered only by the next settlement block, so one at a time, a backlog of
- * claims would outlast their claim window.
+ * claims would outlast their claim window. All turns together stay within the 256 calls that a gateway relays at once.
  */
-const maxClaimsInBatch = 64
+const maxClaimsInBatch = 8
+/** How soon a claim is repeated after `rate_limited`. No verdict is polled for twice as long, because claims expire. */
+const limitedClaimDelayMs = 1_000
 
 /** The oracle's judgment of a promise. The status `unknown` means that the promise is not in the record yet. */
 export type Verdict = {
@@ -67,6 +69,8 @@ export class SettlementRecord {
   /** These are not the turns of requests, which an outage of settlement must not hold up. */
   private readonly turns = new Turns(maxCalls)
   private readonly unsentClaims: { call: RpcCall<Hash>; done: () => void }[] = []
+  /** Until this time of `performance.now()`, the node's rate limit is left to the claims. */
+  private pollsResumeMs = 0
 
   constructor(private readonly pool: EndpointPool) {}
 
@@ -120,10 +124,12 @@ export class SettlementRecord {
   async waitForVerdict(receipt: Receipt, signal?: AbortSignal): Promise<Verdict> {
     let claimAt = Date.now() + claimDelayMs
     let claimed = false
+    // Once a node has answered the claim or shown the promise, only a verdict that was read is a reason to claim.
+    let needsClaim = true
     for (;;) {
       signal?.throwIfAborted()
       let pruned: unknown
-      const verdict = await this.verdict(receipt, signal).catch((error) => {
+      const verdict = await this.poll(receipt, signal).catch((error) => {
         if (!isReason(error, 'pruned')) return ignoreIfTransient(error)
         // An operator could hide a promise by giving it a sequence number that was pruned long ago. So `pruned` is
         // final only after the promise has been claimed, and the claim has had time to take effect.
@@ -131,17 +137,31 @@ export class SettlementRecord {
         pruned = error
       })
       if (verdict?.status === 'honored' || verdict?.status === 'broken') return verdict
-      if (verdict?.status !== 'pending' && Date.now() >= claimAt) {
-        const hash = await this.claim(receipt).catch((refusal) => {
+      if (verdict) needsClaim = verdict.status !== 'pending'
+      if ((needsClaim || pruned) && Date.now() >= claimAt) {
+        let refusal: unknown
+        const hash = await this.claim(receipt).catch((error) => {
+          refusal = error
           // A claim for an old promise is refused even if the promise is in the record. So a refusal is final only if
           // the verdict could be read.
           if (!isTransient(refusal) && (pruned || verdict)) throw pruned ?? refusal
         })
         claimed = hash !== undefined
-        claimAt = Date.now() + claimDelayMs
+        needsClaim = isTransient(refusal)
+        const isLimited = isReason(refusal, 'rate_limited')
+        if (isLimited) this.pollsResumeMs = performance.now() + 2 * limitedClaimDelayMs
+        claimAt = Date.now() + (isLimited ? limitedClaimDelayMs : claimDelayMs)
       }
       await sleep(pollIntervalMs)
     }
+  }
+
+  /** Reads a verdict in its turn, unless claims need the node's rate limit by then. */
+  private poll(receipt: Receipt, signal?: AbortSignal): Promise<Verdict | undefined> {
+    return this.turns.take(async () => {
+      signal?.throwIfAborted()
+      return performance.now() < this.pollsResumeMs ? undefined : this.readVerdict(receipt)
+    })
   }
 
   promises(filter: Filter): AsyncGenerator<Recorded> {

@@ -235,6 +235,18 @@ test('look-ups on a halted chain leave turns for other calls', async (t) => {
   await resends
 })
 
+test('resends for a halted chain leave turns for other calls', async (t) => {
+  let answer: Reason = 'outcome_unknown'
+  const keelhaul = await clientOf(t, { keelhaul_promise: () => answer, keelhaul_getReceipt: () => null })
+  await assert.rejects(keelhaul.promise({ txs }), { reason: 'outcome_unknown' })
+  answer = 'chain_lagging'
+  const resend = () => assert.rejects(keelhaul.promise({ txs }), { reason: 'malformed' })
+  const resends = Promise.all(Array.from({ length: 64 }, resend))
+  await keelhaul.getReceipt({ requestId: zeroHash }) // If this waits for a resend to end, that resend fails.
+  answer = 'malformed'
+  await resends
+})
+
 describe('unknown outcomes', { concurrency: true }, () => {
   const mayBeHeld = ['outcome_unknown', 'nonce_too_low']
   const cases: [string, string[], Hex, unknown, Reason][] = [
@@ -382,6 +394,34 @@ describe('the record', { concurrency: true }, () => {
     const { keelhaul } = createClient({ transport: http(url) }).extend(keelhaulActions())
     await Promise.all(Array.from({ length: 200 }, () => keelhaul.claim({ receipt })))
     assert.ok(messages < 100, `200 claims took ${messages} messages`)
+  })
+
+  test('no more claims are under way than a gateway relays', async (t) => {
+    const receipt = parseReceipt(good)
+    let largestBatch = 0
+    const url = await serve(t, async (request, response) => {
+      const calls = (await json(request)) as { id: number }[]
+      largestBatch = Math.max(largestBatch, calls.length)
+      response.end(JSON.stringify(calls.map(({ id }) => ({ id, result: hashPromise(receipt.promise) }))))
+    })
+    const { keelhaul } = createClient({ transport: http(url) }).extend(keelhaulActions())
+    await Promise.all(Array.from({ length: 100 }, () => keelhaul.claim({ receipt })))
+    assert.ok(32 * largestBatch <= 256, `each of 32 turns may hold ${largestBatch} claims`)
+  })
+
+  test('polls leave a rate limit to the claims', async (t) => {
+    const receipt = parseReceipt(good)
+    let [claims, readsBetweenClaims] = [0, 0]
+    const keelhaul = await clientOf(t, {
+      keelhaul_claim: () => (++claims === 1 ? 'rate_limited' : hashPromise(receipt.promise)),
+      keelhaul_getVerdict() {
+        if (claims === 1) readsBetweenClaims++
+        return claims < 2 ? 'rate_limited' : honored
+      },
+    })
+    await keelhaul.waitForVerdict({ receipt })
+    // If this process is held up for a second, one read may come before the second claim.
+    assert.ok(readsBetweenClaims <= 1, `${readsBetweenClaims} reads competed with the claim`)
   })
 
   test('a stream starts where it was opened', async (t) => {

@@ -98,6 +98,7 @@ type Raft struct {
 	Voting        bool   // a vote of the sender waits for the sender's disk
 	Unheard       bool   // the sender has had no message from the receiver for several election timeouts
 	WellLinked    bool   // the sender has quick round trips to a majority
+	FairlyLinked  bool   // the sender's round trips to a majority allow an election
 
 	Term, Commit              uint64 // the sender's term and commit index
 	DurableIndex, DurableTerm uint64 // the last entry on the sender's disk
@@ -338,6 +339,8 @@ type ChainStatusReport struct {
 	Chains []ChainStatus
 	// Gateways names the gateways that answer the sender's heartbeats quickly.
 	Gateways []string
+	// HasUsefulGateway is set if some gateway answers them soon enough for its requests to be served.
+	HasUsefulGateway bool
 	// StolenPercent is how much of the processor time that the sender's machine wanted was withheld by its host.
 	StolenPercent uint64
 }

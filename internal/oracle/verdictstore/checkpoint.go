@@ -69,7 +69,14 @@ func (store *Store) saveAndPrune(checkpoint []byte, keep uint64) error {
 	}
 	// Age is counted in blocks, which come no faster than the genesis says. Their times rest on one leader's clock.
 	maxAge := uint64(store.tuning.RetainFor.Milliseconds() / store.genesis.SettlementBlockMs)
-	return store.blocks.Prune(keep, store.tuning.RetainMiB<<20, maxAge)
+	before, _ := store.blocks.Range()
+	if err := store.blocks.Prune(keep, store.tuning.RetainMiB<<20, maxAge); err != nil {
+		return err
+	}
+	if first, _ := store.blocks.Range(); first == before {
+		return nil
+	}
+	return store.markPruned()
 }
 
 // shrink frees the space of the blocks that RetainMiB does not allow and the saved checkpoint does not need. It is for
@@ -80,6 +87,12 @@ func (store *Store) shrink() error {
 	}
 	if err := store.markNetwork(); err != nil {
 		return err
+	}
+	if mib, _ := store.prunedBy(); mib > uint64(store.tuning.RetainMiB) {
+		// The mark is about to become untrue, and there may be no room for a new one.
+		if err := os.Remove(filepath.Join(store.dir, prunedByFile)); err != nil {
+			return err
+		}
 	}
 	return store.blocks.Shrink(store.state.OldestNeededAt(store.savedAt), store.tuning.RetainMiB<<20)
 }

@@ -1,14 +1,17 @@
 package verdictstore
 
 import (
+	"bufio"
 	"encoding/binary"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
 )
 
 // A Store remembers the fingerprints of its blocks long after it has pruned them. With those, a node that was away
@@ -60,8 +63,8 @@ func (store *Store) forgetFingerprints() error {
 }
 
 // isConfirmed reports whether the Store's blocks all belong to the history that the sources of these headers have. It
-// takes half of the sources, so that one member which lies cannot make an oracle erase its blocks. A source with
-// lower limits of retention does not count, because it prunes blocks that this Store is meant to keep.
+// takes half of the sources, so that one member which lies cannot make an oracle erase its blocks. A source that has
+// pruned by lower limits of retention does not count, because this Store is meant to keep such blocks.
 func (store *Store) isConfirmed(headers []StreamHeader) bool {
 	_, last := store.blocks.Range()
 	hash, isRetained := store.HashOf(last)
@@ -79,4 +82,28 @@ func (store *Store) isConfirmed(headers []StreamHeader) bool {
 // retention returns the Store's limits of retention, as a StreamHeader states them.
 func (store *Store) retention() (mib, ms uint64) {
 	return uint64(store.tuning.RetainMiB), uint64(store.tuning.RetainFor.Milliseconds())
+}
+
+// prunedByFile holds the limits of retention by which a Store last pruned. They may have been raised since.
+const prunedByFile = "record.pruned-by"
+
+// markPruned notes that the Store has just pruned blocks by its present limits.
+func (store *Store) markPruned() error {
+	mib, ms := store.retention()
+	if markedMiB, markedMs := store.prunedBy(); markedMiB == mib && markedMs == ms {
+		return nil
+	}
+	return disk.WriteFile(filepath.Join(store.dir, prunedByFile), func(w io.Writer) error {
+		return binary.Write(w, binary.BigEndian, [2]uint64{mib, ms})
+	})
+}
+
+// prunedBy returns the limits by which the Store last pruned, or zeros if it does not know them.
+func (store *Store) prunedBy() (mib, ms uint64) {
+	var limits [2]uint64
+	read := func(r *bufio.Reader) error { return binary.Read(r, binary.BigEndian, &limits) }
+	if disk.ReadFile(filepath.Join(store.dir, prunedByFile), read) != nil {
+		return 0, 0
+	}
+	return limits[0], limits[1]
 }

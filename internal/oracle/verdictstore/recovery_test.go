@@ -234,6 +234,18 @@ func TestANodeThatKeepsMoreThanTheMembersSetsItsRecordAside(t *testing.T) {
 	wantSetAside(t, f, own.Digest)
 }
 
+func TestARecordIsSetAsideIfTheMembersPrunedBeforeTheirLimitsWereRaised(t *testing.T) {
+	g, dir := longGame(t), t.TempDir()
+	fill(t, g, dir, 1, g.Height)
+	raised := openStore(t, g, dir, 1024)
+	defer raised.Close()
+	f := filledStore(t, g, 1024, 20)
+	own := f.Head()
+	_, err := f.Pull(t.Context(), sourceOf(raised, intact), time.Minute)
+	must(t, err)
+	wantSetAside(t, f, own.Digest)
+}
+
 func TestTheBlocksOfARebuildThatBrokeOffAreNotSetAside(t *testing.T) {
 	g := longGame(t)
 	for g.Height < 400 {

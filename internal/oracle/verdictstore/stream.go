@@ -25,7 +25,7 @@ type StreamHeader struct {
 	// Parent comes only with Rebuild. It is what the sender recalls as the fingerprint of the block before the one that
 	// was asked for.
 	Parent uint64 `rlp:"optional"`
-	// RetainMiB and RetainMs come only with Rebuild too. They are the sender's limits of retention.
+	// RetainMiB and RetainMs come only with Rebuild too. They are the limits by which the sender last pruned.
 	RetainMiB, RetainMs uint64 `rlp:"optional"`
 }
 
@@ -54,7 +54,7 @@ func (store *Store) WriteStream(w io.Writer, from uint64) error {
 	})
 	if header.Rebuild > 0 {
 		header.Parent = store.recall(parent)
-		header.RetainMiB, header.RetainMs = store.retention()
+		header.RetainMiB, header.RetainMs = store.prunedBy()
 	}
 	if err == nil {
 		err = record.WriteChunk(w, record.Encode(&header))

@@ -98,13 +98,18 @@ func (n *Network) URLs(role Role) func() []string {
 	}
 }
 
-// CanLoadAgain reports whether a restart would accept the directory's genesis.json and network.toml as they are now.
-func (n *Network) CanLoadAgain() bool {
+// CanLoadAgain reports whether a restart of a node would accept the directory's genesis.json and network.toml as they
+// are now.
+func (n *Network) CanLoadAgain(self Node) bool {
 	if n.reloader == nil {
 		return true
 	}
 	again, err := Load(n.Dir)
-	return err == nil && again.Genesis.Hash() == n.Genesis.Hash()
+	if err != nil {
+		return false
+	}
+	listed, _ := again.Node(self.Name)
+	return listed.Name == self.Name && listed.Role == self.Role && again.Genesis.Hash() == n.Genesis.Hash()
 }
 
 // topology returns a shallow copy of the latest topology.

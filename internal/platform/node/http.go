@@ -144,7 +144,7 @@ func (n *Node) takeStatus() (status, error) {
 	if !n.canLoadCertificates() {
 		fields["badCertificates"] = true
 	}
-	if !n.Net.CanLoadAgain() {
+	if !n.Net.CanLoadAgain(n.Node) {
 		fields["badSettings"] = true
 	}
 	var ready bool
@@ -175,10 +175,10 @@ func (n *Node) canLoadCertificates() bool {
 	return err == nil
 }
 
-// gatewayNames returns the names of the gateways that are connected, listed or removed.
+// gatewayNames returns the names of the gateways that have connected, or are listed or removed.
 func (n *Node) gatewayNames() []string {
 	current := config.Topology{Nodes: n.Net.CurrentNodes()}
-	names := slices.Concat(n.Transport.Gateways(), n.Net.Names(config.Gateway), current.Names(config.Gateway),
+	names := slices.Concat(n.Transport.GatewaysSeen(), n.Net.Names(config.Gateway), current.Names(config.Gateway),
 		n.Net.Removed())
 	slices.Sort(names)
 	return slices.Compact(names)

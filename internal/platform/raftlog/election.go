@@ -24,7 +24,8 @@ const (
 	// hands over if its followers' disks are ahead.
 	slowDiskThreshold = time.Second
 	// handOverPatience is how long HandOverPatiently waits for the successor's disk: a write in progress, and one more.
-	handOverPatience = 3 * slowDiskThreshold
+	// Requests wait meanwhile, and for up to two election timeouts more, which together must stay below a failover's 3 s.
+	handOverPatience = 2300 * time.Millisecond
 	// maxLagEntries is the most entries by which a replica may lag and still be able to serve at once as leader.
 	maxLagEntries = 256
 	// longSilence is the silence after which a follower that comes back may need longer to catch up than a failover
@@ -39,8 +40,13 @@ const (
 	// With the default timeout that is 300 ms, which leaves time for an election within the 500 ms of G18.
 	heartbeatsUntilDeaf = 25
 	// heartbeatsUntilLagging is the round trip to a majority at which a leader makes way for one with quick links. With
-	// the default timeout that is 600 ms. At 900 ms, a commit and a permit take longer than any window allows.
+	// the default timeout that is 600 ms.
 	heartbeatsUntilLagging = 50
+	// heartbeatsUntilUseless is the round trip at which a leader makes way for any that can be elected. With the
+	// default timeout that is 900 ms, at which a commit and a permit take longer than any window allows.
+	heartbeatsUntilUseless = 75
+	// heartbeatsOfFairLink is about the longest round trip over which an election ends: 300 ms with the default timeout.
+	heartbeatsOfFairLink = 25
 )
 
 // timers is the state of a replica's heartbeat and election timers.
@@ -189,10 +195,11 @@ func (r *Replica) hearsMajorityWithin(roundTrip uint64) bool {
 	return heard >= r.Majority()
 }
 
-// lagsBehindAnother reports whether this replica's links lag, while a peer that could lead has quick ones. If all links
-// are slow, an election would not help, and might never end.
+// lagsBehindAnother reports whether this replica's links lag, while a peer that could lead has much better ones. If all
+// links are slow, an election would not help, and might never end.
 func (r *Replica) lagsBehindAnother() bool {
-	isBetter := func(p peer) bool { return r.hears(&p) && p.canLead && p.wellLinked }
+	isUseless := !r.hearsMajorityWithin(heartbeatsUntilUseless)
+	isBetter := func(p peer) bool { return r.hears(&p) && p.canLead && (p.wellLinked || (isUseless && p.fairlyLinked)) }
 	return !r.hearsMajorityWithin(heartbeatsUntilLagging) && slices.ContainsFunc(r.peers, isBetter)
 }
 
@@ -302,6 +309,7 @@ func (r *Replica) SetUnfitToLead(unfit bool) { r.unfit = unfit }
 // election timeout, or if no other replica can take over.
 func (r *Replica) PrepareToStop() bool {
 	r.stopping = true
+	r.patientUntil = time.Time{} // Another successor may be ready.
 	s := r.raft.BasicStatus()
 	if s.RaftState == raft.StateLeader {
 		if s.LeadTransferee != raft.None {

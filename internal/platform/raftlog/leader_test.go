@@ -315,6 +315,7 @@ func TestAPatientHandOverWaitsForASlowDiskButNotForEver(t *testing.T) {
 	e := elect(t, 10)
 	e.acknowledge(2, 9)
 	e.peer(2).canLead = true
+	e.ElectionTimeout = 120 * time.Millisecond
 	if err := e.HandOverPatiently("second"); err != nil {
 		t.Fatal(err)
 	}
@@ -323,7 +324,7 @@ func TestAPatientHandOverWaitsForASlowDiskButNotForEver(t *testing.T) {
 		e.tick()
 		e.deliver(2, 9, &pb.Message{Type: pb.MsgHeartbeatResp.Enum()})
 	}
-	if waited := e.now.Sub(began); waited < handOverPatience || waited > 2*handOverPatience {
+	if waited := e.now.Sub(began); waited < handOverPatience || waited >= 3*time.Second {
 		t.Fatalf("the leader waited for %v", waited)
 	}
 }

@@ -53,6 +53,9 @@ func TestANewGatewayIsAnsweredOverItsOwnConnectionAndLeavesNothingBehind(t *test
 			t.Fatal("the gateway still has a link")
 		}
 	}
+	if seen := sequencer.GatewaysSeen(); len(seen) != 1 || seen[0] != added.Name {
+		t.Errorf("the sequencer remembers the gateways %v", seen)
+	}
 	sequencer.mu.Lock()
 	defer sequencer.mu.Unlock()
 	if len(sequencer.inbound) > 0 {

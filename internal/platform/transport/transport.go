@@ -68,7 +68,9 @@ type Transport struct {
 	links map[string]*link
 	// gateways holds the *gatewayLink of each connected gateway, by name.
 	gateways sync.Map
-	faults   faults
+	// gatewaysSeen has the name of each gateway that has ever connected as a key.
+	gatewaysSeen sync.Map
+	faults       faults
 	// coalesceFor is the period given to CoalesceReads, or zero.
 	coalesceFor time.Duration
 

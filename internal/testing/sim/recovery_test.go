@@ -292,6 +292,51 @@ func TestALeaderThatHearsItsFollowersLaterAndLaterIsReplacedIfOthersDoBetter(t *
 	}
 }
 
+func TestALeaderHandsOverIfItsAnswersComeAfterTheGatewaysHaveGivenThemUp(t *testing.T) {
+	s := newStory(t)
+	leader := s.sequencers[0]
+	for range 125 {
+		for _, gateway := range s.gateways {
+			gateway.links[leader.index].lag += 20
+		}
+		s.runFor(100)
+	}
+	s.runFor(8000)
+	s.expect("request alice chains=(ferrow)", "promise 1,")
+}
+
+func TestALeaderWithoutGatewaysHandsOverToAFollowerWithSlowOnes(t *testing.T) {
+	s := newStory(t)
+	for _, gateway := range s.gateways {
+		for _, sequencer := range s.sequencers {
+			gateway.links[sequencer.index].lag = 1200
+		}
+	}
+	s.runFor(5000)
+	s.disconnect([]*node{s.leader(config.Sequencer).node}, s.nodesOf(config.Gateway), 20_000)
+	s.runFor(1000)
+	s.expect("request alice chains=(ferrow)", "promise 1,")
+}
+
+func TestALeaderThatHearsItsFollowersTooLateIsReplacedOverDistantLinks(t *testing.T) {
+	const distance = 130
+	s := newStory(t)
+	leader := s.sequencers[0]
+	for lag := millis(10); lag <= 3000; lag += 10 {
+		for _, sender := range s.sequencers {
+			for _, listener := range s.sequencers {
+				if lag <= distance || listener == leader {
+					sender.links[listener.index].lag = lag
+				}
+			}
+		}
+		s.runFor(50)
+	}
+	if now := s.leader(config.Sequencer); now == nil || now == leader.replica {
+		t.Error("no other sequencer has taken the lead")
+	}
+}
+
 // newStoryWithALaggingGateway returns a story in which the last gateway has long lagged to every sequencer.
 func newStoryWithALaggingGateway(t *testing.T) story {
 	s := newStory(t)

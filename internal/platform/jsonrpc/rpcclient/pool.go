@@ -3,6 +3,7 @@ package rpcclient
 import (
 	"context"
 	"encoding/json"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -17,8 +18,12 @@ import (
 type Pool struct {
 	urls      func() []string
 	preferred atomic.Int32 // the index of the endpoint to try first, modulo the number of endpoints
+
+	mu sync.Mutex
 	// abandoned is the time that attempts have waited before their contexts ended, since one last had an outcome.
-	abandoned atomic.Int64
+	abandoned time.Duration
+	// lastEnd is when the latest attempt ended. No earlier time is added to abandoned, so overlapping waits count once.
+	lastEnd time.Time
 }
 
 // maxAbandoned is how long impatient callers may wait in vain, all together, before the pool prefers another endpoint.
@@ -65,10 +70,9 @@ func (p *Pool) Retry(ctx context.Context, backoff Backoff, attempt func(url stri
 		endpoint := (first + tried) % len(urls)
 		began := time.Now()
 		outcome := attempt(urls[endpoint])
-		if outcome == Failed && ctx.Err() != nil && p.abandoned.Add(int64(time.Since(began))) < int64(maxAbandoned) {
+		if !p.endAttempt(began, outcome == Failed && ctx.Err() != nil) {
 			return false
 		}
-		p.abandoned.Store(0)
 		switch outcome {
 		case Done:
 			if tried > 0 {
@@ -87,6 +91,19 @@ func (p *Pool) Retry(ctx context.Context, backoff Backoff, attempt func(url stri
 		Sleep(ctx, pause)
 	}
 	return false
+}
+
+// endAttempt notes the end of an attempt, and reports whether its outcome says anything about the endpoint.
+func (p *Pool) endAttempt(began time.Time, isAbandoned bool) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.abandoned += min(time.Since(began), time.Since(p.lastEnd))
+	p.lastEnd = time.Now()
+	if isAbandoned && p.abandoned < maxAbandoned {
+		return false
+	}
+	p.abandoned = 0
+	return true
 }
 
 // An Outcome is the result or the error of one attempt at one endpoint.

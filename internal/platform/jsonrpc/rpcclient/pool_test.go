@@ -91,3 +91,24 @@ func TestCallersThatGiveUpMoveThePoolOnlyOnceTheyHaveWaitedAWhile(t *testing.T) 
 		}
 	})
 }
+
+func TestCallersThatGiveUpTogetherCountTheirWaitOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := NewPool(Fixed("a", "b"))
+		ctx, cancel := context.WithTimeout(t.Context(), maxAbandoned/2)
+		defer cancel()
+		for range 10 {
+			go pool.Retry(ctx, Backoff{}, func(string) Attempt {
+				<-ctx.Done()
+				return Failed
+			})
+		}
+		time.Sleep(maxAbandoned)
+		pool.Retry(t.Context(), Backoff{}, func(url string) Attempt {
+			if url != "a" {
+				t.Errorf("the pool has moved to %s", url)
+			}
+			return Done
+		})
+	})
+}

@@ -1,0 +1,11 @@
+# 313. The TypeScript SDK sends a gateway more claims at once than it relays, and some expire
+
+- **State:** fixed
+- **Found by:** an independent tester
+- **How it showed:** Of 6,000 receipts that were claimed through gateways, 1,516 were never recorded.
+- **Cause:** The fix of bug 289 sent up to 2,048 claims at once. A gateway relays 256, and each takes a settlement
+  block.
+- **Fix:** A batch has 8 claims, so that the 32 turns hold 256.
+- **Cost:** A client makes about 256 claims in each block, also at a member.
+- **Test:** "no more claims are under way than a gateway relays" in the SDK, which fails without the fix. The tester's
+  script now passes.
