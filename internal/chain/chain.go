@@ -293,11 +293,13 @@ func (c *Chain) awaitsLegs(now time.Time) bool {
 }
 
 // hasTimeToWait reports whether a chain that has started can go on waiting, without making the legs that it does hold
-// miss their deadlines. No clock can tell how near those are, because settlement may have been down too.
+// miss their deadlines. No clock can tell how near those are, because settlement may have been down too. But it may
+// have made blocks since the last question that it answered.
 func (c *Chain) hasTimeToWait(now time.Time) bool {
 	g, height := c.state.genesis, c.finality.height
 	grace := time.Duration(g.GraceBlocks) * time.Duration(g.SettlementBlockMs) * time.Millisecond
-	deadlineIsNear := func(b *block) bool { return height < b.deadline && b.deadline <= height+g.GraceBlocks/3 }
+	highest := height + uint64(max(0, now.Sub(c.finality.heightAt).Milliseconds())/g.SettlementBlockMs)
+	deadlineIsNear := func(b *block) bool { return height < b.deadline && b.deadline <= highest+g.GraceBlocks/3 }
 	return now.Sub(c.catchUpStart) < grace/2 && !slices.ContainsFunc(c.state.unsealed, deadlineIsNear)
 }
 

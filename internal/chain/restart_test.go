@@ -142,13 +142,27 @@ func TestARestartedChainDoesNotWaitUntilItsOwnLegsMissTheirDeadline(t *testing.T
 			for blocksLeft := uint64(12); blocksLeft >= 10; blocksLeft-- {
 				want(t, "sealed early", r.sealed(), 0)
 				noneFinal := []protocol.ChainFinality{{FinalHash: r.state.block(0).hash}}
-				r.deliver("l1", &protocol.SettlementStatus{Height: heldDeadline - blocksLeft, Chains: noneFinal})
+				r.deliver("l1", &protocol.SettlementStatus{
+					Height: heldDeadline - blocksLeft, Chains: noneFinal, AskedMs: uint64(r.now.UnixMilli()),
+				})
 				r.run(tick)
 			}
 			want(t, "sealed the leg's block", r.sealed() > 0, true)
 			want(t, "sealed later blocks", r.sealed() > 1, hearsAMinority)
 		}
 	}
+}
+
+func TestARestartedChainAllowsForTheBlocksThatItHasNotHeardOfYet(t *testing.T) {
+	r := newRigThatHoldsALeg(t, 17*time.Second)
+	noneFinal := []protocol.ChainFinality{{FinalHash: r.state.block(0).hash}}
+	asked := r.now
+	r.run(4 * time.Second)
+	r.deliver("l1", &protocol.SettlementStatus{
+		Height: heldDeadline - 13, Chains: noneFinal, AskedMs: uint64(asked.UnixMilli()),
+	})
+	r.run(tick)
+	want(t, "sealed the leg's block", r.sealed(), 1)
 }
 
 func TestAChainThatRestartsNearADeadlineStillWaitsForTheFirstPings(t *testing.T) {

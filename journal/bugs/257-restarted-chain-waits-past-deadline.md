@@ -8,6 +8,7 @@
   settlement had been down too.
 - **Fix:** Legs come with the earliest deadline of their block, and the chain stores it with them. It stops waiting once
   settlement's height is within a third of the grace period of such a deadline.
+  Bug 314 showed that this was not enough, and changed it.
 - **Cost:** A new field in `Legs`, and in a chain's log. Legs that an earlier version stored have no deadline, and get
   the whole wait of 15 s.
 - **Test:** `TestARestartedChainDoesNotWaitUntilItsOwnLegsMissTheirDeadline`, which now has the outage too, and fails
