@@ -59,7 +59,7 @@ func Dial(ctx context.Context, gateways ...string) (*Client, error) {
 
 func newClient(urls []string) *Client {
 	gateways := newEndpoints(urls)
-	return &Client{Record: &Record{gateways}, gateways: gateways}
+	return &Client{Record: newRecord(gateways), gateways: gateways}
 }
 
 // Network returns the network as the gateways last described it. The caller must not modify the result. To avoid

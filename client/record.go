@@ -12,12 +12,15 @@ import (
 
 // A Record gives access to the settlement record, which is the settlement chain's published blocks, through gateways or
 // settlement members.
-type Record struct{ nodes *endpoints }
+type Record struct {
+	nodes   *endpoints
+	backlog *backlog
+}
 
 // NewRecord returns a Record that calls one or more nodes. With the URLs of settlement members, it depends on nothing
 // that the operator runs.
 func NewRecord(url string, more ...string) *Record {
-	return &Record{newEndpoints(append([]string{url}, more...))}
+	return newRecord(newEndpoints(append([]string{url}, more...)))
 }
 
 // Balance returns the penalties that have been paid to an address, in wei.

@@ -6,6 +6,9 @@ package client
 import (
 	"context"
 	"errors"
+	"net/http"
+	"net/http/httptest"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -198,5 +201,72 @@ func TestAStreamThatWaitedThroughAnOutageIsPrunedOnlyIfItMissedBlocks(t *testing
 		if !errors.Is(err, want) || from > lastBefore+1 {
 			t.Errorf("with blocks from %d on, the stream starts at %d: %v", oldest, from, err)
 		}
+	}
+}
+
+func TestPollsLeaveARateLimitToTheClaims(t *testing.T) {
+	t.Parallel()
+	var claims, readsBetweenClaims atomic.Int32
+	member := serve(t, jsonrpc.Methods{
+		"keelhaul_claim": func(context.Context, jsonrpc.Params) (any, error) {
+			if claims.Add(1) == 1 {
+				return nil, refusal.RateLimited
+			}
+			return true, nil
+		},
+		"keelhaul_getVerdict": func(context.Context, jsonrpc.Params) (any, error) {
+			if claims.Load() > 1 {
+				return object{"status": "broken"}, nil
+			}
+			readsBetweenClaims.Add(claims.Load())
+			return nil, refusal.RateLimited
+		},
+	})
+	if _, err := NewRecord(member).WaitVerdict(t.Context(), receipt()); err != nil {
+		t.Fatal(err)
+	}
+	// If this process is held up for two seconds, one read may come before the second claim.
+	if reads := readsBetweenClaims.Load(); reads > 1 {
+		t.Errorf("%d reads competed with the claim", reads)
+	}
+}
+
+func TestABacklogOfClaimsTakesTurns(t *testing.T) {
+	t.Parallel()
+	var claims, underWay atomic.Int32
+	var swamped atomic.Bool
+	handler := jsonrpc.Handler(jsonrpc.Methods{
+		"keelhaul_claim": func(context.Context, jsonrpc.Params) (any, error) {
+			time.Sleep(100 * time.Millisecond)
+			claims.Add(1)
+			return true, nil
+		},
+		"keelhaul_getVerdict": func(context.Context, jsonrpc.Params) (any, error) {
+			if claims.Load() < 300 {
+				return object{"status": "unknown"}, nil
+			}
+			return object{"status": "broken"}, nil
+		},
+	})
+	member := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if underWay.Add(1) > 100 {
+			swamped.Store(true)
+		}
+		defer underWay.Add(-1)
+		handler.ServeHTTP(w, request)
+	}))
+	defer member.Close()
+	record := NewRecord(member.URL)
+	var waits sync.WaitGroup
+	for range 300 {
+		waits.Go(func() {
+			if _, err := record.WaitVerdict(t.Context(), receipt()); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	waits.Wait()
+	if swamped.Load() {
+		t.Error("the client used more connections than a node allows one address")
 	}
 }

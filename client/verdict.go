@@ -97,8 +97,13 @@ func (r *Record) isRecordedSoon(ctx context.Context, receipt *promise.Receipt) b
 func (r *Record) WaitVerdict(ctx context.Context, receipt *promise.Receipt) (Verdict, error) {
 	claimAt := time.Now().Add(claimDelay)
 	claimed := false
+	// Once a node has answered the claim or shown the promise, only a verdict that was read is a reason to claim.
+	needsClaim := true
 	for {
-		v, err := r.Verdict(ctx, receipt)
+		v, err := r.pollInTurn(ctx, receipt)
+		if err == nil {
+			needsClaim = v.Status != Pending
+		}
 		// An operator could hide a promise by giving it a sequence number that was pruned long ago. So ErrPruned is
 		// final only after the promise has been claimed.
 		pruned := errors.Is(err, ErrPruned)
@@ -106,12 +111,12 @@ func (r *Record) WaitVerdict(ctx context.Context, receipt *promise.Receipt) (Ver
 		switch {
 		case v.Status == Honored, v.Status == Broken, failed:
 			return v, err
-		case v.Status == Pending, time.Now().Before(claimAt):
+		case !needsClaim && !pruned, time.Now().Before(claimAt):
 			// There is no need to claim the promise yet.
 		case pruned && claimed:
 			return v, err
 		default:
-			refused := r.Claim(ctx, receipt)
+			refused := r.claimInTurn(ctx, receipt)
 			// A claim for an old promise is refused even if the promise is in the record. So a refusal is final only if
 			// the verdict could be read.
 			if isFinal := refused != nil && !isTransient(refused); isFinal && pruned {
@@ -120,7 +125,10 @@ func (r *Record) WaitVerdict(ctx context.Context, receipt *promise.Receipt) (Ver
 				return v, refused
 			}
 			claimAt = time.Now().Add(claimDelay)
-			claimed = refused == nil
+			if errors.Is(refused, ErrRateLimited) {
+				claimAt = time.Now().Add(limitedClaimDelay)
+			}
+			claimed, needsClaim = refused == nil, isTransient(refused)
 		}
 		rpcclient.Sleep(ctx, recordPollInterval)
 		if ctx.Err() != nil {
