@@ -10,11 +10,11 @@ import (
 )
 
 const (
-	// maxTurns is how many polls and batches of claims are under way at once. It is well within the 100 connections that
-	// a node allows one address.
+	// maxTurns is how many polls and batches of claims are under way at once. It is well within the 100 connections
+	// that a node allows one address.
 	maxTurns = 32
-	// maxClaimsInBatch is how many claims share a turn. A claim is answered only by the next settlement block, so one at
-	// a time, a backlog would outlast its claim window. With many more, a gateway would relay none of them in time.
+	// maxClaimsInBatch is how many claims share a turn. A claim is answered only by the next settlement block, so one
+	// at a time, a backlog would outlast its claim window. Many more would exceed what a gateway relays at once.
 	maxClaimsInBatch = 8
 	// limitedClaimDelay is how soon a claim is repeated after ErrRateLimited. No verdict is polled for twice as long,
 	// because claims expire and verdicts do not.

@@ -4,8 +4,8 @@
 - **Found by:** an independent tester
 - **How it showed:** Of 6,000 receipts that were claimed through gateways, 1,516 were never recorded. The Go client,
   which had no limit at all, lost 26.
-- **Cause:** The fix of bug 289 sent up to 2,048 claims at once. A gateway relays 256, and each takes a settlement
-  block.
+- **Cause:** The fix of bug 289 sent up to 2,048 claims at once. A gateway has at most 2,048 calls in progress at
+  other nodes, and passes a claim that waits for its block on to several members.
 - **Fix:** A batch has 8 claims, so that the 32 turns hold 256. The Go client's `WaitVerdict` now takes the same turns.
 - **Cost:** A client makes about 256 claims in each block, also at a member. In an outage, waits queue for their turns.
 - **Test:** "no more claims are under way than a gateway relays" in the SDK and `TestABacklogOfClaimsTakesTurns`, which

@@ -24,7 +24,7 @@ const claimDelayMs = 3_000
 const maxCalls = 32
 /**
  * How many claims share a turn. A claim is answered only by the next settlement block, so one at a time, a backlog of
- * claims would outlast their claim window. All turns together stay within the 256 calls that a gateway relays at once.
+ * claims would outlast their claim window. Many more would exceed what a gateway relays at once.
  */
 const maxClaimsInBatch = 8
 /** How soon a claim is repeated after `rate_limited`. No verdict is polled for twice as long, because claims expire. */
