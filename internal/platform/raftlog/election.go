@@ -24,7 +24,7 @@ const (
 	// hands over if its followers' disks are ahead.
 	slowDiskThreshold = time.Second
 	// handOverPatience is how long HandOverPatiently waits for the successor's disk: a write in progress, and one more.
-	// Requests wait meanwhile, and for up to two election timeouts more, which together must stay below a failover's 3 s.
+	// Requests wait for that and up to two election timeouts more, which must stay below the 3 s of a failover.
 	handOverPatience = 2300 * time.Millisecond
 	// maxLagEntries is the most entries by which a replica may lag and still be able to serve at once as leader.
 	maxLagEntries = 256
