@@ -155,6 +155,8 @@ has the latest figures.
   those for latency and cores.
 - [runs/check-of-the-new-path.md](runs/check-of-the-new-path.md): An independent check of the new hot path failed in two
   ways. After the fixes, neither failure recurred and nothing was lost, but some limits on time were missed again.
+- [runs/schedules-after-the-fixes.md](runs/schedules-after-the-fixes.md): At full load on a busy host, the fixed code
+  lost nothing, and missed the limits on latency and on the return from an outage.
 
 ## Old words, for readers of old commits
 

@@ -10,8 +10,9 @@
   an election after a stall. The second commit cannot be avoided: a late entry's blocks are gone, and its new ones must
   be durable before they are signed (G5). So with writes of over 1 s no fix exists, and with 0.6 s, as in the test, the
   leader would have to place entries anew during the stall, without knowing when it ends. We did not build that. The
-  restarts were not attempted: their figures came from separate machines at full load, and were not measured again.
+  restarts were not attempted. In [the fault schedules](../runs/schedules-after-the-fixes.md), on a busy host, service
+  returned 5.7 and 5.8 s after an outage.
 - **Cost:** none
 - **Test:** `TestReceiptsResumeLateIfTheDisksAreSlowAfterAStall` is expected to fail. No test shows the restarts.
-- **Known issue:** Under full load or on slow disks, a restart can take a second or two longer than its limit, and
+- **Known issue:** Under full load or on slow disks, a restart can take about 3 s longer than its limit, and
   receipts can resume more than 1 s after a stall.

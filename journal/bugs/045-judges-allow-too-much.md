@@ -11,4 +11,4 @@
 - **Cost:** A history has a new kind of observation, `Stall`.
 - **Test:** `TestEvidenceAtTheLimitsPasses`, `TestDoctoredEvidenceFailsEachScheduleRule` and
   `TestPlantedViolationsAreCaught` have cases on both sides of each limit. An independent tester read the change. The
-  schedules have not been played against the new limits (bug 47).
+  schedules were [played later](../runs/schedules-after-the-fixes.md), and missed two limits.

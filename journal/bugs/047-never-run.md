@@ -6,8 +6,11 @@
   cores, nor had the systemd units, the Docker image or govulncheck run. The simulated disk never failed an fsync,
   filled up or tore a page.
 - **Cause:** They need an idle machine for a long time, or software that was not at hand.
-- **Fix:** The simulated disk now has those three faults. The other runs were not made.
+- **Fix:** The simulated disk now has those three faults. The schedules were
+  [played](../runs/schedules-after-the-fixes.md), and missed two limits. At commit 098f2fb, the stages of `make test`
+  ran one by one on two cores, in 45 minutes. All passed but one unit test, which had found bug 247. The other runs were
+  not made.
 - **Cost:** none
 - **Test:** `TestDiskFaults`. No test can be expected to fail for a run that is missing.
-- **Known issue:** The fault schedules have not been played at full load on this version, and `make test` has not been
-  seen to finish on two cores. The systemd units, the Docker image and govulncheck have never been run.
+- **Known issue:** The systemd units, the Docker image and govulncheck have never been run. The tests have not run on
+  two cores since commit 098f2fb.
