@@ -105,6 +105,14 @@ func Reserve(t *testing.T) (dir string, port int) {
 	return dir, port
 }
 
+// TakeMachine waits until the test has the cores of all networks but one, which its own network then takes. Only one
+// test may call it, since two would each wait for the other's cores.
+func TakeMachine(t *testing.T) {
+	for range networksAtOnce() - 1 {
+		takeCores(t)
+	}
+}
+
 // networksAtOnce returns how many networks the tests may run at the same time. A machine that is large enough for the
 // race detector runs at least two, because one at a time would then take about half an hour.
 func networksAtOnce() int {
