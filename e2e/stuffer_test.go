@@ -59,7 +59,7 @@ func (g *gateway) quote(t *testing.T, chain int) quote {
 
 // TestAStufferCannotShutOthersOut lets attackers spend 10 ether a block to fill a chain's gas, its bytes, or one
 // recipient's share. At least 99% of the transfers that pay the suggested fee must still be promised (G15).
-// It runs alone: beside other networks and under the race detector, the attack on the bytes can fail to fill a block.
+// It runs alone: beside other networks, the attack on the bytes can be too slow to finish within a slot.
 func TestAStufferCannotShutOthersOut(t *testing.T) {
 	harness.TakeMachine(t)
 	network := harness.Start(t, devnet.Options{Genesis: func(g *genesis.Genesis) {
