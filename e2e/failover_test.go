@@ -158,6 +158,20 @@ func TestARollingRestartRefusesAndBreaksNothing(t *testing.T) {
 	testGatewayDrains(t, s)
 }
 
+// TestARestartOfAPausedChainBreaksNothing restarts a chain under load as the runbook says: it pauses the chain, and
+// waits until every block that can have promises has sealed (G30).
+func TestARestartOfAPausedChainBreaksNothing(t *testing.T) {
+	s := underLoad(t, devnet.Options{Genesis: shortSlots})
+	succeeds(t, s.admin("pause", "quay")...)
+	time.Sleep((genesis.MaxBlocksAhead + 2) * time.Duration(s.Config.Genesis.SlotMs) * time.Millisecond)
+	check(t, syscall.Kill(s.node("quay").PID, syscall.SIGTERM))
+	s.awaitExit("quay")
+	s.restart("quay")
+	succeeds(t, s.admin("resume", "quay")...)
+	s.gateway.checkHonored(t, s.gateway.promise(t, bundle(s.account.nextTx(quay))))
+	s.auditUnharmed()
+}
+
 // refusedNothing checks that the load met no refusal.
 func refusedNothing(t *testing.T, r report.Report) {
 	t.Helper()
