@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -13,16 +14,24 @@ type archiveCmd struct {
 }
 
 func (c *archiveCmd) Run(ctx context.Context) error {
-	_, dataDirs, err := c.locate()
+	network, dataDirs, err := c.locate()
 	if err != nil {
 		return err
 	}
+	checkEnd := expectRunningRecord(ctx, network)
 	added, err := verdictstore.Archive(ctx, dataDirs, c.Out)
 	for _, file := range added {
 		fmt.Printf("%s: settlement blocks %d to %d\n", file.Path, file.First, file.Last)
 	}
-	if len(added) == 0 && err == nil {
-		fmt.Println("the archive is up to date")
+	if err != nil {
+		return err
 	}
-	return err
+	last, err := verdictstore.ArchiveEnd(c.Out)
+	if err := cmp.Or(err, checkEnd(last)); err != nil {
+		return err
+	}
+	if len(added) == 0 {
+		fmt.Printf("the archive is up to date with these disks, which end with block %d\n", last)
+	}
+	return nil
 }

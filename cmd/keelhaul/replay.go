@@ -6,8 +6,9 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"time"
 
-	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/ops/monitor"
 	"github.com/keelhaul/keelhaul/internal/oracle/verdictstore"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
@@ -19,9 +20,9 @@ type recordFlags struct {
 	Data []string `type:"path" placeholder:"DIR" help:"Data directories of settlement members, if they are not D/data/NAME."`
 }
 
-// locate returns the network's genesis, and the data directories of its settlement members.
-func (f *recordFlags) locate() (g *genesis.Genesis, dataDirs []string, err error) {
-	network, err := config.Load(devnet.ConfigDir(f.Dir))
+// locate returns the network, and the data directories of its settlement members.
+func (f *recordFlags) locate() (network *config.Network, dataDirs []string, err error) {
+	network, err = config.Load(devnet.ConfigDir(f.Dir))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -34,7 +35,20 @@ func (f *recordFlags) locate() (g *genesis.Genesis, dataDirs []string, err error
 			dataDirs = append(dataDirs, devnet.DataDir(f.Dir, name))
 		}
 	}
-	return network.Genesis, dataDirs, verdictstore.RequireNetwork(network.Genesis, dataDirs)
+	return network, dataDirs, verdictstore.RequireNetwork(network.Genesis, dataDirs)
+}
+
+// expectRunningRecord asks the running nodes how far the record goes, because an old disk looks like that of a network
+// which has stopped. It must be called before the disks are read. The result fails if they ended too early.
+func expectRunningRecord(ctx context.Context, network *config.Network) func(last uint64) error {
+	reached := monitor.New(network, time.Second).SettlementBlock(ctx)
+	return func(last uint64) error {
+		if last+verdictstore.MaxLag >= reached {
+			return nil
+		}
+		return fmt.Errorf("these disks end with block %d, but the running network has reached block %d; "+
+			"for the rest, add the data directory of a member that is up to date", last, reached)
+	}
 }
 
 type replayCmd struct {
@@ -45,11 +59,12 @@ type replayCmd struct {
 }
 
 func (c *replayCmd) Run(ctx context.Context) error {
-	g, dataDirs, err := c.locate()
+	network, dataDirs, err := c.locate()
 	if err != nil {
 		return err
 	}
-	replay := verdictstore.Replay{Genesis: g, DataDirs: dataDirs, Archive: c.Archive, To: math.MaxUint64}
+	checkEnd := expectRunningRecord(ctx, network)
+	replay := verdictstore.Replay{Genesis: network.Genesis, DataDirs: dataDirs, Archive: c.Archive, To: math.MaxUint64}
 	if c.To != nil {
 		replay.To = *c.To
 	}
@@ -59,6 +74,9 @@ func (c *replayCmd) Run(ctx context.Context) error {
 	}
 	if c.To != nil && state.Height < *c.To {
 		return fmt.Errorf("the record ends with block %d; set --to no higher", state.Height)
+	}
+	if err := checkEnd(state.Height); err != nil && c.To == nil {
+		fmt.Fprintf(os.Stderr, "This is not the whole record: %v.\n", err) // A backup may well be replayed on purpose.
 	}
 	if from > 0 {
 		fmt.Fprintf(os.Stderr, "Older history is pruned, so this started from the checkpoint at block %d. Use --archive to start from the genesis.\n", from)

@@ -389,7 +389,8 @@ func (s *Sequencer) resolveInherited() {
 		bound = max(bound, permitted)
 	}
 	if s.inheritsFromBeforeOverride() {
-		if s.awaitsWitnesses() && s.now.Sub(leader.waitingSince) < testimonyLifetime {
+		awaitsAnswers := s.awaitsWitnesses() || s.awaitsGateways()
+		if awaitsAnswers && s.now.Sub(leader.waitingSince) < testimonyLifetime {
 			return
 		}
 		if s.lostLogWentOn() {

@@ -139,6 +139,19 @@ func TestNoReportOfAChainTakesAnOverrideBeyondTheNumbersOfJavaScript(t *testing.
 	}
 }
 
+// A basis that outranked the override's term would stop every later restart of all sequencers.
+func TestAnOverrideOutranksEveryBasisThatIsBelieved(t *testing.T) {
+	for shift := range 64 {
+		r := newRig(t)
+		r.witnesses.askingSince = r.now
+		r.Receive(r.now, r.chains[0].name, &protocol.HighestSequence{Basis: protocol.Basis{Term: 1 << shift}})
+		term := OverrideTime(r.now, []AdminStatus{{HighestSeen: r.highestSeen()}}) << eraShift
+		if term >= 1<<53 || term <= r.witnesses.basis.Term {
+			t.Errorf("after a basis in the term 2^%d, an override has the term %d", shift, term)
+		}
+	}
+}
+
 // Before each override, the chain reports the highest sequence number that the replica believes.
 func TestRepeatedFalseReportsKeepOverridesWithinTheNumbersOfJavaScript(t *testing.T) {
 	r := newRig(t)

@@ -103,8 +103,7 @@ func (s *Sequencer) planOverride(windows []admission.BlockWindow) *admission.Ove
 	g := s.network.Genesis
 
 	pastKnown := s.highestSeen() + overrideSequenceGap
-	fromDate := promise.Sequence(s.Replica.Term()) // See eraShift.
-	override := &admission.Override{NextSequence: max(fromDate, pastKnown)}
+	override := &admission.Override{NextSequence: max(firstSequenceOf(s.Replica.Term()), pastKnown)}
 
 	// blockWindow looks at most maxTotalMargin ahead for the first open block. A request may go MaxBlocksAhead further.
 	marginBlocks := promise.BlockNumber(maxTotalMargin.Milliseconds()/g.SlotMs) + overrideRoundingBlocks
@@ -115,9 +114,13 @@ func (s *Sequencer) planOverride(windows []admission.BlockWindow) *admission.Ove
 	return override
 }
 
-// highestSeen returns the highest sequence number that the book has reached, or that another node has reported.
+// firstSequenceOf returns the least sequence number from which an override in that term goes on; see eraShift.
+func firstSequenceOf(term uint64) promise.Sequence { return promise.Sequence(term) }
+
+// highestSeen returns the highest sequence number that the book has reached, or that another node has reported. The
+// term of a witness's basis counts too, or else that basis would outrank the log even after an override.
 func (s *Sequencer) highestSeen() promise.Sequence {
-	highest := max(s.highestKnown(), s.book.NextSequence)
+	highest := max(s.highestKnown(), s.book.NextSequence, firstSequenceOf(s.witnesses.basis.Term))
 	for i := range s.chains {
 		if reported := s.chains[i].bestStatus(s.now).Sequence; s.isCredible(reported) {
 			highest = max(highest, reported)

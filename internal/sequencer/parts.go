@@ -86,6 +86,7 @@ func (s *Sequencer) sign() {
 			break
 		}
 		count++
+		reply.basis = s.basis.Max(s.refusalBasis)
 		if len(reply.awaited) == 0 {
 			s.host.Reply(reply)
 			continue

@@ -143,6 +143,7 @@ func New(network *config.Network, name string, seed uint64, host Host, logger *s
 		peers:             slices.DeleteFunc(network.Names(config.Sequencer), isSelf),
 	}
 	s.witnesses.answeredAt = make([]time.Time, len(network.Genesis.Chains)+1)
+	s.witnesses.ofGateways = map[string]protocol.Basis{}
 	s.reach = gatewayReach{links: map[string]*gatewayLink{}}
 	s.reach.ofPeers = make([]reachReport, len(s.peers))
 	s.starvation.ofPeers = map[string]uint64{}
@@ -216,6 +217,7 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 		s.handleSubmit(from, m)
 	case *protocol.HeartbeatAck:
 		s.reach.hearAck(from, m)
+		s.witnesses.hearGateway(from, m.Basis)
 	case *protocol.Pong:
 		s.chains[s.network.Genesis.ChainByName(from)].handlePong(now, m)
 	case *protocol.HighestSequence:

@@ -40,6 +40,9 @@ type witnesses struct {
 	// answeredAt has the time of each witness's last answer. It is indexed as protocol.Testimony describes.
 	answeredAt []time.Time
 	basis      protocol.Basis // the latest in any answer
+	// ofGateways has the basis that each gateway has reported since askingSince. Only an override uses them: a gateway
+	// faces the public, and must not be able to keep restarted sequencers down.
+	ofGateways map[string]protocol.Basis
 
 	// logEnd is where the book would stand after the log that ends with the entry triedUpTo.
 	logEnd    bookEnd
@@ -63,6 +66,7 @@ func (s *Sequencer) consultWitnesses() {
 	if !needsUnanimity && !s.inheritsFromBeforeOverride() {
 		w.askingSince = time.Time{}
 		clear(w.answeredAt)
+		clear(w.ofGateways)
 		s.Replica.SetLogInDoubt(true)
 		return
 	}
@@ -99,11 +103,27 @@ func (s *Sequencer) handleWitnessAnswer(witness int, highest protocol.HighestSeq
 // every promise, and a faulty chain must not be able to stop them.
 func (s *Sequencer) keepTestimony(m *protocol.Testimony) {
 	w := &s.witnesses
-	if !w.askingSince.IsZero() && int(m.Witness) < len(w.answeredAt) && s.isCredible(m.Sequence) {
+	isCredible := s.isCredible(max(m.Sequence, firstSequenceOf(m.Basis.Term)))
+	if !w.askingSince.IsZero() && int(m.Witness) < len(w.answeredAt) && isCredible {
 		w.answeredAt[m.Witness] = s.now
 		w.basis = w.basis.Max(m.Basis)
 		s.Replica.RaiseWatermark(uint64(m.Sequence))
 	}
+}
+
+// hearGateway notes the basis of a gateway's answers, if the witnesses are being asked.
+func (w *witnesses) hearGateway(gateway string, basis protocol.Basis) {
+	if !w.askingSince.IsZero() {
+		w.ofGateways[gateway] = basis.Max(w.ofGateways[gateway])
+	}
+}
+
+// awaitsGateways reports whether a connected gateway has yet to report its basis.
+func (s *Sequencer) awaitsGateways() bool {
+	return slices.ContainsFunc(s.host.Gateways(), func(gateway string) bool {
+		_, reported := s.witnesses.ofGateways[gateway]
+		return !reported
+	})
 }
 
 // isCredible reports whether a reported sequence number may be true. An override goes past every credible report, so a
@@ -154,9 +174,9 @@ func (s *Sequencer) inheritsFromBeforeOverride() bool {
 	return s.leadership != nil && len(s.held) > 0 && s.isInEraAfter(promise.Epoch(s.held[0].windowSource.at.Term))
 }
 
-// lostLogWentOn reports whether a witness knows of a promise whose basis is later than every held entry of the era in
-// which the first one got its block windows. Later eras do not count: an override that got no further than its empty
-// entry ranks above the lost log, but has not seen it.
+// lostLogWentOn reports whether a witness or a gateway knows of a promise whose basis is later than every held entry of
+// the era in which the first one got its block windows. Later eras do not count: an override that got no further than
+// its empty entry ranks above the lost log, but has not seen it.
 func (s *Sequencer) lostLogWentOn() bool {
 	era := s.held[0].windowSource.at.Term >> eraShift
 	var last protocol.Basis
@@ -165,7 +185,11 @@ func (s *Sequencer) lostLogWentOn() bool {
 			last = protocol.Basis(held.at)
 		}
 	}
-	return s.witnesses.basis.Max(last) != last
+	latest := s.witnesses.basis.Max(last)
+	for _, basis := range s.witnesses.ofGateways {
+		latest = latest.Max(basis)
+	}
+	return latest != last
 }
 
 // lacksPromises is fallsShort for a leader's book, which must have decided every promise that was ever sent.

@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 315 bugs, 275 are fixed, 30 are partly fixed and 10 are open. The README's [known
+Of 316 bugs, 276 are fixed, 30 are partly fixed and 10 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -325,3 +325,4 @@ issues](../../README.md#known-issues) say what remains.
 | 313 | [The TypeScript SDK sends a gateway more claims at once than it relays, and some expire](313-typescript-claims-swamp-the-gateway.md) | fixed |
 | 314 | [A restarted chain that hears settlement late waits past the deadline of the legs that it holds](314-late-status-makes-chain-miss-deadline.md) | fixed |
 | 315 | [A flood of handshakes on the peer ports broke two promises](315-handshake-flood-broke-promises.md) | open |
+| 316 | [A chain's basis from a lost or invented term outranks the log even after an override](316-basis-outranks-override.md) | fixed |

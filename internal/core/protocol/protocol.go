@@ -181,6 +181,8 @@ type Heartbeat struct {
 type HeartbeatAck struct {
 	Interval uint64
 	Leading  bool
+	// Basis is the latest that has come with an Answer since the gateway started.
+	Basis Basis
 }
 
 // A FrameID identifies a Submit: the gateway's incarnation, its session, and the frame's number in that session.
@@ -218,6 +220,8 @@ type Answer struct {
 	Late                        bool
 	Outcomes                    []Outcome
 	Batches                     []SignedBatch
+	// Basis is that of the outcomes, unless an earlier Answer to the frame has given it.
+	Basis Basis
 }
 
 // An Outcome is a refusal, a receipt, or the answer to a query.

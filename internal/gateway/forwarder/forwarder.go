@@ -90,6 +90,8 @@ type Forwarder[T any] struct {
 	lastHeartbeatAt  time.Time
 	heartbeatCounter uint64
 	slots            []protocol.OpenSlot
+	// basis is the latest of any answer. After an override, it may be the only trace of a promise that was lost.
+	basis protocol.Basis
 
 	// session is the number of the current session, and nextFrame is the number of that session's next frame.
 	session, nextFrame uint64
@@ -201,9 +203,10 @@ func (f *Forwarder[T]) Submit(arrived time.Time, data []byte, tag T) {
 func (f *Forwarder[T]) Receive(now time.Time, from string, message any) {
 	switch m := message.(type) {
 	case *protocol.Heartbeat:
-		f.sender.Send(from, &protocol.HeartbeatAck{Interval: m.Interval, Leading: m.Leading})
+		f.sender.Send(from, &protocol.HeartbeatAck{Interval: m.Interval, Leading: m.Leading, Basis: f.basis})
 		f.receiveHeartbeat(now, from, m)
 	case *protocol.Answer:
+		f.basis = f.basis.Max(m.Basis)
 		f.receiveAnswer(now, m)
 	case *protocol.Disconnected:
 		if from == f.leader {

@@ -15,6 +15,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -139,6 +140,23 @@ func (m *Monitor) GatewayNames(ctx context.Context) (names []string) {
 		}
 	}
 	return names
+}
+
+// SettlementBlock returns the last block of the record that a ready member or oracle has, or 0 if none answers.
+func (m *Monitor) SettlementBlock(ctx context.Context) uint64 {
+	nodes := slices.Concat(m.network.Of(config.Settlement), m.network.Of(config.Oracle))
+	blocks := make([]uint64, len(nodes))
+	var requests sync.WaitGroup
+	for i, node := range nodes {
+		requests.Go(func() {
+			s := get(ctx, m.client, node.URL()+"/status", readStatus(node.Name))
+			if s != nil && s.Ready && s.Genesis == m.network.Genesis.Hash() {
+				blocks[i] = s.SettlementBlock
+			}
+		})
+	}
+	requests.Wait()
+	return slices.Max(blocks)
 }
 
 // get fetches a URL and decodes the body with read. It returns nil if the node gives no valid answer.

@@ -46,6 +46,15 @@ func listArchive(dir string) ([]ArchiveFile, error) {
 	return files, err
 }
 
+// ArchiveEnd returns the last block of the archive in dir, or 0 if it has none.
+func ArchiveEnd(dir string) (uint64, error) {
+	files, err := listArchive(dir)
+	if len(files) == 0 {
+		return 0, err
+	}
+	return files[len(files)-1].Last, err
+}
+
 // read yields the file's blocks. Its error names the file.
 func (a ArchiveFile) read(yield func(*record.Block) error) error {
 	err := disk.ReadFile(a.Path, func(r *bufio.Reader) error {

@@ -39,7 +39,7 @@ import (
 
 // version is the version of the wire format. The ALPN protocol name of every connection is the version followed by the
 // hash of the genesis, so nodes that differ in either refuse each other.
-const version = "keelhaul/8"
+const version = "keelhaul/9"
 
 const (
 	// handshakeTimeout bounds the TLS handshakes and hellos of all stripes of one connection.

@@ -143,7 +143,7 @@ func (o *Operator) Override(ctx context.Context) (sequencer.AdminStatus, error) 
 	slices.SortFunc(statuses, func(a, b sequencer.AdminStatus) int {
 		return cmp.Or(cmp.Compare(b.Last.Term, a.Last.Term), cmp.Compare(b.Last.Index, a.Last.Index))
 	})
-	request := sequencer.AdminRequest{OverrideAt: sequencer.OverrideTime(time.Now(), statuses)}
+	request := sequencer.AdminRequest{OverrideAt: o.chooseOverrideDate(time.Now(), statuses)}
 	for _, status := range statuses[:majority] {
 		if _, err := request.Send(ctx, o.transport, status.Name); err != nil {
 			return status, fmt.Errorf("%w: %w", errOverridePending, err)

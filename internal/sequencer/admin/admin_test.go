@@ -81,3 +81,31 @@ func TestAnOverrideThatWasSentAndIsNotConfirmedHasAnUnknownOutcome(t *testing.T)
 		giveUp()
 	}
 }
+
+// The sequencers know nothing of the first override, which was ordered a day ahead of the present clock.
+func TestAnOverrideSkipsALostOneThatOnlyTheOperatorsDirectoryKnows(t *testing.T) {
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	dates := make(chan uint64, 3)
+	operator := operatorOf(t, func(request *sequencer.AdminRequest) {
+		if request.OverrideAt > 0 {
+			dates <- request.OverrideAt
+			giveUp()
+		}
+	})
+	lost := operator.chooseOverrideDate(time.Now().Add(24*time.Hour), nil)
+	_, _ = operator.Override(ctx) // The fake sequencers never confirm it.
+	const monthAtFullLoad = 30 * 86_400 * 40_000
+	if next := <-dates; next<<20 < lost<<20+monthAtFullLoad {
+		t.Errorf("the lost override was dated %d, and the next is dated %d", lost, next)
+	}
+}
+
+func TestARightClockGivesAnOverrideItsDate(t *testing.T) {
+	operator := operatorOf(t, func(*sequencer.AdminRequest) {})
+	for now := int64(1_800_000_000); now < 1_800_000_010; now += 5 {
+		if date := operator.chooseOverrideDate(time.Unix(now, 0), nil); date != uint64(now) {
+			t.Errorf("at %d, an override is dated %d", now, date)
+		}
+	}
+}

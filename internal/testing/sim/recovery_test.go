@@ -823,13 +823,42 @@ func TestARepeatedOverrideRecordsNoPromiseThatWasNeverSigned(t *testing.T) {
 	}
 }
 
+// The gateway that passed the lost promise on knows of it too.
 func TestAnOverrideWithoutTheOnlyWitnessRecordsNoPromiseThatWasNeverSigned(t *testing.T) {
+	err := overrideFromDeposedLeader(t, func(s story) {
+		s.do("kill ferrow")
+		s.restartFrom(func() {})
+	}, overrideOnce)
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestAnOverrideWithNoTraceOfTheLostLogRecordsNoPromiseThatWasNeverSigned(t *testing.T) {
 	knownbug.Expect(t, 262, func() error {
 		return overrideFromDeposedLeader(t, func(s story) {
 			s.do("kill ferrow")
+			for _, gateway := range s.nodesOf(config.Gateway) {
+				gateway.kill(true)
+				gateway.revive()
+			}
 			s.restartFrom(func() {})
 		}, overrideOnce)
 	})
+}
+
+// The other side of bug 262: no node has a trace of the promise either, but here it was signed.
+func TestAnOverrideRecordsASignedPromiseThatNoWitnessKnows(t *testing.T) {
+	s := newStory(t)
+	s.disconnect(s.nodesOf(config.Sequencer), s.nodesOf(config.Settlement), 600)
+	s.expect("request alice chains=(ferrow)", "promise 1,")
+	s.do("kill ferrow")
+	s.restartFrom(s.backUp()...)
+	s.overrideFirst(2)
+	s.runFor(5000)
+	if !s.judge.bySequence[1].logged {
+		t.Fatal("the record lacks the promise")
+	}
 }
 
 // Only one sequencer still knows that the last entry was decided, and a chain says that a lost log went further. If

@@ -1,0 +1,69 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/keelhaul/keelhaul/internal/oracle/rules/rulestest"
+	"github.com/keelhaul/keelhaul/internal/oracle/verdictstore"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/testing/devnet"
+)
+
+// The only disk at hand is that of a member which stopped at block 20, while another member goes on.
+func TestAnArchiveIsNotUpToDateWithADiskThatTheNetworkHasLeftBehind(t *testing.T) {
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	g, dir := rulestest.SmallGenesis(), t.TempDir()
+	hosts := map[config.Role][]string{}
+	for _, role := range config.Roles {
+		hosts[role] = []string{"127.0.0.1", "127.0.0.1", "127.0.0.1"}
+	}
+	hosts[config.ChainRole] = hosts[config.ChainRole][:len(g.Chains)]
+	nodes, err := devnet.Place(g, hosts, 1000)
+	check(err)
+	topology := config.Topology{Tuning: config.DefaultTuning(), Nodes: nodes}
+	members := topology.Names(config.Settlement)
+	running := httptest.NewUnstartedServer(nil)
+	defer running.Close()
+	for i := range nodes {
+		if nodes[i].Name == members[1] {
+			nodes[i].HTTP = running.Listener.Addr().String()
+		}
+	}
+	network, err := config.Create(devnet.ConfigDir(dir), g, topology)
+	check(err)
+	heights := make(chan uint64, 1)
+	running.Config.Handler = http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(w).Encode(map[string]any{
+			"name": members[1], "ready": true, "genesis": network.Genesis.Hash(), "settlementBlock": <-heights,
+		})
+	})
+	running.Start()
+
+	game := rulestest.NewGame(t, network.Genesis, t.TempDir())
+	store, err := verdictstore.Open(t.Context(), network, members[0], devnet.DataDir(dir, members[0]), slog.Default())
+	check(err)
+	for game.Height < 20 {
+		game.EndBlock()
+		err = errors.Join(err, store.Add(game.Blocks[len(game.Blocks)-1]))
+	}
+	check(errors.Join(err, store.Close()))
+
+	command := archiveCmd{recordFlags{Dir: dir}, t.TempDir()}
+	heights <- 21
+	check(command.Run(t.Context()))
+	heights <- 100
+	if err := command.Run(t.Context()); err == nil || !strings.Contains(err.Error(), "block 100") {
+		t.Errorf("with the network at block 100, the error is %v", err)
+	}
+}
