@@ -33,6 +33,7 @@ const (
 	ErrUnderpriced         Reason = "underpriced"
 	ErrBlockFull           Reason = "block_full"
 	ErrAccountBusy         Reason = "account_busy"
+	ErrPromiseBroken       Reason = "promise_broken" // Only a gateway's /chain/NAME gives this reason.
 	ErrAccountLimit        Reason = "account_limit"
 	ErrSenderRecovering    Reason = "sender_recovering"
 	ErrChainLagging        Reason = "chain_lagging"

@@ -11,6 +11,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/accounts"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
@@ -30,8 +31,8 @@ const (
 	freshStatusWait = 3 * statusInterval
 )
 
-// api answers Ethereum's JSON-RPC. Only the reads of accounts and eth_syncing run on the event loop. All other methods
-// use the history and the published progress, so they cannot delay legs or seals.
+// api answers Ethereum's JSON-RPC. Only the reads of accounts, eth_syncing and keelhaul_hasReached run on the event
+// loop. All other methods use the history and the published progress, so they cannot delay legs or seals.
 type api struct {
 	rules     *genesis.Chain
 	history   *history
@@ -79,6 +80,7 @@ func (a *api) methods() jsonrpc.Methods {
 		"eth_getTransactionByHash":  a.transactionMethod(a.renderTransaction),
 		"eth_getTransactionReceipt": a.transactionMethod(a.renderReceipt),
 		"keelhaul_getLegBlock":      a.legBlock,
+		"keelhaul_hasReached":       a.hasReached,
 
 		"eth_call":             a.trialMethod(callResult),
 		"eth_estimateGas":      a.trialMethod(gasEstimate),
@@ -297,6 +299,22 @@ func (a *api) legBlock(_ context.Context, p jsonrpc.Params) (any, error) {
 		return nil, err
 	}
 	return hexutil.Uint64(number), err
+}
+
+// hasReached answers keelhaul_hasReached: whether the chain has got to a block and position in its stream of legs. Each
+// leg before that place is then either held or lost for good.
+func (a *api) hasReached(ctx context.Context, p jsonrpc.Params) (any, error) {
+	var block hexutil.Uint64
+	var position hexutil.Uint
+	if err := p.Bind(&block, &position); err != nil {
+		return nil, err
+	}
+	place := protocol.Cursor{Block: promise.BlockNumber(block), Next: promise.Position(min(position, wholeBlock))}
+	var cursor protocol.Cursor
+	if err := a.readState(ctx, func(s *State) { cursor = s.Cursor() }); err != nil {
+		return nil, err
+	}
+	return cursor.Compare(place) >= 0, nil
 }
 
 // accountMethod returns an RPC method that reads an account as of a block and answers with the result of render.

@@ -407,6 +407,15 @@ func TestALegsBlockIsKnownBeforeItIsShown(t *testing.T) {
 	want(t, "another transaction's block", blockOf(alice.pay(1)), "null")
 }
 
+func TestTheChainSaysHowFarItsLegsReach(t *testing.T) {
+	s := serve(t, newReadyRig(t))
+	s.legs(1, 0, alice.pay(0))
+	want(t, "the end of the first leg", call[bool](s, "keelhaul_hasReached", "0x1", "0x1"), true)
+	want(t, "the end of a leg on its way", call[bool](s, "keelhaul_hasReached", "0x1", "0x2"), false)
+	s.seal()
+	want(t, "the end of a lost leg", call[bool](s, "keelhaul_hasReached", "0x1", "0x2"), true)
+}
+
 func TestABlockHasNoUncles(t *testing.T) {
 	s := serve(t, newReadyRig(t))
 	for by, block := range map[string]any{"Hash": s.seal().hash, "Number": "latest"} {

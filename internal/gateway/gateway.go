@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -35,6 +36,14 @@ type gateway struct {
 	sockets  *jsonrpc.Sockets
 	// senderLimits limits the rate of new promises for each sender's account.
 	senderLimits *ratelimit.Senders
+	// nextHeartbeat is nil while no call waits for the leader's next heartbeat.
+	nextHeartbeat atomic.Pointer[awaitedHeartbeat]
+}
+
+// An awaitedHeartbeat has the slots of a heartbeat once arrived is closed.
+type awaitedHeartbeat struct {
+	arrived chan struct{}
+	slots   []protocol.OpenSlot
 }
 
 // A replyTarget holds what the gateway needs to answer a request once the Forwarder has ended the request.
@@ -70,6 +79,18 @@ func newGateway(n *node.Node) *gateway {
 	g.recovery.onBatch = g.dispatchBatch
 	g.recovery.origin.Run = rand.Uint64()
 	return g
+}
+
+// Receive handles a message from a sequencer. It runs on the event loop.
+func (g *gateway) Receive(now time.Time, from string, message any) {
+	g.Forwarder.Receive(now, from, message)
+	leader, _ := g.Leader()
+	if _, isHeartbeat := message.(*protocol.Heartbeat); isHeartbeat && from == leader {
+		if awaited := g.nextHeartbeat.Swap(nil); awaited != nil {
+			awaited.slots = g.Slots()
+			close(awaited.arrived)
+		}
+	}
 }
 
 // Tick acts on timeouts. It runs on the event loop.
@@ -160,6 +181,28 @@ func (g *gateway) LatestReceipt(ctx context.Context, txHash common.Hash) (*promi
 	result, err := g.query(ctx, &protocol.Request{Kind: protocol.KindReceipt, ID: id, AnySalt: true})
 	receipt, _ := result.(*promise.Receipt)
 	return receipt, err
+}
+
+// CommitCursor implements ethrpc.Backend. It waits for the leader's next heartbeat, which follows the leader's earlier
+// answers on their connection.
+func (g *gateway) CommitCursor(ctx context.Context, chain int) (cursor protocol.Cursor, err error) {
+	var awaited *awaitedHeartbeat
+	for awaited == nil {
+		g.nextHeartbeat.CompareAndSwap(nil, &awaitedHeartbeat{arrived: make(chan struct{})})
+		awaited = g.nextHeartbeat.Load()
+	}
+	fairqueue.Wait(ctx, func() {
+		select {
+		case <-awaited.arrived:
+			if chain < len(awaited.slots) {
+				cursor = awaited.slots[chain].CommitCursor
+				return
+			}
+		case <-ctx.Done():
+		}
+		err = refusal.Unavailable
+	})
+	return cursor, err
 }
 
 // query forwards a query for a call that the JSON-RPC server has not shown to the load shedder, and waits for the

@@ -159,6 +159,7 @@ func (l *fakeLeader) Flush(time.Time) {}
 
 func (l *fakeLeader) Tick(time.Time) {
 	slots := slices.Repeat([]protocol.OpenSlot{{OpenBlock: 9, GasLeft: 1000, Accepting: true}}, 6)
+	slots[0].CommitCursor = protocol.Cursor{Block: 9, Next: 4}
 	l.node.Transport.Send("gateway-1", &protocol.Heartbeat{Epoch: l.epoch, Leading: true, Slots: slots})
 }
 
@@ -218,6 +219,24 @@ func (l *fakeLeader) sign(p *promise.Promise) (signed protocol.SignedBatch) {
 	signed.Batch = promise.Batch{Epoch: l.epoch, FirstSequence: p.Sequence - 1, Count: 3, Root: tree.Root()}
 	signed.Signature = must(l.node.Net.Genesis.Domain().Sign(signed.Batch, l.key))
 	return signed
+}
+
+func TestALookUpWaitsForTheLegsThatTheLeaderHasPromised(t *testing.T) {
+	s := newTestNetwork(t)
+	null := func(context.Context, jsonrpc.Params) (any, error) { return nil, nil }
+	asked := make(chan string, 1)
+	s.serve("ferrow", jsonrpc.Methods{
+		"eth_getTransactionByHash": null, "keelhaul_getLegBlock": null,
+		"keelhaul_hasReached": func(_ context.Context, p jsonrpc.Params) (any, error) {
+			asked <- fmt.Sprintf("%s", p)
+			return true, nil
+		},
+	})
+	s.startLeader("sequencer-1", &fakeLeader{epoch: 1})
+	answer := s.post("/chain/ferrow", "eth_getTransactionByHash", fmt.Sprintf("[%q]", common.Hash{1}))
+	if answer.Error != nil || len(asked) == 0 || <-asked != `["0x9" "0x4"]` {
+		t.Errorf("the chain was not asked about the leader's commit cursor, and the call got %+v", answer)
+	}
 }
 
 func TestPromisesQueriesAndMetrics(t *testing.T) {

@@ -4,15 +4,22 @@
 - **Found by:** reading the journal and the documents
 - **How it showed:** The transaction's receipt stays null, and nothing says why.
 - **Cause:** A chain drops a late leg, and nobody sends the transaction again.
-- **Fix:** `eth_sendRawTransactionSync` now notices the broken promise, asks for a new one, and fails with the reason if
-  that is refused. For a wallet that polls `eth_getTransactionReceipt`, three remedies were turned down. An error in
-  place of null was tried against ethers, where it ended the whole process with an unhandled rejection. A receipt with
-  status 0 would be false, since the nonce is not spent. A gateway that sent the transaction again unasked would make a
-  payment that the user has been told is broken, and may have made in another way. Those are all the choices: the method
-  can answer with null, a receipt or an error, and a receipt is true only if the transaction lands.
-- **Cost:** None.
-- **Test:** `TestSyncReturnsThePromiseThatWasKept`, which fails without the fix.
+- **Fix:** `eth_sendRawTransactionSync` notices the broken promise, asks for a new one, and fails with the reason if
+  that is refused. `eth_getTransactionByHash` fails with the new reason `promise_broken`. viem and ethers both make that
+  call while they wait, and on the real system both waits then ended with that error, viem's after 13 s of its own
+  retries. One wait goes on: that of ethers for a transaction whose nonce was ahead of the chain's when `wait()` began.
+  It ends only in three ways (`TransactionResponse.wait`): with a receipt, with another transaction that has the nonce,
+  or with the caller's timeout. It ignores errors of all later calls but `eth_getTransactionReceipt`, and an error there
+  was tried: it ends the whole process with an unhandled rejection. So only a receipt is left, for ethers as for any
+  wallet that polls nothing else. One with status 0 would be false, since the nonce is not spent. A true one needs the
+  transaction to land, so a gateway would have to send it again unasked. But the user may have read the verdict
+  `broken`, and be paying anew with the `pending` nonce. The gateway cannot know that, and its resend would move that
+  nonce on, so that both payments are made.
+- **Cost:** For as long as the leader remembers a broken promise, a minute or more, a look-up of its transaction is an
+  error instead of null. ethers notices a replacement of that transaction only afterwards.
+- **Test:** `TestSyncReturnsThePromiseThatWasKept` and `TestALookUpSaysThatAPromiseBroke`, which fail without the fix.
   `TestAWalletThatPollsLearnsThatItsPromiseBroke` is expected to fail.
-- **Known issue:** If the promise of a transaction from `eth_sendRawTransaction` breaks, the penalty is paid, but the
-  transaction's receipt stays null, as for a transaction that Ethereum has dropped. Send the same transaction again, or
-  use `eth_sendRawTransactionSync`, which does that for you.
+- **Known issue:** If a promise breaks, the penalty is paid, but the transaction's receipt stays null, as for a
+  transaction that Ethereum has dropped. Only `eth_getTransactionByHash` says why, so a wallet that polls just the
+  receipt waits on, as does ethers for a transaction behind another of its sender. Give `wait` a timeout, and send the
+  same transaction again.

@@ -10,4 +10,5 @@
 - **Cost:** A page has the new field `ageMs`. A stream that opens just as a block comes, or at a node that does not give
   the field, begins with events from about two blocks before.
 - **Test:** `TestAStreamGoesBackOnlyForABlockThatMayHaveComeSinceItWasOpened` and its counterpart in the SDK, which fail
-  without the fix, and `TestAPageSaysForHowLongTheStoreHasHadItsBlock`. The tester's script now passes.
+  without the fix, and `TestAPageSaysForHowLongTheStoreHasHadItsBlock`, which fails if the field is not set or not
+  encoded. The tester's script now passes.

@@ -6,7 +6,9 @@
   the chain.
 - **Cause:** The fix of bug 248 kept a processor turn while it paused between attempts, so other calls waited seconds
   for theirs. And it looked for the companion send around the call's first turn, which by then was too late.
-- **Fix:** The pause gives the turn up, and the companion is sought around the arrival of the call's message.
+- **Fix:** The pause gives the turn up, and the companion is sought around the arrival of the call's message. A call
+  that waits to be read, because its connection has too many under way, can still miss its companion. It then fails
+  sooner, but with `outcome_unknown` (bug 248).
 - **Cost:** none
-- **Test:** `TestAReadThatWaitsLongForItsTurnDoesNotDenyItsSend`, which fails without the fix, covers the second cause.
-  The tester's script passed in 4 runs of 4.
+- **Test:** `TestAReadThatWaitsForTheChainGivesUpItsTurn` and `TestAReadThatWaitsLongForItsTurnDoesNotDenyItsSend`, each
+  of which fails without its half of the fix. The tester's script passed in 4 runs of 4.

@@ -21,6 +21,7 @@ export type Reason =
   | 'nonce_too_low'
   | 'nonce_too_high'
   | 'already_known'
+  | 'promise_broken'
   | 'insufficient_funds'
   | 'underpriced'
   | 'block_full'

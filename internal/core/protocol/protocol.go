@@ -196,6 +196,7 @@ type OpenSlot struct {
 	MinGasPrice       uint64      // admits a plain transfer to a recipient that is not in demand
 	SuggestedGasPrice uint64      // admits a transfer to any recipient, with room for the price to rise
 	MaxPenalty        uint256.Int // the largest penalty on sale
+	CommitCursor      Cursor      // the end of the chain's promised legs, which keelhaul_slots does not show
 }
 
 // Submit carries one frame of requests. Within a session, the leader accepts frames only in the order 0, 1, 2 and so

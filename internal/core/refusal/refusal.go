@@ -42,6 +42,7 @@ const (
 	Unsupported
 	AlreadyKnown
 	AccountLimit
+	PromiseBroken
 	Count // the number of reasons, None included
 )
 
@@ -80,6 +81,7 @@ var reasons = [Count]struct {
 	Unsupported:         {"unsupported", -32602, "this chain runs no contracts; send a transaction that has a recipient"},
 	AlreadyKnown:        {"already_known", -32003, "an earlier call sent this transaction, and it counts once; wait for its receipt, and give a further payment the next nonce"},
 	AccountLimit:        {"account_limit", -32003, "the network has no room for new addresses; use ones that have sent or received on this chain, or ask the operator"},
+	PromiseBroken:       {"promise_broken", -32003, "the transaction missed its promised block, and will not land unless it is sent again; the penalty is paid"},
 }
 
 // String returns the reason's name in the API.

@@ -23,25 +23,22 @@ const (
 
 // blockNumber implements eth_blockNumber. ethers makes this call along with every send, and reports its error as the
 // send's. A chain can get promises while it answers no read, and "not admitted" would then make the wallet pay again.
-// So the call fails with that advice only if no send around its time can have a promise. Otherwise it waits for the
-// chain.
+// That send may have gone to another gateway, so the call never fails with that advice. If a send around its time at
+// this gateway may have a promise, the call waits longer for the chain.
 func (e *endpoint) blockNumber(ctx context.Context, p jsonrpc.Params) (any, error) {
 	began := jsonrpc.Arrival(ctx) // The companion send waits for no turn.
-	ctx, cancel := context.WithTimeout(ctx, e.inclusionTimeout())
+	ctx, cancel := whileConnected(ctx, time.Now().Add(e.inclusionTimeout()))
 	defer cancel()
 	for {
 		number, err := e.relay(ctx, "eth_blockNumber", p)
 		if !errors.Is(err, refusal.Unavailable) && !errors.Is(err, refusal.Overloaded) {
 			return number, err
 		}
-		hasCompanion := e.hasUnrefusedSendSince(began.Add(-companionWindow))
-		switch {
-		case hasCompanion && ctx.Err() != nil:
-			return nil, refusal.OutcomeUnknown.Because("the node of %s does not give its block number, and a "+
-				"transaction that was sent along with this call may have a promise, so do not sign it anew",
+		isAlone := time.Since(began) >= companionWindow && !e.hasUnrefusedSendSince(began.Add(-companionWindow))
+		if isAlone || ctx.Err() != nil {
+			return nil, refusal.OutcomeUnknown.Because("the node of %s does not give its block number; if a "+
+				"transaction was sent along with this call, it may have a promise, so do not sign it anew",
 				e.node().Name)
-		case !hasCompanion && (ctx.Err() != nil || time.Since(began) >= companionWindow):
-			return nil, err
 		}
 		jsonrpc.StandAside(ctx)
 		fairqueue.Wait(ctx, func() { rpcclient.Sleep(ctx, blockNumberPause) })

@@ -6,8 +6,9 @@
 // until its block is sealed.
 //
 // ethrpc.go lists the methods and relays the reads. send.go implements eth_sendRawTransaction, and sync.go implements
-// eth_sendRawTransactionSync. gaps.go holds the transactions whose nonce is too high. subscribe.go implements
-// eth_subscribe, and blocknumber.go implements eth_blockNumber.
+// eth_sendRawTransactionSync. gaps.go holds the transactions whose nonce is too high, and rivals.go orders those that
+// share a nonce. lookup.go implements eth_getTransactionByHash, subscribe.go implements eth_subscribe, and
+// blocknumber.go implements eth_blockNumber.
 package ethrpc
 
 import (
@@ -69,6 +70,8 @@ type Backend interface {
 	Nonce(ctx context.Context, chain int, sender common.Address) (uint64, error)
 	// LatestReceipt returns the receipt of a transaction's newest promise, or nil if it has no recent one.
 	LatestReceipt(ctx context.Context, txHash common.Hash) (*promise.Receipt, error)
+	// CommitCursor returns the end of a chain's promised legs, as of the leader's last answer or later.
+	CommitCursor(ctx context.Context, chain int) (protocol.Cursor, error)
 }
 
 // An endpoint implements Ethereum's JSON-RPC methods for one chain.
@@ -88,6 +91,7 @@ type endpoint struct {
 	// may wait for a gap to be filled, or for a credit to be final. Only tests change them.
 	sendTimeout, holdTimeout time.Duration
 	gaps                     gapKeeper
+	rivals                   rivals
 	// sends counts the sends that have started.
 	sends atomic.Uint64
 	// lastUnrefusedSend is when watchSend last noted a send that may have a promise.
@@ -186,65 +190,6 @@ func (e *endpoint) read(ctx context.Context, timeout time.Duration, result any, 
 		return refusal.Unavailable.Because("the node of %s does not answer", e.node().Name)
 	}
 	return err
-}
-
-// transactionByHash implements eth_getTransactionByHash. A promised transaction is private until its block is shown,
-// but null would tell its sender that it was lost. So the call waits for that block.
-func (e *endpoint) transactionByHash(ctx context.Context, p jsonrpc.Params) (any, error) {
-	const method = "eth_getTransactionByHash"
-	var hash common.Hash
-	if err := p.Bind(&hash); err != nil {
-		return nil, err
-	}
-	var tx *json.RawMessage
-	if err := e.read(ctx, callTimeout, &tx, method, hash); err != nil || tx != nil {
-		return tx, err
-	}
-	deadline := time.Now().Add(e.inclusionTimeout())
-	asking, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
-	block, err := e.promisedBlock(asking, hash)
-	if err != nil {
-		// The transaction may have landed while the call waited for the leader. If not, it may still be promised.
-		if err := e.read(ctx, callTimeout, &tx, method, hash); err != nil || tx != nil {
-			return tx, err
-		}
-		return nil, refusal.Unavailable.Because("the transaction is in no block yet, and the leader does not answer")
-	}
-	if block == 0 {
-		return nil, nil
-	}
-	jsonrpc.StandAside(ctx)
-	waiting, stopWaiting := whileConnected(ctx, deadline)
-	defer stopWaiting()
-	if _, err := e.awaitHeader(waiting, block); err != nil {
-		return nil, refusal.Unavailable.Because("the transaction is promised for block %d, not shown yet", block)
-	}
-	reading, stopReading := whileConnected(ctx, time.Now().Add(callTimeout))
-	defer stopReading()
-	return e.relay(reading, method, p)
-}
-
-// promisedBlock returns the block for which a transaction is promised, or 0. The leader finds a promise by a hash only
-// if the transaction is its one leg. The chain knows the legs of bundles too, but only those that have reached it.
-func (e *endpoint) promisedBlock(ctx context.Context, hash common.Hash) (promise.BlockNumber, error) {
-	if block := e.legBlock(ctx, hash); block != 0 {
-		return block, nil
-	}
-	receipt, err := e.backend.LatestReceipt(ctx, hash)
-	if err != nil || receipt == nil || receipt.Promise.Legs[0].ChainID != e.genesis.Chains[e.chain].ChainID {
-		return 0, err
-	}
-	return receipt.Promise.Legs[0].BlockNumber, nil
-}
-
-// legBlock returns the block, sealed or not, in which the chain holds a transaction, or 0 if the chain names none.
-func (e *endpoint) legBlock(ctx context.Context, hash common.Hash) promise.BlockNumber {
-	var block *hexutil.Uint64
-	if err := e.read(ctx, callTimeout, &block, "keelhaul_getLegBlock", hash); err != nil || block == nil {
-		return 0
-	}
-	return promise.BlockNumber(*block)
 }
 
 // transactionCount implements eth_getTransactionCount. The leader answers for the tag "pending", because only the

@@ -69,6 +69,8 @@ func newFakeNetworkSince(t *testing.T, genesisTime time.Time) *fakeNetwork {
 	t.Cleanup(oracle.Close)
 	w.chain = httptest.NewServer(jsonrpc.Handler(jsonrpc.Methods{
 		"eth_getTransactionReceipt": w.chainReceipt,
+		"keelhaul_getLegBlock":      func(context.Context, jsonrpc.Params) (any, error) { return nil, nil },
+		"keelhaul_hasReached":       func(context.Context, jsonrpc.Params) (any, error) { return true, nil },
 		"eth_blockNumber": func(context.Context, jsonrpc.Params) (sealed any, _ error) {
 			w.change(func() { sealed = hexutil.Uint64(w.sealed) })
 			return sealed, nil
@@ -120,6 +122,10 @@ func (w *fakeNetwork) LatestReceipt(context.Context, common.Hash) (*promise.Rece
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return &promise.Receipt{Promise: w.promises[len(w.promises)-1]}, nil
+}
+
+func (w *fakeNetwork) CommitCursor(context.Context, int) (protocol.Cursor, error) {
+	return protocol.Cursor{}, nil
 }
 
 // chainReceipt fakes eth_getTransactionReceipt.
@@ -480,7 +486,7 @@ func TestErrorsKeepTheirReasonInWordsThatWalletsKnow(t *testing.T) {
 		}
 	}
 	w.chain.Close()
-	if err := jsonrpc.Call(t.Context(), w.url, nil, "eth_blockNumber"); !errors.Is(err, refusal.Unavailable) {
+	if err := jsonrpc.Call(t.Context(), w.url, nil, "eth_gasPrice"); !errors.Is(err, refusal.Unavailable) {
 		t.Errorf("a read from a chain that is down got %v", err)
 	}
 }

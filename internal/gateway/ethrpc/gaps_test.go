@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
@@ -123,6 +125,23 @@ func TestHeldTransactionsWithOneNonceKeepTheirOrder(t *testing.T) {
 			t.Errorf("they were forwarded in the order %v", forwarded)
 		}
 	})
+}
+
+func TestALaterTransactionDoesNotTakeTheNonceOfAHeldOne(t *testing.T) {
+	w := newFakeNetwork(t)
+	var calls []rpc.BatchElem
+	held, first, rival := sign(w.chainID, 1, 21_000), sign(w.chainID, 0, 21_000), sign(w.chainID, 1, 22_000)
+	for _, tx := range []hexutil.Bytes{held, first, rival} {
+		calls = append(calls, rpc.BatchElem{Method: "eth_sendRawTransaction", Args: []any{tx}, Result: new(any)})
+	}
+	wallet, err := rpc.Dial(w.url)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer wallet.Close()
+	if err := errors.Join(wallet.BatchCall(calls), calls[0].Error, calls[1].Error); err != nil || calls[2].Error == nil {
+		t.Errorf("the first two transactions got %v, and the last one got %v", err, calls[2].Error)
+	}
 }
 
 func TestAWalletsTransactionsAreAdmittedInTheOrderSent(t *testing.T) {

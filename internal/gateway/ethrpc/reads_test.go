@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -47,10 +48,16 @@ type readRig struct {
 	beforeHeader atomic.Pointer[func()]
 	// isCatchingUp makes the chain refuse eth_blockNumber.
 	isCatchingUp atomic.Bool
+	refusedReads atomic.Int64
 	// spentNonces makes the leader refuse every request as nonce_too_low.
 	spentNonces atomic.Bool
 	// openLeg is optional. It is the hash of a transaction that the chain holds for a block far ahead.
 	openLeg atomic.Pointer[common.Hash]
+	// lateLeg is optional. It becomes openLeg when the chain is asked for the second time whether it has all legs.
+	lateLeg     atomic.Pointer[common.Hash]
+	asksForLegs atomic.Int64
+	// dropsLegs keeps every transaction out of the chain's blocks.
+	dropsLegs atomic.Bool
 	// whileLeaderIsSilent is optional. If it is set, LatestReceipt calls it and fails.
 	whileLeaderIsSilent atomic.Pointer[func()]
 }
@@ -64,6 +71,7 @@ func newReadRig(t *testing.T) *readRig {
 	chain := httptest.NewServer(jsonrpc.Handler(jsonrpc.Methods{
 		"eth_blockNumber": func(context.Context, jsonrpc.Params) (any, error) {
 			if r.isCatchingUp.Load() {
+				r.refusedReads.Add(1)
 				return nil, refusal.Unavailable
 			}
 			return hexutil.Uint64(r.latest.Load()), nil
@@ -82,8 +90,15 @@ func newReadRig(t *testing.T) *readRig {
 			}
 			return hexutil.Uint64(promisedBlock), nil
 		},
+		"keelhaul_hasReached": answer(func() any {
+			late := r.lateLeg.Load()
+			if late != nil && r.asksForLegs.Add(1) == 2 {
+				r.openLeg.Store(r.lateLeg.Swap(nil))
+			}
+			return late == nil
+		}),
 		"eth_getTransactionByHash": answer(func() any {
-			if r.latest.Load() < promisedBlock {
+			if r.latest.Load() < promisedBlock || r.dropsLegs.Load() {
 				return nil
 			}
 			return "included"
@@ -140,6 +155,10 @@ func (r *readRig) Promise(_ context.Context, _ *protocol.Request, reply func(*pr
 // Nonce counts three promised transactions for every sender.
 func (r *readRig) Nonce(context.Context, int, common.Address) (uint64, error) { return 3, nil }
 
+func (r *readRig) CommitCursor(context.Context, int) (protocol.Cursor, error) {
+	return protocol.Cursor{}, nil
+}
+
 func TestASubscriberGetsEveryNewHeadInOrder(t *testing.T) {
 	r := newReadRig(t)
 	r.latest.Store(7)
@@ -175,6 +194,31 @@ func TestAPromisedTransactionIsNotDenied(t *testing.T) {
 			t.Errorf("%s: got %v, %v; want %v", c.hash, got, err, c.want)
 		}
 	}
+}
+
+func TestAReadThatWaitsForTheChainGivesUpItsTurn(t *testing.T) {
+	t.Parallel()
+	r := newReadRig(t)
+	r.isCatchingUp.Store(true)
+	e, scheduler := newEndpoint(r.network, 0, r), fairqueue.NewScheduler(1)
+	e.watchSend()(nil)
+	const count = 60 // If each read kept the one turn for a pause, they would need 15 s, and their time is up after 8 s.
+	var reads sync.WaitGroup
+	for range count {
+		reads.Go(func() {
+			task := scheduler.NewTask(fairqueue.Flow{})
+			task.Resume()
+			defer task.End()
+			if _, err := e.blockNumber(fairqueue.With(t.Context(), task), nil); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	for r.refusedReads.Load() < count && !t.Failed() {
+		time.Sleep(time.Millisecond)
+	}
+	r.isCatchingUp.Store(false)
+	reads.Wait()
 }
 
 func TestAReadThatWaitsLongForItsTurnDoesNotDenyItsSend(t *testing.T) {
@@ -251,8 +295,8 @@ func TestTheReadsThatGoWithAPromisedSendDoNotDenyIt(t *testing.T) {
 	r := newReadRig(t)
 	r.isCatchingUp.Store(true)
 	blockNumber := func() error { return jsonrpc.Call(t.Context(), r.url, nil, "eth_blockNumber") }
-	if err := blockNumber(); !errors.Is(err, refusal.Unavailable) {
-		t.Errorf("with no send, the block number got %v", err)
+	if err := blockNumber(); !errors.Is(err, refusal.OutcomeUnknown) {
+		t.Errorf("with no send that this gateway knows of, the block number got %v", err)
 	}
 	var chainID hexutil.Uint64
 	if err := jsonrpc.Call(t.Context(), r.url, &chainID, "eth_chainId"); err != nil || uint64(chainID) != r.chainID {
@@ -339,5 +383,48 @@ func TestALookUpWaitsForAClientThatClosedItsSendingSide(t *testing.T) {
 	hash := []byte(`"` + common.Hash{1}.Hex() + `"`)
 	if _, err := newEndpoint(r.network, 0, r).transactionByHash(ctx, jsonrpc.Params{hash}); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestReadsOutlastTheSendingSideOfTheirClient(t *testing.T) {
+	r := newReadRig(t)
+	ctx, hangUp := context.WithCancel(t.Context())
+	hangUp()
+	e := newEndpoint(r.network, 0, r)
+	if _, err := e.blockNumber(ctx, nil); err != nil {
+		t.Error("the block number:", err)
+	}
+	if _, err := e.transactionByHash(ctx, jsonrpc.Params{[]byte(`"` + bundleLeg.Hex() + `"`)}); err != nil {
+		t.Error("a bundle's leg:", err)
+	}
+}
+
+func TestALegOnItsWayToTheChainIsAlreadyKnown(t *testing.T) {
+	r := newReadRig(t)
+	r.spentNonces.Store(true)
+	leg := sign(r.chainID, 0, 21_000)
+	r.lateLeg.Store(new(crypto.Keccak256Hash(leg)))
+	err := jsonrpc.Call(t.Context(), r.url, nil, "eth_sendRawTransaction", leg)
+	if !errors.Is(err, refusal.AlreadyKnown) {
+		t.Errorf("the leg got %v", err)
+	}
+}
+
+func TestALegOnItsWayToTheChainIsNotDenied(t *testing.T) {
+	r := newReadRig(t)
+	var unknownToTheLeader common.Hash
+	r.lateLeg.Store(&unknownToTheLeader)
+	block, err := newEndpoint(r.network, 0, r).promisedBlock(t.Context(), unknownToTheLeader, 0)
+	if err != nil || block == 0 {
+		t.Errorf("got block %d, %v", block, err)
+	}
+}
+
+func TestALookUpSaysThatAPromiseBroke(t *testing.T) {
+	r := newReadRig(t)
+	r.dropsLegs.Store(true)
+	err := jsonrpc.Call(t.Context(), r.url, nil, "eth_getTransactionByHash", common.Hash{1})
+	if !errors.Is(err, refusal.PromiseBroken) {
+		t.Errorf("got %v", err)
 	}
 }

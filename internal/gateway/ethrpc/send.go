@@ -134,15 +134,20 @@ type pendingSend struct {
 	// salt is the salt of the current request, and answers receives that request's answer.
 	salt    common.Hash
 	answers chan answer
+	turn
 }
 
-// startSend forwards the first request for tx, behind all earlier requests. The caller must call finish.
+// startSend forwards the first request for tx, behind all earlier requests, unless the send has to wait for a rival.
+// The caller must call finish.
 func (e *endpoint) startSend(ctx context.Context, tx ethtx.Tx, timeout time.Duration) *pendingSend {
 	now := time.Now()
 	s := &pendingSend{endpoint: e, tx: tx, started: now, deadline: now.Add(timeout), answers: make(chan answer, 1)}
 	s.number = e.sends.Add(1)
 	s.ctx, s.cancel = context.WithDeadline(ctx, s.deadline)
-	s.forward()
+	e.rivals.add(s)
+	if s.rivalsEnded == nil {
+		s.forward()
+	}
 	return s
 }
 
@@ -161,6 +166,13 @@ func (s *pendingSend) forward() {
 // new request is the hash of the broken promise, so every gateway makes the same request and gets the same promise.
 func (s *pendingSend) finish() answer {
 	defer s.cancel()
+	defer s.rivals.remove(s)
+	if s.rivalsEnded != nil {
+		if !s.awaitRivals() {
+			return answer{err: refusal.Unavailable.Because("an earlier transaction with that nonce has no answer yet")}
+		}
+		s.forward()
+	}
 	for {
 		a := s.awaitAnswer()
 		switch {
@@ -238,8 +250,16 @@ func (s *pendingSend) awaitCredit() bool {
 // would pay twice if the transaction itself has the nonce: as a bundle's leg, which the leader does not find by its
 // hash, or from longer ago than the leader remembers promises.
 func (s *pendingSend) explainSpentNonce(refused error) error {
+	unknown := refusal.OutcomeUnknown.Because("the nonce is spent, but the chain does not say by which transaction")
+	if s.awaitLegs(s.ctx) != nil {
+		return unknown
+	}
+	block, err := s.legBlock(s.ctx, s.tx.Hash)
+	if err != nil {
+		return unknown
+	}
 	// If the chain names no block, the leg has block 0, which is always shown. The receipt then decides.
-	leg := promise.Leg{TxHash: s.tx.Hash, BlockNumber: s.legBlock(s.ctx, s.tx.Hash)}
+	leg := promise.Leg{TxHash: s.tx.Hash, BlockNumber: block}
 	missing, err := s.hasMissedOnChain(s.ctx, &leg)
 	switch {
 	case err == errNotShown && time.Now().UnixMilli() < s.genesis.SealMs(s.chain, leg.BlockNumber):
@@ -252,7 +272,7 @@ func (s *pendingSend) explainSpentNonce(refused error) error {
 	}
 	switch {
 	case err != nil:
-		return refusal.OutcomeUnknown.Because("the nonce is spent, but the chain does not say by which transaction")
+		return unknown
 	case !missing:
 		return refusal.AlreadyKnown.Because("the transaction is in a block")
 	}

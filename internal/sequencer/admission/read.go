@@ -62,6 +62,7 @@ func (b *Book) Slot(chain int, window *BlockWindow) protocol.OpenSlot {
 		MinGasPrice:       c.minGasPrice(b.genesis),
 		SuggestedGasPrice: c.suggestedGasPrice(b.genesis),
 		MaxPenalty:        b.maxPenalty(chain, window.Healthy),
+		CommitCursor:      b.CommitCursor(chain),
 	}
 }
 
