@@ -28,7 +28,9 @@ groups:
 
       - alert: KeelhaulChainRefusing
         expr: |
-          max by (chain) (keelhaul_sequencer_chain_accepting + keelhaul_sequencer_chain_paused) == 0
+          max by (chain) (
+            (keelhaul_sequencer_chain_accepting + keelhaul_sequencer_chain_paused) and on (node) keelhaul_ready == 1
+          ) == 0
           and on () keelhaul_sequencer_leader == 1
         for: 15s
         labels: {severity: critical}
@@ -103,7 +105,7 @@ groups:
           runbook: docs/operating.md#signerunknown
 
       - alert: KeelhaulChainPaused
-        expr: max by (chain) (keelhaul_sequencer_chain_paused) == 1
+        expr: max by (chain) (keelhaul_sequencer_chain_paused and on (node) keelhaul_ready == 1) == 1
         for: 30m
         labels: {severity: warning}
         annotations:
@@ -128,7 +130,8 @@ groups:
 
       - alert: KeelhaulCollateralLow
         expr: |
-          max(keelhaul_sequencer_reserved_ether) > 0.3 * max(keelhaul_sequencer_escrow_ether)
+          max(keelhaul_sequencer_reserved_ether and on (node) keelhaul_ready == 1)
+          > 0.3 * max(keelhaul_sequencer_escrow_ether and on (node) keelhaul_ready == 1)
           or sum(rate(keelhaul_gateway_requests_total{outcome="collateral_exhausted"}[1m])) > 0
         for: 1m
         labels: {severity: warning}
@@ -138,15 +141,15 @@ groups:
 
       - alert: KeelhaulBudgetLow
         expr: |
-          max by (chain) (keelhaul_sequencer_ordinary_budget_used_ratio) > 0.67
-          or max by (chain) (keelhaul_sequencer_large_budget_used_ratio) > 0.67
+          max by (chain) (keelhaul_sequencer_ordinary_budget_used_ratio and on (node) keelhaul_ready == 1) > 0.67
+          or max by (chain) (keelhaul_sequencer_large_budget_used_ratio and on (node) keelhaul_ready == 1) > 0.67
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.chain }} has used {{ $value | humanizePercentage }} of a budget for penalties."
           runbook: docs/operating.md#budgetlow
 
       - alert: KeelhaulLargeLoss
-        expr: max by (chain) (keelhaul_sequencer_large_loss) == 1
+        expr: max by (chain) (keelhaul_sequencer_large_loss and on (node) keelhaul_ready == 1) == 1
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.chain }} has had a large loss, and sells no large penalties."

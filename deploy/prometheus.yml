@@ -1,4 +1,6 @@
 # Write targets.json beside this file with: keelhaul targets --config DIR
+# For the certificates that keelhaul init --https made, start Prometheus with SSL_CERT_FILE=DIR/gateways.crt. Unlike a
+# ca_file, that leaves the authorities in /etc/ssl/certs trusted too.
 global:
   scrape_interval: 5s
   evaluation_interval: 5s
@@ -9,5 +11,3 @@ scrape_configs:
   - job_name: keelhaul
     file_sd_configs:
       - files: [targets.json]
-    # Enable the next line if the gateways serve the certificates that keelhaul init --https made.
-    # tls_config: {ca_file: ../gateways.crt}

@@ -58,3 +58,25 @@ tests:
               runbook: docs/operating.md#promisesbroken
       - {eval_time: 110m, alertname: KeelhaulPromisesBroken}
       - {eval_time: 170m, alertname: KeelhaulBondSlashed}
+
+  - name: a follower that is cut off neither silences nor raises an alert with its old book
+    interval: 1m
+    input_series:
+      - {series: 'keelhaul_ready{node="sequencer-1"}', values: 1x40}
+      - {series: 'keelhaul_sequencer_leader{node="sequencer-1"}', values: 1x40}
+      - {series: 'keelhaul_sequencer_chain_accepting{node="sequencer-1",chain="quay"}', values: 0x40}
+      - {series: 'keelhaul_sequencer_chain_paused{node="sequencer-1",chain="quay"}', values: 0x40}
+      - {series: 'keelhaul_ready{node="sequencer-2"}', values: 0x40}
+      - {series: 'keelhaul_sequencer_chain_accepting{node="sequencer-2",chain="quay"}', values: 0x40}
+      - {series: 'keelhaul_sequencer_chain_paused{node="sequencer-2",chain="quay"}', values: 1x40}
+      - {series: 'keelhaul_sequencer_large_loss{node="sequencer-2",chain="quay"}', values: 1x40}
+    alert_rule_test:
+      - eval_time: 35m
+        alertname: KeelhaulChainRefusing
+        exp_alerts:
+          - exp_labels: {severity: critical, chain: quay}
+            exp_annotations:
+              summary: quay gets no promises, and is not paused.
+              runbook: docs/operating.md#chainrefusing
+      - {eval_time: 35m, alertname: KeelhaulChainPaused}
+      - {eval_time: 35m, alertname: KeelhaulLargeLoss}

@@ -179,14 +179,16 @@ func TestPrometheusTakesTheRules(t *testing.T) {
 	net := t.TempDir()
 	run(t, harness.Binary, "init", "--dir", net, "--https", "--gateways", "a", "--sequencers", "a", "--chains", "a",
 		"--settlement", "a", "--oracles", "a")
-	steps := regexp.MustCompile(`(?s)mkdir -p \$NET/prometheus.*?\nprometheus `).FindString(read(t, "../../docs/operating.md"))
+	steps := regexp.MustCompile(`(?s)mkdir -p \$NET/prometheus.*? &\n`).FindString(read(t, "../../docs/operating.md"))
+	const fakePrometheus = `prometheus() { cp "$SSL_CERT_FILE" "$NET/trusted"; }`
 	run(t, "env", "NET="+net, "PATH="+filepath.Dir(harness.Binary)+":"+os.Getenv("PATH"), "bash", "-ec",
-		"cd ../..\n"+strings.TrimSuffix(steps, "prometheus "))
+		fakePrometheus+"\ncd ../..\n"+steps+"wait $!")
 	written := filepath.Join(net, "prometheus", "prometheus.yml")
 	run(t, "promtool", "check", "config", written)
-	caFile := regexp.MustCompile(`(?m)^ *tls_config: \{ca_file: (.*)\}`).FindStringSubmatch(read(t, written))
-	if caFile == nil {
-		t.Fatal("Prometheus would not trust the gateways")
+	if read(t, filepath.Join(net, "trusted")) != read(t, filepath.Join(net, "gateways.crt")) {
+		t.Error("Prometheus would not trust the gateways")
 	}
-	read(t, filepath.Join(net, "prometheus", caFile[1]))
+	if strings.Contains(read(t, written), "ca_file:") {
+		t.Error("Prometheus would trust no public authority")
+	}
 }

@@ -69,7 +69,9 @@ func (t *blockTag) isFinalHead() bool { return t != nil && (t.name == "finalized
 // the oldest block that has not been pruned.
 func (a *api) resolve(ctx context.Context, t *blockTag) (number promise.BlockNumber, isShown bool, err error) {
 	if t.isFinalHead() {
-		a.awaitFreshStatus(ctx)
+		if err := a.awaitFreshStatus(ctx); err != nil {
+			return 0, false, err
+		}
 	}
 	h, err := a.heads()
 	head, isHead := t.among(h)

@@ -299,7 +299,7 @@ func (c *Chain) hasTimeToWait(now time.Time) bool {
 	g, height := c.state.genesis, c.finality.height
 	grace := time.Duration(g.GraceBlocks) * time.Duration(g.SettlementBlockMs) * time.Millisecond
 	highest := height + uint64(max(0, now.Sub(c.finality.heightAt).Milliseconds())/g.SettlementBlockMs)
-	deadlineIsNear := func(b *block) bool { return height < b.deadline && b.deadline <= highest+g.GraceBlocks/3 }
+	deadlineIsNear := func(b *block) bool { return height < b.lastDeadline && b.deadline <= highest+g.GraceBlocks/3 }
 	return now.Sub(c.catchUpStart) < grace/2 && !slices.ContainsFunc(c.state.unsealed, deadlineIsNear)
 }
 

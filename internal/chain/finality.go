@@ -31,7 +31,6 @@ type finality struct {
 	heardAt  time.Time           // when the chain asked the question that it answered
 	height   uint64              // the settlement height in the last status, which a follower may have passed on
 	heightAt time.Time           // when the chain asked the latest question that was answered
-	statuses uint64              // how many statuses have come, stale ones aside
 	accepted promise.BlockNumber // the last block that settlement's leader holds, final or not
 	posted   promise.BlockNumber // the last block that was sent to settlement's leader
 	postedAt time.Time           // when that block was sent
@@ -138,7 +137,6 @@ func (c *Chain) onSettlementStatus(now time.Time, from string, status *protocol.
 	if askedAt := status.AskedAt(now); askedAt.After(f.heightAt) {
 		f.heightAt = askedAt
 	}
-	f.statuses++
 	f.accepted = max(reported.Accepted, reported.Final)
 
 	holdsFinalBlock := s.holds(reported.Final, reported.FinalHash)

@@ -65,8 +65,8 @@ type legRun struct {
 	digest    common.Hash      // the digest of the accounts after the last leg
 	legs      []storedLeg
 	// The log records of earlier versions end before these fields.
-	basis    protocol.Basis // the latest that had come with legs
-	deadline uint64         // as in protocol.Legs
+	basis                  protocol.Basis // the latest that had come with legs
+	deadline, lastDeadline uint64         // as in protocol.Legs
 }
 
 // A storedLeg is a leg as the log holds it. The zero storedLeg stands for a void position.
@@ -101,7 +101,7 @@ func (r *legRun) appendTo(b []byte) []byte {
 		b = wire.AppendBytes(b, r.legs[i].raw)
 	}
 	b = wire.AppendUint(wire.AppendUint(b, r.basis.Index), r.basis.Term)
-	return wire.AppendUint(b, r.deadline)
+	return wire.AppendUint(wire.AppendUint(b, r.deadline), r.lastDeadline)
 }
 
 // decodeRun decodes a run record. The transaction bodies of the result point into record.
@@ -117,6 +117,9 @@ func decodeRun(record []byte) (*legRun, error) {
 	if in.More() {
 		r.basis = protocol.Basis{Index: in.Uint(), Term: in.Uint()}
 		r.deadline = in.Uint()
+	}
+	if in.More() {
+		r.lastDeadline = in.Uint()
 	}
 	if h.kind != runRecord || len(r.legs) == 0 || in.More() {
 		in.Fail()

@@ -36,7 +36,7 @@ func joinLegs(messages []any) (joined []any) {
 			last.Txs = append(last.Txs, legs.Txs...)
 			last.Sequence = legs.Sequence
 			last.Basis = legs.Basis
-			last.Deadline = legs.Deadline
+			last.Deadline, last.LastDeadline = legs.Deadline, legs.LastDeadline
 		} else {
 			joined = append(joined, message)
 			last = legs // A message of another type sets last to nil.

@@ -153,6 +153,25 @@ func TestARestartedChainDoesNotWaitUntilItsOwnLegsMissTheirDeadline(t *testing.T
 	}
 }
 
+// The block also has a leg of a bundle, whose deadline follows a later block of another chain.
+func TestARestartedChainDoesNotWaitOutTheLaterDeadlinesOfABlock(t *testing.T) {
+	for height, seals := range map[uint64]bool{heldDeadline + 2: true, heldDeadline + 10: false} {
+		r := newRig(t)
+		legs := &protocol.Legs{
+			Block: 1, Deadline: heldDeadline, LastDeadline: heldDeadline + 10, Txs: [][]byte{alice.pay(0), bob.pay(0)},
+		}
+		r.state.acceptLegs(&VerifiedLegs{Legs: legs}, r, new(Counts))
+		var err error
+		r.state, err = r.restore(nil)
+		want(t, "error", err, nil)
+		r.now = r.now.Add(time.Duration(height) * time.Second)
+		noneFinal := []protocol.ChainFinality{{FinalHash: r.state.block(0).hash}}
+		r.deliver("l1", &protocol.SettlementStatus{Height: height, Chains: noneFinal, AskedMs: uint64(r.now.UnixMilli())})
+		r.run(2 * catchUpLimit)
+		want(t, "sealed the block", r.sealed() > 0, seals)
+	}
+}
+
 func TestARestartedChainAllowsForTheBlocksThatItHasNotHeardOfYet(t *testing.T) {
 	r := newRigThatHoldsALeg(t, 17*time.Second)
 	noneFinal := []protocol.ChainFinality{{FinalHash: r.state.block(0).hash}}
@@ -226,11 +245,12 @@ func TestTheBasisOfLegsOutlivesTheirLogRecords(t *testing.T) {
 }
 
 func TestLegsThatWereStoredWithoutBasisAndDeadlineAreRead(t *testing.T) {
-	r := newReadyRig(t)
-	r.legs(1, 0, alice.pay(0))
-	const zeroFields = 3
-	r.records[0] = r.records[0][:len(r.records[0])-zeroFields]
-	state, err := r.restore(nil)
-	want(t, "error", err, nil)
-	wantHashes(t, state.unsealed[0].Hashes, alice.pay(0))
+	for _, zeroFields := range []int{4, 1} { // the fields that each earlier version lacked
+		r := newReadyRig(t)
+		r.legs(1, 0, alice.pay(0))
+		r.records[0] = r.records[0][:len(r.records[0])-zeroFields]
+		state, err := r.restore(nil)
+		want(t, "error", err, nil)
+		wantHashes(t, state.unsealed[0].Hashes, alice.pay(0))
+	}
 }

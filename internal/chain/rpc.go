@@ -27,7 +27,7 @@ const (
 	maxPatientReads = jsonrpc.MaxReads / 4
 	// briefShowWait is how long the other reads wait. It still covers the next settlement status.
 	briefShowWait = 2 * statusInterval
-	// freshStatusWait is how long a read waits for a settlement status that was asked for after the read began.
+	// freshStatusWait is how long they wait for a settlement status that was asked for after the read began.
 	freshStatusWait = 3 * statusInterval
 )
 
@@ -151,20 +151,25 @@ func (a *api) awaitShown(ctx context.Context, number promise.BlockNumber) bool {
 	}
 }
 
-// awaitFreshStatus waits a moment for a new settlement status, if a sealed block is not known to be final. A client may
-// have learned from an oracle that it is. The first status to come may have been on its way already.
-func (a *api) awaitFreshStatus(ctx context.Context) {
+// awaitFreshStatus waits for a settlement status that is asked for from now on, if a sealed block is not known to be
+// final. A client may have learned from an oracle that it is. If none comes, the read is refused.
+func (a *api) awaitFreshStatus(ctx context.Context) error {
+	began, before, wait := time.Now(), a.published(), a.showWait
 	defer a.patientReads.Add(-1)
 	if a.patientReads.Add(1) > maxPatientReads {
-		return
+		wait = min(wait, freshStatusWait)
+		if before.isHeldUp() {
+			wait = 0
+		}
 	}
-	before, deadline := a.published(), time.Now().Add(min(a.showWait, freshStatusWait))
-	for p := before; ctx.Err() == nil && time.Now().Before(deadline); p = a.published() {
-		if p.final >= before.sealed || p.statuses >= before.statuses+2 {
-			return
+	for p := before; p.final < before.sealed && !p.statusAskedAt.After(began); p = a.published() {
+		if ctx.Err() != nil || time.Since(began) >= wait {
+			return refusal.Unavailable.Because("%s has no word from settlement on which blocks are final; "+
+				"those up to %d are", a.rules.Name, p.final)
 		}
 		fairqueue.Wait(ctx, func() { time.Sleep(showPollInterval) })
 	}
+	return nil
 }
 
 func (a *api) syncing(ctx context.Context, _ jsonrpc.Params) (any, error) {

@@ -431,6 +431,7 @@ func TestFinalizedIsNotBehindWhatAnOracleHasSaid(t *testing.T) {
 	s.settlementStatus(1, 1)
 	s.api.showWait = showWait
 	synctest.Test(t, func(t *testing.T) {
+		before.statusAskedAt = time.Now()
 		statusComes := time.Now().Add(statusInterval)
 		s.api.published = func() *progress {
 			if time.Now().Before(statusComes) {
@@ -440,6 +441,42 @@ func TestFinalizedIsNotBehindWhatAnOracleHasSaid(t *testing.T) {
 		}
 		number, _, _ := s.api.resolve(t.Context(), &blockTag{name: "finalized"})
 		want(t, "the finalized block", number, 1)
+	})
+}
+
+// finalizedAfter reads "finalized" from a chain that has sealed block 1, which an oracle has seen to be final. update
+// changes the chain's progress while the read waits.
+func finalizedAfter(t *testing.T, update func(*progress)) (number promise.BlockNumber, err error) {
+	s := serve(t, newReadyRig(t))
+	s.seal()
+	before := s.progress()
+	s.api.showWait = showWait
+	synctest.Test(t, func(t *testing.T) {
+		before.statusAskedAt = time.Now()
+		s.api.published = func() *progress {
+			p := before
+			update(&p)
+			return &p
+		}
+		number, _, err = s.api.resolve(t.Context(), &blockTag{name: "finalized"})
+	})
+	return number, err
+}
+
+func TestAChainThatIsCutOffFromSettlementNamesNoFinalizedBlock(t *testing.T) {
+	if number, err := finalizedAfter(t, func(*progress) {}); !errors.Is(err, refusal.Unavailable) {
+		t.Errorf("the finalized block is %d, and the error %v", number, err)
+	}
+}
+
+// The statuses are new, but come from a leader of settlement that has been replaced, and does not know it yet.
+func TestFinalizedIsNotBehindWhileSettlementChangesItsLeader(t *testing.T) {
+	number, err := finalizedAfter(t, func(p *progress) { p.statusAskedAt = time.Now() })
+	knownbug.Expect(t, 240, func() error {
+		if err == nil && number < 1 {
+			return errors.New("finalized is before a block that the new leader has recorded")
+		}
+		return nil
 	})
 }
 

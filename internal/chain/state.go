@@ -46,12 +46,13 @@ type State struct {
 // A block is a block in memory. Until the block is sealed, its header lacks ParentHash and TxRoot.
 type block struct {
 	protocol.RollupBlock
-	hash        common.Hash  // set at the seal
-	transfers   transferList // what the block's legs did to the accounts
-	bytes       uint64       // the total size of the block's transactions
-	deadline    uint64       // the settlement height by which the block must be final; 0 if unknown
-	firstRecord uint64       // the number of the block's first log record
-	resume      uint64       // the first log record that later blocks need; set at the seal
+	hash         common.Hash  // set at the seal
+	transfers    transferList // what the block's legs did to the accounts
+	bytes        uint64       // the total size of the block's transactions
+	deadline     uint64       // the settlement height by which the block must be final; 0 if unknown
+	lastDeadline uint64       // the height until which being final still keeps some promise of the block
+	firstRecord  uint64       // the number of the block's first log record
+	resume       uint64       // the first log record that later blocks need; set at the seal
 }
 
 // A transfer is what one leg did to the accounts: the sender lost debit, and the recipient gained value. The sender's
@@ -168,7 +169,7 @@ func (s *State) acceptLegs(legs *VerifiedLegs, store Store, counts *Counts) {
 	}
 	txs := legs.txsFrom(repeats, s.rules())
 	r := legRun{start: b.end(), gasBefore: b.Header.GasUsed, sequence: s.sequence, basis: s.basis}
-	r.deadline, r.legs = legs.Deadline, s.legBuffer[:0]
+	r.deadline, r.lastDeadline, r.legs = legs.Deadline, legs.LastDeadline, s.legBuffer[:0]
 	for group := range slices.Chunk(txs, prefetchGroup) {
 		s.prefetchAccounts(group)
 		for i := range group {
@@ -268,6 +269,7 @@ func (b *block) add(tx *ethtx.Tx, rules *genesis.Chain) *transfer {
 func (s *State) endRun(b *block, r *legRun, record uint64) {
 	b.Header.StateDigest = r.digest
 	b.deadline = r.deadline
+	b.lastDeadline = max(b.lastDeadline, r.lastDeadline, r.deadline)
 	if r.start.Next == 0 {
 		b.firstRecord = record
 		s.unsealed = append(s.unsealed, b)

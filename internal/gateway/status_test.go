@@ -9,6 +9,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
 
 type gatewayStatus struct {
@@ -47,6 +49,18 @@ func TestTheStatusSaysThatAMissingTLSKeyWouldStopARestart(t *testing.T) {
 	s := newTestNetwork(t)
 	s.awaitStatus(func(got gatewayStatus) bool { return !got.BadCertificates })
 	must(0, os.Remove(filepath.Join(s.Dir, "keys", "gateway-1.key")))
+	s.awaitStatus(func(got gatewayStatus) bool { return got.BadCertificates })
+}
+
+func TestTheStatusSaysThatHTTPSWithoutACertificateWouldStopARestart(t *testing.T) {
+	s := newTestNetwork(t)
+	s.awaitStatus(func(got gatewayStatus) bool { return !got.BadCertificates })
+	must(0, config.EditTopology(s.Dir, func(n *config.Network) error {
+		for i := range n.Nodes {
+			n.Nodes[i].HTTPS = n.Nodes[i].Role == config.Gateway
+		}
+		return nil
+	}))
 	s.awaitStatus(func(got gatewayStatus) bool { return got.BadCertificates })
 }
 

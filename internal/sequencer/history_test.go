@@ -192,6 +192,29 @@ func TestTheBooksSeeAWithdrawalThatIsAnnouncedAfterEveryKeyIsRetired(t *testing.
 	}
 }
 
+// A chain that has lost its disk rebuilds from those accounts.
+func TestTheFinalAccountsFollowSettlementAfterEveryKeyIsRetired(t *testing.T) {
+	c := newCluster(t)
+	block := c.propose()
+	c.run(100 * time.Millisecond)
+	for _, r := range c.replicas {
+		r.SignAs(common.Address{1})
+	}
+	c.run(100 * time.Millisecond)
+	status := *c.replicas[0].settlement
+	status.Height, status.Chains = 2, slices.Clone(status.Chains)
+	status.Chains[0].Final, status.Chains[0].Inclusions = block, []protocol.Inclusion{{Block: block, End: 1}}
+	for _, r := range c.replicas {
+		r.Receive(c.now, "settlement", &status)
+	}
+	c.run(time.Second)
+	for _, r := range c.replicas {
+		if final, accounts := r.book.FinalAccounts(0); final != block || accounts == nil {
+			t.Errorf("%s has the accounts of block %d, and block %d is final", r.name, final, block)
+		}
+	}
+}
+
 func TestALeaderDoesNotHandOverToAReplicaWhoseKeyIsNotActive(t *testing.T) {
 	c := newCluster(t)
 	leader := c.leader()

@@ -173,7 +173,7 @@ func (s *Sequencer) Flush(now time.Time) {
 
 	s.updateServing()
 	s.propose()
-	s.proposeStatusForWithdrawal()
+	s.proposeStatusWithoutKey()
 	s.announceIfIdle()
 	s.book.FinishEntry() // The book's cleanup comes last, because no request waits for it.
 }

@@ -40,11 +40,12 @@ func (s *Sequencer) handOverIfSignerInactive() {
 	}
 }
 
-// proposeStatusForWithdrawal lets a leader without an active key put each new settlement status in the log while a
-// withdrawal is announced. Settlement holds the withdrawal until a book has seen the announcement, and an operator who
-// has retired every key has no leader that serves. The entry has no requests, so it makes no promise.
-func (s *Sequencer) proposeStatusForWithdrawal() {
-	if !s.signerInactive() || !s.settlement.Withdrawing || s.settlement.Height <= s.book.Height {
+// proposeStatusWithoutKey lets a leader without an active key put each new settlement status in the log, and lets the
+// book close the final legs. An operator who has retired every key has no leader that serves. But settlement holds a
+// withdrawal until a book has seen the announcement, and a chain that has lost its disk needs the book's final accounts.
+// The entry has no requests, so it makes no promise.
+func (s *Sequencer) proposeStatusWithoutKey() {
+	if !s.signerInactive() || (s.settlement.Height <= s.book.Height && !s.book.Busy()) {
 		return
 	}
 	isIdleLeader := s.leadership != nil && s.serving == nil && s.undecided() == 0 && !s.stopping

@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 316 bugs, 276 are fixed, 30 are partly fixed and 10 are open. The README's [known
+Of 325 bugs, 282 are fixed, 33 are partly fixed and 10 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -249,7 +249,7 @@ issues](../../README.md#known-issues) say what remains.
 | 237 | [The wait for a credit uses up the client's rate](237-credit-wait-spends-the-rate.md) | fixed |
 | 238 | [`eth_sendRawTransactionSync` times out early for a client that has closed its sending side](238-half-closed-sync-times-out.md) | fixed |
 | 239 | [When settlement stops, reads that wait for a proof keep out all other reads](239-proof-waits-fill-read-slots.md) | fixed |
-| 240 | [`finalized` is behind a block that an oracle has already judged](240-finalized-lags-a-verdict.md) | fixed |
+| 240 | [`finalized` is behind a block that an oracle has already judged](240-finalized-lags-a-verdict.md) | partly fixed |
 | 241 | [Ethereum's methods for uncles are missing](241-uncle-methods-missing.md) | fixed |
 | 242 | [After a long outage, a new stream may never find its start](242-stream-start-hits-rate-limit.md) | fixed |
 | 243 | [An offline check calls a retired key's genuine receipt forged, if the network names no settlement block](243-retired-key-without-settlement-block.md) | fixed |
@@ -296,7 +296,7 @@ issues](../../README.md#known-issues) say what remains.
 | 284 | [While one gateway lags, the lead goes straight back after a hand-over](284-lagging-gateway-undoes-hand-over.md) | fixed |
 | 285 | [A leader whose links from the gateways lag keeps the lead, unless it was a follower when the lag began](285-leader-keeps-lead-after-shared-lag.md) | fixed |
 | 286 | [If settlement's answers arrive late, promises get short deadlines](286-lagging-status-shortens-deadlines.md) | fixed |
-| 287 | [Sequencers restored from a backup make promises of requests that they had refused](287-restore-promises-refused-requests.md) | fixed |
+| 287 | [Sequencers restored from a backup make promises of requests that they had refused](287-restore-promises-refused-requests.md) | partly fixed |
 | 288 | [A leader that hears its followers later and later keeps the lead](288-deaf-leader-with-growing-lag.md) | fixed |
 | 289 | [The TypeScript SDK's claims wait for their turn until the claim window has closed](289-typescript-claims-wait-past-their-window.md) | fixed |
 | 290 | [In the TypeScript SDK, look-ups on a halted chain hold up promises on other chains](290-typescript-halted-chain-holds-all-turns.md) | fixed |
@@ -318,7 +318,7 @@ issues](../../README.md#known-issues) say what remains.
 | 306 | [Cancelling a group of calls sends the Go client back to a silent gateway](306-cancelled-group-returns-to-dead-gateway.md) | fixed |
 | 307 | [An oracle erases history that only it has, if the members' limits were low for a while](307-oracle-erased-after-members-limits-return.md) | fixed |
 | 308 | [`keelhaul status` is green although a gateway is missing from its host's `network.toml`](308-status-misses-node-absent-from-its-file.md) | fixed |
-| 309 | [A configuration directory from a backup reissues the name of a stopped gateway, without a warning](309-stopped-gateways-name-is-reissued.md) | fixed |
+| 309 | [A configuration directory from a backup reissues the name of a stopped gateway, without a warning](309-stopped-gateways-name-is-reissued.md) | partly fixed |
 | 310 | [`admin hand-over` to a follower whose disk has just stalled stops all promising for over 3 s](310-hand-over-to-stalled-follower.md) | fixed |
 | 311 | [In the TypeScript SDK, resends for a halted chain hold up other chains for as long as it is down](311-typescript-resends-hold-all-turns.md) | fixed |
 | 312 | [At the public rate limit, the TypeScript SDK's polls crowd out its claims](312-typescript-claims-starve-at-public-rate.md) | fixed |
@@ -326,3 +326,12 @@ issues](../../README.md#known-issues) say what remains.
 | 314 | [A restarted chain that hears settlement late waits past the deadline of the legs that it holds](314-late-status-makes-chain-miss-deadline.md) | fixed |
 | 315 | [A flood of handshakes on the peer ports broke two promises](315-handshake-flood-broke-promises.md) | open |
 | 316 | [A chain's basis from a lost or invented term outranks the log even after an override](316-basis-outranks-override.md) | fixed |
+| 317 | [A restarted chain waits out the later deadlines of a block](317-later-deadlines-of-a-block.md) | fixed |
+| 318 | [A chain that has lost its disk cannot rebuild while no signing key is active](318-no-rebuild-without-active-key.md) | fixed |
+| 319 | [A member or an oracle stops if it cannot write `record.fingerprints`](319-unwritable-fingerprints.md) | fixed |
+| 320 | [Each kill of a chain that is setting records aside leaves another copy of them](320-kill-during-set-aside.md) | fixed |
+| 321 | [`up` kills a gateway that an earlier run left behind while it drains](321-leftover-gateway-killed-early.md) | fixed |
+| 322 | [`status` misses a gateway whose new `https = true` has no certificate](322-https-without-certificate.md) | fixed |
+| 324 | [An override that is run again lets two empty disks outvote the only intact one](324-repeated-override-discards-best-disk.md) | fixed |
+| 325 | [A follower that is cut off silences the alert for a chain that gets no promises](325-stale-follower-silences-chain-alert.md) | fixed |
+| 326 | [The runbook's Prometheus never scrapes gateways that have certificates from a public authority](326-public-certificates-never-scraped.md) | fixed |

@@ -92,7 +92,7 @@ type Raft struct {
 	Incarnation   uint64 // the sender's incarnation
 	ToIncarnation uint64 // the receiver's incarnation, as far as the sender knows
 	Suspect       bool   // the sender has not caught up since it started
-	ForceTrusted  bool   // an operator has declared the sender trusted anyway
+	ForcedIn      uint64 // the term of the override that has declared the sender trusted anyway, or 0
 	CanLead       bool   // the sender could lead at once
 	Leading       bool   // the sender leads; Raft itself does not announce that a leader steps down
 	Voting        bool   // a vote of the sender waits for the sender's disk
@@ -333,8 +333,10 @@ type Legs struct {
 	Sequence promise.Sequence // the promise of the last transaction
 	Basis    Basis
 	Deadline uint64 // the earliest of the promises in Block
-	Leading  bool   // the sender is the leader
-	Txs      [][]byte
+	// LastDeadline is the latest of them, as far as the sender has decided them since it loaded its checkpoint.
+	LastDeadline uint64
+	Leading      bool // the sender is the leader
+	Txs          [][]byte
 }
 
 // ChainStatusReport sends the other sequencers what one sequencer has received from the chains. So an acknowledgement

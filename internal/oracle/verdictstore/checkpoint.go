@@ -100,7 +100,8 @@ func (store *Store) shrink() error {
 // save writes a checkpoint, after it has made the blocks behind that checkpoint durable. A checkpoint allows
 // block 1 to be pruned, so the record must name its network from then on.
 func (store *Store) save(checkpoint []byte) error {
-	err := errors.Join(store.blocks.Sync(), store.withFingerprints((*os.File).Sync), store.markNetwork())
+	store.syncFingerprints()
+	err := errors.Join(store.blocks.Sync(), store.markNetwork())
 	if err != nil {
 		return err
 	}

@@ -18,7 +18,7 @@ import (
 // learns that its own blocks are of the same history, and need not set them aside.
 //
 // The file is a ring, in which a block's number gives its place. It has no checksums, because an entry that is damaged,
-// missing or of another block merely fails to match.
+// missing or of another block merely fails to match. For the same reason, a Store carries on if it cannot write one.
 const (
 	fingerprintsFile = "record.fingerprints"
 	fingerprintBytes = 8
@@ -39,9 +39,10 @@ func (store *Store) withFingerprints(use func(*os.File) error) error {
 	return errors.Join(use(f), f.Close())
 }
 
-// remember notes a block's fingerprint, which is durable from the next saved checkpoint on.
-func (store *Store) remember(b *record.Block) error {
-	return store.withFingerprints(func(f *os.File) error {
+// remember notes a block's fingerprint, which is durable from the next saved checkpoint on. That is also when a
+// file that cannot be written is reported.
+func (store *Store) remember(b *record.Block) {
+	_ = store.withFingerprints(func(f *os.File) error {
 		_, err := f.WriteAt(binary.BigEndian.AppendUint64(nil, fingerprintOf(b.Hash)), fingerprintOffset(b.Number))
 		return err
 	})
@@ -59,7 +60,14 @@ func (store *Store) recall(block uint64) uint64 {
 
 // forgetFingerprints durably forgets all fingerprints, for a Store that may be changing to another history.
 func (store *Store) forgetFingerprints() error {
-	return store.withFingerprints(func(f *os.File) error { return errors.Join(f.Truncate(0), f.Sync()) })
+	return errors.Join(os.RemoveAll(filepath.Join(store.dir, fingerprintsFile)), disk.OS.SyncDir(store.dir))
+}
+
+// syncFingerprints makes the fingerprints durable, or warns that it cannot.
+func (store *Store) syncFingerprints() {
+	if err := store.withFingerprints((*os.File).Sync); err != nil {
+		store.log.Warn("cannot keep the fingerprints of the blocks; nodes that were away may set theirs aside", "error", err)
+	}
 }
 
 // isConfirmed reports whether the Store's blocks all belong to the history that the sources of these headers have. It

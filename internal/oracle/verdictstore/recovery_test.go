@@ -224,6 +224,12 @@ func TestARecordThatHalfOfTheMembersConfirmIsNotSetAside(t *testing.T) {
 	wantSetAside(t, f, own.Digest)
 }
 
+func TestANodeCarriesOnWithoutItsFingerprints(t *testing.T) {
+	g, dir := longGame(t), t.TempDir()
+	must(t, os.Mkdir(filepath.Join(dir, fingerprintsFile), 0o755)) // Not even root can write to that.
+	fill(t, g, dir, 1, g.Height)
+}
+
 func TestANodeThatKeepsMoreThanTheMembersSetsItsRecordAside(t *testing.T) {
 	g := longGame(t)
 	member := sourceOf(filledStore(t, g, 1, g.Height), intact)

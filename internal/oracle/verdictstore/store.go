@@ -226,7 +226,8 @@ func (store *Store) applyAndAppend(b *record.Block, copies []recordstore.Copy) e
 	}
 	write, err := store.applyAndStage(b, copies)
 	if err == nil {
-		err = errors.Join(store.remember(b), write())
+		store.remember(b)
+		err = write()
 	}
 	if err != nil {
 		store.setState(nil)

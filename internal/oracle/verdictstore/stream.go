@@ -221,7 +221,8 @@ func (store *Store) refill(
 			return nil
 		}
 		if err == nil {
-			err = errors.Join(store.remember(b.Block), store.blocks.Append(b.Block, b.verdicts))
+			store.remember(b.Block)
+			err = store.blocks.Append(b.Block, b.verdicts)
 		}
 		return asDiskError(err)
 	}

@@ -5,11 +5,14 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"net"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 // forceReload makes the next lookup read network.toml again, without a wait for reloadInterval.
@@ -47,6 +50,19 @@ func TestAGatewaysNameIsNeverUsedTwice(t *testing.T) {
 	if next := must(AddGateway(n.Dir, "host", 0, "gateway-4")); next.Name != "gateway-5" {
 		t.Errorf("beside a running gateway-4 the new gateway is %s", next.Name)
 	}
+}
+
+// The first gateway has not connected since the sequencers started, so they name none as taken.
+func TestABackupDoesNotReissueTheNameOfAGatewayThatNoRunningNodeKnows(t *testing.T) {
+	n, backup := smallNetwork(t), filepath.Join(t.TempDir(), "backup")
+	must(0, os.CopyFS(backup, os.DirFS(n.Dir)))
+	first, second := must(AddGateway(n.Dir, "host", 0)), must(AddGateway(backup, "other", 0))
+	knownbug.Expect(t, 309, func() error {
+		if first.Name == second.Name {
+			return errors.New("two gateways are named " + first.Name)
+		}
+		return nil
+	})
 }
 
 func TestANodeTokenIsValidFromAGatewaysAdditionUntilItsRemoval(t *testing.T) {

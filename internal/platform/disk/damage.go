@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -156,15 +157,26 @@ func (l *Log) setAside(segments []*segment) error {
 	return errors.Join(err, aside.Close())
 }
 
-// appendFrom appends the records of another log's segments.
+// appendFrom appends the records of another log's segments. It leaves out those that l has already, from an attempt
+// that a crash cut short.
 func (l *Log) appendFrom(segments []*segment) error {
+	held := map[[sha256.Size]byte]int{}
+	for number := l.First(); number < l.Next(); number++ {
+		content, err := l.Read(number)
+		if err != nil {
+			return err
+		}
+		held[sha256.Sum256(content)]++
+	}
 	for _, s := range segments {
 		for _, r := range s.records {
 			content := make([]byte, r.length())
 			if err := s.read(&r, content, 0); err != nil {
 				return err
 			}
-			if err := l.Append(content); err != nil {
+			if sum := sha256.Sum256(content); held[sum] > 0 {
+				held[sum]--
+			} else if err := l.Append(content); err != nil {
 				return err
 			}
 		}

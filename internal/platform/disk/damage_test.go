@@ -58,6 +58,33 @@ func TestSettingRecordsAsideOnAFullDiskLosesNoneAndLeavesNoPartialCopy(t *testin
 	}
 }
 
+func TestRecordsThatWereSetAsideBeforeAKillAreNotCopiedAgain(t *testing.T) {
+	const records, copied = 10, 4
+	dir, asideDir := t.TempDir(), t.TempDir()
+	log, err := Open(dir, Options{SegmentBytes: 1})
+	must(t, err)
+	aside, err := Open(asideDir, Options{})
+	must(t, err)
+	for i := range byte(records) {
+		must(t, log.Append([]byte{i}))
+		if 1 <= i && i <= copied {
+			must(t, aside.Append([]byte{i}))
+		}
+	}
+	must(t, errors.Join(log.Close(), aside.Close()))
+	files, err := List(dir, ".log")
+	must(t, errors.Join(err, os.WriteFile(files[0], []byte("damage"), 0o644)))
+
+	log, err = Open(dir, Options{SetAside: asideDir})
+	must(t, err)
+	aside, err = Open(asideDir, Options{ReadOnly: true})
+	must(t, err)
+	if aside.Next() != records-1 {
+		t.Errorf("%d records are set aside, want %d", aside.Next(), records-1)
+	}
+	must(t, errors.Join(log.Close(), aside.Close()))
+}
+
 // startEachOnAPage appends records with an fsync after each, and returns the log's only file.
 func startEachOnAPage(t *testing.T, dir string, records ...Part) (path string, starts []int64) {
 	log, err := Open(dir, Options{})

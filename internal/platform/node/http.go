@@ -168,7 +168,13 @@ func (n *Node) takeStatus() (status, error) {
 
 // canLoadCertificates reports whether the files that claimPorts read would still let the node start.
 func (n *Node) canLoadCertificates() bool {
-	_, err := n.Net.PublicTLS(n.Node)
+	listed := n.Node
+	for _, current := range n.Net.CurrentNodes() {
+		if current.Name == n.Name {
+			listed = current // network.toml may have turned HTTPS on or off since.
+		}
+	}
+	_, err := n.Net.PublicTLS(listed)
 	if err == nil && n.Role != config.Oracle {
 		_, err = n.Net.Identity(n.Name)
 	}

@@ -129,7 +129,7 @@ func (r *Replica) electionAwaitsDisks() bool {
 		p := &r.peers[i]
 		isLive := uint64(i+1) != r.id && p.incarnation != 0 && p.silence < r.ElectionTimeout
 		someVoting = someVoting || (isLive && p.voting)
-		if isLive && !p.voting && p.countsAlone() {
+		if isLive && !p.voting && r.countsAlone(p) {
 			promptVoters++
 		}
 	}

@@ -32,7 +32,7 @@ func (r *Replica) Receive(now time.Time, from string, message any) {
 	case *protocol.Raft:
 		r.updatePeer(id, message)
 		if m := r.decode(id, message); m != nil {
-			r.step(m, message.Suspect && !message.ForceTrusted)
+			r.step(m, message.Suspect && !r.isForced(message.ForcedIn))
 		}
 		if !message.Leading {
 			r.expireLeader(id)
@@ -150,7 +150,7 @@ func (r *Replica) address(m *pb.Message) addressed {
 
 // send sends a raft message to a peer, unless the trust rules forbid it or the message can be left out.
 func (r *Replica) send(m addressed) {
-	mayReplicate := r.peer(m.GetTo()).mayReplicate(m.GetTerm())
+	mayReplicate := r.mayReplicate(r.peer(m.GetTo()), m.GetTerm())
 	if m.GetType() == pb.MsgSnap {
 		// A follower that has yet to write what it has been sent needs nothing more for now.
 		p := r.peer(m.GetTo())
@@ -197,7 +197,7 @@ func (r *Replica) sendEnvelope(to, toIncarnation uint64, message []byte, entries
 	s := r.raft.BasicStatus()
 	durable := r.store.entryID(r.durableIndex())
 	r.host.Send(r.Members[to-1], &protocol.Raft{
-		Incarnation: r.incarnation, ToIncarnation: toIncarnation, Suspect: !r.trusted, ForceTrusted: r.forceTrusted,
+		Incarnation: r.incarnation, ToIncarnation: toIncarnation, Suspect: !r.trusted, ForcedIn: r.forcedIn,
 		CanLead: r.canLead(), Leading: s.RaftState == raft.StateLeader,
 		Voting: r.unsyncedVotes > 0, Unheard: r.isLost(r.peer(to).silence),
 		WellLinked:   r.hearsMajorityWithin(heartbeatsPerElection),

@@ -39,7 +39,7 @@ type trust struct {
 	incarnation  uint64    // incarnation identifies this start of the replica, and is never 0.
 	trusted      bool      // trusted is set once the steps above are done, and is never cleared.
 	barrierIndex uint64    // barrierIndex is the index of this incarnation's barrier, or 0 if the log lacks it.
-	forceTrusted bool      // forceTrusted is set by an operator's override.
+	forcedIn     uint64    // forcedIn is the term of the last override that this replica was given, or 0.
 	logInDoubt   bool      // logInDoubt is set by SetLogInDoubt.
 	watermark    uint64    // watermark is described at Watermark.
 	peers        []peer    // peers is indexed by raft ID minus one, and includes this replica.
@@ -48,9 +48,9 @@ type trust struct {
 
 // A peer is what this replica knows about one incarnation of a replica.
 type peer struct {
-	incarnation  uint64 // incarnation is 0 until the peer's first message arrives.
-	suspect      bool   // suspect stays set until the peer reports that it is trusted.
-	forceTrusted bool   // forceTrusted is set once the peer reports an operator's override.
+	incarnation uint64 // incarnation is 0 until the peer's first message arrives.
+	suspect     bool   // suspect stays set until the peer reports that it is trusted.
+	forcedIn    uint64 // forcedIn is the term of the last override that the peer reports, or 0.
 
 	// These fields hold the status in the peer's latest envelope. An envelope (protocol.Raft) is the wrapper in which
 	// raft's messages travel, together with the status of the replica that sends them.
@@ -85,11 +85,11 @@ type peer struct {
 }
 
 // mayReplicate reports whether the leader of term may replicate to the peer, and count the peer's acknowledgements.
-func (p *peer) mayReplicate(term uint64) bool {
+func (r *Replica) mayReplicate(p *peer, term uint64) bool {
 	if p.incarnation == 0 {
 		return false
 	}
-	return p.countsAlone() || p.mayReplicateIn == term
+	return r.countsAlone(p) || p.mayReplicateIn == term
 }
 
 // A voteTally collects the votes that were granted in one round, pre-vote or vote, of this replica's campaign.
@@ -104,10 +104,20 @@ type voteTally struct {
 func (r *Replica) peer(id uint64) *peer { return &r.peers[id-1] }
 
 // ownVoteCounts reports whether this replica's vote counts without waiting for a unanimous election.
-func (r *Replica) ownVoteCounts() bool { return r.trusted || r.forceTrusted }
+func (r *Replica) ownVoteCounts() bool { return r.trusted || r.isForced(r.forcedIn) }
 
 // countsAlone reports whether the peer's vote counts without waiting for a unanimous election.
-func (p *peer) countsAlone() bool { return !p.suspect || p.forceTrusted }
+func (r *Replica) countsAlone(p *peer) bool { return !p.suspect || r.isForced(p.forcedIn) }
+
+// isForced reports whether the override of that term still makes its replicas trusted. Only the last one does. Each
+// names a bare majority with the best log, but the replicas of two together could form a majority without that log.
+func (r *Replica) isForced(term uint64) bool {
+	last := r.forcedIn
+	for i := range r.peers {
+		last = max(last, r.peers[i].forcedIn)
+	}
+	return term > 0 && term == last
+}
 
 // Majority returns how many replicas form a quorum.
 func (r *Replica) Majority() int { return len(r.Members)/2 + 1 }
@@ -120,7 +130,7 @@ func (r *Replica) Barrier() (index uint64, trusted bool) { return r.barrierIndex
 func (r *Replica) TooFewTrusted() bool {
 	suspects := 0
 	for i := range r.peers {
-		counts := r.peers[i].countsAlone()
+		counts := r.countsAlone(&r.peers[i])
 		if uint64(i+1) == r.id {
 			counts = r.ownVoteCounts()
 		}
@@ -184,7 +194,7 @@ func (r *Replica) updatePeer(id uint64, envelope *protocol.Raft) {
 		}
 	}
 	p.suspect = p.suspect && envelope.Suspect
-	p.forceTrusted = p.forceTrusted || envelope.ForceTrusted
+	p.forcedIn = max(p.forcedIn, envelope.ForcedIn)
 	p.canLead = envelope.CanLead
 	p.voting = envelope.Voting
 	p.silence = 0
@@ -225,7 +235,7 @@ func (r *Replica) filterMessage(m *pb.Message, suspect bool) []*pb.Message {
 		// better, because it is from a history that they gave up.
 		return nil
 	case kind == pb.MsgAppResp || kind == pb.MsgHeartbeatResp:
-		if m.GetFrom() != r.id && !r.peer(m.GetFrom()).mayReplicate(term) {
+		if m.GetFrom() != r.id && !r.mayReplicate(r.peer(m.GetFrom()), term) {
 			return nil
 		}
 	case extendsLog && m.GetTerm() >= term && r.contradictsApplied(m):
@@ -351,9 +361,10 @@ func (r *Replica) checkTrust() {
 }
 
 // Override makes this replica vote as if its disk were trusted, and raises its term to at least term. Override is for
-// an operator who accepts that committed entries may be lost.
+// an operator who accepts that committed entries may be lost. The replicas of one override must get the same term, and
+// those of a later one a higher term.
 func (r *Replica) Override(term uint64) {
-	r.forceTrusted = true
+	r.forcedIn = max(r.forcedIn, term)
 	if term > r.Term() {
 		// Raft has no call that sets the term, but adopts the higher term of a message. So the replica forges an
 		// acknowledgement from itself. Raft becomes a follower in that term, and a follower ignores a MsgAppResp. This

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -27,6 +28,8 @@ const (
 	successorWait = 10 * time.Second
 	// overrideWait allows for replaying a whole log.
 	overrideWait = 2 * time.Minute
+	// slowReplicaWait is how long an override waits for a replica that runs and does not answer.
+	slowReplicaWait = 20 * time.Second
 	// pollTimeout bounds one round of asking every replica for its status.
 	pollTimeout = 2 * time.Second
 	// pollInterval is the delay between two such rounds.
@@ -68,6 +71,26 @@ func (o *Operator) pollStatuses(ctx context.Context) ([]sequencer.AdminStatus, e
 	requests.Wait()
 	isMissing := func(status sequencer.AdminStatus) bool { return status.Name == "" }
 	return slices.DeleteFunc(statuses, isMissing), errors.Join(failures...)
+}
+
+// awaitRunningReplicas is pollStatuses, but asks again while a replica accepts connections and does not answer. That
+// one may still be opening the best log.
+func (o *Operator) awaitRunningReplicas(ctx context.Context) ([]sequencer.AdminStatus, error) {
+	for deadline := time.Now().Add(slowReplicaWait); ; time.Sleep(pollInterval) {
+		statuses, err := o.pollStatuses(ctx)
+		isSlow := func(node config.Node) bool {
+			answered := slices.ContainsFunc(statuses, func(s sequencer.AdminStatus) bool { return s.Name == node.Name })
+			return !answered && acceptsConnections(ctx, node.Peer)
+		}
+		if time.Now().After(deadline) || !slices.ContainsFunc(o.network.Of(config.Sequencer), isSlow) {
+			return statuses, err
+		}
+	}
+}
+
+func acceptsConnections(ctx context.Context, address string) bool {
+	conn, err := (&net.Dialer{Timeout: pollTimeout}).DialContext(ctx, "tcp", address)
+	return err == nil && conn.Close() == nil
 }
 
 // awaitLeader waits for a replica that serves in an epoch after the given one. Of several, the newest epoch wins.
@@ -129,14 +152,20 @@ func (o *Operator) Pause(ctx context.Context, chain string, paused bool) error {
 // Override makes the sequencers go on from the best disk that is left, and returns the new leader.
 func (o *Operator) Override(ctx context.Context) (sequencer.AdminStatus, error) {
 	if leader, err := o.awaitLeader(ctx, 0, leaderWait); err == nil {
-		return leader, fmt.Errorf("%s serves, so there is nothing to override", leader.Name)
+		return leader, errServes(leader.Name)
 	}
-	statuses, err := o.pollStatuses(ctx)
+	statuses, err := o.awaitRunningReplicas(ctx)
+	if i := slices.IndexFunc(statuses, func(s sequencer.AdminStatus) bool { return s.Serving }); i >= 0 {
+		return statuses[i], errServes(statuses[i].Name) // It was elected during the wait.
+	}
 	majority := len(o.network.Of(config.Sequencer))/2 + 1
 	if len(statuses) < majority {
 		return sequencer.AdminStatus{}, fmt.Errorf(
 			"an override needs %d sequencers running, if only on empty disks; start or replace these: %w",
 			majority, err)
+	}
+	if err != nil {
+		slog.Warn("the override gives up whatever only the sequencers that do not answer hold", "error", err)
 	}
 	// Only a bare majority gets the override, namely the replicas with the best logs. A leader then needs all of their
 	// votes, so only the best log can win. With more replicas, those with empty disks could outvote the best log.
@@ -154,4 +183,8 @@ func (o *Operator) Override(ctx context.Context) (sequencer.AdminStatus, error) 
 		return leader, fmt.Errorf("%w: %w", errOverridePending, err)
 	}
 	return leader, nil
+}
+
+func errServes(name string) error {
+	return fmt.Errorf("%s serves, so there is nothing to override", name)
 }

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"net"
@@ -28,6 +29,14 @@ func must[T any](v T, err error) T {
 
 // operatorOf returns the Operator of three fake sequencers that never lead. They pass each request to receive.
 func operatorOf(t *testing.T, receive func(*sequencer.AdminRequest)) *Operator {
+	return operatorOfReplicas(t, func(request *sequencer.AdminRequest, _ *sequencer.AdminStatus) error {
+		receive(request)
+		return nil
+	})
+}
+
+// operatorOfReplicas is operatorOf for sequencers that may change their answers, or fail.
+func operatorOfReplicas(t *testing.T, answer func(*sequencer.AdminRequest, *sequencer.AdminStatus) error) *Operator {
 	g := genesis.Default(time.Now())
 	g.Chains = g.Chains[:3]
 	hosts := map[config.Role][]string{}
@@ -55,7 +64,9 @@ func operatorOf(t *testing.T, receive func(*sequencer.AdminRequest)) *Operator {
 			status := sequencer.AdminStatus{Name: name, Epoch: 1}
 			mu.Lock()
 			defer mu.Unlock()
-			receive(&request)
+			if err := answer(&request, &status); err != nil {
+				return err
+			}
 			return rlp.Encode(w, &status)
 		})
 		go replica.Serve(listener, func(string, []any) {})
@@ -64,6 +75,7 @@ func operatorOf(t *testing.T, receive func(*sequencer.AdminRequest)) *Operator {
 }
 
 func TestAnOverrideThatWasSentAndIsNotConfirmedHasAnUnknownOutcome(t *testing.T) {
+	t.Parallel()
 	for _, requests := range []int{1, 3} { // The operator gives up during the override, or while awaiting a leader.
 		ctx, giveUp := context.WithCancel(t.Context())
 		since := 0
@@ -84,6 +96,7 @@ func TestAnOverrideThatWasSentAndIsNotConfirmedHasAnUnknownOutcome(t *testing.T)
 
 // The sequencers know nothing of the first override, which was ordered a day ahead of the present clock.
 func TestAnOverrideSkipsALostOneThatOnlyTheOperatorsDirectoryKnows(t *testing.T) {
+	t.Parallel()
 	ctx, giveUp := context.WithCancel(t.Context())
 	defer giveUp()
 	dates := make(chan uint64, 3)
@@ -102,10 +115,35 @@ func TestAnOverrideSkipsALostOneThatOnlyTheOperatorsDirectoryKnows(t *testing.T)
 }
 
 func TestARightClockGivesAnOverrideItsDate(t *testing.T) {
+	t.Parallel()
 	operator := operatorOf(t, func(*sequencer.AdminRequest) {})
 	for now := int64(1_800_000_000); now < 1_800_000_010; now += 5 {
 		if date := operator.chooseOverrideDate(time.Unix(now, 0), nil); date != uint64(now) {
 			t.Errorf("at %d, an override is dated %d", now, date)
 		}
+	}
+}
+
+func TestAnOverrideWaitsForTheBestLogWhileItsSequencerIsStarting(t *testing.T) {
+	t.Parallel()
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	started, chosen := time.Now().Add(leaderWait+time.Second), make(chan string, 3)
+	operator := operatorOfReplicas(t, func(request *sequencer.AdminRequest, status *sequencer.AdminStatus) error {
+		if status.Name == "sequencer-3" {
+			if time.Now().Before(started) {
+				return errors.New("still opening the log")
+			}
+			status.Last.Index = 100
+		}
+		if request.OverrideAt > 0 {
+			chosen <- status.Name
+			giveUp()
+		}
+		return nil
+	})
+	_, _ = operator.Override(ctx) // The fake sequencers never confirm it.
+	if first := <-chosen; first != "sequencer-3" {
+		t.Errorf("the override went to %s first", first)
 	}
 }

@@ -66,6 +66,9 @@ type block struct {
 	blockTotals
 	legs legList
 	used usage
+	// lastDeadline is the latest deadline of the block's promises. It is only a hint for the chain, which stores it. So
+	// no checkpoint has it, and no decision may depend on it.
+	lastDeadline uint64
 }
 
 // blockTotals are the values of a block that a checkpoint stores as they are.
@@ -169,6 +172,7 @@ func (c *chain) expose(b *block, penalty *exposure, deadline uint64) {
 	if b.Deadline == 0 || deadline < b.Deadline {
 		b.Deadline = deadline
 	}
+	b.lastDeadline = max(b.lastDeadline, deadline)
 }
 
 // included reports whether a final block holds the leg that was promised that position.

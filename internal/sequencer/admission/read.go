@@ -133,7 +133,7 @@ func (b *Book) CommitCursor(chain int) protocol.Cursor {
 func (b *Book) Legs(chain int, after protocol.Cursor, maxBytes int) *protocol.Legs {
 	c := b.chains[chain]
 	for _, block := range c.blocks {
-		m := protocol.Legs{After: after, Block: block.Number, Deadline: block.Deadline}
+		m := protocol.Legs{After: after, Block: block.Number, Deadline: block.Deadline, LastDeadline: block.lastDeadline}
 		if block.Number == after.Block {
 			m.First = after.Next
 		}

@@ -3,10 +3,14 @@ package devnet
 import (
 	"errors"
 	"log/slog"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
 
 func TestASignalDoesNotReachANewProcessWithTheSamePid(t *testing.T) {
@@ -29,7 +33,24 @@ func TestASignalDoesNotReachANewProcessWithTheSamePid(t *testing.T) {
 	}
 }
 
+func TestALeftoverGatewayIsNotKilledWhileItDrains(t *testing.T) {
+	t.Parallel()
+	n := &Network{dir: t.TempDir(), log: slog.New(slog.DiscardHandler)}
+	gateway := config.Node{Role: config.Gateway, Name: "gateway-1"}
+	// The shell takes the role for the name of its script.
+	check(t, os.WriteFile(filepath.Join(n.dir, string(gateway.Role)), []byte(`trap "" TERM; echo; sleep 7; :`), 0o644))
+	cmd := exec.CommandContext(t.Context(), "sh", NodeArgs(gateway, ConfigDir(n.dir), DataDir(n.dir, gateway.Name))...)
+	cmd.Dir = n.dir
+	out, err := cmd.StdoutPipe()
+	check(t, errors.Join(err, cmd.Start()))
+	_, err = out.Read(make([]byte, 1)) // The signal is ignored from here on.
+	check(t, err)
+	n.terminateLeftovers()
+	check(t, cmd.Wait())
+}
+
 func TestAGatewayIsNotKilledWhileItDrains(t *testing.T) {
+	t.Parallel()
 	cmd := exec.CommandContext(t.Context(), "sh", "-c", `trap "" TERM; echo; sleep 7`)
 	out, err := cmd.StdoutPipe()
 	check(t, errors.Join(err, cmd.Start()))

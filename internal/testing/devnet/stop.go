@@ -84,13 +84,18 @@ func (n *Network) processesOf(roles ...config.Role) (running []process) {
 
 // terminateLeftovers ends every process that has the command line of one of this network's nodes.
 func (n *Network) terminateLeftovers() {
-	n.terminate(findProcesses(func(args []string) bool {
-		if len(args) < 5 || !slices.Contains(config.Roles, config.Role(args[0])) {
+	n.terminateGateways(n.findLeftovers(config.Gateway))
+	n.terminate(n.findLeftovers(config.Roles...))
+}
+
+func (n *Network) findLeftovers(roles ...config.Role) []process {
+	return findProcesses(func(args []string) bool {
+		if len(args) < 5 || !slices.Contains(roles, config.Role(args[0])) {
 			return false
 		}
 		node := config.Node{Role: config.Role(args[0]), Name: args[4]}
 		return slices.Equal(args, NodeArgs(node, ConfigDir(n.dir), DataDir(n.dir, node.Name)))
-	}))
+	})
 }
 
 func (n *Network) terminate(processes []process) { n.terminateWithin(exitTimeout, processes) }

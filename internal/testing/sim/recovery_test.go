@@ -149,6 +149,34 @@ func TestABackupThatWouldPromiseARefusedRequestDoesNotServe(t *testing.T) {
 	}
 }
 
+// Every chain is down from the refusal until the sequencers have lost it, so it leaves no trace on any disk.
+func TestABackupDoesNotPromiseARequestWhoseRefusalNoWitnessHasHeardOf(t *testing.T) {
+	s := newStory(t)
+	sequencers := s.nodesOf(config.Sequencer)
+	for _, follower := range sequencers[1:] {
+		s.stallDisk(follower, 1600)
+	}
+	s.do("send alice chains=(ferrow)")
+	s.runFor(100)
+	s.stallDisk(sequencers[0], 1500)
+	backup := s.backUp()
+	for _, chain := range s.chains {
+		s.do("kill " + chain.Name)
+	}
+	s.expect("answer alice", "refused")
+	s.restartFrom(backup...)
+	for _, chain := range s.chains {
+		s.do("restart " + chain.Name)
+	}
+	s.runFor(6000)
+	knownbug.Expect(t, 287, func() error {
+		if s.sequencers[0].core.Book().NextSequence > 1 {
+			return errors.New("the refused request has become a promise")
+		}
+		return nil
+	})
+}
+
 func TestANewerDiskThatIsPutBackAfterARestoreWins(t *testing.T) {
 	for name, othersRestart := range map[string]bool{"while the others run": false, "with all restarted": true} {
 		t.Run(name, func(t *testing.T) {
@@ -518,6 +546,31 @@ func (s story) overrideFirst(count int) {
 	s.judge.disasterAt = s.now
 	for _, sequencer := range s.sequencers[:count] {
 		sequencer.override()
+	}
+}
+
+// The first override reaches the intact disk and an empty one, which cannot reach each other. The second reaches the
+// intact disk and the other empty one.
+func TestTheEmptyDisksOfTwoOverridesDoNotOutvoteTheIntactOne(t *testing.T) {
+	s := newStory(t)
+	s.scenario = disaster // A replica may stop itself, and then gets an empty disk.
+	sequencers := s.nodesOf(config.Sequencer)
+	s.disconnect(sequencers, s.nodesOf(config.Settlement), 1000)
+	s.expect("request alice chains=(quay)", "promise 1,")
+	s.restartFrom(func() {}, s.sequencers[1].diskCopies[0], s.sequencers[2].diskCopies[0])
+	s.disconnect(sequencers[:1], sequencers[1:], 5000)
+	for _, empty := range s.sequencers[1:] {
+		s.overrideFirst(1)
+		empty.override()
+		s.runFor(2000)
+	}
+	if leader := s.leader(config.Sequencer); leader != nil {
+		t.Fatalf("%s leads without the vote of the intact disk", leader.Name)
+	}
+	s.runFor(20_000)
+	s.expect("request bob chains=(ferrow)", "promise")
+	if !s.judge.bySequence[1].logged {
+		t.Error("the record lacks the promise that the intact disk holds")
 	}
 }
 
