@@ -36,6 +36,7 @@ type chainLink struct {
 	lastPong   *protocol.Pong // the newest answer, or nil before the first
 	answered   ping           // the ping that lastPong answers
 	roundTrip  time.Duration  // of that ping
+	pongAt     time.Time      // when lastPong came
 	clock      clockReading   // zero if no prompt answer has come since the connection last closed
 	closedAt   time.Time      // when the chain's connection to this replica last closed
 
@@ -142,6 +143,7 @@ func (c *chainLink) handlePong(now time.Time, m *protocol.Pong) {
 		return
 	}
 	c.lastPong = m
+	c.pongAt = now
 	c.answered = c.unanswered[i]
 	c.roundTrip = elapsed(c.answered.sent, now)
 	c.unanswered = c.unanswered[i+1:]
@@ -164,6 +166,9 @@ func (c *chainLink) handleDisconnect(now time.Time) {
 
 // ownStatus returns the chain's status as this replica has measured it. The status rests on the chain's clock and on
 // elapsed time only, so it does not matter what this replica's clock reads (G29).
+//
+// ArrivalMs less DelayMs must not be ahead of the chain's clock, because the blocks before that time close for good.
+// Time that only the wall clock shows may be a suspension, or a mere step of that clock, so it counts as delay.
 func (c *chainLink) ownStatus(now time.Time) protocol.ChainStatus {
 	if c.lastPong == nil {
 		return protocol.ChainStatus{}
@@ -177,9 +182,10 @@ func (c *chainLink) ownStatus(now time.Time) protocol.ChainStatus {
 	// The answered ping arrived at lastPong.ChainMs. A leg that is sent now leaves pingAge after that ping, and is
 	// slower by as much as the delay has grown since.
 	arrivalMs := c.lastPong.ChainMs + millis(pingAge+delay-c.roundTrip)
+	unsureAge := max(0, pingAge-c.roundTrip-surelyElapsed(c.pongAt, now))
 	return protocol.ChainStatus{
 		Known:     true,
-		DelayMs:   millis(delay),
+		DelayMs:   millis(delay + unsureAge),
 		ArrivalMs: arrivalMs,
 		SilentMs:  millis(pingAge),
 		Final:     max(c.answered.final, c.lastPong.Forgotten),
@@ -197,12 +203,13 @@ func (c *chainLink) bestStatus(now time.Time) protocol.ChainStatus {
 		if !r.Known {
 			continue
 		}
-		ageMs := c.reportAgeMs(&r, now)
+		ageMs, sureAgeMs := c.reportAgeMs(&r, now, elapsed), c.reportAgeMs(&r, now, surelyElapsed)
 		if best.Known && r.DelayMs+ageMs >= best.DelayMs {
 			continue
 		}
 		// The age moves the arrival twice: a leg that is sent now leaves that much later, and is that much slower.
-		laterStartMs, extraDelayMs := ageMs, ageMs
+		// As in ownStatus, the part of the age that may be a step of the clock counts only as delay.
+		laterStartMs, extraDelayMs := sureAgeMs, 2*ageMs-sureAgeMs
 		best = r.ChainStatus
 		best.DelayMs += extraDelayMs
 		best.ArrivalMs += laterStartMs + extraDelayMs
@@ -212,12 +219,12 @@ func (c *chainLink) bestStatus(now time.Time) protocol.ChainStatus {
 
 // reportAgeMs returns how old a peer's report is. A report that waited in a socket while this replica was stalled looks
 // new by the local clock, and shows its age only by the chain's clock.
-func (c *chainLink) reportAgeMs(r *report, now time.Time) uint64 {
-	ageMs := millis(elapsed(r.at, now))
+func (c *chainLink) reportAgeMs(r *report, now time.Time, between func(from, to time.Time) time.Duration) uint64 {
+	ageMs := millis(between(r.at, now))
 	if c.clock.at.IsZero() {
 		return ageMs
 	}
-	chainMs := c.clock.chainMs + millis(elapsed(c.clock.at, now))
+	chainMs := c.clock.chainMs + millis(between(c.clock.at, now))
 	return max(ageMs, chainMs-min(chainMs, r.ArrivalMs))
 }
 

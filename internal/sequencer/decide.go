@@ -540,3 +540,6 @@ func (s *Sequencer) PrepareToStop() bool {
 func elapsed(from, to time.Time) time.Duration {
 	return max(to.Sub(from), to.Round(0).Sub(from.Round(0)))
 }
+
+// surelyElapsed returns the time between two readings of the monotonic clock, which no step of the wall clock affects.
+func surelyElapsed(from, to time.Time) time.Duration { return to.Sub(from) }

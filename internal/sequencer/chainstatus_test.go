@@ -1,0 +1,39 @@
+package sequencer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/testing/clocktest"
+)
+
+// To a replica, a step of its clock looks like a suspension. If the chain's clock were taken to have moved too, the
+// blocks of that hour would close for good. If it were taken to have stood still, sealed blocks might be promised.
+func TestAStepOfTheOwnClockCountsAsDelayAndNotAsTheChainsTime(t *testing.T) {
+	const chainMs, step = 1_000_000, time.Hour
+	for name, learn := range map[string]func(c *chainLink, before, after time.Time){
+		"after a pong": func(c *chainLink, before, _ time.Time) {
+			c.handlePong(before, &protocol.Pong{ChainMs: chainMs})
+		},
+		"during a ping": func(c *chainLink, _, after time.Time) {
+			c.handlePong(after, &protocol.Pong{ChainMs: chainMs})
+		},
+		"after a report": func(c *chainLink, before, _ time.Time) {
+			c.reports = []report{{protocol.ChainStatus{Known: true, ArrivalMs: chainMs}, before}}
+		},
+		"between a reading of the chain's clock and a report": func(c *chainLink, before, after time.Time) {
+			c.clock = clockReading{chainMs, before}
+			c.reports = []report{{protocol.ChainStatus{Known: true, ArrivalMs: chainMs}, after}}
+		},
+	} {
+		before := time.Now()
+		after := clocktest.Suspend(t, before, step)
+		c := &chainLink{nextPing: 1, unanswered: []ping{{sent: before}}}
+		learn(c, before, after)
+		status := c.bestStatus(after)
+		if status.ArrivalMs-status.DelayMs > chainMs || status.DelayMs < millis(step) {
+			t.Errorf("a step %s gives %+v, and the chain's clock read %d", name, status, chainMs)
+		}
+	}
+}
