@@ -30,6 +30,10 @@ const (
 
 // A pageReader reads pages of events from the oracles. Readers at the same place in the record share one fetch, so
 // those that keep up with the record cost about as much as one of them, however many they are.
+//
+// A page names where the next begins, and full load fills 140 pages a second, so fetching them one by one would need a
+// round trip of under 7 ms. A fetch that continues a run of full pages therefore asks for as many as that run has had,
+// up to api.MaxFullPages. So no more is read ahead than has been read.
 type pageReader struct {
 	oracles *jsonrpc.HedgedCaller
 	permits *fairqueue.Queue
@@ -53,6 +57,8 @@ type pagePlace struct {
 // A pageFetch is one call to the oracles, which is made by the first of its readers to get a permit.
 type pageFetch struct {
 	place pagePlace
+	// fullBefore is how many consecutive full pages were fetched up to the place.
+	fullBefore int
 	// readers counts the readers that have joined and not left. beneficiaries holds their filters.
 	readers       int
 	beneficiaries map[common.Address]struct{}
@@ -62,6 +68,8 @@ type pageFetch struct {
 	done      chan struct{}
 
 	page api.Events
+	// following holds the full pages after page that came with it, until finish keeps them.
+	following []api.Events
 	// itemsOf divides the items of a filtered page by beneficiary.
 	itemsOf map[common.Address][]json.RawMessage
 	err     error
@@ -95,18 +103,34 @@ func (r *pageReader) read(ctx context.Context, topic string, cursor api.Cursor) 
 	return page, f.err
 }
 
-// join adds a reader to the fetch of its place, which is created if need be.
-func (r *pageReader) join(topic string, cursor api.Cursor) *pageFetch {
+func placeOf(topic string, cursor api.Cursor) pagePlace {
 	place := pagePlace{topic: topic, skip: cursor.Skip, filtered: cursor.Beneficiary != nil}
 	if cursor.From != nil {
 		place.from, place.hasFrom = *cursor.From, true
 	}
+	return place
+}
+
+func newPageFetch(place pagePlace) *pageFetch {
+	f := &pageFetch{place: place, beneficiaries: map[common.Address]struct{}{}, done: make(chan struct{})}
+	f.unstarted, f.start = context.WithCancel(context.Background())
+	return f
+}
+
+// nextPlace returns where the page after the fetched one begins.
+func (f *pageFetch) nextPlace() pagePlace { return placeOf(f.place.topic, f.page.Next) }
+
+// join adds a reader to the fetch of its place, which is created if need be.
+func (r *pageReader) join(topic string, cursor api.Cursor) *pageFetch {
+	place := placeOf(topic, cursor)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	f := r.fetches[place]
 	if f == nil || len(f.beneficiaries) == maxSharedFilters {
-		f = &pageFetch{place: place, beneficiaries: map[common.Address]struct{}{}, done: make(chan struct{})}
-		f.unstarted, f.start = context.WithCancel(context.Background())
+		f = newPageFetch(place)
+		if i := slices.IndexFunc(r.kept, func(kept *pageFetch) bool { return kept.nextPlace() == place }); i >= 0 {
+			f.fullBefore = r.kept[i].fullBefore + 1
+		}
 		r.fetches[place] = f
 	}
 	f.readers++
@@ -175,6 +199,24 @@ func (r *pageReader) finish(f *pageFetch) {
 		r.forget(f)
 		return
 	}
+	r.keep(f)
+	last := f
+	for _, page := range f.following {
+		next := newPageFetch(last.nextPlace())
+		next.page, next.fullBefore = page, last.fullBefore+1
+		next.start()
+		close(next.done)
+		if r.fetches[next.place] == nil {
+			r.fetches[next.place] = next
+			r.keep(next)
+		}
+		last = next
+	}
+	f.following = nil
+}
+
+// keep adds a fetch to r.kept, and forgets the oldest if there are too many. The caller holds r.mu.
+func (r *pageReader) keep(f *pageFetch) {
 	r.kept = append(r.kept, f)
 	if len(r.kept) > keptPages {
 		r.forget(r.kept[0])
@@ -184,6 +226,9 @@ func (r *pageReader) finish(f *pageFetch) {
 
 // call fetches the page at the cursor's place, with the events of all the fetch's beneficiaries.
 func (f *pageFetch) call(ctx context.Context, oracles *jsonrpc.HedgedCaller, cursor api.Cursor) error {
+	if f.fullBefore > 1 && f.callForFullPages(ctx, oracles, cursor) {
+		return nil
+	}
 	cursor.Beneficiary = nil
 	params := []any{f.place.topic, cursor}
 	if f.place.filtered {
@@ -205,4 +250,20 @@ func (f *pageFetch) call(ctx context.Context, oracles *jsonrpc.HedgedCaller, cur
 		}
 	}
 	return err
+}
+
+// callForFullPages fetches the page at the cursor together with following ones, and reports whether it got any. If it
+// got none, the page is not full, or the call for that page alone will tell the readers what is wrong.
+func (f *pageFetch) callForFullPages(ctx context.Context, oracles *jsonrpc.HedgedCaller, cursor api.Cursor) bool {
+	var text jsonrpc.Encoded
+	count := hexutil.Uint64(min(f.fullBefore, api.MaxFullPages))
+	if oracles.Call(ctx, &text, "keelhaul_getFullPages", f.place.topic, cursor, count) != nil {
+		return false
+	}
+	pages, err := api.DecodePages(text)
+	if err != nil || len(pages) == 0 {
+		return false
+	}
+	f.page, f.following = pages[0], pages[1:]
+	return true
 }

@@ -21,10 +21,10 @@ import (
 const eventsInAPage = jsonrpc.StreamBytes / 450
 
 // serveEvents serves an oracle whose record never ends, and which answers after a delay. A page has one event for each
-// beneficiary that is asked for. serveEvents returns a gateway's source of events, and the count of pages served.
+// beneficiary that is asked for. serveEvents returns a gateway's source of events, and the count of calls served.
 func serveEvents(t *testing.T, delay time.Duration) (*eventSource, *atomic.Int64) {
-	s, pages := newTestNetwork(t), new(atomic.Int64)
-	s.serve("oracle-1", jsonrpc.Methods{"keelhaul_getEvents": func(_ context.Context, p jsonrpc.Params) (any, error) {
+	s, calls := newTestNetwork(t), new(atomic.Int64)
+	getEvents := func(_ context.Context, p jsonrpc.Params) (any, error) {
 		var topic string
 		var beneficiaries *[]common.Address
 		page := api.Events{More: true}
@@ -37,11 +37,27 @@ func serveEvents(t *testing.T, delay time.Duration) (*eventSource, *atomic.Int64
 			}
 		}
 		*page.Next.From += eventsInAPage
-		pages.Add(1)
+		calls.Add(1)
 		time.Sleep(delay)
 		return json.RawMessage(page.Encode()), nil
-	}})
-	return newEventSource(s.Network), pages
+	}
+	getFullPages := func(_ context.Context, p jsonrpc.Params) (any, error) {
+		var topic string
+		var count hexutil.Uint64
+		page := api.Events{More: true}
+		if err := p.Bind(&topic, &page.Next, &count); err != nil {
+			return nil, err
+		}
+		var pages []json.RawMessage
+		for range count {
+			*page.Next.From += eventsInAPage
+			pages = append(pages, page.Encode())
+		}
+		calls.Add(1)
+		return pages, nil
+	}
+	s.serve("oracle-1", jsonrpc.Methods{"keelhaul_getEvents": getEvents, "keelhaul_getFullPages": getFullPages})
+	return newEventSource(s.Network), calls
 }
 
 func eventOf(beneficiary common.Address) []byte {
@@ -93,9 +109,10 @@ func TestAReaderThatTrailsAnotherCostsNoFetch(t *testing.T) {
 		}
 	}
 	readFrom(1, 10)
+	first := pages.Load()
 	readFrom(1, 10)
-	if pages.Load() != 10 {
-		t.Errorf("two readers of 10 pages took %d fetches", pages.Load())
+	if first > 10 || pages.Load() != first {
+		t.Errorf("a reader of 10 pages took %d fetches, and two took %d", first, pages.Load())
 	}
 	readFrom(1<<30, 2*keptPages)
 	if len(source.fetches) != keptPages {
@@ -103,16 +120,28 @@ func TestAReaderThatTrailsAnotherCostsNoFetch(t *testing.T) {
 	}
 }
 
-func TestAReaderKeepsUpWithFullLoadThroughADistantOracle(t *testing.T) {
+// readASecondOfFullLoad fails if the round trips for a second's events take more than a second.
+func readASecondOfFullLoad(t *testing.T, roundTrip time.Duration) error {
 	const fullLoad = 40_000
-	source, _ := serveEvents(t, 10*time.Millisecond)
-	knownbug.Expect(t, 29, func() error {
-		cursor := api.Cursor{From: new(hexutil.Uint64(0))}
-		for began := time.Now(); *cursor.From < fullLoad; cursor = readPage(t, source, cursor).Next {
-			if time.Since(began) > time.Second {
-				return fmt.Errorf("a reader got %d of a second's %d events in a second (A13)", *cursor.From, fullLoad)
-			}
+	source, calls := serveEvents(t, 0)
+	for cursor := (api.Cursor{From: new(hexutil.Uint64(0))}); *cursor.From < fullLoad; {
+		want := *cursor.From + eventsInAPage
+		if cursor = readPage(t, source, cursor).Next; *cursor.From != want {
+			t.Fatalf("the reader has reached %d, not %d", *cursor.From, want)
 		}
-		return nil
-	})
+	}
+	if took := time.Duration(calls.Load()) * roundTrip; took > time.Second {
+		return fmt.Errorf("a second's events take %d round trips, or %v (A13)", calls.Load(), took)
+	}
+	return nil
+}
+
+func TestAReaderKeepsUpWithFullLoadThroughADistantOracle(t *testing.T) {
+	if err := readASecondOfFullLoad(t, 10*time.Millisecond); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAReaderKeepsUpWithFullLoadThroughAnOracleOnAnotherContinent(t *testing.T) {
+	knownbug.Expect(t, 29, func() error { return readASecondOfFullLoad(t, 150*time.Millisecond) })
 }

@@ -6,11 +6,17 @@
 - **Cause:** Every reader fetched its own copy of each page, and all shared two permits. And a reader asks for a page
   only when it has the one before.
 - **Fix:** Readers at the same place share a fetch, and the last 128 full pages are kept for those that trail, so all
-  readers of one topic that keep up cost one fetch a page. The second cause stays: a page holds about 290 events, so a
-  fetch must take under 7 ms. Fetching ahead needs cursors that are known in advance, and was not attempted. Nothing was
-  measured at full load.
-- **Cost:** Up to 20 MB in a gateway.
-- **Test:** `TestAReaderThatTrailsAnotherCostsNoFetch`, which fails without the fix.
-  `TestAReaderKeepsUpWithFullLoadThroughADistantOracle` is expected to fail.
-- **Known issue:** At full load, a subscriber without a filter falls behind if its gateway needs over about 7 ms for
-  each page, as with a distant or busy oracle. In the end it gets `pruned`.
+  readers of one topic that keep up cost one fetch a page. And a fetch that continues a run of full pages now gets up to
+  16 at once, with `keelhaul_getFullPages`. We measured a subscriber that caught up with 60,000 promises, on a network
+  that shared three cores, with a delay between the gateway and the oracles:
+  - With no delay, it got 53,000 promises a second before, and 55,000 now.
+  - With a round trip of 10 ms, it got 20,000 before, and 69,000 now.
+  - With 50 ms, it got 5,000 before, and 37,000 now. Verdicts are smaller, and came at 61,000. Larger fetches would
+    reach further, but each holds one of a gateway's two permits, for which all other readers wait. Nothing was measured
+    under full load.
+- **Cost:** Up to 20 MB in a gateway. Oracles have a new method, whose answer takes up to 2 MB.
+- **Test:** `TestAReaderThatTrailsAnotherCostsNoFetch` and `TestAReaderKeepsUpWithFullLoadThroughADistantOracle`, which
+  fail without the fix, and `TestFullPagesAreThoseThatComeOneByOne`.
+  `TestAReaderKeepsUpWithFullLoadThroughAnOracleOnAnotherContinent` is expected to fail.
+- **Known issue:** At full load, a subscriber without a filter falls behind if its gateway's round trip to the oracles
+  is over about 40 ms, or they are short of cores. In the end it gets `pruned`.

@@ -47,6 +47,9 @@ type Events struct {
 	AgeMs hexutil.Uint64
 }
 
+// MaxFullPages is the most pages in a result of keelhaul_getFullPages.
+const MaxFullPages = 16
+
 // envelopeBytes is enough room for the JSON of a page without its items.
 const envelopeBytes = 256
 
@@ -71,16 +74,43 @@ func (e *Events) Encode() []byte {
 
 var parsers fastjson.ParserPool
 
+var errMalformedPage = errors.New("an oracle sent a malformed page; tell the operator")
+
 // Decode replaces e with the page that text holds. The page shares no memory with text.
 func (e *Events) Decode(text []byte) error {
 	parser := parsers.Get()
 	defer parsers.Put(parser)
 	page, err := parser.ParseBytes(text)
-	if err != nil || !page.Exists("next") {
-		return errors.New("an oracle sent a malformed page; tell the operator")
+	if err != nil {
+		return errMalformedPage
+	}
+	return e.decode(page, len(text))
+}
+
+// DecodePages returns the pages in a JSON array, which share no memory with text.
+func DecodePages(text []byte) ([]Events, error) {
+	parser := parsers.Get()
+	defer parsers.Put(parser)
+	array, err := parser.ParseBytes(text)
+	if err != nil {
+		return nil, errMalformedPage
+	}
+	pages := make([]Events, len(array.GetArray()))
+	for i, page := range array.GetArray() {
+		if err := pages[i].decode(page, len(text)/len(pages)); err != nil {
+			return nil, err
+		}
+	}
+	return pages, nil
+}
+
+// decode replaces e with a parsed page, whose JSON takes about size bytes.
+func (e *Events) decode(page *fastjson.Value, size int) error {
+	if !page.Exists("next") {
+		return errMalformedPage
 	}
 	*e = Events{More: page.GetBool("more")}
-	buffer := make([]byte, 0, len(text)) // All items share this one allocation.
+	buffer := make([]byte, 0, size) // All items share this one allocation.
 	for _, item := range page.GetArray("items") {
 		start := len(buffer)
 		buffer = item.MarshalTo(buffer)

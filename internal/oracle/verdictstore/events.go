@@ -1,6 +1,7 @@
 package verdictstore
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/oracle/recordstore"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -76,6 +78,38 @@ func (store *Store) getEvents(ctx context.Context, p jsonrpc.Params) (any, error
 		}
 	}
 	return jsonrpc.Encoded(page.Encode()), err
+}
+
+// getFullPages implements keelhaul_getFullPages, which spares a gateway the round trips between consecutive pages. It
+// leaves out a page that reaches the end of the record, so its answer cannot change and needs no proof.
+func (store *Store) getFullPages(ctx context.Context, p jsonrpc.Params) (any, error) {
+	var topic string
+	var given api.StrictCursor
+	var count quantity
+	if err := p.Bind(&topic, &given, &count); err != nil {
+		return nil, err
+	}
+	if !store.Ready() {
+		return nil, errCatchingUp
+	}
+	count = min(count, api.MaxFullPages)
+	client, memory := ratelimit.Of(ctx), 2*int64(count)*jsonrpc.StreamBytes // The pages, and their join.
+	if !client.Hold(fairqueue.Of(ctx), memory) {
+		return nil, refusal.Overloaded
+	}
+	defer client.Release(memory)
+	var pages [][]byte
+	for cursor := api.Cursor(given); len(pages) < int(count); {
+		page, err := store.eventsPage(ctx, topic, &cursor, nil)
+		if err != nil {
+			return nil, err
+		}
+		if !page.More {
+			break
+		}
+		pages, cursor = append(pages, page.Encode()), page.Next
+	}
+	return jsonrpc.Encoded(fmt.Appendf(nil, "[%s]", bytes.Join(pages, []byte(",")))), nil
 }
 
 // eventsPage returns the page that starts at a cursor, or at the Store's head if the cursor is nil.

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -202,5 +203,37 @@ func TestAPageSaysForHowLongTheStoreHasHadItsBlock(t *testing.T) {
 	must(t, page.Decode(result.(jsonrpc.Encoded)))
 	if age := time.Duration(page.AgeMs) * time.Millisecond; age < least || age > time.Since(began) {
 		t.Errorf("after %v, the block's age is %v", time.Since(began), age)
+	}
+}
+
+func TestFullPagesAreThoseThatComeOneByOne(t *testing.T) {
+	g := rulestest.SmallGame(t)
+	for range 2000 {
+		g.AddStatement(g.Promise(0, g.Height+4, g.Leg(rulestest.Ferrow, 1, 0, 1)))
+	}
+	g.EndBlocksUntil(10)
+	f := readyStoreOf(t, g, 100)
+	for _, topic := range []string{"promises", "verdicts"} {
+		first := jsonrpc.Params{mustJSON(t, topic), []byte(`{"from":"0x1"}`)}
+		result, err := f.getFullPages(t.Context(), append(first, mustJSON(t, quantity(api.MaxFullPages))))
+		must(t, err)
+		pages, err := api.DecodePages(result.(jsonrpc.Encoded))
+		must(t, err)
+		var single api.Events
+		for i, params := 0, first; i <= len(pages); i++ {
+			result, err := f.getEvents(t.Context(), params)
+			must(t, err)
+			must(t, single.Decode(result.(jsonrpc.Encoded)))
+			if i < len(pages) {
+				single.AgeMs = pages[i].AgeMs
+				if !single.More || !reflect.DeepEqual(single, pages[i]) {
+					t.Errorf("page %d of the %s differs, or is not full", i, topic)
+				}
+			}
+			params = jsonrpc.Params{first[0], mustJSON(t, single.Next)}
+		}
+		if len(pages) < 2 || single.More {
+			t.Errorf("the %s have %d full pages, and the one after them is full: %t", topic, len(pages), single.More)
+		}
 	}
 }

@@ -27,6 +27,7 @@ func (store *Store) Methods() jsonrpc.Methods {
 		"keelhaul_getVerdict":         store.getVerdict,
 		"keelhaul_getVerdicts":        store.getVerdicts,
 		"keelhaul_getEvents":          store.getEvents,
+		"keelhaul_getFullPages":       store.getFullPages,
 		"keelhaul_getBalance":         store.getBalance,
 		"keelhaul_collateral":         store.collateral,
 		"keelhaul_getSigners":         store.getSigners,
