@@ -98,7 +98,7 @@ func follow(
 		wanted := max(store.Head().Height+1, knownEnd())
 		var sources []verdictstore.Source
 		for _, member := range slices.Concat(members[i:], members[:i]) {
-			sources = append(sources, verdictstore.HTTPSource(network.Locate(member).URL()))
+			sources = append(sources, verdictstore.HTTPSource(network, member))
 		}
 		header, err := store.Pull(ctx, sources[0], timeout, sources[1:]...)
 		if errors.Is(err, verdictstore.ErrDisk) {

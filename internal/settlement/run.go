@@ -81,7 +81,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	methods := store.Methods()
 	maps.Copy(methods, api.methods())
 	n.Mux.Handle("/{$}", jsonrpc.Handler(methods))
-	store.ServeRecord(n.Mux)
+	store.ServeRecord(n.Mux, n.Net)
 	store.RegisterMetrics(n.Metrics)
 	n.Gauge("keelhaul_settlement_leader", "1 if this member leads.", nil, node.OneIf(log.Leading))
 	n.Gauge(

@@ -7,16 +7,22 @@
   stayed there. A node knew of a removal only from its own file.
 - **Fix:** A connection that has shown a gateway's token is closed within a second of the node learning of the removal.
   Sequencers and members send the removed gateways in the hello of each connection, so a node that starts with an old
-  file learns them as soon as one of those dials it, and closes whatever the gateway has opened meanwhile. Chains and
-  gateways are not believed. A node that nobody tells cannot know: its file and its disk are the same as before the
-  removal. It could only refuse all gateways until every replica has spoken, which one dead replica would turn into an
-  outage. What is left is no serious hole. A sequencer serves only with a majority, whose members dial it, so the
-  removed gateway gets promises only if none of them knows either, and since bug 37 it cannot take collateral. At an
-  oracle it gains only freedom from the limit on its rate, for public data. Telling oracles would need the list in the
-  record, which is a new kind of action.
-- **Cost:** The hello has a new field. A goroutine for each HTTP connection of another node.
-- **Test:** `TestARemovedGatewayLosesItsHTTPConnections` and
-  `TestANodeWithAnOldFileLearnsOfARemovalFromAReplicaButNotFromAChain`, which fail without the fix.
+  file learns them as soon as one of those dials it. When a replica learns of a removal later, it sends another hello to
+  each node that it is connected to. A member also names them in each answer to an oracle that follows the record. So
+  one replica with the new file is enough: every node that is connected to it, directly or through other replicas, knows
+  within seconds. Chains and gateways are not believed.
+  - *What is left cannot be closed.* Take a node that no such replica reaches. Its file, its disk and every message that
+    it gets are the same as in a network where nothing was removed, and there it must accept the gateway. To tell the
+    two apart it would have to hear from the operator's directory, or from all replicas, before it accepts any gateway.
+    One dead machine would then be an outage, against G18 and G28.
+  - *It is no serious hole.* A sequencer serves only with a majority, whose members dial it, so the removed gateway gets
+    promises only if none of them knows either, and since bug 37 it cannot take collateral. Elsewhere it gains only
+    freedom from the limit on its rate, for public data.
+- **Cost:** The hello has a new field, and the record stream a new HTTP header. A goroutine for each HTTP connection of
+  another node, and for each link of a replica.
+- **Test:** `TestARemovedGatewayLosesItsHTTPConnections`,
+  `TestANodeWithAnOldFileLearnsOfARemovalFromAReplicaButNotFromAChain`, `TestARemovalReachesANodeThatIsAlreadyConnected`
+  and `TestAnOracleWithAnOldFileLearnsOfARemovalFromItsMember`, which fail without the fix.
   `TestANodeWithAnOldFileAndNoPeerRefusesARemovedGateway` is expected to fail.
-- **Known issue:** A node with an old `network.toml` accepts a removed gateway until a sequencer or a settlement member
-  that knows of the removal opens a new connection to it. Nobody dials an oracle, so an oracle needs the new file.
+- **Known issue:** A node with an old `network.toml` accepts a removed gateway for as long as it hears from no sequencer
+  or settlement member that knows of the removal.

@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 325 bugs, 282 are fixed, 33 are partly fixed and 10 are open. The README's [known
+Of 326 bugs, 283 are fixed, 33 are partly fixed and 10 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -332,6 +332,7 @@ issues](../../README.md#known-issues) say what remains.
 | 320 | [Each kill of a chain that is setting records aside leaves another copy of them](320-kill-during-set-aside.md) | fixed |
 | 321 | [`up` kills a gateway that an earlier run left behind while it drains](321-leftover-gateway-killed-early.md) | fixed |
 | 322 | [`status` misses a gateway whose new `https = true` has no certificate](322-https-without-certificate.md) | fixed |
+| 323 | [A step of the leader's clock closes chains for as long as the step was](323-clock-step-closes-chains.md) | fixed |
 | 324 | [An override that is run again lets two empty disks outvote the only intact one](324-repeated-override-discards-best-disk.md) | fixed |
 | 325 | [A follower that is cut off silences the alert for a chain that gets no promises](325-stale-follower-silences-chain-alert.md) | fixed |
 | 326 | [The runbook's Prometheus never scrapes gateways that have certificates from a public authority](326-public-certificates-never-scraped.md) | fixed |

@@ -98,8 +98,9 @@ type endpoint struct {
 	lastUnrefusedSend atomic.Pointer[time.Time]
 	// headerPolls lets the calls that wait for the same block share one polling loop.
 	headerPolls singleflight.Group
-	// These enforce maxSending, maxResending and maxOracleCalls.
-	sending, resending, oracleCalls *semaphore.Weighted
+	// These enforce maxSending, maxOracleCalls and maxResending.
+	sending, oracleCalls *semaphore.Weighted
+	resending            sharedPlaces
 }
 
 func newEndpoint(net *config.Network, chain int, backend Backend) *endpoint {
@@ -117,10 +118,8 @@ func newEndpoint(net *config.Network, chain int, backend Backend) *endpoint {
 				return backend.Nonce(context.Background(), chain, sender)
 			},
 			senders: map[common.Address]*heldSender{},
-			clients: map[any]int{},
 		},
 		sending:     semaphore.NewWeighted(maxSending),
-		resending:   semaphore.NewWeighted(maxResending),
 		oracleCalls: semaphore.NewWeighted(maxOracleCalls),
 
 		wholeBlockReads: fairqueue.NewQueue(maxWholeBlockReads),

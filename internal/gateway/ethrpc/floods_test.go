@@ -2,7 +2,6 @@ package ethrpc
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"net/http/httptest"
 	"sync"
@@ -11,10 +10,8 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
-	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -59,20 +56,28 @@ func TestAFloodOfResendsLeavesRoomForAnotherClientsResend(t *testing.T) {
 	e := endpointBefore(t, config.Oracle, slowOracle)
 	e.sendTimeout = time.Hour
 	flooder, other := newClient(t), newClient(t)
-	answers := make(chan error, maxResending+1)
-	for range maxResending + 1 {
-		e.send(flooder, ethtx.Tx{Nonce: 1}, func(_ *promise.Receipt, err error) { answers <- err })
+	answers := make(chan error, maxResending+2)
+	resend := func(client context.Context) {
+		e.send(client, ethtx.Tx{Nonce: 1}, func(_ *promise.Receipt, err error) { answers <- err })
 	}
-	<-answers // One resend has been turned away, so the flood holds all that it can.
-	knownbug.Expect(t, 43, func() error {
-		e.send(other, ethtx.Tx{Nonce: 2}, func(_ *promise.Receipt, err error) { answers <- err })
-		select {
-		case err := <-answers:
-			if errors.Is(err, refusal.OutcomeUnknown) {
-				return errors.New("one address holds all places for resends, and another's gets outcome_unknown (G44)")
-			}
-		case <-time.After(time.Minute):
+	held := func() int {
+		e.resending.mu.Lock()
+		defer e.resending.mu.Unlock()
+		return e.resending.taken
+	}
+	awaitPlacesOrAnswers := func(resends int) {
+		for held()+len(answers) < resends {
+			time.Sleep(time.Millisecond)
 		}
-		return nil
-	})
+	}
+	for range maxResending + 1 {
+		resend(flooder)
+	}
+	awaitPlacesOrAnswers(maxResending + 1)
+	flood := held()
+	resend(other)
+	awaitPlacesOrAnswers(maxResending + 2)
+	if flood != 4096 || held() != flood+1 {
+		t.Errorf("one address holds %d places for resends, and another gets %d", flood, held()-flood)
+	}
 }

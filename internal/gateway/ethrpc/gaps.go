@@ -15,8 +15,7 @@ import (
 )
 
 const (
-	// maxHeld bounds the transactions of one chain that wait for a gap in their sender's nonces to be filled. A client
-	// must leave as many places free as it holds, so it gets at most half, and leaves room for every lighter client.
+	// maxHeld bounds the transactions of one chain that wait for a gap in their sender's nonces to be filled.
 	maxHeld = 8192
 	// minGapPause and maxGapPause bound the pause between two checks of a gap. It doubles while the sender's next nonce
 	// stands still.
@@ -34,10 +33,7 @@ type gapKeeper struct {
 
 	mu      sync.Mutex
 	senders map[common.Address]*heldSender
-	// count is the number of held transactions.
-	count int
-	// clients has the number of held transactions of each principal that has any.
-	clients map[any]int
+	places  sharedPlaces
 }
 
 // A heldSender has the held transactions of one sender.
@@ -87,7 +83,7 @@ func (k *gapKeeper) hold(ctx context.Context, from common.Address, nonce, number
 func (k *gapKeeper) add(from common.Address, tx *heldTx) *heldSender {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.clients[tx.client.Principal()] >= maxHeld-k.count {
+	if !k.places.take(tx.client, maxHeld) {
 		return nil
 	}
 	sender := k.senders[from]
@@ -98,8 +94,6 @@ func (k *gapKeeper) add(from common.Address, tx *heldTx) *heldSender {
 	}
 	sender.txs[tx] = struct{}{}
 	sender.payer.Store(tx.client)
-	k.count++
-	k.clients[tx.client.Principal()]++
 	sender.wake() // The gap may have been filled since the transaction was refused.
 	return sender
 }
@@ -108,11 +102,7 @@ func (k *gapKeeper) add(from common.Address, tx *heldTx) *heldSender {
 func (k *gapKeeper) remove(from common.Address, tx *heldTx) {
 	sender := k.senders[from]
 	delete(sender.txs, tx)
-	k.count--
-	principal := tx.client.Principal()
-	if k.clients[principal]--; k.clients[principal] == 0 {
-		delete(k.clients, principal)
-	}
+	k.places.release(tx.client)
 	if len(sender.txs) == 0 {
 		delete(k.senders, from)
 		close(sender.changed)

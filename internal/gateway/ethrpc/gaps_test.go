@@ -51,7 +51,6 @@ func newGapKeeper(next *atomic.Uint64) *gapKeeper {
 	return &gapKeeper{
 		nextNonce: func(common.Address) (uint64, error) { return next.Load(), nil },
 		senders:   map[common.Address]*heldSender{},
-		clients:   map[any]int{},
 	}
 }
 

@@ -29,7 +29,7 @@ const (
 	maxSending = 1 << 16
 	// maxResending bounds the sends that wait to hear what became of their promise. Anyone can cause such waits by
 	// resending transactions that are already in a block, so those sends get only a part of maxSending.
-	maxResending = maxSending / 16
+	maxResending = maxSending / 8
 	// maxOracleCalls bounds the concurrent calls for a verdict.
 	maxOracleCalls = 32
 	// creditPause is the time between two requests for a transaction that waits for a credit to be final.
@@ -300,10 +300,11 @@ func (s *pendingSend) hasMissed(a answer) (bool, error) {
 		return false, nil
 	}
 	unknown := refusal.OutcomeUnknown.Because("the transaction has a promise, but no node says whether it broke")
-	if !s.resending.TryAcquire(1) {
+	client := ratelimit.Of(s.ctx)
+	if !s.resending.take(client, maxResending) {
 		return false, unknown
 	}
-	defer s.resending.Release(1)
+	defer s.resending.release(client)
 	brief, cancel := context.WithTimeout(s.ctx, chainTimeout)
 	defer cancel()
 	missed, err := s.hasMissedOnChain(brief, leg)

@@ -9,12 +9,16 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 )
 
 const (
 	recordPath = "/record/v1"
+	// removedHeader names, once for each, the removed gateways that a member knows of. Nobody dials an oracle, so one
+	// with an old network.toml could not learn them otherwise.
+	removedHeader = "Keelhaul-Removed-Gateway"
 	// bytesPerReader is charged to the memory allowance of a reader's IP address, since a reader keeps a busy block in
 	// memory.
 	bytesPerReader = 16 << 20
@@ -29,7 +33,7 @@ func PollWait(g *genesis.Genesis) time.Duration {
 }
 
 // ServeRecord offers the record stream to anyone, at GET /record/v1?from=N.
-func (store *Store) ServeRecord(mux *http.ServeMux) {
+func (store *Store) ServeRecord(mux *http.ServeMux, network *config.Network) {
 	mux.HandleFunc("GET "+recordPath, func(w http.ResponseWriter, r *http.Request) {
 		from, err := strconv.ParseUint(r.URL.Query().Get("from"), 10, 64)
 		if err != nil {
@@ -50,6 +54,9 @@ func (store *Store) ServeRecord(mux *http.ServeMux) {
 			return
 		}
 		w.Header().Set("Content-Type", "application/octet-stream")
+		for _, name := range network.Removed() {
+			w.Header().Add(removedHeader, name)
+		}
 		if store.WriteStream(deadlineWriter{w}, from) != nil {
 			panic(http.ErrAbortHandler) // so that the reader sees a broken answer, not a short one
 		}
@@ -66,8 +73,9 @@ func (w deadlineWriter) Write(p []byte) (int, error) {
 	return w.ResponseWriter.Write(p)
 }
 
-// HTTPSource returns the Source that reads the record endpoint of the node at url.
-func HTTPSource(url string) Source {
+// HTTPSource returns the Source that reads the record endpoint of a member.
+func HTTPSource(network *config.Network, member string) Source {
+	url := network.Locate(member).URL()
 	return func(ctx context.Context, from uint64, read func(*bufio.Reader) error) error {
 		request, err := http.NewRequestWithContext(
 			ctx,
@@ -87,6 +95,7 @@ func HTTPSource(url string) Source {
 		if response.StatusCode != http.StatusOK {
 			return fmt.Errorf("%s answers %s", url, response.Status)
 		}
+		network.LearnRemoved(response.Header.Values(removedHeader))
 		return read(bufio.NewReader(response.Body))
 	}
 }

@@ -2,7 +2,6 @@ package config
 
 import (
 	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"testing"
@@ -44,23 +43,6 @@ func TestAStolenCertificateIsNotValidForEver(t *testing.T) {
 		later := x509.VerifyOptions{Roots: identity.bothAuthorities, CurrentTime: time.Now().AddDate(100, 0, 0)}
 		if _, err := certificate.Verify(later); err == nil {
 			return errors.New("a node's certificate is still valid after a hundred years (S1)")
-		}
-		return nil
-	})
-}
-
-func TestAPasswordProtectsTheKeyOfTheGatewaysAuthority(t *testing.T) {
-	n := smallNetwork(t)
-	t.Setenv(PasswordVariable, "open sesame")
-	files := map[string][]byte{}
-	issueCertificates(files, n.Topology)
-	knownbug.Expect(t, 40, func() error {
-		block, _ := pem.Decode(files[keyFile(OperatorName, gatewayAuthorityKind)])
-		if block == nil {
-			return nil
-		}
-		if _, err := x509.ParsePKCS8PrivateKey(block.Bytes); err == nil {
-			return errors.New("whoever reads the operator's directory can certify gateways, without the password (S8)")
 		}
 		return nil
 	})

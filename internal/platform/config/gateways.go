@@ -3,6 +3,7 @@ package config
 import (
 	"crypto/ed25519"
 	"crypto/x509"
+	"encoding/json"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -89,6 +90,15 @@ func (n *Network) gatewayAuthority() (authority, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return authority{}, fmt.Errorf("%w; add gateways where keelhaul init ran", err)
+	}
+	if json.Valid(text) {
+		password, err := readPassword()
+		if err != nil {
+			return authority{}, err
+		}
+		if text, err = decrypt(text, password); err != nil && !errors.Is(err, errNotAKey) {
+			return authority{}, fmt.Errorf("%s: %w", path, err)
+		}
 	}
 	var parsed any
 	if block, _ := pem.Decode(text); block != nil {

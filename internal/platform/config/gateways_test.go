@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -133,4 +134,19 @@ func TestClientsTrustTheCertificatesOfTheCurrentGateways(t *testing.T) {
 	if len(rest) > 0 || must(x509.ParseCertificate(block.Bytes)).VerifyHostname("elsewhere") != nil {
 		t.Error("the new gateway is not the only one that is trusted")
 	}
+}
+
+func TestAPasswordProtectsTheKeyOfTheGatewaysAuthority(t *testing.T) {
+	n := smallNetwork(t)
+	files := map[string][]byte{}
+	issueCertificates(files, n.Topology, "open sesame")
+	must(0, replaceFiles(n.Dir, files))
+	if block, _ := pem.Decode(files[keyFile(OperatorName, gatewayAuthorityKind)]); block != nil {
+		t.Error("whoever reads the operator's directory can certify gateways, without the password")
+	}
+	if _, err := AddGateway(n.Dir, "host", 0); err == nil || !strings.Contains(err.Error(), PasswordVariable) {
+		t.Errorf("without the password, adding a gateway gives %v", err)
+	}
+	t.Setenv(PasswordVariable, "open sesame")
+	must(AddGateway(n.Dir, "host", 0))
 }

@@ -63,12 +63,12 @@ func encodeCertificate(der []byte) []byte {
 }
 
 // issueCertificates creates both authorities, and adds to files a certificate for the operator and for each node.
-func issueCertificates(files map[string][]byte, t Topology) {
+func issueCertificates(files map[string][]byte, t Topology, password string) {
 	nodes := newAuthority("Keelhaul network")
 	gateways := newAuthority("Keelhaul gateways")
 	files[authorityFile] = encodeCertificate(nodes.certificate.Raw)
 	files[authorityFile] = append(files[authorityFile], encodeCertificate(gateways.certificate.Raw)...)
-	files[keyFile(OperatorName, gatewayAuthorityKind)] = encodeKey(gateways.key)
+	files[keyFile(OperatorName, gatewayAuthorityKind)] = encrypt(encodeKey(gateways.key), password)
 	nodes.issue(files, OperatorName)
 	for _, n := range t.Nodes {
 		if n.Role == Gateway {

@@ -44,7 +44,7 @@ func Create(dir string, g *genesis.Genesis, t Topology) (*Network, error) {
 	if err := errors.Join(g.Validate(), t.Validate(g)); err != nil {
 		return nil, err
 	}
-	issueCertificates(files, t)
+	issueCertificates(files, t, password)
 	issueHTTPS(files, t)
 	files[TopologyFile] = must(toml.Marshal(t))
 

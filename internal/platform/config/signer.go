@@ -19,7 +19,8 @@ import (
 )
 
 // These environment variables give the password for signing keys, or the path of a file that holds the password.
-// While one of them is set, new signing keys are written as encrypted keystores in Ethereum's format.
+// While one of them is set, new signing keys are written as encrypted keystores in Ethereum's format, and so is the
+// key of the gateways' authority.
 const (
 	PasswordVariable     = "KEELHAUL_PASSWORD"
 	PasswordFileVariable = "KEELHAUL_PASSWORD_FILE"
@@ -75,7 +76,34 @@ func decodeSigner(text []byte, password string) (*ecdsa.PrivateKey, error) {
 	if key, err := crypto.HexToECDSA(string(bytes.TrimSpace(text))); err == nil {
 		return key, nil
 	}
-	var file struct{ Crypto keystore.CryptoJSON }
+	plain, err := decrypt(text, password)
+	if err != nil {
+		return nil, err
+	}
+	key, err := crypto.ToECDSA(plain)
+	if err != nil {
+		return nil, errNotAKey
+	}
+	return key, nil
+}
+
+// An encryptedFile is the part of a keystore that holds the secret.
+type encryptedFile struct {
+	Crypto keystore.CryptoJSON `json:"crypto"`
+}
+
+// encrypt returns the content of a file that holds a secret, which is the secret itself if there is no password.
+func encrypt(secret []byte, password string) []byte {
+	if password == "" {
+		return secret
+	}
+	encrypted := must(keystore.EncryptDataV3(secret, []byte(password), keystore.StandardScryptN, keystore.StandardScryptP))
+	return must(json.Marshal(encryptedFile{encrypted}))
+}
+
+// decrypt returns the secret in a keystore. It fails with errNotAKey for any other text.
+func decrypt(text []byte, password string) ([]byte, error) {
+	var file encryptedFile
 	if json.Unmarshal(text, &file) != nil || !isSafeToDecrypt(&file.Crypto) {
 		return nil, errNotAKey
 	}
@@ -84,11 +112,10 @@ func decodeSigner(text []byte, password string) (*ecdsa.PrivateKey, error) {
 		return nil, fmt.Errorf("the key is encrypted; give its password in %s, or in the file that %s names",
 			PasswordVariable, PasswordFileVariable)
 	}
-	key, keyErr := crypto.ToECDSA(plain)
-	if err != nil || keyErr != nil {
+	if err != nil {
 		return nil, errNotAKey
 	}
-	return key, nil
+	return plain, nil
 }
 
 // isSafeToDecrypt reports whether go-ethereum can try to decrypt a keystore without a panic and within 1 GiB of memory.

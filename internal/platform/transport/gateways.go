@@ -1,8 +1,10 @@
 package transport
 
 import (
+	"bufio"
 	"context"
 	"fmt"
+	"io"
 	"net"
 	"time"
 
@@ -14,6 +16,9 @@ import (
 
 // removalCheckInterval is how often a sequencer checks whether a connected gateway has been removed from the network.
 const removalCheckInterval = 250 * time.Millisecond
+
+// removalsTransfer names the empty transfer that a replica fetches only so that the peer gets a new hello.
+const removalsTransfer = "removals"
 
 // gatewayKeepAlive lets a gateway detect a connection that the sequencer has lost, as in a partition or a power cut. An
 // idle gateway writes nothing, and so would not notice otherwise. No probe is sent while the sequencer's heartbeats
@@ -104,4 +109,34 @@ func (l *gatewayLink) endAtRemoval(ctx context.Context) {
 	}
 	l.transport.log.Warn("closing the connection of a gateway that has been removed", "peer", l.peer.Name)
 	l.end()
+}
+
+// vouchesForRemovals reports whether a node's word on removed gateways counts. A chain or a gateway is not trusted to
+// shut out a gateway.
+func vouchesForRemovals(node config.Node) bool {
+	return node.Role == config.Sequencer || node.Role == config.Settlement
+}
+
+// tellOfRemovals passes on the removals that come after the first told ones, until ctx ends. The link's own connection
+// could tell them only in a new hello, and dialling it again would lose messages.
+func (l *link) tellOfRemovals(ctx context.Context, told int) {
+	t := l.transport
+	ticker := time.NewTicker(removalCheckInterval)
+	defer ticker.Stop()
+	awaitEnd := func(r *bufio.Reader) error {
+		_, err := io.Copy(io.Discard, r)
+		return err
+	}
+	for {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		if known := len(t.network.Removed()); known > told {
+			if t.Fetch(ctx, l.peer.Name, removalsTransfer, nil, awaitEnd) == nil {
+				told = known
+			}
+		}
+	}
 }

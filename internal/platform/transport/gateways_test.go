@@ -97,6 +97,25 @@ func TestANodeWithAnOldFileLearnsOfARemovalFromAReplicaButNotFromAChain(t *testi
 	}
 }
 
+func TestARemovalReachesANodeThatIsAlreadyConnected(t *testing.T) {
+	network, _, inbox := serveSequencer(t)
+	own, err := config.Load(network.Dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	newTransport(t, own, "replica").Send("sequencer", &protocol.Decided{})
+	<-inbox
+	own.LearnRemoved([]string{"gateway"})
+	for began := time.Now(); !network.IsRemoved("gateway"); time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > 20*time.Second {
+			t.Fatal("the sequencer has not been told")
+		}
+	}
+	if len(inbox) > 0 {
+		t.Errorf("the connection for messages was disturbed: %+v", <-inbox)
+	}
+}
+
 func TestANodeWithAnOldFileAndNoPeerRefusesARemovedGateway(t *testing.T) {
 	network, _, inbox := serveSequencer(t)
 	loadWithoutGateway(t, network)

@@ -130,10 +130,16 @@ func (l *link) open() {
 func (l *link) run() {
 	t := l.transport
 	for failures := 1; t.ctx.Err() == nil; failures++ {
+		told := len(t.network.Removed())
 		conn, err := t.dial(t.ctx, l.peer, hello{})
 		if err == nil {
 			connected := time.Now()
-			err = l.serveConn(t.ctx, conn)
+			ctx, end := context.WithCancel(t.ctx)
+			if vouchesForRemovals(t.self) {
+				go l.tellOfRemovals(ctx, told)
+			}
+			err = l.serveConn(ctx, conn)
+			end()
 			// TLS reports a rejected certificate only after the dial has succeeded, so a short-lived connection
 			// counts as a failure.
 			if time.Since(connected) > time.Second {

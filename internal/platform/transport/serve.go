@@ -83,8 +83,7 @@ func (t *Transport) authenticateAndServe(conn *tls.Conn, deliver Deliver) error 
 	if err != nil {
 		return err
 	}
-	// A chain or a gateway is not trusted to shut out a gateway.
-	if peer.Role == config.Sequencer || peer.Role == config.Settlement {
+	if vouchesForRemovals(peer) {
 		t.network.LearnRemoved(h.RemovedGateways)
 	}
 	var serve func(*stripedConn) error

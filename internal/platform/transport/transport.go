@@ -25,6 +25,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -101,6 +102,7 @@ func New(network *config.Network, name string, log *slog.Logger) (*Transport, er
 		inbound: map[string]*stripedConn{},
 		partial: map[partialKey]*partialConn{},
 	}
+	t.Offer(removalsTransfer, func(config.Node, []byte, io.Writer) error { return nil })
 	t.self, _ = network.Node(name)
 	t.ctx, t.close = context.WithCancel(context.Background())
 	for _, peer := range network.Nodes {
