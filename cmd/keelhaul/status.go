@@ -18,6 +18,8 @@ type statusCmd struct {
 	Dir    string        `xor:"network" required:"" type:"path" placeholder:"D" help:"The directory of a local network, instead of --config."`
 	Wait   time.Duration `placeholder:"TIME" help:"Wait up to this long, such as 2m, until the network has no problem."`
 	JSON   bool          `help:"Print the status as JSON."`
+
+	IgnoreCollateral bool `help:"Do not wait or fail for a debt, a slashed bond or a lack of collateral."`
 }
 
 func (c *statusCmd) Run(ctx context.Context) error {
@@ -30,7 +32,7 @@ func (c *statusCmd) Run(ctx context.Context) error {
 	overview := m.Poll(ctx)
 	for {
 		hasRates := overview.Traffic != nil // Rates of traffic are known only after the second poll.
-		waitsForHealth := len(overview.Problems) > 0 && time.Now().Before(deadline)
+		waitsForHealth := !overview.IsHealthy(c.IgnoreCollateral) && time.Now().Before(deadline)
 		if hasRates && !waitsForHealth {
 			break
 		}
@@ -45,7 +47,7 @@ func (c *statusCmd) Run(ctx context.Context) error {
 	} else {
 		err = overview.Print(os.Stdout)
 	}
-	if err == nil && len(overview.Problems) > 0 {
+	if err == nil && !overview.IsHealthy(c.IgnoreCollateral) {
 		err = errors.New("the network has problems; docs/operating.md says what to do about each")
 	}
 	return err

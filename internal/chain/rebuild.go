@@ -14,6 +14,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/rlp"
 
+	"github.com/keelhaul/keelhaul/internal/core/accounts"
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
@@ -206,13 +208,65 @@ func (d *diskStore) fetchState(ctx context.Context, target RebuildTarget, final 
 	if state != nil {
 		return state, nil
 	}
+	var older *accounts.Table // the last accounts that came whole, and did not match
 	err := askInTurn(target.Sequencers, func(sequencer string) error {
-		return d.fetch(ctx, sequencer, protocol.FinalState, nil, func(in *bufio.Reader) (err error) {
-			state, err = ImportState(g, d.chain, final, target.Sequence, in)
+		return d.fetch(ctx, sequencer, protocol.FinalState, nil, func(in *bufio.Reader) error {
+			table, err := readFinalState(g, in)
+			if err == nil {
+				older = table
+				state, err = stateWith(g, d.chain, final, target.Sequence, table)
+			}
 			return err
 		})
 	})
-	return state, err
+	if err == nil || older == nil {
+		return state, err
+	}
+	if rollErr := d.rollForward(ctx, target, older); rollErr != nil {
+		return nil, errors.Join(err, rollErr)
+	}
+	return stateWith(g, d.chain, final, target.Sequence, older)
+}
+
+// maxRolledBlocks is how far before the target rollForward looks for the block of its accounts. It is five times as long
+// as an override keeps a chain closed.
+const maxRolledBlocks = 64
+
+// rollForward applies to the accounts of a recent final block the transactions of the later ones. An override drops a
+// book's open legs, so the book's accounts lack those that become final afterwards, although its log has them.
+func (d *diskStore) rollForward(ctx context.Context, target RebuildTarget, table *accounts.Table) error {
+	first, digest := max(target.Number, maxRolledBlocks+1)-maxRolledBlocks, table.Digest()
+	found := first == 1 && digest == (common.Hash{}) // The genesis has the zero digest.
+	var later []*protocol.RollupBlock
+	err := d.fetchBlocks(ctx, target, first, target.Number, func(b *protocol.RollupBlock) error {
+		if b.Header.StateDigest == digest {
+			found, later = true, nil
+		} else if found {
+			later = append(later, b)
+		}
+		return nil
+	})
+	if err != nil || !found {
+		return cmp.Or(err, errors.New("nor are they those of an earlier block"))
+	}
+	spare, rules := newSpareBodies(), &d.node.Net.Genesis.Chains[d.chain]
+	if err := errors.Join(spare.addOwn(d.log, first), d.fetchBodies(ctx, spare)); err != nil {
+		return err
+	}
+	for _, b := range later {
+		legs := spare.legsOf(b, rules)
+		if len(legs) < len(b.Hashes) {
+			return fmt.Errorf("no disk has transaction %s of block %d", b.Hashes[len(legs)], b.Header.Number)
+		}
+		var executed block
+		for _, leg := range legs {
+			if tx := new(ethtx.Tx); tx.Parse(leg.raw) == nil { // A void position has no transaction.
+				tx.From = leg.from
+				executed.add(tx, rules).applyTo(table)
+			}
+		}
+	}
+	return nil
 }
 
 // fetchBlocks calls handle once for each final block from first to last that settlement retains, in order. If a member

@@ -36,6 +36,7 @@ type diskRig struct {
 	// segmentBytes is the size of the files that store writes. At first each has one log record.
 	segmentBytes int64
 
+	book   *State   // has the sequencers' accounts
 	logged [][]byte // the transactions in each sequencer's log
 	// stopsAt has, for each peer that fails, the first block that the peer cannot send.
 	stopsAt map[string]promise.BlockNumber
@@ -52,6 +53,7 @@ func newDiskRig(t *testing.T) *diskRig {
 		r.legs(promise.BlockNumber(nonce+1), 0, alice.pay(nonce))
 		r.seal()
 	}
+	r.book = r.state
 	return r
 }
 
@@ -110,7 +112,7 @@ func (r *diskRig) serve(ctx context.Context, from, name string, argument []byte,
 		return errors.New("this sequencer has not caught up")
 	case name == protocol.FinalState:
 		out.Write(make([]byte, 8))
-		_ = r.state.accounts.Snapshot().Write(&out)
+		_ = r.book.accounts.Snapshot().Write(&out)
 	case r.beforeLog == nil || r.beforeLog(ctx, from):
 		_ = rlp.Encode(&out, r.logged)
 	}
@@ -209,6 +211,22 @@ func TestAChainsTransactionsOutliveItsDiskAndTheSequencersLogs(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// An override has dropped the legs of the last blocks from the book, and the chain lost its disk before the import.
+func TestARebuildExecutesTheFinalTransactionsThatOnlyTheSequencersLogsHave(t *testing.T) {
+	for _, inBook := range []uint64{0, 2} {
+		r, book := newDiskRig(t), newReadyRig(t)
+		for nonce := range inBook {
+			book.legs(1, promise.Position(nonce), alice.pay(nonce))
+		}
+		r.book = book.state
+		r.logged = [][]byte{alice.pay(0), alice.pay(1), alice.pay(3)}
+		want(t, "a rebuild without one transaction fails", r.rebuild() != nil, true)
+		r.logged = append(r.logged, alice.pay(2))
+		want(t, "error", r.rebuild(), nil)
+		r.wantTransactions(1, 2, 3, 4)
+	}
 }
 
 func TestADamagedLengthInTheLogLosesNoTransaction(t *testing.T) {

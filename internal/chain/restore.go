@@ -215,20 +215,31 @@ func ImportState(
 ) (s *State, err error) {
 	table := accounts.New(g.InitialBalance)
 	if finalState != nil {
-		// The transfer starts with a block number, which is skipped. Only the digest has to match, and the accounts of
-		// an earlier block are just as good if the blocks since then were empty.
-		const blockNumberBytes = 8
-		if _, err = finalState.Discard(blockNumberBytes); err == nil {
-			table, err = accounts.Load(finalState, g.InitialBalance)
+		if table, err = readFinalState(g, finalState); err != nil {
+			return nil, err
 		}
 	}
-	if err == nil && table.Digest() != final.StateDigest {
-		err = fmt.Errorf("the accounts are not those of final block %d", final.Number)
-	}
-	if err != nil {
+	return stateWith(g, chain, final, sequence, table)
+}
+
+// readFinalState reads the transfer protocol.FinalState. It starts with a block number, which is skipped. Only the digest
+// has to match, and the accounts of an earlier block are just as good if the blocks since then were empty.
+func readFinalState(g *genesis.Genesis, in *bufio.Reader) (*accounts.Table, error) {
+	const blockNumberBytes = 8
+	if _, err := in.Discard(blockNumberBytes); err != nil {
 		return nil, err
 	}
-	s = stateAt(g, chain, final, table, 0)
+	return accounts.Load(in, g.InitialBalance)
+}
+
+// stateWith returns the state at a final block, if table has that block's accounts.
+func stateWith(
+	g *genesis.Genesis, chain int, final protocol.Header, sequence promise.Sequence, table *accounts.Table,
+) (*State, error) {
+	if table.Digest() != final.StateDigest {
+		return nil, fmt.Errorf("the accounts are not those of final block %d", final.Number)
+	}
+	s := stateAt(g, chain, final, table, 0)
 	s.sequence = sequence
 	return s, nil
 }

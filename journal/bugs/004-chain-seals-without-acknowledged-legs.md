@@ -10,9 +10,11 @@
   it holds, however long that takes. Legs arrive in order, so that leaves one block in doubt: the one with that leg. The
   chain seals it after 15 s, or sooner if its deadline is near (bugs 257 and 258). No rule is right for that block. A
   chain that was merely killed holds all of its legs, and breaks their promises by waiting. A chain on an older copy of
-  its disk holds some, and drops the others by sealing. Both have the same bytes, and hear the same silence. An fsync
-  before each acknowledgement would spare a power cut this case, though not an older copy. It was not built: it would
-  put six more disks in the way of every receipt.
+  its disk holds some, and drops the others by sealing. Both have the same bytes, and hear the same silence. A longer
+  wait only moves the choice, since the held legs break at their deadline, 30 settlement blocks after the seal. An fsync
+  before each acknowledgement would spare a power cut this case, though not an older copy, nor a receipt that was signed
+  after 300 ms without an acknowledgement. It was not built: it would put six more disks in the way of every receipt.
+  Nothing is lost unpaid, and no answer is wrong, whichever way the chain chooses.
 - **Cost:** A chain that starts while the sequencers are down is not ready, and answers no reads, until they are back.
   If it reaches only a minority of them, it waits for 15 s.
 - **Test:** `TestARestartedChainWaitsForSilentSequencersBeforeItSeals`,

@@ -9,18 +9,21 @@
 - **Fix:** A rebuild keeps every block that agrees with settlement, and appends the rest. It fills those with the
   transactions from its own withdrawn blocks, from intact records beyond damage in its log, and from the logs of all
   sequencers. A log record whose length is damaged is found again by its checksum. A damaged checkpoint is recomputed
-  from the log, or else rebuilt in the same way. What is left cannot be fixed by a rebuild: the transactions are on no
-  other disk, since settlement keeps only hashes. It takes a second copy of each chain, which is a new role. Rarer cases
-  also lose some. Damage to both a log record's length and its content hides the rest of that 32 MiB file; a search of
-  the file for later records was rejected, because clients choose most of its bytes, and would get thousands of tries at
-  forging one. A disk that ends before settlement's oldest block keeps only the blocks up to its checkpoint, since
-  nothing can confirm the later ones. A block with damaged legs is lost whole if settlement has pruned it.
+  from the log, or else rebuilt in the same way. If damage has wiped out headers, as a lost sector does, the chain looks
+  for the next two records in a row, within 1 MiB and 256 records. Clients choose most of those bytes, so it tries only
+  eight places, which gives a forgery one chance in a million. What is left cannot be fixed by a rebuild. Once the
+  sequencers have pruned a transaction, the chain's disk has its only copy, and all others have just its Keccak hash.
+  With that disk gone, to answer with the transaction is to invert the hash. It takes a second copy of each chain, which
+  is a new role. Rarer cases also lose some. Damage beyond the bounds of that search hides the rest of one 32 MiB file.
+  A disk that ends before settlement's oldest block keeps only the blocks up to its checkpoint, since nothing can
+  confirm the later ones. A block with damaged legs is lost whole if settlement has pruned it.
 - **Cost:** A new kind of log record, and a new transfer from the sequencers, which each read their whole log once. The
   transfer also shows a chain its refused transactions. Bugs 183, 185, 189 and 273 were gaps in this fix.
 - **Test:** `TestARebuildKeepsAndFetchesEveryTransactionThatStillExists` and
-  `TestADamagedLengthInTheLogLosesNoTransaction`, which fail without the fix,
-  `TestADamagedCheckpointIsRecomputedFromTheLog` and `TestFinalBlocksOutliveTheChainsDisk`. The tester's script now
-  passes. `TestAChainsTransactionsOutliveItsDiskAndTheSequencersLogs` shows what is left.
+  `TestADamagedLengthInTheLogLosesNoTransaction`, which fail without the fix, as does
+  `TestTheRecordsBeyondALostSectorAreSetAside`; also `TestADamagedCheckpointIsRecomputedFromTheLog` and
+  `TestFinalBlocksOutliveTheChainsDisk`. The tester's script now passes.
+  `TestAChainsTransactionsOutliveItsDiskAndTheSequencersLogs` shows what is left.
 - **Known issue:** A chain's disk is the only lasting copy of its transactions. If it is lost or badly damaged, those
   that have also left the sequencers' logs can no longer be read, nor can their Ethereum receipts. Blocks, balances and
   verdicts are not affected.

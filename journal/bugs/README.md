@@ -336,3 +336,4 @@ issues](../../README.md#known-issues) say what remains.
 | 324 | [An override that is run again lets two empty disks outvote the only intact one](324-repeated-override-discards-best-disk.md) | fixed |
 | 325 | [A follower that is cut off silences the alert for a chain that gets no promises](325-stale-follower-silences-chain-alert.md) | fixed |
 | 326 | [The runbook's Prometheus never scrapes gateways that have certificates from a public authority](326-public-certificates-never-scraped.md) | fixed |
+| 327 | [After a stolen key has slashed the bond, the runbook's key change waits five minutes for each key, and fails](327-key-change-hangs-after-slash.md) | fixed |

@@ -114,9 +114,13 @@ func TestProblems(t *testing.T) {
 		if problem != "" {
 			want = strings.Split(problem, "\n")
 		}
-		got := summarize(network, network.Nodes, time.Now(), statuses).Problems
-		if !slices.Equal(got, want) {
+		overview := summarize(network, network.Nodes, time.Now(), statuses)
+		if got := overview.Problems; !slices.Equal(got, want) {
 			t.Errorf("the problems are %q, want %q", got, want)
+		}
+		needsDeposit := strings.Contains(problem, " ether") || strings.Contains(problem, "collateral")
+		if overview.IsHealthy(false) != (problem == "") || overview.IsHealthy(true) != (problem == "" || needsDeposit) {
+			t.Errorf("%q holds up the wrong restarts", problem)
 		}
 	}
 }

@@ -31,6 +31,9 @@ type Overview struct {
 	// Verdicts is nil if no oracle or settlement member is ready.
 	Verdicts *VerdictTotals `json:"game"`
 	Nodes    []Node         `json:"nodes"`
+
+	// collateralProblems counts the Problems that only a deposit mends.
+	collateralProblems int
 }
 
 // A State says whether a node serves.
@@ -178,6 +181,17 @@ func (o *Overview) report(format string, args ...any) {
 	o.Problems = append(o.Problems, fmt.Sprintf(format, args...))
 }
 
+// reportCollateral adds a problem that only a deposit mends.
+func (o *Overview) reportCollateral(format string, args ...any) {
+	o.report(format, args...)
+	o.collateralProblems++
+}
+
+// IsHealthy reports whether the network has no problem or, with ignoreCollateral, none but those of its collateral.
+func (o *Overview) IsHealthy(ignoreCollateral bool) bool {
+	return len(o.Problems) == 0 || (ignoreCollateral && len(o.Problems) == o.collateralProblems)
+}
+
 // readSequencers accepts a leader only in the highest epoch, because a deposed leader may not know yet that it has been
 // deposed.
 func (o *Overview) readSequencers(replicas []*nodeStatus) {
@@ -228,10 +242,10 @@ func (o *Overview) checkCollateral(fullBond float64) {
 	}
 	ether := o.Verdicts.Ether
 	if ether.Debt > 0 {
-		o.report("penalties of %g ether are owed and cannot be paid", ether.Debt)
+		o.reportCollateral("penalties of %g ether are owed and cannot be paid", ether.Debt)
 	}
 	if ether.Bond < fullBond {
-		o.report("the bond has lost %s ether", formatEther(fullBond-ether.Bond))
+		o.reportCollateral("the bond has lost %s ether", formatEther(fullBond-ether.Bond))
 	}
 }
 
@@ -243,7 +257,7 @@ func (o *Overview) checkChains(lagLimit time.Duration) {
 		case c.Accepting || o.Leader == "":
 			// A missing leader has been reported once, and is not repeated for each chain.
 		case c.Exhausted:
-			o.report("%s gets no promises, for lack of collateral", c.Name)
+			o.reportCollateral("%s gets no promises, for lack of collateral", c.Name)
 		case c.DelayMs != nil && int64(*c.DelayMs) > lagLimit.Milliseconds():
 			o.report("%s lags, and gets no promises", c.Name)
 		default:

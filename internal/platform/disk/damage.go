@@ -124,6 +124,68 @@ func (s *segment) fromBadLength(in *scanBuffer, start int64) (*segment, error) {
 	return nil, nil
 }
 
+// The search of beyondBadRange runs over bytes that clients chose, where each place and number that it tries is a guess
+// at the salt. So it tries few: a forged record is accepted once in 2^31 / (maxSearchedPlaces * maxLostRecords) searches,
+// which is a million.
+const (
+	maxSearchedPlaces = 8
+	maxLostRecords    = 256
+	// maxSearchedBytes bounds both the damaged range, and the first two records after it.
+	maxSearchedBytes = 1 << 20
+)
+
+// beyondBadRange is beyondBadRecord for damage that has wiped out headers, as a lost sector does. It looks for two
+// records in a row, at the first places whose bytes could be their headers.
+func (s *segment) beyondBadRange() (*segment, error) {
+	const windowBytes = 3 * maxSearchedBytes
+	window, err := (&scanBuffer{file: s.file, fileSize: s.allocated}).at(s.end(), min(windowBytes, s.allocated-s.end()))
+	if err != nil {
+		return nil, err
+	}
+	in := &scanBuffer{file: s.file, fileSize: s.end() + int64(len(window)), offset: s.end(), bytes: window}
+	var buffer []byte
+	places := 0
+	for start := s.end(); start < min(s.end()+maxSearchedBytes, in.fileSize) && places < maxSearchedPlaces; start++ {
+		if !in.mayHoldRecords(start, 2) {
+			continue
+		}
+		places++
+		for lost := range uint64(maxLostRecords) {
+			rest := &segment{file: s.file, first: s.next() + 1 + lost, salt: s.salt, links: s.links}
+			found, err := rest.scanRecord(in, start, &buffer)
+			if found {
+				err = rest.scan()
+			}
+			if err != nil || len(rest.records) > 1 {
+				return rest, err
+			}
+		}
+	}
+	return nil, nil
+}
+
+// mayHoldRecords reports whether the lengths at start allow for that many records in a row, of at most maxSearchedBytes
+// each. The buffer must hold all that it may read.
+func (w *scanBuffer) mayHoldRecords(start int64, count int) bool {
+	header, _ := w.at(start, headerBytes)
+	if header == nil {
+		return false
+	}
+	length := int64(binary.LittleEndian.Uint32(header))
+	end := start + headerBytes + length
+	if length == 0 || length > maxSearchedBytes || end > w.fileSize {
+		return false
+	}
+	if count == 1 {
+		return true
+	}
+	padding, _ := w.at(end, min(pageEnd(end), w.fileSize)-end)
+	if !slices.ContainsFunc(padding, func(b byte) bool { return b != 0 }) {
+		end = pageEnd(end)
+	}
+	return w.mayHoldRecords(end, count-1)
+}
+
 // setAside copies to Options.SetAside, durably, the valid records that Open is about to drop. The first of segments is
 // the last that the log keeps.
 func (l *Log) setAside(segments []*segment) error {
@@ -136,10 +198,14 @@ func (l *Log) setAside(segments []*segment) error {
 			if i > 0 || part != s {
 				dropped = append(dropped, part)
 			}
-			var err error
-			if part, err = part.beyondBadRecord(); err != nil {
+			rest, err := part.beyondBadRecord()
+			if rest == nil && err == nil {
+				rest, err = part.beyondBadRange()
+			}
+			if err != nil {
 				return err
 			}
+			part = rest
 		}
 	}
 	if len(dropped) == 0 {

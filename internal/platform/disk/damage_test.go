@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
@@ -83,6 +84,40 @@ func TestRecordsThatWereSetAsideBeforeAKillAreNotCopiedAgain(t *testing.T) {
 		t.Errorf("%d records are set aside, want %d", aside.Next(), records-1)
 	}
 	must(t, errors.Join(log.Close(), aside.Close()))
+}
+
+func TestTheRecordsBeyondALostSectorAreSetAside(t *testing.T) {
+	const sectorAt = 2 * pageBytes
+	for name, sector := range map[string][]byte{"zeros": make([]byte, pageBytes), "noise": randomBytes(pageBytes)} {
+		for _, size := range []int{100, 3000, 20_000} {
+			dir, asideDir := t.TempDir(), t.TempDir()
+			log, err := Open(dir, Options{})
+			must(t, err)
+			for i := range 200 {
+				must(t, log.Append(bytes.Repeat([]byte{byte(i + 1)}, size)))
+				if i%7 == 0 {
+					must(t, log.Sync())
+				}
+			}
+			var beyond uint64
+			for _, r := range log.last().records {
+				if r.start >= sectorAt+pageBytes {
+					beyond++
+				}
+			}
+			_, err = log.last().file.WriteAt(sector, sectorAt)
+			must(t, errors.Join(err, log.Close()))
+
+			log, err = Open(dir, Options{SetAside: asideDir})
+			must(t, err)
+			aside, err := Open(asideDir, Options{})
+			must(t, err)
+			if aside.Next() != beyond {
+				t.Errorf("%s among records of %d bytes: %d are set aside, want %d", name, size, aside.Next(), beyond)
+			}
+			must(t, errors.Join(log.Close(), aside.Close()))
+		}
+	}
 }
 
 // startEachOnAPage appends records with an fsync after each, and returns the log's only file.
