@@ -62,8 +62,7 @@ func (c *initCmd) Run(context.Context) error {
 		nodes[i].HTTPS = c.HTTPS && nodes[i].Role == config.Gateway
 	}
 	tuning := config.DefaultTuning()
-	forLoadTests := c.Testing || c.Workload != ""
-	if forLoadTests {
+	if c.Testing || c.Workload != "" {
 		tuning.Limits = config.LoadTestLimits()
 	}
 	if _, err := config.Create(c.Dir, g, config.Topology{Tuning: tuning, Nodes: nodes}); err != nil {
@@ -73,14 +72,24 @@ func (c *initCmd) Run(context.Context) error {
 		config.GenesisFile)
 	fmt.Printf("Keep keys/%s.* off the nodes' hosts: it moves the collateral, and adds gateways.\n",
 		config.OperatorName)
-	if forLoadTests {
-		fmt.Printf("The limits on clients suit load tests. Before the public comes, delete [tuning.limits] from %s.\n", config.TopologyFile)
-	}
+	fmt.Print(c.adviceOnOpening())
 	if c.HTTPS {
 		fmt.Printf("Clients must trust %s, as with SSL_CERT_FILE, until keys/NAME.https.* come from a public authority.\n", config.TrustFile)
 	}
 	printInstructions(nodes)
 	return nil
+}
+
+// adviceOnOpening returns a line that says why the network is not fit for the public yet, or nothing if it is.
+func (c *initCmd) adviceOnOpening() string {
+	switch {
+	case c.Testing:
+		return "Anyone who reaches a node can inject faults, for good. Never open this network to the public.\n"
+	case c.Workload != "":
+		return "The limits on clients suit load tests. Before the public comes, delete [tuning.limits] from " +
+			config.TopologyFile + ".\n"
+	}
+	return ""
 }
 
 // notAHost reports whether host is anything but a plain host name or IP address, such as a URL or an address with a

@@ -39,6 +39,7 @@ func (s *Sequencer) status() (ready bool, extra map[string]any) {
 		"sequence":      s.book.NextSequence - 1,
 		"outstanding":   s.book.Outstanding(time.Now().UnixMilli()),
 		"chains":        chains,
+		"unheard":       s.Replica.Unheard(),
 		"signer":        *s.signer,
 		"registered":    s.settlement != nil && !s.signerInactive(),
 		"activeSigners": activeSigners,

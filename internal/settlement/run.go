@@ -66,7 +66,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	n.Leaving = func(time.Time) bool { return log.PrepareToStop() }
 	n.Status = func() (bool, map[string]any) {
 		status := store.Status()
-		status["leader"] = log.Leading()
+		status["leader"], status["unheard"] = log.Leading(), log.Unheard()
 		return store.Ready() && !store.Stale(), status
 	}
 	api := &actionAPI{store: store, forward: func(ctx context.Context, action *protocol.ForwardedAction) {
@@ -91,7 +91,7 @@ func Run(ctx context.Context, n *node.Node) error {
 		func() float64 { return max(0, float64(member.height)-float64(store.Head().Height)) },
 	)
 	offerTransfers(n, store)
-	actor := &recordComparer{Actor: readinessCheck{member, store}, log: log, writer: writer}
+	actor := &recordComparer{Actor: newVoterCheck(readinessCheck{member, store}, log, writer), log: log, writer: writer}
 	return store.RunWithNode(ctx, n, actor, writer.run)
 }
 

@@ -306,3 +306,38 @@ func TestAMemberWhoseRecordDiffersFromTheLeadersStops(t *testing.T) {
 		t.Fatalf("the member with another record ended with: %v", err)
 	}
 }
+
+// The lost history has reached a later term, and with two members restarted, every vote is needed.
+func TestADiskOfALostHistoryIsNotElectedWhenAnotherMemberRestartsToo(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	for range 4 {
+		c.agree()
+		c.stop(everyone...)
+		c.start(everyone...)
+	}
+	c.stop(everyone...)
+	lost := filepath.Join(c.data, "settlement-3")
+	c.data = filepath.Join(c.data, "again")
+	c.start(everyone...)
+	final := c.agree()
+
+	own := filepath.Join(c.data, "settlement-3")
+	c.stop("settlement-2", "settlement-3")
+	must(t, errors.Join(os.RemoveAll(own), os.Rename(lost, own)))
+	c.start("settlement-2", "settlement-3")
+	time.Sleep(4 * electionTimeout)
+	c.stop(everyone...)
+	if t.Failed() {
+		return // A member with the true record has stopped.
+	}
+
+	must(t, os.RemoveAll(own))
+	c.start(everyone...)
+	c.agree()
+	var again blockDigest
+	must(t, c.call("settlement-2", &again, "keelhaul_getVerdicts", final.SettlementBlock))
+	if again != final {
+		t.Errorf("the final block %v has become %v", final, again)
+	}
+}

@@ -70,6 +70,8 @@ var Routes = []Route{
 	{Permit{}, sequencer, sequencer},
 	{LegsAck{}, chain, sequencer},
 	{RecordHead{}, settlement, settlement},
+	{WantVoterHead{}, settlement, settlement},
+	{VoterHead{}, settlement, settlement},
 }
 
 var (
@@ -538,6 +540,13 @@ type WantLogEnd struct{ ID uint64 }
 
 // LogEnd answers WantLogEnd with the index of the last entry, committed or not.
 type LogEnd struct{ ID, Index uint64 }
+
+// WantVoterHead asks a member that has voted for the sender how its record compares with the sender's, which ends at
+// Height.
+type WantVoterHead struct{ Height uint64 }
+
+// VoterHead answers WantVoterHead with the last block that both records have. Its Hash is zero if it cannot be read.
+type VoterHead RecordHead
 
 // RecordHead gives the newest block of the leader's record, so that the other members can compare theirs.
 type RecordHead struct {

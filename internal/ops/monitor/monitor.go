@@ -55,6 +55,9 @@ type nodeStatus struct {
 	// GatewayNames comes from a sequencer.
 	GatewayNames []string
 
+	// Unheard comes from a sequencer or a settlement member.
+	Unheard []string
+
 	// Unreachable comes from a gateway.
 	Unreachable []string
 

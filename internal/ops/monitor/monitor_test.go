@@ -93,6 +93,9 @@ func TestProblems(t *testing.T) {
 		"quay could not restart, because of a change to its network.toml or genesis.json": func(s []*nodeStatus) {
 			s[quay].BadSettings = true
 		},
+		"second does not hear first, which an election may need": func(s []*nodeStatus) {
+			s[second].Unheard = []string{"first"}
+		},
 		"oracle is not ready": func(s []*nodeStatus) {
 			s[oracle].Ready = false
 			s[oracle].Digest = "suspect"

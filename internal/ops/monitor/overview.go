@@ -128,7 +128,7 @@ func summarize(network *config.Network, nodes []config.Node, now time.Time, stat
 		o.addNode(node, statuses[i])
 	}
 	o.checkTopologies(network, statuses)
-	o.checkReach(byRole[config.Gateway])
+	o.checkReach(slices.Concat(byRole[config.Sequencer], byRole[config.Settlement], byRole[config.Gateway]))
 	return o
 }
 
@@ -161,19 +161,27 @@ func (o *Overview) checkTopologies(network *config.Network, statuses []*nodeStat
 	}
 }
 
-// checkReach reports each gateway that cannot connect to nodes which are ready. Other nodes have been reported already.
-func (o *Overview) checkReach(gateways []*nodeStatus) {
-	for _, s := range gateways {
-		var names []string
-		for _, n := range o.Nodes {
-			if n.State == Ready && slices.Contains(s.Unreachable, n.Name) {
-				names = append(names, n.Name)
-			}
+// checkReach reports each node that is cut off from nodes which are ready. Other nodes have been reported already.
+func (o *Overview) checkReach(statuses []*nodeStatus) {
+	for _, s := range statuses {
+		if names := o.readyAmong(s.Unreachable); names != "" {
+			o.report("%s cannot reach the HTTP port of %s", s.Name, names)
 		}
-		if len(names) > 0 {
-			o.report("%s cannot reach the HTTP port of %s", s.Name, strings.Join(names, ", "))
+		if names := o.readyAmong(s.Unheard); names != "" && s.Ready {
+			o.report("%s does not hear %s, which an election may need", s.Name, names)
 		}
 	}
+}
+
+// readyAmong lists those of the named nodes that are ready.
+func (o *Overview) readyAmong(names []string) string {
+	var ready []string
+	for _, n := range o.Nodes {
+		if n.State == Ready && slices.Contains(names, n.Name) {
+			ready = append(ready, n.Name)
+		}
+	}
+	return strings.Join(ready, ", ")
 }
 
 // report adds a problem.

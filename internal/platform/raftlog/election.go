@@ -141,6 +141,17 @@ func (r *Replica) isLost(silence time.Duration) bool {
 	return silence >= electionsUntilLost*r.ElectionTimeout
 }
 
+// Unheard returns the peers that have long been silent. Two followers need each other only once their leader is gone.
+func (r *Replica) Unheard() []string {
+	names := []string{}
+	for i, name := range r.Members {
+		if silence := r.peers[i].silence; name != r.Self && silence >= longSilence && r.isLost(silence) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
 // onHeartbeatInterval sends the replica's status to the peers that need it. On a leader it also ticks raft, which sends
 // the heartbeats, and hands over if the leader's disk is slow.
 func (r *Replica) onHeartbeatInterval(s raft.BasicStatus) {

@@ -445,6 +445,19 @@ func TestAMajorityServesAfterItRestartsWithoutTheThird(t *testing.T) {
 	})
 }
 
+func TestFollowersThatAreCutOffFromEachOtherSaySo(t *testing.T) {
+	s := newStory(t)
+	sequencers := s.nodesOf(config.Sequencer)
+	s.disconnect(sequencers[1:2], sequencers[2:], 5000)
+	for _, want := range []string{"[] [sequencer-3] [sequencer-2]", "[] [] []"} {
+		s.runFor(4000)
+		got := fmt.Sprint(s.sequencers[0].log.Unheard(), s.sequencers[1].log.Unheard(), s.sequencers[2].log.Unheard())
+		if got != want {
+			t.Errorf("the sequencers do not hear %s, want %s", got, want)
+		}
+	}
+}
+
 // withoutRelayedStatus is a sequencerNode.filterMessage that drops each RelayedSettlementStatus.
 func withoutRelayedStatus(message any) any {
 	if _, relayed := message.(*protocol.RelayedSettlementStatus); relayed {
