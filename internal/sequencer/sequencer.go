@@ -144,6 +144,7 @@ func New(network *config.Network, name string, seed uint64, host Host, logger *s
 	}
 	s.witnesses.answeredAt = make([]time.Time, len(network.Genesis.Chains)+1)
 	s.witnesses.ofGateways = map[string]protocol.Basis{}
+	s.witnesses.ofVoters = map[string]protocol.BookTime{}
 	s.reach = gatewayReach{links: map[string]*gatewayLink{}}
 	s.reach.ofPeers = make([]reachReport, len(s.peers))
 	s.starvation.ofPeers = map[string]uint64{}
@@ -224,6 +225,10 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 		s.handleWitnessAnswer(s.network.Genesis.ChainByName(from), *m)
 	case *protocol.Testimony:
 		s.keepTestimony(m)
+	case *protocol.WantBookTime:
+		s.host.Send(from, &protocol.BookTime{Term: s.decided.Term, OpenBlocks: s.endOf(s.book).openBlocks})
+	case *protocol.BookTime:
+		s.witnesses.ofVoters[from] = *m
 	case *protocol.PullLegs:
 		s.handlePull(s.network.Genesis.ChainByName(from), m)
 	case *protocol.Decided:

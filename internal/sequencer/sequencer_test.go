@@ -84,6 +84,7 @@ func newRig(t *testing.T) *rig {
 	for _, chain := range r.chains {
 		r.Receive(r.now, chain.name, &protocol.HighestSequence{})
 	}
+	r.Receive(r.now, "follower", &protocol.BookTime{})
 	r.Receive(r.now, "settlement", &protocol.SettlementStatus{
 		AskedMs: uint64(r.now.UnixMilli()),
 		Escrow:  new(uint256.Int),

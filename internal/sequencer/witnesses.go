@@ -20,6 +20,9 @@ import (
 // To reach the same number is not enough, because a log that lacks an entry which placed requests anew gives them other
 // promises. So each witness also knows the protocol.Basis of its promises, and the log must go that far too.
 //
+// A disk from before a restore may pass all that, because its history had more promises and later terms. But that
+// history ended before the present one began. So the log must also reach the time of every voter's book.
+//
 // The check comes before the election because a leader writes to every disk at once. Raft would then rank those disks
 // above a newer one that the operator puts back, and the promises on that disk would be lost for good.
 
@@ -43,6 +46,8 @@ type witnesses struct {
 	// ofGateways has the basis that each gateway has reported since askingSince. Only an override uses them: a gateway
 	// faces the public, and must not be able to keep restarted sequencers down.
 	ofGateways map[string]protocol.Basis
+	// ofVoters has the last answer of each other sequencer since askingSince.
+	ofVoters map[string]protocol.BookTime
 
 	// logEnd is where the book would stand after the log that ends with the entry triedUpTo.
 	logEnd    bookEnd
@@ -53,9 +58,16 @@ type witnesses struct {
 type bookEnd struct {
 	next         promise.Sequence
 	overriddenIn promise.Epoch
+	openBlocks   uint64 // as in protocol.BookTime
 }
 
-func endOf(book *admission.Book) bookEnd { return bookEnd{book.NextSequence, book.OverriddenIn} }
+func (s *Sequencer) endOf(book *admission.Book) bookEnd {
+	end := bookEnd{next: book.NextSequence, overriddenIn: book.OverriddenIn}
+	for chain := range s.chains {
+		end.openBlocks += uint64(book.FirstOpen(chain))
+	}
+	return end
+}
 
 // consultWitnesses asks the witnesses while only a unanimous election can succeed, and keeps this replica from winning
 // such an election unless its log holds every promise that they know. The first leader after an override asks them
@@ -67,6 +79,7 @@ func (s *Sequencer) consultWitnesses() {
 		w.askingSince = time.Time{}
 		clear(w.answeredAt)
 		clear(w.ofGateways)
+		clear(w.ofVoters)
 		s.Replica.SetLogInDoubt(true)
 		return
 	}
@@ -79,11 +92,15 @@ func (s *Sequencer) consultWitnesses() {
 		for i := range s.chains {
 			s.host.Send(s.chains[i].name, &protocol.WantHighestSequence{})
 		}
+		for _, peer := range s.peers {
+			s.host.Send(peer, &protocol.WantBookTime{})
+		}
 	}
 	// Only the replica with the best log checks it, because the others may well lack promises. The witnesses must
 	// answer even if an override seems pending, because that override may be among the undecided entries of an old
 	// disk.
-	cleared := needsUnanimity && s.Replica.DelayedByDoubt() && !s.awaitsWitnesses() && !s.logLacksPromises()
+	hasAllVotes := needsUnanimity && s.Replica.DelayedByDoubt()
+	cleared := hasAllVotes && s.logReachesVoters() && !s.awaitsWitnesses() && !s.logLacksPromises()
 	s.Replica.SetLogInDoubt(!cleared)
 }
 
@@ -193,7 +210,7 @@ func (s *Sequencer) lostLogWentOn() bool {
 }
 
 // lacksPromises is fallsShort for a leader's book, which must have decided every promise that was ever sent.
-func (s *Sequencer) lacksPromises() bool { return s.fallsShort(endOf(s.book), false) }
+func (s *Sequencer) lacksPromises() bool { return s.fallsShort(s.endOf(s.book), false) }
 
 // logLacksPromises is fallsShort for the whole log, as the winner of an election would decide it.
 func (s *Sequencer) logLacksPromises() bool {
@@ -203,10 +220,34 @@ func (s *Sequencer) logLacksPromises() bool {
 	if s.highestKnown() < s.book.NextSequence && !lacksBasis {
 		return false
 	}
-	if w.logEnd.next == 0 || w.triedUpTo != last {
+	return s.fallsShort(s.logEnd(), lacksBasis)
+}
+
+// logReachesVoters reports whether every other sequencer has given its book's time, and the log goes on for as long. It
+// logs a warning if not. A book from before an override does not count, since its history may have been given up.
+func (s *Sequencer) logReachesVoters() bool {
+	for _, peer := range s.peers {
+		book, answered := s.witnesses.ofVoters[peer]
+		if !answered {
+			return false
+		}
+		isOverridden := book.Term>>eraShift < s.Replica.Last().Term>>eraShift
+		if !isOverridden && book.OpenBlocks > s.endOf(s.book).openBlocks && book.OpenBlocks > s.logEnd().openBlocks {
+			s.warn("not serving: another sequencer has gone on since this disk's history ended; "+
+				"keep a copy of each, and see Disaster in docs/operating.md", "sequencer", peer)
+			return false
+		}
+	}
+	return true
+}
+
+// logEnd returns where the book would stand after the whole log.
+func (s *Sequencer) logEnd() bookEnd {
+	w := &s.witnesses
+	if last := s.Replica.Last(); w.logEnd.next == 0 || w.triedUpTo != last {
 		w.logEnd, w.triedUpTo = s.tryUndecided(), last
 	}
-	return s.fallsShort(w.logEnd, lacksBasis)
+	return w.logEnd
 }
 
 // fallsShort reports whether a witness knows of a promise beyond a book's end, or of one whose basis is lost, and logs
@@ -236,7 +277,7 @@ func (s *Sequencer) tryUndecided() bookEnd {
 		trial.Apply(at, data)
 	}
 	trial.decideThrough(math.MaxUint64)
-	return endOf(trial.book)
+	return s.endOf(trial.book)
 }
 
 // A trialHost is the Host of a sequencer that only decides entries.

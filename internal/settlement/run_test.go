@@ -307,7 +307,7 @@ func TestAMemberWhoseRecordDiffersFromTheLeadersStops(t *testing.T) {
 	}
 }
 
-// The lost history has reached a later term, and with two members restarted, every vote is needed.
+// The lost history has reached a later term, and with the members restarted, every vote is needed.
 func TestADiskOfALostHistoryIsNotElectedWhenAnotherMemberRestartsToo(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
@@ -323,9 +323,9 @@ func TestADiskOfALostHistoryIsNotElectedWhenAnotherMemberRestartsToo(t *testing.
 	final := c.agree()
 
 	own := filepath.Join(c.data, "settlement-3")
-	c.stop("settlement-2", "settlement-3")
+	c.stop(everyone...)
 	must(t, errors.Join(os.RemoveAll(own), os.Rename(lost, own)))
-	c.start("settlement-2", "settlement-3")
+	c.start(everyone...)
 	time.Sleep(4 * electionTimeout)
 	c.stop(everyone...)
 	if t.Failed() {

@@ -7,8 +7,10 @@
 - **Cause:** With two members suspect, the fix of bug 247 did not apply, and the best log won. The lost history had
   reached a later term.
 - **Fix:** A member wins a unanimous election only once each voter has shown the last block that both records have, and
-  none differs. Otherwise nobody leads until the operator takes one record away. Sequencers have their witnesses for
-  this.
-- **Cost:** Two new messages, and two round trips in such an election. It now also waits if the lost history's log is
-  the worse one.
-- **Test:** `TestADiskOfALostHistoryIsNotElectedWhenAnotherMemberRestartsToo`, which fails without the fix.
+  none differs. Otherwise nobody leads until the operator takes one record away. A sequencer's disk of a lost history
+  passed the witnesses if it had more promises. Now a sequencer wins such an election only if its log reaches the time
+  of every voter's book, measured in the chains' blocks.
+- **Cost:** Four new messages, and two round trips in such an election. Settlement now also waits if the lost history's
+  log is the worse one.
+- **Test:** `TestADiskOfALostHistoryIsNotElectedWhenAnotherMemberRestartsToo` and
+  `TestADiskOfALostHistoryIsNotElectedWhenAllSequencersRestart`, which fail without the fix.

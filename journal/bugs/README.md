@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 330 bugs, 287 are fixed, 33 are partly fixed and 10 are open. The README's [known
+Of 331 bugs, 288 are fixed, 33 are partly fixed and 10 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -340,3 +340,4 @@ issues](../../README.md#known-issues) say what remains.
 | 331 | [A member's disk of a lost history is elected if another member restarts too, and overwrites final blocks](331-lost-history-wins-after-a-restart.md) | fixed |
 | 332 | [`status` is green although the two followers cannot reach each other](332-status-misses-cut-between-followers.md) | fixed |
 | 333 | [A `--testing` network that is opened to the public as the runbook says can be stopped by anyone](333-opened-test-network-keeps-fault-switch.md) | fixed |
+| 334 | [`replay --archive` of a directory without an archive prints "0 broken, 0 paid", and exits 0](334-replay-of-wrong-archive-prints-zeros.md) | fixed |

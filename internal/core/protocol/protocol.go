@@ -72,6 +72,8 @@ var Routes = []Route{
 	{RecordHead{}, settlement, settlement},
 	{WantVoterHead{}, settlement, settlement},
 	{VoterHead{}, settlement, settlement},
+	{WantBookTime{}, sequencer, sequencer},
+	{BookTime{}, sequencer, sequencer},
 }
 
 var (
@@ -160,6 +162,13 @@ type WantPermit struct{ Term, Index uint64 }
 // Permit answers a WantPermit, and repeats its Term and Index. Earlier is at least the highest index that the sequencer
 // has permitted before, in any term. Decided is the index of the last entry that its book has decided.
 type Permit struct{ Term, Index, Earlier, Decided uint64 }
+
+// WantBookTime asks another sequencer for its BookTime, before a unanimous election.
+type WantBookTime struct{}
+
+// BookTime says how recent a book is. Term is that of its last entry. OpenBlocks is the sum of the chains' first open
+// blocks, which follows the chains' clocks, and never goes back along a log.
+type BookTime struct{ Term, OpenBlocks uint64 }
 
 // The following messages pass between gateways and sequencers.
 

@@ -79,6 +79,12 @@ func TestAReplayFailsOnARecordWhoseEndHasBeenWipedOut(t *testing.T) {
 	})
 }
 
+func TestAReplayFailsOnADirectoryWithoutAnArchive(t *testing.T) {
+	if _, _, err := (Replay{rulestest.SmallGenesis(), nil, t.TempDir(), math.MaxUint64}).Run(t.Context()); err == nil {
+		t.Error("the replay is said to be complete")
+	}
+}
+
 func TestAnArchiveIsNotUpToDateWithARecordThatEndsBeforeIt(t *testing.T) {
 	g, old, current, archive := bulkyGame(t), t.TempDir(), t.TempDir(), t.TempDir()
 	fill(t, g, old, 1, 10)

@@ -91,6 +91,9 @@ func (r Replay) fromArchive(ctx context.Context, records *memberRecords) (*rules
 	if err != nil {
 		return nil, err
 	}
+	if len(files) == 0 {
+		return nil, fmt.Errorf("%s has no archive files; name the directory that keelhaul archive wrote", r.Archive)
+	}
 	dir, err := os.MkdirTemp("", "keelhaul-replay-")
 	if err != nil {
 		return nil, err

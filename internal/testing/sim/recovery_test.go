@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -58,6 +59,13 @@ func (s story) restartFrom(restore ...func()) {
 	}
 	for i := range restore {
 		s.sequencers[i].revive()
+	}
+}
+
+func (s story) restartGateways() {
+	for _, gateway := range s.nodesOf(config.Gateway) {
+		gateway.kill(true)
+		gateway.revive()
 	}
 }
 
@@ -834,6 +842,39 @@ func TestADiskOfALostHistoryIsNotElectedOverATrustedMajority(t *testing.T) {
 	}
 }
 
+// The lost history had a promise and later terms, of which no witness knows. All sequencers restart.
+func TestADiskOfALostHistoryIsNotElectedWhenAllSequencersRestart(t *testing.T) {
+	s := newStory(t)
+	s.scenario = disaster // A replica may stop itself, and then gets an empty disk.
+	backup := s.backUp()
+	for range 4 {
+		s.restartFrom(s.backUp()...)
+		s.runFor(2000)
+	}
+	witnesses := slices.Concat(s.nodesOf(config.Settlement), s.nodesOf(config.ChainRole))
+	s.disconnect(s.nodesOf(config.Sequencer), witnesses, 300)
+	s.do("send alice chains=(ferrow)")
+	s.runFor(200)
+	if s.sequencers[0].core.Book().NextSequence < 2 {
+		t.Fatal("the lost history has no promise")
+	}
+	s.restartGateways()
+	restoreLost := s.backUp()[0]
+	s.restartFrom(backup...)
+	s.judge.forgetLog()
+	s.runFor(3000)
+	s.expect("request bob chains=(quay)", "promise 1,")
+	s.restartFrom(restoreLost, func() {}, func() {})
+	s.runFor(3000)
+	if leader := s.leader(config.Sequencer); leader != nil {
+		t.Fatalf("%s leads", leader.Name)
+	}
+	s.restartFrom(s.sequencers[0].diskCopies[0])
+	s.runFor(3000)
+	s.expect("request bob", "promise 1,")
+	s.expect("request carol chains=(quay)", "promise 2,")
+}
+
 // overrideFromDeposedLeader loses a promise, and goes on from a deposed leader whose log ends with another attempt
 // at the same number. It returns an error if the record then holds a promise that conflicts with the lost one.
 func overrideFromDeposedLeader(t *testing.T, afterThePromise, override func(story)) error {
@@ -904,10 +945,7 @@ func TestAnOverrideWithNoTraceOfTheLostLogRecordsNoPromiseThatWasNeverSigned(t *
 	knownbug.Expect(t, 262, func() error {
 		return overrideFromDeposedLeader(t, func(s story) {
 			s.do("kill ferrow")
-			for _, gateway := range s.nodesOf(config.Gateway) {
-				gateway.kill(true)
-				gateway.revive()
-			}
+			s.restartGateways()
 			s.restartFrom(func() {})
 		}, overrideOnce)
 	})
