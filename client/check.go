@@ -108,10 +108,13 @@ func (n *Network) checkTerms(r *promise.Receipt, request Request, verify func(*p
 		return fmt.Errorf("%w: its beneficiary is not the first transaction's sender", promise.ErrInvalidReceipt)
 	}
 	due := n.Penalty(txs)
-	isBelowMinimum := request.MinPenalty != nil && due.Cmp(request.MinPenalty) < 0
-	if due.Cmp(p.Penalty.ToBig()) != 0 || isBelowMinimum {
+	if due.Cmp(p.Penalty.ToBig()) != 0 {
 		return fmt.Errorf("%w: its penalty is %s wei, of %s that are due",
 			promise.ErrInvalidReceipt, p.Penalty.Dec(), due)
+	}
+	if request.MinPenalty != nil && due.Cmp(request.MinPenalty) < 0 {
+		return fmt.Errorf("%w: its penalty of %s wei is below minPenalty; the request is promised all the same, so "+
+			"do not repeat the payment; ask without minPenalty", promise.ErrInvalidReceipt, due)
 	}
 	return nil
 }

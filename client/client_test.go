@@ -157,6 +157,14 @@ func TestASignedReceiptMustAnswerTheRequest(t *testing.T) {
 	}
 }
 
+func TestARepeatWithAHigherMinPenaltyIsToldOfItsPromise(t *testing.T) {
+	c := clientOf(gateway(t, "keelhaul_promise", receipt(func(*promise.Promise) {})))
+	_, err := c.Promise(t.Context(), txs, Options{MinPenalty: network.MaxPenalty})
+	if !errors.Is(err, ErrOutcomeUnknown) || !strings.Contains(err.Error(), "promised all the same") {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestTheVectors(t *testing.T) {
 	type vector struct {
 		Why     string

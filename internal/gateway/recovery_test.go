@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
@@ -180,6 +181,22 @@ func TestAClientThatHasStayedIsServedBehindItsBacklog(t *testing.T) {
 	}
 	if now := time.Now(); stalls.earliestArrival(now, server.InputAge).Before(now) {
 		t.Error("a request that was sent after an answer counts as old")
+	}
+}
+
+func TestAnHTTPConnectionEndsAfterARequestThatWaitedThroughAStall(t *testing.T) {
+	for _, hasStalled := range []bool{false, true} {
+		var stalls stallWatch
+		if hasStalled {
+			stalls.tick(time.Now().Add(-maxQueueWait))
+		}
+		server := httptest.NewServer(stalls.closingAfterOldRequests(http.NotFoundHandler()))
+		response := must(http.Post(server.URL, "application/json", nil))
+		response.Body.Close()
+		server.Close()
+		if response.Close != hasStalled {
+			t.Errorf("the gateway has stalled: %t; it ends the connection: %t", hasStalled, response.Close)
+		}
 	}
 }
 

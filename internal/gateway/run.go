@@ -18,7 +18,7 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	if err != nil {
 		return err
 	}
-	n.Mux.Handle("/{$}", root)
+	n.Mux.Handle("/{$}", g.stalls.closingAfterOldRequests(root))
 	for i, chain := range n.Net.Genesis.Chains {
 		server := ethrpc.Server(n.Net, i, g)
 		server.Ordered["eth_sendBundle"] = g.bundleMethod
@@ -27,8 +27,9 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 		for name, method := range server.Ordered {
 			server.Ordered[name] = g.countRefusals(method)
 		}
-		n.Mux.Handle("/chain/"+chain.Name, server)
-		n.Mux.Handle("/chain/"+chain.Name+"/{$}", server)
+		handler := g.stalls.closingAfterOldRequests(server)
+		n.Mux.Handle("/chain/"+chain.Name, handler)
+		n.Mux.Handle("/chain/"+chain.Name+"/{$}", handler)
 	}
 	ports := startProbing(ctx, n)
 	n.Status = func() (bool, map[string]any) {

@@ -1,8 +1,11 @@
 package gateway
 
 import (
+	"net/http"
 	"sync"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 )
 
 const (
@@ -50,6 +53,18 @@ func (w *stallWatch) earliestArrival(now time.Time, inputAge func() (time.Durati
 		}
 	}
 	return now
+}
+
+// closingAfterOldRequests ends an HTTP connection once a request that may have waited through a stall is answered. More
+// requests may be queued behind that one in a proxy, and HTTP has no ping that would show where those end.
+func (w *stallWatch) closingAfterOldRequests(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(response http.ResponseWriter, r *http.Request) {
+		now := time.Now()
+		if r.Method == http.MethodPost && w.earliestArrival(now, ratelimit.Of(r.Context()).InputAge).Before(now) {
+			response.Header().Set("Connection", "close")
+		}
+		next.ServeHTTP(response, r)
+	})
 }
 
 // isTickOverdue reports whether a stall has just ended, and no tick has followed yet.

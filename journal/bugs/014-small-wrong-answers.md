@@ -1,6 +1,6 @@
 # 14. Small wrong answers
 
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** reading the journal and the documents
 - **How it showed:** (a) `penalty_too_low` advised a higher fee even above `maxPenalty`. (b) The dashboard said "No
   promise" for a bundle leg's hash. (c) In overload, invalid JSON got `overloaded`. (d) WebSocket text was not checked
@@ -12,16 +12,12 @@
 - **Fix:** (a) The refusal names the largest penalty. (b) The page says that it has no receipt to show, and that there
   may be a promise all the same. (c) Every message is validated. (d) Such a message closes the socket with status 1007.
   (e) Package disk counts what it writes. (f) It is logged, at most once in 10 s. (g) A panic on the event loop first
-  writes the queue. A first fix made logging wait, which was bug 219; see there for what other panics can still lose. Go
-  has no hook for those. Holding the crash open with a full pipe as `debug.SetCrashOutput` was tried: no other goroutine
-  runs by then, so the process only hangs. A line thus survives only if it has left the process before its caller goes
-  on, and a write to a stalled file cannot do that without waiting. A second process for each node could take the lines,
-  but systemd and Docker end it with the node.
+  writes the queue. A first fix made logging wait, which was bug 219. Go has no hook for a panic on another goroutine,
+  and holding the crash open with a full pipe only hung the process. So the lines that are not written yet are the label
+  of a waiting goroutine, which the runtime prints in its crash report.
 - **Cost:** A refusal in overload validates the whole call again, as it did before journal/overload.md's "Cheaper
-  refusals"; that was not measured.
+  refusals"; that was not measured. A crash report lists all goroutines, and each logged line starts a short goroutine.
 - **Test:** `TestARefusalSaysWhatCanBeChanged`, `TestInvalidJSONIsMalformedEvenInOverload`, `FuzzSocket`,
-  `TestAnUnreadableBatchIsLoggedOnce`, `TestQueuedLinesAreWrittenBeforeAPanicLeavesTheEventLoop` and
-  `TestWrittenBytesCountsWhatWasWritten`, which fail without the fix. `TestDashboardInABrowser` checks the new words.
-  `TestQueuedLinesOutliveAPanicOnAnyGoroutine` is expected to fail.
-- **Known issue:** If a node panics outside its event loop and its main goroutine, the log lines that are queued at that
-  instant are lost. The panic's own text is not.
+  `TestAnUnreadableBatchIsLoggedOnce`, `TestQueuedLinesAreWrittenBeforeAPanicLeavesTheEventLoop`,
+  `TestQueuedLinesOutliveAPanicOnAnyGoroutine` and `TestWrittenBytesCountsWhatWasWritten`, which fail without the fix.
+  `TestDashboardInABrowser` checks the new words.

@@ -7,7 +7,6 @@
 - **Cause:** The fix of bug 14 made every caller wait, so that its line was written before it could panic.
 - **Fix:** No caller waits. A panic on the event loop writes the queue before it ends the process, as one on the main
   goroutine already did.
-- **Cost:** A panic on any other goroutine loses the lines that are queued at that instant. The panic's own text is
-  never lost.
+- **Cost:** A panic on any other goroutine writes no queued line. The crash report shows them instead (bug 14).
 - **Test:** `TestASlowFileDelaysNoCaller`, which fails without the fix, and
   `TestQueuedLinesAreWrittenBeforeAPanicLeavesTheEventLoop`.

@@ -6,7 +6,8 @@
   or be answered, that much later than its limits of 3 s and 5 s allow.
 - **Cause:** The Forwarder expired requests only from the front of its queues, though they are not in the order of their
   ages.
-- **Fix:** Every 100 ms, all requests that wait to be sent, or sent again, are searched. One that is in a frame in
-  flight still ends with those before it in the frame, or when the frame is sent again.
+- **Fix:** Every 100 ms, all requests are searched. One that expires in the middle of a frame in flight gets its answer
+  then, and only keeps its place among the frame's outcomes.
 - **Cost:** Ten passes a second over the requests that wait.
-- **Test:** `TestAnOldRequestExpiresBehindANewOne`, which fails without the fix.
+- **Test:** `TestAnOldRequestExpiresBehindANewOne` and `TestAnOldRequestExpiresBehindANewOneInItsFrame`, which fail
+  without the fix.

@@ -5,8 +5,10 @@
 - **How it showed:** A job cancelled 200 calls at once. A quarter of the other payments then took 2 s, or ended in
   `outcome_unknown`.
 - **Cause:** The fix of bug 291 added up the waits of attempts that ran at the same time.
-- **Fix:** Time that several attempts have waited counts once.
-- **Cost:** A lock at the end of each attempt. A call that is cancelled after 250 ms in which no other was answered
-  still moves the client on.
-- **Test:** `TestCallersThatGiveUpTogetherCountTheirWaitOnce`, which fails without the fix. The tester's script now
+- **Fix:** Time that several attempts have waited counts once. And callers that give up send the client to a gateway
+  that has failed it only after 2 s without any answer, the same silence for which it had left that gateway.
+- **Cost:** A lock at the end of each attempt. Callers with short timeouts need 2 s in all to return to a gateway that
+  has recovered.
+- **Test:** `TestCallersThatGiveUpTogetherCountTheirWaitOnce` and
+  `TestACallerThatGivesUpDoesNotSendThePoolBackToAFailingEndpoint`, which fail without the fix. The tester's script now
   passes.

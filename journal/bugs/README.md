@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 331 bugs, 288 are fixed, 33 are partly fixed and 10 are open. The README's [known
+Of 334 bugs, 290 are fixed, 33 are partly fixed and 11 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -23,7 +23,7 @@ issues](../../README.md#known-issues) say what remains.
 | 11 | [The TypeScript client's two ways of sending do not share nonces](011-typescript-nonces-not-shared.md) | fixed |
 | 12 | [Ethereum reads that are wrong or fail](012-ethereum-reads.md) | partly fixed |
 | 13 | [A wallet waits for ever after its promise broke](013-wallet-waits-after-broken-promise.md) | partly fixed |
-| 14 | [Small wrong answers](014-small-wrong-answers.md) | partly fixed |
+| 14 | [Small wrong answers](014-small-wrong-answers.md) | fixed |
 | 15 | [Losing the leader while a follower is behind breaks promises, and can take over 3 s](015-leader-lost-while-follower-behind.md) | partly fixed |
 | 16 | [Losing the leader just after a disk stall breaks promises](016-leader-lost-just-after-a-stall.md) | fixed |
 | 17 | [Receipts that clients hold break when all sequencers vanish](017-held-receipts-break-when-all-die.md) | partly fixed |
@@ -286,7 +286,7 @@ issues](../../README.md#known-issues) say what remains.
 | 274 | [One flipped bit in a block's length still makes `replay` and `archive` stop early without an error](274-one-bit-still-shortens-replay.md) | fixed |
 | 275 | [`keelhaul archive` says "up to date" although an older file of the archive is cut short or missing](275-archive-misses-damaged-files.md) | fixed |
 | 276 | [`keelhaul up` kills a gateway that is still answering its last calls](276-up-kills-draining-gateway.md) | fixed |
-| 277 | [Over its rate limit, ethers says `rate_limited` of a payment that is made](277-ethers-rate-limited-but-paid.md) | fixed |
+| 277 | [Over its rate limit, ethers says `rate_limited` of a payment that is made](277-ethers-rate-limited-but-paid.md) | partly fixed |
 | 278 | [After its clock is set back, a gateway that had restarted eight times has its node tokens refused](278-gateway-locked-out-after-clock-correction.md) | fixed |
 | 279 | [A chain that restarts near a deadline seals at once, without asking the sequencers for its legs](279-late-start-seals-before-asking.md) | fixed |
 | 280 | [Restarted sequencers wait for a long dead chain, if they had restarted once soon after it died](280-restart-waits-for-long-dead-chain.md) | fixed |
@@ -337,6 +337,9 @@ issues](../../README.md#known-issues) say what remains.
 | 325 | [A follower that is cut off silences the alert for a chain that gets no promises](325-stale-follower-silences-chain-alert.md) | fixed |
 | 326 | [The runbook's Prometheus never scrapes gateways that have certificates from a public authority](326-public-certificates-never-scraped.md) | fixed |
 | 327 | [After a stolen key has slashed the bond, the runbook's key change waits five minutes for each key, and fails](327-key-change-hangs-after-slash.md) | fixed |
+| 328 | [The TypeScript SDK drops the API key in a transport's header](328-sdk-drops-transport-headers.md) | fixed |
+| 329 | [A repeat with a higher `minPenalty` gets an error that explains nothing](329-repeat-with-higher-min-penalty.md) | fixed |
+| 330 | [If a chain fails at the wrong instant, ethers' `wait()` ends the whole process](330-ethers-wait-unhandled-rejection.md) | open |
 | 331 | [A member's disk of a lost history is elected if another member restarts too, and overwrites final blocks](331-lost-history-wins-after-a-restart.md) | fixed |
 | 332 | [`status` is green although the two followers cannot reach each other](332-status-misses-cut-between-followers.md) | fixed |
 | 333 | [A `--testing` network that is opened to the public as the runbook says can be stopped by anyone](333-opened-test-network-keeps-fault-switch.md) | fixed |

@@ -20,7 +20,7 @@ export type KeelhaulConfig = {
   /**
    * The gateways to call. A URL has the form `http://host:port`, and may end in `?key=API_KEY`.
    *
-   * @default the gateway of the client's transport
+   * @default the gateway of the client's transport, with the headers in its `fetchOptions`
    */
   gateways?: readonly string[]
   /**
@@ -101,7 +101,9 @@ export type KeelhaulActions = {
  */
 export function keelhaulActions(config: KeelhaulConfig = {}) {
   return (client: Pick<Client, 'account' | 'transport'>): { keelhaul: KeelhaulActions } => {
-    const pool = new EndpointPool(config.gateways ?? [gatewayOf(client.transport.url)])
+    const pool = config.gateways
+      ? new EndpointPool(config.gateways)
+      : new EndpointPool([gatewayOf(client.transport.url)], new Headers(client.transport.fetchOptions?.headers))
     const record = new SettlementRecord(config.settlement ? new EndpointPool(config.settlement) : pool)
     const turns = new Turns(maxBatches)
     const gateways = new Gateways(pool, record, turns)

@@ -83,7 +83,11 @@ export class EndpointPool {
   /** The given URLs, followed by those of the gateways that the network lists. */
   private urls: readonly string[]
 
-  constructor(private readonly given: readonly string[]) {
+  /** `headers` go with every call to the given URLs. */
+  constructor(
+    private readonly given: readonly string[],
+    private readonly headers = new Headers(),
+  ) {
     if (given.length === 0) throw new TypeError('name at least one node')
     if (!given.every((url) => URL.canParse(url))) throw new TypeError('a URL has the form http://host:port')
     this.urls = given
@@ -104,6 +108,15 @@ export class EndpointPool {
     this.urls = [...this.given, ...others.map(String)]
   }
 
+  /** Of the headers, a listed gateway gets only an API key. */
+  private headersFor(url: string): Headers {
+    const headers = new Headers(this.given.includes(url) ? this.headers : {})
+    const authorization = this.headers.get('Authorization')
+    if (authorization?.startsWith('Bearer ')) headers.set('Authorization', authorization)
+    headers.set('Content-Type', 'application/json')
+    return headers
+  }
+
   async call<T>(method: Method, accept: Accept<T>, ...params: unknown[]): Promise<T> {
     const call = new RpcCall(params, accept)
     await this.batch(method, [call])
@@ -111,14 +124,29 @@ export class EndpointPool {
     return call.outcome.result
   }
 
-  /** Tries one node after another, for up to ten seconds, until each call has a result or a conclusive error. */
-  async batch<T>(method: Method, calls: RpcCall<T>[]) {
-    const first = this.preferred
+  /**
+   * Tries one node after another, for up to ten seconds, until each call has a result or a conclusive error. Once a
+   * call can only wait for a chain to recover, the further attempts are given to `waitForChain`.
+   */
+  async batch<T>(method: Method, calls: RpcCall<T>[], waitForChain = (attempts: () => Promise<void>) => attempts()) {
     const end = Date.now() + (method.brief ? attemptTimeoutMs : callTimeoutMs)
+    let pending = await this.attempt(method, calls, end, waitsForChain)
+    if (pending.some(waitsForChain) && Date.now() < end)
+      await waitForChain(async () => {
+        pending = await this.attempt(method, pending, end)
+      })
+    for (const call of pending) giveUp(method, call)
+  }
+
+  /** Makes attempts until `end`, or until `until` holds for a call. It returns the calls that are not settled. */
+  private async attempt<T>(method: Method, calls: RpcCall<T>[], end: number, until?: typeof waitsForChain) {
+    const first = this.preferred
     let pending = calls
     for (let attempt = 0; pending.length > 0 && Date.now() < end; attempt++) {
+      if (until && pending.some(until)) break
       const node = (first + attempt) % this.urls.length
-      await send(this.urls[node] as string, method, pending, attempt > 0)
+      const url = this.urls[node] as string
+      await send(url, this.headersFor(url), method, pending, attempt > 0)
       const nodeWorks = pending.some(isAnswered)
       pending = this.dropHopeless(method, toSendAgain(method, pending))
       if (pending.length === 0) {
@@ -130,7 +158,7 @@ export class EndpointPool {
       if (method.brief) break
       await sleep(roundBackoffMs)
     }
-    for (const call of pending) giveUp(method, call)
+    return pending
   }
 
   /** Ends the calls for which every node is ruled out, and returns the others. */
@@ -152,6 +180,11 @@ function isRefusal(error: Error): boolean {
 /** Reports whether a call's latest attempt got a result or a refusal, which shows that the node works. */
 function isAnswered<T>({ outcome, isTurnedAway }: RpcCall<T>): boolean {
   return !outcome.error || (isRefusal(outcome.error) && !isTurnedAway)
+}
+
+/** Reports whether a call that may have run is now refused because of its chain, which settles nothing. */
+function waitsForChain<T>({ outcome, mayHaveRun }: RpcCall<T>): boolean {
+  return mayHaveRun && isReason(outcome.error, 'chain_lagging', 'sender_recovering')
 }
 
 /** Sets the error of a call that got no conclusive answer. */
@@ -184,7 +217,7 @@ function toSendAgain<T>(method: Method, calls: RpcCall<T>[]): RpcCall<T>[] {
 }
 
 /** Sends the calls to one node as one JSON-RPC batch, and sets the outcome of each call. */
-async function send<T>(node: string, method: Method, calls: RpcCall<T>[], isRetry: boolean) {
+async function send<T>(node: string, headers: Headers, method: Method, calls: RpcCall<T>[], isRetry: boolean) {
   const url = new URL(node)
   if (method.path) url.pathname = `${url.pathname.replace(/\/$/, '')}/${method.path}`
   const body = calls.map(
@@ -194,7 +227,7 @@ async function send<T>(node: string, method: Method, calls: RpcCall<T>[], isRetr
   let isWholeRefusal: boolean
   for (const call of calls) call.isTurnedAway = false
   try {
-    const answered = JSON.parse(await post(url, `[${body}]`, isRetry))
+    const answered = JSON.parse(await post(url, headers, `[${body}]`, isRetry))
     // A node that refuses a whole batch sends a single error object.
     isWholeRefusal = !Array.isArray(answered)
     answers = isWholeRefusal ? calls.map((_, id) => ({ id, error: answered.error })) : answered
@@ -223,7 +256,7 @@ async function send<T>(node: string, method: Method, calls: RpcCall<T>[], isRetr
  * link as well, so that a large call leaves a dead node as soon as a small one does. That allowance can be minutes, so
  * it lasts only while the node answers probes.
  */
-async function post(url: URL, body: string, isRetry: boolean): Promise<string> {
+async function post(url: URL, headers: Headers, body: string, isRetry: boolean): Promise<string> {
   const attempt = new AbortController()
   const abortIn = (ms: number) => setTimeout(() => attempt.abort(new Error('the node is silent')), ms)
   const allowanceMs = isRetry ? body.length / slowUploadBytesPerMs : 0
@@ -231,7 +264,6 @@ async function post(url: URL, body: string, isRetry: boolean): Promise<string> {
   if (allowanceMs > probeTimeoutMs) void probe(url, upload.signal, abortIn)
   let silence = abortIn(attemptTimeoutMs + allowanceMs)
   try {
-    const headers = { 'Content-Type': 'application/json' }
     const response = await fetch(url, { method: 'POST', headers, body, signal: attempt.signal })
     if (!response.body) return await response.text()
     const reader = response.body.getReader()

@@ -71,9 +71,11 @@ export class Gateways {
       })
     }
     const sentMs = Date.now()
-    const send = () => this.pool.batch({ name: 'keelhaul_promise', writes: true, mayRunLate: true }, calls)
-    // No refusal of a halted chain settles a request that may have run, so each resend lasts for all of its time.
-    await (calls.some((call) => call.mayHaveRun) ? this.inLookupTurn(send) : send())
+    const method = { name: 'keelhaul_promise', writes: true, mayRunLate: true }
+    // No refusal of a halted chain settles a request that may have run, so such a call lasts for all of its time.
+    await (calls.some((call) => call.mayHaveRun)
+      ? this.inLookupTurn(() => this.pool.batch(method, calls))
+      : this.pool.batch(method, calls, (attempts) => this.inLookupTurn(attempts)))
     const needsLookup = (call: RpcCall<Receipt>) =>
       isReason(call.outcome.error, 'nonce_too_low') && (call.mayHaveRun || !areNew)
     const explainErrors = async () => {

@@ -194,8 +194,12 @@ async function checkTerms(network: Network, receipt: Receipt, request: Request):
   if (!isAddressEqual(sender, promise.beneficiary))
     throw new InvalidReceiptError('request', "its beneficiary is not the first transaction's sender", receipt)
   const due = min(fees * network.penaltyMultiple, network.maxPenalty)
-  if (promise.penalty !== due || due < (request.minPenalty ?? 0n))
+  if (promise.penalty !== due)
     throw new InvalidReceiptError('penalty', `its penalty is ${promise.penalty} wei, of ${due} that are due`, receipt)
+  if (due < (request.minPenalty ?? 0n)) {
+    const advice = 'the request is promised all the same, so do not repeat the payment; ask without minPenalty'
+    throw new InvalidReceiptError('penalty', `its penalty of ${due} wei is below minPenalty; ${advice}`, receipt)
+  }
   return sealMs
 }
 

@@ -18,6 +18,7 @@ import { describe, type TestContext, test } from 'node:test'
 import { concat, createClient, type Hex, http, keccak256, toHex, zeroAddress, zeroHash } from 'viem'
 import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
 import { EndpointPool } from '../src/endpoint-pool.js'
+import { toJson } from '../src/receipt.js'
 import { type Methods, scripted, serve, serveMethods, sign } from './support.js'
 
 const vectors = JSON.parse(readFileSync(new URL('../../../promise/testdata/receipts.json', import.meta.url), 'utf8'))
@@ -245,6 +246,43 @@ test('resends for a halted chain leave turns for other calls', async (t) => {
   await keelhaul.getReceipt({ requestId: zeroHash }) // If this waits for a resend to end, that resend fails.
   answer = 'malformed'
   await resends
+})
+
+test('first attempts for a halted chain leave turns for other calls', async (t) => {
+  let answer: Reason = 'chain_lagging'
+  const seen = new Set<Hex>()
+  const promise = ({ salt }: { salt: Hex }) => (seen.has(salt) ? answer : seen.add(salt) && 'outcome_unknown')
+  const keelhaul = await clientOf(t, { keelhaul_promise: promise, keelhaul_getReceipt: () => null })
+  const pay = (salt: Hex) => assert.rejects(keelhaul.promise({ txs, salt }), { reason: 'malformed' })
+  const payments = Promise.all(Array.from({ length: 64 }, (_, i) => pay(toHex(i, { size: 32 }))))
+  await keelhaul.getReceipt({ requestId: zeroHash }) // If this waits for a payment to end, that payment fails.
+  answer = 'malformed'
+  await payments
+})
+
+test('a repeat with a higher minPenalty is told of its promise', async () => {
+  const request = { txs, minPenalty: network.maxPenalty }
+  await assert.rejects(checkReceipt(network, parseReceipt(good), request), /promised all the same/)
+})
+
+test("calls carry the headers of the client's transport, and a listed gateway gets only the API key", async (t) => {
+  const seen: unknown[][] = []
+  const serveNetwork = (result: unknown) =>
+    serve(t, ({ headers }, response) => {
+      seen.push([headers.authorization, headers['x-proxy']])
+      response.end(`[{"id":0,"result":${toJson(result)}}]`)
+    })
+  const listed = await serveNetwork([])
+  const given = await serveNetwork({ ...network, gateways: [listed] })
+  const fetchOptions = { headers: { Authorization: 'Bearer key', 'X-Proxy': 'secret' } }
+  const { keelhaul } = createClient({ transport: http(given, { fetchOptions }) }).extend(keelhaulActions())
+  await keelhaul.getNetwork()
+  await keelhaul.getSlots() // Only the listed gateway answers with slots.
+  assert.deepEqual(seen, [
+    ['Bearer key', 'secret'],
+    ['Bearer key', 'secret'],
+    ['Bearer key', undefined],
+  ])
 })
 
 describe('unknown outcomes', { concurrency: true }, () => {

@@ -23,7 +23,9 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -347,8 +349,8 @@ func TestBothFormsOfPendingCountPromisedTransactions(t *testing.T) {
 	}
 }
 
-func TestTheRateLimitRefusesASendBeforeTheReadsThatGoWithIt(t *testing.T) {
-	r := newReadRig(t)
+// serveWithRate serves the endpoint at a gateway that allows one call a second, and returns the URL.
+func (r *readRig) serveWithRate(t *testing.T) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -357,8 +359,40 @@ func TestTheRateLimitRefusesASendBeforeTheReadsThatGoWithIt(t *testing.T) {
 	limits.AddressRate = 1
 	server := &http.Server{Handler: Server(r.network, 0, r)}
 	go ratelimit.NewPortGuard(limits, nil).Serve(server, listener, nil)
-	defer server.Close()
-	url := "http://" + listener.Addr().String()
+	t.Cleanup(func() { server.Close() })
+	return "http://" + listener.Addr().String()
+}
+
+func TestALargeBatchLeavesRoomForTheReadsThatGoWithASend(t *testing.T) {
+	url := newReadRig(t).serveWithRate(t)
+	_, err := rpcclient.Transport(rpcclient.Direct).Batch(t.Context(), url, "eth_accounts", make([][]any, 100))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := jsonrpc.Call(t.Context(), url, nil, "eth_blockNumber"); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestASendAtOneGatewayIsNotDeniedByTheRateLimitOfAnother(t *testing.T) {
+	r := newReadRig(t)
+	r.requests.Store(1)
+	first, second := r.serveWithRate(t), r.serveWithRate(t)
+	if err := jsonrpc.Call(t.Context(), first, nil, "eth_sendRawTransaction", sign(r.chainID, 0, 21_000)); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, 277, func() error {
+		for range 1000 {
+			if err := jsonrpc.Call(t.Context(), second, nil, "eth_blockNumber"); errors.Is(err, refusal.RateLimited) {
+				return errors.New("ethers would report rate_limited for a transaction that has a promise")
+			}
+		}
+		return nil
+	})
+}
+
+func TestTheRateLimitRefusesASendBeforeTheReadsThatGoWithIt(t *testing.T) {
+	url := newReadRig(t).serveWithRate(t)
 	isLimited := func(method string) bool {
 		return errors.Is(jsonrpc.Call(t.Context(), url, nil, method), refusal.RateLimited)
 	}

@@ -114,7 +114,7 @@ type Forwarder[T any] struct {
 	toResend []request[T]
 	// unsent holds the requests that were never sent.
 	unsent []request[T]
-	// sweptAt is when toResend and unsent were last searched for expired requests.
+	// sweptAt is when all four lists were last searched for expired requests.
 	sweptAt time.Time
 	// backlog is the number of requests in the four lists above.
 	backlog int
@@ -131,6 +131,8 @@ type request[T any] struct {
 	arrived time.Time
 	// order is the number of the call to Submit.
 	order uint64
+	// hasResult is set if the request has ended, and only keeps its place in a frame.
+	hasResult bool
 }
 
 // A sentFrame is a frame that waits for an answer.
@@ -139,8 +141,8 @@ type sentFrame[T any] struct {
 	sent   time.Time
 	// size is how many outcomes the answer must have, which includes those of expired requests.
 	size int
-	// requests holds the frame's requests that have not expired. Requests expire only from the front of a frame, so
-	// these requests match the last len(requests) outcomes of the answer.
+	// requests holds the frame's requests, less the expired ones at its front. So they match the last len(requests)
+	// outcomes of the answer.
 	requests []request[T]
 }
 
@@ -185,7 +187,9 @@ func (f *Forwarder[T]) IsLeaderBehind(now time.Time) bool {
 func (f *Forwarder[T]) SumDeferred(weight func(*T) int64) (sum int64) {
 	for _, frame := range f.deferred {
 		for i := range frame.requests {
-			sum += weight(&frame.requests[i].tag)
+			if r := &frame.requests[i]; !r.hasResult {
+				sum += weight(&r.tag)
+			}
 		}
 	}
 	return sum
@@ -345,8 +349,11 @@ func (f *Forwarder[T]) finishFrame(frame sentFrame[T], m *protocol.Answer) {
 	}
 }
 
-// finish ends one request, which the caller removes from its list.
+// finish ends one request, unless it has ended. The caller removes it from its list, or sets its hasResult.
 func (f *Forwarder[T]) finish(r request[T], outcome protocol.Outcome, batches []protocol.SignedBatch) {
+	if r.hasResult {
+		return
+	}
 	f.results = append(f.results, Result[T]{r.tag, outcome, batches})
 	f.backlog--
 }
@@ -364,6 +371,7 @@ func (f *Forwarder[T]) newSession() {
 	for _, frame := range slices.Concat(f.deferred, f.inFlight) {
 		unanswered = append(unanswered, frame.requests...)
 	}
+	unanswered = slices.DeleteFunc(unanswered, func(r request[T]) bool { return r.hasResult })
 	slices.SortFunc(unanswered, func(a, b request[T]) int { return cmp.Compare(a.order, b.order) })
 	f.inFlight = nil
 	f.deferred = nil
@@ -398,6 +406,7 @@ func (f *Forwarder[T]) Tick(now time.Time) {
 	f.expire(&f.unsent, now.Add(-UnavailableAfter), refusal.Unavailable)
 	if now.Sub(f.sweptAt) >= sweepInterval {
 		f.sweptAt = now
+		f.sweepFrames(now.Add(-UnknownAfter))
 		f.sweep(&f.toResend, now.Add(-UnknownAfter), refusal.OutcomeUnknown)
 		f.sweep(&f.unsent, now.Add(-UnavailableAfter), refusal.Unavailable)
 	}
@@ -412,6 +421,18 @@ func (f *Forwarder[T]) sweep(queue *[]request[T], arrivedBy time.Time, reason re
 		}
 		return isExpired
 	})
+}
+
+// sweepFrames is sweep for the frames that wait for an answer. An expired request keeps its place among the outcomes.
+func (f *Forwarder[T]) sweepFrames(arrivedBy time.Time) {
+	for _, frame := range slices.Concat(f.inFlight, f.deferred) {
+		for i := range frame.requests {
+			if r := &frame.requests[i]; !r.arrived.After(arrivedBy) {
+				f.finish(*r, protocol.Outcome{Refusal: refusal.OutcomeUnknown}, nil)
+				r.hasResult = true
+			}
+		}
+	}
 }
 
 // expire ends the requests at the front of queue that arrived no later than arrivedBy, with the given refusal.

@@ -311,6 +311,30 @@ func TestAnOldRequestExpiresBehindANewOne(t *testing.T) {
 	}
 }
 
+func TestAnOldRequestExpiresBehindANewOneInItsFrame(t *testing.T) {
+	for _, ending := range []string{"answered", "sent again"} {
+		const old = 7
+		h := newHarness()
+		h.submit(1, 0)
+		h.Submit(h.now.Add(-UnknownAfter+tick), wire.AppendBytes(nil, binary.BigEndian.AppendUint64(nil, old)), old)
+		h.submit(1, 0)
+		h.receive("a", forwardertest.LeaderHeartbeat(1))
+		frame := h.take()[0]
+		h.wait(sweepInterval + 2*tick)
+		if len(h.results) != 1 || h.results[old].Refusal != refusal.OutcomeUnknown {
+			t.Fatalf("the results are %v, want outcome_unknown for the old request", h.results)
+		}
+		if ending == "sent again" {
+			h.wait(minResendTimeout)
+			frame = expectSizes(t, h.take(), 2)[0]
+		}
+		h.receive("a", forwardertest.Answer(frame))
+		if len(h.results) != 3 || h.Backlog() != 0 {
+			t.Errorf("once the frame is %s, the results are %v, and the backlog is %d", ending, h.results, h.Backlog())
+		}
+	}
+}
+
 func TestALongRoundTripAloneKeepsAllFramesInFlight(t *testing.T) {
 	h := newHarness()
 	h.receive("a", forwardertest.LeaderHeartbeat(1))

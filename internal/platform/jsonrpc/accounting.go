@@ -127,8 +127,11 @@ func (d *dispatcher) charge(m *message, units int) {
 	for i := range m.calls {
 		c := &m.calls[i]
 		isCompanion := d.server.Companions[string(c.method)] && len(c.params) == 0
-		if !isCompanion || !d.client.Overdraw(1) {
+		switch {
+		case !isCompanion:
 			c.err = refusal.RateLimited
+		case !d.client.Overdraw(1):
+			c.err = refusal.RateLimited.Because("a transaction that was sent along with this call may have a promise")
 		}
 	}
 }

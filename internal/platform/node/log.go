@@ -1,10 +1,13 @@
 package node
 
 import (
-	"bytes"
+	"context"
 	"io"
 	"log/slog"
 	"os"
+	"runtime/debug"
+	"runtime/pprof"
+	"strings"
 	"sync"
 	"time"
 )
@@ -19,7 +22,12 @@ const (
 
 // stderr returns the queue through which nodes log. The runtime prints a panic directly to os.Stderr, and bypasses this
 // queue.
-var stderr = sync.OnceValue(func() *logQueue { return &logQueue{out: os.Stderr} })
+var stderr = sync.OnceValue(func() *logQueue {
+	// For showInCrashReport, a crash report must list all goroutines, with their labels.
+	debug.SetTraceback("all")
+	_ = os.Setenv("GODEBUG", "tracebacklabels=1,"+os.Getenv("GODEBUG"))
+	return &logQueue{out: os.Stderr}
+})
 
 // FlushLog waits until all logged lines are written, for at most logFlushTimeout. Call it before the process ends.
 func FlushLog() { stderr().flush(logFlushTimeout) }
@@ -32,13 +40,26 @@ func flushLogOnPanic() {
 	}
 }
 
+// showInCrashReport makes lines a part of any crash report until hide is called. Go runs no code of ours after a panic
+// on an arbitrary goroutine, but it prints each goroutine's labels. So the lines are the label of a goroutine that
+// waits.
+func showInCrashReport(lines string) (hide func()) {
+	ctx, hide := context.WithCancel(context.Background())
+	pprof.Do(ctx, pprof.Labels("unwritten log lines", lines), func(context.Context) {
+		go func() { <-ctx.Done() }() // It inherits the label.
+	})
+	return hide
+}
+
 // A logQueue writes lines to out in the background, because out may be a file on a stalled disk. When the queue is full
 // it drops lines, and later logs how many it dropped.
 type logQueue struct {
 	out io.Writer
 
 	mu      sync.Mutex
-	waiting bytes.Buffer
+	waiting strings.Builder
+	// hide takes the lines in waiting out of the crash report. It is nil if there are none.
+	hide func()
 	// dropped counts the lines dropped since the last take. All of them came after the lines in waiting.
 	dropped int
 	// drained is closed when drain ends. It is nil while drain is not running.
@@ -54,6 +75,11 @@ func (q *logQueue) Write(line []byte) (int, error) {
 		return len(line), nil
 	}
 	q.waiting.Write(line)
+	hideFewer := q.hide
+	q.hide = showInCrashReport(q.waiting.String())
+	if hideFewer != nil {
+		hideFewer()
+	}
 	if q.drained == nil {
 		q.drained = make(chan struct{})
 		go q.drain()
@@ -63,27 +89,29 @@ func (q *logQueue) Write(line []byte) (int, error) {
 
 // drain writes queued lines until there are none.
 func (q *logQueue) drain() {
-	for lines := q.take(); len(lines) > 0; lines = q.take() {
-		_, _ = q.out.Write(lines) // There is nowhere else to report an error.
+	for lines, hide := q.take(); lines != ""; lines, hide = q.take() {
+		_, _ = io.WriteString(q.out, lines) // There is nowhere else to report an error.
+		hide()
 	}
 }
 
-// take empties the queue and returns its lines. If there are none, it records that drain has ended.
-func (q *logQueue) take() []byte {
+// take empties the queue, and returns its lines and their hide. If there are none, it records that drain has ended.
+func (q *logQueue) take() (lines string, hide func()) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.dropped > 0 {
 		note := slog.New(slog.NewTextHandler(&q.waiting, nil))
 		note.Warn("log lines were dropped, because their file was too slow", "lines", q.dropped)
 	}
-	lines := q.waiting.Bytes()
-	q.waiting = bytes.Buffer{}
+	lines, hide = q.waiting.String(), q.hide
+	q.waiting.Reset()
+	q.hide = nil
 	q.dropped = 0
-	if len(lines) == 0 {
+	if lines == "" {
 		close(q.drained)
 		q.drained = nil
 	}
-	return lines
+	return lines, hide
 }
 
 // flush waits until the queue is empty, for at most limit.

@@ -2,7 +2,6 @@ package node
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -11,8 +10,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 // A stalledFile blocks every write until resumed is closed.
@@ -130,10 +127,7 @@ func TestQueuedLinesOutliveAPanicOnAnyGoroutine(t *testing.T) {
 	if !bytes.Contains(output, []byte("panic: the end")) {
 		t.Fatalf("the process ended with %v:\n%s", err, output)
 	}
-	knownbug.Expect(t, 14, func() error {
-		if !bytes.Contains(output, []byte(line)) {
-			return errors.New("the line that was logged before the panic is lost")
-		}
-		return nil
-	})
+	if !bytes.Contains(output, []byte(line)) {
+		t.Errorf("the line that was logged before the panic is lost:\n%s", output)
+	}
 }

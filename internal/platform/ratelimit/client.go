@@ -143,11 +143,12 @@ func (c *Client) Charge(units int) bool {
 	return c.principal.calls.take(now, int64(units), c.rate)
 }
 
-// Overdraw charges the principal for calls that Charge has refused, and reports whether its debt was less than two
-// bursts. So when Overdraw fails, Charge keeps failing for a whole burst.
+// Overdraw charges the principal for calls that Charge has refused, and reports whether it has overdrawn by less than a
+// burst. So when Overdraw fails, Charge keeps failing for a whole burst. And when Charge succeeds, a whole burst can be
+// overdrawn, however large a message comes next.
 func (c *Client) Overdraw(units int) bool {
 	now := time.Now()
-	if c.principal.calls.debt(now) >= 2*burst {
+	if !c.principal.overdraft.take(now, int64(units), c.rate) {
 		return false
 	}
 	c.principal.calls.spend(now, int64(units), c.rate)

@@ -53,6 +53,8 @@ type PortGuard struct {
 // A principal holds the usage of one address, API key or node, over all its connections.
 type principal struct {
 	calls, dials bucket
+	// overdraft counts the part of calls that was spent through Client.Overdraw.
+	overdraft bucket
 	// refusals counts recent refusals in overload: see Client.NoteRefusal.
 	refusals bucket
 	// load counts the units that have no answer yet: see Client.Begin.

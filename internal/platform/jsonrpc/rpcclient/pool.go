@@ -24,15 +24,22 @@ type Pool struct {
 	abandoned time.Duration
 	// lastEnd is when the latest attempt ended. No earlier time is added to abandoned, so overlapping waits count once.
 	lastEnd time.Time
+	// failing is true for the endpoints whose last attempt failed by itself, and not because its caller gave up.
+	failing map[string]bool
 }
 
-// maxAbandoned is how long impatient callers may wait in vain, all together, before the pool prefers another endpoint.
-// A caller that gives up sooner has learned nothing about the endpoint.
-const maxAbandoned = 250 * time.Millisecond
+const (
+	// maxAbandoned is how long impatient callers may wait in vain, all together, before the pool prefers the next
+	// endpoint. A caller that gives up sooner has learned nothing about the endpoint.
+	maxAbandoned = 250 * time.Millisecond
+	// maxAbandonedBeforeFailing replaces maxAbandoned if the next endpoint is failing. It is the silence after which the
+	// Go client leaves any endpoint.
+	maxAbandonedBeforeFailing = 2 * time.Second
+)
 
 // NewPool returns a pool of the one or more endpoints that urls returns. The pool calls urls at the start of each
 // Retry and Hedge, so the list may change.
-func NewPool(urls func() []string) *Pool { return &Pool{urls: urls} }
+func NewPool(urls func() []string) *Pool { return &Pool{urls: urls, failing: map[string]bool{}} }
 
 // Fixed returns the argument of NewPool for endpoints that never change.
 func Fixed(urls ...string) func() []string {
@@ -70,7 +77,9 @@ func (p *Pool) Retry(ctx context.Context, backoff Backoff, attempt func(url stri
 		endpoint := (first + tried) % len(urls)
 		began := time.Now()
 		outcome := attempt(urls[endpoint])
-		if !p.endAttempt(began, outcome == Failed && ctx.Err() != nil) {
+		if outcome != Failed || ctx.Err() == nil {
+			p.noteOutcome(urls[endpoint], outcome)
+		} else if !p.noteAbandoned(began, urls[(endpoint+1)%len(urls)]) {
 			return false
 		}
 		switch outcome {
@@ -93,13 +102,26 @@ func (p *Pool) Retry(ctx context.Context, backoff Backoff, attempt func(url stri
 	return false
 }
 
-// endAttempt notes the end of an attempt, and reports whether its outcome says anything about the endpoint.
-func (p *Pool) endAttempt(began time.Time, isAbandoned bool) bool {
+// noteOutcome notes the end of an attempt whose caller has not given up.
+func (p *Pool) noteOutcome(url string, outcome Attempt) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.abandoned, p.lastEnd = 0, time.Now()
+	p.failing[url] = outcome == Failed
+}
+
+// noteAbandoned notes the end of an attempt whose caller has given up, and reports whether callers have now waited for
+// long enough to prefer the next endpoint.
+func (p *Pool) noteAbandoned(began time.Time, next string) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.abandoned += min(time.Since(began), time.Since(p.lastEnd))
 	p.lastEnd = time.Now()
-	if isAbandoned && p.abandoned < maxAbandoned {
+	limit := maxAbandoned
+	if p.failing[next] {
+		limit = maxAbandonedBeforeFailing
+	}
+	if p.abandoned < limit {
 		return false
 	}
 	p.abandoned = 0

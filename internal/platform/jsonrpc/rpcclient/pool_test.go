@@ -1,6 +1,7 @@
 package rpcclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -110,5 +111,29 @@ func TestCallersThatGiveUpTogetherCountTheirWaitOnce(t *testing.T) {
 			}
 			return Done
 		})
+	})
+}
+
+func TestACallerThatGivesUpDoesNotSendThePoolBackToAFailingEndpoint(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := NewPool(Fixed("silent", "slow"))
+		firstTried := func(patience time.Duration, slowAnswers bool) (first string) {
+			ctx, cancel := context.WithTimeout(t.Context(), patience)
+			defer cancel()
+			pool.Retry(ctx, Backoff{}, func(url string) Attempt {
+				first = cmp.Or(first, url)
+				if url == "slow" && slowAnswers {
+					return Done
+				}
+				Sleep(ctx, maxAbandonedBeforeFailing)
+				return Failed
+			})
+			return first
+		}
+		firstTried(time.Minute, true)
+		firstTried(2*maxAbandoned, false)
+		if first := firstTried(time.Minute, true); first != "slow" {
+			t.Errorf("the pool has gone back to the %s endpoint", first)
+		}
 	})
 }
