@@ -31,8 +31,10 @@ comes no later than the first write to a socket. Whatever the leader checks, it 
 sequencers between the check and the last of the writes, until the seal. The leader cannot tell this run from one
 without a pause, so it has bound itself to the blocks; nobody else runs who could deliver; and the chain seals. Reading
 the clock again before signing would not help: the promise is in the book, goes into the record, and is paid whether or
-not it is signed. Only chains that wait for the sequencers would close the case, and they must seal every 2 s. The
-instant is not short, because it includes deciding the entry in the book.
+not it is signed. Nor can a promise be made to count only once its legs have arrived: a bundle's first leg may reach its
+chain just before the pause, and then lands whatever the others do, so either it lands without a promise or the promise
+breaks. That leaves chains that wait for the sequencers, which the next section tries. The instant is not short, because
+it includes deciding the entry in the book.
 
 **A death at the worst instant (bug 19).** Take two runs. In one the leader dies just before it decides a permitted
 entry. In the other it dies just after it has sent that entry's legs to a chain. The survivors see the same in both, and
@@ -59,3 +61,26 @@ give the receipt.
 **A follower that is far behind (bug 15).** With three sequencers and the leader gone, nothing is durable until the
 follower that is behind has written it, and it writes its log in order. The gap is then as long as that follower needs,
 unless receipts are signed from one disk, against G5.
+
+## Two attempts that failed
+
+**Chains that wait.** Bugs 17, 18, 19, 32 and 225 all end with a chain that seals while the sequencers are away. So we
+made a chain hold back its seal unless a majority of current sequencers, the leader among them, had pinged it in the
+last 100 ms.
+
+| the wait | in the simulation |
+| --- | --- |
+| At most half the grace period | A pause of 2 s inside a decision broke nothing. A pause beyond the limit broke promises as before. |
+| Without a limit | A pause of 4 s broke nothing, and neither did the death of all sequencers. A pause beyond the grace period broke receipts that had been signed *before* it, because their blocks missed their deadlines. Those are honored today (G22). |
+
+The second row shows that no rule for chains closes the case. When the deadline nears, the block holds one leg and lacks
+another. Sealing breaks the second promise, and waiting breaks both. And either wait has a price that we may not pay.
+The chains are independent, and seal a block every 2 s, even an empty one. With the wait, all six stand still whenever
+the sequencers do. A chain also cannot tell absent sequencers from its own lag, so a lagging chain stopped sealing too.
+That is a broken promise at every outage, to save a few promises that are paid.
+
+**Permits that follow the log.** A replica gave a permit only for an entry on its own disk, and after a restart it
+answered with the end of its log instead of its recovery barrier. That needs no second fsync, and passed the test of
+bug 225. But it believes a restarted disk, which may be old or empty. In 16 of 1,000 seeds of `TestSeeds`, and 3 of
+1,000 of `TestStalls`, all of the latter storms, replicas then held different books. Several gave one sequence number to
+two promises. That is the second run of "A majority that restarts", above.

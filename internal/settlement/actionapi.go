@@ -13,6 +13,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/oracle/verdictstore"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -93,7 +94,7 @@ func (api *actionAPI) submit(ctx context.Context, action *record.Action) error {
 			return err
 		}
 		if round%blocksPerForward == firstForward {
-			api.forward(ctx, &protocol.ForwardedAction{Action: action.Encode()})
+			api.forward(ctx, &protocol.ForwardedAction{Action: action.Encode(), Client: ratelimit.Of(ctx).ID()})
 		}
 		fairqueue.Wait(ctx, func() {
 			select {

@@ -13,27 +13,44 @@ import (
 	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
-// A member forwards only valid actions, and a signing key can make any number of valid claims. The leader takes
-// forwarded actions as they come, so any bytes can stand for them here.
-func TestTheOperatorsClaimsCannotCrowdOutAUsersClaim(t *testing.T) {
+// claimBehindAFlood fills the leader's queue from that many addresses, and fails unless a user's claim is then recorded
+// within one round of turns. A member forwards only valid actions, and a signing key can make any number of those. The
+// leader does not look into forwarded actions, so any bytes can stand for them here.
+func claimBehindAFlood(t *testing.T, addresses uint64) error {
 	r := newRig()
-	for i := range record.MaxActions {
-		r.Receive(r.now, "settlement-2", &protocol.ForwardedAction{Action: fmt.Appendf(nil, "operator's claim %d", i)})
+	flood := func(from uint64) {
+		for i := from; i < from+record.MaxActions; i++ {
+			action := fmt.Appendf(nil, "operator's claim %d", i)
+			r.Receive(r.now, "settlement-2", &protocol.ForwardedAction{Action: action, Client: 1 + i%addresses})
+		}
 	}
 	claim := []byte("user's claim")
-	r.Receive(r.now, "settlement-3", &protocol.ForwardedAction{Action: claim})
+	flood(0)
+	r.Receive(r.now, "settlement-2", &protocol.ForwardedAction{Action: claim})
+	flood(record.MaxActions)
 	r.advance(time.Minute, nil)
 	var recorded [][]byte
 	for _, b := range r.blocks {
 		recorded = append(recorded, b.Body.Actions...)
 	}
-	if len(recorded) < record.MaxActions {
-		t.Fatalf("only %d actions are recorded", len(recorded))
+	if len(recorded) != record.MaxActions {
+		t.Fatalf("%d actions are recorded", len(recorded))
 	}
-	knownbug.Expect(t, 38, func() error {
-		if !slices.ContainsFunc(recorded, func(action []byte) bool { return bytes.Equal(action, claim) }) {
-			return errors.New("a user's claim is dropped behind claims that cost the operator nothing (G37)")
+	place := slices.IndexFunc(recorded, func(action []byte) bool { return bytes.Equal(action, claim) })
+	if place < 0 || place > int(addresses) {
+		return errors.New("a user's claim is dropped or waits, behind claims that cost the operator nothing (G37)")
+	}
+	return nil
+}
+
+func TestTheOperatorsClaimsCannotCrowdOutAUsersClaim(t *testing.T) {
+	for _, addresses := range []uint64{1, 1000} {
+		if err := claimBehindAFlood(t, addresses); err != nil {
+			t.Errorf("from %d addresses: %v", addresses, err)
 		}
-		return nil
-	})
+	}
+}
+
+func TestTheOperatorsClaimsFromThousandsOfAddressesCannotCrowdOutAUsersClaim(t *testing.T) {
+	knownbug.Expect(t, 38, func() error { return claimBehindAFlood(t, record.MaxActions) })
 }

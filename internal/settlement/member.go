@@ -79,7 +79,7 @@ type Member struct {
 	// These fields hold what the leader has yet to propose.
 	statements *statements
 	posted     [][]record.Rollup // each chain's posted blocks, checked and consecutive
-	actions    [][]byte
+	actions    actionQueue
 }
 
 // NewMember returns the member with that name, whose log drives machine.
@@ -130,8 +130,8 @@ func (m *Member) gather(now time.Time, from string, message any) {
 	case *protocol.PostBlocks:
 		m.takePost(from, message)
 	case *protocol.ForwardedAction:
-		if len(m.actions) < record.MaxActions && len(message.Action) <= record.MaxActionBytes {
-			m.actions = append(m.actions, message.Action)
+		if len(message.Action) <= record.MaxActionBytes {
+			m.actions.add(message.Client, message.Action)
 		}
 	case *protocol.WantSettlementStatus:
 		if m.ready {
@@ -159,7 +159,7 @@ func (m *Member) Flush(now time.Time) {
 		}
 		m.height = height
 		m.statements = nil
-		m.actions = nil
+		m.actions = actionQueue{}
 		clear(m.posted)
 		return
 	}
@@ -211,8 +211,7 @@ func (m *Member) propose(now time.Time, applied uint64) {
 	// idle. It need not be idle now: with slow commits, each entry follows one that has just given it a block.
 	if m.writerWasIdle {
 		room := max(0, record.MaxActions-1-len(m.machine.Open.Actions)) // The last place is kept for a Hold.
-		taken := min(len(m.actions), room, actionsPerEntry)
-		e.Actions, m.actions = append(e.Actions, m.actions[:taken]...), m.actions[taken:]
+		e.Actions = append(e.Actions, m.actions.take(min(room, actionsPerEntry))...)
 	}
 	if endsBlock {
 		e.EndBlockMs = uint64(now.UnixMilli())

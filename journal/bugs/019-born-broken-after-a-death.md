@@ -7,7 +7,8 @@
 - **Cause:** A successor had to assume that a dead leader had signed every entry that it left.
 - **Fix:** Permits prove which entries a dead leader cannot have decided, and the successor places those anew. That
   closes a death in a stall, except in its first moments. Permits are lost when a majority dies (bug 225);
-  [permits.md](../permits.md) says why that case cannot be closed.
+  [permits.md](../permits.md) says why that case cannot be closed, and why we did not keep chains that wait for the
+  sequencers, which passed this bug's test.
 - **Cost:** That of bug 16.
 - **Test:** `TestWhatADeadLeaderHadNoPermitForIsPlacedAnew`, which fails without the fix. `TestStalls` now allows no
   broken promise if the leader dies 10 ms or more into a stall. `TestTheDeathOfAllSequencersBreaksPromisesInFlight` is

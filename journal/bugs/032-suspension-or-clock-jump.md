@@ -7,7 +7,8 @@
   over 100 ms overdue. But near a seal it looked for a pause by the monotonic clock, which shows neither a suspension
   nor a jump.
 - **Fix:** The chain measures the time between its ticks by the wall clock. A suspension of the sequencers' machines
-  alone is bug 18. We could not suspend a real machine, so the first run was not repeated.
+  alone is bug 18, and chains that wait for the sequencers failed for it in the same way. We could not suspend a real
+  machine, so the first run was not repeated.
 - **Cost:** none
 - **Test:** `TestTheChainDoesNotSealRightAfterASuspensionOrAJumpOfItsClock`, which fails without the fix.
   `TestAPauseOfEveryNodeInsideADecisionBreaksNoPromise` and `TestAJumpOfTheChainsClocksInsideADecisionBreaksNoPromise`

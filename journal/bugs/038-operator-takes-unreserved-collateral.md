@@ -1,6 +1,6 @@
 # 38. A dishonest operator, or a stolen signing key, takes all unreserved collateral at once
 
-- **State:** open
+- **State:** partly fixed
 - **Found by:** reading the journal and the documents
 - **How it showed:** The documents listed it. The key's holder promises itself a huge penalty and claims it. It can also
   fill settlement, or record promises that never fall due, and one member can give an oracle a false record.
@@ -11,19 +11,24 @@
     is the same as a user's in every way that the rules can see. A cap on each penalty is met by signing many. Paying
     all claims in proportion after a delay only divides the collateral, and the thief signs as many claims as it needs.
     Only a second signer could tell them apart, which is the committee that the design rules out. Recorded promises keep
-    their reserves.
-  - *Filling settlement.* For the same reason, settlement cannot tell the operator's claims from users', and any limit
-    for each beneficiary is met with new addresses. The remedy is fees at settlement, a new feature.
+    their reserves. To check this, take two records that differ only in who owns the beneficiaries' addresses. The rules
+    are a function of the record (R1), so they pay the same in both, and in the honest one they must pay in full.
+  - *Filling settlement: narrowed.* One IP address could keep the leader's queue of actions full, so that users' claims
+    were dropped. The IP addresses and API keys that send actions now take turns, and a full queue drops an action of
+    the one that has most. So a flood needs thousands of addresses. Beyond that, settlement cannot tell the operator's
+    claims from users', and the remedy is fees, a new feature.
   - *Promises that never fall due.* A signed promise binds whatever its deadline, so an oracle that forgot one could
     miss a penalty, and oracles would disagree. Rejecting far deadlines would let the operator sign receipts that do not
     bind, for any holder who does not check the deadline. The remedy is again a fee, for the space.
   - *A false record.* Settlement is trusted, and its blocks carry no signatures. Asking a majority of the members over
     plain HTTP would prove little, and Raft does not survive a hostile replica anyway: a hostile leader can put the
-    false block into every copy. The remedy is a record whose blocks the chains or a quorum sign, a new feature.
-- **Cost:** none
-- **Test:** Expected to fail, in that order, are `TestTheHolderOfASigningKeyCannotTakeWhatBacksAHiddenPromise`,
-  `TestTheOperatorsClaimsCannotCrowdOutAUsersClaim`, `TestAnOracleNeedNotKeepAPromiseThatNeverFallsDue` and
-  `TestOneMemberCannotGiveAnOracleAFalseRecord`.
+    false block into every copy. The remedy is a record whose blocks the chains or a quorum sign, a new feature. The
+    three parts that remain were not attempted in code.
+- **Cost:** A forwarded action has a new field, in version 9 of the messages between nodes.
+- **Test:** `TestTheOperatorsClaimsCannotCrowdOutAUsersClaim` failed before the fix. Expected to fail, in the order of
+  the parts, are `TestTheHolderOfASigningKeyCannotTakeWhatBacksAHiddenPromise`,
+  `TestTheOperatorsClaimsFromThousandsOfAddressesCannotCrowdOutAUsersClaim`,
+  `TestAnOracleNeedNotKeepAPromiseThatNeverFallsDue` and `TestOneMemberCannotGiveAnOracleAFalseRecord`.
 - **Known issue:** A dishonest operator, or the thief of a signing key, can take all collateral that is not reserved, so
   only a recorded promise is sure of full payment. It can also overload settlement and the oracles, and an oracle
   believes the member that it reads from.

@@ -6,9 +6,19 @@
   [security.md](../../docs/security.md#what-a-user-can-gain).
 - **Cause:** The leader learns of an outage only when a chain has been silent, or its block has not become final, for
   some time. It sells promises until then.
-- **Fix:** None can remove the gain. In its first moments an outage looks like an ordinary delay, the promise must be
-  made within milliseconds, and a broken one must be paid whoever holds it (G1). Only the bound can change:
-  `chainExposureBps`, `silence_limit` and `finality_limit` lower it, and refuse more honest requests.
+- **Fix:** None can remove the gain, and one attempt to narrow it failed.
+  - *The proof.* Take two runs with the same requests. In one the chain's messages are late by 50 ms, and in the other
+    the chain has just frozen, which the watcher knows. For those 50 ms the leader sees the same in both. In the first
+    run it must make promises within milliseconds (B2), so it makes them in the second too. They break, and a broken
+    promise must be paid whoever holds it (B9).
+  - *The attempt.* The leader could ask first: we made it ping the chains with each entry, and decide only once every
+    healthy chain had answered. A chain that froze before the request would then sell no large penalty. But entries are
+    decided in order, so one slow chain held up the receipts of all others, against G26, which is bug 226 again.
+    `TestASlowChainDelaysOnlyTheReceiptsThatNameIt` and `TestALeaderThatIsCutFromAChainDelaysNoReceiptOfAnother` failed.
+    It would also have left the larger gain, from a chain that answers but is cut off from settlement: whether that
+    outage will outlast the deadline shows only 30 s after the promise.
+  - Only the bound can change: `chainExposureBps`, `silence_limit` and `finality_limit` lower it, and refuse more honest
+    requests.
 - **Cost:** none
 - **Test:** `TestAWatcherGainsNothingFromAnOutageThatItSeesFirst` is expected to fail.
 - **Known issue:** Someone who notices a chain's outage before the leader does can buy promises that will break, and

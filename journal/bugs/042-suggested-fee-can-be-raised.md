@@ -14,11 +14,15 @@
   - A recipient's share is a billion gas, and G9 forbids going beyond it. If q is under 10 gwei, the whole share costs
     under 10 ether, and the wallet's transfer to that recipient must be refused. So q must be at least 100 base fees, at
     all times. With today's price curve it must be 501.
-  - That constant suggestion would keep G15, and is one line of code. But it is exactly what the other half of this bug,
-    the cheap raising, achieves at its worst, and it would last for ever. Every wallet would pay 500 times the price on
-    an idle chain, and any transaction of over 100,000 gas would need a large penalty, which is often not on sale. It
-    would also contradict [api.md](../../docs/api.md#the-price-of-block-space), where the suggestion is `baseFee`
-    without demand.
+  - We tried that constant suggestion. The wallet's transfer is then admitted, whatever the attacker does with 10 ether.
+    But it is exactly what the other half of this bug, the cheap raising, achieves at its worst, and it would last for
+    ever. Every wallet would pay 500 times the price on an idle chain, and any transaction of over 100,000 gas would
+    need a large penalty, which is often not on sale. It would also contradict
+    [api.md](../../docs/api.md#the-price-of-block-space), where the suggestion is `baseFee` without demand.
+  - We also tried sparing plain transfers the recipient's surcharge, and leaving recipients out of the suggestion. Both
+    of this bug's tests then pass, because their attackers send large transactions. But an attacker can then fill a
+    share with 47,620 plain transfers, for 0.1 ether instead of 17, and no price admits another. That breaks G15
+    outright.
   - The cheap raising is the same conflict from the other side. A suggestion that reacts later, or less, is dearer to
     raise, and is overtaken by the price more often. It cannot follow one recipient, because `eth_gasPrice` names none
     (G43). What holds is that the suggestion of the moment is enough (`TestTenEtherABlockShutsNobodyOut`), and that a

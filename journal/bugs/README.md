@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 334 bugs, 290 are fixed, 33 are partly fixed and 11 are open. The README's [known
+Of 334 bugs, 290 are fixed, 34 are partly fixed and 10 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -47,7 +47,7 @@ issues](../../README.md#known-issues) say what remains.
 | 35 | [Account tables grow without bound, until the sequencers run out of memory](035-account-tables-without-bound.md) | fixed |
 | 36 | [One chain can stop all promising by reporting a promise that the sequencers lack](036-one-chain-stops-all.md) | partly fixed |
 | 37 | [A compromised gateway can name false senders, and collect the penalties](037-gateway-names-false-senders.md) | fixed |
-| 38 | [A dishonest operator, or a stolen signing key, takes all unreserved collateral at once](038-operator-takes-unreserved-collateral.md) | open |
+| 38 | [A dishonest operator, or a stolen signing key, takes all unreserved collateral at once](038-operator-takes-unreserved-collateral.md) | partly fixed |
 | 39 | [A removed gateway keeps its HTTP connections, and a node with an old `network.toml` accepts it again](039-removed-gateway-accepted-again.md) | partly fixed |
 | 40 | [Node tokens travel over plain HTTP and can be reused, and certificates never expire](040-node-tokens-can-be-reused.md) | partly fixed |
 | 41 | [A watcher gains up to 192 ether of large penalties, and 1,500 of ordinary ones, from an outage that it can see](041-watcher-gains-from-outage.md) | open |

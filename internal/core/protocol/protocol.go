@@ -541,6 +541,7 @@ const RollupBlocks = "rollup-blocks"
 // the leader. The member sends the action again until it is in the record.
 type ForwardedAction struct {
 	Action []byte // record.Action.Encode
+	Client uint64 // tells the IP addresses and API keys that sent actions apart, so that they can take turns
 }
 
 // WantLogEnd asks another settlement member where its Raft log ends. A member asks in order to prove that it is

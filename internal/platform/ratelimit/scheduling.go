@@ -35,6 +35,14 @@ func (c *Client) NewTask() *fairqueue.Task {
 	return c.guard.scheduler.NewTask(flow)
 }
 
+// ID returns a number that all clients of one address, API key or node share, until this process ends.
+func (c *Client) ID() uint64 {
+	if c == nil {
+		return 0
+	}
+	return flowOf(c.principal, c.conn).Client
+}
+
 func flowOf(a *principal, c *conn) fairqueue.Flow {
 	return fairqueue.Flow{Client: maphash.Comparable(flowSeed, a), Connection: maphash.Comparable(flowSeed, c)}
 }

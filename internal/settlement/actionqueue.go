@@ -1,0 +1,60 @@
+package settlement
+
+import (
+	"slices"
+
+	"github.com/keelhaul/keelhaul/internal/oracle/record"
+)
+
+// An actionQueue holds up to record.MaxActions actions that wait for a block. Clients take turns, because whoever has a
+// signing key can make any number of valid claims, and a user's claim must not miss its window behind them.
+type actionQueue struct {
+	// lines has the actions of each client that has any. The first line has the next turn.
+	lines  []actionLine
+	length int
+}
+
+// An actionLine holds the actions of one client, oldest first.
+type actionLine struct {
+	client  uint64
+	actions [][]byte
+}
+
+// add queues an action. If the queue is full, the client with the most actions loses its newest, which its member will
+// forward again.
+func (q *actionQueue) add(client uint64, action []byte) {
+	own := slices.IndexFunc(q.lines, func(line actionLine) bool { return line.client == client })
+	if own < 0 {
+		own, q.lines = len(q.lines), append(q.lines, actionLine{client: client})
+	}
+	q.lines[own].actions = append(q.lines[own].actions, action)
+	if q.length < record.MaxActions {
+		q.length++
+		return
+	}
+	longest := own
+	for i, line := range q.lines {
+		if len(line.actions) > len(q.lines[longest].actions) {
+			longest = i
+		}
+	}
+	line := &q.lines[longest]
+	line.actions = slices.Delete(line.actions, len(line.actions)-1, len(line.actions))
+	if len(line.actions) == 0 {
+		q.lines = slices.Delete(q.lines, longest, longest+1)
+	}
+}
+
+// take removes up to that many actions, one from each client in turn.
+func (q *actionQueue) take(most int) (actions [][]byte) {
+	for ; q.length > 0 && len(actions) < most; q.length-- {
+		line := q.lines[0]
+		q.lines = q.lines[1:]
+		actions = append(actions, line.actions[0])
+		line.actions[0] = nil
+		if line.actions = line.actions[1:]; len(line.actions) > 0 {
+			q.lines = append(q.lines, line)
+		}
+	}
+	return actions
+}
