@@ -51,7 +51,7 @@ func (s *Store) BlockVerdicts(number uint64) (verdicts *record.BlockVerdicts, ti
 		return nil, 0, err
 	}
 	encoded := s.newestVerdicts
-	if isNewest := s.cached(number) != nil && s.cached(number+1) == nil; !isNewest {
+	if isNewest := s.cached(number) != nil && s.cached(number+1) == nil; !isNewest || encoded == nil {
 		encoded = make([]byte, max(0, s.log.Len(number)-int(idx.start+idx.Size)))
 		if err := s.readAt(number, encoded, idx.start+idx.Size); err != nil {
 			return nil, 0, err

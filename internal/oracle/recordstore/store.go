@@ -39,8 +39,9 @@ type Store struct {
 	indexes   []index                        // of blocks first, first+1…
 	rollups   map[uint64][]rollup            // each chain's retained blocks, consecutive, by chain ID
 	forgotten map[common.Hash]record.Verdict // the retained blocks' BlockVerdicts.Forgotten, by promise hash
-	recent    []*record.Block                // the newest blocks, consecutive
-	// newestVerdicts are the encoded verdicts of the last block of recent, which may not be in the log yet.
+	recent    []*record.Block                // the blocks that were appended or revisited last, consecutive
+	// newestVerdicts are the encoded verdicts of the last block of recent, which may not be in the log yet. They
+	// are nil if that block was read from the log.
 	newestVerdicts []byte
 }
 
@@ -187,14 +188,35 @@ func (s *Store) Stage(b *record.Block, verdicts *record.BlockVerdicts, copies ..
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.add(idx)
-	s.recent = append(slices.Delete(s.recent, 0, max(0, len(s.recent)+1-recentBlocks)), b)
-	s.newestVerdicts = encodedVerdicts
+	s.keepRecent(b, encodedVerdicts)
 	return func() error {
 		if err := s.log.AppendWithReferences(parts); err != nil {
 			return fmt.Errorf("store block %d: %w", b.Number, err)
 		}
 		return nil
 	}
+}
+
+// Revisit is Block for a caller that judges stored blocks again, in order. It keeps the block in memory as Append does,
+// because the rules would otherwise read a page of the disk for each earlier leg of a bundle.
+func (s *Store) Revisit(number uint64) (*record.Block, error) {
+	b, err := s.Block(number)
+	if err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.keepRecent(b, nil)
+	return b, nil
+}
+
+// keepRecent makes b the last of the blocks in memory. The caller holds mu.
+func (s *Store) keepRecent(b *record.Block, encodedVerdicts []byte) {
+	if len(s.recent) > 0 && s.recent[len(s.recent)-1].Number+1 != b.Number {
+		s.recent = nil
+	}
+	s.recent = append(slices.Delete(s.recent, 0, max(0, len(s.recent)+1-recentBlocks)), b)
+	s.newestVerdicts = encodedVerdicts
 }
 
 // Sync makes every block durable.

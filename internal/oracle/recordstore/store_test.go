@@ -137,3 +137,20 @@ func checkBlock(t *testing.T, s *Store, number, count uint64, pruned bool) {
 		}
 	}
 }
+
+func TestARevisitedBlockIsNotReadAgain(t *testing.T) {
+	s, err := Open(t.TempDir(), disk.Options{})
+	must(t, err)
+	for number := uint64(1); number <= 2*recentBlocks; number++ {
+		must(t, s.Append(blockAt(t, number, 1), &record.BlockVerdicts{Digest: common.Hash{byte(number)}}))
+	}
+	_, err = s.Revisit(2)
+	must(t, err)
+	if verdicts, _, err := s.BlockVerdicts(2); err != nil || verdicts.Digest != (common.Hash{2}) {
+		t.Errorf("the verdicts are %v, with error %v", verdicts, err)
+	}
+	must(t, s.Close())
+	if hash, _, err := s.Position(7, 4, 1); err != nil || hash != (common.Hash{2}) {
+		t.Errorf("without the disk, the position holds %v, with error %v", hash, err)
+	}
+}

@@ -19,8 +19,9 @@ import (
 
 // checkpointEvery is the number of blocks between two checkpoints. A checkpoint is written only when the next one is
 // taken. So the written one still has its blocks if the store loses its end, and a replay of a pruned record always has
-// some blocks to judge afresh.
-const checkpointEvery = 30
+// some blocks to judge afresh. A start judges up to twice this many blocks again, at about 50 ms each under full load,
+// and after a power cut service waits for that (G22). But a write that yields to other writers needs up to 15 s.
+const checkpointEvery = 15
 
 // checkpointIfDue takes a checkpoint when one is due, and starts to write the previous one and to prune behind it.
 // Writing and pruning run on another goroutine, because they wait when the disk is slow, and verdicts should not.
@@ -39,7 +40,7 @@ func (store *Store) checkpointIfDue() error {
 	if previous != nil {
 		store.savedAt = store.unsavedAt
 	}
-	store.unsaved = store.state.Checkpoint()
+	store.unsaved = store.state.Snapshot()
 	store.unsavedAt = store.state.Height
 
 	keep := store.state.OldestNeededAt(store.savedAt)
@@ -59,11 +60,11 @@ func (store *Store) awaitSave() error {
 	return err
 }
 
-// saveAndPrune writes a checkpoint, unless it is nil. It then prunes the blocks before keep that exceed the limits of
-// retention.
-func (store *Store) saveAndPrune(checkpoint []byte, keep uint64) error {
+// saveAndPrune encodes and writes a checkpoint, unless it is nil. It then prunes the blocks before keep that exceed the
+// limits of retention.
+func (store *Store) saveAndPrune(checkpoint func() []byte, keep uint64) error {
 	if checkpoint != nil {
-		if err := store.save(checkpoint); err != nil {
+		if err := store.save(checkpoint()); err != nil {
 			return err
 		}
 	}
@@ -144,7 +145,7 @@ func (store *Store) recover(ctx context.Context, saved *rules.State) (err error)
 		if err := reapply(ctx, store.state, store.blocks, due); err != nil {
 			return err
 		}
-		store.unsaved, store.unsavedAt = store.state.Checkpoint(), due
+		store.unsaved, store.unsavedAt = store.state.Snapshot(), due
 	}
 	return reapply(ctx, store.state, store.blocks, last)
 }
@@ -183,7 +184,7 @@ func startingState(g *genesis.Genesis, saved *rules.State, store *recordstore.St
 // reapply applies stored blocks to the state, up to block last, and checks that each gives the stored digest.
 func reapply(ctx context.Context, state *rules.State, store *recordstore.Store, last uint64) error {
 	for state.Height < last && ctx.Err() == nil {
-		b, err := store.Block(state.Height + 1)
+		b, err := store.Revisit(state.Height + 1)
 		if err != nil {
 			return err
 		}

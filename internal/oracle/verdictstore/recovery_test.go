@@ -441,3 +441,16 @@ func TestABlockWithAFarLaterTimeAgesNoOtherBlock(t *testing.T) {
 	must(t, f.Close())
 	wantRange(t, f, 1, g.Height)
 }
+
+// After a power cut, service waits until the members have judged these blocks again.
+func TestAStartJudgesFewerThanThirtyBlocksAgain(t *testing.T) {
+	g, dir := bulkyGame(t), t.TempDir()
+	for height := uint64(7); height <= g.Height; height += 7 {
+		fill(t, g, dir, 1, height)
+		f := openStore(t, g, dir, 1)
+		if judged := height - f.savedAt; judged >= 30 {
+			t.Errorf("a start at block %d judges %d blocks again", height, judged)
+		}
+		must(t, f.Close())
+	}
+}

@@ -91,10 +91,10 @@ type Store struct {
 
 	// The remaining fields belong to the goroutine that calls Add and Pull.
 
-	unsaved   []byte     // the checkpoint that was taken last, and is the next to be written
-	unsavedAt uint64     // the height of unsaved
-	savedAt   uint64     // the height of the checkpoint that is on the disk, or is being written
-	saving    chan error // gets the result of the save that checkpointIfDue started; nil if there is none
+	unsaved   func() []byte // encodes the checkpoint that was taken last, and is the next to be written
+	unsavedAt uint64        // the height of unsaved
+	savedAt   uint64        // the height of the checkpoint that is on the disk, or is being written
+	saving    chan error    // gets the result of the save that checkpointIfDue started; nil if there is none
 	// firstCheckpointAt is the height of the first checkpoint. It differs from node to node, so that the nodes do not
 	// all write their checkpoints at once.
 	firstCheckpointAt uint64

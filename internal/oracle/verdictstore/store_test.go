@@ -206,7 +206,7 @@ func TestReplayGivesTheLiveDigest(t *testing.T) {
 		}
 	}
 	fill(t, g, long, 1, g.Height)
-	replay("", math.MaxUint64, 91)
+	replay("", math.MaxUint64, 106)
 	replay(archive, math.MaxUint64, 0)
 	replay(archive, 50, 0)
 	if _, _, err := (Replay{g.Config, members, "", 50}).Run(t.Context()); err == nil {
