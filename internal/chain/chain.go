@@ -6,8 +6,9 @@
 //
 //   - Each position is filled once, and only in the order of the sequencers' stream of legs. A leg that cannot execute
 //     leaves its position void and changes no account. A leg for a sealed block is dropped.
-//   - A block is sealed on time whether or not its legs have arrived. The one exception is a wait for legs after a
-//     start or a pause. A block is posted to settlement only once it is durable.
+//   - A block is sealed on time whether or not its legs have arrived. The exceptions are a wait for legs after a
+//     start or a pause, and a short one for legs that a sequencer has announced. A block is posted to settlement only
+//     once it is durable.
 //   - A block is shown to clients only once settlement has accepted it. Until then only this disk has it, and a chain
 //     that lost the disk could seal another.
 //   - A final block never changes. The chain does not use the state on its disk until it has found settlement's final
@@ -48,9 +49,8 @@ import (
 )
 
 const (
-	// pauseThreshold is the delay above which the chain assumes that its process was paused, and that legs may be
-	// waiting in its sockets. The chain then catches up before it seals. That applies to a seal that is overdue by more
-	// than pauseThreshold, and to a seal that is due within pauseThreshold after so long a gap between ticks.
+	// pauseThreshold is the gap between ticks above which the chain assumes that its process was paused, and that legs
+	// may be waiting in its sockets. If a seal is due by pauseThreshold after the gap, the chain catches up first.
 	pauseThreshold = 100 * time.Millisecond
 	// catchUpLimit is the longest that overdue seals wait if no sequencer is known to have legs for them.
 	catchUpLimit = time.Second
@@ -230,16 +230,18 @@ func (c *Chain) Flush(now time.Time) {
 }
 
 // sealDue seals every block whose time has come, unless the chain must catch up first. Sealing right after a pause
-// would drop the legs that arrived during the pause, and so break their promises.
+// would drop the legs that arrived during the pause, and so break their promises. So would sealing while a chain that
+// is short of processor time still works through the legs in its sockets.
 func (c *Chain) sealDue(now time.Time) {
 	s := c.state
-	overdue := c.overdue(now)
 	justResumed := now.Sub(c.resumedAt) < pauseThreshold
-	mayHaveUnreadLegs := overdue > pauseThreshold || (overdue >= 0 && justResumed)
+	mayHaveUnreadLegs := c.overdue(now) >= 0 && justResumed
 	switch {
 	case c.phase == sealing && mayHaveUnreadLegs:
 		c.phase = catchingUp
 		c.catchUpStart = now
+		return
+	case c.phase == sealing && c.awaitsAnnouncedLegs(now):
 		return
 	case !c.caughtUp && !c.sources.hearsCurrent(now):
 		c.sealAlone(now)
@@ -250,6 +252,12 @@ func (c *Chain) sealDue(now time.Time) {
 	c.phase = sealing
 	c.caughtUp = true
 	c.sealThrough(s.genesis.BlockAt(s.chain, now.UnixMilli()))
+}
+
+// awaitsAnnouncedLegs reports whether a seal waits for legs that a Ping has announced. It waits only until the next
+// seal is due. A chain whose links lag gets the Pings as late as the legs, and so seals on time.
+func (c *Chain) awaitsAnnouncedLegs(now time.Time) bool {
+	return c.mayLackOverdueLegs(now) && c.overdue(now).Milliseconds() < c.state.genesis.SlotMs
 }
 
 // sealAlone seals for a chain that has started, and has no sequencer to give it the legs that it may have lost. Sealing

@@ -3,6 +3,7 @@ package chain
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"fmt"
 	"math/big"
 	"reflect"
@@ -20,6 +21,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/testing/clocktest"
 	"github.com/keelhaul/keelhaul/internal/testing/fuzztest"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -246,6 +248,37 @@ func TestTheChainDoesNotSealRightAfterASuspensionOrAJumpOfItsClock(t *testing.T)
 	r.now = clocktest.Suspend(t, r.now, genesisTime.Add(slot).Sub(r.now))
 	r.run(6 * tick)
 	want(t, "sealed with legs on their way", r.sealed(), 0)
+}
+
+// A chain that is short of processor time reads a follower's Ping long before it has verified the leader's legs.
+func TestASealWaitsBrieflyForLegsThatHaveBeenAnnounced(t *testing.T) {
+	r := newReadyRig(t)
+	r.run(slot / 2)
+	r.pingAll(protocol.Cursor{Block: 1, Next: 1})
+	r.run(slot)
+	want(t, "sealed without the announced leg", r.sealed(), 0)
+	r.legs(1, 0, alice.pay(0))
+	r.run(tick)
+	want(t, "sealed once it has the leg", r.sealed(), 1)
+	wantHashes(t, r.state.block(1).Hashes, alice.pay(0))
+
+	r.pingAll(protocol.Cursor{Block: 2, Next: 1})
+	r.run(slot + slot/2)
+	want(t, "sealed although the next leg never came", r.sealed(), 3)
+	want(t, "ready", r.Ready(), true)
+}
+
+func TestAChainThatIsSecondsBehindWithItsLegsDropsThem(t *testing.T) {
+	r := newReadyRig(t)
+	r.pingAll(protocol.Cursor{Block: 1, Next: 1})
+	r.run(2*slot + slot/2)
+	r.legs(1, 0, alice.pay(0))
+	knownbug.Expect(t, 315, func() error {
+		if r.Counts.Late > 0 {
+			return errors.New("the chain has sealed the block without the leg that it was verifying")
+		}
+		return nil
+	})
 }
 
 func TestAnEarlierPauseDoesNotDelayTheSeal(t *testing.T) {
