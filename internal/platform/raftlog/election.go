@@ -42,6 +42,9 @@ const (
 	// heartbeatsUntilLagging is the round trip to a majority at which a leader makes way for one with quick links. With
 	// the default timeout that is 600 ms.
 	heartbeatsUntilLagging = 50
+	// longestRoundTrip bounds that round trip where the timeout is long, as it is in settlement. A read of the record
+	// waits for a commit, and gives up after 3 s.
+	longestRoundTrip = 2500 * time.Millisecond
 	// heartbeatsUntilUseless is the round trip at which a leader makes way for any that can be elected. With the
 	// default timeout that is 900 ms, at which a commit and a permit take longer than any window allows.
 	heartbeatsUntilUseless = 75
@@ -211,7 +214,14 @@ func (r *Replica) hearsMajorityWithin(roundTrip uint64) bool {
 func (r *Replica) lagsBehindAnother() bool {
 	isUseless := !r.hearsMajorityWithin(heartbeatsUntilUseless)
 	isBetter := func(p peer) bool { return r.hears(&p) && p.canLead && (p.wellLinked || (isUseless && p.fairlyLinked)) }
-	return !r.hearsMajorityWithin(heartbeatsUntilLagging) && slices.ContainsFunc(r.peers, isBetter)
+	return !r.hearsMajorityWithin(r.laggingRoundTrip()) && slices.ContainsFunc(r.peers, isBetter)
+}
+
+// laggingRoundTrip returns the round trip, in heartbeat intervals, beyond which a leader lags. However long the timeout
+// is, that is at least twice the round trip of a peer that counts as well linked.
+func (r *Replica) laggingRoundTrip() uint64 {
+	longest := uint64(longestRoundTrip * heartbeatsPerElection / r.ElectionTimeout)
+	return min(heartbeatsUntilLagging, max(longest, 2*heartbeatsPerElection))
 }
 
 // stepDown ends the term of a leader that hears no majority in time. Followers that still hear the leader would not

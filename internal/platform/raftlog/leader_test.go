@@ -328,3 +328,20 @@ func TestAPatientHandOverWaitsForASlowDiskButNotForEver(t *testing.T) {
 		t.Fatalf("the leader waited for %v", waited)
 	}
 }
+
+func TestALeaderWithALongTimeoutStepsDownBeforeItsCommitsTakeThreeSeconds(t *testing.T) {
+	for roundTrip, wantsLead := range map[time.Duration]bool{2 * time.Second: true, 3 * time.Second: false} {
+		e := elect(t, 10)
+		lateBy := uint64(roundTrip * heartbeatsPerElection / e.ElectionTimeout)
+		for began := e.now; e.now.Sub(began) < 2*roundTrip; e.tick() {
+			for follower := uint64(2); follower <= 3; follower++ {
+				e.deliver(follower, 9, &pb.Message{Type: pb.MsgHeartbeatResp.Enum()})
+				p := e.peer(follower)
+				p.roundTrip, p.canLead, p.wellLinked = lateBy, true, true
+			}
+		}
+		if leads := e.Leader() == e.Self; leads != wantsLead {
+			t.Errorf("with round trips of %v, the replica leads: %t", roundTrip, leads)
+		}
+	}
+}
