@@ -49,7 +49,7 @@ type gatewayReach struct {
 	heartbeat uint64 // counts the heartbeat intervals
 	links     map[string]*gatewayLink
 	ofPeers   []reachReport // in the order of Sequencer.peers
-	behindFor int           // the consecutive heartbeats at which a peer reached more gateways
+	behindFor streak        // the consecutive heartbeats at which a peer reached more gateways
 }
 
 // A reachReport names the gateways to which a peer has quick links, and the heartbeat at which the peer said so.
@@ -138,29 +138,12 @@ func (r *gatewayReach) advance() (better []int) {
 			better = append(better, peer)
 		}
 	}
-	r.behindFor++
-	if len(better) == 0 {
-		r.behindFor = 0
-	}
-	if r.behindFor < heartbeatsUntilHandOver {
-		return nil
-	}
-	return better
+	return r.behindFor.extend(better, heartbeatsUntilHandOver)
 }
 
 // handOverIfCutFromGateways runs once in each heartbeat interval. It makes a leader hand over to a follower that
 // reaches more gateways.
 func (s *Sequencer) handOverIfCutFromGateways() {
 	better := s.reach.advance()
-	if !s.Replica.Leading() || s.now.Sub(s.lastHandOver) < handOverInterval {
-		return
-	}
-	for _, peer := range better {
-		if err := s.Replica.HandOver(s.peers[peer]); err == nil {
-			s.lastHandOver = s.now
-			s.logger.Warn("handing over: a follower reaches more gateways; check this host's network",
-				"to", s.peers[peer])
-			return
-		}
-	}
+	s.handOverToOneOf(better, "a follower reaches more gateways; check this host's network")
 }

@@ -2,13 +2,9 @@ package sequencer
 
 import (
 	"slices"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 )
-
-// handOverInterval keeps replicas that cannot serve from holding one election after another.
-const handOverInterval = time.Second
 
 // SignAs gives the address of the key with which the host signs. From then on the replica serves only while the key is
 // an active signer, which means that the operator has added the key at settlement and has not retired it. The receipts

@@ -32,11 +32,11 @@ type starvation struct {
 	// compared between a busy leader and an idle follower.
 	stolenPercent uint64
 	ofPeers       map[string]uint64 // the stolenPercent in each peer's last report
-	worseFor      int               // the intervals in a row in which this replica was starved, and a peer was not
+	worseFor      streak            // the intervals in a row in which this replica was starved, and a peer was not
 }
 
 // advance takes the next reading, and returns those of the peers that have long been far better off.
-func (st *starvation) advance(times processorTimes, peers []string) (better []string) {
+func (st *starvation) advance(times processorTimes, peers []string) (better []int) {
 	before := st.times
 	st.times = times
 	// The kernel's counts can go back, as when a virtual machine has moved to another host.
@@ -46,36 +46,22 @@ func (st *starvation) advance(times processorTimes, peers []string) (better []st
 	st.stolenPercent = 100 * stolen / max(busy+stolen, 1)
 
 	isStarved := 100*stolen > starvedPercent*(busy+idle+stolen)
-	for _, peer := range peers {
-		if percent, known := st.ofPeers[peer]; isStarved && known && 2*percent < st.stolenPercent {
+	for peer, name := range peers {
+		if percent, known := st.ofPeers[name]; isStarved && known && 2*percent < st.stolenPercent {
 			better = append(better, peer)
 		}
 	}
-	st.worseFor++
-	if len(better) == 0 {
-		st.worseFor = 0
-	}
-	if st.worseFor < starvedIntervals {
-		return nil
-	}
-	return better
+	return st.worseFor.extend(better, starvedIntervals)
 }
 
 // handOverIfStarved runs once in each processorInterval. It makes a starved leader hand over to a follower that is
 // better off. That follower must reach as many gateways, or it would hand the lead back.
 func (s *Sequencer) handOverIfStarved(times processorTimes) {
 	better := s.starvation.advance(times, s.peers)
-	if !s.Replica.Leading() {
-		return
-	}
-	for _, peer := range better {
-		reachesGateways := s.reach.advantageOf(slices.Index(s.peers, peer)) >= 0
-		if reachesGateways && s.Replica.HandOver(peer) == nil {
-			s.starvation.worseFor = 0
-			s.logger.Warn("handing over: this machine's host withholds processor time",
-				"stolenPercent", s.starvation.stolenPercent, "to", peer)
-			return
-		}
+	better = slices.DeleteFunc(better, func(peer int) bool { return s.reach.advantageOf(peer) < 0 })
+	const reason = "this machine's host withholds processor time"
+	if s.handOverToOneOf(better, reason, "stolenPercent", s.starvation.stolenPercent) {
+		s.starvation.worseFor = 0
 	}
 }
 
