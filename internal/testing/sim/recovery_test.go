@@ -355,7 +355,18 @@ func TestALeaderWithoutGatewaysHandsOverToAFollowerWithSlowOnes(t *testing.T) {
 }
 
 func TestALeaderThatHearsItsFollowersTooLateIsReplacedOverDistantLinks(t *testing.T) {
-	const distance = 130
+	if err := replaceDeafLeader(t, 130); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestALeaderThatHearsItsFollowersTooLateStaysOverVeryDistantLinks(t *testing.T) {
+	knownbug.Expect(t, 304, func() error { return replaceDeafLeader(t, 250) })
+}
+
+// replaceDeafLeader lets the links between the sequencers grow to that delay, and those to the leader to 3 s. It
+// returns an error unless another sequencer leads by then.
+func replaceDeafLeader(t *testing.T, distance millis) error {
 	s := newStory(t)
 	leader := s.sequencers[0]
 	for lag := millis(10); lag <= 3000; lag += 10 {
@@ -369,8 +380,9 @@ func TestALeaderThatHearsItsFollowersTooLateIsReplacedOverDistantLinks(t *testin
 		s.runFor(50)
 	}
 	if now := s.leader(config.Sequencer); now == nil || now == leader.replica {
-		t.Error("no other sequencer has taken the lead")
+		return errors.New("no other sequencer has taken the lead")
 	}
+	return nil
 }
 
 // newStoryWithALaggingGateway returns a story in which the last gateway has long lagged to every sequencer.
