@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 334 bugs, 290 are fixed, 34 are partly fixed and 10 are open. The README's [known
+Of 335 bugs, 290 are fixed, 37 are partly fixed and 8 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -39,7 +39,7 @@ issues](../../README.md#known-issues) say what remains.
 | 27 | [A slow reader of a checkpoint can fill the sender's disk](027-no-pruning-during-transfer.md) | fixed |
 | 28 | [A replica that reads slowly is dialled again and again](028-slow-replica-redialled.md) | fixed |
 | 29 | [Unfiltered subscribers can fall behind for good at full load](029-unfiltered-subscribers-fall-behind.md) | partly fixed |
-| 30 | [The limits on restarts and on resuming after a stall are missed](030-limits-on-restarts.md) | open |
+| 30 | [The limits on restarts and on resuming after a stall are missed](030-limits-on-restarts.md) | partly fixed |
 | 31 | [A relayed call waits for its whole deadline if one server errs and the next is paused](031-relayed-call-waits-for-paused-node.md) | fixed |
 | 32 | [Suspending the machine, or a jump of a chain's clock, breaks promises](032-suspension-or-clock-jump.md) | partly fixed |
 | 33 | [Four failures in long runs were never explained](033-never-explained.md) | partly fixed |
@@ -313,7 +313,7 @@ issues](../../README.md#known-issues) say what remains.
 | 301 | [After a chain's restart, ethers is still told "not admitted" of a payment that is made](301-ethers-websocket-still-pays-twice.md) | fixed |
 | 302 | [Restored sequencers promise requests that they had refused, if the chains were restarted too](302-restarted-chains-forget-refusals.md) | fixed |
 | 303 | [A leader that is cut off from every gateway keeps the lead, if the gateways are over 1 s from the followers](303-cut-off-leader-stays-if-gateways-lag.md) | fixed |
-| 304 | [A leader that hears its followers seconds late keeps the lead, if they are over 120 ms from each other](304-deaf-leader-stays-on-distant-links.md) | fixed |
+| 304 | [A leader that hears its followers seconds late keeps the lead, if they are over 120 ms from each other](304-deaf-leader-stays-on-distant-links.md) | partly fixed |
 | 305 | [A leader whose links from the gateways lag by 2 to 4 s keeps the lead, and answers nobody](305-leader-with-lag-under-4s-serves-nobody.md) | fixed |
 | 306 | [Cancelling a group of calls sends the Go client back to a silent gateway](306-cancelled-group-returns-to-dead-gateway.md) | fixed |
 | 307 | [An oracle erases history that only it has, if the members' limits were low for a while](307-oracle-erased-after-members-limits-return.md) | fixed |
@@ -324,7 +324,7 @@ issues](../../README.md#known-issues) say what remains.
 | 312 | [At the public rate limit, the TypeScript SDK's polls crowd out its claims](312-typescript-claims-starve-at-public-rate.md) | fixed |
 | 313 | [The TypeScript SDK sends a gateway more claims at once than it relays, and some expire](313-typescript-claims-swamp-the-gateway.md) | fixed |
 | 314 | [A restarted chain that hears settlement late waits past the deadline of the legs that it holds](314-late-status-makes-chain-miss-deadline.md) | fixed |
-| 315 | [A flood of handshakes on the peer ports broke two promises](315-handshake-flood-broke-promises.md) | open |
+| 315 | [A flood of handshakes on the peer ports broke two promises](315-handshake-flood-broke-promises.md) | partly fixed |
 | 316 | [A chain's basis from a lost or invented term outranks the log even after an override](316-basis-outranks-override.md) | fixed |
 | 317 | [A restarted chain waits out the later deadlines of a block](317-later-deadlines-of-a-block.md) | fixed |
 | 318 | [A chain that has lost its disk cannot rebuild while no signing key is active](318-no-rebuild-without-active-key.md) | fixed |
@@ -344,3 +344,4 @@ issues](../../README.md#known-issues) say what remains.
 | 332 | [`status` is green although the two followers cannot reach each other](332-status-misses-cut-between-followers.md) | fixed |
 | 333 | [A `--testing` network that is opened to the public as the runbook says can be stopped by anyone](333-opened-test-network-keeps-fault-switch.md) | fixed |
 | 334 | [`replay --archive` of a directory without an archive prints "0 broken, 0 paid", and exits 0](334-replay-of-wrong-archive-prints-zeros.md) | fixed |
+| 335 | [Settlement's leader keeps the lead while it hears the others 4.6 s late, and reads of verdicts fail](335-deaf-settlement-leader-stays.md) | fixed |
