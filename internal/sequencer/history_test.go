@@ -87,6 +87,28 @@ func TestAnOverrideSkipsTheBlocksThatAnyTuningCouldHavePromised(t *testing.T) {
 	}
 }
 
+func TestAnOverrideBelievesTheLeadersClockOnlyAsFarAsTheOperatorsOrSettlement(t *testing.T) {
+	const ahead = time.Hour
+	for _, operatorAgrees := range []bool{false, true} {
+		r := newRig(t)
+		r.run(heartbeatInterval)
+		r.answerPings()
+		g, windows := r.network.Genesis, []admission.BlockWindow{r.blockWindow(0, 0)}
+		date := r.now
+		if operatorAgrees { // The chain and settlement may have gone back to an old backup.
+			date = date.Add(ahead)
+		}
+		if err := r.Override(date); err != nil {
+			t.Fatal(err)
+		}
+		r.Sequencer.now = r.now.Add(ahead)
+		closed, due := r.planOverride(windows).Closed[0], g.BlockAt(0, date.UnixMilli())
+		if closed < due+genesis.MaxBlocksAhead || closed > due+30 {
+			t.Errorf("by the operator's clock block %d is due, and the override skips those up to %d", due, closed)
+		}
+	}
+}
+
 func TestAnOverrideIsDatedAfterEarlierOnesWhateverTheClockSays(t *testing.T) {
 	const earlier = 2_000_000_000
 	for _, status := range []AdminStatus{{Epoch: earlier << eraShift}, {HighestSeen: earlier<<eraShift + 5}} {

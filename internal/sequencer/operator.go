@@ -107,8 +107,12 @@ func (s *Sequencer) planOverride(windows []admission.BlockWindow) *admission.Ove
 
 	// blockWindow looks at most maxTotalMargin ahead for the first open block. A request may go MaxBlocksAhead further.
 	marginBlocks := promise.BlockNumber(maxTotalMargin.Milliseconds()/g.SlotMs) + overrideRoundingBlocks
+	operatorMs := time.Unix(int64(s.Replica.Term()>>eraShift), 0).UnixMilli()
 	for chain, window := range windows {
-		lastSealed := max(window.Due, g.BlockAt(chain, s.now.UnixMilli()))
+		// Skipped blocks never open again, so this replica's clock, which may be far ahead, counts only as far as the
+		// operator's clock or the chain's final blocks leave room for a lost promise.
+		credible := max(g.BlockAt(chain, operatorMs), s.lastOpenable(chain))
+		lastSealed := max(window.Due, min(g.BlockAt(chain, s.now.UnixMilli()), credible))
 		override.Closed = append(override.Closed, lastSealed+marginBlocks+genesis.MaxBlocksAhead)
 	}
 	return override

@@ -8,8 +8,8 @@
   took that time from the wall clock if that showed more. The estimate served as a lower bound too, and the book closes
   for good the blocks that are due by that bound.
 - **Fix:** Time that only the wall clock shows now counts as the chain's delay, in a replica's own status and in the age
-  of a peer's report. It closes the chain until the next answer, and makes no block due. An override still trusts the
-  leader's clock, as G29 says.
+  of a peer's report. It closes the chain until the next answer, and makes no block due. Bug 336 is the same mistake in
+  an override.
 - **Cost:** none
 - **Test:** `TestAStepOfTheOwnClockCountsAsDelayAndNotAsTheChainsTime`, which fails without the fix. The tester's script
   now passes, with a paused chain and with distant chains.
