@@ -29,12 +29,12 @@ func (s *spareBodies) ancestorsOf(final protocol.Header, agreed promise.BlockNum
 // parentOf returns the header whose hash is the parent hash of child.
 func (s *spareBodies) parentOf(child *protocol.Header) (parent protocol.Header, found bool) {
 	for _, sealed := range s.headers[child.Number-1] {
-		if sealed.Hash() == child.ParentHash {
+		if sealed.Hash(s.genesis) == child.ParentHash {
 			return sealed, true
 		}
 	}
 	for _, grandparent := range s.headers[child.Number-2] { // The parent's seal record may be the damaged one.
-		if resealed := s.resealAfter(&grandparent); resealed.Hash() == child.ParentHash {
+		if resealed := s.resealAfter(&grandparent); resealed.Hash(s.genesis) == child.ParentHash {
 			return resealed, true
 		}
 	}
@@ -46,7 +46,7 @@ func (s *spareBodies) resealAfter(parent *protocol.Header) protocol.Header {
 	header := protocol.Header{
 		ChainID:     parent.ChainID,
 		Number:      parent.Number + 1,
-		ParentHash:  parent.Hash(),
+		ParentHash:  parent.Hash(s.genesis),
 		TxRoot:      protocol.TxRoot(s.hashesOf(parent.Number + 1)),
 		StateDigest: parent.StateDigest,
 	}

@@ -26,6 +26,7 @@ const stragglerWait = 10 * time.Second
 // spareBodies finds the transactions of the blocks that a rebuild brings from settlement, which keeps only hashes. They
 // may be in the chain's own withdrawn blocks, in the part of its log that was set aside, or in the sequencers' logs.
 type spareBodies struct {
+	genesis *genesis.Genesis
 	own     map[promise.BlockNumber][]ownRecord
 	headers map[promise.BlockNumber][]protocol.Header // those of the seal records in own, which need not be final
 
@@ -39,8 +40,9 @@ type ownRecord struct {
 	number uint64
 }
 
-func newSpareBodies() *spareBodies {
+func newSpareBodies(g *genesis.Genesis) *spareBodies {
 	return &spareBodies{
+		genesis: g,
 		own:     map[promise.BlockNumber][]ownRecord{},
 		headers: map[promise.BlockNumber][]protocol.Header{},
 		fetched: map[common.Hash][]byte{},

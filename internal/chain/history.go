@@ -170,7 +170,7 @@ func (h *history) indexRecord(record uint64) error {
 	if err != nil {
 		return err
 	}
-	b.hash = b.header.Hash()
+	b.hash = b.header.Hash(h.genesis)
 	h.index.add(h.ethereumHeader(b).Hash(), location{b.header.Number, wholeBlock})
 	h.index.addBlock(b.header.Number, b.hash, hashes)
 	h.blocks = append(h.blocks, b)
@@ -220,7 +220,7 @@ func (h *history) oldest() (promise.BlockNumber, error) {
 func (h *history) block(number promise.BlockNumber) (*storedBlock, error) {
 	if number == 0 {
 		header := protocol.GenesisHeader(h.genesis, h.chain)
-		return &storedBlock{header: header, hash: header.Hash()}, nil
+		return &storedBlock{header: header, hash: header.Hash(h.genesis)}, nil
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()

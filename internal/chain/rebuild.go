@@ -56,7 +56,7 @@ func (d *diskStore) rebuild(ctx context.Context, target RebuildTarget) (*State, 
 		final = b.Header
 		return nil
 	})
-	if err != nil || final.Hash() != target.Hash {
+	if err != nil || final.Hash(d.history.genesis) != target.Hash {
 		return nil, cmp.Or(err, fmt.Errorf("settlement sent another block %d than its final one", target.Number))
 	}
 	state, err := d.fetchState(ctx, target, final)
@@ -77,7 +77,7 @@ func (d *diskStore) appendFinalBlocks(ctx context.Context, target RebuildTarget)
 	if err != nil {
 		return err
 	}
-	spare := newSpareBodies()
+	spare := newSpareBodies(d.history.genesis)
 	if agreed < target.Number {
 		if b, err := d.history.block(agreed); err == nil {
 			spare.headers[agreed] = []protocol.Header{b.header}
@@ -156,7 +156,7 @@ func (d *diskStore) lastAgreedBlock(ctx context.Context, target RebuildTarget) (
 		}
 	}
 	compare := func(b *protocol.RollupBlock) error {
-		noteIfHeld(b.Header.Number, b.Header.Hash())
+		noteIfHeld(b.Header.Number, b.Header.Hash(d.history.genesis))
 		noteIfHeld(b.Header.Number-1, b.Header.ParentHash)
 		return nil
 	}
@@ -249,7 +249,7 @@ func (d *diskStore) rollForward(ctx context.Context, target RebuildTarget, table
 	if err != nil || !found {
 		return cmp.Or(err, errors.New("nor are they those of an earlier block"))
 	}
-	spare, rules := newSpareBodies(), &d.node.Net.Genesis.Chains[d.chain]
+	spare, rules := newSpareBodies(d.history.genesis), &d.node.Net.Genesis.Chains[d.chain]
 	if err := errors.Join(spare.addOwn(d.log, first), d.fetchBodies(ctx, spare)); err != nil {
 		return err
 	}
@@ -297,7 +297,7 @@ func (d *diskStore) fetchBlocks(
 			if err := handle(&b); err != nil {
 				return err
 			}
-			next, parent = b.Header.Number+1, b.Header.Hash()
+			next, parent = b.Header.Number+1, b.Header.Hash(d.history.genesis)
 		}
 		return nil
 	}

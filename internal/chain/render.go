@@ -7,7 +7,6 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"iter"
-	"math/big"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -16,7 +15,6 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
-	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/promise"
@@ -110,24 +108,10 @@ func (a *api) renderTransaction(tx *includedTx) any { return tx.toRPC(a.rules) }
 
 func (a *api) renderReceipt(tx *includedTx) any { return tx.ethReceipt(a.rules) }
 
-// ethereumHeader returns a block's header as Ethereum's clients see it. The block's hash is that of its header in the
-// record. But go-ethereum ignores the hash that it is shown, and computes that of this header, so both find the block.
+// ethereumHeader returns a block's header as Ethereum's clients see it. go-ethereum ignores the hash that it is shown,
+// and computes that of this header. Without genesis.Genesis.EthereumHashes the two differ, so both find the block.
 func (h *history) ethereumHeader(b *storedBlock) *types.Header {
-	rules := &h.genesis.Chains[h.chain]
-	return &types.Header{
-		Number:     new(big.Int).SetUint64(uint64(b.header.Number)),
-		ParentHash: b.header.ParentHash,
-		TxHash:     transactionsRoot(&b.header),
-		Root:       b.header.StateDigest,
-		GasLimit:   rules.GasLimit,
-		GasUsed:    b.header.GasUsed,
-		BaseFee:    new(big.Int).SetUint64(rules.BaseFee),
-		Time:       uint64(h.genesis.SealMs(h.chain, b.header.Number) / 1000),
-
-		Difficulty:  new(big.Int),
-		ReceiptHash: types.EmptyReceiptsHash,
-		UncleHash:   types.EmptyUncleHash,
-	}
+	return b.header.Ethereum(h.genesis, h.chain)
 }
 
 // blockFields returns all of a block's fields except its transactions.
@@ -144,11 +128,11 @@ func (a *api) blockFields(b *storedBlock) jsonObject {
 		"gasUsed":          hexutil.Uint64(h.GasUsed),
 		"baseFeePerGas":    (*hexutil.Big)(h.BaseFee),
 		"timestamp":        hexutil.Uint64(h.Time),
+		"mixHash":          h.MixDigest,
 
 		// The remaining fields are the same in every block.
 		"miner":           h.Coinbase,
 		"nonce":           h.Nonce,
-		"mixHash":         h.MixDigest,
 		"difficulty":      "0x0",
 		"totalDifficulty": "0x0",
 		"extraData":       "0x",
@@ -157,15 +141,6 @@ func (a *api) blockFields(b *storedBlock) jsonObject {
 		"sha3Uncles":      h.UncleHash,
 		"uncles":          []common.Hash{},
 	}
-}
-
-// transactionsRoot returns the transactions root that the RPC shows. Ethereum's clients demand the root of the empty
-// trie for a block without transactions. Such a block used no gas, because it has no positions or only void ones.
-func transactionsRoot(h *protocol.Header) common.Hash {
-	if h.GasUsed == 0 {
-		return types.EmptyTxsHash
-	}
-	return h.TxRoot
 }
 
 // An includedTx is a transaction together with its location in a sealed block.

@@ -91,7 +91,7 @@ func NewState(g *genesis.Genesis, chain int) *State {
 
 // stateAt returns a state whose only block is the given final block.
 func stateAt(g *genesis.Genesis, chain int, final protocol.Header, table *accounts.Table, resume uint64) *State {
-	base := &block{RollupBlock: protocol.RollupBlock{Header: final}, hash: final.Hash(), resume: resume}
+	base := &block{RollupBlock: protocol.RollupBlock{Header: final}, hash: final.Hash(g), resume: resume}
 	return &State{
 		genesis:  g,
 		chain:    chain,
@@ -289,7 +289,7 @@ func (s *State) seal(write func(record []byte) uint64) {
 	}
 	b.Header.ParentHash = parent.hash
 	b.Header.TxRoot = protocol.TxRoot(b.Hashes)
-	b.hash = b.Header.Hash()
+	b.hash = b.Header.Hash(s.genesis)
 	s.sealed = append(s.sealed, b)
 	recordNumber := write(encodeSeal(&b.Header, b.end().Next, nil))
 	b.resume = recordNumber + 1

@@ -22,7 +22,7 @@ func FuzzWhatPeersSend(f *testing.F) {
 		uint64(1),
 		false,
 		slices.Concat(statementsFrom(g, 1, 4).Runs...),
-		record.Encode(blockAfter(protocol.GenesisHeader(g, 0), 2, 1)),
+		record.Encode(blockAfter(g, protocol.GenesisHeader(g, 0), 2, 1)),
 	)
 	f.Add(uint64(record.MaxSequence/2), true, statementsFrom(g, 1, 2).Runs[0], []byte{})
 	f.Fuzz(func(t *testing.T, first uint64, jump bool, run, posted []byte) {

@@ -154,7 +154,7 @@ func NewMachine(g *genesis.Genesis, writer BlockWriter) *Machine {
 	m.state = state{Version: formatVersion, TimeMs: uint64(g.TimeMs), Open: record.Body{First: 1}}
 	for chain := range g.Chains {
 		header := protocol.GenesisHeader(g, chain)
-		m.Chains = append(m.Chains, chainEnd{Hash: header.Hash()})
+		m.Chains = append(m.Chains, chainEnd{Hash: header.Hash(g)})
 	}
 	return m
 }
@@ -282,7 +282,7 @@ func (m *Machine) takePiece(p *piece) {
 		o.Rollup = len(m.Open.Rollups)
 		m.origins = append(m.origins, o)
 	}
-	end.Number, end.Hash = block.Header.Number, block.Header.Hash()
+	end.Number, end.Hash = block.Header.Number, block.Header.Hash(m.genesis)
 	m.Open.Rollups = append(m.Open.Rollups, block)
 	m.Hashes += uint64(block.Count())
 	m.taken[chain] += spaceOf(&block)

@@ -251,7 +251,7 @@ func (m *Member) takePost(from string, post *protocol.PostBlocks) {
 	}
 	queue, end := m.waiting(chain), m.machine.Chains[chain]
 	if n := len(queue); n > 0 {
-		end = chainEnd{Number: queue[n-1].Header.Number, Hash: queue[n-1].Header.Hash()}
+		end = chainEnd{Number: queue[n-1].Header.Number, Hash: queue[n-1].Header.Hash(m.genesis)}
 	}
 	size := bytesOf(queue)
 	for _, b := range post.Blocks {
@@ -264,7 +264,7 @@ func (m *Member) takePost(from string, post *protocol.PostBlocks) {
 		}
 		queue = append(queue, r)
 		size += len(r.Hashes)
-		end = chainEnd{Number: b.Header.Number, Hash: b.Header.Hash()}
+		end = chainEnd{Number: b.Header.Number, Hash: b.Header.Hash(m.genesis)}
 	}
 	m.posted[chain] = queue
 }

@@ -138,10 +138,11 @@ func statementsFrom(g *genesis.Genesis, first, end promise.Sequence) *protocol.S
 	return s
 }
 
-func blockAfter(parent protocol.Header, positions int, tx byte) protocol.RollupBlock {
+func blockAfter(g *genesis.Genesis, parent protocol.Header, positions int, tx byte) protocol.RollupBlock {
 	hashes := slices.Repeat([]common.Hash{{tx}}, positions)
 	return protocol.RollupBlock{Hashes: hashes, Header: protocol.Header{
-		ChainID: parent.ChainID, Number: parent.Number + 1, ParentHash: parent.Hash(), TxRoot: protocol.TxRoot(hashes),
+		ChainID: parent.ChainID, Number: parent.Number + 1, ParentHash: parent.Hash(g),
+		TxRoot: protocol.TxRoot(hashes),
 	}}
 }
 
@@ -173,9 +174,9 @@ func (r *rig) recorded(t *testing.T) (sequences []promise.Sequence, headers []pr
 func playLossy(seed uint64) (r *rig, blocks []protocol.Header) {
 	r, random := newRig(), rand.New(rand.NewPCG(seed, 0))
 	r.lose = func() bool { return random.IntN(5) == 0 }
-	first := blockAfter(protocol.GenesisHeader(r.genesis, 0), 1<<15, 1)
-	second := blockAfter(first.Header, 0, 2)
-	third := blockAfter(second.Header, 1<<15, 3)
+	first := blockAfter(r.genesis, protocol.GenesisHeader(r.genesis, 0), 1<<15, 1)
+	second := blockAfter(r.genesis, first.Header, 0, 2)
+	third := blockAfter(r.genesis, second.Header, 1<<15, 3)
 	var answers []*protocol.Statements
 	r.advance(15*time.Second, func(message any) {
 		from := message.(*protocol.WantStatements).From
@@ -264,16 +265,16 @@ func TestAMachineRestoredAfterEveryEntryEndsTheSameBlocks(t *testing.T) {
 func TestTheFirstValidBlockAtAHeightWins(t *testing.T) {
 	r := newRig()
 	genesis := protocol.GenesisHeader(r.genesis, 0)
-	winner := blockAfter(genesis, 2, 1)
-	rival := blockAfter(genesis, 2, 2)
-	tampered := blockAfter(genesis, 2, 3)
-	fromOtherChain := blockAfter(genesis, 2, 4)
+	winner := blockAfter(r.genesis, genesis, 2, 1)
+	rival := blockAfter(r.genesis, genesis, 2, 2)
+	tampered := blockAfter(r.genesis, genesis, 2, 3)
+	fromOtherChain := blockAfter(r.genesis, genesis, 2, 4)
 	tampered.Hashes[0][1]++
 	r.post("ferrow", tampered)
 	r.post("quay", fromOtherChain)
 	r.post("ferrow", winner)
 	r.advance(100*time.Millisecond, nil)
-	r.post("ferrow", rival, blockAfter(rival.Header, 1, 5))
+	r.post("ferrow", rival, blockAfter(r.genesis, rival.Header, 1, 5))
 	r.advance(2*time.Second, nil)
 	if _, headers := r.recorded(t); !slices.Equal(headers, []protocol.Header{winner.Header}) {
 		t.Fatalf("the record has %+v", headers)
@@ -305,7 +306,7 @@ func TestAStatusHasWhatIsAcceptedAndTheInclusionsThatTheAskerLacks(t *testing.T)
 	r.status.Chains[0].Inclusions = []protocol.Inclusion{{Block: 4}, {Block: 6}}
 	r.advance(100*time.Millisecond, nil)
 	r.Receive(r.now, "sequencer-1", statementsFrom(r.genesis, 1, 8))
-	r.post("ferrow", blockAfter(protocol.GenesisHeader(r.genesis, 0), 1, 1))
+	r.post("ferrow", blockAfter(r.genesis, protocol.GenesisHeader(r.genesis, 0), 1, 1))
 	r.advance(100*time.Millisecond, nil)
 	for _, c := range []struct {
 		final      []promise.BlockNumber
@@ -357,7 +358,7 @@ func TestWithSlowCommitsStatementsAndActionsStillGetIn(t *testing.T) {
 // backlog returns a chain's first blocks.
 func (r *rig) backlog(chain, count, positions int) (blocks []protocol.RollupBlock) {
 	for parent := protocol.GenesisHeader(r.genesis, chain); len(blocks) < count; {
-		b := blockAfter(parent, positions, 1)
+		b := blockAfter(r.genesis, parent, positions, 1)
 		blocks, parent = append(blocks, b), b.Header
 	}
 	return blocks

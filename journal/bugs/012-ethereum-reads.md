@@ -12,20 +12,21 @@
   parameters are decoded. The gateway serves `eth_subscribe`. For a promised transaction, `eth_getTransactionByHash`
   waits for the block: serving it earlier would end its privacy, because the record publishes its hash before the seal.
   A bundle's leg is found by asking the chain (`keelhaul_getLegBlock`). Before it says null, the gateway waits until the
-  chain has every leg that is promised (see bug 249). A block is also found by the hash that go-ethereum computes from
-  the header shown. But the two hashes cannot be made equal. The record defines a block's hash as the Keccak of six
-  fields, and Ethereum hashes sixteen others, so one value for both would be a collision of Keccak. Changing the
-  record's definition breaks every third party's reader, and showing another hash than the record's changes blocks that
-  have been shown (G35), and the `parentHash` of each.
+  chain has every leg that is promised (see bug 249). A block's hash is now that of the Ethereum header that is shown,
+  in the record too. That header's `mixHash` is the former hash, so the new one covers all that the former did. The
+  genesis field `ethereumHashes` turns this on, and every new network has it. An older network cannot be fixed. Its
+  blocks have been shown with their hashes, which must never change (G35), and its readers hash later blocks by the rule
+  that its genesis has fixed. There a block is at least found by the hash that go-ethereum computes.
 - **Cost:** A lookup by hash that the chain cannot answer costs three more calls to the chain, one query to the leader,
   and the wait for a heartbeat. A chain keeps a set of its open legs, and about 35 more bytes for each block. A trial
-  with a value or a price reads the sender's account.
+  with a value or a price reads the sender's account. A reader of the record that computes the hashes of a new network's
+  rollup blocks must use the new definition.
 - **Test:** `TestAPromisedTransactionIsNotDenied`, `TestASubscriberGetsEveryNewHeadInOrder`,
   `TestAnAccountCanBeReadByBlockHash`, `TestEarliestIsOneBlockForEveryMethod`, `TestATrialNeedsTheFunds`,
   `TestAPromisedLegOfABundleIsNotDenied`, `TestALegOnItsWayToTheChainIsNotDenied`,
-  `TestABlockIsFoundByTheHashThatGoEthereumComputes` and `TestMethodsWithConstantAnswersRefuseNonsense`, which fail
-  without the fix. `TestUsers` now has ethers wait on a WebSocket. `TestABlocksHashIsThatOfTheHeaderShown` is expected
-  to fail.
-- **Known issue:** A block's `hash` is that of its header in the record. A client that computes the hash from Ethereum's
-  header fields, as go-ethereum's `Header.Hash` does, gets another value. The block is found by either, but receipts and
-  `parentHash` have the first.
+  `TestABlocksHashIsThatOfTheHeaderShown`, `TestABlockIsFoundByTheHashThatGoEthereumComputes` and
+  `TestMethodsWithConstantAnswersRefuseNonsense`, which fail without the fix. `TestUsers` now has ethers wait on a
+  WebSocket. `TestABlocksHashIsThatOfTheHeaderShownInAnOlderNetwork` is expected to fail.
+- **Known issue:** In a network that an earlier version created, a block's `hash` is not what go-ethereum's
+  `Header.Hash` computes from the header shown. The block is found by either, but receipts and `parentHash` have the
+  first.

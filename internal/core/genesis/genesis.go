@@ -88,6 +88,10 @@ type Genesis struct {
 	// base fee.
 	RecipientSurcharge uint64 `json:"recipientSurcharge,omitzero"`
 
+	// EthereumHashes makes a chain's block have the hash of its Ethereum header. A network from before this field keeps
+	// the hashes that it has shown. See protocol.Header.Hash.
+	EthereumHashes bool `json:"ethereumHashes,omitzero"`
+
 	// Testing lets anyone who can reach a node inject faults into the node, and gives the dashboard its buttons
 	// (journal/dashboard.md). It is off by default because anyone could stop such a network. Turn it on only for a test
 	// network.
@@ -163,6 +167,7 @@ func Default(start time.Time) *Genesis {
 		LossMemoryBlocks:       300,
 		BacklogSurcharge:       48,
 		RecipientSurcharge:     500,
+		EthereumHashes:         true,
 	}
 	for i, name := range []string{"ferrow", "almsgate", "brindle", "quay", "tallis", "otterby"} {
 		chainID := settlementChainID + 1 + uint64(i)

@@ -1,17 +1,56 @@
 package protocol
 
 import (
+	"math/big"
+
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 )
 
-// Hash returns the block's hash: Keccak of the header's RLP.
-func (h *Header) Hash() common.Hash {
+// Hash returns the block's hash in a network with that genesis.
+func (h *Header) Hash(g *genesis.Genesis) common.Hash {
+	chain := g.ChainByID(h.ChainID)
+	if !g.EthereumHashes || chain < 0 { // No header of an unknown chain is valid, but it may be hashed to find that out.
+		return h.plainHash()
+	}
+	return h.Ethereum(g, chain).Hash()
+}
+
+// plainHash returns the Keccak of the header's RLP.
+func (h *Header) plainHash() common.Hash {
 	encoded, _ := rlp.EncodeToBytes(h) // No field can fail to encode.
 	return crypto.Keccak256Hash(encoded)
+}
+
+// Ethereum returns the header as Ethereum's clients see it. chain is the index of its chain in the genesis.
+func (h *Header) Ethereum(g *genesis.Genesis, chain int) *types.Header {
+	shown := &types.Header{
+		Number:     new(big.Int).SetUint64(uint64(h.Number)),
+		ParentHash: h.ParentHash,
+		TxHash:     h.TxRoot,
+		Root:       h.StateDigest,
+		GasLimit:   g.Chains[chain].GasLimit,
+		GasUsed:    h.GasUsed,
+		BaseFee:    new(big.Int).SetUint64(g.Chains[chain].BaseFee),
+		Time:       uint64(g.SealMs(chain, h.Number) / 1000),
+
+		Difficulty:  new(big.Int),
+		ReceiptHash: types.EmptyReceiptsHash,
+		UncleHash:   types.EmptyUncleHash,
+	}
+	// Ethereum's clients demand the root of the empty trie for a block without transactions. Such a block used no gas,
+	// because it has no positions or only void ones.
+	if h.GasUsed == 0 {
+		shown.TxHash = types.EmptyTxsHash
+	}
+	if g.EthereumHashes {
+		shown.MixDigest = h.plainHash() // So the block's hash also covers the chain ID, and TxRoot in every case.
+	}
+	return shown
 }
 
 // TxRoot returns the Header.TxRoot of a block with these hashes.

@@ -257,7 +257,7 @@ func (s *State) SettlementStatus() *protocol.SettlementStatus {
 			status.Chains,
 			protocol.ChainFinality{
 				Final:      header.Number,
-				FinalHash:  header.Hash(),
+				FinalHash:  header.Hash(s.genesis),
 				Inclusions: slices.Clone(s.Chains[i].Inclusions),
 			},
 		)

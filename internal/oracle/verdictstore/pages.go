@@ -100,7 +100,7 @@ func (store *Store) renderBlock(ctx context.Context, b *record.Block, asked *pag
 		if i > 0 {
 			text = append(text, ',')
 		}
-		rollup, _ := json.Marshal(describeRollup(&b.Rollups[i])) // No field can fail to encode.
+		rollup, _ := json.Marshal(store.describeRollup(&b.Rollups[i])) // No field can fail to encode.
 		text = append(text, rollup...)
 	}
 	return append(text, "]}"...), nil
@@ -138,11 +138,12 @@ func (p *page) itemsOf(b *record.Block) (items []any, next *quantity, err error)
 	return items, next, nil
 }
 
-func describeRollup(r *record.Rollup) object {
+func (store *Store) describeRollup(r *record.Rollup) object {
 	h := &r.Header
 	return object{
-		"chainId": quantity(h.ChainID), "number": quantity(h.Number), "hash": h.Hash(), "parentHash": h.ParentHash,
-		"txRoot": h.TxRoot, "stateDigest": h.StateDigest, "gasUsed": quantity(h.GasUsed),
+		"chainId": quantity(h.ChainID), "number": quantity(h.Number), "hash": h.Hash(store.genesis),
+		"parentHash": h.ParentHash,
+		"txRoot":     h.TxRoot, "stateDigest": h.StateDigest, "gasUsed": quantity(h.GasUsed),
 		"positions": quantity(r.Count()),
 	}
 }

@@ -169,7 +169,7 @@ func TestAChainsNewestBlockOutlivesPruning(t *testing.T) {
 	for chain, wantMany := range []bool{rulestest.Ferrow: true, rulestest.Quay: false} {
 		var got []*record.Rollup
 		must(t, f.Rollups(chain, 1, math.MaxUint64, func(r *record.Rollup) error {
-			if len(got) > 0 && r.Header.ParentHash != got[len(got)-1].Header.Hash() {
+			if len(got) > 0 && r.Header.ParentHash != got[len(got)-1].Header.Hash(g.Config) {
 				t.Fatalf("block %d does not follow the one before", r.Header.Number)
 			}
 			got = append(got, r)

@@ -137,7 +137,7 @@ func (c *chain) advance(number promise.BlockNumber) {
 // (G35).
 func (c *chain) checkHeader() {
 	header := &c.block.Header
-	if protocol.TxRoot(c.block.Hashes) != header.TxRoot || header.Hash() != c.block.Hash {
+	if protocol.TxRoot(c.block.Hashes) != header.TxRoot || header.Hash(c.Genesis) != c.block.Hash {
 		c.violate(Finality, "the content of %s block %d does not have the block's hash", c.Name, c.number)
 	}
 	if parent, ok := c.hashes[c.number-1]; ok && parent != header.ParentHash {

@@ -155,7 +155,7 @@ func (w *world) settle() {
 		for number, block := range blocks {
 			block.Header.ParentHash = cmp.Or(block.Header.ParentHash, parent)
 			block.Header.TxRoot = protocol.TxRoot(block.Hashes)
-			block.Hash = block.Header.Hash()
+			block.Hash = block.Header.Hash(w.Genesis)
 			parent = block.Hash
 			at := w.settlement[2*number+1]
 			at.Final = append(at.Final, history.Final{

@@ -228,7 +228,7 @@ func (j *judge) checkChain(chain int) {
 		if gas > rules.GasLimit || b.Header.StateDigest != table.Digest() || wrongParent {
 			j.violate(SoundBlocks, "block %d of %s has too much gas, or the wrong state or parent", i, rules.Name)
 		}
-		parent = b.Header.Hash()
+		parent = b.Header.Hash(j.Genesis)
 	}
 	for _, s := range j.sequencers {
 		_, snapshot := s.core.Book().FinalAccounts(chain)

@@ -142,7 +142,7 @@ func (g *Game) Seal(chain int, txs ...byte) {
 	*last = protocol.Header{
 		ChainID:    last.ChainID,
 		Number:     last.Number + 1,
-		ParentHash: last.Hash(),
+		ParentHash: last.Hash(g.Config),
 		TxRoot:     protocol.TxRoot(hashes),
 	}
 	g.Body.Rollups = append(g.Body.Rollups, record.Rollup{Header: *last, Hashes: record.Flatten(hashes)})
