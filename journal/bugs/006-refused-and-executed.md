@@ -8,14 +8,17 @@
   pause, the Forwarder sent before it looked for expired requests. It also sent the requests of clients that had gone.
 - **Fix:** A request that is read just after a stall counts as having arrived when the stall began (`gateway/stall.go`),
   and expired requests end before anything is sent. Nothing is sent, or sent again, for a client whose connection is
-  closed. No gateway can recall a copy that is already on its way to the log, so after silence a refusal at another
-  gateway still speaks of that attempt alone, as G10 says. It is for the client to treat that as an unknown outcome. A
-  long backlog outlasted the 250 ms: see bugs 198, 228 and 236. No server can fix the rest. Let the first gateway's copy
-  be in the network, and the second gateway be cut off from all other nodes. The second cannot tell the retry from a
-  first attempt, which it must refuse as `unavailable` within 3 s. The leader cannot tell the copy from a request that
-  was never retried, which it must admit. Neither hears of the other. So a book that remembered its own refusals would
-  only narrow the case, and only the client, which made both attempts, can know. Both of Keelhaul's clients do report
-  `outcome_unknown`.
+  closed. A long backlog outlasted the first fix: see bugs 198, 228, 236 and 281. What remains is a copy that is delayed
+  in the network. A book that remembers its refusals for 10 s, and meanwhile refuses the same request from any other
+  gateway, was tried. It passes the test below, but was not kept: it refuses every honest retry at another gateway too,
+  whatever has changed, against G10's "a refusal reserves nothing", and it only narrows the case. No server can close
+  it, for two reasons. (1) Take two runs. In one, a client's first attempt is held up on its way to a gateway, its retry
+  is refused, and then the first attempt arrives. In the other, the client's only attempt is refused, and it then tries
+  again. Every node receives the same bytes at the same times in both, since a request names no attempt and no time, and
+  a wallet's transaction cannot. So the nodes do the same in both. Admitting is this bug. Refusing means that a request
+  that was refused once can never be admitted, for any delay is possible. (2) A gateway that is cut off must refuse a
+  retry as `unavailable` within 3 s, and no other node hears of that, so the leader must admit the first copy like any
+  request. Only the client knows of both attempts, and both of Keelhaul's clients report `outcome_unknown`.
 - **Cost:** After a stall of 2 s or more, a gateway refuses new requests as `overloaded` for 250 ms.
 - **Test:** `TestARequestThatMayHaveWaitedThroughAStallIsNotForwarded`, `TestARequestThatExpiredDuringAStallIsNotSent`
   and `TestNothingIsSentForAClientThatHasGone`, which fail without the fix. An independent tester's script now passes.

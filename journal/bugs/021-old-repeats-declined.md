@@ -6,10 +6,13 @@
 - **Cause:** One goroutine read and signed all old batches, read 64 KiB for each, and declined a repeat 3 s before its
   gateway would give up.
 - **Fix:** Half of the cores answer old repeats, a stored run of batches is 8 KiB, and a repeat may wait for 4.5 s. A
-  burst that needs longer is still declined, and no fix can rule that out. Each answer costs at least a read and a
-  Merkle proof, clients may repeat any number of requests at once, and G16 requires an answer within 5 s. So some burst
-  always outlasts the time. `outcome_unknown` is then the only true answer. Storing the signed trees would raise the
-  size of that burst, at the price of more writes for every promise, and would not remove it.
+  burst that needs longer is still declined. Never declining was tried. The leader then answers every repeat, and the
+  test below passes, but its client gains nothing: the gateway has ended the request with `outcome_unknown` at 5 s. With
+  that limit taken out too, `TestADeferredRequestIsSentToTheNextLeaderAndExpires` fails, because requests then wait
+  without bound, against G16. No fix can keep both. Each receipt takes some time and some bytes to send, even from a
+  cache, so a network gives at most some number of them in 5 s. Clients may send more repeats than that at once. G16
+  wants an answer for each within 5 s, so some get no receipt, and for a request that has a promise `outcome_unknown` is
+  the only true answer left. No repeat ever gets another promise.
 - **Cost:** A flood of old repeats can take half of the leader's cores instead of one.
 - **Test:** `TestOldRepeatsAreAnsweredConcurrentlyWhileTheirGatewayWaits`, which fails without the fix.
   `TestARepeatBehindTooManyOthersIsDeclined` is expected to fail. The tester's script passed once with the whole fix. It

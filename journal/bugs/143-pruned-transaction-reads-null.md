@@ -5,13 +5,16 @@
 - **How it showed:** Past the limits of retention, `eth_getTransactionReceipt` gave the receipt, then `pruned`, and then
   null.
 - **Cause:** A chain forgets the hashes of pruned blocks, and answers null for a hash that it does not know.
-- **Fix:** None is possible within `retain_mib`. Telling a pruned hash from one that was never included takes some bits
-  for every transaction since the genesis, so any bounded index or filter only puts the wrong answer off. A chain with
-  bounded space must therefore give one answer for both. The other answer was tried: `pruned` for every hash that is in
-  no retained or open block. The test with an unchanged viem then failed. A transaction with a spent nonce got
-  `outcome_unknown` in place of "nonce too low", and would get it at every repeat, because the gateway needs null to
-  tell that another transaction spent the nonce. Both clients need it for the same question. That breaks plain use on
-  every chain that has ever pruned, so it was undone. Ethereum's nodes answer null beyond their index too.
+- **Fix:** None is possible. A chain can answer a hash that it does not hold in three ways, and each breaks a promise.
+  (1) Null for all is this bug. (2) `pruned` for all was tried. The test with an unchanged viem then failed (G43): a
+  transaction with a spent nonce got `outcome_unknown` in place of "nonce too low", at every repeat. And ethers ends its
+  process on such an error (bug 330). That breaks plain use on every chain that has ever pruned. (3) Telling the two
+  apart needs a memory of every transaction since the genesis. That was tried by never dropping the index, and the test
+  below passed. But the index takes 11 bytes a transaction, which is 38 GB a day at full load, against G42. No encoding
+  avoids the growth: a filter of m bits for n hashes takes a share of at least 2^(-m/n) of all other hashes for pruned,
+  so one of a fixed size turns into (2). Nor would a disk without bound do. A chain that loses its disk is rebuilt from
+  the other nodes, which have pruned those blocks too, and it is then left with (1) or (2). Ethereum's nodes answer null
+  beyond their index too.
 - **Cost:** none
 - **Test:** `TestAPrunedTransactionIsNeverDenied`, which is expected to fail.
 - **Known issue:** Once a chain has pruned a block, a look-up of one of its transactions by hash may answer null, as if
