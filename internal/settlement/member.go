@@ -62,6 +62,7 @@ type Member struct {
 	ready       bool
 	height      uint64    // the machine's height at the last Flush
 	nextBlockAt time.Time // when the open block is due to end
+	endedBlock  uint64    // the last block whose end this member has proposed, or 0 once it no longer leads
 	proposedAt  time.Time // when the last entry was proposed
 	pollAt      time.Time // when to ask for statements next
 	polls       int       // counts the polls, so that the sequencers are asked in turn
@@ -154,16 +155,19 @@ func (m *Member) Flush(now time.Time) {
 	writerKeepsUp := applied >= height || lagsLittle
 	m.ready = m.log.CaughtUp() && writerKeepsUp
 	if !m.log.Leading() {
-		if height != m.height {
-			m.nextBlockAt = now.Add(m.blockTime())
-		}
-		m.height = height
+		m.endedBlock = 0
+	}
+	// A new leader, too, may apply a block that another member has ended.
+	if height != m.height && height != m.endedBlock {
+		m.nextBlockAt = now.Add(m.blockTime())
+	}
+	m.height = height
+	if !m.log.Leading() {
 		m.statements = nil
 		m.actions = actionQueue{}
 		clear(m.posted)
 		return
 	}
-	m.height = height
 	m.writerWasIdle = m.writerWasIdle || applied >= height
 	if m.log.Pending() == 0 && now.Sub(m.proposedAt) >= proposeInterval {
 		m.propose(now, applied)
@@ -215,6 +219,7 @@ func (m *Member) propose(now time.Time, applied uint64) {
 	}
 	if endsBlock {
 		e.EndBlockMs = uint64(now.UnixMilli())
+		m.endedBlock = m.height + 1
 		// A block that is a little late keeps the schedule. Time that was lost to an outage is never made up.
 		if now.Sub(m.nextBlockAt) > m.blockTime()/2 {
 			m.nextBlockAt = now

@@ -301,6 +301,23 @@ func TestHeightStallsThroughAnOutageAndWaitsForTheWriter(t *testing.T) {
 	wantHeight(12 + maxUnappliedBlocks)
 }
 
+func TestABlockThatANewLeaderInheritsIsNotFollowedAtOnce(t *testing.T) {
+	r := newRig()
+	r.advance(500*time.Millisecond, nil)
+	r.leading = false
+	r.advance(time.Second, nil)
+	// The old leader died as it ended block 2, and its entry is committed only under the new one.
+	r.pending = [][]byte{record.Encode(&entry{Version: entryVersion, EndBlockMs: uint64(r.now.UnixMilli())})}
+	r.leading = true
+	r.advance(900*time.Millisecond, nil)
+	if r.machine.Height != 2 {
+		t.Errorf("within a second of block 2, the height is %d", r.machine.Height)
+	}
+	if r.advance(time.Second, nil); r.machine.Height != 3 {
+		t.Errorf("a second later, the height is %d", r.machine.Height)
+	}
+}
+
 func TestAStatusHasWhatIsAcceptedAndTheInclusionsThatTheAskerLacks(t *testing.T) {
 	r := newRig()
 	r.status.Chains[0].Inclusions = []protocol.Inclusion{{Block: 4}, {Block: 6}}

@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 336 bugs, 291 are fixed, 37 are partly fixed and 8 are open. The README's [known
+Of 337 bugs, 292 are fixed, 37 are partly fixed and 8 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -346,3 +346,4 @@ issues](../../README.md#known-issues) say what remains.
 | 334 | [`replay --archive` of a directory without an archive prints "0 broken, 0 paid", and exits 0](334-replay-of-wrong-archive-prints-zeros.md) | fixed |
 | 335 | [Settlement's leader keeps the lead while it hears the others 4.6 s late, and reads of verdicts fail](335-deaf-settlement-leader-stays.md) | fixed |
 | 336 | [An override under a sequencer whose clock is fast closes every chain for as long](336-override-trusts-leaders-clock.md) | fixed |
+| 337 | [A failover of settlement can add a block](337-settlement-failover-adds-a-block.md) | fixed |
