@@ -290,8 +290,8 @@ func TestTheOperatorsCommands(t *testing.T) {
 		}
 		return err
 	})
-	live := call[blockVerdicts](t, g.oracle.url, "keelhaul_getVerdicts", "latest")
 	stopArchiving()
+	live := call[blockVerdicts](t, g.oracle.url, "keelhaul_getVerdicts", "latest")
 	// Settlement is killed at once, so that no checkpoint is taken after that block.
 	for _, name := range g.Config.Names(config.Settlement) {
 		_, _, err := g.Inject(t.Context(), devnet.Fault{Do: "kill", Target: name})
