@@ -2,8 +2,9 @@ package sequencer
 
 import "time"
 
-// A leader hands over to a peer that has been better off for a while: in the gateways that it reaches (reach.go), or in
-// its processor time (starvation.go). Both name a peer by its index in Sequencer.peers.
+// A leader hands over if its key is inactive (signerkey.go), or to a peer that has been better off for a while: in the
+// gateways that it reaches (reach.go), or in its processor time (starvation.go). All name a peer by its index in
+// Sequencer.peers.
 
 // handOverInterval keeps replicas that cannot serve from holding one election after another.
 const handOverInterval = time.Second
@@ -23,14 +24,17 @@ func (s *streak) extend(better []int, length streak) []int {
 	return better
 }
 
-// handOverToOneOf makes a leader hand over to the first of the peers that is ready, and reports whether it did.
+// handOverToOneOf makes a leader hand over to one of the peers that is ready, and reports whether that has begun. A
+// follower that is ready may yet be too slow to take over, so each attempt starts with another peer.
 func (s *Sequencer) handOverToOneOf(peers []int, reason string, args ...any) bool {
 	if !s.Replica.Leading() || s.now.Sub(s.lastHandOver) < handOverInterval {
 		return false
 	}
-	for _, peer := range peers {
+	for i := range peers {
+		peer := peers[(s.handOvers+i)%len(peers)]
 		if s.Replica.HandOver(s.peers[peer]) == nil {
 			s.lastHandOver = s.now
+			s.handOvers += i + 1
 			s.logger.Warn("handing over: "+reason, append(args, "to", s.peers[peer])...)
 			return true
 		}

@@ -127,6 +127,7 @@ type Sequencer struct {
 	lastSlowHeartbeat time.Time
 	lastWarning       time.Time // when the replica last logged why it does not serve
 	lastHandOver      time.Time // when the replica last handed over because it could not serve
+	handOvers         int       // how many peers those hand-overs have tried
 }
 
 // New returns the sequencer with the given name, and with an empty book. The seed must differ at every start, so that

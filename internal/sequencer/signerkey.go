@@ -18,7 +18,7 @@ func (s *Sequencer) signerInactive() bool {
 	return s.signer != nil && s.settlement != nil && !slices.Contains(s.settlement.Signers, *s.signer)
 }
 
-// handOverIfSignerInactive makes a leader without an active key hand over to the next replica that can take over. A
+// handOverIfSignerInactive makes a leader without an active key hand over to a replica that can take over. A
 // replica can take over only if its own key is active.
 func (s *Sequencer) handOverIfSignerInactive() {
 	if !s.Replica.Leading() || !s.signerInactive() || s.now.Sub(s.lastHandOver) < handOverInterval {
@@ -26,14 +26,11 @@ func (s *Sequencer) handOverIfSignerInactive() {
 	}
 	s.warn("not serving: this key is not an active signer; register it with keelhaul collateral add-signer, or replace it",
 		"signer", *s.signer)
-	members := s.Replica.Members
-	self := slices.Index(members, s.Replica.Self)
-	for i := 1; i < len(members); i++ {
-		if err := s.Replica.HandOver(members[(self+i)%len(members)]); err == nil {
-			s.lastHandOver = s.now
-			return
-		}
+	everyPeer := make([]int, len(s.peers))
+	for peer := range everyPeer {
+		everyPeer[peer] = peer
 	}
+	s.handOverToOneOf(everyPeer, "this key is not an active signer")
 }
 
 // proposeStatusWithoutKey lets a leader without an active key put each new settlement status in the log, and lets the

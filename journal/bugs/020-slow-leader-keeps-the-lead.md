@@ -9,6 +9,8 @@
   count as stolen, such as from another program or a quota, is still not noticed. A busy event loop is no sign of it,
   because in plain overload every leader's is busy, and G16 promises no election. Nor is slower work than the
   followers': the leader competes with its own signing and its gateways' traffic.
+  `workloads/overload.json` on five cores gave no election. Its audit did find a gap of 24 s, but in that time the load
+  generator itself sent over 10 s late, and so counted every request as unanswered.
 - **Cost:** A field in a message between sequencers.
 - **Test:** `TestALeaderWhoseHostWithholdsItsCoresHandsOver`, which fails without the fix.
   `TestALeaderThatIsShortOfCoresKeepsTheLead` is expected to fail. We had no starved host on which to repeat the first

@@ -255,6 +255,20 @@ func TestALeaderThatIsCutOffFromTheGatewaysHandsOver(t *testing.T) {
 	}
 }
 
+func TestAHandOverThatFailsIsNextOfferedToAnotherFollower(t *testing.T) {
+	for slow := 1; slow <= 2; slow++ {
+		s := newStory(t)
+		leader, gateways := s.nodesOf(config.Sequencer)[:1], s.nodesOf(config.Gateway)
+		s.sequencers[slow].diskLatency = 450
+		s.runFor(1000)
+		s.disconnect(leader, gateways, 10_000)
+		s.runFor(2000)
+		if now := s.leader(config.Sequencer); now != s.sequencers[3-slow].replica {
+			t.Errorf("%s is slow, and the healthy follower does not lead", s.sequencers[slow].Name)
+		}
+	}
+}
+
 func TestASuccessorWhoseLinksFromTheGatewaysLagHandsOver(t *testing.T) {
 	s := newStory(t)
 	leader, successor := s.sequencers[0], s.sequencers[1]
