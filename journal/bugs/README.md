@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 337 bugs, 292 are fixed, 37 are partly fixed and 8 are open. The README's [known
+Of 338 bugs, 293 are fixed, 37 are partly fixed and 8 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -347,3 +347,4 @@ issues](../../README.md#known-issues) say what remains.
 | 335 | [Settlement's leader keeps the lead while it hears the others 4.6 s late, and reads of verdicts fail](335-deaf-settlement-leader-stays.md) | fixed |
 | 336 | [An override under a sequencer whose clock is fast closes every chain for as long](336-override-trusts-leaders-clock.md) | fixed |
 | 337 | [A failover of settlement can add a block](337-settlement-failover-adds-a-block.md) | fixed |
+| 338 | [A leader that has lost a gateway hands over to the same slow follower for ever](338-hand-over-retries-the-slow-follower.md) | fixed |
