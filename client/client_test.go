@@ -616,3 +616,28 @@ func TestAReceiptThatLooksTooLateToClaimIsAcceptedIfItsPromiseIsInTheRecord(t *t
 		})
 	}
 }
+
+// An endingContext is in the moment in which it has ended, and has not yet told the contexts derived from it.
+type endingContext struct {
+	context.Context
+	hasEnded atomic.Bool
+}
+
+func (c *endingContext) Err() error {
+	if c.hasEnded.Load() {
+		return context.Canceled
+	}
+	return nil
+}
+
+func TestAnAttemptThatEndsWithItsContextIsNotTheNodesFailure(t *testing.T) {
+	e := newEndpoints([]string{gateway(t, "read", 1), gateway(t, "read", 2)})
+	ctx := &endingContext{Context: t.Context()}
+	e.callOne(ctx, method{name: "read"}, func(json.RawMessage) error {
+		if ctx.hasEnded.Swap(true) {
+			t.Error("the call went on to the next node")
+			return nil
+		}
+		return context.Canceled
+	})
+}

@@ -160,6 +160,9 @@ func (e *endpoints) callAll(ctx context.Context, m method, pending []*rpcCall) {
 	isRetry := false
 	e.pool.Retry(retrying, rpcclient.Backoff{AfterRound: roundBackoff}, func(node string) rpcclient.Attempt {
 		m.attempt(ctx, node, pending, isRetry)
+		if ctx.Err() != nil {
+			cancel() // The end of ctx may reach the attempt first, and the pool would take that for the node's failure.
+		}
 		isRetry = true
 		nodeWorks := slices.ContainsFunc(pending, (*rpcCall).isAnswered)
 		pending = e.dropHopeless(m, m.toSendAgain(pending), node)
