@@ -10,4 +10,5 @@
   20 s for a sequencer that accepts connections and does not answer, and names those that it leaves out.
 - **Cost:** A changed field in a message. An override can take 20 s longer while a sequencer hangs.
 - **Test:** `TestTheEmptyDisksOfTwoOverridesDoNotOutvoteTheIntactOne` and
-  `TestAnOverrideWaitsForTheBestLogWhileItsSequencerIsStarting`, which fail without the fix.
+  `TestAnOverrideWaitsForTheBestLogWhileItsSequencerIsStarting`, which fail without the fix. The tester's script now
+  passes.

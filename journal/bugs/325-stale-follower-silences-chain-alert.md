@@ -7,4 +7,4 @@
 - **Cause:** The alerts took the highest value of all sequencers, and that follower's book still had the pause.
 - **Fix:** Every alert that reads a book counts only the sequencers that are ready.
 - **Cost:** none
-- **Test:** A case of `TestPrometheusTakesTheRules`, which fails without the fix.
+- **Test:** A case of `TestPrometheusTakesTheRules`, which fails without the fix. The tester's script now passes.

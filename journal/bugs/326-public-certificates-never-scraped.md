@@ -8,4 +8,5 @@
 - **Fix:** The runbook gives that file to Prometheus as `SSL_CERT_FILE`, which leaves the system's directory of
   authorities in use.
 - **Cost:** Prometheus must be restarted when `gateways.crt` changes.
-- **Test:** `TestPrometheusTakesTheRules`, which fails with the old steps.
+- **Test:** `TestPrometheusTakesTheRules`, which fails with the old steps. The tester's script passes once it follows
+  the new step.

@@ -9,4 +9,5 @@
 - **Fix:** `restart` passes the new flag `--ignore-collateral`. The entry for BondSlashed says to start the gateways
   again first.
 - **Cost:** none
-- **Test:** `TestProblems` checks which problems the flag ignores, and fails if it ignores none.
+- **Test:** `TestProblems` checks which problems the flag ignores, and fails if it ignores none. The tester's script now
+  passes.

@@ -13,4 +13,5 @@
 - **Cost:** Four new messages, and two round trips in such an election. Settlement now also waits if the lost history's
   log is the worse one.
 - **Test:** `TestADiskOfALostHistoryIsNotElectedWhenAnotherMemberRestartsToo` and
-  `TestADiskOfALostHistoryIsNotElectedWhenAllSequencersRestart`, which fail without the fix.
+  `TestADiskOfALostHistoryIsNotElectedWhenAllSequencersRestart`, which fail without the fix. The tester's script now
+  passes.

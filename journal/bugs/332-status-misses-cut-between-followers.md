@@ -8,4 +8,5 @@
 - **Fix:** Sequencers and members list the peers that they have not heard for seconds, and `status` reports those that
   are ready. So the upgrade loop stops before that restart.
 - **Cost:** none
-- **Test:** `TestFollowersThatAreCutOffFromEachOtherSaySo`, and `TestProblems`, which fails without the fix.
+- **Test:** `TestFollowersThatAreCutOffFromEachOtherSaySo`, and `TestProblems`, which fails without the fix. The
+  tester's script now passes.

@@ -7,4 +7,4 @@
 - **Cause:** An empty list of files was taken for an archive.
 - **Fix:** The command fails, and names the directory.
 - **Cost:** none
-- **Test:** `TestAReplayFailsOnADirectoryWithoutAnArchive`, which fails without the fix.
+- **Test:** `TestAReplayFailsOnADirectoryWithoutAnArchive`, which fails without the fix. The tester's script now passes.

@@ -62,6 +62,18 @@ func (s story) restartFrom(restore ...func()) {
 	}
 }
 
+// backUpDuringStall returns a backup that ends with a request of alice, which is then placed anew.
+func (s story) backUpDuringStall() []func() {
+	sequencers := s.nodesOf(config.Sequencer)
+	for _, follower := range sequencers[1:] {
+		s.stallDisk(follower, 1600)
+	}
+	s.do("send alice chains=(ferrow)")
+	s.runFor(100)
+	s.stallDisk(sequencers[0], 1500)
+	return s.backUp()
+}
+
 func (s story) restartGateways() {
 	for _, gateway := range s.nodesOf(config.Gateway) {
 		gateway.kill(true)
@@ -138,14 +150,7 @@ func TestABackupThatWouldGiveTheLastNumbersToOtherBlocksDoesNotServe(t *testing.
 // The request is placed anew while its chain is down, and so is refused.
 func TestABackupThatWouldPromiseARefusedRequestDoesNotServe(t *testing.T) {
 	s := newStory(t)
-	sequencers := s.nodesOf(config.Sequencer)
-	for _, follower := range sequencers[1:] {
-		s.stallDisk(follower, 1600)
-	}
-	s.do("send alice chains=(ferrow)")
-	s.runFor(100)
-	s.stallDisk(sequencers[0], 1500)
-	backup := s.backUp()
+	backup := s.backUpDuringStall()
 	s.do("kill ferrow")
 	s.expect("answer alice", "refused")
 	s.do("restart ferrow")
@@ -160,14 +165,7 @@ func TestABackupThatWouldPromiseARefusedRequestDoesNotServe(t *testing.T) {
 // Every chain is down from the refusal until the sequencers have lost it, so it leaves no trace on any disk.
 func TestABackupDoesNotPromiseARequestWhoseRefusalNoWitnessHasHeardOf(t *testing.T) {
 	s := newStory(t)
-	sequencers := s.nodesOf(config.Sequencer)
-	for _, follower := range sequencers[1:] {
-		s.stallDisk(follower, 1600)
-	}
-	s.do("send alice chains=(ferrow)")
-	s.runFor(100)
-	s.stallDisk(sequencers[0], 1500)
-	backup := s.backUp()
+	backup := s.backUpDuringStall()
 	for _, chain := range s.chains {
 		s.do("kill " + chain.Name)
 	}
