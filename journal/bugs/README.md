@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 338 bugs, 293 are fixed, 37 are partly fixed and 8 are open. The README's [known
+Of 339 bugs, 294 are fixed, 37 are partly fixed and 8 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -348,3 +348,4 @@ issues](../../README.md#known-issues) say what remains.
 | 336 | [An override under a sequencer whose clock is fast closes every chain for as long](336-override-trusts-leaders-clock.md) | fixed |
 | 337 | [A failover of settlement can add a block](337-settlement-failover-adds-a-block.md) | fixed |
 | 338 | [A leader that has lost a gateway hands over to the same slow follower for ever](338-hand-over-retries-the-slow-follower.md) | fixed |
+| 339 | [The audit counts a refusal for full account tables as service](339-audit-counts-account-limit-as-service.md) | fixed |

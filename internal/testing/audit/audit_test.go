@@ -298,12 +298,22 @@ func diskStall(w *world, from, to history.Time) {
 	}
 }
 
+// refuseInGap holds the receipts up for 5 s, and has a valid request refused in the middle of that time.
+func refuseInGap(w *world, reason refusal.Reason) {
+	w.stall(700, 5*second)
+	w.refused.Scheduled, w.refused.Refusal = w.promises[700].Scheduled+5*second/2, reason
+}
+
 var servicePlants = []plantedFault{
 	{name: "a short gap", history: func(w *world) { w.stall(700, 29*second/10) }},
 	{name: "a long gap", rule: FailoverGap, history: func(w *world) { w.stall(700, 31*second/10) }},
 	{name: "a long gap without a majority", history: func(w *world) { outage(w, 71, 76) }},
 	{name: "a long gap once the majority is back", rule: FailoverGap, history: func(w *world) { outage(w, 71, 74) }},
 	{name: "a long gap before the majority is lost", rule: FailoverGap, history: func(w *world) { outage(w, 74, 77) }},
+	{name: "a long gap with full blocks", history: func(w *world) { refuseInGap(w, refusal.BlockFull) }},
+	{name: "a long gap with full account tables", rule: FailoverGap, history: func(w *world) {
+		refuseInGap(w, refusal.AccountLimit)
+	}},
 	{name: "a second's gap after a stall", history: func(w *world) { diskStall(w, 71, 77) }},
 	{name: "a longer gap after a stall", rule: FailoverGap, history: func(w *world) { diskStall(w, 71, 76) }},
 	{name: "service that never resumes", rule: FailoverGap, history: func(w *world) {

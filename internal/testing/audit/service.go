@@ -75,7 +75,7 @@ func (s *service) endGap(at history.Time) {
 func isFull(reason refusal.Reason) bool {
 	switch reason {
 	case refusal.BlockFull, refusal.AccountBusy, refusal.Underpriced,
-		refusal.CollateralExhausted, refusal.ExposureLimit, refusal.AccountLimit:
+		refusal.CollateralExhausted, refusal.ExposureLimit:
 		return true
 	}
 	return false
