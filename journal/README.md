@@ -124,6 +124,8 @@ A few terms recur:
 - [power-cuts.md](power-cuts.md): The storage code is tested on an in-memory file system that loses unsynced changes.
 - [readability.md](readability.md): The packages are grouped by role, private words gave way to standard terms, and two
   new readers found statements that were false.
+- [contradictions.md](contradictions.md): Where two documents disagreed, the stronger promise stands, and a shortfall of
+  the code is a bug.
 - [schedules-in-go.md](schedules-in-go.md): The checker plays and evaluates the fault schedules, which two Python
   scripts used to do.
 - [bugs.md](bugs.md): This is the list of the bugs that tests, reviews and checks found in the first version, with their
