@@ -2,34 +2,68 @@ package client
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"sync/atomic"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
+// This file lets the claims and the polls of one Record take turns, so that thousands of them stay within a node's
+// limits. Claims and polls have a lane each, and neither waits for the other.
+
 const (
-	// maxTurns is how many polls and batches of claims are under way at once. It is well within the 100 connections
-	// that a node allows one address.
-	maxTurns = 32
+	// pollTurns and claimTurns are how many polls, and how many batches of claims, are under way at once. Together they
+	// are well within the 100 connections that a node allows one address.
+	pollTurns, claimTurns = 16, 8
 	// maxClaimsInBatch is how many claims share a turn. A claim is answered only by the next settlement block, so one
 	// at a time, a backlog would outlast its claim window. Many more would exceed what a gateway relays at once.
-	maxClaimsInBatch = 8
-	// limitedClaimDelay is how soon a claim is repeated after ErrRateLimited. No verdict is polled for twice as long,
-	// because claims expire and verdicts do not.
-	limitedClaimDelay = time.Second
+	maxClaimsInBatch = 32
+	// pollPause and claimPause are how long a lane stops after a node was too busy for it. Claims expire and verdicts
+	// do not, so claims come back sooner, and get most of a rate limit.
+	pollPause, claimPause = time.Second, 250 * time.Millisecond
 )
 
-// A backlog lets all the WaitVerdict calls of one Record take turns, so that thousands of them do not crowd out their
-// own claims at a node's limits.
-type backlog struct {
+// A lane limits the calls of one kind.
+type lane struct {
 	// turns holds one element for each turn that is taken.
 	turns chan struct{}
-	// waitingClaims has no buffer. Through it, a claim that has a turn takes along some that wait for one.
-	waitingClaims chan waitingClaim
-	// pollsResume is the time until which the node's rate limit is left to the claims, or nil.
-	pollsResume atomic.Pointer[time.Time]
+	pause time.Duration
+	// resume is when the latest pause ends, or nil.
+	resume atomic.Pointer[time.Time]
+}
+
+func newLane(turns int, pause time.Duration) *lane {
+	return &lane{turns: make(chan struct{}, turns), pause: pause}
+}
+
+// pauseIfBusy begins a pause if a call of the lane was refused because of the node's load.
+func (l *lane) pauseIfBusy(err error) {
+	if isBusy(err) {
+		l.resume.Store(new(time.Now().Add(l.pause)))
+	}
+}
+
+// waitOutPause returns when the latest pause is over, or ctx has ended.
+func (l *lane) waitOutPause(ctx context.Context) {
+	if resume := l.resume.Load(); resume != nil {
+		rpcclient.Sleep(ctx, time.Until(*resume))
+	}
+}
+
+// pollInTurn is Verdict in a turn of the polls' lane.
+func (r *Record) pollInTurn(ctx context.Context, receipt *promise.Receipt) (Verdict, error) {
+	select {
+	case <-ctx.Done():
+		return Verdict{}, ErrUnavailable
+	case r.polls.turns <- struct{}{}:
+		defer func() { <-r.polls.turns }()
+	}
+	r.polls.waitOutPause(ctx)
+	v, err := r.Verdict(ctx, receipt)
+	r.polls.pauseIfBusy(err)
+	return v, err
 }
 
 type waitingClaim struct {
@@ -37,58 +71,42 @@ type waitingClaim struct {
 	done chan struct{}
 }
 
-func newRecord(nodes *endpoints) *Record {
-	return &Record{nodes, &backlog{turns: make(chan struct{}, maxTurns), waitingClaims: make(chan waitingClaim)}}
-}
-
-// pollInTurn is Verdict in a turn. It returns ErrRateLimited without asking if claims need the node's rate limit.
-func (r *Record) pollInTurn(ctx context.Context, receipt *promise.Receipt) (Verdict, error) {
-	select {
-	case <-ctx.Done():
-		return Verdict{}, ErrUnavailable
-	case r.backlog.turns <- struct{}{}:
-		defer func() { <-r.backlog.turns }()
-	}
-	if resume := r.backlog.pollsResume.Load(); resume != nil && time.Now().Before(*resume) {
-		return Verdict{}, ErrRateLimited
-	}
-	return r.Verdict(ctx, receipt)
-}
-
-// claimInTurn is Claim in a turn of its own, or in another claim's. If that other claim's context ends, this one fails
-// with a transient error.
-func (r *Record) claimInTurn(ctx context.Context, receipt *promise.Receipt) error {
+// Claim submits a receipt to settlement, so that its promise is judged even if the operator has not published it. Claim
+// returns once the promise is in the record. Up to 256 claims are under way at once, and the others wait for them.
+func (r *Record) Claim(ctx context.Context, receipt *promise.Receipt) error {
 	claim := waitingClaim{&rpcCall{params: []any{receipt}, accept: decodeInto(nil)}, make(chan struct{})}
 	select {
 	case <-ctx.Done():
-		return ErrUnavailable
-	case r.backlog.waitingClaims <- claim:
-	case r.backlog.turns <- struct{}{}:
-		r.sendClaims(ctx, claim)
-		<-r.backlog.turns
+		return fmt.Errorf("%w: gave up on keelhaul_claim (%w)", ErrUnavailable, ctx.Err())
+	case r.waitingClaims <- claim:
+	case r.claims.turns <- struct{}{}:
+		// Other claims may share the turn, so it must not end with this one's context.
+		go r.sendClaims(context.WithoutCancel(ctx), claim)
 	}
 	select {
 	case <-ctx.Done():
-		return ErrOutcomeUnknown
+		return fmt.Errorf("%w: gave up on keelhaul_claim (%w)", ErrOutcomeUnknown, ctx.Err())
 	case <-claim.done:
+		return claim.call.err
 	}
-	if errors.Is(claim.call.err, ErrRateLimited) {
-		r.backlog.pollsResume.Store(new(time.Now().Add(2 * limitedClaimDelay)))
-	}
-	return claim.call.err
 }
 
-// sendClaims sends a claim, and the oldest ones that wait for a turn, as one batch.
+// sendClaims sends a claim that has a turn, and the oldest ones that wait for one, as one batch. It then ends the turn.
 func (r *Record) sendClaims(ctx context.Context, first waitingClaim) {
+	defer func() { <-r.claims.turns }()
 	defer close(first.done)
+	r.claims.waitOutPause(ctx)
 	calls := []*rpcCall{first.call}
 	for range maxClaimsInBatch - 1 {
 		select {
-		case claim := <-r.backlog.waitingClaims:
+		case claim := <-r.waitingClaims:
 			defer close(claim.done)
 			calls = append(calls, claim.call)
 		default:
 		}
 	}
 	r.nodes.callAll(ctx, method{name: "keelhaul_claim", ifUnanswered: ErrOutcomeUnknown}, calls)
+	for _, call := range calls {
+		r.claims.pauseIfBusy(call.err)
+	}
 }

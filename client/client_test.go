@@ -399,8 +399,8 @@ func TestAPromiseThatIsNotInTheRecordIsClaimed(t *testing.T) {
 	}{
 		"hidden":                   {object{"status": "unknown"}, true, object{"status": "broken"}, nil},
 		"hidden in pruned history": {refusal.Pruned, true, object{"status": "broken"}, nil},
-		"too late":                 {object{"status": "unknown"}, refusal.ClaimExpired, nil, ErrClaimExpired},
-		"pruned long ago":          {refusal.Pruned, refusal.ClaimExpired, nil, ErrPruned},
+		"too late":                 {object{"status": "unknown"}, refusal.ClaimExpired, object{"status": "unknown"}, ErrClaimExpired},
+		"pruned long ago":          {refusal.Pruned, refusal.ClaimExpired, refusal.Pruned, ErrPruned},
 		"recorded, and pruned":     {refusal.Pruned, true, refusal.Pruned, ErrPruned},
 	} {
 		t.Run(name, func(t *testing.T) {

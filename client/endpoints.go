@@ -323,10 +323,11 @@ func publicError(err error) error {
 
 // isTransient reports whether err is about the present state of the service, and not about the call.
 func isTransient(err error) bool {
-	isDown := errors.Is(err, ErrUnavailable) || errors.Is(err, ErrOutcomeUnknown)
-	isBusy := errors.Is(err, ErrOverloaded) || errors.Is(err, ErrRateLimited)
-	return isDown || isBusy
+	return errors.Is(err, ErrUnavailable) || errors.Is(err, ErrOutcomeUnknown) || isBusy(err)
 }
+
+// isBusy reports whether err is a refusal because of a node's load or its rate limit.
+func isBusy(err error) bool { return errors.Is(err, ErrOverloaded) || errors.Is(err, ErrRateLimited) }
 
 // isWrongRequest reports whether err is a refusal that every copy of the request gets, whenever it arrives.
 func isWrongRequest(err error) bool {

@@ -13,8 +13,19 @@ import (
 // A Record gives access to the settlement record, which is the settlement chain's published blocks, through gateways or
 // settlement members.
 type Record struct {
-	nodes   *endpoints
-	backlog *backlog
+	nodes         *endpoints
+	polls, claims *lane
+	// waitingClaims has no buffer. Through it, a claim that has a turn takes along some that wait for one.
+	waitingClaims chan waitingClaim
+}
+
+func newRecord(nodes *endpoints) *Record {
+	return &Record{
+		nodes:         nodes,
+		polls:         newLane(pollTurns, pollPause),
+		claims:        newLane(claimTurns, claimPause),
+		waitingClaims: make(chan waitingClaim),
+	}
 }
 
 // NewRecord returns a Record that calls one or more nodes. With the URLs of settlement members, it depends on nothing
@@ -55,12 +66,6 @@ func (r *Record) Collateral(ctx context.Context) (Collateral, error) {
 		Debt:            in.Debt.ToInt(),
 		SettlementBlock: uint64(in.SettlementBlock),
 	}, nil
-}
-
-// Claim submits a receipt to settlement, so that its promise is judged even if the operator has not published it. Claim
-// returns once the promise is in the record.
-func (r *Record) Claim(ctx context.Context, receipt *promise.Receipt) error {
-	return r.nodes.write(ctx, nil, "keelhaul_claim", receipt)
 }
 
 // ReportConflict submits two receipts that give the same position or sequence number to different promises. The

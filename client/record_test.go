@@ -206,7 +206,7 @@ func TestAStreamThatWaitedThroughAnOutageIsPrunedOnlyIfItMissedBlocks(t *testing
 
 func TestPollsLeaveARateLimitToTheClaims(t *testing.T) {
 	t.Parallel()
-	var claims, readsBetweenClaims atomic.Int32
+	var claims, reads atomic.Int32
 	member := serve(t, jsonrpc.Methods{
 		"keelhaul_claim": func(context.Context, jsonrpc.Params) (any, error) {
 			if claims.Add(1) == 1 {
@@ -218,16 +218,68 @@ func TestPollsLeaveARateLimitToTheClaims(t *testing.T) {
 			if claims.Load() > 1 {
 				return object{"status": "broken"}, nil
 			}
-			readsBetweenClaims.Add(claims.Load())
+			reads.Add(1)
 			return nil, refusal.RateLimited
 		},
 	})
+	began := time.Now()
 	if _, err := NewRecord(member).WaitVerdict(t.Context(), receipt()); err != nil {
 		t.Fatal(err)
 	}
-	// If this process is held up for two seconds, one read may come before the second claim.
-	if reads := readsBetweenClaims.Load(); reads > 1 {
-		t.Errorf("%d reads competed with the claim", reads)
+	if took := time.Since(began); float64(reads.Load()) > took.Seconds() {
+		t.Errorf("%d reads in %v competed with the claim", reads.Load(), took)
+	}
+}
+
+// waitForAll calls WaitVerdict many times at once, and returns when all the calls have.
+func waitForAll(ctx context.Context, record *Record, count int) {
+	var waits sync.WaitGroup
+	for range count {
+		waits.Go(func() { _, _ = record.WaitVerdict(ctx, receipt()) })
+	}
+	waits.Wait()
+}
+
+func TestClaimsWaitForNoPoll(t *testing.T) {
+	t.Parallel()
+	// Each poll fails only after ten seconds, so it would take minutes for all to have their turn.
+	const waits = 300
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var claims atomic.Int32
+	waitForAll(ctx, NewRecord(serve(t, jsonrpc.Methods{
+		"keelhaul_getVerdict": scripted(refusal.Unavailable),
+		"keelhaul_claim": func(context.Context, jsonrpc.Params) (any, error) {
+			if claims.Add(1) == waits {
+				cancel()
+			}
+			return true, nil
+		},
+	})), waits)
+	if claims.Load() < waits {
+		t.Errorf("%d of %d promises were claimed", claims.Load(), waits)
+	}
+}
+
+func TestVerdictsAreReadWhileClaimsAreRateLimited(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	var claimed atomic.Bool
+	waitForAll(ctx, NewRecord(serve(t, jsonrpc.Methods{
+		"keelhaul_claim": func(context.Context, jsonrpc.Params) (any, error) {
+			claimed.Store(true)
+			return nil, refusal.RateLimited
+		},
+		"keelhaul_getVerdict": func(context.Context, jsonrpc.Params) (any, error) {
+			if !claimed.Load() {
+				return nil, refusal.RateLimited
+			}
+			return object{"status": "honored"}, nil
+		},
+	})), 50)
+	if ctx.Err() != nil {
+		t.Error("the claims of recorded promises kept their verdicts from being read")
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/big"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -92,47 +93,73 @@ func (r *Record) isRecordedSoon(ctx context.Context, receipt *promise.Receipt) b
 	return false
 }
 
-// WaitVerdict waits until the promise is Honored or Broken, or ctx ends. It also waits through outages. If the promise
-// stays out of the record for three seconds, WaitVerdict claims it.
+// WaitVerdict waits until the promise is Honored or Broken, or ctx ends. It also waits through outages. Unless the
+// promise is seen in the record within three seconds, WaitVerdict claims it. A claim must be made within minutes, so
+// wait for all your receipts at the same time, and not for one after another.
 func (r *Record) WaitVerdict(ctx context.Context, receipt *promise.Receipt) (Verdict, error) {
-	claimAt := time.Now().Add(claimDelay)
-	claimed := false
-	// Once a node has answered the claim or shown the promise, only a verdict that was read is a reason to claim.
-	needsClaim := true
+	claim := r.claimLater(ctx, receipt)
+	defer func() { claim.cancel() }()
+	wasClaimed := false
 	for {
+		// A claim for an old promise is refused even if the promise is in the record. So the answer to a claim counts
+		// only together with a verdict that was read after it.
+		end := claim.end.Load()
 		v, err := r.pollInTurn(ctx, receipt)
-		if err == nil {
-			needsClaim = v.Status != Pending
-		}
 		// An operator could hide a promise by giving it a sequence number that was pruned long ago. So ErrPruned is
-		// final only after the promise has been claimed.
+		// final only after the promise has been claimed, and the claim has had time to take effect.
 		pruned := errors.Is(err, ErrPruned)
-		failed := err != nil && !isTransient(err) && !pruned
+		isMissing := v.Status == Unknown || pruned
 		switch {
-		case v.Status == Honored, v.Status == Broken, failed:
+		case v.Status == Honored, v.Status == Broken, err != nil && !isTransient(err) && !pruned:
 			return v, err
-		case !needsClaim && !pruned, time.Now().Before(claimAt):
-			// There is no need to claim the promise yet.
-		case pruned && claimed:
+		case v.Status == Pending:
+			claim.cancel()
+		case !isMissing, end == nil:
+			// The poll has failed, or the claim is still to come.
+		case end.refusal != nil && pruned:
+			return v, fmt.Errorf("%w; its claim was refused: %v", err, end.refusal)
+		case end.refusal != nil:
+			return v, end.refusal
+		case pruned && wasClaimed:
 			return v, err
 		default:
-			refused := r.claimInTurn(ctx, receipt)
-			// A claim for an old promise is refused even if the promise is in the record. So a refusal is final only if
-			// the verdict could be read.
-			if isFinal := refused != nil && !isTransient(refused); isFinal && pruned {
-				return v, fmt.Errorf("%w; its claim was refused: %v", err, refused)
-			} else if isFinal && err == nil {
-				return v, refused
-			}
-			claimAt = time.Now().Add(claimDelay)
-			if errors.Is(refused, ErrRateLimited) {
-				claimAt = time.Now().Add(limitedClaimDelay)
-			}
-			claimed, needsClaim = refused == nil, isTransient(refused)
+			// A node has said that the promise is in the record, and this one does not show it.
+			wasClaimed = end.isRecorded
+			claim.cancel()
+			claim = r.claimLater(ctx, receipt)
 		}
 		rpcclient.Sleep(ctx, recordPollInterval)
 		if ctx.Err() != nil {
 			return v, fmt.Errorf("promise %d has no verdict yet: %w", receipt.Promise.Sequence, ctx.Err())
 		}
 	}
+}
+
+// A laterClaim is a claim that runs on a goroutine of its own, so that no poll can hold it up.
+type laterClaim struct {
+	cancel context.CancelFunc
+	// end is nil until the claim has been answered or canceled.
+	end atomic.Pointer[claimEnd]
+}
+
+// A claimEnd says how a laterClaim has ended. Both fields are zero if it was canceled.
+type claimEnd struct {
+	isRecorded bool
+	refusal    error
+}
+
+// claimLater claims a promise after claimDelay, and repeats the claim until it is answered or canceled.
+func (r *Record) claimLater(ctx context.Context, receipt *promise.Receipt) *laterClaim {
+	ctx, cancel := context.WithCancel(ctx)
+	claim := &laterClaim{cancel: cancel}
+	go func() {
+		for rpcclient.Sleep(ctx, claimDelay); ctx.Err() == nil; rpcclient.Sleep(ctx, recordPollInterval) {
+			if err := r.Claim(ctx, receipt); !isTransient(err) {
+				claim.end.Store(&claimEnd{isRecorded: err == nil, refusal: err})
+				return
+			}
+		}
+		claim.end.Store(new(claimEnd))
+	}()
+	return claim
 }

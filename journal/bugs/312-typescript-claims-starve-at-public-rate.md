@@ -8,6 +8,7 @@
   whenever a poll failed.
 - **Fix:** After a claim is `rate_limited`, the client polls for no verdict for 2 s, and repeats the claim after 1 s.
   Once a claim has been answered, only a verdict that was read leads to another. The Go client does the same.
+  Bug 345 came of this, and changed it.
 - **Cost:** Verdicts are learned later while claims wait. Separate clients at one address do not yield to each other.
 - **Test:** "polls leave a rate limit to the claims" in the SDK and `TestPollsLeaveARateLimitToTheClaims`, which fail
   without the fix. The tester's script now passes, also with the Go client in the SDK's place.

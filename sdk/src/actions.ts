@@ -35,8 +35,8 @@ export type KeelhaulConfig = {
  * The methods of `client.keelhaul`. Every receipt that they return has been verified offline, and every failure of a
  * call is a `KeelhaulError`. When a gateway fails, stays silent or cannot tell the outcome, the same call goes to the
  * next gateway, for up to ten seconds. Of the calls of `promise` and `getReceipt`, and the batches of `send`, 64 are
- * under way at once, and so are 32 reads of verdicts or batches of claims. The others wait for their turn, and their
- * ten seconds start then.
+ * under way at once, and so are 16 reads of verdicts and 256 claims. The others wait for their turn, and their ten
+ * seconds start then.
  */
 export type KeelhaulActions = {
   /**
@@ -72,8 +72,9 @@ export type KeelhaulActions = {
   /** Returns the present status of a promise, without waiting for it to be judged. */
   getVerdict(parameters: { receipt: Receipt }): Promise<Verdict>
   /**
-   * Waits until the promise is honored or broken, also through outages. If the promise stays out of the settlement
-   * record for three seconds, this method claims it.
+   * Waits until the promise is honored or broken, also through outages. Unless the promise is seen in the settlement
+   * record within three seconds, this method claims it. A claim must be made within minutes, so wait for all your
+   * receipts at the same time, and not for one after another.
    */
   waitForVerdict(parameters: { receipt: Receipt; signal?: AbortSignal }): Promise<Verdict>
   /**

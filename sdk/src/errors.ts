@@ -86,7 +86,12 @@ export function isReason(error: unknown, ...reasons: Reason[]): error is Keelhau
 
 /** Reports whether an error is about the present state of the service, and not about the call. */
 export function isTransient(error: unknown): boolean {
-  return isReason(error, 'unavailable', 'outcome_unknown', 'overloaded', 'rate_limited')
+  return isReason(error, 'unavailable', 'outcome_unknown') || isBusy(error)
+}
+
+/** Reports whether an error is a refusal because of a node's load or its rate limit. */
+export function isBusy(error: unknown): boolean {
+  return isReason(error, 'overloaded', 'rate_limited')
 }
 
 /** Reports whether an error is a refusal that every copy of the request gets, whenever it arrives. */

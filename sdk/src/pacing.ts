@@ -25,6 +25,8 @@ export function pacer(): () => Promise<void> {
 export class Turns {
   private running = 0
   private readonly waiting: (() => void)[] = []
+  /** The time of `performance.now()` at which the latest pause ends. */
+  private resumeMs = 0
 
   constructor(private readonly limit: number) {}
 
@@ -32,10 +34,16 @@ export class Turns {
   async take<T>(work: () => Promise<T>): Promise<T> {
     await this.enter()
     try {
+      if (performance.now() < this.resumeMs) await sleep(this.resumeMs - performance.now())
       return await work()
     } finally {
       this.leave()
     }
+  }
+
+  /** Lets no further work start for a while. */
+  pause(ms: number) {
+    this.resumeMs = performance.now() + ms
   }
 
   /** Lends the caller's turn to others while `work` runs, and then waits for a turn again. */

@@ -1,5 +1,5 @@
 import type { Address, Hash, Hex } from 'viem'
-import { isTransient, isReason, KeelhaulError } from './errors.js'
+import { isBusy, isTransient, isReason, KeelhaulError } from './errors.js'
 import { hashPromise, parseQuantity, parseStatement, type Receipt, type Statement, type Wire } from './receipt.js'
 import { type EndpointPool, RpcCall } from './endpoint-pool.js'
 import { sleep, Turns } from './pacing.js'
@@ -18,17 +18,20 @@ const spareBlocks = 2n
  */
 const claimDelayMs = 3_000
 /**
- * How many batches of claims and reads of verdicts are under way at once. With the client's batches of requests, they
- * stay within the 100 connections that a gateway allows one address.
+ * How many reads of verdicts, and how many batches of claims, are under way at once. With the client's batches of
+ * requests, they stay within the 100 connections that a gateway allows one address.
  */
-const maxCalls = 32
+const [pollTurns, claimTurns] = [16, 8]
 /**
  * How many claims share a turn. A claim is answered only by the next settlement block, so one at a time, a backlog of
  * claims would outlast their claim window. Many more would exceed what a gateway relays at once.
  */
-const maxClaimsInBatch = 8
-/** How soon a claim is repeated after `rate_limited`. No verdict is polled for twice as long, because claims expire. */
-const limitedClaimDelayMs = 1_000
+const maxClaimsInBatch = 32
+/**
+ * How long polls, and claims, stop after a node was too busy for them. Claims expire and verdicts do not, so claims come
+ * back sooner, and get most of a rate limit.
+ */
+const [pollPauseMs, claimPauseMs] = [1_000, 250]
 
 /** The oracle's judgment of a promise. The status `unknown` means that the promise is not in the record yet. */
 export type Verdict = {
@@ -64,20 +67,29 @@ type Topic = 'promises' | 'verdicts'
 /** The part of a settlement block that says where a stream starts. */
 type BlockSummary = { number: bigint; timeMs: number; nextSequence: bigint; intervalMs: bigint }
 
+/** A claim that runs by itself, so that no poll can hold it up. */
+type LaterClaim = {
+  cancel(): void
+  /** Set once the claim has been answered or canceled. It is empty if the claim was canceled. */
+  end?: { isRecorded?: boolean; refusal?: unknown }
+}
+
 /** Gives access to the settlement chain's published blocks, through gateways or settlement members. */
 export class SettlementRecord {
-  /** These are not the turns of requests, which an outage of settlement must not hold up. */
-  private readonly turns = new Turns(maxCalls)
-  private readonly unsentClaims: { call: RpcCall<Hash>; done: () => void }[] = []
-  /** Until this time of `performance.now()`, the node's rate limit is left to the claims. */
-  private pollsResumeMs = 0
+  /** Neither polls nor claims wait for the other, and an outage of settlement holds up no request for a promise. */
+  private readonly polls = new Turns(pollTurns)
+  private readonly claims = new Turns(claimTurns)
+  private readonly unsentClaims: { call: RpcCall<Hash>; done: () => void; signal?: AbortSignal }[] = []
 
   constructor(private readonly pool: EndpointPool) {}
 
   verdict(receipt: Receipt, signal?: AbortSignal): Promise<Verdict> {
-    return this.turns.take(() => {
+    return this.polls.take(() => {
       signal?.throwIfAborted()
-      return this.readVerdict(receipt)
+      return this.readVerdict(receipt).catch((error) => {
+        if (isBusy(error)) this.polls.pause(pollPauseMs)
+        throw error
+      })
     })
   }
 
@@ -94,7 +106,8 @@ export class SettlementRecord {
     return false
   }
 
-  async claim(receipt: Receipt): Promise<Hash> {
+  /** Claims a promise. If `signal` aborts while the claim waits for its turn, the claim is not sent. */
+  async claim(receipt: Receipt, signal?: AbortSignal): Promise<Hash> {
     const hash = hashPromise(receipt.promise)
     const accept = (claimed: Hash) => {
       if (claimed !== hash) throw new Error('the answer to the claim names another promise')
@@ -102,8 +115,8 @@ export class SettlementRecord {
     }
     const call = new RpcCall([receipt], accept)
     await new Promise<void>((done, fail) => {
-      this.unsentClaims.push({ call, done })
-      this.turns.take(() => this.sendClaims()).catch(fail)
+      this.unsentClaims.push({ call, done, signal })
+      this.claims.take(() => this.sendClaims()).catch(fail)
     })
     if (call.outcome.error) throw call.outcome.error
     return call.outcome.result
@@ -112,8 +125,9 @@ export class SettlementRecord {
   /** Sends the oldest unsent claims as one batch. An earlier turn may have left none. */
   private async sendClaims() {
     const claims = this.unsentClaims.splice(0, maxClaimsInBatch)
-    const calls = claims.map(({ call }) => call)
+    const calls = claims.filter(({ signal }) => !signal?.aborted).map(({ call }) => call)
     await this.pool.batch({ name: 'keelhaul_claim', writes: true }, calls)
+    if (calls.some(({ outcome }) => isBusy(outcome.error))) this.claims.pause(claimPauseMs)
     for (const { done } of claims) done()
   }
 
@@ -122,46 +136,57 @@ export class SettlementRecord {
   }
 
   async waitForVerdict(receipt: Receipt, signal?: AbortSignal): Promise<Verdict> {
-    let claimAt = Date.now() + claimDelayMs
-    let claimed = false
-    // Once a node has answered the claim or shown the promise, only a verdict that was read is a reason to claim.
-    let needsClaim = true
-    for (;;) {
-      signal?.throwIfAborted()
-      let pruned: unknown
-      const verdict = await this.poll(receipt, signal).catch((error) => {
-        if (!isReason(error, 'pruned')) return ignoreIfTransient(error)
+    let claim = this.claimLater(receipt, signal)
+    let wasClaimed = false
+    try {
+      for (; ; await sleep(pollIntervalMs)) {
+        signal?.throwIfAborted()
+        // A claim for an old promise is refused even if the promise is in the record. So the answer to a claim counts
+        // only together with a verdict that was read after it.
+        const { end } = claim
         // An operator could hide a promise by giving it a sequence number that was pruned long ago. So `pruned` is
         // final only after the promise has been claimed, and the claim has had time to take effect.
-        if (claimed && Date.now() >= claimAt) throw error
-        pruned = error
-      })
-      if (verdict?.status === 'honored' || verdict?.status === 'broken') return verdict
-      if (verdict) needsClaim = verdict.status !== 'pending'
-      if ((needsClaim || pruned) && Date.now() >= claimAt) {
-        let refusal: unknown
-        const hash = await this.claim(receipt).catch((error) => {
-          refusal = error
-          // A claim for an old promise is refused even if the promise is in the record. So a refusal is final only if
-          // the verdict could be read.
-          if (!isTransient(refusal) && (pruned || verdict)) throw pruned ?? refusal
+        let pruned: unknown
+        const verdict = await this.verdict(receipt, signal).catch((error) => {
+          if (!isReason(error, 'pruned')) return ignoreIfTransient(error)
+          pruned = error
         })
-        claimed = hash !== undefined
-        needsClaim = isTransient(refusal)
-        const isLimited = isReason(refusal, 'rate_limited')
-        if (isLimited) this.pollsResumeMs = performance.now() + 2 * limitedClaimDelayMs
-        claimAt = Date.now() + (isLimited ? limitedClaimDelayMs : claimDelayMs)
+        if (verdict?.status === 'honored' || verdict?.status === 'broken') return verdict
+        if (verdict?.status === 'pending') claim.cancel()
+        const isMissing = verdict?.status === 'unknown' || pruned
+        if (!isMissing || !end) continue
+        if (end.refusal || (pruned && wasClaimed)) throw pruned ?? end.refusal
+        // A node has said that the promise is in the record, and this one does not show it.
+        wasClaimed = end.isRecorded === true
+        claim = this.claimLater(receipt, signal)
       }
-      await sleep(pollIntervalMs)
+    } finally {
+      claim.cancel()
     }
   }
 
-  /** Reads a verdict in its turn, unless claims need the node's rate limit by then. */
-  private poll(receipt: Receipt, signal?: AbortSignal): Promise<Verdict | undefined> {
-    return this.turns.take(async () => {
-      signal?.throwIfAborted()
-      return performance.now() < this.pollsResumeMs ? undefined : this.readVerdict(receipt)
-    })
+  /** Claims a promise after `claimDelayMs`, and repeats the claim until it is answered, canceled or aborted. */
+  private claimLater(receipt: Receipt, signal?: AbortSignal): LaterClaim {
+    const canceled = new AbortController()
+    const attempt = async () => {
+      if (signal?.aborted) return
+      try {
+        await this.claim(receipt, canceled.signal)
+        claim.end ??= { isRecorded: true }
+      } catch (refusal) {
+        if (!isTransient(refusal)) claim.end ??= { refusal }
+        if (!claim.end) timer = setTimeout(attempt, pollIntervalMs)
+      }
+    }
+    let timer = setTimeout(attempt, claimDelayMs)
+    const claim: LaterClaim = {
+      cancel() {
+        claim.end ??= {}
+        clearTimeout(timer)
+        canceled.abort()
+      },
+    }
+    return claim
   }
 
   promises(filter: Filter): AsyncGenerator<Recorded> {

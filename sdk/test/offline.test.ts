@@ -18,6 +18,7 @@ import { describe, type TestContext, test } from 'node:test'
 import { concat, createClient, type Hex, http, keccak256, toHex, zeroAddress, zeroHash } from 'viem'
 import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
 import { EndpointPool } from '../src/endpoint-pool.js'
+import { sleep } from '../src/pacing.js'
 import { toJson } from '../src/receipt.js'
 import { type Methods, scripted, serve, serveMethods, sign } from './support.js'
 
@@ -436,30 +437,55 @@ describe('the record', { concurrency: true }, () => {
 
   test('no more claims are under way than a gateway relays', async (t) => {
     const receipt = parseReceipt(good)
-    let largestBatch = 0
+    let [underWay, most] = [0, 0]
     const url = await serve(t, async (request, response) => {
       const calls = (await json(request)) as { id: number }[]
-      largestBatch = Math.max(largestBatch, calls.length)
+      underWay += calls.length
+      most = Math.max(most, underWay)
+      await sleep(100)
+      underWay -= calls.length
       response.end(JSON.stringify(calls.map(({ id }) => ({ id, result: hashPromise(receipt.promise) }))))
     })
     const { keelhaul } = createClient({ transport: http(url) }).extend(keelhaulActions())
-    await Promise.all(Array.from({ length: 100 }, () => keelhaul.claim({ receipt })))
-    assert.ok(32 * largestBatch <= 256, `each of 32 turns may hold ${largestBatch} claims`)
+    await Promise.all(Array.from({ length: 400 }, () => keelhaul.claim({ receipt })))
+    assert.ok(most <= 256, `${most} claims were under way at once`)
   })
 
   test('polls leave a rate limit to the claims', async (t) => {
     const receipt = parseReceipt(good)
-    let [claims, readsBetweenClaims] = [0, 0]
+    let [claims, reads] = [0, 0]
     const keelhaul = await clientOf(t, {
       keelhaul_claim: () => (++claims === 1 ? 'rate_limited' : hashPromise(receipt.promise)),
       keelhaul_getVerdict() {
-        if (claims === 1) readsBetweenClaims++
+        reads++
         return claims < 2 ? 'rate_limited' : honored
       },
     })
+    const beganMs = performance.now()
     await keelhaul.waitForVerdict({ receipt })
-    // If this process is held up for a second, one read may come before the second claim.
-    assert.ok(readsBetweenClaims <= 1, `${readsBetweenClaims} reads competed with the claim`)
+    const seconds = Math.ceil((performance.now() - beganMs) / 1000)
+    assert.ok(reads <= seconds + 1, `${reads} reads in ${seconds} s competed with the claim`)
+  })
+
+  test('claims wait for no poll', { timeout: 60_000 }, async (t) => {
+    // Until all have been claimed, each poll fails after ten seconds. It would take minutes for all to have their turn.
+    const waits = 300
+    let claims = 0
+    const hash = hashPromise(receipt.promise)
+    const keelhaul = await clientOf(t, {
+      keelhaul_claim: () => ++claims && hash,
+      keelhaul_getVerdict: () => (claims < waits ? 'unavailable' : honored),
+    })
+    await Promise.all(Array.from({ length: waits }, () => keelhaul.waitForVerdict({ receipt, signal: t.signal })))
+  })
+
+  test('verdicts are read while claims are rate-limited', { timeout: 30_000 }, async (t) => {
+    let claims = 0
+    const keelhaul = await clientOf(t, {
+      keelhaul_claim: () => ++claims && 'rate_limited',
+      keelhaul_getVerdict: () => (claims === 0 ? 'rate_limited' : honored),
+    })
+    await Promise.all(Array.from({ length: 50 }, () => keelhaul.waitForVerdict({ receipt, signal: t.signal })))
   })
 
   test('a stream starts where it was opened', async (t) => {
