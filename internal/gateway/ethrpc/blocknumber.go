@@ -40,7 +40,6 @@ func (e *endpoint) blockNumber(ctx context.Context, p jsonrpc.Params) (any, erro
 				"transaction was sent along with this call, it may have a promise, so do not sign it anew",
 				e.node().Name)
 		}
-		jsonrpc.StandAside(ctx)
 		fairqueue.Wait(ctx, func() { rpcclient.Sleep(ctx, blockNumberPause) })
 	}
 }

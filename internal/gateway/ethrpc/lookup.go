@@ -48,7 +48,6 @@ func (e *endpoint) transactionByHash(ctx context.Context, p jsonrpc.Params) (any
 		case block == 0:
 			return nil, refusal.PromiseBroken.Because("it was promised for block %d", missed)
 		}
-		jsonrpc.StandAside(ctx)
 		if _, err := e.awaitHeader(waiting, block); err != nil {
 			return nil, refusal.Unavailable.Because("the transaction is promised for block %d, not shown yet", block)
 		}
@@ -96,7 +95,6 @@ func (e *endpoint) awaitLegs(ctx context.Context) error {
 		if err != nil || isReached {
 			return err
 		}
-		jsonrpc.StandAside(ctx)
 		fairqueue.Wait(ctx, func() { rpcclient.Sleep(ctx, backoff) })
 	}
 }

@@ -16,7 +16,7 @@ import (
 )
 
 // MaxReads is how many reads a gateway has under way at one node. Each read has a connection, which is kept for the
-// next read. The limit is twice maxRunning, so that one HTTP request or WebSocket cannot take all the connections.
+// next read. The limit is twice maxRunning, so that one connection's calls of one method cannot take them all.
 const MaxReads = rpcclient.MaxIdleConnections
 
 // readQueues is how many queues of reads a gateway has: one for each of six chains, the oracles and settlement.

@@ -24,10 +24,8 @@ const (
 	// maxUnwritten is the most calls that may have started without their answers being written. It is about as many as
 	// one connection can send in a second.
 	maxUnwritten = 16 * MaxBatch
-	// maxRunning is the most Methods that may run at once.
+	// maxRunning is the most calls of one Method that may run at once.
 	maxRunning = 128
-	// maxStandingAside is the most further Methods that may have called StandAside.
-	maxStandingAside = 2 * maxRunning
 	// maxResultBytes is the most bytes of results of Methods that may wait to be written. One result alone may be
 	// larger, up to maxLoneResultBytes, which leaves room for the rest of its answer.
 	maxResultBytes     = 64 << 20
@@ -65,10 +63,7 @@ type dispatcher struct {
 	unwritten atomic.Int64
 	// capacityFreed wakes awaitCapacity.
 	capacityFreed chan struct{}
-	// running is a semaphore with one item for each running Method.
-	running chan struct{}
-	// standingAside counts the Methods that have given up their item in running.
-	standingAside atomic.Int64
+	lanes         methodLanes
 	// resultBytes is the sum of resultBytes over the messages whose answers are not written yet.
 	resultBytes atomic.Int64
 	// unread counts the calls of a WebSocket that have their reply and are queued for writing.
@@ -80,7 +75,7 @@ func (s *Server) newDispatcher(ctx context.Context, done func(*message)) *dispat
 	callCtx, abandonCalls := context.WithCancel(ctx)
 	return &dispatcher{server: s, ctx: ctx, callCtx: callCtx, abandonCalls: abandonCalls,
 		client: ratelimit.Of(ctx), task: fairqueue.Of(ctx),
-		done: done, capacityFreed: make(chan struct{}, 1), running: make(chan struct{}, maxRunning)}
+		done: done, capacityFreed: make(chan struct{}, 1)}
 }
 
 // dispatch starts the calls of a message in order, and keeps no reference to text. It waits while the client is at one
@@ -239,58 +234,16 @@ func (d *dispatcher) prepare(c *call) {
 		c.err = tooLarge("the parameters of this method take at most %d MiB", maxParamBytes>>20)
 		return
 	}
-	arrived := time.Now()
+	name, queuedBytes := string(c.method), int64(bytesPerAnswer+paramBytes)
 	c.start = func(reply Reply) {
-		select {
-		case d.running <- struct{}{}:
-		default:
-			d.task.Wait(func() { d.running <- struct{}{} })
+		if !d.client.Hold(d.task, queuedBytes) {
+			reply(nil, errOverClientLimit)
+			return
 		}
-		go func() {
-			place := &runningPlace{dispatcher: d, arrived: arrived}
-			reply(d.run(context.WithValue(d.callCtx, runningPlaceKey{}, place), c.message, method, params))
-			place.leave()
-		}()
-	}
-}
-
-// A runningPlace says where a Method counts: in its dispatcher's running, or in standingAside.
-type runningPlace struct {
-	*dispatcher
-	isAside bool
-	arrived time.Time // when the Method's message was dispatched
-}
-
-type runningPlaceKey struct{}
-
-// Arrival returns when a Method's message was dispatched. The Method may have waited long for its turn since.
-func Arrival(ctx context.Context) time.Time {
-	if p, ok := ctx.Value(runningPlaceKey{}).(*runningPlace); ok {
-		return p.arrived
-	}
-	return time.Now()
-}
-
-// StandAside keeps a Method that is about to wait long from holding up its client's later calls. Only the Method's own
-// goroutine may call it.
-func StandAside(ctx context.Context) {
-	p, _ := ctx.Value(runningPlaceKey{}).(*runningPlace)
-	if p == nil || p.isAside {
-		return
-	}
-	if p.standingAside.Add(1) > maxStandingAside {
-		p.standingAside.Add(-1)
-		return
-	}
-	p.isAside = true
-	<-p.running
-}
-
-func (p *runningPlace) leave() {
-	if p.isAside {
-		p.standingAside.Add(-1)
-	} else {
-		<-p.running
+		d.lanes.start(name, func() {
+			d.client.Release(queuedBytes)
+			reply(d.run(d.callCtx, c.message, method, params))
+		})
 	}
 }
 

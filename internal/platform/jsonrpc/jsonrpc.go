@@ -2,9 +2,9 @@
 // portable part of the calling side is in package rpcclient.
 //
 // A message is one call or one JSON-RPC batch of calls, which is the only kind of batch in this package. The calls of
-// one batch, and of one WebSocket, start in the order in which they were sent, and no call waits for an earlier answer.
-// Replying to a call never blocks. The server stops reading from a client that does not read its answers, so such a
-// client costs a bounded amount of memory and delays nobody else.
+// one batch, and of one WebSocket, start in the order in which they were sent, and no call waits for an earlier answer,
+// unless maxRunning calls of its own Method are running. Replying to a call never blocks. The server stops reading from
+// a client that does not read its answers, so such a client costs a bounded amount of memory and delays nobody else.
 package jsonrpc
 
 import (

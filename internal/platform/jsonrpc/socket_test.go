@@ -373,19 +373,34 @@ func TestACallWithoutAReplyDoesNotKeepTheBufferOfASocketThatHasEnded(t *testing.
 	})
 }
 
-func TestMethodsThatStandAsideHoldUpNoLaterCall(t *testing.T) {
+func TestCallsThatWaitHoldUpNoOtherMethod(t *testing.T) {
 	onEveryPort(t, func(t *testing.T, p *port) {
-		p.methods = Methods{"wait": func(ctx context.Context, _ Params) (any, error) {
-			StandAside(ctx)
-			fairqueue.Wait(ctx, func() { <-ctx.Done() })
-			return nil, nil
-		}}
+		var running atomic.Int64
+		released := make(chan struct{})
+		p.methods = Methods{
+			"wait": func(ctx context.Context, _ Params) (any, error) {
+				defer running.Add(-1)
+				if running.Add(1) > maxRunning {
+					t.Error("too many calls of one method run at once")
+				}
+				fairqueue.Wait(ctx, func() { <-released })
+				return nil, nil
+			},
+			"release": func(context.Context, Params) (any, error) {
+				close(released)
+				return nil, nil
+			},
+		}
 		p.serve(t, config.LoadTestLimits(), echo)
 		c := p.dial(t)
-		for range maxRunning + 1 {
+		for range MaxBatch {
 			c.send(textFrame(`{"jsonrpc":"2.0","id":1,"method":"wait"}`))
 		}
 		c.ask()
+		c.send(textFrame(`{"jsonrpc":"2.0","id":1,"method":"release"}`))
+		for range MaxBatch + 1 {
+			c.next(ws.OpText)
+		}
 	})
 }
 
