@@ -84,6 +84,17 @@ func TestEachAddressAndKeyHasItsOwnRate(t *testing.T) {
 	}
 }
 
+func TestPollsForVerdictsLeaveTheRateThatRequestsNeed(t *testing.T) {
+	s := newTestNetwork(t, func(n *config.Topology) { n.Tuning.Limits.AddressRate = 4 })
+	s.startLeader("sequencer-1", &fakeLeader{epoch: 1})
+	polls := batchOf(500, func(uint64) string { return `{"jsonrpc":"2.0","id":1,"method":"keelhaul_getVerdict"}` })
+	answer := s.postFrom("127.0.0.2", "", polls)
+	s.wantFrom("127.0.0.2", "", promiseCall(0), "rate_limited", 0)
+	if !strings.Contains(answer, "rate_limited") {
+		t.Errorf("polls are free of the rate limit: %.300s", answer)
+	}
+}
+
 func TestOnlyNewPromisesSpendASendersRate(t *testing.T) {
 	s := newTestNetwork(t, func(n *config.Topology) { n.Tuning.Limits.SenderRate = 2 })
 	s.startLeader("sequencer-1", &fakeLeader{epoch: 1})

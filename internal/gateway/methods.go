@@ -20,6 +20,10 @@ import (
 //go:embed openrpc.json
 var openRPC []byte
 
+// verdictPollWait is how long keelhaul_getVerdict may wait for its client's rate limit. It is well within the 2 s after
+// which a client leaves a silent gateway.
+const verdictPollWait = time.Second
+
 // server returns the JSON-RPC server for the gateway's root path.
 func (g *gateway) server() *jsonrpc.Server {
 	oracles := newRelay(g.node.Net, config.Oracle)
@@ -41,6 +45,7 @@ func (g *gateway) server() *jsonrpc.Server {
 	settlement.mountActions(methods, "keelhaul_claim", "keelhaul_reportConflict")
 	return &jsonrpc.Server{
 		Methods: methods,
+		Polls:   map[string]time.Duration{"keelhaul_getVerdict": verdictPollWait},
 		Ordered: map[string]jsonrpc.Ordered{
 			"keelhaul_promise":    g.countRefusals(g.promiseMethod),
 			"eth_sendBundle":      g.countRefusals(g.bundleMethod),

@@ -2,6 +2,7 @@ package jsonrpc
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io"
 	"time"
@@ -118,21 +119,41 @@ func (d *dispatcher) parse(parser *fastjson.Parser, text []byte) (m *message, he
 }
 
 // charge counts a message against the client's rate limit. If the client is over the limit, all the calls of the
-// message are refused before any work is done, except the Server's Companions while the client may overdraw.
+// message are refused before any work is done, except the Server's Companions while the client may overdraw. The
+// Server's Polls are charged later, by withSpareRate, unless the message is charged for its size.
 func (d *dispatcher) charge(m *message, units int) {
 	m.client = d.client
-	if d.client.Charge(units) {
+	if units == len(m.calls) {
+		for i := range m.calls {
+			if c := &m.calls[i]; c.err == nil && d.server.Polls[string(c.method)] > 0 {
+				c.pollWait = d.server.Polls[string(c.method)]
+				units--
+			}
+		}
+	}
+	if units == 0 || d.client.Charge(units) {
 		return
 	}
 	for i := range m.calls {
 		c := &m.calls[i]
 		isCompanion := d.server.Companions[string(c.method)] && len(c.params) == 0
 		switch {
+		case c.pollWait > 0:
 		case !isCompanion:
 			c.err = refusal.RateLimited
 		case !d.client.Overdraw(1):
 			c.err = refusal.RateLimited.Because("a transaction that was sent along with this call may have a promise")
 		}
+	}
+}
+
+// withSpareRate returns a Method that runs method once its client can spare a unit of its rate.
+func withSpareRate(method Method, patience time.Duration) Method {
+	return func(ctx context.Context, p Params) (any, error) {
+		if !ratelimit.Of(ctx).AwaitSpare(ctx, patience) {
+			return nil, refusal.RateLimited
+		}
+		return method(ctx, p)
 	}
 }
 

@@ -224,6 +224,9 @@ func (d *dispatcher) prepare(c *call) {
 		c.err = &Error{Code: CodeNoMethod, Message: text}
 		return
 	}
+	if c.pollWait > 0 {
+		method = withSpareRate(method, c.pollWait)
+	}
 	params := make(Params, len(c.params))
 	paramBytes := 0
 	for i, v := range c.params {

@@ -60,6 +60,9 @@ type Server struct {
 	// Companions names the Methods, without parameters, that a library calls along with an Ordered call, and whose
 	// refusal it takes for that call's. The rate limit refuses them only when it is sure to refuse that call too.
 	Companions map[string]bool
+	// Polls names the Methods that clients call again and again while they wait, and says for how long a call may wait
+	// for its client's rate limit. Polls get only the rate that the client's other calls can spare.
+	Polls map[string]time.Duration
 	// Poller, if set, reads the server's WebSockets, and starts their small Ordered calls on its own thread.
 	// The Ordered methods must then take microseconds, and wait for nothing.
 	Poller *poll.Poller

@@ -47,6 +47,9 @@ type call struct {
 	method []byte
 	params []*fastjson.Value
 
+	// pollWait is the call's entry in Server.Polls, if the call has yet to be charged for.
+	pollWait time.Duration
+
 	start  Start
 	result any
 	err    error

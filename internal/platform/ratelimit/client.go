@@ -155,13 +155,33 @@ func (c *Client) Overdraw(units int) bool {
 	return true
 }
 
-// ChargeSpare is like Charge, for work that the client has not asked for and that can wait. It fails once half of the
-// burst is spent, so that the other half remains for the client's own calls.
+// ChargeSpare is like Charge, for work that can wait. It fails once half of the burst is spent, so that the other half
+// remains for the client's other calls.
 func (c *Client) ChargeSpare(units int) bool {
 	if c == nil || c.viaNode {
 		return true
 	}
 	return c.principal.calls.debt(time.Now()) < burst/2 && c.Charge(units)
+}
+
+// AwaitSpare waits until ChargeSpare succeeds for one unit. It reports false if ctx ends first, or as soon as the calls
+// that wait already would use up all of patience. Their attempts together are no more frequent than the rate.
+func (c *Client) AwaitSpare(ctx context.Context, patience time.Duration) bool {
+	deadline := time.Now().Add(patience)
+	for !c.ChargeSpare(1) {
+		now, turns := time.Now(), &c.principal.turns
+		if ctx.Err() != nil || max(turns.debt(now), 0) >= deadline.Sub(now) {
+			return false
+		}
+		turns.spend(now, 1, c.rate)
+		fairqueue.Wait(ctx, func() {
+			select {
+			case <-time.After(min(turns.debt(now), deadline.Sub(now))):
+			case <-ctx.Done():
+			}
+		})
+	}
+	return true
 }
 
 // ChargeMistake charges for something that a careful client seldom sends, such as a malformed request. Only the

@@ -55,6 +55,8 @@ type principal struct {
 	calls, dials bucket
 	// overdraft counts the part of calls that was spent through Client.Overdraw.
 	overdraft bucket
+	// turns gives each call that waits in Client.AwaitSpare the time of its next attempt.
+	turns bucket
 	// refusals counts recent refusals in overload: see Client.NoteRefusal.
 	refusals bucket
 	// load counts the units that have no answer yet: see Client.Begin.
