@@ -10,6 +10,7 @@
   `outcome_unknown`, and never says "not admitted". At first that was so only if this gateway had just taken a
   transaction, which failed behind a proxy that spreads one wallet's calls over gateways. If it has taken one, it first
   waits for the chain for up to four slots. An old block number would have brought back bug 78. See also bug 301.
+  Since bug 353, it always waits, and for longer.
 - **Cost:** While a chain is away, `eth_blockNumber` takes at least a second to fail, and its error is
   `outcome_unknown`, not `unavailable`. If anyone has just sent a transaction there, it takes 8 s, as does the batch
   that holds it.

@@ -9,6 +9,7 @@
 - **Fix:** The pause gives the turn up, and the companion is sought around the arrival of the call's message. A call
   that waits to be read, because its connection has too many under way, can still miss its companion. It then fails
   sooner, but with `outcome_unknown` (bug 248).
+  Since bug 353, the call waits whether or not it has a companion.
 - **Cost:** none
-- **Test:** `TestAReadThatWaitsForTheChainGivesUpItsTurn` and `TestAReadThatWaitsLongForItsTurnDoesNotDenyItsSend`, each
-  of which fails without its half of the fix. The tester's script passed in 4 runs of 4.
+- **Test:** `TestAReadThatWaitsForTheChainGivesUpItsTurn`, which fails without the fix. The tester's script passed in 4
+  runs of 4.

@@ -8,7 +8,7 @@
 // ethrpc.go lists the methods and relays the reads. send.go implements eth_sendRawTransaction, and sync.go implements
 // eth_sendRawTransactionSync. gaps.go holds the transactions whose nonce is too high, and rivals.go orders those that
 // share a nonce. lookup.go implements eth_getTransactionByHash, subscribe.go implements eth_subscribe, and
-// blocknumber.go implements eth_blockNumber.
+// polls.go makes the reads with which wallets wait outlast an outage.
 package ethrpc
 
 import (
@@ -48,7 +48,7 @@ const (
 
 // relayedMethods lists the methods that are passed on to the chain's node.
 var relayedMethods = []string{
-	"eth_call", "eth_createAccessList", "eth_estimateGas", "eth_feeHistory",
+	"eth_blockNumber", "eth_call", "eth_createAccessList", "eth_estimateGas", "eth_feeHistory",
 	"eth_gasPrice", "eth_getBalance", "eth_getBlockByHash", "eth_getBlockByNumber", "eth_getBlockReceipts",
 	"eth_getBlockTransactionCountByHash", "eth_getBlockTransactionCountByNumber", "eth_getCode",
 	"eth_getFilterChanges", "eth_getFilterLogs", "eth_getHeaderByNumber", "eth_getLogs", "eth_getStorageAt",
@@ -90,12 +90,12 @@ type endpoint struct {
 	// sendTimeout limits all the steps of a send together, and holdTimeout the part of that time in which a transaction
 	// may wait for a gap to be filled, or for a credit to be final. Only tests change them.
 	sendTimeout, holdTimeout time.Duration
-	gaps                     gapKeeper
-	rivals                   rivals
+	// pollTimeout is the constant of that name, except in tests.
+	pollTimeout time.Duration
+	gaps        gapKeeper
+	rivals      rivals
 	// sends counts the sends that have started.
 	sends atomic.Uint64
-	// lastUnrefusedSend is when watchSend last noted a send that may have a promise.
-	lastUnrefusedSend atomic.Pointer[time.Time]
 	// headerPolls lets the calls that wait for the same block share one polling loop.
 	headerPolls singleflight.Group
 	// These enforce maxSending, maxOracleCalls and maxResending.
@@ -113,6 +113,7 @@ func newEndpoint(net *config.Network, chain int, backend Backend) *endpoint {
 		oracles:     jsonrpc.NewHedgedCaller(oracleHedgeDelay, net.URLs(config.Oracle)),
 		sendTimeout: forwarder.UnknownAfter,
 		holdTimeout: forwarder.UnavailableAfter,
+		pollTimeout: pollTimeout,
 		gaps: gapKeeper{
 			nextNonce: func(sender common.Address) (uint64, error) {
 				return backend.Nonce(context.Background(), chain, sender)
@@ -128,9 +129,11 @@ func newEndpoint(net *config.Network, chain int, backend Backend) *endpoint {
 
 // Server returns the handler for /chain/NAME of the chain with that index.
 func Server(net *config.Network, chain int, backend Backend) *jsonrpc.Server {
-	e := newEndpoint(net, chain, backend)
+	return newEndpoint(net, chain, backend).server()
+}
+
+func (e *endpoint) server() *jsonrpc.Server {
 	methods := jsonrpc.Methods{
-		"eth_blockNumber":          e.blockNumber,
 		"eth_getTransactionCount":  e.transactionCount,
 		"eth_getTransactionByHash": e.transactionByHash,
 		"eth_subscribe":            e.subscribe,
@@ -140,22 +143,24 @@ func Server(net *config.Network, chain int, backend Backend) *jsonrpc.Server {
 		},
 		// ethers asks for the chain ID along with every send, so this answer must not depend on the chain's node.
 		"eth_chainId": func(context.Context, jsonrpc.Params) (any, error) {
-			return hexutil.Uint64(net.Genesis.Chains[chain].ChainID), nil
+			return hexutil.Uint64(e.genesis.Chains[e.chain].ChainID), nil
 		},
 	}
 	for _, name := range relayedMethods {
 		methods[name] = func(ctx context.Context, p jsonrpc.Params) (any, error) { return e.relay(ctx, name, p) }
 	}
+	for name, method := range methods {
+		methods[name] = e.outlasting(name, method)
+	}
 	companions := map[string]bool{"eth_blockNumber": true, "eth_chainId": true}
-	return &jsonrpc.Server{Methods: methods, Companions: companions, Ordered: map[string]jsonrpc.Ordered{
+	return &jsonrpc.Server{Methods: methods, Companions: companions, Polls: pacedPolls, Ordered: map[string]jsonrpc.Ordered{
 		"eth_sendRawTransaction": e.sendRawTransaction, "eth_sendRawTransactionSync": e.sendRawTransactionSync,
 	}}
 }
 
 // relay passes a call on to the chain's node, and returns that node's result or JSON-RPC error.
 func (e *endpoint) relay(ctx context.Context, method string, p jsonrpc.Params) (any, error) {
-	wantsTransactions := strings.HasPrefix(method, "eth_getBlockBy") && len(p) == 2 && string(p[1]) == "true"
-	if wantsTransactions || method == "eth_getBlockReceipts" {
+	if readsWholeBlock(method, p) {
 		return e.relayWholeBlock(ctx, method, p)
 	}
 	if method == "eth_getFilterChanges" || method == "eth_uninstallFilter" {
@@ -164,6 +169,12 @@ func (e *endpoint) relay(ctx context.Context, method string, p jsonrpc.Params) (
 	var result jsonrpc.Encoded
 	err := e.read(ctx, callTimeout, &result, method, p.Any()...)
 	return result, err
+}
+
+// readsWholeBlock reports whether a call reads all of a block's transactions.
+func readsWholeBlock(method string, p jsonrpc.Params) bool {
+	wantsTransactions := strings.HasPrefix(method, "eth_getBlockBy") && len(p) == 2 && string(p[1]) == "true"
+	return wantsTransactions || method == "eth_getBlockReceipts"
 }
 
 // relayWholeBlock is relay for a call that reads all of a block's transactions.

@@ -465,17 +465,6 @@ func TestAWalletThatPollsLearnsThatItsPromiseBroke(t *testing.T) {
 	})
 }
 
-func TestAPollForAReceiptOutlastsItsChain(t *testing.T) {
-	w := newFakeNetwork(t)
-	w.chain.Close()
-	knownbug.Expect(t, 330, func() error {
-		if err := jsonrpc.Call(t.Context(), w.url, nil, "eth_getTransactionReceipt", common.Hash{1}); err != nil {
-			return fmt.Errorf("ethers would end its process with: %w", err)
-		}
-		return nil
-	})
-}
-
 func TestErrorsKeepTheirReasonInWordsThatWalletsKnow(t *testing.T) {
 	w := newFakeNetwork(t)
 	w.send(1)

@@ -203,15 +203,16 @@ func TestAReadThatWaitsForTheChainGivesUpItsTurn(t *testing.T) {
 	r := newReadRig(t)
 	r.isCatchingUp.Store(true)
 	e, scheduler := newEndpoint(r.network, 0, r), fairqueue.NewScheduler(1)
-	e.watchSend()(nil)
-	const count = 60 // If each read kept the one turn for a pause, they would need 15 s, and their time is up after 8 s.
+	e.pollTimeout = 20 * time.Second
+	blockNumber := e.server().Methods["eth_blockNumber"]
+	const count = 60 // If each read kept the one turn for a pause, they would need 30 s.
 	var reads sync.WaitGroup
 	for range count {
 		reads.Go(func() {
 			task := scheduler.NewTask(fairqueue.Flow{})
 			task.Resume()
 			defer task.End()
-			if _, err := e.blockNumber(fairqueue.With(t.Context(), task), nil); err != nil {
+			if _, err := blockNumber(fairqueue.With(t.Context(), task), nil); err != nil {
 				t.Error(err)
 			}
 		})
@@ -221,40 +222,6 @@ func TestAReadThatWaitsForTheChainGivesUpItsTurn(t *testing.T) {
 	}
 	r.isCatchingUp.Store(false)
 	reads.Wait()
-}
-
-func TestAReadThatWaitsLongForItsTurnDoesNotDenyItsSend(t *testing.T) {
-	t.Parallel()
-	r := newReadRig(t)
-	r.isCatchingUp.Store(true)
-	r.requests.Store(1)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	scheduler := fairqueue.NewScheduler(1)
-	guard := ratelimit.NewPortGuard(config.DefaultTuning().Limits, nil)
-	guard.ScheduleTasks(scheduler)
-	server := &http.Server{Handler: Server(r.network, 0, r)}
-	go guard.Serve(server, listener, nil)
-	defer server.Close()
-	wallet, err := rpc.Dial("http://" + listener.Addr().String())
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer wallet.Close()
-
-	other := scheduler.NewTask(fairqueue.Flow{})
-	other.Resume()
-	time.AfterFunc(2*companionWindow, other.End)
-	time.AfterFunc(5*companionWindow, func() { r.isCatchingUp.Store(false) })
-	calls := []rpc.BatchElem{
-		{Method: "eth_blockNumber", Result: new(any)},
-		{Method: "eth_sendRawTransaction", Args: []any{sign(r.chainID, 0, 21_000)}, Result: new(any)},
-	}
-	if err := errors.Join(wallet.BatchCall(calls), calls[0].Error, calls[1].Error); err != nil {
-		t.Fatal(err)
-	}
 }
 
 func TestAPromisedLegOfABundleIsNotDenied(t *testing.T) {
@@ -281,9 +248,9 @@ func TestATransactionIsNotDeniedWhileTheLeaderIsSilent(t *testing.T) {
 	r := newReadRig(t)
 	var got any
 	r.whileLeaderIsSilent.Store(new(func() {}))
-	err := jsonrpc.Call(t.Context(), r.url, &got, "eth_getTransactionByHash", common.Hash{1})
-	if !errors.Is(err, refusal.Unavailable) {
-		t.Errorf("before its block: got %v, %v; want unavailable", got, err)
+	err := jsonrpc.Call(t.Context(), r.serveImpatiently(t), &got, "eth_getTransactionByHash", common.Hash{1})
+	if !errors.Is(err, refusal.OutcomeUnknown) {
+		t.Errorf("before its block: got %v, %v; want outcome_unknown", got, err)
 	}
 	r.whileLeaderIsSilent.Store(new(func() { r.latest.Store(promisedBlock) }))
 	err = jsonrpc.Call(t.Context(), r.url, &got, "eth_getTransactionByHash", common.Hash{1})
@@ -292,33 +259,26 @@ func TestATransactionIsNotDeniedWhileTheLeaderIsSilent(t *testing.T) {
 	}
 }
 
+// serveImpatiently serves an endpoint whose polls make one attempt, and returns the URL.
+func (r *readRig) serveImpatiently(t *testing.T) string {
+	e := newEndpoint(r.network, 0, r)
+	e.pollTimeout = pollPause / 2
+	gateway := httptest.NewServer(e.server())
+	t.Cleanup(gateway.Close)
+	return gateway.URL
+}
+
 func TestTheReadsThatGoWithAPromisedSendDoNotDenyIt(t *testing.T) {
 	t.Parallel()
 	r := newReadRig(t)
 	r.isCatchingUp.Store(true)
-	blockNumber := func() error { return jsonrpc.Call(t.Context(), r.url, nil, "eth_blockNumber") }
-	if err := blockNumber(); !errors.Is(err, refusal.OutcomeUnknown) {
-		t.Errorf("with no send that this gateway knows of, the block number got %v", err)
-	}
-	var chainID hexutil.Uint64
-	if err := jsonrpc.Call(t.Context(), r.url, &chainID, "eth_chainId"); err != nil || uint64(chainID) != r.chainID {
-		t.Errorf("the chain ID is %d: %v", chainID, err)
-	}
-
-	r.requests.Store(1)
-	afterASend := func() error {
-		err := jsonrpc.Call(t.Context(), r.url, nil, "eth_sendRawTransaction", sign(r.chainID, 0, 21_000))
-		if err != nil {
-			t.Fatal(err)
-		}
-		return blockNumber()
-	}
-	if err := afterASend(); !errors.Is(err, refusal.OutcomeUnknown) {
+	url := r.serveImpatiently(t)
+	if err := jsonrpc.Call(t.Context(), url, nil, "eth_blockNumber"); !errors.Is(err, refusal.OutcomeUnknown) {
 		t.Errorf("from a chain that stays away, the block number got %v", err)
 	}
-	time.AfterFunc(2*companionWindow, func() { r.isCatchingUp.Store(false) })
-	if err := afterASend(); err != nil {
-		t.Errorf("from a chain that returns, the block number got %v", err)
+	var chainID hexutil.Uint64
+	if err := jsonrpc.Call(t.Context(), url, &chainID, "eth_chainId"); err != nil || uint64(chainID) != r.chainID {
+		t.Errorf("the chain ID is %d: %v", chainID, err)
 	}
 }
 
@@ -425,7 +385,7 @@ func TestReadsOutlastTheSendingSideOfTheirClient(t *testing.T) {
 	ctx, hangUp := context.WithCancel(t.Context())
 	hangUp()
 	e := newEndpoint(r.network, 0, r)
-	if _, err := e.blockNumber(ctx, nil); err != nil {
+	if _, err := e.server().Methods["eth_blockNumber"](ctx, nil); err != nil {
 		t.Error("the block number:", err)
 	}
 	if _, err := e.transactionByHash(ctx, jsonrpc.Params{[]byte(`"` + bundleLeg.Hex() + `"`)}); err != nil {

@@ -81,10 +81,8 @@ func (e *endpoint) send(ctx context.Context, tx ethtx.Tx, done func(*promise.Rec
 		return
 	}
 	s := e.startSend(ctx, tx, e.sendTimeout)
-	answered := e.watchSend()
 	go func() {
 		a := s.finish()
-		answered(a.err)
 		e.sending.Release(1)
 		done(a.receipt, withGethMessage(a.err))
 	}()

@@ -1,0 +1,66 @@
+package ethrpc
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
+)
+
+// A wallet polls while it sends a transaction and waits for it. ethers reports the error of such a read as that of the
+// transaction, or does not catch it at all, which ends a Node process. The only harmless answer that is always true is
+// none yet, so these reads wait through an outage, and for their client's rate limit.
+
+const (
+	// pollTimeout is how long a poll waits. It ends before the 300 s after which ethers gives up an HTTP request.
+	pollTimeout = 4 * time.Minute
+	// pollPause is the time between two attempts of a poll.
+	pollPause = 500 * time.Millisecond
+)
+
+// pacedPolls are the polls that wait for their client's rate limit. eth_blockNumber may overdraw that limit instead.
+var pacedPolls = map[string]time.Duration{
+	"eth_getTransactionByHash": pollTimeout, "eth_getTransactionReceipt": pollTimeout,
+	"eth_subscribe": pollTimeout, "eth_unsubscribe": pollTimeout,
+}
+
+// isPoll reports whether a call is one that wallets make while they wait.
+func isPoll(method string, p jsonrpc.Params) bool {
+	hasTag := func(i int, tag string) bool { return i < len(p) && string(p[i]) == `"`+tag+`"` }
+	switch method {
+	case "eth_blockNumber", "eth_getTransactionByHash", "eth_getTransactionReceipt", "eth_subscribe":
+		return true
+	case "eth_getTransactionCount":
+		return hasTag(1, "latest")
+	case "eth_getBlockByNumber":
+		return (hasTag(0, "finalized") || hasTag(0, "safe")) && !readsWholeBlock(method, p)
+	}
+	return false
+}
+
+// outlasting returns a method that repeats a poll until the nodes that it needs answer. A poll never ends in
+// "unavailable", whose advice, that nothing was admitted, would make a wallet pay again.
+func (e *endpoint) outlasting(name string, method jsonrpc.Method) jsonrpc.Method {
+	return func(ctx context.Context, p jsonrpc.Params) (any, error) {
+		if !isPoll(name, p) {
+			return method(ctx, p)
+		}
+		ctx, cancel := whileConnected(ctx, time.Now().Add(e.pollTimeout))
+		defer cancel()
+		for {
+			result, err := method(ctx, p)
+			if !errors.Is(err, refusal.Unavailable) && !errors.Is(err, refusal.Overloaded) {
+				return result, err
+			}
+			fairqueue.Wait(ctx, func() { rpcclient.Sleep(ctx, pollPause) })
+			if ctx.Err() != nil {
+				return nil, refusal.OutcomeUnknown.Because("%s cannot be read now; a transaction that was sent may "+
+					"have a promise, or have landed, so do not sign it anew", e.node().Name)
+			}
+		}
+	}
+}

@@ -1,0 +1,100 @@
+package ethrpc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/rpc"
+
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
+)
+
+// walletPolls has the parameters of the calls that ethers makes while it waits.
+var walletPolls = map[string][]any{
+	"eth_blockNumber":           nil,
+	"eth_getBlockByNumber":      {"finalized", false},
+	"eth_getTransactionByHash":  {common.Hash{1}},
+	"eth_getTransactionCount":   {common.Address{}, "latest"},
+	"eth_getTransactionReceipt": {common.Hash{1}},
+	"eth_subscribe":             {"newHeads"},
+}
+
+// newOutageRig returns a rig whose chain refuses that many calls, and then answers.
+func newOutageRig(t *testing.T, refusals int64) *readRig {
+	var calls atomic.Int64
+	methods := jsonrpc.Methods{}
+	for name := range walletPolls {
+		methods[name] = func(context.Context, jsonrpc.Params) (any, error) {
+			if calls.Add(1) <= refusals {
+				return nil, refusal.Unavailable
+			}
+			return "0x1", nil
+		}
+	}
+	chain := httptest.NewServer(jsonrpc.Handler(methods))
+	t.Cleanup(chain.Close)
+	r := newReadRig(t)
+	r.network.Nodes[0].HTTP = chain.Listener.Addr().String()
+	return r
+}
+
+// callOverWebSocket makes one call on a new WebSocket.
+func callOverWebSocket(t *testing.T, url, method string, params ...any) error {
+	wallet, err := rpc.Dial(strings.Replace(url, "http", "ws", 1))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer wallet.Close()
+	return wallet.CallContext(t.Context(), nil, method, params...)
+}
+
+func TestAWalletsPollsOutlastAnOutage(t *testing.T) {
+	for method, params := range walletPolls {
+		t.Run(method, func(t *testing.T) {
+			t.Parallel()
+			if err := callOverWebSocket(t, newOutageRig(t, 3).url, method, params...); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestAPollThatGivesUpDeniesNoPayment(t *testing.T) {
+	for method, params := range walletPolls {
+		t.Run(method, func(t *testing.T) {
+			t.Parallel()
+			err := jsonrpc.Call(t.Context(), newOutageRig(t, 1000).serveImpatiently(t), nil, method, params...)
+			if !errors.Is(err, refusal.OutcomeUnknown) || strings.Contains(err.Error(), "not admitted") {
+				t.Errorf("got %v", err)
+			}
+		})
+	}
+}
+
+func TestAPollForAReceiptWaitsForTheRateLimit(t *testing.T) {
+	t.Parallel()
+	url := newReadRig(t).serveWithRate(t)
+	for range 3 {
+		if err := jsonrpc.Call(t.Context(), url, nil, "eth_getTransactionReceipt", common.Hash{1}); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestAPollForAReceiptOutlastsItsChain(t *testing.T) {
+	url := newOutageRig(t, 1000).serveImpatiently(t)
+	knownbug.Expect(t, 330, func() error {
+		if err := jsonrpc.Call(t.Context(), url, nil, "eth_getTransactionReceipt", common.Hash{1}); err != nil {
+			return fmt.Errorf("ethers would end its process with: %w", err)
+		}
+		return nil
+	})
+}
