@@ -12,6 +12,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 )
 
@@ -19,7 +20,8 @@ const (
 	// maxSignerListAge is the greatest age at which a list of signers counts as current. A key that has left the list
 	// still binds the operator for another 30 s, and clients may use up 20 s of that with their own copy of the list.
 	maxSignerListAge = 10 * time.Second
-	// signerSourceTimeout is how long each source of the list may take. Clients wait 2 s for all sources together.
+	// signerSourceTimeout is how long each source of the list may take before the next is asked too, or an older list is
+	// served. Clients wait 2 s for all sources together.
 	signerSourceTimeout = 3 * relayHedgeDelay
 )
 
@@ -55,40 +57,86 @@ type signerLister struct {
 // off from settlement. If every copy is old, settlement is down, the signers cannot change, and the newest copy is
 // correct.
 //
-// If no source answers, list returns the last list while that is younger than maxSignerListAge. An older list may
-// contain a key that settlement no longer lists, so an error is safer.
+// If no source answers in its time, list returns the last list while that is younger than maxSignerListAge. An older
+// list may contain a key that settlement no longer lists, so list then waits on for the sources, which may just be far
+// away, and in the end fails.
 func (l *signerLister) list(ctx context.Context, now time.Time) (*signerList, error) {
-	var newest *signerList
+	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
+	defer cancel()
+	caller := fairqueue.Of(ctx)
+	caller.Pause()
+	defer caller.Resume()
+	search := signerSearch{now: now, fetched: make(chan *signerList, len(l.sources))}
 	for _, source := range l.sources {
-		next := new(signerList)
-		if !next.fetch(ctx, source, l.timeout) {
-			continue
-		}
-		if newest == nil || next.headTime().After(newest.headTime()) {
-			newest = next
-			// The list is as old as the copy of the record that it came from.
-			newest.asOf = slices.MinFunc([]time.Time{now, next.headTime()}, time.Time.Compare)
-		}
-		if now.Sub(newest.asOf) < maxSignerListAge {
+		search.ask(ctx, source, caller.Fork())
+		inTime, cancel := context.WithTimeout(ctx, l.timeout)
+		search.await(inTime)
+		cancel()
+		if search.newest.isCurrent(now) {
 			break
 		}
 	}
-	if newest != nil {
-		l.last.Store(newest)
-		return newest, nil
+	if search.newest == nil {
+		if last := l.last.Load(); last.isCurrent(now) {
+			// The head is left out, because an old head could make a fair deadline look unfair.
+			return &signerList{signers: last.signers, retired: last.retired}, nil
+		}
+		search.await(ctx)
 	}
-	if last := l.last.Load(); last != nil && now.Sub(last.asOf) < maxSignerListAge {
-		// The head is left out, because an old head could make a fair deadline look unfair.
-		return &signerList{signers: last.signers, retired: last.retired}, nil
+	if search.newest == nil {
+		return nil, refusal.Unavailable.Because("no oracle or settlement member says who the signers are")
 	}
-	return nil, refusal.Unavailable.Because("no oracle or settlement member says who the signers are")
+	l.last.Store(search.newest)
+	return search.newest, nil
+}
+
+// A signerSearch has the fetches for one call of signerLister.list.
+type signerSearch struct {
+	now time.Time
+	// fetched gets the list of each fetch, or nil if it failed. pending counts those that have not been received.
+	fetched chan *signerList
+	pending int
+	// newest is the list from the newest copy of the record so far, or nil.
+	newest *signerList
+}
+
+// ask starts to fetch the list from a source, as the given task.
+func (s *signerSearch) ask(ctx context.Context, source relay, task *fairqueue.Task) {
+	s.pending++
+	go func() {
+		defer task.End()
+		list := new(signerList)
+		if !list.fetch(fairqueue.With(ctx, task), source) {
+			list = nil
+		}
+		s.fetched <- list
+	}()
+}
+
+// await waits until the search has a current list, no fetch is pending, or ctx ends.
+func (s *signerSearch) await(ctx context.Context) {
+	for ; s.pending > 0 && !s.newest.isCurrent(s.now); s.pending-- {
+		select {
+		case <-ctx.Done():
+			return
+		case next := <-s.fetched:
+			if next != nil && (s.newest == nil || next.headTime().After(s.newest.headTime())) {
+				s.newest = next
+				// The list is as old as the copy of the record that it came from.
+				next.asOf = slices.MinFunc([]time.Time{s.now, next.headTime()}, time.Time.Compare)
+			}
+		}
+	}
+}
+
+// isCurrent reports whether the list, which may be nil, is younger than maxSignerListAge.
+func (l *signerList) isCurrent(now time.Time) bool {
+	return l != nil && now.Sub(l.asOf) < maxSignerListAge
 }
 
 // fetch fills the list from one source, and reports whether that succeeded. A client counts from the head for how long
 // a listed key binds, so the signers must be no older than the head, even if another node gives them.
-func (l *signerList) fetch(ctx context.Context, source relay, timeout time.Duration) bool {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
+func (l *signerList) fetch(ctx context.Context, source relay) bool {
 	err := source.read(ctx, &l.head, "keelhaul_getSettlementBlock", "latest", withoutLists)
 	if err != nil || l.head == nil {
 		return false

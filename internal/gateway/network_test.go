@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"net/http"
 	"net/http/httptest"
 	"slices"
 	"testing"
@@ -56,6 +57,21 @@ func TestOldSignersAreNotServed(t *testing.T) {
 	wantRotated("in a short outage", maxSignerListAge-1)
 	if got, err := l.list(t.Context(), now.Add(maxSignerListAge)); !errors.Is(err, refusal.Unavailable) {
 		t.Fatalf("in a long outage: got %+v, %v", got, err)
+	}
+}
+
+func TestADistantSourceOfTheSignersIsWaitedFor(t *testing.T) {
+	const timeout = 10 * time.Millisecond
+	now := time.Unix(1e9, 0)
+	source := jsonrpc.Handler(signerSource(now, common.Address{1}))
+	distant := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		time.Sleep(2 * timeout)
+		source.ServeHTTP(w, r)
+	}))
+	defer distant.Close()
+	l := signerLister{timeout: timeout, sources: []relay{relayTo(distant.URL), relayTo(distant.URL)}}
+	if got, err := l.list(t.Context(), now); err != nil || got.head == nil {
+		t.Fatalf("got %+v, %v", got, err)
 	}
 }
 
