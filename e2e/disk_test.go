@@ -175,7 +175,7 @@ func TestLostPromisesKeepTheSequencersDownUntilAnOverride(t *testing.T) {
 	_, missing := s.inject("pause", others[1])
 	survivor()
 	empty()
-	second := s.checkOverride(lost)
+	second := s.checkOverride(lost, "--without", others[1])
 	missing()
 	s.awaitExit(others[1])
 	s.awaitText(s.logOf(others[1]), "empty the data directory")
@@ -249,13 +249,13 @@ func (s *loadedNetwork) auditOverrides(overrides ...override) {
 
 // checkOverride checks that nothing is served, orders an override, and checks that the sender of a lost promise is
 // served again.
-func (s *loadedNetwork) checkOverride(lost *promise.Receipt) override {
+func (s *loadedNetwork) checkOverride(lost *promise.Receipt, flags ...string) override {
 	t := s.t
 	next := bundle(s.account.nextTx(ferrow))
 	s.checkUnavailable(next)
 	fails(t, "--accept-lost-promises", s.admin("override")...)
 	d := override{recorded: lost.Promise.Sequence, ordered: time.Now()}
-	succeeds(t, s.admin("override", "--accept-lost-promises")...)
+	succeeds(t, append(s.admin("override", "--accept-lost-promises"), flags...)...)
 	d.done = time.Now()
 	r := s.gateway.promise(t, next)
 	p, q := lost.Promise, r.Promise

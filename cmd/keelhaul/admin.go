@@ -90,6 +90,8 @@ func (c *replaceCmd) Run(parent *adminCmd) error {
 
 type overrideCmd struct {
 	AcceptLostPromises bool `help:"Confirm the override. Lost promises still bind the operator, who pays the penalty for each one that breaks."`
+
+	Without []string `placeholder:"NAME" help:"Sequencers whose disks to give up if they do not answer, although they may be running. Switch them off first."`
 }
 
 func (c *overrideCmd) Run(ctx context.Context, parent *adminCmd) error {
@@ -100,7 +102,7 @@ func (c *overrideCmd) Run(ctx context.Context, parent *adminCmd) error {
 	if err != nil {
 		return err
 	}
-	leader, err := operator.Override(ctx)
+	leader, err := operator.Override(ctx, c.Without...)
 	if err == nil {
 		fmt.Printf("%s leads, in epoch %d. Each chain takes promises again once every block that may have been open is final.\n", leader.Name, leader.Epoch)
 	}

@@ -11,7 +11,9 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
@@ -28,7 +30,7 @@ const (
 	successorWait = 10 * time.Second
 	// overrideWait allows for replaying a whole log.
 	overrideWait = 2 * time.Minute
-	// slowReplicaWait is how long an override waits for a replica that runs and does not answer.
+	// slowReplicaWait is how long an override waits for a replica that may be running and does not answer.
 	slowReplicaWait = 20 * time.Second
 	// pollTimeout bounds one round of asking every replica for its status.
 	pollTimeout = 2 * time.Second
@@ -45,6 +47,8 @@ var errOverridePending = errors.New("the outcome is unknown: the override may st
 type Operator struct {
 	network   *config.Network
 	transport *transport.Transport
+	// slowReplicaWait is the constant of that name, except in tests.
+	slowReplicaWait time.Duration
 }
 
 // Open returns the Operator of the network in a configuration directory, which must hold the operator's certificate.
@@ -54,7 +58,7 @@ func Open(configDir string) (*Operator, error) {
 		return nil, err
 	}
 	operatorTransport, err := transport.New(network, config.OperatorName, slog.New(slog.DiscardHandler))
-	return &Operator{network, operatorTransport}, err
+	return &Operator{network, operatorTransport, slowReplicaWait}, err
 }
 
 // pollStatuses returns the admin status of each replica that answers, and the errors of the other replicas.
@@ -73,24 +77,34 @@ func (o *Operator) pollStatuses(ctx context.Context) ([]sequencer.AdminStatus, e
 	return slices.DeleteFunc(statuses, isMissing), errors.Join(failures...)
 }
 
-// awaitRunningReplicas is pollStatuses, but asks again while a replica accepts connections and does not answer. That
-// one may still be opening the best log.
-func (o *Operator) awaitRunningReplicas(ctx context.Context) ([]sequencer.AdminStatus, error) {
-	for deadline := time.Now().Add(slowReplicaWait); ; time.Sleep(pollInterval) {
-		statuses, err := o.pollStatuses(ctx)
-		isSlow := func(node config.Node) bool {
+// awaitRunningReplicas is pollStatuses, but asks again while a replica that may be running does not answer, unless that
+// replica is among those to go without. It may have the best log, so if the wait ends first, silent names it.
+func (o *Operator) awaitRunningReplicas(
+	ctx context.Context, without []string,
+) (statuses []sequencer.AdminStatus, silent []string, err error) {
+	for deadline := time.Now().Add(o.slowReplicaWait); ; time.Sleep(pollInterval) {
+		statuses, err = o.pollStatuses(ctx)
+		silent = nil
+		for _, node := range o.network.Of(config.Sequencer) {
 			answered := slices.ContainsFunc(statuses, func(s sequencer.AdminStatus) bool { return s.Name == node.Name })
-			return !answered && acceptsConnections(ctx, node.Peer)
+			if !answered && !slices.Contains(without, node.Name) && !isStopped(ctx, node.Peer) {
+				silent = append(silent, node.Name)
+			}
 		}
-		if time.Now().After(deadline) || !slices.ContainsFunc(o.network.Of(config.Sequencer), isSlow) {
-			return statuses, err
+		if len(silent) == 0 || time.Now().After(deadline) || ctx.Err() != nil {
+			return statuses, silent, err
 		}
 	}
 }
 
-func acceptsConnections(ctx context.Context, address string) bool {
+// isStopped reports whether the host says that nothing listens at the address. No answer at all shows nothing, because
+// a node that is cut off for a moment gives none either.
+func isStopped(ctx context.Context, address string) bool {
 	conn, err := (&net.Dialer{Timeout: pollTimeout}).DialContext(ctx, "tcp", address)
-	return err == nil && conn.Close() == nil
+	if err == nil {
+		conn.Close()
+	}
+	return errors.Is(err, syscall.ECONNREFUSED)
 }
 
 // awaitLeader waits for a replica that serves in an epoch after the given one. Of several, the newest epoch wins.
@@ -149,20 +163,32 @@ func (o *Operator) Pause(ctx context.Context, chain string, paused bool) error {
 	return err
 }
 
-// Override makes the sequencers go on from the best disk that is left, and returns the new leader.
-func (o *Operator) Override(ctx context.Context) (sequencer.AdminStatus, error) {
+// Override makes the sequencers go on from the best disk that is left, and returns the new leader. It gives up
+// the disk of a sequencer that does not answer only if that sequencer is stopped, or is named in without.
+func (o *Operator) Override(ctx context.Context, without ...string) (sequencer.AdminStatus, error) {
+	names := o.network.Names(config.Sequencer)
+	for _, name := range without {
+		if !slices.Contains(names, name) {
+			return sequencer.AdminStatus{}, fmt.Errorf("there is no sequencer %q; use one of %v", name, names)
+		}
+	}
 	if leader, err := o.awaitLeader(ctx, 0, leaderWait); err == nil {
 		return leader, errServes(leader.Name)
 	}
-	statuses, err := o.awaitRunningReplicas(ctx)
+	statuses, silent, err := o.awaitRunningReplicas(ctx, without)
 	if i := slices.IndexFunc(statuses, func(s sequencer.AdminStatus) bool { return s.Serving }); i >= 0 {
 		return statuses[i], errServes(statuses[i].Name) // It was elected during the wait.
 	}
-	majority := len(o.network.Of(config.Sequencer))/2 + 1
+	majority := len(names)/2 + 1
 	if len(statuses) < majority {
 		return sequencer.AdminStatus{}, fmt.Errorf(
 			"an override needs %d sequencers running, if only on empty disks; start or replace these: %w",
 			majority, err)
+	}
+	if len(silent) > 0 {
+		return sequencer.AdminStatus{}, fmt.Errorf("nothing was overridden, because a sequencer that does not answer "+
+			"may still be running, with the best disk; override again once it answers or, if it is off and "+
+			"its disk is to be given up, add --without %s: %w", strings.Join(silent, ","), err)
 	}
 	if err != nil {
 		slog.Warn("the override gives up whatever only the sequencers that do not answer hold", "error", err)

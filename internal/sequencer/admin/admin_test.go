@@ -147,3 +147,42 @@ func TestAnOverrideWaitsForTheBestLogWhileItsSequencerIsStarting(t *testing.T) {
 		t.Errorf("the override went to %s first", first)
 	}
 }
+
+func TestAnOverrideGivesUpASilentSequencerOnlyIfTheOperatorNamesIt(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		without   []string
+		isStopped bool
+		wantError string
+	}{
+		"not named":          {wantError: "add --without sequencer-3"},
+		"another is named":   {without: []string{"sequencer-1"}, wantError: "add --without sequencer-3"},
+		"a name is mistyped": {without: []string{"sequencer3"}, wantError: "there is no sequencer"},
+		"named":              {without: []string{"sequencer-3"}, wantError: "outcome is unknown"},
+		"stopped":            {isStopped: true, wantError: "outcome is unknown"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ctx, giveUp := context.WithCancel(t.Context())
+			defer giveUp()
+			operator := operatorOfReplicas(t, func(request *sequencer.AdminRequest, status *sequencer.AdminStatus) error {
+				if request.OverrideAt > 0 {
+					giveUp() // The fake sequencers never confirm it, so its outcome is unknown.
+				}
+				if status.Name == "sequencer-3" {
+					return errors.New("paused")
+				}
+				return nil
+			})
+			operator.slowReplicaWait = 0
+			for i, node := range operator.network.Nodes {
+				if c.isStopped && node.Name == "sequencer-3" {
+					operator.network.Nodes[i].Peer = "127.0.0.1:1"
+				}
+			}
+			if _, err := operator.Override(ctx, c.without...); !strings.Contains(err.Error(), c.wantError) {
+				t.Errorf("the error is %v", err)
+			}
+		})
+	}
+}
