@@ -89,7 +89,7 @@ func (r *Replica) mayReplicate(p *peer, term uint64) bool {
 	if p.incarnation == 0 {
 		return false
 	}
-	return r.countsAlone(p) || p.mayReplicateIn == term
+	return !p.suspect || r.isForced(p.forcedIn) || p.mayReplicateIn == term
 }
 
 // A voteTally collects the votes that were granted in one round, pre-vote or vote, of this replica's campaign.
@@ -104,19 +104,29 @@ type voteTally struct {
 func (r *Replica) peer(id uint64) *peer { return &r.peers[id-1] }
 
 // ownVoteCounts reports whether this replica's vote counts without waiting for a unanimous election.
-func (r *Replica) ownVoteCounts() bool { return r.trusted || r.isForced(r.forcedIn) }
+func (r *Replica) ownVoteCounts() bool { return r.voteCounts(r.trusted, r.forcedIn) }
 
 // countsAlone reports whether the peer's vote counts without waiting for a unanimous election.
-func (r *Replica) countsAlone(p *peer) bool { return !p.suspect || r.isForced(p.forcedIn) }
+func (r *Replica) countsAlone(p *peer) bool { return r.voteCounts(!p.suspect, p.forcedIn) }
+
+// voteCounts reports whether a replica's vote for this one counts without waiting for a unanimous election. Until this
+// log has an entry from after the last override, only that override's replicas count. A trusted replica that it left
+// out has a worse log, and could take the place of the best log in a majority.
+func (r *Replica) voteCounts(trusted bool, forcedIn uint64) bool {
+	return r.isForced(forcedIn) || (trusted && r.Last().Term >= r.lastOverride())
+}
 
 // isForced reports whether the override of that term still makes its replicas trusted. Only the last one does. Each
 // names a bare majority with the best log, but the replicas of two together could form a majority without that log.
-func (r *Replica) isForced(term uint64) bool {
+func (r *Replica) isForced(term uint64) bool { return term > 0 && term == r.lastOverride() }
+
+// lastOverride returns the term of the last override that this replica or a peer was given, or 0.
+func (r *Replica) lastOverride() uint64 {
 	last := r.forcedIn
 	for i := range r.peers {
 		last = max(last, r.peers[i].forcedIn)
 	}
-	return term > 0 && term == last
+	return last
 }
 
 // Majority returns how many replicas form a quorum.
@@ -245,8 +255,8 @@ func (r *Replica) filterMessage(m *pb.Message, suspect bool) []*pb.Message {
 	return []*pb.Message{m}
 }
 
-// countVote records a granted vote, and returns the votes that raft may see now. A vote passes at once if neither the
-// voter nor this replica is suspect. Any other vote is held back until every replica has granted its vote.
+// countVote records a granted vote, and returns the votes that raft may see now. A vote passes at once if both the
+// voter and this replica count alone. Any other vote is held back until every replica has granted its vote.
 func (r *Replica) countVote(m *pb.Message, suspect bool) []*pb.Message {
 	tally := &r.tally
 	if tally.kind != m.GetType() || tally.term != m.GetTerm() {
@@ -256,7 +266,8 @@ func (r *Replica) countVote(m *pb.Message, suspect bool) []*pb.Message {
 	unanimous := !slices.Contains(tally.grants, nil)
 	tally.delayed = unanimous && r.logInDoubt && r.TooFewTrusted()
 	if !unanimous || tally.delayed {
-		if suspect || !r.ownVoteCounts() {
+		voterCounts := m.GetFrom() == r.id || r.countsAlone(r.peer(m.GetFrom()))
+		if suspect || !voterCounts || !r.ownVoteCounts() {
 			return nil
 		}
 		return []*pb.Message{m}

@@ -619,6 +619,30 @@ func TestTheEmptyDisksOfTwoOverridesDoNotOutvoteTheIntactOne(t *testing.T) {
 	}
 }
 
+// The override goes to the intact disk and an older copy. The third sequencer has the worst log, but has not restarted.
+func TestATrustedReplicaThatAnOverrideLeftOutDoesNotOutvoteTheIntactDisk(t *testing.T) {
+	s := newStory(t)
+	s.scenario = disaster // A replica may stop itself, and then gets an empty disk.
+	sequencers := s.nodesOf(config.Sequencer)
+	s.disconnect(sequencers[:2], sequencers[2:], 1000)
+	s.runFor(500)
+	older := s.sequencers[1].copyDisk()
+	s.disconnect(sequencers, s.nodesOf(config.Settlement), 1000)
+	s.expect("request alice chains=(quay)", "promise 1,")
+	s.restartFrom(func() {}, older)
+	s.disconnect(sequencers[:1], sequencers[1:], 5000)
+	s.overrideFirst(2)
+	s.runFor(4000)
+	if leader := s.leader(config.Sequencer); leader != nil {
+		t.Fatalf("%s leads without the vote of the intact disk", leader.Name)
+	}
+	s.runFor(20_000)
+	s.expect("request bob chains=(ferrow)", "promise")
+	if !s.judge.bySequence[1].logged {
+		t.Error("the record lacks the promise that the intact disk holds")
+	}
+}
+
 func TestAnOverrideRecordsThePromisesThatTheSurvivingDisksHold(t *testing.T) {
 	s := newStory(t)
 	s.disconnect(s.nodesOf(config.Sequencer), s.nodesOf(config.Settlement), 1000)
