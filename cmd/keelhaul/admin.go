@@ -105,6 +105,7 @@ func (c *overrideCmd) Run(ctx context.Context, parent *adminCmd) error {
 	leader, err := operator.Override(ctx, c.Without...)
 	if err == nil {
 		fmt.Printf("%s leads, in epoch %d. Each chain takes promises again once every block that may have been open is final.\n", leader.Name, leader.Epoch)
+		fmt.Println("A pause or resume that only the lost disks held is undone: check keelhaul status, and order it again.")
 	}
 	return err
 }

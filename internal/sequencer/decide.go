@@ -263,7 +263,8 @@ func (s *Sequencer) decideEntry(held *heldEntry) {
 	if s.book.NextSequence > firstSequence {
 		s.basis = protocol.Basis(held.windowSource.at)
 	}
-	if len(held.Frames) > 0 && (held.windowSource != held || held.at.Term > s.refusalBasis.Term) {
+	mayRefuseLogged := len(held.Frames) > 0 && (held.windowSource != held || held.at.Term > s.refusalBasis.Term)
+	if mayRefuseLogged || len(held.Pauses) > 0 {
 		s.refusalBasis = protocol.Basis(held.windowSource.at)
 	}
 	if isOwn {

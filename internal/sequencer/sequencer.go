@@ -94,8 +94,8 @@ type Sequencer struct {
 	leaderDecided protocol.Decided // the newest that the leader has sent
 	// basis is the entry whose block windows the book's last promise got, or else that of the restored checkpoint.
 	basis protocol.Basis
-	// refusalBasis is the last entry that placed decided requests anew, or had the first requests of its term. A log that
-	// ends before it may hold requests that were refused, and would promise them.
+	// refusalBasis is the last entry that placed decided requests anew, had the first requests of its term, or paused or
+	// resumed a chain. A log that ends before it would promise requests that were refused, or undo the operator's order.
 	refusalBasis protocol.Basis
 	// diverged is set once the book differs from the leader's. Until the node has stopped, that book is neither saved
 	// nor streamed to the chains.

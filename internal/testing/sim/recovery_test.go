@@ -11,6 +11,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
@@ -160,6 +161,50 @@ func TestABackupThatWouldPromiseARefusedRequestDoesNotServe(t *testing.T) {
 	if leader := s.leader(config.Sequencer); leader != nil {
 		t.Fatalf("%s leads", leader.Name)
 	}
+}
+
+// pauseFerrow has the first sequencer, which must lead, confirm a pause of that chain.
+func (s story) pauseFerrow() {
+	confirmed := false
+	if err := s.sequencers[0].core.Pause(admission.Pause{Paused: true}, func() { confirmed = true }); err != nil {
+		s.t.Fatal(err)
+	}
+	s.runFor(200)
+	if !confirmed {
+		s.t.Fatal("the pause is not confirmed")
+	}
+}
+
+func TestABackupFromBeforeAPauseDoesNotServe(t *testing.T) {
+	s := newStory(t)
+	s.expect("request alice chains=(ferrow)", "promise 1,")
+	s.runFor(100)
+	backup := s.backUp()
+	s.pauseFerrow()
+	s.restartFrom(backup...)
+	s.runFor(6000)
+	s.expect("request bob chains=(ferrow)", "refused")
+}
+
+// Every chain is down from the pause until the sequencers have lost it, so it leaves no trace on any disk.
+func TestABackupDoesNotUndoAPauseThatNoWitnessHasHeardOf(t *testing.T) {
+	s := newStory(t)
+	backup := s.backUp()
+	for _, chain := range s.chains {
+		s.do("kill " + chain.Name)
+	}
+	s.pauseFerrow()
+	s.restartFrom(backup...)
+	for _, chain := range s.chains {
+		s.do("restart " + chain.Name)
+	}
+	s.runFor(6000)
+	knownbug.Expect(t, 342, func() error {
+		if strings.HasPrefix(s.do("request bob chains=(ferrow)"), "promise") {
+			return errors.New("the paused chain gets promises")
+		}
+		return nil
+	})
 }
 
 // Every chain is down from the refusal until the sequencers have lost it, so it leaves no trace on any disk.
