@@ -289,6 +289,22 @@ func TestALogThatStopsGrowingFreesItsRecycledFiles(t *testing.T) {
 	}
 }
 
+// A backup that is copied over the directory brings back a segment whose file has since been recycled.
+func TestASegmentThatComesBackBesideItsRecycledFileIsFreed(t *testing.T) {
+	dir, backup := t.TempDir(), t.TempDir()
+	l, err := Open(dir, Options{SegmentBytes: 1})
+	must(t, err)
+	must(t, errors.Join(l.Append([]byte("keel")), l.Append([]byte("haul")), l.Sync(), os.CopyFS(backup, os.DirFS(dir))))
+	first := filepath.Base(l.segments[0].file.Name())
+	must(t, errors.Join(l.Prune(1), l.Close(), os.Rename(filepath.Join(backup, first), filepath.Join(dir, first))))
+	l, err = Open(dir, Options{SegmentBytes: 1})
+	must(t, err)
+	must(t, errors.Join(l.Prune(1), l.FreeRecycled(), l.Close()))
+	if files, _ := os.ReadDir(dir); len(files) != 1 {
+		t.Fatalf("%d files are left, want one segment", len(files))
+	}
+}
+
 func TestALogThatDropsMoreThanItHasGrownFreesTheFiles(t *testing.T) {
 	dir := t.TempDir()
 	l, err := Open(dir, Options{SegmentBytes: 1})

@@ -176,7 +176,7 @@ func (l *Log) load() error {
 	if err := l.removeAll(found[good:]); err != nil {
 		return err
 	}
-	if err := errors.Join(l.recycled.find(), l.freeStrayLinks()); err != nil {
+	if err := errors.Join(l.recycled.find(l.segments), l.freeStrayLinks()); err != nil {
 		return err
 	}
 	if good == 0 {

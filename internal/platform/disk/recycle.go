@@ -32,13 +32,30 @@ type recycledFiles struct {
 
 // find lists the recycled files that an earlier process left. It must run after MakeDir has synced the directory, so
 // that no power cut can give one of those files its old name back.
-func (s *recycledFiles) find() error {
+func (s *recycledFiles) find(segments []*segment) error {
 	paths, err := ListOn(s.fsys, s.dir, RecycledSuffix)
 	if err != nil {
 		return err
 	}
+	if paths, err = s.removeTwins(paths, segments); err != nil {
+		return err
+	}
 	s.paths, err = s.removeOversized(paths)
 	return err
+}
+
+// removeTwins removes the files whose names the segments will need when they are recycled, and returns the others. A
+// backup that is copied over the directory brings such segments back.
+func (s *recycledFiles) removeTwins(paths []string, segments []*segment) (kept []string, err error) {
+	for _, path := range paths {
+		isTwin := func(live *segment) bool { return live.file.Name()+RecycledSuffix == path }
+		if !slices.ContainsFunc(segments, isTwin) {
+			kept = append(kept, path)
+		} else if err := s.fsys.Remove(path); err != nil {
+			return nil, err
+		}
+	}
+	return kept, nil
 }
 
 // removeOversized removes the files that are larger than maxFileBytes, and returns the others. It frees their space at
