@@ -149,6 +149,16 @@ func testDeployedMetricsExist(t *testing.T, network *harness.Network) {
 	}
 }
 
+// TestTheRunbookMovesAChainPausedAndWithItsDisk checks the order of the steps that keep a moved chain's open promises
+// and its transactions (G31, G45).
+func TestTheRunbookMovesAChainPausedAndWithItsDisk(t *testing.T) {
+	steps := regexp.MustCompile(`pause quay && sleep 20[^#]*disable --now keelhaul@quay[^#]*` +
+		`tar -cC /var/lib/keelhaul/quay[^#]*replace quay[^#]*ship \$host[^#]*resume quay`)
+	if !steps.MatchString(read(t, "../../docs/operating.md")) {
+		t.Error("the runbook lacks the steps")
+	}
+}
+
 // TestEveryAlertHasARunbook checks that each alert links to its own section of docs/operating.md (G45).
 func TestEveryAlertHasARunbook(t *testing.T) {
 	rules, guide := read(t, "../../deploy/alerts.yml"), read(t, "../../docs/operating.md")
