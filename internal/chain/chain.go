@@ -128,6 +128,8 @@ type Chain struct {
 
 	// suggestedTip is what wallets should add to the base fee. Any goroutine may read it.
 	suggestedTip atomic.Uint64
+	// proofWanted is set by a read that waits for finality.provenAt, and cleared by the next question to settlement.
+	proofWanted atomic.Bool
 }
 
 // New returns a chain that continues from state. The chain does not use the state until settlement agrees with it.

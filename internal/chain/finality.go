@@ -31,6 +31,7 @@ type finality struct {
 	heardAt  time.Time           // when the chain asked the question that it answered
 	height   uint64              // the settlement height in the last status, which a follower may have passed on
 	heightAt time.Time           // when the chain asked the latest question that was answered
+	provenAt time.Time           // a time at which no later block than the state's was final
 	accepted promise.BlockNumber // the last block that settlement's leader holds, final or not
 	posted   promise.BlockNumber // the last block that was sent to settlement's leader
 	postedAt time.Time           // when that block was sent
@@ -75,7 +76,9 @@ func (c *Chain) requestSettlementStatus(now time.Time) {
 		return
 	}
 	f.askedAt = now
-	want := &protocol.WantSettlementStatus{ViaFollowers: !f.hearsLeader(now), SentMs: uint64(now.UnixMilli())}
+	want := &protocol.WantSettlementStatus{
+		ViaFollowers: !f.hearsLeader(now), SentMs: uint64(now.UnixMilli()), WithProof: c.proofWanted.Swap(false),
+	}
 	for _, member := range f.members {
 		c.net.Send(member, want)
 	}
@@ -154,6 +157,9 @@ func (c *Chain) onSettlementStatus(now time.Time, from string, status *protocol.
 		c.markUnchecked(now, unchecked)
 	default:
 		s.finalize(reported.Final)
+		if provenAt := status.ProvenAt(now); provenAt.After(f.provenAt) {
+			f.provenAt = provenAt
+		}
 		s.shown = max(s.shown, f.accepted)
 		if c.phase == unchecked {
 			c.phase = catchingUp

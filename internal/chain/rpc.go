@@ -27,8 +27,8 @@ const (
 	maxPatientReads = jsonrpc.MaxReads / 4
 	// briefShowWait is how long the other reads wait. It still covers the next settlement status.
 	briefShowWait = 2 * statusInterval
-	// freshStatusWait is how long they wait for a settlement status that was asked for after the read began.
-	freshStatusWait = 3 * statusInterval
+	// freshStatusWait is how long they wait for a proven settlement status, which takes two questions.
+	freshStatusWait = 4 * statusInterval
 )
 
 // api answers Ethereum's JSON-RPC. Only the reads of accounts, eth_syncing and keelhaul_hasReached run on the event
@@ -151,8 +151,8 @@ func (a *api) awaitShown(ctx context.Context, number promise.BlockNumber) bool {
 	}
 }
 
-// awaitFreshStatus waits for a settlement status that is asked for from now on, if a sealed block is not known to be
-// final. A client may have learned from an oracle that it is. If none comes, the read is refused.
+// awaitFreshStatus waits for a settlement status that is proven to include all that is final by now, if a sealed block
+// is not known to be final. A client may have learned from an oracle that it is. If none comes, the read is refused.
 func (a *api) awaitFreshStatus(ctx context.Context) error {
 	began, before, wait := time.Now(), a.published(), a.showWait
 	defer a.patientReads.Add(-1)
@@ -162,11 +162,12 @@ func (a *api) awaitFreshStatus(ctx context.Context) error {
 			wait = 0
 		}
 	}
-	for p := before; p.final < before.sealed && !p.statusAskedAt.After(began); p = a.published() {
+	for p := before; p.final < before.sealed && !p.provenAt.After(began); p = a.published() {
 		if ctx.Err() != nil || time.Since(began) >= wait {
 			return refusal.Unavailable.Because("%s has no word from settlement on which blocks are final; "+
 				"those up to %d are", a.rules.Name, p.final)
 		}
+		a.chain.proofWanted.Store(true)
 		fairqueue.Wait(ctx, func() { time.Sleep(showPollInterval) })
 	}
 	return nil

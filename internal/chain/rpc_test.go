@@ -55,7 +55,11 @@ func serve(t *testing.T, r *rig) *rpcRig {
 			f()
 			return nil
 		},
-		published: func() *progress { return new(r.progress()) },
+		published: func() *progress {
+			p := r.progress()
+			p.provenAt = time.Now().Add(time.Hour) // The rig's last status is always current.
+			return &p
+		},
 	}
 	server := httptest.NewServer(jsonrpc.Handler(a.methods()))
 	t.Cleanup(server.Close)
@@ -458,7 +462,7 @@ func TestFinalizedIsNotBehindWhatAnOracleHasSaid(t *testing.T) {
 	s.settlementStatus(1, 1)
 	s.api.showWait = showWait
 	synctest.Test(t, func(t *testing.T) {
-		before.statusAskedAt = time.Now()
+		before.provenAt = time.Now()
 		statusComes := time.Now().Add(statusInterval)
 		s.api.published = func() *progress {
 			if time.Now().Before(statusComes) {
@@ -471,40 +475,53 @@ func TestFinalizedIsNotBehindWhatAnOracleHasSaid(t *testing.T) {
 	})
 }
 
-// finalizedAfter reads "finalized" from a chain that has sealed block 1, which an oracle has seen to be final. update
-// changes the chain's progress while the read waits.
-func finalizedAfter(t *testing.T, update func(*progress)) (number promise.BlockNumber, err error) {
+// finalizedAfter reads "finalized" from a chain that has sealed block 1. While the read waits, the chain asks for the
+// settlement status, in which no block is final. answer may change that status, and says whether it arrives.
+func finalizedAfter(
+	t *testing.T, answer func(*protocol.WantSettlementStatus, *protocol.SettlementStatus) bool,
+) (err error) {
 	s := serve(t, newReadyRig(t))
 	s.seal()
-	before := s.progress()
 	s.api.showWait = showWait
+	noneFinal := []protocol.ChainFinality{{FinalHash: s.state.block(0).hash}}
 	synctest.Test(t, func(t *testing.T) {
-		before.statusAskedAt = time.Now()
+		time.Sleep(time.Until(s.now.Add(time.Second)))
+		var question *protocol.WantSettlementStatus
+		s.Chain.net = senderFunc(func(message any) { question = message.(*protocol.WantSettlementStatus) })
 		s.api.published = func() *progress {
-			p := before
-			update(&p)
-			return &p
+			s.requestSettlementStatus(time.Now())
+			status := &protocol.SettlementStatus{Chains: noneFinal, AskedMs: question.SentMs}
+			if answer(question, status) {
+				s.Receive(time.Now(), "l1", status)
+			}
+			return new(s.progress())
 		}
-		number, _, err = s.api.resolve(t.Context(), &blockTag{name: "finalized"})
+		_, _, err = s.api.resolve(t.Context(), &blockTag{name: "finalized"})
 	})
-	return number, err
+	return err
 }
 
+type senderFunc func(message any)
+
+func (f senderFunc) Send(_ string, message any) { f(message) }
+
 func TestAChainThatIsCutOffFromSettlementNamesNoFinalizedBlock(t *testing.T) {
-	if number, err := finalizedAfter(t, func(*progress) {}); !errors.Is(err, refusal.Unavailable) {
-		t.Errorf("the finalized block is %d, and the error %v", number, err)
-	}
+	err := finalizedAfter(t, func(*protocol.WantSettlementStatus, *protocol.SettlementStatus) bool { return false })
+	want(t, "unavailable", errors.Is(err, refusal.Unavailable), true)
 }
 
 // The statuses are new, but come from a leader of settlement that has been replaced, and does not know it yet.
 func TestFinalizedIsNotBehindWhileSettlementChangesItsLeader(t *testing.T) {
-	number, err := finalizedAfter(t, func(p *progress) { p.statusAskedAt = time.Now() })
-	knownbug.Expect(t, 240, func() error {
-		if err == nil && number < 1 {
-			return errors.New("finalized is before a block that the new leader has recorded")
-		}
-		return nil
+	err := finalizedAfter(t, func(*protocol.WantSettlementStatus, *protocol.SettlementStatus) bool { return true })
+	want(t, "unavailable", errors.Is(err, refusal.Unavailable), true)
+}
+
+func TestFinalizedIsAnsweredOnceSettlementProvesThatNoMoreIsFinal(t *testing.T) {
+	err := finalizedAfter(t, func(question *protocol.WantSettlementStatus, status *protocol.SettlementStatus) bool {
+		status.ProvenMs = question.SentMs
+		return question.WithProof
 	})
+	want(t, "error", err, nil)
 }
 
 func TestABlockIsNotDeniedJustBeforeTheChainHearsThatSettlementHasIt(t *testing.T) {

@@ -55,12 +55,12 @@ type process struct {
 // progress is what other goroutines may know about the chain, as of the event loop's last Flush.
 type progress struct {
 	Counts
-	cursor        protocol.Cursor
-	sealed        promise.BlockNumber // the last durable block
-	shown         promise.BlockNumber
-	final         promise.BlockNumber
-	statusAskedAt time.Time // finality.heightAt
-	caughtUp      bool      // Chain.answersReads
+	cursor   protocol.Cursor
+	sealed   promise.BlockNumber // the last durable block
+	shown    promise.BlockNumber
+	final    promise.BlockNumber
+	provenAt time.Time // finality.provenAt
+	caughtUp bool      // Chain.answersReads
 }
 
 // isHeldUp reports whether a sealed block has waited for settlement for a whole slot.
@@ -68,7 +68,7 @@ func (p *progress) isHeldUp() bool { return p.sealed > p.shown+1 }
 
 func (c *Chain) progress() progress {
 	s := c.state
-	return progress{c.Counts, s.Cursor(), s.durable, s.shown, s.final, c.finality.heightAt, c.answersReads()}
+	return progress{c.Counts, s.Cursor(), s.durable, s.shown, s.final, c.finality.provenAt, c.answersReads()}
 }
 
 // Tick runs the chain's timers, and starts a checkpoint if one is due.

@@ -1,6 +1,8 @@
 package settlement
 
 import (
+	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -67,4 +69,33 @@ func (m *Member) finishSearches(now time.Time) {
 		s.found(m.machine.Height)
 		return true
 	})
+}
+
+// A proof is a search for the end that a question WithProof has started.
+type proof struct {
+	askedMs uint64 // the question's SentMs
+	began   time.Time
+	end     uint64 // the height that the search has found, or math.MaxUint64
+}
+
+// answerWantStatus returns the status for a node. The status carries the node's proof once it reaches the end that the
+// proof has found. A node has one proof at a time, so it cannot fill the member with searches.
+func (m *Member) answerWantStatus(
+	now time.Time, asker string, want *protocol.WantSettlementStatus,
+) *protocol.SettlementStatus {
+	status := m.status(want)
+	switch p := m.proofs[asker]; {
+	case p == nil || now.Sub(p.began) > verdictstore.ProofTimeout:
+	case status.Height >= p.end:
+		status.ProvenMs = p.askedMs
+	default:
+		return status
+	}
+	delete(m.proofs, asker)
+	if want.WithProof {
+		p := &proof{askedMs: want.SentMs, began: now, end: math.MaxUint64}
+		m.proofs[asker] = p
+		m.FindEnd(now, rand.Uint64(), func(height uint64) { p.end = height })
+	}
+	return status
 }

@@ -74,6 +74,8 @@ type Member struct {
 	detours map[string]detour
 
 	searches []*endSearch // see FindEnd
+	// proofs holds, by name, the proof that each node has asked for and has yet to get.
+	proofs map[string]*proof
 
 	completeness completeness
 
@@ -94,6 +96,7 @@ func NewMember(network *config.Network, name string, machine *Machine, log Log, 
 		log:        log,
 		net:        net,
 		detours:    map[string]detour{},
+		proofs:     map[string]*proof{},
 		posted:     make([][]record.Rollup, len(network.Genesis.Chains)),
 	}
 }
@@ -136,7 +139,7 @@ func (m *Member) gather(now time.Time, from string, message any) {
 		}
 	case *protocol.WantSettlementStatus:
 		if m.ready {
-			m.net.Send(from, m.status(message))
+			m.net.Send(from, m.answerWantStatus(now, from, message))
 		}
 	}
 }

@@ -502,6 +502,37 @@ func TestTheEndIsFoundOnlyOnceTheLogsOfAMajorityAreApplied(t *testing.T) {
 	}
 }
 
+func TestAStatusIsProvenOnlyOnceItReachesTheEndThatAMajorityConfirms(t *testing.T) {
+	r := newRig()
+	r.advance(100*time.Millisecond, nil) // Entry 1 ends block 1.
+	var search uint64
+	ask := func(sentMs uint64) (provenMs uint64) {
+		r.Receive(r.now, "quay", &protocol.WantSettlementStatus{SentMs: sentMs, WithProof: true})
+		r.advance(100*time.Millisecond, func(message any) {
+			switch message := message.(type) {
+			case *protocol.WantLogEnd:
+				search = message.ID
+			case *protocol.SettlementStatus:
+				provenMs = message.ProvenMs
+			}
+		})
+		return provenMs
+	}
+	if ask(1) != 0 || ask(2) != 0 {
+		t.Fatal("a leader that no other member answers has proven its status")
+	}
+	r.writerStalled = true
+	r.Receive(r.now, "settlement-2", &protocol.LogEnd{ID: search, Index: 2})
+	r.advance(time.Second, nil) // Entry 2 ends block 2.
+	if ask(3) != 0 {
+		t.Fatal("a status that lacks block 2 is proven")
+	}
+	r.status.Height = 2
+	if proven := ask(4); proven != 1 {
+		t.Fatalf("the status is proven for question %d, want the first", proven)
+	}
+}
+
 func TestBlockTimesComeBackAfterALeadersClockWasFarAhead(t *testing.T) {
 	r := newRig()
 	nowMs := r.machine.TimeMs + 1000

@@ -51,7 +51,8 @@ func (m *Member) takeRelay(now time.Time, follower string, relay *protocol.Relay
 		m.takeStatements(relay.Statements)
 	case relay.WantStatus != nil && m.ready:
 		m.detours[relay.Node] = detour{follower, now}
-		m.net.Send(follower, &protocol.Relay{Node: relay.Node, Status: m.status(relay.WantStatus)})
+		status := m.answerWantStatus(now, relay.Node, relay.WantStatus)
+		m.net.Send(follower, &protocol.Relay{Node: relay.Node, Status: status})
 	}
 }
 

@@ -449,6 +449,9 @@ type WantSettlementStatus struct {
 	// sets it unless the leader itself has answered a question of the last RelayAfter.
 	ViaFollowers bool
 	SentMs       uint64 // the sender's clock
+	// WithProof asks the leader to find out how far the record goes by now. The answer to a later question then has this
+	// one's SentMs as its ProvenMs.
+	WithProof bool
 }
 
 // RelayAfter is how long a node goes without a status from settlement's leader before it sets ViaFollowers.
@@ -486,17 +489,26 @@ type SettlementStatus struct {
 	Basis Basis `rlp:"optional"`
 	// AskedMs is the SentMs of the question.
 	AskedMs uint64 `rlp:"optional"`
+	// ProvenMs is 0, or the SentMs of an earlier question WithProof. The status then includes every block that had ended
+	// when that was sent. AskedMs shows no such thing, since a leader answers for a while after it has been replaced.
+	ProvenMs uint64 `rlp:"optional"`
 }
 
 // AskedAt returns when the question was sent, for its sender, who gets the answer now. A link that lags delivers a
 // steady flow of answers, and only this time shows how late they are.
-func (s *SettlementStatus) AskedAt(now time.Time) time.Time {
-	return now.Add(-now.Sub(time.UnixMilli(int64(s.AskedMs))).Abs())
+func (s *SettlementStatus) AskedAt(now time.Time) time.Time { return sentAt(now, s.AskedMs) }
+
+// ProvenAt is AskedAt for the question that ProvenMs names.
+func (s *SettlementStatus) ProvenAt(now time.Time) time.Time { return sentAt(now, s.ProvenMs) }
+
+// sentAt returns the time of a SentMs, which is never after now, even if the clock has been set back.
+func sentAt(now time.Time, sentMs uint64) time.Time {
+	return now.Add(-now.Sub(time.UnixMilli(int64(sentMs))).Abs())
 }
 
 // ForBook returns a copy for the sequencers' log, whose format has only the fields up to Withdrawing.
 func (s SettlementStatus) ForBook() *SettlementStatus {
-	s.Basis, s.AskedMs = Basis{}, 0
+	s.Basis, s.AskedMs, s.ProvenMs = Basis{}, 0, 0
 	return &s
 }
 
