@@ -52,5 +52,6 @@
 //   - gateway.go and outcome.go are steps 8 and 9.
 //   - stall.go dates the requests that waited while the gateway stood still.
 //   - relay.go, network.go, subscribe.go and pages.go serve the methods that oracles or settlement members answer.
+//   - credits.go holds a verdict back until the leader lets its payment be spent.
 //   - metrics.go defines the Prometheus metrics.
 package gateway

@@ -33,6 +33,7 @@ type gateway struct {
 	shedder  loadShedder
 	recovery recoveryQueue
 	stalls   stallWatch
+	credits  creditWatch
 	sockets  *jsonrpc.Sockets
 	// senderLimits limits the rate of new promises for each sender's account.
 	senderLimits *ratelimit.Senders
@@ -75,6 +76,7 @@ func newGateway(n *node.Node) *gateway {
 		senderLimits: ratelimit.NewSenders(n.Net.Tuning.Limits.SenderRate),
 		sockets:      jsonrpc.NewSockets(),
 	}
+	g.credits.blockTime = time.Duration(g.genesis.SettlementBlockMs) * time.Millisecond
 	g.IsAbandoned = func(t *replyTarget) bool { return t.ctx.Err() != nil }
 	g.recovery.onBatch = g.dispatchBatch
 	g.recovery.origin.Run = rand.Uint64()
@@ -85,7 +87,8 @@ func newGateway(n *node.Node) *gateway {
 func (g *gateway) Receive(now time.Time, from string, message any) {
 	g.Forwarder.Receive(now, from, message)
 	leader, _ := g.Leader()
-	if _, isHeartbeat := message.(*protocol.Heartbeat); isHeartbeat && from == leader {
+	if heartbeat, isHeartbeat := message.(*protocol.Heartbeat); isHeartbeat && from == leader {
+		g.credits.note(now, heartbeat.Credited)
 		if awaited := g.nextHeartbeat.Swap(nil); awaited != nil {
 			awaited.slots = g.Slots()
 			close(awaited.arrived)

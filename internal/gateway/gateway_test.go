@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -148,6 +149,8 @@ type fakeLeader struct {
 	block promise.BlockNumber
 	// unanswered, if set, receives a signal for each frame, and the leader then answers no frame.
 	unanswered chan struct{}
+	// credited is the field of that name in the heartbeats.
+	credited atomic.Uint64
 
 	node     *node.Node
 	key      *ecdsa.PrivateKey
@@ -160,7 +163,8 @@ func (l *fakeLeader) Flush(time.Time) {}
 func (l *fakeLeader) Tick(time.Time) {
 	slots := slices.Repeat([]protocol.OpenSlot{{OpenBlock: 9, GasLeft: 1000, Accepting: true}}, 6)
 	slots[0].CommitCursor = protocol.Cursor{Block: 9, Next: 4}
-	l.node.Transport.Send("gateway-1", &protocol.Heartbeat{Epoch: l.epoch, Leading: true, Slots: slots})
+	l.node.Transport.Send("gateway-1", &protocol.Heartbeat{Epoch: l.epoch, Leading: true, Slots: slots,
+		Credited: l.credited.Load()})
 }
 
 func (l *fakeLeader) Receive(_ time.Time, from string, message any) {

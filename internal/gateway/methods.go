@@ -28,7 +28,7 @@ const verdictPollWait = time.Second
 func (g *gateway) server() *jsonrpc.Server {
 	oracles := newRelay(g.node.Net, config.Oracle)
 	settlement := newRelay(g.node.Net, config.Settlement)
-	events := newEventSource(g.node.Net)
+	events := newEventSource(g.node.Net, &g.credits)
 	methods := jsonrpc.Methods{
 		"keelhaul_network":     networkMethod(g.node.Net, oracles, settlement),
 		"keelhaul_slots":       g.slotsMethod,
@@ -41,6 +41,9 @@ func (g *gateway) server() *jsonrpc.Server {
 	}
 	oracles.mountReads(methods, "keelhaul_getVerdict", "keelhaul_getVerdicts", "keelhaul_getBalance",
 		"keelhaul_collateral")
+	for _, name := range []string{"keelhaul_getVerdict", "keelhaul_getVerdicts"} {
+		methods[name] = g.credits.holdingBack(methods[name])
+	}
 	settlement.mountReads(methods, "keelhaul_getSettlementBlock")
 	settlement.mountActions(methods, "keelhaul_claim", "keelhaul_reportConflict")
 	return &jsonrpc.Server{

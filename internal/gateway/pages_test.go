@@ -57,7 +57,7 @@ func serveEvents(t *testing.T, delay time.Duration) (*eventSource, *atomic.Int64
 		return pages, nil
 	}
 	s.serve("oracle-1", jsonrpc.Methods{"keelhaul_getEvents": getEvents, "keelhaul_getFullPages": getFullPages})
-	return newEventSource(s.Network), calls
+	return newEventSource(s.Network, new(creditWatch)), calls
 }
 
 func eventOf(beneficiary common.Address) []byte {

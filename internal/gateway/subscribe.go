@@ -28,12 +28,13 @@ const (
 // keeps only a cursor for each subscriber.
 type eventSource struct {
 	pageReader
+	credits *creditWatch
 	// blockPolls lets the subscribers that wait for the same settlement block share one polling loop.
 	blockPolls singleflight.Group
 }
 
-func newEventSource(net *config.Network) *eventSource {
-	return &eventSource{pageReader: pageReader{
+func newEventSource(net *config.Network, credits *creditWatch) *eventSource {
+	return &eventSource{credits: credits, pageReader: pageReader{
 		oracles: jsonrpc.NewHedgedCaller(relayHedgeDelay, net.URLs(config.Oracle)),
 		permits: fairqueue.NewQueue(maxPageFetches),
 		fetches: map[pagePlace]*pageFetch{},
@@ -55,8 +56,17 @@ func (s *eventSource) firstPage(ctx context.Context, p jsonrpc.Params) (topic st
 	if err := p.Bind(&topic, &given); err != nil {
 		return "", page, err
 	}
-	page, err = s.read(ctx, topic, api.Cursor(*cmp.Or(given, new(api.StrictCursor))))
+	page, err = s.readPage(ctx, topic, api.Cursor(*cmp.Or(given, new(api.StrictCursor))))
 	return topic, page, err
+}
+
+// readPage reads a page. It holds a page of verdicts back until the payments in it can be spent.
+func (s *eventSource) readPage(ctx context.Context, topic string, cursor api.Cursor) (api.Events, error) {
+	page, err := s.read(ctx, topic, cursor)
+	if err == nil && topic == "verdicts" && len(page.Items) > 0 {
+		s.credits.await(ctx, page.Items[len(page.Items)-1])
+	}
+	return page, err
 }
 
 // subscribe implements keelhaul_subscribe. It fetches the first page before it answers, so that a bad topic or cursor
@@ -71,7 +81,7 @@ func (s *eventSource) subscribe(ctx context.Context, p jsonrpc.Params) (any, err
 			if !page.More {
 				fairqueue.Wait(ctx, func() { s.awaitBlockAfter(ctx, page.SettlementBlock) })
 			}
-			following, err := s.read(ctx, topic, page.Next)
+			following, err := s.readPage(ctx, topic, page.Next)
 			isTemporary := errors.Is(err, refusal.Unavailable) ||
 				errors.Is(err, refusal.Overloaded) ||
 				errors.Is(err, refusal.RateLimited)

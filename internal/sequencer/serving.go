@@ -78,6 +78,7 @@ func (s *Sequencer) sendGatewayHeartbeats() {
 	}
 	oldestWaiting := map[string]protocol.FrameID{}
 	if heartbeat.Leading {
+		heartbeat.Credited = s.book.Credited()
 		for i := range s.chains {
 			heartbeat.Slots = append(heartbeat.Slots, s.openSlot(i))
 		}

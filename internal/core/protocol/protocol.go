@@ -185,6 +185,8 @@ type Heartbeat struct {
 	OldestWaiting FrameID
 	// Interval is the sender's time, in heartbeat intervals.
 	Interval uint64
+	// Credited is a settlement block up to which the leader's book has credited every final payment, or 0.
+	Credited uint64 `rlp:"optional"`
 }
 
 // HeartbeatAck answers a Heartbeat. It lets a leader notice that it has lost gateways which a follower still reaches.
