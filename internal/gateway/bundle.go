@@ -16,8 +16,8 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// bundleMethod implements Flashbots' eth_sendBundle as a request for a promise. The bundle's hash is the request ID.
-func (g *gateway) bundleMethod(ctx context.Context, params []*fastjson.Value) (jsonrpc.Start, error) {
+// SendBundle implements Flashbots' eth_sendBundle as a request for a promise. The bundle's hash is the request ID.
+func (g *gateway) SendBundle(ctx context.Context, params []*fastjson.Value) (jsonrpc.Start, error) {
 	r, err := readBundle(g.genesis, params, time.Now(), g.node.Net.Tuning.Cutoff)
 	if err != nil {
 		return nil, err

@@ -21,7 +21,6 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	n.Mux.Handle("/{$}", g.stalls.closingAfterOldRequests(root))
 	for i, chain := range n.Net.Genesis.Chains {
 		server := ethrpc.Server(n.Net, i, g)
-		server.Ordered["eth_sendBundle"] = g.bundleMethod
 		server.LoadShedder = g
 		server.Sockets = g.sockets
 		for name, method := range server.Ordered {

@@ -21,6 +21,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/valyala/fastjson"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
@@ -66,6 +67,8 @@ type Backend interface {
 	// If another call has won the promise, reply gets both the receipt and refusal.AlreadyKnown. The request is not
 	// sent after ctx has ended.
 	Promise(ctx context.Context, request *protocol.Request, reply func(*promise.Receipt, error))
+	// SendBundle is the jsonrpc.Ordered method eth_sendBundle.
+	SendBundle(ctx context.Context, params []*fastjson.Value) (jsonrpc.Start, error)
 	// Nonce returns the sender's next nonce on a chain, counting open promises.
 	Nonce(ctx context.Context, chain int, sender common.Address) (uint64, error)
 	// LatestReceipt returns the receipt of a transaction's newest promise, or nil if it has no recent one.
@@ -155,6 +158,7 @@ func (e *endpoint) server() *jsonrpc.Server {
 	companions := map[string]bool{"eth_blockNumber": true, "eth_chainId": true}
 	return &jsonrpc.Server{Methods: methods, Companions: companions, Polls: pacedPolls, Ordered: map[string]jsonrpc.Ordered{
 		"eth_sendRawTransaction": e.sendRawTransaction, "eth_sendRawTransactionSync": e.sendRawTransactionSync,
+		"eth_sendBundle": e.behindDelayedSends(e.backend.SendBundle),
 	}}
 }
 

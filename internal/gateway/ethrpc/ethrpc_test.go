@@ -21,6 +21,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/valyala/fastjson"
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
@@ -31,6 +32,9 @@ import (
 	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
+
+// unaffordableGas is a gas limit that a fakeNetwork refuses.
+const unaffordableGas = 999_999
 
 // A fakeNetwork stands in for the sequencers, an oracle and a chain, and knows one sender.
 type fakeNetwork struct {
@@ -93,6 +97,16 @@ func (w *fakeNetwork) Promise(_ context.Context, r *protocol.Request, reply func
 	time.AfterFunc(w.roundTrip, func() { reply(receipt, err) })
 }
 
+// SendBundle takes one transaction in place of a bundle.
+func (w *fakeNetwork) SendBundle(ctx context.Context, params []*fastjson.Value) (jsonrpc.Start, error) {
+	var tx ethtx.Tx
+	raw, _ := jsonrpc.Bytes(params[0])
+	err := tx.Parse(raw)
+	return func(reply jsonrpc.Reply) {
+		w.Promise(ctx, &protocol.Request{Txs: []ethtx.Tx{tx}}, func(_ *promise.Receipt, err error) { reply(nil, err) })
+	}, err
+}
+
 // decide gives each promise a position of its own in the block after the last sealed one.
 func (w *fakeNetwork) decide(r *protocol.Request) (*promise.Receipt, error) {
 	tx := &r.Txs[0]
@@ -103,6 +117,8 @@ func (w *fakeNetwork) decide(r *protocol.Request) (*promise.Receipt, error) {
 		}
 	}
 	switch {
+	case tx.Gas == unaffordableGas:
+		return nil, refusal.InsufficientFunds
 	case tx.Nonce < w.nonce:
 		return nil, refusal.NonceTooLow
 	case tx.Nonce > w.nonce:

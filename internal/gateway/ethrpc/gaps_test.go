@@ -143,6 +143,24 @@ func TestALaterTransactionDoesNotTakeTheNonceOfAHeldOne(t *testing.T) {
 	}
 }
 
+func TestABundleDoesNotOvertakeATransactionThatWaitsForARival(t *testing.T) {
+	w := newFakeNetwork(t)
+	w.change(func() { w.roundTrip = 20 * time.Millisecond })
+	calls := []rpc.BatchElem{
+		{Method: "eth_sendRawTransaction", Args: []any{sign(w.chainID, 0, unaffordableGas)}, Result: new(any)},
+		{Method: "eth_sendRawTransaction", Args: []any{sign(w.chainID, 0, 21_000)}, Result: new(any)},
+		{Method: "eth_sendBundle", Args: []any{sign(w.chainID, 1, 21_000)}, Result: new(any)},
+	}
+	wallet, err := rpc.Dial(w.url)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer wallet.Close()
+	if err := errors.Join(wallet.BatchCall(calls), calls[1].Error, calls[2].Error); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestAWalletsTransactionsAreAdmittedInTheOrderSent(t *testing.T) {
 	w := newFakeNetwork(t)
 	e := newEndpoint(&config.Network{Genesis: genesis.Default(time.Now().Add(time.Hour))}, 0, w)

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/rpc"
@@ -97,4 +98,17 @@ func TestAPollForAReceiptOutlastsItsChain(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestALookUpOutlastsABacklog(t *testing.T) {
+	t.Parallel()
+	r := newReadRig(t)
+	r.network.Genesis.SlotMs = 10
+	shownAt := time.Now().Add(20 * 10 * time.Millisecond)
+	r.beforeHeader.Store(new(func() { time.Sleep(time.Until(shownAt)) }))
+	var got any
+	err := jsonrpc.Call(t.Context(), r.url, &got, "eth_getTransactionByHash", common.Hash{1})
+	if err != nil || got != "included" {
+		t.Errorf("got %v, %v", got, err)
+	}
 }

@@ -3,9 +3,13 @@ package ethrpc
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/valyala/fastjson"
 
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 )
 
@@ -15,6 +19,8 @@ type rivals struct {
 	mu sync.Mutex
 	// newest has the latest send for each contest, while that send has not ended.
 	newest map[contest]*pendingSend
+	// lastDelayed has the delay of each client's latest send that waits for a rival, until that delay has ended.
+	lastDelayed map[*ratelimit.Client]chan struct{}
 }
 
 // A contest is what rivals have in common.
@@ -33,6 +39,9 @@ type turn struct {
 	earlierEnded, ended chan struct{}
 	// rivalsEnded leaves out the copies of the same transaction right before this send, which it need not wait for.
 	rivalsEnded chan struct{}
+	// delayEnded is closed once this send and all earlier ones of its client have been forwarded, or have given up, and
+	// earlierDelaysEnded leaves this one out. Both are nil unless the send waits for a rival.
+	delayEnded, earlierDelaysEnded chan struct{}
 }
 
 // add puts a send at the end of its contest, and sets its turn.
@@ -40,7 +49,7 @@ func (r *rivals) add(s *pendingSend) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.newest == nil {
-		r.newest = map[contest]*pendingSend{}
+		r.newest, r.lastDelayed = map[contest]*pendingSend{}, map[*ratelimit.Client]chan struct{}{}
 	}
 	s.ended = make(chan struct{})
 	if before := r.newest[s.contest()]; before != nil {
@@ -50,35 +59,84 @@ func (r *rivals) add(s *pendingSend) {
 		}
 	}
 	r.newest[s.contest()] = s
+	if client := ratelimit.Of(s.ctx); s.rivalsEnded != nil {
+		s.delayEnded, s.earlierDelaysEnded = make(chan struct{}), r.lastDelayed[client]
+		r.lastDelayed[client] = s.delayEnded
+	}
 }
 
 // remove ends a send's part in its contest. It does not wait.
 func (r *rivals) remove(s *pendingSend) {
-	end := func() {
-		r.mu.Lock()
-		defer r.mu.Unlock()
+	r.after(s.earlierEnded, func() {
 		if r.newest[s.contest()] == s {
 			delete(r.newest, s.contest())
 		}
 		close(s.ended)
+	})
+}
+
+// endDelay notes that a send no longer waits for a rival. It does not wait.
+func (r *rivals) endDelay(s *pendingSend) {
+	r.after(s.earlierDelaysEnded, func() {
+		if client := ratelimit.Of(s.ctx); r.lastDelayed[client] == s.delayEnded {
+			delete(r.lastDelayed, client)
+		}
+		close(s.delayEnded)
+	})
+}
+
+// after calls change with the lock held, as soon as earlier is nil or closed. It does not wait.
+func (r *rivals) after(earlier chan struct{}, change func()) {
+	locked := func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		change()
 	}
-	if s.earlierEnded == nil {
-		end()
+	if earlier == nil {
+		locked()
 		return
 	}
 	go func() {
-		<-s.earlierEnded
-		end()
+		<-earlier
+		locked()
 	}()
 }
 
-// awaitRivals waits for rivalsEnded, and reports whether the send may still be forwarded.
-func (s *pendingSend) awaitRivals() bool {
+// forwardAfterRivals waits for rivalsEnded and forwards the send, unless its time is up first. It reports whether it did.
+func (s *pendingSend) forwardAfterRivals() bool {
+	defer s.rivals.endDelay(s)
 	ctx, cancel := context.WithDeadline(s.ctx, s.started.Add(s.holdTimeout))
 	defer cancel()
 	select {
 	case <-s.rivalsEnded:
 	case <-ctx.Done():
 	}
-	return ctx.Err() == nil
+	if ctx.Err() != nil {
+		return false
+	}
+	s.forward()
+	return true
+}
+
+// behindDelayedSends returns a method whose calls do not overtake the sends of their client that wait for a rival. Such
+// a call waits in its Start, so that the client's later calls stay behind it in turn.
+func (e *endpoint) behindDelayedSends(method jsonrpc.Ordered) jsonrpc.Ordered {
+	return func(ctx context.Context, params []*fastjson.Value) (jsonrpc.Start, error) {
+		deadline := time.Now().Add(e.holdTimeout) // The calls of a batch get here together, and so wait this long in all.
+		start, err := method(ctx, params)
+		return func(reply jsonrpc.Reply) {
+			e.rivals.mu.Lock()
+			delayEnded := e.rivals.lastDelayed[ratelimit.Of(ctx)]
+			e.rivals.mu.Unlock()
+			if delayEnded != nil {
+				select {
+				case <-delayEnded:
+				case <-time.After(time.Until(deadline)):
+					reply(nil, refusal.Unavailable.Because("an earlier transaction still waits for its nonce"))
+					return
+				}
+			}
+			start(reply)
+		}, err
+	}
 }

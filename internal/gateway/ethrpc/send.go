@@ -165,11 +165,8 @@ func (s *pendingSend) forward() {
 func (s *pendingSend) finish() answer {
 	defer s.cancel()
 	defer s.rivals.remove(s)
-	if s.rivalsEnded != nil {
-		if !s.awaitRivals() {
-			return answer{err: refusal.Unavailable.Because("an earlier transaction with that nonce has no answer yet")}
-		}
-		s.forward()
+	if s.rivalsEnded != nil && !s.forwardAfterRivals() {
+		return answer{err: refusal.Unavailable.Because("an earlier transaction with that nonce has no answer yet")}
 	}
 	for {
 		a := s.awaitAnswer()
