@@ -12,6 +12,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/keelhaul/keelhaul/client"
 )
@@ -40,16 +41,24 @@ func trade(ctx context.Context, gateways []string, pool common.Address) error {
 			client.Call{Chain: "ferrow", To: pool, Value: big.NewInt(wei)},
 			client.Call{Chain: "quay", To: pool, Value: big.NewInt(wei)}))
 	}
+	// Each receipt must be claimed within minutes if the operator hides it, so none waits for another's verdict.
+	var waits errgroup.Group
 	for _, swap := range swaps {
-		receipt, err := swap.Wait() // It is verified, and it answers this swap fairly.
-		if err != nil {
-			return err
-		}
-		verdict, err := c.WaitVerdict(ctx, receipt) // This claims the promise if the operator hides it.
-		if err != nil {
-			return err
-		}
-		fmt.Println("promise", receipt.Promise.Sequence, "is", verdict.Status)
+		waits.Go(func() error {
+			receipt, err := swap.Wait() // It is verified, and it answers this swap fairly.
+			if err != nil {
+				return err
+			}
+			verdict, err := c.WaitVerdict(ctx, receipt) // This claims the promise if the operator hides it.
+			if err != nil {
+				return err
+			}
+			fmt.Println("promise", receipt.Promise.Sequence, "is", verdict.Status)
+			return nil
+		})
+	}
+	if err := waits.Wait(); err != nil {
+		return err
 	}
 
 	// A subscription delivers the same verdicts without the receipts, starting at any settlement block.

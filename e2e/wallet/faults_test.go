@@ -6,7 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"net/http"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -17,6 +20,7 @@ import (
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/e2e/harness"
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
@@ -208,4 +212,20 @@ func TestAChainThatHasPrunedStillComesBack(t *testing.T) {
 	u.crash(network, "kill", sent)
 	u.crash(network, "wipe", sent)
 	u.final(u.send(sent))
+}
+
+// TestTheExampleClaimsEveryHiddenPromise runs the Go example while the sequencers cannot publish their promises (G37).
+func TestTheExampleClaimsEveryHiddenPromise(t *testing.T) {
+	example := filepath.Join(t.TempDir(), "example")
+	run(t, "go", "build", "-o", example, "./client/example")
+	// Claiming one promise after another takes over 3 s for each, and this window is too short for that.
+	network := harness.Start(t, devnet.Options{Genesis: func(g *genesis.Genesis) { g.ClaimWindow = 30 }})
+	for _, sequencer := range network.Config.Of(config.Sequencer) {
+		response, err := http.Post(sequencer.URL()+"/fault", "", strings.NewReader(`{"block":["settlement"]}`))
+		must(t, err)
+		must(t, response.Body.Close())
+	}
+	if out := run(t, example, network.Gateway(0)); !strings.Contains(out, "all 100 were judged") {
+		t.Error(out)
+	}
 }

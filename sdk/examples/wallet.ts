@@ -10,6 +10,7 @@ export async function pay(gateway: string, friend: Address) {
   // A plain transaction has a promise by the time that its hash comes back.
   const hash = await client.sendTransaction({ to: friend, value: parseEther('1'), chain: null })
   const plain = await client.keelhaul.getReceipt({ requestId: requestId([hash]) })
+  const plainVerdict = plain && client.keelhaul.waitForVerdict({ receipt: plain })
 
   // A bundle has one promise for all its legs.
   const receipt = await client.keelhaul.send({
@@ -18,7 +19,7 @@ export async function pay(gateway: string, friend: Address) {
       { chain: 'quay', to: friend, data: '0xc0ffee00' },
     ],
   })
-  const verdict = await client.keelhaul.waitForVerdict({ receipt })
+  const verdicts = await Promise.all([plainVerdict, client.keelhaul.waitForVerdict({ receipt })])
 
-  return [plain && (await client.keelhaul.waitForVerdict({ receipt: plain })).status, verdict.status]
+  return verdicts.map((verdict) => verdict?.status)
 }
