@@ -68,7 +68,7 @@ func (c *Client) explainSpentNonce(ctx context.Context, f *Future, call *rpcCall
 		case err != nil:
 			return fmt.Errorf("%w: a nonce is taken, and the chain has not shown by which transaction (%v); send the "+
 				"same request again", ErrOutcomeUnknown, err)
-		case replaced:
+		case replaced, usesNonceTwice(f.request.Txs):
 			return refusal
 		case !call.mayHaveRun:
 			refusal.Message = "nonce_too_low: that nonce is promised already; if you sent these transactions before, " +
@@ -77,6 +77,21 @@ func (c *Client) explainSpentNonce(ctx context.Context, f *Future, call *rpcCall
 		}
 		rpcclient.Sleep(ctx, recordPollInterval)
 	}
+}
+
+// usesNonceTwice reports whether two of txs have the same chain, sender and nonce. No copy of such a request can be
+// admitted.
+func usesNonceTwice(txs []*types.Transaction) bool {
+	type use struct {
+		chainID, nonce uint64
+		sender         common.Address
+	}
+	uses := map[use]bool{}
+	for _, tx := range txs {
+		sender, _ := types.Sender(types.LatestSignerForChainID(tx.ChainId()), tx) // isReplaced has recovered it.
+		uses[use{tx.ChainId().Uint64(), tx.Nonce(), sender}] = true
+	}
+	return len(uses) < len(txs)
 }
 
 // isReplaced reports whether another transaction has used the nonce of one of txs in a final block. It returns

@@ -91,3 +91,18 @@ func TestANullReceiptProvesNothingIfTheChainMayHavePrunedTheTransaction(t *testi
 		}
 	}
 }
+
+func TestANonceThatARequestUsesTwiceIsNotCalledPromised(t *testing.T) {
+	t.Parallel()
+	for _, answers := range [][]any{{refusal.NonceTooLow}, {refusal.OutcomeUnknown, refusal.NonceTooLow}} {
+		client := clientOf(serve(t, jsonrpc.Methods{
+			"keelhaul_promise":          scripted(answers...),
+			"eth_getTransactionCount":   scripted("0x0"),
+			"eth_getTransactionReceipt": answeringNull,
+		}))
+		_, err := client.Promise(t.Context(), append(txs[:1:1], txs[0]), Options{})
+		if !errors.Is(err, ErrNonceTooLow) || strings.Contains(err.Error(), "is promised already") {
+			t.Errorf("after %v: %v", answers, err)
+		}
+	}
+}

@@ -70,7 +70,7 @@ export async function explainSpentNonce(
     'outcome_unknown: a nonce is taken, and the chain has not shown by which transaction; send the same request again'
   try {
     for (; Date.now() < lookups.endMs; await sleep(pollIntervalMs)) {
-      if (await isReplaced(lookups, txs, firstSentMs)) return refusal
+      if ((await isReplaced(lookups, txs, firstSentMs)) || (await usesNonceTwice(txs))) return refusal
       if (mayHaveRun) continue
       refusal.message =
         'nonce_too_low: that nonce is promised already; if you sent these transactions before, with another salt, ' +
@@ -84,6 +84,20 @@ export async function explainSpentNonce(
   }
 }
 
+/** Reports whether two of `txs` have the same chain, sender and nonce. No copy of such a request can be admitted. */
+async function usesNonceTwice(txs: readonly Hex[]): Promise<boolean> {
+  const uses = new Set<string>()
+  for (const tx of txs) {
+    const { chainId, nonce = 0 } = parseTransaction(tx)
+    uses.add(`${chainId} ${await senderOf(tx)} ${nonce}`)
+  }
+  return uses.size < txs.length
+}
+
+function senderOf(tx: Hex) {
+  return recoverTransactionAddress({ serializedTransaction: tx as TransactionSerialized })
+}
+
 /**
  * Reports whether another transaction has used the nonce of one of `txs` in a final block. It throws `already_included`
  * if one of `txs` is in a block, and `MayBePrunedError` if one may have been.
@@ -94,7 +108,7 @@ async function isReplaced({ pool, network }: Lookups, txs: readonly Hex[], first
     const { chainId = 0, nonce = 0 } = parseTransaction(tx)
     const chain = network.chains.find((chain) => chain.chainId === BigInt(chainId))?.name
     const path = `chain/${chain}`
-    const sender = await recoverTransactionAddress({ serializedTransaction: tx as TransactionSerialized })
+    const sender = await senderOf(tx)
     // The nonce is read first, so that a transaction that is included meanwhile is not taken for another.
     const readNonce = (count: Hex) => parseQuantity(count)
     const finalNonce = await pool.call({ name: 'eth_getTransactionCount', path }, readNonce, sender, 'finalized')

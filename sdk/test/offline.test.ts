@@ -305,6 +305,17 @@ describe('unknown outcomes', { concurrency: true }, () => {
       await assert.rejects(keelhaul.promise({ txs }), { reason })
     })
 
+  test('a nonce that a request uses twice is not called promised', async (t) => {
+    for (const answers of [['nonce_too_low'], mayBeHeld]) {
+      const keelhaul = await clientOf(t, {
+        keelhaul_promise: scripted(...answers),
+        eth_getTransactionCount: scripted('0x0'),
+        eth_getTransactionReceipt: scripted(null),
+      })
+      await assert.rejects(keelhaul.promise({ txs: [txs[0], txs[0]] }), { message: 'nonce_too_low' })
+    }
+  })
+
   test('a null receipt proves nothing if the chain may have pruned the transaction', async (t) => {
     const keelhaul = await clientOf(t, {
       keelhaul_promise: scripted(...mayBeHeld),
