@@ -158,9 +158,10 @@ func TestASignedReceiptMustAnswerTheRequest(t *testing.T) {
 }
 
 func TestARepeatWithAHigherMinPenaltyIsToldOfItsPromise(t *testing.T) {
-	c := clientOf(gateway(t, "keelhaul_promise", receipt(func(*promise.Promise) {})))
-	_, err := c.Promise(t.Context(), txs, Options{MinPenalty: network.MaxPenalty})
-	if !errors.Is(err, ErrOutcomeUnknown) || !strings.Contains(err.Error(), "promised all the same") {
+	c := clientOf(gateway(t, "keelhaul_promise", refusal.OutcomeUnknown, receipt()))
+	got, err := c.Promise(t.Context(), txs, Options{MinPenalty: network.MaxPenalty})
+	told, _ := errors.AsType[*Error](err)
+	if got != nil || !errors.Is(err, ErrAlreadyKnown) || told.Receipt.Promise.Hash() != receipt().Promise.Hash() {
 		t.Errorf("got %v", err)
 	}
 }

@@ -184,7 +184,7 @@ func (m method) toSendAgain(calls []*rpcCall) (again []*rpcCall) {
 	for _, c := range calls {
 		refusal, answered := errors.AsType[*Error](c.err)
 		switch {
-		case c.err == nil:
+		case c.err == nil, answered && refusal.Receipt != nil:
 			continue
 		case neverSent(c.err), c.isTurnedAway, errors.Is(c.err, ErrUnavailable), errors.Is(c.err, ErrPruned):
 			// This attempt has certainly had no effect, and another node may do better.

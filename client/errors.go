@@ -1,8 +1,10 @@
 package client
 
+import "github.com/keelhaul/keelhaul/promise"
+
 // A Reason says why a call failed. It is the value of error.data.reason in the JSON-RPC error. Test for a Reason with
-// errors.Is. After any reason but ErrOutcomeUnknown and ErrAlreadyIncluded, the request has reserved nothing, and no
-// copy that this Client has sent will.
+// errors.Is. After any reason but ErrOutcomeUnknown, ErrAlreadyKnown and ErrAlreadyIncluded, the request has reserved
+// nothing, and no copy that this Client has sent will.
 type Reason string
 
 // Error returns the reason as the API spells it.
@@ -27,7 +29,6 @@ const (
 // These reasons mean that the request cannot be promised in the present state of the network.
 const (
 	ErrNonceTooLow         Reason = "nonce_too_low"
-	ErrAlreadyKnown        Reason = "already_known" // Only a gateway's /chain/NAME gives this reason.
 	ErrNonceTooHigh        Reason = "nonce_too_high"
 	ErrInsufficientFunds   Reason = "insufficient_funds"
 	ErrUnderpriced         Reason = "underpriced"
@@ -52,6 +53,10 @@ const (
 	ErrPruned         Reason = "pruned"
 )
 
+// ErrAlreadyKnown means that the request is promised, so it must not be signed again. The Client gives this reason if a
+// repeat's promise has a penalty below its MinPenalty. See Error.Receipt.
+const ErrAlreadyKnown Reason = "already_known"
+
 // ErrAlreadyIncluded means that a transaction of the request is in a block, so it must not be signed again. The Client
 // finds this out from the chain when a request is sent again after the gateways have forgotten its receipt.
 const ErrAlreadyIncluded Reason = "already_included"
@@ -70,6 +75,8 @@ type Error struct {
 	ExpectedNonce uint64
 	// MinGasPrice is the gas price, in wei, that this request had to offer. It is set with ErrUnderpriced.
 	MinGasPrice uint64
+	// Receipt is the verified receipt of the request. It is set with ErrAlreadyKnown.
+	Receipt *promise.Receipt
 }
 
 // Error returns the gateway's message.

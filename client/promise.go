@@ -48,7 +48,8 @@ func (r *Request) id() common.Hash {
 
 // Promise asks for one promise that covers 1 to 16 signed transactions, and checks the receipt with Network.Check. The
 // same transactions and salt get the same promise for at least a minute. Later, they get ErrAlreadyIncluded if they are
-// in a block, and ErrOutcomeUnknown if a nonce is used and the chain may have pruned their block.
+// in a block, and ErrOutcomeUnknown if a nonce is used and the chain may have pruned their block. If the promise of
+// a repeat has a penalty below MinPenalty, the error is ErrAlreadyKnown, and holds the receipt.
 //
 // A gateway that was silent may still forward its copy of a request. So once an attempt has had no clear answer, this
 // Client reports every refusal of the request as ErrOutcomeUnknown, in later calls too, until no copy can be admitted.
@@ -108,8 +109,15 @@ func (f *Future) acceptReceipt(check receiptChecker) func(json.RawMessage) error
 			return err
 		}
 		f.request.Answered = time.Now()
-		if err := check(receipt, func(n *Network) error { return n.checkNew(receipt, f.request) }); err != nil {
+		// A repeat gets its earlier promise whatever its MinPenalty, so a lower penalty does not make a receipt invalid.
+		request := f.request
+		request.MinPenalty = nil
+		if err := check(receipt, func(n *Network) error { return n.checkNew(receipt, request) }); err != nil {
 			return err
+		}
+		if penalty := &receipt.Promise.Penalty; f.request.MinPenalty != nil && penalty.CmpBig(f.request.MinPenalty) < 0 {
+			return &Error{Reason: ErrAlreadyKnown, Receipt: receipt, Message: fmt.Sprintf("already_known: the request "+
+				"is promised, with a penalty of %s wei, which is below minPenalty; do not repeat it", penalty.Dec())}
 		}
 		f.receipt = receipt
 		return nil

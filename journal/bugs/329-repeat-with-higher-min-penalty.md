@@ -8,7 +8,7 @@
   rejected that receipt with the words for a penalty that breaks the formula.
 - **Fix:** The error says that the request is promised, with a penalty below `minPenalty`, and that asking without
   `minPenalty` gives the receipt. Its reason stays `outcome_unknown`. Success would let a bridge advance more than the
-  penalty covers, and a refusal would invite a second payment.
+  penalty covers, and a refusal would invite a second payment. Bug 349 changed this.
 - **Cost:** none
 - **Test:** `TestARepeatWithAHigherMinPenaltyIsToldOfItsPromise` and its counterpart in the SDK, which fail without the
   fix.

@@ -2,8 +2,8 @@ import type { Hex } from 'viem'
 import type { Receipt } from './receipt.js'
 
 /**
- * Why a call failed. After any reason but `outcome_unknown` and `already_included`, the request has reserved nothing,
- * and no copy that this client has sent will.
+ * Why a call failed. After any reason but `outcome_unknown`, `already_known` and `already_included`, the request has
+ * reserved nothing, and no copy that this client has sent will.
  */
 export type Reason =
   // The request is wrong, and will be refused again.
@@ -20,7 +20,6 @@ export type Reason =
   // The request cannot be promised in the present state of the network.
   | 'nonce_too_low'
   | 'nonce_too_high'
-  | 'already_known'
   | 'promise_broken'
   | 'insufficient_funds'
   | 'underpriced'
@@ -38,6 +37,9 @@ export type Reason =
   | 'unavailable'
   | 'outcome_unknown'
   | 'pruned'
+  // The request is promised, so it must not be signed again. The client gives this reason if a repeat's promise has a
+  // penalty below its `minPenalty`. The error has the `receipt`.
+  | 'already_known'
   // A transaction of the request is in a block, so it must not be signed again. The client finds this out from the
   // chain when a request is sent again after the gateways have forgotten its receipt.
   | 'already_included'
@@ -53,6 +55,8 @@ export class KeelhaulError extends Error {
   declare minGasPrice?: bigint
   /** The request's signed transactions. After `outcome_unknown`, send them again with the same options. */
   declare txs?: readonly Hex[]
+  /** The request's verified receipt. It is set with `already_known`. */
+  declare receipt?: Receipt
 
   constructor(
     readonly reason: Reason,
@@ -73,7 +77,7 @@ export class InvalidReceiptError extends KeelhaulError {
   constructor(
     readonly flaw: 'proof' | 'signer' | 'request' | 'penalty' | 'deadline',
     message: string,
-    readonly receipt: Receipt,
+    override readonly receipt: Receipt,
   ) {
     super('invalid_receipt', `invalid receipt: ${message}`)
   }

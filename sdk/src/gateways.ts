@@ -55,7 +55,8 @@ export class Gateways {
       const { txs, maxBlocksAhead, minPenalty, salt } = request
       const accept = async (result: Wire<Receipt>, answeredMs: number) => {
         const receipt = parseReceipt(result)
-        await check((network) => checkNewReceipt(network, receipt, request, answeredMs))
+        // A repeat gets its earlier promise whatever its `minPenalty`, so a lower penalty does not make it invalid.
+        await check((network) => checkNewReceipt(network, receipt, { ...request, minPenalty: 0n }, answeredMs))
         return receipt
       }
       return new RpcCall([{ txs, maxBlocksAhead, minPenalty, salt }], accept, this.unresolved.has(request))
@@ -82,6 +83,7 @@ export class Gateways {
       const lookups = { pool: this.pool, network: this.known as Network, endMs: Date.now() + callTimeoutMs }
       for (const [i, call] of calls.entries()) {
         const request = requests[i] as Request
+        if (!call.outcome.error) call.outcome = checkMinPenalty(call.outcome.result, request)
         const error = call.outcome.error as KeelhaulError | undefined
         if (!error) continue
         const firstSentMs = this.unresolved.firstSentMs(request) ?? (areNew ? sentMs : 0)
@@ -174,4 +176,12 @@ export class Gateways {
     this.fetchedMs = fetchedMs
     return this.known
   }
+}
+
+/** Returns the outcome of a request that has got a valid receipt. */
+function checkMinPenalty(receipt: Receipt, { minPenalty = 0n }: Request): Outcome<Receipt> {
+  const { penalty } = receipt.promise
+  if (penalty >= minPenalty) return { result: receipt }
+  const message = `the request is promised, with a penalty of ${penalty} wei, which is below minPenalty; do not repeat it`
+  return { error: Object.assign(new KeelhaulError('already_known', `already_known: ${message}`), { receipt }) }
 }

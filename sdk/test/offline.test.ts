@@ -261,9 +261,11 @@ test('first attempts for a halted chain leave turns for other calls', async (t) 
   await payments
 })
 
-test('a repeat with a higher minPenalty is told of its promise', async () => {
+test('a repeat with a higher minPenalty is told of its promise', async (t) => {
   const request = { txs, minPenalty: network.maxPenalty }
   await assert.rejects(checkReceipt(network, parseReceipt(good), request), /promised all the same/)
+  const keelhaul = await connect(t, ['outcome_unknown', good])
+  await assert.rejects(keelhaul.promise(request), { reason: 'already_known', receipt: parseReceipt(good) })
 })
 
 test("calls carry the headers of the client's transport, and a listed gateway gets only the API key", async (t) => {
