@@ -71,6 +71,7 @@ func (c *Client) explainSpentNonce(ctx context.Context, f *Future, call *rpcCall
 		case replaced, usesNonceTwice(f.request.Txs):
 			return refusal
 		case !call.mayHaveRun:
+			refusal.MayBePromised = true
 			refusal.Message = "nonce_too_low: that nonce is promised already; if you sent these transactions before, " +
 				"with another salt, they are the ones that have it, so do not repeat the payment"
 			return refusal

@@ -37,8 +37,8 @@ type sendCmd struct {
 	nodeFlags
 }
 
-// A promisedError is a failure after the request was promised. It has an exit code of its own, so that a script can
-// tell that it must not pay again.
+// A promisedError is a failure after which the transactions are or may be promised. It has an exit code of its own, so
+// that a script can tell that it must not pay again.
 type promisedError struct{ error }
 
 func (promisedError) ExitCode() int { return 3 }
@@ -52,17 +52,27 @@ func (c *sendCmd) Run(ctx context.Context) error {
 		return err
 	}
 	receipt, err := c.requestPromise(ctx, gateways)
-	if errors.Is(err, client.ErrAlreadyIncluded) {
-		return promisedError{err}
+	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Receipt != nil {
+		receipt = refusal.Receipt
 	}
-	if err != nil {
-		return err
+	if receipt == nil {
+		return withExitCode(err)
 	}
-	if err := c.report(ctx, gateways, receipt); err != nil {
+	if err := errors.Join(err, c.report(ctx, gateways, receipt)); err != nil {
 		return promisedError{fmt.Errorf("%w\nThe request is promised, so do not repeat it. This is its receipt:\n%s",
 			err, receipt.AppendJSON(nil))}
 	}
 	return nil
+}
+
+// withExitCode turns the error of a request into a promisedError, unless it shows that the payment was not made.
+func withExitCode(err error) error {
+	refusal, refused := errors.AsType[*client.Error](err)
+	mayBePromised := errors.Is(err, client.ErrOutcomeUnknown) || refused && refusal.MayBePromised
+	if mayBePromised || errors.Is(err, client.ErrAlreadyIncluded) {
+		return promisedError{err}
+	}
+	return err
 }
 
 // checkOut returns an error unless the file of --out can be written. It leaves that file as it was.
@@ -146,7 +156,8 @@ func (c *sendCmd) requestPromise(ctx context.Context, gateways *client.Client) (
 
 // advise adds to the error of a request for txs what the user must know in order not to pay twice.
 func (c *sendCmd) advise(err error, txs []*types.Transaction) error {
-	isSettled := err == nil || errors.Is(err, client.ErrAlreadyIncluded) || errors.Is(err, client.ErrNonceTooLow)
+	isPromised := err == nil || errors.Is(err, client.ErrAlreadyKnown) || errors.Is(err, client.ErrAlreadyIncluded)
+	isSettled := isPromised || errors.Is(err, client.ErrNonceTooLow)
 	switch {
 	case errors.Is(err, client.ErrOutcomeUnknown):
 		err = fmt.Errorf("%w\nIt may have been promised. To find out without paying twice, send it again with", err)

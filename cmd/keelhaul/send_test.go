@@ -112,3 +112,17 @@ func TestSendSavesTheReceiptBeforeItPrints(t *testing.T) {
 		t.Errorf("the order is wrong:\n%s", text)
 	}
 }
+
+func TestSendExitsWithThreeUnlessThePaymentWasNotMade(t *testing.T) {
+	for err, want := range map[error]bool{
+		client.ErrOutcomeUnknown:  true,
+		client.ErrAlreadyIncluded: true,
+		&client.Error{Reason: client.ErrNonceTooLow, MayBePromised: true}: true,
+		&client.Error{Reason: client.ErrNonceTooLow}:                      false,
+		client.ErrUnavailable: false,
+	} {
+		if _, got := withExitCode(new(sendCmd).advise(err, nil)).(promisedError); got != want {
+			t.Errorf("for %#v, exit code 3 is %v", err, got)
+		}
+	}
+}
