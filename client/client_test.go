@@ -14,6 +14,7 @@ import (
 	"math/big"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httptrace"
 	"os"
 	"slices"
 	"strings"
@@ -641,4 +642,17 @@ func TestAnAttemptThatEndsWithItsContextIsNotTheNodesFailure(t *testing.T) {
 		}
 		return context.Canceled
 	})
+}
+
+func TestConnectingOverADistantLinkIsNotTakenForSilence(t *testing.T) {
+	t.Parallel()
+	roundTrip := func() { time.Sleep(attemptTimeout * 11 / 20) }
+	ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{ConnectStart: func(_, _ string) { roundTrip() }})
+	distant := serve(t, jsonrpc.Methods{"keelhaul_network": func(context.Context, jsonrpc.Params) (any, error) {
+		roundTrip()
+		return networkJSON, nil
+	}})
+	if _, err := Dial(ctx, distant); err != nil {
+		t.Error(err)
+	}
 }

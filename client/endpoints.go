@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"reflect"
 	"slices"
@@ -287,6 +288,12 @@ func untilSilence(isRetry bool) rpcclient.Transport {
 		}
 		silence := time.AfterFunc(attemptTimeout+allowance, leave)
 		defer silence.Stop()
+		// On a distant link, connecting takes much of the time, and shows that the node is not silent.
+		connected := func() { silence.Reset(attemptTimeout + allowance) }
+		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+			ConnectDone: func(string, string, error) { connected() },
+			GotConn:     func(httptrace.GotConnInfo) { connected() },
+		})
 		return rpcclient.Watched(func() {
 			uploaded()
 			silence.Reset(attemptTimeout)
