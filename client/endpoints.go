@@ -43,6 +43,8 @@ type endpoints struct {
 	given []string
 	// all holds the given URLs, followed by those of the gateways that the network lists.
 	all atomic.Pointer[[]string]
+	// listedMs is the Unix time at which the list of gateways was last set or asked for.
+	listedMs atomic.Int64
 }
 
 func newEndpoints(urls []string) *endpoints {
@@ -75,6 +77,26 @@ func (e *endpoints) setListed(listed []string) {
 		}
 	}
 	e.all.Store(&all)
+	e.listedMs.Store(time.Now().UnixMilli())
+}
+
+// keepListed asks for the listed gateways in the background, unless that was done within networkTTL. It serves callers
+// that only read the record, and so never fetch the network. It bypasses the pool, because a settlement member does not
+// know the method, and has not failed for that.
+func (e *endpoints) keepListed() {
+	last := e.listedMs.Load()
+	if time.Since(time.UnixMilli(last)).Abs() < networkTTL || !e.listedMs.CompareAndSwap(last, time.Now().UnixMilli()) {
+		return
+	}
+	go func() {
+		for _, node := range e.urls() {
+			var network struct{ Gateways []string }
+			if untilSilence(false).Call(context.Background(), node, &network, "keelhaul_network") == nil {
+				e.setListed(network.Gateways)
+				return
+			}
+		}
+	}()
 }
 
 func hostOf(text string) string {

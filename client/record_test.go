@@ -322,3 +322,32 @@ func TestABacklogOfClaimsTakesTurns(t *testing.T) {
 		t.Error("the client used more connections than a node allows one address")
 	}
 }
+
+func TestAReaderOfTheRecordTurnsToAListedGateway(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	listed := serve(t, jsonrpc.Methods{
+		"keelhaul_getEvents":  verdictsFrom(0),
+		"keelhaul_getVerdict": scripted(object{"status": "honored"}),
+	})
+	given := serve(t, jsonrpc.Methods{
+		"keelhaul_network":    scripted(object{"gateways": []string{listed}}),
+		"keelhaul_getEvents":  scripted(refusal.Unavailable),
+		"keelhaul_getVerdict": scripted(refusal.Unavailable),
+		"keelhaul_claim":      scripted(true),
+	})
+	var readers sync.WaitGroup
+	readers.Go(func() {
+		if _, err := NewRecord(given).WaitVerdict(ctx, receipt()); err != nil {
+			t.Error("a wait:", err)
+		}
+	})
+	for _, err := range NewRecord(given).Verdicts(ctx, Filter{From: 1}) {
+		if err != nil {
+			t.Error("a stream:", err)
+		}
+		break
+	}
+	readers.Wait()
+}

@@ -99,6 +99,7 @@ func subscribe[T any](ctx context.Context, r *Record, topic string, filter Filte
 		hasPosition := filter.From > 0
 		var nothing T
 		for ctx.Err() == nil {
+			r.nodes.keepListed()
 			var page eventPage[T]
 			err := r.nodes.callOne(ctx, method{name: "keelhaul_getEvents", ifUnanswered: ErrUnavailable}, page.accept,
 				topic, cursor)

@@ -76,6 +76,7 @@ func (v *Verdict) UnmarshalJSON(text []byte) error {
 
 // Verdict returns the present status of the receipt's promise, without waiting for it to be judged.
 func (r *Record) Verdict(ctx context.Context, receipt *promise.Receipt) (v Verdict, err error) {
+	r.nodes.keepListed()
 	p := &receipt.Promise
 	err = r.nodes.read(ctx, &v, "keelhaul_getVerdict", hexutil.Uint64(p.Sequence), p.Hash())
 	return v, err

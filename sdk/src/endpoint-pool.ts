@@ -21,6 +21,8 @@ const probeTimeoutMs = 5_000
  * may have to pass through it several times in order to connect.
  */
 const queuedProbeTimeoutMs = 30_000
+/** How often a client that only reads the record asks for the listed gateways. */
+const listTtlMs = 10_000
 /** The pause each time that every node has failed once more. */
 const roundBackoffMs = 100
 
@@ -82,6 +84,8 @@ export class EndpointPool {
 
   /** The given URLs, followed by those of the gateways that the network lists. */
   private urls: readonly string[]
+  /** The time of `performance.now()` at which the list of gateways was last set or asked for. */
+  private listedMs = -Infinity
 
   /** `headers` go with every call to the given URLs. */
   constructor(
@@ -106,6 +110,22 @@ export class EndpointPool {
       .filter((url) => url.protocol === 'https:' || url.protocol === first.protocol)
       .filter((url) => !given.some((known) => known.host === url.host))
     this.urls = [...this.given, ...others.map(String)]
+    this.listedMs = performance.now()
+  }
+
+  /**
+   * Asks for the listed gateways, unless that was done within `listTtlMs`. It serves callers that only read the record,
+   * and so never fetch the network. It never fails, and leaves the preferred node as it is, because a settlement member
+   * does not know the method.
+   */
+  async keepListed() {
+    if (performance.now() - this.listedMs < listTtlMs) return
+    this.listedMs = performance.now()
+    for (const url of this.urls) {
+      const call = new RpcCall([], (network: { gateways?: string[] }) => this.setListed(network.gateways ?? []))
+      await send(url, this.headersFor(url), { name: 'keelhaul_network' }, [call], false)
+      if (!call.outcome.error) return
+    }
   }
 
   /** Of the headers, a listed gateway gets only an API key. */

@@ -84,6 +84,7 @@ export class SettlementRecord {
   constructor(private readonly pool: EndpointPool) {}
 
   verdict(receipt: Receipt, signal?: AbortSignal): Promise<Verdict> {
+    void this.pool.keepListed()
     return this.polls.take(() => {
       signal?.throwIfAborted()
       return this.readVerdict(receipt).catch((error) => {
@@ -215,6 +216,7 @@ export class SettlementRecord {
     let cursor: object = start
     let hasPosition = start.from !== undefined
     const nextPage = async () => {
+      void this.pool.keepListed()
       const page = await this.pool.call({ name: 'keelhaul_getEvents' }, accept, topic, cursor)
       if (hasPosition || performance.now() - openedMs <= page.ageMs) return page
       // The node has started the stream after its newest block, which may have come since the opening.

@@ -526,6 +526,18 @@ describe('the record', { concurrency: true }, () => {
     (_: string, { from = '0xd' }) => {
       return { items: [{ ...honored, sequence: 1n, settlementBlock: from }], next: { from: BigInt(from) + 1n }, ageMs }
     }
+
+  test('a reader of the record turns to a listed gateway', { timeout: 60_000 }, async (t) => {
+    const listed = await serveMethods(t, { keelhaul_getEvents: verdictsFrom(0n), keelhaul_getVerdict: () => honored })
+    const failing = {
+      keelhaul_network: () => ({ gateways: [listed] }),
+      keelhaul_getEvents: () => 'unavailable',
+      keelhaul_getVerdict: () => 'unavailable',
+    }
+    await (await clientOf(t, failing)).watchVerdicts({ from: 1n, signal: t.signal }).next()
+    await (await clientOf(t, failing)).waitForVerdict({ receipt, signal: t.signal })
+  })
+
   const emptyBlock = { timeMs: 0n, firstSequence: 1n, statementCount: 0n, settlementBlockMs: 1_000_000n }
 
   test('a stream goes back by every interval that it has waited', async (t) => {
