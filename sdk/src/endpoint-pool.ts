@@ -302,6 +302,8 @@ async function post(url: URL, headers: Headers, body: string, isRetry: boolean):
   } finally {
     upload.abort()
     clearTimeout(silence)
+    // Node frees the connection only in the next phase of its event loop. A call before that would open another one.
+    if (typeof setImmediate === 'function') await new Promise((resolve) => setImmediate(resolve))
   }
 }
 

@@ -3,6 +3,8 @@ import assert from 'node:assert/strict'
 import { test } from 'node:test'
 import { setTimeout as sleep } from 'node:timers/promises'
 import { createClient, http, zeroHash } from 'viem'
+import { EndpointPool } from '../src/endpoint-pool.js'
+import { Turns } from '../src/pacing.js'
 import { scripted, serve, serveMethods } from './support.js'
 
 test('a client turns to a listed gateway, with its API key, when its own has gone', async (t) => {
@@ -63,4 +65,15 @@ test('an inconclusive answer sends no later call to a dead node', async (t) => {
   const { keelhaul } = createClient({ transport: http(dead) }).extend(keelhaulActions({ gateways }))
   await keelhaul.getSlots()
   assert.equal(deadCalls, 2)
+})
+
+test('a burst of calls opens no more connections than it has turns', async (t) => {
+  const connections = new Set<unknown>()
+  const url = await serve(t, (request, response) => {
+    connections.add(request.socket)
+    response.end('[{"id":0,"result":"0x1"}]')
+  })
+  const [pool, turns] = [new EndpointPool([url]), new Turns(4)]
+  await Promise.all(Array.from({ length: 40 }, () => turns.take(() => pool.call({ name: 'read' }, String))))
+  assert.ok(connections.size <= 4, `it opened ${connections.size}`)
 })
