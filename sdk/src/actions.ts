@@ -15,6 +15,8 @@ import { cloneOptions, type Options, type Request } from './verify.js'
  * which a node may be silent.
  */
 const maxBatches = 64
+/** How many accounts' pipelines a client keeps, unless more have open requests. */
+const maxPipelines = 1024
 
 export type KeelhaulConfig = {
   /**
@@ -123,6 +125,7 @@ export function keelhaulActions(config: KeelhaulConfig = {}) {
         const advice = 'send needs a local account; with any other, use sendTransaction and getReceipt'
         if (account?.type !== 'local') throw new KeelhaulError('malformed', advice)
         const pipeline = pipelines.get(account.address) ?? new Pipeline(gateways, fees, turns, account)
+        forgetIdle(pipelines)
         pipelines.set(account.address, pipeline)
         return pipeline.send(calls, options)
       }),
@@ -135,6 +138,14 @@ export function keelhaulActions(config: KeelhaulConfig = {}) {
       watchVerdicts: (filter = {}) => record.verdicts(filter),
     }
     return { keelhaul }
+  }
+}
+
+/** Drops the oldest idle pipelines beyond `maxPipelines`. An idle pipeline asks for its nonces again anyway. */
+function forgetIdle(pipelines: Map<Address, Pipeline>) {
+  for (const [address, pipeline] of pipelines) {
+    if (pipelines.size < maxPipelines) return
+    if (pipeline.isIdle) pipelines.delete(address)
   }
 }
 

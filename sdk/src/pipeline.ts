@@ -67,6 +67,10 @@ export class Pipeline {
     private readonly account: LocalAccount,
   ) {}
 
+  get isIdle(): boolean {
+    return !this.running
+  }
+
   send(calls: readonly Call[], options: Options): Promise<Receipt> {
     return new Promise((resolve, reject) => {
       if (this.queue.length === maxQueued)

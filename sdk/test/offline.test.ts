@@ -222,6 +222,18 @@ test('a burst from many accounts takes turns', async (t) => {
   assert.ok(most <= 64, `${most} accounts signed at once`)
 })
 
+test('the client forgets accounts that have long been idle', async (t) => {
+  const keelhaul = await clientOf(t, { eth_getTransactionCount: () => 0n })
+  const account = { ...signer, signTransaction: () => Promise.reject(new Error('the old signer')) }
+  const calls = [{ chain: '1', to: zeroAddress, tip: 0n }]
+  await assert.rejects(keelhaul.send({ account, calls }), /the old signer/)
+  await sleep(0)
+  for (let i = 0; i < 1024; i++)
+    await assert.rejects(keelhaul.send({ account: { ...account, address: toHex(i, { size: 20 }) }, calls: [] }))
+  const again = { ...signer, signTransaction: () => Promise.reject(new Error('the new signer')) }
+  await assert.rejects(keelhaul.send({ account: again, calls }), /the new signer/)
+})
+
 test('look-ups on a halted chain leave turns for other calls', async (t) => {
   let isHalted = true
   const keelhaul = await clientOf(t, {
