@@ -141,7 +141,7 @@ func (f *settlementFlags) connect() (*settlementClient, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &settlementClient{network, jsonrpc.NewHedgedCaller(3*time.Second, network.URLs(config.Settlement))}, nil
+	return &settlementClient{network, jsonrpc.NewHedgedCaller(3*time.Second, network.CallURLs(config.Settlement))}, nil
 }
 
 func (s *settlementClient) call(ctx context.Context, result any, method string, params ...any) error {

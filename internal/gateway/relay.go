@@ -26,7 +26,7 @@ type relay struct {
 }
 
 func newRelay(net *config.Network, role config.Role) relay {
-	return relay{role, jsonrpc.NewHedgedCaller(relayHedgeDelay, net.URLs(role)), jsonrpc.NewReadQueue()}
+	return relay{role, jsonrpc.NewHedgedCaller(relayHedgeDelay, net.CallURLs(role)), jsonrpc.NewReadQueue()}
 }
 
 // read calls a method that the node answers at once. Clients take turns if there are many such calls.

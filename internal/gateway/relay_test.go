@@ -4,10 +4,15 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"net/http/httputil"
+	"net/url"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/platform/node"
 )
 
 // An evictingListener resets its first connections, as a port does while their address has too many.
@@ -52,3 +57,30 @@ func TestAFilterPollWhoseAnswerIsLostIsNotRepeated(t *testing.T) {
 		t.Errorf("the chain was polled %d times, and the client got %v", polls.Load(), answer.Error)
 	}
 }
+
+func TestANodeAtAnotherNodesOldAddressDoesNotAnswerForIt(t *testing.T) {
+	s := newTestNetwork(t)
+	s.start("almsgate", config.ChainRole, func(ctx context.Context, n *node.Node) error {
+		n.Mux.Handle("/{$}", jsonrpc.Handler(jsonrpc.Methods{
+			"eth_gasPrice": func(context.Context, jsonrpc.Params) (any, error) { return "0x1", nil },
+		}))
+		return n.Run(ctx, idleActor{})
+	})
+	toAlmsgate := httputil.NewSingleHostReverseProxy(must(url.Parse(s.Locate("almsgate").URL())))
+	moved := &http.Server{Handler: toAlmsgate}
+	go moved.Serve(must(net.Listen("tcp", s.Locate("ferrow").HTTP)))
+	defer moved.Close()
+	if answer := s.post("/chain/almsgate", "eth_gasPrice", "[]"); answer.Error != nil {
+		t.Fatal(answer.Error)
+	}
+	if answer := s.post("/chain/ferrow", "eth_gasPrice", "[]"); answer.Error == nil {
+		t.Errorf("Almsgate has answered %s for Ferrow", answer.Result)
+	}
+}
+
+// An idleActor is a node's role that does nothing.
+type idleActor struct{}
+
+func (idleActor) Receive(time.Time, string, any) {}
+func (idleActor) Tick(time.Time)                 {}
+func (idleActor) Flush(time.Time)                {}

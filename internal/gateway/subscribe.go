@@ -35,7 +35,7 @@ type eventSource struct {
 
 func newEventSource(net *config.Network, credits *creditWatch) *eventSource {
 	return &eventSource{credits: credits, pageReader: pageReader{
-		oracles: jsonrpc.NewHedgedCaller(relayHedgeDelay, net.URLs(config.Oracle)),
+		oracles: jsonrpc.NewHedgedCaller(relayHedgeDelay, net.CallURLs(config.Oracle)),
 		permits: fairqueue.NewQueue(maxPageFetches),
 		fetches: map[pagePlace]*pageFetch{},
 	}}

@@ -34,7 +34,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	if err != nil {
 		return err
 	}
-	members := jsonrpc.NewHedgedCaller(hedgeDelay, n.Net.URLs(config.Settlement))
+	members := jsonrpc.NewHedgedCaller(hedgeDelay, n.Net.CallURLs(config.Settlement))
 	finder := &endFinder{members: members, store: store, log: n.Logger}
 	store.ProveWith(finder.find)
 	n.Status = func() (bool, map[string]any) { return store.Ready() && !store.Stale(), store.Status() }

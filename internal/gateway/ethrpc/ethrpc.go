@@ -83,8 +83,10 @@ type endpoint struct {
 	genesis *genesis.Genesis
 	// chain is the chain's index in the genesis.
 	chain int
-	// node returns the chain's node, whose address can change while the gateway runs.
-	node func() config.Node
+	// name is the name of the chain and of its node.
+	name string
+	// nodeURL returns the URL of the chain's node, which can change while the gateway runs.
+	nodeURL func() string
 	// reads limits the concurrent reads from the chain's node, and shares them fairly among clients.
 	reads *fairqueue.Queue
 	// wholeBlockReads enforces maxWholeBlockReads. A call that has its permit then takes one of reads too.
@@ -111,9 +113,10 @@ func newEndpoint(net *config.Network, chain int, backend Backend) *endpoint {
 		backend:     backend,
 		genesis:     net.Genesis,
 		chain:       chain,
-		node:        func() config.Node { return net.Locate(net.Genesis.Chains[chain].Name) },
+		name:        net.Genesis.Chains[chain].Name,
+		nodeURL:     net.CallURL(net.Genesis.Chains[chain].Name),
 		reads:       jsonrpc.NewReadQueue(),
-		oracles:     jsonrpc.NewHedgedCaller(oracleHedgeDelay, net.URLs(config.Oracle)),
+		oracles:     jsonrpc.NewHedgedCaller(oracleHedgeDelay, net.CallURLs(config.Oracle)),
 		sendTimeout: forwarder.UnknownAfter,
 		holdTimeout: forwarder.UnavailableAfter,
 		pollTimeout: pollTimeout,
@@ -190,7 +193,7 @@ func (e *endpoint) relayWholeBlock(ctx context.Context, method string, p jsonrpc
 		return e.read(ctx, wholeBlockTimeout, &result, method, p.Any()...)
 	})
 	if err != nil && err == ctx.Err() {
-		return nil, refusal.Unavailable.Because("the node of %s is busy with other whole blocks", e.node().Name)
+		return nil, refusal.Unavailable.Because("the node of %s is busy with other whole blocks", e.name)
 	}
 	return result, err
 }
@@ -199,9 +202,9 @@ func (e *endpoint) relayWholeBlock(ctx context.Context, method string, p jsonrpc
 func (e *endpoint) read(ctx context.Context, timeout time.Duration, result any, method string, params ...any) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	err := e.reads.Do(ctx, func() error { return jsonrpc.Call(ctx, e.node().URL(), result, method, params...) })
+	err := e.reads.Do(ctx, func() error { return jsonrpc.Call(ctx, e.nodeURL(), result, method, params...) })
 	if _, answered := errors.AsType[*jsonrpc.Error](err); err != nil && !answered {
-		return refusal.Unavailable.Because("the node of %s does not answer", e.node().Name)
+		return refusal.Unavailable.Because("the node of %s does not answer", e.name)
 	}
 	return err
 }

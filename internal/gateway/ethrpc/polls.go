@@ -59,7 +59,7 @@ func (e *endpoint) outlasting(name string, method jsonrpc.Method) jsonrpc.Method
 			fairqueue.Wait(ctx, func() { rpcclient.Sleep(ctx, pollPause) })
 			if ctx.Err() != nil {
 				return nil, refusal.OutcomeUnknown.Because("%s cannot be read now; a transaction that was sent may "+
-					"have a promise, or have landed, so do not sign it anew", e.node().Name)
+					"have a promise, or have landed, so do not sign it anew", e.name)
 			}
 		}
 	}

@@ -278,7 +278,7 @@ func (s *pendingSend) explainSpentNonce(refused error) error {
 func (e *endpoint) chainReceipt(ctx context.Context, txHash common.Hash) (map[string]json.RawMessage, error) {
 	var members map[string]json.RawMessage
 	err := e.reads.Do(ctx, func() error {
-		return jsonrpc.Call(ctx, e.node().URL(), &members, "eth_getTransactionReceipt", txHash)
+		return jsonrpc.Call(ctx, e.nodeURL(), &members, "eth_getTransactionReceipt", txHash)
 	})
 	return members, err
 }
@@ -333,7 +333,7 @@ func (s *pendingSend) hasMissed(a answer) (bool, error) {
 // chain shows the leg's block.
 func (e *endpoint) hasMissedOnChain(ctx context.Context, leg *promise.Leg) (bool, error) {
 	var sealed hexutil.Uint64
-	err := e.reads.Do(ctx, func() error { return jsonrpc.Call(ctx, e.node().URL(), &sealed, "eth_blockNumber") })
+	err := e.reads.Do(ctx, func() error { return jsonrpc.Call(ctx, e.nodeURL(), &sealed, "eth_blockNumber") })
 	if err != nil {
 		return false, err
 	}

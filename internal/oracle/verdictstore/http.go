@@ -75,12 +75,12 @@ func (w deadlineWriter) Write(p []byte) (int, error) {
 
 // HTTPSource returns the Source that reads the record endpoint of a member.
 func HTTPSource(network *config.Network, member string) Source {
-	url := network.Locate(member).URL()
+	url, addressee := network.Locate(member).URL(), network.AddresseeQuery(member)
 	return func(ctx context.Context, from uint64, read func(*bufio.Reader) error) error {
 		request, err := http.NewRequestWithContext(
 			ctx,
 			http.MethodGet,
-			fmt.Sprintf("%s%s?from=%d", url, recordPath, from),
+			fmt.Sprintf("%s%s?from=%d&%s", url, recordPath, from, addressee),
 			nil,
 		)
 		if err != nil {

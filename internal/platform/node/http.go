@@ -52,6 +52,19 @@ func (n *Node) useNodeTokens() {
 	ratelimit.UseNodeTokens(tokens)
 }
 
+// refusingMisdirected refuses the requests that name another node; see config.AddresseeParameter. The refusal is no
+// JSON-RPC error, so its receiver takes the node that it wanted for absent.
+func (n *Node) refusingMisdirected(next http.Handler) http.Handler {
+	own := n.Net.Addressee(n.Name)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if named := r.URL.Query().Get(config.AddresseeParameter); named != "" && named != own {
+			http.Error(w, "this is "+own+"; update network.toml", http.StatusMisdirectedRequest)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
 // httpLog drops the line that net/http logs for each failed TLS handshake, with which any client could fill the disk.
 type httpLog struct{ slog.Handler }
 

@@ -118,7 +118,10 @@ func Open(configDir, name, dataDir string, role config.Role) (_ *Node, err error
 		failed:      make(chan error, 1),
 		stopped:     make(chan struct{}),
 	}
-	n.server = &http.Server{Handler: n.Mux, ErrorLog: slog.NewLogLogger(httpLog{n.Logger.Handler()}, slog.LevelError)}
+	n.server = &http.Server{
+		Handler:  n.refusingMisdirected(n.Mux),
+		ErrorLog: slog.NewLogLogger(httpLog{n.Logger.Handler()}, slog.LevelError),
+	}
 	defer func() {
 		if err != nil {
 			n.release()

@@ -1,0 +1,36 @@
+package config
+
+import "net/url"
+
+// AddresseeParameter is the query parameter with which an HTTP request names the node that it is meant for. Another node
+// does not answer it. An old network.toml may give an address that now belongs to another chain, or another network,
+// whose answers would be taken for those of the node that was there.
+const AddresseeParameter = "node"
+
+// Addressee returns the value of AddresseeParameter for the named node of this network.
+func (n *Network) Addressee(name string) string { return name + "." + n.Genesis.Hash().Hex() }
+
+// AddresseeQuery returns the part of a URL's query that names the node.
+func (n *Network) AddresseeQuery(name string) string {
+	return url.Values{AddresseeParameter: {n.Addressee(name)}}.Encode()
+}
+
+// CallURL returns a function that gives the current URL for JSON-RPC calls that only the named node may answer.
+func (n *Network) CallURL(name string) func() string {
+	query := "/?" + n.AddresseeQuery(name)
+	return func() string { return n.Locate(name).URL() + query }
+}
+
+// CallURLs is CallURL for all nodes of a role other than Gateway.
+func (n *Network) CallURLs(role Role) func() []string {
+	var nodes []func() string
+	for _, name := range n.Names(role) {
+		nodes = append(nodes, n.CallURL(name))
+	}
+	return func() (urls []string) {
+		for _, current := range nodes {
+			urls = append(urls, current())
+		}
+		return urls
+	}
+}
