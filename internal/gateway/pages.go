@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -26,6 +27,8 @@ const (
 	// keptPages is how many full pages are kept for readers that trail another. They hold about a second of events at
 	// full load, in 20 MB.
 	keptPages = 128
+	// slowFetch is the time of a fetch beyond which one of twice its size might not end within relayTimeout.
+	slowFetch = relayTimeout / 4
 )
 
 // A pageReader reads pages of events from the oracles. Readers at the same place in the record share one fetch, so
@@ -33,7 +36,8 @@ const (
 //
 // A page names where the next begins, and full load fills 140 pages a second, so fetching them one by one would need a
 // round trip of under 7 ms. A fetch that continues a run of full pages therefore asks for as many as that run has had,
-// up to api.MaxFullPages. So no more is read ahead than has been read.
+// up to api.MaxFullPages. So no more is read ahead than has been read. A slow or failed fetch starts the run anew, so
+// that fetches do not outgrow a slow link.
 type pageReader struct {
 	oracles *jsonrpc.HedgedCaller
 	permits *fairqueue.Queue
@@ -57,7 +61,7 @@ type pagePlace struct {
 // A pageFetch is one call to the oracles, which is made by the first of its readers to get a permit.
 type pageFetch struct {
 	place pagePlace
-	// fullBefore is how many consecutive full pages were fetched up to the place.
+	// fullBefore is how many consecutive full pages were fetched up to the place, since the run began anew.
 	fullBefore int
 	// readers counts the readers that have joined and not left. beneficiaries holds their filters.
 	readers       int
@@ -128,8 +132,8 @@ func (r *pageReader) join(topic string, cursor api.Cursor) *pageFetch {
 	f := r.fetches[place]
 	if f == nil || len(f.beneficiaries) == maxSharedFilters {
 		f = newPageFetch(place)
-		if i := slices.IndexFunc(r.kept, func(kept *pageFetch) bool { return kept.nextPlace() == place }); i >= 0 {
-			f.fullBefore = r.kept[i].fullBefore + 1
+		if before := r.keptBefore(place); before != nil {
+			f.fullBefore = before.fullBefore + 1
 		}
 		r.fetches[place] = f
 	}
@@ -138,6 +142,14 @@ func (r *pageReader) join(topic string, cursor api.Cursor) *pageFetch {
 		f.beneficiaries[*cursor.Beneficiary] = struct{}{}
 	}
 	return f
+}
+
+// keptBefore returns the kept fetch whose page ends at a place, or nil. The caller holds r.mu.
+func (r *pageReader) keptBefore(place pagePlace) *pageFetch {
+	if i := slices.IndexFunc(r.kept, func(kept *pageFetch) bool { return kept.nextPlace() == place }); i >= 0 {
+		return r.kept[i]
+	}
+	return nil
 }
 
 // leave undoes join, and forgets a fetch that all its readers have left before it started.
@@ -170,7 +182,11 @@ func (r *pageReader) competeToFetch(ctx context.Context, f *pageFetch, cursor ap
 			deadline, _ := ctx.Deadline()
 			calling, cancel := context.WithDeadline(context.WithoutCancel(ctx), deadline)
 			defer cancel()
+			began := time.Now()
 			f.err = f.call(calling, r.oracles, cursor)
+			if time.Since(began) > slowFetch {
+				f.fullBefore = 0
+			}
 			r.finish(f)
 		}
 		return nil
@@ -194,6 +210,11 @@ func (r *pageReader) finish(f *pageFetch) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	close(f.done)
+	if f.err != nil {
+		if before := r.keptBefore(f.place); before != nil {
+			before.fullBefore = 0
+		}
+	}
 	isReusable := f.err == nil && f.page.More && f.place.hasFrom && !f.place.filtered
 	if !isReusable {
 		r.forget(f)

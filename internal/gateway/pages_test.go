@@ -120,6 +120,33 @@ func TestAReaderThatTrailsAnotherCostsNoFetch(t *testing.T) {
 	}
 }
 
+func TestAReaderGoesOnWhenLargeFetchesAreTooSlow(t *testing.T) {
+	s := newTestNetwork(t)
+	s.serve("oracle-1", jsonrpc.Methods{
+		"keelhaul_getEvents": func(_ context.Context, p jsonrpc.Params) (any, error) {
+			page := api.Events{More: true}
+			err := p.Bind(new(string), &page.Next)
+			*page.Next.From++
+			return json.RawMessage(page.Encode()), err
+		},
+		"keelhaul_getFullPages": func(ctx context.Context, _ jsonrpc.Params) (any, error) {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		},
+	})
+	source, cursor := newEventSource(s.Network, new(creditWatch)), api.Cursor{From: new(hexutil.Uint64(0))}
+	for attempt := 0; *cursor.From < 4; attempt++ {
+		if attempt == 100 {
+			t.Fatalf("the reader is stuck at page %d", *cursor.From)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+		if page, err := source.read(ctx, "promises", cursor); err == nil {
+			cursor = page.Next
+		}
+		cancel()
+	}
+}
+
 // readASecondOfFullLoad fails if the round trips for a second's events take more than a second.
 func readASecondOfFullLoad(t *testing.T, roundTrip time.Duration) error {
 	const fullLoad = 40_000
