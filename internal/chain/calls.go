@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/common/math"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
@@ -23,6 +24,7 @@ import (
 type trialTx struct {
 	From, To                      *common.Address
 	Value, GasPrice, MaxFeePerGas *hexutil.Big
+	Gas                           *hexutil.Uint64
 	Data, Input                   *hexutil.Bytes
 	AccessList                    types.AccessList
 }
@@ -37,42 +39,89 @@ func (tx *trialTx) minGas() uint64 {
 	return ethtx.MinGas(data, false, len(tx.AccessList), tx.AccessList.StorageKeys())
 }
 
+// A gasRule returns the gas limit with which a method tries a transaction.
+type gasRule func(*trialTx) uint64
+
+// givenGas is the transaction's own gas limit, if it has one.
+func givenGas(tx *trialTx) uint64 {
+	if tx.Gas == nil {
+		return tx.minGas()
+	}
+	return uint64(*tx.Gas)
+}
+
+// cappedGas takes the transaction's gas limit as an upper bound. As in go-ethereum, one that is too low for any
+// transaction counts as none.
+func cappedGas(tx *trialTx) uint64 {
+	if given := givenGas(tx); given >= params.TxGas {
+		return min(given, tx.minGas())
+	}
+	return tx.minGas()
+}
+
+// An accountOverride replaces parts of an account for one trial. Its nonce and storage would not affect a transfer.
+type accountOverride struct {
+	Balance *hexutil.Big
+	Code    *hexutil.Bytes
+}
+
 // maxCost returns the balance that the sender needs. Gas is free if the transaction names no price.
-func (tx *trialTx) maxCost() *big.Int {
+func (tx *trialTx) maxCost(gas uint64) *big.Int {
 	zero := new(hexutil.Big)
-	cost := new(big.Int).SetUint64(tx.minGas())
+	cost := new(big.Int).SetUint64(gas)
 	cost.Mul(cost, cmp.Or(tx.MaxFeePerGas, tx.GasPrice, zero).ToInt())
 	return cost.Add(cost, cmp.Or(tx.Value, zero).ToInt())
 }
 
 // trialMethod returns an RPC method that tries a transaction after a block, and answers with the result of render if
 // the transaction would succeed.
-func (a *api) trialMethod(render func(*trialTx) any) jsonrpc.Method {
+func (a *api) trialMethod(gasOf gasRule, render func(*trialTx) any) jsonrpc.Method {
 	return func(ctx context.Context, p jsonrpc.Params) (any, error) {
 		var tx trialTx
 		var which *blockTag
-		if err := p.Bind(&tx, &which); err != nil {
+		var overrides *map[common.Address]accountOverride
+		if err := p.Bind(&tx, &which, &overrides); err != nil {
 			return nil, err
 		}
-		if tx.To == nil {
-			return nil, ethtx.ErrCreation
-		}
-		if _, err := a.resolveShown(ctx, which); err != nil {
-			return nil, err
-		}
-		if cost := tx.maxCost(); tx.From != nil && cost.Sign() > 0 {
-			sender, err := a.account(ctx, *tx.From, which)
-			if err != nil {
-				return nil, err
-			}
-			if cost.Cmp(sender.Balance.ToBig()) > 0 {
-				// Wallets search the error's text for go-ethereum's words.
-				return nil, fmt.Errorf("insufficient funds for gas * price + value: %w",
-					refusal.InsufficientFunds.Because("the sender has %s wei of %s", sender.Balance.Dec(), cost))
-			}
-		}
-		return render(&tx), nil
+		return render(&tx), a.try(ctx, &tx, gasOf(&tx), which, *cmp.Or(overrides, new(map[common.Address]accountOverride)))
 	}
+}
+
+// try returns the reason why a transaction would fail with that gas limit. Wallets search the error's text for
+// go-ethereum's words.
+func (a *api) try(
+	ctx context.Context, tx *trialTx, gas uint64, which *blockTag, overrides map[common.Address]accountOverride,
+) error {
+	if tx.To == nil {
+		return ethtx.ErrCreation
+	}
+	if code := overrides[*tx.To].Code; code != nil && len(*code) > 0 {
+		return refusal.Unsupported.Because("the state override gives the recipient code")
+	}
+	if _, err := a.resolveShown(ctx, which); err != nil {
+		return err
+	}
+	if gas < tx.minGas() {
+		return fmt.Errorf("intrinsic gas too low: %w",
+			refusal.GasTooLow.Because("the gas limit is %d, and the transaction needs %d", gas, tx.minGas()))
+	}
+	cost := tx.maxCost(gas)
+	if tx.From == nil || cost.Sign() == 0 {
+		return nil
+	}
+	balance := overrides[*tx.From].Balance.ToInt()
+	if balance == nil {
+		sender, err := a.account(ctx, *tx.From, which)
+		if err != nil {
+			return err
+		}
+		balance = sender.Balance.ToBig()
+	}
+	if cost.Cmp(balance) > 0 {
+		return fmt.Errorf("insufficient funds for gas * price + value: %w",
+			refusal.InsufficientFunds.Because("the sender has %s wei of %s", balance, cost))
+	}
+	return nil
 }
 
 func callResult(*trialTx) any { return hexutil.Bytes{} }

@@ -338,6 +338,38 @@ func TestATrialNeedsTheFunds(t *testing.T) {
 	}
 }
 
+func TestATrialKeepsToItsGasLimit(t *testing.T) {
+	s := serve(t, newReadyRig(t))
+	tx := jsonObject{"from": alice.address, "to": carol, "data": "0x01", "gas": hexutil.Uint64(21_000)}
+	for _, method := range []string{"eth_estimateGas", "eth_call", "eth_createAccessList"} {
+		s.wantRefusal(refusal.GasTooLow, method, tx)
+	}
+	tx["gas"] = "0x0"
+	want(t, "an estimate without a limit", call[hexutil.Uint64](s, "eth_estimateGas", tx), 21_040)
+	tx["gas"], tx["gasPrice"] = hexutil.Uint64(2_000_000), hexutil.Uint64(1e15)
+	want(t, "an estimate under a dear limit", call[hexutil.Uint64](s, "eth_estimateGas", tx), 21_040)
+	s.wantRefusal(refusal.InsufficientFunds, "eth_call", tx)
+}
+
+func TestATrialTakesAStateOverride(t *testing.T) {
+	s := serve(t, newReadyRig(t))
+	tx := jsonObject{"from": alice.address, "to": carol, "value": genesis.Ether(2000).Hex()}
+	rich := jsonObject{alice.address.Hex(): jsonObject{"balance": genesis.Ether(2000).Hex()}}
+	want(t, "a call", call[string](s, "eth_call", tx, "latest", rich), "0x")
+	tx["value"] = "0x2"
+	s.wantRefusal(refusal.InsufficientFunds, "eth_call", tx, "latest",
+		jsonObject{alice.address.Hex(): jsonObject{"balance": "0x1"}})
+	s.wantRefusal(refusal.Unsupported, "eth_call", tx, "latest", jsonObject{carol.Hex(): jsonObject{"code": "0x00"}})
+}
+
+func TestATransactionCanBeReadAsItWasSigned(t *testing.T) {
+	s := serve(t, newReadyRig(t))
+	s.legs(1, 0, alice.pay(0))
+	s.seal()
+	raw := call[string](s, "eth_getRawTransactionByHash", hashOf(alice.pay(0)))
+	want(t, "the transaction", raw, hexutil.Encode(alice.pay(0)))
+}
+
 func TestATrialTakesANullFieldAsMissing(t *testing.T) {
 	s := serve(t, newReadyRig(t))
 	tx := jsonObject{"to": carol, "from": nil, "value": nil, "data": nil, "input": nil, "accessList": nil}

@@ -140,10 +140,9 @@ func Server(net *config.Network, chain int, backend Backend) *jsonrpc.Server {
 
 func (e *endpoint) server() *jsonrpc.Server {
 	methods := jsonrpc.Methods{
-		"eth_getTransactionCount":  e.transactionCount,
-		"eth_getTransactionByHash": e.transactionByHash,
-		"eth_subscribe":            e.subscribe,
-		"eth_unsubscribe":          jsonrpc.Unsubscribe,
+		"eth_getTransactionCount": e.transactionCount,
+		"eth_subscribe":           e.subscribe,
+		"eth_unsubscribe":         jsonrpc.Unsubscribe,
 		"eth_accounts": func(context.Context, jsonrpc.Params) (any, error) {
 			return []common.Address{}, nil
 		},
@@ -154,6 +153,11 @@ func (e *endpoint) server() *jsonrpc.Server {
 	}
 	for _, name := range relayedMethods {
 		methods[name] = func(ctx context.Context, p jsonrpc.Params) (any, error) { return e.relay(ctx, name, p) }
+	}
+	for _, name := range []string{"eth_getTransactionByHash", "eth_getRawTransactionByHash"} {
+		methods[name] = func(ctx context.Context, p jsonrpc.Params) (any, error) {
+			return e.transactionByHash(ctx, name, p)
+		}
 	}
 	for name, method := range methods {
 		methods[name] = e.outlasting(name, method)

@@ -15,10 +15,10 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// transactionByHash implements eth_getTransactionByHash. A promised transaction is private until its block is shown,
+// transactionByHash implements a method that finds a transaction. A promised one is private until its block is shown,
 // but null would tell its sender that it was lost. So the call waits for that block. If the transaction has missed the
 // block, the call fails, which ends the wait of viem and ethers for a receipt that will not come.
-func (e *endpoint) transactionByHash(ctx context.Context, p jsonrpc.Params) (any, error) {
+func (e *endpoint) transactionByHash(ctx context.Context, method string, p jsonrpc.Params) (any, error) {
 	var hash common.Hash
 	if err := p.Bind(&hash); err != nil {
 		return nil, err
@@ -29,7 +29,7 @@ func (e *endpoint) transactionByHash(ctx context.Context, p jsonrpc.Params) (any
 	reading, stopReading := whileConnected(ctx, deadline.Add(callTimeout))
 	defer stopReading()
 	var tx *json.RawMessage
-	read := func() error { return e.read(reading, callTimeout, &tx, "eth_getTransactionByHash", hash) }
+	read := func() error { return e.read(reading, callTimeout, &tx, method, hash) }
 	// The chain has shown the block missed, and the transaction is not in it.
 	for missed := promise.BlockNumber(0); ; {
 		if err := read(); err != nil || tx != nil {

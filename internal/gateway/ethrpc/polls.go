@@ -32,7 +32,8 @@ var pacedPolls = map[string]time.Duration{
 func isPoll(method string, p jsonrpc.Params) bool {
 	hasTag := func(i int, tag string) bool { return i < len(p) && string(p[i]) == `"`+tag+`"` }
 	switch method {
-	case "eth_blockNumber", "eth_getTransactionByHash", "eth_getTransactionReceipt", "eth_subscribe":
+	case "eth_blockNumber", "eth_getRawTransactionByHash", "eth_getTransactionByHash", "eth_getTransactionReceipt",
+		"eth_subscribe":
 		return true
 	case "eth_getTransactionCount":
 		return hasTag(1, "latest")

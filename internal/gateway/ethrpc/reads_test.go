@@ -375,7 +375,8 @@ func TestALookUpWaitsForAClientThatClosedItsSendingSide(t *testing.T) {
 	defer hangUp()
 	r.beforeHeader.Store(new(func() { hangUp() }))
 	hash := []byte(`"` + common.Hash{1}.Hex() + `"`)
-	if _, err := newEndpoint(r.network, 0, r).transactionByHash(ctx, jsonrpc.Params{hash}); err != nil {
+	e := newEndpoint(r.network, 0, r)
+	if _, err := e.transactionByHash(ctx, "eth_getTransactionByHash", jsonrpc.Params{hash}); err != nil {
 		t.Error(err)
 	}
 }
@@ -388,7 +389,8 @@ func TestReadsOutlastTheSendingSideOfTheirClient(t *testing.T) {
 	if _, err := e.server().Methods["eth_blockNumber"](ctx, nil); err != nil {
 		t.Error("the block number:", err)
 	}
-	if _, err := e.transactionByHash(ctx, jsonrpc.Params{[]byte(`"` + bundleLeg.Hex() + `"`)}); err != nil {
+	hash := []byte(`"` + bundleLeg.Hex() + `"`)
+	if _, err := e.transactionByHash(ctx, "eth_getTransactionByHash", jsonrpc.Params{hash}); err != nil {
 		t.Error("a bundle's leg:", err)
 	}
 }
