@@ -227,7 +227,7 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 	case *protocol.Testimony:
 		s.keepTestimony(m)
 	case *protocol.WantBookTime:
-		s.host.Send(from, &protocol.BookTime{Term: s.decided.Term, OpenBlocks: s.endOf(s.book).openBlocks})
+		s.host.Send(from, &protocol.BookTime{OpenBlocks: s.endOf(s.book).openBlocks})
 	case *protocol.BookTime:
 		s.witnesses.ofVoters[from] = *m
 	case *protocol.PullLegs:

@@ -224,15 +224,15 @@ func (s *Sequencer) logLacksPromises() bool {
 }
 
 // logReachesVoters reports whether every other sequencer has given its book's time, and the log goes on for as long. It
-// logs a warning if not. A book from before an override does not count, since its history may have been given up.
+// logs a warning if not. A book from before an override counts too, because that override may be of a lost history. A
+// book that the override gave up ended before it.
 func (s *Sequencer) logReachesVoters() bool {
 	for _, peer := range s.peers {
 		book, answered := s.witnesses.ofVoters[peer]
 		if !answered {
 			return false
 		}
-		isOverridden := book.Term>>eraShift < s.Replica.Last().Term>>eraShift
-		if !isOverridden && book.OpenBlocks > s.endOf(s.book).openBlocks && book.OpenBlocks > s.logEnd().openBlocks {
+		if book.OpenBlocks > s.endOf(s.book).openBlocks && book.OpenBlocks > s.logEnd().openBlocks {
 			s.warn("not serving: another sequencer has gone on since this disk's history ended; "+
 				"keep a copy of each, and see Disaster in docs/operating.md", "sequencer", peer)
 			return false

@@ -968,6 +968,28 @@ func TestADiskOfALostHistoryIsNotElectedWhenAllSequencersRestart(t *testing.T) {
 	s.expect("request carol chains=(quay)", "promise 2,")
 }
 
+// The override has given the lost history terms and sequence numbers beyond all that the witnesses know.
+func TestADiskOfALostHistoryWithAnOverrideIsNotElected(t *testing.T) {
+	s := newStory(t)
+	s.scenario = disaster // A replica may stop itself, and then gets an empty disk.
+	backup := s.backUp()
+	witnesses := slices.Concat(s.nodesOf(config.Settlement), s.nodesOf(config.ChainRole))
+	s.disconnect(s.nodesOf(config.Sequencer), witnesses, 2500)
+	s.restartFrom(backup...)
+	s.overrideFirst(2)
+	s.runFor(2000)
+	restoreLost := s.backUp()[0]
+	s.restartFrom(backup...)
+	s.judge.forgetLog()
+	s.runFor(5000)
+	s.expect("request bob chains=(quay)", "promise 1,")
+	s.restartFrom(restoreLost, func() {}, func() {})
+	s.runFor(3000)
+	if leader := s.leader(config.Sequencer); leader != nil {
+		t.Fatalf("%s leads", leader.Name)
+	}
+}
+
 // overrideFromDeposedLeader loses a promise, and goes on from a deposed leader whose log ends with another attempt
 // at the same number. It returns an error if the record then holds a promise that conflicts with the lost one.
 func overrideFromDeposedLeader(t *testing.T, afterThePromise, override func(story)) error {
