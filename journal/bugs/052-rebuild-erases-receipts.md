@@ -11,7 +11,7 @@
   sequencers. A log record whose length is damaged is found again by its checksum. A damaged checkpoint is recomputed
   from the log, or else rebuilt in the same way. If damage has wiped out headers, as a lost sector does, the chain looks
   for the next two records in a row, within 1 MiB and 256 records. Clients choose most of those bytes, so it tries only
-  eight places, which gives a forgery one chance in a million. What is left cannot be fixed by a rebuild. Once the
+  few places (bug 367). What is left cannot be fixed by a rebuild. Once the
   sequencers have pruned a transaction, the chain's disk has its only copy, and all others have just its Keccak hash.
   With that disk gone, to answer with the transaction is to invert the hash. It takes a second copy of each chain, which
   is a new role. Rarer cases also lose some. Damage beyond the bounds of that search hides the rest of one 32 MiB file.

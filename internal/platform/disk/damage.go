@@ -99,8 +99,7 @@ func (s *segment) fromBadLength(in *scanBuffer, start int64) (*segment, error) {
 	}
 	want, sum := binary.LittleEndian.Uint32(stored[4:]), s.checksum(s.next())
 	for end := int64(headerBytes); end < int64(len(stored)); end++ {
-		// This is crc32.Update for one byte, without the cost of a call.
-		sum = ^(castagnoli[byte(^sum)^stored[end]] ^ ^sum>>8)
+		sum = updateByte(sum, stored[end])
 		flag := sum ^ want
 		if flag&^referencesFlag != 0 {
 			continue
@@ -124,18 +123,21 @@ func (s *segment) fromBadLength(in *scanBuffer, start int64) (*segment, error) {
 	return nil, nil
 }
 
-// The search of beyondBadRange runs over bytes that clients chose, where each place and number that it tries is a guess
-// at the salt. So it tries few: a forged record is accepted once in 2^31 / (maxSearchedPlaces * maxLostRecords) searches,
-// which is a million.
+// The search of beyondBadRange runs over bytes that clients chose, and each place that it tries is a guess at the salt.
+// So it tries few. A pair of forged records is accepted once in 2^31 / (maxSearchedPairs * maxLostRecords) searches,
+// which is a million. A forged record in front of a true one is accepted once in 2^31 / maxSearchedPlaces searches
+// that find true ones, which is 65,000.
 const (
-	maxSearchedPlaces = 8
+	maxSearchedPlaces = 1 << 15
+	maxSearchedPairs  = 8
 	maxLostRecords    = 256
 	// maxSearchedBytes bounds both the damaged range, and the first two records after it.
 	maxSearchedBytes = 1 << 20
 )
 
-// beyondBadRange is beyondBadRecord for damage that has wiped out headers, as a lost sector does. It looks for two
-// records in a row, at the first places whose bytes could be their headers.
+// beyondBadRange is beyondBadRecord for damage that has wiped out headers, as a lost sector does. It looks for a pair:
+// two records in a row, whose checksums are those of consecutive numbers. Lengths alone would not do, because call data
+// is full of bytes that read as lengths.
 func (s *segment) beyondBadRange() (*segment, error) {
 	const windowBytes = 3 * maxSearchedBytes
 	window, err := (&scanBuffer{file: s.file, fileSize: s.allocated}).at(s.end(), min(windowBytes, s.allocated-s.end()))
@@ -143,47 +145,51 @@ func (s *segment) beyondBadRange() (*segment, error) {
 		return nil, err
 	}
 	in := &scanBuffer{file: s.file, fileSize: s.end() + int64(len(window)), offset: s.end(), bytes: window}
+	seeds := seedFinder{bytes: window}
 	var buffer []byte
-	places := 0
-	for start := s.end(); start < min(s.end()+maxSearchedBytes, in.fileSize) && places < maxSearchedPlaces; start++ {
-		if !in.mayHoldRecords(start, 2) {
+	places, pairs := 0, 0
+	for start := s.end(); start < min(s.end()+maxSearchedBytes, in.fileSize); start++ {
+		second, mayBeFirst := in.afterRecordAt(start)
+		if _, mayBeSecond := in.afterRecordAt(second); !mayBeFirst || !mayBeSecond {
 			continue
 		}
-		places++
-		for lost := range uint64(maxLostRecords) {
-			rest := &segment{file: s.file, first: s.next() + 1 + lost, salt: s.salt, links: s.links}
-			found, err := rest.scanRecord(in, start, &buffer)
-			if found {
-				err = rest.scan()
-			}
-			if err != nil || len(rest.records) > 1 {
-				return rest, err
+		if places++; places > maxSearchedPlaces || pairs == maxSearchedPairs {
+			break
+		}
+		seed := seeds.ofRecordAt(start - s.end())
+		if seeds.ofRecordAt(second-s.end()) != seed+seedStep {
+			continue
+		}
+		pairs++
+		if lost := (seed - s.checksum(s.next()+1)) / seedStep; lost < maxLostRecords {
+			rest := &segment{file: s.file, first: s.next() + 1 + uint64(lost), salt: s.salt, links: s.links}
+			if found, err := rest.scanRecord(in, start, &buffer); err != nil {
+				return nil, err
+			} else if found {
+				return rest, rest.scan()
 			}
 		}
 	}
 	return nil, nil
 }
 
-// mayHoldRecords reports whether the lengths at start allow for that many records in a row, of at most maxSearchedBytes
-// each. The buffer must hold all that it may read.
-func (w *scanBuffer) mayHoldRecords(start int64, count int) bool {
+// afterRecordAt returns where the next record would start, if the length at start allows for a record of at most
+// maxSearchedBytes. The buffer must hold all that it may read.
+func (w *scanBuffer) afterRecordAt(start int64) (next int64, mayBeRecord bool) {
 	header, _ := w.at(start, headerBytes)
 	if header == nil {
-		return false
+		return start, false
 	}
 	length := int64(binary.LittleEndian.Uint32(header))
 	end := start + headerBytes + length
 	if length == 0 || length > maxSearchedBytes || end > w.fileSize {
-		return false
-	}
-	if count == 1 {
-		return true
+		return start, false
 	}
 	padding, _ := w.at(end, min(pageEnd(end), w.fileSize)-end)
 	if !slices.ContainsFunc(padding, func(b byte) bool { return b != 0 }) {
-		end = pageEnd(end)
+		return pageEnd(end), true
 	}
-	return w.mayHoldRecords(end, count-1)
+	return end, true
 }
 
 // setAside copies to Options.SetAside, durably, the valid records that Open is about to drop. The first of segments is

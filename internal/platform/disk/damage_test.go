@@ -120,6 +120,31 @@ func TestTheRecordsBeyondALostSectorAreSetAside(t *testing.T) {
 	}
 }
 
+// In call data, each small number that zeros follow reads as the length of a record.
+func TestTheRecordsBeyondALostSectorAreFoundAmongNumbersThatLookLikeLengths(t *testing.T) {
+	dir, asideDir := t.TempDir(), t.TempDir()
+	var callData []byte
+	for word := range 4000 {
+		callData = append(append(callData, make([]byte, 31)...), byte(32*(1+word%7)-headerBytes))
+	}
+	log, err := Open(dir, Options{})
+	must(t, err)
+	for range 5 {
+		must(t, log.Append(callData))
+	}
+	_, err = log.last().file.WriteAt(make([]byte, pageBytes), log.last().records[1].start-100)
+	must(t, errors.Join(err, log.Close()))
+
+	log, err = Open(dir, Options{SetAside: asideDir})
+	must(t, err)
+	aside, err := Open(asideDir, Options{})
+	must(t, err)
+	if aside.Next() != 3 {
+		t.Errorf("%d records are set aside, want 3", aside.Next())
+	}
+	must(t, errors.Join(log.Close(), aside.Close()))
+}
+
 // startEachOnAPage appends records with an fsync after each, and returns the log's only file.
 func startEachOnAPage(t *testing.T, dir string, records ...Part) (path string, starts []int64) {
 	log, err := Open(dir, Options{})
