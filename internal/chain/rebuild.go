@@ -26,11 +26,19 @@ import (
 // again at every settlement status.
 const rebuildBackoff = 250 * time.Millisecond
 
+// errOtherHistory stops the chain. Settlement has gone back to a backup, so the disk may have the only copy of what was
+// lost, and must not show any of it as final.
+var errOtherHistory = errors.New("this disk holds final blocks that are not settlement's; " +
+	"keep a copy, and see Disaster in docs/operating.md")
+
 // Rebuild implements Store. The work runs on the goroutine for long jobs.
 func (d *diskStore) Rebuild(target RebuildTarget, done func(*State)) {
 	d.jobs <- func(ctx context.Context) error {
 		started := time.Now()
 		state, err := d.rebuild(ctx, target)
+		if errors.Is(err, errOtherHistory) {
+			return errOtherHistory
+		}
 		if err != nil {
 			d.node.Logger.Warn("cannot rebuild yet", "block", target.Number, "error", err)
 			time.Sleep(rebuildBackoff)
@@ -143,26 +151,43 @@ func (d *diskStore) appendBlocksAfter(
 	})
 }
 
-// lastAgreedBlock returns the newest block of the history that is known to be final, and so are all before it.
+// lastAgreedBlock returns the newest block of the history that is known to be final, and so are all before it. It
+// fails with errOtherHistory if settlement has another block in the place of one that a whole disk holds as final.
 func (d *diskStore) lastAgreedBlock(ctx context.Context, target RebuildTarget) (promise.BlockNumber, error) {
 	newest, err := d.history.newest()
 	if newest = min(newest, target.Number); err != nil || newest == 0 {
 		return 0, err
 	}
-	agreed := min(target.Known, newest)
-	noteIfHeld := func(number promise.BlockNumber, hash common.Hash) {
-		if own, err := d.history.block(number); err == nil && own.hash == hash {
+	agreed, err := d.lastAgreedAfter(ctx, target, min(target.Known, newest), newest)
+	if errors.Is(err, errOtherHistory) && target.own.needsRebuild {
+		// The log may have lost its end, and with it the record that withdrew those blocks.
+		return d.lastAgreedAfter(ctx, target, 0, newest)
+	}
+	return agreed, err
+}
+
+// lastAgreedAfter is lastAgreedBlock for a history that ends at newest, and is believed to be final up to known.
+func (d *diskStore) lastAgreedAfter(
+	ctx context.Context, target RebuildTarget, known, newest promise.BlockNumber,
+) (promise.BlockNumber, error) {
+	agreed := known
+	check := func(number promise.BlockNumber, hash common.Hash) error {
+		own, err := d.history.block(number)
+		if err == nil && own.hash == hash {
 			agreed = max(agreed, number)
+		} else if err == nil && number <= known {
+			return errOtherHistory
 		}
+		return nil
 	}
 	compare := func(b *protocol.RollupBlock) error {
-		noteIfHeld(b.Header.Number, b.Header.Hash(d.history.genesis))
-		noteIfHeld(b.Header.Number-1, b.Header.ParentHash)
-		return nil
+		parentErr := check(b.Header.Number-1, b.Header.ParentHash)
+		return cmp.Or(parentErr, check(b.Header.Number, b.Header.Hash(d.history.genesis)))
 	}
 	// The newest block nearly always agrees, and then no other has to be fetched.
 	last := min(newest+1, target.Number)
-	if err = d.fetchBlocks(ctx, target, newest, last, compare); err == nil && agreed < newest {
+	err := d.fetchBlocks(ctx, target, newest, last, compare)
+	if err == nil && agreed < newest {
 		err = d.fetchBlocks(ctx, target, agreed+1, last, compare)
 	}
 	return agreed, err

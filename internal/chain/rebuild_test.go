@@ -126,7 +126,7 @@ func (r *diskRig) rebuild() error {
 	defer d.log.Close()
 	_, err = d.rebuild(context.Background(), RebuildTarget{
 		Number: finalBlocks, Hash: r.state.head().hash, Known: state.final, Sequence: state.sequence,
-		Members: []string{"l1", "l2"}, Sequencers: []string{"b", "c"},
+		Members: []string{"l1", "l2"}, Sequencers: []string{"b", "c"}, own: state,
 	})
 	return err
 }
@@ -200,6 +200,50 @@ func TestARebuildKeepsAndFetchesEveryTransactionThatStillExists(t *testing.T) {
 			r.wantTransactions(c.want...)
 		})
 	}
+}
+
+// storeLostHistory writes a disk that holds other blocks as final, and returns the log's files.
+func (r *diskRig) storeLostHistory(blocks promise.BlockNumber) []string {
+	lost := newReadyRig(r.t)
+	for nonce := range uint64(blocks) {
+		lost.legs(promise.BlockNumber(nonce+1), 0, bob.pay(nonce))
+		lost.seal()
+	}
+	files := r.store(lost.records...)
+	d, state, _ := r.open(0)
+	state.finalize(blocks)
+	err := d.writeCheckpoint(context.Background(), state.Checkpoint(d.log.Next()), math.Inf(1))
+	want(r.t, "error", errors.Join(err, d.log.Close()), nil)
+	return files
+}
+
+func TestARebuildWithdrawsTheBlocksOfACutLogThatOnlyTheCheckpointCallsFinal(t *testing.T) {
+	r := newDiskRig(t)
+	r.logged = [][]byte{alice.pay(0)}
+	want(t, "error", os.WriteFile(r.storeLostHistory(2)[2], []byte("damage"), 0o644), nil)
+	want(t, "error", r.rebuild(), nil)
+	r.wantTransactions(1)
+}
+
+func TestARebuildRefusesADiskWhoseFinalBlocksAreOfALostHistory(t *testing.T) {
+	for _, oldest := range []promise.BlockNumber{1, 2} {
+		r := newDiskRig(t)
+		r.storeLostHistory(1)
+		r.oldest = oldest
+		want(t, "refused", errors.Is(r.rebuild(), errOtherHistory), true)
+	}
+}
+
+func TestARebuildRefusesALostHistoryWhoseBlocksSettlementHasPruned(t *testing.T) {
+	r := newDiskRig(t)
+	r.storeLostHistory(1)
+	r.oldest = finalBlocks
+	knownbug.Expect(t, 364, func() error {
+		if r.rebuild() == nil {
+			return errors.New("the chain goes on with a block that is not final")
+		}
+		return nil
+	})
 }
 
 func TestAChainsTransactionsOutliveItsDiskAndTheSequencersLogs(t *testing.T) {
