@@ -51,7 +51,7 @@ func (w *blockWriter) compareWithLeader() error {
 		return nil
 	}
 	w.leadersHead.Store(nil)
-	if own, isRetained := w.HashOf(head.Height); isRetained && own != head.Hash {
+	if w.Contradicts(head.Height, head.Hash) {
 		return errOtherRecord
 	}
 	return nil

@@ -3,8 +3,6 @@ package settlement
 import (
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
@@ -41,9 +39,7 @@ func newVoterCheck(actor node.Actor, log *raftlog.Replica, writer *blockWriter) 
 func (c *voterCheck) Receive(now time.Time, from string, message any) {
 	switch m := message.(type) {
 	case *protocol.WantVoterHead:
-		height := min(m.Height, c.writer.Head().Height)
-		hash, _ := c.writer.HashOf(height)
-		c.writer.node.Transport.Send(from, &protocol.VoterHead{Height: height, Hash: hash})
+		c.writer.node.Transport.Send(from, new(c.writer.Describe(m.Height)))
 	case *protocol.VoterHead:
 		c.compare(now, from, m)
 	default:
@@ -51,10 +47,9 @@ func (c *voterCheck) Receive(now time.Time, from string, message any) {
 	}
 }
 
-// compare notes that a voter agrees, unless its block is known to differ. An empty or damaged disk contradicts nothing.
+// compare notes that a voter agrees, unless its record is of another history.
 func (c *voterCheck) compare(now time.Time, voter string, head *protocol.VoterHead) {
-	own, isRetained := c.writer.HashOf(head.Height)
-	if !isRetained || head.Hash == (common.Hash{}) || head.Hash == own {
+	if c.writer.MayContinue(*head) {
 		c.agreed[voter] = true
 	} else if now.Sub(c.warnedAt) > voterWarningInterval {
 		c.warnedAt = now

@@ -569,8 +569,12 @@ type LogEnd struct{ ID, Index uint64 }
 // Height.
 type WantVoterHead struct{ Height uint64 }
 
-// VoterHead answers WantVoterHead with the last block that both records have. Its Hash is zero if it cannot be read.
-type VoterHead RecordHead
+// VoterHead answers WantVoterHead with the last block that both records have.
+type VoterHead struct {
+	Height      uint64
+	Fingerprint uint64 // the start of that block's hash, or 0 if the voter does not know it
+	EndMs       uint64 // the time of the voter's last block, or 0 if it has none that can be read
+}
 
 // RecordHead gives the newest block of the leader's record, so that the other members can compare theirs.
 type RecordHead struct {

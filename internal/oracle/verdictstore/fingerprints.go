@@ -10,12 +10,14 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 )
 
 // A Store remembers the fingerprints of its blocks long after it has pruned them. With those, a node that was away
-// learns that its own blocks are of the same history, and need not set them aside.
+// learns that its own blocks are of the same history, and need not set them aside. Members compare their
+// records by them too.
 //
 // The file is a ring, in which a block's number gives its place. It has no checksums, because an entry that is damaged,
 // missing or of another block merely fails to match. For the same reason, a Store carries on if it cannot write one.
@@ -56,6 +58,38 @@ func (store *Store) recall(block uint64) uint64 {
 		return err
 	})
 	return binary.BigEndian.Uint64(entry[:])
+}
+
+// Describe returns the Store's side of a comparison with a record that ends at height.
+func (store *Store) Describe(height uint64) (d protocol.VoterHead) {
+	end := store.Head().Height
+	d.Height = min(height, end)
+	if hash, isRetained := store.HashOf(d.Height); isRetained {
+		d.Fingerprint = fingerprintOf(hash)
+	} else if d.Height > 0 && end-d.Height < fingerprintCount {
+		d.Fingerprint = store.recall(d.Height)
+	}
+	if last, err := store.blocks.Block(end); err == nil {
+		d.EndMs = last.TimeMs
+	}
+	return d
+}
+
+// MayContinue reports whether the Store's history may go on in the place of another that was described to it. That is
+// so if either is empty, or both have the same block. If one no longer knows that block, the two ended far apart, and
+// the one that ended earlier is outdated or lost.
+func (store *Store) MayContinue(other protocol.VoterHead) bool {
+	own := store.Describe(other.Height)
+	if own.Fingerprint != 0 && other.Fingerprint != 0 {
+		return own.Fingerprint == other.Fingerprint
+	}
+	return other.Height == 0 || own.EndMs >= other.EndMs
+}
+
+// Contradicts reports whether the Store has, or had before pruning it, another block at that height.
+func (store *Store) Contradicts(height uint64, hash common.Hash) bool {
+	own := store.Describe(height)
+	return own.Height == height && own.Fingerprint != 0 && own.Fingerprint != fingerprintOf(hash)
 }
 
 // forgetFingerprints durably forgets all fingerprints, for a Store that may be changing to another history.

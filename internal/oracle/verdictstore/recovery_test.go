@@ -224,6 +224,28 @@ func TestARecordThatHalfOfTheMembersConfirmIsNotSetAside(t *testing.T) {
 	wantSetAside(t, f, own.Digest)
 }
 
+func TestARecordIsComparedWithAnotherThatEndsAtAPrunedBlock(t *testing.T) {
+	g := longGame(t)
+	pruned, old, other := filledStore(t, g, 1, g.Height), filledStore(t, g, 1, 2), lostStore(t, g)
+	empty := filledStore(t, g, 1, 0)
+	mayContinue := func(candidate, voter *Store) bool {
+		return candidate.MayContinue(voter.Describe(candidate.Head().Height))
+	}
+	if mayContinue(pruned, other) || mayContinue(other, pruned) || !pruned.Contradicts(2, other.Head().Hash) {
+		t.Error("two histories pass for one")
+	}
+	if !mayContinue(pruned, old) || !mayContinue(old, pruned) || pruned.Contradicts(2, old.Head().Hash) {
+		t.Error("one history passes for two")
+	}
+	if !mayContinue(pruned, empty) || !mayContinue(empty, pruned) {
+		t.Error("an empty record contradicts another")
+	}
+	must(t, pruned.forgetFingerprints())
+	if mayContinue(other, pruned) || !mayContinue(pruned, old) {
+		t.Error("without fingerprints, the record that ends later is not the only one that may go on")
+	}
+}
+
 func TestANodeCarriesOnWithoutItsFingerprints(t *testing.T) {
 	g, dir := longGame(t), t.TempDir()
 	must(t, os.Mkdir(filepath.Join(dir, fingerprintsFile), 0o755)) // Not even root can write to that.
