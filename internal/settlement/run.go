@@ -46,6 +46,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	if err != nil {
 		return err
 	}
+	files.LendTo(store)
 	peers := slices.DeleteFunc(n.Net.Names(config.Settlement), func(name string) bool { return name == n.Name })
 	writer := newBlockWriter(n, store, files, peers)
 	machine := NewMachine(n.Net.Genesis, writer)

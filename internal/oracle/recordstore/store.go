@@ -222,6 +222,11 @@ func (s *Store) keepRecent(b *record.Block, encodedVerdicts []byte) {
 // Sync makes every block durable.
 func (s *Store) Sync() error { return s.log.Sync() }
 
+// RefersTo is disk.Log.RefersTo for the Store's log.
+func (s *Store) RefersTo(source *disk.Log, number uint64) (bool, error) {
+	return s.log.RefersTo(source, number)
+}
+
 // Damage is disk.Log.Damage for the Store's log.
 func (s *Store) Damage() error { return s.log.Damage() }
 

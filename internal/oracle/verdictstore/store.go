@@ -162,6 +162,11 @@ func (store *Store) Close() error {
 // Sync makes every block up to the current Head durable.
 func (store *Store) Sync() error { return store.blocks.Sync() }
 
+// RefersTo is disk.Log.RefersTo for the Store's blocks.
+func (store *Store) RefersTo(source *disk.Log, number uint64) (bool, error) {
+	return store.blocks.RefersTo(source, number)
+}
+
 // Head returns the newest Head.
 func (store *Store) Head() *Head { return store.head.Load() }
 

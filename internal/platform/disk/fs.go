@@ -39,6 +39,8 @@ type File interface {
 	Name() string
 	// Size returns the length of the file.
 	Size() (int64, error)
+	// Identity returns a comparable value that is the same for all names of one file, and for no other open file.
+	Identity() (any, error)
 	// Truncate sets the length of the file.
 	Truncate(size int64) error
 	// Sync makes the content and the size of the file durable.

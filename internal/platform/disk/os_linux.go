@@ -112,6 +112,12 @@ func (f osFile) LockToRead() bool {
 	return err == nil && os.SameFile(held, named)
 }
 
+func (f osFile) Identity() (any, error) {
+	var stat unix.Stat_t
+	err := unix.Fstat(f.fd(), &stat)
+	return [2]uint64{stat.Dev, stat.Ino}, err
+}
+
 func (f osFile) LockToWrite(maxLinks int) bool {
 	var stat unix.Stat_t
 	err := unix.Fstat(f.fd(), &stat)

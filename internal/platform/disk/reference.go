@@ -66,7 +66,7 @@ type link struct {
 // record is missing, is damaged, has references itself, does not begin with prefix, or lacks the bytes. The prefix lets
 // the caller check that the record is the one it means: a Raft log passes the entry's term, because an entry of another
 // term may have the same number. The caller must never truncate the log at or before a record that another log refers
-// to.
+// to; see RefersTo.
 func (l *Log) Locate(number uint64, prefix, wanted []byte) Location {
 	l.locating.Lock()
 	defer l.locating.Unlock()
@@ -85,6 +85,42 @@ func (l *Log) Locate(number uint64, prefix, wanted []byte) Location {
 		return Location{}
 	}
 	return Location{path: s.file.Name(), offset: r.start + headerBytes + int64(at)}
+}
+
+// RefersTo reports whether any record refers to bytes of the source log's records from the given number on.
+func (l *Log) RefersTo(source *Log, number uint64) (bool, error) {
+	starts, err := source.startsFrom(number)
+	if err != nil {
+		return false, err
+	}
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	for _, s := range l.segments {
+		for _, k := range s.links {
+			file, err := k.file.Identity()
+			if start, isSource := starts[file]; err != nil || (isSource && k.to > start) {
+				return err == nil, err
+			}
+		}
+	}
+	return false, nil
+}
+
+// startsFrom returns, by the identity of each file that has some, where the records from the given number on start.
+func (l *Log) startsFrom(number uint64) (map[any]int64, error) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	starts := map[any]int64{}
+	for _, s := range l.segments {
+		if first := max(number, s.first); first < s.next() {
+			file, err := s.file.Identity()
+			if err != nil {
+				return nil, err
+			}
+			starts[file] = s.records[first-s.first].start
+		}
+	}
+	return starts, nil
 }
 
 // AppendWithReferences is like Append, but stores a reference in place of each part that has a Location. It falls back

@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -55,13 +56,14 @@ type Options struct {
 // Files are a replica's log, hard state and checkpoints on a disk. Write runs on one goroutine, and Save, Receive and
 // Discard run on another. The methods that only read may run on any goroutine.
 type Files struct {
-	fs      disk.FS
-	dir     string
-	options Options
-	log     *disk.Log
-	own     atomic.Pointer[stateDir] // own holds the replica's own checkpoints.
-	fetched atomic.Pointer[stateDir] // fetched is a peer's checkpoint that is not yet adopted, or nil.
-	senders atomic.Int32             // senders counts the running calls of Send.
+	fs       disk.FS
+	dir      string
+	options  Options
+	log      *disk.Log
+	own      atomic.Pointer[stateDir] // own holds the replica's own checkpoints.
+	fetched  atomic.Pointer[stateDir] // fetched is a peer's checkpoint that is not yet adopted, or nil.
+	senders  atomic.Int32             // senders counts the running calls of Send.
+	borrower Borrower                 // borrower is nil unless LendTo was called.
 
 	mu       sync.Mutex // mu guards expected.
 	expected []uint64   // expected holds the first entry of each queued Write that has entries, oldest first.
@@ -248,6 +250,25 @@ func (f *Files) Locate(at EntryID, bytes []byte) disk.Location {
 	return f.log.Locate(at.Index, binary.BigEndian.AppendUint64(nil, at.Term), bytes)
 }
 
+// A Borrower keeps a disk.Log that refers to bytes which Locate has found.
+type Borrower interface {
+	RefersTo(source *disk.Log, number uint64) (bool, error)
+}
+
+// LendTo makes Write fail instead of dropping an entry that the borrower refers to. Such an entry was committed, which
+// a restarted replica does not know, and only the leader of another history replaces it. LendTo must come before Write.
+func (f *Files) LendTo(borrower Borrower) { f.borrower = borrower }
+
+// truncateFrom drops the entries from index on.
+func (f *Files) truncateFrom(index uint64) error {
+	if f.borrower != nil {
+		if isLent, err := f.borrower.RefersTo(f.log, index); isLent || err != nil {
+			return cmp.Or(err, errOtherHistory)
+		}
+	}
+	return f.log.TruncateFrom(index)
+}
+
 // Expect notes that w has been queued for Write; see Locate. It may run on any goroutine.
 func (f *Files) Expect(w Write) {
 	if len(w.Entries) > 0 {
@@ -289,7 +310,7 @@ func (f *Files) write(w Write) (err error) {
 		err = f.reset(w.Reset)
 	}
 	if err == nil && len(w.Entries) > 0 && w.Entries[0].GetIndex() < f.log.Next() {
-		err = f.log.TruncateFrom(w.Entries[0].GetIndex())
+		err = f.truncateFrom(w.Entries[0].GetIndex())
 	}
 	for _, entry := range w.Entries {
 		if err == nil {
@@ -304,7 +325,7 @@ func (f *Files) write(w Write) (err error) {
 // from next on.
 func (f *Files) reset(next uint64) error {
 	if f.log.First() < next && next < f.log.Next() {
-		if err := f.log.TruncateFrom(next); err != nil {
+		if err := f.truncateFrom(next); err != nil {
 			return err
 		}
 	}

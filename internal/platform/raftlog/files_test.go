@@ -557,6 +557,40 @@ func TestAnEntryThatAQueuedTruncationWillRemoveIsNotLocated(t *testing.T) {
 	}
 }
 
+func TestAnEntryThatAnotherLogRefersToIsNeverReplaced(t *testing.T) {
+	h := history{1, 1, 1}
+	for name, c := range map[string]struct {
+		write Write
+		want  error
+	}{
+		"a later entry":    {Write{Entries: h.replace(3, 3, 2).entriesFrom(3)}, nil},
+		"that entry":       {Write{Entries: h.replace(2, 2, 2).entriesFrom(2)}, errOtherHistory},
+		"an earlier entry": {Write{Entries: h.replace(1, 1, 2).entriesFrom(1)}, errOtherHistory},
+		"a reset":          {Write{Reset: 2}, errOtherHistory},
+	} {
+		files, _, err := OpenFiles(disk.OS, t.TempDir(), smallFiles)
+		borrower, borrowerErr := disk.Open(t.TempDir(), disk.Options{})
+		if err := errors.Join(err, borrowerErr); err != nil {
+			t.Fatal(err)
+		}
+		files.LendTo(borrower)
+		err = files.Write([]Write{{Reset: 1, Entries: h.entriesFrom(1)}})
+		lent := dataAt(h.entryID(2))
+		parts := []disk.Part{{Bytes: lent, Location: files.Locate(h.entryID(2), lent)}}
+		if err := errors.Join(err, borrower.AppendWithReferences(parts)); err != nil {
+			t.Fatal(err)
+		}
+		if err := files.Write([]Write{c.write}); !errors.Is(err, c.want) {
+			t.Errorf("%s: the write ends with %v, want %v", name, err, c.want)
+		}
+		if _, err := borrower.Read(0); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+		borrower.Close()
+		recovered{Files: files}.close()
+	}
+}
+
 func TestWriteSaveSendAndReceiveRunConcurrently(t *testing.T) {
 	t.Parallel()
 	const last, step = 300, 3

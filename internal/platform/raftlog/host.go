@@ -171,8 +171,11 @@ func (h *nodeHost) writeLoop() {
 
 // failDisk stops the node after a write has failed.
 func (h *nodeHost) failDisk(err error) {
-	h.Fail(fmt.Errorf("the log cannot be written, so this replica stops; free or replace the disk and start it again: %w",
-		err))
+	if !errors.Is(err, errOtherHistory) {
+		err = fmt.Errorf("the log cannot be written, so this replica stops; free or replace the disk and start it again: %w",
+			err)
+	}
+	h.Fail(err)
 }
 
 // ReadEntries implements Host.

@@ -2,7 +2,7 @@ package raftlog
 
 import (
 	"encoding/binary"
-	"fmt"
+	"errors"
 	"slices"
 	"time"
 
@@ -11,6 +11,9 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 )
+
+// errOtherHistory stops a replica whose leader would replace entries that the replica knows to be committed.
+var errOtherHistory = errors.New("this disk holds a history that the other replicas gave up; keep a copy and, if the others serve, empty the data directory and start again; if not, see Disaster in docs/operating.md")
 
 // trust is the state with which a replica decides whose votes and acknowledgements count, its own included.
 //
@@ -249,7 +252,7 @@ func (r *Replica) filterMessage(m *pb.Message, suspect bool) []*pb.Message {
 			return nil
 		}
 	case extendsLog && m.GetTerm() >= term && r.contradictsApplied(m):
-		r.host.Fail(fmt.Errorf("this disk holds a history that the other replicas gave up; keep a copy and, if the others serve, empty the data directory and start again; if not, see Disaster in docs/operating.md"))
+		r.host.Fail(errOtherHistory)
 		return nil
 	}
 	return []*pb.Message{m}
