@@ -74,7 +74,7 @@ var reasons = [Count]struct {
 	PenaltyTooLow:       {"penalty_too_low", -32003, "the penalty would be below minPenalty; ask for less, or pay a higher fee if minPenalty is within maxPenalty"},
 	RateLimited:         {"rate_limited", -32005, "slow down and try again"},
 	Overloaded:          {"overloaded", -32005, "try again shortly, or at another gateway"},
-	Unavailable:         {"unavailable", -32002, "this attempt was not admitted; try again shortly"},
+	Unavailable:         {"unavailable", -32002, "this call had no effect, but a transaction that was sent earlier may still land; repeat the same call shortly"},
 	OutcomeUnknown:      {"outcome_unknown", -32002, "send the same request again, to any gateway"},
 	Pruned:              {"pruned", -32001, "this node no longer holds that history; replay it from an archive"},
 	Underpriced:         {"underpriced", -32003, "block space is in demand; sign again at minGasPrice or more, or try again in a slot"},

@@ -44,7 +44,7 @@ func isPoll(method string, p jsonrpc.Params) bool {
 }
 
 // outlasting returns a method that repeats a poll until the nodes that it needs answer. A poll never ends in
-// "unavailable", whose advice, that nothing was admitted, would make a wallet pay again.
+// "unavailable", which from a send means that nothing was admitted, and so could make a wallet pay again.
 func (e *endpoint) outlasting(name string, method jsonrpc.Method) jsonrpc.Method {
 	return func(ctx context.Context, p jsonrpc.Params) (any, error) {
 		if !isPoll(name, p) {

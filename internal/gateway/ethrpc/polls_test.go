@@ -80,6 +80,15 @@ func TestAPollThatGivesUpDeniesNoPayment(t *testing.T) {
 	}
 }
 
+func TestAFailedReadDoesNotAdviseANewPayment(t *testing.T) {
+	w := newFakeNetwork(t)
+	w.chain.Close()
+	err := jsonrpc.Call(t.Context(), w.url, nil, "eth_getBalance", common.Address{}, "latest")
+	if !errors.Is(err, refusal.Unavailable) || strings.Contains(err.Error(), "not admitted") {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestAPollForAReceiptWaitsForTheRateLimit(t *testing.T) {
 	t.Parallel()
 	url := newReadRig(t).serveWithRate(t)
