@@ -84,7 +84,7 @@ var networkJSON = object{
 	"slotMs":        "0x7d0", "settlementBlockMs": "0x3e8",
 	"graceBlocks": "0x1e", "claimWindow": "0x12c",
 	"chains": []object{
-		{"chainId": "0x1", "baseFee": hexutil.Uint64(1e8)},
+		{"name": "ferrow", "chainId": "0x1", "baseFee": hexutil.Uint64(1e8)},
 		{"chainId": "0x2", "baseFee": hexutil.Uint64(1e8)},
 	},
 	"settlement": object{"number": "0x320", "timeMs": hexutil.Uint64(network.Settlement.Time.UnixMilli())},

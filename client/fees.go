@@ -64,8 +64,9 @@ func (c *Client) price(ctx context.Context, call Call, chain Chain, floor uint64
 	return new(big.Int).SetUint64(min(max(c.suggestedPrice(ctx, chain), floor), call.maxGasPrice()))
 }
 
-// minFeeChoices is the fewest pairs of tip and fee cap that uniqueFees chooses from.
-const minFeeChoices = 1 << 24
+// feeChoices is how many pairs of tip and fee cap uniqueFees chooses from. It must not grow with the base fee, which a
+// gateway states: if that overstates it, a call with a Tip overpays by up to feeChoices wei a gas.
+const feeChoices = 1 << 24
 
 // uniqueFees returns a tip and a fee cap, chosen at random from those that pay exactly price. A nonce is used again
 // after a broken promise or an unknown outcome. Without the random choice, an equal call would then be the very same
@@ -75,8 +76,8 @@ func uniqueFees(price *big.Int, baseFee uint64) (tip, feeCap *big.Int) {
 	if tip.Sign() < 0 {
 		return new(big.Int), price // The transaction will be refused.
 	}
-	spare := new(big.Int).SetUint64(rand.Uint64N(max(baseFee, minFeeChoices)))
-	if baseFee < minFeeChoices {
+	spare := new(big.Int).SetUint64(rand.Uint64N(feeChoices))
+	if baseFee < feeChoices {
 		// There are too few tips to choose from. A higher cap is not paid either, but the balance must cover it.
 		return tip, spare.Add(spare, price)
 	}

@@ -267,3 +267,21 @@ func TestABundleIsRepricedAlthoughOneLegHasATip(t *testing.T) {
 		t.Errorf("none of %d offers was enough", len(m.offered))
 	}
 }
+
+func TestAnOverstatedBaseFeeDoesNotRaiseATip(t *testing.T) {
+	const stated, gwei = 1 << 55, 1_000_000_000
+	if tip, _ := uniqueFees(big.NewInt(stated+gwei), stated); tip.Uint64() >= gwei+1<<24 {
+		t.Errorf("a tip of 1 gwei is signed as %d wei", tip)
+	}
+}
+
+func TestALaterGatewayCannotChangeAChain(t *testing.T) {
+	for _, change := range []func(*Chain){func(c *Chain) { c.BaseFee++ }, func(c *Chain) { c.Name = "quay" }} {
+		other := network
+		other.Chains = slices.Clone(network.Chains)
+		change(&other.Chains[0])
+		if network.isSameNetwork(&other) {
+			t.Errorf("%+v passes for %+v", other.Chains[0], network.Chains[0])
+		}
+	}
+}

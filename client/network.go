@@ -94,8 +94,7 @@ func (n *Network) chainNames() (names []string) {
 
 // isSameNetwork reports whether other has the same domain and the same chains, which never change.
 func (n *Network) isSameNetwork(other *Network) bool {
-	sameID := func(a, b Chain) bool { return a.ChainID == b.ChainID }
-	return n.Domain == other.Domain && slices.EqualFunc(n.Chains, other.Chains, sameID)
+	return n.Domain == other.Domain && slices.Equal(n.Chains, other.Chains)
 }
 
 // Seal returns when a leg's block seals.

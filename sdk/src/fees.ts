@@ -63,8 +63,11 @@ export class Fees {
   }
 }
 
-/** The fewest pairs of tip and fee cap that `uniqueFees` chooses from. */
-const minFeeChoices = 1n << 24n
+/**
+ * How many pairs of tip and fee cap `uniqueFees` chooses from. It must not grow with the base fee, which a gateway
+ * states: if that overstates it, a call with a tip overpays by up to this many wei a gas.
+ */
+const feeChoices = 1n << 24n
 
 /**
  * Returns a tip and a fee cap, chosen at random from those that pay exactly `price`. A nonce is used again after a
@@ -74,11 +77,11 @@ const minFeeChoices = 1n << 24n
 export function uniqueFees(price: bigint, { baseFee }: Rollup) {
   if (price < baseFee) return { maxFeePerGas: price, maxPriorityFeePerGas: 0n } // It will be refused.
   const tip = price - baseFee
-  const random = crypto.getRandomValues(new BigUint64Array(1))[0] as bigint
+  const spare = (crypto.getRandomValues(new BigUint64Array(1))[0] as bigint) % feeChoices
   // The cap keeps a higher tip from being paid.
-  if (baseFee >= minFeeChoices) return { maxFeePerGas: price, maxPriorityFeePerGas: tip + (random % baseFee) }
+  if (baseFee >= feeChoices) return { maxFeePerGas: price, maxPriorityFeePerGas: tip + spare }
   // There are too few tips to choose from. A higher cap is not paid either, but the balance must cover it.
-  return { maxFeePerGas: price + (random % minFeeChoices), maxPriorityFeePerGas: tip }
+  return { maxFeePerGas: price + spare, maxPriorityFeePerGas: tip }
 }
 
 /** Reports whether a call may raise its offer to that price. */

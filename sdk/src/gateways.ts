@@ -1,7 +1,7 @@
 import type { Address, Hash } from 'viem'
 import { callTimeoutMs, type EndpointPool, type Outcome, RpcCall } from './endpoint-pool.js'
 import { asKeelhaulError, InvalidReceiptError, isReason, KeelhaulError, MayExpireError } from './errors.js'
-import { type Network, parseNetwork, parseSlot, type Slot } from './network.js'
+import { isSameNetwork, type Network, parseNetwork, parseSlot, type Slot } from './network.js'
 import { parseQuantity, parseReceipt, type Receipt, requestId as requestIdOf, type Wire } from './receipt.js'
 import { Turns } from './pacing.js'
 import type { SettlementRecord } from './record.js'
@@ -165,7 +165,7 @@ export class Gateways {
     const fetchedMs = Date.now()
     const accept = (described: Wire<Network> & { gateways?: string[] }) => {
       const network = parseNetwork(described)
-      if (this.known && this.known.domain.salt !== network.domain.salt)
+      if (this.known && !isSameNetwork(this.known, network))
         throw new Error('the gateway now describes another network; check its URL, and make a new client')
       this.pool.setListed(described.gateways ?? [])
       return network

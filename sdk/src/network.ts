@@ -1,5 +1,5 @@
 import type { Address } from 'viem'
-import type { Domain, Wire } from './receipt.js'
+import { type Domain, toJson, type Wire } from './receipt.js'
 
 /** One chain. Its block n seals at `genesisTimeMs + offsetMs + n * slotMs`. */
 export type Rollup = { name: string; chainId: bigint; gasLimit: bigint; baseFee: bigint; offsetMs: bigint }
@@ -49,6 +49,11 @@ export function parseNetwork(n: Wire<Network>): Network {
     })),
     settlement: n.settlement && { number: BigInt(n.settlement.number), timeMs: BigInt(n.settlement.timeMs) },
   }
+}
+
+/** Reports whether two networks have the same domain and the same chains, which never change. */
+export function isSameNetwork(a: Network, b: Network): boolean {
+  return toJson([a.domain, a.chains]) === toJson([b.domain, b.chains])
 }
 
 /** A chain's open block, and its prices in wei. */

@@ -7,6 +7,7 @@ import {
   type Network,
   parseReceipt,
   type Reason,
+  type Rollup,
   type Statement,
   serializeReceipt,
   verifyReceipt,
@@ -18,6 +19,7 @@ import { describe, type TestContext, test } from 'node:test'
 import { concat, createClient, type Hex, http, keccak256, toHex, zeroAddress, zeroHash } from 'viem'
 import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
 import { EndpointPool } from '../src/endpoint-pool.js'
+import { uniqueFees } from '../src/fees.js'
 import { sleep } from '../src/pacing.js'
 import { toJson } from '../src/receipt.js'
 import { type Methods, scripted, serve, serveMethods, sign } from './support.js'
@@ -232,6 +234,21 @@ test('the client forgets accounts that have long been idle', async (t) => {
     await assert.rejects(keelhaul.send({ account: { ...account, address: toHex(i, { size: 20 }) }, calls: [] }))
   const again = { ...signer, signTransaction: () => Promise.reject(new Error('the new signer')) }
   await assert.rejects(keelhaul.send({ account: again, calls }), /the new signer/)
+})
+
+test('an overstated base fee does not raise a tip', () => {
+  const [baseFee, gwei] = [1n << 55n, 10n ** 9n]
+  const { maxPriorityFeePerGas } = uniqueFees(baseFee + gwei, { ...(network.chains[0] as Rollup), baseFee })
+  assert.ok(maxPriorityFeePerGas < gwei + (1n << 24n))
+})
+
+test('a later gateway cannot change a chain', async (t) => {
+  t.mock.timers.enable({ apis: ['Date'], now: Date.now() })
+  const lie = { ...network, chains: network.chains.map((chain) => ({ ...chain, baseFee: 1n << 55n })) }
+  const keelhaul = await clientOf(t, { keelhaul_network: scripted(network, lie, network) })
+  await keelhaul.getNetwork()
+  t.mock.timers.tick(10_000)
+  assert.deepEqual((await keelhaul.getNetwork()).chains, network.chains)
 })
 
 test('look-ups on a halted chain leave turns for other calls', async (t) => {
