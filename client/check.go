@@ -33,15 +33,24 @@ var errMayExpire = fmt.Errorf("%w", errUnfairTimes)
 // deadline. If request.Answered is zero, Check does not check how far ahead the blocks are, or how much of the claim
 // window is left. Every error wraps promise.ErrInvalidReceipt.
 func (n *Network) Check(r *promise.Receipt, request Request) error {
-	if err := n.checkTerms(r, request, n.Verify); err != nil {
+	if err := n.checkTerms(r, request, n.verifySigner); err != nil {
 		return err
 	}
 	return n.checkTimes(&r.Promise, request, false)
 }
 
-// Verify verifies offline that the operator made the promise, with a listed key or with a retired one that is
-// registered for the promise's deadline. Every error wraps promise.ErrInvalidReceipt.
+// Verify verifies offline that the operator made the promise. If n has a settlement block, Verify also checks that the
+// deadline fits the promised blocks, or the promise might never be claimed. Every error wraps
+// promise.ErrInvalidReceipt.
 func (n *Network) Verify(r *promise.Receipt) error {
+	if err := n.verifySigner(r); err != nil || n.Settlement.Time.IsZero() {
+		return err
+	}
+	return n.checkTimes(&r.Promise, Request{}, false)
+}
+
+// verifySigner verifies that a listed key signed the receipt, or a retired one that is registered for its deadline.
+func (n *Network) verifySigner(r *promise.Receipt) error {
 	if n.verifyListed(r) == nil {
 		return nil
 	}
@@ -192,12 +201,14 @@ func (n *Network) heightAt(t time.Time) int64 {
 	return int64(n.Settlement.Number) + int64(t.Sub(cmp.Or(n.Settlement.Time, n.GenesisTime))/n.SettlementBlock)
 }
 
-// verifyCurrent checks that a receipt can be claimed, against a network that a Client has just fetched.
-func (n *Network) verifyCurrent(r *promise.Receipt) error {
-	if err := n.Verify(r); err != nil {
+// verifyCurrent checks that a receipt can be claimed, against a network that a Client has just fetched. The time at
+// which the receipt arrived is zero if it is not known.
+func (n *Network) verifyCurrent(r *promise.Receipt, arrived time.Time) error {
+	if err := n.verifySigner(r); err != nil {
 		return err
 	}
-	return n.checkSignerLasts(&r.Promise)
+	anyRequest := Request{Options: Options{MaxBlocksAhead: genesis.MaxBlocksAhead}, Answered: arrived}
+	return n.checkTimes(&r.Promise, anyRequest, true)
 }
 
 // checkRequestID checks that the receipt is for the request with that ID.

@@ -656,3 +656,19 @@ func TestConnectingOverADistantLinkIsNotTakenForSilence(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestALookUpRejectsAPromiseThatCannotBeClaimed(t *testing.T) {
+	t.Parallel()
+	expired := receipt(func(p *promise.Promise) { p.Deadline = 1 })
+	c := newClient([]string{serve(t, jsonrpc.Methods{
+		"keelhaul_network":    scripted(networkJSON),
+		"keelhaul_getReceipt": scripted(expired),
+		"keelhaul_getVerdict": scripted(object{"status": Unknown}),
+	})})
+	_, lookedUp := c.GetReceipt(t.Context(), expired.Promise.RequestID)
+	for i, err := range []error{lookedUp, c.Verify(t.Context(), expired), c.Network().Verify(expired)} {
+		if !errors.Is(err, promise.ErrInvalidReceipt) {
+			t.Errorf("check %d got %v", i, err)
+		}
+	}
+}

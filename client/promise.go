@@ -160,7 +160,8 @@ func (c *Client) GetReceipt(ctx context.Context, requestID common.Hash) (*promis
 		if err := checkRequestID(receipt, requestID); err != nil && !isOfPlainTx {
 			return err
 		}
-		return check(receipt, func(n *Network) error { return n.verifyCurrent(receipt) })
+		arrived := time.Now()
+		return check(receipt, func(n *Network) error { return n.verifyCurrent(receipt, arrived) })
 	}
 	m := method{name: "keelhaul_getReceipt", ifUnanswered: ErrUnavailable}
 	if err := c.gateways.callOne(ctx, m, accept, requestID, "latest"); err != nil {
@@ -169,16 +170,16 @@ func (c *Client) GetReceipt(ctx context.Context, requestID common.Hash) (*promis
 	return receipt, nil
 }
 
-// Verify checks that a receipt binds the operator, by the signers that the gateways list now. If the receipt does not,
-// the error wraps promise.ErrInvalidReceipt.
+// Verify checks that a receipt binds the operator, by the signers that the gateways list now, and that its deadline fits
+// its blocks. If the receipt does not, the error wraps promise.ErrInvalidReceipt.
 func (c *Client) Verify(ctx context.Context, receipt *promise.Receipt) error {
-	return c.checkAtGateways(ctx, receipt, func(n *Network) error { return n.verifyCurrent(receipt) })
+	return c.checkAtGateways(ctx, receipt, func(n *Network) error { return n.verifyCurrent(receipt, time.Time{}) })
 }
 
 // Check is Verify and Network.Check together. A deadline that looks too early passes if the promise is in the record.
 func (c *Client) Check(ctx context.Context, receipt *promise.Receipt, request Request) error {
 	return c.checkAtGateways(ctx, receipt, func(n *Network) error {
-		return cmp.Or(n.verifyCurrent(receipt), n.Check(receipt, request))
+		return cmp.Or(n.verifySigner(receipt), n.checkSignerLasts(&receipt.Promise), n.Check(receipt, request))
 	})
 }
 

@@ -6,7 +6,7 @@ import { parseQuantity, parseReceipt, type Receipt, requestId as requestIdOf, ty
 import { Turns } from './pacing.js'
 import type { SettlementRecord } from './record.js'
 import { explainSpentNonce, UnresolvedRequests } from './unresolved.js'
-import { type CurrentNetwork, checkNewReceipt, checkSignerLasts, type Request, verifyReceipt } from './verify.js'
+import { type CurrentNetwork, checkFoundReceipt, checkNewReceipt, type Request } from './verify.js'
 
 /**
  * How long the client trusts a list of signers. A key that has left the list still binds the operator for 30 s. Of
@@ -105,7 +105,7 @@ export class Gateways {
   async receipt(requestId: Hash): Promise<Receipt | null> {
     await this.network()
     const check = this.checker()
-    const accept = async (found: Wire<Receipt> | null) => {
+    const accept = async (found: Wire<Receipt> | null, answeredMs: number) => {
       if (found === null) return null
       const receipt = parseReceipt(found)
       // A plain transaction whose promise broke may have a newer one, with a salt.
@@ -113,10 +113,7 @@ export class Gateways {
       const plainId = legs.length === 1 ? requestIdOf(legs.map((leg) => leg.txHash)) : undefined
       if (![receipt.promise.requestId, plainId].includes(requestId.toLowerCase() as Hash))
         throw new InvalidReceiptError('request', 'it answers another request', receipt)
-      await check(async (network) => {
-        await verifyReceipt(network, receipt)
-        checkSignerLasts(network, receipt)
-      })
+      await check((network) => checkFoundReceipt(network, receipt, answeredMs))
       return receipt
     }
     return this.pool.call({ name: 'keelhaul_getReceipt' }, accept, requestId, 'latest')

@@ -69,14 +69,20 @@ const halfCurveOrder = 0x7fffffffffffffffffffffffffffffff5d576e7357a4501ddfe92f4
 /** How far this machine's clock may differ from the clocks of the chains. */
 const maxClockSkewMs = 30_000n
 
+type Signers = Pick<Network, 'domain' | 'signers'> | Network
+
 /**
  * Verifies offline that one of the network's signers made the promise, and returns that signer. Only a whole `Network`
- * is enough for the old receipt of a retired key.
+ * is enough for the old receipt of a retired key. If the network has a settlement block, this function also checks that
+ * the deadline fits the promised blocks, or the promise might never be claimed.
  */
-export async function verifyReceipt(
-  network: Pick<Network, 'domain' | 'signers'> | Network,
-  receipt: Receipt,
-): Promise<Address> {
+export async function verifyReceipt(network: Signers, receipt: Receipt): Promise<Address> {
+  const signer = await verifySigner(network, receipt)
+  if ('chains' in network && network.settlement) checkSavedTimes(network, receipt, {})
+  return signer
+}
+
+async function verifySigner(network: Signers, receipt: Receipt): Promise<Address> {
   const { promise, batch, proof, signature } = asSettlementReads(receipt)
   if (promise.legs.length === 0)
     throw new InvalidReceiptError('proof', `a promise has 1 to ${maxLegs} legs`, receipt)
@@ -115,6 +121,16 @@ function sealOf(network: Network, chain: Rollup, blockNumber: bigint): bigint {
   return network.genesisTimeMs + chain.offsetMs + blockNumber * network.slotMs
 }
 
+/** Returns the time at which the last of a receipt's blocks seals. */
+function lastSealOf(network: Network, receipt: Receipt): bigint {
+  const seals = asSettlementReads(receipt).promise.legs.map((leg) => {
+    const chain = network.chains.find(({ chainId }) => chainId === leg.chainId)
+    if (!chain) throw new InvalidReceiptError('request', 'it names a chain of another network', receipt)
+    return sealOf(network, chain, leg.blockNumber)
+  })
+  return seals.reduce(max)
+}
+
 /** Returns a receipt as settlement would read it in a claim. The caller may have built it without `parseReceipt`. */
 function asSettlementReads(receipt: Receipt): Receipt {
   try {
@@ -138,7 +154,7 @@ function signerOf(hash: Hash, signature: Hex): Promise<Address | undefined> {
  * bound is counted in settlement blocks from `listedAt`, so it holds however long settlement is down, and however old
  * the list is. An honest deadline is far below it.
  */
-export function checkSignerLasts(network: CurrentNetwork, receipt: Receipt) {
+function checkSignerLasts(network: CurrentNetwork, receipt: Receipt) {
   const inBlocks = (ms: bigint) => (ms + network.settlementBlockMs - 1n) / network.settlementBlockMs
   // This is how far the record's rules let a key's registration reach beyond its listing.
   const lead = 2n * network.graceBlocks + inBlocks(15n * network.slotMs) + inBlocks(120_000n)
@@ -159,36 +175,45 @@ function hashPair(a: Hash, b: Hash): Hash {
  * how far ahead the blocks are, or how much of the claim window is left.
  */
 export async function checkReceipt(network: Network, receipt: Receipt, request: Request, answeredMs?: number) {
-  const sealMs = await checkTerms(network, receipt, request)
-  // The network may have been saved long ago, and settlement may have been down since.
+  await checkTerms(network, receipt, request)
+  checkSavedTimes(network, receipt, request, answeredMs)
+}
+
+/** Checks a receipt's times against a network that may have been saved long ago. Settlement may have been down since. */
+function checkSavedTimes(network: Network, receipt: Receipt, options: Options, answeredMs?: number) {
   const lastSureHeight = (network.settlement?.number ?? 0n) + network.graceBlocks
-  const lost = max(0n, heightAt(network, sealMs) - lastSureHeight)
-  checkTimes(network, receipt, request, { sealMs, answeredMs, lost })
+  const lost = max(0n, heightAt(network, lastSealOf(network, receipt)) - lastSureHeight)
+  checkTimes(network, receipt, options, { answeredMs, lost })
 }
 
 /** Is `checkReceipt` for a receipt that has just arrived, against a network that the client has just fetched. */
 export async function checkNewReceipt(network: CurrentNetwork, receipt: Receipt, request: Request, answeredMs: number) {
-  const sealMs = await checkTerms({ ...network, retiredSigners: [] }, receipt, request) // It needs a listed key.
+  await checkTerms({ ...network, retiredSigners: [] }, receipt, request) // It needs a listed key.
   checkSignerLasts(network, receipt)
-  checkTimes(network, receipt, request, { sealMs, answeredMs, lost: 0n })
+  checkTimes(network, receipt, request, { answeredMs, lost: 0n })
 }
 
-/** Checks all but the times of a receipt, and returns the time at which the last of its blocks seals. */
-async function checkTerms(network: Network, receipt: Receipt, request: Request): Promise<bigint> {
-  await verifyReceipt(network, receipt)
+/** Is `checkNewReceipt` for a receipt that was looked up, so that its request is not known. */
+export async function checkFoundReceipt(network: CurrentNetwork, receipt: Receipt, answeredMs: number) {
+  await verifySigner(network, receipt)
+  checkSignerLasts(network, receipt)
+  checkTimes(network, receipt, { maxBlocksAhead: blocksAheadCap }, { answeredMs, lost: 0n })
+}
+
+/** Checks all but the times of a receipt. */
+async function checkTerms(network: Network, receipt: Receipt, request: Request) {
+  await verifySigner(network, receipt)
   const { promise } = asSettlementReads(receipt)
   const hashes = request.txs.map((tx) => keccak256(tx))
   if (promise.requestId !== requestId(hashes, request.salt) || promise.legs.length !== hashes.length)
     throw new InvalidReceiptError('request', 'it answers another request', receipt)
   let fees = 0n
-  let sealMs = 0n
   for (const [i, leg] of promise.legs.entries()) {
     const tx = parseTransaction(request.txs[i] as Hex)
     const chain = network.chains.find(({ chainId }) => chainId === leg.chainId)
     if (!chain || leg.txHash !== hashes[i] || leg.chainId !== BigInt(tx.chainId ?? 0))
       throw new InvalidReceiptError('request', "its legs are not the request's transactions", receipt)
     fees += feeOf(tx, chain)
-    sealMs = max(sealMs, sealOf(network, chain, leg.blockNumber))
   }
   const sender = await recoverTransactionAddress({ serializedTransaction: request.txs[0] as TransactionSerialized })
   if (!isAddressEqual(sender, promise.beneficiary))
@@ -200,7 +225,6 @@ async function checkTerms(network: Network, receipt: Receipt, request: Request):
     const advice = 'the request is promised all the same, so do not repeat the payment; ask without minPenalty'
     throw new InvalidReceiptError('penalty', `its penalty of ${due} wei is below minPenalty; ${advice}`, receipt)
   }
-  return sealMs
 }
 
 function feeOf(tx: ReturnType<typeof parseTransaction>, chain: Rollup): bigint {
@@ -209,10 +233,11 @@ function feeOf(tx: ReturnType<typeof parseTransaction>, chain: Rollup): bigint {
 }
 
 /** `lost` is how many blocks settlement may have lost in outages that the network's settlement block does not show. */
-type Times = { sealMs: bigint; answeredMs: number | undefined; lost: bigint }
+type Times = { answeredMs: number | undefined; lost: bigint }
 
 /** Rejects a deadline that is so late that the promise is worthless, or so early that it cannot be claimed. */
-function checkTimes(network: Network, receipt: Receipt, options: Options, { sealMs, answeredMs, lost }: Times) {
+function checkTimes(network: Network, receipt: Receipt, options: Options, { answeredMs, lost }: Times) {
+  const sealMs = lastSealOf(network, receipt)
   const unfair = (flaw: string) => new InvalidReceiptError('deadline', flaw, receipt)
   const { deadline } = receipt.promise
   // An honest deadline is graceBlocks after the seal. The client allows an error of graceBlocks in either direction.

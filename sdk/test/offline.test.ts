@@ -408,6 +408,16 @@ describe('unknown outcomes', { concurrency: true }, () => {
   })
 })
 
+test('a look-up rejects a promise that cannot be claimed', async (t) => {
+  const expired = await sign(signer, domain, { ...parseReceipt(good).promise, deadline: 1n })
+  const keelhaul = await clientOf(t, {
+    keelhaul_getReceipt: () => serializeReceipt(expired),
+    keelhaul_getVerdict: () => ({ status: 'unknown', paid: 0n, missedLegs: [], settlementBlock: null }),
+  })
+  await assert.rejects(keelhaul.getReceipt({ requestId: expired.promise.requestId }), hasFlaw('deadline'))
+  await assert.rejects(verifyReceipt(network, expired), { flaw: 'deadline' })
+})
+
 test('a deadline that a retired key may not reach is rejected while settlement is down', async (t) => {
   // The keys that are listed at block 0 bind for deadlines up to block 210. By the clock, settlement would be at 300.
   const stalledMs = BigInt(Date.now() - 300_000)
