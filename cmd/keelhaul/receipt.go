@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"time"
 
+	"github.com/alecthomas/kong"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 
@@ -24,6 +26,24 @@ import (
 type nodeFlags struct {
 	URL []string `env:"KEELHAUL_URL" default:"http://127.0.0.1:8545" help:"The URLs of one or more gateways. For verdict and claim, settlement members work too."`
 	Dir string   `type:"path" placeholder:"D" help:"Use the gateways of the local network in D."`
+}
+
+// Validate refuses an empty argument, which kong would take for a flag that is not given, and a repeated flag of which
+// kong would keep only the last value. In a script, either would make the command do something else and succeed.
+func (nodeFlags) Validate(command *kong.Context) error {
+	for _, arg := range command.Args {
+		if arg == "" || strings.HasPrefix(arg, "--") && strings.HasSuffix(arg, "=") && strings.Count(arg, "=") == 1 {
+			return errors.New("an argument is empty; is a variable not set?")
+		}
+	}
+	given := map[*kong.Flag]bool{}
+	for _, path := range command.Path {
+		if flag := path.Flag; flag != nil && given[flag] && !flag.IsSlice() {
+			return fmt.Errorf("--%s is given twice, and takes only one value", flag.Name)
+		}
+		given[path.Flag] = true
+	}
+	return nil
 }
 
 func (f nodeFlags) urls() ([]string, error) {

@@ -20,10 +20,10 @@ import (
 
 type sendCmd struct {
 	Chains []string        `arg:"" optional:"" help:"The chains' names. The request gets one leg for each name (default: one leg on the first chain)."`
-	To     *common.Address `xor:"to" placeholder:"ADDRESS" help:"The recipient of each leg (default: the sender)."`
+	To     *checkedAddress `xor:"to" placeholder:"ADDRESS" help:"The recipient of each leg (default: the sender)."`
 	Value  etherAmount     `xor:"value" placeholder:"ETHER" help:"The amount of ether that each leg sends."`
 	Data   hexData         `xor:"data" placeholder:"HEX" help:"Each leg's call data."`
-	Key    string          `env:"KEELHAUL_PRIVATE_KEY" placeholder:"HEX" help:"The sender's private key (default: a new one, which has funds on a local network)."`
+	Key    *string         `env:"KEELHAUL_PRIVATE_KEY" placeholder:"HEX" help:"The sender's private key (default: a new one, which has funds on a local network)."`
 	Tx     signedTxs       `xor:"to,value,data,price" placeholder:"HEX" help:"Send transactions that are signed already."`
 
 	MaxGasPrice    gweiAmount  `xor:"price" placeholder:"GWEI" help:"The highest gas price to pay when a chain is congested (default: 1000)."`
@@ -129,8 +129,8 @@ func (c *sendCmd) requestPromise(ctx context.Context, gateways *client.Client) (
 		return receipt, c.advise(err, c.Tx.list())
 	}
 	key, err := crypto.GenerateKey()
-	if c.Key != "" {
-		key, err = crypto.HexToECDSA(strings.TrimPrefix(c.Key, "0x"))
+	if c.Key != nil {
+		key, err = crypto.HexToECDSA(strings.TrimPrefix(*c.Key, "0x"))
 	}
 	if err != nil {
 		return nil, errors.New("give the private key as 64 hex digits")
@@ -140,7 +140,7 @@ func (c *sendCmd) requestPromise(ctx context.Context, gateways *client.Client) (
 	}
 	var calls []client.Call
 	for _, chain := range c.Chains {
-		to := cmp.Or(c.To, new(crypto.PubkeyToAddress(key.PublicKey)))
+		to := cmp.Or((*common.Address)(c.To), new(crypto.PubkeyToAddress(key.PublicKey)))
 		calls = append(calls, client.Call{
 			Chain: strings.ToLower(chain), To: *to, Value: c.Value.wei.ToBig(), Data: c.Data.Bytes,
 			MaxGasPrice: c.MaxGasPrice.wei,
@@ -183,3 +183,19 @@ func (c *sendCmd) advise(err error, txs []*types.Transaction) error {
 
 // hexData is a flag that holds bytes in 0x-hex.
 type hexData struct{ hexutil.Bytes }
+
+// A checkedAddress is a flag that holds an address. If it is written in mixed case, its EIP-55 checksum must be right.
+type checkedAddress common.Address
+
+func (a *checkedAddress) UnmarshalText(text []byte) error {
+	address := (*common.Address)(a)
+	if err := address.UnmarshalText(text); err != nil {
+		return err
+	}
+	digits := strings.TrimPrefix(string(text), "0x")
+	hasChecksum := digits != strings.ToLower(digits) && digits != strings.ToUpper(digits)
+	if hasChecksum && string(text) != address.Hex() {
+		return errors.New("the address has a wrong checksum, so it is probably mistyped")
+	}
+	return nil
+}

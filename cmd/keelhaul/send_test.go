@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/alecthomas/kong"
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/keelhaul/keelhaul/client"
@@ -124,5 +125,35 @@ func TestSendExitsWithThreeUnlessThePaymentWasNotMade(t *testing.T) {
 		if _, got := withExitCode(new(sendCmd).advise(err, nil)).(promisedError); got != want {
 			t.Errorf("for %#v, exit code 3 is %v", err, got)
 		}
+	}
+}
+
+func TestArgumentsThatWouldMakeACommandDoSomethingElseAreRefused(t *testing.T) {
+	const to = "0x70997970C51812dc3A010C7d01b50e0d17dc79C8"
+	parse := func(args string) (*cli, error) {
+		parsed := new(cli)
+		_, err := kong.Must(parsed).Parse(strings.Split(args, " "))
+		return parsed, err
+	}
+	for args, isRight := range map[string]bool{
+		"send --url a --url b --to " + to:  true,
+		"send --to " + strings.ToLower(to): true,
+		"send --to " + to[:41] + "9":       false,
+		"send --to " + to + " --to " + to:  false,
+		"send --tx ":                       false,
+		"send --key ":                      false,
+		"verify --tx=":                     false,
+	} {
+		if _, err := parse(args); isRight != (err == nil) {
+			t.Errorf("%q got %v", args, err)
+		}
+	}
+	t.Setenv("KEELHAUL_PRIVATE_KEY", "")
+	parsed, err := parse("send")
+	if err == nil {
+		_, err = parsed.Send.requestPromise(t.Context(), nil)
+	}
+	if err == nil {
+		t.Error("an empty KEELHAUL_PRIVATE_KEY is accepted")
 	}
 }

@@ -25,6 +25,9 @@ type verifyCmd struct {
 }
 
 func (c *verifyCmd) Run(ctx context.Context) error {
+	if len(c.Tx) == 0 && c.Salt != (common.Hash{}) {
+		return errors.New("--salt is checked only together with --tx")
+	}
 	network, binds, err := c.network(ctx)
 	if err != nil {
 		return err
