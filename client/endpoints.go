@@ -33,6 +33,9 @@ const (
 	queuedProbeTimeout = 30 * time.Second
 	// roundBackoff is the pause each time that every node has failed once more.
 	roundBackoff = 100 * time.Millisecond
+	// refusedBackoff is the pause after refusals that settle nothing, as those of a halted chain do for calls that may
+	// have run. With it, the resends of a full batch take about half of a public rate limit.
+	refusedBackoff = time.Second
 )
 
 // endpoints are the nodes that a client may call. The endpoint pool chooses the node for each attempt. This type
@@ -142,6 +145,12 @@ func (c *rpcCall) isAnswered() bool {
 	return c.err == nil || (ok && refusal.Reason != "" && !c.isTurnedAway)
 }
 
+// mayDoBetterElsewhere reports whether the latest attempt failed because of its node, and not because it was refused.
+func (c *rpcCall) mayDoBetterElsewhere() bool {
+	isDown := errors.Is(c.err, ErrUnavailable) || errors.Is(c.err, ErrOutcomeUnknown)
+	return !c.isAnswered() || isDown || errors.Is(c.err, ErrPruned)
+}
+
 // decodeInto returns an accept function that sets the variable to which result points, unless result is nil.
 func decodeInto(result any) func(json.RawMessage) error {
 	return func(text json.RawMessage) error {
@@ -192,6 +201,9 @@ func (e *endpoints) callAll(ctx context.Context, m method, pending []*rpcCall) {
 		switch {
 		case len(pending) == 0:
 			return rpcclient.Done
+		case !slices.ContainsFunc(pending, (*rpcCall).mayDoBetterElsewhere):
+			rpcclient.Sleep(retrying, refusedBackoff)
+			return rpcclient.Inconclusive
 		case nodeWorks:
 			return rpcclient.Inconclusive
 		}

@@ -106,3 +106,13 @@ func TestANonceThatARequestUsesTwiceIsNotCalledPromised(t *testing.T) {
 		}
 	}
 }
+
+func TestResendsForAHaltedChainLeaveTheRateToOtherCalls(t *testing.T) {
+	t.Parallel()
+	answers := []any{refusal.OutcomeUnknown, refusal.ChainLagging, refusal.ChainLagging, receipt()}
+	began := time.Now()
+	_, err := clientOf(gateway(t, "keelhaul_promise", answers...)).Promise(t.Context(), txs, Options{})
+	if took := time.Since(began); err != nil || took < 2*time.Second {
+		t.Errorf("two resends took %v: %v", took, err)
+	}
+}

@@ -25,6 +25,11 @@ const queuedProbeTimeoutMs = 30_000
 const listTtlMs = 10_000
 /** The pause each time that every node has failed once more. */
 const roundBackoffMs = 100
+/**
+ * The pause after refusals that settle nothing, as those of a halted chain do for calls that may have run. With it, the
+ * resends of a full batch take about half of a public rate limit.
+ */
+const refusedBackoffMs = 1_000
 
 /** Describes what the calls of one JSON-RPC batch have in common. */
 export type Method = {
@@ -145,25 +150,15 @@ export class EndpointPool {
   }
 
   /**
-   * Tries one node after another, for up to ten seconds, until each call has a result or a conclusive error. Once a
-   * call can only wait for a chain to recover, the further attempts are given to `waitForChain`.
+   * Tries one node after another, for up to ten seconds, until each call has a result or a conclusive error. After
+   * refusals that settle nothing, it waits with `pause`, in which the caller can let other calls go ahead.
    */
-  async batch<T>(method: Method, calls: RpcCall<T>[], waitForChain = (attempts: () => Promise<void>) => attempts()) {
+  async batch<T>(method: Method, calls: RpcCall<T>[], pause = sleep) {
     const end = Date.now() + (method.brief ? attemptTimeoutMs : callTimeoutMs)
-    let pending = await this.attempt(method, calls, end, waitsForChain)
-    if (pending.some(waitsForChain) && Date.now() < end)
-      await waitForChain(async () => {
-        pending = await this.attempt(method, pending, end)
-      })
-    for (const call of pending) giveUp(method, call)
-  }
-
-  /** Makes attempts until `end`, or until `until` holds for a call. It returns the calls that are not settled. */
-  private async attempt<T>(method: Method, calls: RpcCall<T>[], end: number, until?: typeof waitsForChain) {
     const first = this.preferred
     let pending = calls
     for (let attempt = 0; pending.length > 0 && Date.now() < end; attempt++) {
-      if (until && pending.some(until)) break
+      if (attempt > 0 && !pending.some(mayDoBetterElsewhere)) await pause(refusedBackoffMs)
       const node = (first + attempt) % this.urls.length
       const url = this.urls[node] as string
       await send(url, this.headersFor(url), method, pending, attempt > 0)
@@ -178,7 +173,7 @@ export class EndpointPool {
       if (method.brief) break
       await sleep(roundBackoffMs)
     }
-    return pending
+    for (const call of pending) giveUp(method, call)
   }
 
   /** Ends the calls for which every node is ruled out, and returns the others. */
@@ -202,9 +197,9 @@ function isAnswered<T>({ outcome, isTurnedAway }: RpcCall<T>): boolean {
   return !outcome.error || (isRefusal(outcome.error) && !isTurnedAway)
 }
 
-/** Reports whether a call that may have run is now refused because of its chain, which settles nothing. */
-function waitsForChain<T>({ outcome, mayHaveRun }: RpcCall<T>): boolean {
-  return mayHaveRun && isReason(outcome.error, 'chain_lagging', 'sender_recovering')
+/** Reports whether a call's latest attempt failed because of its node, and not because it was refused. */
+function mayDoBetterElsewhere<T>(call: RpcCall<T>): boolean {
+  return !isAnswered(call) || isReason(call.outcome.error, 'unavailable', 'outcome_unknown', 'pruned')
 }
 
 /** Sets the error of a call that got no conclusive answer. */

@@ -3,7 +3,7 @@ import { callTimeoutMs, type EndpointPool, type Outcome, RpcCall } from './endpo
 import { asKeelhaulError, InvalidReceiptError, isReason, KeelhaulError, MayExpireError } from './errors.js'
 import { isSameNetwork, type Network, parseNetwork, parseSlot, type Slot } from './network.js'
 import { parseQuantity, parseReceipt, type Receipt, requestId as requestIdOf, type Wire } from './receipt.js'
-import { Turns } from './pacing.js'
+import { sleep, Turns } from './pacing.js'
 import type { SettlementRecord } from './record.js'
 import { explainSpentNonce, UnresolvedRequests } from './unresolved.js'
 import { type CurrentNetwork, checkFoundReceipt, checkNewReceipt, type Request } from './verify.js'
@@ -14,8 +14,8 @@ import { type CurrentNetwork, checkFoundReceipt, checkNewReceipt, type Request }
  */
 const networkTtlMs = 10_000
 /**
- * How many of the client's turns may go to looking transactions up on their chains, and to resending requests whose
- * outcome is unknown. The others stay free, so that a halted chain holds up no promise on another.
+ * How many of the client's turns may go to looking transactions up on their chains. The others stay free, so that a
+ * halted chain holds up no promise on another.
  */
 const maxLookups = 32
 
@@ -73,10 +73,8 @@ export class Gateways {
     }
     const sentMs = Date.now()
     const method = { name: 'keelhaul_promise', writes: true, mayRunLate: true }
-    // No refusal of a halted chain settles a request that may have run, so such a call lasts for all of its time.
-    await (calls.some((call) => call.mayHaveRun)
-      ? this.inLookupTurn(() => this.pool.batch(method, calls))
-      : this.pool.batch(method, calls, (attempts) => this.inLookupTurn(attempts)))
+    // No refusal of a halted chain settles a request that may have run, so such a call lends its turn while it waits.
+    await this.pool.batch(method, calls, (ms) => this.turns.standAside(() => sleep(ms)))
     const needsLookup = (call: RpcCall<Receipt>) =>
       isReason(call.outcome.error, 'nonce_too_low') && (call.mayHaveRun || !areNew)
     const explainErrors = async () => {

@@ -290,6 +290,26 @@ test('first attempts for a halted chain leave turns for other calls', async (t) 
   await payments
 })
 
+test('resends for a halted chain leave the rate to other calls', async (t) => {
+  const keelhaul = await connect(t, ['outcome_unknown', 'chain_lagging', 'chain_lagging', good])
+  const beganMs = performance.now()
+  await keelhaul.promise({ txs })
+  assert.ok(performance.now() - beganMs >= 2_000)
+})
+
+test("a resend for a healthy chain does not wait for a halted chain's", async (t) => {
+  let answer: Reason = 'chain_lagging'
+  const seen = new Set<Hex>()
+  const healthy = scripted('outcome_unknown', 'chain_lagging', good)
+  const halted = (salt: Hex) => (seen.has(salt) ? answer : seen.add(salt) && 'outcome_unknown')
+  const keelhaul = await clientOf(t, { keelhaul_promise: ({ salt }: { salt?: Hex }) => (salt ? halted(salt) : healthy()) })
+  const pay = (salt: Hex) => assert.rejects(keelhaul.promise({ txs, salt }), { reason: 'malformed' })
+  const payments = Promise.all(Array.from({ length: 64 }, (_, i) => pay(toHex(i, { size: 32 }))))
+  await keelhaul.promise({ txs }) // If this waits for a payment to end, that payment fails.
+  answer = 'malformed'
+  await payments
+})
+
 test('a repeat with a higher minPenalty is told of its promise', async (t) => {
   const request = { txs, minPenalty: network.maxPenalty }
   await assert.rejects(checkReceipt(network, parseReceipt(good), request), /promised all the same/)
