@@ -3,7 +3,8 @@
 //
 // Every receipt that a Client returns has been verified offline. Every call is safe to repeat, so when a gateway fails,
 // stays silent or cannot tell the outcome, the Client sends the same call to the next gateway, for up to ten seconds.
-// An attempt that is under way then is not cut off unless its gateway is silent.
+// An attempt that is under way then is not cut off unless its gateway is silent. At most 48 requests, or batches of a
+// Pipeline, are under way at once. The others wait for their turn, within their ten seconds.
 package client
 
 import (
@@ -164,5 +165,5 @@ func (c *Client) Nonce(ctx context.Context, chain string, address common.Address
 
 // chainRead returns the method with that name at a chain's Ethereum endpoint.
 func chainRead(chain, name string) method {
-	return method{path: "chain/" + chain, name: name, ifUnanswered: ErrUnavailable}
+	return method{path: "chain/" + chain, name: name, ifUnanswered: ErrUnavailable, turns: chainTurns}
 }

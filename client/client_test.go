@@ -18,6 +18,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -670,5 +671,27 @@ func TestALookUpRejectsAPromiseThatCannotBeClaimed(t *testing.T) {
 		if !errors.Is(err, promise.ErrInvalidReceipt) {
 			t.Errorf("check %d got %v", i, err)
 		}
+	}
+}
+
+func TestABurstOfRequestsTakesTurns(t *testing.T) {
+	t.Parallel()
+	var underWay atomic.Int32
+	var swamped atomic.Bool
+	c := clientOf(serve(t, jsonrpc.Methods{"keelhaul_promise": func(context.Context, jsonrpc.Params) (any, error) {
+		if underWay.Add(1) > 100 {
+			swamped.Store(true)
+		}
+		defer underWay.Add(-1)
+		time.Sleep(500 * time.Millisecond)
+		return nil, refusal.GasTooLow
+	}}))
+	var requests sync.WaitGroup
+	for range 200 {
+		requests.Go(func() { _, _ = c.Promise(t.Context(), txs, Options{}) })
+	}
+	requests.Wait()
+	if swamped.Load() {
+		t.Error("the client used more connections than a gateway allows one address")
 	}
 }

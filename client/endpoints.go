@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"reflect"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -36,6 +37,9 @@ const (
 	// refusedBackoff is the pause after refusals that settle nothing, as those of a halted chain do for calls that may
 	// have run. With it, the resends of a full batch take about half of a public rate limit.
 	refusedBackoff = time.Second
+	// requestTurns is how many batches of requests and look-ups of receipts are under way at once, and chainTurns how
+	// many reads of each chain. A gateway resets an address's connections beyond 100, and leaves their outcomes unknown.
+	requestTurns, chainTurns = 48, 8
 )
 
 // endpoints are the nodes that a client may call. The endpoint pool chooses the node for each attempt. This type
@@ -48,6 +52,8 @@ type endpoints struct {
 	all atomic.Pointer[[]string]
 	// listedMs is the Unix time at which the list of gateways was last set or asked for.
 	listedMs atomic.Int64
+	// turns maps each path to a chan struct{}, which holds one element for each turn that is taken.
+	turns sync.Map
 }
 
 func newEndpoints(urls []string) *endpoints {
@@ -119,6 +125,8 @@ type method struct {
 	ifUnanswered Reason
 	// mayRunLate is true if a copy of a call that a gateway still holds can succeed after another copy was refused.
 	mayRunLate bool
+	// turns is how many batches for this path may be under way at once. Zero means that the method takes no turn.
+	turns int
 }
 
 // An rpcCall is one JSON-RPC call, with the outcome of its latest attempt.
@@ -189,6 +197,8 @@ func (e *endpoints) callOne(ctx context.Context, m method, accept func(json.RawM
 func (e *endpoints) callAll(ctx context.Context, m method, pending []*rpcCall) {
 	retrying, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
+	leave := e.takeTurn(retrying, m)
+	defer func() { leave() }()
 	isRetry := false
 	e.pool.Retry(retrying, rpcclient.Backoff{AfterRound: roundBackoff}, func(node string) rpcclient.Attempt {
 		m.attempt(ctx, node, pending, isRetry)
@@ -202,7 +212,9 @@ func (e *endpoints) callAll(ctx context.Context, m method, pending []*rpcCall) {
 		case len(pending) == 0:
 			return rpcclient.Done
 		case !slices.ContainsFunc(pending, (*rpcCall).mayDoBetterElsewhere):
+			leave()
 			rpcclient.Sleep(retrying, refusedBackoff)
+			leave = e.takeTurn(retrying, m)
 			return rpcclient.Inconclusive
 		case nodeWorks:
 			return rpcclient.Inconclusive
@@ -211,6 +223,21 @@ func (e *endpoints) callAll(ctx context.Context, m method, pending []*rpcCall) {
 	})
 	for _, c := range pending {
 		m.giveUp(c, retrying.Err())
+	}
+}
+
+// takeTurn waits until a batch of the method may be sent, or ctx ends. It returns the function that ends the turn.
+func (e *endpoints) takeTurn(ctx context.Context, m method) (leave func()) {
+	if m.turns == 0 {
+		return func() {}
+	}
+	stored, _ := e.turns.LoadOrStore(m.path, make(chan struct{}, m.turns))
+	turns := stored.(chan struct{})
+	select {
+	case turns <- struct{}{}:
+		return func() { <-turns }
+	case <-ctx.Done():
+		return func() {}
 	}
 }
 

@@ -85,7 +85,8 @@ func (c *Client) promiseAll(ctx context.Context, requests []*Future) {
 	if len(calls) == 0 {
 		return
 	}
-	c.gateways.callAll(ctx, method{name: "keelhaul_promise", ifUnanswered: ErrOutcomeUnknown, mayRunLate: true}, calls)
+	m := method{name: "keelhaul_promise", ifUnanswered: ErrOutcomeUnknown, mayRunLate: true, turns: requestTurns}
+	c.gateways.callAll(ctx, m, calls)
 	lookups, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	for i, f := range sent {
@@ -163,7 +164,7 @@ func (c *Client) GetReceipt(ctx context.Context, requestID common.Hash) (*promis
 		arrived := time.Now()
 		return check(receipt, func(n *Network) error { return n.verifyCurrent(receipt, arrived) })
 	}
-	m := method{name: "keelhaul_getReceipt", ifUnanswered: ErrUnavailable}
+	m := method{name: "keelhaul_getReceipt", ifUnanswered: ErrUnavailable, turns: requestTurns}
 	if err := c.gateways.callOne(ctx, m, accept, requestID, "latest"); err != nil {
 		return nil, err
 	}

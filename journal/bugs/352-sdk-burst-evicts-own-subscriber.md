@@ -8,6 +8,5 @@
   has been read, so the next call of the same turn opened a second one.
 - **Fix:** In Node, a call ends only once its connection is free. So one client has about as many connections as it has
   turns, which is 88.
-- **Cost:** Several clients at one address can still exceed the limit together. So can a Go program that calls `Promise`
-  over 100 times at once.
+- **Cost:** Several clients at one address can still exceed the limit together.
 - **Test:** "a burst of calls opens no more connections than it has turns" in the SDK, which fails without the fix.
