@@ -40,13 +40,10 @@ func (n *Network) Check(r *promise.Receipt, request Request) error {
 }
 
 // Verify verifies offline that the operator made the promise. If n has a settlement block, Verify also checks that the
-// deadline fits the promised blocks, or the promise might never be claimed. Every error wraps
+// deadline is not before the promised blocks, or the promise might never be claimed. Every error wraps
 // promise.ErrInvalidReceipt.
 func (n *Network) Verify(r *promise.Receipt) error {
-	if err := n.verifySigner(r); err != nil || n.Settlement.Time.IsZero() {
-		return err
-	}
-	return n.checkTimes(&r.Promise, Request{}, false)
+	return cmp.Or(n.verifySigner(r), n.checkEarliestDeadline(&r.Promise, false))
 }
 
 // verifySigner verifies that a listed key signed the receipt, or a retired one that is registered for its deadline.
@@ -132,15 +129,9 @@ func (n *Network) checkTerms(r *promise.Receipt, request Request, verify func(*p
 // claimed. It also rejects blocks that are further ahead than the request allowed. If isCurrent is false,
 // n may have been saved long ago.
 func (n *Network) checkTimes(p *promise.Promise, request Request, isCurrent bool) error {
-	// seal is the time at which the last of the promise's blocks seals.
-	var seal time.Time
-	for _, leg := range p.Legs {
-		if leg.BlockNumber > maxBlocks || p.Deadline > maxBlocks {
-			return fmt.Errorf("%w: it names a block that will never be", errUnfairTimes)
-		}
-		if at := n.Seal(leg); at.After(seal) {
-			seal = at
-		}
+	seal, err := n.lastSeal(p)
+	if err != nil {
+		return err
 	}
 	// An honest deadline is GraceBlocks after the seal. The client allows an error of GraceBlocks in either direction,
 	// so the deadline must be from zero to two times GraceBlocks after the seal.
@@ -151,12 +142,10 @@ func (n *Network) checkTimes(p *promise.Promise, request Request, isCurrent bool
 		return fmt.Errorf("%w: its deadline is settlement block %d, and should be at most %d",
 			errUnfairTimes, deadline, latest)
 	}
-	// lost is how many blocks settlement may have lost in outages, beyond the allowed error, since n was saved.
-	var lost int64
-	if !isCurrent {
-		lost = max(0, heightAtSeal-int64(n.Settlement.Number+n.GraceBlocks))
-	} else if err := n.checkSignerLasts(p); err != nil {
-		return err
+	if isCurrent {
+		if err := n.checkSignerLasts(p); err != nil {
+			return err
+		}
 	}
 	blocksAhead := min(cmp.Or(request.MaxBlocksAhead, genesis.DefaultBlocksAhead), genesis.MaxBlocksAhead)
 	ahead := time.Duration(blocksAhead) * n.Slot
@@ -165,19 +154,54 @@ func (n *Network) checkTimes(p *promise.Promise, request Request, isCurrent bool
 		return fmt.Errorf("%w: its last block seals only at %s; if that is soon, set this machine's clock",
 			errUnfairTimes, seal)
 	}
-	if n.Settlement.Time.IsZero() {
-		return nil
+	if err := n.checkEarliestDeadline(p, isCurrent); err != nil || n.Settlement.Time.IsZero() {
+		return err
 	}
-	if deadline < heightAtSeal-lost {
-		return fmt.Errorf("%w: its deadline is settlement block %d, and should be at least %d",
-			errMayExpire, deadline, heightAtSeal-lost)
-	}
+	lost := n.lostBlocks(seal, isCurrent)
 	// The holder must have at least half of the claim window left in which to claim the promise.
 	if knowsArrival && n.heightAt(request.Answered.Add(-maxClockSkew))-lost > deadline+int64(n.ClaimWindow/2) {
 		return fmt.Errorf("%w: most of its claim window has passed; if it is new, set this machine's clock",
 			errMayExpire)
 	}
 	return nil
+}
+
+// checkEarliestDeadline rejects a deadline before the promise's last seal, if n has a settlement block.
+func (n *Network) checkEarliestDeadline(p *promise.Promise, isCurrent bool) error {
+	if n.Settlement.Time.IsZero() {
+		return nil
+	}
+	seal, err := n.lastSeal(p)
+	if err != nil {
+		return err
+	}
+	if earliest := n.heightAt(seal) - n.lostBlocks(seal, isCurrent); int64(p.Deadline) < earliest {
+		return fmt.Errorf("%w: its deadline is settlement block %d, and should be at least %d",
+			errMayExpire, p.Deadline, earliest)
+	}
+	return nil
+}
+
+// lastSeal returns the time at which the last of a promise's blocks seals.
+func (n *Network) lastSeal(p *promise.Promise) (seal time.Time, err error) {
+	for _, leg := range p.Legs {
+		if leg.BlockNumber > maxBlocks || p.Deadline > maxBlocks {
+			return seal, fmt.Errorf("%w: it names a block that will never be", errUnfairTimes)
+		}
+		if at := n.Seal(leg); at.After(seal) {
+			seal = at
+		}
+	}
+	return seal, nil
+}
+
+// lostBlocks returns how many blocks settlement may have lost in outages, beyond the allowed error, between the saving
+// of n and a seal.
+func (n *Network) lostBlocks(seal time.Time, isCurrent bool) int64 {
+	if isCurrent {
+		return 0
+	}
+	return max(0, n.heightAt(seal)-int64(n.Settlement.Number+n.GraceBlocks))
 }
 
 // checkSignerLasts rejects a deadline for which a listed key may no longer bind the operator, because the key may be a
@@ -201,14 +225,15 @@ func (n *Network) heightAt(t time.Time) int64 {
 	return int64(n.Settlement.Number) + int64(t.Sub(cmp.Or(n.Settlement.Time, n.GenesisTime))/n.SettlementBlock)
 }
 
-// verifyCurrent checks that a receipt can be claimed, against a network that a Client has just fetched. The time at
-// which the receipt arrived is zero if it is not known.
-func (n *Network) verifyCurrent(r *promise.Receipt, arrived time.Time) error {
-	if err := n.verifySigner(r); err != nil {
-		return err
-	}
+// verifyCurrent checks that a receipt can be claimed, against a network that a Client has just fetched.
+func (n *Network) verifyCurrent(r *promise.Receipt) error {
+	return cmp.Or(n.verifySigner(r), n.checkSignerLasts(&r.Promise), n.checkEarliestDeadline(&r.Promise, true))
+}
+
+// checkFound is checkNew for a receipt that was looked up, so that its request is not known.
+func (n *Network) checkFound(r *promise.Receipt, arrived time.Time) error {
 	anyRequest := Request{Options: Options{MaxBlocksAhead: genesis.MaxBlocksAhead}, Answered: arrived}
-	return n.checkTimes(&r.Promise, anyRequest, true)
+	return cmp.Or(n.verifySigner(r), n.checkTimes(&r.Promise, anyRequest, true))
 }
 
 // checkRequestID checks that the receipt is for the request with that ID.

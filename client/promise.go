@@ -162,7 +162,7 @@ func (c *Client) GetReceipt(ctx context.Context, requestID common.Hash) (*promis
 			return err
 		}
 		arrived := time.Now()
-		return check(receipt, func(n *Network) error { return n.verifyCurrent(receipt, arrived) })
+		return check(receipt, func(n *Network) error { return n.checkFound(receipt, arrived) })
 	}
 	m := method{name: "keelhaul_getReceipt", ifUnanswered: ErrUnavailable, turns: requestTurns}
 	if err := c.gateways.callOne(ctx, m, accept, requestID, "latest"); err != nil {
@@ -171,10 +171,10 @@ func (c *Client) GetReceipt(ctx context.Context, requestID common.Hash) (*promis
 	return receipt, nil
 }
 
-// Verify checks that a receipt binds the operator, by the signers that the gateways list now, and that its deadline fits
-// its blocks. If the receipt does not, the error wraps promise.ErrInvalidReceipt.
+// Verify checks that a receipt binds the operator, by the signers that the gateways list now, and that its deadline is
+// not before its blocks. If the receipt does not, the error wraps promise.ErrInvalidReceipt.
 func (c *Client) Verify(ctx context.Context, receipt *promise.Receipt) error {
-	return c.checkAtGateways(ctx, receipt, func(n *Network) error { return n.verifyCurrent(receipt, time.Time{}) })
+	return c.checkAtGateways(ctx, receipt, func(n *Network) error { return n.verifyCurrent(receipt) })
 }
 
 // Check is Verify and Network.Check together. A deadline that looks too early passes if the promise is in the record.

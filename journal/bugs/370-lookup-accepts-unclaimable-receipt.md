@@ -7,8 +7,8 @@
 - **Cause:** They checked only the signature and an upper bound on the deadline. The fix of bug 217 compared the
   deadline with the blocks only for a retired key.
 - **Fix:** A look-up checks the times as a request does, for 8 blocks ahead. `Verify`, `verifyReceipt` and the command
-  check them as for a receipt whose arrival is not known, if the network has a settlement block. With a gateway at hand,
-  a deadline that looks too early passes once its promise is in the record.
+  reject a deadline before the last promised seal, if the network has a settlement block. With a gateway at hand, a
+  deadline that looks too early passes once its promise is in the record.
 - **Cost:** A look-up rejects a hidden promise once half of its claim window has passed, as a repeat of its request
   does. Offline, an honest receipt is rejected if the network was saved while settlement's clock was over 30 s slow.
   Solidity's `verify` cannot know the height of settlement, so the guide tells a bridge to check the deadline.

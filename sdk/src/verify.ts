@@ -74,11 +74,15 @@ type Signers = Pick<Network, 'domain' | 'signers'> | Network
 /**
  * Verifies offline that one of the network's signers made the promise, and returns that signer. Only a whole `Network`
  * is enough for the old receipt of a retired key. If the network has a settlement block, this function also checks that
- * the deadline fits the promised blocks, or the promise might never be claimed.
+ * the deadline is not before the promised blocks, or the promise might never be claimed.
  */
 export async function verifyReceipt(network: Signers, receipt: Receipt): Promise<Address> {
   const signer = await verifySigner(network, receipt)
-  if ('chains' in network && network.settlement) checkSavedTimes(network, receipt, {})
+  if (!('chains' in network && network.settlement)) return signer
+  const { deadline } = receipt.promise
+  const earliest = heightAt(network, lastSealOf(network, receipt)) - lostBlocks(network, receipt)
+  const flaw = `its deadline is settlement block ${deadline}, and should be at least ${earliest}`
+  if (deadline < earliest) throw new InvalidReceiptError('deadline', flaw, receipt)
   return signer
 }
 
@@ -176,14 +180,13 @@ function hashPair(a: Hash, b: Hash): Hash {
  */
 export async function checkReceipt(network: Network, receipt: Receipt, request: Request, answeredMs?: number) {
   await checkTerms(network, receipt, request)
-  checkSavedTimes(network, receipt, request, answeredMs)
+  checkTimes(network, receipt, request, { answeredMs, lost: lostBlocks(network, receipt) })
 }
 
-/** Checks a receipt's times against a network that may have been saved long ago. Settlement may have been down since. */
-function checkSavedTimes(network: Network, receipt: Receipt, options: Options, answeredMs?: number) {
+/** Returns how many blocks settlement may have lost in outages, if the network was saved long before a promise. */
+function lostBlocks(network: Network, receipt: Receipt): bigint {
   const lastSureHeight = (network.settlement?.number ?? 0n) + network.graceBlocks
-  const lost = max(0n, heightAt(network, lastSealOf(network, receipt)) - lastSureHeight)
-  checkTimes(network, receipt, options, { answeredMs, lost })
+  return max(0n, heightAt(network, lastSealOf(network, receipt)) - lastSureHeight)
 }
 
 /** Is `checkReceipt` for a receipt that has just arrived, against a network that the client has just fetched. */
