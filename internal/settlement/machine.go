@@ -6,7 +6,8 @@
 // the replicated state machine, which turns entries into pending blocks. blockwriter.go encodes, judges and stores
 // those blocks, off the event loop. end.go finds out whether the member is current, and actionapi.go accepts actions
 // from clients. Machine and Member are pure, and run.go gives them a disk, a network and a verdictstore.Store.
-// compare.go stops a member whose record differs from the leader's. actionqueue.go has clients take turns.
+// compare.go stops a member whose record differs from the leader's, and join.go keeps it suspect until then.
+// actionqueue.go has clients take turns.
 //
 // In this package a "block" is a settlement block, unless it is called a rollup block or a chain's block. It is open
 // while entries add to it, pending once an entry has ended it, and published once it has been encoded with its parent's

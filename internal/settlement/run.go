@@ -92,7 +92,8 @@ func Run(ctx context.Context, n *node.Node) error {
 		func() float64 { return max(0, float64(member.height)-float64(store.Head().Height)) },
 	)
 	offerTransfers(n, store)
-	actor := &recordComparer{Actor: newVoterCheck(readinessCheck{member, store}, log, writer), log: log, writer: writer}
+	checked := newJoinCheck(newVoterCheck(readinessCheck{member, store}, log, writer), log, machine, writer)
+	actor := &recordComparer{Actor: checked, log: log, writer: writer}
 	return store.RunWithNode(ctx, n, actor, writer.run)
 }
 

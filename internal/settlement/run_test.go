@@ -1,6 +1,7 @@
 package settlement
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -285,6 +286,33 @@ func TestAMemberWithoutAMajorityGivesOnlyAnswersThatCannotChange(t *testing.T) {
 	must(t, c.call(member.Name, nil, "keelhaul_getVerdicts", last))
 	c.start("settlement-2", "settlement-3")
 	c.agree()
+}
+
+// The present history is the longer, so the member's log takes the leader's entries, and its barrier among them.
+func TestAMemberOfALostHistoryIsNeverTrusted(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	lost := c.agree()
+	c.stop(everyone...)
+	earlier := c.data
+	c.data = filepath.Join(earlier, "again")
+	c.start(everyone...)
+	c.until("the present history is longer", func() bool { return c.agree().SettlementBlock > lost.SettlementBlock+20 })
+	c.stop("settlement-3")
+	n, err := node.Open(c.Dir, "settlement-3", filepath.Join(earlier, "settlement-3"), config.Settlement)
+	must(t, err)
+	logFile, err := os.Create(filepath.Join(t.TempDir(), "log"))
+	must(t, err)
+	defer logFile.Close()
+	n.Logger = slog.New(slog.NewTextHandler(logFile, nil))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := Run(ctx, n); err == nil {
+		t.Error("the member does not stop")
+	}
+	if lines, err := os.ReadFile(logFile.Name()); err != nil || bytes.Contains(lines, []byte("trusted from here on")) {
+		t.Errorf("the member has logged: %s (%v)", lines, err)
+	}
 }
 
 // All members go back to empty disks and write another record. Then one gets its earlier disk back.

@@ -565,8 +565,8 @@ type WantLogEnd struct{ ID uint64 }
 // LogEnd answers WantLogEnd with the index of the last entry, committed or not.
 type LogEnd struct{ ID, Index uint64 }
 
-// WantVoterHead asks a member that has voted for the sender how its record compares with the sender's, which ends at
-// Height.
+// WantVoterHead asks a member that has voted for the sender, or the leader that the sender joins, how its record
+// compares with the sender's, which ends at Height.
 type WantVoterHead struct{ Height uint64 }
 
 // VoterHead answers WantVoterHead with the last block that both records have.
@@ -574,6 +574,11 @@ type VoterHead struct {
 	Height      uint64
 	Fingerprint uint64 // the start of that block's hash, or 0 if the voter does not know it
 	EndMs       uint64 // the time of the voter's last block, or 0 if it has none that can be read
+}
+
+// Differs reports whether two descriptions of one height are known to be of two different blocks.
+func (h VoterHead) Differs(other VoterHead) bool {
+	return h.Fingerprint != 0 && other.Fingerprint != 0 && h.Fingerprint != other.Fingerprint
 }
 
 // RecordHead gives the newest block of the leader's record, so that the other members can compare theirs.

@@ -89,7 +89,7 @@ func (store *Store) MayContinue(other protocol.VoterHead) bool {
 // Contradicts reports whether the Store has, or had before pruning it, another block at that height.
 func (store *Store) Contradicts(height uint64, hash common.Hash) bool {
 	own := store.Describe(height)
-	return own.Height == height && own.Fingerprint != 0 && own.Fingerprint != fingerprintOf(hash)
+	return own.Height == height && own.Differs(protocol.VoterHead{Fingerprint: fingerprintOf(hash)})
 }
 
 // forgetFingerprints durably forgets all fingerprints, for a Store that may be changing to another history.

@@ -44,6 +44,7 @@ type trust struct {
 	barrierIndex uint64    // barrierIndex is the index of this incarnation's barrier, or 0 if the log lacks it.
 	forcedIn     uint64    // forcedIn is the term of the last override that this replica was given, or 0.
 	logInDoubt   bool      // logInDoubt is set by SetLogInDoubt.
+	stateInDoubt bool      // stateInDoubt is set by SetStateInDoubt.
 	watermark    uint64    // watermark is described at Watermark.
 	peers        []peer    // peers is indexed by raft ID minus one, and includes this replica.
 	tally        voteTally // tally collects the votes of this replica's current campaign.
@@ -179,6 +180,10 @@ func (r *Replica) SetLogInDoubt(inDoubt bool) {
 		r.step(r.tally.grants[r.id-1], !r.ownVoteCounts())
 	}
 }
+
+// SetStateInDoubt says whether the state machine has yet to find that its state is of the leader's history, which raft
+// cannot tell if two histories have used the same terms. Until it has, a suspect replica stays suspect.
+func (r *Replica) SetStateInDoubt(inDoubt bool) { r.stateInDoubt = inDoubt }
 
 // Watermark returns the highest number that any replica is known to have given to RaiseWatermark. Every envelope
 // carries the number, so a restarted replica has the leader's before it is trusted. The number is on no disk, and is
@@ -362,7 +367,7 @@ func (r *Replica) findOwnBarrier(entries []*pb.Entry) {
 
 // checkTrust makes the replica trusted once its barrier is both committed and on its own disk.
 func (r *Replica) checkTrust() {
-	if r.trusted || r.barrierIndex == 0 {
+	if r.trusted || r.barrierIndex == 0 || r.stateInDoubt {
 		return
 	}
 	committed := r.raft.BasicStatus().GetCommit() >= r.barrierIndex
