@@ -43,6 +43,7 @@ func (s *Sequencer) status() (ready bool, extra map[string]any) {
 		"signer":        *s.signer,
 		"registered":    s.settlement != nil && !s.signerInactive(),
 		"activeSigners": activeSigners,
+		"rollback":      s.rollback.isProven,
 	}
 }
 

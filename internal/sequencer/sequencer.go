@@ -82,6 +82,7 @@ type Sequencer struct {
 	directStatusAt time.Time
 	// awaited is a promise that the book held at some settlement height. It shows how long statements wait.
 	awaited    awaitedStatement
+	rollback   rollbackCheck
 	witnesses  witnesses
 	caughtUpAt time.Time // when this replica first caught up with the log, or zero until then
 

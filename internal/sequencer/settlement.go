@@ -14,6 +14,7 @@ func (s *Sequencer) askForSettlementStatus() {
 	want := &protocol.WantSettlementStatus{
 		ViaFollowers: s.now.Sub(s.directStatusAt) >= protocol.RelayAfter,
 		SentMs:       uint64(s.now.UnixMilli()),
+		WithProof:    s.rollback.known != nil,
 	}
 	for i := range s.chains {
 		want.Final = append(want.Final, s.book.Final(i))
@@ -53,6 +54,7 @@ func (s *Sequencer) handleSettlementStatus(status *protocol.SettlementStatus) {
 func (s *Sequencer) shareSettlementStatus(status *protocol.SettlementStatus) {
 	highest := protocol.HighestSequence{Sequence: max(status.Accepted, status.Recorded), Basis: status.Basis}
 	s.handleWitnessAnswer(len(s.chains), highest)
+	s.checkForRollback(status)
 	askedAt := status.AskedAt(s.now)
 	hasNews := s.keepSettlementStatus(status, askedAt)
 	if !hasNews {
@@ -66,7 +68,7 @@ func (s *Sequencer) shareSettlementStatus(status *protocol.SettlementStatus) {
 // keepSettlementStatus keeps a status if this book can use the status, and reports whether its height is new, or
 // more recent than was known.
 func (s *Sequencer) keepSettlementStatus(status *protocol.SettlementStatus, askedAt time.Time) (hasNews bool) {
-	isOlder := s.settlement != nil && status.Height < s.settlement.Height
+	isOlder := extentOf(status).lacks(s.knownExtent())
 	if isOlder || len(status.Chains) != len(s.chains) || !hasValidVoids(status) {
 		return false
 	}
@@ -81,7 +83,7 @@ func (s *Sequencer) keepSettlementStatus(status *protocol.SettlementStatus, aske
 	if at := slices.MinFunc([]time.Time{askedAt, s.heightSeenAt}, time.Time.Compare); at.After(s.settlementAt) {
 		s.settlementAt, hasNews = at, true
 	}
-	s.settlement = status
+	s.settlement, s.rollback = status, rollbackCheck{}
 	s.Replica.RaiseWatermark(uint64(max(status.Accepted, status.Recorded)))
 	if !s.awaitsStatement() {
 		s.awaited = awaitedStatement{sequence: s.book.LastStatement(), since: status.Height}
@@ -116,9 +118,10 @@ type awaitedStatement struct {
 func (s *Sequencer) awaitsStatement() bool { return s.awaited.sequence > s.settlement.Accepted }
 
 // settlementIsStale reports whether no promise may be sold, because the settlement status is too old to set deadlines
-// by, or because settlement makes blocks without the statements. A promise has no reserve and no verdict until then.
+// by, because settlement has lost final blocks, or because it makes blocks without the statements. A promise has no
+// reserve and no verdict until its statement is recorded.
 func (s *Sequencer) settlementIsStale() bool {
-	if s.now.Sub(s.settlementAt) > s.halfGrace() {
+	if s.rollback.isProven || s.now.Sub(s.settlementAt) > s.halfGrace() {
 		return true
 	}
 	return s.awaitsStatement() && s.settlement.Height > s.awaited.since+s.network.Genesis.GraceBlocks/2

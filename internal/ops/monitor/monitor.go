@@ -63,7 +63,7 @@ type nodeStatus struct {
 
 	// These fields come from a sequencer. A gateway fills Epoch too.
 	Epoch, Sequence, Outstanding uint64
-	Registered                   bool
+	Registered, Rollback         bool
 	StoredSigner                 *common.Address
 	ActiveSigners                []common.Address
 	Chains                       []api.ChainHealth

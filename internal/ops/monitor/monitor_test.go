@@ -51,6 +51,9 @@ func TestProblems(t *testing.T) {
 		"second cannot lead until settlement confirms its signing key": func(s []*nodeStatus) {
 			s[second].Registered = false
 		},
+		"settlement has lost blocks that were final; see Disaster in docs/operating.md": func(s []*nodeStatus) {
+			s[second].Rollback = true
+		},
 		"quay is paused": func(s []*nodeStatus) {
 			s[first].Chains[0] = api.ChainHealth{Name: "quay", Paused: true}
 		},

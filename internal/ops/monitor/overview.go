@@ -203,6 +203,9 @@ func (o *Overview) IsHealthy(ignoreCollateral bool) bool {
 // readSequencers accepts a leader only in the highest epoch, because a deposed leader may not know yet that it has been
 // deposed.
 func (o *Overview) readSequencers(replicas []*nodeStatus) {
+	if slices.ContainsFunc(replicas, func(s *nodeStatus) bool { return s.Rollback }) {
+		o.report("settlement has lost blocks that were final; see Disaster in docs/operating.md")
+	}
 	var newest *nodeStatus
 	for _, s := range replicas {
 		leadsNewestEpoch := newest != nil && s.Epoch == newest.Epoch && s.Leader

@@ -1,0 +1,73 @@
+package sequencer
+
+import (
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+)
+
+// If all settlement members go back to a backup, the chains never post the lost blocks again, and the book has dropped
+// the lost statements. No new promise can then be honored. But a leader of settlement that has been replaced sends old
+// statuses too. So a replica that gets one asks for a proof that the record goes no further.
+
+// An extent says how far the record goes: its height, its last statement, and the final block of each chain.
+type extent []uint64
+
+func extentOf(status *protocol.SettlementStatus) extent {
+	e := extent{status.Height, uint64(status.Recorded)}
+	for i := range status.Chains {
+		e = append(e, uint64(status.Chains[i].Final))
+	}
+	return e
+}
+
+// lacks reports whether e ends before another extent in any respect. The height alone would not do, since a restored
+// settlement soon reaches its old height with other blocks.
+func (e extent) lacks(other extent) bool {
+	for i := range other {
+		if i >= len(e) || e[i] < other[i] {
+			return true
+		}
+	}
+	return false
+}
+
+// knownExtent returns how far this replica knows the record to go, from its book and from its newest status.
+func (s *Sequencer) knownExtent() extent {
+	known := extent{s.book.Height, uint64(s.book.Recorded)}
+	for chain := range s.chains {
+		known = append(known, uint64(s.book.Final(chain)))
+	}
+	if s.settlement != nil {
+		for i, reached := range extentOf(s.settlement) {
+			known[i] = max(known[i], reached)
+		}
+	}
+	return known
+}
+
+// A rollbackCheck finds out whether settlement has lost a part of the record. It begins with a status that lacks
+// something, and ends with the next that the replica keeps.
+type rollbackCheck struct {
+	began    time.Time
+	known    extent // what the replica knew when the check began, or nil if there is no check
+	isProven bool   // a status lacks some of that, although it includes every block that had ended by then
+}
+
+// checkForRollback is given each answer of settlement to one of this replica's own questions.
+func (s *Sequencer) checkForRollback(status *protocol.SettlementStatus) {
+	check, reported := &s.rollback, extentOf(status)
+	if check.known == nil {
+		if known := s.knownExtent(); reported.lacks(known) {
+			*check = rollbackCheck{began: s.now, known: known}
+		}
+		return
+	}
+	if !reported.lacks(check.known) {
+		*check = rollbackCheck{}
+	} else if status.ProvenAt(s.now).After(check.began) {
+		check.isProven = true
+		s.warn("not promising: settlement has lost blocks that were final; see Disaster in docs/operating.md",
+			"height", status.Height)
+	}
+}
