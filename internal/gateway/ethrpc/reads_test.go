@@ -280,6 +280,22 @@ func TestTheReadsThatGoWithAPromisedSendDoNotDenyIt(t *testing.T) {
 	if err := jsonrpc.Call(t.Context(), url, &chainID, "eth_chainId"); err != nil || uint64(chainID) != r.chainID {
 		t.Errorf("the chain ID is %d: %v", chainID, err)
 	}
+	// This endpoint's time is up before its first pause ends, so only a late timer allows a second attempt.
+	if attempts := r.refusedReads.Load(); attempts > 2 {
+		t.Errorf("the block number was given up only after %d attempts", attempts)
+	}
+
+	r.requests.Store(1)
+	if err := jsonrpc.Call(t.Context(), r.url, nil, "eth_sendRawTransaction", sign(r.chainID, 0, 21_000)); err != nil {
+		t.Fatal(err)
+	}
+	if err := jsonrpc.Call(t.Context(), url, nil, "eth_blockNumber"); !errors.Is(err, refusal.OutcomeUnknown) {
+		t.Errorf("after a send, the block number got %v", err)
+	}
+	time.AfterFunc(2*pollPause, func() { r.isCatchingUp.Store(false) })
+	if err := jsonrpc.Call(t.Context(), r.url, nil, "eth_blockNumber"); err != nil {
+		t.Errorf("from a chain that returns, the block number got %v", err)
+	}
 }
 
 func TestAPromisedLegOfABundleIsAlreadyKnown(t *testing.T) {
