@@ -147,10 +147,10 @@ func (o *Overview) dropOtherNetworks(genesisHash common.Hash, statuses []*nodeSt
 
 // checkTopologies reports each node whose network.toml differs from this one in a way that matters.
 func (o *Overview) checkTopologies(network *config.Network, statuses []*nodeStatus) {
-	removed, addresses := len(network.Removed()), network.AddressDigest()
+	removed, addresses := network.RemovedInFile(), network.AddressDigest()
 	for _, s := range statuses {
 		if s != nil && s.RemovedGateways < removed {
-			o.report("%s has an old %s, and so still accepts a gateway that was removed", s.Name, config.TopologyFile)
+			o.report("%s has an old %s, and so may accept a gateway that was removed", s.Name, config.TopologyFile)
 		}
 		if s != nil && s.Moved {
 			o.report("%s still runs at its old address, where other nodes no longer look for it", s.Name)

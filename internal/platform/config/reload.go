@@ -73,6 +73,17 @@ func (n *Network) Removed() []string {
 	return n.reloader.removed
 }
 
+// RemovedInFile returns how many gateways network.toml listed as removed at most a second ago. Unlike those given to
+// LearnRemoved, they outlast a restart.
+func (n *Network) RemovedInFile() int {
+	if n.reloader != nil {
+		if latest := n.reloader.topology(n); len(latest.Nodes) > 0 {
+			return len(latest.RemovedGateways)
+		}
+	}
+	return len(n.RemovedGateways)
+}
+
 // LearnRemoved adds the gateways that a trusted node knows to be removed. This node's network.toml may be older.
 func (n *Network) LearnRemoved(names []string) {
 	if n.reloader == nil {

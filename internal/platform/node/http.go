@@ -141,7 +141,7 @@ func (n *Node) takeStatus() (status, error) {
 		"role":            n.Role,
 		"ready":           false,
 		"pid":             os.Getpid(),
-		"removedGateways": len(n.Net.Removed()),
+		"removedGateways": n.Net.RemovedInFile(),
 		"genesis":         n.Net.Genesis.Hash(),
 		"addresses":       n.Net.AddressDigest(),
 	}

@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"os"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -35,6 +36,32 @@ func TestANodeThatHasReadDamagedDataIsNotReady(t *testing.T) {
 		n.Net = new(config.Network)
 		n.Status = func() (bool, map[string]any) { return true, nil }
 		if current, err := n.takeStatus(); err != nil || current.ready {
+			t.Fatalf("the status is %s: %v", current.text, err)
+		}
+	})
+}
+
+func TestTheStatusCountsOnlyTheRemovedGatewaysThatTheFileLists(t *testing.T) {
+	g := genesis.Default(time.Now())
+	g.Chains = g.Chains[:1]
+	g.Chains[0].Name = string(config.ChainRole)
+	topology := config.Topology{Tuning: config.DefaultTuning(), RemovedGateways: []string{"listed"}}
+	for _, role := range config.Roles {
+		topology.Nodes = append(topology.Nodes, config.Node{Name: string(role), Role: role, HTTP: "host:1", Peer: "host:2"})
+	}
+	dir := t.TempDir()
+	_, err := config.Create(dir, g, topology)
+	network, loadErr := config.Load(dir)
+	if err := errors.Join(err, loadErr); err != nil {
+		t.Fatal(err)
+	}
+	network.LearnRemoved([]string{"heard-of"})
+	synctest.Test(t, func(t *testing.T) {
+		n, _, stop := runLoop(t)
+		defer stop()
+		n.Net = network
+		n.Status = func() (bool, map[string]any) { return true, nil }
+		if current, err := n.takeStatus(); err != nil || !strings.Contains(string(current.text), `"removedGateways":1,`) {
 			t.Fatalf("the status is %s: %v", current.text, err)
 		}
 	})
