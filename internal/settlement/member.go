@@ -223,8 +223,7 @@ func (m *Member) propose(now time.Time, applied uint64) {
 	if endsBlock {
 		e.EndBlockMs = uint64(now.UnixMilli())
 		m.endedBlock = m.height + 1
-		// A block that is a little late keeps the schedule. Time that was lost to an outage is never made up.
-		if now.Sub(m.nextBlockAt) > m.blockTime()/2 {
+		if !m.keepsSchedule(now) {
 			m.nextBlockAt = now
 		}
 		m.nextBlockAt = m.nextBlockAt.Add(m.blockTime())
@@ -237,6 +236,13 @@ func (m *Member) propose(now time.Time, applied uint64) {
 		m.writerWasIdle = false
 		m.log.Propose(record.Encode(&e))
 	}
+}
+
+// keepsSchedule reports whether a block that ends now leaves the time of the next one as it is. It does if it is a
+// little late, or has only waited for the commit of the entry before. Time that was lost to an outage is never made up.
+func (m *Member) keepsSchedule(now time.Time) bool {
+	late, lastCommit := now.Sub(m.nextBlockAt), now.Sub(m.proposedAt)
+	return late <= m.blockTime()/2 || max(late, lastCommit) <= m.blockTime()
 }
 
 // takeStatements keeps a sequencer's answer for the next entry, unless another answer is waiting.

@@ -301,6 +301,20 @@ func TestHeightStallsThroughAnOutageAndWaitsForTheWriter(t *testing.T) {
 	wantHeight(12 + maxUnappliedBlocks)
 }
 
+func TestCommitsOfUnderASecondDoNotSlowTheBlocks(t *testing.T) {
+	r := newRig()
+	r.commitTime = 900 * time.Millisecond
+	r.advance(20*time.Second, func(message any) {
+		if want, asks := message.(*protocol.WantStatements); asks {
+			r.Receive(r.now, "sequencer-1", statementsFrom(r.genesis, want.From, want.From+1))
+		}
+		r.Receive(r.now, "settlement-2", &protocol.ForwardedAction{Action: []byte(r.now.String())})
+	})
+	if height := r.machine.Height; height < 19 || height > 20 {
+		t.Errorf("after 20 s, the height is %d", height)
+	}
+}
+
 func TestABlockThatANewLeaderInheritsIsNotFollowedAtOnce(t *testing.T) {
 	r := newRig()
 	r.advance(500*time.Millisecond, nil)

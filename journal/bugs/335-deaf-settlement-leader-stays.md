@@ -6,7 +6,7 @@
   were `unavailable`, while two healthy members stood by.
 - **Cause:** The fix of bug 288 lets a leader stay up to five election timeouts, which is 5 s in settlement. A read
   waits for a commit, and gives up after 3 s.
-- **Fix:** The limit is at most 2.5 s, unless that is less than two election timeouts.
+- **Fix:** The limit is at most 2.5 s, unless that is less than two election timeouts. Bug 380 has lowered it to 1 s.
 - **Cost:** Such a lag now costs settlement an election from 2.5 s on.
-- **Test:** `TestALeaderWithALongTimeoutStepsDownBeforeItsCommitsTakeThreeSeconds`, which fails without the fix. The
+- **Test:** `TestALeaderWithALongTimeoutStepsDownOnceItsCommitsTakeOverASecond`, which fails without the fix. The
   tester's script now passes.

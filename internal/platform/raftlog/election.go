@@ -42,14 +42,16 @@ const (
 	// heartbeatsUntilLagging is the round trip to a majority at which a leader makes way for one with quick links. With
 	// the default timeout that is 600 ms.
 	heartbeatsUntilLagging = 50
-	// longestRoundTrip bounds that round trip where the timeout is long, as it is in settlement. A read of the record
-	// waits for a commit, and gives up after 3 s.
-	longestRoundTrip = 2500 * time.Millisecond
+	// longestRoundTrip bounds that round trip where the timeout is long, as it is in settlement. Each of its blocks
+	// takes a commit, and one is due every second.
+	longestRoundTrip = time.Second
 	// heartbeatsUntilUseless is the round trip at which a leader makes way for any that can be elected. With the
 	// default timeout that is 900 ms, at which a commit and a permit take longer than any window allows.
 	heartbeatsUntilUseless = 75
 	// heartbeatsOfFairLink is about the longest round trip over which an election ends: 300 ms with the default timeout.
 	heartbeatsOfFairLink = 25
+	// noMajority is the round trip to a majority of a replica that hears none.
+	noMajority = math.MaxUint64
 )
 
 // timers is the state of a replica's heartbeat and election timers.
@@ -172,7 +174,7 @@ func (r *Replica) onHeartbeatInterval(s raft.BasicStatus) {
 		return
 	}
 	r.raft.Tick()
-	if !r.hearsMajorityWithin(math.MaxUint64) || r.lagsBehindAnother() {
+	if r.roundTripToMajority() == noMajority || r.lagsBehindAnother() {
 		r.stepDown()
 		return
 	}
@@ -197,31 +199,41 @@ func (r *Replica) hears(p *peer) bool {
 	return p.silence < heartbeatsUntilDeaf*r.ElectionTimeout/heartbeatsPerElection
 }
 
-// hearsMajorityWithin reports whether a majority of the replicas, this one included, has been heard from lately, with
-// round trips of at most that many heartbeat intervals.
-func (r *Replica) hearsMajorityWithin(roundTrip uint64) bool {
-	heard := 0
+// roundTripToMajority returns the round trip, in heartbeat intervals, within which this replica and the peers that it
+// has heard from lately make a majority. It returns noMajority if they are too few.
+func (r *Replica) roundTripToMajority() uint64 {
+	roundTrips := make([]uint64, 0, 8) // The capacity keeps the slice off the heap.
 	for i := range r.peers {
-		if p := &r.peers[i]; uint64(i+1) == r.id || (r.hears(p) && p.roundTrip <= roundTrip) {
-			heard++
+		if p := &r.peers[i]; uint64(i+1) == r.id {
+			roundTrips = append(roundTrips, 0)
+		} else if r.hears(p) {
+			roundTrips = append(roundTrips, p.roundTrip)
 		}
 	}
-	return heard >= r.Majority()
+	if len(roundTrips) < r.Majority() {
+		return noMajority
+	}
+	slices.Sort(roundTrips)
+	return roundTrips[r.Majority()-1]
 }
 
 // lagsBehindAnother reports whether this replica's links lag, while a peer that could lead has much better ones. If all
 // links are slow, an election would not help, and might never end.
 func (r *Replica) lagsBehindAnother() bool {
-	isUseless := !r.hearsMajorityWithin(heartbeatsUntilUseless)
-	isBetter := func(p peer) bool { return r.hears(&p) && p.canLead && (p.wellLinked || (isUseless && p.fairlyLinked)) }
-	return !r.hearsMajorityWithin(r.laggingRoundTrip()) && slices.ContainsFunc(r.peers, isBetter)
+	own := r.roundTripToMajority()
+	better := min(own/2, heartbeatsPerElection)
+	if own > heartbeatsUntilUseless {
+		better = heartbeatsOfFairLink
+	}
+	isBetter := func(p peer) bool { return r.hears(&p) && p.canLead && p.toMajority <= better }
+	return own > r.laggingRoundTrip() && slices.ContainsFunc(r.peers, isBetter)
 }
 
 // laggingRoundTrip returns the round trip, in heartbeat intervals, beyond which a leader lags. However long the timeout
-// is, that is at least twice the round trip of a peer that counts as well linked.
+// is, that is at least the timeout.
 func (r *Replica) laggingRoundTrip() uint64 {
 	longest := uint64(longestRoundTrip * heartbeatsPerElection / r.ElectionTimeout)
-	return min(heartbeatsUntilLagging, max(longest, 2*heartbeatsPerElection))
+	return min(heartbeatsUntilLagging, max(longest, heartbeatsPerElection))
 }
 
 // stepDown ends the term of a leader that hears no majority in time. Followers that still hear the leader would not

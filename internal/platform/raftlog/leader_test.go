@@ -329,19 +329,29 @@ func TestAPatientHandOverWaitsForASlowDiskButNotForEver(t *testing.T) {
 	}
 }
 
-func TestALeaderWithALongTimeoutStepsDownBeforeItsCommitsTakeThreeSeconds(t *testing.T) {
-	for roundTrip, wantsLead := range map[time.Duration]bool{2 * time.Second: true, 3 * time.Second: false} {
+func TestALeaderWithALongTimeoutStepsDownOnceItsCommitsTakeOverASecond(t *testing.T) {
+	const ms = time.Millisecond
+	for _, c := range []struct {
+		own, ofFollowers time.Duration // the round trips to a majority
+		leads            bool
+	}{
+		{1000 * ms, 0, true},
+		{1200 * ms, 500 * ms, false},
+		{1200 * ms, 1000 * ms, true},
+		{2000 * ms, 1000 * ms, false},
+		{3000 * ms, 1000 * ms, false},
+	} {
 		e := elect(t, 10)
-		lateBy := uint64(roundTrip * heartbeatsPerElection / e.ElectionTimeout)
-		for began := e.now; e.now.Sub(began) < 2*roundTrip; e.tick() {
+		inHeartbeats := func(d time.Duration) uint64 { return uint64(d * heartbeatsPerElection / e.ElectionTimeout) }
+		for began := e.now; e.now.Sub(began) < 2*c.own; e.tick() {
 			for follower := uint64(2); follower <= 3; follower++ {
 				e.deliver(follower, 9, &pb.Message{Type: pb.MsgHeartbeatResp.Enum()})
 				p := e.peer(follower)
-				p.roundTrip, p.canLead, p.wellLinked = lateBy, true, true
+				p.roundTrip, p.canLead, p.toMajority = inHeartbeats(c.own), true, inHeartbeats(c.ofFollowers)
 			}
 		}
-		if leads := e.Leader() == e.Self; leads != wantsLead {
-			t.Errorf("with round trips of %v, the replica leads: %t", roundTrip, leads)
+		if leads := e.Leader() == e.Self; leads != c.leads {
+			t.Errorf("with round trips of %v against %v, the replica leads: %t", c.own, c.ofFollowers, leads)
 		}
 	}
 }

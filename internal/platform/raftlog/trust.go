@@ -67,10 +67,9 @@ type peer struct {
 	silence      time.Duration // silence is the time since the peer's latest envelope, counted as timers.silence is.
 	disconnected bool          // disconnected says that the peer's connection has closed since its latest envelope.
 
-	beat         uint64 // beat is the Beat of the peer's latest envelope.
-	roundTrip    uint64 // roundTrip is the age of that envelope's Echo on arrival, in heartbeat intervals.
-	wellLinked   bool   // wellLinked says that the peer has quick round trips to a majority.
-	fairlyLinked bool   // fairlyLinked says that those round trips allow an election.
+	beat       uint64 // beat is the Beat of the peer's latest envelope.
+	roundTrip  uint64 // roundTrip is the age of that envelope's Echo on arrival, in heartbeat intervals.
+	toMajority uint64 // toMajority is the peer's own roundTripToMajority.
 
 	// restartEnds is the time until which the peer counts as restarting, unless it keeps up with the log before then.
 	restartEnds time.Time
@@ -217,7 +216,7 @@ func (r *Replica) updatePeer(id uint64, envelope *protocol.Raft) {
 	p.voting = envelope.Voting
 	p.silence = 0
 	p.disconnected = false
-	p.beat, p.wellLinked, p.fairlyLinked = envelope.Beat, envelope.WellLinked, envelope.FairlyLinked
+	p.beat, p.toMajority = envelope.Beat, envelope.ToMajority
 	if envelope.ToIncarnation == r.incarnation {
 		p.roundTrip = uint64(r.heartbeats) - envelope.Echo
 	}
