@@ -7,8 +7,8 @@
 //   - Each position is filled once, and only in the order of the sequencers' stream of legs. A leg that cannot execute
 //     leaves its position void and changes no account. A leg for a sealed block is dropped.
 //   - A block is sealed on time whether or not its legs have arrived. The exceptions are a wait for legs after a
-//     start or a pause, and a short one for legs that a sequencer has announced. A block is posted to settlement only
-//     once it is durable.
+//     start or a pause, and a short one for announced legs while the chain works through them. A block is posted to
+//     settlement only once it is durable.
 //   - A block is shown to clients only once settlement has accepted it. Until then only this disk has it, and a chain
 //     that lost the disk could seal another.
 //   - A final block never changes. The chain does not use the state on its disk until it has found settlement's final
@@ -57,6 +57,9 @@ const (
 	// refetchLimit is the longest that overdue seals wait after a pause, while a sequencer has legs for them. The
 	// limit keeps a slow or lying source from halting the chain. See journal/retries-and-lost-legs.md.
 	refetchLimit = 5 * time.Second
+	// stalledStreamLimit is how long the chain may be behind, with no leg arriving or being verified, before a seal
+	// stops waiting. It is the usual time from a block's cut-off to its seal.
+	stalledStreamLimit = 500 * time.Millisecond
 )
 
 // A Store is a chain's disk. Its callbacks run on the chain's event loop, and never inside the call that took them.
@@ -130,6 +133,8 @@ type Chain struct {
 	suggestedTip atomic.Uint64
 	// proofWanted is set by a read that waits for finality.provenAt, and cleared by the next question to settlement.
 	proofWanted atomic.Bool
+	// verifying counts the Legs messages that are being verified off the event loop, or wait for it as VerifiedLegs.
+	verifying atomic.Int32
 }
 
 // New returns a chain that continues from state. The chain does not use the state until settlement agrees with it.
@@ -195,6 +200,7 @@ func (c *Chain) Receive(now time.Time, from string, message any) {
 	case *VerifiedLegs:
 		c.onLegs(now, sender, m)
 		m.release()
+		c.verifying.Add(-1)
 	case *protocol.Disconnected:
 		c.onDisconnect(now, sender)
 	}
@@ -256,10 +262,12 @@ func (c *Chain) sealDue(now time.Time) {
 	c.sealThrough(s.genesis.BlockAt(s.chain, now.UnixMilli()))
 }
 
-// awaitsAnnouncedLegs reports whether a seal waits for legs that a Ping has announced. It waits only until the next
-// seal is due. A chain whose links lag gets the Pings as late as the legs, and so seals on time.
+// awaitsAnnouncedLegs reports whether a seal waits for legs that a Ping has announced. It waits only while legs come
+// in, and until the next seal is due. A chain whose links lag gets the Pings as late as the legs, and so seals on time.
 func (c *Chain) awaitsAnnouncedLegs(now time.Time) bool {
-	return c.mayLackOverdueLegs(now) && c.overdue(now).Milliseconds() < c.state.genesis.SlotMs
+	stalledFor := min(now.Sub(c.sources.flowedAt), now.Sub(c.resumedAt))
+	legsComeIn := c.verifying.Load() > 0 || stalledFor < stalledStreamLimit
+	return legsComeIn && c.mayLackOverdueLegs(now) && c.overdue(now).Milliseconds() < c.state.genesis.SlotMs
 }
 
 // sealAlone seals for a chain that has started, and has no sequencer to give it the legs that it may have lost. Sealing

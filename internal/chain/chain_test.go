@@ -255,24 +255,54 @@ func TestASealWaitsBrieflyForLegsThatHaveBeenAnnounced(t *testing.T) {
 	r := newReadyRig(t)
 	r.run(slot / 2)
 	r.pingAll(protocol.Cursor{Block: 1, Next: 1})
+	verified := r.beginVerifying(1, alice.pay(0))
 	r.run(slot)
 	want(t, "sealed without the announced leg", r.sealed(), 0)
-	r.legs(1, 0, alice.pay(0))
+	r.deliver("a", verified)
 	r.run(tick)
 	want(t, "sealed once it has the leg", r.sealed(), 1)
 	wantHashes(t, r.state.block(1).Hashes, alice.pay(0))
 
 	r.pingAll(protocol.Cursor{Block: 2, Next: 1})
+	r.beginVerifying(2, alice.pay(1))
 	r.run(slot + slot/2)
 	want(t, "sealed although the next leg never came", r.sealed(), 3)
 	want(t, "ready", r.Ready(), true)
 }
 
+// beginVerifying has the first leg of a block prepared as a real node does, and returns the message for the event loop.
+func (r *rig) beginVerifying(block promise.BlockNumber, tx []byte) any {
+	p := &process{Chain: r.Chain, rules: r.state.rules()}
+	p.publish()
+	return p.verifyIfNew(&protocol.Legs{After: r.state.Cursor(), Block: block, Txs: [][]byte{tx}})
+}
+
+// The followers announce legs, but do not hear the chain's pulls.
+func TestASealWaitsOnlyWhileLegsComeIn(t *testing.T) {
+	r := newReadyRig(t)
+	r.deliver("a", r.beginVerifying(1, alice.pay(0)))
+	r.run(slot / 2)
+	r.pingAll(protocol.Cursor{Block: 1, Next: 2})
+	r.run(slot / 2)
+	want(t, "sealed on time", r.sealed(), 1)
+
+	r.pingAll(protocol.Cursor{Block: 2, Next: 100})
+	const pause = stalledStreamLimit / 2
+	for position := range promise.Position((slot + 2*pause) / pause) {
+		r.legs(2, position, bob.pay(uint64(position)))
+		r.run(pause)
+	}
+	want(t, "sealed while legs come in", r.sealed(), 1)
+	r.run(pause)
+	want(t, "sealed once they have stopped", r.sealed(), 2)
+}
+
 func TestAChainThatIsSecondsBehindWithItsLegsDropsThem(t *testing.T) {
 	r := newReadyRig(t)
 	r.pingAll(protocol.Cursor{Block: 1, Next: 1})
+	verified := r.beginVerifying(1, alice.pay(0))
 	r.run(2*slot + slot/2)
-	r.legs(1, 0, alice.pay(0))
+	r.deliver("a", verified)
 	knownbug.Expect(t, 315, func() error {
 		if r.Counts.Late > 0 {
 			return errors.New("the chain has sealed the block without the leg that it was verifying")

@@ -37,6 +37,7 @@ type legSources struct {
 	pulledAt       time.Time // when the source was last asked for legs
 	emptyPulls     int       // the pulls since a source last delivered, or since the chain was last up to date
 	behindSince    time.Time // since when the chain has been behind without getting a leg; zero if it is not behind
+	flowedAt       time.Time // when legs last arrived without a gap, or the chain was last up to date
 	replacedSlowAt time.Time // when a source was last replaced for being slow
 	hasNewLegs     bool      // legs have arrived since the last LegsAck
 }
@@ -198,6 +199,7 @@ func (c *Chain) onLegs(now time.Time, r *replica, legs *VerifiedLegs) {
 		}
 		return
 	}
+	ls.flowedAt = now
 	if r == ls.source {
 		ls.emptyPulls = 0
 	}
@@ -235,6 +237,7 @@ func (c *Chain) chooseSource(now time.Time) {
 		// margin, and then endanger every later leg.
 		ls.behindSince = time.Time{}
 		ls.emptyPulls = 0
+		ls.flowedAt = now
 	} else if ls.behindSince.IsZero() {
 		ls.behindSince = now
 	}

@@ -13,7 +13,7 @@ import (
 // Legs can fail at parsing, at the stateless checks or at the recovery of the sender. No such failure may shift the
 // results of the neighbouring legs.
 func TestVerificationGivesEachLegItsOwnResult(t *testing.T) {
-	p := &process{rules: &genesis.Default(genesisTime).Chains[0]}
+	p := &process{Chain: new(Chain), rules: &genesis.Default(genesisTime).Chains[0]}
 	p.published.Store(new(progress))
 	highS, noKey := alice.pay(0), alice.pay(0)
 	highS[len(highS)-32] = 0xf0
