@@ -45,3 +45,21 @@ func TestAReplyThatDoesNotMatchItsFrameIsNeverSigned(t *testing.T) {
 		})
 	}
 }
+
+// A processor quota lets a process run at the start of each 100 ms, until the quota is used up.
+func TestALeaderThatRunsOnlyInShortTurnsStillPromises(t *testing.T) {
+	c := newCluster(t)
+	leader := c.leader()
+	for turn := range 10 {
+		leader.busy = true
+		c.run(85 * time.Millisecond)
+		leader.busy = false
+		c.run(15 * time.Millisecond)
+		if turn == 2 {
+			c.submitOn(0, 0)
+		}
+	}
+	if promised := len(c.promisedBlocks()); promised != 1 {
+		t.Errorf("the leader has made %d promises, want 1", promised)
+	}
+}

@@ -183,8 +183,10 @@ func (s *Sequencer) Flush(now time.Time) {
 
 // beginFlush sets the time, and notices a follower that is behind or an event loop that has paused. After a pause, this
 // replica's knowledge of the chains is as old as the pause, so proposals wait one heartbeat interval for new answers.
+// A pause within that wait does not begin another, or a process that runs only in short turns would never propose.
 func (s *Sequencer) beginFlush(now time.Time) {
-	if elapsed(s.lastFlush, now) > shortestPause {
+	wasWaiting := s.lastFlush.Before(s.resumeAt)
+	if elapsed(s.lastFlush, now) > shortestPause && !wasWaiting {
 		s.resumeAt = now.Add(heartbeatInterval)
 	}
 	s.now = now
