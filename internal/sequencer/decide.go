@@ -280,15 +280,30 @@ func (s *Sequencer) decidedMessage() protocol.Decided {
 	return protocol.Decided{Index: at.Index, Term: at.Term, Next: s.book.NextSequence, ClockMs: s.book.ClockMs}
 }
 
+// handleDecided keeps an announcement of how far a leader has decided.
+func (s *Sequencer) handleDecided(from string, m *protocol.Decided) {
+	s.leaderDecided = *m
+	if from == s.Replica.Leader() && (s.toCompare == nil || m.Index < s.toCompare.Index) {
+		s.toCompare = m
+	}
+	s.compareWithLeader()
+}
+
 // compareWithLeader stops the replica if its book differs from the leader's at the same entry. Disks that were restored
 // from a backup can elect a leader in a term that the lost history had used too. Raft then takes the entries of the two
 // histories for the same, should a disk of the lost one come back.
 func (s *Sequencer) compareWithLeader() {
-	own, leaders := s.decidedMessage(), s.leaderDecided
-	if own.Index > 0 && own.Index == leaders.Index && own.Term == leaders.Term && own != leaders {
+	own, leaders := s.decidedMessage(), s.toCompare
+	if leaders == nil || own.Index < leaders.Index {
+		return
+	}
+	s.toCompare = nil
+	if own.Index > 0 && own.Index == leaders.Index && own.Term == leaders.Term && own != *leaders {
 		s.diverged = true
 		s.Replica.Abort(errors.New("this disk and the leader's hold two different histories; keep a copy of each, and see Disaster in docs/operating.md"))
 	}
+	// A book that is ahead of the leader's passes too: a new leader needs trusted followers before it can decide more.
+	s.isCompared = s.isCompared || !s.diverged
 }
 
 // isLate reports whether the leader must not decide requests by the block windows of source, one of its own entries. An

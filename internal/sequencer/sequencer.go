@@ -93,6 +93,10 @@ type Sequencer struct {
 	checkpointed  raftlog.EntryID  // the last entry in the newest checkpoint
 	announced     raftlog.EntryID  // the value of decided at the last announceDecisions
 	leaderDecided protocol.Decided // the newest that the leader has sent
+	// toCompare is the lowest of those that the book has yet to reach, or nil. A book that lags never reaches the newest.
+	toCompare *protocol.Decided
+	// isCompared is set once the book is known to be of the leader's history. The replica is not trusted before.
+	isCompared bool
 	// basis is the entry whose block windows the book's last promise got, or else that of the restored checkpoint.
 	basis protocol.Basis
 	// refusalBasis is the last entry that placed decided requests anew, had the first requests of its term, or paused or
@@ -198,6 +202,9 @@ func (s *Sequencer) beginFlush(now time.Time) {
 
 // replicate lets Raft write and send entries. Raft passes each newly committed entry to Apply, which holds the entry.
 func (s *Sequencer) replicate() {
+	// An empty disk has no history of its own, and the election of a suspect leader has compared its log.
+	s.isCompared = s.isCompared || s.Replica.Last().Index == 0 || s.Replica.LeadsIn(s.Replica.Term())
+	s.Replica.SetStateInDoubt(!s.isCompared)
 	s.updateLeadership() // Apply must know whether an entry is this leader's own.
 	s.Replica.Flush(s.now)
 	s.updateLeadership()
@@ -236,8 +243,7 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 	case *protocol.PullLegs:
 		s.handlePull(s.network.Genesis.ChainByName(from), m)
 	case *protocol.Decided:
-		s.leaderDecided = *m
-		s.compareWithLeader()
+		s.handleDecided(from, m)
 	case *protocol.Resigned:
 		s.handleResignation(m)
 	case *protocol.WantPermit:

@@ -968,6 +968,37 @@ func TestADiskOfALostHistoryIsNotElectedWhenAllSequencersRestart(t *testing.T) {
 	s.expect("request carol chains=(quay)", "promise 2,")
 }
 
+// The two histories have the same term, so the log of the lost one takes the leader's entries, and its barrier. No
+// announcement of the leader arrives in time to stop it first.
+func TestASequencerOfALostHistoryIsNeverTrusted(t *testing.T) {
+	s := newStory(t)
+	s.scenario = disaster // A replica may stop itself, and then gets an empty disk.
+	backup := s.backUp()
+	s.restartFrom(backup...)
+	s.runFor(1000)
+	restoreLost := s.backUp()[2]
+	s.restartFrom(backup...)
+	s.judge.forgetLog()
+	s.runFor(3000)
+	returning := s.sequencers[2]
+	returning.kill(true)
+	restoreLost()
+	s.runFor(1000)
+	for _, other := range s.sequencers[:2] {
+		other.filterMessage = func(message any) any {
+			if _, isAnnouncement := message.(*protocol.Decided); isAnnouncement {
+				return nil
+			}
+			return message
+		}
+	}
+	returning.revive()
+	s.runFor(500)
+	if _, trusted := returning.log.Barrier(); trusted {
+		t.Error("the sequencer is trusted, although its book has not been compared")
+	}
+}
+
 // The override has given the lost history terms and sequence numbers beyond all that the witnesses know.
 func TestADiskOfALostHistoryWithAnOverrideIsNotElected(t *testing.T) {
 	s := newStory(t)
