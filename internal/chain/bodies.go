@@ -135,14 +135,15 @@ func (s *spareBodies) readFetched(in *bufio.Reader) error {
 	}
 }
 
-// legsOf returns the legs of a final block, up to the first whose transaction cannot be found. The later ones would be
-// of no use, because an Ethereum receipt states the gas of all earlier transactions.
+// legsOf returns the legs of a final block. One whose transaction cannot be found has only its hash.
 func (s *spareBodies) legsOf(b *protocol.RollupBlock, rules *genesis.Chain) (legs []storedLeg) {
 	found := map[common.Hash]storedLeg{{}: {}} // The zero hash is a void position.
 	for _, record := range s.own[b.Header.Number] {
 		if run := record.run(); run != nil {
 			for _, leg := range run.legs {
-				found[leg.hash] = leg
+				if !leg.isLost() {
+					found[leg.hash] = leg
+				}
 			}
 		}
 	}
@@ -158,10 +159,8 @@ func (s *spareBodies) legsOf(b *protocol.RollupBlock, rules *genesis.Chain) (leg
 		}
 	}
 	for _, hash := range b.Hashes {
-		leg, ok := found[hash]
-		if !ok {
-			break
-		}
+		leg := found[hash]
+		leg.hash = hash
 		legs = append(legs, leg)
 	}
 	return legs

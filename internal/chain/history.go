@@ -292,15 +292,17 @@ func (h *history) hashes(b *storedBlock) ([]common.Hash, error) {
 
 // readRun returns the legs in one part of a block, with their transaction bodies.
 func (h *history) readRun(b *storedBlock, p blockPart) (*legRun, error) {
-	if p.kind != runRecord {
-		return nil, refusal.Pruned.Because(
-			"this chain lost block %d with its disk, and no other node still had its transactions", b.header.Number)
+	if p.kind == runRecord {
+		record, err := h.log.Read(p.record)
+		if err != nil {
+			return nil, b.prunedIfMissing(err)
+		}
+		if run, err := decodeRun(record); err != nil || !slices.ContainsFunc(run.legs, storedLeg.isLost) {
+			return run, err
+		}
 	}
-	record, err := h.log.Read(p.record)
-	if err != nil {
-		return nil, b.prunedIfMissing(err)
-	}
-	return decodeRun(record)
+	return nil, refusal.Pruned.Because(
+		"this chain lost block %d with its disk, and no other node still had its transactions", b.header.Number)
 }
 
 // prunedIfMissing turns the error for a missing log record into a refusal that says that the block was pruned.

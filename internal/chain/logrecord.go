@@ -76,6 +76,9 @@ type storedLeg struct {
 	raw  []byte
 }
 
+// isLost reports whether a rebuild has found only the leg's hash.
+func (l storedLeg) isLost() bool { return len(l.raw) == 0 && l.hash != common.Hash{} }
+
 // gasAfter returns the gas that the block had used after the run's last leg.
 func (r *legRun) gasAfter() uint64 {
 	gas := r.gasBefore

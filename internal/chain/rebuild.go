@@ -196,9 +196,38 @@ func (d *diskStore) lastAgreedAfter(
 // legsPerRun bounds the run records of a rebuilt block, since a read of one transaction decodes a whole run.
 const legsPerRun = 256
 
-// appendBlock appends a final block to the log, with the legs of its first positions.
+// appendBlock appends a final block to the log. An Ethereum receipt states the gas of all earlier transactions, which is
+// known up to the first lost leg, and from the block's own gas after the last. The legs between those get runs of their
+// own, which count as lost.
 func (d *diskStore) appendBlock(b *protocol.RollupBlock, legs []storedLeg, sequence promise.Sequence) error {
+	firstLost, afterLost := len(legs), len(legs)
+	for i, leg := range legs {
+		if leg.isLost() {
+			firstLost, afterLost = min(firstLost, i), i+1
+		}
+	}
 	run := legRun{start: protocol.Cursor{Block: b.Header.Number}, sequence: sequence}
+	if err := d.appendRuns(&run, legs[:firstLost]); err != nil {
+		return err
+	}
+	if last := (legRun{legs: legs[afterLost:]}); len(last.legs) > 0 {
+		var lost []storedLeg
+		for _, hash := range b.Hashes[firstLost:afterLost] {
+			lost = append(lost, storedLeg{hash: hash})
+		}
+		if err := d.appendRuns(&run, lost); err != nil {
+			return err
+		}
+		run.gasBefore = b.Header.GasUsed - last.gasAfter()
+		if err := d.appendRuns(&run, last.legs); err != nil {
+			return err
+		}
+	}
+	return d.log.Append(encodeSeal(&b.Header, run.start.Next, b.Hashes[run.start.Next:]))
+}
+
+// appendRuns appends legs to the log from the position and the gas of run on, and advances those.
+func (d *diskStore) appendRuns(run *legRun, legs []storedLeg) error {
 	for run.legs = range slices.Chunk(legs, legsPerRun) {
 		if err := d.log.Append(run.appendTo(nil)); err != nil {
 			return err
@@ -206,7 +235,7 @@ func (d *diskStore) appendBlock(b *protocol.RollupBlock, legs []storedLeg, seque
 		run.start.Next += promise.Position(len(run.legs))
 		run.gasBefore = run.gasAfter()
 	}
-	return d.log.Append(encodeSeal(&b.Header, run.start.Next, b.Hashes[len(legs):]))
+	return nil
 }
 
 // askInTurn calls ask with each of the names, until it succeeds. If it never does, the result has all its errors.
@@ -280,8 +309,8 @@ func (d *diskStore) rollForward(ctx context.Context, target RebuildTarget, table
 	}
 	for _, b := range later {
 		legs := spare.legsOf(b, rules)
-		if len(legs) < len(b.Hashes) {
-			return fmt.Errorf("no disk has transaction %s of block %d", b.Hashes[len(legs)], b.Header.Number)
+		if i := slices.IndexFunc(legs, storedLeg.isLost); i >= 0 {
+			return fmt.Errorf("no disk has transaction %s of block %d", legs[i].hash, b.Header.Number)
 		}
 		var executed block
 		for _, leg := range legs {

@@ -19,6 +19,7 @@ import (
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
@@ -215,6 +216,36 @@ func (r *diskRig) storeLostHistory(blocks promise.BlockNumber) []string {
 	err := d.writeCheckpoint(context.Background(), state.Checkpoint(d.log.Next()), math.Inf(1))
 	want(r.t, "error", errors.Join(err, d.log.Close()), nil)
 	return files
+}
+
+func TestARebuildKeepsTheTransactionsOfABlockBeyondOneThatIsLost(t *testing.T) {
+	r := &diskRig{rig: newReadyRig(t), dir: t.TempDir(), segmentBytes: 1}
+	for nonce := range uint64(4) {
+		r.legs(1, promise.Position(nonce), alice.pay(nonce))
+	}
+	for range finalBlocks {
+		r.seal()
+	}
+	r.book = r.state
+	want(t, "error", os.WriteFile(r.store(r.records...)[1], []byte("damage"), 0o644), nil)
+	want(t, "error", r.rebuild(), nil)
+
+	d, _, err := r.open(0)
+	want(t, "error", err, nil)
+	defer d.log.Close()
+	b, err := d.history.block(1)
+	want(t, "error", err, nil)
+	var gas []uint64 // the cumulative gas at each position, in transfers, or 0 if the transaction is pruned
+	for position := range promise.Position(4) {
+		for tx, err := range (&api{history: d.history}).transactions(b, position, position) {
+			if errors.Is(err, refusal.Pruned) {
+				gas = append(gas, 0)
+			} else if err == nil && tx.Hash == hashOf(alice.pay(uint64(position))) {
+				gas = append(gas, tx.cumulativeGas/tx.Gas)
+			}
+		}
+	}
+	want(t, "the gas", fmt.Sprint(gas), "[1 0 3 4]")
 }
 
 func TestARebuildWithdrawsTheBlocksOfACutLogThatOnlyTheCheckpointCallsFinal(t *testing.T) {
