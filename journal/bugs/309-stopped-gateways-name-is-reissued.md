@@ -5,13 +5,16 @@
 - **How it showed:** gateway-3 was down for a moment, and was not in the sequencers' files. `admin add-gateway` in an
   older backup issued a second certificate for it.
 - **Cause:** With the fix of bug 296, sequencers named only the gateways that were connected just then.
-- **Fix:** They name every gateway that has connected since they started. One that has been down for longer is known
-  only to the files that list it, so the command now always says to check the name after a restore. That case is left.
-  The backup is the same whether or not a gateway was added after it, and so are the sequencers if that gateway has not
-  run since they started. Only names that are drawn at random would be safe, and the documented names are numbered.
-- **Cost:** none
-- **Test:** `TestANewGatewayIsAnsweredOverItsOwnConnectionAndLeavesNothingBehind`, which fails if the transport forgets
-  a gateway. That the status passes the list on is shown only by the tester's script, in which the command now issues
-  gateway-4. `TestABackupDoesNotReissueTheNameOfAGatewayThatNoRunningNodeKnows` is expected to fail.
+- **Fix:** They name every gateway that has ever connected, and keep those names on their disks. What is left is a
+  gateway that has never run, or whose name has gone with the disks of all sequencers that answer. The command always
+  says to check the name after a restore. That case cannot be fixed: the backup and every node that can be asked are the
+  same whether or not such a gateway was added, so the command must give the same name in both. Only names that are
+  drawn at random would be safe, and the documented names are numbered.
+- **Cost:** A sequencer has a new file, `gateways-seen`.
+- **Test:** `TestANewGatewayIsAnsweredOverItsOwnConnectionAndLeavesNothingBehind` fails if the transport forgets a
+  gateway, and `TestTheNamesOfGatewaysOutliveRestarts` if the disk does. That the status passes the list on is shown
+  only on real processes, where the command now issues gateway-4, also after a restart of all sequencers.
+  `TestABackupDoesNotReissueTheNameOfAGatewayThatNoRunningNodeKnows` is expected to fail.
 - **Known issue:** In a configuration directory from a backup, `admin add-gateway` can reissue the name of a later
-  gateway that has been down since the sequencers last started. Check the new name, and remove it if it is taken.
+  gateway that is in no sequencer's `network.toml`, and has never connected to one on its present disk. Check the new
+  name, and remove it if it is taken.

@@ -53,7 +53,7 @@ func TestAGatewaysNameIsNeverUsedTwice(t *testing.T) {
 	}
 }
 
-// The first gateway has not connected since the sequencers started, so they name none as taken.
+// The first gateway has never connected to the sequencers, so they name none as taken.
 func TestABackupDoesNotReissueTheNameOfAGatewayThatNoRunningNodeKnows(t *testing.T) {
 	n, backup := smallNetwork(t), filepath.Join(t.TempDir(), "backup")
 	must(0, os.CopyFS(backup, os.DirFS(n.Dir)))

@@ -198,7 +198,7 @@ func (n *Node) canLoadCertificates() bool {
 func (n *Node) gatewayNames() []string {
 	current := config.Topology{Nodes: n.Net.CurrentNodes()}
 	names := slices.Concat(n.Transport.GatewaysSeen(), n.Net.Names(config.Gateway), current.Names(config.Gateway),
-		n.Net.Removed())
+		n.Net.Removed(), n.seenBeforeStart)
 	slices.Sort(names)
 	return slices.Compact(names)
 }

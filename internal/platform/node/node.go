@@ -12,6 +12,7 @@
 // node.go opens a node, and loop.go runs it; start with those two. public.go bounds the work that clients cause on the
 // loop. http.go and metrics.go serve operators, and testing.go serves fault injection and profiles on test networks.
 // log.go is the log's queue. runtime.go and signatures.go apply settings that hold for the whole process.
+// gateways.go remembers the names of gateways.
 package node
 
 import (
@@ -83,6 +84,8 @@ type Node struct {
 	// stopped is closed when Run returns.
 	stopped chan struct{}
 	stall   stallFault
+	// seenBeforeStart names the gateways that had connected to earlier processes of this node.
+	seenBeforeStart []string
 }
 
 // AnyRole lets Open take the role from the configuration.
