@@ -6,9 +6,9 @@
   receipt.
 - **Cause:** The fix of bug 288 made way only for a replica with a round trip of at most one election timeout.
 - **Fix:** Beyond 900 ms, where a leader can serve nobody, it makes way for a replica with a round trip of up to 300 ms.
-  Over longer links the simulation ends no election with the default timeout, so such a network needs a longer one, with
-  which these limits grow. Beyond 300 ms the leader therefore stays. A successor would not last: Raft's own check of the
-  quorum deposes a new leader that has had no answer by then. Timers that follow the measured round trip were not built.
+  Over longer links the simulation ended no election with the default timeout, so such a network needs a longer one, with
+  which these limits grow. Beyond 300 ms the leader therefore stays. Since the fix of bug 389, elections do end over
+  such links, but this limit has not been raised.
 - **Cost:** A new field in a message. With round trips of 300 to about 350 ms, a useless leader may step down although
   no election ends.
 - **Test:** `TestALeaderThatHearsItsFollowersTooLateIsReplacedOverDistantLinks`, which fails without the fix. The

@@ -48,7 +48,7 @@ const (
 	// heartbeatsUntilUseless is the round trip at which a leader makes way for any that can be elected. With the
 	// default timeout that is 900 ms, at which a commit and a permit take longer than any window allows.
 	heartbeatsUntilUseless = 75
-	// heartbeatsOfFairLink is about the longest round trip over which an election ends: 300 ms with the default timeout.
+	// heartbeatsOfFairLink is about the longest round trip of a quick election: 300 ms with the default timeout.
 	heartbeatsOfFairLink = 25
 	// noMajority is the round trip to a majority of a replica that hears none.
 	noMajority = math.MaxUint64
@@ -69,6 +69,8 @@ type timers struct {
 	silence       time.Duration // silence is the time since the last message from the leader.
 	campaignAt    time.Duration // campaignAt is the silence at which this replica next campaigns.
 	heartbeats    int           // heartbeats counts the heartbeat intervals since the start.
+	votedAt       int           // votedAt is heartbeats as of this replica's last vote, for itself or another.
+	followedAt    int           // followedAt is the last value of heartbeats at which this replica did not lead.
 	campaigns     int           // campaigns counts this replica's campaigns since the last message from a leader.
 	stopping      bool          // stopping is set by PrepareToStop, and keeps the replica from campaigning.
 	unfit         bool          // unfit is set by SetUnfitToLead.
@@ -112,7 +114,7 @@ func (r *Replica) Tick(now time.Time) {
 	} else if r.electionAwaitsDisks() {
 		r.postponeCampaign()
 	}
-	if r.silence >= r.campaignAt && !r.behind() && !r.stopping {
+	if r.silence >= r.campaignAt && !r.behind() && !r.stopping && !r.electionAwaitsLinks() {
 		r.campaigns++
 		// The wait before the next campaign doubles from a quarter of the timeout to twice the timeout, in case the
 		// votes are merely slow.
@@ -139,6 +141,29 @@ func (r *Replica) electionAwaitsDisks() bool {
 		}
 	}
 	return someVoting && (needsAll || promptVoters < r.Majority())
+}
+
+// electionAwaitsLinks reports whether the outcome of this replica's last vote may still be on its way over slow links.
+// A campaign would undo that election. After a split vote, each replica leaves those before it the time for a campaign.
+func (r *Replica) electionAwaitsLinks() bool {
+	roundTrips := 1
+	for i := range r.peers[:r.id-1] {
+		if r.hears(&r.peers[i]) {
+			roundTrips += 2
+		}
+	}
+	return r.heartbeats-r.votedAt < roundTrips*r.slowAnswerTime()
+}
+
+// slowAnswerTime returns the heartbeat intervals that an election must allow for a majority's answers, if the links are
+// slow. It returns 0 if they are quick, if they are useless, or if a peer with quick links could lead instead.
+func (r *Replica) slowAnswerTime() int {
+	own := r.roundTripToMajority()
+	isSlow := own > heartbeatsPerElection && own <= heartbeatsUntilUseless
+	if !isSlow || r.peerCouldLeadWithin(heartbeatsPerElection) {
+		return 0
+	}
+	return int(own) + heartbeatsPerElection
 }
 
 // isLost reports whether a replica that has been silent for so long counts as out of reach.
@@ -171,9 +196,14 @@ func (r *Replica) onHeartbeatInterval(s raft.BasicStatus) {
 		}
 	}
 	if s.RaftState != raft.StateLeader {
+		r.followedAt = r.heartbeats
 		return
 	}
-	r.raft.Tick()
+	if r.heartbeats-r.followedAt < r.slowAnswerTime() {
+		r.SendHeartbeats() // If raft were ticked, its check of the quorum would end the term before the first answer.
+	} else {
+		r.raft.Tick()
+	}
 	if r.roundTripToMajority() == noMajority || r.lagsBehindAnother() {
 		r.stepDown()
 		return
@@ -225,8 +255,12 @@ func (r *Replica) lagsBehindAnother() bool {
 	if own > heartbeatsUntilUseless {
 		better = heartbeatsOfFairLink
 	}
-	isBetter := func(p peer) bool { return r.hears(&p) && p.canLead && p.toMajority <= better }
-	return own > r.laggingRoundTrip() && slices.ContainsFunc(r.peers, isBetter)
+	return own > r.laggingRoundTrip() && r.peerCouldLeadWithin(better)
+}
+
+// peerCouldLeadWithin reports whether a peer that is ready to lead has at most that round trip to a majority.
+func (r *Replica) peerCouldLeadWithin(roundTrip uint64) bool {
+	return slices.ContainsFunc(r.peers, func(p peer) bool { return r.hears(&p) && p.canLead && p.toMajority <= roundTrip })
 }
 
 // laggingRoundTrip returns the round trip, in heartbeat intervals, beyond which a leader lags. However long the timeout

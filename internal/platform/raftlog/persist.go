@@ -121,6 +121,9 @@ func (r *Replica) durableIndex() uint64 {
 // respond delivers votes and acknowledgements whose writes are durable, including those addressed to this replica.
 func (r *Replica) respond(responses []addressed) {
 	for _, response := range responses {
+		if response.GetType() == pb.MsgVoteResp && !response.GetReject() {
+			r.votedAt = r.heartbeats
+		}
 		if response.GetTo() == r.id {
 			r.step(response.Message, !r.ownVoteCounts())
 			continue

@@ -270,6 +270,42 @@ func TestAnElectionWaitsForTheVoteOfASlowDisk(t *testing.T) {
 	}
 }
 
+// failOverWithALateFollower kills the leader while one of its two followers hears the others 450 ms late. It returns
+// the time until the next promise.
+func failOverWithALateFollower(t *testing.T, follower int) (gap millis) {
+	s := newStory(t)
+	late := s.sequencers[follower]
+	for _, sender := range s.sequencers {
+		sender.links[late.index].lag = 450
+	}
+	s.runFor(3000)
+	s.do("kill sequencer-1")
+	start := s.now
+	s.expectLeaderWithin(3000, config.Sequencer)
+	for !strings.HasPrefix(s.do("request alice chains=(ferrow)"), "promise") {
+		if s.runFor(20); s.now-start > 10_000 {
+			t.Fatal("service does not resume")
+		}
+	}
+	return s.now - start
+}
+
+func TestAnElectionWaitsForAVoteOverASlowLink(t *testing.T) {
+	failOverWithALateFollower(t, 1)
+	failOverWithALateFollower(t, 2)
+}
+
+// The two followers split the first vote, and the first request is placed anew.
+func TestAFailoverOverASlowLinkTakesAtMostThreeSeconds(t *testing.T) {
+	gap := failOverWithALateFollower(t, 1)
+	knownbug.Expect(t, 389, func() error {
+		if gap > 3000 {
+			return errors.New("the failover left no receipt for " + gap.duration().String())
+		}
+		return nil
+	})
+}
+
 func TestSequencersStartAlthoughOneDiskIsSlow(t *testing.T) {
 	s := newStory(t)
 	s.sequencers[1].diskLatency = 500
