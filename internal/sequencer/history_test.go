@@ -109,6 +109,24 @@ func TestAnOverrideBelievesTheLeadersClockOnlyAsFarAsTheOperatorsOrSettlement(t 
 	}
 }
 
+// An earlier override was dated a day ahead, so this one's date says nothing of the operator's clock.
+func TestAnOverrideThatIsDatedAheadDoesNotBelieveAFastLeader(t *testing.T) {
+	r := newRig(t)
+	r.run(heartbeatInterval)
+	r.answerPings()
+	windows := []admission.BlockWindow{r.blockWindow(0, 0)}
+	if err := r.Override(r.now.Add(24 * time.Hour)); err != nil {
+		t.Fatal(err)
+	}
+	r.Sequencer.now = r.now.Add(time.Hour)
+	knownbug.Expect(t, 390, func() error {
+		if closed, due := r.planOverride(windows).Closed[0], windows[0].Due; closed > due+30 {
+			return fmt.Errorf("block %d is due, and the override skips those up to %d", due, closed)
+		}
+		return nil
+	})
+}
+
 func TestAnOverrideIsDatedAfterEarlierOnesWhateverTheClockSays(t *testing.T) {
 	const earlier = 2_000_000_000
 	for _, status := range []AdminStatus{{Epoch: earlier << eraShift}, {HighestSeen: earlier<<eraShift + 5}} {

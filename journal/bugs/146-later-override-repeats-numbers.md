@@ -10,7 +10,7 @@
 - **Fix:** Settlement now takes the jump of the numbers at once, without a statement, and no chain reopens before it
   has. An override starts only from a recent settlement status, and skips 2^22 numbers past it, which is more than can
   be unrecorded. So the numbers no longer depend on any clock. The date remains a second guard, for a settlement that
-  has lost its own disks. The command also notes each date in the operator's directory. If the clock is not past that
+  has lost its own disks. The command also notes each date in the operator's directory. If the clock is well before that
   date, the next override is dated 2^20 s after it, which skips 318 days at full load. No node can move that date
   without the operator. What is left cannot be fixed. Let two overrides start from the same backups of every node and of
   the operator's directory, with a clock that shows the same. They then have the same inputs, so whatever the first one
@@ -28,4 +28,4 @@
   `TestAnOverrideWhoseClockIsBehindSkipsAnEraThatNobodyKnows` has no note, and is expected to fail.
 - **Known issue:** If the sequencers, settlement and the chains all lose every trace of an override, and the operator's
   clock is wrong too, the next override can sign the lost sequence numbers again. That takes the loss of the file
-  `last-override` as well, or a clock that is set back to shortly after its date.
+  `last-override` as well, or a clock that is set back to about its date.

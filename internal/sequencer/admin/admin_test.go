@@ -124,6 +124,17 @@ func TestARightClockGivesAnOverrideItsDate(t *testing.T) {
 	}
 }
 
+func TestOverridesInTheSameSecondAreDatedASecondApart(t *testing.T) {
+	t.Parallel()
+	const now = 1_800_000_000
+	operator := operatorOf(t, func(*sequencer.AdminRequest) {})
+	for want := uint64(now); want < now+3; want++ {
+		if date := operator.chooseOverrideDate(time.Unix(now, 0), nil); date != want {
+			t.Errorf("an override is dated %d, want %d", date, want)
+		}
+	}
+}
+
 func TestAnOverrideWaitsForTheBestLogWhileItsSequencerIsStarting(t *testing.T) {
 	t.Parallel()
 	ctx, giveUp := context.WithCancel(t.Context())

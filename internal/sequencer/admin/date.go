@@ -21,6 +21,9 @@ const (
 	// unknownEraSeconds is how far an override is dated after that one, if the clock cannot say how long ago it was. A
 	// second is worth 2^20 sequence numbers, so this skips 318 days at full load.
 	unknownEraSeconds = 1 << 20
+	// repeatSeconds is how far a right clock may be behind the noted date. Overrides that are ordered at about the same
+	// time each get a date a few seconds after the one before.
+	repeatSeconds = 30
 )
 
 // chooseOverrideDate returns the date for an override, in Unix seconds, and notes it for the next. If the note cannot
@@ -32,8 +35,8 @@ func (o *Operator) chooseOverrideDate(now time.Time, statuses []sequencer.AdminS
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		slog.Warn("cannot read the date of the last override", "error", err)
 	}
-	date := sequencer.OverrideTime(now, statuses)
-	if last > 0 && now.Unix() <= int64(last) {
+	date := max(sequencer.OverrideTime(now, statuses), last+1)
+	if last > 0 && now.Unix()+repeatSeconds < int64(last) {
 		date = max(date, last+unknownEraSeconds)
 	}
 	err = disk.WriteFile(path, func(out io.Writer) error { return binary.Write(out, binary.BigEndian, date) })
