@@ -40,8 +40,9 @@ const (
 	// With the default timeout that is 300 ms, which leaves time for an election within the 500 ms of G18.
 	heartbeatsUntilDeaf = 25
 	// heartbeatsUntilLagging is the round trip to a majority at which a leader makes way for one with quick links. With
-	// the default timeout that is 600 ms.
-	heartbeatsUntilLagging = 50
+	// the default timeout that is 360 ms, or 450 ms where ticks are 5 ms apart. A request may need six round trips,
+	// which must stay below the 3 s of a failover.
+	heartbeatsUntilLagging = 30
 	// longestRoundTrip bounds that round trip where the timeout is long, as it is in settlement. Each of its blocks
 	// takes a commit, and one is due every second.
 	longestRoundTrip = time.Second

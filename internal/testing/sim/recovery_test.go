@@ -421,6 +421,21 @@ func TestALeaderThatHearsItsFollowersLaterAndLaterIsReplacedIfOthersDoBetter(t *
 	}
 }
 
+func TestALeaderThatHearsItsFollowersHalfASecondLateIsReplaced(t *testing.T) {
+	s := newStory(t)
+	leader := s.sequencers[0]
+	for range 25 {
+		for _, follower := range s.sequencers[1:] {
+			follower.links[leader.index].lag += 20
+		}
+		s.runFor(100)
+	}
+	s.runFor(1000)
+	if now := s.leader(config.Sequencer); now == nil || now == leader.replica {
+		t.Error("no other sequencer has taken the lead")
+	}
+}
+
 func TestALeaderHandsOverIfItsAnswersComeAfterTheGatewaysHaveGivenThemUp(t *testing.T) {
 	s := newStory(t)
 	leader := s.sequencers[0]
