@@ -7,7 +7,7 @@
 //   - Each position is filled once, and only in the order of the sequencers' stream of legs. A leg that cannot execute
 //     leaves its position void and changes no account. A leg for a sealed block is dropped.
 //   - A block is sealed on time whether or not its legs have arrived. The exceptions are a wait for legs after a
-//     start or a pause, and a short one for announced legs while the chain works through them. A block is posted to
+//     start or a pause, and a short one for legs that the chain is still working through. A block is posted to
 //     settlement only once it is durable.
 //   - A block is shown to clients only once settlement has accepted it. Until then only this disk has it, and a chain
 //     that lost the disk could seal another.
@@ -249,7 +249,7 @@ func (c *Chain) sealDue(now time.Time) {
 		c.phase = catchingUp
 		c.catchUpStart = now
 		return
-	case c.phase == sealing && c.awaitsAnnouncedLegs(now):
+	case c.phase == sealing && c.awaitsIncomingLegs(now):
 		return
 	case !c.caughtUp && !c.sources.hearsCurrent(now):
 		c.sealAlone(now)
@@ -262,12 +262,13 @@ func (c *Chain) sealDue(now time.Time) {
 	c.sealThrough(s.genesis.BlockAt(s.chain, now.UnixMilli()))
 }
 
-// awaitsAnnouncedLegs reports whether a seal waits for legs that a Ping has announced. It waits only while legs come
-// in, and until the next seal is due. A chain whose links lag gets the Pings as late as the legs, and so seals on time.
-func (c *Chain) awaitsAnnouncedLegs(now time.Time) bool {
+// awaitsIncomingLegs reports whether a seal waits for legs that are being verified, or that a Ping has announced while
+// legs come in. The former need no Ping, since each sequencer's Pings may wait behind its legs. The seal waits only
+// until the next is due. A chain whose links lag gets the Pings as late as the legs, and so seals on time.
+func (c *Chain) awaitsIncomingLegs(now time.Time) bool {
 	stalledFor := min(now.Sub(c.sources.flowedAt), now.Sub(c.resumedAt))
-	legsComeIn := c.verifying.Load() > 0 || stalledFor < stalledStreamLimit
-	return legsComeIn && c.mayLackOverdueLegs(now) && c.overdue(now).Milliseconds() < c.state.genesis.SlotMs
+	legsComeIn := c.verifying.Load() > 0 || (c.isBehind() && stalledFor < stalledStreamLimit)
+	return legsComeIn && c.isCursorOverdue(now) && c.overdue(now).Milliseconds() < c.state.genesis.SlotMs
 }
 
 // sealAlone seals for a chain that has started, and has no sequencer to give it the legs that it may have lost. Sealing
@@ -330,6 +331,11 @@ func (c *Chain) overdue(now time.Time) time.Duration {
 // mayLackOverdueLegs reports whether the chain's cursor is in an overdue block, and a live sequencer has legs beyond
 // the cursor.
 func (c *Chain) mayLackOverdueLegs(now time.Time) bool {
+	return c.isCursorOverdue(now) && c.isBehind()
+}
+
+// isCursorOverdue reports whether the seal of the block that holds the chain's cursor is due.
+func (c *Chain) isCursorOverdue(now time.Time) bool {
 	s := c.state
-	return s.Cursor().Block <= s.genesis.BlockAt(s.chain, now.UnixMilli()) && c.isBehind()
+	return s.Cursor().Block <= s.genesis.BlockAt(s.chain, now.UnixMilli())
 }

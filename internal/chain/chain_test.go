@@ -270,6 +270,16 @@ func TestASealWaitsBrieflyForLegsThatHaveBeenAnnounced(t *testing.T) {
 	want(t, "ready", r.Ready(), true)
 }
 
+// The chain has pulled from every sequencer, so all Pings wait behind legs.
+func TestASealWaitsForLegsInVerificationThatNoPingHasAnnounced(t *testing.T) {
+	r := newReadyRig(t)
+	r.run(slot / 2)
+	verified := r.beginVerifying(1, alice.pay(0))
+	r.run(slot)
+	r.deliver("a", verified)
+	wantHashes(t, r.seal().Hashes, alice.pay(0))
+}
+
 // beginVerifying has the first leg of a block prepared as a real node does, and returns the message for the event loop.
 func (r *rig) beginVerifying(block promise.BlockNumber, tx []byte) any {
 	p := &process{Chain: r.Chain, rules: r.state.rules()}

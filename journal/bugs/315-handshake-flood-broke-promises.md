@@ -16,10 +16,13 @@
 - **Fix:** A chain holds a seal back while a sequencer's Ping has announced legs for it that the chain lacks, at most
   until the next seal is due. With the chain running for a fifth of the time, 10 promises broke in 3 of 24 floods
   before, and none in 24 after. At a sixth, promises still broke with a wait of 1 s. Not fetching again during a
-  verification saved too little, and was left out.
+  verification saved too little, and was left out. Later, the seal also came to wait for legs in verification that no
+  Ping has announced, since all Pings can wait behind legs. With verification slowed to 9 MB a second, the flood's test
+  failed in 2 of 2 runs before that, and in none of 3 after.
 - **Cost:** Such a block is sealed up to 2 s late. A chain whose links lag still seals on time. Since bug 379,
   the wait also ends when no legs come in.
-- **Test:** `TestASealWaitsBrieflyForLegsThatHaveBeenAnnounced`, which fails without the fix. The flood's test is
+- **Test:** `TestASealWaitsBrieflyForLegsThatHaveBeenAnnounced` and
+  `TestASealWaitsForLegsInVerificationThatNoPingHasAnnounced`, which fail without the fix. The flood's test is
   unchanged. `TestAChainThatIsSecondsBehindWithItsLegsDropsThem` is expected to fail.
 - **Known issue:** On a host that is so busy that a chain falls over 2 s behind with its legs, or that a leader stands
   still for most of a second, a flood can still break promises. They are paid.
