@@ -9,6 +9,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
+	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 )
 
 // A wallet polls while it sends a transaction and waits for it. ethers reports the error of such a read as that of the
@@ -52,6 +53,7 @@ func (e *endpoint) outlasting(name string, method jsonrpc.Method) jsonrpc.Method
 		}
 		ctx, cancel := whileConnected(ctx, time.Now().Add(e.pollTimeout))
 		defer cancel()
+		defer ratelimit.Of(ctx).BeginLongWait()()
 		for {
 			result, err := method(ctx, p)
 			if !errors.Is(err, refusal.Unavailable) && !errors.Is(err, refusal.Overloaded) {

@@ -4,17 +4,22 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
+	"net/http"
 	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/coder/websocket"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
@@ -96,6 +101,41 @@ func TestAPollForAReceiptWaitsForTheRateLimit(t *testing.T) {
 		if err := jsonrpc.Call(t.Context(), url, nil, "eth_getTransactionReceipt", common.Hash{1}); err != nil {
 			t.Fatal(err)
 		}
+	}
+}
+
+func TestWaitingPollsCostNoWebSocketItsConnection(t *testing.T) {
+	t.Parallel()
+	r := newReadRig(t)
+	r.isCatchingUp.Store(true)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	limits := config.DefaultTuning().Limits
+	limits.AddressConnections = 2
+	server := &http.Server{Handler: Server(r.network, 0, r)}
+	go ratelimit.NewPortGuard(limits, nil).Serve(server, listener, nil)
+	defer server.Close()
+	url := "http://" + listener.Addr().String()
+	socket, _, err := websocket.Dial(t.Context(), url, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer socket.CloseNow()
+	go jsonrpc.Call(t.Context(), url, nil, "eth_blockNumber")
+	for r.refusedReads.Load() == 0 {
+		time.Sleep(time.Millisecond)
+	}
+	if err := jsonrpc.Call(t.Context(), url, nil, "eth_chainId"); err != nil { // This is one connection too many.
+		t.Fatal(err)
+	}
+	err = socket.Write(t.Context(), websocket.MessageText, []byte(`{"jsonrpc":"2.0","id":1,"method":"eth_chainId"}`))
+	if err == nil {
+		_, _, err = socket.Read(t.Context())
+	}
+	if err != nil {
+		t.Error(err)
 	}
 }
 

@@ -55,6 +55,8 @@ type Client struct {
 	rate int64
 	// viaNode is set if the request has a valid node token, and so has no limit on its rate.
 	viaNode bool
+	// isWebSocket is set unless the client is one HTTP request.
+	isWebSocket bool
 
 	// relayedConnection is the value of connectionHeader, if a gateway relays the request.
 	relayedConnection string
@@ -164,6 +166,16 @@ func (c *Client) ChargeSpare(units int) bool {
 	return c.principal.calls.debt(time.Now()) < burst/2 && c.Charge(units)
 }
 
+// BeginLongWait notes that a poll of the client may wait long, until end is called. Over HTTP each such poll keeps a
+// connection, so these are the first to be closed when there are too many, before any WebSocket or other call.
+func (c *Client) BeginLongWait() (end func()) {
+	if c == nil || c.isWebSocket {
+		return func() {}
+	}
+	c.conn.waitingPolls.Add(1)
+	return func() { c.conn.waitingPolls.Add(-1) }
+}
+
 // AwaitSpare waits until ChargeSpare succeeds for one unit. It reports false if ctx ends first, or as soon as the calls
 // that wait already would use up all of patience. Their attempts together are no more frequent than the rate.
 func (c *Client) AwaitSpare(ctx context.Context, patience time.Duration) bool {
@@ -175,6 +187,7 @@ func (c *Client) AwaitSpare(ctx context.Context, patience time.Duration) bool {
 		}
 		turns.spend(now, 1, c.rate)
 		fairqueue.Wait(ctx, func() {
+			defer c.BeginLongWait()()
 			select {
 			case <-time.After(min(turns.debt(now), deadline.Sub(now))):
 			case <-ctx.Done():

@@ -199,6 +199,8 @@ type conn struct {
 	// calls measures the connection against its own rate.
 	calls bucket
 	load  gauge
+	// waitingPolls counts the calls between Client.BeginLongWait and its end.
+	waitingPolls gauge
 	// ctx ends when the connection is closed, and ends the contexts of its requests.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -270,6 +272,7 @@ func (g *PortGuard) serve(w http.ResponseWriter, r *http.Request, next http.Hand
 		}
 	}
 	defer c.close()
+	c.isWebSocket = r.Header.Get("Upgrade") != ""
 	// The JSON-RPC server charges for its own calls. Any other request, such as /metrics, is rare and costs far more
 	// than a call, so it is charged like a mistake.
 	if !isRPC(r) && !c.Charge(mistakeUnits) {
