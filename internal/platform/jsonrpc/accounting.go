@@ -32,6 +32,8 @@ const (
 	bytesPerMethod = 64 << 10
 	// bytesPerAnswer covers a call with its ID, and its receipt or error.
 	bytesPerAnswer = 1 << 10
+	// bytesPerParam is what a Method's parameter takes besides its text: a slice header, and the rounding of its size.
+	bytesPerParam = 32
 	// freeAnswers is the number of unread answers up to which a client is not charged for its answers.
 	freeAnswers = 256
 
@@ -86,6 +88,14 @@ func (in *messageMemory) release() {
 	in.client.Release(in.held)
 	in.size = 0
 	in.held = 0
+}
+
+// memory returns how many bytes the parameters keep alive.
+func (p Params) memory() (bytes int64) {
+	for _, param := range p {
+		bytes += int64(bytesPerParam + cap(param))
+	}
+	return bytes
 }
 
 // holdAnswers charges the client for the answers to a message, if these and the answers that the client has not yet

@@ -237,7 +237,7 @@ func (d *dispatcher) prepare(c *call) {
 		c.err = tooLarge("the parameters of this method take at most %d MiB", maxParamBytes>>20)
 		return
 	}
-	name, queuedBytes := string(c.method), int64(bytesPerAnswer+paramBytes)
+	name, queuedBytes := string(c.method), bytesPerAnswer+params.memory()
 	c.start = func(reply Reply) {
 		if !d.client.Hold(d.task, queuedBytes) {
 			reply(nil, errOverClientLimit)
@@ -260,10 +260,7 @@ func (d *dispatcher) run(ctx context.Context, m *message, method Method, params 
 			err = &Error{Code: CodeInternal, Message: "the method failed through a bug; report it to the operator"}
 		}
 	}()
-	running := int64(bytesPerMethod)
-	for _, param := range params {
-		running += int64(len(param))
-	}
+	running := bytesPerMethod + params.memory()
 	if !d.client.Hold(nil, running) {
 		return nil, errOverClientLimit
 	}

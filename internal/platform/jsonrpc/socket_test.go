@@ -404,6 +404,26 @@ func TestCallsThatWaitHoldUpNoOtherMethod(t *testing.T) {
 	})
 }
 
+func TestQueuedCallsAreChargedForEachParameter(t *testing.T) {
+	p := &port{methods: Methods{"wait": func(ctx context.Context, _ Params) (any, error) {
+		<-ctx.Done()
+		return nil, nil
+	}}}
+	limits := config.LoadTestLimits()
+	limits.AddressMemoryMiB = 16
+	p.serve(t, limits, echo)
+	c := p.dial(t)
+	// These calls have 2 MB of text, and their parameters take 30 MB.
+	call := `{"jsonrpc":"2.0","id":1,"method":"wait","params":[0` + strings.Repeat(",0", 999) + `]}`
+	for range MaxBatch {
+		c.send(textFrame(call))
+	}
+	c.send(textFrame(echoCall(0, "a")))
+	if first := string(c.next(ws.OpText)); !strings.Contains(first, "overloaded") {
+		t.Errorf("no call was refused before the answer %s", first)
+	}
+}
+
 func TestLateInputStaysLateUntilTheClientAnswersAPing(t *testing.T) {
 	const stall = time.Second
 	onEveryPort(t, func(t *testing.T, p *port) {
