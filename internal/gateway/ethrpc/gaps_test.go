@@ -149,14 +149,15 @@ func TestABundleDoesNotOvertakeATransactionThatWaitsForARival(t *testing.T) {
 	calls := []rpc.BatchElem{
 		{Method: "eth_sendRawTransaction", Args: []any{sign(w.chainID, 0, unaffordableGas)}, Result: new(any)},
 		{Method: "eth_sendRawTransaction", Args: []any{sign(w.chainID, 0, 21_000)}, Result: new(any)},
-		{Method: "eth_sendBundle", Args: []any{sign(w.chainID, 1, 21_000)}, Result: new(any)},
+		{Method: "eth_sendRawTransaction", Args: []any{sign(w.chainID, 1, 21_000)}, Result: new(any)},
+		{Method: "eth_sendBundle", Args: []any{sign(w.chainID, 2, 21_000)}, Result: new(any)},
 	}
 	wallet, err := rpc.Dial(w.url)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer wallet.Close()
-	if err := errors.Join(wallet.BatchCall(calls), calls[1].Error, calls[2].Error); err != nil {
+	if err := errors.Join(wallet.BatchCall(calls), calls[1].Error, calls[2].Error, calls[3].Error); err != nil {
 		t.Error(err)
 	}
 }

@@ -19,18 +19,26 @@ type rivals struct {
 	mu sync.Mutex
 	// newest has the latest send for each contest, while that send has not ended.
 	newest map[contest]*pendingSend
-	// lastDelayed has the delay of each client's latest send that waits for a rival, until that delay has ended.
+	// A send is delayed if it waits for a rival, or follows a delayed send of its sender, behind which it may be held for
+	// a gap. delayed counts those that have not ended, and lastDelayed has the delayEnded of each client's latest.
+	delayed     map[origin]int
 	lastDelayed map[*ratelimit.Client]chan struct{}
 }
 
 // A contest is what rivals have in common.
 type contest struct {
-	client *ratelimit.Client
-	sender common.Address
-	nonce  uint64
+	origin
+	nonce uint64
 }
 
-func (s *pendingSend) contest() contest { return contest{ratelimit.Of(s.ctx), s.tx.From, s.tx.Nonce} }
+// An origin is one sender on one WebSocket or in one batch.
+type origin struct {
+	client *ratelimit.Client
+	sender common.Address
+}
+
+func (s *pendingSend) origin() origin   { return origin{ratelimit.Of(s.ctx), s.tx.From} }
+func (s *pendingSend) contest() contest { return contest{s.origin(), s.tx.Nonce} }
 
 // A turn is a send's place in its contest. Each channel is closed when certain sends have all ended, and is nil if
 // there are no such sends.
@@ -39,8 +47,8 @@ type turn struct {
 	earlierEnded, ended chan struct{}
 	// rivalsEnded leaves out the copies of the same transaction right before this send, which it need not wait for.
 	rivalsEnded chan struct{}
-	// delayEnded is closed once this send and all earlier ones of its client have been forwarded, or have given up, and
-	// earlierDelaysEnded leaves this one out. Both are nil unless the send waits for a rival.
+	// delayEnded is closed once this send and all earlier delayed ones of its client have ended, and earlierDelaysEnded
+	// leaves this one out. Both are nil unless the send is delayed.
 	delayEnded, earlierDelaysEnded chan struct{}
 }
 
@@ -50,6 +58,7 @@ func (r *rivals) add(s *pendingSend) {
 	defer r.mu.Unlock()
 	if r.newest == nil {
 		r.newest, r.lastDelayed = map[contest]*pendingSend{}, map[*ratelimit.Client]chan struct{}{}
+		r.delayed = map[origin]int{}
 	}
 	s.ended = make(chan struct{})
 	if before := r.newest[s.contest()]; before != nil {
@@ -59,7 +68,8 @@ func (r *rivals) add(s *pendingSend) {
 		}
 	}
 	r.newest[s.contest()] = s
-	if client := ratelimit.Of(s.ctx); s.rivalsEnded != nil {
+	if client := ratelimit.Of(s.ctx); s.rivalsEnded != nil || r.delayed[s.origin()] > 0 {
+		r.delayed[s.origin()]++
 		s.delayEnded, s.earlierDelaysEnded = make(chan struct{}), r.lastDelayed[client]
 		r.lastDelayed[client] = s.delayEnded
 	}
@@ -73,11 +83,13 @@ func (r *rivals) remove(s *pendingSend) {
 		}
 		close(s.ended)
 	})
-}
-
-// endDelay notes that a send no longer waits for a rival. It does not wait.
-func (r *rivals) endDelay(s *pendingSend) {
+	if s.delayEnded == nil {
+		return
+	}
 	r.after(s.earlierDelaysEnded, func() {
+		if r.delayed[s.origin()]--; r.delayed[s.origin()] == 0 {
+			delete(r.delayed, s.origin())
+		}
 		if client := ratelimit.Of(s.ctx); r.lastDelayed[client] == s.delayEnded {
 			delete(r.lastDelayed, client)
 		}
@@ -104,7 +116,6 @@ func (r *rivals) after(earlier chan struct{}, change func()) {
 
 // forwardAfterRivals waits for rivalsEnded and forwards the send, unless its time is up first. It reports whether it did.
 func (s *pendingSend) forwardAfterRivals() bool {
-	defer s.rivals.endDelay(s)
 	ctx, cancel := context.WithDeadline(s.ctx, s.started.Add(s.holdTimeout))
 	defer cancel()
 	select {
@@ -118,8 +129,8 @@ func (s *pendingSend) forwardAfterRivals() bool {
 	return true
 }
 
-// behindDelayedSends returns a method whose calls do not overtake the sends of their client that wait for a rival. Such
-// a call waits in its Start, so that the client's later calls stay behind it in turn.
+// behindDelayedSends returns a method whose calls do not overtake the delayed sends of their client. Such a
+// call waits in its Start, so that the client's later calls stay behind it in turn.
 func (e *endpoint) behindDelayedSends(method jsonrpc.Ordered) jsonrpc.Ordered {
 	return func(ctx context.Context, params []*fastjson.Value) (jsonrpc.Start, error) {
 		deadline := time.Now().Add(e.holdTimeout) // The calls of a batch get here together, and so wait this long in all.
