@@ -56,6 +56,8 @@ type fakeNetwork struct {
 	landing int
 	// roundTrip delays the leader's answers.
 	roundTrip time.Duration
+	// nonceDelay delays the answers of Nonce.
+	nonceDelay time.Duration
 	// onPoll, if set, is called once, before the chain next answers.
 	onPoll func()
 }
@@ -181,6 +183,9 @@ func (w *fakeNetwork) expectAlreadyKnown(method string) {
 }
 
 func (w *fakeNetwork) Nonce(context.Context, int, common.Address) (uint64, error) {
+	var delay time.Duration
+	w.change(func() { delay = w.nonceDelay })
+	time.Sleep(delay)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.nonce, nil

@@ -145,7 +145,7 @@ func TestALaterTransactionDoesNotTakeTheNonceOfAHeldOne(t *testing.T) {
 
 func TestABundleDoesNotOvertakeATransactionThatWaitsForARival(t *testing.T) {
 	w := newFakeNetwork(t)
-	w.change(func() { w.roundTrip = 20 * time.Millisecond })
+	w.change(func() { w.roundTrip, w.nonceDelay = 20*time.Millisecond, 200*time.Millisecond })
 	calls := []rpc.BatchElem{
 		{Method: "eth_sendRawTransaction", Args: []any{sign(w.chainID, 0, unaffordableGas)}, Result: new(any)},
 		{Method: "eth_sendRawTransaction", Args: []any{sign(w.chainID, 0, 21_000)}, Result: new(any)},
