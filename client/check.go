@@ -211,7 +211,7 @@ func (n *Network) checkSignerLasts(p *promise.Promise) error {
 	// This is retiredKeyLead of internal/oracle/rules: how far a key's registration reaches beyond its listing.
 	const slots, allowance = genesis.MaxBlocksAhead + 7, 120 * time.Second
 	inBlocks := func(d time.Duration) uint64 { return uint64((d + n.SettlementBlock - 1) / n.SettlementBlock) }
-	last := max(n.Settlement.Number, n.earlierBlock) + 2*n.GraceBlocks + inBlocks(slots*n.Slot) + inBlocks(allowance)
+	last := max(n.Settlement.Number, n.listedAt) + 2*n.GraceBlocks + inBlocks(slots*n.Slot) + inBlocks(allowance)
 	if p.Deadline > last {
 		return fmt.Errorf("%w: its deadline is settlement block %d, and its signer is known to bind only up to %d",
 			errUnfairTimes, p.Deadline, last)

@@ -108,7 +108,7 @@ func (c *Client) refreshNetwork(ctx context.Context) error {
 		return err
 	}
 	if known := c.Network(); known != nil && n.Settlement.Time.IsZero() {
-		n.earlierBlock = max(known.Settlement.Number, known.earlierBlock)
+		n.listedAt = max(n.listedAt, known.Settlement.Number, known.listedAt)
 	}
 	c.network.Store(n)
 	c.gateways.setListed(n.Gateways)

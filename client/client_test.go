@@ -695,3 +695,15 @@ func TestABurstOfRequestsTakesTurns(t *testing.T) {
 		t.Error("the client used more connections than a gateway allows one address")
 	}
 }
+
+func TestANewClientAcceptsAReceiptInAShortOutageOfSettlement(t *testing.T) {
+	described := networkWith("settlement", nil)
+	described["listedAt"] = networkJSON["settlement"].(object)["number"]
+	c := newClient([]string{serve(t, jsonrpc.Methods{
+		"keelhaul_network": scripted(described),
+		"keelhaul_promise": scripted(receipt()),
+	})})
+	if _, err := c.Promise(t.Context(), txs, Options{}); err != nil {
+		t.Error(err)
+	}
+}

@@ -44,9 +44,8 @@ type Network struct {
 	// down since an old block.
 	Settlement SettlementHead
 
-	// earlierBlock is the settlement block that came with an earlier list of signers. A Client sets it if Settlement is
-	// zero.
-	earlierBlock uint64
+	// listedAt is a settlement block that Signers is no older than. A gateway states it also if Settlement is zero.
+	listedAt uint64
 }
 
 // A RetiredSigner is a key whose receipts are valid if their deadline is at most LastDeadline.
@@ -111,6 +110,7 @@ func (n *Network) UnmarshalJSON(text []byte) error {
 		RetiredSigners                            []RetiredSigner
 		GenesisTimeMs, SlotMs, SettlementBlockMs  hexutil.Uint64
 		PenaltyMultiple, GraceBlocks, ClaimWindow hexutil.Uint64
+		ListedAt                                  hexutil.Uint64
 		MaxPenalty                                hexutil.Big
 		Gateways                                  []string
 		Settlement                                *struct{ Number, TimeMs hexutil.Uint64 }
@@ -135,6 +135,7 @@ func (n *Network) UnmarshalJSON(text []byte) error {
 		MaxPenalty:      in.MaxPenalty.ToInt(),
 		GraceBlocks:     uint64(in.GraceBlocks),
 		ClaimWindow:     uint64(in.ClaimWindow),
+		listedAt:        uint64(in.ListedAt),
 	}
 	if in.Settlement != nil {
 		n.Settlement = SettlementHead{uint64(in.Settlement.Number), time.UnixMilli(int64(in.Settlement.TimeMs))}

@@ -38,10 +38,11 @@ var withoutLists = map[string]string{"list": "none"}
 
 // A signerList holds the listed signers and the newest settlement block, as one node reported them.
 type signerList struct {
-	signers []common.Address
-	retired json.RawMessage // retired is the result of keelhaul_getRetiredSigners.
-	head    *settlementHead // head is nil if the newest settlement block is not known.
-	asOf    time.Time       // asOf is the time from which the list's age is counted.
+	signers  []common.Address
+	retired  json.RawMessage // retired is the result of keelhaul_getRetiredSigners.
+	head     *settlementHead // head is nil if the newest settlement block is not known.
+	listedAt hexutil.Uint64  // listedAt is a settlement block that the signers are no older than.
+	asOf     time.Time       // asOf is the time from which the list's age is counted.
 }
 
 // A signerLister fetches the signers for keelhaul_network. It asks its sources at every call, so that a client that
@@ -79,7 +80,7 @@ func (l *signerLister) list(ctx context.Context, now time.Time) (*signerList, er
 	if search.newest == nil {
 		if last := l.last.Load(); last.isCurrent(now) {
 			// The head is left out, because an old head could make a fair deadline look unfair.
-			return &signerList{signers: last.signers, retired: last.retired}, nil
+			return &signerList{signers: last.signers, retired: last.retired, listedAt: last.listedAt}, nil
 		}
 		search.await(ctx)
 	}
@@ -141,7 +142,8 @@ func (l *signerList) fetch(ctx context.Context, source relay) bool {
 	if err != nil || l.head == nil {
 		return false
 	}
-	if err := source.read(ctx, &l.signers, "keelhaul_getSigners", l.head.Number); err != nil {
+	l.listedAt = l.head.Number
+	if err := source.read(ctx, &l.signers, "keelhaul_getSigners", l.listedAt); err != nil {
 		return false
 	}
 	return source.read(ctx, &l.retired, "keelhaul_getRetiredSigners") == nil
@@ -181,6 +183,7 @@ func networkMethod(network *config.Network, sources ...relay) jsonrpc.Method {
 			"largePenalty": genesis.LargePenalty.Hex(), "retiredSigners": listed.retired,
 			"graceBlocks": hexutil.Uint64(genesis.GraceBlocks), "claimWindow": hexutil.Uint64(genesis.ClaimWindow),
 			"settlementBlockMs": hexutil.Uint64(genesis.SettlementBlockMs), "settlement": listed.head,
+			"listedAt": listed.listedAt,
 		}, nil
 	}
 }

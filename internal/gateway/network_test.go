@@ -120,3 +120,19 @@ func TestSignersAreNotServedWithTheHeadOfANewerRecord(t *testing.T) {
 		t.Fatalf("got %+v, %v", got, err)
 	}
 }
+
+func TestTheListOfAShortOutageSaysItsBlock(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	methods := signerSource(now, common.Address{1})
+	methods["keelhaul_getSettlementBlock"] = func(context.Context, jsonrpc.Params) (any, error) {
+		return settlementHead{Number: 800, TimeMs: hexutil.Uint64(now.UnixMilli())}, nil
+	}
+	member := httptest.NewServer(jsonrpc.Handler(methods))
+	l := signerLister{timeout: time.Minute, sources: []relay{relayTo(member.URL)}}
+	for range 2 {
+		if got, err := l.list(t.Context(), now); err != nil || got.listedAt != 800 {
+			t.Errorf("got %+v, %v", got, err)
+		}
+		member.Close()
+	}
+}

@@ -1,6 +1,7 @@
-import type { Address, Hash } from 'viem'
+import type { Address, Hash, Hex } from 'viem'
 import { callTimeoutMs, type EndpointPool, type Outcome, RpcCall } from './endpoint-pool.js'
 import { asKeelhaulError, InvalidReceiptError, isReason, KeelhaulError, MayExpireError } from './errors.js'
+import { max } from './fees.js'
 import { isSameNetwork, type Network, parseNetwork, parseSlot, type Slot } from './network.js'
 import { parseQuantity, parseReceipt, type Receipt, requestId as requestIdOf, type Wire } from './receipt.js'
 import { sleep, Turns } from './pacing.js'
@@ -158,16 +159,16 @@ export class Gateways {
 
   private async refresh(): Promise<CurrentNetwork> {
     const fetchedMs = Date.now()
-    const accept = (described: Wire<Network> & { gateways?: string[] }) => {
+    const accept = (described: Wire<Network> & { gateways?: string[]; listedAt?: Hex }) => {
       const network = parseNetwork(described)
       if (this.known && !isSameNetwork(this.known, network))
         throw new Error('the gateway now describes another network; check its URL, and make a new client')
       this.pool.setListed(described.gateways ?? [])
-      return network
+      // A gateway that has lost sight of settlement names no recent block, and repeats its last list of signers.
+      const listedAt = max(parseQuantity(described.listedAt ?? '0x0'), this.known?.listedAt ?? 0n)
+      return { ...network, listedAt: network.settlement?.number ?? listedAt }
     }
-    const network = await this.pool.call({ name: 'keelhaul_network' }, accept)
-    // A gateway that has lost sight of settlement names no block, and repeats the last list of signers that it had.
-    this.known = { ...network, listedAt: network.settlement?.number ?? this.known?.listedAt ?? 0n }
+    this.known = await this.pool.call({ name: 'keelhaul_network' }, accept)
     this.fetchedMs = fetchedMs
     return this.known
   }

@@ -438,6 +438,17 @@ test('a look-up rejects a promise that cannot be claimed', async (t) => {
   await assert.rejects(verifyReceipt(network, expired), { flaw: 'deadline' })
 })
 
+test('a new client accepts a receipt in a short outage of settlement', async (t) => {
+  const { promise } = parseReceipt(good)
+  const legs = promise.legs.map((leg) => ({ ...leg, blockNumber: 151n }))
+  const receipt = await sign(signer, domain, { ...promise, legs, deadline: 332n })
+  const keelhaul = await clientOf(t, {
+    keelhaul_network: () => ({ ...network, genesisTimeMs: BigInt(Date.now() - 300_000), settlement: null, listedAt: 295n }),
+    keelhaul_promise: () => serializeReceipt(receipt),
+  })
+  assert.deepEqual(await keelhaul.promise({ txs }), receipt)
+})
+
 test('a deadline that a retired key may not reach is rejected while settlement is down', async (t) => {
   // The keys that are listed at block 0 bind for deadlines up to block 210. By the clock, settlement would be at 300.
   const stalledMs = BigInt(Date.now() - 300_000)
