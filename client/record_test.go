@@ -18,6 +18,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 func TestOneMembersFailureIsNotFinal(t *testing.T) {
@@ -350,4 +351,20 @@ func TestAReaderOfTheRecordTurnsToAListedGateway(t *testing.T) {
 		break
 	}
 	readers.Wait()
+}
+
+func TestVerdictsAreReadAtAGatewayWhoseRateClaimsUseUp(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, 386, func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*claimDelay)
+		defer cancel()
+		// The gateway has no rate to spare for polls, and serves claims and events.
+		honored := object{"status": "honored", "sequence": "0x0", "promiseHash": receipt().Promise.Hash()}
+		_, err := NewRecord(serve(t, jsonrpc.Methods{
+			"keelhaul_getVerdict": scripted(refusal.RateLimited),
+			"keelhaul_claim":      scripted(true),
+			"keelhaul_getEvents":  scripted(object{"items": []object{honored}, "next": object{"from": "0x1"}}),
+		})).WaitVerdict(ctx, receipt())
+		return err
+	})
 }
