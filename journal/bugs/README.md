@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 339 bugs, 294 are fixed, 37 are partly fixed and 8 are open. The README's [known
+Of 394 bugs, 343 are fixed, 43 are partly fixed and 8 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -249,7 +249,7 @@ issues](../../README.md#known-issues) say what remains.
 | 237 | [The wait for a credit uses up the client's rate](237-credit-wait-spends-the-rate.md) | fixed |
 | 238 | [`eth_sendRawTransactionSync` times out early for a client that has closed its sending side](238-half-closed-sync-times-out.md) | fixed |
 | 239 | [When settlement stops, reads that wait for a proof keep out all other reads](239-proof-waits-fill-read-slots.md) | fixed |
-| 240 | [`finalized` is behind a block that an oracle has already judged](240-finalized-lags-a-verdict.md) | partly fixed |
+| 240 | [`finalized` is behind a block that an oracle has already judged](240-finalized-lags-a-verdict.md) | fixed |
 | 241 | [Ethereum's methods for uncles are missing](241-uncle-methods-missing.md) | fixed |
 | 242 | [After a long outage, a new stream may never find its start](242-stream-start-hits-rate-limit.md) | fixed |
 | 243 | [An offline check calls a retired key's genuine receipt forged, if the network names no settlement block](243-retired-key-without-settlement-block.md) | fixed |
@@ -339,7 +339,7 @@ issues](../../README.md#known-issues) say what remains.
 | 327 | [After a stolen key has slashed the bond, the runbook's key change waits five minutes for each key, and fails](327-key-change-hangs-after-slash.md) | fixed |
 | 328 | [The TypeScript SDK drops the API key in a transport's header](328-sdk-drops-transport-headers.md) | fixed |
 | 329 | [A repeat with a higher `minPenalty` gets an error that explains nothing](329-repeat-with-higher-min-penalty.md) | fixed |
-| 330 | [If a chain fails at the wrong instant, ethers' `wait()` ends the whole process](330-ethers-wait-unhandled-rejection.md) | open |
+| 330 | [If a chain fails at the wrong instant, ethers' `wait()` ends the whole process](330-ethers-wait-unhandled-rejection.md) | partly fixed |
 | 331 | [A member's disk of a lost history is elected if another member restarts too, and overwrites final blocks](331-lost-history-wins-after-a-restart.md) | fixed |
 | 332 | [`status` is green although the two followers cannot reach each other](332-status-misses-cut-between-followers.md) | fixed |
 | 333 | [A `--testing` network that is opened to the public as the runbook says can be stopped by anyone](333-opened-test-network-keeps-fault-switch.md) | fixed |
@@ -349,3 +349,58 @@ issues](../../README.md#known-issues) say what remains.
 | 337 | [A failover of settlement can add a block](337-settlement-failover-adds-a-block.md) | fixed |
 | 338 | [A leader that has lost a gateway hands over to the same slow follower for ever](338-hand-over-retries-the-slow-follower.md) | fixed |
 | 339 | [The audit counts a refusal for full account tables as service](339-audit-counts-account-limit-as-service.md) | fixed |
+| 340 | [An override gives up the only intact disk if its sequencer is paused or slow](340-override-skips-a-paused-sequencer.md) | fixed |
+| 341 | [A trusted replica that an override left out can outvote the best log](341-trusted-replica-outvotes-the-best-log.md) | fixed |
+| 342 | [Sequencers that are restored from a backup undo a confirmed pause](342-restore-undoes-a-pause.md) | partly fixed |
+| 343 | [A backup that is copied over the data directory stops the node](343-backup-over-a-full-directory-stops-the-node.md) | fixed |
+| 344 | [Claims wait behind polls that fail slowly, until their window has closed](344-claims-wait-behind-failing-polls.md) | fixed |
+| 345 | [Claims of recorded promises keep all verdicts from being read](345-needless-claims-stop-all-verdicts.md) | partly fixed |
+| 346 | [The Go example claims hidden promises too late](346-go-example-claims-too-late.md) | fixed |
+| 347 | [`keelhaul send` exits with 1 for a request that is promised](347-send-exits-1-though-promised.md) | fixed |
+| 348 | [Both clients say that a nonce is promised, if a bundle uses it twice](348-clients-call-duplicate-nonce-promised.md) | fixed |
+| 349 | [A repeat with a higher `minPenalty` is told that its outcome is unknown, and gets no receipt](349-repeat-with-min-penalty-stays-unknown.md) | fixed |
+| 350 | [A client that only watches never learns the listed gateways](350-watcher-never-learns-listed-gateways.md) | fixed |
+| 351 | [On a satellite link, the Go client and the commands reach no gateway](351-go-client-fails-on-satellite-link.md) | fixed |
+| 352 | [A burst of the SDK makes a gateway close a subscription of the same address](352-sdk-burst-evicts-own-subscriber.md) | fixed |
+| 353 | [ethers' `wait()` says "not admitted" of a payment that was made](353-ethers-wait-says-not-admitted.md) | fixed |
+| 354 | [An outage of settlement ends a process that waits with ethers](354-settlement-outage-ends-ethers-process.md) | fixed |
+| 355 | [Subscribing with ethers while a chain restarts ends the process](355-subscribe-during-restart-ends-ethers-process.md) | fixed |
+| 356 | [The rate limit ends ethers' waits, or its process](356-rate-limit-ends-ethers-process.md) | fixed |
+| 357 | [A payment that reads `honored` cannot be spent yet](357-honored-payment-not-spendable.md) | partly fixed |
+| 358 | [A client's polls for verdicts use up the rate that its payments need](358-verdict-polls-get-payments-refused.md) | fixed |
+| 359 | [Reads of verdicts that wait hold up everything else on a WebSocket](359-verdict-reads-hold-up-websocket.md) | fixed |
+| 360 | [A gateway that is far from the other nodes serves no client](360-distant-gateway-serves-no-client.md) | fixed |
+| 361 | [The runbook moves a chain without a pause, and without its disk](361-runbook-moves-a-chain-without-its-disk.md) | fixed |
+| 362 | [In a backlog, ethers' `wait()` says "not admitted" of a payment that is promised](362-ethers-wait-fails-in-backlog.md) | fixed |
+| 363 | [A wallet's transaction that waits for a rival is overtaken by the bundle sent after it](363-rival-is-overtaken.md) | fixed |
+| 364 | [A chain's newer disk that is put back after a restore shows lost payments as final](364-put-back-chain-shows-lost-payments.md) | partly fixed |
+| 365 | [A member's newer disk that is put back after a restore destroys the only copy of the lost blocks](365-put-back-member-destroys-lost-blocks.md) | fixed |
+| 366 | [A sequencer's disk of a lost history is elected if that history had an override](366-lost-override-disk-is-elected.md) | fixed |
+| 367 | [With ordinary call data, one lost sector costs a chain the rest of its log file](367-call-data-hides-the-records-beyond-a-lost-sector.md) | fixed |
+| 368 | [A member's disk of a lost history is elected if the block to compare is pruned](368-pruned-lost-record-is-elected.md) | fixed |
+| 369 | [`keelhaul send --tx ""` confirms a payment that it never made, and `verify --tx ""` calls any receipt valid](369-empty-tx-flag-confirms-another-payment.md) | fixed |
+| 370 | [Look-ups and `keelhaul verify` accept a new promise whose claim window closed long ago](370-lookup-accepts-unclaimable-receipt.md) | fixed |
+| 371 | [A client's resends for a halted chain get its payments on healthy chains refused](371-resends-use-up-the-rate.md) | fixed |
+| 372 | [A gateway that lies about the base fee takes the balance of a call that sets a tip](372-tipped-call-pays-what-the-gateway-says.md) | fixed |
+| 373 | [In the SDK, a call for a healthy chain uses up its time in the queue behind a halted chain's resends](373-typescript-call-expires-in-queue.md) | fixed |
+| 374 | [The SDK keeps every account that has ever sent](374-sdk-never-frees-pipelines.md) | fixed |
+| 375 | [A gateway with an old `network.toml` answers reads of one chain with another chain's data](375-stale-address-answers-from-another-chain.md) | fixed |
+| 376 | [A reader of events is stuck for good if the gateway's link to the oracles is slow](376-reader-stuck-on-slow-link.md) | fixed |
+| 377 | [`eth_call` ignores its gas limit, and viem's `stateOverride` and `getRawTransaction` fail](377-trials-and-raw-transactions.md) | fixed |
+| 378 | [The sequencers go on selling promises after settlement has gone back to a backup](378-restored-settlement-gets-promises.md) | fixed |
+| 379 | [A healthy chain seals no block for 4 s, waiting for legs that cannot come](379-seal-two-seconds-late.md) | fixed |
+| 380 | [A settlement leader that hears the others 1 to 2.5 s late keeps the lead, and makes half as many blocks](380-settlement-slow-under-lagging-leader.md) | fixed |
+| 381 | [After `remove-gateway`, `status` no longer names the nodes that lack the new `network.toml`](381-status-hides-old-files.md) | fixed |
+| 382 | [A burst from many accounts makes the Go client turn plain refusals into `outcome_unknown`](382-go-burst-evicts-its-own-calls.md) | fixed |
+| 383 | [`cast send` says "not admitted" of a payment that is made](383-cast-says-not-admitted-but-pays.md) | fixed |
+| 384 | [In the first 10 s without oracles and settlement, a new client pays, and then calls the honest receipt invalid](384-new-client-rejects-its-honest-receipt.md) | fixed |
+| 385 | [A member on a disk of a lost history is ready, gives false verdicts, and can be elected](385-lost-member-is-ready-before-it-is-compared.md) | fixed |
+| 386 | [At over half of its rate, a client that waits for each verdict at a gateway reads none, and has payments refused](386-needless-claims-get-payments-refused.md) | open |
+| 387 | [A sequencer on a disk of a lost history can be elected, and then stops the healthy ones](387-lost-sequencer-is-trusted-before-it-is-compared.md) | fixed |
+| 388 | [A leader that is stopped for 85 ms of every 100 keeps the lead, and proposes nothing](388-throttled-leader-proposes-nothing.md) | fixed |
+| 389 | [If one follower's messages are late, no leader is elected](389-no-election-over-a-slow-link.md) | partly fixed |
+| 390 | [Two overrides in one second date the era 12 days ahead](390-repeated-override-dated-days-ahead.md) | partly fixed |
+| 391 | [A leader that hears its followers 700 ms late keeps the lead, and requests wait for over 3 s](391-leader-stays-at-700-ms.md) | fixed |
+| 392 | [While one chain is down, waiting polls cost their address its connections to other chains](392-halted-chain-closes-other-chains-sockets.md) | fixed |
+| 393 | [Queued calls keep ten times the memory that they are charged for](393-queued-polls-keep-uncharged-memory.md) | fixed |
+| 394 | [A bundle overtakes the transaction behind one that waits for a rival](394-bundle-overtakes-behind-rival.md) | fixed |
