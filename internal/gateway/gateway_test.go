@@ -80,7 +80,7 @@ func newTestNetwork(t *testing.T, changes ...func(*config.Topology)) *testNetwor
 
 // start runs the named node with the given function, until stop is called or the test ends.
 func (s *testNetwork) start(name string, role config.Role, run func(context.Context, *node.Node) error) (stop func()) {
-	n := must(node.Open(s.Dir, name, "", role))
+	n := must(node.Open(s.Dir, name, s.t.TempDir(), role))
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() {

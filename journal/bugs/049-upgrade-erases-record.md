@@ -15,4 +15,5 @@
 - **Cost:** none
 - **Test:** `TestADiskThatIsNotUnderstoodIsRefusedAndLeftAlone`, `TestOnlyARecordThatWasAcceptedIsClosedToEarlyVersions`
   and `TestAChainRefusesADiskThatItDoesNotUnderstandAndLeavesItAlone`, which fail without the fix. The tester's script
-  now passes.
+  passed until the fix of bug 234. It still finds the whole record, but exits 1, because the early version now refuses
+  the chains' directories too.

@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 394 bugs, 343 are fixed, 43 are partly fixed and 8 are open. The README's [known
+Of 394 bugs, 342 are fixed, 44 are partly fixed and 8 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -367,7 +367,7 @@ issues](../../README.md#known-issues) say what remains.
 | 355 | [Subscribing with ethers while a chain restarts ends the process](355-subscribe-during-restart-ends-ethers-process.md) | fixed |
 | 356 | [The rate limit ends ethers' waits, or its process](356-rate-limit-ends-ethers-process.md) | fixed |
 | 357 | [A payment that reads `honored` cannot be spent yet](357-honored-payment-not-spendable.md) | partly fixed |
-| 358 | [A client's polls for verdicts use up the rate that its payments need](358-verdict-polls-get-payments-refused.md) | fixed |
+| 358 | [A client's polls for verdicts use up the rate that its payments need](358-verdict-polls-get-payments-refused.md) | partly fixed |
 | 359 | [Reads of verdicts that wait hold up everything else on a WebSocket](359-verdict-reads-hold-up-websocket.md) | fixed |
 | 360 | [A gateway that is far from the other nodes serves no client](360-distant-gateway-serves-no-client.md) | fixed |
 | 361 | [The runbook moves a chain without a pause, and without its disk](361-runbook-moves-a-chain-without-its-disk.md) | fixed |
