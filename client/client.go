@@ -159,11 +159,14 @@ func (c *Client) Slots(ctx context.Context) (slots []Slot, err error) {
 // included count as used.
 func (c *Client) Nonce(ctx context.Context, chain string, address common.Address) (uint64, error) {
 	var nonce hexutil.Uint64
-	err := c.gateways.call(ctx, chainRead(chain, "eth_getTransactionCount"), &nonce, address, "pending")
+	m := chainRead(chain, "eth_getTransactionCount")
+	m.limits = []limit{{"nonces of " + chain, nonceTurns}, requestLimit} // The leader answers, and not the chain.
+	err := c.gateways.call(ctx, m, &nonce, address, "pending")
 	return uint64(nonce), err
 }
 
 // chainRead returns the method with that name at a chain's Ethereum endpoint.
 func chainRead(chain, name string) method {
-	return method{path: "chain/" + chain, name: name, ifUnanswered: ErrUnavailable, turns: chainTurns}
+	limits := []limit{{"reads of " + chain, chainTurns}}
+	return method{path: "chain/" + chain, name: name, ifUnanswered: ErrUnavailable, limits: limits}
 }

@@ -707,3 +707,44 @@ func TestANewClientAcceptsAReceiptInAShortOutageOfSettlement(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestPendingNoncesOfOneChainGetMostTurnsButNotAll(t *testing.T) {
+	t.Parallel()
+	const wantAtOnce, senders = 32, 200
+	var seen sync.Map
+	arrived := make(chan struct{}, senders)
+	c := clientOf(serve(t, jsonrpc.Methods{
+		"keelhaul_promise": func(context.Context, jsonrpc.Params) (any, error) { return nil, refusal.GasTooLow },
+		// This is the answer while a chain's accounts are imported. The call is retried, and keeps its turn.
+		"eth_getTransactionCount": func(_ context.Context, p jsonrpc.Params) (any, error) {
+			var sender, tag string
+			if err := p.Bind(&sender, &tag); err != nil {
+				return nil, err
+			}
+			if _, isRetry := seen.LoadOrStore(sender, true); !isRetry {
+				arrived <- struct{}{}
+			}
+			return nil, refusal.Unavailable
+		},
+	}))
+	var reads sync.WaitGroup
+	defer reads.Wait()
+	untilOneEnds, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	for i := range senders {
+		reads.Go(func() {
+			defer cancel()
+			_, _ = c.Nonce(untilOneEnds, "ferrow", common.Address{byte(i)})
+		})
+	}
+	for i := range wantAtOnce {
+		select {
+		case <-arrived:
+		case <-untilOneEnds.Done():
+			t.Fatalf("only %d nonces were asked for at once", i)
+		}
+	}
+	if _, err := c.Promise(untilOneEnds, txs, Options{}); !errors.Is(err, ErrGasTooLow) {
+		t.Errorf("a request waited for the nonces: %v", err)
+	}
+}

@@ -37,10 +37,22 @@ const (
 	// refusedBackoff is the pause after refusals that settle nothing, as those of a halted chain do for calls that may
 	// have run. With it, the resends of a full batch take about half of a public rate limit.
 	refusedBackoff = time.Second
-	// requestTurns is how many batches of requests and look-ups of receipts are under way at once, and chainTurns how
-	// many reads of each chain. A gateway resets an address's connections beyond 100, and leaves their outcomes unknown.
+	// requestTurns is how many calls that the leader answers are under way at once: batches of requests, look-ups of
+	// receipts, and pending nonces. chainTurns is how many reads each chain answers at once. A gateway resets an
+	// address's connections beyond 100, and leaves their outcomes unknown.
 	requestTurns, chainTurns = 48, 8
+	// nonceTurns is how many of the requestTurns may go to the pending nonces of one chain. These are retried while the
+	// chain's accounts are imported, and must then leave turns for the other chains.
+	nonceTurns = 32
 )
+
+// A limit says how many of the batches that share its name may be under way at once.
+type limit struct {
+	name  string
+	turns int
+}
+
+var requestLimit = limit{"requests", requestTurns}
 
 // endpoints are the nodes that a client may call. The endpoint pool chooses the node for each attempt. This type
 // decides which calls to send again, and which error a call ends in.
@@ -52,7 +64,7 @@ type endpoints struct {
 	all atomic.Pointer[[]string]
 	// listedMs is the Unix time at which the list of gateways was last set or asked for.
 	listedMs atomic.Int64
-	// turns maps each path to a chan struct{}, which holds one element for each turn that is taken.
+	// turns maps each limit to a chan struct{}, which holds one element for each turn that is taken.
 	turns sync.Map
 }
 
@@ -125,8 +137,8 @@ type method struct {
 	ifUnanswered Reason
 	// mayRunLate is true if a copy of a call that a gateway still holds can succeed after another copy was refused.
 	mayRunLate bool
-	// turns is how many batches for this path may be under way at once. Zero means that the method takes no turn.
-	turns int
+	// limits are those of which a batch needs a turn each. The turns are taken in this order.
+	limits []limit
 }
 
 // An rpcCall is one JSON-RPC call, with the outcome of its latest attempt.
@@ -228,16 +240,20 @@ func (e *endpoints) callAll(ctx context.Context, m method, pending []*rpcCall) {
 
 // takeTurn waits until a batch of the method may be sent, or ctx ends. It returns the function that ends the turn.
 func (e *endpoints) takeTurn(ctx context.Context, m method) (leave func()) {
-	if m.turns == 0 {
-		return func() {}
+	var taken []chan struct{}
+	for _, l := range m.limits {
+		stored, _ := e.turns.LoadOrStore(l, make(chan struct{}, l.turns))
+		turns := stored.(chan struct{})
+		select {
+		case turns <- struct{}{}:
+			taken = append(taken, turns)
+		case <-ctx.Done():
+		}
 	}
-	stored, _ := e.turns.LoadOrStore(m.path, make(chan struct{}, m.turns))
-	turns := stored.(chan struct{})
-	select {
-	case turns <- struct{}{}:
-		return func() { <-turns }
-	case <-ctx.Done():
-		return func() {}
+	return func() {
+		for _, turns := range taken {
+			<-turns
+		}
 	}
 }
 

@@ -85,7 +85,7 @@ func (c *Client) promiseAll(ctx context.Context, requests []*Future) {
 	if len(calls) == 0 {
 		return
 	}
-	m := method{name: "keelhaul_promise", ifUnanswered: ErrOutcomeUnknown, mayRunLate: true, turns: requestTurns}
+	m := method{name: "keelhaul_promise", ifUnanswered: ErrOutcomeUnknown, mayRunLate: true, limits: []limit{requestLimit}}
 	c.gateways.callAll(ctx, m, calls)
 	lookups, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
@@ -164,7 +164,7 @@ func (c *Client) GetReceipt(ctx context.Context, requestID common.Hash) (*promis
 		arrived := time.Now()
 		return check(receipt, func(n *Network) error { return n.checkFound(receipt, arrived) })
 	}
-	m := method{name: "keelhaul_getReceipt", ifUnanswered: ErrUnavailable, turns: requestTurns}
+	m := method{name: "keelhaul_getReceipt", ifUnanswered: ErrUnavailable, limits: []limit{requestLimit}}
 	if err := c.gateways.callOne(ctx, m, accept, requestID, "latest"); err != nil {
 		return nil, err
 	}

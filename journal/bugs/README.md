@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 394 bugs, 342 are fixed, 44 are partly fixed and 8 are open. The README's [known
+Of 395 bugs, 343 are fixed, 44 are partly fixed and 8 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -404,3 +404,4 @@ issues](../../README.md#known-issues) say what remains.
 | 392 | [While one chain is down, waiting polls cost their address its connections to other chains](392-halted-chain-closes-other-chains-sockets.md) | fixed |
 | 393 | [Queued calls keep ten times the memory that they are charged for](393-queued-polls-keep-uncharged-memory.md) | fixed |
 | 394 | [A bundle overtakes the transaction behind one that waits for a rival](394-bundle-overtakes-behind-rival.md) | fixed |
+| 395 | [A Go client with many new senders times out while it waits to read their nonces](395-go-burst-times-out-in-nonce-turns.md) | fixed |
