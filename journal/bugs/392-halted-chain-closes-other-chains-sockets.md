@@ -6,8 +6,8 @@
   WebSocket to Quay.
 - **Cause:** Since the fix of bug 330, each such poll over HTTP keeps its connection. They filled the address's 100, and
   the connection that had been silent longest was closed.
-- **Fix:** An HTTP connection with a wallet's poll under way, or one that waits for the rate limit, is closed before any
-  other. A WebSocket's polls do not count, since they take no further connection.
-- **Cost:** At its limit of connections, an address loses a poll, with any batch that holds it, before it loses an idle
-  connection.
+- **Fix:** While an address has a wallet's poll under way over HTTP, or a call that waits there for the rate limit, its
+  WebSockets are closed last. A WebSocket's polls do not count, since they take no further connection. The first fix
+  closed the polls before all other connections, which caused bug 396.
+- **Cost:** Such an address, at its limit of connections, loses an HTTP call before it loses an idle WebSocket.
 - **Test:** `TestWaitingPollsCostNoWebSocketItsConnection`, which fails without the fix. The tester's script now passes.

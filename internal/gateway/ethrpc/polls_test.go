@@ -104,10 +104,8 @@ func TestAPollForAReceiptWaitsForTheRateLimit(t *testing.T) {
 	}
 }
 
-func TestWaitingPollsCostNoWebSocketItsConnection(t *testing.T) {
-	t.Parallel()
-	r := newReadRig(t)
-	r.isCatchingUp.Store(true)
+// serveTwoConnections serves the endpoint with a limit of two connections for each client, and returns its address.
+func (r *readRig) serveTwoConnections(t *testing.T) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -116,8 +114,15 @@ func TestWaitingPollsCostNoWebSocketItsConnection(t *testing.T) {
 	limits.AddressConnections = 2
 	server := &http.Server{Handler: Server(r.network, 0, r)}
 	go ratelimit.NewPortGuard(limits, nil).Serve(server, listener, nil)
-	defer server.Close()
-	url := "http://" + listener.Addr().String()
+	t.Cleanup(func() { server.Close() })
+	return listener.Addr().String()
+}
+
+func TestWaitingPollsCostNoWebSocketItsConnection(t *testing.T) {
+	t.Parallel()
+	r := newReadRig(t)
+	r.isCatchingUp.Store(true)
+	url := "http://" + r.serveTwoConnections(t)
 	socket, _, err := websocket.Dial(t.Context(), url, nil)
 	if err != nil {
 		t.Fatal(err)
@@ -135,6 +140,32 @@ func TestWaitingPollsCostNoWebSocketItsConnection(t *testing.T) {
 		_, _, err = socket.Read(t.Context())
 	}
 	if err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAnIdleConnectionIsClosedBeforeAPoll(t *testing.T) {
+	t.Parallel()
+	r := newReadRig(t)
+	r.isCatchingUp.Store(true)
+	address := r.serveTwoConnections(t)
+	idle, err := net.Dial("tcp", address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer idle.Close()
+	polled := make(chan error, 1)
+	go func() { polled <- jsonrpc.Call(t.Context(), "http://"+address, nil, "eth_blockNumber") }()
+	for r.refusedReads.Load() == 0 {
+		time.Sleep(time.Millisecond)
+	}
+	time.Sleep(pollPause / 2) // The poll's debt to its connection's rate is paid by then.
+	// This is one connection too many.
+	if err := jsonrpc.Call(t.Context(), "http://"+address, nil, "eth_chainId"); err != nil {
+		t.Fatal(err)
+	}
+	r.isCatchingUp.Store(false)
+	if err := <-polled; err != nil {
 		t.Error(err)
 	}
 }

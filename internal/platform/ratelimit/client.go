@@ -55,8 +55,6 @@ type Client struct {
 	rate int64
 	// viaNode is set if the request has a valid node token, and so has no limit on its rate.
 	viaNode bool
-	// isWebSocket is set unless the client is one HTTP request.
-	isWebSocket bool
 
 	// relayedConnection is the value of connectionHeader, if a gateway relays the request.
 	relayedConnection string
@@ -167,13 +165,13 @@ func (c *Client) ChargeSpare(units int) bool {
 }
 
 // BeginLongWait notes that a poll of the client may wait long, until end is called. Over HTTP each such poll keeps a
-// connection, so these are the first to be closed when there are too many, before any WebSocket or other call.
+// connection, so an address that has too many meanwhile loses its HTTP connections before any WebSocket.
 func (c *Client) BeginLongWait() (end func()) {
-	if c == nil || c.isWebSocket {
+	if c == nil || c.conn.isWebSocket.Load() {
 		return func() {}
 	}
-	c.conn.waitingPolls.Add(1)
-	return func() { c.conn.waitingPolls.Add(-1) }
+	c.conn.address.waitingPolls.Add(1)
+	return func() { c.conn.address.waitingPolls.Add(-1) }
 }
 
 // AwaitSpare waits until ChargeSpare succeeds for one unit. It reports false if ctx ends first, or as soon as the calls

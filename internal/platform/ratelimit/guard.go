@@ -61,6 +61,8 @@ type principal struct {
 	refusals bucket
 	// load counts the units that have no answer yet: see Client.Begin.
 	load gauge
+	// waitingPolls counts the polls of an address that keep an HTTP connection: see Client.BeginLongWait.
+	waitingPolls gauge
 }
 
 // A keyPrincipal is the principal of an API key, with the key's own rate.
@@ -199,8 +201,8 @@ type conn struct {
 	// calls measures the connection against its own rate.
 	calls bucket
 	load  gauge
-	// waitingPolls counts the calls between Client.BeginLongWait and its end.
-	waitingPolls gauge
+	// isWebSocket is set if the connection's latest request asked for an upgrade.
+	isWebSocket atomic.Bool
 	// ctx ends when the connection is closed, and ends the contexts of its requests.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -272,7 +274,7 @@ func (g *PortGuard) serve(w http.ResponseWriter, r *http.Request, next http.Hand
 		}
 	}
 	defer c.close()
-	c.isWebSocket = r.Header.Get("Upgrade") != ""
+	conn.isWebSocket.Store(r.Header.Get("Upgrade") != "")
 	// The JSON-RPC server charges for its own calls. Any other request, such as /metrics, is rare and costs far more
 	// than a call, so it is charged like a mistake.
 	if !isRPC(r) && !c.Charge(mistakeUnits) {

@@ -12,8 +12,6 @@ const (
 	// gracePeriod is how long a holding counts as new, and is less likely to be evicted. An honest message or call
 	// seldom needs longer.
 	gracePeriod = time.Second
-	// waitingPollScore is more seconds than any connection is idle for.
-	waitingPollScore = 1e9
 )
 
 // A pool is a resource of which a node has a fixed amount, such as memory or connections.
@@ -71,13 +69,12 @@ func sizeWeightedByAge(h *holding, now time.Time) float64 {
 }
 
 // idleTimeOrDebt is the eviction score of a connection: how long it has sent nothing, or how far it has run ahead of
-// its rate. A connection that is kept by a waiting poll goes before all others.
+// its rate. While polls keep connections of an address, its WebSockets go last.
 func idleTimeOrDebt(h *holding, now time.Time) float64 {
-	score := h.conn.calls.debt(now).Abs().Seconds()
-	if h.conn.waitingPolls.Load() > 0 {
-		score += waitingPollScore
+	if h.conn.isWebSocket.Load() && h.principal.waitingPolls.Load() > 0 {
+		return 0
 	}
-	return score
+	return h.conn.calls.debt(now).Abs().Seconds()
 }
 
 // take adds amount to the holding, and returns the holdings that were evicted to make room. The caller must close their
