@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"reflect"
 	"strings"
 	"time"
 
@@ -32,13 +33,15 @@ type nodeFlags struct {
 // kong would keep only the last value. In a script, either would make the command do something else and succeed.
 func (nodeFlags) Validate(command *kong.Context) error {
 	for _, arg := range command.Args {
-		if arg == "" || strings.HasPrefix(arg, "--") && strings.HasSuffix(arg, "=") && strings.Count(arg, "=") == 1 {
+		hasEmptyValue := strings.HasPrefix(arg, "--") && strings.HasSuffix(arg, "=") && strings.Count(arg, "=") == 1
+		hasEmptyLastItem := strings.HasSuffix(arg, ",")
+		if arg == "" || hasEmptyValue || hasEmptyLastItem {
 			return errors.New("an argument is empty; is a variable not set?")
 		}
 	}
 	given := map[*kong.Flag]bool{}
 	for _, path := range command.Path {
-		if flag := path.Flag; flag != nil && given[flag] && !flag.IsSlice() {
+		if flag := path.Flag; flag != nil && given[flag] && flag.Target.Kind() != reflect.Slice {
 			return fmt.Errorf("--%s is given twice, and takes only one value", flag.Name)
 		}
 		given[path.Flag] = true

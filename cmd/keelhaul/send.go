@@ -192,9 +192,9 @@ func (a *checkedAddress) UnmarshalText(text []byte) error {
 	if err := address.UnmarshalText(text); err != nil {
 		return err
 	}
-	digits := strings.TrimPrefix(string(text), "0x")
+	digits := string(text[len("0x"):])
 	hasChecksum := digits != strings.ToLower(digits) && digits != strings.ToUpper(digits)
-	if hasChecksum && string(text) != address.Hex() {
+	if hasChecksum && "0x"+digits != address.Hex() {
 		return errors.New("the address has a wrong checksum, so it is probably mistyped")
 	}
 	return nil

@@ -15,6 +15,7 @@ import (
 
 	"github.com/alecthomas/kong"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/promise"
@@ -138,6 +139,7 @@ func TestArgumentsThatWouldMakeACommandDoSomethingElseAreRefused(t *testing.T) {
 	for args, isRight := range map[string]bool{
 		"send --url a --url b --to " + to:  true,
 		"send --to " + strings.ToLower(to): true,
+		"send --to 0X" + to[2:]:            true,
 		"send --to " + to[:41] + "9":       false,
 		"send --to " + to + " --to " + to:  false,
 		"send --tx ":                       false,
@@ -155,5 +157,23 @@ func TestArgumentsThatWouldMakeACommandDoSomethingElseAreRefused(t *testing.T) {
 	}
 	if err == nil {
 		t.Error("an empty KEELHAUL_PRIVATE_KEY is accepted")
+	}
+}
+
+func TestEveryTransactionOfABundleMayHaveItsOwnFlag(t *testing.T) {
+	raw, err := types.NewTx(&types.DynamicFeeTx{}).MarshalBinary()
+	if err != nil {
+		t.Fatal(err)
+	}
+	tx := fmt.Sprintf("%#x", raw)
+	for _, command := range []string{"send", "verify"} {
+		parsed := new(cli)
+		_, err := kong.Must(parsed).Parse([]string{command, "--tx", tx, "--tx", tx})
+		if count := len(parsed.Send.Tx) + len(parsed.Verify.Tx); err != nil || count != 2 {
+			t.Errorf("%s got %d transactions, and %v", command, count, err)
+		}
+		if _, err := kong.Must(new(cli)).Parse([]string{command, "--tx", tx + ","}); err == nil {
+			t.Errorf("%s accepts a list whose last transaction is empty", command)
+		}
 	}
 }

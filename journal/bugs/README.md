@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 395 bugs, 343 are fixed, 44 are partly fixed and 8 are open. The README's [known
+Of 397 bugs, 345 are fixed, 44 are partly fixed and 8 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -405,3 +405,5 @@ issues](../../README.md#known-issues) say what remains.
 | 393 | [Queued calls keep ten times the memory that they are charged for](393-queued-polls-keep-uncharged-memory.md) | fixed |
 | 394 | [A bundle overtakes the transaction behind one that waits for a rival](394-bundle-overtakes-behind-rival.md) | fixed |
 | 395 | [A Go client with many new senders times out while it waits to read their nonces](395-go-burst-times-out-in-nonce-turns.md) | fixed |
+| 396 | [At an address with 100 idle connections, wallets fail payments that are made](396-idle-connections-outlive-a-paying-wallet.md) | fixed |
+| 397 | [`keelhaul send` refuses its own advice for a bundle's unknown outcome](397-second-tx-flag-is-refused.md) | fixed |
