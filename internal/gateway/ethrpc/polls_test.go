@@ -128,7 +128,14 @@ func TestWaitingPollsCostNoWebSocketItsConnection(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer socket.CloseNow()
-	go jsonrpc.Call(t.Context(), url, nil, "eth_blockNumber")
+	poll, err := http.NewRequestWithContext(t.Context(), http.MethodPost, url,
+		strings.NewReader(`{"jsonrpc":"2.0","id":1,"method":"eth_blockNumber"}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	poll.Header.Set("Content-Type", "application/json")
+	poll.Header.Set("Upgrade", "h2c") // An offer of HTTP/2 does not make the poll's connection a WebSocket.
+	go http.DefaultClient.Do(poll)
 	for r.refusedReads.Load() == 0 {
 		time.Sleep(time.Millisecond)
 	}

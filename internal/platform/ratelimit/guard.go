@@ -201,7 +201,7 @@ type conn struct {
 	// calls measures the connection against its own rate.
 	calls bucket
 	load  gauge
-	// isWebSocket is set if the connection's latest request asked for an upgrade.
+	// isWebSocket is set if the connection's latest request asked for a WebSocket.
 	isWebSocket atomic.Bool
 	// ctx ends when the connection is closed, and ends the contexts of its requests.
 	ctx    context.Context
@@ -274,7 +274,7 @@ func (g *PortGuard) serve(w http.ResponseWriter, r *http.Request, next http.Hand
 		}
 	}
 	defer c.close()
-	conn.isWebSocket.Store(r.Header.Get("Upgrade") != "")
+	conn.isWebSocket.Store(strings.EqualFold(r.Header.Get("Upgrade"), "websocket"))
 	// The JSON-RPC server charges for its own calls. Any other request, such as /metrics, is rare and costs far more
 	// than a call, so it is charged like a mistake.
 	if !isRPC(r) && !c.Charge(mistakeUnits) {
