@@ -708,6 +708,28 @@ func TestANewClientAcceptsAReceiptInAShortOutageOfSettlement(t *testing.T) {
 	}
 }
 
+func TestABurstOfVerdictsTakesTurns(t *testing.T) {
+	t.Parallel()
+	var underWay atomic.Int32
+	var swamped atomic.Bool
+	record := NewRecord(serve(t, jsonrpc.Methods{"keelhaul_getVerdict": func(context.Context, jsonrpc.Params) (any, error) {
+		if underWay.Add(1) > 100 {
+			swamped.Store(true)
+		}
+		defer underWay.Add(-1)
+		time.Sleep(500 * time.Millisecond)
+		return object{"status": "pending"}, nil
+	}}))
+	var reads sync.WaitGroup
+	for range 200 {
+		reads.Go(func() { _, _ = record.Verdict(t.Context(), new(promise.Receipt)) })
+	}
+	reads.Wait()
+	if swamped.Load() {
+		t.Error("the client used more connections than a gateway allows one address")
+	}
+}
+
 func TestPendingNoncesOfOneChainGetMostTurnsButNotAll(t *testing.T) {
 	t.Parallel()
 	const wantAtOnce, senders = 32, 200
