@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/valyala/fastjson"
 
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
@@ -16,14 +17,20 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// SendBundle implements Flashbots' eth_sendBundle as a request for a promise. The bundle's hash is the request ID.
-func (g *gateway) SendBundle(ctx context.Context, params []*fastjson.Value) (jsonrpc.Start, error) {
+// sendBundle implements Flashbots' eth_sendBundle as a request for a promise. The bundle's hash is the request ID.
+func (g *gateway) sendBundle(ctx context.Context, params []*fastjson.Value) (jsonrpc.Start, error) {
+	_, start, err := g.PrepareBundle(ctx, params)
+	return start, err
+}
+
+// PrepareBundle implements ethrpc.Backend.
+func (g *gateway) PrepareBundle(ctx context.Context, params []*fastjson.Value) ([]ethtx.Tx, jsonrpc.Start, error) {
 	r, err := readBundle(g.genesis, params, time.Now(), g.node.Net.Tuning.Cutoff)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	start := g.forward(ctx, r)
-	return func(reply jsonrpc.Reply) {
+	return r.Txs, func(reply jsonrpc.Reply) {
 		start(func(result any, err error) {
 			receipt, _ := result.(*promise.Receipt)
 			switch {

@@ -51,7 +51,7 @@ func (g *gateway) server() *jsonrpc.Server {
 		Polls:   map[string]time.Duration{"keelhaul_getVerdict": verdictPollWait},
 		Ordered: map[string]jsonrpc.Ordered{
 			"keelhaul_promise":    g.countRefusals(g.promiseMethod),
-			"eth_sendBundle":      g.countRefusals(g.SendBundle),
+			"eth_sendBundle":      g.countRefusals(g.sendBundle),
 			"keelhaul_getReceipt": g.receiptMethod,
 		},
 		LoadShedder: g,

@@ -7,7 +7,7 @@
 - **Cause:** Left over by the fix of bug 363. Nonce 1 has no rival, so it was forwarded early and then held for its gap.
   The bundle waited only until nonce 0 was forwarded.
 - **Fix:** A bundle waits for the answers to the transactions that wait for a rival, and to those of their senders that
-  followed them on its connection.
+  followed them on its connection. Since bug 398, it waits only for those of its own senders.
 - **Cost:** Such a bundle waits a few round trips instead of one, and still for at most 3 s.
 - **Test:** `TestABundleDoesNotOvertakeATransactionThatWaitsForARival`, which fails without the fix. The tester's script
   now passes.

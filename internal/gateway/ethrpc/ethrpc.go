@@ -25,6 +25,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
@@ -67,8 +68,9 @@ type Backend interface {
 	// If another call has won the promise, reply gets both the receipt and refusal.AlreadyKnown. The request is not
 	// sent after ctx has ended.
 	Promise(ctx context.Context, request *protocol.Request, reply func(*promise.Receipt, error))
-	// SendBundle is the jsonrpc.Ordered method eth_sendBundle.
-	SendBundle(ctx context.Context, params []*fastjson.Value) (jsonrpc.Start, error)
+	// PrepareBundle is the first step of eth_sendBundle. It also returns the bundle's transactions, whose senders are not
+	// recovered, and which may be read until the Start is called.
+	PrepareBundle(ctx context.Context, params []*fastjson.Value) ([]ethtx.Tx, jsonrpc.Start, error)
 	// Nonce returns the sender's next nonce on a chain, counting open promises.
 	Nonce(ctx context.Context, chain int, sender common.Address) (uint64, error)
 	// LatestReceipt returns the receipt of a transaction's newest promise, or nil if it has no recent one.
@@ -165,7 +167,7 @@ func (e *endpoint) server() *jsonrpc.Server {
 	companions := map[string]bool{"eth_blockNumber": true, "eth_chainId": true}
 	return &jsonrpc.Server{Methods: methods, Companions: companions, Polls: pacedPolls, Ordered: map[string]jsonrpc.Ordered{
 		"eth_sendRawTransaction": e.sendRawTransaction, "eth_sendRawTransactionSync": e.sendRawTransactionSync,
-		"eth_sendBundle": e.behindDelayedSends(e.backend.SendBundle),
+		"eth_sendBundle": e.sendBundle,
 	}}
 }
 

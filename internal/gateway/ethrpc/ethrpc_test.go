@@ -99,12 +99,12 @@ func (w *fakeNetwork) Promise(_ context.Context, r *protocol.Request, reply func
 	time.AfterFunc(w.roundTrip, func() { reply(receipt, err) })
 }
 
-// SendBundle takes one transaction in place of a bundle.
-func (w *fakeNetwork) SendBundle(ctx context.Context, params []*fastjson.Value) (jsonrpc.Start, error) {
+// PrepareBundle takes one transaction in place of a bundle.
+func (w *fakeNetwork) PrepareBundle(ctx context.Context, params []*fastjson.Value) ([]ethtx.Tx, jsonrpc.Start, error) {
 	var tx ethtx.Tx
 	raw, _ := jsonrpc.Bytes(params[0])
 	err := tx.Parse(raw)
-	return func(reply jsonrpc.Reply) {
+	return []ethtx.Tx{tx}, func(reply jsonrpc.Reply) {
 		w.Promise(ctx, &protocol.Request{Txs: []ethtx.Tx{tx}}, func(_ *promise.Receipt, err error) { reply(nil, err) })
 	}, err
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/holiman/uint256"
+	"github.com/valyala/fastjson"
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
@@ -160,6 +161,48 @@ func TestABundleDoesNotOvertakeATransactionThatWaitsForARival(t *testing.T) {
 	if err := errors.Join(wallet.BatchCall(calls), calls[1].Error, calls[2].Error, calls[3].Error); err != nil {
 		t.Error(err)
 	}
+}
+
+// startBundleBehindRivals starts a bundle while two sends of a sender compete for a nonce, and never end. It returns
+// once the client's next call could start. The channel receives the bundle's outcome.
+func startBundleBehindRivals(t *testing.T, isSameSender bool) chan error {
+	w := newFakeNetwork(t)
+	e := newEndpoint(&config.Network{Genesis: genesis.Default(time.Now())}, 0, w)
+	e.holdTimeout = 10 * time.Millisecond
+	raw := sign(w.chainID, 0, 21_000)
+	var tx ethtx.Tx
+	if err := errors.Join(tx.Parse(raw), tx.Recover()); err != nil {
+		t.Fatal(err)
+	}
+	if !isSameSender {
+		tx.From[0]++
+	}
+	for i := range byte(2) {
+		e.rivals.add(&pendingSend{ctx: t.Context(), tx: ethtx.Tx{From: tx.From, Hash: common.Hash{i}}})
+	}
+	start, err := e.sendBundle(t.Context(), []*fastjson.Value{new(fastjson.Arena).NewString(raw.String())})
+	if err != nil {
+		t.Fatal(err)
+	}
+	outcome := make(chan error, 1)
+	start(func(_ any, err error) { outcome <- err })
+	return outcome
+}
+
+func TestABundleWaitsForNoOtherSendersRivals(t *testing.T) {
+	if err := <-startBundleBehindRivals(t, false); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAWaitingBundleHoldsUpNoOtherSender(t *testing.T) {
+	outcome := startBundleBehindRivals(t, true)
+	knownbug.Expect(t, 398, func() error {
+		if len(outcome) > 0 && errors.Is(<-outcome, refusal.Unavailable) {
+			return errors.New("the client's next call could not start until the bundle had given up")
+		}
+		return nil
+	})
 }
 
 func TestAWalletsTransactionsAreAdmittedInTheOrderSent(t *testing.T) {

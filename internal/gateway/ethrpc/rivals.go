@@ -8,6 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/valyala/fastjson"
 
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
@@ -20,9 +21,9 @@ type rivals struct {
 	// newest has the latest send for each contest, while that send has not ended.
 	newest map[contest]*pendingSend
 	// A send is delayed if it waits for a rival, or follows a delayed send of its sender, behind which it may be held for
-	// a gap. delayed counts those that have not ended, and lastDelayed has the delayEnded of each client's latest.
-	delayed     map[origin]int
-	lastDelayed map[*ratelimit.Client]chan struct{}
+	// a gap. delayed counts each client's that have not ended, and lastDelayed has the delayEnded of each origin's latest.
+	delayed     map[*ratelimit.Client]int
+	lastDelayed map[origin]chan struct{}
 }
 
 // A contest is what rivals have in common.
@@ -47,7 +48,7 @@ type turn struct {
 	earlierEnded, ended chan struct{}
 	// rivalsEnded leaves out the copies of the same transaction right before this send, which it need not wait for.
 	rivalsEnded chan struct{}
-	// delayEnded is closed once this send and all earlier delayed ones of its client have ended, and earlierDelaysEnded
+	// delayEnded is closed once this send and all earlier delayed ones of its origin have ended, and earlierDelaysEnded
 	// leaves this one out. Both are nil unless the send is delayed.
 	delayEnded, earlierDelaysEnded chan struct{}
 }
@@ -57,8 +58,8 @@ func (r *rivals) add(s *pendingSend) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.newest == nil {
-		r.newest, r.lastDelayed = map[contest]*pendingSend{}, map[*ratelimit.Client]chan struct{}{}
-		r.delayed = map[origin]int{}
+		r.newest, r.lastDelayed = map[contest]*pendingSend{}, map[origin]chan struct{}{}
+		r.delayed = map[*ratelimit.Client]int{}
 	}
 	s.ended = make(chan struct{})
 	if before := r.newest[s.contest()]; before != nil {
@@ -68,10 +69,10 @@ func (r *rivals) add(s *pendingSend) {
 		}
 	}
 	r.newest[s.contest()] = s
-	if client := ratelimit.Of(s.ctx); s.rivalsEnded != nil || r.delayed[s.origin()] > 0 {
-		r.delayed[s.origin()]++
-		s.delayEnded, s.earlierDelaysEnded = make(chan struct{}), r.lastDelayed[client]
-		r.lastDelayed[client] = s.delayEnded
+	if from := s.origin(); s.rivalsEnded != nil || r.lastDelayed[from] != nil {
+		r.delayed[from.client]++
+		s.delayEnded, s.earlierDelaysEnded = make(chan struct{}), r.lastDelayed[from]
+		r.lastDelayed[from] = s.delayEnded
 	}
 }
 
@@ -87,11 +88,12 @@ func (r *rivals) remove(s *pendingSend) {
 		return
 	}
 	r.after(s.earlierDelaysEnded, func() {
-		if r.delayed[s.origin()]--; r.delayed[s.origin()] == 0 {
-			delete(r.delayed, s.origin())
+		from := s.origin()
+		if r.delayed[from.client]--; r.delayed[from.client] == 0 {
+			delete(r.delayed, from.client)
 		}
-		if client := ratelimit.Of(s.ctx); r.lastDelayed[client] == s.delayEnded {
-			delete(r.lastDelayed, client)
+		if r.lastDelayed[from] == s.delayEnded {
+			delete(r.lastDelayed, from)
 		}
 		close(s.delayEnded)
 	})
@@ -129,25 +131,42 @@ func (s *pendingSend) forwardAfterRivals() bool {
 	return true
 }
 
-// behindDelayedSends returns a method whose calls do not overtake the delayed sends of their client. Such a
-// call waits in its Start, so that the client's later calls stay behind it in turn.
-func (e *endpoint) behindDelayedSends(method jsonrpc.Ordered) jsonrpc.Ordered {
-	return func(ctx context.Context, params []*fastjson.Value) (jsonrpc.Start, error) {
-		deadline := time.Now().Add(e.holdTimeout) // The calls of a batch get here together, and so wait this long in all.
-		start, err := method(ctx, params)
-		return func(reply jsonrpc.Reply) {
-			e.rivals.mu.Lock()
-			delayEnded := e.rivals.lastDelayed[ratelimit.Of(ctx)]
-			e.rivals.mu.Unlock()
-			if delayEnded != nil {
-				select {
-				case <-delayEnded:
-				case <-time.After(time.Until(deadline)):
-					reply(nil, refusal.Unavailable.Because("an earlier transaction still waits for its nonce"))
-					return
-				}
-			}
-			start(reply)
-		}, err
+// delaysOf returns the channels that are closed once the client's delayed sends from the senders of txs have ended.
+// Senders are costly to recover, so that is done only if the client has a delayed send.
+func (r *rivals) delaysOf(client *ratelimit.Client, txs []ethtx.Tx) (delays []chan struct{}) {
+	r.mu.Lock()
+	hasDelayed := r.delayed[client] > 0
+	r.mu.Unlock()
+	if !hasDelayed {
+		return nil
 	}
+	for _, tx := range txs {
+		if tx.Recover() != nil {
+			return nil // The bundle will be refused, so its place does not matter.
+		}
+		r.mu.Lock()
+		if delayEnded := r.lastDelayed[origin{client, tx.From}]; delayEnded != nil {
+			delays = append(delays, delayEnded)
+		}
+		r.mu.Unlock()
+	}
+	return delays
+}
+
+// sendBundle is eth_sendBundle. A bundle does not overtake the delayed sends of its senders. It waits in its Start, so
+// that the client's later calls stay behind it in turn.
+func (e *endpoint) sendBundle(ctx context.Context, params []*fastjson.Value) (jsonrpc.Start, error) {
+	deadline := time.Now().Add(e.holdTimeout) // The calls of a batch get here together, and so wait this long in all.
+	txs, start, err := e.backend.PrepareBundle(ctx, params)
+	return func(reply jsonrpc.Reply) {
+		for _, delayEnded := range e.rivals.delaysOf(ratelimit.Of(ctx), txs) {
+			select {
+			case <-delayEnded:
+			case <-time.After(time.Until(deadline)):
+				reply(nil, refusal.Unavailable.Because("an earlier transaction still waits for its nonce"))
+				return
+			}
+		}
+		start(reply)
+	}, err
 }
