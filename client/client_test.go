@@ -30,7 +30,9 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx/txtest"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -728,6 +730,37 @@ func TestABurstOfVerdictsTakesTurns(t *testing.T) {
 	if swamped.Load() {
 		t.Error("the client used more connections than a gateway allows one address")
 	}
+}
+
+func TestABurstOfOtherReadsTakesTurns(t *testing.T) {
+	t.Parallel()
+	var underWay atomic.Int32
+	swamped, noteSwamped := context.WithCancel(t.Context())
+	c := clientOf(serve(t, jsonrpc.Methods{"keelhaul_slots": func(ctx context.Context, _ jsonrpc.Params) (any, error) {
+		if underWay.Add(1) > 100 {
+			noteSwamped()
+		}
+		defer underWay.Add(-1)
+		fairqueue.Wait(ctx, func() {
+			select {
+			case <-swamped.Done():
+			case <-ctx.Done():
+			}
+		})
+		return []any{}, nil
+	}}))
+	defer noteSwamped()
+	knownbug.Expect(t, 400, func() error {
+		var reads sync.WaitGroup
+		for range 200 {
+			reads.Go(func() { _, _ = c.Slots(t.Context()) })
+		}
+		reads.Wait()
+		if swamped.Err() != nil {
+			return errors.New("the client used more connections than a gateway allows one address")
+		}
+		return nil
+	})
 }
 
 func TestPendingNoncesOfOneChainGetMostTurnsButNotAll(t *testing.T) {
