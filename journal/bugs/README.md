@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 397 bugs, 345 are fixed, 44 are partly fixed and 8 are open. The README's [known
+Of 401 bugs, 346 are fixed, 46 are partly fixed and 9 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -407,3 +407,7 @@ issues](../../README.md#known-issues) say what remains.
 | 395 | [A Go client with many new senders times out while it waits to read their nonces](395-go-burst-times-out-in-nonce-turns.md) | fixed |
 | 396 | [At an address with 100 idle connections, wallets fail payments that are made](396-idle-connections-outlive-a-paying-wallet.md) | fixed |
 | 397 | [`keelhaul send` refuses its own advice for a bundle's unknown outcome](397-second-tx-flag-is-refused.md) | fixed |
+| 398 | [One sender's nonce gap holds up a whole WebSocket, and gets other senders' bundles refused](398-strangers-gap-refuses-bundles.md) | partly fixed |
+| 399 | [Waiting polls that offer HTTP/2 still cost their address its WebSockets](399-h2c-polls-still-cost-websockets.md) | fixed |
+| 400 | [A burst of `Verdict` calls makes the gateway reset the Go client's own requests](400-go-verdict-burst-evicts-payments.md) | partly fixed |
+| 401 | [With round trips of 140 to 220 ms between the sequencers, a failover can take over 3 s](401-failover-over-3s-between-regions.md) | open |

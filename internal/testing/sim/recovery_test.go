@@ -279,12 +279,17 @@ func failOverWithALateFollower(t *testing.T, follower int) (gap millis) {
 		sender.links[late.index].lag = 450
 	}
 	s.runFor(3000)
+	return s.failOver()
+}
+
+// failOver kills the first sequencer, which must lead, and returns the time until the next promise.
+func (s story) failOver() (gap millis) {
 	s.do("kill sequencer-1")
 	start := s.now
 	s.expectLeaderWithin(3000, config.Sequencer)
 	for !strings.HasPrefix(s.do("request alice chains=(ferrow)"), "promise") {
 		if s.runFor(20); s.now-start > 10_000 {
-			t.Fatal("service does not resume")
+			s.t.Fatal("service does not resume")
 		}
 	}
 	return s.now - start
@@ -299,6 +304,23 @@ func TestAnElectionWaitsForAVoteOverASlowLink(t *testing.T) {
 func TestAFailoverOverASlowLinkTakesAtMostThreeSeconds(t *testing.T) {
 	gap := failOverWithALateFollower(t, 1)
 	knownbug.Expect(t, 389, func() error {
+		if gap > 3000 {
+			return errors.New("the failover left no receipt for " + gap.duration().String())
+		}
+		return nil
+	})
+}
+
+func TestAFailoverBetweenRegionsTakesAtMostThreeSeconds(t *testing.T) {
+	s := newStory(t)
+	for _, sender := range s.sequencers {
+		for _, listener := range s.sequencers {
+			sender.links[listener.index].lag = 100
+		}
+	}
+	s.runFor(3000)
+	gap := s.failOver()
+	knownbug.Expect(t, 401, func() error {
 		if gap > 3000 {
 			return errors.New("the failover left no receipt for " + gap.duration().String())
 		}
