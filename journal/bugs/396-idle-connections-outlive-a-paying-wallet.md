@@ -9,5 +9,5 @@
 - **Fix:** Polls no longer rank first. While an address has any, its WebSockets rank last, and of its HTTP connections
   the one that has been silent longest is closed, as before bug 392.
 - **Cost:** If waiting polls fill an address's connections, another HTTP call that has taken longer than any of them is
-  closed first. The cost of bug 392 remains for an address whose connections are nearly all WebSockets.
+  closed first. For an address whose connections are nearly all WebSockets, see bug 402.
 - **Test:** `TestAnIdleConnectionIsClosedBeforeAPoll`, which fails without the fix.

@@ -53,17 +53,23 @@ func (e *endpoint) outlasting(name string, method jsonrpc.Method) jsonrpc.Method
 		}
 		ctx, cancel := whileConnected(ctx, time.Now().Add(e.pollTimeout))
 		defer cancel()
-		defer ratelimit.Of(ctx).BeginLongWait()()
-		for {
-			result, err := method(ctx, p)
-			if !errors.Is(err, refusal.Unavailable) && !errors.Is(err, refusal.Overloaded) {
-				return result, err
-			}
+		result, err := method(ctx, p)
+		if isOutage(err) {
+			defer ratelimit.Of(ctx).BeginLongWait()()
+		}
+		for isOutage(err) {
 			fairqueue.Wait(ctx, func() { rpcclient.Sleep(ctx, pollPause) })
 			if ctx.Err() != nil {
 				return nil, refusal.OutcomeUnknown.Because("%s cannot be read now; a transaction that was sent may "+
 					"have a promise, or have landed, so do not sign it anew", e.name)
 			}
+			result, err = method(ctx, p)
 		}
+		return result, err
 	}
+}
+
+// isOutage reports whether a poll has failed because a node that it needs cannot answer now.
+func isOutage(err error) bool {
+	return errors.Is(err, refusal.Unavailable) || errors.Is(err, refusal.Overloaded)
 }

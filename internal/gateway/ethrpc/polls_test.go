@@ -18,6 +18,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
@@ -104,15 +105,15 @@ func TestAPollForAReceiptWaitsForTheRateLimit(t *testing.T) {
 	}
 }
 
-// serveTwoConnections serves the endpoint with a limit of two connections for each client, and returns its address.
-func (r *readRig) serveTwoConnections(t *testing.T) string {
+// serveTwoConnections serves handler with a limit of two connections for each client, and returns its address.
+func serveTwoConnections(t *testing.T, handler http.Handler) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	limits := config.DefaultTuning().Limits
 	limits.AddressConnections = 2
-	server := &http.Server{Handler: Server(r.network, 0, r)}
+	server := &http.Server{Handler: handler}
 	go ratelimit.NewPortGuard(limits, nil).Serve(server, listener, nil)
 	t.Cleanup(func() { server.Close() })
 	return listener.Addr().String()
@@ -122,7 +123,7 @@ func TestWaitingPollsCostNoWebSocketItsConnection(t *testing.T) {
 	t.Parallel()
 	r := newReadRig(t)
 	r.isCatchingUp.Store(true)
-	url := "http://" + r.serveTwoConnections(t)
+	url := "http://" + serveTwoConnections(t, Server(r.network, 0, r))
 	socket, _, err := websocket.Dial(t.Context(), url, nil)
 	if err != nil {
 		t.Fatal(err)
@@ -136,7 +137,7 @@ func TestWaitingPollsCostNoWebSocketItsConnection(t *testing.T) {
 	poll.Header.Set("Content-Type", "application/json")
 	poll.Header.Set("Upgrade", "h2c") // An offer of HTTP/2 does not make the poll's connection a WebSocket.
 	go http.DefaultClient.Do(poll)
-	for r.refusedReads.Load() == 0 {
+	for r.refusedReads.Load() < 2 { // A poll counts as waiting once its first attempt has failed.
 		time.Sleep(time.Millisecond)
 	}
 	if err := jsonrpc.Call(t.Context(), url, nil, "eth_chainId"); err != nil { // This is one connection too many.
@@ -155,7 +156,7 @@ func TestAnIdleConnectionIsClosedBeforeAPoll(t *testing.T) {
 	t.Parallel()
 	r := newReadRig(t)
 	r.isCatchingUp.Store(true)
-	address := r.serveTwoConnections(t)
+	address := serveTwoConnections(t, Server(r.network, 0, r))
 	idle, err := net.Dial("tcp", address)
 	if err != nil {
 		t.Fatal(err)
@@ -173,6 +174,35 @@ func TestAnIdleConnectionIsClosedBeforeAPoll(t *testing.T) {
 	}
 	r.isCatchingUp.Store(false)
 	if err := <-polled; err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAnIdleWebSocketIsClosedBeforeAPollThatMeetsNoOutage(t *testing.T) {
+	t.Parallel()
+	r := newReadRig(t)
+	begun, mayEnd := make(chan struct{}), make(chan struct{})
+	poll := func(ctx context.Context, _ jsonrpc.Params) (any, error) {
+		close(begun)
+		fairqueue.Wait(ctx, func() { <-mayEnd })
+		return 1, nil
+	}
+	url := "http://" + serveTwoConnections(t, jsonrpc.Handler(jsonrpc.Methods{
+		"eth_blockNumber": newEndpoint(r.network, 0, r).outlasting("eth_blockNumber", poll),
+		"eth_chainId":     func(context.Context, jsonrpc.Params) (any, error) { return 1, nil },
+	}))
+	socket, _, err := websocket.Dial(t.Context(), url, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer socket.CloseNow()
+	time.Sleep(pollPause / 2) // The WebSocket is idle for longer than the poll, whatever its handshake was charged.
+	polled := make(chan error, 1)
+	go func() { polled <- jsonrpc.Call(t.Context(), url, nil, "eth_blockNumber") }()
+	<-begun
+	err = jsonrpc.Call(t.Context(), url, nil, "eth_chainId") // This is one connection too many.
+	close(mayEnd)
+	if err := errors.Join(err, <-polled); err != nil {
 		t.Error(err)
 	}
 }
