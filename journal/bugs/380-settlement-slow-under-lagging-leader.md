@@ -11,6 +11,6 @@
   Replicas tell each other that round trip as a number, instead of two flags. A block that has waited for a commit of
   under a second keeps the schedule.
 - **Cost:** Such a lag now costs settlement an election from 1 s on. After one slow commit, the next block can follow
-  sooner than half a second later. The messages between replicas have changed.
+  sooner than half a second later. The messages between replicas have changed. See also bug 403.
 - **Test:** `TestALeaderWithALongTimeoutStepsDownOnceItsCommitsTakeOverASecond` and
   `TestCommitsOfUnderASecondDoNotSlowTheBlocks`, which fail without the fix.
