@@ -71,6 +71,7 @@ type timers struct {
 	campaignAt    time.Duration // campaignAt is the silence at which this replica next campaigns.
 	heartbeats    int           // heartbeats counts the heartbeat intervals since the start.
 	votedAt       int           // votedAt is heartbeats as of this replica's last vote, for itself or another.
+	lagging       uint64        // lagging counts the intervals for which this leader has lagged behind another.
 	followedAt    int           // followedAt is the last value of heartbeats at which this replica did not lead.
 	campaigns     int           // campaigns counts this replica's campaigns since the last message from a leader.
 	stopping      bool          // stopping is set by PrepareToStop, and keeps the replica from campaigning.
@@ -197,7 +198,7 @@ func (r *Replica) onHeartbeatInterval(s raft.BasicStatus) {
 		}
 	}
 	if s.RaftState != raft.StateLeader {
-		r.followedAt = r.heartbeats
+		r.followedAt, r.lagging = r.heartbeats, 0
 		return
 	}
 	if r.heartbeats-r.followedAt < r.slowAnswerTime() {
@@ -205,7 +206,7 @@ func (r *Replica) onHeartbeatInterval(s raft.BasicStatus) {
 	} else {
 		r.raft.Tick()
 	}
-	if r.roundTripToMajority() == noMajority || r.lagsBehindAnother() {
+	if r.roundTripToMajority() == noMajority || r.hasLaggedLongEnough() {
 		r.stepDown()
 		return
 	}
@@ -246,6 +247,18 @@ func (r *Replica) roundTripToMajority() uint64 {
 	}
 	slices.Sort(roundTrips)
 	return roundTrips[r.Majority()-1]
+}
+
+// hasLaggedLongEnough counts one interval, and reports whether this leader must make way. A peer reports a round trip
+// that is itself one delay old, and so seems better for a while when all links become slow at once. The leader waits
+// for newer reports as long as a failover has time to spare.
+func (r *Replica) hasLaggedLongEnough() bool {
+	if !r.lagsBehindAnother() {
+		r.lagging = 0
+		return false
+	}
+	r.lagging++
+	return r.lagging+r.roundTripToMajority() > heartbeatsUntilLagging
 }
 
 // lagsBehindAnother reports whether this replica's links lag, while a peer that could lead has much better ones. If all

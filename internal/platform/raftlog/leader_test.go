@@ -355,3 +355,24 @@ func TestALeaderWithALongTimeoutStepsDownOnceItsCommitsTakeOverASecond(t *testin
 		}
 	}
 }
+
+func TestALeaderWithALongTimeoutStaysWhenAllLinksBecomeSlowAtOnce(t *testing.T) {
+	for _, delay := range []time.Duration{700 * time.Millisecond, 900 * time.Millisecond} {
+		e := elect(t, 10)
+		oneWay := uint64(delay * heartbeatsPerElection / e.ElectionTimeout)
+		for began := e.now; e.now.Sub(began) < 6*time.Second; e.tick() {
+			reported := 2 * oneWay
+			if e.now.Sub(began) < delay {
+				reported = oneWay // The followers measured this when only one direction was late.
+			}
+			for follower := uint64(2); follower <= 3; follower++ {
+				e.deliver(follower, 9, &pb.Message{Type: pb.MsgHeartbeatResp.Enum()})
+				p := e.peer(follower)
+				p.roundTrip, p.canLead, p.toMajority = 2*oneWay, true, reported
+			}
+		}
+		if e.Leader() != e.Self {
+			t.Errorf("with a delay of %v on all links, the leader has stepped down", delay)
+		}
+	}
+}

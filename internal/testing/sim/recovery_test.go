@@ -328,25 +328,6 @@ func TestAFailoverBetweenRegionsTakesAtMostThreeSeconds(t *testing.T) {
 	})
 }
 
-func TestSettlementKeepsItsLeaderWhenAllLinksBecomeSlowAtOnce(t *testing.T) {
-	s := newStory(t)
-	s.runFor(3000)
-	leader, members := s.leader(config.Settlement), s.nodesOf(config.Settlement)
-	for _, sender := range members {
-		for _, listener := range members {
-			sender.links[listener.index].lag = 700
-		}
-	}
-	knownbug.Expect(t, 403, func() error {
-		for range 300 {
-			if s.runFor(20); s.leader(config.Settlement) != leader {
-				return errors.New("the leader has stepped down, although no member has better links")
-			}
-		}
-		return nil
-	})
-}
-
 func TestSequencersStartAlthoughOneDiskIsSlow(t *testing.T) {
 	s := newStory(t)
 	s.sequencers[1].diskLatency = 500
