@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 403 bugs, 348 are fixed, 46 are partly fixed and 9 are open. The README's [known
+Of 405 bugs, 347 are fixed, 47 are partly fixed and 11 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -412,4 +412,6 @@ issues](../../README.md#known-issues) say what remains.
 | 400 | [A burst of `Verdict` calls makes the gateway reset the Go client's own requests](400-go-verdict-burst-evicts-payments.md) | partly fixed |
 | 401 | [With round trips of 140 to 220 ms between the sequencers, a failover can take over 3 s](401-failover-over-3s-between-regions.md) | open |
 | 402 | [At an address with 100 idle WebSockets, wallets fail payments that are made](402-idle-websockets-outlive-a-paying-wallet.md) | fixed |
-| 403 | [When all links between the members become slow at once, settlement deposes its leader](403-slow-links-depose-settlements-leader.md) | fixed |
+| 403 | [When all links between the members become slow at once, settlement deposes its leader](403-slow-links-depose-settlements-leader.md) | partly fixed |
+| 404 | [With an election timeout of 1 s, a leader that lags holds requests up for over 3 s](404-long-timeout-lagging-leader-stays.md) | open |
+| 405 | [While one chain is silent, its polls cost their address its WebSockets to other chains](405-silent-chain-closes-other-sockets.md) | open |

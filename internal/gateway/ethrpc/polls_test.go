@@ -143,13 +143,18 @@ func TestWaitingPollsCostNoWebSocketItsConnection(t *testing.T) {
 	if err := jsonrpc.Call(t.Context(), url, nil, "eth_chainId"); err != nil { // This is one connection too many.
 		t.Fatal(err)
 	}
-	err = socket.Write(t.Context(), websocket.MessageText, []byte(`{"jsonrpc":"2.0","id":1,"method":"eth_chainId"}`))
-	if err == nil {
-		_, _, err = socket.Read(t.Context())
-	}
-	if err != nil {
+	if err := callOver(t.Context(), socket); err != nil {
 		t.Error(err)
 	}
+}
+
+// callOver makes a call over the WebSocket, which fails if that has been closed.
+func callOver(ctx context.Context, socket *websocket.Conn) error {
+	err := socket.Write(ctx, websocket.MessageText, []byte(`{"jsonrpc":"2.0","id":1,"method":"eth_chainId"}`))
+	if err == nil {
+		_, _, err = socket.Read(ctx)
+	}
+	return err
 }
 
 func TestAnIdleConnectionIsClosedBeforeAPoll(t *testing.T) {
@@ -180,6 +185,20 @@ func TestAnIdleConnectionIsClosedBeforeAPoll(t *testing.T) {
 
 func TestAnIdleWebSocketIsClosedBeforeAPollThatMeetsNoOutage(t *testing.T) {
 	t.Parallel()
+	if _, err := connectDuringAPoll(t, 0); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAPollOfASilentChainCostsNoWebSocketItsConnection(t *testing.T) {
+	t.Parallel()
+	socket, _ := connectDuringAPoll(t, time.Second)
+	knownbug.Expect(t, 405, func() error { return callOver(t.Context(), socket) })
+}
+
+// connectDuringAPoll opens a WebSocket, starts a poll over HTTP, and opens one connection too many once the poll's first
+// attempt has lasted the given time. It returns the WebSocket, and the poll's error.
+func connectDuringAPoll(t *testing.T, lasted time.Duration) (*websocket.Conn, error) {
 	r := newReadRig(t)
 	begun, mayEnd := make(chan struct{}), make(chan struct{})
 	poll := func(ctx context.Context, _ jsonrpc.Params) (any, error) {
@@ -195,16 +214,18 @@ func TestAnIdleWebSocketIsClosedBeforeAPollThatMeetsNoOutage(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer socket.CloseNow()
+	t.Cleanup(func() { socket.CloseNow() })
 	time.Sleep(pollPause / 2) // The WebSocket is idle for longer than the poll, whatever its handshake was charged.
 	polled := make(chan error, 1)
 	go func() { polled <- jsonrpc.Call(t.Context(), url, nil, "eth_blockNumber") }()
 	<-begun
+	time.Sleep(lasted)
 	err = jsonrpc.Call(t.Context(), url, nil, "eth_chainId") // This is one connection too many.
 	close(mayEnd)
-	if err := errors.Join(err, <-polled); err != nil {
-		t.Error(err)
+	if err != nil {
+		t.Fatal(err)
 	}
+	return socket, <-polled
 }
 
 func TestAPollForAReceiptOutlastsItsChain(t *testing.T) {

@@ -1,6 +1,8 @@
 package raftlog
 
 import (
+	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 // storedBytes is the size of each old entry.
@@ -342,37 +345,57 @@ func TestALeaderWithALongTimeoutStepsDownOnceItsCommitsTakeOverASecond(t *testin
 		{3000 * ms, 1000 * ms, false},
 	} {
 		e := elect(t, 10)
-		inHeartbeats := func(d time.Duration) uint64 { return uint64(d * heartbeatsPerElection / e.ElectionTimeout) }
-		for began := e.now; e.now.Sub(began) < 2*c.own; e.tick() {
-			for follower := uint64(2); follower <= 3; follower++ {
-				e.deliver(follower, 9, &pb.Message{Type: pb.MsgHeartbeatResp.Enum()})
-				p := e.peer(follower)
-				p.roundTrip, p.canLead, p.toMajority = inHeartbeats(c.own), true, inHeartbeats(c.ofFollowers)
-			}
-		}
+		e.lag(2*c.own, c.own, c.ofFollowers)
 		if leads := e.Leader() == e.Self; leads != c.leads {
 			t.Errorf("with round trips of %v against %v, the replica leads: %t", c.own, c.ofFollowers, leads)
 		}
 	}
 }
 
-func TestALeaderWithALongTimeoutStaysWhenAllLinksBecomeSlowAtOnce(t *testing.T) {
-	for _, delay := range []time.Duration{700 * time.Millisecond, 900 * time.Millisecond} {
-		e := elect(t, 10)
-		oneWay := uint64(delay * heartbeatsPerElection / e.ElectionTimeout)
-		for began := e.now; e.now.Sub(began) < 6*time.Second; e.tick() {
-			reported := 2 * oneWay
-			if e.now.Sub(began) < delay {
-				reported = oneWay // The followers measured this when only one direction was late.
-			}
-			for follower := uint64(2); follower <= 3; follower++ {
-				e.deliver(follower, 9, &pb.Message{Type: pb.MsgHeartbeatResp.Enum()})
-				p := e.peer(follower)
-				p.roundTrip, p.canLead, p.toMajority = 2*oneWay, true, reported
-			}
-		}
-		if e.Leader() != e.Self {
-			t.Errorf("with a delay of %v on all links, the leader has stepped down", delay)
+// lag lets the given time pass with these round trips to a majority: the leader's own, and that which its followers
+// report.
+func (e *testLeader) lag(duration, own, ofFollowers time.Duration) {
+	inHeartbeats := func(d time.Duration) uint64 { return uint64(d * heartbeatsPerElection / e.ElectionTimeout) }
+	for began := e.now; e.now.Sub(began) < duration; e.tick() {
+		for follower := uint64(2); follower <= 3; follower++ {
+			e.deliver(follower, 9, &pb.Message{Type: pb.MsgHeartbeatResp.Enum()})
+			p := e.peer(follower)
+			p.roundTrip, p.canLead, p.toMajority = inHeartbeats(own), true, inHeartbeats(ofFollowers)
 		}
 	}
+}
+
+// slowAllLinks gives all links the delay at once, and returns an error if the leader steps down.
+func slowAllLinks(t *testing.T, delay time.Duration) error {
+	e := elect(t, 10)
+	// At first the followers report what they measured when only one direction was late, or none.
+	e.lag(delay, delay, 0)
+	e.lag(delay, 2*delay, min(delay, time.Second))
+	e.lag(6*time.Second, 2*delay, 2*delay)
+	if e.Leader() != e.Self {
+		return fmt.Errorf("with a delay of %v on all links, the leader has stepped down", delay)
+	}
+	return nil
+}
+
+func TestALeaderWithALongTimeoutStaysWhenAllLinksBecomeSlowAtOnce(t *testing.T) {
+	if err := errors.Join(slowAllLinks(t, 700*time.Millisecond), slowAllLinks(t, 900*time.Millisecond)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestALeaderWithALongTimeoutStaysWhenAllLinksBecomeSlowerThanThat(t *testing.T) {
+	knownbug.Expect(t, 403, func() error { return slowAllLinks(t, 1300*time.Millisecond) })
+}
+
+func TestALeaderWithALongTimeoutThatLagsMakesWayInTimeForAFailover(t *testing.T) {
+	const roundTrip = 1500 * time.Millisecond // That long has passed when the leader learns of it.
+	e := elect(t, 10)
+	e.lag(time.Second, roundTrip, 0)
+	knownbug.Expect(t, 404, func() error {
+		if e.Leader() == e.Self {
+			return errors.New("the leader still leads, 2.5 s after its links began to lag")
+		}
+		return nil
+	})
 }
