@@ -59,17 +59,25 @@ func (c *withdrawCmd) Run(ctx context.Context) error {
 
 type addSignerCmd struct {
 	operatorTxFlags
-	Address common.Address `arg:"" help:"The key's address."`
+	Address checkedAddress `arg:"" help:"The key's address."`
 }
 
 func (c *addSignerCmd) Run(ctx context.Context) error {
-	return c.send(ctx, &record.OperatorTx{Kind: record.AddSigner, Signer: c.Address})
+	return c.send(ctx, &record.OperatorTx{Kind: record.AddSigner, Signer: common.Address(c.Address)})
+}
+
+// Validate refuses the zero address, which a contract's ecrecover returns for an invalid signature.
+func (c *addSignerCmd) Validate() error {
+	if c.Address == (checkedAddress{}) {
+		return errors.New("no key has the zero address")
+	}
+	return nil
 }
 
 type retireSignerCmd addSignerCmd
 
 func (c *retireSignerCmd) Run(ctx context.Context) error {
-	return c.send(ctx, &record.OperatorTx{Kind: record.RetireSigner, Signer: c.Address})
+	return c.send(ctx, &record.OperatorTx{Kind: record.RetireSigner, Signer: common.Address(c.Address)})
 }
 
 // settlementFlags are the flags of every command that calls the settlement members.

@@ -29,8 +29,9 @@ type nodeFlags struct {
 	Dir string   `type:"path" placeholder:"D" help:"Use the gateways of the local network in D."`
 }
 
-// Validate refuses an empty argument, which kong would take for a flag that is not given, and a repeated flag of which
-// kong would keep only the last value. In a script, either would make the command do something else and succeed.
+// Validate refuses an empty argument, which kong would take for a flag that is not given, a repeated flag of which kong
+// would keep only the last value, and --url with --dir. In a script, each would make the command do something else and
+// succeed.
 func (nodeFlags) Validate(command *kong.Context) error {
 	for _, arg := range command.Args {
 		hasEmptyValue := strings.HasPrefix(arg, "--") && strings.HasSuffix(arg, "=") && strings.Count(arg, "=") == 1
@@ -39,12 +40,19 @@ func (nodeFlags) Validate(command *kong.Context) error {
 			return errors.New("an argument is empty; is a variable not set?")
 		}
 	}
-	given := map[*kong.Flag]bool{}
+	given := map[string]bool{}
 	for _, path := range command.Path {
-		if flag := path.Flag; flag != nil && given[flag] && flag.Target.Kind() != reflect.Slice {
+		flag := path.Flag
+		if flag == nil {
+			continue
+		}
+		if given[flag.Name] && flag.Target.Kind() != reflect.Slice {
 			return fmt.Errorf("--%s is given twice, and takes only one value", flag.Name)
 		}
-		given[path.Flag] = true
+		given[flag.Name] = true
+	}
+	if given["url"] && given["dir"] {
+		return errors.New("--url and --dir both name a network; give only one")
 	}
 	return nil
 }

@@ -184,7 +184,7 @@ func (c *sendCmd) advise(err error, txs []*types.Transaction) error {
 // hexData is a flag that holds bytes in 0x-hex.
 type hexData struct{ hexutil.Bytes }
 
-// A checkedAddress is a flag that holds an address. If it is written in mixed case, its EIP-55 checksum must be right.
+// A checkedAddress is an address on the command line. If it is in mixed case, its EIP-55 checksum must be right.
 type checkedAddress common.Address
 
 func (a *checkedAddress) UnmarshalText(text []byte) error {

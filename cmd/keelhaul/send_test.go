@@ -131,6 +131,7 @@ func TestSendExitsWithThreeUnlessThePaymentWasNotMade(t *testing.T) {
 
 func TestArgumentsThatWouldMakeACommandDoSomethingElseAreRefused(t *testing.T) {
 	const to = "0x70997970C51812dc3A010C7d01b50e0d17dc79C8"
+	zero := common.Address{}.Hex()
 	parse := func(args string) (*cli, error) {
 		parsed := new(cli)
 		_, err := kong.Must(parsed).Parse(strings.Split(args, " "))
@@ -145,6 +146,14 @@ func TestArgumentsThatWouldMakeACommandDoSomethingElseAreRefused(t *testing.T) {
 		"send --tx ":                       false,
 		"send --key ":                      false,
 		"verify --tx=":                     false,
+
+		"send --dir d":         true,
+		"send --url a --dir d": false,
+
+		"collateral add-signer --config c " + to:            true,
+		"collateral add-signer --config c " + to[:41] + "9": false,
+		"collateral add-signer --config c " + zero:          false,
+		"collateral retire-signer --config c " + zero:       true,
 	} {
 		if _, err := parse(args); isRight != (err == nil) {
 			t.Errorf("%q got %v", args, err)

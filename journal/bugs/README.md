@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 405 bugs, 347 are fixed, 47 are partly fixed and 11 are open. The README's [known
+Of 409 bugs, 351 are fixed, 47 are partly fixed and 11 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -415,3 +415,7 @@ issues](../../README.md#known-issues) say what remains.
 | 403 | [When all links between the members become slow at once, settlement deposes its leader](403-slow-links-depose-settlements-leader.md) | partly fixed |
 | 404 | [With an election timeout of 1 s, a leader that lags holds requests up for over 3 s](404-long-timeout-lagging-leader-stays.md) | open |
 | 405 | [While one chain is silent, its polls cost their address its WebSockets to other chains](405-silent-chain-closes-other-sockets.md) | open |
+| 406 | [`collateral add-signer` registers a mistyped address, or the zero address](406-mistyped-signer-is-registered.md) | fixed |
+| 407 | [A client command ignores `--url` if `--dir` is given too](407-dir-overrides-url.md) | fixed |
+| 408 | [The largest `claimWindow` lets the operator withdraw while promises can be claimed](408-endless-claim-window-wraps.md) | fixed |
+| 409 | [`status` calls a chain healthy whose genesis lets it accept no transaction](409-share-holds-no-transfer.md) | fixed |

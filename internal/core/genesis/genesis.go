@@ -118,6 +118,11 @@ const GasPerByte = 100
 // ByteLimit returns how many bytes of transactions a block holds.
 func (c *Chain) ByteLimit() uint64 { return c.GasLimit / GasPerByte }
 
+// RecipientShare returns how much of a block's gas one recipient may take on the chain c.
+func (g *Genesis) RecipientShare(c *Chain) uint64 {
+	return c.GasLimit * g.AccountGasShareBps / wholeBps
+}
+
 // minBudgetInPenalties is the smallest budget of a chain, as a multiple of MaxPenalty. With this minimum, a network
 // with a small escrow can still offer the largest penalty to many users.
 const minBudgetInPenalties = 100
@@ -218,6 +223,12 @@ const (
 	maxAmountBits     = 96
 )
 
+// These limits on periods, in settlement blocks, leave room to add them to a height without overflow.
+const (
+	graceCeiling       = 1 << 40
+	claimWindowCeiling = 1 << 63
+)
+
 // These are the limits on a chain's parameters.
 const (
 	chainIDCeiling  = 1 << 53 // A smaller chain ID is exact as a JavaScript number.
@@ -243,8 +254,9 @@ func (g *Genesis) Validate() error {
 	require(g.SlotMs >= 100 && g.SettlementBlockMs >= 50,
 		"set slotMs to at least 100, and settlementBlockMs to at least 50")
 	require(len(g.Signers) > 0, "list the sequencers' addresses in signers")
-	require(g.PenaltyMultiple > 0 && g.GraceBlocks >= 4 && g.ClaimWindow > 0,
-		"set penaltyMultiple and claimWindow above 0, and graceBlocks to at least 4")
+	require(g.PenaltyMultiple > 0, "set penaltyMultiple above 0")
+	require(g.GraceBlocks >= 4 && g.GraceBlocks < graceCeiling, "set graceBlocks to between 4 and 2^40")
+	require(g.ClaimWindow > 0 && g.ClaimWindow < claimWindowCeiling, "set claimWindow to between 1 and 2^63")
 	requireAmount("escrow", g.Escrow, maxCollateralBits)
 	requireAmount("bond", g.Bond, maxCollateralBits)
 	requireAmount("maxPenalty", g.MaxPenalty, maxAmountBits)
@@ -261,6 +273,8 @@ func (g *Genesis) Validate() error {
 			"give %s a chainId of its own, below 2^53", c.Name)
 		require(c.GasLimit >= minGasLimit && c.GasLimit < gasLimitCeiling,
 			"set %s's gasLimit to between 21000 and 2^40", c.Name)
+		require(g.RecipientShare(&c) >= minGasLimit,
+			"raise %s's gasLimit or accountGasShareBps, so that one recipient may take 21000 gas of a block", c.Name)
 		require(c.OffsetMs >= 0 && c.OffsetMs < g.SlotMs, "set %s's offsetMs to between 0 and slotMs", c.Name)
 	}
 	return errors.Join(problems...)

@@ -194,7 +194,7 @@ func (b *Book) findBlock(r *protocol.Request, i int) Decision {
 
 	// Space in the first open block costs the base fee, and space in a later block costs more; see price.go.
 	minPrice := c.backlogPrice(g, space)
-	share := c.recipientShare(g)
+	share := g.RecipientShare(c.Chain)
 	// The recipient's share is the most gas of one block that may go to one recipient. The price rises once half of
 	// that share is used. A bundle's earlier legs count as used, or else one bundle could take most of a share at the
 	// base fee.

@@ -72,14 +72,9 @@ func (c *chain) fitsRoomLeftBehind(space usage) bool {
 	return c.holds(first.used.plus(resold).plus(space)) && c.holds(next.used.plus(space))
 }
 
-// recipientShare returns how much of a block's gas one recipient may take.
-func (c *chain) recipientShare(g *genesis.Genesis) uint64 {
-	return c.GasLimit * g.AccountGasShareBps / basisPoints
-}
-
 // recipientLoad returns the load of a recipient that uses that much gas in a block.
 func (c *chain) recipientLoad(g *genesis.Genesis, gas uint64) load {
-	part := load(gas) * fullLoad / load(max(c.recipientShare(g), 1))
+	part := load(gas) * fullLoad / load(max(g.RecipientShare(c.Chain), 1))
 	// With this start and span, 50% of the share gives a load of 1, and 70% gives a load of 2.
 	const start, span = fullLoad * 30 / 100, fullLoad * 20 / 100
 	return (max(part, start) - start) * fullLoad / span
