@@ -99,7 +99,7 @@ func (n *Network) checkNew(r *promise.Receipt, request Request) error {
 func (n *Network) checkTerms(r *promise.Receipt, request Request, verify func(*promise.Receipt) error) error {
 	txs := request.Txs
 	p := &r.Promise
-	if err := cmp.Or(checkRequestID(r, request.id()), verify(r)); err != nil {
+	if err := cmp.Or(checkRequestID(r, request.id()), verify(r), checkLegsFollow(p)); err != nil {
 		return err
 	}
 	isLegOf := func(leg promise.Leg, tx *types.Transaction) bool {
@@ -233,7 +233,22 @@ func (n *Network) verifyCurrent(r *promise.Receipt) error {
 // checkFound is checkNew for a receipt that was looked up, so that its request is not known.
 func (n *Network) checkFound(r *promise.Receipt, arrived time.Time) error {
 	anyRequest := Request{Options: Options{MaxBlocksAhead: genesis.MaxBlocksAhead}, Answered: arrived}
-	return cmp.Or(n.verifySigner(r), n.checkTimes(&r.Promise, anyRequest, true))
+	return cmp.Or(n.verifySigner(r), checkLegsFollow(&r.Promise), n.checkTimes(&r.Promise, anyRequest, true))
+}
+
+// checkLegsFollow checks that a promise's legs on each chain have consecutive positions in one block. The oracle judges
+// each leg by its position alone, so it would honor a promise that reorders or splits a bundle.
+func checkLegsFollow(p *promise.Promise) error {
+	lastOnChain := map[uint64]promise.Leg{}
+	for _, leg := range p.Legs {
+		last, hasLast := lastOnChain[leg.ChainID]
+		follows := leg.BlockNumber == last.BlockNumber && uint64(leg.Position) == uint64(last.Position)+1
+		if hasLast && !follows {
+			return fmt.Errorf("%w: its legs on one chain do not follow each other in one block", promise.ErrInvalidReceipt)
+		}
+		lastOnChain[leg.ChainID] = leg
+	}
+	return nil
 }
 
 // checkRequestID checks that the receipt is for the request with that ID.

@@ -161,6 +161,36 @@ func TestASignedReceiptMustAnswerTheRequest(t *testing.T) {
 	}
 }
 
+func TestABundlesLegsOnOneChainMustFollowEachOther(t *testing.T) {
+	bundle := []*types.Transaction{txs[0], txs[1], txtest.Transfer(1, 1)}
+	request := Request{Txs: bundle}
+	for name, last := range map[string]promise.Leg{
+		"honest":         {BlockNumber: 501, Position: 8},
+		"reordered":      {BlockNumber: 501, Position: 6},
+		"at one place":   {BlockNumber: 501, Position: 7},
+		"with a gap":     {BlockNumber: 501, Position: 9},
+		"in other block": {BlockNumber: 502, Position: 8},
+	} {
+		last.ChainID, last.TxHash = 1, bundle[2].Hash()
+		r := receipt(func(p *promise.Promise) {
+			p.RequestID = request.id()
+			p.Penalty.SetFromBig(network.Penalty(bundle))
+			p.Legs[0].Position = 7
+			p.Legs = append(p.Legs, last)
+		})
+		var want error
+		if name != "honest" {
+			want = promise.ErrInvalidReceipt
+		}
+		if _, err := clientOf(gateway(t, "keelhaul_promise", r)).Promise(t.Context(), bundle, Options{}); !errors.Is(err, want) {
+			t.Errorf("%s: the request ends in %v", name, err)
+		}
+		if _, err := clientOf(gateway(t, "keelhaul_getReceipt", r)).GetReceipt(t.Context(), request.id()); !errors.Is(err, want) {
+			t.Errorf("%s: the look-up ends in %v", name, err)
+		}
+	}
+}
+
 func TestARepeatWithAHigherMinPenaltyIsToldOfItsPromise(t *testing.T) {
 	c := clientOf(gateway(t, "keelhaul_promise", refusal.OutcomeUnknown, receipt()))
 	got, err := c.Promise(t.Context(), txs, Options{MinPenalty: network.MaxPenalty})

@@ -199,6 +199,7 @@ export async function checkNewReceipt(network: CurrentNetwork, receipt: Receipt,
 /** Is `checkNewReceipt` for a receipt that was looked up, so that its request is not known. */
 export async function checkFoundReceipt(network: CurrentNetwork, receipt: Receipt, answeredMs: number) {
   await verifySigner(network, receipt)
+  checkLegsFollow(receipt)
   checkSignerLasts(network, receipt)
   checkTimes(network, receipt, { maxBlocksAhead: blocksAheadCap }, { answeredMs, lost: 0n })
 }
@@ -206,6 +207,7 @@ export async function checkFoundReceipt(network: CurrentNetwork, receipt: Receip
 /** Checks all but the times of a receipt. */
 async function checkTerms(network: Network, receipt: Receipt, request: Request) {
   await verifySigner(network, receipt)
+  checkLegsFollow(receipt)
   const { promise } = asSettlementReads(receipt)
   const hashes = request.txs.map((tx) => keccak256(tx))
   if (promise.requestId !== requestId(hashes, request.salt) || promise.legs.length !== hashes.length)
@@ -227,6 +229,20 @@ async function checkTerms(network: Network, receipt: Receipt, request: Request) 
   if (due < (request.minPenalty ?? 0n)) {
     const advice = 'the request is promised all the same, so do not repeat the payment; ask without minPenalty'
     throw new InvalidReceiptError('penalty', `its penalty of ${due} wei is below minPenalty; ${advice}`, receipt)
+  }
+}
+
+/**
+ * Checks that a promise's legs on each chain have consecutive positions in one block. The oracle judges each leg by its
+ * position alone, so it would honor a promise that reorders or splits a bundle.
+ */
+function checkLegsFollow(receipt: Receipt) {
+  const lastOnChain = new Map<bigint, { blockNumber: bigint; position: number }>()
+  for (const leg of asSettlementReads(receipt).promise.legs) {
+    const last = lastOnChain.get(leg.chainId)
+    if (last && (leg.blockNumber !== last.blockNumber || leg.position !== last.position + 1))
+      throw new InvalidReceiptError('request', 'its legs on one chain do not follow each other in one block', receipt)
+    lastOnChain.set(leg.chainId, leg)
   }
 }
 

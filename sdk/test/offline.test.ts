@@ -7,6 +7,7 @@ import {
   type Network,
   parseReceipt,
   type Reason,
+  requestId,
   type Rollup,
   type Statement,
   serializeReceipt,
@@ -426,6 +427,27 @@ describe('unknown outcomes', { concurrency: true }, () => {
     })
     await assert.rejects(keelhaul.promise({ txs }), { reason: 'outcome_unknown' })
   })
+})
+
+test("a bundle's legs on one chain must follow each other", async (t) => {
+  const { promise } = parseReceipt(good)
+  const first = { ...(promise.legs[0] as Statement['legs'][0]), position: 7 }
+  const transfer = { chainId: Number(first.chainId), to: zeroAddress, gas: 21_000n, gasPrice: 1n }
+  const txs = await Promise.all([0, 1].map((nonce) => signer.signTransaction({ ...transfer, nonce })))
+  const hashes = txs.map((tx) => keccak256(tx))
+  const terms = { requestId: requestId(hashes), beneficiary: signer.address, penalty: 420_000n }
+  const checksOf = async (place: { position: number; blockNumber?: bigint }) => {
+    const legs = hashes.map((txHash, i) => ({ ...first, ...(i > 0 && place), txHash }))
+    const receipt = await sign(signer, domain, { ...promise, ...terms, legs })
+    const keelhaul = await clientOf(t, { keelhaul_getReceipt: () => serializeReceipt(receipt) })
+    return [() => checkReceipt(network, receipt, { txs }), () => keelhaul.getReceipt(terms)] as const
+  }
+  for (const check of await checksOf({ position: 8 })) await check()
+  for (const place of [{ position: 6 }, { position: 7 }, { position: 9 }, { position: 8, blockNumber: 42n }]) {
+    const [check, lookUp] = await checksOf(place)
+    await assert.rejects(check, { flaw: 'request' })
+    await assert.rejects(lookUp, hasFlaw('request'))
+  }
 })
 
 test('a look-up rejects a promise that cannot be claimed', async (t) => {
