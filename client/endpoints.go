@@ -78,7 +78,8 @@ func newEndpoints(urls []string) *endpoints {
 func (e *endpoints) urls() []string { return *e.all.Load() }
 
 // setListed replaces the gateways that are tried after the given URLs. The listed gateways get the API key of the
-// first given URL. If that URL uses TLS, then a listed gateway that does not is left out.
+// first given URL, and nothing else of it, which may be meant for a proxy. If that URL uses TLS, then a listed gateway
+// that does not is left out.
 func (e *endpoints) setListed(listed []string) {
 	first, err := url.Parse(e.given[0])
 	if err != nil {
@@ -93,7 +94,7 @@ func (e *endpoints) setListed(listed []string) {
 		isSecureEnough := gateway.Scheme == "https" || gateway.Scheme == first.Scheme
 		isGiven := slices.ContainsFunc(e.given, func(given string) bool { return hostOf(given) == gateway.Host })
 		if isSecureEnough && !isGiven {
-			gateway.RawQuery = first.RawQuery
+			gateway.RawQuery = url.Values{"key": first.Query()["key"]}.Encode()
 			all = append(all, gateway.String())
 		}
 	}

@@ -5,6 +5,19 @@ import (
 	"testing"
 )
 
+func TestListedGatewaysGetNoSecretOfAProxy(t *testing.T) {
+	for given, want := range map[string]string{
+		"https://user:secret@a:1/secret?token=secret": "https://b:1",
+		"https://a:1?token=secret&key=k%2B":           "https://b:1?key=k%2B",
+	} {
+		r := newEndpoints([]string{given})
+		r.setListed([]string{"https://b:1"})
+		if got := r.urls()[1]; got != want {
+			t.Errorf("after %s, the listed gateway is %s", given, got)
+		}
+	}
+}
+
 func TestListedGatewaysGetTheKeyAndNoLessTLS(t *testing.T) {
 	r := newEndpoints([]string{"https://a:1?key=k"})
 	r.setListed([]string{"https://gone:1"})

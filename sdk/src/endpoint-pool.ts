@@ -30,6 +30,8 @@ const roundBackoffMs = 100
  * resends of a full batch take about half of a public rate limit.
  */
 const refusedBackoffMs = 1_000
+/** The form of a header with a key from `keelhaul key api`. Any other token may be a secret for a proxy. */
+const bearerApiKey = /^Bearer [A-Z2-7]{26}$/
 
 /** Describes what the calls of one JSON-RPC batch have in common. */
 export type Method = {
@@ -104,14 +106,17 @@ export class EndpointPool {
 
   /**
    * Replaces the gateways that are tried after the given URLs. The listed gateways get the API key of the first given
-   * URL. If that URL uses TLS, then a listed gateway that does not is left out.
+   * URL, and nothing else of it, which may be meant for a proxy. If that URL uses TLS, then a listed gateway that does
+   * not is left out.
    */
   setListed(listed: readonly string[]) {
     const given = this.given.map((url) => new URL(url))
     const first = given[0] as URL
+    const key = first.searchParams.get('key')
+    const query = key ? `?${new URLSearchParams({ key })}` : ''
     const others = listed
       .filter((url) => URL.canParse(url))
-      .map((url) => new URL(first.search, url))
+      .map((url) => new URL(query, url))
       .filter((url) => url.protocol === 'https:' || url.protocol === first.protocol)
       .filter((url) => !given.some((known) => known.host === url.host))
     this.urls = [...this.given, ...others.map(String)]
@@ -136,8 +141,8 @@ export class EndpointPool {
   /** Of the headers, a listed gateway gets only an API key. */
   private headersFor(url: string): Headers {
     const headers = new Headers(this.given.includes(url) ? this.headers : {})
-    const authorization = this.headers.get('Authorization')
-    if (authorization?.startsWith('Bearer ')) headers.set('Authorization', authorization)
+    const authorization = this.headers.get('Authorization') ?? ''
+    if (bearerApiKey.test(authorization)) headers.set('Authorization', authorization)
     headers.set('Content-Type', 'application/json')
     return headers
   }

@@ -36,7 +36,8 @@ test('a client turns to a listed gateway, with its API key, when its own has gon
     gone ? response.destroy() : response.end(JSON.stringify([{ id: 0, result: network }])),
   )
 
-  const client = createClient({ transport: http(first) }).extend(keelhaulActions({ gateways: [`${first}?key=k`] }))
+  const gateways = [`${first}?token=of-a-proxy&key=k`]
+  const client = createClient({ transport: http(first) }).extend(keelhaulActions({ gateways }))
   await client.keelhaul.getNetwork()
   gone = true
   await client.keelhaul.getSlots()

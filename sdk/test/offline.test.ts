@@ -327,15 +327,18 @@ test("calls carry the headers of the client's transport, and a listed gateway ge
     })
   const listed = await serveNetwork([])
   const given = await serveNetwork({ ...network, gateways: [listed] })
-  const fetchOptions = { headers: { Authorization: 'Bearer key', 'X-Proxy': 'secret' } }
-  const { keelhaul } = createClient({ transport: http(given, { fetchOptions }) }).extend(keelhaulActions())
-  await keelhaul.getNetwork()
-  await keelhaul.getSlots() // Only the listed gateway answers with slots.
-  assert.deepEqual(seen, [
-    ['Bearer key', 'secret'],
-    ['Bearer key', 'secret'],
-    ['Bearer key', undefined],
-  ])
+  const apiKey = 'Bearer 6ZKQ4UJ2N7XW3HBDLMRT5YACEF'
+  for (const [Authorization, passedOn] of [[apiKey, apiKey] as const, ["Bearer a-proxy's-token", undefined] as const]) {
+    const fetchOptions = { headers: { Authorization, 'X-Proxy': 'secret' } }
+    const { keelhaul } = createClient({ transport: http(given, { fetchOptions }) }).extend(keelhaulActions())
+    await keelhaul.getNetwork()
+    await keelhaul.getSlots() // Only the listed gateway answers with slots.
+    assert.deepEqual(seen.splice(0), [
+      [Authorization, 'secret'],
+      [Authorization, 'secret'],
+      [passedOn, undefined],
+    ])
+  }
 })
 
 describe('unknown outcomes', { concurrency: true }, () => {
