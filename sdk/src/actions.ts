@@ -15,7 +15,7 @@ import { cloneOptions, type Options, type Request } from './verify.js'
  * which a node may be silent.
  */
 const maxBatches = 64
-/** How many accounts' pipelines a client keeps, unless more have open requests. */
+/** How many accounts' pipelines a client keeps, unless more have had open requests at once. */
 const maxPipelines = 1024
 
 export type KeelhaulConfig = {
@@ -112,6 +112,7 @@ export function keelhaulActions(config: KeelhaulConfig = {}) {
     const gateways = new Gateways(pool, record, turns)
     const fees = new Fees(gateways)
     const pipelines = new Map<Address, Pipeline>()
+    let forgetAtSize = maxPipelines
     const keelhaul: KeelhaulActions = {
       getNetwork: () => gateways.network(),
       getSlots: () => gateways.slots(),
@@ -125,7 +126,7 @@ export function keelhaulActions(config: KeelhaulConfig = {}) {
         const advice = 'send needs a local account; with any other, use sendTransaction and getReceipt'
         if (account?.type !== 'local') throw new KeelhaulError('malformed', advice)
         const pipeline = pipelines.get(account.address) ?? new Pipeline(gateways, fees, turns, account)
-        forgetIdle(pipelines)
+        if (pipelines.size >= forgetAtSize) forgetAtSize = forgetIdle(pipelines)
         pipelines.set(account.address, pipeline)
         return pipeline.send(calls, options)
       }),
@@ -141,12 +142,16 @@ export function keelhaulActions(config: KeelhaulConfig = {}) {
   }
 }
 
-/** Drops the oldest idle pipelines beyond `maxPipelines`. An idle pipeline asks for its nonces again anyway. */
-function forgetIdle(pipelines: Map<Address, Pipeline>) {
+/**
+ * Drops the oldest idle pipelines beyond `maxPipelines`. An idle pipeline asks for its nonces again anyway. Returns the
+ * size at which to do so again: when the excess has doubled, so that a burst does not look at all pipelines for each.
+ */
+function forgetIdle(pipelines: Map<Address, Pipeline>): number {
   for (const [address, pipeline] of pipelines) {
-    if (pipelines.size < maxPipelines) return
+    if (pipelines.size < maxPipelines) return maxPipelines
     if (pipeline.isIdle) pipelines.delete(address)
   }
+  return 2 * pipelines.size - maxPipelines
 }
 
 /** Returns an action that fails only with a `KeelhaulError`, whatever arguments it is given. */

@@ -22,6 +22,7 @@ import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
 import { EndpointPool } from '../src/endpoint-pool.js'
 import { uniqueFees } from '../src/fees.js'
 import { sleep } from '../src/pacing.js'
+import { Pipeline } from '../src/pipeline.js'
 import { toJson } from '../src/receipt.js'
 import { type Methods, scripted, serve, serveMethods, sign } from './support.js'
 
@@ -235,6 +236,14 @@ test('the client forgets accounts that have long been idle', async (t) => {
     await assert.rejects(keelhaul.send({ account: { ...account, address: toHex(i, { size: 20 }) }, calls: [] }))
   const again = { ...signer, signTransaction: () => Promise.reject(new Error('the new signer')) }
   await assert.rejects(keelhaul.send({ account: again, calls }), /the new signer/)
+})
+
+test('a burst from very many accounts does not look at all of them for each', async (t) => {
+  const isIdle = t.mock.getter(Pipeline.prototype, 'isIdle', () => false)
+  const keelhaul = await clientOf(t, {})
+  const accounts = Array.from({ length: 1100 }, (_, i) => ({ ...signer, address: toHex(i, { size: 20 }) }))
+  await Promise.all(accounts.map((account) => assert.rejects(keelhaul.send({ account, calls: [] }))))
+  assert.ok(isIdle.mock.callCount() < 20 * accounts.length, `it looked at ${isIdle.mock.callCount()} pipelines`)
 })
 
 test('an overstated base fee does not raise a tip', () => {
