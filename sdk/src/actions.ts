@@ -132,9 +132,9 @@ export function keelhaulActions(config: KeelhaulConfig = {}) {
       }),
       getReceipt: withReason(({ requestId }) => turns.take(() => gateways.receipt(requestId))),
       getVerdict: withReason(({ receipt }) => record.verdict(receipt)),
-      waitForVerdict: ({ receipt, signal }) => record.waitForVerdict(receipt, signal),
+      waitForVerdict: withReason(({ receipt, signal }) => record.waitForVerdict(receipt, signal)),
       claim: withReason(({ receipt }) => record.claim(receipt)),
-      getBalance: ({ address }) => record.balance(address),
+      getBalance: withReason(({ address }) => record.balance(address)),
       watchPromises: (filter = {}) => record.promises(filter),
       watchVerdicts: (filter = {}) => record.verdicts(filter),
     }
@@ -154,13 +154,14 @@ function forgetIdle(pipelines: Map<Address, Pipeline>): number {
   return 2 * pipelines.size - maxPipelines
 }
 
-/** Returns an action that fails only with a `KeelhaulError`, whatever arguments it is given. */
+/** Returns an action that fails only with a `KeelhaulError` or its signal's reason, whatever arguments it is given. */
 function withReason<P, R>(action: (parameters: P) => Promise<R>): (parameters: P) => Promise<R> {
   return async (parameters) => {
     try {
       return await action(parameters)
     } catch (error) {
-      throw asKeelhaulError(error)
+      const { signal } = (parameters ?? {}) as { signal?: AbortSignal }
+      throw signal?.aborted && error === signal.reason ? error : asKeelhaulError(error)
     }
   }
 }

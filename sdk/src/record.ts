@@ -1,5 +1,5 @@
 import type { Address, Hash, Hex } from 'viem'
-import { isBusy, isTransient, isReason, KeelhaulError } from './errors.js'
+import { asKeelhaulError, isBusy, isTransient, isReason, KeelhaulError } from './errors.js'
 import { hashPromise, parseQuantity, parseStatement, type Receipt, type Statement, type Wire } from './receipt.js'
 import { type EndpointPool, RpcCall } from './endpoint-pool.js'
 import { sleep, Turns } from './pacing.js'
@@ -224,7 +224,7 @@ export class SettlementRecord {
     }
     for (;;) {
       signal?.throwIfAborted()
-      const page = await nextPage().catch(ignoreIfTransient)
+      const page = await nextPage().catch((error) => ignoreIfTransient(asKeelhaulError(error)))
       if (page) yield* page.items
       if (!page?.more) await sleep(pollIntervalMs)
       cursor = page?.next ?? cursor

@@ -504,6 +504,16 @@ describe('the record', { concurrency: true }, () => {
   const receipt = parseReceipt(good)
   const honored = { status: 'honored', paid: 0n, missedLegs: [], settlementBlock: 1n }
 
+  test('a wrong argument is malformed, and an abort keeps its reason', async (t) => {
+    const keelhaul = await clientOf(t, {})
+    const malformed = { name: 'KeelhaulError', reason: 'malformed' }
+    await assert.rejects(keelhaul.waitForVerdict({ receipt: null as never }), malformed)
+    await assert.rejects(keelhaul.waitForVerdict(undefined as never), malformed)
+    await assert.rejects(keelhaul.getBalance(undefined as never), malformed)
+    await assert.rejects(keelhaul.watchVerdicts({ from: -1n }).next(), malformed)
+    await assert.rejects(keelhaul.waitForVerdict({ receipt, signal: AbortSignal.abort() }), { name: 'AbortError' })
+  })
+
   test("one member's failure is not final", async (t) => {
     for (const failure of ['pruned', 'unavailable', {}]) {
       const scripts = [scripted(failure), scripted('unavailable', honored)]
