@@ -5,18 +5,23 @@ import {Keelhaul} from "@keelhaul/contracts/Keelhaul.sol";
 
 /// @notice Accepts each promised deposit once, before the deposit is included in a block. A deposit is a payment to the
 /// vault on one chain.
+/// @dev A receipt verifies for ever, also after its promise has broken, and this contract cannot see settlement. So only
+/// the relayer, who deployed it, may present receipts. The relayer asks for each promise itself, with a leg of its own
+/// first, so that it is the beneficiary and the deadline is still to come.
 contract Bridge {
     using Keelhaul for Keelhaul.Receipt;
     using Keelhaul for Keelhaul.Leg;
 
     uint256 private constant MIN_DEPOSIT = 1 wei;
 
+    address private immutable relayer = msg.sender;
     bytes32 private immutable domain;
     uint64 private immutable depositChainId;
     address private immutable vault;
     mapping(address => bool) private signers; // A real bridge would let its owner update this when keys rotate.
     mapping(bytes32 txHash => uint256 amount) public deposits;
 
+    error NotRelayer();
     error AlreadyAccepted();
 
     constructor(
@@ -35,6 +40,7 @@ contract Bridge {
     }
 
     function accept(Keelhaul.Receipt calldata receipt, uint256 legIndex, bytes calldata transaction) external {
+        if (msg.sender != relayer) revert NotRelayer();
         receipt.verify(domain, signers);
         Keelhaul.Leg calldata leg = receipt.statement.legs[legIndex];
         // One transaction can have several promises, so the guard is its hash and not the promise's.

@@ -170,6 +170,13 @@ for (const type of Object.keys(fieldsByType)) {
   })
 }
 
+test('a stranger cannot present a receipt, whose promise may be broken or pay the stranger', async () => {
+  const bridge = await deployBridge()
+  const deposit = await signDeposit('eip1559')
+  const call = [await signReceipt([deposit]), 0n, deposit]
+  await assert.rejects(bridge.simulate.accept(call, { account: depositor.address }), revertsWith('NotRelayer'))
+})
+
 test('other kinds of transaction are refused', async () => {
   const bridge = await deployBridge()
   const list = slice(await signDeposit('eip1559'), 1)
@@ -180,25 +187,22 @@ test('other kinds of transaction are refused', async () => {
 })
 
 test('a live receipt is accepted once', async () => {
-  const account = privateKeyToAccount(generatePrivateKey())
-  const { keelhaul } = createWalletClient({ account, transport: http(process.env.GATEWAY) }).extend(keelhaulActions())
+  const relayer = privateKeyToAccount(generatePrivateKey())
+  const { keelhaul } = createWalletClient({ transport: http(process.env.GATEWAY) }).extend(keelhaulActions())
   const chain = createWalletClient({ transport: http(`${process.env.GATEWAY}/chain/otterby`) }).extend(publicActions)
   const otterby = await chain.getChainId()
   const maxFeePerGas = await chain.getGasPrice()
   const { domain, signers } = await keelhaul.getNetwork()
   const bridge = await deploy('Bridge', domain.chainId, domain.salt, signers, otterby, vault)
-  const deposit = await account.signTransaction({
-    chainId: otterby,
-    nonce: 0,
-    to: vault,
-    value: 5n,
-    gas: 21_000n,
-    maxFeePerGas
-  })
-  const receipt = await keelhaul.promise({ txs: [deposit] })
-  const hash = await bridge.write.accept([{ ...receipt, statement: receipt.promise }, 0n, deposit])
+  const fields = { chainId: otterby, nonce: 0, gas: 21_000n, maxFeePerGas }
+  const deposit = await depositor.signTransaction({ ...fields, to: vault, value: 5n })
+  const own = await relayer.signTransaction({ ...fields, to: relayer.address })
+  // The client checks that the deadline is still to come, and that the first leg's sender is the beneficiary.
+  const receipt = await keelhaul.promise({ txs: [own, deposit] })
+  const hash = await bridge.write.accept([{ ...receipt, statement: receipt.promise }, 1n, deposit])
 
+  assert.equal(receipt.promise.beneficiary.toLowerCase(), relayer.address.toLowerCase())
   assert.equal((await evm.waitForTransactionReceipt({ hash })).status, 'success')
-  assert.equal(await bridge.read.deposits([receipt.promise.legs[0].txHash]), 5n)
-  await assert.rejects(bridge.simulate.accept([forSolidity(receipt), 0n, deposit]), revertsWith('AlreadyAccepted'))
+  assert.equal(await bridge.read.deposits([receipt.promise.legs[1].txHash]), 5n)
+  await assert.rejects(bridge.simulate.accept([forSolidity(receipt), 1n, deposit]), revertsWith('AlreadyAccepted'))
 })
