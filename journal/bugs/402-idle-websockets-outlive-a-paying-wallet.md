@@ -7,7 +7,6 @@
 - **Cause:** Left over by the fix of bug 396. Any poll made its address's WebSockets rank last, so the wallet's own HTTP
   connection was closed.
 - **Fix:** A poll counts as waiting only once an attempt has failed for an outage or an overload.
-- **Cost:** If a chain is silent, a poll's first attempt takes up to 5 s to fail, and until one has, WebSockets are not
-  spared. While polls do wait, such an address still loses HTTP calls before idle WebSockets, which is the cost of bug
-  392.
+- **Cost:** If a chain is silent, a poll's first attempt takes up to 5 s to fail, which caused bug 405. While polls do
+  wait, such an address still loses HTTP calls before idle WebSockets, which is the cost of bug 392.
 - **Test:** `TestAnIdleWebSocketIsClosedBeforeAPollThatMeetsNoOutage`, which fails without the fix.

@@ -1,12 +1,18 @@
 # 405. While one chain is silent, its polls cost their address its WebSockets to other chains
 
-- **State:** open
+- **State:** partly fixed
 - **Found by:** an independent tester
 - **How it showed:** With Ferrow paused, 25 reads of its receipts a second made the gateway close all ten of the same
   address's subscriptions to Quay within 5 s. With Ferrow killed, they stayed open.
 - **Cause:** Since the fix of bug 402, a poll spares WebSockets only once an attempt has failed. At a silent chain that
   takes 5 s, and the address's 100 connections are full sooner. So bug 392 is back for this case.
-- **Fix:** None has been tried. A poll could count as waiting after half a second. The fix of bug 402 stays, because that
-  bug failed payments with no fault.
-- **Cost:** none
-- **Test:** `TestAPollOfASilentChainCostsNoWebSocketItsConnection`, which is expected to fail.
+- **Fix:** Any read that the chain has left unanswered for a tenth of its timeout, which is 500 ms, spares WebSockets
+  too. The age of the whole poll would not do: a look-up of a promised transaction waits for its block with no fault,
+  and would bring bug 402 back.
+- **What remains:** In the first 500 ms a silent chain looks like a healthy one. An address that fills its connections
+  within that time still loses WebSockets. Sparing them for every read under way is bug 402, which is worse.
+- **Cost:** A chain that takes over 500 ms for a read counts as being in an outage, with the cost of bug 392.
+- **Test:** `TestAPollOfASilentChainCostsNoWebSocketItsConnection`, which fails without the fix. The tester's script now
+  passes. `TestTheFirstPollsOfASilentChainCostNoWebSocketItsConnection` is expected to fail.
+- **Known issue:** If a chain is paused or cut off, and an address's reads of it over HTTP fill its 100 connections
+  within half a second, it loses WebSockets, also those to other chains. Subscribe again.

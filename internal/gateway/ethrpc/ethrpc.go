@@ -33,6 +33,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -41,6 +42,9 @@ const (
 	callTimeout = 5 * time.Second
 	// wholeBlockTimeout replaces callTimeout for a call that reads all of a block's transactions, which can be 100 MB.
 	wholeBlockTimeout = 30 * time.Second
+	// silenceDivisor gives the part of either timeout after which a read counts as waiting for a silent chain. Such
+	// reads would fill their address's connections long before the first of them has failed.
+	silenceDivisor = 10
 	// maxWholeBlockReads is how many such calls may be under way. The chain renders only a few blocks at once, and the
 	// calls that wait there would otherwise take all places for reads, each for seconds.
 	maxWholeBlockReads = jsonrpc.MaxReads / 8
@@ -208,6 +212,7 @@ func (e *endpoint) relayWholeBlock(ctx context.Context, method string, p jsonrpc
 func (e *endpoint) read(ctx context.Context, timeout time.Duration, result any, method string, params ...any) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	defer ratelimit.Of(ctx).BeginLongWait(timeout / silenceDivisor)()
 	err := e.reads.Do(ctx, func() error { return jsonrpc.Call(ctx, e.nodeURL(), result, method, params...) })
 	if _, answered := errors.AsType[*jsonrpc.Error](err); err != nil && !answered {
 		return refusal.Unavailable.Because("the node of %s does not answer", e.name)

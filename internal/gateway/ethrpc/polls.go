@@ -55,7 +55,7 @@ func (e *endpoint) outlasting(name string, method jsonrpc.Method) jsonrpc.Method
 		defer cancel()
 		result, err := method(ctx, p)
 		if isOutage(err) {
-			defer ratelimit.Of(ctx).BeginLongWait()()
+			defer ratelimit.Of(ctx).BeginLongWait(0)()
 		}
 		for isOutage(err) {
 			fairqueue.Wait(ctx, func() { rpcclient.Sleep(ctx, pollPause) })

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -183,31 +184,59 @@ func TestAnIdleConnectionIsClosedBeforeAPoll(t *testing.T) {
 	}
 }
 
+// A look-up of a promised transaction waits for its block, which is no outage however long it takes.
 func TestAnIdleWebSocketIsClosedBeforeAPollThatMeetsNoOutage(t *testing.T) {
 	t.Parallel()
-	if _, err := connectDuringAPoll(t, 0); err != nil {
+	_, err := connectDuringAPoll(t, time.Second, func(ctx context.Context, _ *endpoint, wait func()) {
+		fairqueue.Wait(ctx, wait)
+	})
+	if err != nil {
 		t.Error(err)
+	}
+}
+
+// readFromSilentChain returns a poll for connectDuringAPoll, which reads with that timeout from a chain that is silent.
+func readFromSilentChain(timeout time.Duration) func(context.Context, *endpoint, func()) {
+	return func(ctx context.Context, e *endpoint, wait func()) {
+		chain := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { wait() }))
+		defer chain.Close()
+		e.nodeURL = func() string { return chain.URL }
+		_ = e.read(ctx, timeout, nil, "eth_blockNumber")
 	}
 }
 
 func TestAPollOfASilentChainCostsNoWebSocketItsConnection(t *testing.T) {
 	t.Parallel()
-	socket, _ := connectDuringAPoll(t, time.Second)
+	const timeout = 2 * callTimeout // The read does not fail meanwhile, even on a busy host.
+	socket, _ := connectDuringAPoll(t, 3*timeout/silenceDivisor, readFromSilentChain(timeout))
+	if err := callOver(t.Context(), socket); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestTheFirstPollsOfASilentChainCostNoWebSocketItsConnection(t *testing.T) {
+	t.Parallel()
+	socket, _ := connectDuringAPoll(t, 0, readFromSilentChain(time.Hour))
 	knownbug.Expect(t, 405, func() error { return callOver(t.Context(), socket) })
 }
 
 // connectDuringAPoll opens a WebSocket, starts a poll over HTTP, and opens one connection too many once the poll's first
-// attempt has lasted the given time. It returns the WebSocket, and the poll's error.
-func connectDuringAPoll(t *testing.T, lasted time.Duration) (*websocket.Conn, error) {
+// attempt has been in wait for the given time. It returns the WebSocket, and the poll's error.
+func connectDuringAPoll(
+	t *testing.T, lasted time.Duration, attempt func(ctx context.Context, e *endpoint, wait func()),
+) (*websocket.Conn, error) {
 	r := newReadRig(t)
+	e := newEndpoint(r.network, 0, r)
 	begun, mayEnd := make(chan struct{}), make(chan struct{})
 	poll := func(ctx context.Context, _ jsonrpc.Params) (any, error) {
-		close(begun)
-		fairqueue.Wait(ctx, func() { <-mayEnd })
+		attempt(ctx, e, sync.OnceFunc(func() {
+			close(begun)
+			<-mayEnd
+		}))
 		return 1, nil
 	}
 	url := "http://" + serveTwoConnections(t, jsonrpc.Handler(jsonrpc.Methods{
-		"eth_blockNumber": newEndpoint(r.network, 0, r).outlasting("eth_blockNumber", poll),
+		"eth_blockNumber": e.outlasting("eth_blockNumber", poll),
 		"eth_chainId":     func(context.Context, jsonrpc.Params) (any, error) { return 1, nil },
 	}))
 	socket, _, err := websocket.Dial(t.Context(), url, nil)

@@ -164,14 +164,22 @@ func (c *Client) ChargeSpare(units int) bool {
 	return c.principal.calls.debt(time.Now()) < burst/2 && c.Charge(units)
 }
 
-// BeginLongWait notes that a poll of the client may wait long, until end is called. Over HTTP each such poll keeps a
-// connection, so an address that has too many meanwhile loses its HTTP connections before any WebSocket.
-func (c *Client) BeginLongWait() (end func()) {
+// BeginLongWait counts a read of the client as waiting, from the end of delay until end is called. Over HTTP each such
+// read keeps a connection, so an address that has too many meanwhile loses its HTTP connections before any WebSocket.
+func (c *Client) BeginLongWait(delay time.Duration) (end func()) {
 	if c == nil || c.conn.isWebSocket.Load() {
 		return func() {}
 	}
-	c.conn.address.waitingPolls.Add(1)
-	return func() { c.conn.address.waitingPolls.Add(-1) }
+	ended := make(chan struct{})
+	timer := time.AfterFunc(delay, func() {
+		c.conn.address.waitingPolls.Add(1)
+		<-ended
+		c.conn.address.waitingPolls.Add(-1)
+	})
+	return func() {
+		timer.Stop()
+		close(ended)
+	}
 }
 
 // AwaitSpare waits until ChargeSpare succeeds for one unit. It reports false if ctx ends first, or as soon as the calls
@@ -185,7 +193,7 @@ func (c *Client) AwaitSpare(ctx context.Context, patience time.Duration) bool {
 		}
 		turns.spend(now, 1, c.rate)
 		fairqueue.Wait(ctx, func() {
-			defer c.BeginLongWait()()
+			defer c.BeginLongWait(0)()
 			select {
 			case <-time.After(min(turns.debt(now), deadline.Sub(now))):
 			case <-ctx.Done():
