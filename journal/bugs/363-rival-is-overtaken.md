@@ -7,7 +7,7 @@
 - **Cause:** Since the fix of bug 205, the second transaction waits for the answer to the first. `eth_sendBundle` did
   not wait with it.
 - **Fix:** At `/chain/NAME`, a bundle starts only when the earlier transactions of its connection no longer wait for a
-  rival. The connection's later calls stay behind the bundle. See also bugs 394 and 398.
-- **Cost:** Such a bundle holds up its connection, normally for one round trip. After 3 s it gets `unavailable`. Its own
+  rival. Its senders' later calls stay behind the bundle. See also bugs 394 and 398.
+- **Cost:** Such a bundle holds up its senders, normally for one round trip. After 3 s it gets `unavailable`. Its own
   5 s begin after the wait.
 - **Test:** `TestABundleDoesNotOvertakeATransactionThatWaitsForARival`, which fails without the fix.

@@ -7,8 +7,8 @@
 //
 // ethrpc.go lists the methods and relays the reads. send.go implements eth_sendRawTransaction, and sync.go implements
 // eth_sendRawTransactionSync. gaps.go holds the transactions whose nonce is too high, and rivals.go orders those that
-// share a nonce. lookup.go implements eth_getTransactionByHash, subscribe.go implements eth_subscribe, and
-// polls.go makes the reads with which wallets wait outlast an outage.
+// share a nonce. bundles.go keeps eth_sendBundle in its senders' order. lookup.go implements eth_getTransactionByHash,
+// subscribe.go implements eth_subscribe, and polls.go makes the reads with which wallets wait outlast an outage.
 package ethrpc
 
 import (
@@ -104,7 +104,7 @@ type endpoint struct {
 	// pollTimeout is the constant of that name, except in tests.
 	pollTimeout time.Duration
 	gaps        gapKeeper
-	rivals      rivals
+	rivals      *rivals
 	// sends counts the sends that have started.
 	sends atomic.Uint64
 	// headerPolls lets the calls that wait for the same block share one polling loop.
@@ -132,6 +132,7 @@ func newEndpoint(net *config.Network, chain int, backend Backend) *endpoint {
 			},
 			senders: map[common.Address]*heldSender{},
 		},
+		rivals:      newRivals(),
 		sending:     semaphore.NewWeighted(maxSending),
 		oracleCalls: semaphore.NewWeighted(maxOracleCalls),
 

@@ -105,6 +105,7 @@ func (w *fakeNetwork) PrepareBundle(ctx context.Context, params []*fastjson.Valu
 	raw, _ := jsonrpc.Bytes(params[0])
 	err := tx.Parse(raw)
 	return []ethtx.Tx{tx}, func(reply jsonrpc.Reply) {
+		tx.Hash = crypto.Keccak256Hash(raw)
 		w.Promise(ctx, &protocol.Request{Txs: []ethtx.Tx{tx}}, func(_ *promise.Receipt, err error) { reply(nil, err) })
 	}, err
 }
@@ -214,8 +215,11 @@ func (w *fakeNetwork) breakAll() {
 }
 
 // sign returns a legacy transaction at a gas price of 1 gwei. Every call signs with the same key.
-func sign(chainID, nonce, gas uint64) hexutil.Bytes {
-	key, _ := crypto.ToECDSA(common.Hash{31: 1}.Bytes())
+func sign(chainID, nonce, gas uint64) hexutil.Bytes { return signAs(1, chainID, nonce, gas) }
+
+// signAs is sign with the key of that number.
+func signAs(signerNumber byte, chainID, nonce, gas uint64) hexutil.Bytes {
+	key, _ := crypto.ToECDSA(common.Hash{31: signerNumber}.Bytes())
 	signer := types.LatestSignerForChainID(new(big.Int).SetUint64(chainID))
 	raw, _ := types.MustSignNewTx(key, signer,
 		&types.LegacyTx{Nonce: nonce, To: &common.Address{}, Gas: gas, GasPrice: big.NewInt(1e9)}).MarshalBinary()

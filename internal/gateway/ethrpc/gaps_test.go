@@ -163,24 +163,33 @@ func TestABundleDoesNotOvertakeATransactionThatWaitsForARival(t *testing.T) {
 	}
 }
 
-// startBundleBehindRivals starts a bundle while two sends of a sender compete for a nonce, and never end. It returns
-// once the client's next call could start. The channel receives the bundle's outcome.
-func startBundleBehindRivals(t *testing.T, isSameSender bool) chan error {
-	w := newFakeNetwork(t)
-	e := newEndpoint(&config.Network{Genesis: genesis.Default(time.Now())}, 0, w)
-	e.holdTimeout = 10 * time.Millisecond
-	raw := sign(w.chainID, 0, 21_000)
+// senderOf returns the sender of a signed transaction.
+func senderOf(t *testing.T, raw hexutil.Bytes) common.Address {
 	var tx ethtx.Tx
 	if err := errors.Join(tx.Parse(raw), tx.Recover()); err != nil {
 		t.Fatal(err)
 	}
-	if !isSameSender {
-		tx.From[0]++
+	return tx.From
+}
+
+// addRivals makes two sends of a sender compete for a nonce, until end is called.
+func addRivals(t *testing.T, e *endpoint, sender common.Address) (end func()) {
+	var sends [2]*pendingSend
+	for i := range sends {
+		sends[i] = &pendingSend{ctx: t.Context(), tx: ethtx.Tx{From: sender, Nonce: 1000, Hash: common.Hash{byte(i)}}}
+		e.rivals.add(sends[i])
 	}
-	for i := range byte(2) {
-		e.rivals.add(&pendingSend{ctx: t.Context(), tx: ethtx.Tx{From: tx.From, Hash: common.Hash{i}}})
+	return func() {
+		for _, s := range sends {
+			e.rivals.remove(s)
+		}
 	}
-	start, err := e.sendBundle(t.Context(), []*fastjson.Value{new(fastjson.Arena).NewString(raw.String())})
+}
+
+// startCall calls a method with a transaction, and returns once the client's next call could start. The channel
+// receives the call's outcome.
+func startCall(t *testing.T, method jsonrpc.Ordered, raw hexutil.Bytes) chan error {
+	start, err := method(t.Context(), []*fastjson.Value{new(fastjson.Arena).NewString(raw.String())})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -190,19 +199,55 @@ func startBundleBehindRivals(t *testing.T, isSameSender bool) chan error {
 }
 
 func TestABundleWaitsForNoOtherSendersRivals(t *testing.T) {
-	if err := <-startBundleBehindRivals(t, false); err != nil {
+	w := newFakeNetwork(t)
+	e := newEndpoint(&config.Network{Genesis: genesis.Default(time.Now())}, 0, w)
+	e.holdTimeout = 10 * time.Millisecond
+	addRivals(t, e, senderOf(t, signAs(2, w.chainID, 0, 21_000)))
+	if err := <-startCall(t, e.sendBundle, sign(w.chainID, 0, 21_000)); err != nil {
 		t.Error(err)
+	}
+	if err := <-startCall(t, e.sendBundle, signAs(2, w.chainID, 1, 21_000)); !errors.Is(err, refusal.Unavailable) {
+		t.Errorf("a bundle of the rivals' own sender got %v", err)
 	}
 }
 
 func TestAWaitingBundleHoldsUpNoOtherSender(t *testing.T) {
-	outcome := startBundleBehindRivals(t, true)
-	knownbug.Expect(t, 398, func() error {
-		if len(outcome) > 0 && errors.Is(<-outcome, refusal.Unavailable) {
-			return errors.New("the client's next call could not start until the bundle had given up")
+	w := newFakeNetwork(t)
+	e := newEndpoint(&config.Network{Genesis: genesis.Default(time.Now().Add(time.Hour))}, 0, w)
+	e.holdTimeout = 20 * time.Second
+	defer addRivals(t, e, senderOf(t, sign(w.chainID, 0, 21_000)))()
+	bundle := startCall(t, e.sendBundle, sign(w.chainID, 0, 21_000))
+	if err := <-startCall(t, e.sendRawTransaction, signAs(2, w.chainID, 0, 21_000)); err != nil {
+		t.Error("another sender's transaction:", err)
+	}
+	if err := <-startCall(t, e.sendBundle, signAs(2, w.chainID, 1, 21_000)); err != nil {
+		t.Error("another sender's bundle:", err)
+	}
+	if len(bundle) > 0 {
+		t.Error("they were answered only after the bundle, which got", <-bundle)
+	}
+}
+
+func TestASendersLaterCallsStayBehindItsWaitingBundle(t *testing.T) {
+	w := newFakeNetwork(t)
+	e := newEndpoint(&config.Network{Genesis: genesis.Default(time.Now().Add(time.Hour))}, 0, w)
+	e.holdTimeout = time.Hour
+	endRivals := addRivals(t, e, senderOf(t, sign(w.chainID, 0, 21_000)))
+	var outcomes []chan error
+	for nonce := range uint64(60) {
+		method := []jsonrpc.Ordered{e.sendBundle, e.sendBundle, e.sendRawTransaction}[nonce%3]
+		outcomes = append(outcomes, startCall(t, method, sign(w.chainID, nonce, 21_000)))
+	}
+	rivalOfTheFirst := startCall(t, e.sendRawTransaction, sign(w.chainID, 0, 22_000))
+	endRivals()
+	for nonce, outcome := range outcomes {
+		if err := <-outcome; err != nil {
+			t.Fatalf("nonce %d got %v", nonce, err)
 		}
-		return nil
-	})
+	}
+	if err := <-rivalOfTheFirst; err == nil {
+		t.Error("the last transaction took the nonce of the first bundle")
+	}
 }
 
 func TestAWalletsTransactionsAreAdmittedInTheOrderSent(t *testing.T) {

@@ -3,14 +3,9 @@ package ethrpc
 import (
 	"context"
 	"sync"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/valyala/fastjson"
 
-	"github.com/keelhaul/keelhaul/internal/core/ethtx"
-	"github.com/keelhaul/keelhaul/internal/core/refusal"
-	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 )
 
@@ -21,9 +16,22 @@ type rivals struct {
 	// newest has the latest send for each contest, while that send has not ended.
 	newest map[contest]*pendingSend
 	// A send is delayed if it waits for a rival, or follows a delayed send of its sender, behind which it may be held for
-	// a gap. delayed counts each client's that have not ended, and lastDelayed has the delayEnded of each origin's latest.
-	delayed     map[*ratelimit.Client]int
+	// a gap. lastDelayed has the delayEnded of each origin's latest, while that has not ended.
 	lastDelayed map[origin]chan struct{}
+	// A call is queued if it is a bundle behind a delayed send of one of its senders, or follows a queued call of one.
+	// lastQueued has a channel for each origin's latest, which is closed when that call has started.
+	lastQueued map[origin]chan struct{}
+	// waiting counts each client's delayed sends and queued calls.
+	waiting map[*ratelimit.Client]int
+}
+
+func newRivals() *rivals {
+	return &rivals{
+		newest:      map[contest]*pendingSend{},
+		lastDelayed: map[origin]chan struct{}{},
+		lastQueued:  map[origin]chan struct{}{},
+		waiting:     map[*ratelimit.Client]int{},
+	}
 }
 
 // A contest is what rivals have in common.
@@ -57,10 +65,6 @@ type turn struct {
 func (r *rivals) add(s *pendingSend) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.newest == nil {
-		r.newest, r.lastDelayed = map[contest]*pendingSend{}, map[origin]chan struct{}{}
-		r.delayed = map[*ratelimit.Client]int{}
-	}
 	s.ended = make(chan struct{})
 	if before := r.newest[s.contest()]; before != nil {
 		s.earlierEnded, s.rivalsEnded = before.ended, before.ended
@@ -70,7 +74,7 @@ func (r *rivals) add(s *pendingSend) {
 	}
 	r.newest[s.contest()] = s
 	if from := s.origin(); s.rivalsEnded != nil || r.lastDelayed[from] != nil {
-		r.delayed[from.client]++
+		r.waiting[from.client]++
 		s.delayEnded, s.earlierDelaysEnded = make(chan struct{}), r.lastDelayed[from]
 		r.lastDelayed[from] = s.delayEnded
 	}
@@ -88,15 +92,23 @@ func (r *rivals) remove(s *pendingSend) {
 		return
 	}
 	r.after(s.earlierDelaysEnded, func() {
-		from := s.origin()
-		if r.delayed[from.client]--; r.delayed[from.client] == 0 {
-			delete(r.delayed, from.client)
-		}
-		if r.lastDelayed[from] == s.delayEnded {
-			delete(r.lastDelayed, from)
-		}
-		close(s.delayEnded)
+		r.endWait(r.lastDelayed, s.delayEnded, s.origin())
 	})
+}
+
+// endWait undoes the entries that a delayed send or a queued call has for one client's origins, and closes its channel.
+// The caller holds the lock.
+func (r *rivals) endWait(last map[origin]chan struct{}, ended chan struct{}, origins ...origin) {
+	client := origins[0].client
+	if r.waiting[client]--; r.waiting[client] == 0 {
+		delete(r.waiting, client)
+	}
+	for _, from := range origins {
+		if last[from] == ended {
+			delete(last, from)
+		}
+	}
+	close(ended)
 }
 
 // after calls change with the lock held, as soon as earlier is nil or closed. It does not wait.
@@ -129,44 +141,4 @@ func (s *pendingSend) forwardAfterRivals() bool {
 	}
 	s.forward()
 	return true
-}
-
-// delaysOf returns the channels that are closed once the client's delayed sends from the senders of txs have ended.
-// Senders are costly to recover, so that is done only if the client has a delayed send.
-func (r *rivals) delaysOf(client *ratelimit.Client, txs []ethtx.Tx) (delays []chan struct{}) {
-	r.mu.Lock()
-	hasDelayed := r.delayed[client] > 0
-	r.mu.Unlock()
-	if !hasDelayed {
-		return nil
-	}
-	for _, tx := range txs {
-		if tx.Recover() != nil {
-			return nil // The bundle will be refused, so its place does not matter.
-		}
-		r.mu.Lock()
-		if delayEnded := r.lastDelayed[origin{client, tx.From}]; delayEnded != nil {
-			delays = append(delays, delayEnded)
-		}
-		r.mu.Unlock()
-	}
-	return delays
-}
-
-// sendBundle is eth_sendBundle. A bundle does not overtake the delayed sends of its senders. It waits in its Start, so
-// that the client's later calls stay behind it in turn.
-func (e *endpoint) sendBundle(ctx context.Context, params []*fastjson.Value) (jsonrpc.Start, error) {
-	deadline := time.Now().Add(e.holdTimeout) // The calls of a batch get here together, and so wait this long in all.
-	txs, start, err := e.backend.PrepareBundle(ctx, params)
-	return func(reply jsonrpc.Reply) {
-		for _, delayEnded := range e.rivals.delaysOf(ratelimit.Of(ctx), txs) {
-			select {
-			case <-delayEnded:
-			case <-time.After(time.Until(deadline)):
-				reply(nil, refusal.Unavailable.Because("an earlier transaction still waits for its nonce"))
-				return
-			}
-		}
-		start(reply)
-	}, err
 }

@@ -68,9 +68,9 @@ func (e *endpoint) sendRawTransaction(ctx context.Context, params []*fastjson.Va
 	if err != nil {
 		return nil, withGethMessage(err)
 	}
-	return func(reply jsonrpc.Reply) {
+	return e.behindBundles(ctx, &tx, func(reply jsonrpc.Reply) {
 		e.send(ctx, tx, func(_ *promise.Receipt, err error) { reply(tx.Hash, err) })
-	}, nil
+	}), nil
 }
 
 // send requests a promise for tx without waiting, and calls done once with the result. If there is a receipt, done runs

@@ -41,7 +41,7 @@ func (e *endpoint) sendRawTransactionSync(ctx context.Context, params []*fastjso
 	if err != nil {
 		return nil, withGethMessage(err)
 	}
-	return func(reply jsonrpc.Reply) {
+	return e.behindBundles(ctx, &tx, func(reply jsonrpc.Reply) {
 		client := ratelimit.Of(ctx)
 		held := client.Hold(nil, awaitingBytes)
 		if !held {
@@ -57,7 +57,7 @@ func (e *endpoint) sendRawTransactionSync(ctx context.Context, params []*fastjso
 			}
 			reply(e.awaitInclusion(ctx, tx, receipt, deadline))
 		})
-	}, nil
+	}), nil
 }
 
 // inclusionTimeout returns the longest that a call waits for a promised transaction to land.
