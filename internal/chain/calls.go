@@ -128,6 +128,15 @@ func callResult(*trialTx) any { return hexutil.Bytes{} }
 
 func gasEstimate(tx *trialTx) any { return hexutil.Uint64(tx.minGas()) }
 
+// createAccessList answers eth_createAccessList. Its third parameter is a state override, or the flag with which other
+// nodes are asked to optimize the list, and which makes no difference to a transfer.
+func (a *api) createAccessList(ctx context.Context, p jsonrpc.Params) (any, error) {
+	if len(p) == 3 && (string(p[2]) == "true" || string(p[2]) == "false") {
+		p = p[:2]
+	}
+	return a.trialMethod(givenGas, accessListResult)(ctx, p)
+}
+
 // accessListResult is the result of eth_createAccessList. A transfer touches nothing that a list would make cheaper.
 func accessListResult(tx *trialTx) any {
 	return jsonObject{"accessList": append(types.AccessList{}, tx.AccessList...), "gasUsed": gasEstimate(tx)}

@@ -85,7 +85,7 @@ func (a *api) methods() jsonrpc.Methods {
 
 		"eth_call":             a.trialMethod(givenGas, callResult),
 		"eth_estimateGas":      a.trialMethod(cappedGas, gasEstimate),
-		"eth_createAccessList": a.trialMethod(givenGas, accessListResult),
+		"eth_createAccessList": a.createAccessList,
 		"eth_getCode":          a.code,
 		"eth_getStorageAt":     a.storageAt,
 

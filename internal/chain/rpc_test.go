@@ -362,6 +362,15 @@ func TestATrialTakesAStateOverride(t *testing.T) {
 	s.wantRefusal(refusal.Unsupported, "eth_call", tx, "latest", jsonObject{carol.Hex(): jsonObject{"code": "0x00"}})
 }
 
+func TestAnAccessListTakesTheFlagToOptimize(t *testing.T) {
+	s := serve(t, newReadyRig(t))
+	for _, third := range []any{true, false, jsonObject{}} {
+		list := call[struct{ GasUsed hexutil.Uint64 }](s, "eth_createAccessList", jsonObject{"to": carol}, "latest", third)
+		want(t, "gas", list.GasUsed, 21_000)
+	}
+	s.wantRefusal(refusal.Malformed, "eth_createAccessList", jsonObject{"to": carol}, "latest", 7)
+}
+
 func TestATransactionCanBeReadAsItWasSigned(t *testing.T) {
 	s := serve(t, newReadyRig(t))
 	s.legs(1, 0, alice.pay(0))
