@@ -17,8 +17,8 @@ import (
 // none yet, so these reads wait through an outage, and for their client's rate limit.
 
 const (
-	// pollTimeout is how long a poll waits. It ends before the 300 s after which ethers gives up an HTTP request.
-	pollTimeout = 4 * time.Minute
+	// pollTimeout is how long after its arrival a poll is given up.
+	pollTimeout = jsonrpc.MaxPollWait
 	// pollPause is the time between two attempts of a poll.
 	pollPause = 500 * time.Millisecond
 )
@@ -51,9 +51,13 @@ func (e *endpoint) outlasting(name string, method jsonrpc.Method) jsonrpc.Method
 		if !isPoll(name, p) {
 			return method(ctx, p)
 		}
-		ctx, cancel := whileConnected(ctx, time.Now().Add(e.pollTimeout))
+		left := e.pollTimeout - jsonrpc.Age(ctx)
+		ctx, cancel := whileConnected(ctx, time.Now().Add(left))
 		defer cancel()
-		result, err := method(ctx, p)
+		// A poll that has used up its time before it could run still gets one attempt.
+		first, cancelFirst := whileConnected(ctx, time.Now().Add(max(left, callTimeout)))
+		defer cancelFirst()
+		result, err := method(first, p)
 		if isOutage(err) {
 			defer ratelimit.Of(ctx).BeginLongWait(0)()
 		}

@@ -21,6 +21,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
@@ -84,6 +85,35 @@ func TestAPollThatGivesUpDeniesNoPayment(t *testing.T) {
 				t.Errorf("got %v", err)
 			}
 		})
+	}
+}
+
+func TestAPollsTimeCountsFromItsArrival(t *testing.T) {
+	t.Parallel()
+	const running = 128 // So many calls of one method run at once, and the rest of a batch waits for them.
+	e := newEndpoint(newReadRig(t).network, 0, nil)
+	e.pollTimeout = 4 * pollPause
+	var started, lateAttempts atomic.Int64
+	server := httptest.NewServer(jsonrpc.Handler(jsonrpc.Methods{
+		"eth_blockNumber": func(ctx context.Context, p jsonrpc.Params) (any, error) {
+			isLate := started.Add(1) > running
+			return e.outlasting("eth_blockNumber", func(ctx context.Context, _ jsonrpc.Params) (any, error) {
+				if isLate && ctx.Err() == nil {
+					lateAttempts.Add(1)
+				}
+				return nil, refusal.Unavailable
+			})(ctx, p)
+		},
+	}))
+	defer server.Close()
+	_, err := rpcclient.Transport(rpcclient.Direct).Batch(t.Context(), server.URL, "eth_blockNumber",
+		make([][]any, running+1))
+	if err != nil {
+		t.Fatal(err)
+	}
+	// A second attempt is possible if the call arrived a pause later than the first of its batch.
+	if attempts := lateAttempts.Load(); attempts < 1 || attempts > 2 {
+		t.Errorf("a poll that had waited for its whole time made %d attempts", attempts)
 	}
 }
 

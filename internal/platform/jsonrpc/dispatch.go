@@ -243,9 +243,10 @@ func (d *dispatcher) prepare(c *call) {
 			reply(nil, errOverClientLimit)
 			return
 		}
+		ctx := context.WithValue(d.callCtx, arrivalKey{}, time.Now())
 		d.lanes.start(name, func() {
 			d.client.Release(queuedBytes)
-			reply(d.run(d.callCtx, c.message, method, params))
+			reply(d.run(ctx, c.message, method, params))
 		})
 	}
 }

@@ -33,6 +33,20 @@ const (
 	MaxMessageBytes = 16 << 20
 )
 
+// MaxPollWait bounds the sum of a poll's waits: for its lane, for its client's rate limit, and for other nodes. It ends
+// before the 300 s after which ethers gives up an HTTP request.
+const MaxPollWait = 4 * time.Minute
+
+type arrivalKey struct{}
+
+// Age returns how long ago the call of a Method arrived. It is 0 for any other context.
+func Age(ctx context.Context) time.Duration {
+	if arrived, ok := ctx.Value(arrivalKey{}).(time.Time); ok {
+		return time.Since(arrived)
+	}
+	return 0
+}
+
 // A Method answers a call on a goroutine of its own. Its result is encoded with encoding/json. A Method runs as a task
 // of package fairqueue, so it must wrap anything that it waits for in fairqueue.Wait.
 type Method func(ctx context.Context, p Params) (any, error)
