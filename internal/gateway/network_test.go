@@ -12,7 +12,9 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
@@ -118,6 +120,24 @@ func TestSignersAreNotServedWithTheHeadOfANewerRecord(t *testing.T) {
 	l := signerLister{timeout: time.Minute, sources: []relay{oracles}}
 	if got, err := l.list(t.Context(), now); err != nil || !slices.Equal(got.signers, []common.Address{rotated}) {
 		t.Fatalf("got %+v, %v", got, err)
+	}
+}
+
+func TestTheNetworkStatesTheBlockOfItsSigners(t *testing.T) {
+	methods := signerSource(time.Now(), common.Address{1})
+	methods["keelhaul_getSettlementBlock"] = func(context.Context, jsonrpc.Params) (any, error) {
+		return settlementHead{Number: 800, TimeMs: hexutil.Uint64(time.Now().UnixMilli())}, nil
+	}
+	member := httptest.NewServer(jsonrpc.Handler(methods))
+	defer member.Close()
+	network := &config.Network{Genesis: genesis.Default(time.Now())}
+	gateway := httptest.NewServer(jsonrpc.Handler(jsonrpc.Methods{
+		"keelhaul_network": networkMethod(network, relayTo(member.URL)),
+	}))
+	defer gateway.Close()
+	var got struct{ ListedAt hexutil.Uint64 }
+	if err := jsonrpc.Call(t.Context(), gateway.URL, &got, "keelhaul_network"); err != nil || got.ListedAt != 800 {
+		t.Errorf("got %+v, %v", got, err)
 	}
 }
 

@@ -26,14 +26,15 @@ import (
 	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
-// walletPolls has the parameters of the calls that ethers makes while it waits.
+// walletPolls has the parameters of the calls that wallets make while they wait.
 var walletPolls = map[string][]any{
-	"eth_blockNumber":           nil,
-	"eth_getBlockByNumber":      {"finalized", false},
-	"eth_getTransactionByHash":  {common.Hash{1}},
-	"eth_getTransactionCount":   {common.Address{}, "latest"},
-	"eth_getTransactionReceipt": {common.Hash{1}},
-	"eth_subscribe":             {"newHeads"},
+	"eth_blockNumber":             nil,
+	"eth_getBlockByNumber":        {"finalized", false},
+	"eth_getRawTransactionByHash": {common.Hash{1}},
+	"eth_getTransactionByHash":    {common.Hash{1}},
+	"eth_getTransactionCount":     {common.Address{}, "latest"},
+	"eth_getTransactionReceipt":   {common.Hash{1}},
+	"eth_subscribe":               {"newHeads"},
 }
 
 // newOutageRig returns a rig whose chain refuses that many calls, and then answers.

@@ -70,6 +70,14 @@ func newReadRig(t *testing.T) *readRig {
 	answer := func(result func() any) jsonrpc.Method {
 		return func(context.Context, jsonrpc.Params) (any, error) { return result(), nil }
 	}
+	onceIncluded := func(result string) jsonrpc.Method {
+		return answer(func() any {
+			if r.latest.Load() < promisedBlock || r.dropsLegs.Load() {
+				return nil
+			}
+			return result
+		})
+	}
 	chain := httptest.NewServer(jsonrpc.Handler(jsonrpc.Methods{
 		"eth_blockNumber": func(context.Context, jsonrpc.Params) (any, error) {
 			if r.isCatchingUp.Load() {
@@ -99,12 +107,8 @@ func newReadRig(t *testing.T) *readRig {
 			}
 			return late == nil
 		}),
-		"eth_getTransactionByHash": answer(func() any {
-			if r.latest.Load() < promisedBlock || r.dropsLegs.Load() {
-				return nil
-			}
-			return "included"
-		}),
+		"eth_getTransactionByHash":    onceIncluded("included"),
+		"eth_getRawTransactionByHash": onceIncluded("raw"),
 	}))
 	t.Cleanup(chain.Close)
 	r.network = &config.Network{Genesis: g, Topology: config.Topology{Nodes: []config.Node{
@@ -195,6 +199,61 @@ func TestAPromisedTransactionIsNotDenied(t *testing.T) {
 		if err != nil || got != c.want {
 			t.Errorf("%s: got %v, %v; want %v", c.hash, got, err, c.want)
 		}
+	}
+}
+
+func TestAPromisedTransactionIsNotDeniedInItsRawForm(t *testing.T) {
+	var got any
+	err := jsonrpc.Call(t.Context(), newReadRig(t).url, &got, "eth_getRawTransactionByHash", common.Hash{1})
+	if err != nil || got != "raw" {
+		t.Errorf("got %v, %v", got, err)
+	}
+}
+
+func TestAReadThatWaitsLongForItsTurnDoesNotDenyItsSend(t *testing.T) {
+	t.Parallel()
+	r := newReadRig(t)
+	r.isCatchingUp.Store(true)
+	r.requests.Store(1)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	scheduler := fairqueue.NewScheduler(1)
+	guard := ratelimit.NewPortGuard(config.DefaultTuning().Limits, nil)
+	guard.ScheduleTasks(scheduler)
+	server := &http.Server{Handler: Server(r.network, 0, r)}
+	go guard.Serve(server, listener, nil)
+	defer server.Close()
+	wallet, err := rpc.Dial("http://" + listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer wallet.Close()
+
+	// The read gets its turn only long after the send's answer, and then meets the outage.
+	other := scheduler.NewTask(fairqueue.Flow{})
+	other.Resume()
+	go func() {
+		awaitOrEnd(t, func() bool { return r.requests.Load() > 1 })
+		time.Sleep(4 * pollPause)
+		other.End()
+		awaitOrEnd(t, func() bool { return r.refusedReads.Load() > 1 })
+		r.isCatchingUp.Store(false)
+	}()
+	calls := []rpc.BatchElem{
+		{Method: "eth_blockNumber", Result: new(any)},
+		{Method: "eth_sendRawTransaction", Args: []any{sign(r.chainID, 0, 21_000)}, Result: new(any)},
+	}
+	if err := errors.Join(wallet.BatchCall(calls), calls[0].Error, calls[1].Error); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// awaitOrEnd waits until the condition holds, or the test has ended.
+func awaitOrEnd(t *testing.T, holds func() bool) {
+	for !holds() && t.Context().Err() == nil {
+		time.Sleep(time.Millisecond)
 	}
 }
 
