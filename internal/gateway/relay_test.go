@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"net/http/httputil"
@@ -10,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
@@ -53,7 +55,8 @@ func TestAFilterPollWhoseAnswerIsLostIsNotRepeated(t *testing.T) {
 	})}
 	go chain.Serve(must(net.Listen("tcp", s.Locate("ferrow").HTTP)))
 	defer chain.Close()
-	if answer := s.post("/chain/ferrow", "eth_getFilterChanges", `["0x1"]`); answer.Error == nil || polls.Load() != 1 {
+	answer := s.post("/chain/ferrow", "eth_getFilterChanges", `["0x1"]`)
+	if answer.Error == nil || !errors.Is(answer.Error, refusal.OutcomeUnknown) || polls.Load() != 1 {
 		t.Errorf("the chain was polled %d times, and the client got %v", polls.Load(), answer.Error)
 	}
 }

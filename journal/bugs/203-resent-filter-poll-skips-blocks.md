@@ -6,7 +6,7 @@
 - **Cause:** The fix of bug 98 sends every call between nodes again, but `eth_getFilterChanges` reports each block only
   once.
 - **Fix:** That call and `eth_uninstallFilter` are never repeated (`jsonrpc.WithoutRepeats`). The client gets
-  `unavailable`, and so knows that it may have missed blocks, as after a lost answer from an Ethereum node.
-- **Cost:** These two calls can get `unavailable` when a burst evicts their new connection.
+  an error (see bug 424), and so knows that it may have missed blocks, as after a lost answer from an Ethereum node.
+- **Cost:** These two calls can fail when a burst evicts their new connection.
 - **Test:** `TestAFilterPollWhoseAnswerIsLostIsNotRepeated`, which fails without the fix. The tester's script now
   passes.

@@ -182,10 +182,22 @@ func (e *endpoint) relay(ctx context.Context, method string, p jsonrpc.Params) (
 		return e.relayWholeBlock(ctx, method, p)
 	}
 	if method == "eth_getFilterChanges" || method == "eth_uninstallFilter" {
-		ctx = jsonrpc.WithoutRepeats(ctx) // A second copy would find that the first has left it nothing to report.
+		return e.relayOnce(ctx, method, p)
 	}
 	var result jsonrpc.Encoded
 	err := e.read(ctx, callTimeout, &result, method, p.Any()...)
+	return result, err
+}
+
+// relayOnce is relay for a call that changes a filter. A second copy would find that the first has left it nothing to
+// report. If the chain gives no answer, it may still have run the call, which "unavailable" would deny.
+func (e *endpoint) relayOnce(ctx context.Context, method string, p jsonrpc.Params) (any, error) {
+	var result jsonrpc.Encoded
+	err := e.read(jsonrpc.WithoutRepeats(ctx), callTimeout, &result, method, p.Any()...)
+	if _, answered := errors.AsType[*jsonrpc.Error](err); err != nil && !answered {
+		return nil, refusal.OutcomeUnknown.Because("the node of %s does not answer, but may have run the call, so a "+
+			"filter may skip blocks; read those by number", e.name)
+	}
 	return result, err
 }
 
