@@ -50,6 +50,8 @@ type fakeNetwork struct {
 	broken   uint64 // Every promise with a sequence number below broken has the verdict broken.
 	// sealed is the chain's last block.
 	sealed promise.BlockNumber
+	// pruned is the last block that the chain has pruned. The oracle calls the promises up to it honored.
+	pruned promise.BlockNumber
 	// forgotten is how many of the promises the leader no longer remembers.
 	forgotten int
 	// landing, if not 0, makes the chain keep the promise with that number, counted from 1, once it is made.
@@ -77,6 +79,7 @@ func newFakeNetworkSince(t *testing.T, genesisTime time.Time) *fakeNetwork {
 		"eth_getTransactionReceipt": w.chainReceipt,
 		"keelhaul_getLegBlock":      func(context.Context, jsonrpc.Params) (any, error) { return nil, nil },
 		"keelhaul_hasReached":       func(context.Context, jsonrpc.Params) (any, error) { return true, nil },
+		"eth_getHeaderByNumber":     w.header,
 		"eth_blockNumber": func(context.Context, jsonrpc.Params) (sealed any, _ error) {
 			w.change(func() { sealed = hexutil.Uint64(w.sealed) })
 			return sealed, nil
@@ -147,6 +150,21 @@ func (w *fakeNetwork) CommitCursor(context.Context, int) (protocol.Cursor, error
 	return protocol.Cursor{}, nil
 }
 
+// header fakes eth_getHeaderByNumber.
+func (w *fakeNetwork) header(_ context.Context, p jsonrpc.Params) (any, error) {
+	var number hexutil.Uint64
+	err := p.Bind(&number)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	switch {
+	case promise.BlockNumber(number) <= w.pruned:
+		return nil, refusal.Pruned
+	case promise.BlockNumber(number) > w.sealed:
+		return nil, err
+	}
+	return map[string]any{"number": number}, err
+}
+
 // chainReceipt fakes eth_getTransactionReceipt.
 func (w *fakeNetwork) chainReceipt(context.Context, jsonrpc.Params) (any, error) {
 	w.mu.Lock()
@@ -193,13 +211,17 @@ func (w *fakeNetwork) Nonce(context.Context, int, common.Address) (uint64, error
 }
 
 // verdict fakes keelhaul_getVerdict. Promises with sequence numbers below w.broken are broken, and all others are
-// pending.
+// pending until their block is pruned.
 func (w *fakeNetwork) verdict(_ context.Context, p jsonrpc.Params) (any, error) {
 	var sequence hexutil.Uint64
 	var hash common.Hash
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if err := p.Bind(&sequence, &hash); err != nil || uint64(sequence) >= w.broken {
+	err := p.Bind(&sequence, &hash)
+	if err == nil && w.promises[sequence].Legs[0].BlockNumber <= w.pruned {
+		return map[string]string{"status": "honored"}, nil
+	}
+	if err != nil || uint64(sequence) >= w.broken {
 		return map[string]string{"status": "pending"}, err
 	}
 	return map[string]string{"status": "broken"}, nil
@@ -331,6 +353,14 @@ func TestARepeatIsAlreadyKnownEvenAfterTheLeaderHasForgottenIt(t *testing.T) {
 	if !errors.Is(err, refusal.OutcomeUnknown) {
 		t.Errorf("with no way to tell who spent the nonce, got %v", err)
 	}
+}
+
+func TestARepeatIsAlreadyKnownEvenAfterTheChainHasPrunedItsBlock(t *testing.T) {
+	w := newFakeNetwork(t)
+	w.send(1)
+	w.change(func() { w.sealed, w.pruned = 2, 1 })
+	w.expectAlreadyKnown("eth_sendRawTransaction")
+	w.expectAlreadyKnown("eth_sendRawTransactionSync")
 }
 
 func TestAResendGetsANewPromiseAtAGatewayWhoseClockIsSlow(t *testing.T) {

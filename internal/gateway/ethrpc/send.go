@@ -330,7 +330,7 @@ func (s *pendingSend) hasMissed(a answer) (bool, error) {
 }
 
 // hasMissedOnChain reports whether a leg's transaction is missing from the chain. It fails with errNotShown until the
-// chain shows the leg's block.
+// chain shows the leg's block, and with refusal.Pruned once the chain has pruned it.
 func (e *endpoint) hasMissedOnChain(ctx context.Context, leg *promise.Leg) (bool, error) {
 	var sealed hexutil.Uint64
 	err := e.reads.Do(ctx, func() error { return jsonrpc.Call(ctx, e.nodeURL(), &sealed, "eth_blockNumber") })
@@ -341,7 +341,12 @@ func (e *endpoint) hasMissedOnChain(ctx context.Context, leg *promise.Leg) (bool
 		return false, errNotShown
 	}
 	landed, err := e.chainReceipt(ctx, leg.TxHash)
-	return landed == nil, err
+	if err != nil || landed != nil || leg.BlockNumber == 0 {
+		return landed == nil, err
+	}
+	// A chain has no receipts from a block that it has pruned. This call fails for such a block.
+	err = e.read(ctx, callTimeout, nil, "eth_getHeaderByNumber", hexutil.Uint64(leg.BlockNumber))
+	return err == nil, err
 }
 
 // verdict returns the status in an oracle's verdict on p, or "" if no oracle answers before ctx ends.
