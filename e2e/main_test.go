@@ -27,6 +27,7 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/keelhaul/keelhaul/e2e/harness"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -280,7 +281,10 @@ func (g *gateway) isIncluded(t *testing.T, leg promise.Leg) bool {
 	var b *block
 	chain := int(leg.ChainID - uint64(g.Chains[0].ChainID))
 	harness.Eventually(t, "the promised block seals", func() error {
-		b = call[*block](t, g.chainURL(chain), "eth_getBlockByNumber", hexutil.Uint64(leg.BlockNumber), false)
+		err := jsonrpc.Call(t.Context(), g.chainURL(chain), &b, "eth_getBlockByNumber", hexutil.Uint64(leg.BlockNumber), false)
+		if !errors.Is(err, refusal.Unavailable) { // That is the answer while the block is on its way to settlement.
+			check(t, err)
+		}
 		return expect(b != nil, "there is no block %d", leg.BlockNumber)
 	})
 	return int(leg.Position) < len(b.Transactions) && b.Transactions[leg.Position] == leg.TxHash

@@ -84,7 +84,8 @@ func (a *api) resolve(ctx context.Context, t *blockTag) (number promise.BlockNum
 		number, err = a.history.oldest()
 		return number, true, err
 	case t.hash == nil:
-		return t.number, a.awaitShown(ctx, t.number), nil
+		isShown, err = a.awaitShown(ctx, t.number)
+		return t.number, isShown, err
 	}
 	b, _, err := a.locate(ctx, *t.hash)
 	if err == nil && b == nil {

@@ -131,7 +131,8 @@ func (a *api) heads() (heads, error) {
 
 // awaitShown reports whether a block is shown. For a block that may be on its way to settlement it waits a moment,
 // because a client can learn from an oracle that the block is final before the chain's next settlement status says so.
-func (a *api) awaitShown(ctx context.Context, number promise.BlockNumber) bool {
+// If the wait is in vain, the block may be final all the same, so the read is refused.
+func (a *api) awaitShown(ctx context.Context, number promise.BlockNumber) (bool, error) {
 	wait := a.showWait
 	if a.patientReads.Add(1) <= maxPatientReads {
 		defer a.patientReads.Add(-1)
@@ -145,8 +146,11 @@ func (a *api) awaitShown(ctx context.Context, number promise.BlockNumber) bool {
 	deadline := time.Now().Add(wait)
 	for {
 		p := a.published()
-		if number <= p.shown || number > p.sealed || ctx.Err() != nil || !time.Now().Before(deadline) {
-			return number <= p.shown
+		if number <= p.shown || number > p.sealed {
+			return number <= p.shown, nil
+		}
+		if ctx.Err() != nil || !time.Now().Before(deadline) {
+			return false, refusal.Unavailable.Because("%s has no word from settlement on its newest blocks", a.rules.Name)
 		}
 		fairqueue.Wait(ctx, func() { time.Sleep(showPollInterval) })
 	}
@@ -256,12 +260,7 @@ func (a *api) locate(ctx context.Context, hash common.Hash) (b *storedBlock, pos
 	if err != nil || !found {
 		return nil, 0, err
 	}
-	if !a.awaitShown(ctx, p.block) {
-		// A block that waits for settlement for a moment is simply not there yet. After a whole slot, the caller could
-		// conclude from null that the transaction has missed its block.
-		if a.published().isHeldUp() {
-			err = refusal.Unavailable.Because("the newest blocks of %s have not reached settlement", a.rules.Name)
-		}
+	if isShown, err := a.awaitShown(ctx, p.block); !isShown {
 		return nil, 0, err
 	}
 	b, err = a.history.block(p.block)

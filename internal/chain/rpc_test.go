@@ -124,7 +124,7 @@ func TestABlockIsShownOnlyOnceSettlementHasAcceptedThatBlock(t *testing.T) {
 	s := serve(t, newReadyRig(t))
 	s.rig.seal()
 	want(t, "latest, with the block on this disk alone", call[hexutil.Uint64](s, "eth_blockNumber"), 0)
-	want(t, "the block", call[*hashedBlock](s, "eth_getBlockByNumber", "0x1", false), nil)
+	s.wantRefusal(refusal.Unavailable, "eth_getBlockByNumber", "0x1", false)
 	s.settlementStatus(0, 1)
 	want(t, "latest, once accepted", call[hexutil.Uint64](s, "eth_blockNumber"), 1)
 
@@ -141,6 +141,17 @@ func TestATransactionIsNotDeniedWhileItsBlockWaitsLongForSettlement(t *testing.T
 	s.rig.seal()
 	s.rig.seal()
 	s.wantRefusal(refusal.Unavailable, "eth_getTransactionReceipt", hashOf(alice.pay(0)))
+}
+
+// Settlement may have made the block final, and an oracle may have said so.
+func TestNothingInABlockIsDeniedWhileSettlementsAnswerIsLate(t *testing.T) {
+	s := serve(t, newReadyRig(t))
+	s.legs(1, 0, alice.pay(0))
+	s.rig.seal()
+	s.wantRefusal(refusal.Unavailable, "eth_getTransactionReceipt", hashOf(alice.pay(0)))
+	s.wantRefusal(refusal.Unavailable, "eth_getBlockByNumber", "0x1", false)
+	s.wantRefusal(refusal.Unavailable, "eth_getBalance", carol, "0x1")
+	want(t, "a block that is not sealed", call[*hashedBlock](s, "eth_getBlockByNumber", "0x2", false), nil)
 }
 
 func TestAccountsAndBlocksFollowTheirTags(t *testing.T) {
@@ -645,7 +656,7 @@ func TestTheHistoryIsNotLockedWhilePruningWaitsForTheDisk(t *testing.T) {
 
 func TestFewReadsWaitWhileSettlementIsDown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		a := &api{showWait: showWait, published: func() *progress { return &progress{sealed: 2} }}
+		a := &api{rules: new(genesis.Chain), showWait: showWait, published: func() *progress { return &progress{sealed: 2} }}
 		var waiting atomic.Int64
 		for range jsonrpc.MaxReads {
 			waiting.Add(1)

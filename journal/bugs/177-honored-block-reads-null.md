@@ -6,6 +6,6 @@
 - **Cause:** A chain shows a block once a settlement status says that settlement holds it. It asks every 100 ms, so an
   oracle can be quicker.
 - **Fix:** A read of a block that is sealed and not shown yet, or of a transaction in it, waits up to 1 s for the block
-  to be shown.
+  to be shown. See also bug 425.
 - **Cost:** While a chain is cut off from settlement, such a read takes 1 s.
 - **Test:** `TestABlockIsNotDeniedJustBeforeTheChainHearsThatSettlementHasIt`, which fails without the fix.

@@ -15,6 +15,7 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 	"github.com/keelhaul/keelhaul/promise"
@@ -113,6 +114,9 @@ func (s *demo) checkInclusion(ctx context.Context, r *promise.Receipt, i int, wa
 	for block == nil {
 		paused := pause(ctx)
 		err := jsonrpc.Call(ctx, url, &block, "eth_getBlockByNumber", hexutil.Uint64(leg.BlockNumber), false)
+		if errors.Is(err, refusal.Unavailable) { // The block has sealed, and is on its way to settlement.
+			err = nil
+		}
 		if err := errors.Join(paused, err); err != nil {
 			return err
 		}
