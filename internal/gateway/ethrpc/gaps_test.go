@@ -145,21 +145,31 @@ func TestALaterTransactionDoesNotTakeTheNonceOfAHeldOne(t *testing.T) {
 }
 
 func TestABundleDoesNotOvertakeATransactionThatWaitsForARival(t *testing.T) {
-	w := newFakeNetwork(t)
-	w.change(func() { w.roundTrip, w.nonceDelay = 20*time.Millisecond, 200*time.Millisecond })
-	calls := []rpc.BatchElem{
-		{Method: "eth_sendRawTransaction", Args: []any{sign(w.chainID, 0, unaffordableGas)}, Result: new(any)},
-		{Method: "eth_sendRawTransaction", Args: []any{sign(w.chainID, 0, 21_000)}, Result: new(any)},
-		{Method: "eth_sendRawTransaction", Args: []any{sign(w.chainID, 1, 21_000)}, Result: new(any)},
-		{Method: "eth_sendBundle", Args: []any{sign(w.chainID, 2, 21_000)}, Result: new(any)},
-	}
-	wallet, err := rpc.Dial(w.url)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer wallet.Close()
-	if err := errors.Join(wallet.BatchCall(calls), calls[1].Error, calls[2].Error, calls[3].Error); err != nil {
-		t.Error(err)
+	// The bundle comes right behind the transaction that waits, or behind one more.
+	for _, bundleNonce := range []uint64{1, 2} {
+		w := newFakeNetwork(t)
+		w.change(func() { w.roundTrip, w.nonceDelay = 20*time.Millisecond, 200*time.Millisecond })
+		var calls []rpc.BatchElem
+		add := func(method string, nonce, gas uint64) {
+			calls = append(calls, rpc.BatchElem{Method: method, Args: []any{sign(w.chainID, nonce, gas)}, Result: new(any)})
+		}
+		add("eth_sendRawTransaction", 0, unaffordableGas)
+		for nonce := range bundleNonce {
+			add("eth_sendRawTransaction", nonce, 21_000)
+		}
+		add("eth_sendBundle", bundleNonce, 21_000)
+		wallet, err := rpc.Dial(w.url)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer wallet.Close()
+		err = wallet.BatchCall(calls)
+		for _, call := range calls[1:] {
+			err = errors.Join(err, call.Error)
+		}
+		if err != nil {
+			t.Errorf("with nonce %d in the bundle: %v", bundleNonce, err)
+		}
 	}
 }
 
