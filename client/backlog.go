@@ -14,11 +14,9 @@ import (
 // limits. Claims and polls have a lane each, and neither waits for the other.
 
 const (
-	// pollTurns and claimTurns are how many polls, and how many batches of claims, are under way at once. Together they
-	// are well within the 100 connections that a node allows one address.
+	// pollTurns and claimTurns are how many polls, and how many batches of claims, are under way at once. Polls count
+	// among the readTurns, and leave the rest to other callers.
 	pollTurns, claimTurns = 16, 8
-	// verdictTurns is how many verdicts are read at once. Polls count among them, and leave the rest to other callers.
-	verdictTurns = 2 * pollTurns
 	// maxClaimsInBatch is how many claims share a turn. A claim is answered only by the next settlement block, so one
 	// at a time, a backlog would outlast its claim window. Many more would exceed what a gateway relays at once.
 	maxClaimsInBatch = 32

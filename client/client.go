@@ -4,7 +4,8 @@
 // Every receipt that a Client returns has been verified offline. Every call is safe to repeat, so when a gateway fails,
 // stays silent or cannot tell the outcome, the Client sends the same call to the next gateway, for up to ten seconds.
 // An attempt that is under way then is not cut off unless its gateway is silent. At most 48 requests, or batches of a
-// Pipeline, are under way at once. The others wait for their turn, within their ten seconds.
+// Pipeline, are under way at once, and 32 reads of the record. The others wait for their turn, within their
+// ten seconds.
 package client
 
 import (
@@ -140,7 +141,8 @@ func (c *Client) Slots(ctx context.Context) (slots []Slot, err error) {
 		MinGasPrice, SuggestedGasPrice hexutil.Uint64
 		MaxPenalty                     hexutil.Big
 	}
-	err = c.gateways.read(ctx, &in, "keelhaul_slots")
+	m := method{name: "keelhaul_slots", ifUnanswered: ErrUnavailable, limits: []limit{{"slots", slotTurns}}}
+	err = c.gateways.call(ctx, m, &in)
 	for _, s := range in {
 		slots = append(slots, Slot{
 			ChainID:           uint64(s.ChainID),
@@ -167,6 +169,6 @@ func (c *Client) Nonce(ctx context.Context, chain string, address common.Address
 
 // chainRead returns the method with that name at a chain's Ethereum endpoint.
 func chainRead(chain, name string) method {
-	limits := []limit{{"reads of " + chain, chainTurns}}
+	limits := []limit{{"reads of " + chain, chainTurns}, readLimit}
 	return method{path: "chain/" + chain, name: name, ifUnanswered: ErrUnavailable, limits: limits}
 }

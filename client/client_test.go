@@ -30,9 +30,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx/txtest"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
-	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -766,31 +764,40 @@ func TestABurstOfOtherReadsTakesTurns(t *testing.T) {
 	t.Parallel()
 	var underWay atomic.Int32
 	swamped, noteSwamped := context.WithCancel(t.Context())
-	c := clientOf(serve(t, jsonrpc.Methods{"keelhaul_slots": func(ctx context.Context, _ jsonrpc.Params) (any, error) {
+	defer noteSwamped()
+	// The gateway answers nothing, until the client hangs up.
+	silent := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 		if underWay.Add(1) > 100 {
 			noteSwamped()
 		}
 		defer underWay.Add(-1)
-		fairqueue.Wait(ctx, func() {
-			select {
-			case <-swamped.Done():
-			case <-ctx.Done():
+		_, _ = io.Copy(io.Discard, request.Body)
+		<-request.Context().Done()
+	}))
+	defer silent.Close()
+	c := clientOf(silent.URL)
+	// The calls end before they are retried, when the gateway might still count the attempt that the client has left.
+	ctx, cancel := context.WithTimeout(swamped, attemptTimeout*3/4)
+	defer cancel()
+	var calls sync.WaitGroup
+	for i := range 200 {
+		chain := string(rune('a' + i%6))
+		calls.Go(func() { _, _ = c.Slots(ctx) })
+		calls.Go(func() { _, _ = c.Balance(ctx, common.Address{}) })
+		calls.Go(func() { _, _ = c.Collateral(ctx) })
+		calls.Go(func() { _, _ = c.Verdict(ctx, new(promise.Receipt)) })
+		calls.Go(func() { _, _ = c.Nonce(ctx, chain, common.Address{}) })
+		calls.Go(func() { _ = c.ReportConflict(ctx, new(promise.Receipt), new(promise.Receipt), common.Address{}) })
+		calls.Go(func() { _ = c.gateways.call(ctx, chainRead(chain, "eth_getBlockByNumber"), nil) })
+		calls.Go(func() {
+			for range c.Verdicts(ctx, Filter{}) {
 			}
 		})
-		return []any{}, nil
-	}}))
-	defer noteSwamped()
-	knownbug.Expect(t, 400, func() error {
-		var reads sync.WaitGroup
-		for range 200 {
-			reads.Go(func() { _, _ = c.Slots(t.Context()) })
-		}
-		reads.Wait()
-		if swamped.Err() != nil {
-			return errors.New("the client used more connections than a gateway allows one address")
-		}
-		return nil
-	})
+	}
+	calls.Wait()
+	if swamped.Err() != nil {
+		t.Error("the client used more connections than a gateway allows one address")
+	}
 }
 
 func TestPendingNoncesOfOneChainGetMostTurnsButNotAll(t *testing.T) {

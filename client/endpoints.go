@@ -37,13 +37,24 @@ const (
 	// refusedBackoff is the pause after refusals that settle nothing, as those of a halted chain do for calls that may
 	// have run. With it, the resends of a full batch take about half of a public rate limit.
 	refusedBackoff = time.Second
+)
+
+// A gateway resets an address's connections beyond 100, and leaves their outcomes unknown. So calls take turns, and
+// requestTurns, readTurns, slotTurns and claimTurns add up to 96. The rest is for fetching the network. The kinds are
+// separate so that an outage of the leader, of the oracles or of a chain does not hold up the calls that others answer.
+const (
 	// requestTurns is how many calls that the leader answers are under way at once: batches of requests, look-ups of
-	// receipts, and pending nonces. chainTurns is how many reads each chain answers at once. A gateway resets an
-	// address's connections beyond 100, and leaves their outcomes unknown.
-	requestTurns, chainTurns = 48, 8
+	// receipts, and pending nonces.
+	requestTurns = 48
 	// nonceTurns is how many of the requestTurns may go to the pending nonces of one chain. These are retried while the
 	// chain's accounts are imported, and must then leave turns for the other chains.
 	nonceTurns = 32
+	// readTurns is how many reads of the record or of the chains, and reports of conflicts, are under way at once.
+	readTurns = 32
+	// chainTurns is how many of the readTurns may go to one chain, and streamTurns how many to streams of events.
+	chainTurns, streamTurns = 8, 8
+	// slotTurns is how many reads of the slots are under way at once. The gateway answers them by itself.
+	slotTurns = 8
 )
 
 // A limit says how many of the batches that share its name may be under way at once.
@@ -52,7 +63,7 @@ type limit struct {
 	turns int
 }
 
-var requestLimit = limit{"requests", requestTurns}
+var requestLimit, readLimit = limit{"requests", requestTurns}, limit{"reads", readTurns}
 
 // endpoints are the nodes that a client may call. The endpoint pool chooses the node for each attempt. This type
 // decides which calls to send again, and which error a call ends in.
@@ -186,14 +197,14 @@ func decodeInto(result any) func(json.RawMessage) error {
 	}
 }
 
-// read calls a method that changes nothing, so that its outcome is never unknown.
+// read calls a method of the record that changes nothing, so that its outcome is never unknown.
 func (e *endpoints) read(ctx context.Context, result any, name string, params ...any) error {
-	return e.call(ctx, method{name: name, ifUnanswered: ErrUnavailable}, result, params...)
+	return e.call(ctx, method{name: name, ifUnanswered: ErrUnavailable, limits: []limit{readLimit}}, result, params...)
 }
 
 // write calls a method that may have taken effect even if the call fails.
 func (e *endpoints) write(ctx context.Context, result any, name string, params ...any) error {
-	return e.call(ctx, method{name: name, ifUnanswered: ErrOutcomeUnknown}, result, params...)
+	return e.call(ctx, method{name: name, ifUnanswered: ErrOutcomeUnknown, limits: []limit{readLimit}}, result, params...)
 }
 
 func (e *endpoints) call(ctx context.Context, m method, result any, params ...any) error {

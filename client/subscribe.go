@@ -94,6 +94,8 @@ func (r *Record) Verdicts(ctx context.Context, filter Filter) iter.Seq2[Judged, 
 // subscribe polls keelhaul_getEvents. Each page carries the cursor of the next page, which every node understands.
 func subscribe[T any](ctx context.Context, r *Record, topic string, filter Filter) iter.Seq2[T, error] {
 	opened := time.Now()
+	limits := []limit{{"streams", streamTurns}, readLimit}
+	getEvents := method{name: "keelhaul_getEvents", ifUnanswered: ErrUnavailable, limits: limits}
 	return func(yield func(T, error) bool) {
 		cursor := filter.cursor(filter.From)
 		hasPosition := filter.From > 0
@@ -101,8 +103,7 @@ func subscribe[T any](ctx context.Context, r *Record, topic string, filter Filte
 		for ctx.Err() == nil {
 			r.nodes.keepListed()
 			var page eventPage[T]
-			err := r.nodes.callOne(ctx, method{name: "keelhaul_getEvents", ifUnanswered: ErrUnavailable}, page.accept,
-				topic, cursor)
+			err := r.nodes.callOne(ctx, getEvents, page.accept, topic, cursor)
 			if err == nil && !hasPosition && time.Since(opened) > time.Duration(page.AgeMs)*time.Millisecond {
 				// The node has started the stream after its newest block, which may have come since the opening.
 				var from uint64

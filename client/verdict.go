@@ -78,8 +78,7 @@ func (v *Verdict) UnmarshalJSON(text []byte) error {
 func (r *Record) Verdict(ctx context.Context, receipt *promise.Receipt) (v Verdict, err error) {
 	r.nodes.keepListed()
 	p := &receipt.Promise
-	m := method{name: "keelhaul_getVerdict", ifUnanswered: ErrUnavailable, limits: []limit{{"verdicts", verdictTurns}}}
-	err = r.nodes.call(ctx, m, &v, hexutil.Uint64(p.Sequence), p.Hash())
+	err = r.nodes.read(ctx, &v, "keelhaul_getVerdict", hexutil.Uint64(p.Sequence), p.Hash())
 	return v, err
 }
 

@@ -14,7 +14,12 @@ import { cloneOptions, type Options, type Request } from './verify.js'
  * How many batches of requests a client works on at once. A slice of computing for each takes well under the time for
  * which a node may be silent.
  */
-const maxBatches = 64
+const maxBatches = 48
+/**
+ * How many calls of `getSlots` are under way at once. With `maxBatches` and the turns of the record, that makes 96
+ * calls. A gateway resets an address's connections beyond 100, and leaves their outcomes unknown.
+ */
+const slotTurns = 8
 /** How many accounts' pipelines a client keeps, unless more have had open requests at once. */
 const maxPipelines = 1024
 
@@ -36,9 +41,9 @@ export type KeelhaulConfig = {
 /**
  * The methods of `client.keelhaul`. Every receipt that they return has been verified offline, and every failure of a
  * call is a `KeelhaulError`. When a gateway fails, stays silent or cannot tell the outcome, the same call goes to the
- * next gateway, for up to ten seconds. Of the calls of `promise` and `getReceipt`, and the batches of `send`, 64 are
- * under way at once, and so are 16 reads of verdicts and 256 claims. The others wait for their turn, and their ten
- * seconds start then.
+ * next gateway, for up to ten seconds. Of the calls of `promise` and `getReceipt`, and the batches of `send`, 48 are
+ * under way at once, and so are 16 reads of verdicts, 256 claims, and 8 reads each of slots, balances and events. The
+ * others wait for their turn, and their ten seconds start then.
  */
 export type KeelhaulActions = {
   /**
@@ -109,13 +114,14 @@ export function keelhaulActions(config: KeelhaulConfig = {}) {
       : new EndpointPool([gatewayOf(client.transport.url)], new Headers(client.transport.fetchOptions?.headers))
     const record = new SettlementRecord(config.settlement ? new EndpointPool(config.settlement) : pool)
     const turns = new Turns(maxBatches)
+    const slotReads = new Turns(slotTurns)
     const gateways = new Gateways(pool, record, turns)
     const fees = new Fees(gateways)
     const pipelines = new Map<Address, Pipeline>()
     let forgetAtSize = maxPipelines
     const keelhaul: KeelhaulActions = {
       getNetwork: () => gateways.network(),
-      getSlots: () => gateways.slots(),
+      getSlots: () => slotReads.take(() => gateways.slots()),
       promise: withReason(async (request) => {
         const clone = { ...cloneOptions(request), txs: [...request.txs] }
         const [outcome] = (await turns.take(() => gateways.promiseAll([clone]))) as [Outcome<Receipt>]

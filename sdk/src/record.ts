@@ -18,10 +18,10 @@ const spareBlocks = 2n
  */
 const claimDelayMs = 3_000
 /**
- * How many reads of verdicts, and how many batches of claims, are under way at once. With the client's batches of
- * requests, they stay within the 100 connections that a gateway allows one address.
+ * How many reads of verdicts, batches of claims, reads of balances and reads of events are under way at once. With the
+ * client's other calls, they stay within the 100 connections that a gateway allows one address.
  */
-const [pollTurns, claimTurns] = [16, 8]
+const [pollTurns, claimTurns, balanceTurns, streamTurns] = [16, 8, 8, 8]
 /**
  * How many claims share a turn. A claim is answered only by the next settlement block, so one at a time, a backlog of
  * claims would outlast their claim window. Many more would exceed what a gateway relays at once.
@@ -79,6 +79,8 @@ export class SettlementRecord {
   /** Neither polls nor claims wait for the other, and an outage of settlement holds up no request for a promise. */
   private readonly polls = new Turns(pollTurns)
   private readonly claims = new Turns(claimTurns)
+  private readonly balances = new Turns(balanceTurns)
+  private readonly streams = new Turns(streamTurns)
   private readonly unsentClaims: { call: RpcCall<Hash>; done: () => void; signal?: AbortSignal }[] = []
 
   constructor(private readonly pool: EndpointPool) {}
@@ -133,7 +135,8 @@ export class SettlementRecord {
   }
 
   balance(address: Address): Promise<bigint> {
-    return this.pool.call({ name: 'keelhaul_getBalance' }, (wei: Hex) => parseQuantity(wei, 256), address)
+    const accept = (wei: Hex) => parseQuantity(wei, 256)
+    return this.balances.take(() => this.pool.call({ name: 'keelhaul_getBalance' }, accept, address))
   }
 
   async waitForVerdict(receipt: Receipt, signal?: AbortSignal): Promise<Verdict> {
@@ -216,6 +219,7 @@ export class SettlementRecord {
     let cursor: object = start
     let hasPosition = start.from !== undefined
     const nextPage = async () => {
+      if (signal?.aborted) return // It was aborted while it waited for its turn.
       void this.pool.keepListed()
       const page = await this.pool.call({ name: 'keelhaul_getEvents' }, accept, topic, cursor)
       if (hasPosition || performance.now() - openedMs <= page.ageMs) return page
@@ -224,7 +228,7 @@ export class SettlementRecord {
     }
     for (;;) {
       signal?.throwIfAborted()
-      const page = await nextPage().catch((error) => ignoreIfTransient(asKeelhaulError(error)))
+      const page = await this.streams.take(nextPage).catch((error) => ignoreIfTransient(asKeelhaulError(error)))
       if (page) yield* page.items
       if (!page?.more) await sleep(pollIntervalMs)
       cursor = page?.next ?? cursor

@@ -223,7 +223,7 @@ test('a burst from many accounts takes turns', async (t) => {
     return assert.rejects(keelhaul.send({ account, calls: [call] }), /the signer declines/)
   })
   await Promise.all(sends)
-  assert.ok(most <= 64, `${most} accounts signed at once`)
+  assert.ok(most <= 48, `${most} accounts signed at once`)
 })
 
 test('the client forgets accounts that have long been idle', async (t) => {
@@ -546,6 +546,27 @@ describe('the record', { concurrency: true }, () => {
     })
     const { keelhaul } = createClient({ transport: http(url) }).extend(keelhaulActions())
     await Promise.all(Array.from({ length: 64 }, () => keelhaul.getVerdict({ receipt: parseReceipt(good) })))
+    assert.ok(most < 64, `${most} reads were open at once`)
+  })
+
+  test('a burst of other reads takes turns', async (t) => {
+    const page = { items: [{ ...honored, sequence: 1n }], next: { from: 2n } }
+    const results: Record<string, unknown> = { keelhaul_slots: [], keelhaul_getBalance: 0n, keelhaul_getEvents: page }
+    let [open, most] = [0, 0]
+    const url = await serve(t, async (request, response) => {
+      most = Math.max(most, ++open)
+      const [{ method }] = (await json(request)) as [{ method: string }]
+      await sleep(200)
+      open--
+      response.end(toJson([{ result: results[method] }]).replace('{', '{"id":0,'))
+    })
+    const { keelhaul } = createClient({ transport: http(url) }).extend(keelhaulActions())
+    const read = () => [
+      keelhaul.getSlots(),
+      keelhaul.getBalance({ address: zeroAddress }),
+      keelhaul.watchVerdicts({ from: 1n }).next(),
+    ]
+    await Promise.all(Array.from({ length: 64 }, read).flat())
     assert.ok(most < 64, `${most} reads were open at once`)
   })
 
