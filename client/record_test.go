@@ -207,7 +207,7 @@ func TestAStreamThatWaitedThroughAnOutageIsPrunedOnlyIfItMissedBlocks(t *testing
 
 func TestPollsLeaveARateLimitToTheClaims(t *testing.T) {
 	t.Parallel()
-	var claims, reads atomic.Int32
+	var claims, polls, reads, readsBetweenClaims atomic.Int32
 	member := serve(t, jsonrpc.Methods{
 		"keelhaul_claim": func(context.Context, jsonrpc.Params) (any, error) {
 			if claims.Add(1) == 1 {
@@ -219,7 +219,12 @@ func TestPollsLeaveARateLimitToTheClaims(t *testing.T) {
 			if claims.Load() > 1 {
 				return object{"status": "broken"}, nil
 			}
+			if polls.Add(1) <= 2 {
+				// These answers move the later polls, which are a second apart, away from the moment of the claim.
+				return object{"status": "unknown"}, nil
+			}
 			reads.Add(1)
+			readsBetweenClaims.Add(claims.Load())
 			return nil, refusal.RateLimited
 		},
 	})
@@ -229,6 +234,10 @@ func TestPollsLeaveARateLimitToTheClaims(t *testing.T) {
 	}
 	if took := time.Since(began); float64(reads.Load()) > took.Seconds() {
 		t.Errorf("%d reads in %v competed with the claim", reads.Load(), took)
+	}
+	// If this process is held up, one read may come before the second claim.
+	if reads := readsBetweenClaims.Load(); reads > 1 {
+		t.Errorf("%d reads came between the claims", reads)
 	}
 }
 

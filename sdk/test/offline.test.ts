@@ -601,11 +601,14 @@ describe('the record', { concurrency: true }, () => {
 
   test('polls leave a rate limit to the claims', async (t) => {
     const receipt = parseReceipt(good)
-    let [claims, reads] = [0, 0]
+    let [claims, polls, reads, readsBetweenClaims] = [0, 0, 0, 0]
     const keelhaul = await clientOf(t, {
       keelhaul_claim: () => (++claims === 1 ? 'rate_limited' : hashPromise(receipt.promise)),
       keelhaul_getVerdict() {
+        // The first two answers move the later polls, which are a second apart, away from the moment of the claim.
+        if (++polls <= 2) return { ...honored, status: 'unknown', settlementBlock: null }
         reads++
+        if (claims === 1) readsBetweenClaims++
         return claims < 2 ? 'rate_limited' : honored
       },
     })
@@ -613,6 +616,8 @@ describe('the record', { concurrency: true }, () => {
     await keelhaul.waitForVerdict({ receipt })
     const seconds = Math.ceil((performance.now() - beganMs) / 1000)
     assert.ok(reads <= seconds + 1, `${reads} reads in ${seconds} s competed with the claim`)
+    // If this process is held up, one read may come before the second claim.
+    assert.ok(readsBetweenClaims <= 1, `${readsBetweenClaims} reads came between the claims`)
   })
 
   test('claims wait for no poll', { timeout: 60_000 }, async (t) => {
