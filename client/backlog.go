@@ -52,10 +52,11 @@ func (l *lane) waitOutPause(ctx context.Context) {
 	}
 }
 
-// pollInTurn is Verdict in a turn of the polls' lane.
-func (r *Record) pollInTurn(ctx context.Context, receipt *promise.Receipt) (Verdict, error) {
+// pollInTurn is Verdict in a turn of the polls' lane. A feed's verdict ends the wait for a turn, but not a call that is
+// under way, because that would close its connection.
+func (r *Record) pollInTurn(ctx context.Context, w *wait, receipt *promise.Receipt) (Verdict, error) {
 	select {
-	case <-ctx.Done():
+	case <-w.untilJudged.Done():
 		return Verdict{}, ErrUnavailable
 	case r.polls.turns <- struct{}{}:
 		defer func() { <-r.polls.turns }()

@@ -17,15 +17,18 @@ type Record struct {
 	polls, claims *lane
 	// waitingClaims has no buffer. Through it, a claim that has a turn takes along some that wait for one.
 	waitingClaims chan waitingClaim
+	feeds         *feeds
 }
 
 func newRecord(nodes *endpoints) *Record {
-	return &Record{
+	r := &Record{
 		nodes:         nodes,
 		polls:         newLane(pollTurns, pollPause),
 		claims:        newLane(claimTurns, claimPause),
 		waitingClaims: make(chan waitingClaim),
 	}
+	r.feeds = &feeds{record: r, waits: map[common.Address]*beneficiaryWaits{}}
+	return r
 }
 
 // NewRecord returns a Record that calls one or more nodes. With the URLs of settlement members, it depends on nothing

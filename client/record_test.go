@@ -4,10 +4,13 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -19,6 +22,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 func TestOneMembersFailureIsNotFinal(t *testing.T) {
@@ -362,12 +366,75 @@ func TestAReaderOfTheRecordTurnsToAListedGateway(t *testing.T) {
 	readers.Wait()
 }
 
+func TestManyWaitsForOneBeneficiaryNeedNoPollAndClaimOnlyWhatIsHidden(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	// The operator hides the first promise, and has published another under its sequence number.
+	var receipts []*promise.Receipt
+	var recorded []json.RawMessage
+	var judged []object
+	for i := range promise.Sequence(100) {
+		r := receipt(func(p *promise.Promise) { p.Sequence = i })
+		receipts = append(receipts, r)
+		published := r.Promise
+		if i == 0 {
+			published.Deadline++
+		}
+		text := published.AppendJSON(nil)
+		recorded = append(recorded, append(text[:len(text)-1], `,"settlementBlock":"0x1"}`...))
+		judged = append(judged, object{"status": "honored", "sequence": hexutil.Uint64(i), "promiseHash": published.Hash()})
+	}
+	hidden := receipts[0]
+	paid := object{"status": "broken", "sequence": "0x0", "promiseHash": hidden.Promise.Hash()}
+	// Claims are refused, and so repeated. The verdicts come once only the hidden promise is still being claimed.
+	var hiddenClaimsInARow atomic.Int32
+	record := NewRecord(serve(t, jsonrpc.Methods{
+		"keelhaul_getVerdict": scripted(refusal.RateLimited),
+		"keelhaul_claim": func(_ context.Context, p jsonrpc.Params) (any, error) {
+			var claimed promise.Receipt
+			err := p.Bind(&claimed)
+			if claimed.Promise.Sequence == 0 {
+				hiddenClaimsInARow.Add(1)
+			} else {
+				hiddenClaimsInARow.Store(0)
+			}
+			return nil, cmp.Or[error](err, refusal.RateLimited)
+		},
+		"keelhaul_getEvents": func(_ context.Context, p jsonrpc.Params) (any, error) {
+			var topic string
+			err := p.Bind(&topic, new(json.RawMessage))
+			page := object{"next": object{"from": "0x1"}, "ageMs": hexutil.Uint64(1e9)}
+			switch {
+			case topic == "promises":
+				page["items"] = recorded
+			case hiddenClaimsInARow.Load() >= 3:
+				page["items"] = append(slices.Clone(judged), paid)
+			}
+			return page, err
+		},
+	}))
+	var waits sync.WaitGroup
+	for _, r := range receipts {
+		waits.Go(func() {
+			if v, err := record.WaitVerdict(ctx, r); err != nil || (v.Status == Broken) != (r == hidden) {
+				t.Errorf("promise %d is %q: %v", r.Promise.Sequence, v.Status, err)
+			}
+		})
+	}
+	waits.Wait()
+	if f := record.feeds; len(f.waits) > 0 || f.running > 0 {
+		t.Errorf("%d beneficiaries and %d feeds are left", len(f.waits), f.running)
+	}
+}
+
 func TestVerdictsAreReadAtAGatewayWhoseRateClaimsUseUp(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, 386, func() error {
 		ctx, cancel := context.WithTimeout(t.Context(), 2*claimDelay)
 		defer cancel()
-		// The gateway has no rate to spare for polls, and serves claims and events.
+		// The gateway has no rate to spare for polls, and serves claims and events. The beneficiary has too few waits
+		// for a feed.
 		honored := object{"status": "honored", "sequence": "0x0", "promiseHash": receipt().Promise.Hash()}
 		_, err := NewRecord(serve(t, jsonrpc.Methods{
 			"keelhaul_getVerdict": scripted(refusal.RateLimited),

@@ -81,18 +81,21 @@ func (j *Judged) UnmarshalJSON(text []byte) error {
 // Promises yields the promises in the order in which they enter the record. It reads, fails over and ends as Verdicts
 // does.
 func (r *Record) Promises(ctx context.Context, filter Filter) iter.Seq2[Recorded, error] {
-	return subscribe[Recorded](ctx, r, "promises", filter)
+	return subscribe[Recorded](ctx, r, "promises", filter, recordPollInterval)
 }
 
 // Verdicts yields verdicts as the oracles reach them. It reads only as fast as the caller's loop runs, and neither
 // skips nor repeats a verdict when it fails over to another node. It waits through outages, and ends only with an
 // error, such as ErrPruned if the loop has fallen too far behind, or the error of ctx.
 func (r *Record) Verdicts(ctx context.Context, filter Filter) iter.Seq2[Judged, error] {
-	return subscribe[Judged](ctx, r, "verdicts", filter)
+	return subscribe[Judged](ctx, r, "verdicts", filter, recordPollInterval)
 }
 
-// subscribe polls keelhaul_getEvents. Each page carries the cursor of the next page, which every node understands.
-func subscribe[T any](ctx context.Context, r *Record, topic string, filter Filter) iter.Seq2[T, error] {
+// subscribe polls keelhaul_getEvents, and pauses for interval whenever it has caught up. Each page carries the cursor of
+// the next page, which every node understands.
+func subscribe[T any](
+	ctx context.Context, r *Record, topic string, filter Filter, interval time.Duration,
+) iter.Seq2[T, error] {
 	opened := time.Now()
 	limits := []limit{{"streams", streamTurns}, readLimit}
 	getEvents := method{name: "keelhaul_getEvents", ifUnanswered: ErrUnavailable, limits: limits}
@@ -125,7 +128,7 @@ func subscribe[T any](ctx context.Context, r *Record, topic string, filter Filte
 				}
 			}
 			if !page.More {
-				rpcclient.Sleep(ctx, recordPollInterval)
+				rpcclient.Sleep(ctx, interval)
 			}
 		}
 		yield(nothing, ctx.Err())

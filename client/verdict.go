@@ -98,14 +98,19 @@ func (r *Record) isRecordedSoon(ctx context.Context, receipt *promise.Receipt) b
 // promise is seen in the record within three seconds, WaitVerdict claims it. A claim must be made within minutes, so
 // wait for all your receipts at the same time, and not for one after another.
 func (r *Record) WaitVerdict(ctx context.Context, receipt *promise.Receipt) (Verdict, error) {
-	claim := r.claimLater(ctx, receipt)
+	w, leave := r.feeds.join(ctx, &receipt.Promise)
+	defer leave()
+	claim := r.claimLater(w.untilRecorded, receipt)
 	defer func() { claim.cancel() }()
 	wasClaimed := false
 	for {
 		// A claim for an old promise is refused even if the promise is in the record. So the answer to a claim counts
 		// only together with a verdict that was read after it.
 		end := claim.end.Load()
-		v, err := r.pollInTurn(ctx, receipt)
+		v, err := r.pollInTurn(ctx, w, receipt)
+		if fromFeed := w.verdict.Load(); fromFeed != nil {
+			v, err = *fromFeed, nil
+		}
 		// An operator could hide a promise by giving it a sequence number that was pruned long ago. So ErrPruned is
 		// final only after the promise has been claimed, and the claim has had time to take effect.
 		pruned := errors.Is(err, ErrPruned)
@@ -129,7 +134,7 @@ func (r *Record) WaitVerdict(ctx context.Context, receipt *promise.Receipt) (Ver
 			claim.cancel()
 			claim = r.claimLater(ctx, receipt)
 		}
-		rpcclient.Sleep(ctx, recordPollInterval)
+		rpcclient.Sleep(w.untilJudged, recordPollInterval)
 		if ctx.Err() != nil {
 			return v, fmt.Errorf("promise %d has no verdict yet: %w", receipt.Promise.Sequence, ctx.Err())
 		}

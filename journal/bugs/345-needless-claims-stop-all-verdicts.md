@@ -9,6 +9,7 @@
 - **Fix:** Claims never stop polls. Each kind of call pauses only after a refusal of its own kind, for a rate limit or
   overload: polls for 1 s, and claims for 250 ms. So claims get most of a rate limit, and polls the rest.
 - **Cost:** A promise whose verdict cannot be read within 3 s is still claimed, since it may be hidden. While such claims
-  alone exceed a member's limit, about 50 verdicts are read a second. At a gateway none are: see bug 386.
+  alone exceed a member's limit, about 50 verdicts are read a second. At a gateway none are. Waits that share a feed
+  need neither polls nor such claims, and the others still do: see bug 386.
 - **Test:** `TestVerdictsAreReadWhileClaimsAreRateLimited`, and "verdicts are read while claims are rate-limited" in the
   SDK, which fail without the fix.

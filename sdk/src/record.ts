@@ -2,6 +2,7 @@ import type { Address, Hash, Hex } from 'viem'
 import { asKeelhaulError, isBusy, isTransient, isReason, KeelhaulError } from './errors.js'
 import { hashPromise, parseQuantity, parseStatement, type Receipt, type Statement, type Wire } from './receipt.js'
 import { type EndpointPool, RpcCall } from './endpoint-pool.js'
+import { Feeds } from './feeds.js'
 import { sleep, Turns } from './pacing.js'
 
 const pollIntervalMs = 200
@@ -64,6 +65,9 @@ export type Filter = {
 
 type Topic = 'promises' | 'verdicts'
 
+/** A subscription's filter, and for how long it pauses whenever it has caught up. */
+type Stream = Filter & { intervalMs: number }
+
 /** The part of a settlement block that says where a stream starts. */
 type BlockSummary = { number: bigint; timeMs: number; nextSequence: bigint; intervalMs: bigint }
 
@@ -74,6 +78,9 @@ type LaterClaim = {
   end?: { isRecorded?: boolean; refusal?: unknown }
 }
 
+/** One call of `waitForVerdict`, with its latest claim. It is over once it has returned or thrown. */
+type Wait = { receipt: Receipt; signal: AbortSignal | undefined; claim: LaterClaim; isOver: boolean }
+
 /** Gives access to the settlement chain's published blocks, through gateways or settlement members. */
 export class SettlementRecord {
   /** Neither polls nor claims wait for the other, and an outage of settlement holds up no request for a promise. */
@@ -81,14 +88,16 @@ export class SettlementRecord {
   private readonly claims = new Turns(claimTurns)
   private readonly balances = new Turns(balanceTurns)
   private readonly streams = new Turns(streamTurns)
+  private readonly feeds = new Feeds(this)
   private readonly unsentClaims: { call: RpcCall<Hash>; done: () => void; signal?: AbortSignal }[] = []
 
   constructor(private readonly pool: EndpointPool) {}
 
-  verdict(receipt: Receipt, signal?: AbortSignal): Promise<Verdict> {
+  /** Reads a verdict in its turn, unless `throwIfUnwanted` throws by then. */
+  verdict(receipt: Receipt, throwIfUnwanted = () => {}): Promise<Verdict> {
     void this.pool.keepListed()
     return this.polls.take(() => {
-      signal?.throwIfAborted()
+      throwIfUnwanted()
       return this.readVerdict(receipt).catch((error) => {
         if (isBusy(error)) this.polls.pause(pollPauseMs)
         throw error
@@ -139,33 +148,49 @@ export class SettlementRecord {
     return this.balances.take(() => this.pool.call({ name: 'keelhaul_getBalance' }, accept, address))
   }
 
+  /** Returns the verdict from the wait's own polls, or from a feed if that has it first. */
   async waitForVerdict(receipt: Receipt, signal?: AbortSignal): Promise<Verdict> {
-    let claim = this.claimLater(receipt, signal)
-    let wasClaimed = false
+    const wait: Wait = { receipt, signal, claim: this.claimLater(receipt, signal), isOver: false }
+    let leave = () => {}
     try {
-      for (; ; await sleep(pollIntervalMs)) {
-        signal?.throwIfAborted()
-        // A claim for an old promise is refused even if the promise is in the record. So the answer to a claim counts
-        // only together with a verdict that was read after it.
-        const { end } = claim
-        // An operator could hide a promise by giving it a sequence number that was pruned long ago. So `pruned` is
-        // final only after the promise has been claimed, and the claim has had time to take effect.
-        let pruned: unknown
-        const verdict = await this.verdict(receipt, signal).catch((error) => {
-          if (!isReason(error, 'pruned')) return ignoreIfTransient(error)
-          pruned = error
-        })
-        if (verdict?.status === 'honored' || verdict?.status === 'broken') return verdict
-        if (verdict?.status === 'pending') claim.cancel()
-        const isMissing = verdict?.status === 'unknown' || pruned
-        if (!isMissing || !end) continue
-        if (end.refusal || (pruned && wasClaimed)) throw pruned ?? end.refusal
-        // A node has said that the promise is in the record, and this one does not show it.
-        wasClaimed = end.isRecorded === true
-        claim = this.claimLater(receipt, signal)
-      }
+      return await new Promise<Verdict>((resolve, reject) => {
+        leave = this.feeds.join(receipt.promise, { noteRecorded: () => wait.claim.cancel(), noteJudged: resolve })
+        this.pollUntilJudged(wait).then(resolve, reject)
+      })
     } finally {
-      claim.cancel()
+      wait.isOver = true
+      wait.claim.cancel()
+      leave()
+    }
+  }
+
+  private async pollUntilJudged(wait: Wait): Promise<Verdict> {
+    const { receipt, signal } = wait
+    const throwIfUnwanted = () => {
+      signal?.throwIfAborted()
+      if (wait.isOver) throw new Error('the wait is over')
+    }
+    let wasClaimed = false
+    for (; ; await sleep(pollIntervalMs)) {
+      throwIfUnwanted()
+      // A claim for an old promise is refused even if the promise is in the record. So the answer to a claim counts
+      // only together with a verdict that was read after it.
+      const { end } = wait.claim
+      // An operator could hide a promise by giving it a sequence number that was pruned long ago. So `pruned` is
+      // final only after the promise has been claimed, and the claim has had time to take effect.
+      let pruned: unknown
+      const verdict = await this.verdict(receipt, throwIfUnwanted).catch((error) => {
+        if (!isReason(error, 'pruned')) return ignoreIfTransient(error)
+        pruned = error
+      })
+      if (verdict?.status === 'honored' || verdict?.status === 'broken') return verdict
+      if (verdict?.status === 'pending') wait.claim.cancel()
+      const isMissing = verdict?.status === 'unknown' || pruned
+      if (!isMissing || !end || wait.isOver) continue
+      if (end.refusal || (pruned && wasClaimed)) throw pruned ?? end.refusal
+      // A node has said that the promise is in the record, and this one does not show it.
+      wasClaimed = end.isRecorded === true
+      wait.claim = this.claimLater(receipt, signal)
     }
   }
 
@@ -193,24 +218,24 @@ export class SettlementRecord {
     return claim
   }
 
-  promises(filter: Filter): AsyncGenerator<Recorded> {
-    return this.subscribe('promises', { ...filter }, performance.now(), (item: Wire<Recorded>) => ({
+  promises(filter: Filter, intervalMs = pollIntervalMs): AsyncGenerator<Recorded> {
+    return this.subscribe('promises', { ...filter, intervalMs }, performance.now(), (item: Wire<Recorded>) => ({
       ...parseStatement(item),
       promiseHash: item.promiseHash,
       settlementBlock: BigInt(item.settlementBlock),
     }))
   }
 
-  verdicts(filter: Filter): AsyncGenerator<Judged> {
-    return this.subscribe('verdicts', { ...filter }, performance.now(), (item: Wire<Judged>) => ({
+  verdicts(filter: Filter, intervalMs = pollIntervalMs): AsyncGenerator<Judged> {
+    return this.subscribe('verdicts', { ...filter, intervalMs }, performance.now(), (item: Wire<Judged>) => ({
       ...item,
       ...parseVerdict(item),
       sequence: BigInt(item.sequence),
     }))
   }
 
-  private async *subscribe<T>(topic: Topic, filter: Filter, openedMs: number, parse: (item: Wire<T>) => T) {
-    const { signal, ...start } = filter
+  private async *subscribe<T>(topic: Topic, stream: Stream, openedMs: number, parse: (item: Wire<T>) => T) {
+    const { signal, intervalMs, ...start } = stream
     type Page = { items: Wire<T>[]; next: { from: Hex }; more: boolean; ageMs?: Hex }
     const accept = ({ items, next, more, ageMs = '0x0' }: Page) => {
       parseQuantity(next.from) // Without a cursor, the stream would skip to the present.
@@ -230,7 +255,7 @@ export class SettlementRecord {
       signal?.throwIfAborted()
       const page = await this.streams.take(nextPage).catch((error) => ignoreIfTransient(asKeelhaulError(error)))
       if (page) yield* page.items
-      if (!page?.more) await sleep(pollIntervalMs)
+      if (!page?.more) await sleep(intervalMs)
       cursor = page?.next ?? cursor
       hasPosition ||= page !== undefined
     }

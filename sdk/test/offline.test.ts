@@ -725,6 +725,35 @@ describe('the record', { concurrency: true }, () => {
   })
 })
 
+test('many waits for one beneficiary need no poll, and claim only what is hidden', { timeout: 60_000 }, async (t) => {
+  // The operator hides the first promise, and has published another under its sequence number.
+  const base = parseReceipt(good)
+  const receipts = Array.from({ length: 40 }, (_, i) => ({ ...base, promise: { ...base.promise, sequence: BigInt(i) } }))
+  const recorded = receipts.map(({ promise }, i) => {
+    const published = i === 0 ? { ...promise, deadline: 1n } : promise
+    return { ...published, promiseHash: hashPromise(published), settlementBlock: 1n }
+  })
+  const honored = { status: 'honored', paid: 0n, missedLegs: [], settlementBlock: 2n }
+  const broken = { ...honored, status: 'broken' }
+  const hiddenHash = hashPromise({ ...base.promise, sequence: 0n })
+  const judged = [...recorded.map((r) => ({ ...r, ...honored })), { ...broken, sequence: 0n, promiseHash: hiddenHash }]
+  // Claims are refused, and so repeated. The verdicts come once only the hidden promise is still being claimed.
+  let hiddenClaimsInARow = 0
+  const keelhaul = await clientOf(t, {
+    keelhaul_getVerdict: () => 'rate_limited',
+    keelhaul_claim(wire: never) {
+      hiddenClaimsInARow = parseReceipt(wire).promise.sequence === 0n ? hiddenClaimsInARow + 1 : 0
+      return 'rate_limited'
+    },
+    keelhaul_getEvents(topic: string) {
+      const verdicts = hiddenClaimsInARow >= 3 ? judged : []
+      return JSON.parse(toJson({ items: topic === 'promises' ? recorded : verdicts, next: { from: 1n }, ageMs: 1e9 }))
+    },
+  })
+  const verdicts = await Promise.all(receipts.map((receipt) => keelhaul.waitForVerdict({ receipt, signal: t.signal })))
+  assert.deepEqual(verdicts, [broken, ...Array(39).fill(honored)])
+})
+
 describe('a receipt that looks too late to claim', { concurrency: true }, () => {
   const slowClock = { ...network, settlement: { number: 80n, timeMs: genesisTimeMs + 40_000n } }
   const earlierMs = genesisTimeMs - 240_000n
