@@ -13,8 +13,8 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// This file lets the waits for one beneficiary's verdicts share a feed, which is a stream of its promises and one of its
-// verdicts. A poll for each promise takes as much of a rate limit as the payment did, and a wait that gets no poll
+// This file lets the waits for one beneficiary's verdicts share a feed, which is a stream of its promises and one of
+// its verdicts. A poll for each promise takes as much of a rate limit as the payment did, and a wait that gets no poll
 // through claims its promise, which takes as much again. A feed takes the same few calls for any number of promises.
 //
 // A feed only brings news sooner. Each wait still polls and claims by itself, so nothing is lost if a feed misses an

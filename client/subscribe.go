@@ -91,8 +91,8 @@ func (r *Record) Verdicts(ctx context.Context, filter Filter) iter.Seq2[Judged, 
 	return subscribe[Judged](ctx, r, "verdicts", filter, recordPollInterval)
 }
 
-// subscribe polls keelhaul_getEvents, and pauses for interval whenever it has caught up. Each page carries the cursor of
-// the next page, which every node understands.
+// subscribe polls keelhaul_getEvents, and pauses for interval whenever it has caught up. Each page carries the cursor
+// of the next page, which every node understands.
 func subscribe[T any](
 	ctx context.Context, r *Record, topic string, filter Filter, interval time.Duration,
 ) iter.Seq2[T, error] {

@@ -5,9 +5,9 @@ import {Keelhaul} from "@keelhaul/contracts/Keelhaul.sol";
 
 /// @notice Accepts each promised deposit once, before the deposit is included in a block. A deposit is a payment to the
 /// vault on one chain.
-/// @dev A receipt verifies for ever, also after its promise has broken, and this contract cannot see settlement. So only
-/// the relayer, who deployed it, may present receipts. The relayer asks for each promise itself, with a leg of its own
-/// first, so that it is the beneficiary and the deadline is still to come.
+/// @dev A receipt verifies for ever, also after its promise has broken, and this contract cannot see settlement. So
+/// only the relayer, who deployed it, may present receipts. The relayer asks for each promise itself, with a leg of its
+/// own first, so that it is the beneficiary and the deadline is still to come.
 contract Bridge {
     using Keelhaul for Keelhaul.Receipt;
     using Keelhaul for Keelhaul.Leg;
