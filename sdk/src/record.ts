@@ -39,7 +39,10 @@ export type Verdict = {
   status: 'unknown' | 'pending' | 'honored' | 'broken'
   /** What the beneficiary received, in wei. It is 0 unless the promise is broken. */
   paid: bigint
-  /** The indexes of the legs that were not included as promised. */
+  /**
+   * The indexes of the legs that were not final at their positions by the deadline. If `settlementBlock` has reached
+   * the deadline, such a leg may still land, so look its transaction up before you pay anew.
+   */
   missedLegs: number[]
   /** The settlement block at which the promise was judged, or null until then. */
   settlementBlock: bigint | null
