@@ -1,3 +1,6 @@
+// These tests run the JSON-RPC server, which compiles only for Linux.
+//go:build linux
+
 package client
 
 import (
