@@ -99,9 +99,14 @@ func (p Params) memory() (bytes int64) {
 }
 
 // holdAnswers charges the client for the answers to a message, if these and the answers that the client has not yet
-// read are more than freeAnswers.
+// read are more than freeAnswers. A Method can keep the other answers of its batch waiting for minutes, so for such a
+// batch the calls that are under way count too.
 func (d *dispatcher) holdAnswers(m *message) error {
-	if d.unread.Load()+int64(len(m.calls)) <= freeAnswers {
+	answers := d.unread.Load() + int64(len(m.calls))
+	if len(m.calls) > 1 && d.callsMethod(m) {
+		answers = d.unwritten.Load()
+	}
+	if answers <= freeAnswers {
 		return nil
 	}
 	bytes := int64(len(m.calls)) * bytesPerAnswer
@@ -110,6 +115,16 @@ func (d *dispatcher) holdAnswers(m *message) error {
 	}
 	m.answerBytes = bytes
 	return nil
+}
+
+// callsMethod reports whether a message that has not started has a call of a Method.
+func (d *dispatcher) callsMethod(m *message) bool {
+	for i := range m.calls {
+		if d.server.Methods[string(m.calls[i].method)] != nil {
+			return true
+		}
+	}
+	return false
 }
 
 // parse parses a message, and charges the client for the parser's memory for its values. The caller must release the

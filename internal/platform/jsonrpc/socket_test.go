@@ -2,6 +2,7 @@ package jsonrpc
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"crypto/tls"
 	"io"
@@ -421,6 +422,29 @@ func TestQueuedCallsAreChargedForEachParameter(t *testing.T) {
 	c.send(textFrame(echoCall(0, "a")))
 	if first := string(c.next(ws.OpText)); !strings.Contains(first, "overloaded") {
 		t.Errorf("no call was refused before the answer %s", first)
+	}
+}
+
+func TestAnswersThatWaitForAnotherCallOfTheirBatchAreCharged(t *testing.T) {
+	p := &port{methods: Methods{"wait": func(ctx context.Context, _ Params) (any, error) {
+		<-ctx.Done()
+		return nil, nil
+	}}}
+	limits := config.LoadTestLimits()
+	limits.AddressMemoryMiB = 8
+	p.serve(t, limits, echo)
+	c := p.dial(t)
+	// The 50 calls that wait take 3 MiB, and the 10,000 answers that wait for them take 10.
+	batch := `[{"jsonrpc":"2.0","id":1,"method":"wait"}` + strings.Repeat(","+echoCall(0, "a"), 200) + "]"
+	go c.conn.Write(append(bytes.Repeat(textFrame(batch), 50), textFrame(echoCall(0, "last"))...))
+	for {
+		frame, err := ws.ReadFrame(c.in)
+		if err != nil || bytes.Contains(frame.Payload, []byte("overloaded")) {
+			return
+		}
+		if bytes.Contains(frame.Payload, []byte("last")) {
+			t.Fatal("all the answers were kept")
+		}
 	}
 }
 
