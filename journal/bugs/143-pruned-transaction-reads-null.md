@@ -14,7 +14,8 @@
   avoids the growth: a filter of m bits for n hashes takes a share of at least 2^(-m/n) of all other hashes for pruned,
   so one of a fixed size turns into (2). Nor would a disk without bound do. A chain that loses its disk is rebuilt from
   the other nodes, which have pruned those blocks too, and it is then left with (1) or (2). Ethereum's nodes answer null
-  beyond their index too.
+  beyond their index too. A wallet's resend of such a transaction gets "nonce too low" for the same reason, once the
+  leader has forgotten its promise (see bug 426).
 - **Cost:** none
 - **Test:** `TestAPrunedTransactionIsNeverDenied`, which is expected to fail.
 - **Known issue:** Once a chain has pruned a block, a look-up of one of its transactions by hash may answer null, as if

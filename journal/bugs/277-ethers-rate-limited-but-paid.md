@@ -12,6 +12,11 @@
   flood of `eth_blockNumber`. So it must either answer every such flood with something other than `rate_limited`,
   against the documented rate limits, or refuse this call too. The refusal is true of the call, and its message now says
   that a transaction may have a promise. It is ethers that reports it as the send's.
+- **What was tried for the rest:** These calls waited for the rate limit, as polls for a receipt do. On the real system,
+  an address sent 2,000 of them a second to one gateway, while ethers sent its transactions to another. Without the
+  change, 2 of 20 made payments ended in `rate_limited`. With it, the waiting calls filled the address's connections, and
+  1 of 20 ended in a reset connection, as did nearly all of the flood. No call got `rate_limited`, against the documented
+  limits. That only trades one false failure for another, so it was dropped.
 - **Cost:** A client that floods a gateway with these two methods has all its other calls refused. Its rate is the same.
 - **Test:** `TestTheRateLimitRefusesASendBeforeTheReadsThatGoWithIt` and
   `TestALargeBatchLeavesRoomForTheReadsThatGoWithASend`, which fail without the fix. The tester's script now passes.

@@ -11,6 +11,12 @@
   a second, and not at all for a leader that has credited no block for a second longer than a block takes, because
   verdicts must not depend on the sequencers. Asking again in the gateway, as for wallets, would admit a sender's
   requests out of order (G12). Asking settlement before each refusal would let anyone without funds hold up the log.
+- **What was tried for the rest:** Before it passed `insufficient_funds` on, the gateway read the sender's `finalized`
+  balance and its nonce, and said `unavailable` if these covered the request. On the real system, 80 payees spent as soon
+  as an oracle said `honored`. The 40 idle ones no longer got `insufficient_funds`, but 21 were refused all the same. Of
+  the 40 with an open leg, 12 still got it, because only the book knows what open legs cost, and the book is what is
+  behind. And every true refusal waited for the chain's proof: a tenth took over 214 ms, instead of 19. So the attempt
+  was dropped.
 - **Cost:** A new verdict comes up to about 130 ms later through a gateway, and up to a second later under load. The
   heartbeat has one more field.
 - **Test:** `TestAVerdictIsShownOnceItsPaymentCanBeSpent`, which fails without the fix.
