@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -302,6 +303,23 @@ func TestAChainSellsLargePenaltiesOnlyWhileNobodyCanSeeTrouble(t *testing.T) {
 	r.run(heartbeatInterval)
 	r.answerPings()
 	r.expectWindow(t, "when it has waited longer", true, false)
+}
+
+func TestAResetOfTheLeadersLinkAloneClosesNoChain(t *testing.T) {
+	r := newRig(t)
+	r.answerPings()
+	r.Receive(r.now, "follower", &protocol.ChainStatusReport{
+		Next:   1,
+		Chains: []protocol.ChainStatus{{Known: true, ArrivalMs: uint64(r.now.UnixMilli())}},
+	})
+	r.expectWindow(t, "before the reset", true, true)
+	r.Receive(r.now, "ferrow", &protocol.Disconnected{})
+	knownbug.Expect(t, 423, func() error {
+		if r.blockWindow(0, 0).First == 0 {
+			return errors.New("the chain is refused, although a follower has just heard from it")
+		}
+		return nil
+	})
 }
 
 func TestABurstClosesTheBlockEarlier(t *testing.T) {
