@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -517,6 +518,19 @@ func TestAWalletThatPollsLearnsThatItsPromiseBroke(t *testing.T) {
 			return nil
 		}
 		return errors.New("the transaction will never land, and its receipt is null as if it still might")
+	})
+}
+
+func TestViemDoesNotTakeARepeatForASpentNonce(t *testing.T) {
+	viemsNonceTooLow := regexp.MustCompile("nonce too low|transaction already imported|already known")
+	w := newFakeNetworkSince(t, time.Now().Add(time.Hour)) // No promise is due, so one can be pending.
+	w.send(1)
+	knownbug.Expect(t, 433, func() error {
+		err := jsonrpc.Call(t.Context(), w.url, nil, "eth_sendRawTransaction", sign(w.chainID, 0, 21_000))
+		if err != nil && viemsNonceTooLow.MatchString(err.Error()) {
+			return fmt.Errorf("viem would advise a higher nonce after: %w", err)
+		}
+		return nil
 	})
 }
 

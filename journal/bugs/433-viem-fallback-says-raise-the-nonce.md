@@ -1,0 +1,18 @@
+# 433. With viem's `fallback`, a payment that is made can end in "Try increasing the nonce"
+
+- **State:** open
+- **Found by:** an independent tester
+- **How it showed:** The first gateway's answer was lost, and `fallback` sent the transaction to the second.
+  `sendTransaction` threw `NonceTooLowError`, and the payee had the ether.
+- **Cause:** Since the fix of bug 60 a repeat gets "already known", as at an Ethereum node. That is true, but viem has
+  one error for those words and for "nonce too low", whatever the node.
+- **Fix:** None is possible without a worse bug, and no code was tried. The second gateway gets the same call as for
+  ethers' second payment in bug 60, so it cannot tell the two apart, and has three answers. (1) The hash is bug 60: lost
+  payments, with no fault. (2) An error with the words "already known" is this bug. (3) An error without them would
+  spare viem's users the advice, but other software knows by these very words that its transaction was accepted, and
+  would take a payment that is made for one that failed. The error's `details` have the gateway's own advice.
+- **Cost:** none
+- **Test:** `TestViemDoesNotTakeARepeatForASpentNonce`, which is expected to fail.
+- **Known issue:** viem reports "already known" as `NonceTooLowError`, and advises a higher nonce. With its `fallback`
+  transport, or a proxy that retries, that can be the only answer for a payment that is made. If the error's `details`
+  say "already known", do not sign the payment again.
