@@ -18,20 +18,23 @@ import (
 func TestLookUpsAndReadsOfAChainTakeTurns(t *testing.T) {
 	for name, burst := range map[string]struct {
 		turns int32
-		call  func(context.Context, *Client)
+		call  func(context.Context, *Client, common.Hash)
 	}{
-		"keelhaul_getReceipt": {requestTurns, func(ctx context.Context, c *Client) {
-			_, _ = c.GetReceipt(ctx, common.Hash{})
+		"keelhaul_getReceipt": {requestTurns, func(ctx context.Context, c *Client, id common.Hash) {
+			_, _ = c.GetReceipt(ctx, id)
 		}},
-		"eth_getTransactionReceipt": {chainTurns, func(ctx context.Context, c *Client) {
-			_ = c.gateways.call(ctx, chainRead("ferrow", "eth_getTransactionReceipt"), new(any), common.Hash{})
+		"eth_getTransactionReceipt": {chainTurns, func(ctx context.Context, c *Client, id common.Hash) {
+			_ = c.gateways.call(ctx, chainRead("ferrow", "eth_getTransactionReceipt"), new(any), id)
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			var seen sync.Map
 			var arrived atomic.Int32
-			c := clientOf(serve(t, jsonrpc.Methods{name: func(context.Context, jsonrpc.Params) (any, error) {
-				arrived.Add(1)
+			c := clientOf(serve(t, jsonrpc.Methods{name: func(_ context.Context, p jsonrpc.Params) (any, error) {
+				if _, isRetry := seen.LoadOrStore(string(p[0]), true); !isRetry {
+					arrived.Add(1)
+				}
 				<-t.Context().Done()
 				return nil, nil
 			}}))
@@ -39,8 +42,8 @@ func TestLookUpsAndReadsOfAChainTakeTurns(t *testing.T) {
 			var calls sync.WaitGroup
 			defer calls.Wait()
 			defer cancel()
-			for range 4 * burst.turns {
-				calls.Go(func() { burst.call(ctx, c) })
+			for i := range 4 * burst.turns {
+				calls.Go(func() { burst.call(ctx, c, common.Hash{byte(i)}) })
 			}
 			for began := time.Now(); arrived.Load() < burst.turns && time.Since(began) < time.Minute; {
 				time.Sleep(time.Millisecond)
