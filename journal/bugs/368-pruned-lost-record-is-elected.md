@@ -8,6 +8,5 @@
 - **Fix:** Members compare the fingerprints that they keep of pruned blocks, in an election and with the leader. If one
   of two members has none for that height, as on a newer disk, the candidate's record must not end at an earlier time
   than the voter's: a lost history ended before the present one began.
-- **Cost:** Changed fields in a message. Fingerprints have no checksums, so a damaged one can hold up a unanimous
-  election until the operator empties the outdated disk.
+- **Cost:** Changed fields in a message. Bug 417 was a gap in this fix.
 - **Test:** `TestARecordIsComparedWithAnotherThatEndsAtAPrunedBlock`, which fails if pruned blocks are not compared.

@@ -8,6 +8,7 @@ package protocol
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -571,9 +572,12 @@ type WantVoterHead struct{ Height uint64 }
 // VoterHead answers WantVoterHead with the last block that both records have.
 type VoterHead struct {
 	Height      uint64
-	Fingerprint uint64 // the start of that block's hash, or 0 if the voter does not know it
+	Fingerprint uint64 // that block's Fingerprint, or 0 if the voter does not know it
 	EndMs       uint64 // the time of the voter's last block, or 0 if it has none that can be read
 }
+
+// Fingerprint returns the start of a block's hash. That tells apart two histories, neither of which is forged.
+func Fingerprint(hash common.Hash) uint64 { return binary.BigEndian.Uint64(hash[:]) }
 
 // Differs reports whether two descriptions of one height are known to be of two different blocks.
 func (h VoterHead) Differs(other VoterHead) bool {

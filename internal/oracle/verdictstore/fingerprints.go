@@ -17,57 +17,31 @@ import (
 
 // A Store remembers the fingerprints of its blocks long after it has pruned them. With those, a node that was away
 // learns that its own blocks are of the same history, and need not set them aside. Members compare their
-// records by them too.
-//
-// The file is a ring, in which a block's number gives its place. It has no checksums, because an entry that is damaged,
-// missing or of another block merely fails to match. For the same reason, a Store carries on if it cannot write one.
+// records by them too. A Store carries on if it cannot write one, and then does not know that block.
 const (
-	fingerprintsFile = "record.fingerprints"
-	fingerprintBytes = 8
-	// fingerprintCount covers 48 days at a block a second, in 32 MiB.
-	fingerprintCount = 1 << 22
+	fingerprintsDir = "fingerprints"
+	// uncheckedFingerprintsFile is where earlier versions kept the fingerprints, without checksums.
+	uncheckedFingerprintsFile = "record.fingerprints"
+	// recordFingerprints covers 48 days at a block a second, in 48 MiB.
+	recordFingerprints = 1 << 22
 )
 
-func fingerprintOf(hash common.Hash) uint64 { return binary.BigEndian.Uint64(hash[:fingerprintBytes]) }
-
-func fingerprintOffset(block uint64) int64 { return int64(block%fingerprintCount) * fingerprintBytes }
-
-// withFingerprints opens the file, which it creates if need be, for one call of use.
-func (store *Store) withFingerprints(use func(*os.File) error) error {
-	f, err := os.OpenFile(filepath.Join(store.dir, fingerprintsFile), os.O_RDWR|os.O_CREATE, 0o644)
-	if err != nil {
-		return err
-	}
-	return errors.Join(use(f), f.Close())
+func (store *Store) recordRing() fingerprintRing {
+	return fingerprintRing{filepath.Join(store.dir, fingerprintsDir, recordDir), recordFingerprints}
 }
 
 // remember notes a block's fingerprint, which is durable from the next saved checkpoint on. That is also when a
 // file that cannot be written is reported.
-func (store *Store) remember(b *record.Block) {
-	_ = store.withFingerprints(func(f *os.File) error {
-		_, err := f.WriteAt(binary.BigEndian.AppendUint64(nil, fingerprintOf(b.Hash)), fingerprintOffset(b.Number))
-		return err
-	})
-}
-
-// recall returns a block's fingerprint. If the Store does not know it, the result is 0 or another block's.
-func (store *Store) recall(block uint64) uint64 {
-	var entry [fingerprintBytes]byte
-	_ = store.withFingerprints(func(f *os.File) error {
-		_, err := f.ReadAt(entry[:], fingerprintOffset(block))
-		return err
-	})
-	return binary.BigEndian.Uint64(entry[:])
-}
+func (store *Store) remember(b *record.Block) { _ = store.recordRing().write(b.Number, b.Hash) }
 
 // Describe returns the Store's side of a comparison with a record that ends at height.
 func (store *Store) Describe(height uint64) (d protocol.VoterHead) {
 	end := store.Head().Height
 	d.Height = min(height, end)
 	if hash, isRetained := store.HashOf(d.Height); isRetained {
-		d.Fingerprint = fingerprintOf(hash)
-	} else if d.Height > 0 && end-d.Height < fingerprintCount {
-		d.Fingerprint = store.recall(d.Height)
+		d.Fingerprint = protocol.Fingerprint(hash)
+	} else {
+		d.Fingerprint = store.recordRing().read(d.Height)
 	}
 	if last, err := store.blocks.Block(end); err == nil {
 		d.EndMs = last.TimeMs
@@ -89,17 +63,18 @@ func (store *Store) MayContinue(other protocol.VoterHead) bool {
 // Contradicts reports whether the Store has, or had before pruning it, another block at that height.
 func (store *Store) Contradicts(height uint64, hash common.Hash) bool {
 	own := store.Describe(height)
-	return own.Height == height && own.Differs(protocol.VoterHead{Fingerprint: fingerprintOf(hash)})
+	return own.Height == height && own.Differs(protocol.VoterHead{Fingerprint: protocol.Fingerprint(hash)})
 }
 
 // forgetFingerprints durably forgets all fingerprints, for a Store that may be changing to another history.
 func (store *Store) forgetFingerprints() error {
-	return errors.Join(os.RemoveAll(filepath.Join(store.dir, fingerprintsFile)), disk.OS.SyncDir(store.dir))
+	return errors.Join(os.RemoveAll(filepath.Join(store.dir, fingerprintsDir)), disk.OS.SyncDir(store.dir))
 }
 
 // syncFingerprints makes the fingerprints durable, or warns that it cannot.
 func (store *Store) syncFingerprints() {
-	if err := store.withFingerprints((*os.File).Sync); err != nil {
+	_ = os.Remove(filepath.Join(store.dir, uncheckedFingerprintsFile)) // It only takes up room.
+	if err := store.recordRing().sync(); err != nil {
 		store.log.Warn("cannot keep the fingerprints of the blocks; nodes that were away may set theirs aside", "error", err)
 	}
 }
@@ -114,7 +89,7 @@ func (store *Store) isConfirmed(headers []StreamHeader) bool {
 	confirmations := 0
 	for _, header := range headers {
 		keepsAsMuch := header.RetainMiB >= retainMiB && header.RetainMs >= retainMs
-		if header.Parent == fingerprintOf(hash) && keepsAsMuch {
+		if header.Parent == protocol.Fingerprint(hash) && keepsAsMuch {
 			confirmations++
 		}
 	}

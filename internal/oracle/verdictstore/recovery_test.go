@@ -246,9 +246,30 @@ func TestARecordIsComparedWithAnotherThatEndsAtAPrunedBlock(t *testing.T) {
 	}
 }
 
+func TestAWrongFingerprintContradictsNothing(t *testing.T) {
+	g := longGame(t)
+	pruned, old := filledStore(t, g, 1, g.Height), filledStore(t, g, 1, 2)
+	ring := pruned.recordRing()
+	for name, spoil := range map[string]func(){
+		"a bad bit": func() {
+			content, err := os.ReadFile(ring.path)
+			must(t, err)
+			content[ring.offset(2)] ^= 1
+			must(t, os.WriteFile(ring.path, content, 0o644))
+		},
+		"another block in its place": func() { must(t, ring.write(2+ring.size, pruned.Head().Hash)) },
+	} {
+		must(t, ring.write(2, old.Head().Hash))
+		spoil()
+		if old.Describe(2).Differs(pruned.Describe(2)) || !pruned.MayContinue(old.Describe(2)) {
+			t.Errorf("with %s, one history passes for two", name)
+		}
+	}
+}
+
 func TestANodeCarriesOnWithoutItsFingerprints(t *testing.T) {
 	g, dir := longGame(t), t.TempDir()
-	must(t, os.Mkdir(filepath.Join(dir, fingerprintsFile), 0o755)) // Not even root can write to that.
+	must(t, os.MkdirAll(filepath.Join(dir, fingerprintsDir, recordDir), 0o755)) // Not even root can write to that.
 	fill(t, g, dir, 1, g.Height)
 }
 

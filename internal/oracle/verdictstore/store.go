@@ -5,7 +5,7 @@
 //   - store.go, checkpoint.go and node.go: the Store, which applies blocks, saves checkpoints and recovers.
 //   - aside.go and marks.go: the blocks that a Store has given up, and the marks that say whose record a disk holds and
 //     where it ends.
-//   - fingerprints.go: what a Store remembers of its pruned blocks.
+//   - fingerprints.go and ring.go: what a Store remembers of its pruned blocks.
 //   - stream.go and http.go: the record stream, through which one Store catches up with another.
 //   - current.go: the proof that a Store has every block that any node has.
 //   - rpc.go, pages.go, events.go and status.go: the methods of "Reading the record" in docs/record.md, and the

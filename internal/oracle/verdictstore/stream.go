@@ -53,7 +53,7 @@ func (store *Store) WriteStream(w io.Writer, from uint64) error {
 		return nil
 	})
 	if header.Rebuild > 0 {
-		header.Parent = store.recall(parent)
+		header.Parent = store.recordRing().read(parent)
 		header.RetainMiB, header.RetainMs = store.prunedBy()
 	}
 	if err == nil {
