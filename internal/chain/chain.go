@@ -13,8 +13,8 @@
 //     that lost the disk could seal another.
 //   - A final block never changes. The chain does not use the state on its disk until it has found settlement's final
 //     block there. If the disk lacks or contradicts that block, the state is rebuilt.
-//   - A rebuild erases nothing. The disk is the only lasting copy of the transactions, so all that agree with the final
-//     blocks are kept, and so is the highest sequence number.
+//   - A rebuild erases nothing. The disk is the only lasting copy of the transactions, so all that settlement can
+//     confirm are kept, and so is the highest sequence number.
 //
 // # Files
 //

@@ -166,31 +166,73 @@ func (d *diskStore) lastAgreedBlock(ctx context.Context, target RebuildTarget) (
 	return agreed, err
 }
 
-// lastAgreedAfter is lastAgreedBlock for a history that ends at newest, and is believed to be final up to known.
+// lastAgreedAfter is lastAgreedBlock for a history that ends at newest, and is believed to be final up to known. That
+// belief confirms no block: the disk may be of a history that settlement has lost.
 func (d *diskStore) lastAgreedAfter(
 	ctx context.Context, target RebuildTarget, known, newest promise.BlockNumber,
-) (promise.BlockNumber, error) {
-	agreed := known
-	check := func(number promise.BlockNumber, hash common.Hash) error {
-		own, err := d.history.block(number)
-		if err == nil && own.hash == hash {
-			agreed = max(agreed, number)
-		} else if err == nil && number <= known {
+) (agreed promise.BlockNumber, err error) {
+	check := func(final protocol.RollupFingerprint) error {
+		own, err := d.history.block(final.Number)
+		if err == nil && protocol.Fingerprint(own.hash) == final.Fingerprint {
+			agreed = max(agreed, final.Number)
+		} else if err == nil && final.Number <= known {
 			return errOtherHistory
 		}
 		return nil
 	}
+	checkHash := func(number promise.BlockNumber, hash common.Hash) error {
+		return check(protocol.RollupFingerprint{Number: number, Fingerprint: protocol.Fingerprint(hash)})
+	}
 	compare := func(b *protocol.RollupBlock) error {
-		parentErr := check(b.Header.Number-1, b.Header.ParentHash)
-		return cmp.Or(parentErr, check(b.Header.Number, b.Header.Hash(d.history.genesis)))
+		parentErr := checkHash(b.Header.Number-1, b.Header.ParentHash)
+		return cmp.Or(parentErr, checkHash(b.Header.Number, b.Header.Hash(d.history.genesis)))
 	}
 	// The newest block nearly always agrees, and then no other has to be fetched.
 	last := min(newest+1, target.Number)
-	err := d.fetchBlocks(ctx, target, newest, last, compare)
+	err = d.fetchBlocks(ctx, target, newest, last, compare)
 	if err == nil && agreed < newest {
-		err = d.fetchBlocks(ctx, target, agreed+1, last, compare)
+		err = d.fetchBlocks(ctx, target, known+1, last, compare)
+	}
+	if err == nil && agreed == 0 { // Settlement may have pruned all those blocks.
+		err = d.fetchFingerprints(ctx, target, known, newest, check)
+	}
+	if err == nil && agreed < known {
+		d.node.Logger.Warn("no member remembers this disk's last final block; giving up the blocks that nothing confirms",
+			"block", known)
 	}
 	return agreed, err
+}
+
+// fetchFingerprints calls handle for what each member remembers of the final blocks from first to last. A member with a
+// new disk remembers little, so all are asked, and a majority must answer.
+func (d *diskStore) fetchFingerprints(
+	ctx context.Context, target RebuildTarget, first, last promise.BlockNumber,
+	handle func(protocol.RollupFingerprint) error,
+) error {
+	read := func(in *bufio.Reader) error {
+		for {
+			var final protocol.RollupFingerprint
+			if err := wire.ReadRLP(in, &final); errors.Is(err, io.EOF) {
+				return nil
+			} else if err != nil {
+				return err
+			}
+			if err := handle(final); err != nil {
+				return err
+			}
+		}
+	}
+	argument, _ := rlp.EncodeToBytes([]promise.BlockNumber{first, last}) // Integers always encode.
+	var problems []error
+	for _, member := range target.Members {
+		if err := d.fetch(ctx, member, protocol.RollupFingerprints, argument, read); err != nil {
+			problems = append(problems, err)
+		}
+	}
+	if err := errors.Join(problems...); errors.Is(err, errOtherHistory) || 2*len(problems) >= len(target.Members) {
+		return err
+	}
+	return nil
 }
 
 // legsPerRun bounds the run records of a rebuilt block, since a read of one transaction decodes a whole run.

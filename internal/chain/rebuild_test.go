@@ -42,7 +42,9 @@ type diskRig struct {
 	// stopsAt has, for each peer that fails, the first block that the peer cannot send.
 	stopsAt map[string]promise.BlockNumber
 	oldest  promise.BlockNumber // the first block that settlement retains
-	// newMember is optional, and names a member that retains only the last block.
+	// remembered is the first block of which settlement has a fingerprint.
+	remembered promise.BlockNumber
+	// newMember is optional, and names a member that retains and remembers only the last block.
 	newMember string
 	// beforeLog is optional. It runs before a sequencer sends its transactions, and may keep it from doing so.
 	beforeLog func(ctx context.Context, sequencer string) bool
@@ -110,7 +112,14 @@ func (r *diskRig) serve(ctx context.Context, from, name string, argument []byte,
 			out.WriteByte(0xff) // The transfer breaks off.
 		}
 	case fails:
-		return errors.New("this sequencer has not caught up")
+		return errors.New("this node has not caught up")
+	case name == protocol.RollupFingerprints:
+		var span struct{ From, To promise.BlockNumber }
+		want(r.t, "error", rlp.DecodeBytes(argument, &span), nil)
+		for number := max(span.From, r.remembered, 1); number <= span.To && from != r.newMember; number++ {
+			fingerprint := protocol.Fingerprint(r.state.block(number).hash)
+			_ = rlp.Encode(&out, protocol.RollupFingerprint{Number: number, Fingerprint: fingerprint})
+		}
 	case name == protocol.FinalState:
 		out.Write(make([]byte, 8))
 		_ = r.book.accounts.Snapshot().Write(&out)
@@ -192,6 +201,10 @@ func TestARebuildKeepsAndFetchesEveryTransactionThatStillExists(t *testing.T) {
 			want(r.t, "error", errors.Join(err, d.log.Close()), nil)
 			r.oldest = 4
 		}, []promise.BlockNumber{1, 4}},
+		"such a disk without a checkpoint, and a new member": {func(r *diskRig) {
+			r.store(r.records[:2]...)
+			r.oldest, r.newMember = 4, "l1"
+		}, []promise.BlockNumber{1, 4}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newDiskRig(t)
@@ -269,12 +282,20 @@ func TestARebuildRefusesALostHistoryWhoseBlocksSettlementHasPruned(t *testing.T)
 	r := newDiskRig(t)
 	r.storeLostHistory(1)
 	r.oldest = finalBlocks
-	knownbug.Expect(t, 364, func() error {
-		if r.rebuild() == nil {
-			return errors.New("the chain goes on with a block that is not final")
-		}
-		return nil
-	})
+	r.newMember = "l1"
+	want(t, "refused", errors.Is(r.rebuild(), errOtherHistory), true)
+}
+
+func TestARebuildShowsNoBlockThatNoMemberCanConfirm(t *testing.T) {
+	r := newDiskRig(t)
+	r.logged = [][]byte{alice.pay(3)}
+	r.storeLostHistory(1)
+	r.oldest, r.remembered = finalBlocks, finalBlocks
+	r.stopsAt = map[string]promise.BlockNumber{"l2": 0}
+	want(t, "a rebuild without a majority of the members fails", r.rebuild() != nil, true)
+	r.stopsAt = nil
+	want(t, "error", r.rebuild(), nil)
+	r.wantTransactions(4)
 }
 
 func TestAChainsTransactionsOutliveItsDiskAndTheSequencersLogs(t *testing.T) {

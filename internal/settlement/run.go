@@ -129,13 +129,21 @@ func offerTransfers(n *node.Node, store *verdictstore.Store) {
 		}
 		return store.WriteStream(w, from)
 	})
-	n.Transport.Offer(protocol.RollupBlocks, func(asker config.Node, argument []byte, w io.Writer) error {
+	offerToChains(n, protocol.RollupBlocks, func(chain int, from, to promise.BlockNumber, w io.Writer) error {
+		return store.Rollups(chain, from, to, func(r *record.Rollup) error { return rlp.Encode(w, r.Block()) })
+	})
+	offerToChains(n, protocol.RollupFingerprints, func(chain int, from, to promise.BlockNumber, w io.Writer) error {
+		return store.RollupFingerprints(chain, from, to, func(f protocol.RollupFingerprint) error { return rlp.Encode(w, &f) })
+	})
+}
+
+// offerToChains offers a transfer in which a chain asks about a span of its own blocks.
+func offerToChains(n *node.Node, name string, write func(chain int, from, to promise.BlockNumber, w io.Writer) error) {
+	n.Transport.Offer(name, func(asker config.Node, argument []byte, w io.Writer) error {
 		var span struct{ From, To promise.BlockNumber }
 		if asker.Role != config.ChainRole || rlp.DecodeBytes(argument, &span) != nil {
 			return transport.ErrForbidden
 		}
-		return store.Rollups(n.Net.Genesis.ChainByName(asker.Name), span.From, span.To, func(r *record.Rollup) error {
-			return rlp.Encode(w, r.Block())
-		})
+		return write(n.Net.Genesis.ChainByName(asker.Name), span.From, span.To, w)
 	})
 }

@@ -551,6 +551,16 @@ type Inclusion struct {
 // RLP of [from, to], and the reply the RLP of each RollupBlock between them that is retained. The newest always is.
 const RollupBlocks = "rollup-blocks"
 
+// RollupFingerprints names a transfer like RollupBlocks, whose reply is the RLP of a RollupFingerprint for each final
+// block that the member remembers. It remembers them long after it has pruned them.
+const RollupFingerprints = "rollup-fingerprints"
+
+// A RollupFingerprint is the Fingerprint of one of a chain's final blocks.
+type RollupFingerprint struct {
+	Number      promise.BlockNumber
+	Fingerprint uint64
+}
+
 // ForwardedAction passes a claim, a conflict or an operator transaction from the settlement member that received it to
 // the leader. The member sends the action again until it is in the record.
 type ForwardedAction struct {

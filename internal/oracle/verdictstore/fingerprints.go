@@ -2,37 +2,89 @@ package verdictstore
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // A Store remembers the fingerprints of its blocks long after it has pruned them. With those, a node that was away
 // learns that its own blocks are of the same history, and need not set them aside. Members compare their
-// records by them too. A Store carries on if it cannot write one, and then does not know that block.
+// records by them too. A member also remembers those of the chains' blocks, by which a chain checks an old disk. A Store
+// carries on if it cannot write one, and then does not know that block.
 const (
 	fingerprintsDir = "fingerprints"
 	// uncheckedFingerprintsFile is where earlier versions kept the fingerprints, without checksums.
 	uncheckedFingerprintsFile = "record.fingerprints"
 	// recordFingerprints covers 48 days at a block a second, in 48 MiB.
 	recordFingerprints = 1 << 22
+	// chainFingerprints covers 24 days at a block every 2 s, in 12 MiB for each chain.
+	chainFingerprints = 1 << 20
 )
 
 func (store *Store) recordRing() fingerprintRing {
 	return fingerprintRing{filepath.Join(store.dir, fingerprintsDir, recordDir), recordFingerprints}
 }
 
-// remember notes a block's fingerprint, which is durable from the next saved checkpoint on. That is also when a
-// file that cannot be written is reported.
-func (store *Store) remember(b *record.Block) { _ = store.recordRing().write(b.Number, b.Hash) }
+func (store *Store) chainRing(chainID uint64) fingerprintRing {
+	return fingerprintRing{filepath.Join(store.dir, fingerprintsDir, fmt.Sprint("chain-", chainID)), chainFingerprints}
+}
+
+// chainsToRemember returns the chains whose fingerprints the Store keeps. No chain asks an oracle.
+func (store *Store) chainsToRemember() []genesis.Chain {
+	if store.isOracle {
+		return nil
+	}
+	return store.genesis.Chains
+}
+
+// remember notes the fingerprints of a block and of its rollup blocks, which are durable from the next saved checkpoint
+// on. That is also when a file that cannot be written is reported.
+func (store *Store) remember(b *record.Block) {
+	_ = store.recordRing().write(b.Number, b.Hash)
+	for _, chain := range store.chainsToRemember() {
+		var first uint64
+		var hashes []common.Hash
+		for i := range b.Rollups {
+			if header := &b.Rollups[i].Header; header.ChainID == chain.ChainID {
+				first = cmp.Or(first, uint64(header.Number))
+				hashes = append(hashes, header.Hash(store.genesis))
+			}
+		}
+		if len(hashes) > 0 {
+			_ = store.chainRing(chain.ChainID).write(first, hashes...)
+		}
+	}
+}
+
+// RollupFingerprints yields the fingerprints that the Store knows of a chain's final blocks from one number to another.
+func (store *Store) RollupFingerprints(
+	chain int, from, to promise.BlockNumber, yield func(protocol.RollupFingerprint) error,
+) error {
+	newest, err := store.newestRollup(chain)
+	if err != nil {
+		return err
+	}
+	ring, last := store.chainRing(newest.Header.ChainID), newest.Header.Number
+	oldest := max(last, chainFingerprints) - chainFingerprints + 1
+	for number := max(from, oldest); number <= min(to, last) && err == nil; number++ {
+		if fingerprint := ring.read(uint64(number)); fingerprint != 0 {
+			err = yield(protocol.RollupFingerprint{Number: number, Fingerprint: fingerprint})
+		}
+	}
+	return err
+}
 
 // Describe returns the Store's side of a comparison with a record that ends at height.
 func (store *Store) Describe(height uint64) (d protocol.VoterHead) {
@@ -74,7 +126,11 @@ func (store *Store) forgetFingerprints() error {
 // syncFingerprints makes the fingerprints durable, or warns that it cannot.
 func (store *Store) syncFingerprints() {
 	_ = os.Remove(filepath.Join(store.dir, uncheckedFingerprintsFile)) // It only takes up room.
-	if err := store.recordRing().sync(); err != nil {
+	err := store.recordRing().sync()
+	for _, chain := range store.chainsToRemember() {
+		err = errors.Join(err, store.chainRing(chain.ChainID).sync())
+	}
+	if err != nil {
 		store.log.Warn("cannot keep the fingerprints of the blocks; nodes that were away may set theirs aside", "error", err)
 	}
 }

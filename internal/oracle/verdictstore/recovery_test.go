@@ -22,6 +22,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/oracle/ledger"
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
 	"github.com/keelhaul/keelhaul/internal/oracle/recordstore"
@@ -243,6 +244,28 @@ func TestARecordIsComparedWithAnotherThatEndsAtAPrunedBlock(t *testing.T) {
 	must(t, pruned.forgetFingerprints())
 	if mayContinue(other, pruned) || !mayContinue(pruned, old) {
 		t.Error("without fingerprints, the record that ends later is not the only one that may go on")
+	}
+}
+
+func TestAMemberRemembersTheChainsBlocksThatItHasPruned(t *testing.T) {
+	g := longGame(t)
+	member := filledStore(t, g, 1, g.Height)
+	member.SetReady(true)
+	var wanted, got []protocol.RollupFingerprint
+	for _, b := range g.Blocks {
+		for _, r := range b.Rollups {
+			if r.Header.ChainID == g.Config.Chains[rulestest.Ferrow].ChainID {
+				fingerprint := protocol.Fingerprint(r.Header.Hash(g.Config))
+				wanted = append(wanted, protocol.RollupFingerprint{Number: r.Header.Number, Fingerprint: fingerprint})
+			}
+		}
+	}
+	must(t, member.RollupFingerprints(rulestest.Ferrow, 0, math.MaxUint32, func(f protocol.RollupFingerprint) error {
+		got = append(got, f)
+		return nil
+	}))
+	if first, _ := member.blocks.Range(); first == 1 || !slices.Equal(got, wanted) {
+		t.Errorf("its record starts at block %d, and it remembers %v, want %v", first, got, wanted)
 	}
 }
 

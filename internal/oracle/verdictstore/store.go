@@ -297,14 +297,19 @@ func (store *Store) Check(ctx context.Context, a *record.Action) (done bool, err
 	return done, err
 }
 
-// Rollups yields a chain's blocks from one number to another, as far as they are final and retained. The newest final
-// block is always retained.
-func (store *Store) Rollups(chain int, from, to promise.BlockNumber, yield func(*record.Rollup) error) error {
-	var newest record.Rollup
-	_, err := store.answer(func(s *rules.State) (any, error) {
+// newestRollup returns a chain's last final block, if the Store has caught up.
+func (store *Store) newestRollup(chain int) (newest record.Rollup, err error) {
+	_, err = store.answer(func(s *rules.State) (any, error) {
 		newest = s.Chains[chain].Final
 		return nil, nil
 	})
+	return newest, err
+}
+
+// Rollups yields a chain's blocks from one number to another, as far as they are final and retained. The newest final
+// block is always retained.
+func (store *Store) Rollups(chain int, from, to promise.BlockNumber, yield func(*record.Rollup) error) error {
+	newest, err := store.newestRollup(chain)
 	if err != nil {
 		return err
 	}
