@@ -60,6 +60,8 @@ type nodeStatus struct {
 
 	// Unreachable comes from a gateway.
 	Unreachable []string
+	// otherScheme is set for a gateway that has answered, but not by the scheme that network.toml gives.
+	otherScheme bool
 
 	// These fields come from a sequencer. A gateway fills Epoch too.
 	Epoch, Sequence, Outstanding uint64
@@ -112,7 +114,7 @@ func (m *Monitor) Poll(ctx context.Context) *Overview {
 	var requests sync.WaitGroup
 	for i, node := range nodes {
 		url := node.URL()
-		requests.Go(func() { statuses[i] = get(ctx, m.client, url+"/status", readStatus(node.Name)) })
+		requests.Go(func() { statuses[i] = m.statusOf(ctx, node) })
 		if node.Role == config.Gateway {
 			requests.Go(func() { counters[i] = get(ctx, m.client, url+"/metrics", readCounters) })
 		}
@@ -132,6 +134,23 @@ func (m *Monitor) Poll(ctx context.Context) *Overview {
 	m.polledAt = now
 	m.counters = latest
 	return overview
+}
+
+// statusOf returns a node's status, or nil. If network.toml has turned a gateway's HTTPS on or off, the gateway goes on
+// as before until it restarts, so it is asked in that way too.
+func (m *Monitor) statusOf(ctx context.Context, node config.Node) *nodeStatus {
+	began := time.Now()
+	s := get(ctx, m.client, node.URL()+"/status", readStatus(node.Name))
+	if s != nil || node.Role != config.Gateway {
+		return s
+	}
+	ctx, cancel := context.WithDeadline(ctx, began.Add(m.client.Timeout))
+	defer cancel()
+	node.HTTPS = !node.HTTPS
+	if s = get(ctx, m.client, node.URL()+"/status", readStatus(node.Name)); s != nil {
+		s.otherScheme = true
+	}
+	return s
 }
 
 // GatewayNames returns the names that the sequencers know gateways to have or to have had. It may repeat names, and

@@ -1,7 +1,10 @@
 package monitor
 
 import (
+	"fmt"
 	"math"
+	"net/http"
+	"net/http/httptest"
 	"reflect"
 	"slices"
 	"strings"
@@ -128,6 +131,22 @@ func TestProblems(t *testing.T) {
 		if overview.IsHealthy(false) != (problem == "") || overview.IsHealthy(true) != (problem == "" || needsDeposit) {
 			t.Errorf("%q holds up the wrong restarts", problem)
 		}
+	}
+}
+
+func TestAGatewayThatHasYetToRestartWithHTTPSIsNotDown(t *testing.T) {
+	g := &genesis.Genesis{Bond: genesis.Ether(0)}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(w, `{"name": "gateway", "ready": true, "badCertificates": true, "genesis": %q}`, g.Hash())
+	}))
+	defer server.Close()
+	network := &config.Network{Dir: t.TempDir(), Genesis: g, Topology: config.Topology{Nodes: []config.Node{
+		{Name: "gateway", Role: config.Gateway, HTTP: server.Listener.Addr().String(), HTTPS: true},
+	}}}
+	problems := strings.Join(New(network, time.Minute).Poll(t.Context()).Problems, "\n")
+	namesCauses := strings.Contains(problems, "setting of https") && strings.Contains(problems, "certificates")
+	if !namesCauses || strings.Contains(problems, "is down") {
+		t.Errorf("the problems are %q", problems)
 	}
 }
 

@@ -296,6 +296,9 @@ func (o *Overview) addNode(node config.Node, s *nodeStatus) {
 	case s.StoredSigner != nil && !slices.Contains(s.ActiveSigners, *s.StoredSigner):
 		o.report("%s could not lead after a restart, because its key file holds no active signing key", n.Name)
 	}
+	if s != nil && s.otherScheme {
+		o.report("%s has not restarted with the setting of https in this network.toml", n.Name)
+	}
 	if s != nil && s.BadCertificates {
 		o.report("%s could not restart, because its TLS keys or certificates cannot be loaded", n.Name)
 	}
