@@ -9,6 +9,7 @@
 package recordstore
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -69,8 +70,8 @@ type rollup struct {
 	Offset, Count uint32 // where its hashes start in the settlement block's bytes, and how many there are
 }
 
-// Open opens or creates the store in dir. If a block is damaged, that block and all later ones are dropped. If a block
-// is of another version, Open fails and changes nothing.
+// Open opens or creates the store in dir. If a block is damaged, that block and all later ones are dropped, or go to
+// options.SetAside. If a block is of another version, Open fails and changes nothing.
 func Open(dir string, options disk.Options) (*Store, error) {
 	s := new(Store)
 	s.clear(1)
@@ -86,6 +87,44 @@ func Open(dir string, options disk.Options) (*Store, error) {
 		}
 	}
 	return s, nil
+}
+
+// ReadSetAside yields the intact blocks that Open has put in the directory disk.Options.SetAside, with their verdicts.
+func ReadSetAside(dir string, yield func(*record.Block, *record.BlockVerdicts) error) error {
+	log, err := disk.Open(dir, disk.Options{ReadOnly: true})
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	for number := log.First(); number < log.Next(); number++ {
+		stored, err := log.Read(number)
+		if err != nil {
+			return err
+		}
+		b, verdicts, err := decodeLogRecord(stored)
+		if err != nil {
+			continue // The block is damaged in bytes that it only referred to, which Open does not always check.
+		}
+		if err := yield(b, verdicts); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func decodeLogRecord(stored []byte) (*record.Block, *record.BlockVerdicts, error) {
+	var idx index
+	in := bytes.NewBuffer(stored)
+	in.Next(4) // The index's RLP has its length too.
+	if err := rlp.Decode(in, &idx); err != nil {
+		return nil, nil, err
+	}
+	b, err := record.Decode(in.Next(int(idx.Size)))
+	if err != nil {
+		return nil, nil, err
+	}
+	verdicts := new(record.BlockVerdicts)
+	return b, verdicts, rlp.DecodeBytes(in.Bytes(), verdicts)
 }
 
 // loadIndexes reads the index of every block in log into memory.

@@ -86,7 +86,7 @@ func (store *Store) shrink() error {
 	if store.savedAt == 0 {
 		return nil
 	}
-	if err := store.markNetwork(); err != nil {
+	if err := markNetwork(store.genesis, store.dir); err != nil {
 		return err
 	}
 	if mib, _ := store.prunedBy(); mib > uint64(store.tuning.RetainMiB) {
@@ -102,11 +102,15 @@ func (store *Store) shrink() error {
 // block 1 to be pruned, so the record must name its network from then on.
 func (store *Store) save(checkpoint []byte) error {
 	store.syncFingerprints()
-	err := errors.Join(store.blocks.Sync(), store.markNetwork())
+	err := errors.Join(store.blocks.Sync(), markNetwork(store.genesis, store.dir))
 	if err != nil {
 		return err
 	}
-	return disk.WriteFile(filepath.Join(store.dir, checkpointFile), func(w io.Writer) error {
+	return writeCheckpoint(store.dir, checkpoint)
+}
+
+func writeCheckpoint(dir string, checkpoint []byte) error {
+	return disk.WriteFile(filepath.Join(dir, checkpointFile), func(w io.Writer) error {
 		_, err := w.Write(checkpoint)
 		return err
 	})

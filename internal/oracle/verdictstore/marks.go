@@ -38,12 +38,12 @@ func checkNetworkMark(g *genesis.Genesis, dir string) (isMarked bool, err error)
 	return len(marks) > 0, err
 }
 
-// markNetwork durably notes that the stored blocks are of the Store's network.
-func (store *Store) markNetwork() error {
-	if err := os.WriteFile(networkMark(store.genesis, store.dir), nil, 0o644); err != nil {
+// markNetwork durably notes that the record in dir is of the network g.
+func markNetwork(g *genesis.Genesis, dir string) error {
+	if err := os.WriteFile(networkMark(g, dir), nil, 0o644); err != nil {
 		return err
 	}
-	return disk.OS.SyncDir(filepath.Join(store.dir, recordDir))
+	return disk.OS.SyncDir(filepath.Join(dir, recordDir))
 }
 
 // markedEnd returns the block that the end mark in dir names, or 0 if there is none that can be read.

@@ -20,6 +20,7 @@ func (store *Store) RunWithNode(
 	var workers sync.WaitGroup
 	workers.Go(func() { n.Fail(work(working)) })
 	workers.Go(func() { store.keepProving(working) })
+	workers.Go(func() { store.sortSalvageWhenCurrent(working) })
 	err := n.Run(ctx, actor)
 	stop()
 	workers.Wait()

@@ -5,6 +5,7 @@
 //   - store.go, checkpoint.go and node.go: the Store, which applies blocks, saves checkpoints and recovers.
 //   - aside.go and marks.go: the blocks that a Store has given up, and the marks that say whose record a disk holds and
 //     where it ends.
+//   - salvage.go: the blocks that lay beyond damage.
 //   - fingerprints.go and ring.go: what a Store remembers of its pruned blocks.
 //   - stream.go and http.go: the record stream, through which one Store catches up with another.
 //   - current.go: the proof that a Store has every block that any node has.
@@ -125,7 +126,8 @@ func Open(ctx context.Context, network *config.Network, name, dir string, log *s
 		// Pruning deletes whole files, so a file holds at most a sixteenth of what is retained.
 		SegmentBytes: min(network.Tuning.RetainMiB<<20/16, 64<<20),
 		// The writeback of a block is paced to end a little before the next block comes.
-		Spread: time.Duration(network.Genesis.SettlementBlockMs) * time.Millisecond * 7 / 8,
+		Spread:   time.Duration(network.Genesis.SettlementBlockMs) * time.Millisecond * 7 / 8,
+		SetAside: salvagedBlocksIn(dir),
 	})
 	if err != nil {
 		return nil, err
@@ -143,8 +145,11 @@ func Open(ctx context.Context, network *config.Network, name, dir string, log *s
 	if err == nil {
 		err = store.shrink()
 	}
+	if err == nil {
+		err = store.useSalvage(saved)
+	}
 	if err != nil {
-		return nil, errors.Join(err, blocks.Close())
+		return nil, errors.Join(err, store.awaitSave(), blocks.Close())
 	}
 	store.publishHead()
 	return store, nil

@@ -5,7 +5,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"math/bits"
+	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -192,6 +194,42 @@ func (w *scanBuffer) afterRecordAt(start int64) (next int64, mayBeRecord bool) {
 	return end, true
 }
 
+// beyondDamage returns the valid records that can be found after the segment's end, or nil.
+func (s *segment) beyondDamage() (*segment, error) {
+	rest, err := s.beyondBadRecord()
+	if rest == nil && err == nil {
+		return s.beyondBadRange()
+	}
+	return rest, err
+}
+
+// detachIfDamaged gives the last segment a new file, with only its records, if the old file has another name and valid
+// records beyond damage. Another log may refer to those, so Open must not cut them off.
+func (l *Log) detachIfDamaged() error {
+	s := l.last()
+	path := s.file.Name()
+	if writable(l.fsys, path) {
+		return nil
+	}
+	if rest, err := s.beyondDamage(); rest == nil || err != nil {
+		return err
+	}
+	// After a crash, the next Open removes a file with this name.
+	copied, err := l.fsys.OpenFile(path+RecycledSuffix, os.O_WRONLY|os.O_CREATE)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(io.NewOffsetWriter(copied, 0), io.NewSectionReader(s.file, 0, s.end()))
+	if err := errors.Join(err, copied.Sync(), copied.Close()); err != nil {
+		return err
+	}
+	if err := errors.Join(l.fsys.Rename(path+RecycledSuffix, path), s.file.Close()); err != nil {
+		return err
+	}
+	s.file, err = l.fsys.OpenFile(path, os.O_RDWR)
+	return err
+}
+
 // setAside copies to Options.SetAside, durably, the valid records that Open is about to drop. The first of segments is
 // the last that the log keeps.
 func (l *Log) setAside(segments []*segment) error {
@@ -204,10 +242,7 @@ func (l *Log) setAside(segments []*segment) error {
 			if i > 0 || part != s {
 				dropped = append(dropped, part)
 			}
-			rest, err := part.beyondBadRecord()
-			if rest == nil && err == nil {
-				rest, err = part.beyondBadRange()
-			}
+			rest, err := part.beyondDamage()
 			if err != nil {
 				return err
 			}

@@ -182,6 +182,9 @@ func (l *Log) load() error {
 	if good == 0 {
 		return l.Reset(0)
 	}
+	if err := l.detachIfDamaged(); err != nil {
+		return err
+	}
 	// What a dead process left in the page cache may not be on the device yet.
 	for _, s := range l.segments {
 		if err := syncAll(s.files()); err != nil {

@@ -68,6 +68,34 @@ func TestReferencedBytesAreNotWrittenAndOutliveTheSourceLog(outer *testing.T) {
 	})
 }
 
+func TestDamageInTheSourceLogLeavesTheLaterReferencedBytesAlone(t *testing.T) {
+	dir, sourceDir := t.TempDir(), t.TempDir()
+	l, err := Open(dir, Options{})
+	must(t, err)
+	source, err := Open(sourceDir, Options{})
+	must(t, err)
+	kept := appendSource(t, source, randomBytes(100))
+	damaged := appendSource(t, source, randomBytes(100))
+	later := appendSource(t, source, randomBytes(100))
+	must(t, l.AppendWithReferences([]Part{later}))
+	_, err = source.last().file.WriteAt([]byte{^damaged.Bytes[0]}, damaged.Location.offset)
+	must(t, errors.Join(err, l.Close(), source.Close()))
+
+	source, err = Open(sourceDir, Options{})
+	must(t, err)
+	defer source.Close()
+	must(t, source.Append(randomBytes(1000)))
+	if got, err := source.Read(0); !bytes.HasSuffix(got, kept.Bytes) || source.Next() != 2 {
+		t.Errorf("the source log does not go on from its first record: %v", err)
+	}
+	l, err = Open(dir, Options{})
+	must(t, err)
+	defer l.Close()
+	if got, err := l.Read(0); !bytes.Equal(got, later.Bytes) {
+		t.Errorf("the referring record is lost: %v", err)
+	}
+}
+
 // A lateLinker simulates a Link that has resolved the old name, and is then delayed before it adds the new name.
 // meanwhile runs during the delay, and returns the path that the file has by then.
 type lateLinker struct {

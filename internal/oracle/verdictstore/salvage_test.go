@@ -1,0 +1,98 @@
+package verdictstore
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/oracle/recordstore"
+	"github.com/keelhaul/keelhaul/internal/oracle/rules/rulestest"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
+)
+
+// damagedStore opens a Store that had all of the game's blocks, before one of them was damaged.
+func damagedStore(t *testing.T, g *rulestest.Game, damaged uint64) *Store {
+	dir := t.TempDir()
+	fill(t, g, dir, 1024, g.Height)
+	damageBlock(t, dir, g.Blocks[damaged-1])
+	return openStore(t, g, dir, 1024)
+}
+
+func pullFrom(t *testing.T, f, source *Store) {
+	t.Helper()
+	_, err := f.Pull(t.Context(), sourceOf(source, intact), time.Minute)
+	must(t, err)
+}
+
+func TestBlocksBeyondDamageThatNoMemberHasAreSetAside(t *testing.T) {
+	g := longGame(t)
+	f, member := damagedStore(t, g, 3), filledStore(t, g, 1, g.Height)
+	defer f.Close()
+	pullFrom(t, f, member)
+	must(t, f.sortSalvage(t.Context()))
+	dirs, _ := filepath.Glob(filepath.Join(f.dir, setAsideDir, "*"))
+	must(t, RequireNetwork(g.Config, dirs))
+	records := openMemberRecords(append(dirs, f.dir))
+	defer records.close()
+	if start := records.start(); start != 4 || f.hasSalvage() {
+		t.Errorf("the disk has the blocks from %d on, want 4; the salvage is left: %t", start, f.hasSalvage())
+	}
+}
+
+func TestBlocksBeyondDamageAreDeletedOnceTheyAreBack(t *testing.T) {
+	g := longGame(t)
+	f := damagedStore(t, g, 3)
+	defer f.Close()
+	pullFrom(t, f, filledStore(t, g, 1024, g.Height))
+	must(t, f.sortSalvage(t.Context()))
+	if _, err := os.Stat(filepath.Join(f.dir, setAsideDir)); err == nil || f.hasSalvage() {
+		t.Error("a second copy of the blocks is left")
+	}
+}
+
+func TestTwoRecordsWithDamageInDifferentBlocksGiveAWholeOne(t *testing.T) {
+	g := longGame(t)
+	f, other := damagedStore(t, g, 3), damagedStore(t, g, 100)
+	pullFrom(t, f, other)
+	must(t, errors.Join(f.Close(), other.Close()))
+	f = openStore(t, g, f.dir, 1024)
+	defer f.Close()
+	wantRange(t, f, 1, g.Height)
+}
+
+func TestDamageInBytesThatABlockRefersToStopsNoStart(t *testing.T) {
+	g, dir, logDir := bulkyGame(t), t.TempDir(), t.TempDir()
+	log, err := disk.Open(logDir, disk.Options{})
+	must(t, err)
+	defer log.Close()
+	fill(t, g, dir, 1024, g.Height-2)
+	f, b := openStore(t, g, dir, 1024), g.Blocks[g.Height-2]
+	lent := recordstore.Copy{Length: len(b.Rollups[0].Hashes)}
+	must(t, log.Append(lent.BytesIn(b)))
+	lent.Location = log.Locate(0, nil, lent.BytesIn(b))
+	must(t, errors.Join(f.Add(b, lent), f.Add(g.Blocks[g.Height-1]), f.Close()))
+	paths, _ := filepath.Glob(filepath.Join(logDir, "*.log"))
+	content, err := os.ReadFile(paths[0])
+	must(t, err)
+	content[1000] ^= 1
+	must(t, os.WriteFile(paths[0], content, 0o644))
+
+	f = openStore(t, g, dir, 1024)
+	defer f.Close()
+	wantRange(t, f, 1, g.Height-2)
+	must(t, f.sortSalvage(t.Context()))
+}
+
+func TestANodeStillAnswersForBlocksBeyondDamageThatNoMemberHas(t *testing.T) {
+	g := longGame(t)
+	f := damagedStore(t, g, 3)
+	defer f.Close()
+	pullFrom(t, f, filledStore(t, g, 1, g.Height))
+	knownbug.Expect(t, 420, func() error {
+		_, _, err := f.blocks.BlockVerdicts(4)
+		return err
+	})
+}
