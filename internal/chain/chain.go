@@ -32,6 +32,7 @@
 //   - run.go connects the parts, and prepare.go joins and verifies legs before they reach the event loop.
 //   - store.go and rebuild.go implement Store on a real disk, and bodies.go finds transactions for a rebuild.
 //   - ancestors.go finds, for a rebuild, the final blocks that settlement has pruned.
+//   - repost.go posts final blocks again, to a settlement that has gone back to a backup.
 //   - history.go and index.go find old blocks and transactions in the log, and age.go tells which may be pruned.
 //   - rpc.go, blocktag.go, render.go, fees.go, calls.go and filters.go serve Ethereum's JSON-RPC.
 //   - usage.go describes blocks for /status, and accounts.go sends the accounts to a sequencer after an override.
@@ -72,6 +73,8 @@ type Store interface {
 	// Rebuild brings the disk to a final block, and calls done with the new state. If the rebuild fails, it calls done
 	// with nil, and the chain tries again later. The chain appends nothing until done is called.
 	Rebuild(target RebuildTarget, done func(*State))
+	// Repost posts some of the final blocks that settlement lacks. It may do nothing, since it is asked again.
+	Repost(Repost)
 }
 
 // A phase says how far a chain is from sealing on time. The order matters: in catchingUp and later phases the state is

@@ -36,6 +36,8 @@ type finality struct {
 	posted   promise.BlockNumber // the last block that was sent to settlement's leader
 	postedAt time.Time           // when that block was sent
 
+	repostedAt time.Time // when the Store was last asked to post final blocks again
+
 	relay        string    // the follower that passed on the answer to the newest question
 	relayedAt    time.Time // when it did
 	relayAskedAt time.Time // when the chain asked that question
@@ -132,8 +134,11 @@ func (c *Chain) onSettlementStatus(now time.Time, from string, status *protocol.
 		return
 	}
 	reported := &status.Chains[s.chain]
-	isStale := status.Height < f.height || reported.Final < s.final
-	if isStale {
+	if status.Height < f.height {
+		return
+	}
+	if reported.Final < s.final { // The status is stale, or settlement has gone back to a backup.
+		c.repost(now, reported)
 		return
 	}
 	f.height = status.Height
@@ -222,15 +227,28 @@ func (c *Chain) postBlocks(now time.Time) {
 	if f.accepted >= s.durable || inFlight || receiver == "" {
 		return
 	}
+	read := func(number promise.BlockNumber) (protocol.RollupBlock, error) {
+		return s.block(number).RollupBlock, nil
+	}
+	post, _ := gatherPost(f.accepted+1, s.durable, read) // read never fails.
+	f.posted = f.accepted + promise.BlockNumber(len(post.Blocks))
+	f.postedAt = now
+	c.net.Send(receiver, post)
+}
+
+// gatherPost returns a message with the blocks from first on: those up to last, or as many as fit.
+func gatherPost(
+	first, last promise.BlockNumber, read func(promise.BlockNumber) (protocol.RollupBlock, error),
+) (*protocol.PostBlocks, error) {
 	post := new(protocol.PostBlocks)
 	hashes := 0
-	f.posted = f.accepted
-	f.postedAt = now
-	for f.posted < s.durable && len(post.Blocks) < maxPostBlocks && hashes < maxPostHashes {
-		f.posted++
-		b := s.block(f.posted)
-		post.Blocks = append(post.Blocks, b.RollupBlock)
+	for number := first; number <= last && len(post.Blocks) < maxPostBlocks && hashes < maxPostHashes; number++ {
+		b, err := read(number)
+		if err != nil {
+			return nil, err
+		}
+		post.Blocks = append(post.Blocks, b)
 		hashes += len(b.Hashes)
 	}
-	c.net.Send(receiver, post)
+	return post, nil
 }

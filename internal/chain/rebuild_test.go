@@ -298,6 +298,26 @@ func TestARebuildShowsNoBlockThatNoMemberCanConfirm(t *testing.T) {
 	r.wantTransactions(4)
 }
 
+func TestAChainThatStartsPostsAgainTheFinalBlocksThatSettlementHasLost(t *testing.T) {
+	r := newDiskRig(t)
+	r.store(r.records...)
+	d, state, err := r.open(0)
+	want(t, "error", err, nil)
+	defer d.log.Close()
+	state.finalize(3)
+	started := newRig(t)
+	started.state = state
+	started.settlementStatusWithHash(1, r.state.block(1).hash, 1)
+	_, reposts := drain[Repost](started)
+	want(t, "the number of reposts", len(reposts), 1)
+	post, err := d.history.postFor(*reposts[0])
+	want(t, "error", err, nil)
+	want(t, "the post", fmt.Sprint(post.Blocks), fmt.Sprint([]any{r.state.block(2).RollupBlock, r.state.block(3).RollupBlock}))
+
+	reposts[0].Settled.FinalHash[0]++
+	want(t, "the error for another history", d.handleRepost(*reposts[0]), errOtherHistory)
+}
+
 func TestAChainsTransactionsOutliveItsDiskAndTheSequencersLogs(t *testing.T) {
 	r := newDiskRig(t)
 	want(t, "error", r.rebuild(), nil)

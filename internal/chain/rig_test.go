@@ -96,6 +96,8 @@ func (r *rig) Append(record []byte) uint64 {
 
 func (r *rig) Rebuild(target RebuildTarget, done func(*State)) { r.target, r.rebuilt = &target, done }
 
+func (r *rig) Repost(repost Repost) { r.outbox = append(r.outbox, sent{repost.To, &repost}) }
+
 // newRig returns a chain that has just started, on an empty disk, at the default genesis. The network has the
 // sequencers a, b and c, and the settlement member l1.
 func newRig(t testing.TB) *rig {

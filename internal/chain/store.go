@@ -44,7 +44,7 @@ const (
 const pruneInterval = 250 * time.Millisecond
 
 // diskStore is the Store of a real node. The event loop only appends to the log. One goroutine fsyncs, a second indexes
-// and prunes, and a third runs the long jobs, which are checkpoints and rebuilds.
+// and prunes, a third runs the long jobs, which are checkpoints and rebuilds, and a fourth posts old blocks again.
 type diskStore struct {
 	node    *node.Node
 	chain   int
@@ -61,6 +61,9 @@ type diskStore struct {
 	wake    chan struct{}          // wakes the goroutine that fsyncs
 	// jobs has room for one checkpoint and one rebuild. There are never more, so a send never blocks.
 	jobs chan func(context.Context) error
+
+	reposts        chan Repost
+	warnedOfRepost sync.Once
 
 	// Only the event loop uses the fields below.
 	failed          bool                // whether an Append has failed, after which nothing may count as durable
@@ -81,6 +84,8 @@ func openStore(n *node.Node, chain int) (*diskStore, *State, error) {
 		basis: savedBasis{path: filepath.Join(n.DataDir, basisFile)},
 		wake:  make(chan struct{}, 1),
 		jobs:  make(chan func(context.Context) error, 2),
+
+		reposts: make(chan Repost),
 	}
 	var state *State
 	restore := func(log *disk.Log) (err error) {
@@ -194,6 +199,7 @@ func (d *diskStore) start() (stop func() error) {
 	workers.Go(func() {
 		d.failOnError(handleEach(ctx, d.jobs, func(job func(context.Context) error) error { return job(ctx) }))
 	})
+	workers.Go(func() { d.failOnError(handleEach(ctx, d.reposts, d.handleRepost)) })
 	return func() error {
 		cancel()
 		workers.Wait()

@@ -90,6 +90,9 @@ func (c *chainNode) saveCheckpoints() {
 	})
 }
 
+// Repost does nothing, because a simulated disk keeps no final blocks.
+func (c *chainNode) Repost(chain.Repost) {}
+
 // Rebuild fetches a final header from a settlement member and, unless no account has changed yet, the accounts from a
 // sequencer. It passes the resulting state to done, or nil if a transfer failed.
 func (c *chainNode) Rebuild(target chain.RebuildTarget, done func(*chain.State)) {
