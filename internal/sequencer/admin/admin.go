@@ -212,5 +212,6 @@ func (o *Operator) Override(ctx context.Context, without ...string) (sequencer.A
 }
 
 func errServes(name string) error {
-	return fmt.Errorf("%s serves, so there is nothing to override", name)
+	return fmt.Errorf("%s serves, so there is nothing to override; but if the network was restored from backups, "+
+		"stop the gateways at once, and see Restore from backups in docs/operating.md", name)
 }
