@@ -289,6 +289,14 @@ func TestAMemberWithoutAMajorityGivesOnlyAnswersThatCannotChange(t *testing.T) {
 }
 
 // The present history is the longer, so the member's log takes the leader's entries, and its barrier among them.
+// entriesIn returns the index after the last entry of the Raft log in a data directory.
+func entriesIn(t *testing.T, dir string) uint64 {
+	log, err := disk.Open(filepath.Join(dir, "log"), disk.Options{ReadOnly: true})
+	must(t, err)
+	defer log.Close()
+	return log.Next()
+}
+
 func TestAMemberOfALostHistoryIsNeverTrusted(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
@@ -307,8 +315,12 @@ func TestAMemberOfALostHistoryIsNeverTrusted(t *testing.T) {
 	n.Logger = slog.New(slog.NewTextHandler(logFile, nil))
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
+	entries := entriesIn(t, n.DataDir)
 	if err := Run(ctx, n); err == nil {
 		t.Error("the member does not stop")
+	}
+	if after := entriesIn(t, n.DataDir); after != entries {
+		t.Errorf("its log had %d entries, and now has %d", entries, after)
 	}
 	if lines, err := os.ReadFile(logFile.Name()); err != nil || bytes.Contains(lines, []byte("trusted from here on")) {
 		t.Errorf("the member has logged: %s (%v)", lines, err)

@@ -1,7 +1,7 @@
 # 421. The runbook has the operator empty the members' disks that hold the lost blocks
 
 - **State:** fixed
-- **Found by:** an independent tester
+- **Found by:** two independent testers
 - **How it showed:** Settlement had gone back to a backup, and two newer disks were put back, as the runbook said. No
   member led. For that line of the log, the runbook said to empty the disks that had been put back. 299 final payments
   then had no verdict.
