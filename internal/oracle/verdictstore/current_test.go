@@ -9,6 +9,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/oracle/rules/rulestest"
@@ -42,6 +44,19 @@ func TestAStoreThatWasCurrentAMomentAgoWaitsForTheBlocksThatOthersHave(t *testin
 	store.prove(t.Context())
 	if got := <-answer; got != "honored <nil>" {
 		t.Fatalf("with the block, the answer is %s", got)
+	}
+}
+
+func TestAVerdictIsCalledPrunedOnlyWithAProof(t *testing.T) {
+	store := readyStoreOf(t, longGame(t), 1)
+	params := jsonrpc.Params{mustJSON(t, quantity(1)), mustJSON(t, common.Hash{1})}
+	if _, err := store.getVerdict(t.Context(), params); !errors.Is(err, refusal.Pruned) {
+		t.Fatalf("a current Store answers with %v", err)
+	}
+	store.ProveWith(nil)
+	store.prover.provenAt = time.Time{}
+	if _, err := store.getVerdict(t.Context(), params); !errors.Is(err, refusal.Unavailable) {
+		t.Fatalf("a Store that may lack the promise's claim answers with %v", err)
 	}
 }
 

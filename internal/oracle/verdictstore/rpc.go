@@ -3,6 +3,7 @@ package verdictstore
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -48,7 +49,8 @@ func (store *Store) getVerdict(ctx context.Context, p jsonrpc.Params) (any, erro
 			v, err := s.Verdict(promise.Sequence(sequence), hash, store.blocks)
 			judged := v != nil && v.JudgedAt != 0
 			owed := s.Ledger.Owed(hash)
-			mayChange = err == nil && (!judged || !owed.IsZero())
+			// A claim in a later block may bring a promise whose number is older than the retained record.
+			mayChange = (err == nil && (!judged || !owed.IsZero())) || errors.Is(err, refusal.Pruned)
 			return describeVerdict(v, &owed), err
 		})
 		return result, mayChange, err
