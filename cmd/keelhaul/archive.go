@@ -19,7 +19,7 @@ func (c *archiveCmd) Run(ctx context.Context) error {
 		return err
 	}
 	checkEnd := expectRunningRecord(ctx, network)
-	added, err := verdictstore.Archive(ctx, dataDirs, c.Out)
+	added, err := verdictstore.Archive(ctx, dataDirs, c.Out, runningWitness(ctx, network))
 	for _, file := range added {
 		fmt.Printf("%s: settlement blocks %d to %d\n", file.Path, file.First, file.Last)
 	}

@@ -6,8 +6,12 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/keelhaul/keelhaul/internal/oracle/rules/rulestest"
 	"github.com/keelhaul/keelhaul/internal/oracle/verdictstore"
@@ -43,7 +47,12 @@ func TestAnArchiveIsNotUpToDateWithADiskThatTheNetworkHasLeftBehind(t *testing.T
 	network, err := config.Create(devnet.ConfigDir(dir), g, topology)
 	check(err)
 	heights := make(chan uint64, 1)
-	running.Config.Handler = http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	var hashOfLastBlock atomic.Value
+	running.Config.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/status" {
+			_ = json.NewEncoder(w).Encode(map[string]any{"id": 1, "result": map[string]any{"hash": hashOfLastBlock.Load()}})
+			return
+		}
 		_ = json.NewEncoder(w).Encode(map[string]any{
 			"name": members[1], "ready": true, "genesis": network.Genesis.Hash(), "settlementBlock": <-heights,
 		})
@@ -61,6 +70,13 @@ func TestAnArchiveIsNotUpToDateWithADiskThatTheNetworkHasLeftBehind(t *testing.T
 
 	command := archiveCmd{recordFlags{Dir: dir}, t.TempDir()}
 	heights <- 21
+	hashOfLastBlock.Store(common.Hash{1})
+	err = command.Run(t.Context())
+	if files, _ := filepath.Glob(filepath.Join(command.Out, "0*")); err == nil || len(files) > 0 {
+		t.Errorf("with another history running, the archive has %v, and the error is %v", files, err)
+	}
+	heights <- 21
+	hashOfLastBlock.Store(store.Head().Hash)
 	check(command.Run(t.Context()))
 	heights <- 100
 	if err := command.Run(t.Context()); err == nil || !strings.Contains(err.Error(), "block 100") {

@@ -8,9 +8,13 @@ import (
 	"os"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
 	"github.com/keelhaul/keelhaul/internal/ops/monitor"
 	"github.com/keelhaul/keelhaul/internal/oracle/verdictstore"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
 
@@ -51,6 +55,28 @@ func expectRunningRecord(ctx context.Context, network *config.Network) func(last
 	}
 }
 
+// runningWitness returns a function that fails if a running member has another block than the given one, or has none
+// of that number. Members that are down, or have pruned the block, say nothing.
+func runningWitness(ctx context.Context, network *config.Network) func(number uint64, hash common.Hash) error {
+	return func(number uint64, hash common.Hash) error {
+		for _, member := range network.Of(config.Settlement) {
+			var block struct{ Hash common.Hash }
+			ctx, cancel := context.WithTimeout(ctx, time.Second)
+			err := jsonrpc.Call(ctx, member.URL(), &block, "keelhaul_getSettlementBlock",
+				hexutil.Uint64(number), map[string]string{"list": "none"})
+			cancel()
+			if err == nil && block.Hash != hash {
+				return fmt.Errorf("block %d is not in the record of %s, which is running; see Disaster in docs/operating.md",
+					number, member.Name)
+			}
+			if err == nil {
+				break
+			}
+		}
+		return nil
+	}
+}
+
 type replayCmd struct {
 	recordFlags
 	Archive string  `type:"path" placeholder:"A" help:"Start from the genesis with this archive, even if the network has pruned its old blocks."`
@@ -77,6 +103,9 @@ func (c *replayCmd) Run(ctx context.Context) error {
 	}
 	if err := checkEnd(state.Height); err != nil && c.To == nil {
 		fmt.Fprintf(os.Stderr, "This is not the whole record: %v.\n", err) // A backup may well be replayed on purpose.
+	}
+	if err := runningWitness(ctx, network)(state.Height, state.Hash); err != nil {
+		fmt.Fprintf(os.Stderr, "This is a lost history: %v.\n", err) // That too may be replayed on purpose.
 	}
 	if from > 0 {
 		fmt.Fprintf(os.Stderr, "Older history is pruned, so this started from the checkpoint at block %d. Use --archive to start from the genesis.\n", from)

@@ -11,6 +11,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
 	"github.com/keelhaul/keelhaul/internal/oracle/recordstore"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
@@ -89,7 +91,10 @@ func readBlock(r *bufio.Reader) (*record.Block, error) {
 
 // Archive adds to the archive in dir the blocks that it lacks, from the data directories of some settlement members. It
 // only reads those, so the members may be running. It returns the new files, even if it could not add all blocks.
-func Archive(ctx context.Context, dataDirs []string, dir string) (added []ArchiveFile, err error) {
+// It adds nothing from a copy whose last block one of the witnesses rejects.
+func Archive(
+	ctx context.Context, dataDirs []string, dir string, witnesses ...func(number uint64, hash common.Hash) error,
+) (added []ArchiveFile, err error) {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return nil, err
 	}
@@ -104,7 +109,7 @@ func Archive(ctx context.Context, dataDirs []string, dir string) (added []Archiv
 	}
 	records := openMemberRecords(dataDirs)
 	defer records.close()
-	if err := records.checkFound(); err != nil {
+	if err := cmp.Or(records.checkFound(), records.checkOneHistory()); err != nil {
 		return nil, err
 	}
 	next := records.start()
@@ -115,7 +120,14 @@ func Archive(ctx context.Context, dataDirs []string, dir string) (added []Archiv
 	}
 	for _, c := range records.copies {
 		if c.last+1 < next || c.last < c.first {
+			if len(files) == 0 && c.first <= c.last {
+				slog.Warn("these blocks are left out, because a gap follows them; archive them in another directory",
+					"directory", c.dir, "first", c.first, "last", c.last)
+			}
 			continue
+		}
+		if err := c.checkWith(witnesses); err != nil {
+			return added, err
 		}
 		if c.first > next {
 			return added, errMissing(next, c.first-1, records.problems)
@@ -139,6 +151,18 @@ func Archive(ctx context.Context, dataDirs []string, dir string) (added []Archiv
 			"their disks are old, or this is the archive of another network", next-1, records.end)
 	}
 	return added, errors.Join(err, checkNoGap(files), checkRetained(files[:len(files)-len(added)], records.start()))
+}
+
+// checkWith fails if one of the witnesses rejects the copy's last block.
+func (c memberRecord) checkWith(witnesses []func(number uint64, hash common.Hash) error) error {
+	last, err := c.Block(c.last)
+	for i := 0; err == nil && i < len(witnesses); i++ {
+		err = witnesses[i](last.Number, last.Hash)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", c.dir, err)
+	}
+	return nil
 }
 
 // checkRetained checks that an archive's files are intact from block start on, which is the oldest that the members

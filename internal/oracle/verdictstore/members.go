@@ -175,6 +175,23 @@ func (m *memberRecords) checkLastBlocks(b *record.Block) error {
 	return nil
 }
 
+// checkOneHistory fails if two copies are of different histories. A copy's last block covers all its earlier ones.
+func (m *memberRecords) checkOneHistory() error {
+	for _, c := range m.copies {
+		last, err := c.Block(c.last)
+		if err != nil {
+			continue
+		}
+		for _, other := range m.copies {
+			if b, err := other.Block(max(c.last, other.first)); err == nil && contradicts(b, last) {
+				return fmt.Errorf("%s and %s hold two different records; name only the directories of one with --data, "+
+					"and see Disaster in docs/operating.md", c.dir, other.dir)
+			}
+		}
+	}
+	return nil
+}
+
 // checkFound fails if no copy could be opened.
 func (m *memberRecords) checkFound() error {
 	if len(m.copies) == 0 {

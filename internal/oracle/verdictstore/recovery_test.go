@@ -161,6 +161,18 @@ func lostStore(t *testing.T, g *rulestest.Game) *Store {
 	return filledStore(t, lost, 99, lost.Height)
 }
 
+func TestReplayAndArchiveRefuseDisksOfTwoHistories(t *testing.T) {
+	g := rulestest.PlayedGame(t, 10)
+	longer, shorter := filledStore(t, g, 99, g.Height).dir, lostStore(t, g).dir
+	for _, dirs := range [][]string{{longer, shorter}, {shorter, longer}} {
+		_, _, replayErr := Replay{g.Config, dirs, "", math.MaxUint64}.Run(t.Context())
+		added, archiveErr := Archive(t.Context(), dirs, t.TempDir())
+		if replayErr == nil || archiveErr == nil || len(added) > 0 {
+			t.Errorf("replay ends with %v, and archive with %v after adding %v", replayErr, archiveErr, added)
+		}
+	}
+}
+
 func TestALostHistoryIsNotGivenUpForACheckpoint(t *testing.T) {
 	g := longGame(t)
 	short, whole := sourceOf(filledStore(t, g, 1, g.Height), intact), sourceOf(filledStore(t, g, 99, g.Height), intact)

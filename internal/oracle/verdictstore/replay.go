@@ -30,6 +30,9 @@ type Replay struct {
 func (r Replay) Run(ctx context.Context) (state *rules.State, from uint64, err error) {
 	records := openMemberRecords(r.DataDirs)
 	defer records.close()
+	if err := records.checkOneHistory(); err != nil {
+		return nil, 0, err
+	}
 	if r.Archive != "" {
 		state, err = r.fromArchive(ctx, records)
 	} else {
