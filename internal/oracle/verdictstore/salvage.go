@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
 	"github.com/keelhaul/keelhaul/internal/oracle/recordstore"
@@ -28,7 +29,7 @@ func (store *Store) hasSalvage() bool {
 }
 
 // useSalvage runs at the end of Open. It keeps the saved checkpoint with the salvaged blocks, if it is ahead of the
-// Store. It then adds the salvaged blocks that continue the record, in case every member's is damaged somewhere.
+// Store, and notes which blocks those are.
 func (store *Store) useSalvage(saved *rules.State) error {
 	if !store.hasSalvage() {
 		return nil
@@ -39,13 +40,31 @@ func (store *Store) useSalvage(saved *rules.State) error {
 			return err
 		}
 	}
-	return store.readSalvage(func(b *record.Block, _ *record.BlockVerdicts) error {
-		_, last := store.blocks.Range()
-		if last != store.state.Height || store.state.CheckNextBlock(b) != nil {
+	err := store.readSalvage(func(b *record.Block, _ *record.BlockVerdicts) error {
+		store.salvaged = append(store.salvaged, b.Number)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return store.addSalvaged()
+}
+
+// addSalvaged adds the salvaged blocks that continue the record, if there are any. So the members get a whole record
+// back even if each one's is damaged, provided that it is in different blocks.
+func (store *Store) addSalvaged() error {
+	_, last := store.blocks.Range()
+	hasNext := last == store.state.Height && slices.Contains(store.salvaged, last+1)
+	store.salvaged = slices.DeleteFunc(store.salvaged, func(number uint64) bool { return number <= last+1 })
+	if !hasNext {
+		return nil
+	}
+	return asDiskError(store.readSalvage(func(b *record.Block, _ *record.BlockVerdicts) error {
+		if store.state.CheckNextBlock(b) != nil {
 			return nil
 		}
 		return store.Add(b)
-	})
+	}))
 }
 
 func (store *Store) readSalvage(yield func(*record.Block, *record.BlockVerdicts) error) error {

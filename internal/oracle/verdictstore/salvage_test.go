@@ -56,10 +56,9 @@ func TestBlocksBeyondDamageAreDeletedOnceTheyAreBack(t *testing.T) {
 func TestTwoRecordsWithDamageInDifferentBlocksGiveAWholeOne(t *testing.T) {
 	g := longGame(t)
 	f, other := damagedStore(t, g, 3), damagedStore(t, g, 100)
-	pullFrom(t, f, other)
-	must(t, errors.Join(f.Close(), other.Close()))
-	f = openStore(t, g, f.dir, 1024)
 	defer f.Close()
+	defer other.Close()
+	pullFrom(t, f, other)
 	wantRange(t, f, 1, g.Height)
 }
 

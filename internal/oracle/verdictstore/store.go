@@ -92,6 +92,7 @@ type Store struct {
 
 	// The remaining fields belong to the goroutine that calls Add and Pull.
 
+	salvaged  []uint64      // the numbers of the salvaged blocks that the record has yet to reach
 	unsaved   func() []byte // encodes the checkpoint that was taken last, and is the next to be written
 	unsavedAt uint64        // the height of unsaved
 	savedAt   uint64        // the height of the checkpoint that is on the disk, or is being written

@@ -129,6 +129,9 @@ func (store *Store) Pull(
 		}
 		return nil
 	})
+	if err == nil && !store.Ready() { // The salvage may be deleted once the Store is ready.
+		err = store.addSalvaged()
+	}
 	return header, err
 }
 
