@@ -288,7 +288,6 @@ func TestAMemberWithoutAMajorityGivesOnlyAnswersThatCannotChange(t *testing.T) {
 	c.agree()
 }
 
-// The present history is the longer, so the member's log takes the leader's entries, and its barrier among them.
 // entriesIn returns the index after the last entry of the Raft log in a data directory.
 func entriesIn(t *testing.T, dir string) uint64 {
 	log, err := disk.Open(filepath.Join(dir, "log"), disk.Options{ReadOnly: true})
@@ -297,6 +296,7 @@ func entriesIn(t *testing.T, dir string) uint64 {
 	return log.Next()
 }
 
+// The present history is the longer, so the member's log could take the leader's entries, and its barrier among them.
 func TestAMemberOfALostHistoryIsNeverTrusted(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
@@ -356,6 +356,7 @@ func TestADiskOfALostHistoryIsNotElectedWhenAnotherMemberRestartsToo(t *testing.
 		c.stop(everyone...)
 		c.start(everyone...)
 	}
+	c.agree() // A node that is stopped while it starts reports that as an error.
 	c.stop(everyone...)
 	lost := filepath.Join(c.data, "settlement-3")
 	c.data = filepath.Join(c.data, "again")
