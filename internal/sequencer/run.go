@@ -44,6 +44,11 @@ type decidedReply struct {
 	admitted time.Time
 }
 
+// LeaderLag says when the sequencers' leader makes way for one with better links. A request may need six round trips,
+// which must stay below the 3 s of a failover. So must the patience, together with an election and the longest delay
+// that can pass unnoticed, which is 2.5 s with an election timeout of 1 s.
+var LeaderLag = raftlog.LagLimit{RoundTrip: 450 * time.Millisecond, Patience: 300 * time.Millisecond}
+
 // Run runs a sequencer on n until ctx ends.
 func Run(ctx context.Context, n *node.Node) error {
 	key, err := n.Net.SigningKey(n.Name)
@@ -70,6 +75,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	logBytes := n.Net.Tuning.LogMiB << 20
 	raftConfig := raftlog.Config{
 		ElectionTimeout: n.Net.Tuning.Election,
+		Lag:             LeaderLag,
 		CheckpointEvery: checkpointEvery,
 		CheckpointBytes: checkpointBytes,
 		MemoryBytes:     int(logBytes / logMemoryDivisor),

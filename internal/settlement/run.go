@@ -32,6 +32,11 @@ const (
 	logRatio = 4
 )
 
+// LeaderLag says when settlement's leader makes way for one with better links. Each block takes a commit, and one is
+// due every second. The patience outlasts any sudden delay that a leader survives, since it steps down anyway once it
+// has heard no majority for 2.5 s.
+var LeaderLag = raftlog.LagLimit{RoundTrip: time.Second, Patience: 3 * time.Second}
+
 // Run runs a settlement member.
 func Run(ctx context.Context, n *node.Node) error {
 	// The stored settlement blocks refer to bytes in the Raft log's files, and opening the log may truncate those
@@ -53,6 +58,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	// A checkpoint waits for the record to be durable, so it is taken less often than a sequencer's.
 	c := raftlog.Config{
 		ElectionTimeout: electionTimeout,
+		Lag:             LeaderLag,
 		CheckpointEvery: time.Minute,
 		CheckpointBytes: logBytes / 2,
 		MemoryBytes:     int(logBytes / 12),

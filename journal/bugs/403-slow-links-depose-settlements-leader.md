@@ -1,6 +1,6 @@
 # 403. When all links between the members become slow at once, settlement deposes its leader
 
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** an independent tester
 - **How it showed:** The delay between all three members rose at once to 700 or 900 ms each way. Settlement made no block
   for 10 to 13 s, and at 900 ms some requests got `unavailable`. No promise broke. Before the fix of bug 380, the gap was
@@ -8,12 +8,11 @@
 - **Cause:** From reading the code: the round trip that a follower reports is itself one delay old, and so was measured
   when only one direction was late. It is half of the leader's, which since the fix of bug 380 makes the leader step
   down. The election then runs over the same slow links.
-- **Fix:** The leader steps down only once a follower has stayed better for 3 s less the leader's round trip. By then the
-  reports are new, if the delay is under a second. Beyond that the wait is too short, as a second tester showed, and no
-  further fix has been tried. Nothing changes for the sequencers at their default timeout.
-- **Cost:** A leader of settlement that really lags stays for up to 2 s longer, and so does a sequencer with a long
-  timeout, which is bug 404.
-- **Test:** `TestALeaderWithALongTimeoutStaysWhenAllLinksBecomeSlowAtOnce`, which fails without the fix. The tester's
-  script now passes. A first test, in the simulation, failed for another reason: the members' timeout there is 500 ms,
-  so a sudden delay of 700 ms starts an election by itself.
-  `TestALeaderWithALongTimeoutStaysWhenAllLinksBecomeSlowerThanThat` is expected to fail.
+- **Fix:** Settlement's leader steps down only once a follower has stayed better for 3 s. The reports are stale for about
+  one delay, and a leader that hears nobody for 2 to 2.5 s steps down in any case. A first fix waited for 3 s less the
+  leader's round trip, which was too short beyond a delay of 1 s, and caused bug 404. With delays of 700, 1,100 and
+  1,800 ms, the testers' scripts now show no election, and blocks one round trip apart.
+- **Cost:** A leader of settlement that really lags stays for 3 s longer.
+- **Test:** `TestALeaderWithALongTimeoutStaysWhenAllLinksBecomeSlowAtOnce`, which fails without the fix. A first test, in
+  the simulation, failed for another reason: the members' timeout there is 500 ms, so a sudden delay of 700 ms starts an
+  election by itself.

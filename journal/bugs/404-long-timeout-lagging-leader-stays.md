@@ -1,13 +1,17 @@
 # 404. With an election timeout of 1 s, a leader that lags holds requests up for over 3 s
 
-- **State:** open
+- **State:** fixed
 - **Found by:** an independent tester
 - **How it showed:** With `election = "1s"`, the sequencers' leader heard the others 1.5 s late. The gap between receipts
   was 3.2 s, and had been 1.6 s before the fix of bug 403. With a lag of 1.1 s, that leader served nobody for up to the
   whole 10 s of the fault, before that fix too.
 - **Cause:** That fix lets a leader wait for up to three timeouts, which suits settlement. At a timeout of 1 s, it is all
-  the time that a failover of the sequencers has. By reading, a lag near the timeout does not count as lagging at all.
-- **Fix:** None has been tried. Only settlement should wait. The fix of bug 403 stays, because that bug stopped
-  settlement for over 10 s at the default settings.
-- **Cost:** none
-- **Test:** `TestALeaderWithALongTimeoutThatLagsMakesWayInTimeForAFailover`, which is expected to fail.
+  the time that a failover of the sequencers has. And the round trip at which a leader lags was never below the timeout.
+- **Fix:** Each role states that round trip and the wait as times, which follow from its own work and not from the
+  timeout. For the sequencers they are 450 ms and 300 ms. With a timeout of over half a second, followers exchange their
+  status in every heartbeat interval, so that they measure their round trip finely enough. The tester's gaps are now up to
+  1.85 s at a lag of 1.5 s, and 1.5 s at 1.1 s. With a timeout of over about 1 s, a leader can still take over 3 s to notice a
+  sudden lag, as it can a cut link.
+- **Cost:** At the default timeout, a leader that lags stays for 300 ms longer. With a long one, a round trip of over
+  450 ms now brings an election, if a follower's is at most half as long.
+- **Test:** `TestALeaderWithALongTimeoutThatLagsMakesWayInTimeForAFailover`, which fails without the fix.

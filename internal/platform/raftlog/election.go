@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	// heartbeatsPerElection is the number of heartbeat intervals in Config.ElectionTimeout.
+	// heartbeatsPerElection is the number of heartbeat intervals in Config.ElectionTimeout. An interval ends only at a
+	// tick, and so lasts a little longer: with the default timeout, 15 ms instead of 12.
 	heartbeatsPerElection = 10
 	// quorumCheckTicks is the number of ticks between two of raft's own checks that a leader still hears a majority.
 	quorumCheckTicks = 2 * heartbeatsPerElection
@@ -39,21 +40,25 @@ const (
 	// heartbeatsUntilDeaf is the number of heartbeat intervals after which a leader that hears no majority steps down.
 	// With the default timeout that is 300 ms, which leaves time for an election within the 500 ms of G18.
 	heartbeatsUntilDeaf = 25
-	// heartbeatsUntilLagging is the round trip to a majority at which a leader makes way for one with quick links. With
-	// the default timeout that is 360 ms, or 450 ms where ticks are 5 ms apart. A request may need six round trips,
-	// which must stay below the 3 s of a failover.
+	// heartbeatsUntilLagging bounds LagLimit.RoundTrip where the timeout is short. With the default timeout it is 450 ms.
 	heartbeatsUntilLagging = 30
-	// longestRoundTrip bounds that round trip where the timeout is long, as it is in settlement. Each of its blocks
-	// takes a commit, and one is due every second.
-	longestRoundTrip = time.Second
 	// heartbeatsUntilUseless is the round trip at which a leader makes way for any that can be elected. With the
-	// default timeout that is 900 ms, at which a commit and a permit take longer than any window allows.
+	// default timeout that is 1.1 s, at which a commit and a permit take longer than any window allows.
 	heartbeatsUntilUseless = 75
-	// heartbeatsOfFairLink is about the longest round trip of a quick election: 300 ms with the default timeout.
+	// heartbeatsOfFairLink is about the longest round trip of a quick election: 375 ms with the default timeout.
 	heartbeatsOfFairLink = 25
 	// noMajority is the round trip to a majority of a replica that hears none.
 	noMajority = math.MaxUint64
 )
+
+// A LagLimit says when a leader with slow links makes way for a replica with much better ones.
+type LagLimit struct {
+	// RoundTrip is the round trip to a majority beyond which a leader lags.
+	RoundTrip time.Duration
+	// Patience is how long a leader lags before it steps down. When all links become slow at once, the peers' reports
+	// are late too, so the peers seem better for as long as a message takes.
+	Patience time.Duration
+}
 
 // timers is the state of a replica's heartbeat and election timers.
 //
@@ -64,6 +69,7 @@ type timers struct {
 	lastTick      time.Time     // lastTick is when Tick last ran.
 	lastHeartbeat time.Time     // lastHeartbeat is when the current heartbeat interval began.
 	keptUpAt      time.Time     // keptUpAt is when this leader last had every committed entry on its disk.
+	keptPaceAt    time.Time     // keptPaceAt is when this replica last was not a leader that lags behind another.
 	patientUntil  time.Time     // patientUntil is when this leader stops renewing the hand-over in progress.
 	lastLeader    uint64        // lastLeader is the raft ID of the most recent leader, or 0.
 	leaderCommit  uint64        // leaderCommit is the leader's commit index, which may lie far beyond this log.
@@ -71,7 +77,6 @@ type timers struct {
 	campaignAt    time.Duration // campaignAt is the silence at which this replica next campaigns.
 	heartbeats    int           // heartbeats counts the heartbeat intervals since the start.
 	votedAt       int           // votedAt is heartbeats as of this replica's last vote, for itself or another.
-	lagging       uint64        // lagging counts the intervals for which this leader has lagged behind another.
 	followedAt    int           // followedAt is the last value of heartbeats at which this replica did not lead.
 	campaigns     int           // campaigns counts this replica's campaigns since the last message from a leader.
 	stopping      bool          // stopping is set by PrepareToStop, and keeps the replica from campaigning.
@@ -190,6 +195,8 @@ func (r *Replica) onHeartbeatInterval(s raft.BasicStatus) {
 	r.heartbeats++
 	// While there is a leader, the envelopes of heartbeats and of their responses carry the status anyway.
 	statusDue := s.Lead == raft.None || !r.trusted || r.heartbeats%heartbeatsPerStatus == 0
+	// The wait for a status adds to the round trip between two followers, which must be told from half of the limit.
+	statusDue = statusDue || r.laggingRoundTrip() <= 2*heartbeatsPerStatus
 	for i, p := range r.peers {
 		id := uint64(i + 1)
 		needsStatus := statusDue || p.suspect
@@ -197,8 +204,11 @@ func (r *Replica) onHeartbeatInterval(s raft.BasicStatus) {
 			r.sendEnvelope(id, p.incarnation, nil)
 		}
 	}
+	if s.RaftState != raft.StateLeader || !r.lagsBehindAnother() {
+		r.keptPaceAt = r.now
+	}
 	if s.RaftState != raft.StateLeader {
-		r.followedAt, r.lagging = r.heartbeats, 0
+		r.followedAt = r.heartbeats
 		return
 	}
 	if r.heartbeats-r.followedAt < r.slowAnswerTime() {
@@ -206,7 +216,7 @@ func (r *Replica) onHeartbeatInterval(s raft.BasicStatus) {
 	} else {
 		r.raft.Tick()
 	}
-	if r.roundTripToMajority() == noMajority || r.hasLaggedLongEnough() {
+	if r.roundTripToMajority() == noMajority || r.now.Sub(r.keptPaceAt) > r.Lag.Patience {
 		r.stepDown()
 		return
 	}
@@ -249,18 +259,6 @@ func (r *Replica) roundTripToMajority() uint64 {
 	return roundTrips[r.Majority()-1]
 }
 
-// hasLaggedLongEnough counts one interval, and reports whether this leader must make way. A peer reports a round trip
-// that is itself one delay old, and so seems better for a while when all links become slow at once. The leader waits
-// for newer reports as long as a failover has time to spare.
-func (r *Replica) hasLaggedLongEnough() bool {
-	if !r.lagsBehindAnother() {
-		r.lagging = 0
-		return false
-	}
-	r.lagging++
-	return r.lagging+r.roundTripToMajority() > heartbeatsUntilLagging
-}
-
 // lagsBehindAnother reports whether this replica's links lag, while a peer that could lead has much better ones. If all
 // links are slow, an election would not help, and might never end.
 func (r *Replica) lagsBehindAnother() bool {
@@ -277,11 +275,11 @@ func (r *Replica) peerCouldLeadWithin(roundTrip uint64) bool {
 	return slices.ContainsFunc(r.peers, func(p peer) bool { return r.hears(&p) && p.canLead && p.toMajority <= roundTrip })
 }
 
-// laggingRoundTrip returns the round trip, in heartbeat intervals, beyond which a leader lags. However long the timeout
-// is, that is at least the timeout.
+// laggingRoundTrip returns LagLimit.RoundTrip in heartbeat intervals. That is at least two, because a round trip that
+// is counted in intervals can be wrong by one.
 func (r *Replica) laggingRoundTrip() uint64 {
-	longest := uint64(longestRoundTrip * heartbeatsPerElection / r.ElectionTimeout)
-	return min(heartbeatsUntilLagging, max(longest, heartbeatsPerElection))
+	limit := uint64(r.Lag.RoundTrip * heartbeatsPerElection / r.ElectionTimeout)
+	return min(max(limit, 2), heartbeatsUntilLagging)
 }
 
 // stepDown ends the term of a leader that hears no majority in time. Followers that still hear the leader would not

@@ -1,8 +1,6 @@
 package raftlog
 
 import (
-	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -11,7 +9,6 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 // storedBytes is the size of each old entry.
@@ -345,7 +342,8 @@ func TestALeaderWithALongTimeoutStepsDownOnceItsCommitsTakeOverASecond(t *testin
 		{3000 * ms, 1000 * ms, false},
 	} {
 		e := elect(t, 10)
-		e.lag(2*c.own, c.own, c.ofFollowers)
+		e.lag(time.Second, 0, 0)
+		e.lag(e.Lag.Patience+time.Second, c.own, c.ofFollowers)
 		if leads := e.Leader() == e.Self; leads != c.leads {
 			t.Errorf("with round trips of %v against %v, the replica leads: %t", c.own, c.ofFollowers, leads)
 		}
@@ -365,37 +363,17 @@ func (e *testLeader) lag(duration, own, ofFollowers time.Duration) {
 	}
 }
 
-// slowAllLinks gives all links the delay at once, and returns an error if the leader steps down.
-func slowAllLinks(t *testing.T, delay time.Duration) error {
-	e := elect(t, 10)
-	// At first the followers report what they measured when only one direction was late, or none.
-	e.lag(delay, delay, 0)
-	e.lag(delay, 2*delay, min(delay, time.Second))
-	e.lag(6*time.Second, 2*delay, 2*delay)
-	if e.Leader() != e.Self {
-		return fmt.Errorf("with a delay of %v on all links, the leader has stepped down", delay)
-	}
-	return nil
-}
-
 func TestALeaderWithALongTimeoutStaysWhenAllLinksBecomeSlowAtOnce(t *testing.T) {
-	if err := errors.Join(slowAllLinks(t, 700*time.Millisecond), slowAllLinks(t, 900*time.Millisecond)); err != nil {
-		t.Error(err)
-	}
-}
-
-func TestALeaderWithALongTimeoutStaysWhenAllLinksBecomeSlowerThanThat(t *testing.T) {
-	knownbug.Expect(t, 403, func() error { return slowAllLinks(t, 1300*time.Millisecond) })
-}
-
-func TestALeaderWithALongTimeoutThatLagsMakesWayInTimeForAFailover(t *testing.T) {
-	const roundTrip = 1500 * time.Millisecond // That long has passed when the leader learns of it.
-	e := elect(t, 10)
-	e.lag(time.Second, roundTrip, 0)
-	knownbug.Expect(t, 404, func() error {
-		if e.Leader() == e.Self {
-			return errors.New("the leader still leads, 2.5 s after its links began to lag")
+	for delay := 700 * time.Millisecond; delay < 2500*time.Millisecond; delay += 200 * time.Millisecond {
+		e := elect(t, 10)
+		e.lag(time.Second, 0, 0)
+		// At first the followers report what they measured when only one direction was late, or none.
+		e.lag(delay, delay, 0)
+		e.lag(400*time.Millisecond, 2*delay, 0) // Two followers hear from each other only this often.
+		e.lag(delay, 2*delay, delay+100*time.Millisecond)
+		e.lag(6*time.Second, 2*delay, 2*delay)
+		if e.Leader() != e.Self {
+			t.Errorf("with a delay of %v on all links, the leader has stepped down", delay)
 		}
-		return nil
-	})
+	}
 }

@@ -60,6 +60,8 @@ type Config struct {
 	Self string
 	// ElectionTimeout is how long a follower goes without a message from the leader before it campaigns.
 	ElectionTimeout time.Duration
+	// Lag says when a leader with slow links makes way for another.
+	Lag LagLimit
 
 	// CheckpointEvery and CheckpointBytes say when a checkpoint is due: when the last one is CheckpointEvery old, or
 	// when CheckpointBytes of entries have been applied since.

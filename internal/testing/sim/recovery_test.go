@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/datadriven"
 
@@ -455,6 +456,23 @@ func TestALeaderThatHearsItsFollowersHalfASecondLateIsReplaced(t *testing.T) {
 	s.runFor(1000)
 	if now := s.leader(config.Sequencer); now == nil || now == leader.replica {
 		t.Error("no other sequencer has taken the lead")
+	}
+}
+
+func TestALeaderWithALongTimeoutThatLagsMakesWayInTimeForAFailover(t *testing.T) {
+	for _, lag := range []millis{700, 1100, 1500, 2400} {
+		tr := newTranscript(0)
+		tr.Tuning.Election = time.Second
+		s := story{tr, t}
+		s.expect("start", "ok")
+		leader := s.sequencers[0]
+		for _, follower := range s.sequencers[1:] {
+			follower.links[leader.index].lag = lag
+		}
+		s.runFor(2900)
+		if now := s.leader(config.Sequencer); now == nil || now == leader.replica {
+			t.Errorf("with a lag of %v, no other sequencer has taken the lead", lag.duration())
+		}
 	}
 }
 

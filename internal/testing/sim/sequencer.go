@@ -40,7 +40,7 @@ func (s *sequencerNode) startCore() shell.Actor {
 	s.core = sequencer.New(s.Network, s.Name, s.random.Uint64(), s, s.logger.With("node", s.Name))
 	s.nextBeforeOverride = 0
 	s.core.SignAs(crypto.PubkeyToAddress(s.signer.Key.PublicKey))
-	s.open(s.Tuning.Election, s)
+	s.open(s.Tuning.Election, sequencer.LeaderLag, s)
 	s.core.Replica = s.log
 	if s.overriding {
 		s.overriding = false
