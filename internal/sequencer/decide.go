@@ -193,6 +193,7 @@ func (s *Sequencer) confirmNext() {
 		}
 	case s.isLate(source):
 		leader.adjustCommitMargin(source, s.now, true)
+		s.allowForLinks()
 		s.placeAnew()
 	default:
 		s.askForPermits(s.lastOnTime())
@@ -361,6 +362,13 @@ func (leader *leadership) adjustCommitMargin(source *heldEntry, now time.Time, l
 	}
 }
 
+// allowForLinks raises the commit margin at once to what slow links between the replicas need, which is a round trip
+// for the commit, one for the permit, and one to spare. To learn that from late entries would take several more.
+func (s *Sequencer) allowForLinks() {
+	needed := min(3*s.Replica.SlowRoundTrip(), maxCommitMargin)
+	s.leadership.commitMargin = max(s.leadership.commitMargin, needed)
+}
+
 // placeAnew proposes an entry whose block windows replace those of the held entries.
 func (s *Sequencer) placeAnew() {
 	if !s.mayPropose() {
@@ -485,6 +493,7 @@ func (s *Sequencer) updateLeadership() {
 	}
 	if s.leadership == nil && s.Replica.Leading() {
 		s.leadership = &leadership{term: s.Replica.Term(), accountedUntil: s.now, permits: newPermits()}
+		s.allowForLinks()
 		s.sendWantPermit() // The answers say how far earlier leaders can have decided.
 		s.startStreaming()
 	}

@@ -42,11 +42,12 @@ const (
 	heartbeatsUntilDeaf = 25
 	// heartbeatsUntilLagging bounds LagLimit.RoundTrip where the timeout is short. With the default timeout it is 450 ms.
 	heartbeatsUntilLagging = 30
-	// heartbeatsUntilUseless is the round trip at which a leader makes way for any that can be elected. With the
+	// heartbeatsUntilUseless is the round trip beyond which a replica is not worth electing. With the
 	// default timeout that is 1.1 s, at which a commit and a permit take longer than any window allows.
 	heartbeatsUntilUseless = 75
-	// heartbeatsOfFairLink is about the longest round trip of a quick election: 375 ms with the default timeout.
-	heartbeatsOfFairLink = 25
+	// heartbeatsOfQuickLink is the longest round trip for which an election makes no allowance: 75 ms with the default
+	// timeout. Over longer ones, a candidate would campaign again before its votes could be back.
+	heartbeatsOfQuickLink = 5
 	// noMajority is the round trip to a majority of a replica that hears none.
 	noMajority = math.MaxUint64
 )
@@ -121,7 +122,8 @@ func (r *Replica) Tick(now time.Time) {
 	} else if r.electionAwaitsDisks() {
 		r.postponeCampaign()
 	}
-	if r.silence >= r.campaignAt && !r.behind() && !r.stopping && !r.electionAwaitsLinks() {
+	isDue := r.silence >= r.campaignAt && !r.awaitsItsTurn()
+	if isDue && !r.behind() && !r.stopping && !r.electionAwaitsLinks() {
 		r.campaigns++
 		// The wait before the next campaign doubles from a quarter of the timeout to twice the timeout, in case the
 		// votes are merely slow.
@@ -150,6 +152,13 @@ func (r *Replica) electionAwaitsDisks() bool {
 	return someVoting && (needsAll || promptVoters < r.Majority())
 }
 
+// awaitsItsTurn reports whether the first campaign of a replica before this one may still be on its way over slow
+// links. Two that campaign within one link's delay split the vote.
+func (r *Replica) awaitsItsTurn() bool {
+	wait := r.rank() * r.SlowRoundTrip()
+	return wait > 0 && r.silence < r.ElectionTimeout+wait
+}
+
 // electionAwaitsLinks reports whether the outcome of this replica's last vote may still be on its way over slow links.
 // A campaign would undo that election. After a split vote, each replica leaves those before it the time for a campaign.
 func (r *Replica) electionAwaitsLinks() bool {
@@ -163,11 +172,10 @@ func (r *Replica) electionAwaitsLinks() bool {
 }
 
 // slowAnswerTime returns the heartbeat intervals that an election must allow for a majority's answers, if the links are
-// slow. It returns 0 if they are quick, if they are useless, or if a peer with quick links could lead instead.
+// slow. It returns 0 if they are quick, if they are useless, or if a peer with much better ones could lead.
 func (r *Replica) slowAnswerTime() int {
-	own := r.roundTripToMajority()
-	isSlow := own > heartbeatsPerElection && own <= heartbeatsUntilUseless
-	if !isSlow || r.peerCouldLeadWithin(heartbeatsPerElection) {
+	own := r.slowIntervals()
+	if own == 0 || r.peerCouldLeadWithin(min(own/2, heartbeatsPerElection)) {
 		return 0
 	}
 	return int(own) + heartbeatsPerElection
@@ -259,15 +267,24 @@ func (r *Replica) roundTripToMajority() uint64 {
 	return roundTrips[r.Majority()-1]
 }
 
+// slowIntervals returns the round trip to a majority, in heartbeat intervals, or 0 if the links are quick or useless.
+func (r *Replica) slowIntervals() uint64 {
+	if own := r.roundTripToMajority(); own > heartbeatsOfQuickLink && own <= heartbeatsUntilUseless {
+		return own
+	}
+	return 0
+}
+
+// SlowRoundTrip returns about how long a round trip to a majority takes, or 0 if the links are quick or useless.
+func (r *Replica) SlowRoundTrip() time.Duration {
+	return time.Duration(r.slowIntervals()) * r.ElectionTimeout / heartbeatsPerElection
+}
+
 // lagsBehindAnother reports whether this replica's links lag, while a peer that could lead has much better ones. If all
 // links are slow, an election would not help, and might never end.
 func (r *Replica) lagsBehindAnother() bool {
 	own := r.roundTripToMajority()
-	better := min(own/2, heartbeatsPerElection)
-	if own > heartbeatsUntilUseless {
-		better = heartbeatsOfFairLink
-	}
-	return own > r.laggingRoundTrip() && r.peerCouldLeadWithin(better)
+	return own > r.laggingRoundTrip() && r.peerCouldLeadWithin(min(own/2, heartbeatsUntilUseless))
 }
 
 // peerCouldLeadWithin reports whether a peer that is ready to lead has at most that round trip to a majority.
@@ -312,12 +329,16 @@ func (r *Replica) SendHeartbeats() {
 // timeouts are a sixteenth of Config.ElectionTimeout apart, starting with the replica after the leader, so that the
 // followers do not split the vote.
 func (r *Replica) resetElectionTimer(id uint64) {
-	members := uint64(len(r.Members))
-	rank := time.Duration((r.id + members - id - 1) % members)
 	r.lastLeader = id
 	r.silence = 0
 	r.campaigns = 0
-	r.campaignAt = r.ElectionTimeout + rank*r.ElectionTimeout/16
+	r.campaignAt = r.ElectionTimeout + r.rank()*r.ElectionTimeout/16
+}
+
+// rank returns how many replicas campaign before this one once the last leader is lost.
+func (r *Replica) rank() time.Duration {
+	members := uint64(len(r.Members))
+	return time.Duration((r.id + members - r.lastLeader - 1) % members)
 }
 
 // expireLeader acts as if the election timeout had almost passed, if the given replica is the leader. A false alarm

@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 // storedBytes is the size of each old entry.
@@ -363,7 +365,7 @@ func (e *testLeader) lag(duration, own, ofFollowers time.Duration) {
 	}
 }
 
-func TestALeaderWithALongTimeoutStaysWhenAllLinksBecomeSlowAtOnce(t *testing.T) {
+func TestALeaderWithALongTimeoutOutwaitsStaleReportsWhenAllLinksBecomeSlowAtOnce(t *testing.T) {
 	for delay := 700 * time.Millisecond; delay < 2500*time.Millisecond; delay += 200 * time.Millisecond {
 		e := elect(t, 10)
 		e.lag(time.Second, 0, 0)
@@ -376,4 +378,22 @@ func TestALeaderWithALongTimeoutStaysWhenAllLinksBecomeSlowAtOnce(t *testing.T) 
 			t.Errorf("with a delay of %v on all links, the leader has stepped down", delay)
 		}
 	}
+}
+
+// After one delay the followers' statuses come again, but the first answer to a heartbeat takes two.
+func TestALeaderWithALongTimeoutStaysUntilItsHeartbeatsAreAnsweredOverVerySlowLinks(t *testing.T) {
+	const delay = 1800 * time.Millisecond
+	e := elect(t, 10)
+	e.lag(time.Second, 0, 0)
+	for began := e.now; e.now.Sub(began) < 2*delay; e.tick() {
+		for follower := uint64(2); follower <= 3 && e.now.Sub(began) > delay; follower++ {
+			e.Receive(e.now, e.Members[follower-1], &protocol.Raft{Incarnation: follower})
+		}
+	}
+	knownbug.Expect(t, 403, func() error {
+		if e.Leader() != e.Self {
+			return errors.New("the leader has stepped down")
+		}
+		return nil
+	})
 }

@@ -288,6 +288,11 @@ func (s story) failOver() (gap millis) {
 	s.do("kill sequencer-1")
 	start := s.now
 	s.expectLeaderWithin(3000, config.Sequencer)
+	return s.timeUntilPromise(start)
+}
+
+// timeUntilPromise repeats a request until it gets a promise, and returns the time since start.
+func (s story) timeUntilPromise(start millis) millis {
 	for !strings.HasPrefix(s.do("request alice chains=(ferrow)"), "promise") {
 		if s.runFor(20); s.now-start > 10_000 {
 			s.t.Fatal("service does not resume")
@@ -301,7 +306,7 @@ func TestAnElectionWaitsForAVoteOverASlowLink(t *testing.T) {
 	failOverWithALateFollower(t, 2)
 }
 
-// The two followers split the first vote, and the first request is placed anew.
+// The two followers split the first vote.
 func TestAFailoverOverASlowLinkTakesAtMostThreeSeconds(t *testing.T) {
 	gap := failOverWithALateFollower(t, 1)
 	knownbug.Expect(t, 389, func() error {
@@ -312,18 +317,58 @@ func TestAFailoverOverASlowLinkTakesAtMostThreeSeconds(t *testing.T) {
 	})
 }
 
-func TestAFailoverBetweenRegionsTakesAtMostThreeSeconds(t *testing.T) {
-	s := newStory(t)
+// delaySequencers gives all links between the sequencers that delay.
+func (s story) delaySequencers(delay millis) {
 	for _, sender := range s.sequencers {
 		for _, listener := range s.sequencers {
-			sender.links[listener.index].lag = 100
+			sender.links[listener.index].lag = delay
 		}
 	}
+}
+
+// newStoryWithDistantSequencers returns a story in which all links between the sequencers have long had that delay.
+func newStoryWithDistantSequencers(t *testing.T, delay millis) story {
+	s := newStory(t)
+	s.delaySequencers(delay)
 	s.runFor(3000)
-	gap := s.failOver()
+	return s
+}
+
+func TestAFailoverBetweenRegionsTakesAtMostThreeSeconds(t *testing.T) {
+	for _, delay := range []millis{55, 70, 100, 125} {
+		s := newStoryWithDistantSequencers(t, delay)
+		term := s.sequencers[1].log.Term()
+		gap := s.failOver()
+		if terms := s.sequencers[1].log.Term() - term; gap > 3000 || terms > 1 {
+			t.Errorf("with a delay of %v, the failover took %v and %d terms", delay.duration(), gap.duration(), terms)
+		}
+	}
+}
+
+func TestAFailoverBetweenContinentsTakesAtMostThreeSeconds(t *testing.T) {
+	gap := newStoryWithDistantSequencers(t, 200).failOver()
 	knownbug.Expect(t, 401, func() error {
 		if gap > 3000 {
 			return errors.New("the failover left no receipt for " + gap.duration().String())
+		}
+		return nil
+	})
+}
+
+func TestANewLeaderOverSlowLinksDoesNotPlaceItsFirstRequestsAnew(t *testing.T) {
+	if gap := newStoryWithDistantSequencers(t, 150).failOver(); gap > 3000 {
+		t.Errorf("the failover left no receipt for %v", gap.duration())
+	}
+}
+
+// The leader cannot tell the sudden silence from a cut, so an election follows, over those links.
+func TestASuddenDelayOnAllLinksHoldsRequestsUpForAtMostThreeSeconds(t *testing.T) {
+	s := newStory(t)
+	s.delaySequencers(320)
+	gap := s.timeUntilPromise(s.now)
+	knownbug.Expect(t, 427, func() error {
+		if gap > 3000 {
+			return errors.New("there was no receipt for " + gap.duration().String())
 		}
 		return nil
 	})
@@ -503,13 +548,11 @@ func TestALeaderWithoutGatewaysHandsOverToAFollowerWithSlowOnes(t *testing.T) {
 }
 
 func TestALeaderThatHearsItsFollowersTooLateIsReplacedOverDistantLinks(t *testing.T) {
-	if err := replaceDeafLeader(t, 130); err != nil {
-		t.Error(err)
+	for _, distance := range []millis{130, 250} {
+		if err := replaceDeafLeader(t, distance); err != nil {
+			t.Errorf("with a delay of %v: %v", distance.duration(), err)
+		}
 	}
-}
-
-func TestALeaderThatHearsItsFollowersTooLateStaysOverVeryDistantLinks(t *testing.T) {
-	knownbug.Expect(t, 304, func() error { return replaceDeafLeader(t, 250) })
 }
 
 // replaceDeafLeader lets the links between the sequencers grow to that delay, and those to the leader to 3 s. It
