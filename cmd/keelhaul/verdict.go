@@ -53,8 +53,13 @@ func explain(receipt *promise.Receipt, v client.Verdict) string {
 	case client.Honored:
 		return fmt.Sprintf("Promise %d is honored: every leg landed in its place. It was judged in settlement block %d.", p.Sequence, v.SettlementBlock)
 	case client.Broken:
-		return fmt.Sprintf("Promise %d is broken: legs %v missed, and %s was paid %s ether in settlement block %d.",
+		text := fmt.Sprintf("Promise %d is broken: legs %v missed, and %s was paid %s ether in settlement block %d.",
 			p.Sequence, v.MissedLegs, p.Beneficiary, inEther(v.Paid), v.SettlementBlock)
+		if v.SettlementBlock >= p.Deadline {
+			text += " It was judged at its deadline, so those legs may still land when their chain is back." +
+				" Look up each leg's txHash once its block is final, before you pay anew."
+		}
+		return text
 	case client.Pending:
 		return fmt.Sprintf("Promise %d is pending: it is in the record, and will be judged by settlement block %d.",
 			p.Sequence, p.Deadline)

@@ -37,6 +37,9 @@ import (
 // unaffordableGas is a gas limit that a fakeNetwork refuses.
 const unaffordableGas = 999_999
 
+// fakeDeadline is the deadline of every promise of a fake leader.
+const fakeDeadline = 30
+
 // A fakeNetwork stands in for the sequencers, an oracle and a chain, and knows one sender.
 type fakeNetwork struct {
 	*testing.T
@@ -49,6 +52,8 @@ type fakeNetwork struct {
 	promises []promise.Promise
 	salts    []common.Hash
 	broken   uint64 // Every promise with a sequence number below broken has the verdict broken.
+	// brokenAt is the settlement block of those verdicts.
+	brokenAt hexutil.Uint64
 	// sealed is the chain's last block.
 	sealed promise.BlockNumber
 	// pruned is the last block that the chain has pruned. The oracle calls the promises up to it honored.
@@ -57,6 +62,8 @@ type fakeNetwork struct {
 	forgotten int
 	// landing, if not 0, makes the chain keep the promise with that number, counted from 1, once it is made.
 	landing int
+	// isLagging makes the leader refuse every new request.
+	isLagging bool
 	// roundTrip delays the leader's answers.
 	roundTrip time.Duration
 	// nonceDelay delays the answers of Nonce.
@@ -124,6 +131,8 @@ func (w *fakeNetwork) decide(r *protocol.Request) (*promise.Receipt, error) {
 		}
 	}
 	switch {
+	case w.isLagging:
+		return nil, refusal.ChainLagging
 	case tx.Gas == unaffordableGas:
 		return nil, refusal.InsufficientFunds
 	case tx.Nonce < w.nonce:
@@ -134,7 +143,7 @@ func (w *fakeNetwork) decide(r *protocol.Request) (*promise.Receipt, error) {
 	i := len(w.promises)
 	w.salts = append(w.salts, r.Salt)
 	w.promises = append(w.promises, promise.Promise{
-		Sequence: promise.Sequence(i), RequestID: id,
+		Sequence: promise.Sequence(i), RequestID: id, Deadline: fakeDeadline,
 		Legs: []promise.Leg{{TxHash: tx.Hash, BlockNumber: w.sealed + 1, Position: promise.Position(i)}},
 	})
 	w.nonce++
@@ -225,7 +234,7 @@ func (w *fakeNetwork) verdict(_ context.Context, p jsonrpc.Params) (any, error) 
 	if err != nil || uint64(sequence) >= w.broken {
 		return map[string]string{"status": "pending"}, err
 	}
-	return map[string]string{"status": "broken"}, nil
+	return map[string]any{"status": "broken", "settlementBlock": w.brokenAt}, nil
 }
 
 // breakAll breaks every promise made so far, which resets the sender's nonce to 0.
@@ -398,6 +407,17 @@ func TestAResendDoesNotTrustAChainThatIsBehind(t *testing.T) {
 	}
 }
 
+func TestAPromiseThatBrokeAtItsDeadlineMayStillLand(t *testing.T) {
+	w := newFakeNetwork(t)
+	w.send(1)
+	w.change(func() { w.broken, w.brokenAt, w.isLagging = 1, fakeDeadline, true })
+	w.chain.Close()
+	err := jsonrpc.Call(t.Context(), w.url, nil, "eth_sendRawTransaction", sign(w.chainID, 0, 21_000))
+	if !errors.Is(err, refusal.OutcomeUnknown) {
+		t.Errorf("a resend got %v", err)
+	}
+}
+
 func TestTransactionsThatArriveInReverseOrderAreAllPromised(t *testing.T) {
 	w := newFakeNetwork(t)
 	var sends sync.WaitGroup
@@ -432,7 +452,8 @@ type silentBackend struct{ Backend }
 
 func (silentBackend) Promise(_ context.Context, r *protocol.Request, reply func(*promise.Receipt, error)) {
 	if r.AnySalt {
-		reply(&promise.Receipt{Promise: promise.Promise{Legs: []promise.Leg{{}}}}, refusal.AlreadyKnown)
+		reply(&promise.Receipt{Promise: promise.Promise{Legs: []promise.Leg{{}}, Deadline: fakeDeadline}},
+			refusal.AlreadyKnown)
 	}
 }
 

@@ -349,7 +349,8 @@ func (e *endpoint) hasMissedOnChain(ctx context.Context, leg *promise.Leg) (bool
 	return err == nil, err
 }
 
-// verdict returns the status in an oracle's verdict on p, or "" if no oracle answers before ctx ends.
+// verdict returns the status in an oracle's verdict on p, or "" if no oracle answers before ctx ends. It is also "" for
+// a promise that broke at its deadline, whose block may have been merely late, and may yet be shown with the leg.
 func (e *endpoint) verdict(ctx context.Context, p *promise.Promise) string {
 	var err error
 	fairqueue.Wait(ctx, func() { err = e.oracleCalls.Acquire(ctx, 1) })
@@ -357,8 +358,14 @@ func (e *endpoint) verdict(ctx context.Context, p *promise.Promise) string {
 		return ""
 	}
 	defer e.oracleCalls.Release(1)
-	var verdict struct{ Status string }
+	var verdict struct {
+		Status          string
+		SettlementBlock hexutil.Uint64
+	}
 	if e.oracles.Call(ctx, &verdict, "keelhaul_getVerdict", hexutil.Uint64(p.Sequence), p.Hash()) != nil {
+		return ""
+	}
+	if verdict.Status == "broken" && uint64(verdict.SettlementBlock) >= p.Deadline {
 		return ""
 	}
 	return verdict.Status
