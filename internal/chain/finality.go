@@ -36,6 +36,7 @@ type finality struct {
 	posted   promise.BlockNumber // the last block that was sent to settlement's leader
 	postedAt time.Time           // when that block was sent
 
+	oldSince   time.Time // since when every status has lacked something that the chain knows, or zero
 	repostedAt time.Time // when the Store was last asked to post final blocks again
 
 	relay        string    // the follower that passed on the answer to the newest question
@@ -134,13 +135,11 @@ func (c *Chain) onSettlementStatus(now time.Time, from string, status *protocol.
 		return
 	}
 	reported := &status.Chains[s.chain]
-	if status.Height < f.height {
+	if status.Height < f.height || reported.Final < s.final {
+		c.onOldStatus(now, status)
 		return
 	}
-	if reported.Final < s.final { // The status is stale, or settlement has gone back to a backup.
-		c.repost(now, reported)
-		return
-	}
+	f.oldSince = time.Time{}
 	f.height = status.Height
 	if askedAt := status.AskedAt(now); askedAt.After(f.heightAt) {
 		f.heightAt = askedAt

@@ -318,6 +318,30 @@ func TestAChainThatStartsPostsAgainTheFinalBlocksThatSettlementHasLost(t *testin
 	want(t, "the error for another history", d.handleRepost(*reposts[0]), errOtherHistory)
 }
 
+func TestARunningChainStartsOverOnceSettlementIsProvedToHaveGoneBack(t *testing.T) {
+	r := newDiskRig(t)
+	older := protocol.SettlementStatus{Height: 5, Chains: []protocol.ChainFinality{{Final: 1, FinalHash: r.state.block(1).hash}}}
+	newer := protocol.SettlementStatus{Height: 9, Chains: []protocol.ChainFinality{{Final: 3, FinalHash: r.state.block(3).hash}}}
+	answer := func(status protocol.SettlementStatus, withProof bool) (reposts []*Repost) {
+		r.now = r.now.Add(repostTimeout)
+		if status.AskedMs = uint64(r.now.UnixMilli()); withProof {
+			status.ProvenMs = status.AskedMs
+		}
+		r.deliver("l1", &status)
+		_, reposts = drain[Repost](r.rig)
+		return reposts
+	}
+	answer(newer, false)
+	for range 2 {
+		want(t, "a stale status is ignored", len(answer(older, false)) == 0 && r.checked(), true)
+	}
+	want(t, "a proof is wanted", r.proofWanted.Load(), true)
+	want(t, "the reposts after the proof", len(answer(older, true)), 1)
+	newer.Height = 6
+	answer(newer, false)
+	want(t, "the chain goes on", r.checked(), true)
+}
+
 func TestAChainsTransactionsOutliveItsDiskAndTheSequencersLogs(t *testing.T) {
 	r := newDiskRig(t)
 	want(t, "error", r.rebuild(), nil)

@@ -9,7 +9,7 @@ import (
 )
 
 // A settlement that has gone back to a backup lacks blocks that were final. A chain cannot take its accounts back, and
-// its disk may be the only one with those payments. So a chain that starts on such a disk posts the blocks again.
+// its disk may be the only one with those payments. So the chain posts the blocks again.
 // Settlement takes them only if they continue its own, and ignores those that it has.
 
 // A Repost asks a Store to post old blocks again.
@@ -19,14 +19,25 @@ type Repost struct {
 	Last    promise.BlockNumber    // the chain's last final block
 }
 
-// repost answers a status that lacks some of the chain's final blocks. A chain that is checked waits instead, since the
-// operator may yet find settlement's newer disks.
-func (c *Chain) repost(now time.Time, settled *protocol.ChainFinality) {
-	f := &c.finality
+// onOldStatus handles a status that lacks something which the chain knows. Such a status is nearly always stale, so the
+// chain asks for a proof that the record goes no further, and only then starts over with settlement.
+func (c *Chain) onOldStatus(now time.Time, status *protocol.SettlementStatus) {
+	f, settled := &c.finality, status.Chains[c.state.chain]
+	if f.oldSince.IsZero() {
+		f.oldSince = now
+	}
+	c.proofWanted.Store(true)
+	if status.ProvenAt(now).After(f.oldSince) {
+		f.height, f.posted = 0, 0
+		if c.checked() && settled.Final < c.state.final {
+			c.markUnchecked(now, unchecked)
+		}
+	}
 	receiver := f.receiver(now)
-	if c.phase == unchecked && receiver != "" && now.Sub(f.repostedAt).Abs() >= repostTimeout {
+	isDue := receiver != "" && now.Sub(f.repostedAt).Abs() >= repostTimeout
+	if c.phase == unchecked && status.Height >= f.height && settled.Final < c.state.final && isDue {
 		f.repostedAt = now
-		c.store.Repost(Repost{To: receiver, Settled: *settled, Last: c.state.final})
+		c.store.Repost(Repost{To: receiver, Settled: settled, Last: c.state.final})
 	}
 }
 

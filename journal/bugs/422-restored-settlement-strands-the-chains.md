@@ -1,7 +1,7 @@
 # 422. After settlement is restored from a backup, the chains never reopen
 
 - **State:** fixed
-- **Found by:** an independent tester
+- **Found by:** two independent testers
 - **How it showed:** The other nodes were given backups that were 8 s older than settlement's, as the runbook said. All
   six chains then failed to rebuild, for good. A busy chain could not use its own later disk either.
 - **Cause:** A chain needs the accounts of settlement's last final block. An older disk lacks transactions, and a later
