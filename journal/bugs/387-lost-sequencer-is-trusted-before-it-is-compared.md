@@ -12,5 +12,5 @@
   that is ahead of the leader's passes, since a new leader needs trusted followers to decide more; a lost history that
   is longer than the present one never takes the barrier.
 - **Cost:** A restarted sequencer is trusted only once it has applied the log, and no longer as soon as the log is on
-  its disk. The loss of another one stops service for that much longer after a restart.
+  its disk. The loss of another one stops service for that much longer after a restart. Bug 435 is a gap in this fix.
 - **Test:** `TestASequencerOfALostHistoryIsNeverTrusted`, which fails without the fix.

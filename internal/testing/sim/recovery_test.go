@@ -1156,7 +1156,24 @@ func TestADiskOfALostHistoryIsNotElectedWhenAllSequencersRestart(t *testing.T) {
 // The two histories have the same term, so the log of the lost one takes the leader's entries, and its barrier. No
 // announcement of the leader arrives in time to stop it first.
 func TestASequencerOfALostHistoryIsNeverTrusted(t *testing.T) {
-	s := newStory(t)
+	returning, _ := newStory(t).putBackUncomparedSequencer()
+	if _, trusted := returning.log.Barrier(); trusted {
+		t.Error("the sequencer is trusted, although its book has not been compared")
+	}
+}
+
+func TestASequencerOfALostHistoryTakesNoEntriesBeforeItIsCompared(t *testing.T) {
+	returning, ownEntries := newStory(t).putBackUncomparedSequencer()
+	knownbug.Expect(t, 435, func() error {
+		if last := returning.log.Last().Index; last > ownEntries {
+			return fmt.Errorf("its log has grown from %d to %d entries", ownEntries, last)
+		}
+		return nil
+	})
+}
+
+// putBackUncomparedSequencer runs a sequencer on a disk of a lost history, and keeps the leader's book from it.
+func (s story) putBackUncomparedSequencer() (returning *sequencerNode, ownEntries uint64) {
 	s.scenario = disaster // A replica may stop itself, and then gets an empty disk.
 	backup := s.backUp()
 	s.restartFrom(backup...)
@@ -1165,7 +1182,7 @@ func TestASequencerOfALostHistoryIsNeverTrusted(t *testing.T) {
 	s.restartFrom(backup...)
 	s.judge.forgetLog()
 	s.runFor(3000)
-	returning := s.sequencers[2]
+	returning = s.sequencers[2]
 	returning.kill(true)
 	restoreLost()
 	s.runFor(1000)
@@ -1178,10 +1195,9 @@ func TestASequencerOfALostHistoryIsNeverTrusted(t *testing.T) {
 		}
 	}
 	returning.revive()
+	ownEntries = returning.log.Last().Index
 	s.runFor(500)
-	if _, trusted := returning.log.Barrier(); trusted {
-		t.Error("the sequencer is trusted, although its book has not been compared")
-	}
+	return returning, ownEntries
 }
 
 // The override has given the lost history terms and sequence numbers beyond all that the witnesses know.
