@@ -45,9 +45,9 @@ type decidedReply struct {
 }
 
 // LeaderLag says when the sequencers' leader makes way for one with better links. A request may need six round trips,
-// which must stay below the 3 s of a failover. So must the patience, together with an election and the longest delay
-// that can pass unnoticed, which is 2.5 s with an election timeout of 1 s.
-var LeaderLag = raftlog.LagLimit{RoundTrip: 450 * time.Millisecond, Patience: 300 * time.Millisecond}
+// which must stay below the 3 s of a failover. The patience covers any delay on all links at which a leader can still
+// serve.
+var LeaderLag = raftlog.LagLimit{RoundTrip: 450 * time.Millisecond, Patience: 600 * time.Millisecond}
 
 // Run runs a sequencer on n until ctx ends.
 func Run(ctx context.Context, n *node.Node) error {

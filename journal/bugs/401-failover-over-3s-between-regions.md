@@ -13,7 +13,7 @@
   and the wait of bug 389 applies. The fix of bug 427 saves further round trips. The longest of 12 simulated failovers
   went from 3.2 to 1.4 s at 140 ms, from 3.5 to 2.0 s at 200 ms, and from 4.6 to 2.9 s at 300 ms. On real processes, on a
   busy host, the median of nine gaps was 1.5 s at 140 ms, 2.3 s at 220 ms and 2.9 s at 300 ms. But in the first two, one
-  gap was still 3.2 or 3.3 s, so the tester's script still fails, and promises still break. About nine round trips
+  gap was still 3.2 or 3.3 s, so the tester's script passes only in some runs, and promises still break. About nine round trips
   remain: the election, the term's first entries with their permits, and the request's own commit and permit.
 - **Cost:** Over such links, if the first follower cannot win, the second campaigns a round trip later than before.
 - **Test:** `TestAFailoverBetweenRegionsTakesAtMostThreeSeconds`, which fails without the fix.

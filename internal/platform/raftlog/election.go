@@ -224,7 +224,7 @@ func (r *Replica) onHeartbeatInterval(s raft.BasicStatus) {
 	} else {
 		r.raft.Tick()
 	}
-	if r.roundTripToMajority() == noMajority || r.now.Sub(r.keptPaceAt) > r.Lag.Patience {
+	if r.roundTripToMajority() == noMajority || r.hasLaggedLongEnough() {
 		r.stepDown()
 		return
 	}
@@ -276,8 +276,19 @@ func (r *Replica) slowIntervals() uint64 {
 }
 
 // SlowRoundTrip returns about how long a round trip to a majority takes, or 0 if the links are quick or useless.
-func (r *Replica) SlowRoundTrip() time.Duration {
-	return time.Duration(r.slowIntervals()) * r.ElectionTimeout / heartbeatsPerElection
+func (r *Replica) SlowRoundTrip() time.Duration { return r.durationOf(r.slowIntervals()) }
+
+// durationOf returns the least time that a number of heartbeat intervals takes.
+func (r *Replica) durationOf(intervals uint64) time.Duration {
+	return time.Duration(intervals) * r.ElectionTimeout / heartbeatsPerElection
+}
+
+// hasLaggedLongEnough reports whether this leader must make way. It does not wait if its round trip is so long that its
+// patience could not outlast the peers' late reports anyway.
+func (r *Replica) hasLaggedLongEnough() bool {
+	lagged := r.now.Sub(r.keptPaceAt)
+	delay := r.durationOf(r.roundTripToMajority()) / 2
+	return lagged > 0 && max(lagged, delay) > r.Lag.Patience
 }
 
 // lagsBehindAnother reports whether this replica's links lag, while a peer that could lead has much better ones. If all

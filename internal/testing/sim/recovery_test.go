@@ -504,12 +504,27 @@ func TestALeaderThatHearsItsFollowersHalfASecondLateIsReplaced(t *testing.T) {
 	}
 }
 
+func newStoryWithALongTimeout(t *testing.T) story {
+	s := story{newTranscript(0), t}
+	s.Tuning.Election = time.Second
+	s.expect("start", "ok")
+	return s
+}
+
+func TestALeaderWithALongTimeoutStaysWhenAllLinksBecomeSlowButCanServe(t *testing.T) {
+	for _, delay := range []millis{250, 350, 450} {
+		s := newStoryWithALongTimeout(t)
+		term := s.sequencers[0].log.Term()
+		s.delaySequencers(delay)
+		if s.runFor(5000); s.sequencers[0].log.Term() != term {
+			t.Errorf("a delay of %v has caused an election", delay.duration())
+		}
+	}
+}
+
 func TestALeaderWithALongTimeoutThatLagsMakesWayInTimeForAFailover(t *testing.T) {
 	for _, lag := range []millis{700, 1100, 1500, 2400} {
-		tr := newTranscript(0)
-		tr.Tuning.Election = time.Second
-		s := story{tr, t}
-		s.expect("start", "ok")
+		s := newStoryWithALongTimeout(t)
 		leader := s.sequencers[0]
 		for _, follower := range s.sequencers[1:] {
 			follower.links[leader.index].lag = lag
