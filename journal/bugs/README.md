@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 409 bugs, 351 are fixed, 47 are partly fixed and 11 are open. The README's [known
+Of 436 bugs, 377 are fixed, 49 are partly fixed and 10 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -313,7 +313,7 @@ issues](../../README.md#known-issues) say what remains.
 | 301 | [After a chain's restart, ethers is still told "not admitted" of a payment that is made](301-ethers-websocket-still-pays-twice.md) | fixed |
 | 302 | [Restored sequencers promise requests that they had refused, if the chains were restarted too](302-restarted-chains-forget-refusals.md) | fixed |
 | 303 | [A leader that is cut off from every gateway keeps the lead, if the gateways are over 1 s from the followers](303-cut-off-leader-stays-if-gateways-lag.md) | fixed |
-| 304 | [A leader that hears its followers seconds late keeps the lead, if they are over 120 ms from each other](304-deaf-leader-stays-on-distant-links.md) | partly fixed |
+| 304 | [A leader that hears its followers seconds late keeps the lead, if they are over 120 ms from each other](304-deaf-leader-stays-on-distant-links.md) | fixed |
 | 305 | [A leader whose links from the gateways lag by 2 to 4 s keeps the lead, and answers nobody](305-leader-with-lag-under-4s-serves-nobody.md) | fixed |
 | 306 | [Cancelling a group of calls sends the Go client back to a silent gateway](306-cancelled-group-returns-to-dead-gateway.md) | fixed |
 | 307 | [An oracle erases history that only it has, if the members' limits were low for a while](307-oracle-erased-after-members-limits-return.md) | fixed |
@@ -373,7 +373,7 @@ issues](../../README.md#known-issues) say what remains.
 | 361 | [The runbook moves a chain without a pause, and without its disk](361-runbook-moves-a-chain-without-its-disk.md) | fixed |
 | 362 | [In a backlog, ethers' `wait()` says "not admitted" of a payment that is promised](362-ethers-wait-fails-in-backlog.md) | fixed |
 | 363 | [A wallet's transaction that waits for a rival is overtaken by the bundle sent after it](363-rival-is-overtaken.md) | fixed |
-| 364 | [A chain's newer disk that is put back after a restore shows lost payments as final](364-put-back-chain-shows-lost-payments.md) | partly fixed |
+| 364 | [A chain's newer disk that is put back after a restore shows lost payments as final](364-put-back-chain-shows-lost-payments.md) | fixed |
 | 365 | [A member's newer disk that is put back after a restore destroys the only copy of the lost blocks](365-put-back-member-destroys-lost-blocks.md) | fixed |
 | 366 | [A sequencer's disk of a lost history is elected if that history had an override](366-lost-override-disk-is-elected.md) | fixed |
 | 367 | [With ordinary call data, one lost sector costs a chain the rest of its log file](367-call-data-hides-the-records-beyond-a-lost-sector.md) | fixed |
@@ -395,7 +395,7 @@ issues](../../README.md#known-issues) say what remains.
 | 383 | [`cast send` says "not admitted" of a payment that is made](383-cast-says-not-admitted-but-pays.md) | fixed |
 | 384 | [In the first 10 s without oracles and settlement, a new client pays, and then calls the honest receipt invalid](384-new-client-rejects-its-honest-receipt.md) | fixed |
 | 385 | [A member on a disk of a lost history is ready, gives false verdicts, and can be elected](385-lost-member-is-ready-before-it-is-compared.md) | fixed |
-| 386 | [At over half of its rate, a client that waits for each verdict at a gateway reads none, and has payments refused](386-needless-claims-get-payments-refused.md) | open |
+| 386 | [At over half of its rate, a client that waits for each verdict at a gateway reads none, and has payments refused](386-needless-claims-get-payments-refused.md) | partly fixed |
 | 387 | [A sequencer on a disk of a lost history can be elected, and then stops the healthy ones](387-lost-sequencer-is-trusted-before-it-is-compared.md) | fixed |
 | 388 | [A leader that is stopped for 85 ms of every 100 keeps the lead, and proposes nothing](388-throttled-leader-proposes-nothing.md) | fixed |
 | 389 | [If one follower's messages are late, no leader is elected](389-no-election-over-a-slow-link.md) | partly fixed |
@@ -407,15 +407,42 @@ issues](../../README.md#known-issues) say what remains.
 | 395 | [A Go client with many new senders times out while it waits to read their nonces](395-go-burst-times-out-in-nonce-turns.md) | fixed |
 | 396 | [At an address with 100 idle connections, wallets fail payments that are made](396-idle-connections-outlive-a-paying-wallet.md) | fixed |
 | 397 | [`keelhaul send` refuses its own advice for a bundle's unknown outcome](397-second-tx-flag-is-refused.md) | fixed |
-| 398 | [One sender's nonce gap holds up a whole WebSocket, and gets other senders' bundles refused](398-strangers-gap-refuses-bundles.md) | partly fixed |
+| 398 | [One sender's nonce gap holds up a whole WebSocket, and gets other senders' bundles refused](398-strangers-gap-refuses-bundles.md) | fixed |
 | 399 | [Waiting polls that offer HTTP/2 still cost their address its WebSockets](399-h2c-polls-still-cost-websockets.md) | fixed |
-| 400 | [A burst of `Verdict` calls makes the gateway reset the Go client's own requests](400-go-verdict-burst-evicts-payments.md) | partly fixed |
-| 401 | [With round trips of 140 to 220 ms between the sequencers, a failover can take over 3 s](401-failover-over-3s-between-regions.md) | open |
+| 400 | [A burst of `Verdict` calls makes the gateway reset the Go client's own requests](400-go-verdict-burst-evicts-payments.md) | fixed |
+| 401 | [With round trips of 140 to 220 ms between the sequencers, a failover can take over 3 s](401-failover-over-3s-between-regions.md) | partly fixed |
 | 402 | [At an address with 100 idle WebSockets, wallets fail payments that are made](402-idle-websockets-outlive-a-paying-wallet.md) | fixed |
 | 403 | [When all links between the members become slow at once, settlement deposes its leader](403-slow-links-depose-settlements-leader.md) | partly fixed |
-| 404 | [With an election timeout of 1 s, a leader that lags holds requests up for over 3 s](404-long-timeout-lagging-leader-stays.md) | open |
-| 405 | [While one chain is silent, its polls cost their address its WebSockets to other chains](405-silent-chain-closes-other-sockets.md) | open |
+| 404 | [With an election timeout of 1 s, a leader that lags holds requests up for over 3 s](404-long-timeout-lagging-leader-stays.md) | fixed |
+| 405 | [While one chain is silent, its polls cost their address its WebSockets to other chains](405-silent-chain-closes-other-sockets.md) | partly fixed |
 | 406 | [`collateral add-signer` registers a mistyped address, or the zero address](406-mistyped-signer-is-registered.md) | fixed |
 | 407 | [A client command ignores `--url` if `--dir` is given too](407-dir-overrides-url.md) | fixed |
 | 408 | [The largest `claimWindow` lets the operator withdraw while promises can be claimed](408-endless-claim-window-wraps.md) | fixed |
 | 409 | [`status` calls a chain healthy whose genesis lets it accept no transaction](409-share-holds-no-transfer.md) | fixed |
+| 410 | [The clients accept a receipt that reorders or splits a bundle's legs on one chain](410-clients-accept-a-reordered-bundle.md) | fixed |
+| 411 | [The clients send a proxy's secrets to the listed gateways](411-listed-gateways-get-a-proxys-secrets.md) | fixed |
+| 412 | [The example bridge credits a deposit under anyone's receipt, however old](412-example-bridge-takes-any-receipt.md) | fixed |
+| 413 | [The SDK's `waitForVerdict` throws a `TypeError` for a null receipt](413-sdk-throws-a-type-error.md) | fixed |
+| 414 | [A burst of sends from very many accounts stalls the SDK](414-sdk-stalls-in-a-burst-from-many-accounts.md) | fixed |
+| 415 | [`eth_createAccessList` refuses a boolean third parameter](415-access-list-refuses-a-flag.md) | fixed |
+| 416 | [A poll's waits add up to more than ethers' 300 s](416-a-polls-waits-add-up.md) | fixed |
+| 417 | [A wrong fingerprint of a pruned block makes one history pass for two](417-wrong-fingerprint-stops-a-member.md) | fixed |
+| 418 | [After a restore of the whole network the lost numbers are signed again, and the override is refused](418-restored-network-repeats-numbers.md) | partly fixed |
+| 419 | [`status` calls a running gateway down once `network.toml` has changed its `https`](419-gateway-before-https-is-down.md) | fixed |
+| 420 | [One bad bit makes a member or an oracle erase all its later blocks](420-damage-erases-later-blocks.md) | partly fixed |
+| 421 | [The runbook has the operator empty the members' disks that hold the lost blocks](421-runbook-empties-the-newer-disks.md) | fixed |
+| 422 | [After settlement is restored from a backup, the chains never reopen](422-restored-settlement-strands-the-chains.md) | fixed |
+| 423 | [When only the leader's link to a chain is reset, that chain's requests get `chain_lagging` for a moment](423-reset-link-closes-a-healthy-chain.md) | open |
+| 424 | [A filter's poll that "had no effect" uses up blocks, which are never reported](424-failed-filter-poll-skips-blocks.md) | fixed |
+| 425 | [An honored payment and its block read as null if the chain hears settlement late](425-honored-payment-reads-null.md) | fixed |
+| 426 | [A wallet's repeat of an honored payment gets "nonce too low" once its block is pruned](426-repeat-of-pruned-payment-refused.md) | fixed |
+| 427 | [When all links between the sequencers become slow at once, there are no receipts for 7 s or more](427-sudden-delay-on-all-links.md) | partly fixed |
+| 428 | [The documented limits on a leader's round trip are shorter than the real ones](428-documented-round-trips-too-short.md) | fixed |
+| 429 | [A poll that waits keeps the other answers of its batch in memory, uncharged](429-waiting-poll-keeps-its-batch-uncharged.md) | fixed |
+| 430 | [A member's newer disk takes the other history's entries before it stops](430-put-back-member-takes-foreign-entries.md) | fixed |
+| 431 | [`replay` and `archive` take a lost history for the record](431-replay-trusts-first-of-two-histories.md) | fixed |
+| 432 | [Just after a claim, a node that is a moment behind calls the promise `pruned`](432-fresh-claim-reads-pruned.md) | fixed |
+| 433 | [With viem's `fallback`, a payment that is made can end in "Try increasing the nonce"](433-viem-fallback-says-raise-the-nonce.md) | open |
+| 434 | [After settlement's newer disks are put back, a chain posts no block, and kept promises are paid](434-put-back-settlement-gets-no-blocks.md) | fixed |
+| 435 | [A sequencer of a lost history takes the leader's entries, and can be elected with them](435-lost-sequencer-keeps-foreign-entries.md) | open |
+| 436 | [After a long outage of its chain, a payment that is called missed lands, and a new one pays twice](436-broken-payment-lands-and-is-paid-again.md) | fixed |
