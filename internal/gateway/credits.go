@@ -45,6 +45,14 @@ func (w *creditWatch) note(now time.Time, number uint64) {
 	}
 }
 
+// block returns the newest settlement block that the leader is known to have credited, or 0.
+func (w *creditWatch) block() uint64 {
+	if b := w.newest.Load(); b != nil {
+		return b.number
+	}
+	return 0
+}
+
 // await waits until the leader has credited the settlementBlock of an encoded verdict, or list of verdicts. It does not
 // wait for a leader that is overdue, because verdicts must not depend on the sequencers.
 func (w *creditWatch) await(ctx context.Context, verdict []byte) {

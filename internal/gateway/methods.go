@@ -30,7 +30,7 @@ func (g *gateway) server() *jsonrpc.Server {
 	settlement := newRelay(g.node.Net, config.Settlement)
 	events := newEventSource(g.node.Net, &g.credits)
 	methods := jsonrpc.Methods{
-		"keelhaul_network":     networkMethod(g.node.Net, oracles, settlement),
+		"keelhaul_network":     networkMethod(g.node.Net, &g.credits, oracles, settlement),
 		"keelhaul_slots":       g.slotsMethod,
 		"keelhaul_subscribe":   events.subscribe,
 		"keelhaul_unsubscribe": jsonrpc.Unsubscribe,

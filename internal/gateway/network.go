@@ -56,24 +56,25 @@ type signerLister struct {
 
 // list returns the current signers. It skips a source whose copy of the record is old, because that source may be cut
 // off from settlement. If every copy is old, settlement is down, the signers cannot change, and the newest copy is
-// correct.
+// correct. It also asks on if a copy lacks the settlement block leaderBlock, which the leader has, because the leader
+// may already sign with a key that the copy does not list.
 //
 // If no source answers in its time, list returns the last list while that is younger than maxSignerListAge. An older
 // list may contain a key that settlement no longer lists, so list then waits on for the sources, which may just be far
 // away, and in the end fails.
-func (l *signerLister) list(ctx context.Context, now time.Time) (*signerList, error) {
+func (l *signerLister) list(ctx context.Context, now time.Time, leaderBlock uint64) (*signerList, error) {
 	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
 	defer cancel()
 	caller := fairqueue.Of(ctx)
 	caller.Pause()
 	defer caller.Resume()
-	search := signerSearch{now: now, fetched: make(chan *signerList, len(l.sources))}
+	search := signerSearch{now: now, leaderBlock: leaderBlock, fetched: make(chan *signerList, len(l.sources))}
 	for _, source := range l.sources {
 		search.ask(ctx, source, caller.Fork())
 		inTime, cancel := context.WithTimeout(ctx, l.timeout)
 		search.await(inTime)
 		cancel()
-		if search.newest.isCurrent(now) {
+		if search.hasSucceeded() {
 			break
 		}
 	}
@@ -93,7 +94,8 @@ func (l *signerLister) list(ctx context.Context, now time.Time) (*signerList, er
 
 // A signerSearch has the fetches for one call of signerLister.list.
 type signerSearch struct {
-	now time.Time
+	now         time.Time
+	leaderBlock uint64
 	// fetched gets the list of each fetch, or nil if it failed. pending counts those that have not been received.
 	fetched chan *signerList
 	pending int
@@ -114,9 +116,14 @@ func (s *signerSearch) ask(ctx context.Context, source relay, task *fairqueue.Ta
 	}()
 }
 
-// await waits until the search has a current list, no fetch is pending, or ctx ends.
+// hasSucceeded reports whether the search has a list that is current, and no older than the leader's.
+func (s *signerSearch) hasSucceeded() bool {
+	return s.newest.isCurrent(s.now) && uint64(s.newest.listedAt) >= s.leaderBlock
+}
+
+// await waits until the search has succeeded, no fetch is pending, or ctx ends.
 func (s *signerSearch) await(ctx context.Context) {
-	for ; s.pending > 0 && !s.newest.isCurrent(s.now); s.pending-- {
+	for ; s.pending > 0 && !s.hasSucceeded(); s.pending-- {
 		select {
 		case <-ctx.Done():
 			return
@@ -153,7 +160,7 @@ func (l *signerList) fetch(ctx context.Context, source relay) bool {
 func (l *signerList) headTime() time.Time { return time.UnixMilli(int64(l.head.TimeMs)) }
 
 // networkMethod returns the implementation of keelhaul_network. It tries the sources of the signers in the given order.
-func networkMethod(network *config.Network, sources ...relay) jsonrpc.Method {
+func networkMethod(network *config.Network, credits *creditWatch, sources ...relay) jsonrpc.Method {
 	genesis := network.Genesis
 	var chains []map[string]any
 	for _, c := range genesis.Chains {
@@ -168,7 +175,7 @@ func networkMethod(network *config.Network, sources ...relay) jsonrpc.Method {
 		if err := p.Bind(); err != nil {
 			return nil, err
 		}
-		listed, err := signers.list(ctx, time.Now())
+		listed, err := signers.list(ctx, time.Now(), credits.block())
 		if err != nil {
 			return nil, err
 		}

@@ -18,6 +18,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 // signerSource fakes a node that lists the given signers, and whose newest settlement block has the time headTime.
@@ -46,7 +47,7 @@ func TestOldSignersAreNotServed(t *testing.T) {
 	defer member.Close()
 	l := signerLister{timeout: time.Minute, sources: []relay{relayTo(oracle.URL), relayTo(member.URL)}}
 	wantRotated := func(when string, after time.Duration) {
-		got, err := l.list(t.Context(), now.Add(after))
+		got, err := l.list(t.Context(), now.Add(after), 0)
 		if err != nil || !slices.Equal(got.signers, []common.Address{rotated}) {
 			t.Fatalf("%s: got %+v, %v", when, got, err)
 		}
@@ -57,7 +58,7 @@ func TestOldSignersAreNotServed(t *testing.T) {
 	wantRotated("while the oracle is dead", 0)
 	member.Close()
 	wantRotated("in a short outage", maxSignerListAge-1)
-	if got, err := l.list(t.Context(), now.Add(maxSignerListAge)); !errors.Is(err, refusal.Unavailable) {
+	if got, err := l.list(t.Context(), now.Add(maxSignerListAge), 0); !errors.Is(err, refusal.Unavailable) {
 		t.Fatalf("in a long outage: got %+v, %v", got, err)
 	}
 }
@@ -72,7 +73,7 @@ func TestADistantSourceOfTheSignersIsWaitedFor(t *testing.T) {
 	}))
 	defer distant.Close()
 	l := signerLister{timeout: timeout, sources: []relay{relayTo(distant.URL), relayTo(distant.URL)}}
-	if got, err := l.list(t.Context(), now); err != nil || got.head == nil {
+	if got, err := l.list(t.Context(), now, 0); err != nil || got.head == nil {
 		t.Fatalf("got %+v, %v", got, err)
 	}
 }
@@ -88,11 +89,11 @@ func TestAListIsAsOldAsItsRecord(t *testing.T) {
 	now := time.Unix(1e9, 0)
 	oracle := httptest.NewServer(jsonrpc.Handler(signerSource(now, common.Address{1})))
 	l := signerLister{timeout: time.Minute, sources: []relay{relayTo(oracle.URL)}}
-	if _, err := l.list(t.Context(), now.Add(maxSignerListAge-time.Second)); err != nil {
+	if _, err := l.list(t.Context(), now.Add(maxSignerListAge-time.Second), 0); err != nil {
 		t.Fatal(err)
 	}
 	oracle.Close()
-	if got, err := l.list(t.Context(), now.Add(maxSignerListAge)); !errors.Is(err, refusal.Unavailable) {
+	if got, err := l.list(t.Context(), now.Add(maxSignerListAge), 0); !errors.Is(err, refusal.Unavailable) {
 		t.Fatalf("got %+v, %v", got, err)
 	}
 }
@@ -118,7 +119,7 @@ func TestSignersAreNotServedWithTheHeadOfANewerRecord(t *testing.T) {
 	oracles := relayTo(current.URL)
 	oracles.nodes = jsonrpc.NewHedgedCaller(time.Minute, rpcclient.Fixed(behind.URL, current.URL))
 	l := signerLister{timeout: time.Minute, sources: []relay{oracles}}
-	if got, err := l.list(t.Context(), now); err != nil || !slices.Equal(got.signers, []common.Address{rotated}) {
+	if got, err := l.list(t.Context(), now, 0); err != nil || !slices.Equal(got.signers, []common.Address{rotated}) {
 		t.Fatalf("got %+v, %v", got, err)
 	}
 }
@@ -132,7 +133,7 @@ func TestTheNetworkStatesTheBlockOfItsSigners(t *testing.T) {
 	defer member.Close()
 	network := &config.Network{Genesis: genesis.Default(time.Now())}
 	gateway := httptest.NewServer(jsonrpc.Handler(jsonrpc.Methods{
-		"keelhaul_network": networkMethod(network, relayTo(member.URL)),
+		"keelhaul_network": networkMethod(network, new(creditWatch), relayTo(member.URL)),
 	}))
 	defer gateway.Close()
 	var got struct{ ListedAt hexutil.Uint64 }
@@ -150,9 +151,46 @@ func TestTheListOfAShortOutageSaysItsBlock(t *testing.T) {
 	member := httptest.NewServer(jsonrpc.Handler(methods))
 	l := signerLister{timeout: time.Minute, sources: []relay{relayTo(member.URL)}}
 	for range 2 {
-		if got, err := l.list(t.Context(), now); err != nil || got.listedAt != 800 {
+		if got, err := l.list(t.Context(), now, 0); err != nil || got.listedAt != 800 {
 			t.Errorf("got %+v, %v", got, err)
 		}
 		member.Close()
 	}
+}
+
+// signersAt starts a node whose newest settlement block has the given number, and returns a relay to it. Block 10 is
+// made now, and has added a second signer.
+func signersAt(t *testing.T, number uint64) relay {
+	headTime := time.Now().Add(time.Duration(number)*time.Second - 10*time.Second)
+	signers := []common.Address{{1}}
+	if number >= 10 {
+		signers = append(signers, common.Address{2})
+	}
+	methods := signerSource(headTime, signers...)
+	methods["keelhaul_getSettlementBlock"] = func(context.Context, jsonrpc.Params) (any, error) {
+		return settlementHead{Number: hexutil.Uint64(number), TimeMs: hexutil.Uint64(headTime.UnixMilli())}, nil
+	}
+	node := httptest.NewServer(jsonrpc.Handler(methods))
+	t.Cleanup(node.Close)
+	return relayTo(node.URL)
+}
+
+func TestTheLeadersNewKeyIsListedAlthoughAnOracleIsBehind(t *testing.T) {
+	l := signerLister{timeout: time.Minute, sources: []relay{signersAt(t, 9), signersAt(t, 10)}}
+	if got, err := l.list(t.Context(), time.Now(), 10); err != nil || len(got.signers) != 2 {
+		t.Errorf("got %+v, %v", got, err)
+	}
+	if got, err := l.list(t.Context(), time.Now(), 9); err != nil || got.listedAt != 9 {
+		t.Errorf("a member was asked although the oracle has the leader's block: got %+v, %v", got, err)
+	}
+}
+
+func TestAListWithoutTheLeadersKeyIsNotServedWhileNoMemberAnswers(t *testing.T) {
+	l := signerLister{timeout: time.Minute, sources: []relay{signersAt(t, 9)}}
+	knownbug.Expect(t, 440, func() error {
+		if got, err := l.list(t.Context(), time.Now(), 10); err == nil && len(got.signers) < 2 {
+			return errors.New("the list lacks the key that the leader signs with")
+		}
+		return nil
+	})
 }
