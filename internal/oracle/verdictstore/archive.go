@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -118,12 +119,10 @@ func Archive(
 	} else if next > 1 {
 		slog.Warn("the record has been pruned, so this archive keeps its blocks but cannot be replayed", "first", next)
 	}
+	var skipped []memberRecord
 	for _, c := range records.copies {
 		if c.last+1 < next || c.last < c.first {
-			if len(files) == 0 && c.first <= c.last {
-				slog.Warn("these blocks are left out, because a gap follows them; archive them in another directory",
-					"directory", c.dir, "first", c.first, "last", c.last)
-			}
+			skipped = append(skipped, c)
 			continue
 		}
 		if err := c.checkWith(witnesses); err != nil {
@@ -150,7 +149,27 @@ func Archive(
 		err = fmt.Errorf("the archive has blocks up to %d, and the members only up to %d; "+
 			"their disks are old, or this is the archive of another network", next-1, records.end)
 	}
+	for _, c := range skipped {
+		err = errors.Join(err, c.checkArchivedIn(files))
+	}
 	return added, errors.Join(err, checkNoGap(files), checkRetained(files[:len(files)-len(added)], records.start()))
+}
+
+// checkArchivedIn fails unless an archive's files have the blocks of a copy from which nothing was added. Otherwise the
+// operator might delete their only copy.
+func (c memberRecord) checkArchivedIn(files []ArchiveFile) error {
+	if c.last < c.first {
+		return nil
+	}
+	i := slices.IndexFunc(files, func(file ArchiveFile) bool { return file.First <= c.last && c.last <= file.Last })
+	if i < 0 || c.first < files[0].First {
+		return fmt.Errorf("blocks %d to %d of %s are left out, because they start before this archive; "+
+			"archive that directory alone, in another archive", c.first, c.last, c.dir)
+	}
+	if err := checkContinues(files[i], c); err != nil {
+		return fmt.Errorf("the blocks of %s are left out: %w", c.dir, err)
+	}
+	return nil
 }
 
 // checkWith fails if one of the witnesses rejects the copy's last block.
@@ -203,15 +222,15 @@ func errMissing(first, last uint64, problems []error) error {
 		"and add to it more often", first, last)
 }
 
-// checkContinues checks that a copy which holds an archive's last block, or the next, is of the same record.
-func checkContinues(newest ArchiveFile, c memberRecord) error {
-	stored, err := c.Block(min(newest.Last+1, c.last))
+// checkContinues checks that a copy which holds a block of an archive file, or the next, is of the same record.
+func checkContinues(file ArchiveFile, c memberRecord) error {
+	stored, err := c.Block(min(file.Last+1, c.last))
 	if err != nil {
 		return err
 	}
-	return newest.read(func(b *record.Block) error {
+	return file.read(func(b *record.Block) error {
 		if contradicts(stored, b) {
-			return errors.New("this is the record of another network; choose another directory")
+			return errors.New("this is the record of another network or history; choose another directory")
 		}
 		return nil
 	})

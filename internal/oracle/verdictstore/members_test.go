@@ -186,6 +186,28 @@ func TestAnArchiveMissesItsFirstFileAfterTheMembersHavePrunedAPartOfIt(t *testin
 	}
 }
 
+func TestAnArchiveFailsIfItLeavesOutADirectorysBlocks(t *testing.T) {
+	g := longGame(t)
+	whole, pruned := filledStore(t, g, 99, g.Height).dir, filledStore(t, g, 1, g.Height).dir
+	early, lost := filledStore(t, g, 99, 2).dir, lostStore(t, g).dir
+	archive := t.TempDir()
+	for _, run := range []string{"first", "second"} {
+		_, err := Archive(t.Context(), []string{early, pruned}, archive)
+		if end, _ := ArchiveEnd(archive); err == nil || end != g.Height {
+			t.Errorf("with a gap, the %s run reaches block %d, and ends with %v", run, end, err)
+		}
+	}
+
+	archive = t.TempDir()
+	_, err := Archive(t.Context(), []string{whole}, archive)
+	must(t, err)
+	_, err = Archive(t.Context(), []string{early, pruned}, archive)
+	must(t, err)
+	if _, err := Archive(t.Context(), []string{lost, pruned}, archive); err == nil {
+		t.Error("the blocks of a lost history are taken for archived")
+	}
+}
+
 func TestAnotherNetworksRecordIsRefused(t *testing.T) {
 	g, own, archive := bulkyGame(t), t.TempDir(), t.TempDir()
 	fill(t, g, own, 1, 20)
