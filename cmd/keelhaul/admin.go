@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/alecthomas/kong"
 
+	"github.com/keelhaul/keelhaul/internal/ops/monitor"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admin"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
@@ -30,12 +32,21 @@ type adminCmd struct {
 
 func (c *adminCmd) configDir() string { return cmp.Or(c.Config, devnet.ConfigDir(c.Dir)) }
 
+// operator returns the client for the network's sequencers.
+func (c *adminCmd) operator() (*admin.Operator, error) {
+	network, err := config.Load(c.configDir())
+	if err != nil {
+		return nil, err
+	}
+	return admin.New(network, monitor.New(network, 2*time.Second).Hears)
+}
+
 type handOverCmd struct {
 	To string `placeholder:"NAME" help:"The new leader (default: the sequencer whose log is furthest along)."`
 }
 
 func (c *handOverCmd) Run(ctx context.Context, parent *adminCmd) error {
-	operator, err := admin.Open(parent.configDir())
+	operator, err := parent.operator()
 	if err != nil {
 		return err
 	}
@@ -52,7 +63,7 @@ type pauseCmd struct {
 }
 
 func (c *pauseCmd) Run(ctx context.Context, parent *adminCmd, command *kong.Context) error {
-	operator, err := admin.Open(parent.configDir())
+	operator, err := parent.operator()
 	if err != nil {
 		return err
 	}
@@ -102,7 +113,7 @@ func (c *overrideCmd) Run(ctx context.Context, parent *adminCmd) error {
 	if !c.AcceptLostPromises {
 		return errors.New("an override gives up whatever only the missing disks hold; if they cannot come back, stop every sequencer that you cannot reach, and add --accept-lost-promises")
 	}
-	operator, err := admin.Open(parent.configDir())
+	operator, err := parent.operator()
 	if err != nil {
 		return err
 	}

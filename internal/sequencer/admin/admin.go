@@ -30,7 +30,7 @@ const (
 	successorWait = 10 * time.Second
 	// overrideWait allows for replaying a whole log.
 	overrideWait = 2 * time.Minute
-	// slowReplicaWait is how long an override waits for a replica that may be running and does not answer.
+	// slowReplicaWait is how long an override waits for a replica that does not answer, and may be restarting.
 	slowReplicaWait = 20 * time.Second
 	// pollTimeout bounds one round of asking every replica for its status.
 	pollTimeout = 2 * time.Second
@@ -47,18 +47,16 @@ var errOverridePending = errors.New("the outcome is unknown: the override may st
 type Operator struct {
 	network   *config.Network
 	transport *transport.Transport
+	hears     func(ctx context.Context, sequencer string) bool
 	// slowReplicaWait is the constant of that name, except in tests.
 	slowReplicaWait time.Duration
 }
 
-// Open returns the Operator of the network in a configuration directory, which must hold the operator's certificate.
-func Open(configDir string) (*Operator, error) {
-	network, err := config.Load(configDir)
-	if err != nil {
-		return nil, err
-	}
+// New returns the Operator of a network, whose configuration directory must hold the operator's certificate. The
+// function hears reports whether any sequencer hears from the given one.
+func New(network *config.Network, hears func(ctx context.Context, sequencer string) bool) (*Operator, error) {
 	operatorTransport, err := transport.New(network, config.OperatorName, slog.New(slog.DiscardHandler))
-	return &Operator{network, operatorTransport, slowReplicaWait}, err
+	return &Operator{network, operatorTransport, hears, slowReplicaWait}, err
 }
 
 // pollStatuses returns the admin status of each replica that answers, and the errors of the other replicas.
@@ -77,30 +75,32 @@ func (o *Operator) pollStatuses(ctx context.Context) ([]sequencer.AdminStatus, e
 	return slices.DeleteFunc(statuses, isMissing), errors.Join(failures...)
 }
 
-// awaitRunningReplicas is pollStatuses, but asks again while a replica that may be running does not answer, unless that
-// replica is among those to go without. It may have the best log, so if the wait ends first, silent names it.
+// awaitRunningReplicas is pollStatuses, but asks again while a replica does not answer, unless that replica is among
+// those to go without. It may have the best log, so if the wait ends first, silent names it unless it is stopped.
 func (o *Operator) awaitRunningReplicas(
 	ctx context.Context, without []string,
 ) (statuses []sequencer.AdminStatus, silent []string, err error) {
 	for deadline := time.Now().Add(o.slowReplicaWait); ; time.Sleep(pollInterval) {
 		statuses, err = o.pollStatuses(ctx)
-		silent = nil
-		for _, node := range o.network.Of(config.Sequencer) {
-			answered := slices.ContainsFunc(statuses, func(s sequencer.AdminStatus) bool { return s.Name == node.Name })
-			if !answered && !slices.Contains(without, node.Name) && !isStopped(ctx, node.Peer) {
-				silent = append(silent, node.Name)
-			}
-		}
+		silent = slices.DeleteFunc(o.network.Names(config.Sequencer), func(name string) bool {
+			answered := slices.ContainsFunc(statuses, func(s sequencer.AdminStatus) bool { return s.Name == name })
+			return answered || slices.Contains(without, name)
+		})
 		if len(silent) == 0 || time.Now().After(deadline) || ctx.Err() != nil {
-			return statuses, silent, err
+			return statuses, slices.DeleteFunc(silent, func(name string) bool { return o.isStopped(ctx, name) }), err
 		}
 	}
 }
 
-// isStopped reports whether the host says that nothing listens at the address. No answer at all shows nothing, because
-// a node that is cut off for a moment gives none either.
-func isStopped(ctx context.Context, address string) bool {
-	conn, err := (&net.Dialer{Timeout: pollTimeout}).DialContext(ctx, "tcp", address)
+// isStopped reports whether a sequencer's host says that nothing listens at its address, and no sequencer hears from it.
+// No answer at all shows nothing, because a node that is cut off for a moment gives none either. Nor does a refusal
+// alone, which may come from a firewall, or from an address that the node has left.
+func (o *Operator) isStopped(ctx context.Context, name string) bool {
+	if o.hears(ctx, name) {
+		return false
+	}
+	node, _ := o.network.Node(name)
+	conn, err := (&net.Dialer{Timeout: pollTimeout}).DialContext(ctx, "tcp", node.Peer)
 	if err == nil {
 		conn.Close()
 	}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -18,6 +19,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/transport"
 	"github.com/keelhaul/keelhaul/internal/sequencer"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 func must[T any](v T, err error) T {
@@ -71,7 +73,7 @@ func operatorOfReplicas(t *testing.T, answer func(*sequencer.AdminRequest, *sequ
 		})
 		go replica.Serve(listener, func(string, []any) {})
 	}
-	return must(Open(network.Dir))
+	return must(New(network, func(context.Context, string) bool { return false }))
 }
 
 func TestAnOverrideThatWasSentAndIsNotConfirmedHasAnUnknownOutcome(t *testing.T) {
@@ -195,5 +197,57 @@ func TestAnOverrideGivesUpASilentSequencerOnlyIfTheOperatorNamesIt(t *testing.T)
 				t.Errorf("the error is %v", err)
 			}
 		})
+	}
+}
+
+// rejectOperator makes the host of sequencer-3 refuse the operator's connections, although that sequencer runs.
+func rejectOperator(operator *Operator) {
+	nodes := operator.network.Nodes
+	nodes[slices.IndexFunc(nodes, func(node config.Node) bool { return node.Name == "sequencer-3" })].Peer = "127.0.0.1:1"
+}
+
+// overrideBehindFirewall orders an override that sequencer-3's host rejects. The others hear that sequencer, or do not.
+func overrideBehindFirewall(t *testing.T, isHeard bool) error {
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	operator := operatorOf(t, func(request *sequencer.AdminRequest) {
+		if request.OverrideAt > 0 {
+			giveUp() // The fake sequencers never confirm it.
+		}
+	})
+	operator.slowReplicaWait = 0
+	operator.hears = func(context.Context, string) bool { return isHeard }
+	rejectOperator(operator)
+	_, err := operator.Override(ctx)
+	return err
+}
+
+func TestAnOverrideDoesNotGiveUpASequencerThatAnotherHears(t *testing.T) {
+	t.Parallel()
+	if err := overrideBehindFirewall(t, true); !strings.Contains(err.Error(), "add --without sequencer-3") {
+		t.Errorf("the error is %v", err)
+	}
+}
+
+func TestAnOverrideDoesNotGiveUpARunningSequencerThatRejectsEveryone(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, 437, func() error {
+		if errors.Is(overrideBehindFirewall(t, false), errOverridePending) {
+			return errors.New("the override was sent")
+		}
+		return nil
+	})
+}
+
+// A sequencer that is being restarted refuses connections for a moment.
+func TestAnOverrideWaitsForASequencerThatRefusesTheConnection(t *testing.T) {
+	t.Parallel()
+	operator := operatorOf(t, func(*sequencer.AdminRequest) {})
+	operator.slowReplicaWait = 3 * time.Second
+	rejectOperator(operator)
+	began := time.Now()
+	_, _, _ = operator.awaitRunningReplicas(t.Context(), nil)
+	if waited := time.Since(began); waited < operator.slowReplicaWait {
+		t.Errorf("it was given up after %v", waited)
 	}
 }
