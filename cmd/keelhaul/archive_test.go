@@ -46,15 +46,15 @@ func TestAnArchiveIsNotUpToDateWithADiskThatTheNetworkHasLeftBehind(t *testing.T
 	}
 	network, err := config.Create(devnet.ConfigDir(dir), g, topology)
 	check(err)
-	heights := make(chan uint64, 1)
-	var hashOfLastBlock atomic.Value
+	var height, hashOfLastBlock, genesisHash atomic.Value
+	genesisHash.Store(network.Genesis.Hash())
 	running.Config.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path != "/status" {
 			_ = json.NewEncoder(w).Encode(map[string]any{"id": 1, "result": map[string]any{"hash": hashOfLastBlock.Load()}})
 			return
 		}
 		_ = json.NewEncoder(w).Encode(map[string]any{
-			"name": members[1], "ready": true, "genesis": network.Genesis.Hash(), "settlementBlock": <-heights,
+			"name": members[1], "ready": true, "genesis": genesisHash.Load(), "settlementBlock": height.Load(),
 		})
 	})
 	running.Start()
@@ -69,16 +69,20 @@ func TestAnArchiveIsNotUpToDateWithADiskThatTheNetworkHasLeftBehind(t *testing.T
 	check(errors.Join(err, store.Close()))
 
 	command := archiveCmd{recordFlags{Dir: dir}, t.TempDir()}
-	heights <- 21
+	height.Store(21)
 	hashOfLastBlock.Store(common.Hash{1})
 	err = command.Run(t.Context())
 	if files, _ := filepath.Glob(filepath.Join(command.Out, "0*")); err == nil || len(files) > 0 {
 		t.Errorf("with another history running, the archive has %v, and the error is %v", files, err)
 	}
-	heights <- 21
+	genesisHash.Store(common.Hash{2})
+	if err := (&archiveCmd{recordFlags{Dir: dir}, t.TempDir()}).Run(t.Context()); err != nil {
+		t.Errorf("with another network running, the error is %v", err)
+	}
+	genesisHash.Store(network.Genesis.Hash())
 	hashOfLastBlock.Store(store.Head().Hash)
 	check(command.Run(t.Context()))
-	heights <- 100
+	height.Store(100)
 	if err := command.Run(t.Context()); err == nil || !strings.Contains(err.Error(), "block 100") {
 		t.Errorf("with the network at block 100, the error is %v", err)
 	}

@@ -56,10 +56,13 @@ func expectRunningRecord(ctx context.Context, network *config.Network) func(last
 }
 
 // runningWitness returns a function that fails if a running member has another block than the given one, or has none
-// of that number. Members that are down, or have pruned the block, say nothing.
+// of that number. Members that are down or have pruned the block say nothing, nor does another network at their addresses.
 func runningWitness(ctx context.Context, network *config.Network) func(number uint64, hash common.Hash) error {
 	return func(number uint64, hash common.Hash) error {
 		for _, member := range network.Of(config.Settlement) {
+			if !monitor.New(network, time.Second).IsRunning(ctx, member) {
+				continue
+			}
 			var block struct{ Hash common.Hash }
 			ctx, cancel := context.WithTimeout(ctx, time.Second)
 			err := jsonrpc.Call(ctx, member.URL(), &block, "keelhaul_getSettlementBlock",

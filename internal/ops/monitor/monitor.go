@@ -189,6 +189,12 @@ func (m *Monitor) SettlementBlock(ctx context.Context) uint64 {
 	return slices.Max(blocks)
 }
 
+// IsRunning reports whether a node answers at its address, and is of this network.
+func (m *Monitor) IsRunning(ctx context.Context, node config.Node) bool {
+	s := m.statusOf(ctx, node)
+	return s != nil && s.Genesis == m.network.Genesis.Hash()
+}
+
 // get fetches a URL and decodes the body with read. It returns nil if the node gives no valid answer.
 func get[T any](ctx context.Context, client *http.Client, url string, read func(io.Reader) (*T, error)) *T {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
