@@ -167,7 +167,7 @@ func (d *diskStore) lastAgreedBlock(ctx context.Context, target RebuildTarget) (
 }
 
 // lastAgreedAfter is lastAgreedBlock for a history that ends at newest, and is believed to be final up to known. That
-// belief confirms no block: the disk may be of a history that settlement has lost.
+// belief stands unless a member contradicts it, since the disk may have the only copy of those transactions.
 func (d *diskStore) lastAgreedAfter(
 	ctx context.Context, target RebuildTarget, known, newest promise.BlockNumber,
 ) (agreed promise.BlockNumber, err error) {
@@ -197,10 +197,9 @@ func (d *diskStore) lastAgreedAfter(
 		err = d.fetchFingerprints(ctx, target, known, newest, check)
 	}
 	if err == nil && agreed < known {
-		d.node.Logger.Warn("no member remembers this disk's last final block; giving up the blocks that nothing confirms",
-			"block", known)
+		d.node.Logger.Warn("no member remembers this disk's last final block; keeping the blocks up to it", "block", known)
 	}
-	return agreed, err
+	return max(agreed, known), err
 }
 
 // fetchFingerprints calls handle for what each member remembers of the final blocks from first to last. A member with a

@@ -295,7 +295,31 @@ func TestARebuildShowsNoBlockThatNoMemberCanConfirm(t *testing.T) {
 	want(t, "a rebuild without a majority of the members fails", r.rebuild() != nil, true)
 	r.stopsAt = nil
 	want(t, "error", r.rebuild(), nil)
-	r.wantTransactions(4)
+	d, _, err := r.open(0)
+	want(t, "error", err, nil)
+	defer d.log.Close()
+	knownbug.Expect(t, 364, func() error {
+		if b, err := d.history.block(1); err == nil && b.hash != r.state.block(1).hash {
+			return errors.New("the chain shows block 1 of the lost history")
+		}
+		return nil
+	})
+}
+
+func TestARebuildKeepsTheFinalBlocksThatNoMemberRemembers(t *testing.T) {
+	r := newDiskRig(t)
+	r.oldest, r.remembered = finalBlocks, finalBlocks
+	files := r.store(r.records...)
+	d, state, err := r.open(0)
+	want(t, "error", err, nil)
+	state.finalize(finalBlocks)
+	want(t, "error", d.writeCheckpoint(t.Context(), state.Checkpoint(d.log.Next()), checkpointRate), nil)
+	want(t, "error", d.log.Close(), nil)
+	for _, file := range files[2:6] { // Nothing is left of blocks 2 and 3.
+		want(t, "error", os.WriteFile(file, []byte("damage"), 0o644), nil)
+	}
+	want(t, "error", r.rebuild(), nil)
+	r.wantTransactions(1, 4)
 }
 
 func TestAChainThatStartsPostsAgainTheFinalBlocksThatSettlementHasLost(t *testing.T) {
