@@ -18,6 +18,7 @@ import (
 	"math/big"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -282,7 +283,8 @@ func (g *gateway) isIncluded(t *testing.T, leg promise.Leg) bool {
 	chain := int(leg.ChainID - uint64(g.Chains[0].ChainID))
 	harness.Eventually(t, "the promised block seals", func() error {
 		err := jsonrpc.Call(t.Context(), g.chainURL(chain), &b, "eth_getBlockByNumber", hexutil.Uint64(leg.BlockNumber), false)
-		if !errors.Is(err, refusal.Unavailable) { // That is the answer while the block is on its way to settlement.
+		isOnItsWay := errors.Is(err, refusal.Unavailable) && strings.Contains(err.Error(), "no word from settlement")
+		if !isOnItsWay {
 			check(t, err)
 		}
 		return expect(b != nil, "there is no block %d", leg.BlockNumber)

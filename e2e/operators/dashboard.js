@@ -90,7 +90,7 @@ async function aLagIsPaidFor() {
   await page.request.post(gateway, { data: { jsonrpc: "2.0", id: 1, method: "keelhaul_promise", params: [{}] } });
   await shows("#refusals .key", "malformed");
   await shows("#trace .bad", /Broken.*has been paid 0.0036 ether/);
-  assert.match(await text("#trace"), /Ferrow leg\s.*landed, and final\.\s+Quay leg\s.*missed/);
+  assert.match(await text("#trace"), /Ferrow leg\s.*landed, and final\.\s+Quay leg\s.*missed;.* may land/);
   await shows("#broken", "0.0036 ether paid");
   await shows("#collateral div", "Paid out0.0036");
   await isHealthy();

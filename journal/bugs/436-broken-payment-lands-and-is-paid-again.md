@@ -7,7 +7,8 @@
 - **Cause:** At the deadline the oracle counts each leg that is not final as missed, and the verdict is right (G2). But
   the command, the clients' documents and the gateway all took that to mean that the leg was lost.
 - **Fix:** For a promise that broke at its deadline, the command says that the legs may still land, as do both clients'
-  documents. The gateway takes such a verdict as no proof, and says `outcome_unknown` until the chain shows the block.
+  documents and the dashboard. The gateway takes such a verdict as no proof, and says `outcome_unknown` until the chain
+  shows the block.
   Once the leader has forgotten the promise, a resend is a new attempt, and its refusal speaks only of that (G10).
 - **Cost:** none
 - **Test:** `TestAVerdictAtTheDeadlineWarnsThatTheLegsMayLand` and `TestAPromiseThatBrokeAtItsDeadlineMayStillLand`,

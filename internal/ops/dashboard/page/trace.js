@@ -78,7 +78,8 @@ async function legStep(network, leg, missed) {
 
 // legState returns the tone and the description of a leg's state.
 async function legState(chain, leg, missed) {
-  if (missed !== undefined) return missed ? ["bad", "missed"] : ["good", "landed, and final"];
+  if (missed) return ["bad", "missed; if its chain was down or late, it may land all the same"];
+  if (missed === false) return ["good", "landed, and final"];
   if (Number(await call(chain, "eth_blockNumber")) < Number(leg.blockNumber)) return ["", "waiting for the seal"];
   const included = await call(chain, "eth_getTransactionReceipt", leg.txHash);
   const isInPlace = included?.blockNumber === leg.blockNumber && included.transactionIndex === leg.position;
