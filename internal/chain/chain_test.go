@@ -270,6 +270,26 @@ func TestASealWaitsBrieflyForLegsThatHaveBeenAnnounced(t *testing.T) {
 	want(t, "ready", r.Ready(), true)
 }
 
+// The chain was up to date, or paused, until just before the seal. It has no leg in verification.
+func TestASealWaitsForAFirstLegThatIsOnlyAnnounced(t *testing.T) {
+	const beforeSeal = stalledStreamLimit / 2
+	for _, wasPaused := range []bool{false, true} {
+		r := newReadyRig(t)
+		announcedAt := genesisTime.Add(slot - beforeSeal)
+		if wasPaused {
+			r.now = announcedAt
+		}
+		r.run(announcedAt.Sub(r.now))
+		r.pingAll(protocol.Cursor{Block: 1, Next: 1})
+		r.run(beforeSeal + 10*tick)
+		if r.sealed() != 0 {
+			t.Fatalf("the chain has sealed without the announced leg (after a pause: %t)", wasPaused)
+		}
+		r.legs(1, 0, alice.pay(0))
+		wantHashes(t, r.seal().Hashes, alice.pay(0))
+	}
+}
+
 // The chain has pulled from every sequencer, so all Pings wait behind legs.
 func TestASealWaitsForLegsInVerificationThatNoPingHasAnnounced(t *testing.T) {
 	r := newReadyRig(t)
