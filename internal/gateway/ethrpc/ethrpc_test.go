@@ -373,6 +373,27 @@ func TestARepeatIsAlreadyKnownEvenAfterTheChainHasPrunedItsBlock(t *testing.T) {
 	w.expectAlreadyKnown("eth_sendRawTransactionSync")
 }
 
+func TestABundlesLegIsNotRefusedForItsChainsLag(t *testing.T) {
+	w := newFakeNetwork(t)
+	send := func(nonce uint64) error {
+		return jsonrpc.Call(t.Context(), w.url, nil, "eth_sendRawTransaction", sign(w.chainID, nonce, 21_000))
+	}
+	w.send(1)
+	w.change(func() { w.forgotten, w.isLagging = 1, true }) // The leader does not find a bundle's leg either.
+	if err := send(0); !errors.Is(err, refusal.ChainLagging) {
+		t.Errorf("a transaction that the chain does not hold got %v", err)
+	}
+	w.change(func() { w.landing = 1 })
+	w.expectAlreadyKnown("eth_sendRawTransaction")
+	w.chain.Close()
+	if err := send(0); !errors.Is(err, refusal.OutcomeUnknown) {
+		t.Errorf("while the chain is down, the leg got %v", err)
+	}
+	if err := send(1); !errors.Is(err, refusal.ChainLagging) {
+		t.Errorf("while the chain is down, a new transaction got %v", err)
+	}
+}
+
 func TestAResendGetsANewPromiseAtAGatewayWhoseClockIsSlow(t *testing.T) {
 	w := newFakeNetworkSince(t, time.Now().Add(time.Hour)) // By the gateway's clock, no block has sealed.
 	w.send(1)

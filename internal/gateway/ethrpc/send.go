@@ -171,7 +171,7 @@ func (s *pendingSend) finish() answer {
 	for {
 		a := s.awaitAnswer()
 		switch {
-		case errors.Is(a.err, refusal.NonceTooLow):
+		case errors.Is(a.err, refusal.NonceTooLow), errors.Is(a.err, refusal.ChainLagging) && s.mayBeABundlesLeg():
 			return answer{err: s.explainSpentNonce(a.err)}
 		case errors.Is(a.err, refusal.NonceTooHigh):
 			if forwarded := s.holdForGap(); forwarded {
@@ -241,9 +241,19 @@ func (s *pendingSend) awaitCredit() bool {
 	return ctx.Err() == nil
 }
 
-// explainSpentNonce returns the error for a nonce that was refused as too low. The refusal advises signing again, which
-// would pay twice if the transaction itself has the nonce: as a bundle's leg, which the leader does not find by its
-// hash, or from longer ago than the leader remembers promises.
+// mayBeABundlesLeg reports whether the transaction has no promise of its own, and its nonce is promised. The leader
+// refuses a request for a lagging chain before it looks at the open promises.
+func (s *pendingSend) mayBeABundlesLeg() bool {
+	if s.salt != (common.Hash{}) {
+		return false
+	}
+	next, err := s.backend.Nonce(s.ctx, s.chain, s.tx.From)
+	return err == nil && s.tx.Nonce < next
+}
+
+// explainSpentNonce returns the error for a refused transaction whose nonce is spent. A refusal invites signing again,
+// which would pay twice if the transaction itself has the nonce: as a bundle's leg, which the leader does not find by
+// its hash, or from longer ago than the leader remembers promises.
 func (s *pendingSend) explainSpentNonce(refused error) error {
 	unknown := refusal.OutcomeUnknown.Because("the nonce is spent, but the chain does not say by which transaction")
 	if s.awaitLegs(s.ctx) != nil {
