@@ -133,6 +133,7 @@ func TestABlockIsShownOnlyOnceSettlementHasAcceptedThatBlock(t *testing.T) {
 	other := protocol.ChainFinality{FinalHash: s.state.block(0).hash, Accepted: 2, AcceptedHash: common.Hash{2}}
 	s.deliver("l1", &protocol.SettlementStatus{Chains: []protocol.ChainFinality{other}})
 	s.wantRefusal(refusal.Unavailable, "eth_getBlockByNumber", "0x2", false)
+	s.wantRefusal(refusal.Unavailable, "eth_blockNumber")
 }
 
 func TestATransactionIsNotDeniedWhileItsBlockWaitsLongForSettlement(t *testing.T) {
