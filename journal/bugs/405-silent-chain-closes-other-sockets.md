@@ -8,11 +8,13 @@
   takes 5 s, and the address's 100 connections are full sooner. So bug 392 is back for this case.
 - **Fix:** Any read that the chain has left unanswered for a tenth of its timeout, which is 500 ms, spares WebSockets
   too. The age of the whole poll would not do: a look-up of a promised transaction waits for its block with no fault,
-  and would bring bug 402 back.
+  and would bring bug 402 back. A second tester found that the reads which a resend makes were left out: at 40 to 60
+  payments a second, each sent again every 3 s, all ten WebSockets were closed. They now take the same path.
 - **What remains:** In the first 500 ms a silent chain looks like a healthy one. An address that fills its connections
   within that time still loses WebSockets. Sparing them for every read under way is bug 402, which is worse.
 - **Cost:** A chain that takes over 500 ms for a read counts as being in an outage, with the cost of bug 392.
-- **Test:** `TestAPollOfASilentChainCostsNoWebSocketItsConnection`, which fails without the fix. The tester's script now
-  passes. `TestTheFirstPollsOfASilentChainCostNoWebSocketItsConnection` is expected to fail.
+- **Test:** `TestAPollOfASilentChainCostsNoWebSocketItsConnection` and
+  `TestAResendToASilentChainCostsNoWebSocketItsConnection`, which fail without the fix. The testers' scripts now
+  pass. `TestTheFirstPollsOfASilentChainCostNoWebSocketItsConnection` is expected to fail.
 - **Known issue:** If a chain is paused or cut off, and an address's reads of it over HTTP fill its 100 connections
   within half a second, it loses WebSockets, also those to other chains. Subscribe again.

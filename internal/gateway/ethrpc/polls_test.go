@@ -24,6 +24,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // walletPolls has the parameters of the calls that wallets make while they wait.
@@ -228,11 +229,29 @@ func TestAnIdleWebSocketIsClosedBeforeAPollThatMeetsNoOutage(t *testing.T) {
 
 // readFromSilentChain returns a poll for connectDuringAPoll, which reads with that timeout from a chain that is silent.
 func readFromSilentChain(timeout time.Duration) func(context.Context, *endpoint, func()) {
+	return atSilentChain(func(ctx context.Context, e *endpoint) { _ = e.read(ctx, timeout, nil, "eth_blockNumber") })
+}
+
+// atSilentChain returns a poll for connectDuringAPoll, which makes the call while the chain is silent.
+func atSilentChain(call func(context.Context, *endpoint)) func(context.Context, *endpoint, func()) {
 	return func(ctx context.Context, e *endpoint, wait func()) {
 		chain := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { wait() }))
 		defer chain.Close()
 		e.nodeURL = func() string { return chain.URL }
-		_ = e.read(ctx, timeout, nil, "eth_blockNumber")
+		call(ctx, e)
+	}
+}
+
+func TestAResendToASilentChainCostsNoWebSocketItsConnection(t *testing.T) {
+	t.Parallel()
+	for _, call := range []func(context.Context, *endpoint){
+		func(ctx context.Context, e *endpoint) { _, _ = e.hasMissedOnChain(ctx, new(promise.Leg)) },
+		func(ctx context.Context, e *endpoint) { _, _ = e.chainReceipt(ctx, common.Hash{}) },
+	} {
+		socket, _ := connectDuringAPoll(t, 3*callTimeout/silenceDivisor, atSilentChain(call))
+		if err := callOver(t.Context(), socket); err != nil {
+			t.Error(err)
+		}
 	}
 }
 

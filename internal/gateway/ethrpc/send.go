@@ -287,9 +287,7 @@ func (s *pendingSend) explainSpentNonce(refused error) error {
 // chainReceipt returns the members of the chain's receipt for a transaction, or nil if the transaction has not landed.
 func (e *endpoint) chainReceipt(ctx context.Context, txHash common.Hash) (map[string]json.RawMessage, error) {
 	var members map[string]json.RawMessage
-	err := e.reads.Do(ctx, func() error {
-		return jsonrpc.Call(ctx, e.nodeURL(), &members, "eth_getTransactionReceipt", txHash)
-	})
+	err := e.read(ctx, callTimeout, &members, "eth_getTransactionReceipt", txHash)
 	return members, err
 }
 
@@ -343,8 +341,7 @@ func (s *pendingSend) hasMissed(a answer) (bool, error) {
 // chain shows the leg's block, and with refusal.Pruned once the chain has pruned it.
 func (e *endpoint) hasMissedOnChain(ctx context.Context, leg *promise.Leg) (bool, error) {
 	var sealed hexutil.Uint64
-	err := e.reads.Do(ctx, func() error { return jsonrpc.Call(ctx, e.nodeURL(), &sealed, "eth_blockNumber") })
-	if err != nil {
+	if err := e.read(ctx, callTimeout, &sealed, "eth_blockNumber"); err != nil {
 		return false, err
 	}
 	if promise.BlockNumber(sealed) < leg.BlockNumber {
