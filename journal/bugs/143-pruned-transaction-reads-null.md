@@ -15,8 +15,11 @@
   so one of a fixed size turns into (2). Nor would a disk without bound do. A chain that loses its disk is rebuilt from
   the other nodes, which have pruned those blocks too, and it is then left with (1) or (2). Ethereum's nodes answer null
   beyond their index too. A wallet's resend of such a transaction gets "nonce too low" for the same reason, once the
-  leader has forgotten its promise (see bug 426).
+  leader has forgotten its promise (see bug 426). The leader never finds a bundle by its leg. With `retain_mib = 1`, the
+  resend of a leg got `outcome_unknown` from 9 s on, and "nonce too low" from 29 s on.
 - **Cost:** none
-- **Test:** `TestAPrunedTransactionIsNeverDenied`, which is expected to fail.
+- **Test:** `TestAPrunedTransactionIsNeverDenied` and `TestAResendOfAPrunedTransactionIsNotToldThatItsNonceIsTooLow`,
+  which are expected to fail.
 - **Known issue:** Once a chain has pruned a block, a look-up of one of its transactions by hash may answer null, as if
-  it had never been included. Check the sender's nonce before you pay again.
+  it had never been included, and a resend of it may get "nonce too low".
+  Check the sender's nonce before you pay again.

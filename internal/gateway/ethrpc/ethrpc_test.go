@@ -373,6 +373,19 @@ func TestARepeatIsAlreadyKnownEvenAfterTheChainHasPrunedItsBlock(t *testing.T) {
 	w.expectAlreadyKnown("eth_sendRawTransactionSync")
 }
 
+func TestAResendOfAPrunedTransactionIsNotToldThatItsNonceIsTooLow(t *testing.T) {
+	w := newFakeNetwork(t)
+	w.send(1)
+	w.change(func() { w.sealed, w.pruned, w.forgotten = 2, 1, 1 })
+	knownbug.Expect(t, 143, func() error {
+		err := jsonrpc.Call(t.Context(), w.url, nil, "eth_sendRawTransaction", sign(w.chainID, 0, 21_000))
+		if errors.Is(err, refusal.NonceTooLow) {
+			return err
+		}
+		return nil
+	})
+}
+
 func TestABundlesLegIsNotRefusedForItsChainsLag(t *testing.T) {
 	w := newFakeNetwork(t)
 	send := func(nonce uint64) error {
