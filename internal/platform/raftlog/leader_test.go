@@ -365,6 +365,24 @@ func (e *testLeader) lag(duration, own, ofFollowers time.Duration) {
 	}
 }
 
+func TestALeaderWhoseLagComesAndGoesMakesWay(t *testing.T) {
+	e := elect(t, 10)
+	e.Lag.Patience = 600 * time.Millisecond // as in the sequencers
+	slow, brief := e.Lag.RoundTrip+100*time.Millisecond, e.Lag.Patience/2
+	for range 3 {
+		e.lag(lagMemory+time.Second, 0, 0)
+		e.lag(brief, slow, 0)
+	}
+	e.lag(time.Second, 0, 0)
+	if e.Leader() != e.Self {
+		t.Fatal("the leader has stepped down after short lags that were far apart")
+	}
+	e.lag(brief, slow, 0)
+	if e.Leader() == e.Self {
+		t.Error("the leader has stayed although its lag has soon come back")
+	}
+}
+
 func TestALeaderWithALongTimeoutOutwaitsStaleReportsWhenAllLinksBecomeSlowAtOnce(t *testing.T) {
 	for delay := 700 * time.Millisecond; delay < 2500*time.Millisecond; delay += 200 * time.Millisecond {
 		e := elect(t, 10)
