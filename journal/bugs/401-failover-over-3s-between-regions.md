@@ -15,8 +15,13 @@
   busy host, the median of nine gaps was 1.5 s at 140 ms, 2.3 s at 220 ms and 2.9 s at 300 ms. But in the first two, one
   gap was still 3.2 or 3.3 s, so the tester's script passes only in some runs, and promises still break. About nine round trips
   remain: the election, the term's first entries with their permits, and the request's own commit and permit.
+  A second tester found that the fix does not help with `election = "1s"`, which settlement always has. The 75 ms are five
+  heartbeat intervals, and so 500 ms there. With a round trip of 220 ms, six of six failovers split the vote and took 2.6
+  to 6.0 s, against 2.7 to 4.9 s before the fix. No fix for that was tried.
 - **Cost:** Over such links, if the first follower cannot win, the second campaigns a round trip later than before.
 - **Test:** `TestAFailoverBetweenRegionsTakesAtMostThreeSeconds`, which fails without the fix.
-  `TestAFailoverBetweenContinentsTakesAtMostThreeSeconds` is expected to fail.
+  `TestAFailoverBetweenContinentsTakesAtMostThreeSeconds` and `TestAFailoverBetweenRegionsWithALongTimeoutTakesOneTerm`
+  are expected to fail.
 - **Known issue:** If all the sequencers are far apart, a failover can break promises, which are paid. With round trips of
-  140 ms or more it sometimes takes over 3 s, and from 300 ms on often.
+  140 ms or more it sometimes takes over 3 s, and from 300 ms on often. With `election = "1s"`, as settlement always
+  has, the vote splits at such round trips, and a failover can take 6 s.

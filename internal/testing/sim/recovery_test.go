@@ -522,6 +522,36 @@ func TestALeaderWithALongTimeoutStaysWhenAllLinksBecomeSlowButCanServe(t *testin
 	}
 }
 
+func TestALeaderWithALongTimeoutStaysWhenAllLinksBecomeSlowerStill(t *testing.T) {
+	s := newStoryWithALongTimeout(t)
+	term := s.sequencers[0].log.Term()
+	s.delaySequencers(700)
+	s.runFor(2500)
+	s.delaySequencers(0)
+	s.runFor(3000)
+	knownbug.Expect(t, 451, func() error {
+		if s.sequencers[0].log.Term() != term {
+			return errors.New("the delay has caused an election")
+		}
+		return nil
+	})
+}
+
+func TestAFailoverBetweenRegionsWithALongTimeoutTakesOneTerm(t *testing.T) {
+	s := newStoryWithALongTimeout(t)
+	s.delaySequencers(110)
+	s.runFor(3000)
+	term := s.sequencers[1].log.Term()
+	s.do("kill sequencer-1")
+	s.runFor(10_000)
+	knownbug.Expect(t, 401, func() error {
+		if s.sequencers[1].log.Term() > term+1 {
+			return errors.New("the first vote was split")
+		}
+		return nil
+	})
+}
+
 func TestALeaderWithALongTimeoutThatLagsMakesWayInTimeForAFailover(t *testing.T) {
 	for _, lag := range []millis{700, 1100, 1500, 2400} {
 		s := newStoryWithALongTimeout(t)
