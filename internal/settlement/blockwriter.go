@@ -18,6 +18,8 @@ import (
 const (
 	// recordTransfer names the transfer through which members send each other the record stream.
 	recordTransfer = "record"
+	// spanTransfer names the transfer in which a member sends another the blocks of a verdictstore.Span.
+	spanTransfer = "record-span"
 	// fetchTimeout limits the wait for one chunk of a peer's record stream.
 	fetchTimeout = 3 * time.Second
 	// noProgressTimeout limits the wait of FetchDurable for a new head. It is long, because a rebuild shows no new head
@@ -169,7 +171,10 @@ func (w *blockWriter) fetch(ctx context.Context, peer string) error {
 			others = append(others, w.source(other))
 		}
 	}
-	_, err := w.Pull(ctx, w.source(peer), fetchTimeout, others...)
+	header, err := w.Pull(ctx, w.source(peer), fetchTimeout, others...)
+	if peerHasNoState := err == nil && header.Height == 0; peerHasNoState {
+		err = w.Mend(ctx, w.spanSource(peer), fetchTimeout)
+	}
 	if errors.Is(err, verdictstore.ErrDisk) {
 		return err
 	}
@@ -178,6 +183,13 @@ func (w *blockWriter) fetch(ctx context.Context, peer string) error {
 	}
 	// The log cannot supply these blocks again after a power loss, and the peer's disk may be the next to fail.
 	return w.Sync()
+}
+
+// spanSource returns the source of a peer's stored blocks.
+func (w *blockWriter) spanSource(peer string) verdictstore.SpanSource {
+	return func(ctx context.Context, span verdictstore.Span, read func(*bufio.Reader) error) error {
+		return w.node.Transport.Fetch(ctx, peer, spanTransfer, record.Encode(&span), read)
+	}
 }
 
 // source returns a peer's record stream.

@@ -126,7 +126,7 @@ func (r readinessCheck) Flush(now time.Time) {
 	r.store.SetReady(r.Ready())
 }
 
-// offerTransfers lets other members fetch the record stream, and lets each chain fetch its own final blocks.
+// offerTransfers lets other members fetch the record, and lets each chain fetch its own final blocks.
 func offerTransfers(n *node.Node, store *verdictstore.Store) {
 	n.Transport.Offer(recordTransfer, func(asker config.Node, argument []byte, w io.Writer) error {
 		var from uint64
@@ -134,6 +134,13 @@ func offerTransfers(n *node.Node, store *verdictstore.Store) {
 			return transport.ErrForbidden
 		}
 		return store.WriteStream(w, from)
+	})
+	n.Transport.Offer(spanTransfer, func(asker config.Node, argument []byte, w io.Writer) error {
+		var span verdictstore.Span
+		if asker.Role != config.Settlement || rlp.DecodeBytes(argument, &span) != nil {
+			return transport.ErrForbidden
+		}
+		return store.WriteSpan(w, span)
 	})
 	offerToChains(n, protocol.RollupBlocks, func(chain int, from, to promise.BlockNumber, w io.Writer) error {
 		return store.Rollups(chain, from, to, func(r *record.Rollup) error { return rlp.Encode(w, r.Block()) })

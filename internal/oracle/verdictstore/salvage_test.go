@@ -1,6 +1,9 @@
 package verdictstore
 
 import (
+	"bufio"
+	"bytes"
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -60,6 +63,47 @@ func TestTwoRecordsWithDamageInDifferentBlocksGiveAWholeOne(t *testing.T) {
 	defer other.Close()
 	pullFrom(t, f, other)
 	wantRange(t, f, 1, g.Height)
+}
+
+func TestPrunedRecordsWithDamageInDifferentBlocksGiveAWholeOne(t *testing.T) {
+	g := longGame(t)
+	prunedAndDamaged := func(damaged uint64) *Store {
+		dir := t.TempDir()
+		fill(t, g, dir, 1, g.Height)
+		damageBlock(t, dir, g.Blocks[damaged-1])
+		f := openStore(t, g, dir, 1)
+		t.Cleanup(func() { f.Close() })
+		return f
+	}
+	mend := func(f, source *Store, corrupt func([]byte) []byte) error {
+		return f.Mend(t.Context(), func(_ context.Context, span Span, read func(*bufio.Reader) error) error {
+			var stream bytes.Buffer
+			if err := source.WriteSpan(&stream, span); err != nil {
+				return err
+			}
+			return read(bufio.NewReader(bytes.NewReader(corrupt(stream.Bytes()))))
+		}, time.Minute)
+	}
+	f, other := prunedAndDamaged(170), prunedAndDamaged(172)
+	first, _ := f.blocks.Range()
+	if first == 1 || f.Head().Height > 0 || other.Head().Height > 0 {
+		t.Fatal("a record is not pruned, or still has its state")
+	}
+	for _, err := range []error{mend(other, f, intact), mend(f, other, flipped), mend(f, other, truncated)} {
+		if err == nil || errors.Is(err, ErrDisk) {
+			t.Errorf("without the true block, Mend ends with %v", err)
+		}
+	}
+	wantRange(t, f, first, 169)
+
+	must(t, mend(f, other, intact))
+	pullFrom(t, other, f)
+	for _, mended := range []*Store{f, other} {
+		wantRange(t, mended, first, g.Height)
+		if mended.Head().Digest != g.Digest {
+			t.Errorf("a record is at block %d, with another digest", mended.Head().Height)
+		}
+	}
 }
 
 func TestDamageInBytesThatABlockRefersToStopsNoStart(t *testing.T) {
