@@ -31,6 +31,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/ethtx/txtest"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -508,6 +509,16 @@ func TestADeadlineThatARetiredKeyMayNotReachIsRejectedWhileSettlementIsDown(t *t
 			t.Errorf("with the block %v, Verify got %v", head, err)
 		}
 	}
+}
+
+// Settlement has gone back to block 600, and the receipt's signer is still active.
+func TestAReceiptOfALostHistoryIsNotCalledInvalid(t *testing.T) {
+	restored := object{"number": hexutil.Uint64(600), "timeMs": hexutil.Uint64(time.Now().UnixMilli())}
+	c, err := Dial(t.Context(), serve(t, jsonrpc.Methods{"keelhaul_network": scripted(networkWith("settlement", restored))}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, 447, func() error { return c.Verify(t.Context(), receipt()) })
 }
 
 func TestAGatewayThatMisdescribesTheChainsIsLeft(t *testing.T) {

@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"net/http"
@@ -16,6 +17,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 func TestProblems(t *testing.T) {
@@ -132,6 +134,26 @@ func TestProblems(t *testing.T) {
 			t.Errorf("%q holds up the wrong restarts", problem)
 		}
 	}
+}
+
+func TestStatusReportsARetiredKeyThatIsActiveAgain(t *testing.T) {
+	present, retired := common.Address{1}, common.Address{2}
+	network := &config.Network{
+		Genesis:  &genesis.Genesis{Bond: genesis.Ether(0)},
+		Topology: config.Topology{Nodes: []config.Node{{Name: "first", Role: config.Sequencer}}},
+	}
+	problemsWith := func(active ...common.Address) []string {
+		return summarize(network, network.Nodes, time.Now(), []*nodeStatus{{
+			Name: "first", Ready: true, Registered: true, Leader: true, StoredSigner: &present, ActiveSigners: active,
+			Genesis: network.Genesis.Hash(), Addresses: network.AddressDigest(),
+		}}).Problems
+	}
+	knownbug.Expect(t, 439, func() error {
+		if slices.Equal(problemsWith(present), problemsWith(present, retired)) {
+			return errors.New("the key makes no difference")
+		}
+		return nil
+	})
 }
 
 func TestAGatewayThatHasYetToRestartWithHTTPSIsNotDown(t *testing.T) {
