@@ -342,6 +342,26 @@ func TestAChainThatStartsPostsAgainTheFinalBlocksThatSettlementHasLost(t *testin
 	want(t, "the error for another history", d.handleRepost(*reposts[0]), errOtherHistory)
 }
 
+func TestAChainWithAnIncompleteDiskGoesOnAfterSettlementHasGoneBack(t *testing.T) {
+	r := newDiskRig(t)
+	r.store(r.records...)
+	d, state, err := r.open(0)
+	want(t, "error", err, nil)
+	defer d.log.Close()
+	state.finalize(3)
+	state.needsRebuild = true
+	started := newRig(t)
+	started.state = state
+	started.phase = discarded
+	started.settlementStatusWithHash(1, r.state.block(1).hash, 1)
+	knownbug.Expect(t, 450, func() error {
+		if _, reposts := drain[Repost](started); len(reposts) == 0 && started.phase == discarded {
+			return errors.New("the chain neither posts its blocks again, nor rebuilds")
+		}
+		return nil
+	})
+}
+
 func TestARunningChainStartsOverOnceSettlementIsProvedToHaveGoneBack(t *testing.T) {
 	r := newDiskRig(t)
 	older := protocol.SettlementStatus{Height: 5, Chains: []protocol.ChainFinality{{Final: 1, FinalHash: r.state.block(1).hash}}}

@@ -8,8 +8,9 @@
 - **Cause:** The record was cut at its first bad block, before any member was asked what it still had. A member's Raft
   log was cut likewise, and the record refers to that log's bytes.
 - **Fix:** The node first copies the blocks beyond the damage, as a chain does (bug 183), and logs a warning. It adds
-  those that continue what it has fetched, so members with damage in different blocks repair each other. Once it has caught up, it sets aside those that it still lacks, and deletes the
-  others. A damaged file that another log refers to is replaced by a copy of its start, instead of being cut. What is
+  those that continue what it has fetched, so members with damage in different blocks repair each other (see bug 442
+  for a pruned record). Once it has caught up, it sets aside those that it still lacks, and deletes the others.
+  A damaged file that another log refers to is replaced by a copy of its start, instead of being cut. What is
   left is that the node does not answer from the blocks that it has set aside. Its record can have no gap, and the
   damaged block is gone. To serve several pieces of a record would be another design, and was not tried.
 - **Cost:** A start on a damaged record copies up to `retain_mib`, and fails if there is no room for that. The search

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -65,26 +66,42 @@ func TestTwoRecordsWithDamageInDifferentBlocksGiveAWholeOne(t *testing.T) {
 	wantRange(t, f, 1, g.Height)
 }
 
+// prunedAndDamaged is damagedStore for a record that has been pruned.
+func prunedAndDamaged(t *testing.T, g *rulestest.Game, damaged uint64) *Store {
+	dir := t.TempDir()
+	fill(t, g, dir, 1, g.Height)
+	damageBlock(t, dir, g.Blocks[damaged-1])
+	f := openStore(t, g, dir, 1)
+	t.Cleanup(func() { f.Close() })
+	return f
+}
+
+// mend mends f from source, and passes the bytes through corrupt.
+func mend(f, source *Store, corrupt func([]byte) []byte) error {
+	return f.Mend(context.Background(), func(_ context.Context, span Span, read func(*bufio.Reader) error) error {
+		var stream bytes.Buffer
+		if err := source.WriteSpan(&stream, span); err != nil {
+			return err
+		}
+		return read(bufio.NewReader(bytes.NewReader(corrupt(stream.Bytes()))))
+	}, time.Minute)
+}
+
+func TestPrunedRecordsThatLackTheSameOldBlockStillGiveAState(t *testing.T) {
+	g := longGame(t)
+	oldest, _ := filledStore(t, g, 1, g.Height).blocks.Range()
+	f, other := prunedAndDamaged(t, g, oldest+1), prunedAndDamaged(t, g, oldest+1)
+	knownbug.Expect(t, 442, func() error {
+		if err := mend(f, other, intact); f.Head().Height < g.Height {
+			return fmt.Errorf("the record is at block %d: %w", f.Head().Height, err)
+		}
+		return nil
+	})
+}
+
 func TestPrunedRecordsWithDamageInDifferentBlocksGiveAWholeOne(t *testing.T) {
 	g := longGame(t)
-	prunedAndDamaged := func(damaged uint64) *Store {
-		dir := t.TempDir()
-		fill(t, g, dir, 1, g.Height)
-		damageBlock(t, dir, g.Blocks[damaged-1])
-		f := openStore(t, g, dir, 1)
-		t.Cleanup(func() { f.Close() })
-		return f
-	}
-	mend := func(f, source *Store, corrupt func([]byte) []byte) error {
-		return f.Mend(t.Context(), func(_ context.Context, span Span, read func(*bufio.Reader) error) error {
-			var stream bytes.Buffer
-			if err := source.WriteSpan(&stream, span); err != nil {
-				return err
-			}
-			return read(bufio.NewReader(bytes.NewReader(corrupt(stream.Bytes()))))
-		}, time.Minute)
-	}
-	f, other := prunedAndDamaged(170), prunedAndDamaged(172)
+	f, other := prunedAndDamaged(t, g, 170), prunedAndDamaged(t, g, 172)
 	first, _ := f.blocks.Range()
 	if first == 1 || f.Head().Height > 0 || other.Head().Height > 0 {
 		t.Fatal("a record is not pruned, or still has its state")
