@@ -16,6 +16,7 @@
   period alone, because it also bounds a hand-over, and the wait for a unanimous election.
 - **Cost:** A leader of settlement that really lags stays for 3 s longer.
 - **Test:** `TestALeaderWithALongTimeoutOutwaitsStaleReportsWhenAllLinksBecomeSlowAtOnce`, which fails without the fix.
+  Its last case, in which stale reports at a delay of 1.5 s outlast the 3 s, is expected to fail.
   `TestALeaderWithALongTimeoutStaysUntilItsHeartbeatsAreAnsweredOverVerySlowLinks` is expected to fail.
 - **Known issue:** If all links between the members of settlement become slow at once, by over 1 s each way, its leader
   may step down for nothing, and there are then no blocks or verdicts for 10 to 15 s.

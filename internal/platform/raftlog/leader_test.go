@@ -384,18 +384,28 @@ func TestALeaderWhoseLagComesAndGoesMakesWay(t *testing.T) {
 }
 
 func TestALeaderWithALongTimeoutOutwaitsStaleReportsWhenAllLinksBecomeSlowAtOnce(t *testing.T) {
-	for delay := 700 * time.Millisecond; delay < 2500*time.Millisecond; delay += 200 * time.Millisecond {
+	staysWith := func(delay, staleReport time.Duration) bool {
 		e := elect(t, 10)
 		e.lag(time.Second, 0, 0)
 		// At first the followers report what they measured when only one direction was late, or none.
 		e.lag(delay, delay, 0)
 		e.lag(400*time.Millisecond, 2*delay, 0) // Two followers hear from each other only this often.
-		e.lag(delay, 2*delay, delay+100*time.Millisecond)
+		e.lag(delay, 2*delay, staleReport)
 		e.lag(6*time.Second, 2*delay, 2*delay)
-		if e.Leader() != e.Self {
+		return e.Leader() == e.Self
+	}
+	const ms = time.Millisecond
+	for delay := 700 * ms; delay < 2500*ms; delay += 200 * ms {
+		if !staysWith(delay, delay+100*ms) || (delay < 1500*ms && !staysWith(delay, delay)) {
 			t.Errorf("with a delay of %v on all links, the leader has stepped down", delay)
 		}
 	}
+	knownbug.Expect(t, 403, func() error {
+		if !staysWith(1500*ms, 1500*ms) {
+			return errors.New("reports of exactly half of the leader's round trip outlast its patience")
+		}
+		return nil
+	})
 }
 
 // After one delay the followers' statuses come again, but the first answer to a heartbeat takes two.

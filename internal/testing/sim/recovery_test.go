@@ -621,6 +621,22 @@ func replaceDeafLeader(t *testing.T, distance millis) error {
 	return nil
 }
 
+func TestSettlementsLeaderMakesWayIfItHearsTheOthersOverASecondLate(t *testing.T) {
+	s := newStory(t)
+	s.runFor(3000)
+	leader := s.leader(config.Settlement)
+	for lag := millis(100); lag <= 1500; lag += 100 {
+		for _, sender := range s.nodesOf(config.Settlement) {
+			sender.links[leader.index].lag = lag
+		}
+		s.runFor(200)
+	}
+	s.runFor(6000)
+	if now := s.leader(config.Settlement); now == nil || now == leader {
+		t.Error("no other member has taken the lead")
+	}
+}
+
 // newStoryWithALaggingGateway returns a story in which the last gateway has long lagged to every sequencer.
 func newStoryWithALaggingGateway(t *testing.T) story {
 	s := newStory(t)
