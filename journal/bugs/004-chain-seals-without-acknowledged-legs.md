@@ -13,7 +13,10 @@
   its disk holds some, and drops the others by sealing. Both have the same bytes, and hear the same silence. A longer
   wait only moves the choice, since the held legs break at their deadline, 30 settlement blocks after the seal. An fsync
   before each acknowledgement would spare a power cut this case, though not an older copy, nor a receipt that was signed
-  after 300 ms without an acknowledgement. It was not built: it would put six more disks in the way of every receipt.
+  after 300 ms without an acknowledgement. It was built, and not kept. In two short runs of each version, at 2,000
+  requests a second on four busy cores, the median latency was 12 to 14 ms with it, and 8 to 14 ms without. It puts six
+  more disks in the way of every receipt, and was not tried at full load, with a stalled disk or with a power cut. The
+  case of the test below remained.
   Nothing is lost unpaid, and no answer is wrong, whichever way the chain chooses.
 - **Cost:** A chain that starts while the sequencers are down is not ready, and answers no reads, until they are back.
   If it reaches only a minority of them, it waits for 15 s.
