@@ -21,9 +21,12 @@ import (
 // event, or fails.
 
 const (
-	// feedFrom is for how many of a beneficiary's promises there must be waits before it gets a feed. That takes about
-	// eight payments a second, which is twice the calls of a feed. The feed ends when only feedUntil are left.
-	feedFrom, feedUntil = 32, 8
+	// feedFrom is how many recent waits a beneficiary needs to get a feed, which ends when only feedUntil are left. A
+	// feed makes feedUntil calls in recentFor, so it takes no more of the rate than the polls or claims that it saves.
+	feedFrom, feedUntil = 32, 16
+	// recentFor is for how long a wait is recent, unless it ends sooner. Older waits, which pile up while a chain is
+	// halted, must not keep a feed going, because its calls take from the rate that payments need.
+	recentFor = 4 * time.Second
 	// feedInterval is the pause between two reads of a feed's stream. It lets a wait hear of its promise within
 	// claimDelay.
 	feedInterval = 500 * time.Millisecond
@@ -43,6 +46,7 @@ type wait struct {
 // beneficiaryWaits holds the waits for the promises of one beneficiary.
 type beneficiaryWaits struct {
 	byPromise map[common.Hash][]*wait
+	recent    int
 	// endFeed is nil while the beneficiary has no feed.
 	endFeed context.CancelFunc
 }
@@ -71,11 +75,30 @@ func (f *feeds) join(ctx context.Context, p *promise.Promise) (w *wait, leave fu
 		f.waits[beneficiary] = waits
 	}
 	waits.byPromise[hash] = append(waits.byPromise[hash], w)
-	if waits.endFeed == nil && len(waits.byPromise) >= feedFrom && f.running < maxFeeds {
+	waits.recent++
+	if waits.endFeed == nil && waits.recent >= feedFrom && f.running < maxFeeds {
 		waits.endFeed = f.start(beneficiary, waits)
 		f.running++
 	}
-	return w, func() { f.leave(beneficiary, hash, w) }
+	dropRecent := sync.OnceFunc(func() { f.dropRecent(waits) })
+	timer := time.AfterFunc(recentFor, dropRecent)
+	return w, func() {
+		timer.Stop()
+		dropRecent()
+		f.leave(beneficiary, hash, w)
+	}
+}
+
+// dropRecent stops counting one wait as recent, and ends the feed if too few are left.
+func (f *feeds) dropRecent(waits *beneficiaryWaits) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	waits.recent--
+	if waits.endFeed != nil && waits.recent <= feedUntil {
+		waits.endFeed()
+		waits.endFeed = nil
+		f.running--
+	}
 }
 
 func (f *feeds) leave(beneficiary common.Address, hash common.Hash, w *wait) {
@@ -86,11 +109,6 @@ func (f *feeds) leave(beneficiary common.Address, hash common.Hash, w *wait) {
 	waits.byPromise[hash] = slices.DeleteFunc(waits.byPromise[hash], func(other *wait) bool { return other == w })
 	if len(waits.byPromise[hash]) == 0 {
 		delete(waits.byPromise, hash)
-	}
-	if waits.endFeed != nil && len(waits.byPromise) <= feedUntil {
-		waits.endFeed()
-		waits.endFeed = nil
-		f.running--
 	}
 	if len(waits.byPromise) == 0 {
 		delete(f.waits, beneficiary)

@@ -422,9 +422,37 @@ func TestManyWaitsForOneBeneficiaryNeedNoPollAndClaimOnlyWhatIsHidden(t *testing
 			}
 		})
 	}
+	// Further waits keep the feed going.
+	var further sync.WaitGroup
+	further.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+			further.Go(func() { _, _ = record.WaitVerdict(ctx, receipts[1]) })
+		}
+	})
 	waits.Wait()
+	cancel()
+	further.Wait()
 	if f := record.feeds; len(f.waits) > 0 || f.running > 0 {
 		t.Errorf("%d beneficiaries and %d feeds are left", len(f.waits), f.running)
+	}
+}
+
+func TestOldWaitsKeepNoFeedGoing(t *testing.T) {
+	t.Parallel()
+	f := NewRecord(serve(t, jsonrpc.Methods{"keelhaul_getEvents": scripted(refusal.RateLimited)})).feeds
+	for i := range promise.Sequence(feedFrom) {
+		_, leave := f.join(t.Context(), &promise.Promise{Sequence: i})
+		defer leave()
+	}
+	isRunning := func() bool {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		return f.running > 0
+	}
+	for began := time.Now(); isRunning(); time.Sleep(50 * time.Millisecond) {
+		if time.Since(began) > 30*time.Second {
+			t.Fatal("the feed still takes from the client's rate")
+		}
 	}
 }
 

@@ -14,7 +14,8 @@
   claimed, and a verdict in the second ends its wait. Events are matched by the promise's hash. Each wait still polls,
   and claims after 3 s what neither a poll nor the feed has shown, so a feed that fails loses nothing. With the public
   limits and 20 s of payments from one account, 450 a second now get no refusal, and each verdict comes within 5 s. At
-  300 a second from ten accounts, the Go client had 858 of 6,000 refused, and now has none.
+  300 a second from ten accounts, the Go client had 858 of 6,000 refused, and now has none. Since bug 449, only waits of
+  the last 4 s count toward a feed. The figures here are from before that.
 - **What remains:** A gateway filters a stream by one beneficiary, and a client runs at most 16 feeds. The waits for
   other beneficiaries, and those that begin after their verdict, need a poll each, as before. At 300 payments a second
   from 30 accounts, none was refused, but verdicts took up to 27 s. From hundreds of accounts, nothing has changed. An

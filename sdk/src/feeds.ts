@@ -10,10 +10,15 @@ import { hashPromise, type Statement } from './receipt.js'
 import type { Filter, SettlementRecord, Verdict } from './record.js'
 
 /**
- * For how many of a beneficiary's promises there must be waits before it gets a feed. That takes about eight payments a
- * second, which is twice the calls of a feed. The feed ends when only `feedUntil` are left.
+ * How many recent waits a beneficiary needs to get a feed, which ends when only `feedUntil` are left. A feed makes
+ * `feedUntil` calls in `recentForMs`, so it takes no more of the rate than the polls or claims that it saves.
  */
-const [feedFrom, feedUntil] = [32, 8]
+const [feedFrom, feedUntil] = [32, 16]
+/**
+ * For how long a wait is recent, unless it ends sooner. Older waits, which pile up while a chain is halted, must not
+ * keep a feed going, because its calls take from the rate that payments need.
+ */
+const recentForMs = 4000
 /** The pause between two reads of a feed's stream. It lets a wait hear of its promise before it would claim it. */
 const feedIntervalMs = 500
 /** Bounds the calls of all feeds, to about 64 a second. */
@@ -23,7 +28,7 @@ const maxFeeds = 16
 type Listener = { noteRecorded(): void; noteJudged(verdict: Verdict): void }
 
 /** The waits for the promises of one beneficiary, and the means to end its feed, if it has one. */
-type BeneficiaryWaits = { byPromise: Map<Hash, Set<Listener>>; feed?: AbortController | undefined }
+type BeneficiaryWaits = { byPromise: Map<Hash, Set<Listener>>; recent: Set<Listener>; feed?: AbortController | undefined }
 
 /** Holds all the waits of a client, and runs the feeds that they need. */
 export class Feeds {
@@ -35,23 +40,32 @@ export class Feeds {
   /** Adds a wait for a promise. The caller must call the returned function when the wait is over. */
   join(promise: Statement, wait: Listener): () => void {
     const [beneficiary, hash] = [promise.beneficiary, hashPromise(promise)]
-    const waits: BeneficiaryWaits = this.waits.get(beneficiary) ?? { byPromise: new Map() }
+    const waits: BeneficiaryWaits = this.waits.get(beneficiary) ?? { byPromise: new Map(), recent: new Set() }
     const ofPromise = waits.byPromise.get(hash) ?? new Set()
     waits.byPromise.set(hash, ofPromise.add(wait))
     this.waits.set(beneficiary, waits)
-    if (!waits.feed && waits.byPromise.size >= feedFrom && this.running < maxFeeds) {
+    waits.recent.add(wait)
+    if (!waits.feed && waits.recent.size >= feedFrom && this.running < maxFeeds) {
       waits.feed = this.start(beneficiary, waits)
       this.running++
     }
+    const timer = setTimeout(() => this.dropRecent(waits, wait), recentForMs)
     return () => {
+      clearTimeout(timer)
+      this.dropRecent(waits, wait)
       ofPromise.delete(wait)
       if (ofPromise.size === 0) waits.byPromise.delete(hash)
-      if (waits.feed && waits.byPromise.size <= feedUntil) {
-        waits.feed.abort()
-        waits.feed = undefined
-        this.running--
-      }
       if (waits.byPromise.size === 0) this.waits.delete(beneficiary)
+    }
+  }
+
+  /** Stops counting a wait as recent, and ends the feed if too few are left. */
+  private dropRecent(waits: BeneficiaryWaits, wait: Listener) {
+    waits.recent.delete(wait)
+    if (waits.feed && waits.recent.size <= feedUntil) {
+      waits.feed.abort()
+      waits.feed = undefined
+      this.running--
     }
   }
 

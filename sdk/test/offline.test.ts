@@ -20,6 +20,7 @@ import { describe, type TestContext, test } from 'node:test'
 import { concat, createClient, type Hex, http, keccak256, toHex, zeroAddress, zeroHash } from 'viem'
 import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
 import { EndpointPool } from '../src/endpoint-pool.js'
+import { Feeds } from '../src/feeds.js'
 import { uniqueFees } from '../src/fees.js'
 import { sleep } from '../src/pacing.js'
 import { Pipeline } from '../src/pipeline.js'
@@ -750,8 +751,29 @@ test('many waits for one beneficiary need no poll, and claim only what is hidden
       return JSON.parse(toJson({ items: topic === 'promises' ? recorded : verdicts, next: { from: 1n }, ageMs: 1e9 }))
     },
   })
+  // Further waits keep the feed going.
+  const further = { receipt: { ...base, promise: { ...base.promise, sequence: 1n } }, signal: t.signal }
+  const timer = setInterval(() => keelhaul.waitForVerdict(further).catch(() => {}), 20)
+  t.after(() => clearInterval(timer))
   const verdicts = await Promise.all(receipts.map((receipt) => keelhaul.waitForVerdict({ receipt, signal: t.signal })))
   assert.deepEqual(verdicts, [broken, ...Array(39).fill(honored)])
+})
+
+test('old waits keep no feed going', (t) => {
+  t.mock.timers.enable({ apis: ['setTimeout'] })
+  const signals: AbortSignal[] = []
+  async function* silent({ signal }: { signal: AbortSignal }) {
+    signals.push(signal)
+    await new Promise(() => {})
+  }
+  const feeds = new Feeds({ promises: silent, verdicts: silent } as never)
+  const { promise } = parseReceipt(good)
+  for (let sequence = 0n; sequence < 32n; sequence++)
+    feeds.join({ ...promise, sequence }, { noteRecorded() {}, noteJudged() {} })
+  const running = () => signals.filter(({ aborted }) => !aborted).length
+  assert.equal(running(), 2)
+  t.mock.timers.tick(4000)
+  assert.equal(running(), 0)
 })
 
 describe('a receipt that looks too late to claim', { concurrency: true }, () => {
