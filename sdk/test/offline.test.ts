@@ -351,6 +351,23 @@ test("calls carry the headers of the client's transport, and a listed gateway ge
   }
 })
 
+test('a listed gateway gets a Bearer key of any form', async (t) => {
+  const Authorization = 'Bearer 3f9c2a7be1d04c58a6b7c8d9e0f1a2b3'
+  let passedOn: string | undefined
+  const listed = await serve(t, ({ headers }, response) => {
+    passedOn = headers.authorization
+    response.end('[{"id":0,"result":[]}]')
+  })
+  const listing = toJson({ ...network, gateways: [listed] })
+  const given = await serve(t, (_, response) => response.end(`[{"id":0,"result":${listing}}]`))
+  const transport = http(given, { fetchOptions: { headers: { Authorization } } })
+  const { keelhaul } = createClient({ transport }).extend(keelhaulActions())
+  await keelhaul.getNetwork()
+  await keelhaul.getSlots() // Only the listed gateway answers with slots.
+  // The inner assertion is expected to fail.
+  assert.throws(() => assert.equal(passedOn, Authorization), 'bug 452 is gone, so make this a plain test')
+})
+
 describe('unknown outcomes', { concurrency: true }, () => {
   const mayBeHeld = ['outcome_unknown', 'nonce_too_low']
   const cases: [string, string[], Hex, unknown, Reason][] = [
