@@ -518,7 +518,11 @@ func TestAReceiptOfALostHistoryIsNotCalledInvalid(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	knownbug.Expect(t, 447, func() error { return c.Verify(t.Context(), receipt()) })
+	err = c.Verify(t.Context(), receipt())
+	if errors.Is(err, promise.ErrInvalidReceipt) {
+		t.Errorf("got %v", err)
+	}
+	knownbug.Expect(t, 447, func() error { return err })
 }
 
 func TestAGatewayThatMisdescribesTheChainsIsLeft(t *testing.T) {

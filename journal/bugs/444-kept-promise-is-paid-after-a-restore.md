@@ -8,8 +8,10 @@
 - **Cause:** The chains post the lost blocks again just after the backup's height, but the receipts keep the deadlines
   of the lost history. A block counts for only `lookback` blocks, which is then shorter than the time in which its
   receipts can be claimed.
-- **Fix:** None was tried. To let a block count for longer, or to refuse such a claim, would change the rules of the
-  record. To let settlement skip to the lost height would close the claim windows before users could claim.
+- **Fix:** None. We tried letting a block count for as long as a node has it. That passes this bug's test, but a verdict
+  then depends on what each node has pruned: in `TestRestartsAndPruningNeverChangeTheState` the states differed, which is
+  worse. To refuse such a claim would leave a promise that really broke unpaid, since the pruned block cannot tell the
+  two apart. To let settlement skip to the lost height would close the claim windows before users could claim.
 - **Cost:** none
 - **Test:** `TestAKeptPromiseOfALostHistoryIsHonoredHoweverLateItIsClaimed` is expected to fail.
 - **Known issue:** After a restore, a kept promise from after settlement's backup is judged broken, and paid, if it is
