@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 436 bugs, 377 are fixed, 49 are partly fixed and 10 are open. The README's [known
+Of 452 bugs, 382 are fixed, 57 are partly fixed and 13 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -373,7 +373,7 @@ issues](../../README.md#known-issues) say what remains.
 | 361 | [The runbook moves a chain without a pause, and without its disk](361-runbook-moves-a-chain-without-its-disk.md) | fixed |
 | 362 | [In a backlog, ethers' `wait()` says "not admitted" of a payment that is promised](362-ethers-wait-fails-in-backlog.md) | fixed |
 | 363 | [A wallet's transaction that waits for a rival is overtaken by the bundle sent after it](363-rival-is-overtaken.md) | fixed |
-| 364 | [A chain's newer disk that is put back after a restore shows lost payments as final](364-put-back-chain-shows-lost-payments.md) | fixed |
+| 364 | [A chain's newer disk that is put back after a restore shows lost payments as final](364-put-back-chain-shows-lost-payments.md) | partly fixed |
 | 365 | [A member's newer disk that is put back after a restore destroys the only copy of the lost blocks](365-put-back-member-destroys-lost-blocks.md) | fixed |
 | 366 | [A sequencer's disk of a lost history is elected if that history had an override](366-lost-override-disk-is-elected.md) | fixed |
 | 367 | [With ordinary call data, one lost sector costs a chain the rest of its log file](367-call-data-hides-the-records-beyond-a-lost-sector.md) | fixed |
@@ -446,3 +446,19 @@ issues](../../README.md#known-issues) say what remains.
 | 434 | [After settlement's newer disks are put back, a chain posts no block, and kept promises are paid](434-put-back-settlement-gets-no-blocks.md) | fixed |
 | 435 | [A sequencer of a lost history takes the leader's entries, and can be elected with them](435-lost-sequencer-keeps-foreign-entries.md) | open |
 | 436 | [After a long outage of its chain, a payment that is called missed lands, and a new one pays twice](436-broken-payment-lands-and-is-paid-again.md) | fixed |
+| 437 | [An override takes any refused connection for a stopped sequencer, and gives up its disk](437-override-trusts-a-refused-connection.md) | partly fixed |
+| 438 | [`archive` leaves out a directory that ends before a gap, and exits 0](438-archive-leaves-out-a-directory.md) | fixed |
+| 439 | [A restore makes a retired signing key active again, and `status` is green](439-restore-revives-a-retired-key.md) | partly fixed |
+| 440 | [While an oracle's disk stalls, the receipts of a new key are called invalid](440-new-keys-receipts-called-invalid.md) | partly fixed |
+| 441 | [A chain's rebuild gives up intact final blocks that no member remembers](441-rebuild-withdraws-true-blocks.md) | fixed |
+| 442 | [Once the record is pruned, one bad bit on each member still ends settlement](442-pruned-members-cannot-repair-each-other.md) | partly fixed |
+| 443 | [`archive` and `replay` believe another network that runs at the same addresses](443-archive-trusts-another-network.md) | fixed |
+| 444 | [After a restore, a kept promise that is claimed late is judged broken, and paid](444-kept-promise-is-paid-after-a-restore.md) | open |
+| 445 | [After a restore, repeating `retire-signer` voids that key's lost receipts](445-restore-retires-a-key-before-its-claims.md) | partly fixed |
+| 446 | [A wallet's resend of a promised bundle leg gets `chain_lagging`](446-bundle-leg-resend-gets-chain-lagging.md) | fixed |
+| 447 | [After a restore, clients call a lost receipt invalid until it is claimed](447-lost-receipt-is-called-invalid.md) | partly fixed |
+| 448 | [A leader whose lag comes and goes never makes way](448-jittery-leader-never-makes-way.md) | fixed |
+| 449 | [A client's feeds use up the rate that its payments need](449-feeds-get-payments-refused.md) | fixed |
+| 450 | [After a restore, a chain whose disk is incomplete never reopens](450-incomplete-chain-never-reposts.md) | partly fixed |
+| 451 | [With a long election timeout, a delay on all links deposes the sequencers' leader](451-long-timeout-needless-election.md) | open |
+| 452 | [The SDK passes no Bearer key of the operator's own making to a listed gateway](452-own-bearer-key-is-dropped.md) | open |
