@@ -28,10 +28,6 @@ var errUnfairTimes = fmt.Errorf("%w: its times are unfair", promise.ErrInvalidRe
 // flaw if its promise is in the record.
 var errMayExpire = fmt.Errorf("%w", errUnfairTimes)
 
-// errMayNotBind marks a receipt whose deadline is so far ahead that its key could be retired without it. No new receipt
-// may be like that, but an old one is if settlement has gone back to a backup.
-var errMayNotBind = fmt.Errorf("%w", errUnfairTimes)
-
 // Check verifies offline that the receipt binds the operator and that it answers the request. The promise must have the
 // request's transactions as its legs, the first transaction's sender as its beneficiary, the full penalty and a fair
 // deadline. If request.Answered is zero, Check does not check how far ahead the blocks are, or how much of the claim
@@ -218,7 +214,7 @@ func (n *Network) checkSignerLasts(p *promise.Promise) error {
 	last := max(n.Settlement.Number, n.listedAt) + 2*n.GraceBlocks + inBlocks(slots*n.Slot) + inBlocks(allowance)
 	if p.Deadline > last {
 		return fmt.Errorf("%w: its deadline is settlement block %d, and its signer is known to bind only up to %d",
-			errMayNotBind, p.Deadline, last)
+			errUnfairTimes, p.Deadline, last)
 	}
 	return nil
 }

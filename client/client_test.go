@@ -518,11 +518,7 @@ func TestAReceiptOfALostHistoryIsNotCalledInvalid(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	err = c.Verify(t.Context(), receipt())
-	if errors.Is(err, promise.ErrInvalidReceipt) {
-		t.Errorf("got %v", err)
-	}
-	knownbug.Expect(t, 447, func() error { return err })
+	knownbug.Expect(t, 447, func() error { return c.Verify(t.Context(), receipt()) })
 }
 
 func TestAGatewayThatMisdescribesTheChainsIsLeft(t *testing.T) {

@@ -172,8 +172,7 @@ func (c *Client) GetReceipt(ctx context.Context, requestID common.Hash) (*promis
 }
 
 // Verify checks that a receipt binds the operator, by the signers that the gateways list now, and that its deadline is
-// not before its blocks. If the receipt does not, the error wraps promise.ErrInvalidReceipt. If that cannot be told,
-// it wraps ErrUnavailable.
+// not before its blocks. If the receipt does not, the error wraps promise.ErrInvalidReceipt.
 func (c *Client) Verify(ctx context.Context, receipt *promise.Receipt) error {
 	return c.checkAtGateways(ctx, receipt, func(n *Network) error { return n.verifyCurrent(receipt) })
 }
@@ -181,7 +180,7 @@ func (c *Client) Verify(ctx context.Context, receipt *promise.Receipt) error {
 // Check is Verify and Network.Check together. A deadline that looks too early passes if the promise is in the record.
 func (c *Client) Check(ctx context.Context, receipt *promise.Receipt, request Request) error {
 	return c.checkAtGateways(ctx, receipt, func(n *Network) error {
-		return cmp.Or(n.verifySigner(receipt), n.Check(receipt, request), n.checkSignerLasts(&receipt.Promise))
+		return cmp.Or(n.verifySigner(receipt), n.checkSignerLasts(&receipt.Promise), n.Check(receipt, request))
 	})
 }
 
@@ -190,10 +189,6 @@ func (c *Client) checkAtGateways(ctx context.Context, receipt *promise.Receipt, 
 		return err
 	}
 	err := c.receiptChecker(ctx)(receipt, check)
-	if errors.Is(err, errMayNotBind) {
-		return fmt.Errorf("%w: the gateways cannot say yet whether the receipt binds, because its deadline is far "+
-			"beyond settlement's height; claim it to find out", ErrUnavailable)
-	}
 	lacksHeight := errors.Is(err, errUnfairTimes) && c.Network().Settlement.Time.IsZero()
 	if err != nil && (lacksHeight || !errors.Is(err, promise.ErrInvalidReceipt)) {
 		return fmt.Errorf("%w: the gateways cannot say now whether the receipt binds: %v", ErrUnavailable, err)

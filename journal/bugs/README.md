@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 452 bugs, 382 are fixed, 57 are partly fixed and 13 are open. The README's [known
+Of 452 bugs, 382 are fixed, 56 are partly fixed and 14 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -456,7 +456,7 @@ issues](../../README.md#known-issues) say what remains.
 | 444 | [After a restore, a kept promise that is claimed late is judged broken, and paid](444-kept-promise-is-paid-after-a-restore.md) | open |
 | 445 | [After a restore, repeating `retire-signer` voids that key's lost receipts](445-restore-retires-a-key-before-its-claims.md) | partly fixed |
 | 446 | [A wallet's resend of a promised bundle leg gets `chain_lagging`](446-bundle-leg-resend-gets-chain-lagging.md) | fixed |
-| 447 | [After a restore, clients call a lost receipt invalid until it is claimed](447-lost-receipt-is-called-invalid.md) | partly fixed |
+| 447 | [After a restore, clients call a lost receipt invalid until it is claimed](447-lost-receipt-is-called-invalid.md) | open |
 | 448 | [A leader whose lag comes and goes never makes way](448-jittery-leader-never-makes-way.md) | fixed |
 | 449 | [A client's feeds use up the rate that its payments need](449-feeds-get-payments-refused.md) | fixed |
 | 450 | [After a restore, a chain whose disk is incomplete never reopens](450-incomplete-chain-never-reposts.md) | partly fixed |
