@@ -15,8 +15,9 @@
   sequencers have pruned a transaction, the chain's disk has its only copy, and all others have just its Keccak hash.
   With that disk gone, to answer with the transaction is to invert the hash. It takes a second copy of each chain, which
   is a new role. Rarer cases also lose some. Damage beyond the bounds of that search hides the rest of one 32 MiB file.
-  A disk that ends before settlement's oldest block keeps its blocks only if a member remembers them (bug 364), since
-  nothing else tells them from a lost history's. A block with damaged legs is lost whole if settlement has pruned it:
+  A disk that ends before settlement's oldest block, even for one lost sector, keeps the blocks since its last
+  checkpoint only if a member remembers them (bugs 364 and 441), since nothing else shows that they were final.
+  A block with damaged legs is lost whole if settlement has pruned it:
   its header confirms all hashes or none, and the log may also hold legs that were withdrawn.
 - **Cost:** A new kind of log record, and a new transfer from the sequencers, which each read their whole log once. The
   transfer also shows a chain its refused transactions. Bugs 183, 185, 189 and 273 were gaps in this fix.

@@ -13,3 +13,4 @@
   need neither polls nor such claims, and the others still do: see bug 386.
 - **Test:** `TestVerdictsAreReadWhileClaimsAreRateLimited`, and "verdicts are read while claims are rate-limited" in the
   SDK, which fail without the fix.
+  What remains is bug 386, whose `TestVerdictsAreReadAtAGatewayWhoseRateClaimsUseUp` is expected to fail.

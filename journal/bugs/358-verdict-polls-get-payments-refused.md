@@ -12,3 +12,4 @@
 - **Cost:** A client that polls at its limit has half the burst for its other calls. Its polls take up to a second
   longer, and a batch of polls can be refused in part.
 - **Test:** `TestPollsForVerdictsLeaveTheRateThatRequestsNeed`, which fails without the fix.
+  What remains is bug 386, whose `TestVerdictsAreReadAtAGatewayWhoseRateClaimsUseUp` is expected to fail.
