@@ -64,7 +64,9 @@ type bookEnd struct {
 func (s *Sequencer) endOf(book *admission.Book) bookEnd {
 	end := bookEnd{next: book.NextSequence, overriddenIn: book.OverriddenIn}
 	for chain := range s.chains {
-		end.openBlocks += uint64(book.FirstOpen(chain))
+		// An override skips every block that a book which it gave up can have reached, before any entry closes those.
+		skipped, _ := book.AccountsWanted(chain)
+		end.openBlocks += uint64(max(book.FirstOpen(chain), skipped))
 	}
 	return end
 }

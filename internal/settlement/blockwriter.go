@@ -171,8 +171,8 @@ func (w *blockWriter) fetch(ctx context.Context, peer string) error {
 			others = append(others, w.source(other))
 		}
 	}
-	header, err := w.Pull(ctx, w.source(peer), fetchTimeout, others...)
-	if peerHasNoState := err == nil && header.Height == 0; peerHasNoState {
+	_, err := w.Pull(ctx, w.source(peer), fetchTimeout, others...)
+	if errors.Is(err, verdictstore.ErrShorterRecord) {
 		err = w.Mend(ctx, w.spanSource(peer), fetchTimeout)
 	}
 	if errors.Is(err, verdictstore.ErrDisk) {

@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 452 bugs, 382 are fixed, 56 are partly fixed and 14 are open. The README's [known
+Of 456 bugs, 384 are fixed, 56 are partly fixed and 16 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -457,8 +457,12 @@ issues](../../README.md#known-issues) say what remains.
 | 445 | [After a restore, repeating `retire-signer` voids that key's lost receipts](445-restore-retires-a-key-before-its-claims.md) | partly fixed |
 | 446 | [A wallet's resend of a promised bundle leg gets `chain_lagging`](446-bundle-leg-resend-gets-chain-lagging.md) | fixed |
 | 447 | [After a restore, clients call a lost receipt invalid until it is claimed](447-lost-receipt-is-called-invalid.md) | open |
-| 448 | [A leader whose lag comes and goes never makes way](448-jittery-leader-never-makes-way.md) | fixed |
+| 448 | [A leader whose lag comes and goes never makes way](448-jittery-leader-never-makes-way.md) | open |
 | 449 | [A client's feeds use up the rate that its payments need](449-feeds-get-payments-refused.md) | fixed |
 | 450 | [After a restore, a chain whose disk is incomplete never reopens](450-incomplete-chain-never-reposts.md) | partly fixed |
 | 451 | [With a long election timeout, a delay on all links deposes the sequencers' leader](451-long-timeout-needless-election.md) | open |
 | 452 | [The SDK passes no Bearer key of the operator's own making to a listed gateway](452-own-bearer-key-is-dropped.md) | open |
+| 453 | [Just after an override, a disk that it gave up keeps restarted sequencers from serving](453-survivor-blocks-election-after-override.md) | fixed |
+| 454 | [A member with a short record makes damaged members give up the blocks that would repair them](454-short-record-undoes-the-repair.md) | fixed |
+| 455 | [Members that repair each other slowly after a power cut drop the last blocks of their logs](455-slow-repair-drops-the-logs-blocks.md) | open |
+| 456 | [A delay that comes and goes on all links deposes the leader](456-jitter-on-all-links-deposes-the-leader.md) | fixed |

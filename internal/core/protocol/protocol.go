@@ -166,8 +166,8 @@ type Permit struct{ Term, Index, Earlier, Decided uint64 }
 // WantBookTime asks another sequencer for its BookTime, before a unanimous election.
 type WantBookTime struct{}
 
-// BookTime says how recent a book is. OpenBlocks is the sum of the chains' first open blocks, which follows the chains'
-// clocks, and never goes back along a log.
+// BookTime says how recent a book is. OpenBlocks is the sum of the chains' first open blocks, or of the last that
+// an import skips. It follows the chains' clocks, and never goes back along a log.
 type BookTime struct{ OpenBlocks uint64 }
 
 // The following messages pass between gateways and sequencers.

@@ -15,6 +15,10 @@ import (
 // has salvaged. It normally gets another member's state. If no member has one, it fetches only the damaged blocks, with
 // their verdicts, and so joins its record up with its own checkpoint again.
 
+// ErrShorterRecord is Pull's error for a Store that has blocks without a state, if the source's record ends before them.
+// To take that record would give up the blocks, which may be needed to mend this Store or another.
+var ErrShorterRecord = errors.New("its record ends before the blocks on this disk")
+
 // A Span names the blocks from First to Last.
 type Span struct{ First, Last uint64 }
 

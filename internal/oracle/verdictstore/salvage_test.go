@@ -87,6 +87,18 @@ func mend(f, source *Store, corrupt func([]byte) []byte) error {
 	}, time.Minute)
 }
 
+func TestBlocksWithoutAStateDoNotGiveWayToAShorterRecord(t *testing.T) {
+	g := longGame(t)
+	f, other := prunedAndDamaged(t, g, 170), prunedAndDamaged(t, g, 172)
+	if _, err := f.Pull(t.Context(), sourceOf(filledStore(t, g, 1024, 20), intact), time.Minute); !errors.Is(err, ErrShorterRecord) {
+		t.Errorf("a pull of the first 20 blocks gives %v", err)
+	}
+	_ = mend(f, other, intact) // Only the result counts.
+	if height := f.Head().Height; height != g.Height {
+		t.Errorf("the record is at block %d, want %d", height, g.Height)
+	}
+}
+
 func TestPrunedRecordsThatLackTheSameOldBlockStillGiveAState(t *testing.T) {
 	g := longGame(t)
 	oldest, _ := filledStore(t, g, 1, g.Height).blocks.Range()

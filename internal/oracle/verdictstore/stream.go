@@ -118,6 +118,9 @@ func (store *Store) Pull(
 			}
 			return store.rebuild(in, header, store.isConfirmed(headers))
 		}
+		if _, last := store.blocks.Range(); last != store.state.Height && header.Height < last {
+			return ErrShorterRecord
+		}
 		for store.state.Height < header.Height {
 			b, err := in.block()
 			if err == nil {

@@ -27,9 +27,6 @@ const (
 	// handOverPatience is how long HandOverPatiently waits for the successor's disk: a write in progress, and one more.
 	// Requests wait for that and up to two election timeouts more, which must stay below the 3 s of a failover.
 	handOverPatience = 2300 * time.Millisecond
-	// lagMemory is how soon a leader's lag must come back to count as having lasted. Requests queue up behind a lag that
-	// comes and goes as they do behind a steady one.
-	lagMemory = 3 * time.Second
 	// maxLagEntries is the most entries by which a replica may lag and still be able to serve at once as leader.
 	maxLagEntries = 256
 	// longSilence is the silence after which a follower that comes back may need longer to catch up than a failover
@@ -73,8 +70,7 @@ type timers struct {
 	lastTick      time.Time     // lastTick is when Tick last ran.
 	lastHeartbeat time.Time     // lastHeartbeat is when the current heartbeat interval began.
 	keptUpAt      time.Time     // keptUpAt is when this leader last had every committed entry on its disk.
-	keptPaceAt    time.Time     // keptPaceAt is when this replica last did not lead, or had not lagged for lagMemory.
-	laggedAt      time.Time     // laggedAt is when this leader last lagged behind another replica.
+	keptPaceAt    time.Time     // keptPaceAt is when this replica last was not a leader that lags behind another.
 	patientUntil  time.Time     // patientUntil is when this leader stops renewing the hand-over in progress.
 	lastLeader    uint64        // lastLeader is the raft ID of the most recent leader, or 0.
 	leaderCommit  uint64        // leaderCommit is the leader's commit index, which may lie far beyond this log.
@@ -216,8 +212,10 @@ func (r *Replica) onHeartbeatInterval(s raft.BasicStatus) {
 			r.sendEnvelope(id, p.incarnation, nil)
 		}
 	}
-	if s.RaftState != raft.StateLeader {
+	if s.RaftState != raft.StateLeader || !r.lagsBehindAnother() {
 		r.keptPaceAt = r.now
+	}
+	if s.RaftState != raft.StateLeader {
 		r.followedAt = r.heartbeats
 		return
 	}
@@ -225,11 +223,6 @@ func (r *Replica) onHeartbeatInterval(s raft.BasicStatus) {
 		r.SendHeartbeats() // If raft were ticked, its check of the quorum would end the term before the first answer.
 	} else {
 		r.raft.Tick()
-	}
-	if r.lagsBehindAnother() {
-		r.laggedAt = r.now
-	} else if r.now.Sub(r.laggedAt) > lagMemory {
-		r.keptPaceAt = r.now
 	}
 	if r.roundTripToMajority() == noMajority || r.hasLaggedLongEnough() {
 		r.stepDown()
@@ -295,7 +288,7 @@ func (r *Replica) durationOf(intervals uint64) time.Duration {
 func (r *Replica) hasLaggedLongEnough() bool {
 	lagged := r.now.Sub(r.keptPaceAt)
 	delay := r.durationOf(r.roundTripToMajority()) / 2
-	return r.laggedAt.Equal(r.now) && max(lagged, delay) > r.Lag.Patience
+	return lagged > 0 && max(lagged, delay) > r.Lag.Patience
 }
 
 // lagsBehindAnother reports whether this replica's links lag, while a peer that could lead has much better ones. If all

@@ -365,21 +365,35 @@ func (e *testLeader) lag(duration, own, ofFollowers time.Duration) {
 	}
 }
 
-func TestALeaderWhoseLagComesAndGoesMakesWay(t *testing.T) {
+// lagBriefly lets a leader with the sequencers' patience lag again and again, each time for half of that patience. In
+// between, its round trip is half as long. The followers' is a quarter, or follows the leader's a moment later.
+func lagBriefly(t *testing.T, followersLagToo bool) (isLeader bool) {
 	e := elect(t, 10)
-	e.Lag.Patience = 600 * time.Millisecond // as in the sequencers
+	e.Lag.Patience = 600 * time.Millisecond
 	slow, brief := e.Lag.RoundTrip+100*time.Millisecond, e.Lag.Patience/2
-	for range 3 {
-		e.lag(lagMemory+time.Second, 0, 0)
-		e.lag(brief, slow, 0)
-	}
 	e.lag(time.Second, 0, 0)
-	if e.Leader() != e.Self {
-		t.Fatal("the leader has stepped down after short lags that were far apart")
+	for range 5 {
+		e.lag(brief, slow, slow/4)
+		if followersLagToo {
+			e.lag(2*brief, slow, slow)
+		}
+		e.lag(brief, slow/2, slow/4)
 	}
-	e.lag(brief, slow, 0)
-	if e.Leader() == e.Self {
-		t.Error("the leader has stayed although its lag has soon come back")
+	return e.Leader() == e.Self
+}
+
+func TestALeaderWhoseLagComesAndGoesMakesWay(t *testing.T) {
+	knownbug.Expect(t, 448, func() error {
+		if lagBriefly(t, false) {
+			return errors.New("the leader has stayed although its lag has kept coming back")
+		}
+		return nil
+	})
+}
+
+func TestALeaderStaysWhenTheDelayOnAllLinksComesAndGoes(t *testing.T) {
+	if !lagBriefly(t, true) {
+		t.Error("the leader has stepped down")
 	}
 }
 
