@@ -24,7 +24,8 @@ func TestABlockOfTheLogIsKeptUntilTheRecordReachesIt(t *testing.T) {
 	defer store.Close()
 	w := newBlockWriter(nil, store, nil, nil)
 	for _, number := range []uint64{2, 1} {
-		err = errors.Join(err, w.add(&PendingBlock{Number: number, TimeMs: g.Blocks[number-1].TimeMs}))
+		b := g.Blocks[number-1]
+		err = errors.Join(err, w.add(&PendingBlock{Number: number, TimeMs: b.TimeMs, Body: b.Body}))
 	}
 	if err != nil || w.Head().Height == 0 {
 		t.Fatalf("block 1 is not stored: %v", err)
