@@ -38,11 +38,12 @@ type blockWriter struct {
 	peers []string
 
 	blocks   chan *PendingBlock // the queue from the event loop to run
-	height   atomic.Uint64      // the last block that the Machine has ended; see SkipTo
-	wanted   atomic.Uint64      // the height of a peer's checkpoint that is being installed
-	running  atomic.Bool        // set once run has started
-	fetching atomic.Bool        // set during a fetch from a peer
-	stopped  chan struct{}      // closed when run has returned
+	early    earlyBlocks
+	height   atomic.Uint64 // the last block that the Machine has ended; see SkipTo
+	wanted   atomic.Uint64 // the height of a peer's checkpoint that is being installed
+	running  atomic.Bool   // set once run has started
+	fetching atomic.Bool   // set during a fetch from a peer
+	stopped  chan struct{} // closed when run has returned
 
 	leadersHead atomic.Pointer[protocol.RecordHead] // nil unless a head waits for compareWithLeader
 }
@@ -60,14 +61,16 @@ func newBlockWriter(n *node.Node, store *verdictstore.Store, log *raftlog.Files,
 
 // WriteBlock queues a block. It holds up the event loop only when the queue is full, as it is while the log is
 // replayed. Dropping the block would be unsafe then, because after a power loss the log may be the only place that has
-// it. During a fetch, a block that does not fit in the queue is dropped, and is later fetched too.
+// it. During a fetch, a block that does not fit in the queue joins the early blocks.
 func (w *blockWriter) WriteBlock(block *PendingBlock) {
-	// The height rises whether the block is queued or dropped, so that run fetches a dropped block. It rises last, or
-	// else run could fetch a block that is about to be queued.
+	// The height rises whether the block is queued or not, so that run fetches a block that is forgotten. It rises last,
+	// or else run could fetch a block that is about to be queued.
 	defer w.SkipTo(block.Number)
-	alreadyStored := block.Number <= w.Head().Height
-	willBeFetched := w.fetching.Load() && len(w.blocks) == cap(w.blocks)
-	if alreadyStored || willBeFetched {
+	if block.Number <= w.Head().Height {
+		return
+	}
+	if w.fetching.Load() && len(w.blocks) == cap(w.blocks) {
+		w.early.keep(block)
 		return
 	}
 	select {
@@ -125,7 +128,7 @@ func (w *blockWriter) run(ctx context.Context) (err error) {
 		case <-ctx.Done():
 			return nil
 		case block := <-w.blocks:
-			err = w.add(block)
+			w.early.keep(block)
 		case <-retry.C:
 			if w.Head().Height < max(w.height.Load(), w.wanted.Load()) && len(w.peers) > 0 {
 				attempt++
@@ -133,17 +136,29 @@ func (w *blockWriter) run(ctx context.Context) (err error) {
 			}
 			err = errors.Join(err, w.compareWithLeader())
 		}
+		if err == nil {
+			err = w.addEarly()
+		}
 	}
 	return err
 }
 
-// add encodes and stores a pending block. It ignores a block that is not the next, which a fetch has supplied or will.
-func (w *blockWriter) add(block *PendingBlock) error {
-	head := w.Head()
-	if block.Number != head.Height+1 {
-		return nil
+// addEarly stores the early blocks that continue the record.
+func (w *blockWriter) addEarly() error {
+	for {
+		block := w.early.take(w.Head().Height + 1)
+		if block == nil {
+			return nil
+		}
+		if err := w.add(block); err != nil {
+			return err
+		}
 	}
-	b, err := record.BuildBlock(block.Number, block.TimeMs, head.Hash, &block.Body)
+}
+
+// add encodes and stores the next block.
+func (w *blockWriter) add(block *PendingBlock) error {
+	b, err := record.BuildBlock(block.Number, block.TimeMs, w.Head().Hash, &block.Body)
 	if err != nil {
 		return err
 	}

@@ -1,39 +1,50 @@
 package settlement
 
 import (
-	"errors"
-	"fmt"
+	"context"
 	"log/slog"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/oracle/rules/rulestest"
 	"github.com/keelhaul/keelhaul/internal/oracle/verdictstore"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
-// The log gives block 2 while the record still lacks block 1, which a repair then brings. No peer has block 2.
+// The log gives its blocks during a repair, which then brings block 1. No peer has the later ones.
 func TestABlockOfTheLogIsKeptUntilTheRecordReachesIt(t *testing.T) {
 	g := rulestest.SmallGame(t)
-	g.EndBlocksUntil(2)
+	g.EndBlocksUntil(3 * verdictstore.MaxLag)
 	network := &config.Network{Genesis: g.Config, Topology: config.Topology{Tuning: config.DefaultTuning()}}
-	store, err := verdictstore.Open(t.Context(), network, "settlement-1", t.TempDir(), slog.New(slog.DiscardHandler))
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer store.Close()
-	w := newBlockWriter(nil, store, nil, nil)
-	for _, number := range []uint64{2, 1} {
-		b := g.Blocks[number-1]
-		err = errors.Join(err, w.add(&PendingBlock{Number: number, TimeMs: b.TimeMs, Body: b.Body}))
-	}
-	if err != nil || w.Head().Height == 0 {
-		t.Fatalf("block 1 is not stored: %v", err)
-	}
-	knownbug.Expect(t, 455, func() error {
-		if height := w.Head().Height; height < 2 {
-			return fmt.Errorf("the record ends at block %d", height)
+	synctest.Test(t, func(t *testing.T) {
+		store, err := verdictstore.Open(t.Context(), network, "settlement-1", t.TempDir(), slog.New(slog.DiscardHandler))
+		must(t, err)
+		defer store.Close()
+		w := newBlockWriter(nil, store, nil, nil)
+		w.fetching.Store(true)
+		for _, b := range g.Blocks[1:] {
+			w.WriteBlock(&PendingBlock{Number: b.Number, TimeMs: b.TimeMs, Body: b.Body})
 		}
-		return nil
+		ctx, cancel := context.WithCancel(t.Context())
+		go func() { _ = w.run(ctx) }() // Only the result counts.
+		defer func() { cancel(); <-w.stopped }()
+		synctest.Wait()
+
+		must(t, store.Add(g.Blocks[0]))
+		time.Sleep(time.Minute)
+		if head := w.Head(); head.Hash != g.Hash {
+			t.Errorf("the record ends at block %d, want %d", head.Height, g.Height)
+		}
 	})
+}
+
+func TestOnlyTheNewestEarlyBlocksAreKept(t *testing.T) {
+	var early earlyBlocks
+	for number := range uint64(maxEarlyBlocks + 1) {
+		early.keep(&PendingBlock{Number: number + 1})
+	}
+	if early.take(1) != nil || early.take(2) == nil || early.take(maxEarlyBlocks+2) != nil || len(early.byNumber) > 0 {
+		t.Errorf("%d blocks are left", len(early.byNumber))
+	}
 }

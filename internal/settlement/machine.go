@@ -4,8 +4,9 @@
 // member.go is the leader's side, which collects statements, rollup blocks and actions into entries. relay.go lets it
 // do so through a follower. hold.go holds withdrawals back while promises may be missing from the record. machine.go is
 // the replicated state machine, which turns entries into pending blocks. blockwriter.go encodes, judges and stores
-// those blocks, off the event loop. end.go finds out whether the member is current, and actionapi.go accepts actions
-// from clients. Machine and Member are pure, and run.go gives them a disk, a network and a verdictstore.Store.
+// those blocks, off the event loop, and earlyblocks.go holds those that must wait for a repair.
+// end.go finds out whether the member is current, and actionapi.go accepts actions from clients.
+// Machine and Member are pure, and run.go gives them a disk, a network and a verdictstore.Store.
 // compare.go stops a member whose record differs from the leader's, and join.go keeps it suspect until then.
 // actionqueue.go has clients take turns.
 //
