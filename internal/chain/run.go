@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	apitypes "github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
@@ -36,7 +37,7 @@ func Run(ctx context.Context, n *node.Node) error {
 		published: p.published.Load,
 		showWait:  showWait,
 	}
-	n.Mux.Handle("/{$}", jsonrpc.Handler(reads.methods()))
+	n.Mux.Handle("/{$}", &jsonrpc.Server{Methods: reads.methods(), Unrepeatable: apitypes.ChangesFilter})
 	n.Transport.Offer(protocol.ChainAccounts, reads.sendAccounts)
 	stop := store.start()
 	err = n.Run(ctx, p)

@@ -6,6 +6,9 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 )
 
+// ChangesFilter names the methods that change a filter as they answer, so that a second call has another result.
+var ChangesFilter = map[string]bool{"eth_getFilterChanges": true, "eth_uninstallFilter": true}
+
 // A LogCriteria is the part of an Ethereum log filter that selects logs within a block. The chains have no logs, so it
 // is decoded only to refuse a filter that is malformed.
 type LogCriteria struct {

@@ -25,6 +25,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -169,11 +170,16 @@ func (e *endpoint) server() *jsonrpc.Server {
 	for name, method := range methods {
 		methods[name] = e.outlasting(name, method)
 	}
-	companions := map[string]bool{"eth_blockNumber": true, "eth_chainId": true}
-	return &jsonrpc.Server{Methods: methods, Companions: companions, Polls: pacedPolls, Ordered: map[string]jsonrpc.Ordered{
-		"eth_sendRawTransaction": e.sendRawTransaction, "eth_sendRawTransactionSync": e.sendRawTransactionSync,
-		"eth_sendBundle": e.sendBundle,
-	}}
+	return &jsonrpc.Server{
+		Methods: methods,
+		Ordered: map[string]jsonrpc.Ordered{
+			"eth_sendRawTransaction": e.sendRawTransaction, "eth_sendRawTransactionSync": e.sendRawTransactionSync,
+			"eth_sendBundle": e.sendBundle,
+		},
+		Companions:   map[string]bool{"eth_blockNumber": true, "eth_chainId": true},
+		Polls:        pacedPolls,
+		Unrepeatable: api.ChangesFilter,
+	}
 }
 
 // relay passes a call on to the chain's node, and returns that node's result or JSON-RPC error.
@@ -181,7 +187,7 @@ func (e *endpoint) relay(ctx context.Context, method string, p jsonrpc.Params) (
 	if readsWholeBlock(method, p) {
 		return e.relayWholeBlock(ctx, method, p)
 	}
-	if method == "eth_getFilterChanges" || method == "eth_uninstallFilter" {
+	if api.ChangesFilter[method] {
 		return e.relayOnce(ctx, method, p)
 	}
 	var result jsonrpc.Encoded
@@ -195,8 +201,8 @@ func (e *endpoint) relayOnce(ctx context.Context, method string, p jsonrpc.Param
 	var result jsonrpc.Encoded
 	err := e.read(jsonrpc.WithoutRepeats(ctx), callTimeout, &result, method, p.Any()...)
 	if _, answered := errors.AsType[*jsonrpc.Error](err); err != nil && !answered {
-		return nil, refusal.OutcomeUnknown.Because("the node of %s does not answer, but may have run the call, so a "+
-			"filter may skip blocks; read those by number", e.name)
+		return nil, refusal.OutcomeUnknown.Because("no answer has come from the node of %s, but it may have run the "+
+			"call, so a filter may skip blocks; read those by number", e.name)
 	}
 	return result, err
 }

@@ -128,6 +128,37 @@ func TestAFailedReadDoesNotAdviseANewPayment(t *testing.T) {
 	}
 }
 
+func TestAFilterPollThatHasRunIsNotRefusedForItsClientsMemory(t *testing.T) {
+	t.Parallel()
+	chain := httptest.NewServer(jsonrpc.Handler(jsonrpc.Methods{
+		"eth_getFilterChanges": func(_ context.Context, p jsonrpc.Params) (any, error) {
+			var bytes int
+			err := p.Bind(&bytes)
+			return strings.Repeat("0", bytes), err
+		},
+	}))
+	defer chain.Close()
+	r := newReadRig(t)
+	r.network.Nodes[0].HTTP = chain.Listener.Addr().String()
+	limits := config.DefaultTuning().Limits
+	limits.AddressMemoryMiB = 1
+	// There is no room to read the chain's answer, or none to keep both results.
+	for url, batch := range map[string][][]any{
+		"http://" + serveWithLimits(t, Server(r.network, 0, r), limits): {{1 << 20}},
+		r.serveImpatiently(t): {{33 << 20}, {33 << 20}},
+	} {
+		answers, err := rpcclient.Transport(rpcclient.Direct).Batch(t.Context(), url, "eth_getFilterChanges", batch)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, a := range answers {
+			if a.Error != nil && !errors.Is(a.Error, refusal.OutcomeUnknown) {
+				t.Errorf("a poll whose changes are gone got %v", a.Error)
+			}
+		}
+	}
+}
+
 func TestAPollForAReceiptWaitsForTheRateLimit(t *testing.T) {
 	t.Parallel()
 	url := newReadRig(t).serveWithRate(t)
@@ -140,12 +171,17 @@ func TestAPollForAReceiptWaitsForTheRateLimit(t *testing.T) {
 
 // serveTwoConnections serves handler with a limit of two connections for each client, and returns its address.
 func serveTwoConnections(t *testing.T, handler http.Handler) string {
+	limits := config.DefaultTuning().Limits
+	limits.AddressConnections = 2
+	return serveWithLimits(t, handler, limits)
+}
+
+// serveWithLimits serves handler, and returns its address.
+func serveWithLimits(t *testing.T, handler http.Handler, limits config.Limits) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	limits := config.DefaultTuning().Limits
-	limits.AddressConnections = 2
 	server := &http.Server{Handler: handler}
 	go ratelimit.NewPortGuard(limits, nil).Serve(server, listener, nil)
 	t.Cleanup(func() { server.Close() })

@@ -49,7 +49,8 @@ func Call(ctx context.Context, url string, result any, method string, params ...
 
 type withoutRepeatsKey struct{}
 
-// WithoutRepeats returns a context for a call that is not safe to repeat. Such a call fails if its connection ends.
+// WithoutRepeats returns a context for a call that is not safe to repeat. Such a call fails if its connection ends,
+// and is never refused once it may have run.
 func WithoutRepeats(ctx context.Context) context.Context {
 	return context.WithValue(ctx, withoutRepeatsKey{}, true)
 }
@@ -58,7 +59,8 @@ func WithoutRepeats(ctx context.Context) context.Context {
 // the processor while it waits for the other node.
 func sendAsNode(request *http.Request) (text []byte, status string, err error) {
 	send := rpcclient.HTTPClient.Do
-	if ratelimit.AddNodeToken(request) && request.Context().Value(withoutRepeatsKey{}) == nil {
+	isRepeatable := request.Context().Value(withoutRepeatsKey{}) == nil
+	if ratelimit.AddNodeToken(request) && isRepeatable {
 		send = sendPastEvictions
 	}
 	client := ratelimit.Of(request.Context())
@@ -77,7 +79,7 @@ func sendAsNode(request *http.Request) (text []byte, status string, err error) {
 	in := messageMemory{reader: body, client: client, task: task, isAnswer: true}
 	defer in.release()
 	text, err = io.ReadAll(&in)
-	if errors.Is(err, errOverClientLimit) {
+	if errors.Is(err, errOverClientLimit) && isRepeatable {
 		return nil, "", errRelayOverClientLimit
 	}
 	if err != nil {

@@ -46,6 +46,13 @@ const (
 
 var parsers fastjson.ParserPool
 
+// These errors take the place of a result for which the client has no room. The second is for an Unrepeatable method.
+var (
+	errNoRoomForResult = refusal.Overloaded.Because("too many results wait for this client, which should ask for less at once")
+	errResultLost      = refusal.OutcomeUnknown.Because("the call has run, but its result is lost, because too many " +
+		"results wait for this client")
+)
+
 // A dispatcher starts the calls of one HTTP request or one WebSocket, within the limits of its client.
 type dispatcher struct {
 	server *Server
@@ -246,7 +253,11 @@ func (d *dispatcher) prepare(c *call) {
 		ctx := context.WithValue(d.callCtx, arrivalKey{}, time.Now())
 		d.lanes.start(name, func() {
 			d.client.Release(queuedBytes)
-			reply(d.run(ctx, c.message, method, params))
+			result, err := d.run(ctx, c.message, method, params)
+			if err == errNoRoomForResult && d.server.Unrepeatable[name] {
+				err = errResultLost
+			}
+			reply(result, err)
 		})
 	}
 }
@@ -294,8 +305,7 @@ func (d *dispatcher) run(ctx context.Context, m *message, method Method, params 
 	waiting := d.resultBytes.Add(size)
 	if waiting > max(maxResultBytes, size) || !d.client.Hold(task, size) {
 		d.resultBytes.Add(-size)
-		return nil, refusal.Overloaded.Because(
-			"too many results wait for this client, which should ask for less at once")
+		return nil, errNoRoomForResult
 	}
 	m.resultBytes.Add(size)
 	return text, nil

@@ -77,6 +77,9 @@ type Server struct {
 	// Polls names the Methods that clients call again and again while they wait, and says for how long a call may wait
 	// for its client's rate limit. Polls get only the rate that the client's other calls can spare.
 	Polls map[string]time.Duration
+	// Unrepeatable names the Methods whose result a second call cannot get again. If there is no room for such a result,
+	// the call's outcome is unknown, because a refusal would say that it had no effect.
+	Unrepeatable map[string]bool
 	// Poller, if set, reads the server's WebSockets, and starts their small Ordered calls on its own thread.
 	// The Ordered methods must then take microseconds, and wait for nothing.
 	Poller *poll.Poller
