@@ -9,12 +9,17 @@
 - **Fix:** Any read that the chain has left unanswered for a tenth of its timeout, which is 500 ms, spares WebSockets
   too. The age of the whole poll would not do: a look-up of a promised transaction waits for its block with no fault,
   and would bring bug 402 back. A second tester found that the reads which a resend makes were left out: at 40 to 60
-  payments a second, each sent again every 3 s, all ten WebSockets were closed. They now take the same path.
+  payments a second, each sent again every 3 s, all ten WebSockets were closed. They now take the same path. A chain
+  whose disk stalls answers each read at once, so the calls that wait for its legs or for a block were left out too.
+  They now count after 500 ms, but for a block only from its seal. That covers resends, look-ups by hash and
+  `eth_sendRawTransactionSync`.
 - **What remains:** In the first 500 ms a silent chain looks like a healthy one. An address that fills its connections
   within that time still loses WebSockets. Sparing them for every read under way is bug 402, which is worse.
-- **Cost:** A chain that takes over 500 ms for a read counts as being in an outage, with the cost of bug 392.
-- **Test:** `TestAPollOfASilentChainCostsNoWebSocketItsConnection` and
-  `TestAResendToASilentChainCostsNoWebSocketItsConnection`, which fail without the fix. The testers' scripts now
+- **Cost:** A chain that takes over 500 ms for a read, for its legs or to show a sealed block counts as being in an
+  outage, with the cost of bug 392.
+- **Test:** `TestAPollOfASilentChainCostsNoWebSocketItsConnection`,
+  `TestAResendToASilentChainCostsNoWebSocketItsConnection` and
+  `TestASendToAStalledChainCostsNoWebSocketItsConnection`, which fail without the fix. The testers' scripts now
   pass. `TestTheFirstPollsOfASilentChainCostNoWebSocketItsConnection` is expected to fail.
 - **Known issue:** If a chain is paused or cut off, and an address's reads of it over HTTP fill its 100 connections
   within half a second, it loses WebSockets, also those to other chains. Subscribe again.

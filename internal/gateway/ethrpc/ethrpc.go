@@ -46,6 +46,9 @@ const (
 	// silenceDivisor gives the part of either timeout after which a read counts as waiting for a silent chain. Such
 	// reads would fill their address's connections long before the first of them has failed.
 	silenceDivisor = 10
+	// stallDelay is the same for a call that waits for legs, or for a block that is due. A chain whose disk stalls
+	// answers each read at once, but gets no further.
+	stallDelay = callTimeout / silenceDivisor
 	// maxWholeBlockReads is how many such calls may be under way. The chain renders only a few blocks at once, and the
 	// calls that wait there would otherwise take all places for reads, each for seconds.
 	maxWholeBlockReads = jsonrpc.MaxReads / 8

@@ -12,6 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
+	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -88,6 +89,7 @@ func (e *endpoint) awaitLegs(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	defer ratelimit.Of(ctx).BeginLongWait(stallDelay)()
 	block, position := hexutil.Uint64(end.Block), hexutil.Uint64(end.Next)
 	for backoff := minPollInterval; ; backoff = min(2*backoff, maxPollInterval) {
 		var isReached bool

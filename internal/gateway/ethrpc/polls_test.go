@@ -17,6 +17,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/rpc"
 
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
@@ -288,6 +289,55 @@ func TestAResendToASilentChainCostsNoWebSocketItsConnection(t *testing.T) {
 		if err := callOver(t.Context(), socket); err != nil {
 			t.Error(err)
 		}
+	}
+}
+
+// atStalledChain returns a poll for connectDuringAPoll, which makes the call while the chain answers at once that it
+// lacks what is asked for.
+func atStalledChain(call func(context.Context, *endpoint)) func(context.Context, *endpoint, func()) {
+	return func(ctx context.Context, e *endpoint, wait func()) {
+		null := func(context.Context, jsonrpc.Params) (any, error) { return nil, nil }
+		chain := httptest.NewServer(jsonrpc.Handler(jsonrpc.Methods{
+			"keelhaul_hasReached": null, "eth_getHeaderByNumber": null, "eth_getTransactionReceipt": null,
+		}))
+		defer chain.Close()
+		e.nodeURL = func() string { return chain.URL }
+		ctx, cancel := context.WithCancel(ctx)
+		go func() {
+			wait()
+			cancel()
+		}()
+		call(ctx, e)
+	}
+}
+
+func TestASendToAStalledChainCostsNoWebSocketItsConnection(t *testing.T) {
+	t.Parallel()
+	due := &promise.Receipt{Promise: promise.Promise{Legs: []promise.Leg{{BlockNumber: 1}}}}
+	for name, call := range map[string]func(context.Context, *endpoint){
+		"legs":   func(ctx context.Context, e *endpoint) { _ = e.awaitLegs(ctx) },
+		"header": func(ctx context.Context, e *endpoint) { _, _ = e.awaitHeader(ctx, 1) },
+		"inclusion": func(ctx context.Context, e *endpoint) {
+			_, _ = e.awaitInclusion(ctx, ethtx.Tx{}, due, time.Now().Add(callTimeout))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			socket, _ := connectDuringAPoll(t, 3*stallDelay, atStalledChain(call))
+			if err := callOver(t.Context(), socket); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestAnIdleWebSocketIsClosedBeforeAWaitForABlockThatIsNotDue(t *testing.T) {
+	t.Parallel()
+	_, err := connectDuringAPoll(t, 3*stallDelay, atStalledChain(func(ctx context.Context, e *endpoint) {
+		_, _ = e.awaitHeader(ctx, 1<<20)
+	}))
+	if err != nil {
+		t.Error(err)
 	}
 }
 

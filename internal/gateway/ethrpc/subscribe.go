@@ -13,6 +13,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
+	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -51,6 +52,7 @@ func noResults(ctx context.Context) ([]json.RawMessage, error) {
 // awaitHeader waits until the chain shows a block, and returns the block's header. It outlasts an outage of the chain.
 // All callers that wait for the same block share one polling loop.
 func (e *endpoint) awaitHeader(ctx context.Context, number promise.BlockNumber) (header json.RawMessage, err error) {
+	defer e.beginWaitForBlock(ctx, number)()
 	for header == nil && err == nil {
 		polled := e.headerPolls.DoChan(hexutil.Uint64(number).String(), func() (any, error) {
 			return e.pollHeader(number)
@@ -65,6 +67,12 @@ func (e *endpoint) awaitHeader(ctx context.Context, number promise.BlockNumber) 
 		})
 	}
 	return header, err
+}
+
+// beginWaitForBlock counts a call as waiting for a stalled chain, from when the block is overdue until end is called.
+func (e *endpoint) beginWaitForBlock(ctx context.Context, number promise.BlockNumber) (end func()) {
+	untilSeal := time.Until(time.UnixMilli(e.genesis.SealMs(e.chain, number)))
+	return ratelimit.Of(ctx).BeginLongWait(max(untilSeal, 0) + stallDelay)
 }
 
 // pollHeader asks the chain for a block's header, from the block's seal on. It returns nil if the chain has not shown

@@ -93,6 +93,7 @@ func (e *endpoint) awaitInclusion(
 	task := client.NewTask()
 	defer task.End()
 	polling := fairqueue.With(waiting, task)
+	defer e.beginWaitForBlock(ctx, receipt.Promise.Legs[0].BlockNumber)()
 	for backoff := time.Duration(0); ; backoff = min(max(2*backoff, minPollInterval), maxPollInterval) {
 		p := &receipt.Promise
 		seal := time.UnixMilli(e.genesis.SealMs(e.chain, p.Legs[0].BlockNumber))
