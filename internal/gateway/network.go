@@ -14,6 +14,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 )
 
 const (
@@ -190,7 +191,7 @@ func networkMethod(network *config.Network, credits *creditWatch, sources ...rel
 			"largePenalty": genesis.LargePenalty.Hex(), "retiredSigners": listed.retired,
 			"graceBlocks": hexutil.Uint64(genesis.GraceBlocks), "claimWindow": hexutil.Uint64(genesis.ClaimWindow),
 			"settlementBlockMs": hexutil.Uint64(genesis.SettlementBlockMs), "settlement": listed.head,
-			"listedAt": listed.listedAt,
+			"listedAt": listed.listedAt, "apiKeyId": ratelimit.Of(ctx).KeyID(),
 		}, nil
 	}
 }

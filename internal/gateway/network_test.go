@@ -2,7 +2,10 @@ package gateway
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -18,6 +21,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
+	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
@@ -139,6 +143,25 @@ func TestTheNetworkStatesTheBlockOfItsSigners(t *testing.T) {
 	var got struct{ ListedAt hexutil.Uint64 }
 	if err := jsonrpc.Call(t.Context(), gateway.URL, &got, "keelhaul_network"); err != nil || got.ListedAt != 800 {
 		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
+func TestTheNetworkNamesTheCallsAPIKey(t *testing.T) {
+	hash := sha256.Sum256([]byte("secret"))
+	server := &http.Server{Handler: jsonrpc.Handler(jsonrpc.Methods{
+		"keelhaul_network": networkMethod(&config.Network{Genesis: genesis.Default(time.Now())}, new(creditWatch),
+			signersAt(t, 10)),
+	})}
+	defer server.Close()
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	guard := ratelimit.NewPortGuard(config.DefaultTuning().Limits, []config.APIKey{{SHA256: hash, Rate: 100}})
+	go guard.Serve(server, listener, nil)
+	for query, want := range map[string]string{"": "", "?key=secret": hex.EncodeToString(hash[:8])} {
+		var got struct{ APIKeyID string }
+		err := jsonrpc.Call(t.Context(), "http://"+listener.Addr().String()+"/"+query, &got, "keelhaul_network")
+		if err != nil || got.APIKeyID != want {
+			t.Errorf("with %q, got %+v, %v", query, got, err)
+		}
 	}
 }
 

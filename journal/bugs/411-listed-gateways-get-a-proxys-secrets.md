@@ -9,8 +9,7 @@
 - **Fix:** A listed gateway gets only the parameter `key`, and a Bearer token only if it has the form of a key from
   `keelhaul key api`, which is 26 characters of base 32. Whatever is given in one of these two ways counts as an API
   key.
-- **Cost:** A Bearer key that was made in another way is not passed on, so its client has the public rate at a listed
-  gateway. Such a key belongs in the URL (bug 452).
+- **Cost:** A Bearer key that was made in another way was no longer passed on, which is bug 452.
 - **Test:** `TestListedGatewaysGetNoSecretOfAProxy`, and in the SDK "calls carry the headers of the client's transport,
   and a listed gateway gets only the API key" and "a client turns to a listed gateway, with its API key, when its own
   has gone". All fail without the fix.

@@ -1,4 +1,4 @@
-import type { Hex } from 'viem'
+import { type Hex, sha256, stringToBytes } from 'viem'
 import { InvalidReceiptError, isReason, isTransient, isWrongRequest, KeelhaulError, type Reason } from './errors.js'
 import { pacer, sleep } from './pacing.js'
 import { toJson } from './receipt.js'
@@ -30,8 +30,11 @@ const roundBackoffMs = 100
  * resends of a full batch take about half of a public rate limit.
  */
 const refusedBackoffMs = 1_000
-/** The form of a header with a key from `keelhaul key api`. Any other token may be a secret for a proxy. */
-const bearerApiKey = /^Bearer [A-Z2-7]{26}$/
+/** The form of a key from `keelhaul key api`. Any other token may be a secret for a proxy. */
+const apiKeyForm = /^[A-Z2-7]{26}$/
+
+/** The part of the result of `keelhaul_network` that says which gateways to call, and how. */
+export type Listing = { gateways?: string[]; apiKeyId?: string }
 
 /** Describes what the calls of one JSON-RPC batch have in common. */
 export type Method = {
@@ -93,6 +96,8 @@ export class EndpointPool {
   private urls: readonly string[]
   /** The time of `performance.now()` at which the list of gateways was last set or asked for. */
   private listedMs = -Infinity
+  /** The Bearer token of `headers`, once it is known to be an API key. */
+  private bearerKey: string | undefined
 
   /** `headers` go with every call to the given URLs. */
   constructor(
@@ -107,14 +112,17 @@ export class EndpointPool {
   /**
    * Replaces the gateways that are tried after the given URLs. The listed gateways get the API key of the first given
    * URL, and nothing else of it, which may be meant for a proxy. If that URL uses TLS, then a listed gateway that does
-   * not is left out.
+   * not is left out. A Bearer token is an API key if it has the form of one, or if a gateway has named its hash. That a
+   * gateway has got some key would not do, because a proxy may have exchanged the token for a key of its own.
    */
-  setListed(listed: readonly string[]) {
+  setListed({ gateways, apiKeyId }: Listing) {
+    const token = this.headers.get('Authorization')?.match(/^Bearer (.+)/)?.[1]
+    if (token && (apiKeyForm.test(token) || apiKeyId === keyIdOf(token))) this.bearerKey = token
     const given = this.given.map((url) => new URL(url))
     const first = given[0] as URL
     const key = first.searchParams.get('key')
     const query = key ? `?${new URLSearchParams({ key })}` : ''
-    const others = listed
+    const others = (gateways ?? [])
       .filter((url) => URL.canParse(url))
       .map((url) => new URL(query, url))
       .filter((url) => url.protocol === 'https:' || url.protocol === first.protocol)
@@ -132,7 +140,7 @@ export class EndpointPool {
     if (performance.now() - this.listedMs < listTtlMs) return
     this.listedMs = performance.now()
     for (const url of this.urls) {
-      const call = new RpcCall([], (network: { gateways?: string[] }) => this.setListed(network.gateways ?? []))
+      const call = new RpcCall([], (network: Listing) => this.setListed(network))
       await send(url, this.headersFor(url), { name: 'keelhaul_network' }, [call], false)
       if (!call.outcome.error) return
     }
@@ -141,8 +149,7 @@ export class EndpointPool {
   /** Of the headers, a listed gateway gets only an API key. */
   private headersFor(url: string): Headers {
     const headers = new Headers(this.given.includes(url) ? this.headers : {})
-    const authorization = this.headers.get('Authorization') ?? ''
-    if (bearerApiKey.test(authorization)) headers.set('Authorization', authorization)
+    if (this.bearerKey) headers.set('Authorization', `Bearer ${this.bearerKey}`)
     headers.set('Content-Type', 'application/json')
     return headers
   }
@@ -191,6 +198,11 @@ export class EndpointPool {
     }
     return rest
   }
+}
+
+/** Returns the first 8 bytes of a key's SHA-256 hash, in hex. */
+function keyIdOf(key: string): string {
+  return sha256(stringToBytes(key)).slice(2, 18)
 }
 
 function isRefusal(error: Error): boolean {

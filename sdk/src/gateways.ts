@@ -1,5 +1,5 @@
 import type { Address, Hash, Hex } from 'viem'
-import { callTimeoutMs, type EndpointPool, type Outcome, RpcCall } from './endpoint-pool.js'
+import { callTimeoutMs, type EndpointPool, type Listing, type Outcome, RpcCall } from './endpoint-pool.js'
 import { asKeelhaulError, InvalidReceiptError, isReason, KeelhaulError, MayExpireError } from './errors.js'
 import { max } from './fees.js'
 import { isSameNetwork, type Network, parseNetwork, parseSlot, type Slot } from './network.js'
@@ -159,11 +159,11 @@ export class Gateways {
 
   private async refresh(): Promise<CurrentNetwork> {
     const fetchedMs = Date.now()
-    const accept = (described: Wire<Network> & { gateways?: string[]; listedAt?: Hex }) => {
+    const accept = (described: Wire<Network> & Listing & { listedAt?: Hex }) => {
       const network = parseNetwork(described)
       if (this.known && !isSameNetwork(this.known, network))
         throw new Error('the gateway now describes another network; check its URL, and make a new client')
-      this.pool.setListed(described.gateways ?? [])
+      this.pool.setListed(described)
       // A gateway that has lost sight of settlement names no recent block, and repeats its last list of signers.
       const listedAt = max(parseQuantity(described.listedAt ?? '0x0'), this.known?.listedAt ?? 0n)
       return { ...network, listedAt: network.settlement?.number ?? listedAt }

@@ -14,6 +14,7 @@ import {
   verifyReceipt,
 } from '@keelhaul/sdk'
 import assert from 'node:assert/strict'
+import { createHash } from 'node:crypto'
 import { readFileSync } from 'node:fs'
 import { json } from 'node:stream/consumers'
 import { describe, type TestContext, test } from 'node:test'
@@ -351,21 +352,24 @@ test("calls carry the headers of the client's transport, and a listed gateway ge
   }
 })
 
-test('a listed gateway gets a Bearer key of any form', async (t) => {
-  const Authorization = 'Bearer 3f9c2a7be1d04c58a6b7c8d9e0f1a2b3'
+test('a listed gateway gets a Bearer key of any form, once a gateway has named it', async (t) => {
+  const key = '0x3f9c2a7be1d04c58a6b7c8d9e0f1a2b3'
+  const Authorization = `Bearer ${key}`
   let passedOn: string | undefined
   const listed = await serve(t, ({ headers }, response) => {
     passedOn = headers.authorization
     response.end('[{"id":0,"result":[]}]')
   })
-  const listing = toJson({ ...network, gateways: [listed] })
-  const given = await serve(t, (_, response) => response.end(`[{"id":0,"result":${listing}}]`))
-  const transport = http(given, { fetchOptions: { headers: { Authorization } } })
-  const { keelhaul } = createClient({ transport }).extend(keelhaulActions())
-  await keelhaul.getNetwork()
-  await keelhaul.getSlots() // Only the listed gateway answers with slots.
-  // The inner assertion is expected to fail.
-  assert.throws(() => assert.equal(passedOn, Authorization), 'bug 452 is gone, so make this a plain test')
+  for (const seenByGateway of [key, "a proxy's own key"]) {
+    const apiKeyId = createHash('sha256').update(seenByGateway).digest('hex').slice(0, 16)
+    const listing = toJson({ ...network, gateways: [listed], apiKeyId })
+    const given = await serve(t, (_, response) => response.end(`[{"id":0,"result":${listing}}]`))
+    const transport = http(given, { fetchOptions: { headers: { Authorization } } })
+    const { keelhaul } = createClient({ transport }).extend(keelhaulActions())
+    await keelhaul.getNetwork()
+    await keelhaul.getSlots() // Only the listed gateway answers with slots.
+    assert.equal(passedOn, seenByGateway === key ? Authorization : undefined)
+  }
 })
 
 describe('unknown outcomes', { concurrency: true }, () => {

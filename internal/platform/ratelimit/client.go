@@ -87,6 +87,14 @@ func Of(ctx context.Context) *Client {
 	return c
 }
 
+// KeyID returns the first 8 bytes of the SHA-256 hash of the client's API key, in hex, or "" if it has no known key.
+func (c *Client) KeyID() string {
+	if c == nil || c.key == nil {
+		return ""
+	}
+	return c.key.id
+}
+
 // Principal returns a comparable value that all clients of one address, API key or node share.
 func (c *Client) Principal() any {
 	if c == nil {

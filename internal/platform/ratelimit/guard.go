@@ -68,7 +68,8 @@ type principal struct {
 // A keyPrincipal is the principal of an API key, with the key's own rate.
 type keyPrincipal struct {
 	principal
-	name string
+	// id is the start of the key's hash, in hex.
+	id   string
 	rate int64
 }
 
@@ -90,7 +91,7 @@ func NewPortGuard(limits config.Limits, keys []config.APIKey) *PortGuard {
 		nodeMemory:      newPool(addressMemory, addressMemory, sizeWeightedByAge),
 	}
 	for _, key := range keys {
-		g.keys[key.SHA256] = &keyPrincipal{name: fmt.Sprintf("key %x", key.SHA256[:8]), rate: key.Rate}
+		g.keys[key.SHA256] = &keyPrincipal{id: fmt.Sprintf("%x", key.SHA256[:8]), rate: key.Rate}
 	}
 	return g
 }

@@ -53,7 +53,7 @@ func AddNodeToken(r *http.Request) bool {
 // name returns the value of clientHeader for a call that is relayed for the client.
 func (c *Client) name() string {
 	if c.key != nil {
-		return c.key.name
+		return "key " + c.key.id
 	}
 	return hex.EncodeToString(c.conn.addressKey[:])
 }
