@@ -141,8 +141,8 @@ export function keelhaulActions(config: KeelhaulConfig = {}) {
       waitForVerdict: withReason(({ receipt, signal }) => record.waitForVerdict(receipt, signal)),
       claim: withReason(({ receipt }) => record.claim(receipt)),
       getBalance: withReason(({ address }) => record.balance(address)),
-      watchPromises: (filter = {}) => record.promises(filter),
-      watchVerdicts: (filter = {}) => record.verdicts(filter),
+      watchPromises: (filter = {}) => streamWithReason(record.promises(filter), filter),
+      watchVerdicts: (filter = {}) => streamWithReason(record.verdicts(filter), filter),
     }
     return { keelhaul }
   }
@@ -166,10 +166,24 @@ function withReason<P, R>(action: (parameters: P) => Promise<R>): (parameters: P
     try {
       return await action(parameters)
     } catch (error) {
-      const { signal } = (parameters ?? {}) as { signal?: AbortSignal }
-      throw signal?.aborted && error === signal.reason ? error : asKeelhaulError(error)
+      throw failureOf(error, parameters)
     }
   }
+}
+
+/** Does for a stream what `withReason` does for an action. */
+async function* streamWithReason<T>(stream: AsyncGenerator<T>, filter: Filter): AsyncGenerator<T> {
+  try {
+    yield* stream
+  } catch (error) {
+    throw failureOf(error, filter)
+  }
+}
+
+/** Returns what a call with these parameters throws for an error. */
+function failureOf(error: unknown, parameters: unknown): unknown {
+  const { signal } = (parameters ?? {}) as { signal?: AbortSignal }
+  return signal?.aborted && error === signal.reason ? error : asKeelhaulError(error)
 }
 
 /** Returns the URL of a gateway, given the URL of one of its chain endpoints. */

@@ -533,6 +533,9 @@ describe('the record', { concurrency: true }, () => {
     await assert.rejects(keelhaul.waitForVerdict(undefined as never), malformed)
     await assert.rejects(keelhaul.getBalance(undefined as never), malformed)
     await assert.rejects(keelhaul.watchVerdicts({ from: -1n }).next(), malformed)
+    await assert.rejects(keelhaul.watchPromises({ signal: {} as never }).next(), malformed)
+    await assert.rejects(keelhaul.watchVerdicts({ signal: {} as never }).next(), malformed)
+    await assert.rejects(keelhaul.watchVerdicts({ signal: AbortSignal.abort() }).next(), { name: 'AbortError' })
     await assert.rejects(keelhaul.waitForVerdict({ receipt, signal: AbortSignal.abort() }), { name: 'AbortError' })
   })
 
