@@ -749,6 +749,17 @@ func TestANewClientAcceptsAReceiptInAShortOutageOfSettlement(t *testing.T) {
 	}
 }
 
+func TestAReceiptIsNotCalledInvalidByAListOfSignersThatLags(t *testing.T) {
+	for lags, want := range map[bool]error{true: ErrUnavailable, false: promise.ErrInvalidReceipt} {
+		described := networkWith("signers", []common.Address{{1}})
+		described["signersLag"] = lags
+		c := newClient([]string{serve(t, jsonrpc.Methods{"keelhaul_network": scripted(described)})})
+		if err := c.Verify(t.Context(), receipt()); !errors.Is(err, want) {
+			t.Errorf("got %v, want %v", err, want)
+		}
+	}
+}
+
 func TestABurstOfVerdictsTakesTurns(t *testing.T) {
 	t.Parallel()
 	var underWay atomic.Int32

@@ -46,6 +46,8 @@ type Network struct {
 
 	// listedAt is a settlement block that Signers is no older than. A gateway states it also if Settlement is zero.
 	listedAt uint64
+	// signersLag is set if the leader has a settlement block after listedAt, and so may sign with a newer key.
+	signersLag bool
 }
 
 // A RetiredSigner is a key whose receipts are valid if their deadline is at most LastDeadline.
@@ -111,6 +113,7 @@ func (n *Network) UnmarshalJSON(text []byte) error {
 		GenesisTimeMs, SlotMs, SettlementBlockMs  hexutil.Uint64
 		PenaltyMultiple, GraceBlocks, ClaimWindow hexutil.Uint64
 		ListedAt                                  hexutil.Uint64
+		SignersLag                                bool
 		MaxPenalty                                hexutil.Big
 		Gateways                                  []string
 		Settlement                                *struct{ Number, TimeMs hexutil.Uint64 }
@@ -136,6 +139,7 @@ func (n *Network) UnmarshalJSON(text []byte) error {
 		GraceBlocks:     uint64(in.GraceBlocks),
 		ClaimWindow:     uint64(in.ClaimWindow),
 		listedAt:        uint64(in.ListedAt),
+		signersLag:      in.SignersLag,
 	}
 	if in.Settlement != nil {
 		n.Settlement = SettlementHead{uint64(in.Settlement.Number), time.UnixMilli(int64(in.Settlement.TimeMs))}

@@ -202,7 +202,8 @@ type receiptChecker func(*promise.Receipt, func(*Network) error) error
 // receiptChecker returns the checker for the receipts of one call. If a check may have failed because the copy of the
 // network is out of date, the checker fetches the network again, at most once for all receipts. The copy goes out of
 // date when a signing key is rotated, and when an outage leaves the height of settlement behind the clock. If no
-// gateway describes the network, the receipt may still be good, so the error does not wrap promise.ErrInvalidReceipt.
+// gateway describes the network, or its signers lag, the receipt may still be good, so the error does not wrap
+// promise.ErrInvalidReceipt.
 //
 // An honest receipt looks too late to claim if an outage has delayed it, or if settlement's clock is slow. The checker
 // accepts such a receipt once its promise is in the record, where it is judged without a claim.
@@ -223,7 +224,11 @@ func (c *Client) receiptChecker(ctx context.Context) receiptChecker {
 		if failure := refresh(); failure != nil {
 			return fmt.Errorf("the receipt cannot be checked (%v) until keelhaul_network answers (%v)", err, failure)
 		}
-		err = check(c.Network())
+		n = c.Network()
+		err = check(n)
+		if err != nil && n.signersLag && !slices.Contains(n.Signers, signer) {
+			return fmt.Errorf("the receipt cannot be checked (%v) until the list of signers has caught up", err)
+		}
 		if errors.Is(err, errMayExpire) && asksRecord {
 			if asksRecord = c.isRecordedSoon(ctx, r); asksRecord {
 				return nil

@@ -176,7 +176,8 @@ func networkMethod(network *config.Network, credits *creditWatch, sources ...rel
 		if err := p.Bind(); err != nil {
 			return nil, err
 		}
-		listed, err := signers.list(ctx, time.Now(), credits.block())
+		leaderBlock := credits.block()
+		listed, err := signers.list(ctx, time.Now(), leaderBlock)
 		if err != nil {
 			return nil, err
 		}
@@ -191,7 +192,8 @@ func networkMethod(network *config.Network, credits *creditWatch, sources ...rel
 			"largePenalty": genesis.LargePenalty.Hex(), "retiredSigners": listed.retired,
 			"graceBlocks": hexutil.Uint64(genesis.GraceBlocks), "claimWindow": hexutil.Uint64(genesis.ClaimWindow),
 			"settlementBlockMs": hexutil.Uint64(genesis.SettlementBlockMs), "settlement": listed.head,
-			"listedAt": listed.listedAt, "apiKeyId": ratelimit.Of(ctx).KeyID(),
+			"listedAt": listed.listedAt, "signersLag": uint64(listed.listedAt) < leaderBlock,
+			"apiKeyId": ratelimit.Of(ctx).KeyID(),
 		}, nil
 	}
 }

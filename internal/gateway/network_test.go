@@ -208,10 +208,31 @@ func TestTheLeadersNewKeyIsListedAlthoughAnOracleIsBehind(t *testing.T) {
 	}
 }
 
-func TestAListWithoutTheLeadersKeyIsNotServedWhileNoMemberAnswers(t *testing.T) {
-	l := signerLister{timeout: time.Minute, sources: []relay{signersAt(t, 9)}}
+// describeAt returns the signers of keelhaul_network and whether they lag, while the leader has credited that block.
+func describeAt(t *testing.T, credited uint64, sources ...relay) (signers []common.Address, lag bool) {
+	credits := new(creditWatch)
+	credits.note(time.Now(), credited)
+	network := &config.Network{Genesis: genesis.Default(time.Now())}
+	described, err := networkMethod(network, credits, sources...)(t.Context(), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	fields := described.(map[string]any)
+	return fields["signers"].([]common.Address), fields["signersLag"] == true
+}
+
+func TestAListWithoutTheLeadersKeySaysThatItLags(t *testing.T) {
+	for credited, want := range map[uint64]bool{9: false, 10: true} {
+		if _, lag := describeAt(t, credited, signersAt(t, 9)); lag != want {
+			t.Errorf("with the leader at block %d, signersLag is %t", credited, lag)
+		}
+	}
+}
+
+func TestAKeyIsListedBeforeTheLeaderHasCreditedItsBlock(t *testing.T) {
+	signers, lag := describeAt(t, 9, signersAt(t, 9), signersAt(t, 10))
 	knownbug.Expect(t, 440, func() error {
-		if got, err := l.list(t.Context(), time.Now(), 10); err == nil && len(got.signers) < 2 {
+		if len(signers) < 2 && !lag {
 			return errors.New("the list lacks the key that the leader signs with")
 		}
 		return nil

@@ -131,7 +131,8 @@ export class Gateways {
    * Returns a function that runs a check against the client's copy of the network. If the check may have failed because
    * that copy is out of date, the function fetches the network again, at most once for all the receipts of a call. The
    * copy goes out of date when a signing key is rotated, and when an outage leaves the height of settlement behind the
-   * clock. If no gateway describes the network, the receipt may still be good, so the error says nothing of it.
+   * clock. If no gateway describes the network, or its signers lag, the receipt may still be good, so the error says
+   * nothing of it.
    *
    * An honest receipt looks too late to claim if an outage has delayed it, or if settlement's clock is slow. The
    * function accepts such a receipt once its promise is in the record, where it is judged without a claim.
@@ -148,7 +149,10 @@ export class Gateways {
         refreshed ??= this.refresh().catch((cause) => {
           throw new Error(`a receipt cannot be checked (${error}) until keelhaul_network answers`, { cause })
         })
-        await check(await refreshed).catch(async (error) => {
+        const network = await refreshed
+        await check(network).catch(async (error) => {
+          if (network.signersLag && error instanceof InvalidReceiptError && error.flaw === 'signer')
+            throw new Error(`a receipt cannot be checked (${error}) until the list of signers has caught up`)
           if (!(error instanceof MayExpireError)) throw error
           asksRecord &&= await this.record.isRecordedSoon(error.receipt)
           if (!asksRecord) throw error
@@ -159,14 +163,14 @@ export class Gateways {
 
   private async refresh(): Promise<CurrentNetwork> {
     const fetchedMs = Date.now()
-    const accept = (described: Wire<Network> & Listing & { listedAt?: Hex }) => {
+    const accept = (described: Wire<Network> & Listing & { listedAt?: Hex; signersLag?: boolean }) => {
       const network = parseNetwork(described)
       if (this.known && !isSameNetwork(this.known, network))
         throw new Error('the gateway now describes another network; check its URL, and make a new client')
       this.pool.setListed(described)
       // A gateway that has lost sight of settlement names no recent block, and repeats its last list of signers.
       const listedAt = max(parseQuantity(described.listedAt ?? '0x0'), this.known?.listedAt ?? 0n)
-      return { ...network, listedAt: network.settlement?.number ?? listedAt }
+      return { ...network, listedAt: network.settlement?.number ?? listedAt, signersLag: described.signersLag === true }
     }
     this.known = await this.pool.call({ name: 'keelhaul_network' }, accept)
     this.fetchedMs = fetchedMs

@@ -59,8 +59,11 @@ export function cloneOptions({ maxBlocksAhead, minPenalty, salt }: Options): Opt
 /** A request for one promise that covers 1 to 16 signed transactions, on any of the chains. */
 export type Request = Options & { txs: readonly Hex[] }
 
-/** A network that the client has just fetched. Its signers were read at or after settlement block `listedAt`. */
-export type CurrentNetwork = Network & { listedAt: bigint }
+/**
+ * A network that the client has just fetched. Its signers were read at or after settlement block `listedAt`. With
+ * `signersLag`, the leader has a later block, and so may sign with a newer key.
+ */
+export type CurrentNetwork = Network & { listedAt: bigint; signersLag: boolean }
 
 const defaultBlocksAhead = 3
 /** A gateway reads a larger `maxBlocksAhead` as this value. */

@@ -505,6 +505,15 @@ test('a new client accepts a receipt in a short outage of settlement', async (t)
   assert.deepEqual(await keelhaul.promise({ txs }), receipt)
 })
 
+test('a receipt is not called invalid by a list of signers that lags', async (t) => {
+  const keelhaul = await clientOf(t, {
+    keelhaul_network: () => ({ ...network, signers: [zeroAddress], signersLag: true }),
+    keelhaul_getReceipt: scripted(good, 'pruned'),
+  })
+  // An invalid receipt would rule its gateway out, so that the second answer would not be asked for.
+  await assert.rejects(keelhaul.getReceipt({ requestId: parseReceipt(good).promise.requestId }), { reason: 'pruned' })
+})
+
 test('a deadline that a retired key may not reach is rejected while settlement is down', async (t) => {
   // The keys that are listed at block 0 bind for deadlines up to block 210. By the clock, settlement would be at 300.
   const stalledMs = BigInt(Date.now() - 300_000)
