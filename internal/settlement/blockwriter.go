@@ -27,6 +27,9 @@ const (
 	noProgressTimeout = time.Minute
 	// fetchInterval is how often the writer checks whether it lacks blocks.
 	fetchInterval = 200 * time.Millisecond
+	// maxFruitless is how many fetches in a row the peers may answer without bringing the record any further, before the
+	// writer gives up a damaged block. That leaves the members at least 20 s to mend each other.
+	maxFruitless = 100
 )
 
 // A blockWriter is the BlockWriter of a real member. It encodes, applies and stores pending blocks on its own
@@ -44,6 +47,8 @@ type blockWriter struct {
 	running  atomic.Bool   // set once run has started
 	fetching atomic.Bool   // set during a fetch from a peer
 	stopped  chan struct{} // closed when run has returned
+
+	fruitless int // the fetches in a row that were answered, and brought no new head
 
 	leadersHead atomic.Pointer[protocol.RecordHead] // nil unless a head waits for compareWithLeader
 }
@@ -186,9 +191,17 @@ func (w *blockWriter) fetch(ctx context.Context, peer string) error {
 			others = append(others, w.source(other))
 		}
 	}
+	before := w.Head()
 	_, err := w.Pull(ctx, w.source(peer), fetchTimeout, others...)
+	isAnswered := err == nil || errors.Is(err, verdictstore.ErrShorterRecord)
 	if errors.Is(err, verdictstore.ErrShorterRecord) {
 		err = w.Mend(ctx, w.spanSource(peer), fetchTimeout)
+	}
+	w.fruitless++
+	if !isAnswered || w.Head() != before || errors.Is(err, verdictstore.ErrDisk) {
+		w.fruitless = 0
+	} else if w.fruitless%maxFruitless == 0 {
+		err = w.SkipDamage(ctx)
 	}
 	if errors.Is(err, verdictstore.ErrDisk) {
 		return err

@@ -9,12 +9,17 @@
 - **Fix:** If a member without a state asks one that has none either, it fetches just its damaged blocks, with their
   verdicts. It checks them by the hashes of its own blocks on both sides, adds the blocks that it has salvaged, and
   starts from its own checkpoint. The others then get their state from it. This also worked with two damaged disks and
-  an empty one. What is left is that the missing blocks must lie before another member's own damage. With 4 KiB zeroed
-  on each of the three, at different places of the same stretch of the record, they still stayed at block 0. To start
-  from the salvaged blocks alone was not tried.
-- **Cost:** A new transfer between members, `record-span`. Earlier versions do not offer it.
+  an empty one. If 100 attempts in a row reach the other members, and bring the record no further, the member
+  sets aside the blocks before its damage, and starts from the salvaged ones and their checkpoint. So it does with
+  a record that is not pruned, which the same damaged block on every member also stopped for good. What is left is a
+  block that every member lacks, and that the checkpoint needs: one of its look-back, or a later one. The rules read
+  those blocks, so a verdict without one of them could be wrong.
+- **Cost:** A new transfer between members, `record-span`. Earlier versions do not offer it. A start from the salvaged
+  blocks comes after 20 s or more, and the members then answer `pruned` for the blocks up to the damage.
 - **Test:** `TestPrunedRecordsWithDamageInDifferentBlocksGiveAWholeOne`, which calls the new repair. The tester's script
-  fails without the fix, and passes with it. `TestPrunedRecordsThatLackTheSameOldBlockStillGiveAState` is expected to
-  fail.
-- **Known issue:** If every member's pruned record is damaged, and they lack the same block, settlement does not start,
-  even if that block is old. A lost sector can cost a member the rest of one file. Restore from a backup.
+  fails without the fix, and passes with it. `TestPrunedRecordsThatLackTheSameOldBlockStillGiveAState` calls the new
+  start. `TestPrunedRecordsThatLackTheSameRecentBlockStillGiveAState` is expected to fail. On real processes, three
+  members with the same damaged old block were ready after 21 s, whether pruned or not.
+- **Known issue:** If every member's record is damaged in one of its last 420 blocks or so, and no member has
+  that block before its own damage, settlement does not start. A lost sector can cost a member the rest of one file.
+  Restore from a backup.

@@ -124,7 +124,13 @@ func (store *Store) reset(first uint64, isConfirmed bool) error {
 		return err
 	}
 	if !isConfirmed {
-		if err := errors.Join(store.setAside(), store.forgetFingerprints()); err != nil {
+		if err := store.setAside(); err != nil {
+			return err
+		}
+	}
+	// Nobody has confirmed the blocks that the record had beyond its present end, before it was damaged.
+	if _, last := store.blocks.Range(); !isConfirmed || store.recordRing().read(last+1) != 0 {
+		if err := store.forgetFingerprints(); err != nil {
 			return err
 		}
 	}
@@ -136,7 +142,7 @@ func (store *Store) reset(first uint64, isConfirmed bool) error {
 }
 
 // recover rebuilds the state from the saved checkpoint and the stored blocks. On the way, it takes again the checkpoint
-// that was still to be written.
+// that was still to be written, and notes again the fingerprints, which a power cut may have taken.
 func (store *Store) recover(ctx context.Context, saved *rules.State) (err error) {
 	if store.state, err = startingState(store.genesis, saved, store.blocks); err != nil {
 		return err
@@ -146,12 +152,12 @@ func (store *Store) recover(ctx context.Context, saved *rules.State) (err error)
 	// That checkpoint is at least one interval after the saved one, and otherwise one interval before the last block.
 	due := max(store.savedAt+checkpointEvery, last-min(last, checkpointEvery))
 	if due <= last {
-		if err := reapply(ctx, store.state, store.blocks, due); err != nil {
+		if err := reapply(ctx, store.state, store.blocks, due, store.remember); err != nil {
 			return err
 		}
 		store.unsaved, store.unsavedAt = store.state.Snapshot(), due
 	}
-	return reapply(ctx, store.state, store.blocks, last)
+	return reapply(ctx, store.state, store.blocks, last, store.remember)
 }
 
 // readCheckpoint returns the state in the checkpoint of dir, or nil if that file is missing or damaged.
@@ -185,8 +191,11 @@ func startingState(g *genesis.Genesis, saved *rules.State, store *recordstore.St
 	}
 }
 
-// reapply applies stored blocks to the state, up to block last, and checks that each gives the stored digest.
-func reapply(ctx context.Context, state *rules.State, store *recordstore.Store, last uint64) error {
+// reapply applies stored blocks to the state, up to block last, and checks that each gives the stored digest. It then
+// passes the block to applied.
+func reapply(
+	ctx context.Context, state *rules.State, store *recordstore.Store, last uint64, applied func(*record.Block),
+) error {
 	for state.Height < last && ctx.Err() == nil {
 		b, err := store.Revisit(state.Height + 1)
 		if err != nil {
@@ -199,6 +208,7 @@ func reapply(ctx context.Context, state *rules.State, store *recordstore.Store, 
 			const format = "%w: block %d was judged differently when it was stored; run the version that stored it"
 			return errors.Join(fmt.Errorf(format, record.ErrForeign, b.Number), err)
 		}
+		applied(b)
 	}
 	return ctx.Err()
 }

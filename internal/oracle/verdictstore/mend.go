@@ -6,14 +6,18 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
+	"github.com/keelhaul/keelhaul/internal/oracle/rules"
 )
 
 // Damage before the checkpoint of a pruned record leaves a Store without a state, so it cannot judge the blocks that it
 // has salvaged. It normally gets another member's state. If no member has one, it fetches only the damaged blocks, with
 // their verdicts, and so joins its record up with its own checkpoint again.
+//
+// If no member has a damaged block any more, the record starts anew with the salvaged blocks beyond it.
 
 // ErrShorterRecord is Pull's error for a Store that has blocks without a state, if the source's record ends before them.
 // To take that record would give up the blocks, which may be needed to mend this Store or another.
@@ -96,21 +100,93 @@ func (store *Store) appendJudged(blocks []judgedBlock) error {
 	return nil
 }
 
-// recoverIfCheckpointFits gives the Store the state that it would have after a restart, if that is not the genesis.
-func (store *Store) recoverIfCheckpointFits(ctx context.Context) error {
-	saved, err := readCheckpoint(store.genesis, store.dir)
-	if err != nil {
+// SkipDamage is the last resort of a Store that has no state, and that no member can mend. If the salvaged blocks are
+// all that its checkpoint needs, it sets aside those before the damage, and starts from that checkpoint.
+func (store *Store) SkipDamage(ctx context.Context) error {
+	saved, err := readCheckpoint(store.genesis, filepath.Join(store.dir, salvageDir))
+	if saved == nil {
 		return asDiskError(err)
 	}
-	if _, err := startingState(store.genesis, saved, store.blocks); err != nil {
+	run, _ := store.salvagedAround(saved.Height)
+	_, last := store.blocks.Range()
+	fits := store.salvaged[saved.Height] == saved.Hash && run.First <= saved.OldestNeeded()
+	if !fits || run.First <= last {
 		return nil
 	}
-	store.mu.Lock()
-	defer store.mu.Unlock()
-	if err := store.recover(ctx, saved); err != nil {
-		store.state = nil
+	return store.startWith(ctx, run, false)
+}
+
+// salvageThatPrecedes returns a run of salvaged blocks that starts before the oldest block of a source, and ends with
+// one that the source has too.
+func (store *Store) salvageThatPrecedes(
+	ctx context.Context, source Source, oldest uint64, timeout time.Duration,
+) (run Span, found bool) {
+	run, found = store.salvagedAround(oldest)
+	if _, last := store.blocks.Range(); !found || run.First == oldest || run.First <= last {
+		return run, false
+	}
+	var header StreamHeader
+	err := openStream(ctx, source, run.Last, timeout, &header, func(in streamReader) error {
+		b, err := in.block()
+		found = err == nil && b.Hash == store.salvaged[run.Last]
+		return err
+	})
+	return run, err == nil && found
+}
+
+// startWith replaces the record with a run of salvaged blocks. The Store is then without a state, unless a checkpoint
+// of its own fits. isConfirmed is that of reset.
+func (store *Store) startWith(ctx context.Context, run Span, isConfirmed bool) error {
+	store.log.Warn("no member has the damaged block; the record now starts beyond it", "block", run.First)
+	store.setState(nil)
+	if err := store.reset(run.First, isConfirmed); err != nil {
 		return asDiskError(err)
 	}
+	err := store.readSalvage(func(b *record.Block, verdicts *record.BlockVerdicts) error {
+		if _, last := store.blocks.Range(); b.Number != last+1 || b.Hash != store.salvaged[b.Number] || ctx.Err() != nil {
+			return ctx.Err()
+		}
+		return store.appendJudged([]judgedBlock{{b, verdicts}})
+	})
+	if errors.Is(err, ErrDisk) {
+		return err
+	}
+	store.forgetSalvagedUpTo(run.Last)
+	store.setState(rules.NewState(store.genesis))
 	store.publishHead()
+	return errors.Join(err, store.recoverIfCheckpointFits(ctx))
+}
+
+// recoverIfCheckpointFits gives the Store a state, if its blocks fit its checkpoint or the one that was salvaged.
+func (store *Store) recoverIfCheckpointFits(ctx context.Context) error {
+	for _, dir := range []string{store.dir, filepath.Join(store.dir, salvageDir)} {
+		saved, err := readCheckpoint(store.genesis, dir)
+		if err != nil {
+			return asDiskError(err)
+		}
+		if saved == nil {
+			continue
+		}
+		first, _ := store.blocks.Range()
+		if hash, _ := store.HashOf(saved.Height); hash == saved.Hash && first <= saved.OldestNeeded() {
+			return asDiskError(store.recoverFrom(ctx, saved))
+		}
+	}
 	return nil
+}
+
+// recoverFrom is recover for a Store that is running. It makes saved the Store's checkpoint.
+func (store *Store) recoverFrom(ctx context.Context, saved *rules.State) error {
+	checkpoint := saved.Snapshot()
+	store.mu.Lock()
+	err := store.recover(ctx, saved)
+	if err != nil {
+		store.state = nil
+	}
+	store.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	store.publishHead()
+	return store.save(checkpoint())
 }

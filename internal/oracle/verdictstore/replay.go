@@ -58,7 +58,7 @@ func (r Replay) fromMembers(ctx context.Context, records *memberRecords) (state 
 			if c.first > state.OldestNeeded() {
 				break
 			}
-			if err := reapply(ctx, state, c.Store, min(c.last, r.To)); err != nil {
+			if err := reapply(ctx, state, c.Store, min(c.last, r.To), func(*record.Block) {}); err != nil {
 				return nil, 0, fmt.Errorf("%s: %w", c.dir, err)
 			}
 		}

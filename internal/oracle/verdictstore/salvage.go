@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
-	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
 	"github.com/keelhaul/keelhaul/internal/oracle/recordstore"
@@ -40,8 +42,9 @@ func (store *Store) useSalvage(saved *rules.State) error {
 			return err
 		}
 	}
+	store.salvaged = map[uint64]common.Hash{}
 	err := store.readSalvage(func(b *record.Block, _ *record.BlockVerdicts) error {
-		store.salvaged = append(store.salvaged, b.Number)
+		store.salvaged[b.Number] = b.Hash
 		return nil
 	})
 	if err != nil {
@@ -54,8 +57,8 @@ func (store *Store) useSalvage(saved *rules.State) error {
 // back even if each one's is damaged, provided that it is in different blocks.
 func (store *Store) addSalvaged() error {
 	_, last := store.blocks.Range()
-	hasNext := last == store.state.Height && slices.Contains(store.salvaged, last+1)
-	store.salvaged = slices.DeleteFunc(store.salvaged, func(number uint64) bool { return number <= last+1 })
+	hasNext := last == store.state.Height && store.isSalvaged(last+1)
+	store.forgetSalvagedUpTo(last + 1)
 	if !hasNext {
 		return nil
 	}
@@ -65,6 +68,27 @@ func (store *Store) addSalvaged() error {
 		}
 		return store.Add(b)
 	}))
+}
+
+func (store *Store) isSalvaged(number uint64) bool {
+	_, found := store.salvaged[number]
+	return found
+}
+
+func (store *Store) forgetSalvagedUpTo(last uint64) {
+	maps.DeleteFunc(store.salvaged, func(number uint64, _ common.Hash) bool { return number <= last })
+}
+
+// salvagedAround returns the longest run of salvaged blocks that has the given one.
+func (store *Store) salvagedAround(number uint64) (run Span, found bool) {
+	run = Span{number, number}
+	for store.isSalvaged(run.First - 1) {
+		run.First--
+	}
+	for store.isSalvaged(run.Last + 1) {
+		run.Last++
+	}
+	return run, store.isSalvaged(number)
 }
 
 func (store *Store) readSalvage(yield func(*record.Block, *record.BlockVerdicts) error) error {
@@ -121,7 +145,8 @@ func (store *Store) sortSalvage(ctx context.Context) error {
 		next = b.Number + 1
 		return run.Append(b, verdicts)
 	})
-	if err := errors.Join(err, endRun()); err != nil {
+	// The record's own copies of the blocks must be durable before the salvage goes.
+	if err := errors.Join(err, endRun(), store.blocks.Sync()); err != nil {
 		return err
 	}
 	// RemoveTree is not given salvageDir, because a member's Raft log may be removing another tree beside it.

@@ -11,6 +11,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/keelhaul/keelhaul/internal/oracle/record"
 	"github.com/keelhaul/keelhaul/internal/oracle/recordstore"
 	"github.com/keelhaul/keelhaul/internal/oracle/rules/rulestest"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
@@ -33,7 +36,11 @@ func pullFrom(t *testing.T, f, source *Store) {
 
 func TestBlocksBeyondDamageThatNoMemberHasAreSetAside(t *testing.T) {
 	g := longGame(t)
-	f, member := damagedStore(t, g, 3), filledStore(t, g, 1, g.Height)
+	dir, member := t.TempDir(), filledStore(t, g, 1, g.Height)
+	oldest, _ := member.blocks.Range()
+	fill(t, g, dir, 1024, oldest-1)
+	damageBlock(t, dir, g.Blocks[2])
+	f := openStore(t, g, dir, 1024)
 	defer f.Close()
 	pullFrom(t, f, member)
 	must(t, f.sortSalvage(t.Context()))
@@ -68,10 +75,14 @@ func TestTwoRecordsWithDamageInDifferentBlocksGiveAWholeOne(t *testing.T) {
 
 // prunedAndDamaged is damagedStore for a record that has been pruned.
 func prunedAndDamaged(t *testing.T, g *rulestest.Game, damaged uint64) *Store {
+	return damagedWithin(t, g, 1, damaged)
+}
+
+func damagedWithin(t *testing.T, g *rulestest.Game, retainMiB int64, damaged uint64) *Store {
 	dir := t.TempDir()
-	fill(t, g, dir, 1, g.Height)
+	fill(t, g, dir, retainMiB, g.Height)
 	damageBlock(t, dir, g.Blocks[damaged-1])
-	f := openStore(t, g, dir, 1)
+	f := openStore(t, g, dir, retainMiB)
 	t.Cleanup(func() { f.Close() })
 	return f
 }
@@ -101,14 +112,57 @@ func TestBlocksWithoutAStateDoNotGiveWayToAShorterRecord(t *testing.T) {
 
 func TestPrunedRecordsThatLackTheSameOldBlockStillGiveAState(t *testing.T) {
 	g := longGame(t)
-	oldest, _ := filledStore(t, g, 1, g.Height).blocks.Range()
-	f, other := prunedAndDamaged(t, g, oldest+1), prunedAndDamaged(t, g, oldest+1)
+	oldest, _ := filledStore(t, g, 2, g.Height).blocks.Range()
+	f, other := damagedWithin(t, g, 2, oldest+1), damagedWithin(t, g, 2, oldest+1)
+	if err := mend(f, other, intact); err == nil {
+		t.Fatal("the other record has the block")
+	}
+	must(t, f.SkipDamage(t.Context()))
+	pullFrom(t, other, f)
+	for _, mended := range []*Store{f, other} {
+		wantRange(t, mended, oldest+2, g.Height)
+		must(t, mended.sortSalvage(t.Context()))
+		restarted := reopen(t, g, mended)
+		aside, _ := filepath.Glob(filepath.Join(mended.dir, setAsideDir, fmt.Sprintf("%012d-*", oldest)))
+		if restarted.Head().Digest != g.Digest || len(aside) != 1 {
+			t.Errorf("a record is at block %d, and has set aside %v", restarted.Head().Height, aside)
+		}
+	}
+}
+
+// reopen opens a copy of a Store's directory, as after a crash.
+func reopen(t *testing.T, g *rulestest.Game, f *Store) *Store {
+	dir := t.TempDir()
+	must(t, f.awaitSave())
+	must(t, os.CopyFS(dir, os.DirFS(f.dir)))
+	f = openStore(t, g, dir, f.tuning.RetainMiB)
+	t.Cleanup(func() { f.Close() })
+	return f
+}
+
+func TestPrunedRecordsThatLackTheSameRecentBlockStillGiveAState(t *testing.T) {
+	g := longGame(t)
+	f := prunedAndDamaged(t, g, 170)
+	first, _ := f.blocks.Range()
+	must(t, f.SkipDamage(t.Context()))
+	wantRange(t, f, first, 169)
 	knownbug.Expect(t, 442, func() error {
-		if err := mend(f, other, intact); f.Head().Height < g.Height {
+		if err := mend(f, prunedAndDamaged(t, g, 170), intact); f.Head().Height < g.Height {
 			return fmt.Errorf("the record is at block %d: %w", f.Head().Height, err)
 		}
 		return nil
 	})
+}
+
+// A rebuild or SkipDamage removes the checkpoint first, and may then break off.
+func TestAMendedRecordStartsFromTheSalvagedCheckpoint(t *testing.T) {
+	g := longGame(t)
+	f := prunedAndDamaged(t, g, 170)
+	must(t, os.Remove(filepath.Join(f.dir, checkpointFile)))
+	must(t, mend(f, prunedAndDamaged(t, g, 172), intact))
+	if restarted := reopen(t, g, f); f.Head().Digest != g.Digest || restarted.Head().Digest != g.Digest {
+		t.Errorf("the record is at block %d, and after a restart at %d", f.Head().Height, restarted.Head().Height)
+	}
 }
 
 func TestPrunedRecordsWithDamageInDifferentBlocksGiveAWholeOne(t *testing.T) {
@@ -160,11 +214,82 @@ func TestDamageInBytesThatABlockRefersToStopsNoStart(t *testing.T) {
 
 func TestANodeStillAnswersForBlocksBeyondDamageThatNoMemberHas(t *testing.T) {
 	g := longGame(t)
+	for _, hasCheckpoint := range []bool{true, false} {
+		dir, member := t.TempDir(), filledStore(t, g, 1, g.Height)
+		fill(t, g, dir, 1024, g.Height-5)
+		damageBlock(t, dir, g.Blocks[2])
+		if !hasCheckpoint {
+			must(t, os.Remove(filepath.Join(dir, checkpointFile)))
+		}
+		f := openStore(t, g, dir, 1024)
+		defer f.Close()
+		pullFrom(t, f, member)
+		pullFrom(t, f, member)
+		must(t, f.sortSalvage(t.Context()))
+		f = reopen(t, g, f)
+		wantRange(t, f, 4, g.Height)
+		if _, _, err := f.blocks.BlockVerdicts(4); err != nil || f.Head().Digest != g.Digest {
+			t.Errorf("the state is at block %d, and block 4 gives %v", f.Head().Height, err)
+		}
+	}
+}
+
+func TestANodeStillAnswersForBlocksBeforeDamageThatNoMemberHas(t *testing.T) {
+	g := longGame(t)
 	f := damagedStore(t, g, 3)
 	defer f.Close()
 	pullFrom(t, f, filledStore(t, g, 1, g.Height))
 	knownbug.Expect(t, 420, func() error {
-		_, _, err := f.blocks.BlockVerdicts(4)
+		_, _, err := f.blocks.BlockVerdicts(2)
 		return err
 	})
+}
+
+// The two histories share their first 130 blocks, and the members have pruned the damaged one.
+func TestTheBlocksOfALostHistoryBeyondDamageAreNeitherServedNorRemembered(t *testing.T) {
+	g, lost := longGame(t), bulkyGame(t)
+	for lost.Height < 190 {
+		lost.EndBlock(lost.OperatorTxOf(record.DepositBond, 7, common.Address{}))
+	}
+	dir, member := t.TempDir(), filledStore(t, g, 1, g.Height)
+	fill(t, lost, dir, 1024, lost.Height)
+	damageBlock(t, dir, lost.Blocks[2])
+	f := openStore(t, g, dir, 1)
+	defer f.Close()
+	pullFrom(t, f, member)
+	oldest, _ := member.blocks.Range()
+	wantRange(t, f, oldest, g.Height)
+	if oldest <= 131 || f.Head().Digest != g.Digest || lost.Blocks[1].Hash != g.Blocks[1].Hash {
+		t.Fatalf("the member starts at block %d, or the digests differ", oldest)
+	}
+	if f.Contradicts(131, g.Blocks[130].Hash) {
+		t.Error("the lost block 131 is remembered")
+	}
+}
+
+func TestTheSalvageStaysUntilTheRecordIsDurable(t *testing.T) {
+	g := longGame(t)
+	f := damagedStore(t, g, 3)
+	defer f.Close()
+	pullFrom(t, f, filledStore(t, g, 1024, g.Height))
+	must(t, f.awaitSave())
+	g.EndBlock()
+	must(t, f.blocks.Reset(g.Height))
+	must(t, f.blocks.Append(g.Blocks[g.Height-1], new(record.BlockVerdicts)))
+	must(t, os.RemoveAll(filepath.Join(f.dir, recordDir))) // The directory can no longer be synced.
+	if err := f.sortSalvage(t.Context()); err == nil || !f.hasSalvage() {
+		t.Errorf("the salvage is gone, and the error is %v", err)
+	}
+}
+
+func TestAStartNotesAgainTheFingerprintsThatAPowerCutHasTaken(t *testing.T) {
+	g := longGame(t)
+	f := filledStore(t, g, 1, g.Height)
+	must(t, f.forgetFingerprints())
+	f = reopen(t, g, f)
+	for _, b := range g.Blocks[f.savedAt:] {
+		if f.recordRing().read(b.Number) == 0 {
+			t.Fatalf("block %d is not remembered", b.Number)
+		}
+	}
 }

@@ -5,7 +5,7 @@
 //   - store.go, checkpoint.go and node.go: the Store, which applies blocks, saves checkpoints and recovers.
 //   - aside.go and marks.go: the blocks that a Store has given up, and the marks that say whose record a disk holds and
 //     where it ends.
-//   - salvage.go: the blocks that lay beyond damage.
+//   - salvage.go and mend.go: the blocks that lay beyond damage, and how they rejoin the record.
 //   - fingerprints.go and ring.go: what a Store remembers of its pruned blocks.
 //   - stream.go and http.go: the record stream, through which one Store catches up with another.
 //   - current.go: the proof that a Store has every block that any node has.
@@ -16,8 +16,8 @@
 //
 // Invariants:
 //   - The stored blocks reach back a whole look-back from the saved checkpoint, or to block 1.
-//   - Apart from pruning, blocks are dropped only in favor of those of the peer whose record starts earliest, and
-//     are then set aside, unless the peers confirm that they are of the same history.
+//   - Apart from pruning, blocks are dropped only in favor of those of the peer whose record starts earliest, or
+//     of those beyond damage. They are then set aside, unless the peers confirm that they are of the same history.
 //   - A query sees the state and the stored blocks at the same height.
 //   - A Store that has not caught up answers no query. An answer that can still change needs proof that the Store is
 //     current.
@@ -92,7 +92,9 @@ type Store struct {
 
 	// The remaining fields belong to the goroutine that calls Add and Pull.
 
-	salvaged  []uint64      // the numbers of the salvaged blocks that the record has yet to reach
+	// salvaged has, by number, the hashes of the salvaged blocks that the record has yet to reach.
+	salvaged map[uint64]common.Hash
+
 	unsaved   func() []byte // encodes the checkpoint that was taken last, and is the next to be written
 	unsavedAt uint64        // the height of unsaved
 	savedAt   uint64        // the height of the checkpoint that is on the disk, or is being written

@@ -90,7 +90,8 @@ func (store *Store) writeBlock(w io.Writer, number uint64, withVerdicts bool) er
 // to arrive. A Store that turns out to be more than MaxLag behind stops being ready. An error that does not wrap
 // ErrDisk is the source's fault, and another source may be tried.
 //
-// If the source has pruned the next block, Pull first asks the others, and fails if one of them has older blocks.
+// If the source has pruned the next block, Pull first asks the others, and fails if one of them has older blocks. If
+// the Store has salvaged older ones itself, it takes only those, and the next Pull brings the rest.
 func (store *Store) Pull(
 	ctx context.Context, source Source, timeout time.Duration, others ...Source,
 ) (header StreamHeader, err error) {
@@ -115,6 +116,9 @@ func (store *Store) Pull(
 				for i, member := range append([]Source{source}, others...) {
 					headers[i] = headerOf(ctx, member, last+1, timeout)
 				}
+			}
+			if run, found := store.salvageThatPrecedes(ctx, source, header.Rebuild, timeout); found {
+				return store.startWith(ctx, run, store.isConfirmed(headers))
 			}
 			return store.rebuild(in, header, store.isConfirmed(headers))
 		}
