@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -48,7 +49,9 @@ func TestAnArchiveIsNotUpToDateWithADiskThatTheNetworkHasLeftBehind(t *testing.T
 	check(err)
 	var height, hashOfLastBlock, genesisHash atomic.Value
 	genesisHash.Store(network.Genesis.Hash())
+	var delay atomic.Int64
 	running.Config.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		time.Sleep(time.Duration(delay.Load()))
 		if r.URL.Path != "/status" {
 			_ = json.NewEncoder(w).Encode(map[string]any{"id": 1, "result": map[string]any{"hash": hashOfLastBlock.Load()}})
 			return
@@ -71,9 +74,12 @@ func TestAnArchiveIsNotUpToDateWithADiskThatTheNetworkHasLeftBehind(t *testing.T
 	command := archiveCmd{recordFlags{Dir: dir}, t.TempDir()}
 	height.Store(21)
 	hashOfLastBlock.Store(common.Hash{1})
-	err = command.Run(t.Context())
-	if files, _ := filepath.Glob(filepath.Join(command.Out, "0*")); err == nil || len(files) > 0 {
-		t.Errorf("with another history running, the archive has %v, and the error is %v", files, err)
+	for _, slowness := range []time.Duration{1200 * time.Millisecond, 0} {
+		delay.Store(int64(slowness))
+		err = command.Run(t.Context())
+		if files, _ := filepath.Glob(filepath.Join(command.Out, "0*")); err == nil || len(files) > 0 {
+			t.Errorf("with another history that answers in %s, the archive has %v, and the error is %v", slowness, files, err)
+		}
 	}
 	genesisHash.Store(common.Hash{2})
 	if err := (&archiveCmd{recordFlags{Dir: dir}, t.TempDir()}).Run(t.Context()); err != nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -17,6 +18,10 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
+
+// witnessTimeout is how long a node may take to answer before it counts as down. A member may need all of
+// verdictstore.ProofTimeout to say that it has no such block, and reading the disks may well slow its machine down.
+const witnessTimeout = 10 * time.Second
 
 // recordFlags are the flags that say where a network's settlement record is stored.
 type recordFlags struct {
@@ -45,7 +50,7 @@ func (f *recordFlags) locate() (network *config.Network, dataDirs []string, err 
 // expectRunningRecord asks the running nodes how far the record goes, because an old disk looks like that of a network
 // which has stopped. It must be called before the disks are read. The result fails if they ended too early.
 func expectRunningRecord(ctx context.Context, network *config.Network) func(last uint64) error {
-	reached := monitor.New(network, time.Second).SettlementBlock(ctx)
+	reached := monitor.New(network, witnessTimeout).SettlementBlock(ctx)
 	return func(last uint64) error {
 		if last+verdictstore.MaxLag >= reached {
 			return nil
@@ -58,13 +63,20 @@ func expectRunningRecord(ctx context.Context, network *config.Network) func(last
 // runningWitness returns a function that fails if a running member has another block than the given one, or has none
 // of that number. Members that are down or have pruned the block say nothing, nor does another network at their addresses.
 func runningWitness(ctx context.Context, network *config.Network) func(number uint64, hash common.Hash) error {
+	members := network.Of(config.Settlement)
+	isRunning := make([]bool, len(members))
+	var questions sync.WaitGroup
+	for i, member := range members {
+		questions.Go(func() { isRunning[i] = monitor.New(network, witnessTimeout).IsRunning(ctx, member) })
+	}
+	questions.Wait()
 	return func(number uint64, hash common.Hash) error {
-		for _, member := range network.Of(config.Settlement) {
-			if !monitor.New(network, time.Second).IsRunning(ctx, member) {
+		for i, member := range members {
+			if !isRunning[i] {
 				continue
 			}
 			var block struct{ Hash common.Hash }
-			ctx, cancel := context.WithTimeout(ctx, time.Second)
+			ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
 			err := jsonrpc.Call(ctx, member.URL(), &block, "keelhaul_getSettlementBlock",
 				hexutil.Uint64(number), map[string]string{"list": "none"})
 			cancel()
