@@ -34,16 +34,17 @@ func (s *Sequencer) status() (ready bool, extra map[string]any) {
 		activeSigners = s.settlement.Signers
 	}
 	return s.Replica.Current(), map[string]any{
-		"leader":        s.Serving(),
-		"epoch":         s.Replica.Term(),
-		"sequence":      s.book.NextSequence - 1,
-		"outstanding":   s.book.Outstanding(time.Now().UnixMilli()),
-		"chains":        chains,
-		"unheard":       s.Replica.Unheard(),
-		"signer":        *s.signer,
-		"registered":    s.settlement != nil && !s.signerInactive(),
-		"activeSigners": activeSigners,
-		"rollback":      s.rollback.isProven,
+		"leader":         s.Serving(),
+		"epoch":          s.Replica.Term(),
+		"sequence":       s.book.NextSequence - 1,
+		"outstanding":    s.book.Outstanding(time.Now().UnixMilli()),
+		"chains":         chains,
+		"unheard":        s.Replica.Unheard(),
+		"signer":         *s.signer,
+		"registered":     s.settlement != nil && !s.signerInactive(),
+		"activeSigners":  activeSigners,
+		"rollback":       s.rollback.isProven,
+		"revivedSigners": s.revivedSigners(),
 	}
 }
 

@@ -1,14 +1,18 @@
 package sequencer
 
 import (
+	"slices"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 )
 
-// If all settlement members go back to a backup, the chains never post the lost blocks again, and the book has dropped
-// the lost statements. No new promise can then be honored. But a leader of settlement that has been replaced sends old
-// statuses too. So a replica that gets one asks for a proof that the record goes no further.
+// If all settlement members go back to a backup, the chains post the lost blocks again, but the book has dropped the
+// lost statements, and the operator's commands are lost too. Nothing may be promised until the record is as far as it
+// was. But a leader of settlement that has been replaced sends old statuses too. So a replica that gets one asks for a
+// proof that the record goes no further.
 
 // An extent says how far the record goes: its height, its last statement, and the final block of each chain.
 type extent []uint64
@@ -60,6 +64,7 @@ func (s *Sequencer) checkForRollback(status *protocol.SettlementStatus) {
 	if check.known == nil {
 		if known := s.knownExtent(); reported.lacks(known) {
 			*check = rollbackCheck{began: s.now, known: known}
+			s.noteRetiredSigners(status)
 		}
 		return
 	}
@@ -70,4 +75,28 @@ func (s *Sequencer) checkForRollback(status *protocol.SettlementStatus) {
 		s.warn("not promising: settlement has lost blocks that were final; see Disaster in docs/operating.md",
 			"height", status.Height)
 	}
+}
+
+// noteRetiredSigners notes the keys that an earlier status than the replica's own has, and its own has not. That needs
+// no proof, since no record ever makes a retired key active again, unless it has gone back. Only the first
+// status of a check counts, because the operator may soon add a new key to the restored record.
+func (s *Sequencer) noteRetiredSigners(status *protocol.SettlementStatus) {
+	if s.settlement == nil || status.Height >= s.settlement.Height {
+		return
+	}
+	for _, key := range status.Signers {
+		if !slices.Contains(s.settlement.Signers, key) && !slices.Contains(s.retiredSigners, key) {
+			s.retiredSigners = append(s.retiredSigners, key)
+		}
+	}
+}
+
+// revivedSigners returns the retired keys that are active again. One of them may be stolen.
+func (s *Sequencer) revivedSigners() (revived []common.Address) {
+	for _, key := range s.retiredSigners {
+		if slices.Contains(s.settlement.Signers, key) {
+			revived = append(revived, key)
+		}
+	}
+	return revived
 }

@@ -1,8 +1,11 @@
 package sequencer
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 )
@@ -30,6 +33,7 @@ func newRecordAt20(t *testing.T) (*cluster, *fakeRecord) {
 		case *protocol.SettlementStatus:
 			m.Height, m.Recorded, m.Accepted, m.ProvenMs = r.Height, r.Recorded, r.Recorded, r.proofs[sent.to]
 			copy(m.Chains, r.Chains)
+			m.Signers = slices.Concat(m.Signers, r.Signers)
 		}
 		return false
 	}
@@ -69,5 +73,23 @@ func TestTheOldStatusesOfAReplacedSettlementLeaderStopNoPromise(t *testing.T) {
 	r.Height, r.isProvable = 19, false
 	if c.run(3 * time.Second); !c.leader().chainHealth(1).Accepting {
 		t.Error("nothing is promised")
+	}
+}
+
+func TestNothingIsPromisedWhileARetiredKeyIsActiveAgain(t *testing.T) {
+	c, r := newRecordAt20(t)
+	retired, added := common.Address{0xa}, common.Address{0xb}
+	acceptsAt := func(height uint64, signers ...common.Address) bool {
+		r.Height, r.Signers = height, signers
+		c.run(time.Second)
+		return c.leader().chainHealth(1).Accepting
+	}
+	acceptsAt(10, retired)
+	acceptsAt(11, retired, added)
+	if acceptsAt(21, retired, added) || !slices.Equal(c.leader().revivedSigners(), []common.Address{retired}) {
+		t.Error("the leader has not noticed that the key is active again")
+	}
+	if !acceptsAt(22, added) {
+		t.Error("nothing is promised although the key has been retired again")
 	}
 }

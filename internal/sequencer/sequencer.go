@@ -85,6 +85,8 @@ type Sequencer struct {
 	rollback   rollbackCheck
 	witnesses  witnesses
 	caughtUpAt time.Time // when this replica first caught up with the log, or zero until then
+	// retiredSigners are the keys that an old status has shown to be retired; see noteRetiredSigners.
+	retiredSigners []common.Address
 
 	// These fields track how far the log is decided. The comment at the top of decide.go explains how that knowledge
 	// travels between the replicas.

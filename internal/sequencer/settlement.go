@@ -118,10 +118,10 @@ type awaitedStatement struct {
 func (s *Sequencer) awaitsStatement() bool { return s.awaited.sequence > s.settlement.Accepted }
 
 // settlementIsStale reports whether no promise may be sold, because the settlement status is too old to set deadlines
-// by, because settlement has lost final blocks, or because it makes blocks without the statements. A promise has no
-// reserve and no verdict until its statement is recorded.
+// by, because settlement has lost final blocks or a key's retirement, or because it makes blocks without the statements.
+// A promise has no reserve and no verdict until its statement is recorded.
 func (s *Sequencer) settlementIsStale() bool {
-	if s.rollback.isProven || s.now.Sub(s.settlementAt) > s.halfGrace() {
+	if s.rollback.isProven || len(s.revivedSigners()) > 0 || s.now.Sub(s.settlementAt) > s.halfGrace() {
 		return true
 	}
 	return s.awaitsStatement() && s.settlement.Height > s.awaited.since+s.network.Genesis.GraceBlocks/2

@@ -104,6 +104,9 @@ func TestProblems(t *testing.T) {
 		"second does not hear first, which an election may need": func(s []*nodeStatus) {
 			s[second].Unheard = []string{"first"}
 		},
+		"settlement has gone back, and the retired key " + common.Address{2}.Hex() + " is active again; retire it again": func(s []*nodeStatus) {
+			s[second].RevivedSigners = []common.Address{{2}}
+		},
 		"oracle is not ready": func(s []*nodeStatus) {
 			s[oracle].Ready = false
 			s[oracle].Digest = "suspect"

@@ -206,6 +206,10 @@ func (o *Overview) readSequencers(replicas []*nodeStatus) {
 	if slices.ContainsFunc(replicas, func(s *nodeStatus) bool { return s.Rollback }) {
 		o.report("settlement has lost blocks that were final; see Disaster in docs/operating.md")
 	}
+	if i := slices.IndexFunc(replicas, func(s *nodeStatus) bool { return len(s.RevivedSigners) > 0 }); i >= 0 {
+		o.report("settlement has gone back, and the retired key %s is active again; retire it again",
+			replicas[i].RevivedSigners[0])
+	}
 	var newest *nodeStatus
 	for _, s := range replicas {
 		leadsNewestEpoch := newest != nil && s.Epoch == newest.Epoch && s.Leader

@@ -100,7 +100,7 @@ func (store *Store) appendJudged(blocks []judgedBlock) error {
 	return nil
 }
 
-// SkipDamage is the last resort of a Store that has no state, and that no member can mend. If the salvaged blocks are
+// SkipDamage is the last resort of a Store whose damaged block no member can supply. If the salvaged blocks are
 // all that its checkpoint needs, it sets aside those before the damage, and starts from that checkpoint.
 func (store *Store) SkipDamage(ctx context.Context) error {
 	saved, err := readCheckpoint(store.genesis, filepath.Join(store.dir, salvageDir))
