@@ -1,8 +1,9 @@
 # Contradictions among the documents
 
 An independent reader listed what the documents promise, and found fifteen places where two of them disagreed. We
-settled each in favor of the stronger promise. Where the code does not keep that promise yet, the promise stands, and
-the shortfall is a [bug](bugs/README.md).
+settled eleven in favor of the stronger promise. Where the code does not keep that promise yet, the promise stands, and
+the shortfall is a [bug](bugs/README.md). In four, the code keeps only the weaker one or neither, and the documents now
+say so: the p99's window, the source of the signers, `send`'s flags and `data.reason`.
 
 | one document said | another said | now |
 | --- | --- | --- |
@@ -17,7 +18,7 @@ the shortfall is a [bug](bugs/README.md).
 | Memory does not grow with time (G42). | The account tables have no bound. | They have one, `tuning.max_accounts`. |
 | `/readyz` answers 200 only when all is well. | A corrupt node may stay ready. | It does not. |
 | Take the signers from an oracle. | Both clients take them from a gateway. | They still do. [Security](../docs/security.md) says so, and tells a bridge to check again. |
-| Clients may reach members and oracles. | Keep those ports private. | Clients need only the gateways' port. |
+| Clients may reach members and oracles. | Keep those ports private. | Clients reach them through a TLS proxy, and the traffic between nodes stays private. |
 | `send` takes `--wait` and `--json`. | It refuses the two together. | It takes either, and the documents show the pipe for both. |
 | Every error has a `data.reason`. | The timeout of `eth_sendRawTransactionSync` has a hash. | [The API](../docs/api.md) names the exceptions. |
 | The runbook works (G45). | Its systemd and Docker steps have never run. | They still have not (47). |

@@ -17,6 +17,7 @@ import {
   zeroAddress,
 } from 'viem'
 import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
+import { relay } from '../examples/relayer.js'
 import { deploy, evm, forSolidity } from './evm.js'
 
 const require = createRequire(import.meta.url)
@@ -177,6 +178,14 @@ test('a stranger cannot present a receipt, whose promise may be broken or pay th
   await assert.rejects(bridge.simulate.accept(call, { account: depositor.address }), revertsWith('NotRelayer'))
 })
 
+test('the relayer does not present a promise that has broken', async () => {
+  const bridge = await deployBridge()
+  const [own, deposit] = [await signDeposit('eip1559', { nonce: 3 }), await signDeposit('eip1559')]
+  const { statement, ...signed } = await signReceipt([own, deposit])
+  const keelhaul = { promise: () => ({ ...signed, promise: statement }), getVerdict: () => ({ status: 'broken' }) }
+  await assert.rejects(relay(keelhaul, bridge, own, deposit), /has broken/)
+})
+
 test('other kinds of transaction are refused', async () => {
   const bridge = await deployBridge()
   const list = slice(await signDeposit('eip1559'), 1)
@@ -197,9 +206,7 @@ test('a live receipt is accepted once', async () => {
   const fields = { chainId: otterby, nonce: 0, gas: 21_000n, maxFeePerGas }
   const deposit = await depositor.signTransaction({ ...fields, to: vault, value: 5n })
   const own = await relayer.signTransaction({ ...fields, to: relayer.address })
-  // The client checks that the deadline is still to come, and that the first leg's sender is the beneficiary.
-  const receipt = await keelhaul.promise({ txs: [own, deposit] })
-  const hash = await bridge.write.accept([{ ...receipt, statement: receipt.promise }, 1n, deposit])
+  const { receipt, hash } = await relay(keelhaul, bridge, own, deposit)
 
   assert.equal(receipt.promise.beneficiary.toLowerCase(), relayer.address.toLowerCase())
   assert.equal((await evm.waitForTransactionReceipt({ hash })).status, 'success')

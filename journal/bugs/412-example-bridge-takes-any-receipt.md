@@ -8,7 +8,7 @@
   one's own first. But anyone could call `accept`, and so pass by these checks. The guide's own example made the
   depositor the beneficiary.
 - **Fix:** Only the relayer, who deployed the contract, may call `accept`. In the example it asks for the promise
-  itself, with its own leg first, so the SDK checks the deadline and the beneficiary.
+  itself, with its own leg first, so the SDK checks the beneficiary. The deadline was left over, as bug 467.
 - **Cost:** The example trusts its relayer for these two checks, and the relayer pays for one more transaction. The
   library is unchanged.
 - **Test:** "a stranger cannot present a receipt, whose promise may be broken or pay the stranger" in
