@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 456 bugs, 384 are fixed, 56 are partly fixed and 16 are open. The README's [known
+Of 464 bugs, 394 are fixed, 56 are partly fixed and 14 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -461,8 +461,16 @@ issues](../../README.md#known-issues) say what remains.
 | 449 | [A client's feeds use up the rate that its payments need](449-feeds-get-payments-refused.md) | fixed |
 | 450 | [After a restore, a chain whose disk is incomplete never reopens](450-incomplete-chain-never-reposts.md) | partly fixed |
 | 451 | [With a long election timeout, a delay on all links deposes the sequencers' leader](451-long-timeout-needless-election.md) | open |
-| 452 | [The SDK passes no Bearer key of the operator's own making to a listed gateway](452-own-bearer-key-is-dropped.md) | open |
+| 452 | [The SDK passes no Bearer key of the operator's own making to a listed gateway](452-own-bearer-key-is-dropped.md) | fixed |
 | 453 | [Just after an override, a disk that it gave up keeps restarted sequencers from serving](453-survivor-blocks-election-after-override.md) | fixed |
 | 454 | [A member with a short record makes damaged members give up the blocks that would repair them](454-short-record-undoes-the-repair.md) | fixed |
-| 455 | [Members that repair each other slowly after a power cut drop the last blocks of their logs](455-slow-repair-drops-the-logs-blocks.md) | open |
+| 455 | [Members that repair each other slowly after a power cut drop the last blocks of their logs](455-slow-repair-drops-the-logs-blocks.md) | fixed |
 | 456 | [A delay that comes and goes on all links deposes the leader](456-jitter-on-all-links-deposes-the-leader.md) | fixed |
+| 457 | [A filter's poll is refused as `overloaded` after it has used up its blocks](457-filter-poll-refused-after-it-ran.md) | fixed |
+| 458 | [A stream of the SDK throws a bare `TypeError` for a wrong `signal`](458-stream-throws-a-bare-type-error.md) | fixed |
+| 459 | [A member that mends its record ignores the checkpoint that it has salvaged](459-mend-ignores-the-salvaged-checkpoint.md) | fixed |
+| 460 | [A power cut can leave blocks without fingerprints for good](460-power-cut-leaves-blocks-without-fingerprints.md) | fixed |
+| 461 | [The blocks beyond damage are deleted before their new copies are durable](461-salvage-is-deleted-before-a-sync.md) | fixed |
+| 462 | [A damaged disk of a lost history keeps that history's fingerprints](462-damaged-disk-remembers-a-lost-history.md) | fixed |
+| 463 | [`archive` and `replay` take a slow member for one that is down](463-archive-skips-a-slow-member.md) | fixed |
+| 467 | [The example relayer presents a broken promise when it repeats a request](467-example-relayer-presents-a-broken-promise.md) | fixed |
