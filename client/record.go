@@ -17,7 +17,7 @@ type Record struct {
 	polls, claims *lane
 	// waitingClaims has no buffer. Through it, a claim that has a turn takes along some that wait for one.
 	waitingClaims chan waitingClaim
-	feeds         *feeds
+	feed          *feed
 }
 
 func newRecord(nodes *endpoints) *Record {
@@ -27,7 +27,7 @@ func newRecord(nodes *endpoints) *Record {
 		claims:        newLane(claimTurns, claimPause),
 		waitingClaims: make(chan waitingClaim),
 	}
-	r.feeds = &feeds{record: r, waits: map[common.Address]*beneficiaryWaits{}}
+	r.feed = &feed{record: r, waits: map[common.Hash][]*wait{}, recent: map[*wait]common.Address{}}
 	return r
 }
 

@@ -366,7 +366,7 @@ func TestAReaderOfTheRecordTurnsToAListedGateway(t *testing.T) {
 	readers.Wait()
 }
 
-func TestManyWaitsForOneBeneficiaryNeedNoPollAndClaimOnlyWhatIsHidden(t *testing.T) {
+func TestManyWaitsNeedNoPollAndClaimOnlyWhatIsHidden(t *testing.T) {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
@@ -375,7 +375,7 @@ func TestManyWaitsForOneBeneficiaryNeedNoPollAndClaimOnlyWhatIsHidden(t *testing
 	var recorded []json.RawMessage
 	var judged []object
 	for i := range promise.Sequence(100) {
-		r := receipt(func(p *promise.Promise) { p.Sequence = i })
+		r := receipt(func(p *promise.Promise) { p.Sequence, p.Beneficiary = i, common.Address{byte(i / 2)} })
 		receipts = append(receipts, r)
 		published := r.Promise
 		if i == 0 {
@@ -403,9 +403,12 @@ func TestManyWaitsForOneBeneficiaryNeedNoPollAndClaimOnlyWhatIsHidden(t *testing
 		},
 		"keelhaul_getEvents": func(_ context.Context, p jsonrpc.Params) (any, error) {
 			var topic string
-			err := p.Bind(&topic, new(json.RawMessage))
+			var beneficiaries []common.Address
+			err := p.Bind(&topic, new(json.RawMessage), &beneficiaries)
 			page := object{"next": object{"from": "0x1"}, "ageMs": hexutil.Uint64(1e9)}
 			switch {
+			case len(beneficiaries) != len(receipts)/2:
+				// Not all waits have begun.
 			case topic == "promises":
 				page["items"] = recorded
 			case hiddenClaimsInARow.Load() >= 3:
@@ -422,24 +425,15 @@ func TestManyWaitsForOneBeneficiaryNeedNoPollAndClaimOnlyWhatIsHidden(t *testing
 			}
 		})
 	}
-	// Further waits keep the feed going.
-	var further sync.WaitGroup
-	further.Go(func() {
-		for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
-			further.Go(func() { _, _ = record.WaitVerdict(ctx, receipts[1]) })
-		}
-	})
 	waits.Wait()
-	cancel()
-	further.Wait()
-	if f := record.feeds; len(f.waits) > 0 || f.running > 0 {
-		t.Errorf("%d beneficiaries and %d feeds are left", len(f.waits), f.running)
+	if f := record.feed; len(f.waits) > 0 || len(f.recent) > 0 || f.end != nil {
+		t.Errorf("the feed runs on, or has waits left: %d, and %d recent ones", len(f.waits), len(f.recent))
 	}
 }
 
 func TestOldWaitsKeepNoFeedGoing(t *testing.T) {
 	t.Parallel()
-	f := NewRecord(serve(t, jsonrpc.Methods{"keelhaul_getEvents": scripted(refusal.RateLimited)})).feeds
+	f := NewRecord(serve(t, jsonrpc.Methods{"keelhaul_getEvents": scripted(refusal.RateLimited)})).feed
 	for i := range promise.Sequence(feedFrom) {
 		_, leave := f.join(t.Context(), &promise.Promise{Sequence: i})
 		defer leave()
@@ -447,7 +441,7 @@ func TestOldWaitsKeepNoFeedGoing(t *testing.T) {
 	isRunning := func() bool {
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		return f.running > 0
+		return f.end != nil
 	}
 	for began := time.Now(); isRunning(); time.Sleep(50 * time.Millisecond) {
 		if time.Since(began) > 30*time.Second {
@@ -461,8 +455,7 @@ func TestVerdictsAreReadAtAGatewayWhoseRateClaimsUseUp(t *testing.T) {
 	knownbug.Expect(t, 386, func() error {
 		ctx, cancel := context.WithTimeout(t.Context(), 2*claimDelay)
 		defer cancel()
-		// The gateway has no rate to spare for polls, and serves claims and events. The beneficiary has too few waits
-		// for a feed.
+		// The gateway has no rate to spare for polls, and serves claims and events. There are too few waits for a feed.
 		honored := object{"status": "honored", "sequence": "0x0", "promiseHash": receipt().Promise.Hash()}
 		_, err := NewRecord(serve(t, jsonrpc.Methods{
 			"keelhaul_getVerdict": scripted(refusal.RateLimited),

@@ -81,20 +81,21 @@ func (j *Judged) UnmarshalJSON(text []byte) error {
 // Promises yields the promises in the order in which they enter the record. It reads, fails over and ends as Verdicts
 // does.
 func (r *Record) Promises(ctx context.Context, filter Filter) iter.Seq2[Recorded, error] {
-	return subscribe[Recorded](ctx, r, "promises", filter, recordPollInterval)
+	return subscribe[Recorded](ctx, r, "promises", filter, nil, recordPollInterval)
 }
 
 // Verdicts yields verdicts as the oracles reach them. It reads only as fast as the caller's loop runs, and neither
 // skips nor repeats a verdict when it fails over to another node. It waits through outages, and ends only with an
 // error, such as ErrPruned if the loop has fallen too far behind, or the error of ctx.
 func (r *Record) Verdicts(ctx context.Context, filter Filter) iter.Seq2[Judged, error] {
-	return subscribe[Judged](ctx, r, "verdicts", filter, recordPollInterval)
+	return subscribe[Judged](ctx, r, "verdicts", filter, nil, recordPollInterval)
 }
 
 // subscribe polls keelhaul_getEvents, and pauses for interval whenever it has caught up. Each page carries the cursor
-// of the next page, which every node understands.
+// of the next page, which every node understands. If beneficiaries is not nil, it says whose events each page has.
 func subscribe[T any](
-	ctx context.Context, r *Record, topic string, filter Filter, interval time.Duration,
+	ctx context.Context, r *Record, topic string, filter Filter,
+	beneficiaries func() []common.Address, interval time.Duration,
 ) iter.Seq2[T, error] {
 	opened := time.Now()
 	limits := []limit{{"streams", streamTurns}, readLimit}
@@ -106,7 +107,11 @@ func subscribe[T any](
 		for ctx.Err() == nil {
 			r.nodes.keepListed()
 			var page eventPage[T]
-			err := r.nodes.callOne(ctx, getEvents, page.accept, topic, cursor)
+			params := []any{topic, cursor}
+			if beneficiaries != nil {
+				params = append(params, beneficiaries())
+			}
+			err := r.nodes.callOne(ctx, getEvents, page.accept, params...)
 			if err == nil && !hasPosition && time.Since(opened) > time.Duration(page.AgeMs)*time.Millisecond {
 				// The node has started the stream after its newest block, which may have come since the opening.
 				var from uint64

@@ -100,7 +100,7 @@ func (r *Record) isRecordedSoon(ctx context.Context, receipt *promise.Receipt) b
 // promise is seen in the record within three seconds, WaitVerdict claims it. A claim must be made within minutes, so
 // wait for all your receipts at the same time, and not for one after another.
 func (r *Record) WaitVerdict(ctx context.Context, receipt *promise.Receipt) (Verdict, error) {
-	w, leave := r.feeds.join(ctx, &receipt.Promise)
+	w, leave := r.feed.join(ctx, &receipt.Promise)
 	defer leave()
 	claim := r.claimLater(w.untilRecorded, receipt)
 	defer func() { claim.cancel() }()

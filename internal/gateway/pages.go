@@ -74,16 +74,22 @@ type pageFetch struct {
 	page api.Events
 	// following holds the full pages after page that came with it, until finish keeps them.
 	following []api.Events
-	// itemsOf divides the items of a filtered page by beneficiary.
-	itemsOf map[common.Address][]json.RawMessage
+	// itemsOf has the indexes of a filtered page's items, by beneficiary.
+	itemsOf map[common.Address][]int
 	err     error
 }
 
-// read returns the page that begins at a cursor. The caller must not change the page's items.
-func (r *pageReader) read(ctx context.Context, topic string, cursor api.Cursor) (api.Events, error) {
+// read returns the page that begins at a cursor. Unless the cursor has a filter of its own, the page has the events of
+// the given beneficiaries, or all if none is given. The caller must not change the page's items.
+func (r *pageReader) read(
+	ctx context.Context, topic string, cursor api.Cursor, beneficiaries ...common.Address,
+) (api.Events, error) {
+	if cursor.Beneficiary != nil {
+		beneficiaries = []common.Address{*cursor.Beneficiary}
+	}
 	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
 	defer cancel()
-	f := r.join(topic, cursor)
+	f := r.join(topic, cursor, beneficiaries)
 	defer r.leave(f)
 	if f.unstarted.Err() == nil {
 		r.competeToFetch(ctx, f, cursor)
@@ -100,15 +106,30 @@ func (r *pageReader) read(ctx context.Context, topic string, cursor api.Cursor) 
 		return api.Events{}, refusal.Overloaded.Because("too many clients are reading the record")
 	}
 	page := f.page
-	if cursor.Beneficiary != nil {
-		page.Items = f.itemsOf[*cursor.Beneficiary]
+	if f.place.filtered {
+		page.Items = f.itemsFor(beneficiaries)
 		page.Next.Beneficiary = cursor.Beneficiary
 	}
 	return page, f.err
 }
 
+// itemsFor returns the items of a filtered page that belong to some beneficiaries, in the page's order.
+func (f *pageFetch) itemsFor(beneficiaries []common.Address) (items []json.RawMessage) {
+	indexes := map[int]bool{}
+	for _, beneficiary := range beneficiaries {
+		for _, i := range f.itemsOf[beneficiary] {
+			indexes[i] = true
+		}
+	}
+	for _, i := range slices.Sorted(maps.Keys(indexes)) {
+		items = append(items, f.page.Items[i])
+	}
+	return items
+}
+
+// placeOf returns where a cursor's page begins, for a reader without a filter.
 func placeOf(topic string, cursor api.Cursor) pagePlace {
-	place := pagePlace{topic: topic, skip: cursor.Skip, filtered: cursor.Beneficiary != nil}
+	place := pagePlace{topic: topic, skip: cursor.Skip}
 	if cursor.From != nil {
 		place.from, place.hasFrom = *cursor.From, true
 	}
@@ -125,12 +146,13 @@ func newPageFetch(place pagePlace) *pageFetch {
 func (f *pageFetch) nextPlace() pagePlace { return placeOf(f.place.topic, f.page.Next) }
 
 // join adds a reader to the fetch of its place, which is created if need be.
-func (r *pageReader) join(topic string, cursor api.Cursor) *pageFetch {
+func (r *pageReader) join(topic string, cursor api.Cursor, beneficiaries []common.Address) *pageFetch {
 	place := placeOf(topic, cursor)
+	place.filtered = len(beneficiaries) > 0
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	f := r.fetches[place]
-	if f == nil || len(f.beneficiaries) == maxSharedFilters {
+	if f == nil || len(f.beneficiaries)+len(beneficiaries) > maxSharedFilters {
 		f = newPageFetch(place)
 		if before := r.keptBefore(place); before != nil {
 			f.fullBefore = before.fullBefore + 1
@@ -138,8 +160,8 @@ func (r *pageReader) join(topic string, cursor api.Cursor) *pageFetch {
 		r.fetches[place] = f
 	}
 	f.readers++
-	if place.filtered {
-		f.beneficiaries[*cursor.Beneficiary] = struct{}{}
+	for _, beneficiary := range beneficiaries {
+		f.beneficiaries[beneficiary] = struct{}{}
 	}
 	return f
 }
@@ -264,10 +286,10 @@ func (f *pageFetch) call(ctx context.Context, oracles *jsonrpc.HedgedCaller, cur
 	}
 	err := f.page.Decode(text)
 	if f.place.filtered {
-		f.itemsOf = map[common.Address][]json.RawMessage{}
-		for _, item := range f.page.Items {
+		f.itemsOf = map[common.Address][]int{}
+		for i, item := range f.page.Items {
 			beneficiary := common.HexToAddress(fastjson.GetString(item, "beneficiary"))
-			f.itemsOf[beneficiary] = append(f.itemsOf[beneficiary], item)
+			f.itemsOf[beneficiary] = append(f.itemsOf[beneficiary], i)
 		}
 	}
 	return err

@@ -3,7 +3,9 @@ package gateway
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"reflect"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,6 +15,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/keelhaul/keelhaul/internal/core/api"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
@@ -94,6 +97,30 @@ func TestReadersWithFiltersShareAFetchAndEachGetsItsOwnEvents(t *testing.T) {
 	reading.Wait()
 	if pages.Load() > readers/2 || len(source.fetches) > 0 {
 		t.Errorf("%d readers took %d fetches, and %d are still held", readers, pages.Load(), len(source.fetches))
+	}
+}
+
+func TestAReaderWithAListOfBeneficiariesGetsTheirEventsInOrder(t *testing.T) {
+	s := newTestNetwork(t)
+	events := []json.RawMessage{eventOf(common.Address{2}), eventOf(common.Address{3}), eventOf(common.Address{1})}
+	s.serve("oracle-1", jsonrpc.Methods{"keelhaul_getEvents": func(context.Context, jsonrpc.Params) (any, error) {
+		page := api.Events{Items: events, Next: api.Cursor{From: new(hexutil.Uint64(4))}}
+		return json.RawMessage(page.Encode()), nil
+	}})
+	source := newEventSource(s.Network, new(creditWatch))
+	read := func(beneficiaries []common.Address) (any, error) {
+		list := must(json.Marshal(beneficiaries))
+		return source.getEvents(t.Context(), jsonrpc.Params{[]byte(`"promises"`), []byte(`{}`), list})
+	}
+	var page api.Events
+	err := page.Decode(must(read([]common.Address{{1}, {2}, {1}})).(jsonrpc.Encoded))
+	if want := []json.RawMessage{events[0], events[2]}; err != nil || !reflect.DeepEqual(page.Items, want) {
+		t.Errorf("got %s, %v", page.Encode(), err)
+	}
+	for _, count := range []int{0, maxSharedFilters + 1} {
+		if _, err := read(make([]common.Address, count)); !errors.Is(err, refusal.Malformed) {
+			t.Errorf("a list of %d got %v", count, err)
+		}
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"golang.org/x/sync/singleflight"
 
@@ -43,26 +44,37 @@ func newEventSource(net *config.Network, credits *creditWatch) *eventSource {
 
 // getEvents implements keelhaul_getEvents.
 func (s *eventSource) getEvents(ctx context.Context, p jsonrpc.Params) (any, error) {
-	_, page, err := s.firstPage(ctx, p)
+	var topic string
+	var given *api.StrictCursor
+	var selected *[]common.Address
+	if err := p.Bind(&topic, &given, &selected); err != nil {
+		return nil, err
+	}
+	cursor := cursorOf(given)
+	var beneficiaries []common.Address
+	if selected != nil {
+		beneficiaries = *selected
+		if len(beneficiaries) == 0 || len(beneficiaries) > maxSharedFilters || cursor.Beneficiary != nil {
+			return nil, refusal.Malformed.Because("list 1 to %d beneficiaries, and none in the cursor", maxSharedFilters)
+		}
+	}
+	page, err := s.readPage(ctx, topic, cursor, beneficiaries...)
 	if err != nil {
 		return nil, err
 	}
 	return jsonrpc.Encoded(page.Encode()), nil
 }
 
-// firstPage reads the page that a call's parameters ask for.
-func (s *eventSource) firstPage(ctx context.Context, p jsonrpc.Params) (topic string, page api.Events, err error) {
-	var given *api.StrictCursor
-	if err := p.Bind(&topic, &given); err != nil {
-		return "", page, err
-	}
-	page, err = s.readPage(ctx, topic, api.Cursor(*cmp.Or(given, new(api.StrictCursor))))
-	return topic, page, err
+// cursorOf returns the cursor in a call's parameter, which may be absent.
+func cursorOf(given *api.StrictCursor) api.Cursor {
+	return api.Cursor(*cmp.Or(given, new(api.StrictCursor)))
 }
 
 // readPage reads a page. It holds a page of verdicts back until the payments in it can be spent.
-func (s *eventSource) readPage(ctx context.Context, topic string, cursor api.Cursor) (api.Events, error) {
-	page, err := s.read(ctx, topic, cursor)
+func (s *eventSource) readPage(
+	ctx context.Context, topic string, cursor api.Cursor, beneficiaries ...common.Address,
+) (api.Events, error) {
+	page, err := s.read(ctx, topic, cursor, beneficiaries...)
 	if err == nil && topic == "verdicts" && len(page.Items) > 0 {
 		s.credits.await(ctx, page.Items[len(page.Items)-1])
 	}
@@ -72,7 +84,12 @@ func (s *eventSource) readPage(ctx context.Context, topic string, cursor api.Cur
 // subscribe implements keelhaul_subscribe. It fetches the first page before it answers, so that a bad topic or cursor
 // is reported as the error of the call itself.
 func (s *eventSource) subscribe(ctx context.Context, p jsonrpc.Params) (any, error) {
-	topic, page, err := s.firstPage(ctx, p)
+	var topic string
+	var given *api.StrictCursor
+	if err := p.Bind(&topic, &given); err != nil {
+		return nil, err
+	}
+	page, err := s.readPage(ctx, topic, cursorOf(given))
 	if err != nil {
 		return nil, err
 	}

@@ -7,8 +7,7 @@
 - **Cause:** Each wait polls five times a second, and polls and payments took from the allowance alike.
 - **Fix:** At a gateway, `keelhaul_getVerdict` gets only the rate that the client's other calls can spare: it waits
   while half a second of the rate is spent in advance, and is refused if that would last over a second. The other half
-  of the burst remains for payments and claims. Above half of the rate, payments from many accounts are still refused
-  (bug 386).
+  of the burst remains for payments and claims. Above half of the rate, payments can still be refused (bug 386).
 - **Cost:** A client that polls at its limit has half the burst for its other calls. Its polls take up to a second
   longer, and a batch of polls can be refused in part.
 - **Test:** `TestPollsForVerdictsLeaveTheRateThatRequestsNeed`, which fails without the fix.

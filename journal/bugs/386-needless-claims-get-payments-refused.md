@@ -9,22 +9,27 @@
   wait that gets no poll through in 3 s claims its promise, which takes a unit too. Payments and claims then leave
   nothing for polls, which get only the spare rate (bug 358), so every later promise is claimed as well. The SDK has the
   same design.
-- **Fix:** Once a client waits for 32 promises of one beneficiary, these waits share a *feed*: a stream of that
-  beneficiary's promises and one of its verdicts, which take about four calls a second. A promise in the first is not
+- **Fix:** Once a client has 32 waits that began in the last 8 s, they share a *feed*: a stream of their
+  beneficiaries' promises and one of their verdicts, which take about four calls a second. A promise in the first is not
   claimed, and a verdict in the second ends its wait. Events are matched by the promise's hash. Each wait still polls,
-  and claims after 3 s what neither a poll nor the feed has shown, so a feed that fails loses nothing. With the public
-  limits and 20 s of payments from one account, 450 a second now get no refusal, and each verdict comes within 5 s. At
-  300 a second from ten accounts, the Go client had 858 of 6,000 refused, and now has none. Since bug 449, only waits of
-  the last 4 s count toward a feed. The figures here are from before that.
-- **What remains:** A gateway filters a stream by one beneficiary, and a client runs at most 16 feeds. The waits for
-  other beneficiaries, and those that begin after their verdict, need a poll each, as before. At 300 payments a second
-  from 30 accounts, none was refused, but verdicts took up to 27 s. From hundreds of accounts, nothing has changed. An
-  unfiltered stream would bring 10 MB of verdicts a second at full load. Delaying claims, or giving them only the spare
-  rate, would let a hidden promise's window close, as in bugs 312 and 344. Such a client needs an API key, or settlement
-  members for its waits.
-- **Cost:** A client's feeds take up to about 64 units a second of its rate, and make its node scan each new block for
-  their events. At 200 payments a second from 25 or 100 accounts, which worked before, the slowest verdict took 5.3 s
-  instead of 4.3 s, in one run each.
-- **Test:** `TestManyWaitsForOneBeneficiaryNeedNoPollAndClaimOnlyWhatIsHidden`, and "many waits for one beneficiary need
-  no poll, and claim only what is hidden" in the SDK, which fail without the fix.
+  and claims after 3 s what neither a poll nor the feed has shown, so a feed that fails loses nothing. At first each
+  beneficiary had a feed of its own, which caused bug 449, and did not help a client with many accounts. A gateway's
+  `keelhaul_getEvents` now takes a list of beneficiaries, as an oracle's does, so one feed serves all. With the public
+  limits, a Go client that waited for every verdict for 15 s had these results, in one run each:
+
+  | payments a second | accounts | a feed for each: refused, slowest verdict | one feed: refused, slowest verdict |
+  | --- | --- | --- | --- |
+  | 300 | 200 | 309, 26 s | 0, 3.5 s |
+  | 450 | 30 | 2,951, 21 s | 0, 3.9 s |
+  | 350 | 600 | not run | 0, 5.1 s |
+
+- **What remains:** Waits that begin after their verdict need a poll each, as before. A list of beneficiaries is charged
+  for its size, and holds at most 1,024, so a client with hundreds of them at once cannot use all of its rate for
+  payments. An unfiltered stream would bring 10 MB of verdicts a second at full load. Delaying claims, or giving them
+  only the spare rate, would let a hidden promise's window close, as in bugs 312 and 344. Such a client needs an API
+  key, or settlement members for its waits.
+- **Cost:** A feed takes 4 units a second of its client's rate, or about 18 for every 100 beneficiaries, and makes its
+  node scan each new block for their events. A gateway of an earlier version refuses the list, so waits there poll.
+- **Test:** `TestManyWaitsNeedNoPollAndClaimOnlyWhatIsHidden`, "many waits need no poll, and claim only what is hidden"
+  in the SDK, and `TestAReaderWithAListOfBeneficiariesGetsTheirEventsInOrder`, which fail without the fix.
   `TestVerdictsAreReadAtAGatewayWhoseRateClaimsUseUp` shows what remains, and is expected to fail.

@@ -9,7 +9,8 @@
   up when polls starve or a chain halts, so 16 feeds took 64 units a second, which was more than they saved.
 - **Fix:** Only waits that began in the last 4 s count. A feed begins at 32 of them and ends at 16, which is how many
   calls it makes in that time. Neither case has a refusal now. Nor do 300 or 450 payments a second from one account,
-  with a wait for each.
-- **Cost:** Waits that begin more slowly, and those left 4 s after a burst, need a poll each, as before the fix of bug
-  386. In the first case above, 381 of 2,032 waits got their verdict while the payments went on, instead of about 80%.
+  with a wait for each. Later, one feed for all beneficiaries replaced the 16 (bug 386), and a wait now counts for 8 s.
+  The first case still has no refusal, and its slowest verdict takes 4 s instead of 24 s.
+- **Cost:** Waits that begin more slowly, and those left 8 s after a burst, need a poll each, as before the fix of bug
+  386.
 - **Test:** `TestOldWaitsKeepNoFeedGoing`, and "old waits keep no feed going" in the SDK, which fail without the fix.

@@ -2,7 +2,7 @@ import type { Address, Hash, Hex } from 'viem'
 import { asKeelhaulError, isBusy, isTransient, isReason, KeelhaulError } from './errors.js'
 import { hashPromise, parseQuantity, parseStatement, type Receipt, type Statement, type Wire } from './receipt.js'
 import { type EndpointPool, RpcCall } from './endpoint-pool.js'
-import { Feeds } from './feeds.js'
+import { Feed } from './feed.js'
 import { sleep, Turns } from './pacing.js'
 
 const pollIntervalMs = 200
@@ -68,8 +68,11 @@ export type Filter = {
 
 type Topic = 'promises' | 'verdicts'
 
-/** A subscription's filter, and for how long it pauses whenever it has caught up. */
-type Stream = Filter & { intervalMs: number }
+/** For how long a subscription pauses whenever it has caught up, and whose events each of its pages has. */
+type Reading = { intervalMs: number; beneficiaries?: () => Address[] }
+
+/** A subscription's filter, and how it is read. */
+type Stream = Filter & Reading
 
 /** The part of a settlement block that says where a stream starts. */
 type BlockSummary = { number: bigint; timeMs: number; nextSequence: bigint; intervalMs: bigint }
@@ -91,7 +94,7 @@ export class SettlementRecord {
   private readonly claims = new Turns(claimTurns)
   private readonly balances = new Turns(balanceTurns)
   private readonly streams = new Turns(streamTurns)
-  private readonly feeds = new Feeds(this)
+  private readonly feed = new Feed(this)
   private readonly unsentClaims: { call: RpcCall<Hash>; done: () => void; signal?: AbortSignal }[] = []
 
   constructor(private readonly pool: EndpointPool) {}
@@ -157,7 +160,7 @@ export class SettlementRecord {
     let leave = () => {}
     try {
       return await new Promise<Verdict>((resolve, reject) => {
-        leave = this.feeds.join(receipt.promise, { noteRecorded: () => wait.claim.cancel(), noteJudged: resolve })
+        leave = this.feed.join(receipt.promise, { noteRecorded: () => wait.claim.cancel(), noteJudged: resolve })
         this.pollUntilJudged(wait).then(resolve, reject)
       })
     } finally {
@@ -221,16 +224,16 @@ export class SettlementRecord {
     return claim
   }
 
-  promises(filter: Filter, intervalMs = pollIntervalMs): AsyncGenerator<Recorded> {
-    return this.subscribe('promises', { ...filter, intervalMs }, performance.now(), (item: Wire<Recorded>) => ({
+  promises(filter: Filter, reading: Reading = { intervalMs: pollIntervalMs }): AsyncGenerator<Recorded> {
+    return this.subscribe('promises', { ...filter, ...reading }, performance.now(), (item: Wire<Recorded>) => ({
       ...parseStatement(item),
       promiseHash: item.promiseHash,
       settlementBlock: BigInt(item.settlementBlock),
     }))
   }
 
-  verdicts(filter: Filter, intervalMs = pollIntervalMs): AsyncGenerator<Judged> {
-    return this.subscribe('verdicts', { ...filter, intervalMs }, performance.now(), (item: Wire<Judged>) => ({
+  verdicts(filter: Filter, reading: Reading = { intervalMs: pollIntervalMs }): AsyncGenerator<Judged> {
+    return this.subscribe('verdicts', { ...filter, ...reading }, performance.now(), (item: Wire<Judged>) => ({
       ...item,
       ...parseVerdict(item),
       sequence: BigInt(item.sequence),
@@ -238,7 +241,7 @@ export class SettlementRecord {
   }
 
   private async *subscribe<T>(topic: Topic, stream: Stream, openedMs: number, parse: (item: Wire<T>) => T) {
-    const { signal, intervalMs, ...start } = stream
+    const { signal, intervalMs, beneficiaries, ...start } = stream
     type Page = { items: Wire<T>[]; next: { from: Hex }; more: boolean; ageMs?: Hex }
     const accept = ({ items, next, more, ageMs = '0x0' }: Page) => {
       parseQuantity(next.from) // Without a cursor, the stream would skip to the present.
@@ -249,7 +252,8 @@ export class SettlementRecord {
     const nextPage = async () => {
       if (signal?.aborted) return // It was aborted while it waited for its turn.
       void this.pool.keepListed()
-      const page = await this.pool.call({ name: 'keelhaul_getEvents' }, accept, topic, cursor)
+      const params = beneficiaries ? [topic, cursor, beneficiaries()] : [topic, cursor]
+      const page = await this.pool.call({ name: 'keelhaul_getEvents' }, accept, ...params)
       if (hasPosition || performance.now() - openedMs <= page.ageMs) return page
       // The node has started the stream after its newest block, which may have come since the opening.
       return { items: [], next: { ...start, from: await this.positionAt(topic, openedMs) }, more: true }

@@ -21,7 +21,7 @@ import { describe, type TestContext, test } from 'node:test'
 import { concat, createClient, type Hex, http, keccak256, toHex, zeroAddress, zeroHash } from 'viem'
 import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
 import { EndpointPool } from '../src/endpoint-pool.js'
-import { Feeds } from '../src/feeds.js'
+import { Feed } from '../src/feed.js'
 import { uniqueFees } from '../src/fees.js'
 import { sleep } from '../src/pacing.js'
 import { Pipeline } from '../src/pipeline.js'
@@ -759,17 +759,18 @@ describe('the record', { concurrency: true }, () => {
   })
 })
 
-test('many waits for one beneficiary need no poll, and claim only what is hidden', { timeout: 60_000 }, async (t) => {
+test('many waits need no poll, and claim only what is hidden', { timeout: 60_000 }, async (t) => {
   // The operator hides the first promise, and has published another under its sequence number.
   const base = parseReceipt(good)
-  const receipts = Array.from({ length: 40 }, (_, i) => ({ ...base, promise: { ...base.promise, sequence: BigInt(i) } }))
+  const promiseOf = (i: number) => ({ ...base.promise, sequence: BigInt(i), beneficiary: toHex(i >> 1, { size: 20 }) })
+  const receipts = Array.from({ length: 40 }, (_, i) => ({ ...base, promise: promiseOf(i) }))
   const recorded = receipts.map(({ promise }, i) => {
     const published = i === 0 ? { ...promise, deadline: 1n } : promise
     return { ...published, promiseHash: hashPromise(published), settlementBlock: 1n }
   })
   const honored = { status: 'honored', paid: 0n, missedLegs: [], settlementBlock: 2n }
   const broken = { ...honored, status: 'broken' }
-  const hiddenHash = hashPromise({ ...base.promise, sequence: 0n })
+  const hiddenHash = hashPromise(promiseOf(0))
   const judged = [...recorded.map((r) => ({ ...r, ...honored })), { ...broken, sequence: 0n, promiseHash: hiddenHash }]
   // Claims are refused, and so repeated. The verdicts come once only the hidden promise is still being claimed.
   let hiddenClaimsInARow = 0
@@ -779,15 +780,13 @@ test('many waits for one beneficiary need no poll, and claim only what is hidden
       hiddenClaimsInARow = parseReceipt(wire).promise.sequence === 0n ? hiddenClaimsInARow + 1 : 0
       return 'rate_limited'
     },
-    keelhaul_getEvents(topic: string) {
+    keelhaul_getEvents(topic: string, _cursor: unknown, beneficiaries: string[]) {
       const verdicts = hiddenClaimsInARow >= 3 ? judged : []
-      return JSON.parse(toJson({ items: topic === 'promises' ? recorded : verdicts, next: { from: 1n }, ageMs: 1e9 }))
+      const events = topic === 'promises' ? recorded : verdicts
+      const items = beneficiaries.length === receipts.length / 2 ? events : []
+      return JSON.parse(toJson({ items, next: { from: 1n }, ageMs: 1e9 }))
     },
   })
-  // Further waits keep the feed going.
-  const further = { receipt: { ...base, promise: { ...base.promise, sequence: 1n } }, signal: t.signal }
-  const timer = setInterval(() => keelhaul.waitForVerdict(further).catch(() => {}), 20)
-  t.after(() => clearInterval(timer))
   const verdicts = await Promise.all(receipts.map((receipt) => keelhaul.waitForVerdict({ receipt, signal: t.signal })))
   assert.deepEqual(verdicts, [broken, ...Array(39).fill(honored)])
 })
@@ -799,13 +798,13 @@ test('old waits keep no feed going', (t) => {
     signals.push(signal)
     await new Promise(() => {})
   }
-  const feeds = new Feeds({ promises: silent, verdicts: silent } as never)
+  const feed = new Feed({ promises: silent, verdicts: silent } as never)
   const { promise } = parseReceipt(good)
   for (let sequence = 0n; sequence < 32n; sequence++)
-    feeds.join({ ...promise, sequence }, { noteRecorded() {}, noteJudged() {} })
+    feed.join({ ...promise, sequence }, { noteRecorded() {}, noteJudged() {} })
   const running = () => signals.filter(({ aborted }) => !aborted).length
   assert.equal(running(), 2)
-  t.mock.timers.tick(4000)
+  t.mock.timers.tick(8000)
   assert.equal(running(), 0)
 })
 
