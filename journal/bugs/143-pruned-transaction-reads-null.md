@@ -16,7 +16,11 @@
   the other nodes, which have pruned those blocks too, and it is then left with (1) or (2). Ethereum's nodes answer null
   beyond their index too. A wallet's resend of such a transaction gets "nonce too low" for the same reason, once the
   leader has forgotten its promise (see bug 426). The leader never finds a bundle by its leg. With `retain_mib = 1`, the
-  resend of a leg got `outcome_unknown` from 9 s on, and "nonce too low" from 29 s on.
+  resend of a leg got `outcome_unknown` from 9 s on, and "nonce too low" from 29 s on. For resends, a narrower form of
+  (2) was tried on the real system: `outcome_unknown` only if the chain has pruned, and the nonce was already spent in
+  the oldest state that it serves. The resend of a pruned payment then got that answer. But so did every new
+  transaction with a stale nonce, at every repeat, so viem never got the "nonce too low" with which a wallet corrects
+  its nonce. That is plain use (G43), so the attempt was dropped.
 - **Cost:** none
 - **Test:** `TestAPrunedTransactionIsNeverDenied` and `TestAResendOfAPrunedTransactionIsNotToldThatItsNonceIsTooLow`,
   which are expected to fail.

@@ -6,11 +6,15 @@
   `sendTransaction` threw `NonceTooLowError`, and the payee had the ether.
 - **Cause:** Since the fix of bug 60 a repeat gets "already known", as at an Ethereum node. That is true, but viem has
   one error for those words and for "nonce too low", whatever the node.
-- **Fix:** None is possible without a worse bug, and no code was tried. The second gateway gets the same call as for
+- **Fix:** None is possible without a worse bug. The second gateway gets the same call as for
   ethers' second payment in bug 60, so it cannot tell the two apart, and has three answers. (1) The hash is bug 60: lost
-  payments, with no fault. (2) An error with the words "already known" is this bug. (3) An error without them would
-  spare viem's users the advice, but other software knows by these very words that its transaction was accepted, and
-  would take a payment that is made for one that failed. The error's `details` have the gateway's own advice.
+  payments, with no fault. (2) An error with the words "already known" is this bug. (3) An error without them was
+  tried on the real system, with the message "already_known: promise 1, …". viem no longer advised a higher nonce, but
+  said "Transaction creation failed." of the payment that was made, which is as wrong. And the errors of ethers and
+  `cast`, which pass the message on, lost the words by which software knows that its transaction was accepted. So the
+  attempt was dropped. No message can have the words and escape viem, which searches all of it in lower case, whatever
+  the error's code, except as a revert, or a fee or nonce out of range. The error's `details` have the gateway's own
+  advice.
 - **Cost:** none
 - **Test:** `TestViemDoesNotTakeARepeatForASpentNonce`, which is expected to fail.
 - **Known issue:** viem reports "already known" as `NonceTooLowError`, and advises a higher nonce. With its `fallback`
