@@ -175,7 +175,7 @@ func (d *dispatcher) charge(m *message, units int) {
 // withSpareRate returns a Method that runs method once its client can spare a unit of its rate.
 func withSpareRate(method Method, patience time.Duration) Method {
 	return func(ctx context.Context, p Params) (any, error) {
-		if !ratelimit.Of(ctx).AwaitSpare(ctx, min(patience, MaxPollWait-Age(ctx))) {
+		if !ratelimit.Of(ctx).AwaitSpare(ctx, min(patience, MaxPollWait+lastRateWait-Age(ctx))) {
 			return nil, refusal.RateLimited
 		}
 		return method(ctx, p)

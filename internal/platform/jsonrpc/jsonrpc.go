@@ -37,6 +37,10 @@ const (
 // before the 300 s after which ethers gives up an HTTP request.
 const MaxPollWait = 4 * time.Minute
 
+// lastRateWait is how much longer a poll may wait for the rate limit. The polls of a batch that have used up their time
+// in their lane leave it all at once, which is more than a burst.
+const lastRateWait = 10 * time.Second
+
 type arrivalKey struct{}
 
 // Age returns how long ago the call of a Method arrived. It is 0 for any other context.
