@@ -760,6 +760,26 @@ func TestAReceiptIsNotCalledInvalidByAListOfSignersThatLags(t *testing.T) {
 	}
 }
 
+func TestAClientDialsNoMoreConnectionsThanAGatewayAllows(t *testing.T) {
+	t.Parallel()
+	var underWay atomic.Int32
+	url := serve(t, jsonrpc.Methods{"keelhaul_slots": func(context.Context, jsonrpc.Params) (any, error) {
+		if underWay.Add(1) == 101 {
+			t.Error("the client has over 100 connections")
+		}
+		defer underWay.Add(-1)
+		time.Sleep(500 * time.Millisecond)
+		return true, nil
+	}})
+	// These calls take no turns. They stand for the dials that outlast theirs on a distant link.
+	e := newEndpoints([]string{url})
+	var calls sync.WaitGroup
+	for range 150 {
+		calls.Go(func() { _ = e.untilSilence(false).Call(t.Context(), url, nil, "keelhaul_slots") })
+	}
+	calls.Wait()
+}
+
 func TestABurstOfVerdictsTakesTurns(t *testing.T) {
 	t.Parallel()
 	var underWay atomic.Int32

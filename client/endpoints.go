@@ -10,6 +10,7 @@ import (
 	"net/http/httptrace"
 	"net/url"
 	"reflect"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -55,6 +56,9 @@ const (
 	chainTurns, streamTurns = 8, 8
 	// slotTurns is how many reads of the slots are under way at once. The gateway answers them by itself.
 	slotTurns = 8
+	// maxConnections bounds the connections to one node, which turns alone do not: a call that has begun to dial takes
+	// any connection that is free sooner, and its dial goes on.
+	maxConnections = 98
 )
 
 // A limit says how many of the batches that share its name may be under way at once.
@@ -69,6 +73,8 @@ var requestLimit, readLimit = limit{"requests", requestTurns}, limit{"reads", re
 // decides which calls to send again, and which error a call ends in.
 type endpoints struct {
 	pool *rpcclient.Pool
+	// connections belongs to these endpoints alone, so that no call waits for another client's.
+	connections *http.Client
 	// given holds the URLs that the user gave.
 	given []string
 	// all holds the given URLs, followed by those of the gateways that the network lists.
@@ -80,7 +86,8 @@ type endpoints struct {
 }
 
 func newEndpoints(urls []string) *endpoints {
-	e := &endpoints{given: slices.Clone(urls)}
+	e := &endpoints{given: slices.Clone(urls), connections: rpcclient.NewHTTPClient(maxConnections)}
+	runtime.AddCleanup(e, (*http.Client).CloseIdleConnections, e.connections)
 	e.all.Store(&e.given)
 	e.pool = rpcclient.NewPool(e.urls)
 	return e
@@ -124,7 +131,7 @@ func (e *endpoints) keepListed() {
 	go func() {
 		for _, node := range e.urls() {
 			var network struct{ Gateways []string }
-			if untilSilence(false).Call(context.Background(), node, &network, "keelhaul_network") == nil {
+			if e.untilSilence(false).Call(context.Background(), node, &network, "keelhaul_network") == nil {
 				e.setListed(network.Gateways)
 				return
 			}
@@ -225,7 +232,7 @@ func (e *endpoints) callAll(ctx context.Context, m method, pending []*rpcCall) {
 	defer func() { leave() }()
 	isRetry := false
 	e.pool.Retry(retrying, rpcclient.Backoff{AfterRound: roundBackoff}, func(node string) rpcclient.Attempt {
-		m.attempt(ctx, node, pending, isRetry)
+		e.attempt(ctx, m, node, pending, isRetry)
 		if ctx.Err() != nil {
 			cancel() // The end of ctx may reach the attempt first, and the pool would take that for the node's failure.
 		}
@@ -332,7 +339,7 @@ func (m method) giveUp(c *rpcCall, why error) {
 }
 
 // attempt sends the calls to one node as one JSON-RPC batch, and sets the result or the error of each call.
-func (m method) attempt(ctx context.Context, node string, calls []*rpcCall, isRetry bool) {
+func (e *endpoints) attempt(ctx context.Context, m method, node string, calls []*rpcCall, isRetry bool) {
 	params := make([][]any, len(calls))
 	for i, c := range calls {
 		params[i] = c.params
@@ -341,7 +348,7 @@ func (m method) attempt(ctx context.Context, node string, calls []*rpcCall, isRe
 	if joined, err := url.JoinPath(node, m.path); err == nil {
 		node = joined
 	}
-	answers, err := untilSilence(isRetry).Batch(ctx, node, m.name, params)
+	answers, err := e.untilSilence(isRetry).Batch(ctx, node, m.name, params)
 	for i, c := range calls {
 		switch {
 		case err != nil:
@@ -361,7 +368,7 @@ func (m method) attempt(ctx context.Context, node string, calls []*rpcCall, isRe
 // untilSilence returns a transport that gives up once the node has been silent for attemptTimeout. Only a retry allows
 // for a slow link as well, so that a large call leaves a dead node as soon as a small one does. That allowance can be
 // minutes, so it lasts only while the node answers probes.
-func untilSilence(isRetry bool) rpcclient.Transport {
+func (e *endpoints) untilSilence(isRetry bool) rpcclient.Transport {
 	return func(request *http.Request) ([]byte, string, error) {
 		ctx, cancel := context.WithCancelCause(request.Context())
 		defer cancel(nil)
@@ -383,7 +390,7 @@ func untilSilence(isRetry bool) rpcclient.Transport {
 			ConnectDone: func(string, string, error) { connected() },
 			GotConn:     func(httptrace.GotConnInfo) { connected() },
 		})
-		return rpcclient.Watched(func() {
+		return rpcclient.Watched(e.connections, func() {
 			uploaded()
 			silence.Reset(attemptTimeout)
 		})(request.WithContext(ctx))
