@@ -15,24 +15,24 @@ import (
 // queuedBytes is the memory that is charged for a queued call besides its transactions: a goroutine and a request.
 const queuedBytes = 8 << 10
 
-// sendBundle is eth_sendBundle. A bundle does not overtake the delayed sends of its senders, and their later calls do
-// not overtake the bundle. Other senders' calls do not wait.
+// sendBundle is eth_sendBundle. A bundle waits for its senders' earlier sends, since each may need another request, and
+// their later calls do not overtake the bundle. Other senders' calls do not wait.
 func (e *endpoint) sendBundle(ctx context.Context, params []*fastjson.Value) (jsonrpc.Start, error) {
 	deadline := time.Now().Add(e.holdTimeout) // The calls of a batch get here together, and so wait this long in all.
 	txs, start, err := e.backend.PrepareBundle(ctx, params)
 	return func(reply jsonrpc.Reply) {
 		origins := e.rivals.originsOf(ratelimit.Of(ctx), txs)
-		// A queued send may become a delayed one when it starts, so the queue is looked at first.
-		if e.rivals.latest(e.rivals.lastQueued, origins) == nil && e.rivals.latest(e.rivals.lastDelayed, origins) == nil {
+		// A queued send moves to lastSend when it starts, so the queue is looked at first.
+		if e.rivals.latest(e.rivals.lastQueued, origins) == nil && e.rivals.latest(e.rivals.lastSend, origins) == nil {
 			start(reply)
 			return
 		}
 		e.rivals.enqueue(origins, txs, reply, func(reply jsonrpc.Reply) {
-			for _, delayEnded := range e.rivals.latest(e.rivals.lastDelayed, origins) {
+			for _, sendsEnded := range e.rivals.latest(e.rivals.lastSend, origins) {
 				select {
-				case <-delayEnded:
+				case <-sendsEnded:
 				case <-time.After(time.Until(deadline)):
-					reply(nil, refusal.Unavailable.Because("an earlier transaction still waits for its nonce"))
+					reply(nil, refusal.Unavailable.Because("an earlier transaction of its sender has no answer yet"))
 					return
 				}
 			}
@@ -54,7 +54,7 @@ func (e *endpoint) behindBundles(ctx context.Context, tx *ethtx.Tx, start jsonrp
 }
 
 // originsOf returns the origins of a client's bundle. Senders are costly to recover, so it returns none unless the
-// client has a call that waits.
+// client has a send under way, or a queued call.
 func (r *rivals) originsOf(client *ratelimit.Client, txs []ethtx.Tx) (origins []origin) {
 	r.mu.Lock()
 	hasWaiting := r.waiting[client] > 0
@@ -71,7 +71,7 @@ func (r *rivals) originsOf(client *ratelimit.Client, txs []ethtx.Tx) (origins []
 	return origins
 }
 
-// latest returns the channels that origins have in last, which is lastDelayed or lastQueued.
+// latest returns the channels that origins have in last, which is lastSend or lastQueued.
 func (r *rivals) latest(last map[origin]chan struct{}, origins []origin) (channels []chan struct{}) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -173,6 +173,41 @@ func TestABundleDoesNotOvertakeATransactionThatWaitsForARival(t *testing.T) {
 	}
 }
 
+// sendInOneBatch sends a transaction and a bundle with these nonces, and returns their errors.
+func (w *fakeNetwork) sendInOneBatch(txNonce, bundleNonce uint64) (txErr, bundleErr error) {
+	calls := []rpc.BatchElem{
+		{Method: "eth_sendRawTransaction", Args: []any{sign(w.chainID, txNonce, 21_000)}, Result: new(any)},
+		{Method: "eth_sendBundle", Args: []any{sign(w.chainID, bundleNonce, 22_000)}, Result: new(any)},
+	}
+	wallet, err := rpc.Dial(w.url)
+	if err == nil {
+		defer wallet.Close()
+		err = wallet.BatchCall(calls)
+	}
+	if err != nil {
+		w.Fatal(err)
+	}
+	return calls[0].Error, calls[1].Error
+}
+
+func TestABundleDoesNotOvertakeATransactionThatNeedsASecondRequest(t *testing.T) {
+	for _, bundleNonce := range []uint64{0, 1} {
+		w := newFakeNetwork(t)
+		w.send(1)
+		w.breakAll()
+		w.change(func() { w.roundTrip = 20 * time.Millisecond })
+		if txErr, bundleErr := w.sendInOneBatch(0, bundleNonce); txErr != nil || (bundleErr == nil) != (bundleNonce == 1) {
+			t.Errorf("the resend got %v, and the bundle with nonce %d got %v", txErr, bundleNonce, bundleErr)
+		}
+	}
+}
+
+func TestABundleFillsTheGapOfAHeldTransaction(t *testing.T) {
+	if err := errors.Join(newFakeNetwork(t).sendInOneBatch(1, 0)); err != nil {
+		t.Error(err)
+	}
+}
+
 // senderOf returns the sender of a signed transaction.
 func senderOf(t *testing.T, raw hexutil.Bytes) common.Address {
 	var tx ethtx.Tx

@@ -15,22 +15,21 @@ type rivals struct {
 	mu sync.Mutex
 	// newest has the latest send for each contest, while that send has not ended.
 	newest map[contest]*pendingSend
-	// A send is delayed if it waits for a rival, or follows a delayed send of its sender, behind which it may be held for
-	// a gap. lastDelayed has the delayEnded of each origin's latest, while that has not ended.
-	lastDelayed map[origin]chan struct{}
-	// A call is queued if it is a bundle behind a delayed send of one of its senders, or follows a queued call of one.
+	// lastSend has the sendsEnded of each origin's latest send, while that has not ended.
+	lastSend map[origin]chan struct{}
+	// A call is queued if it is a bundle behind a send of one of its senders, or follows a queued call of one.
 	// lastQueued has a channel for each origin's latest, which is closed when that call has started.
 	lastQueued map[origin]chan struct{}
-	// waiting counts each client's delayed sends and queued calls.
+	// waiting counts each client's sends and queued calls.
 	waiting map[*ratelimit.Client]int
 }
 
 func newRivals() *rivals {
 	return &rivals{
-		newest:      map[contest]*pendingSend{},
-		lastDelayed: map[origin]chan struct{}{},
-		lastQueued:  map[origin]chan struct{}{},
-		waiting:     map[*ratelimit.Client]int{},
+		newest:     map[contest]*pendingSend{},
+		lastSend:   map[origin]chan struct{}{},
+		lastQueued: map[origin]chan struct{}{},
+		waiting:    map[*ratelimit.Client]int{},
 	}
 }
 
@@ -56,9 +55,9 @@ type turn struct {
 	earlierEnded, ended chan struct{}
 	// rivalsEnded leaves out the copies of the same transaction right before this send, which it need not wait for.
 	rivalsEnded chan struct{}
-	// delayEnded is closed once this send and all earlier delayed ones of its origin have ended, and earlierDelaysEnded
-	// leaves this one out. Both are nil unless the send is delayed.
-	delayEnded, earlierDelaysEnded chan struct{}
+	// sendsEnded is for all sends of the origin up to this one, whatever their nonces, and earlierSendsEnded leaves this
+	// one out. Bundles wait for sendsEnded, which is nil once this send no longer holds them up.
+	sendsEnded, earlierSendsEnded chan struct{}
 }
 
 // add puts a send at the end of its contest, and sets its turn.
@@ -73,11 +72,10 @@ func (r *rivals) add(s *pendingSend) {
 		}
 	}
 	r.newest[s.contest()] = s
-	if from := s.origin(); s.rivalsEnded != nil || r.lastDelayed[from] != nil {
-		r.waiting[from.client]++
-		s.delayEnded, s.earlierDelaysEnded = make(chan struct{}), r.lastDelayed[from]
-		r.lastDelayed[from] = s.delayEnded
-	}
+	from := s.origin()
+	r.waiting[from.client]++
+	s.sendsEnded, s.earlierSendsEnded = make(chan struct{}), r.lastSend[from]
+	r.lastSend[from] = s.sendsEnded
 }
 
 // remove ends a send's part in its contest. It does not wait.
@@ -88,15 +86,18 @@ func (r *rivals) remove(s *pendingSend) {
 		}
 		close(s.ended)
 	})
-	if s.delayEnded == nil {
-		return
-	}
-	r.after(s.earlierDelaysEnded, func() {
-		r.endWait(r.lastDelayed, s.delayEnded, s.origin())
-	})
+	r.releaseBundles(s)
 }
 
-// endWait undoes the entries that a delayed send or a queued call has for one client's origins, and closes its channel.
+// releaseBundles lets the bundles behind a send start, once its origin's earlier sends have ended. It does not wait.
+func (r *rivals) releaseBundles(s *pendingSend) {
+	if ended := s.sendsEnded; ended != nil {
+		s.sendsEnded = nil
+		r.after(s.earlierSendsEnded, func() { r.endWait(r.lastSend, ended, s.origin()) })
+	}
+}
+
+// endWait undoes the entries that a send or a queued call has for one client's origins, and closes its channel.
 // The caller holds the lock.
 func (r *rivals) endWait(last map[origin]chan struct{}, ended chan struct{}, origins ...origin) {
 	client := origins[0].client
