@@ -599,7 +599,7 @@ func TestTheRetryOfALargeCallLeavesAPausedGateway(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 3*callTimeout)
 	defer cancel()
-	if _, _, err := untilSilence(true)(request.WithContext(ctx)); err == nil || ctx.Err() != nil {
+	if _, _, err := newEndpoints(nil).untilSilence(true)(request.WithContext(ctx)); err == nil || ctx.Err() != nil {
 		t.Errorf("got %v", err)
 	}
 }
@@ -622,7 +622,7 @@ func TestAProbeThatQueuesBehindTheUploadDoesNotEndIt(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if _, _, err := untilSilence(true)(request); err != nil {
+	if _, _, err := newEndpoints(nil).untilSilence(true)(request); err != nil {
 		t.Error(err)
 	}
 }

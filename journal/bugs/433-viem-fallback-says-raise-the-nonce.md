@@ -12,9 +12,8 @@
   tried on the real system, with the message "already_known: promise 1, …". viem no longer advised a higher nonce, but
   said "Transaction creation failed." of the payment that was made, which is as wrong. And the errors of ethers and
   `cast`, which pass the message on, lost the words by which software knows that its transaction was accepted. So the
-  attempt was dropped. No message can have the words and escape viem, which searches all of it in lower case, whatever
-  the error's code, except as a revert, or a fee or nonce out of range. The error's `details` have the gateway's own
-  advice.
+  attempt was dropped. A message with the words escapes viem's advice only if it also passes for a revert, a wrong fee
+  or a nonce that is too high, all of which are false too. The error's `details` have the gateway's own advice.
 - **Cost:** none
 - **Test:** `TestViemDoesNotTakeARepeatForASpentNonce`, which is expected to fail.
 - **Known issue:** viem reports "already known" as `NonceTooLowError`, and advises a higher nonce. With its `fallback`
