@@ -76,7 +76,7 @@ type Error struct {
 	// MinGasPrice is the gas price, in wei, that this request had to offer. It is set with ErrUnderpriced.
 	MinGasPrice uint64
 	// MayBePromised is set with ErrNonceTooLow if the nonce is promised and not yet final. It may then be promised to
-	// these very transactions, with another salt.
+	// these very transactions, with another salt, or to others. Send the request again in a few seconds to learn which.
 	MayBePromised bool
 	// Receipt is the verified receipt of the request. It is set with ErrAlreadyKnown.
 	Receipt *promise.Receipt

@@ -72,8 +72,8 @@ func (c *Client) explainSpentNonce(ctx context.Context, f *Future, call *rpcCall
 			return refusal
 		case !call.mayHaveRun:
 			refusal.MayBePromised = true
-			refusal.Message = "nonce_too_low: that nonce is promised already; if you sent these transactions before, " +
-				"with another salt, they are the ones that have it, so do not repeat the payment"
+			refusal.Message = "nonce_too_low: that nonce is promised already, to other transactions, or to these very " +
+				"ones with another salt; before you pay anew, send this request again in a few seconds to learn which"
 			return refusal
 		}
 		rpcclient.Sleep(ctx, recordPollInterval)
@@ -121,7 +121,8 @@ func (c *Client) isReplaced(ctx context.Context, txs []*types.Transaction, first
 			return false, err
 		}
 		if included != nil {
-			return false, fmt.Errorf("%w: transaction %d of the request, %s, is in block %d of %s; do not repeat it",
+			return false, fmt.Errorf("%w: transaction %d of the request, %s, is in block %d of %s; do not repeat that "+
+				"transaction, and look up any others, which may have missed their blocks",
 				ErrAlreadyIncluded, i, tx.Hash(), included.BlockNumber, chain.Name)
 		}
 		if uint64(finalNonce) > tx.Nonce() {

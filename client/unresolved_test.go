@@ -51,6 +51,24 @@ func TestANonceThatIsTooLowIsLookedUpOnItsChain(t *testing.T) {
 	}
 }
 
+func TestANonceThatIsOnlyPromisedIsNotSaidToBeTheRequestsOwn(t *testing.T) {
+	t.Parallel()
+	client := clientOf(serve(t, jsonrpc.Methods{
+		"keelhaul_promise":          scripted(refusal.NonceTooLow),
+		"eth_getTransactionCount":   scripted("0x0", "0x0", "0x1"), // Another transaction becomes final.
+		"eth_getTransactionReceipt": answeringNull,
+		"eth_getBlockByNumber":      scripted(object{"number": "0x0"}),
+	}))
+	for _, isOpen := range []bool{true, false} {
+		_, err := client.Promise(t.Context(), txs, Options{})
+		refused, ok := errors.AsType[*Error](err)
+		if !ok || refused.MayBePromised != isOpen || strings.Contains(err.Error(), "send this request again") != isOpen ||
+			strings.Contains(err.Error(), "do not repeat") {
+			t.Errorf("got %v", err)
+		}
+	}
+}
+
 func TestARefusalOfALaterCallDoesNotResolveAnUnknownOutcome(t *testing.T) {
 	t.Parallel()
 	c := clientOf(gateway(t, "keelhaul_promise", refusal.OutcomeUnknown, refusal.NonceTooHigh))

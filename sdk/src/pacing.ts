@@ -67,3 +67,20 @@ export class Turns {
     else this.running--
   }
 }
+
+/** Those who wait for each signal. They share one listener, because Node warns of a leak beyond ten. */
+const abortWaiters = new WeakMap<AbortSignal, Set<(reason: unknown) => void>>()
+
+/** Settles as `work` does, or fails with the signal's reason as soon as that aborts. The work is not stopped. */
+export function unlessAborted<T>(work: Promise<T>, signal?: AbortSignal): Promise<T> {
+  return new Promise((resolve, reject) => {
+    work.then(resolve, reject)
+    if (!signal) return
+    signal.throwIfAborted()
+    const waiters = abortWaiters.get(signal) ?? new Set()
+    if (!abortWaiters.has(signal)) signal.addEventListener('abort', () => waiters.forEach((fail) => fail(signal.reason)))
+    abortWaiters.set(signal, waiters.add(reject))
+    const leave = () => waiters.delete(reject)
+    work.then(leave, leave)
+  })
+}

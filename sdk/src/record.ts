@@ -3,7 +3,7 @@ import { asKeelhaulError, isBusy, isTransient, isReason, KeelhaulError } from '.
 import { hashPromise, parseQuantity, parseStatement, type Receipt, type Statement, type Wire } from './receipt.js'
 import { type EndpointPool, RpcCall } from './endpoint-pool.js'
 import { Feed } from './feed.js'
-import { sleep, Turns } from './pacing.js'
+import { sleep, Turns, unlessAborted } from './pacing.js'
 
 const pollIntervalMs = 200
 /** The interval of settlement blocks at a node that is too old to state it. */
@@ -161,7 +161,7 @@ export class SettlementRecord {
     try {
       return await new Promise<Verdict>((resolve, reject) => {
         leave = this.feed.join(receipt.promise, { noteRecorded: () => wait.claim.cancel(), noteJudged: resolve })
-        this.pollUntilJudged(wait).then(resolve, reject)
+        unlessAborted(this.pollUntilJudged(wait), signal).then(resolve, reject)
       })
     } finally {
       wait.isOver = true
@@ -260,7 +260,8 @@ export class SettlementRecord {
     }
     for (;;) {
       signal?.throwIfAborted()
-      const page = await this.streams.take(nextPage).catch((error) => ignoreIfTransient(asKeelhaulError(error)))
+      const read = this.streams.take(nextPage).catch((error) => ignoreIfTransient(asKeelhaulError(error)))
+      const page = await unlessAborted(read, signal)
       if (page) yield* page.items
       if (!page?.more) await sleep(intervalMs)
       cursor = page?.next ?? cursor

@@ -73,8 +73,8 @@ export async function explainSpentNonce(
       if ((await isReplaced(lookups, txs, firstSentMs)) || (await usesNonceTwice(txs))) return refusal
       if (mayHaveRun) continue
       refusal.message =
-        'nonce_too_low: that nonce is promised already; if you sent these transactions before, with another salt, ' +
-        'they are the ones that have it, so do not repeat the payment'
+        'nonce_too_low: that nonce is promised already, to other transactions, or to these very ones with another ' +
+        'salt; before you pay anew, send this request again in a few seconds to learn which'
       return refusal
     }
     return new KeelhaulError('outcome_unknown', unknown)
@@ -116,7 +116,8 @@ async function isReplaced({ pool, network }: Lookups, txs: readonly Hex[], first
     const block = await pool.call({ name: 'eth_getTransactionReceipt', path }, readBlock, keccak256(tx))
     if (block !== null) {
       const place = `transaction ${i} of the request, ${keccak256(tx)}, is in block ${block} of ${chain}`
-      throw new KeelhaulError('already_included', `already_included: ${place}; do not repeat it`)
+      const advice = 'do not repeat that transaction, and look up any others, which may have missed their blocks'
+      throw new KeelhaulError('already_included', `already_included: ${place}; ${advice}`)
     }
     if (finalNonce > nonce) spentOn.add(path)
   }

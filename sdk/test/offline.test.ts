@@ -15,6 +15,7 @@ import {
 } from '@keelhaul/sdk'
 import assert from 'node:assert/strict'
 import { createHash } from 'node:crypto'
+import { once } from 'node:events'
 import { readFileSync } from 'node:fs'
 import { json } from 'node:stream/consumers'
 import { describe, type TestContext, test } from 'node:test'
@@ -391,6 +392,15 @@ describe('unknown outcomes', { concurrency: true }, () => {
       await assert.rejects(keelhaul.promise({ txs }), { reason })
     })
 
+  test("a nonce that is only promised is not said to be the request's own", async (t) => {
+    const keelhaul = await clientOf(t, {
+      keelhaul_promise: scripted('nonce_too_low'),
+      eth_getTransactionCount: scripted('0x0'),
+      eth_getTransactionReceipt: scripted(null),
+    })
+    await assert.rejects(keelhaul.promise({ txs }), { message: /to other transactions, or .* send this request again/ })
+  })
+
   test('a nonce that a request uses twice is not called promised', async (t) => {
     for (const answers of [['nonce_too_low'], mayBeHeld]) {
       const keelhaul = await clientOf(t, {
@@ -546,6 +556,20 @@ describe('the record', { concurrency: true }, () => {
     await assert.rejects(keelhaul.watchVerdicts({ signal: {} as never }).next(), malformed)
     await assert.rejects(keelhaul.watchVerdicts({ signal: AbortSignal.abort() }).next(), { name: 'AbortError' })
     await assert.rejects(keelhaul.waitForVerdict({ receipt, signal: AbortSignal.abort() }), { name: 'AbortError' })
+  })
+
+  test('an abort ends a wait and a stream whose reads are under way', async (t) => {
+    const aborter = new AbortController()
+    const { signal } = aborter
+    const outage = () => {
+      aborter.abort()
+      return 'unavailable'
+    }
+    const keelhaul = await clientOf(t, { keelhaul_getVerdict: outage, keelhaul_getEvents: outage })
+    const calls = [keelhaul.waitForVerdict({ receipt, signal }), keelhaul.watchVerdicts({ signal }).next()]
+    const ends = calls.map((call) => call.catch((error) => error.name))
+    await once(signal, 'abort')
+    assert.deepEqual(await Promise.race([Promise.all(ends), sleep(100)]), ['AbortError', 'AbortError'])
   })
 
   test("one member's failure is not final", async (t) => {
