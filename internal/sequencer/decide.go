@@ -281,10 +281,14 @@ func (s *Sequencer) decidedMessage() protocol.Decided {
 	return protocol.Decided{Index: at.Index, Term: at.Term, Next: s.book.NextSequence, ClockMs: s.book.ClockMs}
 }
 
-// handleDecided keeps an announcement of how far a leader has decided.
+// handleDecided keeps an announcement of how far the leader has decided, or a voter's description of its book.
 func (s *Sequencer) handleDecided(from string, m *protocol.Decided) {
+	if from != s.Replica.Leader() {
+		s.witnesses.votersBooks[from] = *m
+		return
+	}
 	s.leaderDecided = *m
-	if from == s.Replica.Leader() && (s.toCompare == nil || m.Index < s.toCompare.Index) {
+	if s.toCompare == nil || m.Index < s.toCompare.Index {
 		s.toCompare = m
 	}
 	s.compareWithLeader()
@@ -299,7 +303,7 @@ func (s *Sequencer) compareWithLeader() {
 		return
 	}
 	s.toCompare = nil
-	if own.Index > 0 && own.Index == leaders.Index && own.Term == leaders.Term && own != *leaders {
+	if own.Differs(*leaders) {
 		s.diverged = true
 		s.Replica.Abort(errors.New("this disk and the leader's hold two different histories; keep a copy of each, and see Disaster in docs/operating.md"))
 	}

@@ -153,6 +153,7 @@ func New(network *config.Network, name string, seed uint64, host Host, logger *s
 	s.witnesses.answeredAt = make([]time.Time, len(network.Genesis.Chains)+1)
 	s.witnesses.ofGateways = map[string]protocol.Basis{}
 	s.witnesses.ofVoters = map[string]protocol.BookTime{}
+	s.witnesses.votersBooks = map[string]protocol.Decided{}
 	s.reach = gatewayReach{links: map[string]*gatewayLink{}}
 	s.reach.ofPeers = make([]reachReport, len(s.peers))
 	s.starvation.ofPeers = map[string]uint64{}
@@ -239,7 +240,7 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 	case *protocol.Testimony:
 		s.keepTestimony(m)
 	case *protocol.WantBookTime:
-		s.host.Send(from, &protocol.BookTime{OpenBlocks: s.endOf(s.book).openBlocks})
+		s.describeBook(from)
 	case *protocol.BookTime:
 		s.witnesses.ofVoters[from] = *m
 	case *protocol.PullLegs:

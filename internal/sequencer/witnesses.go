@@ -7,7 +7,6 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
-	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -21,7 +20,9 @@ import (
 // promises. So each witness also knows the protocol.Basis of its promises, and the log must go that far too.
 //
 // A disk from before a restore may pass all that, because its history had more promises and later terms. But that
-// history ended before the present one began. So the log must also reach the time of every voter's book.
+// history ended before the present one began. So the log must also reach the time of every voter's book. If the two
+// histories have used the same term, that log may have taken the present one's entries after its own, and so reach any
+// time. So it must also yield each voter's book.
 //
 // The check comes before the election because a leader writes to every disk at once. Raft would then rank those disks
 // above a newer one that the operator puts back, and the promises on that disk would be lost for good.
@@ -48,25 +49,27 @@ type witnesses struct {
 	ofGateways map[string]protocol.Basis
 	// ofVoters has the last answer of each other sequencer since askingSince.
 	ofVoters map[string]protocol.BookTime
+	// votersBooks has the description of its book that each of them has sent with that answer.
+	votersBooks map[string]protocol.Decided
 
-	// logEnd is where the book would stand after the log that ends with the entry triedUpTo.
-	logEnd    bookEnd
+	// tried has where the book would stand now, and after each further entry of the log that ends with triedUpTo.
+	tried     []bookEnd
 	triedUpTo raftlog.EntryID
 }
 
 // A bookEnd is what shows how far a book has come.
 type bookEnd struct {
-	next         promise.Sequence
+	protocol.Decided
 	overriddenIn promise.Epoch
 	openBlocks   uint64 // as in protocol.BookTime
 }
 
-func (s *Sequencer) endOf(book *admission.Book) bookEnd {
-	end := bookEnd{next: book.NextSequence, overriddenIn: book.OverriddenIn}
-	for chain := range s.chains {
+func (s *Sequencer) bookEnd() bookEnd {
+	end := bookEnd{Decided: s.decidedMessage(), overriddenIn: s.book.OverriddenIn}
+	for chain := range s.network.Genesis.Chains {
 		// An override skips every block that a book which it gave up can have reached, before any entry closes those.
-		skipped, _ := book.AccountsWanted(chain)
-		end.openBlocks += uint64(max(book.FirstOpen(chain), skipped))
+		skipped, _ := s.book.AccountsWanted(chain)
+		end.openBlocks += uint64(max(s.book.FirstOpen(chain), skipped))
 	}
 	return end
 }
@@ -82,6 +85,8 @@ func (s *Sequencer) consultWitnesses() {
 		clear(w.answeredAt)
 		clear(w.ofGateways)
 		clear(w.ofVoters)
+		clear(w.votersBooks)
+		w.tried = nil
 		s.Replica.SetLogInDoubt(true)
 		return
 	}
@@ -104,6 +109,15 @@ func (s *Sequencer) consultWitnesses() {
 	hasAllVotes := needsUnanimity && s.Replica.DelayedByDoubt()
 	cleared := hasAllVotes && s.logReachesVoters() && !s.awaitsWitnesses() && !s.logLacksPromises()
 	s.Replica.SetLogInDoubt(!cleared)
+}
+
+// describeBook answers a sequencer that prepares for a unanimous election.
+func (s *Sequencer) describeBook(to string) {
+	end := s.bookEnd()
+	if end.Index > 0 && !s.partlyDecided { // announceDecisions explains the second condition.
+		s.host.Send(to, &end.Decided)
+	}
+	s.host.Send(to, &protocol.BookTime{OpenBlocks: end.openBlocks})
 }
 
 // handleWitnessAnswer keeps an answer that has come straight from a witness, and passes it on to the other replicas.
@@ -212,7 +226,7 @@ func (s *Sequencer) lostLogWentOn() bool {
 }
 
 // lacksPromises is fallsShort for a leader's book, which must have decided every promise that was ever sent.
-func (s *Sequencer) lacksPromises() bool { return s.fallsShort(s.endOf(s.book), false) }
+func (s *Sequencer) lacksPromises() bool { return s.fallsShort(s.bookEnd(), false) }
 
 // logLacksPromises is fallsShort for the whole log, as the winner of an election would decide it.
 func (s *Sequencer) logLacksPromises() bool {
@@ -234,8 +248,13 @@ func (s *Sequencer) logReachesVoters() bool {
 		if !answered {
 			return false
 		}
-		if book.OpenBlocks > s.endOf(s.book).openBlocks && book.OpenBlocks > s.logEnd().openBlocks {
+		if book.OpenBlocks > s.bookEnd().openBlocks && book.OpenBlocks > s.logEnd().openBlocks {
 			s.warn("not serving: another sequencer has gone on since this disk's history ended; "+
+				"keep a copy of each, and see Disaster in docs/operating.md", "sequencer", peer)
+			return false
+		}
+		if s.logContradicts(s.witnesses.votersBooks[peer], book) {
+			s.warn("not serving: this disk and another sequencer's hold two different histories; "+
 				"keep a copy of each, and see Disaster in docs/operating.md", "sequencer", peer)
 			return false
 		}
@@ -243,31 +262,53 @@ func (s *Sequencer) logReachesVoters() bool {
 	return true
 }
 
+// logContradicts reports whether the log yields another book than a voter has at the same entry. A book that was given
+// up does not count. Such a book is from before an override, or reached that entry at an earlier time.
+func (s *Sequencer) logContradicts(voters protocol.Decided, at protocol.BookTime) bool {
+	if voters.Index < s.decided.Index || voters.Term>>eraShift < s.Replica.Last().Term>>eraShift {
+		return false
+	}
+	contradicts := func(own bookEnd) bool { return own.Differs(voters) && own.openBlocks <= at.OpenBlocks }
+	if voters.Index == s.decided.Index {
+		return contradicts(s.bookEnd())
+	}
+	return slices.ContainsFunc(s.triedLog(), contradicts)
+}
+
 // logEnd returns where the book would stand after the whole log.
 func (s *Sequencer) logEnd() bookEnd {
+	tried := s.triedLog()
+	return tried[len(tried)-1]
+}
+
+// triedLog is tryUndecided, which it repeats only if the log has changed.
+func (s *Sequencer) triedLog() []bookEnd {
 	w := &s.witnesses
-	if last := s.Replica.Last(); w.logEnd.next == 0 || w.triedUpTo != last {
-		w.logEnd, w.triedUpTo = s.tryUndecided(), last
+	if last := s.Replica.Last(); w.tried == nil || w.triedUpTo != last {
+		w.tried, w.triedUpTo = s.tryUndecided(), last
 	}
-	return w.logEnd
+	return w.tried
 }
 
 // fallsShort reports whether a witness knows of a promise beyond a book's end, or of one whose basis is lost, and logs
 // a warning if so. To serve would give that promise's number away again, unless an override is still to come.
 func (s *Sequencer) fallsShort(end bookEnd, lacksBasis bool) bool {
-	holdsAll := s.highestKnown() < end.next && !lacksBasis
+	holdsAll := s.highestKnown() < end.Next && !lacksBasis
 	if holdsAll || s.isInEraAfter(end.overriddenIn) {
 		return false
 	}
 	s.warn("not serving: others know a later promise; if no other sequencer leads, restore the newest disk or use keelhaul admin override",
-		"known", s.highestKnown(), "own", end.next-1, "logEndsEarly", lacksBasis)
+		"known", s.highestKnown(), "own", end.Next-1, "logEndsEarly", lacksBasis)
 	return true
 }
 
-// tryUndecided decides the rest of the log on a draft of the book. The book itself must stay as it is, because those
-// entries may not be committed, and a better log may replace them.
-func (s *Sequencer) tryUndecided() bookEnd {
-	trial := &Sequencer{book: s.book.Draft(), host: trialHost{}}
+// tryUndecided decides the rest of the log on a draft of the book, and returns where the draft stood at first and after
+// each entry. The book itself must stay as it is, because those entries may not be committed, and a better log may
+// replace them.
+func (s *Sequencer) tryUndecided() []bookEnd {
+	tried := []bookEnd{s.bookEnd()}
+	trial := &Sequencer{network: s.network, book: s.book.Draft()}
+	trial.host = trialHost{onDecided: func() { tried = append(tried, trial.bookEnd()) }}
 	for _, held := range s.held {
 		entry := *held.Entry
 		entry.Windows, entry.Stale = held.windowSource.Windows, held.windowSource.Stale
@@ -279,13 +320,16 @@ func (s *Sequencer) tryUndecided() bookEnd {
 		trial.Apply(at, data)
 	}
 	trial.decideThrough(math.MaxUint64)
-	return s.endOf(trial.book)
+	return tried
 }
 
 // A trialHost is the Host of a sequencer that only decides entries.
-type trialHost struct{ Host }
+type trialHost struct {
+	Host
+	onDecided func()
+}
 
-func (trialHost) Decided(raftlog.EntryID) {}
+func (h trialHost) Decided(raftlog.EntryID) { h.onDecided() }
 
 // warn logs why the replica does not serve, at most once in each warningInterval.
 func (s *Sequencer) warn(message string, args ...any) {

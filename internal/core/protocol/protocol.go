@@ -123,13 +123,19 @@ type Entry struct {
 }
 
 // Decided informs the followers that the leader has decided the log up to an entry, so that they may do the same. Each
-// entry carries that fact about earlier entries, so this message matters only for the last few.
+// entry carries that fact about earlier entries, so this message matters only for the last few. Any other sequencer
+// sends it only before a BookTime, to describe its own book.
 type Decided struct {
 	Index, Term uint64
 	// Next and ClockMs are the next sequence number and the clock of the leader's book after that entry. A follower
 	// whose book has other values there holds another history.
 	Next    promise.Sequence
 	ClockMs uint64
+}
+
+// Differs reports whether two books have decided the same entry, and are of two different histories.
+func (d Decided) Differs(other Decided) bool {
+	return d.Index > 0 && d.Index == other.Index && d.Term == other.Term && d != other
 }
 
 // A Basis names a committed entry of the sequencers' log, and comes with promises that no later entry has changed. A

@@ -1217,24 +1217,51 @@ func TestADiskOfALostHistoryIsNotElectedWhenAllSequencersRestart(t *testing.T) {
 // The two histories have the same term, so the log of the lost one takes the leader's entries, and its barrier. No
 // announcement of the leader arrives in time to stop it first.
 func TestASequencerOfALostHistoryIsNeverTrusted(t *testing.T) {
-	returning, _ := newStory(t).putBackUncomparedSequencer()
+	returning := newStory(t).putBackUncomparedSequencer()
 	if _, trusted := returning.log.Barrier(); trusted {
 		t.Error("the sequencer is trusted, although its book has not been compared")
 	}
 }
 
-func TestASequencerOfALostHistoryTakesNoEntriesBeforeItIsCompared(t *testing.T) {
-	returning, ownEntries := newStory(t).putBackUncomparedSequencer()
+// electsLostSequencer lets a sequencer of a lost history take the leader's entries, restarts the first sequencers, and
+// reports whether that one is then elected. The moment of the restart decides who campaigns first.
+func electsLostSequencer(t *testing.T, restarted int) bool {
+	for wait := millis(0); wait < 200; wait += 20 {
+		s := newStory(t)
+		returning := s.putBackUncomparedSequencer()
+		term := returning.log.Term()
+		s.runFor(wait)
+		s.restartFrom(slices.Repeat([]func(){func() {}}, restarted)...)
+		for _, other := range s.sequencers[:2] {
+			other.filterMessage = nil
+		}
+		for start := s.now; s.now-start < 3000 && s.leader(config.Sequencer) == nil; s.step() {
+			if returning.log.LeadsIn(term + 1) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func TestASequencerOfALostHistoryIsNotElectedWithTheLeadersEntries(t *testing.T) {
+	if electsLostSequencer(t, 1) {
+		t.Error("it is elected once the leader has restarted")
+	}
+}
+
+// The other books go back to their checkpoints, which are older than that sequencer's book.
+func TestASequencerOfALostHistoryIsNotElectedWithTheLeadersEntriesWhenBothOthersRestart(t *testing.T) {
 	knownbug.Expect(t, 435, func() error {
-		if last := returning.log.Last().Index; last > ownEntries {
-			return fmt.Errorf("its log has grown from %d to %d entries", ownEntries, last)
+		if electsLostSequencer(t, 2) {
+			return errors.New("it is elected")
 		}
 		return nil
 	})
 }
 
 // putBackUncomparedSequencer runs a sequencer on a disk of a lost history, and keeps the leader's book from it.
-func (s story) putBackUncomparedSequencer() (returning *sequencerNode, ownEntries uint64) {
+func (s story) putBackUncomparedSequencer() *sequencerNode {
 	s.scenario = disaster // A replica may stop itself, and then gets an empty disk.
 	backup := s.backUp()
 	s.restartFrom(backup...)
@@ -1243,7 +1270,7 @@ func (s story) putBackUncomparedSequencer() (returning *sequencerNode, ownEntrie
 	s.restartFrom(backup...)
 	s.judge.forgetLog()
 	s.runFor(3000)
-	returning = s.sequencers[2]
+	returning := s.sequencers[2]
 	returning.kill(true)
 	restoreLost()
 	s.runFor(1000)
@@ -1256,9 +1283,8 @@ func (s story) putBackUncomparedSequencer() (returning *sequencerNode, ownEntrie
 		}
 	}
 	returning.revive()
-	ownEntries = returning.log.Last().Index
 	s.runFor(500)
-	return returning, ownEntries
+	return returning
 }
 
 // The override has given the lost history terms and sequence numbers beyond all that the witnesses know.
