@@ -17,11 +17,13 @@
   remain: the election, the term's first entries with their permits, and the request's own commit and permit.
   A second tester found that the fix does not help with `election = "1s"`, which settlement always has. The 75 ms are five
   heartbeat intervals, and so 500 ms there. With a round trip of 220 ms, six of six failovers split the vote and took 2.6
-  to 6.0 s, against 2.7 to 4.9 s before the fix. No fix for that was tried.
+  to 6.0 s, against 2.7 to 4.9 s before the fix. Now, whatever the timeout, a measured round trip of over 60 ms sets the
+  second follower's turn, and a replica that has voted waits for two such round trips. On real processes, six such
+  failovers then took 2.4 to 2.6 s, against 3.7 to 6.0 s without that change. Four of them still took two terms.
 - **Cost:** Over such links, if the first follower cannot win, the second campaigns a round trip later than before.
-- **Test:** `TestAFailoverBetweenRegionsTakesAtMostThreeSeconds`, which fails without the fix.
-  `TestAFailoverBetweenContinentsTakesAtMostThreeSeconds` and `TestAFailoverBetweenRegionsWithALongTimeoutTakesOneTerm`
-  are expected to fail.
+  With a long timeout the measurement is coarse, so that can cost up to half a timeout over quick links too.
+- **Test:** `TestAFailoverBetweenRegionsTakesAtMostThreeSeconds` and
+  `TestAFailoverBetweenRegionsWithALongTimeoutTakesOneTerm`, which fail without the fix.
+  `TestAFailoverBetweenContinentsTakesAtMostThreeSeconds` is expected to fail.
 - **Known issue:** If all the sequencers are far apart, a failover can break promises, which are paid. With round trips of
-  140 ms or more it sometimes takes over 3 s, and from 300 ms on often. With `election = "1s"`, as settlement always
-  has, the vote splits at such round trips, and a failover can take 6 s.
+  140 ms or more it sometimes takes over 3 s, and from 300 ms on often.

@@ -7,5 +7,5 @@
 - **Cause:** At each rise, the followers' reports are stale for a moment, so the leader seems to lag. That fix counted
   two such moments as one long lag.
 - **Fix:** That fix is undone.
-- **Cost:** Bug 448 is open again.
+- **Cost:** Bug 448 was open again, and has since been partly fixed in another way.
 - **Test:** `TestALeaderStaysWhenTheDelayOnAllLinksComesAndGoes`, which fails without the fix.

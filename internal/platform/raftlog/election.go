@@ -48,6 +48,8 @@ const (
 	// heartbeatsOfQuickLink is the longest round trip for which an election makes no allowance: 75 ms with the default
 	// timeout. Over longer ones, a candidate would campaign again before its votes could be back.
 	heartbeatsOfQuickLink = 5
+	// quickRoundTrip is the least time that those intervals take with the default timeout.
+	quickRoundTrip = 60 * time.Millisecond
 	// noMajority is the round trip to a majority of a replica that hears none.
 	noMajority = math.MaxUint64
 )
@@ -56,8 +58,8 @@ const (
 type LagLimit struct {
 	// RoundTrip is the round trip to a majority beyond which a leader lags.
 	RoundTrip time.Duration
-	// Patience is how long a leader lags before it steps down. When all links become slow at once, the peers' reports
-	// are late too, so the peers seem better for as long as a message takes.
+	// Patience is how long a leader lags before it steps down. When all links become slow at once, the peers seem
+	// better until they report that each other's statuses are overdue.
 	Patience time.Duration
 }
 
@@ -155,7 +157,7 @@ func (r *Replica) electionAwaitsDisks() bool {
 // awaitsItsTurn reports whether the first campaign of a replica before this one may still be on its way over slow
 // links. Two that campaign within one link's delay split the vote.
 func (r *Replica) awaitsItsTurn() bool {
-	wait := r.rank() * r.SlowRoundTrip()
+	wait := r.rank() * max(r.SlowRoundTrip(), r.moderateRoundTrip())
 	return wait > 0 && r.silence < r.ElectionTimeout+wait
 }
 
@@ -202,9 +204,7 @@ func (r *Replica) Unheard() []string {
 func (r *Replica) onHeartbeatInterval(s raft.BasicStatus) {
 	r.heartbeats++
 	// While there is a leader, the envelopes of heartbeats and of their responses carry the status anyway.
-	statusDue := s.Lead == raft.None || !r.trusted || r.heartbeats%heartbeatsPerStatus == 0
-	// The wait for a status adds to the round trip between two followers, which must be told from half of the limit.
-	statusDue = statusDue || r.laggingRoundTrip() <= 2*heartbeatsPerStatus
+	statusDue := s.Lead == raft.None || !r.trusted || uint64(r.heartbeats)%r.statusPeriod() == 0
 	for i, p := range r.peers {
 		id := uint64(i + 1)
 		needsStatus := statusDue || p.suspect
@@ -244,6 +244,22 @@ func (r *Replica) onHeartbeatInterval(s raft.BasicStatus) {
 	}
 }
 
+// statusPeriod returns the heartbeat intervals between the statuses of two followers. The wait for a status adds to
+// their round trip, which must be told from half of the lagging one.
+func (r *Replica) statusPeriod() uint64 {
+	if r.laggingRoundTrip() <= 2*heartbeatsPerStatus {
+		return 1
+	}
+	return heartbeatsPerStatus
+}
+
+// reportedRoundTrip returns the round trip to a majority that this replica tells its peers. A measurement is out of date
+// once the next status is overdue. When all links become slow at once, that is the first sign that reaches the leader.
+func (r *Replica) reportedRoundTrip() uint64 {
+	overdue := r.durationOf(4*r.statusPeriod()-1) / 2
+	return r.roundTripAmong(func(p *peer) bool { return p.silence < overdue })
+}
+
 // hears reports whether a peer has been heard from lately.
 func (r *Replica) hears(p *peer) bool {
 	return p.silence < heartbeatsUntilDeaf*r.ElectionTimeout/heartbeatsPerElection
@@ -251,12 +267,15 @@ func (r *Replica) hears(p *peer) bool {
 
 // roundTripToMajority returns the round trip, in heartbeat intervals, within which this replica and the peers that it
 // has heard from lately make a majority. It returns noMajority if they are too few.
-func (r *Replica) roundTripToMajority() uint64 {
+func (r *Replica) roundTripToMajority() uint64 { return r.roundTripAmong(r.hears) }
+
+// roundTripAmong is roundTripToMajority with only the peers that count.
+func (r *Replica) roundTripAmong(counts func(*peer) bool) uint64 {
 	roundTrips := make([]uint64, 0, 8) // The capacity keeps the slice off the heap.
 	for i := range r.peers {
 		if p := &r.peers[i]; uint64(i+1) == r.id {
 			roundTrips = append(roundTrips, 0)
-		} else if r.hears(p) {
+		} else if counts(p) {
 			roundTrips = append(roundTrips, p.roundTrip)
 		}
 	}
@@ -278,17 +297,26 @@ func (r *Replica) slowIntervals() uint64 {
 // SlowRoundTrip returns about how long a round trip to a majority takes, or 0 if the links are quick or useless.
 func (r *Replica) SlowRoundTrip() time.Duration { return r.durationOf(r.slowIntervals()) }
 
+// moderateRoundTrip returns the round trip to a majority if it is quick for this timeout, but can still split a vote, and
+// else 0. That takes a longer timeout than the default.
+func (r *Replica) moderateRoundTrip() time.Duration {
+	if own := r.roundTripToMajority(); own <= heartbeatsOfQuickLink && r.durationOf(own) > quickRoundTrip {
+		return r.durationOf(own)
+	}
+	return 0
+}
+
 // durationOf returns the least time that a number of heartbeat intervals takes.
 func (r *Replica) durationOf(intervals uint64) time.Duration {
 	return time.Duration(intervals) * r.ElectionTimeout / heartbeatsPerElection
 }
 
-// hasLaggedLongEnough reports whether this leader must make way. It does not wait if its round trip is so long that its
-// patience could not outlast the peers' late reports anyway.
+// hasLaggedLongEnough reports whether this leader must make way. It does not wait if its round trip is over five times
+// its patience, because it has then noticed the lag so late that a failover has no time to spare.
 func (r *Replica) hasLaggedLongEnough() bool {
 	lagged := r.now.Sub(r.keptPaceAt)
-	delay := r.durationOf(r.roundTripToMajority()) / 2
-	return lagged > 0 && max(lagged, delay) > r.Lag.Patience
+	isLate := r.durationOf(r.roundTripToMajority()) > 5*r.Lag.Patience
+	return lagged > r.Lag.Patience || (lagged > 0 && isLate)
 }
 
 // lagsBehindAnother reports whether this replica's links lag, while a peer that could lead has much better ones. If all
@@ -362,7 +390,10 @@ func (r *Replica) expireLeader(id uint64) {
 }
 
 // postponeCampaign gives the candidate that this replica voted for the time to win.
-func (r *Replica) postponeCampaign() { r.campaignAt = max(r.campaignAt, r.silence+r.ElectionTimeout/5) }
+func (r *Replica) postponeCampaign() {
+	wait := max(r.ElectionTimeout/5, 2*r.moderateRoundTrip())
+	r.campaignAt = max(r.campaignAt, r.silence+wait)
+}
 
 // diskIsSlow reports whether the oldest pending write has waited for longer than slowDiskThreshold.
 func (r *Replica) diskIsSlow() bool {

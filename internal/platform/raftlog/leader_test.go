@@ -369,7 +369,7 @@ func (e *testLeader) lag(duration, own, ofFollowers time.Duration) {
 // between, its round trip is half as long. The followers' is a quarter, or follows the leader's a moment later.
 func lagBriefly(t *testing.T, followersLagToo bool) (isLeader bool) {
 	e := elect(t, 10)
-	e.Lag.Patience = 600 * time.Millisecond
+	e.Lag.Patience = 400 * time.Millisecond
 	slow, brief := e.Lag.RoundTrip+100*time.Millisecond, e.Lag.Patience/2
 	e.lag(time.Second, 0, 0)
 	for range 5 {

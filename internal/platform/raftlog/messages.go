@@ -200,7 +200,7 @@ func (r *Replica) sendEnvelope(to, toIncarnation uint64, message []byte, entries
 		Incarnation: r.incarnation, ToIncarnation: toIncarnation, Suspect: !r.trusted, ForcedIn: r.forcedIn,
 		CanLead: r.canLead(), Leading: s.RaftState == raft.StateLeader,
 		Voting: r.unsyncedVotes > 0, Unheard: r.isLost(r.peer(to).silence),
-		ToMajority: r.roundTripToMajority(), Beat: uint64(r.heartbeats), Echo: r.peer(to).beat,
+		ToMajority: r.reportedRoundTrip(), Beat: uint64(r.heartbeats), Echo: r.peer(to).beat,
 		Term: s.GetTerm(), Commit: s.GetCommit(),
 		DurableIndex: durable.Index, DurableTerm: durable.Term, Installed: r.installed, Watermark: r.watermark,
 		Message: message, Entries: entries,

@@ -69,7 +69,7 @@ type peer struct {
 
 	beat       uint64 // beat is the Beat of the peer's latest envelope.
 	roundTrip  uint64 // roundTrip is the age of that envelope's Echo on arrival, in heartbeat intervals.
-	toMajority uint64 // toMajority is the peer's own roundTripToMajority.
+	toMajority uint64 // toMajority is the peer's own reportedRoundTrip.
 
 	// restartEnds is the time until which the peer counts as restarting, unless it keeps up with the log before then.
 	restartEnds time.Time

@@ -523,18 +523,31 @@ func TestALeaderWithALongTimeoutStaysWhenAllLinksBecomeSlowButCanServe(t *testin
 }
 
 func TestALeaderWithALongTimeoutStaysWhenAllLinksBecomeSlowerStill(t *testing.T) {
-	s := newStoryWithALongTimeout(t)
-	term := s.sequencers[0].log.Term()
-	s.delaySequencers(700)
-	s.runFor(2500)
-	s.delaySequencers(0)
-	s.runFor(3000)
-	knownbug.Expect(t, 451, func() error {
-		if s.sequencers[0].log.Term() != term {
-			return errors.New("the delay has caused an election")
+	for _, delay := range []millis{700, 850} {
+		s := newStoryWithALongTimeout(t)
+		term := s.sequencers[0].log.Term()
+		s.delaySequencers(delay)
+		s.runFor(2500)
+		s.delaySequencers(0)
+		if s.runFor(3000); s.sequencers[0].log.Term() != term {
+			t.Errorf("a delay of %v has caused an election", delay.duration())
 		}
-		return nil
-	})
+	}
+}
+
+func TestALeaderThatLagsForHalfOfEverySecondMakesWay(t *testing.T) {
+	s := newStory(t)
+	leader := s.sequencers[0]
+	term := leader.log.Term()
+	for _, lag := range []millis{200, 400, 650, 400, 650, 400} {
+		for _, follower := range s.sequencers[1:] {
+			follower.links[leader.index].lag = lag
+		}
+		s.runFor(500)
+	}
+	if leader.log.LeadsIn(term) {
+		t.Error("the leader has stayed")
+	}
 }
 
 func TestAFailoverBetweenRegionsWithALongTimeoutTakesOneTerm(t *testing.T) {
@@ -543,13 +556,9 @@ func TestAFailoverBetweenRegionsWithALongTimeoutTakesOneTerm(t *testing.T) {
 	s.runFor(3000)
 	term := s.sequencers[1].log.Term()
 	s.do("kill sequencer-1")
-	s.runFor(10_000)
-	knownbug.Expect(t, 401, func() error {
-		if s.sequencers[1].log.Term() > term+1 {
-			return errors.New("the first vote was split")
-		}
-		return nil
-	})
+	if s.runFor(10_000); s.sequencers[1].log.Term() > term+1 {
+		t.Error("the first vote was split")
+	}
 }
 
 func TestALeaderWithALongTimeoutThatLagsMakesWayInTimeForAFailover(t *testing.T) {
