@@ -14,6 +14,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/oracle/rules"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/settlement"
 )
 
 type collateralCmd struct {
@@ -153,7 +154,8 @@ func (f *settlementFlags) connect() (*settlementClient, error) {
 }
 
 func (s *settlementClient) call(ctx context.Context, result any, method string, params ...any) error {
-	ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
+	// The last member is called only after the others have been given some time.
+	ctx, cancel := context.WithTimeout(ctx, 12*time.Second+settlement.SubmitTimeout(s.Genesis))
 	defer cancel()
 	return s.members.Call(ctx, result, method, params...)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
@@ -17,17 +18,20 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-const (
-	// submitTimeout limits the wait for an action to take effect. It allows for two elections and a few blocks.
-	submitTimeout = 8 * time.Second
-	// blocksPerForward is how many blocks pass before an action is forwarded again. A forwarded action is in the next
-	// block or the one after it, or else it was lost.
-	blocksPerForward = 2
-)
+// blocksPerForward is how many blocks pass before an action is forwarded again. A forwarded action is in the next block
+// or the one after it, or else it was lost.
+const blocksPerForward = 2
+
+// SubmitTimeout returns how long a member waits for an action to take effect. That allows for two elections and three
+// blocks.
+func SubmitTimeout(g *genesis.Genesis) time.Duration {
+	return 5*time.Second + 3*max(time.Duration(g.SettlementBlockMs)*time.Millisecond, time.Second)
+}
 
 // An actionAPI accepts claims, conflicts and operator transactions from anyone. Every member has one.
 type actionAPI struct {
-	store *verdictstore.Store
+	store   *verdictstore.Store
+	timeout time.Duration // see SubmitTimeout
 	// forward passes an action to the leader. The action may be lost on the way.
 	forward func(context.Context, *protocol.ForwardedAction)
 }
@@ -77,7 +81,7 @@ func (api *actionAPI) operatorTx(ctx context.Context, p jsonrpc.Params) (any, er
 // submit returns once this member's state shows the action as done. An action that is done already, or would have no
 // effect, is never written. The port's memory allowance bounds the calls that wait here, fairly among clients.
 func (api *actionAPI) submit(ctx context.Context, action *record.Action) error {
-	ctx, cancel := context.WithTimeout(ctx, submitTimeout)
+	ctx, cancel := context.WithTimeout(ctx, api.timeout)
 	defer cancel()
 	firstForward := 0
 	if api.mayBeRecordedSoon(action) {

@@ -76,7 +76,8 @@ func Run(ctx context.Context, n *node.Node) error {
 		status["leader"], status["unheard"] = log.Leading(), log.Unheard()
 		return store.Ready() && !store.Stale(), status
 	}
-	api := &actionAPI{store: store, forward: func(ctx context.Context, action *protocol.ForwardedAction) {
+	api := &actionAPI{store: store, timeout: SubmitTimeout(n.Net.Genesis)}
+	api.forward = func(ctx context.Context, action *protocol.ForwardedAction) {
 		_ = n.PublicCall(ctx, func() { // The action API forwards a lost action again.
 			if leader := log.Leader(); leader == n.Name {
 				member.Receive(time.Now(), n.Name, action)
@@ -84,7 +85,7 @@ func Run(ctx context.Context, n *node.Node) error {
 				n.Transport.Send(leader, action)
 			}
 		})
-	}}
+	}
 	methods := store.Methods()
 	maps.Copy(methods, api.methods())
 	n.Mux.Handle("/{$}", jsonrpc.Handler(methods))

@@ -22,6 +22,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/oracle"
+	"github.com/keelhaul/keelhaul/internal/oracle/record"
 	"github.com/keelhaul/keelhaul/internal/oracle/verdictstore"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
@@ -42,12 +43,14 @@ type cluster struct {
 	stops map[string]func()
 }
 
-func newCluster(t *testing.T) *cluster {
+func newCluster(t *testing.T) *cluster { return newClusterWithBlocksOf(t, 50) }
+
+func newClusterWithBlocksOf(t *testing.T, blockMs int64) *cluster {
 	port, release, err := devnet.ReservePorts()
 	must(t, err)
 	t.Cleanup(release)
 	g := genesis.Default(time.Now())
-	g.Chains, g.SlotMs, g.SettlementBlockMs, g.GraceBlocks, g.ClaimWindow = g.Chains[:1], 100, 50, 4, 20
+	g.Chains, g.SlotMs, g.SettlementBlockMs, g.GraceBlocks, g.ClaimWindow = g.Chains[:1], 100, blockMs, 4, 20
 	hosts := slices.Repeat([]string{"127.0.0.1"}, 3)
 	topology := config.Topology{Tuning: config.DefaultTuning()}
 	topology.Tuning.LogMiB, topology.Tuning.RetainMiB = 1, 1
@@ -175,6 +178,21 @@ func (c *cluster) publish() *atomic.Uint64 {
 		}
 	})
 	return asked
+}
+
+func TestAMemberAwaitsTheBlockOfAnActionHoweverRareBlocksAre(t *testing.T) {
+	t.Parallel()
+	c := newClusterWithBlocksOf(t, 12_000)
+	member, _ := c.Node("settlement-1")
+	key, err := c.SigningKey(config.OperatorName)
+	must(t, err)
+	deposit := func(nonce uint64) hexutil.Bytes {
+		tx := &record.OperatorTx{Kind: record.DepositEscrow, Nonce: nonce, Amount: *genesis.Ether(1)}
+		must(t, tx.Sign(c.Genesis.Hash(), key))
+		return (&record.Action{OperatorTx: tx}).Encode()
+	}
+	must(t, c.call(member.Name, nil, "keelhaul_move", deposit(0))) // This returns just after a block.
+	must(t, jsonrpc.Call(t.Context(), member.URL(), nil, "keelhaul_move", deposit(1)))
 }
 
 func TestAHiddenReceiptIsPaidOnceThroughAnyMember(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"math/big"
 	"slices"
 	"time"
@@ -225,9 +226,12 @@ const (
 
 // These limits on periods, in settlement blocks, leave room to add them to a height without overflow.
 const (
-	graceCeiling       = 1 << 40
+	graceCeiling       = 1 << 30 // The Go client also rejects a deadline beyond 2^31.
 	claimWindowCeiling = 1 << 63
 )
+
+// maxGraceMs is the longest grace period that a time.Duration holds, which is 292 years.
+const maxGraceMs = math.MaxInt64 / int64(time.Millisecond)
 
 // These are the limits on a chain's parameters.
 const (
@@ -255,7 +259,9 @@ func (g *Genesis) Validate() error {
 		"set slotMs to at least 100, and settlementBlockMs to at least 50")
 	require(len(g.Signers) > 0, "list the sequencers' addresses in signers")
 	require(g.PenaltyMultiple > 0, "set penaltyMultiple above 0")
-	require(g.GraceBlocks >= 4 && g.GraceBlocks < graceCeiling, "set graceBlocks to between 4 and 2^40")
+	require(g.GraceBlocks >= 4 && g.GraceBlocks < graceCeiling, "set graceBlocks to between 4 and 2^30")
+	require(g.GraceBlocks <= uint64(maxGraceMs/max(g.SettlementBlockMs, 1)),
+		"lower graceBlocks or settlementBlockMs, so that the grace period is at most 292 years")
 	require(g.ClaimWindow > 0 && g.ClaimWindow < claimWindowCeiling, "set claimWindow to between 1 and 2^63")
 	requireAmount("escrow", g.Escrow, maxCollateralBits)
 	requireAmount("bond", g.Bond, maxCollateralBits)
