@@ -43,12 +43,14 @@ type blockWriter struct {
 	blocks   chan *PendingBlock // the queue from the event loop to run
 	early    earlyBlocks
 	height   atomic.Uint64 // the last block that the Machine has ended; see SkipTo
-	wanted   atomic.Uint64 // the height of a peer's checkpoint that is being installed
+	wanted   atomic.Uint64 // the height of a peer's checkpoint that is being installed, or of a voter's record
 	running  atomic.Bool   // set once run has started
 	fetching atomic.Bool   // set during a fetch from a peer
 	stopped  chan struct{} // closed when run has returned
 
-	fruitless int // the fetches in a row that were answered, and brought no new head
+	// fruitless counts the fetches in a row that were answered while the record stayed at fetchedHead.
+	fruitless   int
+	fetchedHead *verdictstore.Head
 
 	leadersHead atomic.Pointer[protocol.RecordHead] // nil unless a head waits for compareWithLeader
 }
@@ -135,7 +137,7 @@ func (w *blockWriter) run(ctx context.Context) (err error) {
 		case block := <-w.blocks:
 			w.early.keep(block)
 		case <-retry.C:
-			if w.Head().Height < max(w.height.Load(), w.wanted.Load()) && len(w.peers) > 0 {
+			if w.Head().Height < max(w.height.Load(), w.wanted.Load(), w.Reached()) && len(w.peers) > 0 {
 				attempt++
 				err = w.fetch(ctx, w.peers[attempt%len(w.peers)])
 			}
@@ -191,15 +193,14 @@ func (w *blockWriter) fetch(ctx context.Context, peer string) error {
 			others = append(others, w.source(other))
 		}
 	}
-	before := w.Head()
 	_, err := w.Pull(ctx, w.source(peer), fetchTimeout, others...)
 	isAnswered := err == nil || errors.Is(err, verdictstore.ErrShorterRecord)
 	if errors.Is(err, verdictstore.ErrShorterRecord) {
 		err = w.Mend(ctx, w.spanSource(peer), fetchTimeout)
 	}
 	w.fruitless++
-	if !isAnswered || w.Head() != before || errors.Is(err, verdictstore.ErrDisk) {
-		w.fruitless = 0
+	if !isAnswered || w.Head() != w.fetchedHead || errors.Is(err, verdictstore.ErrDisk) {
+		w.fruitless, w.fetchedHead = 0, w.Head()
 	} else if w.fruitless%maxFruitless == 0 {
 		err = w.SkipDamage(ctx)
 	}

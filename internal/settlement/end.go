@@ -41,7 +41,7 @@ func (m *Member) FindEnd(now time.Time, id uint64, found func(height uint64)) {
 // logEnd returns this member's answer to a search. It has none until it has caught up, because its disk may have lost
 // committed entries.
 func (m *Member) logEnd(id uint64) *protocol.LogEnd {
-	if !m.log.CaughtUp() {
+	if !m.log.CaughtUp() || m.lacksFinalBlocks() {
 		return nil
 	}
 	return &protocol.LogEnd{ID: id, Index: m.log.Last().Index}

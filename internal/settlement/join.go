@@ -84,7 +84,7 @@ func (c *joinCheck) Flush(now time.Time) {
 	case c.passed || leader == "":
 	case leader == c.writer.node.Name: // It has won a unanimous election, in which the voterCheck has compared.
 		c.pass()
-	case c.isApplied && c.writer.Head().Height >= c.height && now.Sub(c.askedAt) >= voterPollInterval:
+	case c.isApplied && c.writer.Head().Height >= max(c.height, c.writer.Reached()) && now.Sub(c.askedAt) >= voterPollInterval:
 		c.askedAt = now
 		c.writer.node.Transport.Send(leader, &protocol.WantVoterHead{Height: c.height})
 	}

@@ -8,7 +8,7 @@
 // end.go finds out whether the member is current, and actionapi.go accepts actions from clients.
 // Machine and Member are pure, and run.go gives them a disk, a network and a verdictstore.Store.
 // compare.go stops a member whose record differs from the leader's, and join.go keeps it suspect until then.
-// actionqueue.go has clients take turns.
+// actionqueue.go has clients take turns, and resume.go goes on from a record that is ahead of every log.
 //
 // In this package a "block" is a settlement block, unless it is called a rollup block or a chain's block. It is open
 // while entries add to it, pending once an entry has ended it, and published once it has been encoded with its parent's
@@ -18,7 +18,8 @@
 //   - A block is made only of committed entries, so what is final never changes.
 //   - The promise log enters the record in order and once. So do each chain's blocks, and the first valid block at a
 //     height wins.
-//   - The height rises only through an entry that ends a block, so it does not rise while settlement is down.
+//   - The height rises only through an entry that ends a block, or names one that has ended. So it does not rise while
+//     settlement is down.
 //   - Settlement orders actions, but does not judge them. The package rules does.
 package settlement
 
@@ -54,7 +55,8 @@ type entry struct {
 	Statements statements
 	Pieces     []piece
 	Actions    [][]byte
-	EndBlockMs uint64 // If it is not 0, the open block ends after this entry, and this is its time.
+	EndBlockMs uint64      // If it is not 0, the open block ends after this entry, and this is its time.
+	Resume     *resumption `rlp:"optional"` // An entry that has it has nothing else.
 }
 
 // statements holds consecutive statements of the promise log, from sequence number First on. It is a
@@ -170,6 +172,9 @@ func (m *Machine) Apply(at raftlog.EntryID, data []byte) {
 		panic(fmt.Sprintf("settlement's log has an entry of version %d (%v); upgrade this member", e.Version, err))
 	}
 	m.last = at
+	if e.Resume != nil {
+		m.resume(e.Resume)
+	}
 	if m.mayJump(&e.Statements) {
 		m.Open.First = e.Statements.First
 	}
@@ -362,13 +367,18 @@ func (m *Machine) Restore(r *checkpoint.Reader) (install func(), err error) {
 		return nil, err
 	}
 	return func() {
-		m.state = s
 		m.last = r.At
-		m.origins = nil
-		clear(m.partialOrigins)
-		clear(m.taken)
-		clear(m.actions)
-		m.noteBlockEnd()
-		m.writer.SkipTo(s.Height)
+		m.install(s)
 	}, nil
+}
+
+// install replaces the state with one at the end of a later block.
+func (m *Machine) install(s state) {
+	m.state = s
+	m.origins = nil
+	clear(m.partialOrigins)
+	clear(m.taken)
+	clear(m.actions)
+	m.noteBlockEnd()
+	m.writer.SkipTo(s.Height)
 }

@@ -61,6 +61,7 @@ type Member struct {
 
 	ready       bool
 	height      uint64    // the machine's height at the last Flush
+	required    uint64    // see RequireHeight
 	nextBlockAt time.Time // when the open block is due to end
 	endedBlock  uint64    // the last block whose end this member has proposed, or 0 once it no longer leads
 	proposedAt  time.Time // when the last entry was proposed
@@ -151,12 +152,12 @@ func (m *Member) Tick(now time.Time) { m.log.Tick(now) }
 func (m *Member) Flush(now time.Time) {
 	m.log.Flush(now)
 	m.finishSearches(now)
-	applied := m.machine.writer.SettlementStatus().Height
-	height := m.machine.Height
+	written := m.machine.writer.SettlementStatus()
+	applied, height := written.Height, m.machine.Height
 	// To become ready, the writer must have every block. To stay ready, it may lag by a few.
 	lagsLittle := m.ready && applied+verdictstore.MaxLag >= height
 	writerKeepsUp := applied >= height || lagsLittle
-	m.ready = m.log.CaughtUp() && writerKeepsUp
+	m.ready = m.log.CaughtUp() && writerKeepsUp && !m.lacksFinalBlocks()
 	if !m.log.Leading() {
 		m.endedBlock = 0
 	}
@@ -172,7 +173,12 @@ func (m *Member) Flush(now time.Time) {
 		return
 	}
 	m.writerWasIdle = m.writerWasIdle || applied >= height
-	if m.log.Pending() == 0 && now.Sub(m.proposedAt) >= proposeInterval {
+	switch {
+	case m.log.Pending() > 0 || now.Sub(m.proposedAt) < proposeInterval:
+	case applied > height:
+		m.proposedAt = now
+		m.log.Propose(record.Encode(&entry{Version: entryVersion, Resume: resumptionAt(written)}))
+	case !m.lacksFinalBlocks():
 		m.propose(now, applied)
 	}
 	m.poll(now)
@@ -182,7 +188,7 @@ func (m *Member) Flush(now time.Time) {
 // waits only for an entry that has statements, which the answer would repeat.
 func (m *Member) poll(now time.Time) {
 	statementsPending := m.log.Pending() > 0 && m.proposedStatements
-	if statementsPending || m.statements != nil || now.Before(m.pollAt) {
+	if statementsPending || m.statements != nil || m.lacksFinalBlocks() || now.Before(m.pollAt) {
 		return
 	}
 	m.pollAt = now.Add(pollInterval)

@@ -557,3 +557,27 @@ func TestBlockTimesComeBackAfterALeadersClockWasFarAhead(t *testing.T) {
 		t.Fatalf("the time is %d, want %d", r.machine.TimeMs, nowMs+1)
 	}
 }
+
+func TestALeaderEndsNoBlockThatAMemberHasHad(t *testing.T) {
+	r := newRig()
+	r.RequireHeight(27)
+	if r.advance(3*time.Second, nil); len(r.entries) > 0 || r.Ready() || r.logEnd(1) != nil {
+		t.Fatalf("without those blocks, the leader has made %d entries, or counts as current", len(r.entries))
+	}
+
+	final := blockAfter(r.genesis, protocol.GenesisHeader(r.genesis, 0), 1, 1)
+	next := blockAfter(r.genesis, final.Header, 1, 2)
+	r.status.Height, r.status.Recorded = 27, 40
+	r.status.Chains[0] = protocol.ChainFinality{Final: 1, FinalHash: final.Header.Hash(r.genesis)}
+	r.advance(100*time.Millisecond, nil)
+	r.post("ferrow", final, next)
+	r.Receive(r.now, "sequencer-1", statementsFrom(r.genesis, 39, 43))
+	r.advance(1500*time.Millisecond, nil)
+	sequences, headers := r.recorded(t)
+	if !slices.Equal(sequences, []promise.Sequence{41, 42}) || !slices.Equal(headers, []protocol.Header{next.Header}) {
+		t.Fatalf("it goes on with the statements %v and the blocks %v", sequences, headers)
+	}
+	if r.blocks[0].Number != 28 || !r.Ready() {
+		t.Errorf("it goes on with block %d, and is ready: %t", r.blocks[0].Number, r.Ready())
+	}
+}

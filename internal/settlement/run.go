@@ -99,7 +99,7 @@ func Run(ctx context.Context, n *node.Node) error {
 		func() float64 { return max(0, float64(member.height)-float64(store.Head().Height)) },
 	)
 	offerTransfers(n, store)
-	checked := newJoinCheck(newVoterCheck(readinessCheck{member, store}, log, writer), log, machine, writer)
+	checked := newJoinCheck(newVoterCheck(readinessCheck{member, store}, member, log, writer), log, machine, writer)
 	actor := &recordComparer{Actor: checked, log: log, writer: writer}
 	return store.RunWithNode(ctx, n, actor, writer.run)
 }

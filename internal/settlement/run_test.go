@@ -2,7 +2,9 @@ package settlement
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -41,6 +43,8 @@ type cluster struct {
 	t     *testing.T
 	data  string
 	stops map[string]func()
+	// unpublished is the first statement that publish does not have, or 0 if it has all.
+	unpublished atomic.Uint64
 }
 
 func newCluster(t *testing.T) *cluster { return newClusterWithBlocksOf(t, 50) }
@@ -160,7 +164,7 @@ func (c *cluster) sign(p *promise.Promise) *promise.Receipt {
 	return r
 }
 
-// publish stands in for a sequencer whose log has no end. It returns the number that was last asked for.
+// publish stands in for a sequencer whose log ends before c.unpublished. It returns the number that was last asked for.
 func (c *cluster) publish() *atomic.Uint64 {
 	self, _ := c.Node("sequencer-1")
 	listener, err := net.Listen("tcp", self.Peer)
@@ -173,7 +177,8 @@ func (c *cluster) publish() *atomic.Uint64 {
 		for _, message := range messages {
 			if want, ok := message.(*protocol.WantStatements); ok {
 				asked.Store(uint64(want.From))
-				m.Send(from, statementsFrom(c.Genesis, want.From, want.From+50))
+				end := cmp.Or(promise.Sequence(c.unpublished.Load()), want.From+50)
+				m.Send(from, statementsFrom(c.Genesis, want.From, end))
 			}
 		}
 	})
@@ -399,4 +404,78 @@ func TestADiskOfALostHistoryIsNotElectedWhenAnotherMemberRestartsToo(t *testing.
 	if again != final {
 		t.Errorf("the final block %v has become %v", final, again)
 	}
+}
+
+// Each member gets its earlier Raft log back, and keeps its record.
+func TestSettlementGoesOnFromARecordThatIsAheadOfEveryLog(t *testing.T) {
+	t.Parallel()
+	for name, damage := range map[string]func(c *cluster, final uint64){
+		"every record is whole": func(*cluster, uint64) {},
+		"only one member has a record": func(c *cluster, _ uint64) {
+			must(c.t, os.RemoveAll(filepath.Join(c.data, "settlement-1", "log")))
+			for _, name := range everyone[1:] {
+				must(c.t, os.RemoveAll(filepath.Join(c.data, name, "record")))
+			}
+		},
+		"the records are damaged in different blocks": func(c *cluster, final uint64) {
+			for i, member := range everyone[:3] {
+				c.damageBlock(member, final-uint64(3+3*i))
+			}
+		},
+		"only the blocks beyond one member's damage go on": func(c *cluster, final uint64) {
+			c.damageBlock("settlement-3", 1)
+			c.damageBlock("settlement-1", final-5)
+			c.damageBlock("settlement-2", final-5)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, earlier := newCluster(t), t.TempDir()
+			early := c.agree()
+			c.stop(everyone...)
+			must(t, os.CopyFS(earlier, os.DirFS(c.data)))
+			c.start(everyone...)
+			c.unpublished.Store(10)
+			asked := c.publish()
+			c.until("statements are recorded", func() bool { return asked.Load() == 10 })
+			c.until("the record is longer", func() bool { return c.agree().SettlementBlock > early.SettlementBlock+20 })
+			final := c.agree()
+			c.stop(everyone...)
+			for _, member := range everyone[:3] {
+				for _, part := range []string{"log", "state-0"} {
+					dir := filepath.Join(c.data, member, part)
+					must(t, errors.Join(os.RemoveAll(dir), os.Rename(filepath.Join(earlier, member, part), dir)))
+				}
+			}
+			damage(c, uint64(final.SettlementBlock))
+
+			c.unpublished.Store(1) // A sequencer drops the statements that are recorded.
+			c.start(everyone...)
+			c.agree()
+			c.unpublished.Store(20)
+			c.until("more statements are recorded", func() bool { return asked.Load() == 20 })
+			c.agree()
+			for _, member := range everyone[:3] {
+				var again blockDigest
+				must(t, c.call(member, &again, "keelhaul_getVerdicts", final.SettlementBlock))
+				if again != final {
+					t.Errorf("on %s, the final block %v has become %v", member, final, again)
+				}
+			}
+		})
+	}
+}
+
+// damageBlock flips a bit in the header of a block on a member's disk.
+func (c *cluster) damageBlock(member string, number uint64) {
+	paths, _ := filepath.Glob(filepath.Join(c.data, member, "record", "*.log"))
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		must(c.t, err)
+		if at := bytes.Index(content, binary.BigEndian.AppendUint64([]byte{record.Version}, number)); at >= 0 {
+			content[at+20] ^= 1
+			must(c.t, os.WriteFile(path, content, 0o644))
+			return
+		}
+	}
+	c.t.Fatalf("%s has no block %d", member, number)
 }

@@ -12,38 +12,65 @@ import (
 // best, because that history reached a later term, and its winner would overwrite blocks that are final. So a member
 // wins such an election only once no voter's record contradicts its own. No member can tell which of two records is the
 // lost one, so the operator has to take one away.
+//
+// Each voter also says how far its disk goes, since the best log may end earlier; see resume.go.
 
 const (
 	// voterPollInterval is how often a candidate asks the voters that have yet to agree.
 	voterPollInterval = 100 * time.Millisecond
-	// voterWarningInterval is the least time between two warnings of a voter with another record.
+	// voterWarningInterval is the least time between two warnings of a voter with another record, or of lost blocks.
 	voterWarningInterval = 5 * time.Second
+)
+
+// A LogEnd with one of these IDs answers no search, and its Index is a block. Earlier versions ignore it, whereas a new
+// kind of message would break their links.
+const (
+	reachedID  = iota // It comes before each VoterHead, with the last block that the voter's disk has.
+	requiredID        // It goes to the voters of a unanimous election, with the last block that any of them has.
 )
 
 // A voterCheck is the member's actor, extended so that it holds up a unanimous election until the voters' records agree.
 type voterCheck struct {
 	node.Actor
+	member *Member
 	log    *raftlog.Replica
 	writer *blockWriter
 
-	agreed   map[string]bool // the voters that have agreed since the present vote became unanimous
+	agreed   map[string]bool   // the voters that have agreed since the present vote became unanimous
+	reached  map[string]uint64 // by voter, the last block that its disk has
 	askedAt  time.Time
 	warnedAt time.Time
 }
 
-func newVoterCheck(actor node.Actor, log *raftlog.Replica, writer *blockWriter) *voterCheck {
+func newVoterCheck(actor node.Actor, member *Member, log *raftlog.Replica, writer *blockWriter) *voterCheck {
 	log.SetLogInDoubt(true)
-	return &voterCheck{Actor: actor, log: log, writer: writer, agreed: map[string]bool{}}
+	return &voterCheck{
+		Actor: actor, member: member, log: log, writer: writer, agreed: map[string]bool{}, reached: map[string]uint64{},
+	}
 }
 
 func (c *voterCheck) Receive(now time.Time, from string, message any) {
 	switch m := message.(type) {
 	case *protocol.WantVoterHead:
+		c.writer.node.Transport.Send(from, &protocol.LogEnd{ID: reachedID, Index: c.writer.Reached()})
 		c.writer.node.Transport.Send(from, new(c.writer.Describe(m.Height)))
 	case *protocol.VoterHead:
 		c.compare(now, from, m)
+	case *protocol.LogEnd:
+		c.takeLogEnd(now, from, m)
 	default:
 		c.Actor.Receive(now, from, message)
+	}
+}
+
+func (c *voterCheck) takeLogEnd(now time.Time, from string, end *protocol.LogEnd) {
+	switch end.ID {
+	case reachedID:
+		c.reached[from] = end.Index
+	case requiredID:
+		c.require(now, end.Index)
+	default:
+		c.Actor.Receive(now, from, end)
 	}
 }
 
@@ -64,6 +91,7 @@ func (c *voterCheck) Flush(now time.Time) {
 		clear(c.agreed)
 		c.askedAt = time.Time{}
 	case len(c.agreed) == len(c.writer.peers):
+		c.requireReachedBlocks(now)
 		c.log.SetLogInDoubt(false) // This lets only the present vote count.
 		c.log.SetLogInDoubt(true)
 		clear(c.agreed)
@@ -74,4 +102,28 @@ func (c *voterCheck) Flush(now time.Time) {
 		}
 	}
 	c.Actor.Flush(now)
+	if c.log.Leading() && c.member.lacksFinalBlocks() && now.Sub(c.warnedAt) > voterWarningInterval {
+		c.warnedAt = now
+		c.writer.node.Logger.Warn("making no blocks: a member's disk has later blocks, and the next cannot be found; "+
+			"see Disaster in docs/operating.md", "next", c.member.machine.Height+1, "last", c.member.required)
+	}
+}
+
+// requireReachedBlocks has every member wait for the blocks that any of them has had.
+func (c *voterCheck) requireReachedBlocks(now time.Time) {
+	last := c.writer.Reached()
+	for _, reached := range c.reached {
+		last = max(last, reached)
+	}
+	c.require(now, last)
+	for _, peer := range c.writer.peers {
+		c.writer.node.Transport.Send(peer, &protocol.LogEnd{ID: requiredID, Index: last})
+	}
+}
+
+// require has this member fetch the blocks up to last, before it answers or ends another.
+func (c *voterCheck) require(now time.Time, last uint64) {
+	c.member.RequireHeight(last)
+	c.writer.wanted.Store(last)
+	c.warnedAt = now
 }

@@ -578,7 +578,8 @@ type ForwardedAction struct {
 // current, and asks again with another ID if it gets too few answers.
 type WantLogEnd struct{ ID uint64 }
 
-// LogEnd answers WantLogEnd with the index of the last entry, committed or not.
+// LogEnd answers WantLogEnd with the index of the last entry, committed or not. With the IDs 0 and 1, it names a block
+// during a unanimous election; see voters.go in the package settlement.
 type LogEnd struct{ ID, Index uint64 }
 
 // WantVoterHead asks a member that has voted for the sender, or the leader that the sender joins, how its record

@@ -6,8 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"path/filepath"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/keelhaul/keelhaul/internal/oracle/record"
 	"github.com/keelhaul/keelhaul/internal/oracle/rules"
@@ -151,7 +154,7 @@ func (store *Store) startWith(ctx context.Context, run Span, isConfirmed bool) e
 	if errors.Is(err, ErrDisk) {
 		return err
 	}
-	store.forgetSalvagedUpTo(run.Last)
+	maps.DeleteFunc(store.salvaged, func(number uint64, _ common.Hash) bool { return number <= run.Last })
 	store.setState(rules.NewState(store.genesis))
 	store.publishHead()
 	return errors.Join(err, store.recoverIfCheckpointFits(ctx))

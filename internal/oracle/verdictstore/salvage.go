@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
 
@@ -45,6 +44,7 @@ func (store *Store) useSalvage(saved *rules.State) error {
 	store.salvaged = map[uint64]common.Hash{}
 	err := store.readSalvage(func(b *record.Block, _ *record.BlockVerdicts) error {
 		store.salvaged[b.Number] = b.Hash
+		store.lastAtOpen.Store(max(store.lastAtOpen.Load(), b.Number))
 		return nil
 	})
 	if err != nil {
@@ -56,27 +56,31 @@ func (store *Store) useSalvage(saved *rules.State) error {
 // addSalvaged adds the salvaged blocks that continue the record, if there are any. So the members get a whole record
 // back even if each one's is damaged, provided that it is in different blocks.
 func (store *Store) addSalvaged() error {
-	_, last := store.blocks.Range()
-	hasNext := last == store.state.Height && store.isSalvaged(last+1)
-	store.forgetSalvagedUpTo(last + 1)
-	if !hasNext {
+	if _, last := store.blocks.Range(); last != store.state.Height {
 		return nil
 	}
-	return asDiskError(store.readSalvage(func(b *record.Block, _ *record.BlockVerdicts) error {
-		if store.state.CheckNextBlock(b) != nil {
-			return nil
+	if store.isSalvaged(store.state.Height + 1) {
+		err := store.readSalvage(func(b *record.Block, _ *record.BlockVerdicts) error {
+			if store.state.CheckNextBlock(b) != nil {
+				return nil
+			}
+			return store.Add(b)
+		})
+		if err != nil {
+			return asDiskError(err)
 		}
-		return store.Add(b)
-	}))
+	}
+	hash, hasLast := store.salvaged[store.state.Height]
+	if isOtherHistory := (hasLast && hash != store.state.Hash) || store.isSalvaged(store.state.Height+1); isOtherHistory {
+		clear(store.salvaged)
+		store.lastAtOpen.Store(0)
+	}
+	return nil
 }
 
 func (store *Store) isSalvaged(number uint64) bool {
 	_, found := store.salvaged[number]
 	return found
-}
-
-func (store *Store) forgetSalvagedUpTo(last uint64) {
-	maps.DeleteFunc(store.salvaged, func(number uint64, _ common.Hash) bool { return number <= last })
 }
 
 // salvagedAround returns the longest run of salvaged blocks that has the given one.

@@ -293,3 +293,19 @@ func TestAStartNotesAgainTheFingerprintsThatAPowerCutHasTaken(t *testing.T) {
 		}
 	}
 }
+
+func TestTheSalvagedBlocksOfALostHistoryAreNotWaitedFor(t *testing.T) {
+	g, lost := rulestest.SmallGame(t), rulestest.SmallGame(t)
+	g.EndBlocksUntil(10)
+	lost.EndBlocksUntil(5)
+	lost.EndBlock(lost.OperatorTxOf(record.DepositBond, 7, common.Address{}))
+	lost.EndBlocksUntil(100)
+	f := damagedStore(t, lost, 3)
+	defer f.Close()
+	before := f.Reached()
+	pullFrom(t, f, filledStore(t, g, 1024, g.Height))
+	must(t, f.SkipDamage(t.Context()))
+	if before != 100 || f.Reached() != 10 || f.Head().Hash != g.Hash {
+		t.Errorf("it had reached block %d, and now %d, with the state at %d", before, f.Reached(), f.Head().Height)
+	}
+}

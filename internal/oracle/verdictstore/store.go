@@ -89,10 +89,13 @@ type Store struct {
 	// prover is set by ProveWith.
 	prover   *prover
 	isOracle bool
+	// lastAtOpen is the last block that the disk had at the start, in the record or beyond damage. It is 0 once
+	// the salvaged blocks have turned out to be of another history.
+	lastAtOpen atomic.Uint64
 
 	// The remaining fields belong to the goroutine that calls Add and Pull.
 
-	// salvaged has, by number, the hashes of the salvaged blocks that the record has yet to reach.
+	// salvaged has, by number, the hashes of the salvaged blocks that may still be of use.
 	salvaged map[uint64]common.Hash
 
 	unsaved   func() []byte // encodes the checkpoint that was taken last, and is the next to be written
@@ -136,6 +139,8 @@ func Open(ctx context.Context, network *config.Network, name, dir string, log *s
 		return nil, err
 	}
 	store := &Store{genesis: network.Genesis, tuning: network.Tuning, dir: dir, blocks: blocks, log: log}
+	_, last := blocks.Range()
+	store.lastAtOpen.Store(last)
 	store.isOracle = slices.Contains(network.Names(config.Oracle), name)
 	names := append(network.Names(config.Settlement), network.Names(config.Oracle)...)
 	if i := slices.Index(names, name); i >= 0 {
@@ -177,6 +182,9 @@ func (store *Store) RefersTo(source *disk.Log, number uint64) (bool, error) {
 
 // Head returns the newest Head.
 func (store *Store) Head() *Head { return store.head.Load() }
+
+// Reached returns the last block that the Store has, or that its disk had at the start beyond damage or without a state.
+func (store *Store) Reached() uint64 { return max(store.Head().Height, store.lastAtOpen.Load()) }
 
 // HashOf returns the hash of a block, if that block is retained and can be read.
 func (store *Store) HashOf(number uint64) (hash common.Hash, isRetained bool) {
