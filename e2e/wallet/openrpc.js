@@ -74,6 +74,7 @@ while (notifications.length < 4) await receive()
 await call('keelhaul_unsubscribe', subscription)
 for (const topic of ['promises', 'verdicts']) await call('keelhaul_getEvents', topic, start)
 await call('keelhaul_getEvents', 'promises')
+await call('keelhaul_getEvents', 'promises', { from: start.from }, [account.address])
 
 const [recorded, judged] = [notifications.find((n) => n.legs), notifications.find((n) => n.status)]
 await call('keelhaul_getVerdict', judged.sequence, judged.promiseHash)
