@@ -64,7 +64,7 @@ func (s *Sequencer) checkForRollback(status *protocol.SettlementStatus) {
 	if check.known == nil {
 		if known := s.knownExtent(); reported.lacks(known) {
 			*check = rollbackCheck{began: s.now, known: known}
-			s.noteRetiredSigners(status)
+			s.hasSeenOldStatus = true
 		}
 		return
 	}
@@ -77,15 +77,14 @@ func (s *Sequencer) checkForRollback(status *protocol.SettlementStatus) {
 	}
 }
 
-// noteRetiredSigners notes the keys that an earlier status than the replica's own has, and its own has not. That needs
-// no proof, since no record ever makes a retired key active again, unless it has gone back. Only the first
-// status of a check counts, because the operator may soon add a new key to the restored record.
-func (s *Sequencer) noteRetiredSigners(status *protocol.SettlementStatus) {
-	if s.settlement == nil || status.Height >= s.settlement.Height {
+// noteRetiredSigners notes the keys that the replica's status has, and the next one has not. After an old status it notes
+// none, because the next may be of a backup's history, in which such a key was never added.
+func (s *Sequencer) noteRetiredSigners(next *protocol.SettlementStatus) {
+	if s.settlement == nil || s.hasSeenOldStatus {
 		return
 	}
-	for _, key := range status.Signers {
-		if !slices.Contains(s.settlement.Signers, key) && !slices.Contains(s.retiredSigners, key) {
+	for _, key := range s.settlement.Signers {
+		if !slices.Contains(next.Signers, key) && !slices.Contains(s.retiredSigners, key) {
 			s.retiredSigners = append(s.retiredSigners, key)
 		}
 	}

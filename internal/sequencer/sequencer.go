@@ -85,8 +85,10 @@ type Sequencer struct {
 	rollback   rollbackCheck
 	witnesses  witnesses
 	caughtUpAt time.Time // when this replica first caught up with the log, or zero until then
-	// retiredSigners are the keys that an old status has shown to be retired; see noteRetiredSigners.
+	// retiredSigners are the keys whose retirement this replica has seen.
 	retiredSigners []common.Address
+	// hasSeenOldStatus is whether a rollback check has begun since the last status was kept.
+	hasSeenOldStatus bool
 
 	// These fields track how far the log is decided. The comment at the top of decide.go explains how that knowledge
 	// travels between the replicas.

@@ -83,7 +83,8 @@ func (s *Sequencer) keepSettlementStatus(status *protocol.SettlementStatus, aske
 	if at := slices.MinFunc([]time.Time{askedAt, s.heightSeenAt}, time.Time.Compare); at.After(s.settlementAt) {
 		s.settlementAt, hasNews = at, true
 	}
-	s.settlement, s.rollback = status, rollbackCheck{}
+	s.noteRetiredSigners(status)
+	s.settlement, s.rollback, s.hasSeenOldStatus = status, rollbackCheck{}, false
 	s.Replica.RaiseWatermark(uint64(max(status.Accepted, status.Recorded)))
 	if !s.awaitsStatement() {
 		s.awaited = awaitedStatement{sequence: s.book.LastStatement(), since: status.Height}

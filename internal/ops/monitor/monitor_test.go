@@ -104,7 +104,7 @@ func TestProblems(t *testing.T) {
 		"second does not hear first, which an election may need": func(s []*nodeStatus) {
 			s[second].Unheard = []string{"first"}
 		},
-		"settlement has gone back, and the retired key " + common.Address{2}.Hex() + " is active again; retire it again": func(s []*nodeStatus) {
+		"second has seen the key " + common.Address{2}.Hex() + " retired, and it is active again; see Disaster in docs/operating.md": func(s []*nodeStatus) {
 			s[second].RevivedSigners = []common.Address{{2}}
 		},
 		"oracle is not ready": func(s []*nodeStatus) {

@@ -207,8 +207,8 @@ func (o *Overview) readSequencers(replicas []*nodeStatus) {
 		o.report("settlement has lost blocks that were final; see Disaster in docs/operating.md")
 	}
 	if i := slices.IndexFunc(replicas, func(s *nodeStatus) bool { return len(s.RevivedSigners) > 0 }); i >= 0 {
-		o.report("settlement has gone back, and the retired key %s is active again; retire it again",
-			replicas[i].RevivedSigners[0])
+		o.report("%s has seen the key %s retired, and it is active again; see Disaster in docs/operating.md",
+			replicas[i].Name, replicas[i].RevivedSigners[0])
 	}
 	var newest *nodeStatus
 	for _, s := range replicas {
