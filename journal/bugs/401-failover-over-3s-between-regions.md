@@ -18,8 +18,9 @@
   A second tester found that the fix does not help with `election = "1s"`, which settlement always has. The 75 ms are five
   heartbeat intervals, and so 500 ms there. With a round trip of 220 ms, six of six failovers split the vote and took 2.6
   to 6.0 s, against 2.7 to 4.9 s before the fix. Now, whatever the timeout, a measured round trip of over 60 ms sets the
-  second follower's turn, and a replica that has voted waits for two such round trips. On real processes, six such
-  failovers then took 2.4 to 2.6 s, against 3.7 to 6.0 s without that change. Four of them still took two terms.
+  second follower's turn, and a replica that has voted waits for two such round trips. On real processes, five of six such
+  failovers then took 2.2 to 2.5 s and one took 3.8 s, against 3.7 to 6.0 s without that change. Five still took two
+  terms.
 - **Cost:** Over such links, if the first follower cannot win, the second campaigns a round trip later than before.
   With a long timeout the measurement is coarse, so that can cost up to half a timeout over quick links too.
 - **Test:** `TestAFailoverBetweenRegionsTakesAtMostThreeSeconds` and
