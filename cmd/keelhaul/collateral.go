@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -114,7 +113,7 @@ func (f *operatorTxFlags) send(ctx context.Context, tx *record.OperatorTx) error
 		tx.Nonce, tx.Tag = *f.Nonce, f.Tag
 	} else {
 		// Another command may have read the same nonce. The tag keeps this one from reporting that one's success.
-		tx.Nonce, tx.Tag = uint64(before.OperatorNonce), rand.Uint64()|1
+		tx.Nonce, tx.Tag = uint64(before.OperatorNonce), record.NewTag(uint64(before.SettlementBlock))
 	}
 	if err := tx.Sign(s.Genesis.Hash(), key); err != nil {
 		return err

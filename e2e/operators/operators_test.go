@@ -159,6 +159,24 @@ func TestTheRunbookMovesAChainPausedAndWithItsDisk(t *testing.T) {
 	}
 }
 
+// TestTheRunbooksMoveOfAChainFitsItsInstallation runs the move's replace command on the hosts of the runbook (G45).
+func TestTheRunbooksMoveOfAChainFitsItsInstallation(t *testing.T) {
+	dir := t.TempDir()
+	variables := map[string]string{"NET": dir, "A": "10.0.0.1", "B": "10.0.0.2", "C": "10.0.0.3", "NEW": "10.0.0.3"}
+	runbook := os.Expand(read(t, "../../docs/operating.md"), func(name string) string { return variables[name] })
+	find := func(pattern string) []string {
+		return strings.Fields(regexp.MustCompile(pattern).FindStringSubmatch(runbook)[1])
+	}
+	run(t, harness.Binary, find(`keelhaul (init --dir .*)`)...)
+	network, err := config.Load(dir)
+	check(t, err)
+	quay, _ := network.Node("quay")
+	if host := find(`root@(\S+) systemctl disable --now keelhaul@quay`)[0]; !strings.HasPrefix(quay.HTTP, host+":") {
+		t.Errorf("the runbook takes quay from %s, but installs it at %s", host, quay.HTTP)
+	}
+	run(t, harness.Binary, find(`keelhaul (admin .* replace quay .*) &&`)...)
+}
+
 // TestEveryAlertHasARunbook checks that each alert links to its own section of docs/operating.md (G45).
 func TestEveryAlertHasARunbook(t *testing.T) {
 	rules, guide := read(t, "../../deploy/alerts.yml"), read(t, "../../docs/operating.md")

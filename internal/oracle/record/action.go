@@ -3,6 +3,7 @@ package record
 import (
 	"crypto/ecdsa"
 	"math/big"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -62,6 +63,17 @@ type OperatorTx struct {
 	// Tag tells apart two commands that chose the same nonce for equal transactions, of which only one takes effect.
 	// Each command draws its own. A transaction without a tag counts as done if an equal one is, whatever its tag.
 	Tag uint64 `rlp:"optional"`
+}
+
+// NewTag draws the tag of a command that has seen a settlement block. The tag is even, and its upper half is the block.
+func NewTag(block uint64) uint64 { return block<<32 | uint64(rand.Uint32())&^1 | 2 }
+
+// SignedAfter returns the settlement block that the tag names, or 0. An odd tag, as earlier versions drew, names none.
+func (tx *OperatorTx) SignedAfter() uint64 {
+	if tx.Tag%2 == 1 {
+		return 0
+	}
+	return tx.Tag >> 32
 }
 
 // Encode returns the action as a block holds it.

@@ -82,6 +82,12 @@ func TestConcurrentEditsAllTakeEffect(t *testing.T) {
 	}
 }
 
+func TestANodeDoesNotMoveToOnePortForBothOfItsAddresses(t *testing.T) {
+	if _, err := MoveNode(smallNetwork(t).Dir, "sequencer", "10.0.0.4", 9000, 9000); err == nil {
+		t.Fatal("the node moved")
+	}
+}
+
 func TestAGatewayThatMovesGetsACertificateForItsNewHost(t *testing.T) {
 	small := smallNetwork(t)
 	small.Nodes[0].HTTPS = true

@@ -54,6 +54,9 @@ func relocate(address, host string, port uint16) string {
 
 // checkAddressesFree returns an error if another node has one of the node's addresses.
 func (t *Topology) checkAddressesFree(node Node) error {
+	if node.HTTP == node.Peer {
+		return errors.New("the HTTP port and the peer port must differ")
+	}
 	for _, other := range t.Nodes {
 		for _, address := range []string{other.HTTP, other.Peer} {
 			belongsToOther := other.Name != node.Name && address != ""
