@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 464 bugs, 394 are fixed, 56 are partly fixed and 14 are open. The README's [known
+Of 476 bugs, 406 are fixed, 59 are partly fixed and 11 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -444,7 +444,7 @@ issues](../../README.md#known-issues) say what remains.
 | 432 | [Just after a claim, a node that is a moment behind calls the promise `pruned`](432-fresh-claim-reads-pruned.md) | fixed |
 | 433 | [With viem's `fallback`, a payment that is made can end in "Try increasing the nonce"](433-viem-fallback-says-raise-the-nonce.md) | open |
 | 434 | [After settlement's newer disks are put back, a chain posts no block, and kept promises are paid](434-put-back-settlement-gets-no-blocks.md) | fixed |
-| 435 | [A sequencer of a lost history takes the leader's entries, and can be elected with them](435-lost-sequencer-keeps-foreign-entries.md) | open |
+| 435 | [A sequencer of a lost history takes the leader's entries, and can be elected with them](435-lost-sequencer-keeps-foreign-entries.md) | partly fixed |
 | 436 | [After a long outage of its chain, a payment that is called missed lands, and a new one pays twice](436-broken-payment-lands-and-is-paid-again.md) | fixed |
 | 437 | [An override takes any refused connection for a stopped sequencer, and gives up its disk](437-override-trusts-a-refused-connection.md) | partly fixed |
 | 438 | [`archive` leaves out a directory that ends before a gap, and exits 0](438-archive-leaves-out-a-directory.md) | fixed |
@@ -457,10 +457,10 @@ issues](../../README.md#known-issues) say what remains.
 | 445 | [After a restore, repeating `retire-signer` voids that key's lost receipts](445-restore-retires-a-key-before-its-claims.md) | partly fixed |
 | 446 | [A wallet's resend of a promised bundle leg gets `chain_lagging`](446-bundle-leg-resend-gets-chain-lagging.md) | fixed |
 | 447 | [After a restore, clients call a lost receipt invalid until it is claimed](447-lost-receipt-is-called-invalid.md) | open |
-| 448 | [A leader whose lag comes and goes never makes way](448-jittery-leader-never-makes-way.md) | open |
+| 448 | [A leader whose lag comes and goes never makes way](448-jittery-leader-never-makes-way.md) | partly fixed |
 | 449 | [A client's feeds use up the rate that its payments need](449-feeds-get-payments-refused.md) | fixed |
 | 450 | [After a restore, a chain whose disk is incomplete never reopens](450-incomplete-chain-never-reposts.md) | partly fixed |
-| 451 | [With a long election timeout, a delay on all links deposes the sequencers' leader](451-long-timeout-needless-election.md) | open |
+| 451 | [With a long election timeout, a delay on all links deposes the sequencers' leader](451-long-timeout-needless-election.md) | fixed |
 | 452 | [The SDK passes no Bearer key of the operator's own making to a listed gateway](452-own-bearer-key-is-dropped.md) | fixed |
 | 453 | [Just after an override, a disk that it gave up keeps restarted sequencers from serving](453-survivor-blocks-election-after-override.md) | fixed |
 | 454 | [A member with a short record makes damaged members give up the blocks that would repair them](454-short-record-undoes-the-repair.md) | fixed |
@@ -473,4 +473,16 @@ issues](../../README.md#known-issues) say what remains.
 | 461 | [The blocks beyond damage are deleted before their new copies are durable](461-salvage-is-deleted-before-a-sync.md) | fixed |
 | 462 | [A damaged disk of a lost history keeps that history's fingerprints](462-damaged-disk-remembers-a-lost-history.md) | fixed |
 | 463 | [`archive` and `replay` take a slow member for one that is down](463-archive-skips-a-slow-member.md) | fixed |
+| 464 | [After a long outage, most polls of a batch get `rate_limited`](464-batched-polls-end-rate-limited.md) | fixed |
+| 465 | [Over a distant link, one Go client still opens over 100 connections](465-dials-outlast-their-turns.md) | fixed |
+| 466 | [A bundle overtakes a wallet's transaction that needs a second request](466-bundle-overtakes-a-second-request.md) | fixed |
 | 467 | [The example relayer presents a broken promise when it repeats a request](467-example-relayer-presents-a-broken-promise.md) | fixed |
+| 468 | [A genesis with a very long grace period is accepted, and gives no promises](468-endless-grace-period-overflows.md) | fixed |
+| 469 | [With rare settlement blocks, the operator's transactions end in `outcome_unknown`](469-rare-settlement-blocks-time-commands-out.md) | fixed |
+| 470 | [The resend of a broken payment is told not to repeat it, and the payment is never made](470-resend-is-told-not-to-repeat.md) | fixed |
+| 471 | [In an outage, the SDK's `waitForVerdict` ignores its signal for a minute](471-wait-ignores-its-signal.md) | fixed |
+| 472 | [If the best Raft log ends before the record, settlement stops for good](472-log-behind-the-record-ends-settlement.md) | fixed |
+| 473 | [One bad bit in each member's Raft log makes settlement replace final blocks](473-damaged-logs-replace-final-blocks.md) | fixed |
+| 474 | [After the newer disks are put back, the sequencers take a new key for a retired one](474-new-key-is-called-retired.md) | fixed |
+| 475 | [After a restore, anyone can send the lost `retire-signer` again, which voids that key's lost receipts](475-lost-retirement-is-sent-again.md) | partly fixed |
+| 476 | [The runbook's move of a chain stops half way, with the chain paused and down](476-chain-move-stops-half-way.md) | fixed |
