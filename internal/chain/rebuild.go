@@ -57,15 +57,8 @@ func (d *diskStore) Rebuild(target RebuildTarget, done func(*State)) {
 
 // rebuild brings the log to the target, and returns the state there, with accounts from a sequencer. It only appends: a
 // rebuild record withdraws the blocks that are not known to be final, the final blocks follow, and the checkpoint comes
-// last. After a failure or a crash, the next rebuild goes on from the blocks that this one has brought. A log
-// that has the target already, and only a checkpoint that does not fit, gets just a new checkpoint.
+// last. After a failure or a crash, the next rebuild goes on from the blocks that this one has brought.
 func (d *diskStore) rebuild(ctx context.Context, target RebuildTarget) (*State, error) {
-	if state := d.stateOfLogAlone(target); state != nil {
-		return state, d.writeCheckpoint(ctx, state.Checkpoint(d.log.Next()), math.Inf(1))
-	}
-	if target.Number < target.Known {
-		return nil, errCannotGoBack
-	}
 	var final protocol.Header
 	err := d.fetchBlocks(ctx, target, target.Number, target.Number, func(b *protocol.RollupBlock) error {
 		final = b.Header

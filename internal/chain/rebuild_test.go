@@ -342,72 +342,38 @@ func TestAChainThatStartsPostsAgainTheFinalBlocksThatSettlementHasLost(t *testin
 	want(t, "the error for another history", d.handleRepost(*reposts[0]), errOtherHistory)
 }
 
-// storeRunningCopy writes a checkpoint at block 4, beside a log that ends with block 3, and returns the log's files.
-func (r *diskRig) storeRunningCopy() []string {
-	r.store(r.records...)
-	d, state, err := r.open(0)
-	want(r.t, "error", err, nil)
-	state.finalize(finalBlocks)
-	state.sequence = 777
-	err = d.writeCheckpoint(context.Background(), state.Checkpoint(d.log.Next()), math.Inf(1))
-	want(r.t, "error", errors.Join(err, d.log.Close(), os.RemoveAll(filepath.Join(r.dir, logDir))), nil)
-	return r.store(r.records[:6]...)
-}
-
-// startAfterRestore starts the chain on its disk, proves to it that settlement has gone back to its block 1, and carries
-// out the rebuild that it asks for.
-func (r *diskRig) startAfterRestore() (*rig, error) {
-	d, state, err := r.open(0)
-	want(r.t, "error", err, nil)
-	defer d.log.Close()
-	started := newRig(r.t)
-	started.state, started.phase = state, discarded
-	status := protocol.SettlementStatus{Height: 5, Chains: []protocol.ChainFinality{{Final: 1, FinalHash: r.state.block(1).hash}}}
-	started.deliver("l1", &status)
-	want(r.t, "a status without a proof starts a rebuild", started.target != nil, false)
-	started.now = started.now.Add(tick)
-	status.ProvenMs = uint64(started.now.UnixMilli())
-	if started.deliver("l1", &status); started.target == nil {
-		return nil, errors.New("the chain does not rebuild")
-	}
-	if state, err = d.rebuild(r.t.Context(), *started.target); err != nil {
-		return nil, err
-	}
-	started.rebuilt(state)
-	started.deliver("l1", &status)
-	started.run(tick)
-	return started, nil
-}
-
 func TestAChainWithAnIncompleteDiskGoesOnAfterSettlementHasGoneBack(t *testing.T) {
 	r := newDiskRig(t)
-	r.storeRunningCopy()
-	started, err := r.startAfterRestore()
-	want(t, "error", err, nil)
-	_, posts := drain[protocol.PostBlocks](started)
-	want(t, "the number of posts", len(posts), 1)
-	want(t, "the post", fmt.Sprint(posts[0].Blocks), fmt.Sprint([]any{r.state.block(2).RollupBlock, r.state.block(3).RollupBlock}))
-
+	r.store(r.records...)
 	d, state, err := r.open(0)
 	want(t, "error", err, nil)
 	defer d.log.Close()
-	want(t, "after a restart", fmt.Sprint(state.needsRebuild, state.head().Header.Number, state.sequence), "false 3 777")
-}
-
-func TestAChainDoesNotGiveUpItsBlocksBeyondDamageAfterSettlementHasGoneBack(t *testing.T) {
-	r := newDiskRig(t)
-	want(t, "error", os.WriteFile(r.storeRunningCopy()[2], []byte("damage"), 0o644), nil)
-	_, err := r.startAfterRestore()
-	want(t, "error", err, errCannotGoBack)
-}
-
-func TestAChainWithAnIncompleteAndPrunedDiskGoesOnAfterSettlementHasGoneBack(t *testing.T) {
-	r := newDiskRig(t)
-	want(t, "error", os.Remove(r.storeRunningCopy()[0]), nil)
+	state.finalize(3)
+	state.needsRebuild = true
+	started := newRig(t)
+	started.state = state
+	started.phase = discarded
+	started.settlementStatusWithHash(1, r.state.block(1).hash, 1)
 	knownbug.Expect(t, 450, func() error {
-		_, err := r.startAfterRestore()
-		return err
+		if _, reposts := drain[Repost](started); len(reposts) == 0 && started.phase == discarded {
+			return errors.New("the chain neither posts its blocks again, nor rebuilds")
+		}
+		return nil
 	})
+}
+
+// A backup may have the payments that this disk has lost.
+func TestAChainWithAnIncompleteDiskGivesUpNoFinalBlockByItself(t *testing.T) {
+	r := newDiskRig(t)
+	r.state.finalize(3)
+	r.state.needsRebuild, r.phase = true, discarded
+	status := protocol.SettlementStatus{Height: 5, Chains: []protocol.ChainFinality{{Final: 1, FinalHash: r.state.block(1).hash}}}
+	for range 2 {
+		r.now = r.now.Add(tick)
+		status.ProvenMs = uint64(r.now.UnixMilli())
+		r.deliver("l1", &status)
+	}
+	want(t, "the chain rebuilds", r.target != nil, false)
 }
 
 func TestARunningChainStartsOverOnceSettlementIsProvedToHaveGoneBack(t *testing.T) {

@@ -2,8 +2,6 @@ package chain
 
 import (
 	"errors"
-	"io/fs"
-	"os"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -34,9 +32,6 @@ func (c *Chain) onOldStatus(now time.Time, status *protocol.SettlementStatus) {
 		if c.checked() && settled.Final < c.state.final {
 			c.markUnchecked(now, unchecked)
 		}
-		if c.state.needsRebuild && settled.Final < c.state.final {
-			c.rebuild(RebuildTarget{Number: settled.Final, Hash: settled.FinalHash})
-		}
 	}
 	receiver := f.receiver(now)
 	isDue := receiver != "" && now.Sub(f.repostedAt).Abs() >= repostTimeout
@@ -44,29 +39,6 @@ func (c *Chain) onOldStatus(now time.Time, status *protocol.SettlementStatus) {
 		f.repostedAt = now
 		c.store.Repost(Repost{To: receiver, Settled: settled, Last: c.state.final})
 	}
-}
-
-// errCannotGoBack is the error of a rebuild at an earlier block than the chain's checkpoint, which would erase the
-// only accounts that the chain has.
-var errCannotGoBack = errors.New("settlement has gone back, and this disk is too incomplete to follow it; " +
-	"give the chain an intact backup")
-
-// stateOfLogAlone returns the state that the log gives without the checkpoint, which is ahead of it. The disk is then
-// like an older backup. It returns nil unless the log starts at the genesis and holds the target. It also does if
-// blocks lie beyond damage, since going on without them would give up payments that a backup may have.
-func (d *diskStore) stateOfLogAlone(target RebuildTarget) *State {
-	own, err := d.history.block(target.Number)
-	holdsTarget := err == nil && own.hash == target.Hash
-	if _, err := os.Stat(d.setAsidePath()); !holdsTarget || d.log.First() > 0 || !errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	state, err := Restore(d.history.genesis, d.chain, nil, d.log)
-	if err != nil {
-		return nil
-	}
-	state.finalize(target.Number)
-	state.sequence, state.basis = target.Sequence, target.Basis
-	return state
 }
 
 // Repost implements Store.

@@ -27,8 +27,8 @@ const (
 	noProgressTimeout = time.Minute
 	// fetchInterval is how often the writer checks whether it lacks blocks.
 	fetchInterval = 200 * time.Millisecond
-	// maxFruitless is how many fetches in a row the peers may answer without bringing the record any further, before the
-	// writer gives up a damaged block. That leaves the members at least 20 s to mend each other.
+	// maxFruitless is how many fetches in a row the peers may answer while no member's record grows, before the writer
+	// gives up a damaged block. That takes at least 20 s.
 	maxFruitless = 100
 )
 
@@ -48,9 +48,7 @@ type blockWriter struct {
 	fetching atomic.Bool   // set during a fetch from a peer
 	stopped  chan struct{} // closed when run has returned
 
-	// fruitless counts the fetches in a row that were answered while the record stayed at fetchedHead.
-	fruitless   int
-	fetchedHead *verdictstore.Head
+	stall stall
 
 	leadersHead atomic.Pointer[protocol.RecordHead] // nil unless a head waits for compareWithLeader
 }
@@ -193,15 +191,14 @@ func (w *blockWriter) fetch(ctx context.Context, peer string) error {
 			others = append(others, w.source(other))
 		}
 	}
-	_, err := w.Pull(ctx, w.source(peer), fetchTimeout, others...)
+	header, err := w.Pull(ctx, w.source(peer), fetchTimeout, others...)
 	isAnswered := err == nil || errors.Is(err, verdictstore.ErrShorterRecord)
 	if errors.Is(err, verdictstore.ErrShorterRecord) {
 		err = w.Mend(ctx, w.spanSource(peer), fetchTimeout)
 	}
-	w.fruitless++
-	if !isAnswered || w.Head() != w.fetchedHead || errors.Is(err, verdictstore.ErrDisk) {
-		w.fruitless, w.fetchedHead = 0, w.Head()
-	} else if w.fruitless%maxFruitless == 0 {
+	if !isAnswered || errors.Is(err, verdictstore.ErrDisk) {
+		w.stall = stall{}
+	} else if w.stall.isLong(peer, max(header.Height, header.Stored), w.Head().Height) {
 		err = w.SkipDamage(ctx)
 	}
 	if errors.Is(err, verdictstore.ErrDisk) {
@@ -212,6 +209,23 @@ func (w *blockWriter) fetch(ctx context.Context, peer string) error {
 	}
 	// The log cannot supply these blocks again after a power loss, and the peer's disk may be the next to fail.
 	return w.Sync()
+}
+
+// A stall is a series of fetches during which no member's record has grown.
+type stall struct {
+	fetches  int
+	ownEnd   uint64
+	peerEnds map[string]uint64
+}
+
+// isLong notes where two records end after a fetch, and reports whether another maxFruitless fetches have passed.
+func (s *stall) isLong(peer string, peerEnd, ownEnd uint64) bool {
+	if before, isKnown := s.peerEnds[peer]; s.peerEnds == nil || ownEnd != s.ownEnd || (isKnown && peerEnd != before) {
+		*s = stall{ownEnd: ownEnd, peerEnds: map[string]uint64{}}
+	}
+	s.peerEnds[peer] = peerEnd
+	s.fetches++
+	return s.fetches%maxFruitless == 0
 }
 
 // spanSource returns the source of a peer's stored blocks.

@@ -48,3 +48,18 @@ func TestOnlyTheNewestEarlyBlocksAreKept(t *testing.T) {
 		t.Errorf("%d blocks are left", len(early.byNumber))
 	}
 }
+
+func TestADamagedBlockIsGivenUpOnlyWhileNoRecordGrows(t *testing.T) {
+	var s stall
+	for fetch := range uint64(3 * maxFruitless) {
+		if s.isLong("slow", 10+fetch/20, 99) || s.isLong("stuck", 20, 99) {
+			t.Fatal("the block is given up while a peer's record grows")
+		}
+	}
+	s = stall{}
+	for fetch := 1; fetch <= maxFruitless; fetch++ {
+		if isLong := s.isLong("stuck", 99, 99); isLong != (fetch == maxFruitless) {
+			t.Fatalf("after %d fetches, the block is given up: %t", fetch, isLong)
+		}
+	}
+}

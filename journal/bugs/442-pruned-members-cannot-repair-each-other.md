@@ -9,7 +9,7 @@
 - **Fix:** If a member without a state asks one that has none either, it fetches just its damaged blocks, with their
   verdicts. It checks them by the hashes of its own blocks on both sides, adds the blocks that it has salvaged, and
   starts from its own checkpoint. The others then get their state from it. This also worked with two damaged disks and
-  an empty one. If 100 attempts in a row reach the other members, and bring the record no further, the member
+  an empty one. If 100 attempts in a row reach the other members, and no member's record grows (bug 478), the member
   sets aside the blocks before its damage, and starts from the salvaged ones and their checkpoint. So it does with
   a record that is not pruned, which the same damaged block on every member also stopped for good. What is left is a
   block that every member lacks, and that the checkpoint needs: one of its look-back, or a later one. The rules read

@@ -113,7 +113,7 @@ func (store *Store) SkipDamage(ctx context.Context) error {
 	run, _ := store.salvagedAround(saved.Height)
 	_, last := store.blocks.Range()
 	fits := store.salvaged[saved.Height] == saved.Hash && run.First <= saved.OldestNeeded()
-	if !fits || run.First <= last {
+	if !fits || run.First <= last+1 {
 		return nil
 	}
 	return store.startWith(ctx, run, false)
@@ -125,7 +125,10 @@ func (store *Store) salvageThatPrecedes(
 	ctx context.Context, source Source, oldest uint64, timeout time.Duration,
 ) (run Span, found bool) {
 	run, found = store.salvagedAround(oldest)
-	if _, last := store.blocks.Range(); !found || run.First == oldest || run.First <= last {
+	_, last := store.blocks.Range()
+	hasGap := run.First > last+1
+	brokeOff := last != store.state.Height && last+1 < oldest // A crash may have cut startWith short.
+	if !found || run.First == oldest || (!hasGap && !brokeOff) {
 		return run, false
 	}
 	var header StreamHeader
@@ -137,13 +140,15 @@ func (store *Store) salvageThatPrecedes(
 	return run, err == nil && found
 }
 
-// startWith replaces the record with a run of salvaged blocks. The Store is then without a state, unless a checkpoint
-// of its own fits. isConfirmed is that of reset.
+// startWith replaces the record with a run of salvaged blocks, unless the run continues it. The Store is then without a
+// state, unless a checkpoint of its own fits. isConfirmed is that of reset.
 func (store *Store) startWith(ctx context.Context, run Span, isConfirmed bool) error {
 	store.log.Warn("no member has the damaged block; the record now starts beyond it", "block", run.First)
 	store.setState(nil)
-	if err := store.reset(run.First, isConfirmed); err != nil {
-		return asDiskError(err)
+	if _, last := store.blocks.Range(); run.First > last+1 {
+		if err := store.reset(run.First, isConfirmed); err != nil {
+			return asDiskError(err)
+		}
 	}
 	err := store.readSalvage(func(b *record.Block, verdicts *record.BlockVerdicts) error {
 		if _, last := store.blocks.Range(); b.Number != last+1 || b.Hash != store.salvaged[b.Number] || ctx.Err() != nil {

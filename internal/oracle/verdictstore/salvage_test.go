@@ -309,3 +309,28 @@ func TestTheSalvagedBlocksOfALostHistoryAreNotWaitedFor(t *testing.T) {
 		t.Errorf("it had reached block %d, and now %d, with the state at %d", before, f.Reached(), f.Head().Height)
 	}
 }
+
+func TestANewStartBeyondDamageGoesOnAfterACrash(t *testing.T) {
+	g := longGame(t)
+	f := damagedStore(t, g, 3)
+	defer f.Close()
+	must(t, f.reset(4, false))
+	must(t, f.readSalvage(func(b *record.Block, verdicts *record.BlockVerdicts) error {
+		if b.Number > 20 {
+			return nil
+		}
+		return f.blocks.Append(b, verdicts)
+	}))
+	restarted := reopen(t, g, f)
+	pullFrom(t, restarted, filledStore(t, g, 1, g.Height))
+	wantRange(t, restarted, 4, g.Height)
+}
+
+func TestAStoreWithoutAStateSaysWhereItsBlocksEnd(t *testing.T) {
+	g := longGame(t)
+	for f, want := range map[*Store]uint64{prunedAndDamaged(t, g, 170): 169, filledStore(t, g, 1, 5): 0} {
+		if header := headerOf(t.Context(), sourceOf(f, intact), 1, time.Minute); header.Stored != want {
+			t.Errorf("the header names block %d, want %d", header.Stored, want)
+		}
+	}
+}

@@ -27,6 +27,8 @@ type StreamHeader struct {
 	Parent uint64 `rlp:"optional"`
 	// RetainMiB and RetainMs come only with Rebuild too. They are the limits by which the sender last pruned.
 	RetainMiB, RetainMs uint64 `rlp:"optional"`
+	// Stored is 0 unless the sender has blocks without a state, and so sends none. It is then the last of those.
+	Stored uint64 `rlp:"optional"`
 }
 
 // A Source opens a record stream that starts at block from, and passes it to read.
@@ -41,7 +43,10 @@ func (store *Store) WriteStream(w io.Writer, from uint64) error {
 	parent := from - 1
 	err := store.withState(func(s *rules.State) error {
 		header.Height = min(s.Height, store.Head().Height) // The state's last block may not be on the disk yet.
-		first, _ := store.blocks.Range()
+		first, last := store.blocks.Range()
+		if s.Height == 0 {
+			header.Stored = last
+		}
 		if damaged := store.unreadable.Load(); damaged < s.OldestNeeded() {
 			first = max(first, damaged+1)
 		}
