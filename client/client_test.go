@@ -12,6 +12,7 @@ import (
 	"maps"
 	"math"
 	"math/big"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httptrace"
@@ -599,7 +600,7 @@ func TestTheRetryOfALargeCallLeavesAPausedGateway(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 3*callTimeout)
 	defer cancel()
-	if _, _, err := newEndpoints(nil).untilSilence(true)(request.WithContext(ctx)); err == nil || ctx.Err() != nil {
+	if _, _, err := untilSilence(true)(request.WithContext(ctx)); err == nil || ctx.Err() != nil {
 		t.Errorf("got %v", err)
 	}
 }
@@ -622,7 +623,7 @@ func TestAProbeThatQueuesBehindTheUploadDoesNotEndIt(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if _, _, err := newEndpoints(nil).untilSilence(true)(request); err != nil {
+	if _, _, err := untilSilence(true)(request); err != nil {
 		t.Error(err)
 	}
 }
@@ -760,24 +761,65 @@ func TestAReceiptIsNotCalledInvalidByAListOfSignersThatLags(t *testing.T) {
 	}
 }
 
+// countConnections serves slots, each after a delay, and counts its open connections.
+func countConnections(t *testing.T, delay time.Duration) (url string, open *atomic.Int32) {
+	open = new(atomic.Int32)
+	server := httptest.NewUnstartedServer(jsonrpc.Handler(jsonrpc.Methods{
+		"keelhaul_slots": func(context.Context, jsonrpc.Params) (any, error) {
+			time.Sleep(delay)
+			return []object{}, nil
+		},
+	}))
+	server.Config.ConnState = func(_ net.Conn, state http.ConnState) {
+		switch state {
+		case http.StateNew:
+			open.Add(1)
+		case http.StateClosed:
+			open.Add(-1)
+		}
+	}
+	server.Start()
+	t.Cleanup(server.Close)
+	return server.URL, open
+}
+
 func TestAClientDialsNoMoreConnectionsThanAGatewayAllows(t *testing.T) {
 	t.Parallel()
-	var underWay atomic.Int32
-	url := serve(t, jsonrpc.Methods{"keelhaul_slots": func(context.Context, jsonrpc.Params) (any, error) {
-		if underWay.Add(1) == 101 {
-			t.Error("the client has over 100 connections")
+	const roundTrip = 200 * time.Millisecond
+	url, open := countConnections(t, 2*roundTrip)
+	distant := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{
+		ConnectStart: func(string, string) { time.Sleep(roundTrip) },
+	})
+	// The later half begins to dial just before the earlier half frees its connections.
+	var turns sync.WaitGroup
+	for i := range 96 {
+		if i == 48 {
+			time.Sleep(5 * roundTrip / 2)
 		}
-		defer underWay.Add(-1)
-		time.Sleep(500 * time.Millisecond)
-		return true, nil
-	}})
-	// These calls take no turns. They stand for the dials that outlast theirs on a distant link.
-	e := newEndpoints([]string{url})
-	var calls sync.WaitGroup
-	for range 150 {
-		calls.Go(func() { _ = e.untilSilence(false).Call(t.Context(), url, nil, "keelhaul_slots") })
+		turns.Go(func() {
+			for range 3 {
+				_ = untilSilence(false).Call(distant, url, nil, "keelhaul_slots")
+			}
+		})
 	}
-	calls.Wait()
+	turns.Wait()
+	if open.Load() > 100 {
+		t.Errorf("the client has opened %d connections", open.Load())
+	}
+}
+
+func TestClientsThatComeAndGoShareTheirConnections(t *testing.T) {
+	t.Parallel()
+	const clients = 50
+	url, open := countConnections(t, 0)
+	for range clients {
+		if _, err := newClient([]string{url}).Slots(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if open.Load() > clients/2 {
+		t.Errorf("%d clients, one at a time, have opened %d connections", clients, open.Load())
+	}
 }
 
 func TestABurstOfVerdictsTakesTurns(t *testing.T) {

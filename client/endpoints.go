@@ -10,7 +10,6 @@ import (
 	"net/http/httptrace"
 	"net/url"
 	"reflect"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -56,9 +55,6 @@ const (
 	chainTurns, streamTurns = 8, 8
 	// slotTurns is how many reads of the slots are under way at once. The gateway answers them by itself.
 	slotTurns = 8
-	// maxConnections bounds the connections to one node, which turns alone do not: a call that has begun to dial takes
-	// any connection that is free sooner, and its dial goes on.
-	maxConnections = 98
 )
 
 // A limit says how many of the batches that share its name may be under way at once.
@@ -73,8 +69,6 @@ var requestLimit, readLimit = limit{"requests", requestTurns}, limit{"reads", re
 // decides which calls to send again, and which error a call ends in.
 type endpoints struct {
 	pool *rpcclient.Pool
-	// connections belongs to these endpoints alone, so that no call waits for another client's.
-	connections *http.Client
 	// given holds the URLs that the user gave.
 	given []string
 	// all holds the given URLs, followed by those of the gateways that the network lists.
@@ -86,8 +80,7 @@ type endpoints struct {
 }
 
 func newEndpoints(urls []string) *endpoints {
-	e := &endpoints{given: slices.Clone(urls), connections: rpcclient.NewHTTPClient(maxConnections)}
-	runtime.AddCleanup(e, (*http.Client).CloseIdleConnections, e.connections)
+	e := &endpoints{given: slices.Clone(urls)}
 	e.all.Store(&e.given)
 	e.pool = rpcclient.NewPool(e.urls)
 	return e
@@ -131,7 +124,7 @@ func (e *endpoints) keepListed() {
 	go func() {
 		for _, node := range e.urls() {
 			var network struct{ Gateways []string }
-			if e.untilSilence(false).Call(context.Background(), node, &network, "keelhaul_network") == nil {
+			if untilSilence(false).Call(context.Background(), node, &network, "keelhaul_network") == nil {
 				e.setListed(network.Gateways)
 				return
 			}
@@ -232,7 +225,7 @@ func (e *endpoints) callAll(ctx context.Context, m method, pending []*rpcCall) {
 	defer func() { leave() }()
 	isRetry := false
 	e.pool.Retry(retrying, rpcclient.Backoff{AfterRound: roundBackoff}, func(node string) rpcclient.Attempt {
-		e.attempt(ctx, m, node, pending, isRetry)
+		m.attempt(ctx, node, pending, isRetry)
 		if ctx.Err() != nil {
 			cancel() // The end of ctx may reach the attempt first, and the pool would take that for the node's failure.
 		}
@@ -339,7 +332,7 @@ func (m method) giveUp(c *rpcCall, why error) {
 }
 
 // attempt sends the calls to one node as one JSON-RPC batch, and sets the result or the error of each call.
-func (e *endpoints) attempt(ctx context.Context, m method, node string, calls []*rpcCall, isRetry bool) {
+func (m method) attempt(ctx context.Context, node string, calls []*rpcCall, isRetry bool) {
 	params := make([][]any, len(calls))
 	for i, c := range calls {
 		params[i] = c.params
@@ -348,7 +341,7 @@ func (e *endpoints) attempt(ctx context.Context, m method, node string, calls []
 	if joined, err := url.JoinPath(node, m.path); err == nil {
 		node = joined
 	}
-	answers, err := e.untilSilence(isRetry).Batch(ctx, node, m.name, params)
+	answers, err := untilSilence(isRetry).Batch(ctx, node, m.name, params)
 	for i, c := range calls {
 		switch {
 		case err != nil:
@@ -368,7 +361,7 @@ func (e *endpoints) attempt(ctx context.Context, m method, node string, calls []
 // untilSilence returns a transport that gives up once the node has been silent for attemptTimeout. Only a retry allows
 // for a slow link as well, so that a large call leaves a dead node as soon as a small one does. That allowance can be
 // minutes, so it lasts only while the node answers probes.
-func (e *endpoints) untilSilence(isRetry bool) rpcclient.Transport {
+func untilSilence(isRetry bool) rpcclient.Transport {
 	return func(request *http.Request) ([]byte, string, error) {
 		ctx, cancel := context.WithCancelCause(request.Context())
 		defer cancel(nil)
@@ -390,7 +383,9 @@ func (e *endpoints) untilSilence(isRetry bool) rpcclient.Transport {
 			ConnectDone: func(string, string, error) { connected() },
 			GotConn:     func(httptrace.GotConnInfo) { connected() },
 		})
-		return rpcclient.Watched(e.connections, func() {
+		connections, release := connectionsTo(request.URL.Host)
+		defer release()
+		return rpcclient.Watched(connections, func() {
 			uploaded()
 			silence.Reset(attemptTimeout)
 		})(request.WithContext(ctx))

@@ -6,9 +6,10 @@
   gateway reset some, so about 30 of 100 requests ended in `outcome_unknown` instead of their refusal.
 - **Cause:** Turns bound the calls, not the connections. In Go, a call that has begun to dial takes any connection that
   is free sooner, and its dial goes on.
-- **Fix:** Each client has its own connections, at most 98 to one node, counting those that are being dialed. The
-  probes of a large retry stay outside that limit, because a probe that waits would make its node look silent.
-- **Cost:** The clients of one process no longer share connections. Those of a client that is dropped close when it is
-  collected, or after 30 s.
+- **Fix:** The clients of a process share at most 98 connections to one node, counting those that are being dialed.
+  Calls beyond 98 at once, which take several clients, stay outside that limit, as do the probes of a large retry,
+  because a call that waits would make its node look silent. At first each client had its own connections, which caused
+  bug 482.
+- **Cost:** none
 - **Test:** `TestAClientDialsNoMoreConnectionsThanAGatewayAllows`, which fails without the limit. The tester's script
   now passes.

@@ -7,10 +7,13 @@
   one with the same nonce took it, against G12.
 - **Cause:** Left over by the fixes of bugs 363 and 394. A bundle waited only for transactions that had a rival, but any
   transaction may need a second request.
-- **Fix:** A bundle waits for the answers to all earlier transactions of its senders on its connection. The exception is
-  a transaction that is held for a gap with none before it, since the bundle may fill that gap, as in bug 205.
-- **Cost:** Such a bundle waits for a round trip, and its senders' later calls with it. So one sender that alternates
-  transactions and bundles on one connection gets one pair a round trip, and a bundle that has waited 3 s gets
-  `unavailable`. So may a bundle that fills the gap of several held transactions. `keelhaul_promise` has no such wait.
+- **Fix:** A bundle waits for the answers to those earlier transactions on its connection whose nonces it could take
+  or needs: for each sender, those up to its first leg on that chain. It does not wait for a sender's only transaction
+  if that is held for a gap, which a later call may fill, as in bug 205. At first it waited for all of its senders'
+  transactions, which caused bugs 480 and 481.
+- **Cost:** Such a bundle waits for a round trip, and its senders' later calls with it. So a batch of 1,000 calls in
+  which one sender alternates transactions and bundles took 2.8 s, and a bundle that has waited 3 s gets `unavailable`.
+  That happens if its chain is silent while a resend is ahead of it, or if a transaction ahead of it is held for a gap
+  that only a call behind it fills, unless that transaction was alone. `keelhaul_promise` has no such wait.
 - **Test:** `TestABundleDoesNotOvertakeATransactionThatNeedsASecondRequest`, which fails without the fix, and
   `TestABundleFillsTheGapOfAHeldTransaction`. The tester's script now passes.

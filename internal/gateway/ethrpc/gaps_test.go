@@ -173,12 +173,14 @@ func TestABundleDoesNotOvertakeATransactionThatWaitsForARival(t *testing.T) {
 	}
 }
 
-// sendInOneBatch sends a transaction and a bundle with these nonces, and returns their errors.
-func (w *fakeNetwork) sendInOneBatch(txNonce, bundleNonce uint64) (txErr, bundleErr error) {
-	calls := []rpc.BatchElem{
-		{Method: "eth_sendRawTransaction", Args: []any{sign(w.chainID, txNonce, 21_000)}, Result: new(any)},
-		{Method: "eth_sendBundle", Args: []any{sign(w.chainID, bundleNonce, 22_000)}, Result: new(any)},
+// sendInOneBatch sends a bundle behind transactions with these nonces. It returns their errors, and the bundle's.
+func (w *fakeNetwork) sendInOneBatch(bundle hexutil.Bytes, nonces ...uint64) (txErr, bundleErr error) {
+	var calls []rpc.BatchElem
+	for _, nonce := range nonces {
+		tx := sign(w.chainID, nonce, 21_000)
+		calls = append(calls, rpc.BatchElem{Method: "eth_sendRawTransaction", Args: []any{tx}, Result: new(any)})
 	}
+	calls = append(calls, rpc.BatchElem{Method: "eth_sendBundle", Args: []any{bundle}, Result: new(any)})
 	wallet, err := rpc.Dial(w.url)
 	if err == nil {
 		defer wallet.Close()
@@ -187,7 +189,10 @@ func (w *fakeNetwork) sendInOneBatch(txNonce, bundleNonce uint64) (txErr, bundle
 	if err != nil {
 		w.Fatal(err)
 	}
-	return calls[0].Error, calls[1].Error
+	for _, call := range calls[:len(nonces)] {
+		txErr = errors.Join(txErr, call.Error)
+	}
+	return txErr, calls[len(nonces)].Error
 }
 
 func TestABundleDoesNotOvertakeATransactionThatNeedsASecondRequest(t *testing.T) {
@@ -196,15 +201,35 @@ func TestABundleDoesNotOvertakeATransactionThatNeedsASecondRequest(t *testing.T)
 		w.send(1)
 		w.breakAll()
 		w.change(func() { w.roundTrip = 20 * time.Millisecond })
-		if txErr, bundleErr := w.sendInOneBatch(0, bundleNonce); txErr != nil || (bundleErr == nil) != (bundleNonce == 1) {
+		txErr, bundleErr := w.sendInOneBatch(sign(w.chainID, bundleNonce, 22_000), 0)
+		if txErr != nil || (bundleErr == nil) != (bundleNonce == 1) {
 			t.Errorf("the resend got %v, and the bundle with nonce %d got %v", txErr, bundleNonce, bundleErr)
 		}
 	}
 }
 
 func TestABundleFillsTheGapOfAHeldTransaction(t *testing.T) {
-	if err := errors.Join(newFakeNetwork(t).sendInOneBatch(1, 0)); err != nil {
-		t.Error(err)
+	for gap, nonces := range [][]uint64{{1, 2}, {0, 2}} {
+		w := newFakeNetwork(t)
+		w.change(func() { w.roundTrip = 20 * time.Millisecond })
+		if err := errors.Join(w.sendInOneBatch(sign(w.chainID, uint64(gap), 21_000), nonces...)); err != nil {
+			t.Errorf("with the nonces %v: %v", nonces, err)
+		}
+	}
+}
+
+func TestABundleForOtherChainsWaitsForNoResendToASilentChain(t *testing.T) {
+	t.Parallel()
+	w := newFakeNetwork(t)
+	w.send(1)
+	var staySilent func()
+	staySilent = func() {
+		w.change(func() { w.onPoll = staySilent })
+		<-t.Context().Done()
+	}
+	w.change(func() { w.sealed, w.onPoll = 1, staySilent })
+	if txErr, err := w.sendInOneBatch(sign(w.chainID+1, 1, 21_000), 0); err != nil {
+		t.Errorf("the bundle got %v, and the resend %v", err, txErr)
 	}
 }
 
@@ -221,7 +246,7 @@ func senderOf(t *testing.T, raw hexutil.Bytes) common.Address {
 func addRivals(t *testing.T, e *endpoint, sender common.Address) (end func()) {
 	var sends [2]*pendingSend
 	for i := range sends {
-		sends[i] = &pendingSend{ctx: t.Context(), tx: ethtx.Tx{From: sender, Nonce: 1000, Hash: common.Hash{byte(i)}}}
+		sends[i] = &pendingSend{ctx: t.Context(), tx: ethtx.Tx{From: sender, Hash: common.Hash{byte(i)}}}
 		e.rivals.add(sends[i])
 	}
 	return func() {

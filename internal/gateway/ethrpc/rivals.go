@@ -15,19 +15,19 @@ type rivals struct {
 	mu sync.Mutex
 	// newest has the latest send for each contest, while that send has not ended.
 	newest map[contest]*pendingSend
-	// lastSend has the sendsEnded of each origin's latest send, while that has not ended.
-	lastSend map[origin]chan struct{}
+	// open has the sends of each origin that hold up its later bundles.
+	open map[origin]map[*pendingSend]bool
 	// A call is queued if it is a bundle behind a send of one of its senders, or follows a queued call of one.
 	// lastQueued has a channel for each origin's latest, which is closed when that call has started.
 	lastQueued map[origin]chan struct{}
-	// waiting counts each client's sends and queued calls.
+	// waiting counts each client's open sends and queued calls.
 	waiting map[*ratelimit.Client]int
 }
 
 func newRivals() *rivals {
 	return &rivals{
 		newest:     map[contest]*pendingSend{},
-		lastSend:   map[origin]chan struct{}{},
+		open:       map[origin]map[*pendingSend]bool{},
 		lastQueued: map[origin]chan struct{}{},
 		waiting:    map[*ratelimit.Client]int{},
 	}
@@ -55,9 +55,10 @@ type turn struct {
 	earlierEnded, ended chan struct{}
 	// rivalsEnded leaves out the copies of the same transaction right before this send, which it need not wait for.
 	rivalsEnded chan struct{}
-	// sendsEnded is for all sends of the origin up to this one, whatever their nonces, and earlierSendsEnded leaves this
-	// one out. Bundles wait for sendsEnded, which is nil once this send no longer holds them up.
-	sendsEnded, earlierSendsEnded chan struct{}
+	// released is closed when this send no longer holds up bundles.
+	released chan struct{}
+	// isAlone is set if the origin had no other open send when this one began.
+	isAlone bool
 }
 
 // add puts a send at the end of its contest, and sets its turn.
@@ -74,8 +75,11 @@ func (r *rivals) add(s *pendingSend) {
 	r.newest[s.contest()] = s
 	from := s.origin()
 	r.waiting[from.client]++
-	s.sendsEnded, s.earlierSendsEnded = make(chan struct{}), r.lastSend[from]
-	r.lastSend[from] = s.sendsEnded
+	s.released, s.isAlone = make(chan struct{}), r.open[from] == nil
+	if s.isAlone {
+		r.open[from] = map[*pendingSend]bool{}
+	}
+	r.open[from][s] = true
 }
 
 // remove ends a send's part in its contest. It does not wait.
@@ -89,25 +93,26 @@ func (r *rivals) remove(s *pendingSend) {
 	r.releaseBundles(s)
 }
 
-// releaseBundles lets the bundles behind a send start, once its origin's earlier sends have ended. It does not wait.
+// releaseBundles ends the wait of bundles for a send. It may be called more than once.
 func (r *rivals) releaseBundles(s *pendingSend) {
-	if ended := s.sendsEnded; ended != nil {
-		s.sendsEnded = nil
-		r.after(s.earlierSendsEnded, func() { r.endWait(r.lastSend, ended, s.origin()) })
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	from := s.origin()
+	if !r.open[from][s] {
+		return
 	}
+	delete(r.open[from], s)
+	if len(r.open[from]) == 0 {
+		delete(r.open, from)
+	}
+	r.endWait(from.client, s.released)
 }
 
-// endWait undoes the entries that a send or a queued call has for one client's origins, and closes its channel.
-// The caller holds the lock.
-func (r *rivals) endWait(last map[origin]chan struct{}, ended chan struct{}, origins ...origin) {
-	client := origins[0].client
+// endWait stops counting an open send or a queued call for its client, and closes its channel. The caller holds the
+// lock.
+func (r *rivals) endWait(client *ratelimit.Client, ended chan struct{}) {
 	if r.waiting[client]--; r.waiting[client] == 0 {
 		delete(r.waiting, client)
-	}
-	for _, from := range origins {
-		if last[from] == ended {
-			delete(last, from)
-		}
 	}
 	close(ended)
 }
