@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -505,4 +506,43 @@ func (c *cluster) damageBlock(member string, number uint64) {
 		}
 	}
 	c.t.Fatalf("%s has no block %d", member, number)
+}
+
+// The only disk has lost block 2 from its log and its record, and has later ones.
+func TestARestartedMemberWaitsForTheBlocksThatTheLeaderWaitsFor(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.until("there are some blocks", func() bool { return c.agree().SettlementBlock > 5 })
+	c.stop(everyone...)
+	for _, lost := range []string{"settlement-1/log", "settlement-1/fold.checkpoint", "settlement-2", "settlement-3"} {
+		must(t, os.RemoveAll(filepath.Join(c.data, lost)))
+	}
+	c.damageBlock("settlement-1", 2)
+	c.start(everyone[:3]...)
+	type status struct{ Ready, Leader bool }
+	statusOf := func(name string) (s status) {
+		member, _ := c.Node(name)
+		if response, err := http.Get(member.URL() + "/status"); err == nil {
+			defer response.Body.Close()
+			must(t, json.NewDecoder(response.Body).Decode(&s))
+		}
+		return s
+	}
+	leader := -1
+	c.until("a member leads", func() bool {
+		leader = slices.IndexFunc(everyone[:3], func(name string) bool { return statusOf(name).Leader })
+		return leader >= 0
+	})
+	followers := slices.Delete(slices.Clone(everyone[:3]), leader, leader+1)
+	for _, follower := range followers {
+		time.Sleep(2 * electionTimeout)
+		c.stop(follower)
+		c.start(follower)
+	}
+	time.Sleep(2 * electionTimeout)
+	for _, follower := range followers {
+		if statusOf(follower).Ready {
+			t.Errorf("%s is ready", follower)
+		}
+	}
 }

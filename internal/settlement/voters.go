@@ -52,6 +52,10 @@ func newVoterCheck(actor node.Actor, member *Member, log *raftlog.Replica, write
 func (c *voterCheck) Receive(now time.Time, from string, message any) {
 	switch m := message.(type) {
 	case *protocol.WantVoterHead:
+		// A member that has restarted since the election has forgotten what to wait for, and asks before it is trusted.
+		if c.log.Leader() == c.writer.node.Name && c.member.lacksFinalBlocks() {
+			c.writer.node.Transport.Send(from, &protocol.LogEnd{ID: requiredID, Index: c.member.required})
+		}
 		c.writer.node.Transport.Send(from, &protocol.LogEnd{ID: reachedID, Index: c.writer.Reached()})
 		c.writer.node.Transport.Send(from, new(c.writer.Describe(m.Height)))
 	case *protocol.VoterHead:
