@@ -151,6 +151,8 @@ type method struct {
 	mayRunLate bool
 	// limits are those of which a batch needs a turn each. The turns are taken in this order.
 	limits []limit
+	// retryPause is added after each attempt that settles nothing.
+	retryPause time.Duration
 }
 
 // An rpcCall is one JSON-RPC call, with the outcome of its latest attempt.
@@ -224,7 +226,8 @@ func (e *endpoints) callAll(ctx context.Context, m method, pending []*rpcCall) {
 	leave := e.takeTurn(retrying, m)
 	defer func() { leave() }()
 	isRetry := false
-	e.pool.Retry(retrying, rpcclient.Backoff{AfterRound: roundBackoff}, func(node string) rpcclient.Attempt {
+	backoff := rpcclient.Backoff{AfterAttempt: m.retryPause, AfterRound: roundBackoff}
+	e.pool.Retry(retrying, backoff, func(node string) rpcclient.Attempt {
 		m.attempt(ctx, node, pending, isRetry)
 		if ctx.Err() != nil {
 			cancel() // The end of ctx may reach the attempt first, and the pool would take that for the node's failure.

@@ -32,6 +32,9 @@ const (
 	// feedInterval is the pause between two reads of a feed's stream. It lets a wait hear of its promise within
 	// claimDelay.
 	feedInterval = 500 * time.Millisecond
+	// feedRetryPause is the pause after a read that has failed. A long list of beneficiaries takes much of the rate at
+	// each attempt, and in an outage it saves no claim.
+	feedRetryPause = 2 * time.Second
 	// maxFeedBeneficiaries is the most beneficiaries that a gateway takes in one call.
 	maxFeedBeneficiaries = 1024
 )

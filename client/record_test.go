@@ -431,6 +431,41 @@ func TestManyWaitsNeedNoPollAndClaimOnlyWhatIsHidden(t *testing.T) {
 	}
 }
 
+func TestAFeedRepeatsItsReadsSlowlyInAnOutage(t *testing.T) {
+	t.Parallel()
+	reads := make(chan time.Time, 1000)
+	f := NewRecord(serve(t, jsonrpc.Methods{"keelhaul_getEvents": func(context.Context, jsonrpc.Params) (any, error) {
+		reads <- time.Now()
+		return nil, refusal.Unavailable
+	}})).feed
+	go follow(t.Context(), f, "verdicts", func(Judged) {})
+	if first, second := <-reads, <-reads; second.Sub(first) < feedRetryPause {
+		t.Errorf("a read was repeated after %v", second.Sub(first))
+	}
+}
+
+func TestManyWaitsGetTheirVerdictsAtAnOlderGateway(t *testing.T) {
+	t.Parallel()
+	honored := object{"status": "honored", "sequence": "0x0", "promiseHash": receipt().Promise.Hash()}
+	record := NewRecord(serve(t, jsonrpc.Methods{
+		"keelhaul_getVerdict": scripted(refusal.RateLimited),
+		"keelhaul_getEvents": func(_ context.Context, p jsonrpc.Params) (any, error) {
+			page := object{"items": []object{honored}, "next": object{"from": "0x1"}, "ageMs": hexutil.Uint64(1e9)}
+			return page, p.Bind(new(string), new(json.RawMessage))
+		},
+	}))
+	knownbug.Expect(t, 486, func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), claimDelay)
+		defer cancel()
+		for range feedFrom {
+			_, leave := record.feed.join(ctx, &receipt().Promise)
+			defer leave()
+		}
+		_, err := record.WaitVerdict(ctx, receipt())
+		return err
+	})
+}
+
 func TestOldWaitsKeepNoFeedGoing(t *testing.T) {
 	t.Parallel()
 	f := NewRecord(serve(t, jsonrpc.Methods{"keelhaul_getEvents": scripted(refusal.RateLimited)})).feed

@@ -100,6 +100,9 @@ func subscribe[T any](
 	opened := time.Now()
 	limits := []limit{{"streams", streamTurns}, readLimit}
 	getEvents := method{name: "keelhaul_getEvents", ifUnanswered: ErrUnavailable, limits: limits}
+	if beneficiaries != nil {
+		getEvents.retryPause = feedRetryPause
+	}
 	return func(yield func(T, error) bool) {
 		cursor := filter.cursor(filter.From)
 		hasPosition := filter.From > 0

@@ -29,7 +29,7 @@
   only the spare rate, would let a hidden promise's window close, as in bugs 312 and 344. Such a client needs an API
   key, or settlement members for its waits.
 - **Cost:** A feed takes 4 units a second of its client's rate, or about 18 for every 100 beneficiaries, and makes its
-  node scan each new block for their events. A gateway of an earlier version refuses the list, so waits there poll.
+  node scan each new block for their events. The list caused bugs 485 and 486.
 - **Test:** `TestManyWaitsNeedNoPollAndClaimOnlyWhatIsHidden`, "many waits need no poll, and claim only what is hidden"
   in the SDK, and `TestAReaderWithAListOfBeneficiariesGetsTheirEventsInOrder`, which fail without the fix.
   `TestVerdictsAreReadAtAGatewayWhoseRateClaimsUseUp` shows what remains, and is expected to fail.

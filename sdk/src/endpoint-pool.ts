@@ -46,6 +46,8 @@ export type Method = {
   mayRunLate?: boolean
   /** The method is tried once at each node, for only two seconds in all. */
   brief?: boolean
+  /** A pause that is added after each attempt that settles nothing. */
+  retryPauseMs?: number
 }
 
 export type Outcome<T> = { result: T; error?: undefined } | { error: Error }
@@ -181,6 +183,7 @@ export class EndpointPool {
         break
       }
       if (!nodeWorks && this.preferred % this.urls.length === node) this.preferred = (node + 1) % this.urls.length
+      if (method.retryPauseMs) await sleep(method.retryPauseMs)
       if ((attempt + 1) % this.urls.length !== 0) continue
       if (method.brief) break
       await sleep(roundBackoffMs)

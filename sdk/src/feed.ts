@@ -21,6 +21,11 @@ const [feedFrom, feedUntil] = [32, 16]
 const recentForMs = 8000
 /** The pause between two reads of a feed's stream. It lets a wait hear of its promise before it would claim it. */
 const feedIntervalMs = 500
+/**
+ * The pause after a read that has failed. A long list of beneficiaries takes much of the rate at each attempt, and in an
+ * outage it saves no claim.
+ */
+const retryPauseMs = 2000
 /** The most beneficiaries that a gateway takes in one call. */
 const maxBeneficiaries = 1024
 
@@ -68,7 +73,7 @@ export class Feed {
     const streams = new AbortController()
     const { signal } = streams
     const beneficiaries = () => [...new Set(this.recent.values())].slice(0, maxBeneficiaries)
-    const reading = { intervalMs: feedIntervalMs, beneficiaries }
+    const reading = { intervalMs: feedIntervalMs, retryPauseMs, beneficiaries }
     void keepRunning(signal, async () => {
       for await (const { promiseHash } of this.record.promises({ signal }, reading))
         for (const wait of this.waits.get(promiseHash) ?? []) wait.noteRecorded()

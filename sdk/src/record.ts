@@ -68,8 +68,8 @@ export type Filter = {
 
 type Topic = 'promises' | 'verdicts'
 
-/** For how long a subscription pauses whenever it has caught up, and whose events each of its pages has. */
-type Reading = { intervalMs: number; beneficiaries?: () => Address[] }
+/** For how long a subscription pauses when it has caught up or a read has failed, and whose events each page has. */
+type Reading = { intervalMs: number; retryPauseMs?: number; beneficiaries?: () => Address[] }
 
 /** A subscription's filter, and how it is read. */
 type Stream = Filter & Reading
@@ -241,7 +241,7 @@ export class SettlementRecord {
   }
 
   private async *subscribe<T>(topic: Topic, stream: Stream, openedMs: number, parse: (item: Wire<T>) => T) {
-    const { signal, intervalMs, beneficiaries, ...start } = stream
+    const { signal, intervalMs, retryPauseMs = 0, beneficiaries, ...start } = stream
     type Page = { items: Wire<T>[]; next: { from: Hex }; more: boolean; ageMs?: Hex }
     const accept = ({ items, next, more, ageMs = '0x0' }: Page) => {
       parseQuantity(next.from) // Without a cursor, the stream would skip to the present.
@@ -253,7 +253,7 @@ export class SettlementRecord {
       if (signal?.aborted) return // It was aborted while it waited for its turn.
       void this.pool.keepListed()
       const params = beneficiaries ? [topic, cursor, beneficiaries()] : [topic, cursor]
-      const page = await this.pool.call({ name: 'keelhaul_getEvents' }, accept, ...params)
+      const page = await this.pool.call({ name: 'keelhaul_getEvents', retryPauseMs }, accept, ...params)
       if (hasPosition || performance.now() - openedMs <= page.ageMs) return page
       // The node has started the stream after its newest block, which may have come since the opening.
       return { items: [], next: { ...start, from: await this.positionAt(topic, openedMs) }, more: true }

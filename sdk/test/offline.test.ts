@@ -815,6 +815,18 @@ test('many waits need no poll, and claim only what is hidden', { timeout: 60_000
   assert.deepEqual(verdicts, [broken, ...Array(39).fill(honored)])
 })
 
+test('a feed repeats its reads slowly in an outage', async (t) => {
+  let reads = 0
+  const keelhaul = await clientOf(t, {
+    keelhaul_getVerdict: () => 'rate_limited',
+    keelhaul_getEvents: () => ++reads && 'unavailable',
+  })
+  const [receipt, signal, beganMs] = [parseReceipt(good), AbortSignal.timeout(1500), performance.now()]
+  await Promise.allSettled(Array.from({ length: 32 }, () => keelhaul.waitForVerdict({ receipt, signal })))
+  const readsOfEach = Math.ceil((performance.now() - beganMs) / 2000)
+  assert.ok(reads <= 2 * readsOfEach, `its two streams made ${reads} reads`)
+})
+
 test('old waits keep no feed going', (t) => {
   t.mock.timers.enable({ apis: ['setTimeout'] })
   const signals: AbortSignal[] = []
