@@ -1,6 +1,8 @@
 package settlement
 
 import (
+	"bufio"
+	"bytes"
 	"context"
 	"log/slog"
 	"testing"
@@ -61,5 +63,37 @@ func TestADamagedBlockIsGivenUpOnlyWhileNoRecordGrows(t *testing.T) {
 		if isLong := s.isLong("stuck", 99, 99); isLong != (fetch == maxFruitless) {
 			t.Fatalf("after %d fetches, the block is given up: %t", fetch, isLong)
 		}
+	}
+}
+
+// The leader waits for block 3, and its fetch from a disk with 10 blocks breaks off half way.
+func TestAWaitingLeaderGoesOnOnlyFromTheEndOfADiskThatIsPutBack(t *testing.T) {
+	g := rulestest.SmallGame(t)
+	g.EndBlocksUntil(10)
+	network := &config.Network{Genesis: g.Config, Topology: config.Topology{Tuning: config.DefaultTuning()}}
+	open := func() *verdictstore.Store {
+		store, err := verdictstore.Open(t.Context(), network, "settlement-1", t.TempDir(), slog.New(slog.DiscardHandler))
+		must(t, err)
+		t.Cleanup(func() { store.Close() })
+		return store
+	}
+	own, putBack := open(), open()
+	for _, b := range g.Blocks {
+		must(t, putBack.Add(b))
+	}
+	half := func(_ context.Context, from uint64, read func(*bufio.Reader) error) error {
+		var stream bytes.Buffer
+		must(t, putBack.WriteStream(&stream, from))
+		stream.Truncate(stream.Len() / 2)
+		return read(bufio.NewReader(&stream))
+	}
+	r := newRig()
+	check := &voterCheck{member: r.Member, writer: newBlockWriter(nil, own, nil, nil)}
+	check.require(r.now, 3)
+	_, _ = own.Pull(t.Context(), half, time.Minute) // It fails, as it is meant to.
+	r.status.Height = own.Head().Height
+	check.requireOfferedBlocks(r.now)
+	if r.advance(3*time.Second, nil); r.machine.Height < 3 || len(r.blocks) > 0 {
+		t.Errorf("the leader is at block %d, and has ended %d blocks", r.machine.Height, len(r.blocks))
 	}
 }

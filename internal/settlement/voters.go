@@ -105,6 +105,7 @@ func (c *voterCheck) Flush(now time.Time) {
 			c.writer.node.Transport.Send(peer, &protocol.WantVoterHead{Height: c.writer.Head().Height})
 		}
 	}
+	c.requireOfferedBlocks(now)
 	c.Actor.Flush(now)
 	if c.log.Leading() && c.member.lacksFinalBlocks() && now.Sub(c.warnedAt) > voterWarningInterval {
 		c.warnedAt = now
@@ -122,6 +123,13 @@ func (c *voterCheck) requireReachedBlocks(now time.Time) {
 	c.require(now, last)
 	for _, peer := range c.writer.peers {
 		c.writer.node.Transport.Send(peer, &protocol.LogEnd{ID: requiredID, Index: last})
+	}
+}
+
+// requireOfferedBlocks extends a wait to the end of a disk that was put back after the election.
+func (c *voterCheck) requireOfferedBlocks(now time.Time) {
+	if offered := c.writer.Offered(); c.member.lacksFinalBlocks() && offered > c.member.required {
+		c.require(now, offered)
 	}
 }
 

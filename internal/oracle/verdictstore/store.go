@@ -84,6 +84,8 @@ type Store struct {
 	ready atomic.Bool
 	// unreadable is the last block that a record stream found damaged, or 0.
 	unreadable atomic.Uint64
+	// offered is the height of the source of the latest Pull.
+	offered atomic.Uint64
 	// contradicted is the last Head that was found to be of another history than settlement's; see MarkContradicted.
 	contradicted atomic.Pointer[Head]
 	// prover is set by ProveWith.
@@ -185,6 +187,9 @@ func (store *Store) Head() *Head { return store.head.Load() }
 
 // Reached returns the last block that the Store has, or that its disk had at the start beyond damage or without a state.
 func (store *Store) Reached() uint64 { return max(store.Head().Height, store.lastAtOpen.Load()) }
+
+// Offered returns how far the source of the latest Pull goes. It does so before that Pull adds a block.
+func (store *Store) Offered() uint64 { return store.offered.Load() }
 
 // HashOf returns the hash of a block, if that block is retained and can be read.
 func (store *Store) HashOf(number uint64) (hash common.Hash, isRetained bool) {

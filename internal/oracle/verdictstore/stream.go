@@ -101,6 +101,7 @@ func (store *Store) Pull(
 	ctx context.Context, source Source, timeout time.Duration, others ...Source,
 ) (header StreamHeader, err error) {
 	err = openStream(ctx, source, store.state.Height+1, timeout, &header, func(in streamReader) error {
+		store.offered.Store(header.Height)
 		if header.Rebuild > 0 || header.Height > store.state.Height+MaxLag {
 			store.SetReady(false)
 		}
