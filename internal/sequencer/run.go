@@ -46,7 +46,7 @@ type decidedReply struct {
 
 // LeaderLag says when the sequencers' leader makes way for one with better links. A request may need six round trips,
 // which must stay below the 3 s of a failover. The patience covers the time until a follower finds a status overdue,
-// with an election timeout of up to 2 s.
+// with an election timeout of up to 1 s.
 var LeaderLag = raftlog.LagLimit{RoundTrip: 450 * time.Millisecond, Patience: 400 * time.Millisecond}
 
 // Run runs a sequencer on n until ctx ends.

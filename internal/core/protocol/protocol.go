@@ -102,7 +102,7 @@ type Raft struct {
 	Leading       bool   // the sender leads; Raft itself does not announce that a leader steps down
 	Voting        bool   // a vote of the sender waits for the sender's disk
 	Unheard       bool   // the sender has had no message from the receiver for several election timeouts
-	ToMajority    uint64 // the sender's round trip to a majority whose statuses are not overdue, in heartbeat intervals
+	ToMajority    uint64 // the sender's round trip to a majority, in heartbeat intervals; the maximum if it hears nobody
 
 	Term, Commit              uint64 // the sender's term and commit index
 	DurableIndex, DurableTerm uint64 // the last entry on the sender's disk

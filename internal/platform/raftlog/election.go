@@ -59,7 +59,7 @@ type LagLimit struct {
 	// RoundTrip is the round trip to a majority beyond which a leader lags.
 	RoundTrip time.Duration
 	// Patience is how long a leader lags before it steps down. When all links become slow at once, the peers seem
-	// better until they report that each other's statuses are overdue.
+	// better until they report that all statuses are overdue.
 	Patience time.Duration
 }
 
@@ -253,11 +253,16 @@ func (r *Replica) statusPeriod() uint64 {
 	return heartbeatsPerStatus
 }
 
-// reportedRoundTrip returns the round trip to a majority that this replica tells its peers. A measurement is out of date
-// once the next status is overdue. When all links become slow at once, that is the first sign that reaches the leader.
+// reportedRoundTrip returns the round trip to a majority that this replica tells its peers, or noMajority while every
+// peer's status is overdue. When all links become slow at once, that is the first sign that reaches the leader.
 func (r *Replica) reportedRoundTrip() uint64 {
 	overdue := r.durationOf(4*r.statusPeriod()-1) / 2
-	return r.roundTripAmong(func(p *peer) bool { return p.silence < overdue })
+	for i := range r.peers {
+		if uint64(i+1) != r.id && r.peers[i].silence < overdue {
+			return r.roundTripToMajority()
+		}
+	}
+	return noMajority
 }
 
 // hears reports whether a peer has been heard from lately.
@@ -267,15 +272,12 @@ func (r *Replica) hears(p *peer) bool {
 
 // roundTripToMajority returns the round trip, in heartbeat intervals, within which this replica and the peers that it
 // has heard from lately make a majority. It returns noMajority if they are too few.
-func (r *Replica) roundTripToMajority() uint64 { return r.roundTripAmong(r.hears) }
-
-// roundTripAmong is roundTripToMajority with only the peers that count.
-func (r *Replica) roundTripAmong(counts func(*peer) bool) uint64 {
+func (r *Replica) roundTripToMajority() uint64 {
 	roundTrips := make([]uint64, 0, 8) // The capacity keeps the slice off the heap.
 	for i := range r.peers {
 		if p := &r.peers[i]; uint64(i+1) == r.id {
 			roundTrips = append(roundTrips, 0)
-		} else if counts(p) {
+		} else if r.hears(p) {
 			roundTrips = append(roundTrips, p.roundTrip)
 		}
 	}

@@ -535,6 +535,48 @@ func TestALeaderWithALongTimeoutStaysWhenAllLinksBecomeSlowerStill(t *testing.T)
 	}
 }
 
+// The followers restart first, so that their heartbeat intervals are out of step with the leader's.
+func TestALeaderWithAVeryLongTimeoutStaysWhenAllLinksBecomeSlow(t *testing.T) {
+	knownbug.Expect(t, 451, func() error {
+		for offset := millis(0); offset < 200; offset += 30 {
+			for wait := millis(0); wait < 200; wait += 40 {
+				s := story{newTranscript(0), t}
+				s.Tuning.Election = 2 * time.Second
+				s.expect("start", "ok")
+				for _, follower := range s.sequencers[1:] {
+					s.runFor(offset)
+					follower.kill(true)
+					follower.revive()
+					s.runFor(1200)
+				}
+				s.runFor(wait)
+				term := s.sequencers[0].log.Term()
+				s.delaySequencers(520)
+				if s.runFor(3000); s.sequencers[0].log.Term() != term || s.leader(config.Sequencer) == nil {
+					return errors.New("the delay has caused an election")
+				}
+			}
+		}
+		return nil
+	})
+}
+
+func TestALeaderThatLagsMakesWayAlthoughTheLinkBetweenItsFollowersStalls(t *testing.T) {
+	s := newStory(t)
+	leader, second, third := s.sequencers[0], s.sequencers[1], s.sequencers[2]
+	term := leader.log.Term()
+	for round := range millis(15) {
+		for _, stall := range []millis{150, 0} { // Messages keep their order, so the later ones wait too.
+			second.links[leader.index].lag, third.links[leader.index].lag = min(round*120, 1200), min(round*120, 1200)
+			second.links[third.index].lag, third.links[second.index].lag = stall, stall
+			s.runFor(100)
+		}
+	}
+	if leader.log.LeadsIn(term) {
+		t.Error("the leader has stayed")
+	}
+}
+
 func TestALeaderThatLagsForHalfOfEverySecondMakesWay(t *testing.T) {
 	s := newStory(t)
 	leader := s.sequencers[0]
