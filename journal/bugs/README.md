@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 476 bugs, 406 are fixed, 59 are partly fixed and 11 are open. The README's [known
+Of 487 bugs, 415 are fixed, 60 are partly fixed and 12 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -460,7 +460,7 @@ issues](../../README.md#known-issues) say what remains.
 | 448 | [A leader whose lag comes and goes never makes way](448-jittery-leader-never-makes-way.md) | partly fixed |
 | 449 | [A client's feeds use up the rate that its payments need](449-feeds-get-payments-refused.md) | fixed |
 | 450 | [After a restore, a chain whose disk is incomplete never reopens](450-incomplete-chain-never-reposts.md) | partly fixed |
-| 451 | [With a long election timeout, a delay on all links deposes the sequencers' leader](451-long-timeout-needless-election.md) | fixed |
+| 451 | [With a long election timeout, a delay on all links deposes the sequencers' leader](451-long-timeout-needless-election.md) | partly fixed |
 | 452 | [The SDK passes no Bearer key of the operator's own making to a listed gateway](452-own-bearer-key-is-dropped.md) | fixed |
 | 453 | [Just after an override, a disk that it gave up keeps restarted sequencers from serving](453-survivor-blocks-election-after-override.md) | fixed |
 | 454 | [A member with a short record makes damaged members give up the blocks that would repair them](454-short-record-undoes-the-repair.md) | fixed |
@@ -486,3 +486,14 @@ issues](../../README.md#known-issues) say what remains.
 | 474 | [After the newer disks are put back, the sequencers take a new key for a retired one](474-new-key-is-called-retired.md) | fixed |
 | 475 | [After a restore, anyone can send the lost `retire-signer` again, which voids that key's lost receipts](475-lost-retirement-is-sent-again.md) | partly fixed |
 | 476 | [The runbook's move of a chain stops half way, with the chain paused and down](476-chain-move-stops-half-way.md) | fixed |
+| 477 | [After a restore, a damaged chain gives up final payments that its backup has](477-damaged-chain-drops-final-payments.md) | fixed |
+| 478 | [A member gives up its old blocks while the others are still repairing](478-slow-repair-gives-up-good-blocks.md) | fixed |
+| 479 | [A restart during a record's new start drops the blocks that were already copied](479-restart-during-a-new-start.md) | fixed |
+| 480 | [A silent chain gets bundles refused that name only other chains](480-silent-chain-refuses-other-bundles.md) | fixed |
+| 481 | [A bundle and the transaction whose gap it fills wait for each other](481-bundle-and-gap-wait-for-each-other.md) | fixed |
+| 482 | [Go clients that are used one at a time get their host's WebSockets reset](482-dropped-clients-keep-connections.md) | fixed |
+| 483 | [A rolling restart of the members ends their wait for a lost block](483-rolling-restart-ends-the-wait.md) | fixed |
+| 484 | [Short stalls between the followers keep a leader that serves nobody](484-stalls-between-followers-keep-a-lagging-leader.md) | fixed |
+| 485 | [While the oracles are down, a client's feed takes the rate that its payments need](485-feed-takes-the-rate-in-an-outage.md) | fixed |
+| 486 | [At a gateway of an earlier version, a client has no feed](486-no-feed-at-an-older-gateway.md) | open |
+| 487 | [A newer disk that is put back while settlement waits loses its later blocks](487-put-back-disk-loses-later-blocks.md) | fixed |
