@@ -30,6 +30,16 @@ func TestStalls(t *testing.T) {
 	})
 	// A run of few seeds cannot be expected to reach every rare event.
 	if count >= 200 {
+		// Only one of these seeds in a hundred stops all sequencers just after a signature, so more try for that.
+		eachSeed(*firstSeed, 200, func(seed uint64) Result {
+			return newWorldOf([]scenario{allKilled, allPaused}, seed, nil).play()
+		}, func(seed uint64, r Result) bool {
+			report(t, seed, r)
+			for _, what := range []string{"all are killed just after a signature", "all are paused just after a signature"} {
+				totals[what] += r.Counts[what]
+			}
+			return true
+		})
 		checkStallCoverage(t, totals)
 	}
 }
