@@ -9,7 +9,5 @@
 - **Fix:** A book's time counts the blocks that an override has skipped, which lie beyond all that a lost book can have
   opened.
 - **Cost:** A disk of a lost history that ends just after an override counts as later by that many blocks, which is
-  under a minute. A sequencer of commit e44c46c does not count those blocks. An independent tester showed that, if all
-  restart just after an override during an upgrade, such a one may find its log too short, and nobody leads until it is
-  upgraded too. No fix for that was tried.
+  under a minute. A sequencer of commit e44c46c does not count those blocks. That is bug 488.
 - **Test:** `TestRegressions` plays the six seeds, which fail without the fix. The bug was not shown on real processes.

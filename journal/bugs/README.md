@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 487 bugs, 415 are fixed, 60 are partly fixed and 12 are open. The README's [known
+Of 488 bugs, 415 are fixed, 60 are partly fixed and 13 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -497,3 +497,4 @@ issues](../../README.md#known-issues) say what remains.
 | 485 | [While the oracles are down, a client's feed takes the rate that its payments need](485-feed-takes-the-rate-in-an-outage.md) | fixed |
 | 486 | [At a gateway of an earlier version, a client has no feed](486-no-feed-at-an-older-gateway.md) | open |
 | 487 | [A newer disk that is put back while settlement waits loses its later blocks](487-put-back-disk-loses-later-blocks.md) | fixed |
+| 488 | [During an upgrade, a restart just after an override leaves no leader](488-no-leader-after-override-during-upgrade.md) | open |

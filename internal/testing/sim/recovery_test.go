@@ -862,6 +862,39 @@ func TestAChainThatIsRestoredFromABackupReopensAfterAnOverride(t *testing.T) {
 	s.expect("request carol chains=(quay)", "promise")
 }
 
+// A candidate of commit e44c46c compares a voter's time with the sum of its own first open blocks.
+func TestAVoterTellsItsTimeAfterAnOverrideAsTheLastVersionCountsIt(t *testing.T) {
+	s := newStory(t)
+	backup := s.backUp()
+	s.expect("request alice chains=(quay)", "promise 1,")
+	s.runFor(2000)
+	s.restartFrom(backup...)
+	s.overrideFirst(3)
+	s.runFor(2000)
+	voter := s.sequencers[0]
+	var told *protocol.BookTime
+	voter.filterMessage = func(message any) any {
+		if time, isTime := message.(*protocol.BookTime); isTime {
+			told = time
+		}
+		return message
+	}
+	voter.core.Receive(voter.clock(), "sequencer-2", &protocol.WantBookTime{})
+	if told == nil {
+		t.Fatal("the voter does not answer")
+	}
+	var counted uint64
+	for chain := range s.chains {
+		counted += uint64(voter.core.Book().FirstOpen(chain))
+	}
+	knownbug.Expect(t, 488, func() error {
+		if told.OpenBlocks > counted {
+			return fmt.Errorf("it tells %d, and such a candidate with the same book counts %d", told.OpenBlocks, counted)
+		}
+		return nil
+	})
+}
+
 // The vote, the new term's first entries and the request each wait for the slow disk, one after the other.
 func TestAFailoverThatNeedsAVerySlowDiskLeavesAShortGap(t *testing.T) {
 	s := newStory(t)
