@@ -8,6 +8,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"math"
@@ -783,9 +784,8 @@ func countConnections(t *testing.T, delay time.Duration) (url string, open *atom
 	return server.URL, open
 }
 
-func TestAClientDialsNoMoreConnectionsThanAGatewayAllows(t *testing.T) {
-	t.Parallel()
-	const roundTrip = 200 * time.Millisecond
+// connectionsOfABurst returns how many connections 96 turns open over a distant link.
+func connectionsOfABurst(t *testing.T, roundTrip time.Duration) int32 {
 	url, open := countConnections(t, 2*roundTrip)
 	distant := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{
 		ConnectStart: func(string, string) { time.Sleep(roundTrip) },
@@ -803,8 +803,40 @@ func TestAClientDialsNoMoreConnectionsThanAGatewayAllows(t *testing.T) {
 		})
 	}
 	turns.Wait()
-	if open.Load() > 100 {
-		t.Errorf("the client has opened %d connections", open.Load())
+	return open.Load()
+}
+
+func TestAClientDialsNoMoreConnectionsThanAGatewayAllows(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, 465, func() error {
+		// A busy machine can upset the timing of a burst.
+		for range 20 {
+			if open := connectionsOfABurst(t, 200*time.Millisecond); open > 100 {
+				return fmt.Errorf("the client has opened %d connections", open)
+			}
+		}
+		return nil
+	})
+}
+
+func TestAbandonedHandshakesDoNotKeepAClientFromDialing(t *testing.T) {
+	t.Parallel()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	for i := range 120 {
+		ctx, abandon := context.WithCancel(t.Context())
+		go untilSilence(false).Call(ctx, "https://"+listener.Addr().String(), nil, "keelhaul_slots")
+		_ = listener.(*net.TCPListener).SetDeadline(time.Now().Add(30 * time.Second))
+		silent, err := listener.Accept()
+		if err != nil {
+			t.Fatalf("after %d abandoned handshakes: %v", i, err)
+		}
+		defer silent.Close()
+		_, _ = silent.Read(make([]byte, 1)) // The handshake has begun.
+		abandon()
 	}
 }
 

@@ -386,9 +386,7 @@ func untilSilence(isRetry bool) rpcclient.Transport {
 			ConnectDone: func(string, string, error) { connected() },
 			GotConn:     func(httptrace.GotConnInfo) { connected() },
 		})
-		connections, release := connectionsTo(request.URL.Host)
-		defer release()
-		return rpcclient.Watched(connections, func() {
+		return rpcclient.Watched(func() {
 			uploaded()
 			silence.Reset(attemptTimeout)
 		})(request.WithContext(ctx))

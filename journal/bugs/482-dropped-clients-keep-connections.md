@@ -6,7 +6,6 @@
   subscription.
 - **Cause:** The first fix of bug 465 gave each client its own connections. These stayed idle for 30 s, and filled the
   100 of their address.
-- **Fix:** The clients of a process share their connections again, within the limit of bug 465.
-- **Cost:** none
-- **Test:** `TestClientsThatComeAndGoShareTheirConnections`, which fails without the fix. The tester's script now
-  passes.
+- **Fix:** The fix of bug 465 is undone.
+- **Cost:** Bug 465 is open again.
+- **Test:** `TestClientsThatComeAndGoShareTheirConnections`, which fails with the first fix of bug 465.

@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 488 bugs, 415 are fixed, 60 are partly fixed and 13 are open. The README's [known
+Of 492 bugs, 417 are fixed, 60 are partly fixed and 15 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -474,8 +474,8 @@ issues](../../README.md#known-issues) say what remains.
 | 462 | [A damaged disk of a lost history keeps that history's fingerprints](462-damaged-disk-remembers-a-lost-history.md) | fixed |
 | 463 | [`archive` and `replay` take a slow member for one that is down](463-archive-skips-a-slow-member.md) | fixed |
 | 464 | [After a long outage, most polls of a batch get `rate_limited`](464-batched-polls-end-rate-limited.md) | fixed |
-| 465 | [Over a distant link, one Go client still opens over 100 connections](465-dials-outlast-their-turns.md) | fixed |
-| 466 | [A bundle overtakes a wallet's transaction that needs a second request](466-bundle-overtakes-a-second-request.md) | fixed |
+| 465 | [Over a distant link, one Go client still opens over 100 connections](465-dials-outlast-their-turns.md) | open |
+| 466 | [A bundle overtakes a wallet's transaction that needs a second request](466-bundle-overtakes-a-second-request.md) | open |
 | 467 | [The example relayer presents a broken promise when it repeats a request](467-example-relayer-presents-a-broken-promise.md) | fixed |
 | 468 | [A genesis with a very long grace period is accepted, and gives no promises](468-endless-grace-period-overflows.md) | fixed |
 | 469 | [With rare settlement blocks, the operator's transactions end in `outcome_unknown`](469-rare-settlement-blocks-time-commands-out.md) | fixed |
@@ -498,3 +498,7 @@ issues](../../README.md#known-issues) say what remains.
 | 486 | [At a gateway of an earlier version, a client has no feed](486-no-feed-at-an-older-gateway.md) | open |
 | 487 | [A newer disk that is put back while settlement waits loses its later blocks](487-put-back-disk-loses-later-blocks.md) | fixed |
 | 488 | [During an upgrade, a restart just after an override leaves no leader](488-no-leader-after-override-during-upgrade.md) | open |
+| 489 | [One paused gateway locks a Go process out of its balancer](489-stuck-handshakes-lock-out-a-process.md) | fixed |
+| 490 | [A silent chain holds up a bundle for another chain, behind a repeated bundle](490-bundle-behind-a-stuck-bundle.md) | fixed |
+| 491 | [A waiting bundle keeps back the transaction that fills a gap](491-waiting-bundle-keeps-a-gap-open.md) | fixed |
+| 492 | [A bundle for another chain overtakes its sender's earlier transaction](492-other-chains-bundle-overtakes-a-rival.md) | fixed |

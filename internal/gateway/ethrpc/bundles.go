@@ -15,24 +15,24 @@ import (
 // queuedBytes is the memory that is charged for a queued call besides its transactions: a goroutine and a request.
 const queuedBytes = 8 << 10
 
-// sendBundle is eth_sendBundle. A bundle waits for those earlier sends of its senders whose nonces it could take or
-// needs, since each may make another request. Its senders' later calls do not overtake it. Other senders' do not wait.
+// sendBundle is eth_sendBundle. A bundle does not overtake the delayed sends of its senders, and their later calls do
+// not overtake the bundle. Other senders' calls do not wait.
 func (e *endpoint) sendBundle(ctx context.Context, params []*fastjson.Value) (jsonrpc.Start, error) {
 	deadline := time.Now().Add(e.holdTimeout) // The calls of a batch get here together, and so wait this long in all.
 	txs, start, err := e.backend.PrepareBundle(ctx, params)
 	return func(reply jsonrpc.Reply) {
-		origins, firstNonces := e.rivals.originsOf(ratelimit.Of(ctx), txs, e.genesis.Chains[e.chain].ChainID)
-		// A queued send becomes an open one when it starts, so the queue is looked at first.
-		if e.rivals.queuedFor(origins) == nil && e.rivals.sendsUpTo(firstNonces) == nil {
+		origins := e.rivals.originsOf(ratelimit.Of(ctx), txs)
+		// A queued send may become a delayed one when it starts, so the queue is looked at first.
+		if e.rivals.latest(e.rivals.lastQueued, origins) == nil && e.rivals.latest(e.rivals.lastDelayed, origins) == nil {
 			start(reply)
 			return
 		}
 		e.rivals.enqueue(origins, txs, reply, func(reply jsonrpc.Reply) {
-			for _, released := range e.rivals.sendsUpTo(firstNonces) {
+			for _, delayEnded := range e.rivals.latest(e.rivals.lastDelayed, origins) {
 				select {
-				case <-released:
+				case <-delayEnded:
 				case <-time.After(time.Until(deadline)):
-					reply(nil, refusal.Unavailable.Because("an earlier transaction of its sender has no answer yet"))
+					reply(nil, refusal.Unavailable.Because("an earlier transaction still waits for its nonce"))
 					return
 				}
 			}
@@ -45,7 +45,7 @@ func (e *endpoint) sendBundle(ctx context.Context, params []*fastjson.Value) (js
 func (e *endpoint) behindBundles(ctx context.Context, tx *ethtx.Tx, start jsonrpc.Start) jsonrpc.Start {
 	return func(reply jsonrpc.Reply) {
 		origins := []origin{{ratelimit.Of(ctx), tx.From}}
-		if e.rivals.queuedFor(origins) == nil {
+		if e.rivals.latest(e.rivals.lastQueued, origins) == nil {
 			start(reply)
 			return
 		}
@@ -53,51 +53,30 @@ func (e *endpoint) behindBundles(ctx context.Context, tx *ethtx.Tx, start jsonrp
 	}
 }
 
-// originsOf returns the origins of a client's bundle, and the first nonce of each that has a leg on a chain. Senders
-// are costly to recover, so it returns none unless the client has an open send or a queued call.
-func (r *rivals) originsOf(
-	client *ratelimit.Client, txs []ethtx.Tx, chainID uint64,
-) (origins []origin, firstNonces map[origin]uint64) {
+// originsOf returns the origins of a client's bundle. Senders are costly to recover, so it returns none unless the
+// client has a call that waits.
+func (r *rivals) originsOf(client *ratelimit.Client, txs []ethtx.Tx) (origins []origin) {
 	r.mu.Lock()
 	hasWaiting := r.waiting[client] > 0
 	r.mu.Unlock()
 	if !hasWaiting {
-		return nil, nil
+		return nil
 	}
-	firstNonces = map[origin]uint64{}
 	for _, tx := range txs {
 		if tx.Recover() != nil {
-			return nil, nil // The bundle will be refused, so its place does not matter.
+			return nil // The bundle will be refused, so its place does not matter.
 		}
-		from := origin{client, tx.From}
-		origins = append(origins, from)
-		if _, hasLeg := firstNonces[from]; !hasLeg && tx.ChainID == chainID {
-			firstNonces[from] = tx.Nonce
-		}
+		origins = append(origins, origin{client, tx.From})
 	}
-	return origins, firstNonces
+	return origins
 }
 
-// sendsUpTo returns the released channels of each origin's open sends, up to a nonce.
-func (r *rivals) sendsUpTo(nonces map[origin]uint64) (channels []chan struct{}) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for from, nonce := range nonces {
-		for s := range r.open[from] {
-			if s.tx.Nonce <= nonce {
-				channels = append(channels, s.released)
-			}
-		}
-	}
-	return channels
-}
-
-// queuedFor returns the channels that origins have in lastQueued.
-func (r *rivals) queuedFor(origins []origin) (channels []chan struct{}) {
+// latest returns the channels that origins have in last, which is lastDelayed or lastQueued.
+func (r *rivals) latest(last map[origin]chan struct{}, origins []origin) (channels []chan struct{}) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, from := range origins {
-		if channel := r.lastQueued[from]; channel != nil {
+		if channel := last[from]; channel != nil {
 			channels = append(channels, channel)
 		}
 	}
@@ -115,7 +94,7 @@ func (r *rivals) enqueue(origins []origin, txs []ethtx.Tx, reply jsonrpc.Reply, 
 		reply(nil, refusal.Overloaded)
 		return
 	}
-	earlier, started := r.queuedFor(origins), make(chan struct{})
+	earlier, started := r.latest(r.lastQueued, origins), make(chan struct{})
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.waiting[client]++
@@ -130,11 +109,6 @@ func (r *rivals) enqueue(origins []origin, txs []ethtx.Tx, reply jsonrpc.Reply, 
 		client.Release(bytes)
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		for _, from := range origins {
-			if r.lastQueued[from] == started {
-				delete(r.lastQueued, from)
-			}
-		}
-		r.endWait(client, started)
+		r.endWait(r.lastQueued, started, origins...)
 	}()
 }

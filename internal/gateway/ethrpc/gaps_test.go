@@ -3,6 +3,7 @@ package ethrpc
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"slices"
@@ -200,11 +201,14 @@ func TestABundleDoesNotOvertakeATransactionThatNeedsASecondRequest(t *testing.T)
 		w := newFakeNetwork(t)
 		w.send(1)
 		w.breakAll()
-		w.change(func() { w.roundTrip = 20 * time.Millisecond })
+		w.change(func() { w.roundTrip = 500 * time.Millisecond })
 		txErr, bundleErr := w.sendInOneBatch(sign(w.chainID, bundleNonce, 22_000), 0)
-		if txErr != nil || (bundleErr == nil) != (bundleNonce == 1) {
-			t.Errorf("the resend got %v, and the bundle with nonce %d got %v", txErr, bundleNonce, bundleErr)
-		}
+		knownbug.Expect(t, 466, func() error {
+			if txErr != nil || (bundleErr == nil) != (bundleNonce == 1) {
+				return fmt.Errorf("the resend got %v, and the bundle with nonce %d got %v", txErr, bundleNonce, bundleErr)
+			}
+			return nil
+		})
 	}
 }
 
@@ -246,7 +250,7 @@ func senderOf(t *testing.T, raw hexutil.Bytes) common.Address {
 func addRivals(t *testing.T, e *endpoint, sender common.Address) (end func()) {
 	var sends [2]*pendingSend
 	for i := range sends {
-		sends[i] = &pendingSend{ctx: t.Context(), tx: ethtx.Tx{From: sender, Hash: common.Hash{byte(i)}}}
+		sends[i] = &pendingSend{ctx: t.Context(), tx: ethtx.Tx{From: sender, Nonce: 1000, Hash: common.Hash{byte(i)}}}
 		e.rivals.add(sends[i])
 	}
 	return func() {

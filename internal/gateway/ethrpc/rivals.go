@@ -15,21 +15,22 @@ type rivals struct {
 	mu sync.Mutex
 	// newest has the latest send for each contest, while that send has not ended.
 	newest map[contest]*pendingSend
-	// open has the sends of each origin that hold up its later bundles.
-	open map[origin]map[*pendingSend]bool
-	// A call is queued if it is a bundle behind a send of one of its senders, or follows a queued call of one.
+	// A send is delayed if it waits for a rival, or follows a delayed send of its sender, behind which it may be held for
+	// a gap. lastDelayed has the delayEnded of each origin's latest, while that has not ended.
+	lastDelayed map[origin]chan struct{}
+	// A call is queued if it is a bundle behind a delayed send of one of its senders, or follows a queued call of one.
 	// lastQueued has a channel for each origin's latest, which is closed when that call has started.
 	lastQueued map[origin]chan struct{}
-	// waiting counts each client's open sends and queued calls.
+	// waiting counts each client's delayed sends and queued calls.
 	waiting map[*ratelimit.Client]int
 }
 
 func newRivals() *rivals {
 	return &rivals{
-		newest:     map[contest]*pendingSend{},
-		open:       map[origin]map[*pendingSend]bool{},
-		lastQueued: map[origin]chan struct{}{},
-		waiting:    map[*ratelimit.Client]int{},
+		newest:      map[contest]*pendingSend{},
+		lastDelayed: map[origin]chan struct{}{},
+		lastQueued:  map[origin]chan struct{}{},
+		waiting:     map[*ratelimit.Client]int{},
 	}
 }
 
@@ -55,10 +56,9 @@ type turn struct {
 	earlierEnded, ended chan struct{}
 	// rivalsEnded leaves out the copies of the same transaction right before this send, which it need not wait for.
 	rivalsEnded chan struct{}
-	// released is closed when this send no longer holds up bundles.
-	released chan struct{}
-	// isAlone is set if the origin had no other open send when this one began.
-	isAlone bool
+	// delayEnded is closed once this send and all earlier delayed ones of its origin have ended, and earlierDelaysEnded
+	// leaves this one out. Both are nil unless the send is delayed.
+	delayEnded, earlierDelaysEnded chan struct{}
 }
 
 // add puts a send at the end of its contest, and sets its turn.
@@ -73,13 +73,11 @@ func (r *rivals) add(s *pendingSend) {
 		}
 	}
 	r.newest[s.contest()] = s
-	from := s.origin()
-	r.waiting[from.client]++
-	s.released, s.isAlone = make(chan struct{}), r.open[from] == nil
-	if s.isAlone {
-		r.open[from] = map[*pendingSend]bool{}
+	if from := s.origin(); s.rivalsEnded != nil || r.lastDelayed[from] != nil {
+		r.waiting[from.client]++
+		s.delayEnded, s.earlierDelaysEnded = make(chan struct{}), r.lastDelayed[from]
+		r.lastDelayed[from] = s.delayEnded
 	}
-	r.open[from][s] = true
 }
 
 // remove ends a send's part in its contest. It does not wait.
@@ -90,29 +88,25 @@ func (r *rivals) remove(s *pendingSend) {
 		}
 		close(s.ended)
 	})
-	r.releaseBundles(s)
-}
-
-// releaseBundles ends the wait of bundles for a send. It may be called more than once.
-func (r *rivals) releaseBundles(s *pendingSend) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	from := s.origin()
-	if !r.open[from][s] {
+	if s.delayEnded == nil {
 		return
 	}
-	delete(r.open[from], s)
-	if len(r.open[from]) == 0 {
-		delete(r.open, from)
-	}
-	r.endWait(from.client, s.released)
+	r.after(s.earlierDelaysEnded, func() {
+		r.endWait(r.lastDelayed, s.delayEnded, s.origin())
+	})
 }
 
-// endWait stops counting an open send or a queued call for its client, and closes its channel. The caller holds the
-// lock.
-func (r *rivals) endWait(client *ratelimit.Client, ended chan struct{}) {
+// endWait undoes the entries that a delayed send or a queued call has for one client's origins, and closes its channel.
+// The caller holds the lock.
+func (r *rivals) endWait(last map[origin]chan struct{}, ended chan struct{}, origins ...origin) {
+	client := origins[0].client
 	if r.waiting[client]--; r.waiting[client] == 0 {
 		delete(r.waiting, client)
+	}
+	for _, from := range origins {
+		if last[from] == ended {
+			delete(last, from)
+		}
 	}
 	close(ended)
 }

@@ -218,10 +218,6 @@ func (s *pendingSend) awaitAnswer() answer {
 // holdForGap waits until the nonces before the transaction's are promised, and reports whether it has then forwarded
 // the request again.
 func (s *pendingSend) holdForGap() (forwarded bool) {
-	// If no earlier send can fill the gap, a later call may, and must not wait for this one.
-	if s.isAlone {
-		s.rivals.releaseBundles(s)
-	}
 	ctx, cancel := context.WithDeadline(s.ctx, s.started.Add(s.holdTimeout))
 	defer cancel()
 	return ctx.Err() == nil && s.gaps.hold(ctx, s.tx.From, s.tx.Nonce, s.number, s.forward)

@@ -15,18 +15,17 @@ import (
 type Transport func(request *http.Request) (body []byte, status string, err error)
 
 // Direct is the Transport that adds nothing to the HTTP exchange.
-var Direct = Watched(HTTPClient, func() {})
+var Direct = Watched(func() {})
 
 // progressBytes is how much of an answer must arrive to count as progress, so that a server cannot hold a call for long
 // by sending a byte now and then.
 const progressBytes = 1 << 10
 
-// Watched returns a Transport like Direct, which uses the connections of client, and calls progressed each time that
-// another KiB of the answer has arrived. The client must come from NewHTTPClient.
-func Watched(client *http.Client, progressed func()) Transport {
+// Watched returns a Transport like Direct, which calls progressed each time that another KiB of the answer has arrived.
+func Watched(progressed func()) Transport {
 	return func(request *http.Request) (body []byte, status string, err error) {
 		// The caller may have narrowed the context of the request, and a dial must end with it.
-		response, err := client.Do(request.WithContext(withCallContext(request.Context())))
+		response, err := HTTPClient.Do(request.WithContext(withCallContext(request.Context())))
 		if err != nil {
 			return nil, "", err
 		}
@@ -45,20 +44,13 @@ func Watched(client *http.Client, progressed func()) Transport {
 // MaxIdleConnections is how many connections to one server are kept open for later calls.
 const MaxIdleConnections = 256
 
-// HTTPClient holds the connections that Transports share, unless they need a limit.
-var HTTPClient = NewHTTPClient(0)
-
-// NewHTTPClient returns a client with at most that many connections to one server, counting those that are being
-// dialed, or with any number if that is 0. It can send only the requests that are passed to a Transport, because it
-// dials with the context that these requests carry.
-func NewHTTPClient(maxConnections int) *http.Client {
-	return &http.Client{Transport: &http.Transport{
-		DialContext:         dialWithCallContext,
-		MaxConnsPerHost:     maxConnections,
-		MaxIdleConnsPerHost: MaxIdleConnections,
-		IdleConnTimeout:     30 * time.Second,
-	}}
-}
+// HTTPClient holds the connections that every Transport shares. It can send only the requests that are passed to a
+// Transport, because it dials with the context that these requests carry.
+var HTTPClient = &http.Client{Transport: &http.Transport{
+	DialContext:         dialWithCallContext,
+	MaxIdleConnsPerHost: MaxIdleConnections,
+	IdleConnTimeout:     30 * time.Second,
+}}
 
 // callContextKey is the context key of the context of the call for which a connection is dialed.
 type callContextKey struct{}
