@@ -88,12 +88,19 @@ func TestAWaitingLeaderGoesOnOnlyFromTheEndOfADiskThatIsPutBack(t *testing.T) {
 		return read(bufio.NewReader(&stream))
 	}
 	r := newRig()
-	check := &voterCheck{member: r.Member, writer: newBlockWriter(nil, own, nil, nil)}
+	other := &voterCheck{member: newRig().Member, writer: newBlockWriter(nil, open(), nil, nil)}
+	check := &voterCheck{
+		member: r.Member, writer: newBlockWriter(nil, own, nil, []string{"other"}),
+		send: func(_ string, message any) { other.Receive(r.now, "leader", message) },
+	}
 	check.require(r.now, 3)
 	_, _ = own.Pull(t.Context(), half, time.Minute) // It fails, as it is meant to.
 	r.status.Height = own.Head().Height
 	check.requireOfferedBlocks(r.now)
 	if r.advance(3*time.Second, nil); r.machine.Height < 3 || len(r.blocks) > 0 {
 		t.Errorf("the leader is at block %d, and has ended %d blocks", r.machine.Height, len(r.blocks))
+	}
+	if other.member.required != r.required {
+		t.Errorf("this member waits for block %d, and another for block %d", r.required, other.member.required)
 	}
 }

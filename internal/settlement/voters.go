@@ -26,7 +26,7 @@ const (
 // kind of message would break their links.
 const (
 	reachedID  = iota // It comes before each VoterHead, with the last block that the voter's disk has.
-	requiredID        // It goes to the voters of a unanimous election, with the last block that any of them has.
+	requiredID        // It goes to all members, with the last block that any of them is known to have.
 )
 
 // A voterCheck is the member's actor, extended so that it holds up a unanimous election until the voters' records agree.
@@ -35,6 +35,7 @@ type voterCheck struct {
 	member *Member
 	log    *raftlog.Replica
 	writer *blockWriter
+	send   func(to string, message any)
 
 	agreed   map[string]bool   // the voters that have agreed since the present vote became unanimous
 	reached  map[string]uint64 // by voter, the last block that its disk has
@@ -45,7 +46,8 @@ type voterCheck struct {
 func newVoterCheck(actor node.Actor, member *Member, log *raftlog.Replica, writer *blockWriter) *voterCheck {
 	log.SetLogInDoubt(true)
 	return &voterCheck{
-		Actor: actor, member: member, log: log, writer: writer, agreed: map[string]bool{}, reached: map[string]uint64{},
+		Actor: actor, member: member, log: log, writer: writer, send: writer.node.Transport.Send,
+		agreed: map[string]bool{}, reached: map[string]uint64{},
 	}
 }
 
@@ -54,10 +56,10 @@ func (c *voterCheck) Receive(now time.Time, from string, message any) {
 	case *protocol.WantVoterHead:
 		// A member that has restarted since the election has forgotten what to wait for, and asks before it is trusted.
 		if c.log.Leader() == c.writer.node.Name && c.member.lacksFinalBlocks() {
-			c.writer.node.Transport.Send(from, &protocol.LogEnd{ID: requiredID, Index: c.member.required})
+			c.send(from, &protocol.LogEnd{ID: requiredID, Index: c.member.required})
 		}
-		c.writer.node.Transport.Send(from, &protocol.LogEnd{ID: reachedID, Index: c.writer.Reached()})
-		c.writer.node.Transport.Send(from, new(c.writer.Describe(m.Height)))
+		c.send(from, &protocol.LogEnd{ID: reachedID, Index: c.writer.Reached()})
+		c.send(from, new(c.writer.Describe(m.Height)))
 	case *protocol.VoterHead:
 		c.compare(now, from, m)
 	case *protocol.LogEnd:
@@ -102,7 +104,7 @@ func (c *voterCheck) Flush(now time.Time) {
 	case now.Sub(c.askedAt) >= voterPollInterval:
 		c.askedAt = now
 		for _, peer := range c.writer.peers {
-			c.writer.node.Transport.Send(peer, &protocol.WantVoterHead{Height: c.writer.Head().Height})
+			c.send(peer, &protocol.WantVoterHead{Height: c.writer.Head().Height})
 		}
 	}
 	c.requireOfferedBlocks(now)
@@ -120,16 +122,22 @@ func (c *voterCheck) requireReachedBlocks(now time.Time) {
 	for _, reached := range c.reached {
 		last = max(last, reached)
 	}
-	c.require(now, last)
-	for _, peer := range c.writer.peers {
-		c.writer.node.Transport.Send(peer, &protocol.LogEnd{ID: requiredID, Index: last})
+	c.requireOfAll(now, last)
+}
+
+// requireOfferedBlocks extends a wait to the end of a disk that was put back after the election. The others may never
+// reach that disk, and would take this member's part of it for the whole.
+func (c *voterCheck) requireOfferedBlocks(now time.Time) {
+	if offered := c.writer.Offered(); c.member.lacksFinalBlocks() && offered > c.member.required {
+		c.requireOfAll(now, offered)
 	}
 }
 
-// requireOfferedBlocks extends a wait to the end of a disk that was put back after the election.
-func (c *voterCheck) requireOfferedBlocks(now time.Time) {
-	if offered := c.writer.Offered(); c.member.lacksFinalBlocks() && offered > c.member.required {
-		c.require(now, offered)
+// requireOfAll has every member wait for the blocks up to last.
+func (c *voterCheck) requireOfAll(now time.Time, last uint64) {
+	c.require(now, last)
+	for _, peer := range c.writer.peers {
+		c.send(peer, &protocol.LogEnd{ID: requiredID, Index: last})
 	}
 }
 
