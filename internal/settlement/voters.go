@@ -26,7 +26,7 @@ const (
 // kind of message would break their links.
 const (
 	reachedID  = iota // It comes before each VoterHead, with the last block that the voter's disk has.
-	requiredID        // It goes to all members, with the last block that any of them is known to have.
+	requiredID        // It goes to the voters of a unanimous election, with the last block that any of them has.
 )
 
 // A voterCheck is the member's actor, extended so that it holds up a unanimous election until the voters' records agree.
@@ -122,22 +122,16 @@ func (c *voterCheck) requireReachedBlocks(now time.Time) {
 	for _, reached := range c.reached {
 		last = max(last, reached)
 	}
-	c.requireOfAll(now, last)
-}
-
-// requireOfferedBlocks extends a wait to the end of a disk that was put back after the election. The others may never
-// reach that disk, and would take this member's part of it for the whole.
-func (c *voterCheck) requireOfferedBlocks(now time.Time) {
-	if offered := c.writer.Offered(); c.member.lacksFinalBlocks() && offered > c.member.required {
-		c.requireOfAll(now, offered)
-	}
-}
-
-// requireOfAll has every member wait for the blocks up to last.
-func (c *voterCheck) requireOfAll(now time.Time, last uint64) {
 	c.require(now, last)
 	for _, peer := range c.writer.peers {
 		c.send(peer, &protocol.LogEnd{ID: requiredID, Index: last})
+	}
+}
+
+// requireOfferedBlocks extends a wait to the end of a disk that was put back after the election.
+func (c *voterCheck) requireOfferedBlocks(now time.Time) {
+	if offered := c.writer.Offered(); c.member.lacksFinalBlocks() && offered > c.member.required {
+		c.require(now, offered)
 	}
 }
 

@@ -5,7 +5,7 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 494 bugs, 419 are fixed, 60 are partly fixed and 15 are open. The README's [known
+Of 495 bugs, 419 are fixed, 60 are partly fixed and 16 are open. The README's [known
 issues](../../README.md#known-issues) say what remains.
 
 | number | bug | state |
@@ -502,5 +502,6 @@ issues](../../README.md#known-issues) say what remains.
 | 490 | [A silent chain holds up a bundle for another chain, behind a repeated bundle](490-bundle-behind-a-stuck-bundle.md) | fixed |
 | 491 | [A waiting bundle keeps back the transaction that fills a gap](491-waiting-bundle-keeps-a-gap-open.md) | fixed |
 | 492 | [A bundle for another chain overtakes its sender's earlier transaction](492-other-chains-bundle-overtakes-a-rival.md) | fixed |
-| 493 | [A disk that is put back while the other members run can still make the leader replace final blocks](493-leader-resumes-from-a-followers-part.md) | fixed |
+| 493 | [A disk that is put back while the other members run can still make the leader replace final blocks](493-leader-resumes-from-a-followers-part.md) | open |
 | 494 | [The runbook's last resort for an incomplete chain promises too much](494-runbook-overstates-the-last-resort.md) | fixed |
+| 495 | [A follower that was cut off lowers the leader's wait, and the leader replaces final blocks](495-follower-lowers-the-leaders-wait.md) | fixed |
