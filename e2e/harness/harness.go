@@ -14,6 +14,7 @@ package harness
 import (
 	"bytes"
 	"fmt"
+	"hash/crc32"
 	"net"
 	"os"
 	"os/exec"
@@ -23,6 +24,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
@@ -123,11 +126,17 @@ func networksAtOnce() int {
 }
 
 // takeCores waits for one of a few names in the abstract socket namespace, and holds the name until the test ends. The
-// limit on networks therefore covers all test packages that run at once, and a test that crashes frees its place.
+// limit on networks therefore covers all test packages that run at once, and a test that crashes frees its place. The
+// names depend on the cores that the test may use, so runs that are pinned to different cores do not wait for each other.
 func takeCores(t *testing.T) {
+	var cores unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &cores); err != nil {
+		t.Fatal(err)
+	}
+	prefix := fmt.Sprintf("@keelhaul-test-network-%x", crc32.ChecksumIEEE(fmt.Append(nil, cores)))
 	for {
 		for place := range networksAtOnce() {
-			if l, err := net.Listen("unix", fmt.Sprintf("@keelhaul-test-network-%d", place)); err == nil {
+			if l, err := net.Listen("unix", fmt.Sprintf("%s-%d", prefix, place)); err == nil {
 				t.Cleanup(func() { l.Close() })
 				return
 			}
