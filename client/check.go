@@ -15,7 +15,7 @@ import (
 )
 
 // maxClockSkew is how far this machine's clock may differ from the clocks of the chains. The oracle's rule for retired
-// keys counts on this value: see retiredKeyLead in internal/oracle/rules.
+// keys counts on this value: see retiredKeyLead in internal/record/rules.
 const maxClockSkew = 30 * time.Second
 
 // maxBlocks bounds block numbers, so that the arithmetic on times cannot overflow.
@@ -208,7 +208,7 @@ func (n *Network) lostBlocks(seal time.Time, isCurrent bool) int64 {
 // retired one. The bound is counted in settlement blocks, so it holds however long settlement is down, and however old
 // the list is. An honest deadline is far below it.
 func (n *Network) checkSignerLasts(p *promise.Promise) error {
-	// This is retiredKeyLead of internal/oracle/rules: how far a key's registration reaches beyond its listing.
+	// This is retiredKeyLead of internal/record/rules: how far a key's registration reaches beyond its listing.
 	const slots, allowance = genesis.MaxBlocksAhead + 7, 120 * time.Second
 	inBlocks := func(d time.Duration) uint64 { return uint64((d + n.SettlementBlock - 1) / n.SettlementBlock) }
 	last := max(n.Settlement.Number, n.listedAt) + 2*n.GraceBlocks + inBlocks(slots*n.Slot) + inBlocks(allowance)

@@ -36,14 +36,8 @@ var (
 	testTools = set{"internal/testing/..."}
 	public    = set{"client/...", "promise/..."}
 
-	// A settlement member judges the record as an oracle does, so it shares these packages with the oracle.
-	oracleLibraries = set{
-		"internal/oracle/ledger",
-		"internal/oracle/record",
-		"internal/oracle/recordstore",
-		"internal/oracle/rules",
-		"internal/oracle/verdictstore",
-	}
+	// record is the format, the rules and the stores on which both settlement and the oracle stand.
+	record = set{"internal/record/..."}
 
 	// The public packages must build on every operating system, so they may import only these internal packages.
 	portable = set{
@@ -55,9 +49,9 @@ var (
 
 	pure = set{
 		"internal/gateway/forwarder",
-		"internal/oracle/ledger",
-		"internal/oracle/record",
-		"internal/oracle/rules",
+		"internal/record/ledger",
+		"internal/record",
+		"internal/record/rules",
 		"internal/sequencer/admission",
 	}
 
@@ -88,17 +82,17 @@ type rule struct {
 var rules = []rule{
 	{
 		name:     "the gateway imports no other role",
-		packages: gateway, forbidden: roles, except: gateway,
-		example: [2]string{"internal/gateway/ethrpc", "internal/oracle/ledger"},
+		packages: gateway, forbidden: slices.Concat(roles, record), except: gateway,
+		example: [2]string{"internal/gateway/ethrpc", "internal/record/ledger"},
 	},
 	{
 		name:     "the sequencer imports no other role",
-		packages: sequencer, forbidden: roles, except: sequencer,
+		packages: sequencer, forbidden: slices.Concat(roles, record), except: sequencer,
 		example: [2]string{"internal/sequencer", "internal/chain"},
 	},
 	{
 		name:     "a chain imports no other role",
-		packages: chain, forbidden: roles, except: chain,
+		packages: chain, forbidden: slices.Concat(roles, record), except: chain,
 		example: [2]string{"internal/chain", "internal/sequencer/admission"},
 	},
 	{
@@ -107,9 +101,14 @@ var rules = []rule{
 		example: [2]string{"internal/oracle", "internal/settlement"},
 	},
 	{
-		name:     "settlement imports no other role, apart from the oracle's libraries",
-		packages: settlement, forbidden: roles, except: slices.Concat(settlement, oracleLibraries),
+		name:     "settlement imports no other role",
+		packages: settlement, forbidden: roles, except: settlement,
 		example: [2]string{"internal/settlement", "internal/oracle"},
+	},
+	{
+		name:     "the record imports no role",
+		packages: record, forbidden: slices.Concat(roles, ops),
+		example: [2]string{"internal/record/verdictstore", "internal/settlement"},
 	},
 	{
 		name:     "no role imports an operator's tool",
@@ -123,12 +122,12 @@ var rules = []rule{
 	},
 	{
 		name:     "core and platform import nothing that is built on them",
-		packages: slices.Concat(core, platform), forbidden: slices.Concat(roles, ops),
+		packages: slices.Concat(core, platform), forbidden: slices.Concat(roles, record, ops),
 		example: [2]string{"internal/platform/node", "internal/ops/monitor"},
 	},
 	{
 		name:      "only tests, commands and other test tools import the test tools",
-		packages:  slices.Concat(roles, core, platform, ops, public),
+		packages:  slices.Concat(roles, record, core, platform, ops, public),
 		forbidden: testTools,
 		example:   [2]string{"internal/ops/dashboard", "internal/testing/devnet"},
 	},
@@ -144,8 +143,8 @@ var rules = []rule{
 	},
 	{
 		name:     "the audit shares no judging code with the roles that it audits",
-		packages: set{"internal/testing/audit/..."}, forbidden: roles,
-		example: [2]string{"internal/testing/history", "internal/oracle/rules"},
+		packages: set{"internal/testing/audit/..."}, forbidden: slices.Concat(roles, record),
+		example: [2]string{"internal/testing/history", "internal/record/rules"},
 	},
 	{
 		name:     "the independent checker shares no code with the system",
@@ -185,7 +184,7 @@ func TestTheRulesKeepUpWithTheLayout(t *testing.T) {
 			}
 		}
 	}
-	groups := slices.Concat(roles, core, platform, ops, testTools)
+	groups := slices.Concat(roles, record, core, platform, ops, testTools)
 	for _, name := range packages {
 		if strings.HasPrefix(name, "internal/") && !groups.contains(name) {
 			t.Errorf("%s belongs to no group; move it, or add a group with its rules", name)

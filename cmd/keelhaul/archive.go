@@ -5,7 +5,7 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/keelhaul/keelhaul/internal/oracle/verdictstore"
+	"github.com/keelhaul/keelhaul/internal/record/verdictstore"
 )
 
 type archiveCmd struct {

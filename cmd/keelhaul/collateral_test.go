@@ -9,9 +9,9 @@ import (
 	"testing"
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
-	"github.com/keelhaul/keelhaul/internal/oracle/record"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/record"
 )
 
 func TestARepeatedOperatorTxIsTheSameTransaction(t *testing.T) {

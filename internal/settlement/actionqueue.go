@@ -3,7 +3,7 @@ package settlement
 import (
 	"slices"
 
-	"github.com/keelhaul/keelhaul/internal/oracle/record"
+	"github.com/keelhaul/keelhaul/internal/record"
 )
 
 // An actionQueue holds up to record.MaxActions actions that wait for a block. Clients take turns, because whoever has a

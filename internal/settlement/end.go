@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
-	"github.com/keelhaul/keelhaul/internal/oracle/verdictstore"
+	"github.com/keelhaul/keelhaul/internal/record/verdictstore"
 )
 
 // An endSearch is one call of FindEnd that has yet to be answered.

@@ -14,7 +14,7 @@ import (
 )
 
 // An envelope carries one value on the wire: a little-endian length of 4 bytes, a tag of one byte, and the value in
-// RLP. A message's tag is its index in protocol.Routes.
+// RLP. A message's route gives its tag.
 const (
 	envelopeHeaderBytes = 5
 	// maxEnvelopeBytes allows for the largest message, which is a PostBlocks of a block with a few million hashes.
@@ -27,10 +27,21 @@ const (
 // tags maps the pointer type of each message to its tag.
 var tags = func() map[reflect.Type]byte {
 	tags := map[reflect.Type]byte{}
-	for i, route := range protocol.Routes {
-		tags[reflect.PointerTo(reflect.TypeOf(route.Message))] = byte(i)
+	for _, route := range protocol.Routes {
+		tags[reflect.PointerTo(reflect.TypeOf(route.Message))] = route.Tag
 	}
 	return tags
+}()
+
+// routes holds each tag's route, or nil.
+var routes = func() (routes [256]*protocol.Route) {
+	for i, route := range protocol.Routes {
+		if routes[route.Tag] != nil {
+			panic(fmt.Sprintf("two messages have the tag %d", route.Tag))
+		}
+		routes[route.Tag] = &protocol.Routes[i]
+	}
+	return routes
 }()
 
 // writeMessage appends a message's envelope to out. It panics if the message is not in protocol.Routes.
@@ -110,9 +121,9 @@ func (r *envelopeReader) message(allowed func(*protocol.Route) bool) (any, error
 	if err != nil {
 		return nil, err
 	}
-	if int(tag) >= len(protocol.Routes) || !allowed(&protocol.Routes[tag]) {
+	if routes[tag] == nil || !allowed(routes[tag]) {
 		return nil, fmt.Errorf("message %d is unknown, or not for this peer's role to send here", tag)
 	}
-	message := reflect.New(reflect.TypeOf(protocol.Routes[tag].Message)).Interface()
+	message := reflect.New(reflect.TypeOf(routes[tag].Message)).Interface()
 	return message, rlp.DecodeBytes(r.body.Bytes(), message)
 }

@@ -1,0 +1,177 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/core/role"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// finalityRoutes lists the messages that take promises and blocks to settlement, and say what is final.
+var finalityRoutes = []Route{
+	{9, WantStatements{}, settlement, sequencer},
+	{10, Statements{}, sequencer, settlement},
+	{11, PostBlocks{}, chain, settlement},
+	{12, WantSettlementStatus{}, []role.Role{role.Sequencer, role.Chain}, settlement},
+	{13, SettlementStatus{}, settlement, []role.Role{role.Sequencer, role.Chain}},
+	{15, RelayedSettlementStatus{}, replicated, []role.Role{role.Sequencer, role.Chain}},
+	{18, Relay{}, settlement, settlement},
+}
+
+// WantStatements asks for the promise log from a sequence number on. Settlement's leader sends it to each sequencer in
+// turn. Sequence numbers start at 1.
+type WantStatements struct {
+	From promise.Sequence
+	// WithEnd asks for Statements.End, even if there is no statement to send.
+	WithEnd bool
+}
+
+// Statements holds consecutive committed promises, of at most about a megabyte. First is the sequence number that was
+// asked for, except across an override. In that case First is higher, and Jump says that no promise lies between.
+// A jump comes before the first promise after it, and so without statements.
+type Statements struct {
+	First promise.Sequence
+	Jump  bool
+	// Runs are byte slices that each hold some whole statements, as wire.AppendStatement encodes them. The slices are
+	// in order, and are kept apart so that the sender's event loop need not copy them.
+	Runs  [][]byte
+	Basis Basis
+	End   *PromiseLogEnd `rlp:"nil"`
+}
+
+// A PromiseLogEnd says that every promise beyond Last is made with a settlement status of at least Height, and so
+// counts on no escrow whose withdrawal had been announced by then. Last is 0 if every promise is recorded.
+type PromiseLogEnd struct {
+	Last   promise.Sequence
+	Height uint64
+}
+
+// A Header describes a sealed rollup block.
+type Header struct {
+	ChainID     uint64
+	Number      promise.BlockNumber
+	ParentHash  common.Hash // Genesis.Hash for block 0
+	TxRoot      common.Hash // Keccak of the block's hashes, in order
+	StateDigest common.Hash // accounts.Table.Digest after the block
+	GasUsed     uint64
+}
+
+// A RollupBlock is what settlement keeps of a block. A void position has the zero hash.
+type RollupBlock struct {
+	Header Header
+	Hashes []common.Hash
+}
+
+// PostBlocks offers consecutive sealed blocks to settlement's leader. The chain posts the blocks again until a
+// SettlementStatus includes them. It then sends them to every member, and the others pass them on to the leader.
+type PostBlocks struct {
+	Blocks []RollupBlock
+}
+
+// WantSettlementStatus asks for a SettlementStatus. Only settlement's leader answers.
+type WantSettlementStatus struct {
+	// Final is, by chain, the last block that the sender knows to be final. If it is empty, the answer has no
+	// Inclusions.
+	Final []promise.BlockNumber
+	// ViaFollowers asks a member that does not lead to pass the question on, and the leader's answer back. The sender
+	// sets it unless the leader itself has answered a question of the last RelayAfter.
+	ViaFollowers bool
+	SentMs       uint64 // the sender's clock
+	// WithProof asks the leader to find out how far the record goes by now. The answer to a later question then has this
+	// one's SentMs as its ProvenMs.
+	WithProof bool
+}
+
+// RelayAfter is how long a node goes without a status from settlement's leader before it sets ViaFollowers.
+const RelayAfter = 500 * time.Millisecond
+
+// A Relay carries a message between settlement's leader and a follower, for a chain or sequencer that may have no
+// working link to the leader. Otherwise deadlines would pass while nobody could post. One of the messages is set.
+type Relay struct {
+	Node string // the chain or sequencer
+
+	// These messages come from Node.
+	Post       *PostBlocks           `rlp:"nil"`
+	Statements *Statements           `rlp:"nil"`
+	WantStatus *WantSettlementStatus `rlp:"nil"`
+
+	// These messages go to Node.
+	WantStatements *WantStatements   `rlp:"nil"`
+	Status         *SettlementStatus `rlp:"nil"`
+}
+
+// A SettlementStatus describes the escrow and what is final after one settlement block. Each status is complete in
+// itself, so a receiver may miss any of them.
+type SettlementStatus struct {
+	Height uint64
+	// Escrow is the amount that may back promises, whether reserved or free, less debt and announced withdrawals.
+	Escrow   *uint256.Int
+	Recorded promise.Sequence // the highest sequence number of the promise log in the record
+	Accepted promise.Sequence // the highest sequence number that settlement holds, recorded or not
+	Chains   []ChainFinality
+	Signers  []common.Address `rlp:"optional"` // the active signers: added and not retired
+	// Withdrawing is whether an announced withdrawal has yet to be carried out.
+	Withdrawing bool `rlp:"optional"`
+
+	// Basis is the latest that came with an accepted statement.
+	Basis Basis `rlp:"optional"`
+	// AskedMs is the SentMs of the question.
+	AskedMs uint64 `rlp:"optional"`
+	// ProvenMs is 0, or the SentMs of an earlier question WithProof. The status then includes every block that had ended
+	// when that was sent. AskedMs shows no such thing, since a leader answers for a while after it has been replaced.
+	ProvenMs uint64 `rlp:"optional"`
+}
+
+// AskedAt returns when the question was sent, for its sender, who gets the answer now. A link that lags delivers a
+// steady flow of answers, and only this time shows how late they are.
+func (s *SettlementStatus) AskedAt(now time.Time) time.Time { return sentAt(now, s.AskedMs) }
+
+// ProvenAt is AskedAt for the question that ProvenMs names.
+func (s *SettlementStatus) ProvenAt(now time.Time) time.Time { return sentAt(now, s.ProvenMs) }
+
+// sentAt returns the time of a SentMs, which is never after now, even if the clock has been set back.
+func sentAt(now time.Time, sentMs uint64) time.Time {
+	return now.Add(-now.Sub(time.UnixMilli(int64(sentMs))).Abs())
+}
+
+// ForBook returns a copy for the sequencers' log, whose format has only the fields up to Withdrawing.
+func (s SettlementStatus) ForBook() *SettlementStatus {
+	s.Basis, s.AskedMs, s.ProvenMs = Basis{}, 0, 0
+	return &s
+}
+
+// RelayedSettlementStatus passes each new status on to the other sequencers, so that the leader needs no connection to
+// settlement (G20). It is also how a follower of settlement passes on its leader's status; see Relay.
+type RelayedSettlementStatus struct {
+	Status *SettlementStatus
+	// AgeMs is how long ago the relaying sequencer asked for the status. The receiver cannot tell from AskedMs, which is
+	// by another clock.
+	AgeMs uint64
+}
+
+// MaxInclusions is how many of a chain's newest non-empty blocks a SettlementStatus can describe. The sequencers never
+// have promises in more than that many of a chain's blocks that are not final.
+const MaxInclusions = 64
+
+// A ChainFinality is settlement's knowledge of one chain.
+type ChainFinality struct {
+	Final      promise.BlockNumber
+	FinalHash  common.Hash
+	Accepted   promise.BlockNumber // the last block that settlement holds, perhaps for its next block
+	Inclusions []Inclusion         // the non-empty final blocks after After, in order
+	After      promise.BlockNumber // from WantSettlementStatus.Final
+	// AcceptedHash is the hash of block Accepted.
+	AcceptedHash common.Hash
+}
+
+// An Inclusion says which positions of a final block hold a transaction: all those before End, except Voids.
+type Inclusion struct {
+	Block promise.BlockNumber
+	End   promise.Position
+	Voids []promise.Position
+	// FinalAt is the settlement block that made the block final.
+	FinalAt uint64
+}

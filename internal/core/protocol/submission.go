@@ -1,0 +1,113 @@
+package protocol
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// submissionRoutes lists the messages that take requests from a gateway to the leader, and answers back.
+var submissionRoutes = []Route{
+	{1, Heartbeat{}, sequencer, gateway},
+	{2, Submit{}, gateway, sequencer},
+	{3, Answer{}, sequencer, gateway},
+	{24, HeartbeatAck{}, gateway, sequencer},
+}
+
+// Heartbeat goes regularly from each sequencer to each gateway. A gateway submits to the leader with the highest epoch.
+type Heartbeat struct {
+	Epoch promise.Epoch
+	// Counter rises with each heartbeat. A gap shows that the link lost messages in an outage too short for an
+	// election.
+	Counter uint64
+	Leading bool
+	Slots   []OpenSlot // by chain; from a leader only
+	// OldestWaiting is this gateway's oldest frame that still waits for the log, if any. That frame is delayed, not
+	// lost.
+	OldestWaiting FrameID
+	// Interval is the sender's time, in heartbeat intervals.
+	Interval uint64
+	// Credited is a settlement block up to which the leader's book has credited every final payment, or 0.
+	Credited uint64 `rlp:"optional"`
+}
+
+// HeartbeatAck answers a Heartbeat. It lets a leader notice that it has lost gateways which a follower still reaches.
+// It repeats two fields of the Heartbeat.
+type HeartbeatAck struct {
+	Interval uint64
+	Leading  bool
+	// Basis is the latest that has come with an Answer since the gateway started.
+	Basis Basis
+}
+
+// A FrameID identifies a Submit: the gateway's incarnation, its session, and the frame's number in that session.
+type FrameID struct{ Incarnation, Session, Frame uint64 }
+
+// An OpenSlot is a chain's open block, as keelhaul_slots shows it.
+type OpenSlot struct {
+	OpenBlock         promise.BlockNumber
+	GasLeft           uint64
+	Accepting         bool
+	MinGasPrice       uint64      // admits a plain transfer to a recipient that is not in demand
+	SuggestedGasPrice uint64      // admits a transfer to any recipient, with room for the price to rise
+	MaxPenalty        uint256.Int // the largest penalty on sale
+	CommitCursor      Cursor      // the end of the chain's promised legs, which keelhaul_slots does not show
+}
+
+// Submit carries one frame of requests. Within a session, the leader accepts frames only in the order 0, 1, 2 and so
+// on. A higher session of the same gateway ends the lower ones. So whenever a frame may have been lost, the gateway
+// starts a new session and sends all its unanswered requests again. An older copy can then neither reorder the requests
+// nor be admitted after a refusal.
+type Submit struct {
+	Incarnation, Session, Frame uint64
+	Epoch                       promise.Epoch
+	Requests                    []byte // the requests one after another, as AppendRequest encodes them
+}
+
+// Answer gives an outcome for each request of a frame, once the frame is committed. The leader may join the session's
+// next frames to that frame. Their outcomes then follow in the same Answer.
+//
+// A request that already has an old promise needs that promise's batch to be signed again, which is costly. Such a
+// request's outcome is Deferred, so that it delays no other. A second Answer, with Late set, has only those outcomes.
+// A receipt whose chain is slow to acknowledge its legs is Deferred too. A Late answer may defer some of its outcomes
+// again, and the next has only those. Late here has nothing to do with a late entry.
+type Answer struct {
+	Incarnation, Session, Frame uint64
+	Late                        bool
+	Outcomes                    []Outcome
+	Batches                     []SignedBatch
+	// Basis is that of the outcomes, unless an earlier Answer to the frame has given it.
+	Basis Basis
+}
+
+// An Outcome is a refusal, a receipt, or the answer to a query.
+type Outcome struct {
+	Deferred  bool // the outcome follows in a Late answer
+	IsRepeat  bool // the promise was won by another request, and not by this one or an earlier copy of it
+	Refusal   refusal.Reason
+	Chain     uint8         // the chain's index, if a refusal concerns one chain
+	Leg       uint8         // the index of the transaction whose nonce is refused
+	Number    uint64        // one of three numbers; read it with Sequence, NextNonce or MinGasPrice
+	Batch     uint16        // the index of the promise's batch in Answer.Batches
+	Statement []byte        // wire.AppendStatement; empty if there is no promise
+	Proof     []common.Hash // the Merkle proof, if the batch comes without its tree
+}
+
+// Sequence returns the promise's sequence number. It is valid only for an outcome with a Statement.
+func (o *Outcome) Sequence() promise.Sequence { return promise.Sequence(o.Number) }
+
+// NextNonce returns the nonce that the sender must use next. It is valid only for the answer to a nonce query and for
+// a refusal of a nonce.
+func (o *Outcome) NextNonce() uint64 { return o.Number }
+
+// MinGasPrice returns the gas price that the request had to offer. It is valid only with refusal.Underpriced.
+func (o *Outcome) MinGasPrice() uint64 { return o.Number }
+
+// A SignedBatch is all that the receipts of a batch share.
+type SignedBatch struct {
+	Batch     promise.Batch
+	Tree      []byte // promise.Tree, flat; empty for the batch of an earlier frame
+	Signature promise.Signature
+}

@@ -1,0 +1,233 @@
+package recordstore
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/core/wire"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// Block returns a retained block, from memory if it is recent.
+func (s *Store) Block(number uint64) (*record.Block, error) {
+	s.mu.RLock()
+	b := s.cached(number)
+	s.mu.RUnlock()
+	if b != nil {
+		return b, nil
+	}
+	encoded, err := s.Encoded(number)
+	if err != nil {
+		return nil, err
+	}
+	return record.Decode(encoded)
+}
+
+// Encoded returns a block's bytes without checking them. record.Decode checks them.
+func (s *Store) Encoded(number uint64) ([]byte, error) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	idx, err := s.index(number)
+	if err != nil {
+		return nil, err
+	}
+	return s.read(number, 0, idx.Size)
+}
+
+// BlockVerdicts returns what was decided at the end of a block, and the block's time.
+func (s *Store) BlockVerdicts(number uint64) (verdicts *record.BlockVerdicts, timeMs uint64, err error) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	idx, err := s.index(number)
+	if err != nil {
+		return nil, 0, err
+	}
+	encoded := s.newestVerdicts
+	if isNewest := s.cached(number) != nil && s.cached(number+1) == nil; !isNewest || encoded == nil {
+		encoded = make([]byte, max(0, s.log.Len(number)-int(idx.start+idx.Size)))
+		if err := s.readAt(number, encoded, idx.start+idx.Size); err != nil {
+			return nil, 0, err
+		}
+	}
+	verdicts = new(record.BlockVerdicts)
+	return verdicts, idx.TimeMs, rlp.DecodeBytes(encoded, verdicts)
+}
+
+// Statement returns the recorded promise with that sequence number, or nil, and the block that holds it.
+func (s *Store) Statement(sequence promise.Sequence) (p *promise.Promise, recordedAt uint64, err error) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	i := sort.Search(len(s.indexes), func(i int) bool { return s.indexes[i].First > sequence }) - 1
+	if i < 0 && s.first > 1 {
+		return nil, 0, refusal.Pruned
+	}
+	if i < 0 || uint64(sequence-s.indexes[i].First) >= s.indexes[i].Count {
+		return nil, 0, nil
+	}
+	nth, recordedAt := uint64(sequence-s.indexes[i].First), s.first+uint64(i)
+	offsets := s.indexes[i].StatementOffsets[nth/record.StatementsPerOffset:]
+	run, err := s.read(recordedAt, offsets[0], offsets[1]-offsets[0])
+	if err != nil {
+		return nil, 0, err
+	}
+	if p = record.StatementAfter(run, nth%record.StatementsPerOffset, sequence); p == nil {
+		return nil, 0, fmt.Errorf("%w: a statement of block %d; restart this node", record.ErrDamaged, recordedAt)
+	}
+	return p, recordedAt, nil
+}
+
+// Statements returns a body with at most limit consecutive statements of one block, and that block's number. The first
+// statement is the one with that sequence number or, if the record skipped the number, the next one.
+func (s *Store) Statements(sequence promise.Sequence, limit uint64) (body *record.Body, recordedAt uint64, err error) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if s.first > 1 && (len(s.indexes) == 0 || sequence < s.indexes[0].First) {
+		return nil, 0, refusal.Pruned.Because("promise %d is older than settlement block %d", sequence, s.first)
+	}
+	i := sort.Search(
+		len(s.indexes),
+		func(i int) bool { return s.indexes[i].First+promise.Sequence(s.indexes[i].Count) > sequence },
+	)
+	for i < len(s.indexes) && s.indexes[i].Count == 0 {
+		i++
+	}
+	if i == len(s.indexes) {
+		return nil, 0, refusal.Unavailable.Because("promise %d is not here yet", sequence)
+	}
+	idx, recordedAt := &s.indexes[i], s.first+uint64(i)
+	start := uint64(max(sequence, idx.First) - idx.First)
+	end := min(start+limit, idx.Count)
+	// Read whole groups of StatementsPerOffset statements, and then trim both ends.
+	from := idx.StatementOffsets[start/record.StatementsPerOffset]
+	to := idx.StatementOffsets[(end+record.StatementsPerOffset-1)/record.StatementsPerOffset]
+	run, err := s.read(recordedAt, from, to-from)
+	if err != nil {
+		return nil, 0, err
+	}
+	in, p := wire.Reader{Rest: run}, new(promise.Promise)
+	for range start % record.StatementsPerOffset {
+		in.Statement(p, 0)
+	}
+	run = in.Rest
+	for range end - start {
+		in.Statement(p, 0)
+	}
+	if in.Err != nil {
+		return nil, 0, fmt.Errorf("%w: a statement of block %d; restart this node", record.ErrDamaged, recordedAt)
+	}
+	return &record.Body{
+		First:      idx.First + promise.Sequence(start),
+		Count:      end - start,
+		Statements: run[:len(run)-len(in.Rest)],
+	}, recordedAt, nil
+}
+
+// Position returns the hash at a position of a final rollup block, and the settlement block that holds it. The hash is
+// zero if the position is void or past the end.
+func (s *Store) Position(
+	chainID uint64,
+	block promise.BlockNumber,
+	position promise.Position,
+) (hash common.Hash, finalAt uint64, err error) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	r, err := s.rollup(chainID, block)
+	if err != nil || uint32(position) >= r.Count {
+		return hash, r.FinalAt, err
+	}
+	found, err := s.read(r.FinalAt, r.Offset+uint32(position)*common.HashLength, common.HashLength)
+	return common.BytesToHash(found), r.FinalAt, err
+}
+
+// RollupsFrom returns a final rollup block, followed by its chain's later blocks in the same settlement block. One
+// settlement block can hold thousands of them, and it is decoded only once.
+func (s *Store) RollupsFrom(chainID uint64, block promise.BlockNumber) ([]record.Rollup, error) {
+	s.mu.RLock()
+	r, err := s.rollup(chainID, block)
+	s.mu.RUnlock()
+	if err != nil {
+		return nil, err
+	}
+	b, err := s.Block(r.FinalAt)
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(slices.Clone(b.Rollups), func(r record.Rollup) bool {
+		return r.Header.ChainID != chainID || r.Header.Number < block
+	}), nil
+}
+
+// FirstRollup returns the number of a chain's oldest retained block, if it has any.
+func (s *Store) FirstRollup(chainID uint64) (block promise.BlockNumber, ok bool) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if list := s.rollups[chainID]; len(list) > 0 {
+		return list[0].Number, true
+	}
+	return 0, false
+}
+
+// Forgotten returns a verdict from the BlockVerdicts.Forgotten of a retained block.
+func (s *Store) Forgotten(promiseHash common.Hash) (record.Verdict, bool) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	verdict, ok := s.forgotten[promiseHash]
+	return verdict, ok
+}
+
+// The callers of the methods below hold mu, except while Open loads the indexes.
+
+func (s *Store) index(number uint64) (*index, error) {
+	if number < s.first {
+		return nil, refusal.Pruned.Because("its oldest settlement block is %d", s.first)
+	}
+	if number-s.first >= uint64(len(s.indexes)) {
+		return nil, refusal.Unavailable.Because("settlement block %d is not here yet", number)
+	}
+	return &s.indexes[number-s.first], nil
+}
+
+func (s *Store) rollup(chainID uint64, block promise.BlockNumber) (rollup, error) {
+	list := s.rollups[chainID]
+	if len(list) == 0 || uint64(block-list[0].Number) >= uint64(len(list)) {
+		return rollup{}, refusal.Pruned
+	}
+	return list[block-list[0].Number], nil
+}
+
+// cached returns a block if it is in memory, or else nil.
+func (s *Store) cached(number uint64) *record.Block {
+	if len(s.recent) == 0 || number-s.recent[0].Number >= uint64(len(s.recent)) {
+		return nil
+	}
+	return s.recent[number-s.recent[0].Number]
+}
+
+// read returns part of a retained block's bytes.
+func (s *Store) read(number uint64, offset, length uint32) ([]byte, error) {
+	if b := s.cached(number); b != nil {
+		return b.Bytes[offset : offset+length], nil
+	}
+	p := make([]byte, length)
+	return p, s.readAt(number, p, s.indexes[number-s.first].start+offset)
+}
+
+// readAt fills p from an offset in a block's log record, and translates the disk's errors.
+func (s *Store) readAt(number uint64, p []byte, offset uint32) error {
+	err := s.log.ReadAt(number, p, int64(offset))
+	if err != nil && number < s.log.First() { // Prune drops the files before the index.
+		return refusal.Pruned
+	}
+	if errors.Is(err, disk.ErrCorrupt) {
+		return fmt.Errorf("%w: %w; restart this node", record.ErrDamaged, err)
+	}
+	return err
+}

@@ -1,0 +1,225 @@
+package rules
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/record/ledger"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// Check reports what an action would do in the next block (step 3), and changes nothing. If done is true, the action
+// has taken effect already. If err is a refusal, the action would be skipped. Otherwise it would take effect.
+func (s *State) Check(a *record.Action, history History) (done bool, err error) {
+	e := evidence{State: s, history: history, now: s.Height + 1}
+	done, err = e.check(a)
+	if e.err != nil {
+		return false, e.err
+	}
+	// The State forgets a claimed promise in the last block of its window, which may be the very block of the claim.
+	if a.Claim != nil && errors.Is(err, refusal.ClaimExpired) {
+		if _, wasTracked := history.Forgotten(a.Claim.Promise.Hash()); wasTracked {
+			return true, nil
+		}
+	}
+	return done, err
+}
+
+// check holds the conditions of step 3, for both Check and applyAction. Its results are those of Check.
+func (e *evidence) check(a *record.Action) (done bool, err error) {
+	switch {
+	case a.Claim != nil:
+		if err := e.verify(a.Claim); err != nil {
+			return false, err
+		}
+		if e.isRecorded(&a.Claim.Promise) {
+			return true, nil
+		}
+		return false, e.checkInTime(&a.Claim.Promise)
+	case a.Conflict != nil:
+		return e.checkConflict(a.Conflict)
+	default:
+		return e.checkOperatorTx(a.OperatorTx)
+	}
+}
+
+// verify returns a refusal unless a receipt is valid (step 3): it verifies, and its signer is registered for its
+// deadline.
+func (e *evidence) verify(r *promise.Receipt) error {
+	var signers []common.Address
+	for _, s := range e.Signers {
+		if r.Promise.Deadline <= s.LastDeadline {
+			signers = append(signers, s.Address)
+		}
+	}
+	if err := r.Verify(e.domain, signers); err != nil {
+		return refusal.InvalidReceipt.Because("%v", err)
+	}
+	return nil
+}
+
+// checkInTime returns a refusal unless a promise is in time (step 3), which means that its claim window is open.
+func (e *evidence) checkInTime(p *promise.Promise) error {
+	if last := e.lastClaimBlock(p.Deadline); e.now > last {
+		return refusal.ClaimExpired.Because("the window of promise %d closed with settlement block %d",
+			p.Sequence, last)
+	}
+	return nil
+}
+
+// checkConflict is check for a conflict. A conflict expires with its receipts, because otherwise a retired key could
+// slash the bond for ever.
+func (e *evidence) checkConflict(conflict *record.Conflict) (done bool, err error) {
+	a, b := &conflict.A, &conflict.B
+	if err := cmp.Or(e.verify(a), e.verify(b)); err != nil {
+		return false, err
+	}
+	if !contradict(&a.Promise, &b.Promise) {
+		return false, refusal.NoConflict
+	}
+	if _, slashed := e.slashed[e.pairID(conflict)]; slashed {
+		return true, nil
+	}
+	return false, cmp.Or(e.checkInTime(&a.Promise), e.checkInTime(&b.Promise))
+}
+
+// contradict reports whether two promises differ, and have the same sequence number or the same position.
+func contradict(a, b *promise.Promise) bool {
+	shared := a.Sequence == b.Sequence
+	for _, x := range a.Legs {
+		for _, y := range b.Legs {
+			samePosition := x.ChainID == y.ChainID && x.BlockNumber == y.BlockNumber && x.Position == y.Position
+			shared = shared || samePosition
+		}
+	}
+	return shared && a.Hash() != b.Hash()
+}
+
+// pairID identifies the two batches of a conflict. It depends neither on their order nor on who signed them.
+func (s *State) pairID(conflict *record.Conflict) common.Hash {
+	digests := [][]byte{s.domain.Digest(conflict.A.Batch).Bytes(), s.domain.Digest(conflict.B.Batch).Bytes()}
+	slices.SortFunc(digests, bytes.Compare)
+	return crypto.Keccak256Hash(digests...)
+}
+
+// checkOperatorTx is check for an operator transaction, by the table of step 3.
+func (s *State) checkOperatorTx(tx *record.OperatorTx) (done bool, err error) {
+	switch {
+	case !tx.SignedBy(s.Genesis, s.genesis.Operator):
+		return false, refusal.BadSignature.Because("an operator transaction is signed by the operator, %s",
+			s.genesis.Operator)
+	case tx.Nonce > s.Nonce():
+		return false, refusal.Malformed.Because("the next operator transaction has nonce %d, not %d",
+			s.Nonce(), tx.Nonce)
+	case tx.Nonce < s.Nonce() && tx.Repeats(&s.OperatorTxs[tx.Nonce]):
+		return true, nil
+	case tx.Nonce < s.Nonce():
+		return false, refusal.Malformed.Because(
+			"another operator transaction took nonce %d, so this one has no effect; the next has nonce %d",
+			tx.Nonce, s.Nonce())
+	}
+	i := s.signerIndex(tx.Signer)
+	backing := s.Ledger.Backing()
+	takesAmount := tx.Kind <= record.Withdraw
+	amountInRange := !tx.Amount.IsZero() && !tx.Amount.Gt(&ledger.MaxAmount)
+	isActiveSigner := i >= 0 && s.Signers[i].LastDeadline == active
+	switch {
+	case tx.Kind > record.RetireSigner:
+		err = refusal.Malformed.Because("there is no operator transaction of kind %d", tx.Kind)
+	case takesAmount && !amountInRange:
+		err = refusal.Malformed.Because("an amount is above zero and below 2^128 wei")
+	case tx.Kind == record.Withdraw && tx.Amount.Gt(&backing):
+		err = refusal.Malformed.Because("at most %s wei can be withdrawn", backing.Dec())
+	case tx.Kind == record.AddSigner && i >= 0:
+		err = refusal.Malformed.Because("%s is or was a signer; make a new key", tx.Signer)
+	case tx.Kind == record.RetireSigner && !isActiveSigner:
+		err = refusal.Malformed.Because("%s is not an active signer", tx.Signer)
+	}
+	return false, err
+}
+
+// signerIndex returns the index in Signers of an active or retired signer, or -1.
+func (s *State) signerIndex(address common.Address) int {
+	return slices.IndexFunc(s.Signers, func(s signer) bool { return s.Address == address })
+}
+
+// SignerAddresses returns the signers that clients accept, for keelhaul_getSigners ("Reading the record"). A retired
+// signer stays listed for the look-back, so that its receipts verify while they can be claimed. Clients also accept
+// whatever the key signs while it is listed, so those receipts must bind the operator too. The key therefore stays
+// registered for a further retiredKeyLead, which covers every deadline that a client accepts.
+func (s *State) SignerAddresses() []common.Address {
+	addresses := []common.Address{}
+	for _, signer := range s.Signers {
+		if s.Height+retiredKeyLead(s.genesis) < signer.LastDeadline {
+			addresses = append(addresses, signer.Address)
+		}
+	}
+	return addresses
+}
+
+// RetiredSigners yields every key that was ever retired, with the latest deadline for which it is registered. That lets
+// anyone verify an old receipt as the rules do, after its key has left the list.
+func (s *State) RetiredSigners(yield func(address common.Address, lastDeadline uint64) bool) {
+	for _, signer := range s.Signers {
+		if signer.LastDeadline != active && !yield(signer.Address, signer.LastDeadline) {
+			return
+		}
+	}
+}
+
+// applyAction is step 3 for one action. It relies on no check that settlement made, and skips an action that is
+// malformed, not valid or done already.
+func (a *blockApplier) applyAction(encoded []byte) {
+	action, err := record.DecodeAction(encoded)
+	if err != nil {
+		return
+	}
+	if done, err := a.check(action); done || err != nil {
+		return
+	}
+	switch {
+	case action.Claim != nil:
+		a.track(&action.Claim.Promise, false)
+	case action.Conflict != nil:
+		a.applyConflict(action.Conflict)
+	default:
+		a.applyOperatorTx(action.OperatorTx)
+	}
+}
+
+// applyConflict claims both receipts of a conflict, so that their holders are paid first, and adds a pending slash.
+func (a *blockApplier) applyConflict(conflict *record.Conflict) {
+	s := slash{Reporter: conflict.Reporter, CarryOutBy: a.Height + maxDeadlineLead(a.genesis)}
+	for i, p := range []*promise.Promise{&conflict.A.Promise, &conflict.B.Promise} {
+		if !a.isRecorded(p) {
+			a.track(p, false)
+		}
+		s.Promises[i] = conflictingPromise{p.Deadline, p.Legs}
+	}
+	a.Slashes = append(a.Slashes, s)
+	a.slashed[a.pairID(conflict)] = struct{}{}
+}
+
+// applyOperatorTx gives a checked operator transaction the effect that the table of step 3 lists.
+func (a *blockApplier) applyOperatorTx(tx *record.OperatorTx) {
+	a.OperatorTxs = append(a.OperatorTxs, *tx)
+	switch tx.Kind {
+	case record.DepositEscrow:
+		a.Ledger.DepositEscrow(tx.Amount)
+	case record.DepositBond:
+		a.Ledger.DepositBond(tx.Amount)
+	case record.Withdraw:
+		a.Ledger.Announce(tx.Amount, a.Height+a.lookback)
+	case record.AddSigner:
+		a.Signers = append(a.Signers, signer{tx.Signer, active})
+	case record.RetireSigner:
+		a.Signers[a.signerIndex(tx.Signer)].LastDeadline = a.Height + a.lookback + retiredKeyLead(a.genesis)
+	}
+}

@@ -1,0 +1,277 @@
+package rules
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/wire"
+	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// slashDivisor sets the size of a slash: one conflict costs a hundredth of the bond in the genesis (step 5).
+const slashDivisor = 100
+
+// CheckNextBlock returns an error unless b can be the next block. As the section "Blocks" of docs/record.md requires, b
+// must extend the hash chain, repeat no sequence number, and hold each chain's blocks in order.
+func (s *State) CheckNextBlock(b *record.Block) error {
+	if b.Number != s.Height+1 || b.ParentHash != s.Hash {
+		return fmt.Errorf("block %d with parent %s does not follow block %d, %s",
+			b.Number, b.ParentHash, s.Height, s.Hash)
+	}
+	if b.First <= s.Recorded {
+		return fmt.Errorf("block %d repeats sequence number %d", b.Number, b.First)
+	}
+	added := make([]uint64, len(s.Chains))
+	for i := range b.Rollups {
+		header := &b.Rollups[i].Header
+		chain := s.genesis.ChainByID(header.ChainID)
+		if chain < 0 || header.Number != s.Chains[chain].Final.Header.Number+promise.BlockNumber(added[chain])+1 {
+			return fmt.Errorf("block %d holds block %d of chain %d out of turn",
+				b.Number, header.Number, header.ChainID)
+		}
+		added[chain]++
+	}
+	return nil
+}
+
+// ApplyBlock advances the state by block b, in the seven steps of the section "The rules" of docs/record.md. The
+// history must hold the blocks before b, at least as far as the look-back, and is not asked about later ones. If the
+// history fails, the state is left half changed, and must be restored from a checkpoint.
+func (s *State) ApplyBlock(b *record.Block, history History) (*record.BlockVerdicts, error) {
+	if err := s.CheckNextBlock(b); err != nil {
+		return nil, err
+	}
+	s.Height = b.Number
+	s.Hash = b.Hash
+	s.Recorded = b.First + promise.Sequence(b.Count) - 1
+	a := &blockApplier{evidence: evidence{State: s, history: history, block: b, now: b.Number}}
+
+	a.applyRollups(b)    // step 1
+	a.applyStatements(b) // step 2
+	for _, encoded := range b.Actions {
+		a.applyAction(encoded) // step 3
+	}
+	a.judgeOpen()         // step 4, the untracked promises
+	a.judgeTracked()      // step 4, the tracked promises
+	a.dropStatedRollups() // step 4, the blocks that await statements no longer
+	a.carryOutSlashes()   // step 5
+	if !b.HoldsWithdrawals() {
+		s.Ledger.Withdraw(s.Height) // step 6
+	}
+	if a.err != nil {
+		return nil, fmt.Errorf("judge block %d: %w", b.Number, a.err)
+	}
+
+	// Step 7: the digest.
+	verdicts := &a.verdicts
+	entries := s.Ledger.TakeEntries()
+	preimage := record.Encode([]any{s.Digest, b.Hash, verdicts.Honored, verdicts.Broken, entries, &s.Ledger.Totals})
+	s.Digest = crypto.Keccak256Hash(preimage)
+	verdicts.Digest = s.Digest
+	return verdicts, nil
+}
+
+// A blockApplier applies one block to the State, and collects the block's verdicts.
+type blockApplier struct {
+	evidence
+	verdicts record.BlockVerdicts
+}
+
+// applyRollups is step 1: the block's rollup blocks become final. For each rollup block that is not empty, it also
+// keeps a protocol.Inclusion: a summary, for the sequencers, of which positions hold a transaction and which are void.
+func (a *blockApplier) applyRollups(b *record.Block) {
+	for _, r := range b.Rollups {
+		t := &a.Chains[a.genesis.ChainByID(r.Header.ChainID)]
+		t.Final = r
+		if r.Count() == 0 {
+			continue
+		}
+		t.Awaiting = append(t.Awaiting, finalRollup{r, b.Number})
+		inclusion := protocol.Inclusion{Block: r.Header.Number, End: promise.Position(r.Count()), FinalAt: b.Number}
+		for position := range inclusion.End {
+			if r.At(position) == (common.Hash{}) {
+				inclusion.Voids = append(inclusion.Voids, position)
+			}
+		}
+		dropped := max(0, len(t.Inclusions)+1-protocol.MaxInclusions)
+		t.Inclusions = append(t.Inclusions[dropped:], inclusion)
+	}
+}
+
+// applyStatements is step 2: it opens the block's promises. Hashing a promise costs more than all the rest of judging
+// it, so a promise is hashed only if a claim with its sequence number may have come first.
+func (a *blockApplier) applyStatements(b *record.Block) {
+	claimed := map[promise.Sequence]bool{}
+	for _, t := range a.Tracked {
+		claimed[t.Promise.Sequence] = true
+	}
+	// The extra eighth is room for the sequence number and the flag that precede each statement in Open.
+	a.Open = slices.Grow(a.Open, len(b.Statements)*9/8)
+	for p, encoded := range b.Promises {
+		a.noteStated(p)
+		if claimed[p.Sequence] {
+			if t := a.tracked[p.Hash()]; t != nil {
+				a.reserveClaimed(t)
+				continue
+			}
+		}
+		// A claim is recognized as a repeat by finding its statement within the look-back. If the deadline is more than
+		// maxDeadlineLead ahead, the claim window is still open when this statement leaves the look-back, and a claim
+		// would then open the promise a second time. So such a promise is tracked, which remembers it by its hash.
+		hasFarDeadline := a.lastClaimBlock(p.Deadline) > a.Height+a.lookback
+		if hasFarDeadline || a.outlivesEvidence(p) {
+			a.track(p, true)
+			continue
+		}
+		a.Pending++
+		var reserved uint64
+		if a.Ledger.Open(cappedPenalty(p), true) {
+			reserved = 1
+		}
+		a.Open = wire.AppendUint(a.Open, uint64(p.Sequence))
+		a.Open = wire.AppendUint(a.Open, reserved)
+		a.Open = append(a.Open, encoded...)
+	}
+}
+
+// noteStated moves each chain's Stated past the legs of a statement.
+func (a *blockApplier) noteStated(p *promise.Promise) {
+	for i := range p.Legs {
+		leg := &p.Legs[i]
+		chain := a.genesis.ChainByID(leg.ChainID)
+		after := protocol.Cursor{Block: leg.BlockNumber, Next: leg.Position + 1}
+		if chain >= 0 && after.Compare(a.Chains[chain].Stated) > 0 {
+			a.Chains[chain].Stated = after
+		}
+	}
+}
+
+// outlivesEvidence reports whether a promise may be judged on a block that is beyond the look-back, and that only
+// Awaiting still holds. A query could not repeat that judgment, so the promise is tracked, which keeps its verdict.
+func (a *blockApplier) outlivesEvidence(p *promise.Promise) bool {
+	for i := range p.Legs {
+		if r := a.awaiting(&p.Legs[i]); r != nil && r.FinalAt+a.lookback < max(a.Height, p.Deadline) {
+			return true
+		}
+	}
+	return false
+}
+
+// dropStatedRollups ends step 4. A chain's legs are promised in order, so a block awaits no statement once one has
+// named its last position or a later place.
+func (a *blockApplier) dropStatedRollups() {
+	for i := range a.Chains {
+		t := &a.Chains[i]
+		t.Awaiting = slices.DeleteFunc(t.Awaiting, func(r finalRollup) bool {
+			end := protocol.Cursor{Block: r.Rollup.Header.Number, Next: promise.Position(r.Rollup.Count())}
+			return end.Compare(t.Stated) <= 0
+		})
+	}
+}
+
+// track opens a promise as a tracked promise (step 4). If reserve is false, as for a claim, the promise is unbacked: no
+// escrow is reserved for its penalty.
+func (a *blockApplier) track(p *promise.Promise, reserve bool) {
+	t := &trackedPromise{
+		Promise: *p,
+		Verdict: record.Verdict{Sequence: p.Sequence, PromiseHash: p.Hash(), Penalty: cappedPenalty(p)},
+	}
+	t.Promise.Legs = slices.Clone(p.Legs)
+	a.Pending++
+	t.Reserved = a.Ledger.Open(t.Verdict.Penalty, reserve)
+	a.Tracked = append(a.Tracked, t)
+	a.tracked[t.Verdict.PromiseHash] = t
+}
+
+// reserveClaimed is step 2 for a promise that was claimed before its statement came. Unless the promise has been judged
+// already, its penalty is now reserved if that much escrow is free.
+func (a *blockApplier) reserveClaimed(t *trackedPromise) {
+	if t.Verdict.JudgedAt == 0 {
+		a.Ledger.Close(t.Verdict.Penalty, t.Reserved)
+		t.Reserved = a.Ledger.Open(t.Verdict.Penalty, true)
+	}
+}
+
+// judgeOpen is step 4 for the untracked promises: it judges those that are due, and keeps the others in Open.
+func (a *blockApplier) judgeOpen() {
+	var p promise.Promise
+	stillOpen := a.Open[:0] // Open is filtered in place: the writes never overtake the reads.
+	for in := (wire.Reader{Rest: a.Open}); in.More(); {
+		before := in.Rest
+		sequence := promise.Sequence(in.Uint())
+		reserved := in.Uint() == 1
+		in.Statement(&p, sequence)
+		if a.due(p.Deadline, p.Legs) {
+			a.judge(&p, reserved)
+		} else {
+			stillOpen = append(stillOpen, before[:len(before)-len(in.Rest)]...)
+		}
+	}
+	a.Open = stillOpen
+}
+
+// judgeTracked is step 4 for the tracked promises. It also forgets a promise once neither a claim nor its statement can
+// bring it back, as the paragraph after step 7 allows. The forgotten promise's verdict goes into Forgotten.
+func (a *blockApplier) judgeTracked() {
+	a.Tracked = slices.DeleteFunc(a.Tracked, func(t *trackedPromise) bool {
+		p := &t.Promise
+		if t.Verdict.JudgedAt == 0 && a.due(p.Deadline, p.Legs) {
+			t.Verdict.JudgedAt = a.Height
+			t.Verdict.Missed = a.judge(p, t.Reserved)
+			if t.Verdict.Missed == 0 {
+				a.verdicts.Tracked = append(a.verdicts.Tracked, record.PromiseOutcome{
+					Sequence: p.Sequence, PromiseHash: t.Verdict.PromiseHash, Beneficiary: p.Beneficiary,
+				})
+			}
+		}
+		canBeClaimedAgain := a.Height < a.lastClaimBlock(p.Deadline)
+		statementMayCome := a.Recorded < p.Sequence
+		if canBeClaimedAgain || statementMayCome {
+			return false
+		}
+		delete(a.tracked, t.Verdict.PromiseHash)
+		a.verdicts.Forgotten = append(a.verdicts.Forgotten, t.Verdict)
+		return true
+	})
+}
+
+// judge gives one due promise its verdict (step 4), and pays the penalty if the promise is broken. It returns a bit for
+// each leg that was not kept.
+func (a *blockApplier) judge(p *promise.Promise, reserved bool) (missed uint16) {
+	a.Pending--
+	a.Ledger.Close(cappedPenalty(p), reserved)
+	missed = a.missed(p)
+	if missed == 0 {
+		a.Honored++
+		a.verdicts.Honor(p.Sequence)
+		return 0
+	}
+	hash := p.Hash()
+	paid := a.Ledger.Pay(hash, p.Beneficiary, cappedPenalty(p))
+	a.Broken++
+	a.Paid.Add(&a.Paid, &paid)
+	a.verdicts.Broken = append(a.verdicts.Broken, record.PromiseOutcome{
+		Sequence: p.Sequence, PromiseHash: hash, Beneficiary: p.Beneficiary, Paid: paid, Missed: missed,
+	})
+	return missed
+}
+
+// carryOutSlashes is step 5. A slash waits until both its promises are due, so that their penalties are paid before
+// the bond shrinks. The wait is limited, so that a deadline that never comes cannot prevent the slash.
+func (a *blockApplier) carryOutSlashes() {
+	notDue := func(v conflictingPromise) bool { return !a.due(v.Deadline, v.Legs) }
+	a.Slashes = slices.DeleteFunc(a.Slashes, func(s slash) bool {
+		if a.Height < s.CarryOutBy && slices.ContainsFunc(s.Promises[:], notDue) {
+			return false
+		}
+		amount := new(uint256.Int).Div(a.genesis.Bond, uint256.NewInt(slashDivisor))
+		a.Ledger.Slash(*amount, s.Reporter)
+		return true
+	})
+}

@@ -1,0 +1,294 @@
+// Package rules judges promises. A State is a pure function of the genesis and the settlement record. Together with the
+// packages ledger and record, this package is all that a third party must audit.
+//
+// Read it together with docs/record.md. A comment that says "step N" means that step of the page's section "The rules".
+//   - state.go has the State, its checkpoint, and the two limits that the section defines first.
+//   - apply.go has ApplyBlock, which runs steps 1 to 7, and the code of all steps but step 3.
+//   - actions.go has step 3: claims, conflicts and operator transactions.
+//   - evidence.go looks legs and statements up in the record, for steps 3 and 4 and for queries.
+//
+// The code has a few words that docs/record.md does not use:
+//   - A tracked promise (step 4) is one that the State remembers by its hash. It is forgotten
+//     once neither a claim nor its statement can bring it back.
+//   - The History is the earlier blocks of the record, as far as the node retains them.
+//   - The evidence is all that the rules may consult: the State, the History and the block that is being applied.
+//   - An inclusion says which positions of a final rollup block hold a transaction. No rule reads inclusions.
+//
+// Invariants:
+//   - The rules read no clock, flag or map order, and ask the History for no block older than the look-back. So the
+//     verdicts and the digest depend on the genesis and the record alone, and not on what a node happens to retain.
+//   - A promise is identified by its hash, and is judged once, whether its statement or a claim comes first.
+//   - No content of a well-formed block can make the rules overflow or panic.
+package rules
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/rlp"
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/record/ledger"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// checkpointVersion is the first byte of a checkpoint.
+const checkpointVersion = 3
+
+// maxDeadlineLead returns how far, in settlement blocks, an honest deadline can lie ahead of the record. It is 90 by
+// default. The formula is at the top of "The rules".
+func maxDeadlineLead(g *genesis.Genesis) uint64 {
+	// The farthest promised seal is MaxBlocksAhead slots away, plus some slack. The sum, 15 slots, is part of the
+	// rules.
+	const slackSlots = 7
+	const slots = genesis.MaxBlocksAhead + slackSlots
+	untilSeal := uint64((slots*g.SlotMs + g.SettlementBlockMs - 1) / g.SettlementBlockMs) // rounded up
+	// One grace period follows the seal. A second one allows for a sequencer whose settlement status is stale.
+	return 2*g.GraceBlocks + untilSeal
+}
+
+// retiredKeyLead returns how far, in settlement blocks, a retired key's registration extends beyond the end of its
+// listing. It is 210 by default, and covers every deadline that a client accepts while it knows the key as listed.
+func retiredKeyLead(g *genesis.Genesis) uint64 {
+	// maxDeadlineLead covers the slots and the two grace periods that a client accepts. The rest is counted in time.
+	const (
+		listAgeMs   = 30_000 // A client's list of signers may be this old when a receipt arrives.
+		fastClockMs = 30_000 // The client's clock may be this far ahead.
+		toleranceMs = 30_000 // The client accepts a seal this much later than it asked for, in case its clock is slow.
+		slackMs     = 30_000
+		totalMs     = listAgeMs + fastClockMs + toleranceMs + slackMs // The sum, 120 s, is part of the rules.
+	)
+	return maxDeadlineLead(g) + uint64((totalMs+g.SettlementBlockMs-1)/g.SettlementBlockMs) // rounded up
+}
+
+// LookbackBlocks returns how many settlement blocks the rules may look back: the "lookback" of "The rules".
+func LookbackBlocks(g *genesis.Genesis) uint64 { return g.ClaimWindow + maxDeadlineLead(g) }
+
+// A State is the state of the commitment game after one settlement block. It is not safe for concurrent use.
+type State struct {
+	savedState
+	genesis  *genesis.Genesis
+	domain   promise.Domain
+	lookback uint64
+	// tracked indexes Tracked by promise hash.
+	tracked map[common.Hash]*trackedPromise
+	// slashed holds the pairID of every conflict that has counted, so that no pair of batches counts twice.
+	slashed map[common.Hash]struct{}
+}
+
+// savedState is the part of a State that a checkpoint holds unchanged. The order of its fields is a disk format.
+type savedState struct {
+	Genesis  common.Hash      // the genesis hash, which identifies the network
+	Height   uint64           // the number of the last block that was applied
+	Hash     common.Hash      // the hash of that block
+	Digest   common.Hash      // the digest of step 7 after that block
+	Recorded promise.Sequence // the last sequence number that the record's statements have passed
+	Chains   []chainTip       // in the order of the genesis
+	Ledger   *ledger.Ledger
+
+	// Open holds the open promises that are untracked (step 4), by sequence number. Each is encoded as its sequence
+	// number, 1 if its penalty is reserved or else 0, and its statement. There can be a million open promises, so they
+	// are kept as bytes, which the garbage collector need not scan.
+	Open []byte
+	// Tracked holds the tracked promises (step 4), in the order of arrival. A promise stays here after its verdict,
+	// until judgeTracked forgets it.
+	Tracked []*trackedPromise
+	// Slashes holds the pending slashes of step 5, oldest first.
+	Slashes []slash
+
+	Signers     []signer            // every key that is or was a signer
+	OperatorTxs []record.OperatorTx // the operator transactions that took effect, by nonce
+
+	Tally
+}
+
+// A Tally counts promises since the genesis.
+type Tally struct {
+	Pending, Honored, Broken uint64
+	Paid                     uint256.Int // the penalties paid at verdicts, without later repayments of debts
+}
+
+// A chainTip is what the State keeps of one chain's final blocks.
+type chainTip struct {
+	// Final is the newest final block. It is kept with its hashes, so that it outlives pruning.
+	Final record.Rollup
+	// Inclusions says, for each of the newest non-empty final blocks, which positions hold a transaction. The
+	// sequencers learn from it which of their legs were included. No rule reads it.
+	Inclusions []protocol.Inclusion
+	// Stated is the place after the furthest leg that a recorded statement has named.
+	Stated protocol.Cursor
+	// Awaiting holds the final blocks that await statements (step 4), oldest first. They are kept with their hashes,
+	// because nothing bounds how late a statement comes: the sequencers may be down for longer than the look-back.
+	Awaiting []finalRollup
+}
+
+// A finalRollup is a rollup block, and the settlement block in which it became final.
+type finalRollup struct {
+	Rollup  record.Rollup
+	FinalAt uint64
+}
+
+// A trackedPromise is a promise that step 4 tracks by its hash: it was claimed before its statement was recorded, its
+// deadline is unusually far away, or its statement came unusually late. The blocks within the look-back might not show
+// such a promise, or its verdict, so the State remembers it by its hash.
+type trackedPromise struct {
+	Promise promise.Promise
+	Verdict record.Verdict
+	// Reserved is true if the penalty has a reserve in the escrow.
+	Reserved bool
+}
+
+// A slash is a pending slash. A conflict adds it in step 3, and step 5 carries it out.
+type slash struct {
+	Promises [2]conflictingPromise
+	Reporter common.Address
+	// CarryOutBy is the settlement block in which the slash is carried out even if its promises are not due.
+	CarryOutBy uint64
+}
+
+// A conflictingPromise is one of the two promises of a conflict, reduced to the fields that decide whether it is due.
+type conflictingPromise struct {
+	Deadline uint64
+	Legs     []promise.Leg
+}
+
+// A signer is a key that is or was registered to sign promises.
+type signer struct {
+	Address common.Address
+	// LastDeadline is the latest deadline for which the key is registered. Receipts with later deadlines are not valid.
+	// A retired key is registered for longer than it is listed: see SignerAddresses.
+	LastDeadline uint64
+}
+
+// active is the LastDeadline of a signer that has not been retired.
+const active = math.MaxUint64
+
+// NewState returns the state at block 0.
+func NewState(g *genesis.Genesis) *State {
+	s := savedState{Genesis: g.Hash(), Hash: g.Hash(), Digest: g.Hash(), Ledger: ledger.New(*g.Escrow, *g.Bond)}
+	for chain := range g.Chains {
+		s.Chains = append(s.Chains, chainTip{Final: record.Rollup{Header: protocol.GenesisHeader(g, chain)}})
+	}
+	for _, address := range g.Signers {
+		s.Signers = append(s.Signers, signer{address, active})
+	}
+	return newState(g, s, nil)
+}
+
+// newState builds a State, with its indexes, from what a checkpoint holds.
+func newState(g *genesis.Genesis, from savedState, slashed []common.Hash) *State {
+	s := &State{
+		savedState: from, genesis: g, domain: g.Domain(), lookback: LookbackBlocks(g),
+		tracked: map[common.Hash]*trackedPromise{}, slashed: map[common.Hash]struct{}{},
+	}
+	for _, t := range s.Tracked {
+		s.tracked[t.Verdict.PromiseHash] = t
+	}
+	for _, pair := range slashed {
+		s.slashed[pair] = struct{}{}
+	}
+	return s
+}
+
+// A checkpoint is the RLP form of a State. The State's maps appear in it as sorted lists.
+type checkpoint struct {
+	State    savedState
+	Accounts []ledger.Account
+	Slashed  []common.Hash
+}
+
+// Checkpoint encodes the state. Equal states give equal bytes.
+func (s *State) Checkpoint() []byte { return s.Snapshot()() }
+
+// Snapshot is Checkpoint in two steps, for a caller that holds a lock. The state may change as soon as Snapshot has
+// returned. The second step sorts the accounts, which takes seconds if there are millions.
+func (s *State) Snapshot() (encode func() []byte) {
+	saved := rlp.RawValue(record.Encode(&s.savedState))
+	accounts, slashed := s.Ledger.Accounts(), slices.Collect(maps.Keys(s.slashed))
+	return func() []byte {
+		slices.SortFunc(accounts, func(a, b ledger.Account) int { return a.Address.Cmp(b.Address) })
+		slices.SortFunc(slashed, common.Hash.Cmp)
+		asCheckpoint := []any{saved, accounts, slashed}
+		return append([]byte{checkpointVersion}, record.Encode(asCheckpoint)...)
+	}
+}
+
+// Restore decodes a checkpoint of the network g.
+func Restore(g *genesis.Genesis, encoded []byte) (*State, error) {
+	if len(encoded) == 0 || encoded[0] != checkpointVersion {
+		return nil, fmt.Errorf("%w: not a checkpoint of version %d; run the version of keelhaul that wrote it",
+			record.ErrForeign, checkpointVersion)
+	}
+	var c checkpoint
+	if err := rlp.DecodeBytes(encoded[1:], &c); err != nil {
+		return nil, fmt.Errorf("%w: checkpoint: %w", record.ErrDamaged, err)
+	}
+	if c.State.Genesis != g.Hash() || len(c.State.Chains) != len(g.Chains) {
+		return nil, fmt.Errorf("%w: the checkpoint is of another network", record.ErrForeign)
+	}
+	c.State.Ledger.Restore(c.Accounts)
+	return newState(g, c.State, c.Slashed), nil
+}
+
+// HeightOf returns the height of a checkpoint of any network, or 0 if it is not one of this version.
+func HeightOf(encoded []byte) uint64 {
+	var c checkpoint
+	if len(encoded) == 0 || encoded[0] != checkpointVersion || rlp.DecodeBytes(encoded[1:], &c) != nil {
+		return 0
+	}
+	return c.State.Height
+}
+
+// SettlementStatus returns what sequencers and chains need to know of the state, with all the inclusions. The result
+// shares no memory that a later block changes.
+func (s *State) SettlementStatus() *protocol.SettlementStatus {
+	backing := s.Ledger.Backing()
+	status := &protocol.SettlementStatus{Height: s.Height, Escrow: &backing, Recorded: s.Recorded}
+	status.Withdrawing = len(s.Ledger.Withdrawals) > 0
+	for i := range s.Chains {
+		header := &s.Chains[i].Final.Header
+		status.Chains = append(
+			status.Chains,
+			protocol.ChainFinality{
+				Final:      header.Number,
+				FinalHash:  header.Hash(s.genesis),
+				Inclusions: slices.Clone(s.Chains[i].Inclusions),
+			},
+		)
+	}
+	for _, signer := range s.Signers {
+		if signer.LastDeadline == active {
+			status.Signers = append(status.Signers, signer.Address)
+		}
+	}
+	return status
+}
+
+// Nonce returns the nonce that the next operator transaction must have.
+func (s *State) Nonce() uint64 { return uint64(len(s.OperatorTxs)) }
+
+// lastClaimBlock returns deadline + claimWindow, the last block in which a receipt is in time (step 3). The sum
+// saturates, because a dishonest operator can sign any deadline.
+func (s *State) lastClaimBlock(deadline uint64) uint64 {
+	return min(deadline, math.MaxUint64-s.genesis.ClaimWindow) + s.genesis.ClaimWindow
+}
+
+// cappedPenalty returns what a broken promise costs: its penalty, but at most 2^128 - 1, so that no sum overflows.
+func cappedPenalty(p *promise.Promise) uint256.Int {
+	if p.Penalty.Gt(&ledger.MaxAmount) {
+		return ledger.MaxAmount
+	}
+	return p.Penalty
+}
+
+// OldestNeeded returns the first block that the rules can still ask the History about.
+func (s *State) OldestNeeded() uint64 { return s.OldestNeededAt(s.Height) }
+
+// OldestNeededAt returns what OldestNeeded returned when the state was at the given height.
+func (s *State) OldestNeededAt(height uint64) uint64 { return max(height, s.lookback) - s.lookback + 1 }
