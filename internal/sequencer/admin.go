@@ -68,7 +68,7 @@ func (h *nodeHost) handleAdmin(requester config.Node, argument []byte, w io.Writ
 			Serving:     s.Serving(),
 			Epoch:       promise.Epoch(s.Replica.Term()),
 			Last:        s.Replica.Last(),
-			HighestSeen: s.highestSeen(),
+			HighestSeen: s.witnesses.highestSeen(),
 		}
 		s.handleAdminRequest(&request, done)
 	})

@@ -28,14 +28,14 @@ func TestAFollowerThatLacksTheNewBlockWindowsDecidesNoLateEntry(t *testing.T) {
 	c.decisionTime = heartbeatInterval
 	c.loses = func(sent envelope) bool {
 		_, isDecided := sent.message.(*protocol.Decided)
-		holdsLateEntries := len(follower.held) > 1
+		holdsLateEntries := len(follower.keeper.held) > 1
 		return sent.to == follower.name && holdsLateEntries && !isDecided
 	}
 	c.run(recoveryTime)
-	if leader.placeAnewCount == 0 || leader.book.NextSequence == 1 {
+	if leader.counters.placedAnew == 0 || leader.keeper.book.NextSequence == 1 {
 		t.Fatal("the leader has not placed the entries anew and decided them")
 	}
-	if follower.failure != nil || follower.book.CommitCursor(0).Block == open {
-		t.Errorf("the follower has legs up to %+v, and stopped with %v", follower.book.CommitCursor(0), follower.failure)
+	if follower.failure != nil || follower.keeper.book.CommitCursor(0).Block == open {
+		t.Errorf("the follower has legs up to %+v, and stopped with %v", follower.keeper.book.CommitCursor(0), follower.failure)
 	}
 }

@@ -25,11 +25,41 @@ const (
 	reportTransit = 10 * time.Millisecond
 )
 
-// A chainLink holds what one replica has sent to a chain, and what the replica knows of the chain.
+// A chainMonitor knows how far away each chain is, and which legs the chain holds.
+type chainMonitor struct {
+	*environment
+	keeper *bookkeeper
+
+	links    []chainLink // in the order of the genesis
+	progress []progress  // where the book stood at each recent heartbeat, oldest first
+}
+
+func newChainMonitor(env *environment, keeper *bookkeeper, seed uint64) *chainMonitor {
+	cm := &chainMonitor{environment: env, keeper: keeper}
+	firstPing := seed >> 1 // The top bit is clear, so ping IDs never overflow.
+	for _, c := range env.network.Genesis.Chains {
+		cm.links = append(cm.links, chainLink{name: c.Name, nextPing: firstPing, reports: make([]report, len(env.peers))})
+	}
+	return cm
+}
+
+// link returns the link to the chain of that name, or nil if the name is of another node.
+func (cm *chainMonitor) link(name string) *chainLink {
+	if chain := cm.network.Genesis.ChainByName(name); chain >= 0 {
+		return &cm.links[chain]
+	}
+	return nil
+}
+
+// allKnown reports whether each chain has answered some replica.
+func (cm *chainMonitor) allKnown() bool {
+	return !slices.ContainsFunc(cm.links, func(c chainLink) bool { return !c.bestStatus(cm.now).Known })
+}
+
+// A chainLink holds what one replica knows of a chain.
 type chainLink struct {
 	name string
-	legStream
-	ack protocol.Cursor // the furthest that the chain has reported in a LegsAck
+	ack  protocol.Cursor // the furthest that the chain has reported in a LegsAck
 
 	nextPing   uint64         // the ID of the next ping
 	unanswered []ping         // the pings with the IDs just before nextPing, oldest first
@@ -40,9 +70,7 @@ type chainLink struct {
 	clock      clockReading   // zero if no prompt answer has come since the connection last closed
 	closedAt   time.Time      // when the chain's connection to this replica last closed
 
-	gasPricePeak recentPeak // of the suggested gas price
-
-	reports []report // the newest report of each peer, in the order of Sequencer.peers
+	reports []report // the newest report of each peer, in the order of environment.peers
 }
 
 // A clockReading is the chain's clock as given in a prompt Pong, and the local time at which the Pong came.
@@ -69,52 +97,43 @@ type progress struct {
 	at   time.Time
 }
 
-// mayLackSignedLegs reports whether the book may lack legs whose receipts have been signed. Besides a replica that is
-// not current, that holds for one with inherited entries, which an earlier leader may have decided.
-func (s *Sequencer) mayLackSignedLegs() bool {
-	hasInherited := s.decided.Term < s.Replica.Term() && s.undecided() > 0
-	return hasInherited || !s.Replica.Current()
-}
-
-func (s *Sequencer) pingChains() {
-	for i := range s.chains {
-		c := &s.chains[i]
+// ping sends each chain a Ping.
+func (cm *chainMonitor) ping(leading bool, openSlot func(chain int) protocol.OpenSlot) {
+	for i := range cm.links {
+		c := &cm.links[i]
 		m := &protocol.Ping{
 			ID:                c.nextPing,
-			SentMs:            uint64(s.now.UnixMilli()),
-			CommitCursor:      s.book.CommitCursor(i),
-			Final:             s.book.Final(i),
-			Leading:           s.leadership != nil,
-			SuggestedGasPrice: s.openSlot(i).SuggestedGasPrice,
-			Skipped:           max(s.book.Fence, 1) - 1,
-			Behind:            s.mayLackSignedLegs(),
-			Basis:             s.refusalBasis,
+			SentMs:            uint64(cm.now.UnixMilli()),
+			CommitCursor:      cm.keeper.book.CommitCursor(i),
+			Final:             cm.keeper.book.Final(i),
+			Leading:           leading,
+			SuggestedGasPrice: openSlot(i).SuggestedGasPrice,
+			Skipped:           max(cm.keeper.book.Fence, 1) - 1,
+			Behind:            cm.keeper.mayLackSignedLegs(),
+			Basis:             cm.keeper.refusalBasis,
 		}
 		c.nextPing++
-		c.unanswered = append(c.unanswered[max(0, len(c.unanswered)-historyLength):], ping{s.now, m.Final})
-		s.host.Send(c.name, m)
+		c.unanswered = append(c.unanswered[max(0, len(c.unanswered)-historyLength):], ping{cm.now, m.Final})
+		cm.host.Send(c.name, m)
 	}
 }
 
-// reportChainStatus sends this replica's status of every chain to the leader. All peers get the report if toAll is set,
-// or if there is no leader, because any of them may then have to choose block windows soon.
-func (s *Sequencer) reportChainStatus(toAll bool) {
-	s.progress = append(s.progress[max(0, len(s.progress)-historyLength):], progress{s.book.NextSequence, s.now})
+// sendReport adds this replica's status of every chain to a report, and sends it to the leader. All peers get it if
+// toAll is set, or if there is no leader, because any of them may then have to choose block windows soon.
+func (cm *chainMonitor) sendReport(report *protocol.ChainStatusReport, toAll bool) {
+	cm.progress = append(cm.progress[max(0, len(cm.progress)-historyLength):], progress{cm.keeper.book.NextSequence, cm.now})
 	// The pings of a replica that is behind ask too little of a chain to say anything about the chain's delay.
-	if !s.Replica.Current() {
+	if !cm.Replica.Current() {
 		return
 	}
-	report := &protocol.ChainStatusReport{
-		Next: s.book.NextSequence, Gateways: s.reach.quickGateways(), StolenPercent: s.starvation.stolenPercent,
-		HasUsefulGateway: s.reach.hasUsefulLink(heartbeatsUntilUnreached),
+	report.Next = cm.keeper.book.NextSequence
+	for i := range cm.links {
+		report.Chains = append(report.Chains, cm.links[i].ownStatus(cm.now))
 	}
-	for i := range s.chains {
-		report.Chains = append(report.Chains, s.chains[i].ownStatus(s.now))
-	}
-	leader := s.Replica.Leader()
-	for _, peer := range s.peers {
+	leader := cm.Replica.Leader()
+	for _, peer := range cm.peers {
 		if toAll || leader == "" || leader == peer {
-			s.host.Send(peer, report)
+			cm.host.Send(peer, report)
 		}
 	}
 }
@@ -122,16 +141,16 @@ func (s *Sequencer) reportChainStatus(toAll bool) {
 // handleReport keeps a peer's report, and adds to the reported delays the time by which the peer's book trails this
 // book. A peer whose log arrives late cannot know that, and a chain that pulls from that peer answers the peer's pings
 // at once, however late the legs are.
-func (s *Sequencer) handleReport(from string, m *protocol.ChainStatusReport) {
+func (cm *chainMonitor) handleReport(from string, m *protocol.ChainStatusReport) {
 	var lagMs uint64
-	firstAhead := sort.Search(len(s.progress), func(i int) bool { return s.progress[i].next > m.Next })
-	if firstAhead < len(s.progress) {
-		lagMs = millis(s.now.Sub(s.progress[firstAhead].at))
+	firstAhead := sort.Search(len(cm.progress), func(i int) bool { return cm.progress[i].next > m.Next })
+	if firstAhead < len(cm.progress) {
+		lagMs = millis(cm.now.Sub(cm.progress[firstAhead].at))
 	}
-	for i, status := range m.Chains[:min(len(m.Chains), len(s.chains))] {
+	for i, status := range m.Chains[:min(len(m.Chains), len(cm.links))] {
 		status.DelayMs += lagMs
 		status.ArrivalMs += lagMs
-		s.chains[i].reports[slices.Index(s.peers, from)] = report{status, s.now}
+		cm.links[i].reports[slices.Index(cm.peers, from)] = report{status, cm.now}
 	}
 }
 
@@ -245,6 +264,3 @@ func (c *chainLink) lastAlive() time.Time {
 func (c *chainLink) disconnected() bool {
 	return !c.closedAt.IsZero() && c.lastAlive().Before(c.closedAt.Add(reportTransit))
 }
-
-// millis returns a duration in whole milliseconds, or 0 if the duration is negative.
-func millis(d time.Duration) uint64 { return uint64(max(0, d.Milliseconds())) }

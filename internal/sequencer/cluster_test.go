@@ -222,7 +222,7 @@ func (c *cluster) step() {
 		}
 		r.Tick(c.now)
 		if c.pullsAfterEachTick {
-			r.handlePull(0, &protocol.PullLegs{})
+			r.streams.handlePull(0, &protocol.PullLegs{})
 		}
 		r.Flush(c.now)
 	}
@@ -299,10 +299,10 @@ func (c *cluster) proposeOn(chain int, nonce uint64) (open promise.BlockNumber) 
 	c.t.Helper()
 	c.submitOn(chain, nonce)
 	leader := c.leader()
-	if len(leader.serving.queue) > 0 {
+	if len(leader.intake.queue) > 0 {
 		c.t.Fatal("the leader has not proposed the frame")
 	}
-	return leader.blockWindow(chain, 0).First
+	return leader.windows.blockWindow(chain, 0).First
 }
 
 // submitOn gives the leader a frame with one transfer, which the leader may queue.
@@ -349,7 +349,7 @@ func (c *cluster) expectLegsIn(block promise.BlockNumber) {
 	c.t.Helper()
 	want := protocol.Cursor{Block: block, Next: promise.Position(c.frames)}
 	for _, r := range c.replicas {
-		if cursor := r.book.CommitCursor(0); !r.dead && cursor != want {
+		if cursor := r.keeper.book.CommitCursor(0); !r.dead && cursor != want {
 			c.t.Errorf("the book of %s ends at %+v, want %+v", r.name, cursor, want)
 		}
 	}

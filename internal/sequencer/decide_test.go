@@ -44,7 +44,7 @@ func TestALateEntryIsPlacedAnewAndNeverSignedForItsOldBlock(t *testing.T) {
 			block := open + promise.BlockNumber(scenario.blocksLater)
 			c.expectPromises(block, block)
 			c.expectLegsIn(block)
-			if placedAnew := c.leader().placeAnewCount > 0; placedAnew != (block != open) {
+			if placedAnew := c.leader().counters.placedAnew > 0; placedAnew != (block != open) {
 				t.Errorf("whether entries were placed anew is %t", placedAnew)
 			}
 		})
@@ -84,7 +84,7 @@ func TestAnEntryThatPlacesOthersAnewMayBeLateToo(t *testing.T) {
 	c.runUntil(c.seal(open))
 
 	c.stalled = false
-	for leader.placeAnewCount == 0 && c.now.Before(c.seal(open+1)) {
+	for leader.counters.placedAnew == 0 && c.now.Before(c.seal(open+1)) {
 		c.step()
 	}
 	c.stalled = true

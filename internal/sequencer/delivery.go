@@ -21,82 +21,93 @@ type legStream struct {
 	behind    bool            // the stream has a backlog, which is sent at the rate of one message in each tick
 }
 
-// startStreaming makes a new leader send each chain the legs that the chain has not acknowledged. Waiting for the chain
+// legStreams sends the book's legs to their chains.
+type legStreams struct {
+	*environment
+	keeper *bookkeeper
+	chains *chainMonitor
+
+	streams []legStream // in the order of the genesis
+	leading bool
+}
+
+// startLeading makes a new leader send each chain the legs that the chain has not acknowledged. Waiting for the chain
 // to pull would let the first receipts leave before their legs.
-func (s *Sequencer) startStreaming() {
-	for i := range s.chains {
-		if c := &s.chains[i]; !c.streaming {
-			status := c.bestStatus(s.now)
-			c.legStream = legStream{streaming: true, streamed: acknowledged(&status)}
+func (ls *legStreams) startLeading() {
+	ls.leading = true
+	for i := range ls.streams {
+		if c := &ls.streams[i]; !c.streaming {
+			status := ls.chains.links[i].bestStatus(ls.now)
+			*c = legStream{streaming: true, streamed: acknowledged(&status)}
 		}
 	}
 }
 
-func (s *Sequencer) stopStreaming() {
-	for i := range s.chains {
-		s.chains[i].streaming = false
+func (ls *legStreams) stopLeading() {
+	ls.leading = false
+	for i := range ls.streams {
+		ls.streams[i].streaming = false
 	}
 }
 
 // handlePull restarts a chain's stream at the cursor that the chain asks for, or stops a follower's stream.
-func (s *Sequencer) handlePull(chain int, m *protocol.PullLegs) {
-	c := &s.chains[chain]
+func (ls *legStreams) handlePull(chain int, m *protocol.PullLegs) {
+	c := &ls.streams[chain]
 	if m.Stop {
-		c.streaming = s.leadership != nil
+		c.streaming = ls.leading
 		return
 	}
 	// No legs are sent here. The stream is marked as behind, and the next Tick sends one message. So a faulty chain
 	// cannot get legs at a higher rate by sending many pulls.
-	c.legStream = legStream{streaming: true, streamed: m.From, behind: true}
+	*c = legStream{streaming: true, streamed: m.From, behind: true}
 }
 
 // streamNewLegs sends the legs that have just been decided to each chain that is not behind. If receipts are about to
 // leave, a chain with a small backlog gets all its legs too.
-func (s *Sequencer) streamNewLegs() {
-	receiptsWait := len(s.replies) > 0 && s.replies[len(s.replies)-1].Decided.Equal(s.now)
-	for chain := range s.chains {
-		behind := s.chains[chain].behind
-		catchUpNow := behind && receiptsWait && s.hasSmallBacklog(chain)
+func (ls *legStreams) streamNewLegs(receiptsWait bool) {
+	for chain := range ls.streams {
+		behind := ls.streams[chain].behind
+		catchUpNow := behind && receiptsWait && ls.hasSmallBacklog(chain)
 		if !behind || catchUpNow {
-			s.streamLegs(chain, maxNewLegMessages)
+			ls.streamLegs(chain, maxNewLegMessages)
 		}
 	}
 }
 
 // hasSmallBacklog reports whether a chain's unsent legs are so few that they can still leave before the receipts.
-func (s *Sequencer) hasSmallBacklog(chain int) bool {
-	_, bytes := s.book.Backlog(chain, s.chains[chain].streamed)
+func (ls *legStreams) hasSmallBacklog(chain int) bool {
+	_, bytes := ls.keeper.book.Backlog(chain, ls.streams[chain].streamed)
 	return bytes <= smallBacklogBytes
 }
 
 // streamBacklogs sends one message of legs to each chain that is behind.
-func (s *Sequencer) streamBacklogs() {
-	for chain := range s.chains {
-		if s.chains[chain].behind {
-			s.streamLegs(chain, 1)
+func (ls *legStreams) streamBacklogs() {
+	for chain := range ls.streams {
+		if ls.streams[chain].behind {
+			ls.streamLegs(chain, 1)
 		}
 	}
 }
 
 // streamLegs sends a chain up to maxMessages messages of legs, and notes whether any legs are left.
-func (s *Sequencer) streamLegs(chain, maxMessages int) {
-	c := &s.chains[chain]
+func (ls *legStreams) streamLegs(chain, maxMessages int) {
+	c := &ls.streams[chain]
 	// Until the book has decided an override, the book's legs may contradict receipts that were lost with other disks.
-	mayStream := c.streaming && s.Replica.CaughtUp() && !s.overridePending() && !s.diverged
-	if !mayStream || s.book.CommitCursor(chain).Compare(c.streamed) <= 0 {
+	mayStream := c.streaming && ls.Replica.CaughtUp() && !ls.keeper.overridePending() && !ls.keeper.hasDiverged()
+	if !mayStream || ls.keeper.book.CommitCursor(chain).Compare(c.streamed) <= 0 {
 		c.behind = false
 		return
 	}
 	for range maxMessages {
-		legs := s.book.Legs(chain, c.streamed, legsMessageBytes)
+		legs := ls.keeper.book.Legs(chain, c.streamed, legsMessageBytes)
 		if legs == nil {
 			c.behind = false
 			return
 		}
-		legs.Basis = s.basis
-		legs.Leading = s.leadership != nil
+		legs.Basis = ls.keeper.basis
+		legs.Leading = ls.leading
 		c.streamed = legs.End()
-		s.host.SendLegs(c.name, legs)
+		ls.host.SendLegs(ls.chains.links[chain].name, legs)
 	}
-	c.behind = s.book.CommitCursor(chain).Compare(c.streamed) > 0
+	c.behind = ls.keeper.book.CommitCursor(chain).Compare(c.streamed) > 0
 }

@@ -6,17 +6,20 @@
 // a real node. The leader uses the time to choose what to propose and when to decide. The book never sees the time,
 // except as the log records it.
 //
+// lifecycle.go names the states of a sequencer, and has every move between them. The type Sequencer lists its parts.
+//
 // # The path of a request
 //
 // A gateway sends its requests in frames. The leader checks each frame (frames.go) and queues it, with a Reply that
-// follows the frame to the end (sessions.go, propose.go). docs/architecture.md follows a request through all the nodes.
+// follows the frame to the end (sessions.go, intake.go). docs/architecture.md follows a request through all the nodes.
 // The steps below are only the part inside the sequencers, through which Sequencer.Flush takes the frame:
 //
 //  1. Propose (propose.go). The leader puts queued frames into a log entry, with the settlement status (settlement.go)
 //     and a block window for each chain, which says which blocks the requests may get (window.go).
 //  2. Replicate (package raftlog). The entry is committed once a majority of the replicas has fsynced it.
 //  3. Decide (decide.go). The leader checks that the commit was not too late for the entry's block windows, and gets
-//     a permit from a majority (permits.go). Then every replica's book turns each request into a promise or a refusal.
+//     a permit from a majority (permits.go). Then every replica's book turns each request into a promise or a refusal
+//     (bookkeeper.go).
 //  4. Deliver (delivery.go). The leader sends the legs of the new promises to their chains, which acknowledge them.
 //  5. Sign (replies.go, sign.go). Off the event loop, the leader signs one batch for each frame, and answers the
 //     gateway. Requests whose promises are old (repeats.go), or name a slow chain (parts.go), get a later answer,

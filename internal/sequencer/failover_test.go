@@ -26,7 +26,7 @@ func (c *cluster) follower() *replica {
 // killAfterDecision kills the leader when it has just decided the last request, and nobody else knows of that.
 func (c *cluster) killAfterDecision() {
 	leader := c.leader()
-	for leader.book.CommitCursor(0).Next != promise.Position(c.frames) {
+	for leader.keeper.book.CommitCursor(0).Next != promise.Position(c.frames) {
 		c.step()
 	}
 	c.kill(leader)
@@ -37,7 +37,7 @@ func (c *cluster) leaveBehind(r *replica) {
 	r.slow = true
 	leader := c.leader()
 	for range 300 {
-		leader.proposeEntry(leader.newEntry())
+		leader.leadership.proposer.proposeEntry(leader.leadership.proposer.newEntry())
 		c.step()
 	}
 	c.run(20 * clusterStep)
@@ -79,7 +79,7 @@ func TestTheDeathOfTheLeaderAndAFollowerBreaksPromisesInFlight(t *testing.T) {
 	c.start(leader)
 	c.start(follower)
 	c.run(recoveryTime)
-	placed := c.leader().book.CommitCursor(0)
+	placed := c.leader().keeper.book.CommitCursor(0)
 	if placed.Next != 1 {
 		t.Fatalf("the book ends at %+v, without the request", placed)
 	}
@@ -114,11 +114,11 @@ func TestAReplicaGivesNoPermitForATermThatItHasLeft(t *testing.T) {
 	follower := c.follower()
 	barrier, _ := follower.Replica.Barrier()
 	term := follower.Replica.Term()
-	if permit := follower.givePermit(&protocol.WantPermit{Term: term - 1}); permit != nil {
+	if permit := follower.permitGiver.give(&protocol.WantPermit{Term: term - 1}); permit != nil {
 		t.Errorf("got %+v", permit)
 	}
-	follower.permitted = 0 // as after a restart
-	if permit := follower.givePermit(&protocol.WantPermit{Term: term}); permit.Earlier != barrier || barrier == 0 {
+	follower.permitGiver.permitted = 0 // as after a restart
+	if permit := follower.permitGiver.give(&protocol.WantPermit{Term: term}); permit.Earlier != barrier || barrier == 0 {
 		t.Errorf("got %+v from a replica whose barrier is entry %d", permit, barrier)
 	}
 }
@@ -169,7 +169,7 @@ func TestAFollowerThatHasDiedClosesNoBlockEarly(t *testing.T) {
 	leader.Receive(c.now, dead.name, &protocol.Disconnected{})
 	c.leaveBehind(dead)
 	c.run(3 * time.Second)
-	if margin := leader.marginForCatchUp(); margin > 0 {
+	if margin := leader.windows.marginForCatchUp(); margin > 0 {
 		t.Errorf("blocks close %v before their seal", margin)
 	}
 }
@@ -185,11 +185,11 @@ func TestTheRestartOfAFollowerClosesNoBlockEarly(t *testing.T) {
 	c.leaveBehind(restarted)
 	c.loses = nil
 	c.run(time.Second)
-	if margin := leader.marginForCatchUp(); margin > 0 {
+	if margin := leader.windows.marginForCatchUp(); margin > 0 {
 		t.Errorf("blocks close %v before their seal", margin)
 	}
 	c.run(5 * time.Second)
-	if leader.marginForCatchUp() != catchUpCutoff {
+	if leader.windows.marginForCatchUp() != catchUpCutoff {
 		t.Error("blocks close as usual, although the follower stays behind")
 	}
 }
@@ -250,7 +250,7 @@ func TestALeaderThatIsDeposedFinishesTheEntriesThatItHasConfirmed(t *testing.T) 
 	c := newCluster(t)
 	leader := c.leader()
 	open := c.stallFullEntries(8)
-	for end := c.now.Add(recoveryTime); !leader.partlyDecided && c.now.Before(end); {
+	for end := c.now.Add(recoveryTime); !leader.keeper.partlyDecided && c.now.Before(end); {
 		c.step()
 	}
 	c.stalled = true
@@ -267,11 +267,11 @@ func TestManyLateEntriesAreDecidedOverSeveralFlushes(t *testing.T) {
 	leader := c.leader()
 	open := c.stallFullEntries(entries)
 	for end := c.now.Add(recoveryTime); c.now.Before(end); {
-		before := leader.book.NextSequence
+		before := leader.keeper.book.NextSequence
 		c.step()
-		made := leader.book.NextSequence - 1
-		if leader.book.NextSequence > before+1 {
-			t.Fatalf("one Flush decided %d full entries", leader.book.NextSequence-before)
+		made := leader.keeper.book.NextSequence - 1
+		if leader.keeper.book.NextSequence > before+1 {
+			t.Fatalf("one Flush decided %d full entries", leader.keeper.book.NextSequence-before)
 		}
 		if made > 0 && made < entries {
 			if _, save := leader.Checkpoint(); save != nil {
@@ -291,7 +291,7 @@ func TestTheEntriesOfAStallSpanLittleOfTheBooksClock(t *testing.T) {
 	c.propose()
 	for height := range uint64(14) {
 		c.run(time.Second)
-		status := *leader.settlement
+		status := *leader.settlement.status
 		status.Height = height + 2
 		leader.Receive(c.now, "settlement", &status)
 	}
@@ -343,7 +343,7 @@ func TestALeaderThatIsShortOfCoresKeepsTheLead(t *testing.T) {
 	leader := c.leader()
 	c.decisionTime = c.network.Tuning.Election / 2 // The followers take no time at all.
 	for end := c.now.Add(10 * time.Second); c.now.Before(end) && leader.Serving(); {
-		leader.proposeEntry(leader.newEntry())
+		leader.leadership.proposer.proposeEntry(leader.leadership.proposer.newEntry())
 		c.run(4 * clusterStep)
 	}
 	knownbug.Expect(t, 20, func() error {
@@ -365,7 +365,7 @@ func TestDisksThatStayVerySlowServeAfterTheFirstCommits(t *testing.T) {
 	submitFor(8 * time.Second)
 	sent := int(c.frames)
 	submitFor(3500 * time.Millisecond)
-	if promised := int(c.leader().book.NextSequence - 1); promised < sent {
+	if promised := int(c.leader().keeper.book.NextSequence - 1); promised < sent {
 		t.Errorf("%d of %d requests have a promise 3.5 s after the last of them", promised, sent)
 	}
 }
@@ -411,8 +411,8 @@ func TestNoPingVouchesForACursorThatLacksADeadLeadersLastLegs(t *testing.T) {
 			if r.dead || r.Replica.Term() == oldTerm {
 				continue
 			}
-			r.pingChains()
-			last = *c.inFlight[len(c.inFlight)-len(r.chains)].message.(*protocol.Ping)
+			r.chains.ping(r.leadership != nil, r.openSlot)
+			last = *c.inFlight[len(c.inFlight)-len(r.chains.links)].message.(*protocol.Ping)
 			if !last.Behind && last.CommitCursor != (protocol.Cursor{Block: open, Next: 1}) {
 				t.Fatalf("%s vouches for %+v", r.name, last.CommitCursor)
 			}

@@ -9,42 +9,62 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
-// The code in this file runs only when someone asks for /status or /metrics.
+// counters counts events for the metrics.
+type counters struct {
+	placedAnew    uint64 // how often this replica has placed entries anew
+	leaderChanges uint64
+	decidedEpoch  promise.Epoch // the epoch of the last decided entry
+}
+
+func (c *counters) countPlacedAnew() { c.placedAnew++ }
+
+// countLeaderChange is given the epoch of each decided entry, and counts the leaders that commit an entry. Leaders
+// whose entries this replica meets while catching up do not count.
+func (c *counters) countLeaderChange(epoch promise.Epoch, hasCaughtUp bool) {
+	if epoch != c.decidedEpoch && c.decidedEpoch != 0 && hasCaughtUp {
+		c.leaderChanges++
+	}
+	c.decidedEpoch = epoch
+}
+
+// The rest of this file runs only when someone asks for /status or /metrics.
 
 func (s *Sequencer) chainHealth(chain int) api.ChainHealth {
-	health := api.ChainHealth{Name: s.chains[chain].name, Paused: s.book.Paused(chain)}
-	if status := s.chains[chain].bestStatus(s.now); status.Known {
+	health := api.ChainHealth{Name: s.chains.links[chain].name, Paused: s.keeper.book.Paused(chain)}
+	if status := s.chains.links[chain].bestStatus(s.now); status.Known {
 		health.DelayMs = &status.DelayMs
 	}
-	health.Exhausted = s.book.Exhausted(chain)
+	health.Exhausted = s.keeper.book.Exhausted(chain)
 	health.Accepting = s.Serving() && s.openSlot(chain).Accepting
 	return health
 }
 
 // status returns whether the replica is ready, and the fields that a sequencer adds to /status.
 func (s *Sequencer) status() (ready bool, extra map[string]any) {
-	chains := make([]api.ChainHealth, len(s.chains))
+	chains := make([]api.ChainHealth, len(s.chains.links))
 	for i := range chains {
 		chains[i] = s.chainHealth(i)
 	}
 	var activeSigners []common.Address
-	if s.settlement != nil {
-		activeSigners = s.settlement.Signers
+	if s.settlement.status != nil {
+		activeSigners = s.settlement.status.Signers
 	}
 	return s.Replica.Current(), map[string]any{
+		"state":          s.State(),
 		"leader":         s.Serving(),
 		"epoch":          s.Replica.Term(),
-		"sequence":       s.book.NextSequence - 1,
-		"outstanding":    s.book.Outstanding(time.Now().UnixMilli()),
+		"sequence":       s.keeper.book.NextSequence - 1,
+		"outstanding":    s.keeper.book.Outstanding(time.Now().UnixMilli()),
 		"chains":         chains,
 		"unheard":        s.Replica.Unheard(),
-		"signer":         *s.signer,
-		"registered":     s.settlement != nil && !s.signerInactive(),
+		"signer":         *s.key.address,
+		"registered":     s.settlement.status != nil && !s.key.isInactive(),
 		"activeSigners":  activeSigners,
-		"rollback":       s.rollback.isProven,
-		"revivedSigners": s.revivedSigners(),
+		"rollback":       s.settlement.rollback.isProven,
+		"revivedSigners": s.settlement.revivedSigners(),
 	}
 }
 
@@ -54,38 +74,38 @@ func (h *nodeHost) registerMetrics() {
 	h.Gauge("keelhaul_sequencer_leader", "1 if this replica leads and takes requests.", nil, node.OneIf(s.Serving))
 	h.Gauge("keelhaul_sequencer_signer_unknown",
 		"1 if this replica's key is not an active signer at settlement, so that it cannot lead.", nil,
-		node.OneIf(s.signerInactive))
+		node.OneIf(s.key.isInactive))
 	h.Gauge("keelhaul_sequencer_epoch", "The newest epoch that this replica knows.", nil,
 		func() float64 { return float64(s.Replica.Term()) })
 	h.Gauge("keelhaul_sequencer_sequence", "The last promise in this replica's book.", nil,
-		func() float64 { return float64(s.book.NextSequence - 1) })
+		func() float64 { return float64(s.keeper.book.NextSequence - 1) })
 	h.Gauge("keelhaul_sequencer_outstanding", "Promises whose blocks have not all sealed.", nil,
-		func() float64 { return float64(s.book.Outstanding(time.Now().UnixMilli())) })
+		func() float64 { return float64(s.keeper.book.Outstanding(time.Now().UnixMilli())) })
 	h.Gauge("keelhaul_sequencer_reserved_ether", "The penalties of all open promises, recorded or not.", nil,
-		func() float64 { return genesis.InEther(s.book.Reserved()) })
+		func() float64 { return genesis.InEther(s.keeper.book.Reserved()) })
 	h.Gauge("keelhaul_sequencer_escrow_ether", "The escrow that may back promises, reserved or not.", nil,
-		func() float64 { return genesis.InEther(s.book.Escrow) })
+		func() float64 { return genesis.InEther(s.keeper.book.Escrow) })
 	h.Metrics.NewCounterFunc(prometheus.CounterOpts{
 		Name: "keelhaul_sequencer_leader_changes_total",
 		Help: "New leaders that this replica has seen since it caught up.",
-	}, h.Reading(func() float64 { return float64(s.leaderChanges) }))
+	}, h.Reading(func() float64 { return float64(s.counters.leaderChanges) }))
 	h.Metrics.NewCounterFunc(prometheus.CounterOpts{
 		Name: "keelhaul_sequencer_placed_anew_total",
 		Help: "Times that this leader found entries late, and chose their blocks again.",
-	}, h.Reading(func() float64 { return float64(s.placeAnewCount) }))
+	}, h.Reading(func() float64 { return float64(s.counters.placedAnew) }))
 	h.Metrics.NewCounterFunc(prometheus.CounterOpts{
 		Name: "keelhaul_sequencer_repeats_declined_total",
 		Help: "Repeats of old requests that got outcome_unknown because too many were waiting.",
 	}, func() float64 { return float64(h.repeats.declined.Load()) })
-	for i, c := range s.chains {
+	for i, c := range s.chains.links {
 		chain := prometheus.Labels{"chain": c.name}
 		h.Gauge("keelhaul_sequencer_chain_delay_seconds",
 			"The round trip of a leg from the replica that is nearest, or the wait so far.", chain,
-			func() float64 { return float64(s.chains[i].bestStatus(s.now).DelayMs) / 1000 })
+			func() float64 { return float64(s.chains.links[i].bestStatus(s.now).DelayMs) / 1000 })
 		h.Gauge("keelhaul_sequencer_chain_accepting", "1 if this replica leads and makes promises on the chain.", chain,
 			node.OneIf(func() bool { return s.chainHealth(i).Accepting }))
 		h.Gauge("keelhaul_sequencer_chain_paused", "1 if the operator has paused the chain.", chain,
-			node.OneIf(func() bool { return s.book.Paused(i) }))
+			node.OneIf(func() bool { return s.keeper.book.Paused(i) }))
 		h.registerChainMetrics(i)
 	}
 }
@@ -93,22 +113,22 @@ func (h *nodeHost) registerMetrics() {
 // registerChainMetrics registers the gauges for one chain's budget for penalties, and for its gas price.
 func (h *nodeHost) registerChainMetrics(chain int) {
 	s := h.sequencer
-	labels := prometheus.Labels{"chain": s.chains[chain].name}
+	labels := prometheus.Labels{"chain": s.chains.links[chain].name}
 	h.Gauge("keelhaul_sequencer_ordinary_budget_used_ratio",
 		"The part of the chain's budget for ordinary penalties that is open or lately lost.", labels,
 		func() float64 {
-			use := s.book.BudgetUse(chain)
+			use := s.keeper.book.BudgetUse(chain)
 			return genesis.InEther(use.Ordinary) / genesis.InEther(use.OrdinaryLimit)
 		})
 	h.Gauge("keelhaul_sequencer_large_budget_used_ratio",
 		"The part of the chain's budget for large penalties that is open.", labels,
 		func() float64 {
-			use := s.book.BudgetUse(chain)
+			use := s.keeper.book.BudgetUse(chain)
 			return genesis.InEther(use.Large) / genesis.InEther(use.LargeLimit)
 		})
 	h.Gauge("keelhaul_sequencer_large_loss",
 		"1 while large penalties are off sale because the chain has had a large loss.", labels,
-		node.OneIf(func() bool { return s.book.BudgetUse(chain).CoolingDown }))
+		node.OneIf(func() bool { return s.keeper.book.BudgetUse(chain).CoolingDown }))
 	h.Gauge("keelhaul_sequencer_suggested_gas_price_gwei", "The gas price that wallets are told to pay.", labels,
 		func() float64 { return float64(s.openSlot(chain).SuggestedGasPrice) / 1e9 })
 }

@@ -22,7 +22,7 @@ func TestAFollowerWhoseBookDiffersFromTheLeadersStops(t *testing.T) {
 	if follower == c.leader() {
 		follower = c.replicas[1]
 	}
-	follower.book.ClockMs++
+	follower.keeper.book.ClockMs++
 	c.propose()
 	c.run(100 * time.Millisecond)
 	for _, r := range c.replicas {
@@ -35,8 +35,8 @@ func TestAFollowerWhoseBookDiffersFromTheLeadersStops(t *testing.T) {
 	}
 	for _, r := range c.replicas {
 		c.outputs = nil
-		r.chains[0].streaming, r.chains[0].streamed = true, protocol.Cursor{}
-		r.streamLegs(0, 1)
+		r.streams.streams[0].streaming, r.streams.streams[0].streamed = true, protocol.Cursor{}
+		r.streams.streamLegs(0, 1)
 		if streams := len(c.outputs) > 0; streams == (r == follower) {
 			t.Errorf("%s streams its legs: %t", r.name, streams)
 		}
@@ -60,7 +60,7 @@ func TestImpossibleVoidPositionsDoNotReachTheBook(t *testing.T) {
 		status.Chains[0].Inclusions = []protocol.Inclusion{{Block: block, End: 2, Voids: voids}}
 		c.leader().Receive(c.now, "settlement", status)
 		c.run(100 * time.Millisecond)
-		if height := c.leader().book.Height; height != 1 {
+		if height := c.leader().keeper.book.Height; height != 1 {
 			t.Errorf("the book took a status with the void positions %v of 2", voids)
 		}
 	}
@@ -75,10 +75,10 @@ func TestAnOverrideSkipsTheBlocksThatAnyTuningCouldHavePromised(t *testing.T) {
 			r.network.Tuning.Cutoff = cutoff
 			var first promise.BlockNumber
 			for margin := time.Duration(0); margin <= maxExtraMargin; margin += 100 * time.Millisecond {
-				first = max(first, r.blockWindow(0, margin).First)
+				first = max(first, r.windows.blockWindow(0, margin).First)
 			}
 			r.network.Tuning.Cutoff, r.network.Tuning.LagLimit = 2*time.Millisecond, time.Millisecond
-			override := r.planOverride([]admission.BlockWindow{r.blockWindow(0, 0)})
+			override := r.witnesses.planOverride([]admission.BlockWindow{r.windows.blockWindow(0, 0)})
 			if last := first + genesis.MaxBlocksAhead; first == 0 || override.Closed[0] < last {
 				t.Fatalf("a cut-off of %v opens the blocks %d to %d, and an override skips those up to %d",
 					cutoff, first, last, override.Closed[0])
@@ -93,7 +93,7 @@ func TestAnOverrideBelievesTheLeadersClockOnlyAsFarAsTheOperatorsOrSettlement(t 
 		r := newRig(t)
 		r.run(heartbeatInterval)
 		r.answerPings()
-		g, windows := r.network.Genesis, []admission.BlockWindow{r.blockWindow(0, 0)}
+		g, windows := r.network.Genesis, []admission.BlockWindow{r.windows.blockWindow(0, 0)}
 		date := r.now
 		if operatorAgrees { // The chain and settlement may have gone back to an old backup.
 			date = date.Add(ahead)
@@ -102,7 +102,7 @@ func TestAnOverrideBelievesTheLeadersClockOnlyAsFarAsTheOperatorsOrSettlement(t 
 			t.Fatal(err)
 		}
 		r.Sequencer.now = r.now.Add(ahead)
-		closed, due := r.planOverride(windows).Closed[0], g.BlockAt(0, date.UnixMilli())
+		closed, due := r.witnesses.planOverride(windows).Closed[0], g.BlockAt(0, date.UnixMilli())
 		if closed < due+genesis.MaxBlocksAhead || closed > due+30 {
 			t.Errorf("by the operator's clock block %d is due, and the override skips those up to %d", due, closed)
 		}
@@ -114,13 +114,13 @@ func TestAnOverrideThatIsDatedAheadDoesNotBelieveAFastLeader(t *testing.T) {
 	r := newRig(t)
 	r.run(heartbeatInterval)
 	r.answerPings()
-	windows := []admission.BlockWindow{r.blockWindow(0, 0)}
+	windows := []admission.BlockWindow{r.windows.blockWindow(0, 0)}
 	if err := r.Override(r.now.Add(24 * time.Hour)); err != nil {
 		t.Fatal(err)
 	}
 	r.Sequencer.now = r.now.Add(time.Hour)
 	knownbug.Expect(t, 390, func() error {
-		if closed, due := r.planOverride(windows).Closed[0], windows[0].Due; closed > due+30 {
+		if closed, due := r.witnesses.planOverride(windows).Closed[0], windows[0].Due; closed > due+30 {
 			return fmt.Errorf("block %d is due, and the override skips those up to %d", due, closed)
 		}
 		return nil
@@ -143,11 +143,11 @@ func overrideTwice(t *testing.T, knownEraAge int64) error {
 	firstSequence := func(at int64) promise.Sequence {
 		r := newRig(t)
 		r.Replica.RaiseWatermark(uint64(now-knownEraAge)<<eraShift + 5)
-		date := OverrideTime(time.Unix(at, 0), []AdminStatus{{HighestSeen: r.highestKnown()}})
+		date := OverrideTime(time.Unix(at, 0), []AdminStatus{{HighestSeen: r.witnesses.highestKnown()}})
 		if err := r.Override(time.Unix(int64(date), 0)); err != nil {
 			t.Fatal(err)
 		}
-		return r.planOverride(nil).NextSequence
+		return r.witnesses.planOverride(nil).NextSequence
 	}
 	if lost, next := firstSequence(now), firstSequence(now+30); next <= lost+30*fullLoad {
 		return fmt.Errorf("the lost era began at %d, and the next begins at %d", lost, next)
@@ -170,9 +170,9 @@ func TestNoReportOfAChainTakesAnOverrideBeyondTheNumbersOfJavaScript(t *testing.
 		r := newRig(t)
 		reported := promise.Sequence(1) << shift
 		r.witnesses.askingSince = r.now
-		r.Receive(r.now, r.chains[0].name, &protocol.HighestSequence{Sequence: reported})
-		r.chains[0].lastPong = &protocol.Pong{Sequence: reported}
-		term := OverrideTime(r.now, []AdminStatus{{HighestSeen: r.highestSeen()}}) << eraShift
+		r.Receive(r.now, r.chains.links[0].name, &protocol.HighestSequence{Sequence: reported})
+		r.chains.links[0].lastPong = &protocol.Pong{Sequence: reported}
+		term := OverrideTime(r.now, []AdminStatus{{HighestSeen: r.witnesses.highestSeen()}}) << eraShift
 		if term >= 1<<53 || shift <= 52 && term <= uint64(reported) {
 			t.Errorf("after a report of 2^%d, an override has the term %d", shift, term)
 		}
@@ -184,8 +184,8 @@ func TestAnOverrideOutranksEveryBasisThatIsBelieved(t *testing.T) {
 	for shift := range 64 {
 		r := newRig(t)
 		r.witnesses.askingSince = r.now
-		r.Receive(r.now, r.chains[0].name, &protocol.HighestSequence{Basis: protocol.Basis{Term: 1 << shift}})
-		term := OverrideTime(r.now, []AdminStatus{{HighestSeen: r.highestSeen()}}) << eraShift
+		r.Receive(r.now, r.chains.links[0].name, &protocol.HighestSequence{Basis: protocol.Basis{Term: 1 << shift}})
+		term := OverrideTime(r.now, []AdminStatus{{HighestSeen: r.witnesses.highestSeen()}}) << eraShift
 		if term >= 1<<53 || term <= r.witnesses.basis.Term {
 			t.Errorf("after a basis in the term 2^%d, an override has the term %d", shift, term)
 		}
@@ -197,17 +197,17 @@ func TestRepeatedFalseReportsKeepOverridesWithinTheNumbersOfJavaScript(t *testin
 	r := newRig(t)
 	for count := 1; count <= 1000; count++ {
 		r.witnesses.askingSince = r.now
-		lie := promise.Sequence(sort.Search(1<<62, func(n int) bool { return !r.isCredible(promise.Sequence(n + 1)) }))
-		r.Receive(r.now, r.chains[0].name, &protocol.HighestSequence{Sequence: lie})
-		date := OverrideTime(r.now, []AdminStatus{{HighestSeen: r.highestSeen()}})
+		lie := promise.Sequence(sort.Search(1<<62, func(n int) bool { return !r.witnesses.isCredible(promise.Sequence(n + 1)) }))
+		r.Receive(r.now, r.chains.links[0].name, &protocol.HighestSequence{Sequence: lie})
+		date := OverrideTime(r.now, []AdminStatus{{HighestSeen: r.witnesses.highestSeen()}})
 		if err := r.Override(time.Unix(int64(date), 0)); err != nil {
 			t.Fatal(err)
 		}
-		next := r.planOverride(nil).NextSequence
+		next := r.witnesses.planOverride(nil).NextSequence
 		if next <= lie || next >= 1<<52+1<<40 {
 			t.Fatalf("after a report of %d, override %d goes on from the sequence number %d", lie, count, next)
 		}
-		r.book.NextSequence = next
+		r.keeper.book.NextSequence = next
 	}
 }
 
@@ -217,7 +217,7 @@ func TestTheBooksSeeAWithdrawalThatIsAnnouncedAfterEveryKeyIsRetired(t *testing.
 		r.SignAs(common.Address{1})
 	}
 	c.run(100 * time.Millisecond)
-	announced := *c.replicas[0].settlement
+	announced := *c.replicas[0].settlement.status
 	announced.Height, announced.Withdrawing = 2, true
 	for _, r := range c.replicas {
 		r.Receive(c.now, "settlement", &announced)
@@ -241,7 +241,7 @@ func TestTheFinalAccountsFollowSettlementAfterEveryKeyIsRetired(t *testing.T) {
 		r.SignAs(common.Address{1})
 	}
 	c.run(100 * time.Millisecond)
-	status := *c.replicas[0].settlement
+	status := *c.replicas[0].settlement.status
 	status.Height, status.Chains = 2, slices.Clone(status.Chains)
 	status.Chains[0].Final, status.Chains[0].Inclusions = block, []protocol.Inclusion{{Block: block, End: 1}}
 	for _, r := range c.replicas {
@@ -249,7 +249,7 @@ func TestTheFinalAccountsFollowSettlementAfterEveryKeyIsRetired(t *testing.T) {
 	}
 	c.run(time.Second)
 	for _, r := range c.replicas {
-		if final, accounts := r.book.FinalAccounts(0); final != block || accounts == nil {
+		if final, accounts := r.keeper.book.FinalAccounts(0); final != block || accounts == nil {
 			t.Errorf("%s has the accounts of block %d, and block %d is final", r.name, final, block)
 		}
 	}
@@ -270,11 +270,11 @@ func TestASequencerWhoseLinkToSettlementsLeaderLagsAsksThroughTheFollowers(t *te
 	for lag, wantsRelay := range map[time.Duration]bool{time.Millisecond: false, 20 * time.Second: true} {
 		c := newCluster(t)
 		leader := c.leader()
-		status := *leader.settlement
+		status := *leader.settlement.status
 		status.AskedMs = uint64(c.now.Add(-lag).UnixMilli())
 		leader.Receive(c.now, "settlement", &status)
 		c.inFlight = nil
-		leader.askForSettlementStatus()
+		leader.settlement.askForStatus()
 		if got := c.inFlight[0].message.(*protocol.WantSettlementStatus).ViaFollowers; got != wantsRelay {
 			t.Errorf("after an answer that took %v, it asks through the followers: %t", lag, got)
 		}

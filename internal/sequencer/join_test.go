@@ -20,7 +20,7 @@ func TestJoinedFramesHoldNoMoreRequestsThanOneBatchMay(t *testing.T) {
 			Incarnation: 1,
 			Session:     1,
 			Frame:       uint64(i + 1),
-			Epoch:       r.serving.epoch,
+			Epoch:       r.intake.epoch,
 			Requests:    bytes.Repeat(request, count),
 		})
 	}

@@ -37,8 +37,8 @@ type operatorWork struct {
 }
 
 // addOperatorWork adds the waiting pauses and the next accounts chunk to an entry, and an override if one is needed.
-func (s *Sequencer) addOperatorWork(entry *admission.Entry, needsOverride bool) {
-	work := &s.serving.operatorWork
+func (in *intake) addOperatorWork(entry *admission.Entry, needsOverride bool) {
+	work := &in.operatorWork
 	entry.Pauses = work.pauses
 	work.pauses = nil
 	if len(work.accountsChunks) > 0 {
@@ -46,7 +46,7 @@ func (s *Sequencer) addOperatorWork(entry *admission.Entry, needsOverride bool) 
 		work.accountsChunks = work.accountsChunks[1:]
 	}
 	if needsOverride {
-		entry.Override = s.planOverride(entry.Windows)
+		entry.Override = in.witnesses.planOverride(entry.Windows)
 		work.overrideProposed = true
 	}
 }
@@ -57,12 +57,16 @@ func (s *Sequencer) Pause(p admission.Pause, done func()) error {
 	if !s.Serving() {
 		return errors.New("this replica does not lead; try again")
 	}
-	if int(p.Chain) >= len(s.chains) {
+	if int(p.Chain) >= len(s.chains.links) {
 		return fmt.Errorf("there is no chain %d; use this network's genesis", p.Chain)
 	}
-	s.serving.pauses = append(s.serving.pauses, p)
-	s.serving.pauseCallbacks = append(s.serving.pauseCallbacks, done)
+	s.intake.addPause(p, done)
 	return nil
+}
+
+func (w *operatorWork) addPause(p admission.Pause, done func()) {
+	w.pauses = append(w.pauses, p)
+	w.pauseCallbacks = append(w.pauseCallbacks, done)
 }
 
 // confirmPauses calls the callbacks of the oldest count pauses, which the book has just decided.
@@ -91,28 +95,28 @@ func (s *Sequencer) Override(decided time.Time) error {
 }
 
 // overridePending reports whether the term belongs to an override that the book has yet to decide.
-func (s *Sequencer) overridePending() bool { return s.isInEraAfter(s.book.OverriddenIn) }
+func (k *bookkeeper) overridePending() bool { return k.isInEraAfter(k.book.OverriddenIn) }
 
 // isInEraAfter reports whether the term belongs to a later override than the epoch does.
-func (s *Sequencer) isInEraAfter(epoch promise.Epoch) bool {
-	return s.Replica.Term()>>eraShift > uint64(epoch>>eraShift)
+func (e *environment) isInEraAfter(epoch promise.Epoch) bool {
+	return e.Replica.Term()>>eraShift > uint64(epoch>>eraShift)
 }
 
 // planOverride returns an override that skips every sequence number and block that a lost promise could have (G33).
-func (s *Sequencer) planOverride(windows []admission.BlockWindow) *admission.Override {
-	g := s.network.Genesis
+func (w *witnesses) planOverride(windows []admission.BlockWindow) *admission.Override {
+	g := w.network.Genesis
 
-	pastKnown := s.highestSeen() + overrideSequenceGap
-	override := &admission.Override{NextSequence: max(firstSequenceOf(s.Replica.Term()), pastKnown)}
+	pastKnown := w.highestSeen() + overrideSequenceGap
+	override := &admission.Override{NextSequence: max(firstSequenceOf(w.Replica.Term()), pastKnown)}
 
 	// blockWindow looks at most maxTotalMargin ahead for the first open block. A request may go MaxBlocksAhead further.
 	marginBlocks := promise.BlockNumber(maxTotalMargin.Milliseconds()/g.SlotMs) + overrideRoundingBlocks
-	operatorMs := time.Unix(int64(s.Replica.Term()>>eraShift), 0).UnixMilli()
+	operatorMs := time.Unix(int64(w.Replica.Term()>>eraShift), 0).UnixMilli()
 	for chain, window := range windows {
 		// Skipped blocks never open again, so this replica's clock, which may be far ahead, counts only as far as the
 		// operator's clock or the chain's final blocks leave room for a lost promise.
-		credible := max(g.BlockAt(chain, operatorMs), s.lastOpenable(chain))
-		lastSealed := max(window.Due, min(g.BlockAt(chain, s.now.UnixMilli()), credible))
+		credible := max(g.BlockAt(chain, operatorMs), w.settlement.lastOpenable(chain))
+		lastSealed := max(window.Due, min(g.BlockAt(chain, w.now.UnixMilli()), credible))
 		override.Closed = append(override.Closed, lastSealed+marginBlocks+genesis.MaxBlocksAhead)
 	}
 	return override
@@ -123,10 +127,10 @@ func firstSequenceOf(term uint64) promise.Sequence { return promise.Sequence(ter
 
 // highestSeen returns the highest sequence number that the book has reached, or that another node has reported. The
 // term of a witness's basis counts too, or else that basis would outrank the log even after an override.
-func (s *Sequencer) highestSeen() promise.Sequence {
-	highest := max(s.highestKnown(), s.book.NextSequence, firstSequenceOf(s.witnesses.basis.Term))
-	for i := range s.chains {
-		if reported := s.chains[i].bestStatus(s.now).Sequence; s.isCredible(reported) {
+func (w *witnesses) highestSeen() promise.Sequence {
+	highest := max(w.highestKnown(), w.keeper.book.NextSequence, firstSequenceOf(w.basis.Term))
+	for i := range w.chains.links {
+		if reported := w.chains.links[i].bestStatus(w.now).Sequence; w.isCredible(reported) {
 			highest = max(highest, reported)
 		}
 	}
@@ -148,14 +152,14 @@ func OverrideTime(now time.Time, statuses []AdminStatus) uint64 {
 //
 // No chain gets a promise before its import, and the imports wait until settlement holds the override's jump. So the
 // next override knows where this one's numbers began, even if they are lost on every other disk.
-func (s *Sequencer) fetchAccounts() {
-	if s.settlement.Accepted+1 < s.book.Fence {
+func (in *intake) fetchAccounts() {
+	if in.settlement.status.Accepted+1 < in.keeper.book.Fence {
 		return
 	}
-	for chain := range s.chains {
-		if block, wanted := s.book.AccountsWanted(chain); wanted && s.serving.accountsRequested[chain] != block {
-			s.serving.accountsRequested[chain] = block
-			s.host.FetchAccounts(chain, block)
+	for chain := range in.network.Genesis.Chains {
+		if block, wanted := in.keeper.book.AccountsWanted(chain); wanted && in.accountsRequested[chain] != block {
+			in.accountsRequested[chain] = block
+			in.host.FetchAccounts(chain, block)
 		}
 	}
 }
@@ -163,15 +167,20 @@ func (s *Sequencer) fetchAccounts() {
 // ImportAccounts takes the result of Host.FetchAccounts, and queues the chunks for the log. No chunks mean that the
 // fetch failed, and the next tick then tries again.
 func (s *Sequencer) ImportAccounts(chain int, block promise.BlockNumber, chunks [][]byte) {
-	serving := s.serving
-	if serving == nil || serving.accountsRequested[chain] != block {
+	if s.intake != nil {
+		s.intake.addAccounts(chain, block, chunks)
+	}
+}
+
+func (w *operatorWork) addAccounts(chain int, block promise.BlockNumber, chunks [][]byte) {
+	if w.accountsRequested[chain] != block {
 		return
 	}
 	if len(chunks) == 0 {
-		serving.accountsRequested[chain] = 0
+		w.accountsRequested[chain] = 0
 	}
 	for i, chunk := range chunks {
-		serving.accountsChunks = append(serving.accountsChunks, admission.AccountsChunk{
+		w.accountsChunks = append(w.accountsChunks, admission.AccountsChunk{
 			Chain:    uint8(chain),
 			First:    i == 0,
 			Last:     i == len(chunks)-1,

@@ -6,6 +6,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
+	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -20,6 +21,29 @@ import (
 // slowChainDelay is the delay above which a chain is slow. It is three times as long as a chain lets legs gather.
 const slowChainDelay = 15 * time.Millisecond
 
+// An outbox holds the decided replies until their chains have the legs.
+type outbox struct {
+	*environment
+	keeper *bookkeeper
+	chains *chainMonitor
+
+	replies    []*Reply // the replies of which nothing has left, oldest first
+	partlySent []*Reply // the replies whose receipts have left, except for those that name a slow chain
+}
+
+// add takes the reply of a frame that the book has just decided.
+func (o *outbox) add(reply *Reply, decisions *admission.Decisions) {
+	reply.Decisions = decisions
+	reply.Decided = o.now
+	reply.awaited = o.legsToAwait()
+	o.replies = append(o.replies, reply)
+}
+
+// hasNewReplies reports whether a reply was decided at the current time.
+func (o *outbox) hasNewReplies() bool {
+	return len(o.replies) > 0 && o.replies[len(o.replies)-1].Decided.Equal(o.now)
+}
+
 // awaitedLegs are the legs of one chain up to a cursor.
 type awaitedLegs struct {
 	chain   int
@@ -28,10 +52,10 @@ type awaitedLegs struct {
 }
 
 // legsToAwait returns the end of each chain's legs in the book.
-func (s *Sequencer) legsToAwait() []awaitedLegs {
-	awaited := make([]awaitedLegs, len(s.chains))
+func (o *outbox) legsToAwait() []awaitedLegs {
+	awaited := make([]awaitedLegs, len(o.chains.links))
 	for chain := range awaited {
-		awaited[chain] = awaitedLegs{chain, s.network.Genesis.Chains[chain].ChainID, s.book.CommitCursor(chain)}
+		awaited[chain] = awaitedLegs{chain, o.network.Genesis.Chains[chain].ChainID, o.keeper.book.CommitCursor(chain)}
 	}
 	return awaited
 }
@@ -43,15 +67,15 @@ type chainDelivery struct {
 	isFailing bool            // the chain is down, or lags too much to get promises
 }
 
-func (s *Sequencer) chainDeliveries() []chainDelivery {
-	deliveries := make([]chainDelivery, len(s.chains))
+func (cm *chainMonitor) deliveries() []chainDelivery {
+	deliveries := make([]chainDelivery, len(cm.links))
 	for chain := range deliveries {
-		link := &s.chains[chain]
-		own, best := link.ownStatus(s.now), link.bestStatus(s.now)
+		link := &cm.links[chain]
+		own, best := link.ownStatus(cm.now), link.bestStatus(cm.now)
 		deliveries[chain] = chainDelivery{
 			received:  acknowledged(&best),
 			isSlow:    !own.Known || own.DelayMs > millis(slowChainDelay),
-			isFailing: !best.Known || best.DelayMs > millis(s.network.Tuning.LagLimit) || link.disconnected(),
+			isFailing: !best.Known || best.DelayMs > millis(cm.network.Tuning.LagLimit) || link.disconnected(),
 		}
 		if link.ack.Compare(deliveries[chain].received) > 0 {
 			deliveries[chain].received = link.ack
@@ -60,47 +84,47 @@ func (s *Sequencer) chainDeliveries() []chainDelivery {
 	return deliveries
 }
 
-// allAnswered reports whether every decided frame has been passed to the host in full.
-func (s *Sequencer) allAnswered() bool { return len(s.replies) == 0 && len(s.partlySent) == 0 }
+// isEmpty reports whether every decided frame has been passed to the host in full.
+func (o *outbox) isEmpty() bool { return len(o.replies) == 0 && len(o.partlySent) == 0 }
 
-// sign passes the replies whose legs have arrived to the host, which signs them and answers the gateways.
-func (s *Sequencer) sign() {
-	if s.allAnswered() {
+// release passes the replies whose legs have arrived to the host, which signs them and answers the gateways.
+func (o *outbox) release() {
+	if o.isEmpty() {
 		return
 	}
-	deliveries := s.chainDeliveries()
-	for _, reply := range s.partlySent {
+	deliveries := o.chains.deliveries()
+	for _, reply := range o.partlySent {
 		before := len(reply.awaited)
-		s.updateAwaited(reply, deliveries)
+		o.updateAwaited(reply, deliveries)
 		if len(reply.awaited) < before {
-			s.sendPart(reply)
+			o.sendPart(reply)
 		}
 	}
-	s.partlySent = slices.DeleteFunc(s.partlySent, func(reply *Reply) bool { return len(reply.awaited) == 0 })
+	o.partlySent = slices.DeleteFunc(o.partlySent, func(reply *Reply) bool { return len(reply.awaited) == 0 })
 
 	isQuick := func(legs awaitedLegs) bool { return !deliveries[legs.chain].isSlow }
 	count := 0
-	for _, reply := range s.replies {
-		s.updateAwaited(reply, deliveries)
-		if slices.ContainsFunc(reply.awaited, isQuick) && elapsed(reply.Decided, s.now) <= slowChainDelay {
+	for _, reply := range o.replies {
+		o.updateAwaited(reply, deliveries)
+		if slices.ContainsFunc(reply.awaited, isQuick) && elapsed(reply.Decided, o.now) <= slowChainDelay {
 			break
 		}
 		count++
-		reply.basis = s.basis.Max(s.refusalBasis)
+		reply.basis = o.keeper.basis.Max(o.keeper.refusalBasis)
 		if len(reply.awaited) == 0 {
-			s.host.Reply(reply)
+			o.host.Reply(reply)
 			continue
 		}
 		reply.rest = new(restOfAnswer)
-		s.sendPart(reply)
-		s.partlySent = append(s.partlySent, reply)
+		o.sendPart(reply)
+		o.partlySent = append(o.partlySent, reply)
 	}
-	s.replies = slices.Delete(s.replies, 0, count)
+	o.replies = slices.Delete(o.replies, 0, count)
 }
 
 // updateAwaited removes from reply.awaited the chains that have the legs, or are no longer waited for.
-func (s *Sequencer) updateAwaited(reply *Reply, deliveries []chainDelivery) {
-	isOverdue := elapsed(reply.Decided, s.now) > s.network.Tuning.LagLimit
+func (o *outbox) updateAwaited(reply *Reply, deliveries []chainDelivery) {
+	isOverdue := elapsed(reply.Decided, o.now) > o.network.Tuning.LagLimit
 	reply.awaited = slices.DeleteFunc(reply.awaited, func(legs awaitedLegs) bool {
 		delivery := &deliveries[legs.chain]
 		return isOverdue || delivery.isFailing || delivery.received.Compare(legs.end) >= 0
@@ -108,10 +132,10 @@ func (s *Sequencer) updateAwaited(reply *Reply, deliveries []chainDelivery) {
 }
 
 // sendPart gives the host a copy of a reply as it stands now, because the host reads it on another goroutine.
-func (s *Sequencer) sendPart(reply *Reply) {
+func (o *outbox) sendPart(reply *Reply) {
 	part := *reply
 	part.awaited = slices.Clone(reply.awaited)
-	s.host.Reply(&part)
+	o.host.Reply(&part)
 	reply.isFollowUp = true
 }
 

@@ -83,7 +83,7 @@ func (g *testGateway) expectReceipts(within time.Duration, want ...string) {
 // acknowledge tells the leader that a chain has all its legs.
 func (c *cluster) acknowledge(chain int) {
 	leader := c.leader()
-	leader.Receive(c.now, leader.chains[chain].name, &protocol.LegsAck{Cursor: leader.book.CommitCursor(chain)})
+	leader.Receive(c.now, leader.chains.links[chain].name, &protocol.LegsAck{Cursor: leader.keeper.book.CommitCursor(chain)})
 }
 
 func TestASlowChainDelaysOnlyTheReceiptsThatNameIt(t *testing.T) {

@@ -19,33 +19,41 @@ import (
 
 // permits is what a leader has asked for and received in its term. The maps include the leader itself.
 type permits struct {
+	*environment
+	permitGiver *permitGiver
+
+	term    uint64
 	wanted  uint64            // the highest index that the leader has asked for
 	given   map[string]uint64 // for each replica, the highest index that it has permitted in this term
 	earlier map[string]uint64 // for each replica, a bound on the indexes that it permitted in earlier terms
 	decided uint64            // the highest index that one of those replicas has decided
 }
 
-func newPermits() permits { return permits{given: map[string]uint64{}, earlier: map[string]uint64{}} }
+// A permitGiver answers the leaders that ask this replica for permits.
+type permitGiver struct {
+	*environment
+	keeper *bookkeeper
 
-// givePermit returns this replica's answer to a leader, or nil if the replica may give none. A suspect replica may have
+	permitted uint64 // the highest index for which this replica has given a permit since its start
+}
+
+// give returns this replica's answer to a leader, or nil if the replica may give none. A suspect replica may have
 // forgotten that it left the leader's term.
-func (s *Sequencer) givePermit(m *protocol.WantPermit) *protocol.Permit {
-	barrier, trusted := s.Replica.Barrier()
-	if !trusted || m.Term != s.Replica.Term() {
+func (g *permitGiver) give(m *protocol.WantPermit) *protocol.Permit {
+	barrier, trusted := g.Replica.Barrier()
+	if !trusted || m.Term != g.Replica.Term() {
 		return nil
 	}
-	permit := &protocol.Permit{Term: m.Term, Index: m.Index, Earlier: max(s.permitted, barrier), Decided: s.decided.Index}
-	s.permitted = max(s.permitted, m.Index)
+	permit := &protocol.Permit{Term: m.Term, Index: m.Index, Earlier: max(g.permitted, barrier), Decided: g.keeper.decided.Index}
+	g.permitted = max(g.permitted, m.Index)
 	return permit
 }
 
-// keepPermit records a replica's answer, if this replica still leads the term in which it asked.
-func (s *Sequencer) keepPermit(from string, m *protocol.Permit) {
-	leader := s.leadership
-	if leader == nil || leader.term != m.Term {
+// keep records a replica's answer, if it is for this term.
+func (p *permits) keep(from string, m *protocol.Permit) {
+	if p.term != m.Term {
 		return
 	}
-	p := &leader.permits
 	p.given[from] = max(p.given[from], m.Index)
 	p.decided = max(p.decided, m.Decided)
 	if _, known := p.earlier[from]; !known { // Later answers include the permits of this term.
@@ -53,47 +61,47 @@ func (s *Sequencer) keepPermit(from string, m *protocol.Permit) {
 	}
 }
 
-// askForPermits asks every replica for a permit up to index, unless this leader has already asked for as much.
-func (s *Sequencer) askForPermits(index uint64) {
-	if p := &s.leadership.permits; index > p.wanted {
+// askFor asks every replica for a permit up to index, unless this leader has already asked for as much.
+func (p *permits) askFor(index uint64) {
+	if index > p.wanted {
 		p.wanted = index
-		s.sendWantPermit()
+		p.send()
 	}
 }
 
-// askAgainForPermits repeats the leader's last question, if too few replicas have answered it.
-func (s *Sequencer) askAgainForPermits() {
-	if leader := s.leadership; leader != nil && !s.hasPermit(leader.permits.wanted) {
-		s.sendWantPermit()
+// askAgain repeats the leader's last question, if too few replicas have answered it.
+func (p *permits) askAgain() {
+	if !p.cover(p.wanted) {
+		p.send()
 	}
 }
 
-func (s *Sequencer) sendWantPermit() {
-	m := &protocol.WantPermit{Term: s.leadership.term, Index: s.leadership.permits.wanted}
-	if own := s.givePermit(m); own != nil {
-		s.keepPermit(s.Replica.Self, own)
+func (p *permits) send() {
+	m := &protocol.WantPermit{Term: p.term, Index: p.wanted}
+	if own := p.permitGiver.give(m); own != nil {
+		p.keep(p.Replica.Self, own)
 	}
-	for _, peer := range s.peers {
-		s.host.Send(peer, m)
+	for _, peer := range p.peers {
+		p.host.Send(peer, m)
 	}
 }
 
-// hasPermit reports whether a majority has permitted this leader to decide the entries up to index.
-func (s *Sequencer) hasPermit(index uint64) bool {
+// cover reports whether a majority has permitted this leader to decide the entries up to index.
+func (p *permits) cover(index uint64) bool {
 	count := 0
-	for _, given := range s.leadership.permits.given {
+	for _, given := range p.given {
 		if given >= index {
 			count++
 		}
 	}
-	return count >= s.Replica.Majority()
+	return count >= p.Replica.Majority()
 }
 
 // permittedEarlier returns an index beyond which no earlier leader can have decided an entry. known is false until a
 // majority has answered. The answers of any majority give such an index, so the lowest answers count.
-func (s *Sequencer) permittedEarlier() (index uint64, known bool) {
-	answers := slices.Sorted(maps.Values(s.leadership.permits.earlier))
-	majority := s.Replica.Majority()
+func (p *permits) permittedEarlier() (index uint64, known bool) {
+	answers := slices.Sorted(maps.Values(p.earlier))
+	majority := p.Replica.Majority()
 	if len(answers) < majority {
 		return 0, false
 	}

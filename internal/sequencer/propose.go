@@ -1,261 +1,169 @@
 package sequencer
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 )
 
 const (
-	// entrySpacing is how long frames gather for the next entry while another entry is in flight, unless the next entry
-	// fills up first. The wait needs no timer, because under such load the event loop is never idle for long.
-	entrySpacing = 600 * time.Microsecond
-	// fullEntryBytes is the size of a full entry, which takes no further frame.
-	fullEntryBytes = 256 << 10
-	// loneEntryBytes replaces fullEntryBytes while the disks are so slow that only one entry is in flight.
-	loneEntryBytes = 1 << 20
-	// joinedFrameBytes bounds a frame that is made by joining others. It is about a hundred ordinary requests.
-	joinedFrameBytes = 64 << 10
-	// maxEntriesInFlight bounds the entries that are proposed and not yet decided.
-	maxEntriesInFlight = 16
-	// maxBytesInFlight keeps large requests from making commits so slow that legs would miss their chosen blocks.
-	maxBytesInFlight = 4 << 20
-	// logBurst is the burst that the log's rate limit allows: the leader may propose at once as many bytes as the rate
-	// allows in this time. See chargeLog.
-	logBurst = 500 * time.Millisecond
-	// minLogRate is the lowest value of the log's rate limit, in bytes a second.
-	minLogRate = 32 << 20
-	// maxQueueBytes bounds the frames that wait to be proposed. One second of full load, which is 40,000 requests, is
-	// 27 MB. Frames beyond the bound are dropped, and their gateways send them again.
-	maxQueueBytes = 64 << 20
+	// commitAllowance is how long a commit may take before isLate checks the entry's block windows. The allowance is a
+	// part of Tuning.Cutoff, the time between a block's cut-off and its seal.
+	commitAllowance = 50 * time.Millisecond
+	// maxCommitMargin bounds the commit margin, which is the time by which cut-offs are moved earlier while commits are
+	// slow. The rest of maxExtraMargin is left for a chain's backlog.
+	maxCommitMargin = 1800 * time.Millisecond
+	// verySlowCommit is the time of a commit, or the commit margin, above which the disks count as very slow.
+	verySlowCommit = time.Second
+	// closingCommitMargin exceeds maxExtraMargin, so as a commit margin it closes every block window, and requests are
+	// refused.
+	closingCommitMargin = maxExtraMargin + time.Millisecond
 )
 
-// handleSubmit queues a gateway's frame, or drops the frame if it is out of order or the queue is full.
-func (s *Sequencer) handleSubmit(gateway string, m *protocol.Submit) {
-	serving := s.serving
-	if serving == nil {
-		return
-	}
-	inOrder := s.sessions.advance(s.now, gateway, m)
-	if !inOrder {
-		return
-	}
-	from := gatewayIncarnation{gateway, m.Incarnation}
-	if m.Frame == 0 {
-		serving.dropQueued(from)
-	}
-	if serving.queuedBytes > maxQueueBytes {
-		s.sessions.end(from)
-		return
-	}
-	serving.queuedBytes += len(m.Requests)
-	count := protocol.CountRequests(m.Requests)
-	joined := serving.joinLast(gateway, m, count)
-	if !joined {
-		serving.queue = append(serving.queue, &Reply{Gateway: gateway, Submit: m, Received: s.now, requestCount: count})
-	}
+// A proposer appends a leader's entries to the log, with block windows that allow for the time that commits take. It
+// lasts for one term.
+type proposer struct {
+	*environment
+	keeper     *bookkeeper
+	settlement *settlementView
+	windows    *windowChooser
+	pause      *loopPause
+
+	// accountedUntil is the local time from which the next entry's ElapsedMs is measured. The book reads no real clock.
+	// The book's clock, Book.ClockMs, is the sum of the ElapsedMs of all decided entries.
+	accountedUntil time.Time
+	lastProposed   uint64     // the index of this leader's last entry
+	uncommitted    []proposal // one for each entry that is proposed and not yet committed, oldest first
+	entryBuffer    []byte     // the last entry, whose memory the next one reuses
+
+	// commitMargin is how much earlier blocks close because commits are slow. It is zero while commits are fast.
+	commitMargin time.Duration
+	// verySlowAt is when a very slow commit last ended.
+	verySlowAt time.Time
 }
 
-// joinLast appends a frame to the session's previous frame, if that is still queued and both are small, and reports
-// whether it did so. Joined frames share a signature and an answer, so a gateway can send often at little cost.
-func (serving *servingState) joinLast(gateway string, m *protocol.Submit, requestCount int) bool {
-	for _, reply := range slices.Backward(serving.queue) {
-		last := reply.Submit
-		if reply.Gateway != gateway || last.Incarnation != m.Incarnation {
-			continue
-		}
-		tooLarge := len(last.Requests)+len(m.Requests) > joinedFrameBytes
-		tooMany := reply.requestCount+requestCount > protocol.MaxFrameRequests
-		if last.Session != m.Session || tooLarge || tooMany {
-			return false
-		}
-		if !reply.isJoined { // A message that has been sent must not change, so the reply gets a copy.
-			reply.Submit = new(*last)
-			reply.Submit.Requests = slices.Clip(last.Requests)
-			reply.isJoined = true
-		}
-		reply.Submit.Requests = append(reply.Submit.Requests, m.Requests...)
-		reply.requestCount += requestCount
-		return true
-	}
-	return false
-}
-
-// dropQueued drops the queued frames of a gateway that starts a new session, as if the network had lost them. Nobody
-// would read their answers, and on a slow disk the frames would delay their own copies until those timed out too.
-func (serving *servingState) dropQueued(from gatewayIncarnation) {
-	serving.queue = slices.DeleteFunc(serving.queue, func(reply *Reply) bool {
-		superseded := from == gatewayIncarnation{reply.Gateway, reply.Submit.Incarnation}
-		if superseded {
-			serving.queuedBytes -= len(reply.Submit.Requests)
-		}
-		return superseded
-	})
-}
-
-// propose appends entries to the log for as long as the log has room and there is something to put in them.
-func (s *Sequencer) propose() {
-	for s.serving != nil {
-		mayTakeRequests := !s.signerInactive() && !s.stopping
-		if !mayTakeRequests || !s.mayPropose() || !s.logHasRoom() {
-			return
-		}
-		proposed := s.proposeNext()
-		if !proposed {
-			return
-		}
-	}
-}
-
-// proposeNext proposes one entry, and reports whether there was a reason to: queued frames, a new settlement height, a
-// request of the operator, or cleanup that the book does only when it gets an entry.
-func (s *Sequencer) proposeNext() bool {
-	serving := s.serving
-	needsOverride := !serving.overrideProposed && s.overridePending()
-	hasOperatorWork := len(serving.accountsChunks) > 0 || len(serving.pauses) > 0 || needsOverride
-	needsSettlement := s.settlement.Height >= serving.nextSettlementHeight || hasOperatorWork
-	needsCleanup := serving.mayProposeCleanup && s.undecided() == 0 && s.book.Busy()
-	if len(serving.queue) == 0 && !needsSettlement && !needsCleanup {
-		return false
-	}
-	entry := s.newEntry()
-	s.addOperatorWork(entry, needsOverride)
-	if needsSettlement {
-		entry.Settlement = s.settlement.ForBook()
-		serving.nextSettlementHeight = s.settlement.Height + 1
-	}
-	fullBytes := fullEntryBytes
-	if s.leadership.disksAreVerySlow() {
-		fullBytes = loneEntryBytes
-	}
-	entry.Frames = serving.dequeue(s.now, s.Replica.Last().Index+1, fullBytes)
-	s.chargeLog(entry.Frames)
-	serving.proposedAt = s.now
-	serving.mayProposeCleanup = false
-	s.proposeEntry(entry)
-	return true
+// A proposal says when an entry's block windows were chosen, and how slow a commit they allow for.
+type proposal struct {
+	at           time.Time
+	commitMargin time.Duration // the time allowed beyond commitAllowance
+	placesAnew   bool
 }
 
 // mayPropose reports whether this replica leads, and may choose block windows. After a pause of its event loop, a
-// leader must first give the chains time to answer its pings; see beginFlush.
-func (s *Sequencer) mayPropose() bool { return s.Replica.Leading() && !s.now.Before(s.resumeAt) }
-
-// logHasRoom reports whether the log should take another entry of requests now.
-func (s *Sequencer) logHasRoom() bool {
-	serving := s.serving
-	// An entry that followed late ones, or a backlog of confirmed ones, would have to wait with them. In a stall, its
-	// ElapsedMs would also use up the time in which the promises before it answer repeats, before they are even signed.
-	leader := s.leadership
-	heldUp := leader.placingAnew || leader.confirmed > s.decided.Index || s.logIsStalled()
-	if heldUp || serving.logPaidUntil.Sub(s.now) > logBurst || s.Replica.Backlogged() {
-		return false
-	}
-	inFlight := s.undecided()
-	if inFlight == 0 {
-		return true
-	}
-	if leader.disksAreVerySlow() {
-		return false // An entry that waited for the write before it would take twice as long, and be late.
-	}
-	pipelineFull := inFlight >= maxEntriesInFlight || serving.proposedBytes >= maxBytesInFlight
-	gathered := serving.queuedBytes >= fullEntryBytes || s.now.Sub(serving.proposedAt) >= entrySpacing
-	return gathered && !pipelineFull
-}
-
-// proposeEntry appends an entry to the log. The caller must have checked mayPropose.
-func (s *Sequencer) proposeEntry(entry *admission.Entry) {
-	s.entryBuffer = entry.Append(s.entryBuffer[:0])
-	accepted := s.Replica.Propose(s.entryBuffer)
-	if !accepted {
-		panic("a leader could not propose") // The waiting replies would no longer match the log.
-	}
-	leader := s.leadership
-	leader.uncommitted = append(leader.uncommitted, proposalTime{at: s.now, commitMargin: leader.commitMargin})
-	leader.lastProposed = s.Replica.Last().Index
-}
-
-// chargeLog counts frames against the log's rate limit. Requests that the book will refuse cost their clients nothing,
-// and take up the log like any others. So the log takes requests no faster than the chains' blocks could hold them, or
-// than minLogRate if that is higher.
-func (s *Sequencer) chargeLog(frames [][]byte) {
-	g := s.network.Genesis
-	serving := s.serving
-	var bytesPerSlot uint64
-	for i := range g.Chains {
-		bytesPerSlot += g.Chains[i].ByteLimit()
-	}
-	bytesPerSecond := max(bytesPerSlot*1000/uint64(g.SlotMs), minLogRate)
-	if serving.logPaidUntil.Before(s.now) {
-		serving.logPaidUntil = s.now
-	}
-	for _, frame := range frames {
-		cost := time.Duration(len(frame)) * time.Second / time.Duration(bytesPerSecond)
-		serving.logPaidUntil = serving.logPaidUntil.Add(cost)
-	}
-}
+// leader must first give the chains time to answer its pings; see loopPause.
+func (p *proposer) mayPropose() bool { return p.Replica.Leading() && p.pause.isOver(p.now) }
 
 // newEntry returns an entry without requests, which has the time since the last entry and the current block windows.
-func (s *Sequencer) newEntry() *admission.Entry {
-	leader := s.leadership
-	passed := s.now.Sub(leader.accountedUntil).Truncate(time.Millisecond)
-	leader.accountedUntil = leader.accountedUntil.Add(passed)
+func (p *proposer) newEntry() *admission.Entry {
+	passed := p.now.Sub(p.accountedUntil).Truncate(time.Millisecond)
+	p.accountedUntil = p.accountedUntil.Add(passed)
 	entry := &admission.Entry{
 		ElapsedMs:    millis(passed),
-		Stale:        s.settlementIsStale(),
-		AccountsFull: s.book.Accounts() >= s.network.Tuning.MaxAccounts,
-		Decided:      s.decided.Index,
+		Stale:        p.settlement.isStale(),
+		AccountsFull: p.keeper.book.Accounts() >= p.network.Tuning.MaxAccounts,
+		Decided:      p.keeper.decided.Index,
 	}
-	for chain := range s.chains {
-		entry.Windows = append(entry.Windows, s.blockWindow(chain, leader.commitMargin))
+	for chain := range p.network.Genesis.Chains {
+		entry.Windows = append(entry.Windows, p.windows.blockWindow(chain, p.commitMargin))
 	}
 	return entry
 }
 
-// A loggedFrame identifies a frame in the log of one term.
-type loggedFrame struct {
-	entry uint64 // the entry's index in the log
-	frame int    // the frame's index in the entry
-	bytes int    // the frame's length
+// restartClock leaves the time until now out of the next entry's ElapsedMs.
+func (p *proposer) restartClock() { p.accountedUntil = p.now }
+
+// proposeEntry appends an entry to the log. The caller must have checked mayPropose.
+func (p *proposer) proposeEntry(entry *admission.Entry) {
+	p.entryBuffer = entry.Append(p.entryBuffer[:0])
+	accepted := p.Replica.Propose(p.entryBuffer)
+	if !accepted {
+		panic("a leader could not propose") // The waiting replies would no longer match the log.
+	}
+	p.uncommitted = append(p.uncommitted, proposal{p.now, p.commitMargin, entry.PlacesAnew})
+	p.lastProposed = p.Replica.Last().Index
 }
 
-// dequeue returns the frames for the entry that will get the given index. The frames' replies wait in
-// serving.proposed until the entry is decided.
-func (serving *servingState) dequeue(now time.Time, entry uint64, fullBytes int) (frames [][]byte) {
-	entryBytes := 0
-	for len(serving.queue) > 0 && entryBytes < fullBytes {
-		reply := serving.queue[0]
-		serving.queue[0] = nil
-		serving.queue = serving.queue[1:]
-
-		frame := reply.Submit.Requests
-		reply.Proposed = now
-		reply.logged = loggedFrame{entry: entry, frame: len(frames), bytes: len(frame)}
-		serving.proposed = append(serving.proposed, reply)
-		serving.proposedBytes += len(frame)
-		serving.queuedBytes -= len(frame)
-		frames = append(frames, frame)
-		entryBytes += len(frame)
-	}
-	return frames
+// takeCommitted returns the proposal of the entry that has just been committed.
+func (p *proposer) takeCommitted() proposal {
+	oldest := p.uncommitted[0]
+	p.uncommitted = p.uncommitted[1:]
+	return oldest
 }
 
-// takeReply returns the reply of a frame that the book has just decided.
-//
-// Frames are decided in the order of their proposal, so the reply is the oldest in serving.proposed. Any other frame
-// means a bug that would send clients the promises of other requests, so takeReply panics before anything is signed.
-func (serving *servingState) takeReply(decided loggedFrame) *Reply {
-	if len(serving.proposed) == 0 {
-		panic(fmt.Sprintf("the book decided the frame %+v, but no reply is waiting", decided))
-	}
-	reply := serving.proposed[0]
-	if reply.logged != decided {
-		panic(fmt.Sprintf("the book decided the frame %+v, but the next reply is for %+v", decided, reply.logged))
-	}
-	serving.proposed[0] = nil
-	serving.proposed = serving.proposed[1:]
-	serving.proposedBytes -= len(reply.Submit.Requests)
-	return reply
+// isPlacingAnew reports whether one of the uncommitted entries places the held entries anew.
+func (p *proposer) isPlacingAnew() bool {
+	return slices.ContainsFunc(p.uncommitted, func(proposed proposal) bool { return proposed.placesAnew })
 }
+
+// logIsStalled reports whether this leader has waited for a commit for longer than any block window allows, as it does
+// while the sequencers' disks stall. Requests then wait too, so no chain is accepting them.
+func (p *proposer) logIsStalled() bool {
+	return len(p.uncommitted) > 0 && elapsed(p.uncommitted[0].at, p.now) > maxExtraMargin
+}
+
+// disksAreVerySlow reports whether commit after commit takes over verySlowCommit.
+func (p *proposer) disksAreVerySlow() bool { return p.commitMargin > verySlowCommit }
+
+// adjustCommitMargin makes the commit margin follow the time that commits take. One stall says nothing about the next
+// commit, so one late entry never raises the margin. But if the entry that places others anew is late too, the disks
+// are slow, and without a margin no entry would ever be on time. The same holds if one very slow commit follows
+// another, even with quick ones between them.
+func (p *proposer) adjustCommitMargin(source proposal, late bool) {
+	took := elapsed(source.at, p.now)
+	pause := source.at.Sub(p.verySlowAt)
+	followsVerySlow := pause >= 0 && pause < verySlowCommit
+	isVerySlow := took > verySlowCommit
+	if isVerySlow {
+		p.verySlowAt = p.now
+	}
+	staysSlow := source.placesAnew || (isVerySlow && followsVerySlow)
+	allowedCommit := took * 3 / 2 // The next commit may take 1.5 times as long as this one.
+	enough := max(allowedCommit-commitAllowance, 0)
+	if took <= maxCommitMargin {
+		enough = min(enough, maxCommitMargin) // Block windows that were closed open again.
+	}
+	switch {
+	case !isVerySlow && followsVerySlow && p.disksAreVerySlow():
+		// One quick commit does not show that the disks have recovered.
+		p.commitMargin = min(p.commitMargin, maxCommitMargin)
+	case !late || !staysSlow:
+		// The commit was on time, or was a single stall, so the margin can only shrink.
+		p.commitMargin = min(p.commitMargin, enough)
+	case source.commitMargin < maxCommitMargin:
+		p.commitMargin = min(enough, maxCommitMargin)
+	default:
+		// Even the largest margin was too small. The next entry closes every block window. Such an entry cannot be
+		// late, so the held requests are refused instead of being placed anew for ever.
+		p.commitMargin = closingCommitMargin
+	}
+}
+
+// allowForLinks raises the commit margin at once to what slow links between the replicas need, which is a round trip
+// for the commit, one for the permit, and one to spare. To learn that from late entries would take several more.
+func (p *proposer) allowForLinks() {
+	needed := min(3*p.Replica.SlowRoundTrip(), maxCommitMargin)
+	p.commitMargin = max(p.commitMargin, needed)
+}
+
+// shortestPause is the time between two flushes beyond which the event loop counts as having paused. It is far
+// longer than the time between two ticks.
+const shortestPause = 80 * time.Millisecond
+
+// A loopPause notices that the event loop has paused. This replica's knowledge of the chains is then as old as the
+// pause, so proposals wait one heartbeat interval for new answers.
+type loopPause struct {
+	lastFlush time.Time
+	resumeAt  time.Time
+}
+
+// observe is given the time of each Flush. A pause within the wait does not begin another, or a process that runs only
+// in short turns would never propose.
+func (p *loopPause) observe(now time.Time) {
+	if elapsed(p.lastFlush, now) > shortestPause && p.isOver(p.lastFlush) {
+		p.resumeAt = now.Add(heartbeatInterval)
+	}
+	p.lastFlush = now
+}
+
+func (p *loopPause) isOver(now time.Time) bool { return !now.Before(p.resumeAt) }

@@ -28,10 +28,10 @@ func TestAReplyThatDoesNotMatchItsFrameIsNeverSigned(t *testing.T) {
 			r.now = r.now.Add(entrySpacing)
 			r.submit("a", 1, 1, 1, 1)
 			r.Flush(r.now)
-			if len(r.serving.proposed) != 3 {
-				t.Fatalf("%d frames are proposed, want 3", len(r.serving.proposed))
+			if len(r.intake.proposed) != 3 {
+				t.Fatalf("%d frames are proposed, want 3", len(r.intake.proposed))
 			}
-			r.serving.proposed = corrupt(r.serving.proposed)
+			r.intake.proposed = corrupt(r.intake.proposed)
 
 			defer func() {
 				if message := fmt.Sprint(recover()); !strings.Contains(message, "the book decided the frame") {

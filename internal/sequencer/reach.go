@@ -48,7 +48,7 @@ type gatewayLink struct {
 type gatewayReach struct {
 	heartbeat uint64 // counts the heartbeat intervals
 	links     map[string]*gatewayLink
-	ofPeers   []reachReport // in the order of Sequencer.peers
+	ofPeers   []reachReport // in the order of environment.peers
 	behindFor streak        // the consecutive heartbeats at which a peer reached more gateways
 }
 
@@ -143,7 +143,7 @@ func (r *gatewayReach) advance() (better []int) {
 
 // handOverIfCutFromGateways runs once in each heartbeat interval. It makes a leader hand over to a follower that
 // reaches more gateways.
-func (s *Sequencer) handOverIfCutFromGateways() {
-	better := s.reach.advance()
-	s.handOverToOneOf(better, "a follower reaches more gateways; check this host's network")
+func (j *leaderJudge) handOverIfCutFromGateways() {
+	better := j.reach.advance()
+	j.handOverToOneOf(better, "a follower reaches more gateways; check this host's network")
 }

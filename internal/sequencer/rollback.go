@@ -37,13 +37,13 @@ func (e extent) lacks(other extent) bool {
 }
 
 // knownExtent returns how far this replica knows the record to go, from its book and from its newest status.
-func (s *Sequencer) knownExtent() extent {
-	known := extent{s.book.Height, uint64(s.book.Recorded)}
-	for chain := range s.chains {
-		known = append(known, uint64(s.book.Final(chain)))
+func (v *settlementView) knownExtent() extent {
+	known := extent{v.keeper.book.Height, uint64(v.keeper.book.Recorded)}
+	for chain := range v.network.Genesis.Chains {
+		known = append(known, uint64(v.keeper.book.Final(chain)))
 	}
-	if s.settlement != nil {
-		for i, reached := range extentOf(s.settlement) {
+	if v.status != nil {
+		for i, reached := range extentOf(v.status) {
 			known[i] = max(known[i], reached)
 		}
 	}
@@ -59,41 +59,41 @@ type rollbackCheck struct {
 }
 
 // checkForRollback is given each answer of settlement to one of this replica's own questions.
-func (s *Sequencer) checkForRollback(status *protocol.SettlementStatus) {
-	check, reported := &s.rollback, extentOf(status)
+func (v *settlementView) checkForRollback(status *protocol.SettlementStatus) {
+	check, reported := &v.rollback, extentOf(status)
 	if check.known == nil {
-		if known := s.knownExtent(); reported.lacks(known) {
-			*check = rollbackCheck{began: s.now, known: known}
-			s.hasSeenOldStatus = true
+		if known := v.knownExtent(); reported.lacks(known) {
+			*check = rollbackCheck{began: v.now, known: known}
+			v.hasSeenOldStatus = true
 		}
 		return
 	}
 	if !reported.lacks(check.known) {
 		*check = rollbackCheck{}
-	} else if status.ProvenAt(s.now).After(check.began) {
+	} else if status.ProvenAt(v.now).After(check.began) {
 		check.isProven = true
-		s.warn("not promising: settlement has lost blocks that were final; see Disaster in docs/operating.md",
+		v.warn("not promising: settlement has lost blocks that were final; see Disaster in docs/operating.md",
 			"height", status.Height)
 	}
 }
 
 // noteRetiredSigners notes the keys that the replica's status has, and the next one has not. After an old status it notes
 // none, because the next may be of a backup's history, in which such a key was never added.
-func (s *Sequencer) noteRetiredSigners(next *protocol.SettlementStatus) {
-	if s.settlement == nil || s.hasSeenOldStatus {
+func (v *settlementView) noteRetiredSigners(next *protocol.SettlementStatus) {
+	if v.status == nil || v.hasSeenOldStatus {
 		return
 	}
-	for _, key := range s.settlement.Signers {
-		if !slices.Contains(next.Signers, key) && !slices.Contains(s.retiredSigners, key) {
-			s.retiredSigners = append(s.retiredSigners, key)
+	for _, key := range v.status.Signers {
+		if !slices.Contains(next.Signers, key) && !slices.Contains(v.retiredSigners, key) {
+			v.retiredSigners = append(v.retiredSigners, key)
 		}
 	}
 }
 
 // revivedSigners returns the retired keys that are active again. One of them may be stolen.
-func (s *Sequencer) revivedSigners() (revived []common.Address) {
-	for _, key := range s.retiredSigners {
-		if slices.Contains(s.settlement.Signers, key) {
+func (v *settlementView) revivedSigners() (revived []common.Address) {
+	for _, key := range v.retiredSigners {
+		if slices.Contains(v.status.Signers, key) {
 			revived = append(revived, key)
 		}
 	}

@@ -55,10 +55,10 @@ func TestNothingIsPromisedWhileSettlementLacksWhatWasFinal(t *testing.T) {
 		restore(r)
 		c.run(time.Second)
 		leader := c.leader()
-		if leader.chainHealth(1).Accepting || !leader.rollback.isProven {
+		if leader.chainHealth(1).Accepting || !leader.settlement.rollback.isProven {
 			t.Errorf("settlement has lost %s, and the leader has not noticed", lost)
 		}
-		if statements := leader.book.Statements(1, statementBytes); statements != nil {
+		if statements := leader.keeper.book.Statements(1, statementBytes); statements != nil {
 			t.Errorf("settlement has lost %s, and is told to go on with %+v", lost, statements)
 		}
 		r.SettlementStatus = intact
@@ -97,7 +97,7 @@ func TestANewKeyIsNotTakenForARetiredOneWhenTheNewerDisksComeBack(t *testing.T) 
 	acceptsAt(25, retired)
 	acceptsAt(20, added)
 	if !acceptsAt(26, added) {
-		t.Errorf("nothing is promised, because of the keys %v", c.leader().revivedSigners())
+		t.Errorf("nothing is promised, because of the keys %v", c.leader().settlement.revivedSigners())
 	}
 }
 
@@ -106,7 +106,7 @@ func TestNothingIsPromisedWhileARetiredKeyIsActiveAgain(t *testing.T) {
 	c, acceptsAt := newRotation(t, retired, added)
 	acceptsAt(10, retired)
 	acceptsAt(11, retired, added)
-	if acceptsAt(21, retired, added) || !slices.Equal(c.leader().revivedSigners(), []common.Address{retired}) {
+	if acceptsAt(21, retired, added) || !slices.Equal(c.leader().settlement.revivedSigners(), []common.Address{retired}) {
 		t.Error("the leader has not noticed that the key is active again")
 	}
 	if !acceptsAt(22, added) {

@@ -82,14 +82,14 @@ func newRig(t *testing.T) *rig {
 		t.Fatal(err)
 	}
 	r.run(heartbeatInterval)
-	for _, chain := range r.chains {
+	for _, chain := range r.chains.links {
 		r.Receive(r.now, chain.name, &protocol.HighestSequence{})
 	}
 	r.Receive(r.now, "follower", &protocol.BookTime{})
 	r.Receive(r.now, "settlement", &protocol.SettlementStatus{
 		AskedMs: uint64(r.now.UnixMilli()),
 		Escrow:  new(uint256.Int),
-		Chains:  make([]protocol.ChainFinality, len(r.chains)),
+		Chains:  make([]protocol.ChainFinality, len(r.chains.links)),
 	})
 	r.run(2 * silentChainWait)
 	if !r.Serving() {
@@ -123,9 +123,9 @@ func TestAFollowerThatTrailsCannotMakeAChainLookQuick(t *testing.T) {
 		open   bool
 	}{{0, true}, {100 * time.Millisecond, true}, {600 * time.Millisecond, false}} {
 		r := newRig(t)
-		reached := r.book.NextSequence
+		reached := r.keeper.book.NextSequence
 		for range c.trails / heartbeatInterval {
-			r.book.NextSequence++
+			r.keeper.book.NextSequence++
 			r.run(heartbeatInterval)
 		}
 		r.now = r.now.Add(heartbeatInterval) // The lag counts from the first heartbeat that saw the book move on.
@@ -136,11 +136,11 @@ func TestAFollowerThatTrailsCannotMakeAChainLookQuick(t *testing.T) {
 		})
 
 		want := delayMs + millis(c.trails)
-		if got := r.chains[0].bestStatus(r.now); got.DelayMs != want || got.ArrivalMs != chainMs+want {
+		if got := r.chains.links[0].bestStatus(r.now); got.DelayMs != want || got.ArrivalMs != chainMs+want {
 			t.Errorf("%v behind: the delay is %d ms and legs arrive in %d; want %d",
 				c.trails, got.DelayMs, got.ArrivalMs-chainMs, want)
 		}
-		if open := r.blockWindow(0, 0).First > 0; open != c.open {
+		if open := r.windows.blockWindow(0, 0).First > 0; open != c.open {
 			t.Errorf("%v behind: the chain gets promises: %t", c.trails, open)
 		}
 	}
@@ -169,9 +169,9 @@ func TestANewSessionDropsOnlyThatGatewaysQueuedFrames(t *testing.T) {
 	want = append(want, r.submit("a", 1, 2, 0, 1), r.submit("a", 1, 2, 1, joinedFrameBytes))
 	r.submit("a", 1, 1, 0, 1) // A late copy starts no session.
 	r.run(time.Second)
-	if !slices.Equal(r.host.answered, want) || r.serving.queuedBytes != 0 {
+	if !slices.Equal(r.host.answered, want) || r.intake.queuedBytes != 0 {
 		t.Errorf("%d frames were answered and %d bytes are queued; want the %d that are not abandoned, in order",
-			len(r.host.answered), r.serving.queuedBytes, len(want))
+			len(r.host.answered), r.intake.queuedBytes, len(want))
 	}
 }
 
@@ -265,7 +265,7 @@ func FuzzAdminRequest(f *testing.F) {
 // answerPings has the first chain, Ferrow, answer the newest Ping at once, and acknowledge the given legs.
 func (r *rig) answerPings(held ...protocol.Cursor) {
 	r.Receive(r.now, "ferrow", &protocol.Pong{
-		ID:      r.chains[0].nextPing - 1,
+		ID:      r.chains.links[0].nextPing - 1,
 		ChainMs: uint64(r.now.UnixMilli()),
 		Held:    held,
 	})
@@ -274,7 +274,7 @@ func (r *rig) answerPings(held ...protocol.Cursor) {
 // expectWindow checks whether the first chain's block window offers a block (open), and whether it is healthy.
 func (r *rig) expectWindow(t *testing.T, when string, open, healthy bool) {
 	t.Helper()
-	if window := r.blockWindow(0, 0); (window.First > 0) != open || window.Healthy != healthy {
+	if window := r.windows.blockWindow(0, 0); (window.First > 0) != open || window.Healthy != healthy {
 		t.Fatalf("%s, the block window is %+v; want open %t, healthy %t", when, window, open, healthy)
 	}
 }
@@ -315,7 +315,7 @@ func TestAResetOfTheLeadersLinkAloneClosesNoChain(t *testing.T) {
 	r.expectWindow(t, "before the reset", true, true)
 	r.Receive(r.now, "ferrow", &protocol.Disconnected{})
 	knownbug.Expect(t, 423, func() error {
-		if r.blockWindow(0, 0).First == 0 {
+		if r.windows.blockWindow(0, 0).First == 0 {
 			return errors.New("the chain is refused, although a follower has just heard from it")
 		}
 		return nil
@@ -329,10 +329,10 @@ func TestABurstClosesTheBlockEarlier(t *testing.T) {
 		AskedMs: uint64(r.now.UnixMilli()),
 		Height:  1,
 		Escrow:  genesis.Ether(1),
-		Chains:  make([]protocol.ChainFinality, len(r.chains)),
+		Chains:  make([]protocol.ChainFinality, len(r.chains.links)),
 	})
 	r.answerPings()
-	open := r.blockWindow(0, 0).First
+	open := r.windows.blockWindow(0, 0).First
 
 	var frame []byte
 	for nonce := range uint64(2) {
@@ -349,11 +349,11 @@ func TestABurstClosesTheBlockEarlier(t *testing.T) {
 		Requests:    frame,
 	})
 	r.run(2 * heartbeatInterval)
-	if window := r.blockWindow(0, 0); window.First != open+1 || window.Healthy {
+	if window := r.windows.blockWindow(0, 0); window.First != open+1 || window.Healthy {
 		t.Fatalf("with a slot's work unacknowledged, the block window is %+v; block %d was open", window, open)
 	}
 	r.answerPings(protocol.Cursor{Block: open, Next: 2})
-	if window := r.blockWindow(0, 0); window.First != open || !window.Healthy {
+	if window := r.windows.blockWindow(0, 0); window.First != open || !window.Healthy {
 		t.Fatalf("with every leg acknowledged, the block window is %+v; block %d was open", window, open)
 	}
 }
@@ -374,7 +374,7 @@ func TestTheLogTakesRequestsNoFasterThanBlocksCould(t *testing.T) {
 	const frameBytes, blockBytesPerSecond = 1_000_000, 6 * 20_000_000 / 2
 	var frames uint64
 	for range 4 * time.Second / heartbeatInterval {
-		for r.serving.queuedBytes < 8*frameBytes {
+		for r.intake.queuedBytes < 8*frameBytes {
 			r.submit("a", 1, 1, frames, frameBytes)
 			frames++
 		}
@@ -398,7 +398,7 @@ func TestNothingIsSoldWhileSettlementMakesBlocksWithoutTheStatements(t *testing.
 			r.Receive(r.now, "settlement", &protocol.SettlementStatus{
 				AskedMs: uint64(r.now.UnixMilli()),
 				Height:  height, Accepted: accepted,
-				Escrow: genesis.Ether(1), Chains: make([]protocol.ChainFinality, len(r.chains)),
+				Escrow: genesis.Ether(1), Chains: make([]protocol.ChainFinality, len(r.chains.links)),
 			})
 		}
 		r.answerPings()
@@ -410,7 +410,7 @@ func TestNothingIsSoldWhileSettlementMakesBlocksWithoutTheStatements(t *testing.
 		t.Fatal(err)
 	}
 	frame := protocol.AppendRequest(nil, &protocol.Request{Txs: []ethtx.Tx{tx}, MaxBlocksAhead: 1})
-	r.Receive(r.now, "a", &protocol.Submit{Incarnation: 1, Session: 1, Epoch: r.serving.epoch, Requests: frame})
+	r.Receive(r.now, "a", &protocol.Submit{Incarnation: 1, Session: 1, Epoch: r.intake.epoch, Requests: frame})
 	r.run(4 * heartbeatInterval)
 
 	for _, step := range []struct {
@@ -429,7 +429,7 @@ func TestAnEntrySaysWhenTheAccountTablesAreFull(t *testing.T) {
 	r := newRig(t)
 	for limit, want := range map[int64]bool{0: true, 1: false} { // The book has no accounts.
 		r.network.Tuning.MaxAccounts = limit
-		if full := r.newEntry().AccountsFull; full != want {
+		if full := r.leadership.proposer.newEntry().AccountsFull; full != want {
 			t.Errorf("with a limit of %d, the tables are full: %t", limit, full)
 		}
 	}

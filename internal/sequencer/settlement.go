@@ -5,89 +5,115 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// askForSettlementStatus asks every settlement member for what has become final since the book's final blocks.
-func (s *Sequencer) askForSettlementStatus() {
+// statementBytes is about the most that one message of statements to settlement holds.
+const statementBytes = 1 << 20
+
+// A settlementView is what a replica knows of settlement. It also gives settlement the book's statements.
+type settlementView struct {
+	*environment
+	keeper *bookkeeper
+
+	members      []string
+	status       *protocol.SettlementStatus // the newest, or nil before the first
+	heightSeenAt time.Time                  // when the height of that status was first seen
+	// statusAt is heightSeenAt, or the time of the latest question that was answered if that is earlier. An answer that
+	// was long on its way says nothing of the blocks since the question.
+	statusAt time.Time
+	// directStatusAt is when this replica asked for the last status that it kept from settlement's leader itself.
+	directStatusAt time.Time
+	// awaited is a promise that the book held at some settlement height. It shows how long statements wait.
+	awaited awaitedStatement
+
+	rollback rollbackCheck
+	// retiredSigners are the keys whose retirement this replica has seen.
+	retiredSigners []common.Address
+	// hasSeenOldStatus is whether a rollback check has begun since the last status was kept.
+	hasSeenOldStatus bool
+}
+
+// askForStatus asks every settlement member for what has become final since the book's final blocks.
+func (v *settlementView) askForStatus() {
 	want := &protocol.WantSettlementStatus{
-		ViaFollowers: s.now.Sub(s.directStatusAt) >= protocol.RelayAfter,
-		SentMs:       uint64(s.now.UnixMilli()),
-		WithProof:    s.rollback.known != nil,
+		ViaFollowers: v.now.Sub(v.directStatusAt) >= protocol.RelayAfter,
+		SentMs:       uint64(v.now.UnixMilli()),
+		WithProof:    v.rollback.known != nil,
 	}
-	for i := range s.chains {
-		want.Final = append(want.Final, s.book.Final(i))
+	for i := range v.network.Genesis.Chains {
+		want.Final = append(want.Final, v.keeper.book.Final(i))
 	}
-	for _, member := range s.settlementMembers {
-		s.host.Send(member, want)
+	for _, member := range v.members {
+		v.host.Send(member, want)
 	}
 }
 
 // sendStatements answers a settlement member's request for the promise log, if there is anything to say.
-func (s *Sequencer) sendStatements(member string, want *protocol.WantStatements) {
-	answer := s.book.Statements(want.From, statementBytes)
+func (v *settlementView) sendStatements(member string, want *protocol.WantStatements) {
+	answer := v.keeper.book.Statements(want.From, statementBytes)
 	// A replica that is not current may hold an override that a later one has given up.
-	if answer == nil && s.book.AwaitsJump(want.From) && s.Replica.Current() {
-		answer = &protocol.Statements{First: s.book.Fence, Jump: true}
+	if answer == nil && v.keeper.book.AwaitsJump(want.From) && v.Replica.Current() {
+		answer = &protocol.Statements{First: v.keeper.book.Fence, Jump: true}
 	}
 	if want.WithEnd {
 		answer = cmp.Or(answer, new(protocol.Statements))
-		answer.End = &protocol.PromiseLogEnd{Last: s.book.LastStatement(), Height: s.book.Height}
+		answer.End = &protocol.PromiseLogEnd{Last: v.keeper.book.LastStatement(), Height: v.keeper.book.Height}
 	}
 	if answer != nil {
-		answer.Basis = s.basis
-		s.host.Send(member, answer)
+		answer.Basis = v.keeper.basis
+		v.host.Send(member, answer)
 	}
 }
 
-// handleSettlementStatus handles an answer that came from settlement's leader itself.
-func (s *Sequencer) handleSettlementStatus(status *protocol.SettlementStatus) {
-	s.shareSettlementStatus(status)
-	if s.settlement == status {
-		s.directStatusAt = status.AskedAt(s.now)
+// handleStatus handles an answer that came from settlement's leader itself.
+func (v *settlementView) handleStatus(status *protocol.SettlementStatus) {
+	v.shareStatus(status)
+	if v.status == status {
+		v.directStatusAt = status.AskedAt(v.now)
 	}
 }
 
-// shareSettlementStatus keeps a settlement member's answer. A status that has news is relayed to the other replicas,
+// shareStatus keeps a settlement member's answer. A status that has news is relayed to the other replicas,
 // so the leader needs no connection to settlement (G20).
-func (s *Sequencer) shareSettlementStatus(status *protocol.SettlementStatus) {
-	highest := protocol.HighestSequence{Sequence: max(status.Accepted, status.Recorded), Basis: status.Basis}
-	s.handleWitnessAnswer(len(s.chains), highest)
-	s.checkForRollback(status)
-	askedAt := status.AskedAt(s.now)
-	hasNews := s.keepSettlementStatus(status, askedAt)
+func (v *settlementView) shareStatus(status *protocol.SettlementStatus) {
+	v.checkForRollback(status)
+	askedAt := status.AskedAt(v.now)
+	hasNews := v.keepStatus(status, askedAt)
 	if !hasNews {
 		return
 	}
-	for _, peer := range s.peers {
-		s.host.Send(peer, &protocol.RelayedSettlementStatus{Status: status, AgeMs: millis(s.now.Sub(askedAt))})
+	for _, peer := range v.peers {
+		v.host.Send(peer, &protocol.RelayedSettlementStatus{Status: status, AgeMs: millis(v.now.Sub(askedAt))})
 	}
 }
 
-// keepSettlementStatus keeps a status if this book can use the status, and reports whether its height is new, or
+// keepStatus keeps a status if this book can use the status, and reports whether its height is new, or
 // more recent than was known.
-func (s *Sequencer) keepSettlementStatus(status *protocol.SettlementStatus, askedAt time.Time) (hasNews bool) {
-	isOlder := extentOf(status).lacks(s.knownExtent())
-	if isOlder || len(status.Chains) != len(s.chains) || !hasValidVoids(status) {
+func (v *settlementView) keepStatus(status *protocol.SettlementStatus, askedAt time.Time) (hasNews bool) {
+	isOlder := extentOf(status).lacks(v.knownExtent())
+	if isOlder || len(status.Chains) != len(v.network.Genesis.Chains) || !hasValidVoids(status) {
 		return false
 	}
 	for i := range status.Chains {
-		if status.Chains[i].After > s.book.Final(i) {
+		if status.Chains[i].After > v.keeper.book.Final(i) {
 			return false // The status was made for a book that is ahead, and omits inclusions that this book needs.
 		}
 	}
-	if s.settlement == nil || status.Height > s.settlement.Height {
-		s.heightSeenAt, hasNews = s.now, true
+	if v.status == nil || status.Height > v.status.Height {
+		v.heightSeenAt, hasNews = v.now, true
 	}
-	if at := slices.MinFunc([]time.Time{askedAt, s.heightSeenAt}, time.Time.Compare); at.After(s.settlementAt) {
-		s.settlementAt, hasNews = at, true
+	if at := slices.MinFunc([]time.Time{askedAt, v.heightSeenAt}, time.Time.Compare); at.After(v.statusAt) {
+		v.statusAt, hasNews = at, true
 	}
-	s.noteRetiredSigners(status)
-	s.settlement, s.rollback, s.hasSeenOldStatus = status, rollbackCheck{}, false
-	s.Replica.RaiseWatermark(uint64(max(status.Accepted, status.Recorded)))
-	if !s.awaitsStatement() {
-		s.awaited = awaitedStatement{sequence: s.book.LastStatement(), since: status.Height}
+	v.noteRetiredSigners(status)
+	v.status, v.rollback, v.hasSeenOldStatus = status, rollbackCheck{}, false
+	v.Replica.RaiseWatermark(uint64(max(status.Accepted, status.Recorded)))
+	if !v.awaitsStatement() {
+		v.awaited = awaitedStatement{sequence: v.keeper.book.LastStatement(), since: status.Height}
 	}
 	return hasNews
 }
@@ -116,34 +142,27 @@ type awaitedStatement struct {
 }
 
 // awaitsStatement reports whether settlement has yet to accept the awaited statement.
-func (s *Sequencer) awaitsStatement() bool { return s.awaited.sequence > s.settlement.Accepted }
+func (v *settlementView) awaitsStatement() bool { return v.awaited.sequence > v.status.Accepted }
 
-// settlementIsStale reports whether no promise may be sold, because the settlement status is too old to set deadlines
+// isStale reports whether no promise may be sold, because the settlement status is too old to set deadlines
 // by, because settlement has lost final blocks or a key's retirement, or because it makes blocks without the statements.
 // A promise has no reserve and no verdict until its statement is recorded.
-func (s *Sequencer) settlementIsStale() bool {
-	if s.rollback.isProven || len(s.revivedSigners()) > 0 || s.now.Sub(s.settlementAt) > s.halfGrace() {
+func (v *settlementView) isStale() bool {
+	if v.rollback.isProven || len(v.revivedSigners()) > 0 || v.now.Sub(v.statusAt) > v.halfGrace() {
 		return true
 	}
-	return s.awaitsStatement() && s.settlement.Height > s.awaited.since+s.network.Genesis.GraceBlocks/2
+	return v.awaitsStatement() && v.status.Height > v.awaited.since+v.network.Genesis.GraceBlocks/2
 }
 
 // bookCountsOnLostEscrow reports whether the book's own settlement status is stale, and the escrow has shrunk since, by
 // penalties or a withdrawal. After a long stall, the book decides the held entries before it gets a newer status.
-func (s *Sequencer) bookCountsOnLostEscrow() bool {
-	isStale := s.settlement != nil && s.settlement.Height > s.book.Height+s.network.Genesis.GraceBlocks/2
-	return isStale && s.settlement.Escrow.Lt(&s.book.Escrow)
+func (v *settlementView) bookCountsOnLostEscrow() bool {
+	isStale := v.status != nil && v.status.Height > v.keeper.book.Height+v.network.Genesis.GraceBlocks/2
+	return isStale && v.status.Escrow.Lt(&v.keeper.book.Escrow)
 }
 
 // hasRecentStatus reports whether the settlement status is that of the newest block, or of the one before.
-func (s *Sequencer) hasRecentStatus() bool {
-	blockTime := time.Duration(s.network.Genesis.SettlementBlockMs) * time.Millisecond
-	return s.settlement != nil && elapsed(s.settlementAt, s.now) < 2*blockTime
-}
-
-// halfGrace returns half of the time from a block's seal to the deadline of its promises. New promises stop once a
-// delay has used up that half, so that the promises already made have the other half left.
-func (s *Sequencer) halfGrace() time.Duration {
-	g := s.network.Genesis
-	return time.Duration(int64(g.GraceBlocks)*g.SettlementBlockMs) * time.Millisecond / 2
+func (v *settlementView) hasRecentStatus() bool {
+	blockTime := time.Duration(v.network.Genesis.SettlementBlockMs) * time.Millisecond
+	return v.status != nil && elapsed(v.statusAt, v.now) < 2*blockTime
 }

@@ -6,31 +6,37 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 )
 
+// A signerKey knows whether the key with which the host signs is active at settlement.
+type signerKey struct {
+	settlement *settlementView
+	address    *common.Address // nil before SignAs
+}
+
 // SignAs gives the address of the key with which the host signs. From then on the replica serves only while the key is
 // an active signer, which means that the operator has added the key at settlement and has not retired it. The receipts
 // of any other key bind nobody, or will soon cease to. A replica whose key is not active still replicates the log and
 // delivers legs.
-func (s *Sequencer) SignAs(address common.Address) { s.signer = &address }
+func (s *Sequencer) SignAs(address common.Address) { *s.key = signerKey{s.settlement, &address} }
 
-// signerInactive reports whether the settlement status is known, and this replica's key is not among its active
+// isInactive reports whether the settlement status is known, and this replica's key is not among its active
 // signers.
-func (s *Sequencer) signerInactive() bool {
-	return s.signer != nil && s.settlement != nil && !slices.Contains(s.settlement.Signers, *s.signer)
+func (key *signerKey) isInactive() bool {
+	return key.address != nil && key.settlement.status != nil && !slices.Contains(key.settlement.status.Signers, *key.address)
 }
 
 // handOverIfSignerInactive makes a leader without an active key hand over to a replica that can take over. A
 // replica can take over only if its own key is active.
-func (s *Sequencer) handOverIfSignerInactive() {
-	if !s.Replica.Leading() || !s.signerInactive() || s.now.Sub(s.lastHandOver) < handOverInterval {
+func (j *leaderJudge) handOverIfSignerInactive() {
+	if !j.Replica.Leading() || !j.key.isInactive() || j.now.Sub(j.lastHandOver) < handOverInterval {
 		return
 	}
-	s.warn("not serving: this key is not an active signer; register it with keelhaul collateral add-signer, or replace it",
-		"signer", *s.signer)
-	everyPeer := make([]int, len(s.peers))
+	j.warn("not serving: this key is not an active signer; register it with keelhaul collateral add-signer, or replace it",
+		"signer", *j.key.address)
+	everyPeer := make([]int, len(j.peers))
 	for peer := range everyPeer {
 		everyPeer[peer] = peer
 	}
-	s.handOverToOneOf(everyPeer, "this key is not an active signer")
+	j.handOverToOneOf(everyPeer, "this key is not an active signer")
 }
 
 // proposeStatusWithoutKey lets a leader without an active key put each new settlement status in the log, and lets the
@@ -38,18 +44,15 @@ func (s *Sequencer) handOverIfSignerInactive() {
 // withdrawal until a book has seen the announcement, and a chain that has lost its disk needs the book's final accounts.
 // The entry has no requests, so it makes no promise.
 func (s *Sequencer) proposeStatusWithoutKey() {
-	if !s.signerInactive() || (s.settlement.Height <= s.book.Height && !s.book.Busy()) {
+	hasWork := s.settlement.status.Height > s.keeper.book.Height || s.keeper.book.Busy()
+	if !hasWork || s.keeper.undecided() > 0 || !s.leadership.proposer.mayPropose() {
 		return
 	}
-	isIdleLeader := s.leadership != nil && s.serving == nil && s.undecided() == 0 && !s.stopping
-	if !isIdleLeader || !s.mayPropose() {
-		return
-	}
-	mayLackPromises := !s.hasFirstStatuses() || s.overridePending() || s.lacksPromises()
+	mayLackPromises := !s.hasFirstStatuses() || s.keeper.overridePending() || s.witnesses.lacksPromises()
 	if mayLackPromises {
 		return
 	}
-	entry := s.newEntry()
-	entry.Settlement = s.settlement.ForBook()
-	s.proposeEntry(entry)
+	entry := s.leadership.proposer.newEntry()
+	entry.Settlement = s.settlement.status.ForBook()
+	s.leadership.proposer.proposeEntry(entry)
 }

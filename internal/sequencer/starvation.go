@@ -56,12 +56,12 @@ func (st *starvation) advance(times processorTimes, peers []string) (better []in
 
 // handOverIfStarved runs once in each processorInterval. It makes a starved leader hand over to a follower that is
 // better off. That follower must reach as many gateways, or it would hand the lead back.
-func (s *Sequencer) handOverIfStarved(times processorTimes) {
-	better := s.starvation.advance(times, s.peers)
-	better = slices.DeleteFunc(better, func(peer int) bool { return s.reach.advantageOf(peer) < 0 })
+func (j *leaderJudge) handOverIfStarved(times processorTimes) {
+	better := j.starvation.advance(times, j.peers)
+	better = slices.DeleteFunc(better, func(peer int) bool { return j.reach.advantageOf(peer) < 0 })
 	const reason = "this machine's host withholds processor time"
-	if s.handOverToOneOf(better, reason, "stolenPercent", s.starvation.stolenPercent) {
-		s.starvation.worseFor = 0
+	if j.handOverToOneOf(better, reason, "stolenPercent", j.starvation.stolenPercent) {
+		j.starvation.worseFor = 0
 	}
 }
 
@@ -70,7 +70,7 @@ func (h *nodeHost) watchProcessors(ctx context.Context) {
 	for {
 		stat, err := os.ReadFile("/proc/stat")
 		if times, ok := parseProcessorTimes(stat); err == nil && ok {
-			h.Post(func(time.Time) { h.sequencer.handOverIfStarved(times) })
+			h.Post(func(time.Time) { h.sequencer.judge.handOverIfStarved(times) })
 		}
 		select {
 		case <-ctx.Done():

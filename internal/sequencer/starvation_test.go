@@ -29,7 +29,7 @@ func TestALeaderWhoseHostWithholdsItsCoresHandsOver(t *testing.T) {
 					if r == first {
 						each = test.leader
 					}
-					r.handOverIfStarved(processorTimes{n * each.busy, n * each.idle, n * each.stolen})
+					r.judge.handOverIfStarved(processorTimes{n * each.busy, n * each.idle, n * each.stolen})
 					c.run(time.Second / 3)
 				}
 			}

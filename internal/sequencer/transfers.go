@@ -76,7 +76,7 @@ func (h *nodeHost) sendFinalState(requester config.Node, _ []byte, w io.Writer) 
 			chain := h.Net.Genesis.ChainByName(requester.Name)
 			current = h.sequencer.Replica.Current()
 			if current {
-				block, snapshot = h.sequencer.book.FinalAccounts(chain)
+				block, snapshot = h.sequencer.Book().FinalAccounts(chain)
 			}
 		})
 		if err != nil || !current {

@@ -24,26 +24,50 @@ const (
 	catchUpEasing = 8
 )
 
+// A windowChooser chooses the blocks that new requests may get.
+type windowChooser struct {
+	*environment
+	keeper     *bookkeeper
+	chains     *chainMonitor
+	settlement *settlementView
+
+	// bookIsComplete is set while the book has decided every promise that was ever sent, as a serving leader's has.
+	bookIsComplete bool
+	// followerBehindAt is when this replica, as the leader, last saw that a successor would have to wait for a
+	// follower.
+	followerBehindAt time.Time
+	gasPricePeaks    []recentPeak // of each chain's suggested gas price
+}
+
+func (w *windowChooser) setBookIsComplete(isComplete bool) { w.bookIsComplete = isComplete }
+
+// watchFollowers is called in each Flush of a leader.
+func (w *windowChooser) watchFollowers() {
+	if w.Replica.SuccessorWouldWait() {
+		w.followerBehindAt = w.now
+	}
+}
+
 // blockWindow returns which of a chain's blocks may be promised by an entry whose commit takes commitMargin longer than
 // usual. The window is closed, and its First is 0, if the chain may get no promises now.
-func (s *Sequencer) blockWindow(chain int, commitMargin time.Duration) admission.BlockWindow {
-	g := s.network.Genesis
-	tuning := &s.network.Tuning
-	link := &s.chains[chain]
-	status := link.bestStatus(s.now)
-	if s.settlement == nil {
+func (w *windowChooser) blockWindow(chain int, commitMargin time.Duration) admission.BlockWindow {
+	g := w.network.Genesis
+	tuning := &w.network.Tuning
+	link := &w.chains.links[chain]
+	status := link.bestStatus(w.now)
+	if w.settlement.status == nil {
 		return admission.BlockWindow{}
 	}
 	if !status.Known {
-		return s.windowWithoutStatus(chain)
+		return w.windowWithoutStatus(chain)
 	}
 	chainMs := int64(status.ArrivalMs - status.DelayMs) // a lower bound for the chain's clock now
 	window := admission.BlockWindow{Due: max(g.BlockAt(chain, chainMs), status.Sealed)}
-	window.HeldAfter, window.Held = s.heldLegs(chain, &status, window.Due)
+	window.HeldAfter, window.Held = w.heldLegs(chain, &status, window.Due)
 	// A chain whose blocks do not reach settlement would miss its deadlines, however quickly the chain takes legs.
-	firstUnfinal := s.settlement.Chains[chain].Final + 1
+	firstUnfinal := w.settlement.status.Chains[chain].Final + 1
 	finalityLag := time.Duration(chainMs-g.SealMs(chain, firstUnfinal)) * time.Millisecond
-	if link.disconnected() || status.DelayMs > millis(tuning.LagLimit) || finalityLag > s.halfGrace() {
+	if link.disconnected() || status.DelayMs > millis(tuning.LagLimit) || finalityLag > w.halfGrace() {
 		return window
 	}
 	if chainMs < g.TimeMs { // Before the launch, even the first block may be further ahead than any request allows.
@@ -52,12 +76,12 @@ func (s *Sequencer) blockWindow(chain int, commitMargin time.Duration) admission
 
 	// A leader that serves has decided every promise that was ever sent. So a chain that knows a later one is faulty,
 	// or has heard of an override that this leader has missed.
-	if s.serving != nil && status.Sequence >= s.book.NextSequence {
+	if w.bookIsComplete && status.Sequence >= w.keeper.book.NextSequence {
 		return window
 	}
 
 	// The measured delay is that of earlier legs. A burst that was admitted since then has yet to show in the delay.
-	backlog := s.backlogTime(chain, &status)
+	backlog := w.backlogTime(chain, &status)
 	if backlog+commitMargin > maxExtraMargin {
 		return window
 	}
@@ -66,20 +90,20 @@ func (s *Sequencer) blockWindow(chain int, commitMargin time.Duration) admission
 	if closedUntilMs-chainMs > maxTotalMargin.Milliseconds() {
 		return window
 	}
-	closedUntilMs = max(closedUntilMs, chainMs+s.marginForCatchUp().Milliseconds())
+	closedUntilMs = max(closedUntilMs, chainMs+w.marginForCatchUp().Milliseconds())
 	lastClosed := max(g.BlockAt(chain, closedUntilMs), window.Due)
 	// A closed block never opens again. So after the chain's clock was set back, the first open block may be further
 	// ahead than any promise may be.
-	if max(lastClosed+1, s.book.FirstOpen(chain)) > g.BlockAt(chain, chainMs+maxTotalMargin.Milliseconds())+1 {
+	if max(lastClosed+1, w.keeper.book.FirstOpen(chain)) > g.BlockAt(chain, chainMs+maxTotalMargin.Milliseconds())+1 {
 		return window
 	}
 	window.First = lastClosed + 1
 
 	untilSealMs := g.SealMs(chain, window.First) - chainMs
-	statusAgeMs := s.now.Sub(s.settlementAt).Milliseconds()
-	window.SealHeight = s.settlement.Height + uint64((statusAgeMs+untilSealMs)/g.SettlementBlockMs)
+	statusAgeMs := w.now.Sub(w.settlement.statusAt).Milliseconds()
+	window.SealHeight = w.settlement.status.Height + uint64((statusAgeMs+untilSealMs)/g.SettlementBlockMs)
 
-	silence := elapsed(link.lastAlive(), s.now)
+	silence := elapsed(link.lastAlive(), w.now)
 	delay := max(silence, backlog+commitMargin, time.Duration(status.DelayMs)*time.Millisecond)
 	window.Healthy = delay <= tuning.SilenceLimit && finalityLag <= tuning.FinalityLimit
 	return window
@@ -88,8 +112,8 @@ func (s *Sequencer) blockWindow(chain int, commitMargin time.Duration) admission
 // windowWithoutStatus returns the closed window of a chain from which no replica has heard since its start. Once the
 // chain has been halted for long, the window says so, for isClosedSinceBook. Only this replica's clock can tell, so Due
 // goes no further than it must: a clock that is far ahead would otherwise close the chain for as long.
-func (s *Sequencer) windowWithoutStatus(chain int) admission.BlockWindow {
-	if last := s.lastOpenable(chain); s.network.Genesis.BlockAt(chain, s.now.UnixMilli()) >= last {
+func (w *windowChooser) windowWithoutStatus(chain int) admission.BlockWindow {
+	if last := w.settlement.lastOpenable(chain); w.network.Genesis.BlockAt(chain, w.now.UnixMilli()) >= last {
 		return admission.BlockWindow{Due: last}
 	}
 	return admission.BlockWindow{}
@@ -98,22 +122,22 @@ func (s *Sequencer) windowWithoutStatus(chain int) admission.BlockWindow {
 // lastOpenable returns the last block at which a chain's window can begin until more of its blocks are final.
 // blockWindow opens a chain only within halfGrace of the seal of its first block that is not final, and only if the
 // book's first open block is then at most maxTotalMargin away.
-func (s *Sequencer) lastOpenable(chain int) promise.BlockNumber {
-	g := s.network.Genesis
-	lastOpenMs := g.SealMs(chain, s.settlement.Chains[chain].Final+1) + s.halfGrace().Milliseconds()
+func (v *settlementView) lastOpenable(chain int) promise.BlockNumber {
+	g := v.network.Genesis
+	lastOpenMs := g.SealMs(chain, v.status.Chains[chain].Final+1) + v.halfGrace().Milliseconds()
 	return g.BlockAt(chain, lastOpenMs+maxTotalMargin.Milliseconds()) + 1
 }
 
 // heldLegs returns BlockWindow.HeldAfter and BlockWindow.Held. After a long stall, the chain has forgotten blocks that
 // the book does not know to be final, and the book learns that only after it has decided the held entries. So the
 // settlement status stands in for the chain. One that lacks those blocks is stale, or is about to be replaced.
-func (s *Sequencer) heldLegs(
+func (w *windowChooser) heldLegs(
 	chain int, status *protocol.ChainStatus, due promise.BlockNumber,
 ) (after promise.BlockNumber, held []protocol.Cursor) {
 	after = status.Final
-	finality := &s.settlement.Chains[chain]
+	finality := &w.settlement.status.Chains[chain]
 	if finality.Final >= after {
-		after = min(after, s.book.Final(chain))
+		after = min(after, w.keeper.book.Final(chain))
 	}
 	for _, inclusion := range finality.Inclusions {
 		if after < inclusion.Block && inclusion.Block <= status.Final {
@@ -129,17 +153,17 @@ func (s *Sequencer) heldLegs(
 }
 
 // marginForCatchUp returns the least time from a cut-off to its seal, on account of a follower that is or was behind.
-func (s *Sequencer) marginForCatchUp() time.Duration {
-	if s.followerBehindAt.IsZero() {
+func (w *windowChooser) marginForCatchUp() time.Duration {
+	if w.followerBehindAt.IsZero() {
 		return 0
 	}
-	return catchUpCutoff - s.now.Sub(s.followerBehindAt)/catchUpEasing
+	return catchUpCutoff - w.now.Sub(w.followerBehindAt)/catchUpEasing
 }
 
 // backlogTime returns how long a chain may need for the legs that the chain has not acknowledged.
-func (s *Sequencer) backlogTime(chain int, status *protocol.ChainStatus) time.Duration {
-	legs, bytes := s.book.Backlog(chain, acknowledged(status))
-	tuning := &s.network.Tuning
+func (w *windowChooser) backlogTime(chain int, status *protocol.ChainStatus) time.Duration {
+	legs, bytes := w.keeper.book.Backlog(chain, acknowledged(status))
+	tuning := &w.network.Tuning
 	forLegs := time.Duration(legs) * time.Second / time.Duration(tuning.ChainLegsPerSecond)
 	// Counting in KiB keeps the product with time.Second from overflowing.
 	forBytes := time.Duration(bytes>>10) * time.Second / time.Duration(tuning.ChainMiBPerSecond<<10)
@@ -158,26 +182,15 @@ func acknowledged(status *protocol.ChainStatus) protocol.Cursor {
 }
 
 // openSlot returns the block, prices and limits that a request on a chain would meet now.
-func (s *Sequencer) openSlot(chain int) protocol.OpenSlot {
-	var commitMargin time.Duration
-	if s.leadership != nil {
-		commitMargin = s.leadership.commitMargin
-	}
-	window := s.blockWindow(chain, commitMargin)
-	slot := s.book.Slot(chain, &window)
-	slot.Accepting = slot.Accepting && !s.settlementIsStale() && !s.logIsStalled()
+func (w *windowChooser) openSlot(chain int, commitMargin time.Duration, logIsStalled bool) protocol.OpenSlot {
+	window := w.blockWindow(chain, commitMargin)
+	slot := w.keeper.book.Slot(chain, &window)
+	slot.Accepting = slot.Accepting && !w.settlement.isStale() && !logIsStalled
 	if !slot.Accepting {
 		slot.MaxPenalty.Clear()
 	}
-	slot.SuggestedGasPrice = s.chains[chain].gasPricePeak.observe(s.now, slot.SuggestedGasPrice)
+	slot.SuggestedGasPrice = w.gasPricePeaks[chain].observe(w.now, slot.SuggestedGasPrice)
 	return slot
-}
-
-// logIsStalled reports whether this leader has waited for a commit for longer than any block window allows, as it does
-// while the sequencers' disks stall. Requests then wait too, so no chain is accepting them.
-func (s *Sequencer) logIsStalled() bool {
-	leader := s.leadership
-	return leader != nil && len(leader.uncommitted) > 0 && elapsed(leader.uncommitted[0].at, s.now) > maxExtraMargin
 }
 
 // peakSeconds is how long the suggested gas price stays up. The price falls at every cut-off, and whoever fills the

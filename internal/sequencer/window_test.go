@@ -35,7 +35,7 @@ func TestNoChainIsAcceptingWhileTheLogStalls(t *testing.T) {
 		AskedMs: uint64(r.now.UnixMilli()),
 		Height:  1,
 		Escrow:  genesis.Ether(1),
-		Chains:  make([]protocol.ChainFinality, len(r.chains)),
+		Chains:  make([]protocol.ChainFinality, len(r.chains.links)),
 	})
 	r.run(time.Second)
 	r.submit("a", 1, 1, 0, 1)
@@ -58,8 +58,8 @@ func TestNoChainIsAcceptingWhileTheLogStalls(t *testing.T) {
 func TestAWindowSaysNothingOfTheBlocksThatTheChainHasForgotten(t *testing.T) {
 	r := newRig(t)
 	r.answerPings()
-	r.chains[0].lastPong.Forgotten = 7
-	if after := r.blockWindow(0, 0).HeldAfter; after != 7 {
+	r.chains.links[0].lastPong.Forgotten = 7
+	if after := r.windows.blockWindow(0, 0).HeldAfter; after != 7 {
 		t.Fatalf("the blocks after %d count as unacknowledged, though the chain reports only on those after 7", after)
 	}
 }
@@ -70,13 +70,13 @@ func TestNoBlockIsOpenWhileAChainHasSealedAheadOfItsClock(t *testing.T) {
 	sealed := r.network.Genesis.BlockAt(0, r.now.Add(step).UnixMilli())
 	answer := func() {
 		r.Receive(r.now, "ferrow", &protocol.Pong{
-			ID: r.chains[0].nextPing - 1, ChainMs: uint64(r.now.UnixMilli()), Sealed: sealed,
+			ID: r.chains.links[0].nextPing - 1, ChainMs: uint64(r.now.UnixMilli()), Sealed: sealed,
 		})
 	}
 	answer()
 	r.expectWindow(t, "after the chain's clock was set back", false, false)
 	r.run(step)
-	r.settlement.Chains[0].Final = sealed
+	r.settlement.status.Chains[0].Final = sealed
 	answer()
 	r.expectWindow(t, "once the clock has reached the sealed blocks", true, true)
 }
@@ -85,7 +85,7 @@ func TestNoBlockIsOpenWhileAChainHasSealedAheadOfItsClock(t *testing.T) {
 func TestNoBlockIsOpenWhileTheBookHasClosedBlocksAheadOfTheChainsClock(t *testing.T) {
 	r := newRig(t)
 	r.Receive(r.now, "ferrow", &protocol.Pong{
-		ID: r.chains[0].nextPing - 1, ChainMs: uint64(r.now.Add(10 * time.Second).UnixMilli()),
+		ID: r.chains.links[0].nextPing - 1, ChainMs: uint64(r.now.Add(10 * time.Second).UnixMilli()),
 	})
 	r.submit("a", 1, 1, 0, 1)
 	r.run(4 * heartbeatInterval)
@@ -157,14 +157,14 @@ func TestADeadlineAllowsForTheTimeThatAStatusWasOnItsWay(t *testing.T) {
 	}
 	c.run(11 * time.Second)
 	asker := c.leader()
-	before := asker.blockWindow(0, 0).SealHeight
-	late := *asker.settlement
+	before := asker.windows.blockWindow(0, 0).SealHeight
+	late := *asker.settlement.status
 	late.Height++
-	late.AskedMs = uint64(asker.settlementAt.Add(time.Second).UnixMilli())
+	late.AskedMs = uint64(asker.settlement.statusAt.Add(time.Second).UnixMilli())
 	asker.Receive(c.now, "settlement", &late)
 	c.step()
 	for _, r := range c.replicas {
-		if got := r.blockWindow(0, 0).SealHeight; got+1 < before || got > before+1 {
+		if got := r.windows.blockWindow(0, 0).SealHeight; got+1 < before || got > before+1 {
 			t.Errorf("%s expects the seal at height %d, want about %d", r.name, got, before)
 		}
 	}

@@ -1,0 +1,230 @@
+package sequencer
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
+	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
+)
+
+// A bookkeeper owns the book. It holds each committed entry until it is told to decide the entry: by a later entry, by
+// the leader's announcement, or by this replica's decider. The comment at the top of decide.go explains why.
+type bookkeeper struct {
+	*environment
+	listener decisionListener
+
+	book         *admission.Book
+	held         []*heldEntry    // the entries that are committed and not yet decided, in log order
+	decided      raftlog.EntryID // the last entry that the book has decided
+	checkpointed raftlog.EntryID // the last entry in the newest checkpoint
+	// partlyDecided is set while the book has decided only some of the entries that were placed anew together.
+	partlyDecided bool
+	// basis is the entry whose block windows the book's last promise got, or else that of the restored checkpoint.
+	basis protocol.Basis
+	// refusalBasis is the last entry that placed decided requests anew, had the first requests of its term, or paused or
+	// resumed a chain. A log that ends before it would promise requests that were refused, or undo the operator's order.
+	refusalBasis protocol.Basis
+
+	history       historyState
+	leaderDecided protocol.Decided // the newest that the leader has sent
+	// toCompare is the lowest of those that the book has yet to reach, or nil. A book that lags never reaches the newest.
+	toCompare *protocol.Decided
+}
+
+// A historyState says whether the book is of the same history as the leader's.
+type historyState uint8
+
+const (
+	historyUnchecked historyState = iota // the replica is not trusted yet
+	historyShared
+	historyDiverged // the book is neither saved nor streamed to the chains, and the node stops
+)
+
+// A decisionListener is told what the book decides.
+type decisionListener interface {
+	frameDecided(at raftlog.EntryID, frame loggedFrame, decisions *admission.Decisions)
+	// entryDecided is called after frameDecided has been for each of the entry's frames.
+	entryDecided(at raftlog.EntryID, entry *admission.Entry)
+}
+
+// A heldEntry is an entry that is committed and not yet decided.
+type heldEntry struct {
+	at raftlog.EntryID
+	*admission.Entry
+	// windowSource is the entry whose block windows count: this entry, or the last entry that placed it anew.
+	windowSource *heldEntry
+	// proposal is zero unless this replica proposed the entry, in the term that the replica now leads.
+	proposal proposal
+}
+
+// hold holds a committed entry, and decides the earlier entries that the new entry declares to be decided.
+func (k *bookkeeper) hold(at raftlog.EntryID, data []byte, proposed proposal) {
+	entry, err := admission.DecodeEntry(data)
+	if err != nil {
+		panic(err) // No later entry may be applied, let alone signed.
+	}
+	if entry.PlacesAnew && entry.Decided < k.decided.Index {
+		k.diverge(errors.New("this disk holds promises that an override gave up; keep a copy, empty the data directory and start again"))
+	}
+	if k.hasDiverged() {
+		return
+	}
+	k.decideThrough(entry.Decided)
+	held := &heldEntry{at: at, Entry: entry, proposal: proposed}
+	held.windowSource = held
+	k.held = append(k.held, held)
+	if !entry.PlacesAnew {
+		return
+	}
+	for i, late := range k.held {
+		late.windowSource = held
+		if i > 0 {
+			// The book stamps each promise with Book.ClockMs, and answers repeats for a fixed time from that stamp. If
+			// the stall advanced that clock after the stamp, the stall would use up some of that time before the
+			// promise was even signed. So the ElapsedMs of all held entries move to the first, which is decided first.
+			k.held[0].ElapsedMs += late.ElapsedMs
+			late.ElapsedMs = 0
+		}
+	}
+}
+
+// followLeaderDecisions decides up to the entry that the newest protocol.Decided names, if that very entry is held.
+func (k *bookkeeper) followLeaderDecisions() {
+	last := raftlog.EntryID{Index: k.leaderDecided.Index, Term: k.leaderDecided.Term}
+	if len(k.held) == 0 || last.Index < k.held[0].at.Index {
+		return
+	}
+	if slices.ContainsFunc(k.held, func(held *heldEntry) bool { return held.at == last }) {
+		k.decideThrough(last.Index)
+	}
+}
+
+// decideThrough gives the book the held entries up to an index.
+func (k *bookkeeper) decideThrough(index uint64) {
+	for len(k.held) > 0 && k.held[0].at.Index <= index {
+		held := k.held[0]
+		k.held[0] = nil
+		k.held = k.held[1:]
+		k.decideEntry(held)
+	}
+}
+
+// decideEntry gives the book one entry.
+func (k *bookkeeper) decideEntry(held *heldEntry) {
+	held.Windows = held.windowSource.Windows
+	held.Stale = held.windowSource.Stale
+	k.decided = held.at
+	k.partlyDecided = held.windowSource != held
+
+	frame := 0
+	firstSequence := k.book.NextSequence
+	k.book.Decide(held.at, held.Entry, func(decisions *admission.Decisions) {
+		logged := loggedFrame{entry: held.at.Index, frame: frame, bytes: len(held.Frames[frame])}
+		k.listener.frameDecided(held.at, logged, decisions)
+		frame++
+	})
+	if k.book.NextSequence > firstSequence {
+		k.basis = protocol.Basis(held.windowSource.at)
+	}
+	mayRefuseLogged := len(held.Frames) > 0 && (held.windowSource != held || held.at.Term > k.refusalBasis.Term)
+	if mayRefuseLogged || len(held.Pauses) > 0 {
+		k.refusalBasis = protocol.Basis(held.windowSource.at)
+	}
+	k.compareWithLeader()
+	k.listener.entryDecided(held.at, held.Entry)
+}
+
+// undecided returns how many entries of the log the book has not decided.
+func (k *bookkeeper) undecided() int { return k.Replica.Pending() + len(k.held) }
+
+// mayLackSignedLegs reports whether the book may lack legs whose receipts have been signed. Besides a replica that is
+// not current, that holds for one with inherited entries, which an earlier leader may have decided.
+func (k *bookkeeper) mayLackSignedLegs() bool {
+	hasInherited := k.decided.Term < k.Replica.Term() && k.undecided() > 0
+	return hasInherited || !k.Replica.Current()
+}
+
+// decidedMessage describes the book as of the last decided entry.
+func (k *bookkeeper) decidedMessage() protocol.Decided {
+	at := k.decided
+	return protocol.Decided{Index: at.Index, Term: at.Term, Next: k.book.NextSequence, ClockMs: k.book.ClockMs}
+}
+
+// handleDecided keeps the leader's announcement of how far it has decided.
+func (k *bookkeeper) handleDecided(m *protocol.Decided) {
+	k.leaderDecided = *m
+	if k.toCompare == nil || m.Index < k.toCompare.Index {
+		k.toCompare = m
+	}
+	k.compareWithLeader()
+}
+
+// compareWithLeader stops the replica if its book differs from the leader's at the same entry. Disks that were restored
+// from a backup can elect a leader in a term that the lost history had used too. Raft then takes the entries of the two
+// histories for the same, should a disk of the lost one come back.
+func (k *bookkeeper) compareWithLeader() {
+	own, leaders := k.decidedMessage(), k.toCompare
+	if leaders == nil || own.Index < leaders.Index {
+		return
+	}
+	k.toCompare = nil
+	if own.Differs(*leaders) {
+		k.diverge(errors.New("this disk and the leader's hold two different histories; keep a copy of each, and see Disaster in docs/operating.md"))
+	}
+	// A book that is ahead of the leader's passes too: a new leader needs trusted followers before it can decide more.
+	if k.history == historyUnchecked {
+		k.history = historyShared
+	}
+}
+
+// updateHistory keeps the replica from being trusted until its book is known to be of the leader's history.
+func (k *bookkeeper) updateHistory() {
+	// An empty disk has no history of its own, and the election of a suspect leader has compared its log.
+	if k.history == historyUnchecked && (k.Replica.Last().Index == 0 || k.Replica.LeadsIn(k.Replica.Term())) {
+		k.history = historyShared
+	}
+	k.Replica.SetStateInDoubt(k.history != historyShared)
+}
+
+// diverge stops the replica, because its book is of another history than the leader's.
+func (k *bookkeeper) diverge(reason error) {
+	k.history = historyDiverged
+	k.Replica.Abort(reason)
+}
+
+func (k *bookkeeper) hasDiverged() bool { return k.history == historyDiverged }
+
+// checkpoint saves the book if it has changed. A checkpoint leaves out the held entries, which a restart finds in the
+// log. Entries that were placed anew together are never split, because Apply has moved their ElapsedMs to the first.
+func (k *bookkeeper) checkpoint() (raftlog.EntryID, checkpoint.Saver) {
+	if k.decided == k.checkpointed || k.partlyDecided || k.hasDiverged() {
+		return k.checkpointed, nil
+	}
+	k.checkpointed = k.decided
+	return k.decided, k.book.Checkpoint()
+}
+
+// restore reads a book from a checkpoint, and install puts that book in use.
+func (k *bookkeeper) restore(in *checkpoint.Reader) (install func(), err error) {
+	// The book refers to transactions inside log entries, and must read each entry as the entry was proposed.
+	proposals := *in
+	proposals.Entry = func(index uint64) ([]byte, error) {
+		stored, err := in.Entry(index)
+		if err != nil {
+			return nil, err
+		}
+		return raftlog.ProposalOf(stored), nil
+	}
+	book, err := admission.Restore(k.network.Genesis, &proposals)
+	return func() {
+		k.book = book
+		k.held = nil
+		k.partlyDecided = false
+		k.decided = in.At
+		k.basis = protocol.Basis(in.At)
+		k.checkpointed = in.At
+	}, err
+}
