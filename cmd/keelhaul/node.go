@@ -12,6 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/oracle"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
+	"github.com/keelhaul/keelhaul/internal/record/anchor"
 	"github.com/keelhaul/keelhaul/internal/sequencer"
 	"github.com/keelhaul/keelhaul/internal/settlement"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
@@ -39,6 +40,19 @@ type nodeCmd struct {
 	Config string `required:"" type:"path" placeholder:"DIR" help:"The configuration directory that keelhaul init created."`
 	Name   string `required:"" help:"The node's name in network.toml."`
 	Data   string `required:"" type:"path" placeholder:"DIR" help:"The directory in which the node keeps its state. It is created if it is missing."`
+	anchorsFlag
+}
+
+// anchorsFlag is the flag that says where settlement members keep their anchors.
+type anchorsFlag struct {
+	Anchors string `env:"KEELHAUL_ANCHORS" type:"path" placeholder:"DIR" help:"Where settlement members keep their anchors, which must never be backed up or restored (default: ~/.local/state/keelhaul/anchors)."`
+}
+
+func (f anchorsFlag) anchorDir() (string, error) {
+	if f.Anchors != "" {
+		return f.Anchors, nil
+	}
+	return anchor.DefaultDir()
 }
 
 func (c *nodeCmd) Run(ctx context.Context, command *kong.Context) error {
@@ -52,5 +66,16 @@ func (c *nodeCmd) Run(ctx context.Context, command *kong.Context) error {
 	slog.SetDefault(n.Logger)
 	n.TuneProcess()
 	n.ConfigureRecovery()
+	if n.Role == config.Settlement {
+		if n.AnchorDir, err = c.anchorDir(); err != nil {
+			return err
+		}
+	}
+	if n.Role == config.Settlement || n.Role == config.Oracle {
+		if err := n.Net.LoadInheritance(); err != nil {
+			return err
+		}
+		n.Net.ServeInheritance(n.Mux)
+	}
 	return roles[n.Role](ctx, n)
 }

@@ -51,6 +51,7 @@ func Main(m *testing.M) {
 		panic(err)
 	}
 	defer os.RemoveAll(dir)
+	os.Setenv("KEELHAUL_ANCHORS", filepath.Join(dir, "anchors")) // The tests leave nothing in the user's home.
 	Binary = filepath.Join(dir, "keelhaul")
 	info, _ := debug.ReadBuildInfo()
 	race := slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})

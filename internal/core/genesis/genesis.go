@@ -97,6 +97,9 @@ type Genesis struct {
 	// (journal/dashboard.md). It is off by default because anyone could stop such a network. Turn it on only for a test
 	// network.
 	Testing bool `json:"testing"`
+
+	// Succession is nil unless the network is a successor.
+	Succession *Succession `json:"succession,omitzero"`
 }
 
 // A Chain is one rollup. Messages between nodes identify a chain by its index in Genesis.Chains.
@@ -283,5 +286,5 @@ func (g *Genesis) Validate() error {
 			"raise %s's gasLimit or accountGasShareBps, so that one recipient may take 21000 gas of a block", c.Name)
 		require(c.OffsetMs >= 0 && c.OffsetMs < g.SlotMs, "set %s's offsetMs to between 0 and slotMs", c.Name)
 	}
-	return errors.Join(problems...)
+	return errors.Join(append(problems, g.Succession.validate(g.Chains))...)
 }

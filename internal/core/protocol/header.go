@@ -65,5 +65,14 @@ func TxRoot(hashes []common.Hash) (root common.Hash) {
 
 // GenesisHeader returns a chain's block 0, which is final from the start.
 func GenesisHeader(g *genesis.Genesis, chain int) Header {
-	return Header{ChainID: g.Chains[chain].ChainID, ParentHash: g.Hash(), TxRoot: TxRoot(nil)}
+	return Header{ChainID: g.Chains[chain].ChainID, ParentHash: g.Origin(), TxRoot: TxRoot(nil)}
+}
+
+// StartHeader returns a chain's last final block at settlement block 0: its block 0, or the head that a successor
+// inherits.
+func StartHeader(g *genesis.Genesis, chain int) Header {
+	if g.Succession != nil {
+		return Header(g.Succession.Heads[chain])
+	}
+	return GenesisHeader(g, chain)
 }

@@ -51,6 +51,8 @@ type nodeStatus struct {
 	Moved           bool
 	BadCertificates bool
 	BadSettings     bool
+	// Problem says what keeps the node from serving, if only the operator can mend it, and what to do.
+	Problem string
 
 	// GatewayNames comes from a sequencer.
 	GatewayNames []string

@@ -114,6 +114,9 @@ func DefaultTuning() Tuning {
 type Topology struct {
 	// RemovedGateways are the names whose certificates are revoked. No node can have such a name again.
 	RemovedGateways []string `toml:"removed_gateways,omitempty"`
+	// SettlementGroup names the Raft group of settlement's members. It is 0 until keelhaul recover makes a new group,
+	// which the disks of an earlier one cannot join. Never change it by hand.
+	SettlementGroup uint64 `toml:"settlement_group,omitzero"`
 
 	Tuning  Tuning   `toml:"tuning"`
 	Nodes   []Node   `toml:"node"`

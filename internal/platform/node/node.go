@@ -46,7 +46,9 @@ type Node struct {
 	// Net is the configuration of the whole network.
 	Net     *config.Network
 	DataDir string
-	Logger  *slog.Logger
+	// AnchorDir is where a settlement member keeps its anchor, outside DataDir. See the package anchor.
+	AnchorDir string
+	Logger    *slog.Logger
 	// Mux routes the requests of the node's public HTTP port.
 	Mux     *http.ServeMux
 	Metrics promauto.Factory

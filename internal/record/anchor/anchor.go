@@ -1,0 +1,124 @@
+// Package anchor keeps a settlement member's anchor: the last block that the member has published, in a file outside
+// its data directory. A data directory that was rolled back or emptied looks like one that was stopped earlier. Only
+// the anchor tells the two apart, so it must never be backed up or restored. See docs/recovery.md.
+//
+// Invariants:
+//   - An anchor names only a final block, and its height never falls.
+//   - A data directory gets its mark only after the anchor is durable. So a marked directory without an anchor has been
+//     parted from it, as when a backup is restored on a new machine.
+package anchor
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/url"
+	"os"
+	"path/filepath"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
+)
+
+// markFile is the empty file that says that a data directory has had an anchor. Damage cannot change a name.
+const markFile = "anchored"
+
+// A Point is a block of the record. The zero Point stands for a member that has published no block.
+type Point struct {
+	Height uint64
+	Hash   common.Hash
+}
+
+// A File is the anchor of a running member. Only one goroutine may call Advance.
+type File struct {
+	// AtStart is what the anchor held when it was opened.
+	AtStart Point
+	// Lost is true if the anchor was damaged, or missing although the data directory has had one. The member then
+	// cannot tell whether its disk has gone back, and must not vouch for the end of the record.
+	Lost bool
+
+	fsys          disk.FS
+	path, dataDir string
+	height        uint64
+	isMarked      bool
+}
+
+// DefaultDir returns the directory for anchors among the user's state files, which no copy of a network's directories
+// includes.
+func DefaultDir() (string, error) {
+	if state := os.Getenv("XDG_STATE_HOME"); filepath.IsAbs(state) {
+		return filepath.Join(state, "keelhaul", "anchors"), nil
+	}
+	home, err := os.UserHomeDir()
+	if err != nil {
+		return "", fmt.Errorf("%w; name a directory for the anchors with --anchors", err)
+	}
+	return filepath.Join(home, ".local", "state", "keelhaul", "anchors"), nil
+}
+
+// Path returns the path of a member's anchor. Any number of members and networks can share a directory.
+func Path(dir string, genesis common.Hash, member string) string {
+	return filepath.Join(dir, fmt.Sprintf("%x-%s.anchor", genesis[:8], url.PathEscape(member)))
+}
+
+// Read returns what an anchor holds, and writes nothing. The error wraps fs.ErrNotExist or disk.ErrCorrupt if the file
+// is missing or damaged.
+func Read(fsys disk.FS, path string) (p Point, err error) {
+	err = disk.ReadFileOn(fsys, path, func(in *bufio.Reader) error {
+		if binary.Read(in, binary.BigEndian, &p) != nil {
+			return fmt.Errorf("%s: %w", path, disk.ErrCorrupt)
+		}
+		return nil
+	})
+	return p, err
+}
+
+// Open opens the anchor at path, which belongs to the member whose data is in dataDir.
+func Open(fsys disk.FS, path, dataDir string) (*File, error) {
+	if inside, err := filepath.Rel(dataDir, path); err == nil && filepath.IsLocal(inside) {
+		return nil, fmt.Errorf("the anchor would go back with %s; set --anchors to a directory outside it", dataDir)
+	}
+	if err := disk.MakeDir(fsys, filepath.Dir(path)); err != nil {
+		return nil, fmt.Errorf("%w; set --anchors to a writable directory that is never backed up", err)
+	}
+	marks, err := disk.ListOn(fsys, dataDir, markFile)
+	if err != nil {
+		return nil, err
+	}
+	f := &File{fsys: fsys, path: path, dataDir: dataDir, isMarked: len(marks) > 0}
+	switch f.AtStart, err = Read(fsys, path); {
+	case errors.Is(err, fs.ErrNotExist):
+		f.Lost = f.isMarked
+	case errors.Is(err, disk.ErrCorrupt):
+		f.Lost = true
+	case err != nil:
+		return nil, err
+	}
+	f.height = f.AtStart.Height
+	return f, nil
+}
+
+// Advance durably moves the anchor to a final block, unless it is there or beyond already. After a Lost anchor, the
+// member must not call Advance until it has caught up with the others.
+func (f *File) Advance(to Point) error {
+	if to.Height <= f.height {
+		return nil
+	}
+	content := append(binary.BigEndian.AppendUint64(nil, to.Height), to.Hash[:]...)
+	if err := disk.OverwriteFileOn(f.fsys, f.path, content); err != nil {
+		return fmt.Errorf("write the anchor: %w", err)
+	}
+	f.height = to.Height
+	if f.isMarked {
+		return nil
+	}
+	mark, err := f.fsys.OpenFile(filepath.Join(f.dataDir, markFile), os.O_WRONLY|os.O_CREATE)
+	if err != nil {
+		return err
+	}
+	f.isMarked = true
+	return errors.Join(mark.Close(), f.fsys.SyncDir(f.dataDir))
+}
