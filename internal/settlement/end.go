@@ -83,6 +83,7 @@ type proof struct {
 func (m *Member) answerWantStatus(
 	now time.Time, asker string, want *protocol.WantSettlementStatus,
 ) *protocol.SettlementStatus {
+	m.takeEraRequest(asker, want.Eras)
 	status := m.status(want)
 	switch p := m.proofs[asker]; {
 	case p == nil || now.Sub(p.began) > verdictstore.ProofTimeout:

@@ -5,6 +5,7 @@
 // do so through a follower. hold.go holds withdrawals back while promises may be missing from the record. machine.go is
 // the replicated state machine, which turns entries into pending blocks. blockwriter.go encodes, judges and stores
 // those blocks, off the event loop, and earlyblocks.go holds those that must wait for a repair.
+// eras.go issues the sequencers' eras, and carries out overrides.
 // end.go finds out whether the member is current, and actionapi.go accepts actions from clients.
 // Machine and Member are pure, and run.go gives them a disk, a network and a verdictstore.Store.
 // compare.go stops a member whose record differs from the leader's, and join.go keeps it suspect until then.
@@ -42,21 +43,24 @@ import (
 )
 
 const (
-	// formatVersion is the first field of checkpoints, and of the oldest entries that can be read.
-	formatVersion = 2
+	// oldestVersion is the first field of the oldest entries and checkpoints that can be read.
+	oldestVersion = 2
+	// formatVersion is the first field of new checkpoints.
+	formatVersion = 4
 	// entryVersion is the first field of new entries. Since version 3, a jump may come without statements, and
-	// statements come with their basis.
-	entryVersion = 3
+	// statements come with their basis. Since version 4, an entry may have requests for eras.
+	entryVersion = 4
 )
 
-// An entry is all that the leader gathered for one fsync. Its fields apply in order.
+// An entry is all that the leader gathered for one fsync. Its fields apply in order, but the block ends last.
 type entry struct {
 	Version    uint8
 	Statements statements
 	Pieces     []piece
 	Actions    [][]byte
-	EndBlockMs uint64      // If it is not 0, the open block ends after this entry, and this is its time.
-	Resume     *resumption `rlp:"optional"` // An entry that has it has nothing else.
+	EndBlockMs uint64                // If it is not 0, the open block ends after this entry, and this is its time.
+	Resume     *resumption           `rlp:"optional,nil"` // An entry that has it has nothing else.
+	Eras       []protocol.EraRequest `rlp:"optional"`
 }
 
 // statements holds consecutive statements of the promise log, from sequence number First on. It is a
@@ -137,6 +141,7 @@ type state struct {
 	Hashes         uint64      // how many positions the rollup blocks in Open have
 	Chains         []chainEnd
 	Basis          protocol.Basis `rlp:"optional"` // the latest that came with an accepted statement
+	Eras           protocol.Eras  `rlp:"optional"`
 }
 
 // A chainEnd is a chain's last accepted block, and the pieces of its next block that have arrived so far.
@@ -167,11 +172,14 @@ func NewMachine(g *genesis.Genesis, writer BlockWriter) *Machine {
 // sequencers again for statements, the chains post their blocks again, and members forward their actions again.
 func (m *Machine) Apply(at raftlog.EntryID, data []byte) {
 	var e entry
-	if err := rlp.DecodeBytes(data, &e); err != nil || e.Version < formatVersion || e.Version > entryVersion {
+	if err := rlp.DecodeBytes(data, &e); err != nil || e.Version < oldestVersion || e.Version > entryVersion {
 		// To skip an entry that other members understand would fork the record.
 		panic(fmt.Sprintf("settlement's log has an entry of version %d (%v); upgrade this member", e.Version, err))
 	}
 	m.last = at
+	if e.Version < firstVersionWithEras {
+		m.skipUncountedEras()
+	}
 	if e.Resume != nil {
 		m.resume(e.Resume)
 	}
@@ -196,6 +204,9 @@ func (m *Machine) Apply(at raftlog.EntryID, data []byte) {
 			m.actions[id] = true
 			m.Open.Actions = append(m.Open.Actions, action)
 		}
+	}
+	for i := range e.Eras {
+		m.Eras, _ = m.erasAfter(&e.Eras[i])
 	}
 	if e.EndBlockMs > 0 {
 		m.endBlock(e.EndBlockMs)
@@ -354,6 +365,10 @@ func (m *Machine) Restore(r *checkpoint.Reader) (install func(), err error) {
 	var s state
 	if err := rlp.DecodeBytes(r.Data, &s); err != nil {
 		return nil, fmt.Errorf("settlement's checkpoint: %w", err)
+	}
+	if s.Version == oldestVersion {
+		s.Version = formatVersion
+		s.skipUncountedEras()
 	}
 	if s.Version != formatVersion || len(s.Chains) != len(m.genesis.Chains) {
 		return nil, fmt.Errorf(

@@ -81,9 +81,10 @@ type Member struct {
 	completeness completeness
 
 	// These fields hold what the leader has yet to propose.
-	statements *statements
-	posted     [][]record.Rollup // each chain's posted blocks, checked and consecutive
-	actions    actionQueue
+	statements  *statements
+	posted      [][]record.Rollup // each chain's posted blocks, checked and consecutive
+	actions     actionQueue
+	eraRequests []protocol.EraRequest
 }
 
 // NewMember returns the member with that name, whose log drives machine.
@@ -169,6 +170,7 @@ func (m *Member) Flush(now time.Time) {
 	if !m.log.Leading() {
 		m.statements = nil
 		m.actions = actionQueue{}
+		m.eraRequests = nil
 		clear(m.posted)
 		return
 	}
@@ -207,7 +209,8 @@ func (m *Member) blockTime() time.Duration {
 func (m *Member) propose(now time.Time, applied uint64) {
 	mayEndBlock := m.height < applied+maxUnappliedBlocks
 	endsBlock := mayEndBlock && !now.Before(m.nextBlockAt)
-	e := entry{Version: entryVersion, Pieces: m.nextPieces(endsBlock)}
+	e := entry{Version: entryVersion, Pieces: m.nextPieces(endsBlock), Eras: m.eraRequests}
+	m.eraRequests = nil
 	if s := m.statements; s != nil {
 		if first, count, run := m.machine.acceptableStatements(s); count > 0 || m.machine.mayJump(s) {
 			e.Statements = statements{First: first, Jump: s.Jump, Data: run, Basis: s.Basis}
@@ -235,7 +238,7 @@ func (m *Member) propose(now time.Time, applied uint64) {
 		m.nextBlockAt = m.nextBlockAt.Add(m.blockTime())
 	}
 	hasStatements := len(e.Statements.Data) > 0 || e.Statements.Jump
-	hasContent := hasStatements || len(e.Pieces) > 0 || len(e.Actions) > 0
+	hasContent := hasStatements || len(e.Pieces) > 0 || len(e.Actions) > 0 || len(e.Eras) > 0
 	if hasContent || e.EndBlockMs > 0 {
 		m.proposedAt = now
 		m.proposedStatements = hasStatements
@@ -359,6 +362,7 @@ func (m *Member) status(want *protocol.WantSettlementStatus) *protocol.Settlemen
 	status.AskedMs = want.SentMs
 	status.Accepted = m.machine.next() - 1
 	status.Basis = m.machine.Basis
+	status.Eras = m.machine.Eras
 	status.Chains = slices.Clone(status.Chains)
 	for chain := range status.Chains {
 		c := &status.Chains[chain]

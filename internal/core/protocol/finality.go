@@ -83,6 +83,8 @@ type WantSettlementStatus struct {
 	// WithProof asks the leader to find out how far the record goes by now. The answer to a later question then has this
 	// one's SentMs as its ProvenMs.
 	WithProof bool
+	// Eras may come from a sequencer. A later status shows the result, so the sender repeats it until one does.
+	Eras *EraRequest `rlp:"nil"`
 }
 
 // RelayAfter is how long a node goes without a status from settlement's leader before it sets ViaFollowers.
@@ -123,6 +125,8 @@ type SettlementStatus struct {
 	// ProvenMs is 0, or the SentMs of an earlier question WithProof. The status then includes every block that had ended
 	// when that was sent. AskedMs shows no such thing, since a leader answers for a while after it has been replaced.
 	ProvenMs uint64 `rlp:"optional"`
+	// Eras is at least as recent as the rest of the status.
+	Eras Eras `rlp:"optional"`
 }
 
 // AskedAt returns when the question was sent, for its sender, who gets the answer now. A link that lags delivers a
@@ -140,6 +144,7 @@ func sentAt(now time.Time, sentMs uint64) time.Time {
 // ForBook returns a copy for the sequencers' log, whose format has only the fields up to Withdrawing.
 func (s SettlementStatus) ForBook() *SettlementStatus {
 	s.Basis, s.AskedMs, s.ProvenMs = Basis{}, 0, 0
+	s.Eras = Eras{}
 	return &s
 }
 

@@ -8,6 +8,7 @@ var raftRoutes = []Route{
 // Raft wraps a message of etcd's raft with the facts that replicas need in order to treat a restarted replica as
 // suspect. See package raftlog.
 type Raft struct {
+	LogID         uint64 // see raftlog.Config.LogID
 	Incarnation   uint64 // the sender's incarnation
 	ToIncarnation uint64 // the receiver's incarnation, as far as the sender knows
 	Suspect       bool   // the sender has not caught up since it started

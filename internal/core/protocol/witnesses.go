@@ -20,9 +20,14 @@ var witnessesRoutes = []Route{
 // lack the entry that placed those anew.
 type Basis struct{ Index, Term uint64 }
 
+// Before reports whether b is the earlier of two entries.
+func (b Basis) Before(other Basis) bool {
+	return cmp.Or(cmp.Compare(b.Term, other.Term), cmp.Compare(b.Index, other.Index)) < 0
+}
+
 // Max returns the later of two entries.
 func (b Basis) Max(other Basis) Basis {
-	if cmp.Or(cmp.Compare(b.Term, other.Term), cmp.Compare(b.Index, other.Index)) < 0 {
+	if b.Before(other) {
 		return other
 	}
 	return b

@@ -62,6 +62,8 @@ type Files struct {
 	log      *disk.Log
 	own      atomic.Pointer[stateDir] // own holds the replica's own checkpoints.
 	fetched  atomic.Pointer[stateDir] // fetched is a peer's checkpoint that is not yet adopted, or nil.
+	closed   chan struct{}            // closed is closed by Close.
+	writers  sync.WaitGroup           // writers counts the goroutines that Close waits for.
 	senders  atomic.Int32             // senders counts the running calls of Send.
 	borrower Borrower                 // borrower is nil unless LendTo was called.
 
@@ -79,7 +81,7 @@ type stateDir struct {
 // OpenFiles opens a replica's directory, and returns what is intact in it. The other replicas will supply whatever is
 // missing or damaged.
 func OpenFiles(fsys disk.FS, dir string, options Options) (f *Files, stored Stored, err error) {
-	f = &Files{fs: fsys, dir: dir, options: options}
+	f = &Files{fs: fsys, dir: dir, options: options, closed: make(chan struct{})}
 	// An earlier format kept the hard state in a file named "ballot".
 	if old, err := disk.ListOn(fsys, dir, "ballot"); err != nil || len(old) > 0 {
 		return nil, stored, errors.Join(err, fmt.Errorf("%s is in the format of an earlier version; run that version, or start a new network",
@@ -193,15 +195,29 @@ func (f *Files) openLogs(state *stateDir) (logs checkpoint.Logs, err error) {
 	return logs, nil
 }
 
-// remove closes and deletes a state directory.
-func (f *Files) remove(state *stateDir) error {
-	var err error
+// Close waits for the write and the checkpoint that are in progress, drops those that are queued, and closes the files.
+func (f *Files) Close() error {
+	close(f.closed)
+	f.writers.Wait()
+	err := errors.Join(f.log.Close(), f.own.Load().close())
+	if f.fetched.Load() != nil {
+		err = errors.Join(err, f.Discard())
+	}
+	return err
+}
+
+func (state *stateDir) close() (err error) {
 	for _, log := range state.logs {
 		if log != nil {
 			err = errors.Join(err, log.Close())
 		}
 	}
-	return errors.Join(err, disk.RemoveTree(f.fs, f.statePath(state.number)))
+	return err
+}
+
+// remove closes and deletes a state directory.
+func (f *Files) remove(state *stateDir) error {
+	return errors.Join(state.close(), disk.RemoveTree(f.fs, f.statePath(state.number)))
 }
 
 // Checkpoint returns the replica's newest checkpoint.

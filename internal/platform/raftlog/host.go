@@ -116,13 +116,21 @@ func Start(n *node.Node, c Config, files *Files, stored Stored, machine StateMac
 		}
 		return files.Send(w)
 	})
-	go h.writeLoop()
-	go func() {
-		for job := range h.checkpointJobs {
-			job()
-		}
-	}()
+	files.writers.Go(h.writeLoop)
+	files.writers.Go(h.checkpointLoop)
 	return h.replica, nil
+}
+
+// checkpointLoop runs the checkpointJobs, until the files are closed.
+func (h *nodeHost) checkpointLoop() {
+	for {
+		select {
+		case job := <-h.checkpointJobs:
+			job()
+		case <-h.files.closed:
+			return
+		}
+	}
 }
 
 // Send implements Host.
@@ -147,7 +155,12 @@ func (h *nodeHost) Write(w Write) {
 
 // writeLoop does group commit: all the writes that are queued during one fsync share the next fsync.
 func (h *nodeHost) writeLoop() {
-	for range h.queued {
+	for {
+		select {
+		case <-h.queued:
+		case <-h.files.closed:
+			return
+		}
 		h.mu.Lock()
 		writes := h.queue
 		h.queue = nil

@@ -30,6 +30,9 @@ func (r *Replica) Receive(now time.Time, from string, message any) {
 		r.peer(id).silence = electionsUntilLost * r.ElectionTimeout
 		r.expireLeader(id)
 	case *protocol.Raft:
+		if message.LogID != r.LogID {
+			return
+		}
 		r.updatePeer(id, message)
 		if m := r.decode(id, message); m != nil {
 			r.step(m, message.Suspect && !r.isForced(message.ForcedIn))
@@ -197,6 +200,7 @@ func (r *Replica) sendEnvelope(to, toIncarnation uint64, message []byte, entries
 	s := r.raft.BasicStatus()
 	durable := r.store.entryID(r.durableIndex())
 	r.host.Send(r.Members[to-1], &protocol.Raft{
+		LogID:       r.LogID,
 		Incarnation: r.incarnation, ToIncarnation: toIncarnation, Suspect: !r.trusted, ForcedIn: r.forcedIn,
 		CanLead: r.canLead(), Leading: s.RaftState == raft.StateLeader,
 		Voting: r.unsyncedVotes > 0, Unheard: r.isLost(r.peer(to).silence),

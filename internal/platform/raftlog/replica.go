@@ -58,6 +58,12 @@ type Config struct {
 	Members []string
 	// Self is this replica's name in Members.
 	Self string
+	// LogID tells a log from the earlier and later ones of the same members. Replicas of different logs ignore each
+	// other.
+	LogID uint64
+	// Founder makes the replica trusted from its start. It may be set only in a process that has run since before the
+	// log existed, and so cannot have forgotten any of it.
+	Founder bool
 	// ElectionTimeout is how long a follower goes without a message from the leader before it campaigns.
 	ElectionTimeout time.Duration
 	// Lag says when a leader with slow links makes way for another.
@@ -124,7 +130,7 @@ func New(now time.Time, c Config, stored Stored, host Host, machine StateMachine
 	}
 	r.random = rand.New(rand.NewPCG(c.Seed, r.id))
 	// The incarnation is made odd so that it is never 0, which stands for an unknown incarnation.
-	r.trust = trust{incarnation: r.random.Uint64() | 1, peers: make([]peer, len(c.Members))}
+	r.trust = trust{incarnation: r.random.Uint64() | 1, trusted: c.Founder, peers: make([]peer, len(c.Members))}
 	r.lastTick = now
 	r.resetElectionTimer(0)
 	r.capturedAt = now

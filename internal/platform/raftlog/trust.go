@@ -171,6 +171,41 @@ func (r *Replica) hearsTrustedMajority() bool {
 // winning. This replica then has the best log.
 func (r *Replica) DelayedByDoubt() bool { return r.tally.delayed }
 
+// Incarnation returns the random number that identifies this start of the replica.
+func (r *Replica) Incarnation() uint64 { return r.incarnation }
+
+// Incarnations returns a number that stands for the incarnations of all replicas, or 0 unless all have been heard from
+// lately. For as long as it stays the same, no replica has forgotten anything.
+func (r *Replica) Incarnations() uint64 {
+	all := r.incarnation // An odd count of odd numbers never yields 0.
+	for i := range r.peers {
+		p := &r.peers[i]
+		if uint64(i+1) == r.id {
+			continue
+		}
+		if p.incarnation == 0 || r.isLost(p.silence) {
+			return 0
+		}
+		all ^= p.incarnation
+	}
+	return all
+}
+
+// AdvanceTerm raises the replica's term to at least term. A candidate gives up its campaign, and begins another.
+func (r *Replica) AdvanceTerm(term uint64) {
+	if term <= r.Term() {
+		return
+	}
+	if r.tally.delayed {
+		r.campaignAt = r.silence
+	}
+	r.tally = voteTally{}
+	// Raft has no call that sets the term, but adopts the higher term of a message. So the replica forges an
+	// acknowledgement from itself. Raft becomes a follower in that term, and a follower ignores a MsgAppResp. This is
+	// departure 5 in doc.go.
+	r.stepRaft(&pb.Message{Type: pb.MsgAppResp.Enum(), From: &r.id, To: &r.id, Term: &term})
+}
+
 // SetLogInDoubt says whether this replica's log may lack committed entries, as far as the state machine can tell from
 // outside the log. While it may, the replica wins no election that needs the votes of suspect replicas.
 func (r *Replica) SetLogInDoubt(inDoubt bool) {

@@ -1,0 +1,79 @@
+package settlement
+
+import (
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
+	"github.com/keelhaul/keelhaul/internal/record"
+)
+
+// askForEras sends a request from a node, and returns the Eras of a status that comes a little later.
+func (r *rig) askForEras(from string, request protocol.EraRequest) protocol.Eras {
+	r.advance(100*time.Millisecond, nil)
+	r.Receive(r.now, from, &protocol.WantSettlementStatus{Eras: &request})
+	r.advance(100*time.Millisecond, nil)
+	r.Receive(r.now, from, &protocol.WantSettlementStatus{})
+	return r.sent[0].(*protocol.SettlementStatus).Eras
+}
+
+func TestEachTicketGetsAnEraOfItsOwn(t *testing.T) {
+	r := newRig()
+	for i, step := range []struct {
+		from    string
+		request protocol.EraRequest
+		want    protocol.Era
+	}{
+		{"sequencer-1", protocol.EraRequest{Ticket: 7}, 1},
+		{"sequencer-2", protocol.EraRequest{Ticket: 7, Reached: 1}, 1},
+		{"sequencer-2", protocol.EraRequest{Ticket: 8}, 2},
+		{"sequencer-1", protocol.EraRequest{Ticket: 7}, 3},
+		{"sequencer-1", protocol.EraRequest{Ticket: 7, Reached: 9}, 10},
+		{"sequencer-1", protocol.EraRequest{Ticket: 9, Reached: protocol.MaxEra}, 10},
+		{"sequencer-1", protocol.EraRequest{Ticket: 9, Reached: 1<<64 - 1}, 10},
+		{r.genesis.Chains[0].Name, protocol.EraRequest{Ticket: 9}, 10},
+	} {
+		if eras := r.askForEras(step.from, step.request); eras.Last != step.want {
+			t.Fatalf("step %d left era %d, want %d", i, eras.Last, step.want)
+		}
+	}
+}
+
+func TestAnOverrideTakesEffectOnceAndStartsBeyondTheOneBefore(t *testing.T) {
+	r := newRig()
+	paused := protocol.Held{Basis: protocol.Basis{Index: 5, Term: 1}, Paused: []uint64{r.genesis.Chains[1].ChainID}}
+	r.askForEras("sequencer-1", protocol.EraRequest{Held: paused})
+	order := protocol.EraRequest{Override: &protocol.OverrideOrder{Founders: []uint64{11, 13}}}
+	first := r.askForEras("sequencer-1", order)
+	if o := first.Override; o.Era != 1 || o.NextSequence != 1+protocol.MaxUnrecorded || o.Closed[0] != 18 {
+		t.Fatalf("the first override is %+v", o)
+	}
+	order.Held = protocol.Held{Basis: protocol.Basis{Index: 6, Term: 1}} // The old log resumes the chain too late.
+	if again := r.askForEras("sequencer-2", order); !reflect.DeepEqual(again, first) || len(again.Held.Paused) != 1 {
+		t.Fatalf("a repeated order changed %+v into %+v", first, again)
+	}
+	second := r.askForEras("sequencer-1", protocol.EraRequest{Reached: 1, Override: &protocol.OverrideOrder{Replaces: 1}})
+	if o := second.Override; o.Era != 2 || o.NextSequence != 1+2*protocol.MaxUnrecorded {
+		t.Fatalf("the second override is %+v", o)
+	}
+}
+
+func TestTheCounterOfAnUpgradedLogStartsBeyondEveryDatedTerm(t *testing.T) {
+	const lastDatedTerm = (1<<32+1<<28)<<20 - 1
+	fromEntry, fromCheckpoint := newRig(), newRig()
+	fromEntry.machine.Apply(raftlog.EntryID{Index: 1, Term: 1}, record.Encode(&entry{Version: 3}))
+	old := fromCheckpoint.machine.state
+	old.Version = oldestVersion
+	install, err := fromCheckpoint.machine.Restore(&checkpoint.Reader{Data: record.Encode(&old)})
+	must(t, err)
+	install()
+	for _, r := range []*rig{fromEntry, fromCheckpoint} {
+		term := r.askForEras("sequencer-1", protocol.EraRequest{Ticket: 1}).Last.FirstTerm()
+		if term <= lastDatedTerm || term >= 1<<53 {
+			t.Errorf("the first era begins with term %d", term)
+		}
+	}
+}
