@@ -194,11 +194,11 @@ func (n *Node) canLoadCertificates() bool {
 	return err == nil
 }
 
-// gatewayNames returns the names of the gateways that have connected, or are listed or removed.
+// gatewayNames returns the names of the gateways that are connected, listed or removed.
 func (n *Node) gatewayNames() []string {
 	current := config.Topology{Nodes: n.Net.CurrentNodes()}
-	names := slices.Concat(n.Transport.GatewaysSeen(), n.Net.Names(config.Gateway), current.Names(config.Gateway),
-		n.Net.Removed(), n.seenBeforeStart)
+	names := slices.Concat(n.Transport.Gateways(), n.Net.Names(config.Gateway), current.Names(config.Gateway),
+		n.Net.Removed())
 	slices.Sort(names)
 	return slices.Compact(names)
 }

@@ -60,19 +60,13 @@ func (n *Node) Run(ctx context.Context, actor Actor) error {
 	defer n.release()
 	defer close(n.stopped)
 	defer n.server.Close()
-	if err := n.nameDataDir(); err != nil {
+	if err := n.migrateMarks(); err != nil {
 		return err
 	}
 	// A stopping node must be able to finish its writes, so an injected disk stall ends with ctx or when Run returns.
 	ctx, cancel := context.WithCancel(ctx)
-	var saving sync.WaitGroup
-	defer saving.Wait()
 	defer cancel()
 	n.stall.lifetime = ctx
-	if n.Role == config.Sequencer {
-		n.loadSeenGateways()
-		saving.Go(func() { n.saveSeenGateways(ctx, n.Transport.GatewaysSeen) })
-	}
 	go func() {
 		err := n.newPortGuard().Serve(n.server, n.public, n.publicTLS)
 		if !errors.Is(err, http.ErrServerClosed) {

@@ -12,7 +12,6 @@
 // node.go opens a node, and loop.go runs it; start with those two. public.go bounds the work that clients cause on the
 // loop. http.go and metrics.go serve operators, and testing.go serves fault injection and profiles on test networks.
 // log.go is the log's queue. runtime.go and signatures.go apply settings that hold for the whole process.
-// gateways.go remembers the names of gateways.
 package node
 
 import (
@@ -22,11 +21,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"net/url"
 	"os"
-	"path/filepath"
-	"slices"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -34,9 +29,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/platform/manifest"
 	"github.com/keelhaul/keelhaul/internal/platform/transport"
 )
 
@@ -46,6 +41,8 @@ type Node struct {
 	// Net is the configuration of the whole network.
 	Net     *config.Network
 	DataDir string
+	// DataState says what Open found in DataDir.
+	DataState manifest.State
 	// AnchorDir is where a settlement member keeps its anchor, outside DataDir. See the package anchor.
 	AnchorDir string
 	Logger    *slog.Logger
@@ -86,8 +83,6 @@ type Node struct {
 	// stopped is closed when Run returns.
 	stopped chan struct{}
 	stall   stallFault
-	// seenBeforeStart names the gateways that had connected to earlier processes of this node.
-	seenBeforeStart []string
 }
 
 // AnyRole lets Open take the role from the configuration.
@@ -180,8 +175,7 @@ func listen(address string) (net.Listener, error) {
 	return listener, err
 }
 
-// claimDataDir locks the data directory against a second process, and checks that its data belongs to this role, this
-// genesis and this node.
+// claimDataDir locks the data directory against a second process, and checks its manifest.
 func (n *Node) claimDataDir() (err error) {
 	if err := disk.MakeDir(disk.OS, n.DataDir); err != nil {
 		return err
@@ -192,73 +186,21 @@ func (n *Node) claimDataDir() (err error) {
 	if syscall.Flock(int(n.lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) != nil {
 		return fmt.Errorf("another process uses %s; stop it, or give this node a directory of its own", n.DataDir)
 	}
-	// The role and genesis are recorded in the name of an empty file, because damage to a disk changes the contents of
-	// files.
-	found, err := disk.List(n.DataDir, ownerSuffix)
-	if err != nil {
+	owner := manifest.Of(n.Net, n.Node)
+	n.DataState, err = owner.Check(disk.OS, n.DataDir)
+	if err != nil || n.DataState == manifest.Marked {
 		return err
 	}
-	isClaimed := len(found) > 0
-	if isClaimed && found[0] != n.ownerPath("") && found[0] != n.ownerPath(guardedPrefix) {
-		return fmt.Errorf("%s holds the data of another role or another genesis; restore genesis.json, or use an empty directory",
-			n.DataDir)
-	}
-	if found, err = disk.List(n.DataDir, nameSuffix); err != nil {
-		return err
-	}
-	if len(found) > 0 && found[0] != n.namePath() {
-		return fmt.Errorf("%s holds the data of %s; give %s its own directory",
-			n.DataDir, strings.TrimSuffix(filepath.Base(found[0]), nameSuffix), n.Name)
-	}
-	if isClaimed {
+	return owner.Write(disk.OS, n.DataDir)
+}
+
+// migrateMarks gives a marked data directory its manifest. It is called only once the role has accepted the data, so
+// that a directory which is too old is refused unharmed.
+func (n *Node) migrateMarks() error {
+	if n.DataState != manifest.Marked {
 		return nil
 	}
-	return os.WriteFile(n.ownerPath(""), nil, 0o644)
-}
-
-// guardedPrefix starts the name of the owner's file in a directory with blocks. Early versions erase the blocks that
-// they do not understand. With the prefix they take the directory for another role's, and refuse it.
-const guardedPrefix = "v2-"
-
-func (n *Node) ownerPath(prefix string) string {
-	return filepath.Join(n.DataDir, fmt.Sprintf("%s%s%s", prefix, n.Role, genesisSuffix(n.Net.Genesis)))
-}
-
-// ownerSuffix ends the name of the empty file that says which role and genesis a data directory belongs to.
-const ownerSuffix = ".owner"
-
-func genesisSuffix(g *genesis.Genesis) string {
-	return fmt.Sprintf("-%x%s", g.Hash().Bytes()[:8], ownerSuffix)
-}
-
-// OwnerOf reports whether a node has claimed the data directory, and whether that node had the genesis g.
-func OwnerOf(dataDir string, g *genesis.Genesis) (claimed, matches bool) {
-	found, _ := disk.List(dataDir, ownerSuffix) // A directory that cannot be listed shows no owner.
-	claimed = len(found) > 0
-	return claimed, claimed && strings.HasSuffix(found[0], genesisSuffix(g))
-}
-
-// nameSuffix ends the name of the empty file that says which node a data directory belongs to.
-const nameSuffix = ".node"
-
-func (n *Node) namePath() string { return filepath.Join(n.DataDir, url.PathEscape(n.Name)+nameSuffix) }
-
-// nameDataDir durably marks the data directory as this node's. It is called only once the role has accepted the data,
-// because a directory from an earlier version has no such mark, and may be another node's.
-func (n *Node) nameDataDir() error {
-	if n.DataDir == "" {
-		return nil
-	}
-	if err := os.WriteFile(n.namePath(), nil, 0o644); err != nil {
-		return err
-	}
-	if slices.Contains([]config.Role{config.Settlement, config.Oracle, config.ChainRole}, n.Role) {
-		err := os.Rename(n.ownerPath(""), n.ownerPath(guardedPrefix))
-		if err != nil && !errors.Is(err, os.ErrNotExist) { // An earlier start may have renamed it.
-			return err
-		}
-	}
-	return disk.OS.SyncDir(n.DataDir)
+	return manifest.Of(n.Net, n.Node).Write(disk.OS, n.DataDir)
 }
 
 // release closes the ports and unlocks the data directory. It also works on a node that is only partly open.

@@ -13,7 +13,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
-	"github.com/keelhaul/keelhaul/internal/platform/node"
+	"github.com/keelhaul/keelhaul/internal/platform/manifest"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/recordstore"
 	"github.com/keelhaul/keelhaul/internal/record/rules"
@@ -125,7 +125,7 @@ func RequireRecords(dataDirs []string) error {
 func RequireNetwork(g *genesis.Genesis, dataDirs []string) error {
 	for _, dir := range dataDirs {
 		isMarked, err := checkNetworkMark(g, dir)
-		claimed, matches := node.OwnerOf(dir, g)
+		claimed, matches := manifest.IsOfNetwork(disk.OS, dir, g.Hash())
 		if claimed && !matches {
 			err = errOtherNetwork(dir)
 		}
