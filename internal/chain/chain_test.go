@@ -53,7 +53,7 @@ func TestALegThatFailsLeavesItsPositionVoidAndChangesNothing(t *testing.T) {
 			b := r.seal()
 			wantHashes(t, b.Hashes, bob.pay(0), nil, alice.pay(0))
 
-			table := accounts.New(r.genesis.InitialBalance)
+			table := accounts.New(r.genesis.Funding())
 			for _, from := range []common.Address{bob.address, alice.address} {
 				table.Transfer(from, carol, uint256.NewInt(fee+7), uint256.NewInt(7))
 			}

@@ -77,11 +77,11 @@ var errFormat = errors.New("it is not in this version's format; run the version 
 // starts from it rebuilds. After any other error the disk may be intact, and must be left alone.
 func Restore(g *genesis.Genesis, chain int, checkpoint *bufio.Reader, records Log) (*State, error) {
 	c := Checkpoint{Final: protocol.GenesisHeader(g, chain), Resume: records.First(), Applied: records.First()}
-	table := accounts.New(g.InitialBalance)
+	table := accounts.New(g.Funding())
 	if checkpoint != nil {
 		err := wire.ReadRLP(checkpoint, &c)
 		if err == nil {
-			table, err = accounts.Load(checkpoint, g.InitialBalance)
+			table, err = accounts.Load(checkpoint, g.Funding())
 		}
 		if err != nil {
 			return nil, fmt.Errorf("read the checkpoint: %w: %w", err, errFormat)
@@ -213,7 +213,7 @@ func (s *State) replayLegs(b *block, legs []storedLeg, execute bool) error {
 func ImportState(
 	g *genesis.Genesis, chain int, final protocol.Header, sequence promise.Sequence, finalState *bufio.Reader,
 ) (s *State, err error) {
-	table := accounts.New(g.InitialBalance)
+	table := accounts.New(g.Funding())
 	if finalState != nil {
 		if table, err = readFinalState(g, finalState); err != nil {
 			return nil, err
@@ -229,7 +229,7 @@ func readFinalState(g *genesis.Genesis, in *bufio.Reader) (*accounts.Table, erro
 	if _, err := in.Discard(blockNumberBytes); err != nil {
 		return nil, err
 	}
-	return accounts.Load(in, g.InitialBalance)
+	return accounts.Load(in, g.Funding())
 }
 
 // stateWith returns the state at a final block, if table has that block's accounts.

@@ -86,7 +86,7 @@ func (list *transferList) add(t transfer) *transfer {
 
 // NewState returns a chain's state at its genesis.
 func NewState(g *genesis.Genesis, chain int) *State {
-	return stateAt(g, chain, protocol.GenesisHeader(g, chain), accounts.New(g.InitialBalance), 0)
+	return stateAt(g, chain, protocol.GenesisHeader(g, chain), accounts.New(g.Funding()), 0)
 }
 
 // stateAt returns a state whose only block is the given final block.

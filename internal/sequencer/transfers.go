@@ -55,7 +55,7 @@ func (h *nodeHost) readAccountsChunks(in *bufio.Reader) ([][]byte, error) {
 		return nil, err
 	}
 	for _, chunk := range chunks { // A malformed chunk must not reach the log, where no replica could apply it.
-		if _, err := accounts.Load(bufio.NewReader(bytes.NewReader(chunk)), h.Net.Genesis.InitialBalance); err != nil {
+		if _, err := accounts.Load(bufio.NewReader(bytes.NewReader(chunk)), h.Net.Genesis.Funding()); err != nil {
 			return nil, err
 		}
 	}

@@ -7,8 +7,8 @@ import (
 	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/holiman/uint256"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
 )
@@ -17,7 +17,7 @@ import (
 const loadBuffers = 64
 
 // LoadSet rebuilds a Set from its stream of increments. One goroutine decodes each table, and another the addresses.
-func LoadSet(in checkpoint.Records, initial *uint256.Int, tables int) (*Set, error) {
+func LoadSet(in checkpoint.Records, initial genesis.Funding, tables int) (*Set, error) {
 	s := NewSet(initial, tables)
 	free := make(chan []byte, loadBuffers)
 	for range loadBuffers {

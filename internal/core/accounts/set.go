@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/holiman/uint256"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
 )
 
@@ -65,11 +65,11 @@ const (
 // recordBytes is the approximate size of a full log record.
 const recordBytes = 128 << 10
 
-// NewSet returns that many tables in which every address has that balance.
-func NewSet(initial *uint256.Int, tables int) *Set {
+// NewSet returns that many tables in which every address has its initial balance.
+func NewSet(initial genesis.Funding, tables int) *Set {
 	s := &Set{directory: new(directory), recycled: make([][]rowState, tables)}
 	for range tables {
-		s.Tables = append(s.Tables, &Table{initial: *initial, directory: s.directory, unsaved: new(changes)})
+		s.Tables = append(s.Tables, &Table{initial: initial, directory: s.directory, unsaved: new(changes)})
 	}
 	return s
 }

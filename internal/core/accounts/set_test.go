@@ -123,7 +123,7 @@ func (m *setModel) write(increment *Increment) {
 
 // load returns the set that a restart would rebuild from the stream.
 func (m *setModel) load() *Set {
-	set, err := LoadSet(m.store.Reader().Streams[0], initial, setTables)
+	set, err := LoadSet(m.store.Reader().Streams[0], funding, setTables)
 	if err != nil {
 		m.Fatal(err)
 	}
@@ -237,7 +237,7 @@ func TestASetGivesBackTheMemoryOfAnImport(t *testing.T) {
 
 // This test can fail only under the race detector.
 func TestATableMayBeReadWhileItIsCleared(t *testing.T) {
-	table := New(initial)
+	table := New(funding)
 	var reader sync.WaitGroup
 	reader.Go(func() { table.Rows() })
 	table.Clear()
@@ -255,7 +255,7 @@ func TestLoadSetRefusesRowsThatItsStreamCannotHold(t *testing.T) {
 			Read: func(uint64, []byte) ([]byte, error) { return record, nil },
 		}
 		fuzztest.LimitAllocations(t, record, func() {
-			if _, err := LoadSet(in, initial, 1); err == nil {
+			if _, err := LoadSet(in, funding, 1); err == nil {
 				t.Errorf("the record %x was loaded", record)
 			}
 		})

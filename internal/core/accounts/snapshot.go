@@ -10,7 +10,8 @@ import (
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 )
 
 // snapshotStep is how many rows a snapshot copies each time it takes the lock, which takes a microsecond or two. With
@@ -158,7 +159,7 @@ func (s *Snapshot) Chunks(accounts uint32) (chunks [][]byte) {
 }
 
 // Load reads what Snapshot.Write wrote, and no further.
-func Load(in *bufio.Reader, initial *uint256.Int) (*Table, error) {
+func Load(in *bufio.Reader, initial genesis.Funding) (*Table, error) {
 	t := New(initial)
 	if err := t.Merge(in); err != nil {
 		return nil, err

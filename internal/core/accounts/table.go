@@ -19,6 +19,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/flatmap"
 )
 
@@ -51,7 +52,7 @@ const wideNonce = math.MaxUint32
 // A Table holds the accounts of one chain. Only one goroutine, its writer, may change it. Other goroutines may call
 // Rows, and write out the table's snapshots.
 type Table struct {
-	initial   uint256.Int
+	initial   genesis.Funding
 	directory *directory
 	pages     []*[pageRows]cell // by the directory's rows; nil where no account has been touched
 	wide      map[uint32]state  // by row, the states that do not fit in a cell
@@ -62,8 +63,8 @@ type Table struct {
 	base      *Table            // nil unless the table is an Overlay; it has the addresses that the directory lacks
 }
 
-// New returns a table in which every address has that balance.
-func New(initial *uint256.Int) *Table { return &Table{initial: *initial, directory: new(directory)} }
+// New returns a table in which every address has its initial balance.
+func New(initial genesis.Funding) *Table { return &Table{initial: initial, directory: new(directory)} }
 
 // Overlay returns a table that starts with t's accounts, and keeps its changes to itself. It copies nothing, and is
 // valid only until t changes. Its Rows, Digest and Snapshot cover only the accounts that it has changed.
@@ -83,7 +84,7 @@ func (t *Table) Rows() int {
 
 // Get returns the state of an address. It takes no lock, so only the writer may call it.
 func (t *Table) Get(address common.Address) Account {
-	return t.account(t.stateOf(&address))
+	return t.account(&address, t.stateOf(&address))
 }
 
 // Has reports whether an address counts among Rows. It takes no lock, so only the writer may call it.
@@ -187,7 +188,7 @@ func (t *Table) hash(row uint32, s state) (hash uint256.Int) {
 	if !s.isTouched() {
 		return hash
 	}
-	balance := t.account(s).Balance
+	balance := t.account(t.directory.address(row), s).Balance
 	b := append(make([]byte, 0, 44), t.directory.address(row)[:]...)
 	for _, word := range [...]uint64{s.nonce, balance[1], balance[0]} {
 		b = binary.BigEndian.AppendUint64(b, word)
@@ -197,9 +198,10 @@ func (t *Table) hash(row uint32, s state) (hash uint256.Int) {
 	return hash
 }
 
-func (t *Table) account(s state) Account {
-	low, carry := bits.Add64(t.initial[0], s.gainLow, 0)
-	return Account{s.nonce, uint256.Int{low, t.initial[1] + s.gainHigh + carry}}
+func (t *Table) account(address *common.Address, s state) Account {
+	initial := t.initial.Of(address)
+	low, carry := bits.Add64(initial[0], s.gainLow, 0)
+	return Account{s.nonce, uint256.Int{low, initial[1] + s.gainHigh + carry}}
 }
 
 // cell returns a row's cell, or nil if no account of the row's page has been touched.

@@ -9,9 +9,25 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 )
 
 var initial = new(uint256.Int).Lsh(uint256.NewInt(1), 70)
+
+var funding = genesis.Funding{Everyone: *initial}
+
+func TestOnlyAllocatedAddressesStartWithEther(t *testing.T) {
+	rich, poor := common.Address{1}, common.Address{2}
+	funding := genesis.Funding{Alloc: map[common.Address]*uint256.Int{rich: genesis.Ether(100)}}
+	table := New(funding)
+	table.Transfer(rich, poor, genesis.Ether(31), genesis.Ether(30))
+	for address, want := range map[common.Address]uint64{rich: 69, poor: 30, {3}: 0} {
+		if got := table.Get(address).Balance; got != *genesis.Ether(want) {
+			t.Errorf("%s has %s wei, want %d ether", address, &got, want)
+		}
+	}
+}
 
 // A model keeps a plain map beside a Table, to check the table against.
 type model struct {
@@ -63,7 +79,7 @@ func (w *busyWriter) Write(p []byte) (int, error) {
 }
 
 func TestASnapshotIsUnaffectedByLaterTransfers(t *testing.T) {
-	m := &model{New(initial), map[common.Address]Account{}, rand.New(rand.NewPCG(1, 2))}
+	m := &model{New(funding), map[common.Address]Account{}, rand.New(rand.NewPCG(1, 2))}
 	if m.Digest() != (common.Hash{}) {
 		t.Fatal("an untouched table has a digest")
 	}
@@ -77,10 +93,10 @@ func TestASnapshotIsUnaffectedByLaterTransfers(t *testing.T) {
 	}
 	expect(t, m.Table, m.want)
 
-	if _, err := Load(bufio.NewReader(bytes.NewReader(out.Bytes()[:out.Len()-1])), initial); err == nil {
+	if _, err := Load(bufio.NewReader(bytes.NewReader(out.Bytes()[:out.Len()-1])), funding); err == nil {
 		t.Fatal("a short snapshot was loaded")
 	}
-	loaded, err := Load(bufio.NewReader(out), initial)
+	loaded, err := Load(bufio.NewReader(out), funding)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -63,8 +63,11 @@ type Genesis struct {
 	GraceBlocks uint64 `json:"graceBlocks"`
 	// ClaimWindow is for how many settlement blocks after its deadline a promise can be claimed.
 	ClaimWindow uint64 `json:"claimWindow"`
-	// InitialBalance is the balance with which every address starts on every chain.
+	// InitialBalance is the balance with which every address starts on every chain, unless Alloc lists it. It is zero
+	// except on test networks, because fees deter nobody who gets ether with each new key.
 	InitialBalance *uint256.Int `json:"initialBalance"`
+	// Alloc gives some addresses their own balance at the start, on every chain.
+	Alloc map[common.Address]*uint256.Int `json:"alloc,omitempty"`
 	// Chains lists the rollups.
 	Chains []Chain `json:"chains"`
 

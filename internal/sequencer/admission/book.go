@@ -133,7 +133,7 @@ func New(g *genesis.Genesis) *Book {
 	for i := range g.Chains {
 		b.chains = append(b.chains, &chain{Chain: &g.Chains[i], recovering: map[common.Address]struct{}{}})
 	}
-	b.useAccounts(accounts.NewSet(g.InitialBalance, len(g.Chains)))
+	b.useAccounts(accounts.NewSet(g.Funding(), len(g.Chains)))
 	b.limits = newBudgetLimits(g, &b.Escrow)
 	return b
 }

@@ -407,7 +407,7 @@ func TestAnOverrideStepsOverWhatWasLostAndImportsWhatWasIncluded(t *testing.T) {
 
 // importAccounts gives the book Ferrow's accounts, in which each sender has spent a nonce for each time it is listed.
 func (r *rig) importAccounts(senders ...byte) {
-	table := accounts.New(r.genesis.InitialBalance)
+	table := accounts.New(r.genesis.Funding())
 	for _, sender := range senders {
 		table.Transfer(common.Address{sender}, common.Address{}, uint256.NewInt(1), new(uint256.Int))
 	}

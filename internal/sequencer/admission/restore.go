@@ -43,7 +43,7 @@ func Restore(g *genesis.Genesis, in *checkpoint.Reader) (*Book, error) {
 	var set *accounts.Set
 	var parts errgroup.Group
 	parts.Go(func() (err error) {
-		set, err = accounts.LoadSet(in.Streams[accountsStream], g.InitialBalance, len(g.Chains))
+		set, err = accounts.LoadSet(in.Streams[accountsStream], g.Funding(), len(g.Chains))
 		return err
 	})
 	parts.Go(func() error { return b.restorePromises(in.Streams[statementsStream], &head) })

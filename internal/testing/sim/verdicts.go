@@ -198,7 +198,7 @@ func (j *judge) checkVerdict(p *trackedPromise) {
 // G9) and against the accounts in the sequencers' books (SameBook).
 func (j *judge) checkChain(chain int) {
 	rules := &j.Genesis.Chains[chain]
-	table := accounts.New(j.Genesis.InitialBalance)
+	table := accounts.New(j.Genesis.Funding())
 	var parent common.Hash
 	for i, b := range j.final[chain] {
 		var gas uint64
@@ -232,7 +232,7 @@ func (j *judge) checkChain(chain int) {
 	}
 	for _, s := range j.sequencers {
 		_, snapshot := s.core.Book().FinalAccounts(chain)
-		if must(accounts.Load(reader(written(snapshot.Write)), j.Genesis.InitialBalance)).Digest() != table.Digest() {
+		if must(accounts.Load(reader(written(snapshot.Write)), j.Genesis.Funding())).Digest() != table.Digest() {
 			j.violate(SameBook, "%s has other accounts than %s", s.Name, rules.Name)
 		}
 	}

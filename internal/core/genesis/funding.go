@@ -1,0 +1,24 @@
+package genesis
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+)
+
+// Funding says with how much wei each address starts on a chain.
+type Funding struct {
+	// Everyone is the balance of an address that Alloc does not list.
+	Everyone uint256.Int
+	Alloc    map[common.Address]*uint256.Int
+}
+
+// Funding returns the balances with which every chain starts.
+func (g *Genesis) Funding() Funding { return Funding{Everyone: *g.InitialBalance, Alloc: g.Alloc} }
+
+// Of returns the first balance of an address. The caller must not change it.
+func (f *Funding) Of(address *common.Address) *uint256.Int {
+	if balance, isListed := f.Alloc[*address]; isListed {
+		return balance
+	}
+	return &f.Everyone
+}
