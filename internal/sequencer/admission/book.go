@@ -21,6 +21,8 @@ import (
 // chain.senders. A Book belongs to one goroutine.
 type Book struct {
 	genesis *genesis.Genesis
+	// Rules is the version in force.
+	Rules Rules
 	totals
 	accounts   *accounts.Set
 	chains     []*chain
@@ -129,7 +131,7 @@ func (d *Decisions) FindEarlier(id *common.Hash, anySalt bool) (sequence promise
 // return a promise that a checkpoint has moved out of memory. A book that saves checkpoints must come from Restore
 // instead, which accepts an empty checkpoint.
 func New(g *genesis.Genesis) *Book {
-	b := &Book{genesis: g, totals: totals{NextSequence: 1}, archive: new(Archive)}
+	b := &Book{genesis: g, Rules: Rules5, totals: totals{NextSequence: 1}, archive: new(Archive)}
 	for i := range g.Chains {
 		b.chains = append(b.chains, &chain{Chain: &g.Chains[i], recovering: map[common.Address]struct{}{}})
 	}
@@ -154,6 +156,7 @@ func (b *Book) Apply(at checkpoint.EntryID, e *Entry, decided func(*Decisions)) 
 // Decide applies the committed entry e, which has the ID at. It calls decided once for each frame, in order.
 func (b *Book) Decide(at checkpoint.EntryID, e *Entry, decided func(*Decisions)) {
 	b.FinishEntry()
+	b.Rules = max(b.Rules, e.Rules)
 	epoch := promise.Epoch(at.Term)
 	b.nextTx = txRef{entry: at.Index}
 	b.ClockMs += e.ElapsedMs

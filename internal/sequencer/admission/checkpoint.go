@@ -29,7 +29,7 @@ const accountsStream, statementsStream = 0, 1
 
 // A savedHead is the part of a checkpoint that is written in full each time, as RLP.
 type savedHead struct {
-	Version    uint64
+	Version    uint64 // Book.Rules
 	Totals     totals
 	FirstOpen  promise.Sequence // the sequence number with which Book.batches begins
 	SweptCount uint64           // Batch.sweptCount of the first batch
@@ -80,7 +80,7 @@ func (b *Book) Checkpoint() checkpoint.Saver {
 }
 
 func (b *Book) captureHead() *capturedHead {
-	head := &capturedHead{savedHead: savedHead{Version: rulesVersion, Totals: b.totals, FirstOpen: b.NextSequence}}
+	head := &capturedHead{savedHead: savedHead{Version: uint64(b.Rules), Totals: b.totals, FirstOpen: b.NextSequence}}
 	if len(b.batches) > 0 {
 		head.FirstOpen = b.batches[0].First
 		head.SweptCount = uint64(b.batches[0].sweptCount)

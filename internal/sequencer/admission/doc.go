@@ -31,7 +31,7 @@
 //  4. Return a reason from package refusal, whose comment says how to add a new one. If the refusal names its chain,
 //     set Decision.Chain and add the reason to outcomeReader.refusal in internal/gateway/outcome.go. A gateway that
 //     does not know a reason answers outcome_unknown, so upgrade the gateways before the sequencers.
-//  5. Raise rulesVersion in entry.go, so that replicas with different rules never decide the same log.
+//  5. Start the rule at an entry of the log, as rules.go describes, so that old entries keep their promises.
 //  6. Add a test to book_test.go. Its helper rig.refused also checks that the refusal leaves no trace.
 //
 // # Files

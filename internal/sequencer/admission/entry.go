@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -13,13 +14,11 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// rulesVersion starts every entry and checkpoint. Each replica decides the log for itself, so a change to any rule
-// needs a new version. Otherwise replicas with different rules could sign different promises for the same entry.
-const rulesVersion = 5
-
 // An Entry is one entry of the sequencers' log: requests, and all the outside facts that the leader knew when it
 // ordered them. Nothing else affects a decision.
 type Entry struct {
+	// Rules is the version under which the entry is written. Zero is encoded as LatestRules.
+	Rules Rules `rlp:"-"`
 	// ElapsedMs is the time since the leader's last entry, on its monotonic clock.
 	ElapsedMs uint64
 	// Stale means that the leader's settlement status is too old to set deadlines by, or shows that statements are not
@@ -164,7 +163,7 @@ func (e *Entry) Append(b []byte) []byte {
 	for _, frame := range e.Frames {
 		size += len(frame) + 4
 	}
-	b = wire.AppendBytes(append(slices.Grow(b, size), rulesVersion), header)
+	b = wire.AppendBytes(append(slices.Grow(b, size), byte(cmp.Or(e.Rules, LatestRules))), header)
 	for _, frame := range e.Frames {
 		b = wire.AppendBytes(b, frame)
 	}
@@ -173,12 +172,12 @@ func (e *Entry) Append(b []byte) []byte {
 
 // DecodeEntry reads what Encode wrote. The frames point into data.
 func DecodeEntry(data []byte) (*Entry, error) {
-	in, e := wire.Reader{Rest: data}, new(Entry)
-	if version := in.Uint(); version != rulesVersion {
-		return nil, fmt.Errorf(
-			"the log has an entry under rules %d, and this version knows %d; upgrade it", version, rulesVersion,
-		)
+	in := wire.Reader{Rest: data}
+	rules, err := knownRules(in.Uint())
+	if err != nil {
+		return nil, fmt.Errorf("read an entry of the log: %w", err)
 	}
+	e := &Entry{Rules: rules}
 	if err := rlp.DecodeBytes(in.Bytes(), e); err != nil {
 		return nil, err
 	}

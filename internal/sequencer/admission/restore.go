@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -27,13 +28,11 @@ const entryReaders = 4
 // concurrently. It returns an error if the checkpoint is damaged, or if its book violates an invariant.
 func Restore(g *genesis.Genesis, in *checkpoint.Reader) (*Book, error) {
 	b := New(g)
-	head := savedHead{Version: rulesVersion, Totals: b.totals, Chains: make([]savedChain, len(g.Chains))}
+	head := savedHead{Totals: b.totals, Chains: make([]savedChain, len(g.Chains))}
 	if len(in.Data) > 0 {
-		err := rlp.DecodeBytes(in.Data, &head)
-		if err != nil || head.Version != rulesVersion || len(head.Chains) != len(g.Chains) {
-			return nil, errors.Join(
-				fmt.Errorf("not a checkpoint under rules %d; run the version that wrote it", rulesVersion), err,
-			)
+		var err error
+		if b.Rules, err = head.decode(in.Data, len(g.Chains)); err != nil {
+			return nil, fmt.Errorf("read the book's checkpoint: %w", err)
 		}
 	}
 	b.totals = head.Totals
@@ -57,6 +56,18 @@ func Restore(g *genesis.Genesis, in *checkpoint.Reader) (*Book, error) {
 		return nil, fmt.Errorf("verify the checkpoint: %w", err)
 	}
 	return b, nil
+}
+
+// decode reads a head. It looks at the version first, because the rest may have another form under unknown rules.
+func (h *savedHead) decode(data []byte, chains int) (Rules, error) {
+	fields, _, listErr := rlp.SplitList(data)
+	version, _, versionErr := rlp.SplitUint64(fields)
+	rules, rulesErr := knownRules(version)
+	err := cmp.Or(listErr, versionErr, rulesErr, rlp.DecodeBytes(data, h))
+	if err == nil && len(h.Chains) != chains {
+		err = fmt.Errorf("it has %d chains, and the genesis has %d", len(h.Chains), chains)
+	}
+	return rules, err
 }
 
 // restorePromises loads the archive, the broken requests and the open batches, and reserves their penalties again.

@@ -1,0 +1,33 @@
+package admission
+
+import "fmt"
+
+// Rules is a version of the book's rules, and of the formats of its entries and checkpoints.
+//
+// Each replica decides the log for itself, so all must change their rules at the same entry. Every entry therefore
+// starts with the version under which its leader wrote it. The first entry with a higher version puts that version in
+// force, as Book.Rules, and no entry lowers it. A replica that meets a version that it does not know stops.
+//
+// To change a rule, add a version, and keep the old behavior wherever Book.Rules is below it. That holds for every
+// change to the state too, even one that no old rule reads: replicas replay old entries from different checkpoints. Put
+// new fields of Entry and of the checkpoint last, as rlp:"optional", and leave them zero under the old rules. The
+// release before can then read all that is written until the leader names the new version.
+type Rules uint8
+
+const (
+	// Rules5 is the oldest version that this release can run.
+	Rules5 Rules = 5
+	// Rules6 adds requests that wait, expire, name their blocks, or take a lower penalty.
+	Rules6 Rules = 6
+	// LatestRules is the newest version that this release can run.
+	LatestRules = Rules6
+)
+
+// knownRules returns the version with which an entry or a checkpoint starts, unless this release cannot run it.
+func knownRules(version uint64) (Rules, error) {
+	if version < uint64(Rules5) || version > uint64(LatestRules) {
+		return 0, fmt.Errorf("it is under rules %d, and this release knows %d to %d; run the release that wrote it",
+			version, Rules5, LatestRules)
+	}
+	return Rules(version), nil
+}
