@@ -5,57 +5,14 @@ import "github.com/keelhaul/keelhaul/promise"
 // A Reason says why a call failed. It is the value of error.data.reason in the JSON-RPC error. Test for a Reason with
 // errors.Is. After any reason but ErrOutcomeUnknown, ErrAlreadyKnown and ErrAlreadyIncluded, the request has reserved
 // nothing, and no copy that this Client has sent will.
+//
+// The Client itself gives ErrAlreadyKnown if a repeat's promise does not meet its options; see Error.Receipt. If a
+// receipt fails the Client's own checks, the error wraps promise.ErrInvalidReceipt and not ErrInvalidReceipt, and has
+// the Reason of a call that got no answer.
 type Reason string
 
 // Error returns the reason as the API spells it.
 func (r Reason) Error() string { return string(r) }
-
-// These reasons mean that the request is wrong, and will be refused again.
-const (
-	ErrMalformed    Reason = "malformed"
-	ErrBadSignature Reason = "bad_signature"
-	ErrUnknownChain Reason = "unknown_chain"
-	ErrTooLarge     Reason = "too_large"
-	ErrFeeTooLow    Reason = "fee_too_low"
-	ErrGasTooLow    Reason = "gas_too_low"
-	ErrUnsupported  Reason = "unsupported"
-	// ErrInvalidReceipt is settlement's refusal of a claim. If a receipt fails this client's own checks, the error
-	// wraps promise.ErrInvalidReceipt instead, and has the Reason of a call that got no answer.
-	ErrInvalidReceipt Reason = "invalid_receipt"
-	ErrClaimExpired   Reason = "claim_expired"
-	ErrNoConflict     Reason = "no_conflict"
-)
-
-// These reasons mean that the request cannot be promised in the present state of the network.
-const (
-	ErrNonceTooLow         Reason = "nonce_too_low"
-	ErrNonceTooHigh        Reason = "nonce_too_high"
-	ErrInsufficientFunds   Reason = "insufficient_funds"
-	ErrUnderpriced         Reason = "underpriced"
-	ErrBlockFull           Reason = "block_full"
-	ErrAccountBusy         Reason = "account_busy"
-	ErrPromiseBroken       Reason = "promise_broken" // Only a gateway's /chain/NAME gives this reason.
-	ErrAccountLimit        Reason = "account_limit"
-	ErrSenderRecovering    Reason = "sender_recovering"
-	ErrChainLagging        Reason = "chain_lagging"
-	ErrCollateralExhausted Reason = "collateral_exhausted"
-	ErrExposureLimit       Reason = "exposure_limit"
-	ErrPenaltyTooLow       Reason = "penalty_too_low"
-)
-
-// These reasons mean that the service could not answer. After ErrOutcomeUnknown, the request may have been promised.
-// To find out, send the request again unchanged.
-const (
-	ErrRateLimited    Reason = "rate_limited"
-	ErrOverloaded     Reason = "overloaded"
-	ErrUnavailable    Reason = "unavailable"
-	ErrOutcomeUnknown Reason = "outcome_unknown"
-	ErrPruned         Reason = "pruned"
-)
-
-// ErrAlreadyKnown means that the request is promised, so it must not be signed again. The Client gives this reason if a
-// repeat's promise has a penalty below its MinPenalty. See Error.Receipt.
-const ErrAlreadyKnown Reason = "already_known"
 
 // ErrAlreadyIncluded means that a transaction of the request is in a block, so it must not be signed again. The Client
 // finds this out from the chain when a request is sent again after the gateways have forgotten its receipt.

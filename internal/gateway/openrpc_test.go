@@ -8,18 +8,15 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
-	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
-	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 )
 
-// TestTheOpenRPCDocumentListsEveryMethodAndError finds methods that the document leaves out, which a client of a
+// TestTheOpenRPCDocumentListsEveryMethod finds methods that the document leaves out, which a client of a
 // running server cannot do. A test in e2e/wallet checks the schemas against real calls.
-func TestTheOpenRPCDocumentListsEveryMethodAndError(t *testing.T) {
+func TestTheOpenRPCDocumentListsEveryMethod(t *testing.T) {
 	var document struct {
-		Methods    []struct{ Name string }
-		Components struct{ Errors map[string]jsonrpc.Error }
+		Methods []struct{ Name string }
 	}
 	if err := json.Unmarshal(openRPC, &document); err != nil {
 		t.Fatal(err)
@@ -35,14 +32,5 @@ func TestTheOpenRPCDocumentListsEveryMethodAndError(t *testing.T) {
 	slices.Sort(listed)
 	if !slices.Equal(served, listed) {
 		t.Errorf("the gateway serves %v, and openrpc.json lists %v", served, listed)
-	}
-
-	errors := map[string]jsonrpc.Error{}
-	for reason := refusal.None + 1; reason < refusal.Count; reason++ {
-		errors[reason.String()] = jsonrpc.Error{Code: reason.Code(), Message: reason.Error(),
-			Data: jsonrpc.ErrorData{Reason: reason.String()}}
-	}
-	if !maps.Equal(errors, document.Components.Errors) {
-		t.Errorf("the errors are %v, and openrpc.json has %v", errors, document.Components.Errors)
 	}
 }

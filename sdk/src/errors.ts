@@ -1,45 +1,14 @@
 import type { Hex } from 'viem'
+import type { NodeReason } from './reasons.js'
 import type { Receipt } from './receipt.js'
 
 /**
  * Why a call failed. After any reason but `outcome_unknown`, `already_known` and `already_included`, the request has
- * reserved nothing, and no copy that this client has sent will.
+ * reserved nothing, and no copy that this client has sent will. The client itself gives `already_known`, with the
+ * `receipt`, if a repeat's promise does not meet its options.
  */
 export type Reason =
-  // The request is wrong, and will be refused again.
-  | 'malformed'
-  | 'bad_signature'
-  | 'unknown_chain'
-  | 'too_large'
-  | 'fee_too_low'
-  | 'gas_too_low'
-  | 'unsupported'
-  | 'invalid_receipt'
-  | 'claim_expired'
-  | 'no_conflict'
-  // The request cannot be promised in the present state of the network.
-  | 'nonce_too_low'
-  | 'nonce_too_high'
-  | 'promise_broken'
-  | 'insufficient_funds'
-  | 'underpriced'
-  | 'block_full'
-  | 'account_busy'
-  | 'account_limit'
-  | 'sender_recovering'
-  | 'chain_lagging'
-  | 'collateral_exhausted'
-  | 'exposure_limit'
-  | 'penalty_too_low'
-  // The service could not answer.
-  | 'rate_limited'
-  | 'overloaded'
-  | 'unavailable'
-  | 'outcome_unknown'
-  | 'pruned'
-  // The request is promised, so it must not be signed again. The client gives this reason if a repeat's promise has a
-  // penalty below its `minPenalty`. The error has the `receipt`.
-  | 'already_known'
+  | NodeReason
   // A transaction of the request is in a block, so it must not be signed again. The client finds this out from the
   // chain when a request is sent again after the gateways have forgotten its receipt.
   | 'already_included'

@@ -50,7 +50,7 @@ func (s *service) note(r *history.Request) {
 		s.outages = s.outages[1:]
 	}
 	s.latest = max(s.latest, r.Done())
-	refusedAsFull := r.Outcome == history.Refused && isFull(r.Refusal)
+	refusedAsFull := r.Outcome == history.Refused && r.Refusal.Kind() == refusal.NoCapacity
 	if r.Outcome == history.Promised || refusedAsFull {
 		s.endGap(s.latest)
 		s.stalled = false
@@ -69,14 +69,4 @@ func (s *service) endGap(at history.Time) {
 		s.violate(FailoverGap, "there was no receipt for %s, from %s on", gap.Duration(), from.Duration())
 	}
 	s.served = max(s.served, at)
-}
-
-// isFull reports whether a refusal shows that admission works and has no capacity left for the request.
-func isFull(reason refusal.Reason) bool {
-	switch reason {
-	case refusal.BlockFull, refusal.AccountBusy, refusal.Underpriced,
-		refusal.CollateralExhausted, refusal.ExposureLimit:
-		return true
-	}
-	return false
 }

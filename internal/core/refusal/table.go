@@ -1,0 +1,186 @@
+package refusal
+
+//go:generate go test -run TestTheGeneratedListsAreCurrent -rewrite
+
+// A Kind groups the reasons that call for the same kind of remedy.
+type Kind uint8
+
+// These are the kinds.
+const (
+	WrongRequest Kind = iota + 1 // the request will be refused again
+	WrongState                   // the request does not fit the present state of the network
+	NoCapacity                   // admission works, and has no space or collateral left for the request
+	Busy                         // a node sheds load
+	NoAnswer                     // a node that the call needs has not answered
+	Forgotten                    // the call reads history that is gone
+)
+
+// codes has the JSON-RPC error code of each kind.
+var codes = [...]int{
+	WrongRequest: -32602, WrongState: -32003, NoCapacity: -32003, Busy: -32005, NoAnswer: -32002, Forgotten: -32001,
+}
+
+// reasons is the one table from which every list of the reasons is made. The advice ends an error's message, and the
+// meaning is Markdown for docs/api.md.
+var reasons = [Count]struct {
+	name            string
+	kind            Kind
+	advice, meaning string
+}{
+	None: {name: "none"},
+	Malformed: {
+		"malformed", WrongRequest,
+		"correct the request and send it again",
+		"The parameters or a transaction cannot be decoded, contradict themselves, or have an unknown field.",
+	},
+	BadSignature: {
+		"bad_signature", WrongRequest,
+		"sign the transaction again, with a low s",
+		"A transaction's signature is invalid, or has a high s.",
+	},
+	UnknownChain: {
+		"unknown_chain", WrongRequest,
+		"use a chain id that keelhaul_network lists",
+		"A transaction's chain ID is not one of the network's.",
+	},
+	TooLarge: {
+		"too_large", WrongRequest,
+		"send at most 16 transactions, each within 128 KiB and 2^24 gas, with at most 48 KiB of init code",
+		"The request, a transaction or its gas limit exceeds [a fixed limit](#requests).",
+	},
+	FeeTooLow: {
+		"fee_too_low", WrongRequest,
+		"offer at least the chain's base fee",
+		"`maxFeePerGas` is below the base fee, so the transaction can never be admitted.",
+	},
+	GasTooLow: {
+		"gas_too_low", WrongRequest,
+		"raise the gas limit to what eth_estimateGas returns",
+		"The gas limit is below [what the transaction needs](#valid-transactions).",
+	},
+	InvalidReceipt: {
+		"invalid_receipt", WrongRequest,
+		"send the receipt exactly as this network's gateway returned it",
+		"A receipt in a claim or a conflict does not verify, or its signer is not registered for its deadline.",
+	},
+	ClaimExpired: {
+		"claim_expired", WrongRequest,
+		"a receipt must be claimed by its deadline plus the claim window",
+		"The receipt's claim window has closed.",
+	},
+	NoConflict: {
+		"no_conflict", WrongRequest,
+		"send two receipts that give one position or sequence number to different promises",
+		"The two receipts do not give one position or one sequence number to different promises.",
+	},
+	NonceTooLow: {
+		"nonce_too_low", WrongState,
+		"that nonce is spent or promised, or an earlier leg of the request has it; if you sent this transaction before, look it up on its chain, since it may have the nonce itself; a new transaction needs expectedNonce",
+		"The nonce is spent or promised, or an earlier leg of the request has it. A nonce that a final block has used gets this reason even if others apply, such as `chain_lagging`. The error has `data.chainId` and `data.expectedNonce`.",
+	},
+	NonceTooHigh: {
+		"nonce_too_high", WrongState,
+		"send the transaction with expectedNonce first",
+		"The nonce leaves a gap. The error has `data.chainId` and `data.expectedNonce`, which is the nonce for the sender's first leg on that chain.",
+	},
+	InsufficientFunds: {
+		"insufficient_funds", WrongState,
+		"the sender's final balance, less its open promises, does not cover gas * maxFeePerGas + value; send less or wait for credits to be final",
+		"The sender's [pending balance](#pending) does not cover the transaction, or a credit in it was not final in time.",
+	},
+	BlockFull: {
+		"block_full", NoCapacity,
+		"no acceptable block has room; accept later blocks, or try again in a slot",
+		"No acceptable block has room.",
+	},
+	AccountBusy: {
+		"account_busy", NoCapacity,
+		"the recipient has used its share of the block; try again in a slot",
+		"The busy account is the **recipient**: the transaction would take it over its share of the block.",
+	},
+	SenderRecovering: {
+		"sender_recovering", WrongState,
+		"an earlier transaction of the sender may have missed its block; wait a slot or two, then go on from the chain's nonce",
+		"An earlier transaction of the sender may have missed its block, so the sender's next nonce is not known yet. Wait a slot or two.",
+	},
+	ChainLagging: {
+		"chain_lagging", WrongState,
+		"the chain is behind or paused; try again when keelhaul_slots shows it accepting",
+		"A leg's chain is down, behind or paused, or [gets no promises](architecture.md#from-the-receipt-to-the-verdict) for another reason.",
+	},
+	CollateralExhausted: {
+		"collateral_exhausted", NoCapacity,
+		"all of the escrow backs open promises; try again in a slot",
+		"The escrow cannot cover the least penalty that the request accepts, on top of those of all open promises.",
+	},
+	ExposureLimit: {
+		"exposure_limit", NoCapacity,
+		"the penalty is more than the chain or the beneficiary may have open now; name a minPenalty within maxPenalty of keelhaul_slots, such as 0x0, or try again later",
+		"The least penalty that the request accepts is not [on sale](#the-penalty) on one of the chains, or would take the beneficiary over its own limit.",
+	},
+	PenaltyTooLow: {
+		"penalty_too_low", WrongState,
+		"the penalty would be below minPenalty; ask for less, or pay a higher fee if minPenalty is within maxPenalty",
+		"The fees buy a penalty below the request's `minPenalty`. No fee buys more than `maxPenalty`.",
+	},
+	RateLimited: {
+		"rate_limited", Busy,
+		"slow down and try again",
+		"The IP address, the API key or the transaction's sender has exceeded its rate.",
+	},
+	Overloaded: {
+		"overloaded", Busy,
+		"try again shortly, or at another gateway",
+		"The node has no capacity for this call now, or the book has no room for it to wait.",
+	},
+	Unavailable: {
+		"unavailable", NoAnswer,
+		"this call had no effect, but a transaction that was sent earlier may still land; repeat the same call shortly",
+		"A node that the call needs is missing or not ready, or the leader has had no status from settlement for 15 s. This attempt was not admitted. From a read, it says nothing of any transaction.",
+	},
+	OutcomeUnknown: {
+		"outcome_unknown", NoAnswer,
+		"send the same request again, to any gateway",
+		"The request may or may not have a promise. Send the same request again, to any gateway.",
+	},
+	Pruned: {
+		"pruned", Forgotten,
+		"this node no longer holds that history; replay it from an archive",
+		"The call reads history that the node no longer holds.",
+	},
+	Underpriced: {
+		"underpriced", NoCapacity,
+		"block space is in demand; sign again at minGasPrice or more, or try again in a slot",
+		"The transaction offers the base fee or more, but demand has raised [the price](#the-price-of-block-space) above its offer. The error has `data.chainId` and `data.minGasPrice`.",
+	},
+	Unsupported: {
+		"unsupported", WrongRequest,
+		"this chain runs no contracts; send a transaction that has a recipient",
+		"The transaction would create a contract.",
+	},
+	AlreadyKnown: {
+		"already_known", WrongState,
+		"an earlier call sent this transaction, and it counts once; wait for its receipt, and give a further payment the next nonce",
+		"Only at `/chain/NAME`: an earlier call sent this transaction, and it is promised or in a block. It is executed once.",
+	},
+	AccountLimit: {
+		"account_limit", WrongState,
+		"the network has no room for new addresses; use ones that have sent or received on this chain, or ask the operator",
+		"The sender, or a recipient of value, is new to the chain, and the network has [as many accounts as it can hold](operating.md#manyaccounts).",
+	},
+	PromiseBroken: {
+		"promise_broken", WrongState,
+		"the transaction missed its promised block, and will not land unless it is sent again; the penalty is paid",
+		"Only at `/chain/NAME`, from `eth_getTransactionByHash`: the transaction missed its promised block, and has no newer promise.",
+	},
+	Expired: {
+		"expired", WrongState,
+		"no copy of the request has been or will be admitted with these limits; ask again with later ones, or give the nonce to another transaction",
+		"`expiresAtMs` has passed, or the cut-off of a block that `blocks` names as `max`. This is [final](#blocks-and-expiry).",
+	},
+	TooEarly: {
+		"too_early", WrongState,
+		"the first acceptable block is too far ahead to wait for; send the request when at most 4 blocks must close before it",
+		"A block that `blocks` names as `min` is too far ahead to [wait](#requests-that-wait) for.",
+	},
+}
