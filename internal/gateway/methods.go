@@ -86,19 +86,26 @@ func (g *gateway) slotsMethod(ctx context.Context, p jsonrpc.Params) (any, error
 		return nil, err
 	}
 	var known []protocol.OpenSlot
-	if err := g.node.PublicCall(ctx, func() { known = g.Slots() }); err != nil {
+	var knownAt time.Time
+	if err := g.node.PublicCall(ctx, func() { known, knownAt = g.Slots(), g.SlotsAt() }); err != nil {
 		return nil, refusal.Unavailable
 	}
+	now := time.Now()
 	slots := make([]map[string]any, len(g.genesis.Chains))
 	for i, chain := range g.genesis.Chains {
 		// If no leader is known, the chain is reported as not accepting requests.
 		slot := protocol.OpenSlot{
-			OpenBlock:         g.genesis.BlockAt(i, time.Now().UnixMilli()) + 1,
+			OpenBlock:         g.genesis.BlockAt(i, now.UnixMilli()) + 1,
+			TimeMs:            uint64(now.UnixMilli()),
+			ClosedUntilMs:     uint64(now.Add(g.node.Net.Tuning.Cutoff).UnixMilli()),
 			MinGasPrice:       chain.BaseFee,
 			SuggestedGasPrice: chain.BaseFee,
 		}
 		if i < len(known) {
 			slot = known[i]
+			ageMs := uint64(max(0, now.Sub(knownAt).Milliseconds()))
+			slot.TimeMs += ageMs
+			slot.ClosedUntilMs += ageMs
 		}
 		slots[i] = map[string]any{
 			"chainId": hexutil.Uint64(chain.ChainID), "openBlock": hexutil.Uint64(slot.OpenBlock),
@@ -106,6 +113,8 @@ func (g *gateway) slotsMethod(ctx context.Context, p jsonrpc.Params) (any, error
 			"minGasPrice":       hexutil.Uint64(slot.MinGasPrice),
 			"suggestedGasPrice": hexutil.Uint64(slot.SuggestedGasPrice),
 			"maxPenalty":        slot.MaxPenalty.Hex(),
+			"timeMs":            hexutil.Uint64(slot.TimeMs),
+			"closedUntilMs":     hexutil.Uint64(slot.ClosedUntilMs),
 		}
 	}
 	return slots, nil

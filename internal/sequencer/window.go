@@ -85,12 +85,10 @@ func (w *windowChooser) blockWindow(chain int, commitMargin time.Duration) admis
 	if backlog+commitMargin > maxExtraMargin {
 		return window
 	}
-	arrivalMs := max(int64(status.ArrivalMs), chainMs+backlog.Milliseconds())
-	closedUntilMs := arrivalMs + (commitMargin + tuning.Cutoff).Milliseconds()
+	closedUntilMs := w.closedUntilMs(&status, backlog, commitMargin)
 	if closedUntilMs-chainMs > maxTotalMargin.Milliseconds() {
 		return window
 	}
-	closedUntilMs = max(closedUntilMs, chainMs+w.marginForCatchUp().Milliseconds())
 	lastClosed := max(g.BlockAt(chain, closedUntilMs), window.Due)
 	// A closed block never opens again. So after the chain's clock was set back, the first open block may be further
 	// ahead than any promise may be.
@@ -107,6 +105,14 @@ func (w *windowChooser) blockWindow(chain int, commitMargin time.Duration) admis
 	delay := max(silence, backlog+commitMargin, time.Duration(status.DelayMs)*time.Millisecond)
 	window.Healthy = delay <= tuning.SilenceLimit && finalityLag <= tuning.FinalityLimit
 	return window
+}
+
+// closedUntilMs returns the time, on a chain's clock, up to which the seals of its blocks are too near for new legs.
+func (w *windowChooser) closedUntilMs(status *protocol.ChainStatus, backlog, commitMargin time.Duration) int64 {
+	chainMs := int64(status.ArrivalMs - status.DelayMs)
+	arrivalMs := max(int64(status.ArrivalMs), chainMs+backlog.Milliseconds())
+	margin := commitMargin + w.network.Tuning.Cutoff
+	return max(arrivalMs+margin.Milliseconds(), chainMs+w.marginForCatchUp().Milliseconds())
 }
 
 // windowWithoutStatus returns the closed window of a chain from which no replica has heard since its start. Once the
@@ -190,6 +196,13 @@ func (w *windowChooser) openSlot(chain int, commitMargin time.Duration, logIsSta
 		slot.MaxPenalty.Clear()
 	}
 	slot.SuggestedGasPrice = w.gasPricePeaks[chain].observe(w.now, slot.SuggestedGasPrice)
+	closedUntilMs := w.now.Add(w.network.Tuning.Cutoff).UnixMilli()
+	if window.First > 0 {
+		status := w.chains.links[chain].bestStatus(w.now)
+		lastClosedMs := w.network.Genesis.SealMs(chain, max(w.keeper.book.FirstOpen(chain), window.First)-1)
+		closedUntilMs = max(lastClosedMs, w.closedUntilMs(&status, w.backlogTime(chain, &status), commitMargin))
+	}
+	slot.TimeMs, slot.ClosedUntilMs = uint64(w.now.UnixMilli()), uint64(closedUntilMs)
 	return slot
 }
 

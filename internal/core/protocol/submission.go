@@ -54,6 +54,8 @@ type OpenSlot struct {
 	SuggestedGasPrice uint64      // admits a transfer to any recipient, with room for the price to rise
 	MaxPenalty        uint256.Int // the largest penalty on sale
 	CommitCursor      Cursor      // the end of the chain's promised legs, which keelhaul_slots does not show
+	TimeMs            uint64      // the leader's clock, by which requests expire
+	ClosedUntilMs     uint64      // at TimeMs, the blocks that seal by this time are past their cut-off
 }
 
 // Submit carries one frame of requests. Within a session, the leader accepts frames only in the order 0, 1, 2 and so
