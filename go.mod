@@ -20,7 +20,11 @@ require (
 
 require (
 	github.com/cockroachdb/datadriven v1.0.2
+	github.com/creachadair/tomledit v0.0.29
+	github.com/go-json-experiment/json v1.27.2
 	github.com/gobwas/ws v1.4.0
+	golang.org/x/term v0.45.0
+	golang.org/x/text v0.42.0
 )
 
 require (

@@ -6,6 +6,7 @@ COPY go.mod go.sum ./
 RUN go mod download
 COPY cmd cmd
 COPY client client
+COPY deploy deploy
 COPY internal internal
 COPY promise promise
 RUN CGO_ENABLED=1 go build -trimpath -o /keelhaul ./cmd/keelhaul

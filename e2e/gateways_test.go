@@ -68,7 +68,7 @@ func TestGatewaysComeAndGoAndNothingIsRefused(t *testing.T) {
 func testAGatewayThatNoOtherNodeHasHeardOf(t *testing.T, s *loadedNetwork) {
 	const name = "gateway-4"
 	operators := copyConfig(t, s.Config.Dir)
-	advice := succeeds(t, "admin", "--config", operators, "add-gateway", "--host", "127.0.0.2")
+	advice := succeeds(t, "admin", "--config", operators, "add-gateway", "--host", "127.0.0.2", "--name", name)
 	check(t, expect(strings.Contains(advice, "--name "+name), "no word of what to run in:\n%s", advice))
 	node, log, _ := s.startGateway(copyConfig(t, operators), name)
 	awaitReady(t, []devnet.Node{node})

@@ -82,7 +82,7 @@ func (c *retireSignerCmd) Run(ctx context.Context) error {
 
 // settlementFlags are the flags of every command that calls the settlement members.
 type settlementFlags struct {
-	Config string `required:"" type:"path" placeholder:"DIR" help:"The network's configuration directory."`
+	configFlags
 }
 
 // operatorTxFlags are the flags of every command that sends an operator transaction.
@@ -145,7 +145,7 @@ type settlementClient struct {
 }
 
 func (f *settlementFlags) connect() (*settlementClient, error) {
-	network, err := config.Load(f.Config)
+	network, err := f.load()
 	if err != nil {
 		return nil, err
 	}

@@ -42,7 +42,7 @@ func TestARepeatedOperatorTxIsTheSameTransaction(t *testing.T) {
 		t.Fatal(err)
 	}
 
-	flags := operatorTxFlags{settlementFlags: settlementFlags{Config: dir}}
+	flags := operatorTxFlags{settlementFlags: settlementFlags{configFlags{Config: dir}}}
 	failure := fmt.Sprint(flags.send(t.Context(), &record.OperatorTx{Kind: record.DepositEscrow}))
 	_, advice, _ := strings.Cut(failure, "repeat this command with ")
 	flags.Nonce = new(uint64)

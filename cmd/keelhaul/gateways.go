@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/ops/monitor"
@@ -13,6 +14,7 @@ import (
 )
 
 type addGatewayCmd struct {
+	Name     string `help:"The gateway's name, which no gateway may ever have had (default: a random one)."`
 	Host     string `help:"The name or IP address of the gateway's machine. It is required with --config."`
 	HTTPPort uint16 `name:"http-port" placeholder:"P" help:"The gateway's port for clients (default: the first that is free on that host)."`
 }
@@ -28,16 +30,14 @@ func (c *addGatewayCmd) Run(ctx context.Context, parent *adminCmd) error {
 	if err != nil {
 		return err
 	}
-	taken := monitor.New(network, 2*time.Second).GatewayNames(ctx)
-	added, err := config.AddGateway(parent.Config, c.Host, int(c.HTTPPort), taken...)
+	if c.Name != "" && slices.Contains(monitor.New(network, 2*time.Second).GatewayNames(ctx), c.Name) {
+		return fmt.Errorf("the sequencers know a gateway named %s, and no name is used twice", c.Name)
+	}
+	added, err := config.AddGateway(parent.Config, c.Name, c.Host, int(c.HTTPPort))
 	if err != nil {
 		return err
 	}
-	if len(taken) == 0 {
-		fmt.Println("No sequencer could be asked which names are taken.")
-	}
 	fmt.Printf("Added %s, for %s. The sequencers accept it as soon as it runs.\n", added.Name, added.URL())
-	fmt.Println("If this directory comes from a backup, check that no stopped gateway has that name.")
 	fmt.Printf("Copy the new %s to the other gateways too, so that their dashboards and clients learn of it.\n",
 		config.TopologyFile)
 	printInstructions([]config.Node{added})
@@ -46,8 +46,8 @@ func (c *addGatewayCmd) Run(ctx context.Context, parent *adminCmd) error {
 
 // addLocally adds a gateway to the running local network in dir, which also starts the gateway.
 func (c *addGatewayCmd) addLocally(ctx context.Context, dir string) error {
-	if c.Host != "" || c.HTTPPort != 0 {
-		return errors.New("a local network chooses the address; leave out --host and --http-port, or use --config")
+	if c.Name != "" || c.Host != "" || c.HTTPPort != 0 {
+		return errors.New("a local network chooses the name and the address; leave out --name, --host and --http-port, or use --config")
 	}
 	added, err := devnet.AddGatewayAt(ctx, dir)
 	if err == nil {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,28 +12,36 @@ import (
 	"time"
 	"unicode"
 
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/textfile"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
 
 type initCmd struct {
-	Dir        string   `required:"" type:"path" placeholder:"D" help:"Where to write the configuration and the keys."`
-	Gateways   []string `required:"" placeholder:"HOST" help:"A host for each gateway. In every list, a host may be repeated."`
-	Sequencers []string `required:"" placeholder:"HOST" help:"A host for each sequencer. Three sequencers survive the loss of one, and five survive the loss of two."`
-	Chains     []string `required:"" placeholder:"HOST" help:"Hosts for the six chains, which are assigned to the hosts in turn."`
-	Settlement []string `required:"" placeholder:"HOST" help:"A host for each settlement member."`
-	Oracles    []string `required:"" placeholder:"HOST" help:"A host for each oracle."`
-	Port       int      `default:"8545" help:"The first of up to 100 ports on each host."`
-	Workload   string   `type:"path" placeholder:"F" help:"Give the network the chains and rules of this workload file, and a load test's limits on clients, for keelhaul bench --config."`
-	Rate       *float64 `placeholder:"N" help:"With --workload, scale its block capacities, for keelhaul bench --rate N."`
-	HTTPS      bool     `help:"Make the gateways serve TLS, with generated certificates that you can replace later."`
-	Testing    bool     `help:"Let anyone who can reach a node inject faults into it, and use a load test's limits on clients. Never use this in production."`
+	Dir        string       `required:"" type:"path" placeholder:"D" help:"Where to write the configuration and the keys."`
+	Gateways   []string     `required:"" placeholder:"HOST" help:"A host for each gateway. In every list, a host may be repeated."`
+	Sequencers []string     `required:"" placeholder:"HOST" help:"A host for each sequencer. Three sequencers survive the loss of one, and five survive the loss of two."`
+	Chains     []string     `required:"" placeholder:"HOST" help:"Hosts for the six chains, which are assigned to the hosts in turn."`
+	Settlement []string     `required:"" placeholder:"HOST" help:"A host for each settlement member."`
+	Oracles    []string     `required:"" placeholder:"HOST" help:"A host for each oracle."`
+	Port       int          `default:"8545" help:"The first of up to 100 ports on each host."`
+	Alloc      []allocation `placeholder:"ADDRESS=ETHER" help:"Give an address that much ether on every chain. No other address starts with any, except on a network for tests."`
+	Workload   string       `type:"path" placeholder:"F" help:"Give the network the chains and rules of this workload file, a load test's limits on clients and ether for every address, for keelhaul bench --config. Never use this in production."`
+	Rate       *float64     `placeholder:"N" help:"With --workload, scale its block capacities, for keelhaul bench --rate N."`
+	HTTPS      bool         `help:"Make the gateways serve TLS, with generated certificates that you can replace later."`
+	Testing    bool         `help:"Let anyone who can reach a node inject faults into it, give every address 1,000 ether, and use a load test's limits on clients. Never use this in production."`
 }
 
 func (c *initCmd) Run(context.Context) error {
 	g := genesis.Default(time.Now().Truncate(time.Second))
 	g.Testing = c.Testing
+	if err := c.fund(g); err != nil {
+		return err
+	}
 	if c.Workload != "" {
 		w, err := loadWorkload(c.Workload, c.Rate)
 		if err != nil {
@@ -62,7 +71,7 @@ func (c *initCmd) Run(context.Context) error {
 		nodes[i].HTTPS = c.HTTPS && nodes[i].Role == config.Gateway
 	}
 	tuning := config.DefaultTuning()
-	if c.Testing || c.Workload != "" {
+	if c.isForTests() {
 		tuning.Limits = config.LoadTestLimits()
 	}
 	if _, err := config.Create(c.Dir, g, config.Topology{Tuning: tuning, Nodes: nodes}); err != nil {
@@ -80,14 +89,46 @@ func (c *initCmd) Run(context.Context) error {
 	return nil
 }
 
+func (c *initCmd) isForTests() bool { return c.Testing || c.Workload != "" }
+
+// fund sets the balances with which the network's chains start.
+func (c *initCmd) fund(g *genesis.Genesis) error {
+	if !c.isForTests() {
+		g.InitialBalance = new(uint256.Int)
+	}
+	g.Alloc = map[common.Address]*uint256.Int{}
+	for _, a := range c.Alloc {
+		if g.Alloc[a.address] != nil || a.address == (common.Address{}) {
+			return fmt.Errorf("--alloc names %s, which is repeated or has no key", a.address)
+		}
+		g.Alloc[a.address] = &a.amount.wei
+	}
+	return nil
+}
+
+// An allocation is a value of --alloc.
+type allocation struct {
+	address common.Address
+	amount  etherAmount
+}
+
+func (a *allocation) UnmarshalText(text []byte) error {
+	address, amount, found := strings.Cut(string(text), "=")
+	if !found {
+		return fmt.Errorf("write %q as ADDRESS=ETHER, with no comma in the number", text)
+	}
+	return cmp.Or(textfile.ParseAddress(address, &a.address), a.amount.UnmarshalText([]byte(amount)))
+}
+
 // adviceOnOpening returns a line that says why the network is not fit for the public yet, or nothing if it is.
 func (c *initCmd) adviceOnOpening() string {
 	switch {
 	case c.Testing:
 		return "Anyone who reaches a node can inject faults, for good. Never open this network to the public.\n"
 	case c.Workload != "":
-		return "The limits on clients suit load tests. Before the public comes, delete [tuning.limits] from " +
-			config.TopologyFile + ".\n"
+		return "Every address has ether, and the limits on clients suit load tests. Never open this network to the public.\n"
+	case len(c.Alloc) == 0:
+		return "No address has ether yet, so nobody can send. List some under alloc in " + config.GenesisFile + ", or use --alloc.\n"
 	}
 	return ""
 }

@@ -17,12 +17,12 @@ type keyCmd struct {
 }
 
 type signerKeyCmd struct {
-	Config string `required:"" type:"path" placeholder:"DIR" help:"The operator's configuration directory, from which the hosts get theirs."`
-	Name   string `required:"" help:"The sequencer's name in network.toml."`
+	configFlags
+	Name string `required:"" help:"The sequencer's name in network.toml."`
 }
 
 func (c *signerKeyCmd) Run() error {
-	network, err := config.Load(c.Config)
+	network, err := c.load()
 	if err != nil {
 		return err
 	}

@@ -29,6 +29,7 @@ type cli struct {
 	Claim   claimCmd   `cmd:"" group:"Use it" help:"Put a promise in the record, in case the operator hides it."`
 
 	Init       initCmd    `cmd:"" group:"Run it on any hosts" help:"Create the configuration and keys of a network."`
+	Pack       packCmd    `cmd:"" group:"Run it on any hosts" help:"Write the tar file that installs one host's nodes, with their keys and no others."`
 	Key        keyCmd     `cmd:"" group:"Run it on any hosts" help:"Create a new signing key for a sequencer, or an API key."`
 	Gateway    nodeCmd    `cmd:"" group:"Run it on any hosts" help:"Run a gateway, which serves clients."`
 	Sequencer  nodeCmd    `cmd:"" group:"Run it on any hosts" help:"Run a replica of the sequencer, which makes the promises."`
@@ -43,6 +44,8 @@ type cli struct {
 	Collateral collateralCmd `cmd:"" group:"The game" help:"Show, deposit or withdraw the operator's collateral, and change the operator's signers."`
 	Replay     replayCmd     `cmd:"" group:"The game" help:"Recompute all verdicts from a stopped network's settlement record."`
 	Archive    archiveCmd    `cmd:"" group:"The game" help:"Export the settlement record as immutable, checksummed files."`
+
+	Version versionCmd `cmd:"" help:"Print the version of this program."`
 }
 
 func main() {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/textfile"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -112,7 +113,7 @@ func interruptibly(ctx context.Context, use func() error) error {
 func (a receiptArg) read(ctx context.Context) (*promise.Receipt, error) {
 	var text []byte
 	err := interruptibly(ctx, func() (err error) {
-		text, err = io.ReadAll(io.LimitReader(a.Receipt, 1<<20))
+		text, err = io.ReadAll(textfile.NewReader(io.LimitReader(a.Receipt, 1<<20)))
 		return err
 	})
 	if err != nil {

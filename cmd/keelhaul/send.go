@@ -15,6 +15,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/platform/textfile"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -188,14 +189,5 @@ type hexData struct{ hexutil.Bytes }
 type checkedAddress common.Address
 
 func (a *checkedAddress) UnmarshalText(text []byte) error {
-	address := (*common.Address)(a)
-	if err := address.UnmarshalText(text); err != nil {
-		return err
-	}
-	digits := string(text[len("0x"):])
-	hasChecksum := digits != strings.ToLower(digits) && digits != strings.ToUpper(digits)
-	if hasChecksum && "0x"+digits != address.Hex() {
-		return errors.New("the address has a wrong checksum, so it is probably mistyped")
-	}
-	return nil
+	return textfile.ParseAddress(string(text), (*common.Address)(a))
 }

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -9,21 +8,18 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/ops/monitor"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
-	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
 
 type statusCmd struct {
-	Config string        `xor:"network" required:"" type:"path" placeholder:"DIR" help:"The configuration directory. No key is needed."`
-	Dir    string        `xor:"network" required:"" type:"path" placeholder:"D" help:"The directory of a local network, instead of --config."`
-	Wait   time.Duration `placeholder:"TIME" help:"Wait up to this long, such as 2m, until the network has no problem."`
-	JSON   bool          `help:"Print the status as JSON."`
+	configFlags
+	Wait time.Duration `placeholder:"TIME" help:"Wait up to this long, such as 2m, until the network has no problem."`
+	JSON bool          `help:"Print the status as JSON."`
 
 	IgnoreCollateral bool `help:"Do not wait or fail for a debt, a slashed bond or a lack of collateral."`
 }
 
 func (c *statusCmd) Run(ctx context.Context) error {
-	network, err := config.Load(cmp.Or(c.Config, devnet.ConfigDir(c.Dir)))
+	network, err := c.load()
 	if err != nil {
 		return err
 	}

@@ -1,14 +1,12 @@
 package main
 
-import "github.com/keelhaul/keelhaul/internal/platform/config"
-
 // targetsCmd prints the file that Prometheus' file_sd_configs reads.
 type targetsCmd struct {
-	Config string `required:"" type:"path" placeholder:"DIR" help:"The configuration directory."`
+	configFlags
 }
 
 func (c *targetsCmd) Run() error {
-	network, err := config.Load(c.Config)
+	network, err := c.load()
 	if err != nil {
 		return err
 	}

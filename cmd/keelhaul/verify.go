@@ -12,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/platform/textfile"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -98,7 +99,7 @@ func (c *verifyCmd) network(ctx context.Context) (*client.Network, bindingCheck,
 	}
 	var text []byte
 	err := interruptibly(ctx, func() (err error) {
-		text, err = os.ReadFile(c.Network)
+		text, err = textfile.Read(c.Network)
 		return err
 	})
 	if err != nil {

@@ -3,7 +3,6 @@ package operators
 import (
 	"context"
 	"errors"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -14,18 +13,15 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
 
-// TestAHostGetsItsOwnKeysAndUnitsAndNoOthers unpacks what deploy/pack.sh makes for one of three hosts. The archive must
+// TestAHostGetsItsOwnKeysAndUnitsAndNoOthers unpacks what keelhaul pack makes for one of three hosts. The archive must
 // hold the keys and units of that host's nodes only, and a node that moves away must not start there again (G45).
 func TestAHostGetsItsOwnKeysAndUnitsAndNoOthers(t *testing.T) {
-	checkout, root := t.TempDir(), t.TempDir()
-	check(t, os.CopyFS(filepath.Join(checkout, "deploy"), os.DirFS("../../deploy")))
-	check(t, os.Symlink(filepath.Dir(harness.Binary), filepath.Join(checkout, "bin")))
-	net := filepath.Join(checkout, "net")
+	net, root := t.TempDir(), t.TempDir()
 	const hosts = "host1,host10,host11" // The first name is a prefix of the others.
 	run(t, harness.Binary, "init", "--dir", net, "--gateways", "host1", "--sequencers", hosts, "--chains", hosts,
 		"--settlement", hosts, "--oracles", "host10")
 	ship := func(host string) {
-		run(t, "bash", "-o", "pipefail", "-c", `"$0"/deploy/pack.sh "$1" "$3" | tar -xC "$2"`, checkout, net, root, host)
+		run(t, "bash", "-o", "pipefail", "-c", `"$0" pack --config "$1" "$3" | tar -xC "$2"`, harness.Binary, net, root, host)
 	}
 	ship("host1")
 

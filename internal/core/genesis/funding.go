@@ -22,3 +22,6 @@ func (f *Funding) Of(address *common.Address) *uint256.Int {
 	}
 	return &f.Everyone
 }
+
+// IsEmpty reports whether no address has any ether, so that nobody can send a transaction.
+func (f Funding) IsEmpty() bool { return f.Everyone.IsZero() && len(f.Alloc) == 0 }

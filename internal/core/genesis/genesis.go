@@ -5,7 +5,7 @@ package genesis
 import (
 	"encoding/json"
 	"errors"
-	"fmt"
+	"maps"
 	"math"
 	"math/big"
 	"slices"
@@ -157,7 +157,8 @@ func InEther(wei uint256.Int) float64 {
 	return ether
 }
 
-// Default returns the documented defaults for a network that begins at start. It sets no operator and no signers.
+// Default returns the documented defaults for a network that begins at start. It sets no operator and no signers, and
+// gives every address ether, as a test network does.
 func Default(start time.Time) *Genesis {
 	const settlementChainID = 0x4273b8
 	g := &Genesis{
@@ -248,12 +249,8 @@ const (
 
 // Validate reports every value that a network could not run with.
 func (g *Genesis) Validate() error {
-	var problems []error
-	require := func(ok bool, format string, args ...any) {
-		if !ok {
-			problems = append(problems, fmt.Errorf(format, args...))
-		}
-	}
+	var problems problems
+	require := problems.require
 	requireAmount := func(name string, n *uint256.Int, bits int) {
 		require(n != nil && n.BitLen() <= bits, "set %s to a number of wei below 2^%d, as a decimal string", name, bits)
 	}
@@ -275,6 +272,9 @@ func (g *Genesis) Validate() error {
 	requireAmount("largePenalty", g.LargePenalty, maxAmountBits)
 	require(g.LossMemoryBlocks > 0, "set lossMemoryBlocks above 0")
 	requireAmount("initialBalance", g.InitialBalance, maxAmountBits)
+	for _, address := range slices.SortedFunc(maps.Keys(g.Alloc), common.Address.Cmp) {
+		requireAmount("the alloc of "+address.Hex(), g.Alloc[address], maxAmountBits)
+	}
 	requireShare("chainExposureBps", g.ChainExposureBps)
 	requireShare("beneficiaryExposureBps", g.BeneficiaryExposureBps)
 	requireShare("accountGasShareBps", g.AccountGasShareBps)

@@ -43,7 +43,7 @@ type Monitor struct {
 
 // A nodeStatus is the answer to one node's /status. Each role fills only its own fields.
 type nodeStatus struct {
-	Name            string
+	Name, Version   string
 	Ready, Leader   bool
 	RemovedGateways int
 	Genesis         common.Hash

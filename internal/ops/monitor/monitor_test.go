@@ -24,7 +24,7 @@ func TestProblems(t *testing.T) {
 	// These constants are the indexes of the nodes.
 	const first, second, quay, member, oracle, gateway = 0, 1, 2, 3, 4, 5
 	network := &config.Network{
-		Genesis: &genesis.Genesis{Chains: []genesis.Chain{{Name: "quay"}}, Bond: genesis.Ether(100)},
+		Genesis: &genesis.Genesis{InitialBalance: genesis.Ether(1), Chains: []genesis.Chain{{Name: "quay"}}, Bond: genesis.Ether(100)},
 		Topology: config.Topology{Tuning: config.DefaultTuning(), Nodes: []config.Node{
 			{Name: "first", Role: config.Sequencer},
 			{Name: "second", Role: config.Sequencer},
@@ -142,7 +142,7 @@ func TestProblems(t *testing.T) {
 func TestStatusReportsARetiredKeyThatIsActiveAgain(t *testing.T) {
 	present, retired := common.Address{1}, common.Address{2}
 	network := &config.Network{
-		Genesis:  &genesis.Genesis{Bond: genesis.Ether(0)},
+		Genesis:  &genesis.Genesis{InitialBalance: genesis.Ether(1), Bond: genesis.Ether(0)},
 		Topology: config.Topology{Nodes: []config.Node{{Name: "first", Role: config.Sequencer}}},
 	}
 	problemsWith := func(active ...common.Address) []string {
@@ -160,7 +160,7 @@ func TestStatusReportsARetiredKeyThatIsActiveAgain(t *testing.T) {
 }
 
 func TestAGatewayThatHasYetToRestartWithHTTPSIsNotDown(t *testing.T) {
-	g := &genesis.Genesis{Bond: genesis.Ether(0)}
+	g := &genesis.Genesis{InitialBalance: genesis.Ether(1), Bond: genesis.Ether(0)}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		fmt.Fprintf(w, `{"name": "gateway", "ready": true, "badCertificates": true, "genesis": %q}`, g.Hash())
 	}))

@@ -51,6 +51,8 @@ type Node struct {
 	Name  string      `json:"name"`
 	Role  config.Role `json:"role"`
 	State State       `json:"state"`
+	// Version is empty if the node is down.
+	Version string `json:"version"`
 	// Leader is true for the leader of the sequencers, and for the leader of settlement.
 	Leader bool `json:"leader"`
 	// Detail describes the node's progress, for people to read.
@@ -128,6 +130,9 @@ func summarize(network *config.Network, nodes []config.Node, now time.Time, stat
 	}
 	o.readVerdicts(slices.Concat(byRole[config.Oracle], byRole[config.Settlement]))
 	o.checkCollateral(genesis.InEther(*network.Genesis.Bond))
+	if network.Genesis.Funding().IsEmpty() {
+		o.report("no address has ether, so nobody can send; make the network again with keelhaul init --alloc")
+	}
 	o.checkChains(network.Tuning.LagLimit)
 	for i, node := range nodes {
 		o.addNode(node, statuses[i])
@@ -289,7 +294,7 @@ func (o *Overview) checkChains(lagLimit time.Duration) {
 func (o *Overview) addNode(node config.Node, s *nodeStatus) {
 	n := Node{Name: node.Name, Role: node.Role, State: Down}
 	if s != nil {
-		n.State = NotReady
+		n.State, n.Version = NotReady, s.Version
 		n.Detail = s.detail(node.Role)
 		leadsSettlement := node.Role == config.Settlement && s.Leader
 		n.Leader = node.Name == o.Leader || leadsSettlement

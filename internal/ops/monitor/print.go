@@ -12,13 +12,13 @@ import (
 // Print writes the overview for a terminal. The problems come last, so that they are next to the prompt.
 func (o *Overview) Print(w io.Writer) error {
 	out := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(out, "NODE\tSTATE\tPROGRESS")
+	fmt.Fprintln(out, "NODE\tSTATE\tPROGRESS\tVERSION")
 	for _, n := range o.Nodes {
 		state := string(n.State)
 		if n.Leader {
 			state += ", leads"
 		}
-		fmt.Fprintf(out, "%s\t%s\t%s\n", n.Name, state, n.Detail)
+		fmt.Fprintf(out, "%s\t%s\t%s\t%s\n", n.Name, state, n.Detail, n.Version)
 	}
 	fmt.Fprintln(out, "\nCHAIN\tSTATE\tLAG\tSEALED\tFINAL\tLAST BLOCK")
 	for _, c := range o.Chains {

@@ -68,7 +68,7 @@ func TestOnlyOneOfSeveralCreationsSucceeds(t *testing.T) {
 
 func TestConcurrentEditsAllTakeEffect(t *testing.T) {
 	n := smallNetwork(t)
-	removed := must(AddGateway(n.Dir, "elsewhere", 0))
+	removed := must(AddGateway(n.Dir, "", "elsewhere", 0))
 	var edits sync.WaitGroup
 	edits.Go(func() { must(0, RemoveGateway(n.Dir, removed.Name)) })
 	for _, node := range n.Nodes {

@@ -1,28 +1,45 @@
 package config
 
 import (
+	"cmp"
 	"crypto/ed25519"
+	"crypto/rand"
 	"crypto/x509"
 	"encoding/json"
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 )
 
 // portRangeSize is how many ports AddGateway may choose from, counting from the network's lowest HTTP port.
 const portRangeSize = 49
 
+// randomNameLength is how many characters of base 32 tell a new gateway from all others.
+const randomNameLength = 8
+
+// gatewayName matches a name that works in a file's name, a certificate and a systemd unit.
+var gatewayName = regexp.MustCompile(`^[a-z0-9][a-z0-9-]{0,62}$`)
+
 // AddGateway adds a new gateway to the configuration directory dir, and issues its certificate. If port is 0, the
 // gateway gets the lowest of the network's ports that no node on the host uses. The new gateway serves TLS if the first
-// gateway does. It gets none of the names in taken, which a directory that was restored from a backup may not know.
-func AddGateway(dir, host string, port int, taken ...string) (added Node, err error) {
+// gateway does. If name is empty it is drawn at random, because a directory that was restored from a backup does not
+// know which names are taken.
+func AddGateway(dir, name, host string, port int) (added Node, err error) {
+	name = cmp.Or(name, fmt.Sprintf("%s-%s", Gateway, strings.ToLower(rand.Text()[:randomNameLength])))
 	err = EditTopology(dir, func(n *Network) error {
+		if !gatewayName.MatchString(name) {
+			return fmt.Errorf("%q is no name for a gateway; use up to 63 small letters, digits and hyphens", name)
+		}
+		if n.isNameTaken(name) {
+			return fmt.Errorf("the name %s has been given before, and no name is used twice", name)
+		}
 		issuer, err := n.gatewayAuthority()
 		if err != nil {
 			return err
@@ -32,7 +49,7 @@ func AddGateway(dir, host string, port int, taken ...string) (added Node, err er
 			return err
 		}
 		gateways := n.Of(Gateway)
-		added = Node{Name: n.unusedGatewayName(taken), Role: Gateway, HTTP: address, HTTPS: gateways[0].HTTPS}
+		added = Node{Name: name, Role: Gateway, HTTP: address, HTTPS: gateways[0].HTTPS}
 		last := slices.Index(n.Nodes, gateways[len(gateways)-1])
 		n.Nodes = slices.Insert(n.Nodes, last+1, added)
 		if err := n.Topology.Validate(n.Genesis); err != nil {
@@ -112,17 +129,20 @@ func (n *Network) gatewayAuthority() (authority, error) {
 	return authority{certificate, key}, nil
 }
 
-// unusedGatewayName returns a name that no node has or had, and for which no certificate has been issued.
-func (n *Network) unusedGatewayName(taken []string) string {
+// NextGatewayName returns the first numbered name that the directory does not know to be taken.
+func (n *Network) NextGatewayName() string {
 	for number := 1; ; number++ {
-		name := fmt.Sprintf("%s-%d", Gateway, number)
-		_, listed := n.Node(name)
-		_, err := os.Stat(filepath.Join(n.Dir, keyFile(name, "crt")))
-		issued := !errors.Is(err, fs.ErrNotExist)
-		if !listed && !issued && !slices.Contains(n.RemovedGateways, name) && !slices.Contains(taken, name) {
+		if name := fmt.Sprintf("%s-%d", Gateway, number); !n.isNameTaken(name) {
 			return name
 		}
 	}
+}
+
+// isNameTaken reports whether a node has or had a name, or a certificate has been issued for it.
+func (n *Network) isNameTaken(name string) bool {
+	_, listed := n.Node(name)
+	_, err := os.Stat(filepath.Join(n.Dir, keyFile(name, "crt")))
+	return listed || err == nil || n.IsRemoved(name)
 }
 
 // freeAddress returns host:port if no node has that address. If port is 0, freeAddress chooses a free port.

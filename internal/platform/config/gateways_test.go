@@ -5,15 +5,12 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
-	"errors"
 	"net"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 // forceReload makes the next lookup read network.toml again, without a wait for reloadInterval.
@@ -24,13 +21,13 @@ func TestAGatewaysNameIsNeverUsedTwice(t *testing.T) {
 	if RemoveGateway(n.Dir, "gateway") == nil || RemoveGateway(n.Dir, "sequencer") == nil {
 		t.Fatal("the last gateway, or a sequencer, was removed")
 	}
-	first := must(AddGateway(n.Dir, "host", 0))
+	first := must(AddGateway(n.Dir, must(Load(n.Dir)).NextGatewayName(), "host", 0))
 	if first != (Node{Name: "gateway-1", Role: Gateway, HTTP: "host:3"}) {
 		t.Fatalf("the new gateway is %+v", first)
 	}
 	must(0, RemoveGateway(n.Dir, first.Name))
 	must(0, os.Remove(filepath.Join(n.Dir, keyFile(first.Name, "crt"))))
-	if second := must(AddGateway(n.Dir, "host", 0)); second.Name != "gateway-2" {
+	if second := must(AddGateway(n.Dir, must(Load(n.Dir)).NextGatewayName(), "host", 0)); second.Name != "gateway-2" {
 		t.Errorf("after a removal the new gateway is %s", second.Name)
 	}
 
@@ -43,33 +40,29 @@ func TestAGatewaysNameIsNeverUsedTwice(t *testing.T) {
 	// An old network.toml is restored, which lacks gateway-2. The certificate of gateway-2 is still valid.
 	n.RemovedGateways = []string{first.Name}
 	must(0, n.saveTopology())
-	if third := must(AddGateway(n.Dir, "host", 0)); third.Name != "gateway-3" {
+	if third := must(AddGateway(n.Dir, must(Load(n.Dir)).NextGatewayName(), "host", 0)); third.Name != "gateway-3" {
 		t.Errorf("after a restore the new gateway is %s", third.Name)
 	}
-
-	// The whole directory is restored, and only the running nodes know of gateway-4.
-	if next := must(AddGateway(n.Dir, "host", 0, "gateway-4")); next.Name != "gateway-5" {
-		t.Errorf("beside a running gateway-4 the new gateway is %s", next.Name)
+	for _, name := range []string{"gateway-1", "gateway-2", "gateway-3", "sequencer", OperatorName, "../x"} {
+		if _, err := AddGateway(n.Dir, name, "host", 0); err == nil {
+			t.Errorf("a new gateway is named %s", name)
+		}
 	}
 }
 
-// The first gateway has never connected to the sequencers, so they name none as taken.
 func TestABackupDoesNotReissueTheNameOfAGatewayThatNoRunningNodeKnows(t *testing.T) {
 	n, backup := smallNetwork(t), filepath.Join(t.TempDir(), "backup")
 	must(0, os.CopyFS(backup, os.DirFS(n.Dir)))
-	first, second := must(AddGateway(n.Dir, "host", 0)), must(AddGateway(backup, "other", 0))
-	knownbug.Expect(t, 309, func() error {
-		if first.Name == second.Name {
-			return errors.New("two gateways are named " + first.Name)
-		}
-		return nil
-	})
+	first, second := must(AddGateway(n.Dir, "", "host", 0)), must(AddGateway(backup, "", "other", 0))
+	if first.Name == second.Name {
+		t.Fatal("two gateways are named", first.Name)
+	}
 }
 
 func TestANodeTokenIsValidFromAGatewaysAdditionUntilItsRemoval(t *testing.T) {
 	running := smallNetwork(t)
 	checker := must(running.NodeTokens("gateway"))
-	added := must(AddGateway(running.Dir, "elsewhere", 0))
+	added := must(AddGateway(running.Dir, "", "elsewhere", 0))
 	issuer := must(must(Load(running.Dir)).NodeTokens(added.Name))
 	if sender, ok := checker.Check(issuer.For("host:1")); !ok || sender.Role != Gateway {
 		t.Fatalf("the new gateway is taken for %+v", sender)
@@ -123,7 +116,7 @@ func TestClientsTrustTheCertificatesOfTheCurrentGateways(t *testing.T) {
 	small.Nodes[0].HTTPS = true
 	n := must(Create(t.TempDir(), small.Genesis, small.Topology))
 	original := must(os.ReadFile(filepath.Join(n.Dir, TrustFile)))
-	added := must(AddGateway(n.Dir, "elsewhere", 443))
+	added := must(AddGateway(n.Dir, "", "elsewhere", 443))
 	must(n.PublicTLS(added))
 	if !bytes.HasPrefix(must(os.ReadFile(filepath.Join(n.Dir, TrustFile))), original) {
 		t.Error("the first gateway is no longer trusted")
@@ -144,9 +137,9 @@ func TestAPasswordProtectsTheKeyOfTheGatewaysAuthority(t *testing.T) {
 	if block, _ := pem.Decode(files[keyFile(OperatorName, gatewayAuthorityKind)]); block != nil {
 		t.Error("whoever reads the operator's directory can certify gateways, without the password")
 	}
-	if _, err := AddGateway(n.Dir, "host", 0); err == nil || !strings.Contains(err.Error(), PasswordVariable) {
+	if _, err := AddGateway(n.Dir, "", "host", 0); err == nil || !strings.Contains(err.Error(), PasswordVariable) {
 		t.Errorf("without the password, adding a gateway gives %v", err)
 	}
 	t.Setenv(PasswordVariable, "open sesame")
-	must(AddGateway(n.Dir, "host", 0))
+	must(AddGateway(n.Dir, "", "host", 0))
 }

@@ -4,18 +4,10 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io/fs"
 	"net"
-	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 )
-
-// shippedDir has a file for each node that deploy/pack.sh has shipped to this machine, with the host that network.toml
-// then gave the node. The operator's configuration directory has none.
-const shippedDir = "shipped"
 
 // MoveNode gives a node of the configuration directory dir another host. A port that is 0 stays as it was. If the node
 // serves TLS with a generated certificate, it gets one for the new host.
@@ -80,22 +72,4 @@ func (n *Network) AddressDigest() string {
 		}
 	}
 	return fmt.Sprintf("%x", digest.Sum(nil)[:8])
-}
-
-// CheckHost returns an error if the node has got another host since it was shipped to this machine. A machine keeps the
-// keys and the unit of a node that has moved away, and must not start a second process under that node's name.
-func (n *Network) CheckHost(node Node) error {
-	text, err := os.ReadFile(filepath.Join(n.Dir, shippedDir, node.Name))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	if err != nil {
-		return err
-	}
-	host, _, _ := net.SplitHostPort(node.HTTP)
-	if here := strings.TrimSpace(string(text)); here != host {
-		return fmt.Errorf("%s belongs on %s, and was shipped here for %s; disable it here, or ship it again",
-			node.Name, host, here)
-	}
-	return nil
 }

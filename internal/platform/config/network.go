@@ -3,7 +3,6 @@ package config
 import (
 	"bytes"
 	"cmp"
-	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -11,6 +10,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/platform/textfile"
 
 	"github.com/BurntSushi/toml"
 )
@@ -35,21 +35,19 @@ type Network struct {
 func Load(dir string) (*Network, error) {
 	n := &Network{Dir: dir, Genesis: new(genesis.Genesis), Topology: Topology{Tuning: DefaultTuning()}}
 	path := filepath.Join(dir, GenesisFile)
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, fmt.Errorf("%w; if the network exists, copy that file from any of its hosts, "+
 			"and otherwise make a configuration with keelhaul init", err)
 	}
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.DisallowUnknownFields()
-	if err = decoder.Decode(n.Genesis); err == nil {
+	if err = textfile.DecodeJSON(text, n.Genesis); err == nil {
 		err = n.Genesis.Validate()
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	path = filepath.Join(dir, TopologyFile)
-	text, err = os.ReadFile(path)
+	text, err = textfile.Read(path)
 	if err != nil {
 		return nil, err
 	}
@@ -62,6 +60,10 @@ func Load(dir string) (*Network, error) {
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if err := n.Genesis.Mistakes(); err != nil && n.GenesisInUse != n.Genesis.Hash().Hex() {
+		return nil, fmt.Errorf("%s: %w\nIf a network already runs with this file, leave it, and begin %s with genesis_in_use = %q",
+			filepath.Join(dir, GenesisFile), err, TopologyFile, n.Genesis.Hash().Hex())
 	}
 	n.reloader = &reloader{text: text, removed: slices.Clone(n.RemovedGateways)}
 	return n, nil
@@ -84,17 +86,26 @@ func EditTopology(dir string, change func(*Network) error) error {
 		return err
 	}
 	if bytes.Equal(before, must(toml.Marshal(n.Topology))) {
-		return nil // Saving would only drop the operator's comments.
+		return nil
 	}
 	return n.saveTopology()
 }
 
-// saveTopology replaces network.toml atomically, so that a running node never reads half of the file.
+// saveTopology replaces network.toml atomically, so that a running node never reads half of the file. It keeps
+// the operator's comments.
 func (n *Network) saveTopology() error {
 	if err := n.Topology.Validate(n.Genesis); err != nil {
 		return err
 	}
-	return replaceFile(filepath.Join(n.Dir, TopologyFile), must(toml.Marshal(n.Topology)), 0o644)
+	path := filepath.Join(n.Dir, TopologyFile)
+	text, err := textfile.Read(path)
+	if err == nil {
+		text, err = keepComments(text, must(toml.Marshal(n.Topology)))
+	}
+	if err != nil {
+		return err
+	}
+	return replaceFile(path, text, 0o644)
 }
 
 // replaceFiles calls replaceFile for each of the files, which only their owner may read. Their names are relative to

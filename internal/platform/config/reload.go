@@ -2,13 +2,14 @@ package config
 
 import (
 	"bytes"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/BurntSushi/toml"
+
+	"github.com/keelhaul/keelhaul/internal/platform/textfile"
 )
 
 // reloadInterval is the least time between two reads of network.toml.
@@ -138,7 +139,7 @@ func (r *reloader) reloadIfDue(n *Network) {
 		return
 	}
 	r.readAt = time.Now()
-	text, err := os.ReadFile(filepath.Join(n.Dir, TopologyFile))
+	text, err := textfile.Read(filepath.Join(n.Dir, TopologyFile))
 	if err != nil || bytes.Equal(text, r.text) {
 		return
 	}

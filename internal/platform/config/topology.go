@@ -112,6 +112,9 @@ func DefaultTuning() Tuning {
 
 // Topology is the content of network.toml.
 type Topology struct {
+	// GenesisInUse is the hash of a genesis that is accepted despite genesis.Mistakes, because the network already has
+	// data under it. Set it for no new network. See journal/files.md.
+	GenesisInUse string `toml:"genesis_in_use,omitempty"`
 	// RemovedGateways are the names whose certificates are revoked. No node can have such a name again.
 	RemovedGateways []string `toml:"removed_gateways,omitempty"`
 	// SettlementGroup names the Raft group of settlement's members. It is 0 until keelhaul recover makes a new group,

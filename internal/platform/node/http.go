@@ -19,6 +19,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
+	"github.com/keelhaul/keelhaul/internal/platform/version"
 )
 
 // FinishHTTP stops taking HTTP connections, and waits until the requests in progress are answered or ctx ends.
@@ -140,6 +141,7 @@ func (n *Node) takeStatus() (status, error) {
 		"name":            n.Name,
 		"role":            n.Role,
 		"ready":           false,
+		"version":         version.Current.Version,
 		"pid":             os.Getpid(),
 		"removedGateways": n.Net.RemovedInFile(),
 		"genesis":         n.Net.Genesis.Hash(),

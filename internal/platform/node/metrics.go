@@ -13,6 +13,8 @@ import (
 	"github.com/prometheus/common/expfmt"
 
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
+
+	"github.com/keelhaul/keelhaul/internal/platform/version"
 )
 
 // Reading lets a metric read the actor's state, at no cost to the event loop between scrapes. Each scrape calls all
@@ -51,6 +53,10 @@ func OneIf(holds func() bool) func() float64 {
 // routeMetrics registers the metrics that all roles share, and serves /metrics.
 func (n *Node) routeMetrics(registry *prometheus.Registry) {
 	registry.MustRegister(collectors.NewGoCollector())
+	n.Metrics.NewGauge(prometheus.GaugeOpts{
+		Name: "keelhaul_build_info", Help: "1, with the version that the node runs as a label.",
+		ConstLabels: prometheus.Labels{"version": version.Current.Version, "commit": version.Current.Commit},
+	}).Set(1)
 	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	roleIsReady := n.Reading(OneIf(func() (ready bool) {
 		if n.Status != nil {

@@ -100,7 +100,7 @@ func TestARemovedGatewayLosesItsHTTPConnections(t *testing.T) {
 	if status != http.StatusOK {
 		t.Fatalf("the token is refused with %d", status)
 	}
-	_, err := config.AddGateway(network.Dir, "other", 1)
+	_, err := config.AddGateway(network.Dir, "", "other", 1)
 	if err := errors.Join(err, config.RemoveGateway(network.Dir, "gateway")); err != nil {
 		t.Fatal(err)
 	}

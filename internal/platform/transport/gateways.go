@@ -50,14 +50,6 @@ func (t *Transport) Gateways() (names []string) {
 	return names
 }
 
-// GatewaysSeen returns the names of the gateways that have connected since this Transport was made.
-func (t *Transport) GatewaysSeen() (names []string) {
-	for name := range t.gatewaysSeen.Range {
-		names = append(names, name.(string))
-	}
-	return names
-}
-
 // linkTo returns the link to a node, or nil if the node is unknown or is a gateway that is not connected.
 func (t *Transport) linkTo(name string) *link {
 	if l := t.links[name]; l != nil {
@@ -86,7 +78,6 @@ func (t *Transport) serveGateway(conn *stripedConn, gateway config.Node, deliver
 		end:  end,
 	}
 	l.start.Do(func() {}) // Using up the Once keeps Send from dialling the gateway.
-	t.gatewaysSeen.Store(gateway.Name, nil)
 	older, replaced := t.gateways.Swap(gateway.Name, l)
 	if replaced {
 		older.(*gatewayLink).end()

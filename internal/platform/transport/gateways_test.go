@@ -14,7 +14,7 @@ import (
 
 func TestANewGatewayIsAnsweredOverItsOwnConnectionAndLeavesNothingBehind(t *testing.T) {
 	network, sequencer, inbox := serveSequencer(t)
-	added, err := config.AddGateway(network.Dir, "unreachable.invalid", 1)
+	added, err := config.AddGateway(network.Dir, "", "unreachable.invalid", 1)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -53,9 +53,6 @@ func TestANewGatewayIsAnsweredOverItsOwnConnectionAndLeavesNothingBehind(t *test
 			t.Fatal("the gateway still has a link")
 		}
 	}
-	if seen := sequencer.GatewaysSeen(); len(seen) != 1 || seen[0] != added.Name {
-		t.Errorf("the sequencer remembers the gateways %v", seen)
-	}
 	sequencer.mu.Lock()
 	defer sequencer.mu.Unlock()
 	if len(sequencer.inbound) > 0 {
@@ -69,7 +66,7 @@ func loadWithoutGateway(t *testing.T, network *config.Network) *config.Network {
 	if err := os.CopyFS(dir, os.DirFS(network.Dir)); err != nil {
 		t.Fatal(err)
 	}
-	_, err := config.AddGateway(dir, "unreachable.invalid", 1)
+	_, err := config.AddGateway(dir, "", "unreachable.invalid", 1)
 	if err := errors.Join(err, config.RemoveGateway(dir, "gateway")); err != nil {
 		t.Fatal(err)
 	}

@@ -69,9 +69,7 @@ type Transport struct {
 	links map[string]*link
 	// gateways holds the *gatewayLink of each connected gateway, by name.
 	gateways sync.Map
-	// gatewaysSeen has the name of each gateway that has ever connected as a key.
-	gatewaysSeen sync.Map
-	faults       faults
+	faults   faults
 	// coalesceFor is the period given to CoalesceReads, or zero.
 	coalesceFor time.Duration
 

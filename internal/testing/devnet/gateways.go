@@ -20,7 +20,7 @@ var errStopping = errors.New("the network is stopping")
 func (n *Network) AddGateway(ctx context.Context) (Node, error) {
 	n.scaling.Lock()
 	defer n.scaling.Unlock()
-	added, err := config.AddGateway(n.Config.Dir, loopback, 0)
+	added, err := config.AddGateway(n.Config.Dir, n.Config.NextGatewayName(), loopback, 0)
 	if err != nil {
 		return Node{}, err
 	}

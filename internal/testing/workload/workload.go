@@ -6,17 +6,14 @@
 package workload
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"math"
-	"os"
 
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/platform/textfile"
 )
 
 // A Workload is a network, its traffic and its faults.
@@ -118,7 +115,7 @@ var FaultKinds = []string{"kill", "wipe", "rewind", "corrupt", "pause", "stall",
 
 // Load reads and checks a workload file.
 func Load(path string) (*Workload, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, fmt.Errorf("%w; name a workload file, such as workloads/smoke.json", err)
 	}
@@ -132,17 +129,8 @@ func Load(path string) (*Workload, error) {
 // Parse reads and checks the text of a workload file.
 func Parse(text []byte) (*Workload, error) {
 	w := new(Workload)
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.DisallowUnknownFields()
-	err := decoder.Decode(w)
-	if syntax, ok := errors.AsType[*json.SyntaxError](err); ok {
-		err = fmt.Errorf("line %d: %w", 1+bytes.Count(text[:syntax.Offset], []byte("\n")), err)
-	}
-	if err != nil {
+	if err := textfile.DecodeJSON(text, w); err != nil {
 		return nil, err
-	}
-	if decoder.More() {
-		return nil, errors.New("remove the text after the workload's closing brace")
 	}
 	return w, w.validate()
 }

@@ -1,0 +1,59 @@
+package genesis
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"regexp"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+)
+
+// These bound the genesis time to the years 2001 to 2286, which no time in another unit falls between.
+const minTimeMs, maxTimeMs = 1e12, 1e13
+
+// maxPeriodMs, an hour, bounds the time between two blocks.
+const maxPeriodMs = 3_600_000
+
+// chainName matches a name that works in a URL, a file's name, a certificate and a systemd unit.
+var chainName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_-]{0,62}$`)
+
+// Mistakes reports every value of a valid genesis with which a network would run, but could never do its job. A genesis
+// cannot be corrected once it is in use.
+func (g *Genesis) Mistakes() error {
+	var p problems
+	p.require(g.TimeMs >= minTimeMs && g.TimeMs < maxTimeMs, "set genesisTimeMs to a Unix time in milliseconds, which has 13 digits")
+	p.require(g.SlotMs <= maxPeriodMs && g.SettlementBlockMs <= maxPeriodMs,
+		"set slotMs and settlementBlockMs in milliseconds, to at most an hour")
+	p.require(g.SettlementChainID < chainIDCeiling && g.ChainByID(g.SettlementChainID) < 0,
+		"set settlementChainId below 2^53, to an ID that no chain has")
+	p.require(g.Operator != common.Address{}, "set operator, or nobody can ever move the collateral or retire a key")
+	for i, signer := range g.Signers {
+		isOwnKey := signer != common.Address{} && signer != g.Operator && slices.Index(g.Signers, signer) == i
+		p.require(isOwnKey, "replace %s in signers: it is zero, repeated or the operator", signer)
+	}
+	p.require(!g.MaxPenalty.IsZero(), "set maxPenalty above 0, in wei, or no broken promise is ever paid")
+	_, fundsNobody := g.Alloc[common.Address{}]
+	p.require(!fundsNobody, "remove the zero address from alloc: nobody has its key")
+	for _, c := range g.Chains {
+		p.require(chainName.MatchString(c.Name), "change the chain's name %q to up to 63 letters, digits, - and _", c.Name)
+		p.require(c.BaseFee > 0, "set %s's baseFee above 0, in wei, because penalties and prices are multiples of it", c.Name)
+		p.require(g.pricesFit(&c), "lower %s's baseFee, backlogSurcharge or recipientSurcharge, so that prices stay below 2^63 wei",
+			c.Name)
+	}
+	return errors.Join(p...)
+}
+
+func (g *Genesis) pricesFit(c *Chain) bool {
+	return float64(c.BaseFee)*(1+float64(g.BacklogSurcharge)+float64(g.RecipientSurcharge)) < math.MaxInt64
+}
+
+// problems collects what is wrong with a genesis.
+type problems []error
+
+func (p *problems) require(ok bool, format string, args ...any) {
+	if !ok {
+		*p = append(*p, fmt.Errorf(format, args...))
+	}
+}

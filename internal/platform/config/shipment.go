@@ -1,0 +1,107 @@
+package config
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+// shippedDir has a file for each node that has been shipped to this machine, with the host that network.toml then gave
+// the node. The operator's configuration directory has none.
+const shippedDir = "shipped"
+
+// A Shipment is the configuration directory of one host.
+type Shipment struct {
+	// Nodes names the host's nodes.
+	Nodes []string
+	// Files is keyed by the path in the directory.
+	Files map[string]ShippedFile
+}
+
+// A ShippedFile is one file of a Shipment.
+type ShippedFile struct {
+	Content []byte
+	Mode    fs.FileMode
+}
+
+// ShipmentFor reads the public files of the configuration, and the keys of the nodes on one host.
+func (n *Network) ShipmentFor(host string) (*Shipment, error) {
+	host = strings.Trim(host, "[]")
+	s := &Shipment{Files: map[string]ShippedFile{}}
+	for _, node := range n.Nodes {
+		if nodeHost, _, _ := net.SplitHostPort(node.HTTP); nodeHost == host {
+			s.Nodes = append(s.Nodes, node.Name)
+			s.Files[filepath.Join(shippedDir, node.Name)] = ShippedFile{[]byte(host + "\n"), 0o644}
+		}
+	}
+	if len(s.Nodes) == 0 {
+		return nil, fmt.Errorf("no node of %s is on %q; spell the host as it does", filepath.Join(n.Dir, TopologyFile), host)
+	}
+	isPublic := func(name string) bool {
+		return slices.Contains([]string{GenesisFile, TopologyFile, InheritanceFile}, name) || filepath.Ext(name) == ".crt"
+	}
+	isOwnKey := func(name string) bool { return slices.Contains(s.Nodes, n.ownerOfKey(name)) }
+	if err := cmp.Or(s.add(n.Dir, "", isPublic, 0o644), s.add(n.Dir, keysDir, isOwnKey, 0o600)); err != nil {
+		return nil, err
+	}
+	for _, node := range s.Nodes {
+		for _, name := range []string{authorityFile, keyFile(node, "crt"), keyFile(node, "key")} {
+			if _, found := s.Files[name]; !found {
+				return nil, fmt.Errorf("%s has no %s; use the directory that keelhaul init wrote", n.Dir, name)
+			}
+		}
+	}
+	return s, nil
+}
+
+// add adds the wanted files of one subdirectory of root.
+func (s *Shipment) add(root, dir string, isWanted func(name string) bool, mode fs.FileMode) error {
+	entries, err := os.ReadDir(filepath.Join(root, dir))
+	for _, entry := range entries {
+		if !isWanted(entry.Name()) {
+			continue
+		}
+		name := filepath.Join(dir, entry.Name())
+		content, err := os.ReadFile(filepath.Join(root, name))
+		if err != nil {
+			return err
+		}
+		s.Files[name] = ShippedFile{content, mode}
+	}
+	return err
+}
+
+// ownerOfKey returns the node to which a file of the keys directory belongs. A name may hold a dot, so the longest that
+// matches is the owner.
+func (n *Network) ownerOfKey(file string) (owner string) {
+	for _, node := range n.Nodes {
+		if strings.HasPrefix(file, node.Name+".") && len(node.Name) > len(owner) {
+			owner = node.Name
+		}
+	}
+	return owner
+}
+
+// CheckHost returns an error if the node has got another host since it was shipped to this machine. A machine keeps the
+// keys and the unit of a node that has moved away, and must not start a second process under that node's name.
+func (n *Network) CheckHost(node Node) error {
+	text, err := os.ReadFile(filepath.Join(n.Dir, shippedDir, node.Name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	host, _, _ := net.SplitHostPort(node.HTTP)
+	if here := strings.TrimSpace(string(text)); here != host {
+		return fmt.Errorf("%s belongs on %s, and was shipped here for %s; disable it here, or ship it again",
+			node.Name, host, here)
+	}
+	return nil
+}
