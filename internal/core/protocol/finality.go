@@ -151,7 +151,7 @@ func (s SettlementStatus) ForBook() *SettlementStatus {
 // RelayedSettlementStatus passes each new status on to the other sequencers, so that the leader needs no connection to
 // settlement (G20). It is also how a follower of settlement passes on its leader's status; see Relay.
 type RelayedSettlementStatus struct {
-	Status *SettlementStatus
+	Status *SettlementStatus `pb:"1,required"`
 	// AgeMs is how long ago the relaying sequencer asked for the status. The receiver cannot tell from AskedMs, which is
 	// by another clock.
 	AgeMs uint64

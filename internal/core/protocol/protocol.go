@@ -4,6 +4,18 @@
 //
 // Each conversation has a file with its messages and their routes. request.go encodes the requests inside a frame, and
 // header.go hashes rollup blocks. docs/concepts.md defines the terms.
+//
+// # Changing a message
+//
+// Package protobuf encodes the messages, and a receiver skips the messages and fields that it does not know.
+//
+//   - To add a message, declare a struct whose fields have numbers, and give it a route with a new tag.
+//   - To add a field, give it a new number. The release before will not send it, so its zero must mean what that release
+//     meant.
+//   - If a sender relies on its peer to act on a new message or field, raise NewestVersion, once for each release, and
+//     have the sender ask transport.Transport.Version. Do the same before a route gains a role.
+//   - Never change a tag, or a field's number, type or meaning. Add another, send both, and remove the old one in the
+//     next release, which raises OldestVersion.
 package protocol
 
 import (
@@ -20,9 +32,21 @@ type Sender interface {
 	Send(to string, message any)
 }
 
+// A Version numbers what the nodes of a release say to each other. A release speaks its own version and that of the
+// release before it, so a network is upgraded one node at a time.
+type Version uint16
+
+const (
+	NewestVersion Version = 10
+	OldestVersion Version = 10
+)
+
+// A Tag names a message on the wire. The tag of a removed message is never used again.
+type Tag uint16
+
 // A Route says which roles may send a message and to whom.
 type Route struct {
-	Tag      uint8 // names the message on the wire; the tag of a removed message is never used again
+	Tag      Tag
 	Message  any
 	From, To []role.Role
 }

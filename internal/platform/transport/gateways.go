@@ -104,9 +104,7 @@ func (l *gatewayLink) endAtRemoval(ctx context.Context) {
 
 // vouchesForRemovals reports whether a node's word on removed gateways counts. A chain or a gateway is not trusted to
 // shut out a gateway.
-func vouchesForRemovals(node config.Node) bool {
-	return node.Role == config.Sequencer || node.Role == config.Settlement
-}
+func vouchesForRemovals(node config.Node) bool { return isReplica(node) }
 
 // tellOfRemovals passes on the removals that come after the first told ones, until ctx ends. The link's own connection
 // could tell them only in a new hello, and dialling it again would lose messages.

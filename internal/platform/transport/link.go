@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bytes"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -44,8 +43,10 @@ type link struct {
 	mu sync.Mutex
 	// conn is nil while the link is down.
 	conn *stripedConn
+	// version is the one on which conn has agreed, or 0.
+	version protocol.Version
 	// encoded is the buffer in which write encodes a message.
-	encoded bytes.Buffer
+	encoded []byte
 }
 
 // Send sends a message to a node without blocking. It drops the message if the node is unreachable or its queue is
@@ -112,9 +113,8 @@ func (l *link) writeIfFree(message any) bool {
 
 // write sends a message, and closes the connection if that fails. The caller holds l.mu.
 func (l *link) write(message any) {
-	l.encoded.Reset()
-	writeMessage(&l.encoded, message)
-	_, err := l.conn.Write(l.encoded.Bytes())
+	l.encoded = l.transport.release.appendMessage(l.encoded[:0], message)
+	_, err := l.conn.Write(l.encoded)
 	if err != nil {
 		l.conn.close()
 	}
@@ -165,15 +165,15 @@ func (l *link) serveConn(ctx context.Context, conn *stripedConn) error {
 	for _, s := range conn.stripes {
 		s.socket().stopBlocking()
 	}
-	l.setConnection(conn)
-	defer l.setConnection(nil)
+	l.setConnection(conn, versionOf(conn.stripes[0].conn))
+	defer l.setConnection(nil, 0)
 	for _, s := range conn.stripes {
 		go func() { cancel(l.read(conn, s)) }()
 	}
 	if len(conn.stripes) > 1 {
 		go func() { cancel(conn.watch(ctx)) }()
 	}
-	var batch bytes.Buffer
+	var batch []byte
 	for {
 		select {
 		case <-ctx.Done():
@@ -200,23 +200,22 @@ func (l *link) read(conn *stripedConn, s stripe) error {
 	return err
 }
 
-func (l *link) setConnection(conn *stripedConn) {
+func (l *link) setConnection(conn *stripedConn, version protocol.Version) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.conn = conn
+	l.conn, l.version = conn, version
 }
 
 // writeBatch writes first, together with the messages that are queued behind it, up to about writeBytes.
-func (l *link) writeBatch(batch *bytes.Buffer, first any) error {
-	batch.Reset()
-	writeMessage(batch, first)
+func (l *link) writeBatch(batch *[]byte, first any) error {
+	*batch = l.transport.release.appendMessage((*batch)[:0], first)
 	taken := int32(1)
-	for ; len(l.queue) > 0 && batch.Len() < writeBytes; taken++ {
-		writeMessage(batch, <-l.queue)
+	for ; len(l.queue) > 0 && len(*batch) < writeBytes; taken++ {
+		*batch = l.transport.release.appendMessage(*batch, <-l.queue)
 	}
 	defer l.queued.Add(-taken)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	_, err := l.conn.Write(batch.Bytes())
+	_, err := l.conn.Write(*batch)
 	return err
 }

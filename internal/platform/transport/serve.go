@@ -70,6 +70,9 @@ func (t *Transport) authenticateAndServe(conn *tls.Conn, deliver Deliver) error 
 	if err := conn.Handshake(); err != nil {
 		return err
 	}
+	if err := t.release.checkVersion(conn); err != nil {
+		return err
+	}
 	s.reader = s.tcpConn
 	ratelimit.Trust(s.tcpConn, conn.ConnectionState().PeerCertificates[0].Subject.CommonName)
 	in := newEnvelopeReader(conn)
@@ -81,6 +84,9 @@ func (t *Transport) authenticateAndServe(conn *tls.Conn, deliver Deliver) error 
 	conn.SetDeadline(time.Time{})
 	peer, err := t.identity.Recognize(conn.ConnectionState().PeerCertificates[0])
 	if err != nil {
+		return err
+	}
+	if err := t.checkMembers(peer, h.Members); err != nil {
 		return err
 	}
 	if vouchesForRemovals(peer) {
@@ -178,8 +184,8 @@ func (t *Transport) receive(conn *stripedConn, peer config.Node, deliver Deliver
 			filter.forward(batch)
 			clear(batch)
 			batch = batch[:0]
-			bytes = 0
 		}
+		bytes = 0
 	}
 	for _, s := range conn.stripes {
 		s.socket().beforeWaiting = t.beforeWaiting(s.socket(), deliverBatch)
@@ -204,11 +210,13 @@ func (t *Transport) receive(conn *stripedConn, peer config.Node, deliver Deliver
 	}
 	allowed := func(route *protocol.Route) bool { return route.Allows(peer.Role, t.self.Role) }
 	for {
-		message, err := in.message(allowed)
+		message, err := in.message(t.release, allowed)
 		if err != nil {
 			return err
 		}
-		batch = append(batch, message)
+		if message != nil {
+			batch = append(batch, message)
+		}
 		bytes += in.body.Len()
 		if len(batch) == batchMessages || bytes >= batchBytes {
 			deliverBatch()

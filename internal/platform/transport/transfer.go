@@ -8,8 +8,7 @@ import (
 	"io"
 	"time"
 
-	"github.com/ethereum/go-ethereum/rlp"
-
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
 
@@ -108,8 +107,8 @@ func (w *chunkWriter) Write(p []byte) (n int, err error) {
 	return n, err
 }
 
-func (w *chunkWriter) chunk(tag byte, p []byte) error {
-	w.buffer = appendEnvelope(w.buffer[:0], tag, rlp.RawValue(p))
+func (w *chunkWriter) chunk(tag protocol.Tag, p []byte) error {
+	w.buffer = endEnvelope(append(beginEnvelope(w.buffer[:0], tag), p...), 0)
 	_, err := w.conn.Write(w.buffer)
 	return err
 }

@@ -2,6 +2,8 @@
 //
 // Invariants:
 //   - A peer is identified by the name in its certificate, and may send only what protocol.Routes allows its role.
+//   - Both ends of a connection speak the newest version that they share (handshake.go). A message or a field that the
+//     receiver does not know is skipped.
 //   - Sending never blocks. Messages are dropped while the peer is unreachable or far behind, and the protocols above
 //     this package cope with the loss.
 //   - Messages to one peer arrive in order, except across a redial. SendNow may overtake Send, because SendNow always
@@ -11,7 +13,7 @@
 //
 // From top to bottom, a message passes through these files:
 //   - link.go has Send, SendNow, and the queue and redialling for one peer.
-//   - envelope.go encodes and decodes messages.
+//   - release.go knows the tag of each message, and envelope.go encodes and decodes it.
 //   - striped.go spreads one stream of bytes over several TLS connections.
 //   - socket.go and sys_linux.go are the non-blocking TCP socket beneath TLS.
 //
@@ -24,23 +26,18 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"fmt"
 	"io"
 	"log/slog"
 	"math/rand/v2"
 	"net"
 	"os"
-	"strings"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
-
-// version is the version of the wire format. The ALPN protocol name of every connection is the version followed by the
-// hash of the genesis, so nodes that differ in either refuse each other.
-const version = "keelhaul/9"
 
 const (
 	// handshakeTimeout bounds the TLS handshakes and hellos of all stripes of one connection.
@@ -61,10 +58,14 @@ type Transport struct {
 	network  *config.Network
 	self     config.Node
 	identity *config.Identity
+	release  *release
 	tls      *tls.Config
-	log      *slog.Logger
-	ctx      context.Context
-	close    context.CancelFunc
+	// tooOld is the ALPN name of the version before the oldest. This node offers it when it dials, only so that it can
+	// tell a peer of that version from one of another network.
+	tooOld []string
+	log    *slog.Logger
+	ctx    context.Context
+	close  context.CancelFunc
 	// links has a link to each node with a peer port, by name. The map never changes after New.
 	links map[string]*link
 	// gateways holds the *gatewayLink of each connected gateway, by name.
@@ -73,7 +74,7 @@ type Transport struct {
 	// coalesceFor is the period given to CoalesceReads, or zero.
 	coalesceFor time.Duration
 
-	// mu guards the three maps below.
+	// mu guards the maps below.
 	mu sync.Mutex
 	// offers holds the transfers that peers may fetch, by name.
 	offers map[string]Transfer
@@ -81,25 +82,33 @@ type Transport struct {
 	inbound map[string]*stripedConn
 	// partial holds the accepted connections that still lack some of their stripes.
 	partial map[partialKey]*partialConn
+	// refusedAt holds when the refusal of each peer was last logged.
+	refusedAt map[string]time.Time
 }
 
 // New returns a Transport that sends and fetches under the given name, which is a node's name or config.OperatorName.
 func New(network *config.Network, name string, log *slog.Logger) (*Transport, error) {
+	return newOfRelease(thisRelease, network, name, log)
+}
+
+func newOfRelease(own *release, network *config.Network, name string, log *slog.Logger) (*Transport, error) {
 	identity, err := network.Identity(name)
 	if err != nil {
 		return nil, err
 	}
 	settings := identity.TLS()
-	settings.NextProtos = []string{version + "/" + network.Genesis.Hash().Hex()}
+	settings.NextProtos = protocolNames(own.oldest, own.newest, network.Genesis.Hash())
 	// Small TLS records let a browser start early, but a message is useful only when it is complete.
 	settings.DynamicRecordSizingDisabled = true
 	t := &Transport{
-		network: network, identity: identity, tls: settings, log: log,
-		links:   map[string]*link{},
-		offers:  map[string]Transfer{},
-		inbound: map[string]*stripedConn{},
-		partial: map[partialKey]*partialConn{},
+		network: network, identity: identity, release: own, tls: settings, log: log,
+		links:     map[string]*link{},
+		offers:    map[string]Transfer{},
+		inbound:   map[string]*stripedConn{},
+		partial:   map[partialKey]*partialConn{},
+		refusedAt: map[string]time.Time{},
 	}
+	t.tooOld = protocolNames(own.oldest-1, own.oldest-1, network.Genesis.Hash())
 	t.Offer(removalsTransfer, func(config.Node, []byte, io.Writer) error { return nil })
 	t.self, _ = network.Node(name)
 	t.ctx, t.close = context.WithCancel(context.Background())
@@ -119,21 +128,6 @@ func (t *Transport) CoalesceReads(period time.Duration) { t.coalesceFor = period
 // Close ends every connection.
 func (t *Transport) Close() { t.close() }
 
-// A hello is the first envelope on each stripe. It says what the connection is for, and which stripe this is.
-type hello struct {
-	// Transfer names the transfer that the dialler fetches. It is empty if the connection carries messages.
-	Transfer string
-	// Argument is passed to the Transfer function.
-	Argument []byte
-	// ConnID is a random number that all stripes of one connection share.
-	ConnID uint64
-	// Stripe is the index of this stripe in its connection.
-	Stripe uint8
-	// RemovedGateways are the removed gateways that the dialler knows of. A node is dialled as soon as it starts, so
-	// it learns them even if it starts with an old network.toml.
-	RemovedGateways []string
-}
-
 // dial opens a striped connection to a peer. It dials the first stripe alone, because a peer that is down is dialled
 // many times a second. It then dials the other stripes in parallel.
 func (t *Transport) dial(ctx context.Context, peer config.Node, h hello) (*stripedConn, error) {
@@ -143,6 +137,7 @@ func (t *Transport) dial(ctx context.Context, peer config.Node, h hello) (*strip
 	errs := make([]error, len(conn.stripes))
 	h.ConnID = rand.Uint64()
 	h.RemovedGateways = t.network.Removed()
+	h.Members = t.membersSharedWith(peer)
 	began := time.Now()
 	conn.stripes[0], errs[0] = t.dialStripe(ctx, peer, h, connectTimeout)
 	// The first stripe has shown how near the peer is, so a lost SYN can be retried after about two such dials.
@@ -187,24 +182,18 @@ func (t *Transport) dialStripe(ctx context.Context, peer config.Node, h hello, t
 	}
 	settings := t.tls.Clone()
 	settings.ServerName = peer.Name
+	settings.NextProtos = slices.Concat(settings.NextProtos, t.tooOld)
 	conn := tls.Client(newSocket(raw), settings)
 	err = conn.HandshakeContext(ctx)
+	if err == nil {
+		err = t.release.checkVersion(conn)
+	}
 	if err == nil {
 		_, err = conn.Write(appendEnvelope(nil, 0, &h))
 	}
 	if err != nil {
 		raw.Close()
-		return stripe{}, explainMismatch(err)
+		return stripe{}, t.release.explainMismatch(err)
 	}
 	return stripe{conn, bufio.NewReader(conn)}, nil
-}
-
-// explainMismatch says what to do if a peer has refused the ALPN protocol name, and returns any other error unchanged.
-// Package tls does not export the type of the alerts that it receives, so only the text identifies this one.
-func explainMismatch(err error) error {
-	if !strings.HasSuffix(err.Error(), "no application protocol") {
-		return err
-	}
-	return fmt.Errorf("the peer has another %s or runs another version; give every node the same: %w",
-		config.GenesisFile, err)
 }

@@ -7,7 +7,6 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -71,11 +70,7 @@ func newTransport(t testing.TB, network *config.Network, name string) *Transport
 	return m
 }
 
-func appendMessage(b []byte, message any) []byte {
-	out := bytes.NewBuffer(b)
-	writeMessage(out, message)
-	return out.Bytes()
-}
+func appendMessage(b []byte, message any) []byte { return thisRelease.appendMessage(b, message) }
 
 func TestMessagesArriveInOrderAndThenAHangup(t *testing.T) {
 	network, _, inbox := serveSequencer(t)
@@ -150,17 +145,6 @@ func TestACertificateOfAnotherAuthorityIsRefused(t *testing.T) {
 	}
 }
 
-func TestANodeOfAnotherVersionIsTurnedAway(t *testing.T) {
-	network, _, _ := serveSequencer(t)
-	self, _ := network.Node("sequencer")
-	newer := newTransport(t, network, "gateway")
-	newer.tls.NextProtos = []string{"keelhaul/next"}
-	if conn, err := newer.dial(t.Context(), self, hello{}); err == nil {
-		conn.close()
-		t.Fatal("it connected")
-	}
-}
-
 func TestATransferEndsWithTheSendersResult(t *testing.T) {
 	network, sequencer, _ := serveSequencer(t)
 	content := bytes.Repeat([]byte("keelhaul"), writeBytes/3)
@@ -213,17 +197,21 @@ func TestASlowTransferSendsWhatItHasBeforeTheReaderGivesUp(t *testing.T) {
 
 func FuzzEnvelopes(f *testing.F) {
 	for _, route := range protocol.Routes {
-		f.Add(appendEnvelope(nil, tags[reflect.PointerTo(reflect.TypeOf(route.Message))], route.Message))
+		f.Add(appendMessage(nil, filledMessage(route)))
+	}
+	read := func(envelope []byte) (any, error) {
+		return newEnvelopeReader(bytes.NewReader(envelope)).message(thisRelease, func(*protocol.Route) bool { return true })
 	}
 	f.Fuzz(func(t *testing.T, envelope []byte) {
 		var message any
 		var err error
-		fuzztest.LimitAllocations(t, envelope, func() {
-			in := newEnvelopeReader(bytes.NewReader(envelope))
-			message, err = in.message(func(*protocol.Route) bool { return true })
-		})
-		if err == nil && !bytes.HasPrefix(envelope, appendMessage(nil, message)) {
-			t.Fatal("a message has two encodings")
+		fuzztest.LimitAllocations(t, envelope, func() { message, err = read(envelope) })
+		if err != nil || message == nil {
+			return
+		}
+		passedOn := appendMessage(nil, message)
+		if again, err := read(passedOn); err != nil || !bytes.Equal(appendMessage(nil, again), passedOn) {
+			t.Fatalf("%+v is passed on as %+v, with the error %v", message, again, err)
 		}
 	})
 }
