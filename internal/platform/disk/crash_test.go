@@ -87,7 +87,7 @@ func (m *crashRunner) content() []byte {
 type crashingLog struct {
 	*crashRunner
 	log     *disk.Log
-	source  *disk.Log // source is the log that log refers to. Only TruncateFrom syncs it, and it is often pruned.
+	options disk.Options
 	records map[uint64][]byte
 
 	oldest    uint64 // The records before oldest are durably pruned.
@@ -97,22 +97,16 @@ type crashingLog struct {
 	resetting bool   // resetting is set during a Reset, which may leave any run of the records, or none.
 }
 
-func openLogs(fsys *memfs.FS) (log, source *disk.Log, err error) {
-	if source, err = disk.Open("node/data/source", disk.Options{FS: fsys, SegmentBytes: 6000}); err != nil {
-		return nil, nil, err
-	}
-	if log, err = disk.Open("node/data/log", disk.Options{FS: fsys, SegmentBytes: 10_000}); err != nil {
-		source.Close()
-		return nil, nil, err
-	}
-	return log, source, nil
+func (c *crashingLog) openLog(fsys *memfs.FS) (*disk.Log, error) {
+	options := c.options
+	options.FS, options.SegmentBytes = fsys, 10_000
+	return disk.Open("node/data/log", options)
 }
 
 func (c *crashingLog) checkRecovery(fsys *memfs.FS) {
-	log, source, err := openLogs(fsys)
+	log, err := c.openLog(fsys)
 	c.must(err)
 	defer log.Close()
-	defer source.Close()
 	c.checkBounds(log)
 }
 
@@ -142,11 +136,10 @@ func (c *crashingLog) checkBounds(log *disk.Log) {
 func (c *crashingLog) open() {
 	if c.log != nil {
 		c.log.Close() // Close may fail, because a crash leaves some files closed.
-		c.source.Close()
 	}
 	for opened := false; !opened; {
 		opened = c.survives(func() (err error) {
-			c.log, c.source, err = openLogs(c.fsys)
+			c.log, err = c.openLog(c.fsys)
 			return err
 		})
 	}
@@ -172,54 +165,6 @@ func (c *crashingLog) append(t *rapid.T) {
 		c.next++
 		c.try(func() error { return c.log.Append(record) })
 	}
-}
-
-// appendWithReferences appends records of which some parts refer to the source log. The source log then continues, and
-// recycles what files it can.
-func (c *crashingLog) appendWithReferences(t *rapid.T) {
-	for range rapid.IntRange(1, 4).Draw(t, "records") {
-		parts := make([]disk.Part, rapid.IntRange(1, 3).Draw(t, "parts"))
-		var record []byte
-		for i := range parts {
-			parts[i].Bytes = c.content()
-			record = append(record, parts[i].Bytes...)
-		}
-		c.records[c.next] = record
-		c.next++
-		c.try(func() error {
-			if err := c.appendSource(parts); err != nil {
-				return err
-			}
-			if err := c.log.AppendWithReferences(parts); err != nil {
-				return err
-			}
-			switch c.random.IntN(8) {
-			case 0:
-				return c.source.Reset(0)
-			case 1: // Do as a new leader does when it replaces entries that were never committed.
-				uncommitted := c.source.Next()
-				return errors.Join(
-					c.source.Append(c.content()), c.source.Append(c.content()), c.source.TruncateFrom(uncommitted))
-			}
-			return nil
-		})
-	}
-}
-
-// appendSource appends the parts to the source log, and gives most of them a Location. The source log may have pruned a
-// part again by the time that appendSource returns.
-func (c *crashingLog) appendSource(parts []disk.Part) error {
-	for i := range parts {
-		number, prefix := c.source.Next(), []byte("prefix")
-		err := errors.Join(c.source.Append(prefix, parts[i].Bytes), c.source.Prune(number-min(number, 1)))
-		if err != nil {
-			return err
-		}
-		if c.random.IntN(4) > 0 {
-			parts[i].Location = c.source.Locate(number, prefix, parts[i].Bytes)
-		}
-	}
-	return nil
 }
 
 func (c *crashingLog) sync(*rapid.T) {
@@ -255,13 +200,13 @@ func (c *crashingLog) reset(t *rapid.T) {
 func TestAPowerCutKeepsWhatALogSyncedAndBringsNothingBack(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		c := &crashingLog{records: map[uint64][]byte{}}
+		noLoss := func() error { return errors.New("a crash was taken for damage") }
+		c.options = rapid.SampledFrom([]disk.Options{{}, {KeepHoles: true}, {OnLoss: noLoss}}).Draw(t, "options")
 		c.crashRunner = newCrashRunner(t, c.checkRecovery)
 		c.open()
 		t.Repeat(map[string]func(*rapid.T){
 			"append":          c.append,
 			"append and sync": func(t *rapid.T) { c.append(t); c.sync(t) },
-			"refer":           c.appendWithReferences,
-			"refer and sync":  func(t *rapid.T) { c.appendWithReferences(t); c.sync(t) },
 			"sync":            c.sync,
 			"truncate":        c.truncate,
 			"prune":           c.prune,
@@ -269,7 +214,7 @@ func TestAPowerCutKeepsWhatALogSyncedAndBringsNothingBack(t *testing.T) {
 			"crash":           func(*rapid.T) { c.crash(); c.open() },
 			"":                func(*rapid.T) { c.checkPowerCut() },
 		})
-		c.must(errors.Join(c.log.Close(), c.source.Close()))
+		c.must(c.log.Close())
 	})
 }
 

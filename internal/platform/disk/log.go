@@ -6,14 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
 	"io/fs"
 	"log/slog"
 	"slices"
 	"sort"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -61,6 +59,13 @@ type Options struct {
 	// SetAside is optional, and names a directory. Before Open drops the records that lie beyond damage, it appends
 	// those that it can still find to the Log in that directory.
 	SetAside string
+	// KeepHoles makes damage to a synced record a hole: only the reads of that record fail, and all later records stay.
+	// Without it the log ends before its first bad record, as a log must whose records mean nothing after a gap. See
+	// journal/holes.md.
+	KeepHoles bool
+	// OnLoss is optional, for a log without KeepHoles. Open calls it before it drops records that had been synced, which
+	// no crash makes necessary.
+	OnLoss func() error
 	// Spread stretches each round of writeback to about this duration. It delays Sync, so set it only for a log that
 	// several nodes append to at the same moment, whose writes would otherwise arrive as one burst.
 	Spread time.Duration
@@ -97,13 +102,14 @@ type Log struct {
 	located  []byte     // located is scratch space for the record that Locate searches.
 
 	// These fields are guarded by flushing.
-	pacer        pacer
-	writeBackErr error // writeBackErr is the first error of a writeback, which the kernel does not report again.
+	pacer         pacer
+	indexSyncedAt time.Time // indexSyncedAt is when an index file was last synced.
+	writeBackErr  error     // writeBackErr is the first error of a writeback, which the kernel does not report again.
 }
 
-// Open opens or creates the log in dir. It checks every record, and drops the first bad record and all later ones.
-// Damage cannot be distinguished from a torn write, so the caller must assume that the log may have lost its end. A new
-// log starts at record 0; Reset makes it start at another number.
+// Open opens or creates the log in dir. It checks every record, and drops the first bad record and all later ones,
+// unless Options.KeepHoles keeps them. So the caller must assume that the log may have lost its end. A new log starts
+// at record 0; Reset makes it start at another number.
 func Open(dir string, options Options) (*Log, error) {
 	if options.SegmentBytes == 0 {
 		options.SegmentBytes = 64 << 20
@@ -147,39 +153,68 @@ func (l *Log) backgroundLoop() {
 	}
 }
 
-// load finds the segments that continue each other without a gap. Unless the log is read-only, load removes everything
-// after them, and makes what remains durable.
+// load finds the records that the log keeps. Unless the log is read-only, load removes everything after them, and makes
+// what remains durable.
 func (l *Log) load() error {
+	indexes, err := ListOn(l.fsys, l.dir, indexSuffix)
+	if err != nil {
+		return err
+	}
 	found, err := scanSegments(l.fsys, l.dir, l.options.ReadOnly)
 	if err != nil {
 		return err
 	}
-	good := min(1, len(found))
-	for good < len(found) && found[good].first == found[good-1].next() {
-		good++
+	synced, err := l.syncedEnd(found, indexes)
+	if err != nil {
+		return errors.Join(err, closeAll(found))
 	}
-	l.segments = found[:good]
-	if good > 0 && l.options.Check != nil {
+	var holesEnd uint64 // A bad record before holesEnd is a hole, and any other ends the log.
+	if l.options.KeepHoles {
+		holesEnd = synced
+	}
+	l.segments = slices.Clip(cutAtFirstHole(found, holesEnd))
+	dropped := found[len(l.segments):]
+	if len(found) > 0 && l.options.Check != nil {
 		if err := l.options.Check(l); err != nil {
 			return errors.Join(err, closeAll(found))
 		}
 	}
 	if l.options.ReadOnly {
-		if good == 0 {
+		if len(found) == 0 {
 			return ErrNoRecord
 		}
-		return errors.Join(l.findDamage(good < len(found)), closeAll(found[good:]))
+		for s := l.last(); s.next() < holesEnd; { // The newest segment file is gone.
+			s.add(record{start: s.end(), end: s.end(), isHole: true})
+		}
+		if l.options.KeepHoles {
+			return closeAll(dropped)
+		}
+		return errors.Join(l.findDamage(len(dropped) > 0), closeAll(dropped))
 	}
-	if err := l.setAside(found[max(0, good-1):]); err != nil {
+	isLoss := synced > 0 && (len(found) == 0 || l.Next() < synced)
+	if isLoss && l.options.OnLoss != nil {
+		if err := l.options.OnLoss(); err != nil {
+			return errors.Join(err, closeAll(found))
+		}
+	}
+	if err := l.setAside(found[max(0, len(l.segments)-1):]); err != nil {
 		return err
 	}
-	if err := l.removeAll(found[good:]); err != nil {
+	return l.cleanUp(dropped, indexes, holesEnd)
+}
+
+// cleanUp removes what load has left out, and makes the rest durable. The log then reaches at least holesEnd.
+func (l *Log) cleanUp(dropped []*segment, indexes []string, holesEnd uint64) error {
+	if err := l.removeAll(dropped); err != nil {
 		return err
 	}
 	if err := errors.Join(l.recycled.find(l.segments), l.freeStrayLinks()); err != nil {
 		return err
 	}
-	if good == 0 {
+	if len(l.segments) == 0 {
+		if err := l.renewIndexes(indexes); err != nil {
+			return err
+		}
 		return l.Reset(0)
 	}
 	if err := l.detachIfDamaged(); err != nil {
@@ -188,6 +223,14 @@ func (l *Log) load() error {
 	// What a dead process left in the page cache may not be on the device yet.
 	for _, s := range l.segments {
 		if err := syncAll(s.files()); err != nil {
+			return err
+		}
+	}
+	if l.options.isIndexed() {
+		if err := l.SkipTo(holesEnd); err != nil {
+			return err
+		}
+		if err := l.renewIndexes(indexes); err != nil {
 			return err
 		}
 	}
@@ -377,6 +420,9 @@ func (l *Log) Sync() error {
 		u.synced = u.upTo
 		u.written = u.upTo
 		u.syncedLinks = links
+		if err := l.extendIndex(u); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -385,6 +431,7 @@ func (l *Log) Sync() error {
 type unsyncedSegment struct {
 	*segment
 	upTo  int64
+	count int // count is the number of records up to upTo.
 	files []File
 }
 
@@ -394,7 +441,7 @@ func (l *Log) unsynced() (list []unsyncedSegment) {
 	defer l.mu.RUnlock()
 	for _, s := range l.segments {
 		if s.synced < s.end() {
-			list = append(list, unsyncedSegment{s, s.end(), s.files()})
+			list = append(list, unsyncedSegment{s, s.end(), len(s.records), s.files()})
 		}
 	}
 	return list
@@ -461,7 +508,7 @@ func (l *Log) ReadInto(number uint64, buffer []byte) ([]byte, error) {
 	defer l.reading.RUnlock()
 	s, r := l.find(number)
 	if s == nil {
-		return nil, fmt.Errorf("record %d of %s: %w", number, l.dir, ErrNoRecord)
+		return nil, l.errMissing(number)
 	}
 	buffer = slices.Grow(buffer[:0], int(r.length()))[:r.length()]
 	if err := l.readPages(s, &r, number, buffer, 0); err != nil {
@@ -475,8 +522,11 @@ func (l *Log) ReadAt(number uint64, p []byte, offset int64) error {
 	l.reading.RLock()
 	defer l.reading.RUnlock()
 	s, r := l.find(number)
+	if s == nil {
+		return l.errMissing(number)
+	}
 	end := offset + int64(len(p))
-	if s == nil || offset < 0 || end > r.length() {
+	if offset < 0 || end > r.length() {
 		return fmt.Errorf("%d bytes at %d in record %d of %s: %w", len(p), offset, number, l.dir, ErrNoRecord)
 	}
 	from := offset &^ (pageBytes - 1)
@@ -492,15 +542,15 @@ func (l *Log) ReadAt(number uint64, p []byte, offset int64) error {
 // readPages reads whole pages of a record, and verifies their checksums. offset must be a multiple of pageBytes.
 func (l *Log) readPages(s *segment, r *record, number uint64, pages []byte, offset int64) error {
 	err := s.read(r, pages, offset)
-	if errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO) {
-		return errors.Join(l.damaged(number), err)
+	if isUnreadable(err) {
+		return errors.Join(l.damaged(s, number), err)
 	}
 	if err != nil {
 		return err
 	}
 	sums := pageSums(pages)
 	if !slices.Equal(sums, r.sums[offset/pageBytes:][:len(sums)]) {
-		return l.damaged(number)
+		return l.damaged(s, number)
 	}
 	return nil
 }
@@ -510,17 +560,30 @@ func (l *Log) find(number uint64) (*segment, record) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	i := l.index(number)
-	if i < 0 || number >= l.segments[i].next() {
+	if i < 0 || number >= l.segments[i].next() || l.segments[i].records[number-l.segments[i].first].isHole {
 		return nil, record{}
 	}
 	s := l.segments[i]
 	return s, s.records[number-s.first]
 }
 
+// errMissing returns the error for a record that find has not found.
+func (l *Log) errMissing(number uint64) error {
+	cause := ErrNoRecord
+	if l.options.KeepHoles && l.First() <= number && number < l.Next() {
+		cause = ErrCorrupt
+	}
+	return fmt.Errorf("record %d of %s: %w", number, l.dir, cause)
+}
+
 // damaged returns the error for a damaged record. It also logs the error for the operator, since the caller may pass
 // the error only to a client. It logs only once, since a client can repeat the read.
-func (l *Log) damaged(number uint64) error {
+func (l *Log) damaged(s *segment, number uint64) error {
 	err := fmt.Errorf("record %d of %s: %w", number, l.dir, ErrCorrupt)
+	if l.options.KeepHoles {
+		l.markHole(s, number)
+		return err
+	}
 	foundDamage.Store(true)
 	l.warned.Do(func() {
 		slog.Error("the disk has changed what was stored; check it, and restart this node", "error", err)
@@ -542,6 +605,14 @@ func (l *Log) TruncateFrom(number uint64) error {
 	if number < l.First() {
 		return l.Reset(number)
 	}
+	number = min(number, l.Next())
+	if err := l.dropFrom(number); err != nil {
+		return err
+	}
+	return l.SkipTo(number) // This does nothing unless the record before number lies in a gap between segments.
+}
+
+func (l *Log) dropFrom(number uint64) error {
 	l.reading.Lock()
 	defer l.reading.Unlock()
 	l.flushing.Lock()
@@ -554,6 +625,12 @@ func (l *Log) TruncateFrom(number uint64) error {
 	s := l.last()
 	s.truncateFrom(number)
 	s.allocated = s.end()
+	if l.options.isIndexed() {
+		// The index may name only records that are durable, and must lose the dropped ones before their files do.
+		if err := errors.Join(l.removeIndexes(dropped), l.syncIndex(s)); err != nil {
+			return err
+		}
+	}
 	// Old bytes must not stay after the end, where a later Open could mistake them for records.
 	return errors.Join(l.removeAll(dropped), s.file.Truncate(s.end()), s.file.Sync(), l.fsys.SyncDir(l.dir))
 }
@@ -585,6 +662,11 @@ func (l *Log) awaitReads() {
 // Reset durably drops every record, and makes first the number of the next record. A crash during the call may leave
 // any consecutive run of the old records, or an empty log that starts at any number.
 func (l *Log) Reset(first uint64) error {
+	if l.options.KeepHoles { // Once the indexes are gone, a torn record would look like a hole.
+		if err := l.Sync(); err != nil {
+			return err
+		}
+	}
 	l.pruning.Lock()
 	defer l.pruning.Unlock()
 	l.reading.Lock()
@@ -593,6 +675,9 @@ func (l *Log) Reset(first uint64) error {
 	defer l.flushing.Unlock()
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if err := l.removeIndexes(l.segments); err != nil {
+		return err
+	}
 	if err := l.removeAll(l.segments); err != nil {
 		return err
 	}

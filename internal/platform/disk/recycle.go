@@ -104,7 +104,7 @@ func (s *recycledFiles) add(segments []*segment) error {
 	// A segment may refer to bytes in the files of a source log, and has hard links that keep those files alive. The
 	// segments are now durably gone, so their links can go too.
 	for _, old := range segments {
-		if err := old.freeLinks(s.fsys); err != nil {
+		if err := errors.Join(old.freeLinks(s.fsys), ignoreMissing(s.fsys.Remove(old.indexPath()))); err != nil {
 			return err
 		}
 	}

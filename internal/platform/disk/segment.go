@@ -29,13 +29,17 @@ type segment struct {
 	salt    uint32 // salt is random, and goes into each record's checksum.
 	records []record
 	bytes   int64   // bytes is the space that the records take in file, without the gaps between them.
+	holes   int     // holes counts the records that are holes.
 	links   []*link // links are the files of other logs that the records refer to.
 
 	// These fields are guarded by Log.flushing.
 	written     int64 // written is the offset up to which file has been written back to the device.
 	synced      int64 // synced is the offset up to which file is durable.
 	syncedLinks int   // syncedLinks counts the links whose names are durable.
+	indexed     int   // indexed counts the entries of the index file, up to the last intact one.
 	uncached    bool  // uncached is set once the segment has been dropped from the page cache.
+
+	isIndexDamaged bool // isIndexDamaged says that the scan found a bad entry among the indexed ones.
 
 	allocated int64 // allocated is the size of file. Only the goroutine that changes the log uses it.
 	reused    bool  // reused marks a recycled file. Its pages are cached already or would have to be read.
@@ -46,6 +50,7 @@ type segment struct {
 type record struct {
 	start, end int64           // start and end are the offsets of the stored record, including its header.
 	sums       []uint32        // sums has a checksum for each pageBytes, so that a part can be verified alone.
+	isHole     bool            // isHole marks a record that was synced, and cannot be read.
 	refs       *referenceTable // refs is nil unless the record refers to bytes of another log.
 }
 
@@ -72,6 +77,9 @@ func (s *segment) end() int64 {
 func (s *segment) add(r record) {
 	s.records = append(s.records, r)
 	s.bytes += r.end - r.start
+	if r.isHole {
+		s.holes++
+	}
 	if r.refs != nil {
 		r.refs.extendLinks()
 	}
@@ -109,7 +117,7 @@ func (s *segment) close() (err error) {
 func (s *segment) truncateFrom(number uint64) {
 	kept := s.records[:min(number, s.next())-s.first]
 	s.records = s.records[:0]
-	s.bytes = 0
+	s.bytes, s.holes = 0, 0
 	for _, k := range s.links {
 		k.from, k.to = 0, 0
 	}
@@ -179,6 +187,12 @@ func (l *Log) createSegment(first uint64) (s *segment, err error) {
 		return nil, errors.Join(err, s.file.Close())
 	}
 	s.reused = s.allocated > 0
+	if l.options.isIndexed() {
+		// Even an empty index file shows that the log has been written with an index.
+		if err := l.writeIndex(s, 0, nil, false); err != nil {
+			return nil, errors.Join(err, s.file.Close())
+		}
+	}
 	return s, nil
 }
 
@@ -225,7 +239,13 @@ func scanSegment(fsys FS, path string, readOnly bool) (s *segment, err error) {
 	if err := s.openLinks(open); err != nil {
 		return nil, err
 	}
-	return s, s.scan()
+	// The index is read first, because another process may be extending both files.
+	ends, err := s.readIndex(fsys, s.indexPath())
+	if err != nil {
+		return nil, errors.Join(err, s.close())
+	}
+	s.indexed, s.isIndexDamaged = len(ends), slices.Contains(ends, -1)
+	return s, s.scanWithHoles(ends)
 }
 
 // scan indexes the records of the segment's file, up to the first bad one.
@@ -244,6 +264,31 @@ func (s *segment) scan() (err error) {
 	}
 	s.written, s.synced = s.end(), s.end()
 	return err
+}
+
+// scanWithHoles finds the records of the segment's file, and the holes among them. ends is the segment's index.
+func (s *segment) scanWithHoles(ends []int64) (err error) {
+	if s.allocated, err = s.file.Size(); err != nil {
+		return err
+	}
+	in := &scanBuffer{file: s.file, fileSize: s.allocated}
+	for found := true; found && err == nil; {
+		in.skipsUnreadable = len(s.records)+1 < len(ends)
+		if found, err = s.scanNext(in); !found && err == nil {
+			found, err = s.skipHole(in, ends)
+		}
+	}
+	s.written, s.synced = s.end(), s.end()
+	return err
+}
+
+// scanNext adds the segment's next record, if that record is intact.
+func (s *segment) scanNext(in *scanBuffer) (found bool, err error) {
+	var buffer []byte
+	if found, err = s.scanRecord(in, s.end(), &buffer); found || err != nil {
+		return found, err
+	}
+	return s.scanRecord(in, pageEnd(s.end()), &buffer)
 }
 
 // scanRecord adds the segment's next record to the index, if that record lies intact at start. buffer is scratch space
@@ -280,6 +325,8 @@ type scanBuffer struct {
 	fileSize int64
 	offset   int64
 	bytes    []byte // bytes is the content of the file from offset on.
+	// skipsUnreadable makes at return nil for a range that the device cannot read, instead of an error.
+	skipsUnreadable bool
 }
 
 // at returns a range of the file, which is valid until the next call. It returns nil if the range goes beyond the end
@@ -294,7 +341,14 @@ func (w *scanBuffer) at(offset, length int64) ([]byte, error) {
 		w.offset = offset
 		w.bytes = slices.Grow(w.bytes[:0], size)[:size]
 		if _, err := w.file.ReadAt(w.bytes, offset); err != nil {
-			return nil, err
+			w.bytes = w.bytes[:length] // The bad sector may lie beyond the range.
+			if _, err = w.file.ReadAt(w.bytes, offset); err != nil {
+				w.bytes = w.bytes[:0]
+				if w.skipsUnreadable && isUnreadable(err) {
+					err = nil
+				}
+				return nil, err
+			}
 		}
 	}
 	return w.bytes[offset-w.offset:][:length], nil
@@ -305,6 +359,11 @@ func (l *Log) removeAll(segments []*segment) error {
 	for _, s := range slices.Backward(segments) {
 		if err := errors.Join(l.fsys.Remove(s.file.Name()), s.file.Close(), s.freeLinks(l.fsys)); err != nil {
 			return err
+		}
+		if l.options.KeepHoles { // Such a log would keep a segment that came back beyond a gap.
+			if err := l.fsys.SyncDir(l.dir); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -1,0 +1,119 @@
+package store
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
+)
+
+const (
+	// maxRecordBytes bounds the memory that a peer can make a repair allocate.
+	maxRecordBytes = 512 << 20
+	// silenceTimeout is how long a peer may send nothing, before a repair turns to the next.
+	silenceTimeout = 3 * time.Second
+)
+
+// ErrRejected is wrapped by the error of an accept function whose record is not the one that belongs in the hole.
+var ErrRejected = errors.New("the peer's record does not fit")
+
+// A Peer opens what another node's Log.Send writes for a span, and passes it to read.
+type Peer func(ctx context.Context, want Span, read func(*bufio.Reader) error) error
+
+// Send writes the records of a span, newest first, for as long as the log has them intact. In that order, each block
+// can be checked against the hash that the block after it names. Each record follows its length, and a zero ends them.
+func (l *Log) Send(w io.Writer, want Span) (err error) {
+	var record []byte
+	for number := want.Last; want.First <= number && number <= want.Last; number-- {
+		record, err = l.ReadInto(number, record)
+		if errors.Is(err, disk.ErrCorrupt) || errors.Is(err, disk.ErrNoRecord) {
+			break
+		}
+		if err == nil {
+			_, err = w.Write(binary.AppendUvarint(nil, uint64(len(record))))
+		}
+		if err == nil {
+			_, err = w.Write(record)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	_, err = w.Write(binary.AppendUvarint(nil, 0))
+	return err
+}
+
+// Repair asks each peer once for what is left of each hole, newest first. It passes each record to accept, which checks
+// it and fills it in. An error of accept ends the repair, unless it wraps ErrRejected.
+//
+// isExhausted reports that no record was accepted although every peer has answered, so that no peer has one.
+func Repair(
+	ctx context.Context, holes []Span, peers []Peer, accept func(number uint64, record []byte) error,
+) (isExhausted bool, err error) {
+	isExhausted = true
+	for i := len(holes) - 1; i >= 0; i-- {
+		first, next := holes[i].First, holes[i].Last+1
+		for j := 0; j < len(peers) && first < next; j++ {
+			var acceptErr error
+			fetchErr := fetch(ctx, peers[j], Span{First: first, Last: next - 1}, func(record []byte) error {
+				if acceptErr = accept(next-1, record); acceptErr == nil {
+					next--
+					isExhausted = false
+				}
+				return acceptErr
+			})
+			if acceptErr != nil && !errors.Is(acceptErr, ErrRejected) {
+				return false, acceptErr
+			}
+			if fetchErr != nil && acceptErr == nil {
+				isExhausted = false
+			}
+		}
+	}
+	return isExhausted, ctx.Err()
+}
+
+// fetch passes on the records that a peer sends for a span.
+func fetch(ctx context.Context, peer Peer, want Span, take func(record []byte) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	silence := time.AfterFunc(silenceTimeout, cancel)
+	defer silence.Stop()
+	return peer(ctx, want, func(r *bufio.Reader) error {
+		in := bufio.NewReader(watchedReader{r, silence})
+		for range want.Last - want.First + 1 {
+			length, err := binary.ReadUvarint(in)
+			if err != nil || length == 0 {
+				return err
+			}
+			if length > maxRecordBytes {
+				return fmt.Errorf("the peer sends a record of %d bytes", length)
+			}
+			record := make([]byte, length)
+			if _, err := io.ReadFull(in, record); err != nil {
+				return err
+			}
+			if err := take(record); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// A watchedReader runs its timer only while it waits for the peer, so that this node's own slow disk does not count.
+type watchedReader struct {
+	io.Reader
+	silence *time.Timer
+}
+
+func (r watchedReader) Read(p []byte) (int, error) {
+	r.silence.Reset(silenceTimeout)
+	defer r.silence.Stop()
+	return r.Reader.Read(p)
+}
