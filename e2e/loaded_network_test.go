@@ -48,15 +48,21 @@ func underLoad(t *testing.T, o devnet.Options) *loadedNetwork {
 	s := &loadedNetwork{Network: harness.Start(t, o), t: t, output: t.TempDir()}
 	s.gateway = connect(t, s.Gateway(1))
 	s.account = s.gateway.newAccount()
+	s.startLoad(harness.Binary, backgroundWorkload, s.Config.Dir)
+	return s
+}
+
+// startLoad starts the bench of the given binary, and returns once it reports its progress.
+func (s *loadedNetwork) startLoad(binary, workload, configDir string) {
+	t := s.t
 	log, err := os.Create(filepath.Join(s.output, "bench.log"))
 	check(t, err)
 	defer log.Close()
-	s.bench = keelhaul(t, "bench", "--workload", backgroundWorkload, "--config", s.Config.Dir, "--dir", s.output,
+	s.bench = command(t, binary, "bench", "--workload", workload, "--config", configDir, "--dir", s.output,
 		"--report", filepath.Join(s.output, "report.json"))
 	s.bench.Stdout, s.bench.Stderr = log, log
 	check(t, s.bench.Start())
 	s.awaitText(log.Name(), "receipts/s")
-	return s
 }
 
 // endLoad stops the load, and waits until every promise of the load has its verdict.

@@ -1,0 +1,101 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"syscall"
+	"testing"
+
+	"github.com/keelhaul/keelhaul/e2e/harness"
+	"github.com/keelhaul/keelhaul/internal/testing/devnet"
+)
+
+// firstFormats is the commit whose disks every later release must open: book 5, record 3, settlement log 3 and chain
+// disk 1.
+const firstFormats = "818bb0a"
+
+// TestANetworkOfTheFirstFormatsOpensWithNothingMissing crashes a network of that commit under load, and starts this
+// version on its disks. The load and its audit are that commit's too, and run on across the upgrade.
+func TestANetworkOfTheFirstFormatsOpensWithNothingMissing(t *testing.T) {
+	t.Parallel()
+	old := buildCommit(t, firstFormats)
+	runOld := func(args ...string) {
+		output, err := command(t, append([]string{old}, args...)...).CombinedOutput()
+		check(t, expect(err == nil, "the old keelhaul %v: %w\n%s", args, err, output))
+	}
+	dir, port := harness.Reserve(t)
+	up := command(t, old, "up", "--dir", dir, "--port", strconv.Itoa(port))
+	check(t, up.Start())
+	var cluster devnet.Cluster
+	harness.Eventually(t, "the old network serves", func() (err error) {
+		cluster, err = readJSON[devnet.Cluster](devnet.ClusterFile(dir))
+		return err
+	})
+	s := &loadedNetwork{t: t, output: t.TempDir(), gateway: connect(t, cluster.Nodes[0].URL)}
+	g := s.gateway
+	s.account = g.newAccount()
+	s.startLoad(old, withoutOffsets(t, backgroundWorkload), devnet.ConfigDir(dir))
+
+	runOld("collateral", "deposit", "--config", devnet.ConfigDir(dir), "7")
+	runOld("admin", "--dir", dir, "pause", "otterby")
+	honored := g.promise(t, bundle(s.account.nextTx(ferrow), s.account.nextTx(almsgate)))
+	victim := g.newAccount()
+	broken := g.promise(t, bundle(victim.nextTx(tallis)))
+	halted := cluster.Nodes[slices.IndexFunc(cluster.Nodes, func(n devnet.Node) bool { return n.Name == "tallis" })]
+	check(t, syscall.Kill(halted.PID, syscall.SIGSTOP))
+	equal(t, "the verdict on the halted chain", g.awaitVerdict(t, broken).Status, "broken")
+	check(t, syscall.Kill(halted.PID, syscall.SIGCONT))
+	g.checkHonored(t, honored)
+	facts := func() string {
+		leg := honored.Promise.Legs[0]
+		return fmt.Sprintln(g.awaitVerdict(t, broken).Status, g.paidTo(t, victim),
+			call[string](t, g.chainURL(ferrow), "eth_getBalance", s.account.address, "latest"),
+			call[string](t, g.chainURL(ferrow), "eth_getTransactionCount", s.account.address, "pending"),
+			call[struct{ BlockHash, From, Value string }](t, g.chainURL(ferrow), "eth_getTransactionByHash", leg.TxHash))
+	}
+	before := facts()
+	lastRequest := bundle(s.account.nextTx(quay), s.account.nextTx(brindle))
+	open := g.promise(t, lastRequest)
+	for _, node := range cluster.Nodes {
+		check(t, syscall.Kill(node.PID, syscall.SIGKILL))
+	}
+	check(t, up.Process.Signal(syscall.SIGTERM))
+	_ = up.Wait() // It reports that its nodes have died.
+
+	network, err := devnet.Up(t.Context(), devnet.Options{Dir: dir, Binary: harness.Binary})
+	check(t, err)
+	t.Cleanup(func() { check(t, network.Stop()) })
+	s.Network = &harness.Network{Network: network, Dir: dir}
+	equal(t, "the promise for a repeat", g.promise(t, lastRequest).Promise.Hash(), open.Promise.Hash())
+	g.checkHonored(t, honored, open)
+	equal(t, "what was final", facts(), before)
+	answers, err := g.post(bundle(s.account.peekTx(otterby)))
+	check(t, err)
+	equal(t, "the answer for the paused chain", answers[0].reason(), "chain_lagging")
+	escrow := call[collateral](t, g.url, "keelhaul_collateral").Escrow
+	check(t, expect(escrow.ToInt().Cmp(network.Config.Genesis.Escrow.ToBig()) > 0, "the deposit is gone"))
+	runOld("send", "ferrow", "quay", "--wait", "--url", g.url)
+	s.checkServes()
+	s.audit()
+}
+
+// buildCommit builds the command as it was at a commit of this repository.
+func buildCommit(t *testing.T, commit string) string {
+	dir := t.TempDir()
+	const script = `git -C .. archive "$0" | tar -xC "$1" && cd "$1" && go build ./cmd/keelhaul`
+	output, err := command(t, "bash", "-o", "pipefail", "-c", script, commit, dir).CombinedOutput()
+	check(t, expect(err == nil, "building %s, which needs a clone with its history: %w\n%s", commit, err, output))
+	return filepath.Join(dir, "keelhaul")
+}
+
+// withoutOffsets returns a copy of a workload that fits the genesis of keelhaul up.
+func withoutOffsets(t *testing.T, workload string) string {
+	path := filepath.Join(t.TempDir(), "workload.json")
+	text := regexp.MustCompile(`, "offsetMs": \d+`).ReplaceAllString(read(workload), "")
+	check(t, os.WriteFile(path, []byte(text), 0o644))
+	return path
+}
