@@ -19,12 +19,13 @@ import (
 // has taken effect already. If err is a refusal, the action would be skipped. Otherwise it would take effect.
 func (s *State) Check(a *record.Action, history History) (done bool, err error) {
 	e := evidence{State: s, history: history, now: s.Height + 1}
-	done, err = e.check(a)
+	_, done, err = e.check(a)
 	if e.err != nil {
 		return false, e.err
 	}
 	// The State forgets a claimed promise in the last block of its window, which may be the very block of the claim.
-	if a.Claim != nil && errors.Is(err, refusal.ClaimExpired) {
+	// It also forgets a predecessor's honored promise, while that can still be claimed.
+	if a.Claim != nil && (err == nil || errors.Is(err, refusal.ClaimExpired)) {
 		if _, wasTracked := history.Forgotten(a.Claim.Promise.Hash()); wasTracked {
 			return true, nil
 		}
@@ -32,41 +33,57 @@ func (s *State) Check(a *record.Action, history History) (done bool, err error) 
 	return done, err
 }
 
-// check holds the conditions of step 3, for both Check and applyAction. Its results are those of Check.
-func (e *evidence) check(a *record.Action) (done bool, err error) {
+// check holds the conditions of step 3, for both Check and applyAction. Its results are those of Check, and the network
+// that signed the action's receipts.
+func (e *evidence) check(a *record.Action) (by issuer, done bool, err error) {
 	switch {
 	case a.Claim != nil:
-		if err := e.verify(a.Claim); err != nil {
-			return false, err
+		if by, err = e.verify(a.Claim); err == nil {
+			done, err = e.checkClaim(by, &a.Claim.Promise)
 		}
-		if e.isRecorded(&a.Claim.Promise) {
-			return true, nil
-		}
-		return false, e.checkInTime(&a.Claim.Promise)
 	case a.Conflict != nil:
 		return e.checkConflict(a.Conflict)
 	default:
-		return e.checkOperatorTx(a.OperatorTx)
+		done, err = e.checkOperatorTx(a.OperatorTx)
 	}
+	return by, done, err
 }
 
-// verify returns a refusal unless a receipt is valid (step 3): it verifies, and its signer is registered for its
-// deadline.
-func (e *evidence) verify(r *promise.Receipt) error {
+// checkClaim is check for the claim of a valid receipt.
+func (e *evidence) checkClaim(by issuer, p *promise.Promise) (done bool, err error) {
+	if by != thisNetwork {
+		return e.checkOldClaim(by, p)
+	}
+	if e.isRecorded(p) {
+		return true, nil
+	}
+	return false, e.checkInTime(by, p)
+}
+
+// verify returns a refusal unless a receipt is valid (step 3): it verifies under the domain of this network or of a
+// predecessor, and its signer is registered there for its deadline.
+func (e *evidence) verify(r *promise.Receipt) (issuer, error) {
 	var signers []common.Address
 	for _, s := range e.Signers {
 		if r.Promise.Deadline <= s.LastDeadline {
 			signers = append(signers, s.Address)
 		}
 	}
-	if err := r.Verify(e.domain, signers); err != nil {
-		return refusal.InvalidReceipt.Because("%v", err)
+	err := r.Verify(e.domain, signers)
+	if err == nil {
+		return thisNetwork, nil
 	}
-	return nil
+	if by := e.oldIssuerOf(r); by != thisNetwork {
+		return by, nil
+	}
+	return thisNetwork, refusal.InvalidReceipt.Because("%v", err)
 }
 
 // checkInTime returns a refusal unless a promise is in time (step 3), which means that its claim window is open.
-func (e *evidence) checkInTime(p *promise.Promise) error {
+func (e *evidence) checkInTime(by issuer, p *promise.Promise) error {
+	if by != thisNetwork {
+		return e.checkOldInTime(by, p)
+	}
 	if last := e.lastClaimBlock(p.Deadline); e.now > last {
 		return refusal.ClaimExpired.Because("the window of promise %d closed with settlement block %d",
 			p.Sequence, last)
@@ -76,18 +93,20 @@ func (e *evidence) checkInTime(p *promise.Promise) error {
 
 // checkConflict is check for a conflict. A conflict expires with its receipts, because otherwise a retired key could
 // slash the bond for ever.
-func (e *evidence) checkConflict(conflict *record.Conflict) (done bool, err error) {
+func (e *evidence) checkConflict(conflict *record.Conflict) (by issuer, done bool, err error) {
 	a, b := &conflict.A, &conflict.B
-	if err := cmp.Or(e.verify(a), e.verify(b)); err != nil {
-		return false, err
+	by, errOfA := e.verify(a)
+	issuerOfB, errOfB := e.verify(b)
+	if err := cmp.Or(errOfA, errOfB); err != nil {
+		return by, false, err
 	}
-	if !contradict(&a.Promise, &b.Promise) {
-		return false, refusal.NoConflict
+	if by != issuerOfB || !contradict(&a.Promise, &b.Promise) {
+		return by, false, refusal.NoConflict
 	}
-	if _, slashed := e.slashed[e.pairID(conflict)]; slashed {
-		return true, nil
+	if _, slashed := e.slashed[e.pairID(by, conflict)]; slashed {
+		return by, true, nil
 	}
-	return false, cmp.Or(e.checkInTime(&a.Promise), e.checkInTime(&b.Promise))
+	return by, false, cmp.Or(e.checkInTime(by, &a.Promise), e.checkInTime(by, &b.Promise))
 }
 
 // contradict reports whether two promises differ, and have the same sequence number or the same position.
@@ -103,8 +122,9 @@ func contradict(a, b *promise.Promise) bool {
 }
 
 // pairID identifies the two batches of a conflict. It depends neither on their order nor on who signed them.
-func (s *State) pairID(conflict *record.Conflict) common.Hash {
-	digests := [][]byte{s.domain.Digest(conflict.A.Batch).Bytes(), s.domain.Digest(conflict.B.Batch).Bytes()}
+func (s *State) pairID(by issuer, conflict *record.Conflict) common.Hash {
+	domain := s.domainOf(by)
+	digests := [][]byte{domain.Digest(conflict.A.Batch).Bytes(), domain.Digest(conflict.B.Batch).Bytes()}
 	slices.SortFunc(digests, bytes.Compare)
 	return crypto.Keccak256Hash(digests...)
 }
@@ -137,7 +157,7 @@ func (s *State) checkOperatorTx(tx *record.OperatorTx) (done bool, err error) {
 		err = refusal.Malformed.Because("an amount is above zero and below 2^128 wei")
 	case tx.Kind == record.Withdraw && tx.Amount.Gt(&backing):
 		err = refusal.Malformed.Because("at most %s wei can be withdrawn", backing.Dec())
-	case tx.Kind == record.AddSigner && i >= 0:
+	case tx.Kind == record.AddSigner && (i >= 0 || s.wasOldSigner(tx.Signer)):
 		err = refusal.Malformed.Because("%s is or was a signer; make a new key", tx.Signer)
 	case tx.Kind == record.RetireSigner && !isActiveSigner:
 		err = refusal.Malformed.Because("%s is not an active signer", tx.Signer)
@@ -181,30 +201,45 @@ func (a *blockApplier) applyAction(encoded []byte) {
 	if err != nil {
 		return
 	}
-	if done, err := a.check(action); done || err != nil {
-		return
-	}
+	by, done, err := a.check(action)
 	switch {
+	case done || err != nil:
 	case action.Claim != nil:
-		a.track(&action.Claim.Promise, false)
+		a.claim(by, &action.Claim.Promise)
 	case action.Conflict != nil:
-		a.applyConflict(action.Conflict)
+		a.applyConflict(by, action.Conflict)
 	default:
 		a.applyOperatorTx(action.OperatorTx)
 	}
 }
 
+// claim opens a promise whose claim has been checked. A predecessor's promise is judged in the same block, and if it is
+// broken, it is charged to that predecessor's fund at once, so that the block's other claims see what is left.
+func (a *blockApplier) claim(by issuer, p *promise.Promise) {
+	t := a.track(p, false)
+	t.Issuer = by
+	if by == thisNetwork {
+		return
+	}
+	if missed, _ := a.missedInEstate(by, p); missed != 0 {
+		a.Funds[by-1].Sub(&a.Funds[by-1], &t.Verdict.Penalty)
+	}
+}
+
 // applyConflict claims both receipts of a conflict, so that their holders are paid first, and adds a pending slash.
-func (a *blockApplier) applyConflict(conflict *record.Conflict) {
+func (a *blockApplier) applyConflict(by issuer, conflict *record.Conflict) {
 	s := slash{Reporter: conflict.Reporter, CarryOutBy: a.Height + maxDeadlineLead(a.genesis)}
+	if by != thisNetwork {
+		s.CarryOutBy = a.Height
+	}
 	for i, p := range []*promise.Promise{&conflict.A.Promise, &conflict.B.Promise} {
-		if !a.isRecorded(p) {
-			a.track(p, false)
+		if done, err := a.checkClaim(by, p); !done && err == nil {
+			a.claim(by, p)
 		}
 		s.Promises[i] = conflictingPromise{p.Deadline, p.Legs}
 	}
 	a.Slashes = append(a.Slashes, s)
-	a.slashed[a.pairID(conflict)] = struct{}{}
+	a.slashed[a.pairID(by, conflict)] = struct{}{}
 }
 
 // applyOperatorTx gives a checked operator transaction the effect that the table of step 3 lists.

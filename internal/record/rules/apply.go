@@ -177,16 +177,17 @@ func (a *blockApplier) dropStatedRollups() {
 
 // track opens a promise as a tracked promise (step 4). If reserve is false, as for a claim, the promise is unbacked: no
 // escrow is reserved for its penalty.
-func (a *blockApplier) track(p *promise.Promise, reserve bool) {
+func (s *State) track(p *promise.Promise, reserve bool) *trackedPromise {
 	t := &trackedPromise{
 		Promise: *p,
 		Verdict: record.Verdict{Sequence: p.Sequence, PromiseHash: p.Hash(), Penalty: cappedPenalty(p)},
 	}
 	t.Promise.Legs = slices.Clone(p.Legs)
-	a.Pending++
-	t.Reserved = a.Ledger.Open(t.Verdict.Penalty, reserve)
-	a.Tracked = append(a.Tracked, t)
-	a.tracked[t.Verdict.PromiseHash] = t
+	s.Pending++
+	t.Reserved = s.Ledger.Open(t.Verdict.Penalty, reserve)
+	s.Tracked = append(s.Tracked, t)
+	s.tracked[t.Verdict.PromiseHash] = t
+	return t
 }
 
 // reserveClaimed is step 2 for a promise that was claimed before its statement came. Unless the promise has been judged
@@ -208,7 +209,7 @@ func (a *blockApplier) judgeOpen() {
 		reserved := in.Uint() == 1
 		in.Statement(&p, sequence)
 		if a.due(p.Deadline, p.Legs) {
-			a.judge(&p, reserved)
+			a.judge(&p, reserved, thisNetwork)
 		} else {
 			stillOpen = append(stillOpen, before[:len(before)-len(in.Rest)]...)
 		}
@@ -221,14 +222,17 @@ func (a *blockApplier) judgeOpen() {
 func (a *blockApplier) judgeTracked() {
 	a.Tracked = slices.DeleteFunc(a.Tracked, func(t *trackedPromise) bool {
 		p := &t.Promise
-		if t.Verdict.JudgedAt == 0 && a.due(p.Deadline, p.Legs) {
+		if t.Verdict.JudgedAt == 0 && (t.Issuer != thisNetwork || a.due(p.Deadline, p.Legs)) {
 			t.Verdict.JudgedAt = a.Height
-			t.Verdict.Missed = a.judge(p, t.Reserved)
+			t.Verdict.Missed = a.judge(p, t.Reserved, t.Issuer)
 			if t.Verdict.Missed == 0 {
 				a.verdicts.Tracked = append(a.verdicts.Tracked, record.PromiseOutcome{
 					Sequence: p.Sequence, PromiseHash: t.Verdict.PromiseHash, Beneficiary: p.Beneficiary,
 				})
 			}
+		}
+		if t.Issuer != thisNetwork {
+			return a.releaseOld(t)
 		}
 		canBeClaimedAgain := a.Height < a.lastClaimBlock(p.Deadline)
 		statementMayCome := a.Recorded < p.Sequence
@@ -243,10 +247,14 @@ func (a *blockApplier) judgeTracked() {
 
 // judge gives one due promise its verdict (step 4), and pays the penalty if the promise is broken. It returns a bit for
 // each leg that was not kept.
-func (a *blockApplier) judge(p *promise.Promise, reserved bool) (missed uint16) {
+func (a *blockApplier) judge(p *promise.Promise, reserved bool, by issuer) (missed uint16) {
 	a.Pending--
 	a.Ledger.Close(cappedPenalty(p), reserved)
-	missed = a.missed(p)
+	if by == thisNetwork {
+		missed = a.missed(p)
+	} else {
+		missed, _ = a.missedInEstate(by, p)
+	}
 	if missed == 0 {
 		a.Honored++
 		a.verdicts.Honor(p.Sequence)

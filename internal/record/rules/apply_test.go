@@ -314,35 +314,6 @@ func TestARetiredKeyBindsForWhatItCouldSignWhileListed(t *testing.T) {
 	}
 }
 
-// The record has gone back to its start, and the lost history had reached block 1,000.
-func TestAKeyThatIsRetiredAgainAfterARestoreBindsForItsLostReceipts(t *testing.T) {
-	g := rulestest.SmallGame(t)
-	lost := g.Promise(10, 1000, g.Leg(rulestest.Ferrow, 1, 0, 1))
-	wantCheck(g, g.ClaimOf(lost), false, nil)
-	g.EndBlock(g.OperatorTxOf(record.RetireSigner, 0, rulestest.AddressOf(rulestest.SignerKey)))
-	knownbug.Expect(t, 445, func() error {
-		_, err := g.Check(g.ClaimOf(lost), g.Store)
-		return err
-	})
-}
-
-// The chain has posted the lost promise's block again, and a new promise has followed it.
-func TestAKeptPromiseOfALostHistoryIsHonoredHoweverLateItIsClaimed(t *testing.T) {
-	g := rulestest.SmallGame(t)
-	g.AddStatement(g.Promise(10, 6, g.Leg(rulestest.Ferrow, 2, 0, 2)))
-	lost := g.Promise(10, 1000, g.Leg(rulestest.Ferrow, 1, 0, 1))
-	g.Seal(rulestest.Ferrow, 1)
-	g.Seal(rulestest.Ferrow, 2)
-	g.EndBlocksUntil(30)
-	verdicts := g.EndBlock(g.ClaimOf(lost))
-	knownbug.Expect(t, 444, func() error {
-		if len(verdicts.Broken) > 0 {
-			return errors.New("the kept promise is paid")
-		}
-		return nil
-	})
-}
-
 func TestAbsurdPromisesNeitherOverflowNorBlockTheSlash(t *testing.T) {
 	g := rulestest.SmallGame(t)
 	for range 3 {

@@ -146,6 +146,12 @@ func (s *State) Verdict(sequence promise.Sequence, hash common.Hash, history His
 	if verdict, ok := history.Forgotten(hash); ok && verdict.Sequence == sequence {
 		return &verdict, nil
 	}
+	if verdict, err := s.oldVerdict(sequence, hash); verdict != nil || err != nil {
+		return verdict, err
+	}
+	if succession := s.genesis.Succession; succession != nil && sequence < succession.FirstSequence {
+		return nil, nil
+	}
 	p, recordedAt, err := history.Statement(sequence)
 	if p == nil || p.Hash() != hash {
 		return nil, err

@@ -6,6 +6,7 @@
 //   - apply.go has ApplyBlock, which runs steps 1 to 7, and the code of all steps but step 3.
 //   - actions.go has step 3: claims, conflicts and operator transactions.
 //   - evidence.go looks legs and statements up in the record, for steps 3 and 4 and for queries.
+//   - successor.go judges a predecessor's receipts, by the inheritance that bequeath.go makes; see docs/recovery.md.
 //
 // The code has a few words that docs/record.md does not use:
 //   - A tracked promise (step 4) is one that the State remembers by its hash. It is forgotten
@@ -80,6 +81,7 @@ type State struct {
 	tracked map[common.Hash]*trackedPromise
 	// slashed holds the pairID of every conflict that has counted, so that no pair of batches counts twice.
 	slashed map[common.Hash]struct{}
+	inherited
 }
 
 // savedState is the part of a State that a checkpoint holds unchanged. The order of its fields is a disk format.
@@ -106,6 +108,11 @@ type savedState struct {
 	OperatorTxs []record.OperatorTx // the operator transactions that took effect, by nonce
 
 	Tally
+
+	// Funds has what is left of each predecessor's fund, and OldPayments the verdicts of the predecessors' promises that
+	// this network has judged broken. Only a successor has them.
+	Funds       []uint256.Int    `rlp:"optional"`
+	OldPayments []record.Verdict `rlp:"optional"`
 }
 
 // A Tally counts promises since the genesis.
@@ -142,6 +149,7 @@ type trackedPromise struct {
 	Verdict record.Verdict
 	// Reserved is true if the penalty has a reserve in the escrow.
 	Reserved bool
+	Issuer   issuer `rlp:"optional"`
 }
 
 // A slash is a pending slash. A conflict adds it in step 3, and step 5 carries it out.
@@ -173,12 +181,16 @@ const active = math.MaxUint64
 func NewState(g *genesis.Genesis) *State {
 	s := savedState{Genesis: g.Hash(), Hash: g.Hash(), Digest: g.Hash(), Ledger: ledger.New(*g.Escrow, *g.Bond)}
 	for chain := range g.Chains {
-		s.Chains = append(s.Chains, chainTip{Final: record.Rollup{Header: protocol.GenesisHeader(g, chain)}})
+		s.Chains = append(s.Chains, chainTip{Final: record.Rollup{Header: protocol.StartHeader(g, chain)}})
 	}
 	for _, address := range g.Signers {
 		s.Signers = append(s.Signers, signer{address, active})
 	}
-	return newState(g, s, nil)
+	state := newState(g, s, nil)
+	if in := inheritanceOf(g); in != nil {
+		state.inherit(in)
+	}
+	return state
 }
 
 // newState builds a State, with its indexes, from what a checkpoint holds.
@@ -192,6 +204,9 @@ func newState(g *genesis.Genesis, from savedState, slashed []common.Hash) *State
 	}
 	for _, pair := range slashed {
 		s.slashed[pair] = struct{}{}
+	}
+	if in := inheritanceOf(g); in != nil {
+		s.indexInheritance(in)
 	}
 	return s
 }
@@ -212,11 +227,15 @@ func (s *State) Snapshot() (encode func() []byte) {
 	saved := rlp.RawValue(record.Encode(&s.savedState))
 	accounts, slashed := s.Ledger.Accounts(), slices.Collect(maps.Keys(s.slashed))
 	return func() []byte {
-		slices.SortFunc(accounts, func(a, b ledger.Account) int { return a.Address.Cmp(b.Address) })
+		sortAccounts(accounts)
 		slices.SortFunc(slashed, common.Hash.Cmp)
 		asCheckpoint := []any{saved, accounts, slashed}
 		return append([]byte{checkpointVersion}, record.Encode(asCheckpoint)...)
 	}
+}
+
+func sortAccounts(accounts []ledger.Account) {
+	slices.SortFunc(accounts, func(a, b ledger.Account) int { return a.Address.Cmp(b.Address) })
 }
 
 // Restore decodes a checkpoint of the network g.

@@ -88,7 +88,7 @@ type Game struct {
 func NewGame(t Tester, g *genesis.Genesis, dir string) *Game {
 	game := &Game{State: rules.NewState(g), Config: g, T: t, Store: NewStore(t, dir), Body: record.Body{First: 1}}
 	for chain := range g.Chains {
-		game.Headers = append(game.Headers, protocol.GenesisHeader(g, chain))
+		game.Headers = append(game.Headers, protocol.StartHeader(g, chain))
 	}
 	return game
 }

@@ -1,0 +1,248 @@
+package rules
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/wire"
+	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/record/ledger"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// Remains are what has survived of a network beside a State, from which Bequeath makes a successor's inheritance.
+type Remains struct {
+	// Read returns a block from First up to the state's, with its verdicts. First is at most OldestNeeded.
+	Read  func(number uint64) (*record.Block, *record.BlockVerdicts, error)
+	First uint64
+	// Chains follows the order of the genesis.
+	Chains []ChainRemains
+	// Fund becomes the Fund of this network's record.Estate.
+	Fund uint256.Int
+}
+
+// ChainRemains describe the history of one chain that a successor continues.
+type ChainRemains struct {
+	// Shared is the last of the record's final blocks that belongs to that history. Any later ones are lost.
+	Shared promise.BlockNumber
+	// Later has those blocks after Shared that have survived, in order, and Head is the last block.
+	Later []record.HashRun
+	Head  promise.BlockNumber
+}
+
+// OldSigners returns the signers as a successor's genesis lists them.
+func (s *State) OldSigners() (signers []genesis.OldSigner) {
+	for _, signer := range s.Signers {
+		signers = append(signers, genesis.OldSigner(signer))
+	}
+	return signers
+}
+
+// Bequeath returns the inheritance of a successor that goes on from this state, which it does not change. The same
+// state and remains give the same inheritance, so anyone who has them can check it.
+func (s *State) Bequeath(remains *Remains) (*record.Inheritance, error) {
+	b := &bequest{State: s, remains: remains, open: map[promise.Sequence]bool{}, broken: map[common.Hash]record.Verdict{}}
+	b.estate = record.Estate{Height: s.Height, Fund: remains.Fund, Chains: make([]record.ChainEvidence, len(s.Chains))}
+	b.addLedger()
+	b.addEarlierEstates()
+	b.addOpenAndTracked()
+	if err := b.addBlocks(); err != nil {
+		return nil, err
+	}
+	for chain, c := range remains.Chains {
+		b.estate.Chains[chain].Head = c.Head
+		for _, block := range c.Later {
+			b.estate.Chains[chain].Add(block)
+		}
+	}
+	b.result.Estates = append(b.result.Estates, b.estate)
+	slices.SortFunc(b.result.Verdicts, func(x, y record.Verdict) int { return x.PromiseHash.Cmp(y.PromiseHash) })
+	return &b.result, nil
+}
+
+// A bequest is an inheritance that is being built.
+type bequest struct {
+	*State
+	remains *Remains
+	result  record.Inheritance
+	estate  record.Estate // this network's
+
+	open   map[promise.Sequence]bool      // the untracked promises that have no verdict
+	broken map[common.Hash]record.Verdict // without their penalties
+}
+
+func (b *bequest) addLedger() {
+	l := &b.result.Ledger
+	*l = ledger.Ledger{Totals: b.Ledger.Totals, Debts: b.Ledger.Debts, Withdrawals: b.Ledger.Withdrawals}
+	l.Reserved.Clear() // The successor opens the promises anew.
+	l.Unbacked.Clear()
+	b.result.Accounts = b.Ledger.Accounts()
+	sortAccounts(b.result.Accounts)
+	b.result.Slashed = slices.SortedFunc(maps.Keys(b.slashed), common.Hash.Cmp)
+	for _, pending := range b.Slashes {
+		b.result.Reporters = append(b.result.Reporters, pending.Reporter)
+	}
+}
+
+// addEarlierEstates passes on what this network inherited itself. If its window for old receipts has closed, they stay
+// expired, and the evidence is left behind.
+func (b *bequest) addEarlierEstates() {
+	succession := b.genesis.Succession
+	if succession == nil {
+		return
+	}
+	b.estate.FirstSequence = succession.FirstSequence
+	if b.Height >= succession.ClaimsUntil {
+		b.result.Estates = slices.Repeat([]record.Estate{{OldestSequence: succession.FirstSequence}}, len(b.estates))
+		return
+	}
+	b.result.Estates = slices.Clone(b.estates)
+	for i, left := range b.Funds {
+		b.result.Estates[i].Fund = left
+	}
+	b.result.Verdicts = slices.Collect(maps.Values(b.oldVerdicts))
+}
+
+// addOpenAndTracked adds the promises that the state holds. Those with a reserve come first, so that they keep it.
+func (b *bequest) addOpenAndTracked() {
+	var unbacked []promise.Promise
+	add := func(p promise.Promise, isReserved bool) {
+		if isReserved {
+			b.result.Open = append(b.result.Open, p)
+		} else {
+			unbacked = append(unbacked, p)
+		}
+	}
+	for in := (wire.Reader{Rest: b.Open}); in.More(); {
+		var p promise.Promise
+		sequence := promise.Sequence(in.Uint())
+		isReserved := in.Uint() == 1
+		in.Statement(&p, sequence)
+		b.open[sequence] = true
+		add(p, isReserved)
+	}
+	for _, t := range b.Tracked {
+		isUndone := t.Issuer == thisNetwork && t.Verdict.Missed == 0 && b.hasLostLeg(&t.Promise)
+		switch {
+		case t.Verdict.JudgedAt == 0:
+			add(t.Promise, t.Reserved)
+		case isUndone:
+			add(t.Promise, false)
+		default:
+			b.result.Verdicts = append(b.result.Verdicts, t.Verdict)
+		}
+	}
+	b.result.Open = append(b.result.Open, unbacked...)
+	// Only at block 0 are a predecessor's promises still open, and then there are no others.
+	b.result.OpenIssuer = uint(len(b.estates) + 1)
+	if b.Height == 0 && len(b.Tracked) > 0 {
+		b.result.OpenIssuer = uint(b.Tracked[0].Issuer)
+	}
+}
+
+// hasLostLeg reports whether a leg's block, if it is in the record, is no part of the successor's chain.
+func (b *bequest) hasLostLeg(p *promise.Promise) bool {
+	return slices.ContainsFunc(p.Legs, func(leg promise.Leg) bool {
+		chain := b.genesis.ChainByID(leg.ChainID)
+		return chain >= 0 && leg.BlockNumber > b.remains.Chains[chain].Shared
+	})
+}
+
+// addBlocks adds the evidence of the look-back. If a chain loses final blocks, it also searches the older blocks for
+// the promises that were honored in those.
+func (b *bequest) addBlocks() error {
+	first := b.OldestNeeded()
+	for chain := range b.Chains {
+		if b.remains.Chains[chain].Shared < b.Chains[chain].Final.Header.Number {
+			first = b.remains.First
+		}
+	}
+	// A statement comes before its verdict, so the blocks are read from the last to the first.
+	rollups := make([][]record.HashRun, len(b.Chains))
+	for number := b.Height; number >= first; number-- {
+		block, verdicts, err := b.remains.Read(number)
+		if err != nil {
+			return err
+		}
+		for _, v := range verdicts.Broken {
+			b.broken[v.PromiseHash] = record.Verdict{
+				Sequence: v.Sequence, PromiseHash: v.PromiseHash, JudgedAt: number, Missed: v.Missed,
+			}
+		}
+		for _, v := range verdicts.Forgotten { // A claimed promise may have been paid before its statement came.
+			if v.Missed != 0 {
+				b.broken[v.PromiseHash] = v
+			}
+		}
+		hashes := b.addStatements(block)
+		if number < b.OldestNeeded() {
+			continue
+		}
+		b.estate.OldestSequence = block.First
+		if len(hashes) > 0 {
+			b.estate.Statements = append(b.estate.Statements, record.NewHashRun(uint64(block.First), hashes))
+		}
+		for _, span := range verdicts.HonoredInLog() {
+			b.estate.Honored = append(b.estate.Honored, record.HonoredSpan{Span: span, JudgedAt: number})
+		}
+		for _, r := range block.Rollups {
+			chain := b.genesis.ChainByID(r.Header.ChainID)
+			rollups[chain] = append(rollups[chain], runOf(&r))
+		}
+	}
+	slices.Reverse(b.estate.Statements)
+	slices.SortFunc(b.estate.Honored, func(x, y record.HonoredSpan) int { return cmp.Compare(x.Span.First, y.Span.First) })
+	for chain := range b.Chains {
+		b.addRollups(chain, rollups[chain])
+	}
+	return nil
+}
+
+func runOf(r *record.Rollup) record.HashRun {
+	return record.NewHashRun(uint64(r.Header.Number), r.Block().Hashes)
+}
+
+// addStatements adds the verdicts of a block's broken promises, and opens again those that are undone. It returns the
+// hashes of the promises, with zero for an undone one, which is honored no longer.
+func (b *bequest) addStatements(block *record.Block) []common.Hash {
+	var promises []promise.Promise
+	for p := range block.Promises {
+		promises = append(promises, *p)
+		promises[len(promises)-1].Legs = slices.Clone(p.Legs)
+	}
+	hashes := promise.HashAll(promises)
+	for i, hash := range hashes {
+		p := &promises[i]
+		verdict, isBroken := b.broken[hash]
+		switch {
+		case b.tracked[hash] != nil || b.open[p.Sequence]:
+		case isBroken:
+			verdict.Penalty = cappedPenalty(p)
+			b.result.Verdicts = append(b.result.Verdicts, verdict)
+		case b.hasLostLeg(p):
+			b.result.Open = append(b.result.Open, *p)
+			hashes[i] = common.Hash{}
+		}
+	}
+	return hashes
+}
+
+// addRollups adds a chain's final blocks that still count: those of the look-back, and those that await statements.
+func (b *bequest) addRollups(chain int, runs []record.HashRun) {
+	for _, r := range b.Chains[chain].Awaiting {
+		if r.FinalAt < b.OldestNeeded() {
+			runs = append(runs, runOf(&r.Rollup))
+		}
+	}
+	slices.SortFunc(runs, func(x, y record.HashRun) int { return cmp.Compare(x.Number, y.Number) })
+	for _, run := range runs {
+		if run.Number <= uint64(b.remains.Chains[chain].Shared) {
+			b.estate.Chains[chain].Add(run)
+		}
+	}
+}

@@ -1,0 +1,207 @@
+package rules
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// maxOldPayments bounds OldPayments, which whoever has a predecessor's key could otherwise fill with tiny penalties.
+const maxOldPayments = 1 << 22
+
+// An issuer is the network that signed a receipt: thisNetwork, or a predecessor, counted from 1.
+type issuer uint
+
+const thisNetwork issuer = 0
+
+// inherited is a successor's inheritance, which never changes, with an index of all verdicts on old promises that must
+// not be given twice. It is empty in any other network.
+type inherited struct {
+	estates []record.Estate
+	// oldVerdicts has the inheritance's Verdicts and the state's OldPayments, by promise hash.
+	oldVerdicts map[common.Hash]record.Verdict
+}
+
+// inheritanceOf decodes the inheritance of a genesis, or returns nil if the network is no successor. The genesis
+// vouches for the file, so a failure is a bug of the caller's, who has not loaded it.
+func inheritanceOf(g *genesis.Genesis) *record.Inheritance {
+	if g.Succession == nil {
+		return nil
+	}
+	in, err := record.DecodeInheritance(g.Succession.Inheritance())
+	if err != nil {
+		panic(fmt.Sprintf("the successor's inheritance is not loaded: %v", err))
+	}
+	return in
+}
+
+// indexInheritance fills s.inherited.
+func (s *State) indexInheritance(in *record.Inheritance) {
+	s.estates = in.Estates
+	s.oldVerdicts = map[common.Hash]record.Verdict{}
+	for _, v := range slices.Concat(in.Verdicts, s.OldPayments) {
+		s.oldVerdicts[v.PromiseHash] = v
+	}
+}
+
+// inherit gives the state at block 0 the ledger, the slashes and the open promises of the predecessor.
+func (s *State) inherit(in *record.Inheritance) {
+	s.Ledger = &in.Ledger
+	s.Ledger.Restore(in.Accounts)
+	for i := range s.Ledger.Withdrawals {
+		s.Ledger.Withdrawals[i].Due = s.withdrawalDue()
+	}
+	for _, estate := range in.Estates {
+		s.Funds = append(s.Funds, estate.Fund)
+	}
+	for _, pair := range in.Slashed {
+		s.slashed[pair] = struct{}{}
+	}
+	for _, reporter := range in.Reporters {
+		s.Slashes = append(s.Slashes, slash{Reporter: reporter})
+	}
+	for i := range in.Open {
+		// A promise whose blocks have not survived gets no verdict, as its claim would get none.
+		by := issuer(in.OpenIssuer)
+		if missed, isKnown := s.missedInEstate(by, &in.Open[i]); isKnown || missed != 0 {
+			s.track(&in.Open[i], true).Issuer = by
+		}
+	}
+}
+
+// withdrawalDue returns when a withdrawal that is announced now is due: once no receipt that counts on it can be claimed.
+func (s *State) withdrawalDue() uint64 {
+	due := s.Height + s.lookback
+	if s.genesis.Succession != nil {
+		return max(due, s.genesis.Succession.ClaimsUntil)
+	}
+	return due
+}
+
+func (s *State) predecessors() []genesis.Predecessor {
+	if s.genesis.Succession == nil {
+		return nil
+	}
+	return s.genesis.Succession.Predecessors
+}
+
+// domainOf returns the domain of an issuer's receipts.
+func (s *State) domainOf(by issuer) promise.Domain {
+	if by == thisNetwork {
+		return s.domain
+	}
+	return promise.Domain{ChainID: s.domain.ChainID, Salt: s.predecessors()[by-1].Genesis}
+}
+
+// oldIssuerOf returns the predecessor under whose domain and signers a receipt is valid, or else thisNetwork.
+func (s *State) oldIssuerOf(r *promise.Receipt) issuer {
+	for i, predecessor := range slices.Backward(s.predecessors()) {
+		var signers []common.Address
+		for _, signer := range predecessor.Signers {
+			if r.Promise.Deadline <= signer.LastDeadline {
+				signers = append(signers, signer.Address)
+			}
+		}
+		if by := issuer(i + 1); r.Verify(s.domainOf(by), signers) == nil {
+			return by
+		}
+	}
+	return thisNetwork
+}
+
+// wasOldSigner reports whether a key was a signer of a predecessor, whose lost blocks may have retired it.
+func (s *State) wasOldSigner(address common.Address) bool {
+	return slices.ContainsFunc(s.predecessors(), func(p genesis.Predecessor) bool {
+		return slices.ContainsFunc(p.Signers, func(signer genesis.OldSigner) bool { return signer.Address == address })
+	})
+}
+
+// checkOldClaim is check for the claim of a predecessor's valid receipt.
+func (e *evidence) checkOldClaim(by issuer, p *promise.Promise) (done bool, err error) {
+	hash := p.Hash()
+	_, isJudged := e.oldVerdicts[hash]
+	if isJudged || e.tracked[hash] != nil || e.estates[by-1].HonoredAt(p.Sequence, hash) > 0 {
+		return true, nil
+	}
+	if err := e.checkOldInTime(by, p); err != nil {
+		return false, err
+	}
+	missed, isKnown := e.missedInEstate(by, p)
+	penalty := cappedPenalty(p)
+	switch {
+	case missed == 0 && !isKnown:
+		return false, refusal.Pruned.Because("a block of promise %d was on no disk that this network inherited", p.Sequence)
+	case missed != 0 && (penalty.Gt(&e.Funds[by-1]) || len(e.OldPayments) >= maxOldPayments):
+		return false, refusal.ClaimExpired.Because("the fund for the receipts of this predecessor is spent")
+	}
+	return false, nil
+}
+
+// checkOldInTime is checkInTime for a predecessor's promise. Its deadline is never compared with a height of this
+// network, or of the lost blocks.
+func (e *evidence) checkOldInTime(by issuer, p *promise.Promise) error {
+	if last := e.genesis.Succession.ClaimsUntil; e.now > last {
+		return refusal.ClaimExpired.Because("the window for a predecessor's receipts closed with settlement block %d", last)
+	}
+	if estate := &e.estates[by-1]; len(estate.Chains) == 0 || e.lastClaimBlock(p.Deadline) <= estate.Height {
+		return refusal.ClaimExpired.Because("the window of promise %d closed before this network began", p.Sequence)
+	}
+	return nil
+}
+
+// missedInEstate returns a bit for each leg that the inheritance shows not to be at its position, whenever its block
+// became final. If isKnown is false, the block of some other leg has not survived.
+func (s *State) missedInEstate(by issuer, p *promise.Promise) (legs uint16, isKnown bool) {
+	isKnown = true
+	for i := range p.Legs {
+		isKept, hasSurvived := false, true
+		if chain := s.genesis.ChainByID(p.Legs[i].ChainID); chain >= 0 {
+			isKept, hasSurvived = s.estates[by-1].Chains[chain].Keeps(&p.Legs[i])
+		}
+		if hasSurvived && !isKept {
+			legs |= 1 << i
+		}
+		isKnown = isKnown && hasSurvived
+	}
+	return legs, isKnown
+}
+
+// releaseOld reports whether a predecessor's judged promise need not be tracked any longer. A broken one is remembered
+// for good, so that it is paid once. An honored one costs nothing, and is forgotten after a look-back.
+func (a *blockApplier) releaseOld(t *trackedPromise) bool {
+	switch {
+	case t.Verdict.Missed != 0:
+		a.OldPayments = append(a.OldPayments, t.Verdict)
+		a.oldVerdicts[t.Verdict.PromiseHash] = t.Verdict
+	case a.Height >= t.Verdict.JudgedAt+a.lookback:
+		a.verdicts.Forgotten = append(a.verdicts.Forgotten, t.Verdict)
+	default:
+		return false
+	}
+	delete(a.tracked, t.Verdict.PromiseHash)
+	return true
+}
+
+// oldVerdict is Verdict for a promise that the state does not track, if a predecessor may have made it.
+func (s *State) oldVerdict(sequence promise.Sequence, hash common.Hash) (*record.Verdict, error) {
+	if v, ok := s.oldVerdicts[hash]; ok && v.Sequence == sequence {
+		return &v, nil
+	}
+	var err error
+	for i := range s.estates {
+		estate := &s.estates[i]
+		if judgedAt := estate.HonoredAt(sequence, hash); judgedAt > 0 {
+			return &record.Verdict{Sequence: sequence, PromiseHash: hash, JudgedAt: judgedAt}, nil
+		}
+		if estate.FirstSequence <= sequence && sequence < estate.OldestSequence {
+			err = refusal.Pruned
+		}
+	}
+	return nil, err
+}
