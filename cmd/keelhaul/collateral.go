@@ -113,7 +113,7 @@ func (f *operatorTxFlags) send(ctx context.Context, tx *record.OperatorTx) error
 		tx.Nonce, tx.Tag = *f.Nonce, f.Tag
 	} else {
 		// Another command may have read the same nonce. The tag keeps this one from reporting that one's success.
-		tx.Nonce, tx.Tag = uint64(before.OperatorNonce), record.NewTag(uint64(before.SettlementBlock))
+		tx.Nonce, tx.Tag = uint64(before.OperatorNonce), record.NewTag()
 	}
 	if err := tx.Sign(s.Genesis.Hash(), key); err != nil {
 		return err

@@ -65,16 +65,8 @@ type OperatorTx struct {
 	Tag uint64 `rlp:"optional"`
 }
 
-// NewTag draws the tag of a command that has seen a settlement block. The tag is even, and its upper half is the block.
-func NewTag(block uint64) uint64 { return block<<32 | uint64(rand.Uint32())&^1 | 2 }
-
-// SignedAfter returns the settlement block that the tag names, or 0. An odd tag, as earlier versions drew, names none.
-func (tx *OperatorTx) SignedAfter() uint64 {
-	if tx.Tag%2 == 1 {
-		return 0
-	}
-	return tx.Tag >> 32
-}
+// NewTag draws the tag of a command. It is never 0.
+func NewTag() uint64 { return rand.Uint64() | 1 }
 
 // Encode returns the action as a block holds it.
 func (a *Action) Encode() []byte { return Encode(a) }

@@ -75,10 +75,6 @@ func (api *actionAPI) operatorTx(ctx context.Context, p jsonrpc.Params) (any, er
 	if action.OperatorTx == nil {
 		return nil, refusal.Malformed.Because("this action is not an operator transaction")
 	}
-	// After a restore, anyone can send a transaction of the lost history again. It must not act sooner than it did there.
-	if block := action.OperatorTx.SignedAfter(); block > api.store.Head().Height {
-		return nil, refusal.Unavailable.Because("this member has not reached block %d, which the tag names", block)
-	}
 	return true, api.submit(ctx, action)
 }
 

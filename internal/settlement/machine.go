@@ -162,9 +162,10 @@ func NewMachine(g *genesis.Genesis, writer BlockWriter) *Machine {
 	}
 	m.state = state{Version: formatVersion, TimeMs: uint64(g.TimeMs), Open: record.Body{First: 1}}
 	for chain := range g.Chains {
-		header := protocol.GenesisHeader(g, chain)
-		m.Chains = append(m.Chains, chainEnd{Hash: header.Hash(g)})
+		header := protocol.StartHeader(g, chain)
+		m.Chains = append(m.Chains, chainEnd{Number: header.Number, Hash: header.Hash(g)})
 	}
+	m.Eras = firstEras(g)
 	return m
 }
 

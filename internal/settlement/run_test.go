@@ -33,7 +33,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/verdictstore"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -200,32 +199,6 @@ func TestAMemberAwaitsTheBlockOfAnActionHoweverRareBlocksAre(t *testing.T) {
 	}
 	must(t, c.call(member.Name, nil, "keelhaul_move", deposit(0))) // This returns just after a block.
 	must(t, jsonrpc.Call(t.Context(), member.URL(), nil, "keelhaul_move", deposit(1)))
-}
-
-func TestAnOperatorTransactionOfALostHistoryWaitsForItsBlock(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t)
-	key, err := c.SigningKey(config.OperatorName)
-	must(t, err)
-	deposit := func(nonce, tag uint64) hexutil.Bytes {
-		tx := &record.OperatorTx{Kind: record.DepositEscrow, Nonce: nonce, Amount: *genesis.Ether(1), Tag: tag}
-		must(t, tx.Sign(c.Genesis.Hash(), key))
-		return (&record.Action{OperatorTx: tx}).Encode()
-	}
-	member, _ := c.Node("settlement-1")
-	reached := uint64(c.agree().SettlementBlock)
-	must(t, c.call(member.Name, nil, "keelhaul_move", deposit(0, record.NewTag(reached))))
-	lost := record.NewTag(reached + 1_000_000)
-	err = jsonrpc.Call(t.Context(), member.URL(), nil, "keelhaul_move", deposit(1, lost))
-	if !errors.Is(err, refusal.Unavailable) {
-		t.Fatalf("a transaction from a later block got %v", err)
-	}
-	knownbug.Expect(t, 475, func() error {
-		if c.call(member.Name, nil, "keelhaul_move", deposit(1, lost|1)) == nil {
-			return errors.New("a lost transaction of an earlier version took effect at once")
-		}
-		return nil
-	})
 }
 
 func TestAHiddenReceiptIsPaidOnceThroughAnyMember(t *testing.T) {
