@@ -33,6 +33,9 @@ var errMayExpire = fmt.Errorf("%w", errUnfairTimes)
 // deadline. If request.Answered is zero, Check does not check how far ahead the blocks are, or how much of the claim
 // window is left. Every error wraps promise.ErrInvalidReceipt.
 func (n *Network) Check(r *promise.Receipt, request Request) error {
+	if request.Answered.IsZero() && n.PredecessorOf(r) != nil {
+		return n.checkTerms(r, request, n.Verify)
+	}
 	if err := n.checkTerms(r, request, n.verifySigner); err != nil {
 		return err
 	}
@@ -43,6 +46,9 @@ func (n *Network) Check(r *promise.Receipt, request Request) error {
 // deadline is not before the promised blocks, or the promise might never be claimed. Every error wraps
 // promise.ErrInvalidReceipt.
 func (n *Network) Verify(r *promise.Receipt) error {
+	if predecessor := n.PredecessorOf(r); predecessor != nil {
+		return n.checkSealsBeforeEnd(r, predecessor)
+	}
 	return cmp.Or(n.verifySigner(r), n.checkEarliestDeadline(&r.Promise, false))
 }
 
@@ -51,7 +57,7 @@ func (n *Network) verifySigner(r *promise.Receipt) error {
 	if n.verifyListed(r) == nil {
 		return nil
 	}
-	if err := r.Verify(n.Domain, n.retiredSignersFor(r)); err != nil {
+	if err := r.Verify(n.Domain, registeredFor(r, n.RetiredSigners)); err != nil {
 		return err
 	}
 	// Whoever has a retired key can sign an old deadline for ever. So that such a receipt cannot pass for a promise of
@@ -77,9 +83,9 @@ func (n *Network) errSealsTooLate() error {
 // verifyListed verifies that a listed key signed the receipt, which a new receipt needs.
 func (n *Network) verifyListed(r *promise.Receipt) error { return r.Verify(n.Domain, n.Signers) }
 
-// retiredSignersFor returns the retired keys that are registered for a receipt's deadline.
-func (n *Network) retiredSignersFor(r *promise.Receipt) (signers []common.Address) {
-	for _, retired := range n.RetiredSigners {
+// registeredFor returns those retired keys that are registered for a receipt's deadline.
+func registeredFor(r *promise.Receipt, keys []RetiredSigner) (signers []common.Address) {
+	for _, retired := range keys {
 		if r.Promise.Deadline <= uint64(retired.LastDeadline) {
 			signers = append(signers, retired.Address)
 		}
@@ -227,6 +233,9 @@ func (n *Network) heightAt(t time.Time) int64 {
 
 // verifyCurrent checks that a receipt can be claimed, against a network that a Client has just fetched.
 func (n *Network) verifyCurrent(r *promise.Receipt) error {
+	if predecessor := n.PredecessorOf(r); predecessor != nil {
+		return n.checkSealsBeforeEnd(r, predecessor)
+	}
 	return cmp.Or(n.verifySigner(r), n.checkSignerLasts(&r.Promise), n.checkEarliestDeadline(&r.Promise, true))
 }
 

@@ -100,7 +100,7 @@ func (c *Client) refreshNetwork(ctx context.Context) error {
 			return err
 		}
 		if known := c.Network(); known != nil && !known.isSameNetwork(n) {
-			return errors.New("the gateway now describes another network; check its URL, and dial again")
+			return ErrNetworkReplaced
 		}
 		return nil
 	}

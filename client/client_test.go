@@ -513,16 +513,6 @@ func TestADeadlineThatARetiredKeyMayNotReachIsRejectedWhileSettlementIsDown(t *t
 	}
 }
 
-// Settlement has gone back to block 600, and the receipt's signer is still active.
-func TestAReceiptOfALostHistoryIsNotCalledInvalid(t *testing.T) {
-	restored := object{"number": hexutil.Uint64(600), "timeMs": hexutil.Uint64(time.Now().UnixMilli())}
-	c, err := Dial(t.Context(), serve(t, jsonrpc.Methods{"keelhaul_network": scripted(networkWith("settlement", restored))}))
-	if err != nil {
-		t.Fatal(err)
-	}
-	knownbug.Expect(t, 447, func() error { return c.Verify(t.Context(), receipt()) })
-}
-
 func TestAGatewayThatMisdescribesTheChainsIsLeft(t *testing.T) {
 	describing := func(script ...any) string {
 		return serve(t, jsonrpc.Methods{"keelhaul_network": scripted(script...)})

@@ -22,6 +22,9 @@ type Network struct {
 	Signers []common.Address
 	// RetiredSigners are the keys that were retired. Their old receipts stay valid after they have left Signers.
 	RetiredSigners []RetiredSigner
+	// Predecessors are the networks whose receipts this one pays, if they are claimed by the block OldClaimsUntil.
+	Predecessors   []Predecessor
+	OldClaimsUntil uint64
 	// GenesisTime is the time from which all block times are counted.
 	GenesisTime time.Time
 	// Slot is the time between two blocks of a chain.
@@ -110,6 +113,8 @@ func (n *Network) UnmarshalJSON(text []byte) error {
 		Domain                                    promise.Domain
 		Signers                                   []common.Address
 		RetiredSigners                            []RetiredSigner
+		Predecessors                              []Predecessor
+		OldClaimsUntil                            hexutil.Uint64
 		GenesisTimeMs, SlotMs, SettlementBlockMs  hexutil.Uint64
 		PenaltyMultiple, GraceBlocks, ClaimWindow hexutil.Uint64
 		ListedAt                                  hexutil.Uint64
@@ -130,6 +135,8 @@ func (n *Network) UnmarshalJSON(text []byte) error {
 		Domain:          in.Domain,
 		Signers:         in.Signers,
 		RetiredSigners:  in.RetiredSigners,
+		Predecessors:    in.Predecessors,
+		OldClaimsUntil:  uint64(in.OldClaimsUntil),
 		Gateways:        in.Gateways,
 		GenesisTime:     time.UnixMilli(int64(in.GenesisTimeMs)),
 		Slot:            millis(in.SlotMs),

@@ -86,7 +86,7 @@ func (r *Record) Promises(ctx context.Context, filter Filter) iter.Seq2[Recorded
 
 // Verdicts yields verdicts as the oracles reach them. It reads only as fast as the caller's loop runs, and neither
 // skips nor repeats a verdict when it fails over to another node. It waits through outages, and ends only with an
-// error, such as ErrPruned if the loop has fallen too far behind, or the error of ctx.
+// error, such as ErrPruned if the loop has fallen too far behind, ErrNetworkReplaced, or the error of ctx.
 func (r *Record) Verdicts(ctx context.Context, filter Filter) iter.Seq2[Judged, error] {
 	return subscribe[Judged](ctx, r, "verdicts", filter, nil, recordPollInterval)
 }
@@ -107,6 +107,7 @@ func subscribe[T any](
 		cursor := filter.cursor(filter.From)
 		hasPosition := filter.From > 0
 		var nothing T
+		var genesis common.Hash // that of the first page
 		for ctx.Err() == nil {
 			r.nodes.keepListed()
 			var page eventPage[T]
@@ -115,6 +116,9 @@ func subscribe[T any](
 				params = append(params, beneficiaries())
 			}
 			err := r.nodes.callOne(ctx, getEvents, page.accept, params...)
+			if genesis = cmp.Or(genesis, page.Genesis); err == nil && page.Genesis != genesis {
+				err = ErrNetworkReplaced
+			}
 			if err == nil && !hasPosition && time.Since(opened) > time.Duration(page.AgeMs)*time.Millisecond {
 				// The node has started the stream after its newest block, which may have come since the opening.
 				var from uint64
@@ -159,6 +163,8 @@ type eventPage[T any] struct {
 	More  bool
 	// AgeMs is for how long the node had had its newest block.
 	AgeMs hexutil.Uint64
+	// Genesis names the network whose record the page is of.
+	Genesis common.Hash
 }
 
 // accept decodes a page. It rejects one without a cursor, after which the stream would skip to the present.

@@ -46,13 +46,21 @@ func (c *verifyCmd) Run(ctx context.Context) error {
 		fmt.Fprintln(os.Stderr, "The network's settlement block is older than the promise, so a deadline that is too "+
 			"early would go unnoticed.")
 	}
-	signer, _ := network.Domain.Signer(receipt.Batch, receipt.Signature) // The signature was verified above.
+	domain, predecessor := network.Domain, network.PredecessorOf(receipt)
+	if predecessor != nil {
+		domain = predecessor.Domain
+	}
+	signer, _ := domain.Signer(receipt.Batch, receipt.Signature) // The signature was verified above.
 	if c.JSON {
 		result := map[string]any{"valid": true, "promiseHash": receipt.Promise.Hash(), "signer": signer}
 		return json.NewEncoder(os.Stdout).Encode(result)
 	}
 	fmt.Printf("The receipt is valid: %s signed promise %d.\n", signer, receipt.Promise.Sequence)
 	describe(network, receipt)
+	if predecessor != nil {
+		fmt.Printf("It is a predecessor's, so only its places count, and not its deadline. Unless it has a verdict, "+
+			"claim it by settlement block %d.\n", network.OldClaimsUntil)
+	}
 	return nil
 }
 

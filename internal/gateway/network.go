@@ -171,6 +171,7 @@ func networkMethod(network *config.Network, credits *creditWatch, sources ...rel
 		})
 	}
 	domain := genesis.Domain()
+	predecessors, oldClaimsUntil := describePredecessors(network)
 	signers := &signerLister{sources: sources, timeout: signerSourceTimeout}
 	return func(ctx context.Context, p jsonrpc.Params) (any, error) {
 		if err := p.Bind(); err != nil {
@@ -193,7 +194,26 @@ func networkMethod(network *config.Network, credits *creditWatch, sources ...rel
 			"graceBlocks": hexutil.Uint64(genesis.GraceBlocks), "claimWindow": hexutil.Uint64(genesis.ClaimWindow),
 			"settlementBlockMs": hexutil.Uint64(genesis.SettlementBlockMs), "settlement": listed.head,
 			"listedAt": listed.listedAt, "signersLag": uint64(listed.listedAt) < leaderBlock,
+			"predecessors": predecessors, "oldClaimsUntil": oldClaimsUntil,
 			"apiKeyId": ratelimit.Of(ctx).KeyID(),
 		}, nil
 	}
+}
+
+// describePredecessors returns the members predecessors and oldClaimsUntil of keelhaul_network.
+func describePredecessors(network *config.Network) ([]map[string]any, hexutil.Uint64) {
+	described, succession := []map[string]any{}, network.Genesis.Succession
+	if succession == nil {
+		return described, 0
+	}
+	domain := network.Genesis.Domain()
+	for _, p := range succession.Predecessors {
+		var signers []map[string]any
+		for _, s := range p.Signers {
+			signers = append(signers, map[string]any{"address": s.Address, "lastDeadline": hexutil.Uint64(s.LastDeadline)})
+		}
+		domain.Salt = p.Genesis
+		described = append(described, map[string]any{"domain": domain, "signers": signers, "endMs": hexutil.Uint64(p.EndMs)})
+	}
+	return described, hexutil.Uint64(succession.ClaimsUntil)
 }

@@ -29,13 +29,14 @@ const (
 // keeps only a cursor for each subscriber.
 type eventSource struct {
 	pageReader
+	genesis common.Hash
 	credits *creditWatch
 	// blockPolls lets the subscribers that wait for the same settlement block share one polling loop.
 	blockPolls singleflight.Group
 }
 
 func newEventSource(net *config.Network, credits *creditWatch) *eventSource {
-	return &eventSource{credits: credits, pageReader: pageReader{
+	return &eventSource{genesis: net.Genesis.Hash(), credits: credits, pageReader: pageReader{
 		oracles: jsonrpc.NewHedgedCaller(relayHedgeDelay, net.CallURLs(config.Oracle)),
 		permits: fairqueue.NewQueue(maxPageFetches),
 		fetches: map[pagePlace]*pageFetch{},
@@ -62,6 +63,7 @@ func (s *eventSource) getEvents(ctx context.Context, p jsonrpc.Params) (any, err
 	if err != nil {
 		return nil, err
 	}
+	page.Genesis = s.genesis
 	return jsonrpc.Encoded(page.Encode()), nil
 }
 

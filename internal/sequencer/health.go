@@ -53,18 +53,18 @@ func (s *Sequencer) status() (ready bool, extra map[string]any) {
 		activeSigners = s.settlement.status.Signers
 	}
 	return s.Replica.Current(), map[string]any{
-		"state":          s.State(),
-		"leader":         s.Serving(),
-		"epoch":          s.Replica.Term(),
-		"sequence":       s.keeper.book.NextSequence - 1,
-		"outstanding":    s.keeper.book.Outstanding(time.Now().UnixMilli()),
-		"chains":         chains,
-		"unheard":        s.Replica.Unheard(),
-		"signer":         *s.key.address,
-		"registered":     s.settlement.status != nil && !s.key.isInactive(),
-		"activeSigners":  activeSigners,
-		"rollback":       s.settlement.rollback.isProven,
-		"revivedSigners": s.settlement.revivedSigners(),
+		"state":         s.State(),
+		"leader":        s.Serving(),
+		"epoch":         s.Replica.Term(),
+		"sequence":      s.keeper.book.NextSequence - 1,
+		"outstanding":   s.keeper.book.Outstanding(time.Now().UnixMilli()),
+		"chains":        chains,
+		"unheard":       s.Replica.Unheard(),
+		"signer":        *s.key.address,
+		"registered":    s.settlement.status != nil && !s.key.isInactive(),
+		"activeSigners": activeSigners,
+		"rollback":      s.settlement.rollback.isProven,
+		"problem":       s.settlement.rollback.problem(),
 	}
 }
 

@@ -1,18 +1,17 @@
 package sequencer
 
 import (
-	"slices"
 	"time"
-
-	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 )
 
-// If all settlement members go back to a backup, the chains post the lost blocks again, but the book has dropped the
-// lost statements, and the operator's commands are lost too. Nothing may be promised until the record is as far as it
-// was. But a leader of settlement that has been replaced sends old statuses too. So a replica that gets one asks for a
-// proof that the record goes no further.
+// The members' anchors keep settlement from going back. If the anchors went back too, as in a snapshot of whole machines,
+// a sequencer may still know better, and then promises nothing. But a leader of settlement that has been replaced sends
+// old statuses too. So a replica that gets one asks for a proof that the record goes no further.
+
+// rollbackProblem is what a replica tells the operator once it has that proof.
+const rollbackProblem = "settlement has lost blocks that were final; stop all nodes, and run keelhaul recover plan"
 
 // An extent says how far the record goes: its height, its last statement, and the final block of each chain.
 type extent []uint64
@@ -64,7 +63,6 @@ func (v *settlementView) checkForRollback(status *protocol.SettlementStatus) {
 	if check.known == nil {
 		if known := v.knownExtent(); reported.lacks(known) {
 			*check = rollbackCheck{began: v.now, known: known}
-			v.hasSeenOldStatus = true
 		}
 		return
 	}
@@ -72,30 +70,14 @@ func (v *settlementView) checkForRollback(status *protocol.SettlementStatus) {
 		*check = rollbackCheck{}
 	} else if status.ProvenAt(v.now).After(check.began) {
 		check.isProven = true
-		v.warn("not promising: settlement has lost blocks that were final; see Disaster in docs/operating.md",
-			"height", status.Height)
+		v.warn("not promising: "+rollbackProblem, "height", status.Height)
 	}
 }
 
-// noteRetiredSigners notes the keys that the replica's status has, and the next one has not. After an old status it notes
-// none, because the next may be of a backup's history, in which such a key was never added.
-func (v *settlementView) noteRetiredSigners(next *protocol.SettlementStatus) {
-	if v.status == nil || v.hasSeenOldStatus {
-		return
+// problem returns the field of /status with that name.
+func (c *rollbackCheck) problem() string {
+	if c.isProven {
+		return rollbackProblem
 	}
-	for _, key := range v.status.Signers {
-		if !slices.Contains(next.Signers, key) && !slices.Contains(v.retiredSigners, key) {
-			v.retiredSigners = append(v.retiredSigners, key)
-		}
-	}
-}
-
-// revivedSigners returns the retired keys that are active again. One of them may be stolen.
-func (v *settlementView) revivedSigners() (revived []common.Address) {
-	for _, key := range v.retiredSigners {
-		if slices.Contains(v.status.Signers, key) {
-			revived = append(revived, key)
-		}
-	}
-	return revived
+	return ""
 }

@@ -5,8 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 )
 
@@ -73,43 +71,5 @@ func TestTheOldStatusesOfAReplacedSettlementLeaderStopNoPromise(t *testing.T) {
 	r.Height, r.isProvable = 19, false
 	if c.run(3 * time.Second); !c.leader().chainHealth(1).Accepting {
 		t.Error("nothing is promised")
-	}
-}
-
-// newRotation returns a cluster that has seen one key being added and another retired by settlement block 20. acceptsAt
-// gives it a status, and reports whether it then promises.
-func newRotation(t *testing.T, retired, added common.Address) (c *cluster, acceptsAt func(uint64, ...common.Address) bool) {
-	c, r := newRecordAt20(t)
-	acceptsAt = func(height uint64, signers ...common.Address) bool {
-		r.Height, r.Signers = height, signers
-		c.run(time.Second)
-		return c.leader().chainHealth(1).Accepting
-	}
-	acceptsAt(20, retired, added)
-	acceptsAt(20, added)
-	return c, acceptsAt
-}
-
-func TestANewKeyIsNotTakenForARetiredOneWhenTheNewerDisksComeBack(t *testing.T) {
-	retired, added := common.Address{0xa}, common.Address{0xb}
-	c, acceptsAt := newRotation(t, retired, added)
-	acceptsAt(10, retired)
-	acceptsAt(25, retired)
-	acceptsAt(20, added)
-	if !acceptsAt(26, added) {
-		t.Errorf("nothing is promised, because of the keys %v", c.leader().settlement.revivedSigners())
-	}
-}
-
-func TestNothingIsPromisedWhileARetiredKeyIsActiveAgain(t *testing.T) {
-	retired, added := common.Address{0xa}, common.Address{0xb}
-	c, acceptsAt := newRotation(t, retired, added)
-	acceptsAt(10, retired)
-	acceptsAt(11, retired, added)
-	if acceptsAt(21, retired, added) || !slices.Equal(c.leader().settlement.revivedSigners(), []common.Address{retired}) {
-		t.Error("the leader has not noticed that the key is active again")
-	}
-	if !acceptsAt(22, added) {
-		t.Error("nothing is promised although the key has been retired again")
 	}
 }

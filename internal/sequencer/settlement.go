@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -31,10 +29,6 @@ type settlementView struct {
 	awaited awaitedStatement
 
 	rollback rollbackCheck
-	// retiredSigners are the keys whose retirement this replica has seen.
-	retiredSigners []common.Address
-	// hasSeenOldStatus is whether a rollback check has begun since the last status was kept.
-	hasSeenOldStatus bool
 }
 
 // askForStatus asks every settlement member for what has become final since the book's final blocks.
@@ -109,8 +103,7 @@ func (v *settlementView) keepStatus(status *protocol.SettlementStatus, askedAt t
 	if at := slices.MinFunc([]time.Time{askedAt, v.heightSeenAt}, time.Time.Compare); at.After(v.statusAt) {
 		v.statusAt, hasNews = at, true
 	}
-	v.noteRetiredSigners(status)
-	v.status, v.rollback, v.hasSeenOldStatus = status, rollbackCheck{}, false
+	v.status, v.rollback = status, rollbackCheck{}
 	v.Replica.RaiseWatermark(uint64(max(status.Accepted, status.Recorded)))
 	if !v.awaitsStatement() {
 		v.awaited = awaitedStatement{sequence: v.keeper.book.LastStatement(), since: status.Height}
@@ -145,10 +138,10 @@ type awaitedStatement struct {
 func (v *settlementView) awaitsStatement() bool { return v.awaited.sequence > v.status.Accepted }
 
 // isStale reports whether no promise may be sold, because the settlement status is too old to set deadlines
-// by, because settlement has lost final blocks or a key's retirement, or because it makes blocks without the statements.
+// by, because settlement has lost final blocks, or because it makes blocks without the statements.
 // A promise has no reserve and no verdict until its statement is recorded.
 func (v *settlementView) isStale() bool {
-	if v.rollback.isProven || len(v.revivedSigners()) > 0 || v.now.Sub(v.statusAt) > v.halfGrace() {
+	if v.rollback.isProven || v.now.Sub(v.statusAt) > v.halfGrace() {
 		return true
 	}
 	return v.awaitsStatement() && v.status.Height > v.awaited.since+v.network.Genesis.GraceBlocks/2

@@ -4,12 +4,18 @@ import { type Domain, toJson, type Wire } from './receipt.js'
 /** One chain. Its block n seals at `genesisTimeMs + offsetMs + n * slotMs`. */
 export type Rollup = { name: string; chainId: bigint; gasLimit: bigint; baseFee: bigint; offsetMs: bigint }
 
+/** A key whose receipts are valid if their deadline is at most `lastDeadline`. */
+type RetiredSigner = { address: Address; lastDeadline: bigint }
+
 /** The rules that receipts are checked against. Amounts are in wei. */
 export type Network = {
   domain: Domain
   signers: Address[]
   /** The keys that were retired. A receipt of one stays valid if its deadline is at most `lastDeadline`. */
-  retiredSigners?: { address: Address; lastDeadline: bigint }[]
+  retiredSigners?: RetiredSigner[]
+  /** The networks that this one replaced, at `endMs`. It pays their receipts until the block `oldClaimsUntil`. */
+  predecessors?: { domain: Domain; signers: RetiredSigner[]; endMs: bigint }[]
+  oldClaimsUntil?: bigint
   genesisTimeMs: bigint
   slotMs: bigint
   settlementBlockMs: bigint
@@ -25,14 +31,24 @@ export type Network = {
   settlement: { number: bigint; timeMs: bigint } | null
 }
 
+const parseDomain = ({ chainId, salt }: Wire<Domain>): Domain => ({ chainId: BigInt(chainId), salt })
+
+const parseRetiredSigner = (s: Wire<RetiredSigner>) => ({ address: s.address, lastDeadline: BigInt(s.lastDeadline) })
+
 /** Reads the result of `keelhaul_network`. */
 export function parseNetwork(n: Wire<Network>): Network {
   if (BigInt(n.settlementBlockMs) === 0n || n.chains.some(({ chainId }) => BigInt(chainId) === 0n))
     throw new TypeError('the network has no settlementBlockMs, or a chain with the ID 0')
   return {
-    domain: { chainId: BigInt(n.domain.chainId), salt: n.domain.salt },
+    domain: parseDomain(n.domain),
     signers: n.signers,
-    retiredSigners: (n.retiredSigners ?? []).map((s) => ({ address: s.address, lastDeadline: BigInt(s.lastDeadline) })),
+    retiredSigners: (n.retiredSigners ?? []).map(parseRetiredSigner),
+    predecessors: (n.predecessors ?? []).map(({ domain, signers, endMs }) => ({
+      domain: parseDomain(domain),
+      signers: signers.map(parseRetiredSigner),
+      endMs: BigInt(endMs),
+    })),
+    oldClaimsUntil: BigInt(n.oldClaimsUntil ?? 0),
     genesisTimeMs: BigInt(n.genesisTimeMs),
     slotMs: BigInt(n.slotMs),
     settlementBlockMs: BigInt(n.settlementBlockMs),

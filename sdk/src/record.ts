@@ -242,18 +242,23 @@ export class SettlementRecord {
 
   private async *subscribe<T>(topic: Topic, stream: Stream, openedMs: number, parse: (item: Wire<T>) => T) {
     const { signal, intervalMs, retryPauseMs = 0, beneficiaries, ...start } = stream
-    type Page = { items: Wire<T>[]; next: { from: Hex }; more: boolean; ageMs?: Hex }
-    const accept = ({ items, next, more, ageMs = '0x0' }: Page) => {
+    type Page = { items: Wire<T>[]; next: { from: Hex }; more: boolean; ageMs?: Hex; genesis?: Hash }
+    const accept = ({ items, next, more, ageMs = '0x0', genesis }: Page) => {
       parseQuantity(next.from) // Without a cursor, the stream would skip to the present.
-      return { items: items.map(parse), next: next as object, more, ageMs: parseQuantity(ageMs) }
+      return { items: items.map(parse), next: next as object, more, ageMs: parseQuantity(ageMs), genesis }
     }
     let cursor: object = start
+    let genesis: Hash | undefined // that of the first page
     let hasPosition = start.from !== undefined
     const nextPage = async () => {
       if (signal?.aborted) return // It was aborted while it waited for its turn.
       void this.pool.keepListed()
       const params = beneficiaries ? [topic, cursor, beneficiaries()] : [topic, cursor]
       const page = await this.pool.call({ name: 'keelhaul_getEvents', retryPauseMs }, accept, ...params)
+      genesis ??= page.genesis
+      // A successor's record starts anew, so the history that the cursor points into is gone.
+      if (page.genesis !== genesis)
+        throw new KeelhaulError('pruned', 'pruned: the nodes now serve another network; make a new client')
       if (hasPosition || performance.now() - openedMs <= page.ageMs) return page
       // The node has started the stream after its newest block, which may have come since the opening.
       return { items: [], next: { ...start, from: await this.positionAt(topic, openedMs) }, more: true }

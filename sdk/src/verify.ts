@@ -81,6 +81,7 @@ type Signers = Pick<Network, 'domain' | 'signers'> | Network
  */
 export async function verifyReceipt(network: Signers, receipt: Receipt): Promise<Address> {
   const signer = await verifySigner(network, receipt)
+  if (await oldSignerOf(network, receipt)) return signer
   if (!('chains' in network && network.settlement)) return signer
   const { deadline } = receipt.promise
   const earliest = heightAt(network, lastSealOf(network, receipt)) - lostBlocks(network, receipt)
@@ -102,6 +103,8 @@ async function verifySigner(network: Signers, receipt: Receipt): Promise<Address
   const signer = await signerOf(hashBatch(network.domain, batch), signature)
   const signers = [...network.signers, ...('chains' in network ? retiredSignersFor(network, promise) : [])]
   if (signer && signers.some((known) => isAddressEqual(known, signer))) return signer
+  const oldSigner = await oldSignerOf(network, receipt)
+  if (oldSigner) return oldSigner
   // Without a settlement block, a retired key's genuine receipt fails once settlement has lost enough time in outages.
   const undecidable = 'chains' in network && !network.settlement ? (network.retiredSigners ?? []) : []
   const message = undecidable.some(({ address }) => signer && isAddressEqual(address, signer))
@@ -121,6 +124,23 @@ function retiredSignersFor(network: Network, { legs, deadline }: Receipt['promis
   })
   const registered = (network.retiredSigners ?? []).filter(({ lastDeadline }) => deadline <= lastDeadline)
   return sealsInTime ? registered.map(({ address }) => address) : []
+}
+
+/**
+ * Returns the key of a predecessor that signed a receipt's batch, if there is one. The deadline of such a receipt counts
+ * the blocks of that network, and means nothing in this one. So that an old key cannot promise a coming block, the
+ * blocks must be ones that the predecessor can have promised.
+ */
+async function oldSignerOf(network: Signers, receipt: Receipt): Promise<Address | undefined> {
+  if (!('chains' in network)) return undefined
+  for (const { domain, signers, endMs } of network.predecessors ?? []) {
+    const { promise, batch, signature } = asSettlementReads(receipt)
+    const signer = await signerOf(hashBatch(domain, batch), signature)
+    const key = signers.find(({ address }) => signer && isAddressEqual(address, signer))
+    const latestSealMs = endMs + BigInt(blocksAheadCap) * network.slotMs + maxClockSkewMs
+    if (key && promise.deadline <= key.lastDeadline && lastSealOf(network, receipt) <= latestSealMs) return signer
+  }
+  return undefined
 }
 
 /** Returns the time at which a chain's block seals. */
@@ -182,7 +202,9 @@ function hashPair(a: Hash, b: Hash): Hash {
  * how far ahead the blocks are, or how much of the claim window is left.
  */
 export async function checkReceipt(network: Network, receipt: Receipt, request: Request, answeredMs?: number) {
+  if (answeredMs !== undefined) network = { ...network, predecessors: [] } // They answer no request any more.
   await checkTerms(network, receipt, request)
+  if (await oldSignerOf(network, receipt)) return
   checkTimes(network, receipt, request, { answeredMs, lost: lostBlocks(network, receipt) })
 }
 
@@ -194,14 +216,14 @@ function lostBlocks(network: Network, receipt: Receipt): bigint {
 
 /** Is `checkReceipt` for a receipt that has just arrived, against a network that the client has just fetched. */
 export async function checkNewReceipt(network: CurrentNetwork, receipt: Receipt, request: Request, answeredMs: number) {
-  await checkTerms({ ...network, retiredSigners: [] }, receipt, request) // It needs a listed key.
+  await checkTerms({ ...network, retiredSigners: [], predecessors: [] }, receipt, request) // It needs a listed key.
   checkSignerLasts(network, receipt)
   checkTimes(network, receipt, request, { answeredMs, lost: 0n })
 }
 
 /** Is `checkNewReceipt` for a receipt that was looked up, so that its request is not known. */
 export async function checkFoundReceipt(network: CurrentNetwork, receipt: Receipt, answeredMs: number) {
-  await verifySigner(network, receipt)
+  await verifySigner({ ...network, predecessors: [] }, receipt)
   checkLegsFollow(receipt)
   checkSignerLasts(network, receipt)
   checkTimes(network, receipt, { maxBlocksAhead: blocksAheadCap }, { answeredMs, lost: 0n })

@@ -67,6 +67,22 @@ test('the vectors', async () => {
     await assert.rejects(verifyReceipt(network, parseReceipt(receipt)), InvalidReceiptError, why)
 })
 
+test("a predecessor's receipt is valid, but not as the answer to a new request", async () => {
+  const receipt = parseReceipt(good)
+  const successor = (lastDeadline: bigint, endMs: bigint): Network => ({
+    ...network,
+    domain: { ...domain, salt: keccak256(domain.salt) },
+    settlement: { number: 5000n, timeMs: genesisTimeMs + 80_000n },
+    predecessors: [{ domain, signers: network.signers.map((address) => ({ address, lastDeadline })), endMs }],
+  })
+  const [deadline, nowMs] = [receipt.promise.deadline, BigInt(Date.now())]
+  await verifyReceipt(successor(deadline, nowMs), receipt)
+  await checkReceipt(successor(deadline, nowMs), receipt, vectors.valid[0])
+  await assert.rejects(checkReceipt(successor(deadline, nowMs), receipt, vectors.valid[0], Date.now()), InvalidReceiptError)
+  await assert.rejects(verifyReceipt(successor(deadline - 1n, nowMs), receipt), InvalidReceiptError)
+  await assert.rejects(verifyReceipt(successor(deadline, genesisTimeMs), receipt), InvalidReceiptError)
+})
+
 test('a signed receipt must answer the request fairly', async () => {
   const { promise } = parseReceipt(good)
   const inBlock = (blockNumber: bigint) => promise.legs.map((leg) => ({ ...leg, blockNumber }))
@@ -570,6 +586,12 @@ describe('the record', { concurrency: true }, () => {
     const ends = calls.map((call) => call.catch((error) => error.name))
     await once(signal, 'abort')
     assert.deepEqual(await Promise.race([Promise.all(ends), sleep(100)]), ['AbortError', 'AbortError'])
+  })
+
+  test('a stream ends when a successor answers', async (t) => {
+    const pageOf = (genesis: Hex) => ({ items: [], next: { from: '0x9' }, more: true, genesis })
+    const keelhaul = await clientOf(t, { keelhaul_getEvents: scripted(pageOf(zeroHash), pageOf(domain.salt)) })
+    await assert.rejects(keelhaul.watchVerdicts({ from: 1n }).next(), /another network/)
   })
 
   test("one member's failure is not final", async (t) => {

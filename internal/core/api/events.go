@@ -45,13 +45,15 @@ type Events struct {
 	// AgeMs is for how long the answering node had had SettlementBlock, by its monotonic clock. It tells a client
 	// whether a stream that starts after that block can have missed anything since the client opened it.
 	AgeMs hexutil.Uint64
+	// Genesis names the network. A cursor means nothing in another one, such as a successor. Decode leaves it out.
+	Genesis common.Hash
 }
 
 // MaxFullPages is the most pages in a result of keelhaul_getFullPages.
 const MaxFullPages = 16
 
 // envelopeBytes is enough room for the JSON of a page without its items.
-const envelopeBytes = 256
+const envelopeBytes = 336
 
 // Encode returns the page as JSON.
 func (e *Events) Encode() []byte {
@@ -61,8 +63,8 @@ func (e *Events) Encode() []byte {
 		size += len(item) + len(",")
 	}
 	text := make([]byte, 0, size)
-	text = fmt.Appendf(text, `{"next":%s,"more":%t,"settlementBlock":"%s","ageMs":"%s","items":[`,
-		next, e.More, e.SettlementBlock, e.AgeMs)
+	text = fmt.Appendf(text, `{"next":%s,"more":%t,"settlementBlock":"%s","ageMs":"%s","genesis":"%s","items":[`,
+		next, e.More, e.SettlementBlock, e.AgeMs, e.Genesis)
 	for i, item := range e.Items {
 		if i > 0 {
 			text = append(text, ',')

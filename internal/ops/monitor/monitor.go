@@ -66,11 +66,11 @@ type nodeStatus struct {
 	otherScheme bool
 
 	// These fields come from a sequencer. A gateway fills Epoch too.
-	Epoch, Sequence, Outstanding  uint64
-	Registered, Rollback          bool
-	StoredSigner                  *common.Address
-	ActiveSigners, RevivedSigners []common.Address
-	Chains                        []api.ChainHealth
+	Epoch, Sequence, Outstanding uint64
+	Registered                   bool
+	StoredSigner                 *common.Address
+	ActiveSigners                []common.Address
+	Chains                       []api.ChainHealth
 
 	// These fields come from a chain.
 	Phase string

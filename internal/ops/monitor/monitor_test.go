@@ -1,7 +1,6 @@
 package monitor
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"net/http"
@@ -17,7 +16,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 func TestProblems(t *testing.T) {
@@ -56,8 +54,8 @@ func TestProblems(t *testing.T) {
 		"second cannot lead until settlement confirms its signing key": func(s []*nodeStatus) {
 			s[second].Registered = false
 		},
-		"settlement has lost blocks that were final; see Disaster in docs/operating.md": func(s []*nodeStatus) {
-			s[second].Rollback = true
+		"second: run keelhaul recover plan": func(s []*nodeStatus) {
+			s[second].Problem = "run keelhaul recover plan"
 		},
 		"quay is paused": func(s []*nodeStatus) {
 			s[first].Chains[0] = api.ChainHealth{Name: "quay", Paused: true}
@@ -104,9 +102,6 @@ func TestProblems(t *testing.T) {
 		"second does not hear first, which an election may need": func(s []*nodeStatus) {
 			s[second].Unheard = []string{"first"}
 		},
-		"second has seen the key " + common.Address{2}.Hex() + " retired, and it is active again; see Disaster in docs/operating.md": func(s []*nodeStatus) {
-			s[second].RevivedSigners = []common.Address{{2}}
-		},
 		"oracle is not ready": func(s []*nodeStatus) {
 			s[oracle].Ready = false
 			s[oracle].Digest = "suspect"
@@ -137,26 +132,6 @@ func TestProblems(t *testing.T) {
 			t.Errorf("%q holds up the wrong restarts", problem)
 		}
 	}
-}
-
-func TestStatusReportsARetiredKeyThatIsActiveAgain(t *testing.T) {
-	present, retired := common.Address{1}, common.Address{2}
-	network := &config.Network{
-		Genesis:  &genesis.Genesis{InitialBalance: genesis.Ether(1), Bond: genesis.Ether(0)},
-		Topology: config.Topology{Nodes: []config.Node{{Name: "first", Role: config.Sequencer}}},
-	}
-	problemsWith := func(active ...common.Address) []string {
-		return summarize(network, network.Nodes, time.Now(), []*nodeStatus{{
-			Name: "first", Ready: true, Registered: true, Leader: true, StoredSigner: &present, ActiveSigners: active,
-			Genesis: network.Genesis.Hash(), Addresses: network.AddressDigest(),
-		}}).Problems
-	}
-	knownbug.Expect(t, 439, func() error {
-		if slices.Equal(problemsWith(present), problemsWith(present, retired)) {
-			return errors.New("the key makes no difference")
-		}
-		return nil
-	})
 }
 
 func TestAGatewayThatHasYetToRestartWithHTTPSIsNotDown(t *testing.T) {

@@ -213,13 +213,6 @@ func (o *Overview) IsHealthy(ignoreCollateral bool) bool {
 // readSequencers accepts a leader only in the highest epoch, because a deposed leader may not know yet that it has been
 // deposed.
 func (o *Overview) readSequencers(replicas []*nodeStatus) {
-	if slices.ContainsFunc(replicas, func(s *nodeStatus) bool { return s.Rollback }) {
-		o.report("settlement has lost blocks that were final; see Disaster in docs/operating.md")
-	}
-	if i := slices.IndexFunc(replicas, func(s *nodeStatus) bool { return len(s.RevivedSigners) > 0 }); i >= 0 {
-		o.report("%s has seen the key %s retired, and it is active again; see Disaster in docs/operating.md",
-			replicas[i].Name, replicas[i].RevivedSigners[0])
-	}
 	var newest *nodeStatus
 	for _, s := range replicas {
 		leadsNewestEpoch := newest != nil && s.Epoch == newest.Epoch && s.Leader

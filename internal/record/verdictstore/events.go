@@ -77,6 +77,7 @@ func (store *Store) getEvents(ctx context.Context, p jsonrpc.Params) (any, error
 			page, err = store.eventsPage(ctx, topic, &page.Next, selected)
 		}
 	}
+	page.Genesis = store.genesis.Hash()
 	return jsonrpc.Encoded(page.Encode()), err
 }
 
