@@ -65,6 +65,7 @@ func (c *nodeCmd) Run(ctx context.Context, command *kong.Context) error {
 	// With this default, the logs of packages that have no logger of their own name the node too.
 	slog.SetDefault(n.Logger)
 	n.TuneProcess()
+	n.IdentifyProcess()
 	n.ConfigureRecovery()
 	if n.Role == config.Settlement {
 		if n.AnchorDir, err = c.anchorDir(); err != nil {

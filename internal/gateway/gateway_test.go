@@ -115,7 +115,7 @@ type response struct {
 	Error  *jsonrpc.Error
 }
 
-// post makes one call as a client does. jsonrpc.Call would send the node token of the gateway in this process.
+// post makes one call as a client does.
 func (s *testNetwork) post(path, method, params string) (answer response) {
 	call := fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":%q,"params":%s}`, method, params)
 	posted := must(http.Post(s.url+path, "application/json", strings.NewReader(call)))

@@ -2,12 +2,12 @@ package gateway
 
 import (
 	"context"
-	"net"
 	"sync"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
+	"github.com/keelhaul/keelhaul/internal/platform/nodecall"
 )
 
 const (
@@ -39,10 +39,11 @@ func startProbing(ctx context.Context, n *node.Node) *portProber {
 }
 
 func (p *portProber) probe(ctx context.Context, network *config.Network, name string) {
-	dialer := net.Dialer{Timeout: probeTimeout}
 	for {
 		pause := probeRetryInterval
-		conn, err := dialer.DialContext(ctx, "tcp", network.Locate(name).HTTP)
+		dialling, cancel := context.WithTimeout(ctx, probeTimeout)
+		conn, err := nodecall.Dial(dialling, network, name)
+		cancel()
 		if err == nil {
 			conn.Close()
 			pause = probeInterval

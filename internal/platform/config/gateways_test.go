@@ -59,23 +59,23 @@ func TestABackupDoesNotReissueTheNameOfAGatewayThatNoRunningNodeKnows(t *testing
 	}
 }
 
-func TestANodeTokenIsValidFromAGatewaysAdditionUntilItsRemoval(t *testing.T) {
+func TestAGatewayIsRecognizedFromItsAdditionUntilItsRemoval(t *testing.T) {
 	running := smallNetwork(t)
-	checker := must(running.NodeTokens("gateway"))
+	checker := must(running.Identity("chain"))
 	added := must(AddGateway(running.Dir, "", "elsewhere", 0))
-	issuer := must(must(Load(running.Dir)).NodeTokens(added.Name))
-	if sender, ok := checker.Check(issuer.For("host:1")); !ok || sender.Role != Gateway {
-		t.Fatalf("the new gateway is taken for %+v", sender)
+	certificate := must(must(Load(running.Dir)).Identity(added.Name)).certificate.Leaf
+	if sender, err := checker.Recognize(certificate); err != nil || sender.Role != Gateway {
+		t.Fatalf("the new gateway is taken for %+v: %v", sender, err)
 	}
 
 	must(0, RemoveGateway(running.Dir, added.Name))
-	isAccepted := func(checker *NodeTokens) bool {
+	isAccepted := func(checker *Identity) bool {
 		forceReload(running)
-		_, ok := checker.Check(issuer.For("host:1"))
-		return ok
+		_, err := checker.Recognize(certificate)
+		return err == nil
 	}
-	if isAccepted(checker) || isAccepted(must(must(Load(running.Dir)).NodeTokens("gateway"))) {
-		t.Error("the token is accepted after the removal")
+	if isAccepted(checker) || isAccepted(must(must(Load(running.Dir)).Identity("chain"))) {
+		t.Error("the gateway is accepted after its removal")
 	}
 	must(0, running.saveTopology())
 	if isAccepted(checker) {

@@ -5,13 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
-	"syscall"
-	"time"
 
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
+	"github.com/keelhaul/keelhaul/internal/platform/nodecall"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 )
 
@@ -32,16 +30,13 @@ func NewReadQueue() *fairqueue.Queue {
 // as a refusal from the other node would be.
 var errRelayOverClientLimit = new(errorObject(errOverClientLimit))
 
-// firstRedialPause and lastRedialPause bound the pauses of sendPastEvictions, which double. They add up to 1.3 s.
-const firstRedialPause, lastRedialPause = 5 * time.Millisecond, 640 * time.Millisecond
-
 // nodeTransport is the transport of the calls that a node makes to other nodes.
 var nodeTransport = rpcclient.Transport(sendAsNode)
 
 // Call calls a method at url, and decodes the method's result into result, unless result is nil. The error is an
 // *Error if the server sent it. After any other error, the call may or may not have run.
 //
-// Unlike rpcclient.Direct, Call presents this process's node token, if it has one. If ctx belongs to a call from a
+// Unlike rpcclient.Direct, Call uses mutual TLS from one node to another. If ctx belongs to a call from a
 // client, then the connection and the memory for the answer are charged to that client.
 func Call(ctx context.Context, url string, result any, method string, params ...any) error {
 	return nodeTransport.Call(ctx, url, result, method, params...)
@@ -58,10 +53,10 @@ func WithoutRepeats(ctx context.Context) context.Context {
 // sendAsNode sends a request within the limits of the client that caused it. The client's task gives up its turn on
 // the processor while it waits for the other node.
 func sendAsNode(request *http.Request) (text []byte, status string, err error) {
-	send := rpcclient.HTTPClient.Do
+	send := nodecall.Do
 	isRepeatable := request.Context().Value(withoutRepeatsKey{}) == nil
-	if ratelimit.AddNodeToken(request) && isRepeatable {
-		send = sendPastEvictions
+	if isRepeatable {
+		send = nodecall.DoRepeatable
 	}
 	client := ratelimit.Of(request.Context())
 	task := fairqueue.Of(request.Context())
@@ -70,7 +65,7 @@ func sendAsNode(request *http.Request) (text []byte, status string, err error) {
 	}
 	defer client.EndRelay()
 	var response *http.Response
-	task.Wait(func() { response, err = send(request) })
+	task.Wait(func() { response, err = send(request, rpcclient.HTTPClient) })
 	if err != nil {
 		return nil, "", err
 	}
@@ -86,30 +81,4 @@ func sendAsNode(request *http.Request) (text []byte, status string, err error) {
 		return nil, "", fmt.Errorf("read the answer of %s: %w", request.URL, err)
 	}
 	return text, response.Status, nil
-}
-
-// sendPastEvictions sends a request that has a node token, and sends it again if its connection ends before an answer
-// begins. The receiver learns that a connection is a node's only from the connection's first request. Until then the
-// connection counts against its address, so many new connections at once evict each other. A call that is not safe to
-// repeat must use WithoutRepeats.
-func sendPastEvictions(request *http.Request) (*http.Response, error) {
-	for pause := firstRedialPause; ; pause *= 2 {
-		response, err := rpcclient.HTTPClient.Do(request)
-		if err == nil || isUnreachable(err) || request.Context().Err() != nil || pause > lastRedialPause {
-			return response, err
-		}
-		rpcclient.Sleep(request.Context(), pause)
-		request = request.Clone(request.Context())
-		ratelimit.AddNodeToken(request) // The receiver may have seen the first token.
-		if request.Body, err = request.GetBody(); err != nil {
-			return nil, err
-		}
-	}
-}
-
-// isUnreachable reports whether err says that no connection could be made. An eviction can end a dial too, but only
-// with a reset.
-func isUnreachable(err error) bool {
-	failed, ok := errors.AsType[*net.OpError](err)
-	return ok && failed.Op == "dial" && !errors.Is(err, syscall.ECONNRESET)
 }

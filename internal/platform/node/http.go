@@ -18,6 +18,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
+	"github.com/keelhaul/keelhaul/internal/platform/nodecall"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 	"github.com/keelhaul/keelhaul/internal/platform/version"
 )
@@ -39,18 +40,29 @@ func (n *Node) newPortGuard() *ratelimit.PortGuard {
 	limits.AddressRate = limits.NodeRate
 	guard := ratelimit.NewPortGuard(limits, nil)
 	guard.Schedule(scheduler)
+	if n.identity != nil {
+		guard.AcceptNodes(n.Net, n.Role, n.identity)
+	}
 	return guard
 }
 
-// useNodeTokens makes this process send and accept node tokens, which distinguish the HTTP requests of nodes from those
-// of unauthenticated clients. An oracle needs no certificate, and so may have no tokens.
-func (n *Node) useNodeTokens() {
-	tokens, err := n.Net.NodeTokens(n.Name)
-	if err != nil {
-		n.Logger.Warn("without its certificate this node has an unauthenticated client's limits at other nodes, "+
-			"and gateways have those limits here", "error", err)
+// loadIdentity reads the node's certificate. An oracle may have none, because anyone may run one.
+func (n *Node) loadIdentity() (err error) {
+	n.identity, err = n.Net.Identity(n.Name)
+	if err != nil && n.Role == config.Oracle {
+		n.Logger.Warn("without its certificate this oracle follows the record over plain HTTP, within a public "+
+			"client's limits, and no gateway asks it", "error", err)
+		return nil
 	}
-	ratelimit.UseNodeTokens(tokens)
+	return err
+}
+
+// IdentifyProcess makes the process call other nodes over mutual TLS, as this node. Call it only in a process that runs
+// this node and nothing else.
+func (n *Node) IdentifyProcess() {
+	if n.identity != nil {
+		nodecall.Identify(n.Net, n.identity)
+	}
 }
 
 // refusingMisdirected refuses the requests that name another node; see config.AddresseeParameter. The refusal is no

@@ -68,6 +68,8 @@ type Node struct {
 	lock         *os.File
 	public, peer net.Listener
 	server       *http.Server
+	// identity is nil on an oracle that has no certificate.
+	identity *config.Identity
 	// publicTLS is nil if the public port speaks plain HTTP.
 	publicTLS *tls.Config
 	// readings has a function for each Reading, which samples its value on the event loop.
@@ -130,7 +132,9 @@ func Open(configDir, name, dataDir string, role config.Role) (_ *Node, err error
 	if err = n.claimPorts(); err != nil {
 		return nil, err
 	}
-	n.useNodeTokens()
+	if err = n.loadIdentity(); err != nil {
+		return nil, err
+	}
 	if dataDir != "" {
 		if err = n.claimDataDir(); err != nil {
 			return nil, err

@@ -14,7 +14,7 @@
 //
 // guard.go has the PortGuard, which accepts connections and gives each request a Client; start there. client.go charges
 // a Client for calls and memory. bucket.go has the token buckets behind all rates, and pool.go shares out memory and
-// connections. tokens.go recognizes the requests of other nodes, scheduling.go connects clients to package fairqueue,
+// connections. nodeport.go and nodes.go recognize other nodes, scheduling.go connects clients to package fairqueue,
 // load.go measures clients for load shedding, and senders.go limits the promises of each sender. descriptors.go divides
 // the process's file descriptors.
 package ratelimit
@@ -53,7 +53,7 @@ type Client struct {
 	key *keyPrincipal
 	// rate is the principal's limit, in units a second.
 	rate int64
-	// viaNode is set if the request has a valid node token, and so has no limit on its rate.
+	// viaNode is set if the request comes from another node, and so has no limit on its rate.
 	viaNode bool
 
 	// relayedConnection is the value of connectionHeader, if a gateway relays the request.

@@ -1,13 +1,10 @@
 package ratelimit
 
 import (
-	"bufio"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
@@ -41,33 +38,15 @@ func TestBothPortsTogetherLeaveDescriptorsForFiles(t *testing.T) {
 	})
 }
 
-func TestANodeTokenDoesNotLiftTheBoundOnConnections(t *testing.T) {
-	useTokensOfALoneGateway(t)
+func TestACertificateDoesNotLiftTheBoundOnConnections(t *testing.T) {
 	const files = 128
 	var guard *PortGuard
 	withOpenFiles(t, files, func() { guard = NewPortGuard(config.DefaultLimits(), nil) })
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	server := &http.Server{Handler: http.NotFoundHandler()}
-	go guard.Serve(server, listener, nil)
-	defer server.Close()
-	isServed := func(conn net.Conn) bool {
-		request := httptest.NewRequest(http.MethodGet, "http://gateway:1/", nil)
-		AddNodeToken(request)
-		conn.SetDeadline(time.Now().Add(time.Minute))
-		request.Write(conn)
-		_, err := http.ReadResponse(bufio.NewReader(conn), request)
-		return err == nil
-	}
+	port := serveNode(t, newNetwork(t), config.Settlement, guard)
+	isServed := func(conn net.Conn) bool { return statusOn(conn) == http.StatusOK }
 	var conns []net.Conn
 	for range files {
-		conn, err := net.Dial("tcp", listener.Addr().String())
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer conn.Close()
+		conn := port.dial(port.settingsOf(port.network, config.Gateway))
 		if !isServed(conn) {
 			t.Fatal("a node's new connection is not served")
 		}

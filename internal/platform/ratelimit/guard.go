@@ -44,6 +44,9 @@ type PortGuard struct {
 	memory          *pool // bytes held for clients' requests
 	nodeMemory      *pool // bytes held for other nodes' own requests
 
+	// nodes is nil unless AcceptNodes has been called.
+	nodes *nodePort
+
 	// scheduler shares the processor among clients. It is nil if their work is not scheduled.
 	scheduler *fairqueue.Scheduler
 	// schedulesConnections is set if all work for a connection is scheduled, from its first byte.
@@ -199,6 +202,10 @@ type conn struct {
 	// slot is the connection's holding in the pool of clients' connections. nodeSlot replaces it, and gets its
 	// principal, once the connection is known to be another node's.
 	slot, nodeSlot holding
+	// caller is the gateway or oracle at the other end of an HTTP connection, or zero for any other client.
+	caller config.Node
+	// unread holds the byte that showed whether the client speaks TLS, until Read has returned it.
+	unread []byte
 	// calls measures the connection against its own rate.
 	calls bucket
 	load  gauge
@@ -231,23 +238,24 @@ type connKey struct{}
 
 // Serve runs server on a TCP listener, with TLS unless settings is nil, and gives each request its Client.
 func (g *PortGuard) Serve(server *http.Server, l net.Listener, settings *tls.Config) error {
-	if settings != nil {
+	switch {
+	case settings != nil:
 		l = tls.NewListener(g.Listen(l), settings)
-	} else {
+	case g.nodes != nil:
+		l = newMixedListener(listener{Listener: l, guard: g}) // Its handshakes take turns, so dials need no limit.
+	default:
 		// A plain connection costs no more than a request. A limit on dials would only let one client shut out the
 		// nodes and other clients that share its address.
 		l = listener{Listener: l, guard: g}
 	}
-	server.ReadHeaderTimeout = 10 * time.Second
+	server.ReadHeaderTimeout = greetingTimeout
 	server.ReadTimeout = 30 * time.Second
 	server.IdleTimeout = 2 * time.Minute
 	server.MaxHeaderBytes = 16 << 10
-	server.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
-		if secure, ok := c.(*tls.Conn); ok {
-			c = secure.NetConn()
-		}
+	server.ConnContext = func(ctx context.Context, accepted net.Conn) context.Context {
+		c := guarded(accepted)
 		ctx, cancel := context.WithCancel(ctx)
-		context.AfterFunc(c.(*conn).ctx, cancel)
+		context.AfterFunc(c.ctx, cancel)
 		return context.WithValue(ctx, connKey{}, c)
 	}
 	next := g.serveInTurns(server.Handler)
@@ -285,7 +293,7 @@ func (g *PortGuard) serve(w http.ResponseWriter, r *http.Request, next http.Hand
 	next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), clientKey{}, c)))
 }
 
-// publicClient returns the client of a request that has no node token. It reports false if the request has an unknown
+// publicClient returns the client of a request that comes from no node. It reports false if the request has an unknown
 // API key, and the client is then that of the address.
 func (g *PortGuard) publicClient(r *http.Request, conn *conn) (c *Client, ok bool) {
 	text := apiKeyOf(r)

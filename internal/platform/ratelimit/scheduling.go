@@ -48,19 +48,24 @@ func flowOf(a *principal, c *conn) fairqueue.Flow {
 }
 
 // Read gives up the connection's turn while it waits for the client.
-func (c *conn) Read(p []byte) (int, error) {
+func (c *conn) Read(p []byte) (n int, err error) {
 	task := c.task.Load()
-	// net/http watches for a hangup with a read of one byte. The goroutine that makes this read ends afterwards, so it
-	// must not take a turn, which it would never give back.
-	if len(p) == 1 {
+	switch {
+	case len(c.unread) > 0:
+		n = copy(p, c.unread)
+		c.unread = c.unread[n:]
+	case len(p) == 1:
+		// net/http watches for a hangup with a read of one byte. The goroutine that makes this read ends afterwards, so
+		// it must not take a turn, which it would never give back.
 		task.Pause()
-		n, err := c.Conn.Read(p)
-		if errors.Is(err, syscall.ECONNRESET) {
-			c.cancel() // Unlike the end of the input, a reset proves that the client has gone.
-		}
-		return n, err
+		n, err = c.Conn.Read(p)
+	default:
+		n, err = task.Read(c.Conn, p)
 	}
-	return task.Read(c.Conn, p)
+	if errors.Is(err, syscall.ECONNRESET) {
+		c.cancel() // Unlike the end of the input, a reset proves that the client has gone.
+	}
+	return n, err
 }
 
 func (c *conn) Write(p []byte) (int, error) { return c.task.Load().Write(c.Conn, p) }

@@ -23,10 +23,6 @@ var peerLimits = config.Limits{Connections: 2048, AddressConnections: 1024}
 // handshakeCores is how many cores the TLS handshakes of all unauthenticated clients may use together.
 const handshakeCores = 0.5
 
-// handshakeBytes is the most that is read from a client before it is authenticated. A node sends about 2 KiB, and TLS
-// alone would parse 256 KiB of certificates.
-const handshakeBytes = 8 << 10
-
 // Deliver receives the messages of one peer, in order. The peer's connection is not read until the function returns.
 // The function may keep the messages, but not the slice.
 type Deliver func(from string, messages []any)
@@ -66,7 +62,7 @@ func (t *Transport) Serve(listener net.Listener, deliver Deliver) {
 func (t *Transport) authenticateAndServe(conn *tls.Conn, deliver Deliver) error {
 	conn.SetDeadline(time.Now().Add(handshakeTimeout))
 	s := conn.NetConn().(*socket)
-	s.reader = io.LimitReader(s.tcpConn, handshakeBytes)
+	s.reader = io.LimitReader(s.tcpConn, ratelimit.HandshakeBytes)
 	if err := conn.Handshake(); err != nil {
 		return err
 	}

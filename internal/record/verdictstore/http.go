@@ -11,6 +11,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
+	"github.com/keelhaul/keelhaul/internal/platform/nodecall"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 )
 
@@ -86,8 +87,7 @@ func HTTPSource(network *config.Network, member string) Source {
 		if err != nil {
 			return err
 		}
-		ratelimit.AddNodeToken(request)
-		response, err := http.DefaultClient.Do(request)
+		response, err := nodecall.Do(request, http.DefaultClient)
 		if err != nil {
 			return err
 		}

@@ -33,6 +33,6 @@ func TestAnOracleWithAnOldFileLearnsOfARemovalFromItsMember(t *testing.T) {
 	_, err = oracle.Pull(t.Context(), HTTPSource(old, string(config.Settlement)), time.Minute)
 	must(t, err)
 	if !old.IsRemoved("gateway") {
-		t.Error("the oracle still accepts the gateway's tokens")
+		t.Error("the oracle still accepts the gateway")
 	}
 }

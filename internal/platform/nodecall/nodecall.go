@@ -1,0 +1,171 @@
+// Package nodecall sends the HTTP requests that one node makes to another, such as a gateway's relayed reads and an
+// oracle's fetches of the record. They go to the receiver's HTTP port, over TLS with the certificates of both nodes. The
+// same port serves plain HTTP to everybody else; see ratelimit.PortGuard.AcceptNodes.
+//
+// A request is for a node if its URL has config.AddresseeParameter. A process that has an identity never sends such a
+// request in plain text. A process without one, such as a command or an outsider's oracle, is an ordinary client.
+package nodecall
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
+	"github.com/keelhaul/keelhaul/internal/platform/process"
+	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
+)
+
+const (
+	// maxHandshakes bounds the handshakes under way with one node. Until its handshake has ended, a connection counts
+	// against the 100 that the receiver allows an address by default.
+	maxHandshakes = 32
+	// idleTimeout is how long a connection is kept for later calls. The receiver keeps it for two minutes.
+	idleTimeout = 90 * time.Second
+	// firstPause and lastPause bound the pauses of DoRepeatable, which double. They add up to 1.3 s.
+	firstPause, lastPause = 5 * time.Millisecond, 640 * time.Millisecond
+)
+
+// clients holds a client for each node that can be called, by its config.Network.Addressee.
+type clients map[string]*http.Client
+
+// own returns the clients of this process, which are nil until Identify.
+var own = process.Local(func() *atomic.Pointer[clients] { return new(atomic.Pointer[clients]) })
+
+// Identify makes this process call the network's nodes with that identity.
+func Identify(network *config.Network, identity *config.Identity) {
+	all := clients{}
+	for _, node := range network.Nodes {
+		if node.Role == config.Gateway { // Its port is only for the public, and its certificate only for dialling.
+			continue
+		}
+		d := &dialler{identity.TLS(), semaphore.NewWeighted(maxHandshakes)}
+		d.settings.ServerName = node.Name
+		all[network.Addressee(node.Name)] = &http.Client{Transport: &http.Transport{
+			DialContext:         d.dial,
+			MaxIdleConnsPerHost: rpcclient.MaxIdleConnections,
+			IdleConnTimeout:     idleTimeout,
+		}}
+	}
+	own().Store(&all)
+}
+
+// clientFor returns the client that sends a request over mutual TLS, or nil if the request is not between two nodes.
+func clientFor(request *http.Request) *http.Client {
+	return clientOf(request.URL.Query().Get(config.AddresseeParameter))
+}
+
+func clientOf(addressee string) *http.Client {
+	all := own().Load()
+	if all == nil {
+		return nil
+	}
+	return (*all)[addressee]
+}
+
+// URL returns the URL of a path at a node. It names the node only if this process would call it over mutual TLS.
+func URL(network *config.Network, node config.Node, path string) string {
+	if clientOf(network.Addressee(node.Name)) == nil {
+		return node.URL() + path
+	}
+	return node.URL() + path + "?" + network.AddresseeQuery(node.Name)
+}
+
+// Dial opens a connection to a node's HTTP port, as a call would.
+func Dial(ctx context.Context, network *config.Network, name string) (net.Conn, error) {
+	dial := new(net.Dialer).DialContext
+	if client := clientOf(network.Addressee(name)); client != nil {
+		dial = client.Transport.(*http.Transport).DialContext
+	}
+	return dial(context.WithValue(ctx, requestContextKey{}, ctx), "tcp", network.Locate(name).HTTP)
+}
+
+// Do sends a request once. It is sent with the plain client if it is not between two nodes.
+func Do(request *http.Request, plain *http.Client) (*http.Response, error) {
+	client := clientFor(request)
+	if client == nil {
+		return plain.Do(request)
+	}
+	ratelimit.NameClient(request)
+	ctx := request.Context()
+	return client.Do(request.WithContext(context.WithValue(ctx, requestContextKey{}, ctx)))
+}
+
+// DoRepeatable is Do for a request that is safe to repeat. Between two nodes, it sends the request again if the
+// connection ends before an answer begins. The receiver may have restarted, or may have evicted the connection for other
+// clients of this address before it had checked the certificate.
+func DoRepeatable(request *http.Request, plain *http.Client) (*http.Response, error) {
+	for pause := firstPause; ; pause *= 2 {
+		response, err := Do(request, plain)
+		if err == nil || clientFor(request) == nil {
+			return response, err
+		}
+		if isRefusal(err) || request.Context().Err() != nil || pause > lastPause {
+			return nil, err
+		}
+		rpcclient.Sleep(request.Context(), pause)
+		request = request.Clone(request.Context())
+		if request.Body, err = request.GetBody(); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// isRefusal reports whether err says that no connection could be made, or that either end has refused the other's
+// certificate. An eviction can end a dial too, but only by closing or resetting the connection.
+func isRefusal(err error) bool {
+	failed, ok := errors.AsType[*net.OpError](err)
+	wasCut := errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
+	return ok && !wasCut && (failed.Op == "dial" || failed.Op == "remote error")
+}
+
+// requestContextKey is the key of the context of the request for which a connection is dialled.
+type requestContextKey struct{}
+
+// A dialler opens the connections to one node.
+type dialler struct {
+	settings   *tls.Config
+	handshakes *semaphore.Weighted
+}
+
+// dial ends with its request. By default net/http goes on dialling, and a silent node would collect abandoned dials.
+func (d *dialler) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	ctx = ctx.Value(requestContextKey{}).(context.Context)
+	if err := d.handshakes.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer d.handshakes.Release(1)
+	raw, err := new(net.Dialer).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	// A client that abandons its calls makes this node dial again and again, so a handshake takes that client's turns.
+	task := fairqueue.Of(ctx).Fork()
+	task.Resume()
+	defer task.End()
+	conn := tls.Client(turnTakingConn{raw, task}, d.settings)
+	if err := conn.HandshakeContext(ctx); err != nil {
+		raw.Close()
+		return nil, &net.OpError{Op: "dial", Net: network, Addr: raw.RemoteAddr(), Err: err}
+	}
+	return conn, nil
+}
+
+// A turnTakingConn gives up a task's turn while it waits for the peer. Once the task has ended, it adds nothing.
+type turnTakingConn struct {
+	net.Conn
+	task *fairqueue.Task
+}
+
+func (c turnTakingConn) Read(p []byte) (int, error)  { return c.task.Read(c.Conn, p) }
+func (c turnTakingConn) Write(p []byte) (int, error) { return c.task.Write(c.Conn, p) }

@@ -1,0 +1,74 @@
+package ratelimit
+
+import (
+	"encoding/hex"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+)
+
+// These headers are set on an HTTP request from one node to another.
+const (
+	// clientHeader names the address or API key for which a gateway relays the request.
+	clientHeader = "Keelhaul-Client"
+	// connectionHeader tells that client's connections apart, so that they share the client's turns fairly.
+	connectionHeader = "Keelhaul-Connection"
+)
+
+// removalCheckInterval is how often a gateway's connection is checked for the gateway's removal.
+const removalCheckInterval = time.Second
+
+// NameClient adds headers that tell the receiving node for which client a request is relayed, if the request's context
+// has one. Without them, any of a gateway's users could spend what the receiver allows the gateway.
+func NameClient(r *http.Request) {
+	if c := Of(r.Context()); c != nil {
+		r.Header.Set(clientHeader, c.name())
+		r.Header.Set(connectionHeader, strconv.FormatUint(flowOf(c.principal, c.conn).Connection, 16))
+	}
+}
+
+// name returns the value of clientHeader for a call that is relayed for the client.
+func (c *Client) name() string {
+	if c.key != nil {
+		return "key " + c.key.id
+	}
+	return hex.EncodeToString(c.conn.addressKey[:])
+}
+
+// nodeClient returns the client of a request that comes from another node, or nil.
+//
+// A node has no limit on its rate, because a gateway has applied that limit to its users already. A relayed call takes
+// memory as its user would. A node's connections, and the memory of its own calls, come from pools that only nodes use.
+func (g *PortGuard) nodeClient(r *http.Request, conn *conn) *Client {
+	node := conn.caller
+	if node.Name == "" {
+		return nil
+	}
+	user := r.Header.Get(clientHeader)
+	principal := g.nodePrincipals.slot("node " + node.Name)
+	memory := g.nodeMemory
+	if user != "" && node.Role == config.Gateway {
+		principal = g.nodePrincipals.slot("user " + user)
+		memory = g.memory
+	}
+	c := g.newClient(conn, principal, memory)
+	c.viaNode = true
+	c.relayedConnection = r.Header.Get(connectionHeader)
+	return c
+}
+
+// abortAtRemoval closes a gateway's connection, with its calls in progress, once the gateway has been removed. It returns
+// early if the connection closes.
+func (c *conn) abortAtRemoval(network *config.Network) {
+	for c.ctx.Err() == nil {
+		if network.IsRemoved(c.caller.Name) {
+			c.abort()
+		}
+		select {
+		case <-time.After(removalCheckInterval):
+		case <-c.ctx.Done():
+		}
+	}
+}
