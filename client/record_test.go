@@ -444,28 +444,6 @@ func TestAFeedRepeatsItsReadsSlowlyInAnOutage(t *testing.T) {
 	}
 }
 
-func TestManyWaitsGetTheirVerdictsAtAnOlderGateway(t *testing.T) {
-	t.Parallel()
-	honored := object{"status": "honored", "sequence": "0x0", "promiseHash": receipt().Promise.Hash()}
-	record := NewRecord(serve(t, jsonrpc.Methods{
-		"keelhaul_getVerdict": scripted(refusal.RateLimited),
-		"keelhaul_getEvents": func(_ context.Context, p jsonrpc.Params) (any, error) {
-			page := object{"items": []object{honored}, "next": object{"from": "0x1"}, "ageMs": hexutil.Uint64(1e9)}
-			return page, p.Bind(new(string), new(json.RawMessage))
-		},
-	}))
-	knownbug.Expect(t, 486, func() error {
-		ctx, cancel := context.WithTimeout(t.Context(), claimDelay)
-		defer cancel()
-		for range feedFrom {
-			_, leave := record.feed.join(ctx, &receipt().Promise)
-			defer leave()
-		}
-		_, err := record.WaitVerdict(ctx, receipt())
-		return err
-	})
-}
-
 func TestOldWaitsKeepNoFeedGoing(t *testing.T) {
 	t.Parallel()
 	f := NewRecord(serve(t, jsonrpc.Methods{"keelhaul_getEvents": scripted(refusal.RateLimited)})).feed

@@ -13,6 +13,7 @@ package harness
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"hash/crc32"
 	"net"
@@ -53,18 +54,29 @@ func Main(m *testing.M) {
 	defer os.RemoveAll(dir)
 	os.Setenv("KEELHAUL_ANCHORS", filepath.Join(dir, "anchors")) // The tests leave nothing in the user's home.
 	Binary = filepath.Join(dir, "keelhaul")
-	info, _ := debug.ReadBuildInfo()
-	race := slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
-	if race && runtime.NumCPU() < coresForRace {
-		race = false
+	if testsHaveRaceDetector() && runtime.NumCPU() < coresForRace {
 		fmt.Printf("With fewer than %d cores the nodes run without the race detector, under which they could not keep time.\n", coresForRace)
 	}
-	build := exec.Command("go", "build", fmt.Sprintf("-race=%t", race), "-o", Binary,
-		"github.com/keelhaul/keelhaul/cmd/keelhaul")
-	if output, err := build.CombinedOutput(); err != nil {
-		panic(fmt.Sprintf("%v: %v\n%s", build, err, output))
+	if err := Build(Binary); err != nil {
+		panic(err)
 	}
 	m.Run()
+}
+
+// Build builds the keelhaul command, with further flags for go build.
+func Build(binary string, flags ...string) error {
+	race := testsHaveRaceDetector() && runtime.NumCPU() >= coresForRace
+	args := append([]string{"build", fmt.Sprintf("-race=%t", race), "-o", binary}, flags...)
+	build := exec.Command("go", append(args, "github.com/keelhaul/keelhaul/cmd/keelhaul")...)
+	if output, err := build.CombinedOutput(); err != nil {
+		return fmt.Errorf("%v: %w\n%s", build, err, output)
+	}
+	return nil
+}
+
+func testsHaveRaceDetector() bool {
+	info, _ := debug.ReadBuildInfo()
+	return slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }
 
 // A Network is a running network that ends with its test.
@@ -77,11 +89,11 @@ type Network struct {
 // Gateway returns the URL of the i-th gateway.
 func (n *Network) Gateway(i int) string { return n.Config.Of(config.Gateway)[i].URL() }
 
-// Start runs a new network until the test ends. It fills in the directory, the ports and the binary.
+// Start runs a new network until the test ends. It fills in the directory, the ports and the default binary.
 func Start(t *testing.T, o devnet.Options) *Network {
 	t.Helper()
 	o.Dir, o.Port = Reserve(t)
-	o.Binary = Binary
+	o.Binary = cmp.Or(o.Binary, Binary)
 	network, err := devnet.Up(t.Context(), o)
 	if err != nil {
 		t.Fatal(err)

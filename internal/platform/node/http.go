@@ -162,6 +162,9 @@ func (n *Node) takeStatus() (status, error) {
 	if n.Role == config.Sequencer {
 		fields["gatewayNames"] = n.gatewayNames()
 	}
+	if n.Transport != nil {
+		fields["peerVersions"] = n.Transport.Versions()
+	}
 	if n.Net.Locate(n.Name) != n.Node {
 		fields["moved"] = true
 	}

@@ -3,6 +3,7 @@ package transport
 import (
 	"crypto/tls"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -83,6 +84,17 @@ func (t *Transport) Version(peer string) protocol.Version {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.version
+}
+
+// Versions returns the Version of each peer whose link is up.
+func (t *Transport) Versions() map[string]protocol.Version {
+	versions := map[string]protocol.Version{}
+	for _, peer := range slices.AppendSeq(t.Gateways(), maps.Keys(t.links)) {
+		if version := t.Version(peer); version > 0 {
+			versions[peer] = version
+		}
+	}
+	return versions
 }
 
 // membersSharedWith returns the replicas of the log that both this node and the peer keep, or nil if there is none.
