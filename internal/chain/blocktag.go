@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -63,7 +64,33 @@ func (t *blockTag) among(h heads) (number promise.BlockNumber, isHead bool) {
 	return h.final, t.isFinalHead()
 }
 
+func (t *blockTag) isPending() bool { return t != nil && t.name == "pending" }
+
+func (t *blockTag) isHash() bool { return t != nil && t.hash != nil }
+
 func (t *blockTag) isFinalHead() bool { return t != nil && (t.name == "finalized" || t.name == "safe") }
+
+var errHashForNumber = refusal.Malformed.Because(`name the block by its number, or by a tag such as "latest"`)
+
+// byNumber returns a method whose first parameter may not be a block's hash.
+func byNumber(method jsonrpc.Method) jsonrpc.Method {
+	return func(ctx context.Context, p jsonrpc.Params) (any, error) {
+		if p[:min(len(p), 1)].Bind(new(common.Hash)) == nil {
+			return nil, errHashForNumber
+		}
+		return method(ctx, p)
+	}
+}
+
+// byHash returns a method whose first parameter must be a block's hash.
+func byHash(method jsonrpc.Method) jsonrpc.Method {
+	return func(ctx context.Context, p jsonrpc.Params) (any, error) {
+		if err := p[:min(len(p), 1)].Bind(new(common.Hash)); err != nil {
+			return nil, err
+		}
+		return method(ctx, p)
+	}
+}
 
 // resolve returns the number of the block that a tag selects, and whether the chain shows such a block. "earliest" is
 // the oldest block that has not been pruned.

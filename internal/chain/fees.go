@@ -27,17 +27,17 @@ type feeHistory struct {
 func (a *api) feeHistory(ctx context.Context, p jsonrpc.Params) (any, error) {
 	var count math.HexOrDecimal64
 	var newest blockTag
-	var percentiles *[]float64
-	if err := p.Bind(&count, &newest, &percentiles); err != nil {
+	var percentiles []float64
+	if err := p.Bind(&count, &newest, new(&percentiles)); err != nil {
 		return nil, err
 	}
-	if percentiles != nil && len(*percentiles) > 100 {
-		return nil, refusal.Malformed.Because("ask for at most 100 percentiles")
+	if newest.isHash() {
+		return nil, errHashForNumber
 	}
-	last, isShown, err := a.resolve(ctx, &newest)
-	if err == nil && !isShown {
-		last, err = a.resolveShown(ctx, nil)
+	if err := checkPercentiles(percentiles); err != nil {
+		return nil, err
 	}
+	last, err := a.resolveShown(ctx, &newest)
 	if err != nil {
 		return nil, err
 	}
@@ -61,18 +61,32 @@ func (a *api) feeHistory(ctx context.Context, p jsonrpc.Params) (any, error) {
 		}
 		fees.BaseFees = append(fees.BaseFees, fees.BaseFees[0])
 		fees.Ratios = append(fees.Ratios, float64(b.header.GasUsed)/float64(a.rules.GasLimit))
-		if percentiles != nil {
-			// Wallets choose their tip from the rewards, so every reward is the tip that is needed now.
+		if len(percentiles) > 0 {
+			// Wallets choose their tip from the rewards, so every reward is the tip that is needed now. The tips that
+			// were paid would mislead them, because a high one buys a penalty, and no better place.
 			tip := hexutil.Uint64(a.chain.suggestedTip.Load())
-			fees.Rewards = append(fees.Rewards, slices.Repeat([]hexutil.Uint64{tip}, len(*percentiles)))
+			fees.Rewards = append(fees.Rewards, slices.Repeat([]hexutil.Uint64{tip}, len(percentiles)))
 		}
 	}
 	return fees, nil
 }
 
+func checkPercentiles(percentiles []float64) error {
+	if len(percentiles) > 100 {
+		return refusal.Malformed.Because("ask for at most 100 percentiles")
+	}
+	for i, percentile := range percentiles {
+		isRising := i == 0 || percentile > percentiles[i-1]
+		if percentile < 0 || percentile > 100 || !isRising {
+			return refusal.Malformed.Because("the percentiles must rise, and be from 0 to 100")
+		}
+	}
+	return nil
+}
+
 // gasPriceMethod returns an RPC method whose result is base plus the tip that the sequencers suggest.
 func (a *api) gasPriceMethod(base uint64) jsonrpc.Method {
-	return func(context.Context, jsonrpc.Params) (any, error) {
-		return hexutil.Uint64(base + a.chain.suggestedTip.Load()), nil
+	return func(_ context.Context, p jsonrpc.Params) (any, error) {
+		return hexutil.Uint64(base + a.chain.suggestedTip.Load()), p.Bind()
 	}
 }

@@ -2,11 +2,9 @@ package chain
 
 import (
 	"context"
-	"crypto/rand"
 	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 
 	apitypes "github.com/keelhaul/keelhaul/internal/core/api"
@@ -45,12 +43,9 @@ type filterTable struct {
 	newer, older map[string]filter
 }
 
-// add keeps a new filter, and returns its ID, which nobody else can guess.
+// add keeps a new filter, and returns its ID.
 func (t *filterTable) add(f filter) string {
-	var random [16]byte
-	rand.Read(random[:])
-	random[0] |= 0x80 // An ID is a quantity, which has no leading zero.
-	id := hexutil.Encode(random[:])
+	id := jsonrpc.NewID()
 	t.put(id, f)
 	return id
 }
@@ -87,39 +82,63 @@ type logFilter struct {
 	BlockHash          *common.Hash
 }
 
-// checkLogFilter returns an error unless p is one valid log filter.
-func (a *api) checkLogFilter(ctx context.Context, p jsonrpc.Params) error {
-	var f logFilter
+// readLogFilter returns the one parameter of a call, if it is a well-formed log filter.
+func readLogFilter(p jsonrpc.Params) (f logFilter, err error) {
 	if err := p.Bind(&f); err != nil {
-		return err
+		return f, err
+	}
+	switch {
+	case f.BlockHash != nil && (f.FromBlock != nil || f.ToBlock != nil):
+		return f, refusal.Malformed.Because("give either blockHash, or fromBlock and toBlock")
+	case f.FromBlock.isHash() || f.ToBlock.isHash():
+		return f, errHashForNumber
+	case f.FromBlock.isPending() || f.ToBlock.isPending():
+		return f, refusal.Malformed.Because(`a pending block has no logs; use "latest"`)
+	}
+	return f, f.Check()
+}
+
+func errReversedRange(from, to promise.BlockNumber) error {
+	return refusal.Malformed.Because("fromBlock, %d, is after toBlock, %d", from, to)
+}
+
+// logs answers eth_getLogs. Every block of the filter must be shown, because a later one could still get logs.
+func (a *api) logs(ctx context.Context, p jsonrpc.Params) (any, error) {
+	f, err := readLogFilter(p)
+	if err != nil {
+		return nil, err
 	}
 	if f.BlockHash != nil {
-		if f.FromBlock != nil || f.ToBlock != nil {
-			return refusal.Malformed.Because("give either blockHash, or fromBlock and toBlock")
-		}
 		_, err := a.resolveShown(ctx, &blockTag{hash: f.BlockHash})
-		return err
+		return []types.Log{}, err
 	}
-	from, _, err := a.resolve(ctx, f.FromBlock)
+	from, err := a.resolveShown(ctx, f.FromBlock)
 	if err != nil {
-		return err
-	}
-	to, _, err := a.resolve(ctx, f.ToBlock)
-	// A range that ends at a name, such as "latest", may simply not have begun yet.
-	if endsAtNumber := f.ToBlock != nil && f.ToBlock.name == ""; err == nil && endsAtNumber && from > to {
-		return refusal.Malformed.Because("fromBlock, %d, is after toBlock, %d", from, to)
-	}
-	return err
-}
-
-// logs answers eth_getLogs.
-func (a *api) logs(ctx context.Context, p jsonrpc.Params) (any, error) {
-	return []types.Log{}, a.checkLogFilter(ctx, p)
-}
-
-func (a *api) newLogFilter(ctx context.Context, p jsonrpc.Params) (any, error) {
-	if err := a.checkLogFilter(ctx, p); err != nil {
 		return nil, err
+	}
+	to, err := a.resolveShown(ctx, f.ToBlock)
+	if err == nil && from > to {
+		err = errReversedRange(from, to)
+	}
+	return []types.Log{}, err
+}
+
+// newLogFilter answers eth_newFilter, whose range may lie in the future.
+func (a *api) newLogFilter(_ context.Context, p jsonrpc.Params) (any, error) {
+	f, err := readLogFilter(p)
+	if err != nil {
+		return nil, err
+	}
+	h, err := a.heads()
+	if err != nil {
+		return nil, err
+	}
+	from, isHead := f.FromBlock.among(h)
+	if !isHead {
+		from = f.FromBlock.number
+	}
+	if endsAtNumber := f.ToBlock != nil && f.ToBlock.name == ""; endsAtNumber && from > f.ToBlock.number {
+		return nil, errReversedRange(from, f.ToBlock.number)
 	}
 	return a.filters.add(filter{}), nil
 }
@@ -132,7 +151,10 @@ func (a *api) newPendingTransactionFilter(_ context.Context, p jsonrpc.Params) (
 	return a.filters.add(filter{}), nil
 }
 
-func (a *api) newBlockFilter(context.Context, jsonrpc.Params) (any, error) {
+func (a *api) newBlockFilter(_ context.Context, p jsonrpc.Params) (any, error) {
+	if err := p.Bind(); err != nil {
+		return nil, err
+	}
 	h, err := a.heads()
 	if err != nil {
 		return nil, err

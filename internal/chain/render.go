@@ -28,7 +28,9 @@ type jsonObject map[string]any
 // hashes shows a void position as the zero hash. A list of transactions omits void positions, and each transaction
 // states its own position.
 func (a *api) renderBlock(ctx context.Context, b *storedBlock, full bool) (jsonrpc.Encoded, error) {
-	text, err := json.Marshal(a.blockFields(b))
+	fields := a.headerFields(b)
+	fields["size"], fields["uncles"] = hexutil.Uint64(b.size()), []common.Hash{}
+	text, err := json.Marshal(fields)
 	if err != nil {
 		return nil, err
 	}
@@ -88,7 +90,7 @@ func (a *api) renderReceipts(ctx context.Context, b *storedBlock) (any, error) {
 }
 
 func (a *api) renderHeader(_ context.Context, b *storedBlock) (any, error) {
-	return a.blockFields(b), nil
+	return a.headerFields(b), nil
 }
 
 // countPositions returns the length of a block's list of hashes, so that every transaction's index is below it.
@@ -114,8 +116,8 @@ func (h *history) ethereumHeader(b *storedBlock) *types.Header {
 	return b.header.Ethereum(h.genesis, h.chain)
 }
 
-// blockFields returns all of a block's fields except its transactions.
-func (a *api) blockFields(b *storedBlock) jsonObject {
+// headerFields returns the fields of a block's header.
+func (a *api) headerFields(b *storedBlock) jsonObject {
 	h := a.history.ethereumHeader(b)
 	return jsonObject{
 		"number":           (*hexutil.Big)(h.Number),
@@ -123,7 +125,6 @@ func (a *api) blockFields(b *storedBlock) jsonObject {
 		"parentHash":       h.ParentHash,
 		"transactionsRoot": h.TxHash,
 		"stateRoot":        h.Root,
-		"size":             hexutil.Uint64(b.size()),
 		"gasLimit":         hexutil.Uint64(h.GasLimit),
 		"gasUsed":          hexutil.Uint64(h.GasUsed),
 		"baseFeePerGas":    (*hexutil.Big)(h.BaseFee),
@@ -131,30 +132,45 @@ func (a *api) blockFields(b *storedBlock) jsonObject {
 		"mixHash":          h.MixDigest,
 
 		// The remaining fields are the same in every block.
-		"miner":           h.Coinbase,
-		"nonce":           h.Nonce,
-		"difficulty":      "0x0",
-		"totalDifficulty": "0x0",
-		"extraData":       "0x",
-		"logsBloom":       h.Bloom,
-		"receiptsRoot":    h.ReceiptHash,
-		"sha3Uncles":      h.UncleHash,
-		"uncles":          []common.Hash{},
+		"miner":        h.Coinbase,
+		"nonce":        h.Nonce,
+		"difficulty":   "0x0",
+		"extraData":    "0x",
+		"logsBloom":    h.Bloom,
+		"receiptsRoot": h.ReceiptHash,
+		"sha3Uncles":   h.UncleHash,
 	}
 }
 
 // An includedTx is a transaction together with its location in a sealed block.
 type includedTx struct {
 	ethtx.Tx
-	decoded       types.Transaction
 	block         *storedBlock
 	position      promise.Position
 	cumulativeGas uint64
+	// Only api.transactions sets these two.
+	decoded   types.Transaction
+	timestamp uint64
 }
 
-// transactions iterates over a block's transactions from position first to position last, inclusive. It skips void
-// positions.
+// transactions is legs, with each transaction decoded as well.
 func (a *api) transactions(b *storedBlock, first, last promise.Position) iter.Seq2[*includedTx, error] {
+	return func(yield func(*includedTx, error) bool) {
+		timestamp := a.history.ethereumHeader(b).Time
+		for tx, err := range a.legs(b, first, last) {
+			if err == nil {
+				tx.timestamp = timestamp
+				err = tx.decoded.UnmarshalBinary(tx.Raw)
+			}
+			if !yield(tx, err) {
+				return
+			}
+		}
+	}
+}
+
+// legs iterates over a block's transactions from position first to position last, inclusive. It skips void positions.
+func (a *api) legs(b *storedBlock, first, last promise.Position) iter.Seq2[*includedTx, error] {
 	return func(yield func(*includedTx, error) bool) {
 		for _, p := range b.parts {
 			end := p.start.Next + promise.Position(p.hashes)
@@ -184,8 +200,7 @@ func (a *api) transactions(b *storedBlock, first, last promise.Position) iter.Se
 				tx := &includedTx{Tx: parsed, block: b, position: position, cumulativeGas: gas}
 				tx.Hash = leg.hash
 				tx.From = leg.from
-				err := tx.decoded.UnmarshalBinary(leg.raw)
-				if !yield(tx, err) {
+				if !yield(tx, nil) {
 					return
 				}
 			}
@@ -199,6 +214,7 @@ type rpcTransaction struct {
 	Hash        common.Hash       `json:"hash"`
 	BlockHash   common.Hash       `json:"blockHash"`
 	BlockNumber hexutil.Uint64    `json:"blockNumber"`
+	Timestamp   hexutil.Uint64    `json:"blockTimestamp"`
 	Position    hexutil.Uint64    `json:"transactionIndex"`
 	Type        hexutil.Uint64    `json:"type"`
 	ChainID     hexutil.Uint64    `json:"chainId"`
@@ -226,6 +242,7 @@ func (tx *includedTx) toRPC(rules *genesis.Chain) *rpcTransaction {
 		Hash:        tx.Hash,
 		BlockHash:   tx.block.hash,
 		BlockNumber: hexutil.Uint64(tx.block.header.Number),
+		Timestamp:   hexutil.Uint64(tx.timestamp),
 		Position:    hexutil.Uint64(tx.position),
 		Type:        hexutil.Uint64(tx.decoded.Type()),
 		ChainID:     hexutil.Uint64(tx.ChainID),

@@ -2,6 +2,8 @@ package chain
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -34,46 +36,35 @@ const (
 // api answers Ethereum's JSON-RPC. Only the reads of accounts, eth_syncing and keelhaul_hasReached run on the event
 // loop. All other methods use the history and the published progress, so they cannot delay legs or seals.
 type api struct {
-	rules     *genesis.Chain
-	history   *history
-	chain     *Chain
-	onLoop    func(context.Context, func()) error // runs a function on the event loop, and waits for it
-	published func() *progress                    // returns the progress that the event loop last published
-	showWait  time.Duration                       // the constant showWait, except in tests
-	filters   filterTable
+	rules          *genesis.Chain
+	history        *history
+	chain          *Chain
+	onLoop         func(context.Context, func()) error // runs a function on the event loop, and waits for it
+	published      func() *progress                    // returns the progress that the event loop last published
+	showWait       time.Duration                       // the constant showWait, except in tests
+	filters        filterTable
+	addressIndexes addressIndexCache
 	// patientReads counts the reads that are waiting for all of showWait.
 	patientReads atomic.Int64
 }
 
 func (a *api) methods() jsonrpc.Methods {
 	constant := func(result any) jsonrpc.Method {
-		return func(context.Context, jsonrpc.Params) (any, error) { return result, nil }
+		return func(_ context.Context, p jsonrpc.Params) (any, error) { return result, p.Bind() }
 	}
 	balance := func(account accounts.Account) any { return (*hexutil.U256)(&account.Balance) }
 	nonce := func(account accounts.Account) any { return hexutil.Uint64(account.Nonce) }
-	return jsonrpc.Methods{
+	methods := jsonrpc.Methods{
 		"eth_chainId":              constant(hexutil.Uint64(a.rules.ChainID)),
 		"net_version":              constant(strconv.FormatUint(a.rules.ChainID, 10)),
 		"web3_clientVersion":       constant("keelhaul/" + a.rules.Name),
 		"eth_gasPrice":             a.gasPriceMethod(a.rules.BaseFee),
 		"eth_maxPriorityFeePerGas": a.gasPriceMethod(0),
+		"eth_baseFee":              constant(hexutil.Uint64(a.rules.BaseFee)),
 		"net_listening":            constant(true),
 		"eth_feeHistory":           a.feeHistory,
 		"eth_syncing":              a.syncing,
 		"eth_blockNumber":          a.blockNumber,
-
-		"eth_getBlockByNumber":                    a.block,
-		"eth_getBlockByHash":                      a.block,
-		"eth_getHeaderByNumber":                   a.blockMethod(a.renderHeader),
-		"eth_getBlockReceipts":                    a.blockMethod(a.renderReceipts),
-		"eth_getBlockTransactionCountByNumber":    a.blockMethod(countPositions),
-		"eth_getBlockTransactionCountByHash":      a.blockMethod(countPositions),
-		"eth_getTransactionByBlockNumberAndIndex": a.transactionAt,
-		"eth_getTransactionByBlockHashAndIndex":   a.transactionAt,
-		"eth_getUncleCountByBlockNumber":          a.blockMethod(countUncles),
-		"eth_getUncleCountByBlockHash":            a.blockMethod(countUncles),
-		"eth_getUncleByBlockNumberAndIndex":       uncleAt,
-		"eth_getUncleByBlockHashAndIndex":         uncleAt,
 
 		"eth_getBalance":              a.accountMethod(balance),
 		"eth_getTransactionCount":     a.accountMethod(nonce),
@@ -83,8 +74,8 @@ func (a *api) methods() jsonrpc.Methods {
 		"keelhaul_getLegBlock":        a.legBlock,
 		"keelhaul_hasReached":         a.hasReached,
 
-		"eth_call":             a.trialMethod(givenGas, callResult),
-		"eth_estimateGas":      a.trialMethod(cappedGas, gasEstimate),
+		"eth_call":             a.trialMethod(prepareCall),
+		"eth_estimateGas":      a.trialMethod(prepareEstimate),
 		"eth_createAccessList": a.createAccessList,
 		"eth_getCode":          a.code,
 		"eth_getStorageAt":     a.storageAt,
@@ -96,6 +87,34 @@ func (a *api) methods() jsonrpc.Methods {
 		"eth_getFilterChanges":            a.filterChanges,
 		"eth_getFilterLogs":               a.filterLogs,
 		"eth_uninstallFilter":             a.uninstallFilter,
+		"eth_getBlockReceipts":            withPrunedCode(a.blockMethod(a.renderReceipts)),
+	}
+	for name, method := range map[string]jsonrpc.Method{
+		"eth_getBlockBy%s":                    a.block,
+		"eth_getHeaderBy%s":                   a.header,
+		"eth_getBlockTransactionCountBy%s":    a.blockMethod(countPositions),
+		"eth_getTransactionByBlock%sAndIndex": a.transactionAt,
+		"eth_getUncleCountByBlock%s":          a.blockMethod(countUncles),
+		"eth_getUncleByBlock%sAndIndex":       uncleAt,
+	} {
+		methods[fmt.Sprintf(name, "Number")] = byNumber(withPrunedCode(method))
+		methods[fmt.Sprintf(name, "Hash")] = byHash(withPrunedCode(method))
+	}
+	return methods
+}
+
+// codePrunedHistory is Ethereum's error code for a block that a node no longer holds.
+const codePrunedHistory = 4444
+
+// withPrunedCode returns a method that gives refusal.Pruned the code codePrunedHistory.
+func withPrunedCode(method jsonrpc.Method) jsonrpc.Method {
+	return func(ctx context.Context, p jsonrpc.Params) (any, error) {
+		result, err := method(ctx, p)
+		if errors.Is(err, refusal.Pruned) {
+			data := jsonrpc.ErrorData{Reason: refusal.Pruned.String()}
+			return nil, &jsonrpc.Error{Code: codePrunedHistory, Message: err.Error(), Data: data}
+		}
+		return result, err
 	}
 }
 
@@ -178,7 +197,10 @@ func (a *api) awaitFreshStatus(ctx context.Context) error {
 	return nil
 }
 
-func (a *api) syncing(ctx context.Context, _ jsonrpc.Params) (any, error) {
+func (a *api) syncing(ctx context.Context, p jsonrpc.Params) (any, error) {
+	if err := p.Bind(); err != nil {
+		return nil, err
+	}
 	var progress any = false
 	err := a.onLoop(ctx, func() {
 		if c := a.chain; !c.Ready() || !c.answersReads() {
@@ -196,7 +218,10 @@ func (a *api) syncing(ctx context.Context, _ jsonrpc.Params) (any, error) {
 	return progress, nil
 }
 
-func (a *api) blockNumber(_ context.Context, _ jsonrpc.Params) (any, error) {
+func (a *api) blockNumber(_ context.Context, p jsonrpc.Params) (any, error) {
+	if err := p.Bind(); err != nil {
+		return nil, err
+	}
 	t, err := a.heads()
 	return hexutil.Uint64(t.latest), err
 }
@@ -204,7 +229,7 @@ func (a *api) blockNumber(_ context.Context, _ jsonrpc.Params) (any, error) {
 // block answers eth_getBlockByNumber and eth_getBlockByHash.
 func (a *api) block(ctx context.Context, p jsonrpc.Params) (any, error) {
 	var which blockTag
-	var full *bool
+	var full bool
 	if err := p.Bind(&which, &full); err != nil {
 		return nil, err
 	}
@@ -212,7 +237,16 @@ func (a *api) block(ctx context.Context, p jsonrpc.Params) (any, error) {
 	if b == nil {
 		return nil, err
 	}
-	return a.renderBlock(ctx, b, full != nil && *full)
+	return a.renderBlock(ctx, b, full)
+}
+
+// header answers eth_getHeaderByNumber and eth_getHeaderByHash. A pending block has no header.
+func (a *api) header(ctx context.Context, p jsonrpc.Params) (any, error) {
+	var which blockTag
+	if err := p.Bind(&which); err != nil || which.isPending() {
+		return nil, err
+	}
+	return a.blockMethod(a.renderHeader)(ctx, p)
 }
 
 // blockMethod returns an RPC method whose one parameter selects a block, and which answers with the result of render.
@@ -334,28 +368,4 @@ func (a *api) accountMethod(render func(accounts.Account) any) jsonrpc.Method {
 		account, err := a.account(ctx, address, which)
 		return render(account), err
 	}
-}
-
-// account returns an account as it was after a block.
-func (a *api) account(ctx context.Context, address common.Address, which *blockTag) (accounts.Account, error) {
-	number, err := a.resolveShown(ctx, which)
-	if err != nil {
-		return accounts.Account{}, err
-	}
-	var compute func() accounts.Account
-	err = a.readState(ctx, func(s *State) {
-		// The heads may have moved on so far that the block which they named has left the memory.
-		if head, isHead := which.among(heads{s.shown, s.final}); isHead {
-			number = head
-		}
-		compute = s.accountAt(address, number)
-	})
-	if err != nil {
-		return accounts.Account{}, err
-	}
-	if compute == nil {
-		return accounts.Account{}, refusal.Pruned.Because(
-			"the accounts of block %d; they are kept from the finalized block on", number)
-	}
-	return compute(), nil
 }

@@ -344,7 +344,7 @@ func TestATrialNeedsTheFunds(t *testing.T) {
 	s := serve(t, newReadyRig(t))
 	all := jsonObject{"from": alice.address, "to": carol, "value": genesis.Ether(1000).Hex()}
 	want(t, "gas", call[hexutil.Uint64](s, "eth_estimateGas", all), 21_000)
-	all["maxFeePerGas"] = "0x1"
+	all["maxFeePerGas"] = hexutil.Uint64(s.api.rules.BaseFee)
 	for _, method := range []string{"eth_estimateGas", "eth_call", "eth_createAccessList"} {
 		s.wantRefusal(refusal.InsufficientFunds, method, all)
 	}

@@ -62,6 +62,11 @@ type transfer struct {
 	debit, value [2]uint64
 }
 
+func transferOf(tx *ethtx.Tx, rules *genesis.Chain) transfer {
+	_, debit := tx.Cost(rules.BaseFee)
+	return transfer{tx.From, tx.To, [2]uint64(debit[:]), [2]uint64(tx.Value[:])}
+}
+
 // widen converts a 128-bit amount to 256 bits.
 func widen(amount [2]uint64) *uint256.Int { return &uint256.Int{amount[0], amount[1]} }
 
@@ -257,11 +262,10 @@ func (s *State) executable(b *block, tx *ethtx.Tx) bool {
 
 // add puts tx at the block's next position, and returns the transfer for the caller to apply to the accounts.
 func (b *block) add(tx *ethtx.Tx, rules *genesis.Chain) *transfer {
-	_, debit := tx.Cost(rules.BaseFee)
 	b.Hashes = append(b.Hashes, tx.Hash)
 	b.Header.GasUsed += tx.Gas
 	b.bytes += uint64(len(tx.Raw))
-	return b.transfers.add(transfer{tx.From, tx.To, [2]uint64(debit[:]), [2]uint64(tx.Value[:])})
+	return b.transfers.add(transferOf(tx, rules))
 }
 
 // endRun updates b after a run of its legs has been stored in the given log record. A block's first run adds the block

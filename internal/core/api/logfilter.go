@@ -2,8 +2,11 @@ package api
 
 import (
 	"encoding/json"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
 )
 
 // ChangesFilter names the methods that change a filter as they answer, so that a second call has another result.
@@ -16,11 +19,25 @@ type LogCriteria struct {
 	Topics  []oneOrMany[common.Hash]
 }
 
+// maxTopics is how many topics a log can have.
+const maxTopics = 4
+
+// Check refuses criteria that no log could be matched against.
+func (c *LogCriteria) Check() error {
+	if len(c.Topics) > maxTopics {
+		return refusal.Malformed.Because("a log has at most %d topics", maxTopics)
+	}
+	if slices.Contains(c.Address, nil) {
+		return refusal.Malformed.Because("the list of addresses holds null")
+	}
+	return nil
+}
+
 // A oneOrMany is a JSON array, whose brackets may be left out if it has one item.
 type oneOrMany[T any] []*T
 
 func (list *oneOrMany[T]) UnmarshalJSON(encoded []byte) error {
-	if encoded[0] == '[' {
+	if encoded[0] == '[' || string(encoded) == "null" {
 		return json.Unmarshal(encoded, (*[]*T)(list))
 	}
 	*list = make([]*T, 1)

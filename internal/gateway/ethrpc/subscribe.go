@@ -27,7 +27,11 @@ func (e *endpoint) subscribe(ctx context.Context, p jsonrpc.Params) (any, error)
 	stream := &jsonrpc.Stream{Notification: "eth_subscription", Next: noResults}
 	switch topic {
 	case "logs":
-		return stream, p.Bind(&topic, new(*api.LogCriteria))
+		var criteria api.LogCriteria
+		if err := p.Bind(&topic, new(&criteria)); err != nil {
+			return nil, err
+		}
+		return stream, criteria.Check()
 	case "newPendingTransactions":
 		return stream, p.Bind(&topic, new(*bool))
 	case "newHeads":

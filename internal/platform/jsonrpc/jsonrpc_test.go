@@ -140,7 +140,8 @@ var exchanges = [][2]string{
 	{call("1-2", "nothing", `[]`), `null -32700 malformed`},
 	{strings.Repeat("[", 1000), `null -32602 too_large`},
 	{call(1, "nothing", batch(slices.Repeat([]string{"0"}, 300_000)...)), `null -32602 too_large`},
-	{batch(slices.Repeat([]string{notification}, 1001)...), `null -32602 too_large`},
+	{batch(slices.Repeat([]string{notification}, 1001)...), `[null -32602 too_large]`},
+	{batch(append(slices.Repeat([]string{notification}, 1000), call(7, "nothing", `[]`))...), `[7 -32602 too_large]`},
 	{batch(notification, call(1, "nothing", `[]`), "7", call(2, "full", `[]`)),
 		`[1 null,null -32600 malformed,2 -32003 block_full]`},
 }

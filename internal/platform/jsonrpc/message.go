@@ -79,11 +79,27 @@ func parse(parser *fastjson.Parser, text []byte) *message {
 		return failedMessage(err)
 	}
 	if len(items) > MaxBatch {
-		return failedMessage(tooLarge("the batch has %d calls; send at most %d at once", len(items), MaxBatch))
+		return oversizedBatch(items)
 	}
 	m.calls = make([]call, len(items))
 	for i, item := range items {
 		m.calls[i].err = m.calls[i].read(item)
+	}
+	return m
+}
+
+// oversizedBatch returns the message that refuses a batch of too many calls. As in go-ethereum, its answer is a list of
+// one error, under the batch's first ID. Without an ID, go-ethereum's client would wait for ever.
+func oversizedBatch(items []*fastjson.Value) *message {
+	m := failedMessage(tooLarge("the batch has %d calls; send at most %d at once", len(items), MaxBatch))
+	m.batch = true
+	for _, item := range items {
+		var c call
+		_ = c.read(item) // A malformed call has an ID too.
+		if c.id != nil {
+			m.calls[0].id = c.id
+			break
+		}
 	}
 	return m
 }

@@ -48,15 +48,21 @@ type subscription struct {
 // socketKey is the context key of the *socket on which a call arrived.
 type socketKey struct{}
 
+// NewID returns an ID for a subscription or a filter, which nobody else can guess.
+func NewID() string {
+	var random [16]byte
+	rand.Read(random[:])
+	random[0] |= 0x80 // An ID is a quantity, which has no leading zero.
+	return hexutil.Encode(random[:])
+}
+
 // subscribe registers a stream, which starts once the answer to m is written.
 func subscribe(ctx context.Context, m *message, stream *Stream) (id string, err error) {
 	k, ok := ctx.Value(socketKey{}).(*socket)
 	if !ok {
 		return "", refusal.Malformed.Because("a subscription needs a WebSocket, at this same URL")
 	}
-	var random [16]byte
-	rand.Read(random[:])
-	s := &subscription{Stream: stream, id: hexutil.Encode(random[:]), answer: m}
+	s := &subscription{Stream: stream, id: NewID(), answer: m}
 	if !k.client.Hold(fairqueue.Of(ctx), streamCost) {
 		return "", errTooManyStreams
 	}

@@ -71,7 +71,10 @@ func (send Transport) Batch(ctx context.Context, url, method string, params [][]
 	}
 	var answers []Answer
 	if json.Unmarshal(text, &answers) != nil || len(answers) != len(calls) {
-		// A server that refuses a whole batch sends a single error object.
+		// A server that refuses a whole batch sends a single error object, by itself or in a list.
+		if len(answers) == 1 && answers[0].Error != nil && len(calls) > MaxBatch {
+			return nil, answers[0].Error
+		}
 		_, err := readAnswer(text, url, status)
 		return nil, cmp.Or(err, fmt.Errorf("%s does not answer batches; check the URL", withoutKey(url)))
 	}

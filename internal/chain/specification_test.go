@@ -1,0 +1,132 @@
+package chain
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+)
+
+// The tests in this file hold the chain's methods to the rules of Ethereum's JSON-RPC specification.
+
+func TestATrialGetsTheRefusalOfItsTransaction(t *testing.T) {
+	s := serve(t, newReadyRig(t))
+	price := hexutil.Uint64(s.api.rules.BaseFee)
+	for reason, cases := range map[refusal.Reason][]jsonObject{
+		refusal.Malformed: {
+			{"authorizationList": []any{}},
+			{"blobVersionedHashes": []any{}},
+			{"maxFeePerBlobGas": "0x1"},
+			{"gasPrice": price, "maxFeePerGas": price},
+			{"gasPrice": price, "maxPriorityFeePerGas": "0x0"},
+			{"maxFeePerGas": price, "maxPriorityFeePerGas": price + 1},
+			{"data": "0x01", "input": "0x02"},
+			{"nonce": "first"},
+		},
+		refusal.UnknownChain:      {{"chainId": "0x7"}},
+		refusal.FeeTooLow:         {{"maxFeePerGas": price - 1}, {"gasPrice": price - 1}},
+		refusal.TooLarge:          {{"input": make(hexutil.Bytes, ethtx.MaxBytes-64)}},
+		refusal.Unsupported:       {{"to": nil}},
+		refusal.InsufficientFunds: {{"value": genesis.Ether(1001).Hex()}, {"gasPrice": "0x" + strings.Repeat("f", 64)}},
+	} {
+		for _, fields := range cases {
+			tx := jsonObject{"to": carol}
+			maps.Copy(tx, fields)
+			for _, method := range []string{"eth_estimateGas", "eth_call", "eth_createAccessList"} {
+				s.wantRefusal(reason, method, tx)
+			}
+		}
+	}
+}
+
+func TestATrialTakesWhatEthereumsNodesTake(t *testing.T) {
+	s := serve(t, newReadyRig(t))
+	for _, tx := range []jsonObject{
+		{"type": "0x7f"}, {"nonce": "0x9"}, {"gasPrice": "0x0"}, {"maxPriorityFeePerGas": "0x1"},
+		{"gas": hexutil.Uint64(2 * ethtx.MaxGas)}, {"chainId": hexutil.Uint64(s.api.rules.ChainID)},
+		{"authorizationList": nil, "blobVersionedHashes": nil},
+	} {
+		tx["to"] = carol
+		want(t, "an estimate", call[hexutil.Uint64](s, "eth_estimateGas", tx), 21_000)
+		want(t, "a call", call[string](s, "eth_call", tx, "latest", nil, jsonObject{"time": "0x5"}), "0x")
+	}
+	cheap := jsonObject{"to": carol, "gasPrice": "0x1"}
+	want(t, "a lower base fee", call[string](s, "eth_call", cheap, "latest", nil, jsonObject{"baseFeePerGas": "0x1"}), "0x")
+}
+
+func TestAnAccessListHasNeitherSenderNorRecipient(t *testing.T) {
+	s := serve(t, newReadyRig(t))
+	var given types.AccessList
+	for _, address := range []common.Address{alice.address, bob.address, carol} {
+		given = append(given, types.AccessTuple{Address: address, StorageKeys: []common.Hash{}})
+	}
+	got := call[struct {
+		AccessList types.AccessList
+		GasUsed    hexutil.Uint64
+	}](s, "eth_createAccessList", jsonObject{"from": alice.address, "to": carol, "accessList": given})
+	want(t, "the list", fmt.Sprint(got.AccessList), fmt.Sprint(given[1:2]))
+	want(t, "the gas", got.GasUsed, 21_000+2400)
+}
+
+func TestCallsThatTheSpecificationForbidsAreRefused(t *testing.T) {
+	s := serve(t, newReadyRig(t))
+	hash := s.seal().hash
+	for _, c := range [][]any{
+		{"eth_blockNumber", 1}, {"eth_gasPrice", 1}, {"eth_syncing", 1}, {"net_version", 1}, {"eth_newBlockFilter", 1},
+		{"eth_getBlockByNumber", "latest"}, {"eth_getBlockByNumber", hash, false}, {"eth_getBlockByHash", "0x1", false},
+		{"eth_getBlockTransactionCountByHash", "latest"}, {"eth_getTransactionByBlockNumberAndIndex", hash, "0x0"},
+		{"eth_getStorageAt", carol, "0x" + strings.Repeat("0", 66)},
+		{"eth_getLogs", jsonObject{"fromBlock": "0x1", "toBlock": "0x2"}},
+		{"eth_getLogs", jsonObject{"fromBlock": "0x2"}},
+		{"eth_getLogs", jsonObject{"fromBlock": "latest", "toBlock": "earliest"}},
+		{"eth_getLogs", jsonObject{"toBlock": "pending"}},
+		{"eth_getLogs", jsonObject{"fromBlock": hash}},
+		{"eth_getLogs", jsonObject{"address": []any{nil}}},
+		{"eth_newFilter", jsonObject{"topics": make([]any, 5)}},
+		{"eth_newFilter", jsonObject{"fromBlock": "0x9", "toBlock": "0x8"}},
+		{"eth_feeHistory", 1, "0x2", []int{}}, {"eth_feeHistory", 1, hash, []int{}},
+		{"eth_feeHistory", 1, "latest", []int{101}}, {"eth_feeHistory", 1, "latest", []int{60, 40}},
+	} {
+		s.wantRefusal(refusal.Malformed, c[0].(string), c[1:]...)
+	}
+	future := jsonObject{"fromBlock": "0x8", "toBlock": "0x9", "address": nil}
+	id := call[string](s, "eth_newFilter", future)
+	want(t, "a future filter's changes", string(call[json.RawMessage](s, "eth_getFilterChanges", id)), "[]")
+}
+
+func TestHeadersAndTransactionsHaveTheSpecifiedFields(t *testing.T) {
+	s := serve(t, newReadyRig(t))
+	s.legs(1, 0, alice.pay(0))
+	hash := s.seal().hash
+	block := call[jsonObject](s, "eth_getBlockByHash", hash, false)
+	tx := call[jsonObject](s, "eth_getTransactionByHash", hashOf(alice.pay(0)))
+	want(t, "the transaction's time", tx["blockTimestamp"], block["timestamp"])
+	for by, which := range map[string]any{"Hash": hash, "Number": "0x1"} {
+		fields := slices.Sorted(maps.Keys(call[jsonObject](s, "eth_getHeaderBy"+by, which)))
+		want(t, "the header's fields", strings.Join(fields, " "), "baseFeePerGas difficulty extraData gasLimit gasUsed hash "+
+			"logsBloom miner mixHash nonce number parentHash receiptsRoot sha3Uncles stateRoot timestamp transactionsRoot")
+	}
+	want(t, "the pending header", call[any](s, "eth_getHeaderByNumber", "pending"), nil)
+}
+
+func TestAPrunedBlockGetsEthereumsCode(t *testing.T) {
+	_, err := withPrunedCode(func(context.Context, jsonrpc.Params) (any, error) {
+		return nil, refusal.Pruned.Because("block 1")
+	})(t.Context(), nil)
+	e, _ := errors.AsType[*jsonrpc.Error](err)
+	want(t, "the code", e.Code, 4444)
+	want(t, "the reason is pruned", errors.Is(err, refusal.Pruned), true)
+}
