@@ -30,7 +30,7 @@ const (
 	// The nonce leaves a gap. The error has data.chainId and data.expectedNonce, which is the nonce for the sender's
 	// first leg on that chain.
 	ErrNonceTooHigh Reason = "nonce_too_high"
-	// The sender's pending balance does not cover the transaction, or a credit in it was not final in time.
+	// The sender's pending balance does not cover the transaction.
 	ErrInsufficientFunds Reason = "insufficient_funds"
 	// An earlier transaction of the sender may have missed its block, so the sender's next nonce is not known yet.
 	// Wait a slot or two.

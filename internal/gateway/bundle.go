@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"time"
@@ -9,7 +10,6 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/valyala/fastjson"
 
-	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
@@ -19,18 +19,22 @@ import (
 
 // sendBundle implements Flashbots' eth_sendBundle as a request for a promise. The bundle's hash is the request ID.
 func (g *gateway) sendBundle(ctx context.Context, params []*fastjson.Value) (jsonrpc.Start, error) {
-	_, start, err := g.PrepareBundle(ctx, params)
-	return start, err
+	return g.prepareBundle(ctx, params, false)
 }
 
-// PrepareBundle implements ethrpc.Backend.
-func (g *gateway) PrepareBundle(ctx context.Context, params []*fastjson.Value) ([]ethtx.Tx, jsonrpc.Start, error) {
+// SendBundle implements ethrpc.Backend.
+func (g *gateway) SendBundle(ctx context.Context, params []*fastjson.Value) (jsonrpc.Start, error) {
+	return g.prepareBundle(ctx, params, true)
+}
+
+func (g *gateway) prepareBundle(ctx context.Context, params []*fastjson.Value, waitsForGap bool) (jsonrpc.Start, error) {
 	r, err := readBundle(g.genesis, params, time.Now(), g.node.Net.Tuning.Cutoff)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
+	r.MayWaitForGap = waitsForGap
 	start := g.forward(ctx, r)
-	return r.Txs, func(reply jsonrpc.Reply) {
+	return func(reply jsonrpc.Reply) {
 		start(func(result any, err error) {
 			receipt, _ := result.(*promise.Receipt)
 			switch {
@@ -55,27 +59,26 @@ func readBundle(
 		return nil, refusal.Malformed.Because("the method takes one object: {txs, blockNumber?, maxTimestamp?, minPenalty?, salt?}")
 	}
 	bundle := params[0]
-	r = &protocol.Request{Kind: protocol.KindPromise, MaxBlocksAhead: genesis.DefaultBlocksAhead}
+	r = &protocol.Request{Kind: protocol.KindPromise, TakesLess: true}
 	r.Txs, err = readTransactions(rules, bundle.GetArray("txs"))
 	if err != nil {
 		return nil, err
 	}
 	chain := rules.ChainByID(r.Txs[0].ChainID)
 	last := promise.BlockNumber(math.MaxUint64) // The maximum means that the bundle sets no limit.
-	bundle.GetObject().Visit(func(name []byte, v *fastjson.Value) {
-		if err != nil || v.Type() == fastjson.TypeNull {
-			return
-		}
+	err = readMembers(bundle, func(name []byte, v *fastjson.Value) (err error) {
 		var limit uint64
 		switch string(name) {
-		case "minPenalty", "salt":
-			err = readOption(name, v, r)
+		case "txs":
+		case "revertingTxHashes", "droppingTxHashes", "builders":
+			// These only permit what never happens here: that a leg reverts or is dropped, or that the bundle is shared.
+			err = malformedUnless(isNull(v) || v.Type() == fastjson.TypeArray, string(name)+" is a list")
 		case "replacementUuid":
-			err = refusal.Malformed.Because("a promise cannot be replaced or cancelled, so leave out replacementUuid")
+			err = malformedUnless(isNull(v), "a promise cannot be replaced or cancelled, so leave out replacementUuid")
 		case "minTimestamp":
 			limit, err = readLimit(name, v)
 			if limit > uint64(now.Unix()) {
-				err = refusal.Malformed.Because("a bundle is promised at once, so send it when minTimestamp has come")
+				err = refusal.Malformed.Because("minTimestamp has not come; to wait for a block, name it in blocks")
 			}
 		case "maxTimestamp":
 			limit, err = readLimit(name, v)
@@ -89,26 +92,32 @@ func readBundle(
 				last = min(last, promise.BlockNumber(limit))
 			}
 		default:
-			// The other members concern reverts, refunds and builders, none of which exist in Keelhaul.
+			err = readOption(name, v, r)
 		}
+		return err
 	})
+	err = cmp.Or(err, checkBlocks(r))
+	blocksAhead := uint64(genesis.DefaultBlocksAhead)
 	switch {
 	case last <= rules.BlockAt(chain, now.UnixMilli()):
-		r = receiptLookupFor(r)
+		return receiptLookupFor(r), err
 	case last < math.MaxUint64:
 		r.LastBlock = last
 		// The bundle's other chains get about as much time. closed is the newest block whose cut-off has passed.
 		closed := rules.BlockAt(chain, now.Add(cutoff).UnixMilli())
-		r.MaxBlocksAhead = min(uint64(max(last, closed+1)-closed), genesis.MaxBlocksAhead)
+		blocksAhead = min(uint64(max(last, closed+1)-closed), genesis.MaxBlocksAhead)
 	}
+	r.MaxBlocksAhead = cmp.Or(r.MaxBlocksAhead, blocksAhead)
 	return r, err
 }
 
-// readLimit reads a block number or a time in seconds. Zero means that there is no limit. The bound of 2^48 keeps a
+func isNull(v *fastjson.Value) bool { return v.Type() == fastjson.TypeNull }
+
+// readLimit reads a block number or a time in seconds. Zero or null means that there is no limit. The bound of 2^48 keeps a
 // time from overflowing when it is converted to milliseconds.
 func readLimit(name []byte, v *fastjson.Value) (uint64, error) {
 	n, ok := readQuantity(v)
-	if !ok || n.BitLen() > 48 {
+	if !ok && !isNull(v) || n.BitLen() > 48 {
 		return 0, refusal.Malformed.Because("%s is a number or a hex quantity, below 2^48", name)
 	}
 	return n.Uint64(), nil

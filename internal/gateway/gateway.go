@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
 	"github.com/valyala/fastjson"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
@@ -33,10 +34,11 @@ type gateway struct {
 	shedder  loadShedder
 	recovery recoveryQueue
 	stalls   stallWatch
-	credits  creditWatch
 	sockets  *jsonrpc.Sockets
 	// senderLimits limits the rate of new promises for each sender's account.
 	senderLimits *ratelimit.Senders
+	// leaderSigner is the key that the last leader's heartbeat named, or nil.
+	leaderSigner atomic.Pointer[common.Address]
 	// nextHeartbeat is nil while no call waits for the leader's next heartbeat.
 	nextHeartbeat atomic.Pointer[awaitedHeartbeat]
 }
@@ -63,7 +65,8 @@ type replyTarget struct {
 	units int64
 	// decoded is when the request's senders had been recovered. Only a metric uses it.
 	decoded time.Time
-	// reply answers the client. The result is a *promise.Receipt, nil if a lookup found none, or a uint64 nonce.
+	// reply answers the client. The result is a *promise.Receipt, nil if a lookup found none, a uint64 nonce, or a
+	// *uint256.Int balance.
 	reply jsonrpc.Reply
 }
 
@@ -76,7 +79,6 @@ func newGateway(n *node.Node) *gateway {
 		senderLimits: ratelimit.NewSenders(n.Net.Tuning.Limits.SenderRate),
 		sockets:      jsonrpc.NewSockets(),
 	}
-	g.credits.blockTime = time.Duration(g.genesis.SettlementBlockMs) * time.Millisecond
 	g.IsAbandoned = func(t *replyTarget) bool { return t.ctx.Err() != nil }
 	g.recovery.onBatch = g.dispatchBatch
 	g.recovery.origin.Run = rand.Uint64()
@@ -88,7 +90,7 @@ func (g *gateway) Receive(now time.Time, from string, message any) {
 	g.Forwarder.Receive(now, from, message)
 	leader, _ := g.Leader()
 	if heartbeat, isHeartbeat := message.(*protocol.Heartbeat); isHeartbeat && from == leader {
-		g.credits.note(now, heartbeat.Credited)
+		g.leaderSigner.Store(&heartbeat.Signer)
 		if awaited := g.nextHeartbeat.Swap(nil); awaited != nil {
 			awaited.slots = g.Slots()
 			close(awaited.arrived)
@@ -175,6 +177,13 @@ func (g *gateway) Nonce(ctx context.Context, chain int, sender common.Address) (
 	result, err := g.query(ctx, &protocol.Request{Kind: protocol.KindNonce, Chain: uint8(chain), Sender: sender})
 	nonce, _ := result.(uint64)
 	return nonce, err
+}
+
+// Balance implements ethrpc.Backend. It asks the leader for an address's pending balance, and waits for the answer.
+func (g *gateway) Balance(ctx context.Context, chain int, address common.Address) (*uint256.Int, error) {
+	result, err := g.query(ctx, &protocol.Request{Kind: protocol.KindBalance, Chain: uint8(chain), Sender: address})
+	balance, _ := result.(*uint256.Int)
+	return balance, err
 }
 
 // LatestReceipt implements ethrpc.Backend. It asks the leader for a transaction's newest promise, and waits for the

@@ -13,7 +13,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -149,8 +148,6 @@ type fakeLeader struct {
 	block promise.BlockNumber
 	// unanswered, if set, receives a signal for each frame, and the leader then answers no frame.
 	unanswered chan struct{}
-	// credited is the field of that name in the heartbeats.
-	credited atomic.Uint64
 
 	node     *node.Node
 	key      *ecdsa.PrivateKey
@@ -163,8 +160,7 @@ func (l *fakeLeader) Flush(time.Time) {}
 func (l *fakeLeader) Tick(time.Time) {
 	slots := slices.Repeat([]protocol.OpenSlot{{OpenBlock: 9, GasLeft: 1000, Accepting: true}}, 6)
 	slots[0].CommitCursor = protocol.Cursor{Block: 9, Next: 4}
-	l.node.Transport.Send("gateway-1", &protocol.Heartbeat{Epoch: l.epoch, Leading: true, Slots: slots,
-		Credited: l.credited.Load()})
+	l.node.Transport.Send("gateway-1", &protocol.Heartbeat{Epoch: l.epoch, Leading: true, Slots: slots})
 }
 
 func (l *fakeLeader) Receive(_ time.Time, from string, message any) {

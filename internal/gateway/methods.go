@@ -28,9 +28,9 @@ const verdictPollWait = time.Second
 func (g *gateway) server() *jsonrpc.Server {
 	oracles := newRelay(g.node.Net, config.Oracle)
 	settlement := newRelay(g.node.Net, config.Settlement)
-	events := newEventSource(g.node.Net, &g.credits)
+	events := newEventSource(g.node.Net)
 	methods := jsonrpc.Methods{
-		"keelhaul_network":     networkMethod(g.node.Net, &g.credits, oracles, settlement),
+		"keelhaul_network":     networkMethod(g.node.Net, g.leaderSigner.Load, oracles, settlement),
 		"keelhaul_slots":       g.slotsMethod,
 		"keelhaul_subscribe":   events.subscribe,
 		"keelhaul_unsubscribe": jsonrpc.Unsubscribe,
@@ -41,9 +41,6 @@ func (g *gateway) server() *jsonrpc.Server {
 	}
 	oracles.mountReads(methods, "keelhaul_getVerdict", "keelhaul_getVerdicts", "keelhaul_getBalance",
 		"keelhaul_collateral")
-	for _, name := range []string{"keelhaul_getVerdict", "keelhaul_getVerdicts"} {
-		methods[name] = g.credits.holdingBack(methods[name])
-	}
 	settlement.mountReads(methods, "keelhaul_getSettlementBlock")
 	settlement.mountActions(methods, "keelhaul_claim", "keelhaul_reportConflict")
 	return &jsonrpc.Server{
@@ -62,7 +59,9 @@ func (g *gateway) server() *jsonrpc.Server {
 
 // promiseMethod implements keelhaul_promise.
 func (g *gateway) promiseMethod(ctx context.Context, params []*fastjson.Value) (jsonrpc.Start, error) {
-	var r protocol.Request
+	// Clients that were built before acceptLowerPenalty reject a lower penalty when the payment is already made. All that
+	// sets their calls apart is that they are always in a batch, so the option is off by default there.
+	r := protocol.Request{TakesLess: !jsonrpc.IsInBatch(ctx)}
 	if err := readPromiseRequest(g.genesis, params, &r); err != nil {
 		return nil, err
 	}

@@ -1,8 +1,8 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
-	"encoding/json"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -40,10 +40,28 @@ var withoutLists = map[string]string{"list": "none"}
 // A signerList holds the listed signers and the newest settlement block, as one node reported them.
 type signerList struct {
 	signers  []common.Address
-	retired  json.RawMessage // retired is the result of keelhaul_getRetiredSigners.
+	retired  []retiredSigner // retired is the result of keelhaul_getRetiredSigners.
 	head     *settlementHead // head is nil if the newest settlement block is not known.
 	listedAt hexutil.Uint64  // listedAt is a settlement block that the signers are no older than.
 	asOf     time.Time       // asOf is the time from which the list's age is counted.
+	// isProven is set if the list has every key that settlement had when it was asked for. Only a member proves that.
+	isProven bool
+}
+
+type retiredSigner struct {
+	Address      common.Address `json:"address"`
+	LastDeadline hexutil.Uint64 `json:"lastDeadline"`
+}
+
+// settles reports whether a client may judge the given keys by the list, which may be nil. A key may sign as soon as it
+// is added, so only a proven list can show that a key is unknown.
+func (l *signerList) settles(keys []common.Address) bool {
+	return l != nil && (l.isProven || !slices.ContainsFunc(keys, l.lacks))
+}
+
+func (l *signerList) lacks(key common.Address) bool {
+	isRetired := slices.ContainsFunc(l.retired, func(r retiredSigner) bool { return r.Address == key })
+	return !isRetired && !slices.Contains(l.signers, key)
 }
 
 // A signerLister fetches the signers for keelhaul_network. It asks its sources at every call, so that a client that
@@ -57,19 +75,18 @@ type signerLister struct {
 
 // list returns the current signers. It skips a source whose copy of the record is old, because that source may be cut
 // off from settlement. If every copy is old, settlement is down, the signers cannot change, and the newest copy is
-// correct. It also asks on if a copy lacks the settlement block leaderBlock, which the leader has, because the leader
-// may already sign with a key that the copy does not list.
+// correct. It also asks on, and in the end fails, unless a list settles the given keys.
 //
 // If no source answers in its time, list returns the last list while that is younger than maxSignerListAge. An older
 // list may contain a key that settlement no longer lists, so list then waits on for the sources, which may just be far
 // away, and in the end fails.
-func (l *signerLister) list(ctx context.Context, now time.Time, leaderBlock uint64) (*signerList, error) {
+func (l *signerLister) list(ctx context.Context, now time.Time, keys ...common.Address) (*signerList, error) {
 	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
 	defer cancel()
 	caller := fairqueue.Of(ctx)
 	caller.Pause()
 	defer caller.Resume()
-	search := signerSearch{now: now, leaderBlock: leaderBlock, fetched: make(chan *signerList, len(l.sources))}
+	search := signerSearch{now: now, keys: keys, fetched: make(chan *signerList, len(l.sources))}
 	for _, source := range l.sources {
 		search.ask(ctx, source, caller.Fork())
 		inTime, cancel := context.WithTimeout(ctx, l.timeout)
@@ -80,7 +97,7 @@ func (l *signerLister) list(ctx context.Context, now time.Time, leaderBlock uint
 		}
 	}
 	if search.newest == nil {
-		if last := l.last.Load(); last.isCurrent(now) {
+		if last := l.last.Load(); last.isCurrent(now) && !slices.ContainsFunc(keys, last.lacks) {
 			// The head is left out, because an old head could make a fair deadline look unfair.
 			return &signerList{signers: last.signers, retired: last.retired, listedAt: last.listedAt}, nil
 		}
@@ -95,12 +112,12 @@ func (l *signerLister) list(ctx context.Context, now time.Time, leaderBlock uint
 
 // A signerSearch has the fetches for one call of signerLister.list.
 type signerSearch struct {
-	now         time.Time
-	leaderBlock uint64
+	now  time.Time
+	keys []common.Address
 	// fetched gets the list of each fetch, or nil if it failed. pending counts those that have not been received.
 	fetched chan *signerList
 	pending int
-	// newest is the list from the newest copy of the record so far, or nil.
+	// newest is the list from the newest copy of the record so far that settles the keys, or nil.
 	newest *signerList
 }
 
@@ -117,10 +134,8 @@ func (s *signerSearch) ask(ctx context.Context, source relay, task *fairqueue.Ta
 	}()
 }
 
-// hasSucceeded reports whether the search has a list that is current, and no older than the leader's.
-func (s *signerSearch) hasSucceeded() bool {
-	return s.newest.isCurrent(s.now) && uint64(s.newest.listedAt) >= s.leaderBlock
-}
+// hasSucceeded reports whether the search has a list that is current.
+func (s *signerSearch) hasSucceeded() bool { return s.newest.isCurrent(s.now) }
 
 // await waits until the search has succeeded, no fetch is pending, or ctx ends.
 func (s *signerSearch) await(ctx context.Context) {
@@ -129,7 +144,7 @@ func (s *signerSearch) await(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case next := <-s.fetched:
-			if next != nil && (s.newest == nil || next.headTime().After(s.newest.headTime())) {
+			if next.settles(s.keys) && (s.newest == nil || next.headTime().After(s.newest.headTime())) {
 				s.newest = next
 				// The list is as old as the copy of the record that it came from.
 				next.asOf = slices.MinFunc([]time.Time{s.now, next.headTime()}, time.Time.Compare)
@@ -150,7 +165,7 @@ func (l *signerList) fetch(ctx context.Context, source relay) bool {
 	if err != nil || l.head == nil {
 		return false
 	}
-	l.listedAt = l.head.Number
+	l.listedAt, l.isProven = l.head.Number, source.role == config.Settlement
 	if err := source.read(ctx, &l.signers, "keelhaul_getSigners", l.listedAt); err != nil {
 		return false
 	}
@@ -161,7 +176,8 @@ func (l *signerList) fetch(ctx context.Context, source relay) bool {
 func (l *signerList) headTime() time.Time { return time.UnixMilli(int64(l.head.TimeMs)) }
 
 // networkMethod returns the implementation of keelhaul_network. It tries the sources of the signers in the given order.
-func networkMethod(network *config.Network, credits *creditWatch, sources ...relay) jsonrpc.Method {
+// The answer settles the key that the caller names, and the leader's, which a caller that names none is about to meet.
+func networkMethod(network *config.Network, leaderSigner func() *common.Address, sources ...relay) jsonrpc.Method {
 	genesis := network.Genesis
 	var chains []map[string]any
 	for _, c := range genesis.Chains {
@@ -174,11 +190,21 @@ func networkMethod(network *config.Network, credits *creditWatch, sources ...rel
 	predecessors, oldClaimsUntil := describePredecessors(network)
 	signers := &signerLister{sources: sources, timeout: signerSourceTimeout}
 	return func(ctx context.Context, p jsonrpc.Params) (any, error) {
-		if err := p.Bind(); err != nil {
+		var asked *map[string]common.Address
+		if err := p.Bind(&asked); err != nil {
 			return nil, err
 		}
-		leaderBlock := credits.block()
-		listed, err := signers.list(ctx, time.Now(), leaderBlock)
+		var keys []common.Address
+		for name, key := range *cmp.Or(asked, new(map[string]common.Address)) {
+			if name != "signer" {
+				return nil, refusal.Malformed.Because("the method takes no parameter, or {signer}")
+			}
+			keys = append(keys, key)
+		}
+		if key := leaderSigner(); key != nil && *key != (common.Address{}) {
+			keys = append(keys, *key)
+		}
+		listed, err := signers.list(ctx, time.Now(), keys...)
 		if err != nil {
 			return nil, err
 		}
@@ -193,8 +219,7 @@ func networkMethod(network *config.Network, credits *creditWatch, sources ...rel
 			"largePenalty": genesis.LargePenalty.Hex(), "retiredSigners": listed.retired,
 			"graceBlocks": hexutil.Uint64(genesis.GraceBlocks), "claimWindow": hexutil.Uint64(genesis.ClaimWindow),
 			"settlementBlockMs": hexutil.Uint64(genesis.SettlementBlockMs), "settlement": listed.head,
-			"listedAt": listed.listedAt, "signersLag": uint64(listed.listedAt) < leaderBlock,
-			"predecessors": predecessors, "oldClaimsUntil": oldClaimsUntil,
+			"listedAt": listed.listedAt, "predecessors": predecessors, "oldClaimsUntil": oldClaimsUntil,
 			"apiKeyId": ratelimit.Of(ctx).KeyID(),
 		}, nil
 	}

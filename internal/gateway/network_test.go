@@ -22,7 +22,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 // signerSource fakes a node that lists the given signers, and whose newest settlement block has the time headTime.
@@ -51,7 +50,7 @@ func TestOldSignersAreNotServed(t *testing.T) {
 	defer member.Close()
 	l := signerLister{timeout: time.Minute, sources: []relay{relayTo(oracle.URL), relayTo(member.URL)}}
 	wantRotated := func(when string, after time.Duration) {
-		got, err := l.list(t.Context(), now.Add(after), 0)
+		got, err := l.list(t.Context(), now.Add(after))
 		if err != nil || !slices.Equal(got.signers, []common.Address{rotated}) {
 			t.Fatalf("%s: got %+v, %v", when, got, err)
 		}
@@ -62,7 +61,7 @@ func TestOldSignersAreNotServed(t *testing.T) {
 	wantRotated("while the oracle is dead", 0)
 	member.Close()
 	wantRotated("in a short outage", maxSignerListAge-1)
-	if got, err := l.list(t.Context(), now.Add(maxSignerListAge), 0); !errors.Is(err, refusal.Unavailable) {
+	if got, err := l.list(t.Context(), now.Add(maxSignerListAge)); !errors.Is(err, refusal.Unavailable) {
 		t.Fatalf("in a long outage: got %+v, %v", got, err)
 	}
 }
@@ -77,7 +76,7 @@ func TestADistantSourceOfTheSignersIsWaitedFor(t *testing.T) {
 	}))
 	defer distant.Close()
 	l := signerLister{timeout: timeout, sources: []relay{relayTo(distant.URL), relayTo(distant.URL)}}
-	if got, err := l.list(t.Context(), now, 0); err != nil || got.head == nil {
+	if got, err := l.list(t.Context(), now); err != nil || got.head == nil {
 		t.Fatalf("got %+v, %v", got, err)
 	}
 }
@@ -93,11 +92,11 @@ func TestAListIsAsOldAsItsRecord(t *testing.T) {
 	now := time.Unix(1e9, 0)
 	oracle := httptest.NewServer(jsonrpc.Handler(signerSource(now, common.Address{1})))
 	l := signerLister{timeout: time.Minute, sources: []relay{relayTo(oracle.URL)}}
-	if _, err := l.list(t.Context(), now.Add(maxSignerListAge-time.Second), 0); err != nil {
+	if _, err := l.list(t.Context(), now.Add(maxSignerListAge-time.Second)); err != nil {
 		t.Fatal(err)
 	}
 	oracle.Close()
-	if got, err := l.list(t.Context(), now.Add(maxSignerListAge), 0); !errors.Is(err, refusal.Unavailable) {
+	if got, err := l.list(t.Context(), now.Add(maxSignerListAge)); !errors.Is(err, refusal.Unavailable) {
 		t.Fatalf("got %+v, %v", got, err)
 	}
 }
@@ -123,7 +122,7 @@ func TestSignersAreNotServedWithTheHeadOfANewerRecord(t *testing.T) {
 	oracles := relayTo(current.URL)
 	oracles.nodes = jsonrpc.NewHedgedCaller(time.Minute, rpcclient.Fixed(behind.URL, current.URL))
 	l := signerLister{timeout: time.Minute, sources: []relay{oracles}}
-	if got, err := l.list(t.Context(), now, 0); err != nil || !slices.Equal(got.signers, []common.Address{rotated}) {
+	if got, err := l.list(t.Context(), now); err != nil || !slices.Equal(got.signers, []common.Address{rotated}) {
 		t.Fatalf("got %+v, %v", got, err)
 	}
 }
@@ -137,7 +136,7 @@ func TestTheNetworkStatesTheBlockOfItsSigners(t *testing.T) {
 	defer member.Close()
 	network := &config.Network{Genesis: genesis.Default(time.Now())}
 	gateway := httptest.NewServer(jsonrpc.Handler(jsonrpc.Methods{
-		"keelhaul_network": networkMethod(network, new(creditWatch), relayTo(member.URL)),
+		"keelhaul_network": networkMethod(network, noLeader, relayTo(member.URL)),
 	}))
 	defer gateway.Close()
 	var got struct{ ListedAt hexutil.Uint64 }
@@ -149,7 +148,7 @@ func TestTheNetworkStatesTheBlockOfItsSigners(t *testing.T) {
 func TestTheNetworkNamesTheCallsAPIKey(t *testing.T) {
 	hash := sha256.Sum256([]byte("secret"))
 	server := &http.Server{Handler: jsonrpc.Handler(jsonrpc.Methods{
-		"keelhaul_network": networkMethod(&config.Network{Genesis: genesis.Default(time.Now())}, new(creditWatch),
+		"keelhaul_network": networkMethod(&config.Network{Genesis: genesis.Default(time.Now())}, noLeader,
 			signersAt(t, 10)),
 	})}
 	defer server.Close()
@@ -174,7 +173,7 @@ func TestTheListOfAShortOutageSaysItsBlock(t *testing.T) {
 	member := httptest.NewServer(jsonrpc.Handler(methods))
 	l := signerLister{timeout: time.Minute, sources: []relay{relayTo(member.URL)}}
 	for range 2 {
-		if got, err := l.list(t.Context(), now, 0); err != nil || got.listedAt != 800 {
+		if got, err := l.list(t.Context(), now); err != nil || got.listedAt != 800 {
 			t.Errorf("got %+v, %v", got, err)
 		}
 		member.Close()
@@ -198,43 +197,43 @@ func signersAt(t *testing.T, number uint64) relay {
 	return relayTo(node.URL)
 }
 
-func TestTheLeadersNewKeyIsListedAlthoughAnOracleIsBehind(t *testing.T) {
-	l := signerLister{timeout: time.Minute, sources: []relay{signersAt(t, 9), signersAt(t, 10)}}
-	if got, err := l.list(t.Context(), time.Now(), 10); err != nil || len(got.signers) != 2 {
-		t.Errorf("got %+v, %v", got, err)
-	}
-	if got, err := l.list(t.Context(), time.Now(), 9); err != nil || got.listedAt != 9 {
-		t.Errorf("a member was asked although the oracle has the leader's block: got %+v, %v", got, err)
-	}
-}
+func noLeader() *common.Address { return nil }
 
-// describeAt returns the signers of keelhaul_network and whether they lag, while the leader has credited that block.
-func describeAt(t *testing.T, credited uint64, sources ...relay) (signers []common.Address, lag bool) {
-	credits := new(creditWatch)
-	credits.note(time.Now(), credited)
-	network := &config.Network{Genesis: genesis.Default(time.Now())}
-	described, err := networkMethod(network, credits, sources...)(t.Context(), nil)
-	if err != nil {
-		t.Fatal(err)
+func TestAKeyIsLeftOutOnlyByAProvenList(t *testing.T) {
+	member := func(source relay) relay {
+		source.role = config.Settlement
+		return source
 	}
-	fields := described.(map[string]any)
-	return fields["signers"].([]common.Address), fields["signersLag"] == true
-}
-
-func TestAListWithoutTheLeadersKeySaysThatItLags(t *testing.T) {
-	for credited, want := range map[uint64]bool{9: false, 10: true} {
-		if _, lag := describeAt(t, credited, signersAt(t, 9)); lag != want {
-			t.Errorf("with the leader at block %d, signersLag is %t", credited, lag)
+	stopped := httptest.NewServer(nil)
+	stopped.Close()
+	behind, current, silent := signersAt(t, 9), member(signersAt(t, 10)), member(relayTo(stopped.URL))
+	oldKey, newKey, forged := &common.Address{1}, &common.Address{2}, &common.Address{3}
+	for name, c := range map[string]struct {
+		asked, leaders *common.Address
+		member         relay
+		listedAt       hexutil.Uint64 // 0 for unavailable
+	}{
+		"known keys need no member":      {oldKey, oldKey, current, 9},
+		"the leader has a new key":       {nil, newKey, current, 10},
+		"only the client knows of it":    {newKey, oldKey, current, 10},
+		"a forged key is proven unknown": {forged, nil, current, 10},
+		"no member proves the leader's":  {nil, newKey, silent, 0},
+		"no member proves the client's":  {newKey, nil, silent, 0},
+		"known keys outlast that outage": {oldKey, oldKey, silent, 9},
+	} {
+		leaders := oldKey
+		method := networkMethod(&config.Network{Genesis: genesis.Default(time.Now())},
+			func() *common.Address { return leaders }, behind, c.member)
+		must(method(t.Context(), nil)) // The gateway now has a recent list to fall back on.
+		leaders = c.leaders
+		var params jsonrpc.Params
+		if c.asked != nil {
+			params = append(params, []byte(`{"signer":"`+c.asked.Hex()+`"}`))
+		}
+		described, err := method(t.Context(), params)
+		fields, _ := described.(map[string]any)
+		if c.listedAt == 0 && !errors.Is(err, refusal.Unavailable) || c.listedAt > 0 && fields["listedAt"] != c.listedAt {
+			t.Errorf("%s: got the list of block %v, and %v", name, fields["listedAt"], err)
 		}
 	}
-}
-
-func TestAKeyIsListedBeforeTheLeaderHasCreditedItsBlock(t *testing.T) {
-	signers, lag := describeAt(t, 9, signersAt(t, 9), signersAt(t, 10))
-	knownbug.Expect(t, 440, func() error {
-		if len(signers) < 2 && !lag {
-			return errors.New("the list lacks the key that the leader signs with")
-		}
-		return nil
-	})
 }

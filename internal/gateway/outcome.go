@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -54,6 +56,8 @@ func (r *outcomeReader) read(
 		return nil, r.refusal(o)
 	case kind == protocol.KindNonce:
 		return o.NextNonce(), nil
+	case kind == protocol.KindBalance:
+		return cmp.Or(o.Amount, new(uint256.Int)), nil
 	case kind == protocol.KindReceipt && len(o.Statement) == 0:
 		return nil, nil
 	case int(o.Batch) >= len(batches):
@@ -79,9 +83,13 @@ func (r *outcomeReader) refusal(o *protocol.Outcome) error {
 		detail := fmt.Sprintf("this request must offer %d wei a gas on %s", o.MinGasPrice(), chain.Name)
 		return &refusal.Error{Reason: o.Refusal, Detail: detail, ChainID: chain.ChainID, MinGasPrice: o.MinGasPrice()}
 	case refusal.PenaltyTooLow:
+		if bought := o.Amount; bought != nil && bought.Lt(r.genesis.MaxPenalty) {
+			return o.Refusal.Because("the penalty is %d times the fees, which makes %s wei",
+				r.genesis.PenaltyMultiple, bought.Dec())
+		}
 		return o.Refusal.Because("no fee buys a penalty above %s wei", r.genesis.MaxPenalty.Dec())
 	case refusal.InsufficientFunds, refusal.BlockFull, refusal.AccountBusy, refusal.SenderRecovering,
-		refusal.ChainLagging, refusal.AccountLimit:
+		refusal.ChainLagging, refusal.AccountLimit, refusal.TooEarly:
 		return o.Refusal.Because("on %s", chain.Name)
 	}
 	return o.Refusal

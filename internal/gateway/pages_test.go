@@ -60,7 +60,7 @@ func serveEvents(t *testing.T, delay time.Duration) (*eventSource, *atomic.Int64
 		return pages, nil
 	}
 	s.serve("oracle-1", jsonrpc.Methods{"keelhaul_getEvents": getEvents, "keelhaul_getFullPages": getFullPages})
-	return newEventSource(s.Network, new(creditWatch)), calls
+	return newEventSource(s.Network), calls
 }
 
 func eventOf(beneficiary common.Address) []byte {
@@ -107,7 +107,7 @@ func TestAReaderWithAListOfBeneficiariesGetsTheirEventsInOrder(t *testing.T) {
 		page := api.Events{Items: events, Next: api.Cursor{From: new(hexutil.Uint64(4))}}
 		return json.RawMessage(page.Encode()), nil
 	}})
-	source := newEventSource(s.Network, new(creditWatch))
+	source := newEventSource(s.Network)
 	read := func(beneficiaries []common.Address) (any, error) {
 		list := must(json.Marshal(beneficiaries))
 		return source.getEvents(t.Context(), jsonrpc.Params{[]byte(`"promises"`), []byte(`{}`), list})
@@ -161,7 +161,7 @@ func TestAReaderGoesOnWhenLargeFetchesAreTooSlow(t *testing.T) {
 			return nil, ctx.Err()
 		},
 	})
-	source, cursor := newEventSource(s.Network, new(creditWatch)), api.Cursor{From: new(hexutil.Uint64(0))}
+	source, cursor := newEventSource(s.Network), api.Cursor{From: new(hexutil.Uint64(0))}
 	for attempt := 0; *cursor.From < 4; attempt++ {
 		if attempt == 100 {
 			t.Fatalf("the reader is stuck at page %d", *cursor.From)

@@ -66,10 +66,13 @@ type pendingRequest struct {
 }
 
 func newPendingRequest(ctx context.Context, r *protocol.Request) *pendingRequest {
-	// These are more bytes than the encoding adds to a request, and to each of the request's transactions.
-	const requestOverhead, txOverhead = 104, 56
+	// These are more bytes than the encoding adds to a request, to each of its transactions, and to each range of blocks.
+	const requestOverhead, txOverhead, rangeOverhead = 128, 56, 24
 	p := &pendingRequest{replyTarget: replyTarget{ctx: ctx, kind: r.Kind}, request: r, size: requestOverhead}
 	p.client = ratelimit.Of(ctx).Principal()
+	r.MayWait = true
+	r.Client, r.Connection = ratelimit.Of(ctx).Identity()
+	p.size += rangeOverhead * len(r.Blocks)
 	for i := range r.Txs {
 		p.size += txOverhead + len(r.Txs[i].Raw)
 	}

@@ -1,6 +1,9 @@
 package gateway
 
 import (
+	"bytes"
+	"slices"
+
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 	"github.com/valyala/fastjson"
@@ -14,54 +17,154 @@ import (
 )
 
 // readPromiseRequest reads the parameter of keelhaul_promise into r, and applies every rule that needs neither state
-// nor cryptography.
+// nor cryptography. r has the default of TakesLess, and is otherwise zero.
 func readPromiseRequest(rules *genesis.Genesis, params []*fastjson.Value, r *protocol.Request) (err error) {
 	if len(params) != 1 || params[0].Type() != fastjson.TypeObject {
-		return refusal.Malformed.Because("the method takes one object: {txs, maxBlocksAhead?, minPenalty?, salt?}")
+		return refusal.Malformed.Because("the method takes one object, with txs and optionally %s", optionNames)
 	}
-	*r = protocol.Request{Kind: protocol.KindPromise, MaxBlocksAhead: genesis.DefaultBlocksAhead}
-	params[0].GetObject().Visit(func(name []byte, v *fastjson.Value) {
-		if err == nil && string(name) != "txs" {
-			err = readOption(name, v, r)
+	r.Kind, r.MaxBlocksAhead = protocol.KindPromise, genesis.DefaultBlocksAhead
+	err = readMembers(params[0], func(name []byte, v *fastjson.Value) error {
+		if string(name) == "txs" {
+			return nil
 		}
+		return readOption(name, v, r)
 	})
 	if err != nil {
 		return err
 	}
 	r.Txs, err = readTransactions(rules, params[0].GetArray("txs"))
-	return err
+	if err != nil {
+		return err
+	}
+	return checkBlocks(r)
 }
 
-// readOption reads one optional member of a request into r. A null counts as absent.
-func readOption(name []byte, v *fastjson.Value, r *protocol.Request) error {
-	if v.Type() == fastjson.TypeNull {
-		return nil
-	}
-	var ok bool
-	switch string(name) {
-	case "maxBlocksAhead":
+const optionNames = "maxBlocksAhead, blocks, expiresAtMs, minPenalty, acceptLowerPenalty and salt"
+
+// options has the reader of each optional member of a request.
+var options = map[string]func(*fastjson.Value, *protocol.Request) error{
+	"maxBlocksAhead": func(v *fastjson.Value, r *protocol.Request) error {
 		n, ok := readQuantity(v)
-		if !ok || n.IsZero() {
-			return refusal.Malformed.Because("maxBlocksAhead is a hex quantity, of at least 0x1")
-		}
 		r.MaxBlocksAhead = genesis.MaxBlocksAhead
 		if n.LtUint64(genesis.MaxBlocksAhead) {
 			r.MaxBlocksAhead = n.Uint64()
 		}
-	case "minPenalty":
+		return malformedUnless(ok && !n.IsZero(), "maxBlocksAhead is a hex quantity, of at least 0x1")
+	},
+	"blocks": readBlocks,
+	"expiresAtMs": func(v *fastjson.Value, r *protocol.Request) (err error) {
+		r.ExpiresAtMs, err = readPositive("expiresAtMs", v)
+		return err
+	},
+	"minPenalty": func(v *fastjson.Value, r *protocol.Request) error {
+		var ok bool
 		r.MinPenalty, ok = readQuantity(v)
-		if !ok {
-			return refusal.Malformed.Because("minPenalty is a hex quantity of wei")
-		}
-	case "salt":
+		return malformedUnless(ok, "minPenalty is a hex quantity of wei")
+	},
+	"acceptLowerPenalty": func(v *fastjson.Value, r *protocol.Request) (err error) {
+		r.TakesLess, err = v.Bool()
+		return malformedUnless(err == nil, "acceptLowerPenalty is true or false")
+	},
+	"salt": func(v *fastjson.Value, r *protocol.Request) error {
+		var ok bool
 		r.Salt, ok = readHash(v)
-		if !ok {
-			return refusal.Malformed.Because("salt is 32 bytes of 0x-hex")
+		return malformedUnless(ok, "salt is 32 bytes of 0x-hex")
+	},
+}
+
+func malformedUnless(ok bool, rule string) error {
+	if ok {
+		return nil
+	}
+	return refusal.Malformed.Because("%s", rule)
+}
+
+// readOption reads one optional member of a request into r. A null counts as absent. An unknown member is refused,
+// because a misspelt minPenalty would otherwise be dropped silently.
+func readOption(name []byte, v *fastjson.Value, r *protocol.Request) error {
+	read := options[string(name)]
+	switch {
+	case read == nil:
+		return refusal.Malformed.Because("%.32q is unknown; a request's options are %s", name, optionNames)
+	case isNull(v):
+		return nil
+	}
+	return read(v, r)
+}
+
+// readMembers calls read for each member of an object, until that fails. It refuses a name that is given twice, because
+// one of its values would be dropped.
+func readMembers(object *fastjson.Value, read func(name []byte, v *fastjson.Value) error) (err error) {
+	names := make([][]byte, 0, 8)
+	object.GetObject().Visit(func(name []byte, v *fastjson.Value) {
+		switch {
+		case err != nil:
+		case slices.ContainsFunc(names, func(earlier []byte) bool { return bytes.Equal(earlier, name) }):
+			err = refusal.Malformed.Because("%.32q is given twice", name)
+		default:
+			names, err = append(names, name), read(name, v)
 		}
-	default: // An unknown member is refused, because a misspelt minPenalty would otherwise be dropped silently.
-		return refusal.Malformed.Because("%.32q is not one of txs, maxBlocksAhead, minPenalty and salt", name)
+	})
+	return err
+}
+
+var errBlocks = refusal.Malformed.Because(
+	"blocks is a list of {chainId, min?, max?}, with at most one for each chain of txs, and with min at most max")
+
+// readBlocks reads the member blocks. checkBlocks completes its checks.
+func readBlocks(v *fastjson.Value, r *protocol.Request) error {
+	list, err := v.Array()
+	if err != nil || len(list) > promise.MaxLegs {
+		return errBlocks
+	}
+	for _, item := range list {
+		var blocks protocol.BlockRange
+		err := readMembers(item, func(name []byte, v *fastjson.Value) (err error) {
+			var n uint64
+			if !isNull(v) {
+				n, err = readPositive("each number in blocks", v)
+			}
+			switch string(name) {
+			case "chainId":
+				blocks.ChainID = n
+			case "min":
+				blocks.Min = promise.BlockNumber(n)
+			case "max":
+				blocks.Max = promise.BlockNumber(n)
+			default:
+				return refusal.Malformed.Because("%.32q, in blocks, is not one of chainId, min and max", name)
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		isSecond := r.BlocksOn(blocks.ChainID).ChainID != 0
+		if isSecond || blocks.Max != 0 && blocks.Min > blocks.Max {
+			return errBlocks
+		}
+		r.Blocks = append(r.Blocks, blocks)
 	}
 	return nil
+}
+
+// checkBlocks refuses a range of blocks that would limit none of a request's legs.
+func checkBlocks(r *protocol.Request) error {
+	for _, blocks := range r.Blocks {
+		if !slices.ContainsFunc(r.Txs, func(tx ethtx.Tx) bool { return tx.ChainID == blocks.ChainID }) {
+			return errBlocks
+		}
+	}
+	return nil
+}
+
+// readPositive reads a quantity from 1 to 2^64-1.
+func readPositive(name string, v *fastjson.Value) (uint64, error) {
+	n, ok := readQuantity(v)
+	if !ok || n.IsZero() || !n.IsUint64() {
+		return 0, refusal.Malformed.Because("%s is a hex quantity, from 0x1 to 2^64-1", name)
+	}
+	return n.Uint64(), nil
 }
 
 // readTransactions parses a request's signed transactions, and checks each against its chain's rules. It does not

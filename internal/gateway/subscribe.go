@@ -30,13 +30,12 @@ const (
 type eventSource struct {
 	pageReader
 	genesis common.Hash
-	credits *creditWatch
 	// blockPolls lets the subscribers that wait for the same settlement block share one polling loop.
 	blockPolls singleflight.Group
 }
 
-func newEventSource(net *config.Network, credits *creditWatch) *eventSource {
-	return &eventSource{genesis: net.Genesis.Hash(), credits: credits, pageReader: pageReader{
+func newEventSource(net *config.Network) *eventSource {
+	return &eventSource{genesis: net.Genesis.Hash(), pageReader: pageReader{
 		oracles: jsonrpc.NewHedgedCaller(relayHedgeDelay, net.CallURLs(config.Oracle)),
 		permits: fairqueue.NewQueue(maxPageFetches),
 		fetches: map[pagePlace]*pageFetch{},
@@ -59,7 +58,7 @@ func (s *eventSource) getEvents(ctx context.Context, p jsonrpc.Params) (any, err
 			return nil, refusal.Malformed.Because("list 1 to %d beneficiaries, and none in the cursor", maxSharedFilters)
 		}
 	}
-	page, err := s.readPage(ctx, topic, cursor, beneficiaries...)
+	page, err := s.read(ctx, topic, cursor, beneficiaries...)
 	if err != nil {
 		return nil, err
 	}
@@ -72,17 +71,6 @@ func cursorOf(given *api.StrictCursor) api.Cursor {
 	return api.Cursor(*cmp.Or(given, new(api.StrictCursor)))
 }
 
-// readPage reads a page. It holds a page of verdicts back until the payments in it can be spent.
-func (s *eventSource) readPage(
-	ctx context.Context, topic string, cursor api.Cursor, beneficiaries ...common.Address,
-) (api.Events, error) {
-	page, err := s.read(ctx, topic, cursor, beneficiaries...)
-	if err == nil && topic == "verdicts" && len(page.Items) > 0 {
-		s.credits.await(ctx, page.Items[len(page.Items)-1])
-	}
-	return page, err
-}
-
 // subscribe implements keelhaul_subscribe. It fetches the first page before it answers, so that a bad topic or cursor
 // is reported as the error of the call itself.
 func (s *eventSource) subscribe(ctx context.Context, p jsonrpc.Params) (any, error) {
@@ -91,7 +79,7 @@ func (s *eventSource) subscribe(ctx context.Context, p jsonrpc.Params) (any, err
 	if err := p.Bind(&topic, &given); err != nil {
 		return nil, err
 	}
-	page, err := s.readPage(ctx, topic, cursorOf(given))
+	page, err := s.read(ctx, topic, cursorOf(given))
 	if err != nil {
 		return nil, err
 	}
@@ -100,7 +88,7 @@ func (s *eventSource) subscribe(ctx context.Context, p jsonrpc.Params) (any, err
 			if !page.More {
 				fairqueue.Wait(ctx, func() { s.awaitBlockAfter(ctx, page.SettlementBlock) })
 			}
-			following, err := s.readPage(ctx, topic, page.Next)
+			following, err := s.read(ctx, topic, page.Next)
 			isTemporary := errors.Is(err, refusal.Unavailable) ||
 				errors.Is(err, refusal.Overloaded) ||
 				errors.Is(err, refusal.RateLimited)

@@ -72,7 +72,7 @@ func TestASubscriptionKeepsOnlyItsTopic(t *testing.T) {
 	}})
 	filter := fmt.Appendf(nil, `{%s}`, strings.Repeat(" ", 1000))
 	kept := weak.Make(&filter[0])
-	stream := must(newEventSource(s.Network, new(creditWatch)).subscribe(t.Context(), jsonrpc.Params{[]byte(`"promises"`), filter}))
+	stream := must(newEventSource(s.Network).subscribe(t.Context(), jsonrpc.Params{[]byte(`"promises"`), filter}))
 	runtime.GC()
 	if kept.Value() != nil {
 		t.Error("the filter is still in memory")

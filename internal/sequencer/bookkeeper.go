@@ -45,6 +45,7 @@ const (
 
 // A decisionListener is told what the book decides.
 type decisionListener interface {
+	// frameDecided is also called, with no frame, for the requests whose waits an entry has ended.
 	frameDecided(at raftlog.EntryID, frame loggedFrame, decisions *admission.Decisions)
 	// entryDecided is called after frameDecided has been for each of the entry's frames.
 	entryDecided(at raftlog.EntryID, entry *admission.Entry)
@@ -116,12 +117,17 @@ func (k *bookkeeper) decideThrough(index uint64) {
 func (k *bookkeeper) decideEntry(held *heldEntry) {
 	held.Windows = held.windowSource.Windows
 	held.Stale = held.windowSource.Stale
+	held.TimeMs = held.windowSource.TimeMs
 	k.decided = held.at
 	k.partlyDecided = held.windowSource != held
 
 	frame := 0
 	firstSequence := k.book.NextSequence
 	k.book.Decide(held.at, held.Entry, func(decisions *admission.Decisions) {
+		if decisions.Waited != nil {
+			k.listener.frameDecided(held.at, loggedFrame{}, decisions)
+			return
+		}
 		logged := loggedFrame{entry: held.at.Index, frame: frame, bytes: len(held.Frames[frame])}
 		k.listener.frameDecided(held.at, logged, decisions)
 		frame++
@@ -129,7 +135,7 @@ func (k *bookkeeper) decideEntry(held *heldEntry) {
 	if k.book.NextSequence > firstSequence {
 		k.basis = protocol.Basis(held.windowSource.at)
 	}
-	mayRefuseLogged := len(held.Frames) > 0 && (held.windowSource != held || held.at.Term > k.refusalBasis.Term)
+	mayRefuseLogged := held.DecidesRequests() && (held.windowSource != held || held.at.Term > k.refusalBasis.Term)
 	if mayRefuseLogged || len(held.Pauses) > 0 {
 		k.refusalBasis = protocol.Basis(held.windowSource.at)
 	}

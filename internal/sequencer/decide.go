@@ -141,7 +141,7 @@ func (d *decider) lastOnTime() (index uint64) {
 // entry is late if its commit was slow, and one of its block windows that was open has since closed, moved on to a
 // later block or become unhealthy.
 func (d *decider) isLate(source *heldEntry) bool {
-	hasRequests := len(source.Frames) > 0 || source.PlacesAnew
+	hasRequests := source.DecidesRequests() || source.PlacesAnew
 	if !hasRequests || elapsed(source.proposal.at, d.now) <= commitAllowance+source.proposal.commitMargin {
 		return false
 	}
@@ -241,7 +241,7 @@ func (cm *chainMonitor) haveLostBlocks(entries []*heldEntry) bool {
 		for chain, window := range held.windowSource.Windows {
 			status := cm.links[chain].bestStatus(cm.now)
 			lastLost := cm.network.Genesis.BlockAt(chain, int64(status.ArrivalMs)+lostBlockMargin.Milliseconds())
-			hasRequests := len(held.Frames) > 0 && window.First > 0
+			hasRequests := held.DecidesRequests() && window.First > 0
 			if hasRequests && status.Known && window.First <= lastLost {
 				return true
 			}

@@ -67,7 +67,9 @@ func (s *Sequencer) sendGatewayHeartbeats() {
 	}
 	oldestWaiting := map[string]protocol.FrameID{}
 	if heartbeat.Leading {
-		heartbeat.Credited = s.keeper.book.Credited()
+		if s.key.address != nil {
+			heartbeat.Signer = *s.key.address
+		}
 		for i := range s.chains.links {
 			heartbeat.Slots = append(heartbeat.Slots, s.openSlot(i))
 		}
@@ -86,7 +88,8 @@ func findOldestWaiting(oldest map[string]protocol.FrameID, stages ...[]*Reply) {
 		for _, reply := range replies {
 			m := reply.Submit
 			known := oldest[reply.Gateway]
-			if m.Incarnation != known.Incarnation || m.Session != known.Session {
+			isOtherSession := m.Incarnation != known.Incarnation || m.Session != known.Session
+			if isOtherSession && !reply.endsWaits() {
 				oldest[reply.Gateway] = protocol.FrameID{Incarnation: m.Incarnation, Session: m.Session, Frame: m.Frame}
 			}
 		}

@@ -51,6 +51,7 @@ type intake struct {
 	proposedBytes int      // the size of their requests
 
 	proposedAt time.Time // when the last entry was proposed
+	reviewedAt time.Time // when the last entry that reviews the waiting requests was
 	// logPaidUntil is when the frames so far would all have been proposed at the log's rate limit; see chargeLog.
 	logPaidUntil time.Time
 	// nextSettlementHeight is the lowest settlement height that has not been proposed.
@@ -137,17 +138,21 @@ func (in *intake) propose() {
 }
 
 // proposeNext proposes one entry, and reports whether there was a reason to: queued frames, a new settlement height, a
-// request of the operator, or cleanup that the book does only when it gets an entry.
+// request of the operator, or cleanup and reviews that the book does only when it gets an entry.
 func (in *intake) proposeNext() bool {
 	needsOverride := !in.overrideProposed && in.keeper.overridePending()
 	hasOperatorWork := len(in.accountsChunks) > 0 || len(in.pauses) > 0 || needsOverride
 	needsSettlement := in.settlement.status.Height >= in.nextSettlementHeight || hasOperatorWork
 	needsCleanup := in.mayProposeCleanup && in.keeper.undecided() == 0 && in.keeper.book.Busy()
-	if len(in.queue) == 0 && !needsSettlement && !needsCleanup {
+	needsReview := in.needsReview()
+	if len(in.queue) == 0 && !needsSettlement && !needsCleanup && !needsReview {
 		return false
 	}
 	entry := in.proposer.newEntry()
 	in.addOperatorWork(entry, needsOverride)
+	if needsReview {
+		entry.ReviewsWaiting, in.reviewedAt = true, in.now
+	}
 	if needsSettlement {
 		entry.Settlement = in.settlement.status.ForBook()
 		in.nextSettlementHeight = in.settlement.status.Height + 1

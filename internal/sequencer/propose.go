@@ -60,6 +60,7 @@ func (p *proposer) newEntry() *admission.Entry {
 	p.accountedUntil = p.accountedUntil.Add(passed)
 	entry := &admission.Entry{
 		ElapsedMs:    millis(passed),
+		TimeMs:       uint64(p.now.UnixMilli()),
 		Stale:        p.settlement.isStale(),
 		AccountsFull: p.keeper.book.Accounts() >= p.network.Tuning.MaxAccounts,
 		Decided:      p.keeper.decided.Index,

@@ -127,7 +127,7 @@ func (h *nodeHost) answer(reply decidedReply) {
 	if repeats != nil {
 		h.repeats.add(time.Now(), repeats)
 	}
-	if reply.isFollowUp {
+	if reply.isFollowUp || reply.endsWaits() {
 		return
 	}
 	h.queueing.Observe(reply.Proposed.Sub(reply.Received).Seconds())

@@ -251,8 +251,12 @@ func (s *Sequencer) awaits(at raftlog.EntryID) bool {
 
 // frameDecided is part of decisionListener. It moves the frame's reply from the intake to the outbox.
 func (s *Sequencer) frameDecided(at raftlog.EntryID, frame loggedFrame, decisions *admission.Decisions) {
-	if s.awaits(at) {
-		s.outbox.add(s.intake.takeReply(frame), decisions)
+	if decisions.Waited != nil {
+		s.waitsEnded(at, decisions)
+	} else if s.awaits(at) {
+		reply := s.intake.takeReply(frame)
+		s.sessions.noteWaiting(reply, decisions.Waiting)
+		s.outbox.add(reply, decisions)
 	}
 }
 

@@ -18,6 +18,8 @@ const sessionMemory = time.Minute
 type sessions struct {
 	epoch  promise.Epoch
 	latest map[gatewayIncarnation]session
+	// waiting has the sessions of the requests that wait in the book.
+	waiting map[protocol.Origin]returnAddress
 }
 
 // A gatewayIncarnation identifies one run of a gateway process.
@@ -37,7 +39,7 @@ type session struct {
 // a delayed copy of an old frame cannot pass for the start of a new session.
 func (s *sessions) restart(epoch promise.Epoch) {
 	if s.latest == nil || s.epoch != epoch {
-		*s = sessions{epoch, map[gatewayIncarnation]session{}}
+		*s = sessions{epoch, map[gatewayIncarnation]session{}, map[protocol.Origin]returnAddress{}}
 	}
 	for c := range s.latest {
 		s.end(c)

@@ -92,6 +92,9 @@ func (s *Signer) wholeAnswer(reply *Reply) (*protocol.Answer, *Repeats, error) {
 	decisions := reply.Decisions
 	answer := newAnswer(reply.Submit, len(decisions.List))
 	answer.Basis = reply.basis
+	for _, origin := range decisions.Waited {
+		answer.Tickets = append(answer.Tickets, origin.Number)
+	}
 	var deferred []repeat
 	var own *signedTree
 	for _, d := range decisions.List {
@@ -144,9 +147,11 @@ func (a *answerBuilder) addBatch(signed *signedTree) *protocol.SignedBatch {
 	return &a.Batches[len(a.Batches)-1]
 }
 
-// addDecision adds a refusal, or the answer to a query.
+// addDecision adds a refusal, a ticket, or the answer to a query.
 func (a *answerBuilder) addDecision(d admission.Decision) {
-	a.Outcomes = append(a.Outcomes, protocol.Outcome{Refusal: d.Refusal, Chain: d.Chain, Leg: d.Leg, Number: d.Number})
+	a.Outcomes = append(a.Outcomes, protocol.Outcome{
+		Refusal: d.Refusal, Chain: d.Chain, Leg: d.Leg, Number: d.Number, WaitMs: d.WaitMs, Amount: d.Amount,
+	})
 }
 
 // addRepeat adds the earlier promise if that is really the request's, and otherwise the book's refusal. The check is

@@ -28,7 +28,7 @@ export type NodeReason =
   // The nonce leaves a gap. The error has data.chainId and data.expectedNonce, which is the nonce for the sender's
   // first leg on that chain.
   | 'nonce_too_high'
-  // The sender's pending balance does not cover the transaction, or a credit in it was not final in time.
+  // The sender's pending balance does not cover the transaction.
   | 'insufficient_funds'
   // An earlier transaction of the sender may have missed its block, so the sender's next nonce is not known yet.
   // Wait a slot or two.

@@ -96,7 +96,8 @@ func (tx *Tx) Parse(raw []byte) error {
 		const eip155Offset = 35
 		v := tx.parity
 		if v < eip155Offset {
-			return refusal.UnknownChain.Because("a legacy transaction must name its chain, as in EIP-155")
+			// ethers searches for the first two words.
+			return refusal.UnknownChain.Because("only replay-protected (EIP-155) transactions are allowed")
 		}
 		tx.ChainID = (v - eip155Offset) / 2
 		tx.parity = (v - eip155Offset) % 2

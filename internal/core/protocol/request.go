@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"math"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -22,6 +23,7 @@ const (
 	KindPromise RequestKind = iota // asks for a promise, with every field but Chain and Sender
 	KindReceipt                    // asks for the receipt of an earlier request, with ID and AnySalt
 	KindNonce                      // asks for the next nonce after all open promises, with Chain and Sender
+	KindBalance                    // asks for the balance after all open promises, with Chain and Sender
 )
 
 // A Request is what a gateway submits. Its bytes go into the log as they are.
@@ -41,6 +43,98 @@ type Request struct {
 	// newest promise for that transaction alone as its own earlier promise, whatever salt that promise has.
 	AnySalt bool
 	Origin  Origin
+
+	// Blocks has the acceptable blocks of some of the legs' chains.
+	Blocks []BlockRange
+	// ExpiresAtMs is the Unix time after which no copy of the request is admitted, or 0 for no limit.
+	ExpiresAtMs uint64
+	// TakesLess means that the request accepts a lower penalty than its fees buy, if no more is on sale.
+	TakesLess bool
+	// Renews is for a request with AnySalt. If its promise has broken, it asks for a new one, with the hash of the
+	// broken promise as the salt.
+	Renews bool
+
+	// MayWait lets the request wait in the book, for anything but a gap in its nonces. MayWaitForGap adds that.
+	MayWait, MayWaitForGap bool
+	// Client stands for the address or API key whose share of the book's waiting room the request uses. Connection tells
+	// the gateway's WebSockets and HTTP requests apart. Both are sent only with MayWait.
+	Client     uint32
+	Connection uint64
+}
+
+// A BlockRange names the acceptable blocks of one chain. Both ends are inclusive, and 0 means no limit.
+type BlockRange struct {
+	ChainID  uint64
+	Min, Max promise.BlockNumber
+}
+
+// BlocksOn returns the request's range for a chain, or one without limits.
+func (r *Request) BlocksOn(chainID uint64) BlockRange {
+	for _, blocks := range r.Blocks {
+		if blocks.ChainID == chainID {
+			return blocks
+		}
+	}
+	return BlockRange{}
+}
+
+// NamesFirstBlock reports whether the request has a lowest acceptable block on any chain.
+func (r *Request) NamesFirstBlock() bool {
+	return slices.ContainsFunc(r.Blocks, func(blocks BlockRange) bool { return blocks.Min > 0 })
+}
+
+// These are the bits of a request's flags. Logs keep requests, so the meaning of a bit never changes.
+const (
+	flagAnySalt = 1 << iota
+	flagTakesLess
+	flagRenews
+	flagMayWait // Client and Connection follow
+	flagMayWaitForGap
+	flagLimits // ExpiresAtMs and Blocks follow
+	allFlags   = 1<<iota - 1
+)
+
+func flagIf(isSet bool, flag uint64) uint64 {
+	if isSet {
+		return flag
+	}
+	return 0
+}
+
+// appendOptions appends the flags of a request for a promise, and the fields that they announce.
+func appendOptions(b []byte, r *Request) []byte {
+	hasLimits := r.ExpiresAtMs != 0 || len(r.Blocks) > 0
+	b = wire.AppendUint(b, flagIf(r.AnySalt, flagAnySalt)|flagIf(r.TakesLess, flagTakesLess)|flagIf(r.Renews, flagRenews)|
+		flagIf(r.MayWait, flagMayWait)|flagIf(r.MayWaitForGap, flagMayWaitForGap)|flagIf(hasLimits, flagLimits))
+	if r.MayWait {
+		b = wire.AppendUint(wire.AppendUint(b, uint64(r.Client)), r.Connection)
+	}
+	if hasLimits {
+		b = wire.AppendUint(wire.AppendUint(b, r.ExpiresAtMs), uint64(len(r.Blocks)))
+		for _, blocks := range r.Blocks {
+			b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, blocks.ChainID), uint64(blocks.Min)), uint64(blocks.Max))
+		}
+	}
+	return b
+}
+
+// readOptions reads what appendOptions wrote.
+func readOptions(in *wire.Reader, r *Request) {
+	flags := in.UpTo(allFlags)
+	r.AnySalt = flags&flagAnySalt != 0
+	r.TakesLess = flags&flagTakesLess != 0
+	r.Renews = flags&flagRenews != 0
+	r.MayWait = flags&flagMayWait != 0
+	r.MayWaitForGap = flags&flagMayWaitForGap != 0
+	if r.MayWait {
+		r.Client, r.Connection = uint32(in.UpTo(math.MaxUint32)), in.Uint()
+	}
+	if flags&flagLimits != 0 {
+		r.ExpiresAtMs = in.Uint()
+		for range in.UpTo(promise.MaxLegs) {
+			r.Blocks = append(r.Blocks, BlockRange{in.Uint(), promise.BlockNumber(in.Uint()), promise.BlockNumber(in.Uint())})
+		}
+	}
 }
 
 // An Origin is a request's place among all that one gateway process has forwarded.
@@ -51,14 +145,6 @@ type Origin struct {
 	Number uint64
 }
 
-// appendFlag appends what readFlag reads.
-func appendFlag(b []byte, isSet bool) []byte {
-	if isSet {
-		return append(b, 1)
-	}
-	return append(b, 0)
-}
-
 func readFlag(in *wire.Reader) bool { return in.UpTo(1) == 1 }
 
 // AppendRequest appends the encoding of r. With each transaction's raw bytes it stores the hash and the sender, which
@@ -67,12 +153,12 @@ func AppendRequest(b []byte, r *Request) []byte {
 	b = append(b, byte(r.Kind))
 	switch r.Kind {
 	case KindReceipt:
-		return appendFlag(append(b, r.ID[:]...), r.AnySalt)
-	case KindNonce:
+		return wire.AppendUint(append(b, r.ID[:]...), flagIf(r.AnySalt, flagAnySalt))
+	case KindNonce, KindBalance:
 		return append(wire.AppendUint(b, uint64(r.Chain)), r.Sender[:]...)
 	}
 	b = wire.AppendUint(wire.AppendUint(b, r.Origin.Run), r.Origin.Number)
-	b = appendFlag(wire.AppendUint(b, uint64(r.LastBlock)), r.AnySalt)
+	b = appendOptions(wire.AppendUint(b, uint64(r.LastBlock)), r)
 	b = wire.AppendAmount(b, new(uint256.Int).SetBytes32(r.Salt[:]))
 	b = wire.AppendUint(wire.AppendUint(wire.AppendAmount(b, &r.MinPenalty), r.MaxBlocksAhead), uint64(len(r.Txs)))
 	for i := range r.Txs {
@@ -111,20 +197,20 @@ func ReadRequests(in *wire.Reader, buffer []Request) (requests []Request) {
 
 // ReadRequest reads one request. Unlike ReadRequests, it does not derive the ID of a request for a promise.
 func ReadRequest(in *wire.Reader, r *Request) {
-	*r = Request{Kind: RequestKind(in.UpTo(uint64(KindNonce))), Txs: r.Txs[:0]}
+	*r = Request{Kind: RequestKind(in.UpTo(uint64(KindBalance))), Txs: r.Txs[:0]}
 	switch r.Kind {
 	case KindReceipt:
 		r.ID = in.Hash()
 		r.AnySalt = readFlag(in)
 		return
-	case KindNonce:
+	case KindNonce, KindBalance:
 		r.Chain = uint8(in.UpTo(genesis.MaxChains - 1))
 		r.Sender = in.Address()
 		return
 	}
 	r.Origin = Origin{Run: in.Uint(), Number: in.Uint()}
 	r.LastBlock = promise.BlockNumber(in.Uint())
-	r.AnySalt = readFlag(in)
+	readOptions(in, r)
 	salt := in.Amount()
 	r.Salt = salt.Bytes32()
 	r.MinPenalty = in.Amount()
@@ -163,18 +249,18 @@ func CountRequests(frame []byte) (count int) {
 
 // skipRequest passes over the bytes that ReadRequest would read.
 func skipRequest(in *wire.Reader) {
-	switch RequestKind(in.UpTo(uint64(KindNonce))) {
+	switch RequestKind(in.UpTo(uint64(KindBalance))) {
 	case KindReceipt:
 		in.Take(common.HashLength)
 		readFlag(in)
-	case KindNonce:
+	case KindNonce, KindBalance:
 		in.Uint() // the chain
 		in.Take(common.AddressLength)
 	case KindPromise:
 		in.Uint() // the origin's run
 		in.Uint() // the origin's number
 		in.Uint() // LastBlock
-		readFlag(in)
+		readOptions(in, new(Request))
 		in.Amount() // the salt
 		in.Amount() // the minimum penalty
 		in.Uint()   // MaxBlocksAhead

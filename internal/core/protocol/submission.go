@@ -29,8 +29,8 @@ type Heartbeat struct {
 	OldestWaiting FrameID
 	// Interval is the sender's time, in heartbeat intervals.
 	Interval uint64
-	// Credited is a settlement block up to which the leader's book has credited every final payment, or 0.
-	Credited uint64 `rlp:"optional"`
+	// Signer is the address of the key with which a leader signs.
+	Signer common.Address
 }
 
 // HeartbeatAck answers a Heartbeat. It lets a leader notice that it has lost gateways which a follower still reaches.
@@ -75,6 +75,10 @@ type Submit struct {
 // request's outcome is Deferred, so that it delays no other. A second Answer, with Late set, has only those outcomes.
 // A receipt whose chain is slow to acknowledge its legs is Deferred too. A Late answer may defer some of its outcomes
 // again, and the next has only those. Late here has nothing to do with a late entry.
+//
+// A request that waits in the book gets a ticket in place of its outcome. The outcome follows in an Answer that names
+// the ticket, and that stands for a frame of its own from then on. It counts only in the session of the ticket, because
+// a later session has sent the request again.
 type Answer struct {
 	Incarnation, Session, Frame uint64
 	Late                        bool
@@ -82,7 +86,12 @@ type Answer struct {
 	Batches                     []SignedBatch
 	// Basis is that of the outcomes, unless an earlier Answer to the frame has given it.
 	Basis Basis
+	// Tickets has the ticket of each outcome, if the outcomes are those of requests that have waited.
+	Tickets []uint64
 }
+
+// FirstWaitedFrame is the lowest Frame of an Answer with Tickets. No session sends that many frames.
+const FirstWaitedFrame = 1 << 63
 
 // An Outcome is a refusal, a receipt, or the answer to a query.
 type Outcome struct {
@@ -91,11 +100,18 @@ type Outcome struct {
 	Refusal   refusal.Reason
 	Chain     uint8         // the chain's index, if a refusal concerns one chain
 	Leg       uint8         // the index of the transaction whose nonce is refused
-	Number    uint64        // one of three numbers; read it with Sequence, NextNonce or MinGasPrice
+	Number    uint64        // one of four numbers; read it with Sequence, Ticket, NextNonce or MinGasPrice
 	Batch     uint16        // the index of the promise's batch in Answer.Batches
 	Statement []byte        // wire.AppendStatement; empty if there is no promise
 	Proof     []common.Hash // the Merkle proof, if the batch comes without its tree
+	// WaitMs, if it is not 0, means that the request waits in the book, for at most that much longer.
+	WaitMs uint32
+	// Amount is the answer to a balance query or, with refusal.PenaltyTooLow, the penalty that the fees buy.
+	Amount *uint256.Int
 }
+
+// Ticket returns the number by which a later Answer names the request. It is valid only with WaitMs.
+func (o *Outcome) Ticket() uint64 { return o.Number }
 
 // Sequence returns the promise's sequence number. It is valid only for an outcome with a Statement.
 func (o *Outcome) Sequence() promise.Sequence { return promise.Sequence(o.Number) }

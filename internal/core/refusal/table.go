@@ -85,8 +85,8 @@ var reasons = [Count]struct {
 	},
 	InsufficientFunds: {
 		"insufficient_funds", WrongState,
-		"the sender's final balance, less its open promises, does not cover gas * maxFeePerGas + value; send less or wait for credits to be final",
-		"The sender's [pending balance](#pending) does not cover the transaction, or a credit in it was not final in time.",
+		"the sender's pending balance, which counts its open promises, does not cover gas * maxFeePerGas + value; send less",
+		"The sender's [pending balance](#pending) does not cover the transaction.",
 	},
 	BlockFull: {
 		"block_full", NoCapacity,

@@ -6,8 +6,8 @@
 // until its block is sealed.
 //
 // ethrpc.go lists the methods and relays the reads. send.go implements eth_sendRawTransaction, and sync.go implements
-// eth_sendRawTransactionSync. gaps.go holds the transactions whose nonce is too high, and rivals.go orders those that
-// share a nonce. bundles.go keeps eth_sendBundle in its senders' order. lookup.go implements eth_getTransactionByHash,
+// eth_sendRawTransactionSync. Each such call is one request, which only the book orders.
+// lookup.go implements eth_getTransactionByHash,
 // subscribe.go implements eth_subscribe, and polls.go makes the reads with which wallets wait outlast an outage.
 package ethrpc
 
@@ -16,17 +16,16 @@ import (
 	"encoding/json"
 	"errors"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/holiman/uint256"
 	"github.com/valyala/fastjson"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/keelhaul/keelhaul/internal/core/api"
-	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
@@ -76,9 +75,10 @@ type Backend interface {
 	// If another call has won the promise, reply gets both the receipt and refusal.AlreadyKnown. The request is not
 	// sent after ctx has ended.
 	Promise(ctx context.Context, request *protocol.Request, reply func(*promise.Receipt, error))
-	// PrepareBundle is the first step of eth_sendBundle. It also returns the bundle's transactions, whose senders are not
-	// recovered, and which may be read until the Start is called.
-	PrepareBundle(ctx context.Context, params []*fastjson.Value) ([]ethtx.Tx, jsonrpc.Start, error)
+	// SendBundle is eth_sendBundle, for a bundle that waits for a gap in its nonces as a transaction does.
+	SendBundle(ctx context.Context, params []*fastjson.Value) (jsonrpc.Start, error)
+	// Balance returns an address's balance on a chain after all open promises, which is what a request may spend.
+	Balance(ctx context.Context, chain int, address common.Address) (*uint256.Int, error)
 	// Nonce returns the sender's next nonce on a chain, counting open promises.
 	Nonce(ctx context.Context, chain int, sender common.Address) (uint64, error)
 	// LatestReceipt returns the receipt of a transaction's newest promise, or nil if it has no recent one.
@@ -102,15 +102,10 @@ type endpoint struct {
 	// wholeBlockReads enforces maxWholeBlockReads. A call that has its permit then takes one of reads too.
 	wholeBlockReads *fairqueue.Queue
 	oracles         *jsonrpc.HedgedCaller
-	// sendTimeout limits all the steps of a send together, and holdTimeout the part of that time in which a transaction
-	// may wait for a gap to be filled, or for a credit to be final. Only tests change them.
-	sendTimeout, holdTimeout time.Duration
+	// sendTimeout limits a send that does not wait in the book. Only tests change it.
+	sendTimeout time.Duration
 	// pollTimeout is the constant of that name, except in tests.
 	pollTimeout time.Duration
-	gaps        gapKeeper
-	rivals      *rivals
-	// sends counts the sends that have started.
-	sends atomic.Uint64
 	// headerPolls lets the calls that wait for the same block share one polling loop.
 	headerPolls singleflight.Group
 	// These enforce maxSending, maxOracleCalls and maxResending.
@@ -128,15 +123,7 @@ func newEndpoint(net *config.Network, chain int, backend Backend) *endpoint {
 		reads:       jsonrpc.NewReadQueue(),
 		oracles:     jsonrpc.NewHedgedCaller(oracleHedgeDelay, net.CallURLs(config.Oracle)),
 		sendTimeout: forwarder.UnknownAfter,
-		holdTimeout: forwarder.UnavailableAfter,
 		pollTimeout: pollTimeout,
-		gaps: gapKeeper{
-			nextNonce: func(sender common.Address) (uint64, error) {
-				return backend.Nonce(context.Background(), chain, sender)
-			},
-			senders: map[common.Address]*heldSender{},
-		},
-		rivals:      newRivals(),
 		sending:     semaphore.NewWeighted(maxSending),
 		oracleCalls: semaphore.NewWeighted(maxOracleCalls),
 
@@ -177,7 +164,9 @@ func (e *endpoint) server() *jsonrpc.Server {
 		Methods: methods,
 		Ordered: map[string]jsonrpc.Ordered{
 			"eth_sendRawTransaction": e.sendRawTransaction, "eth_sendRawTransactionSync": e.sendRawTransactionSync,
-			"eth_sendBundle": e.sendBundle,
+			"eth_sendBundle": func(ctx context.Context, params []*fastjson.Value) (jsonrpc.Start, error) {
+				return e.backend.SendBundle(ctx, params)
+			},
 		},
 		Companions:   map[string]bool{"eth_blockNumber": true, "eth_chainId": true},
 		Polls:        pacedPolls,

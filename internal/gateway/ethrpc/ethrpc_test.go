@@ -22,7 +22,6 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
-	"github.com/valyala/fastjson"
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
@@ -34,15 +33,13 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// unaffordableGas is a gas limit that a fakeNetwork refuses.
-const unaffordableGas = 999_999
-
 // fakeDeadline is the deadline of every promise of a fake leader.
 const fakeDeadline = 30
 
 // A fakeNetwork stands in for the sequencers, an oracle and a chain, and knows one sender.
 type fakeNetwork struct {
 	*testing.T
+	Backend // for the methods that no test here calls
 	url     string
 	chainID uint64
 	chain   *httptest.Server
@@ -50,7 +47,7 @@ type fakeNetwork struct {
 	mu       sync.Mutex
 	nonce    uint64
 	promises []promise.Promise
-	salts    []common.Hash
+	closed   int    // how many of the promises the leader knows to have broken
 	broken   uint64 // Every promise with a sequence number below broken has the verdict broken.
 	// brokenAt is the settlement block of those verdicts.
 	brokenAt hexutil.Uint64
@@ -64,10 +61,6 @@ type fakeNetwork struct {
 	landing int
 	// isLagging makes the leader refuse every new request.
 	isLagging bool
-	// roundTrip delays the leader's answers.
-	roundTrip time.Duration
-	// nonceDelay delays the answers of Nonce.
-	nonceDelay time.Duration
 	// onPoll, if set, is called once, before the chain next answers.
 	onPoll func()
 }
@@ -107,25 +100,18 @@ func (w *fakeNetwork) Promise(_ context.Context, r *protocol.Request, reply func
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	receipt, err := w.decide(r)
-	time.AfterFunc(w.roundTrip, func() { reply(receipt, err) })
-}
-
-// PrepareBundle takes one transaction in place of a bundle.
-func (w *fakeNetwork) PrepareBundle(ctx context.Context, params []*fastjson.Value) ([]ethtx.Tx, jsonrpc.Start, error) {
-	var tx ethtx.Tx
-	raw, _ := jsonrpc.Bytes(params[0])
-	err := tx.Parse(raw)
-	return []ethtx.Tx{tx}, func(reply jsonrpc.Reply) {
-		tx.Hash = crypto.Keccak256Hash(raw)
-		w.Promise(ctx, &protocol.Request{Txs: []ethtx.Tx{tx}}, func(_ *promise.Receipt, err error) { reply(nil, err) })
-	}, err
+	go reply(receipt, err)
 }
 
 // decide gives each promise a position of its own in the block after the last sealed one.
 func (w *fakeNetwork) decide(r *protocol.Request) (*promise.Receipt, error) {
 	tx := &r.Txs[0]
 	id := promise.RequestID([]common.Hash{tx.Hash}, r.Salt) // A sequencer derives the ID in the same way.
-	for _, p := range slices.Backward(w.promises[w.forgotten:]) {
+	first := w.forgotten
+	if r.Renews {
+		first = max(first, w.closed)
+	}
+	for _, p := range slices.Backward(w.promises[first:]) {
 		if p.RequestID == id || (r.AnySalt && p.Legs[0].TxHash == tx.Hash) {
 			return &promise.Receipt{Promise: p}, refusal.AlreadyKnown
 		}
@@ -133,15 +119,12 @@ func (w *fakeNetwork) decide(r *protocol.Request) (*promise.Receipt, error) {
 	switch {
 	case w.isLagging:
 		return nil, refusal.ChainLagging
-	case tx.Gas == unaffordableGas:
-		return nil, refusal.InsufficientFunds
 	case tx.Nonce < w.nonce:
 		return nil, refusal.NonceTooLow
 	case tx.Nonce > w.nonce:
-		return nil, refusal.NonceTooHigh
+		return nil, &refusal.Error{Reason: refusal.NonceTooHigh, ExpectedNonce: w.nonce}
 	}
 	i := len(w.promises)
-	w.salts = append(w.salts, r.Salt)
 	w.promises = append(w.promises, promise.Promise{
 		Sequence: promise.Sequence(i), RequestID: id, Deadline: fakeDeadline,
 		Legs: []promise.Leg{{TxHash: tx.Hash, BlockNumber: w.sealed + 1, Position: promise.Position(i)}},
@@ -212,9 +195,6 @@ func (w *fakeNetwork) expectAlreadyKnown(method string) {
 }
 
 func (w *fakeNetwork) Nonce(context.Context, int, common.Address) (uint64, error) {
-	var delay time.Duration
-	w.change(func() { delay = w.nonceDelay })
-	time.Sleep(delay)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.nonce, nil
@@ -242,7 +222,7 @@ func (w *fakeNetwork) breakAll() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.broken = uint64(len(w.promises))
-	w.nonce = 0
+	w.closed, w.nonce = len(w.promises), 0
 	w.sealed++
 }
 
@@ -287,27 +267,24 @@ func (w *fakeNetwork) send(count uint64) {
 	}
 }
 
-func TestABrokenPromiseSaltsTheNext(t *testing.T) {
-	w := newFakeNetworkSince(t, time.Now().Add(time.Hour)) // No promise is due, so one can be pending.
-	for range 3 {
-		w.send(1)
-		w.expectAlreadyKnown("eth_sendRawTransaction") // The repeat finds the promise that has not broken.
-		w.breakAll()
+func TestAResendIsNotAlreadyKnownWhileOnlyTheLeaderHasMissedTheBreak(t *testing.T) {
+	w := newFakeNetwork(t)
+	w.send(1)
+	w.change(func() { w.sealed++ })
+	err := jsonrpc.Call(t.Context(), w.url, nil, "eth_sendRawTransaction", sign(w.chainID, 0, 21_000))
+	if !errors.Is(err, refusal.SenderRecovering) {
+		t.Errorf("the resend got %v", err)
 	}
-	if want := []common.Hash{{}, w.promises[0].Hash(), w.promises[1].Hash()}; !slices.Equal(w.salts, want) {
-		t.Fatalf("got salts %v, want %v", w.salts, want)
-	}
+	w.breakAll()
+	w.send(1)
 }
 
-func TestNewTransactionsDoNotOvertakeThoseThatNeedANewPromise(t *testing.T) {
+func TestSyncReportsANonceGapAsEIP7966Does(t *testing.T) {
 	w := newFakeNetwork(t)
-	w.send(10)
-	w.breakAll()
-	w.send(20)
-	var nonce hexutil.Uint64
-	err := jsonrpc.Call(t.Context(), w.url, &nonce, "eth_getTransactionCount", common.Address{}, "pending")
-	if err != nil || nonce != 20 {
-		t.Fatalf("the pending nonce is %d: %v", nonce, err)
+	w.send(1)
+	err := jsonrpc.Call(t.Context(), w.url, nil, "eth_sendRawTransactionSync", sign(w.chainID, 4, 21_000))
+	if e, ok := errors.AsType[*jsonrpc.Error](err); !ok || e.Code != 6 || e.Data != (jsonrpc.ErrorData{ExpectedNonce: 1}) {
+		t.Errorf("got %#v", err)
 	}
 }
 
@@ -452,66 +429,14 @@ func TestAPromiseThatBrokeAtItsDeadlineMayStillLand(t *testing.T) {
 	}
 }
 
-func TestTransactionsThatArriveInReverseOrderAreAllPromised(t *testing.T) {
-	w := newFakeNetwork(t)
-	var sends sync.WaitGroup
-	for _, nonce := range []uint64{4, 3, 2, 1, 0} {
-		sends.Go(func() {
-			err := jsonrpc.Call(t.Context(), w.url, nil, "eth_sendRawTransaction", sign(w.chainID, nonce, 21_000))
-			if err != nil {
-				t.Errorf("nonce %d got %v", nonce, err)
-			}
-		})
-		time.Sleep(10 * time.Millisecond)
-	}
-	sends.Wait()
-}
-
-// TestResendsDoNotTakeARoundTripEach sends so many that one after another they would need four times the time limit.
-func TestResendsDoNotTakeARoundTripEach(t *testing.T) {
-	const count = 200
-	w := newFakeNetwork(t)
-	w.send(count)
-	w.breakAll()
-	w.change(func() { w.roundTrip = 100 * time.Millisecond })
-	began := time.Now()
-	w.send(count)
-	if took := time.Since(began); took > count*100*time.Millisecond/2 {
-		t.Errorf("the resends took %v", took)
-	}
-}
-
-// A silentBackend answers the first request for a transaction with an old promise, and answers no other.
-type silentBackend struct{ Backend }
-
-func (silentBackend) Promise(_ context.Context, r *protocol.Request, reply func(*promise.Receipt, error)) {
-	if r.AnySalt {
-		reply(&promise.Receipt{Promise: promise.Promise{Legs: []promise.Leg{{}}, Deadline: fakeDeadline}},
-			refusal.AlreadyKnown)
-	}
-}
-
-func TestOneTimeLimitCoversAllStepsOfASend(t *testing.T) {
-	for name, verdict := range map[string]jsonrpc.Method{
-		"a silent oracle": func(ctx context.Context, _ jsonrpc.Params) (any, error) {
-			<-ctx.Done()
-			return nil, ctx.Err()
-		},
-		"a silent leader": func(context.Context, jsonrpc.Params) (any, error) {
-			return map[string]string{"status": "broken"}, nil
-		},
-	} {
-		oracle := httptest.NewServer(jsonrpc.Handler(jsonrpc.Methods{"keelhaul_getVerdict": verdict}))
-		defer oracle.Close()
-		e := newEndpoint(&config.Network{Genesis: genesis.Default(time.Now().Add(-time.Hour)),
-			Topology: config.Topology{Nodes: []config.Node{
-				{Role: config.Oracle, HTTP: oracle.Listener.Addr().String()},
-			}}}, 0, silentBackend{})
-		began := time.Now()
-		a := e.startSend(t.Context(), ethtx.Tx{}, 100*time.Millisecond).finish()
-		if took := time.Since(began); !errors.Is(a.err, refusal.OutcomeUnknown) || took >= e.sendTimeout {
-			t.Errorf("with %s, got %v after %v", name, a.err, took)
-		}
+func TestASendDoesNotOutwaitItsLimitForASilentOracle(t *testing.T) {
+	silent := http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-t.Context().Done() })
+	e := endpointBefore(t, config.Oracle, silent)
+	e.sendTimeout = 100 * time.Millisecond
+	answered := make(chan error)
+	e.send(t.Context(), ethtx.Tx{}, func(_ *promise.Receipt, err error) { answered <- err })
+	if err := <-answered; !errors.Is(err, refusal.OutcomeUnknown) {
+		t.Errorf("got %v", err)
 	}
 }
 
@@ -534,7 +459,8 @@ func TestSyncReturnsThePromiseThatWasKept(t *testing.T) {
 			}
 		}
 		err := jsonrpc.Call(t.Context(), w.url, &landed, "eth_sendRawTransactionSync", raw)
-		if got := landed.KeelhaulReceipt.Promise.Sequence; err != nil || got != 1 {
+		got := landed.KeelhaulReceipt.Promise.Sequence
+		if isRebroadcast && (err != nil || got != 1) || !isRebroadcast && !errors.Is(err, refusal.PromiseBroken) {
 			t.Errorf("with a rebroadcast %t, got promise %d and %v", isRebroadcast, got, err)
 		}
 	}

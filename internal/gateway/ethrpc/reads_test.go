@@ -291,18 +291,6 @@ func TestAPromisedLegOfABundleIsNotDenied(t *testing.T) {
 	}
 }
 
-func TestAWalletCanSpendTheBalanceThatItSees(t *testing.T) {
-	const cost = 21_000 * 1e9
-	for balance, want := range map[uint64]error{cost - 1: refusal.InsufficientFunds, cost: nil} {
-		r := newReadRig(t)
-		r.balance.Store(balance)
-		err := jsonrpc.Call(t.Context(), r.url, nil, "eth_sendRawTransaction", sign(r.chainID, 0, 21_000))
-		if !errors.Is(err, want) {
-			t.Errorf("with a latest balance of %d wei: got %v, want %v", balance, err, want)
-		}
-	}
-}
-
 func TestATransactionIsNotDeniedWhileTheLeaderIsSilent(t *testing.T) {
 	r := newReadRig(t)
 	var got any

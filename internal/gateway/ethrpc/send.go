@@ -9,7 +9,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
-	"github.com/holiman/uint256"
 	"github.com/valyala/fastjson"
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
@@ -18,7 +17,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
-	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -32,8 +30,8 @@ const (
 	maxResending = maxSending / 8
 	// maxOracleCalls bounds the concurrent calls for a verdict.
 	maxOracleCalls = 32
-	// creditPause is the time between two requests for a transaction that waits for a credit to be final.
-	creditPause = 250 * time.Millisecond
+	// explainDivisor gives the part of sendTimeout that a send has for explaining its answer, however late that came.
+	explainDivisor = 5
 	// chainTimeout is how long a send waits for the chain to say what became of a promise, before it asks the oracles.
 	chainTimeout = time.Second
 )
@@ -68,24 +66,34 @@ func (e *endpoint) sendRawTransaction(ctx context.Context, params []*fastjson.Va
 	if err != nil {
 		return nil, withGethMessage(err)
 	}
-	return e.behindBundles(ctx, &tx, func(reply jsonrpc.Reply) {
+	return func(reply jsonrpc.Reply) {
 		e.send(ctx, tx, func(_ *promise.Receipt, err error) { reply(tx.Hash, err) })
-	}), nil
+	}, nil
 }
 
-// send requests a promise for tx without waiting, and calls done once with the result. If there is a receipt, done runs
-// on a goroutine of its own, and so may block. With refusal.AlreadyKnown there may be a receipt too.
+// send makes the one request for tx without waiting, and calls done once with the result. If there is a receipt, done
+// runs on a goroutine of its own, and so may block.
 func (e *endpoint) send(ctx context.Context, tx ethtx.Tx, done func(*promise.Receipt, error)) {
 	if !e.sending.TryAcquire(1) {
 		done(nil, refusal.Overloaded)
 		return
 	}
-	s := e.startSend(ctx, tx, e.sendTimeout)
-	go func() {
-		a := s.finish()
-		e.sending.Release(1)
-		done(a.receipt, withGethMessage(a.err))
-	}()
+	// A wallet cannot say how long it will wait, so the request allows the latest block. Each later block costs more,
+	// so the transaction's fee sets the limit.
+	request := &protocol.Request{
+		Kind: protocol.KindPromise, Txs: []ethtx.Tx{tx}, MaxBlocksAhead: genesis.MaxBlocksAhead,
+		AnySalt: true, Renews: true, TakesLess: true, MayWaitForGap: true,
+	}
+	started := time.Now()
+	e.backend.Promise(ctx, request, func(receipt *promise.Receipt, err error) {
+		go func() {
+			ctx, cancel := context.WithTimeout(ctx, max(e.sendTimeout-time.Since(started), e.sendTimeout/explainDivisor))
+			a := (&pendingSend{e, tx, ctx}).explain(answer{receipt, err})
+			cancel()
+			e.sending.Release(1)
+			done(a.receipt, withGethMessage(a.err))
+		}()
+	})
 }
 
 // decode parses the one signed transaction in params, checks it against the chain's rules, and recovers its sender.
@@ -118,135 +126,40 @@ type answer struct {
 	err     error
 }
 
-// A pendingSend is the work for one call that sends a transaction. It makes one request for a promise at a time.
+// A pendingSend is a call that sends a transaction, once its request has been answered.
 type pendingSend struct {
 	*endpoint
 	tx ethtx.Tx
-	// number counts the endpoint's sends, in the order in which they started.
-	number uint64
-	// ctx ends when the client has gone, or the send's time is up. No request is forwarded after that.
-	ctx    context.Context
-	cancel context.CancelFunc
-	// started is when the send began, and deadline is when it must be answered.
-	started, deadline time.Time
-	// salt is the salt of the current request, and answers receives that request's answer.
-	salt    common.Hash
-	answers chan answer
-	turn
+	// ctx ends when the client has gone, or the send's time is up.
+	ctx context.Context
 }
 
-// startSend forwards the first request for tx, behind all earlier requests, unless the send has to wait for a rival.
-// The caller must call finish.
-func (e *endpoint) startSend(ctx context.Context, tx ethtx.Tx, timeout time.Duration) *pendingSend {
-	now := time.Now()
-	s := &pendingSend{endpoint: e, tx: tx, started: now, deadline: now.Add(timeout), answers: make(chan answer, 1)}
-	s.number = e.sends.Add(1)
-	s.ctx, s.cancel = context.WithDeadline(ctx, s.deadline)
-	e.rivals.add(s)
-	if s.rivalsEnded == nil {
-		s.forward()
-	}
-	return s
-}
-
-// forward forwards a request with the current salt.
-func (s *pendingSend) forward() {
-	// A wallet cannot say how long it will wait, so the request allows the latest block. Each later block costs more,
-	// so the transaction's fee sets the limit.
-	request := &protocol.Request{
-		Kind: protocol.KindPromise, Txs: []ethtx.Tx{s.tx}, MaxBlocksAhead: genesis.MaxBlocksAhead,
-		Salt: s.salt, AnySalt: s.salt == common.Hash{},
-	}
-	s.backend.Promise(s.ctx, request, func(receipt *promise.Receipt, err error) { s.answers <- answer{receipt, err} })
-}
-
-// finish makes further requests until the transaction has a promise that has not broken, or is refused. The salt of a
-// new request is the hash of the broken promise, so every gateway makes the same request and gets the same promise.
-func (s *pendingSend) finish() answer {
-	defer s.cancel()
-	defer s.rivals.remove(s)
-	if s.rivalsEnded != nil && !s.forwardAfterRivals() {
-		return answer{err: refusal.Unavailable.Because("an earlier transaction with that nonce has no answer yet")}
-	}
-	for {
-		a := s.awaitAnswer()
-		switch {
-		case errors.Is(a.err, refusal.NonceTooLow), errors.Is(a.err, refusal.ChainLagging) && s.mayBeABundlesLeg():
-			return answer{err: s.explainSpentNonce(a.err)}
-		case errors.Is(a.err, refusal.NonceTooHigh):
-			if forwarded := s.holdForGap(); forwarded {
-				continue
-			}
-			return a
-		case errors.Is(a.err, refusal.InsufficientFunds) && s.awaitCredit():
-			s.forward()
-			continue
-		case a.receipt == nil:
-			return a
-		}
-		p := &a.receipt.Promise
-		missed, err := s.hasMissed(a)
-		switch {
-		case err != nil:
-			return answer{err: err}
-		case missed:
-			s.salt = p.Hash()
-			s.forward()
-		case a.err != nil:
-			return answer{a.receipt, refusal.AlreadyKnown.Because("promise %d, of request %s, is for block %d",
-				p.Sequence, p.RequestID, p.Legs[0].BlockNumber)}
-		default:
-			s.gaps.notePromise(s.tx.From)
-			return a
-		}
-	}
-}
-
-// awaitAnswer waits for the answer to the current request, until the deadline. It does not give up with s.ctx, because
-// a client that seems to have gone may still read the answer.
-func (s *pendingSend) awaitAnswer() answer {
-	timeout := time.NewTimer(time.Until(s.deadline))
-	defer timeout.Stop()
-	select {
-	case a := <-s.answers:
+// explain turns the leader's answer into one that is true of the transaction, which may have been sent before. It only
+// reads, and makes no further request for a promise.
+func (s *pendingSend) explain(a answer) answer {
+	mayHideSpentNonce := errors.Is(a.err, refusal.ChainLagging) || errors.Is(a.err, refusal.SenderRecovering)
+	switch {
+	case errors.Is(a.err, refusal.NonceTooLow), mayHideSpentNonce && s.nonceIsPromised():
+		return answer{err: s.explainSpentNonce(a.err)}
+	case a.receipt == nil:
 		return a
-	case <-timeout.C:
-		return answer{err: refusal.OutcomeUnknown}
 	}
+	p := &a.receipt.Promise
+	missed, err := s.hasMissed(a)
+	switch {
+	case err != nil:
+		return answer{err: err}
+	case missed: // The book would have renewed the promise, had it known.
+		return answer{err: s.explainSpentNonce(refusal.SenderRecovering.Because("promise %d has broken", p.Sequence))}
+	case a.err != nil:
+		return answer{err: refusal.AlreadyKnown.Because("promise %d, of request %s, is for block %d",
+			p.Sequence, p.RequestID, p.Legs[0].BlockNumber)}
+	}
+	return a
 }
 
-// holdForGap waits until the nonces before the transaction's are promised, and reports whether it has then forwarded
-// the request again.
-func (s *pendingSend) holdForGap() (forwarded bool) {
-	ctx, cancel := context.WithDeadline(s.ctx, s.started.Add(s.holdTimeout))
-	defer cancel()
-	return ctx.Err() == nil && s.gaps.hold(ctx, s.tx.From, s.tx.Nonce, s.number, s.forward)
-}
-
-// awaitCredit pauses and reports true if the sender's latest balance covers the transaction. The book counts a credit
-// only once it is final, which is a moment after the wallet has seen it, so the request is then worth making again.
-// The client pays for the read and the request, from the part of its rate that it can spare.
-func (s *pendingSend) awaitCredit() bool {
-	if !ratelimit.Of(s.ctx).ChargeSpare(2 + 2*len(s.tx.Raw)/ratelimit.UnitBytes) {
-		return false
-	}
-	ctx, cancel := context.WithDeadline(s.ctx, s.started.Add(s.holdTimeout))
-	defer cancel()
-	var balance hexutil.U256
-	err := s.read(ctx, callTimeout, &balance, "eth_getBalance", s.tx.From, "latest")
-	if cost := s.tx.MaxCost(); err != nil || cost.Gt((*uint256.Int)(&balance)) {
-		return false
-	}
-	rpcclient.Sleep(ctx, creditPause)
-	return ctx.Err() == nil
-}
-
-// mayBeABundlesLeg reports whether the transaction has no promise of its own, and its nonce is promised. The leader
-// refuses a request for a lagging chain before it looks at the open promises.
-func (s *pendingSend) mayBeABundlesLeg() bool {
-	if s.salt != (common.Hash{}) {
-		return false
-	}
+// nonceIsPromised reports whether an open leg has the transaction's nonce. That leg may be the transaction itself.
+func (s *pendingSend) nonceIsPromised() bool {
 	next, err := s.backend.Nonce(s.ctx, s.chain, s.tx.From)
 	return err == nil && s.tx.Nonce < next
 }

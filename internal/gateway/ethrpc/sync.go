@@ -41,7 +41,7 @@ func (e *endpoint) sendRawTransactionSync(ctx context.Context, params []*fastjso
 	if err != nil {
 		return nil, withGethMessage(err)
 	}
-	return e.behindBundles(ctx, &tx, func(reply jsonrpc.Reply) {
+	return func(reply jsonrpc.Reply) {
 		client := ratelimit.Of(ctx)
 		held := client.Hold(nil, awaitingBytes)
 		if !held {
@@ -52,12 +52,12 @@ func (e *endpoint) sendRawTransactionSync(ctx context.Context, params []*fastjso
 		e.send(ctx, tx, func(receipt *promise.Receipt, err error) {
 			defer client.Release(awaitingBytes)
 			if err != nil {
-				reply(nil, err)
+				reply(nil, withNonceGapCode(err))
 				return
 			}
 			reply(e.awaitInclusion(ctx, tx, receipt, deadline))
 		})
-	}), nil
+	}, nil
 }
 
 // inclusionTimeout returns the longest that a call waits for a promised transaction to land.
@@ -79,13 +79,12 @@ func readTimeout(v *fastjson.Value, longest time.Duration) time.Duration {
 }
 
 // awaitInclusion waits until the chain has included the promised transaction. It returns the chain's transaction
-// receipt, with the receipt of the promise that was kept as keelhaulReceipt. If the promise breaks meanwhile, it asks
-// for a new one.
+// receipt, with the receipt of the promise that was kept as keelhaulReceipt. It fails if the promise breaks, unless
+// someone has got the transaction another.
 func (e *endpoint) awaitInclusion(
 	ctx context.Context, tx ethtx.Tx, receipt *promise.Receipt, deadline time.Time,
 ) (any, error) {
-	// A client that has closed only its sending side still waits for the receipt, so the polls outlast ctx. Only the
-	// request for a new promise does not.
+	// A client that has closed only its sending side still waits for the receipt, so the polls outlast ctx.
 	client := ratelimit.Of(ctx)
 	waiting, cancel := whileConnected(ctx, deadline)
 	defer cancel()
@@ -111,18 +110,12 @@ func (e *endpoint) awaitInclusion(
 			return landed, nil
 		}
 		mayBeJudged := time.Since(seal).Milliseconds() >= e.genesis.SettlementBlockMs
-		// Before the verdict, the leader would refuse a new promise, so the wait goes on.
 		if !mayBeJudged || e.verdict(polling, p) != "broken" {
 			continue
 		}
-		task.Pause()
-		next := e.startSend(ctx, tx, min(e.sendTimeout, time.Until(deadline))).finish()
-		switch {
-		case next.receipt != nil:
-			receipt = next.receipt
-		case !errors.Is(next.err, refusal.AlreadyKnown): // With that error, the next poll finds the transaction.
-			return nil, fmt.Errorf("promise %d broke, and the request for a new one failed: %w",
-				p.Sequence, withGethMessage(next.err))
+		missed := p.Legs[0].BlockNumber
+		if later, err := e.promisedBlock(polling, tx.Hash, missed); err == nil && later == 0 {
+			return nil, refusal.PromiseBroken.Because("promise %d was for block %d", p.Sequence, missed)
 		}
 	}
 }
@@ -157,6 +150,16 @@ func (e *endpoint) addKeptPromise(
 		landed["keelhaulReceipt"] = receipt.AppendJSON(nil)
 	}
 	return err
+}
+
+// withNonceGapCode gives the refusal of a nonce that is too high the form that EIP-7966 prescribes.
+func withNonceGapCode(err error) error {
+	refused, ok := errors.AsType[*refusal.Error](err)
+	if !ok || refused.Reason != refusal.NonceTooHigh {
+		return err
+	}
+	data := jsonrpc.ErrorData{ExpectedNonce: hexutil.Uint64(refused.ExpectedNonce)}
+	return &jsonrpc.Error{Code: jsonrpc.CodeNonceGap, Message: err.Error(), Data: data}
 }
 
 // timeoutError returns EIP-7966's error for a transaction that has the promise p, and has not been seen to land.

@@ -69,7 +69,7 @@ const (
 // Every request ends in exactly one Result. Until the leader has decided a request, the request is in inFlight,
 // toResend or unsent. Those three lists, read one after another, are in the order of the calls to Submit, so requests
 // mostly expire from their fronts; see sweep. A fourth list, deferred, holds requests that are decided and wait for a
-// late answer.
+// late answer. A request that waits in the book is in waiting.
 type Forwarder[T any] struct {
 	// EagerFrames is how many frames may be in flight before the next one must be full. Only tests change it.
 	EagerFrames int
@@ -110,13 +110,15 @@ type Forwarder[T any] struct {
 	// deferred holds the requests that were decided in this session and wait for a late answer, grouped by frame.
 	// They do not count against the send window.
 	deferred []sentFrame[T]
+	// waiting holds, by ticket, the requests that were sent in this session and wait in the book.
+	waiting map[uint64]request[T]
 	// toResend holds the requests that were sent in an earlier session, and so may have been admitted.
 	toResend []request[T]
 	// unsent holds the requests that were never sent.
 	unsent []request[T]
-	// sweptAt is when all four lists were last searched for expired requests.
+	// sweptAt is when all these were last searched for expired requests.
 	sweptAt time.Time
-	// backlog is the number of requests in the four lists above.
+	// backlog is the number of requests in all the places above.
 	backlog int
 	// submitted counts the calls to Submit.
 	submitted uint64
@@ -133,6 +135,8 @@ type request[T any] struct {
 	order uint64
 	// hasResult is set if the request has ended, and only keeps its place in a frame.
 	hasResult bool
+	// hasWaited is set once arrived has been put off, to allow for a wait in the book.
+	hasWaited bool
 }
 
 // A sentFrame is a frame that waits for an answer.
@@ -162,6 +166,7 @@ func New[T any](sender protocol.Sender, incarnation uint64) *Forwarder[T] {
 		incarnation:   incarnation,
 		resendTimeout: minResendTimeout,
 		sendWindow:    maxFrames,
+		waiting:       map[uint64]request[T]{},
 	}
 }
 
@@ -183,8 +188,11 @@ func (f *Forwarder[T]) IsLeaderBehind(now time.Time) bool {
 	return full
 }
 
-// SumDeferred adds up the weights of the requests that wait for a late answer.
+// SumDeferred adds up the weights of the requests that wait for a late answer, or in the book.
 func (f *Forwarder[T]) SumDeferred(weight func(*T) int64) (sum int64) {
+	for _, r := range f.waiting {
+		sum += weight(&r.tag)
+	}
 	for _, frame := range f.deferred {
 		for i := range frame.requests {
 			if r := &frame.requests[i]; !r.hasResult {
@@ -261,16 +269,20 @@ func (f *Forwarder[T]) receiveAnswer(now time.Time, m *protocol.Answer) {
 			return frame.number == m.Frame && frame.size == len(m.Outcomes)
 		})
 		if i >= 0 {
-			f.finishFrame(f.deferred[i], m)
+			f.finishFrame(now, f.deferred[i], m)
 			f.deferred = slices.Delete(f.deferred, i, i+1)
 		}
+		return
+	}
+	if len(m.Tickets) > 0 && len(m.Tickets) == len(m.Outcomes) {
+		f.finishFrame(now, f.takeWaited(m), m)
 		return
 	}
 	i, found := f.joinFrames(m.Frame, len(m.Outcomes))
 	if !found {
 		return
 	}
-	f.finishFrame(f.inFlight[i], m)
+	f.finishFrame(now, f.inFlight[i], m)
 	roundTrip := now.Sub(f.inFlight[i].sent)
 	if i == 0 {
 		f.resendTimerStart = now
@@ -326,7 +338,7 @@ func (f *Forwarder[T]) joinFrames(first uint64, size int) (index int, found bool
 
 // finishFrame ends the frame's requests that have not expired. A request whose outcome is deferred moves to the
 // deferred list instead.
-func (f *Forwarder[T]) finishFrame(frame sentFrame[T], m *protocol.Answer) {
+func (f *Forwarder[T]) finishFrame(now time.Time, frame sentFrame[T], m *protocol.Answer) {
 	// The first outcomes belong to the requests that have expired.
 	expiredCount := len(m.Outcomes) - len(frame.requests)
 	f.results = slices.Grow(f.results, len(frame.requests))
@@ -340,6 +352,8 @@ func (f *Forwarder[T]) finishFrame(frame sentFrame[T], m *protocol.Answer) {
 			// The request has its Result already.
 		case outcome.Deferred:
 			deferred.requests = append(deferred.requests, frame.requests[i-expiredCount])
+		case outcome.WaitMs > 0:
+			f.noteWaiting(now, frame.requests[i-expiredCount], &outcome)
 		default:
 			f.finish(frame.requests[i-expiredCount], outcome, m.Batches)
 		}
@@ -367,7 +381,7 @@ func (f *Forwarder[T]) loseLeader() {
 
 // newSession stops waiting for the current session's answers, and queues the unanswered requests to be sent first.
 func (f *Forwarder[T]) newSession() {
-	var unanswered []request[T]
+	unanswered := f.takeAllWaiting()
 	for _, frame := range slices.Concat(f.deferred, f.inFlight) {
 		unanswered = append(unanswered, frame.requests...)
 	}
@@ -407,6 +421,7 @@ func (f *Forwarder[T]) Tick(now time.Time) {
 	if now.Sub(f.sweptAt) >= sweepInterval {
 		f.sweptAt = now
 		f.sweepFrames(now.Add(-UnknownAfter))
+		f.sweepWaiting(now.Add(-UnknownAfter))
 		f.sweep(&f.toResend, now.Add(-UnknownAfter), refusal.OutcomeUnknown)
 		f.sweep(&f.unsent, now.Add(-UnavailableAfter), refusal.Unavailable)
 	}

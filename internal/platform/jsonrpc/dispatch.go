@@ -138,11 +138,13 @@ func (d *dispatcher) start(m *message, text []byte) error {
 	}
 	m.done = d.done
 	m.unanswered.Store(int32(len(m.calls)))
+	for i := range m.calls {
+		m.calls[i].message = m
+	}
 	d.prepareAll(m.calls)
 	for i := range m.calls {
 		c := &m.calls[i]
 		start := c.start
-		c.message = m
 		c.method = nil
 		c.params = nil
 		c.start = nil
@@ -215,6 +217,11 @@ func (d *dispatcher) prepareAll(calls []call) {
 	workers.Wait()
 }
 
+type batchKey struct{}
+
+// IsInBatch reports whether the call of an Ordered method is a part of a JSON-RPC batch.
+func IsInBatch(ctx context.Context) bool { return ctx.Value(batchKey{}) != nil }
+
 // prepare finds the method of a call, and sets the call's start or its error. For an Ordered method, it runs the first
 // step.
 func (d *dispatcher) prepare(c *call) {
@@ -222,7 +229,11 @@ func (d *dispatcher) prepare(c *call) {
 		return
 	}
 	if ordered, ok := d.server.Ordered[string(c.method)]; ok {
-		c.start, c.err = ordered(d.callCtx, c.params)
+		ctx := d.callCtx
+		if c.message.batch {
+			ctx = context.WithValue(ctx, batchKey{}, true)
+		}
+		c.start, c.err = ordered(ctx, c.params)
 		return
 	}
 	method, ok := d.server.Methods[string(c.method)]

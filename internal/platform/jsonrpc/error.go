@@ -22,6 +22,9 @@ const (
 	CodeInternal       = -32603
 )
 
+// CodeNonceGap is the error code of EIP-7966 whose data is only the expected nonce.
+const CodeNonceGap = 6
+
 // An Error is JSON-RPC's error object. Call returns an *Error when the server sends one, and an *Error that a method
 // returns is sent as it is.
 type Error = rpcclient.Error
@@ -91,6 +94,8 @@ func appendErrorObject(b []byte, e Error) []byte {
 		b = append(b, '}')
 	} else if e.Data.TxHash != (common.Hash{}) {
 		b = appendString(append(b, `,"data":`...), e.Data.TxHash.Hex())
+	} else if e.Code == CodeNonceGap {
+		b = appendString(append(b, `,"data":`...), e.Data.ExpectedNonce.String())
 	}
 	return append(b, '}')
 }

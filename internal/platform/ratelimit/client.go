@@ -21,6 +21,7 @@ package ratelimit
 
 import (
 	"context"
+	"hash/crc32"
 	"sync"
 	"time"
 
@@ -47,6 +48,8 @@ const (
 type Client struct {
 	guard *PortGuard
 	conn  *conn
+	// number counts the clients of the guard.
+	number uint64
 	// principal is the principal of the client's API key or node, or else of its address.
 	principal *principal
 	// key is nil if the client has no API key.
@@ -73,7 +76,7 @@ type Client struct {
 
 func (g *PortGuard) newClient(conn *conn, principal *principal, memory *pool) *Client {
 	return &Client{
-		guard: g, conn: conn, principal: principal,
+		guard: g, conn: conn, principal: principal, number: g.clients.Add(1),
 		memory: holding{pool: memory, principal: principal, conn: conn},
 		relays: holding{pool: g.relays, principal: principal, conn: conn},
 	}
@@ -101,6 +104,18 @@ func (c *Client) Principal() any {
 		return nil
 	}
 	return c.principal
+}
+
+// Identity returns a checksum of the client's API key or else its address, which is the same at every node, and a
+// number that no other client of this port has.
+func (c *Client) Identity() (principal uint32, number uint64) {
+	switch {
+	case c == nil:
+		return 0, 0
+	case c.key != nil:
+		return c.key.checksum, c.number
+	}
+	return crc32.ChecksumIEEE(c.conn.addressKey[:]), c.number
 }
 
 // Connection returns a context that ends when the client's connection is closed or has failed.

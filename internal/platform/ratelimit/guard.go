@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"fmt"
+	"hash/crc32"
 	"net"
 	"net/http"
 	"strings"
@@ -37,6 +38,8 @@ type PortGuard struct {
 	nodePrincipals table[string, principal]
 	// keys holds the principals of API keys, by the SHA-256 hash of the key.
 	keys map[common.Hash]*keyPrincipal
+	// clients counts the clients so far.
+	clients atomic.Uint64
 
 	connections     *pool // open connections of unauthenticated clients
 	nodeConnections *pool // open connections of other nodes
@@ -72,8 +75,9 @@ type principal struct {
 type keyPrincipal struct {
 	principal
 	// id is the start of the key's hash, in hex.
-	id   string
-	rate int64
+	id       string
+	checksum uint32 // of that hash
+	rate     int64
 }
 
 // NewPortGuard returns a guard that enforces limits and accepts the given API keys.
@@ -94,7 +98,9 @@ func NewPortGuard(limits config.Limits, keys []config.APIKey) *PortGuard {
 		nodeMemory:      newPool(addressMemory, addressMemory, sizeWeightedByAge),
 	}
 	for _, key := range keys {
-		g.keys[key.SHA256] = &keyPrincipal{id: fmt.Sprintf("%x", key.SHA256[:8]), rate: key.Rate}
+		g.keys[key.SHA256] = &keyPrincipal{
+			id: fmt.Sprintf("%x", key.SHA256[:8]), checksum: crc32.ChecksumIEEE(key.SHA256[:]), rate: key.Rate,
+		}
 	}
 	return g
 }

@@ -36,6 +36,7 @@ type Book struct {
 	broken   brokenRequests
 	origins  origins
 	admitted admittedOrigins
+	waiting  waitingRoom
 	// archive keeps the promises of the last retryWindowMs, open or not, so that a repeated request gets the same
 	// promise.
 	archive *Archive
@@ -48,6 +49,8 @@ type Book struct {
 	group  [prefetchGroup]protocol.Request
 	plan   plan
 	nextTx txRef
+	// timeMs is that entry's time of day; see timeOf.
+	timeMs uint64
 }
 
 // totals are the book's scalar values, which a checkpoint stores as they are.
@@ -66,22 +69,29 @@ type totals struct {
 	OverriddenIn promise.Epoch
 	// Fence is the first sequence number after the last override. Earlier promises are never signed again.
 	Fence promise.Sequence
+	// ExpiredMs is the latest expiry time for which a request has been refused.
+	ExpiredMs uint64 `rlp:"optional"`
 }
 
-// A Decision is the outcome of one request: a refusal, a promise, or the answer to a query.
+// A Decision is the outcome of one request: a refusal, a promise, a wait, or the answer to a query.
 type Decision struct {
 	Refusal refusal.Reason
 	// Chain is the index of the chain that a refusal or a nonce query concerns.
 	Chain uint8
-	// Leg is the index of the transaction whose nonce is refused.
+	// Leg is the index of the transaction that a refusal concerns.
 	Leg uint8
-	// Number has one of three meanings:
+	// WaitMs, if it is not 0, means that the request waits in the book, for at most that much longer.
+	WaitMs uint32
+	// Number has one of four meanings:
+	//   - With WaitMs, it is the number of the request's origin.
 	//   - With a Batch, it is the promise's sequence number.
 	//   - For a nonce query, NonceTooLow and NonceTooHigh, it is the sender's next nonce.
 	//   - For Underpriced, it is the minimum gas price.
 	Number uint64
 	// Batch holds the promise. It is nil if no promise was given.
 	Batch *Batch
+	// Amount is the answer to a balance query or, for PenaltyTooLow, the penalty that the fees buy.
+	Amount *uint256.Int
 
 	// Earlier is the request's ID if the request may have got a promise before. If Decisions.FindEarlier finds that
 	// promise, the client gets it instead of this decision.
@@ -104,13 +114,18 @@ func (d *Decision) Matches(batch *Batch, i int) bool {
 // Sequence returns the promise's sequence number. It is valid only for a decision with a Batch.
 func (d *Decision) Sequence() promise.Sequence { return promise.Sequence(d.Number) }
 
-// Decisions are the outcomes of one frame's requests, in order. They may be read on any goroutine.
+// Decisions are the outcomes of one frame's requests, in order, or of the waits that one entry has ended. They may be
+// read on any goroutine.
 //
 // The book does not search its promises for a repeated request. Such a request is refused anyway, because its nonces
 // are spent, and a refusal changes nothing. So the search is left to the goroutine that answers the gateway.
 type Decisions struct {
 	List    []Decision
 	Archive *Archive
+	// Waiting has the origins of the frame's requests that wait.
+	Waiting []protocol.Origin
+	// Waited is nil for a frame. For waits that have ended, it has the origin of each decision's request.
+	Waited []protocol.Origin
 	// first and next limit FindEarlier to the sequence numbers from first up to, but not including, next. That range
 	// leaves out the promises before the last override, and those of later frames.
 	first, next promise.Sequence
@@ -132,6 +147,7 @@ func (d *Decisions) FindEarlier(id *common.Hash, anySalt bool) (sequence promise
 // instead, which accepts an empty checkpoint.
 func New(g *genesis.Genesis) *Book {
 	b := &Book{genesis: g, Rules: Rules5, totals: totals{NextSequence: 1}, archive: new(Archive)}
+	b.waiting = newWaitingRoom()
 	for i := range g.Chains {
 		b.chains = append(b.chains, &chain{Chain: &g.Chains[i], recovering: map[common.Address]struct{}{}})
 	}
@@ -153,7 +169,8 @@ func (b *Book) Apply(at checkpoint.EntryID, e *Entry, decided func(*Decisions)) 
 	b.FinishEntry()
 }
 
-// Decide applies the committed entry e, which has the ID at. It calls decided once for each frame, in order.
+// Decide applies the committed entry e, which has the ID at. It calls decided once for each frame, in order, and
+// once more if waits have ended.
 func (b *Book) Decide(at checkpoint.EntryID, e *Entry, decided func(*Decisions)) {
 	b.FinishEntry()
 	b.Rules = max(b.Rules, e.Rules)
@@ -177,11 +194,21 @@ func (b *Book) Decide(at checkpoint.EntryID, e *Entry, decided func(*Decisions))
 		b.chains[i].applyWindow(&e.Windows[i])
 		b.chains[i].Budget.passTime(&b.limits, e.ElapsedMs)
 	}
+	b.timeMs = b.timeOf(e)
+	if e.ReviewsWaiting {
+		b.review(e)
+	}
 	var legs int
 	for _, frame := range e.Frames {
 		decisions, asked := b.decideFrame(epoch, e, frame)
 		legs += asked
-		decided(&Decisions{List: decisions, Archive: b.archive, first: b.Fence, next: b.NextSequence})
+		decided(decisions)
+	}
+	if e.DecidesRequests() {
+		if decisions := b.resume(epoch, e); decisions != nil {
+			legs += len(decisions.List)
+			decided(decisions)
+		}
 	}
 	if len(e.Frames) == 0 {
 		b.cleanupBudget = cleanupStepsWhenIdle
@@ -209,25 +236,39 @@ func (b *Book) applySettlementStatus(status *protocol.SettlementStatus, windows 
 }
 
 // decideFrame decides a frame's requests, whose promises form one batch. It also returns how many legs they asked for.
-func (b *Book) decideFrame(epoch promise.Epoch, e *Entry, frame []byte) (decisions []Decision, legs int) {
+func (b *Book) decideFrame(epoch promise.Epoch, e *Entry, frame []byte) (decisions *Decisions, legs int) {
 	const typicalRequestBytes = 400
-	decisions = make([]Decision, 0, len(frame)/typicalRequestBytes+1)
-	batch := &Batch{
-		Epoch: epoch, First: b.NextSequence, clockMs: b.ClockMs,
-		statements: b.plan.statements[:0], starts: b.plan.starts[:0], firstCount: b.openLegs.next(),
-	}
+	decisions = &Decisions{List: make([]Decision, 0, len(frame)/typicalRequestBytes+1)}
+	batch := b.openBatch(epoch)
 	for in := (wire.Reader{Rest: frame}); in.More(); {
 		group := protocol.ReadRequests(&in, b.group[:])
 		b.prefetchRequests(group)
 		for i := range group {
-			decisions = append(decisions, b.decide(e, &group[i], batch))
+			decision := b.decide(e, &group[i], batch)
+			decisions.List = append(decisions.List, decision)
+			if decision.WaitMs > 0 {
+				decisions.Waiting = append(decisions.Waiting, group[i].Origin)
+			}
 			legs += len(group[i].Txs)
 			b.nextTx.number += uint32(len(group[i].Txs))
 		}
 		if in.Err != nil {
-			decisions = append(decisions, Decision{Refusal: refusal.Malformed})
+			decisions.List = append(decisions.List, Decision{Refusal: refusal.Malformed})
 		}
 	}
+	return b.closeBatch(batch, decisions), legs
+}
+
+// openBatch returns an empty batch, which grows in the plan's buffers.
+func (b *Book) openBatch(epoch promise.Epoch) *Batch {
+	return &Batch{
+		Epoch: epoch, First: b.NextSequence, clockMs: b.ClockMs,
+		statements: b.plan.statements[:0], starts: b.plan.starts[:0], firstCount: b.openLegs.next(),
+	}
+}
+
+// closeBatch archives a batch, and completes the decisions that have filled it.
+func (b *Book) closeBatch(batch *Batch, decisions *Decisions) *Decisions {
 	if batch.Count() > 0 {
 		// The batch is kept for seconds, so it gets copies of the exact size, and the plan keeps the large buffers.
 		b.plan.statements = batch.statements
@@ -236,47 +277,73 @@ func (b *Book) decideFrame(epoch promise.Epoch, e *Entry, frame []byte) (decisio
 		batch.starts = slices.Clone(batch.starts)
 		b.archive.add(batch)
 	}
-	return decisions, legs
+	decisions.Archive, decisions.first, decisions.next = b.archive, b.Fence, b.NextSequence
+	return decisions
 }
 
-// decide answers a query, or gives a request a promise or a refusal.
+// decide answers a query, or decides a request for a promise.
 func (b *Book) decide(e *Entry, r *protocol.Request, batch *Batch) Decision {
-	if r.Kind == protocol.KindNonce {
-		if int(r.Chain) >= len(b.chains) {
-			return Decision{Refusal: refusal.UnknownChain}
-		}
-		// During an import the book's accounts may be wrong, and so may any nonce that is read from them.
-		if b.chains[r.Chain].Importing {
-			return Decision{Refusal: refusal.Unavailable}
-		}
-		return Decision{Chain: r.Chain, Number: b.chains[r.Chain].nextNonce(r.Sender)}
-	}
-	// decision is a refusal, or is empty for a query for a receipt. In both cases an earlier promise replaces it.
-	var decision Decision
 	switch {
+	case r.Kind == protocol.KindPromise:
+		return b.orEarlierPromise(r, b.decideNew(e, r, batch))
 	case r.Kind == protocol.KindReceipt: // Only the archive can answer a query for a receipt.
-	case e.Stale || b.broken.has(&r.ID, b.ClockMs):
+		return b.orEarlierPromise(r, Decision{})
+	case int(r.Chain) >= len(b.chains):
+		return Decision{Refusal: refusal.UnknownChain}
+	case b.chains[r.Chain].Importing: // During an import the book's accounts may be wrong.
+		return Decision{Refusal: refusal.Unavailable}
+	case r.Kind == protocol.KindBalance:
+		return Decision{Chain: r.Chain, Amount: b.chains[r.Chain].pendingBalance(r.Sender)}
+	}
+	return Decision{Chain: r.Chain, Number: b.chains[r.Chain].nextNonce(r.Sender)}
+}
+
+// judge returns the refusal that a request would get now, if any. If there is none, b.plan describes the promise, which
+// is to have the request ID id. New and waiting requests both pass through here.
+func (b *Book) judge(e *Entry, r *protocol.Request) (id *common.Hash, decision Decision) {
+	id = &r.ID
+	if r.Renews {
+		id = b.broken.renewedID(r, b.ClockMs)
+	}
+	switch {
+	case e.Stale || b.broken.has(id, b.ClockMs):
 		// With a stale settlement status, no deadline can be set. A request whose promise has broken must not get a
 		// second promise; FindEarlier will find the first one.
-		decision.Refusal = refusal.Unavailable
-	default:
-		decision = b.check(e, r)
-		if decision.Refusal == refusal.None {
-			return b.admit(r, batch)
-		}
+		return id, Decision{Refusal: refusal.Unavailable}
+	case b.hasExpired(r):
+		return id, b.refuseExpired(r)
+	}
+	if decision = b.check(e, r); decision.Refusal != refusal.None {
 		decision = b.preferSpentNonce(r.Txs, decision)
 	}
-	decision.Earlier = new(r.ID)
-	decision.AnySalt = r.AnySalt
+	return id, decision
+}
+
+// orEarlierPromise lets an earlier promise of the request replace a decision that is no promise.
+func (b *Book) orEarlierPromise(r *protocol.Request, decision Decision) Decision {
+	if decision.Batch != nil {
+		return decision
+	}
+	id := &r.ID
+	if r.Renews {
+		// A promise that has broken, or may have, is no answer to a request that would renew it.
+		if decision.WaitMs > 0 || b.checkNoncesAreFree(r).Refusal == refusal.None {
+			return decision
+		}
+		id = b.broken.renewedID(r, b.ClockMs)
+	}
+	decision.Earlier = new(*id)
+	decision.AnySalt = r.AnySalt && *id == r.ID
 	decision.IsCopy = r.Kind == protocol.KindPromise && b.admitted.has(r.Origin)
 	return decision
 }
 
 // admit gives the promise that check has planned, and adds it to batch. It cannot fail, except by an assertion.
-func (b *Book) admit(r *protocol.Request, batch *Batch) Decision {
+// The promise gets the request ID id, and first locates the request in the log.
+func (b *Book) admit(r *protocol.Request, id *common.Hash, first txRef, batch *Batch) Decision {
 	p := &b.plan.promise
 	p.Sequence = b.NextSequence
-	p.RequestID = r.ID
+	p.RequestID = *id
 	p.Legs = p.Legs[:0]
 	b.NextSequence++
 	b.origins.noteAdmitted(r.Origin)
@@ -294,8 +361,9 @@ func (b *Book) admit(r *protocol.Request, batch *Batch) Decision {
 			p.Legs,
 			promise.Leg{ChainID: c.ChainID, BlockNumber: block.Number, Position: block.legs.count, TxHash: tx.Hash},
 		)
-		ref := txRef{b.nextTx.entry, b.nextTx.number + uint32(i)}
+		ref := txRef{first.entry, first.number + uint32(i)}
 		c.place(block, s, leg{ref: ref, sequence: p.Sequence, batch: batch}, tx, &planned.debit)
+		b.waiting.noteAdmitted(tx)
 		if planned.isResold {
 			block.ResoldGas += tx.Gas
 			block.ResoldBytes += uint64(len(tx.Raw))
@@ -334,6 +402,7 @@ func (b *Book) override(epoch promise.Epoch, o *Override) {
 		c.Importing = true
 		clear(c.recovering)
 		c.senders.Clear()
+		c.credits.Clear()
 		c.Budget.Open = exposure{}
 	}
 	b.broken = brokenRequests{}

@@ -288,22 +288,6 @@ func TestOpenPromisesCountAgainstTheSender(t *testing.T) {
 	r.at(r.promised(onCredit).Legs[0], 6, 0)
 }
 
-func TestABlockCountsAsCreditedOnceItsLegsAreClosed(t *testing.T) {
-	r := newRig(t)
-	r.promised(spend{from: 1, to: 2})
-	r.status.Height++
-	r.status.Chains[ferrow].Final = 5
-	r.status.Chains[ferrow].Inclusions = []protocol.Inclusion{{Block: 5, End: 1, FinalAt: r.status.Height}}
-	entry := r.decode(r.last().Index)
-	entry.Frames, entry.Settlement = nil, &r.status
-	r.Decide(checkpoint.EntryID{Index: r.last().Index + 1}, entry, func(*Decisions) {})
-	before := r.Credited()
-	r.FinishEntry()
-	if before != 0 || r.Credited() != r.status.Height {
-		t.Errorf("the book named block %d before its cleanup, and %d after it", before, r.Credited())
-	}
-}
-
 func TestABusyRecipientIsRefusedAndNeverSpilled(t *testing.T) {
 	r := newRig(t, func(g *genesis.Genesis) { g.AccountGasShareBps = 5000 })
 	r.promised(spend{from: 1, to: 9}, spend{from: 2, to: 9})

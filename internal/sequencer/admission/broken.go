@@ -1,8 +1,11 @@
 package admission
 
 import (
+	"cmp"
+
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -10,30 +13,43 @@ import (
 // nonces may be free again, so no other check would keep them from getting a second promise within the retry window.
 // Normally there are none.
 type brokenRequests struct {
-	expiry  map[common.Hash]uint64 // by request ID, on the book's clock
-	list    []brokenRequest        // in the order of addition
-	unsaved int                    // how many requests at the end of list no checkpoint has saved
+	byID    map[common.Hash]brokenRequest
+	list    []brokenRequest // in the order of addition
+	unsaved int             // how many requests at the end of list no checkpoint has saved
 }
 
 // A brokenRequest is one element of brokenRequests, in the form in which a checkpoint stores it.
 type brokenRequest struct {
 	ID        common.Hash
 	Sequence  promise.Sequence
-	ExpiresMs uint64
+	ExpiresMs uint64 // on the book's clock
+	// PromiseHash is zero if the promise has several legs, or broke before Rules6.
+	PromiseHash common.Hash `rlp:"optional"`
 }
 
 func (b *brokenRequests) has(id *common.Hash, clockMs uint64) bool {
-	return len(b.expiry) > 0 && b.expiry[*id] > clockMs
+	return len(b.byID) > 0 && b.byID[*id].ExpiresMs > clockMs
+}
+
+// renewedID returns the ID under which a request for one transaction can get a new promise. After each broken promise,
+// the salt is that promise's hash.
+func (b *brokenRequests) renewedID(r *protocol.Request, clockMs uint64) *common.Hash {
+	id := &r.ID
+	for b.has(id, clockMs) {
+		salt := cmp.Or(b.byID[*id].PromiseHash, *id)
+		id = new(promise.RequestID([]common.Hash{r.Txs[0].Hash}, salt))
+	}
+	return id
 }
 
 func (b *brokenRequests) add(r brokenRequest) {
-	if b.expiry[r.ID] >= r.ExpiresMs {
+	if b.byID[r.ID].ExpiresMs >= r.ExpiresMs {
 		return
 	}
-	if b.expiry == nil {
-		b.expiry = map[common.Hash]uint64{}
+	if b.byID == nil {
+		b.byID = map[common.Hash]brokenRequest{}
 	}
-	b.expiry[r.ID] = r.ExpiresMs
+	b.byID[r.ID] = r
 	b.list = append(b.list, r)
 	b.unsaved++
 }
@@ -41,8 +57,8 @@ func (b *brokenRequests) add(r brokenRequest) {
 // forgetExpired frees the memory of up to that many requests. It changes no decision.
 func (b *brokenRequests) forgetExpired(clockMs uint64, steps int) {
 	for ; steps > 0 && len(b.list) > b.unsaved && b.list[0].ExpiresMs <= clockMs; steps-- {
-		if oldest := b.list[0]; b.expiry[oldest.ID] == oldest.ExpiresMs {
-			delete(b.expiry, oldest.ID)
+		if oldest := b.list[0]; b.byID[oldest.ID].ExpiresMs == oldest.ExpiresMs {
+			delete(b.byID, oldest.ID)
 		}
 		b.list = b.list[1:]
 	}

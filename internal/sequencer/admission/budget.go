@@ -158,3 +158,10 @@ func least(a, b uint256.Int) uint256.Int {
 	}
 	return a
 }
+
+func most(a, b uint256.Int) uint256.Int {
+	if b.Gt(&a) {
+		return b
+	}
+	return a
+}

@@ -28,6 +28,8 @@ type chain struct {
 	recovering map[common.Address]struct{}
 	// blocks are the blocks that have open legs, in order.
 	blocks []*block
+	// credits sums the values of open legs by recipient, as far as block.summed says.
+	credits flatmap.Map[common.Address, uint256.Int]
 	// recipientGas is the gas that each recipient has used in the last of blocks.
 	recipientGas flatmap.Map[common.Address, uint64]
 	// maxRecipientGas is the largest value in recipientGas.
@@ -66,6 +68,8 @@ type block struct {
 	blockTotals
 	legs legList
 	used usage
+	// summed is the position before which the open legs are counted in chain.credits.
+	summed promise.Position
 	// lastDeadline is the latest deadline of the block's promises. It is only a hint for the chain, which stores it. So
 	// no checkpoint has it, and no decision may depend on it.
 	lastDeadline uint64
@@ -282,6 +286,9 @@ func (c *chain) closeLeg() *leg {
 	value := uint256.Int{l.value[0], l.value[1]}
 	if b.included(b.Closed) {
 		c.accounts.Transfer(l.from, l.to, &debit, &value)
+	}
+	if b.Closed < b.summed {
+		c.closeCredit(&l.to, &value)
 	}
 	if s := c.senders.Open(&l.from); s.legs == 1 {
 		if s.recovering {

@@ -18,6 +18,8 @@ type plan struct {
 	promise promise.Promise
 	// exposure is the promise's penalty, entered as either an ordinary or a large one.
 	exposure exposure
+	// shortfall is what the sender lacks, if the refusal is InsufficientFunds.
+	shortfall uint256.Int
 	// statements and starts are the reused buffers in which a frame's batch grows.
 	statements []byte
 	starts     []uint32
@@ -65,7 +67,7 @@ func (b *Book) check(e *Entry, r *protocol.Request) Decision {
 		p.Penalty = *g.MaxPenalty
 	}
 	if p.Penalty.Lt(&r.MinPenalty) {
-		return Decision{Refusal: refusal.PenaltyTooLow}
+		return Decision{Refusal: refusal.PenaltyTooLow, Amount: p.Penalty.Clone()}
 	}
 	for i := range r.Txs {
 		planned := &b.plan.legs[i]
@@ -83,11 +85,34 @@ func (b *Book) check(e *Entry, r *protocol.Request) Decision {
 		return refused
 	}
 	refused := b.checkPenalty(e, len(r.Txs))
-	// This rule comes last, so that a copy of a refused request gets the reason again while the reason holds.
-	if refused.Refusal == refusal.None && b.origins.hasOvertaken(r.Origin) {
-		refused.Refusal = refusal.Unavailable
+	if refused.Refusal != refusal.None && r.TakesLess {
+		b.lowerPenalty(e, r)
+		refused = b.checkPenalty(e, len(r.Txs))
 	}
 	return refused
+}
+
+// lowerPenalty lowers the planned penalty to the most that is on sale. It goes no lower than the request allows, nor
+// than the ordinary penalty that the legs would buy at the base fee. So a higher fee never gets a request refused.
+func (b *Book) lowerPenalty(e *Entry, r *protocol.Request) {
+	g, p := b.genesis, &b.plan.promise
+	large := least(p.Penalty, b.collateral.available(&b.limits, &p.Beneficiary))
+	ordinary := least(large, *g.LargePenalty)
+	var floor uint256.Int
+	for i := range r.Txs {
+		index := b.plan.legs[i].chain
+		left := b.chains[index].Budget.available(&b.limits, e.Windows[index].Healthy)
+		large, ordinary = least(large, left.Large), least(ordinary, left.Ordinary)
+		fee := uint256.NewInt(r.Txs[i].Gas)
+		floor.Add(&floor, fee.Mul(fee, uint256.NewInt(g.Chains[index].BaseFee)))
+	}
+	floor.Mul(&floor, uint256.NewInt(g.PenaltyMultiple))
+	floor = most(r.MinPenalty, least(floor, least(p.Penalty, *g.LargePenalty)))
+	if large.Gt(g.LargePenalty) {
+		p.Penalty = most(large, floor)
+	} else {
+		p.Penalty = most(ordinary, floor)
+	}
 }
 
 // preferSpentNonce replaces a refusal with NonceTooLow if a final block has used the nonce of one of txs. No wait can
@@ -155,6 +180,7 @@ func (b *Book) checkSender(txs []ethtx.Tx, i int) Decision {
 		refused.Refusal = refusal.NonceTooHigh
 	case needed.Gt(&account.Balance):
 		refused.Refusal = refusal.InsufficientFunds
+		b.plan.shortfall.Sub(&needed, &account.Balance)
 	}
 	return refused
 }
@@ -205,7 +231,11 @@ func (b *Book) findBlock(r *protocol.Request, i int) Decision {
 
 	chain := uint8(planned.chain)
 	isAfterLastBlock := r.LastBlock != 0 && tx.ChainID == r.Txs[0].ChainID && block > r.LastBlock
-	switch {
+	acceptable := r.BlocksOn(tx.ChainID)
+	isAfterLastBlock = isAfterLastBlock || acceptable.Max != 0 && block > acceptable.Max
+	switch tail, _ := c.tail(); {
+	case tail < acceptable.Min: // A leg in a later block would close the tail for everyone else.
+		return Decision{Refusal: refusal.TooEarly, Chain: chain, Leg: uint8(i)}
 	case isAfterLastBlock || !c.holds(space) || block >= c.First+promise.BlockNumber(r.MaxBlocksAhead):
 		return Decision{Refusal: refusal.BlockFull, Chain: chain}
 	case recipientUsed+recipientGas > share:

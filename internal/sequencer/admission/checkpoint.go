@@ -17,7 +17,7 @@ import (
 //
 //   - Accounts last for ever, and few change in a second. They are a stream of increments: see accounts.Set.
 //   - Statements last a minute, and never change. They are a stream too: see Archive.
-//   - Open legs last seconds, and their transactions are in the log already. The head only refers to them.
+//   - Open legs and waiting requests last seconds, and are in the log already. The head only refers to them.
 //   - The rest is small, and is in the head in full.
 //
 // What can be derived is left out: the senders, the recipients' shares and the collateral.
@@ -36,6 +36,7 @@ type savedHead struct {
 	Open       []byte           // Book.openLegs
 	Chains     []savedChain
 	Origins    origins
+	Waiting    []savedWaiter `rlp:"optional"`
 }
 
 type savedChain struct {
@@ -48,7 +49,8 @@ type savedChain struct {
 type savedBlock struct {
 	Totals blockTotals
 	// Legs has three varints for each leg that is not closed: the increase of its sequence number and of its entry's
-	// index over the previous leg's, and its number in that entry.
+	// index over the previous leg's, and its number in that entry. For a leg that has waited, the increase of the index
+	// may wrap around.
 	Legs []byte
 }
 
@@ -86,6 +88,7 @@ func (b *Book) captureHead() *capturedHead {
 		head.SweptCount = uint64(b.batches[0].sweptCount)
 	}
 	head.Origins = slices.Clone(b.origins)
+	head.Waiting = b.waiting.save()
 	head.Open = slices.Clone(b.openLegs.counts)
 	for _, c := range b.chains {
 		saved := savedChain{Totals: c.chainTotals, Recovering: slices.Collect(maps.Keys(c.recovering))}
@@ -100,7 +103,7 @@ func (b *Book) captureHead() *capturedHead {
 	return head
 }
 
-// encode returns the head's bytes, and the indexes of the entries that hold the open legs.
+// encode returns the head's bytes, and the indexes of the entries that hold the open legs and the waiting requests.
 func (h *capturedHead) encode() (data []byte, entries []uint64) {
 	for i := range h.Chains {
 		slices.SortFunc(h.Chains[i].Recovering, common.Address.Cmp)
@@ -118,6 +121,9 @@ func (h *capturedHead) encode() (data []byte, entries []uint64) {
 				previous.sequence, previous.ref = l.sequence, l.ref
 			}
 		}
+	}
+	for _, w := range h.Waiting {
+		entries = append(entries, w.Entry)
 	}
 	slices.Sort(entries)
 	data, _ = rlp.EncodeToBytes(&h.savedHead) // No field can fail to encode.
@@ -142,9 +148,9 @@ func (b *Book) Fingerprint() common.Hash {
 	for _, batch := range b.batches {
 		add(appendBatch(nil, batch))
 	}
-	for id, expiresMs := range b.broken.expiry {
-		if expiresMs > b.ClockMs {
-			add(id, expiresMs)
+	for id, r := range b.broken.byID {
+		if r.ExpiresMs > b.ClockMs {
+			add(id, r.ExpiresMs, r.PromiseHash)
 		}
 	}
 	for address, open := range b.collateral.beneficiaries.All() {

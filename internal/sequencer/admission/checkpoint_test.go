@@ -325,7 +325,7 @@ func (h *history) expectToForget() {
 		}
 		a := h.archive
 		stream := h.disk.Logs().Streams[statementsStream]
-		if len(a.recent)+len(a.stored)+len(a.index.tables)+len(h.broken.expiry) > 0 || stream.First() < stream.Next() {
+		if len(a.recent)+len(a.stored)+len(a.index.tables)+len(h.broken.byID) > 0 || stream.First() < stream.Next() {
 			h.Fatalf(
 				"the archive has %d batches, %d runs and %d tables", len(a.recent), len(a.stored), len(a.index.tables),
 			)

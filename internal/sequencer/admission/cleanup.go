@@ -77,13 +77,16 @@ func (b *Book) countLoss(c *chain) {
 
 // noteBroken adds the request of promise i to the broken requests, unless the promise is from before the last override.
 func (b *Book) noteBroken(batch *Batch, i int) {
-	if batch.First >= b.Fence {
-		b.broken.add(brokenRequest{
-			ID:        batch.RequestID(i),
-			Sequence:  batch.First + promise.Sequence(i),
-			ExpiresMs: batch.clockMs + retryWindowMs,
-		})
+	if batch.First < b.Fence {
+		return
 	}
+	var p promise.Promise
+	batch.Promise(i, &p)
+	request := brokenRequest{ID: p.RequestID, Sequence: p.Sequence, ExpiresMs: batch.clockMs + retryWindowMs}
+	if b.Rules >= Rules6 && len(p.Legs) == 1 {
+		request.PromiseHash = p.Hash()
+	}
+	b.broken.add(request)
 }
 
 // sweep passes up to that many promises in sequence order, releases the penalties that closeLegs has not, and drops

@@ -30,6 +30,12 @@ func (c *collateral) check(limits *budgetLimits, p *promise.Promise) refusal.Rea
 	return refusal.None
 }
 
+// available returns the largest penalty that check would accept for a beneficiary.
+func (c *collateral) available(limits *budgetLimits, beneficiary *common.Address) uint256.Int {
+	open, _ := c.beneficiaries.Get(beneficiary)
+	return least(minus(limits.escrow, &c.reserved), minus(limits.beneficiary, &open))
+}
+
 // release undoes reserve, by adding the penalty's negative modulo 2^256.
 func (c *collateral) release(beneficiary *common.Address, penalty *uint256.Int) {
 	c.reserve(beneficiary, new(uint256.Int).Neg(penalty))

@@ -17,13 +17,18 @@ func (b *Book) Draft() *Book {
 
 	draft.collateral.beneficiaries = b.collateral.beneficiaries.Clone()
 	draft.openLegs.counts = slices.Clone(b.openLegs.counts)
-	draft.broken.expiry = maps.Clone(b.broken.expiry)
+	draft.waiting = newWaitingRoom()
+	for _, w := range b.waiting.all {
+		draft.waiting.restore(w.savedWaiter, &w.request)
+	}
+	draft.broken.byID = maps.Clone(b.broken.byID)
 	draft.broken.list = slices.Clone(b.broken.list)
 	draft.origins = slices.Clone(b.origins)
 	draft.batches = copyEach(b.batches) // Legs keep the original batches, of which they read only what never changes.
 	draft.chains = copyEach(b.chains)
 	for _, c := range draft.chains {
 		c.accounts = c.accounts.Overlay()
+		c.credits = c.credits.Clone()
 		c.senders = c.senders.Clone()
 		c.recovering = maps.Clone(c.recovering)
 		c.recipientGas = c.recipientGas.Clone()

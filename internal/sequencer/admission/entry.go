@@ -39,9 +39,17 @@ type Entry struct {
 	AccountsChunk *AccountsChunk             `rlp:"nil"`
 	Pauses        []Pause
 
+	// TimeMs is the Unix time on the leader's clock at which it chose the windows.
+	TimeMs uint64 `rlp:"optional"`
+	// ReviewsWaiting has the book look whether the waits of its waiting requests are over.
+	ReviewsWaiting bool `rlp:"optional"`
+
 	// Frames are runs of protocol.AppendRequest. The promises of each frame form one batch.
 	Frames [][]byte `rlp:"-"`
 }
+
+// DecidesRequests reports whether the entry may give promises or refusals, to its own requests or to waiting ones.
+func (e *Entry) DecidesRequests() bool { return len(e.Frames) > 0 || e.ReviewsWaiting }
 
 // A BlockWindow says which blocks of one chain an entry's requests may get, and what the leader knows of that chain.
 type BlockWindow struct {

@@ -67,7 +67,7 @@ func TestEachAssertionFiresOnItsBug(t *testing.T) {
 					t.Errorf("the panic is %v; want %v", got, c.want)
 				}
 			}()
-			r.admit(request, batch)
+			r.admit(request, new(common.Hash), txRef{}, batch)
 		})
 	}
 }

@@ -33,10 +33,16 @@ func (all origins) hasOvertaken(request protocol.Origin) bool {
 	return newest != nil && newest.Number > request.Number
 }
 
-// noteAdmitted records that a request has been admitted.
+// hasReached reports whether this request or a later one from the same run has been admitted.
+func (all origins) hasReached(request protocol.Origin) bool {
+	newest := all.find(request)
+	return newest != nil && newest.Number >= request.Number
+}
+
+// noteAdmitted records that a request has been admitted, to the book or to its waiting room.
 func (all *origins) noteAdmitted(request protocol.Origin) {
 	if newest := all.find(request); newest != nil {
-		*newest = request
+		newest.Number = max(newest.Number, request.Number)
 		return
 	}
 	if len(*all) >= maxOrigins {

@@ -18,14 +18,6 @@ func (b *Book) Busy() bool {
 	return slices.ContainsFunc(b.chains, (*chain).closing) || b.sweepable()
 }
 
-// Credited returns the book's settlement height if the accounts have every leg that is final there, and otherwise 0.
-func (b *Book) Credited() uint64 {
-	if slices.ContainsFunc(b.chains, (*chain).closing) {
-		return 0
-	}
-	return b.Height
-}
-
 // Final returns a chain's last final block.
 func (b *Book) Final(chain int) promise.BlockNumber { return b.chains[chain].Final }
 

@@ -47,6 +47,7 @@ func Restore(g *genesis.Genesis, in *checkpoint.Reader) (*Book, error) {
 	})
 	parts.Go(func() error { return b.restorePromises(in.Streams[statementsStream], &head) })
 	parts.Go(func() error { return b.restoreLegs(in, &head) })
+	parts.Go(func() error { return b.restoreWaiting(in, head.Waiting) })
 	if err := parts.Wait(); err != nil {
 		return nil, err
 	}
@@ -106,6 +107,46 @@ func (b *Book) restorePromises(in checkpoint.Records, head *savedHead) error {
 	return nil
 }
 
+// restoreWaiting reads the waiting requests from the log. They are saved in the log's order.
+func (b *Book) restoreWaiting(in *checkpoint.Reader, saved []savedWaiter) error {
+	for len(saved) > 0 {
+		next := txRef{entry: saved[0].Entry}
+		entry, err := readEntry(in, next.entry)
+		if err != nil {
+			return fmt.Errorf("load waiting requests: %w", err)
+		}
+		for _, frame := range entry.Frames {
+			for requests := (wire.Reader{Rest: frame}); requests.More(); {
+				for _, r := range protocol.ReadRequests(&requests, b.group[:]) {
+					if len(saved) > 0 && saved[0].ref() == next && b.canWait(&r, saved[0].Cause) {
+						b.waiting.restore(saved[0], &r)
+						saved = saved[1:]
+					}
+					next.number += uint32(len(r.Txs))
+				}
+			}
+		}
+		if len(saved) > 0 && saved[0].Entry <= next.entry {
+			return fmt.Errorf("a waiting request is not in entry %d of the log", saved[0].Entry)
+		}
+	}
+	return nil
+}
+
+// canWait reports whether a request can have a cause that a checkpoint gives it.
+func (b *Book) canWait(r *protocol.Request, c cause) bool {
+	hasUnknownChain := slices.ContainsFunc(r.Txs, func(tx ethtx.Tx) bool { return b.genesis.ChainByID(tx.ChainID) < 0 })
+	return !hasUnknownChain && int(c.Leg) < len(r.Txs) && c.State != ended
+}
+
+func readEntry(in *checkpoint.Reader, index uint64) (*Entry, error) {
+	data, err := in.Entry(index)
+	if err != nil {
+		return nil, err
+	}
+	return DecodeEntry(data)
+}
+
 // A loggedTx is a transaction as an entry stores it.
 type loggedTx struct {
 	from common.Address
@@ -142,11 +183,7 @@ func (b *Book) restoreLegs(in *checkpoint.Reader, head *savedHead) error {
 
 // transactionsOf lists an entry's transactions, in the order in which Apply numbers them.
 func transactionsOf(in *checkpoint.Reader, index uint64) (txs []loggedTx, err error) {
-	data, err := in.Entry(index)
-	if err != nil {
-		return nil, err
-	}
-	entry, err := DecodeEntry(data)
+	entry, err := readEntry(in, index)
 	if err != nil {
 		return nil, err
 	}

@@ -30,10 +30,13 @@ type ErrorData struct {
 	TxHash common.Hash `json:"-"`
 }
 
-// UnmarshalJSON reads either the object or a bare transaction hash.
+// UnmarshalJSON reads the object, or the bare transaction hash or nonce of EIP-7966.
 func (d *ErrorData) UnmarshalJSON(text []byte) error {
 	if text[0] == '"' {
-		return json.Unmarshal(text, &d.TxHash)
+		if json.Unmarshal(text, &d.TxHash) == nil {
+			return nil
+		}
+		return json.Unmarshal(text, &d.ExpectedNonce)
 	}
 	type object ErrorData
 	return json.Unmarshal(text, (*object)(d))

@@ -1,0 +1,46 @@
+package admission
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+)
+
+// The book has promised every credit itself, so it can tell funds that are not final yet from funds that are missing.
+// Few requests need to know. So the open legs are summed by recipient only when one does, and each leg at most once.
+
+// openCredits returns the sum of the values that the open legs pay to an address.
+func (c *chain) openCredits(address *common.Address) uint256.Int {
+	for _, b := range c.blocks {
+		for b.summed = max(b.summed, b.Closed); b.summed < b.legs.count; b.summed++ {
+			if l := b.legs.at(b.summed); l.value != [2]uint64{} {
+				sum := c.credits.Open(&l.to)
+				sum.Add(sum, &uint256.Int{l.value[0], l.value[1]})
+			}
+		}
+	}
+	sum, _ := c.credits.Get(address)
+	return sum
+}
+
+// closeCredit takes the value of a leg that openCredits has counted out of its recipient's sum.
+func (c *chain) closeCredit(to *common.Address, value *uint256.Int) {
+	if value.IsZero() {
+		return
+	}
+	if sum := c.credits.Open(to); sum.Sub(sum, value).IsZero() {
+		c.credits.Delete(to)
+	}
+}
+
+// awaitsCredits reports whether the open legs pay an address at least an amount.
+func (c *chain) awaitsCredits(address *common.Address, amount *uint256.Int) bool {
+	sum := c.openCredits(address)
+	return !sum.Lt(amount)
+}
+
+// pendingBalance returns the balance that an address will have if every open leg is included.
+func (c *chain) pendingBalance(address common.Address) *uint256.Int {
+	account, credits := c.accounts.Get(address), c.openCredits(&address)
+	s, _ := c.senders.Get(&address)
+	return new(minus(*credits.Add(&credits, &account.Balance), &s.debit))
+}

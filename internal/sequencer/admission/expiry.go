@@ -1,0 +1,83 @@
+package admission
+
+import (
+	"math"
+	"slices"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+)
+
+// The refusal Expired is final: once the book has given it, it admits no copy of the request. For a last block that
+// holds because a chain's First never decreases. For a time it holds because of ExpiredMs, whatever the clock of a
+// later leader shows.
+
+// timeOf returns the time of day of an entry whose windows have been applied. It is the leader's, but lies between the
+// seals that the chains' own clocks have passed and have yet to reach. So a leader's wrong clock is wrong by seconds at
+// most, and cannot push ExpiredMs far into the future.
+func (b *Book) timeOf(e *Entry) uint64 {
+	earliest, latest := int64(math.MaxInt64), int64(0)
+	for i := range e.Windows {
+		if e.Windows[i].First > 0 {
+			earliest = min(earliest, b.genesis.SealMs(i, e.Windows[i].Due))
+		}
+		latest = max(latest, b.genesis.SealMs(i, b.chains[i].First))
+	}
+	if earliest == math.MaxInt64 {
+		earliest = 0
+	}
+	return min(max(e.TimeMs, uint64(earliest)), uint64(latest))
+}
+
+func (b *Book) timeHasPassed(r *protocol.Request) bool {
+	return r.ExpiresAtMs != 0 && (r.ExpiresAtMs < b.timeMs || r.ExpiresAtMs <= b.ExpiredMs)
+}
+
+// hasExpired reports whether a request's time, or the cut-off of one of its last blocks, has passed.
+func (b *Book) hasExpired(r *protocol.Request) bool {
+	return b.timeHasPassed(r) || slices.ContainsFunc(r.Blocks, func(blocks protocol.BlockRange) bool {
+		index := b.genesis.ChainByID(blocks.ChainID)
+		return index >= 0 && blocks.Max != 0 && blocks.Max < b.chains[index].First
+	})
+}
+
+// isTooFarOff reports whether one of a request's first blocks is further ahead than a request may wait.
+func (b *Book) isTooFarOff(r *protocol.Request) bool {
+	return slices.ContainsFunc(r.Blocks, func(blocks protocol.BlockRange) bool {
+		index := b.genesis.ChainByID(blocks.ChainID)
+		if index < 0 {
+			return false
+		}
+		tail, _ := b.chains[index].tail()
+		return blocks.Min > max(tail, b.chains[index].First+maxBlocksAwaited)
+	})
+}
+
+// refuseExpired refuses a request that has expired. Expired also says that no copy was admitted before, and the archive
+// may have forgotten one. So that reason is given only if all the request's nonces are known to be free.
+func (b *Book) refuseExpired(r *protocol.Request) Decision {
+	if b.timeHasPassed(r) {
+		b.ExpiredMs = max(b.ExpiredMs, r.ExpiresAtMs)
+	}
+	if taken := b.checkNoncesAreFree(r); taken.Refusal != refusal.None {
+		return taken
+	}
+	return Decision{Refusal: refusal.Expired}
+}
+
+// checkNoncesAreFree returns a refusal if one of a request's nonces is spent or promised, or may be.
+func (b *Book) checkNoncesAreFree(r *protocol.Request) Decision {
+	for i := range r.Txs {
+		tx, index := &r.Txs[i], b.genesis.ChainByID(r.Txs[i].ChainID)
+		if index < 0 {
+			return Decision{Refusal: refusal.UnknownChain}
+		}
+		if b.chains[index].Importing {
+			return Decision{Refusal: refusal.ChainLagging, Chain: uint8(index)}
+		}
+		if next := b.chains[index].nextNonce(tx.From); tx.Nonce < next {
+			return Decision{Refusal: refusal.NonceTooLow, Chain: uint8(index), Leg: uint8(i), Number: next}
+		}
+	}
+	return Decision{}
+}

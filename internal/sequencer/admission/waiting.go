@@ -1,0 +1,225 @@
+package admission
+
+import (
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// A request that cannot be admitted yet may wait in the book, so that no gateway has to ask twice, and nothing can slip
+// in between. These are the rules:
+//
+//  1. A request whose nonce is spent, and so a repeat, is answered at once.
+//  2. A request that lacks only its first acceptable block, or the finality of a credit or of its own missed leg, waits
+//     for that. Later requests of its connection that share a sender and a chain with it wait behind it.
+//  3. A request whose nonce leaves a gap holds up nobody, since a later one may fill the gap. From the moment at which
+//     the gap is filled, it holds up later requests as in rule 2.
+//  4. Every wait ends within maxWaitMs of the request's arrival.
+//
+// So a request waits only for time or for earlier requests, except under rule 3, and no two can wait for each other. A
+// waiting request reserves nothing. It is decided under the block windows of the entry in which its wait ends.
+
+const (
+	// gapWaitMs is how long a request waits for the nonces before its own to reach the book.
+	gapWaitMs = 3000
+	// maxBlocksAwaited is how many blocks may close while a request waits for its first acceptable one.
+	maxBlocksAwaited = 4
+	// maxResumedLegs bounds the work that one entry does for waiting requests.
+	maxResumedLegs = 1024
+)
+
+// maxWaitMs returns the longest wait. It lets maxBlocksAwaited blocks close, or a new promise become final.
+func maxWaitMs(g *genesis.Genesis) uint64 {
+	return uint64(max(maxBlocksAwaited*g.SlotMs+500, 2*g.SlotMs+4*g.SettlementBlockMs, gapWaitMs))
+}
+
+// Waiting returns how many requests wait, and whether any of them needs nothing but another entry.
+func (b *Book) Waiting() (count int, anyIsReady bool) {
+	return b.waiting.total.requests, len(b.waiting.ready) > 0
+}
+
+// decideNew gives a request that has just arrived a promise, a refusal or a place in the waiting room.
+func (b *Book) decideNew(e *Entry, r *protocol.Request, batch *Batch) Decision {
+	if w := b.waiting.find(r); w != nil { // The gateway has sent it again, as after a failover.
+		return b.stillWaits(w)
+	}
+	id, decision := b.judge(e, r)
+	isBehind := r.MayWait && b.waiting.holdsUp(r, b.nextTx)
+	if decision.Refusal == refusal.None && !isBehind {
+		// This rule comes last, so that a copy of a refused request gets the reason again while the reason holds.
+		if b.origins.hasOvertaken(r.Origin) {
+			return Decision{Refusal: refusal.Unavailable}
+		}
+		return b.admit(r, id, b.nextTx, batch)
+	}
+	cause := b.causeToWait(r, decision, isBehind)
+	switch {
+	case cause.State == ended:
+		return decision
+	case b.origins.hasReached(r.Origin): // It has been refused before, and must not get behind later requests now.
+		return cause.refusal(decision, refusal.Unavailable)
+	case !b.waiting.hasRoomFor(r):
+		return cause.refusal(decision, refusal.Overloaded)
+	}
+	w := b.newWaiter(r)
+	b.origins.noteAdmitted(r.Origin)
+	b.waiting.add(w)
+	b.wait(w, cause)
+	return b.stillWaits(w)
+}
+
+func (b *Book) newWaiter(r *protocol.Request) *waiter {
+	saved := savedWaiter{Entry: b.nextTx.entry, FirstTx: b.nextTx.number, ClockMs: b.ClockMs, TimeMs: b.timeMs}
+	// MaxBlocksAhead counts from the arrival, unless the request itself asks for a later block.
+	for i := 0; i < len(r.Txs) && !r.NamesFirstBlock(); i++ {
+		saved.LastBlocks = append(saved.LastBlocks, b.chainOf(r, i).First+promise.BlockNumber(r.MaxBlocksAhead)-1)
+	}
+	return newWaiter(saved, r)
+}
+
+// chainOf returns the chain of leg i of a request whose chains are all known.
+func (b *Book) chainOf(r *protocol.Request, i int) *chain {
+	return b.chains[b.genesis.ChainByID(r.Txs[i].ChainID)]
+}
+
+func (b *Book) wait(w *waiter, cause cause) {
+	if cause.State == forGap && w.GapEndMs == 0 {
+		w.GapEndMs = b.ClockMs + gapWaitMs
+	}
+	b.waiting.set(w, cause)
+}
+
+// stillWaits returns the decision that tells a gateway to expect a request's outcome later.
+func (b *Book) stillWaits(w *waiter) Decision {
+	endMs := max(w.ClockMs+maxWaitMs(b.genesis), b.ClockMs+1)
+	return Decision{Number: w.request.Origin.Number, WaitMs: uint32(endMs - b.ClockMs)}
+}
+
+// causeToWait returns what a request may wait for, given what judge has just said of it. The state is ended if no wait
+// would help.
+func (b *Book) causeToWait(r *protocol.Request, judged Decision, isBehind bool) cause {
+	switch judged.Refusal {
+	case refusal.NonceTooLow, refusal.Expired, refusal.UnknownChain, refusal.ChainLagging, refusal.Unavailable:
+		return cause{}
+	}
+	if !r.MayWait || b.isTooFarOff(r) {
+		return cause{}
+	}
+	if isBehind {
+		return cause{State: inLine}
+	}
+	leg := int(judged.Leg)
+	tx, c := &r.Txs[leg], b.chainOf(r, leg)
+	switch reason := judged.Refusal; {
+	case reason == refusal.TooEarly:
+		return cause{forBlock, judged.Leg, r.BlocksOn(tx.ChainID).Min}
+	case reason == refusal.NonceTooHigh && r.MayWaitForGap && isFirstOfSender(r, leg):
+		return cause{State: forGap, Leg: judged.Leg}
+	case reason == refusal.SenderRecovering && tx.Nonce < judged.Number,
+		reason == refusal.InsufficientFunds && c.awaitsCredits(&tx.From, &b.plan.shortfall):
+		return cause{forFinality, judged.Leg, c.blocks[0].Number}
+	}
+	return cause{}
+}
+
+// refusal returns the refusal of a request that has this cause to wait, and may not. That is the judged one if it is
+// the whole truth, and otherwise the given reason.
+func (c cause) refusal(judged Decision, otherwise refusal.Reason) Decision {
+	if c.State == inLine || judged.Refusal == refusal.InsufficientFunds {
+		return Decision{Refusal: otherwise}
+	}
+	return judged
+}
+
+// review makes the waiting requests ready whose cause to wait may have passed, or whose time is up.
+func (b *Book) review(e *Entry) {
+	var due []*waiter
+	for _, w := range b.waiting.all {
+		if b.isOutOfTime(w) || b.isOutOfBlocks(w) || b.hasExpired(&w.request) || b.causeHasPassed(e, w) {
+			due = append(due, w)
+		}
+	}
+	for _, w := range due {
+		b.waiting.set(w, cause{State: ready})
+	}
+}
+
+func (b *Book) causeHasPassed(e *Entry, w *waiter) bool {
+	tx := &w.request.Txs[w.Cause.Leg]
+	index := b.genesis.ChainByID(tx.ChainID)
+	c := b.chains[index]
+	switch w.Cause.State {
+	case forGap:
+		// A request of the sender that waits for something else may yet fill the gap, whichever its connection is.
+		return b.ClockMs >= w.GapEndMs && !b.waiting.hasLine(accountOf(tx))
+	case forFinality:
+		return c.block(w.Cause.Block) == nil || !c.accepts(&e.Windows[index])
+	case forBlock:
+		tail, _ := c.tail()
+		return tail >= w.Cause.Block
+	}
+	return false
+}
+
+// isOutOfTime reports whether a request has waited as long as any may. The book's clock stands still while there is no
+// leader, so the time of day counts too.
+func (b *Book) isOutOfTime(w *waiter) bool {
+	limit := maxWaitMs(b.genesis)
+	return b.ClockMs >= w.ClockMs+limit || b.timeMs >= w.TimeMs+limit
+}
+
+// isOutOfBlocks reports whether the acceptable blocks of a leg have all closed during the wait.
+func (b *Book) isOutOfBlocks(w *waiter) bool {
+	for i, last := range w.LastBlocks {
+		if b.chainOf(&w.request, i).First > last {
+			return true
+		}
+	}
+	return false
+}
+
+// resume decides the ready requests again, oldest first. Their promises form one batch. It returns nil if no wait has
+// ended.
+func (b *Book) resume(epoch promise.Epoch, e *Entry) *Decisions {
+	if len(b.waiting.ready) == 0 {
+		return nil
+	}
+	decisions, batch := new(Decisions), b.openBatch(epoch)
+	for legs := 0; len(b.waiting.ready) > 0 && legs < maxResumedLegs && len(decisions.List) < protocol.MaxFrameRequests; {
+		w := b.waiting.ready[0]
+		legs += len(w.request.Txs)
+		decision, cause := b.decideAgain(e, w, batch)
+		b.wait(w, cause)
+		if cause.State == ended {
+			decisions.List = append(decisions.List, b.orEarlierPromise(&w.request, decision))
+			decisions.Waited = append(decisions.Waited, w.request.Origin)
+		}
+	}
+	if len(decisions.List) == 0 {
+		return nil
+	}
+	return b.closeBatch(batch, decisions)
+}
+
+// decideAgain gives a waiting request its outcome, or returns its cause to wait on.
+func (b *Book) decideAgain(e *Entry, w *waiter, batch *Batch) (Decision, cause) {
+	r := &w.request
+	id, decision := b.judge(e, r)
+	next := b.causeToWait(r, decision, b.waiting.holdsUp(r, w.ref()))
+	gapIsOver := next.State == forGap && w.GapEndMs != 0 && b.ClockMs >= w.GapEndMs
+	switch {
+	case next.State != ended && (gapIsOver || b.isOutOfTime(w) || b.isOutOfBlocks(w)):
+		return next.refusal(decision, refusal.Unavailable), cause{}
+	case next.State != ended || decision.Refusal != refusal.None:
+		return decision, next
+	case b.isOutOfTime(w): // Its gateway has given up.
+		return Decision{Refusal: refusal.Unavailable}, cause{}
+	}
+	for i, last := range w.LastBlocks {
+		if planned := &b.plan.legs[i]; planned.block > last {
+			return Decision{Refusal: refusal.BlockFull, Chain: uint8(planned.chain)}, cause{}
+		}
+	}
+	return b.admit(r, id, w.ref(), batch), cause{}
+}
