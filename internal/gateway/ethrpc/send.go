@@ -4,13 +4,13 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/valyala/fastjson"
 
+	"github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -39,32 +39,11 @@ const (
 // errNotShown says that a chain has not shown a block. It may have sealed the block, and be cut off from settlement.
 var errNotShown = errors.New("the chain has not shown the block")
 
-// gethMessages holds go-ethereum's error messages for some refusals. Wallets search an error's text for them.
-var gethMessages = map[refusal.Reason]string{
-	refusal.AlreadyKnown:      "already known",
-	refusal.NonceTooLow:       "nonce too low",
-	refusal.NonceTooHigh:      "nonce too high",
-	refusal.InsufficientFunds: "insufficient funds for gas * price + value",
-	refusal.GasTooLow:         "intrinsic gas too low",
-	refusal.FeeTooLow:         "max fee per gas less than block base fee",
-	refusal.Underpriced:       "transaction underpriced",
-	refusal.BadSignature:      "invalid sender",
-	refusal.UnknownChain:      "invalid chain id for signer",
-}
-
-// withGethMessage prefixes err with go-ethereum's message for the same refusal, if there is such a message.
-func withGethMessage(err error) error {
-	if reason, _ := errors.AsType[refusal.Reason](err); gethMessages[reason] != "" {
-		return fmt.Errorf("%s: %w", gethMessages[reason], err)
-	}
-	return err
-}
-
 // sendRawTransaction implements eth_sendRawTransaction.
 func (e *endpoint) sendRawTransaction(ctx context.Context, params []*fastjson.Value) (jsonrpc.Start, error) {
 	tx, err := e.decode(params)
 	if err != nil {
-		return nil, withGethMessage(err)
+		return nil, api.WithGethMessage(err)
 	}
 	return func(reply jsonrpc.Reply) {
 		e.send(ctx, tx, func(_ *promise.Receipt, err error) { reply(tx.Hash, err) })
@@ -91,7 +70,7 @@ func (e *endpoint) send(ctx context.Context, tx ethtx.Tx, done func(*promise.Rec
 			a := (&pendingSend{e, tx, ctx}).explain(answer{receipt, err})
 			cancel()
 			e.sending.Release(1)
-			done(a.receipt, withGethMessage(a.err))
+			done(a.receipt, api.WithGethMessage(a.err))
 		}()
 	})
 }

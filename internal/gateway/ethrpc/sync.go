@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/valyala/fastjson"
 
+	"github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
@@ -39,7 +40,7 @@ func (e *endpoint) sendRawTransactionSync(ctx context.Context, params []*fastjso
 	}
 	tx, err := e.decode(params)
 	if err != nil {
-		return nil, withGethMessage(err)
+		return nil, api.WithGethMessage(err)
 	}
 	return func(reply jsonrpc.Reply) {
 		client := ratelimit.Of(ctx)

@@ -21,10 +21,11 @@ import (
 const (
 	gasPrice = params.GWei
 	// callStart begins every call. A call ends with its ID, so that a duplicate can share all the bytes before the ID.
-	callStart = `{"jsonrpc":"2.0","method":"keelhaul_promise","params":[{"txs":[`
+	// It insists on the full penalty, so that every receipt can be checked against the formula.
+	callStart = `{"jsonrpc":"2.0","method":"keelhaul_promise","params":[{"acceptLowerPenalty":false,"txs":[`
 	// callOverhead is enough bytes for a call without its legs, and legOverhead for a transaction in hex without its
 	// data.
-	callOverhead = 128
+	callOverhead = 160
 	legOverhead  = 288
 )
 

@@ -1,0 +1,63 @@
+package forwarder
+
+import (
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+)
+
+// answerLast answers the frame that was sent last, and returns that frame.
+func (h *harness) answerLast(outcomes ...protocol.Outcome) *protocol.Submit {
+	last := h.sent[len(h.sent)-1]
+	m := last.message.(*protocol.Submit)
+	h.receive(last.peer, &protocol.Answer{Incarnation: m.Incarnation, Session: m.Session, Frame: m.Frame, Outcomes: outcomes})
+	return m
+}
+
+func endOfWait(frame *protocol.Submit, ticket uint64, outcome protocol.Outcome) *protocol.Answer {
+	return &protocol.Answer{
+		Incarnation: frame.Incarnation, Session: frame.Session, Frame: protocol.FirstWaitedFrame + ticket,
+		Tickets: []uint64{99, ticket}, Outcomes: []protocol.Outcome{{}, outcome}, // Nobody waits for ticket 99.
+	}
+}
+
+func TestAWaitEndsOnlyInTheSessionThatSentItsRequestLast(t *testing.T) {
+	h := newHarness()
+	ticket := protocol.Outcome{WaitMs: 8000, Number: 7}
+	h.receive("a", &protocol.Heartbeat{Epoch: 1, Leading: true})
+	h.submit(1, 0)
+	first := h.answerLast(ticket)
+	h.receive("b", &protocol.Heartbeat{Epoch: 2, Leading: true})
+	second := h.answerLast(ticket)
+	h.receive("a", endOfWait(first, 7, protocol.Outcome{Refusal: refusal.NonceTooHigh}))
+	h.receive("b", endOfWait(second, 7, protocol.Outcome{Deferred: true}))
+	if len(h.results) > 0 || first == second {
+		t.Fatalf("the request was not sent again, or has ended in %+v", h.results)
+	}
+	late := endOfWait(second, 7, protocol.Outcome{Number: 42})
+	late.Late, late.Outcomes = true, late.Outcomes[1:]
+	h.receive("b", late)
+	if h.results[0].Number != 42 || h.Backlog() > 0 {
+		t.Fatalf("got %+v", h.results)
+	}
+}
+
+func TestAWaitWithoutAnEndHasAnUnknownOutcome(t *testing.T) {
+	h := newHarness()
+	h.receive("a", &protocol.Heartbeat{Epoch: 1, Leading: true})
+	h.submit(1, 0)
+	h.answerLast(protocol.Outcome{WaitMs: 8000, Number: 7})
+	for _, step := range []struct {
+		passes time.Duration
+		want   refusal.Reason
+	}{{8 * time.Second, refusal.None}, {waitGrace, refusal.OutcomeUnknown}} {
+		h.now = h.now.Add(step.passes)
+		h.Tick(h.now)
+		h.flush()
+		if got := h.results[0].Refusal; got != step.want {
+			t.Fatalf("got %v, want %v", got, step.want)
+		}
+	}
+}

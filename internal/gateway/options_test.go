@@ -1,0 +1,59 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/valyala/fastjson"
+
+	"github.com/keelhaul/keelhaul/internal/core/ethtx/txtest"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/core/wire"
+)
+
+func TestEveryOptionReachesTheBookOrIsRefused(t *testing.T) {
+	rules := genesis.Default(time.Now())
+	entrances := map[string]func([]*fastjson.Value) (*protocol.Request, error){
+		"keelhaul_promise": func(params []*fastjson.Value) (*protocol.Request, error) {
+			r := &protocol.Request{TakesLess: true}
+			return r, readPromiseRequest(rules, params, r)
+		},
+		"eth_sendBundle": func(params []*fastjson.Value) (*protocol.Request, error) {
+			return readBundle(rules, params, time.Now(), 0)
+		},
+	}
+	params := func(members string) []*fastjson.Value {
+		members = strings.ReplaceAll(members, "ID", fmt.Sprintf(`"chainId":%d`, ferrow))
+		return []*fastjson.Value{fastjson.MustParse(`{"txs":[` + quoted(txtest.Transfer(ferrow, 0)) + `],` + members + `}`)}
+	}
+	for name, read := range entrances {
+		for _, members := range []string{
+			`"minPenality":"0x1"`, `"minPenality":null`, `"minPenalty":"0x2","minPenalty":"0x1"`, `"txs":[]`,
+			`"maxBlocksAhead":"soon"`, `"refundPercent":90`, `"expiresAtMs":0`, `"expiresAtMs":-1`,
+			`"expiresAtMs":"0x10000000000000000"`, `"acceptLowerPenalty":1`, `"blocks":{}`, `"blocks":[7]`,
+			`"blocks":[{"max":5}]`, `"blocks":[{"chainId":1,"max":5}]`, `"blocks":[{ID,"maxx":5}]`,
+			`"blocks":[{ID,"max":0}]`, `"blocks":[{ID,"min":6,"max":5}]`, `"blocks":[{ID,"min":5},{ID,"max":6}]`,
+		} {
+			if _, err := read(params(members)); !errors.Is(err, refusal.Malformed) {
+				t.Errorf("%s with %s got %v", name, members, err)
+			}
+		}
+		sent := must(read(params(`"blocks":[{ID,"min":"0x5","max":6}],"expiresAtMs":"0x7","maxBlocksAhead":2,` +
+			`"minPenalty":9,"acceptLowerPenalty":false,"salt":null`)))
+		var got protocol.Request
+		protocol.ReadRequest(&wire.Reader{Rest: protocol.AppendRequest(nil, sent)}, &got)
+		want := protocol.Request{
+			Txs: got.Txs, Blocks: []protocol.BlockRange{{ChainID: ferrow, Min: 5, Max: 6}}, ExpiresAtMs: 7,
+			MaxBlocksAhead: 2, MinPenalty: [4]uint64{9},
+		}
+		if !reflect.DeepEqual(got, want) {
+			t.Errorf("%s gives the book %+v", name, got)
+		}
+	}
+}
