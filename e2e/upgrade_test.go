@@ -38,9 +38,10 @@ func TestANetworkOfTheFirstFormatsOpensWithNothingMissing(t *testing.T) {
 	s := &loadedNetwork{t: t, output: t.TempDir(), gateway: connect(t, cluster.Nodes[0].URL)}
 	g := s.gateway
 	s.account = g.newAccount()
+	runOld("collateral", "deposit", "--config", devnet.ConfigDir(dir), "7")
+	g.awaitCollateral(t, ether(1_000_007)) // The audit expects no deposit while it watches.
 	s.startLoad(old, withoutOffsets(t, backgroundWorkload), devnet.ConfigDir(dir))
 
-	runOld("collateral", "deposit", "--config", devnet.ConfigDir(dir), "7")
 	runOld("admin", "--dir", dir, "pause", "otterby")
 	honored := g.promise(t, bundle(s.account.nextTx(ferrow), s.account.nextTx(almsgate)))
 	victim := g.newAccount()
