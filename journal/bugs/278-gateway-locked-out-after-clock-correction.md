@@ -6,8 +6,7 @@
   users' reads failed.
 - **Cause:** The fix of bug 40 kept the eight runs of a sender with the latest starting times, and refused every earlier
   one.
-- **Fix:** A receiver keeps the windows of the eight runs that came last, and the highest number of 4,096 more. Any
-  run's next token is accepted, and no used one.
-- **Cost:** Some hundred KiB for a sender that has restarted thousands of times. Beyond that, an overheard token of a
-  forgotten run buys one call, as after the receiver's restart.
-- **Test:** `TestNoOtherRunLocksASenderOut`, which fails without the fix. The tester's script now passes.
+- **Fix:** Node tokens are gone. Nodes call each other over [mutual TLS](../calls-between-nodes.md), with certificates
+  that are valid whatever the clocks say.
+- **Cost:** see bug 40
+- **Test:** `TestOnlyACertificateOfANodeThatHasReasonToCallLiftsTheLimits`
