@@ -109,7 +109,7 @@ func testAdminRequestsNeedCredentials(t *testing.T, s *loadedNetwork) {
 	check(t, errors.Join(err, os.WriteFile(filepath.Join(foreign.Dir, "ca.crt"), ours, 0o600)))
 
 	adminRequests := []sequencer.AdminRequest{
-		{}, {HandOver: true}, {Pause: &admission.Pause{Paused: true}}, {OverrideAt: 1 << 31},
+		{}, {HandOver: true}, {Pause: &admission.Pause{Paused: true}}, {Override: sequencer.PlanOverride(nil)},
 	}
 	senders := map[string]*config.Network{"gateway-1": s.Config, followers[0]: s.Config, config.OperatorName: foreign}
 	for name, network := range senders {

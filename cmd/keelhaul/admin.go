@@ -5,11 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/alecthomas/kong"
 
-	"github.com/keelhaul/keelhaul/internal/ops/monitor"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admin"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
@@ -24,7 +22,7 @@ type adminCmd struct {
 	Pause    pauseCmd    `cmd:"" help:"Make no new promises on a chain. Promises that were already made are still delivered."`
 	Resume   pauseCmd    `cmd:"" help:"Make promises on a paused chain again."`
 	Replace  replaceCmd  `cmd:"" help:"Move a node to another machine."`
-	Override overrideCmd `cmd:"" help:"Resume from the sequencers' remaining disks, although promises may be lost."`
+	Override overrideCmd `cmd:"" help:"Start the sequencers on a new log, because promises may be lost."`
 
 	AddGateway    addGatewayCmd    `cmd:"" help:"Add a gateway to the running network, and issue its certificate."`
 	RemoveGateway removeGatewayCmd `cmd:"" help:"Remove a gateway from the running network, and revoke its certificate."`
@@ -38,7 +36,7 @@ func (c *adminCmd) operator() (*admin.Operator, error) {
 	if err != nil {
 		return nil, err
 	}
-	return admin.New(network, monitor.New(network, 2*time.Second).Hears)
+	return admin.New(network)
 }
 
 type handOverCmd struct {
@@ -106,12 +104,12 @@ func (c *replaceCmd) Run(parent *adminCmd) error {
 type overrideCmd struct {
 	AcceptLostPromises bool `help:"Confirm the override. Lost promises still bind the operator, who pays the penalty for each one that breaks."`
 
-	Without []string `placeholder:"NAME" help:"Sequencers whose disks to give up if they do not answer, although they may be running. Switch them off first."`
+	Without []string `placeholder:"NAME" help:"Sequencers not to wait for if they do not answer."`
 }
 
 func (c *overrideCmd) Run(ctx context.Context, parent *adminCmd) error {
 	if !c.AcceptLostPromises {
-		return errors.New("an override gives up whatever only the missing disks hold; if they cannot come back, stop every sequencer that you cannot reach, and add --accept-lost-promises")
+		return errors.New("an override gives up whatever only the missing disks hold; if they cannot come back, add --accept-lost-promises")
 	}
 	operator, err := parent.operator()
 	if err != nil {
@@ -120,7 +118,6 @@ func (c *overrideCmd) Run(ctx context.Context, parent *adminCmd) error {
 	leader, err := operator.Override(ctx, c.Without...)
 	if err == nil {
 		fmt.Printf("%s leads, in epoch %d. Each chain takes promises again once every block that may have been open is final.\n", leader.Name, leader.Epoch)
-		fmt.Println("A pause or resume that only the lost disks held is undone: check keelhaul status, and order it again.")
 	}
 	return err
 }

@@ -191,13 +191,11 @@ func (c *Chain) Receive(now time.Time, from string, message any) {
 	switch m := message.(type) {
 	case *protocol.Ping:
 		c.skipped = max(c.skipped, m.Skipped)
-		if c.checked() {
-			c.state.basis = c.state.basis.Max(m.Basis)
-			c.pingBasis = c.pingBasis.Max(m.Basis)
-		}
 		c.onPing(now, sender, m)
 	case *protocol.WantHighestSequence:
 		c.net.Send(from, &protocol.HighestSequence{Sequence: c.highestSequence(), Basis: c.state.basis})
+	case *protocol.WantAccounts:
+		c.sendAccounts(from, m)
 	case *protocol.Legs:
 		c.onLegs(now, sender, &VerifiedLegs{Legs: m})
 	case *VerifiedLegs:

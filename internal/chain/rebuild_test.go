@@ -532,19 +532,6 @@ func TestAStartFreesTheBlocksThatALoweredLimitMakesSurplus(t *testing.T) {
 	want(t, "spare files", len(spare), 0)
 }
 
-func TestTheBasisOfAPingOutlivesARestart(t *testing.T) {
-	r, d := newPrunableStore(t)
-	pinged, basis := newReadyRig(t), protocol.Basis{Index: 7, Term: 2}
-	pinged.deliver("b", &protocol.Ping{Basis: basis})
-	d.checkpointing = true // A checkpoint would hold the basis too.
-	(&process{Chain: pinged.Chain, disk: d}).Tick(pinged.now)
-	want(t, "error", d.start()(), nil)
-	d, state, err := r.open(0)
-	want(t, "error", err, nil)
-	defer d.log.Close()
-	want(t, "basis", state.basis, basis)
-}
-
 func TestBlocksAgeByTheSettlementHeightAlsoAcrossRestarts(t *testing.T) {
 	r, d := newPrunableStore(t)
 	const finalAt = 1 << 30

@@ -38,7 +38,6 @@ func Run(ctx context.Context, n *node.Node) error {
 		showWait:  showWait,
 	}
 	n.Mux.Handle("/{$}", &jsonrpc.Server{Methods: reads.methods(), Unrepeatable: apitypes.ChangesFilter})
-	n.Transport.Offer(protocol.ChainAccounts, reads.sendAccounts)
 	stop := store.start()
 	err = n.Run(ctx, p)
 	return errors.Join(err, stop())

@@ -9,8 +9,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/rlp"
 
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
-	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/platform/transport"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 	"github.com/keelhaul/keelhaul/promise"
@@ -25,20 +25,42 @@ const (
 
 // An AdminRequest is what the operator asks of one replica. The zero value asks only for the AdminStatus.
 type AdminRequest struct {
-	Pause      *admission.Pause `rlp:"nil"` // if set, pauses or resumes a chain
-	HandOver   bool             // makes the leader hand over
-	To         string           // the successor in a hand-over, or empty for the best replica
-	OverrideAt uint64           // if not 0, starts an override that was decided at this time, in Unix seconds
+	Pause    *admission.Pause        `rlp:"nil"` // if set, pauses or resumes a chain
+	HandOver bool                    // makes the leader hand over
+	To       string                  // the successor in a hand-over, or empty for the best replica
+	Override *protocol.OverrideOrder `rlp:"nil"` // if set, is passed on to settlement
 }
 
 // An AdminStatus is a replica's state just before the replica carried out an AdminRequest.
 type AdminStatus struct {
-	Name    string
-	Serving bool
-	Epoch   promise.Epoch
-	Last    raftlog.EntryID // the last entry in the replica's log
-	// HighestSeen is the highest sequence number that the replica knows to be used or skipped.
-	HighestSeen promise.Sequence
+	Name        string
+	Serving     bool
+	Epoch       promise.Epoch
+	Leader      string       // the replica that this one follows, or itself, or empty
+	Log         protocol.Era // the era in which the replica's log began
+	Incarnation uint64
+}
+
+// AdminStatus returns the replica's state for the operator.
+func (s *Sequencer) AdminStatus() AdminStatus {
+	return AdminStatus{
+		Name:        s.Replica.Self,
+		Serving:     s.Serving(),
+		Epoch:       promise.Epoch(s.Replica.Term()),
+		Leader:      s.Replica.Leader(),
+		Log:         s.log.Era,
+		Incarnation: s.Replica.Incarnation(),
+	}
+}
+
+// PlanOverride returns the order that ends the latest log of some replicas, and lets them found the next.
+func PlanOverride(statuses []AdminStatus) *protocol.OverrideOrder {
+	order := new(protocol.OverrideOrder)
+	for _, status := range statuses {
+		order.Replaces = max(order.Replaces, status.Log)
+		order.Founders = append(order.Founders, status.Incarnation)
+	}
+	return order
 }
 
 // Send sends the request to a replica. Replicas accept admin requests only from the operator's transport.
@@ -62,15 +84,8 @@ func (h *nodeHost) handleAdmin(requester config.Node, argument []byte, w io.Writ
 	var status AdminStatus
 	done := make(chan error, 1)
 	h.Post(func(time.Time) {
-		s := h.sequencer
-		status = AdminStatus{
-			Name:        h.Name,
-			Serving:     s.Serving(),
-			Epoch:       promise.Epoch(s.Replica.Term()),
-			Last:        s.Replica.Last(),
-			HighestSeen: s.witnesses.highestSeen(),
-		}
-		s.handleAdminRequest(&request, done)
+		status = h.sequencer.AdminStatus()
+		h.sequencer.handleAdminRequest(&request, done)
 	})
 	select {
 	case err := <-done:
@@ -79,7 +94,7 @@ func (h *nodeHost) handleAdmin(requester config.Node, argument []byte, w io.Writ
 		}
 		return rlp.Encode(w, &status)
 	case <-time.After(adminTimeout):
-		return errors.New("the request is not confirmed, and may or may not take effect; send it again")
+		return errors.New("the request is not confirmed, and may or may not take effect; send it again once settlement and most sequencers run")
 	}
 }
 
@@ -92,8 +107,8 @@ func (s *Sequencer) handleAdminRequest(request *AdminRequest, done chan<- error)
 		}
 	case request.HandOver:
 		done <- s.Replica.HandOverPatiently(request.To)
-	case request.OverrideAt > 0:
-		done <- s.Override(time.Unix(int64(request.OverrideAt), 0))
+	case request.Override != nil:
+		done <- s.OrderOverride(request.Override)
 	default:
 		done <- nil
 	}

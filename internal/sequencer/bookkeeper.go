@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
@@ -24,24 +25,17 @@ type bookkeeper struct {
 	partlyDecided bool
 	// basis is the entry whose block windows the book's last promise got, or else that of the restored checkpoint.
 	basis protocol.Basis
-	// refusalBasis is the last entry that placed decided requests anew, had the first requests of its term, or paused or
-	// resumed a chain. A log that ends before it would promise requests that were refused, or undo the operator's order.
+	// refusalBasis is the last entry that placed decided requests anew, had the first requests of its term, refused a
+	// request that had waited, or paused or resumed a chain. A log that ends before it might promise requests that were
+	// refused, or undo the operator's order.
 	refusalBasis protocol.Basis
 
-	history       historyState
+	// diverged is set once the book differs from the leader's. It is then neither saved nor streamed, and the node stops.
+	diverged      bool
 	leaderDecided protocol.Decided // the newest that the leader has sent
 	// toCompare is the lowest of those that the book has yet to reach, or nil. A book that lags never reaches the newest.
 	toCompare *protocol.Decided
 }
-
-// A historyState says whether the book is of the same history as the leader's.
-type historyState uint8
-
-const (
-	historyUnchecked historyState = iota // the replica is not trusted yet
-	historyShared
-	historyDiverged // the book is neither saved nor streamed to the chains, and the node stops
-)
 
 // A decisionListener is told what the book decides.
 type decisionListener interface {
@@ -68,7 +62,7 @@ func (k *bookkeeper) hold(at raftlog.EntryID, data []byte, proposed proposal) {
 		panic(err) // No later entry may be applied, let alone signed.
 	}
 	if entry.PlacesAnew && entry.Decided < k.decided.Index {
-		k.diverge(errors.New("this disk holds promises that an override gave up; keep a copy, empty the data directory and start again"))
+		k.diverge(errors.New("this disk holds promises that the other sequencers gave up; keep a copy, empty the data directory and start again"))
 	}
 	if k.hasDiverged() {
 		return
@@ -120,10 +114,17 @@ func (k *bookkeeper) decideEntry(held *heldEntry) {
 	held.TimeMs = held.windowSource.TimeMs
 	k.decided = held.at
 	k.partlyDecided = held.windowSource != held
+	mayRefuseLogged := held.DecidesRequests() && (held.windowSource != held || held.at.Term > k.refusalBasis.Term)
+	if mayRefuseLogged || len(held.Pauses) > 0 {
+		k.refusalBasis = protocol.Basis(held.windowSource.at)
+	}
 
 	frame := 0
 	firstSequence := k.book.NextSequence
 	k.book.Decide(held.at, held.Entry, func(decisions *admission.Decisions) {
+		if decisions.Waited != nil && slices.ContainsFunc(decisions.List, isRefusal) {
+			k.refusalBasis = protocol.Basis(held.windowSource.at)
+		}
 		if decisions.Waited != nil {
 			k.listener.frameDecided(held.at, loggedFrame{}, decisions)
 			return
@@ -135,13 +136,11 @@ func (k *bookkeeper) decideEntry(held *heldEntry) {
 	if k.book.NextSequence > firstSequence {
 		k.basis = protocol.Basis(held.windowSource.at)
 	}
-	mayRefuseLogged := held.DecidesRequests() && (held.windowSource != held || held.at.Term > k.refusalBasis.Term)
-	if mayRefuseLogged || len(held.Pauses) > 0 {
-		k.refusalBasis = protocol.Basis(held.windowSource.at)
-	}
 	k.compareWithLeader()
 	k.listener.entryDecided(held.at, held.Entry)
 }
+
+func isRefusal(d admission.Decision) bool { return d.Refusal != refusal.None }
 
 // undecided returns how many entries of the log the book has not decided.
 func (k *bookkeeper) undecided() int { return k.Replica.Pending() + len(k.held) }
@@ -168,9 +167,8 @@ func (k *bookkeeper) handleDecided(m *protocol.Decided) {
 	k.compareWithLeader()
 }
 
-// compareWithLeader stops the replica if its book differs from the leader's at the same entry. Disks that were restored
-// from a backup can elect a leader in a term that the lost history had used too. Raft then takes the entries of the two
-// histories for the same, should a disk of the lost one come back.
+// compareWithLeader stops the replica if its book differs from the leader's at the same entry. Terms are never used
+// twice, so that takes a fault in the book, or a disk whose terms are from before settlement issued the eras.
 func (k *bookkeeper) compareWithLeader() {
 	own, leaders := k.decidedMessage(), k.toCompare
 	if leaders == nil || own.Index < leaders.Index {
@@ -180,28 +178,15 @@ func (k *bookkeeper) compareWithLeader() {
 	if own.Differs(*leaders) {
 		k.diverge(errors.New("this disk and the leader's hold two different histories; keep a copy of each, and see Disaster in docs/operating.md"))
 	}
-	// A book that is ahead of the leader's passes too: a new leader needs trusted followers before it can decide more.
-	if k.history == historyUnchecked {
-		k.history = historyShared
-	}
-}
-
-// updateHistory keeps the replica from being trusted until its book is known to be of the leader's history.
-func (k *bookkeeper) updateHistory() {
-	// An empty disk has no history of its own, and the election of a suspect leader has compared its log.
-	if k.history == historyUnchecked && (k.Replica.Last().Index == 0 || k.Replica.LeadsIn(k.Replica.Term())) {
-		k.history = historyShared
-	}
-	k.Replica.SetStateInDoubt(k.history != historyShared)
 }
 
 // diverge stops the replica, because its book is of another history than the leader's.
 func (k *bookkeeper) diverge(reason error) {
-	k.history = historyDiverged
+	k.diverged = true
 	k.Replica.Abort(reason)
 }
 
-func (k *bookkeeper) hasDiverged() bool { return k.history == historyDiverged }
+func (k *bookkeeper) hasDiverged() bool { return k.diverged }
 
 // checkpoint saves the book if it has changed. A checkpoint leaves out the held entries, which a restart finds in the
 // log. Entries that were placed anew together are never split, because Apply has moved their ElapsedMs to the first.

@@ -110,7 +110,6 @@ func (cm *chainMonitor) ping(leading bool, openSlot func(chain int) protocol.Ope
 			SuggestedGasPrice: openSlot(i).SuggestedGasPrice,
 			Skipped:           max(cm.keeper.book.Fence, 1) - 1,
 			Behind:            cm.keeper.mayLackSignedLegs(),
-			Basis:             cm.keeper.refusalBasis,
 		}
 		c.nextPing++
 		c.unanswered = append(c.unanswered[max(0, len(c.unanswered)-historyLength):], ping{cm.now, m.Final})

@@ -41,6 +41,7 @@ type cluster struct {
 	legsTime           time.Duration // how long a leader takes to send one message of legs
 	replyTime          time.Duration // how long a leader takes to pass on one reply
 
+	eras     protocol.Eras     // what settlement holds
 	heldLegs []protocol.Cursor // the legs that the first chain holds; the other chains drop theirs
 	outputs  []output          // has only the last part of a reply that leaves in parts
 	parts    []*Reply          // all parts of all replies
@@ -112,8 +113,8 @@ func (r *replica) Write(w raftlog.Write) {
 func (r *replica) Fail(err error)   { r.failure = err }
 func (*replica) Gateways() []string { return []string{"gateway"} }
 
-func (*replica) FetchAccounts(int, promise.BlockNumber) {}
-func (*replica) Wake()                                  {}
+func (*replica) BeginLog(Log) {}
+func (*replica) Wake()        {}
 
 func (r *replica) Decided(raftlog.EntryID) { r.work(r.cluster.decisionTime) }
 
@@ -158,7 +159,7 @@ func (c *cluster) start(r *replica) {
 	seed := c.starts
 	c.starts++
 	quiet := slog.New(slog.DiscardHandler)
-	r.Sequencer = New(c.network, r.name, seed, r, quiet)
+	r.Sequencer = New(c.network, r.name, Log{}, seed, r, quiet)
 	settings := raftlog.Config{
 		Self: r.name, ElectionTimeout: c.network.Tuning.Election, Lag: LeaderLag, Seed: seed, Log: quiet,
 		CheckpointEvery: time.Hour, CheckpointBytes: 1 << 40, MemoryBytes: 1 << 30,
@@ -272,7 +273,14 @@ func (c *cluster) deliver(sent envelope) {
 			return
 		}
 	case *protocol.WantSettlementStatus:
+		if r := m.Eras; r != nil {
+			c.eras = c.eras.Merge(protocol.Eras{Held: r.Held})
+			if r.Ticket != 0 && r.Ticket != c.eras.Ticket {
+				c.eras.Last, c.eras.Ticket = c.eras.Last+1, r.Ticket
+			}
+		}
 		answer(&protocol.SettlementStatus{
+			Eras:    c.eras,
 			AskedMs: m.SentMs,
 			Height:  1,
 			Escrow:  genesis.Ether(100),

@@ -54,7 +54,6 @@ type decider struct {
 	chains     *chainMonitor
 	settlement *settlementView
 	windows    *windowChooser
-	witnesses  *witnesses
 	announcer  *announcer
 	counters   *counters
 	proposer   *proposer
@@ -94,6 +93,9 @@ func (d *decider) decide() {
 		}
 		if budget < decidedBytesPerFlush {
 			d.Replica.SendHeartbeats() // On a busy core, even a few entries may take as long as an election timeout.
+		}
+		if next.AccountsChunk != nil {
+			budget -= len(next.AccountsChunk.Accounts)
 		}
 		for _, frame := range next.Frames {
 			budget -= len(frame)
@@ -165,9 +167,8 @@ func (d *decider) placeAnew() {
 	}
 	entry := d.proposer.newEntry()
 	entry.PlacesAnew = true
-	// The requests are refused while the next numbers may be those of lost promises, which an override has yet to skip,
-	// or if the book would back them with collateral that has long gone.
-	entry.Stale = entry.Stale || d.keeper.overridePending() || d.settlement.bookCountsOnLostEscrow()
+	// The requests are refused if the book would back them with collateral that has long gone.
+	entry.Stale = entry.Stale || d.settlement.bookCountsOnLostEscrow()
 	d.proposer.proposeEntry(entry)
 	d.counters.countPlacedAnew()
 }
@@ -198,17 +199,6 @@ func (d *decider) resolveInherited() {
 			return
 		}
 		bound = max(bound, permitted)
-	}
-	if d.witnesses.inheritsFromBeforeOverride() {
-		awaitsAnswers := d.witnesses.awaitsWitnesses() || d.witnesses.awaitsGateways()
-		if awaitsAnswers && d.now.Sub(d.waitingSince) < testimonyLifetime {
-			return
-		}
-		if d.witnesses.lostLogWentOn() {
-			// The lost log may have replaced these entries, or placed them anew, and signed other promises under their
-			// numbers. So only what a book has decided stands.
-			bound = max(resigned, d.permits.decided)
-		}
 	}
 	// An entry that was placed anew can only have been decided together with the entry that did so.
 	mayBeDecided := d.keeper.held[:len(d.keeper.held)-1]

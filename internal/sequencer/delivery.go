@@ -92,8 +92,7 @@ func (ls *legStreams) streamBacklogs() {
 // streamLegs sends a chain up to maxMessages messages of legs, and notes whether any legs are left.
 func (ls *legStreams) streamLegs(chain, maxMessages int) {
 	c := &ls.streams[chain]
-	// Until the book has decided an override, the book's legs may contradict receipts that were lost with other disks.
-	mayStream := c.streaming && ls.Replica.CaughtUp() && !ls.keeper.overridePending() && !ls.keeper.hasDiverged()
+	mayStream := c.streaming && ls.Replica.CaughtUp() && !ls.keeper.hasDiverged()
 	if !mayStream || ls.keeper.book.CommitCursor(chain).Compare(c.streamed) <= 0 {
 		c.behind = false
 		return

@@ -18,6 +18,7 @@ type environment struct {
 
 	network *config.Network
 	peers   []string // the names of the other sequencers
+	log     Log
 	host    Host
 	logger  *slog.Logger
 	now     time.Time // the time given to the current call of Receive, Tick or Flush

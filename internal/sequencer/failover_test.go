@@ -254,7 +254,7 @@ func TestALeaderThatIsDeposedFinishesTheEntriesThatItHasConfirmed(t *testing.T) 
 		c.step()
 	}
 	c.stalled = true
-	leader.Replica.Override(leader.Replica.Term() + 1) // This ends its term at once.
+	leader.Replica.AdvanceTerm(leader.Replica.Term() + 1) // This ends its term at once.
 	c.run(2 * clusterStep)
 	if want := []protocol.Cursor{{Block: open + 1, Next: 8}}; !slices.Equal(c.heldLegs, want) {
 		t.Errorf("the chain was sent %+v, want %+v", c.heldLegs, want)

@@ -52,7 +52,7 @@ func (s *Sequencer) status() (ready bool, extra map[string]any) {
 	if s.settlement.status != nil {
 		activeSigners = s.settlement.status.Signers
 	}
-	return s.Replica.Current(), map[string]any{
+	return s.Replica.Current() && !s.isOverridden(), map[string]any{
 		"state":         s.State(),
 		"leader":        s.Serving(),
 		"epoch":         s.Replica.Term(),
@@ -70,65 +70,66 @@ func (s *Sequencer) status() (ready bool, extra map[string]any) {
 
 // registerMetrics registers the replica's gauges and counters.
 func (h *nodeHost) registerMetrics() {
-	s := h.sequencer
-	h.Gauge("keelhaul_sequencer_leader", "1 if this replica leads and takes requests.", nil, node.OneIf(s.Serving))
+	h.Gauge("keelhaul_sequencer_leader", "1 if this replica leads and takes requests.", nil, node.OneIf(func() bool { return h.sequencer.Serving() }))
 	h.Gauge("keelhaul_sequencer_signer_unknown",
 		"1 if this replica's key is not an active signer at settlement, so that it cannot lead.", nil,
-		node.OneIf(s.key.isInactive))
+		node.OneIf(func() bool { return h.sequencer.key.isInactive() }))
 	h.Gauge("keelhaul_sequencer_epoch", "The newest epoch that this replica knows.", nil,
-		func() float64 { return float64(s.Replica.Term()) })
+		func() float64 { return float64(h.sequencer.Replica.Term()) })
 	h.Gauge("keelhaul_sequencer_sequence", "The last promise in this replica's book.", nil,
-		func() float64 { return float64(s.keeper.book.NextSequence - 1) })
+		func() float64 { return float64(h.sequencer.keeper.book.NextSequence - 1) })
 	h.Gauge("keelhaul_sequencer_outstanding", "Promises whose blocks have not all sealed.", nil,
-		func() float64 { return float64(s.keeper.book.Outstanding(time.Now().UnixMilli())) })
+		func() float64 { return float64(h.sequencer.keeper.book.Outstanding(time.Now().UnixMilli())) })
 	h.Gauge("keelhaul_sequencer_reserved_ether", "The penalties of all open promises, recorded or not.", nil,
-		func() float64 { return genesis.InEther(s.keeper.book.Reserved()) })
+		func() float64 { return genesis.InEther(h.sequencer.keeper.book.Reserved()) })
 	h.Gauge("keelhaul_sequencer_escrow_ether", "The escrow that may back promises, reserved or not.", nil,
-		func() float64 { return genesis.InEther(s.keeper.book.Escrow) })
+		func() float64 { return genesis.InEther(h.sequencer.keeper.book.Escrow) })
 	h.Metrics.NewCounterFunc(prometheus.CounterOpts{
 		Name: "keelhaul_sequencer_leader_changes_total",
 		Help: "New leaders that this replica has seen since it caught up.",
-	}, h.Reading(func() float64 { return float64(s.counters.leaderChanges) }))
+	}, h.Reading(func() float64 { return float64(h.sequencer.counters.leaderChanges) }))
 	h.Metrics.NewCounterFunc(prometheus.CounterOpts{
 		Name: "keelhaul_sequencer_placed_anew_total",
 		Help: "Times that this leader found entries late, and chose their blocks again.",
-	}, h.Reading(func() float64 { return float64(s.counters.placedAnew) }))
+	}, h.Reading(func() float64 { return float64(h.sequencer.counters.placedAnew) }))
 	h.Metrics.NewCounterFunc(prometheus.CounterOpts{
 		Name: "keelhaul_sequencer_repeats_declined_total",
 		Help: "Repeats of old requests that got outcome_unknown because too many were waiting.",
 	}, func() float64 { return float64(h.repeats.declined.Load()) })
-	for i, c := range s.chains.links {
+	for i, c := range h.sequencer.chains.links {
 		chain := prometheus.Labels{"chain": c.name}
 		h.Gauge("keelhaul_sequencer_chain_delay_seconds",
 			"The round trip of a leg from the replica that is nearest, or the wait so far.", chain,
-			func() float64 { return float64(s.chains.links[i].bestStatus(s.now).DelayMs) / 1000 })
+			func() float64 {
+				s := h.sequencer
+				return float64(s.chains.links[i].bestStatus(s.now).DelayMs) / 1000
+			})
 		h.Gauge("keelhaul_sequencer_chain_accepting", "1 if this replica leads and makes promises on the chain.", chain,
-			node.OneIf(func() bool { return s.chainHealth(i).Accepting }))
+			node.OneIf(func() bool { return h.sequencer.chainHealth(i).Accepting }))
 		h.Gauge("keelhaul_sequencer_chain_paused", "1 if the operator has paused the chain.", chain,
-			node.OneIf(func() bool { return s.keeper.book.Paused(i) }))
+			node.OneIf(func() bool { return h.sequencer.keeper.book.Paused(i) }))
 		h.registerChainMetrics(i)
 	}
 }
 
 // registerChainMetrics registers the gauges for one chain's budget for penalties, and for its gas price.
 func (h *nodeHost) registerChainMetrics(chain int) {
-	s := h.sequencer
-	labels := prometheus.Labels{"chain": s.chains.links[chain].name}
+	labels := prometheus.Labels{"chain": h.sequencer.chains.links[chain].name}
 	h.Gauge("keelhaul_sequencer_ordinary_budget_used_ratio",
 		"The part of the chain's budget for ordinary penalties that is open or lately lost.", labels,
 		func() float64 {
-			use := s.keeper.book.BudgetUse(chain)
+			use := h.sequencer.keeper.book.BudgetUse(chain)
 			return genesis.InEther(use.Ordinary) / genesis.InEther(use.OrdinaryLimit)
 		})
 	h.Gauge("keelhaul_sequencer_large_budget_used_ratio",
 		"The part of the chain's budget for large penalties that is open.", labels,
 		func() float64 {
-			use := s.keeper.book.BudgetUse(chain)
+			use := h.sequencer.keeper.book.BudgetUse(chain)
 			return genesis.InEther(use.Large) / genesis.InEther(use.LargeLimit)
 		})
 	h.Gauge("keelhaul_sequencer_large_loss",
 		"1 while large penalties are off sale because the chain has had a large loss.", labels,
-		node.OneIf(func() bool { return s.keeper.book.BudgetUse(chain).CoolingDown }))
+		node.OneIf(func() bool { return h.sequencer.keeper.book.BudgetUse(chain).CoolingDown }))
 	h.Gauge("keelhaul_sequencer_suggested_gas_price_gwei", "The gas price that wallets are told to pay.", labels,
-		func() float64 { return float64(s.openSlot(chain).SuggestedGasPrice) / 1e9 })
+		func() float64 { return float64(h.sequencer.openSlot(chain).SuggestedGasPrice) / 1e9 })
 }

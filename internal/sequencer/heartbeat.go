@@ -43,7 +43,6 @@ func (s *Sequencer) heartbeat() {
 	s.judge.handOverIfCutFromGateways()
 	if slow {
 		s.heartbeats.lastSlow = s.now
-		s.settlement.askForStatus()
 		s.sessions.forget(s.now, s.host.Gateways())
 	}
 }
@@ -64,6 +63,8 @@ func (s *Sequencer) sendGatewayHeartbeats() {
 		Counter:  s.heartbeats.sent,
 		Leading:  s.Serving(),
 		Interval: s.judge.reach.heartbeat,
+		Log:      s.log.Era,
+		Held:     s.eras.known.Held.Basis,
 	}
 	oldestWaiting := map[string]protocol.FrameID{}
 	if heartbeat.Leading {

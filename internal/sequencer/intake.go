@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -39,7 +40,7 @@ type intake struct {
 	*environment
 	keeper     *bookkeeper
 	settlement *settlementView
-	witnesses  *witnesses
+	eras       *eraView
 	sessions   *sessions
 	proposer   *proposer
 	decider    *decider
@@ -59,13 +60,24 @@ type intake struct {
 	// mayProposeCleanup is set by each tick and cleared by each proposal, so cleanup gets at most one entry in a tick.
 	mayProposeCleanup bool
 
-	operatorWork
+	override *admission.Override // the one that waits to be proposed, or nil
+	pauses   pauseQueue
+	importer importer
 }
 
 // tick does the intake's periodic work.
 func (in *intake) tick() {
 	in.mayProposeCleanup = true
-	in.fetchAccounts()
+	in.pauses.confirm(in.eras)
+	in.importer.ask()
+}
+
+// noteDecided is given each of this intake's entries once the book has decided it.
+func (in *intake) noteDecided(entry *admission.Entry) {
+	in.pauses.noteDecided(len(entry.Pauses), in.keeper.refusalBasis)
+	if entry.AccountsChunk != nil {
+		in.importer.noteDecided(entry.AccountsChunk)
+	}
 }
 
 // handleSubmit queues a gateway's frame, or drops the frame if it is out of order or the queue is full.
@@ -140,16 +152,17 @@ func (in *intake) propose() {
 // proposeNext proposes one entry, and reports whether there was a reason to: queued frames, a new settlement height, a
 // request of the operator, or cleanup and reviews that the book does only when it gets an entry.
 func (in *intake) proposeNext() bool {
-	needsOverride := !in.overrideProposed && in.keeper.overridePending()
-	hasOperatorWork := len(in.accountsChunks) > 0 || len(in.pauses) > 0 || needsOverride
-	needsSettlement := in.settlement.status.Height >= in.nextSettlementHeight || hasOperatorWork
+	hasOperatorWork := in.override != nil || len(in.pauses.unproposed) > 0 || len(in.importer.chunks) > 0
+	needsSettlement := in.settlement.status.Height >= in.nextSettlementHeight
 	needsCleanup := in.mayProposeCleanup && in.keeper.undecided() == 0 && in.keeper.book.Busy()
 	needsReview := in.needsReview()
-	if len(in.queue) == 0 && !needsSettlement && !needsCleanup && !needsReview {
+	if len(in.queue) == 0 && !needsSettlement && !needsCleanup && !needsReview && !hasOperatorWork {
 		return false
 	}
 	entry := in.proposer.newEntry()
-	in.addOperatorWork(entry, needsOverride)
+	entry.Override, in.override = in.override, nil
+	entry.Pauses = in.pauses.take()
+	entry.AccountsChunk = in.importer.take()
 	if needsReview {
 		entry.ReviewsWaiting, in.reviewedAt = true, in.now
 	}

@@ -14,7 +14,7 @@ import (
 //
 // A leader that is deposed before it serves is Following again. One whose key is not active is LeadingWithoutKey in
 // place of TakingOver. PrepareToStop leads from any state to Stopping, through Draining if the replica serves. Any state
-// can end in Diverged.
+// can end in Diverged or Overridden.
 type State string
 
 const (
@@ -37,6 +37,8 @@ const (
 	Stopping State = "stopping"
 	// Diverged means that the book is of another history than the leader's, and that the node is stopping with an error.
 	Diverged State = "diverged"
+	// Overridden means that an override has ended the log, and that the host is starting a replica on the next one.
+	Overridden State = "overridden"
 )
 
 // silentChainWait is how long after catching up a replica waits for the first status of every chain, so that it refuses
@@ -65,6 +67,8 @@ func (s *Sequencer) State() State {
 	switch {
 	case s.keeper.hasDiverged():
 		return Diverged
+	case s.isOverridden():
+		return Overridden
 	case s.Serving() && !s.key.isInactive() && !s.stopping:
 		return Serving
 	case s.intake != nil:
@@ -118,7 +122,7 @@ func (s *Sequencer) startLeading() {
 	}
 	leader.decider = &decider{
 		environment: env, keeper: s.keeper, chains: s.chains, settlement: s.settlement, windows: s.windows,
-		witnesses: s.witnesses, announcer: s.announcer, counters: &s.counters,
+		announcer: s.announcer, counters: &s.counters,
 		proposer: leader.proposer, permits: leader.permits,
 		term: term,
 	}
@@ -160,10 +164,8 @@ func (s *Sequencer) updateServing() {
 }
 
 func (s *Sequencer) isReadyToServe() bool {
-	// An override must start from what settlement knows now. An old status may be from before a lost override.
-	mayOverride := !s.keeper.overridePending() || s.settlement.hasRecentStatus()
-	ready := s.Replica.Leading() && s.keeper.undecided() == 0 && s.hasFirstStatuses() && mayOverride
-	return ready && !s.witnesses.lacksPromises()
+	ready := s.Replica.Leading() && s.keeper.undecided() == 0 && s.hasFirstStatuses()
+	return ready && !s.eras.lacksOverride() && !s.witnesses.lacksPromises()
 }
 
 // hasFirstStatuses reports whether settlement has given its status, and the chains have had their chance to.
@@ -175,9 +177,13 @@ func (s *Sequencer) hasFirstStatuses() bool {
 func (s *Sequencer) startServing() {
 	epoch := promise.Epoch(s.Replica.Term())
 	s.intake = &intake{
-		environment: s.environment, keeper: s.keeper, settlement: s.settlement, witnesses: s.witnesses,
+		environment: s.environment, keeper: s.keeper, settlement: s.settlement, eras: s.eras,
 		sessions: &s.sessions, proposer: s.leadership.proposer, decider: s.leadership.decider,
-		epoch: epoch,
+		epoch:    epoch,
+		importer: importer{environment: s.environment, keeper: s.keeper, chains: make([]chainImport, len(s.chains.links))},
+	}
+	if s.keeper.overridePending() {
+		s.intake.beginWithOverride()
 	}
 	s.sessions.restart(epoch)
 	s.windows.setBookIsComplete(true)
@@ -194,6 +200,9 @@ func (s *Sequencer) stopServing() {
 // of its entries may have to be placed anew.
 func (s *Sequencer) PrepareToStop() bool {
 	s.stopping = true
+	if s.isOverridden() {
+		return true
+	}
 	mayStop := s.Replica.PrepareToStop() && s.outbox.isEmpty()
 	if s.leadership != nil {
 		return mayStop && s.leadership.proposer.lastProposed <= s.keeper.decided.Index

@@ -25,6 +25,7 @@ const slowChainDelay = 15 * time.Millisecond
 type outbox struct {
 	*environment
 	keeper *bookkeeper
+	eras   *eraView
 	chains *chainMonitor
 
 	replies    []*Reply // the replies of which nothing has left, oldest first
@@ -34,6 +35,10 @@ type outbox struct {
 // add takes the reply of a frame that the book has just decided.
 func (o *outbox) add(reply *Reply, decisions *admission.Decisions) {
 	reply.Decisions = decisions
+	reply.isRevised = o.keeper.partlyDecided || reply.endsWaits()
+	if basis := o.keeper.refusalBasis; !o.eras.holds(basis) {
+		reply.unheld = basis
+	}
 	reply.Decided = o.now
 	reply.awaited = o.legsToAwait()
 	o.replies = append(o.replies, reply)
@@ -110,7 +115,6 @@ func (o *outbox) release() {
 			break
 		}
 		count++
-		reply.basis = o.keeper.basis.Max(o.keeper.refusalBasis)
 		if len(reply.awaited) == 0 {
 			o.host.Reply(reply)
 			continue

@@ -26,7 +26,6 @@ type permits struct {
 	wanted  uint64            // the highest index that the leader has asked for
 	given   map[string]uint64 // for each replica, the highest index that it has permitted in this term
 	earlier map[string]uint64 // for each replica, a bound on the indexes that it permitted in earlier terms
-	decided uint64            // the highest index that one of those replicas has decided
 }
 
 // A permitGiver answers the leaders that ask this replica for permits.
@@ -44,7 +43,7 @@ func (g *permitGiver) give(m *protocol.WantPermit) *protocol.Permit {
 	if !trusted || m.Term != g.Replica.Term() {
 		return nil
 	}
-	permit := &protocol.Permit{Term: m.Term, Index: m.Index, Earlier: max(g.permitted, barrier), Decided: g.keeper.decided.Index}
+	permit := &protocol.Permit{Term: m.Term, Index: m.Index, Earlier: max(g.permitted, barrier)}
 	g.permitted = max(g.permitted, m.Index)
 	return permit
 }
@@ -55,7 +54,6 @@ func (p *permits) keep(from string, m *protocol.Permit) {
 		return
 	}
 	p.given[from] = max(p.given[from], m.Index)
-	p.decided = max(p.decided, m.Decided)
 	if _, known := p.earlier[from]; !known { // Later answers include the permits of this term.
 		p.earlier[from] = m.Earlier
 	}

@@ -82,6 +82,7 @@ func (p *proposer) proposeEntry(entry *admission.Entry) {
 		panic("a leader could not propose") // The waiting replies would no longer match the log.
 	}
 	p.uncommitted = append(p.uncommitted, proposal{p.now, p.commitMargin, entry.PlacesAnew})
+	p.windows.noteProposed(entry.Windows)
 	p.lastProposed = p.Replica.Last().Index
 }
 

@@ -2,7 +2,6 @@ package sequencer
 
 import (
 	"context"
-	"math/rand/v2"
 	"time"
 
 	"github.com/ethereum/go-ethereum/crypto"
@@ -12,21 +11,12 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
-	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
-)
-
-const (
-	// checkpointEvery and checkpointBytes bound the log since the last checkpoint, which a restart must replay. At full
-	// load the log grows by checkpointBytes in a second.
-	checkpointEvery = time.Second
-	checkpointBytes = 28 << 20
-	// logMemoryDivisor gives the part of the log's size limit that is also kept in memory.
-	logMemoryDivisor = 12
 )
 
 // A nodeHost is the Host of a Sequencer that runs on a real node.
 type nodeHost struct {
 	*node.Node
+	// sequencer and files are those of the latest log. An override replaces them, on the event loop.
 	sequencer *Sequencer
 	files     *raftlog.Files
 	signer    Signer
@@ -67,22 +57,12 @@ func Run(ctx context.Context, n *node.Node) error {
 		signing: n.Latency("keelhaul_sequencer_signing_seconds",
 			"Time from a frame's admission to its signed answer."),
 	}
-	s := New(n.Net, n.Name, rand.Uint64(), h, n.Logger)
-	h.sequencer = s
-	signer := crypto.PubkeyToAddress(key.PublicKey)
-	s.SignAs(signer)
-	n.StoredSigner = n.Net.FollowSigner(n.Name, signer)
-	logBytes := n.Net.Tuning.LogMiB << 20
-	raftConfig := raftlog.Config{
-		ElectionTimeout: n.Net.Tuning.Election,
-		Lag:             LeaderLag,
-		CheckpointEvery: checkpointEvery,
-		CheckpointBytes: checkpointBytes,
-		MemoryBytes:     int(logBytes / logMemoryDivisor),
-	}
-	options := raftlog.Options{Streams: admission.Streams, LogBytes: logBytes}
-	s.Replica, h.files, err = raftlog.Open(n, raftConfig, options, s)
+	n.StoredSigner = n.Net.FollowSigner(n.Name, crypto.PubkeyToAddress(key.PublicKey))
+	log, err := h.latestLog()
 	if err != nil {
+		return err
+	}
+	if h.sequencer, h.files, err = h.openLog(log); err != nil {
 		return err
 	}
 	h.replies.answer = h.answer
@@ -91,15 +71,15 @@ func Run(ctx context.Context, n *node.Node) error {
 		go func() { h.Fail(h.repeats.run()) }()
 	}
 	go h.watchProcessors(ctx)
-	n.Status = s.status
+	n.Status = func() (bool, map[string]any) { return h.sequencer.status() }
 	n.Prepare = h.dropFalseFrames
 	h.registerMetrics()
-	n.Leaving = func(time.Time) bool { return s.PrepareToStop() }
+	n.Leaving = func(time.Time) bool { return h.sequencer.PrepareToStop() }
 	n.Mux.Handle("/{$}", jsonrpc.Handler(jsonrpc.Methods{}))
 	n.Transport.Offer(protocol.FinalState, h.sendFinalState)
 	n.Transport.Offer(protocol.LoggedTransactions, h.sendLoggedTransactions)
 	n.Transport.Offer(adminTransfer, h.handleAdmin)
-	return n.Run(ctx, s)
+	return n.Run(ctx, h)
 }
 
 func (h *nodeHost) Send(to string, message any) { h.Transport.Send(to, message) }

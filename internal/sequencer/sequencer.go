@@ -27,8 +27,8 @@ type Host interface {
 	Reply(*Reply)
 	// Gateways returns the names of the gateways that are connected now.
 	Gateways() []string
-	// FetchAccounts fetches protocol.ChainAccounts, and later calls Sequencer.ImportAccounts with the result.
-	FetchAccounts(chain int, block promise.BlockNumber)
+	// BeginLog replaces the sequencer, which does nothing more, with a new one on an empty log.
+	BeginLog(Log)
 	// Wake asks for another Flush soon.
 	Wake()
 	// Decided is called for each entry that the book has decided, so that a simulation can check the book.
@@ -45,6 +45,7 @@ type Sequencer struct {
 	keeper      *bookkeeper     // the book, and the committed entries that it has yet to decide
 	chains      *chainMonitor   // each chain's delay, and the legs that it holds
 	streams     *legStreams     // the legs that have been sent
+	eras        *eraView        // what settlement holds for the sequencers
 	outbox      *outbox         // the replies that wait for their legs to arrive
 	settlement  *settlementView // settlement's status
 	windows     *windowChooser  // the blocks that new requests may get
@@ -63,22 +64,28 @@ type Sequencer struct {
 
 // New returns the sequencer with the given name, and with an empty book. The seed must differ at every start, so that
 // the answer to a ping from an earlier start is not taken for the answer to a new ping.
-func New(network *config.Network, name string, seed uint64, host Host, logger *slog.Logger) *Sequencer {
+func New(network *config.Network, name string, log Log, seed uint64, host Host, logger *slog.Logger) *Sequencer {
 	peers := slices.DeleteFunc(network.Names(config.Sequencer), func(peer string) bool { return peer == name })
-	env := &environment{network: network, peers: peers, host: host, logger: logger}
+	env := &environment{network: network, peers: peers, log: log, host: host, logger: logger}
 	chainCount := len(network.Genesis.Chains)
 
 	s := &Sequencer{environment: env}
 	s.keeper = &bookkeeper{environment: env, listener: s, book: admission.New(network.Genesis)}
 	s.chains = newChainMonitor(env, s.keeper, seed)
 	s.streams = &legStreams{environment: env, keeper: s.keeper, chains: s.chains, streams: make([]legStream, chainCount)}
-	s.outbox = &outbox{environment: env, keeper: s.keeper, chains: s.chains}
-	s.settlement = &settlementView{environment: env, keeper: s.keeper, members: network.Names(config.Settlement)}
+	s.eras = &eraView{environment: env, keeper: s.keeper}
+	s.outbox = &outbox{environment: env, keeper: s.keeper, eras: s.eras, chains: s.chains}
+	s.settlement = &settlementView{
+		environment: env, keeper: s.keeper, eras: s.eras, members: network.Names(config.Settlement),
+	}
 	s.windows = &windowChooser{
 		environment: env, keeper: s.keeper, chains: s.chains, settlement: s.settlement,
-		gasPricePeaks: make([]recentPeak, chainCount),
+		gasPricePeaks: make([]recentPeak, chainCount), firstProposed: make([]promise.BlockNumber, chainCount),
 	}
-	s.witnesses = newWitnesses(env, s.keeper, s.chains, s.settlement)
+	s.witnesses = &witnesses{
+		environment: env, keeper: s.keeper, eras: s.eras, settlement: s.settlement,
+		answeredAt: make([]time.Time, chainCount),
+	}
 	s.announcer = &announcer{environment: env, keeper: s.keeper, resignations: map[uint64]uint64{}}
 	s.permitGiver = &permitGiver{environment: env, keeper: s.keeper}
 	s.key = &signerKey{settlement: s.settlement}
@@ -93,6 +100,9 @@ func (s *Sequencer) Book() *admission.Book { return s.keeper.book }
 // Proposing comes after the other steps, because a decided entry makes room in the log for the next one.
 func (s *Sequencer) Flush(now time.Time) {
 	s.now = now
+	if s.isOverridden() {
+		return
+	}
 	s.pause.observe(now)
 	if s.leadership != nil {
 		s.windows.watchFollowers()
@@ -114,7 +124,6 @@ func (s *Sequencer) Flush(now time.Time) {
 
 // replicate lets Raft write and send entries. Raft passes each newly committed entry to Apply, which holds the entry.
 func (s *Sequencer) replicate() {
-	s.keeper.updateHistory()
 	s.updateLeadership() // Apply must know whether an entry is this leader's own.
 	s.Replica.Flush(s.now)
 	s.updateLeadership()
@@ -150,6 +159,9 @@ func (s *Sequencer) propose() {
 // Receive handles a message from another node.
 func (s *Sequencer) Receive(now time.Time, from string, message any) {
 	s.now = now
+	if s.isOverridden() {
+		return
+	}
 	switch m := message.(type) {
 	case *protocol.Submit:
 		s.judge.reach.hear(from)
@@ -158,7 +170,6 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 		}
 	case *protocol.HeartbeatAck:
 		s.judge.reach.hearAck(from, m)
-		s.witnesses.hearGateway(from, m.Basis)
 
 	case *protocol.Pong:
 		s.chains.link(from).handlePong(now, m)
@@ -174,16 +185,14 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 		s.witnesses.handleAnswer(s.network.Genesis.ChainByName(from), *m)
 	case *protocol.Testimony:
 		s.witnesses.keepTestimony(m)
-	case *protocol.WantBookTime:
-		s.witnesses.describeBook(from)
-	case *protocol.BookTime:
-		s.witnesses.hearBookTime(from, m)
+	case *protocol.Accounts:
+		if s.intake != nil {
+			s.intake.importer.handleAccounts(s.network.Genesis.ChainByName(from), m)
+		}
 
 	case *protocol.Decided:
 		if from == s.Replica.Leader() {
 			s.keeper.handleDecided(m)
-		} else {
-			s.witnesses.hearBook(from, m)
 		}
 	case *protocol.Resigned:
 		s.announcer.handleResignation(m)
@@ -199,13 +208,11 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 	case *protocol.WantStatements:
 		s.settlement.sendStatements(from, m)
 	case *protocol.SettlementStatus:
-		s.witnesses.hearSettlement(m)
 		s.settlement.handleStatus(m)
 	case *protocol.RelayedSettlementStatus:
 		if slices.Contains(s.peers, from) {
 			s.settlement.keepStatus(m.Status, now.Add(-time.Duration(m.AgeMs)*time.Millisecond))
 		} else {
-			s.witnesses.hearSettlement(m.Status)
 			s.settlement.shareStatus(m.Status)
 		}
 
@@ -217,12 +224,20 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 	default:
 		s.Replica.Receive(now, from, message)
 	}
+	if s.isOverridden() {
+		s.leaveLog()
+	}
 }
 
 // Tick does the periodic work that is due. Call Tick every few milliseconds.
 func (s *Sequencer) Tick(now time.Time) {
 	s.now = now
-	s.witnesses.consult(s.leadership != nil)
+	if s.isOverridden() {
+		return
+	}
+	s.Replica.AdvanceTerm(s.log.Era.FirstTerm()) // An empty log begins with the terms of its era.
+	s.settlement.askIfDue()
+	s.witnesses.consult()
 	s.Replica.SetUnfitToLead(s.key.isInactive() || s.settlement.isStale())
 	s.Replica.Tick(now)
 	if caughtUp := s.updateCaughtUp(); !caughtUp {
@@ -264,7 +279,7 @@ func (s *Sequencer) frameDecided(at raftlog.EntryID, frame loggedFrame, decision
 func (s *Sequencer) entryDecided(at raftlog.EntryID, entry *admission.Entry) {
 	s.counters.countLeaderChange(promise.Epoch(at.Term), !s.caughtUpAt.IsZero())
 	if s.awaits(at) {
-		s.intake.confirmPauses(len(entry.Pauses))
+		s.intake.noteDecided(entry)
 	}
 	s.host.Decided(at)
 }

@@ -46,13 +46,13 @@ func (h *recordingHost) Send(to string, message any) {
 	}
 }
 
-func (h *recordingHost) Reply(r *Reply)                       { h.answered = append(h.answered, r.Submit) }
-func (*recordingHost) Gateways() []string                     { return []string{"a", "b"} }
-func (*recordingHost) FetchAccounts(int, promise.BlockNumber) {}
-func (*recordingHost) SendLegs(string, *protocol.Legs)        {}
-func (*recordingHost) Decided(raftlog.EntryID)                {}
-func (*recordingHost) Wake()                                  {}
-func (h *recordingHost) Write(raftlog.Write)                  { h.writes++ }
+func (h *recordingHost) Reply(r *Reply)                { h.answered = append(h.answered, r.Submit) }
+func (*recordingHost) Gateways() []string              { return []string{"a", "b"} }
+func (*recordingHost) BeginLog(Log)                    {}
+func (*recordingHost) SendLegs(string, *protocol.Legs) {}
+func (*recordingHost) Decided(raftlog.EntryID)         {}
+func (*recordingHost) Wake()                           {}
+func (h *recordingHost) Write(raftlog.Write)           { h.writes++ }
 
 // newRig returns a rig whose sequencer serves, with the default genesis and tuning and an empty escrow. The network has
 // the sequencers "leader" and "follower" and the gateways "a" and "b", but "leader" is the only member of the Raft
@@ -68,7 +68,7 @@ func newRig(t *testing.T) *rig {
 		{Name: "a", Role: config.Gateway},
 		{Name: "b", Role: config.Gateway},
 	}
-	r.Sequencer = New(network, "leader", 1, r.host, quiet)
+	r.Sequencer = New(network, "leader", Log{}, 1, r.host, quiet)
 	c := raftlog.Config{
 		Members:         []string{"leader"},
 		Self:            "leader",
@@ -85,10 +85,10 @@ func newRig(t *testing.T) *rig {
 	for _, chain := range r.chains.links {
 		r.Receive(r.now, chain.name, &protocol.HighestSequence{})
 	}
-	r.Receive(r.now, "follower", &protocol.BookTime{})
 	r.Receive(r.now, "settlement", &protocol.SettlementStatus{
 		AskedMs: uint64(r.now.UnixMilli()),
 		Escrow:  new(uint256.Int),
+		Eras:    protocol.Eras{Last: 1, Ticket: r.Replica.Incarnations()},
 		Chains:  make([]protocol.ChainFinality, len(r.chains.links)),
 	})
 	r.run(2 * silentChainWait)
@@ -240,7 +240,7 @@ func TestEachGatewayIsSentItsOldestWaitingFrameUntilThatIsDecided(t *testing.T) 
 func FuzzAdminRequest(f *testing.F) {
 	for _, request := range []AdminRequest{
 		{}, {Pause: &admission.Pause{Chain: 1, Paused: true}}, {Pause: &admission.Pause{Chain: 6}},
-		{HandOver: true}, {HandOver: true, To: "nobody"}, {OverrideAt: 1e9}, {OverrideAt: 1<<64 - 1},
+		{HandOver: true}, {HandOver: true, To: "nobody"}, {Override: &protocol.OverrideOrder{Replaces: 1<<64 - 1}},
 	} {
 		argument, _ := rlp.EncodeToBytes(&request)
 		f.Add(argument)
@@ -255,6 +255,9 @@ func FuzzAdminRequest(f *testing.F) {
 		r := newRig(t)
 		done := make(chan error, 2)
 		r.handleAdminRequest(&request, done)
+		r.run(time.Second)
+		held := protocol.Held{Basis: r.keeper.refusalBasis}
+		r.Receive(r.now, "settlement", &protocol.SettlementStatus{Eras: protocol.Eras{Held: held}})
 		r.run(time.Second)
 		if len(done) != 1 {
 			t.Fatalf("%+v was answered %d times", request, len(done))

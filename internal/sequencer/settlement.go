@@ -16,8 +16,10 @@ const statementBytes = 1 << 20
 type settlementView struct {
 	*environment
 	keeper *bookkeeper
+	eras   *eraView
 
 	members      []string
+	askedAt      time.Time
 	status       *protocol.SettlementStatus // the newest, or nil before the first
 	heightSeenAt time.Time                  // when the height of that status was first seen
 	// statusAt is heightSeenAt, or the time of the latest question that was answered if that is earlier. An answer that
@@ -31,9 +33,22 @@ type settlementView struct {
 	rollback rollbackCheck
 }
 
-// askForStatus asks every settlement member for what has become final since the book's final blocks.
-func (v *settlementView) askForStatus() {
+// askIfDue asks for the status in each slowHeartbeatInterval, and more often while something waits for the answer.
+func (v *settlementView) askIfDue() {
+	waited := v.now.Sub(v.askedAt)
+	if waited < heartbeatInterval {
+		return
+	}
+	if request := v.eras.request(); request != nil || waited >= slowHeartbeatInterval {
+		v.askedAt = v.now
+		v.ask(request)
+	}
+}
+
+// ask asks every settlement member for what has become final since the book's final blocks. request may be nil.
+func (v *settlementView) ask(request *protocol.EraRequest) {
 	want := &protocol.WantSettlementStatus{
+		Eras:         request,
 		ViaFollowers: v.now.Sub(v.directStatusAt) >= protocol.RelayAfter,
 		SentMs:       uint64(v.now.UnixMilli()),
 		WithProof:    v.rollback.known != nil,
@@ -48,11 +63,13 @@ func (v *settlementView) askForStatus() {
 
 // sendStatements answers a settlement member's request for the promise log, if there is anything to say.
 func (v *settlementView) sendStatements(member string, want *protocol.WantStatements) {
-	answer := v.keeper.book.Statements(want.From, statementBytes)
-	// A replica that is not current may hold an override that a later one has given up.
-	if answer == nil && v.keeper.book.AwaitsJump(want.From) && v.Replica.Current() {
-		answer = &protocol.Statements{First: v.keeper.book.Fence, Jump: true}
+	if v.keeper.overridePending() || v.keeper.book.AwaitsJump(want.From) {
+		if answer := v.statementsBeforeJump(want); answer != nil {
+			v.host.Send(member, answer)
+		}
+		return
 	}
+	answer := v.keeper.book.Statements(want.From, statementBytes)
 	if want.WithEnd {
 		answer = cmp.Or(answer, new(protocol.Statements))
 		answer.End = &protocol.PromiseLogEnd{Last: v.keeper.book.LastStatement(), Height: v.keeper.book.Height}
@@ -86,15 +103,16 @@ func (v *settlementView) shareStatus(status *protocol.SettlementStatus) {
 }
 
 // keepStatus keeps a status if this book can use the status, and reports whether its height is new, or
-// more recent than was known.
+// more recent than was known, or its Eras have news.
 func (v *settlementView) keepStatus(status *protocol.SettlementStatus, askedAt time.Time) (hasNews bool) {
+	hasNews = v.eras.hear(status)
 	isOlder := extentOf(status).lacks(v.knownExtent())
 	if isOlder || len(status.Chains) != len(v.network.Genesis.Chains) || !hasValidVoids(status) {
-		return false
+		return hasNews
 	}
 	for i := range status.Chains {
 		if status.Chains[i].After > v.keeper.book.Final(i) {
-			return false // The status was made for a book that is ahead, and omits inclusions that this book needs.
+			return hasNews // The status was made for a book that is ahead, and omits inclusions that this book needs.
 		}
 	}
 	if v.status == nil || status.Height > v.status.Height {

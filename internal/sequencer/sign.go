@@ -24,7 +24,8 @@ type Reply struct {
 	requestCount int            // how many requests Submit holds
 	isJoined     bool           // Submit is a copy, to which the requests of later frames have been added
 	logged       loggedFrame    // where the frame was proposed; takeReply checks the decided frame against it
-	basis        protocol.Basis // that of the book's promises and refusals, once the frame is decided
+	unheld       protocol.Basis // as in protocol.Answer
+	isRevised    bool           // as in protocol.Answer
 	// awaited lists the chains that still lack legs which were decided up to this frame. Those legs include the earlier
 	// promises with which the frame's repeats are answered. A receipt that names such a chain is held back.
 	awaited []awaitedLegs
@@ -91,7 +92,7 @@ func (s *Signer) Answer(reply *Reply) (*protocol.Answer, *Repeats, error) {
 func (s *Signer) wholeAnswer(reply *Reply) (*protocol.Answer, *Repeats, error) {
 	decisions := reply.Decisions
 	answer := newAnswer(reply.Submit, len(decisions.List))
-	answer.Basis = reply.basis
+	answer.Unheld, answer.IsRevised = reply.unheld, reply.isRevised
 	for _, origin := range decisions.Waited {
 		answer.Tickets = append(answer.Tickets, origin.Number)
 	}

@@ -1,8 +1,6 @@
 package sequencer
 
 import (
-	"bufio"
-	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -20,47 +18,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 	"github.com/keelhaul/keelhaul/promise"
 )
-
-// fetchRetryDelay is the wait before a failed fetch of a chain's accounts is tried again.
-const fetchRetryDelay = time.Second
-
-// FetchAccounts is part of Host.
-func (h *nodeHost) FetchAccounts(chain int, block promise.BlockNumber) {
-	go func() {
-		var chunks [][]byte
-		read := func(in *bufio.Reader) (err error) {
-			chunks, err = h.readAccountsChunks(in)
-			return err
-		}
-		name := h.Net.Genesis.Chains[chain].Name
-		argument := rlp.AppendUint64(nil, uint64(block))
-		err := h.Transport.Fetch(context.Background(), name, protocol.ChainAccounts, argument, read)
-		if err != nil {
-			h.Logger.Warn("could not fetch a chain's accounts; will try again", "error", err)
-			time.Sleep(fetchRetryDelay)
-		}
-		h.Post(func(time.Time) { h.sequencer.ImportAccounts(chain, block, chunks) })
-	}()
-}
-
-// readAccountsChunks returns all of a chain's accounts, or none. wire.ReadRLP would not do here: that function
-// stops before the marker that says that the transfer is complete, and allows fewer accounts than a chain may have.
-func (h *nodeHost) readAccountsChunks(in *bufio.Reader) ([][]byte, error) {
-	whole, err := io.ReadAll(in) // On a stream, rlp would allocate whatever length the chain claims.
-	if err != nil {
-		return nil, err
-	}
-	var chunks [][]byte
-	if err := rlp.DecodeBytes(whole, &chunks); err != nil {
-		return nil, err
-	}
-	for _, chunk := range chunks { // A malformed chunk must not reach the log, where no replica could apply it.
-		if _, err := accounts.Load(bufio.NewReader(bytes.NewReader(chunk)), h.Net.Genesis.Funding()); err != nil {
-			return nil, err
-		}
-	}
-	return chunks, nil
-}
 
 // sendFinalState serves the transfer protocol.FinalState, which gives a chain its final accounts from the book.
 func (h *nodeHost) sendFinalState(requester config.Node, _ []byte, w io.Writer) error {

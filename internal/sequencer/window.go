@@ -12,9 +12,6 @@ const (
 	// maxExtraMargin bounds the time by which a block's cut-off is moved earlier, for the chain's backlog and the
 	// commit margin together. A chain that would need more gets no promises.
 	maxExtraMargin = 2 * time.Second
-	// maxTotalMargin bounds the whole time from a block's cut-off to its seal, whatever the tuning is. An override
-	// relies on the bound to know which blocks may hold a promise, so the bound must never be lowered.
-	maxTotalMargin = 4*time.Second - time.Millisecond
 	// catchUpCutoff is the least time from a block's cut-off to its seal while a follower is catching up. If the leader
 	// were lost, its successor could deliver the last legs only once that follower had the log. G17 allows 3 s for
 	// that.
@@ -37,6 +34,8 @@ type windowChooser struct {
 	// follower.
 	followerBehindAt time.Time
 	gasPricePeaks    []recentPeak // of each chain's suggested gas price
+	// firstProposed has, by chain, the furthest first open block that an undecided entry of this replica may bring.
+	firstProposed []promise.BlockNumber
 }
 
 func (w *windowChooser) setBookIsComplete(isComplete bool) { w.bookIsComplete = isComplete }
@@ -86,13 +85,13 @@ func (w *windowChooser) blockWindow(chain int, commitMargin time.Duration) admis
 		return window
 	}
 	closedUntilMs := w.closedUntilMs(&status, backlog, commitMargin)
-	if closedUntilMs-chainMs > maxTotalMargin.Milliseconds() {
+	if closedUntilMs-chainMs > protocol.MaxCutoff.Milliseconds() {
 		return window
 	}
 	lastClosed := max(g.BlockAt(chain, closedUntilMs), window.Due)
 	// A closed block never opens again. So after the chain's clock was set back, the first open block may be further
 	// ahead than any promise may be.
-	if max(lastClosed+1, w.keeper.book.FirstOpen(chain)) > g.BlockAt(chain, chainMs+maxTotalMargin.Milliseconds())+1 {
+	if max(lastClosed+1, w.firstOpen(chain)) > g.BlockAt(chain, chainMs+protocol.MaxCutoff.Milliseconds())+1 {
 		return window
 	}
 	window.First = lastClosed + 1
@@ -125,13 +124,24 @@ func (w *windowChooser) windowWithoutStatus(chain int) admission.BlockWindow {
 	return admission.BlockWindow{}
 }
 
-// lastOpenable returns the last block at which a chain's window can begin until more of its blocks are final.
-// blockWindow opens a chain only within halfGrace of the seal of its first block that is not final, and only if the
-// book's first open block is then at most maxTotalMargin away.
+// lastOpenable returns the last block at which blockWindow can open a chain until more of its blocks are final.
 func (v *settlementView) lastOpenable(chain int) promise.BlockNumber {
-	g := v.network.Genesis
-	lastOpenMs := g.SealMs(chain, v.status.Chains[chain].Final+1) + v.halfGrace().Milliseconds()
-	return g.BlockAt(chain, lastOpenMs+maxTotalMargin.Milliseconds()) + 1
+	return protocol.LastOpenable(v.network.Genesis, chain, v.status.Chains[chain].Final)
+}
+
+// noteProposed notes the block windows of an entry that this replica has proposed.
+func (w *windowChooser) noteProposed(windows []admission.BlockWindow) {
+	for chain := range windows {
+		w.firstProposed[chain] = max(w.firstProposed[chain], windows[chain].First, windows[chain].Due+1)
+	}
+}
+
+// firstOpen returns a bound on the book's first open block of a chain, once all that was proposed is decided.
+func (w *windowChooser) firstOpen(chain int) promise.BlockNumber {
+	if w.keeper.undecided() == 0 {
+		w.firstProposed[chain] = 0
+	}
+	return max(w.keeper.book.FirstOpen(chain), w.firstProposed[chain])
 }
 
 // heldLegs returns BlockWindow.HeldAfter and BlockWindow.Held. After a long stall, the chain has forgotten blocks that

@@ -111,9 +111,9 @@ func (s *Snapshot) take(states []state) []state {
 }
 
 // appendAccount encodes an address, its nonce, and how much its balance has fallen, which is usually short.
-func (s *Snapshot) appendAccount(b []byte, r rowState) []byte {
-	b = binary.AppendUvarint(append(b, s.addresses[r.row/pageRows][r.row%pageRows][:]...), r.nonce)
-	lossLow, lossHigh := negate(r.gainLow, r.gainHigh)
+func appendAccount(b []byte, address *common.Address, s state) []byte {
+	b = binary.AppendUvarint(append(b, address[:]...), s.nonce)
+	lossLow, lossHigh := negate(s.gainLow, s.gainHigh)
 	return binary.AppendVarint(binary.AppendVarint(b, int64(lossLow)), int64(lossHigh))
 }
 
@@ -128,7 +128,7 @@ func (s *Snapshot) Write(w io.Writer) error {
 	const writeBytes = 4096
 	b := binary.AppendUvarint(nil, uint64(s.touched))
 	for r := range s.all {
-		b = s.appendAccount(b, r)
+		b = appendAccount(b, &s.addresses[r.row/pageRows][r.row%pageRows], r.state)
 		if len(b) >= writeBytes {
 			if _, err := w.Write(b); err != nil {
 				return err
@@ -140,22 +140,26 @@ func (s *Snapshot) Write(w io.Writer) error {
 	return err
 }
 
-// Chunks encodes the snapshot as one or more chunks of at most that many accounts, and releases it. Merge can read each
-// chunk by itself.
-func (s *Snapshot) Chunks(accounts uint32) (chunks [][]byte) {
-	startChunk := func(left int) {
-		chunks = append(chunks, binary.AppendUvarint(nil, uint64(min(left, int(accounts)))))
-	}
-	startChunk(s.touched)
-	written := 0
-	for r := range s.all {
-		if written > 0 && written%int(accounts) == 0 {
-			startChunk(s.touched - written)
+// Chunk encodes the accounts in at most that many rows from first on, for Merge. It also returns the row after them, or
+// 0 if there is none. Chunks that are taken while the table does not change are together a copy of it.
+func (t *Table) Chunk(first, rows uint32) (chunk []byte, next uint32) {
+	t.lock()
+	defer t.unlock()
+	first = min(first, t.directory.rows)
+	end := first + min(rows, t.directory.rows-first)
+	const typicalAccountBytes = 32
+	encoded := make([]byte, 0, (end-first)*typicalAccountBytes)
+	var count uint64
+	for row := first; row < end; row++ {
+		if s := t.get(row); s.isTouched() {
+			encoded = appendAccount(encoded, t.directory.address(row), s)
+			count++
 		}
-		chunks[len(chunks)-1] = s.appendAccount(chunks[len(chunks)-1], r)
-		written++
 	}
-	return chunks
+	if end < t.directory.rows {
+		next = end
+	}
+	return append(binary.AppendUvarint(nil, count), encoded...), next
 }
 
 // Load reads what Snapshot.Write wrote, and no further.
@@ -167,7 +171,7 @@ func Load(in *bufio.Reader, initial genesis.Funding) (*Table, error) {
 	return t, nil
 }
 
-// Merge reads a snapshot or one of its chunks, and overwrites those accounts in the table.
+// Merge reads a snapshot or a chunk, and overwrites those accounts in the table.
 func (t *Table) Merge(in *bufio.Reader) error {
 	t.lock()
 	defer t.unlock()

@@ -60,17 +60,10 @@ type Table struct {
 	digest    *uint256.Int      // nil until the first call of Digest
 	snapshots []*Snapshot       // the snapshots that have not been released
 	unsaved   *changes          // nil unless the table belongs to a Set
-	base      *Table            // nil unless the table is an Overlay; it has the addresses that the directory lacks
 }
 
 // New returns a table in which every address has its initial balance.
 func New(initial genesis.Funding) *Table { return &Table{initial: initial, directory: new(directory)} }
-
-// Overlay returns a table that starts with t's accounts, and keeps its changes to itself. It copies nothing, and is
-// valid only until t changes. Its Rows, Digest and Snapshot cover only the accounts that it has changed.
-func (t *Table) Overlay() *Table {
-	return &Table{initial: t.initial, directory: new(directory), base: t}
-}
 
 func (t *Table) lock()   { t.directory.mu.Lock() }
 func (t *Table) unlock() { t.directory.mu.Unlock() }
@@ -94,20 +87,13 @@ func (t *Table) stateOf(address *common.Address) state {
 	if row, found := t.directory.find(address); found {
 		return t.get(row)
 	}
-	if t.base != nil {
-		return t.base.stateOf(address)
-	}
 	return state{}
 }
 
 // open returns the row and the state of an address that is about to change.
 func (t *Table) open(address *common.Address) (row uint32, s state) {
 	row = t.directory.open(address)
-	s = t.get(row)
-	if t.base != nil && !s.isTouched() {
-		s = t.base.stateOf(address)
-	}
-	return row, s
+	return row, t.get(row)
 }
 
 // PrefetchSlot starts to load an address's slot of the index into the processor's cache. Only the writer may call it,
@@ -162,7 +148,6 @@ func (t *Table) Clear() {
 	t.touched = 0
 	t.digest = nil
 	t.snapshots = nil
-	t.base = nil
 	if t.unsaved != nil {
 		t.unsaved.cleared = true
 		t.unsaved.list = t.unsaved.list[:0]

@@ -13,8 +13,7 @@ var decidingRoutes = []Route{
 }
 
 // Decided informs the followers that the leader has decided the log up to an entry, so that they may do the same. Each
-// entry carries that fact about earlier entries, so this message matters only for the last few. Any other sequencer
-// sends it only before a BookTime, to describe its own book.
+// entry carries that fact about earlier entries, so this message matters only for the last few.
 type Decided struct {
 	Index, Term uint64
 	// Next and ClockMs are the next sequence number and the clock of the leader's book after that entry. A follower
@@ -36,5 +35,5 @@ type Resigned struct{ Term, Decided uint64 }
 type WantPermit struct{ Term, Index uint64 }
 
 // Permit answers a WantPermit, and repeats its Term and Index. Earlier is at least the highest index that the sequencer
-// has permitted before, in any term. Decided is the index of the last entry that its book has decided.
-type Permit struct{ Term, Index, Earlier, Decided uint64 }
+// has permitted before, in any term.
+type Permit struct{ Term, Index, Earlier uint64 }

@@ -44,8 +44,6 @@ type Ping struct {
 	Skipped promise.Sequence
 	// Behind is set while CommitCursor may leave out legs whose receipts were signed, as after a restart.
 	Behind bool
-	// Basis is that of the refusals and pauses that an older log might undo. They bring no legs to carry it.
-	Basis Basis
 }
 
 // Pong answers a Ping, and all earlier Pings of the same sequencer.

@@ -12,7 +12,6 @@ type Raft struct {
 	Incarnation   uint64 // the sender's incarnation
 	ToIncarnation uint64 // the receiver's incarnation, as far as the sender knows
 	Suspect       bool   // the sender has not caught up since it started
-	ForcedIn      uint64 // the term of the override that has declared the sender trusted anyway, or 0
 	CanLead       bool   // the sender could lead at once
 	Leading       bool   // the sender leads; Raft itself does not announce that a leader steps down
 	Voting        bool   // a vote of the sender waits for the sender's disk

@@ -31,6 +31,10 @@ type Heartbeat struct {
 	Interval uint64
 	// Signer is the address of the key with which a leader signs.
 	Signer common.Address
+	// Log is the era in which the sender's log began.
+	Log Era
+	// Held is the latest Held.Basis that settlement is known to have.
+	Held Basis
 }
 
 // HeartbeatAck answers a Heartbeat. It lets a leader notice that it has lost gateways which a follower still reaches.
@@ -38,8 +42,6 @@ type Heartbeat struct {
 type HeartbeatAck struct {
 	Interval uint64
 	Leading  bool
-	// Basis is the latest that has come with an Answer since the gateway started.
-	Basis Basis
 }
 
 // A FrameID identifies a Submit: the gateway's incarnation, its session, and the frame's number in that session.
@@ -84,10 +86,13 @@ type Answer struct {
 	Late                        bool
 	Outcomes                    []Outcome
 	Batches                     []SignedBatch
-	// Basis is that of the outcomes, unless an earlier Answer to the frame has given it.
-	Basis Basis
 	// Tickets has the ticket of each outcome, if the outcomes are those of requests that have waited.
 	Tickets []uint64
+	// Unheld is the entry that settlement must hold before no older log can undo a refusal of this answer, or zero if
+	// settlement holds it already.
+	Unheld Basis
+	// IsRevised says that a later entry than the requests' own had a part in their outcomes.
+	IsRevised bool
 }
 
 // FirstWaitedFrame is the lowest Frame of an Answer with Tickets. No session sends that many frames.

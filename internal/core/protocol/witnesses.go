@@ -6,13 +6,14 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// witnessesRoutes lists the messages that tell the sequencers whether their log lacks promises.
+// witnessesRoutes lists the messages that tell the sequencers whether their log lacks promises, and what lost
+// promises have done to the accounts.
 var witnessesRoutes = []Route{
 	{21, WantHighestSequence{}, sequencer, chain},
 	{22, HighestSequence{}, chain, sequencer},
 	{23, Testimony{}, sequencer, sequencer},
-	{31, WantBookTime{}, sequencer, sequencer},
-	{32, BookTime{}, sequencer, sequencer},
+	{50, WantAccounts{}, sequencer, chain},
+	{51, Accounts{}, chain, sequencer},
 }
 
 // A Basis names a committed entry of the sequencers' log, and comes with promises that no later entry has changed. A
@@ -33,19 +34,11 @@ func (b Basis) Max(other Basis) Basis {
 	return b
 }
 
-// Testimony passes on what a witness has just reported, so that a sequencer need not reach every witness itself. A
-// witness is a chain's index, or the number of chains for settlement.
+// Testimony passes on what a chain has just reported, so that a sequencer need not reach every chain itself.
 type Testimony struct {
-	Witness uint8
+	Chain uint8
 	HighestSequence
 }
-
-// WantBookTime asks another sequencer for its BookTime, before a unanimous election.
-type WantBookTime struct{}
-
-// BookTime says how recent a book is. OpenBlocks is the sum of the chains' first open blocks, or of the last that
-// an import skips. It follows the chains' clocks, and never goes back along a log.
-type BookTime struct{ OpenBlocks uint64 }
 
 // WantHighestSequence asks a chain for a HighestSequence. Sequencers that may all have lost promises send it before
 // they elect a leader. Unlike a Ping, it is answered at once, even by a chain that is not ready.
@@ -54,10 +47,27 @@ type WantHighestSequence struct{}
 // HighestSequence says how far the promises go that a witness has received.
 type HighestSequence struct {
 	Sequence promise.Sequence // as in Pong
-	Basis    Basis            // the latest that came with a promise or a Ping
+	Basis    Basis            // the latest that came with a promise
 }
 
-// ChainAccounts names the transfer in which a chain gives a sequencer its accounts, after an operator's override.
-// The argument is the RLP of a block that must be final, and after which nothing has been promised. The reply is the
-// RLP of accounts.Snapshot.Chunks.
-const ChainAccounts = "chain-accounts"
+// WantAccounts asks a chain for the rows of its accounts from Row on, after an override. Block must be final, and
+// nothing may have been promised after it. The leader asks again until it has the answer.
+type WantAccounts struct {
+	Block promise.BlockNumber `pb:"1"`
+	Row   uint32              `pb:"2"`
+}
+
+// AccountsRows is the number of rows in one Accounts message, which takes a sequencer about a millisecond.
+// MaxAccountsBytes bounds their size: each has an address, and three varints.
+const (
+	AccountsRows     = 4096
+	MaxAccountsBytes = AccountsRows * 51
+)
+
+// Accounts answers WantAccounts.
+type Accounts struct {
+	Wanted  WantAccounts `pb:"1"`
+	Chunk   []byte       `pb:"2"` // from accounts.Table.Chunk
+	NextRow uint32       `pb:"3"` // the row to ask for next, or 0 after the last
+	Total   uint64       `pb:"4"` // how many accounts all chunks have together
+}

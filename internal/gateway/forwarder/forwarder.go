@@ -90,8 +90,8 @@ type Forwarder[T any] struct {
 	lastHeartbeatAt  time.Time
 	heartbeatCounter uint64
 	slots            []protocol.OpenSlot
-	// basis is the latest of any answer. After an override, it may be the only trace of a promise that was lost.
-	basis protocol.Basis
+	// log is the era in which the last leader's log began.
+	log protocol.Era
 
 	// session is the number of the current session, and nextFrame is the number of that session's next frame.
 	session, nextFrame uint64
@@ -116,6 +116,8 @@ type Forwarder[T any] struct {
 	toResend []request[T]
 	// unsent holds the requests that were never sent.
 	unsent []request[T]
+	// undoable holds the requests whose refusals wait for settlement; see undoable.go.
+	undoable []undoableRefusal[T]
 	// sweptAt is when all these were last searched for expired requests.
 	sweptAt time.Time
 	// backlog is the number of requests in all the places above.
@@ -137,6 +139,8 @@ type request[T any] struct {
 	hasResult bool
 	// hasWaited is set once arrived has been put off, to allow for a wait in the book.
 	hasWaited bool
+	// isResent is set once the request has been sent in an earlier session.
+	isResent bool
 }
 
 // A sentFrame is a frame that waits for an answer.
@@ -215,10 +219,10 @@ func (f *Forwarder[T]) Submit(arrived time.Time, data []byte, tag T) {
 func (f *Forwarder[T]) Receive(now time.Time, from string, message any) {
 	switch m := message.(type) {
 	case *protocol.Heartbeat:
-		f.sender.Send(from, &protocol.HeartbeatAck{Interval: m.Interval, Leading: m.Leading, Basis: f.basis})
+		f.sender.Send(from, &protocol.HeartbeatAck{Interval: m.Interval, Leading: m.Leading})
+		f.releaseRefusals(m.Held)
 		f.receiveHeartbeat(now, from, m)
 	case *protocol.Answer:
-		f.basis = f.basis.Max(m.Basis)
 		f.receiveAnswer(now, m)
 	case *protocol.Disconnected:
 		if from == f.leader {
@@ -242,6 +246,7 @@ func (f *Forwarder[T]) receiveHeartbeat(now time.Time, from string, m *protocol.
 			f.resendTimeout = minResendTimeout
 			f.newSession()
 		}
+		f.followLog(m.Log)
 		f.leader = from
 		f.epoch = m.Epoch
 		f.lastHeartbeatAt = now
@@ -354,6 +359,8 @@ func (f *Forwarder[T]) finishFrame(now time.Time, frame sentFrame[T], m *protoco
 			deferred.requests = append(deferred.requests, frame.requests[i-expiredCount])
 		case outcome.WaitMs > 0:
 			f.noteWaiting(now, frame.requests[i-expiredCount], &outcome)
+		case isUndoable(&frame.requests[i-expiredCount], &outcome, m):
+			f.undoable = append(f.undoable, undoableRefusal[T]{frame.requests[i-expiredCount], outcome, m.Unheld})
 		default:
 			f.finish(frame.requests[i-expiredCount], outcome, m.Batches)
 		}
@@ -387,6 +394,9 @@ func (f *Forwarder[T]) newSession() {
 	}
 	unanswered = slices.DeleteFunc(unanswered, func(r request[T]) bool { return r.hasResult })
 	slices.SortFunc(unanswered, func(a, b request[T]) int { return cmp.Compare(a.order, b.order) })
+	for i := range unanswered {
+		unanswered[i].isResent = true
+	}
 	f.inFlight = nil
 	f.deferred = nil
 	f.toResend = append(unanswered, f.toResend...)
@@ -422,6 +432,7 @@ func (f *Forwarder[T]) Tick(now time.Time) {
 		f.sweptAt = now
 		f.sweepFrames(now.Add(-UnknownAfter))
 		f.sweepWaiting(now.Add(-UnknownAfter))
+		f.expireRefusals(now.Add(-UnknownAfter))
 		f.sweep(&f.toResend, now.Add(-UnknownAfter), refusal.OutcomeUnknown)
 		f.sweep(&f.unsent, now.Add(-UnavailableAfter), refusal.Unavailable)
 	}

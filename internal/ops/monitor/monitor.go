@@ -166,14 +166,6 @@ func (m *Monitor) GatewayNames(ctx context.Context) (names []string) {
 	return names
 }
 
-// Hears reports whether some sequencer says that it hears from the named one. A sequencer counts as hearing itself.
-func (m *Monitor) Hears(ctx context.Context, name string) bool {
-	return slices.ContainsFunc(m.network.Of(config.Sequencer), func(node config.Node) bool {
-		s := get(ctx, m.client, node.URL()+"/status", readStatus(node.Name))
-		return s != nil && !slices.Contains(s.Unheard, name)
-	})
-}
-
 // SettlementBlock returns the last block of the record that a ready member or oracle has, or 0 if none answers.
 func (m *Monitor) SettlementBlock(ctx context.Context) uint64 {
 	nodes := slices.Concat(m.network.Of(config.Settlement), m.network.Of(config.Oracle))

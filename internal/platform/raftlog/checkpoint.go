@@ -118,7 +118,7 @@ func (r *Replica) handleMsgSnap(m *pb.Message) {
 	if f == nil || f.at.Term > m.GetTerm() {
 		return
 	}
-	// Another follower's disk may still hold a history that an override gave up. A checkpoint is known to be in the
+	// Another follower's disk may still hold a history that the others gave up. A checkpoint is known to be in the
 	// leader's history only if it ends in the leader's term, or if it came from the leader in that term.
 	fromThisLeader := r.source == r.Members[m.GetFrom()-1] && r.sourceTerm == m.GetTerm()
 	inLeadersHistory := f.at.Term == m.GetTerm() || fromThisLeader

@@ -140,14 +140,14 @@ func (r *Replica) Tick(now time.Time) {
 // disk. A campaign would then make that vote useless, and the next vote would be as slow, so on a slow disk no election
 // would ever end. A slow voter whom the others can do without holds nobody up.
 func (r *Replica) electionAwaitsDisks() bool {
-	needsAll := r.TooFewTrusted() || !r.ownVoteCounts()
+	needsAll := r.TooFewTrusted() || !r.trusted
 	someVoting := false
 	promptVoters := 1
 	for i := range r.peers {
 		p := &r.peers[i]
 		isLive := uint64(i+1) != r.id && p.incarnation != 0 && p.silence < r.ElectionTimeout
 		someVoting = someVoting || (isLive && p.voting)
-		if isLive && !p.voting && r.countsAlone(p) {
+		if isLive && !p.voting && !p.suspect {
 			promptVoters++
 		}
 	}

@@ -35,7 +35,7 @@ func (r *Replica) Receive(now time.Time, from string, message any) {
 		}
 		r.updatePeer(id, message)
 		if m := r.decode(id, message); m != nil {
-			r.step(m, message.Suspect && !r.isForced(message.ForcedIn))
+			r.step(m, message.Suspect)
 		}
 		if !message.Leading {
 			r.expireLeader(id)
@@ -201,7 +201,7 @@ func (r *Replica) sendEnvelope(to, toIncarnation uint64, message []byte, entries
 	durable := r.store.entryID(r.durableIndex())
 	r.host.Send(r.Members[to-1], &protocol.Raft{
 		LogID:       r.LogID,
-		Incarnation: r.incarnation, ToIncarnation: toIncarnation, Suspect: !r.trusted, ForcedIn: r.forcedIn,
+		Incarnation: r.incarnation, ToIncarnation: toIncarnation, Suspect: !r.trusted,
 		CanLead: r.canLead(), Leading: s.RaftState == raft.StateLeader,
 		Voting: r.unsyncedVotes > 0, Unheard: r.isLost(r.peer(to).silence),
 		ToMajority: r.reportedRoundTrip(), Beat: uint64(r.heartbeats), Echo: r.peer(to).beat,

@@ -123,9 +123,10 @@ func (r *Replica) respond(responses []addressed) {
 	for _, response := range responses {
 		if response.GetType() == pb.MsgVoteResp && !response.GetReject() {
 			r.votedAt = r.heartbeats
+			r.campaignAt = max(r.campaignAt, r.silence+2*r.moderateRoundTrip()) // Even its own election needs that long.
 		}
 		if response.GetTo() == r.id {
-			r.step(response.Message, !r.ownVoteCounts())
+			r.step(response.Message, !r.trusted)
 			continue
 		}
 		if isVote(response.Message) && !response.GetReject() {

@@ -42,7 +42,6 @@ type trust struct {
 	incarnation  uint64    // incarnation identifies this start of the replica, and is never 0.
 	trusted      bool      // trusted is set once the steps above are done, and is never cleared.
 	barrierIndex uint64    // barrierIndex is the index of this incarnation's barrier, or 0 if the log lacks it.
-	forcedIn     uint64    // forcedIn is the term of the last override that this replica was given, or 0.
 	logInDoubt   bool      // logInDoubt is set by SetLogInDoubt.
 	stateInDoubt bool      // stateInDoubt is set by SetStateInDoubt.
 	watermark    uint64    // watermark is described at Watermark.
@@ -54,7 +53,6 @@ type trust struct {
 type peer struct {
 	incarnation uint64 // incarnation is 0 until the peer's first message arrives.
 	suspect     bool   // suspect stays set until the peer reports that it is trusted.
-	forcedIn    uint64 // forcedIn is the term of the last override that the peer reports, or 0.
 
 	// These fields hold the status in the peer's latest envelope. An envelope (protocol.Raft) is the wrapper in which
 	// raft's messages travel, together with the status of the replica that sends them.
@@ -92,7 +90,7 @@ func (r *Replica) mayReplicate(p *peer, term uint64) bool {
 	if p.incarnation == 0 {
 		return false
 	}
-	return !p.suspect || r.isForced(p.forcedIn) || p.mayReplicateIn == term
+	return !p.suspect || p.mayReplicateIn == term
 }
 
 // A voteTally collects the votes that were granted in one round, pre-vote or vote, of this replica's campaign.
@@ -106,32 +104,6 @@ type voteTally struct {
 
 func (r *Replica) peer(id uint64) *peer { return &r.peers[id-1] }
 
-// ownVoteCounts reports whether this replica's vote counts without waiting for a unanimous election.
-func (r *Replica) ownVoteCounts() bool { return r.voteCounts(r.trusted, r.forcedIn) }
-
-// countsAlone reports whether the peer's vote counts without waiting for a unanimous election.
-func (r *Replica) countsAlone(p *peer) bool { return r.voteCounts(!p.suspect, p.forcedIn) }
-
-// voteCounts reports whether a replica's vote for this one counts without waiting for a unanimous election. Until this
-// log has an entry from after the last override, only that override's replicas count. A trusted replica that it left
-// out has a worse log, and could take the place of the best log in a majority.
-func (r *Replica) voteCounts(trusted bool, forcedIn uint64) bool {
-	return r.isForced(forcedIn) || (trusted && r.Last().Term >= r.lastOverride())
-}
-
-// isForced reports whether the override of that term still makes its replicas trusted. Only the last one does. Each
-// names a bare majority with the best log, but the replicas of two together could form a majority without that log.
-func (r *Replica) isForced(term uint64) bool { return term > 0 && term == r.lastOverride() }
-
-// lastOverride returns the term of the last override that this replica or a peer was given, or 0.
-func (r *Replica) lastOverride() uint64 {
-	last := r.forcedIn
-	for i := range r.peers {
-		last = max(last, r.peers[i].forcedIn)
-	}
-	return last
-}
-
 // Majority returns how many replicas form a quorum.
 func (r *Replica) Majority() int { return len(r.Members)/2 + 1 }
 
@@ -143,11 +115,8 @@ func (r *Replica) Barrier() (index uint64, trusted bool) { return r.barrierIndex
 func (r *Replica) TooFewTrusted() bool {
 	suspects := 0
 	for i := range r.peers {
-		counts := r.countsAlone(&r.peers[i])
-		if uint64(i+1) == r.id {
-			counts = r.ownVoteCounts()
-		}
-		if !counts {
+		isSelf := uint64(i+1) == r.id
+		if (isSelf && !r.trusted) || (!isSelf && r.peers[i].suspect) {
 			suspects++
 		}
 	}
@@ -211,7 +180,7 @@ func (r *Replica) AdvanceTerm(term uint64) {
 func (r *Replica) SetLogInDoubt(inDoubt bool) {
 	r.logInDoubt = inDoubt
 	if r.tally.delayed && !inDoubt {
-		r.step(r.tally.grants[r.id-1], !r.ownVoteCounts())
+		r.step(r.tally.grants[r.id-1], !r.trusted)
 	}
 }
 
@@ -246,7 +215,6 @@ func (r *Replica) updatePeer(id uint64, envelope *protocol.Raft) {
 		}
 	}
 	p.suspect = p.suspect && envelope.Suspect
-	p.forcedIn = max(p.forcedIn, envelope.ForcedIn)
 	p.canLead = envelope.CanLead
 	p.voting = envelope.Voting
 	p.silence = 0
@@ -298,7 +266,7 @@ func (r *Replica) filterMessage(m *pb.Message, suspect bool) []*pb.Message {
 }
 
 // countVote records a granted vote, and returns the votes that raft may see now. A vote passes at once if both the
-// voter and this replica count alone. Any other vote is held back until every replica has granted its vote.
+// voter and this replica are trusted. Any other vote is held back until every replica has granted its vote.
 func (r *Replica) countVote(m *pb.Message, suspect bool) []*pb.Message {
 	tally := &r.tally
 	if tally.kind != m.GetType() || tally.term != m.GetTerm() {
@@ -308,8 +276,8 @@ func (r *Replica) countVote(m *pb.Message, suspect bool) []*pb.Message {
 	unanimous := !slices.Contains(tally.grants, nil)
 	tally.delayed = unanimous && r.logInDoubt && r.TooFewTrusted()
 	if !unanimous || tally.delayed {
-		voterCounts := m.GetFrom() == r.id || r.countsAlone(r.peer(m.GetFrom()))
-		if suspect || !voterCounts || !r.ownVoteCounts() {
+		voterCounts := m.GetFrom() == r.id || !r.peer(m.GetFrom()).suspect
+		if suspect || !voterCounts || !r.trusted {
 			return nil
 		}
 		return []*pb.Message{m}
@@ -324,7 +292,7 @@ func (r *Replica) countVote(m *pb.Message, suspect bool) []*pb.Message {
 
 // contradictsApplied reports whether a leader's message shows a log that differs from what this replica has applied.
 // Raft does not compare entries below its commit index, and would acknowledge the leader's entries as its own. A
-// contradiction arises only after an override, or after a majority of the disks went back to an earlier state.
+// contradiction arises only after a majority of the disks went back to an earlier state.
 func (r *Replica) contradictsApplied(m *pb.Message) bool {
 	differs := func(index, term uint64) bool {
 		if index == r.applied.Index {
@@ -410,19 +378,6 @@ func (r *Replica) checkTrust() {
 		// The message speaks of the log on the disk. The entries may not be applied yet, so CaughtUp may still be
 		// false.
 		r.Log.Info("caught up, and trusted from here on", "index", r.barrierIndex)
-	}
-}
-
-// Override makes this replica vote as if its disk were trusted, and raises its term to at least term. Override is for
-// an operator who accepts that committed entries may be lost. The replicas of one override must get the same term, and
-// those of a later one a higher term.
-func (r *Replica) Override(term uint64) {
-	r.forcedIn = max(r.forcedIn, term)
-	if term > r.Term() {
-		// Raft has no call that sets the term, but adopts the higher term of a message. So the replica forges an
-		// acknowledgement from itself. Raft becomes a follower in that term, and a follower ignores a MsgAppResp. This
-		// is departure 5 in doc.go.
-		r.stepRaft(&pb.Message{Type: pb.MsgAppResp.Enum(), From: &r.id, To: &r.id, Term: &term})
 	}
 }
 

@@ -4,16 +4,12 @@
 package admin
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"slices"
-	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
@@ -28,8 +24,8 @@ const (
 	leaderWait = 5 * time.Second
 	// successorWait allows for the several writes that a hand-over, an election and a first commit take on slow disks.
 	successorWait = 10 * time.Second
-	// overrideWait allows for replaying a whole log.
-	overrideWait = 2 * time.Minute
+	// overrideWait allows for an election at settlement, and for the first writes of a new log on slow disks.
+	overrideWait = 30 * time.Second
 	// slowReplicaWait is how long an override waits for a replica that does not answer, and may be restarting.
 	slowReplicaWait = 20 * time.Second
 	// pollTimeout bounds one round of asking every replica for its status.
@@ -38,29 +34,31 @@ const (
 	pollInterval = 50 * time.Millisecond
 )
 
-// errOverridePending is the error of an override that a replica may have received. Nothing takes such an override back.
-var errOverridePending = errors.New("the outcome is unknown: the override may still take effect, for example once " +
-	"settlement and the chains run; keep the sequencers that it did not reach stopped, watch keelhaul status, " +
-	"and override again if none serves")
+// errOverridePending is the error of an override that settlement may have received. Nothing takes such an override back.
+var errOverridePending = errors.New("the outcome is unknown: the override may still take effect; have settlement and " +
+	"most sequencers running, watch keelhaul status, and override again if none serves")
 
 // An Operator sends admin requests to the sequencers of one network.
 type Operator struct {
 	network   *config.Network
 	transport *transport.Transport
-	hears     func(ctx context.Context, sequencer string) bool
 	// slowReplicaWait is the constant of that name, except in tests.
 	slowReplicaWait time.Duration
 }
 
-// New returns the Operator of a network, whose configuration directory must hold the operator's certificate. The
-// function hears reports whether any sequencer hears from the given one.
-func New(network *config.Network, hears func(ctx context.Context, sequencer string) bool) (*Operator, error) {
+// New returns the Operator of a network, whose configuration directory must hold the operator's certificate.
+func New(network *config.Network) (*Operator, error) {
 	operatorTransport, err := transport.New(network, config.OperatorName, slog.New(slog.DiscardHandler))
-	return &Operator{network, operatorTransport, hears, slowReplicaWait}, err
+	return &Operator{network, operatorTransport, slowReplicaWait}, err
 }
 
 // pollStatuses returns the admin status of each replica that answers, and the errors of the other replicas.
 func (o *Operator) pollStatuses(ctx context.Context) ([]sequencer.AdminStatus, error) {
+	return o.sendToAll(ctx, sequencer.AdminRequest{})
+}
+
+// sendToAll is pollStatuses with a request for every replica.
+func (o *Operator) sendToAll(ctx context.Context, request sequencer.AdminRequest) ([]sequencer.AdminStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	names := o.network.Names(config.Sequencer)
@@ -68,43 +66,33 @@ func (o *Operator) pollStatuses(ctx context.Context) ([]sequencer.AdminStatus, e
 	failures := make([]error, len(names))
 	var requests sync.WaitGroup
 	for i, name := range names {
-		requests.Go(func() { statuses[i], failures[i] = sequencer.AdminRequest{}.Send(ctx, o.transport, name) })
+		requests.Go(func() { statuses[i], failures[i] = request.Send(ctx, o.transport, name) })
 	}
 	requests.Wait()
-	isMissing := func(status sequencer.AdminStatus) bool { return status.Name == "" }
-	return slices.DeleteFunc(statuses, isMissing), errors.Join(failures...)
+	isEmpty := func(status sequencer.AdminStatus) bool { return status.Name == "" }
+	return slices.DeleteFunc(statuses, isEmpty), errors.Join(failures...)
 }
 
-// awaitRunningReplicas is pollStatuses, but asks again while a replica does not answer, unless that replica is among
-// those to go without. It may have the best log, so if the wait ends first, silent names it unless it is stopped.
+// awaitRunningReplicas is pollStatuses, but asks again for a while if a replica does not answer, unless that replica is
+// among those to go without. It may be restarting, with a disk that makes the override needless.
 func (o *Operator) awaitRunningReplicas(
 	ctx context.Context, without []string,
-) (statuses []sequencer.AdminStatus, silent []string, err error) {
+) (statuses []sequencer.AdminStatus, err error) {
+	isAwaited := func(name string) bool { return isMissing(name, statuses, without) }
 	for deadline := time.Now().Add(o.slowReplicaWait); ; time.Sleep(pollInterval) {
 		statuses, err = o.pollStatuses(ctx)
-		silent = slices.DeleteFunc(o.network.Names(config.Sequencer), func(name string) bool {
-			answered := slices.ContainsFunc(statuses, func(s sequencer.AdminStatus) bool { return s.Name == name })
-			return answered || slices.Contains(without, name)
-		})
-		if len(silent) == 0 || time.Now().After(deadline) || ctx.Err() != nil {
-			return statuses, slices.DeleteFunc(silent, func(name string) bool { return o.isStopped(ctx, name) }), err
+		serves := slices.ContainsFunc(statuses, func(s sequencer.AdminStatus) bool { return s.Serving })
+		isOver := time.Now().After(deadline) || ctx.Err() != nil
+		if serves || isOver || !slices.ContainsFunc(o.network.Names(config.Sequencer), isAwaited) {
+			return statuses, err
 		}
 	}
 }
 
-// isStopped reports whether a sequencer's host says that nothing listens at its address, and no sequencer hears from it.
-// No answer at all shows nothing, because a node that is cut off for a moment gives none either. Nor does a refusal
-// alone, which may come from a firewall, or from an address that the node has left.
-func (o *Operator) isStopped(ctx context.Context, name string) bool {
-	if o.hears(ctx, name) {
-		return false
-	}
-	node, _ := o.network.Node(name)
-	conn, err := (&net.Dialer{Timeout: pollTimeout}).DialContext(ctx, "tcp", node.Peer)
-	if err == nil {
-		conn.Close()
-	}
-	return errors.Is(err, syscall.ECONNREFUSED)
+// isMissing reports whether a sequencer has not answered, and is not among those to go without.
+func isMissing(name string, statuses []sequencer.AdminStatus, without []string) bool {
+	answered := slices.ContainsFunc(statuses, func(s sequencer.AdminStatus) bool { return s.Name == name })
+	return !answered && !slices.Contains(without, name)
 }
 
 // awaitLeader waits for a replica that serves in an epoch after the given one. Of several, the newest epoch wins.
@@ -163,8 +151,8 @@ func (o *Operator) Pause(ctx context.Context, chain string, paused bool) error {
 	return err
 }
 
-// Override makes the sequencers go on from the best disk that is left, and returns the new leader. It gives up
-// the disk of a sequencer that does not answer only if that sequencer is stopped, or is named in without.
+// Override makes the sequencers give up their log and start an empty one, and returns its first leader. It does not wait
+// for the sequencers that are named in without.
 func (o *Operator) Override(ctx context.Context, without ...string) (sequencer.AdminStatus, error) {
 	names := o.network.Names(config.Sequencer)
 	for _, name := range without {
@@ -172,46 +160,55 @@ func (o *Operator) Override(ctx context.Context, without ...string) (sequencer.A
 			return sequencer.AdminStatus{}, fmt.Errorf("there is no sequencer %q; use one of %v", name, names)
 		}
 	}
+	if statuses, err := o.awaitRunningReplicas(ctx, without); len(statuses) <= len(names)/2 {
+		return sequencer.AdminStatus{}, o.checkOverride(statuses, without, err)
+	}
 	if leader, err := o.awaitLeader(ctx, 0, leaderWait); err == nil {
 		return leader, errServes(leader.Name)
 	}
-	statuses, silent, err := o.awaitRunningReplicas(ctx, without)
-	if i := slices.IndexFunc(statuses, func(s sequencer.AdminStatus) bool { return s.Serving }); i >= 0 {
-		return statuses[i], errServes(statuses[i].Name) // It was elected during the wait.
+	statuses, pollErr := o.pollStatuses(ctx)
+	if err := o.checkOverride(statuses, without, pollErr); err != nil {
+		return sequencer.AdminStatus{}, err
 	}
-	majority := len(names)/2 + 1
-	if len(statuses) < majority {
-		return sequencer.AdminStatus{}, fmt.Errorf(
-			"an override needs %d sequencers running, if only on empty disks; start or replace these: %w",
-			majority, err)
-	}
-	if len(silent) > 0 {
-		return sequencer.AdminStatus{}, fmt.Errorf("nothing was overridden, because a sequencer that does not answer "+
-			"may still be running, with the best disk; override again once it answers or, if it is off and "+
-			"its disk is to be given up, add --without %s: %w", strings.Join(silent, ","), err)
-	}
-	if err != nil {
-		slog.Warn("the override gives up whatever only the sequencers that do not answer hold", "error", err)
-	}
-	// Only a bare majority gets the override, namely the replicas with the best logs. A leader then needs all of their
-	// votes, so only the best log can win. With more replicas, those with empty disks could outvote the best log.
-	slices.SortFunc(statuses, func(a, b sequencer.AdminStatus) int {
-		return cmp.Or(cmp.Compare(b.Last.Term, a.Last.Term), cmp.Compare(b.Last.Index, a.Last.Index))
-	})
-	request := sequencer.AdminRequest{OverrideAt: o.chooseOverrideDate(time.Now(), statuses)}
-	for _, status := range statuses[:majority] {
-		if _, err := request.Send(ctx, o.transport, status.Name); err != nil {
-			return status, fmt.Errorf("%w: %w", errOverridePending, err)
+	return o.orderOverride(ctx, statuses)
+}
+
+// checkOverride says why the replicas with these statuses must not be overridden. pollErr is that of pollStatuses.
+func (o *Operator) checkOverride(statuses []sequencer.AdminStatus, without []string, pollErr error) error {
+	for _, status := range statuses {
+		if status.Serving {
+			return errServes(status.Name)
 		}
 	}
-	leader, err := o.awaitLeader(ctx, 0, overrideWait)
-	if err != nil {
-		return leader, fmt.Errorf("%w: %w", errOverridePending, err)
+	if majority := len(o.network.Names(config.Sequencer))/2 + 1; len(statuses) < majority {
+		return fmt.Errorf("an override needs %d sequencers running, if only on empty disks; start or replace these: %w",
+			majority, pollErr)
 	}
-	return leader, nil
+	for _, status := range statuses {
+		if status.Leader != "" && isMissing(status.Leader, statuses, without) {
+			return fmt.Errorf("nothing was overridden, because %[1]s follows %[2]s, which does not answer here and may "+
+				"be serving; to override all the same, add --without %[2]s: %[3]w", status.Name, status.Leader, pollErr)
+		}
+	}
+	return nil
+}
+
+// orderOverride has the replicas pass one order on to settlement again and again, until a leader serves on a new log.
+func (o *Operator) orderOverride(ctx context.Context, statuses []sequencer.AdminStatus) (sequencer.AdminStatus, error) {
+	ctx, cancel := context.WithTimeout(ctx, overrideWait)
+	defer cancel()
+	order := sequencer.PlanOverride(statuses)
+	for ; ctx.Err() == nil; time.Sleep(pollInterval) {
+		statuses, _ = o.sendToAll(ctx, sequencer.AdminRequest{Override: order}) // Those that fail are asked again.
+		for _, status := range statuses {
+			if status.Serving && status.Log > order.Replaces {
+				return status, nil
+			}
+		}
+	}
+	return sequencer.AdminStatus{}, errOverridePending
 }
 
 func errServes(name string) error {
-	return fmt.Errorf("%s serves, so there is nothing to override; but if the network was restored from backups, "+
-		"stop the gateways at once, and see Restore from backups in docs/operating.md", name)
+	return fmt.Errorf("%s serves, so there is nothing to override", name)
 }

@@ -181,7 +181,7 @@ func (b *Book) Decide(at checkpoint.EntryID, e *Entry, decided func(*Decisions))
 		b.chains[p.Chain].Paused = p.Paused
 	}
 	if e.AccountsChunk != nil {
-		b.chains[e.AccountsChunk.Chain].importAccounts(e.AccountsChunk)
+		b.importAccounts(e.AccountsChunk)
 	}
 	if e.Settlement != nil {
 		b.applySettlementStatus(e.Settlement, e.Windows)
@@ -306,7 +306,7 @@ func (b *Book) judge(e *Entry, r *protocol.Request) (id *common.Hash, decision D
 		id = b.broken.renewedID(r, b.ClockMs)
 	}
 	switch {
-	case e.Stale || b.broken.has(id, b.ClockMs):
+	case e.Stale || b.isTooFarAhead() || b.broken.has(id, b.ClockMs):
 		// With a stale settlement status, no deadline can be set. A request whose promise has broken must not get a
 		// second promise; FindEarlier will find the first one.
 		return id, Decision{Refusal: refusal.Unavailable}
@@ -388,18 +388,16 @@ func (b *Book) admit(r *protocol.Request, id *common.Hash, first txRef, batch *B
 	return Decision{Number: uint64(p.Sequence), Batch: batch}
 }
 
-// override skips the sequence numbers and blocks that lost promises may have used. The end of the surviving log may
-// come from a deposed leader, and may hold numbers and positions that the lost log gave to other requests. So override
-// also drops all open legs, and sets Fence so that no earlier promise is signed again. The book then imports each
-// chain's accounts to learn which legs were included.
+// override skips the sequence numbers and blocks that lost promises may have used. The book then imports each chain's
+// accounts to learn which legs were included. Under Rules5 an override could follow other entries, so it also drops all
+// open legs, and sets Fence so that no earlier promise is signed again.
 func (b *Book) override(epoch promise.Epoch, o *Override) {
 	b.cleanUp(math.MaxInt)
 	b.NextSequence = max(b.NextSequence, o.NextSequence)
 	b.OverriddenIn, b.Fence = epoch, b.NextSequence
 	for i, c := range b.chains {
-		c.ImportAfter = max(c.ImportAfter, o.Closed[i])
+		c.importAfter(o.Closed[i])
 		c.blocks = nil
-		c.Importing = true
 		clear(c.recovering)
 		c.senders.Clear()
 		c.credits.Clear()

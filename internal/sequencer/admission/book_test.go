@@ -395,11 +395,10 @@ func (r *rig) importAccounts(senders ...byte) {
 	for _, sender := range senders {
 		table.Transfer(common.Address{sender}, common.Address{}, uint256.NewInt(1), new(uint256.Int))
 	}
-	chunks := table.Snapshot().Chunks(1)
-	for i, chunk := range chunks {
+	for row := range uint32(table.Rows()) {
 		r.refused(refusal.ChainLagging, r.request(spend{from: 9}))
 		r.refused(refusal.Unavailable, &protocol.Request{Kind: protocol.KindNonce, Chain: ferrow})
-		r.apply(Entry{AccountsChunk: &AccountsChunk{ferrow, i == 0, i == len(chunks)-1, chunk}})
+		r.apply(Entry{AccountsChunk: r.chunkOf(table, row)})
 	}
 }
 
@@ -459,25 +458,7 @@ func TestAnyHistoryKeepsTheInvariants(t *testing.T) {
 			r.status.Recorded = r.NextSequence - 1
 			both(Entry{Settlement: &r.status, ElapsedMs: 9000})
 		}
-		behind, behindAt := New(r.genesis), uint64(0)
-		catchUp := func(b *Book) {
-			for index := behindAt + 1; index <= r.last().Index; index++ {
-				b.Apply(checkpoint.EntryID{Index: index, Term: 1}, r.decode(index), func(*Decisions) {})
-			}
-		}
 		t.Repeat(map[string]func(*rapid.T){
-			"draft": func(t *rapid.T) {
-				before, draft := behind.Fingerprint(), behind.Draft()
-				catchUp(draft)
-				if draft.totals != r.totals || draft.Reserved() != r.Reserved() || behind.Fingerprint() != before {
-					t.Fatal("a draft has decided otherwise than a book, or has changed its original")
-				}
-				catchUp(behind)
-				behindAt = r.last().Index
-				if behind.Fingerprint() != r.Fingerprint() {
-					t.Fatal("a book decides otherwise after it has had a draft")
-				}
-			},
 			"request": func(t *rapid.T) {
 				var spends []spend
 				for range rapid.IntRange(1, 3).Draw(t, "legs") {

@@ -1,8 +1,6 @@
 package admission
 
 import (
-	"bufio"
-	"bytes"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -50,6 +48,8 @@ type chainTotals struct {
 	// Paused is set and cleared by the operator.
 	Paused bool
 	Budget budget
+	// ImportRow is the row of the chain's own table with which the import goes on.
+	ImportRow uint32 `rlp:"optional"`
 }
 
 // A sender sums up the open legs of one account on one chain.
@@ -225,8 +225,7 @@ func (c *chain) applyFinality(status *protocol.ChainFinality, height uint64) {
 		if b == nil || inclusion.End > b.legs.count {
 			// The block holds legs that this book did not promise, so promises have been lost. See Override.
 			tail, _ := c.tail()
-			c.Importing = true
-			c.ImportAfter = max(c.ImportAfter, inclusion.Block, tail)
+			c.importAfter(max(inclusion.Block, tail))
 		} else {
 			b.IncludedEnd = inclusion.End
 			b.Voids = inclusion.Voids
@@ -254,25 +253,6 @@ func (c *chain) block(number promise.BlockNumber) *block {
 		return c.blocks[i]
 	}
 	return nil
-}
-
-// readyToImport reports whether the chain awaits an import, and no promised leg can change its accounts any more.
-func (c *chain) readyToImport() bool {
-	return c.Importing && c.Final >= c.ImportAfter && len(c.blocks) == 0
-}
-
-// importAccounts merges one chunk of the chain's own accounts. The last chunk ends the import.
-func (c *chain) importAccounts(a *AccountsChunk) {
-	if !c.readyToImport() {
-		return
-	}
-	if a.First {
-		c.accounts.Clear()
-	}
-	err := c.accounts.Merge(bufio.NewReader(bytes.NewReader(a.Accounts)))
-	if err == nil && a.Last {
-		c.Importing = false
-	}
 }
 
 // closing reports whether a final block still has open legs.

@@ -154,7 +154,13 @@ type Pause struct {
 type AccountsChunk struct {
 	Chain       uint8
 	First, Last bool
-	Accounts    []byte // one of accounts.Snapshot.Chunks
+	Accounts    []byte // from accounts.Table.Chunk
+
+	// These fields are those of protocol.WantAccounts and protocol.Accounts. Rules5 has none of them.
+	Block   promise.BlockNumber `rlp:"optional"`
+	Row     uint32              `rlp:"optional"`
+	NextRow uint32              `rlp:"optional"`
+	Total   uint64              `rlp:"optional"`
 }
 
 // Encode returns the entry's bytes for the log.

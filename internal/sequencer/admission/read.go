@@ -199,9 +199,3 @@ func (b *Book) FinalAccounts(chain int) (block promise.BlockNumber, snapshot *ac
 	}
 	return 0, nil
 }
-
-// AccountsWanted reports whether the book is ready to import a chain's accounts. It also returns the block that must be
-// final in those accounts.
-func (b *Book) AccountsWanted(chain int) (block promise.BlockNumber, wanted bool) {
-	return b.chains[chain].ImportAfter, b.chains[chain].readyToImport()
-}

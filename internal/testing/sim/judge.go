@@ -82,9 +82,9 @@ type judge struct {
 	// terms has the term of the entry that was first applied at each index.
 	terms map[logIndexKey]uint64
 	// books has the first summary of a book that was seen after each entry.
-	books map[bookKey]bookSummary
+	books map[raftlog.EntryID]bookSummary
 	// fingerprints has the first fingerprint of a whole book that was seen after an entry.
-	fingerprints map[bookKey]common.Hash
+	fingerprints map[raftlog.EntryID]common.Hash
 	// knownBooks has every fingerprint that was ever seen. Unlike fingerprints, it survives forgetLog.
 	knownBooks map[common.Hash]bool
 
@@ -98,7 +98,6 @@ type judge struct {
 	deaths       []death
 	newestServed millis // newestServed is when the newest request that has a receipt began.
 
-	disasterAt   millis // disasterAt is the date of the operator's decision to override.
 	overriddenAt millis // overriddenAt is the time before which a disaster may have lost a request.
 	// The promises from lostFrom until lostUntil are those that the override found missing from the log.
 	lostFrom, lostUntil promise.Sequence
@@ -110,19 +109,11 @@ type logEntryKey struct {
 	raftlog.EntryID
 }
 
-// A logIndexKey identifies an index of a log. An override gives up the end of the log, and may put a deposed leader's
-// entries in its place. So entries that are applied after an override are compared only with each other.
+// A logIndexKey identifies an index of a log.
 type logIndexKey struct {
-	role       config.Role
-	overridden bool
-	index      uint64
-}
-
-// A bookKey identifies the state of the book after an entry. A later entry may place an earlier one anew, so books from
-// after an override, which changes the log's end, are compared only with each other.
-type bookKey struct {
-	overridden bool
-	raftlog.EntryID
+	role  config.Role
+	log   protocol.Era
+	index uint64
 }
 
 // A bookSummary is a part of a book that is cheap enough to compare after every entry.
@@ -140,8 +131,8 @@ func newJudge(w *world) *judge {
 		world:        w,
 		holders:      map[logEntryKey]uint64{},
 		terms:        map[logIndexKey]uint64{},
-		books:        map[bookKey]bookSummary{},
-		fingerprints: map[bookKey]common.Hash{},
+		books:        map[raftlog.EntryID]bookSummary{},
+		fingerprints: map[raftlog.EntryID]common.Hash{},
 		knownBooks:   map[common.Hash]bool{},
 		promises:     map[common.Hash]*trackedPromise{},
 		bySequence:   map[promise.Sequence]*trackedPromise{},
@@ -193,34 +184,28 @@ func (j *judge) step() {
 
 // applied checks Durable (G5) and OneLog (G4, G23) for the last entry that a replica applied.
 func (j *judge) applied(r *replica) {
-	// An override raises the term at once, but until there is a new leader, a replay continues to apply what the last
-	// leader committed.
-	if r.log.Leader() != "" {
-		r.overridden = r.inOverridesTerm()
-	}
 	p := r.log.Applied()
 	if p == r.lastChecked || p.Index == 0 {
 		return
 	}
 	r.lastChecked = p
 	j.durable(r, "applies")
-	if key := (logIndexKey{r.Role, r.overridden, p.Index}); !agree(j.terms, key, p.Term) {
+	if key := (logIndexKey{r.Role, r.disk.log.Era, p.Index}); !agree(j.terms, key, p.Term) {
 		j.violate(OneLog, "%s applies entry %v, where another replica had term %d", r.Name, p, j.terms[key])
 	}
 }
 
 // compareBook checks SameBook (G4, G6) after an entry: always by the summary, and sometimes by the whole book.
 func (j *judge) compareBook(s *sequencerNode, at raftlog.EntryID) {
-	p := bookKey{s.overridden, at}
 	book := s.core.Book()
 	summary := bookSummary{next: book.NextSequence, reserved: book.Reserved()}
 	for chain := range j.chains {
 		summary.commitCursors[chain] = book.CommitCursor(chain)
 	}
-	if !agree(j.books, p, summary) {
-		j.violate(SameBook, "after entry %v, %s has %v, and another replica had %v", p, s.Name, summary, j.books[p])
+	if !agree(j.books, at, summary) {
+		j.violate(SameBook, "after entry %v, %s has %v, and another replica had %v", at, s.Name, summary, j.books[at])
 	}
-	if p.Index%bookEvery == 0 {
+	if at.Index%bookEvery == 0 {
 		j.compareWholeBook(s, at)
 	}
 }
@@ -230,7 +215,7 @@ func (j *judge) compareBook(s *sequencerNode, at raftlog.EntryID) {
 func (j *judge) compareWholeBook(s *sequencerNode, at raftlog.EntryID) {
 	fingerprint := s.core.Book().Fingerprint()
 	j.knownBooks[fingerprint] = true
-	if !agree(j.fingerprints, bookKey{s.overridden, at}, fingerprint) {
+	if !agree(j.fingerprints, at, fingerprint) {
 		j.violate(SameBook, "%s's book at %v differs from another replica's", s.Name, at)
 	}
 }

@@ -187,7 +187,7 @@ func TestABackupFromBeforeAPauseDoesNotServe(t *testing.T) {
 	s.expect("request bob chains=(ferrow)", "refused")
 }
 
-// Every chain is down from the pause until the sequencers have lost it, so it leaves no trace on any disk.
+// Every chain is down from the pause until the sequencers have lost it, so only settlement knows of it.
 func TestABackupDoesNotUndoAPauseThatNoWitnessHasHeardOf(t *testing.T) {
 	s := newStory(t)
 	backup := s.backUp()
@@ -200,15 +200,14 @@ func TestABackupDoesNotUndoAPauseThatNoWitnessHasHeardOf(t *testing.T) {
 		s.do("restart " + chain.Name)
 	}
 	s.runFor(6000)
-	knownbug.Expect(t, 342, func() error {
-		if strings.HasPrefix(s.do("request bob chains=(ferrow)"), "promise") {
-			return errors.New("the paused chain gets promises")
-		}
-		return nil
-	})
+	s.expect("request bob chains=(quay)", "refused: unavailable")
+	s.overrideFirst(3)
+	s.runFor(reopening)
+	s.expect("request carol chains=(quay)", "promise")
+	s.expect("request dave chains=(ferrow)", "refused")
 }
 
-// Every chain is down from the refusal until the sequencers have lost it, so it leaves no trace on any disk.
+// Every chain is down from the refusal until the sequencers have lost it, so only settlement knows of it.
 func TestABackupDoesNotPromiseARequestWhoseRefusalNoWitnessHasHeardOf(t *testing.T) {
 	s := newStory(t)
 	backup := s.backUpDuringStall()
@@ -221,12 +220,9 @@ func TestABackupDoesNotPromiseARequestWhoseRefusalNoWitnessHasHeardOf(t *testing
 		s.do("restart " + chain.Name)
 	}
 	s.runFor(6000)
-	knownbug.Expect(t, 287, func() error {
-		if s.sequencers[0].core.Book().NextSequence > 1 {
-			return errors.New("the refused request has become a promise")
-		}
-		return nil
-	})
+	if leader := s.leader(config.Sequencer); leader != nil || s.sequencers[0].core.Book().NextSequence > 1 {
+		t.Error("a log that would promise the refused request was elected")
+	}
 }
 
 func TestANewerDiskThatIsPutBackAfterARestoreWins(t *testing.T) {
@@ -835,7 +831,7 @@ func TestAChainThatLostItsDiskTooReopensAfterAnOverride(t *testing.T) {
 	s.restartFrom(s.sequencers[0].diskCopies[0], s.sequencers[1].diskCopies[0], s.sequencers[2].diskCopies[0])
 	s.do("restart quay")
 	s.overrideFirst(3)
-	s.runFor(20_000)
+	s.runFor(reopening)
 	s.expect("request bob chains=(ferrow)", "promise")
 	knownbug.Expect(t, 2, func() error {
 		if answer := s.do("request carol chains=(quay)"); !strings.HasPrefix(answer, "promise") {
@@ -862,39 +858,6 @@ func TestAChainThatIsRestoredFromABackupReopensAfterAnOverride(t *testing.T) {
 	s.expect("request carol chains=(quay)", "promise")
 }
 
-// A candidate of commit e44c46c compares a voter's time with the sum of its own first open blocks.
-func TestAVoterTellsItsTimeAfterAnOverrideAsTheLastVersionCountsIt(t *testing.T) {
-	s := newStory(t)
-	backup := s.backUp()
-	s.expect("request alice chains=(quay)", "promise 1,")
-	s.runFor(2000)
-	s.restartFrom(backup...)
-	s.overrideFirst(3)
-	s.runFor(2000)
-	voter := s.sequencers[0]
-	var told *protocol.BookTime
-	voter.filterMessage = func(message any) any {
-		if time, isTime := message.(*protocol.BookTime); isTime {
-			told = time
-		}
-		return message
-	}
-	voter.core.Receive(voter.clock(), "sequencer-2", &protocol.WantBookTime{})
-	if told == nil {
-		t.Fatal("the voter does not answer")
-	}
-	var counted uint64
-	for chain := range s.chains {
-		counted += uint64(voter.core.Book().FirstOpen(chain))
-	}
-	knownbug.Expect(t, 488, func() error {
-		if told.OpenBlocks > counted {
-			return fmt.Errorf("it tells %d, and such a candidate with the same book counts %d", told.OpenBlocks, counted)
-		}
-		return nil
-	})
-}
-
 // The vote, the new term's first entries and the request each wait for the slow disk, one after the other.
 func TestAFailoverThatNeedsAVerySlowDiskLeavesAShortGap(t *testing.T) {
 	s := newStory(t)
@@ -912,87 +875,7 @@ func TestAFailoverThatNeedsAVerySlowDiskLeavesAShortGap(t *testing.T) {
 
 // overrideFirst gives the operator's override to the first count sequencers.
 func (s story) overrideFirst(count int) {
-	s.judge.disasterAt = s.now
-	for _, sequencer := range s.sequencers[:count] {
-		sequencer.override()
-	}
-}
-
-// The first override reaches the intact disk and an empty one, which cannot reach each other. The second reaches the
-// intact disk and the other empty one.
-func TestTheEmptyDisksOfTwoOverridesDoNotOutvoteTheIntactOne(t *testing.T) {
-	s := newStory(t)
-	s.scenario = disaster // A replica may stop itself, and then gets an empty disk.
-	sequencers := s.nodesOf(config.Sequencer)
-	s.disconnect(sequencers, s.nodesOf(config.Settlement), 1000)
-	s.expect("request alice chains=(quay)", "promise 1,")
-	s.restartFrom(func() {}, s.sequencers[1].diskCopies[0], s.sequencers[2].diskCopies[0])
-	s.disconnect(sequencers[:1], sequencers[1:], 5000)
-	for _, empty := range s.sequencers[1:] {
-		s.overrideFirst(1)
-		empty.override()
-		s.runFor(2000)
-	}
-	if leader := s.leader(config.Sequencer); leader != nil {
-		t.Fatalf("%s leads without the vote of the intact disk", leader.Name)
-	}
-	s.runFor(20_000)
-	s.expect("request bob chains=(ferrow)", "promise")
-	if !s.judge.bySequence[1].logged {
-		t.Error("the record lacks the promise that the intact disk holds")
-	}
-}
-
-// The override goes to the intact disk and an older copy. The third sequencer has the worst log, but has not restarted.
-func TestATrustedReplicaThatAnOverrideLeftOutDoesNotOutvoteTheIntactDisk(t *testing.T) {
-	s := newStory(t)
-	s.scenario = disaster // A replica may stop itself, and then gets an empty disk.
-	sequencers := s.nodesOf(config.Sequencer)
-	s.disconnect(sequencers[:2], sequencers[2:], 1000)
-	s.runFor(500)
-	older := s.sequencers[1].copyDisk()
-	s.disconnect(sequencers, s.nodesOf(config.Settlement), 1000)
-	s.expect("request alice chains=(quay)", "promise 1,")
-	s.restartFrom(func() {}, older)
-	s.disconnect(sequencers[:1], sequencers[1:], 5000)
-	s.overrideFirst(2)
-	s.runFor(4000)
-	if leader := s.leader(config.Sequencer); leader != nil {
-		t.Fatalf("%s leads without the vote of the intact disk", leader.Name)
-	}
-	s.runFor(20_000)
-	s.expect("request bob chains=(ferrow)", "promise")
-	if !s.judge.bySequence[1].logged {
-		t.Error("the record lacks the promise that the intact disk holds")
-	}
-}
-
-func TestAnOverrideRecordsThePromisesThatTheSurvivingDisksHold(t *testing.T) {
-	s := newStory(t)
-	s.disconnect(s.nodesOf(config.Sequencer), s.nodesOf(config.Settlement), 1000)
-	s.expect("request alice chains=(quay)", "promise 1,")
-	s.do("kill sequencer-3")
-	s.restartFrom(func() {}, func() {})
-	s.overrideFirst(2)
-	s.runFor(10_000)
-	s.expect("verdict alice", "oracle-1: honored\noracle-2: honored")
-}
-
-// The sequencers have not heard that the chain's last block is final, so its leg is still open in their books.
-func TestAChainThatLostItsDiskReopensAfterAnOverrideIfABookHasItsAccounts(t *testing.T) {
-	s := newStory(t)
-	s.expect("request alice chains=(quay)", "promise 1,")
-	s.disconnect(s.nodesOf(config.Sequencer), s.nodesOf(config.Settlement), 5000)
-	s.runFor(5000)
-	s.do("kill quay")
-	s.do("wipe quay")
-	s.do("kill sequencer-3")
-	s.restartFrom(func() {}, func() {})
-	s.overrideFirst(2)
-	s.runFor(2000)
-	s.do("restart quay")
-	s.runFor(25_000)
-	s.expect("request bob chains=(quay)", "promise")
+	s.override(s.sequencers[:count]...)
 }
 
 // The chain holds the lost promise's leg in a block that is still open, and is silent when the sequencers start.
@@ -1191,52 +1074,6 @@ func TestANetworkThatIsRestoredAndSimplyStartedGivesNoNumberAgain(t *testing.T) 
 	})
 }
 
-// The first override's only promise reaches neither settlement nor a chain that survives. The second override has the
-// same date, or an earlier one.
-func TestAnOverrideSkipsALostEraAlthoughTheClockWasSetBack(t *testing.T) {
-	for _, setBack := range []millis{0, 1000} {
-		s := newStory(t)
-		s.runFor(1000)
-		backup := s.backUp()
-		s.overrideFirst(3)
-		s.runFor(30_000)
-		s.disconnect(s.nodesOf(config.Sequencer), s.nodesOf(config.Settlement), 500)
-		lost := s.sequenceIn(s.do("request alice chains=(quay)"))
-		for _, chain := range s.chains {
-			chain.kill(true)
-		}
-		s.restartFrom(backup...)
-		s.judge.forgetLog()
-		s.do("restart ferrow")
-		s.judge.disasterAt -= setBack
-		for _, sequencer := range s.sequencers {
-			sequencer.override()
-		}
-		s.runFor(30_000)
-		if next := s.sequenceIn(s.do("request bob chains=(ferrow)")); next <= lost {
-			t.Errorf("the next era begins at %d, and so runs into the lost one at %d", next, lost)
-		}
-	}
-}
-
-func TestNoPromiseFollowsAnOverrideUntilSettlementHoldsItsJump(t *testing.T) {
-	s := newStory(t)
-	for _, sequencer := range s.sequencers {
-		sequencer.filterMessage = func(message any) any {
-			if _, isStatements := message.(*protocol.Statements); isStatements {
-				return nil
-			}
-			return message
-		}
-	}
-	s.overrideFirst(3)
-	s.runFor(30_000)
-	s.expect("request alice chains=(quay)", "refused")
-	s.sequencers[1].filterMessage = nil
-	s.runFor(1000)
-	s.expect("request bob chains=(quay)", "promise")
-}
-
 // The disk is from a history that was given up, in which the terms had gone further. Its term deposes the leader, and
 // the time at which it joins decides whether it then campaigns first.
 func TestADiskOfALostHistoryIsNotElectedOverATrustedMajority(t *testing.T) {
@@ -1289,63 +1126,53 @@ func TestADiskOfALostHistoryIsNotElectedWhenAllSequencersRestart(t *testing.T) {
 	s.expect("request bob chains=(quay)", "promise 1,")
 	s.restartFrom(restoreLost, func() {}, func() {})
 	s.runFor(3000)
-	if leader := s.leader(config.Sequencer); leader != nil {
-		t.Fatalf("%s leads", leader.Name)
-	}
-	s.restartFrom(s.sequencers[0].diskCopies[0])
 	s.runFor(3000)
 	s.expect("request bob", "promise 1,")
 	s.expect("request carol chains=(quay)", "promise 2,")
 }
 
-// The two histories have the same term, so the log of the lost one takes the leader's entries, and its barrier. No
-// announcement of the leader arrives in time to stop it first.
-func TestASequencerOfALostHistoryIsNeverTrusted(t *testing.T) {
-	returning := newStory(t).putBackUncomparedSequencer()
-	if _, trusted := returning.log.Barrier(); trusted {
-		t.Error("the sequencer is trusted, although its book has not been compared")
+// expectOneHistory checks that the sequencers serve, with one book, and that no more than the lost one has stopped.
+func (s story) expectOneHistory() {
+	s.t.Helper()
+	s.runFor(3000)
+	s.expect("request alice chains=(ferrow)", "promise 1,")
+	s.runFor(1000)
+	s.expectNoViolation()
+	if stopped := s.counts[emptiedNote]; stopped > 1 {
+		s.t.Fatalf("%d sequencers have stopped", stopped)
 	}
 }
 
-// electsLostSequencer lets a sequencer of a lost history take the leader's entries, restarts the first sequencers, and
-// reports whether that one is then elected. The moment of the restart decides who campaigns first.
-func electsLostSequencer(t *testing.T, restarted int) bool {
+// No announcement of the leader's book arrives, so only the terms tell the two histories apart.
+func TestASequencerOfALostHistoryIsNeverTrustedWithIt(t *testing.T) {
+	s := newStory(t)
+	s.putBackUncomparedSequencer()
+	s.expectOneHistory()
+}
+
+// restartBesideLostSequencer lets a sequencer of a lost history take the leader's entries, and restarts the first
+// sequencers. The moment of the restart decides who campaigns first.
+func restartBesideLostSequencer(t *testing.T, restarted int) {
 	for wait := millis(0); wait < 200; wait += 20 {
 		s := newStory(t)
-		returning := s.putBackUncomparedSequencer()
-		term := returning.log.Term()
+		s.putBackUncomparedSequencer()
 		s.runFor(wait)
 		s.restartFrom(slices.Repeat([]func(){func() {}}, restarted)...)
-		for _, other := range s.sequencers[:2] {
-			other.filterMessage = nil
-		}
-		for start := s.now; s.now-start < 3000 && s.leader(config.Sequencer) == nil; s.step() {
-			if returning.log.LeadsIn(term + 1) {
-				return true
-			}
-		}
+		s.expectOneHistory()
 	}
-	return false
 }
 
 func TestASequencerOfALostHistoryIsNotElectedWithTheLeadersEntries(t *testing.T) {
-	if electsLostSequencer(t, 1) {
-		t.Error("it is elected once the leader has restarted")
-	}
+	restartBesideLostSequencer(t, 1)
 }
 
 // The other books go back to their checkpoints, which are older than that sequencer's book.
 func TestASequencerOfALostHistoryIsNotElectedWithTheLeadersEntriesWhenBothOthersRestart(t *testing.T) {
-	knownbug.Expect(t, 435, func() error {
-		if electsLostSequencer(t, 2) {
-			return errors.New("it is elected")
-		}
-		return nil
-	})
+	restartBesideLostSequencer(t, 2)
 }
 
 // putBackUncomparedSequencer runs a sequencer on a disk of a lost history, and keeps the leader's book from it.
-func (s story) putBackUncomparedSequencer() *sequencerNode {
+func (s story) putBackUncomparedSequencer() {
 	s.scenario = disaster // A replica may stop itself, and then gets an empty disk.
 	backup := s.backUp()
 	s.restartFrom(backup...)
@@ -1368,29 +1195,6 @@ func (s story) putBackUncomparedSequencer() *sequencerNode {
 	}
 	returning.revive()
 	s.runFor(500)
-	return returning
-}
-
-// The override has given the lost history terms and sequence numbers beyond all that the witnesses know.
-func TestADiskOfALostHistoryWithAnOverrideIsNotElected(t *testing.T) {
-	s := newStory(t)
-	s.scenario = disaster // A replica may stop itself, and then gets an empty disk.
-	backup := s.backUp()
-	witnesses := slices.Concat(s.nodesOf(config.Settlement), s.nodesOf(config.ChainRole))
-	s.disconnect(s.nodesOf(config.Sequencer), witnesses, 2500)
-	s.restartFrom(backup...)
-	s.overrideFirst(2)
-	s.runFor(2000)
-	restoreLost := s.backUp()[0]
-	s.restartFrom(backup...)
-	s.judge.forgetLog()
-	s.runFor(5000)
-	s.expect("request bob chains=(quay)", "promise 1,")
-	s.restartFrom(restoreLost, func() {}, func() {})
-	s.runFor(3000)
-	if leader := s.leader(config.Sequencer); leader != nil {
-		t.Fatalf("%s leads", leader.Name)
-	}
 }
 
 // overrideFromDeposedLeader loses a promise, and goes on from a deposed leader whose log ends with another attempt
@@ -1434,10 +1238,8 @@ func TestAnOverrideRecordsNoPromiseThatWasNeverSigned(t *testing.T) {
 	}
 }
 
-// Without settlement, the first override's leader gets no further than its empty entry.
 func TestARepeatedOverrideRecordsNoPromiseThatWasNeverSigned(t *testing.T) {
 	overrideTwice := func(s story) {
-		s.disconnect(s.nodesOf(config.Sequencer), s.nodesOf(config.Settlement), 4000)
 		for range 2 {
 			s.overrideFirst(2)
 			s.runFor(2000)
@@ -1460,61 +1262,12 @@ func TestAnOverrideWithoutTheOnlyWitnessRecordsNoPromiseThatWasNeverSigned(t *te
 }
 
 func TestAnOverrideWithNoTraceOfTheLostLogRecordsNoPromiseThatWasNeverSigned(t *testing.T) {
-	knownbug.Expect(t, 262, func() error {
-		return overrideFromDeposedLeader(t, func(s story) {
-			s.do("kill ferrow")
-			s.restartGateways()
-			s.restartFrom(func() {})
-		}, overrideOnce)
-	})
-}
-
-// The other side of bug 262: no node has a trace of the promise either, but here it was signed.
-func TestAnOverrideRecordsASignedPromiseThatNoWitnessKnows(t *testing.T) {
-	s := newStory(t)
-	s.disconnect(s.nodesOf(config.Sequencer), s.nodesOf(config.Settlement), 600)
-	s.expect("request alice chains=(ferrow)", "promise 1,")
-	s.do("kill ferrow")
-	s.restartFrom(s.backUp()...)
-	s.overrideFirst(2)
-	s.runFor(5000)
-	if !s.judge.bySequence[1].logged {
-		t.Fatal("the record lacks the promise")
-	}
-}
-
-// Only one sequencer still knows that the last entry was decided, and a chain says that a lost log went further. If
-// that sequencer takes part in the override, the promise stands. If not, it must not go on with a book of its own.
-func TestTheBooksAgreeAfterAnOverrideIfOnlyOneHadDecidedTheLastEntry(t *testing.T) {
-	for knowing := range 3 {
-		s := newStory(t)
-		s.scenario = disaster // A replica may stop itself, and then gets an empty disk.
-		s.disconnect(s.nodesOf(config.Sequencer), s.nodesOf(config.Settlement), 1000)
-		s.expect("request alice chains=(quay)", "promise 1,")
-		s.runFor(10)
-		for i, sequencer := range s.sequencers {
-			if i != knowing {
-				sequencer.kill(true)
-				sequencer.revive()
-			}
-		}
-		s.isolate(s.sequencers[2].node, 2000)
-		if knowing == 2 {
-			s.judge.forgetLog()
-		}
-		s.overrideFirst(2)
-		lost := &protocol.Testimony{HighestSequence: protocol.HighestSequence{Basis: protocol.Basis{Term: 100}}}
-		for range 2000 {
-			s.sequencers[0].core.Receive(s.sequencers[0].clock(), "sequencer-2", lost)
-			s.sequencers[1].core.Receive(s.sequencers[1].clock(), "sequencer-1", lost)
-			s.runFor(1)
-		}
-		s.runFor(10_000)
-		if knowing < 2 {
-			s.expect("verdict alice", "oracle-1: honored\noracle-2: honored")
-		}
-		if len(s.violations) > 0 {
-			t.Errorf("if only sequencer-%d knows of the promise: %v", knowing+1, s.violations)
-		}
+	err := overrideFromDeposedLeader(t, func(s story) {
+		s.do("kill ferrow")
+		s.restartGateways()
+		s.restartFrom(func() {})
+	}, overrideOnce)
+	if err != nil {
+		t.Fatal(err)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint/memlog"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
+	"github.com/keelhaul/keelhaul/internal/sequencer"
 )
 
 // A replica implements raftlog.Host for a sequencer or a settlement member.
@@ -44,8 +45,6 @@ type replica struct {
 	// plantBug, if a test sets it, changes the wiring at every start.
 	plantBug func(*replica)
 
-	// overridden means that the last leader that the replica knew was elected after an override.
-	overridden bool
 	// applyBytes limits the bytes that are applied in a millisecond. With zero, any backlog here is applied at once.
 	applyBytes uint64
 }
@@ -64,6 +63,8 @@ type logDisk struct {
 	first   uint64
 	entries []*pb.Entry
 	state   memlog.Disk
+	// log says which of the sequencers' logs this is.
+	log sequencer.Log
 }
 
 // A fetchedState is a peer's checkpoint, on a disk of its own.
@@ -93,6 +94,8 @@ func (r *replica) open(election time.Duration, lag raftlog.LagLimit, machine raf
 	c := raftlog.Config{
 		Members:         r.Names(r.Role),
 		Self:            r.Name,
+		LogID:           uint64(d.log.Era),
+		Founder:         d.log.IsFounder,
 		ElectionTimeout: election,
 		Lag:             lag,
 		Seed:            r.random.Uint64(),
@@ -105,14 +108,7 @@ func (r *replica) open(election time.Duration, lag raftlog.LagLimit, machine raf
 	stored := raftlog.Stored{HardState: d.hardState, Checkpoint: saved.At, First: d.first, Next: d.next(), Read: r.read}
 	r.log = must(raftlog.New(r.clock(), c, stored, r.host, r.machine))
 	r.lastChecked = saved.At
-	r.overridden = r.inOverridesTerm()
 }
-
-// maxOrdinaryTerm is far above any term that elections reach in a run, and below the term that an override sets.
-const maxOrdinaryTerm = 1 << 30
-
-// inOverridesTerm reports whether an override has raised the replica's term.
-func (r *replica) inOverridesTerm() bool { return r.log.Term() > maxOrdinaryTerm }
 
 // An observedMachine shows the judge every entry that a state machine is given.
 type observedMachine struct {
@@ -283,7 +279,6 @@ func (r *replica) receive(sent []byte) (at raftlog.EntryID, install func()) {
 	return at, func() {
 		replaceState()
 		r.counts["checkpoint installed"]++
-		// The judge must look now, before an override in this same millisecond changes the replica's term.
 		r.judge.applied(r)
 	}
 }
@@ -298,14 +293,16 @@ func (r *replica) DiscardFetched() {
 
 func (r *replica) Wake() { r.dirty = true }
 
-// Fail handles a replica that stops itself. That is allowed only in a disaster, for a disk from before the override,
+const emptiedNote = "a disk of a lost history is emptied"
+
+// Fail handles a replica that stops itself. That is allowed only in a disaster, for a disk of a lost history,
 // which the operator then empties.
 func (r *replica) Fail(err error) {
 	if r.scenario != disaster {
 		panic(fmt.Sprintf("%s stopped: %v", r.Name, err))
 	}
 	r.after(1, func() {
-		r.note("a disk from before the override is emptied", "node", r.Name, "error", err)
+		r.note(emptiedNote, "node", r.Name, "error", err)
 		r.outage(r.node, true, 200)
 		r.diskCopies[0]()
 	})

@@ -48,14 +48,12 @@ func (w *world) playDisaster() {
 	order := slices.Clone(w.sequencers)
 	w.planRand.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
 	survivors, lost := order[:len(order)/2], order[len(order)/2:]
-	w.judge.disasterAt = w.now
 	if chance(w.planRand, 30) {
 		w.loseWitnessed(order)
 	} else {
 		w.loseAbruptly(survivors, lost)
 	}
-	const overrideJump = 1 << 32 // An override takes the sequence numbers from the date, far beyond this.
-	hasOverride := func(s *sequencerNode) bool { return s.running() && s.core.Book().NextSequence > overrideJump }
+	hasOverride := func(s *sequencerNode) bool { return s.running() && s.core.Book().Fence > 0 }
 	w.await(func() string {
 		if slices.ContainsFunc(w.sequencers, hasOverride) {
 			return ""
@@ -80,9 +78,7 @@ func (w *world) loseWitnessed(all []*sequencerNode) {
 	w.judge.forgetLog()
 	w.clients.active = true
 	w.runFor(between(w.planRand, 500, 2500))
-	for _, s := range all {
-		s.after(1, s.override)
-	}
+	w.override(all...)
 }
 
 // loseAbruptly harms the disks of the lost sequencers under load. A survivor may be stale. It may keep running,
@@ -98,18 +94,18 @@ func (w *world) loseAbruptly(survivors, lost []*sequencerNode) {
 	w.runFor(behind)
 	w.note("disaster: abrupt")
 	for _, s := range lost {
-		s.overriding = true
 		w.outage(s.node, chance(w.planRand, 50), between(w.planRand, 1, 300))
 		w.harm(s.node)
 	}
+	reached := slices.Clone(lost)
 	for _, s := range survivors {
 		fate := oneOf(w.planRand, []string{"goes on", "restarts", "is down", "is cut off"})
 		w.note("a survivor "+fate, "node", s.Name)
 		switch fate {
 		case "goes on":
-			s.override()
+			reached = append(reached, s)
 		case "restarts":
-			s.overriding = true
+			reached = append(reached, s)
 			w.outage(s.node, true, between(w.planRand, 1, 300))
 		case "is down":
 			w.outage(s.node, false, away)
@@ -117,4 +113,6 @@ func (w *world) loseAbruptly(survivors, lost []*sequencerNode) {
 			w.isolate(s.node, away)
 		}
 	}
+	w.runFor(301) // The outages end.
+	w.override(reached...)
 }

@@ -5,12 +5,12 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
+	"github.com/keelhaul/keelhaul/internal/platform/checkpoint/memlog"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	shell "github.com/keelhaul/keelhaul/internal/platform/node"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/sequencer"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
-	"github.com/keelhaul/keelhaul/promise"
 )
 
 // A sequencerNode hosts one sequencer. It implements sequencer.Host, and wraps the core as a raftlog.StateMachine.
@@ -18,10 +18,6 @@ type sequencerNode struct {
 	*replica
 	core   *sequencer.Sequencer
 	signer sequencer.Signer
-	// overriding means that the operator overrides the sequencer as soon as it starts.
-	overriding bool
-	// nextBeforeOverride is the book's next sequence number at its last entry before any override.
-	nextBeforeOverride promise.Sequence
 
 	// legsDelay lets a test plant a bug: it delays the legs on their way to the chains.
 	legsDelay millis
@@ -37,23 +33,44 @@ func newSequencerNode(n *node) *sequencerNode {
 }
 
 func (s *sequencerNode) startCore() shell.Actor {
-	s.core = sequencer.New(s.Network, s.Name, s.random.Uint64(), s, s.logger.With("node", s.Name))
-	s.nextBeforeOverride = 0
+	s.core = sequencer.New(s.Network, s.Name, s.disk.log, s.random.Uint64(), s, s.logger.With("node", s.Name))
 	s.core.SignAs(crypto.PubkeyToAddress(s.signer.Key.PublicKey))
 	s.open(s.Tuning.Election, sequencer.LeaderLag, s)
 	s.core.Replica = s.log
-	if s.overriding {
-		s.overriding = false
-		s.override()
-	}
 	return s.core
 }
 
-// override gives the sequencer the operator's override, dated at the start of the disaster.
-func (s *sequencerNode) override() {
-	if err := s.core.Override(genesisTime.Add(s.judge.disasterAt.duration())); err != nil {
-		panic(err)
+// BeginLog starts the sequencer again at once, on an empty disk.
+func (s *sequencerNode) BeginLog(log sequencer.Log) {
+	if s.disk.log.Era == 0 {
+		s.judge.lostFrom = max(s.judge.lostFrom, s.core.Book().NextSequence)
 	}
+	s.after(1, func() {
+		s.kill(true)
+		s.disk = logDisk{state: memlog.NewDisk(s.streams), log: log}
+		s.revive()
+		s.disk.log.IsFounder = false
+	})
+}
+
+// override is the operator's override, by way of the given sequencers. It returns once one of them is on the new log.
+func (w *world) override(reached ...*sequencerNode) {
+	var statuses []sequencer.AdminStatus
+	for _, s := range reached {
+		statuses = append(statuses, s.core.AdminStatus())
+	}
+	order := sequencer.PlanOverride(statuses)
+	w.await(func() string {
+		for _, s := range reached {
+			if s.disk.log.Era > order.Replaces {
+				return ""
+			}
+			if s.running() {
+				_ = s.core.OrderOverride(order) // A leader that still serves refuses, and the others pass the order on.
+			}
+		}
+		return "no sequencer has learned of the override"
+	})
 }
 
 func (s *sequencerNode) ready() bool { return s.log.Current() }
@@ -62,11 +79,8 @@ func (s *sequencerNode) Apply(at raftlog.EntryID, data []byte) { s.core.Apply(at
 
 func (s *sequencerNode) Decided(at raftlog.EntryID) {
 	s.judge.compareBook(s, at)
-	if book := s.core.Book(); book.Fence == 0 {
-		s.nextBeforeOverride = book.NextSequence
-	} else if s.nextBeforeOverride > 0 {
-		s.judge.lostFrom, s.judge.lostUntil = s.nextBeforeOverride, book.Fence
-	}
+	book := s.core.Book()
+	s.judge.lostUntil = max(s.judge.lostUntil, book.Fence)
 }
 
 func (s *sequencerNode) Checkpoint() (raftlog.EntryID, checkpoint.Saver) {
@@ -82,7 +96,6 @@ func (s *sequencerNode) Restore(in *checkpoint.Reader) (func(), error) {
 	install, err := s.core.Restore(in)
 	return func() {
 		install()
-		s.nextBeforeOverride = 0
 		if len(in.Data) > 0 && !s.judge.knownBooks[s.core.Book().Fingerprint()] {
 			s.violate(SameBook, "%s restored a book at %v that differs from the one that was saved", s.Name, in.At)
 		}
@@ -92,6 +105,12 @@ func (s *sequencerNode) Restore(in *checkpoint.Reader) (func(), error) {
 func (s *sequencerNode) Send(to string, message any) {
 	if s.filterMessage != nil {
 		message = s.filterMessage(message)
+	}
+	if want, imports := message.(*protocol.WantAccounts); imports {
+		s.note("accounts imported")
+		if s.judge.hasIncludedLostLeg(s.Genesis.ChainByName(to), want.Block) {
+			s.note("lost legs imported")
+		}
 	}
 	if message != nil {
 		s.replica.Send(to, message)
@@ -119,26 +138,6 @@ func (s *sequencerNode) Reply(reply *sequencer.Reply) {
 			s.after(between(s.random, 1, 20), func() { s.Send(reply.Gateway, must(s.signer.AnswerLate(repeats))) })
 		}
 	})
-}
-
-// FetchAccounts fetches a chain's accounts after a block, in chunks of a random size, for the book to import.
-func (s *sequencerNode) FetchAccounts(chain int, block promise.BlockNumber) {
-	var pieces [][]byte
-	s.fetch(s.chains[chain].node, func() bool {
-		state := s.chains[chain].core.State()
-		if state == nil {
-			return false
-		}
-		snapshot := state.AccountsAfter(block)
-		if snapshot != nil {
-			pieces = snapshot.Chunks(uint32(1 + s.random.IntN(16)))
-			s.note("accounts imported")
-			if s.judge.hasIncludedLostLeg(chain, block) {
-				s.note("lost legs imported")
-			}
-		}
-		return snapshot != nil
-	}, func(bool) { s.core.ImportAccounts(chain, block, pieces) })
 }
 
 func (s *sequencerNode) Gateways() []string { return s.Names(config.Gateway) }

@@ -18,8 +18,8 @@ func (m millis) duration() time.Duration { return time.Duration(m) * time.Millis
 const (
 	// wheelSize is the number of milliseconds in the timing wheel. Only scheduleFunc can schedule further ahead.
 	wheelSize = 4096
-	// recoveryTimeout limits each thing that must happen once the faults have healed. The slowest takes about 15 s,
-	// because an override closes fifteen slots.
+	// recoveryTimeout limits each thing that must happen once the faults have healed. The slowest is the reopening of
+	// the chains after an override (G33).
 	recoveryTimeout millis = 30_000
 	// maxEvents limits the events of one millisecond. More events mean that messages multiply without bound.
 	maxEvents = 100_000

@@ -1,0 +1,60 @@
+package admission
+
+import (
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/core/accounts"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// chunkOf returns one row of Ferrow's accounts.
+func (r *rig) chunkOf(table *accounts.Table, row uint32) *AccountsChunk {
+	chunk, next := table.Chunk(row, 1)
+	return &AccountsChunk{
+		Chain: ferrow, First: row == 0, Last: next == 0, Accounts: chunk,
+		Block: r.chains[ferrow].ImportAfter, Row: row, NextRow: next, Total: uint64(table.Rows()),
+	}
+}
+
+func TestAnImportGoesOnFromItsRowAndStartsAgainIfTheChainHasRenumberedItsRows(t *testing.T) {
+	r := newRig(t)
+	tableOf := func(senders ...byte) *accounts.Table {
+		table := accounts.New(r.genesis.Funding())
+		for _, sender := range senders {
+			table.Transfer(common.Address{sender}, common.Address{}, uint256.NewInt(1), new(uint256.Int))
+		}
+		return table
+	}
+	before, after := tableOf(1, 2, 3), tableOf(3, 2, 1)
+	r.apply(Entry{Override: &Override{NextSequence: 1000, Closed: []promise.BlockNumber{0, 0}}})
+	for i, step := range []struct {
+		table        *accounts.Table
+		row, wantRow uint32
+	}{
+		{before, 0, 1}, {before, 0, 1}, {before, 2, 1}, {before, 1, 2}, {after, 2, 0}, {after, 0, 1}, {after, 1, 2},
+	} {
+		r.apply(Entry{AccountsChunk: r.chunkOf(step.table, step.row)})
+		if want, isWanted := r.AccountsWanted(ferrow); !isWanted || want.Row != step.wantRow {
+			t.Fatalf("after step %d the book wants row %d (%t), not %d", i, want.Row, isWanted, step.wantRow)
+		}
+	}
+	r.apply(Entry{AccountsChunk: r.chunkOf(after, 2)})
+	if c := r.chains[ferrow]; c.Importing || c.accounts.Digest() != after.Digest() {
+		t.Error("the book does not have the chain's accounts")
+	}
+}
+
+func TestNoPromiseHasANumberWithWhichTheNextLogMayStart(t *testing.T) {
+	r := newRig(t)
+	r.NextSequence = protocol.MaxUnrecorded
+	r.promised(spend{from: 1})
+	r.refused(refusal.Unavailable, r.request(spend{from: 2}))
+	r.status.Recorded = 1
+	r.apply(Entry{Settlement: &r.status})
+	r.promised(spend{from: 3})
+}

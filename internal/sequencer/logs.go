@@ -1,0 +1,127 @@
+package sequencer
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"path/filepath"
+	"time"
+
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
+	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
+)
+
+// The files of a network's first log lie in the data directory itself, and those of a log that began with an override
+// in a directory era-N. Only the latest log is ever opened, and no log is ever removed.
+const (
+	logDirName = "era-%d"
+	// inheritedFile holds the RLP of Log.Inherited. It is written before the directory of that log is made.
+	inheritedFile = "inherited"
+)
+
+const (
+	// checkpointEvery and checkpointBytes bound the log since the last checkpoint, which a restart must replay. At full
+	// load the log grows by checkpointBytes in a second.
+	checkpointEvery = time.Second
+	checkpointBytes = 28 << 20
+	// logMemoryDivisor gives the part of the log's size limit that is also kept in memory.
+	logMemoryDivisor = 12
+)
+
+func logDir(dataDir string, era protocol.Era) string {
+	if era == 0 {
+		return dataDir
+	}
+	return filepath.Join(dataDir, fmt.Sprintf(logDirName, era))
+}
+
+// latestLog returns the latest log in the data directory.
+func (h *nodeHost) latestLog() (log Log, err error) {
+	dirs, err := disk.ListDirs(disk.OS, h.DataDir)
+	if err != nil {
+		return log, err
+	}
+	for _, dir := range dirs {
+		var era protocol.Era
+		if _, err := fmt.Sscanf(filepath.Base(dir), logDirName, &era); err == nil && dir == logDir(h.DataDir, era) {
+			log.Era = max(log.Era, era)
+		}
+	}
+	read := func(in *bufio.Reader) error {
+		whole, err := io.ReadAll(in) // On a stream, rlp would allocate whatever length a damaged file claims.
+		return errors.Join(err, rlp.DecodeBytes(whole, &log.Inherited))
+	}
+	if err := disk.ReadFile(filepath.Join(h.DataDir, inheritedFile), read); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		h.Logger.Warn("cannot read the statements from before the override; unless settlement or another sequencer "+
+			"has them, their receipts need a claim", "error", err)
+		log.Inherited = nil
+	}
+	return log, nil
+}
+
+// openLog returns a sequencer on a log's files. It leaves the event loop's state alone.
+func (h *nodeHost) openLog(log Log) (*Sequencer, *raftlog.Files, error) {
+	s := New(h.Net, h.Name, log, rand.Uint64(), h, h.Logger)
+	s.SignAs(crypto.PubkeyToAddress(h.signer.Key.PublicKey))
+	logBytes := h.Net.Tuning.LogMiB << 20
+	began := time.Now()
+	options := raftlog.Options{Streams: admission.Streams, LogBytes: logBytes}
+	files, stored, err := raftlog.OpenFiles(disk.OS, logDir(h.DataDir, log.Era), options)
+	if err != nil {
+		return nil, nil, err
+	}
+	h.Logger.Info("log checked", "took", time.Since(began).Round(time.Millisecond))
+	raftConfig := raftlog.Config{
+		LogID:           uint64(log.Era),
+		Founder:         log.IsFounder,
+		ElectionTimeout: h.Net.Tuning.Election,
+		Lag:             LeaderLag,
+		CheckpointEvery: checkpointEvery,
+		CheckpointBytes: checkpointBytes,
+		MemoryBytes:     int(logBytes / logMemoryDivisor),
+	}
+	s.Replica, err = raftlog.Start(h.Node, raftConfig, files, stored, s)
+	return s, files, err
+}
+
+// BeginLog is part of Host. After a crash at any step, the node either opens the old log and learns of the override
+// again, or opens the new one as a suspect replica.
+func (h *nodeHost) BeginLog(log Log) {
+	old := h.files
+	go func() {
+		if err := h.replaceLog(old, log); err != nil {
+			h.Fail(fmt.Errorf("begin the log of an override; free or replace the disk, and start again: %w", err))
+		}
+	}()
+}
+
+func (h *nodeHost) replaceLog(old *raftlog.Files, log Log) error {
+	if err := old.Close(); err != nil {
+		return err
+	}
+	write := func(out io.Writer) error { return rlp.Encode(out, log.Inherited) }
+	if err := disk.WriteFile(filepath.Join(h.DataDir, inheritedFile), write); err != nil {
+		return err
+	}
+	if err := disk.MakeDir(disk.OS, logDir(h.DataDir, log.Era)); err != nil {
+		return err
+	}
+	s, files, err := h.openLog(log)
+	if err == nil {
+		h.Post(func(time.Time) { h.sequencer, h.files = s, files })
+	}
+	return err
+}
+
+// Receive, Tick and Flush make the host the node's actor, on behalf of the sequencer of the latest log.
+func (h *nodeHost) Receive(now time.Time, from string, m any) { h.sequencer.Receive(now, from, m) }
+func (h *nodeHost) Tick(now time.Time)                        { h.sequencer.Tick(now) }
+func (h *nodeHost) Flush(now time.Time)                       { h.sequencer.Flush(now) }
