@@ -10,6 +10,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/platform/process"
 )
 
 const (
@@ -22,7 +24,7 @@ const (
 
 // stderr returns the queue through which nodes log. The runtime prints a panic directly to os.Stderr, and bypasses this
 // queue.
-var stderr = sync.OnceValue(func() *logQueue {
+var stderr = process.Local(func() *logQueue {
 	// For showInCrashReport, a crash report must list all goroutines, with their labels.
 	debug.SetTraceback("all")
 	_ = os.Setenv("GODEBUG", "tracebacklabels=1,"+os.Getenv("GODEBUG"))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/heap"
+	"github.com/keelhaul/keelhaul/internal/platform/process"
 )
 
 // A resourceProfile says what a role asks of its machine. journal/runtime-settings.md has the comparisons behind it.
@@ -42,6 +43,9 @@ func publicCores(role config.Role) float64 {
 // TuneProcess fits the Go runtime to the node's role, unless GOMAXPROCS and GOGC say otherwise. Call it only in a
 // process that runs this node and nothing else.
 func (n *Node) TuneProcess() {
+	if process.Current != nil { // A simulated process has no runtime of its own.
+		return
+	}
 	profile := resourceProfiles[n.Role]
 	if os.Getenv("GOMAXPROCS") == "" {
 		// If each of sixteen processes on a host assumed that it had all the cores, they would waste them on spinning

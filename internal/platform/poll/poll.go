@@ -24,6 +24,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/keelhaul/keelhaul/internal/platform/process"
 )
 
 const (
@@ -66,8 +68,12 @@ func Start(ctx context.Context, spacing time.Duration, runRound func(handleSocke
 }
 
 // Shared returns a Poller that lasts as long as the process, for connections that need no Poller of their own.
-var Shared = sync.OnceValues(func() (*Poller, error) {
-	return Start(context.Background(), 0, func(handleSockets func()) { handleSockets() })
+func Shared() (*Poller, error) { return shared()() }
+
+var shared = process.Local(func() func() (*Poller, error) {
+	return sync.OnceValues(func() (*Poller, error) {
+		return Start(context.Background(), 0, func(handleSockets func()) { handleSockets() })
+	})
 })
 
 // run makes rounds until ctx ends.

@@ -1,0 +1,28 @@
+//go:build simulation
+
+package main
+
+import (
+	"context"
+	"runtime"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/keelhaul/keelhaul/internal/testing/sim/whole"
+)
+
+// init turns the command into the simulation, which runs the other commands on simulated machines. Only package overlay
+// can build this file.
+func init() {
+	go whole.Main(runtime.Simulation{}, runCommand) // This goroutine is tied to its thread, which would be slow.
+	select {}
+}
+
+func runCommand(ctx context.Context, arguments []string) error {
+	command, err := kong.Must(new(cli)).Parse(arguments)
+	if err != nil {
+		return err
+	}
+	command.BindTo(ctx, (*context.Context)(nil))
+	return command.Run()
+}

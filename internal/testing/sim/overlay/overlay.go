@@ -1,0 +1,145 @@
+// Package overlay builds a program on a Go runtime that is changed for simulation. The installed Go stays as it is:
+// the go command's -overlay flag replaces a few files for one build.
+//
+// Package testing/synctest gives goroutines a virtual clock. The changes add what it lacks:
+//   - A run replays, because nothing is preempted, and one seed decides math/rand, maps, select and the scheduler.
+//   - Each goroutine and timer belongs to a simulated process, which can be stopped and has its own wall clock.
+//   - Such a process's system calls go to package kernel, and never to the real one.
+//
+// Each edit names text that must occur exactly once. So if a new version of Go changes that text, the build fails, and
+// says which edit needs attention. journal/simulation.md compares this design with the alternatives.
+package overlay
+
+import (
+	_ "embed"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+)
+
+//go:embed simulation.go.txt
+var addedToRuntime string
+
+// An edit replaces old with new in a file of the standard library. In new, $0 stands for old.
+type edit struct{ file, old, new string }
+
+const redirectCall = `$0
+	if runtime.SimIsInProcess() {
+		result, errno := runtime.SimCall(trap, a1, a2, a3, %s)
+		return result, 0, Errno(errno)
+	}`
+
+var edits = []edit{
+	// Nothing may depend on real time: no preemption, no returning of memory, and no finalizers.
+	{"runtime/proc.go", "newm(sysmon, nil, -1)", ""},
+	{"runtime/mgc.go", "go bgscavenge(c)", "scavenger.init(); c <- 1"},
+	{"runtime/mfinal.go", "go runFinalizers()", ""},
+	{"runtime/sema.go", "func internal_sync_nanotime() int64 {", "$0\n if true { return simNanotime() }"},
+	{"runtime/proc.go", "func Gosched() {", "$0\n if true { goyield(); return }"},
+
+	// The seed makes every random choice.
+	{"runtime/rand.go", "globalRand.state.Init(*seed)", "clear(seed[:]); $0"},
+	{"runtime/rand.go", "func rand() uint64 {", "$0\n if simIsSeeded() { return simRandom() }"},
+	{"runtime/select.go", "cheaprandn(uint32(norder + 1))", "randn(uint32(norder + 1))"},
+	{"runtime/time.go", "t.rand = cheaprand()", "t.rand = uint32(simRandom())"},
+	{"runtime/proc.go", "randomizeScheduler && next && randn(2) == 0", "next && gp.bubble != nil && simRandom()%2 == 0"},
+	{"runtime/vgetrandom_linux.go", "(ret int, supported bool) {", "$0\n if true { return -1, false }"},
+
+	// The virtual clock also rules sockets' deadlines, and advances while goroutines wait for locks and sockets.
+	{"runtime/time.go", "time_runtimeNow() (sec int64, nsec int32, mono int64) {", "$0\n if true { return simNow() }"},
+	{"runtime/time.go", "func time_runtimeNano() int64 {", "$0\n if true { return simNanotime() }"},
+	{"runtime/netpoll.go", "d += nanotime()", "d += simNanotime()"},
+	{"runtime/runtime2.go", "return isIdleInSynctest[w]", "$0 || simWaitsForGoroutine(w)"},
+
+	// Goroutines and timers inherit their process.
+	{"runtime/runtime2.go", "\tbubble  *synctestBubble", "$0\n process *SimProcess"},
+	{"runtime/proc.go", "newg.bubble = callergp.bubble", "$0; newg.process = callergp.process"},
+	{"runtime/proc.go", "\tgp.bubble = nil", "$0; gp.process = nil"},
+	{"runtime/time.go", "type timer struct {", "$0\n process *SimProcess"},
+	{"runtime/time.go", "\t\tt.isFake = true\n\t}\n\tt.modify(", "t.process = getg().process\n$0"},
+	{"runtime/time.go", "\t\tgp.bubble = bubble", "$0; gp.process = t.process"},
+	{"runtime/time.go", "\t\tgp.bubble = nil", "$0; gp.process = nil"},
+	{"runtime/proc.go", "\texecute(gp, inheritTime)\n}", "if simParkIfStopped(gp) { goto top }\n$0"},
+
+	// A process's system calls and sockets belong to the simulated kernel.
+	{"runtime/netpoll.go", "errno := netpollopen(fd, pd)", "errno := simPollOpen(fd, pd)"},
+	{"runtime/netpoll.go", "\tnetpollclose(pd.fd)", "if !SimIsInProcess() { $0 }"},
+	{
+		"syscall/syscall_linux.go",
+		"func RawSyscall6(trap, a1, a2, a3, a4, a5, a6 uintptr) (r1, r2 uintptr, err Errno) {",
+		fmt.Sprintf(redirectCall, "a4, a5, a6"),
+	},
+	{
+		"syscall/syscall_linux.go",
+		"func Syscall6(trap, a1, a2, a3, a4, a5, a6 uintptr) (r1, r2 uintptr, err Errno) {",
+		fmt.Sprintf(redirectCall, "a4, a5, a6"),
+	},
+	{
+		"syscall/syscall_linux.go",
+		"func Syscall(trap, a1, a2, a3 uintptr) (r1, r2 uintptr, err Errno) {",
+		fmt.Sprintf(redirectCall, "0, 0, 0"),
+	},
+}
+
+// Build builds a main package with the tag "simulation", in the empty directory dir, and returns the program's path.
+// The flags are passed on to go build.
+func Build(dir, mainPackage string, flags ...string) (program string, err error) {
+	installed, err := exec.Command("go", "env", "GOROOT").Output()
+	if err != nil {
+		return "", fmt.Errorf("find Go's sources: %w", err)
+	}
+	root := strings.TrimSpace(string(installed))
+	// The go command refuses an overlay in the module cache, where a downloaded toolchain lies.
+	if strings.Contains(root, "toolchain@") {
+		link := filepath.Join(dir, "go")
+		if err := os.Symlink(root, link); err != nil {
+			return "", err
+		}
+		root = link
+	}
+	index, err := write(dir, filepath.Join(root, "src"))
+	if err != nil {
+		return "", err
+	}
+	program = filepath.Join(dir, "simulation")
+	arguments := append([]string{"build", "-overlay", index, "-tags", "simulation", "-buildvcs=false", "-o", program}, flags...)
+	build := exec.Command(filepath.Join(root, "bin", "go"), append(arguments, mainPackage)...)
+	build.Env = append(os.Environ(), "GOROOT="+root)
+	if output, err := build.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build the simulation: %w\n%s", err, output)
+	}
+	return program, nil
+}
+
+// write puts edited copies of the files under sources into dir, and returns the path of the overlay's index.
+func write(dir, sources string) (index string, err error) {
+	texts := map[string]string{"runtime/simulation.go": addedToRuntime}
+	for _, e := range edits {
+		if texts[e.file] == "" {
+			text, err := os.ReadFile(filepath.Join(sources, e.file))
+			if err != nil {
+				return "", err
+			}
+			texts[e.file] = string(text)
+		}
+		if count := strings.Count(texts[e.file], e.old); count != 1 {
+			return "", fmt.Errorf("this Go's %s has %q %d times, not once; adapt that edit in package overlay",
+				e.file, e.old, count)
+		}
+		texts[e.file] = strings.Replace(texts[e.file], e.old, strings.ReplaceAll(e.new, "$0", e.old), 1)
+	}
+	replacements := map[string]string{}
+	for file, text := range texts {
+		copied := filepath.Join(dir, strings.ReplaceAll(file, "/", "-"))
+		replacements[filepath.Join(sources, file)] = copied
+		if err := os.WriteFile(copied, []byte(text), 0o644); err != nil {
+			return "", err
+		}
+	}
+	encoded, _ := json.Marshal(map[string]any{"Replace": replacements}) // A map of strings always encodes.
+	index = filepath.Join(dir, "overlay.json")
+	return index, os.WriteFile(index, encoded, 0o644)
+}

@@ -1,0 +1,187 @@
+package whole
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/valyala/fastjson"
+
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// An outcome is all that the network says at the end of a story.
+type outcome struct {
+	// promises holds every promise that a user or the record has, in the order of their numbers.
+	promises []*judgedPromise
+	// blocks holds each chain's blocks from 0 on, by the chain's ID.
+	blocks map[uint64][]*chainBlock
+	// finalAt has the settlement block in which each chain's block became final, by that block's hash.
+	finalAt map[common.Hash]uint64
+}
+
+type judgedPromise struct {
+	*promise.Promise
+	request *request
+	// held has no receipt if none reached the user.
+	held        heldReceipt
+	isPublished bool
+	verdict     verdict
+}
+
+// readEverything waits for all verdicts, and then reads every block from every node. It returns nil after a violation.
+func (w *world) readEverything() *outcome {
+	final := &outcome{blocks: map[uint64][]*chainBlock{}, finalAt: map[common.Hash]uint64{}}
+	for _, read := range []func(*outcome){w.readPromises, w.readVerdicts, w.readChains, w.readRecord} {
+		if read(final); len(w.judge.violations) > 0 {
+			return nil
+		}
+	}
+	return final
+}
+
+// insist repeats a read until it works. Meanwhile the operator restarts a node that has found damage (G24).
+func (w *world) insist(r rule, n *node, what string, read func() error) {
+	var err error
+	worked := len(w.judge.violations) > 0 || await(settleLimit, func() bool {
+		if err = read(); err != nil && n.mayFail && n.status().DiskDamaged {
+			w.heal(w.inject(kill, nodes{n}))
+		}
+		return err == nil
+	})
+	if !worked {
+		w.judge.violate(r, "%s does not give %s: %v", n, what, err)
+	}
+}
+
+// readPromises joins the users' receipts with the promises that the operator has published.
+func (w *world) readPromises(final *outcome) {
+	// Promises are published in order. So once a last one has its verdict, no other is still to come.
+	oracle := w.of(config.Oracle)[0]
+	if err := w.users.awaitService(settleLimit); err != nil {
+		w.judge.violate(comesBack, "there is no last promise: %v", err)
+	}
+	w.awaitVerdict(oracle, &w.users.all[0].last.receipts[0].Promise)
+	requests, byHash := map[common.Hash]*request{}, map[common.Hash]*judgedPromise{}
+	for _, r := range w.users.requests {
+		requests[r.id] = r
+		for _, held := range r.receipts {
+			p := &judgedPromise{Promise: &held.Promise, request: r, held: held}
+			byHash[p.Hash()], final.promises = p, append(final.promises, p)
+		}
+	}
+	for _, published := range w.publishedPromises(oracle) {
+		r := requests[published.RequestID]
+		if r == nil || !r.mayBeAdmitted {
+			w.judge.violate(onlyAsPromised, "promise %d is for a request that was refused, or never sent", published.Sequence)
+			continue
+		}
+		w.users.notePromise(r, published, oracle.Name)
+		if p := byHash[published.Hash()]; p != nil {
+			p.isPublished = true
+		} else {
+			final.promises = append(final.promises, &judgedPromise{Promise: published, request: r, isPublished: true})
+		}
+	}
+	slices.SortStableFunc(final.promises, func(a, b *judgedPromise) int { return cmp.Compare(a.Sequence, b.Sequence) })
+}
+
+func (w *world) publishedPromises(oracle *node) (published []*promise.Promise) {
+	page := struct {
+		Items []json.RawMessage
+		Next  json.RawMessage
+		More  bool
+	}{Next: json.RawMessage(`{"from":"0x1"}`), More: true}
+	for page.More && len(w.judge.violations) == 0 {
+		w.insist(nothingLost, oracle, "the promises", func() error {
+			return call(oracle.URL(), &page, "keelhaul_getEvents", "promises", page.Next)
+		})
+		for _, item := range page.Items {
+			p := new(promise.Promise)
+			check(p.FromJSON(fastjson.MustParseBytes(item)))
+			published = append(published, p)
+		}
+	}
+	return published
+}
+
+// readVerdicts claims the promises that an override has lost, and gets the verdict on every promise.
+func (w *world) readVerdicts(final *outcome) {
+	member := w.of(config.Settlement)[0]
+	claims := make(chan struct{})
+	unpublished := slices.DeleteFunc(slices.Clone(final.promises), func(p *judgedPromise) bool { return p.isPublished })
+	for _, p := range unpublished {
+		if !w.users.wasOverriddenSince(p.request.sent) {
+			w.judge.violate(rightVerdict, "promise %d never reached the record", p.Sequence)
+		}
+		w.judge.counts["claims"]++
+		go func() {
+			w.insist(rightVerdict, member, fmt.Sprintf("a claim of promise %d", p.Sequence), func() error {
+				return call(member.URL(), nil, "keelhaul_claim", p.held.Receipt)
+			})
+			claims <- struct{}{}
+		}()
+	}
+	for range unpublished {
+		<-claims
+	}
+	keepers := slices.Concat(w.of(config.Settlement), w.of(config.Oracle))
+	for i, p := range final.promises {
+		p.verdict = w.awaitVerdict(keepers[i%len(keepers)], p.Promise)
+		w.judge.counts["verdict: "+p.verdict.Status]++
+	}
+}
+
+func (w *world) awaitVerdict(n *node, p *promise.Promise) (v verdict) {
+	w.insist(rightVerdict, n, fmt.Sprintf("a verdict on promise %d", p.Sequence), func() (err error) {
+		if v, err = w.readers.verdict(n, p); err == nil && !v.isJudged() {
+			return fmt.Errorf("it is %s", v.Status)
+		}
+		return err
+	})
+	return v
+}
+
+func (w *world) readChains(final *outcome) {
+	for _, chain := range w.of(config.ChainRole) {
+		last := uint64(0)
+		for _, p := range final.promises {
+			for _, leg := range p.Legs {
+				if leg.ChainID == chain.chainID() {
+					last = max(last, uint64(leg.BlockNumber))
+				}
+			}
+		}
+		blocks := make([]*chainBlock, last+1)
+		for number := range blocks {
+			w.insist(nothingLost, chain, fmt.Sprintf("block %d", number), func() (err error) {
+				blocks[number], err = w.readers.chainBlock(chain, hexutil.Uint64(number))
+				return err
+			})
+		}
+		final.blocks[chain.chainID()] = blocks
+	}
+}
+
+func (w *world) readRecord(final *outcome) {
+	keepers := slices.Concat(w.of(config.Settlement), w.of(config.Oracle))
+	keepers.each(w.readers.visit)
+	end := w.readers.height
+	for _, n := range keepers {
+		for number := uint64(1); number <= end; number++ {
+			w.insist(nothingLost, n, fmt.Sprintf("settlement block %d", number), func() error {
+				block, err := w.readers.settlementBlock(n, hexutil.Uint64(number))
+				if err == nil {
+					for _, rollup := range block.RollupBlocks {
+						final.finalAt[rollup.Hash] = number
+					}
+				}
+				return err
+			})
+		}
+	}
+}

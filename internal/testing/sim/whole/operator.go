@@ -1,0 +1,79 @@
+package whole
+
+import (
+	"regexp"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+)
+
+// playUpkeep is an operator's ordinary work, as docs/operating.md describes it.
+func (w *world) playUpkeep() {
+	for range 3 {
+		oneOf(w.random, w.restartInTurn, w.rotateKey, w.handOver, w.deposit)()
+		if !w.settle() {
+			return
+		}
+		w.rest()
+	}
+}
+
+// order runs a command on the configuration. The network is healthy, so the command must work.
+func (w *world) order(arguments ...string) string {
+	w.judge.counts["command: "+arguments[0]+" "+arguments[1]]++
+	printed, err := w.run(append(arguments, "--config", w.Dir)...)
+	if err != nil {
+		w.judge.violate(commandsWork, "%v: %v", arguments, err)
+	}
+	return printed
+}
+
+func (w *world) restartInTurn() {
+	for _, n := range w.of(oneOf(w.random, config.Roles...)) {
+		w.restart(n)
+	}
+}
+
+// restart restarts a node so that no promise breaks (G30).
+func (w *world) restart(n *node) {
+	if n.Role != config.ChainRole {
+		w.heal(w.inject(stop, nodes{n}))
+	} else {
+		w.heal(w.inject(fault{"restart in a pause", paused, (*world).restartPaused}, nodes{n}))
+	}
+	w.settle()
+}
+
+func (w *world) restartPaused(i *incident) {
+	const openSlots = 3 // The users' requests accept no later block.
+	chain := i.nodes[0]
+	w.order("admin", "pause", chain.Name)
+	time.Sleep(openSlots*time.Duration(w.Genesis.SlotMs)*time.Millisecond + w.Tuning.Cutoff)
+	w.stop(i)
+	i.atEnd(func() {
+		i.nodes.awaitReady(settleLimit)
+		w.order("admin", "resume", chain.Name)
+	})
+}
+
+var addressPattern = regexp.MustCompile(`0x[0-9a-fA-F]{40}`)
+
+func (w *world) rotateKey() {
+	sequencer := oneOf(w.random, w.of(config.Sequencer)...)
+	old := sequencer.status().Signer
+	fresh := addressPattern.FindString(w.order("key", "signer", "--name", sequencer.Name))
+	w.order("collateral", "add-signer", fresh)
+	w.users.trustSigner(fresh)
+	w.restart(sequencer)
+	w.order("collateral", "retire-signer", old)
+}
+
+func (w *world) handOver() {
+	w.users.hurry()
+	w.order("admin", "hand-over")
+}
+
+func (w *world) deposit() {
+	w.order("collateral", "deposit", "1")
+	w.depositedEther++
+}

@@ -1,0 +1,118 @@
+package whole
+
+import (
+	"fmt"
+	"math/big"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// promises holds the users' requests, and judges each answer as it arrives.
+type promises struct {
+	net      *network
+	requests []*request
+	// addedSigners are the keys that the operator has registered since the genesis.
+	addedSigners []common.Address
+	// overriddenAt is the last time at which the operator was giving up the sequencers' log, or zero.
+	overriddenAt moment
+	// setbacks are the times at which a user was told to use a nonce again.
+	setbacks []setback
+}
+
+// A setback is right only if the user's promise for that nonce broke.
+type setback struct {
+	receipt heldReceipt
+	at      moment
+}
+
+func newPromises(n *network) *promises { return &promises{net: n} }
+
+func (p *promises) trustSigner(address string) {
+	p.addedSigners = append(p.addedSigners, common.HexToAddress(address))
+}
+
+func (p *promises) noteOverride() { p.overriddenAt = p.net.now() }
+
+func (p *promises) wasOverriddenSince(m moment) bool { return p.overriddenAt > m }
+
+// repeatWindow is for how long a request keeps its promise.
+const repeatWindow = time.Minute
+
+// undecided holds the reasons that say nothing about a request. The empty one stands for no answer.
+var undecided = []string{"", "outcome_unknown", "unavailable", "overloaded"}
+
+// fitting holds the other reasons for which the users' requests may be refused.
+var fitting = []string{"nonce_too_low", "nonce_too_high", "sender_recovering", "chain_lagging"}
+
+func (p *promises) noteFailure(r *request, err error) {
+	j := p.net.judge
+	reason := refusalIn(err).Reason
+	j.counts["answer: "+reason]++
+	r.mayBeAdmitted = r.mayBeAdmitted || reason == "" || reason == "outcome_unknown"
+	switch {
+	case slices.Contains(undecided, reason):
+	case p.keepsPromise(r):
+		j.violate(samePromise, "a request had promise %d, and then got: %v", r.receipts[0].Promise.Sequence, err)
+	case !slices.Contains(fitting, reason) && !(r.mustBeRefused && reason == "insufficient_funds"):
+		j.violate(validAnswers, "a sound request got %s: %v", reason, err)
+	}
+}
+
+// keepsPromise reports whether a request has a promise that a repeat must get again.
+func (p *promises) keepsPromise(r *request) bool {
+	return len(r.receipts) > 0 && p.net.now()-r.sent < repeatWindow && !p.wasOverriddenSince(r.sent)
+}
+
+func (p *promises) noteReceipt(r *request, receipt *promise.Receipt, gateway *node) {
+	j, g, promised := p.net.judge, p.net.Genesis, &receipt.Promise
+	j.counts["answer: a receipt"]++
+	if err := receipt.Verify(g.Domain(), slices.Concat(g.Signers, p.addedSigners)); err != nil {
+		j.violate(validAnswers, "promise %d: %v", promised.Sequence, err)
+	}
+	p.notePromise(r, promised, gateway.Name)
+	if slices.ContainsFunc(r.receipts, func(held heldReceipt) bool { return held.Promise.Hash() == promised.Hash() }) {
+		return
+	}
+	if p.keepsPromise(r) {
+		j.violate(samePromise, "a request had promise %d, and then got %d", r.receipts[0].Promise.Sequence, promised.Sequence)
+	}
+	r.mayBeAdmitted = true
+	r.receipts = append(r.receipts, heldReceipt{receipt, p.net.now()})
+}
+
+// notePromise checks a promise, from a receipt or from the record, against its request and against all other promises.
+func (p *promises) notePromise(r *request, promised *promise.Promise, source string) {
+	j := p.net.judge
+	isRight := promised.RequestID == r.id && promised.Beneficiary == r.sender.address && len(promised.Legs) == len(r.txs)
+	var fees uint64
+	for i, tx := range r.txs {
+		isRight = isRight && promised.Legs[i].TxHash == tx.Hash() && promised.Legs[i].ChainID == tx.ChainId().Uint64()
+		fees += tx.Gas() * tx.GasFeeCap().Uint64()
+	}
+	penalty := new(big.Int).SetUint64(fees * p.net.Genesis.PenaltyMultiple)
+	if !isRight || promised.Penalty.CmpBig(penalty) != 0 || r.mustBeRefused {
+		j.violate(validAnswers, "the request of %v should not have got %+v", r.sent, promised)
+	}
+	hash := promised.Hash()
+	j.witness(promisedOnce, source, fmt.Sprintf("promise %d", promised.Sequence), hash)
+	for _, leg := range promised.Legs {
+		question := fmt.Sprintf("the promise of chain %d, block %d, position %d", leg.ChainID, leg.BlockNumber, leg.Position)
+		j.witness(promisedOnce, source, question, hash)
+	}
+}
+
+// noteNonce notes that a user was told which nonce is next.
+func (p *promises) noteNonce(sender *user, chainID, next uint64) {
+	if sender.last == nil {
+		return
+	}
+	for _, tx := range sender.last.txs {
+		if tx.ChainId().Uint64() == chainID && tx.Nonce() >= next {
+			p.setbacks = append(p.setbacks, setback{sender.last.receipts[0], p.net.now()})
+		}
+	}
+}

@@ -1,0 +1,151 @@
+package whole
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// These types are the answers that docs/record.md and docs/api.md describe.
+type (
+	settlementBlock struct {
+		Number           hexutil.Uint64
+		Hash, ParentHash common.Hash
+		RollupBlocks     []struct {
+			ChainID, Number hexutil.Uint64
+			Hash            common.Hash
+		}
+	}
+	blockVerdicts struct {
+		Digest common.Hash
+	}
+	chainBlock struct {
+		Number           hexutil.Uint64
+		Hash, ParentHash common.Hash
+		Transactions     []common.Hash
+	}
+	verdict struct {
+		Status          string
+		Paid            *hexutil.Big
+		MissedLegs      []hexutil.Uint
+		SettlementBlock *hexutil.Uint64
+	}
+)
+
+func (v verdict) isJudged() bool { return v.Status == "honored" || v.Status == "broken" }
+
+var errNoSuchBlock = errors.New("the node says that the block does not exist")
+
+// readers ask every node what is final, all through the faults, and give each answer to the judge.
+type readers struct {
+	*network
+	promises *promises
+	// height is the highest settlement block that any node has shown, and shown has the same for each chain.
+	height    uint64
+	shown     map[*node]uint64
+	isStopped bool
+}
+
+func newReaders(n *network, p *promises) *readers {
+	return &readers{network: n, promises: p, shown: map[*node]uint64{}}
+}
+
+// readPause is the longest time between two visits to a node.
+const readPause = 1500 * time.Millisecond
+
+func (r *readers) start() {
+	for _, n := range r.nodes.without(r.of(config.Sequencer)) {
+		go func() {
+			for ; !r.isStopped; time.Sleep(rand.N(readPause)) {
+				r.visit(n)
+			}
+		}()
+	}
+}
+
+func (r *readers) stop() { r.isStopped = true }
+
+// visit reads a node's newest block, and something older. Errors are allowed, but wrong answers are not.
+func (r *readers) visit(n *node) {
+	if n.Role == config.ChainRole {
+		_, _ = r.chainBlock(n, "latest")
+		if known := rand.N(r.shown[n] + 1); isMissing(r.chainBlock(n, hexutil.Uint64(known))) {
+			r.judge.violate(oneHistory, "%s denies its block %d", n, known)
+		}
+		return
+	}
+	_, _ = r.settlementBlock(n, "latest")
+	if known := r.height - rand.N(r.height+1)/2; known > 0 && isMissing(r.settlementBlock(n, hexutil.Uint64(known))) {
+		r.judge.violate(oneHistory, "%s denies settlement block %d", n, known)
+	}
+	requests := r.promises.requests
+	for _, held := range requests[rand.N(len(requests))].receipts {
+		_, _ = r.verdict(n, &held.Promise)
+	}
+}
+
+func isMissing[T any](_ T, err error) bool { return err == errNoSuchBlock }
+
+func (r *readers) settlementBlock(n *node, number any) (block *settlementBlock, err error) {
+	if err := call(n.URL(), &block, "keelhaul_getSettlementBlock", number); err != nil {
+		return nil, err
+	}
+	if block == nil {
+		return nil, errNoSuchBlock
+	}
+	r.height = max(r.height, uint64(block.Number))
+	r.judge.witness(oneHistory, n.Name, fmt.Sprintf("settlement block %d", block.Number), block.Hash)
+	if block.Number > 1 {
+		r.judge.witness(oneHistory, n.Name, fmt.Sprintf("settlement block %d", block.Number-1), block.ParentHash)
+	}
+	for _, final := range block.RollupBlocks {
+		r.witnessChainBlock(n, uint64(final.ChainID), final.Number, final.Hash)
+	}
+	var verdicts *blockVerdicts
+	if err = call(n.URL(), &verdicts, "keelhaul_getVerdicts", block.Number); verdicts != nil {
+		r.judge.witness(oneHistory, n.Name, fmt.Sprintf("the digest of block %d", block.Number), verdicts.Digest)
+	}
+	return block, err
+}
+
+func (r *readers) witnessChainBlock(source *node, chainID uint64, number hexutil.Uint64, hash common.Hash) {
+	r.judge.witness(oneHistory, source.Name, fmt.Sprintf("block %d of chain %d", number, chainID), hash)
+}
+
+func (n *node) chainID() uint64 {
+	g := n.network.Genesis
+	return g.Chains[g.ChainByName(n.Name)].ChainID
+}
+
+func (r *readers) chainBlock(n *node, number any) (block *chainBlock, err error) {
+	if err := call(n.URL(), &block, "eth_getBlockByNumber", number, false); err != nil {
+		return nil, err
+	}
+	if block == nil {
+		return nil, errNoSuchBlock
+	}
+	r.shown[n] = max(r.shown[n], uint64(block.Number))
+	r.witnessChainBlock(n, n.chainID(), block.Number, block.Hash)
+	if block.Number > 0 {
+		r.witnessChainBlock(n, n.chainID(), block.Number-1, block.ParentHash)
+	}
+	r.judge.witness(oneHistory, n.Name, fmt.Sprintf("the content of block %s", block.Hash), block.Transactions)
+	return block, nil
+}
+
+func (r *readers) verdict(n *node, p *promise.Promise) (v verdict, err error) {
+	question := fmt.Sprintf("the verdict on promise %d, %s,", p.Sequence, p.Hash())
+	_, wasJudged := r.judge.facts[question]
+	err = call(n.URL(), &v, "keelhaul_getVerdict", hexutil.Uint64(p.Sequence), p.Hash())
+	if err == nil && (wasJudged || v.isJudged()) {
+		r.judge.witness(oneHistory, n.Name, question, v)
+	}
+	return v, err
+}

@@ -1,0 +1,176 @@
+package whole
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"math/big"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// judgeRecord works out the verdicts, the payments and the accounts anew, from the promises and the blocks.
+func (w *world) judgeRecord(final *outcome) {
+	w.judgeOrder(final)
+	w.judgeVerdicts(final)
+	w.judgeLedger(final)
+	for _, chain := range w.of(config.ChainRole) {
+		w.judgeChain(chain, final)
+	}
+	for _, s := range w.users.setbacks {
+		if !slices.ContainsFunc(s.receipt.Promise.Legs, func(leg promise.Leg) bool { return !final.holds(leg) }) {
+			w.judge.violate(rightAccounts, "at %v the next nonce left out promise %d", s.at, s.receipt.Promise.Sequence)
+		}
+	}
+}
+
+// holds reports whether a leg is in its promised place.
+func (o *outcome) holds(leg promise.Leg) bool {
+	hashes := o.blocks[leg.ChainID][leg.BlockNumber].Transactions
+	return int(leg.Position) < len(hashes) && hashes[leg.Position] == leg.TxHash
+}
+
+func (w *world) judgeOrder(final *outcome) {
+	latest := map[uint64]promise.Leg{}
+	for i, p := range final.promises {
+		if i > 0 {
+			before := final.promises[i-1]
+			if p.Sequence != before.Sequence+1 && !w.users.wasOverriddenSince(before.request.sent) {
+				w.judge.violate(promiseOrder, "promise %d follows promise %d", p.Sequence, before.Sequence)
+			}
+		}
+		for _, leg := range p.Legs {
+			before := latest[leg.ChainID]
+			if cmp.Or(cmp.Compare(leg.BlockNumber, before.BlockNumber), cmp.Compare(leg.Position, before.Position)) <= 0 {
+				w.judge.violate(promiseOrder, "promise %d has %+v, after %+v", p.Sequence, leg, before)
+			}
+			latest[leg.ChainID] = leg
+		}
+	}
+}
+
+func (w *world) judgeVerdicts(final *outcome) {
+	for _, p := range final.promises {
+		var missed []hexutil.Uint
+		for i, leg := range p.Legs {
+			finalAt, isFinal := final.finalAt[final.blocks[leg.ChainID][leg.BlockNumber].Hash]
+			if !final.holds(leg) || !isFinal || finalAt > p.Deadline {
+				missed = append(missed, hexutil.Uint(i))
+			}
+		}
+		status, paid := "honored", new(big.Int)
+		if len(missed) > 0 {
+			status, paid = "broken", p.Penalty.ToBig()
+		}
+		if v := p.verdict; v.Status != status || v.Paid.ToInt().Cmp(paid) != 0 || !slices.Equal(v.MissedLegs, missed) {
+			w.judge.violate(rightVerdict, "promise %d missed the legs %v of %+v, and its verdict is %+v",
+				p.Sequence, missed, p.Legs, v)
+		}
+	}
+}
+
+func (w *world) judgeLedger(final *outcome) {
+	oracle := w.of(config.Oracle)[0]
+	escrow := new(big.Int).Add(w.Genesis.Escrow.ToBig(), genesis.Ether(w.depositedEther).ToBig())
+	for _, u := range w.users.all {
+		owed := new(big.Int)
+		for _, p := range final.promises {
+			if p.Beneficiary == u.address {
+				owed.Add(owed, p.verdict.Paid.ToInt())
+			}
+		}
+		w.expectNumber(conservation, oracle, owed, "keelhaul_getBalance", u.address)
+		escrow.Sub(escrow, owed)
+	}
+	w.insist(conservation, oracle, "the right collateral", func() error {
+		var got struct{ Escrow, Reserved, Bond hexutil.Big }
+		err := call(oracle.URL(), &got, "keelhaul_collateral")
+		isRight := got.Escrow.ToInt().Cmp(escrow) == 0 && got.Reserved.ToInt().Sign() == 0 &&
+			w.Genesis.Bond.CmpBig(got.Bond.ToInt()) == 0
+		if err == nil && !isRight {
+			w.judge.violate(conservation, "the escrow is %v and not %v, with %v reserved and a bond of %v",
+				got.Escrow.ToInt(), escrow, got.Reserved.ToInt(), got.Bond.ToInt())
+		}
+		return err
+	})
+}
+
+func (w *world) expectNumber(r rule, n *node, want *big.Int, method string, params ...any) {
+	w.insist(r, n, method, func() error {
+		var got hexutil.Big
+		err := call(n.URL(), &got, method, params...)
+		if err == nil && got.ToInt().Cmp(want) != 0 {
+			w.judge.violate(r, "%s%v is %v at %s, and not %v", method, params, got.ToInt(), n, want)
+		}
+		return err
+	})
+}
+
+// judgeChain executes a chain's blocks, and compares the accounts. It also reads each transaction back.
+func (w *world) judgeChain(chain *node, final *outcome) {
+	type transfer struct {
+		*types.Transaction
+		from common.Address
+	}
+	promised := map[promise.Leg]transfer{}
+	for _, p := range final.promises {
+		for i, leg := range p.Legs {
+			promised[leg] = transfer{p.request.txs[i], p.Beneficiary}
+		}
+	}
+	// After an override, a leg may have landed whose promise reached neither its user nor the record.
+	unaccounted := map[common.Hash]transfer{}
+	for _, r := range w.users.requests {
+		for _, tx := range r.txs {
+			if r.mayBeAdmitted && w.users.wasOverriddenSince(r.sent) {
+				unaccounted[tx.Hash()] = transfer{tx, r.sender.address}
+			}
+		}
+	}
+	nonces, balances := map[common.Address]uint64{}, map[common.Address]*big.Int{}
+	for _, u := range w.users.all {
+		balances[u.address] = w.Genesis.InitialBalance.ToBig()
+	}
+	for number, block := range final.blocks[chain.chainID()] {
+		for position, hash := range block.Transactions {
+			if hash == (common.Hash{}) {
+				continue
+			}
+			leg := promise.Leg{
+				ChainID: chain.chainID(), BlockNumber: promise.BlockNumber(number), Position: promise.Position(position), TxHash: hash,
+			}
+			tx := cmp.Or(promised[leg], unaccounted[hash])
+			if tx.Transaction == nil || tx.Nonce() != nonces[tx.from] {
+				w.judge.violate(onlyAsPromised, "%+v was not promised, or has the wrong nonce", leg)
+				return
+			}
+			nonces[tx.from]++
+			balances[tx.from].Sub(balances[tx.from], tx.Cost())
+			balances[*tx.To()].Add(balances[*tx.To()], tx.Value())
+			w.readBack(chain, tx.Transaction)
+		}
+	}
+	for _, u := range w.users.all {
+		nonce := new(big.Int).SetUint64(nonces[u.address])
+		w.expectNumber(rightAccounts, chain, nonce, "eth_getTransactionCount", u.address, "latest")
+		w.expectNumber(rightAccounts, chain, balances[u.address], "eth_getBalance", u.address, "latest")
+	}
+}
+
+func (w *world) readBack(chain *node, tx *types.Transaction) {
+	w.insist(nothingLost, chain, fmt.Sprintf("transaction %s", tx.Hash()), func() error {
+		var raw *hexutil.Bytes
+		err := call(chain.URL(), &raw, "eth_getRawTransactionByHash", tx.Hash())
+		if err == nil && (raw == nil || !bytes.Equal(*raw, must(tx.MarshalBinary()))) {
+			w.judge.violate(nothingLost, "%s denies or garbles its final transaction %s", chain, tx.Hash())
+		}
+		return err
+	})
+}

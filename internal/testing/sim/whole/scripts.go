@@ -1,0 +1,118 @@
+package whole
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+// A script is a kind of story. Seeds take the scripts in turn.
+type script struct {
+	name string
+	play func(*world)
+}
+
+var scripts = []script{
+	{"one fault at a time", (*world).playSingleFaults},
+	{"a storm", (*world).playStorm},
+	{"upkeep", (*world).playUpkeep},
+	{"disasters", (*world).playDisasters},
+}
+
+// settleLimit is how long nodes may take to be ready once every fault is over.
+const settleLimit = 30 * time.Second
+
+func (w *world) play() {
+	w.tell("the script is %q", w.script.name)
+	w.create(w.random)
+	w.nodes.each((*node).start)
+	w.users = newUsers(w.network, w.random)
+	w.readers = newReaders(w.network, w.users.promises)
+	if !w.settle() {
+		return
+	}
+	w.users.start()
+	w.readers.start()
+	w.rest()
+	w.script.play(w)
+	if !w.settle() {
+		return
+	}
+	w.users.stop()
+	w.readers.stop()
+	if final := w.readEverything(); final != nil {
+		w.judgeRecord(final)
+		w.judgeProgress(final)
+	}
+}
+
+// rest lets the network work for a while, and takes a snapshot on the way.
+func (w *world) rest() {
+	time.Sleep(between(w.random, 50*time.Millisecond, time.Second))
+	w.takeSnapshot()
+	time.Sleep(between(w.random, 50*time.Millisecond, 2*time.Second))
+}
+
+// settle waits until every node is ready and every chain gets promises, and reports whether the story can go on.
+func (w *world) settle() bool {
+	if len(w.judge.violations) > 0 {
+		return false
+	}
+	if unready := w.nodes.awaitReady(settleLimit); len(unready) > 0 {
+		w.judge.violate(comesBack, "%v are not ready", unready)
+	} else if problem := w.users.awaitService(reopenLimit); problem != nil {
+		w.judge.violate(comesBack, "every node is ready, but: %v", problem)
+	}
+	for _, n := range w.nodes {
+		n.failure = nil
+	}
+	for _, i := range w.incidents {
+		i.settled = min(i.settled, w.now())
+	}
+	return len(w.judge.violations) == 0
+}
+
+// faultTime draws how long a fault lasts. Some outlast every timeout of the nodes.
+func (w *world) faultTime() time.Duration {
+	if w.random.IntN(12) == 0 {
+		return between(w.random, 8*time.Second, 25*time.Second)
+	}
+	return between(w.random, oneOf(w.random, 20*time.Millisecond, time.Second), 6*time.Second)
+}
+
+// playSingleFaults lets the network get over each fault before the next, so that every limit on time applies.
+func (w *world) playSingleFaults() {
+	for range 3 {
+		f, victims := oneOf(w.random, passingFaults...), w.drawVictims()
+		if w.random.IntN(4) == 0 {
+			f, victims = oneOf(w.random, diskLosses[:3]...), victims[:1]
+		}
+		i := w.inject(f, victims)
+		time.Sleep(w.faultTime())
+		w.heal(i)
+		if !w.settle() {
+			return
+		}
+		w.rest()
+	}
+}
+
+// playStorm overlaps faults. It draws them from a few kinds, so that rare mixes are common in some seeds.
+func (w *world) playStorm() {
+	kinds := slices.Clone(passingFaults)
+	w.random.Shuffle(len(kinds), func(i, j int) { kinds[i], kinds[j] = kinds[j], kinds[i] })
+	w.storm(kinds[:2+w.random.IntN(6)], 4+w.random.IntN(8))
+}
+
+func (w *world) storm(kinds []fault, count int) {
+	var lasting sync.WaitGroup
+	for range count {
+		i, length := w.inject(oneOf(w.random, kinds...), w.drawVictims()), w.faultTime()
+		lasting.Go(func() {
+			time.Sleep(length)
+			w.heal(i)
+		})
+		time.Sleep(between(w.random, 10*time.Millisecond, 3*time.Second))
+	}
+	lasting.Wait()
+}

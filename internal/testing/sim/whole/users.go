@@ -1,0 +1,265 @@
+package whole
+
+import (
+	"context"
+	"crypto/ecdsa"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/big"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+const (
+	userCount = 6
+	// callTimeout is beyond the 5 s within which a gateway must answer.
+	callTimeout = 6 * time.Second
+	// retryPause is the least pause before a user asks again.
+	retryPause = 20 * time.Millisecond
+)
+
+// call calls a method of a node.
+func call(url string, result any, method string, params ...any) error {
+	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+	defer cancel()
+	return rpcclient.Direct.Call(ctx, url, result, method, params...)
+}
+
+// A refusal is the data of an error. It is zero if the node gave no answer.
+type refusal struct {
+	Reason                 string
+	ChainID, ExpectedNonce hexutil.Uint64
+}
+
+func refusalIn(err error) (r refusal) {
+	if answer, ok := errors.AsType[*rpcclient.Error](err); ok {
+		_ = json.Unmarshal(must(json.Marshal(answer.Data)), &r) // Data of another form gives no reason.
+	}
+	return r
+}
+
+// users send requests to the gateways, and keep all that they send and get.
+type users struct {
+	*network
+	*promises
+	all []*user
+	// pause is the longest pause between two requests of a user, and dataBytes is the most data in a transaction.
+	pause     time.Duration
+	dataBytes int
+	// hurried is closed to end all users' pauses.
+	hurried   chan struct{}
+	isStopped bool
+	running   sync.WaitGroup
+	waits     []wait
+}
+
+// A user has one request under way at a time.
+type user struct {
+	key     *ecdsa.PrivateKey
+	address common.Address
+	// nonces holds the next nonce on each chain, as far as the user knows.
+	nonces map[uint64]uint64
+	// last is the latest request that got a promise.
+	last *request
+}
+
+// A request is what a user sent, and what became of it.
+type request struct {
+	id     common.Hash
+	sender *user
+	txs    []*types.Transaction
+	sent   moment
+	// mayBeAdmitted is set by any attempt that was not plainly refused.
+	mayBeAdmitted bool
+	// mustBeRefused is set if the sender could never pay.
+	mustBeRefused bool
+	receipts      []heldReceipt
+}
+
+type heldReceipt struct {
+	*promise.Receipt
+	got moment
+}
+
+// A wait is the time in which a user wanted a promise and had none.
+type wait struct {
+	from, until moment
+	// needed holds the chains that the user wanted, and the gateways that the user asked.
+	needed nodes
+	// obstacle is the last error.
+	obstacle error
+}
+
+func newUsers(n *network, random *rand.Rand) *users {
+	u := &users{
+		network: n, promises: newPromises(n), hurried: make(chan struct{}),
+		pause:     oneOf(random, time.Second, 2*time.Second, 3*time.Second),
+		dataBytes: oneOf(random, 0, 0, 1<<10, 60<<10),
+	}
+	for i := range userCount + 1 {
+		key := crypto.ToECDSAUnsafe(crypto.Keccak256([]byte{byte(i)}))
+		u.all = append(u.all, &user{key: key, address: crypto.PubkeyToAddress(key.PublicKey), nonces: map[uint64]uint64{}})
+	}
+	return u
+}
+
+// start starts all users but the first, who is the operator's own.
+func (u *users) start() {
+	for _, sender := range u.all[1:] {
+		u.running.Go(func() {
+			for !u.isStopped {
+				u.act(sender)
+				select {
+				case <-time.After(rand.N(u.pause)):
+				case <-u.hurried:
+					time.Sleep(rand.N(10 * time.Millisecond))
+				}
+			}
+		})
+	}
+}
+
+// hurry makes every user who is idle send a request.
+func (u *users) hurry() {
+	close(u.hurried)
+	u.hurried = make(chan struct{})
+}
+
+func (u *users) stop() {
+	u.isStopped = true
+	u.hurry()
+	u.running.Wait()
+}
+
+// awaitService gets a promise for a bundle on all chains.
+func (u *users) awaitService(limit time.Duration) error {
+	began := u.now()
+	_, err := u.obtain(u.all[0], u.of(config.ChainRole), func() bool { return u.now()-began > limit })
+	return err
+}
+
+func (u *users) act(sender *user) {
+	chains := u.of(config.ChainRole)
+	var legs nodes
+	for range []int{1, 1, 2, 3}[rand.N(4)] {
+		legs = append(legs, chains[rand.N(len(chains))])
+	}
+	switch choice := rand.N(12); {
+	case choice == 0 && sender.last != nil:
+		_ = u.send(sender.last, u.anyGateway()) // send judges the answer.
+	case choice == 1:
+		unaffordable := new(big.Int).Lsh(u.Genesis.InitialBalance.ToBig(), 4)
+		r := u.compose(sender, legs, unaffordable)
+		r.mustBeRefused = true
+		_ = u.send(r, u.anyGateway())
+	default:
+		waited, _ := u.obtain(sender, legs, func() bool { return u.isStopped })
+		u.waits = append(u.waits, waited)
+	}
+}
+
+func (u *users) anyGateway() *node {
+	gateways := u.of(config.Gateway)
+	return gateways[rand.N(len(gateways))]
+}
+
+// obtain asks until it has a promise with a leg on each of the given chains. It repeats a request whose outcome is
+// unknown, and makes a new one if it learns of another nonce.
+func (u *users) obtain(sender *user, legs nodes, givesUp func() bool) (wait, error) {
+	waited := wait{from: u.now(), needed: slices.Clone(legs)}
+	amount := big.NewInt(1 + rand.Int64N(1e15))
+	r := u.compose(sender, legs, amount)
+	for {
+		gateway := u.anyGateway()
+		waited.needed = append(waited.needed.without(nodes{gateway}), gateway)
+		err := u.send(r, gateway)
+		waited.until = u.now()
+		if err == nil {
+			sender.last = r
+			for _, tx := range r.txs {
+				sender.nonces[tx.ChainId().Uint64()] = tx.Nonce() + 1
+			}
+		}
+		if err == nil || givesUp() {
+			return waited, err
+		}
+		waited.obstacle = err
+		if refused := refusalIn(err); refused.Reason == "nonce_too_low" || refused.Reason == "nonce_too_high" {
+			u.noteNonce(sender, uint64(refused.ChainID), uint64(refused.ExpectedNonce))
+			sender.nonces[uint64(refused.ChainID)] = uint64(refused.ExpectedNonce)
+			r = u.compose(sender, legs, amount.Add(amount, common.Big1))
+		}
+		time.Sleep(retryPause + min(waited.until-waited.from, 3*time.Second)/10)
+	}
+}
+
+// compose signs transfers to other users.
+func (u *users) compose(sender *user, legs nodes, amount *big.Int) *request {
+	const transferGas, gasPerZeroByte = 21_000, 10
+	r := &request{sender: sender, sent: u.now()}
+	var hashes []common.Hash
+	earlier := map[uint64]uint64{}
+	for _, leg := range legs {
+		chain := u.Genesis.Chains[u.Genesis.ChainByName(leg.Name)]
+		var data []byte
+		if u.dataBytes > 0 && rand.N(3) == 0 {
+			data = make([]byte, rand.N(u.dataBytes))
+		}
+		id, fee := new(big.Int).SetUint64(chain.ChainID), new(big.Int).SetUint64(chain.BaseFee)
+		tx := types.MustSignNewTx(sender.key, types.LatestSignerForChainID(id), &types.DynamicFeeTx{
+			ChainID: id, Nonce: sender.nonces[chain.ChainID] + earlier[chain.ChainID], GasFeeCap: fee,
+			To: &u.all[rand.N(len(u.all))].address, Value: amount,
+			Data: data, Gas: transferGas + gasPerZeroByte*uint64(len(data)),
+		})
+		earlier[chain.ChainID]++
+		r.txs, hashes = append(r.txs, tx), append(hashes, tx.Hash())
+	}
+	r.id = promise.RequestID(hashes, common.Hash{})
+	u.requests = append(u.requests, r)
+	return r
+}
+
+// send makes one attempt, as a wallet or with Keelhaul's own method.
+func (u *users) send(r *request, gateway *node) error {
+	var raw []hexutil.Bytes
+	for _, tx := range r.txs {
+		raw = append(raw, must(tx.MarshalBinary()))
+	}
+	asked := u.now()
+	receipt := new(promise.Receipt)
+	if len(raw) == 1 && !r.mayBeAdmitted && asked == r.sent && rand.N(3) == 0 {
+		chain := u.Genesis.Chains[u.Genesis.ChainByID(r.txs[0].ChainId().Uint64())]
+		if err := call(gateway.URL()+"/chain/"+chain.Name, nil, "eth_sendRawTransaction", raw[0]); err != nil {
+			u.noteFailure(r, err)
+			return err
+		}
+		r.mayBeAdmitted = true
+		err := call(gateway.URL(), &receipt, "keelhaul_getReceipt", r.id)
+		if err == nil && receipt == nil {
+			err = fmt.Errorf("%s accepted transaction %s, and has no receipt for it", gateway, r.txs[0].Hash())
+			if !u.wasOverriddenSince(asked) {
+				u.judge.violate(samePromise, "%v", err)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	} else if err := call(gateway.URL(), receipt, "keelhaul_promise", map[string]any{"txs": raw}); err != nil {
+		u.noteFailure(r, err)
+		return err
+	}
+	u.noteReceipt(r, receipt, gateway)
+	return nil
+}

@@ -1,0 +1,150 @@
+// Package whole simulates whole networks. Each node is the shipped keelhaul command, and so is each thing that the
+// operator does. Only the machines beneath them are simulated, by package kernel.
+//
+// A seed decides everything: the network's shape, the clients' requests, the faults, and the order of goroutines. Each
+// seed runs in a program of its own, which the tests build and start, and replays exactly on the same code:
+//
+//	go test ./internal/testing/sim/whole -run Seeds -v -first 42 -seeds 1    # one seed's story, with the nodes' logs
+//	go test ./internal/testing/sim/whole -run Seeds -timeout 0 -fresh -seeds 100000
+//
+// The judge sees only what clients sent and got, which faults there were, and which processes ended by themselves.
+//
+// network.go builds the network and keeps its nodes running. scripts.go says what happens to it, with the faults of
+// faults.go and disks.go, and the commands of operator.go. users.go sends requests, and readers.go reads what is final.
+// judge.go lists the rules: promises.go and record.go check the answers, and progress.go checks service and breaks.
+package whole
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"strconv"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
+	"github.com/keelhaul/keelhaul/internal/platform/process"
+	"github.com/keelhaul/keelhaul/internal/testing/sim/kernel"
+)
+
+// A Command runs keelhaul with the given arguments.
+type Command func(ctx context.Context, arguments []string) error
+
+// A result is the last line of a seed's story, in JSON.
+type result struct {
+	Violations []violation
+	// Counts says how often each kind of thing happened.
+	Counts map[string]int
+	Trace  uint64
+}
+
+// collectionInterval is the simulated time between two collections of garbage.
+const collectionInterval = 20 * time.Second
+
+// Main plays the seed in the program's argument, tells its story on standard error, and ends the program.
+func Main(runtime kernel.Runtime, keelhaul Command) {
+	seed := must(strconv.ParseUint(os.Args[1], 10, 64))
+	check(os.Setenv("HOME", "/home"))
+	http.DefaultTransport = ownConnections(http.DefaultTransport)
+	rpcclient.HTTPClient.Transport = ownConnections(rpcclient.HTTPClient.Transport)
+	kernel.Run(runtime, seed, func(k *kernel.Kernel) {
+		w := newWorld(k, keelhaul, seed)
+		go func() {
+			for range time.Tick(collectionInterval) {
+				k.CollectGarbage()
+			}
+		}()
+		_ = w.desk.Start(w.story.of("operator"), func(context.Context) error {
+			w.play()
+			return nil
+		}).Wait()
+		w.judge.counts["simulated seconds"] = int(w.story.now().Seconds())
+		println(string(must(json.Marshal(result{w.judge.violations, w.judge.counts, k.Trace}))))
+		os.Exit(0)
+	})
+}
+
+// A world is one seed's network, with the people around it.
+type world struct {
+	*network
+	// random makes the script's choices. They have a stream of their own, so that a change to the nodes' code leaves
+	// most of a seed's story as it was.
+	random  *rand.Rand
+	script  script
+	users   *users
+	readers *readers
+	// incidents holds every fault so far.
+	incidents []*incident
+	snapshots []snapshot
+	// depositedEther is what the operator has added to the escrow.
+	depositedEther uint64
+}
+
+func newWorld(k *kernel.Kernel, keelhaul Command, seed uint64) *world {
+	return &world{
+		network: newNetwork(k, keelhaul),
+		random:  rand.New(rand.NewPCG(seed, 0)),
+		script:  scripts[seed%uint64(len(scripts))],
+	}
+}
+
+// A localTransport gives each simulated process its own pool of HTTP connections, as a real one has.
+type localTransport func() *http.Transport
+
+func ownConnections(shared http.RoundTripper) localTransport {
+	return process.Local(shared.(*http.Transport).Clone)
+}
+
+func (t localTransport) RoundTrip(r *http.Request) (*http.Response, error) { return t().RoundTrip(r) }
+
+// A story is what happens in a seed, line by line.
+type story struct{ began time.Time }
+
+// A moment is a time since the story began.
+type moment = time.Duration
+
+func (s story) now() moment { return time.Since(s.began) }
+
+// tell uses println, which reaches the real standard error from any simulated process, and so before any panic.
+func (s story) tell(format string, arguments ...any) {
+	println(fmt.Sprintf("%8.3f ", s.now().Seconds()) + fmt.Sprintf(format, arguments...))
+}
+
+// An output takes what a process prints.
+type output struct {
+	story
+	name    string
+	printed bytes.Buffer
+}
+
+func (s story) of(name string) *output { return &output{story: s, name: name} }
+
+func (o *output) Write(text []byte) (int, error) {
+	for line := range bytes.Lines(text) {
+		if _, entry, isLogged := bytes.Cut(line, []byte(" level=")); isLogged {
+			line = bytes.Replace(entry, []byte(" node="+o.name), nil, 1)
+		}
+		// A replica that waits for its peers logs such lines many times a second.
+		if !bytes.Contains(line, []byte("raft: ")) || bytes.Contains(line, []byte("became leader")) {
+			o.tell("    %s: %s", o.name, bytes.TrimSpace(line))
+		}
+	}
+	return o.printed.Write(text)
+}
+
+// must is for errors that only a mistake in the simulation can cause.
+func must[T any](value T, err error) T {
+	check(err)
+	return value
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func oneOf[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }

@@ -1,0 +1,137 @@
+package whole
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"io/fs"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/testing/sim/overlay"
+)
+
+var (
+	firstSeed = flag.Uint64("first", 0, "the first seed")
+	seedCount = flag.Uint64("seeds", 0, "how many seeds to play, instead of a number that suits the machine")
+	step      = flag.Uint64("step", 1, "the distance between seeds; the number of scripts plays only one script")
+	fresh     = flag.Bool("fresh", false, "start at a random seed")
+	coverDir  = flag.String("coverdir", "", "a directory for the nodes' coverage, to be read with go tool covdata")
+)
+
+// program is the simulation, as TestMain has built it.
+var program string
+
+func TestMain(m *testing.M) {
+	const module = "github.com/keelhaul/keelhaul/"
+	flag.Parse()
+	dir := must(os.MkdirTemp("", "keelhaul-simulation-"))
+	defer os.RemoveAll(dir)
+	var flags []string
+	if *coverDir != "" {
+		flags = []string{"-cover", "-coverpkg", module + "internal/...," + module + "cmd/..."}
+	}
+	program = must(overlay.Build(dir, module+"cmd/keelhaul", flags...))
+	m.Run()
+}
+
+// dependOnSources looks at the nodes' sources, so that go test does not reuse a result after they have changed.
+func dependOnSources() {
+	for _, root := range []string{"cmd", "internal", "promise"} {
+		check(filepath.WalkDir("../../../../"+root, func(_ string, _ fs.DirEntry, err error) error { return err }))
+	}
+}
+
+// spinLimit ends a seed in which some goroutine never waits. A seed takes about a second.
+const spinLimit = 5 * time.Minute
+
+// playSeed returns a seed's story and its result. A panic, in a node or anywhere else, counts as a violation.
+func playSeed(seed uint64) (story []byte, r result) {
+	ctx, cancel := context.WithTimeout(context.Background(), spinLimit)
+	defer cancel()
+	command := exec.CommandContext(ctx, program, fmt.Sprint(seed))
+	command.Env = []string{"GOMAXPROCS=1", "GOGC=off", "TZ=UTC", "GOCOVERDIR=" + *coverDir}
+	story, err := command.CombinedOutput()
+	story = bytes.TrimSpace(story)
+	lastLine := bytes.LastIndexByte(story, '\n') + 1
+	if err != nil || json.Unmarshal(story[lastLine:], &r) != nil {
+		crash := story[max(0, bytes.Index(story, []byte("panic: ")), bytes.Index(story, []byte("fatal error: "))):]
+		r.Violations = []violation{{staysUp, fmt.Sprintf("%v: %.2000s", err, crash)}}
+	}
+	return story, r
+}
+
+func TestSeeds(t *testing.T) {
+	dependOnSources()
+	first, count := *firstSeed, *seedCount
+	if *fresh {
+		first = rand.Uint64N(1 << 48)
+	}
+	if cores := uint64(runtime.GOMAXPROCS(0)); count == 0 && testing.Short() {
+		count = min(8*cores, 256)
+	} else if count == 0 {
+		count = min(40*cores, 1280)
+	}
+	t.Logf("playing %d seeds from %d on", count, first)
+	seeds := make(chan uint64)
+	var players sync.WaitGroup
+	var mu sync.Mutex
+	totals := map[string]int{}
+	for range runtime.GOMAXPROCS(0) {
+		players.Go(func() {
+			for seed := range seeds {
+				story, r := playSeed(seed)
+				if count == 1 {
+					fmt.Printf("%s\n", story)
+				}
+				if len(r.Violations) > 0 {
+					if v := r.Violations[0]; openBugOf(v) != "" {
+						r.Counts["open "+openBugOf(v)]++
+					} else {
+						t.Errorf("seed %d breaks %q: %s", seed, v.Rule, v.Text)
+					}
+				}
+				mu.Lock()
+				for name, n := range r.Counts {
+					totals[name] += n
+				}
+				mu.Unlock()
+			}
+		})
+	}
+	for i := range count {
+		seeds <- first + i**step
+	}
+	close(seeds)
+	players.Wait()
+	for _, name := range slices.Sorted(maps.Keys(totals)) {
+		t.Logf("%8d %s", totals[name], name)
+	}
+	if t.Failed() {
+		t.Log("for a seed's story: go test ./internal/testing/sim/whole -run Seeds -v -seeds 1 -first SEED")
+	}
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	dependOnSources()
+	for seed, script := range scripts {
+		t.Run(script.name, func(t *testing.T) {
+			t.Parallel()
+			story, first := playSeed(uint64(seed))
+			again, second := playSeed(uint64(seed))
+			if first.Trace == 0 || first.Trace != second.Trace || !bytes.Equal(story, again) {
+				t.Errorf("seed %d had the traces %x and %x, or two stories", seed, first.Trace, second.Trace)
+			}
+		})
+	}
+}
