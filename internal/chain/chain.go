@@ -8,13 +8,13 @@
 //     leaves its position void and changes no account. A leg for a sealed block is dropped.
 //   - A block is sealed on time whether or not its legs have arrived. The exceptions are a wait for legs after a
 //     start or a pause, and a short one for legs that the chain is still working through. A block is posted to
-//     settlement only once it is durable.
-//   - A block is shown to clients only once settlement has accepted it. Until then only this disk has it, and a chain
-//     that lost the disk could seal another.
+//     settlement only once it is durable, here and at a majority of the members, which keep copies of this disk.
+//   - A block is shown to clients only once settlement has accepted it. Until then a chain that lost its disk
+//     could seal another.
 //   - A final block never changes. The chain does not use the state on its disk until it has found settlement's final
 //     block there. If the disk lacks or contradicts that block, the state is rebuilt.
-//   - A rebuild erases nothing. The disk is the only lasting copy of the transactions, so all that settlement can
-//     confirm are kept, and so is the highest sequence number.
+//   - A rebuild erases nothing, and keeps the highest sequence number. It needs only the copies, and no sequencer.
+//   - Settlement never goes back. A chain that finds it without a final block stops.
 //
 // # Files
 //
@@ -25,14 +25,13 @@
 //   - sources.go chooses the sequencer from which legs are pulled, and answers Pings.
 //   - verify.go and state.go check legs, execute them and seal blocks.
 //   - finality.go posts blocks to settlement, and checks the chain's blocks against the final ones.
-//   - logrecord.go has the format of the log, and restore.go has checkpoints and replay.
+//   - keepers.go tells which blocks have been copied, and serves the keepers of the copies.
+//   - checkpoint.go has the format of checkpoints, and restore.go replays the log on top of one.
 //
 // Run adds the I/O of a real node.
 //
 //   - run.go connects the parts, and prepare.go joins and verifies legs before they reach the event loop.
-//   - store.go and rebuild.go implement Store on a real disk, and bodies.go finds transactions for a rebuild.
-//   - ancestors.go finds, for a rebuild, the final blocks that settlement has pruned.
-//   - repost.go posts final blocks again, to a settlement that has gone back to a backup.
+//   - store.go and rebuild.go implement Store on a real disk, and migrate.go opens one of version 1.
 //   - history.go and index.go find old blocks and transactions in the log, and age.go tells which may be pruned.
 //   - rpc.go, blocktag.go, render.go, fees.go, calls.go and filters.go serve Ethereum's JSON-RPC.
 //   - usage.go describes blocks for /status, and accounts.go sends the accounts to a sequencer after an override.
@@ -73,8 +72,8 @@ type Store interface {
 	// Rebuild brings the disk to a final block, and calls done with the new state. If the rebuild fails, it calls done
 	// with nil, and the chain tries again later. The chain appends nothing until done is called.
 	Rebuild(target RebuildTarget, done func(*State))
-	// Repost posts some of the final blocks that settlement lacks. It may do nothing, since it is asked again.
-	Repost(Repost)
+	// Fail stops the node.
+	Fail(error)
 }
 
 // A phase says how far a chain is from sealing on time. The order matters: in catchingUp and later phases the state is
@@ -85,6 +84,7 @@ const (
 	unchecked  phase = iota // waiting for a settlement status that agrees with the state
 	discarded               // the state is wrong; waiting for a settlement status to rebuild from
 	rebuilding              // waiting for the Store to finish a rebuild
+	forked                  // settlement lacks a final block; the node is stopping
 	catchingUp              // accepting legs, but holding back seals
 	sealing                 // accepting legs and sealing on time
 )
@@ -92,7 +92,7 @@ const (
 // String returns the name that logs and the status page show. They call the phase unchecked "suspect", although it has
 // nothing to do with a suspect Raft replica.
 func (p phase) String() string {
-	return [...]string{"suspect", "discarded", "rebuilding", "catching up", "sealing"}[p]
+	return [...]string{"suspect", "discarded", "rebuilding", "forked", "catching up", "sealing"}[p]
 }
 
 // Counts holds a chain's totals since its process started.
@@ -128,6 +128,7 @@ type Chain struct {
 
 	sources  legSources
 	finality finality
+	keepers  keepers
 	skipped  promise.Sequence // the highest Ping.Skipped since the start
 	// pingBasis is the latest Ping.Basis since the start. The host saves it.
 	pingBasis protocol.Basis
@@ -143,6 +144,7 @@ type Chain struct {
 // New returns a chain that continues from state. The chain does not use the state until settlement agrees with it.
 func New(topology *config.Topology, state *State, net protocol.Sender, store Store) *Chain {
 	c := &Chain{net: net, store: store, state: state, finality: finality{members: topology.Names(config.Settlement)}}
+	c.keepers = newKeepers(keepersOf(topology))
 	c.dueAtStart = math.MaxUint64 // The first Tick lowers it.
 	if state.needsRebuild {
 		c.phase = discarded
@@ -182,6 +184,12 @@ func (c *Chain) Receive(now time.Time, from string, message any) {
 	case *protocol.RelayedSettlementStatus:
 		c.finality.noteRelay(now, from, m.Status)
 		c.onSettlementStatus(now, from, m.Status)
+		return
+	case *protocol.Copied:
+		c.keepers.note(from, m)
+		if c.checked() {
+			c.postBlocks(now)
+		}
 		return
 	}
 	sender := c.sources.replicaNamed(from)

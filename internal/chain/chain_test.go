@@ -19,6 +19,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/accounts"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
 	"github.com/keelhaul/keelhaul/internal/testing/clocktest"
 	"github.com/keelhaul/keelhaul/internal/testing/fuzztest"
 	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
@@ -380,6 +381,7 @@ func TestAfterALongStopEveryBlockIsSealedAndPosted(t *testing.T) {
 	_, posts := drain[protocol.PostBlocks](r)
 	want(t, "posts before the sync", len(posts), 0)
 	r.synced()
+	r.copied("l1", 1, r.sealed())
 	for next := promise.BlockNumber(1); next <= overdue; {
 		r.run(tick)
 		_, posts := drain[protocol.PostBlocks](r)
@@ -423,23 +425,13 @@ func TestAnEmptyDiskWaitsForAcceptedBlocksAndRebuilds(t *testing.T) {
 		t.Fatal("the chain acted while a block from before its restart was not yet final")
 	}
 	r.settlementStatusWithHash(2, second.hash, 2)
-	wantTarget := RebuildTarget{
-		Number: 2, Hash: second.hash, Members: []string{"l1"}, Sequencers: []string{"b", "c", "a"},
-		own: r.state,
-	}
-	want(t, "target", fmt.Sprint(*r.target), fmt.Sprint(wantTarget))
+	want(t, "target", r.target.ID, blockstore.ID{Number: 2, Hash: second.hash})
 
-	finalState := bytes.NewBuffer(make([]byte, 8))
-	earlier.state.accounts.Snapshot().Write(finalState)
-	forged := second.Header
-	forged.StateDigest[0]++
-	_, err := ImportState(r.genesis, 0, forged, 0, bufio.NewReader(bytes.NewReader(finalState.Bytes())))
-	if err == nil {
-		t.Fatal("imported accounts with another digest")
-	}
-	state, err := ImportState(r.genesis, 0, second.Header, 7, bufio.NewReader(finalState))
+	earlier.state.finalize(2)
+	var checkpoint bytes.Buffer
+	want(t, "error", earlier.state.Checkpoint(0).Write(&checkpoint), nil)
+	state, err := ReadFinalState(r.genesis, 0, bufio.NewReader(&checkpoint))
 	want(t, "error", err, nil)
-	want(t, "the highest sequence number on the rebuilt disk", state.Checkpoint(0).Sequence, 7)
 	r.rebuilt(state)
 	r.settlementStatusWithHash(2, second.hash, 2)
 	r.legs(3, 0, alice.pay(1))
@@ -507,6 +499,9 @@ func TestARestartFromAnyCheckpointGivesTheSameState(t *testing.T) {
 			s.accountAt(carol, final)() == r.state.accountAt(carol, final)()
 		if !sameBlocks || !sameAccounts {
 			rt.Fatal("the restored state differs")
+		}
+		if _, err := ReadFinalState(r.genesis, 0, bufio.NewReader(bytes.NewReader(checkpoint))); err != nil {
+			rt.Fatalf("the checkpoint alone does not give the accounts of its final block: %v", err)
 		}
 		if applied > 0 {
 			r.records = r.records[:applied-1]

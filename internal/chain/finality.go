@@ -1,13 +1,10 @@
 package chain
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -36,8 +33,7 @@ type finality struct {
 	posted   promise.BlockNumber // the last block that was sent to settlement's leader
 	postedAt time.Time           // when that block was sent
 
-	oldSince   time.Time // since when every status has lacked something that the chain knows, or zero
-	repostedAt time.Time // when the Store was last asked to post final blocks again
+	oldSince time.Time // since when every status has lacked something that the chain knows, or zero
 
 	relay        string    // the follower that passed on the answer to the newest question
 	relayedAt    time.Time // when it did
@@ -46,30 +42,15 @@ type finality struct {
 
 // A RebuildTarget names the final block that a rebuild must reach, and the nodes to fetch it from.
 type RebuildTarget struct {
-	Number promise.BlockNumber
-	Hash   common.Hash
+	blockstore.ID
 	// Known is the last of the chain's own blocks that is known to be final.
-	Known promise.BlockNumber
-	// Members supply the blocks, and Sequencers the accounts. Each list is in the order in which to ask.
-	// Sequencers has only those that are live.
-	Members, Sequencers []string
+	Known blockstore.ID
+	// Keepers is in the order in which to ask.
+	Keepers []string
 	// Sequence is the highest sequence number that the chain has received. The rebuilt disk must keep it.
 	Sequence promise.Sequence
 	// Basis is the latest that came with legs. The rebuilt disk must keep it too.
 	Basis protocol.Basis
-
-	own *State // the state that the rebuild replaces, which nothing changes any more
-}
-
-// OwnState returns the state at the final block if the chain's own accounts are still those of that block, and
-// otherwise nil. A copy of the disk that has missed only empty blocks may have the last such accounts anywhere.
-func (t RebuildTarget) OwnState(final protocol.Header) *State {
-	if t.own == nil || t.own.accounts.Digest() != final.StateDigest {
-		return nil
-	}
-	s := stateAt(t.own.genesis, t.own.chain, final, t.own.accounts, 0)
-	s.sequence = t.Sequence
-	return s
 }
 
 // requestSettlementStatus asks every member for the settlement status, at most once in each statusInterval.
@@ -131,7 +112,7 @@ func (f *finality) noteLeader(now time.Time, from string, status *protocol.Settl
 // because a block that the chain posted before a restart may reach settlement at any time.
 func (c *Chain) onSettlementStatus(now time.Time, from string, status *protocol.SettlementStatus) {
 	f, s := &c.finality, c.state
-	if c.phase == rebuilding || s.chain >= len(status.Chains) {
+	if c.phase == rebuilding || c.phase == forked || s.chain >= len(status.Chains) {
 		return
 	}
 	reported := &status.Chains[s.chain]
@@ -149,11 +130,13 @@ func (c *Chain) onSettlementStatus(now time.Time, from string, status *protocol.
 	holdsFinalBlock := s.holds(reported.Final, reported.FinalHash)
 	holdsAcceptedBlock := f.accepted == reported.Final || s.holds(f.accepted, reported.AcceptedHash)
 	switch {
+	case !holdsFinalBlock && reported.Final == s.final:
+		c.stopAtFork(now)
 	case c.phase == discarded || !holdsFinalBlock:
 		c.markUnchecked(now, discarded)
 		// While settlement holds blocks that are not final yet, a rebuild would be out of date at once.
 		if f.accepted == reported.Final {
-			c.rebuild(RebuildTarget{Number: reported.Final, Hash: reported.FinalHash})
+			c.rebuild(blockstore.ID{Number: reported.Final, Hash: reported.FinalHash})
 		}
 	case !holdsAcceptedBlock:
 		// Settlement holds a block that this disk lacks. That block will be final in a moment, so the chain must not
@@ -172,6 +155,25 @@ func (c *Chain) onSettlementStatus(now time.Time, from string, status *protocol.
 	}
 }
 
+// onOldStatus handles a status that lacks something which the chain knows. Such a status is nearly always stale, so the
+// chain asks for a proof that the record goes no further. With that proof, settlement has gone back.
+func (c *Chain) onOldStatus(now time.Time, status *protocol.SettlementStatus) {
+	f := &c.finality
+	if f.oldSince.IsZero() {
+		f.oldSince = now
+	}
+	c.proofWanted.Store(true)
+	if status.ProvenAt(now).After(f.oldSince) {
+		c.stopAtFork(now)
+	}
+}
+
+// stopAtFork stops the node, because settlement lacks or contradicts what was final.
+func (c *Chain) stopAtFork(now time.Time) {
+	c.markUnchecked(now, forked)
+	c.store.Fail(errFork)
+}
+
 // markUnchecked enters a phase in which the state is not known to agree with settlement's final block. The chain
 // accepts no legs in such a phase, so markUnchecked also stops the stream of legs.
 func (c *Chain) markUnchecked(now time.Time, next phase) {
@@ -183,28 +185,11 @@ func (c *Chain) markUnchecked(now time.Time, next phase) {
 	}
 }
 
-// rebuild puts the suppliers in order, and has the Store rebuild the disk. The rebuilt state is unchecked
-// until the next settlement status agrees with it.
-func (c *Chain) rebuild(target RebuildTarget) {
-	// The best supplier has the highest final block. Among equals, a follower is preferred to the leader.
-	rank := func(r *replica) uint64 {
-		if r.lastPing.Leading {
-			return uint64(2 * r.lastPing.Final)
-		}
-		return uint64(2*r.lastPing.Final + 1)
-	}
-	byRank := func(a, b *replica) int { return cmp.Compare(rank(b), rank(a)) }
-	for _, r := range slices.SortedStableFunc(slices.Values(c.sources.replicas), byRank) {
-		if c.sources.isLive(r) {
-			target.Sequencers = append(target.Sequencers, r.name)
-		}
-	}
-	// Settlement's leader comes first, because it is known to be up and to have the target.
-	leader := max(0, slices.Index(c.finality.members, c.finality.leader))
-	target.Members = slices.Concat(c.finality.members[leader:], c.finality.members[:leader])
-	target.Known = c.state.final
-	target.Sequence, target.Basis = c.state.sequence, c.state.basis
-	target.own = c.state
+// rebuild has the Store rebuild the disk. The rebuilt state is unchecked until the next settlement status agrees with it.
+func (c *Chain) rebuild(final blockstore.ID) {
+	// Settlement's leader comes first, because it is known to be up.
+	keepers := c.keepers.startingWith(c.finality.leader)
+	target := RebuildTarget{final, c.state.finalID(), keepers, c.state.sequence, c.state.basis}
 	c.phase = rebuilding
 	c.store.Rebuild(target, func(rebuilt *State) {
 		if rebuilt == nil {
@@ -218,7 +203,8 @@ func (c *Chain) rebuild(target RebuildTarget) {
 	})
 }
 
-// postBlocks sends settlement's leader the durable blocks that the leader lacks. One message is in flight at a time.
+// postBlocks sends settlement's leader the blocks that it lacks, as far as they are durable here and at a quorum of the
+// keepers. One message is in flight at a time.
 func (c *Chain) postBlocks(now time.Time) {
 	f, s := &c.finality, c.state
 	inFlight := f.posted > f.accepted && now.Sub(f.postedAt) < repostTimeout
@@ -226,28 +212,17 @@ func (c *Chain) postBlocks(now time.Time) {
 	if f.accepted >= s.durable || inFlight || receiver == "" {
 		return
 	}
-	read := func(number promise.BlockNumber) (protocol.RollupBlock, error) {
-		return s.block(number).RollupBlock, nil
+	last := min(s.durable, c.keepers.copiedThrough(s, f.accepted), f.accepted+maxPostBlocks)
+	if last == f.accepted {
+		return
 	}
-	post, _ := gatherPost(f.accepted+1, s.durable, read) // read never fails.
+	post := new(protocol.PostBlocks)
+	for number, hashes := f.accepted+1, 0; number <= last && hashes < maxPostHashes; number++ {
+		b := s.block(number)
+		post.Blocks = append(post.Blocks, b.RollupBlock)
+		hashes += len(b.Hashes)
+	}
 	f.posted = f.accepted + promise.BlockNumber(len(post.Blocks))
 	f.postedAt = now
 	c.net.Send(receiver, post)
-}
-
-// gatherPost returns a message with the blocks from first on: those up to last, or as many as fit.
-func gatherPost(
-	first, last promise.BlockNumber, read func(promise.BlockNumber) (protocol.RollupBlock, error),
-) (*protocol.PostBlocks, error) {
-	post := new(protocol.PostBlocks)
-	hashes := 0
-	for number := first; number <= last && len(post.Blocks) < maxPostBlocks && hashes < maxPostHashes; number++ {
-		b, err := read(number)
-		if err != nil {
-			return nil, err
-		}
-		post.Blocks = append(post.Blocks, b)
-		hashes += len(b.Hashes)
-	}
-	return post, nil
 }

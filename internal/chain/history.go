@@ -1,222 +1,190 @@
 package chain
 
 import (
-	"cmp"
 	"errors"
-	"fmt"
-	"slices"
-	"sort"
 	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
-	"github.com/keelhaul/keelhaul/internal/core/wire"
-	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// history finds sealed blocks and their transactions in the log. It indexes the log off the event loop, by reading the
-// log records back, so the index is built in the same way at a start, after a rebuild and as blocks are sealed. history
-// does not know which blocks may be shown, so its callers must check that.
+// history finds sealed blocks by their number, and blocks and transactions by their hash. It indexes the hashes off the
+// event loop, by reading them back, so the index is built in the same way at a start, after a repair and as blocks are
+// sealed. history does not know which blocks may be shown, so its callers must check that.
+//
+// While a block may be missing that a keeper has, history denies nothing: it refuses the lookups that find nothing.
 type history struct {
-	log     *disk.Log
+	blocks  *blockstore.Store
 	genesis *genesis.Genesis
 	chain   int
 
-	mu       sync.Mutex     // guards the fields below
-	next     uint64         // the first log record that is not indexed yet
-	blocks   []*storedBlock // sealed blocks in order, each with all its log records; see oldest for gaps
-	unsealed []*storedBlock // blocks whose seal record has not been indexed yet
-	bytes    int64          // the total size of the log records of blocks
+	queueMu sync.Mutex          // guards queue; the Store's lock is taken before it
+	queue   []*blockstore.Block // the blocks that have become current, and are not indexed yet
+
+	mu       sync.Mutex // guards the fields below; it is taken before the Store's lock
 	index    hashIndex
-	// checkpointBlock is the final block of the last checkpoint. Only earlier blocks may be pruned.
-	checkpointBlock promise.BlockNumber
-	// failed is set once a log record could not be indexed completely. Every lookup fails from then on.
-	failed error
+	open     map[promise.BlockNumber]*openLegs
+	newest   promise.BlockNumber // the last block in the index
+	complete promise.BlockNumber // the blocks from this one to newest were all there at completeAt; 0 if unknown
+	// completeAt and repairedAt are values of the Store's Losses. All losses up to repairedAt have been repaired, as far
+	// as the keepers could. repairedAt is nil until the first repair has ended.
+	completeAt uint64
+	repairedAt *uint64
 }
 
-// A storedBlock says where a block lies in the log. A storedBlock never changes once it is in history.blocks, so it may
-// be read without the lock.
+// openLegs holds the keys of the transactions in the first parts of an unsealed block.
+type openLegs struct {
+	parts int
+	keys  map[uint64]struct{}
+}
+
+// A storedBlock is a sealed block, and says where it lies on the disk.
 type storedBlock struct {
 	header protocol.Header
 	hash   common.Hash
-	parts  []blockPart // in the order of the log
-	bytes  int64       // the total size of the block's log records
-	resume uint64      // the first log record that later blocks need
-	// openLegs holds the keys of the block's transactions until the block is sealed and enters the index.
-	openLegs map[uint64]struct{}
+	parts  []blockstore.Part
 }
 
-// size returns the block's size as the RPC reports it, which is the size of its transaction hashes. The number of
-// stored bytes would not do: a rebuild changes that number.
+// size returns the block's size as the RPC reports it, which is the size of its transaction hashes.
 func (b *storedBlock) size() (bytes uint64) { return b.positions() * common.HashLength }
 
 // positions returns how many positions the block has, void ones included.
-func (b *storedBlock) positions() (count uint64) {
-	for _, p := range b.parts {
-		count += uint64(p.hashes)
-	}
-	return count
+func (b *storedBlock) positions() uint64 { return uint64(blockstore.Positions(b.parts)) }
+
+// newHistory returns the history of a Store that has no blocks yet.
+func newHistory(blocks *blockstore.Store, g *genesis.Genesis, chain int) *history {
+	h := &history{blocks: blocks, genesis: g, chain: chain}
+	blocks.OnCurrent(func(b *blockstore.Block) {
+		h.queueMu.Lock()
+		defer h.queueMu.Unlock()
+		h.queue = append(h.queue, b)
+	})
+	return h
 }
 
-// A blockPart is one of a block's log records, with the record's number and prefix.
-type blockPart struct {
-	record uint64
-	recordPrefix
-}
-
-func newHistory(log *disk.Log, g *genesis.Genesis, chain int) *history {
-	return &history{log: log, genesis: g, chain: chain, next: log.First()}
-}
-
-// setCheckpointBlock notes the final block of a checkpoint that is on disk, which allows earlier blocks to be pruned.
-func (h *history) setCheckpointBlock(final promise.BlockNumber) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.checkpointBlock = final
-}
-
-// indexAndPrune indexes the log to its end, and prunes the blocks up to expired, and more while the history is larger
-// than maxBytes. It never prunes what a restart needs.
-func (h *history) indexAndPrune(expired promise.BlockNumber, maxBytes int64) error {
-	last, err := h.forgetOldBlocks(expired, maxBytes)
-	if last == nil {
-		return err
-	}
+// prune indexes the new blocks, and prunes those before floor.
+func (h *history) prune(floor promise.BlockNumber) error {
 	// Prune waits for the disk, so mu is not held: readers would wait too, and keep the HTTP port's turns meanwhile.
-	return h.log.Prune(last.resume)
-}
-
-// forgetOldBlocks is the part of indexAndPrune that changes the memory. It returns the last block that it forgot.
-func (h *history) forgetOldBlocks(expired promise.BlockNumber, maxBytes int64) (last *storedBlock, err error) {
+	if err := h.blocks.Prune(floor); err != nil {
+		return err
+	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if err := h.indexNewRecords(); err != nil {
-		return nil, err
-	}
-	for len(h.blocks) > 0 && h.blocks[0].header.Number < h.checkpointBlock {
-		tooLarge := h.bytes > maxBytes
-		tooOld := h.blocks[0].header.Number <= expired
-		if !tooLarge && !tooOld {
-			break
-		}
-		last = h.blocks[0]
-		h.blocks[0] = nil // This lets the garbage collector free the block.
-		h.blocks = h.blocks[1:]
-		h.bytes -= last.bytes
-	}
-	if last != nil {
-		h.index.forgetBefore(last.header.Number + 1)
-	}
-	return last, nil
+	h.index.forgetBefore(floor)
+	return h.indexNewBlocks()
 }
 
-// indexNewRecords indexes the log records that were appended since the last call. The caller must hold mu.
-func (h *history) indexNewRecords() error {
-	for ; h.failed == nil && h.next < h.log.Next(); h.next++ {
-		if err := h.indexRecord(h.next); err != nil {
-			h.failed = fmt.Errorf("index record %d: %w", h.next, err)
+// indexNewBlocks indexes the legs that are new since the last call. The caller must hold mu.
+func (h *history) indexNewBlocks() error {
+	// The unsealed blocks come first, so that a block which is sealed in between is not missed.
+	if err := errors.Join(h.indexOpenLegs(), h.blocks.Err()); err != nil {
+		return err
+	}
+	for b := h.nextInQueue(0); b != nil; b = h.nextInQueue(1) {
+		if h.blocks.Current(b.Header.Number) != b {
+			continue
 		}
+		hashes, err := h.blocks.Hashes(b.Parts)
+		if errors.Is(err, blockstore.ErrDamaged) || errors.Is(err, blockstore.ErrPruned) {
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		h.index.add(b.Header.Ethereum(h.genesis, h.chain).Hash(), location{b.Header.Number, wholeBlock})
+		h.index.addBlock(b.Header.Number, b.Hash, hashes)
+		h.newest = max(h.newest, b.Header.Number)
 	}
-	return h.failed
-}
-
-// indexRecord adds one log record to its block. A seal record completes the block, which can then be looked up.
-func (h *history) indexRecord(record uint64) error {
-	start := make([]byte, prefixBytes)
-	if err := h.log.ReadAt(record, start, 0); err != nil {
-		return err
-	}
-	p := blockPart{record, readPrefix(&wire.Reader{Rest: start})}
-	if p.kind == rebuildRecord {
-		h.withdraw(p.start.Block)
-		return nil
-	}
-	at := slices.IndexFunc(h.unsealed, func(b *storedBlock) bool { return b.header.Number == p.start.Block })
-	if at < 0 {
-		at = len(h.unsealed)
-		header := protocol.Header{Number: p.start.Block}
-		h.unsealed = append(h.unsealed, &storedBlock{header: header, openLegs: map[uint64]struct{}{}})
-	}
-	b := h.unsealed[at]
-	b.parts = append(b.parts, p)
-	b.bytes += int64(h.log.Len(record))
-	if p.kind != sealRecord {
-		return h.noteOpenLegs(b, p)
-	}
-	b.openLegs = nil
-	h.unsealed = slices.Delete(h.unsealed, at, at+1)
-	b.resume = record + 1
-	if len(h.unsealed) > 0 {
-		b.resume = h.unsealed[0].parts[0].record
-	}
-	if b.parts[0].start.Next > 0 {
-		// Pruning removed this block's first legs, so the history starts after this block.
-		h.blocks = nil
-		h.bytes = 0
-		return nil
-	}
-	encodedHeader := make([]byte, max(0, h.log.Len(record)-p.payloadOffset()))
-	readErr := h.log.ReadAt(record, encodedHeader, int64(p.payloadOffset()))
-	decodeErr := rlp.DecodeBytes(encodedHeader, &b.header)
-	if err := errors.Join(readErr, decodeErr); err != nil {
-		return err
-	}
-	hashes, err := h.hashes(b)
-	if err != nil {
-		return err
-	}
-	b.hash = b.header.Hash(h.genesis)
-	h.index.add(h.ethereumHeader(b).Hash(), location{b.header.Number, wholeBlock})
-	h.index.addBlock(b.header.Number, b.hash, hashes)
-	h.blocks = append(h.blocks, b)
-	h.bytes += b.bytes
 	return nil
 }
 
-// noteOpenLegs adds the transactions of one part of an unsealed block to the block's openLegs.
-func (h *history) noteOpenLegs(b *storedBlock, p blockPart) error {
-	hashes, err := h.hashes(&storedBlock{header: b.header, parts: []blockPart{p}})
-	for _, hash := range hashes {
-		if hash != (common.Hash{}) {
-			b.openLegs[keyOf(hash)] = struct{}{}
-		}
+// nextInQueue drops that many blocks from the queue, and returns the next one, or nil.
+func (h *history) nextInQueue(drop int) *blockstore.Block {
+	h.queueMu.Lock()
+	defer h.queueMu.Unlock()
+	if h.queue = h.queue[drop:]; len(h.queue) == 0 {
+		h.queue = nil
+		return nil
 	}
-	return err
+	return h.queue[0]
 }
 
-// withdraw forgets the blocks from first on. Their hashes stay in the index, whose matches are confirmed anyway.
-func (h *history) withdraw(first promise.BlockNumber) {
-	kept, _ := h.search(first)
-	for _, b := range h.blocks[kept:] {
-		h.bytes -= b.bytes
+// indexOpenLegs brings h.open up to date.
+func (h *history) indexOpenLegs() error {
+	open := map[promise.BlockNumber]*openLegs{}
+	for _, parts := range h.blocks.Unsealed() {
+		number := parts[0].Start.Block
+		legs := h.open[number]
+		if legs == nil {
+			legs = &openLegs{keys: map[uint64]struct{}{}}
+		}
+		hashes, err := h.blocks.Hashes(parts[legs.parts:])
+		if err != nil {
+			return h.explain(number, err)
+		}
+		for _, hash := range hashes {
+			if hash != (common.Hash{}) {
+				legs.keys[keyOf(hash)] = struct{}{}
+			}
+		}
+		legs.parts, open[number] = len(parts), legs
 	}
-	h.blocks = slices.Delete(h.blocks, kept, len(h.blocks))
-	h.unsealed = nil
+	h.open = open
+	return nil
+}
+
+// withdraw is blockstore.Store.Withdraw. Each block enters the index again when it is confirmed.
+func (h *history) withdraw() (withdrawnBefore uint64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.index, h.open, h.newest = hashIndex{}, nil, 0
+	return h.blocks.Withdraw()
+}
+
+// noteRepaired notes that a repair has ended, which began when the Store had that many losses.
+func (h *history) noteRepaired(losses uint64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.repairedAt = &losses
+}
+
+// checkRepaired returns a refusal if a repair may yet bring back a block. The caller must hold mu.
+func (h *history) checkRepaired() error {
+	if h.repairedAt != nil && *h.repairedAt == h.blocks.Losses() {
+		return nil
+	}
+	return h.errRepairing()
+}
+
+func (h *history) errRepairing() error {
+	return refusal.Unavailable.Because("%s is fetching older blocks from its copies", h.genesis.Chains[h.chain].Name)
 }
 
 // oldest returns the first block from which the history is complete. That is the genesis if nothing has been pruned.
-// Earlier blocks may be held too, if the chain was rebuilt from a disk that ended before settlement's oldest block.
+// Earlier blocks may be held too, beyond a hole.
 func (h *history) oldest() (promise.BlockNumber, error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if err := h.indexNewRecords(); err != nil || len(h.blocks) == 0 {
+	err := h.indexNewBlocks()
+	if losses := h.blocks.Losses(); h.complete == 0 || h.completeAt != losses {
+		h.complete, h.completeAt = h.newest, losses
+	}
+	h.complete = max(h.complete, h.blocks.Floor())
+	for h.complete > 1 && h.blocks.Current(h.complete-1) != nil {
+		h.complete--
+	}
+	if h.complete == 1 {
 		return 0, err
 	}
-	missingBefore := func(i int) uint64 { return uint64(h.blocks[i].header.Number) - uint64(i) - 1 }
-	missing := missingBefore(len(h.blocks) - 1)
-	if missing == 0 {
-		return 0, nil
-	}
-	afterLastGap := sort.Search(len(h.blocks), func(i int) bool { return missingBefore(i) == missing })
-	return h.blocks[afterLastGap].header.Number, nil
+	return h.complete, err
 }
 
-// block returns a sealed block, or a refusal.Pruned error if the history does not hold the block.
+// block returns a sealed block, or a refusal if the history does not hold the block.
 func (h *history) block(number promise.BlockNumber) (*storedBlock, error) {
 	if number == 0 {
 		header := protocol.GenesisHeader(h.genesis, h.chain)
@@ -224,91 +192,75 @@ func (h *history) block(number promise.BlockNumber) (*storedBlock, error) {
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if err := h.indexNewRecords(); err != nil {
+	if b := h.blocks.Current(number); b != nil {
+		return &storedBlock{b.Header, b.Hash, b.Parts}, nil
+	}
+	if err := h.blocks.Err(); err != nil {
 		return nil, err
 	}
-	i, found := h.search(number)
-	if !found {
-		return nil, refusal.Pruned.Because("block %d", number)
+	if err := h.checkRepaired(); err != nil && number >= h.blocks.Floor() {
+		return nil, err
 	}
-	return h.blocks[i], nil
-}
-
-// search returns where a block is, or would be, in h.blocks. The caller must hold mu.
-func (h *history) search(number promise.BlockNumber) (i int, found bool) {
-	return slices.BinarySearchFunc(h.blocks, number, func(b *storedBlock, number promise.BlockNumber) int {
-		return cmp.Compare(b.header.Number, number)
-	})
-}
-
-// newest returns the last sealed block that the history holds, or 0 if it holds none.
-func (h *history) newest() (promise.BlockNumber, error) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if err := h.indexNewRecords(); err != nil || len(h.blocks) == 0 {
-		return 0, err
-	}
-	return h.blocks[len(h.blocks)-1].header.Number, nil
+	return nil, h.explain(number, blockstore.ErrPruned)
 }
 
 // find looks up a block hash or a transaction hash. The result may be a false match, so the caller must confirm it.
 func (h *history) find(hash common.Hash) (p location, found bool, err error) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	err = h.indexNewRecords()
-	p, found = h.index.find(hash)
-	return p, found, err
+	p, found, isSealed, err := h.lookUp(hash)
+	return p, found && isSealed, err
 }
 
 // legBlock returns the block, sealed or not, that has a transaction. As with find, the result may be a false match.
 func (h *history) legBlock(hash common.Hash) (number promise.BlockNumber, found bool, err error) {
+	p, found, _, err := h.lookUp(hash)
+	return p.block, found && p.position != wholeBlock, err
+}
+
+// lookUp looks for a hash in all blocks. It knows no position in a block that is not sealed.
+func (h *history) lookUp(hash common.Hash) (p location, found, isSealed bool, err error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	err = h.indexNewRecords()
-	for _, b := range h.unsealed {
-		if _, found := b.openLegs[keyOf(hash)]; found {
-			return b.header.Number, true, err
+	if err := h.indexNewBlocks(); err != nil {
+		return p, false, false, err
+	}
+	for number, legs := range h.open {
+		if _, found := legs.keys[keyOf(hash)]; found {
+			return location{block: number}, true, false, nil
 		}
 	}
-	p, found := h.index.find(hash)
-	return p.block, found && p.position != wholeBlock, err
+	if p, found = h.index.find(hash); found {
+		return p, true, true, nil
+	}
+	return p, false, false, h.checkRepaired()
 }
 
 // hashes returns a block's transaction hashes by position. A void position has the zero hash.
 func (h *history) hashes(b *storedBlock) ([]common.Hash, error) {
-	list := make([]common.Hash, 0, b.positions())
-	var buffer []byte
-	for _, p := range b.parts {
-		buffer = slices.Grow(buffer[:0], p.payloadOffset())[:p.payloadOffset()-prefixBytes]
-		if err := h.log.ReadAt(p.record, buffer, prefixBytes); err != nil {
-			return nil, b.prunedIfMissing(err)
-		}
-		for hash := range slices.Chunk(buffer, common.HashLength) {
-			list = append(list, common.Hash(hash))
-		}
-	}
-	return list, nil
+	hashes, err := h.blocks.Hashes(b.parts)
+	return hashes, h.explain(b.header.Number, err)
 }
 
 // readRun returns the legs in one part of a block, with their transaction bodies.
-func (h *history) readRun(b *storedBlock, p blockPart) (*legRun, error) {
-	if p.kind == runRecord {
-		record, err := h.log.Read(p.record)
-		if err != nil {
-			return nil, b.prunedIfMissing(err)
-		}
-		if run, err := decodeRun(record); err != nil || !slices.ContainsFunc(run.legs, storedLeg.isLost) {
-			return run, err
-		}
+func (h *history) readRun(b *storedBlock, p blockstore.Part) (*blockstore.Run, error) {
+	encoded, err := h.blocks.Read(p, nil)
+	if err != nil {
+		return nil, h.explain(b.header.Number, err)
 	}
-	return nil, refusal.Pruned.Because(
-		"this chain lost block %d with its disk, and no other node still had its transactions", b.header.Number)
+	record, err := blockstore.Decode(encoded)
+	if err == nil && (record.Run == nil || record.Run.IsLost()) {
+		return nil, refusal.Pruned.Because(
+			"this chain lost block %d with its disk, and no other node still had its transactions", b.header.Number)
+	}
+	return record.Run, err
 }
 
-// prunedIfMissing turns the error for a missing log record into a refusal that says that the block was pruned.
-func (b *storedBlock) prunedIfMissing(err error) error {
-	if errors.Is(err, disk.ErrNoRecord) {
-		return refusal.Pruned.Because("block %d", b.header.Number)
+// explain turns the Store's error for a pruned or damaged block into a refusal.
+func (h *history) explain(number promise.BlockNumber, err error) error {
+	switch {
+	case errors.Is(err, blockstore.ErrPruned):
+		return refusal.Pruned.Because("block %d", number)
+	case errors.Is(err, blockstore.ErrDamaged):
+		return h.errRepairing()
 	}
 	return err
 }

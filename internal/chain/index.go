@@ -36,8 +36,9 @@ type hashIndex struct {
 type indexTable struct {
 	// A bucket holds the upper bits of a key and, in the lowest numberBits, the number of a location. Zero means empty.
 	buckets []uint64
-	count   uint64 // how many locations have been numbered
-	spans   []span // these map a number back to its location
+	count   uint64              // how many locations have been numbered
+	spans   []span              // these map a number back to its location
+	last    promise.BlockNumber // the highest block in spans
 }
 
 // A span is a range of consecutive locations in one block. The location of the block itself comes before position 0.
@@ -63,7 +64,7 @@ func keyOf(hash common.Hash) uint64 { return maphash.Comparable(indexSeed, hash)
 
 func (t *indexTable) bucket(probe uint64) *uint64 { return &t.buckets[probe&uint64(len(t.buckets)-1)] }
 
-// addBlock adds the hash of a block, and the hashes at its positions that are not void. Blocks must be added in order.
+// addBlock adds the hash of a block, and the hashes at its positions that are not void.
 func (x *hashIndex) addBlock(number promise.BlockNumber, hash common.Hash, positions []common.Hash) {
 	const prefetchAhead = 8
 	x.add(hash, location{number, wholeBlock})
@@ -82,6 +83,7 @@ func (x *hashIndex) add(hash common.Hash, p location) {
 	t.count++
 	if t.count == 1 || p.position == wholeBlock {
 		t.spans = append(t.spans, span{t.count, p})
+		t.last = max(t.last, p.block)
 	}
 	if hash == (common.Hash{}) {
 		return
@@ -134,7 +136,5 @@ func (t *indexTable) location(number uint64) location {
 
 // forgetBefore drops the tables that hold only blocks before the given one.
 func (x *hashIndex) forgetBefore(block promise.BlockNumber) {
-	x.tables = slices.DeleteFunc(x.tables, func(t *indexTable) bool {
-		return t.spans[len(t.spans)-1].first.block < block
-	})
+	x.tables = slices.DeleteFunc(x.tables, func(t *indexTable) bool { return t.last < block })
 }

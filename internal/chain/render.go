@@ -173,8 +173,8 @@ func (a *api) transactions(b *storedBlock, first, last promise.Position) iter.Se
 func (a *api) legs(b *storedBlock, first, last promise.Position) iter.Seq2[*includedTx, error] {
 	return func(yield func(*includedTx, error) bool) {
 		for _, p := range b.parts {
-			end := p.start.Next + promise.Position(p.hashes)
-			if p.hashes == 0 || end <= first || p.start.Next > last {
+			end := p.Start.Next + promise.Position(p.Hashes)
+			if p.Hashes == 0 || end <= first || p.Start.Next > last {
 				continue
 			}
 			r, err := a.history.readRun(b, p)
@@ -182,15 +182,15 @@ func (a *api) legs(b *storedBlock, first, last promise.Position) iter.Seq2[*incl
 				yield(nil, err)
 				return
 			}
-			gas := r.gasBefore
+			gas := r.GasBefore
 			var parsed ethtx.Tx
-			for i, leg := range r.legs {
-				position := r.start.Next + promise.Position(i)
+			for i, leg := range r.Legs {
+				position := r.Start.Next + promise.Position(i)
 				if position > last {
 					return
 				}
 				parsed = ethtx.Tx{}
-				if err := parsed.Parse(leg.raw); err != nil {
+				if err := parsed.Parse(leg.Raw); err != nil {
 					continue // The position is void.
 				}
 				gas += parsed.Gas
@@ -198,8 +198,8 @@ func (a *api) legs(b *storedBlock, first, last promise.Position) iter.Seq2[*incl
 					continue
 				}
 				tx := &includedTx{Tx: parsed, block: b, position: position, cumulativeGas: gas}
-				tx.Hash = leg.hash
-				tx.From = leg.from
+				tx.Hash = leg.Hash
+				tx.From = leg.From
 				if !yield(tx, nil) {
 					return
 				}

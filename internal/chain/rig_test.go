@@ -80,6 +80,7 @@ type rig struct {
 	synced  func()         // the callback of the last Sync, which a test calls to complete the fsync
 	target  *RebuildTarget // the target of the last Rebuild
 	rebuilt func(*State)   // the callback of the last Rebuild
+	failure error          // the argument of the last Fail
 }
 
 func (r *rig) Send(to string, message any) { r.outbox = append(r.outbox, sent{to, message}) }
@@ -96,7 +97,12 @@ func (r *rig) Append(record []byte) uint64 {
 
 func (r *rig) Rebuild(target RebuildTarget, done func(*State)) { r.target, r.rebuilt = &target, done }
 
-func (r *rig) Repost(repost Repost) { r.outbox = append(r.outbox, sent{repost.To, &repost}) }
+func (r *rig) Fail(err error) { r.failure = err }
+
+// copied delivers a keeper's report that it has the chain's own blocks from first to last.
+func (r *rig) copied(keeper string, first, last promise.BlockNumber) {
+	r.deliver(keeper, &protocol.Copied{First: first, Last: last, Hash: r.state.block(last).hash})
+}
 
 // newRig returns a chain that has just started, on an empty disk, at the default genesis. The network has the
 // sequencers a, b and c, and the settlement member l1.
@@ -175,12 +181,13 @@ func (r *rig) run(d time.Duration) {
 	}
 }
 
-// seal runs until the next block is sealed and durable.
+// seal runs until the next block is sealed, durable and copied.
 func (r *rig) seal() *block {
 	for next := r.sealed() + 1; r.sealed() < next; {
 		r.run(tick)
 	}
 	r.synced()
+	r.copied("l1", 1, r.sealed())
 	return r.state.head()
 }
 

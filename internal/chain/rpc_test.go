@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math"
 	"math/big"
 	"net/http/httptest"
 	"os"
@@ -29,6 +28,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
 	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -39,6 +39,7 @@ type rpcRig struct {
 	api *api
 	url string
 	dir string
+	log *disk.Log
 }
 
 // serve serves a rig's chain over JSON-RPC. The history is a real log on disk, with the smallest possible segments.
@@ -49,7 +50,7 @@ func serve(t *testing.T, r *rig) *rpcRig {
 	t.Cleanup(func() { log.Close() })
 	a := &api{
 		rules:   r.state.rules(),
-		history: newHistory(log, r.genesis, 0),
+		history: historyOf(t, log, r.genesis),
 		chain:   r.Chain,
 		onLoop: func(_ context.Context, f func()) error {
 			f()
@@ -63,7 +64,16 @@ func serve(t *testing.T, r *rig) *rpcRig {
 	}
 	server := httptest.NewServer(jsonrpc.Handler(a.methods()))
 	t.Cleanup(server.Close)
-	return &rpcRig{r, a, server.URL, dir}
+	return &rpcRig{r, a, server.URL, dir, log}
+}
+
+// historyOf returns the history of a log, with no repair to wait for.
+func historyOf(t *testing.T, log *disk.Log, g *genesis.Genesis) *history {
+	blocks := blockstore.New(g, t.TempDir(), disk.Options{})
+	h := newHistory(blocks, g, 0)
+	blocks.Follow(log, 0)
+	h.noteRepaired(0)
+	return h
 }
 
 // seal is rig.seal, after which settlement accepts the block.
@@ -75,8 +85,8 @@ func (s *rpcRig) seal() *block {
 
 // copyRecords appends the rig's new log records to the real log.
 func (s *rpcRig) copyRecords() {
-	for _, record := range s.records[s.api.history.log.Next():] {
-		want(s.t, "error", s.api.history.log.Append(record), nil)
+	for _, record := range s.records[s.log.Next():] {
+		want(s.t, "error", s.log.Append(record), nil)
 	}
 }
 
@@ -231,9 +241,8 @@ func TestAHashThatTheDiskHasGarbledIsNeverServedOrDenied(t *testing.T) {
 		if indexed {
 			call[hashedBlock](s, "eth_getBlockByNumber", "0x1", false)
 		} else {
-			// Only the run record is indexed, so the history meets the damage when it indexes the seal.
-			want(t, "error", s.api.history.indexRecord(0), nil)
-			s.api.history.next++
+			// Only the Store knows the block, so the history meets the damage when it indexes the hashes.
+			want(t, "error", s.api.history.blocks.Err(), nil)
 		}
 		files, _ := filepath.Glob(filepath.Join(s.dir, "*.log"))
 		stored, err := os.ReadFile(files[0])
@@ -265,15 +274,14 @@ func TestPruningKeepsWholeBlocksAndWhatARestartNeeds(t *testing.T) {
 	}
 	s.copyRecords()
 	h := s.api.history
-	h.setCheckpointBlock(3)
-	want(t, "error", h.indexAndPrune(0, 1<<20), nil)
-	want(t, "within both bounds, the first record", h.log.First(), 0)
-	want(t, "error", h.indexAndPrune(math.MaxUint64, 1<<20), nil)
-	want(t, "the first record", h.log.First(), 2)
+	want(t, "error", h.prune(1), nil)
+	want(t, "within both bounds, the first record", s.log.First(), 0)
+	want(t, "error", h.prune(3), nil)
+	want(t, "the first record", s.log.First(), 2)
 	s.wantRefusal(refusal.Pruned, "eth_getBlockByNumber", "0x2", false)
 	wantHashes(t, call[hashedBlock](s, "eth_getBlockByNumber", "earliest", false).Transactions, alice.pay(2))
 
-	s.api.history = newHistory(h.log, s.genesis, 0) // A restart finds the seal of block 1 without its legs.
+	s.api.history = historyOf(t, s.log, s.genesis) // A restart finds the seal of block 1 without its legs.
 	s.wantRefusal(refusal.Pruned, "eth_getBlockByNumber", "0x1", false)
 	wantHashes(t, call[hashedBlock](s, "eth_getBlockByNumber", "0x3", false).Transactions, alice.pay(2))
 }
@@ -333,8 +341,7 @@ func TestEarliestIsOneBlockForEveryMethod(t *testing.T) {
 		s.seal()
 	}
 	s.copyRecords()
-	s.api.history.setCheckpointBlock(2)
-	want(t, "error", s.api.history.indexAndPrune(math.MaxUint64, 0), nil)
+	want(t, "error", s.api.history.prune(2), nil)
 	want(t, "the block", call[hashedBlock](s, "eth_getBlockByNumber", "earliest", false).Number, 2)
 	want(t, "a nonce", call[hexutil.Uint64](s, "eth_getTransactionCount", alice.address, "earliest"), 1)
 	want(t, "the fees", call[feeHistory](s, "eth_feeHistory", 1, "earliest").Oldest, 2)
@@ -605,8 +612,7 @@ func TestAPrunedTransactionIsNeverDenied(t *testing.T) {
 	s.seal()
 	s.seal()
 	s.copyRecords()
-	s.api.history.setCheckpointBlock(3)
-	want(t, "error", s.api.history.indexAndPrune(math.MaxUint64, 1<<20), nil)
+	want(t, "error", s.api.history.prune(3), nil)
 	knownbug.Expect(t, 143, func() error {
 		err := jsonrpc.Call(t.Context(), s.url, nil, "eth_getTransactionReceipt", hashOf(alice.pay(0)))
 		if !errors.Is(err, refusal.Pruned) {
@@ -641,17 +647,17 @@ func TestTheHistoryIsNotLockedWhilePruningWaitsForTheDisk(t *testing.T) {
 	log, err := disk.Open(t.TempDir(), disk.Options{FS: fsys, SegmentBytes: 1})
 	want(t, "error", err, nil)
 	defer log.Close()
-	h := newHistory(log, s.genesis, 0)
-	s.api.history = h
+	h := historyOf(t, log, s.genesis)
+	s.api.history, s.log = h, log
 	s.seal()
 	s.seal()
 	s.copyRecords()
-	h.setCheckpointBlock(2)
 	fsys.beforeSyncDir = func() {
 		want(t, "a reader can take the lock", h.mu.TryLock(), true)
 		h.mu.Unlock()
+		want(t, "a reader finds a block", h.blocks.Current(2) != nil, true)
 	}
-	want(t, "error", h.indexAndPrune(math.MaxUint64, 0), nil)
+	want(t, "error", h.prune(2), nil)
 	want(t, "the first log record", log.First(), 1)
 }
 
@@ -683,6 +689,7 @@ func TestARestartedChainDoesNotAnswerFromADeposedLeadersStatus(t *testing.T) {
 	state, err := s.restore(nil)
 	want(t, "error", err, nil)
 	topology := &config.Topology{Nodes: []config.Node{{Name: "a", Role: config.Sequencer}}}
+	topology.Nodes = append(topology.Nodes, config.Node{Name: "l1", Role: config.Settlement})
 	s.Chain = New(topology, state, s.rig, s.rig)
 	s.api.chain = s.Chain
 	s.settlementStatus(0, 0)

@@ -38,8 +38,11 @@ func Run(ctx context.Context, n *node.Node) error {
 		showWait:  showWait,
 	}
 	n.Mux.Handle("/{$}", &jsonrpc.Server{Methods: reads.methods(), Unrepeatable: apitypes.ChangesFilter})
+	serving, stopServing := context.WithCancel(context.Background())
+	store.offerTransfers(serving)
 	stop := store.start()
 	err = n.Run(ctx, p)
+	stopServing()
 	return errors.Join(err, stop())
 }
 
@@ -74,9 +77,8 @@ func (c *Chain) progress() progress {
 // Tick runs the chain's timers, and starts a checkpoint if one is due.
 func (p *process) Tick(now time.Time) {
 	p.Chain.Tick(now)
-	p.disk.basis.note(p.pingBasis)
 	if s := p.State(); s != nil {
-		p.disk.noteFinal(p.finality.height, s.final)
+		p.disk.noteFinal(p.finality.height, s.finalID())
 		p.disk.checkpointIfDue(now, s)
 	}
 }
@@ -84,6 +86,7 @@ func (p *process) Tick(now time.Time) {
 // Flush answers Pings and publishes the chain's progress.
 func (p *process) Flush(now time.Time) {
 	p.Chain.Flush(now)
+	p.disk.publish(p.progressForKeepers())
 	p.publish()
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -35,11 +36,12 @@ type State struct {
 	shown    promise.BlockNumber // the last block that settlement has accepted, and that clients may therefore see
 	sequence promise.Sequence    // the highest sequence number that the chain has received
 	basis    protocol.Basis      // the latest that came with legs or a Ping
+	rebuilt  uint64              // as in Checkpoint
 	// needsRebuild marks a state that could not be restored. Only its final, sequence and basis are valid.
 	needsRebuild bool
 
 	// legBuffer and recordBuffer are the scratch space in which acceptLegs builds a log record.
-	legBuffer    []storedLeg
+	legBuffer    []blockstore.Leg
 	recordBuffer []byte
 }
 
@@ -134,6 +136,11 @@ func (s *State) block(number promise.BlockNumber) *block {
 	return nil
 }
 
+// finalID returns the name of the last final block.
+func (s *State) finalID() blockstore.ID {
+	return blockstore.ID{Number: s.final, Hash: s.block(s.final).hash}
+}
+
 // holds reports whether the sealed block with that number is in memory, and has that hash.
 func (s *State) holds(number promise.BlockNumber, hash common.Hash) bool {
 	b := s.block(number)
@@ -173,20 +180,20 @@ func (s *State) acceptLegs(legs *VerifiedLegs, store Store, counts *Counts) {
 		return
 	}
 	txs := legs.txsFrom(repeats, s.rules())
-	r := legRun{start: b.end(), gasBefore: b.Header.GasUsed, sequence: s.sequence, basis: s.basis}
-	r.deadline, r.lastDeadline, r.legs = legs.Deadline, legs.LastDeadline, s.legBuffer[:0]
+	r := blockstore.Run{Start: b.end(), GasBefore: b.Header.GasUsed, Sequence: s.sequence, Basis: s.basis}
+	r.Deadline, r.LastDeadline, r.Legs = legs.Deadline, legs.LastDeadline, s.legBuffer[:0]
 	for group := range slices.Chunk(txs, prefetchGroup) {
 		s.prefetchAccounts(group)
 		for i := range group {
-			r.legs = append(r.legs, s.execute(b, &group[i], counts))
+			r.Legs = append(r.Legs, s.execute(b, &group[i], counts))
 		}
 	}
-	r.digest = s.accounts.Digest()
-	s.recordBuffer = r.appendTo(s.recordBuffer[:0])
+	r.Digest = s.accounts.Digest()
+	s.recordBuffer = r.AppendTo(s.recordBuffer[:0])
 	recordNumber := store.Append(s.recordBuffer)
 	s.endRun(b, &r, recordNumber)
-	clear(r.legs) // This lets the garbage collector free the transaction bodies.
-	s.legBuffer = r.legs
+	clear(r.Legs) // This lets the garbage collector free the transaction bodies.
+	s.legBuffer = r.Legs
 }
 
 // prefetchGroup is the number of legs whose accounts are prefetched together. The account table is far larger than the
@@ -207,15 +214,15 @@ func (s *State) prefetchAccounts(txs []verifiedTx) {
 }
 
 // execute gives a leg the next position of b, which stays void if the leg cannot execute.
-func (s *State) execute(b *block, tx *verifiedTx, counts *Counts) storedLeg {
+func (s *State) execute(b *block, tx *verifiedTx, counts *Counts) blockstore.Leg {
 	if !tx.valid || !s.executable(b, &tx.Tx) {
 		b.Hashes = append(b.Hashes, common.Hash{})
 		counts.Void++
-		return storedLeg{}
+		return blockstore.Leg{}
 	}
 	b.add(&tx.Tx, s.rules()).applyTo(s.accounts)
 	counts.Executed++
-	return storedLeg{tx.Hash, tx.From, tx.Raw}
+	return blockstore.Leg{Hash: tx.Hash, From: tx.From, Raw: tx.Raw}
 }
 
 // unsealedBlock returns the unsealed block with the given number. If that block has no legs yet, the result is a new
@@ -270,11 +277,11 @@ func (b *block) add(tx *ethtx.Tx, rules *genesis.Chain) *transfer {
 
 // endRun updates b after a run of its legs has been stored in the given log record. A block's first run adds the block
 // to the state.
-func (s *State) endRun(b *block, r *legRun, record uint64) {
-	b.Header.StateDigest = r.digest
-	b.deadline = r.deadline
-	b.lastDeadline = max(b.lastDeadline, r.lastDeadline, r.deadline)
-	if r.start.Next == 0 {
+func (s *State) endRun(b *block, r *blockstore.Run, record uint64) {
+	b.Header.StateDigest = r.Digest
+	b.deadline = r.Deadline
+	b.lastDeadline = max(b.lastDeadline, r.LastDeadline, r.Deadline)
+	if r.Start.Next == 0 {
 		b.firstRecord = record
 		s.unsealed = append(s.unsealed, b)
 		// The block will probably be about as full as the last sealed block.
@@ -295,7 +302,7 @@ func (s *State) seal(write func(record []byte) uint64) {
 	b.Header.TxRoot = protocol.TxRoot(b.Hashes)
 	b.hash = b.Header.Hash(s.genesis)
 	s.sealed = append(s.sealed, b)
-	recordNumber := write(encodeSeal(&b.Header, b.end().Next, nil))
+	recordNumber := write(blockstore.EncodeSeal(&b.Header, b.end().Next))
 	b.resume = recordNumber + 1
 	if len(s.unsealed) > 0 {
 		b.resume = s.unsealed[0].firstRecord

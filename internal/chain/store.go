@@ -6,16 +6,17 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/platform/manifest"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
+	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
+	"github.com/keelhaul/keelhaul/internal/rollup/copies"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -30,28 +31,26 @@ const (
 
 // A chain's data directory holds these names.
 const (
-	logDir = "blocks"
-	// setAsideDir has the intact part of the log that lay beyond damage, until a rebuild has copied its transactions.
-	setAsideDir = "blocks-beyond-damage"
-	agesFile    = "ages"
-	basisFile   = "basis"
-	// The checkpoint's name ends with the version of the disk's format.
-	checkpointPrefix = "accounts.v"
-	checkpointFile   = checkpointPrefix + "1"
+	logDir    = "blocks"
+	agesFile  = "ages"
+	basisFile = "basis"
 )
 
-// pruneInterval is how often the history is indexed and pruned in the background.
+// pruneInterval is how often the history is indexed, pruned and repaired in the background.
 const pruneInterval = 250 * time.Millisecond
 
 // diskStore is the Store of a real node. The event loop only appends to the log. One goroutine fsyncs, a second indexes
-// and prunes, a third runs the long jobs, which are checkpoints and rebuilds, and a fourth posts old blocks again.
+// and prunes, a third runs the long jobs, which are checkpoints and rebuilds, and a fourth repairs the history.
 type diskStore struct {
 	node    *node.Node
 	chain   int
-	log     *disk.Log
+	log     *disk.Log // the main log of blocks
+	blocks  *blockstore.Store
 	history *history
-	// fetch is Transport.Fetch.
-	fetch func(ctx context.Context, from, name string, argument []byte, read func(*bufio.Reader) error) error
+	feed    *copies.Feed
+	fetch   copies.Fetch
+	saved   atomic.Pointer[savedCheckpoint]
+	final   atomic.Pointer[blockstore.ID] // the last block that is known to be final
 	// newestMark is nil until the chain has been checked against settlement.
 	newestMark atomic.Pointer[ageMark]
 	ages       *blockAges // Only the goroutine that prunes uses it.
@@ -62,15 +61,16 @@ type diskStore struct {
 	// jobs has room for one checkpoint and one rebuild. There are never more, so a send never blocks.
 	jobs chan func(context.Context) error
 
-	reposts        chan Repost
-	warnedOfRepost sync.Once
-
 	// Only the event loop uses the fields below.
-	failed          bool                // whether an Append has failed, after which nothing may count as durable
-	checkpointing   bool                // whether a checkpoint is being written
-	checkpointBlock promise.BlockNumber // the final block of the last checkpoint
-	checkpointSize  int64               // the size of the last checkpoint, in bytes
-	grownBytes      int64               // how much the log has grown since the last checkpoint
+	failed        bool  // whether an Append has failed, after which nothing may count as durable
+	checkpointing bool  // whether a checkpoint is being written
+	grownBytes    int64 // how much the log has grown since the last checkpoint
+}
+
+// A savedCheckpoint describes the checkpoint on disk.
+type savedCheckpoint struct {
+	block promise.BlockNumber // only earlier blocks may be pruned
+	bytes int64               // 0 unless the file is intact and of this version, so that the keepers can use it
 }
 
 // openStore opens a chain's disk and returns the state that the disk holds. If a part of the disk is lost, the first
@@ -84,19 +84,17 @@ func openStore(n *node.Node, chain int) (*diskStore, *State, error) {
 		basis: savedBasis{path: filepath.Join(n.DataDir, basisFile)},
 		wake:  make(chan struct{}, 1),
 		jobs:  make(chan func(context.Context) error, 2),
-
-		reposts: make(chan Repost),
 	}
 	var state *State
 	restore := func(log *disk.Log) (err error) {
 		state, err = d.restore(log)
 		return err
 	}
-	log, err := disk.Open(filepath.Join(n.DataDir, logDir), disk.Options{
-		SegmentBytes: d.segmentBytes(),
-		Check:        restore,
-		SetAside:     d.setAsidePath(),
-	})
+	options := blockstore.LogOptions(d.retainBytes())
+	d.blocks = blockstore.New(n.Net.Genesis, filepath.Join(n.DataDir, copies.BlocksDir), options)
+	d.history, d.feed = newHistory(d.blocks, n.Net.Genesis, chain), copies.NewFeed(d.blocks)
+	options.Check = restore
+	log, err := disk.Open(filepath.Join(n.DataDir, logDir), options)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -105,34 +103,37 @@ func openStore(n *node.Node, chain int) (*diskStore, *State, error) {
 			return nil, nil, errors.Join(fmt.Errorf("open %s: %w", n.DataDir, err), log.Close())
 		}
 	}
-	if err := errors.Join(d.notePromisesSetAside(state), d.basis.load()); err != nil {
+	if err := d.basis.load(); err != nil {
 		return nil, nil, errors.Join(err, log.Close())
 	}
 	state.basis = state.basis.Max(d.basis.onDisk)
 	d.log = log
-	d.history = newHistory(log, n.Net.Genesis, chain)
+	d.blocks.Follow(log, state.rebuilt)
+	d.final.Store(new(state.finalID()))
 	for number := max(state.sealed[0].resume, log.First()); number < log.Next(); number++ {
 		d.grownBytes += int64(log.Len(number))
 	}
-	d.noteCheckpoint(state.final)
-	d.history.setCheckpointBlock(state.final)
-	if err := d.shrink(); err != nil {
-		return nil, nil, errors.Join(err, log.Close())
+	if err = d.blocks.Load(); err == nil {
+		err = d.shrink(options.SegmentBytes)
+	}
+	if err != nil {
+		return nil, nil, errors.Join(err, d.close())
+	}
+	if state.rebuilt > log.First() {
+		d.confirmAncestors(state.finalID())
 	}
 	return d, state, nil
 }
 
-// segmentBytes returns the size of the log's files, which are the unit of pruning.
-func (d *diskStore) segmentBytes() int64 { return min(d.node.Net.Tuning.RetainMiB<<20/8, 32<<20) }
+func (d *diskStore) retainBytes() int64 { return d.node.Net.Tuning.RetainMiB << 20 }
 
 // shrink frees the space that a lowered RetainMiB makes surplus, before anything is written to a disk that may be full.
-// It has to index the history first, so it leaves a log of the usual size alone, and does not slow that start.
-func (d *diskStore) shrink() error {
-	maxBytes := d.node.Net.Tuning.RetainMiB << 20
-	if d.log.Size() <= maxBytes+d.segmentBytes() {
+// It has to index the history, so it leaves a log of the usual size alone, and does not slow that start.
+func (d *diskStore) shrink(segmentBytes int64) error {
+	if d.blocks.Size() <= d.retainBytes()+segmentBytes {
 		return nil
 	}
-	if err := d.history.indexAndPrune(0, maxBytes); err != nil {
+	if err := d.indexAndPrune(); err != nil {
 		return err
 	}
 	return d.log.FreeRecycled()
@@ -141,50 +142,44 @@ func (d *diskStore) shrink() error {
 // restore returns the state that follows from the checkpoint and the log. It does without a checkpoint that is missing
 // or damaged, since a whole log gives the same state.
 func (d *diskStore) restore(log Log) (state *State, err error) {
-	files, err := os.ReadDir(d.node.DataDir)
-	if err != nil {
+	if err := checkVersion(d.node.DataDir); err != nil {
 		return nil, err
 	}
-	for _, file := range files {
-		name := strings.TrimSuffix(file.Name(), disk.RecycledSuffix)
-		if strings.HasPrefix(name, checkpointPrefix) && name != checkpointFile {
-			return nil, fmt.Errorf("read %s: %w", name, errFormat)
-		}
-	}
-	err = disk.ReadFile(d.checkpointPath(), func(in *bufio.Reader) (err error) {
+	read := func(in *bufio.Reader) (err error) {
 		state, err = Restore(d.node.Net.Genesis, d.chain, in, log)
 		return err
-	})
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrCorrupt) {
-		state, err = Restore(d.node.Net.Genesis, d.chain, nil, log)
 	}
-	if errors.Is(err, ErrNeedsRebuild) {
+	bytes := d.checkpointBytes()
+	if err = disk.ReadFile(d.checkpointPath(), read); state == nil && copies.IsLost(err) {
+		bytes, err = 0, disk.ReadFile(filepath.Join(d.node.DataDir, version1CheckpointFile), read)
+	}
+	if state == nil && copies.IsLost(err) {
+		err = read(nil)
+	}
+	switch {
+	case state == nil:
+		return nil, err
+	case err != nil && d.node.DataState == manifest.Marked:
+		return nil, fmt.Errorf("%w: %w", err, errIncompleteVersion1)
+	case err != nil:
 		d.node.Logger.Warn("the disk is incomplete", "error", err)
-		return state, nil
 	}
-	return state, err
+	d.saved.Store(&savedCheckpoint{state.final, bytes})
+	return state, nil
 }
 
-// notePromisesSetAside tells the state how far the promises go in the log records that lay beyond damage.
-func (d *diskStore) notePromisesSetAside(state *State) error {
-	log, err := disk.Open(d.setAsidePath(), disk.Options{ReadOnly: true})
-	if errors.Is(err, disk.ErrNoRecord) {
-		return nil
-	}
+func (d *diskStore) checkpointPath() string {
+	return filepath.Join(d.node.DataDir, copies.CheckpointFile)
+}
+
+// checkpointBytes returns the size of the checkpoint's file, or 0.
+func (d *diskStore) checkpointBytes() int64 {
+	info, err := os.Stat(d.checkpointPath())
 	if err != nil {
-		return err
+		return 0
 	}
-	defer log.Close()
-	for number := log.First(); number < log.Next(); number++ {
-		if record, err := decodeRecord(ownRecord{log, number}.read()); err == nil {
-			state.notePromisesOf(&record)
-		}
-	}
-	return nil
+	return info.Size()
 }
-
-func (d *diskStore) checkpointPath() string { return filepath.Join(d.node.DataDir, checkpointFile) }
-func (d *diskStore) setAsidePath() string   { return filepath.Join(d.node.DataDir, setAsideDir) }
 
 // start starts the store's goroutines. The returned function stops them and closes the log.
 func (d *diskStore) start() (stop func() error) {
@@ -199,22 +194,37 @@ func (d *diskStore) start() (stop func() error) {
 	workers.Go(func() {
 		d.failOnError(handleEach(ctx, d.jobs, func(job func(context.Context) error) error { return job(ctx) }))
 	})
-	workers.Go(func() { d.failOnError(handleEach(ctx, d.reposts, d.handleRepost)) })
+	workers.Go(func() {
+		network := d.node.Net
+		repairer := copies.NewRepairer(d.blocks, &network.Genesis.Chains[d.chain], d.fetch, keepersOf(&network.Topology))
+		repair := func(ctx context.Context) error { return d.repairHistory(ctx, repairer) }
+		d.failOnError(copies.Repeat(ctx, pruneInterval, repair))
+	})
 	return func() error {
 		cancel()
 		workers.Wait()
-		return errors.Join(d.basis.save(), d.log.Close())
+		return errors.Join(d.basis.save(), d.close())
 	}
 }
 
 // noteFinal notes that the blocks up to final were final at a settlement height.
-func (d *diskStore) noteFinal(height uint64, final promise.BlockNumber) {
+func (d *diskStore) noteFinal(height uint64, final blockstore.ID) {
 	if last := d.newestMark.Load(); last == nil || last.Height != height {
-		d.newestMark.Store(&ageMark{height, final})
+		d.newestMark.Store(&ageMark{height, final.Number})
+		d.final.Store(new(final))
 	}
 }
 
-// indexAndPrune indexes the history, and prunes what is beyond RetainMiB or RetainFor.
+// publish tells the keepers' feed of the chain's progress, and of the checkpoint.
+func (d *diskStore) publish(p copies.Progress) {
+	if saved := d.saved.Load(); saved.bytes > 0 {
+		p.Checkpoint = saved.block
+	}
+	d.feed.Publish(p)
+}
+
+// indexAndPrune indexes the history, and prunes what is beyond RetainMiB or RetainFor. It never prunes what a
+// restart needs.
 func (d *diskStore) indexAndPrune() (err error) {
 	network := d.node.Net
 	var expired promise.BlockNumber
@@ -222,7 +232,8 @@ func (d *diskStore) indexAndPrune() (err error) {
 		maxAge := uint64(network.Tuning.RetainFor.Milliseconds() / network.Genesis.SettlementBlockMs)
 		expired, err = d.ages.advance(*mark, maxAge)
 	}
-	return errors.Join(err, d.history.indexAndPrune(expired, network.Tuning.RetainMiB<<20))
+	floor := min(max(expired+1, d.blocks.FirstWithin(d.retainBytes())), d.saved.Load().block)
+	return errors.Join(err, d.history.prune(floor))
 }
 
 // handleEach calls handle for each event, until ctx ends or handle fails.
@@ -260,6 +271,9 @@ func (d *diskStore) failOnError(err error) (ok bool) {
 	return err == nil
 }
 
+// Fail implements Store.
+func (d *diskStore) Fail(err error) { d.node.Fail(err) }
+
 // Append implements Store. After one failure it writes nothing more.
 func (d *diskStore) Append(record []byte) uint64 {
 	number := d.log.Next()
@@ -287,12 +301,12 @@ func (d *diskStore) Sync(done func()) {
 // replay at a restart. They also let pruning advance, since pruning never passes the last checkpoint. For that reason,
 // a checkpoint is due at the latest after a quarter of RetainMiB or half of RetainFor.
 func (d *diskStore) checkpointIfDue(now time.Time, s *State) {
-	tuning := &d.node.Net.Tuning
-	limit := min(max(minCheckpointBytes, checkpointRatio*d.checkpointSize), tuning.RetainMiB<<20/4)
-	age := now.Sub(time.UnixMilli(s.genesis.SealMs(s.chain, d.checkpointBlock)))
-	isPossible := !d.checkpointing && !d.failed && s.final != d.checkpointBlock
-	isDue := d.grownBytes >= limit || age >= tuning.RetainFor/2
-	if !isPossible || !isDue {
+	tuning, saved := &d.node.Net.Tuning, d.saved.Load()
+	limit := min(max(minCheckpointBytes, checkpointRatio*saved.bytes), tuning.RetainMiB<<20/4)
+	age := now.Sub(time.UnixMilli(s.genesis.SealMs(s.chain, saved.block)))
+	isMissing := saved.bytes == 0 && s.final > 0
+	isStale := s.final != saved.block && (d.grownBytes >= limit || age >= tuning.RetainFor/2)
+	if d.checkpointing || d.failed || !(isMissing || isStale) {
 		return
 	}
 	checkpoint := s.Checkpoint(d.log.Next())
@@ -302,10 +316,7 @@ func (d *diskStore) checkpointIfDue(now time.Time, s *State) {
 		if err := d.writeCheckpoint(ctx, checkpoint, checkpointRate); err != nil {
 			return err
 		}
-		d.node.Post(func(time.Time) {
-			d.checkpointing = false
-			d.noteCheckpoint(checkpoint.Final.Number)
-		})
+		d.node.Post(func(time.Time) { d.checkpointing = false })
 		return nil
 	}
 }
@@ -320,15 +331,9 @@ func (d *diskStore) writeCheckpoint(ctx context.Context, c *Checkpoint, bytesPer
 	if err != nil {
 		return err
 	}
-	d.history.setCheckpointBlock(c.Final.Number)
-	// Only a state that agrees with settlement gets a checkpoint, so the log holds every final block that it can.
-	return disk.RemoveTree(disk.OS, d.setAsidePath())
+	d.saved.Store(&savedCheckpoint{c.Final.Number, d.checkpointBytes()})
+	return removeVersion1(d.node.DataDir)
 }
 
-// noteCheckpoint remembers the final block and the size of the checkpoint on disk, which decide when the next is due.
-func (d *diskStore) noteCheckpoint(final promise.BlockNumber) {
-	d.checkpointBlock = final
-	if info, err := os.Stat(d.checkpointPath()); err == nil {
-		d.checkpointSize = info.Size()
-	}
-}
+// close closes the files.
+func (d *diskStore) close() error { return d.blocks.Close() }

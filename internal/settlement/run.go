@@ -18,9 +18,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/platform/transport"
-	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/verdictstore"
-	"github.com/keelhaul/keelhaul/promise"
+	"github.com/keelhaul/keelhaul/internal/rollup/copies"
 )
 
 const (
@@ -99,6 +98,8 @@ func Run(ctx context.Context, n *node.Node) error {
 		func() float64 { return max(0, float64(member.height)-float64(store.Head().Height)) },
 	)
 	offerTransfers(n, store)
+	stopKeepers := copies.Host(n, n.Net.Names(config.ChainRole))
+	defer stopKeepers()
 	checked := newJoinCheck(newVoterCheck(readinessCheck{member, store}, member, log, writer), log, machine, writer)
 	actor := &recordComparer{Actor: checked, log: log, writer: writer}
 	return store.RunWithNode(ctx, n, actor, writer.run)
@@ -127,7 +128,7 @@ func (r readinessCheck) Flush(now time.Time) {
 	r.store.SetReady(r.Ready())
 }
 
-// offerTransfers lets other members fetch the record, and lets each chain fetch its own final blocks.
+// offerTransfers lets other members fetch the record.
 func offerTransfers(n *node.Node, store *verdictstore.Store) {
 	n.Transport.Offer(recordTransfer, func(asker config.Node, argument []byte, w io.Writer) error {
 		var from uint64
@@ -142,22 +143,5 @@ func offerTransfers(n *node.Node, store *verdictstore.Store) {
 			return transport.ErrForbidden
 		}
 		return store.WriteSpan(w, span)
-	})
-	offerToChains(n, protocol.RollupBlocks, func(chain int, from, to promise.BlockNumber, w io.Writer) error {
-		return store.Rollups(chain, from, to, func(r *record.Rollup) error { return rlp.Encode(w, r.Block()) })
-	})
-	offerToChains(n, protocol.RollupFingerprints, func(chain int, from, to promise.BlockNumber, w io.Writer) error {
-		return store.RollupFingerprints(chain, from, to, func(f protocol.RollupFingerprint) error { return rlp.Encode(w, &f) })
-	})
-}
-
-// offerToChains offers a transfer in which a chain asks about a span of its own blocks.
-func offerToChains(n *node.Node, name string, write func(chain int, from, to promise.BlockNumber, w io.Writer) error) {
-	n.Transport.Offer(name, func(asker config.Node, argument []byte, w io.Writer) error {
-		var span struct{ From, To promise.BlockNumber }
-		if asker.Role != config.ChainRole || rlp.DecodeBytes(argument, &span) != nil {
-			return transport.ErrForbidden
-		}
-		return write(n.Net.Genesis.ChainByName(asker.Name), span.From, span.To, w)
 	})
 }

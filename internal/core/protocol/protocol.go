@@ -68,6 +68,7 @@ var Routes = slices.Concat(
 	deliveryRoutes,
 	finalityRoutes,
 	membersRoutes,
+	copiesRoutes,
 )
 
 var (

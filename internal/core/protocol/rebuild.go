@@ -12,10 +12,6 @@ const FinalState = "final-state"
 // transactions that its log still holds, promised or not. The reply is a series of RLP lists of raw transactions.
 const LoggedTransactions = "logged-transactions"
 
-// RollupBlocks names the transfer in which a settlement member gives a chain its final blocks. The argument is the
-// RLP of [from, to], and the reply the RLP of each RollupBlock between them that is retained. The newest always is.
-const RollupBlocks = "rollup-blocks"
-
 // RollupFingerprints names a transfer like RollupBlocks, whose reply is the RLP of a RollupFingerprint for each final
 // block that the member remembers. It remembers them long after it has pruned them.
 const RollupFingerprints = "rollup-fingerprints"

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"bufio"
-	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -10,8 +9,9 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/chain"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
 	shell "github.com/keelhaul/keelhaul/internal/platform/node"
-	"github.com/keelhaul/keelhaul/promise"
+	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
 )
 
 // A chainNode hosts one chain, and implements chain.Store for it.
@@ -20,8 +20,8 @@ type chainNode struct {
 	chain int
 	core  *chain.Chain
 	disk  chainDisk
-	// fetches counts the fetches of accounts, so that the sequencers are asked in turn.
-	fetches int
+	// copies stands in for the members' copies. It has the disk as it was when the block with that hash was fsynced.
+	copies map[common.Hash]chainDisk
 }
 
 // A chainDisk is a chain's write-ahead log and its checkpoint. It implements chain.Log.
@@ -58,6 +58,9 @@ func (c *chainNode) startCore() shell.Actor {
 		state = chain.NewState(c.Genesis, c.chain)
 	}
 	c.core = chain.New(&c.Topology, state, c, c)
+	if err == nil {
+		c.copyBlocks()
+	}
 	c.saveCheckpoints()
 	return c.core
 }
@@ -74,7 +77,26 @@ func (c *chainNode) Sync(done func()) {
 	c.after(c.diskDelay(), func() {
 		c.disk.synced = max(c.disk.synced, next)
 		done()
+		c.copyBlocks()
 	})
+}
+
+// copyBlocks copies the disk, and reports its blocks in the name of every member.
+func (c *chainNode) copyBlocks() {
+	if c.copies == nil {
+		c.copies = map[common.Hash]chainDisk{}
+	}
+	var report protocol.Copied
+	for _, encoded := range c.disk.records {
+		if blockstore.IsSeal(encoded) {
+			seal, _ := blockstore.Decode(encoded)
+			report = protocol.Copied{Last: seal.Header.Number, Hash: seal.Header.Hash(c.Genesis)}
+			c.copies[report.Hash] = c.disk
+		}
+	}
+	for _, member := range c.Names(config.Settlement) {
+		c.core.Receive(c.clock(), member, &report)
+	}
 }
 
 // saveCheckpoints saves checkpoints at random intervals, and prunes the log as far as each checkpoint allows.
@@ -90,69 +112,52 @@ func (c *chainNode) saveCheckpoints() {
 	})
 }
 
-// Repost does nothing, because a simulated disk keeps no final blocks.
-func (c *chainNode) Repost(chain.Repost) {}
+func (c *chainNode) Fail(err error) { c.violate(NoCrash, "%s has stopped: %v", c.Name, err) }
 
-// Rebuild fetches a final header from a settlement member and, unless no account has changed yet, the accounts from a
-// sequencer. It passes the resulting state to done, or nil if a transfer failed.
+// Rebuild replaces the disk's contents with the state at the target, which it gets from a copy by way of a member.
 func (c *chainNode) Rebuild(target chain.RebuildTarget, done func(*chain.State)) {
-	member := c.byName[target.Members[0]].program.(*memberNode)
+	member := c.byName[target.Keepers[0]].program.(*memberNode)
 	c.fetch(member.node, member.ready, func(ok bool) {
-		final := c.judge.final[c.chain][target.Number].Header
-		switch own := target.OwnState(final); {
-		case ok && own != nil:
-			done(c.replaceDisk(own, final))
-		case ok && final.StateDigest == (common.Hash{}):
-			done(c.adopt(final, target.Sequence, nil))
-		case ok && len(target.Sequencers) > 0:
-			from := target.Sequencers[c.fetches%len(target.Sequencers)]
-			c.fetches++
-			c.fetchAccounts(c.byName[from].program.(*sequencerNode), final, target.Sequence, done)
-		default:
+		if !ok {
 			done(nil)
+			return
 		}
+		state, err := c.stateFromCopy(target)
+		if err != nil {
+			c.Fail(err)
+			return
+		}
+		c.note("chain rebuilt", "node", c.Name, "block", target.Number)
+		done(state)
 	})
 }
 
-// fetchAccounts finishes a Rebuild with the accounts that a sequencer's book has for the chain's last final block.
-func (c *chainNode) fetchAccounts(
-	from *sequencerNode, final protocol.Header, sequence promise.Sequence, done func(*chain.State),
-) {
-	var accounts []byte
-	c.fetch(from.node, func() bool {
-		if !from.ready() {
-			return false
-		}
-		block, snapshot := from.core.Book().FinalAccounts(c.chain)
-		if snapshot != nil {
-			accounts = append(binary.BigEndian.AppendUint64(nil, uint64(block)), written(snapshot.Write)...)
-		}
-		return snapshot != nil
-	}, func(ok bool) {
-		if ok {
-			done(c.adopt(final, sequence, reader(accounts)))
-		} else {
-			done(nil)
-		}
-	})
-}
-
-// adopt builds the chain's state at a final block, and replaces the disk's contents with it. It returns nil if the
-// accounts are those of another block.
-func (c *chainNode) adopt(final protocol.Header, sequence promise.Sequence, accounts *bufio.Reader) *chain.State {
-	state, err := chain.ImportState(c.Genesis, c.chain, final, sequence, accounts)
+// stateFromCopy gives the disk a checkpoint of the target, and returns its state.
+func (c *chainNode) stateFromCopy(target chain.RebuildTarget) (*chain.State, error) {
+	copied := c.copies[target.Hash]
+	state, err := chain.ReadFinalState(c.Genesis, c.chain, reader(copied.checkpoint))
 	if err != nil {
-		return nil
+		return nil, err
 	}
-	return c.replaceDisk(state, final)
-}
-
-// replaceDisk replaces the disk's contents with the state at a final block, and returns that state.
-func (c *chainNode) replaceDisk(state *chain.State, final protocol.Header) *chain.State {
-	c.note("chain rebuilt", "node", c.Name, "block", final.Number)
+	var upToTarget chainDisk
+	var final protocol.Header
+	for _, encoded := range copied.records {
+		if record, _ := blockstore.Decode(encoded); record.Start.Block <= target.Number {
+			upToTarget.records, final = append(upToTarget.records, encoded), record.Header
+		}
+	}
+	base := state.Checkpoint(0)
+	base.Resume = 0
+	state, err = chain.Restore(c.Genesis, c.chain, reader(written(base.Write)), &upToTarget)
+	if err != nil {
+		return nil, err
+	}
 	c.disk.erase()
-	c.disk.checkpoint = written(state.Checkpoint(c.disk.Next()).Write)
-	return state
+	saved := state.Checkpoint(c.disk.Next())
+	saved.Final, saved.Resume = final, c.disk.Next()
+	saved.Sequence, saved.Basis = max(saved.Sequence, target.Sequence), saved.Basis.Max(target.Basis)
+	c.disk.checkpoint = written(saved.Write)
+	return chain.Restore(c.Genesis, c.chain, reader(c.disk.checkpoint), &c.disk)
 }
 
 // crash keeps the fsynced log records, and a random number of the log records after them.

@@ -1,0 +1,33 @@
+package protocol
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// copiesRoutes lists the messages between a chain and the keepers of its copies. Package copies encodes the transfers.
+var copiesRoutes = []Route{
+	{80, Copied{}, settlement, chain},
+}
+
+// Copied tells a chain that a keeper has fsynced consecutive blocks, with their transactions. The keeper repeats it
+// until the last of them is final.
+type Copied struct {
+	First promise.BlockNumber `pb:"1"`
+	Last  promise.BlockNumber `pb:"2"`
+	Hash  common.Hash         `pb:"3"` // of block Last
+}
+
+const (
+	// NewBlocks names the endless transfer in which a chain gives a keeper the log records of its blocks as it writes
+	// them. The argument is the keeper's last Copied.
+	NewBlocks = "new-blocks"
+	// OldBlocks names the transfer in which a chain gives a keeper the log records of sealed blocks, or a keeper gives
+	// them back. It starts with a block that is named by its hash, and goes from parent to parent while the sender has
+	// them.
+	OldBlocks = "old-blocks"
+	// ChainCheckpoint names the transfer in which a chain gives a keeper its checkpoint, or a keeper gives it back. A
+	// keeper that has none sends nothing.
+	ChainCheckpoint = "chain-checkpoint"
+)

@@ -1,0 +1,91 @@
+package copies
+
+import (
+	"bufio"
+	"context"
+	"errors"
+
+	"github.com/keelhaul/keelhaul/internal/core/protobuf"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
+)
+
+// A follower appends a chain's feed to the main log of its copy, and reports the blocks that are durable.
+type follower struct {
+	*Keeper
+	log      *disk.Log
+	appended protocol.Copied // the last series of consecutive blocks in the log
+	durable  protocol.Copied // what appended was at the last fsync
+	buffer   []byte
+}
+
+// follow reads the feed until it breaks off.
+func (f *follower) follow(ctx context.Context) error {
+	argument := protobuf.Encode(&f.appended)
+	return onlyDiskError(f.Fetch(ctx, f.Chain, protocol.NewBlocks, argument, func(in *bufio.Reader) (err error) {
+		for err == nil {
+			if f.buffer, err = readItem(in, f.buffer); err != nil {
+				break
+			}
+			if len(f.buffer) == 0 {
+				err = f.endBatch(in)
+			} else {
+				err = f.append(f.buffer)
+			}
+		}
+		return err
+	}))
+}
+
+func (f *follower) append(encoded []byte) error {
+	if f.isFull.Load() {
+		return nil // The feed goes on, since its manifests tell of the checkpoint that makes room.
+	}
+	record, err := blockstore.Decode(encoded)
+	if err != nil {
+		return err
+	}
+	if err := f.log.Append(encoded); err != nil || record.Kind != blockstore.SealRecord {
+		return OwnDisk(err)
+	}
+	b := f.store.Find(blockstore.ID{Number: record.Header.Number, Hash: record.Header.Hash(f.Genesis)})
+	if b == nil && record.Header.Number < f.store.Floor() {
+		return nil
+	}
+	if b == nil {
+		return errors.Join(errors.New("a block lacks some of its records"), OwnDisk(f.store.Err()))
+	}
+	if b.Parent() != (blockstore.ID{Number: f.appended.Last, Hash: f.appended.Hash}) {
+		f.appended.First = b.Header.Number
+	}
+	f.appended.Last, f.appended.Hash = b.Header.Number, b.Hash
+	return nil
+}
+
+// endBatch reads the Manifest, and reports the copied blocks. It does so even if none is new, as a report may be lost.
+func (f *follower) endBatch(in *bufio.Reader) error {
+	manifest := new(Manifest)
+	if err := protobuf.Read(in, manifest); err != nil {
+		return err
+	}
+	f.manifest.Store(manifest)
+	if f.durable != f.appended {
+		if err := f.log.Sync(); err != nil {
+			return OwnDisk(err)
+		}
+		f.durable = f.appended
+	}
+	if f.durable.Last > manifest.Final.Number {
+		f.Net.Send(f.Chain, new(f.durable))
+	}
+	return nil
+}
+
+// onlyDiskError drops the error of a peer or of the network, after which the work is simply tried again.
+func onlyDiskError(err error) error {
+	if IsDiskError(err) {
+		return err
+	}
+	return nil
+}

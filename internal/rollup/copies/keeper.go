@@ -1,0 +1,222 @@
+package copies
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/ethereum/go-ethereum/rlp"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/wire"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+const (
+	// redialDelay is the pause before a keeper asks for the feed again.
+	redialDelay = 50 * time.Millisecond
+	// upkeepInterval is how often a keeper looks for what its copy lacks, and for what it may prune.
+	upkeepInterval = 500 * time.Millisecond
+	// maxSyncDelay is how long a keeper yields to a slow disk. Finality waits for its fsync.
+	maxSyncDelay = 500 * time.Millisecond
+	// checkpointRate is the speed at which a checkpoint replaces an older one, in bytes a second.
+	checkpointRate = 20 << 20
+
+	// unprunableBytes is more than a chain can have beyond RetainMiB, in blocks that are not final or that follow its
+	// checkpoint: nearly a minute of the most that the sequencers deliver by default.
+	unprunableBytes = 2 << 30
+	// accountBytes is more than an account takes in a checkpoint.
+	accountBytes = 96
+)
+
+// Config says which chain a Keeper copies, and how.
+type Config struct {
+	Genesis *genesis.Genesis
+	Tuning  *config.Tuning
+	Chain   string // the name of the chain and its node
+	Dir     string
+	Fetch   Fetch
+	Net     protocol.Sender
+}
+
+// A Keeper keeps the copy of one chain.
+type Keeper struct {
+	Config
+	store *blockstore.Store
+
+	manifest   atomic.Pointer[Manifest] // the last that the chain has sent
+	checkpoint atomic.Uint64            // the block of the copy's checkpoint, or 0 if it has none
+	isLoaded   atomic.Bool              // whether the blocks from before the start are indexed
+	isFull     atomic.Bool              // whether the copy has reached its bound, and takes no more
+	whole      atomic.Uint64            // see Whole
+}
+
+// NewKeeper returns a Keeper that does nothing before Run.
+func NewKeeper(c Config) *Keeper {
+	options := blockstore.LogOptions(c.Tuning.RetainMiB << 20)
+	options.MaxSyncDelay = maxSyncDelay
+	k := &Keeper{Config: c, store: blockstore.New(c.Genesis, filepath.Join(c.Dir, BlocksDir), options)}
+	k.manifest.Store(new(Manifest))
+	return k
+}
+
+// Whole returns the last final block at which the copy had all that the chain has, or 0.
+func (k *Keeper) Whole() promise.BlockNumber { return promise.BlockNumber(k.whole.Load()) }
+
+// Run keeps the copy up to date until ctx ends or the disk fails. It takes new blocks at once, while it still reads the
+// old ones, so a large copy does not hold up finality after a restart.
+func (k *Keeper) Run(ctx context.Context) error {
+	log, err := k.store.FollowNew()
+	if err != nil {
+		return err
+	}
+	rules := &k.Genesis.Chains[k.Genesis.ChainByName(k.Chain)]
+	repairer := NewRepairer(k.store, rules, k.Fetch, []string{k.Chain})
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.Go(func() error { return Repeat(ctx, redialDelay, (&follower{Keeper: k, log: log}).follow) })
+	workers.Go(func() error { return Repeat(ctx, upkeepInterval, k.prune) })
+	workers.Go(func() error {
+		if err := k.load(); err != nil {
+			return err
+		}
+		return Repeat(ctx, upkeepInterval, func(ctx context.Context) error {
+			return onlyDiskError(k.complete(ctx, repairer, log))
+		})
+	})
+	if err := errors.Join(workers.Wait(), k.store.Close()); err != nil {
+		return fmt.Errorf("keep the copy of %s: %w", k.Chain, err)
+	}
+	return nil
+}
+
+func (k *Keeper) checkpointPath() string { return filepath.Join(k.Dir, CheckpointFile) }
+
+// A checkpointHead is the first item of a checkpoint, as far as a keeper understands it.
+type checkpointHead struct {
+	Final protocol.Header
+	Rest  []rlp.RawValue `rlp:"tail"`
+}
+
+// IsLost reports whether an error of disk.ReadFile means that the file is missing or damaged.
+func IsLost(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrCorrupt) }
+
+// load reads what the copy held before the start.
+func (k *Keeper) load() error {
+	var head checkpointHead
+	err := disk.ReadFile(k.checkpointPath(), func(in *bufio.Reader) error { return wire.ReadRLP(in, &head) })
+	if err != nil && !IsLost(err) {
+		return err
+	}
+	k.checkpoint.Store(uint64(head.Final.Number))
+	err = k.store.Load()
+	k.isLoaded.Store(err == nil)
+	return err
+}
+
+// complete fetches the checkpoint and the final blocks that the chain has and the copy lacks.
+func (k *Keeper) complete(ctx context.Context, repairer *Repairer, log *disk.Log) error {
+	m := k.manifest.Load()
+	if m.Final.Number == 0 {
+		return nil
+	}
+	var err error
+	if uint64(m.Checkpoint) > k.checkpoint.Load() {
+		read := func(in *bufio.Reader) error { return k.saveCheckpoint(ctx, in, log) }
+		err = k.Fetch(ctx, k.Chain, protocol.ChainCheckpoint, nil, read)
+	}
+	if k.isFull.Load() {
+		return err
+	}
+	err = errors.Join(err, repairer.Repair(ctx, m.Oldest, m.Final))
+	if err == nil && !repairer.HasHoles() {
+		k.whole.Store(uint64(m.Final.Number))
+	}
+	return err
+}
+
+// saveCheckpoint replaces the copy's checkpoint, once the whole of a later one has arrived.
+func (k *Keeper) saveCheckpoint(ctx context.Context, in *bufio.Reader, log *disk.Log) error {
+	var head checkpointHead
+	if err := wire.ReadRLP(in, &head); err != nil || uint64(head.Final.Number) <= k.checkpoint.Load() {
+		return err
+	}
+	// A limit on accounts that has been lowered removes none.
+	maxBytes := accountBytes * min(max(k.Tuning.MaxAccounts, config.DefaultTuning().MaxAccounts), 1<<32)
+	source := &peerReader{in: in, left: maxBytes}
+	err := disk.WriteFile(k.checkpointPath(), func(w io.Writer) error {
+		if k.checkpoint.Load() > 0 {
+			w = log.RateLimitedWriter(ctx, w, checkpointRate)
+		}
+		if err := rlp.Encode(w, &head); err != nil {
+			return err
+		}
+		_, err := io.Copy(w, source)
+		return err
+	})
+	if source.failed != nil {
+		return source.failed
+	}
+	if err == nil {
+		k.checkpoint.Store(uint64(head.Final.Number))
+	}
+	return OwnDisk(err)
+}
+
+// A peerReader bounds a transfer, and keeps its error apart from those of the disk.
+type peerReader struct {
+	in     io.Reader
+	left   int64
+	failed error
+}
+
+func (r *peerReader) Read(p []byte) (int, error) {
+	n, err := r.in.Read(p)
+	if r.left -= int64(n); r.left < 0 {
+		err = errors.New("the checkpoint is larger than tuning.max_accounts allows")
+	}
+	if !errors.Is(err, io.EOF) {
+		r.failed = err
+	}
+	return n, err
+}
+
+// prune frees what the chain has pruned, and more if the chain retains far more than this node's RetainMiB. It never
+// frees what a rebuild needs. If the copy exceeds its bound all the same, it refuses the feed.
+func (k *Keeper) prune(context.Context) error {
+	maxBytes := k.Tuning.RetainMiB<<20 + unprunableBytes
+	floor := max(k.manifest.Load().Floor, k.store.FirstWithin(maxBytes))
+	err := k.store.Prune(min(floor, promise.BlockNumber(k.checkpoint.Load())))
+	k.isFull.Store(k.store.Size() > maxBytes+unprunableBytes)
+	return err
+}
+
+var errLoading = errors.New("this node is still reading its copy")
+
+// ServeOldBlocks serves the transfer protocol.OldBlocks.
+func (k *Keeper) ServeOldBlocks(argument []byte, w io.Writer) error {
+	if !k.isLoaded.Load() {
+		return errLoading
+	}
+	return ServeOldBlocks(k.store, argument, w)
+}
+
+// ServeCheckpoint serves the transfer protocol.ChainCheckpoint.
+func (k *Keeper) ServeCheckpoint(_ []byte, w io.Writer) error {
+	err := ServeCheckpoint(k.checkpointPath(), w)
+	if IsLost(err) {
+		k.checkpoint.Store(0)
+		return nil
+	}
+	return err
+}
