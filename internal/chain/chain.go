@@ -130,8 +130,6 @@ type Chain struct {
 	finality finality
 	keepers  keepers
 	skipped  promise.Sequence // the highest Ping.Skipped since the start
-	// pingBasis is the latest Ping.Basis since the start. The host saves it.
-	pingBasis protocol.Basis
 
 	// suggestedTip is what wallets should add to the base fee. Any goroutine may read it.
 	suggestedTip atomic.Uint64

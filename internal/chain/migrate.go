@@ -36,7 +36,9 @@ func checkVersion(dir string) error {
 
 // removeVersion1 removes what only version 1 needed, once a checkpoint of this version is durable.
 func removeVersion1(dir string) error {
-	for _, name := range []string{version1CheckpointFile, version1CheckpointFile + disk.RecycledSuffix} {
+	for _, name := range []string{
+		version1CheckpointFile, version1CheckpointFile + disk.RecycledSuffix, "basis", "basis" + disk.RecycledSuffix,
+	} {
 		if err := disk.OS.Remove(filepath.Join(dir, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}

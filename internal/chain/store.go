@@ -31,9 +31,8 @@ const (
 
 // A chain's data directory holds these names.
 const (
-	logDir    = "blocks"
-	agesFile  = "ages"
-	basisFile = "basis"
+	logDir   = "blocks"
+	agesFile = "ages"
 )
 
 // pruneInterval is how often the history is indexed, pruned and repaired in the background.
@@ -54,7 +53,6 @@ type diskStore struct {
 	// newestMark is nil until the chain has been checked against settlement.
 	newestMark atomic.Pointer[ageMark]
 	ages       *blockAges // Only the goroutine that prunes uses it.
-	basis      savedBasis // The goroutine that prunes saves it.
 
 	waiting atomic.Pointer[func()] // the callback for the next fsync
 	wake    chan struct{}          // wakes the goroutine that fsyncs
@@ -81,7 +79,6 @@ func openStore(n *node.Node, chain int) (*diskStore, *State, error) {
 		chain: chain,
 		fetch: n.Transport.Fetch,
 		ages:  loadBlockAges(filepath.Join(n.DataDir, agesFile)),
-		basis: savedBasis{path: filepath.Join(n.DataDir, basisFile)},
 		wake:  make(chan struct{}, 1),
 		jobs:  make(chan func(context.Context) error, 2),
 	}
@@ -103,10 +100,6 @@ func openStore(n *node.Node, chain int) (*diskStore, *State, error) {
 			return nil, nil, errors.Join(fmt.Errorf("open %s: %w", n.DataDir, err), log.Close())
 		}
 	}
-	if err := d.basis.load(); err != nil {
-		return nil, nil, errors.Join(err, log.Close())
-	}
-	state.basis = state.basis.Max(d.basis.onDisk)
 	d.log = log
 	d.blocks.Follow(log, state.rebuilt)
 	d.final.Store(new(state.finalID()))
@@ -188,7 +181,7 @@ func (d *diskStore) start() (stop func() error) {
 	ticker := time.NewTicker(pruneInterval)
 	workers.Go(func() { d.failOnError(handleEach(ctx, d.wake, func(struct{}) error { return d.fsync() })) })
 	workers.Go(func() {
-		tick := func(time.Time) error { return errors.Join(d.basis.save(), d.indexAndPrune()) }
+		tick := func(time.Time) error { return d.indexAndPrune() }
 		d.failOnError(handleEach(ctx, ticker.C, tick))
 	})
 	workers.Go(func() {
@@ -203,7 +196,7 @@ func (d *diskStore) start() (stop func() error) {
 	return func() error {
 		cancel()
 		workers.Wait()
-		return errors.Join(d.basis.save(), d.close())
+		return d.close()
 	}
 }
 

@@ -76,8 +76,6 @@ func Run(ctx context.Context, n *node.Node) error {
 	h.registerMetrics()
 	n.Leaving = func(time.Time) bool { return h.sequencer.PrepareToStop() }
 	n.Mux.Handle("/{$}", jsonrpc.Handler(jsonrpc.Methods{}))
-	n.Transport.Offer(protocol.FinalState, h.sendFinalState)
-	n.Transport.Offer(protocol.LoggedTransactions, h.sendLoggedTransactions)
 	n.Transport.Offer(adminTransfer, h.handleAdmin)
 	return n.Run(ctx, h)
 }
