@@ -88,7 +88,7 @@ func (send Transport) Batch(ctx context.Context, url, method string, params [][]
 }
 
 func (send Transport) post(ctx context.Context, url string, body []byte) (text []byte, status string, err error) {
-	request, err := http.NewRequestWithContext(withCallContext(ctx), http.MethodPost, url, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
 	if err != nil {
 		return nil, "", hideKey(err)
 	}

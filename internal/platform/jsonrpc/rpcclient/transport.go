@@ -2,12 +2,9 @@ package rpcclient
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
-	"time"
 )
 
 // A Transport sends an HTTP request, and returns the body and the status line of the response. Programs outside the
@@ -24,8 +21,7 @@ const progressBytes = 1 << 10
 // Watched returns a Transport like Direct, which calls progressed each time that another KiB of the answer has arrived.
 func Watched(progressed func()) Transport {
 	return func(request *http.Request) (body []byte, status string, err error) {
-		// The caller may have narrowed the context of the request, and a dial must end with it.
-		response, err := HTTPClient.Do(request.WithContext(withCallContext(request.Context())))
+		response, err := HTTPClient.Do(request)
 		if err != nil {
 			return nil, "", err
 		}
@@ -39,29 +35,4 @@ func Watched(progressed func()) Transport {
 		}
 		return answer.Bytes(), response.Status, nil
 	}
-}
-
-// MaxIdleConnections is how many connections to one server are kept open for later calls.
-const MaxIdleConnections = 256
-
-// HTTPClient holds the connections that every Transport shares. It can send only the requests that are passed to a
-// Transport, because it dials with the context that these requests carry.
-var HTTPClient = &http.Client{Transport: &http.Transport{
-	DialContext:         dialWithCallContext,
-	MaxIdleConnsPerHost: MaxIdleConnections,
-	IdleConnTimeout:     30 * time.Second,
-}}
-
-// callContextKey is the context key of the context of the call for which a connection is dialed.
-type callContextKey struct{}
-
-func withCallContext(ctx context.Context) context.Context {
-	return context.WithValue(ctx, callContextKey{}, ctx)
-}
-
-// dialWithCallContext stops dialing when the call is canceled. By default net/http goes on, for two minutes if the
-// server is silent, so abandoned calls could take all of a gateway's file descriptors.
-func dialWithCallContext(ctx context.Context, network, address string) (net.Conn, error) {
-	callContext := ctx.Value(callContextKey{}).(context.Context)
-	return new(net.Dialer).DialContext(callContext, network, address)
 }

@@ -1,0 +1,97 @@
+package rpcclient
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+)
+
+// MaxIdleConnections is how many connections to one server are kept open for later calls.
+const MaxIdleConnections = 256
+
+// HTTPClient holds the connections that every Transport shares.
+var HTTPClient = &http.Client{Transport: new(Connections)}
+
+// Connections is an http.RoundTripper that never has more connections to a server than it has had calls under way there
+// at once, and that makes no call wait for another. Its zero value is ready for use.
+//
+// One http.Transport would not do. In it, a call that has begun to dial takes any connection that is free sooner, and
+// its dial goes on. So each connection has an http.Transport to itself, which one call uses at a time.
+type Connections struct {
+	mu sync.Mutex
+	// idle holds each server's unused transports. The last was used most recently, and is the likeliest to be connected.
+	idle map[string][]*http.Transport
+}
+
+// RoundTrip implements http.RoundTripper.
+func (c *Connections) RoundTrip(request *http.Request) (*http.Response, error) {
+	server := request.URL.Scheme + "://" + request.URL.Host
+	transport := c.take(server)
+	ctx := request.Context()
+	response, err := transport.RoundTrip(request.WithContext(context.WithValue(ctx, callContextKey{}, ctx)))
+	release := sync.OnceFunc(func() { c.put(server, transport) })
+	if err != nil {
+		release()
+		return nil, err
+	}
+	response.Body = releasingBody{response.Body, release}
+	return response, nil
+}
+
+func (c *Connections) take(server string) *http.Transport {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if idle := c.idle[server]; len(idle) > 0 {
+		c.idle[server] = idle[:len(idle)-1]
+		return idle[len(idle)-1]
+	}
+	return &http.Transport{
+		DialContext:     duringCall(new(net.Dialer).DialContext),
+		DialTLSContext:  duringCall(new(tls.Dialer).DialContext),
+		MaxConnsPerHost: 1,
+		IdleConnTimeout: 30 * time.Second,
+	}
+}
+
+func (c *Connections) put(server string, transport *http.Transport) {
+	c.mu.Lock()
+	if c.idle == nil {
+		c.idle = map[string][]*http.Transport{}
+	}
+	hasRoom := len(c.idle[server]) < MaxIdleConnections
+	if hasRoom {
+		c.idle[server] = append(c.idle[server], transport)
+	}
+	c.mu.Unlock()
+	if !hasRoom {
+		transport.CloseIdleConnections()
+	}
+}
+
+// A releasingBody is the body of a response, which frees its connection for the next call when it is closed.
+type releasingBody struct {
+	io.ReadCloser
+	release func()
+}
+
+func (b releasingBody) Close() error {
+	defer b.release()
+	return b.ReadCloser.Close()
+}
+
+// callContextKey is the context key of the context of the call for which a connection is dialed.
+type callContextKey struct{}
+
+type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
+
+// duringCall returns a dial that ends with its call, TLS handshake included. By itself net/http goes on: for two minutes
+// if the server is silent, and for ever if it is silent only in the handshake.
+func duringCall(dial dialFunc) dialFunc {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		return dial(ctx.Value(callContextKey{}).(context.Context), network, address)
+	}
+}
