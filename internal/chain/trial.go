@@ -208,11 +208,7 @@ func prepareAccessList(tx *trialTx) any {
 	return jsonObject{"accessList": tx.AccessList, "gasUsed": hexutil.Uint64(tx.minGas())}
 }
 
-// createAccessList answers eth_createAccessList. Its third parameter is a state override, or the flag with which other
-// nodes are asked to optimize the list, and which makes no difference to a transfer.
+// createAccessList answers eth_createAccessList.
 func (a *api) createAccessList(ctx context.Context, p jsonrpc.Params) (any, error) {
-	if len(p) == 3 && (string(p[2]) == "true" || string(p[2]) == "false") {
-		p = p[:2]
-	}
-	return a.trialMethod(prepareAccessList)(ctx, p)
+	return a.trialMethod(prepareAccessList)(ctx, apitypes.WithoutOptimizeFlag(p))
 }

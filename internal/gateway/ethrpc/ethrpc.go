@@ -2,7 +2,7 @@
 //
 // A transaction's hash is returned only to the call that has won it a promise. Any other call with that transaction
 // gets "already known", unless the promise has broken. A transaction whose nonce is too high waits a moment for the
-// nonces before it. The chain answers every read except the pending nonce, so a transaction has no Ethereum receipt
+// nonces before it. The chain answers every read except pending accounts, so a transaction has no Ethereum receipt
 // until its block is sealed.
 //
 // ethrpc.go lists the methods and relays the reads. send.go implements eth_sendRawTransaction, and sync.go implements
@@ -13,7 +13,6 @@ package ethrpc
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"strings"
 	"time"
@@ -57,8 +56,8 @@ const (
 
 // relayedMethods lists the methods that are passed on to the chain's node.
 var relayedMethods = []string{
-	"eth_blockNumber", "eth_call", "eth_createAccessList", "eth_estimateGas", "eth_feeHistory",
-	"eth_gasPrice", "eth_getBalance", "eth_getBlockByHash", "eth_getBlockByNumber", "eth_getBlockReceipts",
+	"eth_baseFee", "eth_blockNumber", "eth_feeHistory", "eth_gasPrice", "eth_getHeaderByHash",
+	"eth_getBlockByHash", "eth_getBlockByNumber", "eth_getBlockReceipts",
 	"eth_getBlockTransactionCountByHash", "eth_getBlockTransactionCountByNumber", "eth_getCode",
 	"eth_getFilterChanges", "eth_getFilterLogs", "eth_getHeaderByNumber", "eth_getLogs", "eth_getStorageAt",
 	"eth_getTransactionByBlockHashAndIndex", "eth_getTransactionByBlockNumberAndIndex", "eth_getTransactionReceipt",
@@ -139,14 +138,19 @@ func Server(net *config.Network, chain int, backend Backend) *jsonrpc.Server {
 func (e *endpoint) server() *jsonrpc.Server {
 	methods := jsonrpc.Methods{
 		"eth_getTransactionCount": e.transactionCount,
-		"eth_subscribe":           e.subscribe,
-		"eth_unsubscribe":         jsonrpc.Unsubscribe,
-		"eth_accounts": func(context.Context, jsonrpc.Params) (any, error) {
-			return []common.Address{}, nil
+		"eth_getBalance":          e.balance,
+		"eth_call":                e.trialMethod("eth_call", "latest"),
+		"eth_createAccessList":    e.createAccessList,
+		// A wallet estimates what it is about to send, which comes after all open promises.
+		"eth_estimateGas": e.trialMethod("eth_estimateGas", "pending"),
+		"eth_subscribe":   e.subscribe,
+		"eth_unsubscribe": jsonrpc.Unsubscribe,
+		"eth_accounts": func(_ context.Context, p jsonrpc.Params) (any, error) {
+			return []common.Address{}, p.Bind()
 		},
 		// ethers asks for the chain ID along with every send, so this answer must not depend on the chain's node.
-		"eth_chainId": func(context.Context, jsonrpc.Params) (any, error) {
-			return hexutil.Uint64(e.genesis.Chains[e.chain].ChainID), nil
+		"eth_chainId": func(_ context.Context, p jsonrpc.Params) (any, error) {
+			return hexutil.Uint64(e.genesis.Chains[e.chain].ChainID), p.Bind()
 		},
 	}
 	for _, name := range relayedMethods {
@@ -229,26 +233,4 @@ func (e *endpoint) read(ctx context.Context, timeout time.Duration, result any, 
 		return refusal.Unavailable.Because("the node of %s does not answer", e.name)
 	}
 	return err
-}
-
-// transactionCount implements eth_getTransactionCount. The leader answers for the tag "pending", because only the
-// leader knows the open promises. The chain answers for every other tag.
-func (e *endpoint) transactionCount(ctx context.Context, p jsonrpc.Params) (any, error) {
-	var sender common.Address
-	var tag json.RawMessage
-	if err := p.Bind(&sender, &tag); err != nil || !isPending(tag) {
-		return e.relay(ctx, "eth_getTransactionCount", p)
-	}
-	nonce, err := e.backend.Nonce(ctx, e.chain, sender)
-	return hexutil.Uint64(nonce), err
-}
-
-// isPending reports whether a block parameter is the tag "pending", by itself or in the object of EIP-1898.
-func isPending(parameter json.RawMessage) bool {
-	var block struct {
-		BlockNumber string
-		BlockHash   *common.Hash
-	}
-	isValid := json.Unmarshal(parameter, &block.BlockNumber) == nil || json.Unmarshal(parameter, &block) == nil
-	return isValid && block.BlockNumber == "pending" && block.BlockHash == nil
 }
