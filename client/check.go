@@ -29,15 +29,24 @@ var errUnfairTimes = fmt.Errorf("%w: its times are unfair", promise.ErrInvalidRe
 var errMayExpire = fmt.Errorf("%w", errUnfairTimes)
 
 // Check verifies offline that the receipt binds the operator and that it answers the request. The promise must have the
-// request's transactions as its legs, the first transaction's sender as its beneficiary, the full penalty and a fair
-// deadline. If request.Answered is zero, Check does not check how far ahead the blocks are, or how much of the claim
-// window is left. Every error wraps promise.ErrInvalidReceipt.
+// request's transactions as its legs, the first transaction's sender as its beneficiary, a fair penalty and deadline,
+// and must meet the request's options. If request.Answered is zero, Check does not check how far ahead the blocks are,
+// or how much of the claim window is left. Every error wraps promise.ErrInvalidReceipt.
 func (n *Network) Check(r *promise.Receipt, request Request) error {
-	if request.Answered.IsZero() && n.PredecessorOf(r) != nil {
-		return n.checkTerms(r, request, n.Verify)
+	isOfPredecessor := request.Answered.IsZero() && n.PredecessorOf(r) != nil
+	verify := n.verifySigner
+	if isOfPredecessor {
+		verify = n.Verify
 	}
-	if err := n.checkTerms(r, request, n.verifySigner); err != nil {
+	if err := n.checkTerms(r, request, verify); err != nil {
 		return err
+	}
+	if unmet := n.unmetOption(&r.Promise, &request.Options); unmet != "" {
+		return fmt.Errorf("%w: %s; the request is promised all the same, so do not repeat the payment",
+			promise.ErrInvalidReceipt, unmet)
+	}
+	if isOfPredecessor {
+		return nil
 	}
 	return n.checkTimes(&r.Promise, request, false)
 }
@@ -101,7 +110,7 @@ func (n *Network) checkNew(r *promise.Receipt, request Request) error {
 	return n.checkTimes(&r.Promise, request, true)
 }
 
-// checkTerms checks all but the times of a receipt. It leaves the signature to verify.
+// checkTerms checks all but the times of a receipt, and the options. It leaves the signature to verify.
 func (n *Network) checkTerms(r *promise.Receipt, request Request, verify func(*promise.Receipt) error) error {
 	txs := request.Txs
 	p := &r.Promise
@@ -119,14 +128,10 @@ func (n *Network) checkTerms(r *promise.Receipt, request Request, verify func(*p
 	if err != nil || sender != p.Beneficiary {
 		return fmt.Errorf("%w: its beneficiary is not the first transaction's sender", promise.ErrInvalidReceipt)
 	}
-	due := n.Penalty(txs)
-	if due.Cmp(p.Penalty.ToBig()) != 0 {
-		return fmt.Errorf("%w: its penalty is %s wei, of %s that are due",
-			promise.ErrInvalidReceipt, p.Penalty.Dec(), due)
-	}
-	if request.MinPenalty != nil && due.Cmp(request.MinPenalty) < 0 {
-		return fmt.Errorf("%w: its penalty of %s wei is below minPenalty; the request is promised all the same, so "+
-			"do not repeat the payment; ask without minPenalty", promise.ErrInvalidReceipt, due)
+	least, due := n.LeastPenalty(txs), n.Penalty(txs)
+	if p.Penalty.CmpBig(least) < 0 || p.Penalty.CmpBig(due) > 0 {
+		return fmt.Errorf("%w: its penalty is %s wei, and should be from %s to %s",
+			promise.ErrInvalidReceipt, p.Penalty.Dec(), least, due)
 	}
 	return nil
 }
@@ -268,12 +273,26 @@ func checkRequestID(r *promise.Receipt, requestID common.Hash) error {
 	return nil
 }
 
-// Penalty returns what a broken promise for txs pays: PenaltyMultiple times their fees, but at most MaxPenalty.
+// Penalty returns the penalty that the fees of txs buy: PenaltyMultiple times those fees, but at most MaxPenalty.
 func (n *Network) Penalty(txs []*types.Transaction) *big.Int {
+	return n.penaltyAt(txs, Chain.pricePaid)
+}
+
+// LeastPenalty returns the lowest penalty that txs get if Penalty is not on sale: what their base fees buy, but at most
+// LargePenalty.
+func (n *Network) LeastPenalty(txs []*types.Transaction) *big.Int {
+	least := n.penaltyAt(txs, func(c Chain, _ *types.Transaction) *big.Int { return new(big.Int).SetUint64(c.BaseFee) })
+	if n.LargePenalty != nil && least.Cmp(n.LargePenalty) > 0 {
+		least.Set(n.LargePenalty)
+	}
+	return least
+}
+
+func (n *Network) penaltyAt(txs []*types.Transaction, price func(Chain, *types.Transaction) *big.Int) *big.Int {
 	penalty := new(big.Int)
 	for _, tx := range txs {
 		chain, _ := n.ChainByID(tx.ChainId().Uint64())
-		fee := new(big.Int).Mul(chain.pricePaid(tx), new(big.Int).SetUint64(tx.Gas()))
+		fee := new(big.Int).Mul(price(chain, tx), new(big.Int).SetUint64(tx.Gas()))
 		penalty.Add(penalty, fee)
 	}
 	penalty.Mul(penalty, new(big.Int).SetUint64(n.PenaltyMultiple))

@@ -41,7 +41,9 @@ type Client struct {
 	unresolved requestSet
 	// suggestions holds the suggested gas prices. It is nil when they must be fetched.
 	suggestions atomic.Pointer[suggestions]
-	// fetches lets concurrent callers share one fetch of the network or of the suggestions.
+	// clock is the latest reading of the sequencers' clock, or nil.
+	clock atomic.Pointer[clockReading]
+	// fetches lets concurrent callers share one fetch of the network, of the suggestions or of the clock.
 	fetches singleflight.Group
 }
 
@@ -53,7 +55,7 @@ func Dial(ctx context.Context, gateways ...string) (*Client, error) {
 		return nil, errors.New("name at least one gateway")
 	}
 	c := newClient(gateways)
-	if err := c.refreshNetwork(ctx); err != nil {
+	if _, err := c.refreshNetwork(ctx); err != nil {
 		return nil, err
 	}
 	return c, nil
@@ -79,20 +81,25 @@ func (c *Client) refreshNetworkIfStale(ctx context.Context) error {
 	if time.Since(time.UnixMilli(c.networkFetchedMs.Load())).Abs() < networkTTL {
 		return nil
 	}
-	// Other callers may share the fetch, so it must not end with this caller's context.
-	fetched := c.fetches.DoChan("network", func() (any, error) {
-		return nil, c.refreshNetwork(context.WithoutCancel(ctx))
+	_, err := c.fetchShared(ctx, "keelhaul_network", func(ctx context.Context) (any, error) {
+		return c.refreshNetwork(ctx)
 	})
+	return err
+}
+
+// fetchShared returns the result of fetch, which calls the method with that name. Concurrent callers share one fetch, so
+// it does not end with the context of any of them.
+func (c *Client) fetchShared(ctx context.Context, name string, fetch func(context.Context) (any, error)) (any, error) {
 	select {
-	case shared := <-fetched:
-		return shared.Err
+	case shared := <-c.fetches.DoChan(name, func() (any, error) { return fetch(context.WithoutCancel(ctx)) }):
+		return shared.Val, shared.Err
 	case <-ctx.Done():
-		return fmt.Errorf("%w: gave up on keelhaul_network (%w)", ErrUnavailable, ctx.Err())
+		return nil, fmt.Errorf("%w: gave up on %s (%w)", ErrUnavailable, name, ctx.Err())
 	}
 }
 
 // refreshNetwork fetches the network, and with it the gateways that the operator lists.
-func (c *Client) refreshNetwork(ctx context.Context) error {
+func (c *Client) refreshNetwork(ctx context.Context, params ...any) (*Network, error) {
 	requested := time.Now()
 	n := new(Network)
 	accept := func(text json.RawMessage) error {
@@ -105,8 +112,8 @@ func (c *Client) refreshNetwork(ctx context.Context) error {
 		return nil
 	}
 	m := method{name: "keelhaul_network", ifUnanswered: ErrUnavailable}
-	if err := c.gateways.callOne(ctx, m, accept); err != nil {
-		return err
+	if err := c.gateways.callOne(ctx, m, accept, params...); err != nil {
+		return nil, err
 	}
 	if known := c.Network(); known != nil && n.Settlement.Time.IsZero() {
 		n.listedAt = max(n.listedAt, known.Settlement.Number, known.listedAt)
@@ -114,7 +121,7 @@ func (c *Client) refreshNetwork(ctx context.Context) error {
 	c.network.Store(n)
 	c.gateways.setListed(n.Gateways)
 	c.networkFetchedMs.Store(requested.UnixMilli())
-	return nil
+	return n, nil
 }
 
 // A Slot describes a chain's open block, which is the block that new requests are promised for, and its prices.
@@ -131,6 +138,11 @@ type Slot struct {
 	SuggestedGasPrice uint64
 	// MaxPenalty is the largest penalty that is on offer now, in wei.
 	MaxPenalty *big.Int
+
+	// Time is what the sequencers' clock showed when the gateway answered.
+	Time time.Time
+	// ClosedUntil is the time up to which the blocks that seal were then closed to new requests.
+	ClosedUntil time.Time
 }
 
 // Slots returns each chain's open block.
@@ -140,6 +152,7 @@ func (c *Client) Slots(ctx context.Context) (slots []Slot, err error) {
 		Accepting                      bool
 		MinGasPrice, SuggestedGasPrice hexutil.Uint64
 		MaxPenalty                     hexutil.Big
+		TimeMs, ClosedUntilMs          hexutil.Uint64
 	}
 	m := method{name: "keelhaul_slots", ifUnanswered: ErrUnavailable, limits: []limit{{"slots", slotTurns}}}
 	err = c.gateways.call(ctx, m, &in)
@@ -152,6 +165,8 @@ func (c *Client) Slots(ctx context.Context) (slots []Slot, err error) {
 			MinGasPrice:       uint64(s.MinGasPrice),
 			SuggestedGasPrice: uint64(s.SuggestedGasPrice),
 			MaxPenalty:        s.MaxPenalty.ToInt(),
+			Time:              time.UnixMilli(int64(s.TimeMs)),
+			ClosedUntil:       time.UnixMilli(int64(s.ClosedUntilMs)),
 		})
 	}
 	return slots, err

@@ -8,7 +8,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"maps"
 	"math"
@@ -33,7 +32,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/ethtx/txtest"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -132,7 +130,7 @@ func TestASignedReceiptMustAnswerTheRequest(t *testing.T) {
 	for name, change := range map[string]func(*promise.Promise){
 		"request id":       func(p *promise.Promise) { p.RequestID[0]++ },
 		"beneficiary":      func(p *promise.Promise) { p.Beneficiary[0]++ },
-		"penalty":          func(p *promise.Promise) { p.Penalty.SubUint64(&p.Penalty, 1) },
+		"penalty":          func(p *promise.Promise) { p.Penalty.SetUint64(10*21_000*2e8 - 1) },
 		"chain":            func(p *promise.Promise) { p.Legs[1].ChainID = 1 },
 		"hash":             func(p *promise.Promise) { p.Legs[1].TxHash[0]++ },
 		"order":            func(p *promise.Promise) { slices.Reverse(p.Legs) },
@@ -527,7 +525,7 @@ func TestAGatewayThatMisdescribesTheChainsIsLeft(t *testing.T) {
 		if _, known := c.Network().ChainByID(1); !known {
 			t.Errorf("the client believes in the chains %+v", c.Network().Chains)
 		}
-		if err := c.refreshNetwork(t.Context()); err != nil {
+		if _, err := c.refreshNetwork(t.Context()); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -742,10 +740,17 @@ func TestANewClientAcceptsAReceiptInAShortOutageOfSettlement(t *testing.T) {
 }
 
 func TestAReceiptIsNotCalledInvalidByAListOfSignersThatLags(t *testing.T) {
-	for lags, want := range map[bool]error{true: ErrUnavailable, false: promise.ErrInvalidReceipt} {
-		described := networkWith("signers", []common.Address{{1}})
-		described["signersLag"] = lags
-		c := newClient([]string{serve(t, jsonrpc.Methods{"keelhaul_network": scripted(described)})})
+	lagging := networkWith("signers", []common.Address{{1}})
+	for want, proven := range map[error]any{
+		nil: networkJSON, ErrUnavailable: refusal.Overloaded, promise.ErrInvalidReceipt: lagging,
+	} {
+		c := newClient([]string{serve(t, jsonrpc.Methods{"keelhaul_network": func(ctx context.Context, p jsonrpc.Params) (any, error) {
+			var asked struct{ Signer common.Address }
+			if p.Bind(&asked) != nil || asked.Signer != network.Signers[0] {
+				return lagging, nil
+			}
+			return scripted(proven)(ctx, p)
+		}})})
 		if err := c.Verify(t.Context(), receipt()); !errors.Is(err, want) {
 			t.Errorf("got %v, want %v", err, want)
 		}
@@ -798,15 +803,11 @@ func connectionsOfABurst(t *testing.T, roundTrip time.Duration) int32 {
 
 func TestAClientDialsNoMoreConnectionsThanAGatewayAllows(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, 465, func() error {
-		// A busy machine can upset the timing of a burst.
-		for range 20 {
-			if open := connectionsOfABurst(t, 200*time.Millisecond); open > 100 {
-				return fmt.Errorf("the client has opened %d connections", open)
-			}
+	for range 3 {
+		if open := connectionsOfABurst(t, 200*time.Millisecond); open > 96 {
+			t.Fatalf("96 turns have opened %d connections", open)
 		}
-		return nil
-	})
+	}
 }
 
 func TestAbandonedHandshakesDoNotKeepAClientFromDialing(t *testing.T) {
@@ -827,6 +828,10 @@ func TestAbandonedHandshakesDoNotKeepAClientFromDialing(t *testing.T) {
 		defer silent.Close()
 		_, _ = silent.Read(make([]byte, 1)) // The handshake has begun.
 		abandon()
+		_ = silent.SetReadDeadline(time.Now().Add(30 * time.Second))
+		if _, err := io.Copy(io.Discard, silent); errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Fatal("the client keeps the connection of an abandoned handshake")
+		}
 	}
 }
 

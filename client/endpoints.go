@@ -163,6 +163,8 @@ type rpcCall struct {
 	err    error
 	// mayHaveRun is set once an attempt has ended without telling whether the call took effect.
 	mayHaveRun bool
+	// expiresWithAllCopies is set if ErrExpired settles the call, because no copy of it has other limits.
+	expiresWithAllCopies bool
 	// isTurnedAway is set if err is one node's objection to the whole message, such as to its API key. That says
 	// nothing about the call.
 	isTurnedAway bool
@@ -277,7 +279,7 @@ func (m method) toSendAgain(calls []*rpcCall) (again []*rpcCall) {
 	for _, c := range calls {
 		refusal, answered := errors.AsType[*Error](c.err)
 		switch {
-		case c.err == nil, answered && refusal.Receipt != nil:
+		case c.err == nil, answered && refusal.Receipt != nil, c.expiresWithAllCopies && errors.Is(c.err, ErrExpired):
 			continue
 		case neverSent(c.err), c.isTurnedAway, errors.Is(c.err, ErrUnavailable), errors.Is(c.err, ErrPruned):
 			// This attempt has certainly had no effect, and another node may do better.

@@ -140,8 +140,7 @@ func (f *feed) start() (end context.CancelFunc) {
 	return end
 }
 
-// follow passes the feed's new events to handle until ctx ends. If the stream fails, as at a gateway that is too old to
-// take a list of beneficiaries, follow opens another after a while.
+// follow passes the feed's new events to handle until ctx ends. If the stream fails, follow opens another after a while.
 func follow[T any](ctx context.Context, f *feed, topic string, handle func(T)) {
 	for ; ctx.Err() == nil; rpcclient.Sleep(ctx, recentFor) {
 		for event, err := range subscribe[T](ctx, f.record, topic, Filter{}, f.beneficiaries, feedInterval) {

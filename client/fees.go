@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/big"
 	"math/rand/v2"
 	"time"
@@ -54,6 +55,18 @@ func (c *Client) fetchSuggestions(ctx context.Context) *suggestions {
 }
 
 func (c *Call) maxGasPrice() uint64 { return cmp.Or(c.MaxGasPrice, DefaultMaxGasPrice) }
+
+// checkTip refuses a call whose Tip would take its price over its MaxGasPrice.
+func (c *Call) checkTip(chain Chain) error {
+	if c.Tip == nil || c.MaxGasPrice == 0 {
+		return nil
+	}
+	price := new(big.Int).Add(c.Tip, new(big.Int).SetUint64(chain.BaseFee))
+	if price.Cmp(new(big.Int).SetUint64(c.MaxGasPrice)) > 0 {
+		return fmt.Errorf("%w: with its tip a call pays %s wei a gas, which is over its highest gas price", ErrMalformed, price)
+	}
+	return nil
+}
 
 // price returns what a call offers for each gas. A call that sets no tip offers the suggested price or floor, whichever
 // is higher, but at most its MaxGasPrice.

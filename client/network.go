@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"math/big"
@@ -32,6 +33,8 @@ type Network struct {
 	// PenaltyMultiple is how many times its fees a broken promise pays, up to MaxPenalty.
 	PenaltyMultiple uint64
 	MaxPenalty      *big.Int
+	// LargePenalty is the size above which a penalty may not be on sale.
+	LargePenalty *big.Int
 	// GraceBlocks is the number of settlement blocks between the seal of a promise's last block and its deadline.
 	GraceBlocks uint64
 	// ClaimWindow is for how many settlement blocks after its deadline a promise can be claimed.
@@ -49,8 +52,6 @@ type Network struct {
 
 	// listedAt is a settlement block that Signers is no older than. A gateway states it also if Settlement is zero.
 	listedAt uint64
-	// signersLag is set if the leader has a settlement block after listedAt, and so may sign with a newer key.
-	signersLag bool
 }
 
 // A RetiredSigner is a key whose receipts are valid if their deadline is at most LastDeadline.
@@ -118,8 +119,7 @@ func (n *Network) UnmarshalJSON(text []byte) error {
 		GenesisTimeMs, SlotMs, SettlementBlockMs  hexutil.Uint64
 		PenaltyMultiple, GraceBlocks, ClaimWindow hexutil.Uint64
 		ListedAt                                  hexutil.Uint64
-		SignersLag                                bool
-		MaxPenalty                                hexutil.Big
+		MaxPenalty, LargePenalty                  *hexutil.Big
 		Gateways                                  []string
 		Settlement                                *struct{ Number, TimeMs hexutil.Uint64 }
 		Chains                                    []struct {
@@ -142,11 +142,11 @@ func (n *Network) UnmarshalJSON(text []byte) error {
 		Slot:            millis(in.SlotMs),
 		SettlementBlock: millis(in.SettlementBlockMs),
 		PenaltyMultiple: uint64(in.PenaltyMultiple),
-		MaxPenalty:      in.MaxPenalty.ToInt(),
+		MaxPenalty:      cmp.Or(in.MaxPenalty.ToInt(), new(big.Int)),
+		LargePenalty:    in.LargePenalty.ToInt(),
 		GraceBlocks:     uint64(in.GraceBlocks),
 		ClaimWindow:     uint64(in.ClaimWindow),
 		listedAt:        uint64(in.ListedAt),
-		signersLag:      in.SignersLag,
 	}
 	if in.Settlement != nil {
 		n.Settlement = SettlementHead{uint64(in.Settlement.Number), time.UnixMilli(int64(in.Settlement.TimeMs))}
@@ -160,8 +160,8 @@ func (n *Network) UnmarshalJSON(text []byte) error {
 			Offset:   millis(chain.OffsetMs),
 		})
 	}
-	if len(n.Chains) == 0 || n.SettlementBlock <= 0 {
-		return errors.New("the network has no chains, or no settlementBlockMs")
+	if len(n.Chains) == 0 || n.Slot <= 0 || n.SettlementBlock <= 0 {
+		return errors.New("the network has no chains, no slotMs or no settlementBlockMs")
 	}
 	if slices.ContainsFunc(n.Chains, func(c Chain) bool { return c.ChainID == 0 }) {
 		return errors.New("the network has a chain with the ID 0")

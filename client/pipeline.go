@@ -45,7 +45,8 @@ type Call struct {
 	// repriced. A call without a Tip pays what the network suggests or demands. A tip above the minimum price buys a
 	// higher penalty, not a better position.
 	Tip *big.Int
-	// MaxGasPrice is the highest price per gas that a call without a Tip pays, in wei. Zero means DefaultMaxGasPrice.
+	// MaxGasPrice is the highest price per gas that the call pays, in wei. Zero means DefaultMaxGasPrice, or with a Tip,
+	// no limit.
 	MaxGasPrice uint64
 }
 
@@ -89,8 +90,9 @@ type Future struct {
 	receipt *promise.Receipt
 	err     error
 	done    chan struct{}
-	// firstSent is when the request's transactions were first sent. It is zero unless a Pipeline has signed them.
-	firstSent time.Time
+	// called is when the request was made. Its relative options count from then.
+	called time.Time
+	copies sentCopies
 }
 
 // Wait waits for the request to end, and returns its receipt, which has been checked as by Client.Promise.
@@ -108,8 +110,7 @@ func (f *Future) Txs() []*types.Transaction {
 
 // Send queues a request for one promise that covers 1 to 16 calls, and returns at once. It copies its arguments.
 func (p *Pipeline) Send(options Options, calls ...Call) *Future {
-	options.MinPenalty = cloneAmount(options.MinPenalty)
-	future := &Future{request: Request{Options: options}, done: make(chan struct{})}
+	future := &Future{request: Request{Options: options.clone()}, called: time.Now(), done: make(chan struct{})}
 	future.calls, future.err = cloneCalls(calls)
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -236,6 +237,9 @@ func (p *Pipeline) sign(calls []Call) (txs []*types.Transaction, err error) {
 		if !ok {
 			names := p.client.Network().chainNames()
 			return nil, fmt.Errorf("%w: %q is none of %s", ErrUnknownChain, call.Chain, names)
+		}
+		if err := call.checkTip(chain); err != nil {
+			return nil, err
 		}
 		if _, known := p.nonces[chain.ChainID]; !known {
 			next, err := p.client.Nonce(p.ctx, chain.Name, crypto.PubkeyToAddress(p.key.PublicKey))

@@ -6,9 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math/big"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -17,17 +15,6 @@ import (
 
 	"github.com/keelhaul/keelhaul/promise"
 )
-
-// Options restrict the promise that a request accepts. The zero value asks for the defaults.
-type Options struct {
-	// MaxBlocksAhead is how many of each chain's next open blocks the request accepts. With 1, it accepts only the
-	// first block that is still open. Zero means the default, which is 3.
-	MaxBlocksAhead uint64
-	// MinPenalty is the lowest penalty that the request accepts, in wei.
-	MinPenalty *big.Int
-	// Salt is part of the request ID. Use a new salt to get a new promise for transactions whose promise was broken.
-	Salt common.Hash
-}
 
 // A Request is what the client asked for. Network.Check checks a receipt against it.
 type Request struct {
@@ -46,16 +33,25 @@ func (r *Request) id() common.Hash {
 	return promise.RequestID(hashes, r.Salt)
 }
 
+func (r *Request) chainIDs() (ids []uint64) {
+	for _, tx := range r.Txs {
+		ids = append(ids, tx.ChainId().Uint64())
+	}
+	return ids
+}
+
 // Promise asks for one promise that covers 1 to 16 signed transactions, and checks the receipt with Network.Check. The
 // same transactions and salt get the same promise for at least a minute. Later, they get ErrAlreadyIncluded if they are
 // in a block, and ErrOutcomeUnknown if a nonce is used and the chain may have pruned their block. If the promise of
-// a repeat has a penalty below MinPenalty, the error is ErrAlreadyKnown, and holds the receipt.
+// a repeat does not meet its options, the error is ErrAlreadyKnown, and holds the receipt.
 //
 // A gateway that was silent may still forward its copy of a request. So once an attempt has had no clear answer, this
 // Client reports every refusal of the request as ErrOutcomeUnknown, in later calls too, until no copy can be admitted.
-// That is so when the request is wrong, or when another transaction has used one of its nonces in a final block.
+// That is so when the request is wrong, or when another transaction has used one of its nonces in a final block. It is
+// also so after ErrExpired, if every call for the request had the same options. MaxBlocksAhead and ExpiresIn then count
+// from the first of those calls.
 func (c *Client) Promise(ctx context.Context, txs []*types.Transaction, options Options) (*promise.Receipt, error) {
-	f := &Future{request: Request{Txs: txs, Options: options}}
+	f := &Future{request: Request{Txs: txs, Options: options.clone()}, called: time.Now()}
 	c.promiseAll(ctx, []*Future{f})
 	return f.receipt, f.err
 }
@@ -67,16 +63,23 @@ func (c *Client) promiseAll(ctx context.Context, requests []*Future) {
 	var calls []*rpcCall
 	var sent []*Future // sent[i] is the request of calls[i].
 	for _, f := range requests {
-		param, err := f.request.param()
-		var isUnresolved bool
-		f.firstSent, isUnresolved = c.unresolved.find(f.request.id())
-		if f.calls != nil && !isUnresolved {
-			f.firstSent = time.Now()
+		isUnresolved := c.recall(f)
+		f.err = outage
+		if f.err == nil && f.copies.sent == nil {
+			f.err = c.fixOptions(ctx, f)
 		}
-		f.err = cmp.Or(err, outage)
+		if isTransient(f.err) {
+			outage = f.err // The other requests need not wait through the same retries.
+		}
+		var param any
 		if f.err == nil {
-			call := &rpcCall{params: []any{param}, accept: f.acceptReceipt(check), mayHaveRun: isUnresolved}
-			calls = append(calls, call)
+			param, f.err = promiseParam(f.request.Txs, f.copies.sent)
+		}
+		if f.err == nil {
+			calls = append(calls, &rpcCall{
+				params: []any{param}, accept: c.acceptReceipt(f, check),
+				mayHaveRun: isUnresolved, expiresWithAllCopies: !f.copies.haveOtherLimits,
+			})
 			sent = append(sent, f)
 		} else if isUnresolved {
 			f.err = fmt.Errorf("%w: the request could not be sent again: %v", ErrOutcomeUnknown, f.err)
@@ -96,44 +99,73 @@ func (c *Client) promiseAll(ctx context.Context, requests []*Future) {
 		if errors.Is(f.err, ErrNonceTooLow) && mayBeIncluded {
 			f.err = c.explainSpentNonce(lookups, f, calls[i])
 		}
-		if errors.Is(f.err, ErrOutcomeUnknown) {
-			c.unresolved.add(f.request.id(), f.firstSent)
+		switch {
+		case errors.Is(f.err, ErrOutcomeUnknown):
+			c.unresolved.add(f.request.id(), f.copies)
+		case errors.Is(f.err, ErrExpired):
+			c.unresolved.remove(f.request.id())
+			c.clock.Store(nil) // The cut-off may have moved, or this machine may have slept.
 		}
 	}
 }
 
-// acceptReceipt returns the accept function of the call that asks for the Future's promise.
-func (f *Future) acceptReceipt(check receiptChecker) func(json.RawMessage) error {
+// fixOptions sets the options with which every copy of a request is sent.
+func (c *Client) fixOptions(ctx context.Context, f *Future) error {
+	options, err := c.AbsoluteOptions(ctx, f.request.Options, f.called, f.request.chainIDs()...)
+	if err == nil {
+		f.copies.asked, f.copies.sent = f.request.Options, &options
+	}
+	return err
+}
+
+// acceptReceipt returns the accept function of the call that asks for a Future's promise.
+func (c *Client) acceptReceipt(f *Future, check receiptChecker) func(json.RawMessage) error {
 	return func(text json.RawMessage) error {
 		receipt := new(promise.Receipt)
 		if err := decodeInto(receipt)(text); err != nil {
 			return err
 		}
-		f.request.Answered = time.Now()
-		// A repeat gets its earlier promise whatever its MinPenalty, so a lower penalty does not make a receipt invalid.
-		request := f.request
-		request.MinPenalty = nil
+		request := Request{Txs: f.request.Txs, Options: *f.copies.sent, Answered: time.Now()}
 		if err := check(receipt, func(n *Network) error { return n.checkNew(receipt, request) }); err != nil {
 			return err
 		}
-		if penalty := &receipt.Promise.Penalty; f.request.MinPenalty != nil && penalty.CmpBig(f.request.MinPenalty) < 0 {
-			return &Error{Reason: ErrAlreadyKnown, Receipt: receipt, Message: fmt.Sprintf("already_known: the request "+
-				"is promised, with a penalty of %s wei, which is below minPenalty; do not repeat it", penalty.Dec())}
+		// A repeat gets its earlier promise whatever its options, so an unmet option does not make a receipt invalid.
+		if unmet := c.Network().unmetOption(&receipt.Promise, &request.Options); unmet != "" {
+			return &Error{Reason: ErrAlreadyKnown, Receipt: receipt,
+				Message: "already_known: the request is promised, but " + unmet + "; do not repeat it"}
 		}
 		f.receipt = receipt
 		return nil
 	}
 }
 
-// param returns the request as the parameter of keelhaul_promise.
-func (r *Request) param() (any, error) {
-	param := struct {
-		Txs            []hexutil.Bytes `json:"txs"`
-		MaxBlocksAhead hexutil.Uint64  `json:"maxBlocksAhead,omitzero"`
-		MinPenalty     *hexutil.Big    `json:"minPenalty,omitzero"`
-		Salt           common.Hash     `json:"salt,omitzero"`
-	}{nil, hexutil.Uint64(r.MaxBlocksAhead), (*hexutil.Big)(r.MinPenalty), r.Salt}
-	for _, tx := range r.Txs {
+// promiseParam returns the parameter of keelhaul_promise.
+func promiseParam(txs []*types.Transaction, o *Options) (any, error) {
+	type blockRange struct {
+		ChainID hexutil.Uint64 `json:"chainId"`
+		Min     hexutil.Uint64 `json:"min,omitzero"`
+		Max     hexutil.Uint64 `json:"max,omitzero"`
+	}
+	var param struct {
+		Txs                []hexutil.Bytes `json:"txs"`
+		MaxBlocksAhead     hexutil.Uint64  `json:"maxBlocksAhead,omitzero"`
+		Blocks             []blockRange    `json:"blocks,omitzero"`
+		ExpiresAtMs        hexutil.Uint64  `json:"expiresAtMs,omitzero"`
+		MinPenalty         *hexutil.Big    `json:"minPenalty,omitzero"`
+		AcceptLowerPenalty bool            `json:"acceptLowerPenalty"`
+		Salt               common.Hash     `json:"salt,omitzero"`
+	}
+	param.MaxBlocksAhead = hexutil.Uint64(o.MaxBlocksAhead)
+	param.MinPenalty = (*hexutil.Big)(o.MinPenalty)
+	param.AcceptLowerPenalty = true
+	param.Salt = o.Salt
+	for _, r := range o.Blocks {
+		param.Blocks = append(param.Blocks, blockRange{hexutil.Uint64(r.ChainID), hexutil.Uint64(r.Min), hexutil.Uint64(r.Max)})
+	}
+	if !o.ExpiresAt.IsZero() {
+		param.ExpiresAtMs = hexutil.Uint64(o.ExpiresAt.UnixMilli())
+	}
+	for _, tx := range txs {
 		raw, err := tx.MarshalBinary()
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
@@ -203,15 +235,16 @@ func (c *Client) checkAtGateways(ctx context.Context, receipt *promise.Receipt, 
 type receiptChecker func(*promise.Receipt, func(*Network) error) error
 
 // receiptChecker returns the checker for the receipts of one call. If a check may have failed because the copy of the
-// network is out of date, the checker fetches the network again, at most once for all receipts. The copy goes out of
-// date when a signing key is rotated, and when an outage leaves the height of settlement behind the clock. If no
-// gateway describes the network, or its signers lag, the receipt may still be good, so the error does not wrap
-// promise.ErrInvalidReceipt.
+// network is out of date, the checker fetches the network again, at most once for each signer. The copy goes out of
+// date when a signing key is rotated, and when an outage leaves the height of settlement behind the clock. The fetch
+// names the signer, so the gateway either lists that key or proves its list current. If no gateway can, the receipt may
+// still be good, so the error does not wrap promise.ErrInvalidReceipt.
 //
 // An honest receipt looks too late to claim if an outage has delayed it, or if settlement's clock is slow. The checker
 // accepts such a receipt once its promise is in the record, where it is judged without a claim.
 func (c *Client) receiptChecker(ctx context.Context) receiptChecker {
-	refresh := sync.OnceValue(func() error { return c.refreshNetwork(ctx) })
+	fetchedFor := map[common.Address]*Network{}
+	var outage error
 	asksRecord := true // It turns false at the first miss, so that a batch of bad receipts waits only once.
 	return func(r *promise.Receipt, check func(*Network) error) error {
 		n := c.Network()
@@ -219,19 +252,18 @@ func (c *Client) receiptChecker(ctx context.Context) receiptChecker {
 		if err == nil {
 			return nil
 		}
-		signer, _ := n.Domain.Signer(r.Batch, r.Signature)
+		signer, badSignature := n.Domain.Signer(r.Batch, r.Signature)
 		mayBeOutOfDate := errors.Is(err, errUnfairTimes) || !slices.Contains(n.Signers, signer)
-		if !mayBeOutOfDate {
+		if badSignature != nil || !mayBeOutOfDate {
 			return err
 		}
-		if failure := refresh(); failure != nil {
-			return fmt.Errorf("the receipt cannot be checked (%v) until keelhaul_network answers (%v)", err, failure)
+		if fetchedFor[signer] == nil && outage == nil {
+			fetchedFor[signer], outage = c.refreshNetwork(ctx, map[string]any{"signer": signer})
 		}
-		n = c.Network()
-		err = check(n)
-		if err != nil && n.signersLag && !slices.Contains(n.Signers, signer) {
-			return fmt.Errorf("the receipt cannot be checked (%v) until the list of signers has caught up", err)
+		if fetchedFor[signer] == nil {
+			return fmt.Errorf("the receipt cannot be checked (%v) until keelhaul_network answers (%v)", err, outage)
 		}
+		err = check(fetchedFor[signer])
 		if errors.Is(err, errMayExpire) && asksRecord {
 			if asksRecord = c.isRecordedSoon(ctx, r); asksRecord {
 				return nil

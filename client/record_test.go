@@ -119,7 +119,7 @@ func TestAStreamFindsItsStartWithinARateLimit(t *testing.T) {
 			}
 			number := hexutil.Uint64(10_000)
 			_ = p.Bind(&number) // The tag "latest" is not a number.
-			return object{"number": number, "timeMs": number * defaultBlockMs}, nil
+			return object{"number": number, "timeMs": number * 1000, "settlementBlockMs": "0x3e8"}, nil
 		},
 	}))
 	if _, err := record.positionAt(t.Context(), "verdicts", time.Now().Add(-time.Hour)); err != nil {
@@ -199,7 +199,7 @@ func TestAStreamThatWaitedThroughAnOutageIsPrunedOnlyIfItMissedBlocks(t *testing
 				if number <= lastBefore {
 					made = now.Add(-2 * time.Hour)
 				}
-				return object{"number": number, "timeMs": hexutil.Uint64(made.UnixMilli())}, nil
+				return object{"number": number, "timeMs": hexutil.Uint64(made.UnixMilli()), "settlementBlockMs": "0x3e8"}, nil
 			},
 		}))
 		from, err := record.positionAt(t.Context(), "verdicts", now.Add(-time.Hour))

@@ -18,8 +18,6 @@ import (
 )
 
 const (
-	// defaultBlockMs is the interval of settlement blocks at a node that is too old to state it.
-	defaultBlockMs = 1000
 	// spareBlocks is how many more blocks than whole intervals a span of time can hold: one for the rest of the span,
 	// and one because a late block is followed by an early one.
 	spareBlocks = 2
@@ -193,7 +191,10 @@ func (r *Record) positionAt(ctx context.Context, topic string, moment time.Time)
 	if err != nil {
 		return 0, err
 	}
-	intervals := hexutil.Uint64(time.Since(moment).Milliseconds()) / cmp.Or(latest.SettlementBlockMs, defaultBlockMs)
+	if latest.SettlementBlockMs == 0 {
+		return 0, errors.New("the node's settlement block has no settlementBlockMs")
+	}
+	intervals := hexutil.Uint64(time.Since(moment).Milliseconds()) / latest.SettlementBlockMs
 	number := latest.Number - min(latest.Number, intervals+spareBlocks)
 	block, err := r.readBlock(ctx, number)
 	if errors.Is(err, ErrPruned) {

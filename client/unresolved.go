@@ -27,29 +27,66 @@ const clockMargin = time.Minute
 var errMayBePruned = errors.New("a nonce is used, and the chain has pruned blocks that may have held these very " +
 	"transactions; do not repeat the payment unless your own records show that it was not made")
 
-// A requestSet holds at least the latest maxUnresolved request IDs that were added. With each it holds the time at
-// which the request's transactions were first sent, or zero if that is not known. Its zero value is empty.
-type requestSet struct {
-	mu           sync.Mutex
-	newer, older map[common.Hash]time.Time
+// sentCopies describes the copies of a request that this Client has sent.
+type sentCopies struct {
+	// first is when the request's transactions were first sent. It is zero unless a Pipeline has signed them.
+	first time.Time
+	// asked has the options of the latest call, and sent their absolute form, or nil until that is known.
+	asked Options
+	sent  *Options
+	// haveOtherLimits is set if an earlier call had other options, so that its copies may expire later.
+	haveOtherLimits bool
 }
 
-func (s *requestSet) add(id common.Hash, firstSent time.Time) {
+// recall reports whether an earlier call for a request has ended in ErrOutcomeUnknown. If so, the request takes over
+// what is known of that call's copies.
+func (c *Client) recall(f *Future) (isUnresolved bool) {
+	earlier, isUnresolved := c.unresolved.find(f.request.id())
+	switch {
+	case isUnresolved && earlier.asked.hasSameLimits(&f.request.Options):
+		f.copies = earlier
+		f.copies.sent = new(*earlier.sent)
+		f.copies.sent.MinPenalty = f.request.MinPenalty
+	case isUnresolved:
+		f.copies = sentCopies{first: earlier.first, haveOtherLimits: true}
+	case f.calls != nil:
+		f.copies.first = time.Now()
+	}
+	return isUnresolved
+}
+
+// A requestSet holds at least the latest maxUnresolved request IDs that were added. Its zero value is empty.
+type requestSet struct {
+	mu           sync.Mutex
+	newer, older map[common.Hash]sentCopies
+}
+
+func (s *requestSet) add(id common.Hash, copies sentCopies) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.newer == nil || len(s.newer) == maxUnresolved {
-		s.newer, s.older = map[common.Hash]time.Time{}, s.newer
+		s.newer, s.older = map[common.Hash]sentCopies{}, s.newer
 	}
-	s.newer[id] = firstSent
+	if concurrent, found := s.newer[id]; found && (concurrent.haveOtherLimits || !concurrent.sent.hasSameLimits(copies.sent)) {
+		copies.haveOtherLimits = true
+	}
+	s.newer[id] = copies
 }
 
-func (s *requestSet) find(id common.Hash) (firstSent time.Time, found bool) {
+func (s *requestSet) remove(id common.Hash) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if firstSent, found = s.newer[id]; !found {
-		firstSent, found = s.older[id]
+	delete(s.newer, id)
+	delete(s.older, id)
+}
+
+func (s *requestSet) find(id common.Hash) (copies sentCopies, found bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if copies, found = s.newer[id]; !found {
+		copies, found = s.older[id]
 	}
-	return firstSent, found
+	return copies, found
 }
 
 // explainSpentNonce returns the error of a request whose call ended in ErrNonceTooLow. That refusal does not say whose
@@ -59,7 +96,7 @@ func (s *requestSet) find(id common.Hash) (firstSent time.Time, found bool) {
 func (c *Client) explainSpentNonce(ctx context.Context, f *Future, call *rpcCall) error {
 	refusal, _ := errors.AsType[*Error](call.err)
 	for {
-		replaced, err := c.isReplaced(ctx, f.request.Txs, f.firstSent)
+		replaced, err := c.isReplaced(ctx, f.request.Txs, f.copies.first)
 		switch {
 		case errors.Is(err, ErrAlreadyIncluded):
 			return err

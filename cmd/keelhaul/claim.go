@@ -5,6 +5,10 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"time"
+
+	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 type claimCmd struct {
@@ -25,7 +29,20 @@ func (c *claimCmd) Run(ctx context.Context) error {
 	if c.JSON {
 		return json.NewEncoder(os.Stdout).Encode(map[string]any{"promiseHash": p.Hash()})
 	}
-	fmt.Printf("Promise %d, %s, is in the record, and will be judged with nothing more to do.\n", p.Sequence, p.Hash())
-	fmt.Println("If the operator had hidden it, no escrow is reserved for it, so its penalty may become a debt.")
+	fmt.Printf("Promise %d, %s, is in the record.\n", p.Sequence, p.Hash())
+	// The claim has succeeded whatever this read gives, and a settlement member may be all that answers.
+	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
+	verdict, _ := record.Verdict(ctx, receipt)
+	fmt.Println(afterClaim(receipt, verdict))
 	return nil
+}
+
+// afterClaim says what is left to happen to a promise that is in the record. v may be out of date, or zero.
+func afterClaim(receipt *promise.Receipt, v client.Verdict) string {
+	if v.Status == client.Honored || v.Status == client.Broken {
+		return explain(receipt, v)
+	}
+	return "There is nothing more to do; keelhaul verdict --wait shows its verdict. Only if the operator had hidden it " +
+		"is no escrow reserved for it, so that its penalty may become a debt."
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -18,6 +19,9 @@ type faultCmd struct {
 }
 
 func (c *faultCmd) Run(ctx context.Context) error {
+	if c.Ms != 0 && c.Do != "lag" {
+		return errors.New("only a lag has a delay; leave out --ms, or say how long the fault lasts with --for")
+	}
 	fault := devnet.Fault{Do: c.Do, Target: c.Target, Ms: c.Ms}
 	err := devnet.InjectAt(ctx, c.Dir, fault, c.For, func(targets []string) {
 		fmt.Printf("%s: %s, for %v\n", c.Do, strings.Join(targets, ", "), c.For)

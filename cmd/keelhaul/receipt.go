@@ -31,8 +31,8 @@ type nodeFlags struct {
 }
 
 // Validate refuses an empty argument, which kong would take for a flag that is not given, a repeated flag of which kong
-// would keep only the last value, and --url with --dir. In a script, each would make the command do something else and
-// succeed.
+// would keep only the last value, and a flag that another would override. In a script, each would make the command do
+// something else and succeed.
 func (nodeFlags) Validate(command *kong.Context) error {
 	for _, arg := range command.Args {
 		hasEmptyValue := strings.HasPrefix(arg, "--") && strings.HasSuffix(arg, "=") && strings.Count(arg, "=") == 1
@@ -54,6 +54,9 @@ func (nodeFlags) Validate(command *kong.Context) error {
 	}
 	if given["url"] && given["dir"] {
 		return errors.New("--url and --dir both name a network; give only one")
+	}
+	if given["key"] && given["tx"] {
+		return errors.New("the transactions of --tx are signed already; leave out --key")
 	}
 	return nil
 }

@@ -6,8 +6,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/big"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -25,12 +27,11 @@ type sendCmd struct {
 	Value  etherAmount     `xor:"value" placeholder:"ETHER" help:"The amount of ether that each leg sends."`
 	Data   hexData         `xor:"data" placeholder:"HEX" help:"Each leg's call data."`
 	Key    *string         `env:"KEELHAUL_PRIVATE_KEY" placeholder:"HEX" help:"The sender's private key (default: a new one, which has funds on a local network)."`
-	Tx     signedTxs       `xor:"to,value,data,price" placeholder:"HEX" help:"Send transactions that are signed already."`
+	Tx     signedTxs       `xor:"to,value,data,price,tip" placeholder:"HEX" help:"Send transactions that are signed already."`
 
-	MaxGasPrice    gweiAmount  `xor:"price" placeholder:"GWEI" help:"The highest gas price to pay when a chain is congested (default: 1000)."`
-	MaxBlocksAhead uint64      `placeholder:"N" help:"How many open blocks the promise may choose from. 1 accepts only the first (default: 3)."`
-	MinPenalty     etherAmount `placeholder:"ETHER" help:"Accept no promise whose penalty is lower."`
-	Salt           common.Hash `placeholder:"HEX" help:"The request's salt. Use a new salt to get a new promise for transactions whose promise broke."`
+	Tip         gweiAmount `xor:"tip" placeholder:"GWEI" help:"Pay exactly this on top of the base fee, which buys a higher penalty (default: what the network asks)."`
+	MaxGasPrice gweiAmount `xor:"price" placeholder:"GWEI" help:"The highest gas price to pay when a chain is congested (default: 1000)."`
+	limitFlags
 
 	Out  string `type:"path" placeholder:"FILE" help:"Also save the receipt in this file."`
 	Wait bool   `xor:"wait" help:"Wait for the verdict too."`
@@ -45,6 +46,10 @@ type promisedError struct{ error }
 func (promisedError) ExitCode() int { return 3 }
 
 func (c *sendCmd) Run(ctx context.Context) error {
+	called := time.Now()
+	if err := c.check(); err != nil {
+		return err
+	}
 	if err := c.checkOut(); err != nil {
 		return fmt.Errorf("nothing was sent, because the receipt could not be saved: %w", err)
 	}
@@ -52,7 +57,7 @@ func (c *sendCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	receipt, err := c.requestPromise(ctx, gateways)
+	receipt, err := c.requestPromise(ctx, gateways, called)
 	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Receipt != nil {
 		receipt = refusal.Receipt
 	}
@@ -120,15 +125,40 @@ func (c *sendCmd) report(ctx context.Context, gateways *client.Client, receipt *
 }
 
 // requestPromise gets a promise for the transactions of --tx, or else for new transactions that it builds and signs.
-func (c *sendCmd) requestPromise(ctx context.Context, gateways *client.Client) (*promise.Receipt, error) {
-	options := client.Options{MaxBlocksAhead: c.MaxBlocksAhead, MinPenalty: c.MinPenalty.wei.ToBig(), Salt: c.Salt}
+func (c *sendCmd) requestPromise(ctx context.Context, gateways *client.Client, called time.Time) (*promise.Receipt, error) {
 	if len(c.Tx) > 0 && len(c.Chains) > 0 {
 		return nil, errors.New("a signed transaction names its own chain; give either chains or --tx")
 	}
+	network := gateways.Network()
+	if len(c.Tx) == 0 && len(c.Chains) == 0 {
+		c.Chains = []string{network.Chains[0].Name}
+	}
+	options, err := c.options(ctx, gateways, called, c.chainIDs(network))
+	if err != nil {
+		return nil, c.advise(err, nil, "")
+	}
 	if len(c.Tx) > 0 {
 		receipt, err := gateways.Promise(ctx, c.Tx.list(), options)
-		return receipt, c.advise(err, c.Tx.list())
+		return receipt, c.advise(err, c.Tx.list(), flagsFor(network, options))
 	}
+	return c.signAndSend(ctx, gateways, options)
+}
+
+// chainIDs returns the chain of each leg.
+func (c *sendCmd) chainIDs(network *client.Network) (ids []uint64) {
+	for _, tx := range c.Tx.list() {
+		ids = append(ids, tx.ChainId().Uint64())
+	}
+	for _, name := range c.Chains {
+		chain, _ := network.Chain(strings.ToLower(name)) // The Pipeline refuses an unknown name.
+		ids = append(ids, chain.ChainID)
+	}
+	return ids
+}
+
+func (c *sendCmd) signAndSend(
+	ctx context.Context, gateways *client.Client, options client.Options,
+) (*promise.Receipt, error) {
 	key, err := crypto.GenerateKey()
 	if c.Key != nil {
 		key, err = crypto.HexToECDSA(strings.TrimPrefix(*c.Key, "0x"))
@@ -136,15 +166,16 @@ func (c *sendCmd) requestPromise(ctx context.Context, gateways *client.Client) (
 	if err != nil {
 		return nil, errors.New("give the private key as 64 hex digits")
 	}
-	if len(c.Chains) == 0 {
-		c.Chains = []string{gateways.Network().Chains[0].Name}
+	var tip *big.Int
+	if c.Tip.wei > 0 {
+		tip = new(big.Int).SetUint64(c.Tip.wei)
 	}
 	var calls []client.Call
 	for _, chain := range c.Chains {
 		to := cmp.Or((*common.Address)(c.To), new(crypto.PubkeyToAddress(key.PublicKey)))
 		calls = append(calls, client.Call{
 			Chain: strings.ToLower(chain), To: *to, Value: c.Value.wei.ToBig(), Data: c.Data.Bytes,
-			MaxGasPrice: c.MaxGasPrice.wei,
+			Tip: tip, MaxGasPrice: c.MaxGasPrice.wei,
 		})
 	}
 	future := gateways.Pipeline(ctx, key).Send(options, calls...)
@@ -152,11 +183,15 @@ func (c *sendCmd) requestPromise(ctx context.Context, gateways *client.Client) (
 	if errors.Is(err, client.ErrUnderpriced) {
 		err = fmt.Errorf("%w\nTo pay that much, raise --max-gas-price", err)
 	}
-	return receipt, c.advise(err, future.Txs())
+	if errors.Is(err, client.ErrPenaltyTooLow) {
+		err = fmt.Errorf("%w\n%s", err, penaltyAdvice(gateways.Network(), future.Txs(), options.MinPenalty))
+	}
+	return receipt, c.advise(err, future.Txs(), flagsFor(gateways.Network(), options))
 }
 
-// advise adds to the error of a request for txs what the user must know in order not to pay twice.
-func (c *sendCmd) advise(err error, txs []*types.Transaction) error {
+// advise adds to the error of a request for txs what the user must know in order not to pay twice. flags give the
+// request's options.
+func (c *sendCmd) advise(err error, txs []*types.Transaction, flags string) error {
 	isPromised := err == nil || errors.Is(err, client.ErrAlreadyKnown) || errors.Is(err, client.ErrAlreadyIncluded)
 	isSettled := isPromised || errors.Is(err, client.ErrNonceTooLow)
 	switch {
@@ -166,15 +201,9 @@ func (c *sendCmd) advise(err error, txs []*types.Transaction) error {
 			raw, _ := tx.MarshalBinary() // Encoding cannot fail, because the transaction was encoded when it was sent.
 			err = fmt.Errorf("%w --tx %#x", err, raw)
 		}
-		if c.Salt != (common.Hash{}) {
-			err = fmt.Errorf("%w --salt %s", err, c.Salt)
-		}
-		if !c.MinPenalty.wei.IsZero() {
-			err = fmt.Errorf("%w --min-penalty %s", err, inEther(c.MinPenalty.wei.ToBig()))
-		}
-		if c.MaxBlocksAhead != 0 {
-			err = fmt.Errorf("%w --max-blocks-ahead %d", err, c.MaxBlocksAhead)
-		}
+		err = fmt.Errorf("%w%s", err, flags)
+	case len(c.Tx) > 0 && errors.Is(err, client.ErrExpired):
+		err = fmt.Errorf("%w\nThis settles an earlier attempt too, if that had the same --block and --expires-at", err)
 	case len(c.Tx) > 0 && !isSettled:
 		// This process cannot know of an earlier one's attempts.
 		err = fmt.Errorf("%w\nIf an earlier attempt ended in outcome_unknown, that attempt may still be promised", err)

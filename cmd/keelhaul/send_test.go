@@ -50,22 +50,6 @@ func TestASendThatFailsLeavesTheFileOfOutAsItWas(t *testing.T) {
 	}
 }
 
-func TestTheAdviceAfterAnUnknownOutcomeHasTheSalt(t *testing.T) {
-	send := sendCmd{Salt: common.Hash{1}}
-	if advice := send.advise(client.ErrOutcomeUnknown, nil).Error(); !strings.Contains(advice, "--salt 0x01") {
-		t.Error(advice)
-	}
-}
-
-func TestTheAdviceAfterAnUnknownOutcomeHasTheLimits(t *testing.T) {
-	send := sendCmd{MaxBlocksAhead: 1}
-	send.MinPenalty.wei.SetUint64(5e17)
-	advice := send.advise(client.ErrOutcomeUnknown, nil).Error()
-	if !strings.HasSuffix(advice, "--min-penalty 0.5 --max-blocks-ahead 1") {
-		t.Error(advice)
-	}
-}
-
 func TestACommandThatWaitsForANamedPipeCanBeInterrupted(t *testing.T) {
 	out, network := filepath.Join(t.TempDir(), "out"), filepath.Join(t.TempDir(), "network")
 	if err := errors.Join(syscall.Mkfifo(out, 0o600), syscall.Mkfifo(network, 0o600)); err != nil {
@@ -123,7 +107,7 @@ func TestSendExitsWithThreeUnlessThePaymentWasNotMade(t *testing.T) {
 		&client.Error{Reason: client.ErrNonceTooLow}:                      false,
 		client.ErrUnavailable: false,
 	} {
-		if _, got := withExitCode(new(sendCmd).advise(err, nil)).(promisedError); got != want {
+		if _, got := withExitCode(new(sendCmd).advise(err, nil, "")).(promisedError); got != want {
 			t.Errorf("for %#v, exit code 3 is %v", err, got)
 		}
 	}
@@ -162,7 +146,7 @@ func TestArgumentsThatWouldMakeACommandDoSomethingElseAreRefused(t *testing.T) {
 	t.Setenv("KEELHAUL_PRIVATE_KEY", "")
 	parsed, err := parse("send")
 	if err == nil {
-		_, err = parsed.Send.requestPromise(t.Context(), nil)
+		_, err = parsed.Send.signAndSend(t.Context(), nil, client.Options{})
 	}
 	if err == nil {
 		t.Error("an empty KEELHAUL_PRIVATE_KEY is accepted")

@@ -1,0 +1,54 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// clockTTL is how long a reading of the sequencers' clock is used. The cut-offs move with the chains' delays.
+const clockTTL = 2 * time.Second
+
+// A clockReading relates the sequencers' clock, and the cut-offs of blocks, to this machine's monotonic clock. It takes
+// the answer to have needed no time on its way. So it errs towards an earlier time and block, and never a later one.
+type clockReading struct {
+	arrived time.Time
+	slots   []Slot // never empty
+}
+
+// timeAt returns what the sequencers' clock shows at a moment.
+func (r *clockReading) timeAt(moment time.Time) time.Time {
+	return r.slots[0].Time.Add(moment.Sub(r.arrived))
+}
+
+// openBlockAt returns the first block of a slot's chain that has not closed at a moment.
+func (r *clockReading) openBlockAt(n *Network, slot Slot, moment time.Time) promise.BlockNumber {
+	closedUntil := slot.ClosedUntil.Add(moment.Sub(r.arrived))
+	sinceGenesis := max(0, closedUntil.Sub(n.Seal(promise.Leg{ChainID: slot.ChainID})))
+	return promise.BlockNumber(sinceGenesis/n.Slot) + 1
+}
+
+// readClock returns a reading that is younger than clockTTL.
+func (c *Client) readClock(ctx context.Context) (*clockReading, error) {
+	if known := c.clock.Load(); known != nil && time.Since(known.arrived) < clockTTL {
+		return known, nil
+	}
+	reading, err := c.fetchShared(ctx, "keelhaul_slots", func(ctx context.Context) (any, error) {
+		slots, err := c.Slots(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if len(slots) == 0 || slots[0].Time.UnixMilli() == 0 {
+			return nil, fmt.Errorf("%w: keelhaul_slots does not tell the time; upgrade the gateway", ErrUnavailable)
+		}
+		reading := &clockReading{time.Now(), slots}
+		c.clock.Store(reading)
+		return reading, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return reading.(*clockReading), nil
+}

@@ -1,0 +1,121 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/big"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// Options restrict the promise that a request accepts. The zero value asks for the defaults.
+type Options struct {
+	// MaxBlocksAhead is how many blocks of each chain the request accepts, from the one that is open at the call, or
+	// from the chain's Min in Blocks if that is later. With 1, it accepts only that block, however often it is retried.
+	// Zero means the default: the three blocks that are next when the request is admitted.
+	MaxBlocksAhead uint64
+	// Blocks limits the blocks on some of the request's chains. Once a Max has closed, the request ends in ErrExpired.
+	Blocks []BlockRange
+	// ExpiresIn is how long after the call the request may still be admitted. It then ends in ErrExpired. It does not
+	// depend on this machine's clock being right. Zero means no limit.
+	ExpiresIn time.Duration
+	// ExpiresAt is the same limit as a time on the sequencers' clock. If both are set, the earlier counts.
+	ExpiresAt time.Time
+	// MinPenalty is the lowest penalty that the request accepts, in wei. Without it, the request accepts less than its
+	// fees would buy if no more is on sale: see Network.LeastPenalty.
+	MinPenalty *big.Int
+	// Salt is part of the request ID. Use a new salt to get a new promise for transactions whose promise was broken.
+	Salt common.Hash
+}
+
+// A BlockRange is the blocks that a request accepts on one chain, inclusive. A bound of zero is no bound.
+type BlockRange struct {
+	ChainID  uint64
+	Min, Max promise.BlockNumber
+}
+
+func (o Options) clone() Options {
+	o.Blocks, o.MinPenalty = slices.Clone(o.Blocks), cloneAmount(o.MinPenalty)
+	return o
+}
+
+// blocksAhead returns MaxBlocksAhead as a gateway reads it.
+func (o *Options) blocksAhead() uint64 {
+	return min(cmp.Or(o.MaxBlocksAhead, genesis.DefaultBlocksAhead), genesis.MaxBlocksAhead)
+}
+
+// hasSameLimits reports whether two options limit a request's blocks and time alike.
+func (o *Options) hasSameLimits(other *Options) bool {
+	return o.MaxBlocksAhead == other.MaxBlocksAhead && slices.Equal(o.Blocks, other.Blocks) &&
+		o.ExpiresIn == other.ExpiresIn && o.ExpiresAt.Equal(other.ExpiresAt)
+}
+
+// AbsoluteOptions returns the options with which a request for those chains is sent, if it is made at the time called:
+// MaxBlocksAhead is spelled out in Blocks, and ExpiresIn becomes ExpiresAt. Promise and Send do this by themselves. Call
+// it only to store the result, so that another process can send the request again within the same limits.
+func (c *Client) AbsoluteOptions(ctx context.Context, o Options, called time.Time, chainIDs ...uint64) (Options, error) {
+	if o.ExpiresIn < 0 || (!o.ExpiresAt.IsZero() && o.ExpiresAt.UnixMilli() <= 0) {
+		return o, fmt.Errorf("%w: ExpiresIn is negative, or ExpiresAt is before 1970", ErrMalformed)
+	}
+	if o.MaxBlocksAhead == 0 && o.ExpiresIn == 0 {
+		return o, nil
+	}
+	clock, err := c.readClock(ctx)
+	if err != nil {
+		return o, err
+	}
+	o = o.clone()
+	if o.ExpiresIn > 0 {
+		if expiry := clock.timeAt(called).Add(o.ExpiresIn); o.ExpiresAt.IsZero() || expiry.Before(o.ExpiresAt) {
+			o.ExpiresAt = expiry.Truncate(time.Millisecond)
+		}
+		o.ExpiresIn = 0
+	}
+	for _, slot := range clock.slots {
+		if o.MaxBlocksAhead > 0 && slices.Contains(chainIDs, slot.ChainID) {
+			o.countBlocksFrom(slot.ChainID, clock.openBlockAt(c.Network(), slot, called))
+		}
+	}
+	return o, nil
+}
+
+// countBlocksFrom narrows a chain's range of blocks to what MaxBlocksAhead allows while that block is open.
+func (o *Options) countBlocksFrom(chainID uint64, open promise.BlockNumber) {
+	i := slices.IndexFunc(o.Blocks, func(r BlockRange) bool { return r.ChainID == chainID })
+	if i < 0 {
+		i = len(o.Blocks)
+		o.Blocks = append(o.Blocks, BlockRange{ChainID: chainID})
+	}
+	r := &o.Blocks[i]
+	last := max(open, r.Min) + promise.BlockNumber(o.blocksAhead()) - 1
+	r.Max = min(cmp.Or(r.Max, last), last)
+}
+
+// maxCutoff is the longest time before its seal at which a block closes.
+const maxCutoff = 4 * time.Second
+
+// unmetOption describes an option that a promise does not meet, or returns "" if it meets them all.
+func (n *Network) unmetOption(p *promise.Promise, o *Options) string {
+	if o.MinPenalty != nil && p.Penalty.CmpBig(o.MinPenalty) < 0 {
+		return fmt.Sprintf("its penalty of %s wei is below minPenalty", p.Penalty.Dec())
+	}
+	latestSeal := o.ExpiresAt.Add(maxCutoff + time.Duration(o.blocksAhead())*n.Slot)
+	for _, leg := range p.Legs {
+		excludes := func(r BlockRange) bool {
+			return r.ChainID == leg.ChainID && (leg.BlockNumber < r.Min || (r.Max > 0 && leg.BlockNumber > r.Max))
+		}
+		if slices.ContainsFunc(o.Blocks, excludes) {
+			return fmt.Sprintf("its block %d of chain %d is not one that was asked for", leg.BlockNumber, leg.ChainID)
+		}
+		if !o.ExpiresAt.IsZero() && n.Seal(leg).After(latestSeal) {
+			return fmt.Sprintf("its block %d of chain %d was not on offer before the expiry", leg.BlockNumber, leg.ChainID)
+		}
+	}
+	return ""
+}
