@@ -48,8 +48,8 @@ const collectionInterval = 20 * time.Second
 func Main(runtime kernel.Runtime, keelhaul Command) {
 	seed := must(strconv.ParseUint(os.Args[1], 10, 64))
 	check(os.Setenv("HOME", "/home"))
-	http.DefaultTransport = ownConnections(http.DefaultTransport)
-	rpcclient.HTTPClient.Transport = ownConnections(rpcclient.HTTPClient.Transport)
+	http.DefaultTransport = ownConnections(http.DefaultTransport.(*http.Transport).Clone)
+	rpcclient.HTTPClient.Transport = ownConnections(func() *rpcclient.Connections { return new(rpcclient.Connections) })
 	kernel.Run(runtime, seed, func(k *kernel.Kernel) {
 		w := newWorld(k, keelhaul, seed)
 		go func() {
@@ -92,10 +92,10 @@ func newWorld(k *kernel.Kernel, keelhaul Command, seed uint64) *world {
 }
 
 // A localTransport gives each simulated process its own pool of HTTP connections, as a real one has.
-type localTransport func() *http.Transport
+type localTransport func() http.RoundTripper
 
-func ownConnections(shared http.RoundTripper) localTransport {
-	return process.Local(shared.(*http.Transport).Clone)
+func ownConnections[T http.RoundTripper](newPool func() T) localTransport {
+	return process.Local(func() http.RoundTripper { return newPool() })
 }
 
 func (t localTransport) RoundTrip(r *http.Request) (*http.Response, error) { return t().RoundTrip(r) }
