@@ -56,8 +56,9 @@ func sendSync(t *testing.T, network *harness.Network) {
 	if timeout == nil || timeout.Code != 4 || timeout.Data.TxHash != crypto.Keccak256Hash(hasty) {
 		t.Fatalf("with a timeout of a millisecond: %+v", timeout)
 	}
-	if err := u.call(nil, method, u.transfer(0, 2)); !errors.Is(err, refusal.NonceTooHigh) {
-		t.Errorf("with a gap in the nonces: %v", err)
+	gap, _ := errors.AsType[*jsonrpc.Error](u.call(nil, method, u.transfer(0, 2)))
+	if gap == nil || gap.Code != 6 || gap.Data.ExpectedNonce != 1 {
+		t.Errorf("with a gap in the nonces: %+v", gap)
 	}
 	var included struct {
 		TransactionHash               common.Hash

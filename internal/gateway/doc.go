@@ -6,6 +6,7 @@
 //
 //   - A client's requests reach the leader in the order in which they started, even if they are sent again after a
 //     failover.
+//   - One call is one request for a promise. A request that must wait does so in the leader's book.
 //   - A request that was ever forwarded ends in a receipt, in a refusal that the replicated log has confirmed, or in
 //     outcome_unknown. The gateway refuses a request by its own decision only if no sequencer has seen the request.
 //   - A request is not forwarded once its client is known to have gone, or may have given up during a stall.
@@ -52,6 +53,5 @@
 //   - gateway.go and outcome.go are steps 8 and 9.
 //   - stall.go dates the requests that waited while the gateway stood still.
 //   - relay.go, network.go, subscribe.go and pages.go serve the methods that oracles or settlement members answer.
-//   - credits.go holds a verdict back until the leader lets its payment be spent.
 //   - metrics.go defines the Prometheus metrics.
 package gateway

@@ -141,7 +141,7 @@ func (d *decider) lastOnTime() (index uint64) {
 
 // isLate reports whether the leader must not decide requests by the block windows of source, one of its own entries. An
 // entry is late if its commit was slow, and one of its block windows that was open has since closed, moved on to a
-// later block or become unhealthy.
+// later block or become unhealthy, or one of its requests has since expired.
 func (d *decider) isLate(source *heldEntry) bool {
 	hasRequests := source.DecidesRequests() || source.PlacesAnew
 	if !hasRequests || elapsed(source.proposal.at, d.now) <= commitAllowance+source.proposal.commitMargin {
@@ -157,7 +157,10 @@ func (d *decider) isLate(source *heldEntry) bool {
 			return true
 		}
 	}
-	return false
+	return slices.ContainsFunc(d.keeper.held, func(held *heldEntry) bool {
+		return held.windowSource == source &&
+			d.keeper.book.HasExpiryIn(held.Entry, source.TimeMs, uint64(d.now.UnixMilli()))
+	})
 }
 
 // placeAnew proposes an entry whose block windows replace those of the held entries.

@@ -42,8 +42,7 @@ export type NodeReason =
   | 'already_known'
   // The sender, or a recipient of value, is new to the chain, and the network has as many accounts as it can hold.
   | 'account_limit'
-  // Only at /chain/NAME, from eth_getTransactionByHash: the transaction missed its promised block, and has no newer
-  // promise.
+  // Only at /chain/NAME: the transaction missed its promised block, and has no newer promise.
   | 'promise_broken'
   // expiresAtMs has passed, or the cut-off of a block that blocks names as max. This is final.
   | 'expired'

@@ -24,10 +24,13 @@ type Cursor struct {
 // A StrictCursor refuses unknown members, because a misspelt one would silently skip events or drop the filter.
 type StrictCursor Cursor
 
-func (c *StrictCursor) UnmarshalJSON(text []byte) error {
+func (c *StrictCursor) UnmarshalJSON(text []byte) error { return UnmarshalStrictly(text, (*Cursor)(c)) }
+
+// UnmarshalStrictly is json.Unmarshal for a caller's options. It fails on a member that it would drop.
+func UnmarshalStrictly(text []byte, options any) error {
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()
-	return decoder.Decode((*Cursor)(c))
+	return decoder.Decode(options)
 }
 
 // Events is a page of promises or verdicts: the result of keelhaul_getEvents.

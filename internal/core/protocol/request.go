@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"iter"
 	"math"
 	"slices"
 
@@ -247,8 +248,19 @@ func CountRequests(frame []byte) (count int) {
 	return count
 }
 
-// skipRequest passes over the bytes that ReadRequest would read.
-func skipRequest(in *wire.Reader) {
+// Expiries yields the ExpiresAtMs of each request of a frame, without parsing the transactions.
+func Expiries(frame []byte) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		for in := (wire.Reader{Rest: frame}); in.More(); {
+			if !yield(skipRequest(&in)) {
+				return
+			}
+		}
+	}
+}
+
+// skipRequest passes over the bytes that ReadRequest would read, and returns the request's ExpiresAtMs.
+func skipRequest(in *wire.Reader) (expiresAtMs uint64) {
 	switch RequestKind(in.UpTo(uint64(KindBalance))) {
 	case KindReceipt:
 		in.Take(common.HashLength)
@@ -260,7 +272,9 @@ func skipRequest(in *wire.Reader) {
 		in.Uint() // the origin's run
 		in.Uint() // the origin's number
 		in.Uint() // LastBlock
-		readOptions(in, new(Request))
+		var options Request
+		readOptions(in, &options)
+		expiresAtMs = options.ExpiresAtMs
 		in.Amount() // the salt
 		in.Amount() // the minimum penalty
 		in.Uint()   // MaxBlocksAhead
@@ -273,4 +287,5 @@ func skipRequest(in *wire.Reader) {
 			in.Bytes()
 		}
 	}
+	return expiresAtMs
 }

@@ -116,7 +116,7 @@ var reasons = [Count]struct {
 	ExposureLimit: {
 		"exposure_limit", NoCapacity,
 		"the penalty is more than the chain or the beneficiary may have open now; name a minPenalty within maxPenalty of keelhaul_slots, such as 0x0, or try again later",
-		"The least penalty that the request accepts is not [on sale](#the-penalty) on one of the chains, or would take the beneficiary over its own limit.",
+		"The least penalty that the request accepts is not [on sale](#the-penalties-on-sale) on one of the chains, or would take the beneficiary over its own limit.",
 	},
 	PenaltyTooLow: {
 		"penalty_too_low", WrongState,
@@ -171,7 +171,7 @@ var reasons = [Count]struct {
 	PromiseBroken: {
 		"promise_broken", WrongState,
 		"the transaction missed its promised block, and will not land unless it is sent again; the penalty is paid",
-		"Only at `/chain/NAME`, from `eth_getTransactionByHash`: the transaction missed its promised block, and has no newer promise.",
+		"Only at `/chain/NAME`: the transaction missed its promised block, and has no newer promise.",
 	},
 	Expired: {
 		"expired", WrongState,

@@ -128,6 +128,8 @@ func (s *pendingSend) explain(a answer) answer {
 	switch {
 	case err != nil:
 		return answer{err: err}
+	case missed && a.err == nil:
+		return answer{err: refusal.PromiseBroken.Because("promise %d was for block %d", p.Sequence, p.Legs[0].BlockNumber)}
 	case missed: // The book would have renewed the promise, had it known.
 		return answer{err: s.explainSpentNonce(refusal.SenderRecovering.Because("promise %d has broken", p.Sequence))}
 	case a.err != nil:

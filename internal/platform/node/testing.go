@@ -90,7 +90,9 @@ func (s *stallFault) isActive() bool {
 
 func (n *Node) injectFault(w http.ResponseWriter, r *http.Request) {
 	var fault Fault
-	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, 4096)).Decode(&fault); err != nil {
+	decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, 4096))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&fault); err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}

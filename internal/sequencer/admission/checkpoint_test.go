@@ -32,6 +32,8 @@ type history struct {
 	given  map[common.Hash]givenPromise // the newest of each request, since the last override
 	nonces [2]map[common.Address]uint64 // by chain, after its final blocks
 	halted [2]bool
+	// vary, if set, changes each new request before it is encoded.
+	vary func([]spend) *protocol.Request
 }
 
 // givenPromise is the hash of a promise that a request got, and the book's clock in that promise's batch.
@@ -95,7 +97,7 @@ func (h *history) step() {
 		e.Frames = append(e.Frames, frame)
 	}
 	for i, d := range h.apply(e) {
-		if requests[i] != nil {
+		if i < len(requests) && requests[i] != nil {
 			h.checkAnswer(requests[i].ID, d)
 		}
 	}
@@ -121,7 +123,11 @@ func (h *history) nextRequest(nonces map[spend]uint64) *protocol.Request {
 		nonces[sender]++
 		spends = append(spends, s)
 	}
-	in := wire.Reader{Rest: protocol.AppendRequest(nil, h.request(spends...))}
+	request := h.request(spends...)
+	if h.vary != nil {
+		request = h.vary(spends)
+	}
+	in := wire.Reader{Rest: protocol.AppendRequest(nil, request)}
 	withID := &protocol.ReadRequests(&in, make([]protocol.Request, 1))[0]
 	h.sent = append(h.sent, withID)
 	return withID

@@ -41,6 +41,19 @@ func (b *Book) hasExpired(r *protocol.Request) bool {
 	})
 }
 
+// HasExpiryIn reports whether an entry may admit a request whose expiry time is fromMs or later, and before toMs.
+func (b *Book) HasExpiryIn(e *Entry, fromMs, toMs uint64) bool {
+	isIn := func(expiresAtMs uint64) bool { return max(fromMs, 1) <= expiresAtMs && expiresAtMs < toMs }
+	for _, frame := range e.Frames {
+		for expiresAtMs := range protocol.Expiries(frame) {
+			if isIn(expiresAtMs) {
+				return true
+			}
+		}
+	}
+	return slices.ContainsFunc(b.waiting.all, func(w *waiter) bool { return isIn(w.request.ExpiresAtMs) })
+}
+
 // isTooFarOff reports whether one of a request's first blocks is further ahead than a request may wait.
 func (b *Book) isTooFarOff(r *protocol.Request) bool {
 	return slices.ContainsFunc(r.Blocks, func(blocks protocol.BlockRange) bool {

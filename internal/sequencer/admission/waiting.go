@@ -116,6 +116,7 @@ func (b *Book) causeToWait(r *protocol.Request, judged Decision, isBehind bool) 
 		return cause{forBlock, judged.Leg, r.BlocksOn(tx.ChainID).Min}
 	case reason == refusal.NonceTooHigh && r.MayWaitForGap && isFirstOfSender(r, leg):
 		return cause{State: forGap, Leg: judged.Leg}
+	case len(c.blocks) == 0: // Nothing is left to become final.
 	case reason == refusal.SenderRecovering && tx.Nonce < judged.Number,
 		reason == refusal.InsufficientFunds && c.awaitsCredits(&tx.From, &b.plan.shortfall):
 		return cause{forFinality, judged.Leg, c.blocks[0].Number}

@@ -23,7 +23,7 @@ type walletRig struct {
 	outcomes []Decision          // the latest of each
 }
 
-func newWalletRig(t *testing.T) *walletRig {
+func newWalletRig(t testing.TB) *walletRig {
 	return &walletRig{rig: newRig(t, func(g *genesis.Genesis) {
 		g.Chains[ferrow].GasLimit, g.Chains[quay].GasLimit = 1e9, 1e9
 	})}
@@ -383,6 +383,59 @@ func TestNoOutcomeDependsOnWhenACreditBecomesFinal(t *testing.T) {
 		if got, late := play(1 + random.IntN(len(batch))); !bundleMeetsGap && !slices.Equal(got, want) {
 			t.Fatalf("%+v\nafter the credit: %s\nbefore it: %s", batch, early, late)
 		}
+	}
+}
+
+func TestABookThatRestartsDecidesWaitingRequestsLikeOneThatDoesNot(t *testing.T) {
+	restored := map[waitState]bool{}
+	for seed := range uint64(4) {
+		h := newHistory(t, seed)
+		steady := newRig(t, func(g *genesis.Genesis) { *g = *h.genesis })
+		h.vary = func(spends []spend) *protocol.Request {
+			first := &spends[0]
+			first.nonce += h.random.Uint64N(5) / 4
+			if pending := h.chains[first.chain].pendingBalance(common.Address{first.from}); h.oneIn(12) {
+				first.value = new(minus(*pending, uint256.NewInt(21_000*gwei)))
+			}
+			r := h.request(spends...)
+			r.Origin, r.Connection = protocol.Origin{Number: uint64(len(h.sent))}, h.random.Uint64N(2)
+			r.MayWait, r.MayWaitForGap, r.TakesLess = true, true, true
+			if h.oneIn(8) {
+				block := h.windows[first.chain].First + promise.BlockNumber(h.random.IntN(6))
+				r.Blocks = []protocol.BlockRange{{ChainID: h.genesis.Chains[first.chain].ChainID, Min: block, Max: block}}
+				r.ExpiresAtMs = h.timeMs + h.random.Uint64N(8000)
+			}
+			return r
+		}
+		for range 300 {
+			h.step()
+			h.apply(Entry{ReviewsWaiting: h.oneIn(2)})
+			steady.follow(h.rig)
+			if h.oneIn(4) {
+				h.save(0)
+				h.fetch(h.store)
+				steady.expectSame(h.rig)
+				for _, w := range h.waiting.all {
+					restored[w.Cause.State] = true
+				}
+			}
+		}
+	}
+	if !restored[inLine] || !restored[forGap] || !restored[forFinality] || !restored[forBlock] {
+		t.Errorf("checkpoints had only the states %v", restored)
+	}
+}
+
+// BenchmarkReviewOfAFullWaitingRoom measures the entry that the leader adds every 25 ms while requests wait.
+func BenchmarkReviewOfAFullWaitingRoom(b *testing.B) {
+	w := newWalletRig(b)
+	for client := range uint32(maxWaitingRequests) {
+		r := w.call(nonce(1))
+		r.Client = client
+		w.send(r)
+	}
+	for b.Loop() {
+		w.pass(0)
 	}
 }
 

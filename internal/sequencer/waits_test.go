@@ -1,0 +1,74 @@
+package sequencer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/ethtx/txtest"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// submitWith gives the leader its first frame, which has a transfer on the first chain with the options of r.
+func (c *cluster) submitWith(r protocol.Request) {
+	tx, err := ethtx.Decode(txtest.Raw(txtest.Transfer(c.network.Genesis.Chains[0].ChainID, 0)))
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	r.Txs, r.MaxBlocksAhead, r.MayWait = []ethtx.Tx{tx}, 1, true
+	leader := c.leader()
+	leader.Receive(c.now, "gateway", &protocol.Submit{
+		Incarnation: 1, Session: 1, Epoch: promise.Epoch(leader.Replica.Term()), Requests: protocol.AppendRequest(nil, &r),
+	})
+	c.frames++
+	leader.Flush(c.now)
+}
+
+func (c *cluster) lastDecision() (decision admission.Decision) {
+	for _, o := range c.outputs {
+		if o.reply != nil {
+			decision = o.reply.Decisions.List[0]
+		}
+	}
+	return decision
+}
+
+// openNextBlock runs the cluster until a block of the first chain has just opened.
+func (c *cluster) openNextBlock() promise.BlockNumber {
+	closing := c.leader().windows.blockWindow(0, 0).First
+	c.runUntil(c.seal(closing).Add(-300 * time.Millisecond))
+	return closing + 1
+}
+
+func TestARequestThatExpiresInAShortStallIsNotAdmitted(t *testing.T) {
+	c := newCluster(t)
+	c.openNextBlock()
+	c.stalled = true
+	c.submitWith(protocol.Request{ExpiresAtMs: uint64(c.now.UnixMilli() + 200)})
+	c.run(500 * time.Millisecond)
+	c.stalled = false
+	c.run(recoveryTime)
+	if got := c.lastDecision(); got.Refusal != refusal.Expired {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestAWaitThatEndsInAStallGetsNoBlockThatHasClosedSince(t *testing.T) {
+	c := newCluster(t)
+	first := c.openNextBlock() + 1
+	c.submitWith(protocol.Request{Blocks: []protocol.BlockRange{{ChainID: c.network.Genesis.Chains[0].ChainID, Min: first}}})
+	// The stall begins once the entry that would end the wait has been proposed.
+	for leader := c.leader(); !c.stalled; c.step() {
+		c.stalled = leader.intake.reviewedAt.Equal(c.now) && leader.windows.blockWindow(0, 0).First == first
+	}
+	c.runUntil(c.seal(first))
+	c.stalled = false
+	c.run(recoveryTime)
+	if c.lastDecision().Batch == nil {
+		t.Fatalf("got %+v", c.lastDecision())
+	}
+	c.expectLegsIn(first + 1)
+}
