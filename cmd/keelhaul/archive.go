@@ -1,11 +1,10 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 
-	"github.com/keelhaul/keelhaul/internal/record/verdictstore"
+	"github.com/keelhaul/keelhaul/internal/record/archive"
 )
 
 type archiveCmd struct {
@@ -14,24 +13,23 @@ type archiveCmd struct {
 }
 
 func (c *archiveCmd) Run(ctx context.Context) error {
-	network, dataDirs, err := c.locate()
+	source, witness, err := c.locate(ctx)
 	if err != nil {
 		return err
 	}
-	checkEnd := expectRunningRecord(ctx, network)
-	added, err := verdictstore.Archive(ctx, dataDirs, c.Out, runningWitness(ctx, network))
+	added, err := source.AddTo(ctx, c.Out, witness)
 	for _, file := range added {
 		fmt.Printf("%s: settlement blocks %d to %d\n", file.Path, file.First, file.Last)
 	}
 	if err != nil {
 		return err
 	}
-	last, err := verdictstore.ArchiveEnd(c.Out)
-	if err := cmp.Or(err, checkEnd(last)); err != nil {
+	last, err := archive.LastBlock(c.Out)
+	if err != nil {
 		return err
 	}
 	if len(added) == 0 {
-		fmt.Printf("the archive is up to date with these disks, which end with block %d\n", last)
+		fmt.Printf("the archive is up to date, and ends with block %d\n", last)
 	}
 	return nil
 }

@@ -1,8 +1,11 @@
 package main
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -15,6 +18,9 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/record/anchor"
+	"github.com/keelhaul/keelhaul/internal/record/archive"
 	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
 	"github.com/keelhaul/keelhaul/internal/record/verdictstore"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
@@ -53,7 +59,11 @@ func TestAnArchiveIsNotUpToDateWithADiskThatTheNetworkHasLeftBehind(t *testing.T
 	running.Config.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		time.Sleep(time.Duration(delay.Load()))
 		if r.URL.Path != "/status" {
-			_ = json.NewEncoder(w).Encode(map[string]any{"id": 1, "result": map[string]any{"hash": hashOfLastBlock.Load()}})
+			block := map[string]any{"number": "0x14", "hash": hashOfLastBlock.Load()}
+			if request, _ := io.ReadAll(r.Body); bytes.Contains(request, []byte("latest")) {
+				block["number"] = fmt.Sprintf("%#x", height.Load())
+			}
+			_ = json.NewEncoder(w).Encode(map[string]any{"id": 1, "result": block})
 			return
 		}
 		_ = json.NewEncoder(w).Encode(map[string]any{
@@ -72,7 +82,7 @@ func TestAnArchiveIsNotUpToDateWithADiskThatTheNetworkHasLeftBehind(t *testing.T
 	check(errors.Join(err, store.Close()))
 
 	command := archiveCmd{recordFlags{Dir: dir}, t.TempDir()}
-	height.Store(21)
+	height.Store(50)
 	hashOfLastBlock.Store(common.Hash{1})
 	for _, slowness := range []time.Duration{1200 * time.Millisecond, 0} {
 		delay.Store(int64(slowness))
@@ -82,9 +92,21 @@ func TestAnArchiveIsNotUpToDateWithADiskThatTheNetworkHasLeftBehind(t *testing.T
 		}
 	}
 	genesisHash.Store(common.Hash{2})
-	if err := (&archiveCmd{recordFlags{Dir: dir}, t.TempDir()}).Run(t.Context()); err != nil {
+	if err := (&archiveCmd{recordFlags{Dir: dir}, t.TempDir()}).Run(t.Context()); !errors.Is(err, archive.ErrEndNotProven) {
 		t.Errorf("with another network running, the error is %v", err)
 	}
+	anchored := archiveCmd{recordFlags{Dir: dir, anchorsFlag: anchorsFlag{t.TempDir()}}, t.TempDir()}
+	for _, end := range []anchor.Point{{Height: 20, Hash: game.Hash}, {Height: 50}} {
+		for _, member := range members {
+			file, err := anchor.Open(disk.OS, anchor.Path(anchored.Anchors, network.Genesis.Hash(), member), t.TempDir())
+			check(err)
+			check(file.Advance(end))
+		}
+		if err := anchored.Run(t.Context()); (err == nil) != (end.Height == 20) {
+			t.Errorf("with the anchors at block %d, the error is %v", end.Height, err)
+		}
+	}
+	height.Store(20)
 	genesisHash.Store(network.Genesis.Hash())
 	hashOfLastBlock.Store(store.Head().Hash)
 	check(command.Run(t.Context()))

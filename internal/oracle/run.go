@@ -1,14 +1,14 @@
 // Package oracle is the oracle's service: a node that follows the settlement record and answers questions about its
-// verdicts. The package rules judges the promises, and the package verdictstore keeps the results.
+// verdicts. The package rules judges the promises, verdictstore keeps the results, and query gives the answers.
 package oracle
 
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +18,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
+	blockstore "github.com/keelhaul/keelhaul/internal/platform/store"
+	"github.com/keelhaul/keelhaul/internal/record/query"
 	"github.com/keelhaul/keelhaul/internal/record/verdictstore"
 )
 
@@ -35,16 +37,19 @@ func Run(ctx context.Context, n *node.Node) error {
 		return err
 	}
 	members := jsonrpc.NewHedgedCaller(hedgeDelay, n.Net.CallURLs(config.Settlement))
-	finder := &endFinder{members: members, store: store, log: n.Logger}
-	store.ProveWith(finder.find)
-	n.Status = func() (bool, map[string]any) { return store.Ready() && !store.Stale(), store.Status() }
-	n.Mux.Handle("/{$}", jsonrpc.Handler(store.Methods()))
-	store.RegisterMetrics(n.Metrics)
-	return store.RunWithNode(
-		ctx,
-		n,
-		idleActor{},
-		func(ctx context.Context) error { return follow(ctx, store, finder.end.Load, n.Net, n.Logger) },
+	finder := &endFinder{members: members, store: store, fail: n.Fail}
+	queries := query.ForOracle(n.Net.Genesis, store)
+	queries.ProveWith(finder.find)
+	n.Status = func() (bool, map[string]any) { return queries.Healthy(), queries.Status() }
+	n.Mux.Handle("/{$}", jsonrpc.Handler(queries.Methods()))
+	queries.RegisterMetrics(n.Metrics)
+	var peers []blockstore.Peer
+	for _, member := range n.Net.Names(config.Settlement) {
+		peers = append(peers, verdictstore.HTTPPeer(n.Net, member))
+	}
+	return queries.Run(ctx, n, idleActor{},
+		func(ctx context.Context) error { return follow(ctx, store, peers, finder.end.Load, n.Net, n.Logger) },
+		func(ctx context.Context) error { return store.KeepRepairing(ctx, peers) },
 	)
 }
 
@@ -52,16 +57,13 @@ func Run(ctx context.Context, n *node.Node) error {
 type endFinder struct {
 	members *jsonrpc.HedgedCaller
 	store   *verdictstore.Store
-	log     *slog.Logger
+	fail    func(error)   // stops the node
 	end     atomic.Uint64 // the height that was found last
-	logOnce sync.Once     // for verdictstore.ErrOtherRecord
 }
 
-// find is the oracle's verdictstore.EndFinder. A member answers keelhaul_collateral only once it has proved that it is
-// current, and the answer names its block.
-//
-// That block cannot come before one that the oracle had when it asked. If it does, or differs from it, settlement was
-// restored from a backup, and the oracle holds the lost history. Not even its final verdicts are true then.
+// find is the oracle's query.EndFinder. A member answers keelhaul_collateral only once it has proved that it is
+// current, and the answer names its block. That block cannot come before one that the oracle had when it asked, nor
+// differ from it. If it does, there are two records, and the oracle stops.
 func (f *endFinder) find(ctx context.Context) (uint64, error) {
 	own := f.store.Head()
 	var answer struct {
@@ -72,11 +74,13 @@ func (f *endFinder) find(ctx context.Context) (uint64, error) {
 		return 0, err
 	}
 	end := uint64(answer.SettlementBlock)
-	if end < own.Height || (end == own.Height && answer.SettlementHash != own.Hash) {
-		f.store.SetReady(false)
-		f.store.MarkContradicted(own)
-		f.logOnce.Do(func() { f.log.Error("not serving", "error", verdictstore.ErrOtherRecord) })
-		return 0, verdictstore.ErrOtherRecord
+	err := f.store.CheckAgrees(end, answer.SettlementHash)
+	if end < own.Height {
+		err = f.store.NoteFork(fmt.Sprintf("settlement ends with block %d, and this disk with block %d", end, own.Height))
+	}
+	if err != nil {
+		f.fail(err)
+		return 0, err
 	}
 	f.end.Store(end)
 	return end, nil
@@ -87,6 +91,7 @@ func (f *endFinder) find(ctx context.Context) (uint64, error) {
 func follow(
 	ctx context.Context,
 	store *verdictstore.Store,
+	peers []blockstore.Peer,
 	knownEnd func() uint64,
 	network *config.Network,
 	log *slog.Logger,
@@ -95,13 +100,16 @@ func follow(
 	members := network.Names(config.Settlement)
 	var warned time.Time
 	for i := rand.IntN(len(members)); ctx.Err() == nil; {
+		if err := store.Repair(ctx, peers); err != nil {
+			return err
+		}
 		wanted := max(store.Head().Height+1, knownEnd())
 		var sources []verdictstore.Source
 		for _, member := range slices.Concat(members[i:], members[:i]) {
 			sources = append(sources, verdictstore.HTTPSource(network, member))
 		}
 		header, err := store.Pull(ctx, sources[0], timeout, sources[1:]...)
-		if errors.Is(err, verdictstore.ErrDisk) {
+		if errors.Is(err, verdictstore.ErrFatal) {
 			return err
 		}
 		if err == nil && header.Ready && header.Height >= wanted {

@@ -1,8 +1,6 @@
 package oracle
 
 import (
-	"bufio"
-	"bytes"
 	"context"
 	"errors"
 	"log/slog"
@@ -16,6 +14,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/record/query"
 	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
 	"github.com/keelhaul/keelhaul/internal/record/verdictstore"
 )
@@ -30,7 +29,6 @@ func TestAnOracleLeavesAMemberThatSendsNewBlocksButLags(t *testing.T) {
 		store, err := verdictstore.Open(t.Context(), network, "", t.TempDir(), quiet)
 		rulestest.Must(t, err)
 		t.Cleanup(func() { store.Close() })
-		store.SetReady(true)
 		return store
 	}
 	// The member that the oracle asks first lags: it has one more block at each request. The other has them all.
@@ -46,7 +44,7 @@ func TestAnOracleLeavesAMemberThatSendsNewBlocksButLags(t *testing.T) {
 				askedFirst, member = name, lagging
 				_ = lagging.Add(g.Blocks[min(lagging.Head().Height, height-1)])
 			}
-			_ = member.WriteStream(w, oracle.Head().Height+1)
+			_ = member.WriteStream(w, oracle.Head().Height+1, true)
 		}))
 		defer server.Close()
 		address := server.Listener.Addr().String()
@@ -61,13 +59,13 @@ func TestAnOracleLeavesAMemberThatSendsNewBlocksButLags(t *testing.T) {
 		}
 		return height
 	}
-	rulestest.Must(t, follow(ctx, oracle, knownEnd, network, quiet))
+	rulestest.Must(t, follow(ctx, oracle, nil, knownEnd, network, quiet))
 	if got := lagging.Head().Height; oracle.Head().Height != height || got == height {
 		t.Fatalf("the oracle has block %d, and asked the lagging member %d times", oracle.Head().Height, got)
 	}
 }
 
-func TestAnOracleThatHoldsALostHistoryIsNotReady(t *testing.T) {
+func TestAnOracleThatSeesAForkStops(t *testing.T) {
 	lost, restored := rulestest.SmallGame(t), rulestest.SmallGame(t)
 	lost.EndBlock(lost.OperatorTxOf(record.DepositBond, 7, common.Address{}))
 	lost.EndBlocksUntil(2)
@@ -81,7 +79,6 @@ func TestAnOracleThatHoldsALostHistoryIsNotReady(t *testing.T) {
 		for _, b := range blocks {
 			rulestest.Must(t, store.Add(b))
 		}
-		store.SetReady(true)
 		return store
 	}
 	for name, c := range map[string]struct {
@@ -93,26 +90,15 @@ func TestAnOracleThatHoldsALostHistoryIsNotReady(t *testing.T) {
 		"beyond the end":     {lost.Blocks, restored.Blocks[:1], true},
 		"with another block": {lost.Blocks, restored.Blocks, true},
 	} {
-		member := httptest.NewServer(jsonrpc.Handler(storeOf(c.member).Methods()))
+		queries := query.ForMember(lost.Config, storeOf(c.member))
+		queries.SetReady(true)
+		member := httptest.NewServer(jsonrpc.Handler(queries.Methods()))
 		defer member.Close()
 		members := jsonrpc.NewHedgedCaller(hedgeDelay, func() []string { return []string{member.URL} })
-		finder := &endFinder{members: members, store: storeOf(c.oracle), log: quiet}
-		if _, err := finder.find(t.Context()); (err != nil) != c.isLost || finder.store.Ready() == c.isLost {
-			t.Errorf("%s, the oracle is ready: %t, and its proof ends with %v", name, finder.store.Ready(), err)
-		}
-		_, err := finder.store.Pull(t.Context(), offerCheckpoint, time.Minute)
-		if errors.Is(err, verdictstore.ErrOtherRecord) != c.isLost {
-			t.Errorf("%s, the offer of a checkpoint ends with %v", name, err)
+		var failure error
+		finder := &endFinder{members: members, store: storeOf(c.oracle), fail: func(err error) { failure = err }}
+		if _, err := finder.find(t.Context()); (err != nil) != c.isLost || errors.Is(failure, verdictstore.ErrFork) != c.isLost {
+			t.Errorf("%s, the oracle's proof ends with %v, and it stops with %v", name, err, failure)
 		}
 	}
-}
-
-// offerCheckpoint is a verdictstore.Source that has pruned the block that is asked for. It sends only the header.
-func offerCheckpoint(_ context.Context, from uint64, read func(*bufio.Reader) error) error {
-	var stream bytes.Buffer
-	header := verdictstore.StreamHeader{Height: from + 1, Rebuild: from + 1}
-	if err := record.WriteChunk(&stream, record.Encode(&header)); err != nil {
-		return err
-	}
-	return read(bufio.NewReader(&stream))
 }

@@ -42,3 +42,12 @@ func ReadChunk(r *bufio.Reader) ([]byte, error) {
 	}
 	return chunk.Bytes(), err
 }
+
+// ReadBlock reads one chunk, and decodes it as a block.
+func ReadBlock(r *bufio.Reader) (*Block, error) {
+	chunk, err := ReadChunk(r)
+	if err != nil {
+		return nil, err
+	}
+	return Decode(chunk)
+}

@@ -14,6 +14,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/record/query"
 	"github.com/keelhaul/keelhaul/internal/record/verdictstore"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -31,6 +32,7 @@ func SubmitTimeout(g *genesis.Genesis) time.Duration {
 // An actionAPI accepts claims, conflicts and operator transactions from anyone. Every member has one.
 type actionAPI struct {
 	store   *verdictstore.Store
+	queries *query.Service
 	timeout time.Duration // see SubmitTimeout
 	// forward passes an action to the leader. The action may be lost on the way.
 	forward func(context.Context, *protocol.ForwardedAction)
@@ -89,7 +91,7 @@ func (api *actionAPI) submit(ctx context.Context, action *record.Action) error {
 	}
 	for round := 0; ; round++ {
 		head := api.store.Head()
-		done, err := api.store.Check(ctx, action)
+		done, err := api.queries.Check(ctx, action)
 		// After the first round the action may have been forwarded, so the client must not be told that it was refused.
 		if round > 0 && errors.Is(err, refusal.Unavailable) {
 			return refusal.OutcomeUnknown

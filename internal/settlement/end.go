@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
-	"github.com/keelhaul/keelhaul/internal/record/verdictstore"
+	"github.com/keelhaul/keelhaul/internal/record/query"
 )
 
 // An endSearch is one call of FindEnd that has yet to be answered.
@@ -19,7 +19,7 @@ type endSearch struct {
 }
 
 // FindEnd calls found with a height that no block that has ended by now exceeds, unless the member cannot tell within
-// verdictstore.ProofTimeout. The id must be random, so that an answer to an earlier search is never taken for one to
+// query.ProofTimeout. The id must be random, so that an answer to an earlier search is never taken for one to
 // this search, even after a restart.
 //
 // It asks every member where its log ends. A committed entry is in the log of some member of any majority. So once this
@@ -41,7 +41,7 @@ func (m *Member) FindEnd(now time.Time, id uint64, found func(height uint64)) {
 // logEnd returns this member's answer to a search. It has none until it has caught up, because its disk may have lost
 // committed entries.
 func (m *Member) logEnd(id uint64) *protocol.LogEnd {
-	if !m.log.CaughtUp() || m.lacksFinalBlocks() {
+	if !m.log.CaughtUp() {
 		return nil
 	}
 	return &protocol.LogEnd{ID: id, Index: m.log.Last().Index}
@@ -64,7 +64,7 @@ func (m *Member) finishSearches(now time.Time) {
 			}
 		}
 		if reached <= len(m.members)/2 {
-			return now.Sub(s.began) > verdictstore.ProofTimeout
+			return now.Sub(s.began) > query.ProofTimeout
 		}
 		s.found(m.machine.Height)
 		return true
@@ -86,7 +86,7 @@ func (m *Member) answerWantStatus(
 	m.takeEraRequest(asker, want.Eras)
 	status := m.status(want)
 	switch p := m.proofs[asker]; {
-	case p == nil || now.Sub(p.began) > verdictstore.ProofTimeout:
+	case p == nil || now.Sub(p.began) > query.ProofTimeout:
 	case status.Height >= p.end:
 		status.ProvenMs = p.askedMs
 	default:

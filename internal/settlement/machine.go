@@ -4,12 +4,12 @@
 // member.go is the leader's side, which collects statements, rollup blocks and actions into entries. relay.go lets it
 // do so through a follower. hold.go holds withdrawals back while promises may be missing from the record. machine.go is
 // the replicated state machine, which turns entries into pending blocks. blockwriter.go encodes, judges and stores
-// those blocks, off the event loop, and earlyblocks.go holds those that must wait for a repair.
+// those blocks, off the event loop.
 // eras.go issues the sequencers' eras, and carries out overrides.
 // end.go finds out whether the member is current, and actionapi.go accepts actions from clients.
 // Machine and Member are pure, and run.go gives them a disk, a network and a verdictstore.Store.
-// compare.go stops a member whose record differs from the leader's, and join.go keeps it suspect until then.
-// actionqueue.go has clients take turns, and resume.go goes on from a record that is ahead of every log.
+// election.go decides when the members' disks allow an election, and owndisk.go describes this member's.
+// actionqueue.go has clients take turns, and migrate.go replays an entry of the previous release.
 //
 // In this package a "block" is a settlement block, unless it is called a rollup block or a chain's block. It is open
 // while entries add to it, pending once an entry has ended it, and published once it has been encoded with its parent's
@@ -38,7 +38,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/record"
-	"github.com/keelhaul/keelhaul/internal/record/recordstore"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -87,15 +86,6 @@ type piece struct {
 type PendingBlock struct {
 	Number, TimeMs uint64
 	Body           record.Body
-	origins        []origin
-}
-
-// An origin says which entry carried a range of a block's bytes, so that the stored block can point to those bytes in
-// the Raft log's files, and they need not be written to the disk twice. Origins are no part of the replicated state. A
-// checkpoint therefore lacks them, and the bytes that a restored checkpoint holds are written a second time.
-type origin struct {
-	recordstore.Copy // Its Location is not set yet.
-	entry            raftlog.EntryID
 }
 
 // A BlockWriter turns pending blocks into the record, off the event loop.
@@ -128,9 +118,6 @@ type Machine struct {
 	// checkpoint saves this state. The open block was empty then, so a checkpoint holds none of its bytes.
 	atBlockEnd    state
 	blockEndEntry raftlog.EntryID
-
-	origins        []origin   // of the open block
-	partialOrigins [][]origin // of each chain's partial block
 }
 
 // state is the part of a Machine that a checkpoint holds. The order of its fields is a disk format.
@@ -154,11 +141,10 @@ type chainEnd struct {
 // NewMachine returns the state at the genesis.
 func NewMachine(g *genesis.Genesis, writer BlockWriter) *Machine {
 	m := &Machine{
-		genesis:        g,
-		writer:         writer,
-		actions:        map[common.Hash]bool{},
-		taken:          make([]uint64, len(g.Chains)),
-		partialOrigins: make([][]origin, len(g.Chains)),
+		genesis: g,
+		writer:  writer,
+		actions: map[common.Hash]bool{},
+		taken:   make([]uint64, len(g.Chains)),
 	}
 	m.state = state{Version: formatVersion, TimeMs: uint64(g.TimeMs), Open: record.Body{First: 1}}
 	for chain := range g.Chains {
@@ -190,11 +176,6 @@ func (m *Machine) Apply(at raftlog.EntryID, data []byte) {
 	if _, count, encoded := m.acceptableStatements(&e.Statements); count > 0 {
 		m.Open.Count += count
 		m.Basis = m.Basis.Max(e.Statements.Basis)
-		// OfStatements in place of a rollup block's index marks the copied bytes as statements.
-		copied := recordstore.Copy{
-			Rollup: recordstore.OfStatements, Offset: len(m.Open.Statements), Length: len(encoded),
-		}
-		m.origins = append(m.origins, origin{copied, at})
 		m.Open.Statements = append(m.Open.Statements, encoded...)
 	}
 	for i := range e.Pieces {
@@ -281,25 +262,13 @@ func (m *Machine) takePiece(p *piece) {
 		return
 	}
 	block := record.Rollup{Header: p.Header, Hashes: append(end.Partial.Hashes[:p.Offset:p.Offset], p.Hashes...)}
-	if p.Offset == 0 {
-		m.partialOrigins[chain] = nil
-	}
-	origins := m.partialOrigins[chain]
-	// Finding an origin means reading its whole entry, which can hold thousands of empty blocks.
-	if len(p.Hashes) > 0 {
-		origins = append(origins, origin{recordstore.Copy{Offset: int(p.Offset), Length: len(p.Hashes)}, m.last})
-	}
 	if !p.Last {
-		end.Partial, m.partialOrigins[chain] = block, origins
+		end.Partial = block
 		return
 	}
-	end.Partial, m.partialOrigins[chain] = record.Rollup{}, nil
+	end.Partial = record.Rollup{}
 	if !hashesMatchHeader(&block) {
 		return
-	}
-	for _, o := range origins {
-		o.Rollup = len(m.Open.Rollups)
-		m.origins = append(m.origins, o)
 	}
 	end.Number, end.Hash = block.Header.Number, block.Header.Hash(m.genesis)
 	m.Open.Rollups = append(m.Open.Rollups, block)
@@ -324,8 +293,7 @@ func (m *Machine) endBlock(timeMs uint64) {
 		timeMs = max(m.TimeMs+1, timeMs)
 	}
 	m.TimeMs = timeMs
-	block := &PendingBlock{Number: m.Height, TimeMs: m.TimeMs, Body: m.Open, origins: m.origins}
-	m.origins = nil
+	block := &PendingBlock{Number: m.Height, TimeMs: m.TimeMs, Body: m.Open}
 	size := len(m.Open.Statements)
 	// The next block will probably be about as large as this one.
 	m.Open = record.Body{First: m.next(), Statements: make([]byte, 0, size+size/8)}
@@ -391,8 +359,6 @@ func (m *Machine) Restore(r *checkpoint.Reader) (install func(), err error) {
 // install replaces the state with one at the end of a later block.
 func (m *Machine) install(s state) {
 	m.state = s
-	m.origins = nil
-	clear(m.partialOrigins)
 	clear(m.taken)
 	clear(m.actions)
 	m.noteBlockEnd()

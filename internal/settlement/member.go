@@ -61,7 +61,6 @@ type Member struct {
 
 	ready       bool
 	height      uint64    // the machine's height at the last Flush
-	required    uint64    // see RequireHeight
 	nextBlockAt time.Time // when the open block is due to end
 	endedBlock  uint64    // the last block whose end this member has proposed, or 0 once it no longer leads
 	proposedAt  time.Time // when the last entry was proposed
@@ -153,12 +152,12 @@ func (m *Member) Tick(now time.Time) { m.log.Tick(now) }
 func (m *Member) Flush(now time.Time) {
 	m.log.Flush(now)
 	m.finishSearches(now)
-	written := m.machine.writer.SettlementStatus()
-	applied, height := written.Height, m.machine.Height
+	applied, height := m.machine.writer.SettlementStatus().Height, m.machine.Height
 	// To become ready, the writer must have every block. To stay ready, it may lag by a few.
 	lagsLittle := m.ready && applied+verdictstore.MaxLag >= height
 	writerKeepsUp := applied >= height || lagsLittle
-	m.ready = m.log.CaughtUp() && writerKeepsUp && !m.lacksFinalBlocks()
+	// A writer that has fetched blocks may be ahead. A status must not show a block that the machine has yet to end.
+	m.ready = m.log.CaughtUp() && writerKeepsUp && applied <= height
 	if !m.log.Leading() {
 		m.endedBlock = 0
 	}
@@ -175,12 +174,7 @@ func (m *Member) Flush(now time.Time) {
 		return
 	}
 	m.writerWasIdle = m.writerWasIdle || applied >= height
-	switch {
-	case m.log.Pending() > 0 || now.Sub(m.proposedAt) < proposeInterval:
-	case applied > height:
-		m.proposedAt = now
-		m.log.Propose(record.Encode(&entry{Version: entryVersion, Resume: resumptionAt(written)}))
-	case !m.lacksFinalBlocks():
+	if m.log.Pending() == 0 && now.Sub(m.proposedAt) >= proposeInterval && applied <= height {
 		m.propose(now, applied)
 	}
 	m.poll(now)
@@ -190,7 +184,7 @@ func (m *Member) Flush(now time.Time) {
 // waits only for an entry that has statements, which the answer would repeat.
 func (m *Member) poll(now time.Time) {
 	statementsPending := m.log.Pending() > 0 && m.proposedStatements
-	if statementsPending || m.statements != nil || m.lacksFinalBlocks() || now.Before(m.pollAt) {
+	if statementsPending || m.statements != nil || now.Before(m.pollAt) {
 		return
 	}
 	m.pollAt = now.Add(pollInterval)

@@ -217,20 +217,14 @@ func TestEachStatementAndBlockIsRecordedOnceInOrder(t *testing.T) {
 	}
 }
 
-func TestEveryByteOfABlocksStatementsAndHashesHasItsOrigin(t *testing.T) {
+func TestTheReachOfALogIsTheHeightThatItGives(t *testing.T) {
 	r, _ := playLossy(2)
-	for _, block := range r.blocks {
-		b, err := record.BuildBlock(block.Number, block.TimeMs, common.Hash{}, &block.Body)
-		must(t, err)
-		left := len(b.Statements) + bytesOf(b.Rollups)
-		for _, o := range block.origins {
-			left -= o.Length
-			if o.Length == 0 || !bytes.Contains(r.entries[o.entry.Index-1], o.BytesIn(b)) {
-				t.Fatalf("block %d has the wrong origin %+v", block.Number, o)
-			}
-		}
-		if left != 0 {
-			t.Fatalf("%d bytes of block %d have no origin", left, block.Number)
+	replayed := newRig()
+	for i, data := range r.entries {
+		one := func(yield func(raftlog.EntryID, []byte) bool) { yield(raftlog.EntryID{}, data) }
+		reach := heightAfter(replayed.machine.Height, one)
+		if replayed.machine.Apply(raftlog.EntryID{Index: uint64(i + 1), Term: 1}, data); replayed.machine.Height != reach {
+			t.Fatalf("entry %d gives block %d, but is said to reach %d", i+1, replayed.machine.Height, reach)
 		}
 	}
 }
@@ -558,17 +552,18 @@ func TestBlockTimesComeBackAfterALeadersClockWasFarAhead(t *testing.T) {
 	}
 }
 
-func TestALeaderEndsNoBlockThatAMemberHasHad(t *testing.T) {
+func TestALeaderEndsNoBlockThatItsRecordHasAndAnOldResumptionStillReplays(t *testing.T) {
 	r := newRig()
-	r.RequireHeight(27)
-	if r.advance(3*time.Second, nil); len(r.entries) > 0 || r.Ready() || r.logEnd(1) != nil {
-		t.Fatalf("without those blocks, the leader has made %d entries, or counts as current", len(r.entries))
-	}
-
 	final := blockAfter(r.genesis, protocol.GenesisHeader(r.genesis, 0), 1, 1)
 	next := blockAfter(r.genesis, final.Header, 1, 2)
 	r.status.Height, r.status.Recorded = 27, 40
 	r.status.Chains[0] = protocol.ChainFinality{Final: 1, FinalHash: final.Header.Hash(r.genesis)}
+	if r.advance(3*time.Second, nil); len(r.entries) > 0 || r.Ready() {
+		t.Fatalf("behind its record, the leader has made %d entries, or is ready", len(r.entries))
+	}
+	end := &resumption{Height: 27, Next: 41, Chains: slices.Clone(r.machine.Chains)}
+	end.Chains[0] = chainEnd{Number: 1, Hash: final.Header.Hash(r.genesis)}
+	r.pending = append(r.pending, record.Encode(&entry{Version: 3, Resume: end}))
 	r.advance(100*time.Millisecond, nil)
 	r.post("ferrow", final, next)
 	r.Receive(r.now, "sequencer-1", statementsFrom(r.genesis, 39, 43))

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/rlp"
 
+	"github.com/keelhaul/keelhaul/internal/core/protobuf"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
@@ -18,6 +19,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/platform/transport"
+	"github.com/keelhaul/keelhaul/internal/record/anchor"
+	"github.com/keelhaul/keelhaul/internal/record/query"
 	"github.com/keelhaul/keelhaul/internal/record/verdictstore"
 	"github.com/keelhaul/keelhaul/internal/rollup/copies"
 )
@@ -38,11 +41,13 @@ var LeaderLag = raftlog.LagLimit{RoundTrip: time.Second, Patience: 3 * time.Seco
 
 // Run runs a settlement member.
 func Run(ctx context.Context, n *node.Node) error {
-	// The stored settlement blocks refer to bytes in the Raft log's files, and opening the log may truncate those
-	// files. So the log is opened first, and the record is checked afterwards.
+	anchorFile, err := anchor.Open(disk.OS, anchor.Path(n.AnchorDir, n.Net.Genesis.Hash(), n.Name), n.DataDir)
+	if err != nil {
+		return err
+	}
 	logBytes := n.Net.Tuning.LogMiB << 20 / logRatio
 	options := raftlog.Options{LogBytes: logBytes, MaxSyncDelay: maxSyncDelay}
-	files, stored, err := raftlog.OpenFiles(disk.OS, n.DataDir, options)
+	files, stored, isLogIncomplete, err := openLog(n.DataDir, options)
 	if err != nil {
 		return err
 	}
@@ -50,13 +55,20 @@ func Run(ctx context.Context, n *node.Node) error {
 	if err != nil {
 		return err
 	}
-	files.LendTo(store)
 	peers := slices.DeleteFunc(n.Net.Names(config.Settlement), func(name string) bool { return name == n.Name })
-	writer := newBlockWriter(n, store, files, peers)
+	writer := newBlockWriter(store, n.Logger)
+	for _, peer := range peers {
+		writer.addPeer(n, peer)
+	}
 	machine := NewMachine(n.Net.Genesis, writer)
+	own, err := newOwnDisk(n.DataDir, isLogIncomplete, anchorFile, machine, writer)
+	if err != nil {
+		return errors.Join(err, store.Close())
+	}
 	// A checkpoint waits for the record to be durable, so it is taken less often than a sequencer's.
 	c := raftlog.Config{
 		ElectionTimeout: electionTimeout,
+		LogID:           n.Net.SettlementGroup,
 		Lag:             LeaderLag,
 		CheckpointEvery: time.Minute,
 		CheckpointBytes: logBytes / 2,
@@ -67,15 +79,20 @@ func Run(ctx context.Context, n *node.Node) error {
 		return errors.Join(err, store.Close())
 	}
 	member := NewMember(n.Net, n.Name, machine, log, n.Transport)
+	electorate := newElectorate(n.Name, peers, own, log, store, n.Transport)
+	queries := query.ForMember(n.Net.Genesis, store)
 
-	store.ProveWith(func(ctx context.Context) (uint64, error) { return findEnd(ctx, n, member) })
+	queries.ProveWith(func(ctx context.Context) (uint64, error) { return findEnd(ctx, n, member) })
 	n.Leaving = func(time.Time) bool { return log.PrepareToStop() }
 	n.Status = func() (bool, map[string]any) {
-		status := store.Status()
+		status := queries.Status()
 		status["leader"], status["unheard"] = log.Leading(), log.Unheard()
-		return store.Ready() && !store.Stale(), status
+		if electorate.problem != "" {
+			status["problem"] = electorate.problem
+		}
+		return queries.Healthy() && own.canVouch(), status
 	}
-	api := &actionAPI{store: store, timeout: SubmitTimeout(n.Net.Genesis)}
+	api := &actionAPI{store: store, queries: queries, timeout: SubmitTimeout(n.Net.Genesis)}
 	api.forward = func(ctx context.Context, action *protocol.ForwardedAction) {
 		_ = n.PublicCall(ctx, func() { // The action API forwards a lost action again.
 			if leader := log.Leader(); leader == n.Name {
@@ -85,11 +102,11 @@ func Run(ctx context.Context, n *node.Node) error {
 			}
 		})
 	}
-	methods := store.Methods()
+	methods := queries.Methods()
 	maps.Copy(methods, api.methods())
 	n.Mux.Handle("/{$}", jsonrpc.Handler(methods))
-	store.ServeRecord(n.Mux, n.Net)
-	store.RegisterMetrics(n.Metrics)
+	store.ServeRecord(n.Mux, n.Net, queries.Healthy)
+	queries.RegisterMetrics(n.Metrics)
 	n.Gauge("keelhaul_settlement_leader", "1 if this member leads.", nil, node.OneIf(log.Leading))
 	n.Gauge(
 		"keelhaul_settlement_backlog_blocks",
@@ -97,15 +114,15 @@ func Run(ctx context.Context, n *node.Node) error {
 		nil,
 		func() float64 { return max(0, float64(member.height)-float64(store.Head().Height)) },
 	)
-	offerTransfers(n, store)
+	offerTransfers(n, store, queries)
 	stopKeepers := copies.Host(n, n.Net.Names(config.ChainRole))
 	defer stopKeepers()
-	checked := newJoinCheck(newVoterCheck(readinessCheck{member, store}, member, log, writer), log, machine, writer)
-	actor := &recordComparer{Actor: checked, log: log, writer: writer}
-	return store.RunWithNode(ctx, n, actor, writer.run)
+	repair := func(ctx context.Context) error { return store.KeepRepairing(ctx, writer.peers) }
+	err = queries.Run(ctx, n, actor{electorate, member, queries}, writer.run, repair, own.unmarkWhenComplete)
+	return errors.Join(err, files.Close())
 }
 
-// findEnd is the verdictstore.EndFinder of a member.
+// findEnd is the query.EndFinder of a member.
 func findEnd(ctx context.Context, n *node.Node, member *Member) (uint64, error) {
 	found := make(chan uint64, 1)
 	n.Post(func(now time.Time) { member.FindEnd(now, rand.Uint64(), func(height uint64) { found <- height }) })
@@ -117,31 +134,40 @@ func findEnd(ctx context.Context, n *node.Node, member *Member) (uint64, error) 
 	}
 }
 
-// A readinessCheck is the member's actor, extended so that the store answers queries exactly while the member is ready.
-type readinessCheck struct {
-	*Member
-	store *verdictstore.Store
+// An actor gives the event loop's events to the parts of a member.
+type actor struct {
+	electorate *electorate
+	member     *Member
+	queries    *query.Service
 }
 
-func (r readinessCheck) Flush(now time.Time) {
-	r.Member.Flush(now)
-	r.store.SetReady(r.Ready())
+func (a actor) Receive(now time.Time, from string, message any) {
+	a.electorate.receive(from, message)
+	a.member.Receive(now, from, message)
+}
+
+func (a actor) Tick(now time.Time) { a.member.Tick(now) }
+
+func (a actor) Flush(now time.Time) {
+	a.electorate.flush(now)
+	a.member.Flush(now)
+	a.queries.SetReady(a.member.Ready())
 }
 
 // offerTransfers lets other members fetch the record.
-func offerTransfers(n *node.Node, store *verdictstore.Store) {
+func offerTransfers(n *node.Node, store *verdictstore.Store, queries *query.Service) {
 	n.Transport.Offer(recordTransfer, func(asker config.Node, argument []byte, w io.Writer) error {
 		var from uint64
 		if asker.Role != config.Settlement || rlp.DecodeBytes(argument, &from) != nil {
 			return transport.ErrForbidden
 		}
-		return store.WriteStream(w, from)
+		return store.WriteStream(w, from, queries.Healthy())
 	})
-	n.Transport.Offer(spanTransfer, func(asker config.Node, argument []byte, w io.Writer) error {
-		var span verdictstore.Span
-		if asker.Role != config.Settlement || rlp.DecodeBytes(argument, &span) != nil {
+	n.Transport.Offer(repairTransfer, func(asker config.Node, argument []byte, w io.Writer) error {
+		var want protocol.WantStoredBlocks
+		if asker.Role != config.Settlement || protobuf.Decode(argument, &want) != nil {
 			return transport.ErrForbidden
 		}
-		return store.WriteSpan(w, span)
+		return store.Blocks().Send(w, disk.Span(want))
 	})
 }

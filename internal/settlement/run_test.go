@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -26,11 +25,12 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/oracle"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
-	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 	"github.com/keelhaul/keelhaul/internal/platform/transport"
 	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/record/anchor"
+	"github.com/keelhaul/keelhaul/internal/record/archive"
 	"github.com/keelhaul/keelhaul/internal/record/verdictstore"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 	"github.com/keelhaul/keelhaul/promise"
@@ -77,6 +77,7 @@ func (c *cluster) start(names ...string) {
 		self, _ := c.Node(name)
 		n, err := node.Open(c.Dir, name, filepath.Join(c.data, name), self.Role)
 		must(c.t, err)
+		n.AnchorDir = filepath.Join(c.data, "anchors")
 		run := Run
 		if self.Role == config.Oracle {
 			run = oracle.Run
@@ -246,12 +247,6 @@ func TestWipedNodesComeBackAfterPruningAndAReplayAgrees(t *testing.T) {
 		c.until(member+" has pruned",
 			func() bool { return errors.Is(c.call(member, nil, "keelhaul_getVerdicts", "0x1"), refusal.Pruned) })
 	}
-	for _, member := range everyone[:3] {
-		c.until(member+"'s record refers to its log", func() bool {
-			links, err := disk.List(filepath.Join(c.data, member, "record"), ".borrowed")
-			return err == nil && len(links) > 0
-		})
-	}
 	for _, name := range everyone[1:] {
 		c.stop(name)
 		must(t, os.RemoveAll(filepath.Join(c.data, name)))
@@ -265,11 +260,11 @@ func TestWipedNodesComeBackAfterPruningAndAReplayAgrees(t *testing.T) {
 	live := c.agree()
 	c.stop(everyone...)
 
-	replay := verdictstore.Replay{Genesis: c.Genesis, To: uint64(live.SettlementBlock)}
+	replay := archive.Source{Genesis: c.Genesis, To: new(uint64(live.SettlementBlock))}
 	for _, member := range everyone[:3] {
 		replay.DataDirs = append(replay.DataDirs, filepath.Join(c.data, member))
 	}
-	state, _, err := replay.Run(t.Context())
+	state, _, err := replay.Replay(t.Context(), "")
 	must(t, err)
 	if state.Digest != live.Digest || state.Broken != uint64(state.Recorded) || state.Recorded < before {
 		t.Fatalf("the replay has digest %s with %d of %d promises broken; the nodes had %+v",
@@ -312,14 +307,6 @@ func TestAMemberWithoutAMajorityGivesOnlyAnswersThatCannotChange(t *testing.T) {
 	c.agree()
 }
 
-// entriesIn returns the index after the last entry of the Raft log in a data directory.
-func entriesIn(t *testing.T, dir string) uint64 {
-	log, err := disk.Open(filepath.Join(dir, "log"), disk.Options{ReadOnly: true})
-	must(t, err)
-	defer log.Close()
-	return log.Next()
-}
-
 // The present history is the longer, so the member's log could take the leader's entries, and its barrier among them.
 func TestAMemberOfALostHistoryIsNeverTrusted(t *testing.T) {
 	t.Parallel()
@@ -333,18 +320,15 @@ func TestAMemberOfALostHistoryIsNeverTrusted(t *testing.T) {
 	c.stop("settlement-3")
 	n, err := node.Open(c.Dir, "settlement-3", filepath.Join(earlier, "settlement-3"), config.Settlement)
 	must(t, err)
+	n.AnchorDir = filepath.Join(earlier, "anchors")
 	logFile, err := os.Create(filepath.Join(t.TempDir(), "log"))
 	must(t, err)
 	defer logFile.Close()
 	n.Logger = slog.New(slog.NewTextHandler(logFile, nil))
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	entries := entriesIn(t, n.DataDir)
 	if err := Run(ctx, n); err == nil {
 		t.Error("the member does not stop")
-	}
-	if after := entriesIn(t, n.DataDir); after != entries {
-		t.Errorf("its log had %d entries, and now has %d", entries, after)
 	}
 	if lines, err := os.ReadFile(logFile.Name()); err != nil || bytes.Contains(lines, []byte("trusted from here on")) {
 		t.Errorf("the member has logged: %s (%v)", lines, err)
@@ -364,9 +348,10 @@ func TestAMemberWhoseRecordDiffersFromTheLeadersStops(t *testing.T) {
 	c.stop("settlement-3")
 	n, err := node.Open(c.Dir, "settlement-3", filepath.Join(earlier, "settlement-3"), config.Settlement)
 	must(t, err)
+	n.AnchorDir = filepath.Join(earlier, "anchors")
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	if err := Run(ctx, n); !errors.Is(err, errOtherRecord) {
+	if err := Run(ctx, n); !errors.Is(err, verdictstore.ErrFork) {
 		t.Fatalf("the member with another record ended with: %v", err)
 	}
 }
@@ -390,6 +375,7 @@ func TestADiskOfALostHistoryIsNotElectedWhenAnotherMemberRestartsToo(t *testing.
 	own := filepath.Join(c.data, "settlement-3")
 	c.stop(everyone...)
 	must(t, errors.Join(os.RemoveAll(own), os.Rename(lost, own)))
+	must(t, os.Remove(anchor.Path(c.path("anchors"), c.Genesis.Hash(), "settlement-3"))) // It would stop the member at once.
 	c.start(everyone...)
 	time.Sleep(4 * electionTimeout)
 	c.stop(everyone...)
@@ -407,65 +393,6 @@ func TestADiskOfALostHistoryIsNotElectedWhenAnotherMemberRestartsToo(t *testing.
 	}
 }
 
-// Each member gets its earlier Raft log back, and keeps its record.
-func TestSettlementGoesOnFromARecordThatIsAheadOfEveryLog(t *testing.T) {
-	t.Parallel()
-	for name, damage := range map[string]func(c *cluster, final uint64){
-		"every record is whole": func(*cluster, uint64) {},
-		"only one member has a record": func(c *cluster, _ uint64) {
-			must(c.t, os.RemoveAll(filepath.Join(c.data, "settlement-1", "log")))
-			for _, name := range everyone[1:] {
-				must(c.t, os.RemoveAll(filepath.Join(c.data, name, "record")))
-			}
-		},
-		"the records are damaged in different blocks": func(c *cluster, final uint64) {
-			for i, member := range everyone[:3] {
-				c.damageBlock(member, final-uint64(3+3*i))
-			}
-		},
-		"only the blocks beyond one member's damage go on": func(c *cluster, final uint64) {
-			c.damageBlock("settlement-3", 1)
-			c.damageBlock("settlement-1", final-5)
-			c.damageBlock("settlement-2", final-5)
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c, earlier := newCluster(t), t.TempDir()
-			early := c.agree()
-			c.stop(everyone...)
-			must(t, os.CopyFS(earlier, os.DirFS(c.data)))
-			c.start(everyone...)
-			c.unpublished.Store(10)
-			asked := c.publish()
-			c.until("statements are recorded", func() bool { return asked.Load() == 10 })
-			c.until("the record is longer", func() bool { return c.agree().SettlementBlock > early.SettlementBlock+20 })
-			final := c.agree()
-			c.stop(everyone...)
-			for _, member := range everyone[:3] {
-				for _, part := range []string{"log", "state-0"} {
-					dir := filepath.Join(c.data, member, part)
-					must(t, errors.Join(os.RemoveAll(dir), os.Rename(filepath.Join(earlier, member, part), dir)))
-				}
-			}
-			damage(c, uint64(final.SettlementBlock))
-
-			c.unpublished.Store(1) // A sequencer drops the statements that are recorded.
-			c.start(everyone...)
-			c.agree()
-			c.unpublished.Store(20)
-			c.until("more statements are recorded", func() bool { return asked.Load() == 20 })
-			c.agree()
-			for _, member := range everyone[:3] {
-				var again blockDigest
-				must(t, c.call(member, &again, "keelhaul_getVerdicts", final.SettlementBlock))
-				if again != final {
-					t.Errorf("on %s, the final block %v has become %v", member, final, again)
-				}
-			}
-		})
-	}
-}
-
 // damageBlock flips a bit in the header of a block on a member's disk.
 func (c *cluster) damageBlock(member string, number uint64) {
 	paths, _ := filepath.Glob(filepath.Join(c.data, member, "record", "*.log"))
@@ -479,43 +406,4 @@ func (c *cluster) damageBlock(member string, number uint64) {
 		}
 	}
 	c.t.Fatalf("%s has no block %d", member, number)
-}
-
-// The only disk has lost block 2 from its log and its record, and has later ones.
-func TestARestartedMemberWaitsForTheBlocksThatTheLeaderWaitsFor(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t)
-	c.until("there are some blocks", func() bool { return c.agree().SettlementBlock > 5 })
-	c.stop(everyone...)
-	for _, lost := range []string{"settlement-1/log", "settlement-1/fold.checkpoint", "settlement-2", "settlement-3"} {
-		must(t, os.RemoveAll(filepath.Join(c.data, lost)))
-	}
-	c.damageBlock("settlement-1", 2)
-	c.start(everyone[:3]...)
-	type status struct{ Ready, Leader bool }
-	statusOf := func(name string) (s status) {
-		member, _ := c.Node(name)
-		if response, err := http.Get(member.URL() + "/status"); err == nil {
-			defer response.Body.Close()
-			must(t, json.NewDecoder(response.Body).Decode(&s))
-		}
-		return s
-	}
-	leader := -1
-	c.until("a member leads", func() bool {
-		leader = slices.IndexFunc(everyone[:3], func(name string) bool { return statusOf(name).Leader })
-		return leader >= 0
-	})
-	followers := slices.Delete(slices.Clone(everyone[:3]), leader, leader+1)
-	for _, follower := range followers {
-		time.Sleep(2 * electionTimeout)
-		c.stop(follower)
-		c.start(follower)
-	}
-	time.Sleep(2 * electionTimeout)
-	for _, follower := range followers {
-		if statusOf(follower).Ready {
-			t.Errorf("%s is ready", follower)
-		}
-	}
 }

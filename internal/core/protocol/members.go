@@ -11,9 +11,7 @@ var membersRoutes = []Route{
 	{14, ForwardedAction{}, settlement, settlement},
 	{19, WantLogEnd{}, settlement, settlement},
 	{20, LogEnd{}, settlement, settlement},
-	{28, RecordHead{}, settlement, settlement},
-	{29, WantVoterHead{}, settlement, settlement},
-	{30, VoterHead{}, settlement, settlement},
+	{70, DiskReport{}, settlement, settlement},
 }
 
 // ForwardedAction passes a claim, a conflict or an operator transaction from the settlement member that received it to
@@ -27,31 +25,27 @@ type ForwardedAction struct {
 // current, and asks again with another ID if it gets too few answers.
 type WantLogEnd struct{ ID uint64 }
 
-// LogEnd answers WantLogEnd with the index of the last entry, committed or not. With the IDs 0 and 1, it names a block
-// during a unanimous election; see voters.go in the package settlement.
+// LogEnd answers WantLogEnd with the index of the last entry, committed or not.
 type LogEnd struct{ ID, Index uint64 }
-
-// WantVoterHead asks a member that has voted for the sender, or the leader that the sender joins, how its record
-// compares with the sender's, which ends at Height.
-type WantVoterHead struct{ Height uint64 }
-
-// VoterHead answers WantVoterHead with the last block that both records have.
-type VoterHead struct {
-	Height      uint64
-	Fingerprint uint64 // that block's Fingerprint, or 0 if the voter does not know it
-	EndMs       uint64 // the time of the voter's last block, or 0 if it has none that can be read
-}
 
 // Fingerprint returns the start of a block's hash. That tells apart two histories, neither of which is forged.
 func Fingerprint(hash common.Hash) uint64 { return binary.BigEndian.Uint64(hash[:]) }
 
-// Differs reports whether two descriptions of one height are known to be of two different blocks.
-func (h VoterHead) Differs(other VoterHead) bool {
-	return h.Fingerprint != 0 && other.Fingerprint != 0 && h.Fingerprint != other.Fingerprint
+// DiskReport tells the other members what a member's disk holds, ten times a second. They compare their records by it,
+// and decide by it whether an election after a restart of most members is safe.
+type DiskReport struct {
+	Incarnation uint64      `pb:"1"` // as in Raft
+	Height      uint64      `pb:"2"` // the last block that the member has judged
+	Hash        common.Hash `pb:"3"` // that block's hash
+	Highest     uint64      `pb:"4"` // the last block that its record or its anchor has had
+	Reach       uint64      `pb:"5"` // the last block that its log ends, committed or not
+	IsIntact    bool        `pb:"6"` // its log has lost nothing, it has its anchor, and its record lacks no block that it needs
+	IsEmpty     bool        `pb:"7"` // nothing shows that the member has ever had an entry or a block
+	SeesFork    bool        `pb:"8"` // its record differs from that of another member
 }
 
-// RecordHead gives the newest block of the leader's record, so that the other members can compare theirs.
-type RecordHead struct {
-	Height uint64
-	Hash   common.Hash
+// WantStoredBlocks is the argument of the transfer in which a member gets the blocks for a hole in its record.
+type WantStoredBlocks struct {
+	First uint64 `pb:"1"`
+	Last  uint64 `pb:"2"`
 }

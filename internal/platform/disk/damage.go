@@ -5,68 +5,15 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"math/bits"
-	"os"
 	"slices"
-	"sync/atomic"
-	"time"
 )
-
-// foundDamage is global because all of a process's files share the device.
-var foundDamage atomic.Bool
-
-// FoundDamage reports whether any Log of this process has failed to read a record that it had stored or checked. Only a
-// restart repairs that.
-func FoundDamage() bool { return foundDamage.Load() }
-
-// writeAllowance is how long a read-only log gives another process to finish the record that it is writing.
-const writeAllowance = 200 * time.Millisecond
-
-// Damage returns an error if a read-only log ends early, at a record that is damaged or was torn by a crash. Damage
-// that leaves no trace of a later record cannot be told from the log's end.
-func (l *Log) Damage() error { return l.damage }
-
-// findDamage sets what Damage returns. hasHole says that there are segments which do not continue the log.
-func (l *Log) findDamage(hasHole bool) error {
-	s := l.last()
-	next := s.next()
-	if !hasHole {
-		if goesOn, err := s.goesOn(); err != nil || !goesOn {
-			return err
-		}
-		l.fsys.Sleep(writeAllowance)
-		err := s.openLinks(func(path string) (File, error) { return openToRead(l.fsys, path) })
-		if err == nil {
-			err = s.scan()
-		}
-		if err != nil || s.next() > next {
-			return err
-		}
-	}
-	l.damage = fmt.Errorf("record %d of %s: %w", next, l.dir, ErrCorrupt)
-	return nil
-}
-
-// goesOn reports whether another record was begun after the segment's last valid one.
-func (s *segment) goesOn() (bool, error) {
-	in := &scanBuffer{file: s.file, fileSize: s.allocated}
-	// Each write pads its last page with zeros.
-	padding, err := in.at(s.end(), min(pageEnd(s.end()), s.allocated)-s.end())
-	if err != nil || slices.ContainsFunc(padding, func(b byte) bool { return b != 0 }) {
-		return true, err
-	}
-	// The next page may have old bytes of a recycled file. So a record there counts only if a valid one follows it.
-	rest, err := s.beyondBadRecord()
-	return rest != nil, err
-}
 
 // beyondBadRecord returns the valid records that follow the segment's first bad one, as a segment of the same file. It
 // returns nil if there is none, or if more than the bad record's length or more than its content is damaged.
 func (s *segment) beyondBadRecord() (*segment, error) {
 	in := &scanBuffer{file: s.file, fileSize: s.allocated}
-	rest := &segment{file: s.file, first: s.next() + 1, salt: s.salt, links: s.links}
-	var buffer []byte
+	rest := &segment{file: s.file, first: s.next() + 1, salt: s.salt}
 	for _, badStart := range []int64{s.end(), pageEnd(s.end())} {
 		header, err := in.at(badStart, headerBytes)
 		if header == nil {
@@ -78,7 +25,7 @@ func (s *segment) beyondBadRecord() (*segment, error) {
 			return rest, err
 		}
 		for _, start := range []int64{badEnd, pageEnd(badEnd)} {
-			if found, err := rest.scanRecord(in, start, &buffer); err != nil {
+			if found, err := rest.scanRecord(in, start); err != nil {
 				return nil, err
 			} else if found {
 				return rest, rest.scan()
@@ -103,20 +50,13 @@ func (s *segment) fromBadLength(in *scanBuffer, start int64) (*segment, error) {
 	for end := int64(headerBytes); end < int64(len(stored)); end++ {
 		sum = updateByte(sum, stored[end])
 		flag := sum ^ want
-		if flag&^referencesFlag != 0 {
+		if flag != 0 {
 			continue
 		}
 		r := record{start: start, end: start + end + 1}
-		if flag != 0 {
-			if r.refs, err = s.decodeReferences(stored[headerBytes : end+1]); err != nil {
-				return nil, err
-			} else if r.refs == nil {
-				continue
-			}
-		}
 		wrongBits := binary.LittleEndian.Uint32(stored) ^ (uint32(end+1-headerBytes) | flag)
 		isOneByte := wrongBits>>(bits.TrailingZeros32(wrongBits)&^7) <= 0xff
-		rest := &segment{file: s.file, first: s.next(), salt: s.salt, links: s.links}
+		rest := &segment{file: s.file, first: s.next(), salt: s.salt}
 		rest.add(r)
 		if err := rest.scan(); err != nil || len(rest.records) > 1 || isOneByte {
 			return rest, err
@@ -148,7 +88,6 @@ func (s *segment) beyondBadRange() (*segment, error) {
 	}
 	in := &scanBuffer{file: s.file, fileSize: s.end() + int64(len(window)), offset: s.end(), bytes: window}
 	seeds := seedFinder{bytes: window}
-	var buffer []byte
 	places, pairs := 0, 0
 	for start := s.end(); start < min(s.end()+maxSearchedBytes, in.fileSize); start++ {
 		second, mayBeFirst := in.afterRecordAt(start)
@@ -164,8 +103,8 @@ func (s *segment) beyondBadRange() (*segment, error) {
 		}
 		pairs++
 		if lost := (seed - s.checksum(s.next()+1)) / seedStep; lost < maxLostRecords {
-			rest := &segment{file: s.file, first: s.next() + 1 + uint64(lost), salt: s.salt, links: s.links}
-			if found, err := rest.scanRecord(in, start, &buffer); err != nil {
+			rest := &segment{file: s.file, first: s.next() + 1 + uint64(lost), salt: s.salt}
+			if found, err := rest.scanRecord(in, start); err != nil {
 				return nil, err
 			} else if found {
 				return rest, rest.scan()
@@ -201,33 +140,6 @@ func (s *segment) beyondDamage() (*segment, error) {
 		return s.beyondBadRange()
 	}
 	return rest, err
-}
-
-// detachIfDamaged gives the last segment a new file, with only its records, if the old file has another name and valid
-// records beyond damage. Another log may refer to those, so Open must not cut them off.
-func (l *Log) detachIfDamaged() error {
-	s := l.last()
-	path := s.file.Name()
-	if writable(l.fsys, path) {
-		return nil
-	}
-	if rest, err := s.beyondDamage(); rest == nil || err != nil {
-		return err
-	}
-	// After a crash, the next Open removes a file with this name.
-	copied, err := l.fsys.OpenFile(path+RecycledSuffix, os.O_WRONLY|os.O_CREATE)
-	if err != nil {
-		return err
-	}
-	_, err = io.Copy(io.NewOffsetWriter(copied, 0), io.NewSectionReader(s.file, 0, s.end()))
-	if err := errors.Join(err, copied.Sync(), copied.Close()); err != nil {
-		return err
-	}
-	if err := errors.Join(l.fsys.Rename(path+RecycledSuffix, path), s.file.Close()); err != nil {
-		return err
-	}
-	s.file, err = l.fsys.OpenFile(path, os.O_RDWR)
-	return err
 }
 
 // setAside copies to Options.SetAside, durably, the valid records that Open is about to drop. The first of segments is

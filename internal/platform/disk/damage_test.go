@@ -3,6 +3,7 @@ package disk
 import (
 	"bytes"
 	"errors"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -145,64 +146,8 @@ func TestTheRecordsBeyondALostSectorAreFoundAmongNumbersThatLookLikeLengths(t *t
 	must(t, errors.Join(log.Close(), aside.Close()))
 }
 
-// startEachOnAPage appends records with an fsync after each, and returns the log's only file.
-func startEachOnAPage(t *testing.T, dir string, records ...Part) (path string, starts []int64) {
-	log, err := Open(dir, Options{})
-	must(t, err)
-	for _, part := range records {
-		must(t, errors.Join(log.AppendWithReferences([]Part{part, {Bytes: randomBytes(3000)}}), log.Sync()))
-	}
-	for _, r := range log.last().records {
-		starts = append(starts, r.start)
-	}
-	must(t, log.Close())
-	return log.last().file.Name(), starts
-}
-
-// withEachBadLengthBit calls check once for each bit of the length at start, with only that bit of the file flipped.
-func withEachBadLengthBit(t *testing.T, path string, start int64, check func(bit int64)) {
-	content, err := os.ReadFile(path)
-	must(t, err)
-	for bit := range int64(32) {
-		content[start+bit/8] ^= 1 << (bit % 8)
-		must(t, os.WriteFile(path, content, 0o644))
-		check(bit)
-		content[start+bit/8] ^= 1 << (bit % 8)
-	}
-	must(t, os.WriteFile(path, content, 0o644))
-}
-
-func TestARecordWithABadLengthIsSetAsideWhereverItLies(t *testing.T) {
-	dir := t.TempDir()
-	path, starts := startEachOnAPage(t, dir, make([]Part, 3)...)
-	for i, start := range starts {
-		withEachBadLengthBit(t, path, start, func(bit int64) {
-			asideDir := t.TempDir()
-			log, err := Open(dir, Options{SetAside: asideDir})
-			must(t, err)
-			aside, err := Open(asideDir, Options{})
-			must(t, err)
-			if kept := log.Next() + aside.Next(); kept != 3 {
-				t.Errorf("with bit %d of record %d flipped, %d records are left", bit, i, kept)
-			}
-			must(t, errors.Join(log.Close(), aside.Close()))
-		})
-	}
-}
-
-func TestABadLengthOfARecordWithReferencesIsNotTakenForTheEnd(t *testing.T) {
-	dir := t.TempDir()
-	source, err := Open(t.TempDir(), Options{})
-	must(t, err)
-	defer source.Close()
-	part := appendSource(t, source, randomBytes(100))
-	path, starts := startEachOnAPage(t, dir, part, part, part)
-	withEachBadLengthBit(t, path, starts[1], func(bit int64) {
-		log, err := Open(dir, Options{ReadOnly: true})
-		must(t, err)
-		if log.Damage() == nil {
-			t.Errorf("with bit %d flipped, the log seems to end after %d records", bit, log.Next())
-		}
-		must(t, log.Close())
-	})
+func randomBytes(length int) []byte {
+	content := make([]byte, length)
+	_, _ = rand.NewChaCha8([32]byte{byte(rand.Int()), byte(rand.Int()), byte(rand.Int())}).Read(content)
+	return content
 }

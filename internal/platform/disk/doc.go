@@ -11,6 +11,7 @@
 //   - Every byte that a read returns has been checked against a checksum. Damage gives [ErrCorrupt] instead of data.
 //   - After a crash, a Log holds consecutive records, including all that were synced and not dropped since. Records
 //     that were durably dropped never come back. [Log.Reset] describes the one exception.
+//   - In a Log with [Options.KeepHoles], damage to a synced record costs no other record. A crash leaves no hole.
 //   - After a crash, a whole file has its old content or its new content.
 //   - A file is overwritten or shrunk after its removal only if no reader holds it and it has no other hard link.
 //
@@ -19,8 +20,8 @@
 //   - fs.go defines FS, the file system interface. os_linux.go implements FS, and stall.go makes that implementation
 //     stall for fault tests. Package memfs is an FS that simulates power cuts.
 //   - log.go has the operations of Log, and segment.go has its file format and its recovery after a restart.
-//   - damage.go reports damage, and saves the records that lie beyond it.
-//   - reference.go lets a record refer to bytes that another Log has written, instead of writing them again.
+//   - holes.go has the index that tells damage from a torn write, and lets a log keep the records beyond damage.
+//   - migrate.go rewrites the previous release's segments whose records refer to another log's files.
 //   - file.go reads and writes whole files, and dir.go makes, lists and removes directories durably.
 //   - pace.go paces background writes, and recycle.go reuses old files or frees them gradually.
 package disk

@@ -25,6 +25,8 @@ import (
 const (
 	indexSuffix     = ".index"
 	indexEntryBytes = 8
+	// unfinishedFile is the name of a file of the log while that file is being replaced.
+	unfinishedFile = "unfinished"
 	// indexSyncInterval spares most calls of Sync a second fsync. After a power cut, damage to the records of the last
 	// such interval looks like a torn write.
 	indexSyncInterval = time.Second
@@ -212,7 +214,7 @@ func (l *Log) renewIndexes(indexes []string) error {
 			}
 			continue
 		}
-		unfinished := filepath.Join(l.dir, "unfinished")
+		unfinished := filepath.Join(l.dir, unfinishedFile)
 		if err := l.writeIndexTo(unfinished, s, 0, s.encodeIndex(0), true); err != nil {
 			return err
 		}

@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/keelhaul/keelhaul/internal/platform/process"
 )
 
 var (
@@ -25,6 +27,13 @@ var (
 
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 )
+
+// foundDamage belongs to the process, because all its files share the device.
+var foundDamage = process.Local(func() *atomic.Bool { return new(atomic.Bool) })
+
+// FoundDamage reports whether any Log of this process that keeps no holes has failed to read a record that it had stored
+// or checked. Only a restart repairs that.
+func FoundDamage() bool { return foundDamage().Load() }
 
 // cachedSegments is how many of the newest segments of a background log stay in the page cache. Older segments are
 // seldom read before a restart, and Linux would let them grow to many times the memory that the node itself uses.
@@ -77,7 +86,7 @@ type Options struct {
 // a prefix of the records that includes all that were synced. One goroutine may change a Log while others read and sync
 // it.
 //
-// The locks are taken in this order: pruning or locating, then reading, then flushing, then mu.
+// The locks are taken in this order: pruning, then reading, then flushing, then mu.
 type Log struct {
 	fsys     FS
 	dir      string
@@ -88,18 +97,14 @@ type Log struct {
 	// syncBegun is set if a Sync has begun since the last Append. The last page is then on the device, or on its way.
 	syncBegun atomic.Bool
 	warned    sync.Once // warned limits the log to one warning about damage.
-	damage    error     // damage is what Damage returns.
 
-	mu       sync.RWMutex // mu guards segments, and the records and links of each segment.
+	mu       sync.RWMutex // mu guards segments, and the records of each segment.
 	segments []*segment   // segments is in order, and is never empty.
 
 	pruning  sync.Mutex    // pruning admits one Prune or Reset at a time, or else a crash could leave a hole.
 	reading  sync.RWMutex  // reading keeps a record in its file during a read. It never blocks Append.
 	flushing sync.Mutex    // flushing admits one writeback or Sync at a time.
 	dirty    chan struct{} // dirty wakes backgroundLoop.
-
-	locating sync.Mutex // locating guards located.
-	located  []byte     // located is scratch space for the record that Locate searches.
 
 	// These fields are guarded by flushing.
 	pacer         pacer
@@ -186,10 +191,7 @@ func (l *Log) load() error {
 		for s := l.last(); s.next() < holesEnd; { // The newest segment file is gone.
 			s.add(record{start: s.end(), end: s.end(), isHole: true})
 		}
-		if l.options.KeepHoles {
-			return closeAll(dropped)
-		}
-		return errors.Join(l.findDamage(len(dropped) > 0), closeAll(dropped))
+		return closeAll(dropped)
 	}
 	isLoss := synced > 0 && (len(found) == 0 || l.Next() < synced)
 	if isLoss && l.options.OnLoss != nil {
@@ -208,7 +210,7 @@ func (l *Log) cleanUp(dropped []*segment, indexes []string, holesEnd uint64) err
 	if err := l.removeAll(dropped); err != nil {
 		return err
 	}
-	if err := errors.Join(l.recycled.find(l.segments), l.freeStrayLinks()); err != nil {
+	if err := l.recycled.find(l.segments); err != nil {
 		return err
 	}
 	if len(l.segments) == 0 {
@@ -217,12 +219,9 @@ func (l *Log) cleanUp(dropped []*segment, indexes []string, holesEnd uint64) err
 		}
 		return l.Reset(0)
 	}
-	if err := l.detachIfDamaged(); err != nil {
-		return err
-	}
 	// What a dead process left in the page cache may not be on the device yet.
 	for _, s := range l.segments {
-		if err := syncAll(s.files()); err != nil {
+		if err := s.file.Sync(); err != nil {
 			return err
 		}
 	}
@@ -234,16 +233,10 @@ func (l *Log) cleanUp(dropped []*segment, indexes []string, holesEnd uint64) err
 			return err
 		}
 	}
-	return l.TruncateFrom(l.Next())
-}
-
-func syncAll(files []File) error {
-	for _, file := range files {
-		if err := file.Sync(); err != nil {
-			return err
-		}
+	if err := l.migrate(); err != nil {
+		return err
 	}
-	return nil
+	return l.TruncateFrom(l.Next())
 }
 
 // First returns the number of the oldest record.
@@ -260,12 +253,12 @@ func (l *Log) Next() uint64 {
 	return l.last().next()
 }
 
-// Size returns the bytes that the records take, including the ranges of other logs' files that they refer to.
+// Size returns the bytes that the records take.
 func (l *Log) Size() (bytes int64) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	for _, s := range l.segments {
-		bytes += s.size()
+		bytes += s.bytes
 	}
 	return bytes
 }
@@ -277,7 +270,7 @@ func (l *Log) FirstWithin(maxBytes int64) (first uint64) {
 	defer l.mu.RUnlock()
 	for _, s := range slices.Backward(l.segments) {
 		first = s.first
-		if maxBytes -= s.size(); maxBytes <= 0 {
+		if maxBytes -= s.bytes; maxBytes <= 0 {
 			break
 		}
 	}
@@ -291,22 +284,14 @@ func (l *Log) Append(parts ...[]byte) error {
 	if err != nil {
 		return err
 	}
-	return l.store(s, record{sums: pageSums(parts...)}, parts)
-}
-
-// store writes a header and the parts at the end of s, and adds r to s as the description of that record.
-func (l *Log) store(s *segment, r record, parts [][]byte) error {
+	r := record{sums: pageSums(parts...)}
 	length := lengthOf(parts)
 	r.start = l.nextStart(s, headerBytes+length)
 	r.end = r.start + headerBytes + length
 	l.allocate(s, r.end)
 
-	var flag uint32 // The flag goes into the checksum too, so that damage to the flag is detected.
-	if r.refs != nil {
-		flag = referencesFlag
-	}
-	l.buffer = binary.LittleEndian.AppendUint32(l.buffer[:0], uint32(length)|flag)
-	l.buffer = binary.LittleEndian.AppendUint32(l.buffer, s.checksum(s.next(), parts...)^flag)
+	l.buffer = binary.LittleEndian.AppendUint32(l.buffer[:0], uint32(length))
+	l.buffer = binary.LittleEndian.AppendUint32(l.buffer, s.checksum(s.next(), parts...))
 	if err := l.write(s.file, r.start, parts); err != nil {
 		return err
 	}
@@ -331,7 +316,7 @@ func (l *Log) segmentWithRoom() (*segment, error) {
 	l.mu.RLock()
 	s := l.last()
 	l.mu.RUnlock()
-	if s.end()+s.referencedBytes() < l.options.SegmentBytes {
+	if s.end() < l.options.SegmentBytes {
 		return s, nil
 	}
 	s, err := l.createSegment(s.next())
@@ -407,19 +392,16 @@ func (l *Log) Sync() error {
 	}
 	l.syncBegun.Store(true)
 	for _, u := range l.unsynced() {
-		if err := syncAll(u.files); err != nil {
+		if err := u.file.Sync(); err != nil {
 			return err
 		}
-		links := len(u.files) - 1
-		hasNewNames := u.synced == 0 || u.syncedLinks < links
-		if hasNewNames {
+		if hasNewName := u.synced == 0; hasNewName {
 			if err := l.fsys.SyncDir(l.dir); err != nil {
 				return err
 			}
 		}
 		u.synced = u.upTo
 		u.written = u.upTo
-		u.syncedLinks = links
 		if err := l.extendIndex(u); err != nil {
 			return err
 		}
@@ -427,12 +409,11 @@ func (l *Log) Sync() error {
 	return nil
 }
 
-// An unsyncedSegment is a segment that has records to sync, with its end and its files as of one moment.
+// An unsyncedSegment is a segment that has records to sync, with its end as of one moment.
 type unsyncedSegment struct {
 	*segment
 	upTo  int64
 	count int // count is the number of records up to upTo.
-	files []File
 }
 
 // unsynced returns the segments that have records to sync, in order.
@@ -441,7 +422,7 @@ func (l *Log) unsynced() (list []unsyncedSegment) {
 	defer l.mu.RUnlock()
 	for _, s := range l.segments {
 		if s.synced < s.end() {
-			list = append(list, unsyncedSegment{s, s.end(), len(s.records), s.files()})
+			list = append(list, unsyncedSegment{s, s.end(), len(s.records)})
 		}
 	}
 	return list
@@ -492,9 +473,7 @@ func (l *Log) uncacheOne() {
 	old := l.segments[:max(0, len(l.segments)-cachedSegments)]
 	l.mu.RUnlock()
 	if i := slices.IndexFunc(old, func(s *segment) bool { return !s.uncached }); i >= 0 {
-		for _, file := range old[i].files() {
-			file.Uncache()
-		}
+		old[i].file.Uncache()
 		old[i].uncached = true
 	}
 }
@@ -584,7 +563,7 @@ func (l *Log) damaged(s *segment, number uint64) error {
 		l.markHole(s, number)
 		return err
 	}
-	foundDamage.Store(true)
+	foundDamage().Store(true)
 	l.warned.Do(func() {
 		slog.Error("the disk has changed what was stored; check it, and restart this node", "error", err)
 	})
@@ -700,7 +679,7 @@ func (l *Log) Close() error {
 
 func closeAll(segments []*segment) (err error) {
 	for _, s := range segments {
-		err = errors.Join(err, s.close())
+		err = errors.Join(err, s.file.Close())
 	}
 	return err
 }

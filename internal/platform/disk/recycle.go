@@ -101,10 +101,8 @@ func (s *recycledFiles) add(segments []*segment) error {
 	if err := s.fsys.SyncDir(s.dir); err != nil {
 		return err
 	}
-	// A segment may refer to bytes in the files of a source log, and has hard links that keep those files alive. The
-	// segments are now durably gone, so their links can go too.
 	for _, old := range segments {
-		if err := errors.Join(old.freeLinks(s.fsys), ignoreMissing(s.fsys.Remove(old.indexPath()))); err != nil {
+		if err := ignoreMissing(s.fsys.Remove(old.indexPath())); err != nil {
 			return err
 		}
 	}

@@ -28,16 +28,14 @@ type segment struct {
 	first   uint64 // first is the number of records[0].
 	salt    uint32 // salt is random, and goes into each record's checksum.
 	records []record
-	bytes   int64   // bytes is the space that the records take in file, without the gaps between them.
-	holes   int     // holes counts the records that are holes.
-	links   []*link // links are the files of other logs that the records refer to.
+	bytes   int64 // bytes is the space that the records take in file, without the gaps between them.
+	holes   int   // holes counts the records that are holes.
 
 	// These fields are guarded by Log.flushing.
-	written     int64 // written is the offset up to which file has been written back to the device.
-	synced      int64 // synced is the offset up to which file is durable.
-	syncedLinks int   // syncedLinks counts the links whose names are durable.
-	indexed     int   // indexed counts the entries of the index file, up to the last intact one.
-	uncached    bool  // uncached is set once the segment has been dropped from the page cache.
+	written  int64 // written is the offset up to which file has been written back to the device.
+	synced   int64 // synced is the offset up to which file is durable.
+	indexed  int   // indexed counts the entries of the index file, up to the last intact one.
+	uncached bool  // uncached is set once the segment has been dropped from the page cache.
 
 	isIndexDamaged bool // isIndexDamaged says that the scan found a bad entry among the indexed ones.
 
@@ -48,17 +46,13 @@ type segment struct {
 
 // A record describes where one log record lies in its segment.
 type record struct {
-	start, end int64           // start and end are the offsets of the stored record, including its header.
-	sums       []uint32        // sums has a checksum for each pageBytes, so that a part can be verified alone.
-	isHole     bool            // isHole marks a record that was synced, and cannot be read.
-	refs       *referenceTable // refs is nil unless the record refers to bytes of another log.
+	start, end int64    // start and end are the offsets of the stored record, including its header.
+	sums       []uint32 // sums has a checksum for each pageBytes, so that a part can be verified alone.
+	isHole     bool     // isHole marks a record that was synced, and cannot be read.
 }
 
 // length returns the length of the record as a reader sees it.
 func (r *record) length() int64 {
-	if r.refs != nil {
-		return r.refs.length
-	}
 	return r.end - r.start - headerBytes
 }
 
@@ -80,37 +74,6 @@ func (s *segment) add(r record) {
 	if r.isHole {
 		s.holes++
 	}
-	if r.refs != nil {
-		r.refs.extendLinks()
-	}
-}
-
-// size returns the bytes that the segment's records take, in its own file and in the linked ones.
-func (s *segment) size() int64 { return s.bytes + s.referencedBytes() }
-
-// referencedBytes returns the total size of the ranges of linked files that the segment's records refer to. The parts
-// of those files before and after each range are not counted.
-func (s *segment) referencedBytes() (bytes int64) {
-	for _, k := range s.links {
-		bytes += k.to - k.from
-	}
-	return bytes
-}
-
-// files returns the segment's own file, followed by its linked files.
-func (s *segment) files() []File {
-	files := []File{s.file}
-	for _, k := range s.links {
-		files = append(files, k.file)
-	}
-	return files
-}
-
-func (s *segment) close() (err error) {
-	for _, file := range s.files() {
-		err = errors.Join(err, file.Close())
-	}
-	return err
 }
 
 // truncateFrom drops the records from number on from the segment's index. It does not change the file.
@@ -118,9 +81,6 @@ func (s *segment) truncateFrom(number uint64) {
 	kept := s.records[:min(number, s.next())-s.first]
 	s.records = s.records[:0]
 	s.bytes, s.holes = 0, 0
-	for _, k := range s.links {
-		k.from, k.to = 0, 0
-	}
 	for _, r := range kept {
 		s.add(r)
 	}
@@ -130,9 +90,6 @@ func (s *segment) truncateFrom(number uint64) {
 
 // read fills p from a record, starting at offset.
 func (s *segment) read(r *record, p []byte, offset int64) error {
-	if r.refs != nil {
-		return r.refs.read(s.file, r.start+headerBytes, p, offset)
-	}
 	_, err := s.file.ReadAt(p, r.start+headerBytes+offset)
 	return err
 }
@@ -202,10 +159,10 @@ func SegmentLength(path string) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
-	return s.end(), s.close()
+	return s.end(), s.file.Close()
 }
 
-// scanSegments opens the segments of dir in order, each with its records up to the first bad one.
+// scanSegments opens the segments of dir in order, and finds their records.
 func scanSegments(fsys FS, dir string, readOnly bool) ([]*segment, error) {
 	paths, err := ListOn(fsys, dir, ".log")
 	if err != nil {
@@ -223,7 +180,7 @@ func scanSegments(fsys FS, dir string, readOnly bool) ([]*segment, error) {
 	return segments, scans.Wait()
 }
 
-// scanSegment opens one segment file and its links, and indexes its records up to the first bad one.
+// scanSegment opens one segment file, and finds its records.
 func scanSegment(fsys FS, path string, readOnly bool) (s *segment, err error) {
 	s = new(segment)
 	if _, err := fmt.Sscanf(filepath.Base(path), segmentName, &s.first, &s.salt); err != nil {
@@ -236,15 +193,19 @@ func scanSegment(fsys FS, path string, readOnly bool) (s *segment, err error) {
 	if s.file, err = open(path); err != nil {
 		return nil, err
 	}
-	if err := s.openLinks(open); err != nil {
-		return nil, err
-	}
 	// The index is read first, because another process may be extending both files.
 	ends, err := s.readIndex(fsys, s.indexPath())
 	if err != nil {
-		return nil, errors.Join(err, s.close())
+		return nil, errors.Join(err, s.file.Close())
 	}
 	s.indexed, s.isIndexDamaged = len(ends), slices.Contains(ends, -1)
+	inlined, err := s.showInlined(fsys)
+	if err != nil {
+		return nil, errors.Join(err, s.file.Close())
+	}
+	if inlined != nil {
+		ends, s.isIndexDamaged = inlined.ends, true
+	}
 	return s, s.scanWithHoles(ends)
 }
 
@@ -254,12 +215,11 @@ func (s *segment) scan() (err error) {
 		return err
 	}
 	in := &scanBuffer{file: s.file, fileSize: s.allocated}
-	var buffer []byte
 	for found := true; found && err == nil; {
 		end := s.end()
-		found, err = s.scanRecord(in, end, &buffer)
+		found, err = s.scanRecord(in, end)
 		if !found && err == nil {
-			found, err = s.scanRecord(in, pageEnd(end), &buffer)
+			found, err = s.scanRecord(in, pageEnd(end))
 		}
 	}
 	s.written, s.synced = s.end(), s.end()
@@ -284,38 +244,24 @@ func (s *segment) scanWithHoles(ends []int64) (err error) {
 
 // scanNext adds the segment's next record, if that record is intact.
 func (s *segment) scanNext(in *scanBuffer) (found bool, err error) {
-	var buffer []byte
-	if found, err = s.scanRecord(in, s.end(), &buffer); found || err != nil {
+	if found, err = s.scanRecord(in, s.end()); found || err != nil {
 		return found, err
 	}
-	return s.scanRecord(in, pageEnd(s.end()), &buffer)
+	return s.scanRecord(in, pageEnd(s.end()))
 }
 
-// scanRecord adds the segment's next record to the index, if that record lies intact at start. buffer is scratch space
-// for a record with references.
-func (s *segment) scanRecord(in *scanBuffer, start int64, buffer *[]byte) (found bool, err error) {
+// scanRecord adds the segment's next record, if that record lies intact at start.
+func (s *segment) scanRecord(in *scanBuffer, start int64) (found bool, err error) {
 	header, err := in.at(start, headerBytes)
 	if header == nil {
 		return false, err
 	}
-	word := binary.LittleEndian.Uint32(header)
-	sum := binary.LittleEndian.Uint32(header[4:])
-	size := headerBytes + int64(word&^referencesFlag)
-	flag := word & referencesFlag
+	size, sum := headerBytes+int64(binary.LittleEndian.Uint32(header)), binary.LittleEndian.Uint32(header[4:])
 	stored, err := in.at(start, size)
-	if stored == nil || sum != s.checksum(s.next(), stored[headerBytes:])^flag {
+	if stored == nil || sum != s.checksum(s.next(), stored[headerBytes:]) {
 		return false, err
 	}
-	r := record{start: start, end: start + size}
-	if flag == 0 {
-		r.sums = pageSums(stored[headerBytes:])
-	} else {
-		intact, err := s.checkReferences(&r, stored[headerBytes:], buffer)
-		if !intact {
-			return false, err
-		}
-	}
-	s.add(r)
+	s.add(record{start: start, end: start + size, sums: pageSums(stored[headerBytes:])})
 	return true, nil
 }
 
@@ -357,7 +303,7 @@ func (w *scanBuffer) at(offset, length int64) ([]byte, error) {
 // removeAll deletes segments, newest first, so that a crash leaves a prefix of them.
 func (l *Log) removeAll(segments []*segment) error {
 	for _, s := range slices.Backward(segments) {
-		if err := errors.Join(l.fsys.Remove(s.file.Name()), s.file.Close(), s.freeLinks(l.fsys)); err != nil {
+		if err := errors.Join(l.fsys.Remove(s.file.Name()), s.file.Close()); err != nil {
 			return err
 		}
 		if l.options.KeepHoles { // Such a log would keep a segment that came back beyond a gap.

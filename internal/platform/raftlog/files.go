@@ -2,14 +2,12 @@ package raftlog
 
 import (
 	"bufio"
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -51,24 +49,24 @@ type Options struct {
 	// MaxSyncDelay, if it is not 0, makes the log a paced background writer; see disk.Options. It must be 0 for a log
 	// whose fsync receipts wait for.
 	MaxSyncDelay time.Duration
+	// OnLoss is optional. OpenFiles calls it if there is no log, or if synced entries have been lost, before it removes
+	// the traces of that. It makes the log keep an index, which costs a small write after each fsync.
+	OnLoss func() error
 }
 
 // Files are a replica's log, hard state and checkpoints on a disk. Write runs on one goroutine, and Save, Receive and
 // Discard run on another. The methods that only read may run on any goroutine.
 type Files struct {
-	fs       disk.FS
-	dir      string
-	options  Options
-	log      *disk.Log
-	own      atomic.Pointer[stateDir] // own holds the replica's own checkpoints.
-	fetched  atomic.Pointer[stateDir] // fetched is a peer's checkpoint that is not yet adopted, or nil.
-	closed   chan struct{}            // closed is closed by Close.
-	writers  sync.WaitGroup           // writers counts the goroutines that Close waits for.
-	senders  atomic.Int32             // senders counts the running calls of Send.
-	borrower Borrower                 // borrower is nil unless LendTo was called.
+	fs      disk.FS
+	dir     string
+	options Options
+	log     *disk.Log
+	own     atomic.Pointer[stateDir] // own holds the replica's own checkpoints.
+	fetched atomic.Pointer[stateDir] // fetched is a peer's checkpoint that is not yet adopted, or nil.
+	closed  chan struct{}            // closed is closed by Close.
+	writers sync.WaitGroup           // writers counts the goroutines that Close waits for.
+	senders atomic.Int32             // senders counts the running calls of Send.
 
-	mu       sync.Mutex // mu guards expected.
-	expected []uint64   // expected holds the first entry of each queued Write that has entries, oldest first.
 }
 
 // A stateDir is an open directory state-N.
@@ -91,6 +89,13 @@ func OpenFiles(fsys disk.FS, dir string, options Options) (f *Files, stored Stor
 	if own.number, err = f.keepNewestState(); err != nil {
 		return nil, stored, err
 	}
+	if segments, err := disk.ListOn(fsys, filepath.Join(dir, "log"), ".log"); err != nil {
+		return nil, stored, err
+	} else if len(segments) == 0 && options.OnLoss != nil {
+		if err := options.OnLoss(); err != nil {
+			return nil, stored, err
+		}
+	}
 	var logs checkpoint.Logs
 	var opening errgroup.Group
 	opening.Go(func() (err error) {
@@ -99,6 +104,7 @@ func OpenFiles(fsys disk.FS, dir string, options Options) (f *Files, stored Stor
 			SegmentBytes: f.segmentBytes(32 << 20),
 			Urgent:       options.MaxSyncDelay == 0,
 			MaxSyncDelay: options.MaxSyncDelay,
+			OnLoss:       options.OnLoss,
 		}
 		f.log, err = disk.Open(filepath.Join(dir, "log"), logOptions)
 		return err
@@ -116,6 +122,11 @@ func OpenFiles(fsys disk.FS, dir string, options Options) (f *Files, stored Stor
 	f.own.Store(own)
 
 	stored = Stored{Checkpoint: own.Reader().At, First: f.log.First(), Next: f.log.Next(), Read: f.Read}
+	if lacksCheckpoint := stored.First > stored.Checkpoint.Index+1; lacksCheckpoint && options.OnLoss != nil {
+		if err := options.OnLoss(); err != nil {
+			return nil, stored, err
+		}
+	}
 	err = disk.ReadFileOn(fsys, filepath.Join(dir, hardStateFile), func(in *bufio.Reader) error {
 		return binary.Read(in, binary.BigEndian, &stored.HardState)
 	})
@@ -250,66 +261,12 @@ func (f *Files) entry(index uint64) (term uint64, data []byte, err error) {
 	return binary.BigEndian.Uint64(record), record[termBytes:], nil
 }
 
-// Locate returns where the log holds the given bytes of a committed entry, so that another disk.Log can refer to them
-// instead of storing a copy. It returns the zero Location if the entry is not in the log yet, or no longer.
-//
-// It does the same while a queued Write reaches back to the entry. With five replicas, an entry on this disk can be
-// replaced by another leader's and then come back and commit, all while the disk stalls. The queued truncation would
-// remove the bytes that were located.
-func (f *Files) Locate(at EntryID, bytes []byte) disk.Location {
-	f.mu.Lock()
-	willBeRewritten := slices.ContainsFunc(f.expected, func(first uint64) bool { return first <= at.Index })
-	f.mu.Unlock()
-	if willBeRewritten {
-		return disk.Location{}
-	}
-	return f.log.Locate(at.Index, binary.BigEndian.AppendUint64(nil, at.Term), bytes)
-}
-
-// A Borrower keeps a disk.Log that refers to bytes which Locate has found.
-type Borrower interface {
-	RefersTo(source *disk.Log, number uint64) (bool, error)
-}
-
-// LendTo makes Write fail instead of dropping an entry that the borrower refers to. Such an entry was committed, which
-// a restarted replica does not know, and only the leader of another history replaces it. LendTo must come before Write.
-func (f *Files) LendTo(borrower Borrower) { f.borrower = borrower }
-
-// truncateFrom drops the entries from index on.
-func (f *Files) truncateFrom(index uint64) error {
-	if f.borrower != nil {
-		if isLent, err := f.borrower.RefersTo(f.log, index); isLent || err != nil {
-			return cmp.Or(err, errOtherHistory)
-		}
-	}
-	return f.log.TruncateFrom(index)
-}
-
-// Expect notes that w has been queued for Write; see Locate. It may run on any goroutine.
-func (f *Files) Expect(w Write) {
-	if len(w.Entries) > 0 {
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		f.expected = append(f.expected, w.Entries[0].GetIndex())
-	}
-}
-
-// noteWritten undoes Expect.
-func (f *Files) noteWritten(w Write) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if len(w.Entries) > 0 && len(f.expected) > 0 {
-		f.expected = f.expected[1:]
-	}
-}
-
 // Write carries out writes in order, and makes them durable.
 func (f *Files) Write(writes []Write) error {
 	for _, w := range writes {
 		if err := f.write(w); err != nil {
 			return err
 		}
-		f.noteWritten(w)
 	}
 	return f.log.Sync()
 }
@@ -326,7 +283,7 @@ func (f *Files) write(w Write) (err error) {
 		err = f.reset(w.Reset)
 	}
 	if err == nil && len(w.Entries) > 0 && w.Entries[0].GetIndex() < f.log.Next() {
-		err = f.truncateFrom(w.Entries[0].GetIndex())
+		err = f.log.TruncateFrom(w.Entries[0].GetIndex())
 	}
 	for _, entry := range w.Entries {
 		if err == nil {
@@ -341,7 +298,7 @@ func (f *Files) write(w Write) (err error) {
 // from next on.
 func (f *Files) reset(next uint64) error {
 	if f.log.First() < next && next < f.log.Next() {
-		if err := f.truncateFrom(next); err != nil {
+		if err := f.log.TruncateFrom(next); err != nil {
 			return err
 		}
 	}

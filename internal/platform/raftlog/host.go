@@ -138,7 +138,6 @@ func (h *nodeHost) Send(to string, message any) { h.Transport.Send(to, message) 
 
 // Write implements Host.
 func (h *nodeHost) Write(w Write) {
-	h.files.Expect(w)
 	h.mu.Lock()
 	h.queue = append(h.queue, w)
 	h.mu.Unlock()

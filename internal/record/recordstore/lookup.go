@@ -1,6 +1,7 @@
 package recordstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -66,13 +67,13 @@ func (s *Store) Statement(sequence promise.Sequence) (p *promise.Promise, record
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	i := sort.Search(len(s.indexes), func(i int) bool { return s.indexes[i].First > sequence }) - 1
-	if i < 0 && s.first > 1 {
+	if i < 0 && s.first > 1 && (len(s.indexes) == 0 || s.indexes[0].number == s.first) {
 		return nil, 0, refusal.Pruned
 	}
-	if i < 0 || uint64(sequence-s.indexes[i].First) >= s.indexes[i].Count {
-		return nil, 0, nil
+	if i < 0 || sequence >= s.indexes[i].end() {
+		return nil, 0, s.checkNoGapBefore(i + 1)
 	}
-	nth, recordedAt := uint64(sequence-s.indexes[i].First), s.first+uint64(i)
+	nth, recordedAt := uint64(sequence-s.indexes[i].First), s.indexes[i].number
 	offsets := s.indexes[i].StatementOffsets[nth/record.StatementsPerOffset:]
 	run, err := s.read(recordedAt, offsets[0], offsets[1]-offsets[0])
 	if err != nil {
@@ -92,17 +93,19 @@ func (s *Store) Statements(sequence promise.Sequence, limit uint64) (body *recor
 	if s.first > 1 && (len(s.indexes) == 0 || sequence < s.indexes[0].First) {
 		return nil, 0, refusal.Pruned.Because("promise %d is older than settlement block %d", sequence, s.first)
 	}
-	i := sort.Search(
-		len(s.indexes),
-		func(i int) bool { return s.indexes[i].First+promise.Sequence(s.indexes[i].Count) > sequence },
-	)
-	for i < len(s.indexes) && s.indexes[i].Count == 0 {
-		i++
+	i := sort.Search(len(s.indexes), func(i int) bool { return s.indexes[i].end() > sequence })
+	for ; ; i++ {
+		if err := s.checkNoGapBefore(i); err != nil && (i == len(s.indexes) || sequence < s.indexes[i].First) {
+			return nil, 0, err
+		}
+		if i == len(s.indexes) || s.indexes[i].Count > 0 {
+			break
+		}
 	}
 	if i == len(s.indexes) {
 		return nil, 0, refusal.Unavailable.Because("promise %d is not here yet", sequence)
 	}
-	idx, recordedAt := &s.indexes[i], s.first+uint64(i)
+	idx, recordedAt := &s.indexes[i], s.indexes[i].number
 	start := uint64(max(sequence, idx.First) - idx.First)
 	end := min(start+limit, idx.Count)
 	// Read whole groups of StatementsPerOffset statements, and then trim both ends.
@@ -183,24 +186,47 @@ func (s *Store) Forgotten(promiseHash common.Hash) (record.Verdict, bool) {
 	return verdict, ok
 }
 
-// The callers of the methods below hold mu, except while Open loads the indexes.
+// The callers of the methods below hold mu.
 
 func (s *Store) index(number uint64) (*index, error) {
 	if number < s.first {
 		return nil, refusal.Pruned.Because("its oldest settlement block is %d", s.first)
 	}
-	if number-s.first >= uint64(len(s.indexes)) {
+	if number > s.last {
 		return nil, refusal.Unavailable.Because("settlement block %d is not here yet", number)
 	}
-	return &s.indexes[number-s.first], nil
+	if i, found := s.search(number); found {
+		return &s.indexes[i], nil
+	}
+	return nil, s.errHole(number, number)
+}
+
+// checkNoGapBefore fails if a block is missing between s.indexes[i-1] and s.indexes[i], either of which may not exist.
+func (s *Store) checkNoGapBefore(i int) error {
+	first, last := s.first, s.last
+	if i > 0 {
+		first = s.indexes[i-1].number
+	}
+	if i < len(s.indexes) {
+		last = s.indexes[i].number
+	}
+	return s.checkNoGap(first, last)
 }
 
 func (s *Store) rollup(chainID uint64, block promise.BlockNumber) (rollup, error) {
 	list := s.rollups[chainID]
-	if len(list) == 0 || uint64(block-list[0].Number) >= uint64(len(list)) {
-		return rollup{}, refusal.Pruned
+	i, found := searchRollup(list, block)
+	if found {
+		return list[i], nil
 	}
-	return list[block-list[0].Number], nil
+	first, last := s.first, s.last
+	if i > 0 {
+		first = list[i-1].FinalAt
+	}
+	if i < len(list) {
+		last = list[i].FinalAt
+	}
+	return rollup{}, cmp.Or[error](s.checkNoGap(first, last), refusal.Pruned)
 }
 
 // cached returns a block if it is in memory, or else nil.
@@ -217,7 +243,8 @@ func (s *Store) read(number uint64, offset, length uint32) ([]byte, error) {
 		return b.Bytes[offset : offset+length], nil
 	}
 	p := make([]byte, length)
-	return p, s.readAt(number, p, s.indexes[number-s.first].start+offset)
+	i, _ := s.search(number)
+	return p, s.readAt(number, p, s.indexes[i].start+offset)
 }
 
 // readAt fills p from an offset in a block's log record, and translates the disk's errors.
@@ -227,7 +254,7 @@ func (s *Store) readAt(number uint64, p []byte, offset uint32) error {
 		return refusal.Pruned
 	}
 	if errors.Is(err, disk.ErrCorrupt) {
-		return fmt.Errorf("%w: %w; restart this node", record.ErrDamaged, err)
+		return s.errHole(number, number)
 	}
 	return err
 }

@@ -31,7 +31,7 @@ func promiseAt(sequence promise.Sequence) *promise.Promise {
 }
 
 // blockAt returns a block with count statements from 1000*number on, an empty rollup block, and one with two positions.
-func blockAt(t testing.TB, number, count uint64) *record.Block {
+func blockAt(t testing.TB, s *Store, number, count uint64) *record.Block {
 	body := record.Body{
 		First:   promise.Sequence(1000 * number),
 		Count:   count,
@@ -47,7 +47,8 @@ func blockAt(t testing.TB, number, count uint64) *record.Block {
 	for i := range count {
 		body.Statements = wire.AppendStatement(body.Statements, promiseAt(body.First+promise.Sequence(i)))
 	}
-	b, err := record.BuildBlock(number, 1000*number, common.Hash{1}, &body)
+	parent, _ := s.HashOf(number - 1)
+	b, err := record.BuildBlock(number, 1000*number, parent, &body)
 	must(t, err)
 	return b
 }
@@ -70,7 +71,7 @@ func TestAStoreFindsAllThatItRetains(t *testing.T) {
 	s, err := Open(dir, disk.Options{SegmentBytes: 1})
 	must(t, err)
 	for i, count := range counts {
-		must(t, s.Append(blockAt(t, uint64(i+1), count), &record.BlockVerdicts{Digest: common.Hash{byte(i + 1)}}))
+		must(t, s.Append(blockAt(t, s, uint64(i+1), count), &record.BlockVerdicts{Digest: common.Hash{byte(i + 1)}}))
 	}
 	must(t, s.Prune(12, 1<<30, 10)) // by age
 	must(t, s.Prune(3, 0, 1<<40))   // by size, but never from block 3 on
@@ -85,28 +86,6 @@ func TestAStoreFindsAllThatItRetains(t *testing.T) {
 	must(t, err)
 	defer s.Close()
 	check()
-}
-
-// The linked files hold more than the blocks' bytes, as a Raft log does.
-func TestALoweredLimitKeepsAsMuchAsItAllowsOfBlocksWithCopies(t *testing.T) {
-	source, err := disk.Open(t.TempDir(), disk.Options{})
-	must(t, err)
-	defer source.Close()
-	s, err := Open(t.TempDir(), disk.Options{SegmentBytes: 64 << 10})
-	must(t, err)
-	defer s.Close()
-	const blocks = 100
-	for number := uint64(1); number <= blocks; number++ {
-		b, statements := blockAt(t, number, 50), Copy{Rollup: OfStatements, Length: 100}
-		must(t, source.Append(make([]byte, 16<<10), statements.BytesIn(b)))
-		statements.Location = source.Locate(number-1, nil, statements.BytesIn(b))
-		must(t, s.Append(b, new(record.BlockVerdicts), statements))
-	}
-	limit := s.log.Size() / 3
-	must(t, s.Prune(blocks, limit, blocks))
-	if size := s.log.Size(); size < limit || size > limit+128<<10 {
-		t.Fatalf("%d bytes are left under a limit of %d", size, limit)
-	}
 }
 
 // checkBlock checks every kind of lookup in one block that blockAt made.
@@ -142,7 +121,7 @@ func TestARevisitedBlockIsNotReadAgain(t *testing.T) {
 	s, err := Open(t.TempDir(), disk.Options{})
 	must(t, err)
 	for number := uint64(1); number <= 2*recentBlocks; number++ {
-		must(t, s.Append(blockAt(t, number, 1), &record.BlockVerdicts{Digest: common.Hash{byte(number)}}))
+		must(t, s.Append(blockAt(t, s, number, 1), &record.BlockVerdicts{Digest: common.Hash{byte(number)}}))
 	}
 	_, err = s.Revisit(2)
 	must(t, err)

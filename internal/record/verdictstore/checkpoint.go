@@ -2,17 +2,16 @@ package verdictstore
 
 import (
 	"bufio"
-	"context"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
-	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/platform/store"
 	"github.com/keelhaul/keelhaul/internal/record/recordstore"
 	"github.com/keelhaul/keelhaul/internal/record/rules"
 )
@@ -23,192 +22,142 @@ import (
 // and after a power cut service waits for that (G22). But a write that yields to other writers needs up to 15 s.
 const checkpointEvery = 15
 
-// checkpointIfDue takes a checkpoint when one is due, and starts to write the previous one and to prune behind it.
+// A checkpointer saves a Store's state, and prunes the blocks that the saved state does not need.
+type checkpointer struct {
+	files  *store.Checkpoints
+	blocks *recordstore.Store
+
+	maxBytes int64
+	// maxAge is counted in blocks, which come no faster than the genesis says. Their times rest on one leader's clock.
+	maxAge uint64
+	// firstAt is the height of the first checkpoint. It differs from node to node, so that the nodes do not all write
+	// their checkpoints at once.
+	firstAt uint64
+
+	unsaved   func() []byte // encodes the checkpoint that was taken last, and is the next to be written
+	unsavedAt uint64        // the height of unsaved
+	savedAt   uint64        // the height of the checkpoint that is on the disk, or is being written
+	saving    chan error    // gets the result of the save that takeIfDue started; nil if there is none
+}
+
+func openCheckpointFiles(dir string, options disk.Options) (*store.Checkpoints, error) {
+	return store.OpenCheckpoints(filepath.Join(dir, CheckpointsDir), filepath.Join(dir, oldCheckpointFile), options)
+}
+
+func openCheckpointer(network *config.Network, name, dir string, blocks *recordstore.Store) (*checkpointer, error) {
+	files, err := openCheckpointFiles(dir, disk.Options{SegmentBytes: segmentBytes(network.Tuning)})
+	c := &checkpointer{
+		files:    files,
+		blocks:   blocks,
+		maxBytes: network.Tuning.RetainMiB << 20,
+		maxAge:   uint64(network.Tuning.RetainFor.Milliseconds() / network.Genesis.SettlementBlockMs),
+	}
+	names := append(network.Names(config.Settlement), network.Names(config.Oracle)...)
+	if i := slices.Index(names, name); i >= 0 {
+		c.firstAt = uint64(i * checkpointEvery / len(names))
+	}
+	return c, err
+}
+
+func (c *checkpointer) close() error { return errors.Join(c.awaitSave(), c.files.Close()) }
+
+// take notes a checkpoint, which the next one will cause to be written.
+func (c *checkpointer) take(state *rules.State) {
+	c.unsaved, c.unsavedAt = state.Snapshot(), state.Height
+}
+
+// takeIfDue takes a checkpoint when one is due, and starts to write the previous one and to prune behind it.
 // Writing and pruning run on another goroutine, because they wait when the disk is slow, and verdicts should not.
-// checkpointIfDue returns the error of an earlier write that has ended.
-func (store *Store) checkpointIfDue() error {
-	intervalHasPassed := store.unsaved == nil || store.state.Height >= store.unsavedAt+checkpointEvery
-	isDue := store.state.Height >= store.firstCheckpointAt && intervalHasPassed
-	saveHasEnded := len(store.saving) > 0
+// takeIfDue returns the error of an earlier write that has ended.
+func (c *checkpointer) takeIfDue(state *rules.State) error {
+	intervalHasPassed := c.unsaved == nil || state.Height >= c.unsavedAt+checkpointEvery
+	isDue := state.Height >= c.firstAt && intervalHasPassed
+	saveHasEnded := len(c.saving) > 0
 	if !isDue && !saveHasEnded {
 		return nil
 	}
-	if err := store.awaitSave(); err != nil || !isDue {
+	if err := c.awaitSave(); err != nil || !isDue {
 		return err
 	}
-	previous := store.unsaved
+	previous := c.unsaved
 	if previous != nil {
-		store.savedAt = store.unsavedAt
+		c.savedAt = c.unsavedAt
 	}
-	store.unsaved = store.state.Snapshot()
-	store.unsavedAt = store.state.Height
+	c.take(state)
 
-	keep := store.state.OldestNeededAt(store.savedAt)
+	savedAt, keep := c.savedAt, state.OldestNeededAt(c.savedAt)
 	result := make(chan error, 1)
-	store.saving = result
-	go func() { result <- store.saveAndPrune(previous, keep) }()
+	c.saving = result
+	go func() {
+		var err error
+		if previous != nil {
+			err = saveCheckpoint(c.files, c.blocks, savedAt, previous())
+		}
+		if err == nil {
+			err = c.blocks.Prune(keep, c.maxBytes, c.maxAge)
+		}
+		result <- err
+	}()
 	return nil
 }
 
-// awaitSave waits for what checkpointIfDue has started, if anything, and returns its error.
-func (store *Store) awaitSave() error {
-	if store.saving == nil {
+// awaitSave waits for what takeIfDue has started, if anything, and returns its error.
+func (c *checkpointer) awaitSave() error {
+	if c.saving == nil {
 		return nil
 	}
-	err := <-store.saving
-	store.saving = nil
+	err := <-c.saving
+	c.saving = nil
 	return err
 }
 
-// saveAndPrune encodes and writes a checkpoint, unless it is nil. It then prunes the blocks before keep that exceed the
-// limits of retention.
-func (store *Store) saveAndPrune(checkpoint func() []byte, keep uint64) error {
-	if checkpoint != nil {
-		if err := store.save(checkpoint()); err != nil {
-			return err
-		}
-	}
-	// Age is counted in blocks, which come no faster than the genesis says. Their times rest on one leader's clock.
-	maxAge := uint64(store.tuning.RetainFor.Milliseconds() / store.genesis.SettlementBlockMs)
-	before, _ := store.blocks.Range()
-	if err := store.blocks.Prune(keep, store.tuning.RetainMiB<<20, maxAge); err != nil {
-		return err
-	}
-	if first, _ := store.blocks.Range(); first == before {
-		return nil
-	}
-	return store.markPruned()
+// replace saves a peer's checkpoint in the place of the Store's own.
+func (c *checkpointer) replace(height uint64, checkpoint []byte) error {
+	c.unsaved, c.savedAt = nil, height
+	return saveCheckpoint(c.files, c.blocks, height, checkpoint)
 }
 
 // shrink frees the space of the blocks that RetainMiB does not allow and the saved checkpoint does not need. It is for
-// a start with a lowered limit on a full disk, where saveAndPrune would need space before it could free any.
-func (store *Store) shrink() error {
-	if store.savedAt == 0 {
-		return nil
-	}
-	if err := markNetwork(store.genesis, store.dir); err != nil {
-		return err
-	}
-	if mib, _ := store.prunedBy(); mib > uint64(store.tuning.RetainMiB) {
-		// The mark is about to become untrue, and there may be no room for a new one.
-		if err := os.Remove(filepath.Join(store.dir, prunedByFile)); err != nil {
-			return err
-		}
-	}
-	return store.blocks.Shrink(store.state.OldestNeededAt(store.savedAt), store.tuning.RetainMiB<<20)
+// a start with a lowered limit on a full disk, where takeIfDue would need space before it could free any.
+func (c *checkpointer) shrink(state *rules.State) error {
+	return c.blocks.Shrink(state.OldestNeededAt(c.savedAt), c.maxBytes)
 }
 
-// save writes a checkpoint, after it has made the blocks behind that checkpoint durable. A checkpoint allows
-// block 1 to be pruned, so the record must name its network from then on.
-func (store *Store) save(checkpoint []byte) error {
-	store.syncFingerprints()
-	err := errors.Join(store.blocks.Sync(), markNetwork(store.genesis, store.dir))
-	if err != nil {
+// saveCheckpoint writes a checkpoint, after it has made the blocks behind that checkpoint durable.
+func saveCheckpoint(files *store.Checkpoints, blocks *recordstore.Store, height uint64, checkpoint []byte) error {
+	if err := blocks.Sync(); err != nil {
 		return err
 	}
-	return writeCheckpoint(store.dir, checkpoint)
-}
-
-func writeCheckpoint(dir string, checkpoint []byte) error {
-	return disk.WriteFile(filepath.Join(dir, checkpointFile), func(w io.Writer) error {
+	return files.Save(height, func(w io.Writer) error {
 		_, err := w.Write(checkpoint)
 		return err
 	})
 }
 
-// reset drops the checkpoint and all blocks, and makes first the next block. It sets them aside, unless they are
-// confirmed to be of the history that replaces them. The checkpoint goes first, so that a crash never leaves it
-// together with blocks that it does not belong to.
-func (store *Store) reset(first uint64, isConfirmed bool) error {
-	if err := store.awaitSave(); err != nil {
-		return err
-	}
-	if !isConfirmed {
-		if err := store.setAside(); err != nil {
-			return err
-		}
-	}
-	// Nobody has confirmed the blocks that the record had beyond its present end, before it was damaged.
-	if _, last := store.blocks.Range(); !isConfirmed || store.recordRing().read(last+1) != 0 {
-		if err := store.forgetFingerprints(); err != nil {
-			return err
-		}
-	}
-	store.unsaved, store.unsavedAt, store.savedAt = nil, 0, 0
-	if err := os.Remove(filepath.Join(store.dir, checkpointFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return store.blocks.Reset(first)
-}
-
-// recover rebuilds the state from the saved checkpoint and the stored blocks. On the way, it takes again the checkpoint
-// that was still to be written, and notes again the fingerprints, which a power cut may have taken.
-func (store *Store) recover(ctx context.Context, saved *rules.State) (err error) {
-	if store.state, err = startingState(store.genesis, saved, store.blocks); err != nil {
-		return err
-	}
-	store.savedAt = store.state.Height
-	_, last := store.blocks.Range()
-	// That checkpoint is at least one interval after the saved one, and otherwise one interval before the last block.
-	due := max(store.savedAt+checkpointEvery, last-min(last, checkpointEvery))
-	if due <= last {
-		if err := reapply(ctx, store.state, store.blocks, due, store.remember); err != nil {
-			return err
-		}
-		store.unsaved, store.unsavedAt = store.state.Snapshot(), due
-	}
-	return reapply(ctx, store.state, store.blocks, last, store.remember)
-}
-
-// readCheckpoint returns the state in the checkpoint of dir, or nil if that file is missing or damaged.
-func readCheckpoint(g *genesis.Genesis, dir string) (state *rules.State, err error) {
-	path := filepath.Join(dir, checkpointFile)
-	err = disk.ReadFile(path, func(r *bufio.Reader) error {
+// loadCheckpoint returns the saved state, or nil if it is missing or damaged.
+func loadCheckpoint(g *genesis.Genesis, files *store.Checkpoints) (state *rules.State, err error) {
+	err = files.Load(func(r *bufio.Reader) error {
 		encoded, err := io.ReadAll(r)
 		if err == nil {
 			state, err = rules.Restore(g, encoded)
 		}
 		return err
 	})
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, disk.ErrCorrupt) {
-		return nil, fmt.Errorf("read %s: %w", path, err)
+	if errors.Is(err, store.ErrNoCheckpoint) {
+		return nil, nil
+	}
+	return state, err
+}
+
+// readCheckpoint is loadCheckpoint for a data directory, which it does not change.
+func readCheckpoint(fsys disk.FS, g *genesis.Genesis, dir string) (state *rules.State, err error) {
+	files, err := openCheckpointFiles(dir, disk.Options{FS: fsys, ReadOnly: true})
+	if err == nil {
+		defer files.Close()
+		state, err = loadCheckpoint(g, files)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read the checkpoint in %s: %w", dir, err)
 	}
 	return state, nil
-}
-
-var errNoCheckpoint = fmt.Errorf("%w: no checkpoint fits", record.ErrDamaged)
-
-// startingState returns the newest state to which the stored blocks can be applied: saved, unless it is nil or the
-// blocks do not cover its look-back, or else the genesis if they start at block 1.
-func startingState(g *genesis.Genesis, saved *rules.State, store *recordstore.Store) (*rules.State, error) {
-	switch first, last := store.Range(); {
-	case saved != nil && first <= saved.OldestNeeded() && saved.Height <= last:
-		return saved, nil
-	case first == 1:
-		return rules.NewState(g), nil
-	default:
-		return nil, fmt.Errorf("%w blocks %d to %d", errNoCheckpoint, first, last)
-	}
-}
-
-// reapply applies stored blocks to the state, up to block last, and checks that each gives the stored digest. It then
-// passes the block to applied.
-func reapply(
-	ctx context.Context, state *rules.State, store *recordstore.Store, last uint64, applied func(*record.Block),
-) error {
-	for state.Height < last && ctx.Err() == nil {
-		b, err := store.Revisit(state.Height + 1)
-		if err != nil {
-			return err
-		}
-		if _, err := state.ApplyBlock(b, store); err != nil {
-			return fmt.Errorf("%w: %w", record.ErrDamaged, err)
-		}
-		if stored, _, err := store.BlockVerdicts(b.Number); err != nil || stored.Digest != state.Digest {
-			const format = "%w: block %d was judged differently when it was stored; run the version that stored it"
-			return errors.Join(fmt.Errorf(format, record.ErrForeign, b.Number), err)
-		}
-		applied(b)
-	}
-	return ctx.Err()
 }

@@ -1,4 +1,4 @@
-package verdictstore
+package verdictstore_test
 
 import (
 	"errors"
@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
+	"github.com/keelhaul/keelhaul/internal/record/verdictstore/storetest"
 	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
@@ -19,7 +20,7 @@ func TestOneMemberCannotGiveAnOracleAFalseRecord(t *testing.T) {
 	}
 	// The chain dropped the leg, and the member invents a block that has it.
 	genuine, invented := play(0), play(1)
-	member, oracle := filledStore(t, invented, 99, invented.Height), filledStore(t, genuine, 99, 0)
+	member, oracle := storetest.FilledStore(t, invented, 99, invented.Height), storetest.FilledStore(t, genuine, 99, 0)
 	knownbug.Expect(t, 38, func() error {
 		_, err := oracle.Pull(t.Context(), sourceOf(member, intact), time.Minute)
 		if err == nil && oracle.Head().Honored > genuine.Honored {

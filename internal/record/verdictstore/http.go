@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"strconv"
 	"time"
@@ -13,10 +14,13 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/nodecall"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
+	"github.com/keelhaul/keelhaul/internal/platform/store"
 )
 
 const (
 	recordPath = "/record/v1"
+	// storedPath gives blocks as they are stored, for the repair of an oracle's holes.
+	storedPath = recordPath + "/stored"
 	// removedHeader names, once for each, the removed gateways that a member knows of. Nobody dials an oracle, so one
 	// with an old network.toml could not learn them otherwise.
 	removedHeader = "Keelhaul-Removed-Gateway"
@@ -33,35 +37,48 @@ func PollWait(g *genesis.Genesis) time.Duration {
 	return time.Duration(g.SettlementBlockMs) * time.Millisecond * 3 / 2
 }
 
-// ServeRecord offers the record stream to anyone, at GET /record/v1?from=N.
-func (store *Store) ServeRecord(mux *http.ServeMux, network *config.Network) {
+// ServeRecord offers the record stream to anyone, at GET /record/v1?from=N. isReady gives StreamHeader.Ready.
+func (s *Store) ServeRecord(mux *http.ServeMux, network *config.Network, isReady func() bool) {
 	mux.HandleFunc("GET "+recordPath, func(w http.ResponseWriter, r *http.Request) {
 		from, err := strconv.ParseUint(r.URL.Query().Get("from"), 10, 64)
 		if err != nil {
 			http.Error(w, "set from to the number of a settlement block, in decimal", http.StatusBadRequest)
 			return
 		}
-		if head := store.Head(); head.Height < from {
+		if head := s.Head(); head.Height < from && from != withCheckpoint {
 			fairqueue.Wait(r.Context(), func() {
 				select {
 				case <-head.Superseded:
-				case <-time.After(PollWait(store.genesis)):
+				case <-time.After(PollWait(s.genesis)):
 				case <-r.Context().Done():
 				}
 			})
 		}
-		if !ratelimit.Of(r.Context()).Hold(fairqueue.Of(r.Context()), bytesPerReader) {
-			http.Error(w, "too many readers; ask another member", http.StatusServiceUnavailable)
-			return
-		}
-		w.Header().Set("Content-Type", "application/octet-stream")
 		for _, name := range network.Removed() {
 			w.Header().Add(removedHeader, name)
 		}
-		if store.WriteStream(deadlineWriter{w}, from) != nil {
-			panic(http.ErrAbortHandler) // so that the reader sees a broken answer, not a short one
-		}
+		serveBlocks(w, r, func(w io.Writer) error { return s.WriteStream(w, from, isReady()) })
 	})
+	mux.HandleFunc("GET "+storedPath, func(w http.ResponseWriter, r *http.Request) {
+		first, firstErr := strconv.ParseUint(r.URL.Query().Get("first"), 10, 64)
+		last, lastErr := strconv.ParseUint(r.URL.Query().Get("last"), 10, 64)
+		if firstErr != nil || lastErr != nil {
+			http.Error(w, "set first and last to the numbers of settlement blocks, in decimal", http.StatusBadRequest)
+			return
+		}
+		serveBlocks(w, r, func(w io.Writer) error { return s.blocks.Send(w, store.Span{First: first, Last: last}) })
+	})
+}
+
+func serveBlocks(w http.ResponseWriter, r *http.Request, write func(io.Writer) error) {
+	if !ratelimit.Of(r.Context()).Hold(fairqueue.Of(r.Context()), bytesPerReader) {
+		http.Error(w, "too many readers; ask another member", http.StatusServiceUnavailable)
+		return
+	}
+	w.Header().Set("Content-Type", "application/octet-stream")
+	if write(deadlineWriter{w}) != nil {
+		panic(http.ErrAbortHandler) // so that the reader sees a broken answer, not a short one
+	}
 }
 
 // A deadlineWriter sets a deadline before each write, so that a reader who stops reading is dropped.
@@ -76,26 +93,32 @@ func (w deadlineWriter) Write(p []byte) (int, error) {
 
 // HTTPSource returns the Source that reads the record endpoint of a member.
 func HTTPSource(network *config.Network, member string) Source {
-	url, addressee := network.Locate(member).URL(), network.AddresseeQuery(member)
 	return func(ctx context.Context, from uint64, read func(*bufio.Reader) error) error {
-		request, err := http.NewRequestWithContext(
-			ctx,
-			http.MethodGet,
-			fmt.Sprintf("%s%s?from=%d&%s", url, recordPath, from, addressee),
-			nil,
-		)
-		if err != nil {
-			return err
-		}
-		response, err := nodecall.Do(request, http.DefaultClient)
-		if err != nil {
-			return err
-		}
-		defer response.Body.Close()
-		if response.StatusCode != http.StatusOK {
-			return fmt.Errorf("%s answers %s", url, response.Status)
-		}
-		network.LearnRemoved(response.Header.Values(removedHeader))
-		return read(bufio.NewReader(response.Body))
+		return get(ctx, network, member, fmt.Sprintf("%s?from=%d", recordPath, from), read)
 	}
+}
+
+// HTTPPeer returns the store.Peer that reads the stored blocks of a member.
+func HTTPPeer(network *config.Network, member string) store.Peer {
+	return func(ctx context.Context, want store.Span, read func(*bufio.Reader) error) error {
+		return get(ctx, network, member, fmt.Sprintf("%s?first=%d&last=%d", storedPath, want.First, want.Last), read)
+	}
+}
+
+func get(ctx context.Context, network *config.Network, member, query string, read func(*bufio.Reader) error) error {
+	url := network.Locate(member).URL()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+query+"&"+network.AddresseeQuery(member), nil)
+	if err != nil {
+		return err
+	}
+	response, err := nodecall.Do(request, http.DefaultClient)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("%s answers %s", url, response.Status)
+	}
+	network.LearnRemoved(response.Header.Values(removedHeader))
+	return read(bufio.NewReader(response.Body))
 }

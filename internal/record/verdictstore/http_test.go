@@ -1,4 +1,4 @@
-package verdictstore
+package verdictstore_test
 
 import (
 	"net/http"
@@ -9,14 +9,16 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
+	. "github.com/keelhaul/keelhaul/internal/record/verdictstore"
+	"github.com/keelhaul/keelhaul/internal/record/verdictstore/storetest"
 )
 
 func TestAnOracleWithAnOldFileLearnsOfARemovalFromItsMember(t *testing.T) {
 	g := rulestest.SmallGame(t)
 	g.EndBlock()
-	member, oracle := filledStore(t, g, 99, g.Height), filledStore(t, g, 99, 0)
+	member, oracle := storetest.FilledStore(t, g, 99, g.Height), storetest.FilledStore(t, g, 99, 0)
 	mux := http.NewServeMux()
-	member.ServeRecord(mux, &config.Network{Topology: config.Topology{RemovedGateways: []string{"gateway"}}})
+	member.ServeRecord(mux, &config.Network{Topology: config.Topology{RemovedGateways: []string{"gateway"}}}, func() bool { return true })
 	server := httptest.NewServer(mux)
 	defer server.Close()
 

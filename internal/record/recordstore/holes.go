@@ -1,0 +1,160 @@
+package recordstore
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/store"
+	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// A HoleError is the error of a lookup that needs one of the blocks of a span, which are missing or damaged. It wraps
+// record.ErrDamaged. It also wraps refusal.Pruned if no peer has those blocks either, and otherwise refusal.Unavailable.
+type HoleError struct {
+	store.Span
+	refusal error
+}
+
+func (e *HoleError) Error() string   { return e.refusal.Error() }
+func (e *HoleError) Unwrap() []error { return []error{e.refusal, record.ErrDamaged} }
+
+// errHole returns the HoleError for the blocks from first to last. The caller holds mu.
+func (s *Store) errHole(first, last uint64) error {
+	reason := refusal.Unavailable
+	if slices.ContainsFunc(s.lost, func(lost store.Span) bool { return lost.First <= last && first <= lost.Last }) {
+		reason = refusal.Pruned
+	}
+	return &HoleError{store.Span{First: first, Last: last}, reason.Because("this node lacks settlement blocks %d to %d", first, last)}
+}
+
+// checkNoGap fails if any of the retained blocks from first to last has no index. The caller holds mu.
+func (s *Store) checkNoGap(first, last uint64) error {
+	first, last = max(first, s.first), min(last, s.last)
+	from, _ := s.search(first)
+	to, _ := s.search(last + 1)
+	if first > last || uint64(to-from) == last+1-first {
+		return nil
+	}
+	for ; from < to && s.indexes[from].number == first; from++ {
+		first++
+	}
+	if from < to {
+		last = s.indexes[from].number - 1
+	}
+	return s.errHole(first, last)
+}
+
+// CheckForgotten fails if Forgotten may lack a verdict of a block from first on, because that block is a hole.
+func (s *Store) CheckForgotten(first uint64) error {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.checkNoGap(first, s.last)
+}
+
+// Holes returns, in order, the retained blocks that are known to be missing or damaged.
+func (s *Store) Holes() []store.Span { return s.log.Holes() }
+
+// HolesWithin returns the parts of Holes that lie from block first to block last.
+func (s *Store) HolesWithin(first, last uint64) (holes []store.Span) {
+	for _, hole := range s.Holes() {
+		if hole.First <= last && first <= hole.Last && first <= last {
+			holes = append(holes, store.Span{First: max(hole.First, first), Last: min(hole.Last, last)})
+		}
+	}
+	return holes
+}
+
+// Send is store.Log.Send, for another Store's Repair.
+func (s *Store) Send(w io.Writer, want store.Span) error { return s.log.Send(w, want) }
+
+// Repair asks the peers for the blocks of the holes, and durably stores each whose hash it knows: from the Store, or
+// else from alsoKnown. It returns how many blocks it has stored.
+func (s *Store) Repair(
+	ctx context.Context, holes []store.Span, peers []store.Peer, alsoKnown map[uint64]common.Hash,
+) (repaired int, err error) {
+	isExhausted, err := store.Repair(ctx, holes, peers, func(number uint64, stored []byte) error {
+		want, isKnown := s.HashOf(number)
+		if !isKnown {
+			want = alsoKnown[number]
+		}
+		b, verdicts, err := decode(stored)
+		if err != nil || b.Hash != want {
+			return store.ErrRejected
+		}
+		repaired++
+		return s.fill(b, verdicts)
+	})
+	if isExhausted {
+		s.mu.Lock()
+		s.lost = holes
+		s.mu.Unlock()
+	}
+	if repaired > 0 {
+		err = errors.Join(err, s.Sync())
+	}
+	return repaired, err
+}
+
+// IsLost reports whether the last Repair that all peers have answered in vain was for these very holes.
+func (s *Store) IsLost(holes []store.Span) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return slices.Equal(s.lost, holes)
+}
+
+// fill stores the block of a hole. Unlike Append, it leaves the blocks in memory alone.
+func (s *Store) fill(b *record.Block, verdicts *record.BlockVerdicts) error {
+	if err := s.CheckFits(b); err != nil {
+		return err
+	}
+	idx, parts := encode(b, verdicts)
+	if err := s.log.Fill(b.Number, parts...); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.first <= b.Number && b.Number <= s.last {
+		s.insert(idx)
+	}
+	return nil
+}
+
+// A Window is the rules.History for applying a block. The rules need only the blocks from First to Last, so to them a
+// hole elsewhere is as harmless as a pruned block.
+type Window struct {
+	*Store
+	First, Last uint64
+}
+
+// Statement implements rules.History.
+func (w Window) Statement(sequence promise.Sequence) (*promise.Promise, uint64, error) {
+	p, recordedAt, err := w.Store.Statement(sequence)
+	return p, recordedAt, w.excuse(err)
+}
+
+// Position implements rules.History.
+func (w Window) Position(chainID uint64, block promise.BlockNumber, at promise.Position) (common.Hash, uint64, error) {
+	hash, finalAt, err := w.Store.Position(chainID, block, at)
+	if err != nil {
+		return common.Hash{}, 0, w.excuse(err)
+	}
+	return hash, finalAt, nil
+}
+
+func (w Window) excuse(err error) error {
+	hole, isHole := errors.AsType[*HoleError](err)
+	switch {
+	case !isHole:
+		return err
+	case hole.Last < w.First || hole.First > w.Last:
+		return refusal.Pruned
+	}
+	// The rules would take a hole that no peer can fill for a pruned block.
+	return &HoleError{hole.Span, refusal.Unavailable.Because("the rules need settlement block %d", hole.Last)}
+}
