@@ -5,8 +5,10 @@ it. Bugs 1 to 48 were collected from the journal and the documents, and independ
 Many from 175 on were caused by an earlier fix, or were left over by one. The numbers are not those of the older
 [list](../bugs.md).
 
-Of 495 bugs, 419 are fixed, 60 are partly fixed and 16 are open. The README's [known
-issues](../../README.md#known-issues) say what remains.
+A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
+[known issues](../../docs/known-issues.md) say what remains of the others. `go test ./docs -rewrite` writes this index.
+
+Of 500 bugs, 429 are fixed, 2 are limits, 56 are partly fixed and 13 are open.
 
 | number | bug | state |
 | --- | --- | --- |
@@ -112,7 +114,7 @@ issues](../../README.md#known-issues) say what remains.
 | 100 | [If a settlement block covers more than eight slots, healthy senders get `sender_recovering`](100-short-slots-stop-senders.md) | fixed |
 | 101 | [A nearly full block can never be read with its transactions](101-full-block-unreadable.md) | fixed |
 | 102 | [The refusal of a bundle names a nonce or a price with which the next request is refused again](102-bundle-refusals-mislead.md) | fixed |
-| 103 | [On a damaged record, `archive` says "up to date" and `replay` judges only a part](103-damaged-record-archived-as-up-to-date.md) | partly fixed |
+| 103 | [On a damaged record, `archive` says "up to date" and `replay` judges only a part](103-damaged-record-archived-as-up-to-date.md) | fixed |
 | 104 | [`keelhaul archive` says that blocks were pruned, though two members hold them](104-archive-says-pruned-falsely.md) | fixed |
 | 105 | [After a `replace`, `status` reports health although one host has the old addresses](105-status-misses-stale-addresses.md) | fixed |
 | 106 | [`status` reports health while every request is refused for lack of collateral](106-status-healthy-without-collateral.md) | fixed |
@@ -168,7 +170,7 @@ issues](../../README.md#known-issues) say what remains.
 | 156 | [While the clock of settlement's leader is 35 s slow, clients call honest receipts invalid](156-slow-member-clock-voids-receipts.md) | fixed |
 | 157 | [After a sequencer outage of four minutes, the documented resend calls a payment that was made an "invalid receipt"](157-resend-after-outage-invalid-receipt.md) | fixed |
 | 158 | [With `salt: null` or `maxBlocksAhead: 3n`, the TypeScript SDK pays, and then throws a TypeError](158-typescript-pays-then-throws.md) | fixed |
-| 159 | [`keelhaul send --out FILE \| head -1` pays, and dies before it writes the receipt](159-send-piped-loses-receipt.md) | fixed |
+| 159 | [`keelhaul send --out FILE | head -1` pays, and dies before it writes the receipt](159-send-piped-loses-receipt.md) | fixed |
 | 160 | [One bad request in a pipeline fails the valid payments of its batch](160-one-bad-call-fails-its-batch.md) | fixed |
 | 161 | [A bundle in which one leg has a sufficient tip is never repriced](161-bundle-with-tip-never-repriced.md) | fixed |
 | 162 | [When a gateway is down, the Go client and the commands print the user's API key](162-errors-quote-api-key.md) | fixed |
@@ -318,7 +320,7 @@ issues](../../README.md#known-issues) say what remains.
 | 306 | [Cancelling a group of calls sends the Go client back to a silent gateway](306-cancelled-group-returns-to-dead-gateway.md) | fixed |
 | 307 | [An oracle erases history that only it has, if the members' limits were low for a while](307-oracle-erased-after-members-limits-return.md) | fixed |
 | 308 | [`keelhaul status` is green although a gateway is missing from its host's `network.toml`](308-status-misses-node-absent-from-its-file.md) | fixed |
-| 309 | [A configuration directory from a backup reissues the name of a stopped gateway, without a warning](309-stopped-gateways-name-is-reissued.md) | partly fixed |
+| 309 | [A configuration directory from a backup reissues the name of a stopped gateway, without a warning](309-stopped-gateways-name-is-reissued.md) | fixed |
 | 310 | [`admin hand-over` to a follower whose disk has just stalled stops all promising for over 3 s](310-hand-over-to-stalled-follower.md) | fixed |
 | 311 | [In the TypeScript SDK, resends for a halted chain hold up other chains for as long as it is down](311-typescript-resends-hold-all-turns.md) | fixed |
 | 312 | [At the public rate limit, the TypeScript SDK's polls crowd out its claims](312-typescript-claims-starve-at-public-rate.md) | fixed |
@@ -429,7 +431,7 @@ issues](../../README.md#known-issues) say what remains.
 | 417 | [A wrong fingerprint of a pruned block makes one history pass for two](417-wrong-fingerprint-stops-a-member.md) | fixed |
 | 418 | [After a restore of the whole network the lost numbers are signed again, and the override is refused](418-restored-network-repeats-numbers.md) | partly fixed |
 | 419 | [`status` calls a running gateway down once `network.toml` has changed its `https`](419-gateway-before-https-is-down.md) | fixed |
-| 420 | [One bad bit makes a member or an oracle erase all its later blocks](420-damage-erases-later-blocks.md) | partly fixed |
+| 420 | [One bad bit makes a member or an oracle erase all its later blocks](420-damage-erases-later-blocks.md) | fixed |
 | 421 | [The runbook has the operator empty the members' disks that hold the lost blocks](421-runbook-empties-the-newer-disks.md) | fixed |
 | 422 | [After settlement is restored from a backup, the chains never reopen](422-restored-settlement-strands-the-chains.md) | fixed |
 | 423 | [When only the leader's link to a chain is reset, that chain's requests get `chain_lagging` for a moment](423-reset-link-closes-a-healthy-chain.md) | open |
@@ -451,7 +453,7 @@ issues](../../README.md#known-issues) say what remains.
 | 439 | [A restore makes a retired signing key active again, and `status` is green](439-restore-revives-a-retired-key.md) | partly fixed |
 | 440 | [While an oracle's disk stalls, the receipts of a new key are called invalid](440-new-keys-receipts-called-invalid.md) | partly fixed |
 | 441 | [A chain's rebuild gives up intact final blocks that no member remembers](441-rebuild-withdraws-true-blocks.md) | fixed |
-| 442 | [Once the record is pruned, one bad bit on each member still ends settlement](442-pruned-members-cannot-repair-each-other.md) | partly fixed |
+| 442 | [Once the record is pruned, one bad bit on each member still ends settlement](442-pruned-members-cannot-repair-each-other.md) | limit |
 | 443 | [`archive` and `replay` believe another network that runs at the same addresses](443-archive-trusts-another-network.md) | fixed |
 | 444 | [After a restore, a kept promise that is claimed late is judged broken, and paid](444-kept-promise-is-paid-after-a-restore.md) | open |
 | 445 | [After a restore, repeating `retire-signer` voids that key's lost receipts](445-restore-retires-a-key-before-its-claims.md) | partly fixed |
@@ -495,13 +497,18 @@ issues](../../README.md#known-issues) say what remains.
 | 483 | [A rolling restart of the members ends their wait for a lost block](483-rolling-restart-ends-the-wait.md) | fixed |
 | 484 | [Short stalls between the followers keep a leader that serves nobody](484-stalls-between-followers-keep-a-lagging-leader.md) | fixed |
 | 485 | [While the oracles are down, a client's feed takes the rate that its payments need](485-feed-takes-the-rate-in-an-outage.md) | fixed |
-| 486 | [At a gateway of an earlier version, a client has no feed](486-no-feed-at-an-older-gateway.md) | open |
+| 486 | [At a gateway of an earlier version, a client has no feed](486-no-feed-at-an-older-gateway.md) | limit |
 | 487 | [A newer disk that is put back while settlement waits loses its later blocks](487-put-back-disk-loses-later-blocks.md) | fixed |
-| 488 | [During an upgrade, a restart just after an override leaves no leader](488-no-leader-after-override-during-upgrade.md) | open |
+| 488 | [During an upgrade, a restart just after an override leaves no leader](488-no-leader-after-override-during-upgrade.md) | fixed |
 | 489 | [One paused gateway locks a Go process out of its balancer](489-stuck-handshakes-lock-out-a-process.md) | fixed |
 | 490 | [A silent chain holds up a bundle for another chain, behind a repeated bundle](490-bundle-behind-a-stuck-bundle.md) | fixed |
 | 491 | [A waiting bundle keeps back the transaction that fills a gap](491-waiting-bundle-keeps-a-gap-open.md) | fixed |
 | 492 | [A bundle for another chain overtakes its sender's earlier transaction](492-other-chains-bundle-overtakes-a-rival.md) | fixed |
-| 493 | [A disk that is put back while the other members run can still make the leader replace final blocks](493-leader-resumes-from-a-followers-part.md) | open |
+| 493 | [A disk that is put back while the other members run can still make the leader replace final blocks](493-leader-resumes-from-a-followers-part.md) | fixed |
 | 494 | [The runbook's last resort for an incomplete chain promises too much](494-runbook-overstates-the-last-resort.md) | fixed |
 | 495 | [A follower that was cut off lowers the leader's wait, and the leader replaces final blocks](495-follower-lowers-the-leaders-wait.md) | fixed |
+| 496 | [An edit of network.toml changes the quorum, and one sequencer signs alone](496-edited-file-changes-the-quorum.md) | fixed |
+| 497 | [One tab in network.toml ships another host's signing key](497-pack-ships-another-hosts-keys.md) | fixed |
+| 498 | [A public network gives every new key 1,000 ether](498-everyone-has-ether.md) | fixed |
+| 499 | [The genesis accepts mistakes that can never be corrected](499-genesis-accepts-mistakes.md) | fixed |
+| 500 | [Commands that edit network.toml erase the operator's comments](500-edits-erase-comments.md) | fixed |
