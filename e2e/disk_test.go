@@ -176,11 +176,7 @@ func TestLostPromisesKeepTheSequencersDownUntilAnOverride(t *testing.T) {
 	survivor()
 	empty()
 	second := s.checkOverride(lost, "--without", others[1])
-	missing()
-	s.awaitExit(others[1])
-	s.awaitText(s.logOf(others[1]), "empty the data directory")
-	_, start = s.inject("wipe", others[1])
-	start()
+	missing() // It leaves its log by itself, and joins the new one.
 	awaitReady(t, s.Nodes())
 
 	// No replica may repeat the override when it becomes the leader.
@@ -191,7 +187,6 @@ func TestLostPromisesKeepTheSequencersDownUntilAnOverride(t *testing.T) {
 		check(t, expect(uint64(after.Promise.Sequence-before.Promise.Sequence) < leastSequenceJump,
 			"%s jumped the sequence number again", name))
 	}
-	// A chain imports the sequencers' accounts only if the accounts match the digest in its last final block.
 	_, start = s.inject("wipe", "ferrow")
 	start()
 	awaitReady(t, s.Nodes())

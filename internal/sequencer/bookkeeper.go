@@ -176,7 +176,7 @@ func (k *bookkeeper) compareWithLeader() {
 	}
 	k.toCompare = nil
 	if own.Differs(*leaders) {
-		k.diverge(errors.New("this disk and the leader's hold two different histories; keep a copy of each, and see Disaster in docs/operating.md"))
+		k.diverge(errors.New("this disk and the leader's hold two different histories; keep a copy of each, and see docs/recovery.md"))
 	}
 }
 

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -64,7 +65,7 @@ func (s *Sequencer) status() (ready bool, extra map[string]any) {
 		"registered":    s.settlement.status != nil && !s.key.isInactive(),
 		"activeSigners": activeSigners,
 		"rollback":      s.settlement.rollback.isProven,
-		"problem":       s.settlement.rollback.problem(),
+		"problem":       cmp.Or(s.settlement.rollback.problem(), s.witnesses.problem()),
 	}
 }
 

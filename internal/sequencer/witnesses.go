@@ -36,6 +36,9 @@ type witnesses struct {
 	askedAt     time.Time
 	answeredAt  []time.Time    // by chain, the time of its last answer
 	basis       protocol.Basis // the latest in any chain's answer
+
+	lastProblem   string
+	lastProblemAt time.Time
 }
 
 // consult asks the chains while only a unanimous election can succeed, and keeps this replica from winning such an
@@ -101,6 +104,7 @@ func (w *witnesses) haveAllAnswered() bool {
 	}
 	if silent != "" && w.now.Sub(w.askingSince) > warningInterval {
 		w.warn(silentWitnessWarning, "silent", silent)
+		w.noteProblem(silentWitnessWarning + "; the node is " + silent)
 	}
 	return silent == ""
 }
@@ -119,6 +123,7 @@ func (w *witnesses) logReachesBasis() bool {
 	known := w.basis.Max(w.eras.basis)
 	if end.Before(known) {
 		w.warn(laterPromiseWarning, "knownEntry", known, "lastEntry", end)
+		w.noteProblem(laterPromiseWarning)
 	}
 	return !end.Before(known)
 }
@@ -132,5 +137,17 @@ func (w *witnesses) lacksPromises() bool {
 		return false
 	}
 	w.warn(laterPromiseWarning, "known", known, "own", next-1)
+	w.noteProblem(laterPromiseWarning)
 	return true
+}
+
+func (w *witnesses) noteProblem(problem string) { w.lastProblem, w.lastProblemAt = problem, w.now }
+
+// problem says why the witnesses keep this replica from serving, or is empty. Each campaign finds the reason anew.
+func (w *witnesses) problem() string {
+	isElected := w.Replica.Leader() != "" && w.now.Sub(w.lastProblemAt) > heartbeatInterval
+	if isElected || w.now.Sub(w.lastProblemAt) > warningInterval {
+		return ""
+	}
+	return w.lastProblem
 }

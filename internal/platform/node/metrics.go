@@ -31,13 +31,19 @@ func (n *Node) Gauge(name, help string, labels prometheus.Labels, read func() fl
 	n.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: labels}, n.Reading(read))
 }
 
-// Latency registers a histogram of seconds, with buckets that are fine enough for a latency budget of 15 ms.
+// Latency returns the histogram of seconds with that name, which it registers if it is new. The buckets are fine enough
+// for a latency budget of 15 ms.
 func (n *Node) Latency(name, help string) prometheus.Histogram {
-	return n.Metrics.NewHistogram(prometheus.HistogramOpts{
+	if known, isKnown := n.latencies.Load(name); isKnown {
+		return known.(prometheus.Histogram)
+	}
+	histogram := n.Metrics.NewHistogram(prometheus.HistogramOpts{
 		Name:    name,
 		Help:    help,
 		Buckets: prometheus.ExponentialBuckets(25e-6, 1.5, 30),
 	})
+	n.latencies.Store(name, histogram)
+	return histogram
 }
 
 // OneIf turns a condition into a gauge's value: 1 while the condition holds, and 0 otherwise.

@@ -22,6 +22,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -74,6 +75,8 @@ type Node struct {
 	publicTLS *tls.Config
 	// readings has a function for each Reading, which samples its value on the event loop.
 	readings []func()
+	// latencies holds the histograms of Latency, by name.
+	latencies sync.Map
 	eventLoop
 	hasFailed atomic.Bool
 	// stuckCalls counts the calls that callUnlessStuck has given up on, and that the event loop has not run yet.

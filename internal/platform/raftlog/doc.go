@@ -2,7 +2,7 @@
 // nodes. The package adds what the library leaves to its user: storage, timers and the transfer of checkpoints. It also
 // handles a fault that Raft assumes away: after a restart, a disk may be empty, out of date or damaged.
 //
-// A [Replica] is deterministic: time, randomness, the disk and the network are its inputs. [Open] connects a Replica to
+// A [Replica] is deterministic: time, randomness, the disk and the network are its inputs. [Start] connects a Replica to
 // real ones, and internal/testing/sim connects it to simulated ones.
 //
 // # Invariants

@@ -66,20 +66,8 @@ func (f *runningFetch) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// Open restores machine from n's disk, and returns a replica whose peers are the nodes with n's role. Open fills in
+// Start restores machine from the files, and returns a replica whose peers are the nodes with n's role. Start fills in
 // Members, Self, Seed and Log of c. The caller must pass its event loop's Receive, Tick and Flush on to the replica.
-func Open(n *node.Node, c Config, options Options, machine StateMachine) (*Replica, *Files, error) {
-	began := time.Now()
-	files, stored, err := OpenFiles(disk.OS, n.DataDir, options)
-	if err != nil {
-		return nil, nil, err
-	}
-	n.Logger.Info("log checked", "took", time.Since(began).Round(time.Millisecond))
-	replica, err := Start(n, c, files, stored, machine)
-	return replica, files, err
-}
-
-// Start is Open for a caller that has opened the files itself.
 func Start(n *node.Node, c Config, files *Files, stored Stored, machine StateMachine) (*Replica, error) {
 	opened := time.Now()
 	install, err := machine.Restore(files.Checkpoint())

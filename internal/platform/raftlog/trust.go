@@ -13,7 +13,7 @@ import (
 )
 
 // errOtherHistory stops a replica whose leader would replace entries that the replica knows to be committed.
-var errOtherHistory = errors.New("this disk holds a history that the other replicas gave up; keep a copy and, if the others serve, empty the data directory and start again; if not, see Disaster in docs/operating.md")
+var errOtherHistory = errors.New("this disk holds a history that the other replicas gave up; keep a copy and, if the others serve, empty the data directory and start again; if not, see docs/recovery.md")
 
 // trust is the state with which a replica decides whose votes and acknowledgements count, its own included.
 //

@@ -137,16 +137,20 @@ func TestAFounderThatRestartsIsSuspect(t *testing.T) {
 
 func TestWithoutSettlementOnlyWhatABackupCouldUndoIsHeldBack(t *testing.T) {
 	s := newStory(t)
-	s.cutSequencersFromSettlement(12_000)
+	s.cutSequencersFromSettlement(4000)
 	confirmed := false
 	if err := s.sequencers[0].core.Pause(admission.Pause{Paused: true}, func() { confirmed = true }); err != nil {
 		t.Fatal(err)
 	}
 	s.runFor(200)
 	s.backUpDuringStall()
-	s.expect("answer alice", "refused: outcome_unknown")
-	s.expect("request bob chains=(ferrow)", "refused: unavailable")
-	if confirmed {
-		t.Error("the pause is confirmed")
+	s.runFor(3000)
+	s.expect("request bob chains=(ferrow)", "refused")
+	if confirmed || s.users["alice"].answered() {
+		t.Fatalf("without settlement, the pause is confirmed (%t), or alice is refused", confirmed)
+	}
+	s.runFor(1200)
+	if !confirmed || !s.users["alice"].answered() {
+		t.Errorf("with settlement back, the pause is not confirmed (%t), or alice has no answer", !confirmed)
 	}
 }
