@@ -83,7 +83,7 @@ func steadyLog(g *genesis.Genesis, requests int) (log [][]byte) {
 			}
 		}
 		for i := range perMs {
-			request := protocol.Request{MaxBlocksAhead: 3}
+			request := protocol.Request{MaxBlocksAhead: 3, TakesLess: true, MayWait: true, Client: 1 << 31, Connection: 1000}
 			chain := random.IntN(len(g.Chains))
 			sender, from := account(0.3)
 			for more := true; more; {
