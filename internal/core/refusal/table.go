@@ -56,7 +56,7 @@ var reasons = [Count]struct {
 	GasTooLow: {
 		"gas_too_low", WrongRequest,
 		"raise the gas limit to what eth_estimateGas returns",
-		"The gas limit is below [what the transaction needs](#valid-transactions).",
+		"The gas limit is below [what the transaction needs](#requests).",
 	},
 	InvalidReceipt: {
 		"invalid_receipt", WrongRequest,

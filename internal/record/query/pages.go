@@ -6,6 +6,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
+	"github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
@@ -25,6 +26,11 @@ type page struct {
 	List   string   `json:"list"`
 	Rollup quantity `json:"rollup"` // for "hashes": the index in rollupBlocks
 	Offset quantity `json:"offset"`
+}
+
+func (p *page) UnmarshalJSON(text []byte) error {
+	type members page
+	return api.UnmarshalStrictly(text, (*members)(p))
 }
 
 func (q *Service) getSettlementBlock(ctx context.Context, p jsonrpc.Params) (any, error) {
