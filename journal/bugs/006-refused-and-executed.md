@@ -1,6 +1,6 @@
 # 6. A request is refused, and is executed all the same
 
-- **State:** partly fixed
+- **State:** limit
 - **Found by:** reading the journal and the documents
 - **How it showed:** A gateway was paused for 4 s. Its clients gave up and were refused at the other gateway. The first
   then woke, and forwarded their requests.
@@ -21,8 +21,7 @@
   request. Only the client knows of both attempts, and both of Keelhaul's clients report `outcome_unknown`.
 - **Cost:** After a stall of 2 s or more, a gateway refuses new requests as `overloaded` for 250 ms.
 - **Test:** `TestARequestThatMayHaveWaitedThroughAStallIsNotForwarded`, `TestARequestThatExpiredDuringAStallIsNotSent`
-  and `TestNothingIsSentForAClientThatHasGone`, which fail without the fix. An independent tester's script now passes.
-  `TestACopyThatWasOnItsWayIsNotAdmittedAfterARefusalElsewhere` is expected to fail.
-- **Known issue:** If a request got no answer or `outcome_unknown`, a copy of it may still be on its way, and can be
-  executed after a retry was refused. Treat the outcome as unknown, and send the same request again rather than a new
-  one.
+  and `TestNothingIsSentForAClientThatHasGone`. For a request with an expiry,
+  `TestACopyThatWasOnItsWayIsNotAdmittedAfterARefusalElsewhere` and `TestExpiredIsFinalWhateverALaterLeadersClockShows`.
+- **Limit:** After no answer or `outcome_unknown`, a copy of a request may be executed although a retry was refused.
+  Only `expired` is final, so set `expiresAtMs`. A wallet cannot, and should send the same transaction again.

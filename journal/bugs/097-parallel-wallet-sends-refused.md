@@ -10,5 +10,5 @@
   This fix had gaps of its own: see bugs 201, 204 and 205.
 - **Cost:** A real gap is refused after 3 s, and no longer at once. A wallet's transactions that are sent in the wrong
   order are admitted in the order of their nonces.
-- **Test:** `TestTransactionsThatArriveInReverseOrderAreAllPromised`, which fails without the fix. The tester's script
-  now passes.
+- **Test:** The gateway's code has given way to [waiting in the book](../waiting-in-the-book.md), and its test to
+  `TestAThousandNoncesInReverseAreAllPromised`.

@@ -9,5 +9,5 @@
   held transactions are forwarded together. One limit of 5 s covers the whole call, and nothing is forwarded after it,
   or for a client that has gone.
 - **Cost:** None.
-- **Test:** `TestResendsDoNotTakeARoundTripEach`, which fails if the further requests are made one at a time. The
-  tester's script now passes.
+- **Test:** The gateway's code has given way to [waiting in the book](../waiting-in-the-book.md), and its test to
+  `TestABrokenPromiseSaltsTheNext`.

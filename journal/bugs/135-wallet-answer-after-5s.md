@@ -6,4 +6,5 @@
 - **Cause:** The call to the oracles, and each further request, began a new limit of 5 s.
 - **Fix:** One deadline covers all steps of a send.
 - **Cost:** None.
-- **Test:** `TestOneTimeLimitCoversAllStepsOfASend`, which fails without the fix. The tester's script now passes.
+- **Test:** The gateway's code has given way to [waiting in the book](../waiting-in-the-book.md), and its test to
+  `TestASendDoesNotOutwaitItsLimitForASilentOracle` and `TestAWaitWithoutAnEndHasAnUnknownOutcome`.

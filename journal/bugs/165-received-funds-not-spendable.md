@@ -11,4 +11,5 @@
   send must be answered within 5 s. The refusal is then the documented one, since the final balance does not cover the
   transaction.
 - **Cost:** A transaction that fails only because of its sender's open legs is refused up to 3 s later.
-- **Test:** `TestAWalletCanSpendTheBalanceThatItSees`, which fails without the fix. The tester's script now passes.
+- **Test:** The gateway's code has given way to [waiting in the book](../waiting-in-the-book.md), and its test to
+  `TestThePendingBalanceIsWhatARequestMaySpend`.

@@ -9,4 +9,5 @@
   take 0.4 s. The wait is still 3 s, in which some hundreds of changes between gateways fit.
 - **Cost:** More queries for a held sender. Those that follow a pause count against the client's rate.
   That refused the client's own calls, until the fix of bug 230.
-- **Test:** `TestTwoGatewaysFillEachOthersGaps`, which fails without the fix. The tester's script now passes.
+- **Test:** The gateway's code has given way to [waiting in the book](../waiting-in-the-book.md), and its test to
+  `TestAThousandNoncesInReverseAreAllPromised`.

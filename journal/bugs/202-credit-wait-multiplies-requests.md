@@ -7,4 +7,5 @@
 - **Fix:** Each further request and its read count against the client's rate. A client that cannot afford them gets the
   refusal.
 - **Cost:** A client at its rate limit does not wait for a credit.
-- **Test:** `TestAWaitForACreditIsChargedToItsClient`, which fails without the fix. The tester's script now passes.
+- **Test:** The gateway's code has given way to [waiting in the book](../waiting-in-the-book.md), and its test to
+  `TestThePendingBalanceIsWhatARequestMaySpend`.

@@ -7,5 +7,5 @@
 - **Fix:** A client must leave as many places free as it holds, which is the rule of the load shedder. There are now
   8,192, so that a lone client still gets 4,096.
 - **Cost:** Twice as many transactions may be held.
-- **Test:** `TestAFewClientsCannotTakeAllPlacesOfHeldTransactions`, which fails without the fix. The tester's script now
-  passes.
+- **Test:** The gateway's code has given way to [waiting in the book](../waiting-in-the-book.md), and its test to
+  `TestAClientGetsAtMostHalfOfWhatIsLeftOfTheWaitingRoom`.

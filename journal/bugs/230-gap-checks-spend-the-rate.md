@@ -10,5 +10,5 @@
   The wait for a credit (bug 202) is still charged in full, because to skip it would refuse the transaction.
 - **Cost:** For a client that has spent half of its burst, a gap that another gateway fills is noticed later. While it
   has many transactions held, only half of its burst is left for its own calls.
-- **Test:** `TestTheChecksOfAGapLeaveTheClientSomeOfItsRate`, which fails without the fix. The tester's script now
-  passes.
+- **Test:** The gateway's code has given way to [waiting in the book](../waiting-in-the-book.md), and its test to
+  `TestAGapHoldsUpNobodyAndKeepsItsNonceOnceItIsFilled`.

@@ -6,4 +6,5 @@
 - **Cause:** The fix of bug 202 charged the gateway's own further requests to all of the client's allowance.
 - **Fix:** They may use only the first half of it, as the checks of a gap in the nonces do.
 - **Cost:** A client that has used half of its burst does not wait for a credit.
-- **Test:** `TestAWaitForACreditLeavesTheClientSomeOfItsRate`, which fails without the fix.
+- **Test:** The gateway's code has given way to [waiting in the book](../waiting-in-the-book.md), and its test to
+  `TestThePendingBalanceIsWhatARequestMaySpend`.

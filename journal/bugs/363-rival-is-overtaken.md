@@ -10,4 +10,5 @@
   rival. Its senders' later calls stay behind the bundle. See also bugs 394 and 398.
 - **Cost:** Such a bundle holds up its senders, normally for one round trip. After 3 s it gets `unavailable`. Its own
   5 s begin after the wait.
-- **Test:** `TestABundleDoesNotOvertakeATransactionThatWaitsForARival`, which fails without the fix.
+- **Test:** The gateway's code has given way to [waiting in the book](../waiting-in-the-book.md), and its test to
+  `TestAGapHoldsUpNobodyAndKeepsItsNonceOnceItIsFilled`.

@@ -9,5 +9,5 @@
 - **Fix:** A bundle waits for the answers to the transactions that wait for a rival, and to those of their senders that
   followed them on its connection. Since bug 398, it waits only for those of its own senders.
 - **Cost:** Such a bundle waits a few round trips instead of one, and still for at most 3 s.
-- **Test:** `TestABundleDoesNotOvertakeATransactionThatWaitsForARival`, which fails without the fix. The tester's script
-  now passes.
+- **Test:** The gateway's code has given way to [waiting in the book](../waiting-in-the-book.md), and its test to
+  `TestAGapHoldsUpNobodyAndKeepsItsNonceOnceItIsFilled`.

@@ -11,5 +11,5 @@
   meanwhile, but is queued, and only the later calls of those senders are queued behind it (`bundles.go`).
 - **Cost:** While a connection has a delayed transaction or a queued call, the senders of its bundles are recovered
   twice. A queued call counts against its client's memory, and gets `overloaded` if that is used up.
-- **Test:** `TestABundleWaitsForNoOtherSendersRivals` and `TestAWaitingBundleHoldsUpNoOtherSender`, which fail without
-  the fix. `TestASendersLaterCallsStayBehindItsWaitingBundle` checks the order. The tester's script now passes.
+- **Test:** The gateway's code has given way to [waiting in the book](../waiting-in-the-book.md), and its test to
+  `TestABundleStaysBehindATransactionThatWaitsForACredit`.

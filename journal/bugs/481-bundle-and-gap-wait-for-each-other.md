@@ -6,5 +6,6 @@
 - **Cause:** The first fix of bug 466 made a bundle wait for every earlier transaction of its senders, also for those
   that need its nonce.
 - **Fix:** The fix of bug 466 is undone.
-- **Cost:** Bug 466 is open again.
-- **Test:** `TestABundleFillsTheGapOfAHeldTransaction`, which fails with the first fix of bug 466.
+- **Cost:** Bug 466 was open again, until that change.
+- **Test:** The gateway's code has given way to [waiting in the book](../waiting-in-the-book.md), and its test to
+  `TestAGapHoldsUpNobodyAndKeepsItsNonceOnceItIsFilled`.

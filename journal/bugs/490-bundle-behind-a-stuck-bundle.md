@@ -6,5 +6,6 @@
   repeat got `unavailable`, and the Quay bundle waited 3 s and missed its last block.
 - **Cause:** The repeat waited for the resend, by the fix of bug 466, and its sender's later calls waited behind it.
 - **Fix:** The fix of bug 466 is undone.
-- **Cost:** Bug 466 is open again.
-- **Test:** The tester's script passes. There is no test of its own, since the code that had this bug is gone.
+- **Cost:** Bug 466 was open again, until that change.
+- **Test:** The gateway's code has given way to [waiting in the book](../waiting-in-the-book.md), and its test to
+  `TestACreditThatDoesNotComeEndsTheWait`.

@@ -7,5 +7,6 @@
 - **Cause:** The bundle waited for nonce 2, by the fix of bug 466, which waited for nonce 1, which was queued behind the
   bundle.
 - **Fix:** The fix of bug 466 is undone.
-- **Cost:** Bug 466 is open again.
-- **Test:** The tester's script passes. There is no test of its own, since the code that had this bug is gone.
+- **Cost:** Bug 466 was open again, until that change.
+- **Test:** The gateway's code has given way to [waiting in the book](../waiting-in-the-book.md), and its test to
+  `TestAGapHoldsUpNobodyAndKeepsItsNonceOnceItIsFilled`.

@@ -6,5 +6,6 @@
   bundle got the lower sequence number, in 20 of 20 batches.
 - **Cause:** Since the fix of bug 480, a bundle without a leg on the endpoint's chain waited for nothing.
 - **Fix:** The fix of bug 466 is undone.
-- **Cost:** Bug 466 is open again.
-- **Test:** The tester's script passes. There is no test of its own, since the code that had this bug is gone.
+- **Cost:** Bug 466 was open again, until that change.
+- **Test:** The gateway's code has given way to [waiting in the book](../waiting-in-the-book.md), and its test to
+  `TestABundleStaysBehindATransactionThatWaitsForACredit`. G12 now orders a sender's requests only on each chain.

@@ -44,7 +44,6 @@ type readRig struct {
 	chainID  uint64
 	latest   atomic.Uint64
 	polls    atomic.Uint64
-	balance  atomic.Uint64
 	requests atomic.Int64
 	// beforeHeader is optional. It is called whenever the chain is asked for a header.
 	beforeHeader atomic.Pointer[func()]
@@ -87,7 +86,6 @@ func newReadRig(t *testing.T) *readRig {
 			return hexutil.Uint64(r.latest.Load()), nil
 		},
 		"eth_getTransactionReceipt": answer(func() any { return nil }),
-		"eth_getBalance":            answer(func() any { return hexutil.Uint64(r.balance.Load()) }),
 		"eth_getHeaderByNumber":     r.header,
 		"keelhaul_getLegBlock": func(_ context.Context, p jsonrpc.Params) (any, error) {
 			var hash common.Hash
@@ -151,10 +149,7 @@ func (r *readRig) Promise(_ context.Context, _ *protocol.Request, reply func(*pr
 		reply(nil, refusal.NonceTooLow)
 		return
 	}
-	if r.requests.Add(1) == 1 {
-		reply(nil, refusal.InsufficientFunds)
-		return
-	}
+	r.requests.Add(1)
 	reply(&promise.Receipt{Promise: promise.Promise{Legs: []promise.Leg{{BlockNumber: 1 << 30}}}}, nil)
 }
 
@@ -214,7 +209,6 @@ func TestAReadThatWaitsLongForItsTurnDoesNotDenyItsSend(t *testing.T) {
 	t.Parallel()
 	r := newReadRig(t)
 	r.isCatchingUp.Store(true)
-	r.requests.Store(1)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -235,7 +229,7 @@ func TestAReadThatWaitsLongForItsTurnDoesNotDenyItsSend(t *testing.T) {
 	other := scheduler.NewTask(fairqueue.Flow{})
 	other.Resume()
 	go func() {
-		awaitOrEnd(t, func() bool { return r.requests.Load() > 1 })
+		awaitOrEnd(t, func() bool { return r.requests.Load() > 0 })
 		time.Sleep(4 * pollPause)
 		other.End()
 		awaitOrEnd(t, func() bool { return r.refusedReads.Load() > 1 })
@@ -332,7 +326,6 @@ func TestTheReadsThatGoWithAPromisedSendDoNotDenyIt(t *testing.T) {
 		t.Errorf("the block number was given up only after %d attempts", attempts)
 	}
 
-	r.requests.Store(1)
 	if err := jsonrpc.Call(t.Context(), r.url, nil, "eth_sendRawTransaction", sign(r.chainID, 0, 21_000)); err != nil {
 		t.Fatal(err)
 	}
@@ -399,7 +392,6 @@ func TestALargeBatchLeavesRoomForTheReadsThatGoWithASend(t *testing.T) {
 
 func TestASendAtOneGatewayIsNotDeniedByTheRateLimitOfAnother(t *testing.T) {
 	r := newReadRig(t)
-	r.requests.Store(1)
 	first, second := r.serveWithRate(t), r.serveWithRate(t)
 	if err := jsonrpc.Call(t.Context(), first, nil, "eth_sendRawTransaction", sign(r.chainID, 0, 21_000)); err != nil {
 		t.Fatal(err)

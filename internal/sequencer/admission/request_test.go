@@ -1,14 +1,12 @@
 package admission
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -54,6 +52,7 @@ func TestACopyOfARefusedRequestIsNotAdmittedBehindALaterRequest(t *testing.T) {
 func TestACopyThatWasOnItsWayIsNotAdmittedAfterARefusalElsewhere(t *testing.T) {
 	r := newRig(t)
 	delayed := r.request(spend{chain: quay, from: 1})
+	delayed.ExpiresAtMs = uint64(r.genesis.SealMs(quay, 3))
 	retry := *delayed
 	delayed.Origin, retry.Origin = protocol.Origin{Run: 7, Number: 1}, protocol.Origin{Run: 8, Number: 1}
 	r.apply(Entry{Pauses: []Pause{{Chain: quay, Paused: true}}})
@@ -61,12 +60,10 @@ func TestACopyThatWasOnItsWayIsNotAdmittedAfterARefusalElsewhere(t *testing.T) {
 		t.Fatalf("with Quay paused, got %+v", d)
 	}
 	r.apply(Entry{Pauses: []Pause{{Chain: quay}}})
-	knownbug.Expect(t, 6, func() error {
-		if d := r.ask(delayed); d.Batch != nil {
-			return errors.New("the request is promised, though the last answer to its client was a refusal")
-		}
-		return nil
-	})
+	last := r.apply(Entry{TimeMs: retry.ExpiresAtMs + 1, Frames: [][]byte{protocol.AppendRequest(nil, &retry)}})[0]
+	if d := r.ask(delayed); last.Refusal != refusal.Expired || d.Refusal != refusal.Expired {
+		t.Errorf("the client's last attempt got %+v, and then the copy got %+v", last, d)
+	}
 }
 
 func TestAPlainTransactionLeadsToItsNewestPromiseWhateverTheSalt(t *testing.T) {
