@@ -33,11 +33,15 @@ var (
 	core      = set{"internal/core/..."}
 	platform  = set{"internal/platform/..."}
 	ops       = set{"internal/ops/..."}
+	recovery  = set{"internal/recovery/..."}
 	testTools = set{"internal/testing/..."}
 	public    = set{"client/...", "promise/..."}
 
 	// record is the format, the rules and the stores on which both settlement and the oracle stand.
 	record = set{"internal/record/..."}
+
+	// rollup is the store of a chain's blocks, which the chain and the keepers of its copies share.
+	rollup = set{"internal/rollup/..."}
 
 	// The public packages must build on every operating system, so they may import only these internal packages.
 	portable = set{
@@ -111,9 +115,19 @@ var rules = []rule{
 		example: [2]string{"internal/record/verdictstore", "internal/settlement"},
 	},
 	{
+		name:     "the store of a chain's blocks imports no role",
+		packages: rollup, forbidden: slices.Concat(roles, record, ops),
+		example: [2]string{"internal/rollup/copies", "internal/chain"},
+	},
+	{
 		name:     "no role imports an operator's tool",
 		packages: roles, forbidden: ops,
 		example: [2]string{"internal/gateway", "internal/ops/dashboard"},
+	},
+	{
+		name:     "no running node imports the recovery",
+		packages: slices.Concat(roles, record, core, platform, ops), forbidden: recovery,
+		example: [2]string{"internal/settlement", "internal/recovery"},
 	},
 	{
 		name:     "the operator's tools import no role",
@@ -127,7 +141,7 @@ var rules = []rule{
 	},
 	{
 		name:      "only tests, commands and other test tools import the test tools",
-		packages:  slices.Concat(roles, record, core, platform, ops, public),
+		packages:  slices.Concat(roles, record, core, platform, ops, recovery, public),
 		forbidden: testTools,
 		example:   [2]string{"internal/ops/dashboard", "internal/testing/devnet"},
 	},
@@ -184,7 +198,7 @@ func TestTheRulesKeepUpWithTheLayout(t *testing.T) {
 			}
 		}
 	}
-	groups := slices.Concat(roles, record, core, platform, ops, testTools)
+	groups := slices.Concat(roles, record, core, platform, ops, recovery, rollup, testTools)
 	for _, name := range packages {
 		if strings.HasPrefix(name, "internal/") && !groups.contains(name) {
 			t.Errorf("%s belongs to no group; move it, or add a group with its rules", name)

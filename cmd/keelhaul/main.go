@@ -40,6 +40,8 @@ type cli struct {
 	Status     statusCmd  `cmd:"" group:"Run it on any hosts" help:"Show the status of a network, and fail if the network has a problem."`
 	Targets    targetsCmd `cmd:"" group:"Run it on any hosts" help:"List the nodes as scrape targets for Prometheus."`
 	Admin      adminCmd   `cmd:"" group:"Run it on any hosts" help:"Hand over the leadership, pause a chain, add or remove a gateway, replace a machine, or resume after the loss of most sequencers' disks."`
+	Backup     backupCmd  `cmd:"" group:"Run it on any hosts" help:"Copy the record and every chain from a running network."`
+	Recover    recoverCmd `cmd:"" group:"Run it on any hosts" help:"Bring back a stopped network whose settlement disks are lost, damaged or rolled back."`
 
 	Collateral collateralCmd `cmd:"" group:"The game" help:"Show, deposit or withdraw the operator's collateral, and change the operator's signers."`
 	Replay     replayCmd     `cmd:"" group:"The game" help:"Recompute all verdicts from a stopped network's settlement record."`

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"text/tabwriter"
 
 	"github.com/keelhaul/keelhaul/internal/ops/dashboard"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/recovery"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
 
@@ -20,6 +22,9 @@ type upCmd struct {
 }
 
 func (c *upCmd) Run(ctx context.Context) error {
+	if _, err := os.Stat(filepath.Join(c.Dir, recovery.PendingFile)); err == nil {
+		return fmt.Errorf("a recovery was interrupted; finish it with keelhaul recover apply --dir %s", c.Dir)
+	}
 	network, err := devnet.Up(ctx, devnet.Options{
 		Dir: c.Dir, Port: c.Port, Gateways: c.Gateways, Sequencers: c.Sequencers,
 		Log: slog.New(slog.NewTextHandler(os.Stderr, nil)),

@@ -49,6 +49,9 @@ type Estate struct {
 	Statements                    []HashRun
 	Honored                       []HonoredSpan
 	FirstSequence, OldestSequence promise.Sequence
+	// DoubtfulUntil is 0 unless a block of the look-back has not survived. A recorded promise with a deadline up to this
+	// one may then have been paid in that block, and OldestSequence lies beyond every recorded promise.
+	DoubtfulUntil uint64
 	// Chains follows the order of the genesis. It is empty if no receipt can be claimed any more.
 	Chains []ChainEvidence
 }

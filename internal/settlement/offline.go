@@ -1,8 +1,15 @@
 package settlement
 
 import (
+	"cmp"
+
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
+	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/record/rules"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // firstEras returns the Eras at the genesis. A successor starts as after an override, so its sequencers found an empty
@@ -16,4 +23,124 @@ func firstEras(g *genesis.Genesis) protocol.Eras {
 		override.Closed = append(override.Closed, head.Number)
 	}
 	return protocol.Eras{Last: override.Era, Override: override}
+}
+
+// These margins take a recovered network beyond the eras and the sequence numbers that lost disks may have known. The
+// numbers last for 300 days of full load.
+const (
+	lostEras      = 1000
+	lostSequences = 1 << 40
+)
+
+// A StoppedLog is what the Raft log of a stopped member holds, for keelhaul recover.
+type StoppedLog struct {
+	// Last is the log's last entry, and Height the last block that the log ends.
+	Last   raftlog.EntryID
+	Height uint64
+	// IsComplete is false if the log may lack entries that the member has acknowledged.
+	IsComplete bool
+
+	machine *Machine
+	blocks  pendingBlocks
+}
+
+// pendingBlocks is a BlockWriter that only collects the blocks, by number.
+type pendingBlocks map[uint64]*PendingBlock
+
+func (p pendingBlocks) WriteBlock(block *PendingBlock)             { p[block.Number] = block }
+func (pendingBlocks) SkipTo(uint64)                                {}
+func (pendingBlocks) WaitDurable(uint64) error                     { return nil }
+func (pendingBlocks) FetchDurable(uint64) error                    { return nil }
+func (pendingBlocks) SettlementStatus() *protocol.SettlementStatus { return nil }
+
+// ReadLog reads the log in a member's data directory, and changes nothing there.
+func ReadLog(fsys disk.FS, g *genesis.Genesis, dir string) (*StoppedLog, error) {
+	l := &StoppedLog{blocks: pendingBlocks{}}
+	l.machine = NewMachine(g, l.blocks)
+	last, hasLoss, err := raftlog.ReplayFiles(fsys, dir, l.machine)
+	if err != nil {
+		return nil, err
+	}
+	marks, err := disk.ListOn(fsys, dir, IncompleteFile)
+	l.Last, l.Height, l.IsComplete = last, l.machine.Height, !hasLoss && len(marks) == 0
+	// Chains show a block as soon as it is accepted, so the open block is ended, and not dropped.
+	if open := &l.machine.Open; open.Count > 0 || len(open.Rollups) > 0 {
+		open.Actions = append(open.Actions[:min(len(open.Actions), record.MaxActions-1)], []byte(record.Hold))
+		l.machine.endBlock(l.machine.TimeMs)
+	}
+	return l, err
+}
+
+// IsLaterThan reports whether Raft would prefer this log to another.
+func (l *StoppedLog) IsLaterThan(other *StoppedLog) bool {
+	return cmp.Or(cmp.Compare(l.Last.Term, other.Last.Term), cmp.Compare(l.Last.Index, other.Last.Index)) > 0
+}
+
+// BlockAfter returns the block that follows a state, or nil if the log does not have it.
+func (l *StoppedLog) BlockAfter(parent *rules.State) (*record.Block, error) {
+	pending := l.blocks[parent.Height+1]
+	if pending == nil {
+		return nil, nil
+	}
+	return record.BuildBlock(pending.Number, pending.TimeMs, parent.Hash, &pending.Body)
+}
+
+// A Past is what has survived of the eras and the sequence numbers that were issued.
+type Past struct {
+	Logs []*StoppedLog
+	// Basis and Sequence are the latest that the record and the chains know.
+	Basis    protocol.Basis
+	Sequence promise.Sequence
+}
+
+// merged returns the latest of what the logs hold.
+func (p Past) merged(g *genesis.Genesis) (eras protocol.Eras, basis protocol.Basis) {
+	eras = firstEras(g)
+	for _, l := range p.Logs {
+		eras, basis = eras.Merge(l.machine.Eras), basis.Max(l.machine.Basis)
+	}
+	return eras, basis
+}
+
+// Beyond returns an era and a sequence number that no sequencer of the network has reached.
+func (p Past) Beyond(g *genesis.Genesis) (protocol.Era, promise.Sequence) {
+	eras, basis := p.merged(g)
+	if len(p.Logs) == 0 {
+		eras.Last = max(eras.Last, lastUncountedEra)
+	}
+	era := max(eras.Last, protocol.EraOf(basis.Max(p.Basis).Term))
+	return era + lostEras, max(p.Sequence, eras.Override.NextSequence) + lostSequences
+}
+
+// A Founding describes the start of a new Raft group.
+type Founding struct {
+	Genesis *genesis.Genesis
+	// End is the state at the end of the record.
+	End  *rules.State
+	Past Past
+	// Overrides ends the sequencers' log. It must be set if a lost entry may have held an era, a pause or an override.
+	Overrides bool
+}
+
+// Write durably writes the log of one of the group's members into dir.
+func (f *Founding) Write(fsys disk.FS, dir string) error {
+	m := NewMachine(f.Genesis, pendingBlocks{})
+	m.Height, m.Open.First = f.End.Height, f.End.Recorded+1
+	for chain, final := range f.End.SettlementStatus().Chains {
+		m.Chains[chain] = chainEnd{Number: final.Final, Hash: final.FinalHash}
+	}
+	m.Eras, m.Basis = f.Past.merged(f.Genesis)
+	if f.Overrides {
+		era, sequence := f.Past.Beyond(f.Genesis)
+		m.Eras.Override.NextSequence = sequence
+		m.Eras, _ = m.erasAfter(&protocol.EraRequest{Reached: era, Override: &protocol.OverrideOrder{Replaces: era}})
+	}
+	m.last = raftlog.FoundingEntry()
+	m.noteBlockEnd()
+	_, save := m.Checkpoint()
+	data, _, err := save(nil)
+	if err != nil {
+		return err
+	}
+	return raftlog.FoundFiles(fsys, dir, data)
 }

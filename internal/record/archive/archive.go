@@ -33,8 +33,11 @@ type File struct {
 }
 
 // List returns the files of an archive in order.
-func List(dir string) ([]File, error) {
-	entries, err := os.ReadDir(dir)
+func List(dir string) ([]File, error) { return ListOn(disk.OS, dir) }
+
+// ListOn is List for any file system.
+func ListOn(fsys disk.FS, dir string) ([]File, error) {
+	entries, err := fsys.ReadDir(dir)
 	var files []File
 	for _, entry := range entries {
 		if filepath.Ext(entry.Name()) != filepath.Ext(archiveName) {
@@ -59,8 +62,11 @@ func LastBlock(dir string) (uint64, error) {
 }
 
 // Read yields the file's blocks. Its error names the file.
-func (a File) Read(yield func(*record.Block) error) error {
-	err := disk.ReadFile(a.Path, func(r *bufio.Reader) error {
+func (a File) Read(yield func(*record.Block) error) error { return a.ReadOn(disk.OS, yield) }
+
+// ReadOn is Read for any file system.
+func (a File) ReadOn(fsys disk.FS, yield func(*record.Block) error) error {
+	err := disk.ReadFileOn(fsys, a.Path, func(r *bufio.Reader) error {
 		for number := a.First; number <= a.Last; number++ {
 			b, err := record.ReadBlock(r)
 			if err == nil {

@@ -17,7 +17,8 @@ import (
 
 // Remains are what has survived of a network beside a State, from which Bequeath makes a successor's inheritance.
 type Remains struct {
-	// Read returns a block from First up to the state's, with its verdicts. First is at most OldestNeeded.
+	// Read returns a block from First up to the state's, with its verdicts, or nil if it has not survived. First is at
+	// most OldestNeeded.
 	Read  func(number uint64) (*record.Block, *record.BlockVerdicts, error)
 	First uint64
 	// Chains follows the order of the genesis.
@@ -169,6 +170,10 @@ func (b *bequest) addBlocks() error {
 		if err != nil {
 			return err
 		}
+		if block == nil {
+			b.estate.DoubtfulUntil = max(b.estate.DoubtfulUntil, number+maxDeadlineLead(b.genesis))
+			continue
+		}
 		for _, v := range verdicts.Broken {
 			b.broken[v.PromiseHash] = record.Verdict{
 				Sequence: v.Sequence, PromiseHash: v.PromiseHash, JudgedAt: number, Missed: v.Missed,
@@ -194,6 +199,9 @@ func (b *bequest) addBlocks() error {
 			chain := b.genesis.ChainByID(r.Header.ChainID)
 			rollups[chain] = append(rollups[chain], runOf(&r))
 		}
+	}
+	if b.estate.DoubtfulUntil > 0 {
+		b.estate.OldestSequence = b.Recorded + 1
 	}
 	slices.Reverse(b.estate.Statements)
 	slices.SortFunc(b.estate.Honored, func(x, y record.HonoredSpan) int { return cmp.Compare(x.Span.First, y.Span.First) })
@@ -225,7 +233,9 @@ func (b *bequest) addStatements(block *record.Block) []common.Hash {
 			verdict.Penalty = cappedPenalty(p)
 			b.result.Verdicts = append(b.result.Verdicts, verdict)
 		case b.hasLostLeg(p):
-			b.result.Open = append(b.result.Open, *p)
+			if p.Deadline > b.estate.DoubtfulUntil {
+				b.result.Open = append(b.result.Open, *p)
+			}
 			hashes[i] = common.Hash{}
 		}
 	}

@@ -134,7 +134,9 @@ func (e *evidence) checkOldClaim(by issuer, p *promise.Promise) (done bool, err 
 	}
 	missed, isKnown := e.missedInEstate(by, p)
 	penalty := cappedPenalty(p)
-	switch {
+	switch estate := &e.estates[by-1]; {
+	case p.Sequence < estate.OldestSequence && p.Deadline <= estate.DoubtfulUntil:
+		return false, refusal.Pruned.Because("promise %d may have been judged in a block that is lost", p.Sequence)
 	case missed == 0 && !isKnown:
 		return false, refusal.Pruned.Because("a block of promise %d was on no disk that this network inherited", p.Sequence)
 	case missed != 0 && (penalty.Gt(&e.Funds[by-1]) || len(e.OldPayments) >= maxOldPayments):

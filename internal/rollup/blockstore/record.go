@@ -172,3 +172,15 @@ func appendHashes(list []common.Hash, flat []byte) []common.Hash {
 	}
 	return list
 }
+
+// HashesOf returns the transaction hashes in a block's log records, by position.
+func HashesOf(records [][]byte) (hashes []common.Hash, err error) {
+	for _, encoded := range records {
+		r, err := Decode(encoded)
+		if err != nil {
+			return nil, err
+		}
+		hashes = appendHashes(hashes, r.hashes)
+	}
+	return hashes, nil
+}

@@ -17,6 +17,7 @@
 package blockstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -101,6 +102,7 @@ type Store struct {
 
 // New returns a Store without blocks, whose side logs are in dir. It does not touch the disk.
 func New(g *genesis.Genesis, dir string, options disk.Options) *Store {
+	options.FS = cmp.Or(options.FS, disk.OS)
 	return &Store{genesis: g, dir: dir, options: options, blocks: map[promise.BlockNumber]*Block{}}
 }
 
@@ -132,7 +134,7 @@ func (s *Store) FollowNew() (*disk.Log, error) {
 
 // createLog opens a log whose directory has a higher number than all others.
 func (s *Store) createLog(options disk.Options) (*blockLog, error) {
-	dirs, err := disk.ListDirs(disk.OS, s.dir)
+	dirs, err := disk.ListDirs(s.options.FS, s.dir)
 	if err != nil {
 		return nil, err
 	}
@@ -151,7 +153,7 @@ func (s *Store) createLog(options disk.Options) (*blockLog, error) {
 
 // Load reads the side logs that are on disk. It must have returned before the first Add.
 func (s *Store) Load() error {
-	dirs, err := disk.ListDirs(disk.OS, s.dir)
+	dirs, err := disk.ListDirs(s.options.FS, s.dir)
 	if err != nil {
 		return err
 	}

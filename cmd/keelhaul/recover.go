@@ -1,0 +1,189 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/ops/monitor"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/recovery"
+	"github.com/keelhaul/keelhaul/internal/testing/devnet"
+)
+
+type recoverCmd struct {
+	Inspect recoverInspectCmd `cmd:"" help:"List what has survived. This writes nothing."`
+	Plan    recoverPlanCmd    `cmd:"" help:"Say how the network can come back, and what will be lost. This writes nothing."`
+	Apply   recoverApplyCmd   `cmd:"" help:"Carry the plan out. This erases nothing, and can be interrupted and run again."`
+}
+
+// loadWithInheritance is load for a command that judges the record.
+func (f configFlags) loadWithInheritance() (*config.Network, error) {
+	network, err := f.load()
+	if err != nil {
+		return nil, err
+	}
+	return network, network.LoadInheritance()
+}
+
+// remainsFlags say where the remains of a network are.
+type remainsFlags struct {
+	configFlags
+	anchorsFlag
+	From    []string `arg:"" optional:"" type:"path" name:"dir" help:"Data directories, backups, archives and directories of anchors, or directories that hold such. With --dir, that network's data is included."`
+	Without []string `type:"path" placeholder:"DIR" help:"Directories to leave out."`
+}
+
+func (f *remainsFlags) inspect() (*recovery.Survey, error) {
+	network, err := f.loadWithInheritance()
+	if err != nil {
+		return nil, err
+	}
+	dirs := f.From
+	anchors, _ := f.anchorDir() // Without a home directory, this machine has no anchors.
+	implied := []string{anchors}
+	if f.Dir != "" {
+		implied = append(implied, devnet.DataDir(f.Dir, ""))
+	}
+	for _, dir := range implied {
+		if _, err := os.Stat(dir); !errors.Is(err, os.ErrNotExist) {
+			dirs = append([]string{dir}, dirs...)
+		}
+	}
+	return recovery.Inspect(recovery.Sources{FS: disk.OS, Network: network, Dirs: dirs, Without: f.Without})
+}
+
+type recoverInspectCmd struct{ remainsFlags }
+
+func (c *recoverInspectCmd) Run(context.Context) error {
+	survey, err := c.inspect()
+	if err != nil {
+		return err
+	}
+	defer survey.Close()
+	return survey.Print(os.Stdout)
+}
+
+// planFlags are the operator's choices.
+type planFlags struct {
+	remainsFlags
+	Successor       bool          `help:"Accept a successor network, or ask for one although the genesis could stay."`
+	LoseChainBlocks bool          `help:"Accept that final transactions are undone, because no disk has their blocks."`
+	End             uint64        `placeholder:"BLOCK" help:"If the anchors are lost, vouch that no later settlement block was ever final. If one was, the record forks and the bond can be slashed."`
+	Fund            *etherAmount  `placeholder:"ETHER" help:"The most that a successor pays for claims of old receipts (default: the escrow and the bond). Lower it if an old key was stolen."`
+	ClaimFor        time.Duration `default:"168h" help:"For how long a successor takes such claims. No collateral can be withdrawn meanwhile."`
+}
+
+func (f *planFlags) plan(ctx context.Context, survey *recovery.Survey) (*recovery.Plan, error) {
+	if f.ClaimFor <= 0 {
+		return nil, errors.New("set --claim-for above zero")
+	}
+	choices := recovery.Choices{
+		Successor: f.Successor, LoseChainBlocks: f.LoseChainBlocks, End: f.End, ClaimFor: f.ClaimFor,
+		Now: time.Now(), Random: rand.Reader,
+	}
+	if f.Fund != nil {
+		choices.Fund = &f.Fund.wei
+	}
+	plan, err := survey.Plan(ctx, choices)
+	if err == nil {
+		fmt.Print(plan)
+	}
+	return plan, err
+}
+
+type recoverPlanCmd struct{ planFlags }
+
+func (c *recoverPlanCmd) Run(ctx context.Context) error {
+	survey, err := c.inspect()
+	if err != nil {
+		return err
+	}
+	defer survey.Close()
+	if err := checkStopped(ctx, survey); err != nil {
+		return err
+	}
+	_, err = c.plan(ctx, survey)
+	return err
+}
+
+type recoverApplyCmd struct {
+	planFlags
+	Out string `type:"path" placeholder:"DIR" help:"Where to write the configuration and the data directories. With --dir, the default is to put them in the place of the old ones, which are renamed."`
+}
+
+func (c *recoverApplyCmd) Run(ctx context.Context) error {
+	root := cmp.Or(c.Out, c.Dir)
+	if root == "" {
+		return errors.New("name a directory for the result with --out")
+	}
+	if c.Out != "" {
+		if err := os.MkdirAll(c.Out, 0o700); err != nil {
+			return err
+		}
+	}
+	lock, err := disk.TryLockDir(root)
+	if err != nil {
+		return fmt.Errorf("%s: %w", root, err)
+	}
+	defer lock.Close()
+	wasPending, err := recovery.Resume(disk.OS, root)
+	if err == nil && !wasPending {
+		err = c.apply(ctx, root)
+	}
+	switch {
+	case errors.Is(err, recovery.ErrHoldsNetwork):
+		return fmt.Errorf("%w; if an earlier run wrote it, it is complete, and otherwise choose another --out", err)
+	case err != nil:
+		return err
+	case c.Out == "":
+		fmt.Printf("\nDone. What was replaced is kept as *.before-recovery-N. Start with: keelhaul up --dir %s\n", root)
+	default:
+		fmt.Printf("\nDone. Ship %s to every host. Move each old data directory aside that has a new one in %s,\n"+
+			"and put that in its place. For a successor, move all others aside too. Then start the nodes.\n",
+			devnet.ConfigDir(root), devnet.DataDir(root, ""))
+	}
+	return nil
+}
+
+func (c *recoverApplyCmd) apply(ctx context.Context, root string) error {
+	survey, err := c.inspect()
+	if err != nil {
+		return err
+	}
+	defer survey.Close()
+	if err := checkStopped(ctx, survey); err != nil {
+		return err
+	}
+	plan, err := c.plan(ctx, survey)
+	if err != nil {
+		return err
+	}
+	if plan.Outcome == recovery.Recovered && c.Out != "" {
+		return errors.New("nothing was written")
+	}
+	return plan.Apply(ctx, root)
+}
+
+// checkStopped fails if a node runs that could still add to the network's history.
+func checkStopped(ctx context.Context, survey *recovery.Survey) error {
+	for _, dir := range survey.DataDirs {
+		lock, err := disk.TryLockDir(dir)
+		if errors.Is(err, disk.ErrLocked) {
+			return fmt.Errorf("%s is in use; stop all nodes first", dir)
+		} else if err == nil {
+			lock.Close()
+		}
+	}
+	for _, node := range monitor.New(survey.Network, 2*time.Second).Poll(ctx).Nodes {
+		if node.State != monitor.Down && node.Role.HasPeerPort() {
+			return fmt.Errorf("%s is running; stop all nodes, and only then collect their directories", node.Name)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,48 @@
+package config
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/BurntSushi/toml"
+	"github.com/ethereum/go-ethereum/common"
+)
+
+// NewSigners draws a signing key for each sequencer of a successor. It writes nothing, and returns the keys' files by
+// their paths in a configuration directory.
+func (n *Network) NewSigners() (addresses []common.Address, files map[string][]byte, err error) {
+	password, err := readPassword()
+	if err != nil {
+		return nil, nil, err
+	}
+	files = map[string][]byte{}
+	for _, name := range n.Names(Sequencer) {
+		// The key that follows an encrypted one must get the password that its host has.
+		if _, err := n.SigningKey(name); err != nil && !errors.Is(err, errNotAKey) && !errors.Is(err, fs.ErrNotExist) {
+			return nil, nil, err
+		}
+		address, content := newSigner(password)
+		addresses, files[keyFile(name, "signer")] = append(addresses, address), content
+	}
+	return addresses, files, nil
+}
+
+// GenesisText returns the content of the network's genesis.json.
+func (n *Network) GenesisText() []byte {
+	return append(must(json.MarshalIndent(n.Genesis, "", "  ")), '\n')
+}
+
+// TopologyText returns the content of the network's network.toml, with the comments of the one that was loaded as old.
+func (n *Network) TopologyText(old *Network) ([]byte, error) {
+	text := must(toml.Marshal(n.Topology))
+	if old.reloader == nil {
+		return text, nil
+	}
+	text, err := keepComments(old.reloader.text, text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", TopologyFile, err)
+	}
+	return text, nil
+}

@@ -1,0 +1,101 @@
+package raftlog
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
+)
+
+// ReplayFiles restores a machine from the directory of a stopped replica, and applies every later entry, committed or
+// not. It writes nothing. The machine's checkpoints must have no streams. hasLoss says that entries which had been
+// synced are gone.
+func ReplayFiles(fsys disk.FS, dir string, machine StateMachine) (last EntryID, hasLoss bool, err error) {
+	var opened []*disk.Log
+	defer func() { err = errors.Join(err, (&stateDir{logs: opened}).close()) }()
+	state, err := newestStatePath(fsys, dir)
+	if err != nil {
+		return last, false, err
+	}
+	for _, path := range []string{filepath.Join(dir, "log"), filepath.Join(state, "heads"), filepath.Join(state, "copies")} {
+		log, err := disk.Open(path, disk.Options{FS: fsys, ReadOnly: true, KeepHoles: len(opened) == 0})
+		if err != nil {
+			return last, false, err
+		}
+		opened = append(opened, log)
+	}
+	f := &Files{log: opened[0]}
+	checkpoints, err := checkpoint.Open(
+		checkpoint.Logs{Heads: unchangedLog{opened[1]}, Copies: unchangedLog{opened[2]}}, f.entry, f.log.First())
+	if err != nil {
+		return last, false, err
+	}
+	saved := checkpoints.Reader()
+	stored := Stored{Checkpoint: saved.At, First: f.log.First(), Next: f.log.Next(), Read: f.Read}
+	for _, hole := range f.log.Holes() {
+		if hole.Last <= saved.At.Index {
+			stored.First = hole.Last + 1
+		} else {
+			stored.Next = min(stored.Next, hole.First)
+		}
+	}
+	s, continues, err := openStore(1, stored)
+	if err != nil {
+		return last, false, err
+	}
+	install, err := machine.Restore(saved)
+	if err != nil {
+		return last, false, err
+	}
+	install()
+	for _, entry := range s.entries {
+		if _, isBarrier := decodeBarrier(entry); !isBarrier && len(entry.Data) > 0 {
+			machine.Apply(EntryID{Index: entry.GetIndex(), Term: entry.GetTerm()}, ProposalOf(entry.Data))
+		}
+	}
+	return s.entryID(s.last()), !continues || stored.Next < f.log.Next(), nil
+}
+
+// newestStatePath returns the state directory that keepNewestState would keep.
+func newestStatePath(fsys disk.FS, dir string) (string, error) {
+	dirs, err := disk.ListDirs(fsys, dir)
+	newest := 0
+	for _, path := range dirs {
+		var number int
+		if _, scanErr := fmt.Sscanf(filepath.Base(path), stateDirName, &number); scanErr == nil {
+			marks, listErr := disk.ListOn(fsys, path, adoptedFile)
+			if err = errors.Join(err, listErr); len(marks) > 0 {
+				newest = max(newest, number)
+			}
+		}
+	}
+	return (&Files{dir: dir}).statePath(newest), err
+}
+
+// An unchangedLog keeps what checkpoint.Open would drop.
+type unchangedLog struct{ *disk.Log }
+
+func (unchangedLog) TruncateFrom(uint64) error { return nil }
+func (unchangedLog) Reset(uint64) error        { return nil }
+
+// FoundingEntry returns the only entry of a log that FoundFiles has written.
+func FoundingEntry() EntryID { return EntryID{Index: 1, Term: 1} }
+
+// FoundFiles durably writes the files of a replica of a new log, whose machine starts from the checkpoint data.
+func FoundFiles(fsys disk.FS, dir string, data []byte) error {
+	files, _, err := OpenFiles(fsys, dir, Options{LogBytes: 1 << 20})
+	if err != nil {
+		return err
+	}
+	at := FoundingEntry()
+	entry := &pb.Entry{Index: &at.Index, Term: &at.Term}
+	err = files.Write([]Write{{HardState: &HardState{Term: at.Term}, Reset: at.Index, Entries: []*pb.Entry{entry}}})
+	if err == nil {
+		_, err = files.Save(at, func([]*checkpoint.Appender) ([]byte, []uint64, error) { return data, nil, nil }, false)
+	}
+	return errors.Join(err, files.Close())
+}

@@ -1,0 +1,153 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/platform/manifest"
+	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/record/verdictstore"
+	"github.com/keelhaul/keelhaul/internal/rollup/copies"
+)
+
+// A recovered network has the layout of a local one: ROOT/config, and ROOT/data/NODE.
+const configDir, dataDir = "config", "data"
+
+// Apply writes the recovered network into root. If the configuration that was inspected lies there, the result takes the
+// place of the old directories, which are renamed. Call Resume first, and admit only one caller for each root.
+func (p *Plan) Apply(ctx context.Context, root string) error {
+	if flags := p.missingConsent(); len(flags) > 0 {
+		return fmt.Errorf("nothing was changed, because this plan needs %s", strings.Join(flags, " and "))
+	}
+	if p.Outcome == Recovered {
+		return nil
+	}
+	in := &installation{fsys: p.record.FS, root: root}
+	isInPlace := filepath.Join(root, configDir) == filepath.Clean(p.record.Network.Dir)
+	if hasNetwork, err := exists(in.fsys, filepath.Join(root, configDir, config.GenesisFile)); err != nil {
+		return err
+	} else if hasNetwork && !isInPlace {
+		return fmt.Errorf("%s: %w", root, ErrHoldsNetwork)
+	}
+	if err := in.discardStaged(root, filepath.Join(root, dataDir)); err != nil {
+		return err
+	}
+	if err := p.stageData(ctx, in); err != nil {
+		return err
+	}
+	if err := p.stageConfig(in, isInPlace); err != nil {
+		return err
+	}
+	return in.commit()
+}
+
+// ErrHoldsNetwork is the error of Apply for a root that has another configuration, such as an earlier run's result.
+var ErrHoldsNetwork = errors.New("it already holds a network")
+
+// stageData writes the directories of the members and, for a successor, of the chains. A successor replaces all
+// directories at once, because no old one is of use to it.
+func (p *Plan) stageData(ctx context.Context, in *installation) error {
+	dirOf := func(node config.Node) string { return in.stage(filepath.Join(dataDir, node.Name)) }
+	nodes := p.next.Of(config.Settlement)
+	if p.Outcome == Successor {
+		all := in.stage(dataDir)
+		dirOf = func(node config.Node) string { return filepath.Join(all, node.Name) }
+		nodes = append(nodes, p.next.Of(config.ChainRole)...)
+	}
+	for _, node := range nodes {
+		dir := dirOf(node)
+		err := errors.Join(ctx.Err(), disk.MakeDir(in.fsys, dir))
+		switch {
+		case err != nil:
+		case node.Role == config.Settlement:
+			err = p.writeMember(in.fsys, dir)
+		default:
+			err = p.writeChain(in.fsys, p.next.Genesis.ChainByName(node.Name), dir)
+		}
+		if err == nil {
+			err = manifest.Of(p.next, node).Write(in.fsys, dir)
+		}
+		if err != nil {
+			return fmt.Errorf("write %s: %w", dir, err)
+		}
+	}
+	return nil
+}
+
+func (p *Plan) writeChain(fsys disk.FS, chain int, dir string) error {
+	return p.chains[chain].Write(fsys, dir, p.next.Tuning.RetainMiB<<20)
+}
+
+func (p *Plan) writeMember(fsys disk.FS, dir string) error {
+	end := p.founding.End
+	err := verdictstore.Create(fsys, dir, end, func(put func(*record.Block, *record.BlockVerdicts) error) error {
+		for number := p.record.first(); number <= end.Height; number++ {
+			b, verdicts, err := p.record.read(number)
+			if b != nil {
+				err = put(b, verdicts)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	for chain := 0; chain < len(p.chains) && err == nil; chain++ {
+		err = p.writeChain(fsys, chain, copies.Dir(dir, p.next.Genesis.Chains[chain].Name))
+	}
+	if err != nil {
+		return err
+	}
+	return p.founding.Write(fsys, dir)
+}
+
+// stageConfig writes the configuration's new files, and if it is not changed in place, copies of the others.
+func (p *Plan) stageConfig(in *installation, isInPlace bool) (err error) {
+	files := map[string][]byte{}
+	if !isInPlace {
+		if err := readConfig(in.fsys, p.record.Network.Dir, files); err != nil {
+			return err
+		}
+	}
+	maps.Copy(files, p.files)
+	if files[config.TopologyFile], err = p.next.TopologyText(p.record.Network); err != nil {
+		return err
+	}
+	// The genesis comes last, so a configuration that has the new one is complete.
+	names := slices.Sorted(maps.Keys(files))
+	if i := slices.Index(names, config.GenesisFile); i >= 0 {
+		names = append(slices.Delete(names, i, i+1), config.GenesisFile)
+	}
+	for _, name := range names {
+		if err := writeFile(in.fsys, in.stage(filepath.Join(configDir, name)), files[name]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readConfig adds the files of a configuration directory and its keys to files, by their relative paths.
+func readConfig(fsys disk.FS, dir string, files map[string][]byte) error {
+	for _, sub := range []string{".", keysDir} {
+		entries, err := fsys.ReadDir(filepath.Join(dir, sub))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		for _, entry := range entries {
+			if name := filepath.Join(sub, entry.Name()); !entry.IsDir() && !strings.HasSuffix(name, stagedSuffix) {
+				if files[name], err = readFile(fsys, filepath.Join(dir, name)); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,216 @@
+package recovery
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/keelhaul/keelhaul/internal/chain"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/platform/manifest"
+	"github.com/keelhaul/keelhaul/internal/platform/transport"
+	"github.com/keelhaul/keelhaul/internal/record/verdictstore"
+	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
+	"github.com/keelhaul/keelhaul/internal/rollup/copies"
+)
+
+const (
+	// backupRole is the role in a backup's manifest. No node has it, so none starts on a backup.
+	backupRole config.Role = "backup"
+	// chunkTimeout limits the wait for one block of the record.
+	chunkTimeout = 10 * time.Second
+	// backupAttempts allows for members that prune a block between two transfers.
+	backupAttempts = 3
+)
+
+// A backup copies the record and the chains from the members of a running network.
+type backup struct {
+	network *config.Network
+	dir     string
+	fetch   copies.Fetch
+	record  *verdictstore.Store
+}
+
+// Backup writes all that is final into the empty directory dir: the record, and each chain's accounts and retained
+// blocks. It needs the operator's certificate. It checks the result as a recovery would, and returns its last block.
+func Backup(ctx context.Context, network *config.Network, dir string) (head *verdictstore.Head, err error) {
+	silent := slog.New(slog.DiscardHandler)
+	peers, err := transport.New(network, config.OperatorName, silent)
+	if err != nil {
+		return nil, err
+	}
+	defer peers.Close()
+	lock, err := claimForBackup(network, dir)
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	b := &backup{network: network, dir: dir, fetch: peers.Fetch}
+	if b.record, err = verdictstore.Open(ctx, network, "", dir, silent); err != nil {
+		return nil, err
+	}
+	for range backupAttempts {
+		if err = b.run(ctx); err == nil || ctx.Err() != nil {
+			break
+		}
+	}
+	head = b.record.Head()
+	if err = errors.Join(err, b.record.Close()); err != nil {
+		return nil, fmt.Errorf("the backup is incomplete; run the same command again: %w", err)
+	}
+	if succession := network.Genesis.Succession; succession != nil {
+		if err := writeFile(disk.OS, filepath.Join(dir, config.InheritanceFile), succession.Inheritance()); err != nil {
+			return nil, err
+		}
+	}
+	// The genesis comes last, and marks the backup as complete.
+	return head, writeFile(disk.OS, filepath.Join(dir, config.GenesisFile), network.GenesisText())
+}
+
+// claimForBackup locks a directory that is empty, or holds an incomplete backup of this network.
+func claimForBackup(network *config.Network, dir string) (io.Closer, error) {
+	if err := disk.MakeDir(disk.OS, dir); err != nil {
+		return nil, err
+	}
+	lock, err := disk.TryLockDir(dir)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", dir, err)
+	}
+	owner := manifest.Of(network, config.Node{Role: backupRole})
+	entries, err := disk.OS.ReadDir(dir)
+	state, foreign := owner.Check(disk.OS, dir)
+	isComplete, _ := exists(disk.OS, filepath.Join(dir, config.GenesisFile)) // ReadDir has reported any error.
+	if err == nil && len(entries) > 0 && (foreign != nil || state == manifest.Unclaimed || isComplete) {
+		err = fmt.Errorf("%s is not empty; give each backup a directory of its own", dir)
+	}
+	if err == nil {
+		err = owner.Write(disk.OS, dir)
+	}
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return lock, nil
+}
+
+// run copies the accounts first, so that none are of a later block than the record has.
+func (b *backup) run(ctx context.Context) error {
+	forEachChain := func(do func(ctx context.Context, chain int) error) error {
+		var chains errgroup.Group
+		for i, c := range b.network.Genesis.Chains {
+			chains.Go(func() error {
+				if err := do(ctx, i); err != nil {
+					return fmt.Errorf("%s: %w", c.Name, err)
+				}
+				return nil
+			})
+		}
+		return chains.Wait()
+	}
+	// The record takes long the first time, and the blocks after a checkpoint must not be pruned meanwhile.
+	err := b.copyRecord(ctx)
+	if err == nil {
+		err = forEachChain(b.copyAccounts)
+	}
+	if err == nil {
+		err = b.copyRecord(ctx)
+	}
+	if err == nil {
+		err = forEachChain(b.copyBlocks)
+	}
+	for chain := 0; chain < len(b.network.Genesis.Chains) && err == nil; chain++ {
+		err = b.checkChain(chain)
+	}
+	return err
+}
+
+// fromAnyMember tries the members in turn.
+func (b *backup) fromAnyMember(try func(member string) error) error {
+	var failures []error
+	for _, member := range b.network.Names(config.Settlement) {
+		err := try(member)
+		if err == nil {
+			return nil
+		}
+		failures = append(failures, fmt.Errorf("%s: %w", member, err))
+	}
+	return errors.Join(failures...)
+}
+
+func (b *backup) copyRecord(ctx context.Context) error {
+	return b.fromAnyMember(func(member string) error {
+		header, err := b.record.Pull(ctx, verdictstore.HTTPSource(b.network, member), chunkTimeout)
+		if err == nil && !header.Ready {
+			return errors.New("it is not ready")
+		}
+		return err
+	})
+}
+
+// copyAccounts copies a chain's checkpoint. A young chain has none, and its blocks go back to the genesis.
+func (b *backup) copyAccounts(ctx context.Context, chain int) error {
+	name := b.network.Genesis.Chains[chain].Name
+	dir := copies.Dir(b.dir, name)
+	if err := disk.MakeDir(disk.OS, dir); err != nil {
+		return err
+	}
+	save := func(in *bufio.Reader) error {
+		if _, err := in.Peek(1); err != nil {
+			return err
+		}
+		return disk.WriteFile(filepath.Join(dir, copies.CheckpointFile), func(w io.Writer) error {
+			_, err := io.Copy(w, in)
+			return err
+		})
+	}
+	err := b.fromAnyMember(func(member string) error {
+		return copies.AsChain(b.fetch, name)(ctx, member, protocol.ChainCheckpoint, nil, save)
+	})
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
+
+func (b *backup) finalOf(chain int) blockstore.ID {
+	c := b.record.Head().Chains[chain]
+	return blockstore.ID{Number: c.Final, Hash: c.FinalHash}
+}
+
+func (b *backup) copyBlocks(ctx context.Context, chain int) error {
+	g, members := b.network.Genesis, b.network.Names(config.Settlement)
+	name := g.Chains[chain].Name
+	options := blockstore.LogOptions(b.network.Tuning.RetainMiB << 20)
+	blocks := blockstore.New(g, filepath.Join(copies.Dir(b.dir, name), copies.BlocksDir), options)
+	err := blocks.Load()
+	if err == nil {
+		_, err = copies.NewRepairer(blocks, &g.Chains[chain], copies.AsChain(b.fetch, name), members).Fill(ctx, 1, b.finalOf(chain))
+	}
+	return errors.Join(err, blocks.Close())
+}
+
+// checkChain fails unless the backup gives the accounts of a chain's last final block.
+func (b *backup) checkChain(index int) error {
+	g, final := b.network.Genesis, b.finalOf(index)
+	d, err := chain.OpenStopped(disk.OS, g, index, copies.Dir(b.dir, g.Chains[index].Name))
+	if err != nil {
+		return err
+	}
+	defer d.Close()
+	remains, err := chain.Salvage{Genesis: g, Chain: index, Disks: []*chain.StoppedDisk{d}, Limit: &final.Number}.Run()
+	if err != nil {
+		return err
+	}
+	if head := remains.Head(); head.Hash(g) != final.Hash {
+		return fmt.Errorf("no member has sent block %d of %s", head.Number+1, g.Chains[index].Name)
+	}
+	return nil
+}

@@ -1,0 +1,348 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/lru"
+
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/record/rules"
+	"github.com/keelhaul/keelhaul/internal/record/verdictstore"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// cachedBlocks and cachedArchiveFiles bound the memory of a merge. The rules seldom look beyond the newest few blocks.
+const cachedBlocks, cachedArchiveFiles = 64, 2
+
+// errNeedsHole stops a merge before a block that cannot be judged without one that has not survived.
+var errNeedsHole = errors.New("the rules need a block that is on no disk")
+
+// A mergedRecord is the record that the sources give together, from one checkpoint on. It is its own rules.History.
+type mergedRecord struct {
+	*Survey
+	state *rules.State
+	// recent has the surviving blocks of the state's look-back, by number, and finalAt finds their rollup blocks.
+	recent  map[uint64]*recentBlock
+	finalAt map[rollupID]uint64
+
+	blocks       lru.BasicLRU[uint64, *record.Block]
+	archiveFiles lru.BasicLRU[string, []*record.Block]
+}
+
+type rollupID struct {
+	chainID uint64
+	number  promise.BlockNumber
+}
+
+// A recentBlock is what a merge keeps in memory of a block.
+type recentBlock struct {
+	hash     common.Hash
+	span     record.Span // of its statements
+	rollups  []rollupID
+	verdicts *record.BlockVerdicts
+	built    *record.Block // nil unless only a log has the block
+}
+
+func readJudged(c *verdictstore.Copy, number uint64) (*record.Block, *record.BlockVerdicts, error) {
+	b, err := c.Block(number)
+	if err != nil {
+		return nil, nil, err
+	}
+	verdicts, _, err := c.BlockVerdicts(number)
+	return b, verdicts, err
+}
+
+// stored returns a block with its verdicts from the first store on which both are intact, or nil.
+func (s *Survey) stored(number uint64) (*record.Block, *record.BlockVerdicts) {
+	for _, c := range s.records {
+		if b, verdicts, err := readJudged(c, number); err == nil {
+			return b, verdicts
+		}
+	}
+	return nil, nil
+}
+
+// checkAgrees fails if a store has another block than the one that a source has.
+func (s *Survey) checkAgrees(source string, number uint64, hash common.Hash) error {
+	for _, c := range s.records {
+		if own, isKnown := c.HashOf(number); isKnown && own != hash {
+			return fmt.Errorf("%s and %s differ at block %d, so the record has forked; choose one history, leave out "+
+				"the other's directories with --without, and add --successor", source, c.Dir, number)
+		}
+	}
+	return nil
+}
+
+// bestLog returns the log of the present group that Raft would elect, or nil.
+func (s *Survey) bestLog() (best *memberLog) {
+	for i, l := range s.logs {
+		if l.isCurrent && (best == nil || l.IsLaterThan(best.StoppedLog)) {
+			best = &s.logs[i]
+		}
+	}
+	return best
+}
+
+// merge returns the record that reaches furthest, and among those one without holes.
+func (s *Survey) merge(ctx context.Context) (best *mergedRecord, err error) {
+	starts := []*rules.State{rules.NewState(s.Network.Genesis)}
+	for _, c := range s.records {
+		first, last := c.Range()
+		for number := first; number <= last; number++ {
+			if hash, isKnown := c.HashOf(number); isKnown {
+				if err := s.checkAgrees(c.Dir, number, hash); err != nil {
+					return nil, err
+				}
+			}
+		}
+		if c.Saved != nil {
+			starts = append(starts, c.Saved)
+		}
+	}
+	slices.SortFunc(starts, func(a, b *rules.State) int { return cmp.Compare(b.Height, a.Height) })
+	for _, start := range starts {
+		m, err := s.mergeFrom(ctx, start, math.MaxUint64)
+		if errors.Is(err, errNeedsHole) { // That has left the state half changed.
+			m, err = s.mergeFrom(ctx, start, m.state.Height-1)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if best == nil || m.state.Height > best.state.Height || (m.state.Height == best.state.Height && m.holes() == 0) {
+			best = m
+		}
+		if best.holes() == 0 {
+			break
+		}
+	}
+	return best, nil
+}
+
+// mergeFrom judges the blocks that follow a checkpoint, as far as they go, but not beyond last.
+func (s *Survey) mergeFrom(ctx context.Context, start *rules.State, last uint64) (*mergedRecord, error) {
+	state, err := rules.Restore(s.Network.Genesis, start.Checkpoint())
+	if err != nil {
+		return nil, err
+	}
+	m := &mergedRecord{
+		Survey: s, state: state, recent: map[uint64]*recentBlock{}, finalAt: map[rollupID]uint64{},
+		blocks:       lru.NewBasicLRU[uint64, *record.Block](cachedBlocks),
+		archiveFiles: lru.NewBasicLRU[string, []*record.Block](cachedArchiveFiles),
+	}
+	for number := state.OldestNeeded(); number <= state.Height && ctx.Err() == nil; number++ {
+		if b, verdicts := s.stored(number); b != nil {
+			m.remember(b, verdicts)
+		}
+	}
+	for state.Height < last && ctx.Err() == nil {
+		b, isBuilt, err := m.next()
+		if b == nil || err != nil {
+			return m, err
+		}
+		verdicts, err := state.ApplyBlock(b, m)
+		if err != nil {
+			return m, err
+		}
+		if kept := m.remember(b, verdicts); isBuilt {
+			kept.built = b
+		}
+		m.forget(state.OldestNeeded() - 1)
+	}
+	return m, ctx.Err()
+}
+
+// next returns the block that follows the state, or nil. isBuilt says that it comes from a log.
+func (m *mergedRecord) next() (b *record.Block, isBuilt bool, err error) {
+	number := m.state.Height + 1
+	if b = m.find(number, func(b *record.Block) bool { return b.ParentHash == m.state.Hash }); b != nil {
+		return b, false, m.checkAgrees("an archive", number, b.Hash)
+	}
+	if log := m.bestLog(); log != nil {
+		b, err = log.BlockAfter(m.state)
+	}
+	// The last entry of an old log may never have been committed.
+	if b == nil || m.state.CheckNextBlock(b) != nil || m.checkAgrees("", number, b.Hash) != nil {
+		return nil, false, err
+	}
+	for _, point := range m.anchors {
+		if point.Height == number && point.Hash != b.Hash {
+			return nil, false, nil
+		}
+	}
+	// The open block may be ended only where the record ends.
+	if number > m.bestLog().Height && m.highestSeen() >= number {
+		return nil, false, nil
+	}
+	return b, true, nil
+}
+
+// highestSeen returns the last block that an anchor or a store shows to have existed.
+func (s *Survey) highestSeen() (highest uint64) {
+	for _, point := range s.anchors {
+		highest = max(highest, point.Height)
+	}
+	for _, c := range s.records {
+		_, last := c.Range()
+		highest = max(highest, last)
+	}
+	return highest
+}
+
+// find returns a block with that number from a store or an archive, if it fits, or nil.
+func (m *mergedRecord) find(number uint64, fits func(*record.Block) bool) *record.Block {
+	for _, c := range m.records {
+		if b, err := c.Block(number); err == nil && fits(b) {
+			return b
+		}
+	}
+	for _, file := range m.archives {
+		if number < file.First || number > file.Last {
+			continue
+		}
+		blocks, isCached := m.archiveFiles.Get(file.Path)
+		if !isCached {
+			// A damaged file gives no blocks, and the plan then says that they are missing.
+			_ = file.ReadOn(m.FS, func(b *record.Block) error {
+				blocks = append(blocks, b)
+				return nil
+			})
+			m.archiveFiles.Add(file.Path, blocks)
+		}
+		if i := number - file.First; i < uint64(len(blocks)) && fits(blocks[i]) {
+			return blocks[i]
+		}
+	}
+	return nil
+}
+
+func (m *mergedRecord) remember(b *record.Block, verdicts *record.BlockVerdicts) *recentBlock {
+	kept := &recentBlock{hash: b.Hash, span: record.Span{First: b.First, Count: b.Count}, verdicts: verdicts}
+	for _, r := range b.Rollups {
+		id := rollupID{r.Header.ChainID, r.Header.Number}
+		kept.rollups, m.finalAt[id] = append(kept.rollups, id), b.Number
+	}
+	m.recent[b.Number] = kept
+	m.blocks.Add(b.Number, b)
+	return kept
+}
+
+func (m *mergedRecord) forget(number uint64) {
+	if old := m.recent[number]; old != nil {
+		for _, id := range old.rollups {
+			delete(m.finalAt, id)
+		}
+		delete(m.recent, number)
+	}
+}
+
+// holes returns how many blocks of the look-back have not survived.
+func (m *mergedRecord) holes() int { return m.holesAt(m.state.Height) }
+
+func (m *mergedRecord) holesAt(height uint64) int {
+	return int(height+1-m.state.OldestNeededAt(height)) - len(m.recent)
+}
+
+// first returns the first block that read may find.
+func (m *mergedRecord) first() uint64 {
+	oldest := m.state.OldestNeeded()
+	for _, c := range m.records {
+		if first, last := c.Range(); first <= last {
+			oldest = min(oldest, first)
+		}
+	}
+	return oldest
+}
+
+// read returns a block with its verdicts, or nil if they have not survived.
+func (m *mergedRecord) read(number uint64) (*record.Block, *record.BlockVerdicts, error) {
+	kept := m.recent[number]
+	if kept == nil {
+		b, verdicts := m.stored(number)
+		return b, verdicts, nil
+	}
+	b, _ := m.blocks.Get(number)
+	if b = cmp.Or(b, kept.built); b == nil {
+		if b = m.find(number, func(b *record.Block) bool { return b.Hash == kept.hash }); b == nil {
+			return nil, nil, fmt.Errorf("block %d can no longer be read; stop all nodes, and try again", number)
+		}
+		m.blocks.Add(number, b)
+	}
+	return b, kept.verdicts, nil
+}
+
+// hashOf returns the hash of a block of the record, if it is known.
+func (m *mergedRecord) hashOf(number uint64) (hash common.Hash, isKnown bool) {
+	if kept := m.recent[number]; kept != nil {
+		return kept.hash, true
+	}
+	for i := 0; i < len(m.records) && !isKnown; i++ {
+		hash, isKnown = m.records[i].HashOf(number)
+	}
+	return hash, isKnown
+}
+
+// finalHashes returns, by chain, the hashes of the final blocks that the look-back and the state show.
+func (m *mergedRecord) finalHashes() ([]map[promise.BlockNumber]common.Hash, error) {
+	g := m.Network.Genesis
+	var hashes []map[promise.BlockNumber]common.Hash
+	for _, c := range m.state.SettlementStatus().Chains {
+		hashes = append(hashes, map[promise.BlockNumber]common.Hash{c.Final: c.FinalHash})
+	}
+	for _, number := range slices.Sorted(maps.Keys(m.recent)) {
+		b, _, err := m.read(number)
+		if err != nil {
+			return nil, err
+		}
+		for _, r := range b.Rollups {
+			hashes[g.ChainByID(r.Header.ChainID)][r.Header.Number] = r.Header.Hash(g)
+		}
+	}
+	return hashes, nil
+}
+
+// errNotRecent is the error of a lookup that finds nothing, while the block after the look-back is being judged.
+func (m *mergedRecord) errNotRecent() error {
+	if m.holesAt(m.state.Height-1) > 0 {
+		return errNeedsHole
+	}
+	return refusal.Pruned
+}
+
+// Statement implements rules.History.
+func (m *mergedRecord) Statement(sequence promise.Sequence) (*promise.Promise, uint64, error) {
+	for number, kept := range m.recent {
+		if uint64(sequence-kept.span.First) < kept.span.Count {
+			b, _, err := m.read(number)
+			if err != nil {
+				return nil, 0, err
+			}
+			return b.Statement(sequence), number, nil
+		}
+	}
+	return nil, 0, m.errNotRecent()
+}
+
+// Position implements rules.History.
+func (m *mergedRecord) Position(chainID uint64, block promise.BlockNumber, at promise.Position) (common.Hash, uint64, error) {
+	id := rollupID{chainID, block}
+	number, isRecent := m.finalAt[id]
+	if !isRecent {
+		return common.Hash{}, 0, m.errNotRecent()
+	}
+	b, _, err := m.read(number)
+	if err != nil {
+		return common.Hash{}, 0, err
+	}
+	return b.Rollups[slices.Index(m.recent[number].rollups, id)].At(at), number, nil
+}
+
+// Forgotten implements rules.History. Only queries need it.
+func (m *mergedRecord) Forgotten(common.Hash) (record.Verdict, bool) { return record.Verdict{}, false }

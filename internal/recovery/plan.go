@@ -1,0 +1,273 @@
+package recovery
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/chain"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
+	"github.com/keelhaul/keelhaul/internal/settlement"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// Choices are what the operator decides, and the inputs that would make a plan differ from run to run.
+type Choices struct {
+	// Successor asks for a successor. Without it, a plan that needs one cannot be applied.
+	Successor bool
+	// LoseChainBlocks allows a plan that undoes final transactions to be applied.
+	LoseChainBlocks bool
+	// End, unless it is 0, is the operator's word that no later block was published. It stands in for lost anchors.
+	End uint64
+	// Fund is the most that a successor pays for claims of this network's receipts. Nil means the escrow and the bond.
+	Fund *uint256.Int
+	// ClaimFor is for how long a successor takes such claims.
+	ClaimFor time.Duration
+
+	Now    time.Time
+	Random io.Reader
+}
+
+// An Outcome is what a plan makes of a network.
+type Outcome int
+
+const (
+	// Recovered means that the directories are those of an earlier recovery, and have not been started yet.
+	Recovered Outcome = iota
+	// NewGroup gives settlement a new Raft group under the same genesis.
+	NewGroup
+	// Successor makes a network with another genesis.
+	Successor
+)
+
+// A Plan says how a network comes back. It reads from its Survey, which must stay open.
+type Plan struct {
+	Outcome Outcome
+	// Obstacles says why the genesis cannot stay, and Losses what does not come back.
+	Obstacles, Losses []string
+
+	choices        Choices
+	record         *mergedRecord
+	chains         []*chain.Remains
+	undoesFinality bool
+	terms          []string // what a successor does for the users of this network
+
+	next     *config.Network
+	files    map[string][]byte // the files of next's configuration that are new, apart from network.toml
+	founding *settlement.Founding
+}
+
+// Plan works out how the network comes back. It writes nothing.
+func (s *Survey) Plan(ctx context.Context, choices Choices) (p *Plan, err error) {
+	if len(s.records) == 0 && len(s.archives) == 0 && len(slices.Concat(s.chains...)) == 0 {
+		return nil, errors.New("found no data of this network; name its data directories, backups and archives")
+	}
+	p = &Plan{choices: choices, next: &config.Network{Genesis: s.Network.Genesis, Topology: s.Network.Topology}}
+	if p.record, err = s.merge(ctx); err != nil {
+		return nil, err
+	}
+	p.checkRecord()
+	if len(p.Obstacles) == 0 {
+		if err := p.salvageChains(ctx, true); err != nil {
+			return nil, err
+		}
+	}
+	if len(p.Obstacles) == 0 && s.isUnstarted() && (!choices.Successor || p.record.state.Height == 0) {
+		return p, nil
+	}
+	p.checkEnd()
+	if len(p.Obstacles) > 0 || choices.Successor {
+		return p, p.planSuccessor(ctx)
+	}
+	return p, p.planNewGroup()
+}
+
+func (p *Plan) obstacle(format string, args ...any) {
+	p.Obstacles = append(p.Obstacles, fmt.Sprintf(format, args...))
+}
+
+func (p *Plan) loss(format string, args ...any) {
+	p.Losses = append(p.Losses, fmt.Sprintf(format, args...))
+}
+
+// membersWith returns how many members have a complete log of the present group that meets a condition.
+func (s *Survey) membersWith(condition func(memberLog) bool) int {
+	members := map[string]bool{}
+	for _, l := range s.logs {
+		if l.isCurrent && l.IsComplete && condition(l) {
+			members[l.member] = true
+		}
+	}
+	return len(members)
+}
+
+func (s *Survey) memberCount() int { return len(s.Network.Names(config.Settlement)) }
+
+// isUnstarted reports whether every member's log is as Apply wrote it.
+func (s *Survey) isUnstarted() bool {
+	isFounded := s.Network.SettlementGroup != 0 || s.Network.Genesis.Succession != nil
+	isFresh := func(l memberLog) bool { return l.Last == raftlog.FoundingEntry() && l.Height >= s.highestSeen() }
+	return isFounded && s.membersWith(isFresh) == s.memberCount()
+}
+
+// hasEveryEntry reports whether most members have a log that has not gone back. Each committed entry is then in the
+// best of them.
+func (p *Plan) hasEveryEntry() bool {
+	s := p.record.Survey
+	return 2*s.membersWith(func(l memberLog) bool {
+		if point, isAtHand := s.anchors[l.member]; isAtHand {
+			return l.Height >= point.Height
+		}
+		return p.choices.End > 0 && l.Height >= p.choices.End
+	}) > s.memberCount() && s.bestLog().Height >= s.highestSeen()
+}
+
+// checkRecord notes each sign that the merged record lacks a block.
+func (p *Plan) checkRecord() {
+	m, g := p.record, p.record.Network.Genesis
+	if highest := max(m.highestSeen(), p.choices.End); highest > m.state.Height {
+		p.obstacle("block %d was final, but the surviving record ends with block %d", highest, m.state.Height)
+	}
+	if holes := m.holes(); holes > 0 {
+		p.obstacle("%d of the blocks %d to %d, which the rules need, are damaged everywhere", holes,
+			m.state.OldestNeeded(), m.state.Height)
+	}
+	for _, member := range m.Network.Names(config.Settlement) {
+		point := m.anchors[member]
+		if hash, isKnown := m.hashOf(point.Height); point.Height > 0 && isKnown && hash != point.Hash {
+			p.obstacle("%s has published another block %d", member, point.Height)
+		}
+	}
+	for i, c := range m.state.SettlementStatus().Chains {
+		knowsBetter := func(d *chain.StoppedDisk) bool {
+			final := &d.Saved.Final
+			return final.Number > c.Final || (final.Number == c.Final && final.Hash(g) != c.FinalHash)
+		}
+		if slices.ContainsFunc(m.chains[i], knowsBetter) {
+			p.obstacle("%s has seen blocks become final that the surviving record lacks", g.Chains[i].Name)
+		}
+	}
+}
+
+// checkEnd notes if nothing proves that the record ends where it seems to. A member moves its anchor before it publishes
+// a block, so all anchors together prove it, as do most logs.
+func (p *Plan) checkEnd() {
+	if !p.isEndProven() {
+		p.obstacle("only %d of %d members' anchors are at hand, and too few intact logs, so later blocks than %d may "+
+			"have been final", len(p.record.anchors), p.record.memberCount(), p.record.highestSeen())
+	}
+}
+
+func (p *Plan) isEndProven() bool {
+	return len(p.record.anchors) == p.record.memberCount() || p.hasEveryEntry() || p.choices.End > 0
+}
+
+// salvageChains puts each chain together, up to its last final block or as far as it goes.
+func (p *Plan) salvageChains(ctx context.Context, onlyFinal bool) error {
+	g := p.record.Network.Genesis
+	hashes, err := p.record.finalHashes()
+	if err != nil {
+		return err
+	}
+	p.chains = nil
+	for i, c := range p.record.state.SettlementStatus().Chains {
+		salvage := chain.Salvage{Genesis: g, Chain: i, Disks: p.record.chains[i], Final: hashes[i]}
+		if onlyFinal {
+			salvage.Limit = &c.Final
+		}
+		remains, err := salvage.Run()
+		if err = errors.Join(err, ctx.Err()); err != nil {
+			return fmt.Errorf("%s: %w", g.Chains[i].Name, err)
+		}
+		p.chains = append(p.chains, remains)
+		if head := remains.Head().Number; onlyFinal && head < c.Final {
+			p.obstacle("the final block %d of %s is on none of these disks", head+1, g.Chains[i].Name)
+		}
+	}
+	return nil
+}
+
+// past collects what the remains know of eras and sequence numbers.
+func (p *Plan) past() settlement.Past {
+	past := settlement.Past{Sequence: p.record.state.Recorded}
+	for _, l := range p.record.logs {
+		if l.Last.Index > 0 {
+			past.Logs = append(past.Logs, l.StoppedLog)
+		}
+	}
+	for _, c := range p.chains {
+		basis, sequence := c.Witnessed()
+		past.Basis, past.Sequence = past.Basis.Max(basis), max(past.Sequence, sequence)
+	}
+	return past
+}
+
+func (p *Plan) planNewGroup() error {
+	p.Outcome = NewGroup
+	p.founding = &settlement.Founding{Genesis: p.next.Genesis, End: p.record.state}
+	if p.hasEveryEntry() {
+		p.founding.Past.Logs = []*settlement.StoppedLog{p.record.bestLog().StoppedLog}
+	} else {
+		p.founding.Past, p.founding.Overrides = p.past(), true
+		p.loss("the sequencers' log, as in an override, because most members' logs are gone: the last receipts may " +
+			"need a claim, and a chain that was paused may have to be paused again")
+	}
+	var random uint64
+	err := binary.Read(p.choices.Random, binary.BigEndian, &random)
+	p.next.SettlementGroup = random>>12 + 1 // It is never 0, and exact in TOML and JSON.
+	return err
+}
+
+// finalOf returns a chain's last block that the merged record shows as final.
+func (p *Plan) finalOf(chain int) promise.BlockNumber {
+	return p.record.state.Chains[chain].Final.Header.Number
+}
+
+// missingConsent returns the flags without which the plan may not be applied.
+func (p *Plan) missingConsent() (flags []string) {
+	if p.Outcome == Successor && !p.choices.Successor {
+		flags = append(flags, "--successor")
+	}
+	if p.undoesFinality && !p.choices.LoseChainBlocks {
+		flags = append(flags, "--lose-chain-blocks")
+	}
+	return flags
+}
+
+// String describes the plan for the operator.
+func (p *Plan) String() string {
+	var text strings.Builder
+	list := func(heading string, items []string) {
+		if len(items) > 0 {
+			fmt.Fprintf(&text, "\n%s\n  - %s\n", heading, strings.Join(items, "\n  - "))
+		}
+	}
+	switch state := p.record.state; p.Outcome {
+	case Recovered:
+		return "These directories have been recovered already. Start the nodes.\n"
+	case NewGroup:
+		fmt.Fprintf(&text, "Plan: a new settlement group, under the same genesis.\n"+
+			"The record is whole up to block %d, %s.\n", state.Height, state.Hash)
+	case Successor:
+		fmt.Fprintf(&text, "Plan: a successor network, with another genesis and new signing keys.\n"+
+			"It inherits the record up to block %d, %s.\n", state.Height, state.Hash)
+	}
+	list("The genesis cannot stay, unless you find more disks, backups, archives or anchors:", p.Obstacles)
+	list("What will be lost:", p.Losses)
+	if len(p.Losses) == 0 {
+		text.WriteString("\nNo block, balance or verdict will be lost.\n")
+	}
+	list("What the successor does:", p.terms)
+	if flags := p.missingConsent(); len(flags) > 0 {
+		fmt.Fprintf(&text, "\nTo accept this, run keelhaul recover apply with %s.\n", strings.Join(flags, " and "))
+	}
+	return text.String()
+}

@@ -1,0 +1,140 @@
+package recovery
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/record/rules"
+	"github.com/keelhaul/keelhaul/internal/settlement"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// planSuccessor makes the inheritance, the keys and the genesis of a successor.
+func (p *Plan) planSuccessor(ctx context.Context) error {
+	p.Outcome = Successor
+	p.noteLostRecord()
+	if err := p.salvageChains(ctx, false); err != nil {
+		return err
+	}
+	state := p.record.state
+	remains := &rules.Remains{Read: p.record.read, First: p.record.first()}
+	if remains.Fund.Add(&state.Ledger.Escrow, &state.Ledger.Bond); p.choices.Fund != nil {
+		remains.Fund = *p.choices.Fund
+	}
+	for chain := range p.chains {
+		history, err := p.historyOf(chain)
+		if err != nil {
+			return err
+		}
+		remains.Chains = append(remains.Chains, history)
+	}
+	inheritance, err := state.Bequeath(remains)
+	if err != nil {
+		return err
+	}
+	if err := p.makeGenesis(inheritance.Encode()); err != nil {
+		return err
+	}
+	g := p.next.Genesis
+	p.founding = &settlement.Founding{Genesis: g, End: rules.NewState(g)}
+	p.terms = append(p.terms,
+		fmt.Sprintf("keeps %d balances of the ledger, an escrow of %.4f ether and a bond of %.4f", len(inheritance.Accounts),
+			genesis.InEther(state.Ledger.Escrow), genesis.InEther(state.Ledger.Bond)),
+		fmt.Sprintf("judges %d open promises in its first block, and pays those that broke", p.founding.End.Pending),
+		fmt.Sprintf("takes claims of old receipts for %d blocks, and pays up to %.4f ether for them",
+			g.Succession.ClaimsUntil, genesis.InEther(remains.Fund)),
+		"signs under a new domain, which clients and contracts must be given",
+	)
+	return nil
+}
+
+func (p *Plan) noteLostRecord() {
+	const contents = "with their payments, deposits and changes of signers; their receipts need a claim"
+	switch next, highest := p.record.state.Height+1, max(p.record.highestSeen(), p.choices.End); {
+	case highest >= next && p.isEndProven():
+		p.loss("the settlement blocks %d to %d, %s", next, highest, contents)
+	case highest >= next:
+		p.loss("the settlement blocks %d to %d and any later ones, %s", next, highest, contents)
+	case len(p.Obstacles) > 0:
+		p.loss("any settlement blocks from %d on, %s", next, contents)
+	}
+	if p.record.holes() > 0 {
+		p.loss("the verdicts in %d damaged settlement blocks; what was paid in them stays paid", p.record.holes())
+	}
+}
+
+// historyOf describes what a successor continues of a chain, and notes what is lost of it.
+func (p *Plan) historyOf(chain int) (rules.ChainRemains, error) {
+	name, final := p.next.Genesis.Chains[chain].Name, p.finalOf(chain)
+	history := rules.ChainRemains{Head: p.chains[chain].Head().Number}
+	history.Shared = min(final, history.Head)
+	err := p.chains[chain].BlocksAfter(history.Shared, func(number promise.BlockNumber, hashes []common.Hash) {
+		history.Later = append(history.Later, record.NewHashRun(uint64(number), hashes))
+	})
+	slices.Reverse(history.Later)
+	switch {
+	case history.Head < final:
+		p.undoesFinality = true
+		p.loss("the FINAL blocks %d to %d of %s, whose transactions are undone", history.Head+1, final, name)
+	case len(p.Obstacles) > 0:
+		p.loss("any blocks of %s after %d, which was due at %s", name, history.Head, p.sealTime(chain, history.Head))
+	}
+	if gaps := int(history.Head-history.Shared) - len(history.Later); gaps > 0 {
+		p.loss("the lists of transactions of %d blocks of %s: their balances stay, but their receipts get no verdict",
+			gaps, name)
+	}
+	p.terms = append(p.terms, fmt.Sprintf("continues %s from block %d, with its balances", name, history.Head))
+	return history, err
+}
+
+func (p *Plan) sealTime(chain int, block promise.BlockNumber) string {
+	return time.UnixMilli(p.next.Genesis.SealMs(chain, block)).UTC().Format(time.RFC3339)
+}
+
+// makeGenesis gives the next network its genesis, and the files that go with it.
+func (p *Plan) makeGenesis(inheritance []byte) (err error) {
+	old := p.record.Network
+	era, sequence := p.past().Beyond(old.Genesis)
+	succession := &genesis.Succession{
+		Era:             uint64(era),
+		FirstSequence:   sequence,
+		ClaimsUntil:     max(rules.LookbackBlocks(old.Genesis), uint64(p.choices.ClaimFor.Milliseconds()/old.Genesis.SettlementBlockMs)),
+		InheritanceHash: sha256.Sum256(inheritance),
+	}
+	if _, err := io.ReadFull(p.choices.Random, succession.Nonce[:]); err != nil {
+		return err
+	}
+	predecessor := genesis.Predecessor{
+		Genesis: old.Genesis.Hash(), Signers: p.record.state.OldSigners(), EndMs: p.choices.Now.UnixMilli(),
+	}
+	for chain, remains := range p.chains {
+		succession.Heads = append(succession.Heads, genesis.Head(remains.Head()))
+		predecessor.EndMs = max(predecessor.EndMs, old.Genesis.SealMs(chain, remains.Head().Number))
+	}
+	if earlier := old.Genesis.Succession; earlier != nil {
+		succession.Predecessors = slices.Clone(earlier.Predecessors)
+	}
+	succession.Predecessors = append(succession.Predecessors, predecessor)
+
+	g := *old.Genesis
+	g.Succession = succession
+	if g.Signers, p.files, err = old.NewSigners(); err != nil {
+		return err
+	}
+	p.next.Genesis, p.next.SettlementGroup = &g, 0
+	if p.next.GenesisInUse != "" { // The chains keep their rules, even those that a new network may not have.
+		p.next.GenesisInUse = g.Hash().Hex()
+	}
+	p.files[config.InheritanceFile], p.files[config.GenesisFile] = inheritance, p.next.GenesisText()
+	return errors.Join(succession.SetInheritance(inheritance), g.Validate())
+}

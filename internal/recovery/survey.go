@@ -1,0 +1,283 @@
+// Package recovery brings a network back when its nodes cannot do so themselves, and makes the backups for that. It is
+// for the commands recover and backup, and no running node imports it. docs/recovery.md is its manual.
+//
+// A recovery has three steps. survey.go opens whatever has survived. plan.go decides between a new settlement group and
+// a successor, from the record that merge.go puts together; successor.go makes a successor's genesis. apply.go writes
+// the result, and install.go puts it in place.
+//
+// Invariants:
+//   - Only Apply and Resume write, and they erase nothing but what an interrupted Apply has left.
+//   - The genesis stays only if the merged record provably has every block that any node has published.
+//   - Nothing is put in place until all is written. From then on, a rerun finishes the same result and makes no other.
+package recovery
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/keelhaul/keelhaul/internal/chain"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/platform/manifest"
+	"github.com/keelhaul/keelhaul/internal/record/anchor"
+	"github.com/keelhaul/keelhaul/internal/record/archive"
+	"github.com/keelhaul/keelhaul/internal/record/verdictstore"
+	"github.com/keelhaul/keelhaul/internal/rollup/copies"
+	"github.com/keelhaul/keelhaul/internal/settlement"
+)
+
+// searchDepth is how many levels below a named directory are searched, enough for HOST/var/lib/keelhaul/NODE.
+const searchDepth = 5
+
+// Sources say where to look for the remains of a network.
+type Sources struct {
+	FS disk.FS
+	// Network must have its inheritance loaded.
+	Network *config.Network
+	// Dirs are data directories, backups, archives and directories of anchors, or directories that hold such.
+	Dirs []string
+	// Without lists directories to leave out.
+	Without []string
+}
+
+// A Survey is all that has survived of a network, opened for reading.
+type Survey struct {
+	Sources
+	// DataDirs lists the directories of this network's nodes that were found.
+	DataDirs []string
+
+	records  []*verdictstore.Copy
+	archives []archive.File
+	logs     []memberLog
+	anchors  map[string]anchor.Point // by member
+	chains   [][]*chain.StoppedDisk  // by chain
+
+	visited  map[string]bool
+	findings [][2]string // a path, and what is there
+}
+
+// A memberLog is the Raft log in a member's data directory.
+type memberLog struct {
+	*settlement.StoppedLog
+	member string
+	// isCurrent is false for the log of an earlier group, whose last entries may never have become blocks.
+	isCurrent bool
+}
+
+// Inspect opens the sources. What is damaged or of another network is noted and left out. The caller must call Close.
+func Inspect(sources Sources) (*Survey, error) {
+	s := &Survey{
+		Sources: sources,
+		anchors: map[string]anchor.Point{},
+		chains:  make([][]*chain.StoppedDisk, len(sources.Network.Genesis.Chains)),
+		visited: map[string]bool{},
+	}
+	for _, dir := range sources.Without {
+		if _, err := s.FS.ReadDir(dir); err != nil {
+			return nil, err
+		}
+		s.visited[filepath.Clean(dir)] = true
+	}
+	for _, dir := range sources.Dirs {
+		if err := s.search(filepath.Clean(dir), searchDepth); err != nil {
+			s.Close()
+			return nil, fmt.Errorf("%w; make it readable, or leave it out with --without", err)
+		}
+	}
+	return s, nil
+}
+
+// Close releases the files.
+func (s *Survey) Close() {
+	for _, c := range s.records {
+		c.Close()
+	}
+	for _, d := range slices.Concat(s.chains...) {
+		d.Close()
+	}
+}
+
+func (s *Survey) note(path, format string, args ...any) {
+	s.findings = append(s.findings, [2]string{path, fmt.Sprintf(format, args...)})
+}
+
+// tolerate notes an error that says that something is missing or damaged. It returns any other, such as a lack of
+// permission, because intact data must not be given up for that.
+func (s *Survey) tolerate(path, what string, err error) error {
+	if errors.Is(err, disk.ErrCorrupt) || errors.Is(err, disk.ErrNoRecord) || errors.Is(err, verdictstore.ErrNoRecord) {
+		s.note(path, "%s: missing or damaged", what)
+		return nil
+	}
+	return fmt.Errorf("%s: %w", path, err)
+}
+
+func (s *Survey) search(dir string, depth int) error {
+	if s.visited[dir] || strings.Contains(filepath.Base(dir), stagedSuffix) {
+		return nil
+	}
+	s.visited[dir] = true
+	entries, err := s.FS.ReadDir(dir)
+	if err != nil {
+		return err
+	}
+	if owner, isOwn := s.ownerOf(dir); isOwn {
+		return s.openDataDir(dir, owner)
+	}
+	if isKnown, _ := manifest.IsOfNetwork(s.FS, dir, s.Network.Genesis.Hash()); isKnown {
+		s.note(dir, "belongs to another network")
+		return nil
+	}
+	if err := errors.Join(s.readAnchors(dir), s.listArchive(dir)); err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		path := filepath.Join(dir, entry.Name())
+		isDir := entry.IsDir() && entry.Name() != "lost+found"
+		if entry.Type()&fs.ModeSymlink != 0 {
+			_, err := s.FS.ReadDir(path)
+			isDir = err == nil
+		}
+		if isDir && depth > 0 {
+			if err := s.search(path, depth-1); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// ownerOf returns the manifest of a directory of this network.
+func (s *Survey) ownerOf(dir string) (manifest.Manifest, bool) {
+	for _, node := range s.Network.Nodes { // This also works if the manifest's content is damaged.
+		m := manifest.Of(s.Network, node)
+		if state, err := m.Check(s.FS, dir); err == nil && state != manifest.Unclaimed {
+			return m, true
+		}
+	}
+	m, err := manifest.Read(s.FS, dir)
+	return m, err == nil && m.Network == s.Network.Genesis.Hash()
+}
+
+func (s *Survey) openDataDir(dir string, owner manifest.Manifest) error {
+	if owner.Format != manifest.Format {
+		return fmt.Errorf("%s was written by another release, in format %d", dir, owner.Format)
+	}
+	s.DataDirs = append(s.DataDirs, dir)
+	switch owner.Role {
+	case config.ChainRole:
+		return s.openChain(dir, s.Network.Genesis.ChainByName(owner.Node))
+	case config.Oracle:
+		return s.openRecord(dir)
+	case backupRole:
+		return errors.Join(s.openRecord(dir), s.openCopies(dir))
+	case config.Settlement:
+		return errors.Join(s.openRecord(dir), s.readLog(dir, owner), s.openCopies(dir))
+	}
+	return nil
+}
+
+func (s *Survey) openRecord(dir string) error {
+	c, err := verdictstore.OpenCopy(s.FS, s.Network.Genesis, dir)
+	if err != nil {
+		return s.tolerate(dir, "record", err)
+	}
+	s.records = append(s.records, c)
+	first, last := c.Range()
+	damaged := 0
+	for number := first; number <= last; number++ {
+		if _, _, err := readJudged(c, number); err != nil {
+			damaged++
+		}
+	}
+	saved := "no checkpoint"
+	if c.Saved != nil {
+		saved = fmt.Sprintf("a checkpoint at %d", c.Saved.Height)
+	}
+	if last < first {
+		s.note(dir, "record: no blocks")
+	} else {
+		s.note(dir, "record: blocks %d to %d, %d of them damaged, and %s", first, last, damaged, saved)
+	}
+	return nil
+}
+
+func (s *Survey) readLog(dir string, owner manifest.Manifest) error {
+	log, err := settlement.ReadLog(s.FS, s.Network.Genesis, dir)
+	if err != nil {
+		return s.tolerate(dir, "log of "+owner.Node, err)
+	}
+	l := memberLog{log, owner.Node, owner.Group == s.Network.SettlementGroup}
+	s.logs = append(s.logs, l)
+	remark := ""
+	if !l.isCurrent {
+		remark = ", and is of another settlement group"
+	} else if !l.IsComplete {
+		remark = ", and may have lost entries"
+	}
+	s.note(dir, "log of %s: reaches block %d%s", l.member, l.Height, remark)
+	return nil
+}
+
+func (s *Survey) openCopies(dir string) (err error) {
+	for i, c := range s.Network.Genesis.Chains {
+		err = errors.Join(err, s.openChain(copies.Dir(dir, c.Name), i))
+	}
+	return err
+}
+
+func (s *Survey) openChain(dir string, index int) error {
+	name := s.Network.Genesis.Chains[index].Name
+	d, err := chain.OpenStopped(s.FS, s.Network.Genesis, index, dir)
+	if err != nil {
+		return s.tolerate(dir, name, err)
+	}
+	s.chains[index] = append(s.chains[index], d)
+	s.note(dir, "%s: accounts at block %d, and blocks up to %d", name, d.Saved.Final.Number, d.Last())
+	return nil
+}
+
+func (s *Survey) readAnchors(dir string) error {
+	for _, member := range s.Network.Names(config.Settlement) {
+		path := anchor.Path(dir, s.Network.Genesis.Hash(), member)
+		switch point, err := anchor.Read(s.FS, path); {
+		case errors.Is(err, fs.ErrNotExist):
+		case err != nil:
+			if err := s.tolerate(dir, "anchor of "+member, err); err != nil {
+				return err
+			}
+		default:
+			s.note(dir, "anchor of %s: block %d", member, point.Height)
+			if point.Height >= s.anchors[member].Height {
+				s.anchors[member] = point
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Survey) listArchive(dir string) error {
+	files, err := archive.ListOn(s.FS, dir)
+	if len(files) > 0 {
+		s.archives = append(s.archives, files...)
+		s.note(dir, "archive: blocks %d to %d", files[0].First, files[len(files)-1].Last)
+	}
+	return err
+}
+
+// Print lists what was found.
+func (s *Survey) Print(w io.Writer) error {
+	out := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	for _, finding := range s.findings {
+		fmt.Fprintf(out, "%s\t%s\n", finding[0], finding[1])
+	}
+	if len(s.findings) == 0 {
+		fmt.Fprintln(out, "Found nothing of this network.")
+	}
+	return out.Flush()
+}
