@@ -4,7 +4,7 @@
 
 Gateways relayed reads, and oracles fetched the record, over plain HTTP. Whoever could change that traffic could give a
 gateway other signers, or an oracle another record. A signed *node token* in each call only lifted the rate limits. Making
-it hard to replay took 225 lines, which had a bug of their own (bugs 40 and 278).
+it hard to replay took about 200 lines, which had a bug of their own (bugs 40 and 278).
 
 ## The options
 
