@@ -45,10 +45,10 @@ type Promise struct {
 
 // A Batch is what a sequencer signs: Count consecutive promises, admitted in Epoch, under one Merkle root.
 type Batch struct {
-	Epoch         Epoch
-	FirstSequence Sequence
-	Count         uint32
-	Root          common.Hash
+	Epoch         Epoch       `pb:"1"`
+	FirstSequence Sequence    `pb:"2"`
+	Count         uint32      `pb:"3"`
+	Root          common.Hash `pb:"4"`
 }
 
 // A Domain is the EIP-712 domain that ties signatures to one network. ChainID is the settlement chain's ID, and Salt is

@@ -118,7 +118,7 @@ func (a *api) resolve(ctx context.Context, t *blockTag) (number promise.BlockNum
 	if err == nil && b == nil {
 		b, err = a.history.block(0) // The genesis is the only block that is in no log record.
 	}
-	if err != nil || (b.hash != *t.hash && a.history.ethereumHeader(b).Hash() != *t.hash) {
+	if err != nil || b.hash != *t.hash {
 		return 0, false, err
 	}
 	return b.header.Number, true, nil

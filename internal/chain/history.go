@@ -96,7 +96,6 @@ func (h *history) indexNewBlocks() error {
 		if err != nil {
 			return err
 		}
-		h.index.add(b.Header.Ethereum(h.genesis, h.chain).Hash(), location{b.Header.Number, wholeBlock})
 		h.index.addBlock(b.Header.Number, b.Hash, hashes)
 		h.newest = max(h.newest, b.Header.Number)
 	}

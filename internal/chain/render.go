@@ -110,8 +110,7 @@ func (a *api) renderTransaction(tx *includedTx) any { return tx.toRPC(a.rules) }
 
 func (a *api) renderReceipt(tx *includedTx) any { return tx.ethReceipt(a.rules) }
 
-// ethereumHeader returns a block's header as Ethereum's clients see it. go-ethereum ignores the hash that it is shown,
-// and computes that of this header. Without genesis.Genesis.EthereumHashes the two differ, so both find the block.
+// ethereumHeader returns a block's header as Ethereum's clients see it.
 func (h *history) ethereumHeader(b *storedBlock) *types.Header {
 	return b.header.Ethereum(h.genesis, h.chain)
 }

@@ -18,9 +18,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/ethclient"
-	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -453,38 +451,6 @@ func TestABlocksHashIsThatOfTheHeaderShown(t *testing.T) {
 		want(t, "the parent hash", header.ParentHash, parent)
 		parent = call[hashedBlock](s, "eth_getBlockByNumber", number, false).Hash
 		want(t, "the hash", parent, header.Hash())
-	}
-}
-
-// serveOlderNetwork serves a chain whose genesis is from before Genesis.EthereumHashes.
-func serveOlderNetwork(t *testing.T) *rpcRig {
-	r := newReadyRig(t)
-	r.genesis.EthereumHashes = false
-	return serve(t, r)
-}
-
-func TestABlocksHashIsThatOfTheHeaderShownInAnOlderNetwork(t *testing.T) {
-	s := serveOlderNetwork(t)
-	b := s.seal()
-	encoded, _ := rlp.EncodeToBytes(&b.Header)
-	want(t, "the hash that the network has always shown", b.hash, crypto.Keccak256Hash(encoded))
-	knownbug.Expect(t, 12, func() error {
-		if shown := call[*types.Header](s, "eth_getBlockByNumber", "latest", false); shown.Hash() != b.hash {
-			return fmt.Errorf("the block's hash is %s, and its Ethereum header hashes to %s", b.hash, shown.Hash())
-		}
-		return nil
-	})
-}
-
-func TestABlockIsFoundByTheHashThatGoEthereumComputes(t *testing.T) {
-	s := serveOlderNetwork(t)
-	s.legs(1, 0, alice.pay(0))
-	s.seal()
-	s.seal()
-	for number := range hexutil.Uint64(3) {
-		computed := call[*types.Header](s, "eth_getBlockByNumber", number, false).Hash()
-		found := call[*hashedBlock](s, "eth_getBlockByHash", computed, false)
-		want(t, "the block is found", found != nil && found.Number == number, true)
 	}
 }
 

@@ -7,8 +7,7 @@ import (
 	"io"
 	"time"
 
-	"github.com/ethereum/go-ethereum/rlp"
-
+	"github.com/keelhaul/keelhaul/internal/core/protobuf"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/transport"
@@ -17,7 +16,7 @@ import (
 )
 
 const (
-	// adminTransfer names the transfer that takes the RLP of an AdminRequest, and returns the RLP of an AdminStatus.
+	// adminTransfer names the transfer that takes an AdminRequest, and returns an AdminStatus.
 	adminTransfer = "admin"
 	// adminTimeout is how long a replica waits for an admin request to take effect.
 	adminTimeout = 3 * time.Second
@@ -25,20 +24,20 @@ const (
 
 // An AdminRequest is what the operator asks of one replica. The zero value asks only for the AdminStatus.
 type AdminRequest struct {
-	Pause    *admission.Pause        `rlp:"nil"` // if set, pauses or resumes a chain
-	HandOver bool                    // makes the leader hand over
-	To       string                  // the successor in a hand-over, or empty for the best replica
-	Override *protocol.OverrideOrder `rlp:"nil"` // if set, is passed on to settlement
+	Pause    *admission.Pause        `pb:"1"` // if set, pauses or resumes a chain
+	HandOver bool                    `pb:"2"` // makes the leader hand over
+	To       string                  `pb:"3"` // the successor in a hand-over, or empty for the best replica
+	Override *protocol.OverrideOrder `pb:"4"` // if set, is passed on to settlement
 }
 
 // An AdminStatus is a replica's state just before the replica carried out an AdminRequest.
 type AdminStatus struct {
-	Name        string
-	Serving     bool
-	Epoch       promise.Epoch
-	Leader      string       // the replica that this one follows, or itself, or empty
-	Log         protocol.Era // the era in which the replica's log began
-	Incarnation uint64
+	Name        string        `pb:"1"`
+	Serving     bool          `pb:"2"`
+	Epoch       promise.Epoch `pb:"3"`
+	Leader      string        `pb:"4"` // the replica that this one follows, or itself, or empty
+	Log         protocol.Era  `pb:"5"` // the era in which the replica's log began
+	Incarnation uint64        `pb:"6"`
 }
 
 // AdminStatus returns the replica's state for the operator.
@@ -65,10 +64,9 @@ func PlanOverride(statuses []AdminStatus) *protocol.OverrideOrder {
 
 // Send sends the request to a replica. Replicas accept admin requests only from the operator's transport.
 func (r AdminRequest) Send(ctx context.Context, operator *transport.Transport, to string) (AdminStatus, error) {
-	argument, _ := rlp.EncodeToBytes(&r) // No field of the request can fail to encode.
 	var status AdminStatus
-	read := func(in *bufio.Reader) error { return rlp.Decode(in, &status) }
-	err := operator.Fetch(ctx, to, adminTransfer, argument, read)
+	read := func(in *bufio.Reader) error { return protobuf.Read(in, &status) }
+	err := operator.Fetch(ctx, to, adminTransfer, protobuf.Encode(&r), read)
 	return status, err
 }
 
@@ -78,7 +76,7 @@ func (h *nodeHost) handleAdmin(requester config.Node, argument []byte, w io.Writ
 		return transport.ErrForbidden
 	}
 	var request AdminRequest
-	if err := rlp.DecodeBytes(argument, &request); err != nil {
+	if err := protobuf.DecodeWhole(argument, &request); err != nil {
 		return err
 	}
 	var status AdminStatus
@@ -92,7 +90,7 @@ func (h *nodeHost) handleAdmin(requester config.Node, argument []byte, w io.Writ
 		if err != nil {
 			return err
 		}
-		return rlp.Encode(w, &status)
+		return protobuf.Write(w, &status)
 	case <-time.After(adminTimeout):
 		return errors.New("the request is not confirmed, and may or may not take effect; send it again once settlement and most sequencers run")
 	}

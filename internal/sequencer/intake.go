@@ -167,7 +167,7 @@ func (in *intake) proposeNext() bool {
 		entry.ReviewsWaiting, in.reviewedAt = true, in.now
 	}
 	if needsSettlement {
-		entry.Settlement = in.settlement.status.ForBook()
+		entry.Settlement = admission.NewSettlementStatus(in.settlement.status)
 		in.nextSettlementHeight = in.settlement.status.Height + 1
 	}
 	fullBytes := fullEntryBytes

@@ -83,7 +83,7 @@ func newOutage(t *testing.T) *outage {
 	o.book, err = admission.Restore(g, store.Reader())
 	o.check(err)
 	o.apply(admission.Entry{
-		Settlement: &protocol.SettlementStatus{Height: 1, Escrow: g.Escrow, Chains: make([]protocol.ChainFinality, 1)},
+		Settlement: &admission.SettlementStatus{Height: 1, Escrow: g.Escrow, Chains: make([]admission.ChainFinality, 1)},
 	})
 
 	for i := range oldBatchCount * oldBatchSize {

@@ -9,12 +9,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ethereum/go-ethereum/rlp"
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/ethtx/txtest"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/protobuf"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
@@ -242,13 +242,13 @@ func FuzzAdminRequest(f *testing.F) {
 		{}, {Pause: &admission.Pause{Chain: 1, Paused: true}}, {Pause: &admission.Pause{Chain: 6}},
 		{HandOver: true}, {HandOver: true, To: "nobody"}, {Override: &protocol.OverrideOrder{Replaces: 1<<64 - 1}},
 	} {
-		argument, _ := rlp.EncodeToBytes(&request)
+		argument := protobuf.Encode(&request)
 		f.Add(argument)
 	}
 	f.Fuzz(func(t *testing.T, argument []byte) {
 		var request AdminRequest
 		var err error
-		fuzztest.LimitAllocations(t, argument, func() { err = rlp.DecodeBytes(argument, &request) })
+		fuzztest.LimitAllocations(t, argument, func() { err = protobuf.DecodeWhole(argument, &request) })
 		if err != nil {
 			return
 		}

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 )
 
 // A signerKey knows whether the key with which the host signs is active at settlement.
@@ -53,6 +55,6 @@ func (s *Sequencer) proposeStatusWithoutKey() {
 		return
 	}
 	entry := s.leadership.proposer.newEntry()
-	entry.Settlement = s.settlement.status.ForBook()
+	entry.Settlement = admission.NewSettlementStatus(s.settlement.status)
 	s.leadership.proposer.proposeEntry(entry)
 }

@@ -1,6 +1,6 @@
 # 12. Ethereum reads that are wrong or fail
 
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** reading the journal and the documents
 - **How it showed:** A promised transaction was "not found" until its seal. Accounts could not be read by block hash.
   `earliest` had two meanings. `eth_estimateGas` ignored funds. `eth_call`, `eth_getCode` and `eth_getLogs` accepted
@@ -14,9 +14,8 @@
   A bundle's leg is found by asking the chain (`keelhaul_getLegBlock`). Before it says null, the gateway waits until the
   chain has every leg that is promised (see bug 249). A block's hash is now that of the Ethereum header that is shown,
   in the record too. That header's `mixHash` is the former hash, so the new one covers all that the former did. The
-  genesis field `ethereumHashes` turns this on, and every new network has it. An older network cannot be fixed. Its
-  blocks have been shown with their hashes, which must never change (G35), and its readers hash later blocks by the rule
-  that its genesis has fixed. There a block is at least found by the hash that go-ethereum computes.
+  genesis field `ethereumHashes` says so. A network from before that field cannot change its hashes (G35), so its genesis
+  is refused.
 - **Cost:** A lookup by hash that the chain cannot answer costs three more calls to the chain, one query to the leader,
   and the wait for a heartbeat. A chain keeps a set of its open legs, and about 35 more bytes for each block. A trial
   with a value or a price reads the sender's account. A reader of the record that computes the hashes of a new network's
@@ -24,9 +23,6 @@
 - **Test:** `TestAPromisedTransactionIsNotDenied`, `TestASubscriberGetsEveryNewHeadInOrder`,
   `TestAnAccountCanBeReadByBlockHash`, `TestEarliestIsOneBlockForEveryMethod`, `TestATrialNeedsTheFunds`,
   `TestAPromisedLegOfABundleIsNotDenied`, `TestALegOnItsWayToTheChainIsNotDenied`,
-  `TestABlocksHashIsThatOfTheHeaderShown`, `TestABlockIsFoundByTheHashThatGoEthereumComputes` and
+  `TestABlocksHashIsThatOfTheHeaderShown` and
   `TestMethodsWithConstantAnswersRefuseNonsense`, which fail without the fix. `TestUsers` now has ethers wait on a
-  WebSocket. `TestABlocksHashIsThatOfTheHeaderShownInAnOlderNetwork` is expected to fail.
-- **Known issue:** In a network that an earlier version created, a block's `hash` is not what go-ethereum's
-  `Header.Hash` computes from the header shown. The block is found by either, but receipts and `parentHash` have the
-  first.
+  WebSocket.

@@ -92,8 +92,8 @@ type Genesis struct {
 	// base fee.
 	RecipientSurcharge uint64 `json:"recipientSurcharge,omitzero"`
 
-	// EthereumHashes makes a chain's block have the hash of its Ethereum header. A network from before this field keeps
-	// the hashes that it has shown. See protocol.Header.Hash.
+	// EthereumHashes says that a chain's block has the hash of its Ethereum header. It must be true, and is a field
+	// because the hash of every genesis covers it.
 	EthereumHashes bool `json:"ethereumHashes,omitzero"`
 
 	// Testing lets anyone who can reach a node inject faults into the node, and gives the dashboard its buttons
@@ -260,6 +260,7 @@ func (g *Genesis) Validate() error {
 	require(g.SettlementChainID > 0 && g.TimeMs > 0, "set settlementChainId and genesisTimeMs")
 	require(g.SlotMs >= 100 && g.SettlementBlockMs >= 50,
 		"set slotMs to at least 100, and settlementBlockMs to at least 50")
+	require(g.EthereumHashes, "set ethereumHashes to true; a network that has run without it needs its earlier release")
 	require(len(g.Signers) > 0, "list the sequencers' addresses in signers")
 	require(g.PenaltyMultiple > 0, "set penaltyMultiple above 0")
 	require(g.GraceBlocks >= 4 && g.GraceBlocks < graceCeiling, "set graceBlocks to between 4 and 2^30")

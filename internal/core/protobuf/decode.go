@@ -15,11 +15,15 @@ var (
 	errOutOfRange = errors.New("the number is out of range")
 	errLength     = errors.New("it has a wrong length")
 	errMissing    = errors.New("it is missing")
+	errUnknown    = errors.New("this node's release does not know it; upgrade the node first")
 	errMemory     = errors.New("it would take too much memory for its size")
 )
 
 // A decoder decodes one message, and the messages inside it.
-type decoder struct{ memoryLeft int }
+type decoder struct {
+	memoryLeft     int
+	refusesUnknown bool
+}
 
 // message decodes fields into a struct.
 func (d *decoder) message(b []byte, l *layout, message reflect.Value) error {
@@ -30,6 +34,9 @@ func (d *decoder) message(b []byte, l *layout, message reflect.Value) error {
 		}
 		b = b[n:]
 		f := l.field(number)
+		if f == nil && d.refusesUnknown {
+			return fmt.Errorf("field %d: %w", number, errUnknown)
+		}
 		if f == nil {
 			if n = skip(b, wireType); n < 0 {
 				return fmt.Errorf("field %d: %w", number, protowire.ParseError(n))

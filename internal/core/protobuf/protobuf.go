@@ -57,10 +57,18 @@ func Append(b []byte, message any) []byte {
 func Encode(message any) []byte { return Append(nil, message) }
 
 // Decode replaces the struct that message points to. The result shares no memory with encoded.
-func Decode(encoded []byte, message any) error {
+func Decode(encoded []byte, message any) error { return decode(encoded, message, decoder{}) }
+
+// DecodeWhole is like Decode, but refuses a field that it does not know. It is for orders, which must not be carried out
+// in part and then confirmed.
+func DecodeWhole(encoded []byte, message any) error {
+	return decode(encoded, message, decoder{refusesUnknown: true})
+}
+
+func decode(encoded []byte, message any, d decoder) error {
 	v := reflect.ValueOf(message).Elem()
 	v.SetZero()
-	d := decoder{memoryLeft: memoryAllowance + memoryPerByte*len(encoded)}
+	d.memoryLeft = memoryAllowance + memoryPerByte*len(encoded)
 	layout := layoutOf(v.Type())
 	err := d.message(encoded, layout, v)
 	if err == nil {

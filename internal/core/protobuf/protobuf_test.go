@@ -96,6 +96,9 @@ func TestGeneratedCodeReadsAndWritesTheSameBytes(t *testing.T) {
 	if err := Decode(encoded, &got); err != nil || !reflect.DeepEqual(&got, plain) {
 		t.Errorf("got %+v and the error %v", got, err)
 	}
+	if err := DecodeWhole(encoded, &got); !errors.Is(err, errUnknown) {
+		t.Errorf("DecodeWhole gives the error %v", err)
+	}
 
 	var unpacked struct {
 		Voters []uint64 `pb:"1"`

@@ -15,11 +15,12 @@ var decidingRoutes = []Route{
 // Decided informs the followers that the leader has decided the log up to an entry, so that they may do the same. Each
 // entry carries that fact about earlier entries, so this message matters only for the last few.
 type Decided struct {
-	Index, Term uint64
+	Index uint64 `pb:"1"`
+	Term  uint64 `pb:"2"`
 	// Next and ClockMs are the next sequence number and the clock of the leader's book after that entry. A follower
 	// whose book has other values there holds another history.
-	Next    promise.Sequence
-	ClockMs uint64
+	Next    promise.Sequence `pb:"3"`
+	ClockMs uint64           `pb:"4"`
 }
 
 // Differs reports whether two books have decided the same entry, and are of two different histories.
@@ -29,11 +30,21 @@ func (d Decided) Differs(other Decided) bool {
 
 // Resigned comes from a sequencer that led in Term and has stepped down. That sequencer decided no entry after Decided,
 // and never will as that term's leader. So the next leader may place the later entries anew.
-type Resigned struct{ Term, Decided uint64 }
+type Resigned struct {
+	Term    uint64 `pb:"1"`
+	Decided uint64 `pb:"2"`
+}
 
 // WantPermit tells a sequencer that the leader of Term is about to decide the committed entries up to Index.
-type WantPermit struct{ Term, Index uint64 }
+type WantPermit struct {
+	Term  uint64 `pb:"1"`
+	Index uint64 `pb:"2"`
+}
 
 // Permit answers a WantPermit, and repeats its Term and Index. Earlier is at least the highest index that the sequencer
 // has permitted before, in any term.
-type Permit struct{ Term, Index, Earlier uint64 }
+type Permit struct {
+	Term    uint64 `pb:"1"`
+	Index   uint64 `pb:"2"`
+	Earlier uint64 `pb:"3"`
+}

@@ -19,8 +19,8 @@ var deliveryRoutes = []Route{
 // A Cursor is a place in a chain's stream of legs. It comes after all earlier blocks, and after the legs of Block that
 // precede position Next. So Next is also the number of those legs.
 type Cursor struct {
-	Block promise.BlockNumber
-	Next  promise.Position
+	Block promise.BlockNumber `pb:"1"`
+	Next  promise.Position    `pb:"2"`
 }
 
 // Compare orders cursors along the stream.
@@ -32,58 +32,60 @@ func (c Cursor) Compare(d Cursor) int {
 // has reached CommitCursor, so the round trip measures a leg's whole delay, backlog included. A chain's cursor is the
 // end of the last leg that it holds, or the start of its first unsealed block if that is later.
 type Ping struct {
-	ID           uint64              // opaque to the chain
-	SentMs       uint64              // the sequencer's clock
-	CommitCursor Cursor              // the end of what this replica knows to be committed
-	Final        promise.BlockNumber // the chain's last block that is final in this replica's book
-	Leading      bool
+	ID           uint64              `pb:"1"` // opaque to the chain
+	SentMs       uint64              `pb:"2"` // the sequencer's clock
+	CommitCursor Cursor              `pb:"3"` // the end of what this replica knows to be committed
+	Final        promise.BlockNumber `pb:"4"` // the chain's last block that is final in this replica's book
+	Leading      bool                `pb:"5"`
 	// SuggestedGasPrice is OpenSlot.SuggestedGasPrice, which the chain passes on to wallets.
-	SuggestedGasPrice uint64
+	SuggestedGasPrice uint64 `pb:"6"`
 	// Skipped is the highest sequence number that the last override skipped, or 0. The chain reports it from then on,
 	// which keeps a sequencer that has missed the override from making promises on the chain.
-	Skipped promise.Sequence
+	Skipped promise.Sequence `pb:"7"`
 	// Behind is set while CommitCursor may leave out legs whose receipts were signed, as after a restart.
-	Behind bool
+	Behind bool `pb:"8"`
 }
 
 // Pong answers a Ping, and all earlier Pings of the same sequencer.
 type Pong struct {
-	ID      uint64
-	ChainMs uint64 // the chain's clock
+	ID      uint64 `pb:"1"`
+	ChainMs uint64 `pb:"2"` // the chain's clock
 	// Held gives the number of legs that each block after Ping.Final holds or was sealed with. It omits empty blocks.
-	Held     []Cursor
-	Sealed   promise.BlockNumber
-	Sequence promise.Sequence // the highest sequence number that the chain has received, in Legs or a Ping
+	Held     []Cursor            `pb:"3"`
+	Sealed   promise.BlockNumber `pb:"4"`
+	Sequence promise.Sequence    `pb:"5"` // the highest sequence number that the chain has received, in Legs or a Ping
 	// Forgotten is the last block whose legs the chain may no longer have in memory. It is final, and Held says nothing
 	// about it or about earlier blocks.
-	Forgotten promise.BlockNumber
+	Forgotten promise.BlockNumber `pb:"6"`
 }
 
 // LegsAck tells the sequencer that streams a chain's legs how far the chain has come, sooner than a Pong would.
-type LegsAck struct{ Cursor Cursor }
+type LegsAck struct {
+	Cursor Cursor `pb:"1"`
+}
 
 // PullLegs makes a sequencer stream the legs after From, until a PullLegs with Stop arrives. The leader streams without
 // being asked and never stops, so PullLegs only moves its cursor. A chain pulls from another replica when Pings show
 // that the chain is falling behind.
 type PullLegs struct {
-	From Cursor
-	Stop bool
+	From Cursor `pb:"1"`
+	Stop bool   `pb:"2"`
 }
 
 // Legs carries the transactions for the consecutive positions of Block from First on. After is the stream's cursor
 // before this message. A chain accepts the legs only if its own cursor has reached After. Otherwise a message was lost,
 // and the chain pulls again.
 type Legs struct {
-	After    Cursor
-	Block    promise.BlockNumber
-	First    promise.Position
-	Sequence promise.Sequence // the promise of the last transaction
-	Basis    Basis
-	Deadline uint64 // the earliest of the promises in Block
+	After    Cursor              `pb:"1"`
+	Block    promise.BlockNumber `pb:"2"`
+	First    promise.Position    `pb:"3"`
+	Sequence promise.Sequence    `pb:"4"` // the promise of the last transaction
+	Basis    Basis               `pb:"5"`
+	Deadline uint64              `pb:"6"` // the earliest of the promises in Block
 	// LastDeadline is the latest of them, as far as the sender has decided them since it loaded its checkpoint.
-	LastDeadline uint64
-	Leading      bool // the sender is the leader
-	Txs          [][]byte
+	LastDeadline uint64   `pb:"7"`
+	Leading      bool     `pb:"8"` // the sender is the leader
+	Txs          [][]byte `pb:"9"`
 }
 
 // End returns the cursor after these legs.
@@ -94,24 +96,24 @@ func (l *Legs) End() Cursor {
 // ChainStatusReport sends the other sequencers what one sequencer has received from the chains. So an acknowledgement
 // counts whichever sequencer got it.
 type ChainStatusReport struct {
-	Next   promise.Sequence // the sequence number that the sender's book has reached
-	Chains []ChainStatus
+	Next   promise.Sequence `pb:"1"` // the sequence number that the sender's book has reached
+	Chains []ChainStatus    `pb:"2"`
 	// Gateways names the gateways that answer the sender's heartbeats quickly.
-	Gateways []string
+	Gateways []string `pb:"3"`
 	// HasUsefulGateway is set if some gateway answers them soon enough for its requests to be served.
-	HasUsefulGateway bool
+	HasUsefulGateway bool `pb:"4"`
 	// StolenPercent is how much of the processor time that the sender's machine wanted was withheld by its host.
-	StolenPercent uint64
+	StolenPercent uint64 `pb:"5"`
 }
 
 // A ChainStatus is what one sequencer knows of one chain. Held, Sealed and Sequence are as in Pong.
 type ChainStatus struct {
-	Known     bool
-	DelayMs   uint64              // the round trip of a leg, or the wait so far if that is longer
-	SilentMs  uint64              // the age of the newest Ping that the chain has answered
-	ArrivalMs uint64              // the chain's clock when a leg sent now would arrive
-	Final     promise.BlockNumber // Held starts after this block
-	Held      []Cursor
-	Sealed    promise.BlockNumber
-	Sequence  promise.Sequence
+	Known     bool                `pb:"1"`
+	DelayMs   uint64              `pb:"2"` // the round trip of a leg, or the wait so far if that is longer
+	SilentMs  uint64              `pb:"3"` // the age of the newest Ping that the chain has answered
+	ArrivalMs uint64              `pb:"4"` // the chain's clock when a leg sent now would arrive
+	Final     promise.BlockNumber `pb:"5"` // Held starts after this block
+	Held      []Cursor            `pb:"6"`
+	Sealed    promise.BlockNumber `pb:"7"`
+	Sequence  promise.Sequence    `pb:"8"`
 }

@@ -44,11 +44,11 @@ func LastOpenable(g *genesis.Genesis, chain int, final promise.BlockNumber) prom
 // Eras is what settlement's log holds for the sequencers, whose own disks may go back. The order of its fields, and of
 // those of its parts, is a disk format.
 type Eras struct {
-	Last Era // the last era that was issued
+	Last Era `pb:"1"` // the last era that was issued
 	// Ticket is the EraRequest.Ticket for which Last was issued, or 0 if it was issued for an override.
-	Ticket   uint64
-	Override Override // the last one; its Era is 0 if there has been none
-	Held     Held
+	Ticket   uint64   `pb:"2"`
+	Override Override `pb:"3"` // the last one; its Era is 0 if there has been none
+	Held     Held     `pb:"4"`
 }
 
 // Merge returns the latest of what two copies of settlement's state hold.
@@ -67,33 +67,33 @@ func (e Eras) Merge(other Eras) Eras {
 
 // An Override ends the sequencers' log, and starts an empty one beyond all that the old one can have promised.
 type Override struct {
-	Era          Era // the era in which the new log begins, and by which it is named
-	NextSequence promise.Sequence
-	Closed       []promise.BlockNumber // by chain, the last block that may hold a leg of an earlier log
+	Era          Era                   `pb:"1"` // the era in which the new log begins, and by which it is named
+	NextSequence promise.Sequence      `pb:"2"`
+	Closed       []promise.BlockNumber `pb:"3"` // by chain, the last block that may hold a leg of an earlier log
 	// Founders are the incarnations of the sequencers that ran when the override was ordered. They cannot have
 	// forgotten anything of the new log, so they are trusted from its start.
-	Founders []uint64
+	Founders []uint64 `pb:"4"`
 }
 
 // Held describes the decisions that no statement shows: pauses, and refusals that an older log would not repeat.
 type Held struct {
-	Basis  Basis    // the last entry that has such a decision
-	Paused []uint64 // the IDs of the chains that are paused after that entry
+	Basis  Basis    `pb:"1"` // the last entry that has such a decision
+	Paused []uint64 `pb:"2"` // the IDs of the chains that are paused after that entry
 }
 
 // An EraRequest asks settlement to change its Eras. Repeating a request changes nothing more. The order of the fields
 // is a disk format.
 type EraRequest struct {
 	// Reached is the era of the sender's term. Whatever settlement issues lies beyond it.
-	Reached Era
+	Reached Era `pb:"1"`
 	// Ticket, unless it is 0, asks for an era for a unanimous election. It stands for the incarnations of all voters.
-	Ticket   uint64
-	Held     Held           // replaces an earlier one
-	Override *OverrideOrder `rlp:"nil"`
+	Ticket   uint64         `pb:"2"`
+	Held     Held           `pb:"3"` // replaces an earlier one
+	Override *OverrideOrder `rlp:"nil" pb:"4"`
 }
 
 // An OverrideOrder is the operator's decision to give up the log that began in the era Replaces.
 type OverrideOrder struct {
-	Replaces Era
-	Founders []uint64
+	Replaces Era      `pb:"1"`
+	Founders []uint64 `pb:"2"`
 }

@@ -24,67 +24,67 @@ var finalityRoutes = []Route{
 // WantStatements asks for the promise log from a sequence number on. Settlement's leader sends it to each sequencer in
 // turn. Sequence numbers start at 1.
 type WantStatements struct {
-	From promise.Sequence
+	From promise.Sequence `pb:"1"`
 	// WithEnd asks for Statements.End, even if there is no statement to send.
-	WithEnd bool
+	WithEnd bool `pb:"2"`
 }
 
 // Statements holds consecutive committed promises, of at most about a megabyte. First is the sequence number that was
 // asked for, except across an override. In that case First is higher, and Jump says that no promise lies between.
 // A jump comes before the first promise after it, and so without statements.
 type Statements struct {
-	First promise.Sequence
-	Jump  bool
+	First promise.Sequence `pb:"1"`
+	Jump  bool             `pb:"2"`
 	// Runs are byte slices that each hold some whole statements, as wire.AppendStatement encodes them. The slices are
 	// in order, and are kept apart so that the sender's event loop need not copy them.
-	Runs  [][]byte
-	Basis Basis
-	End   *PromiseLogEnd `rlp:"nil"`
+	Runs  [][]byte       `pb:"3"`
+	Basis Basis          `pb:"4"`
+	End   *PromiseLogEnd `pb:"5"`
 }
 
 // A PromiseLogEnd says that every promise beyond Last is made with a settlement status of at least Height, and so
 // counts on no escrow whose withdrawal had been announced by then. Last is 0 if every promise is recorded.
 type PromiseLogEnd struct {
-	Last   promise.Sequence
-	Height uint64
+	Last   promise.Sequence `pb:"1"`
+	Height uint64           `pb:"2"`
 }
 
 // A Header describes a sealed rollup block.
 type Header struct {
-	ChainID     uint64
-	Number      promise.BlockNumber
-	ParentHash  common.Hash // Genesis.Hash for block 0
-	TxRoot      common.Hash // Keccak of the block's hashes, in order
-	StateDigest common.Hash // accounts.Table.Digest after the block
-	GasUsed     uint64
+	ChainID     uint64              `pb:"1"`
+	Number      promise.BlockNumber `pb:"2"`
+	ParentHash  common.Hash         `pb:"3"` // Genesis.Hash for block 0
+	TxRoot      common.Hash         `pb:"4"` // Keccak of the block's hashes, in order
+	StateDigest common.Hash         `pb:"5"` // accounts.Table.Digest after the block
+	GasUsed     uint64              `pb:"6"`
 }
 
 // A RollupBlock is what settlement keeps of a block. A void position has the zero hash.
 type RollupBlock struct {
-	Header Header
-	Hashes []common.Hash
+	Header Header        `pb:"1"`
+	Hashes []common.Hash `pb:"2"`
 }
 
 // PostBlocks offers consecutive sealed blocks to settlement's leader. The chain posts the blocks again until a
 // SettlementStatus includes them. It then sends them to every member, and the others pass them on to the leader.
 type PostBlocks struct {
-	Blocks []RollupBlock
+	Blocks []RollupBlock `pb:"1"`
 }
 
 // WantSettlementStatus asks for a SettlementStatus. Only settlement's leader answers.
 type WantSettlementStatus struct {
 	// Final is, by chain, the last block that the sender knows to be final. If it is empty, the answer has no
 	// Inclusions.
-	Final []promise.BlockNumber
+	Final []promise.BlockNumber `pb:"1"`
 	// ViaFollowers asks a member that does not lead to pass the question on, and the leader's answer back. The sender
 	// sets it unless the leader itself has answered a question of the last RelayAfter.
-	ViaFollowers bool
-	SentMs       uint64 // the sender's clock
+	ViaFollowers bool   `pb:"2"`
+	SentMs       uint64 `pb:"3"` // the sender's clock
 	// WithProof asks the leader to find out how far the record goes by now. The answer to a later question then has this
 	// one's SentMs as its ProvenMs.
-	WithProof bool
+	WithProof bool `pb:"4"`
 	// Eras may come from a sequencer. A later status shows the result, so the sender repeats it until one does.
-	Eras *EraRequest `rlp:"nil"`
+	Eras *EraRequest `pb:"5"`
 }
 
 // RelayAfter is how long a node goes without a status from settlement's leader before it sets ViaFollowers.
@@ -93,40 +93,40 @@ const RelayAfter = 500 * time.Millisecond
 // A Relay carries a message between settlement's leader and a follower, for a chain or sequencer that may have no
 // working link to the leader. Otherwise deadlines would pass while nobody could post. One of the messages is set.
 type Relay struct {
-	Node string // the chain or sequencer
+	Node string `pb:"1"` // the chain or sequencer
 
 	// These messages come from Node.
-	Post       *PostBlocks           `rlp:"nil"`
-	Statements *Statements           `rlp:"nil"`
-	WantStatus *WantSettlementStatus `rlp:"nil"`
+	Post       *PostBlocks           `pb:"2"`
+	Statements *Statements           `pb:"3"`
+	WantStatus *WantSettlementStatus `pb:"4"`
 
 	// These messages go to Node.
-	WantStatements *WantStatements   `rlp:"nil"`
-	Status         *SettlementStatus `rlp:"nil"`
+	WantStatements *WantStatements   `pb:"5"`
+	Status         *SettlementStatus `pb:"6"`
 }
 
 // A SettlementStatus describes the escrow and what is final after one settlement block. Each status is complete in
 // itself, so a receiver may miss any of them.
 type SettlementStatus struct {
-	Height uint64
+	Height uint64 `pb:"1"`
 	// Escrow is the amount that may back promises, whether reserved or free, less debt and announced withdrawals.
-	Escrow   *uint256.Int
-	Recorded promise.Sequence // the highest sequence number of the promise log in the record
-	Accepted promise.Sequence // the highest sequence number that settlement holds, recorded or not
-	Chains   []ChainFinality
-	Signers  []common.Address `rlp:"optional"` // the active signers: added and not retired
+	Escrow   *uint256.Int     `pb:"2"`
+	Recorded promise.Sequence `pb:"3"` // the highest sequence number of the promise log in the record
+	Accepted promise.Sequence `pb:"4"` // the highest sequence number that settlement holds, recorded or not
+	Chains   []ChainFinality  `pb:"5"`
+	Signers  []common.Address `pb:"6"` // the active signers: added and not retired
 	// Withdrawing is whether an announced withdrawal has yet to be carried out.
-	Withdrawing bool `rlp:"optional"`
+	Withdrawing bool `pb:"7"`
 
 	// Basis is the latest that came with an accepted statement.
-	Basis Basis `rlp:"optional"`
+	Basis Basis `pb:"8"`
 	// AskedMs is the SentMs of the question.
-	AskedMs uint64 `rlp:"optional"`
+	AskedMs uint64 `pb:"9"`
 	// ProvenMs is 0, or the SentMs of an earlier question WithProof. The status then includes every block that had ended
 	// when that was sent. AskedMs shows no such thing, since a leader answers for a while after it has been replaced.
-	ProvenMs uint64 `rlp:"optional"`
+	ProvenMs uint64 `pb:"10"`
 	// Eras is at least as recent as the rest of the status.
-	Eras Eras `rlp:"optional"`
+	Eras Eras `pb:"11"`
 }
 
 // AskedAt returns when the question was sent, for its sender, who gets the answer now. A link that lags delivers a
@@ -141,20 +141,13 @@ func sentAt(now time.Time, sentMs uint64) time.Time {
 	return now.Add(-now.Sub(time.UnixMilli(int64(sentMs))).Abs())
 }
 
-// ForBook returns a copy for the sequencers' log, whose format has only the fields up to Withdrawing.
-func (s SettlementStatus) ForBook() *SettlementStatus {
-	s.Basis, s.AskedMs, s.ProvenMs = Basis{}, 0, 0
-	s.Eras = Eras{}
-	return &s
-}
-
 // RelayedSettlementStatus passes each new status on to the other sequencers, so that the leader needs no connection to
 // settlement (G20). It is also how a follower of settlement passes on its leader's status; see Relay.
 type RelayedSettlementStatus struct {
 	Status *SettlementStatus `pb:"1,required"`
 	// AgeMs is how long ago the relaying sequencer asked for the status. The receiver cannot tell from AskedMs, which is
 	// by another clock.
-	AgeMs uint64
+	AgeMs uint64 `pb:"2"`
 }
 
 // MaxInclusions is how many of a chain's newest non-empty blocks a SettlementStatus can describe. The sequencers never
@@ -163,20 +156,20 @@ const MaxInclusions = 64
 
 // A ChainFinality is settlement's knowledge of one chain.
 type ChainFinality struct {
-	Final      promise.BlockNumber
-	FinalHash  common.Hash
-	Accepted   promise.BlockNumber // the last block that settlement holds, perhaps for its next block
-	Inclusions []Inclusion         // the non-empty final blocks after After, in order
-	After      promise.BlockNumber // from WantSettlementStatus.Final
+	Final      promise.BlockNumber `pb:"1"`
+	FinalHash  common.Hash         `pb:"2"`
+	Accepted   promise.BlockNumber `pb:"3"` // the last block that settlement holds, perhaps for its next block
+	Inclusions []Inclusion         `pb:"4"` // the non-empty final blocks after After, in order
+	After      promise.BlockNumber `pb:"5"` // from WantSettlementStatus.Final
 	// AcceptedHash is the hash of block Accepted.
-	AcceptedHash common.Hash
+	AcceptedHash common.Hash `pb:"6"`
 }
 
 // An Inclusion says which positions of a final block hold a transaction: all those before End, except Voids.
 type Inclusion struct {
-	Block promise.BlockNumber
-	End   promise.Position
-	Voids []promise.Position
+	Block promise.BlockNumber `pb:"1"`
+	End   promise.Position    `pb:"2"`
+	Voids []promise.Position  `pb:"3"`
 	// FinalAt is the settlement block that made the block final.
-	FinalAt uint64
+	FinalAt uint64 `pb:"4"`
 }

@@ -14,7 +14,7 @@ import (
 // Hash returns the block's hash in a network with that genesis.
 func (h *Header) Hash(g *genesis.Genesis) common.Hash {
 	chain := g.ChainByID(h.ChainID)
-	if !g.EthereumHashes || chain < 0 { // No header of an unknown chain is valid, but it may be hashed to find that out.
+	if chain < 0 { // No header of an unknown chain is valid, but it may be hashed to find that out.
 		return h.plainHash()
 	}
 	return h.Ethereum(g, chain).Hash()
@@ -37,6 +37,7 @@ func (h *Header) Ethereum(g *genesis.Genesis, chain int) *types.Header {
 		GasUsed:    h.GasUsed,
 		BaseFee:    new(big.Int).SetUint64(g.Chains[chain].BaseFee),
 		Time:       uint64(g.SealMs(chain, h.Number) / 1000),
+		MixDigest:  h.plainHash(), // So the block's hash also covers the chain ID, and TxRoot in every case.
 
 		Difficulty:  new(big.Int),
 		ReceiptHash: types.EmptyReceiptsHash,
@@ -46,9 +47,6 @@ func (h *Header) Ethereum(g *genesis.Genesis, chain int) *types.Header {
 	// because it has no positions or only void ones.
 	if h.GasUsed == 0 {
 		shown.TxHash = types.EmptyTxsHash
-	}
-	if g.EthereumHashes {
-		shown.MixDigest = h.plainHash() // So the block's hash also covers the chain ID, and TxRoot in every case.
 	}
 	return shown
 }

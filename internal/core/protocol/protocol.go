@@ -16,6 +16,9 @@
 //     have the sender ask transport.Transport.Version. Do the same before a route gains a role.
 //   - Never change a tag, or a field's number, type or meaning. Add another, send both, and remove the old one in the
 //     next release, which raises OldestVersion.
+//   - A transfer that streams a disk's format changes with that format, or under a new name.
+//
+// What a disk stores has types of its own, except for a few small values, whose stored fields stored_test.go pins.
 package protocol
 
 import (

@@ -8,30 +8,35 @@ var raftRoutes = []Route{
 // Raft wraps a message of etcd's raft with the facts that replicas need in order to treat a restarted replica as
 // suspect. See package raftlog.
 type Raft struct {
-	LogID         uint64 // see raftlog.Config.LogID
-	Incarnation   uint64 // the sender's incarnation
-	ToIncarnation uint64 // the receiver's incarnation, as far as the sender knows
-	Suspect       bool   // the sender has not caught up since it started
-	CanLead       bool   // the sender could lead at once
-	Leading       bool   // the sender leads; Raft itself does not announce that a leader steps down
-	Voting        bool   // a vote of the sender waits for the sender's disk
-	Unheard       bool   // the sender has had no message from the receiver for several election timeouts
-	ToMajority    uint64 // the sender's round trip to a majority, in heartbeat intervals; the maximum if it hears nobody
+	LogID         uint64 `pb:"1"` // see raftlog.Config.LogID
+	Incarnation   uint64 `pb:"2"` // the sender's incarnation
+	ToIncarnation uint64 `pb:"3"` // the receiver's incarnation, as far as the sender knows
+	Suspect       bool   `pb:"4"` // the sender has not caught up since it started
+	CanLead       bool   `pb:"5"` // the sender could lead at once
+	Leading       bool   `pb:"6"` // the sender leads; Raft itself does not announce that a leader steps down
+	Voting        bool   `pb:"7"` // a vote of the sender waits for the sender's disk
+	Unheard       bool   `pb:"8"` // the sender has had no message from the receiver for several election timeouts
+	ToMajority    uint64 `pb:"9"` // its round trip to a majority, in heartbeat intervals; the maximum if it hears nobody
 
-	Term, Commit              uint64 // the sender's term and commit index
-	DurableIndex, DurableTerm uint64 // the last entry on the sender's disk
-	Installed                 uint64 // the index of the last checkpoint that the sender got from a peer
-	Watermark                 uint64 // see raftlog.Replica.Watermark
+	// Term and Commit are the sender's term and commit index.
+	Term   uint64 `pb:"10"`
+	Commit uint64 `pb:"11"`
+	// DurableIndex and DurableTerm are the last entry on the sender's disk.
+	DurableIndex uint64 `pb:"12"`
+	DurableTerm  uint64 `pb:"13"`
+	Installed    uint64 `pb:"14"` // the index of the last checkpoint that the sender got from a peer
+	Watermark    uint64 `pb:"15"` // see raftlog.Replica.Watermark
 
 	// Beat counts the sender's heartbeat intervals. Echo is the last Beat that the sender got from ToIncarnation.
-	Beat, Echo uint64
+	Beat uint64 `pb:"16"`
+	Echo uint64 `pb:"17"`
 
-	Message []byte  // the encoded raft message; empty if only the fields above are sent
-	Entries []Entry // Message's entries, kept apart so that the sender's event loop need not copy them
+	Message []byte  `pb:"18"` // the encoded raft message; empty if only the fields above are sent
+	Entries []Entry `pb:"19"` // Message's entries, kept apart so that the sender's event loop need not copy them
 }
 
 // An Entry is one entry of a Raft log.
 type Entry struct {
-	Term uint64
-	Data []byte
+	Term uint64 `pb:"1"`
+	Data []byte `pb:"2"`
 }

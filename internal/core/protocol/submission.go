@@ -18,46 +18,50 @@ var submissionRoutes = []Route{
 
 // Heartbeat goes regularly from each sequencer to each gateway. A gateway submits to the leader with the highest epoch.
 type Heartbeat struct {
-	Epoch promise.Epoch
+	Epoch promise.Epoch `pb:"1"`
 	// Counter rises with each heartbeat. A gap shows that the link lost messages in an outage too short for an
 	// election.
-	Counter uint64
-	Leading bool
-	Slots   []OpenSlot // by chain; from a leader only
+	Counter uint64     `pb:"2"`
+	Leading bool       `pb:"3"`
+	Slots   []OpenSlot `pb:"4"` // by chain; from a leader only
 	// OldestWaiting is this gateway's oldest frame that still waits for the log, if any. That frame is delayed, not
 	// lost.
-	OldestWaiting FrameID
+	OldestWaiting FrameID `pb:"5"`
 	// Interval is the sender's time, in heartbeat intervals.
-	Interval uint64
+	Interval uint64 `pb:"6"`
 	// Signer is the address of the key with which a leader signs.
-	Signer common.Address
+	Signer common.Address `pb:"7"`
 	// Log is the era in which the sender's log began.
-	Log Era
+	Log Era `pb:"8"`
 	// Held is the latest Held.Basis that settlement is known to have.
-	Held Basis
+	Held Basis `pb:"9"`
 }
 
 // HeartbeatAck answers a Heartbeat. It lets a leader notice that it has lost gateways which a follower still reaches.
 // It repeats two fields of the Heartbeat.
 type HeartbeatAck struct {
-	Interval uint64
-	Leading  bool
+	Interval uint64 `pb:"1"`
+	Leading  bool   `pb:"2"`
 }
 
 // A FrameID identifies a Submit: the gateway's incarnation, its session, and the frame's number in that session.
-type FrameID struct{ Incarnation, Session, Frame uint64 }
+type FrameID struct {
+	Incarnation uint64 `pb:"1"`
+	Session     uint64 `pb:"2"`
+	Frame       uint64 `pb:"3"`
+}
 
 // An OpenSlot is a chain's open block, as keelhaul_slots shows it.
 type OpenSlot struct {
-	OpenBlock         promise.BlockNumber
-	GasLeft           uint64
-	Accepting         bool
-	MinGasPrice       uint64      // admits a plain transfer to a recipient that is not in demand
-	SuggestedGasPrice uint64      // admits a transfer to any recipient, with room for the price to rise
-	MaxPenalty        uint256.Int // the largest penalty on sale
-	CommitCursor      Cursor      // the end of the chain's promised legs, which keelhaul_slots does not show
-	TimeMs            uint64      // the leader's clock, by which requests expire
-	ClosedUntilMs     uint64      // at TimeMs, the blocks that seal by this time are past their cut-off
+	OpenBlock         promise.BlockNumber `pb:"1"`
+	GasLeft           uint64              `pb:"2"`
+	Accepting         bool                `pb:"3"`
+	MinGasPrice       uint64              `pb:"4"` // admits a plain transfer to a recipient that is not in demand
+	SuggestedGasPrice uint64              `pb:"5"` // admits a transfer to any recipient, with room for the price to rise
+	MaxPenalty        uint256.Int         `pb:"6"` // the largest penalty on sale
+	CommitCursor      Cursor              `pb:"7"` // the end of the chain's promised legs; not in keelhaul_slots
+	TimeMs            uint64              `pb:"8"` // the leader's clock, by which requests expire
+	ClosedUntilMs     uint64              `pb:"9"` // at TimeMs, the blocks that seal by this time are past their cut-off
 }
 
 // Submit carries one frame of requests. Within a session, the leader accepts frames only in the order 0, 1, 2 and so
@@ -65,9 +69,11 @@ type OpenSlot struct {
 // starts a new session and sends all its unanswered requests again. An older copy can then neither reorder the requests
 // nor be admitted after a refusal.
 type Submit struct {
-	Incarnation, Session, Frame uint64
-	Epoch                       promise.Epoch
-	Requests                    []byte // the requests one after another, as AppendRequest encodes them
+	Incarnation uint64        `pb:"1"`
+	Session     uint64        `pb:"2"`
+	Frame       uint64        `pb:"3"`
+	Epoch       promise.Epoch `pb:"4"`
+	Requests    []byte        `pb:"5"` // the requests one after another, as AppendRequest encodes them
 }
 
 // Answer gives an outcome for each request of a frame, once the frame is committed. The leader may join the session's
@@ -82,17 +88,19 @@ type Submit struct {
 // the ticket, and that stands for a frame of its own from then on. It counts only in the session of the ticket, because
 // a later session has sent the request again.
 type Answer struct {
-	Incarnation, Session, Frame uint64
-	Late                        bool
-	Outcomes                    []Outcome
-	Batches                     []SignedBatch
+	Incarnation uint64        `pb:"1"`
+	Session     uint64        `pb:"2"`
+	Frame       uint64        `pb:"3"`
+	Late        bool          `pb:"4"`
+	Outcomes    []Outcome     `pb:"5"`
+	Batches     []SignedBatch `pb:"6"`
 	// Tickets has the ticket of each outcome, if the outcomes are those of requests that have waited.
-	Tickets []uint64
+	Tickets []uint64 `pb:"7"`
 	// Unheld is the entry that settlement must hold before no older log can undo a refusal of this answer, or zero if
 	// settlement holds it already.
-	Unheld Basis
+	Unheld Basis `pb:"8"`
 	// IsRevised says that a later entry than the requests' own had a part in their outcomes.
-	IsRevised bool
+	IsRevised bool `pb:"9"`
 }
 
 // FirstWaitedFrame is the lowest Frame of an Answer with Tickets. No session sends that many frames.
@@ -100,19 +108,19 @@ const FirstWaitedFrame = 1 << 63
 
 // An Outcome is a refusal, a receipt, or the answer to a query.
 type Outcome struct {
-	Deferred  bool // the outcome follows in a Late answer
-	IsRepeat  bool // the promise was won by another request, and not by this one or an earlier copy of it
-	Refusal   refusal.Reason
-	Chain     uint8         // the chain's index, if a refusal concerns one chain
-	Leg       uint8         // the index of the transaction whose nonce is refused
-	Number    uint64        // one of four numbers; read it with Sequence, Ticket, NextNonce or MinGasPrice
-	Batch     uint16        // the index of the promise's batch in Answer.Batches
-	Statement []byte        // wire.AppendStatement; empty if there is no promise
-	Proof     []common.Hash // the Merkle proof, if the batch comes without its tree
+	Deferred  bool           `pb:"1"` // the outcome follows in a Late answer
+	IsRepeat  bool           `pb:"2"` // the promise was won by another request, not by this one or a copy of it
+	Refusal   refusal.Reason `pb:"3"`
+	Chain     uint8          `pb:"4"` // the chain's index, if a refusal concerns one chain
+	Leg       uint8          `pb:"5"` // the index of the transaction whose nonce is refused
+	Number    uint64         `pb:"6"` // one of four numbers; read it with Sequence, Ticket, NextNonce or MinGasPrice
+	Batch     uint16         `pb:"7"` // the index of the promise's batch in Answer.Batches
+	Statement []byte         `pb:"8"` // wire.AppendStatement; empty if there is no promise
+	Proof     []common.Hash  `pb:"9"` // the Merkle proof, if the batch comes without its tree
 	// WaitMs, if it is not 0, means that the request waits in the book, for at most that much longer.
-	WaitMs uint32
+	WaitMs uint32 `pb:"10"`
 	// Amount is the answer to a balance query or, with refusal.PenaltyTooLow, the penalty that the fees buy.
-	Amount *uint256.Int
+	Amount *uint256.Int `pb:"11"`
 }
 
 // Ticket returns the number by which a later Answer names the request. It is valid only with WaitMs.
@@ -130,7 +138,7 @@ func (o *Outcome) MinGasPrice() uint64 { return o.Number }
 
 // A SignedBatch is all that the receipts of a batch share.
 type SignedBatch struct {
-	Batch     promise.Batch
-	Tree      []byte // promise.Tree, flat; empty for the batch of an earlier frame
-	Signature promise.Signature
+	Batch     promise.Batch     `pb:"1"`
+	Tree      []byte            `pb:"2"` // promise.Tree, flat; empty for the batch of an earlier frame
+	Signature promise.Signature `pb:"3"`
 }

@@ -19,7 +19,10 @@ var witnessesRoutes = []Route{
 // A Basis names a committed entry of the sequencers' log, and comes with promises that no later entry has changed. A
 // log that ends before it may reach the same sequence numbers, but with other promises: it may hold their requests, and
 // lack the entry that placed those anew.
-type Basis struct{ Index, Term uint64 }
+type Basis struct {
+	Index uint64 `pb:"1"`
+	Term  uint64 `pb:"2"`
+}
 
 // Before reports whether b is the earlier of two entries.
 func (b Basis) Before(other Basis) bool {
@@ -36,8 +39,8 @@ func (b Basis) Max(other Basis) Basis {
 
 // Testimony passes on what a chain has just reported, so that a sequencer need not reach every chain itself.
 type Testimony struct {
-	Chain uint8
-	HighestSequence
+	Chain           uint8 `pb:"1"`
+	HighestSequence `pb:"2"`
 }
 
 // WantHighestSequence asks a chain for a HighestSequence. Sequencers that may all have lost promises send it before
@@ -46,8 +49,8 @@ type WantHighestSequence struct{}
 
 // HighestSequence says how far the promises go that a witness has received.
 type HighestSequence struct {
-	Sequence promise.Sequence // as in Pong
-	Basis    Basis            // the latest that came with a promise
+	Sequence promise.Sequence `pb:"1"` // as in Pong
+	Basis    Basis            `pb:"2"` // the latest that came with a promise
 }
 
 // WantAccounts asks a chain for the rows of its accounts from Row on, after an override. Block must be final, and

@@ -23,6 +23,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/nodecall"
 )
 
 // maxAnswerBytes bounds how much of a node's answer is read.
@@ -142,14 +143,14 @@ func (m *Monitor) Poll(ctx context.Context) *Overview {
 // as before until it restarts, so it is asked in that way too.
 func (m *Monitor) statusOf(ctx context.Context, node config.Node) *nodeStatus {
 	began := time.Now()
-	s := get(ctx, m.client, node.URL()+"/status", readStatus(node.Name))
+	s := get(ctx, m.client, m.statusURL(node), readStatus(node.Name))
 	if s != nil || node.Role != config.Gateway {
 		return s
 	}
 	ctx, cancel := context.WithDeadline(ctx, began.Add(m.client.Timeout))
 	defer cancel()
 	node.HTTPS = !node.HTTPS
-	if s = get(ctx, m.client, node.URL()+"/status", readStatus(node.Name)); s != nil {
+	if s = get(ctx, m.client, m.statusURL(node), readStatus(node.Name)); s != nil {
 		s.otherScheme = true
 	}
 	return s
@@ -159,7 +160,7 @@ func (m *Monitor) statusOf(ctx context.Context, node config.Node) *nodeStatus {
 // returns none if no sequencer answers.
 func (m *Monitor) GatewayNames(ctx context.Context) (names []string) {
 	for _, node := range m.network.Of(config.Sequencer) {
-		if s := get(ctx, m.client, node.URL()+"/status", readStatus(node.Name)); s != nil {
+		if s := get(ctx, m.client, m.statusURL(node), readStatus(node.Name)); s != nil {
 			names = append(names, s.GatewayNames...)
 		}
 	}
@@ -173,7 +174,7 @@ func (m *Monitor) SettlementBlock(ctx context.Context) uint64 {
 	var requests sync.WaitGroup
 	for i, node := range nodes {
 		requests.Go(func() {
-			s := get(ctx, m.client, node.URL()+"/status", readStatus(node.Name))
+			s := get(ctx, m.client, m.statusURL(node), readStatus(node.Name))
 			if s != nil && s.Ready && s.Genesis == m.network.Genesis.Hash() {
 				blocks[i] = s.SettlementBlock
 			}
@@ -189,13 +190,17 @@ func (m *Monitor) IsRunning(ctx context.Context, node config.Node) bool {
 	return s != nil && s.Genesis == m.network.Genesis.Hash()
 }
 
+func (m *Monitor) statusURL(node config.Node) string { return nodecall.URL(m.network, node, "/status") }
+
 // get fetches a URL and decodes the body with read. It returns nil if the node gives no valid answer.
 func get[T any](ctx context.Context, client *http.Client, url string, read func(io.Reader) (*T, error)) *T {
+	ctx, cancel := context.WithTimeout(ctx, client.Timeout)
+	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return nil
 	}
-	response, err := client.Do(request)
+	response, err := nodecall.Do(request, client)
 	if err != nil {
 		return nil
 	}

@@ -44,16 +44,16 @@ func newBookLog(t *testing.T, last uint64) *bookLog {
 	}
 	l.fingerprints = append(l.fingerprints, book.Fingerprint())
 	for index := uint64(1); index <= last; index++ {
-		status := &protocol.SettlementStatus{
+		status := &admission.SettlementStatus{
 			Height:   index,
 			Recorded: book.NextSequence - 1,
 			Escrow:   l.genesis.Escrow,
-			Chains:   make([]protocol.ChainFinality, 2),
+			Chains:   make([]admission.ChainFinality, 2),
 		}
 		if index > 1 {
 			final := promise.BlockNumber(index - 1)
 			inclusions := []protocol.Inclusion{{Block: final, End: 1}}
-			status.Chains[0] = protocol.ChainFinality{Final: final, After: final - 1, Inclusions: inclusions}
+			status.Chains[0] = admission.ChainFinality{Final: final, After: final - 1, Inclusions: inclusions}
 		}
 		entry := admission.Entry{ElapsedMs: 8000, Settlement: status}
 		for chain, first := range []uint64{index, 1} {

@@ -12,9 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ethereum/go-ethereum/rlp"
-
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/protobuf"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/transport"
@@ -52,7 +51,7 @@ func operatorOfReplicas(t *testing.T, answer func(*sequencer.AdminRequest, *sequ
 		t.Cleanup(func() { replica.Close() })
 		replica.Offer("admin", func(_ config.Node, argument []byte, w io.Writer) error {
 			var request sequencer.AdminRequest
-			if err := rlp.DecodeBytes(argument, &request); err != nil {
+			if err := protobuf.DecodeWhole(argument, &request); err != nil {
 				return err
 			}
 			status := sequencer.AdminStatus{Name: name, Epoch: 1}
@@ -61,7 +60,7 @@ func operatorOfReplicas(t *testing.T, answer func(*sequencer.AdminRequest, *sequ
 			if err := answer(&request, &status); err != nil {
 				return err
 			}
-			return rlp.Encode(w, &status)
+			return protobuf.Write(w, &status)
 		})
 		go replica.Serve(listener, func(string, []any) {})
 	}

@@ -62,11 +62,11 @@ func steadyLog(g *genesis.Genesis, requests int) (log [][]byte) {
 		open := ms/2000 + 2
 		entry := Entry{ElapsedMs: 1, Windows: make([]BlockWindow, len(g.Chains)), Frames: make([][]byte, 2)}
 		if ms%1000 == 0 {
-			entry.Settlement = &protocol.SettlementStatus{
+			entry.Settlement = &SettlementStatus{
 				Height:   ms/1000 + 1,
 				Escrow:   g.Escrow,
 				Recorded: promise.Sequence(ms * perMs),
-				Chains:   make([]protocol.ChainFinality, len(g.Chains)),
+				Chains:   make([]ChainFinality, len(g.Chains)),
 			}
 		}
 		for i := range g.Chains {

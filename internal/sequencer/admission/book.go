@@ -218,7 +218,7 @@ func (b *Book) Decide(at checkpoint.EntryID, e *Entry, decided func(*Decisions))
 }
 
 // applySettlementStatus takes the escrow and the chains' final blocks from a status, unless the book has a newer one.
-func (b *Book) applySettlementStatus(status *protocol.SettlementStatus, windows []BlockWindow) {
+func (b *Book) applySettlementStatus(status *SettlementStatus, windows []BlockWindow) {
 	if status.Height < b.Height {
 		return
 	}

@@ -39,7 +39,7 @@ type rig struct {
 	*Book
 	genesis *genesis.Genesis
 	windows []BlockWindow
-	status  protocol.SettlementStatus
+	status  SettlementStatus
 
 	log      [][]byte // by index; the first entry has index 1
 	logFirst uint64   // the entries before this one have been dropped
@@ -70,7 +70,7 @@ func newRig(t rapid.TB, changes ...func(*genesis.Genesis)) *rig {
 	r.logFirst = 1
 	r.disk = memlog.NewDisk(len(Streams))
 	r.restart()
-	r.status = protocol.SettlementStatus{Escrow: g.Escrow, Chains: make([]protocol.ChainFinality, 2)}
+	r.status = SettlementStatus{Escrow: g.Escrow, Chains: make([]ChainFinality, 2)}
 	r.sendStatus()
 	return r
 }

@@ -216,7 +216,7 @@ func (c *chain) markRecovering(address common.Address) {
 }
 
 // applyFinality records which legs of the newly final blocks were included. The cleanup closes the legs later.
-func (c *chain) applyFinality(status *protocol.ChainFinality, height uint64) {
+func (c *chain) applyFinality(status *ChainFinality, height uint64) {
 	for _, inclusion := range status.Inclusions {
 		if inclusion.Block <= c.Final {
 			continue

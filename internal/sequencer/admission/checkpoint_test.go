@@ -134,7 +134,7 @@ func (h *history) nextRequest(nonces map[spend]uint64) *protocol.Request {
 }
 
 // nextStatus makes a block final on some chains, and moves their block windows.
-func (h *history) nextStatus() *protocol.SettlementStatus {
+func (h *history) nextStatus() *SettlementStatus {
 	h.status.Height++
 	if h.oneIn(2) {
 		h.status.Recorded = max(

@@ -34,9 +34,9 @@ type Entry struct {
 	// PlacesAnew means that the entries after Decided are late entries, and get this entry's block windows.
 	PlacesAnew bool
 
-	Settlement    *protocol.SettlementStatus `rlp:"nil"`
-	Override      *Override                  `rlp:"nil"`
-	AccountsChunk *AccountsChunk             `rlp:"nil"`
+	Settlement    *SettlementStatus `rlp:"nil"`
+	Override      *Override         `rlp:"nil"`
+	AccountsChunk *AccountsChunk    `rlp:"nil"`
 	Pauses        []Pause
 
 	// TimeMs is the Unix time on the leader's clock at which it chose the windows.
@@ -145,8 +145,8 @@ type Override struct {
 
 // A Pause is an operator's request to stop giving promises on a chain, or to resume.
 type Pause struct {
-	Chain  uint8
-	Paused bool
+	Chain  uint8 `pb:"1"`
+	Paused bool  `pb:"2"`
 }
 
 // An AccountsChunk is a part of a chain's own accounts. The legs of lost promises may have been included, so the book
