@@ -39,6 +39,10 @@ a list takes two bytes, so the decoder has a budget of 16 times the input, plus 
 encoding now, so nothing that is hashed uses this format. And a field that is absent looks like a zero, so a pointer that
 its receiver relies on is marked `required`.
 
+**What guards it.** `testdata/numbers.txt` in package `protocol` has every tag and field number that was ever used, and a
+test fails if one changes its type or is used again. Checkpoints, a chain's blocks and the record are still streamed in
+the formats of their disks. A release that changes one of those must go on reading the one before.
+
 ## The handshake
 
 Each version is an ALPN name, so TLS agrees on one at no further round trip. A reply to the hello would have cost one, on

@@ -183,25 +183,23 @@ func (d *decoder) delimited(b []byte, f *field, v reflect.Value) error {
 	return nil
 }
 
-// complete checks that a decoded struct has its required fields, and points each nil *uint256.Int to a zero.
-func (d *decoder) complete(l *layout, message reflect.Value) error {
-	if !l.needsCompletion {
+// checkRequired returns an error unless a decoded struct, and each one inside it, has its required fields.
+func (l *layout) checkRequired(message reflect.Value) error {
+	if !l.hasRequired {
 		return nil
 	}
 	for _, f := range l.fields {
 		var err error
 		switch v := message.Field(f.index); {
-		case !f.needsCompletion():
-		case f.isList:
-			for i := 0; f.kind == messageKind && i < v.Len() && err == nil; i++ {
-				err = d.complete(f.layout, reflect.Indirect(v.Index(i)))
-			}
 		case f.isRequired && v.IsNil():
 			err = errMissing
-		case f.kind == uint256Kind:
-			err = d.allocate(v)
+		case f.kind != messageKind:
+		case f.isList:
+			for i := 0; i < v.Len() && err == nil; i++ {
+				err = f.layout.checkRequired(reflect.Indirect(v.Index(i)))
+			}
 		case !f.isPointer || !v.IsNil():
-			err = d.complete(f.layout, reflect.Indirect(v))
+			err = f.layout.checkRequired(reflect.Indirect(v))
 		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", f.name, err)

@@ -36,8 +36,8 @@ func (k kind) isNumber() bool { return k <= signedKind }
 type layout struct {
 	fields   []*field
 	byNumber []*field // nil where the struct has no field of that number
-	// needsCompletion is set if the struct, or one inside it, has a field that must not be left nil.
-	needsCompletion bool
+	// hasRequired is set if the struct, or one inside it, has a required field.
+	hasRequired bool
 }
 
 // A field is a value, a pointer to one, or a list of either.
@@ -76,9 +76,6 @@ func newLayout(t reflect.Type, outer []reflect.Type) *layout {
 		if !declared.IsExported() || declared.Tag.Get("pb") == "-" {
 			continue
 		}
-		if declared.Tag.Get("pb") == "" { // A field without a tag is numbered by its place.
-			declared.Tag = reflect.StructTag(fmt.Sprintf(`pb:"%d"`, declared.Index[0]+1))
-		}
 		f, err := newField(declared, append(outer, t))
 		if err == nil && l.field(f.number) != nil {
 			err = fmt.Errorf("it has the same number as %s", l.field(f.number).name)
@@ -89,7 +86,7 @@ func newLayout(t reflect.Type, outer []reflect.Type) *layout {
 		l.fields = append(l.fields, f)
 		l.byNumber = append(l.byNumber, make([]*field, max(0, int(f.number)+1-len(l.byNumber)))...)
 		l.byNumber[f.number] = f
-		l.needsCompletion = l.needsCompletion || f.needsCompletion()
+		l.hasRequired = l.hasRequired || f.isRequired || (f.layout != nil && f.layout.hasRequired)
 	}
 	if len(l.fields) == 0 && t.NumField() > 0 {
 		panic(fmt.Sprintf("%v cannot be sent, because it exports none of its fields", t))
@@ -134,10 +131,6 @@ func newField(declared reflect.StructField, outer []reflect.Type) (*field, error
 		f.key = protowire.EncodeTag(f.number, protowire.VarintType)
 	}
 	return f, nil
-}
-
-func (f *field) needsCompletion() bool {
-	return f.isRequired || (f.isPointer && f.kind == uint256Kind) || (f.layout != nil && f.layout.needsCompletion)
 }
 
 // kindOf returns the kind of a type that is sent as one value.

@@ -18,7 +18,7 @@
 //	signed integers                 sint64
 //	string, []byte, [N]byte         bytes
 //	[][N]byte, such as hashes       bytes, one array after the other
-//	uint256.Int, *uint256.Int       bytes, big-endian; the pointer is never nil after decoding
+//	uint256.Int, *uint256.Int       bytes, big-endian
 //	a struct, or a pointer to one   a message
 //	a slice of any of these         a repeated field, packed if it holds numbers
 //
@@ -72,7 +72,7 @@ func decode(encoded []byte, message any, d decoder) error {
 	layout := layoutOf(v.Type())
 	err := d.message(encoded, layout, v)
 	if err == nil {
-		err = d.complete(layout, v)
+		err = layout.checkRequired(v)
 	}
 	if err != nil {
 		return fmt.Errorf("malformed %s: %w", v.Type().Name(), err)

@@ -65,9 +65,9 @@ func TestEveryTypeSurvivesAtEveryLength(t *testing.T) {
 	}
 }
 
-func TestAnAmountThatWasNotSentIsZeroAndAMessageIsNil(t *testing.T) {
+func TestAPointerThatWasNotSentIsNil(t *testing.T) {
 	var got everything
-	if err := Decode(nil, &got); err != nil || got.Optional != nil || !got.Inner.Amount.IsZero() {
+	if err := Decode(Encode(new(everything)), &got); err != nil || got.Optional != nil || got.Inner.Amount != nil {
 		t.Errorf("got %+v and the error %v", got, err)
 	}
 }
@@ -158,7 +158,9 @@ func TestAStructThatWouldLoseDataIsRefused(t *testing.T) {
 	type twice struct {
 		A, B bool `pb:"1"`
 	}
-	for _, message := range []any{new(recursive), new(twice), new(of[time.Time]), new(of[float64]), new(of[[][]uint64])} {
+	for _, message := range []any{
+		new(recursive), new(twice), new(struct{ Unnumbered bool }), new(of[time.Time]), new(of[float64]), new(of[[][]uint64]),
+	} {
 		func() {
 			defer func() { recover() }()
 			Encode(message)

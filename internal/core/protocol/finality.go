@@ -110,7 +110,7 @@ type Relay struct {
 type SettlementStatus struct {
 	Height uint64 `pb:"1"`
 	// Escrow is the amount that may back promises, whether reserved or free, less debt and announced withdrawals.
-	Escrow   *uint256.Int     `pb:"2"`
+	Escrow   *uint256.Int     `pb:"2,required"`
 	Recorded promise.Sequence `pb:"3"` // the highest sequence number of the promise log in the record
 	Accepted promise.Sequence `pb:"4"` // the highest sequence number that settlement holds, recorded or not
 	Chains   []ChainFinality  `pb:"5"`

@@ -17,16 +17,21 @@ var membersRoutes = []Route{
 // ForwardedAction passes a claim, a conflict or an operator transaction from the settlement member that received it to
 // the leader. The member sends the action again until it is in the record.
 type ForwardedAction struct {
-	Action []byte // record.Action.Encode
-	Client uint64 // tells the IP addresses and API keys that sent actions apart, so that they can take turns
+	Action []byte `pb:"1"` // record.Action.Encode
+	Client uint64 `pb:"2"` // tells the IP addresses and API keys that sent actions apart, so that they can take turns
 }
 
 // WantLogEnd asks another settlement member where its Raft log ends. A member asks in order to prove that it is
 // current, and asks again with another ID if it gets too few answers.
-type WantLogEnd struct{ ID uint64 }
+type WantLogEnd struct {
+	ID uint64 `pb:"1"`
+}
 
 // LogEnd answers WantLogEnd with the index of the last entry, committed or not.
-type LogEnd struct{ ID, Index uint64 }
+type LogEnd struct {
+	ID    uint64 `pb:"1"`
+	Index uint64 `pb:"2"`
+}
 
 // Fingerprint returns the start of a block's hash. That tells apart two histories, neither of which is forged.
 func Fingerprint(hash common.Hash) uint64 { return binary.BigEndian.Uint64(hash[:]) }
