@@ -1,8 +1,6 @@
 package protocol
 
 import (
-	"encoding/binary"
-
 	"github.com/ethereum/go-ethereum/common"
 )
 
@@ -32,9 +30,6 @@ type LogEnd struct {
 	ID    uint64 `pb:"1"`
 	Index uint64 `pb:"2"`
 }
-
-// Fingerprint returns the start of a block's hash. That tells apart two histories, neither of which is forged.
-func Fingerprint(hash common.Hash) uint64 { return binary.BigEndian.Uint64(hash[:]) }
 
 // DiskReport tells the other members what a member's disk holds, ten times a second. They compare their records by it,
 // and decide by it whether an election after a restart of most members is safe.

@@ -19,7 +19,7 @@
 //
 //   - fs.go defines FS, the file system interface. os_linux.go implements FS, and stall.go makes that implementation
 //     stall for fault tests. Package memfs is an FS that simulates power cuts.
-//   - log.go has the operations of Log, and segment.go has its file format and its recovery after a restart.
+//   - log.go changes a Log, open.go opens it, read.go reads it, and sync.go makes it durable. segment.go has its files.
 //   - holes.go has the index that tells damage from a torn write, and lets a log keep the records beyond damage.
 //   - migrate.go rewrites the previous release's segments whose records refer to another log's files.
 //   - file.go reads and writes whole files, and dir.go makes, lists and removes directories durably.

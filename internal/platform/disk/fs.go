@@ -20,8 +20,6 @@ type FS interface {
 	// Exchange atomically swaps two files of one directory. It acts as Rename if the second file is missing, or if the
 	// file system cannot swap files.
 	Exchange(from, to string) error
-	// Link makes a hard link to a file.
-	Link(from, to string) error
 	// Remove removes a file or an empty directory.
 	Remove(path string) error
 	// SyncDir makes the names in a directory durable.
@@ -39,8 +37,6 @@ type File interface {
 	Name() string
 	// Size returns the length of the file.
 	Size() (int64, error)
-	// Identity returns a comparable value that is the same for all names of one file, and for no other open file.
-	Identity() (any, error)
 	// Truncate sets the length of the file.
 	Truncate(size int64) error
 	// Sync makes the content and the size of the file durable.

@@ -52,10 +52,6 @@ func (osFS) Exchange(from, to string) error {
 	})
 }
 
-func (osFS) Link(from, to string) error {
-	return onDevice(func() error { return os.Link(from, to) })
-}
-
 func (osFS) Remove(path string) error {
 	return onDevice(func() error { return os.Remove(path) })
 }
@@ -110,12 +106,6 @@ func (f osFile) LockToRead() bool {
 	}
 	named, err := os.Stat(f.Name())
 	return err == nil && os.SameFile(held, named)
-}
-
-func (f osFile) Identity() (any, error) {
-	var stat unix.Stat_t
-	err := unix.Fstat(f.fd(), &stat)
-	return [2]uint64{stat.Dev, stat.Ino}, err
 }
 
 func (f osFile) LockToWrite(maxLinks int) bool {

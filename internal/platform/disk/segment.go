@@ -209,23 +209,6 @@ func scanSegment(fsys FS, path string, readOnly bool) (s *segment, err error) {
 	return s, s.scanWithHoles(ends)
 }
 
-// scan indexes the records of the segment's file, up to the first bad one.
-func (s *segment) scan() (err error) {
-	if s.allocated, err = s.file.Size(); err != nil {
-		return err
-	}
-	in := &scanBuffer{file: s.file, fileSize: s.allocated}
-	for found := true; found && err == nil; {
-		end := s.end()
-		found, err = s.scanRecord(in, end)
-		if !found && err == nil {
-			found, err = s.scanRecord(in, pageEnd(end))
-		}
-	}
-	s.written, s.synced = s.end(), s.end()
-	return err
-}
-
 // scanWithHoles finds the records of the segment's file, and the holes among them. ends is the segment's index.
 func (s *segment) scanWithHoles(ends []int64) (err error) {
 	if s.allocated, err = s.file.Size(); err != nil {

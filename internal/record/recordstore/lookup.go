@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"sort"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -148,34 +147,6 @@ func (s *Store) Position(
 	}
 	found, err := s.read(r.FinalAt, r.Offset+uint32(position)*common.HashLength, common.HashLength)
 	return common.BytesToHash(found), r.FinalAt, err
-}
-
-// RollupsFrom returns a final rollup block, followed by its chain's later blocks in the same settlement block. One
-// settlement block can hold thousands of them, and it is decoded only once.
-func (s *Store) RollupsFrom(chainID uint64, block promise.BlockNumber) ([]record.Rollup, error) {
-	s.mu.RLock()
-	r, err := s.rollup(chainID, block)
-	s.mu.RUnlock()
-	if err != nil {
-		return nil, err
-	}
-	b, err := s.Block(r.FinalAt)
-	if err != nil {
-		return nil, err
-	}
-	return slices.DeleteFunc(slices.Clone(b.Rollups), func(r record.Rollup) bool {
-		return r.Header.ChainID != chainID || r.Header.Number < block
-	}), nil
-}
-
-// FirstRollup returns the number of a chain's oldest retained block, if it has any.
-func (s *Store) FirstRollup(chainID uint64) (block promise.BlockNumber, ok bool) {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	if list := s.rollups[chainID]; len(list) > 0 {
-		return list[0].Number, true
-	}
-	return 0, false
 }
 
 // Forgotten returns a verdict from the BlockVerdicts.Forgotten of a retained block.

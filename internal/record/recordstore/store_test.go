@@ -91,10 +91,9 @@ func TestAStoreFindsAllThatItRetains(t *testing.T) {
 // checkBlock checks every kind of lookup in one block that blockAt made.
 func checkBlock(t *testing.T, s *Store, number, count uint64, pruned bool) {
 	hash, finalAt, positionErr := s.Position(7, promise.BlockNumber(2*number), 1)
-	rollups, rollupErr := s.RollupsFrom(7, promise.BlockNumber(2*number))
 	verdicts, _, verdictsErr := s.BlockVerdicts(number)
 	after, _, statementErr := s.Statement(promise.Sequence(1000*number + count))
-	for _, err := range []error{positionErr, rollupErr, verdictsErr, statementErr} {
+	for _, err := range []error{positionErr, verdictsErr, statementErr} {
 		unexpectedError := !pruned && err != nil
 		if errors.Is(err, refusal.Pruned) != pruned || unexpectedError {
 			t.Fatalf("block %d: %v", number, err)
@@ -104,10 +103,10 @@ func checkBlock(t *testing.T, s *Store, number, count uint64, pruned bool) {
 		return
 	}
 	want := common.Hash{byte(number)}
-	rollupIsRight := hash == want && finalAt == number && len(rollups) == 1 && rollups[0].At(1) == want
+	rollupIsRight := hash == want && finalAt == number
 	if !rollupIsRight || verdicts.Digest != want || after != nil {
-		t.Fatalf("block %d gave position %s at %d, rollup %v, verdicts %v and extra statement %v",
-			number, hash, finalAt, rollups, verdicts, after)
+		t.Fatalf("block %d gave position %s at %d, verdicts %v and extra statement %v",
+			number, hash, finalAt, verdicts, after)
 	}
 	for sequence := 1000 * number; sequence < 1000*number+count; sequence++ {
 		p, at, err := s.Statement(promise.Sequence(sequence))

@@ -61,34 +61,3 @@ func (s *Store) isPlain(p *promise.Promise, recordedAt, judgedAt uint64) bool {
 	}
 	return !wasDueBefore
 }
-
-// Rollups yields a chain's blocks from one number to another, as far as they are final and retained. The newest final
-// block is always retained.
-func (s *Store) Rollups(chain int, from, to promise.BlockNumber, yield func(*record.Rollup) error) error {
-	var newest record.Rollup
-	err := s.WithState(func(state *rules.State) error {
-		newest = state.Chains[chain].Final
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	id, last := newest.Header.ChainID, newest.Header.Number
-	oldest, retained := s.blocks.FirstRollup(id)
-	var unsent []record.Rollup // the rest of the settlement block that was read last
-	for number := max(from, oldest); retained && number < last && number <= to; number++ {
-		if len(unsent) == 0 {
-			if unsent, err = s.blocks.RollupsFrom(id, number); err != nil {
-				return err
-			}
-		}
-		if err := yield(&unsent[0]); err != nil {
-			return err
-		}
-		unsent = unsent[1:]
-	}
-	if from <= last && last <= to {
-		return yield(&newest)
-	}
-	return nil
-}

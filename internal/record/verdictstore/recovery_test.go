@@ -24,7 +24,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/record/ledger"
 	"github.com/keelhaul/keelhaul/internal/record/recordstore"
 	"github.com/keelhaul/keelhaul/internal/record/rules"
-	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
 	. "github.com/keelhaul/keelhaul/internal/record/verdictstore"
 	"github.com/keelhaul/keelhaul/internal/record/verdictstore/storetest"
 )
@@ -64,26 +63,6 @@ func TestADiskThatIsNotUnderstoodIsRefusedAndLeftAlone(t *testing.T) {
 				t.Fatalf("Open gave %v; the files are unchanged: %v", err, unchanged)
 			}
 		})
-	}
-}
-
-func TestAChainsBlocksAreSentWithOneReadOfEachSettlementBlock(t *testing.T) {
-	const overdue = 500
-	g, dir := rulestest.NewGame(t, rulestest.SmallGenesis(), t.TempDir()), t.TempDir()
-	for range overdue {
-		g.Seal(rulestest.Quay)
-	}
-	g.EndBlock()
-	storetest.Fill(t, g, dir, 1, g.Height)
-	f := storetest.OpenStore(t, g, dir, 1)
-	defer f.Close()
-	sent := 0
-	allocations := testing.AllocsPerRun(1, func() {
-		sent = 0
-		must(t, f.Rollups(rulestest.Quay, 1, overdue, func(*record.Rollup) error { sent++; return nil }))
-	})
-	if sent != overdue || allocations > 50*overdue {
-		t.Fatalf("sent %d blocks with %.0f allocations", sent, allocations)
 	}
 }
 

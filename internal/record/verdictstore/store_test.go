@@ -5,13 +5,11 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"math"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
 	. "github.com/keelhaul/keelhaul/internal/record/verdictstore"
 	"github.com/keelhaul/keelhaul/internal/record/verdictstore/storetest"
@@ -89,28 +87,6 @@ func TestVerdictsGoOnWhileACheckpointWaitsForTheDisk(t *testing.T) {
 	must(t, os.RemoveAll(filepath.Join(dir, CheckpointsDir)))
 	if release(); f.Close() == nil {
 		t.Error("a checkpoint cannot be written without its directory, but the error was lost")
-	}
-}
-
-func TestAChainsNewestBlockOutlivesPruning(t *testing.T) {
-	g, dir := storetest.BulkyGame(t), t.TempDir()
-	storetest.Fill(t, g, dir, 1, g.Height)
-	f := storetest.OpenStore(t, g, dir, 1)
-	defer f.Close()
-	for chain, wantMany := range []bool{rulestest.Ferrow: true, rulestest.Quay: false} {
-		var got []*record.Rollup
-		must(t, f.Rollups(chain, 1, math.MaxUint64, func(r *record.Rollup) error {
-			if len(got) > 0 && r.Header.ParentHash != got[len(got)-1].Header.Hash(g.Config) {
-				t.Fatalf("block %d does not follow the one before", r.Header.Number)
-			}
-			got = append(got, r)
-			return nil
-		}))
-		endsWithNewest := len(got) > 0 && got[len(got)-1].Header == g.Headers[chain] && got[len(got)-1].Count() > 0
-		gotMany := len(got) > 1
-		if !endsWithNewest || gotMany != wantMany {
-			t.Fatalf("chain %d gave %d blocks, which do not end with its newest", chain, len(got))
-		}
 	}
 }
 

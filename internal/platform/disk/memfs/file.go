@@ -19,8 +19,6 @@ type file struct {
 
 func (f *file) Name() string { return f.path }
 
-func (f *file) Identity() (any, error) { return f.inode, nil }
-
 func (f *file) Size() (int64, error) {
 	f.fsys.mu.Lock()
 	defer f.fsys.mu.Unlock()

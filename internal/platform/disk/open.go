@@ -1,0 +1,115 @@
+package disk
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// Open opens or creates the log in dir. It checks every record, and drops the first bad record and all later ones,
+// unless Options.KeepHoles keeps them. So the caller must assume that the log may have lost its end. A new log starts
+// at record 0; Reset makes it start at another number.
+func Open(dir string, options Options) (*Log, error) {
+	if options.SegmentBytes == 0 {
+		options.SegmentBytes = 64 << 20
+	}
+	options.MaxSyncDelay = cmp.Or(options.MaxSyncDelay, defaultMaxSyncDelay)
+	fsys := cmp.Or(options.FS, OS)
+	l := &Log{
+		fsys:     fsys,
+		dir:      dir,
+		options:  options,
+		recycled: recycledFiles{fsys: fsys, dir: dir, maxFileBytes: options.SegmentBytes*3/2 + overhangBytes},
+		dirty:    make(chan struct{}, 1),
+		pacer:    pacer{fsys: fsys},
+	}
+	if !options.ReadOnly {
+		if err := MakeDir(fsys, dir); err != nil {
+			return nil, err
+		}
+	}
+	if err := l.load(); err != nil {
+		return nil, fmt.Errorf("open log %s: %w", dir, err)
+	}
+	go l.backgroundLoop()
+	return l, nil
+}
+
+// load finds the records that the log keeps. Unless the log is read-only, load removes everything after them, and makes
+// what remains durable.
+func (l *Log) load() error {
+	indexes, err := ListOn(l.fsys, l.dir, indexSuffix)
+	if err != nil {
+		return err
+	}
+	found, err := scanSegments(l.fsys, l.dir, l.options.ReadOnly)
+	if err != nil {
+		return err
+	}
+	synced, err := l.syncedEnd(found, indexes)
+	if err != nil {
+		return errors.Join(err, closeAll(found))
+	}
+	var holesEnd uint64 // A bad record before holesEnd is a hole, and any other ends the log.
+	if l.options.KeepHoles {
+		holesEnd = synced
+	}
+	l.segments = slices.Clip(cutAtFirstHole(found, holesEnd))
+	dropped := found[len(l.segments):]
+	if len(found) > 0 && l.options.Check != nil {
+		if err := l.options.Check(l); err != nil {
+			return errors.Join(err, closeAll(found))
+		}
+	}
+	if l.options.ReadOnly {
+		if len(found) == 0 {
+			return ErrNoRecord
+		}
+		for s := l.last(); s.next() < holesEnd; { // The newest segment file is gone.
+			s.add(record{start: s.end(), end: s.end(), isHole: true})
+		}
+		return closeAll(dropped)
+	}
+	isLoss := synced > 0 && (len(found) == 0 || l.Next() < synced)
+	if isLoss && l.options.OnLoss != nil {
+		if err := l.options.OnLoss(); err != nil {
+			return errors.Join(err, closeAll(found))
+		}
+	}
+	return l.cleanUp(dropped, indexes, holesEnd)
+}
+
+// cleanUp removes what load has left out, and makes the rest durable. The log then reaches at least holesEnd.
+func (l *Log) cleanUp(dropped []*segment, indexes []string, holesEnd uint64) error {
+	if err := l.removeAll(dropped); err != nil {
+		return err
+	}
+	if err := l.recycled.find(l.segments); err != nil {
+		return err
+	}
+	if len(l.segments) == 0 {
+		if err := l.renewIndexes(indexes); err != nil {
+			return err
+		}
+		return l.Reset(0)
+	}
+	// What a dead process left in the page cache may not be on the device yet.
+	for _, s := range l.segments {
+		if err := s.file.Sync(); err != nil {
+			return err
+		}
+	}
+	if l.options.isIndexed() {
+		if err := l.SkipTo(holesEnd); err != nil {
+			return err
+		}
+		if err := l.renewIndexes(indexes); err != nil {
+			return err
+		}
+	}
+	if err := l.migrate(); err != nil {
+		return err
+	}
+	return l.TruncateFrom(l.Next())
+}

@@ -1,0 +1,109 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+)
+
+// Read returns a record, after verifying its checksums.
+func (l *Log) Read(number uint64) ([]byte, error) { return l.ReadInto(number, nil) }
+
+// ReadInto is like Read, but puts the record at the start of buffer if buffer has the capacity.
+func (l *Log) ReadInto(number uint64, buffer []byte) ([]byte, error) {
+	l.reading.RLock()
+	defer l.reading.RUnlock()
+	s, r := l.find(number)
+	if s == nil {
+		return nil, l.errMissing(number)
+	}
+	buffer = slices.Grow(buffer[:0], int(r.length()))[:r.length()]
+	if err := l.readPages(s, &r, number, buffer, 0); err != nil {
+		return nil, err
+	}
+	return buffer, nil
+}
+
+// ReadAt fills p with the part of a record that starts at offset, after verifying the pages that the part lies in.
+func (l *Log) ReadAt(number uint64, p []byte, offset int64) error {
+	l.reading.RLock()
+	defer l.reading.RUnlock()
+	s, r := l.find(number)
+	if s == nil {
+		return l.errMissing(number)
+	}
+	end := offset + int64(len(p))
+	if offset < 0 || end > r.length() {
+		return fmt.Errorf("%d bytes at %d in record %d of %s: %w", len(p), offset, number, l.dir, ErrNoRecord)
+	}
+	from := offset &^ (pageBytes - 1)
+	to := min(r.length(), pageEnd(end))
+	pages := make([]byte, to-from)
+	if err := l.readPages(s, &r, number, pages, from); err != nil {
+		return err
+	}
+	copy(p, pages[offset-from:])
+	return nil
+}
+
+// readPages reads whole pages of a record, and verifies their checksums. offset must be a multiple of pageBytes.
+func (l *Log) readPages(s *segment, r *record, number uint64, pages []byte, offset int64) error {
+	err := s.read(r, pages, offset)
+	if isUnreadable(err) {
+		return errors.Join(l.damaged(s, number), err)
+	}
+	if err != nil {
+		return err
+	}
+	sums := pageSums(pages)
+	if !slices.Equal(sums, r.sums[offset/pageBytes:][:len(sums)]) {
+		return l.damaged(s, number)
+	}
+	return nil
+}
+
+// find returns a record and its segment. The segment is nil if the log does not hold the record.
+func (l *Log) find(number uint64) (*segment, record) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	i := l.index(number)
+	if i < 0 || number >= l.segments[i].next() || l.segments[i].records[number-l.segments[i].first].isHole {
+		return nil, record{}
+	}
+	s := l.segments[i]
+	return s, s.records[number-s.first]
+}
+
+// errMissing returns the error for a record that find has not found.
+func (l *Log) errMissing(number uint64) error {
+	cause := ErrNoRecord
+	if l.options.KeepHoles && l.First() <= number && number < l.Next() {
+		cause = ErrCorrupt
+	}
+	return fmt.Errorf("record %d of %s: %w", number, l.dir, cause)
+}
+
+// damaged returns the error for a damaged record. It also logs the error for the operator, since the caller may pass
+// the error only to a client. It logs only once, since a client can repeat the read.
+func (l *Log) damaged(s *segment, number uint64) error {
+	err := fmt.Errorf("record %d of %s: %w", number, l.dir, ErrCorrupt)
+	if l.options.KeepHoles {
+		l.markHole(s, number)
+		return err
+	}
+	foundDamage().Store(true)
+	l.warned.Do(func() {
+		slog.Error("the disk has changed what was stored; check it, and restart this node", "error", err)
+	})
+	return err
+}
+
+// Len returns the length of a record, or 0 if the log does not hold the record.
+func (l *Log) Len(number uint64) int {
+	s, r := l.find(number)
+	if s == nil {
+		return 0
+	}
+	return int(r.length())
+}

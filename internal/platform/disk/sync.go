@@ -1,0 +1,123 @@
+package disk
+
+import (
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// backgroundLoop runs until Close. For an urgent log it fills the page cache ahead of the appends. For any other
+// log it writes back what was appended, and drops old segments from the page cache.
+func (l *Log) backgroundLoop() {
+	for range l.dirty {
+		if l.options.Urgent {
+			l.cacheAhead()
+			continue
+		}
+		l.flushing.Lock()
+		l.pacedWriteBack(l.options.Spread)
+		if !l.options.KeepCached {
+			l.uncacheOne()
+		}
+		l.flushing.Unlock()
+	}
+}
+
+// Sync makes every record that was appended so far durable. After an error, no further record may be assumed durable.
+func (l *Log) Sync() error {
+	l.flushing.Lock()
+	defer l.flushing.Unlock()
+	if !l.options.Urgent {
+		l.pacedWriteBack(l.options.Spread / 2)
+	}
+	if l.writeBackErr != nil {
+		return l.writeBackErr
+	}
+	l.syncBegun.Store(true)
+	for _, u := range l.unsynced() {
+		if err := u.file.Sync(); err != nil {
+			return err
+		}
+		if hasNewName := u.synced == 0; hasNewName {
+			if err := l.fsys.SyncDir(l.dir); err != nil {
+				return err
+			}
+		}
+		u.synced = u.upTo
+		u.written = u.upTo
+		if err := l.extendIndex(u); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// An unsyncedSegment is a segment that has records to sync, with its end as of one moment.
+type unsyncedSegment struct {
+	*segment
+	upTo  int64
+	count int // count is the number of records up to upTo.
+}
+
+// unsynced returns the segments that have records to sync, in order.
+func (l *Log) unsynced() (list []unsyncedSegment) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	for _, s := range l.segments {
+		if s.synced < s.end() {
+			list = append(list, unsyncedSegment{s, s.end(), len(s.records)})
+		}
+	}
+	return list
+}
+
+// pacedWriteBack does one round of writeback, stretched over about spread. It writes all the complete pieces that are
+// waiting, so that neither Sync nor the kernel later has a burst to write. The caller holds l.flushing.
+func (l *Log) pacedWriteBack(spread time.Duration) {
+	list := l.unsynced()
+	pieces := time.Duration(1) // The count starts at 1, since it is used as a divisor.
+	for _, u := range list {
+		pieces += time.Duration((u.upTo - u.written) / pieceBytes)
+	}
+	interval := max(pieceInterval, spread/pieces)
+	maxDelay := l.options.MaxSyncDelay / pieces
+	backlogStart := l.appended.Load() - int64(pieces)*pieceBytes
+	for _, u := range list {
+		for ; l.writeBackErr == nil && u.written+pieceBytes <= u.upTo; u.written += pieceBytes {
+			if l.appended.Load()-backlogStart > maxBacklog {
+				maxDelay = 0
+			}
+			_, l.writeBackErr = l.pacer.writeBack(u.file, u.written, interval, maxDelay)
+		}
+	}
+}
+
+// cacheAhead brings the pages for the next records into the page cache, so that Append need not wait for memory. On a
+// virtual machine, the first touch of a page can take most of the time that a busy log has for writing that page.
+func (l *Log) cacheAhead() {
+	l.mu.RLock()
+	s := l.last()
+	size := s.end()
+	l.mu.RUnlock()
+	var pieces errgroup.Group
+	pieces.SetLimit(4) // A replica that is catching up writes faster than one thread can follow.
+	s.cached = max(s.cached, size+pieceBytes)
+	for ; !s.reused && s.cached < size+cachedAhead; s.cached += pieceBytes {
+		at := s.cached
+		pieces.Go(func() error { s.file.Cache(at, pieceBytes); return nil })
+	}
+	_ = pieces.Wait()
+}
+
+// uncacheOne drops one old segment from the page cache. It drops no more, because a Sync may be waiting for l.flushing,
+// which the caller holds.
+func (l *Log) uncacheOne() {
+	l.mu.RLock()
+	old := l.segments[:max(0, len(l.segments)-cachedSegments)]
+	l.mu.RUnlock()
+	if i := slices.IndexFunc(old, func(s *segment) bool { return !s.uncached }); i >= 0 {
+		old[i].file.Uncache()
+		old[i].uncached = true
+	}
+}
