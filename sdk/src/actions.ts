@@ -1,14 +1,15 @@
 import type { Address, Client, Hash, LocalAccount } from 'viem'
 import { asKeelhaulError, KeelhaulError } from './errors.js'
+import type { Filter, Judged, Recorded, Verdict } from './events.js'
 import { Fees } from './fees.js'
 import { Gateways } from './gateways.js'
 import type { Network, Slot } from './network.js'
 import { Turns } from './pacing.js'
 import { type Call, Pipeline } from './pipeline.js'
 import type { Receipt } from './receipt.js'
-import { type Filter, type Judged, type Recorded, SettlementRecord, type Verdict } from './record.js'
+import { SettlementRecord } from './record.js'
 import { type Outcome, EndpointPool } from './endpoint-pool.js'
-import { cloneOptions, type Options, type Request } from './verify.js'
+import { cloneRequest, type Options, type Request, refuseUnknown } from './options.js'
 
 /**
  * How many batches of requests a client works on at once. A slice of computing for each takes well under the time for
@@ -59,7 +60,8 @@ export type KeelhaulActions = {
    *
    * A gateway that was silent may still forward its copy of a request. So once an attempt has had no clear answer, this
    * client reports every refusal of the request as `outcome_unknown`, in later calls too, until no copy can be
-   * admitted: the request is wrong, or another transaction has used one of its nonces in a final block.
+   * admitted: the request is wrong, or another transaction has used one of its nonces in a final block. `expired`
+   * settles it too, if every call had the same options. `maxBlocksAhead` and `expiresInMs` then count from the first.
    */
   promise(request: Request): Promise<Receipt>
   /**
@@ -108,6 +110,7 @@ export type KeelhaulActions = {
  * const client = createWalletClient({ account, transport: http(`${gateway}/chain/ferrow`) }).extend(keelhaulActions())
  */
 export function keelhaulActions(config: KeelhaulConfig = {}) {
+  refuseUnknown(config, ['gateways', 'settlement'])
   return (client: Pick<Client, 'account' | 'transport'>): { keelhaul: KeelhaulActions } => {
     const pool = config.gateways
       ? new EndpointPool(config.gateways)
@@ -123,7 +126,7 @@ export function keelhaulActions(config: KeelhaulConfig = {}) {
       getNetwork: () => gateways.network(),
       getSlots: () => slotReads.take(() => gateways.slots()),
       promise: withReason(async (request) => {
-        const clone = { ...cloneOptions(request), txs: [...request.txs] }
+        const clone = { ...cloneRequest(request), calledMs: performance.now() }
         const [outcome] = (await turns.take(() => gateways.promiseAll([clone]))) as [Outcome<Receipt>]
         if (outcome.error) throw outcome.error
         return outcome.result
@@ -136,11 +139,11 @@ export function keelhaulActions(config: KeelhaulConfig = {}) {
         pipelines.set(account.address, pipeline)
         return pipeline.send(calls, options)
       }),
-      getReceipt: withReason(({ requestId }) => turns.take(() => gateways.receipt(requestId))),
-      getVerdict: withReason(({ receipt }) => record.verdict(receipt)),
-      waitForVerdict: withReason(({ receipt, signal }) => record.waitForVerdict(receipt, signal)),
-      claim: withReason(({ receipt }) => record.claim(receipt)),
-      getBalance: withReason(({ address }) => record.balance(address)),
+      getReceipt: withReason(({ requestId }) => turns.take(() => gateways.receipt(requestId)), ['requestId']),
+      getVerdict: withReason(({ receipt }) => record.verdict(receipt), ['receipt']),
+      waitForVerdict: withReason((p) => record.waitForVerdict(p.receipt, p.signal), ['receipt', 'signal']),
+      claim: withReason(({ receipt }) => record.claim(receipt), ['receipt']),
+      getBalance: withReason(({ address }) => record.balance(address), ['address']),
       watchPromises: (filter = {}) => streamWithReason(record.promises(filter), filter),
       watchVerdicts: (filter = {}) => streamWithReason(record.verdicts(filter), filter),
     }
@@ -160,10 +163,17 @@ function forgetIdle(pipelines: Map<Address, Pipeline>): number {
   return 2 * pipelines.size - maxPipelines
 }
 
-/** Returns an action that fails only with a `KeelhaulError` or its signal's reason, whatever arguments it is given. */
-function withReason<P, R>(action: (parameters: P) => Promise<R>): (parameters: P) => Promise<R> {
-  return async (parameters) => {
+/**
+ * Returns an action that fails only with a `KeelhaulError` or its signal's reason, whatever arguments it is given. It
+ * refuses any field but `fields`. Without that list, the action must check its fields by itself.
+ */
+function withReason<P extends object, R>(action: (parameters: P) => Promise<R>, fields?: string[]) {
+  return async (parameters: P, ...surplus: unknown[]): Promise<R> => {
     try {
+      // Array.map passes an index and the array, which are no options.
+      if (surplus.some((argument) => argument && typeof argument === 'object' && !Array.isArray(argument)))
+        throw new KeelhaulError('malformed', 'malformed: put all options into the first argument')
+      if (fields) refuseUnknown(parameters, fields)
       return await action(parameters)
     } catch (error) {
       throw failureOf(error, parameters)
@@ -174,6 +184,7 @@ function withReason<P, R>(action: (parameters: P) => Promise<R>): (parameters: P
 /** Does for a stream what `withReason` does for an action. */
 async function* streamWithReason<T>(stream: AsyncGenerator<T>, filter: Filter): AsyncGenerator<T> {
   try {
+    refuseUnknown(filter, ['from', 'beneficiary', 'signal'])
     yield* stream
   } catch (error) {
     throw failureOf(error, filter)

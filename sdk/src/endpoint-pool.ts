@@ -64,6 +64,8 @@ export class RpcCall<T> {
   isTurnedAway = false
   /** The nodes that would only answer the same again: `pruned`, an invalid receipt, or turning the message away. */
   readonly ruledOut = new Set<string>()
+  /** `expired` settles the call, because no copy of it has other limits. */
+  expiresWithAllCopies = false
   readonly params: string
 
   constructor(
@@ -234,7 +236,7 @@ function toSendAgain<T>(method: Method, calls: RpcCall<T>[]): RpcCall<T>[] {
   const pending: RpcCall<T>[] = []
   for (const call of calls) {
     const { error } = call.outcome
-    if (!error) continue
+    if (!error || (call.expiresWithAllCopies && isReason(error, 'expired'))) continue
     // Browsers do not tell whether a request that failed had been sent.
     const unanswered = !isRefusal(error) || isReason(error, 'outcome_unknown')
     call.mayHaveRun ||= unanswered && method.writes === true

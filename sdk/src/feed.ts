@@ -5,9 +5,9 @@
 // A feed only brings news sooner. Each wait still polls and claims by itself, so nothing is lost if a feed misses an
 // event, or fails.
 import type { Address, Hash } from 'viem'
+import type { Filter, Judged, Reading, Recorded, Verdict } from './events.js'
 import { sleep } from './pacing.js'
 import { hashPromise, type Statement } from './receipt.js'
-import type { SettlementRecord, Verdict } from './record.js'
 
 /**
  * How many recent waits start the feed, which ends when only `feedUntil` are left. The feed makes `feedFrom` calls in
@@ -29,6 +29,12 @@ const retryPauseMs = 2000
 /** The most beneficiaries that a gateway takes in one call. */
 const maxBeneficiaries = 1024
 
+/** Opens the streams of the settlement record. */
+type Streams = {
+  promises(filter: Filter, reading: Reading): AsyncIterable<Recorded>
+  verdicts(filter: Filter, reading: Reading): AsyncIterable<Judged>
+}
+
 /** Takes what a feed has to tell one call of `waitForVerdict`. */
 type Listener = { noteRecorded(): void; noteJudged(verdict: Verdict): void }
 
@@ -39,7 +45,7 @@ export class Feed {
   private readonly recent = new Map<Listener, Address>()
   private streams: AbortController | undefined
 
-  constructor(private readonly record: SettlementRecord) {}
+  constructor(private readonly record: Streams) {}
 
   /** Adds a wait for a promise. The caller must call the returned function when the wait is over. */
   join(promise: Statement, wait: Listener): () => void {
@@ -89,10 +95,7 @@ export class Feed {
   }
 }
 
-/**
- * Runs `readStream` until `signal` aborts. If it fails, as at a gateway that is too old to take a list of
- * beneficiaries, it is run again after `recentForMs`.
- */
+/** Runs `readStream` until `signal` aborts. If it fails, it is run again after `recentForMs`. */
 async function keepRunning(signal: AbortSignal, readStream: () => Promise<void>) {
   while (!signal.aborted) {
     await readStream().catch(() => {})

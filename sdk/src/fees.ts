@@ -1,3 +1,5 @@
+import { max, min } from './amounts.js'
+import { KeelhaulError } from './errors.js'
 import type { Gateways } from './gateways.js'
 import type { Rollup } from './network.js'
 
@@ -19,7 +21,7 @@ export type Pricing = {
    * @default what the network suggests or demands
    */
   tip?: bigint
-  /** The highest price per gas that a call without a tip pays, in wei. @default 1,000 gwei */
+  /** The highest price per gas that the call pays, in wei. @default 1,000 gwei, or with a tip, no limit */
   maxGasPrice?: bigint
 }
 
@@ -30,10 +32,12 @@ export class Fees {
   constructor(private readonly gateways: Gateways) {}
 
   /** Returns a call's gas price. A call that sets no tip offers at least `floor`, up to its `maxGasPrice`. */
-  async price({ tip, maxGasPrice = defaultMaxGasPrice }: Pricing, chain: Rollup, floor = 0n): Promise<bigint> {
-    if (tip !== undefined) return chain.baseFee + tip
-    const wanted = max(await this.suggested(chain), floor)
-    return wanted < maxGasPrice ? wanted : maxGasPrice
+  async price({ tip, maxGasPrice }: Pricing, chain: Rollup, floor = 0n): Promise<bigint> {
+    if (tip === undefined) return min(max(await this.suggested(chain), floor), maxGasPrice ?? defaultMaxGasPrice)
+    const price = chain.baseFee + tip
+    if (price > (maxGasPrice ?? price))
+      throw new KeelhaulError('malformed', `malformed: with its tip a call pays ${price} wei a gas, over maxGasPrice`)
+    return price
   }
 
   /** Discards the suggestions, so that the next call of `price` fetches them again. */
@@ -92,8 +96,4 @@ export function mayPay({ tip, maxGasPrice = defaultMaxGasPrice }: Pricing, price
 /** Returns what to offer after a refusal that demanded that price. It adds half, because the price may rise further. */
 export function withHeadroom(price: bigint): bigint {
   return price + price / 2n
-}
-
-export function max(a: bigint, b: bigint): bigint {
-  return a > b ? a : b
 }

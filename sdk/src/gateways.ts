@@ -1,13 +1,15 @@
-import type { Address, Hash, Hex } from 'viem'
+import { type Address, type Hash, type Hex, parseTransaction } from 'viem'
+import { max } from './amounts.js'
+import { absoluteOptions, isRelative, SequencersClock } from './clock.js'
 import { callTimeoutMs, type EndpointPool, type Listing, type Outcome, RpcCall } from './endpoint-pool.js'
 import { asKeelhaulError, InvalidReceiptError, isReason, KeelhaulError, MayExpireError } from './errors.js'
-import { max } from './fees.js'
 import { isSameNetwork, type Network, parseNetwork, parseSlot, type Slot } from './network.js'
-import { parseQuantity, parseReceipt, type Receipt, requestId as requestIdOf, type Wire } from './receipt.js'
+import { haveSameLimits, type Options, type Request, unmetOption } from './options.js'
+import { hashBatch, parseQuantity, parseReceipt, type Receipt, requestId as requestIdOf, type Wire } from './receipt.js'
 import { sleep, Turns } from './pacing.js'
 import type { SettlementRecord } from './record.js'
-import { explainSpentNonce, UnresolvedRequests } from './unresolved.js'
-import { type CurrentNetwork, checkFoundReceipt, checkNewReceipt, type Request } from './verify.js'
+import { explainSpentNonce, type SentCopies, UnresolvedRequests } from './unresolved.js'
+import { type CurrentNetwork, checkFoundReceipt, checkNewReceipt, signerOf } from './verify.js'
 
 /**
  * How long the client trusts a list of signers. A key that has left the list still binds the operator for 30 s. Of
@@ -20,12 +22,19 @@ const networkTtlMs = 10_000
  */
 const maxLookups = 32
 
+/** A request, with the `performance.now()` at which it was made. Its relative options count from then. */
+export type TimedRequest = Request & { calledMs: number }
+
+/** A request that is under way. */
+type Sending = { request: Request; copies: SentCopies; call: RpcCall<Receipt> }
+
 /** Asks the gateways for receipts, and checks every receipt before returning it. */
 export class Gateways {
   private known?: CurrentNetwork
   private fetchedMs = 0
   private pendingRefresh?: Promise<CurrentNetwork>
   private readonly unresolved = new UnresolvedRequests()
+  private readonly clock = new SequencersClock(() => this.slots())
   private readonly lookupTurns = new Turns(maxLookups)
 
   constructor(
@@ -50,29 +59,29 @@ export class Gateways {
    * Sends the requests in order, as one JSON-RPC batch, and returns a receipt or an error for each. `areNew` says that
    * their transactions have never been sent before. The caller must hold one of the turns.
    */
-  async promiseAll(requests: Request[], { areNew = false } = {}): Promise<Outcome<Receipt>[]> {
+  async promiseAll(requests: TimedRequest[], { areNew = false } = {}): Promise<Outcome<Receipt>[]> {
     const check = this.checker()
-    const calls = requests.map((request) => {
-      const { txs, maxBlocksAhead, minPenalty, salt } = request
-      const accept = async (result: Wire<Receipt>, answeredMs: number) => {
-        const receipt = parseReceipt(result)
-        // A repeat gets its earlier promise whatever its `minPenalty`, so a lower penalty does not make it invalid.
-        await check((network) => checkNewReceipt(network, receipt, { ...request, minPenalty: 0n }, answeredMs))
-        return receipt
-      }
-      return new RpcCall([{ txs, maxBlocksAhead, minPenalty, salt }], accept, this.unresolved.has(request))
-    })
+    let sendings: Sending[]
     try {
       await this.network()
+      const prepare = async (request: TimedRequest): Promise<Sending> => {
+        const earlier = this.unresolved.find(request)
+        const copies = await this.planCopies(request, earlier, areNew)
+        const sent = { ...copies.sent, txs: request.txs }
+        const accept = async (result: Wire<Receipt>, answeredMs: number) => {
+          const receipt = parseReceipt(result)
+          await check((network) => checkNewReceipt(network, receipt, sent, answeredMs))
+          return receipt
+        }
+        const call = new RpcCall([{ ...sent, acceptLowerPenalty: true }], accept, earlier !== undefined)
+        call.expiresWithAllCopies = !copies.haveOtherLimits
+        return { request, copies, call }
+      }
+      sendings = await Promise.all(requests.map(prepare))
     } catch (cause) {
-      const unknown = `outcome_unknown: the request could not be sent again: ${cause}`
-      const { reason, message } = asKeelhaulError(cause)
-      return calls.map(({ mayHaveRun }, i) => {
-        const error = new KeelhaulError(mayHaveRun ? 'outcome_unknown' : reason, mayHaveRun ? unknown : message)
-        return { error: Object.assign(error, { cause, txs: requests[i]?.txs }) }
-      })
+      return requests.map((request) => ({ error: this.notSent(request, cause) }))
     }
-    const sentMs = Date.now()
+    const calls = sendings.map(({ call }) => call)
     const method = { name: 'keelhaul_promise', writes: true, mayRunLate: true }
     // No refusal of a halted chain settles a request that may have run, so such a call lends its turn while it waits.
     await this.pool.batch(method, calls, (ms) => this.turns.standAside(() => sleep(ms)))
@@ -80,20 +89,45 @@ export class Gateways {
       isReason(call.outcome.error, 'nonce_too_low') && (call.mayHaveRun || !areNew)
     const explainErrors = async () => {
       const lookups = { pool: this.pool, network: this.known as Network, endMs: Date.now() + callTimeoutMs }
-      for (const [i, call] of calls.entries()) {
-        const request = requests[i] as Request
-        if (!call.outcome.error) call.outcome = checkMinPenalty(call.outcome.result, request)
-        const error = call.outcome.error as KeelhaulError | undefined
+      for (const { request, copies, call } of sendings) {
+        if (!call.outcome.error) call.outcome = checkOptions(lookups.network, call.outcome.result, copies.sent)
+        let error = call.outcome.error as KeelhaulError | undefined
         if (!error) continue
-        const firstSentMs = this.unresolved.firstSentMs(request) ?? (areNew ? sentMs : 0)
         if (needsLookup(call))
-          call.outcome = { error: await explainSpentNonce(lookups, request.txs, error, call.mayHaveRun, firstSentMs) }
-        if (isReason(call.outcome.error, 'outcome_unknown')) this.unresolved.add(request, firstSentMs)
-        if (call.outcome.error) Object.assign(call.outcome.error, { txs: request.txs })
+          error = await explainSpentNonce(lookups, request.txs, error, call.mayHaveRun, copies.firstSentMs)
+        if (error.reason === 'outcome_unknown') this.unresolved.add(request, copies)
+        if (error.reason === 'expired') {
+          this.unresolved.remove(request)
+          this.clock.forget()
+        }
+        call.outcome = { error: Object.assign(error, { txs: request.txs }) }
       }
     }
     await (calls.some(needsLookup) ? this.inLookupTurn(explainErrors) : explainErrors())
     return calls.map((call) => call.outcome)
+  }
+
+  /** Returns how a request is sent. If an earlier call with the same options is unresolved, it keeps that one's limits. */
+  private async planCopies(request: TimedRequest, earlier: SentCopies | undefined, isNew: boolean): Promise<SentCopies> {
+    const { txs, calledMs, ...asked } = request
+    if (earlier && haveSameLimits(earlier.asked, asked))
+      return { ...earlier, sent: { ...earlier.sent, minPenalty: asked.minPenalty } }
+    let sent = asked
+    if (isRelative(asked)) {
+      const origin = { chainIds: txs.map(chainIdOf), calledMs }
+      sent = absoluteOptions(this.known as Network, await this.clock.read(), origin, asked)
+    }
+    const firstSentMs = earlier?.firstSentMs ?? (isNew ? Date.now() : 0)
+    return { firstSentMs, asked, sent, haveOtherLimits: earlier !== undefined }
+  }
+
+  /** Returns the error of a request that could not be sent. */
+  private notSent(request: Request, cause: unknown): KeelhaulError {
+    const { reason, message } = asKeelhaulError(cause)
+    const error = this.unresolved.find(request)
+      ? new KeelhaulError('outcome_unknown', `outcome_unknown: the request could not be sent again: ${cause}`)
+      : new KeelhaulError(reason, message)
+    return Object.assign(error, { cause, txs: request.txs })
   }
 
   /** Exchanges the caller's turn for one of the few in which a chain may be waited for. */
@@ -129,16 +163,17 @@ export class Gateways {
 
   /**
    * Returns a function that runs a check against the client's copy of the network. If the check may have failed because
-   * that copy is out of date, the function fetches the network again, at most once for all the receipts of a call. The
-   * copy goes out of date when a signing key is rotated, and when an outage leaves the height of settlement behind the
-   * clock. If no gateway describes the network, or its signers lag, the receipt may still be good, so the error says
-   * nothing of it.
+   * that copy is out of date, the function fetches the network again, at most once for each signer. The copy goes out
+   * of date when a signing key is rotated, and when an outage leaves the height of settlement behind the clock. The
+   * fetch names the signer, so the gateway either lists that key or proves its list current. If no gateway can, the
+   * receipt may still be good, so the error says nothing of it.
    *
    * An honest receipt looks too late to claim if an outage has delayed it, or if settlement's clock is slow. The
    * function accepts such a receipt once its promise is in the record, where it is judged without a claim.
    */
   private checker() {
-    let refreshed: Promise<CurrentNetwork> | undefined
+    const fetchedFor = new Map<Address, CurrentNetwork>()
+    let outage: Error | undefined
     let asksRecord = true // It turns false at the first miss, so that a batch of bad receipts waits only once.
     return async (check: (network: CurrentNetwork) => Promise<void>) => {
       try {
@@ -146,13 +181,17 @@ export class Gateways {
       } catch (error) {
         const flaw = error instanceof InvalidReceiptError ? error.flaw : undefined
         if (flaw !== 'signer' && flaw !== 'deadline') throw error
-        refreshed ??= this.refresh().catch((cause) => {
-          throw new Error(`a receipt cannot be checked (${error}) until keelhaul_network answers`, { cause })
-        })
-        const network = await refreshed
+        const { batch, signature } = (error as InvalidReceiptError).receipt
+        const signer = await signerOf(hashBatch((this.known as Network).domain, batch), signature)
+        if (!signer) throw error
+        if (outage && !fetchedFor.has(signer)) throw outage
+        const failure = (cause: unknown) => {
+          outage = new Error(`a receipt cannot be checked (${error}) until keelhaul_network answers`, { cause })
+          throw outage
+        }
+        const network = fetchedFor.get(signer) ?? (await this.refresh({ signer }).catch(failure))
+        fetchedFor.set(signer, network)
         await check(network).catch(async (error) => {
-          if (network.signersLag && error instanceof InvalidReceiptError && error.flaw === 'signer')
-            throw new Error(`a receipt cannot be checked (${error}) until the list of signers has caught up`)
           if (!(error instanceof MayExpireError)) throw error
           asksRecord &&= await this.record.isRecordedSoon(error.receipt)
           if (!asksRecord) throw error
@@ -161,27 +200,39 @@ export class Gateways {
     }
   }
 
-  private async refresh(): Promise<CurrentNetwork> {
+  private async refresh(...params: unknown[]): Promise<CurrentNetwork> {
     const fetchedMs = Date.now()
-    const accept = (described: Wire<Network> & Listing & { listedAt?: Hex; signersLag?: boolean }) => {
+    const accept = (described: Wire<Network> & Listing & { listedAt?: Hex }) => {
       const network = parseNetwork(described)
       if (this.known && !isSameNetwork(this.known, network))
         throw new Error('the gateway now describes another network; check its URL, and make a new client')
       this.pool.setListed(described)
       // A gateway that has lost sight of settlement names no recent block, and repeats its last list of signers.
       const listedAt = max(parseQuantity(described.listedAt ?? '0x0'), this.known?.listedAt ?? 0n)
-      return { ...network, listedAt: network.settlement?.number ?? listedAt, signersLag: described.signersLag === true }
+      return { ...network, listedAt: network.settlement?.number ?? listedAt }
     }
-    this.known = await this.pool.call({ name: 'keelhaul_network' }, accept)
+    this.known = await this.pool.call({ name: 'keelhaul_network' }, accept, ...params)
     this.fetchedMs = fetchedMs
     return this.known
   }
 }
 
-/** Returns the outcome of a request that has got a valid receipt. */
-function checkMinPenalty(receipt: Receipt, { minPenalty = 0n }: Request): Outcome<Receipt> {
-  const { penalty } = receipt.promise
-  if (penalty >= minPenalty) return { result: receipt }
-  const message = `the request is promised, with a penalty of ${penalty} wei, which is below minPenalty; do not repeat it`
-  return { error: Object.assign(new KeelhaulError('already_known', `already_known: ${message}`), { receipt }) }
+/**
+ * Returns the outcome of a request that has got a valid receipt. A repeat gets its earlier promise whatever its options,
+ * so an unmet option does not make the receipt invalid.
+ */
+function checkOptions(network: Network, receipt: Receipt, options: Options): Outcome<Receipt> {
+  const unmet = unmetOption(network, receipt.promise, options)
+  if (!unmet) return { result: receipt }
+  const message = `already_known: the request is promised, but ${unmet}; do not repeat it`
+  return { error: Object.assign(new KeelhaulError('already_known', message), { receipt }) }
+}
+
+/** Returns a transaction's chain, or 0 for a transaction that a gateway will refuse, with the exact reason. */
+function chainIdOf(tx: Hex): bigint {
+  try {
+    return BigInt(parseTransaction(tx).chainId ?? 0)
+  } catch {
+    return 0n
+  }
 }

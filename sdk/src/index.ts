@@ -1,7 +1,9 @@
 export { type KeelhaulActions, type KeelhaulConfig, keelhaulActions } from './actions.js'
 export { InvalidReceiptError, KeelhaulError, type Reason } from './errors.js'
+export type { Filter, Judged, Recorded, Verdict } from './events.js'
 export { defaultMaxGasPrice } from './fees.js'
 export { type Network, parseNetwork, type Rollup, type Slot } from './network.js'
+export type { BlockRange, Options, Request } from './options.js'
 export type { Call } from './pipeline.js'
 export {
   type Batch,
@@ -16,5 +18,4 @@ export {
   serializeReceipt,
   type Wire,
 } from './receipt.js'
-export type { Filter, Judged, Recorded, Verdict } from './record.js'
-export { checkReceipt, type Options, type Request, verifyReceipt } from './verify.js'
+export { checkReceipt, verifyReceipt } from './verify.js'

@@ -21,6 +21,8 @@ export type Network = {
   settlementBlockMs: bigint
   penaltyMultiple: bigint
   maxPenalty: bigint
+  /** The size above which a penalty may not be on sale. */
+  largePenalty?: bigint
   graceBlocks: bigint
   claimWindow: bigint
   chains: Rollup[]
@@ -54,6 +56,7 @@ export function parseNetwork(n: Wire<Network>): Network {
     settlementBlockMs: BigInt(n.settlementBlockMs),
     penaltyMultiple: BigInt(n.penaltyMultiple),
     maxPenalty: BigInt(n.maxPenalty),
+    largePenalty: BigInt(n.largePenalty ?? n.maxPenalty),
     graceBlocks: BigInt(n.graceBlocks),
     claimWindow: BigInt(n.claimWindow),
     chains: n.chains.map(({ name, chainId, gasLimit, baseFee, offsetMs }) => ({
@@ -65,6 +68,11 @@ export function parseNetwork(n: Wire<Network>): Network {
     })),
     settlement: n.settlement && { number: BigInt(n.settlement.number), timeMs: BigInt(n.settlement.timeMs) },
   }
+}
+
+/** Returns the time at which a chain's block seals. */
+export function sealOf(network: Network, chain: Rollup, blockNumber: bigint): bigint {
+  return network.genesisTimeMs + chain.offsetMs + blockNumber * network.slotMs
 }
 
 /** Reports whether two networks have the same domain and the same chains, which never change. */
@@ -84,6 +92,10 @@ export type Slot = {
   suggestedGasPrice: bigint
   /** The largest penalty on offer now. */
   maxPenalty: bigint
+  /** The Unix time that the sequencers' clock showed when the gateway answered. */
+  timeMs: bigint
+  /** The blocks that seal by this time were then closed to new requests. */
+  closedUntilMs: bigint
 }
 
 /** Reads one entry of the result of `keelhaul_slots`. */
@@ -96,5 +108,7 @@ export function parseSlot(slot: Wire<Slot>): Slot {
     minGasPrice: BigInt(slot.minGasPrice),
     suggestedGasPrice: BigInt(slot.suggestedGasPrice),
     maxPenalty: BigInt(slot.maxPenalty),
+    timeMs: BigInt(slot.timeMs),
+    closedUntilMs: BigInt(slot.closedUntilMs),
   }
 }

@@ -1,11 +1,12 @@
 import { type Address, type Hex, hexToBytes, isHex, type LocalAccount } from 'viem'
+import { max } from './amounts.js'
 import { isTransient, isReason, KeelhaulError } from './errors.js'
-import { type Fees, max, mayPay, type Pricing, uniqueFees, withHeadroom } from './fees.js'
+import { type Fees, mayPay, type Pricing, uniqueFees, withHeadroom } from './fees.js'
 import type { Gateways } from './gateways.js'
 import type { Rollup } from './network.js'
+import { cloneOptions, type Options, refuseUnknown } from './options.js'
 import { pacer, type Turns } from './pacing.js'
 import { maxLegs, type Receipt } from './receipt.js'
-import { cloneOptions, type Options } from './verify.js'
 
 /** The most requests that may wait in a pipeline. */
 const maxQueued = 16_384
@@ -33,6 +34,7 @@ export type Call = Pricing & {
 type Queued = {
   calls: readonly Call[]
   options: Options
+  calledMs: number
   resolve(receipt: Receipt): void
   reject(error: unknown): void
 }
@@ -75,7 +77,8 @@ export class Pipeline {
     return new Promise((resolve, reject) => {
       if (this.queue.length === maxQueued)
         throw new KeelhaulError('overloaded', 'the pipeline is full; wait for earlier requests')
-      this.queue.push({ calls: cloneCalls(calls), options: cloneOptions(options), resolve, reject })
+      const calledMs = performance.now()
+      this.queue.push({ calls: cloneCalls(calls), options: cloneOptions(options), calledMs, resolve, reject })
       if (!this.running) queueMicrotask(() => this.run())
       this.running = true
     })
@@ -141,7 +144,7 @@ export class Pipeline {
    * raises `floors`, the lowest price to offer for each chain ID, to what the refusals demanded plus headroom.
    */
   private async sendRound(requests: SignedRequest[], floors: Map<bigint, bigint>): Promise<SignedRequest[]> {
-    const params = requests.map(({ options, signed }) => ({ ...options, txs: signed.map(({ tx }) => tx) }))
+    const params = requests.map((r) => ({ ...r.options, calledMs: r.calledMs, txs: r.signed.map(({ tx }) => tx) }))
     const outcomes = await this.gateways.promiseAll(params, { areNew: true })
     const again: SignedRequest[] = []
     const chainsWithGap = new Set<bigint>()
@@ -215,8 +218,9 @@ function cloneCalls(calls: readonly Call[]): Call[] {
   return calls.map((call: Call) => {
     // In a call that comes from JSON, null stands for a field that is left out.
     const { chain, to, value, data, gas, tip, maxGasPrice } = call
-    const fields = Object.entries({ chain, to, value, data, gas, tip, maxGasPrice })
-    const clone = Object.fromEntries(fields.filter(([, value]) => value !== null)) as Call
+    const fields = { chain, to, value, data, gas, tip, maxGasPrice }
+    refuseUnknown(call, Object.keys(fields))
+    const clone = Object.fromEntries(Object.entries(fields).filter(([, value]) => value !== null)) as Call
     if (!isHex(clone.data ?? '0x')) throw new KeelhaulError('malformed', "a call's data must be in 0x-hex")
     if (calls.length > maxLegs || (clone.data ?? '').length > 2 * maxDataBytes)
       throw new KeelhaulError('too_large', `send at most ${maxLegs} calls, each within 128 KiB`)

@@ -1,13 +1,12 @@
 import type { Address, Hash, Hex } from 'viem'
 import { asKeelhaulError, isBusy, isTransient, isReason, KeelhaulError } from './errors.js'
-import { hashPromise, parseQuantity, parseStatement, type Receipt, type Statement, type Wire } from './receipt.js'
+import { hashPromise, parseQuantity, parseStatement, type Receipt, type Wire } from './receipt.js'
 import { type EndpointPool, RpcCall } from './endpoint-pool.js'
+import type { Filter, Judged, Reading, Recorded, Verdict } from './events.js'
 import { Feed } from './feed.js'
 import { sleep, Turns, unlessAborted } from './pacing.js'
 
 const pollIntervalMs = 200
-/** The interval of settlement blocks at a node that is too old to state it. */
-const defaultBlockMs = 1000n
 /**
  * How many more blocks than whole intervals a span of time can hold: one for the rest of the span, and one because a
  * late block is followed by an early one.
@@ -34,42 +33,7 @@ const maxClaimsInBatch = 32
  */
 const [pollPauseMs, claimPauseMs] = [1_000, 250]
 
-/** The oracle's judgment of a promise. The status `unknown` means that the promise is not in the record yet. */
-export type Verdict = {
-  status: 'unknown' | 'pending' | 'honored' | 'broken'
-  /** What the beneficiary received, in wei. It is 0 unless the promise is broken. */
-  paid: bigint
-  /**
-   * The indexes of the legs that were not final at their positions by the deadline. If `settlementBlock` has reached
-   * the deadline, such a leg may still land, so look its transaction up before you pay anew.
-   */
-  missedLegs: number[]
-  /** The settlement block at which the promise was judged, or null until then. */
-  settlementBlock: bigint | null
-}
-
-/** A promise, with the settlement block in which it entered the record. */
-export type Recorded = Statement & { promiseHash: Hash; settlementBlock: bigint }
-
-/** A verdict, with the promise that it is about. */
-export type Judged = Verdict & { sequence: bigint; promiseHash: Hash; beneficiary: Address }
-
-/** Restricts a subscription. */
-export type Filter = {
-  /**
-   * Where to start: a sequence number for promises, a settlement block for verdicts.
-   *
-   * @default the moment of the call. Some events from before it may come too.
-   */
-  from?: bigint
-  beneficiary?: Address
-  signal?: AbortSignal
-}
-
 type Topic = 'promises' | 'verdicts'
-
-/** For how long a subscription pauses when it has caught up or a read has failed, and whose events each page has. */
-type Reading = { intervalMs: number; retryPauseMs?: number; beneficiaries?: () => Address[] }
 
 /** A subscription's filter, and how it is read. */
 type Stream = Filter & Reading
@@ -313,7 +277,7 @@ export class SettlementRecord {
       number: parseQuantity(block.number),
       timeMs: Number(parseQuantity(block.timeMs)),
       nextSequence: parseQuantity(block.firstSequence) + parseQuantity(block.statementCount),
-      intervalMs: block.settlementBlockMs ? parseQuantity(block.settlementBlockMs) : defaultBlockMs,
+      intervalMs: parseQuantity(block.settlementBlockMs),
     })
     return this.pool.call({ name: 'keelhaul_getSettlementBlock' }, accept, tag)
   }

@@ -4,9 +4,9 @@ import type { TransactionSerialized } from 'viem'
 import type { EndpointPool } from './endpoint-pool.js'
 import { isReason, KeelhaulError } from './errors.js'
 import type { Network } from './network.js'
+import { haveSameLimits, type Options, type Request } from './options.js'
 import { sleep } from './pacing.js'
 import { parseQuantity, requestId } from './receipt.js'
-import type { Request } from './verify.js'
 
 /** How many such requests the client remembers: those of four full pipelines. */
 const maxUnresolved = 65_536
@@ -25,23 +25,36 @@ class MayBePrunedError extends KeelhaulError {
   }
 }
 
+/** Describes the copies of a request that this client has sent. */
+export type SentCopies = {
+  /** When the request's transactions were first sent, or 0 if that is not known. */
+  firstSentMs: number
+  /** The options of the latest call. */
+  asked: Options
+  /** Their absolute form. */
+  sent: Options
+  /** An earlier call had other options, so its copies may expire later. */
+  haveOtherLimits: boolean
+}
+
 /** The latest requests that have ended in `outcome_unknown`. */
 export class UnresolvedRequests {
-  /** Maps each request ID to the time at which its transactions were first sent, or to 0 if that is not known. */
-  private readonly ids = new Map<Hash, number>()
+  private readonly ids = new Map<Hash, SentCopies>()
 
-  add(request: Request, firstSentMs: number) {
-    this.ids.set(idOf(request), firstSentMs)
+  add(request: Request, copies: SentCopies) {
+    const concurrent = this.find(request)
+    const differs = concurrent && (concurrent.haveOtherLimits || !haveSameLimits(concurrent.sent, copies.sent))
+    this.ids.set(idOf(request), differs ? { ...copies, haveOtherLimits: true } : copies)
     const [oldest] = this.ids.keys()
     if (oldest && this.ids.size > maxUnresolved) this.ids.delete(oldest)
   }
 
-  has(request: Request): boolean {
-    return this.ids.size > 0 && this.ids.has(idOf(request))
+  find(request: Request): SentCopies | undefined {
+    return this.ids.size > 0 ? this.ids.get(idOf(request)) : undefined
   }
 
-  firstSentMs(request: Request): number | undefined {
-    return this.ids.get(idOf(request))
+  remove(request: Request) {
+    this.ids.delete(idOf(request))
   }
 }
 

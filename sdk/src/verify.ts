@@ -12,62 +12,15 @@ import {
   slice,
   type TransactionSerialized,
 } from 'viem'
+import { max, min } from './amounts.js'
 import { InvalidReceiptError, MayExpireError } from './errors.js'
-import type { Network, Rollup } from './network.js'
-import {
-  hashBatch,
-  hashPromise,
-  maxLegs,
-  parseData,
-  parseQuantity,
-  parseReceipt,
-  type Receipt,
-  requestId,
-  serializeReceipt,
-  toJson,
-  type Wire,
-} from './receipt.js'
+import { type Network, type Rollup, sealOf } from './network.js'
+import { blocksAhead, blocksAheadCap, cloneRequest, type Options, type Request, unmetOption } from './options.js'
+import { hashBatch, hashPromise, maxLegs, parseReceipt, type Receipt, requestId, serializeReceipt } from './receipt.js'
 
-/** Restricts the promise that a request accepts. */
-export type Options = {
-  /**
-   * How many of each chain's next open blocks the request accepts. With 1, it accepts only the first block that is
-   * still open.
-   *
-   * @default 3
-   */
-  maxBlocksAhead?: number
-  /** The lowest penalty that the request accepts, in wei. */
-  minPenalty?: bigint
-  /** Part of the request ID. Use a new salt to get a new promise for transactions whose promise was broken. */
-  salt?: Hash
-}
+/** A network that the client has just fetched. Its signers were read at or after settlement block `listedAt`. */
+export type CurrentNetwork = Network & { listedAt: bigint }
 
-/**
- * Returns a copy of the options, as a gateway will read them. It throws for a value that cannot be sent, and so leaves
- * none that would fail a whole JSON-RPC batch, or the check of a receipt after the payment.
- */
-export function cloneOptions({ maxBlocksAhead, minPenalty, salt }: Options): Options {
-  const wire: Wire<Options> = JSON.parse(toJson({ maxBlocksAhead, minPenalty, salt }))
-  const clone: Options = {}
-  if (wire.maxBlocksAhead) clone.maxBlocksAhead = Math.min(Number(parseQuantity(wire.maxBlocksAhead)), blocksAheadCap)
-  if (wire.minPenalty) clone.minPenalty = parseQuantity(wire.minPenalty, 256)
-  if (wire.salt) clone.salt = parseData(wire.salt)
-  return clone
-}
-
-/** A request for one promise that covers 1 to 16 signed transactions, on any of the chains. */
-export type Request = Options & { txs: readonly Hex[] }
-
-/**
- * A network that the client has just fetched. Its signers were read at or after settlement block `listedAt`. With
- * `signersLag`, the leader has a later block, and so may sign with a newer key.
- */
-export type CurrentNetwork = Network & { listedAt: bigint; signersLag: boolean }
-
-const defaultBlocksAhead = 3
-/** A gateway reads a larger `maxBlocksAhead` as this value. */
-const blocksAheadCap = 8
 const halfCurveOrder = 0x7fffffffffffffffffffffffffffffff5d576e7357a4501ddfe92f46681b20a0n
 /** How far this machine's clock may differ from the clocks of the chains. */
 const maxClockSkewMs = 30_000n
@@ -143,11 +96,6 @@ async function oldSignerOf(network: Signers, receipt: Receipt): Promise<Address 
   return undefined
 }
 
-/** Returns the time at which a chain's block seals. */
-function sealOf(network: Network, chain: Rollup, blockNumber: bigint): bigint {
-  return network.genesisTimeMs + chain.offsetMs + blockNumber * network.slotMs
-}
-
 /** Returns the time at which the last of a receipt's blocks seals. */
 function lastSealOf(network: Network, receipt: Receipt): bigint {
   const seals = asSettlementReads(receipt).promise.legs.map((leg) => {
@@ -170,7 +118,7 @@ function asSettlementReads(receipt: Receipt): Receipt {
 /** The signature that was recovered last. All the receipts of a batch have the same one. */
 let recovered: { hash: Hash; signature: Hex; signer: Promise<Address | undefined> } | undefined
 
-function signerOf(hash: Hash, signature: Hex): Promise<Address | undefined> {
+export function signerOf(hash: Hash, signature: Hex): Promise<Address | undefined> {
   if (recovered?.hash !== hash || recovered.signature !== signature)
     recovered = { hash, signature, signer: recoverAddress({ hash, signature }).catch(() => undefined) }
   return recovered.signer
@@ -197,13 +145,21 @@ function hashPair(a: Hash, b: Hash): Hash {
 
 /**
  * Verifies offline that the receipt binds the operator and that it answers the request. The promise must have the
- * request's transactions as its legs, the first transaction's sender as its beneficiary, the full penalty and a fair
- * deadline. `answeredMs` is the time at which the receipt arrived. Without `answeredMs`, this function does not check
- * how far ahead the blocks are, or how much of the claim window is left.
+ * request's transactions as its legs, the first transaction's sender as its beneficiary, a fair penalty and deadline,
+ * and must meet the request's options. `answeredMs` is the time at which the receipt arrived. Without it, this function
+ * does not check how far ahead the blocks are, or how much of the claim window is left.
  */
 export async function checkReceipt(network: Network, receipt: Receipt, request: Request, answeredMs?: number) {
   if (answeredMs !== undefined) network = { ...network, predecessors: [] } // They answer no request any more.
+  request = cloneRequest(request)
   await checkTerms(network, receipt, request)
+  const { promise } = asSettlementReads(receipt)
+  const unmet = unmetOption(network, promise, request)
+  if (unmet) {
+    const flaw = promise.penalty < (request.minPenalty ?? 0n) ? 'penalty' : 'request'
+    const advice = 'the request is promised all the same, so do not repeat the payment'
+    throw new InvalidReceiptError(flaw, `${unmet}; ${advice}`, receipt)
+  }
   if (await oldSignerOf(network, receipt)) return
   checkTimes(network, receipt, request, { answeredMs, lost: lostBlocks(network, receipt) })
 }
@@ -229,7 +185,7 @@ export async function checkFoundReceipt(network: CurrentNetwork, receipt: Receip
   checkTimes(network, receipt, { maxBlocksAhead: blocksAheadCap }, { answeredMs, lost: 0n })
 }
 
-/** Checks all but the times of a receipt. */
+/** Checks all but the times of a receipt, and the options. */
 async function checkTerms(network: Network, receipt: Receipt, request: Request) {
   await verifySigner(network, receipt)
   checkLegsFollow(receipt)
@@ -238,23 +194,23 @@ async function checkTerms(network: Network, receipt: Receipt, request: Request) 
   if (promise.requestId !== requestId(hashes, request.salt) || promise.legs.length !== hashes.length)
     throw new InvalidReceiptError('request', 'it answers another request', receipt)
   let fees = 0n
+  let baseFees = 0n
   for (const [i, leg] of promise.legs.entries()) {
     const tx = parseTransaction(request.txs[i] as Hex)
     const chain = network.chains.find(({ chainId }) => chainId === leg.chainId)
     if (!chain || leg.txHash !== hashes[i] || leg.chainId !== BigInt(tx.chainId ?? 0))
       throw new InvalidReceiptError('request', "its legs are not the request's transactions", receipt)
     fees += feeOf(tx, chain)
+    baseFees += chain.baseFee * (tx.gas ?? 0n)
   }
   const sender = await recoverTransactionAddress({ serializedTransaction: request.txs[0] as TransactionSerialized })
   if (!isAddressEqual(sender, promise.beneficiary))
     throw new InvalidReceiptError('request', "its beneficiary is not the first transaction's sender", receipt)
   const due = min(fees * network.penaltyMultiple, network.maxPenalty)
-  if (promise.penalty !== due)
-    throw new InvalidReceiptError('penalty', `its penalty is ${promise.penalty} wei, of ${due} that are due`, receipt)
-  if (due < (request.minPenalty ?? 0n)) {
-    const advice = 'the request is promised all the same, so do not repeat the payment; ask without minPenalty'
-    throw new InvalidReceiptError('penalty', `its penalty of ${due} wei is below minPenalty; ${advice}`, receipt)
-  }
+  // If the penalty that the fees buy is not on sale, a request gets a lower one.
+  const least = min(baseFees * network.penaltyMultiple, min(due, network.largePenalty ?? due))
+  const flaw = `its penalty is ${promise.penalty} wei, and should be from ${least} to ${due}`
+  if (promise.penalty < least || promise.penalty > due) throw new InvalidReceiptError('penalty', flaw, receipt)
 }
 
 /**
@@ -290,8 +246,7 @@ function checkTimes(network: Network, receipt: Receipt, options: Options, { answ
   const expected = `its deadline is settlement block ${deadline}, and should be from ${earliest} to ${latest}`
   if (deadline > latest) throw unfair(expected)
   const nowMs = answeredMs === undefined ? undefined : BigInt(Math.floor(answeredMs))
-  const blocksAhead = Math.min(options.maxBlocksAhead || defaultBlocksAhead, blocksAheadCap)
-  if (nowMs !== undefined && sealMs - nowMs > BigInt(blocksAhead) * network.slotMs + maxClockSkewMs)
+  if (nowMs !== undefined && sealMs - nowMs > blocksAhead(options) * network.slotMs + maxClockSkewMs)
     throw unfair("its last block is further ahead than was asked; if that cannot be, set this machine's clock")
   if (deadline < earliest) throw new MayExpireError('deadline', expected, receipt)
   if (nowMs === undefined || !network.settlement) return
@@ -305,6 +260,3 @@ function heightAt(network: Network, ms: bigint): bigint {
   const known = network.settlement ?? { number: 0n, timeMs: network.genesisTimeMs }
   return known.number + (ms - known.timeMs) / network.settlementBlockMs
 }
-
-const min = (a: bigint, b: bigint) => (a < b ? a : b)
-const max = (a: bigint, b: bigint) => (a > b ? a : b)

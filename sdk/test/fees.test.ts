@@ -89,6 +89,8 @@ class Market {
           accepting: true,
           minGasPrice: 7n,
           suggestedGasPrice: this.suggested,
+          timeMs: 0n,
+          closedUntilMs: 0n,
           maxPenalty: 9n,
         },
       ],
@@ -225,6 +227,8 @@ test('slots have prices', async (t) => {
     accepting: true,
     minGasPrice: 7n,
     suggestedGasPrice: 8n,
+    timeMs: 0n,
+    closedUntilMs: 0n,
     maxPenalty: 9n,
   }
   assert.deepEqual(await keelhaul.getSlots(), [slot])

@@ -58,7 +58,7 @@ const [{ txs, receipt: good }] = vectors.valid
 test('the vectors', async () => {
   for (const valid of vectors.valid) {
     const receipt = parseReceipt(valid.receipt)
-    await checkReceipt(network, receipt, valid, Date.now())
+    await checkReceipt(network, receipt, { txs: valid.txs, salt: valid.salt }, Date.now())
     assert.equal(hashPromise(receipt.promise), valid.promiseHash)
     assert.equal(hashBatch(domain, receipt.batch), valid.batchDigest)
     assert.deepEqual(serializeReceipt(receipt), valid.receipt)
@@ -77,8 +77,8 @@ test("a predecessor's receipt is valid, but not as the answer to a new request",
   })
   const [deadline, nowMs] = [receipt.promise.deadline, BigInt(Date.now())]
   await verifyReceipt(successor(deadline, nowMs), receipt)
-  await checkReceipt(successor(deadline, nowMs), receipt, vectors.valid[0])
-  await assert.rejects(checkReceipt(successor(deadline, nowMs), receipt, vectors.valid[0], Date.now()), InvalidReceiptError)
+  await checkReceipt(successor(deadline, nowMs), receipt, { txs })
+  await assert.rejects(checkReceipt(successor(deadline, nowMs), receipt, { txs }, Date.now()), InvalidReceiptError)
   await assert.rejects(verifyReceipt(successor(deadline - 1n, nowMs), receipt), InvalidReceiptError)
   await assert.rejects(verifyReceipt(successor(deadline, genesisTimeMs), receipt), InvalidReceiptError)
 })
@@ -92,7 +92,8 @@ test('a signed receipt must answer the request fairly', async () => {
     ['request', { legs: promise.legs.toReversed() }],
     ['request', { legs: promise.legs.slice(0, 1) }],
     ['request', { legs: promise.legs.map((leg) => ({ ...leg, chainId: domain.chainId + 2n })) }],
-    ['penalty', { penalty: promise.penalty - 1n }],
+    ['penalty', { penalty: 1n }],
+    ['penalty', { penalty: promise.penalty + 1n }],
     ['deadline', { deadline: 143n }],
     ['deadline', { deadline: 81n }],
     ['deadline', { legs: inBlock(141n), deadline: 312n }],
@@ -495,12 +496,13 @@ test("a bundle's legs on one chain must follow each other", async (t) => {
   const transfer = { chainId: Number(first.chainId), to: zeroAddress, gas: 21_000n, gasPrice: 1n }
   const txs = await Promise.all([0, 1].map((nonce) => signer.signTransaction({ ...transfer, nonce })))
   const hashes = txs.map((tx) => keccak256(tx))
-  const terms = { requestId: requestId(hashes), beneficiary: signer.address, penalty: 420_000n }
+  const id = requestId(hashes)
+  const terms = { requestId: id, beneficiary: signer.address, penalty: 420_000n }
   const checksOf = async (place: { position: number; blockNumber?: bigint }) => {
     const legs = hashes.map((txHash, i) => ({ ...first, ...(i > 0 && place), txHash }))
     const receipt = await sign(signer, domain, { ...promise, ...terms, legs })
     const keelhaul = await clientOf(t, { keelhaul_getReceipt: () => serializeReceipt(receipt) })
-    return [() => checkReceipt(network, receipt, { txs }), () => keelhaul.getReceipt(terms)] as const
+    return [() => checkReceipt(network, receipt, { txs }), () => keelhaul.getReceipt({ requestId: id })] as const
   }
   for (const check of await checksOf({ position: 8 })) await check()
   for (const place of [{ position: 6 }, { position: 7 }, { position: 9 }, { position: 8, blockNumber: 42n }]) {
@@ -532,12 +534,18 @@ test('a new client accepts a receipt in a short outage of settlement', async (t)
 })
 
 test('a receipt is not called invalid by a list of signers that lags', async (t) => {
-  const keelhaul = await clientOf(t, {
-    keelhaul_network: () => ({ ...network, signers: [zeroAddress], signersLag: true }),
-    keelhaul_getReceipt: scripted(good, 'pruned'),
-  })
+  const lagging = { ...network, signers: [zeroAddress] }
+  const lookUp = async (proven: unknown) => {
+    const keelhaul = await clientOf(t, {
+      keelhaul_network: (asked?: { signer: string }) => (asked?.signer ? proven : lagging),
+      keelhaul_getReceipt: scripted(good, 'pruned'),
+    })
+    return keelhaul.getReceipt({ requestId: parseReceipt(good).promise.requestId })
+  }
+  assert.deepEqual(await lookUp(network), parseReceipt(good))
   // An invalid receipt would rule its gateway out, so that the second answer would not be asked for.
-  await assert.rejects(keelhaul.getReceipt({ requestId: parseReceipt(good).promise.requestId }), { reason: 'pruned' })
+  await assert.rejects(lookUp('overloaded'), { reason: 'pruned' })
+  await assert.rejects(lookUp(lagging), (error: Error) => error.cause instanceof InvalidReceiptError)
 })
 
 test('a deadline that a retired key may not reach is rejected while settlement is down', async (t) => {

@@ -1,0 +1,139 @@
+import { type Hash, type Hex, toHex } from 'viem'
+import { KeelhaulError } from './errors.js'
+import { type Network, sealOf } from './network.js'
+import { parseData, parseQuantity, type Statement, toJson } from './receipt.js'
+
+/** The blocks that a request accepts on one chain, inclusive. It needs `min`, `max` or both. */
+export type BlockRange = { chainId: bigint | number; min?: bigint; max?: bigint }
+
+/** Restricts the promise that a request accepts. Any other option is refused as `malformed`. */
+export type Options = {
+  /**
+   * How many blocks of each chain the request accepts, from the one that is open at the call, or from the chain's `min`
+   * in `blocks` if that is later. With 1, it accepts only that block, however often it is retried.
+   *
+   * @default the three blocks that are next when the request is admitted
+   */
+  maxBlocksAhead?: number
+  /** Limits the blocks on some of the request's chains. Once a `max` has closed, the request ends in `expired`. */
+  blocks?: readonly BlockRange[]
+  /**
+   * How long after the call the request may still be admitted. It then ends in `expired`. This does not depend on this
+   * machine's clock being right.
+   */
+  expiresInMs?: number
+  /** The same limit as a Unix time on the sequencers' clock. If both are set, the earlier counts. */
+  expiresAtMs?: bigint | number
+  /**
+   * The lowest penalty that the request accepts, in wei. Without it, the request accepts less than its fees would buy
+   * if no more is on sale, down to what its base fees buy.
+   */
+  minPenalty?: bigint
+  /** Part of the request ID. Use a new salt to get a new promise for transactions whose promise was broken. */
+  salt?: Hash
+}
+
+/** A request for one promise that covers 1 to 16 signed transactions, on any of the chains. */
+export type Request = Options & { txs: readonly Hex[] }
+
+const defaultBlocksAhead = 3
+/** A gateway reads a larger `maxBlocksAhead` as this value. */
+export const blocksAheadCap = 8
+/** The longest time before its seal at which a block closes. */
+const maxCutoffMs = 4000n
+
+/** Throws unless an object has only the fields that are named. Plain JavaScript has no compiler to catch a typo. */
+export function refuseUnknown(given: object, known: readonly string[]) {
+  if (typeof given !== 'object' || given === null)
+    throw new KeelhaulError('malformed', `malformed: give an object, with the fields ${known.join(', ')}`)
+  for (const [name, value] of Object.entries(given)) {
+    if (value === undefined || known.includes(name)) continue
+    throw new KeelhaulError('malformed', `malformed: "${name}" is not supported; the fields are ${known.join(', ')}`)
+  }
+}
+
+/** For each field of an object, the function that checks and copies it. */
+type Readers<T> = { [Name in keyof T]-?: (value: unknown) => T[Name] }
+
+/** Copies an object. In one that comes from JSON, null stands for a field that is left out. */
+function readFields<T>(given: object, readers: Readers<T>): T {
+  refuseUnknown(given, Object.keys(readers))
+  const clone = {} as T
+  for (const name of Object.keys(readers) as (keyof T & string)[]) {
+    const value = (given as T)[name]
+    try {
+      if (value !== undefined && value !== null) clone[name] = readers[name](value)
+    } catch (cause) {
+      if (cause instanceof KeelhaulError) throw cause
+      throw new KeelhaulError('malformed', `malformed: ${name}: ${cause}`, { cause })
+    }
+  }
+  return clone
+}
+
+function readNumber(value: unknown, bits = 64): bigint {
+  return parseQuantity(typeof value === 'bigint' || typeof value === 'number' ? toHex(value) : value, bits)
+}
+
+function readPositive(value: unknown): bigint {
+  const number = readNumber(value)
+  if (number === 0n) throw new RangeError('it must be above zero')
+  return number
+}
+
+function readBlockRange(given: object): BlockRange {
+  const range = readFields<BlockRange>(given, { chainId: readPositive, min: readPositive, max: readPositive })
+  if (!range.chainId || !(range.min || range.max)) throw new TypeError('each item needs chainId, and min or max')
+  return range
+}
+
+/**
+ * Returns a copy of the options, as a gateway will read them. It throws for a value that cannot be sent, and so leaves
+ * none that would fail a whole JSON-RPC batch, or the check of a receipt after the payment.
+ */
+export function cloneOptions(options: Options): Options {
+  return readFields<Options>(options, {
+    maxBlocksAhead: (value) => Math.min(Number(readPositive(value)), blocksAheadCap),
+    blocks: (value) => {
+      if (!Array.isArray(value)) throw new TypeError('it must be a list of { chainId, min, max }')
+      return value.length > 0 ? value.map(readBlockRange) : undefined
+    },
+    expiresInMs: (value) => Number(readPositive(value)),
+    expiresAtMs: readPositive,
+    minPenalty: (value) => readNumber(value, 256),
+    salt: (value) => parseData(value),
+  })
+}
+
+/** Is `cloneOptions` for a request. */
+export function cloneRequest({ txs, ...options }: Request): Request {
+  return { ...cloneOptions(options), txs: [...txs] }
+}
+
+/** Returns `maxBlocksAhead` as a gateway reads it. */
+export function blocksAhead({ maxBlocksAhead = defaultBlocksAhead }: Options): bigint {
+  return BigInt(Math.min(maxBlocksAhead, blocksAheadCap))
+}
+
+/** Reports whether two results of `cloneOptions` limit a request's blocks and time alike. */
+export function haveSameLimits(a: Options, b: Options): boolean {
+  const limits = (o: Options) => toJson([o.maxBlocksAhead, o.blocks, o.expiresInMs, o.expiresAtMs])
+  return limits(a) === limits(b)
+}
+
+/** Describes an option that a promise does not meet, if there is one. */
+export function unmetOption(network: Network, { penalty, legs }: Statement, options: Options): string | undefined {
+  const { minPenalty = 0n, blocks = [], expiresAtMs } = options
+  if (penalty < minPenalty) return `its penalty of ${penalty} wei is below minPenalty`
+  const latestSealMs = expiresAtMs && BigInt(expiresAtMs) + maxCutoffMs + blocksAhead(options) * network.slotMs
+  for (const { chainId, blockNumber } of legs) {
+    const range = blocks.find((range) => BigInt(range.chainId) === chainId)
+    const block = `its block ${blockNumber} of chain ${chainId}`
+    if (blockNumber < (range?.min ?? 0n) || blockNumber > (range?.max ?? blockNumber))
+      return `${block} is not one that was asked for`
+    const chain = network.chains.find((chain) => chain.chainId === chainId)
+    if (latestSealMs && chain && sealOf(network, chain, blockNumber) > latestSealMs)
+      return `${block} was not on offer before the expiry`
+  }
+  return undefined
+}

@@ -1,0 +1,149 @@
+import assert from 'node:assert/strict'
+import { type TestContext, test } from 'node:test'
+import { checkReceipt, keelhaulActions, type Network, type Options, requestId, serializeReceipt } from '@keelhaul/sdk'
+import { createClient, http, keccak256, zeroAddress, zeroHash } from 'viem'
+import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
+import { absoluteOptions } from '../src/clock.js'
+import { scripted, serveMethods, sign } from './support.js'
+
+const account = privateKeyToAccount(generatePrivateKey())
+const genesisTimeMs = BigInt(Date.now() - 81_000) // Block 41 is the next to seal.
+const network: Network = {
+  domain: { chainId: 9n, salt: zeroHash },
+  signers: [account.address],
+  genesisTimeMs,
+  slotMs: 2000n,
+  settlementBlockMs: 1000n,
+  penaltyMultiple: 10n,
+  maxPenalty: 10n ** 18n,
+  graceBlocks: 30n,
+  claimWindow: 300n,
+  chains: [1n, 2n].map((chainId) => ({ name: `${chainId}`, chainId, gasLimit: 0n, baseFee: 100n, offsetMs: 0n })),
+  settlement: { number: 80n, timeMs: genesisTimeMs + 80_000n },
+}
+const tx = await account.signTransaction({ chainId: 1, to: zeroAddress, gas: 21_000n, gasPrice: 300n })
+const txs = [tx]
+const [leastPenalty, duePenalty] = [10n * 21_000n * 100n, 10n * 21_000n * 300n]
+
+function receiptWith(penalty = duePenalty) {
+  const legs = [{ chainId: 1n, blockNumber: 41n, position: 0, txHash: keccak256(tx) }]
+  const promise = { sequence: 0n, requestId: requestId([keccak256(tx)]), beneficiary: account.address, deadline: 112n }
+  return sign(account, network.domain, { ...promise, penalty, legs })
+}
+
+/** Block 41 closes in 500 ms. The sequencers' clock is nowhere near this machine's. */
+const slots = network.chains.map(({ chainId }) => ({
+  ...{ chainId, openBlock: 41n, gasLeft: 0n, accepting: true, minGasPrice: 0n, suggestedGasPrice: 0n, maxPenalty: 0n },
+  timeMs: 700_000n,
+  closedUntilMs: genesisTimeMs + 81_500n,
+}))
+
+/** Returns a client of a gateway that answers requests with `answer`, and the copies that this gateway has got. */
+async function clientOf(t: TestContext, answer: () => unknown) {
+  const copies: { blocks?: { max: string }[]; expiresAtMs?: string }[] = []
+  const url = await serveMethods(t, {
+    keelhaul_network: () => network,
+    keelhaul_slots: () => slots.map((s) => ({ ...s, closedUntilMs: s.closedUntilMs + 9000n * BigInt(copies.length) })),
+    eth_getTransactionCount: () => '0x0',
+    keelhaul_promise: (copy: object) => {
+      copies.push(copy)
+      return answer()
+    },
+  })
+  return { copies, keelhaul: createClient({ account, transport: http(url) }).extend(keelhaulActions()).keelhaul }
+}
+
+test("relative options count from the call, on the sequencers' clock", () => {
+  const cases: [number, Options, Options][] = [
+    [499, { maxBlocksAhead: 1 }, { blocks: [{ chainId: 1n, max: 41n }] }],
+    [500, { maxBlocksAhead: 1 }, { blocks: [{ chainId: 1n, max: 42n }] }],
+    [-2000, { maxBlocksAhead: 1 }, { blocks: [{ chainId: 1n, max: 40n }] }], // The first gateway was silent.
+    [0, { maxBlocksAhead: 2, blocks: [{ chainId: 1n, min: 43n }] }, { blocks: [{ chainId: 1n, min: 43n, max: 44n }] }],
+    [0, { maxBlocksAhead: 3, blocks: [{ chainId: 1n, max: 42n }] }, { blocks: [{ chainId: 1n, max: 42n }] }],
+    [-100, { expiresInMs: 1000 }, { expiresAtMs: 700_900n }],
+    [0, { expiresInMs: 1000, expiresAtMs: 700_001 }, { expiresAtMs: 700_001n }],
+  ]
+  for (const [calledMs, asked, wanted] of cases) {
+    const got = absoluteOptions(network, { slots, arrivedMs: 0 }, { chainIds: [1n], calledMs }, asked)
+    assert.deepEqual({ ...got, maxBlocksAhead: 0 }, { ...wanted, maxBlocksAhead: 0 })
+  }
+})
+
+test('retries keep their limits, and expiry is final', async (t) => {
+  const { keelhaul, copies } = await clientOf(t, scripted('outcome_unknown', 'unavailable', 'expired'))
+  const calls = [{ chain: '1', to: zeroAddress }]
+  await assert.rejects(keelhaul.send({ calls, maxBlocksAhead: 1, expiresInMs: 1000 }), { reason: 'expired' })
+  const [first] = copies
+  assert.deepEqual(copies, [first, first, first])
+  assert.equal(first?.blocks?.length, 1)
+  assert.ok(Number(first.blocks[0]?.max) <= 41 && Number(first.expiresAtMs) <= 701_000)
+})
+
+test('expiry settles an earlier call only if that had the same options', async (t) => {
+  const cases: [Options, string][] = [
+    [{ maxBlocksAhead: 1 }, 'expired'],
+    [{}, 'outcome_unknown'],
+  ]
+  // Each answer takes all of a call's ten seconds.
+  let skippedMs = 0
+  for (const clock of [Date, performance]) {
+    const now = clock.now.bind(clock)
+    t.mock.method(clock, 'now', () => now() + skippedMs)
+  }
+  for (const [earlier, reason] of cases) {
+    const answer = scripted('outcome_unknown', 'expired')
+    const { keelhaul, copies } = await clientOf(t, () => {
+      skippedMs += 10_000
+      return answer()
+    })
+    await assert.rejects(keelhaul.promise({ txs, ...earlier }), { reason: 'outcome_unknown' })
+    await assert.rejects(keelhaul.promise({ txs, maxBlocksAhead: 1 }), { reason })
+    if (reason === 'expired') assert.deepEqual(copies[1], copies[0])
+  }
+})
+
+test('a receipt outside the options is no success, and is not lost', async (t) => {
+  const receipt = await receiptWith()
+  const { keelhaul } = await clientOf(t, () => serializeReceipt(receipt))
+  const unmet: Options[] = [
+    { blocks: [{ chainId: 1, max: 40n }] },
+    { blocks: [{ chainId: 1n, min: 42n }] },
+    { expiresAtMs: genesisTimeMs + 70_000n },
+  ]
+  for (const options of unmet) {
+    const error = await keelhaul.promise({ txs, ...options }).catch((error) => error)
+    assert.deepEqual([error.reason, error.receipt.signature], ['already_known', receipt.signature])
+    await assert.rejects(checkReceipt(network, receipt, { txs, ...options }), { flaw: 'request' })
+  }
+  await keelhaul.promise({ txs, blocks: [{ chainId: 1, min: 41n, max: 41n }], expiresAtMs: genesisTimeMs + 80_000n })
+})
+
+test('a penalty is fair from what the base fees buy to what all fees buy', async () => {
+  for (const penalty of [leastPenalty, duePenalty]) await checkReceipt(network, await receiptWith(penalty), { txs })
+  for (const penalty of [leastPenalty - 1n, duePenalty + 1n])
+    await assert.rejects(checkReceipt(network, await receiptWith(penalty), { txs }), { flaw: 'penalty' })
+})
+
+test('no option is dropped silently', async (t) => {
+  const { keelhaul, copies } = await clientOf(t, () => 'block_full')
+  const [call, receipt] = [{ chain: '1', to: zeroAddress }, await receiptWith()]
+  const malformed = { reason: 'malformed' }
+  const wrongOptions: object[] = [
+    ...[{ minPenality: 1n }, { penalty: 1n }, { beneficiary: zeroAddress }, { blockNumber: 1n }, { minPenalty: '' }],
+    ...[{ maxBlocksAhead: 0 }, { expiresInMs: 0 }, { expiresAtMs: new Date() }, { salt: false }, { blocks: {} }],
+    ...[{ blocks: [{ chainId: 1, maximum: 4n }] }, { blocks: [{ chainId: 1 }] }, { blocks: [{ max: 4n }] }],
+  ]
+  for (const options of wrongOptions) {
+    await assert.rejects(keelhaul.promise({ txs, ...options }), malformed)
+    await assert.rejects(keelhaul.send({ calls: [call], ...options }), malformed)
+    await assert.rejects(checkReceipt(network, receipt, { txs, ...options }), malformed)
+  }
+  for (const fields of [{ gasLimit: 1n }, { nonce: 0 }, { tip: 5n, maxGasPrice: 104n }])
+    await assert.rejects(keelhaul.send({ calls: [{ ...call, ...fields }] }), malformed)
+  const unknown: object = { timeout: 1 }
+  await assert.rejects(Reflect.apply(keelhaul.promise, null, [{ txs }, { minPenalty: 1n }]), malformed)
+  await assert.rejects(keelhaul.waitForVerdict({ receipt, ...unknown }), malformed)
+  await assert.rejects(keelhaul.watchVerdicts(unknown).next(), malformed)
+  assert.throws(() => keelhaulActions(unknown), malformed)
+  assert.deepEqual(copies, [])
+})
