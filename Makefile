@@ -1,10 +1,10 @@
-# Everything here needs Go, a C compiler and make. Some tests also need npm.
+# Everything here needs Go, a C compiler and make. The linters and some tests also need npm.
 # Go fetches the modules and the tools that go.mod pins.
 
 # Without cgo, recovering a sender is five times slower, and there is no race detector.
 export CGO_ENABLED = 1
 
-.PHONY: browser build demo test lint portable promtool vulncheck
+.PHONY: browser build demo test lint lint-js portable promtool vulncheck
 
 build:
 	go build -o bin/keelhaul ./cmd/keelhaul
@@ -36,11 +36,18 @@ promtool:
 		apt-get download -qq prometheus && dpkg-deb --fsys-tarfile prometheus_*.deb | tar -x --strip-components=3 ./usr/bin/promtool && \
 		rm prometheus_*.deb; } || echo "The alerts will not be tested; install Prometheus, for promtool, for that."
 
-lint: portable
+lint: portable lint-js
 	@unformatted=$$("$$(go env GOROOT)/bin/gofmt" -l $$(go list -f '{{.Dir}}' ./...) | sort -u); \
 	if [ -n "$$unformatted" ]; then echo "run gofmt -w on:"; echo "$$unformatted"; exit 1; fi
 	go vet ./...
 	go tool staticcheck ./...
+
+# This lints all JavaScript and TypeScript, forbids import cycles, and checks the types of the SDK and its tests.
+lint-js: node_modules/.package-lock.json
+	npm run --silent lint
+
+node_modules/.package-lock.json: package-lock.json
+	npm ci --ignore-scripts --no-audit --no-fund --prefer-offline
 
 # govulncheck fails if the code calls a function with a known vulnerability. It downloads its database on every run.
 # Only a failed download skips the check; any other error fails it.
