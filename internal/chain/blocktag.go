@@ -16,9 +16,10 @@ import (
 // A blockTag is an RPC parameter that selects a block: by a name such as "latest", by number, or by hash. The last two
 // may also come in an object, as in EIP-1898.
 type blockTag struct {
-	name   string       // empty for a number or a hash
-	hash   *common.Hash // nil for a name or a number
-	number promise.BlockNumber
+	name     string       // empty for a number or a hash
+	hash     *common.Hash // nil for a name or a number
+	number   promise.BlockNumber
+	isObject bool
 }
 
 func (t *blockTag) UnmarshalJSON(encoded []byte) error {
@@ -33,6 +34,7 @@ func (t *blockTag) UnmarshalJSON(encoded []byte) error {
 	if json.Unmarshal(encoded, &object) != nil || (object.BlockNumber == nil) == (object.BlockHash == nil) {
 		return errors.New(`name a block by its number, by its hash, or by a tag such as "latest"`)
 	}
+	t.isObject = true
 	if object.BlockNumber != nil {
 		return t.parse(*object.BlockNumber)
 	}
@@ -66,17 +68,19 @@ func (t *blockTag) among(h heads) (number promise.BlockNumber, isHead bool) {
 
 func (t *blockTag) isPending() bool { return t != nil && t.name == "pending" }
 
-func (t *blockTag) isHash() bool { return t != nil && t.hash != nil }
+// isNumberOrName reports whether the tag has the only form that methods without EIP-1898 take.
+func (t *blockTag) isNumberOrName() bool { return t == nil || (t.hash == nil && !t.isObject) }
 
 func (t *blockTag) isFinalHead() bool { return t != nil && (t.name == "finalized" || t.name == "safe") }
 
-var errHashForNumber = refusal.Malformed.Because(`name the block by its number, or by a tag such as "latest"`)
+var errNotANumber = refusal.Malformed.Because(`name the block by its number, or by a tag such as "latest"`)
 
-// byNumber returns a method whose first parameter may not be a block's hash.
+// byNumber returns a method whose first parameter must be a block's number or a name.
 func byNumber(method jsonrpc.Method) jsonrpc.Method {
 	return func(ctx context.Context, p jsonrpc.Params) (any, error) {
-		if p[:min(len(p), 1)].Bind(new(common.Hash)) == nil {
-			return nil, errHashForNumber
+		var which blockTag
+		if p[:min(len(p), 1)].Bind(&which) == nil && !which.isNumberOrName() {
+			return nil, errNotANumber
 		}
 		return method(ctx, p)
 	}

@@ -31,8 +31,11 @@ func (a *api) feeHistory(ctx context.Context, p jsonrpc.Params) (any, error) {
 	if err := p.Bind(&count, &newest, new(&percentiles)); err != nil {
 		return nil, err
 	}
-	if newest.isHash() {
-		return nil, errHashForNumber
+	if len(p) < 3 {
+		return nil, refusal.Malformed.Because("give the percentiles as parameter 3, or [] for none")
+	}
+	if !newest.isNumberOrName() {
+		return nil, errNotANumber
 	}
 	if err := checkPercentiles(percentiles); err != nil {
 		return nil, err

@@ -90,8 +90,8 @@ func readLogFilter(p jsonrpc.Params) (f logFilter, err error) {
 	switch {
 	case f.BlockHash != nil && (f.FromBlock != nil || f.ToBlock != nil):
 		return f, refusal.Malformed.Because("give either blockHash, or fromBlock and toBlock")
-	case f.FromBlock.isHash() || f.ToBlock.isHash():
-		return f, errHashForNumber
+	case !f.FromBlock.isNumberOrName() || !f.ToBlock.isNumberOrName():
+		return f, errNotANumber
 	case f.FromBlock.isPending() || f.ToBlock.isPending():
 		return f, refusal.Malformed.Because(`a pending block has no logs; use "latest"`)
 	}

@@ -342,7 +342,7 @@ func TestEarliestIsOneBlockForEveryMethod(t *testing.T) {
 	want(t, "error", s.api.history.prune(2), nil)
 	want(t, "the block", call[hashedBlock](s, "eth_getBlockByNumber", "earliest", false).Number, 2)
 	want(t, "a nonce", call[hexutil.Uint64](s, "eth_getTransactionCount", alice.address, "earliest"), 1)
-	want(t, "the fees", call[feeHistory](s, "eth_feeHistory", 1, "earliest").Oldest, 2)
+	want(t, "the fees", call[feeHistory](s, "eth_feeHistory", 1, "earliest", []int{}).Oldest, 2)
 }
 
 func TestATrialNeedsTheFunds(t *testing.T) {

@@ -1,7 +1,6 @@
 package chain
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -56,8 +55,6 @@ func (tx *trialTx) checkFields(chainID uint64) error {
 		return refusal.Malformed.Because("transaction type not supported: the chains take no blobs")
 	case tx.GasPrice != nil && cmp.Or(tx.MaxFeePerGas, tx.MaxPriorityFeePerGas) != nil:
 		return refusal.Malformed.Because("give either gasPrice, or maxFeePerGas and maxPriorityFeePerGas")
-	case len(bytesOf(tx.Data)) > 0 && !bytes.Equal(bytesOf(tx.Data), tx.callData()):
-		return refusal.Malformed.Because("data and input differ; give only input")
 	case tx.ChainID != nil && tx.ChainID.ToInt().Cmp(new(big.Int).SetUint64(chainID)) != 0:
 		return refusal.UnknownChain.Because("the chainId is %s, and this is chain %d", tx.ChainID.ToInt(), chainID)
 	}
