@@ -58,9 +58,11 @@ assert.ok(ajv.validate(JSON.parse(isOpenRPC), document), ajv.errorsText())
 const account = privateKeyToAccount(generatePrivateKey())
 const { keelhaul } = createClient({ account, transport: http(gateway) }).extend(keelhaulActions())
 const { chains } = await call('keelhaul_network')
+await call('keelhaul_network', { signer: account.address })
 const transfer = (nonce) => account.signTransaction({ chainId: Number(chains[1].chainId), nonce, to: account.address, gas: 21_000n, maxFeePerGas: 10n ** 9n })
 const [, { openBlock }] = await call('keelhaul_slots')
-const options = { minPenalty: '0x1', salt: zeroHash }
+const limits = { blocks: [{ chainId: chains[1].chainId, min: openBlock }], expiresAtMs: toHex(Date.now() + 600_000) }
+const options = { minPenalty: '0x1', acceptLowerPenalty: true, salt: zeroHash, ...limits }
 const { promise } = await call('keelhaul_promise', { txs: [await transfer(0)], maxBlocksAhead: '0x3', ...options })
 await call('eth_sendBundle', { txs: [await transfer(1)], blockNumber: toHex(BigInt(openBlock) + 8n), minTimestamp: 1, maxTimestamp: 2 ** 40, ...options })
 await call('keelhaul_getReceipt', promise.requestId)

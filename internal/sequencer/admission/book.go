@@ -71,6 +71,8 @@ type totals struct {
 	Fence promise.Sequence
 	// ExpiredMs is the latest expiry time for which a request has been refused.
 	ExpiredMs uint64 `rlp:"optional"`
+	// HeightClockMs is ClockMs when Height last rose.
+	HeightClockMs uint64 `rlp:"optional"`
 }
 
 // A Decision is the outcome of one request: a refusal, a promise, a wait, or the answer to a query.
@@ -223,6 +225,9 @@ func (b *Book) applySettlementStatus(status *SettlementStatus, windows []BlockWi
 		return
 	}
 	newHeight := status.Height > b.Height
+	if newHeight && b.Rules >= Rules6 {
+		b.HeightClockMs = b.ClockMs
+	}
 	b.Height = status.Height
 	b.Recorded = status.Recorded
 	b.Escrow = *status.Escrow

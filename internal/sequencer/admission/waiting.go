@@ -117,11 +117,17 @@ func (b *Book) causeToWait(r *protocol.Request, judged Decision, isBehind bool) 
 	case reason == refusal.NonceTooHigh && r.MayWaitForGap && isFirstOfSender(r, leg):
 		return cause{State: forGap, Leg: judged.Leg}
 	case len(c.blocks) == 0: // Nothing is left to become final.
-	case reason == refusal.SenderRecovering && tx.Nonce < judged.Number,
+	case reason == refusal.SenderRecovering && tx.Nonce < judged.Number && b.settlementKeepsPace(),
 		reason == refusal.InsufficientFunds && c.awaitsCredits(&tx.From, &b.plan.shortfall):
 		return cause{forFinality, judged.Leg, c.blocks[0].Number}
 	}
 	return cause{}
+}
+
+// settlementKeepsPace reports whether the next settlement block is not overdue. If it is, a sender that is recovering
+// is better served by hearing so at once.
+func (b *Book) settlementKeepsPace() bool {
+	return b.ClockMs-b.HeightClockMs <= uint64(b.genesis.SettlementBlockMs*3/2)
 }
 
 // refusal returns the refusal of a request that has this cause to wait, and may not. That is the judged one if it is

@@ -343,6 +343,17 @@ func TestABrokenPromiseSaltsTheNext(t *testing.T) {
 	w.expect("5.0 5.0 6.0 6.0 7.0 7.0")
 }
 
+func TestARecoveringSenderDoesNotWaitForASettlementThatHasStopped(t *testing.T) {
+	w := newWalletRig(t)
+	w.send(w.call(nonce(0)))
+	w.windows[ferrow].First, w.windows[ferrow].Due = 6, 5
+	w.pass(1501)
+	w.send(w.call(rival(0)))
+	w.sendStatus()
+	w.send(w.call(rival(0)))
+	w.expect("5.0 sender_recovering waits")
+}
+
 // TestNoOutcomeDependsOnWhenACreditBecomesFinal plays random batches of one sender on two chains. It leaves out
 // those in which a bundle meets a gap, because a later request may then take the nonce of its other leg.
 func TestNoOutcomeDependsOnWhenACreditBecomesFinal(t *testing.T) {
