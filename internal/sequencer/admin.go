@@ -106,7 +106,8 @@ func (s *Sequencer) handleAdminRequest(request *AdminRequest, done chan<- error)
 	case request.HandOver:
 		done <- s.Replica.HandOverPatiently(request.To)
 	case request.Override != nil:
-		done <- s.OrderOverride(request.Override)
+		s.OrderOverride(request.Override)
+		done <- nil
 	default:
 		done <- nil
 	}

@@ -1,7 +1,6 @@
 package sequencer
 
 import (
-	"errors"
 	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -28,12 +27,8 @@ type Log struct {
 
 // OrderOverride passes the operator's order on to settlement, once. It leaves nothing behind that could take effect
 // later, so the operator repeats the order until the replicas are on a new log.
-func (s *Sequencer) OrderOverride(order *protocol.OverrideOrder) error {
-	if s.Serving() {
-		return errors.New("this replica serves, so there is nothing to override")
-	}
+func (s *Sequencer) OrderOverride(order *protocol.OverrideOrder) {
 	s.settlement.ask(&protocol.EraRequest{Reached: max(s.eras.reached(), order.Replaces), Override: order})
-	return nil
 }
 
 // isOverridden reports whether an override has ended this replica's log.

@@ -15,7 +15,6 @@ import (
 	"iter"
 	"math/bits"
 	"math/rand/v2"
-	"slices"
 	"unsafe"
 )
 
@@ -168,18 +167,6 @@ func (m *Map[K, V]) Delete(key *K) {
 // Clear removes every key, and keeps the memory. It takes constant time, because each shard is emptied when it is next
 // used.
 func (m *Map[K, V]) Clear() { m.clears++ }
-
-// Clone returns a copy that shares no memory with m.
-func (m *Map[K, V]) Clone() Map[K, V] {
-	clone := *m
-	if m.shards != nil {
-		clone.shards = new(*m.shards)
-		for i := range clone.shards {
-			clone.shards[i].slots = slices.Clone(m.shards[i].slots)
-		}
-	}
-	return clone
-}
 
 // All yields every key with its value, in an order that differs between processes.
 func (m *Map[K, V]) All() iter.Seq2[K, V] {

@@ -66,7 +66,7 @@ func (w *world) override(reached ...*sequencerNode) {
 				return ""
 			}
 			if s.running() {
-				_ = s.core.OrderOverride(order) // A leader that still serves refuses, and the others pass the order on.
+				s.core.OrderOverride(order)
 			}
 		}
 		return "no sequencer has learned of the override"
