@@ -15,7 +15,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
@@ -165,23 +164,6 @@ func (m *Monitor) GatewayNames(ctx context.Context) (names []string) {
 		}
 	}
 	return names
-}
-
-// SettlementBlock returns the last block of the record that a ready member or oracle has, or 0 if none answers.
-func (m *Monitor) SettlementBlock(ctx context.Context) uint64 {
-	nodes := slices.Concat(m.network.Of(config.Settlement), m.network.Of(config.Oracle))
-	blocks := make([]uint64, len(nodes))
-	var requests sync.WaitGroup
-	for i, node := range nodes {
-		requests.Go(func() {
-			s := get(ctx, m.client, m.statusURL(node), readStatus(node.Name))
-			if s != nil && s.Ready && s.Genesis == m.network.Genesis.Hash() {
-				blocks[i] = s.SettlementBlock
-			}
-		})
-	}
-	requests.Wait()
-	return slices.Max(blocks)
 }
 
 // IsRunning reports whether a node answers at its address, and is of this network.

@@ -23,7 +23,8 @@ import (
 // after those records, and all earlier segments, are durable. So a bad record before the last entry is damage, and the
 // next entry leads past it. An index that is lost or lags loses no record that can be read without it.
 const (
-	indexSuffix     = ".index"
+	// IndexSuffix follows the name of the segment file.
+	IndexSuffix     = ".index"
 	indexEntryBytes = 8
 	// unfinishedFile is the name of a file of the log while that file is being replaced.
 	unfinishedFile = "unfinished"
@@ -37,7 +38,7 @@ type Span struct{ First, Last uint64 }
 
 func (o *Options) isIndexed() bool { return o.KeepHoles || o.OnLoss != nil }
 
-func (s *segment) indexPath() string { return s.file.Name() + indexSuffix }
+func (s *segment) indexPath() string { return s.file.Name() + IndexSuffix }
 
 // indexEntry returns the entry which says that the segment's first count records end at the given offset.
 func (s *segment) indexEntry(count int, end int64) []byte {
@@ -223,7 +224,7 @@ func (l *Log) renewIndexes(indexes []string) error {
 		}
 	}
 	for _, path := range indexes {
-		isOwner := func(s *segment) bool { return s.file.Name() == strings.TrimSuffix(path, indexSuffix) }
+		isOwner := func(s *segment) bool { return s.file.Name() == strings.TrimSuffix(path, IndexSuffix) }
 		if !slices.ContainsFunc(l.segments, isOwner) {
 			if err := l.fsys.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return err

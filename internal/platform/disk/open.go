@@ -39,7 +39,7 @@ func Open(dir string, options Options) (*Log, error) {
 // load finds the records that the log keeps. Unless the log is read-only, load removes everything after them, and makes
 // what remains durable.
 func (l *Log) load() error {
-	indexes, err := ListOn(l.fsys, l.dir, indexSuffix)
+	indexes, err := ListOn(l.fsys, l.dir, IndexSuffix)
 	if err != nil {
 		return err
 	}

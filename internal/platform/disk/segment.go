@@ -183,7 +183,7 @@ func scanSegments(fsys FS, dir string, readOnly bool) ([]*segment, error) {
 // scanSegment opens one segment file, and finds its records.
 func scanSegment(fsys FS, path string, readOnly bool) (s *segment, err error) {
 	s = new(segment)
-	if _, err := fmt.Sscanf(filepath.Base(path), segmentName, &s.first, &s.salt); err != nil {
+	if _, err := fmt.Sscanf(filepath.Base(path), segmentName, &s.first, &s.salt); err != nil || filepath.Ext(path) != ".log" {
 		return nil, fmt.Errorf("%s is not in this version's format; run the version that wrote it", path)
 	}
 	open := func(path string) (File, error) { return fsys.OpenFile(path, os.O_RDWR) }

@@ -115,6 +115,8 @@ func filesUnder(dir string) (files []file) {
 
 func isRecycled(f file) bool { return filepath.Ext(f.path) == disk.RecycledSuffix }
 
+func isIndex(f file) bool { return filepath.Ext(f.path) == disk.IndexSuffix }
+
 // clone copies the directory from to the directory to. Files that can no longer change are shared, as hard links.
 func clone(from, to string) error {
 	if err := os.MkdirAll(to, 0o700); err != nil {
@@ -130,6 +132,8 @@ func clone(from, to string) error {
 		var err error
 		if filepath.Ext(target) == ".log" && copied[dir] < liveSegments {
 			copied[dir]++
+			err = copySparse(f, target)
+		} else if isIndex(f) {
 			err = copySparse(f, target)
 		} else {
 			err = os.Link(f.path, target)
@@ -181,9 +185,9 @@ func usedLength(f *os.File, size int64) (int64, error) {
 }
 
 // corruptNewest flips bytes in the middle of the most recently changed file that holds data. It does nothing if there
-// is no such file, as on a gateway.
+// is no such file, as on a gateway. It passes over a log's index, whose loss would cost nothing.
 func corruptNewest(dir string) error {
-	for _, f := range slices.DeleteFunc(filesUnder(dir), isRecycled) {
+	for _, f := range slices.DeleteFunc(slices.DeleteFunc(filesUnder(dir), isRecycled), isIndex) {
 		if flipped, err := flipMiddle(f); flipped || err != nil {
 			return err
 		}
