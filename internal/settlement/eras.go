@@ -5,6 +5,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 const (
@@ -56,6 +57,12 @@ func (m *Machine) planOverride(era protocol.Era, founders []uint64) protocol.Ove
 		override.Closed = append(override.Closed, lastOpenable+genesis.MaxBlocksAhead-1)
 	}
 	return override
+}
+
+// skipsLatestLog reports whether a jump to that number would pass over the first promises of the last override's log.
+// Only a log that the override has ended can ask for that.
+func (m *Machine) skipsLatestLog(to promise.Sequence) bool {
+	return m.Eras.Override.Era > 0 && to > m.Eras.Override.NextSequence
 }
 
 // takeEraRequest keeps a sequencer's request for the next entry, if it would change anything. Two can wait for each

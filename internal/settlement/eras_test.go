@@ -1,6 +1,7 @@
 package settlement
 
 import (
+	"encoding/hex"
 	"reflect"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // askForEras sends a request from a node, and returns the Eras of a status that comes a little later.
@@ -74,6 +76,29 @@ func TestTheCounterOfAnUpgradedLogStartsBeyondEveryDatedTerm(t *testing.T) {
 		term := r.askForEras("sequencer-1", protocol.EraRequest{Ticket: 1}).Last.FirstTerm()
 		if term <= lastDatedTerm || term >= 1<<53 {
 			t.Errorf("the first era begins with term %d", term)
+		}
+	}
+}
+
+func TestAnEndedLogCannotMakeTheRecordJumpOverTheNewOne(t *testing.T) {
+	r := newRig()
+	next := r.askForEras("sequencer-1", protocol.EraRequest{Override: new(protocol.OverrideOrder)}).Override.NextSequence
+	if r.machine.mayJump(&statements{First: next + 1, Jump: true}) || !r.machine.mayJump(&statements{First: next, Jump: true}) {
+		t.Errorf("the record may jump beyond %d, or not to it", next)
+	}
+}
+
+// These types are messages too, and a new field of a message must not change what disks hold.
+func TestErasKeepTheirFormatOnDisk(t *testing.T) {
+	held := protocol.Held{Basis: protocol.Basis{Index: 7, Term: 8}, Paused: []uint64{9}}
+	override := protocol.Override{Era: 3, NextSequence: 4, Closed: []promise.BlockNumber{5}, Founders: []uint64{6}}
+	order := &protocol.OverrideOrder{Replaces: 3, Founders: []uint64{4}}
+	for want, value := range map[string]any{
+		"cf0102c60304c105c106c5c20708c109": &protocol.Eras{Last: 1, Ticket: 2, Override: override, Held: held},
+		"cc0102c5c20708c109c303c104":       &protocol.EraRequest{Reached: 1, Ticket: 2, Held: held, Override: order},
+	} {
+		if got := hex.EncodeToString(record.Encode(value)); got != want {
+			t.Errorf("%T is stored as %s, want %s", value, got, want)
 		}
 	}
 }

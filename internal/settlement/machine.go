@@ -204,7 +204,7 @@ func (m *Machine) mayJump(s *statements) bool {
 	// A block whose first sequence number exceeds MaxSequence cannot be decoded. After a jump the numbers rise by one
 	// for each promise, so a jump must leave room. Half of the range leaves 2^62 numbers, which last for millions of
 	// years at full load.
-	return s.Jump && s.First > m.next() && m.Open.Count == 0 && s.First <= record.MaxSequence/2
+	return s.Jump && !m.skipsLatestLog(s.First) && s.First > m.next() && m.Open.Count == 0 && s.First <= record.MaxSequence/2
 }
 
 // acceptableStatements returns the part of s that is new and fits in the open block: its first sequence number, its
