@@ -5,7 +5,9 @@ import (
 	"path"
 	"slices"
 
+	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk/memfs"
+	"github.com/keelhaul/keelhaul/internal/testing/sim/kernel"
 )
 
 // dataOnDisk is where a node's data directory lies on its machine's disk.
@@ -22,42 +24,66 @@ var diskLosses = []fault{
 	{"damage under a running node", impaired, (*world).damageDisks},
 }
 
-// A snapshot is a copy of every node's disk, all taken in one instant.
-type snapshot map[*node]*memfs.FS
+// A snapshot is a copy of every machine's disks, all taken in one instant.
+type snapshot map[*kernel.Disk]*memfs.FS
 
 func (w *world) takeSnapshot() {
 	copies := snapshot{}
 	for _, n := range w.nodes {
-		copies[n] = n.machine.Disk.FS.PowerCut(1, 0)
+		for _, d := range []*kernel.Disk{n.machine.Disk, n.machine.Home} {
+			copies[d] = d.FS.PowerCut(1, 0)
+		}
 	}
 	w.snapshots = append(w.snapshots, copies)
 	w.tell("snapshot %d of all disks", len(w.snapshots)-1)
 }
 
-func (w *world) emptyDisks(i *incident) {
+func (w *world) replaceDisks(i *incident, replacement func(*node) *memfs.FS) {
 	w.cutPower(i)
 	for _, n := range i.nodes {
-		n.machine.Disk.FS = memfs.New()
+		n.machine.Disk.FS, n.failure = replacement(n), nil
+		n.hasLostData = true
 	}
+}
+
+// losesAnchor decides whether a node loses its home directory too. Only one member ever does, because nobody can notice
+// a rollback that takes the anchors of all members that knew a block.
+func (w *world) losesAnchor(n *node) bool {
+	loses := n == w.of(config.Settlement)[1] && w.random.IntN(2) == 0
+	if loses {
+		w.tell("the anchor of %s goes with its disk", n)
+	}
+	return loses
+}
+
+func (w *world) emptyDisks(i *incident) {
+	w.replaceDisks(i, func(n *node) *memfs.FS {
+		if w.losesAnchor(n) {
+			n.machine.Home.FS = memfs.New()
+		}
+		return memfs.New()
+	})
 }
 
 // putBackDisks gives the victims their disks of one snapshot, or each of another.
 func (w *world) putBackDisks(i *incident) {
-	w.cutPower(i)
 	index := w.random.IntN(len(w.snapshots))
 	isMixed := w.random.IntN(3) == 0
-	for _, n := range i.nodes {
+	w.replaceDisks(i, func(n *node) *memfs.FS {
 		if isMixed {
 			index = w.random.IntN(len(w.snapshots))
 		}
 		w.tell("%s gets its disk of snapshot %d", n, index)
-		n.machine.Disk.FS = w.snapshots[index][n].Restart()
-	}
+		if w.losesAnchor(n) {
+			n.machine.Home.FS = w.snapshots[index][n.machine.Home].Restart()
+		}
+		return w.snapshots[index][n.machine.Disk].Restart()
+	})
 }
 
 func (w *world) damageDisks(i *incident) {
 	for _, n := range i.nodes {
-		n.mayFail = true
+		n.mayFail, n.hasLostData = true, true
 		files := filesIn(n.machine.Disk.FS, dataOnDisk)
 		for range min(len(files), oneOf(w.random, 1, 1, 3, 10)) {
 			w.damageFile(n, oneOf(w.random, files...))

@@ -35,8 +35,8 @@ const (
 	misled
 	// paused chains get no promises, by the operator's order.
 	paused
-	// ruined nodes have lost so much that the network may need its operator.
-	ruined
+	// ordered harm is that of an override or a recovery.
+	ordered
 )
 
 // An incident is a fault that has hit some nodes.
@@ -274,7 +274,12 @@ func (w *world) drawVictims() nodes {
 	case 3:
 		return w.nodes
 	case 4:
-		return w.nodes.where(func(n *node) bool { return w.random.IntN(3) == 0 || n == one })
+		return w.drawSubset()
 	}
 	return nodes{one}
+}
+
+func (w *world) drawSubset() nodes {
+	one, share := w.drawNode(), oneOf(w.random, 0.2, 0.6)
+	return w.nodes.where(func(n *node) bool { return w.random.Float64() < share || n == one })
 }

@@ -30,6 +30,8 @@ type judgedPromise struct {
 	// held has no receipt if none reached the user.
 	held        heldReceipt
 	isPublished bool
+	// isInherited is set if a predecessor made the promise.
+	isInherited bool
 	verdict     verdict
 }
 
@@ -61,24 +63,24 @@ func (w *world) insist(r rule, n *node, what string, read func() error) {
 // readPromises joins the users' receipts with the promises that the operator has published.
 func (w *world) readPromises(final *outcome) {
 	// Promises are published in order. So once a last one has its verdict, no other is still to come.
+	w.awaitFreshVerdict()
 	oracle := w.of(config.Oracle)[0]
-	if err := w.users.awaitService(settleLimit); err != nil {
-		w.judge.violate(comesBack, "there is no last promise: %v", err)
-	}
-	w.awaitVerdict(oracle, &w.users.all[0].last.receipts[0].Promise)
 	requests, byHash := map[common.Hash]*request{}, map[common.Hash]*judgedPromise{}
 	for _, r := range w.users.requests {
-		requests[r.id] = r
+		requests[r.txs[0].Hash()] = r
 		for _, held := range r.receipts {
-			p := &judgedPromise{Promise: &held.Promise, request: r, held: held}
+			p := &judgedPromise{Promise: &held.Promise, request: r, held: held, isInherited: held.got <= w.succeededAt}
 			byHash[p.Hash()], final.promises = p, append(final.promises, p)
 		}
 	}
 	for _, published := range w.publishedPromises(oracle) {
-		r := requests[published.RequestID]
-		if r == nil || !r.mayBeAdmitted {
-			w.judge.violate(onlyAsPromised, "promise %d is for a request that was refused, or never sent", published.Sequence)
+		r := requests[published.Legs[0].TxHash]
+		if r == nil {
+			w.judge.violate(onlyAsPromised, "promise %d is for a request that nobody sent", published.Sequence)
 			continue
+		}
+		if !r.mayBeAdmitted() {
+			w.judge.violate(onlyAsPromised, "promise %d is for a request that got only %v", published.Sequence, r.failures)
 		}
 		w.users.notePromise(r, published, oracle.Name)
 		if p := byHash[published.Hash()]; p != nil {
@@ -134,6 +136,14 @@ func (w *world) readVerdicts(final *outcome) {
 		p.verdict = w.awaitVerdict(keepers[i%len(keepers)], p.Promise)
 		w.judge.counts["verdict: "+p.verdict.Status]++
 	}
+}
+
+// awaitFreshVerdict gets a promise on all chains, and waits for its verdict.
+func (w *world) awaitFreshVerdict() {
+	if err := w.users.awaitService(settleLimit); err != nil {
+		w.judge.violate(comesBack, "a healthy network gives no promise: %v", err)
+	}
+	w.awaitVerdict(w.of(config.Oracle)[0], &w.users.all[0].last.receipts[0].Promise)
 }
 
 func (w *world) awaitVerdict(n *node, p *promise.Promise) (v verdict) {

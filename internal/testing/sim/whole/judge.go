@@ -1,6 +1,10 @@
 package whole
 
-import "fmt"
+import (
+	"fmt"
+	"maps"
+	"strings"
+)
 
 // A rule is something that every seed must keep. The numbers are those of docs/guarantees.md.
 type rule string
@@ -67,4 +71,9 @@ func (j *judge) witness(r rule, source, question string, answer any) {
 		j.violate(r, "%s was %s at %s at %v, and is %s at %s",
 			question, first.answer, first.source, first.at, given.answer, source)
 	}
+}
+
+// forget drops the answers to the questions that contain some words.
+func (j *judge) forget(words string) {
+	maps.DeleteFunc(j.facts, func(question string, _ fact) bool { return strings.Contains(question, words) })
 }

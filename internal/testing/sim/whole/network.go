@@ -28,6 +28,9 @@ type network struct {
 	// desk is the machine of the operator and the clients. It has no faults, and holds the configuration.
 	desk  *kernel.Machine
 	nodes nodes
+	// predecessors are the networks that this one has succeeded, and succeededAt is when the last of them ended.
+	predecessors []*genesis.Genesis
+	succeededAt  moment
 }
 
 func newNetwork(k *kernel.Kernel, keelhaul Command) *network {
@@ -109,8 +112,10 @@ type node struct {
 	holds int
 	// failure is the error with which the latest process that ended by itself did so, until the node is ready again.
 	failure error
-	// mayFail is set from a fault for which stopping is a right answer, until the node is ready again.
+	// mayFail is set by a fault to which stopping is a right answer, now or later.
 	mayFail bool
+	// hasLostData is set by a fault that takes synced data.
+	hasLostData bool
 }
 
 func (n *node) String() string { return n.Name }

@@ -9,9 +9,7 @@ type openBug struct {
 	symptom string
 }
 
-var openBugs = []openBug{
-	{"bug 52", nothingLost, "with its disk, and no other node still had its transactions"},
-}
+var openBugs = []openBug{}
 
 // openBugOf returns the name of the open bug that a violation shows, or "".
 func openBugOf(v violation) string {

@@ -10,7 +10,7 @@ import (
 // playUpkeep is an operator's ordinary work, as docs/operating.md describes it.
 func (w *world) playUpkeep() {
 	for range 3 {
-		oneOf(w.random, w.restartInTurn, w.rotateKey, w.handOver, w.deposit)()
+		oneOf(w.random, w.restartInTurn, w.rotateKey, w.handOver, w.deposit, w.backUp)()
 		if !w.settle() {
 			return
 		}
@@ -20,7 +20,7 @@ func (w *world) playUpkeep() {
 
 // order runs a command on the configuration. The network is healthy, so the command must work.
 func (w *world) order(arguments ...string) string {
-	w.judge.counts["command: "+arguments[0]+" "+arguments[1]]++
+	w.judge.counts["command: "+arguments[0]]++
 	printed, err := w.run(append(arguments, "--config", w.Dir)...)
 	if err != nil {
 		w.judge.violate(commandsWork, "%v: %v", arguments, err)

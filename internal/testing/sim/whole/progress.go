@@ -21,11 +21,11 @@ const (
 // judgeProgress finds the waits and the broken promises that no fault excuses.
 func (w *world) judgeProgress(final *outcome) {
 	for _, waited := range w.users.waits {
-		w.judgeWait(waited)
+		w.judgeWait(waited, final)
 	}
 	for _, p := range final.promises {
 		for _, index := range p.verdict.MissedLegs {
-			if leg := p.Legs[index]; !w.mayMiss(p, leg) {
+			if leg := p.Legs[index]; !w.mayMiss(p, leg) && !w.mayLoseBlock(leg, final) {
 				w.judge.violate(noNeedlessLoss, "promise %d, asked for at %v and held from %v, missed %+v, due at %v",
 					p.Sequence, p.request.sent, p.held.got, leg, w.sealOf(leg))
 			}
@@ -56,11 +56,17 @@ func (w *world) stopsService(victims, needed nodes) bool {
 }
 
 // judgeWait takes out of a wait the times in which no service was owed, and checks the longest part that is left.
-func (w *world) judgeWait(waited wait) {
+func (w *world) judgeWait(waited wait, final *outcome) {
 	type period struct{ from, until moment }
 	outages := []period{{waited.until, waited.until}}
 	limit := lossGap
 	incidents := w.during(waited.from, waited.until)
+	// Connections that a fault has silenced can take a little longer to come back than the nodes do.
+	for _, i := range w.incidents {
+		if i.healed < waited.from && waited.from < i.healed+failoverGap && (len(i.nodes) > 1 || i.harm != lost) {
+			limit = failoverGap
+		}
+	}
 	for _, i := range incidents {
 		together := w.during(i.began, i.began)
 		if len(together) > 1 || len(i.nodes) > 1 || i.harm != lost {
@@ -73,7 +79,18 @@ func (w *world) judgeWait(waited wait) {
 			if !isTimed || len(i.nodes.of(config.Sequencer)) < len(i.nodes) {
 				until = i.settled // No guarantee says how soon, so only settleLimit does.
 			}
+			if len(i.nodes.of(config.Gateway)) > 0 {
+				until = max(until, i.healed+callTimeout) // A user cannot tell that a gateway has vanished.
+			}
 			outages = append(outages, period{i.began, until})
+		}
+	}
+	// After a missed leg, its sender is refused until that block is final (G13).
+	for _, p := range final.promises {
+		for _, index := range p.verdict.MissedLegs {
+			if p.request.sender == waited.sender && p.request.sent < waited.until {
+				outages = append(outages, period{p.request.sent, w.finalBy(w.sealOf(p.Legs[index]))})
+			}
 		}
 	}
 	slices.SortFunc(outages, func(a, b period) int { return cmp.Compare(a.from, b.from) })
@@ -115,5 +132,30 @@ func (w *world) mayMiss(p *judgedPromise, leg promise.Leg) bool {
 	}
 	// A stall breaks nothing (G19), and a death only what no user held (G22).
 	wasHeldInTime := p.held.Receipt != nil && p.held.got < seal-w.Tuning.LagLimit
-	return hasHarm(lost, ruined) && !wasHeldInTime
+	return hasHarm(lost, ordered) && !wasHeldInTime
+}
+
+// mayLoseBlock reports whether a fault after the seal may have cost a leg its block, or made that block final too late.
+func (w *world) mayLoseBlock(leg promise.Leg, final *outcome) bool {
+	chain, seal := w.of(config.ChainRole)[w.Genesis.ChainByID(leg.ChainID)], w.sealOf(leg)
+	if chain.hasLostData && seal < w.succeededAt {
+		return true
+	}
+	victims := w.victimsOf(w.during(seal, w.finalBy(seal)))
+	if final.holds(leg) {
+		return slices.Contains(victims, chain) || w.isMajority(victims, config.Settlement)
+	}
+	return slices.Contains(victims, chain) && (chain.hasLostData || slices.Contains(w.victimsOf(w.during(seal, seal+lossGap)), chain))
+}
+
+// finalBy returns when a block is surely final. That takes two settlement blocks, unless faults are in the way.
+func (w *world) finalBy(seal moment) moment {
+	delay := 2 * time.Duration(w.Genesis.SettlementBlockMs) * time.Millisecond
+	finalBy := seal + delay
+	for _, i := range w.incidents {
+		if i.began <= finalBy {
+			finalBy = max(finalBy, i.settled+delay)
+		}
+	}
+	return finalBy
 }

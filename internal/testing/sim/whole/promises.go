@@ -17,7 +17,8 @@ type promises struct {
 	requests []*request
 	// addedSigners are the keys that the operator has registered since the genesis.
 	addedSigners []common.Address
-	// overriddenAt is the last time at which the operator was giving up the sequencers' log, or zero.
+	// overriddenAt is when the network settled after the operator last gave up the sequencers' log. It is zero before
+	// the first such order, and never while one is under way.
 	overriddenAt moment
 	// setbacks are the times at which a user was told to use a nonce again.
 	setbacks []setback
@@ -35,8 +36,6 @@ func (p *promises) trustSigner(address string) {
 	p.addedSigners = append(p.addedSigners, common.HexToAddress(address))
 }
 
-func (p *promises) noteOverride() { p.overriddenAt = p.net.now() }
-
 func (p *promises) wasOverriddenSince(m moment) bool { return p.overriddenAt > m }
 
 // repeatWindow is for how long a request keeps its promise.
@@ -46,13 +45,14 @@ const repeatWindow = time.Minute
 var undecided = []string{"", "outcome_unknown", "unavailable", "overloaded"}
 
 // fitting holds the other reasons for which the users' requests may be refused.
-var fitting = []string{"nonce_too_low", "nonce_too_high", "sender_recovering", "chain_lagging"}
+var fitting = []string{"nonce_too_low", "nonce_too_high", "sender_recovering", "chain_lagging", "promise_broken"}
 
 func (p *promises) noteFailure(r *request, err error) {
 	j := p.net.judge
 	reason := refusalIn(err).Reason
 	j.counts["answer: "+reason]++
-	r.mayBeAdmitted = r.mayBeAdmitted || reason == "" || reason == "outcome_unknown"
+	r.failures = append(r.failures, fmt.Sprintf("%q at %v", reason, p.net.now()))
+	r.hadNoAnswer = r.hadNoAnswer || reason == "" || reason == "outcome_unknown" || reason == "promise_broken"
 	switch {
 	case slices.Contains(undecided, reason):
 	case p.keepsPromise(r):
@@ -80,29 +80,36 @@ func (p *promises) noteReceipt(r *request, receipt *promise.Receipt, gateway *no
 	if p.keepsPromise(r) {
 		j.violate(samePromise, "a request had promise %d, and then got %d", r.receipts[0].Promise.Sequence, promised.Sequence)
 	}
-	r.mayBeAdmitted = true
 	r.receipts = append(r.receipts, heldReceipt{receipt, p.net.now()})
 }
 
 // notePromise checks a promise, from a receipt or from the record, against its request and against all other promises.
 func (p *promises) notePromise(r *request, promised *promise.Promise, source string) {
 	j := p.net.judge
-	isRight := promised.RequestID == r.id && promised.Beneficiary == r.sender.address && len(promised.Legs) == len(r.txs)
-	var fees uint64
+	// A wallet whose promise broke may get a new one, under another ID.
+	isRight := (promised.RequestID == r.id || r.isFromWallet) &&
+		promised.Beneficiary == r.sender.address && len(promised.Legs) == len(r.txs)
 	for i, tx := range r.txs {
 		isRight = isRight && promised.Legs[i].TxHash == tx.Hash() && promised.Legs[i].ChainID == tx.ChainId().Uint64()
-		fees += tx.Gas() * tx.GasFeeCap().Uint64()
 	}
-	penalty := new(big.Int).SetUint64(fees * p.net.Genesis.PenaltyMultiple)
-	if !isRight || promised.Penalty.CmpBig(penalty) != 0 || r.mustBeRefused {
+	if !isRight || promised.Penalty.CmpBig(p.penaltyOf(r)) != 0 || r.mustBeRefused {
 		j.violate(validAnswers, "the request of %v should not have got %+v", r.sent, promised)
 	}
 	hash := promised.Hash()
 	j.witness(promisedOnce, source, fmt.Sprintf("promise %d", promised.Sequence), hash)
 	for _, leg := range promised.Legs {
-		question := fmt.Sprintf("the promise of chain %d, block %d, position %d", leg.ChainID, leg.BlockNumber, leg.Position)
+		question := fmt.Sprintf("network %d's promise of chain %d, block %d, position %d",
+			len(p.net.predecessors), leg.ChainID, leg.BlockNumber, leg.Position)
 		j.witness(promisedOnce, source, question, hash)
 	}
+}
+
+func (p *promises) penaltyOf(r *request) *big.Int {
+	var fees uint64
+	for _, tx := range r.txs {
+		fees += tx.Gas() * tx.GasFeeCap().Uint64()
+	}
+	return new(big.Int).SetUint64(fees * p.net.Genesis.PenaltyMultiple)
 }
 
 // noteNonce notes that a user was told which nonce is next.

@@ -1,15 +1,18 @@
 package whole
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -48,9 +51,11 @@ type readers struct {
 	*network
 	promises *promises
 	// height is the highest settlement block that any node has shown, and shown has the same for each chain.
-	height    uint64
-	shown     map[*node]uint64
-	isStopped bool
+	height uint64
+	shown  map[*node]uint64
+	// stop ends the visits and the subscription.
+	stop   context.CancelFunc
+	visits sync.WaitGroup
 }
 
 func newReaders(n *network, p *promises) *readers {
@@ -61,16 +66,38 @@ func newReaders(n *network, p *promises) *readers {
 const readPause = 1500 * time.Millisecond
 
 func (r *readers) start() {
+	ctx, stop := context.WithCancel(context.Background())
+	r.stop = stop
+	go r.subscribe(ctx)
 	for _, n := range r.nodes.without(r.of(config.Sequencer)) {
-		go func() {
-			for ; !r.isStopped; time.Sleep(rand.N(readPause)) {
+		r.visits.Go(func() {
+			for ; ctx.Err() == nil; rpcclient.Sleep(ctx, rand.N(readPause)) {
 				r.visit(n)
 			}
-		}()
+		})
 	}
 }
 
-func (r *readers) stop() { r.isStopped = true }
+// finish ends the subscription, and waits for the reads that are under way.
+func (r *readers) finish() {
+	r.stop()
+	r.visits.Wait()
+}
+
+// beginSuccessor forgets what a successor does not keep: the record, and the blocks of chains that have lost data.
+func (r *readers) beginSuccessor() {
+	r.finish()
+	r.height = 0
+	r.judge.forget("settlement block")
+	r.judge.forget("the verdict")
+	for _, chain := range r.of(config.ChainRole) {
+		if chain.hasLostData {
+			r.judge.forget(fmt.Sprintf("block of chain %d", chain.chainID()))
+			r.shown[chain] = 0
+		}
+	}
+	r.start()
+}
 
 // visit reads a node's newest block, and something older. Errors are allowed, but wrong answers are not.
 func (r *readers) visit(n *node) {
@@ -110,13 +137,13 @@ func (r *readers) settlementBlock(n *node, number any) (block *settlementBlock, 
 	}
 	var verdicts *blockVerdicts
 	if err = call(n.URL(), &verdicts, "keelhaul_getVerdicts", block.Number); verdicts != nil {
-		r.judge.witness(oneHistory, n.Name, fmt.Sprintf("the digest of block %d", block.Number), verdicts.Digest)
+		r.judge.witness(oneHistory, n.Name, fmt.Sprintf("the digest of settlement block %d", block.Number), verdicts.Digest)
 	}
 	return block, err
 }
 
 func (r *readers) witnessChainBlock(source *node, chainID uint64, number hexutil.Uint64, hash common.Hash) {
-	r.judge.witness(oneHistory, source.Name, fmt.Sprintf("block %d of chain %d", number, chainID), hash)
+	r.judge.witness(oneHistory, source.Name, fmt.Sprintf("the block of chain %d with the number %d", chainID, number), hash)
 }
 
 func (n *node) chainID() uint64 {

@@ -42,6 +42,9 @@ func (w *world) judgeOrder(final *outcome) {
 	for i, p := range final.promises {
 		if i > 0 {
 			before := final.promises[i-1]
+			if before.isInherited && p.Sequence != before.Sequence+1 {
+				clear(latest)
+			}
 			if p.Sequence != before.Sequence+1 && !w.users.wasOverriddenSince(before.request.sent) {
 				w.judge.violate(promiseOrder, "promise %d follows promise %d", p.Sequence, before.Sequence)
 			}
@@ -61,7 +64,12 @@ func (w *world) judgeVerdicts(final *outcome) {
 		var missed []hexutil.Uint
 		for i, leg := range p.Legs {
 			finalAt, isFinal := final.finalAt[final.blocks[leg.ChainID][leg.BlockNumber].Hash]
-			if !final.holds(leg) || !isFinal || finalAt > p.Deadline {
+			isLate := !isFinal || finalAt > p.Deadline
+			if p.isInherited {
+				// The old record is gone. So the verdict is believed here, and judgeProgress asks whether it may be true.
+				isLate = slices.Contains(p.verdict.MissedLegs, hexutil.Uint(i))
+			}
+			if !final.holds(leg) || isLate {
 				missed = append(missed, hexutil.Uint(i))
 			}
 		}
@@ -86,8 +94,21 @@ func (w *world) judgeLedger(final *outcome) {
 				owed.Add(owed, p.verdict.Paid.ToInt())
 			}
 		}
-		w.expectNumber(conservation, oracle, owed, "keelhaul_getBalance", u.address)
-		escrow.Sub(escrow, owed)
+		// A successor also inherits the payments for promises that no user holds, and that its record does not list.
+		most := new(big.Int).Set(owed)
+		for _, r := range w.users.requests {
+			if r.sender == u && r.hadNoAnswer && r.sent <= w.succeededAt {
+				most.Add(most, w.users.penaltyOf(r))
+			}
+		}
+		var paid hexutil.Big
+		w.insist(conservation, oracle, "a balance", func() error {
+			return call(oracle.URL(), &paid, "keelhaul_getBalance", u.address)
+		})
+		if paid.ToInt().Cmp(owed) < 0 || paid.ToInt().Cmp(most) > 0 {
+			w.judge.violate(conservation, "%s was paid %v, and its verdicts add up to %v", u.address, paid.ToInt(), owed)
+		}
+		escrow.Sub(escrow, paid.ToInt())
 	}
 	w.insist(conservation, oracle, "the right collateral", func() error {
 		var got struct{ Escrow, Reserved, Bond hexutil.Big }
@@ -129,7 +150,7 @@ func (w *world) judgeChain(chain *node, final *outcome) {
 	unaccounted := map[common.Hash]transfer{}
 	for _, r := range w.users.requests {
 		for _, tx := range r.txs {
-			if r.mayBeAdmitted && w.users.wasOverriddenSince(r.sent) {
+			if r.mayBeAdmitted() && w.users.wasOverriddenSince(r.sent) {
 				unaccounted[tx.Hash()] = transfer{tx, r.sender.address}
 			}
 		}

@@ -39,7 +39,7 @@ func (w *world) play() {
 		return
 	}
 	w.users.stop()
-	w.readers.stop()
+	w.readers.finish()
 	if final := w.readEverything(); final != nil {
 		w.judgeRecord(final)
 		w.judgeProgress(final)
@@ -66,6 +66,7 @@ func (w *world) settle() bool {
 	for _, n := range w.nodes {
 		n.failure = nil
 	}
+	w.users.overriddenAt = min(w.users.overriddenAt, w.now())
 	for _, i := range w.incidents {
 		i.settled = min(i.settled, w.now())
 	}

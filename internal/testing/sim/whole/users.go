@@ -75,17 +75,42 @@ type user struct {
 	last *request
 }
 
+// pass moves the user's nonces past those of a request.
+func (u *user) pass(r *request) {
+	for _, tx := range r.txs {
+		u.nonces[tx.ChainId().Uint64()] = tx.Nonce() + 1
+	}
+}
+
 // A request is what a user sent, and what became of it.
 type request struct {
 	id     common.Hash
 	sender *user
 	txs    []*types.Transaction
 	sent   moment
-	// mayBeAdmitted is set by any attempt that was not plainly refused.
-	mayBeAdmitted bool
+	// isFromWallet is set if the first attempt was eth_sendRawTransaction.
+	isFromWallet bool
+	// hadNoAnswer is set by an attempt that got neither a receipt nor a refusal.
+	hadNoAnswer bool
 	// mustBeRefused is set if the sender could never pay.
 	mustBeRefused bool
 	receipts      []heldReceipt
+	// failures describes the attempts that got no receipt.
+	failures []string
+}
+
+func (r *request) mayBeAdmitted() bool { return r.hadNoAnswer || len(r.receipts) > 0 }
+
+// A promiseParameter is the parameter of keelhaul_promise.
+type promiseParameter struct {
+	Txs []hexutil.Bytes `json:"txs"`
+}
+
+func (r *request) parameter() (p promiseParameter) {
+	for _, tx := range r.txs {
+		p.Txs = append(p.Txs, must(tx.MarshalBinary()))
+	}
+	return p
 }
 
 type heldReceipt struct {
@@ -95,6 +120,7 @@ type heldReceipt struct {
 
 // A wait is the time in which a user wanted a promise and had none.
 type wait struct {
+	sender      *user
 	from, until moment
 	// needed holds the chains that the user wanted, and the gateways that the user asked.
 	needed nodes
@@ -164,6 +190,14 @@ func (u *users) act(sender *user) {
 		r := u.compose(sender, legs, unaffordable)
 		r.mustBeRefused = true
 		_ = u.send(r, u.anyGateway())
+	case choice == 2:
+		u.sendBurst(sender, legs)
+	case choice == 3:
+		var next hexutil.Uint64
+		url := u.anyGateway().URL() + "/chain/" + legs[0].Name
+		if call(url, &next, "eth_getTransactionCount", sender.address, "pending") == nil {
+			u.noteNonce(sender, legs[0].chainID(), uint64(next))
+		}
 	default:
 		waited, _ := u.obtain(sender, legs, func() bool { return u.isStopped })
 		u.waits = append(u.waits, waited)
@@ -178,7 +212,7 @@ func (u *users) anyGateway() *node {
 // obtain asks until it has a promise with a leg on each of the given chains. It repeats a request whose outcome is
 // unknown, and makes a new one if it learns of another nonce.
 func (u *users) obtain(sender *user, legs nodes, givesUp func() bool) (wait, error) {
-	waited := wait{from: u.now(), needed: slices.Clone(legs)}
+	waited := wait{sender: sender, from: u.now(), needed: slices.Clone(legs)}
 	amount := big.NewInt(1 + rand.Int64N(1e15))
 	r := u.compose(sender, legs, amount)
 	for {
@@ -187,10 +221,8 @@ func (u *users) obtain(sender *user, legs nodes, givesUp func() bool) (wait, err
 		err := u.send(r, gateway)
 		waited.until = u.now()
 		if err == nil {
+			sender.pass(r)
 			sender.last = r
-			for _, tx := range r.txs {
-				sender.nonces[tx.ChainId().Uint64()] = tx.Nonce() + 1
-			}
 		}
 		if err == nil || givesUp() {
 			return waited, err
@@ -233,19 +265,16 @@ func (u *users) compose(sender *user, legs nodes, amount *big.Int) *request {
 
 // send makes one attempt, as a wallet or with Keelhaul's own method.
 func (u *users) send(r *request, gateway *node) error {
-	var raw []hexutil.Bytes
-	for _, tx := range r.txs {
-		raw = append(raw, must(tx.MarshalBinary()))
-	}
+	raw := r.parameter().Txs
 	asked := u.now()
 	receipt := new(promise.Receipt)
-	if len(raw) == 1 && !r.mayBeAdmitted && asked == r.sent && rand.N(3) == 0 {
+	if len(raw) == 1 && asked == r.sent && rand.N(3) == 0 {
+		r.isFromWallet = true
 		chain := u.Genesis.Chains[u.Genesis.ChainByID(r.txs[0].ChainId().Uint64())]
 		if err := call(gateway.URL()+"/chain/"+chain.Name, nil, "eth_sendRawTransaction", raw[0]); err != nil {
 			u.noteFailure(r, err)
 			return err
 		}
-		r.mayBeAdmitted = true
 		err := call(gateway.URL(), &receipt, "keelhaul_getReceipt", r.id)
 		if err == nil && receipt == nil {
 			err = fmt.Errorf("%s accepted transaction %s, and has no receipt for it", gateway, r.txs[0].Hash())
@@ -254,9 +283,10 @@ func (u *users) send(r *request, gateway *node) error {
 			}
 		}
 		if err != nil {
+			r.hadNoAnswer = true
 			return err
 		}
-	} else if err := call(gateway.URL(), receipt, "keelhaul_promise", map[string]any{"txs": raw}); err != nil {
+	} else if err := call(gateway.URL(), receipt, "keelhaul_promise", r.parameter()); err != nil {
 		u.noteFailure(r, err)
 		return err
 	}

@@ -79,6 +79,8 @@ type world struct {
 	// incidents holds every fault so far.
 	incidents []*incident
 	snapshots []snapshot
+	// backups holds the directories that keelhaul backup has written.
+	backups []string
 	// depositedEther is what the operator has added to the escrow.
 	depositedEther uint64
 }
