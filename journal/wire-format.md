@@ -37,7 +37,8 @@ and 9.9 and 363 now, with ranges that overlap. We take them for equal. A whole n
 **What it costs.** RLP needed a byte for every field, which bounded what a message could allocate. Here an empty struct in
 a list takes two bytes, so the decoder has a budget of 16 times the input, plus 1 MiB. A message also has more than one
 encoding now, so nothing that is hashed uses this format. And a field that is absent looks like a zero, so a pointer that
-its receiver relies on is marked `required`.
+its receiver relies on is marked `required`. We first decoded an absent amount as zero. The next new amount relied on nil,
+so now all pointers are alike.
 
 **What guards it.** `testdata/numbers.txt` in package `protocol` has every tag and field number that was ever used, and a
 test fails if one changes its type or is used again. Checkpoints, a chain's blocks and the record are still streamed in

@@ -15,6 +15,7 @@ func TestAGenesisThatCouldNotKeepItsPromisesIsRefused(t *testing.T) {
 	}{
 		"a long claim window":            {func(g *Genesis) { g.ClaimWindow = math.MaxInt64 }, true},
 		"a claim window that wraps":      {func(g *Genesis) { g.ClaimWindow = math.MaxUint64 }, false},
+		"blocks with other hashes":       {func(g *Genesis) { g.EthereumHashes = false }, false},
 		"a grace period that wraps":      {func(g *Genesis) { g.GraceBlocks = math.MaxInt64 }, false},
 		"a grace period of 285 years":    {func(g *Genesis) { g.GraceBlocks, g.SettlementBlockMs = 1e9, 9000 }, true},
 		"a grace period of 317 years":    {func(g *Genesis) { g.GraceBlocks, g.SettlementBlockMs = 1e9, 10_000 }, false},
