@@ -104,6 +104,8 @@ eighth off the delay after each quick piece gave 3.9 and 23 ms, and taking a qua
 
 ## Settlement writes once
 
+This was later undone, because one bad sector harmed both the log and the record. [holes.md](holes.md) has the cost.
+
 A settlement member wrote each statement and hash to its replicated log, and then again to its copy of the record.
 
 | option | why not, or why |
