@@ -4,14 +4,20 @@ import (
 	"bytes"
 	"math/big"
 	"math/rand/v2"
+	"runtime"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/keelhaul/keelhaul/internal/core/accounts"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -75,4 +81,58 @@ func TestAddressIndexesAreBoundedAndAFailureIsNotKept(t *testing.T) {
 		want(t, "error", err, nil)
 	}
 	want(t, "the indexes kept", len(cache.indexes), accountDepth)
+}
+
+// BenchmarkAnAccount128BlocksBack reads from the busiest chain of workloads/steady.json, which has 31,200 legs in a block.
+// Of those, 30% have one of 1,000 senders, and 60% one of 500 recipients. It writes about 1 GB.
+func BenchmarkAnAccount128BlocksBack(b *testing.B) {
+	const blocks, runs, legsInRun = 128, 1950, 16
+	g := genesis.Default(genesisTime)
+	log, err := disk.Open(b.TempDir(), disk.Options{})
+	want(b, "error", err, nil)
+	defer log.Close()
+	address := func(hot int64, hotShare float64) common.Address {
+		if rand.Float64() >= hotShare {
+			hot = 3_000_000
+		}
+		return common.BigToAddress(big.NewInt(rand.Int64N(hot)))
+	}
+	template := alice.pay(0, func(tx *types.DynamicFeeTx) { tx.Data = make([]byte, 100) })
+	for number := promise.BlockNumber(1); number <= blocks; number++ {
+		for i := range promise.Position(runs) {
+			run := blockstore.Run{Start: protocol.Cursor{Block: number, Next: i * legsInRun}}
+			for range legsInRun {
+				raw := bytes.Replace(template, carol[:], address(500, 0.6).Bytes(), 1)
+				hash := common.BigToHash(big.NewInt(rand.Int64()))
+				run.Legs = append(run.Legs, blockstore.Leg{Hash: hash, From: address(1000, 0.3), Raw: raw})
+			}
+			want(b, "error", log.Append(run.AppendTo(nil)), nil)
+		}
+		want(b, "error", log.Append(blockstore.EncodeSeal(&protocol.Header{Number: number}, runs*legsInRun)), nil)
+	}
+	a := &api{rules: &g.Chains[0], history: historyOf(b, log, g)}
+	read := func() {
+		account := address(1000, 0.3)
+		for number := promise.BlockNumber(blocks); number > 0; number-- {
+			_, err := a.changeInBlock(b.Context(), account, number)
+			want(b, "error", err, nil)
+		}
+	}
+	heapMiB := func() float64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return float64(stats.HeapAlloc) / (1 << 20)
+	}
+	_, err = a.history.block(blocks)
+	want(b, "error", err, nil)
+	before, began := heapMiB(), time.Now()
+	read()
+	first := time.Since(began)
+	grown := heapMiB() - before
+	for b.Loop() {
+		read()
+	}
+	b.ReportMetric(first.Seconds(), "s/first")
+	b.ReportMetric(grown, "MiB")
 }

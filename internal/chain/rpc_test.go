@@ -66,7 +66,7 @@ func serve(t *testing.T, r *rig) *rpcRig {
 }
 
 // historyOf returns the history of a log, with no repair to wait for.
-func historyOf(t *testing.T, log *disk.Log, g *genesis.Genesis) *history {
+func historyOf(t testing.TB, log *disk.Log, g *genesis.Genesis) *history {
 	blocks := blockstore.New(g, t.TempDir(), disk.Options{})
 	h := newHistory(blocks, g, 0)
 	blocks.Follow(log, 0)

@@ -1,6 +1,6 @@
 # 13. A wallet waits for ever after its promise broke
 
-- **State:** partly fixed
+- **State:** limit
 - **Found by:** reading the journal and the documents
 - **How it showed:** The transaction's receipt stays null, and nothing says why.
 - **Cause:** A chain drops a late leg, and nobody sends the transaction again.
@@ -19,7 +19,7 @@
   error instead of null. ethers notices a replacement of that transaction only afterwards.
 - **Test:** `TestSyncReturnsThePromiseThatWasKept` and `TestALookUpSaysThatAPromiseBroke`, which fail without the fix.
   `TestAWalletThatPollsLearnsThatItsPromiseBroke` is expected to fail.
-- **Known issue:** If a promise breaks, the penalty is paid, but the transaction's receipt stays null, as for a
+- **Limit:** If a promise breaks, the penalty is paid, but the transaction's receipt stays null, as for a
   transaction that Ethereum has dropped. Only `eth_getTransactionByHash` says why, so a wallet that polls just the
   receipt waits on, as does ethers for a transaction behind another of its sender. Give `wait` a timeout, and send the
   same transaction again.

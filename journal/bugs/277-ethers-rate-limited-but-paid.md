@@ -1,6 +1,6 @@
 # 277. Over its rate limit, ethers says `rate_limited` of a payment that is made
 
-- **State:** partly fixed
+- **State:** limit
 - **Found by:** an independent tester
 - **How it showed:** `broadcastTransaction` threw `rate_limited`, though the transaction was promised and landed.
 - **Cause:** Bug 248 by another path. At the edge of the limit, `eth_blockNumber` or `eth_chainId` was refused, and the
@@ -21,6 +21,6 @@
 - **Test:** `TestTheRateLimitRefusesASendBeforeTheReadsThatGoWithIt` and
   `TestALargeBatchLeavesRoomForTheReadsThatGoWithASend`, which fail without the fix. The tester's script now passes.
   `TestASendAtOneGatewayIsNotDeniedByTheRateLimitOfAnother` is expected to fail.
-- **Known issue:** ethers reports the error of an `eth_blockNumber` as that of the transaction that it was sent with. If
+- **Limit:** ethers reports the error of an `eth_blockNumber` as that of the transaction that it was sent with. If
   a proxy spreads a wallet's calls over gateways, or the wallet floods one with that call, `rate_limited` can thus be
   thrown for a payment that is made. Send the same signed transaction again, not a new one.

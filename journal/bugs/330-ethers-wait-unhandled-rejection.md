@@ -1,6 +1,6 @@
 # 330. If a chain fails at the wrong instant, ethers' `wait()` ends the whole process
 
-- **State:** partly fixed
+- **State:** limit
 - **Found by:** an independent tester, as a lead
 - **How it showed:** The chain was killed just as ethers saw a new block. Its poll for the receipt got `unavailable`,
   which became an unhandled rejection. With 20 busy wallets and two kills at other instants, there was none.
@@ -17,7 +17,7 @@
   meanwhile takes its whole 12 s.
 - **Test:** `TestAWalletsPollsOutlastAnOutage`, which fails without the fix. `TestAPollForAReceiptOutlastsItsChain` is
   expected to fail.
-- **Known issue:** ethers does not catch the errors of its background polls, which end a Node process. A gateway makes
+- **Limit:** ethers does not catch the errors of its background polls, which end a Node process. A gateway makes
   them wait through an outage, but they still fail after four minutes, or if their connection is closed, as when one
   address has more of them waiting than it may have connections. The reads for log and pending filters fail at once.
   Handle `unhandledRejection`.

@@ -1,6 +1,6 @@
 # 433. With viem's `fallback`, a payment that is made can end in "Try increasing the nonce"
 
-- **State:** open
+- **State:** limit
 - **Found by:** an independent tester
 - **How it showed:** The first gateway's answer was lost, and `fallback` sent the transaction to the second.
   `sendTransaction` threw `NonceTooLowError`, and the payee had the ether.
@@ -16,6 +16,6 @@
   or a nonce that is too high, all of which are false too. The error's `details` have the gateway's own advice.
 - **Cost:** none
 - **Test:** `TestViemDoesNotTakeARepeatForASpentNonce`, which is expected to fail.
-- **Known issue:** viem reports "already known" as `NonceTooLowError`, and advises a higher nonce. With its `fallback`
+- **Limit:** viem reports "already known" as `NonceTooLowError`, and advises a higher nonce. With its `fallback`
   transport, or a proxy that retries, that can be the only answer for a payment that is made. If the error's `details`
   say "already known", do not sign the payment again.

@@ -7,5 +7,5 @@
 - **Cause:** The first fix of bug 465 gave each client its own connections. These stayed idle for 30 s, and filled the
   100 of their address.
 - **Fix:** The fix of bug 465 is undone.
-- **Cost:** Bug 465 is open again.
+- **Cost:** Bug 465 was open again, until it got a fix without a limit.
 - **Test:** `TestClientsThatComeAndGoShareTheirConnections`, which fails with the first fix of bug 465.

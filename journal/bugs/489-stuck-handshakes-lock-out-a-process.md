@@ -6,5 +6,5 @@
   for the 37 s that were watched, nor did a new client in that process.
 - **Cause:** Abandoned TLS handshakes kept all 98 places of the limit of bug 465.
 - **Fix:** The fix of bug 465 is undone.
-- **Cost:** Bug 465 is open again.
+- **Cost:** Bug 465 was open again, until it got a fix without a limit.
 - **Test:** `TestAbandonedHandshakesDoNotKeepAClientFromDialing`, which fails with that limit.
