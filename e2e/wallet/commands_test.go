@@ -3,6 +3,7 @@ package wallet
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -44,6 +45,20 @@ func commands(t *testing.T, network *harness.Network) {
 	keelhaul(succeeds, "receipt is verified.*ferrow", "", "send", gateway)
 	keelhaul(fails, "none of .ferrow", "", "send", gateway, "atlantis")
 	keelhaul(fails, "nonce_too_low", "", "send", gateway, "--tx", second)
+
+	var slots []struct{ OpenBlock hexutil.Uint64 }
+	must(t, jsonrpc.Call(t.Context(), network.Gateway(0), &slots, "keelhaul_slots"))
+	later := promise.BlockNumber(slots[0].OpenBlock) + 2
+	var waited promise.Receipt
+	must(t, json.Unmarshal([]byte(keelhaul(succeeds, "promise", "", "send", gateway, "--json",
+		"--block", fmt.Sprintf("ferrow=%d..", later), "--expires-in", "1m")), &waited))
+	if got := waited.Promise.Legs[0].BlockNumber; got < later {
+		t.Errorf("send asked for block %d or later, and got %d", later, got)
+	}
+	keelhaul(fails, "expired", "", "send", gateway, "--block", "ferrow=1")
+	keelhaul(fails, "expired", "", "send", gateway, "--expires-at", "1000")
+	keelhaul(fails, "penalty_too_low.*--tip 0.9$", "", "send", gateway, "--tip", "0.1", "--min-penalty", "0.00021")
+	keelhaul(succeeds, "is paid 0.00021 ether", "", "send", gateway, "--tip", "0.9", "--min-penalty", "0.00021")
 
 	toPool := []string{"send", gateway, "--to", newUser(t, network).address.Hex(), "--max-gas-price"}
 	harness.Eventually(t, "a transfer meets a recipient in demand", func() error {
