@@ -2,7 +2,7 @@
 
 An override lets the operator resume service after a majority of the sequencers' disks is lost, without ever signing a
 position or a sequence number twice. The override is encoded in the Raft term, and the book then imports each chain's
-accounts whole. This decision still holds.
+accounts whole. [Eras from settlement](eras.md) have since replaced this design.
 
 ## The problem
 

@@ -6,7 +6,7 @@
   restarted, and then all. Nobody led in 3 runs of 3, until the other two were upgraded. Nothing was lost.
 - **Cause:** From reading the code: since the fix of bug 453, a book's time counts the blocks that an override has
   skipped. A candidate of e44c46c compares that with its own time, which lacks them.
-- **Fix:** The [handshake](../wire-format.md#the-handshake) refuses 818bb0a and every earlier commit, so their sequencers
-  take part in no election with this version's.
-- **Cost:** The upgrade from 818bb0a stops all nodes once.
-- **Test:** `TestReleasesThatAreTwoApartRefuseEachOtherAndSayWhy`
+- **Fix:** [Settlement issues the eras](../eras.md), so voters no longer compare their books' times. The upgrade to that
+  version stops all nodes once.
+- **Cost:** none
+- **Test:** `TestADiskOfALostHistoryIsNotElectedWhenAllSequencersRestart`, which the comparison had served.

@@ -589,13 +589,15 @@ func TestALeaderThatLagsForHalfOfEverySecondMakesWay(t *testing.T) {
 }
 
 func TestAFailoverBetweenRegionsWithALongTimeoutTakesOneTerm(t *testing.T) {
-	s := newStoryWithALongTimeout(t)
-	s.delaySequencers(110)
-	s.runFor(3000)
-	term := s.sequencers[1].log.Term()
-	s.do("kill sequencer-1")
-	if s.runFor(10_000); s.sequencers[1].log.Term() > term+1 {
-		t.Error("the first vote was split")
+	for later := millis(0); later < 600; later += 60 {
+		s := newStoryWithALongTimeout(t)
+		s.delaySequencers(110)
+		s.runFor(3000 + later)
+		term := s.sequencers[1].log.Term()
+		s.do("kill sequencer-1")
+		if s.runFor(10_000); s.sequencers[1].log.Term() > term+1 {
+			t.Errorf("the first vote was split, when the leader died %v later", later.duration())
+		}
 	}
 }
 
