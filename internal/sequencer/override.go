@@ -10,7 +10,7 @@ import (
 // An override is the operator's decision to go on although promises may be lost. It is one entry in settlement's log,
 // and every later status carries it. A replica that gets such a status leaves its log as it is, and its host starts
 // another replica, on an empty log. The first entry of that log skips every number and block that an earlier log can
-// have promised, and each chain stays closed until the book has imported its accounts (import.go).
+// have promised, and each chain stays closed until those blocks are final and the book has its accounts (import.go).
 //
 // So no log is chosen as the best, and no doubtful entry is decided. A sequencer that misses the override gets no newer
 // status either, and so stays below the numbers and blocks of the new log.

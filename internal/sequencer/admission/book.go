@@ -295,7 +295,7 @@ func (b *Book) decide(e *Entry, r *protocol.Request, batch *Batch) Decision {
 		return b.orEarlierPromise(r, Decision{})
 	case int(r.Chain) >= len(b.chains):
 		return Decision{Refusal: refusal.UnknownChain}
-	case b.chains[r.Chain].Importing: // During an import the book's accounts may be wrong.
+	case !b.chains[r.Chain].hasTrueAccounts():
 		return Decision{Refusal: refusal.Unavailable}
 	case r.Kind == protocol.KindBalance:
 		return Decision{Chain: r.Chain, Amount: b.chains[r.Chain].pendingBalance(r.Sender)}
@@ -401,7 +401,7 @@ func (b *Book) override(epoch promise.Epoch, o *Override) {
 	b.NextSequence = max(b.NextSequence, o.NextSequence)
 	b.OverriddenIn, b.Fence = epoch, b.NextSequence
 	for i, c := range b.chains {
-		c.importAfter(o.Closed[i])
+		c.skipThrough(o.Closed[i], b.Rules)
 		c.blocks = nil
 		clear(c.recovering)
 		c.senders.Clear()

@@ -375,11 +375,10 @@ func TestAnOverrideStepsOverWhatWasLostAndImportsWhatWasIncluded(t *testing.T) {
 	r.refused(refusal.ChainLagging, r.request(spend{from: 1})) // and not its old promise
 
 	r.finalize(ferrow, protocol.Inclusion{Block: 5, End: 3, Voids: []promise.Position{1}})
-	r.importAccounts(3, 2) // too soon: block 7 may yet hold a lost promise
+	r.importAccounts(3, 2) // The chain stays closed, because block 7 may yet hold a lost promise.
 	r.refused(refusal.ChainLagging, r.request(spend{from: 2}))
 	r.status.Chains[ferrow].Final = 7
 	r.apply(Entry{Settlement: &r.status})
-	r.importAccounts(3, 2)
 	r.refused(refusal.NonceTooLow, r.request(spend{from: 2}))
 	r.refused(refusal.NonceTooLow, r.request(spend{from: 3}))
 	r.at(r.promised(spend{from: 2, nonce: 1}).Legs[0], 8, 0)

@@ -40,7 +40,7 @@ type chainTotals struct {
 	First promise.BlockNumber
 	// Final is the chain's last block in the record.
 	Final promise.BlockNumber
-	// ImportAfter is, while Importing, the last block that may hold a leg. The import waits until that block is final.
+	// ImportAfter is, while Importing, the block as of which the accounts are imported, once it is final.
 	ImportAfter promise.BlockNumber
 	// Importing means that the book's accounts may be wrong. The chain gets no promises until its own accounts
 	// have replaced them.
@@ -50,6 +50,8 @@ type chainTotals struct {
 	Budget budget
 	// ImportRow is the row of the chain's own table with which the import goes on.
 	ImportRow uint32 `rlp:"optional"`
+	// Skipped is the last block that may hold a leg of an earlier log.
+	Skipped promise.BlockNumber `rlp:"optional"`
 }
 
 // A sender sums up the open legs of one account on one chain.
@@ -102,7 +104,7 @@ type blockTotals struct {
 
 // accepts reports whether the chain may get promises in an entry with that block window.
 func (c *chain) accepts(window *BlockWindow) bool {
-	inService := window.First > 0 && !c.Paused && !c.Importing
+	inService := window.First > 0 && !c.Paused && c.hasTrueAccounts()
 	return inService && len(c.blocks) < protocol.MaxInclusions
 }
 

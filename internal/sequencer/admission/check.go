@@ -124,7 +124,7 @@ func (b *Book) preferSpentNonce(txs []ethtx.Tx, refused Decision) Decision {
 	}
 	for i := range txs {
 		tx, index := &txs[i], b.genesis.ChainByID(txs[i].ChainID)
-		if index < 0 || b.chains[index].Importing { // During an import the book's accounts may be wrong.
+		if index < 0 || !b.chains[index].hasTrueAccounts() {
 			continue
 		}
 		if c := b.chains[index]; tx.Nonce < c.accounts.Get(tx.From).Nonce {

@@ -85,7 +85,7 @@ func (b *Book) checkNoncesAreFree(r *protocol.Request) Decision {
 		if index < 0 {
 			return Decision{Refusal: refusal.UnknownChain}
 		}
-		if b.chains[index].Importing {
+		if !b.chains[index].hasTrueAccounts() {
 			return Decision{Refusal: refusal.ChainLagging, Chain: uint8(index)}
 		}
 		if next := b.chains[index].nextNonce(tx.From); tx.Nonce < next {

@@ -51,7 +51,7 @@ func (runs StatementRuns) From(from promise.Sequence, maxBytes int) *protocol.St
 
 // HasPassedSkippedBlocks reports whether the book has had an override, whose skipped blocks are final on some chain.
 func (b *Book) HasPassedSkippedBlocks() bool {
-	return b.Fence > 0 && slices.ContainsFunc(b.chains, func(c *chain) bool { return c.Final >= c.ImportAfter })
+	return b.Fence > 0 && slices.ContainsFunc(b.chains, func(c *chain) bool { return c.Final >= c.Skipped })
 }
 
 // AccountsWanted reports whether the book is ready to import a chain's accounts, and which it needs next.
@@ -59,6 +59,22 @@ func (b *Book) AccountsWanted(chain int) (next protocol.WantAccounts, isWanted b
 	c := b.chains[chain]
 	return protocol.WantAccounts{Block: c.ImportAfter, Row: c.ImportRow}, c.readyToImport()
 }
+
+// skipThrough closes the chain until a block is final, and the book has the accounts as of that block.
+//
+// The skipped blocks are nearly always empty, so the import does not wait for them. If one of them does hold a leg,
+// applyFinality starts the import again.
+func (c *chain) skipThrough(block promise.BlockNumber, rules Rules) {
+	if rules < Rules6 {
+		c.importAfter(block)
+		return
+	}
+	c.Skipped = block
+	c.importAfter(c.Final)
+}
+
+// hasTrueAccounts reports whether the book's accounts are the chain's, and no leg of an earlier log can change them.
+func (c *chain) hasTrueAccounts() bool { return !c.Importing && c.Final >= c.Skipped }
 
 // importAfter closes the chain until the book has imported all its accounts, as of that block or a later one.
 func (c *chain) importAfter(block promise.BlockNumber) {

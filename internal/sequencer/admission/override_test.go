@@ -58,3 +58,21 @@ func TestNoPromiseHasANumberWithWhichTheNextLogMayStart(t *testing.T) {
 	r.apply(Entry{Settlement: &r.status})
 	r.promised(spend{from: 3})
 }
+
+func TestALegInASkippedBlockStartsTheImportAgain(t *testing.T) {
+	for _, holdsLeg := range []bool{false, true} {
+		r := newRig(t)
+		r.apply(Entry{Override: &Override{NextSequence: 1000, Closed: []promise.BlockNumber{7, 0}}})
+		r.importAccounts(1)
+		r.refused(refusal.ChainLagging, r.request(spend{from: 2}))
+		if holdsLeg {
+			r.finalize(ferrow, protocol.Inclusion{Block: 7, End: 1})
+			r.importAccounts(1, 2)
+			r.refused(refusal.NonceTooLow, r.request(spend{from: 2}))
+		} else {
+			r.status.Chains[ferrow].Final = 7
+			r.apply(Entry{Settlement: &r.status})
+		}
+		r.at(r.promised(spend{from: 1, nonce: 1}).Legs[0], 8, 0)
+	}
+}

@@ -823,7 +823,6 @@ func TestAChainsFalseReportDoesNotKeepRestartedSequencersDown(t *testing.T) {
 	})
 }
 
-// The chain needs the sequencers' accounts, and after an override the sequencers need the chain's.
 func TestAChainThatLostItsDiskTooReopensAfterAnOverride(t *testing.T) {
 	s := newStory(t)
 	s.expect("request alice chains=(quay)", "promise 1,")
@@ -835,12 +834,7 @@ func TestAChainThatLostItsDiskTooReopensAfterAnOverride(t *testing.T) {
 	s.overrideFirst(3)
 	s.runFor(reopening)
 	s.expect("request bob chains=(ferrow)", "promise")
-	knownbug.Expect(t, 2, func() error {
-		if answer := s.do("request carol chains=(quay)"); !strings.HasPrefix(answer, "promise") {
-			return errors.New("long after the override, a request for the chain is " + answer)
-		}
-		return nil
-	})
+	s.expect("request carol chains=(quay)", "promise")
 }
 
 // The chain's backup has the last final transaction, and lacks only empty blocks. The sequencers' backups are older.
