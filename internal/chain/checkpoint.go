@@ -21,8 +21,9 @@ import (
 // once the log records before Applied are durable.
 //
 // On disk, the RLP of the exported fields comes first, so their order is part of the format. The accounts follow, which
-// are ahead of Final. Since version 2 the transfers after Final come last. With those undone the accounts are Final's,
-// so a copy of the checkpoint is of use without this log, and can be checked against Final.
+// are ahead of Final. Since version 2 the transfers after Final come next. With those undone the accounts are Final's,
+// so a copy of the checkpoint is of use without this log, and can be checked against Final. Each sender's latest
+// payment as of Final comes last.
 type Checkpoint struct {
 	// Final is the header of the last final block.
 	Final protocol.Header
@@ -39,6 +40,7 @@ type Checkpoint struct {
 
 	accounts *accounts.Snapshot
 	later    transferList
+	latest   *latestPayments
 }
 
 // Checkpoint captures the state. next is the number of the Store's next log record. The caller must call Write on the
@@ -53,7 +55,9 @@ func (s *State) Checkpoint(next uint64) *Checkpoint {
 		Basis:    s.basis,
 		Rebuilt:  s.rebuilt,
 		accounts: s.accounts.Snapshot(),
+		latest:   &s.latest,
 	}
+	s.latest.freeze()
 	for _, b := range slices.Concat(s.sealed, s.unsealed) {
 		if b.Header.Number > s.final {
 			c.later = append(c.later, b.transfers...)
@@ -65,13 +69,18 @@ func (s *State) Checkpoint(next uint64) *Checkpoint {
 // Write encodes the checkpoint to w. It may run on any goroutine, while the state goes on changing.
 func (c *Checkpoint) Write(w io.Writer) error {
 	defer c.accounts.Release()
+	defer c.latest.thaw()
 	if err := rlp.Encode(w, c); err != nil {
 		return err
 	}
-	if err := c.accounts.Write(w); err != nil {
+	var rows []uint32
+	if err := c.accounts.WriteRows(w, func(row uint32) { rows = append(rows, row) }); err != nil {
 		return err
 	}
-	return c.later.write(w)
+	if err := c.later.write(w); err != nil {
+		return err
+	}
+	return c.latest.write(w, rows)
 }
 
 // write encodes each page as an RLP string, and ends with an empty one.
@@ -135,12 +144,16 @@ func (c *Checkpoint) read(g *genesis.Genesis, chain int, in *bufio.Reader) (*Sta
 	if isAtEnd(in) { // Version 1 ends here.
 		return s, nil
 	}
-	return s, readPages(in, func(page *wire.Reader) {
+	err = readPages(in, func(page *wire.Reader) {
 		c.later.add(transfer{
 			from: page.Address(), to: page.Address(),
 			debit: [2]uint64{page.Uint(), page.Uint()}, value: [2]uint64{page.Uint(), page.Uint()},
 		})
 	})
+	if err != nil {
+		return nil, err
+	}
+	return s, s.latest.read(in)
 }
 
 func isAtEnd(in *bufio.Reader) bool {

@@ -3,6 +3,7 @@ package chain
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -20,21 +21,25 @@ import (
 // While a block may be missing that a keeper has, history denies nothing: it refuses the lookups that find nothing.
 type history struct {
 	blocks  *blockstore.Store
+	pruned  *prunedIndex
 	genesis *genesis.Genesis
 	chain   int
+	// errRepairing is the refusal for whatever may be in a block that a repair will bring.
+	errRepairing error
 
 	queueMu sync.Mutex          // guards queue; the Store's lock is taken before it
 	queue   []*blockstore.Block // the blocks that have become current, and are not indexed yet
 
-	mu       sync.Mutex // guards the fields below; it is taken before the Store's lock
-	index    hashIndex
-	open     map[promise.BlockNumber]*openLegs
-	newest   promise.BlockNumber // the last block in the index
-	complete promise.BlockNumber // the blocks from this one to newest were all there at completeAt; 0 if unknown
-	// completeAt and repairedAt are values of the Store's Losses. All losses up to repairedAt have been repaired, as far
-	// as the keepers could. repairedAt is nil until the first repair has ended.
-	completeAt uint64
-	repairedAt *uint64
+	mu         sync.Mutex // guards the fields below; it is taken before the Store's lock
+	index      hashIndex
+	open       map[promise.BlockNumber]*openLegs
+	newest     promise.BlockNumber // the last block in the index
+	complete   promise.BlockNumber // the blocks from this one to newest were all there at completeAt; 0 if unknown
+	completeAt uint64              // a value of the Store's Losses
+
+	// repairedAt is the value of the Store's Losses up to which all have been repaired, as far as the keepers could. It
+	// is nil until the first repair has ended.
+	repairedAt atomic.Pointer[uint64]
 }
 
 // openLegs holds the keys of the transactions in the first parts of an unsealed block.
@@ -57,8 +62,9 @@ func (b *storedBlock) size() (bytes uint64) { return b.positions() * common.Hash
 func (b *storedBlock) positions() uint64 { return uint64(blockstore.Positions(b.parts)) }
 
 // newHistory returns the history of a Store that has no blocks yet.
-func newHistory(blocks *blockstore.Store, g *genesis.Genesis, chain int) *history {
-	h := &history{blocks: blocks, genesis: g, chain: chain}
+func newHistory(blocks *blockstore.Store, pruned *prunedIndex, g *genesis.Genesis, chain int) *history {
+	h := &history{blocks: blocks, pruned: pruned, genesis: g, chain: chain}
+	h.errRepairing = refusal.Unavailable.Because("%s is fetching older blocks from its copies", g.Chains[chain].Name)
 	blocks.OnCurrent(func(b *blockstore.Block) {
 		h.queueMu.Lock()
 		defer h.queueMu.Unlock()
@@ -146,22 +152,20 @@ func (h *history) withdraw() (withdrawnBefore uint64) {
 }
 
 // noteRepaired notes that a repair has ended, which began when the Store had that many losses.
-func (h *history) noteRepaired(losses uint64) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.repairedAt = &losses
+func (h *history) noteRepaired(losses uint64) { h.repairedAt.Store(&losses) }
+
+// isRepaired reports whether no repair can bring back a block. It does not block.
+func (h *history) isRepaired() bool {
+	at := h.repairedAt.Load()
+	return at != nil && *at == h.blocks.Losses()
 }
 
-// checkRepaired returns a refusal if a repair may yet bring back a block. The caller must hold mu.
+// checkRepaired returns a refusal if a repair may yet bring back a block.
 func (h *history) checkRepaired() error {
-	if h.repairedAt != nil && *h.repairedAt == h.blocks.Losses() {
+	if h.isRepaired() {
 		return nil
 	}
-	return h.errRepairing()
-}
-
-func (h *history) errRepairing() error {
-	return refusal.Unavailable.Because("%s is fetching older blocks from its copies", h.genesis.Chains[h.chain].Name)
+	return h.errRepairing
 }
 
 // oldest returns the first block from which the history is complete. That is the genesis if nothing has been pruned.
@@ -215,8 +219,16 @@ func (h *history) legBlock(hash common.Hash) (number promise.BlockNumber, found 
 	return p.block, found && p.position != wholeBlock, err
 }
 
-// lookUp looks for a hash in all blocks. It knows no position in a block that is not sealed.
+// lookUp looks for a hash in all blocks. It knows no position in a block that is unsealed or pruned.
 func (h *history) lookUp(hash common.Hash) (p location, found, isSealed bool, err error) {
+	if p, found, isSealed, err = h.lookUpRetained(hash); found || err != nil {
+		return p, found, isSealed, err
+	}
+	p.block, found, err = h.pruned.find(hash)
+	return p, found, true, err
+}
+
+func (h *history) lookUpRetained(hash common.Hash) (p location, found, isSealed bool, err error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if err := h.indexNewBlocks(); err != nil {
@@ -259,7 +271,7 @@ func (h *history) explain(number promise.BlockNumber, err error) error {
 	case errors.Is(err, blockstore.ErrPruned):
 		return refusal.Pruned.Because("block %d", number)
 	case errors.Is(err, blockstore.ErrDamaged):
-		return h.errRepairing()
+		return h.errRepairing
 	}
 	return err
 }

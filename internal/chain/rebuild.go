@@ -156,16 +156,3 @@ func (s *State) ExecuteFinal(blocks *blockstore.Store, b *blockstore.Block) erro
 	s.finalize(b.Header.Number)
 	return nil
 }
-
-// repairHistory fetches the retained blocks that are damaged or missing, while the chain runs.
-func (d *diskStore) repairHistory(ctx context.Context, repairer *copies.Repairer) error {
-	losses := d.blocks.Losses()
-	err := repairer.Repair(ctx, 0, *d.final.Load())
-	if err == nil {
-		d.history.noteRepaired(losses)
-	}
-	if copies.IsDiskError(err) {
-		return err
-	}
-	return nil
-}

@@ -1,12 +1,14 @@
 package chain
 
 import (
+	"context"
 	"errors"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/rlp"
@@ -14,6 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/manifest"
 	"github.com/keelhaul/keelhaul/internal/rollup/copies"
 	"github.com/keelhaul/keelhaul/promise"
@@ -319,4 +322,23 @@ func TestAChainStopsIfSettlementHasAnotherFinalBlock(t *testing.T) {
 	r.settlementStatusWithHash(1, common.Hash{1}, 1)
 	want(t, "failure", r.failure, errFork)
 	want(t, "a rebuild has begun", r.target != nil, false)
+}
+
+func TestAReadWaitsAMomentForTheRepairOfTheHistory(t *testing.T) {
+	withCopies(t, func(t *testing.T, r *copiesRig) {
+		r.grow(3)
+		r.checkpoint()
+		r.loseChain()
+		a := &api{history: r.disk.history, showWait: showWait}
+		read := a.awaitingRepair(jsonrpc.Methods{
+			"": func(context.Context, jsonrpc.Params) (any, error) { return nil, r.readPayment(1) },
+		})[""]
+		var none jsonrpc.Params
+		_, err := read(t.Context(), none)
+		want(t, "refused without a repair", errors.Is(err, refusal.Unavailable), true)
+		repaired := make(chan error)
+		time.AfterFunc(showWait/2, func() { repaired <- r.disk.repairHistory(t.Context(), r.repairer) })
+		_, err = read(t.Context(), none)
+		want(t, "error", errors.Join(err, <-repaired), nil)
+	})
 }

@@ -153,6 +153,7 @@ func (s *State) replayLegs(b *block, legs []blockstore.Leg, execute bool) error 
 		if execute {
 			t.applyTo(s.accounts)
 		}
+		s.notePayment(b, &txs[i].Tx)
 	}
 	return nil
 }

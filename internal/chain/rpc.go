@@ -72,6 +72,7 @@ func (a *api) methods() jsonrpc.Methods {
 		"eth_getTransactionReceipt":   a.transactionMethod(a.renderReceipt),
 		"eth_getRawTransactionByHash": a.transactionMethod(func(tx *includedTx) any { return hexutil.Bytes(tx.Raw) }),
 		"keelhaul_getLegBlock":        a.legBlock,
+		"keelhaul_isLatestPayment":    a.isLatestPayment,
 		"keelhaul_hasReached":         a.hasReached,
 
 		"eth_call":             a.trialMethod(prepareCall),
@@ -285,7 +286,7 @@ func (a *api) transactionAt(ctx context.Context, p jsonrpc.Params) (any, error) 
 }
 
 // locate returns the shown block and the position that the index holds for a hash, or a nil block. The caller must
-// confirm the match. A hash that has been pruned looks the same as a hash that was never included.
+// confirm the match. A hash that has left the index of pruned blocks looks like one that was never included.
 func (a *api) locate(ctx context.Context, hash common.Hash) (b *storedBlock, position promise.Position, err error) {
 	if _, err := a.heads(); err != nil {
 		return nil, 0, err

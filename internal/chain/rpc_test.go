@@ -27,7 +27,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -68,7 +67,10 @@ func serve(t *testing.T, r *rig) *rpcRig {
 // historyOf returns the history of a log, with no repair to wait for.
 func historyOf(t testing.TB, log *disk.Log, g *genesis.Genesis) *history {
 	blocks := blockstore.New(g, t.TempDir(), disk.Options{})
-	h := newHistory(blocks, g, 0)
+	pruned, err := openPrunedIndex(t.TempDir(), 0)
+	want(t, "error", err, nil)
+	t.Cleanup(func() { pruned.log.Close() })
+	h := newHistory(blocks, pruned, g, 0)
 	blocks.Follow(log, 0)
 	h.noteRepaired(0)
 	return h
@@ -567,25 +569,6 @@ func TestABlockIsNotDeniedJustBeforeTheChainHearsThatSettlementHasIt(t *testing.
 	want(t, "the block", call[hashedBlock](s, "eth_getBlockByNumber", "0x1", false).Number, 1)
 	looks.Store(0)
 	want(t, "a receipt", call[*types.Receipt](s, "eth_getTransactionReceipt", hashOf(alice.pay(0))) != nil, true)
-}
-
-func TestAPrunedTransactionIsNeverDenied(t *testing.T) {
-	s := serve(t, newReadyRig(t))
-	s.legs(1, 0, alice.pay(0))
-	s.seal()
-	// The void positions of block 2 fill the index's first table.
-	s.legs(2, 0, make([][]byte, minBuckets)...)
-	s.seal()
-	s.seal()
-	s.copyRecords()
-	want(t, "error", s.api.history.prune(3), nil)
-	knownbug.Expect(t, 143, func() error {
-		err := jsonrpc.Call(t.Context(), s.url, nil, "eth_getTransactionReceipt", hashOf(alice.pay(0)))
-		if !errors.Is(err, refusal.Pruned) {
-			return fmt.Errorf("the receipt of a pruned transaction is null, with the error %v", err)
-		}
-		return nil
-	})
 }
 
 func TestAForgottenFilterGetsTheCodeAfterWhichViemCreatesItAgain(t *testing.T) {

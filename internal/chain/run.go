@@ -37,7 +37,7 @@ func Run(ctx context.Context, n *node.Node) error {
 		published: p.published.Load,
 		showWait:  showWait,
 	}
-	n.Mux.Handle("/{$}", &jsonrpc.Server{Methods: reads.methods(), Unrepeatable: apitypes.ChangesFilter})
+	n.Mux.Handle("/{$}", &jsonrpc.Server{Methods: reads.awaitingRepair(reads.methods()), Unrepeatable: apitypes.ChangesFilter})
 	serving, stopServing := context.WithCancel(context.Background())
 	store.offerTransfers(serving)
 	stop := store.start()
@@ -107,7 +107,9 @@ func (p *process) status() (bool, map[string]any) {
 	if p.sources.source != nil {
 		extra["source"] = p.sources.source.name
 	}
-	return p.Ready() && p.answersReads(), extra
+	isRepaired := p.disk.history.isRepaired()
+	extra["repairing"] = !isRepaired
+	return p.Ready() && p.answersReads() && isRepaired, extra
 }
 
 func (p *process) registerMetrics(n *node.Node) {

@@ -37,6 +37,7 @@ type State struct {
 	sequence promise.Sequence    // the highest sequence number that the chain has received
 	basis    protocol.Basis      // the latest that came with legs or a Ping
 	rebuilt  uint64              // as in Checkpoint
+	latest   latestPayments
 	// needsRebuild marks a state that could not be restored. Only its final, sequence and basis are valid.
 	needsRebuild bool
 
@@ -50,6 +51,7 @@ type block struct {
 	protocol.RollupBlock
 	hash         common.Hash  // set at the seal
 	transfers    transferList // what the block's legs did to the accounts
+	payments     []payment    // until the block is final
 	bytes        uint64       // the total size of the block's transactions
 	deadline     uint64       // the settlement height by which the block must be final; 0 if unknown
 	lastDeadline uint64       // the height until which being final still keeps some promise of the block
@@ -221,6 +223,7 @@ func (s *State) execute(b *block, tx *verifiedTx, counts *Counts) blockstore.Leg
 		return blockstore.Leg{}
 	}
 	b.add(&tx.Tx, s.rules()).applyTo(s.accounts)
+	s.notePayment(b, &tx.Tx)
 	counts.Executed++
 	return blockstore.Leg{Hash: tx.Hash, From: tx.From, Raw: tx.Raw}
 }
@@ -286,6 +289,7 @@ func (s *State) endRun(b *block, r *blockstore.Run, record uint64) {
 		s.unsealed = append(s.unsealed, b)
 		// The block will probably be about as full as the last sealed block.
 		b.Hashes = slices.Grow(b.Hashes, len(s.head().Hashes))
+		b.payments = slices.Grow(b.payments, len(s.head().Hashes))
 	}
 }
 
@@ -311,6 +315,10 @@ func (s *State) seal(write func(record []byte) uint64) {
 
 // finalize marks a sealed block as final, and drops from memory the blocks that are no longer needed.
 func (s *State) finalize(number promise.BlockNumber) {
+	for next := s.final + 1; next <= number; next++ {
+		s.latest.note(s.block(next).payments)
+		s.block(next).payments = nil
+	}
 	s.final = number
 	s.durable = max(s.durable, number)
 	if behind := uint64(number - s.sealed[0].Header.Number); behind > keptBehindFinal {

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
@@ -31,8 +32,9 @@ const (
 
 // A chain's data directory holds these names.
 const (
-	logDir   = "blocks"
-	agesFile = "ages"
+	logDir         = "blocks"
+	prunedIndexDir = "pruned"
+	agesFile       = "ages"
 )
 
 // pruneInterval is how often the history is indexed, pruned and repaired in the background.
@@ -89,7 +91,6 @@ func openStore(n *node.Node, chain int) (*diskStore, *State, error) {
 	}
 	options := blockstore.LogOptions(d.retainBytes())
 	d.blocks = blockstore.New(n.Net.Genesis, filepath.Join(n.DataDir, copies.BlocksDir), options)
-	d.history, d.feed = newHistory(d.blocks, n.Net.Genesis, chain), copies.NewFeed(d.blocks)
 	options.Check = restore
 	log, err := disk.Open(filepath.Join(n.DataDir, logDir), options)
 	if err != nil {
@@ -100,7 +101,11 @@ func openStore(n *node.Node, chain int) (*diskStore, *State, error) {
 			return nil, nil, errors.Join(fmt.Errorf("open %s: %w", n.DataDir, err), log.Close())
 		}
 	}
-	d.log = log
+	pruned, err := openPrunedIndex(filepath.Join(n.DataDir, prunedIndexDir), d.retainBytes())
+	if err != nil {
+		return nil, nil, errors.Join(err, log.Close())
+	}
+	d.log, d.history, d.feed = log, newHistory(d.blocks, pruned, n.Net.Genesis, chain), copies.NewFeed(d.blocks)
 	d.blocks.Follow(log, state.rebuilt)
 	d.final.Store(new(state.finalID()))
 	for number := max(state.sealed[0].resume, log.First()); number < log.Next(); number++ {
@@ -126,7 +131,11 @@ func (d *diskStore) shrink(segmentBytes int64) error {
 	if d.blocks.Size() <= d.retainBytes()+segmentBytes {
 		return nil
 	}
-	if err := d.indexAndPrune(); err != nil {
+	err := d.indexAndPrune()
+	if errors.Is(err, syscall.ENOSPC) { // The blocks must go without entering the index of pruned ones.
+		err = d.history.prune(d.floorAfter(0))
+	}
+	if err != nil {
 		return err
 	}
 	return d.log.FreeRecycled()
@@ -225,8 +234,16 @@ func (d *diskStore) indexAndPrune() (err error) {
 		maxAge := uint64(network.Tuning.RetainFor.Milliseconds() / network.Genesis.SettlementBlockMs)
 		expired, err = d.ages.advance(*mark, maxAge)
 	}
-	floor := min(max(expired+1, d.blocks.FirstWithin(d.retainBytes())), d.saved.Load().block)
-	return errors.Join(err, d.history.prune(floor))
+	floor := d.floorAfter(expired)
+	if err := errors.Join(err, d.history.pruned.cover(d.blocks, floor, max(floor, d.saved.Load().block))); err != nil {
+		return err
+	}
+	return d.history.prune(floor)
+}
+
+// floorAfter returns the first block to keep, if those up to expired are too old.
+func (d *diskStore) floorAfter(expired promise.BlockNumber) promise.BlockNumber {
+	return min(max(expired+1, d.blocks.FirstWithin(d.retainBytes())), d.saved.Load().block)
 }
 
 // handleEach calls handle for each event, until ctx ends or handle fails.
@@ -329,4 +346,4 @@ func (d *diskStore) writeCheckpoint(ctx context.Context, c *Checkpoint, bytesPer
 }
 
 // close closes the files.
-func (d *diskStore) close() error { return d.blocks.Close() }
+func (d *diskStore) close() error { return errors.Join(d.blocks.Close(), d.history.pruned.log.Close()) }

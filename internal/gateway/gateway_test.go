@@ -227,6 +227,7 @@ func TestALookUpWaitsForTheLegsThatTheLeaderHasPromised(t *testing.T) {
 	asked := make(chan string, 1)
 	s.serve("ferrow", jsonrpc.Methods{
 		"eth_getTransactionByHash": null, "keelhaul_getLegBlock": null,
+		"keelhaul_isLatestPayment": null,
 		"keelhaul_hasReached": func(_ context.Context, p jsonrpc.Params) (any, error) {
 			asked <- fmt.Sprintf("%s", p)
 			return true, nil

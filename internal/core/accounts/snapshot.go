@@ -124,10 +124,14 @@ func negate(low, high uint64) (uint64, uint64) {
 }
 
 // Write writes the snapshot, on any goroutine, and releases it.
-func (s *Snapshot) Write(w io.Writer) error {
+func (s *Snapshot) Write(w io.Writer) error { return s.WriteRows(w, func(uint32) {}) }
+
+// WriteRows is Write, and calls visit with the row of each account. Load numbers those rows from 0, in that order.
+func (s *Snapshot) WriteRows(w io.Writer, visit func(row uint32)) error {
 	const writeBytes = 4096
 	b := binary.AppendUvarint(nil, uint64(s.touched))
 	for r := range s.all {
+		visit(r.row)
 		b = appendAccount(b, &s.addresses[r.row/pageRows][r.row%pageRows], r.state)
 		if len(b) >= writeBytes {
 			if _, err := w.Write(b); err != nil {

@@ -83,6 +83,11 @@ func (t *Table) Get(address common.Address) Account {
 // Has reports whether an address counts among Rows. It takes no lock, so only the writer may call it.
 func (t *Table) Has(address common.Address) bool { return t.stateOf(&address).isTouched() }
 
+// Row returns the row of an address, which never changes. It takes no lock, so only the writer may call it.
+func (t *Table) Row(address *common.Address) (row uint32, found bool) {
+	return t.directory.find(address)
+}
+
 func (t *Table) stateOf(address *common.Address) state {
 	if row, found := t.directory.find(address); found {
 		return t.get(row)

@@ -81,6 +81,7 @@ func newFakeNetworkSince(t *testing.T, genesisTime time.Time) *fakeNetwork {
 		"keelhaul_getLegBlock":      func(context.Context, jsonrpc.Params) (any, error) { return nil, nil },
 		"keelhaul_hasReached":       func(context.Context, jsonrpc.Params) (any, error) { return true, nil },
 		"eth_getHeaderByNumber":     w.header,
+		"keelhaul_isLatestPayment":  w.isLatestPayment,
 		"eth_blockNumber": func(context.Context, jsonrpc.Params) (sealed any, _ error) {
 			w.change(func() { sealed = hexutil.Uint64(w.sealed) })
 			return sealed, nil
@@ -101,6 +102,20 @@ func (w *fakeNetwork) Promise(_ context.Context, r *protocol.Request, reply func
 	defer w.mu.Unlock()
 	receipt, err := w.decide(r)
 	go reply(receipt, err)
+}
+
+// isLatestPayment knows the last promise whose block has been pruned.
+func (w *fakeNetwork) isLatestPayment(_ context.Context, p jsonrpc.Params) (any, error) {
+	var hash common.Hash
+	err := p.Bind(new(common.Address), &hash)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, p := range slices.Backward(w.promises) {
+		if p.Legs[0].BlockNumber <= w.pruned {
+			return p.Legs[0].TxHash == hash, err
+		}
+	}
+	return false, err
 }
 
 // decide gives each promise a position of its own in the block after the last sealed one.
@@ -354,13 +369,7 @@ func TestAResendOfAPrunedTransactionIsNotToldThatItsNonceIsTooLow(t *testing.T) 
 	w := newFakeNetwork(t)
 	w.send(1)
 	w.change(func() { w.sealed, w.pruned, w.forgotten = 2, 1, 1 })
-	knownbug.Expect(t, 143, func() error {
-		err := jsonrpc.Call(t.Context(), w.url, nil, "eth_sendRawTransaction", sign(w.chainID, 0, 21_000))
-		if errors.Is(err, refusal.NonceTooLow) {
-			return err
-		}
-		return nil
-	})
+	w.expectAlreadyKnown("eth_sendRawTransaction")
 }
 
 func TestABundlesLegIsNotRefusedForItsChainsLag(t *testing.T) {

@@ -98,6 +98,7 @@ func newReadRig(t *testing.T) *readRig {
 			}
 			return hexutil.Uint64(promisedBlock), nil
 		},
+		"keelhaul_isLatestPayment": answer(func() any { return false }),
 		"keelhaul_hasReached": answer(func() any {
 			late := r.lateLeg.Load()
 			if late != nil && r.asksForLegs.Add(1) == 2 {

@@ -169,11 +169,15 @@ func (s *pendingSend) explainSpentNonce(refused error) error {
 			missing, err = s.hasMissedOnChain(s.ctx, &leg)
 		}
 	}
+	hasLanded := (err == nil && !missing) || (block > 0 && errors.Is(err, refusal.Pruned))
+	if err == nil && !hasLanded { // The chain may have forgotten the transaction's block.
+		err = s.read(s.ctx, callTimeout, &hasLanded, "keelhaul_isLatestPayment", s.tx.From, s.tx.Hash)
+	}
 	switch {
+	case hasLanded:
+		return refusal.AlreadyKnown.Because("the transaction is in a block")
 	case err != nil:
 		return unknown
-	case !missing:
-		return refusal.AlreadyKnown.Because("the transaction is in a block")
 	}
 	return refused
 }

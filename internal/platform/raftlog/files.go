@@ -243,15 +243,6 @@ func (f *Files) Read(index uint64) (*pb.Entry, error) {
 	return &pb.Entry{Index: &index, Term: &term, Data: data}, nil
 }
 
-// Entries yields the data of each entry that is on the disk and can be read, committed or not.
-func (f *Files) Entries(yield func(data []byte) bool) {
-	for index, next := f.log.First(), f.log.Next(); index < next; index++ {
-		if _, data, err := f.entry(index); err == nil && !yield(data) {
-			return
-		}
-	}
-}
-
 // entry is the checkpoint.EntrySource of the replica's log.
 func (f *Files) entry(index uint64) (term uint64, data []byte, err error) {
 	record, err := f.log.Read(index)

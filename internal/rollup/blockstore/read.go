@@ -53,7 +53,7 @@ func (s *Store) explain(p Part, err error) error {
 	for b := s.blocks[p.Start.Block]; b != nil; b = b.rival {
 		if slices.Contains(b.Parts, p) {
 			s.remove(b)
-			s.losses++
+			s.losses.Add(1)
 			break
 		}
 	}

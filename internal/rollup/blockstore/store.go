@@ -24,6 +24,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -95,7 +96,7 @@ type Store struct {
 	oldest promise.BlockNumber // no block has a lower number; see lowest
 	floor  promise.BlockNumber // the blocks before it have been pruned since the start
 	bytes  int64               // the total size of the blocks
-	losses uint64              // see Losses
+	losses atomic.Uint64       // see Losses
 	// onCurrent is optional, and is called with mu held whenever a block becomes current.
 	onCurrent func(*Block)
 }
@@ -212,7 +213,7 @@ func (s *Store) lock() (unlock func()) {
 	if l := s.main; l != nil && l.failed == nil {
 		before := l.holes
 		l.failed = l.index(s.genesis, s.insert)
-		s.losses += l.holes - before
+		s.losses.Add(l.holes - before)
 	}
 	return s.mu.Unlock
 }
@@ -332,7 +333,7 @@ func (s *Store) Confirm(id ID) *Block {
 // main log's next record, which Follow needs after a restart. Nothing may append meanwhile.
 func (s *Store) Withdraw() (withdrawnBefore uint64) {
 	defer s.lock()()
-	s.losses++
+	s.losses.Add(1)
 	s.main.withdraw(0)
 	for _, b := range s.blocks {
 		b.withdrawn = true
@@ -341,11 +342,9 @@ func (s *Store) Withdraw() (withdrawnBefore uint64) {
 	return s.main.withdrawnBefore
 }
 
-// Losses returns a number that rises whenever a block may have stopped being current, other than by pruning.
-func (s *Store) Losses() uint64 {
-	defer s.lock()()
-	return s.losses
-}
+// Losses returns a number that rises whenever a block may have stopped being current, other than by pruning. It does
+// not block.
+func (s *Store) Losses() uint64 { return s.losses.Load() }
 
 // Unsealed returns the parts of each block in the main log that has no seal yet.
 func (s *Store) Unsealed() (blocks [][]Part) {
