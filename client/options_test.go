@@ -81,7 +81,7 @@ func TestRelativeOptionsCountFromTheCallOnTheSequencersClock(t *testing.T) {
 	slot := func(id uint64) Slot { return Slot{ChainID: id, Time: time.UnixMilli(7000), ClosedUntil: closedUntil} }
 	c.clock.Store(&clockReading{arrived, []Slot{slot(1), slot(2)}})
 	for _, test := range []struct {
-		calledMs    time.Duration
+		calledMs    int
 		asked, want Options
 	}{
 		{499, Options{MaxBlocksAhead: 1}, Options{Blocks: []BlockRange{{1, 0, 501}}}},
@@ -93,7 +93,7 @@ func TestRelativeOptionsCountFromTheCallOnTheSequencersClock(t *testing.T) {
 		{-100, Options{ExpiresIn: time.Second}, Options{ExpiresAt: time.UnixMilli(7900)}},
 		{0, Options{ExpiresIn: time.Second, ExpiresAt: time.UnixMilli(7001)}, Options{ExpiresAt: time.UnixMilli(7001)}},
 	} {
-		got, err := c.AbsoluteOptions(t.Context(), test.asked, arrived.Add(test.calledMs*time.Millisecond), 1)
+		got, err := c.AbsoluteOptions(t.Context(), test.asked, arrived.Add(time.Duration(test.calledMs)*time.Millisecond), 1)
 		test.want.MaxBlocksAhead = test.asked.MaxBlocksAhead
 		if err != nil || !got.hasSameLimits(&test.want) {
 			t.Errorf("%+v became %+v (%v), want %+v", test.asked, got, err, test.want)
