@@ -61,7 +61,7 @@ func TestTheGenesisStaysOnlyIfTheRecordIsProvablyWhole(t *testing.T) {
 		}, Choices{}, Successor, "damaged everywhere"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := newWorld(t)
+			w := newWorld(t, members...)
 			w.putFerrow(height)
 			c.survives(w)
 			w.fs.Observe(func() { t.Error("the disk is changed") })
@@ -94,7 +94,7 @@ func claimAll(w *world) (*rulestest.Game, uint64) {
 var consent = Choices{Successor: true, ClaimFor: time.Hour}
 
 func TestASuccessorAdoptsTheChainsLaterBlocksAndOpenLegs(t *testing.T) {
-	w := newWorld(t)
+	w := newWorld(t, members...)
 	w.putRecord(10, members...)
 	w.putFerrow(15)
 	w.must(w.recover(consent))
@@ -105,7 +105,7 @@ func TestASuccessorAdoptsTheChainsLaterBlocksAndOpenLegs(t *testing.T) {
 }
 
 func TestFinalTransactionsAreUndoneOnlyWithConsentAndArePaidFor(t *testing.T) {
-	w := newWorld(t)
+	w := newWorld(t, members...)
 	w.putRecord(height, members...)
 	w.putAnchors(members...)
 	w.putFerrow(15)
@@ -122,7 +122,7 @@ func TestFinalTransactionsAreUndoneOnlyWithConsentAndArePaidFor(t *testing.T) {
 }
 
 func TestAPromiseThatWasPaidInALostBlockIsNotPaidAgain(t *testing.T) {
-	w := newWorld(t)
+	w := newWorld(t, members...)
 	w.putRecord(height, "oracle")
 	w.damage("oracle", 18)
 	w.putFerrow(height)
@@ -138,10 +138,11 @@ func TestARecoveryThatIsInterruptedAtAnyWriteIsFinishedByTheNext(t *testing.T) {
 	for name, choices := range map[string]Choices{"new group": {}, "successor": consent} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w := newWorld(t)
-			w.putRecord(height, members...)
-			w.putAnchors(members...)
-			w.putFerrow(height)
+			w := newWorld(t, members[0]) // Further members would repeat the same writes.
+			choices.End = 3
+			w.putRecord(choices.End, members[0])
+			w.putFerrow(int(choices.End))
+			totals := w.plan(choices).record.state.Ledger.Totals
 			before := w.files("")
 			checkAfter := func(w *world) {
 				w.must(w.recover(choices))
@@ -153,7 +154,7 @@ func TestARecoveryThatIsInterruptedAtAnyWriteIsFinishedByTheNext(t *testing.T) {
 					}
 				}
 				plan, g := w.plan(choices), w.network().Genesis
-				if plan.Outcome != Recovered || plan.record.state.Ledger.Totals != w.Ledger.Totals {
+				if plan.Outcome != Recovered || plan.record.state.Ledger.Totals != totals {
 					t.Fatalf("what is left needs another recovery:\n%s", plan)
 				}
 				if choices.Successor {

@@ -52,7 +52,7 @@ type world struct {
 	ferrow [][][]byte // the log records of each block, and of one that is not final
 }
 
-func newWorld(t *testing.T) *world {
+func newWorld(t *testing.T, members ...string) *world {
 	w := &world{Game: rulestest.SmallGame(t), t: t, fs: memfs.New(), root: t.TempDir()}
 	g, table := w.Config, accounts.New(w.Config.Funding())
 	for nonce := range uint64(height + 1) {
