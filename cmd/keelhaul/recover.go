@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/ops/monitor"
@@ -40,6 +41,9 @@ type remainsFlags struct {
 }
 
 func (f *remainsFlags) inspect() (*recovery.Survey, error) {
+	if err := checkNoRecoveryIsPending(filepath.Dir(f.configDir())); err != nil {
+		return nil, err
+	}
 	network, err := f.loadWithInheritance()
 	if err != nil {
 		return nil, err
@@ -184,6 +188,14 @@ func checkStopped(ctx context.Context, survey *recovery.Survey) error {
 		if node.State != monitor.Down && node.Role.HasPeerPort() {
 			return fmt.Errorf("%s is running; stop all nodes, and only then collect their directories", node.Name)
 		}
+	}
+	return nil
+}
+
+// checkNoRecoveryIsPending fails if only some of the directories of the network in dir have been replaced.
+func checkNoRecoveryIsPending(dir string) error {
+	if _, err := os.Stat(filepath.Join(dir, recovery.PendingFile)); err == nil {
+		return fmt.Errorf("a recovery was interrupted; finish it with keelhaul recover apply --dir %s", dir)
 	}
 	return nil
 }

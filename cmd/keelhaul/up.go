@@ -5,12 +5,10 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"text/tabwriter"
 
 	"github.com/keelhaul/keelhaul/internal/ops/dashboard"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
-	"github.com/keelhaul/keelhaul/internal/recovery"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
 
@@ -22,8 +20,8 @@ type upCmd struct {
 }
 
 func (c *upCmd) Run(ctx context.Context) error {
-	if _, err := os.Stat(filepath.Join(c.Dir, recovery.PendingFile)); err == nil {
-		return fmt.Errorf("a recovery was interrupted; finish it with keelhaul recover apply --dir %s", c.Dir)
+	if err := checkNoRecoveryIsPending(c.Dir); err != nil {
+		return err
 	}
 	network, err := devnet.Up(ctx, devnet.Options{
 		Dir: c.Dir, Port: c.Port, Gateways: c.Gateways, Sequencers: c.Sequencers,

@@ -133,7 +133,7 @@ func (p *Plan) hasEveryEntry() bool {
 // checkRecord notes each sign that the merged record lacks a block.
 func (p *Plan) checkRecord() {
 	m, g := p.record, p.record.Network.Genesis
-	if highest := max(m.highestSeen(), p.choices.End); highest > m.state.Height {
+	if highest := m.highestSeen(); highest > m.state.Height {
 		p.obstacle("block %d was final, but the surviving record ends with block %d", highest, m.state.Height)
 	}
 	if holes := m.holes(); holes > 0 {
@@ -160,6 +160,9 @@ func (p *Plan) checkRecord() {
 // checkEnd notes if nothing proves that the record ends where it seems to. A member moves its anchor before it publishes
 // a block, so all anchors together prove it, as do most logs.
 func (p *Plan) checkEnd() {
+	if height := p.record.state.Height; p.choices.End > max(height, p.record.highestSeen()) {
+		p.obstacle("--end names block %d, but the surviving record ends with block %d", p.choices.End, height)
+	}
 	if !p.isEndProven() {
 		p.obstacle("only %d of %d members' anchors are at hand, and too few intact logs, so later blocks than %d may "+
 			"have been final", len(p.record.anchors), p.record.memberCount(), p.record.highestSeen())

@@ -12,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
 )
 
@@ -102,6 +103,19 @@ func TestASuccessorAdoptsTheChainsLaterBlocksAndOpenLegs(t *testing.T) {
 	if _, paid := claimAll(w); paid != 16+2*(height-16) {
 		t.Errorf("%d wei were paid", paid)
 	}
+}
+
+func TestASuccessorPaysTheReceiptOfAKeyThatOnlyALostBlockAdded(t *testing.T) {
+	w := newWorld(t, members...)
+	w.putRecord(10, members...)
+	w.putFerrow(10)
+	drawn := "sequencer.signer." + rulestest.AddressOf(rulestest.UnlistedKey).Hex()
+	w.must(writeFile(w.fs, w.path(configDir, keysDir, drawn), nil))
+	w.must(w.recover(consent))
+	successor := rulestest.NewGame(t, w.network().Genesis, t.TempDir())
+	lost := w.Promise(1, 100, w.Leg(rulestest.Ferrow, 50, 0, 1))
+	successor.EndBlock(&record.Action{Claim: w.Receipt(lost, rulestest.UnlistedKey)})
+	successor.WantVerdict(lost, 1, 1)
 }
 
 func TestFinalTransactionsAreUndoneOnlyWithConsentAndArePaidFor(t *testing.T) {

@@ -114,8 +114,12 @@ func (p *Plan) makeGenesis(inheritance []byte) (err error) {
 	if _, err := io.ReadFull(p.choices.Random, succession.Nonce[:]); err != nil {
 		return err
 	}
+	drawn, err := old.DrawnSigners(p.record.FS)
+	if err != nil {
+		return err
+	}
 	predecessor := genesis.Predecessor{
-		Genesis: old.Genesis.Hash(), Signers: p.record.state.OldSigners(), EndMs: p.choices.Now.UnixMilli(),
+		Genesis: old.Genesis.Hash(), Signers: p.record.state.OldSigners(drawn...), EndMs: p.choices.Now.UnixMilli(),
 	}
 	for chain, remains := range p.chains {
 		succession.Heads = append(succession.Heads, genesis.Head(remains.Head()))

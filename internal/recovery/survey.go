@@ -25,6 +25,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/manifest"
+	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/anchor"
 	"github.com/keelhaul/keelhaul/internal/record/archive"
 	"github.com/keelhaul/keelhaul/internal/record/verdictstore"
@@ -110,7 +111,8 @@ func (s *Survey) note(path, format string, args ...any) {
 // tolerate notes an error that says that something is missing or damaged. It returns any other, such as a lack of
 // permission, because intact data must not be given up for that.
 func (s *Survey) tolerate(path, what string, err error) error {
-	if errors.Is(err, disk.ErrCorrupt) || errors.Is(err, disk.ErrNoRecord) || errors.Is(err, verdictstore.ErrNoRecord) {
+	isDamage := errors.Is(err, disk.ErrCorrupt) || errors.Is(err, record.ErrDamaged)
+	if isDamage || errors.Is(err, disk.ErrNoRecord) || errors.Is(err, verdictstore.ErrNoRecord) {
 		s.note(path, "%s: missing or damaged", what)
 		return nil
 	}
@@ -154,7 +156,8 @@ func (s *Survey) search(dir string, depth int) error {
 
 // ownerOf returns the manifest of a directory of this network.
 func (s *Survey) ownerOf(dir string) (manifest.Manifest, bool) {
-	for _, node := range s.Network.Nodes { // This also works if the manifest's content is damaged.
+	// Check works even if the manifest's content is damaged.
+	for _, node := range append([]config.Node{{Role: backupRole}}, s.Network.Nodes...) {
 		m := manifest.Of(s.Network, node)
 		if state, err := m.Check(s.FS, dir); err == nil && state != manifest.Unclaimed {
 			return m, true

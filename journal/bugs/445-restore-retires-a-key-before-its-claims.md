@@ -9,7 +9,7 @@
 - **Fix:** A successor has new signers, so no old key has to be retired. The old keys bind for their receipts until the
   window for old claims closes. See [successors](../successors.md).
 - **Cost:** none
-- **Test:** `TestNoOperatorTransactionOfALostHistoryActsInASuccessor` and
+- **Test:** `TestASuccessorPaysTheReceiptOfAKeyThatOnlyALostBlockAdded` and
   `TestASuccessorRefusesTheOldReceiptsThatDoNotBind`.
-- **Limit:** A successor knows only the signers of the surviving record. It cannot tell a stolen key's receipts from its
-  honest lost ones, so `--fund` bounds what both are paid. It refuses the receipts of a key that only lost blocks added.
+- **Limit:** If a stolen key's retirement is lost, a successor cannot tell the thief's receipts from that key's honest
+  ones. `keelhaul recover apply --fund` bounds what both are paid.

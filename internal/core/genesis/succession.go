@@ -35,7 +35,7 @@ type Succession struct {
 // A Predecessor is an earlier network, with what it takes to verify its receipts.
 type Predecessor struct {
 	Genesis common.Hash `json:"genesis"`
-	// Signers lists every key that the surviving record knows.
+	// Signers lists every key that the surviving record knows, or that a lost block may have added.
 	Signers []OldSigner `json:"signers"`
 	// EndMs is when the network was replaced, in Unix milliseconds.
 	EndMs int64 `json:"endMs"`

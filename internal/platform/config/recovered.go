@@ -5,9 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path/filepath"
+	"strings"
 
 	"github.com/BurntSushi/toml"
 	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
 )
 
 // NewSigners draws a signing key for each sequencer of a successor. It writes nothing, and returns the keys' files by
@@ -45,4 +49,15 @@ func (n *Network) TopologyText(old *Network) ([]byte, error) {
 		return nil, fmt.Errorf("%s: %w", TopologyFile, err)
 	}
 	return text, nil
+}
+
+// DrawnSigners returns the addresses of all keys that ReplaceSigningKey has drawn in this directory.
+func (n *Network) DrawnSigners(fsys disk.FS) (addresses []common.Address, err error) {
+	paths, err := disk.ListOn(fsys, filepath.Join(n.Dir, keysDir), "")
+	for _, path := range paths {
+		if _, suffix, _ := strings.Cut(filepath.Base(path), ".signer."); common.IsHexAddress(suffix) {
+			addresses = append(addresses, common.HexToAddress(suffix))
+		}
+	}
+	return addresses, err
 }

@@ -36,10 +36,16 @@ type ChainRemains struct {
 	Head  promise.BlockNumber
 }
 
-// OldSigners returns the signers as a successor's genesis lists them.
-func (s *State) OldSigners() (signers []genesis.OldSigner) {
+// OldSigners returns the signers as a successor's genesis lists them. drawn are keys of the operator's, any of which a
+// lost block may have added.
+func (s *State) OldSigners(drawn ...common.Address) (signers []genesis.OldSigner) {
 	for _, signer := range s.Signers {
 		signers = append(signers, genesis.OldSigner(signer))
+	}
+	for _, address := range drawn {
+		if s.signerIndex(address) < 0 && !s.wasOldSigner(address) {
+			signers = append(signers, genesis.OldSigner{Address: address, LastDeadline: active})
+		}
 	}
 	return signers
 }
