@@ -12,16 +12,15 @@ a replacement. Data that cannot be read, or has the right checksum and makes no 
 
 | call | what goes | why that is safe |
 | --- | --- | --- |
-| `Log.load`: `removeAll`, `TruncateFrom` | the first bad record and all after it | A torn write looks the same, and must go. A failed read or a file of another format fails `Open` first, and so does the owner's `Options.Check`. Replicas, members and oracles fetch the records again. A chain first copies the intact ones aside. See the first of the limits below. |
+| `Log.cleanUp`: `removeAll`, `TruncateFrom` | the first bad record and all after it | A torn write must go. With `KeepHoles`, only records that the index does not show as synced are dropped. A file of another format fails `Open` first, and so does the owner's `Options.Check`. |
 | `Log.load`: `Reset(0)` | nothing | The directory has no segment. |
-| `Log.load`: `freeStrayLinks` | hard links without a segment | No record refers to them. |
+| `Log.migrate` | a segment with references, and its hard links | Its rewritten file is durable first. |
 | `Log.Prune`, `TruncateFrom`, `Reset` | what the owner names | Each caller is listed below. |
 | `Log.write` | the bytes after the last record | They are padding, or old bytes of a recycled file. |
 | `recycledFiles.add`, `reuse`, `openRecycled`, `shrink` | pruned segments, and replaced files | The new name is durable first. A file is overwritten or shrunk only if it has no reader and no other link. |
 | `WriteFileOn` | the old content | The new file is complete and synced before the two are exchanged. After an error only the new one is removed. |
 | `OverwriteFileOn` | the old content, in place | The content has one size and fits in a sector, which a device writes whole. A file with a reader or another link is replaced instead. |
 | `removeOversized`, `FreeRecycled` | recycled files | They were pruned before. |
-| `linkFor`: `Remove` | a link that it has just made | Nothing refers to it yet. |
 | `RemoveTree` | a directory | It is renamed first, so a crash leaves all or nothing. Each caller is listed below. |
 
 ### Replicas (`internal/platform/raftlog`, `internal/platform/checkpoint`)
@@ -38,17 +37,17 @@ a replacement. Data that cannot be read, or has the right checksum and makes no 
 | `checkpoint.Store.prune` | old heads, copies and stream records | The newest durable head names none of them. |
 | `checkpoint.Receive`: `Reset` | nothing | The directory is new. |
 
-### Members and oracles (`internal/oracle`)
+### Members and oracles (`internal/record`)
 
 | call | what goes | why that is safe |
 | --- | --- | --- |
 | `recordstore.Open`: `Reset(1)` | nothing | The log is new. |
-| `Store.save` | the old checkpoint | It is replaced atomically, after its blocks are durable. |
-| `saveAndPrune`, `shrink`: `Prune` | blocks beyond `retain_mib` or `retain_for` | The operator set those limits. The look-back of the saved checkpoint stays. |
-| `refill`: `reset` | the checkpoint and all blocks | They are set aside first, unless half of the members confirm that they have pruned the last of them. The blocks do not join the stream, and no member that answers offers earlier ones. A valid checkpoint and the first confirmed block have arrived. See the second limit below. |
-| `applyAndAppend`: `reset` | blocks that have lost their checkpoint | They are set aside first. Block 1 has arrived, so its source has the whole record. |
-| `writeArchiveFile` | the file `unfinished` | It is the rest of a run that failed. A finished file gets a name that starts after the archive's end. |
-| `Replay.fromArchive`: `Prune`, `RemoveAll` | a temporary store | The call made it. |
+| `saveCheckpoint` | the old checkpoint | It is replaced atomically, after its blocks are durable. |
+| `takeIfDue`, `shrink`: `Prune` | blocks beyond `retain_mib` or `retain_for` | The operator set those limits. The look-back of the saved checkpoint stays. |
+| `rebuild`: `Reset` | all blocks | They start too late for the peer's checkpoint, whose stream has them all. That checkpoint and the first confirmed block have arrived. |
+| `removeOldFiles` | the previous release's fingerprints and marks | Nothing reads them. |
+| `disks.writeFile` | the file `unfinished` | It is the rest of a run that failed. A finished file gets a name that starts after the archive's end. |
+| `replayArchive`: `Prune`, `RemoveAll` | a temporary store | The call made it. |
 
 ### Chains (`internal/chain`)
 

@@ -82,8 +82,9 @@ type unchangedLog struct{ *disk.Log }
 func (unchangedLog) TruncateFrom(uint64) error { return nil }
 func (unchangedLog) Reset(uint64) error        { return nil }
 
-// FoundingEntry returns the only entry of a log that FoundFiles has written.
-func FoundingEntry() EntryID { return EntryID{Index: 1, Term: 1} }
+// FoundingEntry returns the only entry of a log that FoundFiles has written. Its index is not 1, or else a log that has
+// lost its checkpoint would seem to follow from the machine's initial state.
+func FoundingEntry() EntryID { return EntryID{Index: 2, Term: 1} }
 
 // FoundFiles durably writes the files of a replica of a new log, whose machine starts from the checkpoint data.
 func FoundFiles(fsys disk.FS, dir string, data []byte) error {
