@@ -88,7 +88,8 @@ func FoundingEntry() EntryID { return EntryID{Index: 2, Term: 1} }
 
 // FoundFiles durably writes the files of a replica of a new log, whose machine starts from the checkpoint data.
 func FoundFiles(fsys disk.FS, dir string, data []byte) error {
-	files, _, err := OpenFiles(fsys, dir, Options{LogBytes: 1 << 20})
+	// OnLoss gives the log its index, by which the replica notices damage.
+	files, _, err := OpenFiles(fsys, dir, Options{LogBytes: 1 << 20, OnLoss: func() error { return nil }})
 	if err != nil {
 		return err
 	}
