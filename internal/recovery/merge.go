@@ -184,8 +184,9 @@ func (m *mergedRecord) next() (b *record.Block, isBuilt bool, err error) {
 	return b, true, nil
 }
 
-// highestSeen returns the last block that an anchor or a store shows to have existed.
-func (s *Survey) highestSeen() (highest uint64) {
+// highestSeen returns the last block that any source shows to have existed.
+func (s *Survey) highestSeen() uint64 {
+	highest := s.published
 	for _, point := range s.anchors {
 		highest = max(highest, point.Height)
 	}

@@ -163,14 +163,27 @@ func (p *Plan) checkEnd() {
 	if height := p.record.state.Height; p.choices.End > max(height, p.record.highestSeen()) {
 		p.obstacle("--end names block %d, but the surviving record ends with block %d", p.choices.End, height)
 	}
-	if !p.isEndProven() {
+	switch m := p.record; {
+	case p.isEndProven():
+	case len(m.anchors) == m.memberCount():
+		p.obstacle("the anchors have gone back too, so later blocks than %d may have been final", m.highestSeen())
+	default:
 		p.obstacle("only %d of %d members' anchors are at hand, and too few intact logs, so later blocks than %d may "+
-			"have been final", len(p.record.anchors), p.record.memberCount(), p.record.highestSeen())
+			"have been final", len(m.anchors), m.memberCount(), m.highestSeen())
 	}
 }
 
 func (p *Plan) isEndProven() bool {
-	return len(p.record.anchors) == p.record.memberCount() || p.hasEveryEntry() || p.choices.End > 0
+	return p.record.hasEveryAnchor() || p.hasEveryEntry() || p.choices.End > 0
+}
+
+// hasEveryAnchor reports whether all members' anchors are at hand, and no source shows that they have gone back.
+func (s *Survey) hasEveryAnchor() bool {
+	var highest uint64
+	for _, point := range s.anchors {
+		highest = max(highest, point.Height)
+	}
+	return len(s.anchors) == s.memberCount() && highest >= s.published
 }
 
 // salvageChains puts each chain together, up to its last final block or as far as it goes.

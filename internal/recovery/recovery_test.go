@@ -48,6 +48,11 @@ func TestTheGenesisStaysOnlyIfTheRecordIsProvablyWhole(t *testing.T) {
 			w.putRecord(10, members...)
 			w.putAnchors(members[0])
 		}, Choices{End: 10}, Successor, "blocks 11 to 20"},
+		"the anchors went back with the members": {func(w *world) {
+			w.putRecord(10, members...)
+			w.putAnchorsAt(10, members...)
+			w.putRecord(11, "oracle")
+		}, Choices{}, Successor, "the anchors have gone back too"},
 		"the anchors are gone": {func(w *world) {
 			w.putRecord(height, members...)
 		}, Choices{}, Successor, "only 0 of 3"},

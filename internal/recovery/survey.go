@@ -59,6 +59,9 @@ type Survey struct {
 	anchors  map[string]anchor.Point // by member
 	chains   [][]*chain.StoppedDisk  // by chain
 
+	// published is the last block that the stores and archives show some member to have published.
+	published uint64
+
 	visited  map[string]bool
 	findings [][2]string // a path, and what is there
 }
@@ -176,22 +179,27 @@ func (s *Survey) openDataDir(dir string, owner manifest.Manifest) error {
 	case config.ChainRole:
 		return s.openChain(dir, s.Network.Genesis.ChainByName(owner.Node))
 	case config.Oracle:
-		return s.openRecord(dir)
+		return s.openRecord(dir, owner)
 	case backupRole:
-		return errors.Join(s.openRecord(dir), s.openCopies(dir))
+		return errors.Join(s.openRecord(dir, owner), s.openCopies(dir))
 	case config.Settlement:
-		return errors.Join(s.openRecord(dir), s.readLog(dir, owner), s.openCopies(dir))
+		return errors.Join(s.openRecord(dir, owner), s.readLog(dir, owner), s.openCopies(dir))
 	}
 	return nil
 }
 
-func (s *Survey) openRecord(dir string) error {
+func (s *Survey) openRecord(dir string, owner manifest.Manifest) error {
 	c, err := verdictstore.OpenCopy(s.FS, s.Network.Genesis, dir)
 	if err != nil {
 		return s.tolerate(dir, "record", err)
 	}
 	s.records = append(s.records, c)
 	first, last := c.Range()
+	if owner.Role != config.Settlement {
+		s.published = max(s.published, last)
+	} else if last > 0 {
+		s.published = max(s.published, last-1) // A member stores a block before it moves its anchor.
+	}
 	damaged := 0
 	for number := first; number <= last; number++ {
 		if _, _, err := readJudged(c, number); err != nil {
@@ -268,6 +276,7 @@ func (s *Survey) listArchive(dir string) error {
 	files, err := archive.ListOn(s.FS, dir)
 	if len(files) > 0 {
 		s.archives = append(s.archives, files...)
+		s.published = max(s.published, files[len(files)-1].Last)
 		s.note(dir, "archive: blocks %d to %d", files[0].First, files[len(files)-1].Last)
 	}
 	return err

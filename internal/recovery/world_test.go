@@ -165,12 +165,14 @@ func (w *world) putFerrow(sealed int) {
 	w.must(log.Close())
 }
 
-func (w *world) putAnchors(names ...string) {
+func (w *world) putAnchors(names ...string) { w.putAnchorsAt(height, names...) }
+
+func (w *world) putAnchorsAt(last uint64, names ...string) {
 	for _, name := range names {
 		w.must(disk.MakeDir(w.fs, "/elsewhere"))
 		a, err := anchor.Open(w.fs, anchor.Path(w.path("anchors"), w.Genesis, name), "/elsewhere")
 		w.must(err)
-		w.must(a.Advance(anchor.Point{Height: height, Hash: w.Hash}))
+		w.must(a.Advance(anchor.Point{Height: last, Hash: w.Blocks[last-1].Hash}))
 	}
 }
 

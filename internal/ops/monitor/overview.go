@@ -107,9 +107,11 @@ type Ether struct {
 func summarize(network *config.Network, nodes []config.Node, now time.Time, statuses []*nodeStatus) *Overview {
 	o := &Overview{TimeMs: now.UnixMilli(), Problems: []string{}}
 	statuses = o.dropOtherNetworks(network.Genesis.Hash(), statuses)
-	for _, s := range statuses {
-		if s != nil && s.Problem != "" {
-			o.report("%s: %s", s.Name, s.Problem)
+	for _, isOfSettlement := range []bool{true, false} { // The other nodes' problems may only follow from settlement's.
+		for i, s := range statuses {
+			if s != nil && s.Problem != "" && (nodes[i].Role == config.Settlement) == isOfSettlement {
+				o.report("%s: %s", s.Name, s.Problem)
+			}
 		}
 	}
 	byRole := map[config.Role][]*nodeStatus{}

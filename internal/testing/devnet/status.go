@@ -42,7 +42,8 @@ type Status struct {
 	Digest          string
 	Sealed, Final   uint64
 	Chains          []api.ChainHealth
-	StallInjected   bool // a test has stalled the node's disk
+	Problem         string // what only the operator can mend, if anything
+	StallInjected   bool   // a test has stalled the node's disk
 }
 
 // Status asks the node for its /status.
@@ -95,6 +96,7 @@ func httpJSON(ctx context.Context, url string, body, result any) error {
 // wait for the operator. It gives up after startTimeout, unless the chains' backlog has shrunk in that time.
 func (n *Network) awaitService(ctx context.Context) error {
 	limit := newStartLimit(time.Now())
+	hasReported := false
 	for {
 		var waiting error
 		_, leader := n.findLeader(ctx)
@@ -110,6 +112,7 @@ func (n *Network) awaitService(ctx context.Context) error {
 		if waiting == nil {
 			return nil
 		}
+		hasReported = hasReported || n.reportSettlementProblem(ctx)
 		if limit.isOver(time.Now(), func() uint64 { return n.backlog(ctx) }) {
 			return fmt.Errorf("no service after %v: %w; see %s", startTimeout, waiting, LogFile(n.dir, "*"))
 		}
@@ -207,4 +210,14 @@ func logTail(path string) string {
 	text, _ := os.ReadFile(path)
 	lines := strings.Split(strings.TrimSpace(string(text)), "\n")
 	return path + " ends with\n" + strings.Join(lines[max(0, len(lines)-5):], "\n")
+}
+
+// reportSettlementProblem logs why settlement stays down, if a member says that it needs the operator.
+func (n *Network) reportSettlementProblem(ctx context.Context) (isReported bool) {
+	member := n.Config.Of(config.Settlement)[0]
+	status, _ := statusAt(ctx, member.URL()) // A member that does not answer yet has nothing to say.
+	if status.Problem != "" {
+		n.log.Error("settlement stays down", "problem", status.Problem)
+	}
+	return status.Problem != ""
 }

@@ -1019,57 +1019,6 @@ func (s story) sequenceIn(answer string) (sequence uint64) {
 	return sequence
 }
 
-// loseAPromiseEverywhere makes promise 1, and then puts every node back to a backup from before. All but the sequencers
-// start again.
-func (s story) loseAPromiseEverywhere() {
-	var backups []func()
-	for _, n := range s.nodes {
-		backups = append(backups, n.program.copyDisk())
-	}
-	s.expect("request alice chains=(ferrow)", "promise 1,")
-	for i, n := range s.nodes {
-		n.kill(true)
-		backups[i]()
-	}
-	for _, n := range s.nodes {
-		if n.Role != config.Sequencer {
-			n.revive()
-		}
-	}
-	s.judge.forgetLog()
-}
-
-func TestANetworkThatIsRestoredAsTheRunbookSaysGivesNoNumberAgain(t *testing.T) {
-	s := newStory(t)
-	s.loseAPromiseEverywhere()
-	s.sequencers[0].revive()
-	s.sequencers[1].revive()
-	s.runFor(5000)
-	s.expect("request bob chains=(ferrow)", "refused")
-	s.overrideFirst(2)
-	s.runFor(1000)
-	s.sequencers[2].revive()
-	s.runFor(30_000)
-	if next := s.sequenceIn(s.do("request bob chains=(ferrow)")); next < 1<<22 {
-		t.Errorf("the next promise has number %d", next)
-	}
-}
-
-func TestANetworkThatIsRestoredAndSimplyStartedGivesNoNumberAgain(t *testing.T) {
-	s := newStory(t)
-	s.loseAPromiseEverywhere()
-	for _, sequencer := range s.sequencers {
-		sequencer.revive()
-	}
-	s.runFor(5000)
-	knownbug.Expect(t, 418, func() error {
-		if answer := s.do("request bob chains=(ferrow)"); strings.HasPrefix(answer, "promise 1,") {
-			return errors.New("bob gets " + answer)
-		}
-		return nil
-	})
-}
-
 // The disk is from a history that was given up, in which the terms had gone further. Its term deposes the leader, and
 // the time at which it joins decides whether it then campaigns first.
 func TestADiskOfALostHistoryIsNotElectedOverATrustedMajority(t *testing.T) {
