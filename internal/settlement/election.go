@@ -121,6 +121,9 @@ func (e *electorate) receive(from string, message any) {
 // flush sends the member's report when that is due, and acts on all reports.
 func (e *electorate) flush(now time.Time) {
 	if now.Sub(e.reportedAt) < reportInterval {
+		if !e.log.CaughtUp() { // After a power cut, service waits for this.
+			e.steerLeadership()
+		}
 		return
 	}
 	e.reportedAt = now
