@@ -18,6 +18,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/keelhaul/keelhaul/e2e/harness"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 	"github.com/keelhaul/keelhaul/promise"
@@ -125,6 +126,8 @@ func TestARolledBackNetworkStaysDownAndItsSuccessorsPayOldReceiptsOnce(t *testin
 	claimAll(2, early, paidEarly, kept, undone, undone)
 	fresh := g.promise(t, bundle(alice.nextTx(ferrow), alice.nextTx(quay)))
 	check(t, expect(fresh.Promise.Sequence > undone.Promise.Sequence, "a sequence number is used again"))
+	lastOpen := undone.Promise.Legs[0].BlockNumber + genesis.MaxBlocksAhead
+	check(t, expect(fresh.Promise.Legs[1].BlockNumber > lastOpen, "a block is promised that the predecessor had open"))
 	g.checkHonored(t, kept, fresh)
 	oldBalance = balance()
 	succeeds(t, "backup", "--config", devnet.ConfigDir(dir), "--out", backup)

@@ -70,3 +70,7 @@ Once each, with 16 nodes and the load on four cores of a busy machine, at 4,000 
   interrupts `apply` at every write found that.
 - A successor first knew only the signers of the surviving record, which was bug 445 again for a key added later. It now
   also takes every key that `keelhaul key` drew in the operator's directory.
+- An independent check found two more. A successor that was started at once promised 94 positions again that its
+  predecessor had promised, so it now skips the blocks that were open. And a new group left the chains' directories alone,
+  so a chain that had gone back too sealed other blocks, and 248 promises broke although its newer disk was at hand. A new
+  group now writes the directory of every chain whose disk it was given.

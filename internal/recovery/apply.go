@@ -52,15 +52,19 @@ func (p *Plan) Apply(ctx context.Context, root string) error {
 // ErrHoldsNetwork is the error of Apply for a root that has another configuration, such as an earlier run's result.
 var ErrHoldsNetwork = errors.New("it already holds a network")
 
-// stageData writes the directories of the members and, for a successor, of the chains. A successor replaces all
-// directories at once, because no old one is of use to it.
+// stageData writes the directories of the members and the chains. A successor replaces all directories at once,
+// because no old one is of use to it.
 func (p *Plan) stageData(ctx context.Context, in *installation) error {
 	dirOf := func(node config.Node) string { return in.stage(filepath.Join(dataDir, node.Name)) }
 	nodes := p.next.Of(config.Settlement)
 	if p.Outcome == Successor {
 		all := in.stage(dataDir)
 		dirOf = func(node config.Node) string { return filepath.Join(all, node.Name) }
-		nodes = append(nodes, p.next.Of(config.ChainRole)...)
+	}
+	for _, node := range p.next.Of(config.ChainRole) {
+		if p.Outcome == Successor || p.hasOwnDisk(p.next.Genesis.ChainByName(node.Name)) {
+			nodes = append(nodes, node)
+		}
 	}
 	for _, node := range nodes {
 		dir := dirOf(node)
@@ -70,7 +74,10 @@ func (p *Plan) stageData(ctx context.Context, in *installation) error {
 		case node.Role == config.Settlement:
 			err = p.writeMember(in.fsys, dir)
 		default:
-			err = p.writeChain(in.fsys, p.next.Genesis.ChainByName(node.Name), dir)
+			chain := p.next.Genesis.ChainByName(node.Name)
+			if err = p.writeChain(in.fsys, chain, dir); err == nil && p.Outcome == NewGroup {
+				err = p.chains[chain].WriteUnsettled(in.fsys, dir, p.next.Tuning.RetainMiB<<20)
+			}
 		}
 		if err == nil {
 			err = manifest.Of(p.next, node).Write(in.fsys, dir)

@@ -169,7 +169,7 @@ func (p *Plan) checkEnd() {
 		p.obstacle("the anchors have gone back too, so later blocks than %d may have been final", m.highestSeen())
 	default:
 		p.obstacle("only %d of %d members' anchors are at hand, and too few intact logs, so later blocks than %d may "+
-			"have been final", len(m.anchors), m.memberCount(), m.highestSeen())
+			"have been final; if you are certain where the record ends, say so with --end", len(m.anchors), m.memberCount(), m.highestSeen())
 	}
 }
 
@@ -236,10 +236,21 @@ func (p *Plan) planNewGroup() error {
 		p.loss("the sequencers' log, as in an override, because most members' logs are gone: the last receipts may " +
 			"need a claim, and a chain that was paused may have to be paused again")
 	}
+	for i, c := range p.next.Genesis.Chains {
+		if !p.hasOwnDisk(i) {
+			p.loss("any blocks of %s after %d, which are not final, unless it still has its own disk", c.Name, p.finalOf(i))
+		}
+	}
 	var random uint64
 	err := binary.Read(p.choices.Random, binary.BigEndian, &random)
 	p.next.SettlementGroup = random>>12 + 1 // It is never 0, and exact in TOML and JSON.
 	return err
+}
+
+// hasOwnDisk reports whether a chain's data directory is among the sources. If not, a new group leaves it alone, since
+// it may know more than they do.
+func (p *Plan) hasOwnDisk(index int) bool {
+	return slices.ContainsFunc(p.record.chains[index], (*chain.StoppedDisk).IsOwn)
 }
 
 // finalOf returns a chain's last block that the merged record shows as final.

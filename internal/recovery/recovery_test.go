@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"bufio"
 	"errors"
 	"maps"
 	"slices"
@@ -11,9 +12,13 @@ import (
 
 	"github.com/ethereum/go-ethereum/crypto"
 
+	"github.com/keelhaul/keelhaul/internal/chain"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
+	"github.com/keelhaul/keelhaul/internal/rollup/copies"
 )
 
 func TestTheGenesisStaysOnlyIfTheRecordIsProvablyWhole(t *testing.T) {
@@ -83,6 +88,24 @@ func TestTheGenesisStaysOnlyIfTheRecordIsProvablyWhole(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestANewGroupKeepsAChainsBlocksAndLegsThatAreNotFinal(t *testing.T) {
+	w := newWorld(t, members...)
+	w.putRecord(10, members...)
+	w.putAnchorsAt(10, members...)
+	w.putFerrow(12)
+	w.must(w.plan(Choices{}).Apply(t.Context(), "/out"))
+	log, err := disk.Open("/out/data/ferrow/blocks", disk.Options{FS: w.fs, ReadOnly: true})
+	w.must(err)
+	defer log.Close()
+	w.must(disk.ReadFileOn(w.fs, "/out/data/ferrow/"+copies.CheckpointFile, func(in *bufio.Reader) error {
+		state, err := chain.Restore(w.Config, rulestest.Ferrow, in, log)
+		if err == nil && state.Cursor() != (protocol.Cursor{Block: 13, Next: 1}) {
+			t.Errorf("the chain restarts at %+v", state.Cursor())
+		}
+		return err
+	}))
 }
 
 // claimAll runs a successor, in which every old promise is claimed twice, and returns the total of the penalties paid.

@@ -53,6 +53,8 @@ func (p *Plan) planSuccessor(ctx context.Context) error {
 		fmt.Sprintf("judges %d open promises in its first block, and pays those that broke", p.founding.End.Pending),
 		fmt.Sprintf("takes claims of old receipts for %d blocks, and pays up to %.4f ether for them",
 			g.Succession.ClaimsUntil, genesis.InEther(remains.Fund)),
+		fmt.Sprintf("makes no promise before about %s, when the old open blocks have sealed",
+			p.sealTime(0, settlement.LastOldBlock(g, 0))),
 		"signs under a new domain, which clients and contracts must be given",
 	)
 	return nil

@@ -154,15 +154,16 @@ func (w *world) putRecord(last uint64, names ...string) {
 	}
 }
 
-// putFerrow gives Ferrow its disk, with some sealed blocks and the legs of the next.
+// putFerrow gives Ferrow its disk, with some sealed blocks and the legs of the next. The other chain is idle.
 func (w *world) putFerrow(sealed int) {
 	log, err := disk.Open(filepath.Join(w.claim("ferrow"), "blocks"), disk.Options{FS: w.fs, KeepHoles: true})
 	w.must(err)
 	for _, record := range append(slices.Concat(w.ferrow[:sealed]...), w.ferrow[sealed][0]) {
 		w.must(log.Append(record))
 	}
-	w.must(log.Sync())
-	w.must(log.Close())
+	idle, err := disk.Open(filepath.Join(w.claim(w.Config.Chains[1].Name), "blocks"), disk.Options{FS: w.fs})
+	w.must(err)
+	w.must(errors.Join(log.Sync(), log.Close(), idle.Close()))
 }
 
 func (w *world) putAnchors(names ...string) { w.putAnchorsAt(height, names...) }
