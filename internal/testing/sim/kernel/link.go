@@ -11,6 +11,8 @@ type Link struct {
 	Cuts int
 	// Loss is the share of packets that are dropped at random.
 	Loss float64
+	// Resets is the share of packets that reset their connection at both ends, as a confused firewall would.
+	Resets float64
 	// Delay is the least time that a packet takes. It takes up to a quarter longer, at random.
 	Delay time.Duration
 	// BytesPerSecond is shared by all connections on the link.

@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"time"
@@ -199,6 +200,9 @@ func (s *socket) arrive(p packet) {
 	if peer.machine.isOff || s.out.drops() {
 		s.noteLoss()
 		return
+	}
+	if s.out.Resets > 0 && rand.Float64() < s.out.Resets {
+		peer.fail(unix.ECONNRESET)
 	}
 	if peer.descriptors == 0 && p.data != nil && len(peer.unacked) == 0 {
 		peer.fail(unix.ECONNRESET)

@@ -32,6 +32,16 @@ const redirectCall = `$0
 		return result, 0, Errno(errno)
 	}`
 
+const orderOfContexts = `
+var simCount int
+
+func (c *cancelCtx) simOrder() int { return c.order }
+
+func simSorted(children map[canceler]struct{}) []canceler {
+	return slices.SortedFunc(maps.Keys(children), func(a, b canceler) int { return a.simOrder() - b.simOrder() })
+}
+`
+
 var edits = []edit{
 	// Nothing may depend on real time: no preemption, no returning of memory, and no finalizers.
 	{"runtime/proc.go", "newm(sysmon, nil, -1)", ""},
@@ -47,6 +57,13 @@ var edits = []edit{
 	{"runtime/time.go", "t.rand = cheaprand()", "t.rand = uint32(simRandom())"},
 	{"runtime/proc.go", "randomizeScheduler && next && randn(2) == 0", "next && gp.bubble != nil && simRandom()%2 == 0"},
 	{"runtime/vgetrandom_linux.go", "(ret int, supported bool) {", "$0\n if true { return -1, false }"},
+
+	// Contexts are cancelled in the order of their making, and not of their addresses, which any change of code moves.
+	{"context/context.go", `"sync"`, `$0; "maps"; "slices"`},
+	{"context/context.go", "type canceler interface {", "$0\n simOrder() int"},
+	{"context/context.go", "type cancelCtx struct {", orderOfContexts + "$0\n order int"},
+	{"context/context.go", "propagateCancel(parent Context, child canceler) {", "$0\n simCount++; c.order = simCount"},
+	{"context/context.go", "for child := range c.children {", "for _, child := range simSorted(c.children) {"},
 
 	// The virtual clock also rules sockets' deadlines, and advances while goroutines wait for locks and sockets.
 	{"runtime/time.go", "time_runtimeNow() (sec int64, nsec int32, mono int64) {", "$0\n if true { return simNow() }"},

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/disk/memfs"
 )
 
 // playDisasters takes synced data from many nodes. The network may then stay down until the operator acts, but it must
@@ -16,7 +17,9 @@ func (w *world) playDisasters() {
 			w.backUp()
 		}
 		w.outdateSnapshots()
-		oneOf(w.random, w.loseDisks, w.loseDisks, w.loseDisksInAStorm, w.overrideRashly, w.recoverRashly)()
+		oneOf(w.random,
+			w.loseDisks, w.loseDisks, w.loseDisksInAStorm, w.rollBackSequencers, w.overrideRashly, w.recoverRashly,
+		)()
 		w.followRunbook()
 		if !w.settle() {
 			return
@@ -43,6 +46,31 @@ func (w *world) loseDisks() {
 func (w *world) loseDisksInAStorm() {
 	w.storm(append(slices.Clone(diskLosses), oneOf(w.random, passingFaults...), oneOf(w.random, passingFaults...)),
 		2+w.random.IntN(5))
+}
+
+// rollBackSequencers takes from all sequencers the promises of the last moment, of which only the chains may know. The
+// chains may be silent at first. Sometimes the newer disks turn up again, and then no override is needed.
+func (w *world) rollBackSequencers() {
+	sequencers, chains := w.of(config.Sequencer), w.of(config.ChainRole)
+	unheard := w.inject(isolation, w.of(config.Settlement))
+	w.takeSnapshot()
+	w.users.hurry()
+	time.Sleep(between(w.random, 100*time.Millisecond, time.Second))
+	older := w.snapshots[len(w.snapshots)-1]
+	newer := map[*node]*memfs.FS{}
+	rollback := w.inject(replacement("rollback", func(n *node) *memfs.FS {
+		newer[n] = n.machine.Disk.FS
+		return older[n.machine.Disk].Restart()
+	}), sequencers)
+	silence := w.inject(isolation, chains[w.random.IntN(len(chains)):])
+	w.heal(unheard)
+	w.heal(rollback)
+	time.Sleep(w.faultTime())
+	w.heal(silence)
+	if w.random.IntN(2) == 0 && w.users.awaitService(operatorPatience) != nil {
+		w.heal(w.inject(replacement("newer disk", func(n *node) *memfs.FS { return newer[n] }), sequencers))
+		w.settle()
+	}
 }
 
 // overrideRashly overrides sequencers that still have their disks, of which some may be out of reach, or failing.

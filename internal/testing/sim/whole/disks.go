@@ -38,12 +38,16 @@ func (w *world) takeSnapshot() {
 	w.tell("snapshot %d of all disks", len(w.snapshots)-1)
 }
 
-func (w *world) replaceDisks(i *incident, replacement func(*node) *memfs.FS) {
+func (w *world) replaceDisks(i *incident, diskOf func(*node) *memfs.FS) {
 	w.cutPower(i)
 	for _, n := range i.nodes {
-		n.machine.Disk.FS, n.failure = replacement(n), nil
+		n.machine.Disk.FS, n.failure = diskOf(n), nil
 		n.hasLostData = true
 	}
+}
+
+func replacement(name string, diskOf func(*node) *memfs.FS) fault {
+	return fault{name, lost, func(w *world, i *incident) { w.replaceDisks(i, diskOf) }}
 }
 
 // losesAnchor decides whether a node loses its home directory too. Only one member ever does, because nobody can notice

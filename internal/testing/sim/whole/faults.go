@@ -77,23 +77,24 @@ func (w *world) heal(i *incident) {
 }
 
 var (
-	kill     = fault{"kill", lost, (*world).kill}
-	powerCut = fault{"power cut", lost, (*world).cutPower}
-	stop     = fault{"orderly stop", lost, (*world).stop}
+	kill      = fault{"kill", lost, (*world).kill}
+	powerCut  = fault{"power cut", lost, (*world).cutPower}
+	stop      = fault{"orderly stop", lost, (*world).stop}
+	isolation = fault{"isolation", lost, func(w *world, i *incident) { i.cut(linksBetween(i.nodes, w.nodes)) }}
 )
 
 // passingFaults leave every disk with all that was synced. So the network must get over any mix of them by itself.
 var passingFaults = []fault{
-	kill, powerCut, powerCut, stop,
+	kill, powerCut, powerCut, stop, isolation,
 	{"power cut amid writes", lost, (*world).cutPowerAmidWrites},
 	{"pause", lost, (*world).pause},
-	{"isolation", lost, func(w *world, i *incident) { i.cut(linksBetween(i.nodes, w.nodes)) }},
 	{"deafness", impaired, func(w *world, i *incident) { i.cut(linksFrom(w.nodes, i.nodes)) }},
 	{"muteness", impaired, func(w *world, i *incident) { i.cut(linksFrom(i.nodes, w.nodes)) }},
 	{"partial cut", impaired, func(w *world, i *incident) { i.cut(w.drawLinks(i)) }},
 	{"delay", impaired, (*world).delay},
 	{"narrow links", impaired, (*world).narrow},
 	{"packet loss", impaired, (*world).losePackets},
+	{"connection resets", impaired, (*world).resetConnections},
 	{"disk stall", stalled, (*world).stallDisks},
 	{"slow disk", stalled, (*world).slowDisks},
 	{"failing disk", impaired, (*world).failDisks},
@@ -207,6 +208,15 @@ func (w *world) losePackets(i *incident) {
 		i.atEnd(func() { link.Loss = 0 })
 	}
 	i.detail += fmt.Sprintf(" (%v)", loss)
+}
+
+func (w *world) resetConnections(i *incident) {
+	share := oneOf(w.random, 0.002, 0.02, 0.1)
+	for _, link := range w.drawLinks(i) {
+		link.Resets = share
+		i.atEnd(func() { link.Resets = 0 })
+	}
+	i.detail += fmt.Sprintf(" (%v)", share)
 }
 
 func (w *world) stallDisks(i *incident) {

@@ -67,14 +67,18 @@ func (w *world) readPromises(final *outcome) {
 	oracle := w.of(config.Oracle)[0]
 	requests, byHash := map[common.Hash]*request{}, map[common.Hash]*judgedPromise{}
 	for _, r := range w.users.requests {
-		requests[r.txs[0].Hash()] = r
+		requests[r.id] = r
 		for _, held := range r.receipts {
 			p := &judgedPromise{Promise: &held.Promise, request: r, held: held, isInherited: held.got <= w.succeededAt}
 			byHash[p.Hash()], final.promises = p, append(final.promises, p)
 		}
 	}
 	for _, published := range w.publishedPromises(oracle) {
-		r := requests[published.Legs[0].TxHash]
+		var hashes []common.Hash
+		for _, leg := range published.Legs {
+			hashes = append(hashes, leg.TxHash)
+		}
+		r := requests[promise.RequestID(hashes, common.Hash{})]
 		if r == nil {
 			w.judge.violate(onlyAsPromised, "promise %d is for a request that nobody sent", published.Sequence)
 			continue
@@ -193,5 +197,20 @@ func (w *world) readRecord(final *outcome) {
 				return err
 			})
 		}
+	}
+}
+
+// tellOutcome lists the promises, for someone who looks into a violation.
+func (w *world) tellOutcome(final *outcome) {
+	if len(w.judge.violations) == 0 {
+		return
+	}
+	for _, p := range final.promises {
+		var legs []string
+		for _, leg := range p.Legs {
+			chain := w.Genesis.Chains[w.Genesis.ChainByID(leg.ChainID)].Name
+			legs = append(legs, fmt.Sprintf("%s %d/%d landed=%t", chain, leg.BlockNumber, leg.Position, final.holds(leg)))
+		}
+		w.tell("promise %d: sent %v, held %v, %v, %+v", p.Sequence, p.request.sent, p.held.got, legs, p.verdict)
 	}
 }

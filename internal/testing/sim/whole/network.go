@@ -50,6 +50,12 @@ func (n *network) create(random *rand.Rand) {
 	g.Chains = g.Chains[:oneOf(random, 2, 2, 3)]
 	g.SlotMs = oneOf[int64](random, 500, 1000, 2000)
 	g.SettlementBlockMs = g.SlotMs / 2
+	switch random.IntN(12) {
+	case 0:
+		g.SlotMs, g.SettlementBlockMs = 250, 3000
+	case 1:
+		g.TimeMs += 3000 // The nodes start before the launch.
+	}
 	g.Chains[1].OffsetMs = oneOf(random, 0, g.SlotMs/3)
 	tuning := config.DefaultTuning()
 	tuning.Limits = config.LoadTestLimits()
@@ -127,10 +133,13 @@ const restartDelay = time.Second
 
 // start starts the node, unless it runs or is held down.
 func (n *node) start() {
-	if n.holds > 0 || (n.process != nil && !n.process.HasEnded()) {
-		return
+	if n.holds == 0 && (n.process == nil || n.process.HasEnded()) {
+		n.startWith(n.network.Dir, n.dataDir())
 	}
-	arguments := devnet.NodeArgs(n.Node, n.network.Dir, n.dataDir())
+}
+
+func (n *node) startWith(configDir, dataDir string) {
+	arguments := devnet.NodeArgs(n.Node, configDir, dataDir)
 	n.output = n.network.story.of(n.Name)
 	process := n.machine.Start(n.output, func(ctx context.Context) error { return n.network.keelhaul(ctx, arguments) })
 	n.process = process

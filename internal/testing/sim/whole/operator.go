@@ -7,10 +7,10 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
 
-// playUpkeep is an operator's ordinary work, as docs/operating.md describes it.
+// playUpkeep is an operator's ordinary work, as docs/operating.md describes it, with a slip now and then.
 func (w *world) playUpkeep() {
 	for range 3 {
-		oneOf(w.random, w.restartInTurn, w.rotateKey, w.handOver, w.deposit, w.backUp)()
+		oneOf(w.random, w.restartInTurn, w.rotateKey, w.handOver, w.deposit, w.backUp, w.makeMistake, w.makeMistake)()
 		if !w.settle() {
 			return
 		}

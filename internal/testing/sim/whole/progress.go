@@ -14,6 +14,8 @@ const (
 	lossGap = 500 * time.Millisecond
 	// failoverGap is the longest wait while a majority works, and after a majority is back (G17, G22).
 	failoverGap = 3 * time.Second
+	// nonceWait is how long a wallet's transaction waits for the nonces before its own.
+	nonceWait = 3 * time.Second
 	// reopenLimit is how long chains may stay closed after an override.
 	reopenLimit = 45 * time.Second
 )
@@ -79,6 +81,9 @@ func (w *world) judgeWait(waited wait, final *outcome) {
 			if !isTimed || len(i.nodes.of(config.Sequencer)) < len(i.nodes) {
 				until = i.settled // No guarantee says how soon, so only settleLimit does.
 			}
+			if refusalIn(waited.obstacle).Reason == "sender_recovering" {
+				until = w.finalBy(i.settled) // The fault left it open whether a leg has missed (G13).
+			}
 			if len(i.nodes.of(config.Gateway)) > 0 {
 				until = max(until, i.healed+callTimeout) // A user cannot tell that a gateway has vanished.
 			}
@@ -90,6 +95,9 @@ func (w *world) judgeWait(waited wait, final *outcome) {
 		for _, index := range p.verdict.MissedLegs {
 			if p.request.sender == waited.sender && p.request.sent < waited.until {
 				outages = append(outages, period{p.request.sent, w.finalBy(w.sealOf(p.Legs[index]))})
+			}
+			if p.request == waited.previous {
+				limit = failoverGap + nonceWait
 			}
 		}
 	}
@@ -127,7 +135,7 @@ func (w *world) mayMiss(p *judgedPromise, leg promise.Leg) bool {
 		return true
 	case !w.isMajority(victims, config.Sequencer): // G18, G21, G28
 		return false
-	case hasHarm(impaired) || slices.ContainsFunc(incidents, func(i *incident) bool { return i.name == "isolation" }):
+	case hasHarm(impaired) || slices.ContainsFunc(incidents, func(i *incident) bool { return i.name == isolation.name }):
 		return true // The chain may have been out of every sequencer's reach (G22, G26).
 	}
 	// A stall breaks nothing (G19), and a death only what no user held (G22).

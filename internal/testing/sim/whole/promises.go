@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -15,6 +16,8 @@ import (
 type promises struct {
 	net      *network
 	requests []*request
+	// byHash holds the promises of the present network for which users have receipts.
+	byHash map[common.Hash]*promise.Promise
 	// addedSigners are the keys that the operator has registered since the genesis.
 	addedSigners []common.Address
 	// overriddenAt is when the network settled after the operator last gave up the sequencers' log. It is zero before
@@ -26,11 +29,14 @@ type promises struct {
 
 // A setback is right only if the user's promise for that nonce broke.
 type setback struct {
-	receipt heldReceipt
-	at      moment
+	receipt         heldReceipt
+	asked, answered moment
+	what            string
 }
 
-func newPromises(n *network) *promises { return &promises{net: n} }
+func newPromises(n *network) *promises {
+	return &promises{net: n, byHash: map[common.Hash]*promise.Promise{}}
+}
 
 func (p *promises) trustSigner(address string) {
 	p.addedSigners = append(p.addedSigners, common.HexToAddress(address))
@@ -41,8 +47,10 @@ func (p *promises) wasOverriddenSince(m moment) bool { return p.overriddenAt > m
 // repeatWindow is for how long a request keeps its promise.
 const repeatWindow = time.Minute
 
-// undecided holds the reasons that say nothing about a request. The empty one stands for no answer.
-var undecided = []string{"", "outcome_unknown", "unavailable", "overloaded"}
+// isUndecided reports whether a reason says nothing about a request. The empty one stands for no answer.
+func isUndecided(reason string) bool {
+	return slices.Contains([]string{"", "outcome_unknown", "unavailable", "overloaded"}, reason)
+}
 
 // fitting holds the other reasons for which the users' requests may be refused.
 var fitting = []string{"nonce_too_low", "nonce_too_high", "sender_recovering", "chain_lagging", "promise_broken"}
@@ -52,11 +60,14 @@ func (p *promises) noteFailure(r *request, err error) {
 	reason := refusalIn(err).Reason
 	j.counts["answer: "+reason]++
 	r.failures = append(r.failures, fmt.Sprintf("%q at %v", reason, p.net.now()))
-	r.hadNoAnswer = r.hadNoAnswer || reason == "" || reason == "outcome_unknown" || reason == "promise_broken"
+	r.wasCalledBroken = r.wasCalledBroken || reason == "promise_broken"
+	r.hadNoAnswer = r.hadNoAnswer || reason == "" || reason == "outcome_unknown" || r.wasCalledBroken
 	switch {
-	case slices.Contains(undecided, reason):
+	case isUndecided(reason):
 	case p.keepsPromise(r):
 		j.violate(samePromise, "a request had promise %d, and then got: %v", r.receipts[0].Promise.Sequence, err)
+	case reason == "expired" && r.hasLimits():
+		r.hasExpired = !p.wasOverriddenSince(r.sent)
 	case !slices.Contains(fitting, reason) && !(r.mustBeRefused && reason == "insufficient_funds"):
 		j.violate(validAnswers, "a sound request got %s: %v", reason, err)
 	}
@@ -67,13 +78,17 @@ func (p *promises) keepsPromise(r *request) bool {
 	return len(r.receipts) > 0 && p.net.now()-r.sent < repeatWindow && !p.wasOverriddenSince(r.sent)
 }
 
-func (p *promises) noteReceipt(r *request, receipt *promise.Receipt, gateway *node) {
+func (p *promises) noteReceipt(r *request, receipt *promise.Receipt) {
 	j, g, promised := p.net.judge, p.net.Genesis, &receipt.Promise
 	j.counts["answer: a receipt"]++
+	if time.Now().UnixMilli() < g.TimeMs {
+		j.violate(validAnswers, "promise %d was made before the launch", promised.Sequence)
+	}
 	if err := receipt.Verify(g.Domain(), slices.Concat(g.Signers, p.addedSigners)); err != nil {
 		j.violate(validAnswers, "promise %d: %v", promised.Sequence, err)
 	}
-	p.notePromise(r, promised, gateway.Name)
+	p.notePromise(r, promised, "a gateway")
+	p.byHash[promised.Hash()] = promised
 	if slices.ContainsFunc(r.receipts, func(held heldReceipt) bool { return held.Promise.Hash() == promised.Hash() }) {
 		return
 	}
@@ -92,7 +107,10 @@ func (p *promises) notePromise(r *request, promised *promise.Promise, source str
 	for i, tx := range r.txs {
 		isRight = isRight && promised.Legs[i].TxHash == tx.Hash() && promised.Legs[i].ChainID == tx.ChainId().Uint64()
 	}
-	if !isRight || promised.Penalty.CmpBig(p.penaltyOf(r)) != 0 || r.mustBeRefused {
+	for _, limit := range r.limits.Blocks {
+		isRight = isRight && uint64(promised.Legs[0].BlockNumber) <= uint64(limit.Max)
+	}
+	if !isRight || promised.Penalty.CmpBig(p.penaltyOf(r)) != 0 || r.mustBeRefused || r.hasExpired {
 		j.violate(validAnswers, "the request of %v should not have got %+v", r.sent, promised)
 	}
 	hash := promised.Hash()
@@ -114,12 +132,20 @@ func (p *promises) penaltyOf(r *request) *big.Int {
 
 // noteNonce notes that a user was told which nonce is next.
 func (p *promises) noteNonce(sender *user, chainID, next uint64) {
+	mayHaveUsed := func(r *request) bool {
+		return r.sender == sender && r.mayBeAdmitted() && slices.ContainsFunc(r.txs, func(tx *types.Transaction) bool {
+			return tx.ChainId().Uint64() == chainID && tx.Nonce() == next-1
+		})
+	}
+	if next > 0 && !slices.ContainsFunc(p.requests, mayHaveUsed) {
+		p.net.judge.violate(rightAccounts, "a user's next nonce is said to be %d, and the one before is unused", next)
+	}
 	if sender.last == nil {
 		return
 	}
 	for _, tx := range sender.last.txs {
 		if tx.ChainId().Uint64() == chainID && tx.Nonce() >= next {
-			p.setbacks = append(p.setbacks, setback{sender.last.receipts[0], p.net.now()})
+			p.setbacks = append(p.setbacks, setback{sender.last.receipts[0], p.net.now(), p.net.now(), "its nonce was free"})
 		}
 	}
 }

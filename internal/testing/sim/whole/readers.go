@@ -53,7 +53,7 @@ type readers struct {
 	// height is the highest settlement block that any node has shown, and shown has the same for each chain.
 	height uint64
 	shown  map[*node]uint64
-	// stop ends the visits and the subscription.
+	// stop ends the visits and the streams.
 	stop   context.CancelFunc
 	visits sync.WaitGroup
 }
@@ -68,7 +68,9 @@ const readPause = 1500 * time.Millisecond
 func (r *readers) start() {
 	ctx, stop := context.WithCancel(context.Background())
 	r.stop = stop
-	go r.subscribe(ctx)
+	for _, follow := range []func(context.Context){r.followPromises, r.followVerdicts, r.followBlocks} {
+		r.visits.Go(func() { follow(ctx) })
+	}
 	for _, n := range r.nodes.without(r.of(config.Sequencer)) {
 		r.visits.Go(func() {
 			for ; ctx.Err() == nil; rpcclient.Sleep(ctx, rand.N(readPause)) {
@@ -78,7 +80,7 @@ func (r *readers) start() {
 	}
 }
 
-// finish ends the subscription, and waits for the reads that are under way.
+// finish ends the streams, and waits for the reads that are under way.
 func (r *readers) finish() {
 	r.stop()
 	r.visits.Wait()
@@ -88,6 +90,7 @@ func (r *readers) finish() {
 func (r *readers) beginSuccessor() {
 	r.finish()
 	r.height = 0
+	clear(r.promises.byHash)
 	r.judge.forget("settlement block")
 	r.judge.forget("the verdict")
 	for _, chain := range r.of(config.ChainRole) {
@@ -151,8 +154,9 @@ func (n *node) chainID() uint64 {
 	return g.Chains[g.ChainByName(n.Name)].ChainID
 }
 
+// chainBlock asks a chain directly, or through a gateway.
 func (r *readers) chainBlock(n *node, number any) (block *chainBlock, err error) {
-	if err := call(n.URL(), &block, "eth_getBlockByNumber", number, false); err != nil {
+	if err := call(anyOf(n.URL(), r.walletURL(n.chainID())), &block, "eth_getBlockByNumber", number, false); err != nil {
 		return nil, err
 	}
 	if block == nil {

@@ -24,9 +24,19 @@ func (w *world) judgeRecord(final *outcome) {
 	for _, chain := range w.of(config.ChainRole) {
 		w.judgeChain(chain, final)
 	}
+	for _, r := range w.users.requests {
+		hasMissed := func(p *judgedPromise) bool { return p.request.id == r.id && !final.holds(p.Legs[0]) }
+		if r.wasCalledBroken && !slices.ContainsFunc(final.promises, hasMissed) && !w.users.wasOverriddenSince(r.sent) {
+			w.judge.violate(validAnswers, "a request has no broken promise, and got %v", r.failures)
+		}
+	}
 	for _, s := range w.users.setbacks {
-		if !slices.ContainsFunc(s.receipt.Promise.Legs, func(leg promise.Leg) bool { return !final.holds(leg) }) {
-			w.judge.violate(rightAccounts, "at %v the next nonce left out promise %d", s.at, s.receipt.Promise.Sequence)
+		hasMissed := slices.ContainsFunc(s.receipt.Promise.Legs, func(leg promise.Leg) bool { return !final.holds(leg) })
+		// A gateway needs the leader to see through the refusal of a lagging chain.
+		lackedLeader := s.what == "a resend got chain_lagging" &&
+			len(w.victimsOf(w.during(s.asked, s.answered)).without(w.of(config.ChainRole))) > 0
+		if !hasMissed && !lackedLeader {
+			w.judge.violate(rightAccounts, "promise %d was kept, but at %v %s", s.receipt.Promise.Sequence, s.answered, s.what)
 		}
 	}
 }
@@ -38,7 +48,7 @@ func (o *outcome) holds(leg promise.Leg) bool {
 }
 
 func (w *world) judgeOrder(final *outcome) {
-	latest := map[uint64]promise.Leg{}
+	latest, landed := map[uint64]promise.Leg{}, map[common.Hash]bool{}
 	for i, p := range final.promises {
 		if i > 0 {
 			before := final.promises[i-1]
@@ -54,7 +64,10 @@ func (w *world) judgeOrder(final *outcome) {
 			if cmp.Or(cmp.Compare(leg.BlockNumber, before.BlockNumber), cmp.Compare(leg.Position, before.Position)) <= 0 {
 				w.judge.violate(promiseOrder, "promise %d has %+v, after %+v", p.Sequence, leg, before)
 			}
-			latest[leg.ChainID] = leg
+			if landed[leg.TxHash] {
+				w.judge.violate(samePromise, "promise %d renews one whose transaction has landed", p.Sequence)
+			}
+			latest[leg.ChainID], landed[leg.TxHash] = leg, final.holds(leg)
 		}
 	}
 }
@@ -69,7 +82,9 @@ func (w *world) judgeVerdicts(final *outcome) {
 				// The old record is gone. So the verdict is believed here, and judgeProgress asks whether it may be true.
 				isLate = slices.Contains(p.verdict.MissedLegs, hexutil.Uint(i))
 			}
-			if !final.holds(leg) || isLate {
+			// A verdict stands even if the operator gives up the block that it was about.
+			mayBeUndone := p.isInherited && w.hasGivenUpBlocks
+			if isLate || (!final.holds(leg) && !mayBeUndone) {
 				missed = append(missed, hexutil.Uint(i))
 			}
 		}

@@ -26,9 +26,7 @@ func (w *world) followRunbook() {
 		damaged := unready.where(func(n *node) bool { return n.status().DiskDamaged })
 		switch {
 		case len(foreign) > 0:
-			w.heal(w.inject(fault{"replacement of the disk", lost, func(w *world, i *incident) {
-				w.replaceDisks(i, func(*node) *memfs.FS { return memfs.New() })
-			}}, foreign))
+			w.heal(w.inject(replacement("new disk", func(*node) *memfs.FS { return memfs.New() }), foreign))
 		case slices.ContainsFunc(unready, func(n *node) bool { return n.says("keelhaul recover") }):
 			w.recover(false)
 		case slices.ContainsFunc(unready, func(n *node) bool { return n.says("admin override") }):
@@ -99,6 +97,7 @@ func (w *world) recover(wantsSuccessor bool) {
 			arguments = append(arguments, flag)
 		}
 	}
+	w.hasGivenUpBlocks = w.hasGivenUpBlocks || slices.Contains(arguments, "--lose-chain-blocks")
 	if err == nil {
 		_, err = w.runWithInterruption(append([]string{"recover", "apply", "--out", out}, arguments...)...)
 	}

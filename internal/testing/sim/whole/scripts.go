@@ -43,6 +43,7 @@ func (w *world) play() {
 	if final := w.readEverything(); final != nil {
 		w.judgeRecord(final)
 		w.judgeProgress(final)
+		w.tellOutcome(final)
 	}
 }
 

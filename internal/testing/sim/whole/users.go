@@ -24,7 +24,7 @@ import (
 
 const (
 	userCount = 6
-	// callTimeout is beyond the 5 s within which a gateway must answer.
+	// callTimeout is beyond the 5 s within which a gateway answers a request that does not wait in the book.
 	callTimeout = 6 * time.Second
 	// retryPause is the least pause before a user asks again.
 	retryPause = 20 * time.Millisecond
@@ -87,26 +87,47 @@ type request struct {
 	id     common.Hash
 	sender *user
 	txs    []*types.Transaction
+	limits limits
 	sent   moment
+	// wasCalledBroken is set if a wallet was told that its promise has broken.
+	wasCalledBroken bool
+	// hasExpired is set by the one refusal that speaks of all attempts.
+	hasExpired bool
 	// isFromWallet is set if the first attempt was eth_sendRawTransaction.
 	isFromWallet bool
 	// hadNoAnswer is set by an attempt that got neither a receipt nor a refusal.
 	hadNoAnswer bool
-	// mustBeRefused is set if the sender could never pay.
+	// mustBeRefused is set if the sender could never pay, or the nonces have a gap.
 	mustBeRefused bool
 	receipts      []heldReceipt
 	// failures describes the attempts that got no receipt.
 	failures []string
 }
 
-func (r *request) mayBeAdmitted() bool { return r.hadNoAnswer || len(r.receipts) > 0 }
+func (r *request) mayBeAdmitted() bool {
+	return (r.hadNoAnswer && !r.hasExpired) || len(r.receipts) > 0
+}
+
+func (r *request) hasLimits() bool { return r.limits.Blocks != nil || r.limits.ExpiresAtMs != 0 }
 
 // A promiseParameter is the parameter of keelhaul_promise.
 type promiseParameter struct {
 	Txs []hexutil.Bytes `json:"txs"`
+	limits
+}
+
+type limits struct {
+	Blocks      []blockLimit   `json:"blocks,omitempty"`
+	ExpiresAtMs hexutil.Uint64 `json:"expiresAtMs,omitempty"`
+}
+
+type blockLimit struct {
+	ChainID hexutil.Uint64 `json:"chainId"`
+	Max     hexutil.Uint64 `json:"max"`
 }
 
 func (r *request) parameter() (p promiseParameter) {
+	p.limits = r.limits
 	for _, tx := range r.txs {
 		p.Txs = append(p.Txs, must(tx.MarshalBinary()))
 	}
@@ -122,6 +143,8 @@ type heldReceipt struct {
 type wait struct {
 	sender      *user
 	from, until moment
+	// previous is the last request for which the user had got a promise, or nil.
+	previous *request
 	// needed holds the chains that the user wanted, and the gateways that the user asked.
 	needed nodes
 	// obstacle is the last error.
@@ -176,44 +199,11 @@ func (u *users) awaitService(limit time.Duration) error {
 	return err
 }
 
-func (u *users) act(sender *user) {
-	chains := u.of(config.ChainRole)
-	var legs nodes
-	for range []int{1, 1, 2, 3}[rand.N(4)] {
-		legs = append(legs, chains[rand.N(len(chains))])
-	}
-	switch choice := rand.N(12); {
-	case choice == 0 && sender.last != nil:
-		_ = u.send(sender.last, u.anyGateway()) // send judges the answer.
-	case choice == 1:
-		unaffordable := new(big.Int).Lsh(u.Genesis.InitialBalance.ToBig(), 4)
-		r := u.compose(sender, legs, unaffordable)
-		r.mustBeRefused = true
-		_ = u.send(r, u.anyGateway())
-	case choice == 2:
-		u.sendBurst(sender, legs)
-	case choice == 3:
-		var next hexutil.Uint64
-		url := u.anyGateway().URL() + "/chain/" + legs[0].Name
-		if call(url, &next, "eth_getTransactionCount", sender.address, "pending") == nil {
-			u.noteNonce(sender, legs[0].chainID(), uint64(next))
-		}
-	default:
-		waited, _ := u.obtain(sender, legs, func() bool { return u.isStopped })
-		u.waits = append(u.waits, waited)
-	}
-}
-
-func (u *users) anyGateway() *node {
-	gateways := u.of(config.Gateway)
-	return gateways[rand.N(len(gateways))]
-}
-
 // obtain asks until it has a promise with a leg on each of the given chains. It repeats a request whose outcome is
 // unknown, and makes a new one if it learns of another nonce.
 func (u *users) obtain(sender *user, legs nodes, givesUp func() bool) (wait, error) {
-	waited := wait{sender: sender, from: u.now(), needed: slices.Clone(legs)}
-	amount := big.NewInt(1 + rand.Int64N(1e15))
+	waited := wait{sender: sender, previous: sender.last, from: u.now(), needed: slices.Clone(legs)}
+	amount := anyAmount()
 	r := u.compose(sender, legs, amount)
 	for {
 		gateway := u.anyGateway()
@@ -240,8 +230,7 @@ func (u *users) obtain(sender *user, legs nodes, givesUp func() bool) (wait, err
 // compose signs transfers to other users.
 func (u *users) compose(sender *user, legs nodes, amount *big.Int) *request {
 	const transferGas, gasPerZeroByte = 21_000, 10
-	r := &request{sender: sender, sent: u.now()}
-	var hashes []common.Hash
+	var txs []*types.Transaction
 	earlier := map[uint64]uint64{}
 	for _, leg := range legs {
 		chain := u.Genesis.Chains[u.Genesis.ChainByName(leg.Name)]
@@ -256,9 +245,17 @@ func (u *users) compose(sender *user, legs nodes, amount *big.Int) *request {
 			Data: data, Gas: transferGas + gasPerZeroByte*uint64(len(data)),
 		})
 		earlier[chain.ChainID]++
-		r.txs, hashes = append(r.txs, tx), append(hashes, tx.Hash())
+		txs = append(txs, tx)
 	}
-	r.id = promise.RequestID(hashes, common.Hash{})
+	return u.newRequest(sender, txs...)
+}
+
+func (u *users) newRequest(sender *user, txs ...*types.Transaction) *request {
+	var hashes []common.Hash
+	for _, tx := range txs {
+		hashes = append(hashes, tx.Hash())
+	}
+	r := &request{id: promise.RequestID(hashes, common.Hash{}), sender: sender, txs: txs, sent: u.now()}
 	u.requests = append(u.requests, r)
 	return r
 }
@@ -268,7 +265,7 @@ func (u *users) send(r *request, gateway *node) error {
 	raw := r.parameter().Txs
 	asked := u.now()
 	receipt := new(promise.Receipt)
-	if len(raw) == 1 && asked == r.sent && rand.N(3) == 0 {
+	if len(raw) == 1 && !r.hasLimits() && asked == r.sent && rand.N(3) == 0 {
 		r.isFromWallet = true
 		chain := u.Genesis.Chains[u.Genesis.ChainByID(r.txs[0].ChainId().Uint64())]
 		if err := call(gateway.URL()+"/chain/"+chain.Name, nil, "eth_sendRawTransaction", raw[0]); err != nil {
@@ -290,6 +287,6 @@ func (u *users) send(r *request, gateway *node) error {
 		u.noteFailure(r, err)
 		return err
 	}
-	u.noteReceipt(r, receipt, gateway)
+	u.noteReceipt(r, receipt)
 	return nil
 }

@@ -9,9 +9,11 @@
 //
 // The judge sees only what clients sent and got, which faults there were, and which processes ended by themselves.
 //
-// network.go builds the network and keeps its nodes running. scripts.go says what happens to it, with the faults of
-// faults.go and disks.go, and the commands of operator.go. users.go sends requests, and readers.go reads what is final.
-// judge.go lists the rules: promises.go and record.go check the answers, and progress.go checks service and breaks.
+// Start with scripts.go and judge.go. The other files are these:
+//   - network.go builds the network, and keeps its nodes running.
+//   - faults.go, disks.go, disasters.go and mistakes.go harm it, and operator.go and runbook.go look after it.
+//   - users.go, habits.go and sockets.go send requests. readers.go, streams.go and final.go read what is final.
+//   - promises.go and record.go judge the answers, and progress.go judges waits and broken promises.
 package whole
 
 import (
@@ -48,6 +50,7 @@ const collectionInterval = 20 * time.Second
 func Main(runtime kernel.Runtime, keelhaul Command) {
 	seed := must(strconv.ParseUint(os.Args[1], 10, 64))
 	check(os.Setenv("HOME", "/home"))
+	check(os.Setenv("GODEBUG", "tlsmlkem=0")) // The post-quantum key exchange would only make seeds slower.
 	http.DefaultTransport = ownConnections(http.DefaultTransport.(*http.Transport).Clone)
 	rpcclient.HTTPClient.Transport = ownConnections(func() *rpcclient.Connections { return new(rpcclient.Connections) })
 	kernel.Run(runtime, seed, func(k *kernel.Kernel) {
@@ -81,6 +84,8 @@ type world struct {
 	snapshots []snapshot
 	// backups holds the directories that keelhaul backup has written.
 	backups []string
+	// hasGivenUpBlocks is set once the operator has accepted that final blocks of chains are undone.
+	hasGivenUpBlocks bool
 	// depositedEther is what the operator has added to the escrow.
 	depositedEther uint64
 }
