@@ -88,7 +88,7 @@ func TestStatusAndMetrics(t *testing.T) {
 	metrics := scrape(t, network.Config.Locate(o.Leader).URL())
 	for _, want := range []string{
 		`keelhaul_ready 1`, `keelhaul_sequencer_leader 1`, `keelhaul_sequencer_leader_changes_total [1-9]`,
-		`keelhaul_sequencer_epoch [2-9]`, `keelhaul_sequencer_escrow_ether 1e\+06`,
+		`keelhaul_sequencer_epoch 1\.0000(0[2-9]|[1-9]\d?)e\+06`, `keelhaul_sequencer_escrow_ether 1e\+06`,
 		`keelhaul_sequencer_chain_accepting{chain="quay"} 0`,
 		`keelhaul_sequencer_chain_delay_seconds{chain="quay"} [1-9]`,
 	} {

@@ -37,7 +37,7 @@ type hello struct {
 	// RemovedGateways are the removed gateways that the dialler knows of. A node is dialled as soon as it starts, so
 	// it learns them even if it starts with an old network.toml.
 	RemovedGateways []string `pb:"5"`
-	// Members are the replicas of the log that both nodes keep, if they do, in the dialler's order.
+	// Members are the replicas of the logs that either node keeps, in the dialler's order.
 	Members []string `pb:"6"`
 }
 
@@ -97,16 +97,19 @@ func (t *Transport) Versions() map[string]protocol.Version {
 	return versions
 }
 
-// membersSharedWith returns the replicas of the log that both this node and the peer keep, or nil if there is none.
-func (t *Transport) membersSharedWith(peer config.Node) []string {
-	if peer.Role != t.self.Role || !isReplica(peer) {
-		return nil
+// membersSharedWith returns the replicas of the logs that this node or the peer keeps.
+func (t *Transport) membersSharedWith(peer config.Node) (members []string) {
+	for _, role := range []config.Role{config.Sequencer, config.Settlement} {
+		if role == t.self.Role || role == peer.Role {
+			members = append(members, t.network.Names(role)...)
+		}
 	}
-	return t.network.Names(peer.Role)
+	return members
 }
 
-// checkMembers refuses a replica that counts other members than this node does, because each of two majorities could
-// then elect a leader. The order matters too, since it gives each member its ID in the log.
+// checkMembers refuses a peer that counts other members than this node does, because each of two majorities could then
+// elect a leader. A replica that lists only itself never meets the others, so the nodes of other roles refuse it too.
+// The order matters, since it gives each member its ID in the log.
 func (t *Transport) checkMembers(peer config.Node, theirs []string) error {
 	ours := t.membersSharedWith(peer)
 	if slices.Equal(ours, theirs) {

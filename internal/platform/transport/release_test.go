@@ -158,8 +158,8 @@ func TestAReplicaWithAnotherListOfMembersIsRefused(t *testing.T) {
 		if line := <-sequencer.logLines; !strings.Contains(line, `ours="[sequencer replica third]"`) {
 			t.Errorf("with %s, the log says %s", name, line)
 		}
-		if err := (&testPeer{Transport: newTransport(t, odd.network, "chain")}).greet(t, "sequencer"); err != nil {
-			t.Errorf("with %s, a chain got the error %v", name, err)
+		if err := (&testPeer{Transport: newTransport(t, odd.network, "chain")}).greet(t, "sequencer"); err == nil {
+			t.Errorf("a chain with %s was served", name)
 		}
 	}
 }

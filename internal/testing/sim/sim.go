@@ -21,8 +21,8 @@
 //     only a minority of disks is harmed at a time, or one intact disk holds the leader's entire log. Clocks are up to
 //     3 s off, and jump only at a restart.
 //   - Disaster: a storm that harms no disk is followed by the loss of a majority of the sequencers' disks, and by the
-//     operator's override. Either the operator overrides each sequencer that the others can reach as it starts, or
-//     settlement knows every promise, and the sequencers must wait for the override by themselves. Without an override,
+//     operator's override. Either the operator overrides at once, by way of the sequencers in reach, or settlement
+//     knows every promise, and the sequencers must wait for the override by themselves. Without an override,
 //     Keelhaul cannot notice a lost promise that no other node knows. Lost promises are claimed, and must be judged and
 //     paid like any other, but a request from before the override may be decided again.
 //
