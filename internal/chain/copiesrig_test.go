@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"math"
 	"os"
 	"path/filepath"
@@ -114,7 +115,7 @@ func (r *copiesRig) startKeepers(names ...string) {
 	for _, name := range names {
 		k := copies.NewKeeper(copies.Config{
 			Genesis: r.genesis, Tuning: &r.tuning, Chain: r.state.rules().Name, Dir: r.copyDirs[name],
-			Fetch: r.fetch, Net: reporter{r, name},
+			Fetch: r.fetch, Net: reporter{r, name}, Logger: slog.New(slog.DiscardHandler),
 		})
 		ctx, cancel := context.WithCancel(context.Background())
 		ended := make(chan error)

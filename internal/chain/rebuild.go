@@ -2,6 +2,7 @@ package chain
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,9 @@ const rebuildBackoff = 250 * time.Millisecond
 // and this one may have the only copy of what was lost.
 var errFork = errors.New("this disk holds final blocks that settlement does not; " +
 	"stop all nodes, keep every disk, and run `keelhaul recover`")
+
+// errNoCopy is wrapped by the error for a checkpoint or a block that no disk has, as opposed to one that was not sent.
+var errNoCopy = errors.New("no intact copy")
 
 // Rebuild implements Store. The work runs on the goroutine for long jobs.
 func (d *diskStore) Rebuild(target RebuildTarget, done func(*State)) {
@@ -48,19 +52,19 @@ func (d *diskStore) Rebuild(target RebuildTarget, done func(*State)) {
 	}
 }
 
-// rebuild returns the state at the target, and makes the disk hold it. It fetches only the
-// blocks since a checkpoint, and leaves the older ones to the repair of the history. It erases nothing, and takes
-// effect with the new checkpoint. After a failure or a crash, the next rebuild uses the blocks that this one has brought.
+// rebuild returns the state at the target, and makes the disk hold it. It fetches only the blocks since a checkpoint, and
+// leaves the older ones to the repair of the history. It erases nothing, and takes effect with the new checkpoint. After
+// a failure or a crash, the next rebuild uses the blocks that this one has brought.
 func (d *diskStore) rebuild(ctx context.Context, target RebuildTarget) (*State, error) {
 	state, err := d.fetchState(ctx, target)
 	if err != nil {
 		return nil, err
 	}
 	state.sequence, state.basis = max(state.sequence, target.Sequence), state.basis.Max(target.Basis)
+	d.final.Store(&target.ID) // This comes first, so that the repair which sees the withdrawal starts from the target.
 	state.rebuilt = d.history.withdraw()
 	state.head().resume = state.rebuilt
 	d.confirmAncestors(target.ID)
-	d.final.Store(&target.ID)
 	return state, copies.OwnDisk(d.writeCheckpoint(ctx, state.Checkpoint(state.rebuilt), math.Inf(1)))
 }
 
@@ -85,6 +89,9 @@ func (d *diskStore) fetchState(ctx context.Context, target RebuildTarget) (*Stat
 		}
 		problems = append(problems, fmt.Errorf("from the checkpoint of %s: %w", owner, err))
 	}
+	if !slices.ContainsFunc(problems, func(err error) bool { return !errors.Is(err, errNoCopy) }) {
+		problems = append(problems, errors.New("stop all nodes, keep every disk, and run `keelhaul recover`"))
+	}
 	return nil, errors.Join(problems...)
 }
 
@@ -93,7 +100,7 @@ func (d *diskStore) fetchState(ctx context.Context, target RebuildTarget) (*Stat
 func (d *diskStore) readFinalState(ctx context.Context, owner string) (state *State, err error) {
 	read := func(in *bufio.Reader) (err error) {
 		if isAtEnd(in) {
-			return errors.New("there is none")
+			return errNoCopy
 		}
 		state, err = ReadFinalState(d.node.Net.Genesis, d.chain, in)
 		return err
@@ -114,7 +121,7 @@ func (d *diskStore) advance(ctx context.Context, state *State, target RebuildTar
 		return err
 	}
 	if hole != nil && hole.Number > state.final {
-		return errors.Join(fmt.Errorf("no member has sent block %d", hole.Number), errors.Join(hole.Failures...))
+		return fmt.Errorf("fetch block %d: %w", hole.Number, cmp.Or(errors.Join(hole.Failures...), errNoCopy))
 	}
 	for {
 		if state.final == target.Known.Number && state.finalID() != target.Known {

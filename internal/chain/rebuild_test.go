@@ -3,10 +3,12 @@ package chain
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -97,13 +99,29 @@ func TestARebuildNeedsNoKeeperThatHasEveryBlock(t *testing.T) {
 		r.startChain()
 
 		r.startKeepers("l2", "l3")
-		want(t, "rebuilt without the first blocks", r.tryRebuild() == nil, false)
+		err := r.tryRebuild()
+		want(t, "the chain waits for the third keeper", err != nil && !strings.Contains(err.Error(), "recover"), true)
 		r.stopChain()
 		r.startChain()
 		r.stopKeepers("l2") // The first attempt has brought its blocks.
 		r.startKeepers("l1")
 		want(t, "error", r.tryRebuild(), nil)
 		r.wantPayments(1)
+	})
+}
+
+func TestAChainNamesTheCommandIfNoCopyHasABlockThatItNeeds(t *testing.T) {
+	withCopies(t, func(t *testing.T, r *copiesRig) {
+		r.grow(3)
+		r.stopChain()
+		r.stopKeepers(members...)
+		for _, dir := range r.copyDirs {
+			wipeSector(t, dir, 2)
+		}
+		r.startKeepers(members...)
+		r.dir = t.TempDir()
+		r.startChain()
+		want(t, "the command is named", strings.Contains(fmt.Sprint(r.tryRebuild()), "`keelhaul recover`"), true)
 	})
 }
 

@@ -102,7 +102,7 @@ func (p *process) publish() {
 func (p *process) status() (bool, map[string]any) {
 	extra := map[string]any{"phase": p.phase.String(), "sealed": p.state.durable, "final": p.state.final}
 	if s := p.State(); s != nil {
-		extra["blocks"] = s.blockUsages()
+		extra["blocks"], extra["copied"] = s.blockUsages(), p.keepers.copiedThrough(s, p.finality.accepted)
 	}
 	if p.sources.source != nil {
 		extra["source"] = p.sources.source.name

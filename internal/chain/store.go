@@ -22,10 +22,10 @@ import (
 )
 
 // A checkpoint is due when the log has grown by checkpointRatio times the size of the last checkpoint, and by at least
-// minCheckpointBytes. Checkpoints thus add a twelfth to the bytes written, and a restart replays at most about two legs
+// minCheckpointBytes. Checkpoints thus add a tenth to the bytes written, and a restart replays at most about two legs
 // for every three accounts that it loads.
 const (
-	checkpointRatio    = 12
+	checkpointRatio    = 10
 	minCheckpointBytes = 4 << 20
 	checkpointRate     = 10 << 20 // the speed at which a checkpoint is written, in bytes a second
 )

@@ -3,6 +3,7 @@ package blockstore
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -69,7 +70,7 @@ func (s *Store) logWithRoom() (*blockLog, error) {
 		return nil, err
 	}
 	options := s.options
-	options.SegmentBytes = sideSegmentBytes
+	options.SegmentBytes, options.MaxSyncDelay = sideSegmentBytes, sideSyncDelay
 	l, err := s.createLog(options)
 	if err != nil {
 		return nil, err
@@ -80,6 +81,9 @@ func (s *Store) logWithRoom() (*blockLog, error) {
 
 // sideSegmentBytes is small, because the last segment of each side log is allocated in full, and seldom filled.
 const sideSegmentBytes = 4 << 20
+
+// sideSyncDelay is how long a side log yields to a slow disk. It is short, because a chain or a copy is lacking meanwhile.
+const sideSyncDelay = 100 * time.Millisecond
 
 // Sync makes the blocks that have been added durable.
 func (s *Store) Sync() error {

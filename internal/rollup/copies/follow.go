@@ -14,14 +14,16 @@ import (
 // A follower appends a chain's feed to the main log of its copy, and reports the blocks that are durable.
 type follower struct {
 	*Keeper
-	log      *disk.Log
-	appended protocol.Copied // the last series of consecutive blocks in the log
-	durable  protocol.Copied // what appended was at the last fsync
-	buffer   []byte
+	log        *disk.Log
+	appended   protocol.Copied // the last series of consecutive blocks in the log
+	durable    protocol.Copied // what appended was at the last fsync
+	hasSkipped bool            // whether records of this feed were dropped because the copy was full
+	buffer     []byte
 }
 
 // follow reads the feed until it breaks off.
 func (f *follower) follow(ctx context.Context) error {
+	f.hasSkipped = false
 	argument := protobuf.Encode(&f.appended)
 	return onlyDiskError(f.Fetch(ctx, f.Chain, protocol.NewBlocks, argument, func(in *bufio.Reader) (err error) {
 		for err == nil {
@@ -39,7 +41,8 @@ func (f *follower) follow(ctx context.Context) error {
 }
 
 func (f *follower) append(encoded []byte) error {
-	if f.isFull.Load() {
+	if f.hasSkipped || f.isFull.Load() {
+		f.hasSkipped = true
 		return nil // The feed goes on, since its manifests tell of the checkpoint that makes room.
 	}
 	record, err := blockstore.Decode(encoded)
@@ -78,6 +81,9 @@ func (f *follower) endBatch(in *bufio.Reader) error {
 	}
 	if f.durable.Last > manifest.Final.Number {
 		f.Net.Send(f.Chain, new(f.durable))
+	}
+	if f.hasSkipped && !f.isFull.Load() {
+		return errors.New("the copy has room again for what it has skipped")
 	}
 	return nil
 }

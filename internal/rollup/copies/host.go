@@ -35,7 +35,10 @@ func Host(n *node.Node, chains []string) (stop func()) {
 	var workers sync.WaitGroup
 	keepers := map[string]*Keeper{}
 	for _, chain := range chains {
-		k := NewKeeper(Config{n.Net.Genesis, &n.Net.Tuning, chain, Dir(n.DataDir, chain), n.Transport.Fetch, n.Transport})
+		k := NewKeeper(Config{
+			Genesis: n.Net.Genesis, Tuning: &n.Net.Tuning, Chain: chain, Dir: Dir(n.DataDir, chain),
+			Fetch: n.Transport.Fetch, Net: n.Transport, Logger: n.Logger,
+		})
 		keepers[chain] = k
 		n.Metrics.NewGaugeFunc(prometheus.GaugeOpts{
 			Name:        "keelhaul_copy_whole_block",

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"path/filepath"
 	"sync/atomic"
 	"time"
@@ -48,12 +49,14 @@ type Config struct {
 	Dir     string
 	Fetch   Fetch
 	Net     protocol.Sender
+	Logger  *slog.Logger
 }
 
 // A Keeper keeps the copy of one chain.
 type Keeper struct {
 	Config
-	store *blockstore.Store
+	store      *blockstore.Store
+	slackBytes int64 // unprunableBytes, except in tests
 
 	manifest   atomic.Pointer[Manifest] // the last that the chain has sent
 	checkpoint atomic.Uint64            // the block of the copy's checkpoint, or 0 if it has none
@@ -67,6 +70,7 @@ func NewKeeper(c Config) *Keeper {
 	options := blockstore.LogOptions(c.Tuning.RetainMiB << 20)
 	options.MaxSyncDelay = maxSyncDelay
 	k := &Keeper{Config: c, store: blockstore.New(c.Genesis, filepath.Join(c.Dir, BlocksDir), options)}
+	k.slackBytes = unprunableBytes
 	k.manifest.Store(new(Manifest))
 	return k
 }
@@ -139,8 +143,10 @@ func (k *Keeper) complete(ctx context.Context, repairer *Repairer, log *disk.Log
 		return err
 	}
 	err = errors.Join(err, repairer.Repair(ctx, m.Oldest, m.Final))
-	if err == nil && !repairer.HasHoles() {
-		k.whole.Store(uint64(m.Final.Number))
+	if err == nil && !repairer.HasHoles() && k.checkpoint.Load() > 0 {
+		if before := k.whole.Swap(uint64(m.Final.Number)); before == 0 {
+			k.Logger.Info("a chain's copy is whole", "chain", k.Chain, "block", m.Final.Number)
+		}
 	}
 	return err
 }
@@ -194,10 +200,14 @@ func (r *peerReader) Read(p []byte) (int, error) {
 // prune frees what the chain has pruned, and more if the chain retains far more than this node's RetainMiB. It never
 // frees what a rebuild needs. If the copy exceeds its bound all the same, it refuses the feed.
 func (k *Keeper) prune(context.Context) error {
-	maxBytes := k.Tuning.RetainMiB<<20 + unprunableBytes
+	maxBytes := k.Tuning.RetainMiB<<20 + k.slackBytes
 	floor := max(k.manifest.Load().Floor, k.store.FirstWithin(maxBytes))
 	err := k.store.Prune(min(floor, promise.BlockNumber(k.checkpoint.Load())))
-	k.isFull.Store(k.store.Size() > maxBytes+unprunableBytes)
+	isFull := k.store.Size() > maxBytes+k.slackBytes
+	if wasFull := k.isFull.Swap(isFull); isFull && !wasFull {
+		k.Logger.Error("a chain's copy is full, and takes no blocks; give all nodes the same tuning.retain_mib",
+			"chain", k.Chain)
+	}
 	return err
 }
 
