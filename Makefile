@@ -4,7 +4,7 @@
 # Without cgo, recovering a sender is five times slower, and there is no race detector.
 export CGO_ENABLED = 1
 
-.PHONY: browser build demo test lint lint-js portable promtool vulncheck
+.PHONY: browser build check demo soak test lint lint-js portable promtool vulncheck
 
 build:
 	go build -o bin/keelhaul ./cmd/keelhaul
@@ -12,17 +12,30 @@ build:
 demo: build
 	bin/keelhaul demo
 
+SIMULATION = internal/testing/sim
+PACKAGES_AT_ONCE = $(shell echo $$(( ($$(nproc) + 3) / 4 )))
+UNITS = $$(go list ./... | grep -Ev '/e2e|/$(SIMULATION)')
+
+# The check for each change: the linters, the unit tests and a few seeds, with no race detector and no real network.
+check: lint
+	go test -short $(UNITS) ./$(SIMULATION)/...
+
+# Fresh seeds of the simulation, and then half an hour at full load, which needs about 16 cores.
+SOAK_SEEDS ?= 20000
+soak: build
+	go test ./$(SIMULATION)/whole -run Seeds -v -timeout 0 -fresh -seeds $(SOAK_SEEDS)
+	mkdir -p run && dir=$$(mktemp -d run/soak-XXXXXX) && \
+		bin/keelhaul bench --workload workloads/soak.json --seed $$(date +%s) --dir $$dir --report $$dir.json
+
 # The tests run in three stages, so that tests which use real clocks never compete with tests that take every core.
 #  1. The unit tests run one package for every four cores.
 #  2. The simulation, which takes every core, runs alone.
 #  3. The tests against real processes run one network for every eight cores (see e2e/harness). They build the
 #     command, which Go's test cache does not see, so they always run.
-SIMULATION = internal/testing/sim
-PACKAGES_AT_ONCE = $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 test: export PATH := $(PATH):$(CURDIR)/bin
 test: lint vulncheck browser promtool
-	go test -race -timeout 30m -p $(PACKAGES_AT_ONCE) $$(go list ./... | grep -Ev '/e2e|/$(SIMULATION)$$')
-	go test -race -timeout 30m ./$(SIMULATION)
+	go test -race -timeout 30m -p $(PACKAGES_AT_ONCE) $(UNITS)
+	go test -race -timeout 30m -p 1 ./$(SIMULATION)/...
 	go test -race -timeout 30m -count=1 ./e2e/...
 
 # The dashboard's test is skipped without Chromium. This target installs Chromium if make runs as root.

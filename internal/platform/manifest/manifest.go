@@ -113,7 +113,8 @@ func (m Manifest) explain(found Manifest) string {
 		return fmt.Sprintf("it belongs to settlement's group %d, and %s names group %d; use the file and the directory "+
 			"that keelhaul recover wrote last, or an empty directory", found.Group, config.TopologyFile, m.Group)
 	case !slices.Equal(found.Members, m.Members):
-		return fmt.Sprintf("its log belongs to the members %v, and %s lists %v; list the same members in the same order",
+		return fmt.Sprintf("its log belongs to the members %v, and %s lists %v; list the same members in the same "+
+			"order, or, if the other members' disks have the file's list, use an empty directory",
 			found.Members, config.TopologyFile, m.Members)
 	}
 	return fmt.Sprintf("a later release wrote it, in format %d; run that release", found.Format)
