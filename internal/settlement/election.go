@@ -68,6 +68,9 @@ type electorate struct {
 
 	lastAtStart uint64 // the record's last block when the member started
 	reportedAt  time.Time
+	// hasWitness is set once another node has spoken to this one, which the transport allows only if both list the same
+	// members. Without one, a new machine whose file lists no other member would found a second record.
+	hasWitness bool
 
 	blockedBy error     // why no leader can be elected, or nil
 	warnAt    time.Time // when to tell the operator of blockedBy
@@ -101,6 +104,10 @@ func newElectorate(
 
 // receive must see each message before the log does, so that no vote counts with the report of an earlier incarnation.
 func (e *electorate) receive(from string, message any) {
+	switch message.(type) {
+	case *protocol.DiskReport, *protocol.WantSettlementStatus:
+		e.hasWitness = true
+	}
 	i := slices.IndexFunc(e.peers, func(p *peerDisk) bool { return p.name == from })
 	if i < 0 {
 		return
@@ -145,7 +152,7 @@ func (e *electorate) flush(now time.Time) {
 	for _, report := range reports {
 		isNewNetwork = isNewNetwork && report.IsEmpty
 	}
-	if isNewNetwork || e.log.CaughtUp() {
+	if (isNewNetwork && e.hasWitness) || e.log.CaughtUp() {
 		e.own.noteComplete()
 	}
 	err := errAwaitsReports

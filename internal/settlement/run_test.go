@@ -109,6 +109,9 @@ func (c *cluster) call(name string, result any, method string, params ...any) (e
 	n, _ := c.Node(name)
 	c.until(name+" answers "+method, func() bool {
 		err = jsonrpc.Call(c.t.Context(), n.URL(), result, method, params...)
+		if errors.Is(err, refusal.RateLimited) { // The test's own polling can use up its rate.
+			return false
+		}
 		return err == nil || !jsonrpc.Inconclusive(err) || errors.Is(err, refusal.Pruned)
 	})
 	return err
