@@ -28,6 +28,11 @@ var errFork = errors.New("this disk holds final blocks that settlement does not;
 // errNoCopy is wrapped by the error for a checkpoint or a block that no disk has, as opposed to one that was not sent.
 var errNoCopy = errors.New("no intact copy")
 
+// errBeyondRepair is wrapped by the error of a rebuild that every keeper has answered in vain. The chain goes on trying,
+// since a member's disk may be put back.
+var errBeyondRepair = errors.New("no copy of this chain reaches its final block; " +
+	"put a better disk back, or stop all nodes and run `keelhaul recover`")
+
 // Rebuild implements Store. The work runs on the goroutine for long jobs.
 func (d *diskStore) Rebuild(target RebuildTarget, done func(*State)) {
 	d.feed.Publish(copies.Progress{})
@@ -37,8 +42,12 @@ func (d *diskStore) Rebuild(target RebuildTarget, done func(*State)) {
 		if errors.Is(err, errFork) || copies.IsDiskError(err) {
 			return err
 		}
+		isBeyondRepair := errors.Is(err, errBeyondRepair)
+		wasBeyondRepair := d.isBeyondRepair.Swap(isBeyondRepair)
 		if err != nil {
-			d.node.Logger.Warn("cannot rebuild yet", "block", target.Number, "error", err)
+			if !isBeyondRepair || !wasBeyondRepair {
+				d.node.Logger.Warn("cannot rebuild yet", "block", target.Number, "error", err)
+			}
 			time.Sleep(rebuildBackoff)
 			d.node.Post(func(time.Time) { done(nil) })
 			return nil
@@ -90,7 +99,7 @@ func (d *diskStore) fetchState(ctx context.Context, target RebuildTarget) (*Stat
 		problems = append(problems, fmt.Errorf("from the checkpoint of %s: %w", owner, err))
 	}
 	if !slices.ContainsFunc(problems, func(err error) bool { return !errors.Is(err, errNoCopy) }) {
-		problems = append(problems, errors.New("stop all nodes, keep every disk, and run `keelhaul recover`"))
+		problems = append(problems, errBeyondRepair)
 	}
 	return nil, errors.Join(problems...)
 }

@@ -107,6 +107,9 @@ func (p *process) status() (bool, map[string]any) {
 	if p.sources.source != nil {
 		extra["source"] = p.sources.source.name
 	}
+	if p.disk.isBeyondRepair.Load() {
+		extra["problem"] = errBeyondRepair.Error()
+	}
 	isRepaired := p.disk.history.isRepaired()
 	extra["repairing"] = !isRepaired
 	return p.Ready() && p.answersReads() && isRepaired, extra

@@ -52,6 +52,8 @@ type diskStore struct {
 	fetch   copies.Fetch
 	saved   atomic.Pointer[savedCheckpoint]
 	final   atomic.Pointer[blockstore.ID] // the last block that is known to be final
+	// isBeyondRepair is set if the last rebuild failed with errBeyondRepair.
+	isBeyondRepair atomic.Bool
 	// newestMark is nil until the chain has been checked against settlement.
 	newestMark atomic.Pointer[ageMark]
 	ages       *blockAges // Only the goroutine that prunes uses it.
