@@ -92,6 +92,7 @@ func TestARolledBackNetworkStaysDownAndItsSuccessorsPayOldReceiptsOnce(t *testin
 	g.checkHonored(t, early)
 	paidEarly, claimedLast := hiddenLike(t, dir, early, 7), hiddenLike(t, dir, early, 8)
 	succeeds(t, "claim", "--dir", dir, fileOf(t, paidEarly))
+	succeeds(t, "admin", "--dir", dir, "pause", "tallis")
 	stop()
 	check(t, os.CopyFS(snapshot, os.DirFS(data)))
 
@@ -106,6 +107,8 @@ func TestARolledBackNetworkStaysDownAndItsSuccessorsPayOldReceiptsOnce(t *testin
 	))
 	staysDown(t, dir)
 
+	oldConfig := t.TempDir()
+	check(t, os.CopyFS(oldConfig, os.DirFS(devnet.ConfigDir(dir))))
 	fails(t, "What will be lost", "recover", "apply", "--dir", dir)
 	succeeds(t, "recover", "apply", "--dir", dir, "--successor")
 	fails(t, "another genesis", "chain", "--config", devnet.ConfigDir(dir), "--name", "ferrow",
@@ -129,10 +132,15 @@ func TestARolledBackNetworkStaysDownAndItsSuccessorsPayOldReceiptsOnce(t *testin
 	lastOpen := undone.Promise.Legs[0].BlockNumber + genesis.MaxBlocksAhead
 	check(t, expect(fresh.Promise.Legs[1].BlockNumber > lastOpen, "a block is promised that the predecessor had open"))
 	g.checkHonored(t, kept, fresh)
+	fails(t, "tallis is paused", "status", "--dir", dir)
 	oldBalance = balance()
 	succeeds(t, "backup", "--config", devnet.ConfigDir(dir), "--out", backup)
 	fails(t, "not empty", "backup", "--dir", dir, "--out", backup)
 	stop()
+
+	oldMember := filepath.Join(data+".before-recovery-1", "settlement-1")
+	fails(t, "a successor has taken", "settlement", "--config", oldConfig, "--name", "settlement-1", "--data", oldMember)
+	fails(t, "ALL of that successor", "recover", "apply", "--config", oldConfig, "--out", t.TempDir(), "--successor", oldMember)
 
 	second := filepath.Join(t.TempDir(), "second")
 	succeeds(t, "recover", "apply", "--config", devnet.ConfigDir(dir), "--out", second, "--successor", backup)

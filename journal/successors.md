@@ -74,3 +74,6 @@ Once each, with 16 nodes and the load on four cores of a busy machine, at 4,000 
   predecessor had promised, so it now skips the blocks that were open. And a new group left the chains' directories alone,
   so a chain that had gone back too sealed other blocks, and 248 promises broke although its newer disk was at hand. A new
   group now writes the directory of every chain whose disk it was given.
+- The same check put a predecessor's data and configuration back, and it ran, since its anchors still fitted. A successor's
+  members now mark their predecessors as ended, beside the anchors. It also made one deposit count twice, because the
+  operator's nonce began anew. The nonce is now inherited, and so are pauses.

@@ -11,6 +11,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/ops/dashboard"
 	"github.com/keelhaul/keelhaul/internal/oracle"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 	"github.com/keelhaul/keelhaul/internal/record/anchor"
 	"github.com/keelhaul/keelhaul/internal/sequencer"
@@ -69,6 +70,9 @@ func (c *nodeCmd) Run(ctx context.Context, command *kong.Context) error {
 	n.ConfigureRecovery()
 	if n.Role == config.Settlement {
 		if n.AnchorDir, err = c.anchorDir(); err != nil {
+			return err
+		}
+		if err := anchor.Claim(disk.OS, n.AnchorDir, n.Net.Genesis); err != nil {
 			return err
 		}
 	}

@@ -27,6 +27,8 @@ type Inheritance struct {
 	// Slashed identifies the conflicts that have counted, and Reporters has the reporter of each pending slash.
 	Slashed   []common.Hash
 	Reporters []common.Address
+	// OperatorTxs has the operator transactions that took effect, so that a command which is repeated acts once.
+	OperatorTxs []OperatorTx
 	// Open has the promises that block 1 judges: those without a verdict, and those that were honored
 	// in a chain's block that is lost.
 	Open []promise.Promise

@@ -136,6 +136,11 @@ func (p *Plan) checkRecord() {
 	if highest := m.highestSeen(); highest > m.state.Height {
 		p.obstacle("block %d was final, but the surviving record ends with block %d", highest, m.state.Height)
 	}
+	if m.hasSuccessor {
+		p.undoesFinality = true
+		p.obstacle("a successor has taken this network's place; if anything of it is left, recover with its configuration")
+		p.loss("ALL of that successor: its final blocks, its payments and its receipts")
+	}
 	if holes := m.holes(); holes > 0 {
 		p.obstacle("%d of the blocks %d to %d, which the rules need, are damaged everywhere", holes,
 			m.state.OldestNeeded(), m.state.Height)

@@ -109,6 +109,7 @@ func (p *Plan) makeGenesis(inheritance []byte) (err error) {
 	era, sequence := p.past().Beyond(old.Genesis)
 	succession := &genesis.Succession{
 		Era:             uint64(era),
+		Paused:          p.past().Paused(old.Genesis),
 		FirstSequence:   sequence,
 		ClaimsUntil:     max(rules.LookbackBlocks(old.Genesis), uint64(p.choices.ClaimFor.Milliseconds()/old.Genesis.SettlementBlockMs)),
 		InheritanceHash: sha256.Sum256(inheritance),

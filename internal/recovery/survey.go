@@ -61,6 +61,8 @@ type Survey struct {
 
 	// published is the last block that the stores and archives show some member to have published.
 	published uint64
+	// hasSuccessor is true if the anchors show that a successor of this network has run.
+	hasSuccessor bool
 
 	visited  map[string]bool
 	findings [][2]string // a path, and what is there
@@ -254,6 +256,12 @@ func (s *Survey) openChain(dir string, index int) error {
 }
 
 func (s *Survey) readAnchors(dir string) error {
+	if hasEnded, err := anchor.HasEnded(s.FS, dir, s.Network.Genesis.Hash()); err != nil {
+		return err
+	} else if hasEnded {
+		s.hasSuccessor = true
+		s.note(dir, "a successor of this network has run")
+	}
 	for _, member := range s.Network.Names(config.Settlement) {
 		path := anchor.Path(dir, s.Network.Genesis.Hash(), member)
 		switch point, err := anchor.Read(s.FS, path); {

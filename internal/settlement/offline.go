@@ -22,7 +22,8 @@ func firstEras(g *genesis.Genesis) protocol.Eras {
 	for chain := range g.Chains {
 		override.Closed = append(override.Closed, LastOldBlock(g, chain))
 	}
-	return protocol.Eras{Last: override.Era, Override: override}
+	held := protocol.Held{Basis: protocol.Basis{Term: override.Era.FirstTerm()}, Paused: g.Succession.Paused}
+	return protocol.Eras{Last: override.Era, Override: override, Held: held}
 }
 
 // LastOldBlock returns the last block of a chain that a successor's predecessor can have promised before it was stopped.
@@ -109,6 +110,12 @@ func (p Past) merged(g *genesis.Genesis) (eras protocol.Eras, basis protocol.Bas
 		eras, basis = eras.Merge(l.machine.Eras), basis.Max(l.machine.Basis)
 	}
 	return eras, basis
+}
+
+// Paused returns the IDs of the chains that were last known to be paused.
+func (p Past) Paused(g *genesis.Genesis) []uint64 {
+	eras, _ := p.merged(g)
+	return eras.Held.Paused
 }
 
 // Beyond returns an era and a sequence number that no sequencer of the network has reached.

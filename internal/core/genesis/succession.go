@@ -23,6 +23,8 @@ type Succession struct {
 	// beyond all that the inherited disks know.
 	Era           uint64           `json:"era"`
 	FirstSequence promise.Sequence `json:"firstSequence"`
+	// Paused has the IDs of the chains that start paused.
+	Paused []uint64 `json:"paused,omitempty"`
 	// ClaimsUntil is the last settlement block that takes the predecessors' receipts.
 	ClaimsUntil uint64 `json:"claimsUntil"`
 	// InheritanceHash is the SHA-256 of the inheritance file, which holds a record.Inheritance.

@@ -20,6 +20,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 )
 
@@ -115,10 +116,41 @@ func (f *File) Advance(to Point) error {
 	if f.isMarked {
 		return nil
 	}
-	mark, err := f.fsys.OpenFile(filepath.Join(f.dataDir, markFile), os.O_WRONLY|os.O_CREATE)
+	f.isMarked = true
+	return createEmpty(f.fsys, filepath.Join(f.dataDir, markFile))
+}
+
+func createEmpty(fsys disk.FS, path string) error {
+	file, err := fsys.OpenFile(path, os.O_WRONLY|os.O_CREATE)
 	if err != nil {
 		return err
 	}
-	f.isMarked = true
-	return errors.Join(mark.Close(), f.fsys.SyncDir(f.dataDir))
+	return errors.Join(file.Close(), fsys.SyncDir(filepath.Dir(path)))
+}
+
+func endedName(genesis common.Hash) string { return fmt.Sprintf("%x.ended", genesis[:8]) }
+
+// HasEnded reports whether a member of a network's successor has run with this directory of anchors.
+func HasEnded(fsys disk.FS, dir string, genesis common.Hash) (bool, error) {
+	marks, err := disk.ListOn(fsys, dir, endedName(genesis))
+	return len(marks) > 0, err
+}
+
+// Claim marks a network's predecessors as ended, and fails if the network has ended itself. Their disks and anchors still
+// fit each other, so nothing else would keep a rollback of the data and the configuration from forking the chains.
+func Claim(fsys disk.FS, dir string, g *genesis.Genesis) error {
+	if hasEnded, err := HasEnded(fsys, dir, g.Hash()); err != nil {
+		return err
+	} else if hasEnded {
+		return errors.New("a successor has taken this network's place; use its configuration and data directories, " +
+			"or if those are lost, run keelhaul recover plan")
+	}
+	if g.Succession == nil {
+		return nil
+	}
+	err := disk.MakeDir(fsys, dir)
+	for _, predecessor := range g.Succession.Predecessors {
+		err = errors.Join(err, createEmpty(fsys, filepath.Join(dir, endedName(predecessor.Genesis))))
+	}
+	return err
 }

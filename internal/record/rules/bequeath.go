@@ -88,6 +88,7 @@ func (b *bequest) addLedger() {
 	*l = ledger.Ledger{Totals: b.Ledger.Totals, Debts: b.Ledger.Debts, Withdrawals: b.Ledger.Withdrawals}
 	l.Reserved.Clear() // The successor opens the promises anew.
 	l.Unbacked.Clear()
+	b.result.OperatorTxs = b.OperatorTxs
 	b.result.Accounts = b.Ledger.Accounts()
 	sortAccounts(b.result.Accounts)
 	b.result.Slashed = slices.SortedFunc(maps.Keys(b.slashed), common.Hash.Cmp)

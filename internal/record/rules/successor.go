@@ -52,7 +52,7 @@ func (s *State) indexInheritance(in *record.Inheritance) {
 
 // inherit gives the state at block 0 the ledger, the slashes and the open promises of the predecessor.
 func (s *State) inherit(in *record.Inheritance) {
-	s.Ledger = &in.Ledger
+	s.Ledger, s.OperatorTxs = &in.Ledger, in.OperatorTxs
 	s.Ledger.Restore(in.Accounts)
 	for i := range s.Ledger.Withdrawals {
 		s.Ledger.Withdrawals[i].Due = s.withdrawalDue()

@@ -229,3 +229,12 @@ func TestASuccessorLetsTheOperatorEscapeNoSlashAndNoClaim(t *testing.T) {
 		t.Errorf("the escrow was %s before the window closed, and %s after", held.Dec(), g.Ledger.Escrow.Dec())
 	}
 }
+
+func TestADepositThatIsRepeatedAtASuccessorCountsOnce(t *testing.T) {
+	old := rulestest.SmallGame(t)
+	deposit := old.OperatorTxOf(record.DepositEscrow, 7, common.Address{})
+	old.EndBlock(deposit)
+	g := succeed(t, old, 0, rules.ChainRemains{})
+	rulestest.Must(t, deposit.OperatorTx.Sign(g.Genesis, rulestest.OperatorKey))
+	wantCheck(g, deposit, true, nil)
+}
