@@ -80,12 +80,13 @@ var (
 	kill      = fault{"kill", lost, (*world).kill}
 	powerCut  = fault{"power cut", lost, (*world).cutPower}
 	stop      = fault{"orderly stop", lost, (*world).stop}
+	diskStall = fault{"disk stall", stalled, (*world).stallDisks}
 	isolation = fault{"isolation", lost, func(w *world, i *incident) { i.cut(linksBetween(i.nodes, w.nodes)) }}
 )
 
 // passingFaults leave every disk with all that was synced. So the network must get over any mix of them by itself.
 var passingFaults = []fault{
-	kill, powerCut, powerCut, stop, isolation,
+	kill, powerCut, powerCut, stop, isolation, diskStall,
 	{"power cut amid writes", lost, (*world).cutPowerAmidWrites},
 	{"pause", lost, (*world).pause},
 	{"deafness", impaired, func(w *world, i *incident) { i.cut(linksFrom(w.nodes, i.nodes)) }},
@@ -95,7 +96,6 @@ var passingFaults = []fault{
 	{"narrow links", impaired, (*world).narrow},
 	{"packet loss", impaired, (*world).losePackets},
 	{"connection resets", impaired, (*world).resetConnections},
-	{"disk stall", stalled, (*world).stallDisks},
 	{"slow disk", stalled, (*world).slowDisks},
 	{"failing disk", impaired, (*world).failDisks},
 	{"wrong clock", misled, (*world).skewClocks},
@@ -262,6 +262,9 @@ func between(random *rand.Rand, least, most time.Duration) time.Duration {
 func (w *world) drawNode() *node {
 	candidates := oneOf(w.random, w.nodes, w.of(config.Sequencer), w.of(config.Sequencer), w.of(config.Settlement),
 		w.of(config.ChainRole))
+	if w.focus != nil {
+		candidates = w.focus
+	}
 	drawn := oneOf(w.random, candidates...)
 	if w.random.IntN(2) == 0 {
 		peers := w.of(drawn.Role)

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
 
 // A script is a kind of story. Seeds take the scripts in turn.
@@ -86,8 +88,11 @@ func (w *world) faultTime() time.Duration {
 func (w *world) playSingleFaults() {
 	for range 3 {
 		f, victims := oneOf(w.random, passingFaults...), w.drawVictims()
-		if w.random.IntN(4) == 0 {
+		switch w.random.IntN(5) {
+		case 0:
 			f, victims = oneOf(w.random, diskLosses[:3]...), victims[:1]
+		case 1: // The guarantees say most about these (G19, G22).
+			f, victims = oneOf(w.random, powerCut, powerCut, kill, diskStall), w.of(config.Sequencer)
 		}
 		i := w.inject(f, victims)
 		time.Sleep(w.faultTime())
@@ -99,7 +104,8 @@ func (w *world) playSingleFaults() {
 	}
 }
 
-// playStorm overlaps faults. It draws them from a few kinds, so that rare mixes are common in some seeds.
+// playStorm overlaps faults. It draws them from a few kinds, and often aims them at one role, so that rare mixes are
+// common in some seeds.
 func (w *world) playStorm() {
 	kinds := slices.Clone(passingFaults)
 	w.random.Shuffle(len(kinds), func(i, j int) { kinds[i], kinds[j] = kinds[j], kinds[i] })
@@ -107,6 +113,8 @@ func (w *world) playStorm() {
 }
 
 func (w *world) storm(kinds []fault, count int) {
+	w.focus = oneOf(w.random, nil, w.of(config.Sequencer), w.of(config.Settlement), w.drawSubset())
+	defer func() { w.focus = nil }()
 	var lasting sync.WaitGroup
 	for range count {
 		i, length := w.inject(oneOf(w.random, kinds...), w.drawVictims()), w.faultTime()

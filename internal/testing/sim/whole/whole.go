@@ -79,6 +79,8 @@ type world struct {
 	script  script
 	users   *users
 	readers *readers
+	// focus holds the nodes at which a storm aims, or nil for all.
+	focus nodes
 	// incidents holds every fault so far.
 	incidents []*incident
 	snapshots []snapshot
