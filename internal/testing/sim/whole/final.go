@@ -38,7 +38,7 @@ type judgedPromise struct {
 // readEverything waits for all verdicts, and then reads every block from every node. It returns nil after a violation.
 func (w *world) readEverything() *outcome {
 	final := &outcome{blocks: map[uint64][]*chainBlock{}, finalAt: map[common.Hash]uint64{}}
-	for _, read := range []func(*outcome){w.readPromises, w.readVerdicts, w.readChains, w.readRecord} {
+	for _, read := range []func(*outcome){w.readPromises, w.readVerdicts, w.readChains, w.readRecord, w.readPruned} {
 		if read(final); len(w.judge.violations) > 0 {
 			return nil
 		}
@@ -174,7 +174,7 @@ func (w *world) readChains(final *outcome) {
 		for number := range blocks {
 			w.insist(nothingLost, chain, fmt.Sprintf("block %d", number), func() (err error) {
 				blocks[number], err = w.readers.chainBlock(chain, hexutil.Uint64(number))
-				return err
+				return w.unlessPruned(err)
 			})
 		}
 		final.blocks[chain.chainID()] = blocks
@@ -212,5 +212,36 @@ func (w *world) tellOutcome(final *outcome) {
 			legs = append(legs, fmt.Sprintf("%s %d/%d landed=%t", chain, leg.BlockNumber, leg.Position, final.holds(leg)))
 		}
 		w.tell("promise %d: sent %v, held %v, %v, %+v", p.Sequence, p.request.sent, p.held.got, legs, p.verdict)
+	}
+}
+
+func (w *world) unlessPruned(err error) error {
+	if w.prunes && refusalIn(err).Reason == "pruned" {
+		return nil
+	}
+	return err
+}
+
+// readPruned takes the blocks that the chains have pruned from the record.
+func (w *world) readPruned(final *outcome) {
+	member := w.of(config.Settlement)[0]
+	for height := hexutil.Uint64(1); w.prunes && uint64(height) <= w.readers.height; height++ {
+		w.insist(nothingLost, member, fmt.Sprintf("the hashes in settlement block %d", height), func() error {
+			block, err := w.readers.settlementBlock(member, height)
+			for index := 0; err == nil && index < len(block.RollupBlocks); index++ {
+				rollup := block.RollupBlocks[index]
+				blocks := final.blocks[uint64(rollup.ChainID)]
+				if int(rollup.Number) >= len(blocks) || blocks[rollup.Number] != nil {
+					continue
+				}
+				var page struct{ Items []common.Hash }
+				wanted := map[string]any{"list": "hashes", "rollup": hexutil.Uint64(index)}
+				if err = call(member.URL(), &page, "keelhaul_getSettlementBlock", height, wanted); err == nil {
+					blocks[rollup.Number] = &chainBlock{Number: rollup.Number, Hash: rollup.Hash, Transactions: page.Items}
+					w.judge.counts["pruned blocks"]++
+				}
+			}
+			return err
+		})
 	}
 }

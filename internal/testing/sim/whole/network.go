@@ -28,6 +28,8 @@ type network struct {
 	// desk is the machine of the operator and the clients. It has no faults, and holds the configuration.
 	desk  *kernel.Machine
 	nodes nodes
+	// prunes is set if the chains keep only their last few blocks. The record keeps all that a claim could need.
+	prunes bool
 	// predecessors are the networks that this one has succeeded, and succeededAt is when the last of them ended.
 	predecessors []*genesis.Genesis
 	succeededAt  moment
@@ -43,7 +45,7 @@ func newNetwork(k *kernel.Kernel, keelhaul Command) *network {
 
 // create draws the network's shape, and writes its configuration. Blocks are often quicker than by default, and logs
 // are smaller, so that a short story reaches deadlines and checkpoints.
-func (n *network) create(random *rand.Rand) {
+func (n *network) create(random *rand.Rand, mayPrune bool) {
 	g := genesis.Default(time.Now())
 	g.Testing = true
 	g.InitialBalance = genesis.Ether(1000)
@@ -60,6 +62,9 @@ func (n *network) create(random *rand.Rand) {
 	tuning := config.DefaultTuning()
 	tuning.Limits = config.LoadTestLimits()
 	tuning.LogMiB = oneOf(random, 1, 4, tuning.LogMiB)
+	if n.prunes = random.IntN(4) == 0 && mayPrune; n.prunes {
+		tuning.RetainMiB, tuning.RetainFor = 1, 5*time.Second
+	}
 	counts := map[config.Role]int{
 		config.Gateway: 2, config.Sequencer: oneOf(random, 3, 3, 3, 3, 3, 3, 3, 5), config.ChainRole: len(g.Chains),
 		config.Settlement: 3, config.Oracle: oneOf(random, 1, 2),
@@ -84,8 +89,8 @@ func (n *network) create(random *rand.Rand) {
 	for _, link := range linksBetween(n.of(config.ChainRole)[:1], n.nodes) {
 		link.Delay += distance
 	}
-	n.tell("nodes %v; slots of %d ms; logs of %d MiB; %s is %v away",
-		n.nodes, g.SlotMs, tuning.LogMiB, g.Chains[0].Name, distance)
+	n.tell("nodes %v; slots of %d ms; logs of %d MiB; pruning: %t; %s is %v away",
+		n.nodes, g.SlotMs, tuning.LogMiB, n.prunes, g.Chains[0].Name, distance)
 }
 
 func (n *network) of(role config.Role) nodes { return n.nodes.of(role) }

@@ -207,6 +207,6 @@ func (w *world) readBack(chain *node, tx *types.Transaction) {
 		if err == nil && (raw == nil || !bytes.Equal(*raw, must(tx.MarshalBinary()))) {
 			w.judge.violate(nothingLost, "%s denies or garbles its final transaction %s", chain, tx.Hash())
 		}
-		return err
+		return w.unlessPruned(err)
 	})
 }

@@ -12,13 +12,15 @@ import (
 type script struct {
 	name string
 	play func(*world)
+	// keepsRecord is set if there is never a successor. The judge can then look up pruned blocks in the record.
+	keepsRecord bool
 }
 
 var scripts = []script{
-	{"one fault at a time", (*world).playSingleFaults},
-	{"a storm", (*world).playStorm},
-	{"upkeep", (*world).playUpkeep},
-	{"disasters", (*world).playDisasters},
+	{"one fault at a time", (*world).playSingleFaults, true},
+	{"a storm", (*world).playStorm, true},
+	{"upkeep", (*world).playUpkeep, true},
+	{"disasters", (*world).playDisasters, false},
 }
 
 // settleLimit is how long nodes may take to be ready once every fault is over.
@@ -26,7 +28,7 @@ const settleLimit = 30 * time.Second
 
 func (w *world) play() {
 	w.tell("the script is %q", w.script.name)
-	w.create(w.random)
+	w.create(w.random, w.script.keepsRecord)
 	w.nodes.each((*node).start)
 	w.users = newUsers(w.network, w.random)
 	w.readers = newReaders(w.network, w.users.promises)

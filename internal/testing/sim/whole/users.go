@@ -157,6 +157,9 @@ func newUsers(n *network, random *rand.Rand) *users {
 		pause:     oneOf(random, time.Second, 2*time.Second, 3*time.Second),
 		dataBytes: oneOf(random, 0, 0, 1<<10, 60<<10),
 	}
+	if n.prunes {
+		u.dataBytes = 60 << 10 // Only full files are pruned.
+	}
 	for i := range userCount + 1 {
 		key := crypto.ToECDSAUnsafe(crypto.Keccak256([]byte{byte(i)}))
 		u.all = append(u.all, &user{key: key, address: crypto.PubkeyToAddress(key.PublicKey), nonces: map[uint64]uint64{}})
