@@ -2,8 +2,8 @@ package ratelimit
 
 import (
 	"encoding/hex"
+	"fmt"
 	"net/http"
-	"strconv"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
@@ -25,7 +25,7 @@ const removalCheckInterval = time.Second
 func NameClient(r *http.Request) {
 	if c := Of(r.Context()); c != nil {
 		r.Header.Set(clientHeader, c.name())
-		r.Header.Set(connectionHeader, strconv.FormatUint(flowOf(c.principal, c.conn).Connection, 16))
+		r.Header.Set(connectionHeader, fmt.Sprintf("%016x", flowOf(c.principal, c.conn).Connection))
 	}
 }
 

@@ -58,6 +58,9 @@ var edits = []edit{
 	{"runtime/proc.go", "randomizeScheduler && next && randn(2) == 0", "next && gp.bubble != nil && simRandom()%2 == 0"},
 	{"runtime/vgetrandom_linux.go", "(ret int, supported bool) {", "$0\n if true { return -1, false }"},
 
+	// A node's status has its process ID, whose length would change the timing of packets.
+	{"os/exec.go", "return syscall.Getpid()", "return 1"},
+
 	// Contexts are cancelled in the order of their making, and not of their addresses, which any change of code moves.
 	{"context/context.go", `"sync"`, `$0; "maps"; "slices"`},
 	{"context/context.go", "type canceler interface {", "$0\n simOrder() int"},
