@@ -87,7 +87,7 @@ size of the blocks. That also scaled the rate at which the log accepts requests,
 needs. We raised `log_mib`, `chain_legs_per_second` and `chain_mib_per_second` in proportion to the rate. The later runs
 at each rate served as comparisons for the trials below.
 
-![p99 against the offered rate, for Keelhaul and the floor](../docs/scaling.svg)
+![p99 against the offered rate, for Keelhaul and the floor](runs/scaling.svg)
 
 | offered | | served each second | refused | p50, ms | p99, ms | the leader's cores | MB/s out of the leader | cores stolen: from the leader; from all |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |

@@ -11,7 +11,7 @@
 - **Cost:** The leader spent 10 µs on each transaction in `BenchmarkCheckFrame`, on a busy machine with AVX-512 IFMA.
   That is about half a core at full load, and 0.15 ms for a frame of 16. It will be several cores without that
   instruction set, or with `use_libsecp256k1`. The latency at full load was measured later, together with other fixes:
-  [0.4 ms more at the median, and 1.6 cores](../../docs/changes.md#speed).
+  [0.4 ms more at the median, and 1.6 cores](../changes-of-the-fixes.md#speed).
 - **Test:** `TestAGatewayCannotNameAFalseSender` tries seven kinds of false frame.
   `TestTheSettingForLibsecp256k1KeepsSignaturesFromTheAssembly` shows that a real sequencer checks the senders. Both
   fail without the fix.

@@ -6,7 +6,7 @@
 - **Cause:** On virtual machines, the host takes cores away. The fixes of bugs 17 and 19 then added two round trips to
   every receipt.
 - **Fix:** None was attempted, since this version puts correctness before speed.
-- **Cost:** [The changes](../../docs/changes.md#speed) have the figures before and after the fixes.
+- **Cost:** [The changes](../changes-of-the-fixes.md#speed) have the figures before and after the fixes.
 - **Test:** `keelhaul bench --workload workloads/steady.json` shows it. No test is expected to fail, because tests do
   not assert on speed, which depends on the machine.
 - **Known issue:** At 40,000 requests a second the p99 latency is about 20 ms on a quiet 32-core machine, and far more

@@ -1,8 +1,10 @@
-# Changes since the previous version
+# What 400 fixes changed, from 0ab025f to 818bb0a
+
+"This version" below is commit 818bb0a. [The changelog](../CHANGELOG.md) has what has changed since.
 
 This version fixes over 400 bugs, and puts safety before speed and availability. This page says what you may notice,
-and what the fixes cost. The numbers in brackets are bugs, each of which has a file in [journal/bugs](../journal/bugs).
-The README's [known issues](../README.md#known-issues) list what is still open.
+and what the fixes cost. The numbers in brackets are bugs, each of which has a file in [journal/bugs](bugs).
+The README's [known issues](../docs/known-issues.md) list what is still open.
 
 **No disk of a sequencer, a settlement member or an oracle from an earlier version can be used.** A node refuses such a
 disk, and does not erase it. Old and new nodes refuse each other too, so a running network cannot be upgraded. Let its
@@ -39,7 +41,7 @@ their disks (488).
 
 **Every request**
 
-- A receipt takes longer. The leader first gets a [permit](../journal/permits.md) from a majority, and signs only once
+- A receipt takes longer. The leader first gets a [permit](permits.md) from a majority, and signs only once
   the chains have acknowledged the legs. That is two more round trips, and the 5 ms for which a chain lets legs gather.
   A slow chain delays only the receipts that name it, by up to 300 ms (16, 17, 19, 226).
 - Blocks close 500 ms before their seal, instead of 320 ms. While a follower is paused, cut off or far behind, they
@@ -85,7 +87,7 @@ their disks (488).
 - `eth_getTransactionByHash` waits for a promised transaction's block, and an unknown hash waits while no
   leader answers (12, 187).
 - While a chain, settlement or the leader is away, the [reads with which wallets
-  wait](api.md#wallets-ethereum-json-rpc-at-the-gateways-chainname) hang for up to four minutes, as does a batch that
+  wait](../docs/api.md#wallets-ethereum-json-rpc-at-the-gateways-chainname) hang for up to four minutes, as does a batch that
   holds one, and then end in `outcome_unknown`. ethers reports their errors as a payment's, or does not survive them
   (248, 330, 353 to 355). Polls for a receipt also wait for the rate limit (356), within the same four minutes
   (416).
@@ -105,7 +107,7 @@ their disks (488).
 **The Go and TypeScript clients, and `keelhaul send`**
 
 - After an attempt that may have taken effect, a refusal is no longer final. The client asks on for 10 s, which holds up
-  its pipeline, and ends in [`outcome_unknown`](integrating.md#unknown-outcomes) (58, 209, 210).
+  its pipeline, and ends in [`outcome_unknown`](../docs/integrating.md#unknown-outcomes) (58, 209, 210).
 - A bad answer goes to the next gateway. A request that gets only bad receipts ends in `outcome_unknown`, and no longer
   in `invalid_receipt` (80, 81).
 - The new reason `already_included` says that a transaction is in a block (82). `keelhaul send` exits with 3 if it fails
@@ -199,13 +201,13 @@ their disks (488).
 - Settlement goes on from a record that is ahead of every Raft log, by a new kind of entry, at which a member of an
   earlier version stops (472). It makes no blocks while a disk has final ones beyond a block that all have lost (473).
 - A chain posts again the final blocks that settlement has lost (422, 434). The runbook has new steps for a
-  [restore from backups](operating.md#restore-from-backups) (418, 421).
+  [restore from backups](../docs/recovery.md) (418, 421).
 - A chain's rebuild keeps its transactions (52, 183). A member or an oracle with a new disk fetches up to `retain_mib`
   before it answers (51).
 - The age of the record and of a chain's blocks is counted in settlement blocks, so a stop does not count toward
   `retain_for` (142, 184).
 - A member or an oracle that was away until the others had pruned its next block keeps its old record under
-  [`set-aside`](operating.md#blocks-that-are-set-aside), until you delete it, unless they confirm that it is of their
+  [`set-aside`](../docs/record.md#damage), until you delete it, unless they confirm that it is of their
   history (231, 272). For that, each has a new file `fingerprints/record` of up to 48 MiB, and a record stream that
   starts with a checkpoint has three more numbers in its header. The file `record.fingerprints` of earlier versions had
   no checksums, and is deleted (417).
@@ -260,10 +262,10 @@ their disks (488).
 
 ## Readers of the record
 
-In a network that this version creates, a rollup block's hash is [that of its Ethereum header](record.md#blocks) (12).
+In a network that this version creates, a rollup block's hash is [that of its Ethereum header](../docs/record.md#blocks) (12).
 The genesis says so with `ethereumHashes`. Existing networks keep their hashes, and no verdict depends on them.
 
-[record.md](record.md) specifies version 3, and the sample record was written anew.
+[record.md](../docs/record.md) specifies version 3, and the sample record was written anew.
 
 - A block's header begins with 3. An operator transaction may end in a `tag`, which its signature covers (62).
   A member takes a transaction with an even tag only once it has the block that the tag names (475).
@@ -285,8 +287,8 @@ The genesis says so with `ethereumHashes`. Existing networks keep their hashes, 
 ## Speed
 
 The fixes more than double the median latency, and **the p99 at full load is now above 15 ms even on a quiet machine**
-([48](../journal/bugs/048-p99-over-15-ms.md)). The likely cause is the two round trips of
-[permits and acknowledged legs](../journal/permits.md), which were not measured apart from the other fixes. Throughput
+([48](bugs/048-p99-over-15-ms.md)). The likely cause is the two round trips of
+[permits and acknowledged legs](permits.md), which were not measured apart from the other fixes. Throughput
 and memory are as before.
 
 `workloads/steady.json` (40,000 requests a second for a minute) ran three times on each version, alternately, on one
