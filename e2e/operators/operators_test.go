@@ -163,7 +163,9 @@ func TestTheRunbookMovesAChainPausedAndWithItsDisk(t *testing.T) {
 func TestTheRunbooksMoveOfAChainFitsItsInstallation(t *testing.T) {
 	dir := t.TempDir()
 	variables := map[string]string{"NET": dir, "A": "10.0.0.1", "B": "10.0.0.2", "C": "10.0.0.3", "NEW": "10.0.0.3"}
+	variables["ADDRESS"] = "0x882b32B1a6b2d164E0c6a010806fa4dE9055360C"
 	runbook := os.Expand(read(t, "../../docs/operating.md"), func(name string) string { return variables[name] })
+	runbook = strings.ReplaceAll(runbook, "\\\n", "")
 	find := func(pattern string) []string {
 		return strings.Fields(regexp.MustCompile(pattern).FindStringSubmatch(runbook)[1])
 	}
