@@ -8,7 +8,7 @@ Many from 175 on were caused by an earlier fix, or were left over by one. The nu
 A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
 [known issues](../../docs/known-issues.md) say what remains of the others. `go test ./docs -rewrite` writes this index.
 
-Of 500 bugs, 429 are fixed, 2 are limits, 56 are partly fixed and 13 are open.
+Of 504 bugs, 452 are fixed, 10 are limits, 34 are partly fixed and 8 are open.
 
 | number | bug | state |
 | --- | --- | --- |
@@ -17,14 +17,14 @@ Of 500 bugs, 429 are fixed, 2 are limits, 56 are partly fixed and 13 are open.
 | 3 | [With five settlement members, a queued truncation can remove bytes that the record points at](003-queued-truncation-removes-record.md) | fixed |
 | 4 | [A chain acknowledges legs before they are durable, and may seal without them](004-chain-seals-without-acknowledged-legs.md) | partly fixed |
 | 5 | [Clients can accept a retired key's receipt that nobody can claim](005-retired-key-unclaimable.md) | fixed |
-| 6 | [A request is refused, and is executed all the same](006-refused-and-executed.md) | partly fixed |
+| 6 | [A request is refused, and is executed all the same](006-refused-and-executed.md) | limit |
 | 7 | [`eth_sendBundle` promises a later block than `blockNumber` or `maxTimestamp` allows](007-bundle-gets-later-block.md) | fixed |
 | 8 | [A settlement member reports ready while far behind](008-member-ready-while-behind.md) | fixed |
 | 9 | [A node whose disk corrupts data still reports ready](009-corrupt-node-reports-ready.md) | fixed |
 | 10 | [Impossible void positions, or impossible Raft messages, crash the sequencers](010-unchecked-peer-messages.md) | fixed |
 | 11 | [The TypeScript client's two ways of sending do not share nonces](011-typescript-nonces-not-shared.md) | fixed |
-| 12 | [Ethereum reads that are wrong or fail](012-ethereum-reads.md) | partly fixed |
-| 13 | [A wallet waits for ever after its promise broke](013-wallet-waits-after-broken-promise.md) | partly fixed |
+| 12 | [Ethereum reads that are wrong or fail](012-ethereum-reads.md) | fixed |
+| 13 | [A wallet waits for ever after its promise broke](013-wallet-waits-after-broken-promise.md) | limit |
 | 14 | [Small wrong answers](014-small-wrong-answers.md) | fixed |
 | 15 | [Losing the leader while a follower is behind breaks promises, and can take over 3 s](015-leader-lost-while-follower-behind.md) | partly fixed |
 | 16 | [Losing the leader just after a disk stall breaks promises](016-leader-lost-just-after-a-stall.md) | fixed |
@@ -157,7 +157,7 @@ Of 500 bugs, 429 are fixed, 2 are limits, 56 are partly fixed and 13 are open.
 | 143 | [The receipt of a final transaction turns from `pruned` to null](143-pruned-transaction-reads-null.md) | open |
 | 144 | [`keelhaul archive` says "up to date" if the directory holds an earlier network's archive](144-archive-of-old-network-says-up-to-date.md) | fixed |
 | 145 | [Restored sequencers give a position twice if its chain is silent for a moment](145-restored-sequencers-give-position-twice.md) | fixed |
-| 146 | [A third override within about an hour signs a lost sequence number again](146-later-override-repeats-numbers.md) | partly fixed |
+| 146 | [A third override within about an hour signs a lost sequence number again](146-later-override-repeats-numbers.md) | fixed |
 | 147 | [`admin hand-over --to` deposes the leader for a sequencer whose key is not active](147-hand-over-to-inactive-key.md) | fixed |
 | 148 | [After a chain's fast clock is corrected, the sequencers promise a block that is over a minute away](148-far-promises-after-chain-clock-step.md) | fixed |
 | 149 | [A withdrawal falls due while the sequencers are down, and a promise that is recorded afterwards has no reserve](149-late-statement-has-no-reserve.md) | fixed |
@@ -216,7 +216,7 @@ Of 500 bugs, 429 are fixed, 2 are limits, 56 are partly fixed and 13 are open.
 | 202 | [Refused wallet transactions get past the rate limit several times over](202-credit-wait-multiplies-requests.md) | fixed |
 | 203 | [After a lost connection to a chain, a block filter skips blocks and no call fails](203-resent-filter-poll-skips-blocks.md) | fixed |
 | 204 | [Four addresses switch off the wait for nonce gaps for every wallet](204-held-slots-taken.md) | fixed |
-| 205 | [Held transactions lose the order in which they were sent](205-held-transactions-lose-their-order.md) | partly fixed |
+| 205 | [Held transactions lose the order in which they were sent](205-held-transactions-lose-their-order.md) | limit |
 | 206 | [Lookups of promised transactions hold up a WebSocket's sends until the next block](206-lookups-hold-up-websocket.md) | fixed |
 | 207 | [`keelhaul send --out PIPE` and `verify --network PIPE` ignore SIGTERM](207-named-pipe-ignores-signals.md) | fixed |
 | 208 | [One paused gateway holds a pipeline for two minutes](208-large-batch-waits-for-paused-gateway.md) | fixed |
@@ -273,7 +273,7 @@ Of 500 bugs, 429 are fixed, 2 are limits, 56 are partly fixed and 13 are open.
 | 259 | [After a disk stall of over 18 s, senders whose leg missed its block get promises that must break](259-long-stall-sells-behind-missed-leg.md) | fixed |
 | 260 | [The dashboard calls a retired key's genuine receipt invalid](260-dashboard-rejects-retired-key.md) | fixed |
 | 261 | [A burst from many accounts makes the TypeScript SDK time out its own calls](261-typescript-burst-of-many-accounts.md) | fixed |
-| 262 | [An override can record a promise that was never made, under the number of a lost one](262-override-records-a-promise-never-made.md) | partly fixed |
+| 262 | [An override can record a promise that was never made, under the number of a lost one](262-override-records-a-promise-never-made.md) | fixed |
 | 263 | [A leader whose link from the gateways lags keeps the lead, and no request is answered](263-leader-with-lagging-gateways-keeps-lead.md) | fixed |
 | 264 | [While its chain is paused, the resend of a payment that is in a block is reported as refused](264-landed-resend-not-already-known.md) | fixed |
 | 265 | [Lowering `retain_mib` makes every settlement member erase nearly its whole record](265-lowered-retain-erases-too-much.md) | fixed |
@@ -283,12 +283,12 @@ Of 500 bugs, 429 are fixed, 2 are limits, 56 are partly fixed and 13 are open.
 | 269 | [Lowering `retain_mib` erases a chain's old blocks and frees none of their space](269-lowered-retain-frees-nothing.md) | fixed |
 | 270 | [`keelhaul status` is green although a node's TLS files would fail at the next restart](270-status-misses-broken-tls-key.md) | fixed |
 | 271 | [`keelhaul status` is green for a gateway that reaches no node's HTTP port](271-status-misses-gateway-without-reads.md) | fixed |
-| 272 | [Each long outage of a member or an oracle leaves a whole record on its disk](272-outages-fill-disk-with-old-records.md) | partly fixed |
+| 272 | [Each long outage of a member or an oracle leaves a whole record on its disk](272-outages-fill-disk-with-old-records.md) | fixed |
 | 273 | [One flipped bit in the length of a file's last log record loses a chain's transactions](273-bad-length-at-end-of-file.md) | fixed |
 | 274 | [One flipped bit in a block's length still makes `replay` and `archive` stop early without an error](274-one-bit-still-shortens-replay.md) | fixed |
 | 275 | [`keelhaul archive` says "up to date" although an older file of the archive is cut short or missing](275-archive-misses-damaged-files.md) | fixed |
 | 276 | [`keelhaul up` kills a gateway that is still answering its last calls](276-up-kills-draining-gateway.md) | fixed |
-| 277 | [Over its rate limit, ethers says `rate_limited` of a payment that is made](277-ethers-rate-limited-but-paid.md) | partly fixed |
+| 277 | [Over its rate limit, ethers says `rate_limited` of a payment that is made](277-ethers-rate-limited-but-paid.md) | limit |
 | 278 | [After its clock is set back, a gateway that had restarted eight times has its node tokens refused](278-gateway-locked-out-after-clock-correction.md) | fixed |
 | 279 | [A chain that restarts near a deadline seals at once, without asking the sequencers for its legs](279-late-start-seals-before-asking.md) | fixed |
 | 280 | [Restarted sequencers wait for a long dead chain, if they had restarted once soon after it died](280-restart-waits-for-long-dead-chain.md) | fixed |
@@ -298,7 +298,7 @@ Of 500 bugs, 429 are fixed, 2 are limits, 56 are partly fixed and 13 are open.
 | 284 | [While one gateway lags, the lead goes straight back after a hand-over](284-lagging-gateway-undoes-hand-over.md) | fixed |
 | 285 | [A leader whose links from the gateways lag keeps the lead, unless it was a follower when the lag began](285-leader-keeps-lead-after-shared-lag.md) | fixed |
 | 286 | [If settlement's answers arrive late, promises get short deadlines](286-lagging-status-shortens-deadlines.md) | fixed |
-| 287 | [Sequencers restored from a backup make promises of requests that they had refused](287-restore-promises-refused-requests.md) | partly fixed |
+| 287 | [Sequencers restored from a backup make promises of requests that they had refused](287-restore-promises-refused-requests.md) | fixed |
 | 288 | [A leader that hears its followers later and later keeps the lead](288-deaf-leader-with-growing-lag.md) | fixed |
 | 289 | [The TypeScript SDK's claims wait for their turn until the claim window has closed](289-typescript-claims-wait-past-their-window.md) | fixed |
 | 290 | [In the TypeScript SDK, look-ups on a halted chain hold up promises on other chains](290-typescript-halted-chain-holds-all-turns.md) | fixed |
@@ -341,7 +341,7 @@ Of 500 bugs, 429 are fixed, 2 are limits, 56 are partly fixed and 13 are open.
 | 327 | [After a stolen key has slashed the bond, the runbook's key change waits five minutes for each key, and fails](327-key-change-hangs-after-slash.md) | fixed |
 | 328 | [The TypeScript SDK drops the API key in a transport's header](328-sdk-drops-transport-headers.md) | fixed |
 | 329 | [A repeat with a higher `minPenalty` gets an error that explains nothing](329-repeat-with-higher-min-penalty.md) | fixed |
-| 330 | [If a chain fails at the wrong instant, ethers' `wait()` ends the whole process](330-ethers-wait-unhandled-rejection.md) | partly fixed |
+| 330 | [If a chain fails at the wrong instant, ethers' `wait()` ends the whole process](330-ethers-wait-unhandled-rejection.md) | limit |
 | 331 | [A member's disk of a lost history is elected if another member restarts too, and overwrites final blocks](331-lost-history-wins-after-a-restart.md) | fixed |
 | 332 | [`status` is green although the two followers cannot reach each other](332-status-misses-cut-between-followers.md) | fixed |
 | 333 | [A `--testing` network that is opened to the public as the runbook says can be stopped by anyone](333-opened-test-network-keeps-fault-switch.md) | fixed |
@@ -353,7 +353,7 @@ Of 500 bugs, 429 are fixed, 2 are limits, 56 are partly fixed and 13 are open.
 | 339 | [The audit counts a refusal for full account tables as service](339-audit-counts-account-limit-as-service.md) | fixed |
 | 340 | [An override gives up the only intact disk if its sequencer is paused or slow](340-override-skips-a-paused-sequencer.md) | fixed |
 | 341 | [A trusted replica that an override left out can outvote the best log](341-trusted-replica-outvotes-the-best-log.md) | fixed |
-| 342 | [Sequencers that are restored from a backup undo a confirmed pause](342-restore-undoes-a-pause.md) | partly fixed |
+| 342 | [Sequencers that are restored from a backup undo a confirmed pause](342-restore-undoes-a-pause.md) | fixed |
 | 343 | [A backup that is copied over the data directory stops the node](343-backup-over-a-full-directory-stops-the-node.md) | fixed |
 | 344 | [Claims wait behind polls that fail slowly, until their window has closed](344-claims-wait-behind-failing-polls.md) | fixed |
 | 345 | [Claims of recorded promises keep all verdicts from being read](345-needless-claims-stop-all-verdicts.md) | partly fixed |
@@ -368,14 +368,14 @@ Of 500 bugs, 429 are fixed, 2 are limits, 56 are partly fixed and 13 are open.
 | 354 | [An outage of settlement ends a process that waits with ethers](354-settlement-outage-ends-ethers-process.md) | fixed |
 | 355 | [Subscribing with ethers while a chain restarts ends the process](355-subscribe-during-restart-ends-ethers-process.md) | fixed |
 | 356 | [The rate limit ends ethers' waits, or its process](356-rate-limit-ends-ethers-process.md) | fixed |
-| 357 | [A payment that reads `honored` cannot be spent yet](357-honored-payment-not-spendable.md) | partly fixed |
+| 357 | [A payment that reads `honored` cannot be spent yet](357-honored-payment-not-spendable.md) | fixed |
 | 358 | [A client's polls for verdicts use up the rate that its payments need](358-verdict-polls-get-payments-refused.md) | partly fixed |
 | 359 | [Reads of verdicts that wait hold up everything else on a WebSocket](359-verdict-reads-hold-up-websocket.md) | fixed |
 | 360 | [A gateway that is far from the other nodes serves no client](360-distant-gateway-serves-no-client.md) | fixed |
 | 361 | [The runbook moves a chain without a pause, and without its disk](361-runbook-moves-a-chain-without-its-disk.md) | fixed |
 | 362 | [In a backlog, ethers' `wait()` says "not admitted" of a payment that is promised](362-ethers-wait-fails-in-backlog.md) | fixed |
 | 363 | [A wallet's transaction that waits for a rival is overtaken by the bundle sent after it](363-rival-is-overtaken.md) | fixed |
-| 364 | [A chain's newer disk that is put back after a restore shows lost payments as final](364-put-back-chain-shows-lost-payments.md) | partly fixed |
+| 364 | [A chain's newer disk that is put back after a restore shows lost payments as final](364-put-back-chain-shows-lost-payments.md) | fixed |
 | 365 | [A member's newer disk that is put back after a restore destroys the only copy of the lost blocks](365-put-back-member-destroys-lost-blocks.md) | fixed |
 | 366 | [A sequencer's disk of a lost history is elected if that history had an override](366-lost-override-disk-is-elected.md) | fixed |
 | 367 | [With ordinary call data, one lost sector costs a chain the rest of its log file](367-call-data-hides-the-records-beyond-a-lost-sector.md) | fixed |
@@ -401,7 +401,7 @@ Of 500 bugs, 429 are fixed, 2 are limits, 56 are partly fixed and 13 are open.
 | 387 | [A sequencer on a disk of a lost history can be elected, and then stops the healthy ones](387-lost-sequencer-is-trusted-before-it-is-compared.md) | fixed |
 | 388 | [A leader that is stopped for 85 ms of every 100 keeps the lead, and proposes nothing](388-throttled-leader-proposes-nothing.md) | fixed |
 | 389 | [If one follower's messages are late, no leader is elected](389-no-election-over-a-slow-link.md) | partly fixed |
-| 390 | [Two overrides in one second date the era 12 days ahead](390-repeated-override-dated-days-ahead.md) | partly fixed |
+| 390 | [Two overrides in one second date the era 12 days ahead](390-repeated-override-dated-days-ahead.md) | fixed |
 | 391 | [A leader that hears its followers 700 ms late keeps the lead, and requests wait for over 3 s](391-leader-stays-at-700-ms.md) | fixed |
 | 392 | [While one chain is down, waiting polls cost their address its connections to other chains](392-halted-chain-closes-other-chains-sockets.md) | fixed |
 | 393 | [Queued calls keep ten times the memory that they are charged for](393-queued-polls-keep-uncharged-memory.md) | fixed |
@@ -429,7 +429,7 @@ Of 500 bugs, 429 are fixed, 2 are limits, 56 are partly fixed and 13 are open.
 | 415 | [`eth_createAccessList` refuses a boolean third parameter](415-access-list-refuses-a-flag.md) | fixed |
 | 416 | [A poll's waits add up to more than ethers' 300 s](416-a-polls-waits-add-up.md) | fixed |
 | 417 | [A wrong fingerprint of a pruned block makes one history pass for two](417-wrong-fingerprint-stops-a-member.md) | fixed |
-| 418 | [After a restore of the whole network the lost numbers are signed again, and the override is refused](418-restored-network-repeats-numbers.md) | partly fixed |
+| 418 | [After a restore of the whole network the lost numbers are signed again, and the override is refused](418-restored-network-repeats-numbers.md) | limit |
 | 419 | [`status` calls a running gateway down once `network.toml` has changed its `https`](419-gateway-before-https-is-down.md) | fixed |
 | 420 | [One bad bit makes a member or an oracle erase all its later blocks](420-damage-erases-later-blocks.md) | fixed |
 | 421 | [The runbook has the operator empty the members' disks that hold the lost blocks](421-runbook-empties-the-newer-disks.md) | fixed |
@@ -444,24 +444,24 @@ Of 500 bugs, 429 are fixed, 2 are limits, 56 are partly fixed and 13 are open.
 | 430 | [A member's newer disk takes the other history's entries before it stops](430-put-back-member-takes-foreign-entries.md) | fixed |
 | 431 | [`replay` and `archive` take a lost history for the record](431-replay-trusts-first-of-two-histories.md) | fixed |
 | 432 | [Just after a claim, a node that is a moment behind calls the promise `pruned`](432-fresh-claim-reads-pruned.md) | fixed |
-| 433 | [With viem's `fallback`, a payment that is made can end in "Try increasing the nonce"](433-viem-fallback-says-raise-the-nonce.md) | open |
+| 433 | [With viem's `fallback`, a payment that is made can end in "Try increasing the nonce"](433-viem-fallback-says-raise-the-nonce.md) | limit |
 | 434 | [After settlement's newer disks are put back, a chain posts no block, and kept promises are paid](434-put-back-settlement-gets-no-blocks.md) | fixed |
-| 435 | [A sequencer of a lost history takes the leader's entries, and can be elected with them](435-lost-sequencer-keeps-foreign-entries.md) | partly fixed |
+| 435 | [A sequencer of a lost history takes the leader's entries, and can be elected with them](435-lost-sequencer-keeps-foreign-entries.md) | fixed |
 | 436 | [After a long outage of its chain, a payment that is called missed lands, and a new one pays twice](436-broken-payment-lands-and-is-paid-again.md) | fixed |
-| 437 | [An override takes any refused connection for a stopped sequencer, and gives up its disk](437-override-trusts-a-refused-connection.md) | partly fixed |
+| 437 | [An override takes any refused connection for a stopped sequencer, and gives up its disk](437-override-trusts-a-refused-connection.md) | fixed |
 | 438 | [`archive` leaves out a directory that ends before a gap, and exits 0](438-archive-leaves-out-a-directory.md) | fixed |
-| 439 | [A restore makes a retired signing key active again, and `status` is green](439-restore-revives-a-retired-key.md) | partly fixed |
-| 440 | [While an oracle's disk stalls, the receipts of a new key are called invalid](440-new-keys-receipts-called-invalid.md) | partly fixed |
+| 439 | [A restore makes a retired signing key active again, and `status` is green](439-restore-revives-a-retired-key.md) | fixed |
+| 440 | [While an oracle's disk stalls, the receipts of a new key are called invalid](440-new-keys-receipts-called-invalid.md) | fixed |
 | 441 | [A chain's rebuild gives up intact final blocks that no member remembers](441-rebuild-withdraws-true-blocks.md) | fixed |
 | 442 | [Once the record is pruned, one bad bit on each member still ends settlement](442-pruned-members-cannot-repair-each-other.md) | limit |
 | 443 | [`archive` and `replay` believe another network that runs at the same addresses](443-archive-trusts-another-network.md) | fixed |
-| 444 | [After a restore, a kept promise that is claimed late is judged broken, and paid](444-kept-promise-is-paid-after-a-restore.md) | open |
-| 445 | [After a restore, repeating `retire-signer` voids that key's lost receipts](445-restore-retires-a-key-before-its-claims.md) | partly fixed |
+| 444 | [After a restore, a kept promise that is claimed late is judged broken, and paid](444-kept-promise-is-paid-after-a-restore.md) | fixed |
+| 445 | [After a restore, repeating `retire-signer` voids that key's lost receipts](445-restore-retires-a-key-before-its-claims.md) | limit |
 | 446 | [A wallet's resend of a promised bundle leg gets `chain_lagging`](446-bundle-leg-resend-gets-chain-lagging.md) | fixed |
-| 447 | [After a restore, clients call a lost receipt invalid until it is claimed](447-lost-receipt-is-called-invalid.md) | open |
+| 447 | [After a restore, clients call a lost receipt invalid until it is claimed](447-lost-receipt-is-called-invalid.md) | fixed |
 | 448 | [A leader whose lag comes and goes never makes way](448-jittery-leader-never-makes-way.md) | partly fixed |
 | 449 | [A client's feeds use up the rate that its payments need](449-feeds-get-payments-refused.md) | fixed |
-| 450 | [After a restore, a chain whose disk is incomplete never reopens](450-incomplete-chain-never-reposts.md) | partly fixed |
+| 450 | [After a restore, a chain whose disk is incomplete never reopens](450-incomplete-chain-never-reposts.md) | fixed |
 | 451 | [With a long election timeout, a delay on all links deposes the sequencers' leader](451-long-timeout-needless-election.md) | partly fixed |
 | 452 | [The SDK passes no Bearer key of the operator's own making to a listed gateway](452-own-bearer-key-is-dropped.md) | fixed |
 | 453 | [Just after an override, a disk that it gave up keeps restarted sequencers from serving](453-survivor-blocks-election-after-override.md) | fixed |
@@ -476,8 +476,8 @@ Of 500 bugs, 429 are fixed, 2 are limits, 56 are partly fixed and 13 are open.
 | 462 | [A damaged disk of a lost history keeps that history's fingerprints](462-damaged-disk-remembers-a-lost-history.md) | fixed |
 | 463 | [`archive` and `replay` take a slow member for one that is down](463-archive-skips-a-slow-member.md) | fixed |
 | 464 | [After a long outage, most polls of a batch get `rate_limited`](464-batched-polls-end-rate-limited.md) | fixed |
-| 465 | [Over a distant link, one Go client still opens over 100 connections](465-dials-outlast-their-turns.md) | open |
-| 466 | [A bundle overtakes a wallet's transaction that needs a second request](466-bundle-overtakes-a-second-request.md) | open |
+| 465 | [Over a distant link, one Go client still opens over 100 connections](465-dials-outlast-their-turns.md) | fixed |
+| 466 | [A bundle overtakes a wallet's transaction that needs a second request](466-bundle-overtakes-a-second-request.md) | fixed |
 | 467 | [The example relayer presents a broken promise when it repeats a request](467-example-relayer-presents-a-broken-promise.md) | fixed |
 | 468 | [A genesis with a very long grace period is accepted, and gives no promises](468-endless-grace-period-overflows.md) | fixed |
 | 469 | [With rare settlement blocks, the operator's transactions end in `outcome_unknown`](469-rare-settlement-blocks-time-commands-out.md) | fixed |
@@ -486,7 +486,7 @@ Of 500 bugs, 429 are fixed, 2 are limits, 56 are partly fixed and 13 are open.
 | 472 | [If the best Raft log ends before the record, settlement stops for good](472-log-behind-the-record-ends-settlement.md) | fixed |
 | 473 | [One bad bit in each member's Raft log makes settlement replace final blocks](473-damaged-logs-replace-final-blocks.md) | fixed |
 | 474 | [After the newer disks are put back, the sequencers take a new key for a retired one](474-new-key-is-called-retired.md) | fixed |
-| 475 | [After a restore, anyone can send the lost `retire-signer` again, which voids that key's lost receipts](475-lost-retirement-is-sent-again.md) | partly fixed |
+| 475 | [After a restore, anyone can send the lost `retire-signer` again, which voids that key's lost receipts](475-lost-retirement-is-sent-again.md) | fixed |
 | 476 | [The runbook's move of a chain stops half way, with the chain paused and down](476-chain-move-stops-half-way.md) | fixed |
 | 477 | [After a restore, a damaged chain gives up final payments that its backup has](477-damaged-chain-drops-final-payments.md) | fixed |
 | 478 | [A member gives up its old blocks while the others are still repairing](478-slow-repair-gives-up-good-blocks.md) | fixed |
@@ -512,3 +512,7 @@ Of 500 bugs, 429 are fixed, 2 are limits, 56 are partly fixed and 13 are open.
 | 498 | [A public network gives every new key 1,000 ether](498-everyone-has-ether.md) | fixed |
 | 499 | [The genesis accepts mistakes that can never be corrected](499-genesis-accepts-mistakes.md) | fixed |
 | 500 | [Commands that edit network.toml erase the operator's comments](500-edits-erase-comments.md) | fixed |
+| 520 | [With a long timeout, a candidate between regions undoes its own election](520-candidate-undoes-its-own-election.md) | fixed |
+| 521 | [A replica on an empty disk that lists only itself leads alone](521-lone-replica-on-an-empty-disk.md) | fixed |
+| 540 | [A member of a new Raft group that loses its checkpoint replays its log from the genesis](540-new-group-replays-from-the-genesis.md) | fixed |
+| 541 | [A member on a new machine, whose file lists no other member, founds a second record](541-lone-member-founds-a-second-record.md) | fixed |
