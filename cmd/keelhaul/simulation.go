@@ -13,10 +13,7 @@ import (
 
 // init turns the command into the simulation, which runs the other commands on simulated machines. Only package overlay
 // can build this file.
-func init() {
-	go whole.Main(runtime.Simulation{}, runCommand) // This goroutine is tied to its thread, which would be slow.
-	select {}
-}
+func init() { whole.Main(runtime.Simulation{}, runCommand) }
 
 func runCommand(ctx context.Context, arguments []string) error {
 	command, err := kong.Must(new(cli)).Parse(arguments)

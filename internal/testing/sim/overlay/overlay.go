@@ -50,6 +50,9 @@ var edits = []edit{
 	{"runtime/sema.go", "func internal_sync_nanotime() int64 {", "$0\n if true { return simNanotime() }"},
 	{"runtime/proc.go", "func Gosched() {", "$0\n if true { goyield(); return }"},
 
+	// One thread runs everything. Racing threads would allocate differently, and some maps have addresses as keys.
+	{"runtime/proc.go", "func dolockOSThread() {", "$0\n if true { return }"},
+
 	// The seed makes every random choice.
 	{"runtime/rand.go", "globalRand.state.Init(*seed)", "clear(seed[:]); $0"},
 	{"runtime/rand.go", "func rand() uint64 {", "$0\n if simIsSeeded() { return simRandom() }"},

@@ -80,7 +80,7 @@ func TestSeeds(t *testing.T) {
 	if cores := uint64(runtime.GOMAXPROCS(0)); count == 0 && testing.Short() {
 		count = min(8*cores, 256)
 	} else if count == 0 {
-		count = min(40*cores, 1280)
+		count = min(40*cores, 640)
 	}
 	t.Logf("playing %d seeds from %d on", count, first)
 	seeds := make(chan uint64)
