@@ -77,3 +77,11 @@ Once each, with 16 nodes and the load on four cores of a busy machine, at 4,000 
 - The same check put a predecessor's data and configuration back, and it ran, since its anchors still fitted. A successor's
   members now mark their predecessors as ended, beside the anchors. It also made one deposit count twice, because the
   operator's nonce began anew. The nonce is now inherited, and so are pauses.
+- It also lost every copy of a successor's chains, and 656 receipts of the first network stayed honored without their
+  transactions. A second successor now cuts the inherited evidence to the surviving chains, so claims of those are paid.
+
+## Unexplained
+
+One simulated run reported an inherited promise as honored although its leg had not landed. Its seed
+passed on the reported commit and the three before it, and so did 280 other seeds of disasters, with 85 successors. We did not find out whether the
+simulation's judge or the product was wrong.

@@ -12,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/rules"
@@ -88,6 +89,9 @@ func (p *Plan) historyOf(chain int) (rules.ChainRemains, error) {
 	case history.Head < final:
 		p.undoesFinality = true
 		p.loss("the FINAL blocks %d to %d of %s, whose transactions are undone", history.Head+1, final, name)
+		if history.Head < protocol.StartHeader(p.record.Network.Genesis, chain).Number {
+			p.loss("blocks of %s that this network inherited: their receipts are paid only if they can still be claimed", name)
+		}
 	case len(p.Obstacles) > 0:
 		p.loss("any blocks of %s after %d, which was due at %s", name, history.Head, p.sealTime(chain, history.Head))
 	}

@@ -58,6 +58,7 @@ func (s *State) Bequeath(remains *Remains) (*record.Inheritance, error) {
 	b.addLedger()
 	b.addEarlierEstates()
 	b.addOpenAndTracked()
+	b.cutEarlierEstates()
 	if err := b.addBlocks(); err != nil {
 		return nil, err
 	}
@@ -114,6 +115,21 @@ func (b *bequest) addEarlierEstates() {
 		b.result.Estates[i].Fund = left
 	}
 	b.result.Verdicts = slices.Collect(maps.Values(b.oldVerdicts))
+}
+
+// cutEarlierEstates ends each earlier network's chains where the surviving ones end. The inheritance does not say which
+// honored promises had a leg beyond that, so it gives up all such verdicts, and a claim judges each promise anew.
+func (b *bequest) cutEarlierEstates() {
+	for i := range b.result.Estates {
+		estate := &b.result.Estates[i]
+		estate.Chains = slices.Clone(estate.Chains)
+		for chain := range estate.Chains {
+			if shared := b.remains.Chains[chain].Shared; shared < estate.Chains[chain].Head {
+				estate.Chains[chain].Head, estate.Statements, estate.Honored = shared, nil, nil
+				b.result.Verdicts = slices.DeleteFunc(b.result.Verdicts, func(v record.Verdict) bool { return v.Missed == 0 })
+			}
+		}
+	}
 }
 
 // addOpenAndTracked adds the promises that the state holds. Those with a reserve come first, so that they keep it.

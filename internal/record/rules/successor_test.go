@@ -238,3 +238,16 @@ func TestADepositThatIsRepeatedAtASuccessorCountsOnce(t *testing.T) {
 	rulestest.Must(t, deposit.OperatorTx.Sign(g.Genesis, rulestest.OperatorKey))
 	wantCheck(g, deposit, true, nil)
 }
+
+func TestAnInheritedBlockThatASecondSuccessorLosesIsPaidFor(t *testing.T) {
+	old := rulestest.SmallGame(t)
+	undone := old.AddStatement(old.Promise(1, 6, old.Leg(ferrow, 1, 0, 1)))
+	paid := old.AddStatement(old.Promise(2, 6, old.Leg(ferrow, 1, 1, 2)))
+	old.Seal(ferrow, 1)
+	old.EndBlock()
+	first := succeed(t, old, 1000, rules.ChainRemains{Shared: 1, Head: 1})
+	first.EndBlock()
+	second := succeed(t, first, 1000, rules.ChainRemains{})
+	second.EndBlock(old.ClaimOf(undone), old.ClaimOf(paid))
+	wantPaid(t, second, 3)
+}
