@@ -159,6 +159,10 @@ has the latest figures.
   ways. After the fixes, neither failure recurred and nothing was lost, but some limits on time were missed again.
 - [runs/schedules-after-the-fixes.md](runs/schedules-after-the-fixes.md): At full load on a busy host, the fixed code
   lost nothing, and missed the limits on latency and on the return from an outage.
+- [runs/figures-before-the-fixes.md](runs/figures-before-the-fixes.md): The version before the fixes met 15 ms in most
+  short runs, and its throughput ended at 164,000 a second.
+- [changes-of-the-fixes.md](changes-of-the-fixes.md): This lists what 400 fixes changed, up to commit 818bb0a. They more
+  than doubled the median latency.
 
 ## Old words, for readers of old commits
 
