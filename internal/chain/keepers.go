@@ -19,14 +19,28 @@ func keepersOf(topology *config.Topology) []string { return topology.Names(confi
 type keepers struct {
 	names   []string
 	reports []protocol.Copied // the last of each
+	// wereWhole is set once a quorum has had whole copies. Before that, this disk may be the only one with the accounts.
+	wereWhole bool
 }
 
-func newKeepers(names []string) keepers { return keepers{names, make([]protocol.Copied, len(names))} }
+func newKeepers(names []string) keepers {
+	return keepers{names: names, reports: make([]protocol.Copied, len(names))}
+}
 
 func (k *keepers) note(from string, report *protocol.Copied) {
 	if i := slices.Index(k.names, from); i >= 0 {
 		k.reports[i] = *report
+		k.wereWhole = k.wereWhole || k.wholeCopies() >= copies.Quorum(len(k.names))
 	}
+}
+
+func (k *keepers) wholeCopies() (count int) {
+	for _, report := range k.reports {
+		if report.IsWhole {
+			count++
+		}
+	}
+	return count
 }
 
 // startingWith returns the names, rotated so that the given one comes first if it is among them.

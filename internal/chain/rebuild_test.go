@@ -360,3 +360,31 @@ func TestAReadWaitsAMomentForTheRepairOfTheHistory(t *testing.T) {
 		want(t, "error", errors.Join(err, <-repaired), nil)
 	})
 }
+
+func TestACopyIsWholeOnlyOnceItCouldRebuildTheChain(t *testing.T) {
+	withCopies(t, func(t *testing.T, r *copiesRig) {
+		wereWhole := func() bool {
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			known := newKeepers(members)
+			for name, report := range r.reports {
+				known.note(name, &report)
+			}
+			return known.wereWhole
+		}
+		r.publish()
+		want(t, "whole at the genesis", wereWhole(), true)
+		r.grow(70)
+		r.checkpoint()
+		for _, withheld := range []string{protocol.ChainCheckpoint, protocol.OldBlocks, "nothing"} {
+			r.loseKeeper("l1")
+			r.loseKeeper("l2")
+			transfers := r.disk.transfers(t.Context())
+			delete(transfers, withheld)
+			r.offer(r.state.rules().Name, transfers)
+			r.startKeepers("l1", "l2")
+			r.grow(1)
+			want(t, "whole without "+withheld, wereWhole(), withheld == "nothing")
+		}
+	})
+}

@@ -111,8 +111,8 @@ func (p *process) status() (bool, map[string]any) {
 		extra["problem"] = errBeyondRepair.Error()
 	}
 	isRepaired := p.disk.history.isRepaired()
-	extra["repairing"] = !isRepaired
-	return p.Ready() && p.answersReads() && isRepaired, extra
+	extra["repairing"], extra["wholeCopies"] = !isRepaired, p.keepers.wholeCopies()
+	return p.Ready() && p.answersReads() && isRepaired && p.keepers.wereWhole, extra
 }
 
 func (p *process) registerMetrics(n *node.Node) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"sync"
@@ -322,10 +323,14 @@ func (d *diskStore) checkpointIfDue(now time.Time, s *State) {
 		return
 	}
 	checkpoint := s.Checkpoint(d.log.Next())
+	rate := float64(checkpointRate)
+	if isMissing { // The keepers may have no checkpoint either.
+		rate = math.Inf(1)
+	}
 	d.checkpointing = true
 	d.grownBytes = 0
 	d.jobs <- func(ctx context.Context) error {
-		if err := d.writeCheckpoint(ctx, checkpoint, checkpointRate); err != nil {
+		if err := d.writeCheckpoint(ctx, checkpoint, rate); err != nil {
 			return err
 		}
 		d.node.Post(func(time.Time) { d.checkpointing = false })

@@ -84,13 +84,15 @@ func Run(ctx context.Context, n *node.Node) error {
 
 	queries.ProveWith(func(ctx context.Context) (uint64, error) { return findEnd(ctx, n, member) })
 	n.Leaving = func(time.Time) bool { return log.PrepareToStop() }
+	hasCopies, stopKeepers := copies.Host(n, n.Net.Names(config.ChainRole))
+	defer stopKeepers()
 	n.Status = func() (bool, map[string]any) {
 		status := queries.Status()
 		status["leader"], status["unheard"] = log.Leading(), log.Unheard()
 		if electorate.problem != "" {
 			status["problem"] = electorate.problem
 		}
-		return queries.Healthy() && own.canVouch(), status
+		return queries.Healthy() && own.canVouch() && hasCopies(), status
 	}
 	api := &actionAPI{store: store, queries: queries, timeout: SubmitTimeout(n.Net.Genesis)}
 	api.forward = func(ctx context.Context, action *protocol.ForwardedAction) {
@@ -115,8 +117,6 @@ func Run(ctx context.Context, n *node.Node) error {
 		func() float64 { return max(0, float64(member.height)-float64(store.Head().Height)) },
 	)
 	offerTransfers(n, store, queries)
-	stopKeepers := copies.Host(n, n.Net.Names(config.ChainRole))
-	defer stopKeepers()
 	repair := func(ctx context.Context) error { return store.KeepRepairing(ctx, writer.peers) }
 	err = queries.Run(ctx, n, actor{electorate, member, queries}, writer.run, repair, own.unmarkWhenComplete)
 	return errors.Join(err, files.Close())

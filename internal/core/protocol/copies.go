@@ -17,6 +17,8 @@ type Copied struct {
 	First promise.BlockNumber `pb:"1"`
 	Last  promise.BlockNumber `pb:"2"`
 	Hash  common.Hash         `pb:"3"` // of block Last
+	// IsWhole says that the keeper has fetched the checkpoint and the older blocks too, so it could rebuild the chain.
+	IsWhole bool `pb:"4"`
 }
 
 const (

@@ -17,13 +17,15 @@ type follower struct {
 	log        *disk.Log
 	appended   protocol.Copied // the last series of consecutive blocks in the log
 	durable    protocol.Copied // what appended was at the last fsync
+	reported   protocol.Copied // the last report on this feed
 	hasSkipped bool            // whether records of this feed were dropped because the copy was full
 	buffer     []byte
 }
 
 // follow reads the feed until it breaks off.
 func (f *follower) follow(ctx context.Context) error {
-	f.hasSkipped = false
+	f.reported, f.hasSkipped = protocol.Copied{}, false
+	defer f.missedChain.Store(true)
 	argument := protobuf.Encode(&f.appended)
 	return onlyDiskError(f.Fetch(ctx, f.Chain, protocol.NewBlocks, argument, func(in *bufio.Reader) (err error) {
 		for err == nil {
@@ -79,8 +81,14 @@ func (f *follower) endBatch(in *bufio.Reader) error {
 		}
 		f.durable = f.appended
 	}
-	if f.durable.Last > manifest.Final.Number {
-		f.Net.Send(f.Chain, new(f.durable))
+	if *manifest == (Manifest{}) {
+		f.missedChain.Store(true)
+	}
+	report := f.durable
+	report.IsWhole = f.whole.Load() != nil
+	if report != f.reported || report.Last > manifest.Final.Number {
+		f.reported = report
+		f.Net.Send(f.Chain, &report)
 	}
 	if f.hasSkipped && !f.isFull.Load() {
 		return errors.New("the copy has room again for what it has skipped")

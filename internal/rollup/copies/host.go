@@ -29,8 +29,8 @@ func AsChain(fetch Fetch, chain string) Fetch {
 }
 
 // Host makes a node of any role a keeper of the chains with those names, until stop is called. A failure of the disk
-// stops the node. Call Host before the node runs.
-func Host(n *node.Node, chains []string) (stop func()) {
+// stops the node. Call Host before the node runs. ready is Keeper.Ready for all the chains.
+func Host(n *node.Node, chains []string) (ready func() bool, stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var workers sync.WaitGroup
 	keepers := map[string]*Keeper{}
@@ -70,7 +70,15 @@ func Host(n *node.Node, chains []string) (stop func()) {
 			})
 		}
 	}
-	return func() {
+	ready = func() bool {
+		for _, k := range keepers {
+			if !k.Ready() {
+				return false
+			}
+		}
+		return true
+	}
+	return ready, func() {
 		cancel()
 		workers.Wait()
 	}

@@ -2,6 +2,7 @@ package copies
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,7 +28,7 @@ import (
 const (
 	// redialDelay is the pause before a keeper asks for the feed again.
 	redialDelay = 50 * time.Millisecond
-	// upkeepInterval is how often a keeper looks for what its copy lacks, and for what it may prune.
+	// upkeepInterval is how often a keeper looks for what it may prune.
 	upkeepInterval = 500 * time.Millisecond
 	// maxSyncDelay is how long a keeper yields to a slow disk. Finality waits for its fsync.
 	maxSyncDelay = 500 * time.Millisecond
@@ -62,7 +63,9 @@ type Keeper struct {
 	checkpoint atomic.Uint64            // the block of the copy's checkpoint, or 0 if it has none
 	isLoaded   atomic.Bool              // whether the blocks from before the start are indexed
 	isFull     atomic.Bool              // whether the copy has reached its bound, and takes no more
-	whole      atomic.Uint64            // see Whole
+	// whole is the last Manifest for which the copy had all that the chain could give, or nil.
+	whole       atomic.Pointer[Manifest]
+	missedChain atomic.Bool // whether the chain has been down, or not checked against settlement, since the start
 }
 
 // NewKeeper returns a Keeper that does nothing before Run.
@@ -75,8 +78,14 @@ func NewKeeper(c Config) *Keeper {
 	return k
 }
 
-// Whole returns the last final block at which the copy had all that the chain has, or 0.
-func (k *Keeper) Whole() promise.BlockNumber { return promise.BlockNumber(k.whole.Load()) }
+// Whole returns the last final block at which the copy had all that the chain could give, or 0.
+func (k *Keeper) Whole() promise.BlockNumber {
+	return cmp.Or(k.whole.Load(), new(Manifest)).Final.Number
+}
+
+// Ready reports whether the copy has been whole since the start. So that a failing chain keeps no other node from being
+// ready, it is also true once the chain has been missed. Such a chain waits for its copies before it is ready itself.
+func (k *Keeper) Ready() bool { return k.whole.Load() != nil || k.missedChain.Load() }
 
 // Run keeps the copy up to date until ctx ends or the disk fails. It takes new blocks at once, while it still reads the
 // old ones, so a large copy does not hold up finality after a restart.
@@ -94,7 +103,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 		if err := k.load(); err != nil {
 			return err
 		}
-		return Repeat(ctx, upkeepInterval, func(ctx context.Context) error {
+		return Repeat(ctx, feedInterval, func(ctx context.Context) error {
 			return onlyDiskError(k.complete(ctx, repairer, log))
 		})
 	})
@@ -131,7 +140,7 @@ func (k *Keeper) load() error {
 // complete fetches the checkpoint and the final blocks that the chain has and the copy lacks.
 func (k *Keeper) complete(ctx context.Context, repairer *Repairer, log *disk.Log) error {
 	m := k.manifest.Load()
-	if m.Final.Number == 0 {
+	if *m == (Manifest{}) {
 		return nil
 	}
 	var err error
@@ -143,8 +152,10 @@ func (k *Keeper) complete(ctx context.Context, repairer *Repairer, log *disk.Log
 		return err
 	}
 	err = errors.Join(err, repairer.Repair(ctx, m.Oldest, m.Final))
-	if err == nil && !repairer.HasHoles() && k.checkpoint.Load() > 0 {
-		if before := k.whole.Swap(uint64(m.Final.Number)); before == 0 {
+	// The blocks must go back to the copy's checkpoint, or else to the genesis.
+	next := promise.BlockNumber(k.checkpoint.Load()) + 1
+	if err == nil && (next > m.Final.Number || k.store.Current(next) != nil) {
+		if k.whole.Swap(m) == nil {
 			k.Logger.Info("a chain's copy is whole", "chain", k.Chain, "block", m.Final.Number)
 		}
 	}

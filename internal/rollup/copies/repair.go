@@ -108,9 +108,6 @@ func (r *Repairer) Repair(ctx context.Context, first promise.BlockNumber, last b
 	return nil
 }
 
-// HasHoles reports whether Repair has left holes that it will ask for again.
-func (r *Repairer) HasHoles() bool { return !r.retryAt.IsZero() }
-
 // A Hole is a block that no peer has sent.
 type Hole struct {
 	blockstore.ID

@@ -156,8 +156,12 @@ func (c *chainNode) stateFromCopy(target chain.RebuildTarget) (*chain.State, err
 	saved := state.Checkpoint(c.disk.Next())
 	saved.Final, saved.Resume = final, c.disk.Next()
 	saved.Sequence, saved.Basis = max(saved.Sequence, target.Sequence), saved.Basis.Max(target.Basis)
-	c.disk.checkpoint = written(saved.Write)
-	return chain.Restore(c.Genesis, c.chain, reader(c.disk.checkpoint), &c.disk)
+	if state, err = chain.Restore(c.Genesis, c.chain, reader(written(saved.Write)), &c.disk); err != nil {
+		return nil, err
+	}
+	// Unlike saved, this checkpoint does not list the transfers up to the target as later ones.
+	c.disk.checkpoint = written(state.Checkpoint(c.disk.Next()).Write)
+	return state, nil
 }
 
 // crash keeps the fsynced log records, and a random number of the log records after them.
