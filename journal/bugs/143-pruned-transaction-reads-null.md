@@ -1,11 +1,13 @@
 # 143. The receipt of a final transaction turns from `pruned` to null
 
-- **State:** open
+- **State:** limit
 - **Found by:** an independent tester
 - **How it showed:** Past the limits of retention, `eth_getTransactionReceipt` gave the receipt, then `pruned`, and then
   null.
 - **Cause:** A chain forgets the hashes of pruned blocks, and answers null for a hash that it does not know.
-- **Fix:** None is possible. A chain can answer a hash that it does not hold in three ways, and each breaks a promise.
+- **Fix:** A chain keeps an index of pruned blocks on disk, and each sender's latest final payment with its accounts
+  ([the copies](../copies.md#pruned-transactions)). That moves the horizon, which nothing can remove.
+  A chain can answer a hash that it does not hold in three ways, and each breaks a promise.
   (1) Null for all is this bug. (2) `pruned` for all was tried. The test with an unchanged viem then failed (G43): a
   transaction with a spent nonce got `outcome_unknown` in place of "nonce too low", at every repeat. And ethers ends its
   process on such an error (bug 330). That breaks plain use on every chain that has ever pruned. (3) Telling the two
@@ -21,9 +23,9 @@
   the oldest state that it serves. The resend of a pruned payment then got that answer. But so did every new
   transaction with a stale nonce, at every repeat, so viem never got the "nonce too low" with which a wallet corrects
   its nonce. That is plain use (G43), so the attempt was dropped.
-- **Cost:** none
-- **Test:** `TestAPrunedTransactionIsNeverDenied` and `TestAResendOfAPrunedTransactionIsNotToldThatItsNonceIsTooLow`,
-  which are expected to fail.
-- **Known issue:** Once a chain has pruned a block, a look-up of one of its transactions by hash may answer null, as if
-  it had never been included, and a resend of it may get "nonce too low".
-  Check the sender's nonce before you pay again.
+- **Cost:** An eighth of `retain_mib` on a chain's disk, and 8 bytes for each account.
+- **Test:** `TestAPrunedTransactionIsNeverDenied`, `TestASendersLatestPaymentOutlivesItsBlockAndTheChainsDisk` and
+  `TestAResendOfAPrunedTransactionIsNotToldThatItsNonceIsTooLow`.
+- **Limit:** A look-up by hash reaches back 10,000 of a chain's transactions for each MiB of `retain_mib`, but at most
+  about 60 times as long as its blocks are retained. After the loss of the chain's disk it reaches only the retained
+  blocks. An older transaction reads as null, and its resend gets "nonce too low", unless it is its sender's latest.
