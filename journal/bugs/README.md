@@ -8,12 +8,12 @@ Many from 175 on were caused by an earlier fix, or were left over by one. The nu
 A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
 [known issues](../../docs/known-issues.md) say what remains of the others. `go test ./docs -rewrite` writes this index.
 
-Of 504 bugs, 452 are fixed, 10 are limits, 34 are partly fixed and 8 are open.
+Of 504 bugs, 454 are fixed, 11 are limits, 32 are partly fixed and 7 are open.
 
 | number | bug | state |
 | --- | --- | --- |
 | 1 | [A chain that crashes during a rebuild forgets its highest promise](001-rebuild-forgets-highest-promise.md) | fixed |
-| 2 | [An override can give a position twice, and cannot reopen a chain that lost its disk](002-override-limits.md) | partly fixed |
+| 2 | [An override can give a position twice, and cannot reopen a chain that lost its disk](002-override-limits.md) | fixed |
 | 3 | [With five settlement members, a queued truncation can remove bytes that the record points at](003-queued-truncation-removes-record.md) | fixed |
 | 4 | [A chain acknowledges legs before they are durable, and may seal without them](004-chain-seals-without-acknowledged-legs.md) | partly fixed |
 | 5 | [Clients can accept a retired key's receipt that nobody can claim](005-retired-key-unclaimable.md) | fixed |
@@ -63,7 +63,7 @@ Of 504 bugs, 452 are fixed, 10 are limits, 34 are partly fixed and 8 are open.
 | 49 | [A settlement member or oracle that meets a record of another version erases it](049-upgrade-erases-record.md) | fixed |
 | 50 | [`keelhaul init` overwrites the operator's only keys if genesis.json is missing](050-init-overwrites-keys.md) | fixed |
 | 51 | [Replacing disks one at a time erases up to a week of the record](051-new-disks-erase-history.md) | fixed |
-| 52 | [A chain that restarts on an old disk erases every transaction and Ethereum receipt](052-rebuild-erases-receipts.md) | partly fixed |
+| 52 | [A chain that restarts on an old disk erases every transaction and Ethereum receipt](052-rebuild-erases-receipts.md) | fixed |
 | 53 | [A chain that is started with another chain's `--data` erases that chain's history](053-chain-erases-another-chains-data.md) | fixed |
 | 54 | [A signing key that was rotated on its host is destroyed by the next `ship`](054-ship-overwrites-rotated-key.md) | fixed |
 | 55 | [Two `keelhaul archive` runs that overlap damage a finished archive file](055-archive-twice-at-once.md) | fixed |
@@ -154,7 +154,7 @@ Of 504 bugs, 452 are fixed, 10 are limits, 34 are partly fixed and 8 are open.
 | 140 | [An oracle or member that once cannot open `fold.checkpoint` erases its record](140-unreadable-file-erases-record.md) | fixed |
 | 141 | [A chain that once cannot open `accounts.v1` erases all its transactions](141-unreadable-file-erases-chain.md) | fixed |
 | 142 | [If one settlement member's clock is a week ahead for a moment, every node erases the record's history](142-one-members-clock-erases-record.md) | fixed |
-| 143 | [The receipt of a final transaction turns from `pruned` to null](143-pruned-transaction-reads-null.md) | open |
+| 143 | [The receipt of a final transaction turns from `pruned` to null](143-pruned-transaction-reads-null.md) | limit |
 | 144 | [`keelhaul archive` says "up to date" if the directory holds an earlier network's archive](144-archive-of-old-network-says-up-to-date.md) | fixed |
 | 145 | [Restored sequencers give a position twice if its chain is silent for a moment](145-restored-sequencers-give-position-twice.md) | fixed |
 | 146 | [A third override within about an hour signs a lost sequence number again](146-later-override-repeats-numbers.md) | fixed |
