@@ -24,6 +24,9 @@ const (
 func (w *world) judgeProgress(final *outcome) {
 	for _, waited := range w.users.waits {
 		w.judgeWait(waited, final)
+		if reason := refusalIn(waited.obstacle).Reason; waited.obstacle != nil && !isNonceRefusal(reason) && w.wasCalm(waited) {
+			w.judge.violate(service, "at %v, long after any fault, a user got: %v", waited.from, waited.obstacle)
+		}
 	}
 	for _, p := range final.promises {
 		for _, index := range p.verdict.MissedLegs {
@@ -33,6 +36,13 @@ func (w *world) judgeProgress(final *outcome) {
 			}
 		}
 	}
+}
+
+// wasCalm reports whether every block that a fault could have touched was final before a wait.
+func (w *world) wasCalm(waited wait) bool {
+	return !slices.ContainsFunc(w.incidents, func(i *incident) bool {
+		return i.began <= waited.until && waited.from <= w.finalBy(i.settled+failoverGap)
+	})
 }
 
 func (w *world) isMajority(some nodes, role config.Role) bool {

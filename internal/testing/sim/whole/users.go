@@ -50,6 +50,10 @@ func refusalIn(err error) (r refusal) {
 	return r
 }
 
+func isNonceRefusal(reason string) bool {
+	return reason == "nonce_too_low" || reason == "nonce_too_high"
+}
+
 // users send requests to the gateways, and keep all that they send and get.
 type users struct {
 	*network
@@ -221,7 +225,7 @@ func (u *users) obtain(sender *user, legs nodes, givesUp func() bool) (wait, err
 			return waited, err
 		}
 		waited.obstacle = err
-		if refused := refusalIn(err); refused.Reason == "nonce_too_low" || refused.Reason == "nonce_too_high" {
+		if refused := refusalIn(err); isNonceRefusal(refused.Reason) {
 			u.noteNonce(sender, uint64(refused.ChainID), uint64(refused.ExpectedNonce))
 			sender.nonces[uint64(refused.ChainID)] = uint64(refused.ExpectedNonce)
 			r = u.compose(sender, legs, amount.Add(amount, common.Big1))
