@@ -142,3 +142,7 @@ func filesIn(fsys *memfs.FS, dir string) (files []string) {
 	}
 	return files
 }
+
+func (w *world) mostMembersHaveLostData() bool {
+	return w.isMajority(w.nodes.where(func(n *node) bool { return n.hasLostData }), config.Settlement)
+}

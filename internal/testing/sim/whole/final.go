@@ -35,7 +35,7 @@ type judgedPromise struct {
 	verdict     verdict
 }
 
-// readEverything waits for all verdicts, and then reads every block from every node. It returns nil after a violation.
+// readEverything waits for all verdicts, and then reads every block from every node. It returns nil if it cannot.
 func (w *world) readEverything() *outcome {
 	final := &outcome{blocks: map[uint64][]*chainBlock{}, finalAt: map[common.Hash]uint64{}}
 	for _, read := range []func(*outcome){w.readPromises, w.readVerdicts, w.readChains, w.readRecord, w.readPruned} {
@@ -43,7 +43,20 @@ func (w *world) readEverything() *outcome {
 			return nil
 		}
 	}
+	if final.lacksBlocks() {
+		w.judge.counts["stories whose verdicts cannot be checked, because no disk has some block"]++
+		return nil
+	}
 	return final
+}
+
+func (o *outcome) lacksBlocks() bool {
+	for _, blocks := range o.blocks {
+		if slices.Contains(blocks[1:], nil) {
+			return true
+		}
+	}
+	return false
 }
 
 // insist repeats a read until it works. Meanwhile the operator restarts a node that has found damage (G24).
@@ -174,7 +187,7 @@ func (w *world) readChains(final *outcome) {
 		for number := range blocks {
 			w.insist(nothingLost, chain, fmt.Sprintf("block %d", number), func() (err error) {
 				blocks[number], err = w.readers.chainBlock(chain, hexutil.Uint64(number))
-				return w.unlessPruned(err)
+				return w.unlessPruned(chain, err)
 			})
 		}
 		final.blocks[chain.chainID()] = blocks
@@ -215,8 +228,10 @@ func (w *world) tellOutcome(final *outcome) {
 	}
 }
 
-func (w *world) unlessPruned(err error) error {
-	if w.prunes && refusalIn(err).Reason == "pruned" {
+// unlessPruned allows a chain to lack old blocks if it prunes, or if the faults may have hit every copy.
+func (w *world) unlessPruned(chain *node, err error) error {
+	mayBeLost := chain.hasLostData && w.mostMembersHaveLostData()
+	if (w.prunes || mayBeLost) && refusalIn(err).Reason == "pruned" {
 		return nil
 	}
 	return err
@@ -225,7 +240,7 @@ func (w *world) unlessPruned(err error) error {
 // readPruned takes the blocks that the chains have pruned from the record.
 func (w *world) readPruned(final *outcome) {
 	member := w.of(config.Settlement)[0]
-	for height := hexutil.Uint64(1); w.prunes && uint64(height) <= w.readers.height; height++ {
+	for height := hexutil.Uint64(1); final.lacksBlocks() && uint64(height) <= w.readers.height; height++ {
 		w.insist(nothingLost, member, fmt.Sprintf("the hashes in settlement block %d", height), func() error {
 			block, err := w.readers.settlementBlock(member, height)
 			for index := 0; err == nil && index < len(block.RollupBlocks); index++ {

@@ -174,13 +174,14 @@ func (w *world) judgeChain(chain *node, final *outcome) {
 	for _, u := range w.users.all {
 		balances[u.address] = w.Genesis.InitialBalance.ToBig()
 	}
-	for number, block := range final.blocks[chain.chainID()] {
+	for _, block := range final.blocks[chain.chainID()][1:] {
 		for position, hash := range block.Transactions {
 			if hash == (common.Hash{}) {
 				continue
 			}
 			leg := promise.Leg{
-				ChainID: chain.chainID(), BlockNumber: promise.BlockNumber(number), Position: promise.Position(position), TxHash: hash,
+				ChainID: chain.chainID(), BlockNumber: promise.BlockNumber(block.Number),
+				Position: promise.Position(position), TxHash: hash,
 			}
 			tx := cmp.Or(promised[leg], unaccounted[hash])
 			if tx.Transaction == nil || tx.Nonce() != nonces[tx.from] {
@@ -207,6 +208,6 @@ func (w *world) readBack(chain *node, tx *types.Transaction) {
 		if err == nil && (raw == nil || !bytes.Equal(*raw, must(tx.MarshalBinary()))) {
 			w.judge.violate(nothingLost, "%s denies or garbles its final transaction %s", chain, tx.Hash())
 		}
-		return w.unlessPruned(err)
+		return w.unlessPruned(chain, err)
 	})
 }

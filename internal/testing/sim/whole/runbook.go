@@ -129,7 +129,7 @@ func (w *world) install(out string) {
 		w.predecessors = append(w.predecessors, w.Genesis)
 		w.readers.beginSuccessor()
 	}
-	if isSuccessor || w.isMajority(w.nodes.where(func(n *node) bool { return n.hasLostData }), config.Settlement) {
+	if isSuccessor || w.mostMembersHaveLostData() {
 		w.users.overriddenAt = never
 	}
 	w.Network = recovered
