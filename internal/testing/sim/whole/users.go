@@ -147,8 +147,8 @@ type heldReceipt struct {
 type wait struct {
 	sender      *user
 	from, until moment
-	// previous is the last request for which the user had got a promise, or nil.
-	previous *request
+	// first is the request with which the wait began.
+	first *request
 	// needed holds the chains that the user wanted, and the gateways that the user asked.
 	needed nodes
 	// obstacle is the last error.
@@ -209,9 +209,10 @@ func (u *users) awaitService(limit time.Duration) error {
 // obtain asks until it has a promise with a leg on each of the given chains. It repeats a request whose outcome is
 // unknown, and makes a new one if it learns of another nonce.
 func (u *users) obtain(sender *user, legs nodes, givesUp func() bool) (wait, error) {
-	waited := wait{sender: sender, previous: sender.last, from: u.now(), needed: slices.Clone(legs)}
+	waited := wait{sender: sender, from: u.now(), needed: slices.Clone(legs)}
 	amount := anyAmount()
 	r := u.compose(sender, legs, amount)
+	waited.first = r
 	for {
 		gateway := u.anyGateway()
 		waited.needed = append(waited.needed.without(nodes{gateway}), gateway)
