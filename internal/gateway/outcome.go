@@ -27,7 +27,7 @@ type outcomeReader struct {
 }
 
 // replyTo returns the result and the error with which to answer a request that has ended. A payment that is already
-// known has both.
+// known has both, and so has the nonce of a sender that is recovering.
 func (r *outcomeReader) replyTo(ended *forwarder.Result[replyTarget]) (any, error) {
 	kind := ended.Tag.kind
 	if ended.Tag.isLimited {
@@ -35,6 +35,8 @@ func (r *outcomeReader) replyTo(ended *forwarder.Result[replyTarget]) (any, erro
 	}
 	result, err := r.read(kind, &ended.Outcome, ended.Batches)
 	switch {
+	case kind == protocol.KindNonce && ended.Outcome.Refusal == refusal.SenderRecovering:
+		return ended.Outcome.NextNonce(), err
 	case err != nil:
 		return nil, err
 	case result == nil && ended.Tag.isLimited:

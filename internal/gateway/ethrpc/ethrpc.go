@@ -78,7 +78,8 @@ type Backend interface {
 	SendBundle(ctx context.Context, params []*fastjson.Value) (jsonrpc.Start, error)
 	// Balance returns an address's balance on a chain after all open promises, which is what a request may spend.
 	Balance(ctx context.Context, chain int, address common.Address) (*uint256.Int, error)
-	// Nonce returns the sender's next nonce on a chain, counting open promises.
+	// Nonce returns the sender's next nonce on a chain, counting open promises. If one of those may have missed its
+	// block, it returns that nonce and refusal.SenderRecovering.
 	Nonce(ctx context.Context, chain int, sender common.Address) (uint64, error)
 	// LatestReceipt returns the receipt of a transaction's newest promise, or nil if it has no recent one.
 	LatestReceipt(ctx context.Context, txHash common.Hash) (*promise.Receipt, error)

@@ -142,7 +142,7 @@ func (s *pendingSend) explain(a answer) answer {
 // nonceIsPromised reports whether an open leg has the transaction's nonce. That leg may be the transaction itself.
 func (s *pendingSend) nonceIsPromised() bool {
 	next, err := s.backend.Nonce(s.ctx, s.chain, s.tx.From)
-	return err == nil && s.tx.Nonce < next
+	return (err == nil || errors.Is(err, refusal.SenderRecovering)) && s.tx.Nonce < next
 }
 
 // explainSpentNonce returns the error for a refused transaction whose nonce is spent. A refusal invites signing again,

@@ -288,19 +288,13 @@ func (b *Book) closeBatch(batch *Batch, decisions *Decisions) *Decisions {
 
 // decide answers a query, or decides a request for a promise.
 func (b *Book) decide(e *Entry, r *protocol.Request, batch *Batch) Decision {
-	switch {
-	case r.Kind == protocol.KindPromise:
+	switch r.Kind {
+	case protocol.KindPromise:
 		return b.orEarlierPromise(r, b.decideNew(e, r, batch))
-	case r.Kind == protocol.KindReceipt: // Only the archive can answer a query for a receipt.
-		return b.orEarlierPromise(r, Decision{})
-	case int(r.Chain) >= len(b.chains):
-		return Decision{Refusal: refusal.UnknownChain}
-	case !b.chains[r.Chain].hasTrueAccounts():
-		return Decision{Refusal: refusal.Unavailable}
-	case r.Kind == protocol.KindBalance:
-		return Decision{Chain: r.Chain, Amount: b.chains[r.Chain].pendingBalance(r.Sender)}
+	case protocol.KindReceipt:
+		return b.answerReceiptQuery(r)
 	}
-	return Decision{Chain: r.Chain, Number: b.chains[r.Chain].nextNonce(r.Sender)}
+	return b.answerAccountQuery(r)
 }
 
 // judge returns the refusal that a request would get now, if any. If there is none, b.plan describes the promise, which
@@ -406,6 +400,7 @@ func (b *Book) override(epoch promise.Epoch, o *Override) {
 		clear(c.recovering)
 		c.senders.Clear()
 		c.credits.Clear()
+		c.doubtfulCredits = nil
 		c.Budget.Open = exposure{}
 	}
 	b.broken = brokenRequests{}

@@ -28,6 +28,9 @@ type chain struct {
 	blocks []*block
 	// credits sums the values of open legs by recipient, as far as block.summed says.
 	credits flatmap.Map[common.Address, uint256.Int]
+	// doubtfulCredits counts the open legs with a value whose sender is recovering, by recipient. It is nil until a query
+	// needs it, and again once another sender is recovering, or none is.
+	doubtfulCredits map[common.Address]int
 	// recipientGas is the gas that each recipient has used in the last of blocks.
 	recipientGas flatmap.Map[common.Address, uint64]
 	// maxRecipientGas is the largest value in recipientGas.
@@ -214,7 +217,20 @@ func (c *chain) markRecovering(address common.Address) {
 	if s := c.senders.Open(&address); !s.recovering {
 		s.recovering = true
 		c.recovering[address] = struct{}{}
+		c.doubtfulCredits = nil
 	}
+}
+
+func (c *chain) endRecovery(address common.Address) {
+	delete(c.recovering, address)
+	if len(c.recovering) == 0 {
+		c.doubtfulCredits = nil
+	}
+}
+
+func (c *chain) isRecovering(address common.Address) bool {
+	_, found := c.recovering[address]
+	return found
 }
 
 // applyFinality records which legs of the newly final blocks were included. The cleanup closes the legs later.
@@ -272,9 +288,12 @@ func (c *chain) closeLeg() *leg {
 	if b.Closed < b.summed {
 		c.closeCredit(&l.to, &value)
 	}
+	if c.doubtfulCredits != nil && !value.IsZero() && c.isRecovering(l.from) {
+		c.doubtfulCredits[l.to]--
+	}
 	if s := c.senders.Open(&l.from); s.legs == 1 {
 		if s.recovering {
-			delete(c.recovering, l.from)
+			c.endRecovery(l.from)
 		}
 		c.senders.Delete(&l.from)
 	} else {

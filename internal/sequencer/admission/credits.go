@@ -44,3 +44,18 @@ func (c *chain) pendingBalance(address common.Address) *uint256.Int {
 	s, _ := c.senders.Get(&address)
 	return new(minus(*credits.Add(&credits, &account.Balance), &s.debit))
 }
+
+// hasDoubtfulCredit reports whether an open leg of a recovering sender pays an address.
+func (c *chain) hasDoubtfulCredit(address common.Address) bool {
+	if c.doubtfulCredits == nil && len(c.recovering) > 0 {
+		c.doubtfulCredits = map[common.Address]int{}
+		for _, b := range c.blocks {
+			for position := b.Closed; position < b.legs.count; position++ {
+				if l := b.legs.at(position); l.value != [2]uint64{} && c.isRecovering(l.from) {
+					c.doubtfulCredits[l.to]++
+				}
+			}
+		}
+	}
+	return c.doubtfulCredits[address] > 0
+}

@@ -220,7 +220,7 @@ func (b *Book) decideAgain(e *Entry, w *waiter, batch *Batch) (Decision, cause) 
 		return next.refusal(decision, refusal.Unavailable), cause{}
 	case next.State != ended || decision.Refusal != refusal.None:
 		return decision, next
-	case b.isOutOfTime(w): // Its gateway has given up.
+	case b.isOutOfTime(w), b.isOutOfBlocks(w):
 		return Decision{Refusal: refusal.Unavailable}, cause{}
 	}
 	for i, last := range w.LastBlocks {

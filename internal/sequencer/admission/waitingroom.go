@@ -57,16 +57,21 @@ type savedWaiter struct {
 type waiter struct {
 	savedWaiter
 	request protocol.Request
+	// ids are those under which clients look the request up: its own, and that of each leg alone with the zero salt.
+	ids []common.Hash
 }
 
 // newWaiter copies the request, so that the waiter does not keep the request's whole entry in memory.
 func newWaiter(saved savedWaiter, r *protocol.Request) *waiter {
-	w := &waiter{saved, *r}
+	w := &waiter{saved, *r, []common.Hash{r.ID}}
 	w.request.Txs = slices.Clone(r.Txs)
 	for i := range w.request.Txs {
 		tx := &w.request.Txs[i]
 		_ = tx.Parse(bytes.Clone(tx.Raw)) // The same bytes have been parsed before.
 		tx.Hash, tx.From = r.Txs[i].Hash, r.Txs[i].From
+		if id := promise.RequestID([]common.Hash{tx.Hash}, common.Hash{}); !slices.Contains(w.ids, id) {
+			w.ids = append(w.ids, id)
+		}
 	}
 	return w
 }
@@ -160,6 +165,8 @@ func (o occupancy) plus(count int, r *protocol.Request) occupancy {
 type waitingRoom struct {
 	all      queue
 	byOrigin map[protocol.Origin]*waiter
+	// byID has each waiter under all its IDs.
+	byID map[common.Hash]queue
 	// gaps has the waiters in the state forGap, and lines has all others.
 	gaps  map[gap]queue
 	lines map[line]queue
@@ -174,7 +181,7 @@ type waitingRoom struct {
 func newWaitingRoom() waitingRoom {
 	return waitingRoom{
 		byOrigin: map[protocol.Origin]*waiter{}, gaps: map[gap]queue{}, lines: map[line]queue{},
-		lined: map[account]int{}, byClient: map[uint32]occupancy{},
+		lined: map[account]int{}, byClient: map[uint32]occupancy{}, byID: map[common.Hash]queue{},
 	}
 }
 
@@ -211,6 +218,9 @@ func (room *waitingRoom) hasRoomFor(r *protocol.Request) bool {
 func (room *waitingRoom) add(w *waiter) {
 	room.all = room.all.with(w)
 	room.byOrigin[w.request.Origin] = w
+	for _, id := range w.ids {
+		room.byID[id] = room.byID[id].with(w)
+	}
 	room.occupy(1, &w.request)
 }
 
@@ -244,6 +254,9 @@ func (room *waitingRoom) set(w *waiter, next cause) {
 	case ended:
 		room.all = room.all.without(w)
 		delete(room.byOrigin, w.request.Origin)
+		for _, id := range w.ids {
+			removeFrom(room.byID, id, w)
+		}
 		room.occupy(-1, &w.request)
 	}
 }

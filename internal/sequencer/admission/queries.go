@@ -1,0 +1,55 @@
+package admission
+
+import (
+	"slices"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+)
+
+// This file answers queries. A client acts on the answer, so where the book has reason to doubt one, it gives a refusal
+// that passes with the doubt. No promise depends on anything here.
+
+// answerReceiptQuery leaves the answer to the archive, unless the request waits. "No receipt", or that of a broken
+// promise, would then make its sender pay again.
+func (b *Book) answerReceiptQuery(r *protocol.Request) Decision {
+	mayBePromised := func(w *waiter) bool { return (r.AnySalt || w.request.ID == r.ID) && !b.hasLostANonce(w) }
+	switch {
+	case !slices.ContainsFunc(b.waiting.byID[r.ID], mayBePromised):
+		return b.orEarlierPromise(r, Decision{})
+	case r.AnySalt:
+		return Decision{Refusal: refusal.Unavailable}
+	}
+	return b.orEarlierPromise(r, Decision{Refusal: refusal.Unavailable})
+}
+
+// hasLostANonce reports whether a leg that is not in doubt has taken one of a waiting request's nonces.
+func (b *Book) hasLostANonce(w *waiter) bool {
+	for i := range w.request.Txs {
+		tx, c := &w.request.Txs[i], b.chainOf(&w.request, i)
+		if tx.Nonce < c.nextNonce(tx.From) && !c.isRecovering(tx.From) {
+			return true
+		}
+	}
+	return false
+}
+
+// answerAccountQuery gives a pending nonce or balance, unless that counts a leg which may have missed its block. The
+// chain and the oracles tell clients of a miss before the book has closed the leg.
+func (b *Book) answerAccountQuery(r *protocol.Request) Decision {
+	if int(r.Chain) >= len(b.chains) {
+		return Decision{Refusal: refusal.UnknownChain}
+	}
+	switch c := b.chains[r.Chain]; {
+	case !c.hasTrueAccounts():
+		return Decision{Refusal: refusal.Unavailable}
+	case c.isRecovering(r.Sender):
+		return Decision{Refusal: refusal.SenderRecovering, Chain: r.Chain, Number: c.nextNonce(r.Sender)}
+	case r.Kind == protocol.KindNonce:
+		return Decision{Chain: r.Chain, Number: c.nextNonce(r.Sender)}
+	case c.hasDoubtfulCredit(r.Sender):
+		return Decision{Refusal: refusal.Unavailable}
+	default:
+		return Decision{Chain: r.Chain, Amount: c.pendingBalance(r.Sender)}
+	}
+}

@@ -1,0 +1,83 @@
+package admission
+
+import (
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+func TestPendingNeverCountsALegThatMayHaveMissed(t *testing.T) {
+	w := newWalletRig(t)
+	nonceOf := func(a byte) *protocol.Request {
+		return &protocol.Request{Kind: protocol.KindNonce, Sender: common.Address{a}}
+	}
+	balanceOf := func(a byte) *protocol.Request {
+		return &protocol.Request{Kind: protocol.KindBalance, Sender: common.Address{a}}
+	}
+	expect := func(a byte, nonce, balance uint64) {
+		t.Helper()
+		n, b := w.ask(nonceOf(a)), w.ask(balanceOf(a))
+		if n.Refusal != refusal.None || b.Refusal != refusal.None || n.Number != nonce || b.Amount.Uint64() != balance {
+			t.Fatalf("account %d has %+v and %+v, want %d and %d", a, n, b, nonce, balance)
+		}
+	}
+	const fee = 21_000 * gwei
+	for _, from := range []byte{1, 3, 5} {
+		w.promised(spend{from: from, to: from + 1, value: uint256.NewInt(100)})
+	}
+	// Block 5 is due. The chain first lacks its last leg, and then also one that it had acknowledged.
+	for _, held := range []byte{2, 1} {
+		w.windows[ferrow].Due, w.windows[ferrow].Held = 5, []protocol.Cursor{{Block: 5, Next: promise.Position(held)}}
+		sender := 2*held + 1
+		w.refused(refusal.SenderRecovering, nonceOf(sender))
+		w.refused(refusal.SenderRecovering, balanceOf(sender))
+		w.refused(refusal.Unavailable, balanceOf(sender+1))
+		expect(1, 1, 1e18-100-fee)
+		expect(2, 0, 1e18+100)
+	}
+	w.finalize(ferrow, protocol.Inclusion{Block: 5, End: 1})
+	expect(1, 1, 1e18-100-fee)
+	expect(2, 0, 1e18+100)
+	for a := byte(3); a <= 6; a++ {
+		expect(a, 0, 1e18)
+	}
+}
+
+func TestALookUpDoesNotDenyARequestThatWaits(t *testing.T) {
+	w := newWalletRig(t)
+	finalize := w.credit()
+	bundle, gap := w.call(onCredit, spend{chain: quay, from: 2}), w.call(spend{from: 3, nonce: 1})
+	lookUp := func(anySalt bool, hashes ...common.Hash) *protocol.Request {
+		return &protocol.Request{Kind: protocol.KindReceipt, ID: promise.RequestID(hashes, common.Hash{}), AnySalt: anySalt}
+	}
+	byID := lookUp(false, bundle.Txs[0].Hash, bundle.Txs[1].Hash)
+	w.send(bundle, gap)
+	w.expect("waits waits")
+	w.refused(refusal.Unavailable, byID)
+	w.refused(refusal.Unavailable, lookUp(true, bundle.Txs[1].Hash))
+	w.refused(refusal.Unavailable, lookUp(true, gap.Txs[0].Hash))
+	finalize()
+	w.pass(gapWaitMs)
+	if w.ask(byID).Batch == nil {
+		t.Fatal("the bundle's receipt is not found")
+	}
+	if d := w.ask(lookUp(true, gap.Txs[0].Hash)); d.Batch != nil || d.Refusal != refusal.None {
+		t.Fatalf("a refused transaction gives %+v", d)
+	}
+}
+
+func TestBlocksThatCloseDuringAWaitAreNotCalledFull(t *testing.T) {
+	w := newWalletRig(t)
+	finalize := w.credit()
+	r := w.call(onCredit)
+	r.MaxBlocksAhead = 1
+	w.send(r)
+	w.windows[ferrow].First = 7
+	finalize()
+	w.expect("unavailable")
+}
