@@ -143,6 +143,8 @@ type Slot struct {
 	Time time.Time
 	// ClosedUntil is the time up to which the blocks that seal were then closed to new requests.
 	ClosedUntil time.Time
+	// OpenSince is a time by which the last of those blocks had certainly closed.
+	OpenSince time.Time
 }
 
 // Slots returns each chain's open block.
@@ -153,6 +155,7 @@ func (c *Client) Slots(ctx context.Context) (slots []Slot, err error) {
 		MinGasPrice, SuggestedGasPrice hexutil.Uint64
 		MaxPenalty                     hexutil.Big
 		TimeMs, ClosedUntilMs          hexutil.Uint64
+		OpenSinceMs                    hexutil.Uint64
 	}
 	m := method{name: "keelhaul_slots", ifUnanswered: ErrUnavailable, limits: []limit{{"slots", slotTurns}}}
 	err = c.gateways.call(ctx, m, &in)
@@ -167,6 +170,7 @@ func (c *Client) Slots(ctx context.Context) (slots []Slot, err error) {
 			MaxPenalty:        s.MaxPenalty.ToInt(),
 			Time:              time.UnixMilli(int64(s.TimeMs)),
 			ClosedUntil:       time.UnixMilli(int64(s.ClosedUntilMs)),
+			OpenSince:         time.UnixMilli(int64(s.OpenSinceMs)),
 		})
 	}
 	return slots, err

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/keelhaul/keelhaul/promise"
@@ -23,16 +24,29 @@ func (r *clockReading) timeAt(moment time.Time) time.Time {
 	return r.slots[0].Time.Add(moment.Sub(r.arrived))
 }
 
-// openBlockAt returns the first block of a slot's chain that has not closed at a moment.
+// openBlockAt returns the first block of a slot's chain that has not closed at a moment. For a moment before OpenSince
+// the cut-off is not known, so only the blocks that had sealed count as closed.
 func (r *clockReading) openBlockAt(n *Network, slot Slot, moment time.Time) promise.BlockNumber {
 	closedUntil := slot.ClosedUntil.Add(moment.Sub(r.arrived))
+	if then := r.timeAt(moment); then.Before(slot.OpenSince) && then.Before(closedUntil) {
+		closedUntil = then
+	}
 	sinceGenesis := max(0, closedUntil.Sub(n.Seal(promise.Leg{ChainID: slot.ChainID})))
 	return promise.BlockNumber(sinceGenesis/n.Slot) + 1
 }
 
-// readClock returns a reading that is younger than clockTTL.
-func (c *Client) readClock(ctx context.Context) (*clockReading, error) {
-	if known := c.clock.Load(); known != nil && time.Since(known.arrived) < clockTTL {
+// expectsCutoff reports whether a block of one of the chains is due to close between the reading and a moment. Only a
+// new reading can say that it did.
+func (r *clockReading) expectsCutoff(n *Network, chainIDs []uint64, moment time.Time) bool {
+	return slices.ContainsFunc(r.slots, func(slot Slot) bool {
+		return slices.Contains(chainIDs, slot.ChainID) && r.openBlockAt(n, slot, moment) > r.openBlockAt(n, slot, r.arrived)
+	})
+}
+
+// readClock returns a reading that is younger than clockTTL, and tells which blocks of the chains were open at a call.
+func (c *Client) readClock(ctx context.Context, chainIDs []uint64, called time.Time) (*clockReading, error) {
+	known := c.clock.Load()
+	if known != nil && time.Since(known.arrived) < clockTTL && !known.expectsCutoff(c.Network(), chainIDs, called) {
 		return known, nil
 	}
 	reading, err := c.fetchShared(ctx, "keelhaul_slots", func(ctx context.Context) (any, error) {

@@ -49,6 +49,8 @@ const (
 	// nonceTurns is how many of the requestTurns may go to the pending nonces of one chain. These are retried while the
 	// chain's accounts are imported, and must then leave turns for the other chains.
 	nonceTurns = 32
+	// earlyTurns is how many of the requestTurns may go to requests that name a first block, and may wait for it.
+	earlyTurns = 32
 	// readTurns is how many reads of the record or of the chains, and reports of conflicts, are under way at once.
 	readTurns = 32
 	// chainTurns is how many of the readTurns may go to one chain, and streamTurns how many to streams of events.

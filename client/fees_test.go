@@ -124,7 +124,7 @@ func (m *market) pipeline(t *testing.T) *Pipeline {
 // sendTogether sends a request for each call, all in one JSON-RPC batch. The value of each call is its index.
 func sendTogether(p *Pipeline, calls ...Call) (errs []error) {
 	p.mu.Lock()
-	p.running = true // This makes Send only queue the requests.
+	p.isDispatchDue = true // This makes Send only queue the requests.
 	p.mu.Unlock()
 	var futures []*Future
 	for i, call := range calls {
@@ -132,7 +132,7 @@ func sendTogether(p *Pipeline, calls ...Call) (errs []error) {
 		call.Value = big.NewInt(int64(i))
 		futures = append(futures, p.Send(Options{}, call))
 	}
-	p.run()
+	p.dispatch()
 	for _, future := range futures {
 		_, err := future.Wait()
 		errs = append(errs, err)

@@ -50,6 +50,10 @@ func (o *Options) blocksAhead() uint64 {
 	return min(cmp.Or(o.MaxBlocksAhead, genesis.DefaultBlocksAhead), genesis.MaxBlocksAhead)
 }
 
+func (o *Options) namesFirstBlock() bool {
+	return slices.ContainsFunc(o.Blocks, func(r BlockRange) bool { return r.Min > 0 })
+}
+
 // hasSameLimits reports whether two options limit a request's blocks and time alike.
 func (o *Options) hasSameLimits(other *Options) bool {
 	return o.MaxBlocksAhead == other.MaxBlocksAhead && slices.Equal(o.Blocks, other.Blocks) &&
@@ -66,7 +70,7 @@ func (c *Client) AbsoluteOptions(ctx context.Context, o Options, called time.Tim
 	if o.MaxBlocksAhead == 0 && o.ExpiresIn == 0 {
 		return o, nil
 	}
-	clock, err := c.readClock(ctx)
+	clock, err := c.readClock(ctx, chainIDs, called)
 	if err != nil {
 		return o, err
 	}

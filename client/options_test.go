@@ -85,7 +85,6 @@ func TestRelativeOptionsCountFromTheCallOnTheSequencersClock(t *testing.T) {
 		asked, want Options
 	}{
 		{499, Options{MaxBlocksAhead: 1}, Options{Blocks: []BlockRange{{1, 0, 501}}}},
-		{500, Options{MaxBlocksAhead: 1}, Options{Blocks: []BlockRange{{1, 0, 502}}}},
 		{-2000, Options{MaxBlocksAhead: 1}, Options{Blocks: []BlockRange{{1, 0, 500}}}}, // The first gateway was silent.
 		{0, Options{MaxBlocksAhead: 99}, Options{Blocks: []BlockRange{{1, 0, 508}}}},
 		{0, Options{MaxBlocksAhead: 2, Blocks: []BlockRange{{1, 503, 0}}}, Options{Blocks: []BlockRange{{1, 503, 504}}}},
@@ -97,6 +96,28 @@ func TestRelativeOptionsCountFromTheCallOnTheSequencersClock(t *testing.T) {
 		test.want.MaxBlocksAhead = test.asked.MaxBlocksAhead
 		if err != nil || !got.hasSameLimits(&test.want) {
 			t.Errorf("%+v became %+v (%v), want %+v", test.asked, got, err, test.want)
+		}
+	}
+}
+
+func TestACutOffThatMovesNeverGivesALaterBlock(t *testing.T) {
+	seal := network.Seal(promise.Leg{BlockNumber: 501})
+	before := func(ms time.Duration) time.Time { return seal.Add(-ms * time.Millisecond) }
+	for name, test := range map[string]struct {
+		reading Slot
+		called  time.Duration // after the reading
+	}{
+		"it was due before the call, but has receded": {Slot{Time: before(2000), ClosedUntil: before(500)}, time.Second},
+		"it has jumped since the call": {
+			Slot{Time: before(1000), ClosedUntil: before(-1900), OpenSince: before(1100)}, -500 * time.Millisecond,
+		},
+	} {
+		c, arrived := clientOf(newTimedGateway(t, nil).url), time.Now().Add(-max(0, test.called))
+		test.reading.ChainID = 1
+		c.clock.Store(&clockReading{arrived, []Slot{test.reading}})
+		got, err := c.AbsoluteOptions(t.Context(), Options{MaxBlocksAhead: 1}, arrived.Add(test.called), 1)
+		if err != nil || len(got.Blocks) != 1 || got.Blocks[0].Max > 501 {
+			t.Errorf("%s: got %v, %v", name, got.Blocks, err)
 		}
 	}
 }

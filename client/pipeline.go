@@ -6,7 +6,9 @@ import (
 	"context"
 	"crypto/ecdsa"
 	"fmt"
+	"maps"
 	"math/big"
+	"slices"
 	"sync"
 	"time"
 
@@ -50,13 +52,12 @@ type Call struct {
 	MaxGasPrice uint64
 }
 
-// A Pipeline assigns nonces to the requests of one key, signs them, and sends them in the order of Send. Requests that
-// are queued while one JSON-RPC batch is under way are sent together in the next. Nothing else should use the key while
-// the Pipeline does.
+// A Pipeline assigns nonces to the requests of one key, signs them, and sends those of each chain in the order of Send.
+// Requests that are queued while a JSON-RPC batch is under way on one of their chains are sent together in the next.
+// Nothing else should use the key while the Pipeline does.
 //
 // A request that is refused as underpriced is signed again at a higher price, and is sent again together with the later
-// requests on its chains. Requests on other chains may overtake it meanwhile. A call keeps its nonce, so at most one of
-// its signatures can be included in a block.
+// requests on its chains. A call keeps its nonce, so at most one of its signatures can be included in a block.
 //
 // No call is ever signed with a second nonce, because a gateway may still hold the first signature and both could be
 // included. So when a request is finally refused, the requests right behind it on its chains end in ErrNonceTooHigh,
@@ -69,18 +70,20 @@ type Pipeline struct {
 	client *Client
 	ctx    context.Context
 	key    *ecdsa.PrivateKey
-	// nonces holds the next nonce for each chain ID. Only the goroutine of run uses it.
-	nonces map[uint64]uint64
 
 	mu    sync.Mutex
 	queue []*Future
-	// running is true while a goroutine is in run.
-	running bool
+	// busy names the chains that have a batch under way.
+	busy []string
+	// nonces holds the next nonce for each chain. A batch takes those of its chains along.
+	nonces map[string]uint64
+	// isDispatchDue is true while a call of dispatch is about to look at the queue.
+	isDispatchDue bool
 }
 
 // Pipeline returns a pipeline that works until ctx ends.
 func (c *Client) Pipeline(ctx context.Context, key *ecdsa.PrivateKey) *Pipeline {
-	return &Pipeline{client: c, ctx: ctx, key: key, nonces: map[uint64]uint64{}}
+	return &Pipeline{client: c, ctx: ctx, key: key, nonces: map[string]uint64{}}
 }
 
 // A Future is a request that has been queued, and will end in a receipt or an error.
@@ -122,9 +125,9 @@ func (p *Pipeline) Send(options Options, calls ...Call) *Future {
 		return future
 	}
 	p.queue = append(p.queue, future)
-	if !p.running {
-		p.running = true
-		go p.run()
+	if !p.isDispatchDue && !future.usesAny(p.busy) {
+		p.isDispatchDue = true
+		go p.dispatch()
 	}
 	return future
 }
@@ -156,32 +159,61 @@ func cloneAmount(amount *big.Int) *big.Int {
 	return new(big.Int).Set(amount)
 }
 
-// run signs and sends the queued requests, one JSON-RPC batch at a time, until the queue is empty.
-func (p *Pipeline) run() {
-	for batch := p.takeBatch(); len(batch) > 0; batch = p.takeBatch() {
-		var signed []*Future
-		// If no gateway tells a nonce, the rest of the batch fails with the same error, and does not wait again.
-		var outage error
-		for _, future := range batch {
-			if outage != nil {
-				future.err = outage
-				continue
-			}
-			future.request.Txs, future.err = p.sign(future.calls)
-			if future.err == nil {
-				signed = append(signed, future)
-			} else if isTransient(future.err) {
-				outage = future.err
+// dispatch starts the batches that need not wait.
+func (p *Pipeline) dispatch() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.isDispatchDue = false
+	var batches []*batch
+	batches, p.queue = splitIntoBatches(p.queue, p.busy)
+	for _, b := range batches {
+		p.busy, b.nonces = append(p.busy, b.chains...), map[string]uint64{}
+		for _, chain := range b.chains {
+			if nonce, known := p.nonces[chain]; known {
+				b.nonces[chain] = nonce
+				delete(p.nonces, chain)
 			}
 		}
-		p.promiseWithRepricing(signed)
-		for _, future := range batch {
-			if future.err != nil {
-				clear(p.nonces)
-			}
-			close(future.done)
+		go func() {
+			p.send(b)
+			p.finish(b)
+			p.dispatch()
+		}()
+	}
+}
+
+// send signs a batch's requests, and gets the outcome of each.
+func (p *Pipeline) send(b *batch) {
+	var signed []*Future
+	// If no gateway tells a nonce, the rest of the batch fails with the same error, and does not wait again.
+	var outage error
+	for _, future := range b.requests {
+		if outage != nil {
+			future.err = outage
+			continue
+		}
+		future.request.Txs, future.err = p.sign(future.calls, b.nonces)
+		if future.err == nil {
+			signed = append(signed, future)
+		} else if isTransient(future.err) {
+			outage = future.err
 		}
 	}
+	p.promiseWithRepricing(signed)
+}
+
+// finish ends a batch's requests, and frees its chains. After a failure, their nonces must be asked for again.
+func (p *Pipeline) finish(b *batch) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, future := range b.requests {
+		if future.err != nil {
+			clear(b.nonces)
+		}
+		close(future.done)
+	}
+	maps.Copy(p.nonces, b.nonces)
+	p.busy = slices.DeleteFunc(p.busy, func(chain string) bool { return slices.Contains(b.chains, chain) })
 }
 
 // promiseWithRepricing asks for promises until no request is left that is underpriced and may pay more. Each round
@@ -212,26 +244,9 @@ func (p *Pipeline) signAgain(future *Future, floors map[uint64]uint64) {
 	}
 }
 
-// takeBatch removes the next JSON-RPC batch of requests from the queue. If the queue is empty, it records that run has
-// ended.
-func (p *Pipeline) takeBatch() (batch []*Future) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	count := 0
-	for size := 0; count < min(len(p.queue), maxBatch) && size < maxBatchBytes; count++ {
-		for _, call := range p.queue[count].calls {
-			size += len(call.Data)
-		}
-	}
-	batch = p.queue[:count]
-	p.queue = p.queue[count:]
-	p.running = count > 0
-	return batch
-}
-
 // sign signs the calls of one request. It uses up a nonce for each call, or no nonce at all if it fails.
-func (p *Pipeline) sign(calls []Call) (txs []*types.Transaction, err error) {
-	taken := map[uint64]uint64{}
+func (p *Pipeline) sign(calls []Call, nonces map[string]uint64) (txs []*types.Transaction, err error) {
+	taken := map[string]uint64{}
 	for _, call := range calls {
 		chain, ok := p.client.Network().Chain(call.Chain)
 		if !ok {
@@ -241,22 +256,22 @@ func (p *Pipeline) sign(calls []Call) (txs []*types.Transaction, err error) {
 		if err := call.checkTip(chain); err != nil {
 			return nil, err
 		}
-		if _, known := p.nonces[chain.ChainID]; !known {
+		if _, known := nonces[call.Chain]; !known {
 			next, err := p.client.Nonce(p.ctx, chain.Name, crypto.PubkeyToAddress(p.key.PublicKey))
 			if err != nil {
 				return nil, err
 			}
-			p.nonces[chain.ChainID] = next
+			nonces[call.Chain] = next
 		}
-		tx, err := p.signCall(call, chain, p.nonces[chain.ChainID]+taken[chain.ChainID], 0)
+		tx, err := p.signCall(call, chain, nonces[call.Chain]+taken[call.Chain], 0)
 		if err != nil {
 			return nil, err
 		}
 		txs = append(txs, tx)
-		taken[chain.ChainID]++
+		taken[call.Chain]++
 	}
-	for chainID, count := range taken {
-		p.nonces[chainID] += count
+	for chain, count := range taken {
+		nonces[chain] += count
 	}
 	return txs, nil
 }

@@ -36,12 +36,12 @@ func TestAnEqualCallIsAnotherTransaction(t *testing.T) {
 func TestSendCopiesItsArguments(t *testing.T) {
 	m := &market{minimum: flat(baseFee), suggested: baseFee}
 	p := m.pipeline(t)
-	p.running = true // This makes Send only queue the request.
+	p.isDispatchDue = true // This makes Send only queue the request.
 	amount, data := big.NewInt(1), []byte{1}
 	future := p.Send(Options{MinPenalty: amount}, Call{Chain: "ferrow", Value: amount, Tip: amount, Data: data})
 	amount.SetInt64(1e18)
 	data[0] = 2
-	p.run()
+	p.dispatch()
 	_, err := future.Wait()
 	if tx := future.Txs()[0]; err != nil || tx.Value().Int64() != 1 || pricePaid(tx) != baseFee+1 || tx.Data()[0] != 1 {
 		t.Errorf("sent %d wei at the price %d with the data %x: %v", tx.Value(), pricePaid(tx), tx.Data(), err)

@@ -89,6 +89,9 @@ func (c *Client) promiseAll(ctx context.Context, requests []*Future) {
 		return
 	}
 	m := method{name: "keelhaul_promise", ifUnanswered: ErrOutcomeUnknown, mayRunLate: true, limits: []limit{requestLimit}}
+	if slices.ContainsFunc(sent, func(f *Future) bool { return f.request.namesFirstBlock() }) {
+		m.limits = []limit{{"early requests", earlyTurns}, requestLimit}
+	}
 	c.gateways.callAll(ctx, m, calls)
 	lookups, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()

@@ -114,6 +114,7 @@ func (g *gateway) slotsMethod(ctx context.Context, p jsonrpc.Params) (any, error
 			"maxPenalty":        slot.MaxPenalty.Hex(),
 			"timeMs":            hexutil.Uint64(slot.TimeMs),
 			"closedUntilMs":     hexutil.Uint64(slot.ClosedUntilMs),
+			"openSinceMs":       hexutil.Uint64(slot.OpenSinceMs),
 		}
 	}
 	return slots, nil

@@ -81,6 +81,7 @@ func New(network *config.Network, name string, log Log, seed uint64, host Host, 
 	s.windows = &windowChooser{
 		environment: env, keeper: s.keeper, chains: s.chains, settlement: s.settlement,
 		gasPricePeaks: make([]recentPeak, chainCount), firstProposed: make([]promise.BlockNumber, chainCount),
+		lastClosed: make([]closing, chainCount),
 	}
 	s.witnesses = &witnesses{
 		environment: env, keeper: s.keeper, eras: s.eras, settlement: s.settlement,

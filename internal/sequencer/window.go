@@ -34,6 +34,7 @@ type windowChooser struct {
 	// follower.
 	followerBehindAt time.Time
 	gasPricePeaks    []recentPeak // of each chain's suggested gas price
+	lastClosed       []closing    // by chain
 	// firstProposed has, by chain, the furthest first open block that an undecided entry of this replica may bring.
 	firstProposed []promise.BlockNumber
 }
@@ -207,13 +208,27 @@ func (w *windowChooser) openSlot(chain int, commitMargin time.Duration, logIsSta
 	}
 	slot.SuggestedGasPrice = w.gasPricePeaks[chain].observe(w.now, slot.SuggestedGasPrice)
 	closedUntilMs := w.now.Add(w.network.Tuning.Cutoff).UnixMilli()
+	leastClosedUntilMs := closedUntilMs // as if there were no delay, backlog or margin
 	if window.First > 0 {
 		status := w.chains.links[chain].bestStatus(w.now)
+		leastClosedUntilMs = int64(status.ArrivalMs-status.DelayMs) + w.network.Tuning.Cutoff.Milliseconds()
 		lastClosedMs := w.network.Genesis.SealMs(chain, max(w.keeper.book.FirstOpen(chain), window.First)-1)
 		closedUntilMs = max(lastClosedMs, w.closedUntilMs(&status, w.backlogTime(chain, &status), commitMargin))
 	}
 	slot.TimeMs, slot.ClosedUntilMs = uint64(w.now.UnixMilli()), uint64(closedUntilMs)
+	if block := w.network.Genesis.BlockAt(chain, closedUntilMs); block != w.lastClosed[chain].block {
+		closedForMs := max(0, leastClosedUntilMs-w.network.Genesis.SealMs(chain, block))
+		w.lastClosed[chain] = closing{block, slot.TimeMs - uint64(closedForMs)}
+	}
+	slot.OpenSinceMs = w.lastClosed[chain].byMs
 	return slot
+}
+
+// A closing says that a block had closed by a time. The cut-off moves, so the present one does not tell a client which
+// block was open at its call.
+type closing struct {
+	block promise.BlockNumber
+	byMs  uint64
 }
 
 // peakSeconds is how long the suggested gas price stays up. The price falls at every cut-off, and whoever fills the

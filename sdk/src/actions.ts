@@ -127,14 +127,14 @@ export function keelhaulActions(config: KeelhaulConfig = {}) {
       getSlots: () => slotReads.take(() => gateways.slots()),
       promise: withReason(async (request) => {
         const clone = { ...cloneRequest(request), calledMs: performance.now() }
-        const [outcome] = (await turns.take(() => gateways.promiseAll([clone]))) as [Outcome<Receipt>]
+        const [outcome] = (await gateways.inTurn([clone], () => gateways.promiseAll([clone]))) as [Outcome<Receipt>]
         if (outcome.error) throw outcome.error
         return outcome.result
       }),
       send: withReason(async ({ calls, account = client.account, ...options }) => {
         const advice = 'send needs a local account; with any other, use sendTransaction and getReceipt'
         if (account?.type !== 'local') throw new KeelhaulError('malformed', advice)
-        const pipeline = pipelines.get(account.address) ?? new Pipeline(gateways, fees, turns, account)
+        const pipeline = pipelines.get(account.address) ?? new Pipeline(gateways, fees, account)
         if (pipelines.size >= forgetAtSize) forgetAtSize = forgetIdle(pipelines)
         pipelines.set(account.address, pipeline)
         return pipeline.send(calls, options)

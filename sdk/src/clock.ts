@@ -24,8 +24,11 @@ export class SequencersClock {
     this.known = undefined
   }
 
-  async read(): Promise<Reading> {
-    if (this.known && performance.now() - this.known.arrivedMs < readingTtlMs) return this.known
+  /** Returns a recent reading that tells which blocks were open at a call. */
+  async read(network: Network, origin: Origin): Promise<Reading> {
+    const { known } = this
+    if (known && performance.now() - known.arrivedMs < readingTtlMs && !expectsCutoff(network, known, origin))
+      return known
     this.pending ??= this.fetchSlots()
       .then((slots) => ({ slots, arrivedMs: performance.now() }))
       .finally(() => {
@@ -44,6 +47,26 @@ export function isRelative({ maxBlocksAhead, expiresInMs }: Options): boolean {
 /** A request's chains, and the `performance.now()` at which it was made. */
 export type Origin = { chainIds: readonly bigint[]; calledMs: number }
 
+/**
+ * Returns the first block of a slot's chain that has not closed at a time after, or before, the slot was read. Before
+ * `openSinceMs` the cut-off is not known, so only the blocks that had sealed count as closed.
+ */
+function openBlockAt(network: Network, slot: Slot, sinceReadingMs: bigint): bigint {
+  const chain = network.chains.find((chain) => chain.chainId === slot.chainId)
+  if (!chain) return 0n
+  const closedUntilMs =
+    slot.timeMs + sinceReadingMs < slot.openSinceMs ? min(slot.timeMs, slot.closedUntilMs) : slot.closedUntilMs
+  return max(0n, closedUntilMs + sinceReadingMs - sealOf(network, chain, 0n)) / network.slotMs + 1n
+}
+
+/** Reports whether a block is due to close between a reading and a call. Only a new reading can say that it did. */
+function expectsCutoff(network: Network, reading: Reading, origin: Origin): boolean {
+  const sinceReadingMs = BigInt(Math.floor(origin.calledMs - reading.arrivedMs))
+  return reading.slots
+    .filter((slot) => origin.chainIds.includes(slot.chainId))
+    .some((slot) => openBlockAt(network, slot, sinceReadingMs) > openBlockAt(network, slot, 0n))
+}
+
 /** Returns the options with `maxBlocksAhead` spelled out in `blocks`, and `expiresInMs` turned into `expiresAtMs`. */
 export function absoluteOptions(network: Network, reading: Reading, origin: Origin, relative: Options): Options {
   const { expiresInMs, ...options } = relative
@@ -54,10 +77,10 @@ export function absoluteOptions(network: Network, reading: Reading, origin: Orig
   }
   if (options.maxBlocksAhead === undefined) return options
   const blocks = [...(options.blocks ?? [])]
-  for (const { chainId, closedUntilMs } of reading.slots) {
-    const chain = network.chains.find((chain) => chain.chainId === chainId)
-    if (!chain || !origin.chainIds.includes(chainId)) continue
-    const open = max(0n, closedUntilMs + sinceReadingMs - sealOf(network, chain, 0n)) / network.slotMs + 1n
+  for (const slot of reading.slots) {
+    const { chainId } = slot
+    const open = openBlockAt(network, slot, sinceReadingMs)
+    if (open === 0n || !origin.chainIds.includes(chainId)) continue
     const i = blocks.findIndex((range) => BigInt(range.chainId) === chainId)
     const range = blocks[i] ?? { chainId }
     const last = max(open, range.min ?? 0n) + blocksAhead(options) - 1n

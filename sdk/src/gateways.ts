@@ -16,6 +16,8 @@ import { type CurrentNetwork, checkFoundReceipt, checkNewReceipt, signerOf } fro
  * those 30 s, a gateway's copy of the list may use up 10 s, this limit 10 s, and the call that follows 10 s.
  */
 const networkTtlMs = 10_000
+/** How many of the client's turns may go to requests that name a first block, and may wait for it. */
+const maxEarlyBatches = 32
 /**
  * How many of the client's turns may go to looking transactions up on their chains. The others stay free, so that a
  * halted chain holds up no promise on another.
@@ -36,6 +38,7 @@ export class Gateways {
   private readonly unresolved = new UnresolvedRequests()
   private readonly clock = new SequencersClock(() => this.slots())
   private readonly lookupTurns = new Turns(maxLookups)
+  private readonly earlyTurns = new Turns(maxEarlyBatches)
 
   constructor(
     private readonly pool: EndpointPool,
@@ -53,6 +56,12 @@ export class Gateways {
       this.pendingRefresh = undefined
     })
     return this.pendingRefresh
+  }
+
+  /** Runs `work`, which sends requests with these options, in one of the client's turns. */
+  inTurn<T>(options: Options[], work: () => Promise<T>): Promise<T> {
+    const namesFirstBlock = options.some(({ blocks }) => blocks?.some((range) => range.min))
+    return namesFirstBlock ? this.earlyTurns.take(() => this.turns.take(work)) : this.turns.take(work)
   }
 
   /**
@@ -115,7 +124,8 @@ export class Gateways {
     let sent = asked
     if (isRelative(asked)) {
       const origin = { chainIds: txs.map(chainIdOf), calledMs }
-      sent = absoluteOptions(this.known as Network, await this.clock.read(), origin, asked)
+      const network = this.known as Network
+      sent = absoluteOptions(network, await this.clock.read(network, origin), origin, asked)
     }
     const firstSentMs = earlier?.firstSentMs ?? (isNew ? Date.now() : 0)
     return { firstSentMs, asked, sent, haveOtherLimits: earlier !== undefined }

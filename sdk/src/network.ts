@@ -96,6 +96,8 @@ export type Slot = {
   timeMs: bigint
   /** The blocks that seal by this time were then closed to new requests. */
   closedUntilMs: bigint
+  /** A time by which the last of those blocks had certainly closed. */
+  openSinceMs: bigint
 }
 
 /** Reads one entry of the result of `keelhaul_slots`. */
@@ -110,5 +112,6 @@ export function parseSlot(slot: Wire<Slot>): Slot {
     maxPenalty: BigInt(slot.maxPenalty),
     timeMs: BigInt(slot.timeMs),
     closedUntilMs: BigInt(slot.closedUntilMs),
+    openSinceMs: BigInt(slot.openSinceMs),
   }
 }

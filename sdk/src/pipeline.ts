@@ -5,7 +5,7 @@ import { type Fees, mayPay, type Pricing, uniqueFees, withHeadroom } from './fee
 import type { Gateways } from './gateways.js'
 import type { Rollup } from './network.js'
 import { cloneOptions, type Options, refuseUnknown } from './options.js'
-import { pacer, type Turns } from './pacing.js'
+import { pacer } from './pacing.js'
 import { maxLegs, type Receipt } from './receipt.js'
 
 /** The most requests that may wait in a pipeline. */
@@ -39,38 +39,42 @@ type Queued = {
   reject(error: unknown): void
 }
 
+/** Requests that are linked by their chains, and the number of hex digits in their call data. */
+type Batch = { requests: Queued[]; chains: Set<string>; dataSize: number }
+
 /** A call with its nonce, and its latest signature and price. */
 type SignedCall = { call: Call; chain: Rollup; nonce: number; price: bigint; tx: Hex }
 
 type SignedRequest = Queued & { signed: SignedCall[] }
 
 /**
- * Assigns nonces to one account's requests, signs them and sends them in order. Requests that are queued while one
- * JSON-RPC batch is under way are sent together in the next.
+ * Assigns nonces to one account's requests, signs them and sends those of each chain in order. Requests that are queued
+ * while a JSON-RPC batch is under way on one of their chains are sent together in the next. A request may wait in the
+ * sequencers' book for seconds, so requests share a batch, or wait for one, only if nonces link them.
  *
  * A request that is refused as underpriced is signed again at a higher price, and is sent again together with the later
- * requests on its chains. Requests on other chains may overtake it meanwhile. A call keeps its nonce, so at most one of
- * its signatures can be included in a block. No call is ever signed with a second nonce, because a gateway may still
- * hold the first signature and both could be included.
+ * requests on its chains. A call keeps its nonce, so at most one of its signatures can be included in a block. No call
+ * is ever signed with a second nonce, because a gateway may still hold the first signature and both could be included.
  *
  * Every request gets transactions of its own, so an equal call is another payment, even if it gets the same nonce.
  */
 export class Pipeline {
-  private readonly queue: Queued[] = []
+  private queue: Queued[] = []
   private nonces = new Map<string, number>()
   /** The chains whose nonces date from before the pipeline was last idle, when the account may have sent otherwise. */
   private outdated = new Set<string>()
-  private running = false
+  /** The chains that have a batch under way. */
+  private readonly busy = new Set<string>()
+  private isDispatchDue = false
 
   constructor(
     private readonly gateways: Gateways,
     private readonly fees: Fees,
-    private readonly turns: Turns,
     private readonly account: LocalAccount,
   ) {}
 
   get isIdle(): boolean {
-    return !this.running
+    return this.busy.size === 0 && this.queue.length === 0
   }
 
   send(calls: readonly Call[], options: Options): Promise<Receipt> {
@@ -78,34 +82,38 @@ export class Pipeline {
       if (this.queue.length === maxQueued)
         throw new KeelhaulError('overloaded', 'the pipeline is full; wait for earlier requests')
       const calledMs = performance.now()
-      this.queue.push({ calls: cloneCalls(calls), options: cloneOptions(options), calledMs, resolve, reject })
-      if (!this.running) queueMicrotask(() => this.run())
-      this.running = true
+      const queued = { calls: cloneCalls(calls), options: cloneOptions(options), calledMs, resolve, reject }
+      if (this.isIdle) this.outdated = new Set(this.nonces.keys())
+      this.queue.push(queued)
+      if (this.isDispatchDue || usesAny(queued, this.busy)) return
+      this.isDispatchDue = true
+      queueMicrotask(() => this.dispatch())
     })
   }
 
-  private async run() {
-    this.outdated = new Set(this.nonces.keys())
-    while (this.queue.length > 0) {
-      const batch = this.takeBatch()
-      const sent = this.turns.take(() => this.sendBatch(batch))
-      await sent.catch((error) => {
-        this.nonces.clear()
-        for (const queued of batch) queued.reject(error)
-      })
-    }
-    this.running = false
+  /** Starts the batches that need not wait. */
+  private dispatch() {
+    this.isDispatchDue = false
+    const { batches, rest } = splitIntoBatches(this.queue, this.busy)
+    this.queue = rest
+    for (const batch of batches) void this.run(batch)
   }
 
-  private takeBatch(): Queued[] {
-    let count = 0
-    let size = 0
-    for (const { calls } of this.queue) {
-      if (count === maxBatch || size >= maxBatchData) break
-      for (const { data = '' } of calls) size += data.length
-      count++
-    }
-    return this.queue.splice(0, count)
+  private async run({ requests, chains }: Batch) {
+    for (const chain of chains) this.busy.add(chain)
+    const options = requests.map((queued) => queued.options)
+    const sent = this.gateways.inTurn(options, () => this.sendBatch(requests))
+    await sent.catch((error) => {
+      for (const queued of requests) this.fail(queued, error)
+    })
+    for (const chain of chains) this.busy.delete(chain)
+    this.dispatch()
+  }
+
+  /** Rejects a request. The nonces on its chains must then be asked for again. */
+  private fail(request: Queued, error: unknown) {
+    for (const { chain } of request.calls) this.nonces.delete(chain)
+    request.reject(error)
   }
 
   private async sendBatch(batch: Queued[]) {
@@ -162,8 +170,7 @@ export class Pipeline {
         again.push(request)
         for (const { chain } of request.signed) chainsWithGap.add(chain.chainId)
       } else {
-        this.nonces.clear()
-        request.reject(outcome.error)
+        this.fail(request, outcome.error)
       }
     }
     return again
@@ -210,6 +217,38 @@ export class Pipeline {
     const tx = await this.account.signTransaction({ chainId, nonce, to, value, data, gas, ...fees })
     return { call, chain, nonce, price, tx }
   }
+}
+
+/**
+ * Returns the batches that can be sent while the busy chains have one under way, and the requests that must wait. No two
+ * batches share a chain.
+ */
+function splitIntoBatches(queue: Queued[], busy: Set<string>): { batches: Batch[]; rest: Queued[] } {
+  const blocked = new Set(busy)
+  const rest: Queued[] = []
+  let batches: Batch[] = []
+  for (const queued of queue) {
+    const chains = queued.calls.map((call) => call.chain)
+    const linked = batches.filter((batch) => usesAny(queued, batch.chains))
+    const count = linked.reduce((sum, batch) => sum + batch.requests.length, 0)
+    const dataSize = linked.reduce((sum, batch) => sum + batch.dataSize, 0)
+    if (usesAny(queued, blocked) || count >= maxBatch || dataSize >= maxBatchData) {
+      for (const chain of chains) blocked.add(chain)
+      rest.push(queued)
+      continue
+    }
+    batches = batches.filter((batch) => !linked.includes(batch))
+    batches.push({
+      requests: [...linked.flatMap((batch) => batch.requests), queued],
+      chains: new Set([...linked.flatMap((batch) => [...batch.chains]), ...chains]),
+      dataSize: queued.calls.reduce((sum, { data = '' }) => sum + data.length, dataSize),
+    })
+  }
+  return { batches, rest }
+}
+
+function usesAny({ calls }: Queued, chains: Set<string>): boolean {
+  return calls.some((call) => chains.has(call.chain))
 }
 
 /** Returns a copy of the calls. It refuses a request that could make a gateway refuse the whole JSON-RPC batch. */

@@ -91,6 +91,7 @@ class Market {
           suggestedGasPrice: this.suggested,
           timeMs: 0n,
           closedUntilMs: 0n,
+          openSinceMs: 0n,
           maxPenalty: 9n,
         },
       ],
@@ -229,6 +230,7 @@ test('slots have prices', async (t) => {
     suggestedGasPrice: 8n,
     timeMs: 0n,
     closedUntilMs: 0n,
+    openSinceMs: 0n,
     maxPenalty: 9n,
   }
   assert.deepEqual(await keelhaul.getSlots(), [slot])

@@ -3,7 +3,7 @@ import { type TestContext, test } from 'node:test'
 import { checkReceipt, keelhaulActions, type Network, type Options, requestId, serializeReceipt } from '@keelhaul/sdk'
 import { createClient, http, keccak256, zeroAddress, zeroHash } from 'viem'
 import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
-import { absoluteOptions } from '../src/clock.js'
+import { absoluteOptions, SequencersClock } from '../src/clock.js'
 import { scripted, serveMethods, sign } from './support.js'
 
 const account = privateKeyToAccount(generatePrivateKey())
@@ -36,6 +36,7 @@ const slots = network.chains.map(({ chainId }) => ({
   ...{ chainId, openBlock: 41n, gasLeft: 0n, accepting: true, minGasPrice: 0n, suggestedGasPrice: 0n, maxPenalty: 0n },
   timeMs: 700_000n,
   closedUntilMs: genesisTimeMs + 81_500n,
+  openSinceMs: 0n,
 }))
 
 /** Returns a client of a gateway that answers requests with `answer`, and the copies that this gateway has got. */
@@ -67,6 +68,34 @@ test("relative options count from the call, on the sequencers' clock", () => {
     const got = absoluteOptions(network, { slots, arrivedMs: 0 }, { chainIds: [1n], calledMs }, asked)
     assert.deepEqual({ ...got, maxBlocksAhead: 0 }, { ...wanted, maxBlocksAhead: 0 })
   }
+})
+
+test('a cut-off that moves never gives a later block', async () => {
+  const timeMs = genesisTimeMs + 81_000n
+  const jumped = slots.map((s) => ({ ...s, timeMs, closedUntilMs: timeMs + 2900n, openSinceMs: timeMs - 100n }))
+  const origin = { chainIds: [1n], calledMs: -500 }
+  const { blocks } = absoluteOptions(network, { slots: jumped, arrivedMs: 0 }, origin, { maxBlocksAhead: 1 })
+  assert.deepEqual(blocks, [{ chainId: 1n, max: 41n }])
+
+  // A cut-off that was due may have receded, so it takes a new reading.
+  const clock = new SequencersClock(async () => slots)
+  const first = await clock.read(network, origin)
+  assert.notEqual(await clock.read(network, { ...origin, calledMs: first.arrivedMs + 501 }), first)
+})
+
+test('a request that is not answered holds up none on another chain', async (t) => {
+  let isHeld = true
+  const url = await serveMethods(t, {
+    keelhaul_network: () => network,
+    keelhaul_slots: () => slots,
+    eth_getTransactionCount: () => '0x0',
+    keelhaul_promise: ({ blocks }: Options) => (blocks && isHeld ? 'unavailable' : 'block_full'),
+  })
+  const { keelhaul } = createClient({ account, transport: http(url) }).extend(keelhaulActions())
+  const held = keelhaul.send({ calls: [{ chain: '1', to: zeroAddress }], blocks: [{ chainId: 1n, min: 43n }] })
+  await assert.rejects(keelhaul.send({ calls: [{ chain: '2', to: zeroAddress }] }), { reason: 'block_full' })
+  isHeld = false
+  await assert.rejects(held, { reason: 'block_full' })
 })
 
 test('retries keep their limits, and expiry is final', async (t) => {

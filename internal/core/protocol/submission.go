@@ -56,12 +56,13 @@ type OpenSlot struct {
 	OpenBlock         promise.BlockNumber `pb:"1"`
 	GasLeft           uint64              `pb:"2"`
 	Accepting         bool                `pb:"3"`
-	MinGasPrice       uint64              `pb:"4"` // admits a plain transfer to a recipient that is not in demand
-	SuggestedGasPrice uint64              `pb:"5"` // admits a transfer to any recipient, with room for the price to rise
-	MaxPenalty        uint256.Int         `pb:"6"` // the largest penalty on sale
-	CommitCursor      Cursor              `pb:"7"` // the end of the chain's promised legs; not in keelhaul_slots
-	TimeMs            uint64              `pb:"8"` // the leader's clock, by which requests expire
-	ClosedUntilMs     uint64              `pb:"9"` // at TimeMs, the blocks that seal by this time are past their cut-off
+	MinGasPrice       uint64              `pb:"4"`  // admits a plain transfer to a recipient that is not in demand
+	SuggestedGasPrice uint64              `pb:"5"`  // admits a transfer to any recipient, with room for the price to rise
+	MaxPenalty        uint256.Int         `pb:"6"`  // the largest penalty on sale
+	CommitCursor      Cursor              `pb:"7"`  // the end of the chain's promised legs; not in keelhaul_slots
+	TimeMs            uint64              `pb:"8"`  // the leader's clock, by which requests expire
+	ClosedUntilMs     uint64              `pb:"9"`  // at TimeMs, the blocks that seal by this time are past their cut-off
+	OpenSinceMs       uint64              `pb:"10"` // a time by which the last of those blocks had certainly closed
 }
 
 // Submit carries one frame of requests. Within a session, the leader accepts frames only in the order 0, 1, 2 and so

@@ -70,14 +70,3 @@ func TestALookUpDoesNotDenyARequestThatWaits(t *testing.T) {
 		t.Fatalf("a refused transaction gives %+v", d)
 	}
 }
-
-func TestBlocksThatCloseDuringAWaitAreNotCalledFull(t *testing.T) {
-	w := newWalletRig(t)
-	finalize := w.credit()
-	r := w.call(onCredit)
-	r.MaxBlocksAhead = 1
-	w.send(r)
-	w.windows[ferrow].First = 7
-	finalize()
-	w.expect("unavailable")
-}

@@ -275,7 +275,7 @@ func TestMaxBlocksAheadCountsFromTheArrival(t *testing.T) {
 	w.send(r)
 	w.windows[ferrow].First++
 	finalize()
-	w.expect("block_full")
+	w.expect("unavailable")
 }
 
 func TestNoWaitOutlastsAnOutageInWhichTheBooksClockStoodStill(t *testing.T) {

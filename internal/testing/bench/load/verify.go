@@ -116,7 +116,7 @@ func (g *Generator) checkSignature(receipt *promise.Receipt) error {
 		known = &signedBatch{batch, signature, sync.OnceValue(func() error {
 			signer, err := g.domain.Signer(batch, signature)
 			if err == nil && !slices.Contains(g.run.Genesis.Signers, signer) {
-				err = fmt.Errorf("the batch from sequence %d is signed by %s, who is no signer",
+				err = fmt.Errorf("the batch from sequence %d is signed by %s, who is no signer of the genesis",
 					batch.FirstSequence, signer)
 			}
 			return err
