@@ -18,7 +18,16 @@ A reading is used for 2 s, and only by calls that set `maxBlocksAhead` or a rela
 once, so it errs towards the earlier block. With the SDK's clock set 20 s ahead, 298 of 300 two-chain bundles for the next
 block were promised, on a busy machine, and 2 got `expired`. The review's script now gets `expired`.
 
-If the cut-off jumps between the reading and the call, a retry can still get a later block than the one that was open.
+That was not enough, because the cut-off moves between a reading and a call (bug 633). One that recedes keeps a block open
+beyond what an earlier reading predicts, and one that jumps makes a later reading place the closing too early.
+
+| option | verdict |
+| --- | --- |
+| Always assume the least cut-off. | Safe, but every call would get `expired` while a follower catches up, and blocks close 3 s early. Not built. |
+| The request names the time of its call, and the book remembers when blocks closed. | Exact, but a new rule and new state in the book. Not built. |
+| **The leader says since when the block is open, and a client predicts no cut-off.** | Chosen. It costs one more reading a slot for each chain in use. 299 of 300 two-chain bundles were promised, and 1 got `expired`. |
+
+A gateway still extends the leader's last heartbeat by its age, which is normally under 25 ms.
 
 ## When `expired` is final
 

@@ -48,6 +48,16 @@ promised transactions landed, and none of the 45 refused ones. 1,000 transaction
 - At first a sender always waited for the verdict on its missed leg. With settlement paused, that turned
   `sender_recovering` into `outcome_unknown`, and a fault test failed. It now waits only while settlement makes blocks.
 
+- We overlooked who else sees a wait. A look-up called a waiting transaction unknown (bug 631), and one waiting request
+  held up its whole pipeline (bug 632). The request for another chain now takes 27 ms in Go, where it expired after 6 s.
+
+## Queries in doubt
+
+A client hears of a missed leg up to a second before the book closes it (bug 630). A gateway could hold every pending read
+until the book has the chain's latest block, but that would slow all wallets for a rare event. The book could leave the leg
+out, but an unacknowledged leg may still land. So it refuses just the accounts that a recovering sender's legs touch. In 12
+rounds of reads and resends right after a verdict, 9 of them `broken`, every answer was exact or a refusal that passes.
+
 ## Expiry
 
 `expired` must be final although leaders' clocks differ. A book that kept the highest time of any entry would let one

@@ -8,7 +8,7 @@ Many from 175 on were caused by an earlier fix, or were left over by one. The nu
 A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
 [known issues](../../docs/known-issues.md) say what remains of the others. `go test ./docs -rewrite` writes this index.
 
-Of 504 bugs, 454 are fixed, 11 are limits, 32 are partly fixed and 7 are open.
+Of 510 bugs, 460 are fixed, 11 are limits, 32 are partly fixed and 7 are open.
 
 | number | bug | state |
 | --- | --- | --- |
@@ -516,3 +516,9 @@ Of 504 bugs, 454 are fixed, 11 are limits, 32 are partly fixed and 7 are open.
 | 521 | [A replica on an empty disk that lists only itself leads alone](521-lone-replica-on-an-empty-disk.md) | fixed |
 | 540 | [A member of a new Raft group that loses its checkpoint replays its log from the genesis](540-new-group-replays-from-the-genesis.md) | fixed |
 | 541 | [A member on a new machine, whose file lists no other member, founds a second record](541-lone-member-founds-a-second-record.md) | fixed |
+| 630 | [`pending` counts a leg that its sender has seen to miss](630-pending-counts-a-missed-leg.md) | fixed |
+| 631 | [A transaction that waits in the book reads as null, and then lands](631-waiting-transaction-reads-as-null.md) | fixed |
+| 632 | [A request that waits in the book holds up its client's unrelated requests](632-waiting-request-holds-up-its-client.md) | fixed |
+| 633 | ["Next block only" gets a later block when the cut-off moves](633-next-block-after-the-cut-off-moves.md) | fixed |
+| 634 | [Blocks that close during a wait are called full](634-closed-blocks-called-full.md) | fixed |
+| 635 | [`exposure_limit` gives advice that does nothing in a batch](635-exposure-limit-gives-useless-advice.md) | fixed |
