@@ -33,7 +33,8 @@ type finality struct {
 	posted   promise.BlockNumber // the last block that was sent to settlement's leader
 	postedAt time.Time           // when that block was sent
 
-	oldSince time.Time // since when every status has lacked something that the chain knows, or zero
+	heightOnDisk uint64    // a settlement height that the disk had noted when the chain started
+	oldSince     time.Time // since when every status has lacked something that the chain knows, or zero
 
 	relay        string    // the follower that passed on the answer to the newest question
 	relayedAt    time.Time // when it did
@@ -62,6 +63,7 @@ func (c *Chain) requestSettlementStatus(now time.Time) {
 	f.askedAt = now
 	want := &protocol.WantSettlementStatus{
 		ViaFollowers: !f.hearsLeader(now), SentMs: uint64(now.UnixMilli()), WithProof: c.proofWanted.Swap(false),
+		Seen: max(f.height, f.heightOnDisk),
 	}
 	for _, member := range f.members {
 		c.net.Send(member, want)

@@ -24,6 +24,9 @@ func Run(ctx context.Context, n *node.Node) error {
 		return err
 	}
 	p := &process{Chain: New(&n.Net.Topology, state, n.Transport, store), disk: store, rules: state.rules()}
+	if marks := store.ages.marks; len(marks) > 0 {
+		p.finality.heightOnDisk = marks[len(marks)-1].Height
+	}
 	p.publish()
 	p.registerMetrics(n)
 	n.Status = p.status

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 )
 
 // The members' anchors keep settlement from going back. If the anchors went back too, as in a snapshot of whole machines,
@@ -47,6 +48,20 @@ func (v *settlementView) knownExtent() extent {
 		}
 	}
 	return known
+}
+
+// highestSeen returns the highest settlement block that this replica knows of. After a start the book is at its
+// checkpoint, so the rest of the log counts too. A status there is true even if its entry was never committed.
+func (v *settlementView) highestSeen() uint64 {
+	if v.heightInLog == nil {
+		v.heightInLog = new(uint64)
+		for _, data := range v.Replica.Unapplied() {
+			if entry, err := admission.DecodeEntry(data); err == nil && entry.Settlement != nil {
+				*v.heightInLog = max(*v.heightInLog, entry.Settlement.Height)
+			}
+		}
+	}
+	return max(*v.heightInLog, v.knownExtent()[0])
 }
 
 // A rollbackCheck finds out whether settlement has lost a part of the record. It begins with a status that lacks

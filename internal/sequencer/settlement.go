@@ -31,6 +31,8 @@ type settlementView struct {
 	awaited awaitedStatement
 
 	rollback rollbackCheck
+	// heightInLog is the highest settlement block that the log had when the replica started, or nil until it is needed.
+	heightInLog *uint64
 }
 
 // askIfDue asks for the status in each slowHeartbeatInterval, and more often while something waits for the answer.
@@ -49,6 +51,7 @@ func (v *settlementView) askIfDue() {
 func (v *settlementView) ask(request *protocol.EraRequest) {
 	want := &protocol.WantSettlementStatus{
 		Eras:         request,
+		Seen:         v.highestSeen(),
 		ViaFollowers: v.now.Sub(v.directStatusAt) >= protocol.RelayAfter,
 		SentMs:       uint64(v.now.UnixMilli()),
 		WithProof:    v.rollback.known != nil,

@@ -21,8 +21,9 @@ import (
 const testimonyLifetime = time.Second
 
 const (
-	silentWitnessWarning = "not serving: a node that may know a later promise does not answer; start it, or use keelhaul admin override"
-	laterPromiseWarning  = "not serving: others know a later promise; if no other sequencer leads, restore the newest disk or use keelhaul admin override"
+	silentWitnessWarning    = "not serving: a node that may know a later promise does not answer; start it, or use keelhaul admin override"
+	silentSettlementWarning = "not serving: a node that may know a later promise does not answer; settlement needs a leader, so see what its members report"
+	laterPromiseWarning     = "not serving: others know a later promise; if no other sequencer leads, restore the newest disk or use keelhaul admin override"
 )
 
 // witnesses decides whether this replica may win a unanimous election.
@@ -93,9 +94,9 @@ func (w *witnesses) keepTestimony(m *protocol.Testimony) {
 // haveAllAnswered reports whether every witness has answered, and logs a warning if the wait is long. Settlement's
 // answer is the status that issues the era, which it made after every replica had started.
 func (w *witnesses) haveAllAnswered() bool {
-	silent := ""
+	silent, warning := "", silentWitnessWarning
 	if _, isIssued := w.eras.issuedEra(); !isIssued {
-		silent = "settlement"
+		silent, warning = "settlement", silentSettlementWarning
 	}
 	for chain, at := range w.answeredAt {
 		if silent == "" && w.now.Sub(at) > testimonyLifetime && !w.isClosedSinceBook(chain) {
@@ -103,8 +104,8 @@ func (w *witnesses) haveAllAnswered() bool {
 		}
 	}
 	if silent != "" && w.now.Sub(w.askingSince) > warningInterval {
-		w.warn(silentWitnessWarning, "silent", silent)
-		w.noteProblem(silentWitnessWarning + "; the node is " + silent)
+		w.warn(warning, "silent", silent)
+		w.noteProblem(warning + "; the node is " + silent)
 	}
 	return silent == ""
 }

@@ -1,6 +1,7 @@
 package settlement
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -17,7 +18,7 @@ import (
 // While a majority of the members runs, it has every committed entry, and a member that starts is suspect until it has
 // them too. When most members have restarted, the best log wins a unanimous election (see raftlog). That log has every
 // committed entry only if the disks have lost none. So the members tell each other what their disks can vouch for, and
-// checkElection decides whether the vote counts.
+// checkElection decides whether the vote counts. So do the other nodes; see witnesses.go.
 
 const (
 	reportInterval = 100 * time.Millisecond
@@ -58,19 +59,17 @@ func checkElection(reports map[string]*protocol.DiskReport, reach uint64) error 
 // An electorate is what a member knows of every member's disk. It keeps the member from winning an election that could
 // lose a final block, keeps it suspect until its record is whole and is the leader's, and stops it at a fork.
 type electorate struct {
-	name   string
-	peers  []*peerDisk
-	own    *ownDisk
-	log    *raftlog.Replica
-	store  *verdictstore.Store
-	net    protocol.Sender
-	logger *slog.Logger
+	name      string
+	peers     []*peerDisk
+	own       *ownDisk
+	witnesses *witnesses
+	log       *raftlog.Replica
+	store     *verdictstore.Store
+	net       protocol.Sender
+	logger    *slog.Logger
 
 	lastAtStart uint64 // the record's last block when the member started
 	reportedAt  time.Time
-	// hasWitness is set once another node has spoken to this one, which the transport allows only if both list the same
-	// members. Without one, a new machine whose file lists no other member would found a second record.
-	hasWitness bool
 
 	blockedBy error     // why no leader can be elected, or nil
 	warnAt    time.Time // when to tell the operator of blockedBy
@@ -90,9 +89,10 @@ type peerDisk struct {
 }
 
 func newElectorate(
-	name string, peers []string, own *ownDisk, log *raftlog.Replica, store *verdictstore.Store, net protocol.Sender,
+	name string, peers []string, own *ownDisk, witnesses *witnesses,
+	log *raftlog.Replica, store *verdictstore.Store, net protocol.Sender,
 ) *electorate {
-	e := &electorate{name: name, own: own, log: log, store: store, net: net, logger: log.Log}
+	e := &electorate{name: name, own: own, witnesses: witnesses, log: log, store: store, net: net, logger: log.Log}
 	for _, peer := range peers {
 		e.peers = append(e.peers, &peerDisk{name: peer})
 	}
@@ -104,9 +104,8 @@ func newElectorate(
 
 // receive must see each message before the log does, so that no vote counts with the report of an earlier incarnation.
 func (e *electorate) receive(from string, message any) {
-	switch message.(type) {
-	case *protocol.DiskReport, *protocol.WantSettlementStatus:
-		e.hasWitness = true
+	if want, isQuestion := message.(*protocol.WantSettlementStatus); isQuestion && e.witnesses.hear(from, want.Seen) {
+		e.reportedAt = time.Time{} // An election may be waiting for just this node.
 	}
 	i := slices.IndexFunc(e.peers, func(p *peerDisk) bool { return p.name == from })
 	if i < 0 {
@@ -152,16 +151,26 @@ func (e *electorate) flush(now time.Time) {
 	for _, report := range reports {
 		isNewNetwork = isNewNetwork && report.IsEmpty
 	}
-	if (isNewNetwork && e.hasWitness) || e.log.CaughtUp() {
+	isFounded := isNewNetwork && e.witnesses.check(now, 0) == nil
+	if isFounded || e.log.CaughtUp() {
 		e.own.noteComplete()
 	}
 	err := errAwaitsReports
 	if hasAll {
-		err = checkElection(reports, own.Reach)
+		err = e.check(now, reports, own.Reach)
 	}
 	e.log.SetLogInDoubt(err != nil)
 	e.steerLeadership()
-	e.noteProblem(now, reports, hasAll && !isNewNetwork)
+	e.noteProblem(now, reports, hasAll && !isFounded)
+}
+
+// check returns why a member whose log reaches the given block may not win a unanimous election, or nil.
+func (e *electorate) check(now time.Time, reports map[string]*protocol.DiskReport, reach uint64) error {
+	byDisks, byWitnesses := checkElection(reports, reach), e.witnesses.check(now, reach)
+	if reach == 0 { // Only the witnesses can tell whether empty disks are a loss, or a new network.
+		return cmp.Or(byWitnesses, byDisks)
+	}
+	return cmp.Or(byDisks, byWitnesses)
 }
 
 // compare compares a peer's record with this one. The member stops if it differs from the leader's.
@@ -214,7 +223,7 @@ func (e *electorate) noteProblem(now time.Time, reports map[string]*protocol.Dis
 				reach = max(reach, report.Reach)
 			}
 		}
-		e.blockedBy = checkElection(reports, reach)
+		e.blockedBy = e.check(now, reports, reach)
 	}
 	switch {
 	case e.blockedBy == nil:

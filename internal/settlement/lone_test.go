@@ -1,7 +1,6 @@
 package settlement
 
 import (
-	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -9,9 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
-	"github.com/keelhaul/keelhaul/internal/platform/transport"
 )
 
 func TestANewMemberThatListsOnlyItselfFoundsARecordOnlyIfAnotherNodeAgrees(t *testing.T) {
@@ -19,7 +16,7 @@ func TestANewMemberThatListsOnlyItselfFoundsARecordOnlyIfAnotherNodeAgrees(t *te
 	c := newCluster(t)
 	c.agree()
 	c.stop(everyone...)
-	withThree, dir := c.Network, t.TempDir()
+	dir := t.TempDir()
 	must(t, os.CopyFS(dir, os.DirFS(c.Dir)))
 	path := filepath.Join(dir, config.TopologyFile)
 	text, err := os.ReadFile(path)
@@ -38,18 +35,9 @@ func TestANewMemberThatListsOnlyItselfFoundsARecordOnlyIfAnotherNodeAgrees(t *te
 		anchors, _ := os.ReadDir(c.path("anchors"))
 		return len(anchors) > 0
 	}
-	askUntil := func(network *config.Network, isDone func() bool) {
-		sequencer, err := transport.New(network, "sequencer-1", slog.New(slog.DiscardHandler))
-		must(t, err)
-		defer sequencer.Close()
-		c.until("the member has made a block", func() bool {
-			sequencer.Send("settlement-1", new(protocol.WantSettlementStatus))
-			return isDone()
-		})
-	}
-	began := time.Now()
-	if askUntil(withThree, func() bool { return time.Since(began) > 4*electionTimeout }); hasPublished() {
+	if time.Sleep(4 * electionTimeout); hasPublished() { // The witnesses so far list three members.
 		t.Fatal("the member has made a block alone")
 	}
-	askUntil(c.Network, hasPublished)
+	c.testify()
+	c.until("the member has made a block", hasPublished)
 }

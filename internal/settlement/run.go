@@ -79,7 +79,7 @@ func Run(ctx context.Context, n *node.Node) error {
 		return errors.Join(err, store.Close())
 	}
 	member := NewMember(n.Net, n.Name, machine, log, n.Transport)
-	electorate := newElectorate(n.Name, peers, own, log, store, n.Transport)
+	electorate := newElectorate(n.Name, peers, own, newWitnesses(&n.Net.Topology, time.Now()), log, store, n.Transport)
 	queries := query.ForMember(n.Net.Genesis, store)
 
 	queries.ProveWith(func(ctx context.Context) (uint64, error) { return findEnd(ctx, n, member) })

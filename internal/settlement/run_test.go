@@ -46,6 +46,7 @@ type cluster struct {
 	stops map[string]func()
 	// unpublished is the first statement that publish does not have, or 0 if it has all.
 	unpublished atomic.Uint64
+	seen        atomic.Uint64 // the block that the witnesses report
 }
 
 func newCluster(t *testing.T) *cluster { return newClusterWithBlocksOf(t, 50) }
@@ -68,6 +69,7 @@ func newClusterWithBlocksOf(t *testing.T, blockMs int64) *cluster {
 	c.Network, err = config.Create(t.TempDir(), g, topology)
 	must(t, err)
 	t.Cleanup(func() { c.stop(everyone...) })
+	c.testify()
 	c.start(everyone...)
 	return c
 }

@@ -85,6 +85,8 @@ type WantSettlementStatus struct {
 	WithProof bool `pb:"4"`
 	// Eras may come from a sequencer. A later status shows the result, so the sender repeats it until one does.
 	Eras *EraRequest `pb:"5"`
+	// Seen is the highest settlement block that the sender knows of. No log that ends earlier wins a unanimous election.
+	Seen uint64 `pb:"6"`
 }
 
 // RelayAfter is how long a node goes without a status from settlement's leader before it sets ViaFollowers.
