@@ -28,8 +28,9 @@ this premise ends once settlement is never restored.
 Settlement holds the list of paused chains too. Without it, an empty log would undo every pause, which the old override
 did only if the pause's entry was lost.
 
-A chain's basis that lies beyond the counter is provably false, and could be ignored. We still stay down on it. A chain
-that lies could as well be silent (bug 36), and an honest one may be the last sign that settlement went back unnoticed.
+A chain's report that lies beyond the counter is false, unless settlement has gone back unnoticed. We first stayed down on
+it always. An independent review showed that every later restart then needed another override (bug 670). So only a
+network's first log stays down on it.
 
 ## The import, measured
 

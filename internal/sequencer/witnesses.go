@@ -84,11 +84,30 @@ func (w *witnesses) handleAnswer(chain int, highest protocol.HighestSequence) {
 // keepTestimony notes a chain's answer, if the witnesses are being asked. At other times the trusted replicas hold
 // every promise, and a faulty chain must not be able to stop them.
 func (w *witnesses) keepTestimony(m *protocol.Testimony) {
-	if !w.askingSince.IsZero() && int(m.Chain) < len(w.answeredAt) {
-		w.answeredAt[m.Chain] = w.now
-		w.basis = w.basis.Max(m.Basis)
-		w.Replica.RaiseWatermark(uint64(m.Sequence))
+	if w.askingSince.IsZero() || int(m.Chain) >= len(w.answeredAt) {
+		return
 	}
+	if w.isBeyondSettlement(&m.HighestSequence) && w.log.Era > 0 {
+		if _, isIssued := w.eras.issuedEra(); isIssued { // Only then is settlement's status known to be recent.
+			w.answeredAt[m.Chain] = w.now
+		}
+		return
+	}
+	w.answeredAt[m.Chain] = w.now
+	w.basis = w.basis.Max(m.Basis)
+	w.Replica.RaiseWatermark(uint64(m.Sequence))
+}
+
+// isBeyondSettlement reports whether settlement's status leaves no room for an answer. Either the chain is faulty, or
+// settlement has gone back. A network's first log stays down for that. No override could pass such an answer, so once
+// the operator has ordered one, the answer is ignored.
+func (w *witnesses) isBeyondSettlement(answer *protocol.HighestSequence) bool {
+	known := &w.eras.known
+	next := known.Override.NextSequence
+	if status := w.settlement.status; status != nil {
+		next = max(next, status.Accepted+1)
+	}
+	return protocol.EraOf(answer.Basis.Term) > known.Last || answer.Sequence >= next+protocol.MaxUnrecorded
 }
 
 // haveAllAnswered reports whether every witness has answered, and logs a warning if the wait is long. Settlement's
