@@ -63,8 +63,8 @@ func (o *outcome) lacksBlocks() bool {
 func (w *world) insist(r rule, n *node, what string, read func() error) {
 	var err error
 	worked := len(w.judge.violations) > 0 || await(settleLimit, func() bool {
-		if err = read(); err != nil && n.mayFail && n.status().DiskDamaged {
-			w.heal(w.inject(kill, nodes{n}))
+		if err = read(); err != nil {
+			w.restartDamaged(nodes{n})
 		}
 		return err == nil
 	})

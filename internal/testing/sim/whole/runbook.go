@@ -23,7 +23,6 @@ func (w *world) followRunbook() {
 			return
 		}
 		foreign := unready.where(func(n *node) bool { return n.says("empty directory") })
-		damaged := unready.where(func(n *node) bool { return n.status().DiskDamaged })
 		switch {
 		case len(foreign) > 0:
 			w.heal(w.inject(replacement("new disk", func(*node) *memfs.FS { return memfs.New() }), foreign))
@@ -31,10 +30,19 @@ func (w *world) followRunbook() {
 			w.recover(false)
 		case slices.ContainsFunc(unready, func(n *node) bool { return n.says("admin override") }):
 			w.override()
-		case len(damaged) > 0:
-			w.heal(w.inject(kill, damaged))
+		default:
+			w.restartDamaged(unready)
 		}
 	}
+}
+
+// restartDamaged restarts the nodes that have found damage (G24), and reports whether there were any.
+func (w *world) restartDamaged(suspects nodes) bool {
+	damaged := suspects.where(func(n *node) bool { return n.hasLostData && n.status().DiskDamaged })
+	if len(damaged) > 0 {
+		w.heal(w.inject(kill, damaged))
+	}
+	return len(damaged) > 0
 }
 
 // says reports whether the node's latest process has logged some advice, or an earlier one has ended with it.

@@ -63,7 +63,11 @@ func (w *world) settle() bool {
 	if len(w.judge.violations) > 0 {
 		return false
 	}
-	if unready := w.nodes.awaitReady(settleLimit); len(unready) > 0 {
+	unready := w.nodes.awaitReady(settleLimit)
+	if w.restartDamaged(unready) {
+		unready = w.nodes.awaitReady(settleLimit)
+	}
+	if len(unready) > 0 {
 		w.judge.violate(comesBack, "%v are not ready", unready)
 	} else if problem := w.users.awaitService(reopenLimit); problem != nil {
 		w.judge.violate(comesBack, "every node is ready, but: %v", problem)

@@ -24,6 +24,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"regexp"
 	"strconv"
 	"time"
 
@@ -131,10 +132,13 @@ type output struct {
 
 func (s story) of(name string) *output { return &output{story: s, name: name} }
 
+// nodeAttribute can be wrong, because all simulated processes share slog's default logger.
+var nodeAttribute = regexp.MustCompile(` node=\S+`)
+
 func (o *output) Write(text []byte) (int, error) {
 	for line := range bytes.Lines(text) {
 		if _, entry, isLogged := bytes.Cut(line, []byte(" level=")); isLogged {
-			line = bytes.Replace(entry, []byte(" node="+o.name), nil, 1)
+			line = nodeAttribute.ReplaceAll(entry, nil)
 		}
 		// A replica that waits for its peers logs such lines many times a second.
 		if !bytes.Contains(line, []byte("raft: ")) || bytes.Contains(line, []byte("became leader")) {
