@@ -191,7 +191,7 @@ func (w *world) judgeChain(chain *node, final *outcome) {
 			nonces[tx.from]++
 			balances[tx.from].Sub(balances[tx.from], tx.Cost())
 			balances[*tx.To()].Add(balances[*tx.To()], tx.Value())
-			w.readBack(chain, tx.Transaction)
+			w.readBack(chain, block.Number, tx.Transaction)
 		}
 	}
 	for _, u := range w.users.all {
@@ -201,10 +201,13 @@ func (w *world) judgeChain(chain *node, final *outcome) {
 	}
 }
 
-func (w *world) readBack(chain *node, tx *types.Transaction) {
+func (w *world) readBack(chain *node, block hexutil.Uint64, tx *types.Transaction) {
 	w.insist(nothingLost, chain, fmt.Sprintf("transaction %s", tx.Hash()), func() error {
 		var raw *hexutil.Bytes
 		err := call(chain.URL(), &raw, "eth_getRawTransactionByHash", tx.Hash())
+		if err == nil && raw == nil && chain.hasLostData {
+			_, err = w.readers.chainBlock(chain, block) // Such a chain knows no hash of a pruned block (G40).
+		}
 		if err == nil && (raw == nil || !bytes.Equal(*raw, must(tx.MarshalBinary()))) {
 			w.judge.violate(nothingLost, "%s denies or garbles its final transaction %s", chain, tx.Hash())
 		}
