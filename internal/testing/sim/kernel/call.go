@@ -63,7 +63,8 @@ func (c *call) dispatch(trap uintptr) (int, error) {
 		return 0, nil
 	case unix.SYS_GETCWD:
 		return copy(c.bytes(0), "/\x00"), nil
-	case unix.SYS_PRLIMIT64, unix.SYS_STATFS, unix.SYS_UNAME, unix.SYS_COPY_FILE_RANGE, unix.SYS_SPLICE, unix.SYS_SENDFILE:
+	case unix.SYS_PRLIMIT64, unix.SYS_STATFS, unix.SYS_UNAME,
+		unix.SYS_COPY_FILE_RANGE, unix.SYS_SPLICE, unix.SYS_SENDFILE:
 		return 0, unix.ENOSYS // The callers can do without.
 	case unix.SYS_SOCKET:
 		return c.newSocket()

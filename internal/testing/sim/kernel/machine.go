@@ -42,8 +42,8 @@ func (k *Kernel) AddMachine(name string, address netip.Addr) *Machine {
 	return m
 }
 
-// CutPower ends the machine's processes and connections without a word to any peer. What it has sent and has not arrived
-// is lost. Each write that was not synced survives with the given probability. The next Start switches the machine on.
+// CutPower ends the machine's processes and connections without a word to any peer, and loses its packets in flight.
+// Each write that was not synced survives with the given probability. The next Start switches the machine on.
 func (m *Machine) CutPower(survival float64) {
 	m.isOff = true
 	for _, s := range m.sockets {

@@ -17,14 +17,15 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 )
 
 //go:embed simulation.go.txt
 var addedToRuntime string
 
-// An edit replaces old with new in a file of the standard library. In new, $0 stands for old.
-type edit struct{ file, old, new string }
+// An Edit replaces Old with New, in which $0 stands for Old. A relative File is one of the standard library.
+type Edit struct{ File, Old, New string }
 
 const redirectCall = `$0
 	if runtime.SimIsInProcess() {
@@ -42,7 +43,7 @@ func simSorted(children map[canceler]struct{}) []canceler {
 }
 `
 
-var edits = []edit{
+var edits = []Edit{
 	// Nothing may depend on real time: no preemption, no returning of memory, and no finalizers.
 	{"runtime/proc.go", "newm(sysmon, nil, -1)", ""},
 	{"runtime/mgc.go", "go bgscavenge(c)", "scavenger.init(); c <- 1"},
@@ -58,7 +59,11 @@ var edits = []edit{
 	{"runtime/rand.go", "func rand() uint64 {", "$0\n if simIsSeeded() { return simRandom() }"},
 	{"runtime/select.go", "cheaprandn(uint32(norder + 1))", "randn(uint32(norder + 1))"},
 	{"runtime/time.go", "t.rand = cheaprand()", "t.rand = uint32(simRandom())"},
-	{"runtime/proc.go", "randomizeScheduler && next && randn(2) == 0", "next && gp.bubble != nil && simRandom()%2 == 0"},
+	{
+		"runtime/proc.go",
+		"randomizeScheduler && next && randn(2) == 0",
+		"next && gp.bubble != nil && simRandom()%2 == 0",
+	},
 	{"runtime/vgetrandom_linux.go", "(ret int, supported bool) {", "$0\n if true { return -1, false }"},
 
 	// A node's status has its process ID, whose length would change the timing of packets.
@@ -108,8 +113,8 @@ var edits = []edit{
 }
 
 // Build builds a main package with the tag "simulation", in the empty directory dir, and returns the program's path.
-// The flags are passed on to go build.
-func Build(dir, mainPackage string, flags ...string) (program string, err error) {
+// The planted edits are made too, and the flags are passed on to go build.
+func Build(dir, mainPackage string, planted []Edit, flags ...string) (program string, err error) {
 	installed, err := exec.Command("go", "env", "GOROOT").Output()
 	if err != nil {
 		return "", fmt.Errorf("find Go's sources: %w", err)
@@ -123,13 +128,13 @@ func Build(dir, mainPackage string, flags ...string) (program string, err error)
 		}
 		root = link
 	}
-	index, err := write(dir, filepath.Join(root, "src"))
+	index, err := write(dir, filepath.Join(root, "src"), slices.Concat(edits, planted))
 	if err != nil {
 		return "", err
 	}
 	program = filepath.Join(dir, "simulation")
-	arguments := append([]string{"build", "-overlay", index, "-tags", "simulation", "-buildvcs=false", "-o", program}, flags...)
-	build := exec.Command(filepath.Join(root, "bin", "go"), append(arguments, mainPackage)...)
+	arguments := []string{"build", "-overlay", index, "-tags", "simulation", "-buildvcs=false", "-o", program}
+	build := exec.Command(filepath.Join(root, "bin", "go"), slices.Concat(arguments, flags, []string{mainPackage})...)
 	build.Env = append(os.Environ(), "GOROOT="+root)
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build the simulation: %w\n%s", err, output)
@@ -138,27 +143,29 @@ func Build(dir, mainPackage string, flags ...string) (program string, err error)
 }
 
 // write puts edited copies of the files under sources into dir, and returns the path of the overlay's index.
-func write(dir, sources string) (index string, err error) {
-	texts := map[string]string{"runtime/simulation.go": addedToRuntime}
+func write(dir, sources string, edits []Edit) (index string, err error) {
+	texts := map[string]string{filepath.Join(sources, "runtime/simulation.go"): addedToRuntime}
 	for _, e := range edits {
-		if texts[e.file] == "" {
-			text, err := os.ReadFile(filepath.Join(sources, e.file))
+		file := e.File
+		if !filepath.IsAbs(file) {
+			file = filepath.Join(sources, file)
+		}
+		if texts[file] == "" {
+			text, err := os.ReadFile(file)
 			if err != nil {
 				return "", err
 			}
-			texts[e.file] = string(text)
+			texts[file] = string(text)
 		}
-		if count := strings.Count(texts[e.file], e.old); count != 1 {
-			return "", fmt.Errorf("this Go's %s has %q %d times, not once; adapt that edit in package overlay",
-				e.file, e.old, count)
+		if count := strings.Count(texts[file], e.Old); count != 1 {
+			return "", fmt.Errorf("%s has %q %d times, and not once; adapt that edit", file, e.Old, count)
 		}
-		texts[e.file] = strings.Replace(texts[e.file], e.old, strings.ReplaceAll(e.new, "$0", e.old), 1)
+		texts[file] = strings.Replace(texts[file], e.Old, strings.ReplaceAll(e.New, "$0", e.Old), 1)
 	}
 	replacements := map[string]string{}
 	for file, text := range texts {
-		copied := filepath.Join(dir, strings.ReplaceAll(file, "/", "-"))
-		replacements[filepath.Join(sources, file)] = copied
-		if err := os.WriteFile(copied, []byte(text), 0o644); err != nil {
+		replacements[file] = filepath.Join(dir, fmt.Sprintf("%d-%s", len(replacements), filepath.Base(file)))
+		if err := os.WriteFile(replacements[file], []byte(text), 0o644); err != nil {
 			return "", err
 		}
 	}

@@ -97,7 +97,8 @@ func (w *world) readPromises(final *outcome) {
 			continue
 		}
 		if !r.mayBeAdmitted() {
-			w.judge.violate(onlyAsPromised, "promise %d is for a request that got only %v", published.Sequence, r.failures)
+			w.judge.violate(onlyAsPromised, "promise %d is for a request that got only %v",
+				published.Sequence, r.failures)
 		}
 		w.users.notePromise(r, published, oracle.Name)
 		if p := byHash[published.Hash()]; p != nil {
@@ -222,7 +223,8 @@ func (w *world) tellOutcome(final *outcome) {
 		var legs []string
 		for _, leg := range p.Legs {
 			chain := w.Genesis.Chains[w.Genesis.ChainByID(leg.ChainID)].Name
-			legs = append(legs, fmt.Sprintf("%s %d/%d landed=%t", chain, leg.BlockNumber, leg.Position, final.holds(leg)))
+			legs = append(legs, fmt.Sprintf("%s %d/%d landed=%t",
+				chain, leg.BlockNumber, leg.Position, final.holds(leg)))
 		}
 		w.tell("promise %d: sent %v, held %v, %v, %+v", p.Sequence, p.request.sent, p.held.got, legs, p.verdict)
 	}
@@ -252,7 +254,9 @@ func (w *world) readPruned(final *outcome) {
 				var page struct{ Items []common.Hash }
 				wanted := map[string]any{"list": "hashes", "rollup": hexutil.Uint64(index)}
 				if err = call(member.URL(), &page, "keelhaul_getSettlementBlock", height, wanted); err == nil {
-					blocks[rollup.Number] = &chainBlock{Number: rollup.Number, Hash: rollup.Hash, Transactions: page.Items}
+					blocks[rollup.Number] = &chainBlock{
+						Number: rollup.Number, Hash: rollup.Hash, Transactions: page.Items,
+					}
 					w.judge.counts["pruned blocks"]++
 				}
 			}

@@ -108,7 +108,8 @@ func (u *users) resendLeg(sender *user, _ nodes) {
 }
 
 func (u *users) broadcast(tx *types.Transaction) error {
-	return call(u.walletURL(tx.ChainId().Uint64()), nil, "eth_sendRawTransaction", hexutil.Bytes(must(tx.MarshalBinary())))
+	raw := hexutil.Bytes(must(tx.MarshalBinary()))
+	return call(u.walletURL(tx.ChainId().Uint64()), nil, "eth_sendRawTransaction", raw)
 }
 
 // payAndWait waits for a transaction's inclusion, while an impatient wallet broadcasts it again and again.
@@ -128,8 +129,10 @@ func (u *users) payAndWait(sender *user, legs nodes) {
 		if kept := landed.KeelhaulReceipt; kept != nil {
 			u.noteReceipt(r, kept)
 			leg := kept.Promise.Legs[0]
-			if uint64(leg.BlockNumber) != uint64(landed.BlockNumber) || uint64(leg.Position) != uint64(landed.TransactionIndex) {
-				u.judge.violate(validAnswers, "a transaction in block %d came with a promise of %+v", landed.BlockNumber, leg)
+			if uint64(leg.BlockNumber) != uint64(landed.BlockNumber) ||
+				uint64(leg.Position) != uint64(landed.TransactionIndex) {
+				u.judge.violate(validAnswers, "a transaction in block %d came with a promise of %+v",
+					landed.BlockNumber, leg)
 			}
 		}
 	}()

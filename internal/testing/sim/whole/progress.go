@@ -24,7 +24,7 @@ const (
 func (w *world) judgeProgress(final *outcome) {
 	for _, waited := range w.users.waits {
 		w.judgeWait(waited, final)
-		if reason := refusalIn(waited.obstacle).Reason; waited.obstacle != nil && !isNonceRefusal(reason) && w.wasCalm(waited) {
+		if waited.obstacle != nil && !isNonceRefusal(refusalIn(waited.obstacle).Reason) && w.wasCalm(waited) {
 			w.judge.violate(service, "at %v, long after any fault, a user got: %v", waited.from, waited.obstacle)
 		}
 	}
@@ -51,7 +51,9 @@ func (w *world) isMajority(some nodes, role config.Role) bool {
 
 // during returns the incidents from which the network had not settled at some time in a period.
 func (w *world) during(from, until moment) []*incident {
-	return slices.DeleteFunc(slices.Clone(w.incidents), func(i *incident) bool { return i.began > until || i.settled < from })
+	return slices.DeleteFunc(slices.Clone(w.incidents), func(i *incident) bool {
+		return i.began > until || i.settled < from
+	})
 }
 
 // victimsOf returns the nodes that any of the incidents hit.
@@ -127,13 +129,19 @@ func (o *outcome) leavesNonceGap(r *request) bool {
 	next := r.txs[0]
 	for _, p := range o.promises {
 		for i, tx := range p.request.txs {
-			precedes := p.request.sender == r.sender && tx.ChainId().Cmp(next.ChainId()) == 0 && tx.Nonce()+1 == next.Nonce()
+			precedes := p.request.sender == r.sender &&
+				tx.ChainId().Cmp(next.ChainId()) == 0 && tx.Nonce()+1 == next.Nonce()
 			if precedes && p.request.sent < r.sent && o.holds(p.Legs[i]) {
 				return false
 			}
 		}
 	}
 	return r.isFromWallet && next.Nonce() > 0
+}
+
+// openFor returns the longest time from a promise in the first open block to its seal.
+func (w *world) openFor() time.Duration {
+	return w.Tuning.Cutoff + time.Duration(w.Genesis.SlotMs)*time.Millisecond
 }
 
 func (w *world) sealOf(leg promise.Leg) moment {
@@ -144,8 +152,9 @@ func (w *world) sealOf(leg promise.Leg) moment {
 func (w *world) mayMiss(p *judgedPromise, leg promise.Leg) bool {
 	chain, seal := w.of(config.ChainRole)[w.Genesis.ChainByID(leg.ChainID)], w.sealOf(leg)
 	// A leg that is missed voids its sender's later legs (G3), so a fault counts for as long as a block is open.
-	openFor := w.Tuning.Cutoff + time.Duration(w.Genesis.SlotMs)*time.Millisecond
-	incidents := slices.DeleteFunc(w.during(p.request.sent-openFor, seal), func(i *incident) bool { return i.harm == paused })
+	incidents := slices.DeleteFunc(w.during(p.request.sent-w.openFor(), seal), func(i *incident) bool {
+		return i.harm == paused
+	})
 	victims := w.victimsOf(incidents)
 	hasHarm := func(harms ...harm) bool {
 		return slices.ContainsFunc(incidents, func(i *incident) bool {
@@ -159,7 +168,8 @@ func (w *world) mayMiss(p *judgedPromise, leg promise.Leg) bool {
 		return true
 	case !w.isMajority(victims, config.Sequencer): // G18, G21, G28
 		return false
-	case hasHarm(impaired) || slices.ContainsFunc(incidents, func(i *incident) bool { return i.name == isolation.name }):
+	case hasHarm(impaired) ||
+		slices.ContainsFunc(incidents, func(i *incident) bool { return i.name == isolation.name }):
 		return true // The chain may have been out of every sequencer's reach (G22, G26).
 	}
 	// A stall breaks nothing (G19), and a death only what no user held (G22).
@@ -177,7 +187,8 @@ func (w *world) mayLoseBlock(leg promise.Leg, final *outcome) bool {
 	if final.holds(leg) {
 		return slices.Contains(victims, chain) || w.isMajority(victims, config.Settlement)
 	}
-	return slices.Contains(victims, chain) && (chain.hasLostData || slices.Contains(w.victimsOf(w.during(seal, seal+lossGap)), chain))
+	return slices.Contains(victims, chain) &&
+		(chain.hasLostData || slices.Contains(w.victimsOf(w.during(seal, seal+lossGap)), chain))
 }
 
 // finalBy returns when a block is surely final. That takes two settlement blocks, unless faults are in the way.

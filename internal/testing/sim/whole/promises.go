@@ -93,7 +93,8 @@ func (p *promises) noteReceipt(r *request, receipt *promise.Receipt) {
 		return
 	}
 	if p.keepsPromise(r) {
-		j.violate(samePromise, "a request had promise %d, and then got %d", r.receipts[0].Promise.Sequence, promised.Sequence)
+		j.violate(samePromise, "a request had promise %d, and then got %d",
+			r.receipts[0].Promise.Sequence, promised.Sequence)
 	}
 	r.receipts = append(r.receipts, heldReceipt{receipt, p.net.now()})
 }
@@ -145,7 +146,8 @@ func (p *promises) noteNonce(sender *user, chainID, next uint64) {
 	}
 	for _, tx := range sender.last.txs {
 		if tx.ChainId().Uint64() == chainID && tx.Nonce() >= next {
-			p.setbacks = append(p.setbacks, setback{sender.last.receipts[0], p.net.now(), p.net.now(), "its nonce was free"})
+			now := p.net.now()
+			p.setbacks = append(p.setbacks, setback{sender.last.receipts[0], now, now, "its nonce was free"})
 		}
 	}
 }

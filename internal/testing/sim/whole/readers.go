@@ -140,13 +140,15 @@ func (r *readers) settlementBlock(n *node, number any) (block *settlementBlock, 
 	}
 	var verdicts *blockVerdicts
 	if err = call(n.URL(), &verdicts, "keelhaul_getVerdicts", block.Number); verdicts != nil {
-		r.judge.witness(oneHistory, n.Name, fmt.Sprintf("the digest of settlement block %d", block.Number), verdicts.Digest)
+		question := fmt.Sprintf("the digest of settlement block %d", block.Number)
+		r.judge.witness(oneHistory, n.Name, question, verdicts.Digest)
 	}
 	return block, err
 }
 
 func (r *readers) witnessChainBlock(source *node, chainID uint64, number hexutil.Uint64, hash common.Hash) {
-	r.judge.witness(oneHistory, source.Name, fmt.Sprintf("the block of chain %d with the number %d", chainID, number), hash)
+	question := fmt.Sprintf("the block of chain %d with the number %d", chainID, number)
+	r.judge.witness(oneHistory, source.Name, question, hash)
 }
 
 func (n *node) chainID() uint64 {
@@ -156,7 +158,8 @@ func (n *node) chainID() uint64 {
 
 // chainBlock asks a chain directly, or through a gateway.
 func (r *readers) chainBlock(n *node, number any) (block *chainBlock, err error) {
-	if err := call(anyOf(n.URL(), r.walletURL(n.chainID())), &block, "eth_getBlockByNumber", number, false); err != nil {
+	url := anyOf(n.URL(), r.walletURL(n.chainID()))
+	if err := call(url, &block, "eth_getBlockByNumber", number, false); err != nil {
 		return nil, err
 	}
 	if block == nil {

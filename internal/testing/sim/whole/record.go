@@ -31,12 +31,15 @@ func (w *world) judgeRecord(final *outcome) {
 		}
 	}
 	for _, s := range w.users.setbacks {
-		hasMissed := slices.ContainsFunc(s.receipt.Promise.Legs, func(leg promise.Leg) bool { return !final.holds(leg) })
+		hasMissed := slices.ContainsFunc(s.receipt.Promise.Legs, func(leg promise.Leg) bool {
+			return !final.holds(leg)
+		})
 		// A gateway needs the leader to see through the refusal of a lagging chain.
 		lackedLeader := s.what == "a resend got chain_lagging" &&
 			len(w.victimsOf(w.during(s.asked, s.answered)).without(w.of(config.ChainRole))) > 0
 		if !hasMissed && !lackedLeader {
-			w.judge.violate(rightAccounts, "promise %d was kept, but at %v %s", s.receipt.Promise.Sequence, s.answered, s.what)
+			w.judge.violate(rightAccounts, "promise %d was kept, but at %v %s",
+				s.receipt.Promise.Sequence, s.answered, s.what)
 		}
 	}
 }
@@ -61,7 +64,8 @@ func (w *world) judgeOrder(final *outcome) {
 		}
 		for _, leg := range p.Legs {
 			before := latest[leg.ChainID]
-			if cmp.Or(cmp.Compare(leg.BlockNumber, before.BlockNumber), cmp.Compare(leg.Position, before.Position)) <= 0 {
+			order := cmp.Or(cmp.Compare(leg.BlockNumber, before.BlockNumber), cmp.Compare(leg.Position, before.Position))
+			if order <= 0 {
 				w.judge.violate(promiseOrder, "promise %d has %+v, after %+v", p.Sequence, leg, before)
 			}
 			if landed[leg.TxHash] {
@@ -79,7 +83,7 @@ func (w *world) judgeVerdicts(final *outcome) {
 			finalAt, isFinal := final.finalAt[final.blocks[leg.ChainID][leg.BlockNumber].Hash]
 			isLate := !isFinal || finalAt > p.Deadline
 			if p.isInherited {
-				// The old record is gone. So the verdict is believed here, and judgeProgress asks whether it may be true.
+				// The old record is gone, so only judgeProgress can ask whether the block may have been late.
 				isLate = slices.Contains(p.verdict.MissedLegs, hexutil.Uint(i))
 			}
 			// A verdict stands even if the operator gives up the block that it was about.
@@ -121,7 +125,8 @@ func (w *world) judgeLedger(final *outcome) {
 			return call(oracle.URL(), &paid, "keelhaul_getBalance", u.address)
 		})
 		if paid.ToInt().Cmp(owed) < 0 || paid.ToInt().Cmp(most) > 0 {
-			w.judge.violate(conservation, "%s was paid %v, and its verdicts add up to %v", u.address, paid.ToInt(), owed)
+			w.judge.violate(conservation, "%s was paid %v, and its verdicts add up to %v",
+				u.address, paid.ToInt(), owed)
 		}
 		escrow.Sub(escrow, paid.ToInt())
 	}

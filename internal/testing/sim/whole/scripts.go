@@ -93,15 +93,16 @@ func (w *world) faultTime() time.Duration {
 // playSingleFaults lets the network get over each fault before the next, so that every limit on time applies.
 func (w *world) playSingleFaults() {
 	for range 3 {
-		f, victims := oneOf(w.random, passingFaults...), w.drawVictims()
+		f, victims, length := oneOf(w.random, passingFaults...), w.drawVictims(), w.faultTime()
 		switch w.random.IntN(5) {
 		case 0:
 			f, victims = oneOf(w.random, diskLosses[:3]...), victims[:1]
 		case 1: // The guarantees say most about these (G19, G22).
 			f, victims = oneOf(w.random, powerCut, powerCut, kill, diskStall), w.of(config.Sequencer)
+			length += oneOf(w.random, 0, w.openFor(), w.openFor())
 		}
 		i := w.inject(f, victims)
-		time.Sleep(w.faultTime())
+		time.Sleep(length)
 		w.heal(i)
 		if !w.settle() {
 			return

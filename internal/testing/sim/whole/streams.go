@@ -18,7 +18,8 @@ import (
 func (r *readers) followPromises(ctx context.Context) {
 	gateways := r.of(config.Gateway)
 	var last promise.Sequence
-	for recorded, err := range client.NewRecord(gateways[0].URL(), gateways[1].URL()).Promises(ctx, client.Filter{From: 1}) {
+	record := client.NewRecord(gateways[0].URL(), gateways[1].URL())
+	for recorded, err := range record.Promises(ctx, client.Filter{From: 1}) {
 		if ctx.Err() != nil {
 			return
 		}
@@ -26,15 +27,16 @@ func (r *readers) followPromises(ctx context.Context) {
 			r.judge.violate(nothingLost, "a subscription ended: %v", err)
 			return
 		}
-		if recorded.Promise.Sequence <= last || (recorded.Promise.Sequence > last+1 && !r.promises.wasOverriddenSince(0)) {
-			r.judge.violate(promiseOrder, "a subscription gave promise %d after promise %d", recorded.Promise.Sequence, last)
+		next := recorded.Promise.Sequence
+		if next <= last || (next > last+1 && !r.promises.wasOverriddenSince(0)) {
+			r.judge.violate(promiseOrder, "a subscription gave promise %d after promise %d", next, last)
 		}
-		last = recorded.Promise.Sequence
+		last = next
 		r.judge.witness(promisedOnce, "a subscription", fmt.Sprintf("promise %d", last), recorded.Promise.Hash())
 	}
 }
 
-// followVerdicts asks a chain about a promise as soon as an oracle calls it honored. The chain must not lag behind that.
+// followVerdicts asks a chain about a promise as soon as an oracle calls it honored. The chain must know.
 func (r *readers) followVerdicts(ctx context.Context) {
 	var checkedBlock uint64
 	for judged, err := range client.NewRecord(r.of(config.Oracle)[0].URL()).Verdicts(ctx, client.Filter{From: 1}) {
@@ -47,7 +49,8 @@ func (r *readers) followVerdicts(ctx context.Context) {
 		chain := r.of(config.ChainRole)[r.Genesis.ChainByID(leg.ChainID)]
 		number := anyOf[any](hexutil.Uint64(leg.BlockNumber), "finalized")
 		block, err := r.chainBlock(chain, number)
-		if ctx.Err() == nil && (err == errNoSuchBlock || (err == nil && uint64(block.Number) < uint64(leg.BlockNumber))) {
+		if ctx.Err() == nil &&
+			(err == errNoSuchBlock || (err == nil && uint64(block.Number) < uint64(leg.BlockNumber))) {
 			r.judge.violate(oneHistory, "promise %d is honored in block %d, and %s's block %v is %v",
 				p.Sequence, leg.BlockNumber, chain, number, block)
 		}

@@ -166,7 +166,8 @@ func newUsers(n *network, random *rand.Rand) *users {
 	}
 	for i := range userCount + 1 {
 		key := crypto.ToECDSAUnsafe(crypto.Keccak256([]byte{byte(i)}))
-		u.all = append(u.all, &user{key: key, address: crypto.PubkeyToAddress(key.PublicKey), nonces: map[uint64]uint64{}})
+		address := crypto.PubkeyToAddress(key.PublicKey)
+		u.all = append(u.all, &user{key: key, address: address, nonces: map[uint64]uint64{}})
 	}
 	return u
 }

@@ -15,6 +15,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -29,11 +30,12 @@ var (
 	coverDir  = flag.String("coverdir", "", "a directory for the nodes' coverage, to be read with go tool covdata")
 )
 
+const module = "github.com/keelhaul/keelhaul/"
+
 // program is the simulation, as TestMain has built it.
 var program string
 
 func TestMain(m *testing.M) {
-	const module = "github.com/keelhaul/keelhaul/"
 	flag.Parse()
 	dir := must(os.MkdirTemp("", "keelhaul-simulation-"))
 	defer os.RemoveAll(dir)
@@ -41,7 +43,7 @@ func TestMain(m *testing.M) {
 	if *coverDir != "" {
 		flags = []string{"-cover", "-coverpkg", module + "internal/...," + module + "cmd/..."}
 	}
-	program = must(overlay.Build(dir, module+"cmd/keelhaul", flags...))
+	program = must(overlay.Build(dir, module+"cmd/keelhaul", nil, flags...))
 	m.Run()
 }
 
@@ -52,11 +54,11 @@ func dependOnSources() {
 	}
 }
 
-// spinLimit ends a seed in which some goroutine never waits. A seed takes about a second.
+// spinLimit ends a seed in which some goroutine never waits. A seed takes a few seconds.
 const spinLimit = 5 * time.Minute
 
 // playSeed returns a seed's story and its result. A panic, in a node or anywhere else, counts as a violation.
-func playSeed(seed uint64) (story []byte, r result) {
+func playSeed(program string, seed uint64) (story []byte, r result) {
 	ctx, cancel := context.WithTimeout(context.Background(), spinLimit)
 	defer cancel()
 	command := exec.CommandContext(ctx, program, fmt.Sprint(seed))
@@ -71,6 +73,27 @@ func playSeed(seed uint64) (story []byte, r result) {
 	return story, r
 }
 
+// playSeeds plays seeds on all cores, and reports them one at a time until report returns false.
+func playSeeds(program string, first, step, count uint64, report func(seed uint64, story []byte, r result) bool) {
+	var players sync.WaitGroup
+	var mu sync.Mutex
+	var taken atomic.Uint64
+	for range runtime.GOMAXPROCS(0) {
+		players.Go(func() {
+			for i := taken.Add(1) - 1; i < count; i = taken.Add(1) - 1 {
+				seed := first + i*step
+				story, r := playSeed(program, seed)
+				mu.Lock()
+				if !report(seed, story, r) {
+					taken.Store(count)
+				}
+				mu.Unlock()
+			}
+		})
+	}
+	players.Wait()
+}
+
 func TestSeeds(t *testing.T) {
 	dependOnSources()
 	first, count := *firstSeed, *seedCount
@@ -83,37 +106,19 @@ func TestSeeds(t *testing.T) {
 		count = min(40*cores, 640)
 	}
 	t.Logf("playing %d seeds from %d on", count, first)
-	seeds := make(chan uint64)
-	var players sync.WaitGroup
-	var mu sync.Mutex
 	totals := map[string]int{}
-	for range runtime.GOMAXPROCS(0) {
-		players.Go(func() {
-			for seed := range seeds {
-				story, r := playSeed(seed)
-				if count == 1 {
-					fmt.Printf("%s\n", story)
-				}
-				if len(r.Violations) > 0 {
-					if v := r.Violations[0]; openBugOf(v) != "" {
-						r.Counts["open "+openBugOf(v)]++
-					} else {
-						t.Errorf("seed %d breaks %q: %s", seed, v.Rule, v.Text)
-					}
-				}
-				mu.Lock()
-				for name, n := range r.Counts {
-					totals[name] += n
-				}
-				mu.Unlock()
-			}
-		})
-	}
-	for i := range count {
-		seeds <- first + i**step
-	}
-	close(seeds)
-	players.Wait()
+	playSeeds(program, first, *step, count, func(seed uint64, story []byte, r result) bool {
+		if count == 1 {
+			fmt.Printf("%s\n", story)
+		}
+		if len(r.Violations) > 0 {
+			t.Errorf("seed %d breaks %q: %s", seed, r.Violations[0].Rule, r.Violations[0].Text)
+		}
+		for name, n := range r.Counts {
+			totals[name] += n
+		}
+		return true
+	})
 	for _, name := range slices.Sorted(maps.Keys(totals)) {
 		t.Logf("%8d %s", totals[name], name)
 	}
@@ -127,11 +132,30 @@ func TestASeedReplaysExactly(t *testing.T) {
 	for seed, script := range scripts {
 		t.Run(script.name, func(t *testing.T) {
 			t.Parallel()
-			story, first := playSeed(uint64(seed))
-			again, second := playSeed(uint64(seed))
+			story, first := playSeed(program, uint64(seed))
+			again, second := playSeed(program, uint64(seed))
 			if first.Trace == 0 || first.Trace != second.Trace || !bytes.Equal(story, again) {
 				t.Errorf("seed %d had the traces %x and %x, or two stories", seed, first.Trace, second.Trace)
 			}
 		})
+	}
+}
+
+// This bug shows only if machines that vanish lose their packets in flight, and if a break that is paid fails a seed.
+func TestAReceiptThatDoesNotWaitForItsChainsIsCaught(t *testing.T) {
+	dependOnSources()
+	bug := overlay.Edit{File: must(filepath.Abs("../../../sequencer/parts.go")), Old: "isFailing: ", New: "$0 true ||"}
+	planted := must(overlay.Build(t.TempDir(), module+"cmd/keelhaul", []overlay.Edit{bug}))
+	const enoughSeeds = 600
+	isCaught := false
+	playSeeds(planted, 0, uint64(len(scripts)), enoughSeeds, func(seed uint64, _ []byte, r result) bool {
+		if slices.ContainsFunc(r.Violations, func(v violation) bool { return v.Rule == noNeedlessLoss }) {
+			t.Logf("seed %d catches it", seed)
+			isCaught = true
+		}
+		return !isCaught
+	})
+	if !isCaught {
+		t.Errorf("none of %d seeds notices", enoughSeeds)
 	}
 }
