@@ -1,6 +1,7 @@
 package main
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -30,5 +31,20 @@ func TestOnlyANetworkForTestsFundsEveryAddress(t *testing.T) {
 		if !funding.Of(&funded).Eq(genesis.Ether(5)) || !funding.Of(&common.Address{2}).Eq(genesis.Ether(want)) {
 			t.Errorf("with --testing=%t the funding is %v", isTesting, funding)
 		}
+	}
+}
+
+func TestAHostIsANameThatACertificateCanHoldOrAnAddress(t *testing.T) {
+	for host, want := range map[string]bool{"a.example": true, "::1": true, "a:1": false, "é.example": false, "": false} {
+		if isHost := !notAHost(host); isHost != want {
+			t.Errorf("%q is taken for a host: %t", host, isHost)
+		}
+	}
+}
+
+func TestInitDoesNotSayThatATestNetworkCanBeOpenedToThePublic(t *testing.T) {
+	advice := (&initCmd{Testing: true, Workload: "full"}).adviceOnOpening()
+	if !strings.Contains(advice, "Never open") {
+		t.Errorf("the advice is %q", advice)
 	}
 }

@@ -31,3 +31,18 @@ func TestAReplicaRefusesAListOfMembersThatIsNotItsDisks(t *testing.T) {
 		}
 	}
 }
+
+func TestADataDirectoryBelongsToTheNodeThatFirstRanOnIt(t *testing.T) {
+	dir, network := t.TempDir(), &config.Network{Genesis: genesis.Default(time.Now())}
+	claim := func(name string) error {
+		n := &Node{Node: config.Node{Name: name, Role: config.ChainRole}, Net: network, DataDir: dir}
+		defer n.release()
+		return n.claimDataDir()
+	}
+	if err := errors.Join(claim("ferrow"), claim("ferrow")); err != nil {
+		t.Fatal(err)
+	}
+	if err := claim("quay"); !errors.Is(err, manifest.ErrForeign) {
+		t.Fatalf("on ferrow's directory, quay gets %v", err)
+	}
+}

@@ -132,3 +132,18 @@ func TestARevisitedBlockIsNotReadAgain(t *testing.T) {
 		t.Errorf("without the disk, the position holds %v, with error %v", hash, err)
 	}
 }
+
+func TestALoweredLimitKeepsAsMuchAsItAllows(t *testing.T) {
+	s, err := Open(t.TempDir(), disk.Options{SegmentBytes: 64 << 10})
+	must(t, err)
+	defer s.Close()
+	const blocks = 300
+	for number := uint64(1); number <= blocks; number++ {
+		must(t, s.Append(blockAt(t, s, number, 50), new(record.BlockVerdicts)))
+	}
+	limit := s.log.Size() / 3
+	must(t, s.Prune(blocks, limit, blocks))
+	if size := s.log.Size(); size < limit || size > limit+128<<10 {
+		t.Fatalf("%d bytes are left under a limit of %d", size, limit)
+	}
+}
