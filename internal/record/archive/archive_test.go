@@ -19,6 +19,7 @@ import (
 )
 
 func TestArchiveAndReplayFailOnARecordThatTheyCanReadOnlyInPart(t *testing.T) {
+	t.Parallel()
 	g := storetest.BulkyGame(t)
 	for name, height := range map[string]uint64{"in one file": 20, "in many files": g.Height} {
 		t.Run(name, func(t *testing.T) {
@@ -48,6 +49,7 @@ func TestArchiveAndReplayFailOnARecordThatTheyCanReadOnlyInPart(t *testing.T) {
 }
 
 func TestAReplayFailsOnARecordWhoseEndHasBeenWipedOut(t *testing.T) {
+	t.Parallel()
 	g, dir := storetest.BulkyGame(t), t.TempDir()
 	storetest.Fill(t, g, dir, 16, 10) // The disk has lost the later blocks, and keeps no trace of them.
 	for source, isWhole := range map[*Source]bool{
@@ -65,12 +67,14 @@ func TestAReplayFailsOnARecordWhoseEndHasBeenWipedOut(t *testing.T) {
 }
 
 func TestAReplayFailsOnADirectoryWithoutAnArchive(t *testing.T) {
+	t.Parallel()
 	if _, _, err := upTo(rulestest.SmallGame(t), nil, math.MaxUint64).Replay(t.Context(), t.TempDir()); err == nil {
 		t.Error("the replay is said to be complete")
 	}
 }
 
 func TestAnArchiveIsNotUpToDateWithARecordThatEndsBeforeIt(t *testing.T) {
+	t.Parallel()
 	g, old, current, archive := storetest.BulkyGame(t), t.TempDir(), t.TempDir(), t.TempDir()
 	storetest.Fill(t, g, old, 1, 10)
 	storetest.Fill(t, g, current, 1, 20)
@@ -82,6 +86,7 @@ func TestAnArchiveIsNotUpToDateWithARecordThatEndsBeforeIt(t *testing.T) {
 }
 
 func TestArchiveAndReplayUseEveryMembersBlocks(t *testing.T) {
+	t.Parallel()
 	g, whole, newest, archive := storetest.BulkyGame(t), t.TempDir(), t.TempDir(), t.TempDir()
 	members := []string{whole, newest}
 	storetest.Fill(t, g, whole, 99, 10)
@@ -100,6 +105,7 @@ func TestArchiveAndReplayUseEveryMembersBlocks(t *testing.T) {
 }
 
 func TestAnotherNetworksArchiveIsNeverUpToDate(t *testing.T) {
+	t.Parallel()
 	earlier, archive := t.TempDir(), t.TempDir()
 	own := storetest.BulkyGame(t)
 	storetest.Fill(t, own, earlier, 1, 20)
@@ -120,6 +126,7 @@ func TestAnotherNetworksArchiveIsNeverUpToDate(t *testing.T) {
 }
 
 func TestAnArchiveThatLacksAFileIsNotUpToDate(t *testing.T) {
+	t.Parallel()
 	g, dir, archive := storetest.BulkyGame(t), t.TempDir(), t.TempDir()
 	var files []File
 	for _, height := range []uint64{5, 10, 15} {
@@ -135,6 +142,7 @@ func TestAnArchiveThatLacksAFileIsNotUpToDate(t *testing.T) {
 }
 
 func TestAnArchiveIsNotUpToDateIfItHasLostBlocksThatTheMembersStillHold(t *testing.T) {
+	t.Parallel()
 	for name, lose := range map[string]func(path string) error{
 		"deleted":   os.Remove,
 		"truncated": func(path string) error { return errors.Join(os.Chmod(path, 0o644), os.Truncate(path, 99)) },
@@ -155,6 +163,7 @@ func TestAnArchiveIsNotUpToDateIfItHasLostBlocksThatTheMembersStillHold(t *testi
 }
 
 func TestAnArchiveMissesItsFirstFileAfterTheMembersHavePrunedAPartOfIt(t *testing.T) {
+	t.Parallel()
 	g, dir, archive := storetest.LongGame(t), t.TempDir(), t.TempDir()
 	var files []File
 	for _, height := range []uint64{g.Height - 1, g.Height} {
@@ -173,6 +182,7 @@ func TestAnArchiveMissesItsFirstFileAfterTheMembersHavePrunedAPartOfIt(t *testin
 }
 
 func TestAnArchiveFailsIfItLeavesOutADirectorysBlocks(t *testing.T) {
+	t.Parallel()
 	g := storetest.LongGame(t)
 	whole, pruned := storetest.FilledStore(t, g, 99, g.Height).Dir(), storetest.FilledStore(t, g, 1, g.Height).Dir()
 	early, lost := storetest.FilledStore(t, g, 99, 2).Dir(), storetest.LostStore(t, g).Dir()
@@ -195,6 +205,7 @@ func TestAnArchiveFailsIfItLeavesOutADirectorysBlocks(t *testing.T) {
 }
 
 func TestAnotherNetworksRecordIsRefused(t *testing.T) {
+	t.Parallel()
 	g, own, archive := storetest.BulkyGame(t), t.TempDir(), t.TempDir()
 	storetest.Fill(t, g, own, 1, 20)
 	_, err := reaching(g, 0, own).AddTo(t.Context(), archive)
@@ -219,6 +230,7 @@ func TestAnotherNetworksRecordIsRefused(t *testing.T) {
 }
 
 func TestAPrunedCopyOfAnotherNetworksRecordIsRefused(t *testing.T) {
+	t.Parallel()
 	g, dir := storetest.BulkyGame(t), t.TempDir()
 	storetest.Fill(t, g, dir, 1, g.Height)
 	source := reaching(g, 0, dir)
@@ -233,6 +245,7 @@ func TestAPrunedCopyOfAnotherNetworksRecordIsRefused(t *testing.T) {
 }
 
 func TestReplayGivesTheLiveDigest(t *testing.T) {
+	t.Parallel()
 	g, short, long, archive := storetest.BulkyGame(t), t.TempDir(), t.TempDir(), t.TempDir()
 	members := []string{short, long, filepath.Join(short, "wiped")}
 	replay := func(archive string, to, wantFrom uint64) {
@@ -269,6 +282,7 @@ func TestReplayGivesTheLiveDigest(t *testing.T) {
 }
 
 func TestReplayAndArchiveRefuseDisksOfTwoHistories(t *testing.T) {
+	t.Parallel()
 	g := rulestest.PlayedGame(t, 10)
 	longer, shorter := storetest.FilledStore(t, g, 99, g.Height).Dir(), storetest.LostStore(t, g).Dir()
 	for _, dirs := range [][]string{{longer, shorter}, {shorter, longer}} {

@@ -29,6 +29,7 @@ import (
 )
 
 func TestADiskThatIsNotUnderstoodIsRefusedAndLeftAlone(t *testing.T) {
+	t.Parallel()
 	g := storetest.BulkyGame(t)
 	for name, prepare := range map[string]func(dir string){
 		"blocks of another version": func(dir string) {
@@ -74,6 +75,7 @@ func wantRange(t *testing.T, f *Store, wantFirst, wantLast uint64) {
 }
 
 func TestANewDiskGetsAllThatItsSourceHolds(t *testing.T) {
+	t.Parallel()
 	g := storetest.LongGame(t)
 	member, f := storetest.FilledStore(t, g, 3, g.Height), storetest.FilledStore(t, g, 3, 0)
 	_, err := f.Pull(t.Context(), sourceOf(member, intact), time.Minute)
@@ -83,6 +85,7 @@ func TestANewDiskGetsAllThatItsSourceHolds(t *testing.T) {
 }
 
 func TestOwnBlocksAreNotGivenUpWhileAnotherSourceContinuesThem(t *testing.T) {
+	t.Parallel()
 	g := storetest.LongGame(t)
 	short, whole := sourceOf(storetest.FilledStore(t, g, 1, g.Height), intact), sourceOf(storetest.FilledStore(t, g, 99, g.Height), intact)
 	f := storetest.FilledStore(t, g, 99, 20)
@@ -95,6 +98,7 @@ func TestOwnBlocksAreNotGivenUpWhileAnotherSourceContinuesThem(t *testing.T) {
 }
 
 func TestAStartFreesTheBlocksThatALoweredLimitMakesSurplus(t *testing.T) {
+	t.Parallel()
 	g, dir := storetest.LongGame(t), t.TempDir()
 	storetest.Fill(t, g, dir, 8, g.Height)
 	for range 2 {
@@ -109,6 +113,7 @@ func TestAStartFreesTheBlocksThatALoweredLimitMakesSurplus(t *testing.T) {
 }
 
 func TestBlocksOutliveTheirCheckpoint(t *testing.T) {
+	t.Parallel()
 	g, dir := storetest.LongGame(t), t.TempDir()
 	storetest.Fill(t, g, dir, 3, 190)
 	must(t, os.RemoveAll(filepath.Join(dir, CheckpointsDir)))
@@ -122,6 +127,7 @@ func TestBlocksOutliveTheirCheckpoint(t *testing.T) {
 }
 
 func TestASourceWithADamagedOldBlockStillOffersTheLaterOnes(t *testing.T) {
+	t.Parallel()
 	g := storetest.LongGame(t)
 	member, f := storetest.FilledStore(t, g, 3, g.Height), storetest.FilledStore(t, g, 3, 0)
 	storetest.DamageBlock(t, member.Dir(), g.Blocks[120])
@@ -194,6 +200,7 @@ func TestAReaderOfAPrunedRecordHoldsUpNoBlockWhileTheAccountsAreSorted(t *testin
 }
 
 func TestABlockWithAFarLaterTimeAgesNoOtherBlock(t *testing.T) {
+	t.Parallel()
 	g, dir := storetest.BulkyGame(t), t.TempDir()
 	f := storetest.OpenStore(t, g, dir, 16)
 	for _, b := range g.Blocks {
@@ -211,6 +218,7 @@ func TestABlockWithAFarLaterTimeAgesNoOtherBlock(t *testing.T) {
 
 // After a power cut, service waits until the members have judged these blocks again.
 func TestAStartJudgesFewerThanThirtyBlocksAgain(t *testing.T) {
+	t.Parallel()
 	g, dir := storetest.BulkyGame(t), t.TempDir()
 	for height := uint64(7); height <= g.Height; height += 7 {
 		storetest.Fill(t, g, dir, 1, height)

@@ -54,6 +54,7 @@ func wantState(t *testing.T, f *Store, g *rulestest.Game) {
 }
 
 func TestPrunedRecordsWithDamageInDifferentBlocksGiveAWholeOne(t *testing.T) {
+	t.Parallel()
 	g := storetest.LongGame(t)
 	f, other := damagedStore(t, g, 1, 170, 172, 190), damagedStore(t, g, 1, 171, 195)
 	for _, corrupt := range []func([]byte) []byte{flipped, truncated} {
@@ -68,6 +69,7 @@ func TestPrunedRecordsWithDamageInDifferentBlocksGiveAWholeOne(t *testing.T) {
 }
 
 func TestARecentBlockThatNoMemberHasKeepsTheNodeDownAndNamesTheCommand(t *testing.T) {
+	t.Parallel()
 	g := storetest.LongGame(t)
 	f, other := damagedStore(t, g, 1, 170), damagedStore(t, g, 1, 170)
 	must(t, f.Repair(t.Context(), peerOf(other, intact)))
@@ -81,6 +83,7 @@ func TestARecentBlockThatNoMemberHasKeepsTheNodeDownAndNamesTheCommand(t *testin
 }
 
 func TestANodeStillAnswersForBlocksBeforeDamageThatNoMemberHas(t *testing.T) {
+	t.Parallel()
 	g := storetest.LongGame(t)
 	f := damagedStore(t, g, 1024, 3)
 	wantState(t, f, g)
@@ -96,6 +99,7 @@ func TestANodeStillAnswersForBlocksBeforeDamageThatNoMemberHas(t *testing.T) {
 }
 
 func TestAHoleChangesNoAnswerButByRefusingIt(t *testing.T) {
+	t.Parallel()
 	g := rulestest.PlayedGame(t, 120)
 	var promises []*promise.Promise
 	for _, b := range g.Blocks {
@@ -135,6 +139,7 @@ func TestAHoleChangesNoAnswerButByRefusingIt(t *testing.T) {
 }
 
 func TestDamageThatTheRulesMeetIsRepairedWithoutARestart(t *testing.T) {
+	t.Parallel()
 	g := rulestest.SmallGame(t)
 	p := g.AddStatement(g.Promise(1, 10, g.Leg(rulestest.Ferrow, 1, 0, 1)))
 	g.EndBlocksUntil(9)
@@ -150,6 +155,7 @@ func TestDamageThatTheRulesMeetIsRepairedWithoutARestart(t *testing.T) {
 }
 
 func TestANodeThatWasAwayKeepsItsOldBlocksUntilItPrunesThem(t *testing.T) {
+	t.Parallel()
 	g := storetest.LongGame(t)
 	member := sourceOf(storetest.FilledStore(t, g, 1, 150), intact)
 	for retainMiB, want := range map[int64]error{99: nil, 1: refusal.Pruned} {
@@ -167,6 +173,7 @@ func TestANodeThatWasAwayKeepsItsOldBlocksUntilItPrunesThem(t *testing.T) {
 }
 
 func TestAStoreThatHasSeenAForkKeepsItsBlocksAndStaysDown(t *testing.T) {
+	t.Parallel()
 	g := rulestest.PlayedGame(t, 10)
 	f := storetest.LostStore(t, g)
 	_, err := f.Pull(t.Context(), sourceOf(storetest.FilledStore(t, g, 99, g.Height), intact), time.Minute)
@@ -181,6 +188,7 @@ func TestAStoreThatHasSeenAForkKeepsItsBlocksAndStaysDown(t *testing.T) {
 }
 
 func TestACreatedStoreNeedsTheLookBackAndMayHaveOlderGaps(t *testing.T) {
+	t.Parallel()
 	g := rulestest.PlayedGame(t, 80)
 	for gap, isEnough := range map[uint64]bool{10: true, 79: false} {
 		dir := t.TempDir()

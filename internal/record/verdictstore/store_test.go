@@ -35,6 +35,7 @@ func flipped(b []byte) []byte {
 }
 
 func TestAnyDiskCatchesUpWithAPrunedMember(t *testing.T) {
+	t.Parallel()
 	g, memberDir := storetest.BulkyGame(t), t.TempDir()
 	storetest.Fill(t, g, memberDir, 1, g.Height)
 	member := storetest.OpenStore(t, g, memberDir, 1)
@@ -77,6 +78,7 @@ func TestAnyDiskCatchesUpWithAPrunedMember(t *testing.T) {
 }
 
 func TestVerdictsGoOnWhileACheckpointWaitsForTheDisk(t *testing.T) {
+	t.Parallel()
 	g, dir := storetest.BulkyGame(t), t.TempDir()
 	f := storetest.OpenStore(t, g, dir, 1)
 	must(t, f.Add(g.Blocks[0]))

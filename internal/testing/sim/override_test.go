@@ -24,6 +24,7 @@ func (s story) expectNoViolation() {
 
 // Bob's entry proves that alice's was decided. The sequencers restart once more before settlement takes any statement.
 func TestAnOverrideRecordsThePromisesThatTheSurvivingDisksProve(t *testing.T) {
+	t.Parallel()
 	s := newStory(t)
 	s.dropFromSequencers(func(m any) bool { _, is := m.(*protocol.Statements); return is })
 	s.expect("request alice chains=(quay)", "promise 1,")
@@ -53,6 +54,7 @@ func (s story) dropFromSequencers(isDropped func(message any) bool) {
 
 // No disk proves that the last entry was decided, so only the receipt does.
 func TestAClaimOfTheLastReceiptBeforeAnOverrideIsJudgedAndPaidRightly(t *testing.T) {
+	t.Parallel()
 	for verdict, paid := range map[string]string{"honored": "0 ether", "broken": "0.02 ether"} {
 		s := newStory(t)
 		s.scenario = disaster
@@ -82,6 +84,7 @@ func TestAClaimOfTheLastReceiptBeforeAnOverrideIsJudgedAndPaidRightly(t *testing
 // The first override's only promise reaches neither settlement nor a chain that survives, and every sequencer's disk
 // goes back to before it.
 func TestAnOverrideSkipsALostOneWhateverTheClocksSay(t *testing.T) {
+	t.Parallel()
 	for _, skew := range []millis{-3_600_000, 0, 3_600_000} {
 		s := newStory(t)
 		backup := s.backUp()
@@ -106,6 +109,7 @@ func TestAnOverrideSkipsALostOneWhateverTheClocksSay(t *testing.T) {
 
 // The only intact disk runs out of everybody's sight. It is not given up: it hands over its promise, and joins.
 func TestASequencerThatMissedAnOverrideHandsOverItsPromisesAndJoins(t *testing.T) {
+	t.Parallel()
 	s := newStory(t)
 	s.cutSequencersFromSettlement(500)
 	s.expect("request alice chains=(quay)", "promise 1,")
@@ -122,6 +126,7 @@ func TestASequencerThatMissedAnOverrideHandsOverItsPromisesAndJoins(t *testing.T
 
 // A founder that restarts may have forgotten some of the new log, like any other replica.
 func TestAFounderThatRestartsIsSuspect(t *testing.T) {
+	t.Parallel()
 	s := newStory(t)
 	s.do("kill sequencer-3")
 	backup := s.backUp()[:2]
@@ -136,6 +141,7 @@ func TestAFounderThatRestartsIsSuspect(t *testing.T) {
 }
 
 func TestWithoutSettlementOnlyWhatABackupCouldUndoIsHeldBack(t *testing.T) {
+	t.Parallel()
 	s := newStory(t)
 	s.cutSequencersFromSettlement(4000)
 	confirmed := false

@@ -14,6 +14,7 @@ import (
 // The first override reaches the intact disk and an empty one, which cannot reach each other. The second reaches the
 // intact disk and the other empty one. Bob's entry proves that alice's was decided.
 func TestTheEmptyDisksOfTwoOverridesDoNotOutvoteTheIntactOne(t *testing.T) {
+	t.Parallel()
 	s := newStory(t)
 	sequencers := s.nodesOf(config.Sequencer)
 	s.cutSequencersFromSettlement(1000)
@@ -30,6 +31,7 @@ func TestTheEmptyDisksOfTwoOverridesDoNotOutvoteTheIntactOne(t *testing.T) {
 
 // The override goes to the intact disk and an older copy. The third sequencer has the worst log, but has not restarted.
 func TestATrustedReplicaThatAnOverrideLeftOutDoesNotOutvoteTheIntactDisk(t *testing.T) {
+	t.Parallel()
 	s := newStory(t)
 	sequencers := s.nodesOf(config.Sequencer)
 	s.disconnect(sequencers[:2], sequencers[2:], 1000)
@@ -46,6 +48,7 @@ func TestATrustedReplicaThatAnOverrideLeftOutDoesNotOutvoteTheIntactDisk(t *test
 
 // Only one sequencer still knows that the last entry was decided, and the third takes no part in the override.
 func TestTheBooksAgreeAfterAnOverrideIfOnlyOneHadDecidedTheLastEntry(t *testing.T) {
+	t.Parallel()
 	for knowing := range 3 {
 		s := newStory(t)
 		s.cutSequencersFromSettlement(1000)
@@ -73,6 +76,7 @@ func (s story) expectFirstPromiseToOutliveOverride() {
 
 // The backup is from before an override, and only one disk of the log that followed is put back.
 func TestDisksFromBeforeAndAfterAnOverrideGiveNoNumberTwice(t *testing.T) {
+	t.Parallel()
 	s := newStory(t)
 	backup := s.backUp()
 	s.restartFrom(backup...)
@@ -95,12 +99,14 @@ func TestDisksFromBeforeAndAfterAnOverrideGiveNoNumberTwice(t *testing.T) {
 }
 
 func TestAnOverrideEndsAChainsFalseReport(t *testing.T) {
+	t.Parallel()
 	if err := overrideAndRestartAfter(t, &protocol.Ping{Skipped: 1000}); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestAnOverrideEndsAChainsFalseReportThatLiesBeyondItsJump(t *testing.T) {
+	t.Parallel()
 	for _, lie := range []any{
 		&protocol.Ping{Skipped: 1 << 40},
 		&protocol.Ping{Skipped: 1 << 62},

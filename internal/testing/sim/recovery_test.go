@@ -94,6 +94,7 @@ func (s story) expectLeaderWithin(limit millis, role config.Role) {
 }
 
 func TestRestoredSequencersWaitForTheOnlyChainThatKnowsALostPromise(t *testing.T) {
+	t.Parallel()
 	s := newStory(t)
 	backup := s.backUp()
 	s.disconnect(s.nodesOf(config.Sequencer), s.nodesOf(config.Settlement), 2000)
@@ -112,6 +113,7 @@ func TestRestoredSequencersWaitForTheOnlyChainThatKnowsALostPromise(t *testing.T
 // The backup has Alice's request, and lacks the entry that placed it anew. So its log reaches the same sequence number
 // as the lost one, with another block.
 func TestABackupThatWouldGiveTheLastNumbersToOtherBlocksDoesNotServe(t *testing.T) {
+	t.Parallel()
 	for _, onlyWitness := range []string{"settlement", "ferrow"} {
 		t.Run(onlyWitness, func(t *testing.T) {
 			s := newStory(t)
@@ -151,6 +153,7 @@ func TestABackupThatWouldGiveTheLastNumbersToOtherBlocksDoesNotServe(t *testing.
 
 // The request is placed anew while its chain is down, and so is refused.
 func TestABackupThatWouldPromiseARefusedRequestDoesNotServe(t *testing.T) {
+	t.Parallel()
 	s := newStory(t)
 	backup := s.backUpDuringStall()
 	s.do("kill ferrow")
@@ -177,6 +180,7 @@ func (s story) pauseFerrow() {
 }
 
 func TestABackupFromBeforeAPauseDoesNotServe(t *testing.T) {
+	t.Parallel()
 	s := newStory(t)
 	s.expect("request alice chains=(ferrow)", "promise 1,")
 	s.runFor(100)
@@ -189,6 +193,7 @@ func TestABackupFromBeforeAPauseDoesNotServe(t *testing.T) {
 
 // Every chain is down from the pause until the sequencers have lost it, so only settlement knows of it.
 func TestABackupDoesNotUndoAPauseThatNoWitnessHasHeardOf(t *testing.T) {
+	t.Parallel()
 	s := newStory(t)
 	backup := s.backUp()
 	for _, chain := range s.chains {
@@ -209,6 +214,7 @@ func TestABackupDoesNotUndoAPauseThatNoWitnessHasHeardOf(t *testing.T) {
 
 // Every chain is down from the refusal until the sequencers have lost it, so only settlement knows of it.
 func TestABackupDoesNotPromiseARequestWhoseRefusalNoWitnessHasHeardOf(t *testing.T) {
+	t.Parallel()
 	s := newStory(t)
 	backup := s.backUpDuringStall()
 	for _, chain := range s.chains {
@@ -226,6 +232,7 @@ func TestABackupDoesNotPromiseARequestWhoseRefusalNoWitnessHasHeardOf(t *testing
 }
 
 func TestANewerDiskThatIsPutBackAfterARestoreWins(t *testing.T) {
+	t.Parallel()
 	for name, othersRestart := range map[string]bool{"while the others run": false, "with all restarted": true} {
 		t.Run(name, func(t *testing.T) {
 			s := newStory(t)
@@ -253,6 +260,7 @@ func TestANewerDiskThatIsPutBackAfterARestoreWins(t *testing.T) {
 }
 
 func TestAnElectionWaitsForTheVoteOfASlowDisk(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		role           config.Role
 		latency, limit millis
@@ -298,12 +306,14 @@ func (s story) timeUntilPromise(start millis) millis {
 }
 
 func TestAnElectionWaitsForAVoteOverASlowLink(t *testing.T) {
+	t.Parallel()
 	failOverWithALateFollower(t, 1)
 	failOverWithALateFollower(t, 2)
 }
 
 // The two followers split the first vote.
 func TestAFailoverOverASlowLinkTakesAtMostThreeSeconds(t *testing.T) {
+	t.Parallel()
 	gap := failOverWithALateFollower(t, 1)
 	knownbug.Expect(t, 389, func() error {
 		if gap > 3000 {
@@ -331,6 +341,7 @@ func newStoryWithDistantSequencers(t *testing.T, delay millis) story {
 }
 
 func TestAFailoverBetweenRegionsTakesAtMostThreeSeconds(t *testing.T) {
+	t.Parallel()
 	for _, delay := range []millis{55, 70, 100, 125} {
 		s := newStoryWithDistantSequencers(t, delay)
 		term := s.sequencers[1].log.Term()
@@ -342,6 +353,7 @@ func TestAFailoverBetweenRegionsTakesAtMostThreeSeconds(t *testing.T) {
 }
 
 func TestAFailoverBetweenContinentsTakesAtMostThreeSeconds(t *testing.T) {
+	t.Parallel()
 	gap := newStoryWithDistantSequencers(t, 200).failOver()
 	knownbug.Expect(t, 401, func() error {
 		if gap > 3000 {
@@ -352,6 +364,7 @@ func TestAFailoverBetweenContinentsTakesAtMostThreeSeconds(t *testing.T) {
 }
 
 func TestANewLeaderOverSlowLinksDoesNotPlaceItsFirstRequestsAnew(t *testing.T) {
+	t.Parallel()
 	if gap := newStoryWithDistantSequencers(t, 150).failOver(); gap > 3000 {
 		t.Errorf("the failover left no receipt for %v", gap.duration())
 	}
@@ -359,6 +372,7 @@ func TestANewLeaderOverSlowLinksDoesNotPlaceItsFirstRequestsAnew(t *testing.T) {
 
 // The leader cannot tell the sudden silence from a cut, so an election follows, over those links.
 func TestASuddenDelayOnAllLinksHoldsRequestsUpForAtMostThreeSeconds(t *testing.T) {
+	t.Parallel()
 	s := newStory(t)
 	s.delaySequencers(320)
 	gap := s.timeUntilPromise(s.now)
@@ -371,6 +385,7 @@ func TestASuddenDelayOnAllLinksHoldsRequestsUpForAtMostThreeSeconds(t *testing.T
 }
 
 func TestSequencersStartAlthoughOneDiskIsSlow(t *testing.T) {
+	t.Parallel()
 	s := newStory(t)
 	s.sequencers[1].diskLatency = 500
 	s.restartFrom(s.backUp()...)
@@ -378,6 +393,7 @@ func TestSequencersStartAlthoughOneDiskIsSlow(t *testing.T) {
 }
 
 func TestALeaderThatIsCutOffFromTheGatewaysHandsOver(t *testing.T) {
+	t.Parallel()
 	for _, direction := range []string{"to", "from", "to one"} {
 		s := newStory(t)
 		leader, gateways := s.nodesOf(config.Sequencer)[:1], s.nodesOf(config.Gateway)
@@ -399,6 +415,7 @@ func TestALeaderThatIsCutOffFromTheGatewaysHandsOver(t *testing.T) {
 }
 
 func TestAHandOverThatFailsIsNextOfferedToAnotherFollower(t *testing.T) {
+	t.Parallel()
 	for slow := 1; slow <= 2; slow++ {
 		s := newStory(t)
 		leader, gateways := s.nodesOf(config.Sequencer)[:1], s.nodesOf(config.Gateway)
@@ -413,6 +430,7 @@ func TestAHandOverThatFailsIsNextOfferedToAnotherFollower(t *testing.T) {
 }
 
 func TestASuccessorWhoseLinksFromTheGatewaysLagHandsOver(t *testing.T) {
+	t.Parallel()
 	s := newStory(t)
 	leader, successor := s.sequencers[0], s.sequencers[1]
 	for _, gateway := range s.gateways {
@@ -434,6 +452,7 @@ func TestASuccessorWhoseLinksFromTheGatewaysLagHandsOver(t *testing.T) {
 
 // An overloaded leader reads its gateways' messages later and later.
 func TestTheLeadStaysWhenTheLeadersOwnLoadDelaysTheGateways(t *testing.T) {
+	t.Parallel()
 	s := newStory(t)
 	leader := s.sequencers[0]
 	term := leader.log.Term()
@@ -449,6 +468,7 @@ func TestTheLeadStaysWhenTheLeadersOwnLoadDelaysTheGateways(t *testing.T) {
 }
 
 func TestALeaderWhoseLinksFromTheGatewaysGrowSlowHandsOver(t *testing.T) {
+	t.Parallel()
 	s := newStory(t)
 	leader := s.sequencers[0]
 	for range 300 {
@@ -464,6 +484,7 @@ func TestALeaderWhoseLinksFromTheGatewaysGrowSlowHandsOver(t *testing.T) {
 }
 
 func TestALeaderThatHearsItsFollowersLaterAndLaterIsReplacedIfOthersDoBetter(t *testing.T) {
+	t.Parallel()
 	for slowListeners, wantsElection := range map[int]bool{1: true, 3: false} {
 		s := newStory(t)
 		leader := s.sequencers[0]
@@ -486,6 +507,7 @@ func TestALeaderThatHearsItsFollowersLaterAndLaterIsReplacedIfOthersDoBetter(t *
 }
 
 func TestALeaderThatHearsItsFollowersHalfASecondLateIsReplaced(t *testing.T) {
+	t.Parallel()
 	s := newStory(t)
 	leader := s.sequencers[0]
 	for range 25 {
@@ -508,6 +530,7 @@ func newStoryWithALongTimeout(t *testing.T) story {
 }
 
 func TestALeaderWithALongTimeoutStaysWhenAllLinksBecomeSlowButCanServe(t *testing.T) {
+	t.Parallel()
 	for _, delay := range []millis{250, 350, 450} {
 		s := newStoryWithALongTimeout(t)
 		term := s.sequencers[0].log.Term()
@@ -519,6 +542,7 @@ func TestALeaderWithALongTimeoutStaysWhenAllLinksBecomeSlowButCanServe(t *testin
 }
 
 func TestALeaderWithALongTimeoutStaysWhenAllLinksBecomeSlowerStill(t *testing.T) {
+	t.Parallel()
 	for _, delay := range []millis{700, 850} {
 		s := newStoryWithALongTimeout(t)
 		term := s.sequencers[0].log.Term()
@@ -533,6 +557,7 @@ func TestALeaderWithALongTimeoutStaysWhenAllLinksBecomeSlowerStill(t *testing.T)
 
 // The followers restart first, so that their heartbeat intervals are out of step with the leader's.
 func TestALeaderWithAVeryLongTimeoutStaysWhenAllLinksBecomeSlow(t *testing.T) {
+	t.Parallel()
 	knownbug.Expect(t, 451, func() error {
 		for offset := millis(0); offset < 200; offset += 30 {
 			for wait := millis(0); wait < 200; wait += 40 {
@@ -558,6 +583,7 @@ func TestALeaderWithAVeryLongTimeoutStaysWhenAllLinksBecomeSlow(t *testing.T) {
 }
 
 func TestALeaderThatLagsMakesWayAlthoughTheLinkBetweenItsFollowersStalls(t *testing.T) {
+	t.Parallel()
 	s := newStory(t)
 	leader, second, third := s.sequencers[0], s.sequencers[1], s.sequencers[2]
 	term := leader.log.Term()
@@ -574,6 +600,7 @@ func TestALeaderThatLagsMakesWayAlthoughTheLinkBetweenItsFollowersStalls(t *test
 }
 
 func TestALeaderThatLagsForHalfOfEverySecondMakesWay(t *testing.T) {
+	t.Parallel()
 	s := newStory(t)
 	leader := s.sequencers[0]
 	term := leader.log.Term()
@@ -589,6 +616,7 @@ func TestALeaderThatLagsForHalfOfEverySecondMakesWay(t *testing.T) {
 }
 
 func TestAFailoverBetweenRegionsWithALongTimeoutTakesOneTerm(t *testing.T) {
+	t.Parallel()
 	for later := millis(0); later < 600; later += 60 {
 		s := newStoryWithALongTimeout(t)
 		s.delaySequencers(110)
@@ -602,6 +630,7 @@ func TestAFailoverBetweenRegionsWithALongTimeoutTakesOneTerm(t *testing.T) {
 }
 
 func TestALeaderWithALongTimeoutThatLagsMakesWayInTimeForAFailover(t *testing.T) {
+	t.Parallel()
 	for _, lag := range []millis{700, 1100, 1500, 2400} {
 		s := newStoryWithALongTimeout(t)
 		leader := s.sequencers[0]
@@ -616,6 +645,7 @@ func TestALeaderWithALongTimeoutThatLagsMakesWayInTimeForAFailover(t *testing.T)
 }
 
 func TestALeaderHandsOverIfItsAnswersComeAfterTheGatewaysHaveGivenThemUp(t *testing.T) {
+	t.Parallel()
 	s := newStory(t)
 	leader := s.sequencers[0]
 	for range 125 {
@@ -629,6 +659,7 @@ func TestALeaderHandsOverIfItsAnswersComeAfterTheGatewaysHaveGivenThemUp(t *test
 }
 
 func TestALeaderWithoutGatewaysHandsOverToAFollowerWithSlowOnes(t *testing.T) {
+	t.Parallel()
 	s := newStory(t)
 	for _, gateway := range s.gateways {
 		for _, sequencer := range s.sequencers {
@@ -642,6 +673,7 @@ func TestALeaderWithoutGatewaysHandsOverToAFollowerWithSlowOnes(t *testing.T) {
 }
 
 func TestALeaderThatHearsItsFollowersTooLateIsReplacedOverDistantLinks(t *testing.T) {
+	t.Parallel()
 	for _, distance := range []millis{130, 250} {
 		if err := replaceDeafLeader(t, distance); err != nil {
 			t.Errorf("with a delay of %v: %v", distance.duration(), err)
@@ -671,6 +703,7 @@ func replaceDeafLeader(t *testing.T, distance millis) error {
 }
 
 func TestSettlementsLeaderMakesWayIfItHearsTheOthersOverASecondLate(t *testing.T) {
+	t.Parallel()
 	s := newStory(t)
 	s.runFor(3000)
 	leader := s.leader(config.Settlement)
@@ -697,6 +730,7 @@ func newStoryWithALaggingGateway(t *testing.T) story {
 }
 
 func TestALaggingGatewayDoesNotMakeUpForOneThatTheLeaderHasLost(t *testing.T) {
+	t.Parallel()
 	s := newStoryWithALaggingGateway(t)
 	leader := s.leader(config.Sequencer)
 	s.disconnect([]*node{leader.node}, []*node{s.gateways[0].node}, 5000)
@@ -707,6 +741,7 @@ func TestALaggingGatewayDoesNotMakeUpForOneThatTheLeaderHasLost(t *testing.T) {
 }
 
 func TestALaggingGatewayUndoesNoHandOver(t *testing.T) {
+	t.Parallel()
 	s := newStoryWithALaggingGateway(t)
 	leader, successor := s.sequencers[0], s.sequencers[1]
 	leader.after(1, func() { _ = leader.log.HandOver(successor.Name) })
@@ -717,6 +752,7 @@ func TestALaggingGatewayUndoesNoHandOver(t *testing.T) {
 }
 
 func TestTheLeadStaysWhenAGatewayDiesAndReturns(t *testing.T) {
+	t.Parallel()
 	s := newStory(t)
 	term := s.sequencers[0].log.Term()
 	for i := range millis(20) {
@@ -729,6 +765,7 @@ func TestTheLeadStaysWhenAGatewayDiesAndReturns(t *testing.T) {
 }
 
 func TestAFollowerThatTheLeaderCannotHearIsNotReady(t *testing.T) {
+	t.Parallel()
 	s := newStory(t)
 	nodes := s.nodesOf(config.Sequencer)
 	s.dropMessages(nodes[1:2], nodes[:1], 2000)
@@ -739,6 +776,7 @@ func TestAFollowerThatTheLeaderCannotHearIsNotReady(t *testing.T) {
 }
 
 func TestALeaderDoesNotHandOverToAFollowerWithAStaleSettlementStatus(t *testing.T) {
+	t.Parallel()
 	s := newStory(t)
 	follower := s.sequencers[1]
 	s.disconnect([]*node{follower.node}, s.nodesOf(config.Settlement), 10_000)
@@ -754,6 +792,7 @@ func TestALeaderDoesNotHandOverToAFollowerWithAStaleSettlementStatus(t *testing.
 // Two of three sequencers run on intact disks. They cannot know that, so they wait for the third. The journal shows why
 // serving here would be unsafe.
 func TestAMajorityServesAfterItRestartsWithoutTheThird(t *testing.T) {
+	t.Parallel()
 	s := newStory(t)
 	s.do("kill sequencer-3")
 	s.restartFrom(func() {}, func() {})
@@ -767,6 +806,7 @@ func TestAMajorityServesAfterItRestartsWithoutTheThird(t *testing.T) {
 }
 
 func TestFollowersThatAreCutOffFromEachOtherSaySo(t *testing.T) {
+	t.Parallel()
 	s := newStory(t)
 	sequencers := s.nodesOf(config.Sequencer)
 	s.disconnect(sequencers[1:2], sequencers[2:], 5000)
@@ -789,6 +829,7 @@ func withoutRelayedStatus(message any) any {
 
 // One sequencer keeps the lead of a majority that the operator cannot see, while the chains hear of an override.
 func TestALeaderThatHasMissedAnOverrideMakesNoMorePromises(t *testing.T) {
+	t.Parallel()
 	s := newStory(t)
 	for _, chain := range s.chains {
 		chain.core.Receive(chain.clock(), "sequencer-2", &protocol.Ping{Skipped: 1 << 40})
@@ -798,6 +839,7 @@ func TestALeaderThatHasMissedAnOverrideMakesNoMorePromises(t *testing.T) {
 }
 
 func TestAChainThatReportsAnUnknownPromiseStopsOnlyItself(t *testing.T) {
+	t.Parallel()
 	s := newStory(t)
 	quay := s.chains[1]
 	quay.core.Receive(quay.clock(), "sequencer-2", &protocol.Ping{Skipped: 1000})
@@ -810,6 +852,7 @@ func TestAChainThatReportsAnUnknownPromiseStopsOnlyItself(t *testing.T) {
 
 // After a restart of all sequencers, a chain's false report cannot be told from the report of a lost promise.
 func TestAChainsFalseReportDoesNotKeepRestartedSequencersDown(t *testing.T) {
+	t.Parallel()
 	s := newStory(t)
 	quay := s.chains[1]
 	quay.core.Receive(quay.clock(), "sequencer-2", &protocol.Ping{Skipped: 1000})
@@ -824,6 +867,7 @@ func TestAChainsFalseReportDoesNotKeepRestartedSequencersDown(t *testing.T) {
 }
 
 func TestAChainThatLostItsDiskTooReopensAfterAnOverride(t *testing.T) {
+	t.Parallel()
 	s := newStory(t)
 	s.expect("request alice chains=(quay)", "promise 1,")
 	s.runFor(2000)
@@ -839,6 +883,7 @@ func TestAChainThatLostItsDiskTooReopensAfterAnOverride(t *testing.T) {
 
 // The chain's backup has the last final transaction, and lacks only empty blocks. The sequencers' backups are older.
 func TestAChainThatIsRestoredFromABackupReopensAfterAnOverride(t *testing.T) {
+	t.Parallel()
 	s := newStory(t)
 	backup := s.backUp()
 	s.expect("request alice chains=(quay)", "promise 1,")
@@ -856,6 +901,7 @@ func TestAChainThatIsRestoredFromABackupReopensAfterAnOverride(t *testing.T) {
 
 // The vote, the new term's first entries and the request each wait for the slow disk, one after the other.
 func TestAFailoverThatNeedsAVerySlowDiskLeavesAShortGap(t *testing.T) {
+	t.Parallel()
 	s := newStory(t)
 	s.sequencers[1].diskLatency = 200
 	s.do("kill sequencer-1")
@@ -876,6 +922,7 @@ func (s story) overrideFirst(count int) {
 
 // The chain holds the lost promise's leg in a block that is still open, and is silent when the sequencers start.
 func TestRestoredSequencersDoNotGiveAPositionOfASilentChainAgain(t *testing.T) {
+	t.Parallel()
 	s := newStory(t)
 	backup := s.backUp()
 	s.disconnect(s.nodesOf(config.Sequencer), s.nodesOf(config.Settlement), 200)
@@ -891,6 +938,7 @@ func TestRestoredSequencersDoNotGiveAPositionOfASilentChainAgain(t *testing.T) {
 
 // The restored log ends with a refused request, and lacks a promise that only a chain has seen.
 func TestARollingRestartDoesNotMakeTheSequencersForgetALostPromise(t *testing.T) {
+	t.Parallel()
 	s := newStory(t)
 	s.do("kill quay")
 	s.runFor(500)
@@ -914,6 +962,7 @@ func TestARollingRestartDoesNotMakeTheSequencersForgetALostPromise(t *testing.T)
 
 // The disks have the override's term, but no checkpoint has the override, so it seems pending after the restart.
 func TestSequencersRestoredFromJustAfterAnOverrideWaitForTheChains(t *testing.T) {
+	t.Parallel()
 	s := newStory(t)
 	s.overrideFirst(3)
 	s.runFor(100)
@@ -928,6 +977,7 @@ func TestSequencersRestoredFromJustAfterAnOverrideWaitForTheChains(t *testing.T)
 
 // The restored log ends with a request that was refused, which the candidate must not take for the lost promise.
 func TestDisksThatLackOnlyAFewPromisesElectNoLeader(t *testing.T) {
+	t.Parallel()
 	s := newStory(t)
 	s.do("kill quay")
 	s.runFor(500)
@@ -952,6 +1002,7 @@ func TestDisksThatLackOnlyAFewPromisesElectNoLeader(t *testing.T) {
 
 // The disks have the override in their logs, but in no checkpoint, so it seems pending after the restart.
 func TestDisksFromJustAfterAnOverrideElectNoLeaderIfTheyLackAPromise(t *testing.T) {
+	t.Parallel()
 	s := newStory(t)
 	s.overrideFirst(3)
 	for s.sequencers[0].core.Book().Fence == 0 {
@@ -970,6 +1021,7 @@ func TestDisksFromJustAfterAnOverrideElectNoLeaderIfTheyLackAPromise(t *testing.
 
 // The log shows that the chain was closed for good before the log's end, so the chain can know no lost promise.
 func TestRestartedSequencersDoNotWaitForAChainThatHaltedLongBefore(t *testing.T) {
+	t.Parallel()
 	s := newStory(t)
 	s.do("kill quay")
 	s.runFor(25_000)
@@ -980,6 +1032,7 @@ func TestRestartedSequencersDoNotWaitForAChainThatHaltedLongBefore(t *testing.T)
 
 // After the first restart, no sequencer has ever heard from the chain.
 func TestSequencersThatRestartTwiceDoNotWaitForAChainThatHaltedLongBefore(t *testing.T) {
+	t.Parallel()
 	s := newStory(t)
 	s.do("kill quay")
 	for _, sequencer := range s.sequencers {
@@ -995,6 +1048,7 @@ func TestSequencersThatRestartTwiceDoNotWaitForAChainThatHaltedLongBefore(t *tes
 
 // The restored log shows a halted chain, but the chain has come back since, and is the only witness of a promise.
 func TestRestoredSequencersWaitForAHaltedChainThatHasReopenedSince(t *testing.T) {
+	t.Parallel()
 	s := newStory(t)
 	s.do("kill quay")
 	s.runFor(25_000)
@@ -1022,6 +1076,7 @@ func (s story) sequenceIn(answer string) (sequence uint64) {
 // The disk is from a history that was given up, in which the terms had gone further. Its term deposes the leader, and
 // the time at which it joins decides whether it then campaigns first.
 func TestADiskOfALostHistoryIsNotElectedOverATrustedMajority(t *testing.T) {
+	t.Parallel()
 	for cutOff := millis(10); cutOff <= 130; cutOff += 40 {
 		s := newStory(t)
 		s.scenario = disaster // A replica may stop itself, and then gets an empty disk.
@@ -1049,6 +1104,7 @@ func TestADiskOfALostHistoryIsNotElectedOverATrustedMajority(t *testing.T) {
 
 // The lost history had a promise and later terms, of which no witness knows. All sequencers restart.
 func TestADiskOfALostHistoryIsNotElectedWhenAllSequencersRestart(t *testing.T) {
+	t.Parallel()
 	s := newStory(t)
 	s.scenario = disaster // A replica may stop itself, and then gets an empty disk.
 	backup := s.backUp()
@@ -1090,6 +1146,7 @@ func (s story) expectOneHistory() {
 
 // No announcement of the leader's book arrives, so only the terms tell the two histories apart.
 func TestASequencerOfALostHistoryIsNeverTrustedWithIt(t *testing.T) {
+	t.Parallel()
 	s := newStory(t)
 	s.putBackUncomparedSequencer()
 	s.expectOneHistory()
@@ -1108,11 +1165,13 @@ func restartBesideLostSequencer(t *testing.T, restarted int) {
 }
 
 func TestASequencerOfALostHistoryIsNotElectedWithTheLeadersEntries(t *testing.T) {
+	t.Parallel()
 	restartBesideLostSequencer(t, 1)
 }
 
 // The other books go back to their checkpoints, which are older than that sequencer's book.
 func TestASequencerOfALostHistoryIsNotElectedWithTheLeadersEntriesWhenBothOthersRestart(t *testing.T) {
+	t.Parallel()
 	restartBesideLostSequencer(t, 2)
 }
 
@@ -1171,6 +1230,7 @@ func overrideFromDeposedLeader(t *testing.T, afterThePromise, override func(stor
 func overrideOnce(s story) { s.overrideFirst(2) }
 
 func TestAnOverrideMakesNoNewPromiseUnderALostNumber(t *testing.T) {
+	t.Parallel()
 	if err := overrideFromDeposedLeader(t, func(story) {}, overrideOnce); err != nil {
 		t.Fatal(err)
 	}
@@ -1178,12 +1238,14 @@ func TestAnOverrideMakesNoNewPromiseUnderALostNumber(t *testing.T) {
 
 // After its restart, only the chain can tell the survivor that it has not signed the last entries of its log.
 func TestAnOverrideRecordsNoPromiseThatWasNeverSigned(t *testing.T) {
+	t.Parallel()
 	if err := overrideFromDeposedLeader(t, func(s story) { s.restartFrom(func() {}) }, overrideOnce); err != nil {
 		t.Fatal(err)
 	}
 }
 
 func TestARepeatedOverrideRecordsNoPromiseThatWasNeverSigned(t *testing.T) {
+	t.Parallel()
 	overrideTwice := func(s story) {
 		for range 2 {
 			s.overrideFirst(2)
@@ -1197,6 +1259,7 @@ func TestARepeatedOverrideRecordsNoPromiseThatWasNeverSigned(t *testing.T) {
 
 // The gateway that passed the lost promise on knows of it too.
 func TestAnOverrideWithoutTheOnlyWitnessRecordsNoPromiseThatWasNeverSigned(t *testing.T) {
+	t.Parallel()
 	err := overrideFromDeposedLeader(t, func(s story) {
 		s.do("kill ferrow")
 		s.restartFrom(func() {})
@@ -1207,6 +1270,7 @@ func TestAnOverrideWithoutTheOnlyWitnessRecordsNoPromiseThatWasNeverSigned(t *te
 }
 
 func TestAnOverrideWithNoTraceOfTheLostLogRecordsNoPromiseThatWasNeverSigned(t *testing.T) {
+	t.Parallel()
 	err := overrideFromDeposedLeader(t, func(s story) {
 		s.do("kill ferrow")
 		s.restartGateways()

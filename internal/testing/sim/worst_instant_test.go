@@ -51,16 +51,19 @@ func breakByPausingSequencers(t *testing.T, seed uint64) error {
 }
 
 func TestAPauseOfAllSequencersInsideADecision(t *testing.T) {
+	t.Parallel()
 	knownbug.Expect(t, 18, func() error { return breakByPausingSequencers(t, 0) })
 }
 
 // A sequencer measures time by the longer of its two clocks, so to it a suspension is a pause.
 func TestASuspensionOfOnlyTheSequencersInsideADecision(t *testing.T) {
+	t.Parallel()
 	knownbug.Expect(t, 32, func() error { return breakByPausingSequencers(t, 1) })
 }
 
 // A chain that was paused too waits for the legs of its overdue blocks.
 func TestAPauseOfEveryNodeInsideADecisionBreaksNoPromise(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		violations := playAtTheWorstInstant(t, seed, func(w *world) {
 			for _, n := range w.nodes {
@@ -73,6 +76,7 @@ func TestAPauseOfEveryNodeInsideADecisionBreaksNoPromise(t *testing.T) {
 
 // A chain whose clock jumps finds its seals overdue, and waits for their legs.
 func TestAJumpOfTheChainsClocksInsideADecisionBreaksNoPromise(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		violations := playAtTheWorstInstant(t, seed, func(w *world) {
 			for _, c := range w.chains {
@@ -85,6 +89,7 @@ func TestAJumpOfTheChainsClocksInsideADecisionBreaksNoPromise(t *testing.T) {
 
 // A restarted replica has forgotten its permits, so the entries in flight must keep their blocks.
 func TestTheDeathOfAllSequencersBreaksPromisesInFlight(t *testing.T) {
+	t.Parallel()
 	knownbug.Expect(t, 19, func() error {
 		for seed := range uint64(20) {
 			result := newWorldOf([]scenario{allKilled}, seed, nil).play()
