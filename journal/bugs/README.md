@@ -8,7 +8,7 @@ Many from 175 on were caused by an earlier fix, or were left over by one. The nu
 A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
 [known issues](../../docs/known-issues.md) say what remains of the others. `go test ./docs -rewrite` writes this index.
 
-Of 511 bugs, 460 are fixed, 12 are limits, 32 are partly fixed and 7 are open.
+Of 513 bugs, 461 are fixed, 12 are limits, 32 are partly fixed and 8 are open.
 
 | number | bug | state |
 | --- | --- | --- |
@@ -523,3 +523,5 @@ Of 511 bugs, 460 are fixed, 12 are limits, 32 are partly fixed and 7 are open.
 | 633 | ["Next block only" gets a later block when the cut-off moves](633-next-block-after-the-cut-off-moves.md) | fixed |
 | 634 | [Blocks that close during a wait are called full](634-closed-blocks-called-full.md) | fixed |
 | 635 | [`exposure_limit` gives advice that does nothing in a batch](635-exposure-limit-gives-useless-advice.md) | fixed |
+| 670 | [A chain's false report of a far number or term outlasts an override](670-false-report-outlasts-an-override.md) | fixed |
+| 671 | [A flood that waits for its answers is shed only after several seconds](671-steady-flood-is-shed-late.md) | open |

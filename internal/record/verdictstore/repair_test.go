@@ -210,3 +210,21 @@ func TestACreatedStoreNeedsTheLookBackAndMayHaveOlderGaps(t *testing.T) {
 		}
 	}
 }
+
+func TestAPrunedRecordThatLacksAnOldBlockStillGivesAState(t *testing.T) {
+	t.Parallel()
+	g := storetest.LongGame(t)
+	wantState(t, damagedStore(t, g, 3, 120), g)
+}
+
+func TestBlocksWithoutAStateDoNotGiveWayToAShorterRecord(t *testing.T) {
+	t.Parallel()
+	g := storetest.LongGame(t)
+	f, other, short := damagedStore(t, g, 1, 170), damagedStore(t, g, 1, 172), storetest.FilledStore(t, g, 1024, 20)
+	if _, err := f.Pull(t.Context(), sourceOf(short, intact), time.Minute); err == nil {
+		t.Error("a pull of the first 20 blocks succeeds")
+	}
+	must(t, f.Repair(t.Context(), peerOf(short, intact)))
+	must(t, f.Repair(t.Context(), peerOf(other, intact)))
+	wantState(t, f, g)
+}

@@ -1,14 +1,11 @@
 package sim
 
 import (
-	"errors"
-	"strings"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/internal/chain"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 // The first override reaches the intact disk and an empty one, which cannot reach each other. The second reaches the
@@ -98,42 +95,27 @@ func TestDisksFromBeforeAndAfterAnOverrideGiveNoNumberTwice(t *testing.T) {
 	s.expectNoViolation()
 }
 
+// A chain keeps what it was told, so a report that an override left standing would stop every later restart.
 func TestAnOverrideEndsAChainsFalseReport(t *testing.T) {
 	t.Parallel()
-	if err := overrideAndRestartAfter(t, &protocol.Ping{Skipped: 1000}); err != nil {
-		t.Error(err)
-	}
-}
-
-func TestAnOverrideEndsAChainsFalseReportThatLiesBeyondItsJump(t *testing.T) {
-	t.Parallel()
 	for _, lie := range []any{
+		&protocol.Ping{Skipped: 1000},
 		&protocol.Ping{Skipped: 1 << 40},
 		&protocol.Ping{Skipped: 1 << 62},
 		&chain.VerifiedLegs{Legs: &protocol.Legs{Block: 1, Basis: protocol.Basis{Term: 1 << 40}}},
 	} {
-		err := overrideAndRestartAfter(t, lie)
-		knownbug.Expect(t, 670, func() error { return err })
+		s := newStory(t)
+		quay := s.chains[1]
+		quay.core.Receive(quay.clock(), "sequencer-2", lie)
+		s.restartFrom(s.backUp()...)
+		s.runFor(3000)
+		s.overrideFirst(3)
+		s.runFor(reopening)
+		if next := s.sequenceIn(s.do("request alice chains=(ferrow)")); next != 1+protocol.MaxUnrecorded {
+			t.Errorf("the first promise after the override has number %d", next)
+		}
+		s.restartFrom(s.backUp()...)
+		s.runFor(5000)
+		s.expect("request bob chains=(ferrow)", "promise")
 	}
-}
-
-// overrideAndRestartAfter tells a chain a lie, which the chain reports from then on. An override must bring service back,
-// with numbers that do not depend on the lie. The error says that the next restart of all sequencers ends service again.
-func overrideAndRestartAfter(t *testing.T, lie any) error {
-	s := newStory(t)
-	quay := s.chains[1]
-	quay.core.Receive(quay.clock(), "sequencer-2", lie)
-	s.restartFrom(s.backUp()...)
-	s.runFor(3000)
-	s.overrideFirst(3)
-	s.runFor(reopening)
-	if next := s.sequenceIn(s.do("request alice chains=(ferrow)")); next != 1+protocol.MaxUnrecorded {
-		t.Errorf("the first promise after the override has number %d", next)
-	}
-	s.restartFrom(s.backUp()...)
-	s.runFor(5000)
-	if answer := s.do("request bob chains=(ferrow)"); !strings.HasPrefix(answer, "promise") {
-		return errors.New("after the next restart, a request for a healthy chain is " + answer)
-	}
-	return nil
 }

@@ -1,6 +1,8 @@
 package chain
 
 import (
+	"bufio"
+	"bytes"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -28,4 +30,16 @@ func TestARebuildThatIsCutShortKeepsTheHighestPromise(t *testing.T) {
 		want(t, "error", r.tryRebuild(), nil)
 		restart()
 	})
+}
+
+func TestARebuildTakesNoAccountsWithAnotherDigest(t *testing.T) {
+	r := newReadyRig(t)
+	r.legs(1, 0, alice.pay(0))
+	r.state.finalize(r.seal().Header.Number)
+	forged := r.state.Checkpoint(0)
+	forged.Final.StateDigest[0]++
+	var sent bytes.Buffer
+	want(t, "error", forged.Write(&sent), nil)
+	_, err := ReadFinalState(r.genesis, 0, bufio.NewReader(&sent))
+	want(t, "refused", err != nil, true)
 }
