@@ -78,7 +78,7 @@ load, limits and checks are unchanged.
 
 - The gateway's reading and decoding were not the cause. They held under 1,400 units on average.
 - Disks in memory changed nothing. A log that is limited to 32 MiB a second helped less: 9 and 8 short reviews to 16 bad.
-- Half or more of the reviews counted the backlog as falling, which is [bug 671](../bugs/671-steady-flood-is-shed-late.md).
+- About half of the reviews counted the backlog as falling, which is [bug 671](../bugs/671-steady-flood-is-shed-late.md).
 
 ## The time of the unit tests
 
