@@ -10,10 +10,10 @@ import (
 	"github.com/keelhaul/keelhaul/internal/gateway"
 	"github.com/keelhaul/keelhaul/internal/ops/dashboard"
 	"github.com/keelhaul/keelhaul/internal/oracle"
+	"github.com/keelhaul/keelhaul/internal/platform/anchor"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
-	"github.com/keelhaul/keelhaul/internal/record/anchor"
 	"github.com/keelhaul/keelhaul/internal/sequencer"
 	"github.com/keelhaul/keelhaul/internal/settlement"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
@@ -44,9 +44,9 @@ type nodeCmd struct {
 	anchorsFlag
 }
 
-// anchorsFlag is the flag that says where settlement members keep their anchors.
+// anchorsFlag is the flag that says where settlement members and sequencers keep their anchors.
 type anchorsFlag struct {
-	Anchors string `env:"KEELHAUL_ANCHORS" type:"path" placeholder:"DIR" help:"Where settlement members keep their anchors, which must never be backed up or restored (default: ~/.local/state/keelhaul/anchors)."`
+	Anchors string `env:"KEELHAUL_ANCHORS" type:"path" placeholder:"DIR" help:"Where settlement members and sequencers keep their anchors, which must never be backed up or restored (default: ~/.local/state/keelhaul/anchors)."`
 }
 
 func (f anchorsFlag) anchorDir() (string, error) {
@@ -68,10 +68,12 @@ func (c *nodeCmd) Run(ctx context.Context, command *kong.Context) error {
 	n.TuneProcess()
 	n.IdentifyProcess()
 	n.ConfigureRecovery()
-	if n.Role == config.Settlement {
+	if n.Role == config.Settlement || n.Role == config.Sequencer {
 		if n.AnchorDir, err = c.anchorDir(); err != nil {
 			return err
 		}
+	}
+	if n.Role == config.Settlement {
 		if err := anchor.Claim(disk.OS, n.AnchorDir, n.Net.Genesis); err != nil {
 			return err
 		}

@@ -44,7 +44,7 @@ type Node struct {
 	DataDir string
 	// DataState says what Open found in DataDir.
 	DataState manifest.State
-	// AnchorDir is where a settlement member keeps its anchor, outside DataDir. See the package anchor.
+	// AnchorDir is where a member or a sequencer keeps its anchor, outside DataDir. See the package anchor.
 	AnchorDir string
 	Logger    *slog.Logger
 	// Mux routes the requests of the node's public HTTP port.

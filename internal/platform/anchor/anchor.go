@@ -1,9 +1,9 @@
-// Package anchor keeps a settlement member's anchor: the last block that the member has published, in a file outside
-// its data directory. A data directory that was rolled back or emptied looks like one that was stopped earlier. Only
-// the anchor tells the two apart, so it must never be backed up or restored. See docs/recovery.md.
+// Package anchor keeps a node's anchor: a settlement member's last block or a sequencer's last promise, in a file
+// outside its data directory. A data directory that was rolled back or emptied looks like one that was stopped earlier.
+// Only the anchor tells the two apart, so it must never be backed up or restored. See docs/recovery.md.
 //
 // Invariants:
-//   - An anchor names only a final block, and its height never falls.
+//   - An anchor names only a final block or a committed promise, and its height never falls.
 //   - A data directory gets its mark only after the anchor is durable. So a marked directory without an anchor has been
 //     parted from it, as when a backup is restored on a new machine.
 package anchor
@@ -27,18 +27,19 @@ import (
 // markFile is the empty file that says that a data directory has had an anchor. Damage cannot change a name.
 const markFile = "anchored"
 
-// A Point is a block of the record. The zero Point stands for a member that has published no block.
+// A Point is a place in a node's history, which begins at the zero Point. For a member it is a block of the record. For
+// a sequencer, Height is a sequence number, and Hash holds that promise's basis.
 type Point struct {
 	Height uint64
 	Hash   common.Hash
 }
 
-// A File is the anchor of a running member. Only one goroutine may call Advance.
+// A File is the anchor of a running node. Only one goroutine may call Advance.
 type File struct {
 	// AtStart is what the anchor held when it was opened.
 	AtStart Point
-	// Lost is true if the anchor was damaged, or missing although the data directory has had one. The member then
-	// cannot tell whether its disk has gone back, and must not vouch for the end of the record.
+	// Lost is true if the anchor was damaged, or missing although the data directory has had one. The node then
+	// cannot tell whether its disk has gone back, and a member must not vouch for the end of the record.
 	Lost bool
 
 	fsys          disk.FS
@@ -60,9 +61,9 @@ func DefaultDir() (string, error) {
 	return filepath.Join(home, ".local", "state", "keelhaul", "anchors"), nil
 }
 
-// Path returns the path of a member's anchor. Any number of members and networks can share a directory.
-func Path(dir string, genesis common.Hash, member string) string {
-	return filepath.Join(dir, fmt.Sprintf("%x-%s.anchor", genesis[:8], url.PathEscape(member)))
+// Path returns the path of a node's anchor. Any number of nodes and networks can share a directory.
+func Path(dir string, genesis common.Hash, node string) string {
+	return filepath.Join(dir, fmt.Sprintf("%x-%s.anchor", genesis[:8], url.PathEscape(node)))
 }
 
 // Read returns what an anchor holds, and writes nothing. The error wraps fs.ErrNotExist or disk.ErrCorrupt if the file
@@ -102,7 +103,7 @@ func Open(fsys disk.FS, path, dataDir string) (*File, error) {
 	return f, nil
 }
 
-// Advance durably moves the anchor to a final block, unless it is there or beyond already. After a Lost anchor, the
+// Advance durably moves the anchor to a point, unless it is there or beyond already. After a Lost anchor, a
 // member must not call Advance until it has caught up with the others.
 func (f *File) Advance(to Point) error {
 	if to.Height <= f.height {
