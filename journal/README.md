@@ -44,6 +44,9 @@ A few terms recur:
 - [prices.md](prices.md): The required fee rises with the cube of the excess load, which makes filling blocks expensive.
 - [budgets.md](budgets.md): Each chain has a budget for penalties, in two pools, and losses stay charged until the chain
   is healthy.
+- [waiting-in-the-book.md](waiting-in-the-book.md): One call is one request, which waits in the book if it must.
+- [lower-penalties.md](lower-penalties.md): A request gets the penalty that is on sale, unless it insists on more.
+- [limits-at-the-call.md](limits-at-the-call.md): Clients fix a request's blocks and expiry when they are called.
 
 ## Replication and recovery
 
@@ -53,7 +56,7 @@ A few terms recur:
 - [destructive-calls.md](destructive-calls.md): Every call that removes or overwrites data was read. A node drops only
   what fails its checksum, is due for pruning, or has a replacement.
 - [override.md](override.md): After the loss of a majority of disks, an override is encoded in the Raft term, and
-  accounts are imported from the chains.
+  accounts are imported from the chains. eras.md replaced the term's date.
 - [catching-up.md](catching-up.md): A replica is ready only near the leader's commit index. state-by-lifetime.md
   replaced this file's snapshots of live state, its shortcut and its catch-up budget.
 - [state-by-lifetime.md](state-by-lifetime.md): Checkpoints are incremental, in files of our own and not in Pebble.
@@ -65,6 +68,19 @@ A few terms recur:
   changed.
 - [retries-and-lost-legs.md](retries-and-lost-legs.md): Repeats of an old batch share one signature and wait before they
   are declined. A restarted chain holds back its seals while a sequencer still has legs for them.
+- [successors.md](successors.md): Settlement never goes back. Anchors reveal a rollback, and an offline command makes a
+  new group or a successor network.
+- [holes.md](holes.md): Damage is a hole, which is repaired by hash before any election.
+- [copies.md](copies.md): Settlement's members keep the chains' blocks. A second node of each chain writes a third as
+  much, but existing networks have none.
+- [eras.md](eras.md): Settlement issues the sequencers' eras, and an override starts an empty log.
+
+## Structure and formats
+
+- [sequencer-parts.md](sequencer-parts.md): The sequencer is made of parts that own their fields, and has named states.
+- [wire-format.md](wire-format.md): Messages are protobuf with fixed numbers, and a handshake agrees on a version.
+- [calls-between-nodes.md](calls-between-nodes.md): Nodes call each other over mutual TLS, in place of tokens.
+- [files.md](files.md): Each disk has a manifest with its members, and each edited file has one strict parser.
 
 ## Speed
 
@@ -90,7 +106,7 @@ A few terms recur:
 - [reuse.md](reuse.md): Logs recycle their pruned files, which makes an fsync quicker. The gain in tail latency did not
   repeat.
 - [log-has-the-disk.md](log-has-the-disk.md): Background writers back off when the disk is slow, and settlement writes
-  its data once.
+  its data once. holes.md removed the hard links that did so.
 - [soak.md](soak.md): Long runs missed 15 ms mostly because the virtual machines slowed down. Old segments now leave the
   page cache.
 - [bodies.md](bodies.md): Replicating digests instead of request bodies gained too little, so we removed it.
@@ -116,6 +132,8 @@ A few terms recur:
 - [operating.md](operating.md): The operator's guide worked on separate machines, but systemd and Docker were not tried.
 - [retired-keys.md](retired-keys.md): Clients accepted later deadlines than a retired key was registered for, so the
   registration is now 120 s longer.
+- [ethereum-specification.md](ethereum-specification.md): The Ethereum methods were compared with their specification
+  and with go-ethereum.
 
 ## Testing
 
@@ -163,6 +181,10 @@ has the latest figures.
   short runs, and its throughput ended at 164,000 a second.
 - [changes-of-the-fixes.md](changes-of-the-fixes.md): This lists what 400 fixes changed, up to commit 818bb0a. They more
   than doubled the median latency.
+- [runs/right-answers-check.md](runs/right-answers-check.md): An independent check of 46,182 sends through faults found
+  no loss or double payment, and nine other faults.
+- [runs/changed-tests-check.md](runs/changed-tests-check.md): An independent check of the redesign's tests restored 15,
+  one of which found a bug that had returned.
 
 ## Old words, for readers of old commits
 
@@ -228,7 +250,7 @@ journal keep an old word in their names, so that references to them stay valid.
 
 ## Old packages
 
-All these paths are under `internal/`. `chain`, `gateway`, `oracle`, `sequencer` and `settlement` kept their places.
+All these paths are under `internal/`. `chain`, `gateway`, `oracle`, `record`, `sequencer` and `settlement` kept their places.
 
 | old package | present package |
 | --- | --- |
@@ -243,6 +265,6 @@ All these paths are under `internal/`. `chain`, `gateway`, `oracle`, `sequencer`
 | `accounts`, `ethtx`, `protocol`, `refusal`, `wire` | the same names under `core/` |
 | `checkpoint`, `disk`, `heap`, `jsonrpc`, `node`, `poll` | the same names under `platform/` |
 | `admin`, `admission` | the same names under `sequencer/` |
-| `ledger`, `record` | the same names under `oracle/` |
+| `ledger` | `record/ledger` |
 | `dashboard`, `monitor` | the same names under `ops/` |
 | `audit`, `bench`, `demo`, `devnet`, `fuzztest`, `history`, `sim`, `workload` | the same names under `testing/` |

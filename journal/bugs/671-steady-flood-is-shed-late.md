@@ -9,5 +9,5 @@
 - **Fix:** None. A new peak could count all reviews since the last one. But a second failover during the first one's
   backlog would then look like overload, and be refused. We did not try it.
 - **Cost:** none
-- **Test:** None. `TestInOverloadTheFloodIsRefusedAndOthersAreServed` shows the delay, and sets no limit on it.
+- **Test:** `TestABacklogThatOnlySwingsIsShedWithinASecond` is expected to fail.
 - **Known issue:** A flood that waits for its answers can slow other clients for several seconds before it is refused.

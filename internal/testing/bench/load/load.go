@@ -23,6 +23,8 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/keelhaul/keelhaul/internal/testing/history"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -44,12 +46,13 @@ type Generator struct {
 	// Lasted is how long the arrivals went on. It is valid once Run has returned.
 	Lasted time.Duration
 
-	run        *history.Run
-	gateways   []string
-	domain     promise.Domain
-	keys       *keyring
-	signatures signatures
-	clients    []*client
+	run          *history.Run
+	gateways     []string
+	domain       promise.Domain
+	keys         *keyring
+	signatures   signatures
+	addedSigners addedSigners
+	clients      []*client
 
 	start      atomic.Pointer[time.Time]
 	open       atomic.Int64 // requests that are scheduled and have not ended
@@ -64,7 +67,8 @@ func New(run *history.Run, gateways []string, label string) *Generator {
 	w := run.Workload
 	chains := len(run.Genesis.Chains)
 	g := &Generator{
-		run: run, gateways: gateways, domain: run.Genesis.Domain(), keys: newKeyring(label, w.Accounts),
+		addedSigners: addedSigners{known: map[common.Address]bool{}},
+		run:          run, gateways: gateways, domain: run.Genesis.Domain(), keys: newKeyring(label, w.Accounts),
 		ended: make(chan *history.Request, endedQueueLength),
 	}
 	g.start.Store(new(time.Now()))

@@ -106,7 +106,7 @@ type signedBatch struct {
 	check     func() error // runs once, though a batch's receipts arrive on many connections together
 }
 
-// checkSignature checks that one of the genesis's signers signed the receipt's batch.
+// checkSignature checks that one of the operator's keys signed the receipt's batch.
 func (g *Generator) checkSignature(receipt *promise.Receipt) error {
 	batch := receipt.Batch
 	signature := receipt.Signature
@@ -115,8 +115,8 @@ func (g *Generator) checkSignature(receipt *promise.Receipt) error {
 	if known == nil || known.batch != batch || known.signature != signature {
 		known = &signedBatch{batch, signature, sync.OnceValue(func() error {
 			signer, err := g.domain.Signer(batch, signature)
-			if err == nil && !slices.Contains(g.run.Genesis.Signers, signer) {
-				err = fmt.Errorf("the batch from sequence %d is signed by %s, who is no signer of the genesis",
+			if err == nil && !slices.Contains(g.run.Genesis.Signers, signer) && !g.addedSigners.has(g.gateways, signer) {
+				err = fmt.Errorf("the batch from sequence %d is signed by %s, who is no signer",
 					batch.FirstSequence, signer)
 			}
 			return err
