@@ -39,8 +39,8 @@ func (n *network) walletURL(chainID uint64) string {
 func (n *network) anyGateway() *node { return anyOf(n.of(config.Gateway)...) }
 
 func (u *users) pay(sender *user, legs nodes) {
-	waited, _ := u.obtain(sender, legs, func() bool { return u.isStopped })
-	u.waits = append(u.waits, waited)
+	waits, _ := u.obtain(sender, legs, func() bool { return u.isStopped })
+	u.waits = append(u.waits, waits...)
 }
 
 func (u *users) repeat(sender *user, _ nodes) {

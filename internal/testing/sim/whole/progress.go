@@ -24,7 +24,7 @@ const (
 func (w *world) judgeProgress(final *outcome) {
 	for _, waited := range w.users.waits {
 		w.judgeWait(waited, final)
-		if waited.obstacle != nil && !isNonceRefusal(refusalIn(waited.obstacle).Reason) && w.wasCalm(waited) {
+		if waited.obstacle != nil && w.wasCalm(waited) {
 			w.judge.violate(service, "at %v, long after any fault, a user got: %v", waited.from, waited.obstacle)
 		}
 	}
@@ -102,13 +102,13 @@ func (w *world) judgeWait(waited wait, final *outcome) {
 			outages = append(outages, period{i.began, until})
 		}
 	}
-	if final.leavesNonceGap(waited.first) {
+	if waited.request.isFromWallet && waited.hadWrongNonce {
 		limit = failoverGap + nonceWait
 	}
 	// After a missed leg, its sender is refused until that block is final (G13).
 	for _, p := range final.promises {
 		for _, index := range p.verdict.MissedLegs {
-			if p.request.sender == waited.sender && p.request.sent < waited.until {
+			if p.request.sender == waited.request.sender && p.request.sent < waited.until {
 				outages = append(outages, period{p.request.sent, w.finalBy(w.sealOf(p.Legs[index]))})
 			}
 		}
@@ -122,21 +122,6 @@ func (w *world) judgeWait(waited wait, final *outcome) {
 		}
 		owedFrom = max(owedFrom, outage.until)
 	}
-}
-
-// leavesNonceGap reports whether a wallet's transaction has a nonce that follows no earlier leg which landed.
-func (o *outcome) leavesNonceGap(r *request) bool {
-	next := r.txs[0]
-	for _, p := range o.promises {
-		for i, tx := range p.request.txs {
-			precedes := p.request.sender == r.sender &&
-				tx.ChainId().Cmp(next.ChainId()) == 0 && tx.Nonce()+1 == next.Nonce()
-			if precedes && p.request.sent < r.sent && o.holds(p.Legs[i]) {
-				return false
-			}
-		}
-	}
-	return r.isFromWallet && next.Nonce() > 0
 }
 
 // openFor returns the longest time from a promise in the first open block to its seal.

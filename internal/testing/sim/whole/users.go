@@ -143,15 +143,15 @@ type heldReceipt struct {
 	got moment
 }
 
-// A wait is the time in which a user wanted a promise and had none.
+// A wait is the time in which a request had no decision.
 type wait struct {
-	sender      *user
+	request     *request
 	from, until moment
-	// first is the request with which the wait began.
-	first *request
+	// hadWrongNonce is set if the wait ended with that refusal.
+	hadWrongNonce bool
 	// needed holds the chains that the user wanted, and the gateways that the user asked.
 	needed nodes
-	// obstacle is the last error.
+	// obstacle is the last other error.
 	obstacle error
 }
 
@@ -208,29 +208,42 @@ func (u *users) awaitService(limit time.Duration) error {
 }
 
 // obtain asks until it has a promise with a leg on each of the given chains. It repeats a request whose outcome is
-// unknown, and makes a new one if it learns of another nonce.
-func (u *users) obtain(sender *user, legs nodes, givesUp func() bool) (wait, error) {
-	waited := wait{sender: sender, from: u.now(), needed: slices.Clone(legs)}
-	amount := anyAmount()
-	r := u.compose(sender, legs, amount)
-	waited.first = r
+// unknown. If it learns of another nonce, it makes a new request, with a wait of its own.
+func (u *users) obtain(sender *user, legs nodes, givesUp func() bool) (waits []wait, err error) {
+	for {
+		r := u.compose(sender, legs, anyAmount())
+		waited := wait{request: r, from: u.now(), needed: slices.Clone(legs)}
+		err = u.insistOn(&waited, givesUp)
+		waits = append(waits, waited)
+		refused := refusalIn(err)
+		switch {
+		case err == nil:
+			sender.pass(r)
+			sender.last = r
+			return waits, nil
+		case givesUp():
+			return waits, err
+		}
+		u.noteNonce(sender, uint64(refused.ChainID), uint64(refused.ExpectedNonce))
+		sender.nonces[uint64(refused.ChainID)] = uint64(refused.ExpectedNonce)
+		time.Sleep(retryPause)
+	}
+}
+
+// insistOn sends a request until it has a promise, or is refused for its nonce.
+func (u *users) insistOn(waited *wait, givesUp func() bool) error {
 	for {
 		gateway := u.anyGateway()
 		waited.needed = append(waited.needed.without(nodes{gateway}), gateway)
-		err := u.send(r, gateway)
+		err := u.send(waited.request, gateway)
 		waited.until = u.now()
-		if err == nil {
-			sender.pass(r)
-			sender.last = r
-		}
-		if err == nil || givesUp() {
-			return waited, err
+		waited.hadWrongNonce = isNonceRefusal(refusalIn(err).Reason)
+		if err == nil || waited.hadWrongNonce {
+			return err
 		}
 		waited.obstacle = err
-		if refused := refusalIn(err); isNonceRefusal(refused.Reason) {
-			u.noteNonce(sender, uint64(refused.ChainID), uint64(refused.ExpectedNonce))
-			sender.nonces[uint64(refused.ChainID)] = uint64(refused.ExpectedNonce)
-			r = u.compose(sender, legs, amount.Add(amount, common.Big1))
+		if givesUp() {
+			return err
 		}
 		time.Sleep(retryPause + min(waited.until-waited.from, 3*time.Second)/10)
 	}
