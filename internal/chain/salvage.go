@@ -179,11 +179,25 @@ func (r *Remains) sealOpenBlocks() error {
 			return 0
 		})
 		s.finalize(s.final + 1)
+		if !r.FollowsRecord() {
+			return errors.New("the legs may be only a part of a final block")
+		}
 	}
 	if s.accounts.Digest() != s.head().Header.StateDigest {
 		return errors.New("the legs do not follow the last sealed block")
 	}
 	return nil
+}
+
+// FollowsRecord reports whether the last block is known to be a final one, or lies beyond all of those.
+func (r *Remains) FollowsRecord() bool {
+	head := r.state.finalID()
+	for number := range r.Final {
+		if number >= head.Number {
+			return r.Final[head.Number] == head.Hash
+		}
+	}
+	return true
 }
 
 // Head returns the last block.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 
@@ -290,17 +289,19 @@ func (m *mergedRecord) hashOf(number uint64) (hash common.Hash, isKnown bool) {
 	return hash, isKnown
 }
 
-// finalHashes returns, by chain, the hashes of the final blocks that the look-back and the state show.
-func (m *mergedRecord) finalHashes() ([]map[promise.BlockNumber]common.Hash, error) {
+// finalHashes returns, by chain, the hashes of the final blocks that the state and the blocks from first on show.
+func (m *mergedRecord) finalHashes(first uint64) ([]map[promise.BlockNumber]common.Hash, error) {
 	g := m.Network.Genesis
 	var hashes []map[promise.BlockNumber]common.Hash
 	for _, c := range m.state.SettlementStatus().Chains {
 		hashes = append(hashes, map[promise.BlockNumber]common.Hash{c.Final: c.FinalHash})
 	}
-	for _, number := range slices.Sorted(maps.Keys(m.recent)) {
+	for number := first; number <= m.state.Height; number++ {
 		b, _, err := m.read(number)
 		if err != nil {
 			return nil, err
+		} else if b == nil {
+			continue
 		}
 		for _, r := range b.Rollups {
 			hashes[g.ChainByID(r.Header.ChainID)][r.Header.Number] = r.Header.Hash(g)

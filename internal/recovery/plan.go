@@ -193,8 +193,19 @@ func (s *Survey) hasEveryAnchor() bool {
 
 // salvageChains puts each chain together, up to its last final block or as far as it goes.
 func (p *Plan) salvageChains(ctx context.Context, onlyFinal bool) error {
+	err := p.salvageChainsBy(ctx, p.record.state.OldestNeeded(), onlyFinal)
+	// A chain that ends before the look-back may end with blocks that never became final. Only the older record tells.
+	isInDoubt := func(c *chain.Remains) bool { return !c.FollowsRecord() }
+	if err == nil && !onlyFinal && slices.ContainsFunc(p.chains, isInDoubt) {
+		return p.salvageChainsBy(ctx, p.record.first(), onlyFinal)
+	}
+	return err
+}
+
+// salvageChainsBy is salvageChains by what the settlement blocks from first on show as final.
+func (p *Plan) salvageChainsBy(ctx context.Context, first uint64, onlyFinal bool) error {
 	g := p.record.Network.Genesis
-	hashes, err := p.record.finalHashes()
+	hashes, err := p.record.finalHashes(first)
 	if err != nil {
 		return err
 	}

@@ -8,7 +8,7 @@ Many from 175 on were caused by an earlier fix, or were left over by one. The nu
 A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
 [known issues](../../docs/known-issues.md) say what remains of the others. `go test ./docs -rewrite` writes this index.
 
-Of 513 bugs, 461 are fixed, 12 are limits, 32 are partly fixed and 8 are open.
+Of 514 bugs, 462 are fixed, 12 are limits, 32 are partly fixed and 8 are open.
 
 | number | bug | state |
 | --- | --- | --- |
@@ -525,3 +525,4 @@ Of 513 bugs, 461 are fixed, 12 are limits, 32 are partly fixed and 8 are open.
 | 635 | [`exposure_limit` gives advice that does nothing in a batch](635-exposure-limit-gives-useless-advice.md) | fixed |
 | 670 | [A chain's false report of a far number or term outlasts an override](670-false-report-outlasts-an-override.md) | fixed |
 | 671 | [A flood that waits for its answers is shed only after several seconds](671-steady-flood-is-shed-late.md) | open |
+| 700 | [A successor puts a part of a lost final block in its place, and calls the undone promises honored](700-successor-replaces-a-final-block.md) | fixed |

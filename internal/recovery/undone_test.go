@@ -1,0 +1,91 @@
+package recovery
+
+import (
+	"errors"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/record/rules"
+	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
+	"github.com/keelhaul/keelhaul/internal/record/verdictstore"
+	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// putWholeRecord gives the oracle every block, also those before the look-back.
+func putWholeRecord(w *world) {
+	w.must(verdictstore.Create(w.fs, w.claim("oracle"), w.State, func(put func(*record.Block, *record.BlockVerdicts) error) error {
+		for i, b := range w.Blocks {
+			w.must(put(b, w.Verdicts[i]))
+		}
+		return nil
+	}))
+}
+
+// sealFerrow seals the block that putFerrow(height) leaves open.
+func sealFerrow(w *world) {
+	log, err := disk.Open(filepath.Join(w.claim("ferrow"), "blocks"), disk.Options{FS: w.fs, KeepHoles: true})
+	w.must(err)
+	w.must(errors.Join(log.Append(w.ferrow[height][1]), log.Sync(), log.Close()))
+}
+
+// In the record, Ferrow's last block has two transactions. Its only disk was copied when the first had arrived, and may
+// have sealed the block without the second.
+func TestASuccessorTakesNoOtherBlockInThePlaceOfAFinalOne(t *testing.T) {
+	for name, c := range map[string]struct {
+		isSealed, isBeyondLookback bool
+	}{
+		"open":             {false, false},
+		"open, long ago":   {false, true},
+		"sealed":           {true, false},
+		"sealed, long ago": {true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, members...)
+			hashes, err := blockstore.HashesOf(w.ferrow[height])
+			w.must(err)
+			header, second := &w.Headers[0], crypto.Keccak256Hash([]byte("the second transaction"))
+			header.TxRoot = protocol.TxRoot([]common.Hash{hashes[0], second})
+			leg := promise.Leg{ChainID: header.ChainID, BlockNumber: header.Number, Position: 1, TxHash: second}
+			undone := w.AddStatement(w.Promise(1, height+5, leg))
+			w.Body.Rollups = []record.Rollup{{Header: *header, Hashes: slices.Concat(hashes[0][:], second[:])}}
+			w.EndBlock()
+			if c.isBeyondLookback {
+				w.Seal(rulestest.Ferrow)
+				w.EndBlocksUntil(w.Height + 2*rules.LookbackBlocks(w.Config))
+			}
+			putWholeRecord(w)
+			if w.putFerrow(height); c.isSealed {
+				sealFerrow(w)
+			}
+
+			if plan := w.plan(consent).String(); !strings.Contains(plan, "the FINAL blocks 21 to") {
+				t.Errorf("the plan does not say that block 21 is lost:\n%s", plan)
+			}
+			choices := consent
+			choices.LoseChainBlocks = true
+			w.must(w.recover(choices))
+			successor := rulestest.NewGame(t, w.network().Genesis, t.TempDir())
+			successor.EndBlock()
+			successor.WantVerdict(undone, 1, 1)
+		})
+	}
+}
+
+func TestOpenLegsThatAddUpToAFinalBlockBringItBack(t *testing.T) {
+	w := newWorld(t, members...)
+	w.putRecord(height, members...)
+	w.putFerrow(height - 1)
+	w.must(w.recover(consent))
+	if _, paid := claimAll(w); paid != height {
+		t.Errorf("%d wei were paid", paid)
+	}
+}
