@@ -266,7 +266,9 @@ func (c *cluster) deliver(sent envelope) {
 		}
 		answer(pong)
 	case *protocol.WantHighestSequence:
-		answer(&protocol.HighestSequence{})
+		if g.ChainByName(sent.to) >= 0 {
+			answer(&protocol.HighestSequence{})
+		}
 	case *protocol.Resigned:
 		if c.resignationsToLose > 0 {
 			c.resignationsToLose--

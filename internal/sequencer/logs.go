@@ -116,12 +116,18 @@ func (h *nodeHost) replaceLog(old *raftlog.Files, log Log) error {
 	}
 	s, files, err := h.openLog(log)
 	if err == nil {
-		h.Post(func(time.Time) { h.sequencer, h.files = s, files })
+		h.Post(func(time.Time) {
+			s.witnesses.resumeAnchor(h.anchor.latest)
+			h.sequencer, h.files = s, files
+		})
 	}
 	return err
 }
 
 // Receive, Tick and Flush make the host the node's actor, on behalf of the sequencer of the latest log.
 func (h *nodeHost) Receive(now time.Time, from string, m any) { h.sequencer.Receive(now, from, m) }
-func (h *nodeHost) Tick(now time.Time)                        { h.sequencer.Tick(now) }
 func (h *nodeHost) Flush(now time.Time)                       { h.sequencer.Flush(now) }
+func (h *nodeHost) Tick(now time.Time) {
+	h.sequencer.Tick(now)
+	h.anchor.offer(h.sequencer.witnesses.anchor)
+}

@@ -8,6 +8,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/anchor"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
@@ -19,6 +21,7 @@ type nodeHost struct {
 	// sequencer and files are those of the latest log. An override replaces them, on the event loop.
 	sequencer *Sequencer
 	files     *raftlog.Files
+	anchor    *anchorWriter
 	signer    Signer
 	replies   replyQueues
 	repeats   *repeatQueue
@@ -58,6 +61,12 @@ func Run(ctx context.Context, n *node.Node) error {
 			"Time from a frame's admission to its signed answer."),
 	}
 	n.StoredSigner = n.Net.FollowSigner(n.Name, crypto.PubkeyToAddress(key.PublicKey))
+	if h.anchor, err = openAnchor(disk.OS, anchor.Path(n.AnchorDir, n.Net.Genesis.Hash(), n.Name), n.DataDir); err != nil {
+		return err
+	}
+	if h.anchor.file.Lost {
+		n.Logger.Warn("the anchor is missing or damaged, so only other nodes can tell whether this disk went back", "dir", n.AnchorDir)
+	}
 	log, err := h.latestLog()
 	if err != nil {
 		return err
@@ -65,6 +74,14 @@ func Run(ctx context.Context, n *node.Node) error {
 	if h.sequencer, h.files, err = h.openLog(log); err != nil {
 		return err
 	}
+	h.sequencer.witnesses.resumeAnchor(h.anchor.latest)
+	running, stop := context.WithCancel(context.WithoutCancel(ctx)) // A node that is leaving still makes promises.
+	defer stop()
+	go func() {
+		if err := h.anchor.run(running); err != nil {
+			h.Fail(err)
+		}
+	}()
 	h.replies.answer = h.answer
 	h.repeats = newRepeatQueue(&h.signer, h)
 	for range repeatWorkers() {

@@ -85,7 +85,7 @@ func New(network *config.Network, name string, log Log, seed uint64, host Host, 
 	}
 	s.witnesses = &witnesses{
 		environment: env, keeper: s.keeper, eras: s.eras, settlement: s.settlement,
-		answeredAt: make([]time.Time, chainCount),
+		answeredAt: make([]time.Time, chainCount), anchorHeardAt: map[string]time.Time{},
 	}
 	s.announcer = &announcer{environment: env, keeper: s.keeper, resignations: map[uint64]uint64{}}
 	s.permitGiver = &permitGiver{environment: env, keeper: s.keeper}
@@ -182,8 +182,10 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 		s.chains.handleReport(from, m)
 		s.judge.handleReport(from, m)
 
+	case *protocol.WantHighestSequence:
+		s.witnesses.testify(from)
 	case *protocol.HighestSequence:
-		s.witnesses.handleAnswer(s.network.Genesis.ChainByName(from), *m)
+		s.witnesses.handleAnswer(from, *m)
 	case *protocol.Testimony:
 		s.witnesses.keepTestimony(m)
 	case *protocol.Accounts:
@@ -244,6 +246,7 @@ func (s *Sequencer) Tick(now time.Time) {
 	if caughtUp := s.updateCaughtUp(); !caughtUp {
 		return
 	}
+	s.witnesses.noteLastPromise()
 	s.streams.streamBacklogs()
 	s.heartbeat()
 	if s.intake != nil {

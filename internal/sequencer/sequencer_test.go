@@ -85,6 +85,7 @@ func newRig(t *testing.T) *rig {
 	for _, chain := range r.chains.links {
 		r.Receive(r.now, chain.name, &protocol.HighestSequence{})
 	}
+	r.Receive(r.now, "follower", &protocol.HighestSequence{})
 	r.Receive(r.now, "settlement", &protocol.SettlementStatus{
 		AskedMs: uint64(r.now.UnixMilli()),
 		Escrow:  new(uint256.Int),

@@ -8,15 +8,15 @@ import (
 )
 
 // When most sequencers have restarted, even the best of their logs may lack promises, and no sequencer can tell that
-// from its disk. The chains and settlement are the witnesses: each knows the protocol.Basis of what has reached it. The
-// sequencers elect no leader until every witness has answered, and the candidate's log reaches the latest basis. Any one
-// witness may be the only one that has seen the last promise, so only a chain that cannot have had a promise since the
-// log's end is left out.
+// from its disk. The chains, settlement and all sequencers' anchors are the witnesses: each knows the protocol.Basis of
+// what has reached it. The sequencers elect no leader until every witness has answered, and the candidate's log reaches
+// the latest basis. Any one witness may be the only one that has seen the last promise, so only a chain that cannot have
+// had a promise since the log's end is left out.
 //
 // The check comes before the election because a leader writes to every disk at once. Raft would then rank those disks
 // above a newer one that the operator puts back, and the promises on that disk would be lost for good.
 
-// testimonyLifetime is how long a chain's answer counts. The chains are asked again in every heartbeat interval, and an
+// testimonyLifetime is how long an answer counts. The witnesses are asked again in every heartbeat interval, and an
 // answer from before the loss must not be taken for one from after it.
 const testimonyLifetime = time.Second
 
@@ -33,21 +33,25 @@ type witnesses struct {
 	eras       *eraView
 	settlement *settlementView
 
-	askingSince time.Time // zero unless the witnesses are being asked
-	askedAt     time.Time
-	answeredAt  []time.Time    // by chain, the time of its last answer
-	basis       protocol.Basis // the latest in any chain's answer
+	askingSince   time.Time // zero unless the witnesses are being asked
+	askedAt       time.Time
+	answeredAt    []time.Time          // by chain, the time of its last answer
+	anchorHeardAt map[string]time.Time // by other sequencer, the time of its last answer
+	basis         protocol.Basis       // the latest in any answer
+
+	anchor protocol.HighestSequence // the last promise that this node has known, on any disk and in any log
 
 	lastProblem   string
 	lastProblemAt time.Time
 }
 
-// consult asks the chains while only a unanimous election can succeed, and keeps this replica from winning such an
+// consult asks the witnesses while only a unanimous election can succeed, and keeps this replica from winning such an
 // election unless its log holds all that the witnesses know, and its term is of the era that was issued for it.
 func (w *witnesses) consult() {
 	if !w.eras.needsUnanimity() {
 		w.askingSince = time.Time{}
 		clear(w.answeredAt)
+		clear(w.anchorHeardAt)
 		w.Replica.SetLogInDoubt(true)
 		return
 	}
@@ -59,7 +63,11 @@ func (w *witnesses) consult() {
 		for i := range w.network.Genesis.Chains {
 			w.host.Send(w.network.Genesis.Chains[i].Name, &protocol.WantHighestSequence{})
 		}
+		for _, peer := range w.peers {
+			w.host.Send(peer, &protocol.WantHighestSequence{})
+		}
 	}
+	w.weigh(&w.anchor)
 	// Only the replica with the best log checks it, because the others may well lack promises.
 	isCleared := w.Replica.DelayedByDoubt() && w.haveAllAnswered() && w.logReachesBasis()
 	if era, _ := w.eras.issuedEra(); isCleared && w.Replica.Term() < era.FirstTerm() {
@@ -69,9 +77,23 @@ func (w *witnesses) consult() {
 	w.Replica.SetLogInDoubt(!isCleared)
 }
 
-// handleAnswer keeps an answer that has come straight from a chain, and passes it on to the other replicas.
-func (w *witnesses) handleAnswer(chain int, highest protocol.HighestSequence) {
+// testify tells another sequencer what this one's anchor holds.
+func (w *witnesses) testify(to string) {
+	answer := w.anchor
+	w.host.Send(to, &answer)
+}
+
+// handleAnswer keeps an answer that has come straight from a sequencer or a chain. It passes a chain's on to the other
+// replicas.
+func (w *witnesses) handleAnswer(from string, highest protocol.HighestSequence) {
 	if w.askingSince.IsZero() {
+		return
+	}
+	chain := w.network.Genesis.ChainByName(from)
+	if chain < 0 {
+		if w.weigh(&highest) {
+			w.anchorHeardAt[from] = w.now
+		}
 		return
 	}
 	testimony := &protocol.Testimony{Chain: uint8(chain), HighestSequence: highest}
@@ -87,18 +109,23 @@ func (w *witnesses) keepTestimony(m *protocol.Testimony) {
 	if w.askingSince.IsZero() || int(m.Chain) >= len(w.answeredAt) {
 		return
 	}
-	if w.isBeyondSettlement(&m.HighestSequence) && w.log.Era > 0 {
-		if _, isIssued := w.eras.issuedEra(); isIssued { // Only then is settlement's status known to be recent.
-			w.answeredAt[m.Chain] = w.now
-		}
-		return
+	if w.weigh(&m.HighestSequence) {
+		w.answeredAt[m.Chain] = w.now
 	}
-	w.answeredAt[m.Chain] = w.now
-	w.basis = w.basis.Max(m.Basis)
-	w.Replica.RaiseWatermark(uint64(m.Sequence))
 }
 
-// isBeyondSettlement reports whether settlement's status leaves no room for an answer. Either the chain is faulty, or
+// weigh notes how far a witness's answer requires the log to go, and reports whether the witness has now been heard.
+func (w *witnesses) weigh(answer *protocol.HighestSequence) (isHeard bool) {
+	if w.isBeyondSettlement(answer) && w.log.Era > 0 {
+		_, isIssued := w.eras.issuedEra() // Only then is settlement's status known to be recent.
+		return isIssued
+	}
+	w.basis = w.basis.Max(answer.Basis)
+	w.Replica.RaiseWatermark(uint64(answer.Sequence))
+	return true
+}
+
+// isBeyondSettlement reports whether settlement's status leaves no room for an answer. Either the witness is faulty, or
 // settlement has gone back. A network's first log stays down for that. No override could pass such an answer, so once
 // the operator has ordered one, the answer is ignored.
 func (w *witnesses) isBeyondSettlement(answer *protocol.HighestSequence) bool {
@@ -120,6 +147,11 @@ func (w *witnesses) haveAllAnswered() bool {
 	for chain, at := range w.answeredAt {
 		if silent == "" && w.now.Sub(at) > testimonyLifetime && !w.isClosedSinceBook(chain) {
 			silent = w.network.Genesis.Chains[chain].Name
+		}
+	}
+	for _, peer := range w.peers {
+		if silent == "" && w.now.Sub(w.anchorHeardAt[peer]) > testimonyLifetime {
+			silent = peer
 		}
 	}
 	if silent != "" && w.now.Sub(w.askingSince) > warningInterval {

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -9,8 +10,8 @@ import (
 // witnessesRoutes lists the messages that tell the sequencers whether their log lacks promises, and what lost
 // promises have done to the accounts.
 var witnessesRoutes = []Route{
-	{21, WantHighestSequence{}, sequencer, chain},
-	{22, HighestSequence{}, chain, sequencer},
+	{21, WantHighestSequence{}, sequencer, slices.Concat(chain, sequencer)},
+	{22, HighestSequence{}, slices.Concat(chain, sequencer), sequencer},
 	{23, Testimony{}, sequencer, sequencer},
 	{50, WantAccounts{}, sequencer, chain},
 	{51, Accounts{}, chain, sequencer},
@@ -43,8 +44,8 @@ type Testimony struct {
 	HighestSequence `pb:"2"`
 }
 
-// WantHighestSequence asks a chain for a HighestSequence. Sequencers that may all have lost promises send it before
-// they elect a leader. Unlike a Ping, it is answered at once, even by a chain that is not ready.
+// WantHighestSequence asks a chain or a sequencer for a HighestSequence. Sequencers that may all have lost promises send
+// it before they elect a leader. Unlike a Ping, it is answered at once, even by a chain that is not ready.
 type WantHighestSequence struct{}
 
 // HighestSequence says how far the promises go that a witness has received.

@@ -1,0 +1,97 @@
+package sequencer
+
+import (
+	"context"
+	"encoding/binary"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/anchor"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// If all data directories go back together, the chains and settlement forget the same promises as the sequencers. So
+// each sequencer keeps its last promise in an anchor, which is one more witness (witnesses.go).
+//
+// No receipt waits for an anchor. One that lags, or is lost, only knows less. One that named an entry which a power cut
+// can take would keep a sound network down, so the anchor follows the book, which has only committed entries.
+
+// The pause after each write of the anchor is anchorPauseFactor times as long as the write took, within these bounds.
+// The log may share the disk, and a slow disk has few fsyncs to spare.
+const (
+	anchorPauseFactor = 4
+	minAnchorPause    = 40 * time.Millisecond
+	maxAnchorPause    = time.Second
+)
+
+// noteLastPromise moves the anchor to the book's last promise. The replica must have caught up, since until then its
+// book may be of a history that the others gave up.
+func (w *witnesses) noteLastPromise() {
+	if last := w.keeper.book.NextSequence - 1; last > w.anchor.Sequence && !w.keeper.hasDiverged() {
+		w.anchor = protocol.HighestSequence{Sequence: last, Basis: w.keeper.basis}
+	}
+}
+
+// resumeAnchor sets the anchor to what an earlier process or log has left.
+func (w *witnesses) resumeAnchor(last protocol.HighestSequence) { w.anchor = last }
+
+// An anchorWriter writes a sequencer's anchor off the event loop.
+type anchorWriter struct {
+	file *anchor.File
+	// latest is what was last offered, or what the file held at the start. It belongs to the event loop.
+	latest protocol.HighestSequence
+	// unwritten holds latest until run takes it.
+	unwritten chan protocol.HighestSequence
+}
+
+func openAnchor(fsys disk.FS, path, dataDir string) (*anchorWriter, error) {
+	file, err := anchor.Open(fsys, path, dataDir)
+	if err != nil {
+		return nil, err
+	}
+	a := &anchorWriter{file: file, unwritten: make(chan protocol.HighestSequence, 1)}
+	a.latest = promiseAt(file.AtStart)
+	return a, nil
+}
+
+// offer has a promise written in place of any that still waits. It never blocks.
+func (a *anchorWriter) offer(last protocol.HighestSequence) {
+	if last == a.latest {
+		return
+	}
+	a.latest = last
+	select {
+	case <-a.unwritten:
+	default:
+	}
+	a.unwritten <- last
+}
+
+// run writes what is offered, until ctx ends or a write fails.
+func (a *anchorWriter) run(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case last := <-a.unwritten:
+			began := time.Now()
+			if err := a.file.Advance(pointOf(last)); err != nil {
+				return err
+			}
+			time.Sleep(min(max(anchorPauseFactor*time.Since(began), minAnchorPause), maxAnchorPause))
+		}
+	}
+}
+
+func pointOf(last protocol.HighestSequence) anchor.Point {
+	p := anchor.Point{Height: uint64(last.Sequence)}
+	binary.BigEndian.PutUint64(p.Hash[:], last.Basis.Term)
+	binary.BigEndian.PutUint64(p.Hash[8:], last.Basis.Index)
+	return p
+}
+
+func promiseAt(p anchor.Point) protocol.HighestSequence {
+	basis := protocol.Basis{Term: binary.BigEndian.Uint64(p.Hash[:]), Index: binary.BigEndian.Uint64(p.Hash[8:])}
+	return protocol.HighestSequence{Sequence: promise.Sequence(p.Height), Basis: basis}
+}
