@@ -34,6 +34,13 @@ machine, which cannot vouch for anything, from a disk of the previous release, w
 together also prove where the record ends, so two lost disks need no successor if their machines' anchors survive. The
 lost logs may have held an era or a pause, so such a group starts with an override.
 
+**Sequencers have anchors too, and theirs lag.** We first took the members' anchors to be enough, but a rollback between two
+blocks signed numbers twice (690). To write before each receipt would close the gap, and put a second fsync in series on
+every request. So a goroutine writes the book's last promise, which is always committed, and then pauses for 40 ms. On a
+slow disk it pauses four times as long as the write took, up to 1 s, to leave the disk to the log. The candidate asks all
+sequencers, since its own anchor may be lost or behind; that election needs all of them anyway. A lost anchor counts as
+knowing nothing, or a sequencer on a new machine would need an override.
+
 **The inheritance keeps 8 bytes of each hash.** After a run at 4,000 requests a second, with a look-back of 100 blocks,
 the file had 10.0 MB. By proportion it has about 390 MB at full load with the default look-back; that was not measured.
 Decoding points into the file, so a node holds it once. Keeping only the positions would have been smaller, but then an

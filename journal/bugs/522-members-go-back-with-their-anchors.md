@@ -1,6 +1,6 @@
 # 522. Members that go back with their anchors fork the record, although other nodes know better
 
-- **State:** limit
+- **State:** partly fixed
 - **Found by:** an independent check
 - **How it showed:** The three members started on old disks with old anchors, or with none yet after the upgrade. In another
   run, the only listed member was new. They published other blocks, and the sequencers and chains then stopped.
@@ -13,5 +13,5 @@
   stopped and they are restarted; the error names it.
 - **Test:** `TestWhichWitnessesAnElectionNeedsAndBelieves` and
   `TestMembersOnNewMachinesFoundNoSecondRecordBesideASequencerThatKnowsTheFirst`.
-- **Limit:** A rollback of the members and their anchors is not noticed before the election if the only nodes that know of
-  it are oracles, a single chain, or nodes that start later than most sequencers.
+- **Known issue:** A rollback of the members and their anchors is not noticed before the election if the only nodes that
+  know of it are oracles, a single chain, or nodes that start later than most sequencers.
