@@ -8,7 +8,7 @@ Many from 175 on were caused by an earlier fix, or were left over by one. The nu
 A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
 [known issues](../../docs/known-issues.md) say what remains of the others. `go test ./docs -rewrite` writes this index.
 
-Of 514 bugs, 462 are fixed, 12 are limits, 32 are partly fixed and 8 are open.
+Of 515 bugs, 462 are fixed, 12 are limits, 33 are partly fixed and 8 are open.
 
 | number | bug | state |
 | --- | --- | --- |
@@ -514,7 +514,7 @@ Of 514 bugs, 462 are fixed, 12 are limits, 32 are partly fixed and 8 are open.
 | 500 | [Commands that edit network.toml erase the operator's comments](500-edits-erase-comments.md) | fixed |
 | 520 | [With a long timeout, a candidate between regions undoes its own election](520-candidate-undoes-its-own-election.md) | fixed |
 | 521 | [A replica on an empty disk that lists only itself leads alone](521-lone-replica-on-an-empty-disk.md) | fixed |
-| 522 | [Members that go back with their anchors fork the record, although other nodes know better](522-members-go-back-with-their-anchors.md) | limit |
+| 522 | [Members that go back with their anchors fork the record, although other nodes know better](522-members-go-back-with-their-anchors.md) | partly fixed |
 | 540 | [A member of a new Raft group that loses its checkpoint replays its log from the genesis](540-new-group-replays-from-the-genesis.md) | fixed |
 | 541 | [A member on a new machine, whose file lists no other member, founds a second record](541-lone-member-founds-a-second-record.md) | fixed |
 | 630 | [`pending` counts a leg that its sender has seen to miss](630-pending-counts-a-missed-leg.md) | fixed |
@@ -525,4 +525,5 @@ Of 514 bugs, 462 are fixed, 12 are limits, 32 are partly fixed and 8 are open.
 | 635 | [`exposure_limit` gives advice that does nothing in a batch](635-exposure-limit-gives-useless-advice.md) | fixed |
 | 670 | [A chain's false report of a far number or term outlasts an override](670-false-report-outlasts-an-override.md) | fixed |
 | 671 | [A flood that waits for its answers is shed only after several seconds](671-steady-flood-is-shed-late.md) | open |
+| 690 | [A rollback of all data directories that crosses no settlement block goes unnoticed](690-short-rollback-goes-unnoticed.md) | limit |
 | 700 | [A successor puts a part of a lost final block in its place, and calls the undone promises honored](700-successor-replaces-a-final-block.md) | fixed |
