@@ -35,17 +35,13 @@ type judgedPromise struct {
 	verdict     verdict
 }
 
-// readEverything waits for all verdicts, and then reads every block from every node. It returns nil if it cannot.
+// readEverything waits for all verdicts, and then reads every block from every node. It returns nil after a violation.
 func (w *world) readEverything() *outcome {
 	final := &outcome{blocks: map[uint64][]*chainBlock{}, finalAt: map[common.Hash]uint64{}}
 	for _, read := range []func(*outcome){w.readPromises, w.readVerdicts, w.readChains, w.readRecord, w.readPruned} {
 		if read(final); len(w.judge.violations) > 0 {
 			return nil
 		}
-	}
-	if final.lacksBlocks() {
-		w.judge.counts["stories whose verdicts cannot be checked, because no disk has some block"]++
-		return nil
 	}
 	return final
 }

@@ -165,8 +165,8 @@ func (w *world) mayMiss(p *judgedPromise, leg promise.Leg) bool {
 // mayLoseBlock reports whether a fault after the seal may have cost a leg its block, or made that block final too late.
 func (w *world) mayLoseBlock(leg promise.Leg, final *outcome) bool {
 	chain, seal := w.of(config.ChainRole)[w.Genesis.ChainByID(leg.ChainID)], w.sealOf(leg)
-	if chain.hasLostData && seal < w.succeededAt {
-		return true
+	if chain.hasLostData && w.mostMembersHaveLostData() && seal < w.succeededAt && !final.holds(leg) {
+		return true // The successor may have found no copy of the block.
 	}
 	victims := w.victimsOf(w.during(seal, w.finalBy(seal)))
 	if final.holds(leg) {

@@ -16,11 +16,10 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// judgeRecord works out the verdicts, the payments and the accounts anew, from the promises and the blocks.
+// judgeRecord works out the verdicts and the accounts anew, from the promises and the blocks.
 func (w *world) judgeRecord(final *outcome) {
 	w.judgeOrder(final)
 	w.judgeVerdicts(final)
-	w.judgeLedger(final)
 	for _, chain := range w.of(config.ChainRole) {
 		w.judgeChain(chain, final)
 	}
@@ -86,9 +85,7 @@ func (w *world) judgeVerdicts(final *outcome) {
 				// The old record is gone, so only judgeProgress can ask whether the block may have been late.
 				isLate = slices.Contains(p.verdict.MissedLegs, hexutil.Uint(i))
 			}
-			// A verdict stands even if the operator gives up the block that it was about.
-			mayBeUndone := p.isInherited && w.hasGivenUpBlocks
-			if isLate || (!final.holds(leg) && !mayBeUndone) {
+			if isLate || !final.holds(leg) {
 				missed = append(missed, hexutil.Uint(i))
 			}
 		}

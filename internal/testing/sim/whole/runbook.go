@@ -105,7 +105,6 @@ func (w *world) recover(wantsSuccessor bool) {
 			arguments = append(arguments, flag)
 		}
 	}
-	w.hasGivenUpBlocks = w.hasGivenUpBlocks || slices.Contains(arguments, "--lose-chain-blocks")
 	if err == nil {
 		_, err = w.runWithInterruption(append([]string{"recover", "apply", "--out", out}, arguments...)...)
 	}

@@ -44,11 +44,18 @@ func (w *world) play() {
 	}
 	w.users.stop()
 	w.readers.finish()
-	if final := w.readEverything(); final != nil {
-		w.judgeRecord(final)
-		w.judgeProgress(final)
-		w.tellOutcome(final)
+	final := w.readEverything()
+	if final == nil {
+		return
 	}
+	w.judgeLedger(final)
+	if final.lacksBlocks() {
+		w.judge.counts["stories that are judged only in part, because no disk has some block"]++
+		return
+	}
+	w.judgeRecord(final)
+	w.judgeProgress(final)
+	w.tellOutcome(final)
 }
 
 // rest lets the network work for a while, and takes a snapshot on the way.

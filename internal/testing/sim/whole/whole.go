@@ -87,8 +87,6 @@ type world struct {
 	snapshots []snapshot
 	// backups holds the directories that keelhaul backup has written.
 	backups []string
-	// hasGivenUpBlocks is set once the operator has accepted that final blocks of chains are undone.
-	hasGivenUpBlocks bool
 	// depositedEther is what the operator has added to the escrow.
 	depositedEther uint64
 }
