@@ -2,7 +2,8 @@
 
 A deterministic simulation runs the nodes' real logic against simulated disks, links and clocks, with faults drawn from
 a seed. It found nine bugs that are listed here, and it is still in use. [late-entries.md](late-entries.md) and
-[state-by-lifetime.md](state-by-lifetime.md) list bugs that it found later.
+[state-by-lifetime.md](state-by-lifetime.md) list bugs that it found later. It runs none of the I/O, so a second
+simulation now runs whole nodes: see [whole-nodes.md](whole-nodes.md).
 
 ## The problem
 

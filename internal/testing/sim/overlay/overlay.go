@@ -7,7 +7,7 @@
 //   - Such a process's system calls go to package kernel, and never to the real one.
 //
 // Each edit names text that must occur exactly once. So if a new version of Go changes that text, the build fails, and
-// says which edit needs attention. journal/simulation.md compares this design with the alternatives.
+// says which edit needs attention. journal/whole-nodes.md compares this design with the alternatives.
 package overlay
 
 import (

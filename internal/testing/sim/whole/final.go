@@ -18,6 +18,8 @@ import (
 type outcome struct {
 	// promises holds every promise that a user or the record has, in the order of their numbers.
 	promises []*judgedPromise
+	// unjudged holds the promises that a successor cannot judge, because no disk had one of their blocks.
+	unjudged []*judgedPromise
 	// blocks holds each chain's blocks from 0 on, by the chain's ID.
 	blocks map[uint64][]*chainBlock
 	// finalAt has the settlement block in which each chain's block became final, by that block's hash.
@@ -52,7 +54,13 @@ func (o *outcome) lacksBlocks() bool {
 			return true
 		}
 	}
-	return false
+	return len(o.unjudged) > 0
+}
+
+func (w *world) mayHaveLostBlockOf(p *judgedPromise) bool {
+	return w.mostMembersHaveLostData() && slices.ContainsFunc(p.Legs, func(leg promise.Leg) bool {
+		return w.of(config.ChainRole)[w.Genesis.ChainByID(leg.ChainID)].hasLostData
+	})
 }
 
 // insist repeats a read until it works. Meanwhile the operator restarts a node that has found damage (G24).
@@ -137,7 +145,13 @@ func (w *world) readVerdicts(final *outcome) {
 		w.judge.counts["claims"]++
 		go func() {
 			w.insist(rightVerdict, member, fmt.Sprintf("a claim of promise %d", p.Sequence), func() error {
-				return call(member.URL(), nil, "keelhaul_claim", p.held.Receipt)
+				err := call(member.URL(), nil, "keelhaul_claim", p.held.Receipt)
+				if refusalIn(err).Reason == "pruned" && p.isInherited && w.mayHaveLostBlockOf(p) {
+					final.unjudged = append(final.unjudged, p)
+					p.request.hadNoAnswer = true // The predecessor may have paid it.
+					return nil
+				}
+				return err
 			})
 			claims <- struct{}{}
 		}()
@@ -145,6 +159,9 @@ func (w *world) readVerdicts(final *outcome) {
 	for range unpublished {
 		<-claims
 	}
+	final.promises = slices.DeleteFunc(final.promises, func(p *judgedPromise) bool {
+		return slices.Contains(final.unjudged, p)
+	})
 	keepers := slices.Concat(w.of(config.Settlement), w.of(config.Oracle))
 	for i, p := range final.promises {
 		p.verdict = w.awaitVerdict(keepers[i%len(keepers)], p.Promise)
