@@ -229,7 +229,7 @@ func (p *Plan) salvageChainsBy(ctx context.Context, first uint64, onlyFinal bool
 
 // past collects what the remains know of eras and sequence numbers.
 func (p *Plan) past() settlement.Past {
-	past := settlement.Past{Sequence: p.record.state.Recorded}
+	past := settlement.Past{Sequence: max(p.record.state.Recorded, promise.Sequence(p.record.Network.SettlementGroup))}
 	for _, l := range p.record.logs {
 		if l.Last.Index > 0 {
 			past.Logs = append(past.Logs, l.StoppedLog)
@@ -257,9 +257,16 @@ func (p *Plan) planNewGroup() error {
 			p.loss("any blocks of %s after %d, which are not final, unless it still has its own disk", c.Name, p.finalOf(i))
 		}
 	}
-	var random uint64
+	// A group's number lies above the sequence number to which it jumps. So the next recovery jumps further, even if
+	// nothing but network.toml is left of this group.
+	floor := p.record.Network.SettlementGroup
+	if p.founding.Overrides {
+		_, sequence := p.founding.Past.Beyond(p.next.Genesis)
+		floor = uint64(sequence)
+	}
+	var random uint32
 	err := binary.Read(p.choices.Random, binary.BigEndian, &random)
-	p.next.SettlementGroup = random>>12 + 1 // It is never 0, and exact in TOML and JSON.
+	p.next.SettlementGroup = floor + 1 + uint64(random)
 	return err
 }
 

@@ -40,6 +40,8 @@ func LastOldBlock(g *genesis.Genesis, chain int) promise.BlockNumber {
 const (
 	lostEras      = 1000
 	lostSequences = 1 << 40
+	// erasPerJump ties the eras to the numbers, so that whatever remembers a recovery's numbers remembers its eras.
+	erasPerJump = 100 * lostEras
 )
 
 // A StoppedLog is what the Raft log of a stopped member holds, for keelhaul recover.
@@ -98,7 +100,7 @@ func (l *StoppedLog) BlockAfter(parent *rules.State) (*record.Block, error) {
 // A Past is what has survived of the eras and the sequence numbers that were issued.
 type Past struct {
 	Logs []*StoppedLog
-	// Basis and Sequence are the latest that the record and the chains know.
+	// Basis and Sequence are the latest that the record, the chains and the configuration know.
 	Basis    protocol.Basis
 	Sequence promise.Sequence
 }
@@ -121,11 +123,9 @@ func (p Past) Paused(g *genesis.Genesis) []uint64 {
 // Beyond returns an era and a sequence number that no sequencer of the network has reached.
 func (p Past) Beyond(g *genesis.Genesis) (protocol.Era, promise.Sequence) {
 	eras, basis := p.merged(g)
-	if len(p.Logs) == 0 {
-		eras.Last = max(eras.Last, lastUncountedEra)
-	}
 	era := max(eras.Last, protocol.EraOf(basis.Max(p.Basis).Term))
-	return era + lostEras, max(p.Sequence, eras.Override.NextSequence) + lostSequences
+	sequence := max(p.Sequence, eras.Override.NextSequence) + lostSequences
+	return max(era+lostEras, lastUncountedEra+protocol.Era(sequence/lostSequences)*erasPerJump), sequence
 }
 
 // A Founding describes the start of a new Raft group.

@@ -118,7 +118,8 @@ type Topology struct {
 	// RemovedGateways are the names whose certificates are revoked. No node can have such a name again.
 	RemovedGateways []string `toml:"removed_gateways,omitempty"`
 	// SettlementGroup names the Raft group of settlement's members. It is 0 until keelhaul recover makes a new group,
-	// which the disks of an earlier one cannot join. Never change it by hand.
+	// which the disks of an earlier one cannot join. A later recovery's sequence numbers start above it. Never change
+	// it by hand.
 	SettlementGroup uint64 `toml:"settlement_group,omitzero"`
 
 	Tuning  Tuning   `toml:"tuning"`
