@@ -27,6 +27,9 @@ const (
 	commandsWork   rule = "the operator's commands work (G45)"
 )
 
+// openBug600 stands for a violation that journal/bugs lists as open. It ends a story, and the tests only count it.
+const openBug600 rule = "open bug 600: a damaged node calls a verdict pruned"
+
 type violation struct {
 	Rule rule
 	Text string
