@@ -7,5 +7,5 @@
   pruned nothing.
 - **Cause:** Not found yet.
 - **Test:** `TestSeeds` in `internal/testing/sim/whole` counts a seed that shows this, and does not fail it.
-
-**Known issue:** If a member's record is cut short while it runs, it can answer `pruned` for a verdict that it should have. Ask another node.
+- **Known issue:** If a member's record is cut short while it runs, it can answer `pruned` for a verdict that it should
+  have. Ask another node.

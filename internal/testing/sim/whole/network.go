@@ -28,6 +28,8 @@ type network struct {
 	// desk is the machine of the operator and the clients. It has no faults, and holds the configuration.
 	desk  *kernel.Machine
 	nodes nodes
+	// incidents holds every fault so far.
+	incidents []*incident
 	// prunes is set if the chains keep only their last few blocks. The record keeps all that a claim could need.
 	prunes bool
 	// predecessors are the networks that this one has succeeded, and succeededAt is when the last of them ended.
@@ -158,9 +160,21 @@ func (n *node) startWith(configDir, dataDir string) {
 		if !n.mayFail {
 			n.network.judge.violate(staysUp, "%s ended: %v", n, err)
 		}
+		n.noteLateDamage()
 		time.Sleep(restartDelay)
 		n.start()
 	}()
+}
+
+// noteLateDamage counts it as an incident if a node stops for damage that it has found after the network had settled.
+func (n *node) noteLateDamage() {
+	isUnsettled := func(i *incident) bool { return i.settled == never && slices.Contains(i.nodes, n) }
+	if now := n.network.now(); n.hasLostData && !slices.ContainsFunc(n.network.incidents, isUnsettled) {
+		n.network.incidents = append(n.network.incidents, &incident{
+			fault: fault{name: "late damage", harm: lost}, nodes: nodes{n},
+			began: now, healed: now + restartDelay, settled: never,
+		})
+	}
 }
 
 // hold keeps the node from being started, until release is called.

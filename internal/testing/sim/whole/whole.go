@@ -81,9 +81,7 @@ type world struct {
 	users   *users
 	readers *readers
 	// focus holds the nodes at which a storm aims, or nil for all.
-	focus nodes
-	// incidents holds every fault so far.
-	incidents []*incident
+	focus     nodes
 	snapshots []snapshot
 	// backups holds the directories that keelhaul backup has written.
 	backups []string
