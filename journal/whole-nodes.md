@@ -74,7 +74,7 @@ test; a Raft log without fsync; members that ignore their anchors; and bug 78.
 - Every override crashed the sequencers, which registered a metric twice.
 - After a recovery, one flipped bit kept a member from starting (bug 540).
 - A chain that could not rebuild never named the command to run.
-- A member whose record is cut short calls a verdict `pruned` (bug 600, open).
+- A member whose record was cut short called a verdict `pruned` (bug 600).
 
 ## Wrong guesses
 

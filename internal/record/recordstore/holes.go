@@ -78,7 +78,7 @@ func (s *Store) Send(w io.Writer, want store.Span) error { return s.log.Send(w, 
 func (s *Store) Repair(
 	ctx context.Context, holes []store.Span, peers []store.Peer, alsoKnown map[uint64]common.Hash,
 ) (repaired int, err error) {
-	isExhausted, err := store.Repair(ctx, holes, peers, func(number uint64, stored []byte) error {
+	accept := func(number uint64, stored []byte) error {
 		want, isKnown := s.HashOf(number)
 		if !isKnown {
 			want = alsoKnown[number]
@@ -89,7 +89,11 @@ func (s *Store) Repair(
 		}
 		repaired++
 		return s.fill(b, verdicts)
-	})
+	}
+	isExhausted := true
+	for rest := holes; len(rest) > 0 && isExhausted && err == nil; rest = s.checkableBeforeLast(rest) {
+		isExhausted, err = store.Repair(ctx, rest, peers, accept)
+	}
 	if isExhausted {
 		s.mu.Lock()
 		s.lost = holes
@@ -99,6 +103,19 @@ func (s *Store) Repair(
 		err = errors.Join(err, s.Sync())
 	}
 	return repaired, err
+}
+
+// checkableBeforeLast returns what can be repaired of each hole without its last block: the part up to the highest other
+// block whose index, and so whose hash, is still in memory.
+func (s *Store) checkableBeforeLast(holes []store.Span) (parts []store.Span) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, hole := range holes {
+		if i, _ := s.search(hole.Last); i > 0 && s.indexes[i-1].number >= hole.First {
+			parts = append(parts, store.Span{First: hole.First, Last: s.indexes[i-1].number})
+		}
+	}
+	return parts
 }
 
 // IsLost reports whether the last Repair that all peers have answered in vain was for these very holes.

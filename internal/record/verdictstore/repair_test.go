@@ -98,6 +98,28 @@ func TestANodeStillAnswersForBlocksBeforeDamageThatNoMemberHas(t *testing.T) {
 	}
 }
 
+func TestABlockThatNoMemberHasKeepsNoEarlierOneFromItsRepair(t *testing.T) {
+	t.Parallel()
+	g := rulestest.PlayedGame(t, 120)
+	f := storetest.FilledStore(t, g, 99, g.Height)
+	for _, b := range g.Blocks[4:8] {
+		storetest.DamageBlock(t, f.Dir(), b)
+		if _, err := f.Blocks().Block(b.Number); !errors.Is(err, refusal.Unavailable) {
+			t.Fatalf("the damaged block %d gives %v", b.Number, err)
+		}
+	}
+	peer := peerOf(damagedStore(t, g, 99, 6, 8), intact)
+	for range 3 {
+		_, err := f.Blocks().Repair(t.Context(), f.Blocks().Holes(), peer, nil)
+		must(t, err)
+	}
+	for number, want := range map[uint64]error{5: nil, 6: refusal.Pruned, 7: nil, 8: refusal.Pruned} {
+		if _, err := f.Blocks().Block(number); !errors.Is(err, want) {
+			t.Errorf("block %d gives %v, want %v", number, err, want)
+		}
+	}
+}
+
 func TestAHoleChangesNoAnswerButByRefusingIt(t *testing.T) {
 	t.Parallel()
 	g := rulestest.PlayedGame(t, 120)

@@ -126,6 +126,7 @@ func (w *world) damageFile(n *node, name string) {
 	}
 	must(file.WriteAt(sector[:count], at))
 	check(file.Sync())
+	n.hasDamagedRecord = n.hasDamagedRecord || path.Dir(name) == dataOnDisk+"/record"
 	w.tell("%s on %s gets %s at %d", name, n, kind, at)
 }
 
@@ -141,6 +142,13 @@ func filesIn(fsys *memfs.FS, dir string) (files []string) {
 		}
 	}
 	return files
+}
+
+// mayHaveLostRecordBlock reports whether damage may have hit the members' last copy of a settlement block.
+func (w *world) mayHaveLostRecordBlock() bool {
+	members := w.of(config.Settlement)
+	return slices.ContainsFunc(members, func(n *node) bool { return n.hasDamagedRecord }) &&
+		!slices.ContainsFunc(members, func(n *node) bool { return !n.hasLostData })
 }
 
 func (w *world) mostMembersHaveLostData() bool {

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -73,9 +72,9 @@ func (w *world) insist(r rule, n *node, what string, read func() error) {
 		}
 		return err == nil
 	})
-	if !worked && n.Role != config.ChainRole && n.hasLostData && strings.HasPrefix(what, "a verdict") &&
-		refusalIn(err).Reason == "pruned" && len(w.predecessors) == 0 {
-		r = openBug600
+	if !worked && n.Role != config.ChainRole && n.hasLostData && w.mayHaveLostRecordBlock() &&
+		refusalIn(err).Reason == "pruned" {
+		r = lostOnEveryMember
 	}
 	if !worked {
 		w.judge.violate(r, "%s does not give %s: %v", n, what, err)

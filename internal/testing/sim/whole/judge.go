@@ -27,8 +27,8 @@ const (
 	commandsWork   rule = "the operator's commands work (G45)"
 )
 
-// openBug600 stands for a violation that journal/bugs lists as open. It ends a story, and the tests only count it.
-const openBug600 rule = "open bug 600: a damaged node calls a verdict pruned"
+// lostOnEveryMember stands for a limit of G23. It ends a story, and the tests only count it.
+const lostOnEveryMember rule = "the limit of bug 442: no member has a settlement block intact"
 
 type violation struct {
 	Rule rule

@@ -129,6 +129,8 @@ type node struct {
 	mayFail bool
 	// hasLostData is set by a fault that takes synced data.
 	hasLostData bool
+	// hasDamagedRecord is set if damage has hit a file of the node's settlement blocks.
+	hasDamagedRecord bool
 }
 
 func (n *node) String() string { return n.Name }

@@ -85,7 +85,9 @@ func (w *world) judgeVerdicts(final *outcome) {
 				// The old record is gone, so only judgeProgress can ask whether the block may have been late.
 				isLate = slices.Contains(p.verdict.MissedLegs, hexutil.Uint(i))
 			}
-			if isLate || !final.holds(leg) {
+			// A verdict that has paid in full stands as it is, even if a successor undoes another of its legs.
+			stands := p.isInherited && p.verdict.Status == "broken" && w.mayHaveLostBlockOf(p)
+			if isLate || (!final.holds(leg) && !stands) {
 				missed = append(missed, hexutil.Uint(i))
 			}
 		}

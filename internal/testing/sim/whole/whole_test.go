@@ -111,8 +111,8 @@ func TestSeeds(t *testing.T) {
 		if count == 1 {
 			fmt.Printf("%s\n", story)
 		}
-		if len(r.Violations) > 0 && r.Violations[0].Rule == openBug600 {
-			t.Logf("seed %d shows %s", seed, openBug600)
+		if len(r.Violations) > 0 && r.Violations[0].Rule == lostOnEveryMember {
+			t.Logf("seed %d shows %s", seed, lostOnEveryMember)
 		} else if len(r.Violations) > 0 {
 			t.Errorf("seed %d breaks %q: %s", seed, r.Violations[0].Rule, r.Violations[0].Text)
 		}
