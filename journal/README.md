@@ -139,6 +139,7 @@ A few terms recur:
 
 - [simulation.md](simulation.md): A seeded simulation drives the nodes' real logic, and found nine bugs in its first
   runs.
+- [whole-nodes.md](whole-nodes.md): The shipped commands run on a simulated kernel. Its seeds found 9 of 20 old bugs.
 - [power-cuts.md](power-cuts.md): The storage code is tested on an in-memory file system that loses unsynced changes.
 - [readability.md](readability.md): The packages are grouped by role, private words gave way to standard terms, and two
   new readers found statements that were false.
@@ -185,6 +186,10 @@ has the latest figures.
   no loss or double payment, and nine other faults.
 - [runs/changed-tests-check.md](runs/changed-tests-check.md): An independent check of the redesign's tests restored 15,
   one of which found a bug that had returned.
+- [runs/one-history-check.md](runs/one-history-check.md): An independent check of recovery on real processes made 13
+  finds, several of which gave two histories.
+- [runs/one-history-figures.md](runs/one-history-figures.md): The redesign takes about 4% more processor time, and
+  settlement writes six times as much.
 
 ## Old words, for readers of old commits
 
