@@ -190,6 +190,8 @@ has the latest figures.
   finds, several of which gave two histories.
 - [runs/one-history-figures.md](runs/one-history-figures.md): The redesign takes about 4% more processor time, and
   settlement writes six times as much.
+- [runs/fresh-seeds.md](runs/fresh-seeds.md): An independent check with 2,141 seeds of whole nodes, and a review, found
+  two bugs in recovery, and an excuse of the judge that no guarantee allowed.
 
 ## Old words, for readers of old commits
 

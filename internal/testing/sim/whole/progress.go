@@ -80,6 +80,11 @@ func (w *world) judgeWait(waited wait, final *outcome) {
 		if i.healed < waited.from && waited.from < i.healed+failoverGap && (len(i.nodes) > 1 || i.harm != lost) {
 			limit = failoverGap
 		}
+		// A chain that is back has yet to make the blocks final in which a sender's leg may have missed (G13).
+		hitItsChain := len(waited.needed.without(i.nodes.of(config.ChainRole))) < len(waited.needed)
+		if hitItsChain && i.settled < waited.from && refusalIn(waited.obstacle).Reason == "sender_recovering" {
+			outages = append(outages, period{i.began, w.finalBy(i.settled)})
+		}
 	}
 	for _, i := range incidents {
 		together := w.during(i.began, i.began)
