@@ -188,6 +188,8 @@ has the latest figures.
   one of which found a bug that had returned.
 - [runs/one-history-check.md](runs/one-history-check.md): An independent check of recovery on real processes made 13
   finds, several of which gave two histories.
+- [runs/old-scripts-check.md](runs/old-scripts-check.md): An independent check with 101 scripts of old bugs found no new
+  loss or wrong answer, and a slower return from a long stop.
 - [runs/one-history-figures.md](runs/one-history-figures.md): The redesign takes about 4% more processor time, and
   settlement writes six times as much.
 - [runs/fresh-seeds.md](runs/fresh-seeds.md): An independent check with 2,141 seeds of whole nodes, and a review, found
