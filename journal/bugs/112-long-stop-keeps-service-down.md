@@ -19,4 +19,5 @@
   `--port`, which `up` now refuses for its configuration. It still fails: on four busy cores, 40% of seven days' blocks
   were final after its 60 s.
 - **Known issue:** After a long stop, every missed slot is sealed and recorded as an empty block before promises resume.
-  That takes at least 4 s for each day of the stop, and about 20 s on four busy cores.
+  Seven days took 96 s on eight cores. Before the members kept copies of the blocks it was 42 s, in
+  [one run each](../runs/old-scripts-check.md).

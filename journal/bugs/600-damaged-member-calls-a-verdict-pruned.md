@@ -1,6 +1,6 @@
 # 600. A member whose record is cut short while it runs can call a verdict `pruned`
 
-- **State:** fixed
+- **State:** partly fixed
 - **Found by:** the simulation of whole nodes, with seed 187 at `60bcabc1`
 - **How it showed:** A running member's file of the record was cut to 512 bytes. The member filled one hole and stayed
   ready. Later it answered `pruned` for the verdict on an early promise, all through 30 s of asking, although it had
@@ -11,3 +11,4 @@
 - **Cost:** One request to each member for each such block. After a restart the node no longer knows those hashes, so it
   cannot check the blocks, and they stay `pruned` there.
 - **Test:** `TestABlockThatNoMemberHasKeepsNoEarlierOneFromItsRepair`.
+- **Known issue:** After a restart, a damaged node cannot repair the blocks just before one that no member has.

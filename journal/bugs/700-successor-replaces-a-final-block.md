@@ -1,6 +1,6 @@
 # 700. A successor puts a part of a lost final block in its place, and calls the undone promises honored
 
-- **State:** fixed
+- **State:** partly fixed
 - **Found by:** an independent review, before any release had the fault
 - **How it showed:** A chain's best disk was an old one, with some legs of a block that later became final. The successor
   had that block without the other legs, whose promises stayed `honored` and unpaid. If it was the last final block,
@@ -12,3 +12,5 @@
 - **Cost:** Such a recovery reads the record and the chains once more. A sealed block still cannot be checked if the
   settlement block that made its number final is on no disk.
 - **Test:** `TestASuccessorTakesNoOtherBlockInThePlaceOfAFinalOne`, `TestOpenLegsThatAddUpToAFinalBlockBringItBack`.
+- **Known issue:** If both a final chain block and the settlement block that made it final are on no disk, a
+  successor may take an old disk's other block of that number.

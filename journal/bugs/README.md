@@ -8,7 +8,7 @@ Many from 175 on were caused by an earlier fix, or were left over by one. The nu
 A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
 [known issues](../../docs/known-issues.md) say what remains of the others. `go test ./docs -rewrite` writes this index.
 
-Of 517 bugs, 464 are fixed, 12 are limits, 33 are partly fixed and 8 are open.
+Of 517 bugs, 461 are fixed, 12 are limits, 36 are partly fixed and 8 are open.
 
 | number | bug | state |
 | --- | --- | --- |
@@ -517,7 +517,7 @@ Of 517 bugs, 464 are fixed, 12 are limits, 33 are partly fixed and 8 are open.
 | 522 | [Members that go back with their anchors fork the record, although other nodes know better](522-members-go-back-with-their-anchors.md) | partly fixed |
 | 540 | [A member of a new Raft group that loses its checkpoint replays its log from the genesis](540-new-group-replays-from-the-genesis.md) | fixed |
 | 541 | [A member on a new machine, whose file lists no other member, founds a second record](541-lone-member-founds-a-second-record.md) | fixed |
-| 600 | [A member whose record is cut short while it runs can call a verdict `pruned`](600-damaged-member-calls-a-verdict-pruned.md) | fixed |
+| 600 | [A member whose record is cut short while it runs can call a verdict `pruned`](600-damaged-member-calls-a-verdict-pruned.md) | partly fixed |
 | 630 | [`pending` counts a leg that its sender has seen to miss](630-pending-counts-a-missed-leg.md) | fixed |
 | 631 | [A transaction that waits in the book reads as null, and then lands](631-waiting-transaction-reads-as-null.md) | fixed |
 | 632 | [A request that waits in the book holds up its client's unrelated requests](632-waiting-request-holds-up-its-client.md) | fixed |
@@ -527,5 +527,5 @@ Of 517 bugs, 464 are fixed, 12 are limits, 33 are partly fixed and 8 are open.
 | 670 | [A chain's false report of a far number or term outlasts an override](670-false-report-outlasts-an-override.md) | fixed |
 | 671 | [A flood that waits for its answers is shed only after several seconds](671-steady-flood-is-shed-late.md) | open |
 | 690 | [A rollback of all data directories that crosses no settlement block goes unnoticed](690-short-rollback-goes-unnoticed.md) | limit |
-| 700 | [A successor puts a part of a lost final block in its place, and calls the undone promises honored](700-successor-replaces-a-final-block.md) | fixed |
-| 701 | [A second recovery gives the sequence numbers and the eras of a lost settlement group again](701-second-recovery-repeats-numbers.md) | fixed |
+| 700 | [A successor puts a part of a lost final block in its place, and calls the undone promises honored](700-successor-replaces-a-final-block.md) | partly fixed |
+| 701 | [A second recovery gives the sequence numbers and the eras of a lost settlement group again](701-second-recovery-repeats-numbers.md) | partly fixed |

@@ -3,6 +3,17 @@
 Commit 818bb0a and the redesign took turns on a virtual machine with 32 cores (AMD EPYC) and one disk, which ran all 16
 nodes and the load. Each cell has three runs, in the order of their seeds. All audits were clean, and no promise broke.
 
+## steady.json, seeds 8301 to 8303, at commit 1e3479d
+
+We ran these because of the busy host in the next section. Only in 818bb0a's first run did the host withhold over a core.
+
+| | 818bb0a | the redesign |
+| --- | --- | --- |
+| p50, ms | 15.5, 14.1, 13.7 | 14.8, 14.2, 14.3 |
+| p99, ms | 37.1, 21.8, 21.8 | 26.9, 22.7, 22.0 |
+| Cores of all nodes | 13.0, 12.1, 11.8 | 13.4, 12.6, 12.7 |
+| Peak memory of all nodes, MiB | 4,864, 4,961, 4,908 | 5,126, 5,082, 5,056 |
+
 ## steady.json, seeds 8201 to 8203, at commit 380d728
 
 The host was busy, so these runs show that nothing breaks, and little about latency.
