@@ -12,9 +12,12 @@
   `make demo` and `make test` passed on two cores from a clean clone, in 53 minutes. At commit c72d648,
   `TestInOverloadTheFloodIsRefusedAndOthersAreServed` failed there, because no request of its flood was shed in 90 s.
   All other tests passed. The race detector slows the flood's sender, so that half of the flood waits there, and
-  shedding [comes by chance](../runs/changed-tests-check.md#the-test-of-overload). The flood now sends from a
-  file. The other runs were not made: there was no running systemd and no Docker engine, and govulncheck could not reach
+  shedding [comes by chance](../runs/changed-tests-check.md#the-test-of-overload).
+  The other runs were not made: there was no running systemd and no Docker engine, and govulncheck could not reach
   its database.
+  A change of that test's flood was [undone](../runs/changed-tests-check.md#the-test-of-overload), so it can still fail by
+  chance.
 - **Cost:** none
 - **Test:** `TestDiskFaults`. No test can be expected to fail for a run that is missing.
-- **Known issue:** The systemd units, the Docker image and govulncheck have never been run.
+- **Known issue:** The systemd units, the Docker image and govulncheck have never been run. The test of overload can fail
+  by chance.

@@ -80,6 +80,21 @@ load, limits and checks are unchanged.
 - Disks in memory changed nothing. A log that is limited to 32 MiB a second helped less: 9 and 8 short reviews to 16 bad.
 - About half of the reviews counted the backlog as falling, which is [bug 671](../bugs/671-steady-flood-is-shed-late.md).
 
+**That change was undone.** Where the nodes have the race detector too, it makes the flood at the gateway heavier, so it
+did change the load. In its first full run of the tests, beside three other networks, 34 light requests were refused as
+`overloaded`. That is a fault of the system, now part of bug 671, and we did not find its cause. We then ran the test
+alone, with the race detector. A time limit cut off one more run in each of the first three rows, and four in the last.
+
+| nodes | flood | cores | runs, all passed | seconds |
+| --- | --- | --- | --- | --- |
+| 818bb0a | from a file | 11 | 2 | 106, 39 |
+| the redesign | from a file | 10 | 3 | 40, 68, 21 |
+| the redesign | from memory | 11 | 2 | 21, 105 |
+| the redesign | from memory | 32, for four runs at once | 9 | 18 to 46 |
+
+So the file does not end the random walk. Slow sequencers answer most of the backlog at once, and the load shedder
+reviews only after an answer, so it sees the troughs. Judging the peak between two reviews may help. We did not try it.
+
 ## The time of the unit tests
 
 `go test -short` of all packages but `e2e/` passed on two cores of a busy machine, three packages at a time, and left no
