@@ -204,7 +204,15 @@ func (h *history) block(number promise.BlockNumber) (*storedBlock, error) {
 	if err := h.checkRepaired(); err != nil && number >= h.blocks.Floor() {
 		return nil, err
 	}
+	if number > h.blocks.Oldest() && number >= h.blocks.Floor() {
+		return nil, errLost(number)
+	}
 	return nil, h.explain(number, blockstore.ErrPruned)
+}
+
+// errLost is the refusal for a block that this node did not prune, and could not repair.
+func errLost(number promise.BlockNumber) error {
+	return refusal.Unavailable.Because("this node lacks the transactions of block %d, and could not repair them", number)
 }
 
 // find looks up a block hash or a transaction hash. The result may be a false match, so the caller must confirm it.
@@ -259,8 +267,7 @@ func (h *history) readRun(b *storedBlock, p blockstore.Part) (*blockstore.Run, e
 	}
 	record, err := blockstore.Decode(encoded)
 	if err == nil && (record.Run == nil || record.Run.IsLost()) {
-		return nil, refusal.Pruned.Because(
-			"this chain lost block %d with its disk, and no other node still had its transactions", b.header.Number)
+		return nil, errLost(b.header.Number)
 	}
 	return record.Run, err
 }

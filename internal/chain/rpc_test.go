@@ -264,6 +264,25 @@ func TestAHashThatTheDiskHasGarbledIsNeverServedOrDenied(t *testing.T) {
 	}
 }
 
+func TestABlockThatNoRepairBroughtBackIsNotCalledPruned(t *testing.T) {
+	s := serve(t, newReadyRig(t))
+	s.legs(2, 0, alice.pay(0))
+	for range 3 {
+		s.seal()
+	}
+	s.copyRecords()
+	hash := call[hashedBlock](s, "eth_getBlockByNumber", "0x2", false).Transactions[0]
+	files, _ := filepath.Glob(filepath.Join(s.dir, "*.log"))
+	stored, err := os.ReadFile(files[0])
+	want(t, "error", err, nil)
+	stored[bytes.Index(stored, hash[:])] ^= 1
+	want(t, "error", os.WriteFile(files[0], stored, 0o644), nil)
+	for range 2 { // before and after a repair that fails
+		s.wantRefusal(refusal.Unavailable, "eth_getBlockByNumber", "0x2", false)
+		s.api.history.noteRepaired(s.api.history.blocks.Losses())
+	}
+}
+
 func TestPruningKeepsWholeBlocksAndWhatARestartNeeds(t *testing.T) {
 	s := serve(t, newReadyRig(t))
 	s.legs(1, 0, alice.pay(0))

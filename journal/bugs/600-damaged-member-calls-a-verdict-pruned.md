@@ -1,6 +1,6 @@
 # 600. A member whose record is cut short while it runs can call a verdict `pruned`
 
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** the simulation of whole nodes, with seed 187 at `60bcabc1`
 - **How it showed:** A running member's file of the record was cut to 512 bytes. The member filled one hole and stayed
   ready. Later it answered `pruned` for the verdict on an early promise, all through 30 s of asking, although it had
@@ -8,7 +8,10 @@
 - **Cause:** It lacked blocks 5 to 8, and block 8 was damaged on the other members too. A repair goes from a hole's last
   block to its first, so it got no further, and the whole hole counted as lost.
 - **Fix:** If no member has a hole's last block, the repair goes on with the earlier blocks whose hashes it still knows.
-- **Cost:** One request to each member for each such block. After a restart the node no longer knows those hashes, so it
-  cannot check the blocks, and they stay `pruned` there.
-- **Test:** `TestABlockThatNoMemberHasKeepsNoEarlierOneFromItsRepair`.
-- **Known issue:** After a restart, a damaged node cannot repair the blocks just before one that no member has.
+  And a hole is never `pruned`, on a chain either. It is `unavailable`, with the blocks that the node lacks, so callers
+  ask another node.
+- **Cost:** One request to each member for each such block. After a restart the node no longer knows those hashes, so
+  only the other nodes serve those blocks. A client that asks for a block that every node has lost tries until its
+  deadline.
+- **Test:** `TestABlockThatNoMemberHasKeepsNoEarlierOneFromItsRepair`, `TestARestartedNodeCallsNoDamagedBlockPruned`,
+  `TestABlockThatNoRepairBroughtBackIsNotCalledPruned`.

@@ -3,6 +3,7 @@ package recordstore
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 
@@ -15,7 +16,8 @@ import (
 )
 
 // A HoleError is the error of a lookup that needs one of the blocks of a span, which are missing or damaged. It wraps
-// record.ErrDamaged. It also wraps refusal.Pruned if no peer has those blocks either, and otherwise refusal.Unavailable.
+// record.ErrDamaged and refusal.Unavailable. It is never refusal.Pruned: even after a repair has failed, another node may
+// have blocks that this one could not check.
 type HoleError struct {
 	store.Span
 	refusal error
@@ -26,11 +28,11 @@ func (e *HoleError) Unwrap() []error { return []error{e.refusal, record.ErrDamag
 
 // errHole returns the HoleError for the blocks from first to last. The caller holds mu.
 func (s *Store) errHole(first, last uint64) error {
-	reason := refusal.Unavailable
+	detail := fmt.Sprintf("this node lacks settlement blocks %d to %d", first, last)
 	if slices.ContainsFunc(s.lost, func(lost store.Span) bool { return lost.First <= last && first <= lost.Last }) {
-		reason = refusal.Pruned
+		detail += ", and could not repair them; another node or an archive may have them"
 	}
-	return &HoleError{store.Span{First: first, Last: last}, reason.Because("this node lacks settlement blocks %d to %d", first, last)}
+	return &HoleError{store.Span{First: first, Last: last}, refusal.Unavailable.Because("%s", detail)}
 }
 
 // checkNoGap fails if any of the retained blocks from first to last has no index. The caller holds mu.
@@ -166,12 +168,8 @@ func (w Window) Position(chainID uint64, block promise.BlockNumber, at promise.P
 
 func (w Window) excuse(err error) error {
 	hole, isHole := errors.AsType[*HoleError](err)
-	switch {
-	case !isHole:
-		return err
-	case hole.Last < w.First || hole.First > w.Last:
+	if isHole && (hole.Last < w.First || hole.First > w.Last) {
 		return refusal.Pruned
 	}
-	// The rules would take a hole that no peer can fill for a pruned block.
-	return &HoleError{hole.Span, refusal.Unavailable.Because("the rules need settlement block %d", hole.Last)}
+	return err
 }

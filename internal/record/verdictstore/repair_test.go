@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"strings"
 	"testing"
 	"time"
 
@@ -87,8 +88,8 @@ func TestANodeStillAnswersForBlocksBeforeDamageThatNoMemberHas(t *testing.T) {
 	g := storetest.LongGame(t)
 	f := damagedStore(t, g, 1024, 3)
 	wantState(t, f, g)
-	for _, ofHole := range []error{refusal.Unavailable, refusal.Pruned} {
-		for number, want := range map[uint64]error{2: nil, 3: ofHole, 4: nil} {
+	for range 2 { // before and after a repair that fails
+		for number, want := range map[uint64]error{2: nil, 3: refusal.Unavailable, 4: nil} {
 			if _, _, err := f.Blocks().BlockVerdicts(number); !errors.Is(err, want) {
 				t.Errorf("block %d gives %v, want %v", number, err, want)
 			}
@@ -113,9 +114,34 @@ func TestABlockThatNoMemberHasKeepsNoEarlierOneFromItsRepair(t *testing.T) {
 		_, err := f.Blocks().Repair(t.Context(), f.Blocks().Holes(), peer, nil)
 		must(t, err)
 	}
-	for number, want := range map[uint64]error{5: nil, 6: refusal.Pruned, 7: nil, 8: refusal.Pruned} {
+	for number, want := range map[uint64]error{5: nil, 6: refusal.Unavailable, 7: nil, 8: refusal.Unavailable} {
 		if _, err := f.Blocks().Block(number); !errors.Is(err, want) {
 			t.Errorf("block %d gives %v, want %v", number, err, want)
+		}
+	}
+}
+
+func TestARestartedNodeCallsNoDamagedBlockPruned(t *testing.T) {
+	t.Parallel()
+	g := rulestest.PlayedGame(t, 120)
+	f := damagedStore(t, g, 99, 5, 6, 7, 8)
+	_, err := f.Blocks().Repair(t.Context(), f.Blocks().Holes(), peerOf(damagedStore(t, g, 99, 8), intact), nil)
+	must(t, err)
+	if !f.Blocks().IsLost(f.Blocks().Holes()) {
+		t.Fatal("the repair has not given up")
+	}
+	for _, b := range g.Blocks[4:8] {
+		_, err := f.Blocks().Block(b.Number)
+		if !errors.Is(err, refusal.Unavailable) || !strings.Contains(err.Error(), "another node") {
+			t.Errorf("block %d gives %v", b.Number, err)
+		}
+	}
+	for _, b := range g.Blocks {
+		for i := range promise.Sequence(b.Count) {
+			p := b.Statement(b.First + i)
+			if _, err := f.Verdict(g.State, p.Sequence, p.Hash()); errors.Is(err, refusal.Pruned) {
+				t.Errorf("promise %d gives %v", p.Sequence, err)
+			}
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -72,8 +73,7 @@ func (w *world) insist(r rule, n *node, what string, read func() error) {
 		}
 		return err == nil
 	})
-	if !worked && n.Role != config.ChainRole && n.hasLostData && w.mayHaveLostRecordBlock() &&
-		refusalIn(err).Reason == "pruned" {
+	if !worked && n.Role != config.ChainRole && n.hasLostData && w.mayHaveLostRecordBlock() && isBeyondRepair(err) {
 		r = lostOnEveryMember
 	}
 	if !worked {
@@ -247,10 +247,15 @@ func (w *world) tellOutcome(final *outcome) {
 	}
 }
 
+// isBeyondRepair reports whether a node says that it lacks a block, and has asked the others for it in vain.
+func isBeyondRepair(err error) bool {
+	return refusalIn(err).Reason == "unavailable" && strings.Contains(err.Error(), "could not repair")
+}
+
 // unlessPruned allows a chain to lack old blocks if it prunes, or if the faults may have hit every copy.
 func (w *world) unlessPruned(chain *node, err error) error {
 	mayBeLost := chain.hasLostData && w.mostMembersHaveLostData()
-	if (w.prunes || mayBeLost) && refusalIn(err).Reason == "pruned" {
+	if ((w.prunes || mayBeLost) && refusalIn(err).Reason == "pruned") || (mayBeLost && isBeyondRepair(err)) {
 		return nil
 	}
 	return err
