@@ -43,13 +43,15 @@ type Conflict struct {
 // An OperatorTxKind says what an operator transaction does. The numbers are part of the record's format.
 type OperatorTxKind uint8
 
-// The first three kinds of operator transaction take an amount, and the others a signer.
+// The first three kinds of operator transaction take an amount, and the next two a signer.
 const (
 	DepositEscrow OperatorTxKind = iota
 	DepositBond
 	Withdraw
 	AddSigner
 	RetireSigner
+	// StartRelease puts the genesis.Release in force whose number is the amount.
+	StartRelease
 )
 
 // An OperatorTx is an operator transaction: a signed deposit, withdrawal or change of signers. Nonces count the

@@ -33,9 +33,10 @@ type proposer struct {
 	// accountedUntil is the local time from which the next entry's ElapsedMs is measured. The book reads no real clock.
 	// The book's clock, Book.ClockMs, is the sum of the ElapsedMs of all decided entries.
 	accountedUntil time.Time
-	lastProposed   uint64     // the index of this leader's last entry
-	uncommitted    []proposal // one for each entry that is proposed and not yet committed, oldest first
-	entryBuffer    []byte     // the last entry, whose memory the next one reuses
+	lastProposed   uint64          // the index of this leader's last entry
+	lastRules      admission.Rules // the version of that entry
+	uncommitted    []proposal      // one for each entry that is proposed and not yet committed, oldest first
+	entryBuffer    []byte          // the last entry, whose memory the next one reuses
 
 	// commitMargin is how much earlier blocks close because commits are slow. It is zero while commits are fast.
 	commitMargin time.Duration
@@ -59,6 +60,7 @@ func (p *proposer) newEntry() *admission.Entry {
 	passed := p.now.Sub(p.accountedUntil).Truncate(time.Millisecond)
 	p.accountedUntil = p.accountedUntil.Add(passed)
 	entry := &admission.Entry{
+		Rules:        p.rules(),
 		ElapsedMs:    millis(passed),
 		TimeMs:       uint64(p.now.UnixMilli()),
 		Stale:        p.settlement.isStale(),
@@ -71,11 +73,22 @@ func (p *proposer) newEntry() *admission.Entry {
 	return entry
 }
 
+// rules returns the version under which to write. New rules start once settlement has put their release in force.
+func (p *proposer) rules() admission.Rules {
+	release := p.network.Genesis.FirstRelease()
+	if status := p.settlement.status; status != nil {
+		release = max(release, status.Release)
+	}
+	p.lastRules = max(p.lastRules, p.keeper.book.Rules, admission.RulesOf(release))
+	return p.lastRules
+}
+
 // restartClock leaves the time until now out of the next entry's ElapsedMs.
 func (p *proposer) restartClock() { p.accountedUntil = p.now }
 
 // proposeEntry appends an entry to the log. The caller must have checked mayPropose.
 func (p *proposer) proposeEntry(entry *admission.Entry) {
+	entry.Rules = p.rules()
 	p.entryBuffer = entry.Append(p.entryBuffer[:0])
 	accepted := p.Replica.Propose(p.entryBuffer)
 	if !accepted {

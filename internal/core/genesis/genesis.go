@@ -103,6 +103,9 @@ type Genesis struct {
 
 	// Succession is nil unless the network is a successor.
 	Succession *Succession `json:"succession,omitzero"`
+
+	// Release is the release with which the network starts. The record says which one is in force later.
+	Release Release `json:"release,omitzero"`
 }
 
 // A Chain is one rollup. Messages between nodes identify a chain by its index in Genesis.Chains.
@@ -181,6 +184,7 @@ func Default(start time.Time) *Genesis {
 		BacklogSurcharge:       48,
 		RecipientSurcharge:     500,
 		EthereumHashes:         true,
+		Release:                LatestRelease,
 	}
 	for i, name := range []string{"ferrow", "almsgate", "brindle", "quay", "tallis", "otterby"} {
 		chainID := settlementChainID + 1 + uint64(i)
@@ -261,6 +265,7 @@ func (g *Genesis) Validate() error {
 	require(g.SlotMs >= 100 && g.SettlementBlockMs >= 50,
 		"set slotMs to at least 100, and settlementBlockMs to at least 50")
 	require(g.EthereumHashes, "set ethereumHashes to true; a network that has run without it needs its earlier release")
+	require(g.Release <= LatestRelease, "set release to at most %d, or run a later release", LatestRelease)
 	require(len(g.Signers) > 0, "list the sequencers' addresses in signers")
 	require(g.PenaltyMultiple > 0, "set penaltyMultiple above 0")
 	require(g.GraceBlocks >= 4 && g.GraceBlocks < graceCeiling, "set graceBlocks to between 4 and 2^30")

@@ -6,6 +6,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/role"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -129,6 +130,8 @@ type SettlementStatus struct {
 	ProvenMs uint64 `pb:"10"`
 	// Eras is at least as recent as the rest of the status.
 	Eras Eras `pb:"11"`
+	// Release is the release that is in force.
+	Release genesis.Release `pb:"60"`
 }
 
 // AskedAt returns when the question was sent, for its sender, who gets the answer now. A link that lags delivers a

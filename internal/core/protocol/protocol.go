@@ -40,7 +40,7 @@ type Sender interface {
 type Version uint16
 
 const (
-	NewestVersion Version = 10
+	NewestVersion Version = 11
 	OldestVersion Version = 10
 )
 

@@ -151,7 +151,9 @@ func (s *State) checkOperatorTx(tx *record.OperatorTx) (done bool, err error) {
 	amountInRange := !tx.Amount.IsZero() && !tx.Amount.Gt(&ledger.MaxAmount)
 	isActiveSigner := i >= 0 && s.Signers[i].LastDeadline == active
 	switch {
-	case tx.Kind > record.RetireSigner:
+	case tx.Kind == record.StartRelease:
+		err = s.checkStartRelease(tx)
+	case tx.Kind > record.StartRelease:
 		err = refusal.Malformed.Because("there is no operator transaction of kind %d", tx.Kind)
 	case takesAmount && !amountInRange:
 		err = refusal.Malformed.Because("an amount is above zero and below 2^128 wei")

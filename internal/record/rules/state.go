@@ -268,7 +268,7 @@ func HeightOf(encoded []byte) uint64 {
 // shares no memory that a later block changes.
 func (s *State) SettlementStatus() *protocol.SettlementStatus {
 	backing := s.Ledger.Backing()
-	status := &protocol.SettlementStatus{Height: s.Height, Escrow: &backing, Recorded: s.Recorded}
+	status := &protocol.SettlementStatus{Height: s.Height, Escrow: &backing, Recorded: s.Recorded, Release: s.Release()}
 	status.Withdrawing = len(s.Ledger.Withdrawals) > 0
 	for i := range s.Chains {
 		header := &s.Chains[i].Final.Header

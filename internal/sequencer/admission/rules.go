@@ -1,6 +1,10 @@
 package admission
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+)
 
 // Rules is a version of the book's rules, and of the formats of its entries and checkpoints.
 //
@@ -19,9 +23,19 @@ const (
 	Rules5 Rules = 5
 	// Rules6 adds requests that wait, expire, name their blocks, or take a lower penalty.
 	Rules6 Rules = 6
+	// Rules7 are the rules of genesis.Release2.
+	Rules7 Rules = 7
 	// LatestRules is the newest version that this release can run.
-	LatestRules = Rules6
+	LatestRules = Rules7
 )
+
+// RulesOf returns the version under which a leader writes while a release is in force.
+func RulesOf(release genesis.Release) Rules {
+	if release < genesis.Release2 {
+		return Rules6
+	}
+	return Rules7
+}
 
 // knownRules returns the version with which an entry or a checkpoint starts, unless this release cannot run it.
 func knownRules(version uint64) (Rules, error) {

@@ -1,0 +1,18 @@
+package genesis
+
+// A Release numbers a set of rules and formats that all nodes of a network change together. A program runs its own
+// release and the one before. It keeps to the older until the operator's transaction starts the newer, so nodes can be
+// upgraded, and taken back, one at a time.
+type Release uint8
+
+const (
+	// Release1 has fixed chains and members. Where a Release is left out, it is this one.
+	Release1 Release = 1
+	// Release2 lets chains and members join and leave.
+	Release2 Release = 2
+	// LatestRelease is this program's own release.
+	LatestRelease = Release2
+)
+
+// FirstRelease returns the release that is in force at block 0.
+func (g *Genesis) FirstRelease() Release { return max(g.Release, Release1) }
