@@ -110,7 +110,8 @@ func TestARolledBackNetworkStaysDownAndItsSuccessorsPayOldReceiptsOnce(t *testin
 	oldConfig := t.TempDir()
 	check(t, os.CopyFS(oldConfig, os.DirFS(devnet.ConfigDir(dir))))
 	fails(t, "What will be lost", "recover", "apply", "--dir", dir)
-	succeeds(t, "recover", "apply", "--dir", dir, "--successor")
+	fails(t, "--lose-chain-blocks", "recover", "apply", "--dir", dir, "--successor")
+	succeeds(t, "recover", "apply", "--dir", dir, "--successor", "--lose-chain-blocks")
 	fails(t, "another genesis", "chain", "--config", devnet.ConfigDir(dir), "--name", "ferrow",
 		"--data", filepath.Join(data+".before-recovery-1", "ferrow"))
 	g, stop = resume(t, dir, port)
@@ -143,7 +144,7 @@ func TestARolledBackNetworkStaysDownAndItsSuccessorsPayOldReceiptsOnce(t *testin
 	fails(t, "ALL of that successor", "recover", "apply", "--config", oldConfig, "--out", t.TempDir(), "--successor", oldMember)
 
 	second := filepath.Join(t.TempDir(), "second")
-	succeeds(t, "recover", "apply", "--config", devnet.ConfigDir(dir), "--out", second, "--successor", backup)
+	succeeds(t, "recover", "apply", "--config", devnet.ConfigDir(dir), "--out", second, "--successor", "--lose-chain-blocks", backup)
 	g, stop = resume(t, second, port)
 	equal(t, "the balance on Ferrow", balance(), oldBalance)
 	claimAll(3, paidEarly, undone, claimedLast, claimedLast, fresh)

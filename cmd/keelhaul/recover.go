@@ -77,7 +77,7 @@ func (c *recoverInspectCmd) Run(context.Context) error {
 type planFlags struct {
 	remainsFlags
 	Successor       bool          `help:"Accept a successor network, or ask for one although the genesis could stay."`
-	LoseChainBlocks bool          `help:"Accept that final transactions are undone, because no disk has their blocks."`
+	LoseChainBlocks bool          `help:"Accept that final transactions are undone, or may be, because no disk has their blocks."`
 	End             uint64        `placeholder:"BLOCK" help:"If the anchors are lost, vouch that no later settlement block was ever final. If one was, the record forks and the bond can be slashed."`
 	Fund            *etherAmount  `placeholder:"ETHER" help:"The most that a successor pays for claims of old receipts (default: the escrow and the bond). Lower it if an old key was stolen."`
 	ClaimFor        time.Duration `default:"168h" help:"For how long a successor takes such claims. No collateral can be withdrawn meanwhile."`

@@ -32,6 +32,8 @@ type Salvage struct {
 type Remains struct {
 	Salvage
 	state *State
+	// proven is the last of its blocks that the record or a checkpoint shows to be final.
+	proven promise.BlockNumber
 	// sealedHere has the log records of the blocks that only the salvage has sealed.
 	sealedHere map[blockstore.ID][][]byte
 }
@@ -56,7 +58,7 @@ func (s Salvage) Run() (*Remains, error) {
 			bases = slices.DeleteFunc(bases, func(d *StoppedDisk) bool { return d == base })
 			continue
 		}
-		r := &Remains{Salvage: s, state: state, sealedHere: map[blockstore.ID][][]byte{}}
+		r := &Remains{Salvage: s, state: state, proven: base.Saved.Final.Number, sealedHere: map[blockstore.ID][][]byte{}}
 		if err == nil {
 			err = r.executeUpTo(head)
 		}
@@ -127,6 +129,7 @@ func (r *Remains) executeUpTo(head blockstore.ID) error {
 		if err := r.state.ExecuteFinal(r.find(id)); err != nil {
 			return err
 		}
+		r.noteIfProven()
 	}
 	return nil
 }
@@ -179,6 +182,7 @@ func (r *Remains) sealOpenBlocks() error {
 			return 0
 		})
 		s.finalize(s.final + 1)
+		r.noteIfProven()
 		if !r.FollowsRecord() {
 			return errors.New("the legs may be only a part of a final block")
 		}
@@ -188,6 +192,15 @@ func (r *Remains) sealOpenBlocks() error {
 	}
 	return nil
 }
+
+func (r *Remains) noteIfProven() {
+	if head := r.state.finalID(); r.Final[head.Number] == head.Hash {
+		r.proven = head.Number
+	}
+}
+
+// LastProven returns the last block that is known to be a final one. Its hash proves all earlier ones.
+func (r *Remains) LastProven() promise.BlockNumber { return r.proven }
 
 // FollowsRecord reports whether the last block is known to be a final one, or lies beyond all of those.
 func (r *Remains) FollowsRecord() bool {

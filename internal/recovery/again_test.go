@@ -2,9 +2,21 @@ package recovery
 
 import (
 	"testing"
+	"time"
 
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/settlement"
+	"github.com/keelhaul/keelhaul/promise"
 )
+
+func keepOnlyTheConfiguration(w *world, plan *Plan) {
+	topology, err := plan.next.TopologyText(w.network())
+	w.must(err)
+	w.must(w.fs.Remove(w.path(configDir, config.TopologyFile)))
+	w.must(writeFile(w.fs, w.path(configDir, config.TopologyFile), topology))
+}
 
 // Each new group loses its disks before its record shows how far it has jumped, so every recovery has the same sources.
 func TestARecoveryJumpsBeyondEarlierOnesOfWhichOnlyTheConfigurationIsLeft(t *testing.T) {
@@ -15,14 +27,36 @@ func TestARecoveryJumpsBeyondEarlierOnesOfWhichOnlyTheConfigurationIsLeft(t *tes
 	plan := w.plan(Choices{})
 	for _, choices := range []Choices{{}, {}, consent} {
 		era, sequence := plan.past().Beyond(w.Config)
-		topology, err := plan.next.TopologyText(w.network())
-		w.must(err)
-		w.must(w.fs.Remove(w.path(configDir, config.TopologyFile)))
-		w.must(writeFile(w.fs, w.path(configDir, config.TopologyFile), topology))
-
+		keepOnlyTheConfiguration(w, plan)
 		plan = w.plan(choices)
 		if nextEra, next := plan.past().Beyond(w.Config); nextEra < era+1000 || next < sequence+1<<40 {
 			t.Errorf("era %d and number %d follow era %d and number %d", nextEra, next, era, sequence)
 		}
+	}
+}
+
+// The second recovery knows of the first. No later one knows of any but the first.
+func TestRecoveriesThatKnowNothingOfEachOtherGiveOtherNumbersAndEras(t *testing.T) {
+	const promisesPerSecond = 10_000_000
+	w := newWorld(t, members...)
+	w.putRecord(height, "oracle")
+	w.putAnchors(members...)
+	w.putFerrow(height)
+	age := time.Hour
+	planNow := func() *Plan { return w.plan(Choices{Now: time.UnixMilli(w.Config.TimeMs).Add(age)}) }
+	first := planNow()
+	keepOnlyTheConfiguration(w, first)
+	era, sequence := first.past().Beyond(w.Config)
+	for _, gap := range []time.Duration{5 * time.Second, 5 * time.Second, 507 * time.Second, settlement.MaxRecoveryAge - 2*time.Hour} {
+		age += gap
+		nextEra, next := planNow().past().Beyond(w.Config)
+		seconds := uint64(gap / time.Second)
+		if nextEra <= era+protocol.Era(seconds) || next <= sequence+promise.Sequence(seconds*promisesPerSecond) {
+			t.Errorf("after %v, era %d and number %d follow era %d and number %d", gap, nextEra, next, era, sequence)
+		}
+		era, sequence = nextEra, next
+	}
+	if era >= protocol.MaxEra || sequence >= record.MaxSequence/2 {
+		t.Errorf("era %d or number %d is out of range", era, sequence)
 	}
 }

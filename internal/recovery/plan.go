@@ -23,7 +23,7 @@ import (
 type Choices struct {
 	// Successor asks for a successor. Without it, a plan that needs one cannot be applied.
 	Successor bool
-	// LoseChainBlocks allows a plan that undoes final transactions to be applied.
+	// LoseChainBlocks allows a plan that may undo final transactions to be applied.
 	LoseChainBlocks bool
 	// End, unless it is 0, is the operator's word that no later block was published. It stands in for lost anchors.
 	End uint64
@@ -54,11 +54,13 @@ type Plan struct {
 	// Obstacles says why the genesis cannot stay, and Losses what does not come back.
 	Obstacles, Losses []string
 
-	choices        Choices
-	record         *mergedRecord
-	chains         []*chain.Remains
-	undoesFinality bool
-	terms          []string // what a successor does for the users of this network
+	choices Choices
+	record  *mergedRecord
+	chains  []*chain.Remains
+	// mayEndEarly is true unless the record provably has the last final block, and undoesFinality if a final transaction
+	// may not come back.
+	mayEndEarly, undoesFinality bool
+	terms                       []string // what a successor does for the users of this network
 
 	next     *config.Network
 	files    map[string][]byte // the files of next's configuration that are new, apart from network.toml
@@ -71,6 +73,9 @@ func (s *Survey) Plan(ctx context.Context, choices Choices) (p *Plan, err error)
 		return nil, errors.New("found no data of this network; name its data directories, backups and archives")
 	}
 	p = &Plan{choices: choices, next: &config.Network{Genesis: s.Network.Genesis, Topology: s.Network.Topology}}
+	if p.age() > settlement.MaxRecoveryAge {
+		return nil, fmt.Errorf("this machine's clock shows the year %d; set it, and try again", choices.Now.Year())
+	}
 	if p.record, err = s.merge(ctx); err != nil {
 		return nil, err
 	}
@@ -92,6 +97,12 @@ func (s *Survey) Plan(ctx context.Context, choices Choices) (p *Plan, err error)
 
 func (p *Plan) obstacle(format string, args ...any) {
 	p.Obstacles = append(p.Obstacles, fmt.Sprintf(format, args...))
+}
+
+// doubtEnd notes an obstacle that means that more may have been final than the surviving record shows.
+func (p *Plan) doubtEnd(format string, args ...any) {
+	p.mayEndEarly = true
+	p.obstacle(format, args...)
 }
 
 func (p *Plan) loss(format string, args ...any) {
@@ -134,7 +145,7 @@ func (p *Plan) hasEveryEntry() bool {
 func (p *Plan) checkRecord() {
 	m, g := p.record, p.record.Network.Genesis
 	if highest := m.highestSeen(); highest > m.state.Height {
-		p.obstacle("block %d was final, but the surviving record ends with block %d", highest, m.state.Height)
+		p.doubtEnd("block %d was final, but the surviving record ends with block %d", highest, m.state.Height)
 	}
 	if m.hasSuccessor {
 		p.undoesFinality = true
@@ -148,7 +159,7 @@ func (p *Plan) checkRecord() {
 	for _, member := range m.Network.Names(config.Settlement) {
 		point := m.anchors[member]
 		if hash, isKnown := m.hashOf(point.Height); point.Height > 0 && isKnown && hash != point.Hash {
-			p.obstacle("%s has published another block %d", member, point.Height)
+			p.doubtEnd("%s has published another block %d", member, point.Height)
 		}
 	}
 	for i, c := range m.state.SettlementStatus().Chains {
@@ -157,7 +168,7 @@ func (p *Plan) checkRecord() {
 			return final.Number > c.Final || (final.Number == c.Final && final.Hash(g) != c.FinalHash)
 		}
 		if slices.ContainsFunc(m.chains[i], knowsBetter) {
-			p.obstacle("%s has seen blocks become final that the surviving record lacks", g.Chains[i].Name)
+			p.doubtEnd("%s has seen blocks become final that the surviving record lacks", g.Chains[i].Name)
 		}
 	}
 }
@@ -166,14 +177,14 @@ func (p *Plan) checkRecord() {
 // a block, so all anchors together prove it, as do most logs.
 func (p *Plan) checkEnd() {
 	if height := p.record.state.Height; p.choices.End > max(height, p.record.highestSeen()) {
-		p.obstacle("--end names block %d, but the surviving record ends with block %d", p.choices.End, height)
+		p.doubtEnd("--end names block %d, but the surviving record ends with block %d", p.choices.End, height)
 	}
 	switch m := p.record; {
 	case p.isEndProven():
 	case len(m.anchors) == m.memberCount():
-		p.obstacle("the anchors have gone back too, so later blocks than %d may have been final", m.highestSeen())
+		p.doubtEnd("the anchors have gone back too, so later blocks than %d may have been final", m.highestSeen())
 	default:
-		p.obstacle("only %d of %d members' anchors are at hand, and too few intact logs, so later blocks than %d may "+
+		p.doubtEnd("only %d of %d members' anchors are at hand, and too few intact logs, so later blocks than %d may "+
 			"have been final; if you are certain where the record ends, say so with --end", len(m.anchors), m.memberCount(), m.highestSeen())
 	}
 }
@@ -227,9 +238,14 @@ func (p *Plan) salvageChainsBy(ctx context.Context, first uint64, onlyFinal bool
 	return nil
 }
 
+func (p *Plan) age() time.Duration { return p.choices.Now.Sub(time.UnixMilli(p.next.Genesis.TimeMs)) }
+
 // past collects what the remains know of eras and sequence numbers.
 func (p *Plan) past() settlement.Past {
-	past := settlement.Past{Sequence: max(p.record.state.Recorded, promise.Sequence(p.record.Network.SettlementGroup))}
+	past := settlement.Past{
+		Sequence: max(p.record.state.Recorded, promise.Sequence(p.record.Network.SettlementGroup)),
+		Age:      p.age(),
+	}
 	for _, l := range p.record.logs {
 		if l.Last.Index > 0 {
 			past.Logs = append(past.Logs, l.StoppedLog)

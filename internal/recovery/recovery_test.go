@@ -120,7 +120,7 @@ func claimAll(w *world) (*rulestest.Game, uint64) {
 	return successor, paid.Uint64()
 }
 
-var consent = Choices{Successor: true, ClaimFor: time.Hour}
+var consent = Choices{Successor: true, LoseChainBlocks: true, ClaimFor: time.Hour}
 
 func TestASuccessorAdoptsTheChainsLaterBlocksAndOpenLegs(t *testing.T) {
 	w := newWorld(t, members...)
@@ -152,6 +152,7 @@ func TestFinalTransactionsAreUndoneOnlyWithConsentAndArePaidFor(t *testing.T) {
 	w.putAnchors(members...)
 	w.putFerrow(15)
 	choices := consent
+	choices.LoseChainBlocks = false
 	if err := w.recover(choices); err == nil || !strings.Contains(err.Error(), "--lose-chain-blocks") {
 		t.Fatalf("got %v", err)
 	}

@@ -71,6 +71,10 @@ func (p *Plan) noteLostRecord() {
 	case len(p.Obstacles) > 0:
 		p.loss("any settlement blocks from %d on, %s", next, contents)
 	}
+	if p.mayEndEarly {
+		p.undoesFinality = true
+		p.loss("any transactions that only lost settlement blocks made FINAL, unless a surviving disk has their blocks")
+	}
 	if p.record.holes() > 0 {
 		p.loss("the verdicts in %d damaged settlement blocks; what was paid in them stays paid", p.record.holes())
 	}
@@ -80,7 +84,7 @@ func (p *Plan) noteLostRecord() {
 func (p *Plan) historyOf(chain int) (rules.ChainRemains, error) {
 	name, final := p.next.Genesis.Chains[chain].Name, p.finalOf(chain)
 	history := rules.ChainRemains{Head: p.chains[chain].Head().Number}
-	history.Shared = min(final, history.Head)
+	history.Shared = min(final, p.chains[chain].LastProven())
 	err := p.chains[chain].BlocksAfter(history.Shared, func(number promise.BlockNumber, hashes []common.Hash) {
 		history.Later = append(history.Later, record.NewHashRun(uint64(number), hashes))
 	})
@@ -94,6 +98,11 @@ func (p *Plan) historyOf(chain int) (rules.ChainRemains, error) {
 		}
 	case len(p.Obstacles) > 0:
 		p.loss("any blocks of %s after %d, which was due at %s", name, history.Head, p.sealTime(chain, history.Head))
+	}
+	// A chain can seal another block of the same number after it has lost legs, and an old disk may hold either one.
+	if proven := p.chains[chain].LastProven(); proven < history.Head && (p.mayEndEarly || proven < final) {
+		p.loss("the proof that the blocks %d to %d of %s are the FINAL ones: if others of those numbers were final, their "+
+			"transactions are undone", proven+1, history.Head, name)
 	}
 	if gaps := int(history.Head-history.Shared) - len(history.Later); gaps > 0 {
 		p.loss("the lists of transactions of %d blocks of %s: their balances stay, but their receipts get no verdict",

@@ -37,6 +37,19 @@ func sealFerrow(w *world) {
 	w.must(errors.Join(log.Append(w.ferrow[height][1]), log.Sync(), log.Close()))
 }
 
+// finalizeAnotherBlock makes Ferrow's open block final with a second transaction, and returns the promise for that.
+func finalizeAnotherBlock(w *world) *promise.Promise {
+	hashes, err := blockstore.HashesOf(w.ferrow[height])
+	w.must(err)
+	header, second := &w.Headers[0], crypto.Keccak256Hash([]byte("the second transaction"))
+	header.TxRoot = protocol.TxRoot([]common.Hash{hashes[0], second})
+	leg := promise.Leg{ChainID: header.ChainID, BlockNumber: header.Number, Position: 1, TxHash: second}
+	undone := w.AddStatement(w.Promise(1, height+5, leg))
+	w.Body.Rollups = []record.Rollup{{Header: *header, Hashes: slices.Concat(hashes[0][:], second[:])}}
+	w.EndBlock()
+	return undone
+}
+
 // In the record, Ferrow's last block has two transactions. Its only disk was copied when the first had arrived, and may
 // have sealed the block without the second.
 func TestASuccessorTakesNoOtherBlockInThePlaceOfAFinalOne(t *testing.T) {
@@ -50,14 +63,7 @@ func TestASuccessorTakesNoOtherBlockInThePlaceOfAFinalOne(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, members...)
-			hashes, err := blockstore.HashesOf(w.ferrow[height])
-			w.must(err)
-			header, second := &w.Headers[0], crypto.Keccak256Hash([]byte("the second transaction"))
-			header.TxRoot = protocol.TxRoot([]common.Hash{hashes[0], second})
-			leg := promise.Leg{ChainID: header.ChainID, BlockNumber: header.Number, Position: 1, TxHash: second}
-			undone := w.AddStatement(w.Promise(1, height+5, leg))
-			w.Body.Rollups = []record.Rollup{{Header: *header, Hashes: slices.Concat(hashes[0][:], second[:])}}
-			w.EndBlock()
+			undone := finalizeAnotherBlock(w)
 			if c.isBeyondLookback {
 				w.Seal(rulestest.Ferrow)
 				w.EndBlocksUntil(w.Height + 2*rules.LookbackBlocks(w.Config))
@@ -70,9 +76,7 @@ func TestASuccessorTakesNoOtherBlockInThePlaceOfAFinalOne(t *testing.T) {
 			if plan := w.plan(consent).String(); !strings.Contains(plan, "the FINAL blocks 21 to") {
 				t.Errorf("the plan does not say that block 21 is lost:\n%s", plan)
 			}
-			choices := consent
-			choices.LoseChainBlocks = true
-			w.must(w.recover(choices))
+			w.must(w.recover(consent))
 			successor := rulestest.NewGame(t, w.network().Genesis, t.TempDir())
 			successor.EndBlock()
 			successor.WantVerdict(undone, 1, 1)
@@ -88,4 +92,54 @@ func TestOpenLegsThatAddUpToAFinalBlockBringItBack(t *testing.T) {
 	if _, paid := claimAll(w); paid != height {
 		t.Errorf("%d wei were paid", paid)
 	}
+}
+
+const unproven = "the proof that the blocks 21 to 21 of ferrow are the FINAL ones"
+
+func TestABlockThatALostEndOfTheRecordMayHaveReplacedNeedsConsent(t *testing.T) {
+	for name, c := range map[string]struct {
+		anchorsAt  uint64
+		isUnproven bool
+	}{
+		"the anchors show a later block": {height + 1, true},
+		"the anchors are lost":           {0, true},
+		"the record is provably whole":   {height, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, members...)
+			finalizeAnotherBlock(w)
+			w.putRecord(height, "oracle")
+			if c.anchorsAt > 0 {
+				w.putAnchorsAt(c.anchorsAt, members...)
+			}
+			w.putFerrow(height)
+			sealFerrow(w)
+			plan := w.plan(Choices{Successor: true})
+			err := plan.Apply(t.Context(), w.root)
+			if strings.Contains(plan.String(), unproven) != c.isUnproven || (err != nil) != c.isUnproven {
+				t.Errorf("got %v for:\n%s", err, plan)
+			}
+		})
+	}
+}
+
+// The settlement block that made block 21 final is lost. A later one, which honors a promise by it, survives.
+func TestPromisesInABlockThatCannotBeProvedFinalAreJudgedAgain(t *testing.T) {
+	w := newWorld(t, members...)
+	leg := finalizeAnotherBlock(w).Legs[0]
+	undone := w.AddStatement(w.Promise(1, height+5, leg))
+	w.Seal(rulestest.Ferrow)
+	w.EndBlock()
+	w.WantVerdict(undone, height+2, 0)
+	putWholeRecord(w)
+	w.damage("oracle", height+1)
+	w.putFerrow(height)
+	sealFerrow(w)
+	if plan := w.plan(consent).String(); !strings.Contains(plan, unproven) {
+		t.Errorf("the plan passes block 21 off as final:\n%s", plan)
+	}
+	w.must(w.recover(consent))
+	successor := rulestest.NewGame(t, w.network().Genesis, t.TempDir())
+	successor.EndBlock()
+	successor.WantVerdict(undone, 1, 1)
 }

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -219,7 +220,7 @@ func (w *world) damage(name string, number uint64) {
 func (w *world) plan(choices Choices) *Plan {
 	survey, err := Inspect(Sources{FS: w.fs, Network: w.network(), Dirs: []string{w.root}})
 	w.must(err)
-	choices.Now, choices.Random = time.UnixMilli(w.Config.TimeMs), rand.NewChaCha8([32]byte{})
+	choices.Now, choices.Random = cmp.Or(choices.Now, time.UnixMilli(w.Config.TimeMs)), rand.NewChaCha8([32]byte{})
 	plan, err := survey.Plan(w.t.Context(), choices)
 	w.must(err)
 	return plan

@@ -2,6 +2,7 @@ package settlement
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -40,8 +41,19 @@ func LastOldBlock(g *genesis.Genesis, chain int) promise.BlockNumber {
 const (
 	lostEras      = 1000
 	lostSequences = 1 << 40
-	// erasPerJump ties the eras to the numbers, so that whatever remembers a recovery's numbers remembers its eras.
-	erasPerJump = 100 * lostEras
+)
+
+// Two recoveries that know nothing of each other differ only in their time. So a recovery jumps at least to a number
+// that rises with the network's age, far faster than a network can promise.
+const (
+	sequencesPerMs = 1 << 21
+	// sequencesPerEra ties the eras to the numbers, so that whatever remembers a recovery's numbers remembers its eras.
+	sequencesPerEra = 1 << 30
+	// These lie beyond 128 recoveries by release 1, each of which added 2^40 numbers and 100,000 eras.
+	firstTimedSequence = 128 * lostSequences
+	firstTimedEra      = lastUncountedEra + 128*100_000
+	// MaxRecoveryAge keeps the jump below protocol.MaxEra, and below half of record.MaxSequence.
+	MaxRecoveryAge = 60 * 365 * 24 * time.Hour
 )
 
 // A StoppedLog is what the Raft log of a stopped member holds, for keelhaul recover.
@@ -103,6 +115,8 @@ type Past struct {
 	// Basis and Sequence are the latest that the record, the chains and the configuration know.
 	Basis    protocol.Basis
 	Sequence promise.Sequence
+	// Age is the time from the genesis to the recovery, and at most MaxRecoveryAge.
+	Age time.Duration
 }
 
 // merged returns the latest of what the logs hold.
@@ -120,12 +134,22 @@ func (p Past) Paused(g *genesis.Genesis) []uint64 {
 	return eras.Held.Paused
 }
 
-// Beyond returns an era and a sequence number that no sequencer of the network has reached.
+// Beyond returns an era and a sequence number that no sequencer of the network has reached. If the clock is behind
+// what has survived, the margins alone count.
 func (p Past) Beyond(g *genesis.Genesis) (protocol.Era, promise.Sequence) {
 	eras, basis := p.merged(g)
 	era := max(eras.Last, protocol.EraOf(basis.Max(p.Basis).Term))
-	sequence := max(p.Sequence, eras.Override.NextSequence) + lostSequences
-	return max(era+lostEras, lastUncountedEra+protocol.Era(sequence/lostSequences)*erasPerJump), sequence
+	known := max(p.Sequence, eras.Override.NextSequence)
+	eraOf := func(sequence promise.Sequence) protocol.Era {
+		return firstTimedEra + protocol.Era(sequence/sequencesPerEra)
+	}
+	// With a margin on top, the numbers would be those of a later time, at which another recovery may run.
+	timed := firstTimedSequence + promise.Sequence(max(p.Age.Milliseconds(), 0))*sequencesPerMs
+	if timed > known+sequencesPerEra && eraOf(timed) > era {
+		return eraOf(timed), timed
+	}
+	sequence := max(timed, known+lostSequences)
+	return max(era+lostEras, eraOf(sequence)), sequence
 }
 
 // A Founding describes the start of a new Raft group.

@@ -1,13 +1,20 @@
 # 701. A second recovery gives the sequence numbers and the eras of a lost settlement group again
 
-- **State:** partly fixed
+- **State:** limit
 - **Found by:** the simulation, before any release had the fault
 - **How it showed:** A new group jumped by 2^40, gave receipts, and lost its disks. Its successor began 2^22 *below* those
   receipts. A second new group was planned with exactly the first one's numbers, for which the bond can be slashed.
 - **Cause:** Both recoveries added the same margins to what the disks showed, and no surviving disk showed the first jump.
 - **Fix:** A group's number, which `network.toml` keeps, lies above the sequence number to which the group jumps. The next
   recovery jumps from there, and its era rises with its sequence number.
-- **Cost:** After a recovery that jumps, epochs have 16 digits. A recovery that is given an older `network.toml` as well as
-  older disks still cannot know of the group.
-- **Test:** `TestARecoveryJumpsBeyondEarlierOnesOfWhichOnlyTheConfigurationIsLeft`.
-- **Known issue:** A recovery from an older `network.toml` and older disks can give a lost group's numbers again.
+  A recovery that has not even that file differs from the earlier one only in its time. So the jump goes to a number
+  that rises by 2^31, and an era that rises by 2, for each second of the network's age. A clock that is behind what has
+  survived is ignored, and the margins count. A random jump was rejected: half of the time the later group would lie
+  below the earlier one, and a surviving witness of that would keep it down.
+- **Cost:** After a recovery that jumps, epochs have 16 digits. If the network is over 48 days old, sequence numbers then
+  exceed 2^53, so the gauges that show them are rounded, to 8 after a year.
+- **Test:** `TestARecoveryJumpsBeyondEarlierOnesOfWhichOnlyTheConfigurationIsLeft`,
+  `TestRecoveriesThatKnowNothingOfEachOtherGiveOtherNumbersAndEras`.
+- **Limit:** A recovery that is given no trace of an earlier one, on a clock that has gone back to that one's time or
+  before it, can give its numbers again. Its inputs are then those that the earlier one had, or could have had, so no
+  rule can make it choose the higher numbers.

@@ -8,7 +8,7 @@ Many from 175 on were caused by an earlier fix, or were left over by one. The nu
 A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
 [known issues](../../docs/known-issues.md) say what remains of the others. `go test ./docs -rewrite` writes this index.
 
-Of 517 bugs, 462 are fixed, 12 are limits, 35 are partly fixed and 8 are open.
+Of 517 bugs, 463 are fixed, 13 are limits, 33 are partly fixed and 8 are open.
 
 | number | bug | state |
 | --- | --- | --- |
@@ -527,5 +527,5 @@ Of 517 bugs, 462 are fixed, 12 are limits, 35 are partly fixed and 8 are open.
 | 670 | [A chain's false report of a far number or term outlasts an override](670-false-report-outlasts-an-override.md) | fixed |
 | 671 | [A flood that waits for its answers is shed only after several seconds](671-steady-flood-is-shed-late.md) | open |
 | 690 | [A rollback of all data directories that crosses no settlement block goes unnoticed](690-short-rollback-goes-unnoticed.md) | limit |
-| 700 | [A successor puts a part of a lost final block in its place, and calls the undone promises honored](700-successor-replaces-a-final-block.md) | partly fixed |
-| 701 | [A second recovery gives the sequence numbers and the eras of a lost settlement group again](701-second-recovery-repeats-numbers.md) | partly fixed |
+| 700 | [A successor puts a part of a lost final block in its place, and calls the undone promises honored](700-successor-replaces-a-final-block.md) | fixed |
+| 701 | [A second recovery gives the sequence numbers and the eras of a lost settlement group again](701-second-recovery-repeats-numbers.md) | limit |
