@@ -8,6 +8,7 @@ import (
 	"net"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 	"unicode"
@@ -22,18 +23,19 @@ import (
 )
 
 type initCmd struct {
-	Dir        string       `required:"" type:"path" placeholder:"D" help:"Where to write the configuration and the keys."`
-	Gateways   []string     `required:"" placeholder:"HOST" help:"A host for each gateway. In every list, a host may be repeated."`
-	Sequencers []string     `required:"" placeholder:"HOST" help:"A host for each sequencer. Three sequencers survive the loss of one, and five survive the loss of two."`
-	Chains     []string     `required:"" placeholder:"HOST" help:"Hosts for the six chains, which are assigned to the hosts in turn."`
-	Settlement []string     `required:"" placeholder:"HOST" help:"A host for each settlement member."`
-	Oracles    []string     `required:"" placeholder:"HOST" help:"A host for each oracle."`
-	Port       int          `default:"8545" help:"The first of up to 100 ports on each host."`
-	Alloc      []allocation `placeholder:"ADDRESS=ETHER" help:"Give an address that much ether on every chain. No other address starts with any, except on a network for tests."`
-	Workload   string       `type:"path" placeholder:"F" help:"Give the network the chains and rules of this workload file, a load test's limits on clients and ether for every address, for keelhaul bench --config. Never use this in production."`
-	Rate       *float64     `placeholder:"N" help:"With --workload, scale its block capacities, for keelhaul bench --rate N."`
-	HTTPS      bool         `help:"Make the gateways serve TLS, with generated certificates that you can replace later."`
-	Testing    bool         `help:"Let anyone who can reach a node inject faults into it, give every address 1,000 ether, and use a load test's limits on clients. Never use this in production."`
+	Dir        string        `required:"" type:"path" placeholder:"D" help:"Where to write the configuration and the keys."`
+	Gateways   []string      `required:"" placeholder:"HOST" help:"A host for each gateway. In every list, a host may be repeated."`
+	Sequencers []string      `required:"" placeholder:"HOST" help:"A host for each sequencer. Three sequencers survive the loss of one, and five survive the loss of two."`
+	Chains     []string      `required:"" placeholder:"HOST" help:"Hosts for the chains, which are assigned to the hosts in turn."`
+	Settlement []string      `required:"" placeholder:"HOST" help:"A host for each settlement member."`
+	Oracles    []string      `required:"" placeholder:"HOST" help:"A host for each oracle."`
+	Port       int           `default:"8545" help:"The first of up to 100 ports on each host."`
+	Alloc      []allocation  `placeholder:"ADDRESS=ETHER" help:"Give an address that much ether on every chain. No other address starts with any, except on a network for tests."`
+	Chain      []chainChoice `placeholder:"NAME:ID[:SLOT_MS]" help:"Begin with this chain, in place of the six default ones. Repeat it for each chain. A slot is 200 to 12000 ms, and 2000 by default."`
+	Workload   string        `type:"path" placeholder:"F" help:"Give the network the chains and rules of this workload file, a load test's limits on clients and ether for every address, for keelhaul bench --config. Never use this in production."`
+	Rate       *float64      `placeholder:"N" help:"With --workload, scale its block capacities, for keelhaul bench --rate N."`
+	HTTPS      bool          `help:"Make the gateways serve TLS, with generated certificates that you can replace later."`
+	Testing    bool          `help:"Let anyone who can reach a node inject faults into it, give every address 1,000 ether, and use a load test's limits on clients. Never use this in production."`
 }
 
 func (c *initCmd) Run(context.Context) error {
@@ -41,6 +43,15 @@ func (c *initCmd) Run(context.Context) error {
 	g.Testing = c.Testing
 	if err := c.fund(g); err != nil {
 		return err
+	}
+	if len(c.Chain) > 0 {
+		if c.Workload != "" {
+			return errors.New("a workload names its own chains, so leave out --chain")
+		}
+		g.Chains = nil
+		for _, chain := range c.Chain {
+			g.Chains = append(g.Chains, genesis.Chain(chain))
+		}
 	}
 	if c.Workload != "" {
 		w, err := loadWorkload(c.Workload, c.Rate)
@@ -118,6 +129,23 @@ func (a *allocation) UnmarshalText(text []byte) error {
 		return fmt.Errorf("write %q as ADDRESS=ETHER, with no comma in the number", text)
 	}
 	return cmp.Or(textfile.ParseAddress(address, &a.address), a.amount.UnmarshalText([]byte(amount)))
+}
+
+// A chainChoice is a value of --chain.
+type chainChoice genesis.Chain
+
+func (c *chainChoice) UnmarshalText(text []byte) (err error) {
+	name, numbers, _ := strings.Cut(string(text), ":")
+	id, slot, hasSlot := strings.Cut(numbers, ":")
+	*c = chainChoice{Name: name, GasLimit: genesis.DefaultGasLimit, BaseFee: genesis.DefaultBaseFee}
+	c.ChainID, err = strconv.ParseUint(id, 0, 64)
+	if err == nil && hasSlot {
+		c.SlotMs, err = strconv.ParseInt(slot, 10, 64)
+	}
+	if err != nil || (hasSlot && c.SlotMs == 0) {
+		return fmt.Errorf("write %q as NAME:ID or NAME:ID:SLOT_MS, with numbers above 0", text)
+	}
+	return nil
 }
 
 // adviceOnOpening returns a line that says why the network is not fit for the public yet, or nothing if it is.

@@ -1,5 +1,5 @@
-// Package genesis holds the rules of a network that are public and never change: its chains, its timing, its
-// collateral and its first signers. Every node and every auditor must use the same Genesis.
+// Package genesis holds the public rules of a network: its chains, its timing, its collateral and its first signers.
+// Every node and every auditor must use the same Genesis. Only the chains ever change, by the Registry in the record.
 package genesis
 
 import (
@@ -18,9 +18,6 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// MaxChains is the most chains that a network can have. The limit lets a set of chains be a 16-bit mask.
-const MaxChains = 16
-
 // MaxBlocksAhead caps a request's maxBlocksAhead, and a larger value is read as MaxBlocksAhead. The cap bounds how far
 // apart the legs of one promise can be included, and so how many old blocks a verdict needs.
 const MaxBlocksAhead = 8
@@ -38,12 +35,14 @@ const wholeBps = 10_000
 // Genesis holds the rules of a network. Its hash is the salt of every signature. Amounts are in wei.
 //
 // The hash covers the JSON encoding, so the names and the order of the fields must not change.
+//
+// A Genesis that is in use never changes. For a later list of chains, With makes another, which has the same hash.
 type Genesis struct {
 	// SettlementChainID is the chain ID in the EIP-712 domain of receipts.
 	SettlementChainID uint64 `json:"settlementChainId"`
 	// TimeMs is the time of settlement block 0, in Unix milliseconds.
 	TimeMs int64 `json:"genesisTimeMs"`
-	// SlotMs is the time between two blocks of a chain.
+	// SlotMs is the time between two blocks of a chain that has no SlotMs of its own. See Slot.
 	SlotMs int64 `json:"slotMs"`
 	// SettlementBlockMs is the time between two settlement blocks.
 	SettlementBlockMs int64 `json:"settlementBlockMs"`
@@ -68,7 +67,7 @@ type Genesis struct {
 	InitialBalance *uint256.Int `json:"initialBalance"`
 	// Alloc gives some addresses their own balance at the start, on every chain.
 	Alloc map[common.Address]*uint256.Int `json:"alloc,omitempty"`
-	// Chains lists the rollups.
+	// Chains lists the rollups, those that have left included.
 	Chains []Chain `json:"chains"`
 
 	// ChainExposureBps bounds a chain's exposure, which is what the operator would pay if promises on that chain broke.
@@ -104,33 +103,13 @@ type Genesis struct {
 	// Succession is nil unless the network is a successor.
 	Succession *Succession `json:"succession,omitzero"`
 
+	// RegistryVersion is the Registry.Version of Chains.
+	RegistryVersion uint64 `json:"-"`
+	// founding is nil unless With made this Genesis.
+	founding *Genesis
+
 	// Release is the release with which the network starts. The record says which one is in force later.
 	Release Release `json:"release,omitzero"`
-}
-
-// A Chain is one rollup. Messages between nodes identify a chain by its index in Genesis.Chains.
-type Chain struct {
-	// Name is also the name of the chain's node, and a part of the chain's URL at a gateway.
-	Name string `json:"name"`
-	// ChainID is the EIP-155 chain ID of the chain's transactions.
-	ChainID uint64 `json:"chainId"`
-	// GasLimit is the most gas that one block holds.
-	GasLimit uint64 `json:"gasLimit"`
-	// BaseFee is the lowest price of gas, in wei. It never changes.
-	BaseFee uint64 `json:"baseFee"`
-	// OffsetMs is how long after the start of each slot the chain seals its block.
-	OffsetMs int64 `json:"offsetMs"`
-}
-
-// GasPerByte is the ratio of a block's gas limit to its size limit in bytes.
-const GasPerByte = 100
-
-// ByteLimit returns how many bytes of transactions a block holds.
-func (c *Chain) ByteLimit() uint64 { return c.GasLimit / GasPerByte }
-
-// RecipientShare returns how much of a block's gas one recipient may take on the chain c.
-func (g *Genesis) RecipientShare(c *Chain) uint64 {
-	return c.GasLimit * g.AccountGasShareBps / wholeBps
 }
 
 // minBudgetInPenalties is the smallest budget of a chain, as a multiple of MaxPenalty. With this minimum, a network
@@ -188,45 +167,20 @@ func Default(start time.Time) *Genesis {
 	}
 	for i, name := range []string{"ferrow", "almsgate", "brindle", "quay", "tallis", "otterby"} {
 		chainID := settlementChainID + 1 + uint64(i)
-		g.Chains = append(g.Chains, Chain{Name: name, ChainID: chainID, GasLimit: 2e9, BaseFee: 1e8})
+		g.Chains = append(g.Chains, Chain{Name: name, ChainID: chainID, GasLimit: DefaultGasLimit, BaseFee: DefaultBaseFee})
 	}
 	return g
 }
 
 // Hash identifies the network. The hash covers the values, and not the layout of genesis.json.
 func (g *Genesis) Hash() common.Hash {
-	canonical, _ := json.Marshal(g) // A Genesis has no field that can fail to encode.
+	canonical, _ := json.Marshal(g.Founding()) // A Genesis has no field that can fail to encode.
 	return crypto.Keccak256Hash(canonical)
 }
 
 // Domain returns the EIP-712 domain of the network's receipts.
 func (g *Genesis) Domain() promise.Domain {
 	return promise.Domain{ChainID: g.SettlementChainID, Salt: g.Hash()}
-}
-
-// ChainByID returns the index of the chain with the given chain ID, or -1.
-func (g *Genesis) ChainByID(id uint64) int {
-	for i := range g.Chains {
-		if g.Chains[i].ChainID == id {
-			return i
-		}
-	}
-	return -1
-}
-
-// ChainByName returns the index of the chain with the given name, or -1.
-func (g *Genesis) ChainByName(name string) int {
-	return slices.IndexFunc(g.Chains, func(c Chain) bool { return c.Name == name })
-}
-
-// SealMs returns when a block seals, in Unix milliseconds. Block 0 is the empty genesis block.
-func (g *Genesis) SealMs(chain int, block promise.BlockNumber) int64 {
-	return g.TimeMs + g.Chains[chain].OffsetMs + int64(block)*g.SlotMs
-}
-
-// BlockAt returns the last block of a chain whose seal is due by unixMs.
-func (g *Genesis) BlockAt(chain int, unixMs int64) promise.BlockNumber {
-	return promise.BlockNumber(max(0, unixMs-g.SealMs(chain, 0)) / g.SlotMs)
 }
 
 // These limits on amounts, in bits, leave room to add and multiply amounts without overflow.
@@ -244,13 +198,6 @@ const (
 // maxGraceMs is the longest grace period that a time.Duration holds, which is 292 years.
 const maxGraceMs = math.MaxInt64 / int64(time.Millisecond)
 
-// These are the limits on a chain's parameters.
-const (
-	chainIDCeiling  = 1 << 53 // A smaller chain ID is exact as a JavaScript number.
-	minGasLimit     = 21_000  // A block must hold one plain transfer.
-	gasLimitCeiling = 1 << 40
-)
-
 // Validate reports every value that a network could not run with.
 func (g *Genesis) Validate() error {
 	var problems problems
@@ -262,7 +209,7 @@ func (g *Genesis) Validate() error {
 		require(bps > 0 && bps <= wholeBps, "set %s to between 1 and 10000", name)
 	}
 	require(g.SettlementChainID > 0 && g.TimeMs > 0, "set settlementChainId and genesisTimeMs")
-	require(g.SlotMs >= 100 && g.SettlementBlockMs >= 50,
+	require(g.SlotMs >= minTestSlotMs && g.SettlementBlockMs >= 50,
 		"set slotMs to at least 100, and settlementBlockMs to at least 50")
 	require(g.EthereumHashes, "set ethereumHashes to true; a network that has run without it needs its earlier release")
 	require(g.Release <= LatestRelease, "set release to at most %d, or run a later release", LatestRelease)
@@ -284,16 +231,6 @@ func (g *Genesis) Validate() error {
 	requireShare("chainExposureBps", g.ChainExposureBps)
 	requireShare("beneficiaryExposureBps", g.BeneficiaryExposureBps)
 	requireShare("accountGasShareBps", g.AccountGasShareBps)
-	require(len(g.Chains) > 0 && len(g.Chains) <= MaxChains, "list 1 to %d chains", MaxChains)
-	for i, c := range g.Chains {
-		require(c.Name != "" && g.ChainByName(c.Name) == i, "give chain %d a name of its own", i)
-		require(c.ChainID > 0 && c.ChainID < chainIDCeiling && g.ChainByID(c.ChainID) == i,
-			"give %s a chainId of its own, below 2^53", c.Name)
-		require(c.GasLimit >= minGasLimit && c.GasLimit < gasLimitCeiling,
-			"set %s's gasLimit to between 21000 and 2^40", c.Name)
-		require(g.RecipientShare(&c) >= minGasLimit,
-			"raise %s's gasLimit or accountGasShareBps, so that one recipient may take 21000 gas of a block", c.Name)
-		require(c.OffsetMs >= 0 && c.OffsetMs < g.SlotMs, "set %s's offsetMs to between 0 and slotMs", c.Name)
-	}
+	g.validateChains(&problems)
 	return errors.Join(append(problems, g.Succession.validate(g.Chains))...)
 }

@@ -57,6 +57,9 @@ type Head struct {
 	TxRoot      common.Hash         `json:"txRoot"`
 	StateDigest common.Hash         `json:"stateDigest"`
 	GasUsed     uint64              `json:"gasUsed"`
+
+	GasLimit     uint64         `json:"gasLimit,omitzero"`
+	FeeRecipient common.Address `json:"feeRecipient,omitzero"`
 }
 
 // Origin returns the hash of the genesis under which the chains began.

@@ -58,6 +58,9 @@ type Header struct {
 	TxRoot      common.Hash         `pb:"4"` // Keccak of the block's hashes, in order
 	StateDigest common.Hash         `pb:"5"` // accounts.Table.Digest after the block
 	GasUsed     uint64              `pb:"6"`
+	// GasLimit is 0 if it is the chain's first. See SetParameters.
+	GasLimit     uint64         `pb:"45" rlp:"optional"`
+	FeeRecipient common.Address `pb:"46" rlp:"optional"`
 }
 
 // A RollupBlock is what settlement keeps of a block. A void position has the zero hash.
@@ -130,6 +133,8 @@ type SettlementStatus struct {
 	ProvenMs uint64 `pb:"10"`
 	// Eras is at least as recent as the rest of the status.
 	Eras Eras `pb:"11"`
+	// RegistryVersion is the version of the list of chains after this block. Chains follows that list.
+	RegistryVersion uint64 `pb:"45"`
 	// Release is the release that is in force.
 	Release genesis.Release `pb:"60"`
 }

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"math/big"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -20,6 +21,17 @@ func (h *Header) Hash(g *genesis.Genesis) common.Hash {
 	return h.Ethereum(g, chain).Hash()
 }
 
+// SetParameters gives a block that is being sealed those of its chain's parameters that can change. The header holds
+// them, so that its hash does not depend on whether its reader has heard of a change. A block that was filled under a
+// higher limit shows the gas that it used as its limit.
+func (h *Header) SetParameters(c *genesis.Chain) {
+	h.GasLimit, h.FeeRecipient = c.ParametersAt(h.Number)
+	h.GasLimit = max(h.GasLimit, h.GasUsed)
+	if h.GasLimit == c.FirstGasLimit() {
+		h.GasLimit = 0
+	}
+}
+
 // plainHash returns the Keccak of the header's RLP.
 func (h *Header) plainHash() common.Hash {
 	encoded, _ := rlp.EncodeToBytes(h) // No field can fail to encode.
@@ -33,7 +45,8 @@ func (h *Header) Ethereum(g *genesis.Genesis, chain int) *types.Header {
 		ParentHash: h.ParentHash,
 		TxHash:     h.TxRoot,
 		Root:       h.StateDigest,
-		GasLimit:   g.Chains[chain].GasLimit,
+		GasLimit:   cmp.Or(h.GasLimit, g.Chains[chain].FirstGasLimit()),
+		Coinbase:   h.FeeRecipient,
 		GasUsed:    h.GasUsed,
 		BaseFee:    new(big.Int).SetUint64(g.Chains[chain].BaseFee),
 		Time:       uint64(g.SealMs(chain, h.Number) / 1000),
@@ -66,10 +79,10 @@ func GenesisHeader(g *genesis.Genesis, chain int) Header {
 	return Header{ChainID: g.Chains[chain].ChainID, ParentHash: g.Origin(), TxRoot: TxRoot(nil)}
 }
 
-// StartHeader returns a chain's last final block at settlement block 0: its block 0, or the head that a successor
+// StartHeader returns the block from which the record follows a chain: its block 0, or the head that a successor
 // inherits.
 func StartHeader(g *genesis.Genesis, chain int) Header {
-	if g.Succession != nil {
+	if g.Succession != nil && chain < len(g.Succession.Heads) {
 		return Header(g.Succession.Heads[chain])
 	}
 	return GenesisHeader(g, chain)

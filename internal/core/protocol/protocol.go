@@ -72,6 +72,7 @@ var Routes = slices.Concat(
 	finalityRoutes,
 	membersRoutes,
 	copiesRoutes,
+	registryRoutes,
 )
 
 var (

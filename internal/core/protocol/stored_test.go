@@ -16,7 +16,7 @@ import (
 // the messages alone needs the tag rlp:"-".
 func TestTheValuesThatDisksHoldKeepTheirFields(t *testing.T) {
 	for value, want := range map[any]string{
-		new(Header):        "ChainID:uint64 Number:uint64 ParentHash:array TxRoot:array StateDigest:array GasUsed:uint64",
+		new(Header):        "ChainID:uint64 Number:uint64 ParentHash:array TxRoot:array StateDigest:array GasUsed:uint64 GasLimit:uint64 FeeRecipient:array",
 		new(Cursor):        "Block:uint64 Next:uint32",
 		new(Basis):         "Index:uint64 Term:uint64",
 		new(Inclusion):     "Block:uint64 End:uint32 Voids:slice FinalAt:uint64",
@@ -40,7 +40,8 @@ func TestTheValuesThatDisksHoldKeepTheirFields(t *testing.T) {
 
 func TestABlockKeepsItsHash(t *testing.T) {
 	g := genesis.Default(time.Unix(1e9, 0))
-	header := Header{g.Chains[1].ChainID, 7, common.Hash{1}, common.Hash{2}, common.Hash{3}, 21_000}
+	header := Header{ChainID: g.Chains[1].ChainID, Number: 7, ParentHash: common.Hash{1}, TxRoot: common.Hash{2},
+		StateDigest: common.Hash{3}, GasUsed: 21_000}
 	if hash := header.Hash(g).Hex(); hash != "0x8c552105a5e0f403e2b90702c408596193fc220d89f7bd0d030836411dff0e17" {
 		t.Errorf("the block's hash has become %s", hash)
 	}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
@@ -23,12 +24,14 @@ const (
 
 // A Network is a loaded configuration directory.
 type Network struct {
-	Dir     string
+	Dir string
+	// Genesis has the chains with which the network began. Current has the present ones.
 	Genesis *genesis.Genesis
 	Topology
 
 	// reloader is nil unless the Network came from Load.
 	reloader *reloader
+	chains   atomic.Pointer[knownChains]
 }
 
 // Load reads and checks the configuration directory dir.

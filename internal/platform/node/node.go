@@ -78,7 +78,8 @@ type Node struct {
 	// latencies holds the histograms of Latency, by name.
 	latencies sync.Map
 	eventLoop
-	hasFailed atomic.Bool
+	hasFailed   atomic.Bool
+	heardChains atomic.Bool
 	// stuckCalls counts the calls that callUnlessStuck has given up on, and that the event loop has not run yet.
 	stuckCalls atomic.Int32
 	// publicCalls holds the functions of PublicCall until they run.

@@ -1,0 +1,49 @@
+package config
+
+import (
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+)
+
+// knownChains is the latest list of chains that a process has learned.
+type knownChains struct {
+	// rules is nil while that is the list of the genesis.
+	rules *genesis.Genesis
+	// outdated is closed when a later list has taken this one's place.
+	outdated chan struct{}
+}
+
+func (n *Network) knownChains() *knownChains {
+	if n.chains.Load() == nil {
+		n.chains.CompareAndSwap(nil, &knownChains{outdated: make(chan struct{})})
+	}
+	return n.chains.Load()
+}
+
+// Current returns the network's rules with the latest chains that the process has learned. The result never changes.
+// Any goroutine may call Current.
+func (n *Network) Current() *genesis.Genesis {
+	if known := n.chains.Load(); known != nil && known.rules != nil {
+		return known.rules
+	}
+	return n.Genesis
+}
+
+// LearnChains makes r the list of chains that Current returns, unless that one is as new. r may be nil.
+func (n *Network) LearnChains(r *genesis.Registry) {
+	for {
+		known := n.knownChains()
+		current := n.Current()
+		next := current.With(r)
+		if next == current {
+			return
+		}
+		if n.chains.CompareAndSwap(known, &knownChains{next, make(chan struct{})}) {
+			close(known.outdated)
+			return
+		}
+	}
+}
+
+// ChainsChanged returns a channel that is closed when the result of Current next changes. To miss no change, call it
+// before Current.
+func (n *Network) ChainsChanged() <-chan struct{} { return n.knownChains().outdated }
