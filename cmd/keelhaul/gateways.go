@@ -33,7 +33,8 @@ func (c *addGatewayCmd) Run(ctx context.Context, parent *adminCmd) error {
 	if c.Name != "" && slices.Contains(monitor.New(network, 2*time.Second).GatewayNames(ctx), c.Name) {
 		return fmt.Errorf("the sequencers know a gateway named %s, and no name is used twice", c.Name)
 	}
-	added, err := config.AddGateway(parent.Config, c.Name, c.Host, int(c.HTTPPort))
+	wanted := config.NewNode{Name: c.Name, Role: config.Gateway, Host: c.Host, HTTPPort: int(c.HTTPPort)}
+	added, err := config.AddNode(parent.Config, wanted)
 	if err != nil {
 		return err
 	}
@@ -73,14 +74,14 @@ func (c *removeGatewayCmd) Run(ctx context.Context, parent *adminCmd) error {
 	if err != nil {
 		return err
 	}
-	gateway, err := network.RemovableGateway(c.Name)
+	gateway, err := network.Removable(config.Gateway, c.Name)
 	if err != nil {
 		return err
 	}
 	if !c.Force && acceptsConnections(gateway.HTTP) {
 		return fmt.Errorf("%s still runs; stop it first, so that it answers the requests that it has accepted, or add --force", c.Name)
 	}
-	if err := config.RemoveGateway(parent.Config, c.Name); err != nil {
+	if err := config.RemoveNode(parent.Config, c.Name); err != nil {
 		return err
 	}
 	fmt.Printf("Removed %s. Copy the new %s to every host: a node accepts the old certificate until it has that file.\n", c.Name, config.TopologyFile)

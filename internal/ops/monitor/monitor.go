@@ -51,6 +51,8 @@ type nodeStatus struct {
 	Moved           bool
 	BadCertificates bool
 	BadSettings     bool
+	// Certificate is nil for an oracle that has none, and for a node of release 1.
+	Certificate *config.CertificateStatus
 	// Problem says what keeps the node from serving, if only the operator can mend it, and what to do.
 	Problem string
 

@@ -1,6 +1,10 @@
 package config
 
-import "net/url"
+import (
+	"net/url"
+	"slices"
+	"sync/atomic"
+)
 
 // AddresseeParameter is the query parameter with which an HTTP request names the node that it is meant for. Another node
 // does not answer it. An old network.toml may give an address that now belongs to another chain, or another network,
@@ -21,16 +25,22 @@ func (n *Network) CallURL(name string) func() string {
 	return func() string { return n.Locate(name).URL() + query }
 }
 
-// CallURLs is CallURL for all nodes of a role other than Gateway.
+// CallURLs is CallURL for all current nodes of a role other than Gateway.
 func (n *Network) CallURLs(role Role) func() []string {
-	var nodes []func() string
-	for _, name := range n.Names(role) {
-		nodes = append(nodes, n.CallURL(name))
+	type urlsIn struct {
+		topology *Topology
+		urls     []string
 	}
-	return func() (urls []string) {
-		for _, current := range nodes {
-			urls = append(urls, current())
+	var cache atomic.Pointer[urlsIn]
+	return func() []string {
+		cached := cache.Load()
+		if current := n.CurrentTopology(); cached == nil || cached.topology != current {
+			cached = &urlsIn{topology: current}
+			for _, name := range current.Names(role) {
+				cached.urls = append(cached.urls, n.CallURL(name)())
+			}
+			cache.Store(cached)
 		}
-		return urls
+		return slices.Clone(cached.urls)
 	}
 }

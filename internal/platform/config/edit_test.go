@@ -68,9 +68,9 @@ func TestOnlyOneOfSeveralCreationsSucceeds(t *testing.T) {
 
 func TestConcurrentEditsAllTakeEffect(t *testing.T) {
 	n := smallNetwork(t)
-	removed := must(AddGateway(n.Dir, "", "elsewhere", 0))
+	removed := must(addGateway(n.Dir, "", "elsewhere", 0))
 	var edits sync.WaitGroup
-	edits.Go(func() { must(0, RemoveGateway(n.Dir, removed.Name)) })
+	edits.Go(func() { must(0, RemoveNode(n.Dir, removed.Name)) })
 	for _, node := range n.Nodes {
 		edits.Go(func() { must(MoveNode(n.Dir, node.Name, "new-"+node.Name, 0, 0)) })
 	}
@@ -102,7 +102,7 @@ func TestAGatewayThatMovesGetsACertificateForItsNewHost(t *testing.T) {
 
 	// A certificate from an authority is the operator's own, and stays.
 	files := map[string][]byte{}
-	newAuthority("public").issue(files, "gateway.https")
+	newAuthority("public").issue(files, Node{Name: "gateway.https"}, 0)
 	must(0, replaceFiles(n.Dir, files))
 	before := filesIn(n.Dir)
 	if _, err := MoveNode(n.Dir, "gateway", "10.0.0.5", 0, 0); err == nil || !maps.Equal(before, filesIn(n.Dir)) {

@@ -85,7 +85,7 @@ func TestFilesThatWindowsSavedReadAsCleanOnes(t *testing.T) {
 
 func TestEditsKeepTheOperatorsComments(t *testing.T) {
 	n := smallNetwork(t)
-	added := must(AddGateway(n.Dir, "", "host", 0))
+	added := must(addGateway(n.Dir, "", "host", 0))
 	rewrite(t, n, TopologyFile, `(cutoff = .*)`, "# above\n$1 # beside")
 	rewrite(t, n, TopologyFile, `(\[\[node]])(\s+name = "oracle")`, "# alone\n\n$1 # heading$2")
 	rewrite(t, n, TopologyFile, `(role = "oracle"\s+http = .*)`, "$1 # moves")
@@ -93,8 +93,8 @@ func TestEditsKeepTheOperatorsComments(t *testing.T) {
 	rewrite(t, n, TopologyFile, `^`, "removed_gateways = [\n# inside\n\"old\", # stolen\n]\n")
 	rewrite(t, n, TopologyFile, `$`, "# last")
 	must(MoveNode(n.Dir, "oracle", "elsewhere", 7, 0))
-	must(AddGateway(n.Dir, "", "host", 0))
-	must(0, RemoveGateway(n.Dir, added.Name))
+	must(addGateway(n.Dir, "", "host", 0))
+	must(0, RemoveNode(n.Dir, added.Name))
 	text := strings.Join(strings.Fields(filesIn(n.Dir)[TopologyFile]), " ")
 	for _, want := range []string{
 		`# above cutoff = "500ms" # beside`, `# alone [[node]] # heading name = "oracle"`, `"elsewhere:7" # moves`,

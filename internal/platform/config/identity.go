@@ -1,141 +1,137 @@
 package config
 
 import (
-	"crypto/ed25519"
-	"crypto/rand"
+	"bytes"
+	"context"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
-	"crypto/x509/pkix"
-	"encoding/pem"
 	"fmt"
-	"os"
 	"path/filepath"
+	"slices"
+	"sync"
 	"time"
 )
 
-// A network has two certificate authorities. The nodes' authority signs for the operator and for every node except
-// the gateways. Its key is discarded, so nobody can add such a node later. The key of the gateways' authority is kept
-// with the operator's keys, and a certificate from that authority identifies a gateway and nothing else.
-const (
-	// authorityFile holds the certificate of the nodes' authority, followed by that of the gateways' authority.
-	authorityFile = "ca.crt"
-	// gatewayAuthorityKind is the suffix of the file that holds the key of the gateways' authority.
-	gatewayAuthorityKind = "gateways.key"
-)
+// revocationCheckInterval is how often the certificate of an open connection's peer is checked again.
+const revocationCheckInterval = 500 * time.Millisecond
 
-// An authority is a certificate authority with its private key.
-type authority struct {
-	certificate *x509.Certificate
-	key         ed25519.PrivateKey
-}
-
-// certificateTemplate returns a certificate that is valid at all times, so that a wrong clock cannot disconnect a node.
-func certificateTemplate(name string) *x509.Certificate {
-	return &x509.Certificate{
-		Subject:   pkix.Name{CommonName: name},
-		NotBefore: time.Unix(0, 0),
-		NotAfter:  time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC),
-	}
-}
-
-func newAuthority(name string) authority {
-	public, key, _ := ed25519.GenerateKey(nil) // The system's randomness does not fail.
-	template := certificateTemplate(name)
-	template.IsCA = true
-	template.BasicConstraintsValid = true
-	template.KeyUsage = x509.KeyUsageCertSign
-	der := must(x509.CreateCertificate(rand.Reader, template, template, public, key))
-	return authority{must(x509.ParseCertificate(der)), key}
-}
-
-// issue adds a key and a certificate for name to files.
-func (a authority) issue(files map[string][]byte, name string) {
-	public, key, _ := ed25519.GenerateKey(nil) // The system's randomness does not fail.
-	template := certificateTemplate(name)
-	template.DNSNames = []string{name}
-	der := must(x509.CreateCertificate(rand.Reader, template, a.certificate, public, a.key))
-	files[keyFile(name, "crt")] = encodeCertificate(der)
-	files[keyFile(name, "key")] = encodeKey(key)
-}
-
-func encodeCertificate(der []byte) []byte {
-	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})
-}
-
-// issueCertificates creates both authorities, and adds to files a certificate for the operator and for each node.
-func issueCertificates(files map[string][]byte, t Topology, password string) {
-	nodes := newAuthority("Keelhaul network")
-	gateways := newAuthority("Keelhaul gateways")
-	files[authorityFile] = encodeCertificate(nodes.certificate.Raw)
-	files[authorityFile] = append(files[authorityFile], encodeCertificate(gateways.certificate.Raw)...)
-	files[keyFile(OperatorName, gatewayAuthorityKind)] = encrypt(encodeKey(gateways.key), password)
-	nodes.issue(files, OperatorName)
-	for _, n := range t.Nodes {
-		if n.Role == Gateway {
-			gateways.issue(files, n.Name)
-		} else {
-			nodes.issue(files, n.Name)
-		}
-	}
-}
-
-// readAuthorities returns the certificates of the two authorities.
-func (n *Network) readAuthorities() (nodes, gateways *x509.Certificate, err error) {
-	text, err := os.ReadFile(filepath.Join(n.Dir, authorityFile))
-	if err != nil {
-		return nil, nil, fmt.Errorf("%w; copy it from where keelhaul init ran", err)
-	}
-	var der []byte
-	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
-		der = append(der, block.Bytes...)
-	}
-	certificates, err := x509.ParseCertificates(der)
-	if err != nil || len(certificates) != 2 {
-		return nil, nil, fmt.Errorf(
-			"%s does not hold the certificates of two authorities; copy it from where keelhaul init ran", authorityFile)
-	}
-	return certificates[0], certificates[1], nil
-}
-
-// An Identity is what a node or the operator needs to authenticate itself and its peers.
+// An Identity is what a node or the operator needs to authenticate itself and its peers. It follows its files, so
+// certificates and authorities change with no restart.
 type Identity struct {
-	network          *Network
-	certificate      tls.Certificate
-	nodeAuthority    *x509.CertPool
-	bothAuthorities  *x509.CertPool
-	gatewayAuthority *x509.Certificate
+	network *Network
+	name    string
+
+	mu     sync.Mutex
+	readAt time.Time    // readAt is when the files were last read.
+	latest *credentials // latest is what they held when they were last valid.
+}
+
+// credentials are the content of an Identity's files.
+type credentials struct {
+	certificate tls.Certificate
+	authorities authorities
+	// forDiallers holds all authorities, and forServers all but the one that signs only for gateways.
+	forDiallers, forServers *x509.CertPool
 }
 
 // Identity reads the certificate and the key of the named node, or of the operator.
 func (n *Network) Identity(name string) (*Identity, error) {
+	first, err := n.readCredentials(name)
+	if err != nil {
+		return nil, err
+	}
+	return &Identity{network: n, name: name, readAt: time.Now(), latest: first}, nil
+}
+
+func (n *Network) readCredentials(name string) (*credentials, error) {
 	certPath := filepath.Join(n.Dir, keyFile(name, "crt"))
 	keyPath := filepath.Join(n.Dir, keyFile(name, "key"))
 	certificate, err := tls.LoadX509KeyPair(certPath, keyPath)
 	if err != nil {
 		return nil, fmt.Errorf("%s's certificate: %w; copy it from where keelhaul init ran", name, err)
 	}
-	nodes, gateways, err := n.readAuthorities()
+	trusted, err := n.readAuthorities()
 	if err != nil {
 		return nil, err
 	}
-	id := &Identity{network: n, certificate: certificate, nodeAuthority: x509.NewCertPool(), gatewayAuthority: gateways}
-	id.nodeAuthority.AddCert(nodes)
-	id.bothAuthorities = id.nodeAuthority.Clone()
-	id.bothAuthorities.AddCert(gateways)
-	return id, nil
+	c := &credentials{certificate, trusted, x509.NewCertPool(), x509.NewCertPool()}
+	for _, authority := range trusted {
+		c.forDiallers.AddCert(authority)
+		if authority.Subject.CommonName != gatewayAuthorityName {
+			c.forServers.AddCert(authority)
+		}
+	}
+	return c, nil
 }
 
-// TLS returns the settings for mutual TLS with this identity. The gateways' authority is trusted only for the end that
-// dials. A removed gateway is refused during the handshake, so that the gateway's own log shows the failure.
+// current returns what the files held at most a second ago. It ignores files that do not fit together, because someone
+// may be in the middle of copying them.
+func (id *Identity) current() *credentials {
+	id.mu.Lock()
+	defer id.mu.Unlock()
+	if time.Since(id.readAt) >= reloadInterval {
+		id.readAt = time.Now()
+		c, err := id.network.readCredentials(id.name)
+		if err == nil && c.authorities.issuerOf(c.certificate.Leaf) != nil {
+			id.latest = c
+		}
+	}
+	return id.latest
+}
+
+// issuerOf returns the authority that a certificate names as its issuer, or nil. It checks no signature.
+func (all authorities) issuerOf(certificate *x509.Certificate) *x509.Certificate {
+	for _, authority := range all {
+		if bytes.Equal(authority.SubjectKeyId, certificate.AuthorityKeyId) {
+			return authority
+		}
+	}
+	return nil
+}
+
+// A CertificateStatus describes the files that an Identity uses.
+type CertificateStatus struct {
+	// Generation orders the certificates of one name.
+	Generation uint64    `json:"generation"`
+	Expires    time.Time `json:"expires"`
+	// Authorities is a digest of the trusted authorities.
+	Authorities string `json:"authorities"`
+}
+
+// Status describes the files that the identity now uses.
+func (id *Identity) Status() CertificateStatus {
+	c := id.current()
+	return CertificateStatus{generationOf(c.certificate.Leaf), c.certificate.Leaf.NotAfter, c.authorities.digest()}
+}
+
+// AuthoritiesDigest returns CertificateStatus.Authorities for the directory's files, or "" if they cannot be read.
+func (n *Network) AuthoritiesDigest() string {
+	trusted, err := n.readAuthorities()
+	if err != nil {
+		return ""
+	}
+	return trusted.digest()
+}
+
+func (all authorities) digest() string {
+	digest := sha256.Sum256(all.encode())
+	return fmt.Sprintf("%x", digest[:8])
+}
+
+// TLS returns the settings for mutual TLS with this identity. A server may keep them, but a dialler must ask again for
+// each connection. A revoked certificate is refused during the handshake, so that its owner's log shows the failure.
 //
 // A stranger must not be able to make a handshake costly. So only the fast curves are offered, and verifyPeer checks
 // the dialler's certificate, for which package tls would try up to 100 signatures of issuers that the dialler supplies.
 func (id *Identity) TLS() *tls.Config {
+	c := id.current()
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		CurvePreferences:            []tls.CurveID{tls.X25519MLKEM768, tls.X25519},
-		Certificates:                []tls.Certificate{id.certificate},
-		RootCAs:                     id.nodeAuthority,
+		Certificates:                []tls.Certificate{c.certificate},
+		GetCertificate:              func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &id.current().certificate, nil },
+		RootCAs:                     c.forServers,
 		ClientAuth:                  tls.RequireAnyClientCert,
 		VerifyConnection:            id.verifyPeer,
 		DynamicRecordSizingDisabled: true,
@@ -152,29 +148,56 @@ func (id *Identity) verifyPeer(state tls.ConnectionState) error {
 	return err
 }
 
-// Recognize returns the name and the role of a certificate's owner. The operator has a name and no role. A gateway need
-// not be in this node's network.toml, so that gateways can be added while the network runs.
+// Recognize returns the name and the role of a certificate's owner. The operator has a name and no role. A certificate
+// states the role, so its owner need not be in this node's network.toml.
 func (id *Identity) Recognize(certificate *x509.Certificate) (Node, error) {
-	chains, err := certificate.Verify(x509.VerifyOptions{Roots: id.bothAuthorities})
+	chains, err := certificate.Verify(x509.VerifyOptions{Roots: id.current().forDiallers})
 	if err != nil {
 		return Node{}, err
 	}
-	name := certificate.Subject.CommonName
-	node, listed := id.network.Node(name)
-	isListedNonGateway := listed && node.Role != Gateway
-	isNonGateway := name == OperatorName || isListedNonGateway
-	root := chains[0][len(chains[0])-1]
-	if !root.Equal(id.gatewayAuthority) {
-		if !isNonGateway {
-			return Node{}, fmt.Errorf("%q is not in %s", name, TopologyFile)
+	owner := Node{Name: certificate.Subject.CommonName}
+	listed, isListed := id.network.find(owner.Name)
+	isKnown := isListed || owner.Name == OperatorName
+	switch root := chains[0][len(chains[0])-1]; {
+	case root.Subject.CommonName == gatewayAuthorityName:
+		owner.Role = Gateway
+	case len(certificate.Subject.OrganizationalUnit) > 0:
+		owner.Role = Role(certificate.Subject.OrganizationalUnit[0])
+	case isKnown:
+		owner.Role = listed.Role
+	default:
+		return Node{}, fmt.Errorf("%q is not in %s", owner.Name, TopologyFile)
+	}
+	if isKnown && owner.Role != listed.Role {
+		return Node{}, fmt.Errorf("%q has a %s's certificate, and the name of another node", owner.Name, owner.Role)
+	}
+	if id.isRevoked(certificate) {
+		return Node{}, fmt.Errorf("%s has been removed, or this certificate of it has been revoked", owner.Name)
+	}
+	return owner, nil
+}
+
+// isRevoked reports whether a certificate that was once recognized has lost its validity since.
+func (id *Identity) isRevoked(certificate *x509.Certificate) bool {
+	applies := func(revocation string) bool { return revokes(revocation, certificate) }
+	isDistrusted := id.current().authorities.issuerOf(certificate) == nil
+	return isDistrusted || time.Now().After(certificate.NotAfter) || slices.ContainsFunc(id.network.Removed(), applies)
+}
+
+// AwaitRevocation waits until the certificate of a connection's peer is no longer valid, and reports whether that
+// happened before ctx ended.
+func (id *Identity) AwaitRevocation(ctx context.Context, conn *tls.Conn) bool {
+	certificate := conn.ConnectionState().PeerCertificates[0]
+	ticker := time.NewTicker(revocationCheckInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return false
 		}
-		return Node{Name: name, Role: node.Role}, nil
+		if id.isRevoked(certificate) {
+			return true
+		}
 	}
-	if isNonGateway {
-		return Node{}, fmt.Errorf("%q has a gateway's certificate, and the name of another node", name)
-	}
-	if id.network.IsRemoved(name) {
-		return Node{}, fmt.Errorf("the gateway %s has been removed", name)
-	}
-	return Node{Name: name, Role: Gateway}, nil
 }

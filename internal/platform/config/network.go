@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync/atomic"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
@@ -68,7 +67,7 @@ func Load(dir string) (*Network, error) {
 		return nil, fmt.Errorf("%s: %w\nIf a network already runs with this file, leave it, and begin %s with genesis_in_use = %q",
 			filepath.Join(dir, GenesisFile), err, TopologyFile, n.Genesis.Hash().Hex())
 	}
-	n.reloader = &reloader{text: text, removed: slices.Clone(n.RemovedGateways)}
+	n.reloader = &reloader{text: text, removed: n.revocations()}
 	return n, nil
 }
 

@@ -2,8 +2,10 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -15,58 +17,76 @@ import (
 // reloadInterval is the least time between two reads of network.toml.
 const reloadInterval = time.Second
 
-// A reloader follows changes to network.toml while a node runs. Only the nodes' addresses and the set of gateways can
-// change without a restart.
+// A reloader follows changes to network.toml while a node runs. The tuning changes only at a restart.
 type reloader struct {
 	mu sync.Mutex
 	// readAt is when the file was last read.
 	readAt time.Time
 	// text is the last valid content of the file.
 	text []byte
-	// latest is the decoded text. It is empty until the file changes for the first time.
-	latest Topology
-	// removed holds every gateway that any version of the file has removed, or that another node knows to be removed,
-	// so that an older copy of the file restores none.
+	// latest is the decoded text. It is nil until the file changes for the first time.
+	latest *Topology
+	// removed holds every revocation that any version of the file has had, or that another node has told of, so that
+	// an older copy of the file undoes none.
 	removed []string
+}
+
+// CurrentTopology returns what network.toml held at most a second ago. The pointer changes only when the file
+// does. The caller must not change the topology. The call may read the disk, so an event loop uses Follow.
+func (n *Network) CurrentTopology() *Topology {
+	if n.reloader == nil {
+		return &n.Topology
+	}
+	n.reloader.mu.Lock()
+	defer n.reloader.mu.Unlock()
+	n.reloader.reloadIfDue(n)
+	return cmp.Or(n.reloader.latest, &n.Topology)
+}
+
+// Follow calls changed with each new result of CurrentTopology, until stop is closed.
+func (n *Network) Follow(stop <-chan struct{}, changed func(*Topology)) {
+	ticker := time.NewTicker(reloadInterval / 4)
+	defer ticker.Stop()
+	for known := &n.Topology; ; {
+		select {
+		case <-ticker.C:
+		case <-stop:
+			return
+		}
+		if current := n.CurrentTopology(); current != known {
+			known = current
+			changed(current)
+		}
+	}
+}
+
+// find returns a node of the current file or else, since an older copy may have replaced that, of the loaded one.
+func (n *Network) find(name string) (Node, bool) {
+	node, wasLoaded := n.Node(name)
+	current, isListed := n.CurrentTopology().Node(name)
+	if !wasLoaded {
+		return current, isListed
+	}
+	if isListed {
+		node.HTTP, node.Peer = current.HTTP, current.Peer
+	}
+	return node, true
 }
 
 // Locate returns a node of the network, with the addresses that network.toml had at most a second ago.
 func (n *Network) Locate(name string) Node {
-	node, _ := n.Node(name)
-	if n.reloader == nil {
-		return node
-	}
-	if moved, ok := n.reloader.topology(n).Node(name); ok {
-		node.HTTP = moved.HTTP
-		node.Peer = moved.Peer
-	}
+	node, _ := n.find(name)
 	return node
 }
 
-// CurrentNodes returns the network's nodes, with the addresses and the gateways that network.toml had at most a second
-// ago.
-func (n *Network) CurrentNodes() []Node {
-	if n.reloader == nil {
-		return n.Nodes
-	}
-	latest := n.reloader.topology(n)
-	if len(latest.Nodes) == 0 {
-		return n.Nodes
-	}
-	nodes := latest.Of(Gateway)
-	for _, node := range n.Nodes {
-		if node.Role != Gateway {
-			nodes = append(nodes, n.Locate(node.Name))
-		}
-	}
-	return nodes
-}
+// CurrentNodes returns the nodes of CurrentTopology.
+func (n *Network) CurrentNodes() []Node { return n.CurrentTopology().Nodes }
 
-// Removed returns the names of the removed gateways, as network.toml had them at most a second ago, and those given to
-// LearnRemoved. The caller must not change the list.
+// Removed returns the revocations that network.toml had at most a second ago, and those given to LearnRemoved. The
+// caller must not change the list.
 func (n *Network) Removed() []string {
 	if n.reloader == nil {
-		return n.RemovedGateways
+		return n.revocations()
 	}
 	n.reloader.mu.Lock()
 	defer n.reloader.mu.Unlock()
@@ -74,28 +94,27 @@ func (n *Network) Removed() []string {
 	return n.reloader.removed
 }
 
-// RemovedInFile returns how many gateways network.toml listed as removed at most a second ago. Unlike those given to
-// LearnRemoved, they outlast a restart.
-func (n *Network) RemovedInFile() int {
-	if n.reloader != nil {
-		if latest := n.reloader.topology(n); len(latest.Nodes) > 0 {
-			return len(latest.RemovedGateways)
-		}
-	}
-	return len(n.RemovedGateways)
-}
+// RemovedInFile returns how many revocations network.toml had at most a second ago. Unlike those given to LearnRemoved,
+// they outlast a restart.
+func (n *Network) RemovedInFile() int { return len(n.CurrentTopology().revocations()) }
 
-// LearnRemoved adds the gateways that a trusted node knows to be removed. This node's network.toml may be older.
-func (n *Network) LearnRemoved(names []string) {
+// LearnRemoved adds the revocations of gateways that a trusted node knows. This node's network.toml may be older. Only
+// the file revokes a node of another role, so that no replica can shut out the others.
+func (n *Network) LearnRemoved(revocations []string) {
 	if n.reloader == nil {
 		return
 	}
+	ofGateways := slices.DeleteFunc(slices.Clone(revocations), func(revocation string) bool {
+		name, _, _ := strings.Cut(revocation, generationSeparator)
+		node, isListed := n.find(name)
+		return name == OperatorName || (isListed && node.Role != Gateway)
+	})
 	n.reloader.mu.Lock()
 	defer n.reloader.mu.Unlock()
-	n.reloader.addRemoved(names)
+	n.reloader.addRemoved(ofGateways)
 }
 
-// IsRemoved reports whether the named gateway has been removed.
+// IsRemoved reports whether the named node has been removed.
 func (n *Network) IsRemoved(name string) bool { return slices.Contains(n.Removed(), name) }
 
 // URLs returns a function that gives the current URLs of the nodes of a role.
@@ -124,14 +143,6 @@ func (n *Network) CanLoadAgain(self Node) bool {
 	return listed.Name == self.Name && listed.Role == self.Role && again.Genesis.Hash() == n.Genesis.Hash()
 }
 
-// topology returns a shallow copy of the latest topology.
-func (r *reloader) topology(n *Network) *Topology {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.reloadIfDue(n)
-	return new(r.latest)
-}
-
 // reloadIfDue reads the file again if reloadInterval has passed. It ignores a file that is missing or invalid, because
 // someone may be in the middle of copying the file. The caller holds r.mu.
 func (r *reloader) reloadIfDue(n *Network) {
@@ -148,8 +159,8 @@ func (r *reloader) reloadIfDue(n *Network) {
 		return
 	}
 	r.text = text
-	r.latest = t
-	r.addRemoved(t.RemovedGateways)
+	r.latest = &t
+	r.addRemoved(t.revocations())
 }
 
 // addRemoved adds the names that r.removed lacks. The caller holds r.mu.

@@ -20,7 +20,7 @@ import (
 
 // These environment variables give the password for signing keys, or the path of a file that holds the password.
 // While one of them is set, new signing keys are written as encrypted keystores in Ethereum's format, and so is the
-// key of the gateways' authority.
+// key of the certificate authority.
 const (
 	PasswordVariable     = "KEELHAUL_PASSWORD"
 	PasswordFileVariable = "KEELHAUL_PASSWORD_FILE"

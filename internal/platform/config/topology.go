@@ -117,18 +117,21 @@ type Topology struct {
 	GenesisInUse string `toml:"genesis_in_use,omitempty"`
 	// RemovedGateways are the names whose certificates are revoked. No node can have such a name again.
 	RemovedGateways []string `toml:"removed_gateways,omitempty"`
+	// Revoked holds the names of the other removed nodes, and the revocations of single certificates (renewal.go).
+	Revoked []string `toml:"revoked,omitempty"`
 	// SettlementGroup names the Raft group of settlement's members. It is 0 until keelhaul recover makes a new group,
 	// which the disks of an earlier one cannot join. A later recovery's sequence numbers start above it. Never change
 	// it by hand.
 	SettlementGroup uint64 `toml:"settlement_group,omitzero"`
+	// Founders has the result of FoundersOf for each role whose replicas have changed. Never change it by hand.
+	Founders map[Role][]string `toml:"founders,omitempty"`
 
 	Tuning  Tuning   `toml:"tuning"`
 	Nodes   []Node   `toml:"node"`
 	APIKeys []APIKey `toml:"api_key,omitempty"`
 }
 
-// Of returns the nodes of one role, in the order of the file. A replica's index in that order is its ID in the
-// replicated log, so replicas may change their addresses but not their order.
+// Of returns the nodes of one role, in the order of the file.
 func (t *Topology) Of(role Role) []Node {
 	return slices.DeleteFunc(slices.Clone(t.Nodes), func(n Node) bool { return n.Role != role })
 }
@@ -156,8 +159,8 @@ func (t *Topology) Validate(g *genesis.Genesis) error {
 		if n.Name == "" || seen[n.Name] {
 			return fmt.Errorf("give each node a name of its own; %q is empty or taken", n.Name)
 		}
-		if slices.Contains(t.RemovedGateways, n.Name) {
-			return fmt.Errorf("%s is among removed_gateways, and a name is never used twice; use keelhaul admin add-gateway",
+		if slices.Contains(t.revocations(), n.Name) {
+			return fmt.Errorf("%s has been removed, and a name is never used twice; add a node with keelhaul admin",
 				n.Name)
 		}
 		seen[n.Name] = true
@@ -170,8 +173,8 @@ func (t *Topology) Validate(g *genesis.Genesis) error {
 			return fmt.Errorf("add a node with role %q", role)
 		}
 	}
-	if len(t.Of(Sequencer))%2 == 0 || len(t.Of(Settlement))%2 == 0 {
-		return errors.New("use an odd number of sequencers, and of settlement members")
+	if t.beginsEven(Sequencer) || t.beginsEven(Settlement) {
+		return errors.New("use an odd number of sequencers, and of settlement members; keelhaul admin adds and removes them later")
 	}
 	if len(t.Of(ChainRole)) != len(g.Chains) {
 		return fmt.Errorf("give each of the %d chains one node", len(g.Chains))
@@ -180,6 +183,12 @@ func (t *Topology) Validate(g *genesis.Genesis) error {
 		return err
 	}
 	return t.validateLimits()
+}
+
+// beginsEven reports whether a role's replicas have never changed, and are an even number, which survives no more
+// failures than one fewer would.
+func (t *Topology) beginsEven(role Role) bool {
+	return t.Founders[role] == nil && len(t.Of(role))%2 == 0
 }
 
 func (n Node) validate(g *genesis.Genesis) error {

@@ -41,7 +41,7 @@ func (n *Node) newPortGuard() *ratelimit.PortGuard {
 	guard := ratelimit.NewPortGuard(limits, nil)
 	guard.Schedule(scheduler)
 	if n.identity != nil {
-		guard.AcceptNodes(n.Net, n.Role, n.identity)
+		guard.AcceptNodes(n.Role, n.identity)
 	}
 	return guard
 }
@@ -161,6 +161,9 @@ func (n *Node) takeStatus() (status, error) {
 	}
 	if n.Role == config.Sequencer {
 		fields["gatewayNames"] = n.gatewayNames()
+	}
+	if n.identity != nil {
+		fields["certificate"] = n.identity.Status()
 	}
 	if n.Transport != nil {
 		fields["peerVersions"] = n.Transport.Versions()

@@ -13,6 +13,8 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -36,28 +38,20 @@ const (
 	firstPause, lastPause = 5 * time.Millisecond, 640 * time.Millisecond
 )
 
-// clients holds a client for each node that can be called, by its config.Network.Addressee.
-type clients map[string]*http.Client
+// A caller has the clients with which a process calls the network's nodes.
+type caller struct {
+	network  *config.Network
+	identity *config.Identity
+	// clients holds the *http.Client of each node that has been called, by its config.Network.Addressee.
+	clients sync.Map
+}
 
-// own returns the clients of this process, which are nil until Identify.
-var own = process.Local(func() *atomic.Pointer[clients] { return new(atomic.Pointer[clients]) })
+// own returns the caller of this process, which is nil until Identify.
+var own = process.Local(func() *atomic.Pointer[caller] { return new(atomic.Pointer[caller]) })
 
 // Identify makes this process call the network's nodes with that identity.
 func Identify(network *config.Network, identity *config.Identity) {
-	all := clients{}
-	for _, node := range network.Nodes {
-		if node.Role == config.Gateway { // Its port is only for the public, and its certificate only for dialling.
-			continue
-		}
-		d := &dialler{identity.TLS(), semaphore.NewWeighted(maxHandshakes)}
-		d.settings.ServerName = node.Name
-		all[network.Addressee(node.Name)] = &http.Client{Transport: &http.Transport{
-			DialContext:         d.dial,
-			MaxIdleConnsPerHost: rpcclient.MaxIdleConnections,
-			IdleConnTimeout:     idleTimeout,
-		}}
-	}
-	own().Store(&all)
+	own().Store(&caller{network: network, identity: identity})
 }
 
 // clientFor returns the client that sends a request over mutual TLS, or nil if the request is not between two nodes.
@@ -66,11 +60,25 @@ func clientFor(request *http.Request) *http.Client {
 }
 
 func clientOf(addressee string) *http.Client {
-	all := own().Load()
-	if all == nil {
+	c := own().Load()
+	if c == nil || addressee == "" {
 		return nil
 	}
-	return (*all)[addressee]
+	client, exists := c.clients.Load(addressee)
+	if !exists {
+		name, isOfNetwork := strings.CutSuffix(addressee, c.network.Addressee(""))
+		// A gateway's port is only for the public, and its certificate only for dialling.
+		if role := c.network.Locate(name).Role; !isOfNetwork || role == "" || role == config.Gateway {
+			return nil
+		}
+		d := &dialler{c.identity, name, semaphore.NewWeighted(maxHandshakes)}
+		client, _ = c.clients.LoadOrStore(addressee, &http.Client{Transport: &http.Transport{
+			DialContext:         d.dial,
+			MaxIdleConnsPerHost: rpcclient.MaxIdleConnections,
+			IdleConnTimeout:     idleTimeout,
+		}})
+	}
+	return client.(*http.Client)
 }
 
 // URL returns the URL of a path at a node. It names the node only if this process would call it over mutual TLS.
@@ -134,7 +142,8 @@ type requestContextKey struct{}
 
 // A dialler opens the connections to one node.
 type dialler struct {
-	settings   *tls.Config
+	identity   *config.Identity
+	node       string
 	handshakes *semaphore.Weighted
 }
 
@@ -153,7 +162,9 @@ func (d *dialler) dial(ctx context.Context, network, address string) (net.Conn, 
 	task := fairqueue.Of(ctx).Fork()
 	task.Resume()
 	defer task.End()
-	conn := tls.Client(turnTakingConn{raw, task}, d.settings)
+	settings := d.identity.TLS()
+	settings.ServerName = d.node
+	conn := tls.Client(turnTakingConn{raw, task}, settings)
 	if err := conn.HandshakeContext(ctx); err != nil {
 		raw.Close()
 		return nil, &net.OpError{Op: "dial", Net: network, Addr: raw.RemoteAddr(), Err: err}

@@ -23,7 +23,6 @@ const (
 
 // A nodePort is what a guard needs to recognize other nodes.
 type nodePort struct {
-	network  *config.Network
 	role     config.Role
 	identity *config.Identity
 	settings *tls.Config
@@ -31,8 +30,8 @@ type nodePort struct {
 
 // AcceptNodes lets the network's other nodes use mutual TLS on a port that otherwise speaks plain HTTP. The role and the
 // identity are this node's. Call it before Serve.
-func (g *PortGuard) AcceptNodes(network *config.Network, role config.Role, identity *config.Identity) {
-	g.nodes = &nodePort{network, role, identity, identity.TLS()}
+func (g *PortGuard) AcceptNodes(role config.Role, identity *config.Identity) {
+	g.nodes = &nodePort{role, identity, identity.TLS()}
 }
 
 // A mixedListener accepts both plain connections and those of nodes, whose handshakes it completes. Each connection waits
@@ -129,9 +128,11 @@ func (c *conn) negotiate() (net.Conn, error) {
 	if caller.Role == config.Gateway || (caller.Role == config.Oracle && port.role == config.Settlement) {
 		c.caller = caller
 		c.countForNode(caller.Name)
-	}
-	if caller.Role == config.Gateway {
-		go c.abortAtRemoval(port.network)
+		go func() {
+			if port.identity.AwaitRevocation(c.ctx, secure) {
+				c.abort()
+			}
+		}()
 	}
 	return secure, nil
 }

@@ -4,7 +4,6 @@ import (
 	"encoding/hex"
 	"fmt"
 	"net/http"
-	"time"
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
@@ -16,9 +15,6 @@ const (
 	// connectionHeader tells that client's connections apart, so that they share the client's turns fairly.
 	connectionHeader = "Keelhaul-Connection"
 )
-
-// removalCheckInterval is how often a gateway's connection is checked for the gateway's removal.
-const removalCheckInterval = time.Second
 
 // NameClient adds headers that tell the receiving node for which client a request is relayed, if the request's context
 // has one. Without them, any of a gateway's users could spend what the receiver allows the gateway.
@@ -57,18 +53,4 @@ func (g *PortGuard) nodeClient(r *http.Request, conn *conn) *Client {
 	c.viaNode = true
 	c.relayedConnection = r.Header.Get(connectionHeader)
 	return c
-}
-
-// abortAtRemoval closes a gateway's connection, with its calls in progress, once the gateway has been removed. It returns
-// early if the connection closes.
-func (c *conn) abortAtRemoval(network *config.Network) {
-	for c.ctx.Err() == nil {
-		if network.IsRemoved(c.caller.Name) {
-			c.abort()
-		}
-		select {
-		case <-time.After(removalCheckInterval):
-		case <-c.ctx.Done():
-		}
-	}
 }

@@ -100,7 +100,7 @@ func TestABatchIsBounded(t *testing.T) {
 func TestWholeMessagesAreDeliveredWhileTheNextIsStillOnItsWay(t *testing.T) {
 	gateway, batches := serveBatches(t, 0)
 	data := appendMessage(appendMessage(nil, numbered(0)), numbered(1))
-	l := gateway.links["sequencer"]
+	l := gateway.linkTo("sequencer")
 	for frame, part := range [][]byte{data[:len(data)-1], data[len(data)-1:]} {
 		l.mu.Lock()
 		l.conn.Write(part)

@@ -14,7 +14,7 @@ import (
 // No node dials a gateway. A gateway dials every sequencer, and each sequencer answers over that connection. So a
 // sequencer needs no prior knowledge of a gateway, and keeps no state for a gateway that is not connected.
 
-// removalCheckInterval is how often a sequencer checks whether a connected gateway has been removed from the network.
+// removalCheckInterval is how often a replica checks whether it knows of removals that a peer has not been told.
 const removalCheckInterval = 250 * time.Millisecond
 
 // removalsTransfer names the empty transfer that a replica fetches only so that the peer gets a new hello.
@@ -35,9 +35,20 @@ type gatewayLink struct {
 // DialSequencers keeps a gateway connected to every sequencer until Close. It calls deliver with the sequencers'
 // messages, as Serve does. Call it before the first Send.
 func (t *Transport) DialSequencers(deliver Deliver) {
-	for _, name := range t.network.Names(config.Sequencer) {
-		l := t.links[name]
-		l.deliver = deliver
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.fromSequencers = deliver
+	for _, peer := range t.network.CurrentTopology().Nodes {
+		if l := t.linkTo(peer.Name); l != nil {
+			t.dialIfSequencer(l)
+		}
+	}
+}
+
+// dialIfSequencer opens a gateway's two-way link to a sequencer. The caller holds t.mu.
+func (t *Transport) dialIfSequencer(l *link) {
+	if t.fromSequencers != nil && l.peer.Role == config.Sequencer {
+		l.deliver = t.fromSequencers
 		l.start.Do(l.open)
 	}
 }
@@ -48,17 +59,6 @@ func (t *Transport) Gateways() (names []string) {
 		names = append(names, name.(string))
 	}
 	return names
-}
-
-// linkTo returns the link to a node, or nil if the node is unknown or is a gateway that is not connected.
-func (t *Transport) linkTo(name string) *link {
-	if l := t.links[name]; l != nil {
-		return l
-	}
-	if connected, ok := t.gateways.Load(name); ok {
-		return &connected.(*gatewayLink).link
-	}
-	return nil
 }
 
 // serveGateway carries messages both ways until the connection ends, the gateway dials again, or the gateway is
@@ -83,23 +83,7 @@ func (t *Transport) serveGateway(conn *stripedConn, gateway config.Node, deliver
 		older.(*gatewayLink).end()
 	}
 	defer t.gateways.CompareAndDelete(gateway.Name, l)
-	go l.endAtRemoval(ctx)
 	return l.serveConn(ctx, conn)
-}
-
-// endAtRemoval ends the link once its gateway has been removed from the network. It returns early if ctx ends.
-func (l *gatewayLink) endAtRemoval(ctx context.Context) {
-	ticker := time.NewTicker(removalCheckInterval)
-	defer ticker.Stop()
-	for !l.transport.network.IsRemoved(l.peer.Name) {
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-			return
-		}
-	}
-	l.transport.log.Warn("closing the connection of a gateway that has been removed", "peer", l.peer.Name)
-	l.end()
 }
 
 // vouchesForRemovals reports whether a node's word on removed gateways counts. A chain or a gateway is not trusted to

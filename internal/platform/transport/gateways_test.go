@@ -14,7 +14,7 @@ import (
 
 func TestANewGatewayIsAnsweredOverItsOwnConnectionAndLeavesNothingBehind(t *testing.T) {
 	network, sequencer, inbox := serveSequencer(t)
-	added, err := config.AddGateway(network.Dir, "", "unreachable.invalid", 1)
+	added, err := config.AddNode(network.Dir, config.NewNode{Role: config.Gateway, Host: "unreachable.invalid", HTTPPort: 1})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -66,8 +66,8 @@ func loadWithoutGateway(t *testing.T, network *config.Network) *config.Network {
 	if err := os.CopyFS(dir, os.DirFS(network.Dir)); err != nil {
 		t.Fatal(err)
 	}
-	_, err := config.AddGateway(dir, "", "unreachable.invalid", 1)
-	if err := errors.Join(err, config.RemoveGateway(dir, "gateway")); err != nil {
+	_, err := config.AddNode(dir, config.NewNode{Role: config.Gateway, Host: "unreachable.invalid", HTTPPort: 1})
+	if err := errors.Join(err, config.RemoveNode(dir, "gateway")); err != nil {
 		t.Fatal(err)
 	}
 	updated, err := config.Load(dir)

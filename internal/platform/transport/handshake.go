@@ -37,7 +37,7 @@ type hello struct {
 	// RemovedGateways are the removed gateways that the dialler knows of. A node is dialled as soon as it starts, so
 	// it learns them even if it starts with an old network.toml.
 	RemovedGateways []string `pb:"5"`
-	// Members are the replicas of the logs that either node keeps, in the dialler's order.
+	// Members are the founders of the logs that either node keeps, in the dialler's order.
 	Members []string `pb:"6"`
 }
 
@@ -89,7 +89,7 @@ func (t *Transport) Version(peer string) protocol.Version {
 // Versions returns the Version of each peer whose link is up.
 func (t *Transport) Versions() map[string]protocol.Version {
 	versions := map[string]protocol.Version{}
-	for _, peer := range slices.AppendSeq(t.Gateways(), maps.Keys(t.links)) {
+	for _, peer := range slices.AppendSeq(t.Gateways(), maps.Keys(*t.links.Load())) {
 		if version := t.Version(peer); version > 0 {
 			versions[peer] = version
 		}
@@ -97,19 +97,19 @@ func (t *Transport) Versions() map[string]protocol.Version {
 	return versions
 }
 
-// membersSharedWith returns the replicas of the logs that this node or the peer keeps.
+// membersSharedWith returns the founders of the logs that this node or the peer keeps.
 func (t *Transport) membersSharedWith(peer config.Node) (members []string) {
 	for _, role := range []config.Role{config.Sequencer, config.Settlement} {
 		if role == t.self.Role || role == peer.Role {
-			members = append(members, t.network.Names(role)...)
+			members = append(members, t.network.FoundersOf(role)...)
 		}
 	}
 	return members
 }
 
-// checkMembers refuses a peer that counts other members than this node does, because each of two majorities could then
+// checkMembers refuses a peer whose log has other founders, because on empty disks each of two majorities could then
 // elect a leader. A replica that lists only itself never meets the others, so the nodes of other roles refuse it too.
-// The order matters, since it gives each member its ID in the log.
+// Who votes later is decided in the log, and is no matter of the handshake.
 func (t *Transport) checkMembers(peer config.Node, theirs []string) error {
 	ours := t.membersSharedWith(peer)
 	if slices.Equal(ours, theirs) {

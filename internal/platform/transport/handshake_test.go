@@ -46,6 +46,7 @@ func TestAHandshakeCannotBeMadeCostly(t *testing.T) {
 	for name, change := range map[string]func(*tls.Config){
 		"a chain of certificates": func(c *tls.Config) {
 			c.Certificates[0].Certificate = slices.Repeat(c.Certificates[0].Certificate, 2)
+			c.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &c.Certificates[0], nil }
 		},
 		"a slow curve": func(c *tls.Config) { c.CurvePreferences = []tls.CurveID{tls.CurveP521} },
 		"a long greeting": func(c *tls.Config) {

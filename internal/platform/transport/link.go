@@ -38,6 +38,8 @@ type link struct {
 	queued atomic.Int32
 	// deliver receives the messages that the peer sends back. It is nil unless one end of the link is a gateway.
 	deliver Deliver
+	// isRemoved is set once the peer has left the network, and ends the dialling.
+	isRemoved atomic.Bool
 
 	// mu keeps the bytes of different messages from interleaving. It is never held while waiting for the peer.
 	mu sync.Mutex
@@ -129,7 +131,7 @@ func (l *link) open() {
 // run dials the peer and serves the connection, again and again, until the Transport is closed.
 func (l *link) run() {
 	t := l.transport
-	for failures := 1; t.ctx.Err() == nil; failures++ {
+	for failures := 1; t.ctx.Err() == nil && !l.isRemoved.Load(); failures++ {
 		told := len(t.network.Removed())
 		conn, err := t.dial(t.ctx, l.peer, hello{})
 		if err == nil {
@@ -138,7 +140,9 @@ func (l *link) run() {
 			if vouchesForRemovals(t.self) {
 				go l.tellOfRemovals(ctx, told)
 			}
+			stopWatching := t.closeAtRevocation(l.peer.Name, conn.stripes[0])
 			err = l.serveConn(ctx, conn)
+			stopWatching()
 			end()
 			// TLS reports a rejected certificate only after the dial has succeeded, so a short-lived connection
 			// counts as a failure.

@@ -70,7 +70,7 @@ func serveInbox(t *testing.T, network *config.Network, name string) (*Transport,
 // awaitLink starts dialling a link, and returns the link's socket once it differs from old. It turns off TCP's user
 // timeout, because a test that stops a reader cannot know how soon a busy machine lets it go on.
 func awaitLink(m *Transport, to string, old *socket) *socket {
-	l := m.links[to]
+	l := m.linkTo(to)
 	l.start.Do(l.open)
 	for {
 		l.mu.Lock()

@@ -88,6 +88,9 @@ func (t *Transport) authenticateAndServe(conn *tls.Conn, deliver Deliver) error 
 	if vouchesForRemovals(peer) {
 		t.network.LearnRemoved(h.RemovedGateways)
 	}
+	if h.Stripe == 0 {
+		defer t.closeAtRevocation(peer.Name, stripe{conn, in.in})()
+	}
 	var serve func(*stripedConn) error
 	switch {
 	case h.Transfer != "":

@@ -35,7 +35,7 @@ func (t *Transport) Offer(name string, transfer Transfer) {
 func (t *Transport) Fetch(
 	ctx context.Context, from, name string, argument []byte, read func(*bufio.Reader) error,
 ) error {
-	peer := t.links[from].peer
+	peer := t.network.Locate(from)
 	conn, err := t.dial(ctx, peer, hello{Transfer: name, Argument: argument})
 	if err == nil {
 		defer conn.close()

@@ -17,8 +17,9 @@
 //   - striped.go spreads one stream of bytes over several TLS connections.
 //   - socket.go and sys_linux.go are the non-blocking TCP socket beneath TLS.
 //
-// transport.go dials, and serve.go accepts connections and delivers their messages. gateways.go has the two-way links
-// of gateways, transfer.go streams data that is too large for a message, and fault.go injects failures for tests.
+// transport.go dials, and serve.go accepts connections and delivers their messages. peers.go adds and ends links as
+// nodes join and leave, and gateways.go has the two-way links of gateways. transfer.go streams data that is too large
+// for a message, and fault.go injects failures for tests.
 package transport
 
 import (
@@ -33,6 +34,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -66,16 +68,18 @@ type Transport struct {
 	log    *slog.Logger
 	ctx    context.Context
 	close  context.CancelFunc
-	// links has a link to each node with a peer port, by name. The map never changes after New.
-	links map[string]*link
+	// links has a link to each node with a peer port, by name. The map is replaced under mu, and never changed.
+	links atomic.Pointer[map[string]*link]
 	// gateways holds the *gatewayLink of each connected gateway, by name.
 	gateways sync.Map
 	faults   faults
 	// coalesceFor is the period given to CoalesceReads, or zero.
 	coalesceFor time.Duration
 
-	// mu guards the maps below.
+	// mu guards the fields below.
 	mu sync.Mutex
+	// fromSequencers is the function given to DialSequencers, or nil.
+	fromSequencers Deliver
 	// offers holds the transfers that peers may fetch, by name.
 	offers map[string]Transfer
 	// inbound holds the newest connection on which each peer sends messages, by the peer's name.
@@ -102,7 +106,6 @@ func newOfRelease(own *release, network *config.Network, name string, log *slog.
 	settings.DynamicRecordSizingDisabled = true
 	t := &Transport{
 		network: network, identity: identity, release: own, tls: settings, log: log,
-		links:     map[string]*link{},
 		offers:    map[string]Transfer{},
 		inbound:   map[string]*stripedConn{},
 		partial:   map[partialKey]*partialConn{},
@@ -112,11 +115,9 @@ func newOfRelease(own *release, network *config.Network, name string, log *slog.
 	t.Offer(removalsTransfer, func(config.Node, []byte, io.Writer) error { return nil })
 	t.self, _ = network.Node(name)
 	t.ctx, t.close = context.WithCancel(context.Background())
-	for _, peer := range network.Nodes {
-		if peer.Role.HasPeerPort() {
-			t.links[peer.Name] = &link{transport: t, peer: peer}
-		}
-	}
+	t.links.Store(&map[string]*link{})
+	t.updateLinks(&network.Topology)
+	go network.Follow(t.ctx.Done(), t.updateLinks)
 	return t, nil
 }
 
@@ -180,7 +181,8 @@ func (t *Transport) dialStripe(ctx context.Context, peer config.Node, h hello, t
 	if err != nil {
 		return stripe{}, err
 	}
-	settings := t.tls.Clone()
+	settings, current := t.tls.Clone(), t.identity.TLS()
+	settings.Certificates, settings.RootCAs = current.Certificates, current.RootCAs
 	settings.ServerName = peer.Name
 	settings.NextProtos = slices.Concat(settings.NextProtos, t.tooOld)
 	conn := tls.Client(newSocket(raw), settings)

@@ -16,8 +16,8 @@ import (
 // reply follows the undo.
 type request struct {
 	Fault
-	AddGateway    bool   `json:"addGateway,omitempty"`
-	RemoveGateway string `json:"removeGateway,omitempty"`
+	StartNode string `json:"startNode,omitempty"`
+	StopNode  string `json:"stopNode,omitempty"`
 }
 
 type reply struct {
@@ -65,11 +65,11 @@ func (n *Network) serveRequest(ctx context.Context, conn net.Conn) {
 		return
 	}
 	switch {
-	case asked.AddGateway:
-		added, err := n.AddGateway(ctx)
+	case asked.StartNode != "":
+		added, err := n.StartNode(ctx, asked.StartNode)
 		answer(reply{Added: added}, err)
-	case asked.RemoveGateway != "":
-		answer(reply{}, n.RemoveGateway(asked.RemoveGateway))
+	case asked.StopNode != "":
+		answer(reply{}, n.StopNode(asked.StopNode))
 	default:
 		targets, undo, err := n.Inject(ctx, asked.Fault)
 		answer(reply{Targets: targets}, err)

@@ -1,0 +1,54 @@
+package transport
+
+import (
+	"context"
+	"maps"
+
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+)
+
+// updateLinks adds a link to each new node with a peer port, and ends the links to removed nodes. A node that the file
+// merely lacks keeps its link, because the file may be an old copy.
+func (t *Transport) updateLinks(topology *config.Topology) {
+	removed := t.network.Removed()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	links := maps.Clone(*t.links.Load())
+	for _, peer := range topology.Nodes {
+		if peer.Role.HasPeerPort() && links[peer.Name] == nil {
+			links[peer.Name] = &link{transport: t, peer: peer}
+			t.dialIfSequencer(links[peer.Name])
+		}
+	}
+	for _, name := range removed {
+		if l := links[name]; l != nil {
+			l.isRemoved.Store(true)
+			delete(links, name)
+		}
+	}
+	t.links.Store(&links)
+}
+
+// linkTo returns the link to a node, or nil if the node is unknown or is a gateway that is not connected.
+func (t *Transport) linkTo(name string) *link {
+	if l := (*t.links.Load())[name]; l != nil {
+		return l
+	}
+	if connected, ok := t.gateways.Load(name); ok {
+		return &connected.(*gatewayLink).link
+	}
+	return nil
+}
+
+// closeAtRevocation closes a stripe, which ends its connection, once the peer's certificate is no longer valid. The
+// caller must call stop when the stripe has been served.
+func (t *Transport) closeAtRevocation(peer string, s stripe) (stop func()) {
+	ctx, stop := context.WithCancel(t.ctx)
+	go func() {
+		if t.identity.AwaitRevocation(ctx, s.conn) {
+			t.log.Warn("closing the connection of a peer that has been removed, or whose certificate is revoked", "peer", peer)
+			s.socket().Close()
+		}
+	}()
+	return stop
+}
