@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
@@ -22,7 +23,9 @@ func (h *nodeHost) dropFalseFrames(messages []any) []any {
 		if !isFrame {
 			return false
 		}
+		began := time.Now()
 		err := checkFrame(h.Net.Genesis, frame.Requests)
+		h.stages.check.Observe(time.Since(began).Seconds())
 		if err != nil {
 			h.Logger.Error("dropping a false frame; a gateway is faulty or compromised, and should be removed",
 				"error", err)

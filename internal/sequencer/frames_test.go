@@ -32,6 +32,7 @@ func encodedRequest(txs ...ethtx.Tx) []byte {
 func TestAGatewayCannotNameAFalseSender(t *testing.T) {
 	g := genesis.Default(time.Now())
 	h := &nodeHost{Node: &node.Node{Net: &config.Network{Genesis: g}, Logger: slog.New(slog.DiscardHandler)}}
+	h.stages = newStageMetrics(h.Node)
 	valid := decodedTransfer(t, g.Chains[0].ChainID)
 	falseSender, falseHash, unsigned := valid, valid, valid
 	falseSender.From = common.Address{1}

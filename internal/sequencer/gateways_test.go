@@ -39,7 +39,7 @@ func TestAGatewaysRepliesAreBoundedInOrderAndHoldUpNoOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		release := make(chan struct{})
 		var slow, quick []uint64
-		queues := replyQueues{answer: func(reply decidedReply) {
+		queues := replyQueues{answer: func(reply *Reply) {
 			if reply.Gateway == "quick" {
 				quick = append(quick, reply.Submit.Frame)
 				return
@@ -48,7 +48,7 @@ func TestAGatewaysRepliesAreBoundedInOrderAndHoldUpNoOthers(t *testing.T) {
 			slow = append(slow, reply.Submit.Frame)
 		}}
 		add := func(gateway string, frame uint64) {
-			queues.add(decidedReply{Reply: &Reply{Gateway: gateway, Submit: &protocol.Submit{Frame: frame}}})
+			queues.add(&Reply{Gateway: gateway, Submit: &protocol.Submit{Frame: frame}})
 		}
 		for frame := range uint64(2 * maxQueuedReplies) {
 			add("slow", frame)

@@ -98,7 +98,7 @@ func (in *intake) handleSubmit(gateway string, m *protocol.Submit) {
 	count := protocol.CountRequests(m.Requests)
 	joined := in.joinLast(gateway, m, count)
 	if !joined {
-		in.queue = append(in.queue, &Reply{Gateway: gateway, Submit: m, Received: in.now, requestCount: count})
+		in.queue = append(in.queue, &Reply{Gateway: gateway, Submit: m, requestCount: count, times: stageTimes{received: in.now}})
 	}
 }
 
@@ -238,7 +238,7 @@ func (in *intake) dequeue(now time.Time, entry uint64, fullBytes int) (frames []
 		in.queue = in.queue[1:]
 
 		frame := reply.Submit.Requests
-		reply.Proposed = now
+		reply.times.proposed = now
 		reply.logged = loggedFrame{entry: entry, frame: len(frames), bytes: len(frame)}
 		in.proposed = append(in.proposed, reply)
 		in.proposedBytes += len(frame)
@@ -247,6 +247,15 @@ func (in *intake) dequeue(now time.Time, entry uint64, fullBytes int) (frames []
 		entryBytes += len(frame)
 	}
 	return frames
+}
+
+// noteCommitted notes the time for the frames of an entry.
+func (in *intake) noteCommitted(entry uint64) {
+	for _, reply := range in.proposed {
+		if reply.logged.entry == entry {
+			reply.times.committed = in.now
+		}
+	}
 }
 
 // takeReply returns the reply of a frame that the book has just decided.

@@ -39,14 +39,14 @@ func (o *outbox) add(reply *Reply, decisions *admission.Decisions) {
 	if basis := o.keeper.refusalBasis; !o.eras.holds(basis) {
 		reply.unheld = basis
 	}
-	reply.Decided = o.now
+	reply.times.decided = o.now
 	reply.awaited = o.legsToAwait()
 	o.replies = append(o.replies, reply)
 }
 
 // hasNewReplies reports whether a reply was decided at the current time.
 func (o *outbox) hasNewReplies() bool {
-	return len(o.replies) > 0 && o.replies[len(o.replies)-1].Decided.Equal(o.now)
+	return len(o.replies) > 0 && o.replies[len(o.replies)-1].times.decided.Equal(o.now)
 }
 
 // awaitedLegs are the legs of one chain up to a cursor.
@@ -111,7 +111,7 @@ func (o *outbox) release() {
 	count := 0
 	for _, reply := range o.replies {
 		o.updateAwaited(reply, deliveries)
-		if slices.ContainsFunc(reply.awaited, isQuick) && elapsed(reply.Decided, o.now) <= slowChainDelay {
+		if slices.ContainsFunc(reply.awaited, isQuick) && elapsed(reply.times.decided, o.now) <= slowChainDelay {
 			break
 		}
 		count++
@@ -128,7 +128,7 @@ func (o *outbox) release() {
 
 // updateAwaited removes from reply.awaited the chains that have the legs, or are no longer waited for.
 func (o *outbox) updateAwaited(reply *Reply, deliveries []chainDelivery) {
-	isOverdue := elapsed(reply.Decided, o.now) > o.network.Tuning.LagLimit
+	isOverdue := elapsed(reply.times.decided, o.now) > o.network.Tuning.LagLimit
 	reply.awaited = slices.DeleteFunc(reply.awaited, func(legs awaitedLegs) bool {
 		delivery := &deliveries[legs.chain]
 		return isOverdue || delivery.isFailing || delivery.received.Compare(legs.end) >= 0

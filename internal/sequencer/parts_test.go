@@ -136,8 +136,8 @@ func TestAChainThatLagsTooMuchForPromisesIsNotWaitedFor(t *testing.T) {
 }
 
 func TestABurstOfLaterPartsCrowdsOutNoReply(t *testing.T) {
-	followUp, first := decidedReply{Reply: &Reply{isFollowUp: true}}, decidedReply{Reply: &Reply{}}
-	burst := slices.Repeat([]decidedReply{followUp}, 4*maxQueuedReplies)
+	followUp, first := &Reply{isFollowUp: true}, &Reply{}
+	burst := slices.Repeat([]*Reply{followUp}, 4*maxQueuedReplies)
 	if !hasRoom(burst, followUp) || !hasRoom(burst, first) {
 		t.Error("a reply is dropped")
 	}

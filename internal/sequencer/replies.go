@@ -14,22 +14,22 @@ const (
 // replyQueues answers each gateway's replies in order, and those of different gateways concurrently. A gateway has a
 // queue and a goroutine only while its replies are being answered, so a removed gateway leaves nothing behind.
 type replyQueues struct {
-	answer func(decidedReply) // signs a reply and sends the answer
+	answer func(*Reply) // signs a reply and sends the answer
 
 	mu sync.Mutex
 	// waiting has a queue, which may be empty, for each gateway whose goroutine runs.
-	waiting map[string][]decidedReply
+	waiting map[string][]*Reply
 }
 
 // add queues a reply, and starts the gateway's goroutine if none runs. add never waits for an answer.
-func (q *replyQueues) add(reply decidedReply) {
+func (q *replyQueues) add(reply *Reply) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	waiting, running := q.waiting[reply.Gateway]
 	switch {
 	case !running:
 		if q.waiting == nil {
-			q.waiting = map[string][]decidedReply{}
+			q.waiting = map[string][]*Reply{}
 		}
 		q.waiting[reply.Gateway] = nil
 		go q.run(reply)
@@ -39,7 +39,7 @@ func (q *replyQueues) add(reply decidedReply) {
 }
 
 // hasRoom reports whether a queue may take another reply.
-func hasRoom(waiting []decidedReply, reply decidedReply) bool {
+func hasRoom(waiting []*Reply, reply *Reply) bool {
 	if len(waiting) >= maxQueuedParts {
 		return false
 	}
@@ -56,7 +56,7 @@ func hasRoom(waiting []decidedReply, reply decidedReply) bool {
 }
 
 // run answers a reply, and then the gateway's other replies until the queue is empty.
-func (q *replyQueues) run(reply decidedReply) {
+func (q *replyQueues) run(reply *Reply) {
 	for more := true; more; {
 		q.answer(reply)
 		reply, more = q.next(reply.Gateway)
@@ -64,16 +64,16 @@ func (q *replyQueues) run(reply decidedReply) {
 }
 
 // next takes a gateway's oldest reply. If there is none, next forgets the gateway.
-func (q *replyQueues) next(gateway string) (reply decidedReply, ok bool) {
+func (q *replyQueues) next(gateway string) (reply *Reply, ok bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	waiting := q.waiting[gateway]
 	if len(waiting) == 0 {
 		delete(q.waiting, gateway)
-		return decidedReply{}, false
+		return nil, false
 	}
 	reply = waiting[0]
-	waiting[0] = decidedReply{}
+	waiting[0] = nil
 	q.waiting[gateway] = waiting[1:]
 	return reply, true
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/crypto"
-	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/anchor"
@@ -25,16 +24,7 @@ type nodeHost struct {
 	signer    Signer
 	replies   replyQueues
 	repeats   *repeatQueue
-
-	// These histograms time the steps of a frame.
-	queueing, replication, admission, signing prometheus.Observer
-}
-
-// A decidedReply is a Reply with the time at which the host received it, which is the end of admission. The Sequencer
-// cannot take that time, because its clock does not advance within a call.
-type decidedReply struct {
-	*Reply
-	admitted time.Time
+	stages    *stageMetrics
 }
 
 // LeaderLag says when the sequencers' leader makes way for one with better links. A request may need six round trips,
@@ -51,14 +41,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	h := &nodeHost{
 		Node:   n,
 		signer: Signer{Domain: n.Net.Genesis.Domain(), Key: key},
-		queueing: n.Latency("keelhaul_sequencer_queue_seconds",
-			"Time from a frame's arrival to its proposal."),
-		replication: n.Latency("keelhaul_sequencer_replication_seconds",
-			"Time from a frame's proposal to its commit."),
-		admission: n.Latency("keelhaul_sequencer_admission_seconds",
-			"Time from a frame's commit until its requests are admitted or refused."),
-		signing: n.Latency("keelhaul_sequencer_signing_seconds",
-			"Time from a frame's admission to its signed answer."),
+		stages: newStageMetrics(n),
 	}
 	n.StoredSigner = n.Net.FollowSigner(n.Name, crypto.PubkeyToAddress(key.PublicKey))
 	if h.anchor, err = openAnchor(disk.OS, anchor.Path(n.AnchorDir, n.Net.Genesis.Hash(), n.Name), n.DataDir); err != nil {
@@ -107,11 +90,14 @@ func (h *nodeHost) Decided(raftlog.EntryID) {}
 // the written bytes even if this process dies. A chain whose socket is full or closed is not waited for.
 func (h *nodeHost) SendLegs(chain string, legs *protocol.Legs) { h.Transport.SendNow(chain, legs) }
 
-func (h *nodeHost) Reply(reply *Reply) { h.replies.add(decidedReply{reply, time.Now()}) }
+func (h *nodeHost) Reply(reply *Reply) {
+	reply.times.admitted, reply.times.released = reply.times.decided, time.Now()
+	h.replies.add(reply)
+}
 
 // answer signs a reply and sends the answer to the gateway. answer runs on that gateway's goroutine in replyQueues.
-func (h *nodeHost) answer(reply decidedReply) {
-	answer, repeats, err := h.signer.Answer(reply.Reply)
+func (h *nodeHost) answer(reply *Reply) {
+	answer, repeats, err := h.signer.Answer(reply)
 	if err != nil {
 		h.Fail(err)
 		return
@@ -122,11 +108,7 @@ func (h *nodeHost) answer(reply decidedReply) {
 	if repeats != nil {
 		h.repeats.add(time.Now(), repeats)
 	}
-	if reply.isFollowUp || reply.endsWaits() {
-		return
+	if !reply.isFollowUp && !reply.endsWaits() {
+		h.stages.observe(reply)
 	}
-	h.queueing.Observe(reply.Proposed.Sub(reply.Received).Seconds())
-	h.replication.Observe(reply.Decided.Sub(reply.Proposed).Seconds())
-	h.admission.Observe(reply.admitted.Sub(reply.Decided).Seconds())
-	h.signing.Observe(time.Since(reply.admitted).Seconds())
 }

@@ -57,7 +57,7 @@ func hostWithChain(t *testing.T, take func(*protocol.Legs)) (*nodeHost, <-chan s
 
 	h := &nodeHost{Node: &node.Node{Transport: join(config.Sequencer)}}
 	replied := make(chan struct{}, 1)
-	h.replies.answer = func(decidedReply) { replied <- struct{}{} }
+	h.replies.answer = func(*Reply) { replied <- struct{}{} }
 	for !h.Transport.SendNow(string(config.ChainRole), &protocol.Ping{}) {
 		time.Sleep(time.Millisecond)
 	}

@@ -260,6 +260,9 @@ func (s *Sequencer) Apply(at raftlog.EntryID, data []byte) {
 	if leader := s.leadership; leader != nil && leader.term == at.Term {
 		proposed = leader.proposer.takeCommitted()
 	}
+	if s.awaits(at) {
+		s.intake.noteCommitted(at.Index)
+	}
 	s.keeper.hold(at, data, proposed)
 }
 

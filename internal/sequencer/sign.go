@@ -34,8 +34,7 @@ type Reply struct {
 	// isFollowUp is set in each part but the first.
 	isFollowUp bool
 
-	// Received, Proposed and Decided are the times at which the frame was queued, proposed and decided.
-	Received, Proposed, Decided time.Time
+	times stageTimes
 }
 
 // A Signer turns decisions into receipts. A Signer does all the hashing that a promise needs, off the event loop.

@@ -99,6 +99,8 @@ type eventLoop struct {
 	// idleTimer wakes Run's goroutine when there has been no tick for IdleTickInterval.
 	idleTimer *time.Timer
 	tickedAt  time.Time
+	// busy is how long the actor has run in all.
+	busy time.Duration
 }
 
 // burstsPerCaller is how many bursts a goroutine that delivers an event may handle. It then leaves the rest to Run's
@@ -173,6 +175,7 @@ func (n *Node) runBurst() {
 	if actor == nil || n.hasFailed.Load() {
 		return
 	}
+	defer func(began time.Time) { n.busy += time.Since(began) }(time.Now())
 	if len(n.events) > 0 {
 		for range len(n.events) {
 			n.dispatch(actor, <-n.events)

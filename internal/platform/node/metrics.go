@@ -13,7 +13,6 @@ import (
 	"github.com/prometheus/common/expfmt"
 
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
-
 	"github.com/keelhaul/keelhaul/internal/platform/version"
 )
 
@@ -80,6 +79,7 @@ func (n *Node) routeMetrics(registry *prometheus.Registry) {
 		Name: "keelhaul_disk_written_bytes_total",
 		Help: "What the process has given the disk to write.",
 	}, func() float64 { return float64(disk.WrittenBytes()) })
+	n.registerWorkMetrics()
 	scrapes := &snapshot[[]byte]{take: func() ([]byte, error) { return n.scrape(registry) }, pause: metricsInterval}
 	n.Mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, r *http.Request) {
 		text, err := scrapes.get(r.Context())
@@ -90,6 +90,15 @@ func (n *Node) routeMetrics(registry *prometheus.Registry) {
 		w.Header().Set("Content-Type", string(expfmt.NewFormat(expfmt.TypeTextPlain)))
 		w.Write(text)
 	})
+}
+
+// registerWorkMetrics registers the counters of the work that only one core can do at a time.
+func (n *Node) registerWorkMetrics() {
+	counter := func(name, help string, read func() float64) {
+		n.Metrics.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, read)
+	}
+	counter("keelhaul_loop_busy_seconds_total", "How long the event loop has worked.",
+		n.Reading(func() float64 { return n.busy.Seconds() }))
 }
 
 // scrape returns all metrics in Prometheus's text format. If the event loop is stuck, the readings are the last

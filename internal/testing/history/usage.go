@@ -18,6 +18,13 @@ type Usage struct {
 
 	// Stolen is the CPU time that a virtual machine wanted and was not given. Only a load generator reports it.
 	Stolen Time `rlp:"optional"`
+
+	// These count from the process's start: the requests that it has answered as the sequencers' leader, the bytes that
+	// it has sent to other nodes, and how long its event loop and its busiest link have worked.
+	Requests  uint64 `rlp:"optional"`
+	PeerBytes uint64 `rlp:"optional"`
+	LoopBusy  Time   `rlp:"optional"`
+	LinkBusy  Time   `rlp:"optional"`
 }
 
 // A Bucket counts how often a stage took at most Within. A stage's buckets are in ascending order, and the last has no
@@ -42,4 +49,7 @@ var Stages = []struct {
 	{config.Sequencer, "admission", "keelhaul_sequencer_admission_seconds"},
 	{config.Sequencer, "signing", "keelhaul_sequencer_signing_seconds"},
 	{config.Gateway, "reply", "keelhaul_gateway_reply_seconds"},
+	{config.Sequencer, "check", "keelhaul_sequencer_check_seconds"},
+	{config.Sequencer, "permit", "keelhaul_sequencer_permit_seconds"},
+	{config.Sequencer, "delivery", "keelhaul_sequencer_delivery_seconds"},
 }

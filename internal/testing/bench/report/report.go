@@ -34,6 +34,7 @@ type Report struct {
 	LongestGapMs float64            `json:"longestGapMs"`
 	Faults       []Fault            `json:"faults"`
 	Stages       []Stage            `json:"stages"`
+	Leader       Leader             `json:"leader"`
 
 	// These cover the whole run.
 	LeaderChanges int                `json:"leaderChanges"`

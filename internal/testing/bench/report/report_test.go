@@ -152,3 +152,19 @@ func TestStagesAndBytesLeaveOutTheWarmUpAndSurviveARestart(t *testing.T) {
 		t.Errorf("sent %v, written %v", r.SentMBps, r.WrittenMBps)
 	}
 }
+
+func TestTheLeadersCostsLeaveOutTheFollowers(t *testing.T) {
+	run, _ := stalledRun()
+	var samples []*history.Usage
+	for at := range history.Time(30) {
+		samples = append(samples, &history.Usage{
+			At: at * second, Node: "a", Requests: 1000 * uint64(at), PeerBytes: 2e6 * uint64(at),
+			LoopBusy: 3000 * at, LinkBusy: 4000 * at,
+		}, &history.Usage{At: at * second, Node: "b", PeerBytes: 1e6 * uint64(at), LoopBusy: 9000 * at})
+	}
+	r := new(Report)
+	r.addUsage(&history.History{Run: *run, Usage: slices.Values(samples)})
+	if want := (Leader{BytesOut: 2000, SerialMicros: 4}); r.Leader != want {
+		t.Errorf("the leader's costs are %+v, want %+v", r.Leader, want)
+	}
+}

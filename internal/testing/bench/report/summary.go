@@ -102,6 +102,8 @@ func (r *Report) printStages(w io.Writer) {
 	for _, s := range r.Stages {
 		fmt.Fprintf(w, "  %s %s\t%d\t%.2f\t%.2f\t%.2f ms\n", s.Role, s.Name, s.Samples, s.P50Ms, s.P99Ms, s.P999Ms)
 	}
+	fmt.Fprintf(w, "For each request, the leader sent %.0f bytes, and its busiest serial stage took %.1f µs.\n",
+		r.Leader.BytesOut, r.Leader.SerialMicros)
 }
 
 func (r *Report) printUsage(w io.Writer) {

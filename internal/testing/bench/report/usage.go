@@ -30,6 +30,7 @@ func (r *Report) addUsage(h *history.History) {
 	}
 	r.Nodes = map[string]*Usage{}
 	stages := make([]distribution, len(history.Stages))
+	var leader leaderCosts
 	for sample := range h.Usage {
 		node := r.Nodes[sample.Node]
 		if node == nil {
@@ -42,6 +43,7 @@ func (r *Report) addUsage(h *history.History) {
 			if overlap := between.overlap(s); overlap > 0 {
 				share := float64(overlap) / float64(between.to-between.from)
 				node.add(grown, share/length)
+				leader.add(&grown, share)
 				stolen := float64(sample.Stolen.Since(node.last.Stolen)) / float64(between.to-between.from)
 				r.StolenCores = max(r.StolenCores, stolen)
 				for _, b := range grown.Buckets {
@@ -54,6 +56,7 @@ func (r *Report) addUsage(h *history.History) {
 		node.last = sample
 	}
 	r.addStages(stages)
+	r.Leader = leader.perRequest()
 	r.addRoles()
 }
 
@@ -63,11 +66,15 @@ func growth(before, after *history.Usage) history.Usage {
 	grown := history.Usage{
 		CPU:           after.CPU - before.CPU,
 		WrittenBytes:  after.WrittenBytes - before.WrittenBytes,
+		Requests:      after.Requests - before.Requests,
+		PeerBytes:     after.PeerBytes - before.PeerBytes,
+		LoopBusy:      after.LoopBusy - before.LoopBusy,
+		LinkBusy:      after.LinkBusy - before.LinkBusy,
 		SentBytes:     after.SentBytes - min(after.SentBytes, before.SentBytes),
 		ReceivedBytes: after.ReceivedBytes - min(after.ReceivedBytes, before.ReceivedBytes),
 	}
 	restarted := after.CPU < before.CPU || after.WrittenBytes < before.WrittenBytes ||
-		len(after.Buckets) != len(before.Buckets)
+		after.Requests < before.Requests || len(after.Buckets) != len(before.Buckets)
 	for i := 0; !restarted && i < len(after.Buckets); i++ {
 		b := after.Buckets[i]
 		restarted = b.Count < before.Buckets[i].Count
@@ -75,9 +82,9 @@ func growth(before, after *history.Usage) history.Usage {
 		grown.Buckets = append(grown.Buckets, b)
 	}
 	if restarted {
-		grown.CPU = after.CPU
-		grown.WrittenBytes = after.WrittenBytes
-		grown.Buckets = after.Buckets
+		sent, received := grown.SentBytes, grown.ReceivedBytes
+		grown = *after
+		grown.SentBytes, grown.ReceivedBytes = sent, received
 	}
 	return grown
 }

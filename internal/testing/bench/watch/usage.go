@@ -99,6 +99,14 @@ func readMetrics(metrics io.Reader, usage *history.Usage) error {
 			usage.SentBytes = uint64(value)
 		case "process_network_receive_bytes_total":
 			usage.ReceivedBytes = uint64(value)
+		case "keelhaul_sequencer_requests_total":
+			usage.Requests = uint64(value)
+		case "keelhaul_peer_sent_bytes_total":
+			usage.PeerBytes = uint64(value)
+		case "keelhaul_loop_busy_seconds_total":
+			usage.LoopBusy = history.TimeOf(workload.Seconds(value))
+		case "keelhaul_link_busy_seconds_total":
+			usage.LinkBusy = history.TimeOf(workload.Seconds(value))
 		default:
 			for i, stage := range history.Stages {
 				if stage.Metric == name && string(stage.Role) == usage.Role {

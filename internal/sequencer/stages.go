@@ -1,0 +1,49 @@
+package sequencer
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/keelhaul/keelhaul/internal/platform/node"
+)
+
+// stageTimes says when a frame reached each stage in the leader. The Sequencer's clock does not advance within a call,
+// so the host takes the times from admitted on.
+type stageTimes struct {
+	received, proposed, committed, decided, admitted, released time.Time
+}
+
+// stageMetrics time the stages of a frame, which follow each other without gaps.
+type stageMetrics struct {
+	check, queue, replication, permit, admission, delivery, signing prometheus.Observer
+
+	requests prometheus.Counter
+}
+
+func newStageMetrics(n *node.Node) *stageMetrics {
+	return &stageMetrics{
+		check:       n.Latency("keelhaul_sequencer_check_seconds", "Time to repeat the gateway's checks of a frame."),
+		queue:       n.Latency("keelhaul_sequencer_queue_seconds", "Time from a frame's check to its proposal."),
+		replication: n.Latency("keelhaul_sequencer_replication_seconds", "Time from a frame's proposal to its commit."),
+		permit:      n.Latency("keelhaul_sequencer_permit_seconds", "Time from a frame's commit until it may be decided."),
+		admission:   n.Latency("keelhaul_sequencer_admission_seconds", "Time until the book has decided a permitted frame."),
+		delivery:    n.Latency("keelhaul_sequencer_delivery_seconds", "Time from a frame's admission until its chains have the legs."),
+		signing:     n.Latency("keelhaul_sequencer_signing_seconds", "Time from a frame's delivery until its signed answer has left."),
+		requests: n.Metrics.NewCounter(prometheus.CounterOpts{
+			Name: "keelhaul_sequencer_requests_total", Help: "Requests that this replica has answered as the leader.",
+		}),
+	}
+}
+
+// observe records the stages of a frame whose answer has just left.
+func (m *stageMetrics) observe(reply *Reply) {
+	t := &reply.times
+	m.queue.Observe(t.proposed.Sub(t.received).Seconds())
+	m.replication.Observe(t.committed.Sub(t.proposed).Seconds())
+	m.permit.Observe(t.decided.Sub(t.committed).Seconds())
+	m.admission.Observe(t.admitted.Sub(t.decided).Seconds())
+	m.delivery.Observe(t.released.Sub(t.admitted).Seconds())
+	m.signing.Observe(time.Since(t.released).Seconds())
+	m.requests.Add(float64(reply.requestCount))
+}
