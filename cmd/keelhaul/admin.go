@@ -24,6 +24,8 @@ type adminCmd struct {
 	Replace  replaceCmd  `cmd:"" help:"Move a node to another machine."`
 	Override overrideCmd `cmd:"" help:"Start the sequencers on a new log, because promises may be lost."`
 
+	FinishUpgrade finishUpgradeCmd `cmd:"" help:"Start the rules of the release that all nodes run. No node can go back afterwards."`
+
 	AddGateway    addGatewayCmd    `cmd:"" help:"Add a gateway to the running network, and issue its certificate."`
 	RemoveGateway removeGatewayCmd `cmd:"" help:"Remove a gateway from the running network, and revoke its certificate."`
 }

@@ -101,25 +101,14 @@ func (f *operatorTxFlags) send(ctx context.Context, tx *record.OperatorTx) error
 	if err != nil {
 		return err
 	}
-	key, err := s.SigningKey(config.OperatorName)
-	if err != nil {
-		return err
-	}
-	var before collateral
-	if err := s.call(ctx, &before, "keelhaul_collateral"); err != nil {
-		return err
-	}
 	if f.Nonce != nil {
 		tx.Nonce, tx.Tag = *f.Nonce, f.Tag
+		err = s.sendSigned(ctx, tx)
 	} else {
-		// Another command may have read the same nonce. The tag keeps this one from reporting that one's success.
-		tx.Nonce, tx.Tag = uint64(before.OperatorNonce), record.NewTag()
+		err = s.sendNext(ctx, tx)
 	}
-	if err := tx.Sign(s.Genesis.Hash(), key); err != nil {
-		return err
-	}
-	err = s.call(ctx, nil, "keelhaul_move", hexutil.Bytes((&record.Action{OperatorTx: tx}).Encode()))
-	if err != nil && jsonrpc.Inconclusive(err) {
+	wasSigned := tx.Signature != [65]byte{}
+	if err != nil && wasSigned && jsonrpc.Inconclusive(err) {
 		return fmt.Errorf("%w\nThe operator transaction may still take effect. To be sure that it does so once, "+
 			"repeat this command with --nonce %d --tag %d", err, tx.Nonce, tx.Tag)
 	}
@@ -157,6 +146,29 @@ func (s *settlementClient) call(ctx context.Context, result any, method string, 
 	ctx, cancel := context.WithTimeout(ctx, 12*time.Second+settlement.SubmitTimeout(s.Genesis))
 	defer cancel()
 	return s.members.Call(ctx, result, method, params...)
+}
+
+// sendNext gives an operator transaction the next nonce, signs it, and waits until it is in the record.
+func (s *settlementClient) sendNext(ctx context.Context, tx *record.OperatorTx) error {
+	var before collateral
+	if err := s.call(ctx, &before, "keelhaul_collateral"); err != nil {
+		return err
+	}
+	// Another command may have read the same nonce. The tag keeps this one from reporting that one's success.
+	tx.Nonce, tx.Tag = uint64(before.OperatorNonce), record.NewTag()
+	return s.sendSigned(ctx, tx)
+}
+
+// sendSigned is sendNext for a transaction that has its nonce.
+func (s *settlementClient) sendSigned(ctx context.Context, tx *record.OperatorTx) error {
+	key, err := s.SigningKey(config.OperatorName)
+	if err != nil {
+		return err
+	}
+	if err := tx.Sign(s.Genesis.Hash(), key); err != nil {
+		return err
+	}
+	return s.call(ctx, nil, "keelhaul_move", hexutil.Bytes((&record.Action{OperatorTx: tx}).Encode()))
 }
 
 // collateral is the result of keelhaul_collateral.

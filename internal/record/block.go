@@ -25,7 +25,7 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// Version is the first byte of a block. It names the encoding and the rules by which the block is judged.
+// Version is the first byte of a block, unless a release may start in that block. It names the encoding.
 const Version = 3
 
 // Settlement adds no more statements, hashes, rollup blocks or actions to a block that has reached their limit.
@@ -60,9 +60,9 @@ var ErrForeign = errors.New("not a record of this version and network")
 
 // CheckVersion checks the first byte of a block.
 func CheckVersion(version byte) error {
-	if version != Version {
-		return fmt.Errorf("%w: a block has version %d, not %d; run the version of keelhaul that wrote it",
-			ErrForeign, version, Version)
+	if version < Version || version > LatestVersion {
+		return fmt.Errorf("%w: a block has version %d, not %d to %d; run the version of keelhaul that wrote it",
+			ErrForeign, version, Version, LatestVersion)
 	}
 	return nil
 }
@@ -110,6 +110,8 @@ type Body struct {
 	Statements []byte   // Count statements, each encoded by wire.AppendStatement
 	Rollups    []Rollup // each chain's blocks are in order
 	Actions    [][]byte // encoded actions; the oracle skips any that is not valid
+	// MayStart is 0, or the release that one of the actions may start. The block's version holds it.
+	MayStart genesis.Release `rlp:"-"`
 }
 
 // Promises yields the statements. The promise is reused, so callers copy what they keep.
@@ -201,7 +203,7 @@ func Decode(encoded []byte) (*Block, error) {
 	switch {
 	case len(encoded) < headerSize:
 		return nil, fmt.Errorf("%w: a block is cut short", ErrDamaged)
-	case encoded[0] != Version:
+	case CheckVersion(encoded[0]) != nil:
 		return nil, CheckVersion(encoded[0])
 	case sha256.Sum256(encoded[headerSize:]) != [sha256.Size]byte(encoded[bodyHashOffset:]):
 		return nil, fmt.Errorf("%w: a block's body does not match its checksum", ErrDamaged)
@@ -217,6 +219,7 @@ func parse(encoded []byte) (*Block, error) {
 		ParentHash: common.Hash(encoded[parentOffset:]),
 		Hash:       crypto.Keccak256Hash(encoded[:headerSize]),
 		Bytes:      encoded,
+		Body:       Body{MayStart: mayStart(encoded[0])},
 	}
 	in := wire.Reader{Rest: encoded[headerSize:]}
 	offset := func() uint32 { return uint32(len(encoded) - len(in.Rest)) }

@@ -159,7 +159,7 @@ func NewMachine(g *genesis.Genesis, writer BlockWriter) *Machine {
 // sequencers again for statements, the chains post their blocks again, and members forward their actions again.
 func (m *Machine) Apply(at raftlog.EntryID, data []byte) {
 	var e entry
-	if err := rlp.DecodeBytes(data, &e); err != nil || e.Version < oldestVersion || e.Version > entryVersion {
+	if err := rlp.DecodeBytes(data, &e); err != nil || e.Version < oldestVersion || e.Version > latestVersion {
 		// To skip an entry that other members understand would fork the record.
 		panic(fmt.Sprintf("settlement's log has an entry of version %d (%v); upgrade this member", e.Version, err))
 	}
@@ -170,6 +170,7 @@ func (m *Machine) Apply(at raftlog.EntryID, data []byte) {
 	if e.Resume != nil {
 		m.resume(e.Resume)
 	}
+	m.noteVersion(e.Version)
 	if m.mayJump(&e.Statements) {
 		m.Open.First = e.Statements.First
 	}
@@ -339,7 +340,7 @@ func (m *Machine) Restore(r *checkpoint.Reader) (install func(), err error) {
 		s.Version = formatVersion
 		s.skipUncountedEras()
 	}
-	if s.Version != formatVersion || len(s.Chains) != len(m.genesis.Chains) {
+	if s.Version < formatVersion || s.Version > latestVersion || len(s.Chains) != len(m.genesis.Chains) {
 		return nil, fmt.Errorf(
 			"settlement's checkpoint has version %d and %d chains; run the version and genesis that wrote it",
 			s.Version,

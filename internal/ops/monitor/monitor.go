@@ -21,6 +21,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/keelhaul/keelhaul/internal/core/api"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/nodecall"
 )
@@ -44,6 +45,7 @@ type Monitor struct {
 // A nodeStatus is the answer to one node's /status. Each role fills only its own fields.
 type nodeStatus struct {
 	Name, Version   string
+	Release         genesis.Release
 	Ready, Leader   bool
 	RemovedGateways int
 	Genesis         common.Hash
@@ -80,6 +82,7 @@ type nodeStatus struct {
 
 	// These fields come from an oracle or a settlement member.
 	VerdictTotals
+	ReleaseInForce genesis.Release
 }
 
 // New returns a Monitor that reports a node as down if the node does not answer within the timeout.

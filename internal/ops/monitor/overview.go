@@ -25,6 +25,8 @@ type Overview struct {
 	Sequence uint64 `json:"sequence"`
 	// Outstanding counts the promises whose blocks have not all sealed.
 	Outstanding uint64 `json:"outstanding"`
+	// Release is the release that is in force, or 0 if no node has said.
+	Release genesis.Release `json:"release"`
 	// Traffic is nil unless there was a recent poll to compare with.
 	Traffic *Traffic `json:"traffic"`
 	Chains  []Chain  `json:"chains"`
@@ -53,6 +55,8 @@ type Node struct {
 	State State       `json:"state"`
 	// Version is empty if the node is down.
 	Version string `json:"version"`
+	// Release is the newest release that the node can run, or 0 if it is down.
+	Release genesis.Release `json:"release"`
 	// Leader is true for the leader of the sequencers, and for the leader of settlement.
 	Leader bool `json:"leader"`
 	// Detail describes the node's progress, for people to read.
@@ -290,6 +294,8 @@ func (o *Overview) addNode(node config.Node, s *nodeStatus) {
 	n := Node{Name: node.Name, Role: node.Role, State: Down}
 	if s != nil {
 		n.State, n.Version = NotReady, s.Version
+		n.Release = max(s.Release, genesis.Release1)
+		o.Release = max(o.Release, s.ReleaseInForce)
 		n.Detail = s.detail(node.Role)
 		leadsSettlement := node.Role == config.Settlement && s.Leader
 		n.Leader = node.Name == o.Leader || leadsSettlement

@@ -58,6 +58,9 @@ func (o *Overview) printTotals(out io.Writer) {
 	if o.Leader != "" {
 		fmt.Fprintf(out, "Leader\t%s, in epoch %d, with %d promises outstanding\n", o.Leader, o.Epoch, o.Outstanding)
 	}
+	if next := o.Release + 1; o.Release > 0 && o.CheckAllRun(next) == nil {
+		fmt.Fprintf(out, "Release\t%d; all nodes run release %d, which keelhaul admin finish-upgrade starts\n", o.Release, next)
+	}
 	if t := o.Traffic; t != nil {
 		fmt.Fprintf(out, "Receipts\t%.0f a second", t.ReceiptsPerSecond)
 		if t.P99Ms != nil {

@@ -21,6 +21,7 @@ func (q *Service) Status() map[string]any {
 			"burned": ether(c.Burned), "debt": ether(c.Debt), "paid": ether(head.Paid),
 		},
 	}
+	status["releaseInForce"] = head.SettlementStatus.Release
 	if problem := q.store.Problem(); problem != "" {
 		status["problem"] = problem
 	}

@@ -210,6 +210,8 @@ func (a *blockApplier) applyAction(encoded []byte) {
 		a.claim(by, &action.Claim.Promise)
 	case action.Conflict != nil:
 		a.applyConflict(by, action.Conflict)
+	case action.OperatorTx.Kind == record.StartRelease && a.block.MayStart <= a.Release():
+		// A leader of the release before wrote the block, and that release skips the action.
 	default:
 		a.applyOperatorTx(action.OperatorTx)
 	}

@@ -39,9 +39,6 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// checkpointVersion is the first byte of a checkpoint.
-const checkpointVersion = 3
-
 // maxDeadlineLead returns how far, in settlement blocks, an honest deadline can lie ahead of the record. It is 90 by
 // default. The formula is at the top of "The rules".
 func maxDeadlineLead(g *genesis.Genesis) uint64 {
@@ -226,11 +223,12 @@ func (s *State) Checkpoint() []byte { return s.Snapshot()() }
 func (s *State) Snapshot() (encode func() []byte) {
 	saved := rlp.RawValue(record.Encode(&s.savedState))
 	accounts, slashed := s.Ledger.Accounts(), slices.Collect(maps.Keys(s.slashed))
+	version := record.VersionOf(s.Release())
 	return func() []byte {
 		sortAccounts(accounts)
 		slices.SortFunc(slashed, common.Hash.Cmp)
 		asCheckpoint := []any{saved, accounts, slashed}
-		return append([]byte{checkpointVersion}, record.Encode(asCheckpoint)...)
+		return append([]byte{version}, record.Encode(asCheckpoint)...)
 	}
 }
 
@@ -240,9 +238,9 @@ func sortAccounts(accounts []ledger.Account) {
 
 // Restore decodes a checkpoint of the network g.
 func Restore(g *genesis.Genesis, encoded []byte) (*State, error) {
-	if len(encoded) == 0 || encoded[0] != checkpointVersion {
-		return nil, fmt.Errorf("%w: not a checkpoint of version %d; run the version of keelhaul that wrote it",
-			record.ErrForeign, checkpointVersion)
+	if len(encoded) == 0 || record.CheckVersion(encoded[0]) != nil {
+		return nil, fmt.Errorf("%w: not a checkpoint of version %d to %d; run the version of keelhaul that wrote it",
+			record.ErrForeign, record.Version, record.LatestVersion)
 	}
 	var c checkpoint
 	if err := rlp.DecodeBytes(encoded[1:], &c); err != nil {
@@ -258,7 +256,7 @@ func Restore(g *genesis.Genesis, encoded []byte) (*State, error) {
 // HeightOf returns the height of a checkpoint of any network, or 0 if it is not one of this version.
 func HeightOf(encoded []byte) uint64 {
 	var c checkpoint
-	if len(encoded) == 0 || encoded[0] != checkpointVersion || rlp.DecodeBytes(encoded[1:], &c) != nil {
+	if len(encoded) == 0 || record.CheckVersion(encoded[0]) != nil || rlp.DecodeBytes(encoded[1:], &c) != nil {
 		return 0
 	}
 	return c.State.Height

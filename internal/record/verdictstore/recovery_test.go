@@ -36,14 +36,14 @@ func TestADiskThatIsNotUnderstoodIsRefusedAndLeftAlone(t *testing.T) {
 			blocks, err := recordstore.Open(filepath.Join(dir, RecordDir), disk.Options{})
 			must(t, err)
 			b := *g.Blocks[0]
-			b.Bytes = slices.Concat([]byte{record.Version + 1}, b.Bytes[1:])
+			b.Bytes = slices.Concat([]byte{record.LatestVersion + 1}, b.Bytes[1:])
 			must(t, errors.Join(blocks.Append(&b, new(record.BlockVerdicts)), blocks.Close()))
 		},
 		"a checkpoint of another version": func(dir string) {
 			storetest.Fill(t, g, dir, 1, 5)
 			must(t, disk.WriteFile(filepath.Join(dir, "fold.checkpoint"), func(w io.Writer) error {
 				checkpoint := g.Checkpoint()
-				checkpoint[0]++
+				checkpoint[0] = record.LatestVersion + 1
 				_, err := w.Write(checkpoint)
 				return err
 			}))

@@ -1,0 +1,35 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/ops/monitor"
+	"github.com/keelhaul/keelhaul/internal/record"
+)
+
+type finishUpgradeCmd struct{}
+
+func (*finishUpgradeCmd) Run(ctx context.Context, parent *adminCmd) error {
+	const release = genesis.LatestRelease
+	flags := settlementFlags{configFlags{Config: parent.configDir()}}
+	s, err := flags.connect()
+	if err != nil {
+		return err
+	}
+	if overview := monitor.New(s.Network, 2*time.Second).Poll(ctx); overview.Release < release {
+		if err := overview.CheckAllRun(release); err != nil {
+			return err
+		}
+		tx := &record.OperatorTx{Kind: record.StartRelease, Amount: *uint256.NewInt(uint64(release))}
+		if err := s.sendNext(ctx, tx); err != nil {
+			return fmt.Errorf("%w; it is safe to run this command again", err)
+		}
+	}
+	fmt.Printf("Release %d is in force. No node can go back to an earlier one.\n", release)
+	return nil
+}
