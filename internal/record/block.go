@@ -175,7 +175,7 @@ func BuildBlock(number, timeMs uint64, parent common.Hash, body *Body) (*Block, 
 	for i := range body.Rollups {
 		size += len(body.Rollups[i].Hashes) + 160
 	}
-	b := append(make([]byte, 0, size), Version)
+	b := append(make([]byte, 0, size), VersionOf(body.MayStart))
 	b = binary.BigEndian.AppendUint64(b, number)
 	b = binary.BigEndian.AppendUint64(b, timeMs)
 	b = append(b, parent[:]...)

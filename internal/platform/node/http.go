@@ -15,6 +15,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
@@ -154,6 +155,7 @@ func (n *Node) takeStatus() (status, error) {
 		"role":            n.Role,
 		"ready":           false,
 		"version":         version.Current.Version,
+		"release":         genesis.LatestRelease,
 		"pid":             os.Getpid(),
 		"removedGateways": n.Net.RemovedInFile(),
 		"genesis":         n.Net.Genesis.Hash(),
