@@ -7,121 +7,178 @@ import (
 	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
 )
 
-// loadBuffers is how many log records may be read ahead of their decoding.
-const loadBuffers = 64
+// loadGroup is how many log records are decoded together, and then applied together.
+const loadGroup = 32
 
-// LoadSet rebuilds a Set from its stream of increments. One goroutine decodes each table, and another the addresses.
-func LoadSet(in checkpoint.Records, initial genesis.Funding, tables int) (*Set, error) {
-	s := NewSet(initial, tables)
-	free := make(chan []byte, loadBuffers)
-	for range loadBuffers {
-		free <- nil
-	}
-	queues := make([]chan []byte, tables+1)
-	errs := make([]error, tables+1)
-	// The stream holds every address, so its length bounds the number of rows. That limits the memory which a damaged
-	// log record can claim.
-	maxRows := min((in.Next-in.First)*(recordBytes/common.AddressLength+1), math.MaxInt32)
-	var decoders sync.WaitGroup
-	for i := range queues {
-		queues[i] = make(chan []byte, loadBuffers)
-		decoders.Go(func() {
-			for record := range queues[i] {
-				if i < tables {
-					errs[i] = errors.Join(errs[i], s.Tables[i].decode(record, maxRows))
-				} else {
-					errs[i] = errors.Join(errs[i], s.directory.decode(record, maxRows))
-				}
-				free <- record
-			}
-		})
-	}
-	err := s.distribute(in, free, queues)
-	for _, queue := range queues {
-		close(queue)
-	}
-	decoders.Wait()
-	if err == nil && s.directory.rows != s.savedRows {
-		err = fmt.Errorf("%d addresses are there, of %d", s.directory.rows, s.savedRows)
-	}
-	if err = errors.Join(append(errs, err)...); err != nil {
-		return nil, fmt.Errorf("load accounts: %w", err)
-	}
-	s.directory.indexAll()
-	return s, nil
+// A loadedRecord is a log record and its decoded contents.
+type loadedRecord struct {
+	data []byte
+	// rows is the row after the last one that the record names.
+	rows      uint32
+	addresses []byte // those of the rows just before rows
+	states    [stripeCount][]rowState
 }
 
-// distribute passes each log record to the queue of its table, or to the last queue if it holds addresses. It reads the
-// end of each increment itself.
-func (s *Set) distribute(in checkpoint.Records, free chan []byte, queues []chan []byte) error {
-	incrementStart := in.First
-	for number := in.First; number < in.Next; number++ {
-		record, err := in.Read(number, <-free)
-		switch {
-		case err != nil:
+// A loader rebuilds a Set.
+type loader struct {
+	*Set
+	in checkpoint.Records
+	// maxRows limits the memory that a damaged log record can claim.
+	maxRows        uint64
+	addressedRows  uint32 // the row after the last one whose address has been read
+	incrementStart uint64 // the first log record of the increment that is being read
+}
+
+// LoadSet rebuilds a Set from its stream of increments.
+func LoadSet(in checkpoint.Records, initial genesis.Funding, tables int) (*Set, error) {
+	l := &loader{Set: NewSet(initial, tables), in: in, incrementStart: in.First}
+	// The stream holds every address, so its length bounds the number of rows.
+	l.maxRows = min((in.Next-in.First)*(recordBytes/common.AddressLength+1), math.MaxInt32)
+	if err := l.load(); err != nil {
+		return nil, fmt.Errorf("load accounts: %w", err)
+	}
+	l.directory.indexAll()
+	return l.Set, nil
+}
+
+// load reads each group of log records while the one before it is applied.
+func (l *loader) load() error {
+	var groups [2][loadGroup]loadedRecord
+	var applying sync.WaitGroup
+	for first, turn := l.in.First, 0; first < l.in.Next; first, turn = first+loadGroup, 1-turn {
+		group := groups[turn][:min(loadGroup, l.in.Next-first)]
+		err := l.read(first, group)
+		applying.Wait()
+		if err != nil {
 			return err
-		case len(record) < 2:
-			return wire.ErrMalformed
-		case record[0] == addressesRecord:
-			queues[len(s.Tables)] <- record
-		case record[0] == endRecord:
-			fields := wire.Reader{Rest: record[1:]}
-			end := sliceCursor{fields.Uint(), uint32(fields.UpTo(math.MaxUint32))}
-			s.savedRows = uint32(fields.UpTo(math.MaxUint32))
-			if fields.Err != nil || end.row > s.savedRows {
-				return wire.ErrMalformed
-			}
-			s.cursor = end.next(s.savedRows)
-			s.add(savedIncrement{incrementStart, end})
-			incrementStart = number + 1
-			free <- record
-		case record[0] < endRecord && int(record[1]) < len(s.Tables):
-			queues[record[1]] <- record
-		default:
-			return wire.ErrMalformed
 		}
+		applying.Go(func() { l.apply(group) })
+	}
+	applying.Wait()
+	if l.addressedRows != l.savedRows || l.directory.rows != l.savedRows {
+		return fmt.Errorf("%d addresses are there for %d rows, of %d", l.addressedRows, l.directory.rows, l.savedRows)
 	}
 	return nil
 }
 
-// decode applies a log record of addresses.
-func (d *directory) decode(record []byte, maxRows uint64) error {
-	in := wire.Reader{Rest: record[1:]}
-	row := uint32(in.UpTo(maxRows))
-	d.extend(row + uint32(len(in.Rest)/common.AddressLength))
-	for ; len(in.Rest) >= common.AddressLength; row++ {
-		*d.address(row) = in.Address()
+// read fills a group with the log records from first on, and decodes them.
+func (l *loader) read(first uint64, group []loadedRecord) (err error) {
+	var decoders errgroup.Group
+	for i := 0; i < len(group) && err == nil; i++ {
+		r, number := &group[i], first+uint64(i)
+		r.data, err = l.in.Read(number, r.data)
+		switch {
+		case err != nil:
+		case len(r.data) < 2:
+			err = wire.ErrMalformed
+		case r.data[0] == endRecord:
+			err = l.endIncrement(number, r.data)
+		case r.data[0] == addressesRecord, r.data[0] < endRecord && int(r.data[1]) < len(l.Tables):
+		default:
+			err = wire.ErrMalformed
+		}
+		if err == nil {
+			decoders.Go(func() error { return r.decode(l.maxRows) })
+		}
+	}
+	return errors.Join(err, decoders.Wait())
+}
+
+func (l *loader) endIncrement(number uint64, record []byte) error {
+	fields := wire.Reader{Rest: record[1:]}
+	end := sliceCursor{fields.Uint(), uint32(fields.UpTo(math.MaxUint32))}
+	l.savedRows = uint32(fields.UpTo(math.MaxUint32))
+	if fields.Err != nil || end.row > l.savedRows {
+		return wire.ErrMalformed
+	}
+	l.cursor = end.next(l.savedRows)
+	l.add(savedIncrement{l.incrementStart, end})
+	l.incrementStart = number + 1
+	return nil
+}
+
+// decode reads the record's addresses, or its states as appendState writes them.
+func (r *loadedRecord) decode(maxRows uint64) error {
+	r.rows, r.addresses = 0, nil
+	for i := range r.states {
+		r.states[i] = r.states[i][:0]
+	}
+	in := wire.Reader{Rest: r.data[1:]}
+	switch r.data[0] {
+	case addressesRecord:
+		first := uint32(in.UpTo(maxRows))
+		count := len(in.Rest) / common.AddressLength
+		r.rows, r.addresses = first+uint32(count), in.Rest[:count*common.AddressLength]
+	case statesRecord:
+		in.Rest = r.data[2:]
+		for row := uint32(0); in.More(); r.rows = row + 1 {
+			distance := in.UpTo(math.MaxUint32)
+			row += uint32(distance >> 1)
+			if uint64(row) >= maxRows {
+				return wire.ErrMalformed
+			}
+			s := stateWithSmallGain(in.Uint(), in.Int())
+			if distance&1 != 0 {
+				s.gainHigh = uint64(in.Int())
+			}
+			r.states[stripeOf(row)] = append(r.states[stripeOf(row)], rowState{row, s})
+		}
 	}
 	return in.Err
 }
 
-// decode applies a log record that clears the table, or that holds states as appendState writes them.
-func (t *Table) decode(record []byte, maxRows uint64) error {
-	if record[0] == clearRecord {
-		t.pages = nil
-		t.wide = nil
-		t.touched = 0
-		return nil
-	}
-	in := wire.Reader{Rest: record[2:]}
-	var row uint32
-	for in.More() {
-		distance := in.UpTo(math.MaxUint32)
-		row += uint32(distance >> 1)
-		if uint64(row) >= maxRows {
-			return wire.ErrMalformed
+// apply applies log records in order. Between those that clear a table, each stripe has a goroutine.
+func (l *loader) apply(group []loadedRecord) {
+	start := 0
+	for i := range group {
+		r := &group[i]
+		l.directory.extend(r.rows)
+		for rest := r.addresses; len(rest) > 0; rest = rest[common.AddressLength:] {
+			*l.directory.address(r.rows - uint32(len(rest)/common.AddressLength)) = common.Address(rest)
+			l.addressedRows = max(l.addressedRows, r.rows)
 		}
-		s := stateWithSmallGain(in.Uint(), in.Int())
-		if distance&1 != 0 {
-			s.gainHigh = uint64(in.Int())
+		if r.data[0] == clearRecord {
+			l.applyStates(group[start:i])
+			l.Tables[r.data[1]].forgetAccounts()
+			start = i
 		}
-		t.set(row, s)
 	}
-	return in.Err
+	l.applyStates(group[start:])
+}
+
+func (l *loader) applyStates(group []loadedRecord) {
+	var stripes sync.WaitGroup
+	for stripe := range stripeCount {
+		stripes.Go(func() {
+			for i := range group {
+				if states := group[i].states[stripe]; len(states) > 0 {
+					l.Tables[group[i].data[1]].loadStates(states)
+				}
+			}
+		})
+	}
+	stripes.Wait()
+}
+
+// loadStates stores states of one stripe.
+func (t *Table) loadStates(states []rowState) {
+	const near, far = 8, 16 // how many states ahead the lines and the rows are prefetched
+	d, touched := t.directory, 0
+	for i, s := range states {
+		if i+far < len(states) {
+			d.prefetchRow(states[i+far].row)
+			d.prefetchLine(states[i+near].row, t.owner)
+		}
+		touched += d.set(s.row, t.owner, s.state)
+	}
+	t.lock()
+	defer t.unlock()
+	t.touched += touched
 }

@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
 )
@@ -24,8 +22,8 @@ type Set struct {
 	cursor    sliceCursor // where the next slice begins
 
 	// Only the goroutine that writes an increment changes these fields.
-	needed   []savedIncrement // the increments that a restart needs, oldest first
-	recycled [][]rowState     // by table: the lists of the last increment, for reuse
+	needed   []savedIncrement      // the increments that a restart needs, oldest first
+	recycled [MaxTables][]rowState // by table: the lists of the last increment, for reuse
 }
 
 // A sliceCursor is a place in the cycle of slices.
@@ -67,17 +65,24 @@ const recordBytes = 128 << 10
 
 // NewSet returns that many tables in which every address has its initial balance.
 func NewSet(initial genesis.Funding, tables int) *Set {
-	s := &Set{directory: new(directory), recycled: make([][]rowState, tables)}
+	s := &Set{directory: new(directory)}
 	for range tables {
-		s.Tables = append(s.Tables, &Table{initial: initial, directory: s.directory, unsaved: new(changes)})
+		s.AddTable(initial)
 	}
 	return s
+}
+
+// AddTable adds a table in which every address has its initial balance. The set must have fewer than MaxTables.
+func (s *Set) AddTable(initial genesis.Funding) *Table {
+	t := &Table{initial: initial, directory: s.directory, owner: firstOwner(len(s.Tables)), unsaved: new(changes)}
+	s.Tables = append(s.Tables, t)
+	return t
 }
 
 // An Increment holds what has changed in a Set since the previous Increment, and the next slice of rows.
 type Increment struct {
 	set           *Set
-	addresses     []*[pageRows]common.Address
+	addresses     rowPages
 	newRows, rows uint32 // the rows from newRows on are new
 	changes       []changes
 	sliceFrom     uint32
@@ -164,7 +169,7 @@ func (inc *Increment) writeAddresses(out *checkpoint.Appender, row, end uint32) 
 	for row < end {
 		record = binary.AppendUvarint(append(record[:0], addressesRecord), uint64(row))
 		for ; row < end && len(record) < recordBytes; row++ {
-			record = append(record, inc.addresses[row/pageRows][row%pageRows][:]...)
+			record = append(record, inc.addresses.at(row).address[:]...)
 		}
 		out.Append(record)
 	}

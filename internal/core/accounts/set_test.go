@@ -31,7 +31,7 @@ const setTables = 3
 //
 // A setModel holds a Set, its stored increments, and plain maps to check them against.
 type setModel struct {
-	*testing.T
+	testing.TB
 	*Set
 	want      [setTables]map[common.Address]Account
 	addresses uint64 // how many there are to choose from
@@ -40,8 +40,8 @@ type setModel struct {
 	store     *checkpoint.Store
 }
 
-func newSetModel(t *testing.T, seed, addresses uint64) *setModel {
-	m := &setModel{T: t, addresses: addresses, random: rand.New(rand.NewPCG(seed, 0)), disk: memlog.NewDisk(1)}
+func newSetModel(t testing.TB, seed, addresses uint64) *setModel {
+	m := &setModel{TB: t, addresses: addresses, random: rand.New(rand.NewPCG(seed, 0)), disk: memlog.NewDisk(1)}
 	for i := range m.want {
 		m.want[i] = map[common.Address]Account{}
 	}

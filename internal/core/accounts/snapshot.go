@@ -22,9 +22,9 @@ const snapshotStep = 128
 // snapshot has been written out, the table saves the old state of each row that it changes and the snapshot has not yet
 // read.
 type Snapshot struct {
-	table            *Table // guarded by the directory's lock
+	table            *Table
 	directory        *directory
-	addresses        []*[pageRows]common.Address
+	addresses        rowPages
 	first, next, end uint32 // the snapshot covers the rows from first up to end, and has read those before next
 	touched          int
 	old              [][]rowState // the saved states, by page, counted from first
@@ -132,7 +132,7 @@ func (s *Snapshot) WriteRows(w io.Writer, visit func(row uint32)) error {
 	b := binary.AppendUvarint(nil, uint64(s.touched))
 	for r := range s.all {
 		visit(r.row)
-		b = appendAccount(b, &s.addresses[r.row/pageRows][r.row%pageRows], r.state)
+		b = appendAccount(b, &s.addresses.at(r.row).address, r.state)
 		if len(b) >= writeBytes {
 			if _, err := w.Write(b); err != nil {
 				return err

@@ -5,22 +5,20 @@
 // garbage collector to follow, it grows in small steps, and a Snapshot is written in the background while the table
 // goes on changing.
 //
-// table.go has the Table, and directory.go maps addresses to its rows. snapshot.go copies a whole table. A sequencer
-// keeps the tables of all chains in a Set, which set.go saves in increments and load.go loads.
+// table.go has the Table. directory.go gives each address a row, which index.go finds, and cells.go packs the row's
+// accounts. snapshot.go copies a whole table. A sequencer keeps the tables of all chains in a Set, which set.go saves in
+// increments and load.go loads.
 package accounts
 
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"math"
 	"math/bits"
-	"unsafe"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
-	"github.com/keelhaul/keelhaul/internal/platform/flatmap"
 )
 
 // An Account is the state of one address.
@@ -43,27 +41,22 @@ func stateWithSmallGain(nonce uint64, gain int64) state {
 	return state{nonce, uint64(gain), uint64(gain >> 63)}
 }
 
-// A cell is a state packed into 12 bytes. The few states that do not fit are kept in Table.wide.
-type cell struct{ nonce, gainLow, gainHigh uint32 }
-
-// wideNonce in a cell means that the row's state is in Table.wide.
-const wideNonce = math.MaxUint32
-
 // A Table holds the accounts of one chain. Only one goroutine, its writer, may change it. Other goroutines may call
 // Rows, and write out the table's snapshots.
 type Table struct {
 	initial   genesis.Funding
 	directory *directory
-	pages     []*[pageRows]cell // by the directory's rows; nil where no account has been touched
-	wide      map[uint32]state  // by row, the states that do not fit in a cell
-	touched   int               // how many states are not zero
-	digest    *uint256.Int      // nil until the first call of Digest
-	snapshots []*Snapshot       // the snapshots that have not been released
-	unsaved   *changes          // nil unless the table belongs to a Set
+	owner     owner        // of the table's cells in the directory
+	touched   int          // how many states are not zero
+	digest    *uint256.Int // nil until the first call of Digest
+	snapshots []*Snapshot  // the snapshots that have not been released
+	unsaved   *changes     // nil unless the table belongs to a Set
 }
 
 // New returns a table in which every address has its initial balance.
-func New(initial genesis.Funding) *Table { return &Table{initial: initial, directory: new(directory)} }
+func New(initial genesis.Funding) *Table {
+	return &Table{initial: initial, directory: new(directory), owner: firstOwner(0)}
+}
 
 func (t *Table) lock()   { t.directory.mu.Lock() }
 func (t *Table) unlock() { t.directory.mu.Unlock() }
@@ -108,13 +101,16 @@ func (t *Table) PrefetchSlot(address *common.Address) { t.directory.prefetchSlot
 // PrefetchRow starts to load an address's row into the processor's cache. Only the writer may call it. It reads the
 // index, so it should come some time after PrefetchSlot.
 func (t *Table) PrefetchRow(address *common.Address) {
-	row, found := t.directory.likelyRow(address)
-	if !found {
-		return
+	if row, found := t.directory.likelyRow(address); found {
+		t.directory.prefetchRow(row)
 	}
-	flatmap.Prefetch(unsafe.Pointer(t.directory.address(row)), common.AddressLength)
-	if c := t.cell(row); c != nil {
-		flatmap.Prefetch(unsafe.Pointer(c), unsafe.Sizeof(*c))
+}
+
+// PrefetchAccount starts to load an account that lies outside its row, as one in a Set may. Only the writer may call
+// it, some time after PrefetchRow.
+func (t *Table) PrefetchAccount(address *common.Address) {
+	if row, found := t.directory.likelyRow(address); found {
+		t.directory.prefetchLine(row, t.owner)
 	}
 }
 
@@ -142,21 +138,26 @@ func (t *Table) Transfer(from, to common.Address, debit, value *uint256.Int) {
 func (t *Table) Clear() {
 	t.lock()
 	defer t.unlock()
-	// Open snapshots go on reading the old accounts, from a table that nothing changes any more.
-	old := &Table{initial: t.initial, directory: t.directory, pages: t.pages, wide: t.wide}
 	for _, snapshot := range t.snapshots {
-		snapshot.table = old
+		for row := snapshot.next; row < snapshot.end; row++ {
+			if t.get(row).isTouched() {
+				snapshot.preserve(row)
+			}
+		}
 	}
-	// Readers use t.directory before they hold the lock, so the table is not assigned as a whole.
-	t.pages = nil
-	t.wide = nil
-	t.touched = 0
-	t.digest = nil
-	t.snapshots = nil
+	t.forgetAccounts()
 	if t.unsaved != nil {
 		t.unsaved.cleared = true
 		t.unsaved.list = t.unsaved.list[:0]
 	}
+}
+
+func (t *Table) forgetAccounts() {
+	if t.touched > 0 {
+		t.owner = t.directory.nextOwner(t.owner)
+	}
+	t.touched = 0
+	t.digest = nil
 }
 
 // Digest returns the sum of the hashes of all accounts that differ from their initial state. A sum is cheap to update
@@ -194,24 +195,7 @@ func (t *Table) account(address *common.Address, s state) Account {
 	return Account{s.nonce, uint256.Int{low, initial[1] + s.gainHigh + carry}}
 }
 
-// cell returns a row's cell, or nil if no account of the row's page has been touched.
-func (t *Table) cell(row uint32) *cell {
-	if page := int(row / pageRows); page < len(t.pages) && t.pages[page] != nil {
-		return &t.pages[page][row%pageRows]
-	}
-	return nil
-}
-
-func (t *Table) get(row uint32) state {
-	switch c := t.cell(row); {
-	case c == nil:
-		return state{}
-	case c.nonce == wideNonce:
-		return t.wide[row]
-	default:
-		return stateWithSmallGain(uint64(c.nonce), int64(c.gainHigh)<<32|int64(c.gainLow))
-	}
-}
+func (t *Table) get(row uint32) state { return t.directory.get(row, t.owner) }
 
 // change sets a row's state, and updates the snapshots, the digest and the list of unsaved changes.
 func (t *Table) change(row uint32, s state) {
@@ -225,34 +209,5 @@ func (t *Table) change(row uint32, s state) {
 	if t.unsaved != nil {
 		t.unsaved.list = append(t.unsaved.list, rowState{row, s})
 	}
-	t.set(row, s)
-}
-
-// set stores a row's state, and updates only the count of touched accounts.
-func (t *Table) set(row uint32, s state) {
-	c := t.cell(row)
-	if c == nil {
-		for len(t.pages) <= int(row/pageRows) {
-			t.pages = append(t.pages, nil)
-		}
-		t.pages[row/pageRows] = new([pageRows]cell)
-		c = t.cell(row)
-	}
-	if *c != (cell{}) {
-		t.touched--
-	}
-	if s.isTouched() {
-		t.touched++
-	}
-	if s.nonce < wideNonce && s.smallGain() {
-		if c.nonce == wideNonce {
-			delete(t.wide, row)
-		}
-		*c = cell{uint32(s.nonce), uint32(s.gainLow), uint32(s.gainLow >> 32)}
-		return
-	}
-	if t.wide == nil {
-		t.wide = map[uint32]state{}
-	}
-	*c, t.wide[row] = cell{nonce: wideNonce}, s
+	t.touched += t.directory.set(row, t.owner, s)
 }
