@@ -3,7 +3,6 @@ package settlement
 import (
 	"slices"
 
-	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -54,7 +53,7 @@ func (m *Machine) planOverride(era protocol.Era, founders []uint64) protocol.Ove
 	}
 	for chain, end := range m.Chains {
 		lastOpenable := protocol.LastOpenable(m.genesis, chain, end.Number)
-		override.Closed = append(override.Closed, lastOpenable+genesis.MaxBlocksAhead-1)
+		override.Closed = append(override.Closed, lastOpenable+m.genesis.MaxBlocksAheadOn(chain)-1)
 	}
 	return override
 }

@@ -32,7 +32,7 @@ func firstEras(g *genesis.Genesis) protocol.Eras {
 // on that.
 func LastOldBlock(g *genesis.Genesis, chain int) promise.BlockNumber {
 	endMs := g.Succession.Predecessors[len(g.Succession.Predecessors)-1].EndMs
-	lastOpen := g.BlockAt(chain, endMs+protocol.MaxCutoff.Milliseconds()) + genesis.MaxBlocksAhead
+	lastOpen := g.BlockAt(chain, endMs+protocol.MaxCutoff.Milliseconds()) + g.MaxBlocksAheadOn(chain)
 	return max(lastOpen, g.Succession.Heads[chain].Number)
 }
 

@@ -22,6 +22,7 @@ type directory struct {
 	pages   rowPages
 	rows    uint32
 	index   index
+	touched int64 // the sum of the tables' counts
 	stripes [stripeCount]stripe
 }
 

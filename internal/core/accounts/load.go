@@ -180,5 +180,5 @@ func (t *Table) loadStates(states []rowState) {
 	}
 	t.lock()
 	defer t.unlock()
-	t.touched += touched
+	t.count(touched)
 }

@@ -79,6 +79,9 @@ func (s *Set) AddTable(initial genesis.Funding) *Table {
 	return t
 }
 
+// Count returns the sum of the tables' Rows. It takes no lock, so only the writer may call it.
+func (s *Set) Count() int64 { return s.directory.touched }
+
 // An Increment holds what has changed in a Set since the previous Increment, and the next slice of rows.
 type Increment struct {
 	set           *Set

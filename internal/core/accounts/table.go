@@ -156,7 +156,7 @@ func (t *Table) forgetAccounts() {
 	if t.touched > 0 {
 		t.owner = t.directory.nextOwner(t.owner)
 	}
-	t.touched = 0
+	t.count(-t.touched)
 	t.digest = nil
 }
 
@@ -209,5 +209,10 @@ func (t *Table) change(row uint32, s state) {
 	if t.unsaved != nil {
 		t.unsaved.list = append(t.unsaved.list, rowState{row, s})
 	}
-	t.touched += t.directory.set(row, t.owner, s)
+	t.count(t.directory.set(row, t.owner, s))
+}
+
+func (t *Table) count(touched int) {
+	t.touched += touched
+	t.directory.touched += int64(touched)
 }

@@ -21,9 +21,12 @@ import (
 // Reading before Run.
 func (n *Node) Reading(read func() float64) func() float64 {
 	var bits atomic.Uint64
-	n.readings = append(n.readings, func() { bits.Store(math.Float64bits(read())) })
+	n.AtScrape(func() { bits.Store(math.Float64bits(read())) })
 	return func() float64 { return math.Float64frombits(bits.Load()) }
 }
+
+// AtScrape has update run on the event loop at each scrape. Call it before Run.
+func (n *Node) AtScrape(update func()) { n.readings = append(n.readings, update) }
 
 // Gauge registers a gauge whose value read computes on the event loop, at each scrape. Call it before Run.
 func (n *Node) Gauge(name, help string, labels prometheus.Labels, read func() float64) {

@@ -52,19 +52,30 @@ func (n *Node) TuneProcess() {
 		// and on bursts of garbage collection. So a node takes twice its share of the cores, and at least two. A node
 		// that is alone on its host takes all cores.
 		cores := runtime.GOMAXPROCS(0)
-		twiceTheShare := 2*cores*profile.coreWeight/n.weightOfHost() + 1
+		twiceTheShare := int(2*float64(cores)*n.shareOfHost()) + 1
 		runtime.GOMAXPROCS(max(2, min(cores, twiceTheShare)))
 	}
 	heap.Configure(profile.heap)
 }
 
-// weightOfHost returns the sum of the core weights of all nodes on this node's host.
-func (n *Node) weightOfHost() (weight int) {
+// busyChains is how many chains it takes to carry the full load. More of them only share that load.
+const busyChains = 6
+
+// shareOfHost returns this node's part of the core weights of all nodes on its host.
+func (n *Node) shareOfHost() float64 {
+	weightOf := func(role config.Role) float64 {
+		weight := float64(resourceProfiles[role].coreWeight)
+		if role == config.ChainRole {
+			weight *= busyChains / float64(max(len(n.Net.Of(role)), busyChains))
+		}
+		return weight
+	}
+	var total float64
 	own, _, _ := net.SplitHostPort(n.HTTP)
 	for _, other := range n.Net.Nodes {
 		if host, _, _ := net.SplitHostPort(other.HTTP); host == own {
-			weight += resourceProfiles[other.Role].coreWeight
+			total += weightOf(other.Role)
 		}
 	}
-	return weight
+	return weightOf(n.Role) / total
 }

@@ -15,12 +15,12 @@ import (
 const DefaultPort = 8545
 
 // On one host, nodes take HTTP ports from the first port up, and peer ports from peerOffset above it. That leaves
-// the last port of the span free for ReservePorts.
+// the last port of the span free for ReservePorts. A host with more nodes than nodesPerSpan goes on in the next span.
 const (
-	portSpan   = 100
-	peerOffset = 50
-	maxPerHost = portSpan - peerOffset - 1
-	loopback   = "127.0.0.1"
+	portSpan     = 100
+	peerOffset   = 50
+	nodesPerSpan = portSpan - peerOffset - 1
+	loopback     = "127.0.0.1"
 )
 
 // Place creates one node for each host that is listed for a role, and gives it ports from port upward. A host may be
@@ -36,10 +36,11 @@ func Place(g *genesis.Genesis, hosts map[config.Role][]string, port int) ([]conf
 	placed := map[string]int{}
 	for _, role := range config.Roles {
 		for i, host := range hosts[role] {
-			if placed[host] == maxPerHost {
-				return nil, fmt.Errorf("put at most %d nodes on %s", maxPerHost, host)
+			first := port + placed[host]/nodesPerSpan*portSpan + placed[host]%nodesPerSpan
+			if first+peerOffset >= 1<<16 {
+				return nil, fmt.Errorf("the nodes on %s need ports beyond 65535; lower --port", host)
 			}
-			address := func(offset int) string { return net.JoinHostPort(host, strconv.Itoa(port+placed[host]+offset)) }
+			address := func(offset int) string { return net.JoinHostPort(host, strconv.Itoa(first+offset)) }
 			node := config.Node{Name: fmt.Sprintf("%s-%d", role, i+1), Role: role, HTTP: address(0)}
 			if role == config.ChainRole {
 				node.Name = g.Chains[i].Name

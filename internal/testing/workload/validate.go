@@ -61,18 +61,19 @@ func (w *Workload) validate() error {
 
 func (w *Workload) validateNetwork(p *problems) {
 	g := genesis.Default(time.Time{})
-	var known []string
-	for _, chain := range g.Chains {
-		known = append(known, chain.Name)
-	}
+	w.shapeChains(g)
+	p.require(len(g.Chains) <= genesis.MaxRunningChains,
+		"list at most %d chains; the six default ones count even if they are not listed", genesis.MaxRunningChains)
 	for _, name := range slices.Sorted(maps.Keys(w.Chains)) {
 		c := w.Chains[name]
-		p.require(slices.Contains(known, name), "chains has %q; use names from %v", name, known)
+		slotMs := g.Slot(g.ChainByName(name))
+		p.require(slotMs >= genesis.MinSlotMs && slotMs <= genesis.MaxSlotMs,
+			"set chains.%s.slotMs to between %d and %d", name, genesis.MinSlotMs, genesis.MaxSlotMs)
 		p.require(c.Weight >= 0, "set chains.%s.weight to 0 or more", name)
 		gasLimitInRange := c.GasLimit >= params.TxGas && c.GasLimit < 1<<40
 		p.require(c.GasLimit == 0 || gasLimitInRange, "set chains.%s.gasLimit to between 21000 and 2^40", name)
-		p.require(c.OffsetMs >= 0 && c.OffsetMs < g.SlotMs, "set chains.%s.offsetMs to between 0 and %d",
-			name, g.SlotMs-1)
+		p.require(c.OffsetMs >= 0 && c.OffsetMs < slotMs, "set chains.%s.offsetMs to between 0 and %d",
+			name, slotMs-1)
 	}
 	n := w.Network
 	p.require(w.Gateways() >= 1, "set network.gateways to at least 1")

@@ -8,7 +8,9 @@ package workload
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 
 	"github.com/holiman/uint256"
 
@@ -39,6 +41,7 @@ type Chain struct {
 	Weight   float64 `json:"weight"`
 	GasLimit uint64  `json:"gasLimit"` // zero keeps the default
 	OffsetMs int64   `json:"offsetMs"`
+	SlotMs   int64   `json:"slotMs,omitzero"` // zero keeps the default
 }
 
 // A Transaction is one kind of leg.
@@ -137,18 +140,32 @@ func Parse(text []byte) (*Workload, error) {
 
 // Shape changes g into the genesis of the workload's network.
 func (w *Workload) Shape(g *genesis.Genesis) {
-	for i := range g.Chains {
-		if chain, ok := w.Chains[g.Chains[i].Name]; ok {
-			g.Chains[i].GasLimit = cmp.Or(chain.GasLimit, g.Chains[i].GasLimit)
-			g.Chains[i].OffsetMs = chain.OffsetMs
-		}
-	}
+	w.shapeChains(g)
 	if ether := w.Network.EscrowEther; ether != nil {
 		// The amount is rounded to a millionth of an ether, which is 1e12 wei.
 		g.Escrow = new(uint256.Int).Mul(uint256.NewInt(uint64(math.Round(*ether*1e6))), uint256.NewInt(1e12))
 	}
 	if share := w.Network.AccountGasShare; share != nil {
 		g.AccountGasShareBps = uint64(math.Round(*share * 10_000))
+	}
+}
+
+// shapeChains sets the parameters of the workload's chains. It adds those that g lacks, in the order of their names.
+func (w *Workload) shapeChains(g *genesis.Genesis) {
+	var lastID uint64
+	for _, c := range g.Chains {
+		lastID = max(lastID, c.ChainID)
+	}
+	for _, name := range slices.Sorted(maps.Keys(w.Chains)) {
+		if g.ChainByName(name) < 0 {
+			lastID++
+			g.Chains = append(g.Chains, genesis.Chain{
+				Name: name, ChainID: lastID, GasLimit: genesis.DefaultGasLimit, BaseFee: genesis.DefaultBaseFee,
+			})
+		}
+		wanted, c := w.Chains[name], &g.Chains[g.ChainByName(name)]
+		c.GasLimit, c.SlotMs = cmp.Or(wanted.GasLimit, c.GasLimit), cmp.Or(wanted.SlotMs, c.SlotMs)
+		c.OffsetMs = wanted.OffsetMs
 	}
 }
 

@@ -55,7 +55,7 @@ func TestErrorsNameTheField(t *testing.T) {
 		{`"seed": 7,`, `"seed": 7`, "line 2"},
 		{`"accounts": 1000`, `"accounts": "many"`, "accounts"},
 		{`"connections": 4`, `"connections": 0`, "set connections"},
-		{`"ferrow"`, `"farrow"`, `chains has "farrow"`},
+		{`"offsetMs"`, `"slotMs": 199, "offsetMs"`, ".slotMs to between 200 and 12000"},
 		{`"offsetMs": 300`, `"offsetMs": 2000`, "chains.ferrow.offsetMs"},
 		{`"hot": 3`, `"hot": 3000`, "senders.hot"},
 		{`"hot": 1,`, `"hot": 0,`, "phases[1].recipients.hot"},

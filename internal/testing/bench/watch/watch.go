@@ -133,7 +133,7 @@ func (w *Watcher) ExpectNoMore() time.Duration {
 	if w.run.Shares > 1 {
 		// The other shares' promises are not known here, so allow for the latest that they can be: a request may be
 		// answered until its timeout, and its block is then a few slots ahead.
-		afterMs := history.Timeout.Milliseconds() + 4*g.SlotMs
+		afterMs := history.Timeout.Milliseconds() + 4*g.LongestSlot()
 		for chain := range w.goal.blocks {
 			w.goal.blocks[chain] = g.BlockAt(chain, w.run.StartMs+w.run.Workload.Duration().Milliseconds()+afterMs)
 		}
