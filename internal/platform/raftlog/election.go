@@ -509,3 +509,12 @@ func (r *Replica) renewHandOver(to uint64) {
 		r.raft.TransferLeader(to)
 	}
 }
+
+// roundTripsPerFailover counts the pre-vote, the vote, a new leader's two first entries, a permit, and one to spare.
+const roundTripsPerFailover = 6
+
+// FailoverTime returns how long it would take now, by the measured timeouts, from a leader's falling silent until its
+// successor has decided the entries that it inherits. Half of the timeout is added for the successor's own work.
+func (r *Replica) FailoverTime() time.Duration {
+	return r.ElectionTimeout*3/2 + roundTripsPerFailover*r.SlowRoundTrip()
+}
