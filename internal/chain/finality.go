@@ -33,8 +33,9 @@ type finality struct {
 	posted   promise.BlockNumber // the last block that was sent to settlement's leader
 	postedAt time.Time           // when that block was sent
 
-	heightOnDisk uint64    // a settlement height that the disk had noted when the chain started
-	oldSince     time.Time // since when every status has lacked something that the chain knows, or zero
+	attestation  *protocol.Attestation // the newest, or nil
+	heightOnDisk uint64                // a settlement height that the disk had noted when the chain started
+	oldSince     time.Time             // since when every status has lacked something that the chain knows, or zero
 
 	relay        string    // the follower that passed on the answer to the newest question
 	relayedAt    time.Time // when it did
@@ -63,7 +64,7 @@ func (c *Chain) requestSettlementStatus(now time.Time) {
 	f.askedAt = now
 	want := &protocol.WantSettlementStatus{
 		ViaFollowers: !f.hearsLeader(now), SentMs: uint64(now.UnixMilli()), WithProof: c.proofWanted.Swap(false),
-		Seen: max(f.height, f.heightOnDisk),
+		Seen: max(f.height, f.heightOnDisk), Attestation: f.attestation,
 	}
 	for _, member := range f.members {
 		c.net.Send(member, want)
@@ -114,6 +115,9 @@ func (f *finality) noteLeader(now time.Time, from string, status *protocol.Settl
 // because a block that the chain posted before a restart may reach settlement at any time.
 func (c *Chain) onSettlementStatus(now time.Time, from string, status *protocol.SettlementStatus) {
 	f, s := &c.finality, c.state
+	if a := status.Attestation; a != nil && (f.attestation == nil || a.Height > f.attestation.Height) {
+		f.attestation = a
+	}
 	if c.phase == rebuilding || c.phase == forked || s.chain >= len(status.Chains) {
 		return
 	}

@@ -27,6 +27,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	if marks := store.ages.marks; len(marks) > 0 {
 		p.finality.heightOnDisk = marks[len(marks)-1].Height
 	}
+	p.finality.attestation = store.attestation.newest.Load()
 	p.publish()
 	p.registerMetrics(n)
 	n.Status = p.status
@@ -80,6 +81,7 @@ func (c *Chain) progress() progress {
 // Tick runs the chain's timers, and starts a checkpoint if one is due.
 func (p *process) Tick(now time.Time) {
 	p.Chain.Tick(now)
+	p.disk.attestation.newest.Store(p.finality.attestation)
 	if s := p.State(); s != nil {
 		p.disk.noteFinal(p.finality.height, s.finalID())
 		p.disk.checkpointIfDue(now, s)

@@ -56,8 +56,9 @@ type diskStore struct {
 	// isBeyondRepair is set if the last rebuild failed with errBeyondRepair.
 	isBeyondRepair atomic.Bool
 	// newestMark is nil until the chain has been checked against settlement.
-	newestMark atomic.Pointer[ageMark]
-	ages       *blockAges // Only the goroutine that prunes uses it.
+	newestMark  atomic.Pointer[ageMark]
+	ages        *blockAges // Only the goroutine that prunes uses it.
+	attestation *attestationFile
 
 	waiting atomic.Pointer[func()] // the callback for the next fsync
 	wake    chan struct{}          // wakes the goroutine that fsyncs
@@ -87,6 +88,7 @@ func openStore(n *node.Node, chain int) (*diskStore, *State, error) {
 		wake:  make(chan struct{}, 1),
 		jobs:  make(chan func(context.Context) error, 2),
 	}
+	d.attestation = loadAttestation(n.DataDir)
 	var state *State
 	restore := func(log *disk.Log) (err error) {
 		state, err = d.restore(log)
@@ -193,7 +195,7 @@ func (d *diskStore) start() (stop func() error) {
 	ticker := time.NewTicker(pruneInterval)
 	workers.Go(func() { d.failOnError(handleEach(ctx, d.wake, func(struct{}) error { return d.fsync() })) })
 	workers.Go(func() {
-		tick := func(time.Time) error { return d.indexAndPrune() }
+		tick := func(time.Time) error { return errors.Join(d.attestation.save(false), d.indexAndPrune()) }
 		d.failOnError(handleEach(ctx, ticker.C, tick))
 	})
 	workers.Go(func() {
@@ -343,7 +345,7 @@ func (d *diskStore) checkpointIfDue(now time.Time, s *State) {
 func (d *diskStore) writeCheckpoint(ctx context.Context, c *Checkpoint, bytesPerSecond float64) error {
 	err := disk.WriteFile(d.checkpointPath(), func(w io.Writer) error {
 		writeErr := c.Write(d.log.RateLimitedWriter(ctx, w, bytesPerSecond))
-		return errors.Join(writeErr, d.log.Sync())
+		return errors.Join(writeErr, d.log.Sync(), d.attestation.save(true))
 	})
 	if err != nil {
 		return err

@@ -48,6 +48,7 @@ func Run(ctx context.Context, n *node.Node) error {
 		peers = append(peers, verdictstore.HTTPPeer(n.Net, member))
 	}
 	return queries.Run(ctx, n, idleActor{},
+		func(ctx context.Context) error { return testify(ctx, n.Net, store) },
 		func(ctx context.Context) error { return follow(ctx, store, peers, finder.end.Load, n.Net, n.Logger) },
 		func(ctx context.Context) error { return store.KeepRepairing(ctx, peers) },
 	)

@@ -45,6 +45,8 @@ func checkElection(reports map[string]*protocol.DiskReport, reach uint64) error 
 		case report.Highest > reach:
 			return fmt.Errorf("%s has had block %d, but the best log ends with block %d, so disks were rolled back or "+
 				"have lost data; %s", name, report.Highest, reach, recoverAdvice)
+		case report.Witnessed.Height > reach:
+			return errBehind(report.Witnessed, reach)
 		case !report.IsIntact:
 			unsound = append(unsound, name)
 		}
@@ -104,8 +106,8 @@ func newElectorate(
 
 // receive must see each message before the log does, so that no vote counts with the report of an earlier incarnation.
 func (e *electorate) receive(from string, message any) {
-	if want, isQuestion := message.(*protocol.WantSettlementStatus); isQuestion && e.witnesses.hear(from, want.Seen) {
-		e.reportedAt = time.Time{} // An election may be waiting for just this node.
+	if want, isQuestion := message.(*protocol.WantSettlementStatus); isQuestion {
+		e.hearWitness(from, want.Seen, want.Attestation)
 	}
 	i := slices.IndexFunc(e.peers, func(p *peerDisk) bool { return p.name == from })
 	if i < 0 {
@@ -124,6 +126,12 @@ func (e *electorate) receive(from string, message any) {
 	}
 }
 
+func (e *electorate) hearWitness(name string, height uint64, attestation *protocol.Attestation) {
+	if e.witnesses.hear(name, height, attestation) {
+		e.reportedAt = time.Time{} // An election may be waiting for just this node.
+	}
+}
+
 // flush sends the member's report when that is due, and acts on all reports.
 func (e *electorate) flush(now time.Time) {
 	if now.Sub(e.reportedAt) < reportInterval {
@@ -134,6 +142,8 @@ func (e *electorate) flush(now time.Time) {
 	}
 	e.reportedAt = now
 	own := e.own.report(e.log)
+	e.witnesses.weighChains(own.Reach)
+	own.Witnessed = e.witnesses.furthest
 	reports := map[string]*protocol.DiskReport{e.name: own}
 	for _, p := range e.peers {
 		e.compare(p)
@@ -149,7 +159,7 @@ func (e *electorate) flush(now time.Time) {
 	hasAll := len(reports) > len(e.peers)
 	isNewNetwork := hasAll
 	for _, report := range reports {
-		isNewNetwork = isNewNetwork && report.IsEmpty
+		isNewNetwork = isNewNetwork && report.IsEmpty && report.Witnessed.Height == 0
 	}
 	isFounded := isNewNetwork && e.witnesses.check(now, 0) == nil
 	if isFounded || e.log.CaughtUp() {

@@ -58,6 +58,7 @@ type Member struct {
 	machine    *Machine
 	log        Log
 	net        protocol.Sender
+	attestor   *attestor // nil in a member that has no certificate, as in a simulation
 
 	ready       bool
 	height      uint64    // the machine's height at the last Flush

@@ -41,6 +41,10 @@ var LeaderLag = raftlog.LagLimit{RoundTrip: time.Second, Patience: 3 * time.Seco
 
 // Run runs a settlement member.
 func Run(ctx context.Context, n *node.Node) error {
+	identity, err := n.Net.Identity(n.Name)
+	if err != nil {
+		return err
+	}
 	anchorFile, err := anchor.Open(disk.OS, anchor.Path(n.AnchorDir, n.Net.Genesis.Hash(), n.Name), n.DataDir)
 	if err != nil {
 		return err
@@ -79,7 +83,10 @@ func Run(ctx context.Context, n *node.Node) error {
 		return errors.Join(err, store.Close())
 	}
 	member := NewMember(n.Net, n.Name, machine, log, n.Transport)
-	electorate := newElectorate(n.Name, peers, own, newWitnesses(&n.Net.Topology, time.Now()), log, store, n.Transport)
+	member.attestor = &attestor{network: n.Net.Genesis.Hash(), identity: identity}
+	witnesses := newWitnesses(&n.Net.Topology, member.attestor.isGenuine, time.Now())
+	electorate := newElectorate(n.Name, peers, own, witnesses, log, store, n.Transport)
+	hearOracles(n, electorate)
 	queries := query.ForMember(n.Net.Genesis, store)
 
 	queries.ProveWith(func(ctx context.Context) (uint64, error) { return findEnd(ctx, n, member) })

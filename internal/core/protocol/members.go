@@ -42,6 +42,14 @@ type DiskReport struct {
 	IsIntact    bool        `pb:"6"` // its log has lost nothing, it has its anchor, and its record lacks no block that it needs
 	IsEmpty     bool        `pb:"7"` // nothing shows that the member has ever had an entry or a block
 	SeesFork    bool        `pb:"8"` // its record differs from that of another member
+	// Witnessed passes on what the member's witnesses know, since a witness may not reach every member.
+	Witnessed Witnessed `pb:"40"`
+}
+
+// Witnessed names a block of the record that a node of another role is believed to have seen.
+type Witnessed struct {
+	Height uint64 `pb:"1"`
+	By     string `pb:"2"`
 }
 
 // WantStoredBlocks is the argument of the transfer in which a member gets the blocks for a hole in its record.

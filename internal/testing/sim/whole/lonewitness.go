@@ -1,0 +1,43 @@
+package whole
+
+import (
+	"slices"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/disk/memfs"
+)
+
+// witnessPatience is longer than restarted members wait for any witness.
+const witnessPatience = 22 * time.Second
+
+// rollBackBesideOneWitness takes the members back with their anchors, while only one chain or one oracle that runs knows
+// better. They must elect no leader until their newer disks turn up again (G35).
+func (w *world) rollBackBesideOneWitness() {
+	members, chains := w.of(config.Settlement), w.of(config.ChainRole)
+	witness := oneOf(w.random, slices.Concat(chains, w.of(config.Oracle))...)
+	w.takeSnapshot()
+	disks := w.snapshots[len(w.snapshots)-1]
+	time.Sleep(4*time.Duration(w.Genesis.SettlementBlockMs)*time.Millisecond + time.Second)
+
+	replaced := snapshot{}
+	swap := func(n *node) *memfs.FS {
+		data, home := disks[n.machine.Disk].Restart(), disks[n.machine.Home].Restart()
+		replaced[n.machine.Disk], replaced[n.machine.Home] = n.machine.Disk.FS, n.machine.Home.FS
+		n.machine.Home.FS = home
+		return data
+	}
+	victims := slices.Concat(members, chains).without(nodes{witness})
+	absence := w.inject(powerCut, slices.Concat(w.of(config.Sequencer), w.of(config.Oracle)).without(nodes{witness}))
+	rollback := w.inject(replacement("rollback with anchors", swap), victims)
+	if w.random.IntN(2) == 0 {
+		w.heal(w.inject(kill, nodes{witness}))
+	}
+	w.heal(rollback)
+	if await(witnessPatience, func() bool { return slices.ContainsFunc(members, func(n *node) bool { return n.status().Leader }) }) {
+		w.judge.violate(oneHistory, "the members have elected a leader, although %s knows later blocks", witness)
+	}
+	disks = replaced
+	w.heal(w.inject(replacement("newer disk", swap), victims))
+	w.heal(absence)
+}
