@@ -30,25 +30,19 @@ type chainMonitor struct {
 	*environment
 	keeper *bookkeeper
 
-	links    []chainLink // in the order of the genesis
-	progress []progress  // where the book stood at each recent heartbeat, oldest first
+	links     []chainLink // in the order of the genesis
+	progress  []progress  // where the book stood at each recent heartbeat, oldest first
+	firstPing uint64      // the ID of the first ping to each node
 }
 
 func newChainMonitor(env *environment, keeper *bookkeeper, seed uint64) *chainMonitor {
-	cm := &chainMonitor{environment: env, keeper: keeper}
-	firstPing := seed >> 1 // The top bit is clear, so ping IDs never overflow.
+	// The top bit is clear, so ping IDs never overflow.
+	cm := &chainMonitor{environment: env, keeper: keeper, firstPing: seed >> 1}
 	for _, c := range env.network.Genesis.Chains {
-		cm.links = append(cm.links, chainLink{name: c.Name, nextPing: firstPing, reports: make([]report, len(env.peers))})
+		cm.links = append(cm.links, chainLink{name: c.Name, reports: make([]report, len(env.peers))})
 	}
+	cm.setNodes(&env.network.Topology)
 	return cm
-}
-
-// link returns the link to the chain of that name, or nil if the name is of another node.
-func (cm *chainMonitor) link(name string) *chainLink {
-	if chain := cm.network.Genesis.ChainByName(name); chain >= 0 {
-		return &cm.links[chain]
-	}
-	return nil
 }
 
 // allKnown reports whether each chain has answered some replica.
@@ -58,8 +52,16 @@ func (cm *chainMonitor) allKnown() bool {
 
 // A chainLink holds what one replica knows of a chain.
 type chainLink struct {
-	name string
-	ack  protocol.Cursor // the furthest that the chain has reported in a LegsAck
+	name    string
+	ack     protocol.Cursor // the furthest that a node has reported in a LegsAck
+	nodes   []*nodeLink     // the chain's own node, and then its standby if it has one
+	reports []report        // the newest report of each peer, in the order of environment.peers
+}
+
+// A nodeLink holds what one replica knows of one of a chain's nodes.
+type nodeLink struct {
+	name   string
+	stream legStream // Only legStreams uses it.
 
 	nextPing   uint64         // the ID of the next ping
 	unanswered []ping         // the pings with the IDs just before nextPing, oldest first
@@ -69,8 +71,6 @@ type chainLink struct {
 	pongAt     time.Time      // when lastPong came
 	clock      clockReading   // zero if no prompt answer has come since the connection last closed
 	closedAt   time.Time      // when the chain's connection to this replica last closed
-
-	reports []report // the newest report of each peer, in the order of environment.peers
 }
 
 // A clockReading is the chain's clock as given in a prompt Pong, and the local time at which the Pong came.
@@ -101,8 +101,7 @@ type progress struct {
 func (cm *chainMonitor) ping(leading bool, openSlot func(chain int) protocol.OpenSlot) {
 	for i := range cm.links {
 		c := &cm.links[i]
-		m := &protocol.Ping{
-			ID:                c.nextPing,
+		m := protocol.Ping{
 			SentMs:            uint64(cm.now.UnixMilli()),
 			CommitCursor:      cm.keeper.book.CommitCursor(i),
 			Final:             cm.keeper.book.Final(i),
@@ -111,9 +110,13 @@ func (cm *chainMonitor) ping(leading bool, openSlot func(chain int) protocol.Ope
 			Skipped:           max(cm.keeper.book.Fence, 1) - 1,
 			Behind:            cm.keeper.mayLackSignedLegs(),
 		}
-		c.nextPing++
-		c.unanswered = append(c.unanswered[max(0, len(c.unanswered)-historyLength):], ping{cm.now, m.Final})
-		cm.host.Send(c.name, m)
+		m.Closed = cm.lastClosed(i, leading && !m.Behind)
+		for _, n := range c.nodes {
+			m.ID = n.nextPing
+			n.nextPing++
+			n.unanswered = append(n.unanswered[max(0, len(n.unanswered)-historyLength):], ping{cm.now, m.Final})
+			cm.host.Send(n.name, new(m))
+		}
 	}
 }
 
@@ -154,7 +157,7 @@ func (cm *chainMonitor) handleReport(from string, m *protocol.ChainStatusReport)
 }
 
 // handlePong measures the round trip of the ping that m answers, and forgets that ping and all earlier ones.
-func (c *chainLink) handlePong(now time.Time, m *protocol.Pong) {
+func (c *nodeLink) handlePong(now time.Time, m *protocol.Pong) {
 	oldestID := c.nextPing - uint64(len(c.unanswered))
 	i := m.ID - oldestID // An ID before oldestID wraps around, and so is out of range too.
 	if i >= uint64(len(c.unanswered)) {
@@ -177,7 +180,7 @@ func (c *chainLink) handleAck(m *protocol.LegsAck) {
 }
 
 // handleDisconnect notes that the chain's connection has closed.
-func (c *chainLink) handleDisconnect(now time.Time) {
+func (c *nodeLink) handleDisconnect(now time.Time) {
 	c.closedAt = now
 	c.clock = clockReading{} // The chain's clock may be set while the chain is down.
 }
@@ -187,7 +190,7 @@ func (c *chainLink) handleDisconnect(now time.Time) {
 //
 // ArrivalMs less DelayMs must not be ahead of the chain's clock, because the blocks before that time close for good.
 // Time that only the wall clock shows may be a suspension, or a mere step of that clock, so it counts as delay.
-func (c *chainLink) ownStatus(now time.Time) protocol.ChainStatus {
+func (c *nodeLink) ownStatus(now time.Time) protocol.ChainStatus {
 	if c.lastPong == nil {
 		return protocol.ChainStatus{}
 	}
@@ -239,17 +242,25 @@ func (c *chainLink) bestStatus(now time.Time) protocol.ChainStatus {
 // new by the local clock, and shows its age only by the chain's clock.
 func (c *chainLink) reportAgeMs(r *report, now time.Time, between func(from, to time.Time) time.Duration) uint64 {
 	ageMs := millis(between(r.at, now))
-	if c.clock.at.IsZero() {
-		return ageMs
+	// The report may be of either node, and their clocks may differ.
+	var chainMs uint64
+	for _, n := range c.nodes {
+		if nodeMs := n.clock.chainMs + millis(between(n.clock.at, now)); !n.clock.at.IsZero() && (chainMs == 0 || nodeMs < chainMs) {
+			chainMs = nodeMs
+		}
 	}
-	chainMs := c.clock.chainMs + millis(between(c.clock.at, now))
 	return max(ageMs, chainMs-min(chainMs, r.ArrivalMs))
 }
 
 // lastAlive returns the latest time at which any replica knows the chain to have been running. That is the time at
 // which the newest answered ping was sent.
 func (c *chainLink) lastAlive() time.Time {
-	alive := c.answered.sent
+	var alive time.Time
+	for _, n := range c.nodes {
+		if n.answered.sent.After(alive) {
+			alive = n.answered.sent
+		}
+	}
 	for _, r := range c.reports {
 		sent := r.at.Add(-time.Duration(r.SilentMs) * time.Millisecond)
 		if r.Known && sent.After(alive) {
@@ -259,7 +270,16 @@ func (c *chainLink) lastAlive() time.Time {
 	return alive
 }
 
-// disconnected reports whether the chain has closed its connection, and has answered no replica since.
+// disconnected reports whether each of the chain's nodes has closed its connection, and none has answered a
+// replica since.
 func (c *chainLink) disconnected() bool {
-	return !c.closedAt.IsZero() && c.lastAlive().Before(c.closedAt.Add(reportTransit))
+	var closedAt time.Time
+	for _, n := range c.nodes {
+		if !n.isGone() {
+			return false
+		} else if n.closedAt.After(closedAt) {
+			closedAt = n.closedAt
+		}
+	}
+	return c.lastAlive().Before(closedAt.Add(reportTransit))
 }

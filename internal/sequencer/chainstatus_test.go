@@ -14,22 +14,22 @@ func TestAStepOfTheOwnClockCountsAsDelayAndNotAsTheChainsTime(t *testing.T) {
 	const chainMs, step = 1_000_000, time.Hour
 	for name, learn := range map[string]func(c *chainLink, before, after time.Time){
 		"after a pong": func(c *chainLink, before, _ time.Time) {
-			c.handlePong(before, &protocol.Pong{ChainMs: chainMs})
+			c.nodes[0].handlePong(before, &protocol.Pong{ChainMs: chainMs})
 		},
 		"during a ping": func(c *chainLink, _, after time.Time) {
-			c.handlePong(after, &protocol.Pong{ChainMs: chainMs})
+			c.nodes[0].handlePong(after, &protocol.Pong{ChainMs: chainMs})
 		},
 		"after a report": func(c *chainLink, before, _ time.Time) {
 			c.reports = []report{{protocol.ChainStatus{Known: true, ArrivalMs: chainMs}, before}}
 		},
 		"between a reading of the chain's clock and a report": func(c *chainLink, before, after time.Time) {
-			c.clock = clockReading{chainMs, before}
+			c.nodes[0].clock = clockReading{chainMs, before}
 			c.reports = []report{{protocol.ChainStatus{Known: true, ArrivalMs: chainMs}, after}}
 		},
 	} {
 		before := time.Now()
 		after := clocktest.Suspend(t, before, step)
-		c := &chainLink{nextPing: 1, unanswered: []ping{{sent: before}}}
+		c := &chainLink{nodes: []*nodeLink{{nextPing: 1, unanswered: []ping{{sent: before}}}}}
 		learn(c, before, after)
 		status := c.bestStatus(after)
 		if status.ArrivalMs-status.DelayMs > chainMs || status.DelayMs < millis(step) {

@@ -13,8 +13,8 @@ const (
 	maxNewLegMessages = 16
 )
 
-// A legStream is the state of one replica's stream of legs to one chain. The leader always streams, and a follower
-// streams only while the chain pulls from the follower.
+// A legStream is the state of one replica's stream of legs to one node of a chain. The leader always streams, and a
+// follower streams only while the node pulls from the follower.
 type legStream struct {
 	streaming bool
 	streamed  protocol.Cursor // the end of the legs that have been sent
@@ -27,71 +27,87 @@ type legStreams struct {
 	keeper *bookkeeper
 	chains *chainMonitor
 
-	streams []legStream // in the order of the genesis
+	streams []legStream
 	leading bool
 }
 
-// startLeading makes a new leader send each chain the legs that the chain has not acknowledged. Waiting for the chain
+// nodes yields each node of each chain, with the chain's index.
+func (ls *legStreams) nodes(yield func(int, *nodeLink) bool) {
+	for chain := range ls.chains.links {
+		for _, n := range ls.chains.links[chain].nodes {
+			if !yield(chain, n) {
+				return
+			}
+		}
+	}
+}
+
+// startLeading makes a new leader send each node the legs that the node has not acknowledged. Waiting for the node
 // to pull would let the first receipts leave before their legs.
 func (ls *legStreams) startLeading() {
 	ls.leading = true
-	for i := range ls.streams {
-		if c := &ls.streams[i]; !c.streaming {
-			status := ls.chains.links[i].bestStatus(ls.now)
-			*c = legStream{streaming: true, streamed: acknowledged(&status)}
+	for chain, n := range ls.nodes {
+		if n.stream.streaming {
+			continue
 		}
+		link := &ls.chains.links[chain]
+		status := n.ownStatus(ls.now)
+		if len(link.nodes) == 1 || !status.Known { // Otherwise a peer's report may be of the other node.
+			status = link.bestStatus(ls.now)
+		}
+		n.stream = legStream{streaming: true, streamed: acknowledged(&status)}
 	}
 }
 
 func (ls *legStreams) stopLeading() {
 	ls.leading = false
-	for i := range ls.streams {
-		ls.streams[i].streaming = false
+	for _, n := range ls.nodes {
+		n.stream.streaming = false
 	}
 }
 
-// handlePull restarts a chain's stream at the cursor that the chain asks for, or stops a follower's stream.
+// handlePull restarts a node's stream at the cursor that the node asks for, or stops a follower's stream.
 func (ls *legStreams) handlePull(chain int, m *protocol.PullLegs) {
-	c := &ls.streams[chain]
+	n := ls.chains.links[chain].nodes[0]
 	if m.Stop {
-		c.streaming = ls.leading
+		n.stream.streaming = ls.leading
 		return
 	}
 	// No legs are sent here. The stream is marked as behind, and the next Tick sends one message. So a faulty chain
 	// cannot get legs at a higher rate by sending many pulls.
-	*c = legStream{streaming: true, streamed: m.From, behind: true}
+	n.stream = legStream{streaming: true, streamed: m.From, behind: true}
 }
 
-// streamNewLegs sends the legs that have just been decided to each chain that is not behind. If receipts are about to
-// leave, a chain with a small backlog gets all its legs too.
+// streamNewLegs sends the legs that have just been decided to each node that is not behind. If receipts are about to
+// leave, a node with a small backlog gets all its legs too.
 func (ls *legStreams) streamNewLegs(receiptsWait bool) {
-	for chain := range ls.streams {
-		behind := ls.streams[chain].behind
-		catchUpNow := behind && receiptsWait && ls.hasSmallBacklog(chain)
+	for chain, n := range ls.nodes {
+		behind := n.stream.behind
+		catchUpNow := behind && receiptsWait && ls.hasSmallBacklog(chain, n)
 		if !behind || catchUpNow {
-			ls.streamLegs(chain, maxNewLegMessages)
+			ls.streamLegs(chain, n, maxNewLegMessages)
 		}
 	}
 }
 
-// hasSmallBacklog reports whether a chain's unsent legs are so few that they can still leave before the receipts.
-func (ls *legStreams) hasSmallBacklog(chain int) bool {
-	_, bytes := ls.keeper.book.Backlog(chain, ls.streams[chain].streamed)
+// hasSmallBacklog reports whether a node's unsent legs are so few that they can still leave before the receipts.
+func (ls *legStreams) hasSmallBacklog(chain int, n *nodeLink) bool {
+	_, bytes := ls.keeper.book.Backlog(chain, n.stream.streamed)
 	return bytes <= smallBacklogBytes
 }
 
-// streamBacklogs sends one message of legs to each chain that is behind.
+// streamBacklogs sends one message of legs to each node that is behind.
 func (ls *legStreams) streamBacklogs() {
-	for chain := range ls.streams {
-		if ls.streams[chain].behind {
-			ls.streamLegs(chain, 1)
+	for chain, n := range ls.nodes {
+		if n.stream.behind {
+			ls.streamLegs(chain, n, 1)
 		}
 	}
 }
 
-// streamLegs sends a chain up to maxMessages messages of legs, and notes whether any legs are left.
-func (ls *legStreams) streamLegs(chain, maxMessages int) {
-	c := &ls.streams[chain]
+// streamLegs sends a node up to maxMessages messages of legs, and notes whether any legs are left.
+func (ls *legStreams) streamLegs(chain int, n *nodeLink, maxMessages int) {
+	c := &n.stream
 	mayStream := c.streaming && ls.Replica.CaughtUp() && !ls.keeper.hasDiverged()
 	if !mayStream || ls.keeper.book.CommitCursor(chain).Compare(c.streamed) <= 0 {
 		c.behind = false
@@ -106,7 +122,7 @@ func (ls *legStreams) streamLegs(chain, maxMessages int) {
 		legs.Basis = ls.keeper.basis
 		legs.Leading = ls.leading
 		c.streamed = legs.End()
-		ls.host.SendLegs(ls.chains.links[chain].name, legs)
+		ls.host.SendLegs(n.name, legs)
 	}
 	c.behind = ls.keeper.book.CommitCursor(chain).Compare(c.streamed) > 0
 }

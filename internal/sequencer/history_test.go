@@ -32,8 +32,8 @@ func TestAFollowerWhoseBookDiffersFromTheLeadersStops(t *testing.T) {
 	}
 	for _, r := range c.replicas {
 		c.outputs = nil
-		r.streams.streams[0].streaming, r.streams.streams[0].streamed = true, protocol.Cursor{}
-		r.streams.streamLegs(0, 1)
+		r.chains.links[0].nodes[0].stream = legStream{streaming: true}
+		r.streams.streamLegs(0, r.chains.links[0].nodes[0], 1)
 		if streams := len(c.outputs) > 0; streams == (r == follower) {
 			t.Errorf("%s streams its legs: %t", r.name, streams)
 		}

@@ -58,7 +58,7 @@ func TestNoChainIsAcceptingWhileTheLogStalls(t *testing.T) {
 func TestAWindowSaysNothingOfTheBlocksThatTheChainHasForgotten(t *testing.T) {
 	r := newRig(t)
 	r.answerPings()
-	r.chains.links[0].lastPong.Forgotten = 7
+	r.chains.links[0].nodes[0].lastPong.Forgotten = 7
 	if after := r.windows.blockWindow(0, 0).HeldAfter; after != 7 {
 		t.Fatalf("the blocks after %d count as unacknowledged, though the chain reports only on those after 7", after)
 	}
@@ -70,7 +70,7 @@ func TestNoBlockIsOpenWhileAChainHasSealedAheadOfItsClock(t *testing.T) {
 	sealed := r.network.Genesis.BlockAt(0, r.now.Add(step).UnixMilli())
 	answer := func() {
 		r.Receive(r.now, "ferrow", &protocol.Pong{
-			ID: r.chains.links[0].nextPing - 1, ChainMs: uint64(r.now.UnixMilli()), Sealed: sealed,
+			ID: r.chains.links[0].nodes[0].nextPing - 1, ChainMs: uint64(r.now.UnixMilli()), Sealed: sealed,
 		})
 	}
 	answer()
@@ -85,7 +85,7 @@ func TestNoBlockIsOpenWhileAChainHasSealedAheadOfItsClock(t *testing.T) {
 func TestNoBlockIsOpenWhileTheBookHasClosedBlocksAheadOfTheChainsClock(t *testing.T) {
 	r := newRig(t)
 	r.Receive(r.now, "ferrow", &protocol.Pong{
-		ID: r.chains.links[0].nextPing - 1, ChainMs: uint64(r.now.Add(10 * time.Second).UnixMilli()),
+		ID: r.chains.links[0].nodes[0].nextPing - 1, ChainMs: uint64(r.now.Add(10 * time.Second).UnixMilli()),
 	})
 	r.submit("a", 1, 1, 0, 1)
 	r.run(4 * heartbeatInterval)

@@ -44,6 +44,8 @@ type Ping struct {
 	Skipped promise.Sequence `pb:"7"`
 	// Behind is set while CommitCursor may leave out legs whose receipts were signed, as after a restart.
 	Behind bool `pb:"8"`
+	// Closed is a block up to which no leg will follow CommitCursor, or 0.
+	Closed promise.BlockNumber `pb:"40"`
 }
 
 // Pong answers a Ping, and all earlier Pings of the same sequencer.
@@ -57,7 +59,16 @@ type Pong struct {
 	// Forgotten is the last block whose legs the chain may no longer have in memory. It is final, and Held says nothing
 	// about it or about earlier blocks.
 	Forgotten promise.BlockNumber `pb:"6"`
+	Intent    Intent              `pb:"40"`
 }
+
+// An Intent says whether a chain's node has been asked to stop. A node of release 1 does not say.
+type Intent uint8
+
+const (
+	Staying Intent = iota + 1
+	Leaving
+)
 
 // LegsAck tells the sequencer that streams a chain's legs how far the chain has come, sooner than a Pong would.
 type LegsAck struct {

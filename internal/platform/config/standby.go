@@ -1,0 +1,34 @@
+package config
+
+import (
+	"slices"
+
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+)
+
+// ChainName returns the name of the chain that the node runs, or "" for a node of another role.
+func (n Node) ChainName() string {
+	if n.Role != ChainRole {
+		return ""
+	}
+	return genesis.ChainNameOfNode(n.Name)
+}
+
+// IsStandby reports whether the node is a chain's second node.
+func (n Node) IsStandby() bool { return n.Role == ChainRole && n.Name != n.ChainName() }
+
+// NodesOfChain returns the names of a chain's nodes. The first is always the chain's own, and its standby may follow.
+func (t *Topology) NodesOfChain(chain string) []string {
+	names := []string{chain}
+	for _, n := range t.Nodes {
+		if n.IsStandby() && n.ChainName() == chain {
+			names = append(names, n.Name)
+		}
+	}
+	return names
+}
+
+// ChainNames returns the names of the chains that have a node, in the order of the file.
+func (t *Topology) ChainNames() []string {
+	return slices.DeleteFunc(t.Names(ChainRole), func(name string) bool { return name != genesis.ChainNameOfNode(name) })
+}

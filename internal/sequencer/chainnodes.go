@@ -1,0 +1,91 @@
+package sequencer
+
+import (
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// A chain may have a standby. Both of its nodes get every ping and leg, and the chain is as well as the better of them.
+// So when one is lost, there is nothing to switch.
+
+// twinClockDelay is the delay up to which the clock of the slower of two nodes counts. It may still seal by that clock.
+const twinClockDelay = time.Second
+
+// setNodes gives each chain the nodes that the topology lists, and keeps what is known of those that stay.
+func (cm *chainMonitor) setNodes(topology *config.Topology) {
+	for i := range cm.links {
+		var nodes []*nodeLink
+		for _, name := range topology.NodesOfChain(cm.links[i].name) {
+			n := cm.node(name)
+			if n == nil {
+				n = &nodeLink{name: name, nextPing: cm.firstPing}
+			}
+			nodes = append(nodes, n)
+		}
+		cm.links[i].nodes = nodes
+	}
+}
+
+// node returns the link to the chain's node of that name, or nil if there is none.
+func (cm *chainMonitor) node(name string) *nodeLink {
+	for i := range cm.links {
+		for _, n := range cm.links[i].nodes {
+			if n.name == name {
+				return n
+			}
+		}
+	}
+	return nil
+}
+
+// lastClosed returns Ping.Closed. isDecider is set for a leader that has decided all that it inherited. It promises no
+// block that is due, even if no entry says so yet.
+func (cm *chainMonitor) lastClosed(chain int, isDecider bool) promise.BlockNumber {
+	closed := max(cm.keeper.book.FirstOpen(chain), 1) - 1
+	if link := &cm.links[chain]; isDecider && len(link.nodes) > 1 {
+		if status := link.bestStatus(cm.now); status.Known {
+			closed = max(closed, cm.network.Genesis.BlockAt(chain, int64(status.ArrivalMs-status.DelayMs)))
+		}
+	}
+	return closed
+}
+
+// isGone reports whether the node has closed its connection to this replica, and has not answered it since.
+func (c *nodeLink) isGone() bool {
+	return !c.closedAt.IsZero() && c.answered.sent.Before(c.closedAt.Add(reportTransit))
+}
+
+// ownStatus returns the status of the node that this replica reaches fastest. The time is that of the clock which is
+// further ahead, so that a block which was due never opens again when the other node becomes the faster.
+func (c *chainLink) ownStatus(now time.Time) protocol.ChainStatus {
+	best := c.nodes[0].ownStatus(now)
+	if len(c.nodes) == 1 {
+		return best
+	}
+	other := c.nodes[1].ownStatus(now)
+	if !best.Known || (other.Known && other.DelayMs < best.DelayMs) {
+		best, other = other, best
+	}
+	best.Sequence = max(best.Sequence, other.Sequence)
+	if other.Known && other.DelayMs <= millis(twinClockDelay) {
+		best.ArrivalMs = max(best.ArrivalMs, other.ArrivalMs-other.DelayMs+best.DelayMs)
+	}
+	return best
+}
+
+// A chainPeer is a node with its chain.
+type chainPeer struct {
+	*chainLink
+	*nodeLink
+}
+
+// link returns the chain's node of that name, or nil if there is none.
+func (cm *chainMonitor) link(name string) *chainPeer {
+	if n := cm.node(name); n != nil {
+		return &chainPeer{&cm.links[cm.network.Genesis.ChainOfNode(name)], n}
+	}
+	return nil
+}
