@@ -107,7 +107,7 @@ func newElectorate(
 // receive must see each message before the log does, so that no vote counts with the report of an earlier incarnation.
 func (e *electorate) receive(from string, message any) {
 	if want, isQuestion := message.(*protocol.WantSettlementStatus); isQuestion {
-		e.hearWitness(from, want.Seen, want.Attestation)
+		e.hearWitness(from, want.Seen, nil)
 	}
 	i := slices.IndexFunc(e.peers, func(p *peerDisk) bool { return p.name == from })
 	if i < 0 {

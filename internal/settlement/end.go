@@ -85,11 +85,6 @@ func (m *Member) answerWantStatus(
 ) *protocol.SettlementStatus {
 	m.takeEraRequest(asker, want.Eras)
 	status := m.status(want)
-	if m.attestor != nil && !slices.Contains(m.sequencers, asker) {
-		if want.Attestation == nil || want.Attestation.Height < status.Height {
-			status.Attestation = m.attestor.attest(status.Height)
-		}
-	}
 	switch p := m.proofs[asker]; {
 	case p == nil || now.Sub(p.began) > query.ProofTimeout:
 	case status.Height >= p.end:

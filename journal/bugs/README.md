@@ -8,7 +8,7 @@ Many from 175 on were caused by an earlier fix, or were left over by one. The nu
 A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
 [known issues](../../docs/known-issues.md) say what remains of the others. `go test ./docs -rewrite` writes this index.
 
-Of 517 bugs, 463 are fixed, 13 are limits, 33 are partly fixed and 8 are open.
+Of 517 bugs, 463 are fixed, 14 are limits, 32 are partly fixed and 8 are open.
 
 | number | bug | state |
 | --- | --- | --- |
@@ -514,7 +514,7 @@ Of 517 bugs, 463 are fixed, 13 are limits, 33 are partly fixed and 8 are open.
 | 500 | [Commands that edit network.toml erase the operator's comments](500-edits-erase-comments.md) | fixed |
 | 520 | [With a long timeout, a candidate between regions undoes its own election](520-candidate-undoes-its-own-election.md) | fixed |
 | 521 | [A replica on an empty disk that lists only itself leads alone](521-lone-replica-on-an-empty-disk.md) | fixed |
-| 522 | [Members that go back with their anchors fork the record, although other nodes know better](522-members-go-back-with-their-anchors.md) | partly fixed |
+| 522 | [Members that go back with their anchors fork the record, although other nodes know better](522-members-go-back-with-their-anchors.md) | limit |
 | 540 | [A member of a new Raft group that loses its checkpoint replays its log from the genesis](540-new-group-replays-from-the-genesis.md) | fixed |
 | 541 | [A member on a new machine, whose file lists no other member, founds a second record](541-lone-member-founds-a-second-record.md) | fixed |
 | 600 | [A member whose record is cut short while it runs can call a verdict `pruned`](600-damaged-member-calls-a-verdict-pruned.md) | fixed |

@@ -8,7 +8,8 @@ import (
 // Sign returns this identity's certificate, and its signature of text. The text must begin with words that name its
 // purpose, so that it cannot be taken for a part of a TLS handshake, which the same key signs.
 func (id *Identity) Sign(text []byte) (certificate, signature []byte) {
-	return id.certificate.Certificate[0], ed25519.Sign(id.certificate.PrivateKey.(ed25519.PrivateKey), text)
+	own := &id.current().certificate
+	return own.Certificate[0], ed25519.Sign(own.PrivateKey.(ed25519.PrivateKey), text)
 }
 
 // SignerOf checks the results of another node's Sign, and returns that node.
