@@ -1,6 +1,7 @@
 package record
 
 import (
+	"bytes"
 	"crypto/ecdsa"
 	"math/big"
 	"math/rand/v2"
@@ -52,10 +53,17 @@ const (
 	RetireSigner
 	// StartRelease puts the genesis.Release in force whose number is the amount.
 	StartRelease
+	// AddChain, SetChain and RemoveChain take ChainTerms.
+	AddChain
+	SetChain
+	RemoveChain
 )
 
-// An OperatorTx is an operator transaction: a signed deposit, withdrawal or change of signers. Nonces count the
-// operator transactions that took effect, from 0, so none can be replayed.
+// ConcernsChain reports whether operator transactions of a kind take ChainTerms.
+func (k OperatorTxKind) ConcernsChain() bool { return k >= AddChain && k <= RemoveChain }
+
+// An OperatorTx is an operator transaction: a signed deposit, withdrawal, or change of signers or chains. Nonces count
+// the operator transactions that took effect, from 0, so none can be replayed.
 type OperatorTx struct {
 	Kind      OperatorTxKind
 	Nonce     uint64
@@ -64,7 +72,8 @@ type OperatorTx struct {
 	Signature [65]byte // of Digest: r ‖ s ‖ v, with low s, and v 0 or 1
 	// Tag tells apart two commands that chose the same nonce for equal transactions, of which only one takes effect.
 	// Each command draws its own. A transaction without a tag counts as done if an equal one is, whatever its tag.
-	Tag uint64 `rlp:"optional"`
+	Tag   uint64      `rlp:"optional"`
+	Chain *ChainTerms `rlp:"optional,nil"`
 }
 
 // NewTag draws the tag of a command. It is never 0.
@@ -100,6 +109,9 @@ func (tx *OperatorTx) Digest(genesis common.Hash) common.Hash {
 	if tx.Tag != 0 {
 		fields = append(fields, tx.Tag)
 	}
+	if tx.Chain != nil {
+		fields = append(fields, tx.Chain)
+	}
 	return crypto.Keccak256Hash(Encode(fields))
 }
 
@@ -107,7 +119,8 @@ func (tx *OperatorTx) Digest(genesis common.Hash) common.Hash {
 func (tx *OperatorTx) Repeats(earlier *OperatorTx) bool {
 	sameEffect := tx.Kind == earlier.Kind && tx.Amount == earlier.Amount && tx.Signer == earlier.Signer
 	sameCommand := tx.Tag == earlier.Tag || tx.Tag == 0
-	return tx.Nonce == earlier.Nonce && sameEffect && sameCommand
+	sameChain := bytes.Equal(Encode(tx.Chain), Encode(earlier.Chain))
+	return tx.Nonce == earlier.Nonce && sameEffect && sameChain && sameCommand
 }
 
 // Sign sets tx's signature.

@@ -5,7 +5,7 @@
 // do so through a follower. hold.go holds withdrawals back while promises may be missing from the record. machine.go is
 // the replicated state machine, which turns entries into pending blocks. blockwriter.go encodes, judges and stores
 // those blocks, off the event loop.
-// eras.go issues the sequencers' eras, and carries out overrides.
+// chains.go follows the list of chains. eras.go issues the sequencers' eras, and carries out overrides.
 // end.go finds out whether the member is current, and actionapi.go accepts actions from clients.
 // Machine and Member are pure, and run.go gives them a disk, a network and a verdictstore.Store.
 // election.go decides when the members' disks allow an election, and owndisk.go describes this member's.
@@ -60,6 +60,7 @@ type entry struct {
 	EndBlockMs uint64                // If it is not 0, the open block ends after this entry, and this is its time.
 	Resume     *resumption           `rlp:"optional,nil"` // An entry that has it has nothing else.
 	Eras       []protocol.EraRequest `rlp:"optional"`
+	Registry   *genesis.Registry     `rlp:"optional,nil"`
 }
 
 // statements holds consecutive statements of the promise log, from sequence number First on. It is a
@@ -102,6 +103,8 @@ type BlockWriter interface {
 	FetchDurable(height uint64) error
 	// SettlementStatus returns the status after the last block that was written, with all its inclusions.
 	SettlementStatus() *protocol.SettlementStatus
+	// Registry returns the list of chains after that block.
+	Registry() *genesis.Registry
 }
 
 // A Machine is settlement's replicated state machine. It holds the end of the record, and the open settlement block,
@@ -129,6 +132,8 @@ type state struct {
 	Chains         []chainEnd
 	Basis          protocol.Basis `rlp:"optional"` // the latest that came with an accepted statement
 	Eras           protocol.Eras  `rlp:"optional"`
+	// Registry is nil while the chains are those of the genesis.
+	Registry *genesis.Registry `rlp:"optional,nil"`
 }
 
 // A chainEnd is a chain's last accepted block, and the pieces of its next block that have arrived so far.
@@ -144,13 +149,9 @@ func NewMachine(g *genesis.Genesis, writer BlockWriter) *Machine {
 		genesis: g,
 		writer:  writer,
 		actions: map[common.Hash]bool{},
-		taken:   make([]uint64, len(g.Chains)),
 	}
 	m.state = state{Version: formatVersion, TimeMs: uint64(g.TimeMs), Open: record.Body{First: 1}}
-	for chain := range g.Chains {
-		header := protocol.StartHeader(g, chain)
-		m.Chains = append(m.Chains, chainEnd{Number: header.Number, Hash: header.Hash(g)})
-	}
+	m.adopt(nil)
 	m.Eras = firstEras(g)
 	return m
 }
@@ -190,6 +191,9 @@ func (m *Machine) Apply(at raftlog.EntryID, data []byte) {
 	}
 	for i := range e.Eras {
 		m.Eras, _ = m.erasAfter(&e.Eras[i])
+	}
+	if e.Registry != nil {
+		m.adopt(e.Registry)
 	}
 	if e.EndBlockMs > 0 {
 		m.endBlock(e.EndBlockMs)
@@ -255,7 +259,7 @@ func (end *chainEnd) bytesReceived(header *protocol.Header) uint64 {
 // piece moves the rollup block into the open block, provided that its hashes match its header.
 func (m *Machine) takePiece(p *piece) {
 	chain := m.genesis.ChainByID(p.Header.ChainID)
-	if chain < 0 || !m.roomForRollups() {
+	if chain < 0 || m.genesis.Chains[chain].HasLeft() || !m.roomForRollups() {
 		return
 	}
 	end := &m.Chains[chain]
@@ -340,7 +344,7 @@ func (m *Machine) Restore(r *checkpoint.Reader) (install func(), err error) {
 		s.Version = formatVersion
 		s.skipUncountedEras()
 	}
-	if s.Version < formatVersion || s.Version > latestVersion || len(s.Chains) != len(m.genesis.Chains) {
+	if s.Version < formatVersion || s.Version > latestVersion || len(s.Chains) != len(m.genesis.Founding().With(s.Registry).Chains) {
 		return nil, fmt.Errorf(
 			"settlement's checkpoint has version %d and %d chains; run the version and genesis that wrote it",
 			s.Version,
@@ -359,7 +363,8 @@ func (m *Machine) Restore(r *checkpoint.Reader) (install func(), err error) {
 
 // install replaces the state with one at the end of a later block.
 func (m *Machine) install(s state) {
-	m.state = s
+	m.state, m.genesis = s, m.genesis.Founding()
+	m.adopt(s.Registry)
 	clear(m.taken)
 	clear(m.actions)
 	m.noteBlockEnd()

@@ -99,7 +99,6 @@ func NewMember(network *config.Network, name string, machine *Machine, log Log, 
 		net:        net,
 		detours:    map[string]detour{},
 		proofs:     map[string]*proof{},
-		posted:     make([][]record.Rollup, len(network.Genesis.Chains)),
 	}
 }
 
@@ -191,7 +190,7 @@ func (m *Member) poll(now time.Time) {
 	m.pollAt = now.Add(pollInterval)
 	m.polls++
 	// An answer's Jump is relative to the number that was asked for, so that number must be committed.
-	want := &protocol.WantStatements{From: m.machine.next(), WithEnd: m.machine.writer.SettlementStatus().Withdrawing}
+	want := &protocol.WantStatements{From: m.machine.next(), WithEnd: m.needsPromiseLogEnd()}
 	m.askForStatements(now, m.sequencers[m.polls%len(m.sequencers)], want)
 }
 
@@ -204,7 +203,7 @@ func (m *Member) blockTime() time.Duration {
 func (m *Member) propose(now time.Time, applied uint64) {
 	mayEndBlock := m.height < applied+maxUnappliedBlocks
 	endsBlock := mayEndBlock && !now.Before(m.nextBlockAt)
-	e := entry{Version: entryVersion, Pieces: m.nextPieces(endsBlock), Eras: m.eraRequests}
+	e := entry{Version: entryVersion, Pieces: m.nextPieces(endsBlock), Eras: m.eraRequests, Registry: m.newRegistry()}
 	m.eraRequests = nil
 	if s := m.statements; s != nil {
 		if first, count, run := m.machine.acceptableStatements(s); count > 0 || m.machine.mayJump(s) {
@@ -215,8 +214,8 @@ func (m *Member) propose(now time.Time, applied uint64) {
 			m.pollAt = now
 		}
 	}
-	if endsBlock && m.mustHoldWithdrawals() {
-		e.Actions = [][]byte{[]byte(record.Hold)}
+	if endsBlock {
+		e.Actions = m.ownActions()
 	}
 	// Actions cost the writer signature checks, and a slow writer holds up blocks. So they wait until it has been
 	// idle. It need not be idle now: with slow commits, each entry follows one that has just given it a block.
@@ -233,7 +232,7 @@ func (m *Member) propose(now time.Time, applied uint64) {
 		m.nextBlockAt = m.nextBlockAt.Add(m.blockTime())
 	}
 	hasStatements := len(e.Statements.Data) > 0 || e.Statements.Jump
-	hasContent := hasStatements || len(e.Pieces) > 0 || len(e.Actions) > 0 || len(e.Eras) > 0
+	hasContent := hasStatements || len(e.Pieces) > 0 || len(e.Actions) > 0 || len(e.Eras) > 0 || e.Registry != nil
 	if hasContent || e.EndBlockMs > 0 {
 		m.proposedAt = now
 		m.proposedStatements = hasStatements
@@ -263,17 +262,19 @@ func (m *Member) takeStatements(answer *protocol.Statements) {
 
 // takePost queues the blocks that continue the posting chain, up to what one settlement block holds.
 func (m *Member) takePost(from string, post *protocol.PostBlocks) {
-	chain := m.genesis.ChainByName(from)
-	if chain < 0 {
+	g := m.machine.genesis
+	chain := g.ChainByName(from)
+	if chain < 0 || g.Chains[chain].HasLeft() {
 		return
 	}
+	m.posted = extended(m.posted, len(g.Chains))
 	queue, end := m.waiting(chain), m.machine.Chains[chain]
 	if n := len(queue); n > 0 {
-		end = chainEnd{Number: queue[n-1].Header.Number, Hash: queue[n-1].Header.Hash(m.genesis)}
+		end = chainEnd{Number: queue[n-1].Header.Number, Hash: queue[n-1].Header.Hash(g)}
 	}
 	size := bytesOf(queue)
 	for _, b := range post.Blocks {
-		if !end.isParentOf(&b.Header) || b.Header.ChainID != m.genesis.Chains[chain].ChainID {
+		if !end.isParentOf(&b.Header) || b.Header.ChainID != g.Chains[chain].ChainID {
 			continue
 		}
 		r := record.Rollup{Header: b.Header, Hashes: record.Flatten(b.Hashes)}
@@ -282,7 +283,7 @@ func (m *Member) takePost(from string, post *protocol.PostBlocks) {
 		}
 		queue = append(queue, r)
 		size += len(r.Hashes)
-		end = chainEnd{Number: b.Header.Number, Hash: b.Header.Hash(m.genesis)}
+		end = chainEnd{Number: b.Header.Number, Hash: b.Header.Hash(g)}
 	}
 	m.posted[chain] = queue
 }
@@ -309,7 +310,7 @@ func bytesOf(blocks []record.Rollup) (size int) {
 // up no other chain, the chain that has the least in the open block goes next. And each chain keeps to an equal share,
 // which leaves room for those that post later, until the entry that ends the block takes whatever is left.
 func (m *Member) nextPieces(endsBlock bool) (pieces []piece) {
-	if !m.machine.roomForRollups() {
+	if len(m.posted) == 0 || !m.machine.roomForRollups() {
 		return nil
 	}
 	backlog := 0
@@ -358,7 +359,8 @@ func (m *Member) status(want *protocol.WantSettlementStatus) *protocol.Settlemen
 	status.Accepted = m.machine.next() - 1
 	status.Basis = m.machine.Basis
 	status.Eras = m.machine.Eras
-	status.Chains = slices.Clone(status.Chains)
+	// An override closes only the chains that the machine has, so no other may get promises.
+	status.Chains = slices.Clone(status.Chains[:min(len(status.Chains), len(m.machine.Chains))])
 	for chain := range status.Chains {
 		c := &status.Chains[chain]
 		c.Accepted, c.AcceptedHash = m.machine.Chains[chain].Number, m.machine.Chains[chain].Hash

@@ -33,6 +33,7 @@ func must(t *testing.T, err error) {
 
 // A rig is a member whose log, block writer and network are in memory.
 type rig struct {
+	registry genesis.Registry
 	*Member
 	now           time.Time
 	leading       bool
@@ -84,6 +85,7 @@ func (r *rig) Send(_ string, message any)                   { r.sent = append(r.
 func (r *rig) SkipTo(uint64)                                {}
 func (r *rig) WaitDurable(uint64) error                     { return nil }
 func (r *rig) FetchDurable(uint64) error                    { return nil }
+func (r *rig) Registry() *genesis.Registry                  { return &r.registry }
 func (r *rig) SettlementStatus() *protocol.SettlementStatus { return &r.status }
 
 func (r *rig) WriteBlock(block *PendingBlock) {

@@ -75,6 +75,7 @@ func (p pendingBlocks) WriteBlock(block *PendingBlock)             { p[block.Num
 func (pendingBlocks) SkipTo(uint64)                                {}
 func (pendingBlocks) WaitDurable(uint64) error                     { return nil }
 func (pendingBlocks) FetchDurable(uint64) error                    { return nil }
+func (pendingBlocks) Registry() *genesis.Registry                  { return nil }
 func (pendingBlocks) SettlementStatus() *protocol.SettlementStatus { return nil }
 
 // ReadLog reads the log in a member's data directory, and changes nothing there.
@@ -165,6 +166,7 @@ type Founding struct {
 // Write durably writes the log of one of the group's members into dir.
 func (f *Founding) Write(fsys disk.FS, dir string) error {
 	m := NewMachine(f.Genesis, pendingBlocks{})
+	m.adopt(f.End.Registry)
 	m.Height, m.Open.First = f.End.Height, f.End.Recorded+1
 	for chain, final := range f.End.SettlementStatus().Chains {
 		m.Chains[chain] = chainEnd{Number: final.Final, Hash: final.FinalHash}

@@ -36,13 +36,17 @@ func (g *Genesis) Mistakes() error {
 	p.require(!g.MaxPenalty.IsZero(), "set maxPenalty above 0, in wei, or no broken promise is ever paid")
 	_, fundsNobody := g.Alloc[common.Address{}]
 	p.require(!fundsNobody, "remove the zero address from alloc: nobody has its key")
-	for _, c := range g.Chains {
-		p.require(chainName.MatchString(c.Name), "change the chain's name %q to up to 63 letters, digits, - and _", c.Name)
-		p.require(c.BaseFee > 0, "set %s's baseFee above 0, in wei, because penalties and prices are multiples of it", c.Name)
-		p.require(g.pricesFit(&c), "lower %s's baseFee, backlogSurcharge or recipientSurcharge, so that prices stay below 2^63 wei",
-			c.Name)
+	for i := range g.Chains {
+		g.findChainMistakes(&p, &g.Chains[i])
 	}
 	return errors.Join(p...)
+}
+
+func (g *Genesis) findChainMistakes(p *problems, c *Chain) {
+	p.require(chainName.MatchString(c.Name), "change the chain's name %q to up to 63 letters, digits, - and _", c.Name)
+	p.require(c.BaseFee > 0, "set %s's baseFee above 0, in wei, because penalties and prices are multiples of it", c.Name)
+	p.require(g.pricesFit(c), "lower %s's baseFee, backlogSurcharge or recipientSurcharge, so that prices stay below 2^63 wei",
+		c.Name)
 }
 
 func (g *Genesis) pricesFit(c *Chain) bool {

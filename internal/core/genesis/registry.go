@@ -1,5 +1,13 @@
 package genesis
 
+import (
+	"io"
+
+	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/keelhaul/keelhaul/internal/core/protobuf"
+)
+
 // A Registry is a network's list of chains after some settlement block. Operator transactions in the record change it.
 // The list only grows: a chain keeps its index, name and ID for ever, also after it has left. Nobody changes a Registry
 // that exists.
@@ -7,6 +15,18 @@ type Registry struct {
 	// Version counts the changes since the genesis, whose list has version 0.
 	Version uint64  `json:"version" pb:"1"`
 	Chains  []Chain `json:"chains" pb:"2"`
+}
+
+// EncodeRLP stores a Registry as the bytes of its message, so that a chain can gain parameters.
+func (r *Registry) EncodeRLP(w io.Writer) error { return rlp.Encode(w, [][]byte{protobuf.Encode(r)}) }
+
+// DecodeRLP reads what EncodeRLP wrote.
+func (r *Registry) DecodeRLP(in *rlp.Stream) error {
+	var encoded [1][]byte
+	if err := in.Decode(&encoded); err != nil {
+		return err
+	}
+	return protobuf.Decode(encoded[0], r)
 }
 
 // Registry returns the chains of g.

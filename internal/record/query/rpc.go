@@ -31,6 +31,7 @@ func (q *Service) Methods() jsonrpc.Methods {
 		"keelhaul_getFullPages":       q.getFullPages,
 		"keelhaul_getBalance":         q.getBalance,
 		"keelhaul_collateral":         q.collateral,
+		"keelhaul_getChains":          q.getChains,
 		"keelhaul_getSigners":         q.getSigners,
 		"keelhaul_getRetiredSigners":  q.getRetiredSigners,
 		"keelhaul_getSettlementBlock": q.getSettlementBlock,
@@ -138,6 +139,13 @@ func (q *Service) collateral(ctx context.Context, p jsonrpc.Params) (any, error)
 			"settlementHash":  s.Hash,
 		}, nil
 	})
+}
+
+func (q *Service) getChains(ctx context.Context, p jsonrpc.Params) (any, error) {
+	if err := p.Bind(); err != nil {
+		return nil, err
+	}
+	return q.answerIfCurrent(ctx, func(s *rules.State) (any, error) { return s.Rules().Registry(), nil })
 }
 
 func (q *Service) getSigners(ctx context.Context, p jsonrpc.Params) (any, error) {

@@ -151,6 +151,8 @@ func (s *State) checkOperatorTx(tx *record.OperatorTx) (done bool, err error) {
 	amountInRange := !tx.Amount.IsZero() && !tx.Amount.Gt(&ledger.MaxAmount)
 	isActiveSigner := i >= 0 && s.Signers[i].LastDeadline == active
 	switch {
+	case tx.Kind.ConcernsChain() || tx.Chain != nil:
+		err = s.checkChainTx(tx)
 	case tx.Kind == record.StartRelease:
 		err = s.checkStartRelease(tx)
 	case tx.Kind > record.StartRelease:
@@ -250,6 +252,8 @@ func (a *blockApplier) applyConflict(by issuer, conflict *record.Conflict) {
 func (a *blockApplier) applyOperatorTx(tx *record.OperatorTx) {
 	a.OperatorTxs = append(a.OperatorTxs, *tx)
 	switch tx.Kind {
+	case record.AddChain, record.SetChain, record.RemoveChain:
+		a.applyChainTx(tx)
 	case record.DepositEscrow:
 		a.Ledger.DepositEscrow(tx.Amount)
 	case record.DepositBond:

@@ -57,10 +57,11 @@ func (s *State) ApplyBlock(b *record.Block, history History) (*record.BlockVerdi
 	for _, encoded := range b.Actions {
 		a.applyAction(encoded) // step 3
 	}
-	a.judgeOpen()         // step 4, the untracked promises
-	a.judgeTracked()      // step 4, the tracked promises
-	a.dropStatedRollups() // step 4, the blocks that await statements no longer
-	a.carryOutSlashes()   // step 5
+	a.judgeOpen()           // step 4, the untracked promises
+	a.judgeTracked()        // step 4, the tracked promises
+	a.dropStatedRollups()   // step 4, the blocks that await statements no longer
+	a.removeSettledChains() // step 4, the closed chains
+	a.carryOutSlashes()     // step 5
 	if !b.HoldsWithdrawals() {
 		s.Ledger.Withdraw(s.Height) // step 6
 	}

@@ -5,6 +5,7 @@
 //   - state.go has the State, its checkpoint, and the two limits that the section defines first.
 //   - apply.go has ApplyBlock, which runs steps 1 to 7, and the code of all steps but step 3.
 //   - actions.go has step 3: claims, conflicts and operator transactions.
+//   - chains.go adds, changes and removes chains, in steps 3 and 4.
 //   - evidence.go looks legs and statements up in the record, for steps 3 and 4 and for queries.
 //   - successor.go judges a predecessor's receipts, by the inheritance that bequeath.go makes; see docs/recovery.md.
 //
@@ -88,7 +89,7 @@ type savedState struct {
 	Hash     common.Hash      // the hash of that block
 	Digest   common.Hash      // the digest of step 7 after that block
 	Recorded promise.Sequence // the last sequence number that the record's statements have passed
-	Chains   []chainTip       // in the order of the genesis
+	Chains   []chainTip       // in the order of the registry
 	Ledger   *ledger.Ledger
 
 	// Open holds the open promises that are untracked (step 4), by sequence number. Each is encoded as its sequence
@@ -110,6 +111,9 @@ type savedState struct {
 	// this network has judged broken. Only a successor has them.
 	Funds       []uint256.Int    `rlp:"optional"`
 	OldPayments []record.Verdict `rlp:"optional"`
+
+	// Registry is nil while the chains are those of the genesis.
+	Registry *genesis.Registry `rlp:"optional,nil"`
 }
 
 // A Tally counts promises since the genesis.
@@ -176,6 +180,7 @@ const active = math.MaxUint64
 
 // NewState returns the state at block 0.
 func NewState(g *genesis.Genesis) *State {
+	g = g.Founding()
 	s := savedState{Genesis: g.Hash(), Hash: g.Hash(), Digest: g.Hash(), Ledger: ledger.New(*g.Escrow, *g.Bond)}
 	for chain := range g.Chains {
 		s.Chains = append(s.Chains, chainTip{Final: record.Rollup{Header: protocol.StartHeader(g, chain)}})
@@ -193,7 +198,7 @@ func NewState(g *genesis.Genesis) *State {
 // newState builds a State, with its indexes, from what a checkpoint holds.
 func newState(g *genesis.Genesis, from savedState, slashed []common.Hash) *State {
 	s := &State{
-		savedState: from, genesis: g, domain: g.Domain(), lookback: LookbackBlocks(g),
+		savedState: from, genesis: g.With(from.Registry), domain: g.Domain(), lookback: LookbackBlocks(g),
 		tracked: map[common.Hash]*trackedPromise{}, slashed: map[common.Hash]struct{}{},
 	}
 	for _, t := range s.Tracked {
@@ -246,7 +251,8 @@ func Restore(g *genesis.Genesis, encoded []byte) (*State, error) {
 	if err := rlp.DecodeBytes(encoded[1:], &c); err != nil {
 		return nil, fmt.Errorf("%w: checkpoint: %w", record.ErrDamaged, err)
 	}
-	if c.State.Genesis != g.Hash() || len(c.State.Chains) != len(g.Chains) {
+	g = g.Founding()
+	if c.State.Genesis != g.Hash() || len(c.State.Chains) != len(g.With(c.State.Registry).Chains) {
 		return nil, fmt.Errorf("%w: the checkpoint is of another network", record.ErrForeign)
 	}
 	c.State.Ledger.Restore(c.Accounts)
@@ -267,6 +273,7 @@ func HeightOf(encoded []byte) uint64 {
 func (s *State) SettlementStatus() *protocol.SettlementStatus {
 	backing := s.Ledger.Backing()
 	status := &protocol.SettlementStatus{Height: s.Height, Escrow: &backing, Recorded: s.Recorded, Release: s.Release()}
+	status.RegistryVersion = s.genesis.RegistryVersion
 	status.Withdrawing = len(s.Ledger.Withdrawals) > 0
 	for i := range s.Chains {
 		header := &s.Chains[i].Final.Header

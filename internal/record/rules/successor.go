@@ -163,7 +163,7 @@ func (s *State) missedInEstate(by issuer, p *promise.Promise) (legs uint16, isKn
 	isKnown = true
 	for i := range p.Legs {
 		isKept, hasSurvived := false, true
-		if chain := s.genesis.ChainByID(p.Legs[i].ChainID); chain >= 0 {
+		if chain := s.genesis.ChainByID(p.Legs[i].ChainID); chain >= 0 && chain < len(s.estates[by-1].Chains) {
 			isKept, hasSurvived = s.estates[by-1].Chains[chain].Keeps(&p.Legs[i])
 		}
 		if hasSurvived && !isKept {

@@ -77,6 +77,7 @@ type Store struct {
 	OnFarBehind func()
 
 	genesis     *genesis.Genesis
+	learnChains func(*genesis.Registry)
 	dir         string
 	log         *slog.Logger
 	blocks      *recordstore.Store
@@ -96,6 +97,7 @@ type Store struct {
 // A Head describes a Store after one block. A Head never changes, and reading it takes no lock.
 type Head struct {
 	*protocol.SettlementStatus
+	Rules        *genesis.Genesis // with the chains after this block
 	Hash, Digest common.Hash
 	rules.Tally
 	Collateral ledger.Totals
@@ -104,7 +106,7 @@ type Head struct {
 }
 
 func headOf(s *rules.State) *Head {
-	return &Head{s.SettlementStatus(), s.Hash, s.Digest, s.Tally, s.Ledger.Totals, make(chan struct{}), time.Now()}
+	return &Head{s.SettlementStatus(), s.Rules(), s.Hash, s.Digest, s.Tally, s.Ledger.Totals, make(chan struct{}), time.Now()}
 }
 
 // Open opens the Store of the named node in dir. After damage the Store may be Repairing, with its Head at the genesis.
@@ -115,7 +117,7 @@ func Open(ctx context.Context, network *config.Network, name, dir string, log *s
 	} else if len(marks) > 0 {
 		return nil, fmt.Errorf("%s: %w", dir, ErrFork)
 	}
-	s = &Store{genesis: network.Genesis, dir: dir, log: log}
+	s = &Store{genesis: network.Genesis, learnChains: network.LearnChains, dir: dir, log: log}
 	s.head.Store(headOf(rules.NewState(s.genesis)))
 	if _, err := readCheckpoint(disk.OS, s.genesis, dir); err != nil { // Nothing is changed before both parts are understood.
 		return nil, err
@@ -192,6 +194,7 @@ func (s *Store) publishHead() error {
 			return err
 		}
 	}
+	s.learnChains(s.state.Registry)
 	close(s.head.Swap(headOf(s.state)).Superseded)
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	shell "github.com/keelhaul/keelhaul/internal/platform/node"
 	"github.com/keelhaul/keelhaul/internal/record"
@@ -56,6 +57,8 @@ func (m *memberNode) WriteBlock(block *settlement.PendingBlock) {
 func (m *memberNode) SkipTo(height uint64) { m.height = height }
 
 func (m *memberNode) SettlementStatus() *protocol.SettlementStatus { return m.status }
+
+func (m *memberNode) Registry() *genesis.Registry { return m.state.Rules().Registry() }
 
 func (m *memberNode) WaitDurable(height uint64) error {
 	if m.state.Height < height {

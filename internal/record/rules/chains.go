@@ -1,0 +1,91 @@
+package rules
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/core/wire"
+	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// Rules returns the network's rules, with the chains that it has after the state's block.
+func (s *State) Rules() *genesis.Genesis { return s.genesis }
+
+// checkChainTx returns a refusal unless an operator transaction about a chain can take effect. That does not depend on
+// the time.
+func (s *State) checkChainTx(tx *record.OperatorTx) error {
+	if _, err := s.rulesAfter(tx, s.genesis.TimeMs); err != nil {
+		return refusal.Malformed.Because("%v", err)
+	}
+	return nil
+}
+
+// rulesAfter returns the rules as an operator transaction about a chain leaves them, in a block of the given time.
+func (s *State) rulesAfter(tx *record.OperatorTx, timeMs int64) (*genesis.Genesis, error) {
+	g, terms := s.genesis, tx.Chain
+	switch {
+	case s.Release() < genesis.Release2:
+		return nil, errors.New("the chains cannot change until every node is upgraded; then run keelhaul admin finish-upgrade")
+	case terms == nil || !tx.Kind.ConcernsChain():
+		return nil, errors.New("an operator transaction names a chain if, and only if, it adds, changes or removes one")
+	case tx.Kind == record.AddChain:
+		return g.AddChain(terms.Chain(), timeMs)
+	}
+	chain, err := g.OpenChain(terms.Name)
+	if err != nil {
+		return nil, err
+	}
+	if tx.Kind == record.RemoveChain {
+		return g.CloseChain(chain, s.Height)
+	}
+	c := &g.Chains[chain]
+	return g.SetChain(chain, cmp.Or(terms.GasLimit, c.GasLimit), *cmp.Or(terms.FeeRecipient, &c.FeeRecipient), timeMs)
+}
+
+// applyChainTx gives effect to a checked operator transaction about a chain.
+func (a *blockApplier) applyChainTx(tx *record.OperatorTx) {
+	if next, err := a.rulesAfter(tx, int64(a.block.TimeMs)); err == nil {
+		a.setRules(next)
+	}
+}
+
+// setRules changes the list of chains, and starts to follow each new one.
+func (s *State) setRules(g *genesis.Genesis) {
+	s.genesis, s.Registry = g, g.Registry()
+	for chain := len(s.Chains); chain < len(g.Chains); chain++ {
+		s.Chains = append(s.Chains, chainTip{Final: record.Rollup{Header: protocol.StartHeader(g, chain)}})
+	}
+}
+
+// removeSettledChains is the last part of step 4. A closed chain leaves once the block says that all its promises are in
+// the record, and none of them awaits a verdict.
+func (a *blockApplier) removeSettledChains() {
+	completeAt := a.block.CompleteAt()
+	for chain, c := range a.genesis.Running {
+		if c.IsLeaving() && c.ClosedAt <= completeAt && !a.hasPendingLeg(c) {
+			a.setRules(a.genesis.RemoveChain(chain, a.Height))
+		}
+	}
+}
+
+// hasPendingLeg reports whether a promise that awaits its verdict has a leg on a closed chain. It leaves out a deadline
+// that no honest sequencer can have given, which might never come.
+func (s *State) hasPendingLeg(c *genesis.Chain) bool {
+	isOnChain := func(leg promise.Leg) bool { return leg.ChainID == c.ChainID }
+	var p promise.Promise
+	for in := (wire.Reader{Rest: s.Open}); in.More(); {
+		sequence, _ := promise.Sequence(in.Uint()), in.Uint()
+		if in.Statement(&p, sequence); slices.ContainsFunc(p.Legs, isOnChain) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(s.Tracked, func(t *trackedPromise) bool {
+		isDueSoon := t.Promise.Deadline <= c.ClosedAt+s.lookback
+		return t.Verdict.JudgedAt == 0 && isDueSoon && slices.ContainsFunc(t.Promise.Legs, isOnChain)
+	})
+}
