@@ -1,6 +1,6 @@
-// Package chain simulates one rollup. A chain is a deterministic block producer with nonces, balances and a gas limit,
-// but no EVM. It receives legs from the sequencers, seals a block in every slot, and posts its blocks to settlement.
-// docs/concepts.md defines the terms.
+// Package chain runs one rollup. A chain receives legs from the sequencers, seals a block in every slot, and posts its
+// blocks to settlement. An Engine executes the blocks: the simulated one has only nonces and balances, and the other is
+// go-ethereum. docs/concepts.md defines the terms.
 //
 // # Invariants
 //
@@ -23,7 +23,7 @@
 //
 //   - chain.go has the event handlers, the phases, and the decision when to seal.
 //   - sources.go chooses the sequencer from which legs are pulled, and answers Pings.
-//   - verify.go and state.go check legs, execute them and seal blocks.
+//   - verify.go and state.go check legs, charge their senders and seal blocks. engine.go has them executed.
 //   - finality.go posts blocks to settlement, and checks the chain's blocks against the final ones.
 //   - keepers.go tells which blocks have been copied, and serves the keepers of the copies.
 //   - checkpoint.go has the format of checkpoints, and restore.go replays the log on top of one.
@@ -114,6 +114,7 @@ type Chain struct {
 
 	net          protocol.Sender
 	store        Store
+	engine       Engine
 	state        *State
 	phase        phase
 	catchUpStart time.Time // when the chain last entered the phase catchingUp
@@ -143,6 +144,7 @@ type Chain struct {
 // New returns a chain that continues from state. The chain does not use the state until settlement agrees with it.
 func New(topology *config.Topology, state *State, net protocol.Sender, store Store) *Chain {
 	c := &Chain{net: net, store: store, state: state, finality: finality{members: topology.Names(config.Settlement)}}
+	c.engine = simulated{}
 	c.keepers = newKeepers(keepersOf(topology))
 	c.dueAtStart = math.MaxUint64 // The first Tick lowers it.
 	if state.needsRebuild {
@@ -229,6 +231,7 @@ func (c *Chain) Tick(now time.Time) {
 	c.requestSettlementStatus(now)
 	if c.checked() {
 		c.sealDue(now)
+		c.sealClosed()
 		c.chooseSource(now)
 		c.postBlocks(now)
 	}
@@ -292,16 +295,10 @@ func (c *Chain) sealAlone(now time.Time) {
 	}
 }
 
-// sealThrough seals the blocks up to last, if there are any.
+// sealThrough closes the blocks up to last to further legs. Each is sealed as soon as the engine has executed it.
 func (c *Chain) sealThrough(last promise.BlockNumber) {
-	s := c.state
-	if s.head().Header.Number >= last {
-		return
-	}
-	for s.head().Header.Number < last {
-		s.seal(c.store.Append)
-	}
-	c.store.Sync(func() { s.durable = max(s.durable, last) })
+	c.state.closed = max(c.state.closed, last)
+	c.sealClosed()
 }
 
 // awaitsLegs reports whether a chain that is catching up must still hold back its seals. A chain acknowledges legs
@@ -333,7 +330,7 @@ func (c *Chain) hasTimeToWait(now time.Time) bool {
 // overdue returns how long ago the next seal was due. It is negative if that seal is still to come.
 func (c *Chain) overdue(now time.Time) time.Duration {
 	s := c.state
-	return now.Sub(time.UnixMilli(s.genesis.SealMs(s.chain, s.head().Header.Number+1)))
+	return now.Sub(time.UnixMilli(s.genesis.SealMs(s.chain, s.closed+1)))
 }
 
 // mayLackOverdueLegs reports whether the chain's cursor is in an overdue block, and a live sequencer has legs beyond

@@ -135,7 +135,7 @@ func (c *Checkpoint) read(g *genesis.Genesis, chain int, in *bufio.Reader) (*Sta
 	if err := wire.ReadRLP(in, c); err != nil {
 		return nil, err
 	}
-	table, err := accounts.Load(in, g.Funding())
+	table, err := accounts.Load(in, g.FundingOf(chain))
 	if err != nil {
 		return nil, err
 	}

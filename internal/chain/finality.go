@@ -3,6 +3,8 @@ package chain
 import (
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
 	"github.com/keelhaul/keelhaul/promise"
@@ -221,9 +223,9 @@ func (c *Chain) postBlocks(now time.Time) {
 	}
 	post := new(protocol.PostBlocks)
 	for number, hashes := f.accepted+1, 0; number <= last && hashes < maxPostHashes; number++ {
-		b := s.block(number)
-		post.Blocks = append(post.Blocks, b.RollupBlock)
-		hashes += len(b.Hashes)
+		b := s.block(number).forSettlement()
+		post.Blocks = append(post.Blocks, b)
+		hashes += len(b.Hashes) + (len(b.Body)+len(b.Header.Executed))/common.HashLength
 	}
 	f.posted = f.accepted + promise.BlockNumber(len(post.Blocks))
 	f.postedAt = now

@@ -66,12 +66,8 @@ func Restore(g *genesis.Genesis, chain int, checkpoint *bufio.Reader, records Lo
 			misfit = s.replay(number, &record, number >= c.Applied)
 		}
 	}
-	newest := s.head()
-	s.durable = newest.Header.Number
-	if len(s.unsealed) > 0 {
-		newest = s.unsealed[len(s.unsealed)-1]
-	}
-	if misfit == nil && s.accounts.Digest() != newest.Header.StateDigest {
+	s.durable = s.head().Header.Number
+	if misfit == nil && !s.accountsMatchLog() {
 		misfit = errors.New("the accounts do not match the log")
 	}
 	if misfit != nil {
@@ -79,6 +75,15 @@ func Restore(g *genesis.Genesis, chain int, checkpoint *bufio.Reader, records Lo
 		return s, fmt.Errorf("%w: %w", ErrNeedsRebuild, misfit)
 	}
 	return s, nil
+}
+
+// accountsMatchLog reports whether the accounts have the digest of the newest block. On an EVM chain that must be a
+// sealed one, since credits may have come after the last legs.
+func (s *State) accountsMatchLog() bool {
+	if len(s.unsealed) == 0 || s.rules().IsEVM() {
+		return s.digestAfter(s.head()) == s.head().Header.StateDigest
+	}
+	return s.accounts.Digest() == s.unsealed[len(s.unsealed)-1].Header.StateDigest
 }
 
 // notePromisesOf keeps what a log record says of the promises that the chain had received.
@@ -108,7 +113,12 @@ func (s *State) replay(number uint64, record *blockstore.Record, execute bool) e
 		// The log records of a final block can lie after Resume, since a block's seal may follow a later block's legs.
 		return nil
 	case record.Kind == blockstore.SealRecord:
-		s.seal(func([]byte) uint64 { return number })
+		b := s.nextBlock()
+		if h := &record.Header; s.rules().IsEVM() {
+			s.addExecution(b, &Execution{Outcome: record.Outcome, Header: h.Executed, GasUsed: h.GasUsed}, execute)
+			b.Header.StateDigest = h.StateDigest // The caller checks that of the last block.
+		}
+		s.sealBlock(b, func([]byte) uint64 { return number })
 		if s.head().Header != record.Header {
 			return fmt.Errorf("the seal in log record %d does not follow from the records before it", number)
 		}

@@ -24,7 +24,8 @@ type Salvage struct {
 	Disks   []*StoppedDisk
 	// Final has the hashes of the final blocks that the record still shows. No other block with such a number is taken.
 	Final map[promise.BlockNumber]common.Hash
-	// Limit, unless it is nil, is the last block to take. Without it, the legs that no block has sealed are taken too.
+	// Limit, unless it is nil, is the last block to take. Without it, the legs that no block has sealed are taken too,
+	// except on an EVM chain, whose blocks only an engine can seal.
 	Limit *promise.BlockNumber
 }
 
@@ -46,7 +47,7 @@ func (s Salvage) Run() (*Remains, error) {
 	})
 	// Of the checkpoints that lead equally far, the latest leaves the least to execute.
 	slices.SortStableFunc(bases, func(a, b *StoppedDisk) int { return cmp.Compare(b.Saved.Final.Number, a.Saved.Final.Number) })
-	for takesUnsealed := s.Limit == nil; ; {
+	for takesUnsealed := s.Limit == nil && !s.Genesis.Chains[s.Chain].IsEVM(); ; {
 		base, head := bases[0], s.furthest(s.idOf(&bases[0].Saved.Final))
 		for _, other := range bases[1:] {
 			if end := s.furthest(s.idOf(&other.Saved.Final)); end.Number > head.Number {

@@ -331,7 +331,7 @@ func (c *Chain) sendPong(now time.Time, r *replica) {
 		ID:        ping.ID,
 		ChainMs:   uint64(now.UnixMilli()),
 		Held:      s.heldAfter(ping.Final),
-		Sealed:    s.head().Header.Number,
+		Sealed:    s.closed,
 		Sequence:  c.highestSequence(),
 		Forgotten: s.sealed[0].Header.Number,
 	})

@@ -31,6 +31,7 @@ type State struct {
 	accounts *accounts.Table
 	sealed   []*block            // consecutive blocks, from the final block or a little before it; never empty
 	unsealed []*block            // the unsealed blocks that hold legs, in order
+	closed   promise.BlockNumber // the last block that takes no more legs; the engine may have yet to execute it
 	final    promise.BlockNumber // the last block that is known to be final
 	durable  promise.BlockNumber // the last block that is fsynced or final, and so may be posted
 	shown    promise.BlockNumber // the last block that settlement has accepted, and that clients may therefore see
@@ -57,6 +58,10 @@ type block struct {
 	lastDeadline uint64       // the height until which being final still keeps some promise of the block
 	firstRecord  uint64       // the number of the block's first log record
 	resume       uint64       // the first log record that later blocks need; set at the seal
+
+	// A block of an EVM chain has these until it is final.
+	legs      []blockstore.Leg
+	execution *Execution // set at the seal
 }
 
 // A transfer is what one leg did to the accounts: the sender lost debit, and the recipient gained value. The sender's
@@ -67,7 +72,10 @@ type transfer struct {
 }
 
 func transferOf(tx *ethtx.Tx, rules *genesis.Chain) transfer {
-	_, debit := tx.Cost(rules.BaseFee)
+	_, debit := tx.Cost(rules.HeaderBaseFee())
+	if rules.IsEVM() { // The block's credits will say who gets the value.
+		return transfer{from: tx.From, debit: [2]uint64(debit[:])}
+	}
 	return transfer{tx.From, tx.To, [2]uint64(debit[:]), [2]uint64(tx.Value[:])}
 }
 
@@ -95,7 +103,7 @@ func (list *transferList) add(t transfer) *transfer {
 
 // NewState returns a chain's state at its genesis.
 func NewState(g *genesis.Genesis, chain int) *State {
-	return stateAt(g, chain, protocol.GenesisHeader(g, chain), accounts.New(g.Funding()), 0)
+	return stateAt(g, chain, protocol.GenesisHeader(g, chain), accounts.New(g.FundingOf(chain)), 0)
 }
 
 // stateAt returns a state whose only block is the given final block.
@@ -106,16 +114,17 @@ func stateAt(g *genesis.Genesis, chain int, final protocol.Header, table *accoun
 		chain:    chain,
 		accounts: table,
 		sealed:   []*block{base},
+		closed:   final.Number,
 		final:    final.Number,
 		durable:  final.Number,
 	}
 }
 
-// Cursor returns how far the chain has got in its stream of legs: the end of the newest unsealed block that holds legs,
-// or else the start of the next block to seal.
+// Cursor returns how far the chain has got in its stream of legs: the end of the newest open block that holds legs,
+// or else the start of the first open block.
 func (s *State) Cursor() protocol.Cursor {
-	if len(s.unsealed) == 0 {
-		return protocol.Cursor{Block: s.head().Header.Number + 1}
+	if len(s.unsealed) == 0 || s.unsealed[len(s.unsealed)-1].Header.Number <= s.closed {
+		return protocol.Cursor{Block: s.closed + 1}
 	}
 	return s.unsealed[len(s.unsealed)-1].end()
 }
@@ -167,7 +176,7 @@ func (s *State) acceptLegs(legs *VerifiedLegs, store Store, counts *Counts) {
 	s.sequence = max(s.sequence, legs.Sequence)
 	s.basis = s.basis.Max(legs.Basis)
 	total := uint64(len(legs.Txs))
-	if legs.Block <= s.head().Header.Number {
+	if legs.Block <= s.closed {
 		counts.Late += total
 		return
 	}
@@ -184,11 +193,8 @@ func (s *State) acceptLegs(legs *VerifiedLegs, store Store, counts *Counts) {
 	txs := legs.txsFrom(repeats, s.rules())
 	r := blockstore.Run{Start: b.end(), GasBefore: b.Header.GasUsed, Sequence: s.sequence, Basis: s.basis}
 	r.Deadline, r.LastDeadline, r.Legs = legs.Deadline, legs.LastDeadline, s.legBuffer[:0]
-	for group := range slices.Chunk(txs, prefetchGroup) {
-		s.prefetchAccounts(group)
-		for i := range group {
-			r.Legs = append(r.Legs, s.execute(b, &group[i], counts))
-		}
+	if r.Legs = s.executeAll(r.Legs, b, txs, counts); len(r.Legs) == 0 {
+		return
 	}
 	r.Digest = s.accounts.Digest()
 	s.recordBuffer = r.AppendTo(s.recordBuffer[:0])
@@ -196,6 +202,20 @@ func (s *State) acceptLegs(legs *VerifiedLegs, store Store, counts *Counts) {
 	s.endRun(b, &r, recordNumber)
 	clear(r.Legs) // This lets the garbage collector free the transaction bodies.
 	s.legBuffer = r.Legs
+}
+
+// executeAll gives txs the next positions of b, up to the first that must wait, and appends the result to legs.
+func (s *State) executeAll(legs []blockstore.Leg, b *block, txs []verifiedTx, counts *Counts) []blockstore.Leg {
+	for group := range slices.Chunk(txs, prefetchGroup) {
+		s.prefetchAccounts(group)
+		for i := range group {
+			if s.mayLackCredits(b, &group[i]) {
+				return legs
+			}
+			legs = append(legs, s.execute(b, &group[i], counts))
+		}
+	}
+	return legs
 }
 
 // prefetchGroup is the number of legs whose accounts are prefetched together. The account table is far larger than the
@@ -282,6 +302,12 @@ func (b *block) add(tx *ethtx.Tx, rules *genesis.Chain) *transfer {
 // to the state.
 func (s *State) endRun(b *block, r *blockstore.Run, record uint64) {
 	b.Header.StateDigest = r.Digest
+	if s.rules().IsEVM() {
+		for _, leg := range r.Legs {
+			leg.Raw = slices.Clone(leg.Raw) // It points into a message, which may be far larger.
+			b.legs = append(b.legs, leg)
+		}
+	}
 	b.deadline = r.Deadline
 	b.lastDeadline = max(b.lastDeadline, r.LastDeadline, r.Deadline)
 	if r.Start.Next == 0 {
@@ -293,20 +319,37 @@ func (s *State) endRun(b *block, r *blockstore.Run, record uint64) {
 	}
 }
 
-// seal closes the next block. write must store the seal record and return the record's number.
-func (s *State) seal(write func(record []byte) uint64) {
+// nextBlock returns the block after the last sealed one, with all of its header that needs no engine. The block must
+// get no more legs.
+func (s *State) nextBlock() *block {
 	parent := s.head()
 	b := s.unsealedBlock(parent.Header.Number + 1)
+	if b.Header.ParentHash == parent.hash { // It has been waiting for the engine.
+		return b
+	}
 	if len(b.Hashes) == 0 {
 		b.Header.StateDigest = parent.Header.StateDigest
-	} else {
-		s.unsealed = slices.Delete(s.unsealed, 0, 1)
 	}
 	b.Header.ParentHash = parent.hash
 	b.Header.TxRoot = protocol.TxRoot(b.Hashes)
+	return b
+}
+
+// seal seals the next block of a simulated chain.
+func (s *State) seal(write func(record []byte) uint64) { s.sealBlock(s.nextBlock(), write) }
+
+// sealBlock seals the result of nextBlock. write must store the seal record and return the record's number.
+func (s *State) sealBlock(b *block, write func(record []byte) uint64) {
+	if len(b.Hashes) > 0 {
+		s.unsealed = slices.Delete(s.unsealed, 0, 1)
+	}
 	b.hash = b.Header.Hash(s.genesis)
-	s.sealed = append(s.sealed, b)
-	recordNumber := write(blockstore.EncodeSeal(&b.Header, b.end().Next))
+	s.sealed, s.closed = append(s.sealed, b), max(s.closed, b.Header.Number)
+	record := blockstore.EncodeSeal(&b.Header, b.end().Next)
+	if b.execution != nil {
+		record = b.execution.AppendTo(record)
+	}
+	recordNumber := write(record)
 	b.resume = recordNumber + 1
 	if len(s.unsealed) > 0 {
 		b.resume = s.unsealed[0].firstRecord
@@ -316,8 +359,9 @@ func (s *State) seal(write func(record []byte) uint64) {
 // finalize marks a sealed block as final, and drops from memory the blocks that are no longer needed.
 func (s *State) finalize(number promise.BlockNumber) {
 	for next := s.final + 1; next <= number; next++ {
-		s.latest.note(s.block(next).payments)
-		s.block(next).payments = nil
+		b := s.block(next)
+		s.latest.note(b.payments)
+		b.payments, b.legs, b.execution = nil, nil, nil
 	}
 	s.final = number
 	s.durable = max(s.durable, number)

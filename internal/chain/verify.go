@@ -39,7 +39,7 @@ func verify(raws [][]byte, rules *genesis.Chain) *verification {
 	v.checked = v.checked[:0]
 	for i := range v.txs {
 		tx := &v.txs[i]
-		tx.valid = tx.Parse(raws[i]) == nil && tx.ChainID == rules.ChainID && tx.Check(rules.BaseFee) == nil
+		tx.valid = tx.Parse(raws[i]) == nil && tx.ChainID == rules.ChainID && tx.CheckFor(rules) == nil
 		if tx.valid {
 			v.checked = append(v.checked, &tx.Tx)
 		}

@@ -71,6 +71,8 @@ func CheckVersion(version byte) error {
 type Rollup struct {
 	Header protocol.Header
 	Hashes []byte // 32 bytes for each position; zeros for a void one
+	// Body is an evm.Body. Only a block whose header has Executed has one.
+	Body []byte `rlp:"optional"`
 }
 
 // Count returns how many positions the block has.
@@ -90,7 +92,7 @@ func (r *Rollup) Block() protocol.RollupBlock {
 	for i := range hashes {
 		hashes[i] = r.At(promise.Position(i))
 	}
-	return protocol.RollupBlock{Header: r.Header, Hashes: hashes}
+	return protocol.RollupBlock{Header: r.Header, Hashes: hashes, Body: r.Body}
 }
 
 // Flatten returns hashes as Rollup.Hashes holds them.
@@ -173,7 +175,7 @@ func BuildBlock(number, timeMs uint64, parent common.Hash, body *Body) (*Block, 
 	// The size is only a hint for the allocation. It allows 64 bytes for the counts and 160 for each rollup header.
 	size := headerSize + len(body.Statements) + 64
 	for i := range body.Rollups {
-		size += len(body.Rollups[i].Hashes) + 160
+		size += len(body.Rollups[i].Hashes) + len(body.Rollups[i].Body) + len(body.Rollups[i].Header.Executed) + 160
 	}
 	b := append(make([]byte, 0, size), VersionOf(body.MayStart))
 	b = binary.BigEndian.AppendUint64(b, number)
@@ -188,6 +190,9 @@ func BuildBlock(number, timeMs uint64, parent common.Hash, body *Body) (*Block, 
 	for i := range body.Rollups {
 		b = wire.AppendBytes(b, Encode(&body.Rollups[i].Header))
 		b = wire.AppendBytes(b, body.Rollups[i].Hashes)
+		if body.Rollups[i].Header.Executed != "" {
+			b = wire.AppendBytes(b, body.Rollups[i].Body)
+		}
 	}
 	b = wire.AppendUint(b, uint64(len(body.Actions)))
 	for _, action := range body.Actions {
@@ -242,8 +247,11 @@ func parse(encoded []byte) (*Block, error) {
 		if err != nil || len(r.Hashes)%common.HashLength != 0 {
 			in.Fail()
 		}
-		b.Rollups = append(b.Rollups, r)
 		b.HashOffsets = append(b.HashOffsets, offset()-uint32(len(r.Hashes)))
+		if r.Header.Executed != "" {
+			r.Body = in.Bytes()
+		}
+		b.Rollups = append(b.Rollups, r)
 	}
 	for range in.UpTo(MaxActions) {
 		b.Actions = append(b.Actions, in.Bytes())

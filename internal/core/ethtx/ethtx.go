@@ -89,7 +89,7 @@ func (tx *Tx) Parse(raw []byte) error {
 	tx.s = f.number(32)
 	validRecipient := tx.Creation || len(to) == common.AddressLength
 	if !outer.done() || !f.done() || !validRecipient {
-		return refusal.Malformed.Because("not a signed EIP-1559, EIP-2930 or legacy transaction")
+		return whyUnreadable(raw)
 	}
 	if tx.kind == types.LegacyTxType {
 		// EIP-155 packs the chain ID and the parity into v = 2*chainID + 35 + parity.
@@ -105,8 +105,8 @@ func (tx *Tx) Parse(raw []byte) error {
 	return nil
 }
 
-// Check applies the rules that need no state, for a chain with that base fee. The rules are Ethereum's, and one more: a
-// transaction may not create a contract, because the chains have no EVM.
+// Check applies the rules that need no state, for a simulated chain with that base fee. The rules are Ethereum's, and
+// one more: a transaction may not create a contract.
 func (tx *Tx) Check(baseFee uint64) error {
 	addresses, storageKeys, wellFormed := tx.countAccessList()
 	leastGas := MinGas(tx.data, tx.Creation, addresses, storageKeys)
@@ -202,9 +202,7 @@ func MinGas(data []byte, creation bool, addresses, storageKeys int) uint64 {
 	}
 	intrinsic += zeros*params.TxDataZeroGas + (size-zeros)*params.TxDataNonZeroGasEIP2028
 	intrinsic += uint64(addresses)*params.TxAccessListAddressGas + uint64(storageKeys)*params.TxAccessListStorageKeyGas
-
-	tokens := zeros + (size-zeros)*params.TxTokenPerNonZeroByte
-	return max(intrinsic, params.TxGas+tokens*params.TxCostFloorPerToken)
+	return max(intrinsic, floorGas(data))
 }
 
 // IntrinsicGas is MinGas for a transaction with no access list.

@@ -60,6 +60,7 @@ type Head struct {
 
 	GasLimit     uint64         `json:"gasLimit,omitzero"`
 	FeeRecipient common.Address `json:"feeRecipient,omitzero"`
+	Executed     EncodedHeader  `json:"executed,omitzero"`
 }
 
 // Origin returns the hash of the genesis under which the chains began.

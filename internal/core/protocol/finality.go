@@ -6,6 +6,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
+	"github.com/keelhaul/keelhaul/internal/core/evm"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/role"
 	"github.com/keelhaul/keelhaul/promise"
@@ -61,12 +62,15 @@ type Header struct {
 	// GasLimit is 0 if it is the chain's first. See SetParameters.
 	GasLimit     uint64         `pb:"45" rlp:"optional"`
 	FeeRecipient common.Address `pb:"46" rlp:"optional"`
+	// Executed is the Ethereum header of an EVM chain's block, whose hash is then that header's. Its extra data is TxRoot.
+	Executed genesis.EncodedHeader `pb:"55" rlp:"optional"`
 }
 
 // A RollupBlock is what settlement keeps of a block. A void position has the zero hash.
 type RollupBlock struct {
 	Header Header        `pb:"1"`
 	Hashes []common.Hash `pb:"2"`
+	Body   []byte        `pb:"55"` // an evm.Body, on an EVM chain
 }
 
 // PostBlocks offers consecutive sealed blocks to settlement's leader. The chain posts the blocks again until a
@@ -182,4 +186,6 @@ type Inclusion struct {
 	Voids []promise.Position  `pb:"3"`
 	// FinalAt is the settlement block that made the block final.
 	FinalAt uint64 `pb:"4"`
+	// Credits is what the block has paid out, on an EVM chain.
+	Credits evm.Credits `pb:"55" rlp:"optional"`
 }

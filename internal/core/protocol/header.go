@@ -9,11 +9,15 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rlp"
 
+	"github.com/keelhaul/keelhaul/internal/core/evm"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 )
 
 // Hash returns the block's hash in a network with that genesis.
 func (h *Header) Hash(g *genesis.Genesis) common.Hash {
+	if h.Executed != "" {
+		return crypto.Keccak256Hash([]byte(h.Executed))
+	}
 	chain := g.ChainByID(h.ChainID)
 	if chain < 0 { // No header of an unknown chain is valid, but it may be hashed to find that out.
 		return h.plainHash()
@@ -76,7 +80,11 @@ func TxRoot(hashes []common.Hash) (root common.Hash) {
 
 // GenesisHeader returns a chain's block 0, which is final from the start.
 func GenesisHeader(g *genesis.Genesis, chain int) Header {
-	return Header{ChainID: g.Chains[chain].ChainID, ParentHash: g.Origin(), TxRoot: TxRoot(nil)}
+	h := Header{ChainID: g.Chains[chain].ChainID, ParentHash: g.Origin(), TxRoot: TxRoot(nil)}
+	if g.Chains[chain].IsEVM() {
+		h.Executed = evm.Encode(evm.GenesisHeader(g, chain))
+	}
+	return h
 }
 
 // StartHeader returns the block from which the record follows a chain: its block 0, or the head that a successor

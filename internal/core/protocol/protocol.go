@@ -103,7 +103,7 @@ func PayloadBytes(message any) (bytes int) {
 		}
 	case *PostBlocks:
 		for _, block := range m.Blocks {
-			bytes += len(block.Hashes) * common.HashLength
+			bytes += len(block.Hashes)*common.HashLength + len(block.Body)
 		}
 	case *Relay:
 		if m.Post != nil {

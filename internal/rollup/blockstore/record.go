@@ -8,6 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/rlp"
 
+	"github.com/keelhaul/keelhaul/internal/core/evm"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/promise"
@@ -133,11 +134,37 @@ func EncodeSeal(header *protocol.Header, positions promise.Position) []byte {
 	return append(prefix.appendTo(nil), payload...)
 }
 
+// An Outcome is what the seal record of an EVM chain has after its header.
+type Outcome struct {
+	FillerNonce uint64 // that of the block's first filler, if it has one
+	Credits     evm.Credits
+}
+
+// AppendTo appends the outcome to a seal record.
+func (o *Outcome) AppendTo(seal []byte) []byte {
+	return append(wire.AppendUint(seal, o.FillerNonce), o.Credits...)
+}
+
+// readSeal decodes the payload of a seal record.
+func (r *Record) readSeal(in *wire.Reader) error {
+	_, rest, _ := rlp.SplitList(in.Rest) // If this fails, so does the next line.
+	err := rlp.DecodeBytes(in.Take(uint64(len(in.Rest)-len(rest))), &r.Header)
+	if r.Header.Executed != "" {
+		r.Outcome.FillerNonce = in.Uint()
+		r.Outcome.Credits = in.Take(uint64(len(in.Rest)))
+	}
+	if r.Header.Number != r.Start.Block || in.More() {
+		in.Fail()
+	}
+	return err
+}
+
 // A Record is a decoded log record of any kind.
 type Record struct {
 	Prefix
 	Run      *Run             // of a run record
 	Header   protocol.Header  // of a seal record
+	Outcome  Outcome          // of a seal record
 	Sequence promise.Sequence // of a run record or a withdrawal record
 
 	hashes []byte
@@ -153,10 +180,7 @@ func Decode(record []byte) (r Record, err error) {
 		r.Run = readRun(r.Start, wire.Reader{Rest: r.hashes}, &in)
 		r.Sequence = r.Run.Sequence
 	case SealRecord:
-		err = rlp.DecodeBytes(in.Rest, &r.Header)
-		if r.Header.Number != r.Start.Block {
-			in.Fail()
-		}
+		err = r.readSeal(&in)
 	case WithdrawalRecord:
 		r.Sequence = promise.Sequence(in.Uint())
 	default:

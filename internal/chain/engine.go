@@ -1,0 +1,131 @@
+package chain
+
+import (
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/evm"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
+)
+
+// An Engine executes a chain's blocks. All else is the same for every engine: the State orders the legs, voids those
+// that their senders' accounts do not cover, and takes the most that each of the others can cost. The log has all that
+// an engine returns, so a restart, a rebuild and a recovery need no engine.
+type Engine interface {
+	// Execute returns the result of the block after the last sealed one. It runs on the event loop, and must not wait.
+	// The chain asks again at each tick until the result is ready. It may instead ask for another block, after a rebuild.
+	Execute(*Order) (result *Execution, isReady bool)
+}
+
+// An Order is a block that takes no more legs. It never changes.
+type Order struct {
+	// Header lacks what only the execution can tell.
+	Header protocol.Header
+	// Legs is nil on a simulated chain.
+	Legs []blockstore.Leg
+}
+
+// An Execution is what an EVM adds to a block.
+type Execution struct {
+	blockstore.Outcome
+	Header  genesis.EncodedHeader
+	GasUsed uint64
+	// Txs has the transaction of each position, fillers included. It is nil if the Execution comes from the log.
+	Txs [][]byte
+}
+
+// simulated is the Engine of a chain without contracts. There a leg uses all its gas, and pays its value to its
+// recipient. The State has done just that when the leg arrived, so nothing is left to add.
+type simulated struct{}
+
+func (simulated) Execute(*Order) (*Execution, bool) { return nil, true }
+
+// sealClosed seals the closed blocks, as far as the engine has executed them.
+func (c *Chain) sealClosed() {
+	s := c.state
+	before := s.head()
+	for s.head().Header.Number < s.closed {
+		b := s.nextBlock()
+		result, isReady := c.engine.Execute(&Order{b.Header, b.legs})
+		if !isReady {
+			break
+		}
+		if result != nil {
+			s.addExecution(b, result, true)
+			b.Header.StateDigest = s.digestAfter(b)
+		}
+		s.sealBlock(b, c.store.Append)
+	}
+	if last := s.head(); last != before {
+		c.store.Sync(func() { s.durable = max(s.durable, last.Header.Number) })
+	}
+}
+
+// addExecution completes b, except for its StateDigest. apply is false if the accounts already reflect the credits.
+func (s *State) addExecution(b *block, result *Execution, apply bool) {
+	b.Header.Executed, b.Header.GasUsed, b.execution = result.Header, result.GasUsed, result
+	for address, amount := range result.Credits.All {
+		// A credit counts as a transfer that costs the filler nothing, so that it can be saved and undone like any other.
+		if t := b.transfers.add(transfer{from: genesis.Filler, to: address, value: [2]uint64(amount[:])}); apply {
+			t.applyTo(s.accounts)
+		}
+	}
+}
+
+// digestAfter returns the digest of the accounts without the legs of the unsealed blocks after b.
+func (s *State) digestAfter(b *block) common.Hash {
+	var later []transfer
+	for _, other := range s.unsealed {
+		if other != b {
+			later = append(later, slices.Concat(other.transfers...)...)
+		}
+	}
+	for _, t := range later {
+		s.accounts.Undo(t.from, t.to, widen(t.debit), widen(t.value))
+	}
+	digest := s.accounts.Digest()
+	for _, t := range later {
+		t.applyTo(s.accounts)
+	}
+	return digest
+}
+
+// mayLackCredits reports whether a leg for b costs more than its sender has, while the credits of an earlier block are
+// not known. Another node of the chain may have made that block final already. The leg must then wait, so that which
+// positions are void never depends on the speed of the engine.
+func (s *State) mayLackCredits(b *block, tx *verifiedTx) bool {
+	return s.rules().IsEVM() && b.Header.Number > s.head().Header.Number+1 && tx.valid && !s.canPay(&tx.Tx)
+}
+
+func (s *State) canPay(tx *ethtx.Tx) bool {
+	sender, maxCost := s.accounts.Get(tx.From), tx.MaxCost()
+	return !maxCost.Gt(&sender.Balance)
+}
+
+// forSettlement returns a sealed block that is not final yet, as the chain posts it.
+func (b *block) forSettlement() protocol.RollupBlock {
+	posted := b.RollupBlock
+	if e := b.execution; e != nil {
+		if e.Txs == nil {
+			e.Txs = withFillers(b.Header.ChainID, b.legs, e.FillerNonce)
+		}
+		posted.Body = (&evm.Body{Txs: e.Txs, Credits: e.Credits}).Encode()
+	}
+	return posted
+}
+
+// withFillers returns the transactions of an EVM block with these legs. nonce is that of the first filler.
+func withFillers(chainID uint64, legs []blockstore.Leg, nonce uint64) [][]byte {
+	txs := make([][]byte, len(legs))
+	for i := range legs {
+		if txs[i] = legs[i].Raw; len(txs[i]) == 0 {
+			txs[i] = evm.Filler(chainID, nonce)
+			nonce++
+		}
+	}
+	return txs
+}

@@ -1,0 +1,114 @@
+// Package evm defines the blocks of an EVM chain, as far as a node that runs no EVM must know them: block 0, the
+// fillers of void positions, the credits that a block pays, and the root of its transactions.
+//
+// Every field of a header follows from the genesis, the parent and the block's legs. So any execution client that gets
+// the same legs builds the same block.
+package evm
+
+import (
+	"encoding/json"
+	"math/big"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+)
+
+// HeaderGasLimit is the gas limit in every header. Legs and fillers each take at most genesis.MaxEVMGasLimit, so no
+// block is over half full, and the base fee stays.
+const HeaderGasLimit = 4 * genesis.MaxEVMGasLimit
+
+// NewHeader returns a header that has the fields which are the same in all blocks.
+func NewHeader() *types.Header {
+	return &types.Header{
+		UncleHash:        types.EmptyUncleHash,
+		Difficulty:       new(big.Int),
+		GasLimit:         HeaderGasLimit,
+		BaseFee:          big.NewInt(genesis.EVMBaseFee),
+		WithdrawalsHash:  new(types.EmptyWithdrawalsHash),
+		BlobGasUsed:      new(uint64),
+		ExcessBlobGas:    new(uint64),
+		ParentBeaconRoot: new(common.Hash),
+		RequestsHash:     new(types.EmptyRequestsHash),
+	}
+}
+
+// Encode returns a header in the form that a chain's log and the record hold.
+func Encode(header *types.Header) genesis.EncodedHeader { return genesis.EncodedHeader(encode(header)) }
+
+// Decode reverses Encode.
+func Decode(encoded genesis.EncodedHeader) (*types.Header, error) {
+	header := new(types.Header)
+	return header, rlp.DecodeBytes([]byte(encoded), header)
+}
+
+// GenesisHeader returns the header of a chain's block 0. Its extra data ties the chain to its network.
+func GenesisHeader(g *genesis.Genesis, chain int) *types.Header {
+	var accounts []trieEntry
+	for address, a := range firstAccounts(g, chain) {
+		value := encode([]any{a.Nonce, a.Balance, types.EmptyRootHash, crypto.Keccak256(a.Code)})
+		accounts = append(accounts, newTrieEntry(crypto.Keccak256(address[:]), value))
+	}
+	h := NewHeader()
+	h.Number, h.Time, h.Extra = new(big.Int), uint64(g.SealMs(chain, 0)/1000), g.Origin().Bytes()
+	h.Root, h.TxHash, h.ReceiptHash = trieRoot(accounts), types.EmptyTxsHash, types.EmptyReceiptsHash
+	return h
+}
+
+// firstAccounts returns the state of block 0.
+func firstAccounts(g *genesis.Genesis, chain int) types.GenesisAlloc {
+	contract := func(code []byte) types.Account { return types.Account{Nonce: 1, Code: code, Balance: new(big.Int)} }
+	// Ethereum requires code for the two queues of requests to validators. There are no validators, so both stay empty.
+	stop := []byte{0}
+	alloc := types.GenesisAlloc{
+		genesis.Filler:                     {Balance: new(big.Int).Lsh(big.NewInt(1), 96)},
+		params.BeaconRootsAddress:          contract(params.BeaconRootsCode),
+		params.HistoryStorageAddress:       contract(params.HistoryStorageCode),
+		params.DeterministicFactoryAddress: contract(params.DeterministicFactoryCode),
+		params.WithdrawalQueueAddress:      contract(stop),
+		params.ConsolidationQueueAddress:   contract(stop),
+	}
+	for address, balance := range g.FundingOf(chain).Alloc {
+		account := alloc[address]
+		account.Balance = balance.ToBig()
+		alloc[address] = account
+	}
+	return alloc
+}
+
+// GenesisFile returns the genesis.json from which an execution client derives GenesisHeader. The chain stays on the
+// fork Osaka, since the sequencers must know what makes a transaction valid.
+func GenesisFile(g *genesis.Genesis, chain int) []byte {
+	config := map[string]any{
+		"chainId":      g.Chains[chain].ChainID,
+		"blobSchedule": map[string]any{"cancun": params.DefaultCancunBlobConfig, "prague": params.DefaultPragueBlobConfig},
+	}
+	for _, start := range []string{
+		"homesteadBlock", "eip150Block", "eip155Block", "eip158Block", "byzantiumBlock", "constantinopleBlock",
+		"petersburgBlock", "istanbulBlock", "berlinBlock", "londonBlock", "mergeNetsplitBlock",
+		"terminalTotalDifficulty", "shanghaiTime", "cancunTime", "pragueTime", "osakaTime",
+	} {
+		config[start] = 0
+	}
+	h := GenesisHeader(g, chain)
+	file, _ := json.MarshalIndent(map[string]any{ // No value can fail to encode.
+		"config": config, "alloc": firstAccounts(g, chain), "timestamp": hexutil.Uint64(h.Time),
+		"extraData": hexutil.Bytes(h.Extra), "gasLimit": hexutil.Uint64(h.GasLimit),
+		"difficulty": (*hexutil.Big)(h.Difficulty), "baseFeePerGas": (*hexutil.Big)(h.BaseFee),
+	}, "", "  ")
+	return append(file, '\n')
+}
+
+// encode returns the RLP of a value that cannot fail to encode.
+func encode(value any) []byte {
+	encoded, err := rlp.EncodeToBytes(value)
+	if err != nil {
+		panic(err)
+	}
+	return encoded
+}
