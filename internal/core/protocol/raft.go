@@ -31,6 +31,11 @@ type Raft struct {
 	Beat uint64 `pb:"16"`
 	Echo uint64 `pb:"17"`
 
+	// ListDigest stands for the voters in the sender's list, and is 0 if that list has never changed. NonVoter says that
+	// the sender is not among them.
+	ListDigest uint64 `pb:"35"`
+	NonVoter   bool   `pb:"36"`
+
 	Message []byte  `pb:"18"` // the encoded raft message; empty if only the fields above are sent
 	Entries []Entry `pb:"19"` // Message's entries, kept apart so that the sender's event loop need not copy them
 }

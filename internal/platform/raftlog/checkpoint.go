@@ -59,7 +59,7 @@ func (r *Replica) advanceCheckpoints() {
 		r.bytesSinceCapture = 0
 		r.capturedAt = r.now
 		if at, save := r.machine.Checkpoint(); save != nil {
-			r.captured = &capturedCheckpoint{at, save}
+			r.captured = &capturedCheckpoint{at, withList(r.store.keepListAt(at.Index), save)}
 		}
 	}
 	// The state machine applies entries as soon as any majority has them, but its checkpoint refers to this replica's

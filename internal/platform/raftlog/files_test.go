@@ -132,7 +132,7 @@ func start(fsys *memfs.FS, options Options) (s recovered, err error) {
 	if s.Files, s.stored, err = OpenFiles(fsys, dataDir, options); err != nil {
 		return s, err
 	}
-	s.store, s.continues, err = openStore(3, s.stored)
+	s.store, s.continues, err = openStore(nil, s.stored)
 	return s, err
 }
 

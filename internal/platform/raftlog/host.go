@@ -37,7 +37,6 @@ const (
 type nodeHost struct {
 	*node.Node
 	replica *Replica
-	machine StateMachine
 	files   *Files
 
 	fsyncs, saves prometheus.Observer
@@ -67,34 +66,41 @@ func (f *runningFetch) Read(p []byte) (int, error) {
 }
 
 // Start restores machine from the files, and returns a replica whose peers are the nodes with n's role. Start fills in
-// Members, Self, Seed and Log of c. The caller must pass its event loop's Receive, Tick and Flush on to the replica.
+// Self, Seed and Log of c, and Members if that is empty. The caller must pass its event loop's Receive, Tick and Flush
+// on to the replica.
 func Start(n *node.Node, c Config, files *Files, stored Stored, machine StateMachine) (*Replica, error) {
 	opened := time.Now()
-	install, err := machine.Restore(files.Checkpoint())
+	install, list, err := Restore(machine, files.Checkpoint())
 	if err != nil {
 		return nil, fmt.Errorf("restore the checkpoint in %s: %w", n.DataDir, err)
 	}
 	install()
+	stored.List = list
 	if stored.First, err = files.Shrink(); err != nil {
 		return nil, err
 	}
 
 	h := &nodeHost{
 		Node:           n,
-		machine:        machine,
 		files:          files,
 		queued:         make(chan struct{}, 1),
 		checkpointJobs: make(chan func(), 2),
 		fsyncs:         n.Latency("keelhaul_log_fsync_seconds", "Time to write and fsync one group of log entries."),
 		saves:          n.Latency("keelhaul_log_checkpoint_seconds", "Time to save one checkpoint."),
 	}
-	c.Members = n.Net.Names(n.Role)
+	if len(c.Members) == 0 {
+		c.Members = n.Net.FoundersOf(n.Role)
+	}
 	c.Self = n.Name
 	c.Seed = rand.Uint64()
 	c.Log = n.Logger
 	if h.replica, err = New(time.Now(), c, stored, h, machine); err != nil {
 		return nil, err
 	}
+	h.replica.SetConfigured(n.Net.CurrentTopology().Names(n.Role))
+	go n.Net.Follow(files.closed, func(t *config.Topology) {
+		n.Post(func(time.Time) { h.replica.SetConfigured(t.Names(n.Role)) })
+	})
 	n.Logger.Info("log loaded, and suspect until caught up",
 		"checkpoint", stored.Checkpoint.Index, "first", stored.First, "next", stored.Next,
 		"restoring", time.Since(opened).Round(time.Millisecond))
@@ -228,7 +234,7 @@ func (h *nodeHost) FetchCheckpoint(from string) {
 			return h.files.Receive(bufio.NewReader(fetch), func(r *checkpoint.Reader) (err error) {
 				at = r.At
 				received = time.Now()
-				install, err = h.machine.Restore(r)
+				install, err = h.replica.RestoreFetched(r)
 				restored = time.Now()
 				return err
 			})

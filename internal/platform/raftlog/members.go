@@ -1,7 +1,225 @@
 package raftlog
 
-// isVoter reports whether the replica with the given raft ID counts toward a majority, and may lead.
-func (r *Replica) isVoter(id uint64) bool { return id <= uint64(len(r.Members)) }
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"hash/fnv"
+	"slices"
+	"strings"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/keelhaul/keelhaul/internal/core/protobuf"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
+)
+
+// The list of replicas is part of the log. It is Config.Members until a list entry replaces it. As in section 4.1 of
+// the Raft thesis, a replica obeys the last list in its log, committed or not, and a leader changes one replica at a
+// time (change.go). So the list does not depend on the commit index, which no disk holds. A checkpoint carries the list
+// as of its last entry.
+//
+// Replicas know each other by name. A raft ID is only this process's number for a name, and messages are renumbered as
+// they arrive. So a replica with an old or empty disk can follow a leader of which its own list knows nothing.
+
+const (
+	// maxKnownReplicas bounds the names that one process can number.
+	maxKnownReplicas = 128
+	// placeholderID is the raft ID of a voter that does not exist; see forgetProgress.
+	placeholderID = maxKnownReplicas + 1
+)
+
+// checkpointMark begins a checkpoint's data if a list, after its length, precedes the state machine's part.
+const checkpointMark = "\x00replica list\x00"
+
+var errTooManyReplicas = errors.New("this process has known too many replicas; start it again")
+
+// membership is what a replica derives from the last list in its log, and from the configuration.
+type membership struct {
+	list   *protocol.ReplicaList // list is the list by which raft is configured.
+	digest uint64                // digest identifies the list's voters, and is 0 if the list has never changed.
+	// configured names the replicas that network.toml has. They may be ahead of an old disk's list.
+	configured []string
+	others     []string // others is the result of Peers.
+}
+
+// List returns the last list in the log.
+func (r *Replica) List() *protocol.ReplicaList { return r.list }
 
 // Voters returns the names of the replicas that count toward a majority. The caller must not change the list.
-func (r *Replica) Voters() []string { return r.Members }
+func (r *Replica) Voters() []string { return r.list.Voters }
+
+// Majority returns how many voters form a quorum.
+func (r *Replica) Majority() int { return r.list.Majority() }
+
+// Peers returns the other replicas that the list or the configuration has, except those that the list has removed. The
+// caller must not change the result.
+func (r *Replica) Peers() []string { return r.others }
+
+// SetConfigured tells the replica which replicas network.toml has. That gives none of them a vote, but a unanimous
+// election waits to hear from each; see hasHeardNonVoters.
+func (r *Replica) SetConfigured(names []string) {
+	r.configured = names
+	r.others = nil
+	for _, name := range slices.Concat(r.list.Voters, r.list.Learners, names) {
+		isPeer := name != r.Self && !slices.Contains(r.list.Removed, name)
+		if isPeer && !slices.Contains(r.others, name) && r.idOf(name) != raft.None {
+			r.others = append(r.others, name)
+		}
+	}
+}
+
+// isVoter reports whether the replica with the given raft ID counts toward a majority, and may lead.
+func (r *Replica) isVoter(id uint64) bool { return slices.Contains(r.store.members.Voters, id) }
+
+// idOf returns the raft ID of a name, and numbers the name if it is new. It returns raft.None if no number is left.
+func (r *Replica) idOf(name string) uint64 {
+	if i := slices.Index(r.Members, name); i >= 0 || len(r.Members) == maxKnownReplicas {
+		return uint64(i + 1)
+	}
+	r.Members = append(slices.Clip(r.Members), name)
+	r.peers = append(r.peers, peer{}) // The capacity suffices, so pointers to the other peers stay valid.
+	r.tally = voteTally{}
+	return uint64(len(r.Members))
+}
+
+// obey configures raft by a list. A replica that the list lacks is a learner to its own raft, which would otherwise
+// refuse a checkpoint.
+func (r *Replica) obey(list *protocol.ReplicaList) {
+	if list == r.list {
+		return
+	}
+	r.list, r.digest, r.tally = list, 0, voteTally{}
+	if list.Since.Index > 0 {
+		r.digest = DigestOf(list.Voters)
+		r.Log.Info("the list of replicas is now", "voters", list.Voters, "learners", list.Learners)
+	}
+	r.SetConfigured(r.configured)
+	for _, name := range list.Voters { // The voters come first, because raft must never be left without any.
+		if id := r.idOf(name); id == raft.None {
+			r.host.Fail(errTooManyReplicas)
+			return
+		} else if !r.isVoter(id) {
+			r.configureRaft(pb.ConfChangeAddNode, id)
+		}
+	}
+	for i, name := range r.Members {
+		id := uint64(i + 1)
+		learns, isKept := slices.Contains(r.store.members.Learners, id), list.Has(name) || id == r.id
+		switch {
+		case list.Votes(name):
+			continue
+		case isKept && !learns:
+			r.configureRaft(pb.ConfChangeAddLearnerNode, id)
+		case !isKept && (learns || r.isVoter(id)):
+			r.configureRaft(pb.ConfChangeRemoveNode, id)
+		}
+		r.peer(id).canLead = false
+	}
+}
+
+// DigestOf returns a number other than 0 that stands for a list of names.
+func DigestOf(names []string) uint64 {
+	digest := fnv.New64a()
+	digest.Write([]byte(strings.Join(names, "\n")))
+	return digest.Sum64() | 1
+}
+
+func (r *Replica) configureRaft(kind pb.ConfChangeType, id uint64) {
+	r.store.members = r.raft.ApplyConfChange(&pb.ConfChange{Type: &kind, NodeId: &id})
+}
+
+// forgetProgress makes a leader's raft forget what a follower has acknowledged, which raft does only if the follower is
+// removed and added. A placeholder, which acknowledges nothing, holds the follower's seat meanwhile. Without it, four
+// voters would be three for a moment, and raft would commit what only two of the four hold.
+func forgetProgress(leader *raft.RawNode, members *pb.ConfState, id uint64) {
+	apply := func(kind pb.ConfChangeType, id uint64) {
+		leader.ApplyConfChange(&pb.ConfChange{Type: &kind, NodeId: &id})
+	}
+	switch {
+	case slices.Contains(members.Voters, id):
+		apply(pb.ConfChangeAddNode, placeholderID)
+		apply(pb.ConfChangeRemoveNode, id)
+		apply(pb.ConfChangeAddNode, id)
+		apply(pb.ConfChangeRemoveNode, placeholderID)
+	case slices.Contains(members.Learners, id):
+		apply(pb.ConfChangeRemoveNode, id)
+		apply(pb.ConfChangeAddLearnerNode, id)
+	}
+}
+
+// hasHeardNonVoters reports whether every peer without a vote has been heard from lately. If the disks of all voters
+// have gone back, so has their list, and only such a peer can tell that it has become a voter since.
+func (r *Replica) hasHeardNonVoters() bool {
+	return !slices.ContainsFunc(r.others, func(name string) bool {
+		p := r.peer(r.idOf(name))
+		return !r.list.Votes(name) && (p.incarnation == 0 || r.isLost(p.silence))
+	})
+}
+
+// hasOutdatedList reports whether a peer has a better log with another list, in which that peer votes. A unanimous
+// election must then be held among the voters of that list.
+func (r *Replica) hasOutdatedList() bool {
+	for i := range r.peers {
+		p := &r.peers[i]
+		isRival := p.incarnation != 0 && !r.isLost(p.silence) && p.votesByOwnList && p.listDigest != r.digest
+		if isRival && protocol.Basis(r.Last()).Before(protocol.Basis(p.durable)) {
+			return true
+		}
+	}
+	return false
+}
+
+// decodeList returns the list in a list entry, or nil for any other entry.
+func decodeList(entry *pb.Entry) *protocol.ReplicaList {
+	if size := len(entry.Data); size == 0 || entry.Data[size-1] != listEntry {
+		return nil
+	}
+	list := new(protocol.ReplicaList)
+	if protobuf.Decode(ProposalOf(entry.Data), list) != nil || len(list.Voters) == 0 {
+		return nil
+	}
+	list.Since = protocol.Basis{Index: entry.GetIndex(), Term: entry.GetTerm()}
+	return list
+}
+
+// withList returns a Saver that puts a list before the data of save. A list that has never changed is left out.
+func withList(list *protocol.ReplicaList, save checkpoint.Saver) checkpoint.Saver {
+	if list.Since.Index == 0 {
+		return save
+	}
+	return func(streams []*checkpoint.Appender) ([]byte, []uint64, error) {
+		data, entries, err := save(streams)
+		encoded := protobuf.Encode(list)
+		return slices.Concat(binary.AppendUvarint([]byte(checkpointMark), uint64(len(encoded))), encoded, data), entries, err
+	}
+}
+
+// Restore passes a state machine its part of a checkpoint, as StateMachine.Restore describes. list is for Stored.List.
+func Restore(machine StateMachine, in *checkpoint.Reader) (install func(), list *protocol.ReplicaList, err error) {
+	if rest, hasList := bytes.CutPrefix(in.Data, []byte(checkpointMark)); hasList {
+		length, start := binary.Uvarint(rest)
+		rest, list = rest[max(start, 0):], new(protocol.ReplicaList)
+		if length > uint64(len(rest)) || protobuf.Decode(rest[:length], list) != nil || len(list.Voters) == 0 {
+			return nil, nil, errors.New("the checkpoint's list of replicas is malformed")
+		}
+		in = new(*in)
+		in.Data = rest[length:]
+	}
+	install, err = machine.Restore(in)
+	return install, list, err
+}
+
+// RestoreFetched is Restore for a checkpoint that the Host has fetched. Its install replaces the list too. Any
+// goroutine may call it.
+func (r *Replica) RestoreFetched(in *checkpoint.Reader) (install func(), err error) {
+	at := in.At
+	installState, list, err := Restore(r.machine, in)
+	return func() {
+		r.store.replaceListsThrough(at.Index, list)
+		r.obey(r.store.lastList())
+		installState()
+	}, err
+}

@@ -18,6 +18,9 @@ const maxNumber = 1 << 62
 // Receive handles a message from a peer. It ignores every type but protocol.Raft and protocol.Disconnected.
 func (r *Replica) Receive(now time.Time, from string, message any) {
 	id := uint64(slices.Index(r.Members, from) + 1)
+	if _, isFromReplica := message.(*protocol.Raft); isFromReplica && id == 0 {
+		id = r.idOf(from)
+	}
 	if id == 0 || id == r.id {
 		return
 	}
@@ -49,15 +52,18 @@ func (r *Replica) Receive(now time.Time, from string, message any) {
 }
 
 // decode returns the raft message in an envelope from the given peer. It returns nil if the envelope has no message, or
-// one that is malformed or impossible, names another sender, or was made for an earlier incarnation of this
-// replica.
+// one that is malformed or impossible, or was made for an earlier incarnation of this replica.
 func (r *Replica) decode(from uint64, envelope *protocol.Raft) *pb.Message {
 	if len(envelope.Message) == 0 || envelope.ToIncarnation != r.incarnation {
 		return nil
 	}
 	m := new(pb.Message)
-	if err := proto.Unmarshal(envelope.Message, m); err != nil || m.GetFrom() != from || len(m.Entries) > 0 {
+	if err := proto.Unmarshal(envelope.Message, m); err != nil || len(m.Entries) > 0 {
 		return nil
+	}
+	m.From, m.To = &from, &r.id // The sender numbers the replicas in its own way.
+	if m.Snapshot != nil {
+		m.Snapshot = r.store.snapshot(snapshotID(m.Snapshot))
 	}
 	for i, e := range envelope.Entries {
 		index := m.GetIndex() + 1 + uint64(i)
@@ -72,7 +78,7 @@ func (r *Replica) decode(from uint64, envelope *protocol.Raft) *pb.Message {
 
 // isPossible reports whether a correct peer can have sent m. Raft panics at some messages that fail this check.
 func (r *Replica) isPossible(m *pb.Message) bool {
-	if m.GetTo() != r.id || m.GetTerm() > maxNumber || m.GetIndex() > maxNumber || len(m.Responses) > 0 {
+	if m.GetTerm() > maxNumber || m.GetIndex() > maxNumber || len(m.Responses) > 0 {
 		return false
 	}
 	switch m.GetType() {
@@ -207,6 +213,7 @@ func (r *Replica) sendEnvelope(to, toIncarnation uint64, message []byte, entries
 		ToMajority: r.reportedRoundTrip(), Beat: uint64(r.heartbeats), Echo: r.peer(to).beat,
 		Term: s.GetTerm(), Commit: s.GetCommit(),
 		DurableIndex: durable.Index, DurableTerm: durable.Term, Installed: r.installed, Watermark: r.watermark,
+		ListDigest: r.digest, NonVoter: !r.isVoter(r.id),
 		Message: message, Entries: entries,
 	})
 }

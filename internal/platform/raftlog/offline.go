@@ -43,17 +43,17 @@ func ReplayFiles(fsys disk.FS, dir string, machine StateMachine) (last EntryID, 
 			stored.Next = min(stored.Next, hole.First)
 		}
 	}
-	s, continues, err := openStore(1, stored)
+	s, continues, err := openStore(nil, stored)
 	if err != nil {
 		return last, false, err
 	}
-	install, err := machine.Restore(saved)
+	install, _, err := Restore(machine, saved)
 	if err != nil {
 		return last, false, err
 	}
 	install()
 	for _, entry := range s.entries {
-		if _, isBarrier := decodeBarrier(entry); !isBarrier && len(entry.Data) > 0 {
+		if isProposal(entry) {
 			machine.Apply(EntryID{Index: entry.GetIndex(), Term: entry.GetTerm()}, ProposalOf(entry.Data))
 		}
 	}

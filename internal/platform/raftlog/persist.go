@@ -38,6 +38,7 @@ func (r *Replica) persist(m *pb.Message) {
 		}
 	}
 	r.store.append(m.Entries)
+	r.obey(r.store.lastList())
 	r.findOwnBarrier(m.Entries)
 	var responses, preVotes []addressed
 	for _, response := range m.Responses {

@@ -39,8 +39,8 @@ type Host interface {
 	// SaveCheckpoint stores a checkpoint, prunes the log behind the checkpoint, and calls Replica.Saved. With
 	// keepMore it keeps more of the log than usual, for a follower that is catching up.
 	SaveCheckpoint(at EntryID, save checkpoint.Saver, keepMore bool)
-	// FetchCheckpoint stores another replica's checkpoint beside the replica's own, passes it to StateMachine.Restore,
-	// and calls Replica.Fetched.
+	// FetchCheckpoint stores another replica's checkpoint beside the replica's own, passes it to
+	// Replica.RestoreFetched, and calls Replica.Fetched.
 	FetchCheckpoint(from string)
 	// CancelStalledFetch makes the running FetchCheckpoint fail, unless data has arrived within the given time.
 	CancelStalledFetch(within time.Duration)
@@ -54,9 +54,10 @@ type Host interface {
 
 // Config describes one replica.
 type Config struct {
-	// Members names the replicas. Their number must be odd, and their order the same on every replica.
+	// Members names the replicas with which the log began, in the same order on every replica. In a Replica it goes on
+	// with every other replica that has been heard of, and so gives the name for each raft ID (members.go).
 	Members []string
-	// Self is this replica's name in Members.
+	// Self is this replica's name.
 	Self string
 	// LogID tells a log from the earlier and later ones of the same members. Replicas of different logs ignore each
 	// other.
@@ -106,6 +107,7 @@ type Replica struct {
 	random  *rand.Rand
 	now     time.Time // now is the latest time that the caller has passed in.
 
+	membership
 	trust
 	timers
 	checkpoints
@@ -122,22 +124,22 @@ type Replica struct {
 func New(now time.Time, c Config, stored Stored, host Host, machine StateMachine) (*Replica, error) {
 	r := &Replica{
 		Config:  c,
-		id:      uint64(slices.Index(c.Members, c.Self) + 1),
 		host:    host,
 		machine: machine,
 		now:     now,
 		applied: stored.Checkpoint,
 	}
+	r.trust = trust{trusted: c.Founder, peers: make([]peer, len(c.Members), maxKnownReplicas)}
+	r.id = r.idOf(c.Self)
 	r.random = rand.New(rand.NewPCG(c.Seed, r.id))
 	// The incarnation is made odd so that it is never 0, which stands for an unknown incarnation.
-	r.trust = trust{incarnation: r.random.Uint64() | 1, trusted: c.Founder, peers: make([]peer, len(c.Members))}
+	r.incarnation = r.random.Uint64() | 1
 	r.lastTick = now
-	r.resetElectionTimer(0)
 	r.capturedAt = now
 
 	var continues bool
 	var err error
-	if r.store, continues, err = openStore(len(c.Members), stored); err != nil {
+	if r.store, continues, err = openStore(c.Members, stored); err != nil {
 		return nil, err
 	}
 	if !continues {
@@ -147,8 +149,12 @@ func New(now time.Time, c Config, stored Stored, host Host, machine StateMachine
 	config.Applied = stored.Checkpoint.Index
 	config.MaxCommittedSizePerReady = cmp.Or(c.ApplyBytes, 128<<10)
 	config.Logger = &raftLogger{replica: r}
-	r.raft, err = raft.NewRawNode(config)
-	return r, err
+	if r.raft, err = raft.NewRawNode(config); err != nil {
+		return nil, err
+	}
+	r.obey(r.store.lastList())
+	r.resetElectionTimer(0)
+	return r, nil
 }
 
 // raftConfig returns raft's settings. contract_test.go tests the departures in doc.go with these same settings.
@@ -211,9 +217,8 @@ func (r *Replica) Pending() int { return int(r.store.last() - r.applied.Index) }
 func (r *Replica) Unapplied() iter.Seq2[EntryID, []byte] {
 	return func(yield func(EntryID, []byte) bool) {
 		for _, entry := range r.store.entries[r.applied.Index+1-r.store.first:] {
-			_, isBarrier := decodeBarrier(entry)
 			at := EntryID{Index: entry.GetIndex(), Term: entry.GetTerm()}
-			if !isBarrier && len(entry.Data) > 0 && !yield(at, ProposalOf(entry.Data)) {
+			if isProposal(entry) && !yield(at, ProposalOf(entry.Data)) {
 				return
 			}
 		}
@@ -268,7 +273,13 @@ func (r *Replica) stepRaft(m *pb.Message) {
 const (
 	proposalEntry byte = iota // A proposalEntry holds data for the state machine.
 	barrierEntry              // A barrierEntry is a recovery barrier; see trust.go.
+	listEntry                 // A listEntry holds the list of replicas; see members.go.
 )
+
+// isProposal reports whether an entry is for the state machine.
+func isProposal(entry *pb.Entry) bool {
+	return len(entry.Data) > 0 && entry.Data[len(entry.Data)-1] == proposalEntry
+}
 
 // ProposalOf returns the data that was proposed, given the data that the log stores for the entry.
 func ProposalOf(stored []byte) []byte { return slices.Clip(stored[:len(stored)-1]) }
@@ -282,7 +293,7 @@ func (r *Replica) apply(entry *pb.Entry) {
 	r.bytesSinceCapture += int64(sizeOf(entry))
 	if incarnation, ok := decodeBarrier(entry); ok {
 		r.barrierCommitted(incarnation, entry.GetTerm())
-	} else if len(entry.Data) > 0 {
+	} else if isProposal(entry) {
 		r.machine.Apply(r.applied, ProposalOf(entry.Data))
 	}
 }
@@ -305,6 +316,7 @@ func (r *Replica) processReady() {
 				r.persist(m)
 			case raft.LocalApplyThread:
 				r.toApply = append(r.toApply, m)
+			case placeholderID:
 			default:
 				r.send(r.address(m))
 			}

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
 )
 
@@ -21,7 +22,8 @@ type HardState struct{ Term, Vote uint64 }
 type Stored struct {
 	HardState   HardState
 	Checkpoint  EntryID
-	First, Next uint64 // First and Next bound the log: it holds the entries First to Next-1.
+	List        *protocol.ReplicaList // List is the checkpoint's list of replicas, or nil if it has none.
+	First, Next uint64                // First and Next bound the log: it holds the entries First to Next-1.
 	// Read returns one of the log's entries. New calls Read, and does not keep it.
 	Read func(index uint64) (*pb.Entry, error)
 }
@@ -43,8 +45,10 @@ func sizeOf(entry *pb.Entry) int { return len(entry.Data) + entryOverhead }
 // newest of the other entries. To raft, the log begins at the first of these. Older entries are only on the disk, and
 // catchup.go sends them.
 type store struct {
-	members   *pb.ConfState
+	members   *pb.ConfState // members is raft's present configuration.
 	hardState HardState
+	// lists holds the founders, the list as of the last checkpoint and those of all later entries, oldest first.
+	lists []*protocol.ReplicaList
 
 	first   uint64 // first is the index of entries[0].
 	entries []*pb.Entry
@@ -59,9 +63,11 @@ type store struct {
 
 // openStore loads the entries that follow the stored checkpoint. continues reports whether the stored log continues
 // that checkpoint. If the log does not, the store leaves out all of its entries.
-func openStore(members int, stored Stored) (s *store, continues bool, err error) {
+func openStore(founders []string, stored Stored) (s *store, continues bool, err error) {
 	s = &store{members: new(pb.ConfState), hardState: stored.HardState}
-	for id := range uint64(members) {
+	s.lists = []*protocol.ReplicaList{{Voters: founders}}
+	s.replaceListsThrough(stored.Checkpoint.Index, stored.List)
+	for id := range uint64(len(founders)) {
 		s.members.Voters = append(s.members.Voters, id+1)
 	}
 	read := func(index uint64) *pb.Entry {
@@ -122,6 +128,31 @@ func (s *store) reset(at EntryID) {
 	s.bytes = 0
 	s.diskFirst = at.Index + 1
 	s.terms = []EntryID{at}
+	s.lists = s.lists[:s.listsThrough(at.Index)]
+}
+
+// lastList returns the list of replicas as of the last entry.
+func (s *store) lastList() *protocol.ReplicaList { return s.lists[len(s.lists)-1] }
+
+// listsThrough returns how many of the lists were set at or before index. That is at least one.
+func (s *store) listsThrough(index uint64) int {
+	return sort.Search(len(s.lists), func(i int) bool { return s.lists[i].Since.Index > index })
+}
+
+// replaceListsThrough takes the list of a checkpoint that ends at index, which is nil if that has the founders.
+func (s *store) replaceListsThrough(index uint64, list *protocol.ReplicaList) {
+	s.lists = slices.Delete(s.lists, 1, s.listsThrough(index))
+	if list != nil {
+		s.lists = slices.Insert(s.lists, 1, list)
+	}
+}
+
+// keepListAt returns the list for a checkpoint that ends at index, and forgets the earlier lists.
+func (s *store) keepListAt(index uint64) *protocol.ReplicaList {
+	i := s.listsThrough(index) - 1
+	list := s.lists[i]
+	s.lists = slices.Delete(s.lists, 1, max(i, 1))
+	return list
 }
 
 // append replaces the log from the index of the first given entry on.
@@ -135,10 +166,14 @@ func (s *store) append(entries []*pb.Entry) {
 		}
 		s.entries = s.entries[:from-s.first]
 		s.terms = slices.DeleteFunc(s.terms, func(p EntryID) bool { return p.Index >= from })
+		s.lists = s.lists[:s.listsThrough(from-1)]
 	}
 	for _, entry := range entries {
 		if s.terms[len(s.terms)-1].Term != entry.GetTerm() {
 			s.terms = append(s.terms, EntryID{Index: entry.GetIndex(), Term: entry.GetTerm()})
+		}
+		if list := decodeList(entry); list != nil {
+			s.lists = append(s.lists, list)
 		}
 		s.entries = append(s.entries, entry)
 		s.bytes += sizeOf(entry)

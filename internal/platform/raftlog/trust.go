@@ -37,7 +37,8 @@ var errOtherHistory = errors.New("this disk holds a history that the other repli
 // better than a newer disk that turns up later. The state machine can therefore hold up such an election, with
 // SetLogInDoubt, for as long as it has reason to fear a loss.
 //
-// Replicas keep their raft IDs for ever, and the log never holds a configuration change.
+// An old disk also has an old list of voters. So a unanimous election needs, beside the votes of the candidate's list,
+// word from every other configured replica that it knows no later list in which it votes (members.go).
 type trust struct {
 	incarnation  uint64    // incarnation identifies this start of the replica, and is never 0.
 	trusted      bool      // trusted is set once the steps above are done, and is never cleared.
@@ -56,11 +57,15 @@ type peer struct {
 
 	// These fields hold the status in the peer's latest envelope. An envelope (protocol.Raft) is the wrapper in which
 	// raft's messages travel, together with the status of the replica that sends them.
-	canLead      bool    // canLead says that the peer is ready to lead. A disconnection clears it.
+	isFit        bool    // isFit says that the peer would be ready to lead if it were a voter.
+	canLead      bool    // canLead says that the peer is a voter, and ready to lead. A disconnection clears it.
 	voting       bool    // voting says that a vote of the peer waits for the peer's disk.
 	term, commit uint64  // term and commit are the peer's term and commit index.
 	durable      EntryID // durable is the last entry on the peer's disk.
 	installed    uint64  // installed is the index of the last fetched checkpoint that the peer installed.
+
+	listDigest     uint64 // listDigest is the digest of the peer's list of voters.
+	votesByOwnList bool   // votesByOwnList says that the peer is among them.
 
 	silence      time.Duration // silence is the time since the peer's latest envelope, counted as timers.silence is.
 	disconnected bool          // disconnected says that the peer's connection has closed since its latest envelope.
@@ -104,23 +109,21 @@ type voteTally struct {
 
 func (r *Replica) peer(id uint64) *peer { return &r.peers[id-1] }
 
-// Majority returns how many replicas form a quorum.
-func (r *Replica) Majority() int { return len(r.Members)/2 + 1 }
-
 // Barrier returns the index of this replica's recovery barrier, which is valid once the replica is trusted. Every entry
 // that was committed before the replica started has a lower index.
 func (r *Replica) Barrier() (index uint64, trusted bool) { return r.barrierIndex, r.trusted }
 
-// TooFewTrusted reports whether so many replicas are known to be suspect that only a unanimous election can succeed.
+// TooFewTrusted reports whether so many voters are known to be suspect that only a unanimous election can succeed.
 func (r *Replica) TooFewTrusted() bool {
 	suspects := 0
 	for i := range r.peers {
 		isSelf := uint64(i+1) == r.id
-		if (isSelf && !r.trusted) || (!isSelf && r.peers[i].suspect) {
+		isSuspect := (isSelf && !r.trusted) || (!isSelf && r.peers[i].suspect)
+		if isSuspect && r.isVoter(uint64(i+1)) {
 			suspects++
 		}
 	}
-	return suspects >= r.Majority()
+	return len(r.list.Voters)-suspects < r.Majority()
 }
 
 // hearsTrustedMajority reports whether this replica is trusted, and forms a majority with the trusted peers that it
@@ -129,11 +132,11 @@ func (r *Replica) hearsTrustedMajority() bool {
 	heard := 1
 	for i := range r.peers {
 		p := &r.peers[i]
-		if uint64(i+1) != r.id && p.incarnation != 0 && !p.suspect && p.silence < r.ElectionTimeout {
+		if id := uint64(i + 1); id != r.id && r.isVoter(id) && p.incarnation != 0 && !p.suspect && p.silence < r.ElectionTimeout {
 			heard++
 		}
 	}
-	return r.trusted && heard >= r.Majority()
+	return r.trusted && r.isVoter(r.id) && heard >= r.Majority()
 }
 
 // DelayedByDoubt reports whether every replica has voted for this one, so that only SetLogInDoubt keeps it from
@@ -143,13 +146,16 @@ func (r *Replica) DelayedByDoubt() bool { return r.tally.delayed }
 // Incarnation returns the random number that identifies this start of the replica.
 func (r *Replica) Incarnation() uint64 { return r.incarnation }
 
-// Incarnations returns a number that stands for the incarnations of all replicas, or 0 unless all have been heard from
-// lately. For as long as it stays the same, no replica has forgotten anything.
+// Incarnations returns a number that stands for the incarnations of all voters, or 0 unless this replica is one of them
+// and has heard from all lately. For as long as it stays the same, no voter has forgotten anything.
 func (r *Replica) Incarnations() uint64 {
-	all := r.incarnation // An odd count of odd numbers never yields 0.
+	if !r.isVoter(r.id) || r.hasOutdatedList() {
+		return 0
+	}
+	all := r.incarnation
 	for i := range r.peers {
 		p := &r.peers[i]
-		if uint64(i+1) == r.id {
+		if id := uint64(i + 1); id == r.id || !r.isVoter(id) {
 			continue
 		}
 		if p.incarnation == 0 || r.isLost(p.silence) {
@@ -157,7 +163,7 @@ func (r *Replica) Incarnations() uint64 {
 		}
 		all ^= p.incarnation
 	}
-	return all
+	return all | 1
 }
 
 // AdvanceTerm raises the replica's term to at least term. A candidate gives up its campaign, and begins another.
@@ -205,17 +211,13 @@ func (r *Replica) updatePeer(id uint64, envelope *protocol.Raft) {
 		*p = peer{incarnation: envelope.Incarnation, suspect: true}
 		r.tally = voteTally{}
 		if r.raft.BasicStatus().RaftState == raft.StateLeader {
-			// Raft forgets a follower's progress only if the follower is removed and added. Doing so outside the log is
-			// safe because the quorum does not shrink: the number of replicas is odd (see Config.Members), and a
-			// majority is n+1 of 2n+1 replicas as well as of the remaining 2n. With an even number of replicas, the
-			// removal would be unsafe.
-			r.raft.ApplyConfChange(&pb.ConfChange{Type: pb.ConfChangeRemoveNode.Enum(), NodeId: &id})
-			r.raft.ApplyConfChange(&pb.ConfChange{Type: pb.ConfChangeAddNode.Enum(), NodeId: &id})
+			forgetProgress(r.raft, r.store.members, id)
 			r.processReady()
 		}
 	}
 	p.suspect = p.suspect && envelope.Suspect
-	p.canLead = envelope.CanLead
+	p.isFit, p.canLead = envelope.CanLead, envelope.CanLead && !envelope.NonVoter && r.isVoter(id)
+	p.listDigest, p.votesByOwnList = envelope.ListDigest, !envelope.NonVoter
 	p.voting = envelope.Voting
 	p.silence = 0
 	p.disconnected = false
@@ -266,14 +268,15 @@ func (r *Replica) filterMessage(m *pb.Message, suspect bool) []*pb.Message {
 }
 
 // countVote records a granted vote, and returns the votes that raft may see now. A vote passes at once if both the
-// voter and this replica are trusted. Any other vote is held back until every replica has granted its vote.
+// voter and this replica are trusted. Any other vote is held back until every voter has granted its vote.
 func (r *Replica) countVote(m *pb.Message, suspect bool) []*pb.Message {
 	tally := &r.tally
 	if tally.kind != m.GetType() || tally.term != m.GetTerm() {
 		*tally = voteTally{kind: m.GetType(), term: m.GetTerm(), grants: make([]*pb.Message, len(r.peers))}
 	}
 	tally.grants[m.GetFrom()-1] = m
-	unanimous := !slices.Contains(tally.grants, nil)
+	granted := slices.DeleteFunc(slices.Clone(tally.grants), func(m *pb.Message) bool { return !r.isVoter(m.GetFrom()) })
+	unanimous := len(granted) == len(r.list.Voters) && r.hasHeardNonVoters() && !r.hasOutdatedList()
 	tally.delayed = unanimous && r.logInDoubt && r.TooFewTrusted()
 	if !unanimous || tally.delayed {
 		voterCounts := m.GetFrom() == r.id || !r.peer(m.GetFrom()).suspect
@@ -283,11 +286,11 @@ func (r *Replica) countVote(m *pb.Message, suspect bool) []*pb.Message {
 		return []*pb.Message{m}
 	}
 	if tally.kind == pb.MsgVoteResp {
-		for i := range r.peers {
-			r.peers[i].mayReplicateIn = tally.term
+		for _, grant := range granted {
+			r.peer(grant.GetFrom()).mayReplicateIn = tally.term
 		}
 	}
-	return tally.grants
+	return granted
 }
 
 // contradictsApplied reports whether a leader's message shows a log that differs from what this replica has applied.

@@ -268,7 +268,7 @@ func (r *replica) receive(sent []byte) (at raftlog.EntryID, install func()) {
 	var replaceState func()
 	store, err := checkpoint.Receive(reader(sent), state.Logs(), r.entry, func(in *checkpoint.Reader) (err error) {
 		at = in.At
-		replaceState, err = r.machine.Restore(in)
+		replaceState, err = r.log.RestoreFetched(in)
 		return err
 	})
 	if errors.Is(err, errWouldBlock) {
