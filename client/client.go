@@ -111,7 +111,7 @@ func (c *Client) refreshNetwork(ctx context.Context, params ...any) (*Network, e
 		}
 		return nil
 	}
-	m := method{name: "keelhaul_network", ifUnanswered: ErrUnavailable}
+	m := method{name: "keelhaul_network", isUrgent: true, ifUnanswered: ErrUnavailable}
 	if err := c.gateways.callOne(ctx, m, accept, params...); err != nil {
 		return nil, err
 	}
@@ -158,6 +158,7 @@ func (c *Client) Slots(ctx context.Context) (slots []Slot, err error) {
 		OpenSinceMs                    hexutil.Uint64
 	}
 	m := method{name: "keelhaul_slots", ifUnanswered: ErrUnavailable, limits: []limit{{"slots", slotTurns}}}
+	m.isUrgent = true
 	err = c.gateways.call(ctx, m, &in)
 	for _, s := range in {
 		slots = append(slots, Slot{
@@ -189,5 +190,5 @@ func (c *Client) Nonce(ctx context.Context, chain string, address common.Address
 // chainRead returns the method with that name at a chain's Ethereum endpoint.
 func chainRead(chain, name string) method {
 	limits := []limit{{"reads of " + chain, chainTurns}, readLimit}
-	return method{path: "chain/" + chain, name: name, ifUnanswered: ErrUnavailable, limits: limits}
+	return method{path: "chain/" + chain, name: name, ifUnanswered: ErrUnavailable, isUrgent: true, limits: limits}
 }

@@ -70,7 +70,8 @@ var requestLimit, readLimit = limit{"requests", requestTurns}, limit{"reads", re
 // endpoints are the nodes that a client may call. The endpoint pool chooses the node for each attempt. This type
 // decides which calls to send again, and which error a call ends in.
 type endpoints struct {
-	pool *rpcclient.Pool
+	pool     *rpcclient.Pool
+	silences rpcclient.Silences
 	// given holds the URLs that the user gave.
 	given []string
 	// all holds the given URLs, followed by those of the gateways that the network lists.
@@ -151,6 +152,8 @@ type method struct {
 	ifUnanswered Reason
 	// mayRunLate is true if a copy of a call that a gateway still holds can succeed after another copy was refused.
 	mayRunLate bool
+	// isUrgent is true for the calls on the way to a receipt, which a gateway usually answers at once.
+	isUrgent bool
 	// limits are those of which a batch needs a turn each. The turns are taken in this order.
 	limits []limit
 	// retryPause is added after each attempt that settles nothing.
@@ -231,8 +234,9 @@ func (e *endpoints) callAll(ctx context.Context, m method, pending []*rpcCall) {
 	defer func() { leave() }()
 	isRetry := false
 	backoff := rpcclient.Backoff{AfterAttempt: m.retryPause, AfterRound: roundBackoff}
+	e.pool.ReturnIf(hearsLeader)
 	e.pool.Retry(retrying, backoff, func(node string) rpcclient.Attempt {
-		m.attempt(ctx, node, pending, isRetry)
+		e.attempt(ctx, m, node, pending, isRetry)
 		if ctx.Err() != nil {
 			cancel() // The end of ctx may reach the attempt first, and the pool would take that for the node's failure.
 		}
@@ -339,7 +343,7 @@ func (m method) giveUp(c *rpcCall, why error) {
 }
 
 // attempt sends the calls to one node as one JSON-RPC batch, and sets the result or the error of each call.
-func (m method) attempt(ctx context.Context, node string, calls []*rpcCall, isRetry bool) {
+func (m method) attempt(ctx context.Context, node string, calls []*rpcCall, transport rpcclient.Transport) {
 	params := make([][]any, len(calls))
 	for i, c := range calls {
 		params[i] = c.params
@@ -348,7 +352,7 @@ func (m method) attempt(ctx context.Context, node string, calls []*rpcCall, isRe
 	if joined, err := url.JoinPath(node, m.path); err == nil {
 		node = joined
 	}
-	answers, err := untilSilence(isRetry).Batch(ctx, node, m.name, params)
+	answers, err := transport.Batch(ctx, node, m.name, params)
 	for i, c := range calls {
 		switch {
 		case err != nil:
@@ -372,7 +376,7 @@ func untilSilence(isRetry bool) rpcclient.Transport {
 	return func(request *http.Request) ([]byte, string, error) {
 		ctx, cancel := context.WithCancelCause(request.Context())
 		defer cancel(nil)
-		leave := func() { cancel(errors.New("the node is silent")) }
+		leave := func() { cancel(errSilent) }
 		var allowance time.Duration
 		if isRetry {
 			allowance = time.Duration(request.ContentLength) * time.Second / slowUploadRate
@@ -399,10 +403,9 @@ func untilSilence(isRetry bool) rpcclient.Transport {
 
 // probe sends a node empty requests until ctx ends, and calls onSilence if one takes too long.
 func probe(ctx context.Context, node string, onSilence func()) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, node, nil)
-	for timeout := probeTimeout; err == nil && ctx.Err() == nil; timeout = queuedProbeTimeout {
+	for timeout := probeTimeout; ctx.Err() == nil; timeout = queuedProbeTimeout {
 		silence := time.AfterFunc(timeout, onSilence)
-		_, _, _ = rpcclient.Direct(request) // Any answer will do, and the upload notices a failure by itself.
+		rpcclient.Probe(ctx, node) // The upload notices a failure by itself.
 		silence.Stop()
 		rpcclient.Sleep(ctx, attemptTimeout)
 	}

@@ -1,5 +1,6 @@
 import { type Hex, sha256, stringToBytes } from 'viem'
 import { InvalidReceiptError, isReason, isTransient, isWrongRequest, KeelhaulError, type Reason } from './errors.js'
+import { answersProbe, Return, Silences } from './failover.js'
 import { pacer, sleep } from './pacing.js'
 import { toJson } from './receipt.js'
 
@@ -44,6 +45,8 @@ export type Method = {
   writes?: boolean
   /** A copy of the call that a gateway still holds can succeed after another copy was refused. */
   mayRunLate?: boolean
+  /** The call is on the way to a receipt, and a gateway usually answers it at once. */
+  urgent?: boolean
   /** The method is tried once at each node, for only two seconds in all. */
   brief?: boolean
   /** A pause that is added after each attempt that settles nothing. */
@@ -95,6 +98,8 @@ export class EndpointPool {
    * all others to a dead node.
    */
   private preferred = 0
+  private readonly toFirst = new Return()
+  private readonly silences = new Silences()
 
   /** The given URLs, followed by those of the gateways that the network lists. */
   private urls: readonly string[]
@@ -172,12 +177,14 @@ export class EndpointPool {
   async batch<T>(method: Method, calls: RpcCall<T>[], pause = sleep) {
     const end = Date.now() + (method.brief ? attemptTimeoutMs : callTimeoutMs)
     const first = this.preferred
+    void this.returnIfDue()
     let pending = calls
     for (let attempt = 0; pending.length > 0 && Date.now() < end; attempt++) {
       if (attempt > 0 && !pending.some(mayDoBetterElsewhere)) await pause(refusedBackoffMs)
       const node = (first + attempt) % this.urls.length
       const url = this.urls[node] as string
-      await send(url, this.headersFor(url), method, pending, attempt > 0)
+      const watch: Watch = (onSilence) => this.silences.watch(url, this.urls, onSilence)
+      await send(url, this.headersFor(url), method, pending, attempt > 0, method.urgent ? watch : undefined)
       const nodeWorks = pending.some(isAnswered)
       pending = this.dropHopeless(method, toSendAgain(method, pending))
       if (pending.length === 0) {
@@ -191,6 +198,17 @@ export class EndpointPool {
       await sleep(roundBackoffMs)
     }
     for (const call of pending) giveUp(method, call)
+  }
+
+  /** Prefers the first node again once it answers, and hears the leading sequencer. It never fails. */
+  private async returnIfDue() {
+    if (this.preferred % this.urls.length === 0 || !this.toFirst.isDue()) return
+    const url = this.urls[0] as string
+    const call = new RpcCall([], () => {})
+    await send(url, this.headersFor(url), { name: 'keelhaul_slots' }, [call], false)
+    if (call.outcome.error) return
+    this.preferred = 0
+    this.toFirst.done()
   }
 
   /** Ends the calls for which every node is ruled out, and returns the others. */
@@ -253,8 +271,18 @@ function toSendAgain<T>(method: Method, calls: RpcCall<T>[]): RpcCall<T>[] {
   return pending
 }
 
+/** Watches a node for silence, until its result is called. */
+type Watch = (onSilence: () => void) => () => void
+
 /** Sends the calls to one node as one JSON-RPC batch, and sets the outcome of each call. */
-async function send<T>(node: string, headers: Headers, method: Method, calls: RpcCall<T>[], isRetry: boolean) {
+async function send<T>(
+  node: string,
+  headers: Headers,
+  method: Method,
+  calls: RpcCall<T>[],
+  isRetry: boolean,
+  watch?: Watch,
+) {
   const url = new URL(node)
   if (method.path) url.pathname = `${url.pathname.replace(/\/$/, '')}/${method.path}`
   const body = calls.map(
@@ -264,7 +292,7 @@ async function send<T>(node: string, headers: Headers, method: Method, calls: Rp
   let isWholeRefusal: boolean
   for (const call of calls) call.isTurnedAway = false
   try {
-    const answered = JSON.parse(await post(url, headers, `[${body}]`, isRetry))
+    const answered = JSON.parse(await post(url, headers, `[${body}]`, isRetry, watch))
     // A node that refuses a whole batch sends a single error object.
     isWholeRefusal = !Array.isArray(answered)
     answers = isWholeRefusal ? calls.map((_, id) => ({ id, error: answered.error })) : answered
@@ -291,15 +319,18 @@ async function send<T>(node: string, headers: Headers, method: Method, calls: Rp
 /**
  * Posts a body and returns the answer, unless the node is silent for `attemptTimeoutMs`. Only a retry allows for a slow
  * link as well, so that a large call leaves a dead node as soon as a small one does. That allowance can be minutes, so
- * it lasts only while the node answers probes.
+ * it lasts only while the node answers probes. The retry of a large call is not watched, because on a slow link a probe
+ * would wait behind the upload.
  */
-async function post(url: URL, headers: Headers, body: string, isRetry: boolean): Promise<string> {
+async function post(url: URL, headers: Headers, body: string, isRetry: boolean, watch?: Watch): Promise<string> {
   const attempt = new AbortController()
-  const abortIn = (ms: number) => setTimeout(() => attempt.abort(new Error('the node is silent')), ms)
+  const leave = () => attempt.abort(new Error('the node is silent'))
+  const abortIn = (ms: number) => setTimeout(leave, ms)
   const allowanceMs = isRetry ? body.length / slowUploadBytesPerMs : 0
   const upload = new AbortController()
   if (allowanceMs > probeTimeoutMs) void probe(url, upload.signal, abortIn)
   let silence = abortIn(attemptTimeoutMs + allowanceMs)
+  const stopWatching = allowanceMs > 1_000 ? undefined : watch?.(leave)
   try {
     const response = await fetch(url, { method: 'POST', headers, body, signal: attempt.signal })
     if (!response.body) return await response.text()
@@ -317,6 +348,7 @@ async function post(url: URL, headers: Headers, body: string, isRetry: boolean):
     }
     return text
   } finally {
+    stopWatching?.()
     upload.abort()
     clearTimeout(silence)
     // Node frees the connection only in the next phase of its event loop. A call before that would open another one.
@@ -328,10 +360,7 @@ async function post(url: URL, headers: Headers, body: string, isRetry: boolean):
 async function probe(url: URL, signal: AbortSignal, startTimer: (ms: number) => ReturnType<typeof setTimeout>) {
   for (let timeoutMs = probeTimeoutMs; !signal.aborted; timeoutMs = queuedProbeTimeoutMs) {
     const silence = startTimer(timeoutMs)
-    // Any answer will do, and the upload notices a failure by itself.
-    await fetch(url, { signal })
-      .then((response) => response.text())
-      .catch(() => {})
+    await answersProbe(url, signal) // The upload notices a failure by itself.
     clearTimeout(silence)
     await sleep(attemptTimeoutMs)
   }

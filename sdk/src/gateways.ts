@@ -91,7 +91,7 @@ export class Gateways {
       return requests.map((request) => ({ error: this.notSent(request, cause) }))
     }
     const calls = sendings.map(({ call }) => call)
-    const method = { name: 'keelhaul_promise', writes: true, mayRunLate: true }
+    const method = { name: 'keelhaul_promise', writes: true, mayRunLate: true, urgent: true }
     // No refusal of a halted chain settles a request that may have run, so such a call lends its turn while it waits.
     await this.pool.batch(method, calls, (ms) => this.turns.standAside(() => sleep(ms)))
     const needsLookup = (call: RpcCall<Receipt>) =>
@@ -163,11 +163,12 @@ export class Gateways {
   }
 
   slots({ brief = false } = {}): Promise<Slot[]> {
-    return this.pool.call({ name: 'keelhaul_slots', brief }, (slots: Wire<Slot>[]) => slots.map(parseSlot))
+    const method = { name: 'keelhaul_slots', brief, urgent: true }
+    return this.pool.call(method, (slots: Wire<Slot>[]) => slots.map(parseSlot))
   }
 
   async nonce(chain: string, address: Address, { brief = false } = {}): Promise<number> {
-    const method = { name: 'eth_getTransactionCount', path: `chain/${chain}`, brief }
+    const method = { name: 'eth_getTransactionCount', path: `chain/${chain}`, brief, urgent: true }
     return Number(await this.pool.call(method, (nonce) => parseQuantity(nonce), address, 'pending'))
   }
 
@@ -221,7 +222,7 @@ export class Gateways {
       const listedAt = max(parseQuantity(described.listedAt ?? '0x0'), this.known?.listedAt ?? 0n)
       return { ...network, listedAt: network.settlement?.number ?? listedAt }
     }
-    this.known = await this.pool.call({ name: 'keelhaul_network' }, accept, ...params)
+    this.known = await this.pool.call({ name: 'keelhaul_network', urgent: true }, accept, ...params)
     this.fetchedMs = fetchedMs
     return this.known
   }

@@ -78,3 +78,19 @@ test('a burst of calls opens no more connections than it has turns', async (t) =
   await Promise.all(Array.from({ length: 40 }, () => turns.take(() => pool.call({ name: 'read' }, String))))
   assert.ok(connections.size <= 4, `it opened ${connections.size}`)
 })
+
+test('a client leaves a silent gateway as soon as another answers a probe, and comes back', async (t) => {
+  let isPaused = true
+  const own = await serve(t, (_, response) => isPaused || response.end('[{"id":0,"result":"own"}]'))
+  const asked: (string | undefined)[] = []
+  const other = await serve(t, (request, response) => {
+    asked.push(request.method)
+    response.end('[{"id":0,"result":"other"}]')
+  })
+  const pool = new EndpointPool([own, other])
+  const who = () => pool.call({ name: 'who', urgent: true }, (name: string) => name)
+  assert.equal(await who(), 'other')
+  assert.deepEqual(asked, ['GET', 'POST'])
+  isPaused = false
+  for (const end = Date.now() + 60_000; (await who()) !== 'own'; await sleep(50)) assert.ok(Date.now() < end)
+})

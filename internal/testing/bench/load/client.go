@@ -15,6 +15,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/internal/testing/history"
 	"github.com/keelhaul/keelhaul/internal/testing/workload"
 )
@@ -41,11 +42,15 @@ type client struct {
 	inbox   []workload.Arrival
 	wake    chan struct{}
 
-	// mu guards wallet, conn and quietSince.
+	own        int // the gateway with which the client began
+	toOwn      rpcclient.Return
+	isChecking atomic.Bool // set while the gateway is checked for silence
+
+	// mu guards the fields below.
 	mu         sync.Mutex
 	wallet     wallet
 	conn       *websocket.Conn // nil while the client has no connection
-	gateway    int             // the gateway to dial next, modulo the number of gateways; only dial uses it
+	gateway    int             // the gateway of conn, or while there is none, the one to dial next
 	quietSince history.Time    // the time of the last answer, or of the first write when no answer was owed
 }
 
@@ -187,19 +192,20 @@ func (c *client) connection() *websocket.Conn {
 
 // dial tries each gateway once, in turn, until one accepts. It starts the new connection's reading goroutine.
 func (c *client) dial(ctx context.Context, dialTimeout time.Duration) (err error) {
-	for range c.gateways {
-		url := c.gateways[c.gateway%len(c.gateways)]
-		c.gateway++
+	c.mu.Lock()
+	first := c.gateway
+	c.mu.Unlock()
+	for tried := range c.gateways {
+		gateway := (first + tried) % len(c.gateways)
 		attempt, cancel := context.WithTimeout(ctx, dialTimeout)
-		conn, _, dialErr := websocket.Dial(attempt, url, &websocket.DialOptions{HTTPClient: c.http})
+		var conn *websocket.Conn
+		conn, err = c.connect(attempt, gateway)
 		cancel()
-		if dialErr != nil {
-			err = fmt.Errorf("connect to %s: %w", url, dialErr)
+		if err != nil {
 			continue
 		}
-		conn.SetReadLimit(jsonrpc.MaxMessageBytes)
 		c.mu.Lock()
-		c.conn = conn
+		c.conn, c.gateway = conn, gateway
 		c.mu.Unlock()
 		c.goroutines.Go(func() { c.read(ctx, conn) })
 		return nil
@@ -207,11 +213,20 @@ func (c *client) dial(ctx context.Context, dialTimeout time.Duration) (err error
 	return err
 }
 
+func (c *client) connect(ctx context.Context, gateway int) (*websocket.Conn, error) {
+	conn, _, err := websocket.Dial(ctx, c.gateways[gateway], &websocket.DialOptions{HTTPClient: c.http})
+	if err != nil {
+		return nil, fmt.Errorf("connect to %s: %w", c.gateways[gateway], err)
+	}
+	conn.SetReadLimit(jsonrpc.MaxMessageBytes)
+	return conn, nil
+}
+
 // abandon closes a connection. Its unanswered requests are sent again, to the next gateway.
 func (c *client) abandon(conn *websocket.Conn) {
 	c.mu.Lock()
 	if c.conn == conn {
-		c.conn = nil
+		c.conn, c.gateway = nil, (c.gateway+1)%len(c.gateways)
 		c.wallet.resend()
 	}
 	c.mu.Unlock()
@@ -220,22 +235,31 @@ func (c *client) abandon(conn *websocket.Conn) {
 }
 
 // checkTimeouts ends the requests that have timed out, and abandons a gateway that has been silent for too long.
-func (c *client) checkTimeouts(now history.Time) {
+func (c *client) checkTimeouts(ctx context.Context, now history.Time) {
 	var expired []*request
 	c.mu.Lock()
 	w := &c.wallet
 	for len(w.pending) > 0 && now.Since(w.pending[0].Scheduled) >= timeout {
 		expired = append(expired, w.take(w.first))
 	}
-	conn := c.conn
-	silent := c.wallet.awaiting() && now.Since(c.quietSince) >= silenceTimeout
+	conn, gateway := c.conn, c.gateway
+	var waited history.Time
+	if c.wallet.awaiting() {
+		waited = now.Since(c.quietSince)
+	}
 	c.mu.Unlock()
 	for _, r := range expired {
 		r.Latency = timeout
 		c.end(r.Request)
 	}
-	if silent {
+	switch {
+	case conn == nil:
+	case waited >= silenceTimeout:
 		c.abandon(conn)
+	case waited.Duration() >= rpcclient.SuspectAfter:
+		c.leaveIfSilent(conn, gateway)
+	case gateway != c.own:
+		c.returnIfDue(ctx)
 	}
 }
 

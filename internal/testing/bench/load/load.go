@@ -25,6 +25,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/internal/testing/history"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -53,6 +54,7 @@ type Generator struct {
 	signatures   signatures
 	addedSigners addedSigners
 	clients      []*client
+	silences     rpcclient.Silences
 
 	start      atomic.Pointer[time.Time]
 	open       atomic.Int64 // requests that are scheduled and have not ended
@@ -78,7 +80,8 @@ func New(run *history.Run, gateways []string, label string) *Generator {
 		c := &client{
 			Generator: g,
 			wake:      make(chan struct{}, 1),
-			gateway:   len(g.clients),
+			own:       len(g.clients) % len(gateways),
+			gateway:   len(g.clients) % len(gateways),
 			wallet:    wallet{nonces: nonces{chains, next}},
 		}
 		c.http = httpClientOf(i, w.Addresses)
@@ -139,7 +142,7 @@ func (g *Generator) Run(ctx context.Context) {
 	for ctx.Err() == nil && busy() {
 		time.Sleep(timeoutCheckInterval)
 		for _, c := range g.clients {
-			c.checkTimeouts(g.now())
+			c.checkTimeouts(ctx, g.now())
 		}
 	}
 	cancel()

@@ -1,0 +1,30 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net/http"
+)
+
+var errSilent = errors.New("the node is silent")
+
+// attempt is method.attempt, but leaves a silent gateway early if the method is urgent. The retry of a large call does
+// not, because on a slow link a probe would wait behind the upload.
+func (e *endpoints) attempt(ctx context.Context, m method, node string, calls []*rpcCall, isRetry bool) {
+	transport := untilSilence(isRetry)
+	m.attempt(ctx, node, calls, func(request *http.Request) ([]byte, string, error) {
+		if !m.isUrgent || (isRetry && request.ContentLength > slowUploadRate) {
+			return transport(request)
+		}
+		watched, cancel := context.WithCancelCause(request.Context())
+		defer cancel(nil)
+		defer e.silences.Watch(node, e.urls(), func() { cancel(errSilent) })()
+		return transport(request.WithContext(watched))
+	})
+}
+
+// hearsLeader reports whether a gateway answers, and hears the leading sequencer.
+func hearsLeader(gateway string) bool {
+	var slots []struct{}
+	return untilSilence(false).Call(context.Background(), gateway, &slots, "keelhaul_slots") == nil
+}
