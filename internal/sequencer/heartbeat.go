@@ -59,12 +59,13 @@ func (s *Sequencer) openSlot(chain int) protocol.OpenSlot {
 func (s *Sequencer) sendGatewayHeartbeats() {
 	s.heartbeats.sent++
 	heartbeat := protocol.Heartbeat{
-		Epoch:    promise.Epoch(s.Replica.Term()),
-		Counter:  s.heartbeats.sent,
-		Leading:  s.Serving(),
-		Interval: s.judge.reach.heartbeat,
-		Log:      s.log.Era,
-		Held:     s.eras.known.Held.Basis,
+		RegistryVersion: s.network.Current().RegistryVersion,
+		Epoch:           promise.Epoch(s.Replica.Term()),
+		Counter:         s.heartbeats.sent,
+		Leading:         s.Serving(),
+		Interval:        s.judge.reach.heartbeat,
+		Log:             s.log.Era,
+		Held:            s.eras.known.Held.Basis,
 	}
 	oldestWaiting := map[string]protocol.FrameID{}
 	if heartbeat.Leading {

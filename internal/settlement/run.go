@@ -91,7 +91,7 @@ func Run(ctx context.Context, n *node.Node) error {
 
 	queries.ProveWith(func(ctx context.Context) (uint64, error) { return findEnd(ctx, n, member) })
 	n.Leaving = func(time.Time) bool { return log.PrepareToStop() }
-	hasCopies, stopKeepers := copies.Host(n, n.Net.Names(config.ChainRole))
+	hasCopies, stopKeepers := copies.Host(n)
 	defer stopKeepers()
 	n.Status = func() (bool, map[string]any) {
 		status := queries.Status()

@@ -1,11 +1,10 @@
 package genesis
 
 import (
+	"encoding/json"
 	"io"
 
 	"github.com/ethereum/go-ethereum/rlp"
-
-	"github.com/keelhaul/keelhaul/internal/core/protobuf"
 )
 
 // A Registry is a network's list of chains after some settlement block. Operator transactions in the record change it.
@@ -17,8 +16,11 @@ type Registry struct {
 	Chains  []Chain `json:"chains" pb:"2"`
 }
 
-// EncodeRLP stores a Registry as the bytes of its message, so that a chain can gain parameters.
-func (r *Registry) EncodeRLP(w io.Writer) error { return rlp.Encode(w, [][]byte{protobuf.Encode(r)}) }
+// EncodeRLP stores a Registry as JSON, so that a chain can gain parameters.
+func (r *Registry) EncodeRLP(w io.Writer) error {
+	text, _ := json.Marshal(r) // No field can fail to encode.
+	return rlp.Encode(w, [][]byte{text})
+}
 
 // DecodeRLP reads what EncodeRLP wrote.
 func (r *Registry) DecodeRLP(in *rlp.Stream) error {
@@ -26,7 +28,7 @@ func (r *Registry) DecodeRLP(in *rlp.Stream) error {
 	if err := in.Decode(&encoded); err != nil {
 		return err
 	}
-	return protobuf.Decode(encoded[0], r)
+	return json.Unmarshal(encoded[0], r)
 }
 
 // Registry returns the chains of g.

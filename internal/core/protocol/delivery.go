@@ -97,6 +97,8 @@ type Legs struct {
 	LastDeadline uint64   `pb:"7"`
 	Leading      bool     `pb:"8"` // the sender is the leader
 	Txs          [][]byte `pb:"9"`
+	// PeakGasLimit is the chain's, as the book knows it. The chain may not have heard yet that its limit was raised.
+	PeakGasLimit uint64 `pb:"45"`
 }
 
 // End returns the cursor after these legs.

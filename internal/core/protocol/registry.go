@@ -11,14 +11,10 @@ var registryRoutes = []Route{
 	{166, Chains{}, replicated, []role.Role{role.Gateway, role.Sequencer, role.Chain}},
 }
 
-// WantChains asks for Chains. The sender repeats it, in case it has missed a change.
-type WantChains struct {
-	// Known is the version of the sender's list.
-	Known uint64 `pb:"1"`
-}
+// WantChains asks for Chains. It answers each message that shows a later RegistryVersion than the receiver's.
+type WantChains struct{}
 
-// Chains answers WantChains, and is also sent unasked when the list changes.
+// Chains holds the sender's list of chains.
 type Chains struct {
-	// Registry is nil if the asker's list is as new as the sender's.
 	Registry *genesis.Registry `pb:"1"`
 }

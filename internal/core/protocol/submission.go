@@ -35,6 +35,8 @@ type Heartbeat struct {
 	Log Era `pb:"8"`
 	// Held is the latest Held.Basis that settlement is known to have.
 	Held Basis `pb:"9"`
+	// RegistryVersion is that of the sender's list of chains.
+	RegistryVersion uint64 `pb:"45"`
 }
 
 // HeartbeatAck answers a Heartbeat. It lets a leader notice that it has lost gateways which a follower still reaches.

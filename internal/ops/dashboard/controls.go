@@ -34,7 +34,7 @@ type TestNetwork interface {
 
 // controls serves the buttons of a test network on the viewer's own machine.
 type controls struct {
-	genesis *genesis.Genesis
+	rules   func() *genesis.Genesis
 	network TestNetwork
 }
 
@@ -75,8 +75,8 @@ func isLoopback(address string) bool {
 // signSwap signs a bundle with one leg on the named chain and, if the network has another chain, one leg there.
 // The page then asks the gateway for the promise.
 func (c *controls) signSwap(w http.ResponseWriter, r *http.Request) {
-	chains := c.genesis.Chains
-	chain := c.genesis.ChainByName(r.PathValue("chain"))
+	chains := slices.DeleteFunc(slices.Clone(c.rules().Chains), func(c genesis.Chain) bool { return !c.IsOpen() })
+	chain := slices.IndexFunc(chains, func(c genesis.Chain) bool { return c.Name == r.PathValue("chain") })
 	if chain < 0 {
 		http.Error(w, "name a chain of this network", http.StatusNotFound)
 		return

@@ -62,7 +62,7 @@ func Mount(mux *http.ServeMux, network *config.Network, testNetwork TestNetwork)
 	mux.HandleFunc("GET "+Path+"/overview", d.serveOverview)
 	mux.Handle("POST "+Path+"/rpc", jsonrpc.Handler(jsonrpc.Methods{"requestId": requestID, "inspect": inspect}))
 	if network.Genesis.Testing {
-		buttons := &controls{genesis: network.Genesis, network: testNetwork}
+		buttons := &controls{rules: network.Current, network: testNetwork}
 		buttons.mount(mux)
 	}
 }

@@ -82,7 +82,8 @@ type nodeStatus struct {
 
 	// These fields come from an oracle or a settlement member.
 	VerdictTotals
-	ReleaseInForce genesis.Release
+	ReleaseInForce  genesis.Release
+	RegistryVersion uint64
 }
 
 // New returns a Monitor that reports a node as down if the node does not answer within the timeout.
@@ -128,6 +129,7 @@ func (m *Monitor) Poll(ctx context.Context) *Overview {
 	}
 	requests.Wait()
 
+	m.learnChains(ctx, statuses)
 	overview := summarize(m.network, nodes, now, statuses)
 	latest := map[string]*gatewayCounters{}
 	for i, c := range counters {

@@ -124,11 +124,10 @@ func summarize(network *config.Network, nodes []config.Node, now time.Time, stat
 			byRole[role] = append(byRole[role], s)
 		}
 	}
-	for _, chain := range network.Genesis.Chains {
-		o.Chains = append(o.Chains, Chain{ChainHealth: api.ChainHealth{Name: chain.Name}})
-	}
+	rules := network.Current()
+	o.addChains(rules, nodes, len(byRole[config.Settlement]) > 0 && !hasLaterChains(statuses, rules))
 	for _, s := range byRole[config.ChainRole] {
-		o.Chains[network.Genesis.ChainByName(s.Name)].ChainBlocks = s.ChainBlocks
+		o.chain(s.Name).ChainBlocks = s.ChainBlocks
 	}
 	o.readSequencers(byRole[config.Sequencer])
 	if !slices.ContainsFunc(byRole[config.Settlement], func(s *nodeStatus) bool { return s.Leader }) {
@@ -230,8 +229,8 @@ func (o *Overview) readSequencers(replicas []*nodeStatus) {
 		o.Epoch = newest.Epoch
 		o.Sequence = newest.Sequence
 		o.Outstanding = newest.Outstanding
-		for i, health := range newest.Chains[:min(len(newest.Chains), len(o.Chains))] {
-			o.Chains[i].ChainHealth = health
+		for _, health := range newest.Chains {
+			o.chain(health.Name).ChainHealth = health
 		}
 	}
 	if newest == nil || !newest.Leader {

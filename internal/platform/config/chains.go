@@ -1,6 +1,9 @@
 package config
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 )
 
@@ -47,3 +50,14 @@ func (n *Network) LearnChains(r *genesis.Registry) {
 // ChainsChanged returns a channel that is closed when the result of Current next changes. To miss no change, call it
 // before Current.
 func (n *Network) ChainsChanged() <-chan struct{} { return n.knownChains().outdated }
+
+// CheckNewNode returns the error with which AddNode would refuse a node, and changes nothing.
+func (n *Network) CheckNewNode(wanted NewNode) error {
+	entry, err := n.entryFor(wanted)
+	if err != nil {
+		return err
+	}
+	trial := &Network{Genesis: n.Genesis, Topology: n.Topology}
+	trial.Nodes = append(slices.Clone(n.Nodes), entry)
+	return cmp.Or(trial.Topology.Validate(n.Genesis), trial.checkAddressesFree(entry))
+}

@@ -215,6 +215,7 @@ func (n *Node) dispatch(actor Actor, e event) {
 
 // receive gives a peer's messages to the actor, on the goroutine that has read them.
 func (n *Node) receive(from string, messages []any) {
+	messages = n.takeChainsMessages(from, messages)
 	if n.Prepare != nil {
 		messages = n.Prepare(messages)
 	}

@@ -78,8 +78,8 @@ type Node struct {
 	// latencies holds the histograms of Latency, by name.
 	latencies sync.Map
 	eventLoop
-	hasFailed   atomic.Bool
-	heardChains atomic.Bool
+	hasFailed     atomic.Bool
+	mayLackChains atomic.Bool
 	// stuckCalls counts the calls that callUnlessStuck has given up on, and that the event loop has not run yet.
 	stuckCalls atomic.Int32
 	// publicCalls holds the functions of PublicCall until they run.
@@ -124,6 +124,7 @@ func Open(configDir, name, dataDir string, role config.Role) (_ *Node, err error
 		failed:      make(chan error, 1),
 		stopped:     make(chan struct{}),
 	}
+	n.mayLackChains.Store(role == config.Gateway)
 	n.server = &http.Server{
 		Handler:  n.refusingMisdirected(n.Mux),
 		ErrorLog: slog.NewLogLogger(httpLog{n.Logger.Handler()}, slog.LevelError),

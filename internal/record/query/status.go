@@ -15,7 +15,8 @@ func (q *Service) Status() map[string]any {
 	status := map[string]any{
 		"settlementBlock": head.Height, "digest": head.Digest, "recorded": head.Recorded,
 		"honored": head.Honored, "broken": head.Broken, "pending": head.Pending,
-		"record": q.store.Phase().String(), "missingBlocks": q.missingBlocks(),
+		"registryVersion": head.RegistryVersion,
+		"record":          q.store.Phase().String(), "missingBlocks": q.missingBlocks(),
 		"ether": map[string]float64{
 			"escrow": ether(c.Escrow), "reserved": ether(c.Reserved), "bond": ether(c.Bond),
 			"burned": ether(c.Burned), "debt": ether(c.Debt), "paid": ether(head.Paid),

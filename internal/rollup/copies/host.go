@@ -5,10 +5,12 @@ import (
 	"context"
 	"io"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
@@ -28,58 +30,100 @@ func AsChain(fetch Fetch, chain string) Fetch {
 	}
 }
 
-// Host makes a node of any role a keeper of the chains with those names, until stop is called. A failure of the disk
-// stops the node. Call Host before the node runs. ready is Keeper.Ready for all the chains.
-func Host(n *node.Node, chains []string) (ready func() bool, stop func()) {
+// A host runs a node's keepers, one for each chain that has not left.
+type host struct {
+	node    *node.Node
+	workers sync.WaitGroup
+	// keepers holds each running *Keeper, by its chain's name.
+	keepers sync.Map
+	// stops holds the function that stops each of them. Only update uses it.
+	stops map[string]func()
+}
+
+// keeperTransfers lists what a keeper serves, by the name of the transfer.
+var keeperTransfers = map[string]func(*Keeper, []byte, io.Writer) error{
+	protocol.OldBlocks:       (*Keeper).ServeOldBlocks,
+	protocol.ChainCheckpoint: (*Keeper).ServeCheckpoint,
+}
+
+// Host makes a node of any role a keeper of the network's chains, as they come and go, until stop is called. The copy
+// of a chain that has left stays on the disk. A failure of the disk stops the node. Call Host before the node runs.
+// ready is Keeper.Ready for the chains that there were at the start.
+func Host(n *node.Node) (ready func() bool, stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
-	var workers sync.WaitGroup
-	keepers := map[string]*Keeper{}
-	for _, chain := range chains {
-		k := NewKeeper(Config{
-			Genesis: n.Net.Genesis, Tuning: &n.Net.Tuning, Chain: chain, Dir: Dir(n.DataDir, chain),
-			Fetch: n.Transport.Fetch, Net: n.Transport, Logger: n.Logger,
-		})
-		keepers[chain] = k
-		n.Metrics.NewGaugeFunc(prometheus.GaugeOpts{
-			Name:        "keelhaul_copy_whole_block",
-			Help:        "The last final block at which this node's copy had all that the chain retains.",
-			ConstLabels: prometheus.Labels{"chain": chain},
-		}, func() float64 { return float64(k.Whole()) })
-		workers.Go(func() {
-			if err := k.Run(ctx); err != nil {
-				n.Fail(err)
-			}
-		})
-	}
-	for name, serve := range map[string]func(*Keeper, []byte, io.Writer) error{
-		protocol.OldBlocks:       (*Keeper).ServeOldBlocks,
-		protocol.ChainCheckpoint: (*Keeper).ServeCheckpoint,
-	} {
+	h := &host{node: n, stops: map[string]func(){}}
+	for name, serve := range keeperTransfers {
 		n.Transport.Offer(name, func(asker config.Node, argument []byte, w io.Writer) error {
-			if k := keepers[asker.Name]; k != nil {
-				return serve(k, argument, w)
+			if k, isKept := h.keepers.Load(asker.ChainName()); isKept {
+				return serve(k.(*Keeper), argument, w)
 			}
 			return transport.ErrForbidden
 		})
-		for chain, k := range keepers {
-			n.Transport.Offer(operatorTransfer(name, chain), func(asker config.Node, argument []byte, w io.Writer) error {
-				if asker.Name != config.OperatorName {
-					return transport.ErrForbidden
-				}
-				return serve(k, argument, w)
-			})
-		}
 	}
-	ready = func() bool {
-		for _, k := range keepers {
-			if !k.Ready() {
-				return false
+	changed := n.Net.ChainsChanged()
+	first := h.update(ctx)
+	h.workers.Go(func() {
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-changed:
+				changed = n.Net.ChainsChanged()
+				h.update(ctx)
 			}
 		}
-		return true
-	}
+	})
+	ready = func() bool { return !slices.ContainsFunc(first, func(k *Keeper) bool { return !k.Ready() }) }
 	return ready, func() {
 		cancel()
-		workers.Wait()
+		h.workers.Wait()
 	}
+}
+
+// update starts and stops keepers to match the list of chains, and returns the new ones.
+func (h *host) update(ctx context.Context) (started []*Keeper) {
+	g := h.node.Net.Current()
+	for _, c := range g.Chains {
+		switch stop := h.stops[c.Name]; {
+		case stop == nil && !c.HasLeft():
+			started = append(started, h.start(ctx, g, c.Name))
+		case stop != nil && c.HasLeft():
+			stop()
+		}
+	}
+	return started
+}
+
+func (h *host) start(ctx context.Context, g *genesis.Genesis, chain string) *Keeper {
+	n := h.node
+	k := NewKeeper(Config{
+		Genesis: g, Tuning: &n.Net.Tuning, Chain: chain, Dir: Dir(n.DataDir, chain),
+		Fetch: n.Transport.Fetch, Net: n.Transport, Logger: n.Logger,
+	})
+	n.Metrics.NewGaugeFunc(prometheus.GaugeOpts{
+		Name:        "keelhaul_copy_whole_block",
+		Help:        "The last final block at which this node's copy had all that the chain retains.",
+		ConstLabels: prometheus.Labels{"chain": chain},
+	}, func() float64 { return float64(k.Whole()) })
+	for name, serve := range keeperTransfers {
+		n.Transport.Offer(operatorTransfer(name, chain), func(asker config.Node, argument []byte, w io.Writer) error {
+			if _, isKept := h.keepers.Load(chain); !isKept || asker.Name != config.OperatorName {
+				return transport.ErrForbidden
+			}
+			return serve(k, argument, w)
+		})
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	h.keepers.Store(chain, k)
+	h.stops[chain] = func() {
+		h.keepers.Delete(chain)
+		k.missedChain.Store(true)
+		cancel()
+	}
+	h.workers.Go(func() {
+		if err := k.Run(ctx); err != nil {
+			n.Fail(err)
+		}
+	})
+	return k
 }

@@ -70,7 +70,7 @@ type Repairer struct {
 // NewRepairer returns a Repairer for the blocks of a chain with those rules.
 func NewRepairer(store *blockstore.Store, rules *genesis.Chain, fetch Fetch, peers []string) *Repairer {
 	const maxPositionBytes = 256 // what a position takes beside its transaction, if it has a log record to itself
-	maxBlockBytes := int(rules.ByteLimit()) + genesis.MaxPositions*maxPositionBytes
+	maxBlockBytes := int(rules.PeakByteLimit()) + genesis.MaxPositions*maxPositionBytes
 	return &Repairer{store: store, fetch: fetch, peers: slices.Clone(peers), maxBlockBytes: maxBlockBytes}
 }
 

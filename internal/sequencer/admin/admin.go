@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/registry"
 	"github.com/keelhaul/keelhaul/internal/platform/transport"
 	"github.com/keelhaul/keelhaul/internal/sequencer"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
@@ -138,7 +139,12 @@ func (o *Operator) HandOver(ctx context.Context, to string) (sequencer.AdminStat
 
 // Pause stops new promises on a chain, or lets them resume.
 func (o *Operator) Pause(ctx context.Context, chain string, paused bool) error {
-	index := o.network.Genesis.ChainByName(chain)
+	if _, hasNode := o.network.Node(chain); hasNode && o.network.Current().ChainByName(chain) < 0 {
+		if err := registry.Fetch(ctx, o.network); err != nil {
+			return fmt.Errorf("ask settlement for the chains: %w", err)
+		}
+	}
+	index := o.network.Current().ChainByName(chain)
 	if index < 0 {
 		return fmt.Errorf("there is no chain %q; use one of %v", chain, o.network.Names(config.ChainRole))
 	}

@@ -105,7 +105,7 @@ func (n *Network) chooseTargets(f Fault) ([]*member, error) {
 		return nil, fmt.Errorf("%q is no fault; use one of %s", f.Do, strings.Join(workload.FaultKinds, ", "))
 	case f.Do == lag && f.Ms <= 0:
 		return nil, errors.New("say how long the lag is, with ms above zero")
-	case f.Do == lag && n.Config.Genesis.ChainByName(f.Target) < 0:
+	case f.Do == lag && !slices.ContainsFunc(n.of(config.ChainRole), func(m *member) bool { return m.Name == f.Target }):
 		return nil, fmt.Errorf("only a chain can lag; name one of %s",
 			strings.Join(n.Config.Names(config.ChainRole), ", "))
 	}

@@ -26,10 +26,11 @@ export function logChanges(before, after) {
   for (const { name } of before.nodes) {
     if (!stateIn(after, name)) log("", `${name} was removed`);
   }
-  after.chains.forEach((chain, i) => {
-    const hasResumed = chain.accepting && !before.chains[i].accepting;
-    if (hasResumed && before.leader) log("good", `${chain.name} gets promises again`);
-  });
+  for (const chain of after.chains) {
+    const earlier = before.chains.find(({ name }) => name === chain.name);
+    if (!earlier) log("good", `${chain.name} has joined`);
+    else if (chain.accepting && !earlier.accepting && before.leader) log("good", `${chain.name} gets promises again`);
+  }
 
   const broken = before.game && after.game ? after.game.broken - before.game.broken : 0;
   if (broken > 0) {

@@ -15,10 +15,12 @@ let samples = [];
 // last is the newest overview.
 let last = null;
 
+const chainNames = (overview) => overview.chains.map(({ name }) => name).join();
+
 function showOverview(overview) {
   if (overview.timeMs === last?.timeMs) return showPanels(overview);
   if (last) logChanges(last, overview);
-  else offerControls(overview.chains);
+  if (!last || chainNames(last) !== chainNames(overview)) offerControls(overview.chains);
   const { timeMs, traffic } = overview;
   if (traffic) samples.push({ timeMs, traffic, elected: last && hasNewLeader(last, overview) });
   samples = samples.filter((sample) => timeMs - sample.timeMs <= maxSpanMs);

@@ -69,7 +69,7 @@ function receiptStep({ promise, batch }) {
 }
 
 async function legStep(network, leg, missed) {
-  const { name } = network.chains.find((chain) => chain.chainId === leg.chainId);
+  const { name } = [...network.chains, ...network.removedChains].find((chain) => chain.chainId === leg.chainId);
   const [tone, words] = await legState(`../chain/${name}`, leg, missed)
     .catch(() => ["warn", "the chain does not answer"]);
   const place = `block ${whole(Number(leg.blockNumber))}, position ${whole(Number(leg.position))}`;

@@ -1,0 +1,32 @@
+// Package registry asks settlement which chains there are, for a command or a node that has no links to learn it from.
+package registry
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+)
+
+const (
+	hedgeDelay = 200 * time.Millisecond
+	timeout    = 10 * time.Second
+)
+
+// Fetch makes network.Current have every change of the chains that the record had when Fetch was called.
+func Fetch(ctx context.Context, network *config.Network) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	var r genesis.Registry
+	err := jsonrpc.NewHedgedCaller(hedgeDelay, network.CallURLs(config.Settlement)).Call(ctx, &r, "keelhaul_getChains")
+	if refused, ok := errors.AsType[*jsonrpc.Error](err); ok && refused.Code == jsonrpc.CodeNoMethod {
+		return nil // The member runs release 1, under which the chains are those of the genesis.
+	}
+	if err == nil {
+		network.LearnChains(&r)
+	}
+	return err
+}
