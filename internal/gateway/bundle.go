@@ -107,7 +107,7 @@ func readBundle(
 		closed := rules.BlockAt(chain, now.Add(cutoff).UnixMilli())
 		blocksAhead = min(uint64(max(last, closed+1)-closed), genesis.MaxBlocksAhead)
 	}
-	r.MaxBlocksAhead = cmp.Or(r.MaxBlocksAhead, blocksAhead)
+	r.ChooseBlocksAhead(rules, blocksAhead)
 	return r, err
 }
 

@@ -22,7 +22,7 @@ func readPromiseRequest(rules *genesis.Genesis, params []*fastjson.Value, r *pro
 	if len(params) != 1 || params[0].Type() != fastjson.TypeObject {
 		return refusal.Malformed.Because("the method takes one object, with txs and optionally %s", optionNames)
 	}
-	r.Kind, r.MaxBlocksAhead = protocol.KindPromise, genesis.DefaultBlocksAhead
+	r.Kind = protocol.KindPromise
 	err = readMembers(params[0], func(name []byte, v *fastjson.Value) error {
 		if string(name) == "txs" {
 			return nil
@@ -36,6 +36,7 @@ func readPromiseRequest(rules *genesis.Genesis, params []*fastjson.Value, r *pro
 	if err != nil {
 		return err
 	}
+	r.ChooseBlocksAhead(rules, genesis.DefaultBlocksAhead)
 	return checkBlocks(r)
 }
 

@@ -16,29 +16,20 @@ const twinClockDelay = time.Second
 
 // setNodes gives each chain the nodes that the topology lists, and keeps what is known of those that stay.
 func (cm *chainMonitor) setNodes(topology *config.Topology) {
+	peers := map[string]*chainPeer{}
 	for i := range cm.links {
-		var nodes []*nodeLink
-		for _, name := range topology.NodesOfChain(cm.links[i].name) {
-			n := cm.node(name)
-			if n == nil {
-				n = &nodeLink{name: name, nextPing: cm.firstPing}
+		link := &cm.links[i]
+		link.nodes = nil
+		for _, name := range topology.NodesOfChain(link.name) {
+			n := &nodeLink{name: name, nextPing: cm.firstPing}
+			if known := cm.link(name); known != nil {
+				n = known.nodeLink
 			}
-			nodes = append(nodes, n)
-		}
-		cm.links[i].nodes = nodes
-	}
-}
-
-// node returns the link to the chain's node of that name, or nil if there is none.
-func (cm *chainMonitor) node(name string) *nodeLink {
-	for i := range cm.links {
-		for _, n := range cm.links[i].nodes {
-			if n.name == name {
-				return n
-			}
+			link.nodes = append(link.nodes, n)
+			peers[name] = &chainPeer{i, link, n}
 		}
 	}
-	return nil
+	cm.topology, cm.nodes = topology, peers
 }
 
 // lastClosed returns Ping.Closed. isDecider is set for a leader that has decided all that it inherited. It promises no
@@ -47,7 +38,7 @@ func (cm *chainMonitor) lastClosed(chain int, isDecider bool) promise.BlockNumbe
 	closed := max(cm.keeper.book.FirstOpen(chain), 1) - 1
 	if link := &cm.links[chain]; isDecider && len(link.nodes) > 1 {
 		if status := link.bestStatus(cm.now); status.Known {
-			closed = max(closed, cm.network.Genesis.BlockAt(chain, int64(status.ArrivalMs-status.DelayMs)))
+			closed = max(closed, cm.keeper.book.Genesis().BlockAt(chain, int64(status.ArrivalMs-status.DelayMs)))
 		}
 	}
 	return closed
@@ -78,14 +69,10 @@ func (c *chainLink) ownStatus(now time.Time) protocol.ChainStatus {
 
 // A chainPeer is a node with its chain.
 type chainPeer struct {
+	chain int
 	*chainLink
 	*nodeLink
 }
 
 // link returns the chain's node of that name, or nil if there is none.
-func (cm *chainMonitor) link(name string) *chainPeer {
-	if n := cm.node(name); n != nil {
-		return &chainPeer{&cm.links[cm.network.Genesis.ChainOfNode(name)], n}
-	}
-	return nil
-}
+func (cm *chainMonitor) link(name string) *chainPeer { return cm.nodes[name] }

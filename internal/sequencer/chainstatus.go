@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -21,6 +22,9 @@ const (
 	normalPingAge = 2 * heartbeatInterval
 	// promptRoundTrip is the longest round trip of a ping whose answer is taken as a reading of the chain's clock.
 	promptRoundTrip = 2 * heartbeatInterval
+	// idlePingRounds is in how many heartbeat intervals an idle chain gets one ping from a follower. After four, a chain
+	// would take the follower for dead.
+	idlePingRounds = 3
 	// reportTransit allows for the time that a peer's report is in transit, which makes a ping look newer than it is.
 	reportTransit = 10 * time.Millisecond
 )
@@ -30,24 +34,43 @@ type chainMonitor struct {
 	*environment
 	keeper *bookkeeper
 
-	links     []chainLink // in the order of the genesis
-	progress  []progress  // where the book stood at each recent heartbeat, oldest first
-	firstPing uint64      // the ID of the first ping to each node
+	links    []chainLink           // one for each of the book's chains
+	topology *config.Topology      // the last that setNodes got
+	nodes    map[string]*chainPeer // the links' nodes, by name
+	progress []progress            // where the book stood at each recent heartbeat, oldest first
+
+	firstPing      uint64 // the ID of each link's first ping
+	rounds         int    // counts the calls of ping
+	disconnections uint64 // counts the chains' connections that have closed
 }
 
 func newChainMonitor(env *environment, keeper *bookkeeper, seed uint64) *chainMonitor {
-	// The top bit is clear, so ping IDs never overflow.
-	cm := &chainMonitor{environment: env, keeper: keeper, firstPing: seed >> 1}
-	for _, c := range env.network.Genesis.Chains {
-		cm.links = append(cm.links, chainLink{name: c.Name, reports: make([]report, len(env.peers))})
+	// The top bit of firstPing is clear, so ping IDs never overflow.
+	return &chainMonitor{environment: env, keeper: keeper, topology: &env.network.Topology, firstPing: seed >> 1}
+}
+
+// addChain adds a link to the book's next chain.
+func (cm *chainMonitor) addChain(name string) {
+	cm.links = append(cm.links, chainLink{name: name, reports: make([]report, len(cm.peers))})
+	cm.setNodes(cm.topology)
+}
+
+// handleDisconnect notes that a node's connection has closed.
+func (cm *chainMonitor) handleDisconnect(node string) {
+	if peer := cm.link(node); peer != nil {
+		cm.disconnections++
+		peer.handleDisconnect(cm.now)
 	}
-	cm.setNodes(&env.network.Topology)
-	return cm
 }
 
 // allKnown reports whether each chain has answered some replica.
 func (cm *chainMonitor) allKnown() bool {
-	return !slices.ContainsFunc(cm.links, func(c chainLink) bool { return !c.bestStatus(cm.now).Known })
+	for chain := range cm.keeper.book.Genesis().Running {
+		if !cm.links[chain].bestStatus(cm.now).Known {
+			return false
+		}
+	}
+	return true
 }
 
 // A chainLink holds what one replica knows of a chain.
@@ -68,6 +91,7 @@ type nodeLink struct {
 	lastPong   *protocol.Pong // the newest answer, or nil before the first
 	answered   ping           // the ping that lastPong answers
 	roundTrip  time.Duration  // of that ping
+	skipped    time.Duration  // for how long after that ping no other was sent, because the chain was idle
 	pongAt     time.Time      // when lastPong came
 	clock      clockReading   // zero if no prompt answer has come since the connection last closed
 	closedAt   time.Time      // when the chain's connection to this replica last closed
@@ -97,10 +121,18 @@ type progress struct {
 	at   time.Time
 }
 
-// ping sends each chain a Ping.
+// ping sends each chain a Ping. A follower lets the idle chains take turns. The leader cannot, because it would see
+// trouble later, and sell large penalties meanwhile (G14).
 func (cm *chainMonitor) ping(leading bool, openSlot func(chain int) protocol.OpenSlot) {
-	for i := range cm.links {
+	cm.rounds++
+	for i := range cm.keeper.book.Genesis().Running {
 		c := &cm.links[i]
+		if !leading && (cm.rounds+i)%idlePingRounds != 0 && cm.isIdle(i) {
+			for _, n := range c.nodes {
+				n.skipped += heartbeatInterval
+			}
+			continue
+		}
 		m := protocol.Ping{
 			SentMs:            uint64(cm.now.UnixMilli()),
 			CommitCursor:      cm.keeper.book.CommitCursor(i),
@@ -118,6 +150,16 @@ func (cm *chainMonitor) ping(leading bool, openSlot func(chain int) protocol.Ope
 			cm.host.Send(n.name, new(m))
 		}
 	}
+}
+
+// isIdle reports whether a chain has no open leg, can inherit none in a failover, and has answered every ping promptly.
+func (cm *chainMonitor) isIdle(chain int) bool {
+	isLate := func(n *nodeLink) bool {
+		return len(n.unanswered) > 0 || elapsed(n.clock.at, cm.now) >= idlePingRounds*heartbeatInterval
+	}
+	mayInherit := cm.Replica.Leader() == "" || cm.keeper.mayLackSignedLegs()
+	hasLegs := cm.keeper.book.CommitCursor(chain) != protocol.Cursor{}
+	return !hasLegs && !mayInherit && !slices.ContainsFunc(cm.links[chain].nodes, isLate)
 }
 
 // sendReport adds this replica's status of every chain to a report, and sends it to the leader. All peers get it if
@@ -160,17 +202,25 @@ func (cm *chainMonitor) handleReport(from string, m *protocol.ChainStatusReport)
 func (c *nodeLink) handlePong(now time.Time, m *protocol.Pong) {
 	oldestID := c.nextPing - uint64(len(c.unanswered))
 	i := m.ID - oldestID // An ID before oldestID wraps around, and so is out of range too.
-	if i >= uint64(len(c.unanswered)) {
+	if i >= uint64(len(c.unanswered)) || !isPlausible(m) {
 		return
 	}
 	c.lastPong = m
 	c.pongAt = now
+	c.skipped = 0
 	c.answered = c.unanswered[i]
 	c.roundTrip = elapsed(c.answered.sent, now)
 	c.unanswered = c.unanswered[i+1:]
 	if c.roundTrip <= promptRoundTrip {
 		c.clock = clockReading{m.ChainMs, now}
 	}
+}
+
+// isPlausible reports whether a sound chain could have sent a Pong. Its contents go into the log and into reports, which
+// all chains share, so a faulty chain must not be able to make them large, or to overflow the arithmetic of times.
+func isPlausible(m *protocol.Pong) bool {
+	const maxMs, maxBlock = 1 << 43, 1 << 40 // The time is in the year 2248.
+	return len(m.Held) <= 2*protocol.MaxInclusions && m.ChainMs < maxMs && max(m.Sealed, m.Forgotten) < maxBlock
 }
 
 func (c *chainLink) handleAck(m *protocol.LegsAck) {
@@ -196,7 +246,7 @@ func (c *nodeLink) ownStatus(now time.Time) protocol.ChainStatus {
 	}
 	pingAge := elapsed(c.answered.sent, now)
 	// A replica that has stalled has sent no pings, and knows as little as a replica whose pings went unanswered.
-	delay := max(c.roundTrip, pingAge-normalPingAge)
+	delay := max(c.roundTrip, pingAge-c.skipped-normalPingAge)
 	if len(c.unanswered) > 0 {
 		delay = max(delay, elapsed(c.unanswered[0].sent, now))
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // An entry's block windows say which blocks its requests may get. The leader chooses the windows before the fsync, and
@@ -147,8 +148,9 @@ func (d *decider) isLate(source *heldEntry) bool {
 	if !hasRequests || elapsed(source.proposal.at, d.now) <= commitAllowance+source.proposal.commitMargin {
 		return false
 	}
-	for chain, proposed := range source.Windows {
-		current := d.windows.blockWindow(chain, 0)
+	for chain, proposed := range source.proposal.windows {
+		// The entry keeps its allowance. Among many quick chains, some cut-off passes in every few milliseconds.
+		current := d.windows.blockWindow(chain, -commitAllowance)
 		wasOpen := proposed.First > 0 // A closed block window has First == 0.
 		blockHasClosed := current.First == 0 || current.First > proposed.First
 		becameUnhealthy := proposed.Healthy && !current.Healthy
@@ -168,8 +170,7 @@ func (d *decider) placeAnew() {
 	if !d.proposer.mayPropose() {
 		return // The next Flush tries again, unless this replica is deposed first.
 	}
-	entry := d.proposer.newEntry()
-	entry.PlacesAnew = true
+	entry := d.proposer.newPlacingEntry()
 	// The requests are refused if the book would back them with collateral that has long gone.
 	entry.Stale = entry.Stale || d.settlement.bookCountsOnLostEscrow()
 	d.proposer.proposeEntry(entry)
@@ -230,15 +231,26 @@ func (d *decider) resolveInherited() {
 
 // haveLostBlocks reports whether one of the entries has requests for a block that their legs could no longer reach.
 func (cm *chainMonitor) haveLostBlocks(entries []*heldEntry) bool {
+	firsts := make([]promise.BlockNumber, len(cm.links))
+	for chain := range firsts {
+		firsts[chain] = cm.keeper.book.WindowStart(chain)
+	}
 	for _, held := range entries {
-		for chain, window := range held.windowSource.Windows {
-			status := cm.links[chain].bestStatus(cm.now)
-			lastLost := cm.network.Genesis.BlockAt(chain, int64(status.ArrivalMs)+lostBlockMargin.Milliseconds())
-			hasRequests := held.DecidesRequests() && window.First > 0
-			if hasRequests && status.Known && window.First <= lastLost {
+		for chain, window := range held.windowSource.Windows.All {
+			firsts[chain] = window.First
+		}
+		for chain, first := range firsts {
+			if held.DecidesRequests() && first > 0 && cm.isLost(chain, first) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// isLost reports whether legs that are sent now could no longer reach a block.
+func (cm *chainMonitor) isLost(chain int, block promise.BlockNumber) bool {
+	status := cm.links[chain].bestStatus(cm.now)
+	lastLost := cm.keeper.book.Genesis().BlockAt(chain, int64(status.ArrivalMs)+lostBlockMargin.Milliseconds())
+	return status.Known && block <= lastLost
 }

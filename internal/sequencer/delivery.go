@@ -27,7 +27,6 @@ type legStreams struct {
 	keeper *bookkeeper
 	chains *chainMonitor
 
-	streams []legStream
 	leading bool
 }
 

@@ -61,9 +61,9 @@ func (v *eraView) request() *protocol.EraRequest {
 }
 
 func (v *eraView) pausedChains() (ids []uint64) {
-	for i := range v.network.Genesis.Chains {
+	for i := range v.keeper.book.Genesis().Chains {
 		if v.keeper.book.Paused(i) {
-			ids = append(ids, v.network.Genesis.Chains[i].ChainID)
+			ids = append(ids, v.keeper.book.Genesis().Chains[i].ChainID)
 		}
 	}
 	return ids

@@ -45,9 +45,9 @@ func (s *Sequencer) chainHealth(chain int) api.ChainHealth {
 
 // status returns whether the replica is ready, and the fields that a sequencer adds to /status.
 func (s *Sequencer) status() (ready bool, extra map[string]any) {
-	chains := make([]api.ChainHealth, len(s.chains.links))
-	for i := range chains {
-		chains[i] = s.chainHealth(i)
+	var chains []api.ChainHealth
+	for i := range s.keeper.book.Genesis().Running {
+		chains = append(chains, s.chainHealth(i))
 	}
 	var activeSigners []common.Address
 	if s.settlement.status != nil {
@@ -97,40 +97,5 @@ func (h *nodeHost) registerMetrics() {
 		Name: "keelhaul_sequencer_repeats_declined_total",
 		Help: "Repeats of old requests that got outcome_unknown because too many were waiting.",
 	}, func() float64 { return float64(h.repeats.declined.Load()) })
-	for i, c := range h.sequencer.chains.links {
-		chain := prometheus.Labels{"chain": c.name}
-		h.Gauge("keelhaul_sequencer_chain_delay_seconds",
-			"The round trip of a leg from the replica that is nearest, or the wait so far.", chain,
-			func() float64 {
-				s := h.sequencer
-				return float64(s.chains.links[i].bestStatus(s.now).DelayMs) / 1000
-			})
-		h.Gauge("keelhaul_sequencer_chain_accepting", "1 if this replica leads and makes promises on the chain.", chain,
-			node.OneIf(func() bool { return h.sequencer.chainHealth(i).Accepting }))
-		h.Gauge("keelhaul_sequencer_chain_paused", "1 if the operator has paused the chain.", chain,
-			node.OneIf(func() bool { return h.sequencer.keeper.book.Paused(i) }))
-		h.registerChainMetrics(i)
-	}
-}
-
-// registerChainMetrics registers the gauges for one chain's budget for penalties, and for its gas price.
-func (h *nodeHost) registerChainMetrics(chain int) {
-	labels := prometheus.Labels{"chain": h.sequencer.chains.links[chain].name}
-	h.Gauge("keelhaul_sequencer_ordinary_budget_used_ratio",
-		"The part of the chain's budget for ordinary penalties that is open or lately lost.", labels,
-		func() float64 {
-			use := h.sequencer.keeper.book.BudgetUse(chain)
-			return genesis.InEther(use.Ordinary) / genesis.InEther(use.OrdinaryLimit)
-		})
-	h.Gauge("keelhaul_sequencer_large_budget_used_ratio",
-		"The part of the chain's budget for large penalties that is open.", labels,
-		func() float64 {
-			use := h.sequencer.keeper.book.BudgetUse(chain)
-			return genesis.InEther(use.Large) / genesis.InEther(use.LargeLimit)
-		})
-	h.Gauge("keelhaul_sequencer_large_loss",
-		"1 while large penalties are off sale because the chain has had a large loss.", labels,
-		node.OneIf(func() bool { return h.sequencer.keeper.book.BudgetUse(chain).CoolingDown }))
-	h.Gauge("keelhaul_sequencer_suggested_gas_price_gwei", "The gas price that wallets are told to pay.", labels,
-		func() float64 { return float64(h.sequencer.openSlot(chain).SuggestedGasPrice) / 1e9 })
+	h.registerChainMetrics()
 }

@@ -3,6 +3,7 @@ package sequencer
 import (
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 )
@@ -17,7 +18,7 @@ type importer struct {
 	*environment
 	keeper *bookkeeper
 
-	chains []chainImport
+	chains [genesis.MaxChains]chainImport
 	chunks []*admission.AccountsChunk // those that wait to be proposed, one in each entry
 }
 
@@ -28,12 +29,12 @@ type chainImport struct {
 
 // ask asks each chain for the chunk that the book needs next, if that is due.
 func (im *importer) ask() {
-	for chain := range im.chains {
+	for chain, rules := range im.keeper.book.Genesis().Running {
 		c := &im.chains[chain]
 		want, isWanted := im.keeper.book.AccountsWanted(chain)
 		if isWanted && !c.hasChunk && im.now.Sub(c.askedAt) >= accountsRetryInterval {
 			c.askedAt = im.now
-			im.host.Send(im.network.Genesis.Chains[chain].Name, new(want))
+			im.host.Send(rules.Name, new(want))
 		}
 	}
 }

@@ -206,12 +206,7 @@ func (in *intake) logHasRoom() bool {
 // and take up the log like any others. So the log takes requests no faster than the chains' blocks could hold them, or
 // than minLogRate if that is higher.
 func (in *intake) chargeLog(frames [][]byte) {
-	g := in.network.Genesis
-	var bytesPerSlot uint64
-	for i := range g.Chains {
-		bytesPerSlot += g.Chains[i].ByteLimit()
-	}
-	bytesPerSecond := max(bytesPerSlot*1000/uint64(g.SlotMs), minLogRate)
+	bytesPerSecond := max(in.keeper.book.BytesPerSecond(), minLogRate)
 	if in.logPaidUntil.Before(in.now) {
 		in.logPaidUntil = in.now
 	}

@@ -180,7 +180,7 @@ func (s *Sequencer) startServing() {
 		environment: s.environment, keeper: s.keeper, settlement: s.settlement, eras: s.eras,
 		sessions: &s.sessions, proposer: s.leadership.proposer, decider: s.leadership.decider,
 		epoch:    epoch,
-		importer: importer{environment: s.environment, keeper: s.keeper, chains: make([]chainImport, len(s.chains.links))},
+		importer: importer{environment: s.environment, keeper: s.keeper},
 	}
 	if s.keeper.overridePending() {
 		s.intake.beginWithOverride()

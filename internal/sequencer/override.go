@@ -74,7 +74,7 @@ func (in *intake) beginWithOverride() {
 	known := &in.eras.known
 	in.override = &admission.Override{NextSequence: known.Override.NextSequence, Closed: known.Override.Closed}
 	for _, id := range known.Held.Paused {
-		if chain := in.network.Genesis.ChainByID(id); chain >= 0 {
+		if chain := in.network.Current().ChainByID(id); chain >= 0 {
 			in.pauses.add(admission.Pause{Chain: uint8(chain), Paused: true}, func() {})
 		}
 	}

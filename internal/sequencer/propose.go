@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 )
 
@@ -38,6 +39,10 @@ type proposer struct {
 	uncommitted    []proposal      // one for each entry that is proposed and not yet committed, oldest first
 	entryBuffer    []byte          // the last entry, whose memory the next one reuses
 
+	cache windowCache
+	// bookKeepsWindows is set once an entry of this term has had every window, under rules that keep them.
+	bookKeepsWindows bool
+
 	// commitMargin is how much earlier blocks close because commits are slow. It is zero while commits are fast.
 	commitMargin time.Duration
 	// verySlowAt is when a very slow commit last ended.
@@ -49,6 +54,7 @@ type proposal struct {
 	at           time.Time
 	commitMargin time.Duration // the time allowed beyond commitAllowance
 	placesAnew   bool
+	windows      admission.BlockWindows // of every chain
 }
 
 // mayPropose reports whether this replica leads, and may choose block windows. After a pause of its event loop, a
@@ -67,9 +73,22 @@ func (p *proposer) newEntry() *admission.Entry {
 		AccountsFull: p.keeper.book.Accounts() >= p.network.Tuning.MaxAccounts,
 		Decided:      p.keeper.decided.Index,
 	}
-	for chain := range p.network.Genesis.Chains {
-		entry.Windows = append(entry.Windows, p.windows.blockWindow(chain, p.commitMargin))
+	// The book has every earlier window of this term before it decides the entry, unless the entry is placed anew.
+	entry.Windows = p.cache.update(p.windows, p.commitMargin)
+	if !p.bookKeepsWindows {
+		entry.Windows = p.cache.windows
 	}
+	p.bookKeepsWindows = entry.Rules >= admission.Rules7
+	if g := p.network.Current(); g.RegistryVersion > p.keeper.book.Genesis().RegistryVersion {
+		entry.Registry = g.Registry()
+	}
+	return entry
+}
+
+// newPlacingEntry returns an entry whose block windows replace those of the held entries.
+func (p *proposer) newPlacingEntry() *admission.Entry {
+	entry := p.newEntry()
+	entry.PlacesAnew, entry.Windows = true, p.cache.windows
 	return entry
 }
 
@@ -78,6 +97,9 @@ func (p *proposer) rules() admission.Rules {
 	release := p.network.Genesis.FirstRelease()
 	if status := p.settlement.status; status != nil {
 		release = max(release, status.Release)
+	}
+	if p.network.Current().RegistryVersion > 0 { // The news of a chain may come before the status.
+		release = max(release, genesis.Release2)
 	}
 	p.lastRules = max(p.lastRules, p.keeper.book.Rules, admission.RulesOf(release))
 	return p.lastRules
@@ -94,7 +116,7 @@ func (p *proposer) proposeEntry(entry *admission.Entry) {
 	if !accepted {
 		panic("a leader could not propose") // The waiting replies would no longer match the log.
 	}
-	p.uncommitted = append(p.uncommitted, proposal{p.now, p.commitMargin, entry.PlacesAnew})
+	p.uncommitted = append(p.uncommitted, proposal{p.now, p.commitMargin, entry.PlacesAnew, p.cache.windows})
 	p.windows.noteProposed(entry.Windows)
 	p.lastProposed = p.Replica.Last().Index
 }

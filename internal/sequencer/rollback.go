@@ -29,7 +29,7 @@ func extentOf(status *protocol.SettlementStatus) extent {
 // settlement soon reaches its old height with other blocks.
 func (e extent) lacks(other extent) bool {
 	for i := range other {
-		if i >= len(e) || e[i] < other[i] {
+		if other[i] > 0 && (i >= len(e) || e[i] < other[i]) {
 			return true
 		}
 	}
@@ -39,11 +39,14 @@ func (e extent) lacks(other extent) bool {
 // knownExtent returns how far this replica knows the record to go, from its book and from its newest status.
 func (v *settlementView) knownExtent() extent {
 	known := extent{v.keeper.book.Height, uint64(v.keeper.book.Recorded)}
-	for chain := range v.network.Genesis.Chains {
+	for chain := range v.keeper.book.Genesis().Chains {
 		known = append(known, uint64(v.keeper.book.Final(chain)))
 	}
 	if v.status != nil {
 		for i, reached := range extentOf(v.status) {
+			if i == len(known) { // The book has yet to add the chain.
+				known = append(known, 0)
+			}
 			known[i] = max(known[i], reached)
 		}
 	}

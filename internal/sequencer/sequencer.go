@@ -67,30 +67,26 @@ type Sequencer struct {
 func New(network *config.Network, name string, log Log, seed uint64, host Host, logger *slog.Logger) *Sequencer {
 	peers := slices.DeleteFunc(network.Names(config.Sequencer), func(peer string) bool { return peer == name })
 	env := &environment{network: network, peers: peers, log: log, host: host, logger: logger}
-	chainCount := len(network.Genesis.Chains)
 
 	s := &Sequencer{environment: env}
 	s.keeper = &bookkeeper{environment: env, listener: s, book: admission.New(network.Genesis)}
 	s.chains = newChainMonitor(env, s.keeper, seed)
-	s.streams = &legStreams{environment: env, keeper: s.keeper, chains: s.chains, streams: make([]legStream, chainCount)}
+	s.streams = &legStreams{environment: env, keeper: s.keeper, chains: s.chains}
 	s.eras = &eraView{environment: env, keeper: s.keeper}
 	s.outbox = &outbox{environment: env, keeper: s.keeper, eras: s.eras, chains: s.chains}
 	s.settlement = &settlementView{
 		environment: env, keeper: s.keeper, eras: s.eras, members: network.Names(config.Settlement),
 	}
-	s.windows = &windowChooser{
-		environment: env, keeper: s.keeper, chains: s.chains, settlement: s.settlement,
-		gasPricePeaks: make([]recentPeak, chainCount), firstProposed: make([]promise.BlockNumber, chainCount),
-		lastClosed: make([]closing, chainCount),
-	}
+	s.windows = &windowChooser{environment: env, keeper: s.keeper, chains: s.chains, settlement: s.settlement}
 	s.witnesses = &witnesses{
 		environment: env, keeper: s.keeper, eras: s.eras, settlement: s.settlement,
-		answeredAt: make([]time.Time, chainCount), anchorHeardAt: map[string]time.Time{},
+		anchorHeardAt: map[string]time.Time{},
 	}
 	s.announcer = &announcer{environment: env, keeper: s.keeper, resignations: map[uint64]uint64{}}
 	s.permitGiver = &permitGiver{environment: env, keeper: s.keeper}
 	s.key = &signerKey{settlement: s.settlement}
 	s.judge = newLeaderJudge(env, s.key)
+	s.followBookChains()
 	return s
 }
 
@@ -172,12 +168,8 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 	case *protocol.HeartbeatAck:
 		s.judge.reach.hearAck(from, m)
 
-	case *protocol.Pong:
-		s.chains.link(from).handlePong(now, m)
-	case *protocol.LegsAck:
-		s.chains.link(from).handleAck(m)
-	case *protocol.PullLegs:
-		s.streams.handlePull(s.network.Genesis.ChainByName(from), m)
+	case *protocol.Pong, *protocol.LegsAck, *protocol.PullLegs, *protocol.Accounts:
+		s.receiveFromChain(from, message)
 	case *protocol.ChainStatusReport:
 		s.chains.handleReport(from, m)
 		s.judge.handleReport(from, m)
@@ -188,10 +180,6 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 		s.witnesses.handleAnswer(from, *m)
 	case *protocol.Testimony:
 		s.witnesses.keepTestimony(m)
-	case *protocol.Accounts:
-		if s.intake != nil {
-			s.intake.importer.handleAccounts(s.network.Genesis.ChainByName(from), m)
-		}
 
 	case *protocol.Decided:
 		if from == s.Replica.Leader() {
@@ -220,9 +208,7 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 		}
 
 	case *protocol.Disconnected:
-		if link := s.chains.link(from); link != nil {
-			link.handleDisconnect(now)
-		}
+		s.chains.handleDisconnect(from)
 		s.Replica.Receive(now, from, message)
 	default:
 		s.Replica.Receive(now, from, message)
@@ -284,6 +270,9 @@ func (s *Sequencer) frameDecided(at raftlog.EntryID, frame loggedFrame, decision
 
 // entryDecided is part of decisionListener.
 func (s *Sequencer) entryDecided(at raftlog.EntryID, entry *admission.Entry) {
+	if entry.Registry != nil {
+		s.followBookChains()
+	}
 	s.counters.countLeaderChange(promise.Epoch(at.Term), !s.caughtUpAt.IsZero())
 	if s.awaits(at) {
 		s.intake.noteDecided(entry)
@@ -299,6 +288,7 @@ func (s *Sequencer) Restore(in *checkpoint.Reader) (install func(), err error) {
 	installBook, err := s.keeper.restore(in)
 	return func() {
 		installBook()
+		s.followBookChains()
 		s.stopServing()
 	}, err
 }

@@ -56,8 +56,8 @@ func (v *settlementView) ask(request *protocol.EraRequest) {
 		SentMs:       uint64(v.now.UnixMilli()),
 		WithProof:    v.rollback.known != nil,
 	}
-	for i := range v.network.Genesis.Chains {
-		want.Final = append(want.Final, v.keeper.book.Final(i))
+	for i := range v.network.Current().Chains {
+		want.Final = append(want.Final, v.finalInBook(i))
 	}
 	for _, member := range v.members {
 		v.host.Send(member, want)
@@ -110,11 +110,14 @@ func (v *settlementView) shareStatus(status *protocol.SettlementStatus) {
 func (v *settlementView) keepStatus(status *protocol.SettlementStatus, askedAt time.Time) (hasNews bool) {
 	hasNews = v.eras.hear(status)
 	isOlder := extentOf(status).lacks(v.knownExtent())
-	if isOlder || len(status.Chains) != len(v.network.Genesis.Chains) || !hasValidVoids(status) {
+	// The entry that has the status must also have its list of chains, which comes in another message.
+	g := v.network.Current()
+	hasUnknownChains := status.RegistryVersion > g.RegistryVersion || len(status.Chains) > len(g.Chains)
+	if isOlder || hasUnknownChains || !hasValidVoids(status) {
 		return hasNews
 	}
 	for i := range status.Chains {
-		if status.Chains[i].After > v.keeper.book.Final(i) {
+		if status.Chains[i].After > v.finalInBook(i) {
 			return hasNews // The status was made for a book that is ahead, and omits inclusions that this book needs.
 		}
 	}
@@ -130,6 +133,19 @@ func (v *settlementView) keepStatus(status *protocol.SettlementStatus, askedAt t
 		v.awaited = awaitedStatement{sequence: v.keeper.book.LastStatement(), since: status.Height}
 	}
 	return hasNews
+}
+
+// finalInBook returns a chain's last final block in the book, which may have yet to add the chain.
+func (v *settlementView) finalInBook(chain int) promise.BlockNumber {
+	if chain >= len(v.keeper.book.Genesis().Chains) {
+		return 0
+	}
+	return v.keeper.book.Final(chain)
+}
+
+// knows reports whether there is a status that has a chain.
+func (v *settlementView) knows(chain int) bool {
+	return v.status != nil && chain < len(v.status.Chains)
 }
 
 // hasValidVoids reports whether the void positions of each block ascend, and lie within the block. The book relies on

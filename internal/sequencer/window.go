@@ -39,6 +39,13 @@ type windowChooser struct {
 	firstProposed []promise.BlockNumber
 }
 
+// addChain makes room for the book's next chain.
+func (w *windowChooser) addChain() {
+	w.gasPricePeaks = append(w.gasPricePeaks, recentPeak{})
+	w.lastClosed = append(w.lastClosed, closing{})
+	w.firstProposed = append(w.firstProposed, 0)
+}
+
 func (w *windowChooser) setBookIsComplete(isComplete bool) { w.bookIsComplete = isComplete }
 
 // watchFollowers is called in each Flush of a leader.
@@ -51,15 +58,21 @@ func (w *windowChooser) watchFollowers() {
 // blockWindow returns which of a chain's blocks may be promised by an entry whose commit takes commitMargin longer than
 // usual. The window is closed, and its First is 0, if the chain may get no promises now.
 func (w *windowChooser) blockWindow(chain int, commitMargin time.Duration) admission.BlockWindow {
-	g := w.network.Genesis
+	window, _ := w.chooseWindow(chain, commitMargin)
+	return window
+}
+
+// chooseWindow is blockWindow. For an open window it also returns the time until the chain's next cut-off or seal.
+func (w *windowChooser) chooseWindow(chain int, commitMargin time.Duration) (admission.BlockWindow, time.Duration) {
+	g := w.keeper.book.Genesis()
 	tuning := &w.network.Tuning
 	link := &w.chains.links[chain]
 	status := link.bestStatus(w.now)
-	if w.settlement.status == nil {
-		return admission.BlockWindow{}
+	if !w.settlement.knows(chain) {
+		return admission.BlockWindow{}, 0
 	}
 	if !status.Known {
-		return w.windowWithoutStatus(chain)
+		return w.windowWithoutStatus(chain), 0
 	}
 	chainMs := int64(status.ArrivalMs - status.DelayMs) // a lower bound for the chain's clock now
 	window := admission.BlockWindow{Due: max(g.BlockAt(chain, chainMs), status.Sealed)}
@@ -68,32 +81,32 @@ func (w *windowChooser) blockWindow(chain int, commitMargin time.Duration) admis
 	firstUnfinal := w.settlement.status.Chains[chain].Final + 1
 	finalityLag := time.Duration(chainMs-g.SealMs(chain, firstUnfinal)) * time.Millisecond
 	if link.disconnected() || status.DelayMs > millis(tuning.LagLimit) || finalityLag > w.halfGrace() {
-		return window
+		return window, 0
 	}
-	if chainMs < g.TimeMs { // Before the launch, even the first block may be further ahead than any request allows.
-		return window
+	if chainMs < max(g.TimeMs, g.Chains[chain].StartMs) { // Before the launch, even the first block may be further ahead than any request allows.
+		return window, 0
 	}
 
 	// A leader that serves has decided every promise that was ever sent. So a chain that knows a later one is faulty,
 	// or has heard of an override that this leader has missed.
 	if w.bookIsComplete && status.Sequence >= w.keeper.book.NextSequence {
-		return window
+		return window, 0
 	}
 
 	// The measured delay is that of earlier legs. A burst that was admitted since then has yet to show in the delay.
 	backlog := w.backlogTime(chain, &status)
 	if backlog+commitMargin > maxExtraMargin {
-		return window
+		return window, 0
 	}
 	closedUntilMs := w.closedUntilMs(&status, backlog, commitMargin)
 	if closedUntilMs-chainMs > protocol.MaxCutoff.Milliseconds() {
-		return window
+		return window, 0
 	}
 	lastClosed := max(g.BlockAt(chain, closedUntilMs), window.Due)
 	// A closed block never opens again. So after the chain's clock was set back, the first open block may be further
 	// ahead than any promise may be.
 	if max(lastClosed+1, w.firstOpen(chain)) > g.BlockAt(chain, chainMs+protocol.MaxCutoff.Milliseconds())+1 {
-		return window
+		return window, 0
 	}
 	window.First = lastClosed + 1
 
@@ -104,7 +117,8 @@ func (w *windowChooser) blockWindow(chain int, commitMargin time.Duration) admis
 	silence := elapsed(link.lastAlive(), w.now)
 	delay := max(silence, backlog+commitMargin, time.Duration(status.DelayMs)*time.Millisecond)
 	window.Healthy = delay <= tuning.SilenceLimit && finalityLag <= tuning.FinalityLimit
-	return window
+	lifetimeMs := min(g.SealMs(chain, window.First)-closedUntilMs, g.SealMs(chain, window.Due+1)-chainMs)
+	return window, time.Duration(max(lifetimeMs, 1)) * time.Millisecond
 }
 
 // closedUntilMs returns the time, on a chain's clock, up to which the seals of its blocks are too near for new legs.
@@ -119,7 +133,7 @@ func (w *windowChooser) closedUntilMs(status *protocol.ChainStatus, backlog, com
 // chain has been halted for long, the window says so, for isClosedSinceBook. Only this replica's clock can tell, so Due
 // goes no further than it must: a clock that is far ahead would otherwise close the chain for as long.
 func (w *windowChooser) windowWithoutStatus(chain int) admission.BlockWindow {
-	if last := w.settlement.lastOpenable(chain); w.network.Genesis.BlockAt(chain, w.now.UnixMilli()) >= last {
+	if last := w.settlement.lastOpenable(chain); w.keeper.book.Genesis().BlockAt(chain, w.now.UnixMilli()) >= last {
 		return admission.BlockWindow{Due: last}
 	}
 	return admission.BlockWindow{}
@@ -127,13 +141,13 @@ func (w *windowChooser) windowWithoutStatus(chain int) admission.BlockWindow {
 
 // lastOpenable returns the last block at which blockWindow can open a chain until more of its blocks are final.
 func (v *settlementView) lastOpenable(chain int) promise.BlockNumber {
-	return protocol.LastOpenable(v.network.Genesis, chain, v.status.Chains[chain].Final)
+	return protocol.LastOpenable(v.network.Current(), chain, v.status.Chains[chain].Final)
 }
 
 // noteProposed notes the block windows of an entry that this replica has proposed.
-func (w *windowChooser) noteProposed(windows []admission.BlockWindow) {
-	for chain := range windows {
-		w.firstProposed[chain] = max(w.firstProposed[chain], windows[chain].First, windows[chain].Due+1)
+func (w *windowChooser) noteProposed(windows admission.BlockWindows) {
+	for chain, window := range windows.All {
+		w.firstProposed[chain] = max(w.firstProposed[chain], window.First, window.Due+1)
 	}
 }
 
@@ -212,12 +226,12 @@ func (w *windowChooser) openSlot(chain int, commitMargin time.Duration, logIsSta
 	if window.First > 0 {
 		status := w.chains.links[chain].bestStatus(w.now)
 		leastClosedUntilMs = int64(status.ArrivalMs-status.DelayMs) + w.network.Tuning.Cutoff.Milliseconds()
-		lastClosedMs := w.network.Genesis.SealMs(chain, max(w.keeper.book.FirstOpen(chain), window.First)-1)
+		lastClosedMs := w.keeper.book.Genesis().SealMs(chain, max(w.keeper.book.FirstOpen(chain), window.First)-1)
 		closedUntilMs = max(lastClosedMs, w.closedUntilMs(&status, w.backlogTime(chain, &status), commitMargin))
 	}
 	slot.TimeMs, slot.ClosedUntilMs = uint64(w.now.UnixMilli()), uint64(closedUntilMs)
-	if block := w.network.Genesis.BlockAt(chain, closedUntilMs); block != w.lastClosed[chain].block {
-		closedForMs := max(0, leastClosedUntilMs-w.network.Genesis.SealMs(chain, block))
+	if block := w.keeper.book.Genesis().BlockAt(chain, closedUntilMs); block != w.lastClosed[chain].block {
+		closedForMs := max(0, leastClosedUntilMs-w.keeper.book.Genesis().SealMs(chain, block))
 		w.lastClosed[chain] = closing{block, slot.TimeMs - uint64(closedForMs)}
 	}
 	slot.OpenSinceMs = w.lastClosed[chain].byMs

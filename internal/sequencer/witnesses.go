@@ -3,6 +3,7 @@ package sequencer
 import (
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -35,9 +36,9 @@ type witnesses struct {
 
 	askingSince   time.Time // zero unless the witnesses are being asked
 	askedAt       time.Time
-	answeredAt    []time.Time          // by chain, the time of its last answer
-	anchorHeardAt map[string]time.Time // by other sequencer, the time of its last answer
-	basis         protocol.Basis       // the latest in any answer
+	answeredAt    [genesis.MaxChains]time.Time // by chain, the time of its last answer
+	anchorHeardAt map[string]time.Time         // by other sequencer, the time of its last answer
+	basis         protocol.Basis               // the latest in any answer
 
 	anchor protocol.HighestSequence // the last promise that this node has known, on any disk and in any log
 
@@ -50,7 +51,7 @@ type witnesses struct {
 func (w *witnesses) consult() {
 	if !w.eras.needsUnanimity() {
 		w.askingSince = time.Time{}
-		clear(w.answeredAt)
+		clear(w.answeredAt[:])
 		clear(w.anchorHeardAt)
 		w.Replica.SetLogInDoubt(true)
 		return
@@ -60,8 +61,8 @@ func (w *witnesses) consult() {
 	}
 	if w.now.Sub(w.askedAt) >= heartbeatInterval {
 		w.askedAt = w.now
-		for i := range w.network.Genesis.Chains {
-			w.host.Send(w.network.Genesis.Chains[i].Name, &protocol.WantHighestSequence{})
+		for _, c := range w.network.Current().Running { // The log may have lost the entry that added a chain.
+			w.host.Send(c.Name, &protocol.WantHighestSequence{})
 		}
 		for _, peer := range w.peers {
 			w.host.Send(peer, &protocol.WantHighestSequence{})
@@ -89,7 +90,7 @@ func (w *witnesses) handleAnswer(from string, highest protocol.HighestSequence) 
 	if w.askingSince.IsZero() {
 		return
 	}
-	chain := w.network.Genesis.ChainByName(from)
+	chain := w.network.Current().ChainByName(from)
 	if chain < 0 {
 		if w.weigh(&highest) {
 			w.anchorHeardAt[from] = w.now
@@ -144,9 +145,9 @@ func (w *witnesses) haveAllAnswered() bool {
 	if _, isIssued := w.eras.issuedEra(); !isIssued {
 		silent, warning = "settlement", silentSettlementWarning
 	}
-	for chain, at := range w.answeredAt {
-		if silent == "" && w.now.Sub(at) > testimonyLifetime && !w.isClosedSinceBook(chain) {
-			silent = w.network.Genesis.Chains[chain].Name
+	for chain, c := range w.network.Current().Running {
+		if silent == "" && w.now.Sub(w.answeredAt[chain]) > testimonyLifetime && !w.isClosedSinceBook(chain) {
+			silent = c.Name
 		}
 	}
 	for _, peer := range w.peers {
@@ -165,7 +166,9 @@ func (w *witnesses) haveAllAnswered() bool {
 // open block never goes back. So once it is beyond lastOpenable, the chain stays closed until more of its blocks are
 // final.
 func (w *witnesses) isClosedSinceBook(chain int) bool {
-	return w.settlement.hasRecentStatus() && w.keeper.book.FirstOpen(chain) > w.settlement.lastOpenable(chain)
+	book := w.keeper.book
+	isKnown := w.settlement.knows(chain) && chain < len(book.Genesis().Chains)
+	return isKnown && w.settlement.hasRecentStatus() && book.FirstOpen(chain) > w.settlement.lastOpenable(chain)
 }
 
 // logReachesBasis reports whether the log goes as far as any witness knows it to, and logs a warning if not. A basis

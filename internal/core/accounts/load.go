@@ -9,7 +9,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
 )
@@ -36,16 +35,16 @@ type loader struct {
 	incrementStart uint64 // the first log record of the increment that is being read
 }
 
-// LoadSet rebuilds a Set from its stream of increments.
-func LoadSet(in checkpoint.Records, initial genesis.Funding, tables int) (*Set, error) {
-	l := &loader{Set: NewSet(initial, tables), in: in, incrementStart: in.First}
+// Load fills the tables of a new Set from its stream of increments.
+func (s *Set) Load(in checkpoint.Records) error {
+	l := &loader{Set: s, in: in, incrementStart: in.First}
 	// The stream holds every address, so its length bounds the number of rows.
 	l.maxRows = min((in.Next-in.First)*(recordBytes/common.AddressLength+1), math.MaxInt32)
 	if err := l.load(); err != nil {
-		return nil, fmt.Errorf("load accounts: %w", err)
+		return fmt.Errorf("load accounts: %w", err)
 	}
 	l.directory.indexAll()
-	return l.Set, nil
+	return nil
 }
 
 // load reads each group of log records while the one before it is applied.

@@ -63,14 +63,8 @@ const (
 // recordBytes is the approximate size of a full log record.
 const recordBytes = 128 << 10
 
-// NewSet returns that many tables in which every address has its initial balance.
-func NewSet(initial genesis.Funding, tables int) *Set {
-	s := &Set{directory: new(directory)}
-	for range tables {
-		s.AddTable(initial)
-	}
-	return s
-}
+// NewSet returns a set without tables.
+func NewSet() *Set { return &Set{directory: new(directory)} }
 
 // AddTable adds a table in which every address has its initial balance. The set must have fewer than MaxTables.
 func (s *Set) AddTable(initial genesis.Funding) *Table {

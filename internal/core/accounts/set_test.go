@@ -123,7 +123,7 @@ func (m *setModel) write(increment *Increment) {
 
 // load returns the set that a restart would rebuild from the stream.
 func (m *setModel) load() *Set {
-	set, err := LoadSet(m.store.Reader().Streams[0], funding, setTables)
+	set, err := loadSet(m.store.Reader().Streams[0], setTables)
 	if err != nil {
 		m.Fatal(err)
 	}
@@ -255,9 +255,22 @@ func TestLoadSetRefusesRowsThatItsStreamCannotHold(t *testing.T) {
 			Read: func(uint64, []byte) ([]byte, error) { return record, nil },
 		}
 		fuzztest.LimitAllocations(t, record, func() {
-			if _, err := LoadSet(in, funding, 1); err == nil {
+			if _, err := loadSet(in, 1); err == nil {
 				t.Errorf("the record %x was loaded", record)
 			}
 		})
 	}
+}
+
+func newSet(tables int) *Set {
+	set := NewSet()
+	for range tables {
+		set.AddTable(funding)
+	}
+	return set
+}
+
+func loadSet(in checkpoint.Records, tables int) (*Set, error) {
+	set := newSet(tables)
+	return set, set.Load(in)
 }

@@ -30,7 +30,7 @@ func allocatedBytes() uint64 {
 func TestAnAccountTakesAtMost64BytesHoweverManyChainsThereAre(t *testing.T) {
 	const tables, step = 64, 10_000
 	for _, used := range []int{1, 2, 7} {
-		set := NewSet(funding, tables)
+		set := newSet(tables)
 		for _, table := range set.Tables {
 			table.unsaved = nil
 		}
@@ -50,7 +50,7 @@ func TestAnAccountTakesAtMost64BytesHoweverManyChainsThereAre(t *testing.T) {
 }
 
 func TestAnAddressHasItsOwnAccountInEveryTableThroughAnyNumberOfClears(t *testing.T) {
-	set := NewSet(funding, MaxTables)
+	set := newSet(MaxTables)
 	for i := range MaxTables {
 		table := i * 7 % MaxTables
 		for range table + 1 {
@@ -79,7 +79,7 @@ func BenchmarkThirtyMillionAccounts(b *testing.B) {
 	const tables, accounts, perCheckpoint = 32, 30_000_000, 100_000
 	for b.Loop() {
 		m := newSetModel(b, 1, 1)
-		set := NewSet(funding, tables)
+		set := newSet(tables)
 		var slowest time.Duration
 		var bytes uint64
 		for first := 0; first < accounts; first += perCheckpoint {
@@ -92,7 +92,7 @@ func BenchmarkThirtyMillionAccounts(b *testing.B) {
 			m.write(set.Capture())
 		}
 		began := time.Now()
-		if _, err := LoadSet(m.store.Reader().Streams[0], funding, tables); err != nil {
+		if _, err := loadSet(m.store.Reader().Streams[0], tables); err != nil {
 			b.Fatal(err)
 		}
 		b.ReportMetric(time.Since(began).Seconds(), "s/load")

@@ -9,12 +9,12 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// MaxChains is the most chains that a network can ever have had, those that have left included. The limit lets a set of
-// chains be a 16-bit mask.
-const MaxChains = 16
+// MaxChains is the most chains that a network can ever have had, those that have left included. The limit lets a chain's
+// index be one byte.
+const MaxChains = 256
 
 // MaxRunningChains is the most chains that a network can have at one time.
-const MaxRunningChains = min(64, MaxChains)
+const MaxRunningChains = 64
 
 // These are the parameters of a chain whose operator chooses no others.
 const (

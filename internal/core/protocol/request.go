@@ -32,7 +32,7 @@ type Request struct {
 	Kind           RequestKind
 	Txs            []ethtx.Tx // checked and recovered
 	Salt           common.Hash
-	MaxBlocksAhead uint64 // 1 to genesis.MaxBlocksAhead
+	MaxBlocksAhead uint64 // 1 to genesis.MaxBlocksAhead, or 0; see ChooseBlocksAhead
 	MinPenalty     uint256.Int
 	ID             common.Hash // derived by ReadRequests for KindPromise
 	Chain          uint8
@@ -226,7 +226,7 @@ func ReadRequest(in *wire.Reader, r *Request) {
 		}
 		tx.Hash, tx.From = hash, from
 	}
-	if len(r.Txs) == 0 || r.MaxBlocksAhead == 0 {
+	if len(r.Txs) == 0 {
 		in.Fail()
 	}
 }

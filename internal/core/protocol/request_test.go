@@ -74,9 +74,9 @@ func FuzzReadRequest(f *testing.F) {
 			return
 		}
 		legsInBounds := len(first.Txs) >= 1 && len(first.Txs) <= promise.MaxLegs
-		blocksInBounds := first.MaxBlocksAhead >= 1 && first.MaxBlocksAhead <= genesis.MaxBlocksAhead
+		blocksInBounds := first.MaxBlocksAhead <= genesis.MaxBlocksAhead
 		badPromise := first.Kind == protocol.KindPromise && !(legsInBounds && blocksInBounds)
-		if badPromise || first.Chain >= genesis.MaxChains {
+		if badPromise {
 			t.Fatalf("out of bounds: %+v", first)
 		}
 		if second, ok := read(protocol.AppendRequest(nil, &first)); !ok || !reflect.DeepEqual(first, second) {

@@ -60,9 +60,10 @@ func (e *endpoint) send(ctx context.Context, tx ethtx.Tx, done func(*promise.Rec
 	// A wallet cannot say how long it will wait, so the request allows the latest block. Each later block costs more,
 	// so the transaction's fee sets the limit.
 	request := &protocol.Request{
-		Kind: protocol.KindPromise, Txs: []ethtx.Tx{tx}, MaxBlocksAhead: genesis.MaxBlocksAhead,
+		Kind: protocol.KindPromise, Txs: []ethtx.Tx{tx},
 		AnySalt: true, Renews: true, TakesLess: true, MayWaitForGap: true,
 	}
+	request.ChooseBlocksAhead(e.genesis, genesis.MaxBlocksAhead)
 	started := time.Now()
 	e.backend.Promise(ctx, request, func(receipt *promise.Receipt, err error) {
 		go func() {

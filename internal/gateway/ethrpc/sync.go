@@ -61,9 +61,11 @@ func (e *endpoint) sendRawTransactionSync(ctx context.Context, params []*fastjso
 	}, nil
 }
 
-// inclusionTimeout returns the longest that a call waits for a promised transaction to land.
+// inclusionTimeout returns the longest that a call waits for a promised transaction to land. A quick chain gets
+// no less than others, since a wait in the book, or for settlement, takes as long there.
 func (e *endpoint) inclusionTimeout() time.Duration {
-	return time.Duration((genesis.DefaultBlocksAhead+1)*e.genesis.SlotMs) * time.Millisecond
+	slotMs := max(e.genesis.SlotMs, e.genesis.Slot(e.chain))
+	return time.Duration((genesis.DefaultBlocksAhead+1)*slotMs) * time.Millisecond
 }
 
 // readTimeout reads milliseconds, as a number or a hex quantity. As the EIP says, an invalid value means the longest

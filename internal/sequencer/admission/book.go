@@ -24,9 +24,13 @@ type Book struct {
 	// Rules is the version in force.
 	Rules Rules
 	totals
-	accounts   *accounts.Set
-	chains     []*chain
-	collateral collateral
+	accounts       *accounts.Set
+	chains         []*chain
+	bytesPerSecond uint64
+	indexes        chainIndexes
+	// closing has the chains with open legs in a final block, and draining those whose Budget.RecentLarge is not zero.
+	closing, draining ChainSet
+	collateral        collateral
 	// limits are derived from the genesis and Escrow.
 	limits budgetLimits
 
@@ -49,8 +53,8 @@ type Book struct {
 	group  [prefetchGroup]protocol.Request
 	plan   plan
 	nextTx txRef
-	// timeMs is that entry's time of day; see timeOf.
-	timeMs uint64
+	// timeMs is that entry's time of day, which lies between earliestMs and latestMs; see boundTime.
+	timeMs, earliestMs, latestMs uint64
 }
 
 // totals are the book's scalar values, which a checkpoint stores as they are.
@@ -148,21 +152,12 @@ func (d *Decisions) FindEarlier(id *common.Hash, anySalt bool) (sequence promise
 // return a promise that a checkpoint has moved out of memory. A book that saves checkpoints must come from Restore
 // instead, which accepts an empty checkpoint.
 func New(g *genesis.Genesis) *Book {
-	b := &Book{genesis: g, Rules: Rules5, totals: totals{NextSequence: 1}, archive: new(Archive)}
+	b := &Book{Rules: Rules5, totals: totals{NextSequence: 1}, archive: new(Archive)}
 	b.waiting = newWaitingRoom()
-	for i := range g.Chains {
-		b.chains = append(b.chains, &chain{Chain: &g.Chains[i], recovering: map[common.Address]struct{}{}})
-	}
-	b.useAccounts(accounts.NewSet(g.Funding(), len(g.Chains)))
+	b.accounts = accounts.NewSet()
+	b.adopt(g)
 	b.limits = newBudgetLimits(g, &b.Escrow)
 	return b
-}
-
-func (b *Book) useAccounts(set *accounts.Set) {
-	b.accounts = set
-	for i, c := range b.chains {
-		c.accounts = set.Tables[i]
-	}
 }
 
 // Apply calls Decide and then FinishEntry.
@@ -175,30 +170,11 @@ func (b *Book) Apply(at checkpoint.EntryID, e *Entry, decided func(*Decisions)) 
 // once more if waits have ended.
 func (b *Book) Decide(at checkpoint.EntryID, e *Entry, decided func(*Decisions)) {
 	b.FinishEntry()
-	b.Rules = max(b.Rules, e.Rules)
 	epoch := promise.Epoch(at.Term)
 	b.nextTx = txRef{entry: at.Index}
-	b.ClockMs += e.ElapsedMs
-	for _, p := range e.Pauses {
-		b.chains[p.Chain].Paused = p.Paused
-	}
-	if e.AccountsChunk != nil {
-		b.importAccounts(e.AccountsChunk)
-	}
-	if e.Settlement != nil {
-		b.applySettlementStatus(e.Settlement, e.Windows)
-	}
-	// An override drops the open legs, so the final ones go first. A chain that has lost its disk needs their effects.
-	if e.Override != nil {
-		b.override(epoch, e.Override)
-	}
-	for i := range e.Windows {
-		b.chains[i].applyWindow(&e.Windows[i])
-		b.chains[i].Budget.passTime(&b.limits, e.ElapsedMs)
-	}
-	b.timeMs = b.timeOf(e)
+	b.applyFacts(epoch, e)
 	if e.ReviewsWaiting {
-		b.review(e)
+		b.review()
 	}
 	var legs int
 	for _, frame := range e.Frames {
@@ -219,8 +195,52 @@ func (b *Book) Decide(at checkpoint.EntryID, e *Entry, decided func(*Decisions))
 	}
 }
 
+// applyFacts applies all of an entry but its requests. It visits only the chains that the entry concerns.
+func (b *Book) applyFacts(epoch promise.Epoch, e *Entry) {
+	if e.Rules > b.Rules {
+		b.Rules = e.Rules
+		for _, c := range b.chains {
+			c.window = windowTerms{} // A checkpoint from before Rules7 has none.
+		}
+	}
+	b.ClockMs += e.ElapsedMs
+	if e.Registry != nil {
+		b.adopt(b.genesis.With(e.Registry))
+	}
+	for i, window := range e.Windows.All {
+		b.chains[i].window = window.terms()
+	}
+	for _, p := range e.Pauses {
+		b.chains[p.Chain].Paused = p.Paused
+	}
+	if e.AccountsChunk != nil {
+		b.importAccounts(e.AccountsChunk)
+	}
+	if e.Settlement != nil {
+		b.applySettlementStatus(e.Settlement)
+	}
+	// An override drops the open legs, so the final ones go first. A chain that has lost its disk needs their effects.
+	if e.Override != nil {
+		b.override(epoch, e.Override)
+	}
+	for i, window := range e.Windows.All {
+		b.chains[i].applyWindow(window)
+	}
+	for i := range b.draining.All {
+		budget := &b.chains[i].Budget
+		budget.passTime(&b.limits, e.ElapsedMs)
+		if budget.RecentLarge.IsZero() {
+			b.draining.Remove(i)
+		}
+	}
+	if len(e.Windows) > 0 || e.Settlement != nil || e.Registry != nil {
+		b.boundTime()
+	}
+	b.timeMs = min(max(e.TimeMs, b.earliestMs), b.latestMs)
+}
+
 // applySettlementStatus takes the escrow and the chains' final blocks from a status, unless the book has a newer one.
-func (b *Book) applySettlementStatus(status *SettlementStatus, windows []BlockWindow) {
+func (b *Book) applySettlementStatus(status *SettlementStatus) {
 	if status.Height < b.Height {
 		return
 	}
@@ -232,9 +252,15 @@ func (b *Book) applySettlementStatus(status *SettlementStatus, windows []BlockWi
 	b.Recorded = status.Recorded
 	b.Escrow = *status.Escrow
 	b.limits = newBudgetLimits(b.genesis, &b.Escrow)
-	for i, c := range b.chains {
+	for i, c := range b.chains[:min(len(b.chains), len(status.Chains))] {
 		c.applyFinality(&status.Chains[i], status.Height)
-		if newHeight && windows[i].Healthy {
+		if c.HasLeft() && status.Height >= c.RemovedAt {
+			c.abandon()
+		}
+		if c.closing() {
+			b.closing.Add(i)
+		}
+		if newHeight && c.window.Healthy {
 			c.Budget.refill(&b.limits)
 		}
 	}
@@ -349,7 +375,7 @@ func (b *Book) admit(r *protocol.Request, id *common.Hash, first txRef, batch *B
 	b.admitted.add(r.Origin, b.ClockMs)
 	var last *block // the promise's block that seals last
 	var lastSealMs int64
-	var exposed uint16 // a bit for each chain that has counted the penalty
+	var exposed ChainSet // the chains that have counted the penalty
 	for i := range r.Txs {
 		tx, planned := &r.Txs[i], &b.plan.legs[i]
 		c := b.chains[planned.chain]
@@ -367,9 +393,12 @@ func (b *Book) admit(r *protocol.Request, id *common.Hash, first txRef, batch *B
 			block.ResoldGas += tx.Gas
 			block.ResoldBytes += uint64(len(tx.Raw))
 		}
-		if exposed&(1<<planned.chain) == 0 {
-			exposed |= 1 << planned.chain
+		if !exposed.Has(planned.chain) {
+			exposed.Add(planned.chain)
 			c.expose(block, &b.plan.exposure, p.Deadline)
+		}
+		if !b.plan.exposure.Large.IsZero() {
+			b.draining.Add(planned.chain)
 		}
 		if sealMs := b.genesis.SealMs(planned.chain, block.Number); sealMs > lastSealMs {
 			last, lastSealMs = block, sealMs
@@ -394,7 +423,8 @@ func (b *Book) override(epoch promise.Epoch, o *Override) {
 	b.cleanUp(math.MaxInt)
 	b.NextSequence = max(b.NextSequence, o.NextSequence)
 	b.OverriddenIn, b.Fence = epoch, b.NextSequence
-	for i, c := range b.chains {
+	b.closing = ChainSet{}
+	for i, c := range b.chains[:min(len(b.chains), len(o.Closed))] { // No earlier log has known a later chain.
 		c.skipThrough(o.Closed[i], b.Rules)
 		c.blocks = nil
 		clear(c.recovering)

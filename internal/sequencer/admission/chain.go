@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -18,6 +19,10 @@ import (
 type chain struct {
 	*genesis.Chain
 	chainTotals
+	// window is from the last entry that had a block window for the chain.
+	window windowTerms
+	// maxBlocksAhead caps a request's MaxBlocksAhead on this chain, and defaultBlocksAhead stands in for 0.
+	maxBlocksAhead, defaultBlocksAhead promise.BlockNumber
 	// accounts reflect every leg that has been closed.
 	accounts *accounts.Table
 	// senders are the accounts that have open legs.
@@ -55,6 +60,8 @@ type chainTotals struct {
 	ImportRow uint32 `rlp:"optional"`
 	// Skipped is the last block that may hold a leg of an earlier log.
 	Skipped promise.BlockNumber `rlp:"optional"`
+	// Abandoned means that the chain has left, and that the book has the last of its final blocks.
+	Abandoned bool `rlp:"optional"`
 }
 
 // A sender sums up the open legs of one account on one chain.
@@ -105,10 +112,15 @@ type blockTotals struct {
 	LastLost promise.Sequence
 }
 
-// accepts reports whether the chain may get promises in an entry with that block window.
-func (c *chain) accepts(window *BlockWindow) bool {
-	inService := window.First > 0 && !c.Paused && c.hasTrueAccounts()
+// accepts reports whether the chain may get promises.
+func (c *chain) accepts() bool {
+	inService := c.window.First > 0 && c.IsOpen() && !c.Paused && c.hasTrueAccounts()
 	return inService && len(c.blocks) < protocol.MaxInclusions
+}
+
+// blocksAhead returns how many blocks a request accepts, from the one that is open at its arrival.
+func (c *chain) blocksAhead(r *protocol.Request) promise.BlockNumber {
+	return cmp.Or(promise.BlockNumber(r.MaxBlocksAhead), c.defaultBlocksAhead)
 }
 
 // nextNonce returns the nonce that an account must use next, counting its open legs.
@@ -263,6 +275,7 @@ func (c *chain) applyFinality(status *ChainFinality, height uint64) {
 		}
 	}
 	c.Final = max(c.Final, status.Final)
+	c.First = max(c.First, c.Final+1)
 }
 
 // block returns the block with that number, or nil if it has no open legs.
@@ -274,7 +287,7 @@ func (c *chain) block(number promise.BlockNumber) *block {
 }
 
 // closing reports whether a final block still has open legs.
-func (c *chain) closing() bool { return len(c.blocks) > 0 && c.blocks[0].Number <= c.Final }
+func (c *chain) closing() bool { return len(c.blocks) > 0 && c.blocks[0].Number <= c.lastSettled() }
 
 // closeLeg applies or drops the oldest leg of a final block, and returns it.
 func (c *chain) closeLeg() *leg {

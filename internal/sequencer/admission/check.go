@@ -43,11 +43,11 @@ func (b *Book) check(e *Entry, r *protocol.Request) Decision {
 	p.Penalty = uint256.Int{}
 	p.Deadline = 0
 	for i := range r.Txs {
-		index := g.ChainByID(r.Txs[i].ChainID)
-		if index < 0 {
+		index := b.indexOf(r.Txs[i].ChainID)
+		if index < 0 || !b.chains[index].IsOpen() {
 			return Decision{Refusal: refusal.UnknownChain}
 		}
-		if !b.chains[index].accepts(&e.Windows[index]) {
+		if !b.chains[index].accepts() {
 			return Decision{Refusal: refusal.ChainLagging, Chain: uint8(index)}
 		}
 		fee, debit := r.Txs[i].Cost(g.Chains[index].BaseFee)
@@ -74,34 +74,34 @@ func (b *Book) check(e *Entry, r *protocol.Request) Decision {
 		if refused := b.findBlock(r, i); refused.Refusal != refusal.None {
 			return refused
 		}
-		window := &e.Windows[planned.chain]
+		window := &b.chains[planned.chain].window
 		// The window has the settlement height at which its first block seals. A later block seals whole slots after
 		// that, which are rounded up to settlement blocks.
-		laterMs := int64(planned.block-window.First) * g.SlotMs
+		laterMs := int64(planned.block-window.First) * g.Slot(planned.chain)
 		sealHeight := window.SealHeight + uint64((laterMs+g.SettlementBlockMs-1)/g.SettlementBlockMs)
 		p.Deadline = max(p.Deadline, sealHeight+g.GraceBlocks)
 	}
 	if refused := b.checkPrices(r.Txs); refused.Refusal != refusal.None {
 		return refused
 	}
-	refused := b.checkPenalty(e, len(r.Txs))
+	refused := b.checkPenalty(len(r.Txs))
 	if refused.Refusal != refusal.None && r.TakesLess {
-		b.lowerPenalty(e, r)
-		refused = b.checkPenalty(e, len(r.Txs))
+		b.lowerPenalty(r)
+		refused = b.checkPenalty(len(r.Txs))
 	}
 	return refused
 }
 
 // lowerPenalty lowers the planned penalty to the most that is on sale. It goes no lower than the request allows, nor
 // than the ordinary penalty that the legs would buy at the base fee. So a higher fee never gets a request refused.
-func (b *Book) lowerPenalty(e *Entry, r *protocol.Request) {
+func (b *Book) lowerPenalty(r *protocol.Request) {
 	g, p := b.genesis, &b.plan.promise
 	large := least(p.Penalty, b.collateral.available(&b.limits, &p.Beneficiary))
 	ordinary := least(large, *g.LargePenalty)
 	var floor uint256.Int
 	for i := range r.Txs {
 		index := b.plan.legs[i].chain
-		left := b.chains[index].Budget.available(&b.limits, e.Windows[index].Healthy)
+		left := b.chains[index].Budget.available(&b.limits, b.chains[index].window.Healthy)
 		large, ordinary = least(large, left.Large), least(ordinary, left.Ordinary)
 		fee := uint256.NewInt(r.Txs[i].Gas)
 		floor.Add(&floor, fee.Mul(fee, uint256.NewInt(g.Chains[index].BaseFee)))
@@ -123,7 +123,7 @@ func (b *Book) preferSpentNonce(txs []ethtx.Tx, refused Decision) Decision {
 		return refused
 	}
 	for i := range txs {
-		tx, index := &txs[i], b.genesis.ChainByID(txs[i].ChainID)
+		tx, index := &txs[i], b.indexOf(txs[i].ChainID)
 		if index < 0 || !b.chains[index].hasTrueAccounts() {
 			continue
 		}
@@ -136,14 +136,14 @@ func (b *Book) preferSpentNonce(txs []ethtx.Tx, refused Decision) Decision {
 }
 
 // checkPenalty checks the planned penalty against the escrow, and against each chain's budget for penalties.
-func (b *Book) checkPenalty(e *Entry, legs int) Decision {
+func (b *Book) checkPenalty(legs int) Decision {
 	if reason := b.collateral.check(&b.limits, &b.plan.promise); reason != refusal.None {
 		return Decision{Refusal: reason}
 	}
 	b.plan.exposure = exposureOf(b.genesis, &b.plan.promise.Penalty)
 	for i := range legs {
 		chain := b.plan.legs[i].chain
-		if !b.chains[chain].Budget.admits(&b.limits, e.Windows[chain].Healthy, &b.plan.exposure) {
+		if !b.chains[chain].Budget.admits(&b.limits, b.chains[chain].window.Healthy, &b.plan.exposure) {
 			return Decision{Refusal: refusal.ExposureLimit}
 		}
 	}
@@ -233,10 +233,11 @@ func (b *Book) findBlock(r *protocol.Request, i int) Decision {
 	isAfterLastBlock := r.LastBlock != 0 && tx.ChainID == r.Txs[0].ChainID && block > r.LastBlock
 	acceptable := r.BlocksOn(tx.ChainID)
 	isAfterLastBlock = isAfterLastBlock || acceptable.Max != 0 && block > acceptable.Max
+	blocksAhead := min(c.blocksAhead(r), c.maxBlocksAhead)
 	switch tail, _ := c.tail(); {
 	case tail < acceptable.Min: // A leg in a later block would close the tail for everyone else.
 		return Decision{Refusal: refusal.TooEarly, Chain: chain, Leg: uint8(i)}
-	case isAfterLastBlock || !c.holds(space) || block >= c.First+promise.BlockNumber(r.MaxBlocksAhead):
+	case isAfterLastBlock || !c.holds(space) || block >= c.First+blocksAhead:
 		return Decision{Refusal: refusal.BlockFull, Chain: chain}
 	case recipientUsed+recipientGas > share:
 		return Decision{Refusal: refusal.AccountBusy, Chain: chain}

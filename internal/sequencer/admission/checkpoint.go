@@ -8,6 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rlp"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
 	"github.com/keelhaul/keelhaul/promise"
@@ -36,7 +37,8 @@ type savedHead struct {
 	Open       []byte           // Book.openLegs
 	Chains     []savedChain
 	Origins    origins
-	Waiting    []savedWaiter `rlp:"optional"`
+	Waiting    []savedWaiter     `rlp:"optional"`
+	Registry   *genesis.Registry `rlp:"optional,nil"` // nil until the chains differ from those of the genesis
 }
 
 type savedChain struct {
@@ -44,6 +46,7 @@ type savedChain struct {
 	Blocks []savedBlock
 	// Recovering cannot be derived, because a sender may stay recovering after the leg that caused it is closed.
 	Recovering []common.Address
+	Window     windowTerms `rlp:"optional"`
 }
 
 type savedBlock struct {
@@ -90,8 +93,14 @@ func (b *Book) captureHead() *capturedHead {
 	head.Origins = slices.Clone(b.origins)
 	head.Waiting = b.waiting.save()
 	head.Open = slices.Clone(b.openLegs.counts)
+	if b.genesis.RegistryVersion > 0 {
+		head.Registry = b.genesis.Registry()
+	}
 	for _, c := range b.chains {
 		saved := savedChain{Totals: c.chainTotals, Recovering: slices.Collect(maps.Keys(c.recovering))}
+		if b.Rules >= Rules7 {
+			saved.Window = c.window
+		}
 		var legs []legList
 		for _, block := range c.blocks {
 			saved.Blocks = append(saved.Blocks, savedBlock{Totals: block.blockTotals})

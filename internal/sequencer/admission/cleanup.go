@@ -36,7 +36,8 @@ func (b *Book) cleanUp(steps int) {
 // closeLegs closes up to that many legs of final blocks. It releases the penalty of a recorded promise with the
 // promise's last leg.
 func (b *Book) closeLegs(steps int) {
-	for _, c := range b.chains {
+	for chain := range b.closing.All {
+		c := b.chains[chain]
 		for ; steps > 0 && c.closing(); steps-- {
 			b.prefetchLegs(c, c.blocks[0])
 			b.countLoss(c)
@@ -50,6 +51,10 @@ func (b *Book) closeLegs(steps int) {
 				b.release(l.batch, i)
 			}
 		}
+		if c.closing() {
+			return
+		}
+		b.closing.Remove(chain)
 	}
 }
 
@@ -133,8 +138,8 @@ func (b *Book) sweepable() bool {
 // must not overtake closeLegs there, or countLoss would miss the promise.
 func (b *Book) awaitsClosing(p *promise.Promise) bool {
 	return slices.ContainsFunc(p.Legs, func(l promise.Leg) bool {
-		c := b.chains[b.genesis.ChainByID(l.ChainID)]
-		return l.BlockNumber <= c.Final && c.block(l.BlockNumber) != nil
+		c := b.chains[b.indexOf(l.ChainID)]
+		return l.BlockNumber <= c.lastSettled() && c.block(l.BlockNumber) != nil
 	})
 }
 

@@ -3,13 +3,11 @@ package admission
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
-	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -26,7 +24,8 @@ type Entry struct {
 	Stale bool
 	// AccountsFull means that the account tables have reached the leader's limit, so no request may add an account.
 	AccountsFull bool
-	// Windows has a block window for each chain. It is empty in an entry that only carries Decided.
+	// Windows has the block windows that have changed. A chain's window holds until an entry replaces it. An entry that
+	// places others anew has the window of every chain, and so has every entry with requests before Rules7.
 	Windows BlockWindows
 
 	// Decided is the index up to which earlier entries are decided as they stand in the log.
@@ -43,6 +42,8 @@ type Entry struct {
 	TimeMs uint64 `rlp:"optional"`
 	// ReviewsWaiting has the book look whether the waits of its waiting requests are over.
 	ReviewsWaiting bool `rlp:"optional"`
+	// Registry is the record's list of chains, if it has changed. It is at least as new as Settlement.
+	Registry *genesis.Registry `rlp:"optional,nil"`
 
 	// Frames are runs of protocol.AppendRequest. The promises of each frame form one batch.
 	Frames [][]byte `rlp:"-"`
@@ -50,91 +51,6 @@ type Entry struct {
 
 // DecidesRequests reports whether the entry may give promises or refusals, to its own requests or to waiting ones.
 func (e *Entry) DecidesRequests() bool { return len(e.Frames) > 0 || e.ReviewsWaiting }
-
-// A BlockWindow says which blocks of one chain an entry's requests may get, and what the leader knows of that chain.
-type BlockWindow struct {
-	// First is the first block whose cut-off has not passed, or 0 if the chain gets no promises.
-	First promise.BlockNumber
-	// SealHeight is the settlement height that is expected when First seals.
-	SealHeight uint64
-	// Healthy means that the chain shows no sign of trouble, so it may sell large penalties.
-	Healthy bool
-
-	// The blocks after HeldAfter, up to Due, have reached their seal. Held says how many of their legs the chain has
-	// acknowledged; it leaves out the blocks with none.
-	HeldAfter, Due promise.BlockNumber
-	Held           []protocol.Cursor
-}
-
-// BlockWindows make up most of an entry's header, so they are decoded without reflection.
-type BlockWindows []BlockWindow
-
-// DecodeRLP reads the standard RLP encoding of a []BlockWindow.
-func (w *BlockWindows) DecodeRLP(in *rlp.Stream) error {
-	raw, err := in.Raw()
-	if err != nil {
-		return err
-	}
-	list, _, err := rlp.SplitList(raw)
-	if err != nil {
-		return err
-	}
-	count, err := rlp.CountValues(list)
-	if err != nil || count > genesis.MaxChains {
-		return wire.ErrMalformed
-	}
-	*w = make(BlockWindows, count)
-	for i := range *w {
-		var fields []byte
-		fields, list, err = rlp.SplitList(list)
-		if err != nil {
-			return err
-		}
-		if err := (*w)[i].decode(fields); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (w *BlockWindow) decode(fields []byte) (err error) {
-	var first, healthy, heldAfter, due uint64
-	for _, number := range [...]*uint64{&first, &w.SealHeight, &healthy, &heldAfter, &due} {
-		*number, fields, err = rlp.SplitUint64(fields)
-		if err != nil {
-			return err
-		}
-	}
-	if healthy > 1 {
-		return wire.ErrMalformed
-	}
-	w.First = promise.BlockNumber(first)
-	w.HeldAfter = promise.BlockNumber(heldAfter)
-	w.Due = promise.BlockNumber(due)
-	w.Healthy = healthy == 1
-	held, fields, err := rlp.SplitList(fields)
-	if err != nil || len(fields) > 0 {
-		return wire.ErrMalformed
-	}
-	for len(held) > 0 && err == nil {
-		var cursor protocol.Cursor
-		cursor, held, err = splitCursor(held)
-		w.Held = append(w.Held, cursor)
-	}
-	return err
-}
-
-// splitCursor reads the first cursor of a list.
-func splitCursor(list []byte) (cursor protocol.Cursor, rest []byte, err error) {
-	fields, rest, listErr := rlp.SplitList(list)
-	block, fields, blockErr := rlp.SplitUint64(fields)
-	count, fields, countErr := rlp.SplitUint64(fields)
-	unreadable := listErr != nil || blockErr != nil || countErr != nil
-	if unreadable || count > math.MaxUint32 || len(fields) > 0 {
-		return cursor, nil, wire.ErrMalformed
-	}
-	return protocol.Cursor{Block: promise.BlockNumber(block), Next: promise.Position(count)}, rest, nil
-}
 
 // An Override is an operator's decision to resume service although promises may have been lost. It skips every sequence
 // number and block that the lost promises could have used.

@@ -6,27 +6,28 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // The refusal Expired is final: once the book has given it, it admits no copy of the request. For a last block that
 // holds because a chain's First never decreases. For a time it holds because of ExpiredMs, whatever the clock of a
 // later leader shows.
 
-// timeOf returns the time of day of an entry whose windows have been applied. It is the leader's, but lies between the
-// seals that the chains' own clocks have passed and have yet to reach. So a leader's wrong clock is wrong by seconds at
-// most, and cannot push ExpiredMs far into the future.
-func (b *Book) timeOf(e *Entry) uint64 {
+// boundTime sets the bounds on an entry's time of day. That is the leader's, but lies between the seals that the chains'
+// own clocks have passed and have yet to reach. So a leader's wrong clock is wrong by seconds at most, and cannot push
+// ExpiredMs far into the future.
+func (b *Book) boundTime() {
 	earliest, latest := int64(math.MaxInt64), int64(0)
-	for i := range e.Windows {
-		if e.Windows[i].First > 0 {
-			earliest = min(earliest, b.genesis.SealMs(i, e.Windows[i].Due))
+	for i, c := range b.chains {
+		if c.window.First > 0 {
+			earliest = min(earliest, b.genesis.SealMs(i, c.window.Due))
 		}
-		latest = max(latest, b.genesis.SealMs(i, b.chains[i].First))
+		latest = max(latest, b.genesis.SealMs(i, c.First))
 	}
 	if earliest == math.MaxInt64 {
 		earliest = 0
 	}
-	return min(max(e.TimeMs, uint64(earliest)), uint64(latest))
+	b.earliestMs, b.latestMs = uint64(earliest), uint64(latest)
 }
 
 func (b *Book) timeHasPassed(r *protocol.Request) bool {
@@ -36,7 +37,7 @@ func (b *Book) timeHasPassed(r *protocol.Request) bool {
 // hasExpired reports whether a request's time, or the cut-off of one of its last blocks, has passed.
 func (b *Book) hasExpired(r *protocol.Request) bool {
 	return b.timeHasPassed(r) || slices.ContainsFunc(r.Blocks, func(blocks protocol.BlockRange) bool {
-		index := b.genesis.ChainByID(blocks.ChainID)
+		index := b.indexOf(blocks.ChainID)
 		return index >= 0 && blocks.Max != 0 && blocks.Max < b.chains[index].First
 	})
 }
@@ -57,13 +58,23 @@ func (b *Book) HasExpiryIn(e *Entry, fromMs, toMs uint64) bool {
 // isTooFarOff reports whether one of a request's first blocks is further ahead than a request may wait.
 func (b *Book) isTooFarOff(r *protocol.Request) bool {
 	return slices.ContainsFunc(r.Blocks, func(blocks protocol.BlockRange) bool {
-		index := b.genesis.ChainByID(blocks.ChainID)
+		index := b.indexOf(blocks.ChainID)
 		if index < 0 {
 			return false
 		}
 		tail, _ := b.chains[index].tail()
-		return blocks.Min > max(tail, b.chains[index].First+maxBlocksAwaited)
+		return blocks.Min > max(tail, b.lastAwaitable(index))
 	})
+}
+
+// lastAwaitable returns the last block of a chain that opens within maxSlotsAwaited.
+func (b *Book) lastAwaitable(chain int) promise.BlockNumber {
+	g := b.genesis
+	last := b.chains[chain].First + g.BlocksIn(chain, maxSlotsAwaited)
+	if g.Slot(chain) > g.SlotMs { // Not even one whole slot may fit, but the rest of the present one may.
+		last = max(last, g.BlockAt(chain, int64(b.timeMs)+maxSlotsAwaited*g.SlotMs)+1)
+	}
+	return last
 }
 
 // refuseExpired refuses a request that has expired. Expired also says that no copy was admitted before, and the archive
@@ -81,7 +92,7 @@ func (b *Book) refuseExpired(r *protocol.Request) Decision {
 // checkNoncesAreFree returns a refusal if one of a request's nonces is spent or promised, or may be.
 func (b *Book) checkNoncesAreFree(r *protocol.Request) Decision {
 	for i := range r.Txs {
-		tx, index := &r.Txs[i], b.genesis.ChainByID(r.Txs[i].ChainID)
+		tx, index := &r.Txs[i], b.indexOf(r.Txs[i].ChainID)
 		if index < 0 {
 			return Decision{Refusal: refusal.UnknownChain}
 		}

@@ -124,7 +124,7 @@ func (b *Book) verifyBlocks(c *chain, legsFound []int) error {
 			return fmt.Errorf("block %d has no open leg: %w", block.Number, wholeRequests)
 		}
 		// A checkpoint leaves out the legs that are closed, so only a block without any has its whole usage.
-		if block.Closed == 0 && !c.holds(block.used) {
+		if block.Closed == 0 && (block.used.gas > c.PeakGasLimit() || block.used.bytes > c.PeakByteLimit()) {
 			return fmt.Errorf("block %d: %w", block.Number, blockLimits)
 		}
 		open.add(&block.Exposure)

@@ -22,7 +22,7 @@ func (b *Book) prefetchRequests(requests []protocol.Request) {
 	eachLeg := func(do func(*chain, *ethtx.Tx)) {
 		for i := range requests {
 			for j := range requests[i].Txs {
-				if chain := b.genesis.ChainByID(requests[i].Txs[j].ChainID); chain >= 0 {
+				if chain := b.indexOf(requests[i].Txs[j].ChainID); chain >= 0 {
 					do(b.chains[chain], &requests[i].Txs[j])
 				}
 			}
@@ -39,6 +39,7 @@ func (b *Book) prefetchRequests(requests []protocol.Request) {
 		}
 	}
 	eachLeg(func(c *chain, tx *ethtx.Tx) { c.accounts.PrefetchRow(&tx.From) })
+	eachLeg(func(c *chain, tx *ethtx.Tx) { c.accounts.PrefetchAccount(&tx.From) })
 }
 
 // prefetchLegs is called before each leg of a block is closed, and prefetches for later legs. It works in stages: data
@@ -68,4 +69,7 @@ func (b *Book) prefetchLegs(c *chain, block *block) {
 		const reservationBytes = 32 // the beneficiary and a typical penalty
 		flatmap.Prefetch(unsafe.Pointer(&l.batch.statements[start+common.HashLength]), reservationBytes)
 	}
+	l = block.legs.at(block.Closed + near/2)
+	c.accounts.PrefetchAccount(&l.from)
+	c.accounts.PrefetchAccount(&l.to)
 }

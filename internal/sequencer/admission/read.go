@@ -1,8 +1,6 @@
 package admission
 
 import (
-	"slices"
-
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/holiman/uint256"
 
@@ -15,7 +13,7 @@ import (
 
 // Busy reports whether cleanup is pending. Only an entry advances the cleanup, so an idle leader must append some.
 func (b *Book) Busy() bool {
-	return slices.ContainsFunc(b.chains, (*chain).closing) || b.sweepable()
+	return b.closing != ChainSet{} || b.sweepable()
 }
 
 // Final returns a chain's last final block.
@@ -24,16 +22,14 @@ func (b *Book) Final(chain int) promise.BlockNumber { return b.chains[chain].Fin
 // FirstOpen returns a chain's first block whose cut-off has not passed.
 func (b *Book) FirstOpen(chain int) promise.BlockNumber { return b.chains[chain].First }
 
+// WindowStart returns the First of a chain's last block window.
+func (b *Book) WindowStart(chain int) promise.BlockNumber { return b.chains[chain].window.First }
+
 // Paused reports whether the operator has paused a chain.
 func (b *Book) Paused(chain int) bool { return b.chains[chain].Paused }
 
 // Accounts counts the final accounts of all chains.
-func (b *Book) Accounts() (count int64) {
-	for _, c := range b.chains {
-		count += int64(c.accounts.Rows())
-	}
-	return count
-}
+func (b *Book) Accounts() int64 { return b.accounts.Count() }
 
 // Reserved returns the sum of the open penalties.
 func (b *Book) Reserved() uint256.Int { return b.collateral.reserved }
@@ -53,12 +49,13 @@ func (b *Book) Outstanding(unixMs int64) (count uint64) {
 // Slot returns the block, the prices and the largest penalty that a chain would offer under that block window.
 func (b *Book) Slot(chain int, window *BlockWindow) protocol.OpenSlot {
 	c := *b.chains[chain]
+	c.window = window.terms()
 	c.First = max(c.First, window.First, window.Due+1)
 	tail, used := c.tail()
 	return protocol.OpenSlot{
 		OpenBlock:         tail,
 		GasLeft:           c.GasLimit - min(used.gas, c.GasLimit),
-		Accepting:         c.accepts(window) && !b.Exhausted(chain),
+		Accepting:         c.accepts() && !b.Exhausted(chain),
 		MinGasPrice:       c.minGasPrice(b.genesis),
 		SuggestedGasPrice: c.suggestedGasPrice(b.genesis),
 		MaxPenalty:        b.maxPenalty(chain, window.Healthy),

@@ -12,7 +12,6 @@ import (
 	"github.com/ethereum/go-ethereum/rlp"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/keelhaul/keelhaul/internal/core/accounts"
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -31,28 +30,32 @@ func Restore(g *genesis.Genesis, in *checkpoint.Reader) (*Book, error) {
 	head := savedHead{Totals: b.totals, Chains: make([]savedChain, len(g.Chains))}
 	if len(in.Data) > 0 {
 		var err error
-		if b.Rules, err = head.decode(in.Data, len(g.Chains)); err != nil {
+		if b.Rules, err = head.decode(in.Data, g); err != nil {
 			return nil, fmt.Errorf("read the book's checkpoint: %w", err)
 		}
 	}
+	g = g.With(head.Registry)
+	b.adopt(g)
 	b.totals = head.Totals
 	b.origins = head.Origins
 	b.limits = newBudgetLimits(g, &b.Escrow)
 
-	var set *accounts.Set
 	var parts errgroup.Group
-	parts.Go(func() (err error) {
-		set, err = accounts.LoadSet(in.Streams[accountsStream], g.Funding(), len(g.Chains))
-		return err
-	})
+	parts.Go(func() error { return b.accounts.Load(in.Streams[accountsStream]) })
 	parts.Go(func() error { return b.restorePromises(in.Streams[statementsStream], &head) })
 	parts.Go(func() error { return b.restoreLegs(in, &head) })
 	parts.Go(func() error { return b.restoreWaiting(in, head.Waiting) })
 	if err := parts.Wait(); err != nil {
 		return nil, err
 	}
-	b.useAccounts(set)
 	b.linkLegs()
+	b.boundTime()
+	for i, c := range b.chains {
+		b.draining.Add(i)
+		if c.closing() {
+			b.closing.Add(i)
+		}
+	}
 	if err := b.verify(); err != nil {
 		return nil, fmt.Errorf("verify the checkpoint: %w", err)
 	}
@@ -60,12 +63,12 @@ func Restore(g *genesis.Genesis, in *checkpoint.Reader) (*Book, error) {
 }
 
 // decode reads a head. It looks at the version first, because the rest may have another form under unknown rules.
-func (h *savedHead) decode(data []byte, chains int) (Rules, error) {
+func (h *savedHead) decode(data []byte, g *genesis.Genesis) (Rules, error) {
 	fields, _, listErr := rlp.SplitList(data)
 	version, _, versionErr := rlp.SplitUint64(fields)
 	rules, rulesErr := knownRules(version)
 	err := cmp.Or(listErr, versionErr, rulesErr, rlp.DecodeBytes(data, h))
-	if err == nil && len(h.Chains) != chains {
+	if chains := len(g.With(h.Registry).Chains); err == nil && len(h.Chains) != chains {
 		err = fmt.Errorf("it has %d chains, and the genesis has %d", len(h.Chains), chains)
 	}
 	return rules, err
@@ -135,7 +138,7 @@ func (b *Book) restoreWaiting(in *checkpoint.Reader, saved []savedWaiter) error 
 
 // canWait reports whether a request can have a cause that a checkpoint gives it.
 func (b *Book) canWait(r *protocol.Request, c cause) bool {
-	hasUnknownChain := slices.ContainsFunc(r.Txs, func(tx ethtx.Tx) bool { return b.genesis.ChainByID(tx.ChainID) < 0 })
+	hasUnknownChain := slices.ContainsFunc(r.Txs, func(tx ethtx.Tx) bool { return b.indexOf(tx.ChainID) < 0 })
 	return !hasUnknownChain && int(c.Leg) < len(r.Txs) && c.State != ended
 }
 
@@ -201,11 +204,11 @@ func transactionsOf(in *checkpoint.Reader, index uint64) (txs []loggedTx, err er
 
 // restore rebuilds the chain's blocks and senders, by placing each open leg again.
 func (c *chain) restore(saved *savedChain, find func(txRef) *loggedTx) error {
-	c.chainTotals = saved.Totals
+	c.chainTotals, c.window = saved.Totals, saved.Window
 	for _, savedBlock := range saved.Blocks {
 		block := c.openBlock(savedBlock.Totals.Number)
 		block.blockTotals = savedBlock.Totals
-		if uint64(block.Closed) > c.GasLimit/params.TxGas {
+		if uint64(block.Closed) > c.PeakGasLimit()/params.TxGas {
 			return fmt.Errorf("block %d of %s has closed more legs than it holds", block.Number, c.Name)
 		}
 		// Empty legs stand in for the closed ones, so that the open legs keep their positions.

@@ -85,7 +85,7 @@ func TestRulesStartAtAnEntryAndNeverGoBack(t *testing.T) {
 	}
 	for _, unknown := range []Rules{Rules5 - 1, LatestRules + 1} {
 		_, entryErr := DecodeEntry((&Entry{Rules: unknown}).Encode())
-		_, headErr := new(savedHead).decode([]byte{0xc1, byte(unknown)}, 2)
+		_, headErr := new(savedHead).decode([]byte{0xc1, byte(unknown)}, r.genesis)
 		for _, err := range []error{entryErr, headErr} {
 			if err == nil || !strings.Contains(err.Error(), "run the release that wrote it") {
 				t.Errorf("rules %d got %v", unknown, err)

@@ -23,15 +23,16 @@ import (
 const (
 	// gapWaitMs is how long a request waits for the nonces before its own to reach the book.
 	gapWaitMs = 3000
-	// maxBlocksAwaited is how many blocks may close while a request waits for its first acceptable one.
-	maxBlocksAwaited = 4
+	// maxSlotsAwaited is for how many slots of Genesis.SlotMs a request may wait for its first acceptable block, on any
+	// chain. Gateways and clients have one timeout for all chains.
+	maxSlotsAwaited = 4
 	// maxResumedLegs bounds the work that one entry does for waiting requests.
 	maxResumedLegs = 1024
 )
 
-// maxWaitMs returns the longest wait. It lets maxBlocksAwaited blocks close, or a new promise become final.
+// maxWaitMs returns the longest wait. It lets maxSlotsAwaited slots pass, or a new promise become final.
 func maxWaitMs(g *genesis.Genesis) uint64 {
-	return uint64(max(maxBlocksAwaited*g.SlotMs+500, 2*g.SlotMs+4*g.SettlementBlockMs, gapWaitMs))
+	return uint64(max(maxSlotsAwaited*g.SlotMs+500, 2*g.SlotMs+4*g.SettlementBlockMs, gapWaitMs))
 }
 
 // Waiting returns how many requests wait, and whether any of them needs nothing but another entry.
@@ -73,14 +74,15 @@ func (b *Book) newWaiter(r *protocol.Request) *waiter {
 	saved := savedWaiter{Entry: b.nextTx.entry, FirstTx: b.nextTx.number, ClockMs: b.ClockMs, TimeMs: b.timeMs}
 	// MaxBlocksAhead counts from the arrival, unless the request itself asks for a later block.
 	for i := 0; i < len(r.Txs) && !r.NamesFirstBlock(); i++ {
-		saved.LastBlocks = append(saved.LastBlocks, b.chainOf(r, i).First+promise.BlockNumber(r.MaxBlocksAhead)-1)
+		c := b.chainOf(r, i)
+		saved.LastBlocks = append(saved.LastBlocks, c.First+c.blocksAhead(r)-1)
 	}
 	return newWaiter(saved, r)
 }
 
 // chainOf returns the chain of leg i of a request whose chains are all known.
 func (b *Book) chainOf(r *protocol.Request, i int) *chain {
-	return b.chains[b.genesis.ChainByID(r.Txs[i].ChainID)]
+	return b.chains[b.indexOf(r.Txs[i].ChainID)]
 }
 
 func (b *Book) wait(w *waiter, cause cause) {
@@ -140,10 +142,10 @@ func (c cause) refusal(judged Decision, otherwise refusal.Reason) Decision {
 }
 
 // review makes the waiting requests ready whose cause to wait may have passed, or whose time is up.
-func (b *Book) review(e *Entry) {
+func (b *Book) review() {
 	var due []*waiter
 	for _, w := range b.waiting.all {
-		if b.isOutOfTime(w) || b.isOutOfBlocks(w) || b.hasExpired(&w.request) || b.causeHasPassed(e, w) {
+		if b.isOutOfTime(w) || b.isOutOfBlocks(w) || b.hasExpired(&w.request) || b.causeHasPassed(w) {
 			due = append(due, w)
 		}
 	}
@@ -152,16 +154,15 @@ func (b *Book) review(e *Entry) {
 	}
 }
 
-func (b *Book) causeHasPassed(e *Entry, w *waiter) bool {
+func (b *Book) causeHasPassed(w *waiter) bool {
 	tx := &w.request.Txs[w.Cause.Leg]
-	index := b.genesis.ChainByID(tx.ChainID)
-	c := b.chains[index]
+	c := b.chains[b.indexOf(tx.ChainID)]
 	switch w.Cause.State {
 	case forGap:
 		// A request of the sender that waits for something else may yet fill the gap, whichever its connection is.
 		return b.ClockMs >= w.GapEndMs && !b.waiting.hasLine(accountOf(tx))
 	case forFinality:
-		return c.block(w.Cause.Block) == nil || !c.accepts(&e.Windows[index])
+		return c.block(w.Cause.Block) == nil || !c.accepts()
 	case forBlock:
 		tail, _ := c.tail()
 		return tail >= w.Cause.Block

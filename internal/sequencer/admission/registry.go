@@ -1,0 +1,91 @@
+package admission
+
+import (
+	"math"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// The list of chains lives in the record, and reaches the book through Entry.Registry. A new chain starts with no legs
+// and a closed block window. A new gas limit holds at once, so a block that is already above it is full. A closed chain
+// gets no new promises, but its legs are delivered and closed as ever. Once it has left, the rest of them are dropped.
+
+// Genesis returns the network's rules, with the chains that the book has. Methods that take a chain's index accept only
+// those.
+func (b *Book) Genesis() *genesis.Genesis { return b.genesis }
+
+// BytesPerSecond returns how many bytes of transactions the blocks of all chains hold in a second.
+func (b *Book) BytesPerSecond() uint64 { return b.bytesPerSecond }
+
+// adopt gives the book the chains of g, which are its own or later ones.
+func (b *Book) adopt(g *genesis.Genesis) {
+	b.genesis, b.bytesPerSecond = g, 0
+	for i, c := range g.Running {
+		b.bytesPerSecond += c.ByteLimit() * 1000 / uint64(g.Slot(i))
+	}
+	for i := range g.Chains {
+		if i == len(b.chains) {
+			b.chains = append(b.chains, &chain{
+				accounts: b.accounts.AddTable(g.Funding()), recovering: map[common.Address]struct{}{},
+			})
+			b.indexes.add(g.Chains[i].ChainID, i)
+		}
+		b.chains[i].Chain = &g.Chains[i]
+		b.chains[i].maxBlocksAhead = g.MaxBlocksAheadOn(i)
+		b.chains[i].defaultBlocksAhead = max(genesis.DefaultBlocksAhead, g.BlocksIn(i, genesis.DefaultBlocksAhead))
+	}
+}
+
+// abandon drops the open legs of a chain that has left, whose blocks can no longer become final.
+func (c *chain) abandon() {
+	c.Abandoned = true
+	for _, b := range c.blocks {
+		if b.Number > c.Final {
+			c.markRecoveringFrom(b, 0)
+		}
+	}
+}
+
+// lastSettled returns the last block whose legs may be closed.
+func (c *chain) lastSettled() promise.BlockNumber {
+	if c.Abandoned {
+		return math.MaxUint64
+	}
+	return c.Final
+}
+
+// chainIndexes finds a chain's index by its ID, which the book does several times for each leg. It is a hash table with
+// open addressing. No ID is 0.
+type chainIndexes [1 << chainIndexBits]struct {
+	id    uint64
+	index int
+}
+
+// chainIndexBits leaves at least half of the slots empty.
+const chainIndexBits = 9
+
+// slot returns where an ID is, or else where it belongs.
+func (x *chainIndexes) slot(id uint64) uint64 {
+	const goldenRatio = 0x9e3779b97f4a7c15
+	slot := id * goldenRatio >> (64 - chainIndexBits)
+	for x[slot].id != id && x[slot].id != 0 {
+		slot = (slot + 1) % uint64(len(x))
+	}
+	return slot
+}
+
+func (x *chainIndexes) add(id uint64, index int) {
+	slot := &x[x.slot(id)]
+	slot.id, slot.index = id, index
+}
+
+// indexOf returns the index of the chain with that ID, or -1.
+func (b *Book) indexOf(id uint64) int {
+	if slot := &b.indexes[b.indexes.slot(id)]; slot.id != 0 {
+		return slot.index
+	}
+	return -1
+}
