@@ -26,6 +26,10 @@ type adminCmd struct {
 
 	FinishUpgrade finishUpgradeCmd `cmd:"" help:"Start the rules of the release that all nodes run. No node can go back afterwards."`
 
+	AddChain    addChainCmd    `cmd:"" help:"Add a rollup to the running network, and issue its node's certificate."`
+	SetChain    setChainCmd    `cmd:"" help:"Change a chain's gas limit or fee recipient."`
+	RemoveChain removeChainCmd `cmd:"" help:"Close a chain, wait until its promises are judged, and remove it."`
+
 	AddGateway    addGatewayCmd    `cmd:"" help:"Add a gateway to the running network, and issue its certificate."`
 	RemoveGateway removeGatewayCmd `cmd:"" help:"Remove a gateway from the running network, and revoke its certificate."`
 }

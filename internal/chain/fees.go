@@ -63,7 +63,7 @@ func (a *api) feeHistory(ctx context.Context, p jsonrpc.Params) (any, error) {
 			return nil, err
 		}
 		fees.BaseFees = append(fees.BaseFees, fees.BaseFees[0])
-		fees.Ratios = append(fees.Ratios, float64(b.header.GasUsed)/float64(a.rules.GasLimit))
+		fees.Ratios = append(fees.Ratios, float64(b.header.GasUsed)/float64(a.history.ethereumHeader(b).GasLimit))
 		if len(percentiles) > 0 {
 			// Wallets choose their tip from the rewards, so every reward is the tip that is needed now. The tips that
 			// were paid would mislead them, because a high one buys a penalty, and no better place.

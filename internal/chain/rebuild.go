@@ -111,13 +111,13 @@ func (d *diskStore) readFinalState(ctx context.Context, owner string) (state *St
 		if isAtEnd(in) {
 			return errNoCopy
 		}
-		state, err = ReadFinalState(d.node.Net.Genesis, d.chain, in)
+		state, err = ReadFinalState(d.node.Net.Current(), d.chain, in)
 		return err
 	}
 	if owner != d.node.Name {
 		err = d.fetch(ctx, owner, protocol.ChainCheckpoint, nil, read)
 	} else if err = disk.ReadFile(d.checkpointPath(), read); copies.IsLost(err) {
-		return NewState(d.node.Net.Genesis, d.chain), nil
+		return NewState(d.node.Net.Current(), d.chain), nil
 	}
 	return state, err
 }

@@ -26,6 +26,10 @@ const keptBehindFinal = 8
 // never returns to a block that it has left. A seal therefore has little work to do, and delays no Pong. In exchange,
 // the accounts are ahead of every sealed block, and accountAt has to undo later transfers.
 type State struct {
+	// latestRules is nil, or has a later list of chains than genesis. promisedGasLimit is the highest Legs.PeakGasLimit.
+	latestRules      *genesis.Genesis
+	promisedGasLimit uint64
+
 	genesis  *genesis.Genesis
 	chain    int // the chain's index in the genesis
 	accounts *accounts.Table
@@ -190,6 +194,7 @@ func (s *State) acceptLegs(legs *VerifiedLegs, store Store, counts *Counts) {
 	if repeats == len(legs.Txs) {
 		return
 	}
+	s.promisedGasLimit = max(s.promisedGasLimit, legs.PeakGasLimit)
 	txs := legs.txsFrom(repeats, s.rules())
 	r := blockstore.Run{Start: b.end(), GasBefore: b.Header.GasUsed, Sequence: s.sequence, Basis: s.basis}
 	r.Deadline, r.LastDeadline, r.Legs = legs.Deadline, legs.LastDeadline, s.legBuffer[:0]
@@ -276,17 +281,29 @@ func (s *State) countRepeats(b *block, legs *protocol.Legs) (repeats int, ok boo
 	}
 	positions := uint64(legs.First) + uint64(len(legs.Txs))
 	// Every transaction needs at least TxGas.
-	maxPositions := min(s.rules().GasLimit/params.TxGas, genesis.MaxPositions)
+	maxPositions := min(max(s.maxGas(), legs.PeakGasLimit)/params.TxGas, genesis.MaxPositions)
 	return repeats, legs.Block >= s.Cursor().Block && positions <= maxPositions
 }
 
+// parameters returns the chain's entry in the latest list of chains that the state has been given.
+func (s *State) parameters() *genesis.Chain {
+	if s.latestRules != nil {
+		return &s.latestRules.Chains[s.chain]
+	}
+	return s.rules()
+}
+
+// maxGas returns how much gas a block may hold. That is the highest limit that the chain has had, by its own knowledge
+// or that of the sequencers.
+func (s *State) maxGas() uint64 { return max(s.parameters().PeakGasLimit(), s.promisedGasLimit) }
+
 // executable reports whether tx has its sender's next nonce, is covered by the sender's balance, and fits in b.
 func (s *State) executable(b *block, tx *ethtx.Tx) bool {
-	rules := s.rules()
+	maxGas := s.maxGas()
 	sender := s.accounts.Get(tx.From)
 	maxCost := tx.MaxCost()
 	canPay := !maxCost.Gt(&sender.Balance)
-	fitsBlock := b.Header.GasUsed+tx.Gas <= rules.GasLimit && b.bytes+uint64(len(tx.Raw)) <= rules.ByteLimit()
+	fitsBlock := b.Header.GasUsed+tx.Gas <= maxGas && b.bytes+uint64(len(tx.Raw)) <= maxGas/genesis.GasPerByte
 	return tx.Nonce == sender.Nonce && canPay && fitsBlock
 }
 
@@ -332,6 +349,7 @@ func (s *State) nextBlock() *block {
 	}
 	b.Header.ParentHash = parent.hash
 	b.Header.TxRoot = protocol.TxRoot(b.Hashes)
+	b.Header.SetParameters(s.parameters())
 	return b
 }
 

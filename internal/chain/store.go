@@ -95,7 +95,7 @@ func openStore(n *node.Node, chain int) (*diskStore, *State, error) {
 		return err
 	}
 	options := blockstore.LogOptions(d.retainBytes())
-	d.blocks = blockstore.New(n.Net.Genesis, filepath.Join(n.DataDir, copies.BlocksDir), options)
+	d.blocks = blockstore.New(n.Net.Current(), filepath.Join(n.DataDir, copies.BlocksDir), options)
 	options.Check = restore
 	log, err := disk.Open(filepath.Join(n.DataDir, logDir), options)
 	if err != nil {
@@ -110,7 +110,7 @@ func openStore(n *node.Node, chain int) (*diskStore, *State, error) {
 	if err != nil {
 		return nil, nil, errors.Join(err, log.Close())
 	}
-	d.log, d.history, d.feed = log, newHistory(d.blocks, pruned, n.Net.Genesis, chain), copies.NewFeed(d.blocks)
+	d.log, d.history, d.feed = log, newHistory(d.blocks, pruned, n.Net.Current(), chain), copies.NewFeed(d.blocks)
 	d.blocks.Follow(log, state.rebuilt)
 	d.final.Store(new(state.finalID()))
 	for number := max(state.sealed[0].resume, log.First()); number < log.Next(); number++ {
@@ -153,7 +153,7 @@ func (d *diskStore) restore(log Log) (state *State, err error) {
 		return nil, err
 	}
 	read := func(in *bufio.Reader) (err error) {
-		state, err = Restore(d.node.Net.Genesis, d.chain, in, log)
+		state, err = Restore(d.node.Net.Current(), d.chain, in, log)
 		return err
 	}
 	bytes := d.checkpointBytes()
@@ -203,7 +203,7 @@ func (d *diskStore) start() (stop func() error) {
 	})
 	workers.Go(func() {
 		network := d.node.Net
-		repairer := copies.NewRepairer(d.blocks, &network.Genesis.Chains[d.chain], d.fetch, keepersOf(&network.Topology))
+		repairer := copies.NewRepairer(d.blocks, &network.Current().Chains[d.chain], d.fetch, keepersOf(&network.Topology))
 		repair := func(ctx context.Context) error { return d.repairHistory(ctx, repairer) }
 		d.failOnError(copies.Repeat(ctx, pruneInterval, repair))
 	})

@@ -17,7 +17,7 @@ type blockUsage struct {
 // blockUsages describes the newest sealed blocks and all unsealed blocks.
 func (s *State) blockUsages() (usages []blockUsage) {
 	const maxSealed = 2 * keptBehindFinal
-	rules := s.rules()
+	rules := s.parameters()
 	for _, b := range slices.Concat(s.sealed[max(0, len(s.sealed)-maxSealed):], s.unsealed) {
 		gasShare := float64(b.Header.GasUsed) / float64(rules.GasLimit)
 		byteShare := float64(b.bytes) / float64(rules.ByteLimit())

@@ -1,0 +1,272 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/ops/monitor"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
+	"github.com/keelhaul/keelhaul/internal/platform/registry"
+	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/record/rules"
+	"github.com/keelhaul/keelhaul/internal/testing/devnet"
+)
+
+const (
+	// chainPollInterval is how often a command looks whether a chain has opened or left.
+	chainPollInterval = 200 * time.Millisecond
+	// chainOpenTimeout is how long add-chain waits for a local chain to take promises.
+	chainOpenTimeout = time.Minute
+)
+
+// chainFlags name a chain, and those of its parameters that can change.
+type chainFlags struct {
+	Name         string          `arg:"" help:"The chain's name, which is also a part of its URL."`
+	GasLimit     *uint64         `placeholder:"G" help:"The most gas in one block. A new chain has 2000000000 by default."`
+	FeeRecipient *checkedAddress `placeholder:"ADDRESS" help:"The miner that the chain's blocks name."`
+}
+
+func (f *chainFlags) terms() (*record.ChainTerms, error) {
+	terms := &record.ChainTerms{Name: f.Name, FeeRecipient: (*common.Address)(f.FeeRecipient)}
+	if f.GasLimit != nil {
+		if terms.GasLimit = *f.GasLimit; terms.GasLimit == 0 {
+			return nil, errors.New("give --gas-limit a number above 0")
+		}
+	}
+	return terms, nil
+}
+
+type addChainCmd struct {
+	chainFlags
+	ChainID  uint64  `name:"chain-id" required:"" placeholder:"N" help:"The chain's EIP-155 ID, which no chain of the network may ever have had."`
+	SlotMs   *uint32 `placeholder:"MS" help:"The time between two blocks, from 200 to 12000 (default: slotMs of the genesis). It never changes."`
+	Host     string  `help:"The name or IP address of the chain's machine. It is required with --config."`
+	HTTPPort uint16  `name:"http-port" placeholder:"P" help:"The node's port for HTTP (default: the first that is free on that host)."`
+	PeerPort uint16  `placeholder:"P" help:"The node's port for other nodes (default: the first that is free on that host)."`
+}
+
+func (c *addChainCmd) terms() (*record.ChainTerms, error) {
+	if c.GasLimit == nil {
+		c.GasLimit = new(uint64(genesis.DefaultGasLimit))
+	}
+	terms, err := c.chainFlags.terms()
+	if err != nil {
+		return nil, err
+	}
+	terms.ChainID, terms.BaseFee = c.ChainID, genesis.DefaultBaseFee
+	if c.SlotMs != nil {
+		if terms.SlotMs = *c.SlotMs; terms.SlotMs == 0 {
+			return nil, fmt.Errorf("give --slot-ms a number from %d to %d", genesis.MinSlotMs, genesis.MaxSlotMs)
+		}
+	}
+	return terms, nil
+}
+
+func (c *addChainCmd) node(isLocal bool) (config.NewNode, error) {
+	node := config.NewNode{Name: c.Name, Role: config.ChainRole, Host: c.Host, HTTPPort: int(c.HTTPPort), PeerPort: int(c.PeerPort)}
+	switch {
+	case isLocal && c.Host != "" && c.Host != devnet.Loopback:
+		return node, errors.New("a local network runs on this machine; leave out --host, or use --config")
+	case isLocal:
+		node.Host = devnet.Loopback
+	case notAHost(c.Host):
+		return node, errors.New("give --host as a name or an IP address without a port")
+	}
+	return node, nil
+}
+
+// Run registers the chain, and then gives it a node. If it is interrupted between the two, the same command does the rest.
+func (c *addChainCmd) Run(ctx context.Context, parent *adminCmd) error {
+	terms, err := c.terms()
+	wanted, nodeErr := c.node(parent.Dir != "")
+	if err = errors.Join(err, nodeErr); err != nil {
+		return err
+	}
+	s, err := parent.connectForChains(ctx)
+	if err != nil {
+		return err
+	}
+	if _, hasNode := s.Node(c.Name); hasNode || !isRegistered(s.Current(), terms) {
+		if _, err := s.Current().AddChain(terms.Chain(), 0); err != nil {
+			return err
+		}
+		if err := s.CheckNewNode(wanted); err != nil {
+			return err
+		}
+		if err := s.changeChains(ctx, record.AddChain, terms); err != nil {
+			return err
+		}
+	}
+	added, err := config.AddNode(s.Dir, wanted)
+	if err != nil {
+		return fmt.Errorf("%s is in the record, but has no node; run this command again: %w", c.Name, err)
+	}
+	if parent.Dir == "" {
+		fmt.Printf("Added %s. Copy the new %s to every host: the chain gets promises once the others can find its node.\n",
+			c.Name, config.TopologyFile)
+		printInstructions([]config.Node{added})
+		return nil
+	}
+	if _, err := devnet.StartNodeAt(ctx, parent.Dir, c.Name); err != nil {
+		return err
+	}
+	if err := awaitPromises(ctx, s.Network, c.Name); err != nil {
+		return err
+	}
+	fmt.Printf("Added %s, which takes promises. Wallets find it at %s/chain/%s.\n", c.Name, s.Of(config.Gateway)[0].URL(), c.Name)
+	return nil
+}
+
+// isRegistered reports whether the network has an open chain with exactly these terms.
+func isRegistered(g *genesis.Genesis, terms *record.ChainTerms) bool {
+	return slices.ContainsFunc(g.Chains, func(c genesis.Chain) bool {
+		c.StartMs = 0
+		return reflect.DeepEqual(c, terms.Chain())
+	})
+}
+
+// awaitPromises waits until the leader makes promises on a chain, and the chain's node answers reads.
+func awaitPromises(ctx context.Context, network *config.Network, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, chainOpenTimeout)
+	defer cancel()
+	accepts := func(c monitor.Chain) bool { return c.Name == name && c.Accepting }
+	isReady := func(n monitor.Node) bool { return n.Name == name && n.State == monitor.Ready }
+	for m := monitor.New(network, time.Second); ctx.Err() == nil; rpcclient.Sleep(ctx, chainPollInterval) {
+		if overview := m.Poll(ctx); slices.ContainsFunc(overview.Chains, accepts) && slices.ContainsFunc(overview.Nodes, isReady) {
+			return nil
+		}
+	}
+	return fmt.Errorf("%s was added and runs, but gets no promises yet; see keelhaul status", name)
+}
+
+type setChainCmd struct{ chainFlags }
+
+func (c *setChainCmd) Run(ctx context.Context, parent *adminCmd) error {
+	terms, err := c.terms()
+	if err != nil {
+		return err
+	}
+	if c.GasLimit == nil && c.FeeRecipient == nil {
+		return errors.New("name what is to change, with --gas-limit or --fee-recipient")
+	}
+	s, err := parent.connectForChains(ctx)
+	if err == nil {
+		err = s.changeChains(ctx, record.SetChain, terms)
+	}
+	if err != nil {
+		return err
+	}
+	chain := s.chain(c.Name)
+	fmt.Printf("From its block %d on, %s has the gas limit %d and the fee recipient %s.\n",
+		chain.Earlier[len(chain.Earlier)-1].Last+1, c.Name, chain.GasLimit, chain.FeeRecipient)
+	return nil
+}
+
+type removeChainCmd struct {
+	Name string `arg:"" help:"The chain's name. No other chain can ever use its name or its ID."`
+}
+
+// Run closes the chain, waits until it has left, and removes its nodes. It skips what an earlier run has done.
+func (c *removeChainCmd) Run(ctx context.Context, parent *adminCmd) error {
+	s, err := parent.connectForChains(ctx)
+	if err != nil {
+		return err
+	}
+	nodes := slices.DeleteFunc(s.Of(config.ChainRole), func(n config.Node) bool { return n.ChainName() != c.Name })
+	switch chain := s.chain(c.Name); {
+	case chain == nil || (chain.HasLeft() && len(nodes) == 0):
+		_, err = s.Current().OpenChain(c.Name)
+	case chain.IsOpen():
+		err = s.changeChains(ctx, record.RemoveChain, &record.ChainTerms{Name: c.Name})
+	}
+	if err != nil {
+		return err
+	}
+	fmt.Printf("Settlement block %d has closed %s to new promises.\n", s.chain(c.Name).ClosedAt, c.Name)
+	if err := s.awaitLeaving(ctx, c.Name); err != nil {
+		return err
+	}
+	for _, node := range slices.Backward(nodes) { // A standby goes before its chain's first node.
+		if parent.Dir != "" {
+			if err := devnet.StopNodeAt(ctx, parent.Dir, node.Name); err != nil {
+				return err
+			}
+		}
+		if err := config.RemoveNode(s.Dir, node.Name); err != nil {
+			return err
+		}
+	}
+	fmt.Printf("Removed %s. All its promises were judged by settlement block %d, and its receipts stay valid.\n",
+		c.Name, s.chain(c.Name).RemovedAt)
+	if parent.Dir == "" {
+		fmt.Printf("Stop its node, and copy the new %s to every host.\n", config.TopologyFile)
+	}
+	return nil
+}
+
+// awaitLeaving waits until a closed chain has left. If the chain is down, that lasts until its promises' deadlines.
+func (s *settlementClient) awaitLeaving(ctx context.Context, name string) error {
+	lastDeadline := time.Duration(rules.LookbackBlocks(s.Genesis)-s.Genesis.ClaimWindow) *
+		time.Duration(s.Genesis.SettlementBlockMs) * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, lastDeadline)
+	defer cancel()
+	for registry.Fetch(ctx, s.Network) != nil || !s.chain(name).HasLeft() {
+		if rpcclient.Sleep(ctx, chainPollInterval); ctx.Err() != nil {
+			return fmt.Errorf("not all promises on %s are known to be judged yet; keep its node running, see keelhaul status, "+
+				"and run this command again", name)
+		}
+	}
+	return nil
+}
+
+// connectForChains returns a client whose network has the present chains. A local network must be running.
+func (c *adminCmd) connectForChains(ctx context.Context) (*settlementClient, error) {
+	if c.Dir != "" {
+		if _, err := devnet.LoadRunning(c.Dir); err != nil {
+			return nil, err
+		}
+	}
+	s, err := (&settlementFlags{configFlags{Config: c.configDir()}}).connect()
+	if err != nil {
+		return nil, err
+	}
+	if err := registry.Fetch(ctx, s.Network); err != nil {
+		return nil, fmt.Errorf("nothing was changed, because settlement does not answer: %w", err)
+	}
+	return s, nil
+}
+
+// chain returns the chain with a name, as last fetched, or nil.
+func (s *settlementClient) chain(name string) *genesis.Chain {
+	g := s.Current()
+	if i := g.ChainByName(name); i >= 0 {
+		return &g.Chains[i]
+	}
+	return nil
+}
+
+// changeChains puts an operator transaction about a chain in the record, and fetches the list that results.
+func (s *settlementClient) changeChains(ctx context.Context, kind record.OperatorTxKind, terms *record.ChainTerms) error {
+	tx := &record.OperatorTx{Kind: kind, Chain: terms}
+	err := s.sendNext(ctx, tx)
+	if err != nil && !jsonrpc.Inconclusive(err) {
+		return err
+	}
+	if err == nil {
+		fmt.Printf("Operator transaction %d is in the record.\n", tx.Nonce)
+		err = registry.Fetch(ctx, s.Network)
+	}
+	if err != nil {
+		return fmt.Errorf("%w; run this command again, which is safe even if it has taken effect", err)
+	}
+	return nil
+}
