@@ -234,7 +234,7 @@ func (e *endpoints) callAll(ctx context.Context, m method, pending []*rpcCall) {
 	defer func() { leave() }()
 	isRetry := false
 	backoff := rpcclient.Backoff{AfterAttempt: m.retryPause, AfterRound: roundBackoff}
-	e.pool.ReturnIf(hearsLeader)
+	e.pool.ReturnIfDue()
 	e.pool.Retry(retrying, backoff, func(node string) rpcclient.Attempt {
 		e.attempt(ctx, m, node, pending, isRetry)
 		if ctx.Err() != nil {

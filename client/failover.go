@@ -22,9 +22,3 @@ func (e *endpoints) attempt(ctx context.Context, m method, node string, calls []
 		return transport(request.WithContext(watched))
 	})
 }
-
-// hearsLeader reports whether a gateway answers, and hears the leading sequencer.
-func hearsLeader(gateway string) bool {
-	var slots []struct{}
-	return untilSilence(false).Call(context.Background(), gateway, &slots, "keelhaul_slots") == nil
-}

@@ -16,7 +16,7 @@ var urgent = method{name: "who", ifUnanswered: ErrUnavailable, isUrgent: true}
 
 // namedGateway starts a gateway that answers the method "who" with its name. Each request first passes through before.
 func namedGateway(t *testing.T, name string, before func(*http.Request)) string {
-	methods := jsonrpc.Handler(jsonrpc.Methods{"who": scripted(name), "keelhaul_slots": scripted([]object{})})
+	methods := jsonrpc.Handler(jsonrpc.Methods{"who": scripted(name), "keelhaul_slots": scripted([]object{{"accepting": true}})})
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		before(r)
 		methods.ServeHTTP(w, r)

@@ -60,6 +60,7 @@ func TestGatewaysComeAndGoAndNothingIsRefused(t *testing.T) {
 	stopThief()
 
 	testAGatewayThatNoOtherNodeHasHeardOf(t, s)
+	testAPIKeysChangeWithNoRestart(t, s)
 	refusedNothing(t, s.auditUnharmed())
 }
 

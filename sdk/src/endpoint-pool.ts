@@ -200,13 +200,13 @@ export class EndpointPool {
     for (const call of pending) giveUp(method, call)
   }
 
-  /** Prefers the first node again once it answers, and hears the leading sequencer. It never fails. */
+  /** Prefers the first node again once it has heard from the leader that a chain gets promises. It never fails. */
   private async returnIfDue() {
     if (this.preferred % this.urls.length === 0 || !this.toFirst.isDue()) return
     const url = this.urls[0] as string
-    const call = new RpcCall([], () => {})
+    const call = new RpcCall([], (slots: { accepting: boolean }[]) => slots.some((slot) => slot.accepting))
     await send(url, this.headersFor(url), { name: 'keelhaul_slots' }, [call], false)
-    if (call.outcome.error) return
+    if (call.outcome.error || !call.outcome.result) return
     this.preferred = 0
     this.toFirst.done()
   }

@@ -80,15 +80,16 @@ test('a burst of calls opens no more connections than it has turns', async (t) =
 })
 
 test('a client leaves a silent gateway as soon as another answers a probe, and comes back', async (t) => {
+  const answerOf = (name: string) => JSON.stringify([{ id: 0, result: [{ name, accepting: true }] }])
   let isPaused = true
-  const own = await serve(t, (_, response) => isPaused || response.end('[{"id":0,"result":"own"}]'))
+  const own = await serve(t, (_, response) => isPaused || response.end(answerOf('own')))
   const asked: (string | undefined)[] = []
   const other = await serve(t, (request, response) => {
     asked.push(request.method)
-    response.end('[{"id":0,"result":"other"}]')
+    response.end(answerOf('other'))
   })
   const pool = new EndpointPool([own, other])
-  const who = () => pool.call({ name: 'who', urgent: true }, (name: string) => name)
+  const who = () => pool.call({ name: 'who', urgent: true }, ([slot]) => slot.name)
   assert.equal(await who(), 'other')
   assert.deepEqual(asked, ['GET', 'POST'])
   isPaused = false

@@ -143,6 +143,7 @@ test('a saved network accepts a receipt from after an outage', async () => {
  */
 function gateway(t: TestContext, ...script: (Reason | 'crash' | 'silence' | object)[]) {
   return serve(t, async (request, response) => {
+    if (request.method === 'GET') return void response.end() // A probe has no calls.
     const described = JSON.parse(JSON.stringify(network, (_, v) => (typeof v === 'bigint' ? toHex(v) : v)))
     const [{ id, method }] = (await json(request)) as [{ id: number; method: string }]
     const answer = method === 'keelhaul_network' ? described : script.length > 1 ? script.shift() : script[0]

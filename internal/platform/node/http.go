@@ -35,6 +35,7 @@ func (n *Node) newPortGuard() *ratelimit.PortGuard {
 	scheduler := fairqueue.NewScheduler(publicCores(n.Role))
 	if n.Role == config.Gateway {
 		guard := ratelimit.NewPortGuard(limits, n.Net.APIKeys)
+		go n.Net.Follow(n.stopped, func(current *config.Topology) { guard.SetKeys(current.APIKeys) })
 		guard.ScheduleTasks(scheduler)
 		return guard
 	}

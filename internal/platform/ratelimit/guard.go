@@ -5,14 +5,11 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"fmt"
-	"hash/crc32"
 	"net"
 	"net/http"
 	"strings"
 	"sync/atomic"
 	"time"
-
-	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
@@ -36,8 +33,7 @@ type PortGuard struct {
 	addresses table[[16]byte, principal]
 	// nodePrincipals holds the principals of other nodes, and of the users for whom gateways relay calls.
 	nodePrincipals table[string, principal]
-	// keys holds the principals of API keys, by the SHA-256 hash of the key.
-	keys map[common.Hash]*keyPrincipal
+	keys           atomic.Pointer[apiKeys]
 	// clients counts the clients so far.
 	clients atomic.Uint64
 
@@ -71,15 +67,6 @@ type principal struct {
 	waitingPolls gauge
 }
 
-// A keyPrincipal is the principal of an API key, with the key's own rate.
-type keyPrincipal struct {
-	principal
-	// id is the start of the key's hash, in hex.
-	id       string
-	checksum uint32 // of that hash
-	rate     int64
-}
-
 // NewPortGuard returns a guard that enforces limits and accepts the given API keys.
 func NewPortGuard(limits config.Limits, keys []config.APIKey) *PortGuard {
 	memory, addressMemory := limits.MemoryMiB<<20, limits.AddressMemoryMiB<<20
@@ -90,18 +77,14 @@ func NewPortGuard(limits config.Limits, keys []config.APIKey) *PortGuard {
 		limits:          limits,
 		addresses:       newTable[[16]byte, principal](1 << 16),
 		nodePrincipals:  newTable[string, principal](1 << 16),
-		keys:            map[common.Hash]*keyPrincipal{},
 		connections:     newPool(maxConnections, limits.AddressConnections, idleTimeOrDebt),
 		nodeConnections: newPool(nodeConnections, nodeConnections, idleTimeOrDebt),
 		relays:          newPool(relays, relays, sizeWeightedByAge),
 		memory:          newPool(memory, addressMemory, sizeWeightedByAge),
 		nodeMemory:      newPool(addressMemory, addressMemory, sizeWeightedByAge),
 	}
-	for _, key := range keys {
-		g.keys[key.SHA256] = &keyPrincipal{
-			id: fmt.Sprintf("%x", key.SHA256[:8]), checksum: crc32.ChecksumIEEE(key.SHA256[:]), rate: key.Rate,
-		}
-	}
+	g.keys.Store(&apiKeys{})
+	g.SetKeys(keys)
 	return g
 }
 
@@ -289,10 +272,17 @@ func (g *PortGuard) serve(w http.ResponseWriter, r *http.Request, next http.Hand
 		}
 	}
 	defer c.close()
+	if c.key != nil {
+		defer context.AfterFunc(c.key.valid, conn.abort)()
+	}
 	conn.isWebSocket.Store(strings.EqualFold(r.Header.Get("Upgrade"), "websocket"))
 	// The JSON-RPC server charges for its own calls. Any other request, such as /metrics, is rare and costs far more
-	// than a call, so it is charged like a mistake.
-	if !isRPC(r) && !c.Charge(mistakeUnits) {
+	// than a call, so it is charged like a mistake. The empty request with which clients probe costs what a call does.
+	units := mistakeUnits
+	if r.URL.Path == "/" {
+		units = 1
+	}
+	if !isRPC(r) && !c.Charge(units) {
 		c.refuse(w, http.StatusTooManyRequests, refusal.RateLimited, refusal.RateLimited.Error())
 		return
 	}
@@ -302,10 +292,10 @@ func (g *PortGuard) serve(w http.ResponseWriter, r *http.Request, next http.Hand
 // publicClient returns the client of a request that comes from no node. It reports false if the request has an unknown
 // API key, and the client is then that of the address.
 func (g *PortGuard) publicClient(r *http.Request, conn *conn) (c *Client, ok bool) {
-	text := apiKeyOf(r)
-	hasKey := text != "" && len(g.keys) > 0
+	text, keys := apiKeyOf(r), *g.keys.Load()
+	hasKey := text != "" && len(keys) > 0
 	if hasKey {
-		if key := g.keys[sha256.Sum256([]byte(text))]; key != nil {
+		if key := keys[sha256.Sum256([]byte(text))]; key != nil {
 			c = g.newClient(conn, &key.principal, g.memory)
 			c.key = key
 			c.rate = key.rate

@@ -1,7 +1,9 @@
 package rpcclient
 
 import (
+	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 )
@@ -47,15 +49,24 @@ func (r *Return) Done(now time.Time) {
 	r.dueAt, r.returnedAt = time.Time{}, now
 }
 
-// ReturnIf makes the pool prefer its first endpoint again once that works. Call it with each use of the pool. It calls
-// works now and then, in the background, while another endpoint is preferred.
-func (p *Pool) ReturnIf(works func(url string) bool) {
+// TakesRequests reports whether a gateway answers in time, and has heard from the leader that a chain gets promises.
+func TakesRequests(gateway string) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), returnPause)
+	defer cancel()
+	type slot struct{ Accepting bool }
+	var slots []slot
+	return Direct.Call(ctx, gateway, &slots, "keelhaul_slots") == nil && slices.Contains(slots, slot{true})
+}
+
+// ReturnIfDue makes a pool of gateways prefer its first again once that takes requests. Call it with each use of the
+// pool. It asks now and then, in the background, while another is preferred.
+func (p *Pool) ReturnIfDue() {
 	urls := p.urls()
 	if int(p.preferred.Load())%len(urls) == 0 || !p.toFirst.IsDue(time.Now()) {
 		return
 	}
 	go func() {
-		if works(urls[0]) {
+		if TakesRequests(urls[0]) {
 			p.preferred.Store(0)
 			p.toFirst.Done(time.Now())
 		}

@@ -31,12 +31,11 @@ func (c *client) returnIfDue(ctx context.Context) {
 		return
 	}
 	c.goroutines.Go(func() {
-		attempt, cancel := context.WithTimeout(ctx, silenceTimeout.Duration()/2)
-		defer cancel()
-		var slots []struct{}
-		if rpcclient.Direct.Call(attempt, c.gateways[c.own], &slots, "keelhaul_slots") != nil {
+		if !rpcclient.TakesRequests(c.gateways[c.own]) {
 			return
 		}
+		attempt, cancel := context.WithTimeout(ctx, silenceTimeout.Duration()/2)
+		defer cancel()
 		conn, err := c.connect(attempt, c.own)
 		if err != nil {
 			return
