@@ -191,7 +191,7 @@ func readTransactions(rules *genesis.Genesis, values []*fastjson.Value) ([]ethtx
 		if chain < 0 {
 			return nil, refusal.UnknownChain.Because("txs[%d] is for chain %d", i, tx.ChainID)
 		}
-		if err := tx.Check(rules.Chains[chain].BaseFee); err != nil {
+		if err := tx.CheckFor(&rules.Chains[chain]); err != nil {
 			return nil, err
 		}
 	}

@@ -5,13 +5,57 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/keelhaul/keelhaul/internal/core/evm"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/promise"
 )
+
+// No honest block of an EVM chain exceeds these bounds. A credit takes at most 40 bytes, and over 5,000 gas.
+const (
+	maxBodyBytes        = 16 << 20
+	maxHeaderBytes      = 1 << 10
+	minGasPerCreditByte = 125
+)
+
+// Content returns the bytes that make up a block together with its header: the body on an EVM chain, and the hashes
+// on any other.
+func (r *Rollup) Content() []byte {
+	if r.Header.Executed != "" {
+		return r.Body
+	}
+	return r.Hashes
+}
+
+// RollupOf reverses Content. The caller must still check the block.
+func RollupOf(header protocol.Header, content []byte) Rollup {
+	if header.Executed == "" {
+		return Rollup{Header: header, Hashes: content}
+	}
+	r := Rollup{Header: header, Body: content}
+	for _, tx := range r.Txs() {
+		r.Hashes = append(r.Hashes, evm.LegHash(tx).Bytes()...)
+	}
+	return r
+}
+
+// Txs returns the transactions of an EVM chain's block, fillers included. Any other block has none.
+func (r *Rollup) Txs() [][]byte {
+	var body evm.Body
+	if rlp.DecodeBytes(r.Body, &body) != nil {
+		return nil
+	}
+	return body.Txs
+}
+
+// ExtraHashes returns the size of what only an EVM chain's block has, counted in hashes.
+func (r *Rollup) ExtraHashes() uint64 {
+	return uint64(len(r.Body)+len(r.Header.Executed)) / common.HashLength
+}
 
 // CheckExecuted returns an error unless the block of an EVM chain is the Ethereum block that its hash names: with the
 // number and the parent of Header, and with the transactions that Hashes lists. A block of any other chain must have no
@@ -29,6 +73,9 @@ func (r *Rollup) CheckExecuted(c *genesis.Chain) error {
 		return fmt.Errorf("it is no Ethereum block: %w", err)
 	}
 	switch {
+	case len(r.Body) > maxBodyBytes || len(r.Header.Executed) > maxHeaderBytes ||
+		uint64(len(body.Credits)) > c.PeakGasLimit()/minGasPerCreditByte:
+		return errors.New("it is larger than its gas allows")
 	case !header.Number.IsUint64() || header.Number.Uint64() != uint64(r.Header.Number):
 		return errors.New("its Ethereum header has another number")
 	case header.ParentHash != r.Header.ParentHash:

@@ -74,7 +74,8 @@ type statements struct {
 }
 
 // A piece is a part of a rollup block. A whole rollup block can take a megabyte. If three members wrote that much at
-// once, the writes would delay the sequencers' fsyncs on a shared disk.
+// once, the writes would delay the sequencers' fsyncs on a shared disk. The pieces of an EVM chain's block carry its body
+// in place of its hashes; see record.Rollup.Content.
 type piece struct {
 	Header protocol.Header
 	Offset uint64 // where Hashes starts within the block's hashes, in bytes
@@ -240,7 +241,9 @@ func (m *Machine) roomForRollups() bool {
 
 // spaceOf returns how much of a settlement block a rollup block takes, in hashes. Its header counts too, so that
 // MaxRollups empty blocks take as much as MaxHashes hashes.
-func spaceOf(r *record.Rollup) uint64 { return uint64(r.Count()) + record.MaxHashes/record.MaxRollups }
+func spaceOf(r *record.Rollup) uint64 {
+	return uint64(r.Count()) + r.ExtraHashes() + record.MaxHashes/record.MaxRollups
+}
 
 // isParentOf reports whether a header is that of the chain's next block.
 func (end *chainEnd) isParentOf(header *protocol.Header) bool {
@@ -266,18 +269,19 @@ func (m *Machine) takePiece(p *piece) {
 	if !end.isParentOf(&p.Header) || p.Offset != end.bytesReceived(&p.Header) {
 		return
 	}
-	block := record.Rollup{Header: p.Header, Hashes: append(end.Partial.Hashes[:p.Offset:p.Offset], p.Hashes...)}
+	content := append(end.Partial.Hashes[:p.Offset:p.Offset], p.Hashes...)
 	if !p.Last {
-		end.Partial = block
+		end.Partial = record.Rollup{Header: p.Header, Hashes: content}
 		return
 	}
 	end.Partial = record.Rollup{}
-	if !hashesMatchHeader(&block) {
+	block := record.RollupOf(p.Header, content)
+	if !hashesMatchHeader(&block) || block.CheckExecuted(&m.genesis.Chains[chain]) != nil {
 		return
 	}
 	end.Number, end.Hash = block.Header.Number, block.Header.Hash(m.genesis)
 	m.Open.Rollups = append(m.Open.Rollups, block)
-	m.Hashes += uint64(block.Count())
+	m.Hashes += uint64(block.Count()) + block.ExtraHashes()
 	m.taken[chain] += spaceOf(&block)
 }
 

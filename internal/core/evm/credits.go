@@ -4,6 +4,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 )
 
@@ -22,11 +23,11 @@ func (c Credits) Append(address common.Address, amount *uint256.Int) Credits {
 	return wire.AppendUint(wire.AppendUint(append(c, address[:]...), amount[0]), amount[1])
 }
 
-// All yields the credits, up to the first that is malformed.
+// All yields the credits, up to the first that is malformed or pays the filler.
 func (c Credits) All(yield func(common.Address, uint256.Int) bool) {
 	for in := (wire.Reader{Rest: c}); in.More(); {
 		address, amount := in.Address(), uint256.Int{in.Uint(), in.Uint()}
-		if in.Err != nil || !yield(address, amount) {
+		if in.Err != nil || address == genesis.Filler || !yield(address, amount) {
 			return
 		}
 	}

@@ -199,5 +199,8 @@ func (g *Genesis) validateChains(p *problems) {
 		p.require(c.OffsetMs == 0 || (c.OffsetMs > 0 && c.OffsetMs < g.Slot(i)), "set %s's offsetMs to between 0 and slotMs", c.Name)
 		p.require(c.StartMs == 0 || (c.StartMs >= g.TimeMs && c.StartMs < maxTimeMs), "remove %s's startMs", c.Name)
 		p.require(c.Engine == Simulated || c.Engine == EVM, "remove %s's engine, or set it to %q", c.Name, EVM)
+		if c.IsEVM() {
+			g.validateEVM(p, i)
+		}
 	}
 }

@@ -93,7 +93,7 @@ func (e *endpoint) decode(params []*fastjson.Value) (tx ethtx.Tx, err error) {
 		return tx, refusal.UnknownChain.Because("the transaction is for chain %d, and %s is %d", tx.ChainID,
 			rules.Name, rules.ChainID)
 	}
-	if err := tx.Check(rules.BaseFee); err != nil {
+	if err := tx.CheckFor(rules); err != nil {
 		return tx, err
 	}
 	err = tx.Recover()

@@ -94,6 +94,8 @@ func appendErrorObject(b []byte, e Error) []byte {
 		b = append(b, '}')
 	} else if e.Data.TxHash != (common.Hash{}) {
 		b = appendString(append(b, `,"data":`...), e.Data.TxHash.Hex())
+	} else if e.Data.Revert != "" {
+		b = appendString(append(b, `,"data":`...), e.Data.Revert)
 	} else if e.Code == CodeNonceGap {
 		b = appendString(append(b, `,"data":`...), e.Data.ExpectedNonce.String())
 	}

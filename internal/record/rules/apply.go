@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -18,7 +19,8 @@ import (
 const slashDivisor = 100
 
 // CheckNextBlock returns an error unless b can be the next block. As the section "Blocks" of docs/record.md requires, b
-// must extend the hash chain, repeat no sequence number, and hold each chain's blocks in order.
+// must extend the hash chain, repeat no sequence number, and hold each chain's blocks in order. Those of an EVM chain
+// must be real Ethereum blocks.
 func (s *State) CheckNextBlock(b *record.Block) error {
 	if b.Number != s.Height+1 || b.ParentHash != s.Hash {
 		return fmt.Errorf("block %d with parent %s does not follow block %d, %s",
@@ -27,15 +29,25 @@ func (s *State) CheckNextBlock(b *record.Block) error {
 	if b.First <= s.Recorded {
 		return fmt.Errorf("block %d repeats sequence number %d", b.Number, b.First)
 	}
-	added := make([]uint64, len(s.Chains))
+	last := make([]*protocol.Header, len(s.Chains))
+	for chain := range last {
+		last[chain] = &s.Chains[chain].Final.Header
+	}
 	for i := range b.Rollups {
 		header := &b.Rollups[i].Header
 		chain := s.genesis.ChainByID(header.ChainID)
-		if chain < 0 || header.Number != s.Chains[chain].Final.Header.Number+promise.BlockNumber(added[chain])+1 {
+		if chain < 0 || header.Number != last[chain].Number+1 {
 			return fmt.Errorf("block %d holds block %d of chain %d out of turn",
 				b.Number, header.Number, header.ChainID)
 		}
-		added[chain]++
+		err := b.Rollups[i].CheckExecuted(&s.genesis.Chains[chain])
+		if header.Executed != "" && header.ParentHash != last[chain].Hash(s.genesis) {
+			err = errors.New("it has another parent")
+		}
+		if err != nil {
+			return fmt.Errorf("block %d holds block %d of chain %d, but %w", b.Number, header.Number, header.ChainID, err)
+		}
+		last[chain] = header
 	}
 	return nil
 }
@@ -89,12 +101,15 @@ type blockApplier struct {
 func (a *blockApplier) applyRollups(b *record.Block) {
 	for _, r := range b.Rollups {
 		t := &a.Chains[a.genesis.ChainByID(r.Header.ChainID)]
+		credits := r.Credits()
+		r.Body = nil // No later rule needs it.
 		t.Final = r
 		if r.Count() == 0 {
 			continue
 		}
 		t.Awaiting = append(t.Awaiting, finalRollup{r, b.Number})
 		inclusion := protocol.Inclusion{Block: r.Header.Number, End: promise.Position(r.Count()), FinalAt: b.Number}
+		inclusion.Credits = credits
 		for position := range inclusion.End {
 			if r.At(position) == (common.Hash{}) {
 				inclusion.Voids = append(inclusion.Voids, position)

@@ -131,10 +131,10 @@ func (c *chain) nextNonce(address common.Address) uint64 {
 	return c.accounts.Get(address).Nonce
 }
 
-// addsAccount reports whether a transaction has a sender, or a recipient of value, that has no final account.
+// addsAccount reports whether a transaction may have a sender, or a recipient of value, that has no final account.
 func (c *chain) addsAccount(tx *ethtx.Tx) bool {
 	paysNewAddress := !tx.Value.IsZero() && !c.accounts.Has(tx.To)
-	return paysNewAddress || !c.accounts.Has(tx.From)
+	return paysNewAddress || c.mayPayStrangers(tx) || !c.accounts.Has(tx.From)
 }
 
 // tail returns the earliest block that may take another leg, and the space used in it. Once a leg has spilled into a
@@ -176,7 +176,7 @@ func (c *chain) place(b *block, s *sender, l leg, tx *ethtx.Tx, debit *uint256.I
 	l.value = [2]uint64(tx.Value[:])
 	l.offset = b.used.bytes
 	b.legs.add(l)
-	b.used = b.used.plus(usageOf(tx))
+	b.used = b.used.plus(c.usageOf(tx))
 	recipientGas := c.recipientGas.Open(&tx.To)
 	*recipientGas += tx.Gas
 	c.maxRecipientGas = max(c.maxRecipientGas, *recipientGas)
@@ -184,7 +184,9 @@ func (c *chain) place(b *block, s *sender, l leg, tx *ethtx.Tx, debit *uint256.I
 	s.debit.Add(&s.debit, debit)
 }
 
-func usageOf(tx *ethtx.Tx) usage { return usage{gas: tx.Gas, bytes: uint64(len(tx.Raw)), positions: 1} }
+func (c *chain) usageOf(tx *ethtx.Tx) usage {
+	return usage{gas: tx.Gas, bytes: uint64(len(tx.Raw)), positions: 1, unpaidGas: c.unpaidGas(tx)}
+}
 
 // expose counts a promise's penalty against the chain, until the block that holds its legs is closed.
 func (c *chain) expose(b *block, penalty *exposure, deadline uint64) {
@@ -259,6 +261,7 @@ func (c *chain) applyFinality(status *ChainFinality, height uint64) {
 		} else {
 			b.IncludedEnd = inclusion.End
 			b.Voids = inclusion.Voids
+			c.applyCredits(inclusion.Credits)
 			b.Late = inclusion.FinalAt > b.Deadline
 		}
 	}
@@ -296,7 +299,11 @@ func (c *chain) closeLeg() *leg {
 	debit := uint256.Int{l.debit[0], l.debit[1]}
 	value := uint256.Int{l.value[0], l.value[1]}
 	if b.included(b.Closed) {
-		c.accounts.Transfer(l.from, l.to, &debit, &value)
+		paid := value
+		if c.IsEVM() { // The block's credits have paid whoever got the value.
+			paid.Clear()
+		}
+		c.accounts.Transfer(l.from, l.to, &debit, &paid)
 	}
 	if b.Closed < b.summed {
 		c.closeCredit(&l.to, &value)

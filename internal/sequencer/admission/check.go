@@ -1,6 +1,8 @@
 package admission
 
 import (
+	"math"
+
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/accounts"
@@ -50,7 +52,7 @@ func (b *Book) check(e *Entry, r *protocol.Request) Decision {
 		if !b.chains[index].accepts() {
 			return Decision{Refusal: refusal.ChainLagging, Chain: uint8(index)}
 		}
-		fee, debit := r.Txs[i].Cost(g.Chains[index].BaseFee)
+		fee, debit := b.chains[index].cost(&r.Txs[i])
 		b.plan.legs[i] = plannedLeg{chain: index, debit: debit}
 		p.Penalty.Add(&p.Penalty, &fee)
 	}
@@ -103,7 +105,7 @@ func (b *Book) lowerPenalty(r *protocol.Request) {
 		index := b.plan.legs[i].chain
 		left := b.chains[index].Budget.available(&b.limits, b.chains[index].window.Healthy)
 		large, ordinary = least(large, left.Large), least(ordinary, left.Ordinary)
-		fee := uint256.NewInt(r.Txs[i].Gas)
+		fee := uint256.NewInt(r.Txs[i].PaidGas(&g.Chains[index]))
 		floor.Add(&floor, fee.Mul(fee, uint256.NewInt(g.Chains[index].BaseFee)))
 	}
 	floor.Mul(&floor, uint256.NewInt(g.PenaltyMultiple))
@@ -199,7 +201,7 @@ func (b *Book) findBlock(r *protocol.Request, i int) Decision {
 	var recipientGas, recipientGasBefore uint64
 	for j := range r.Txs {
 		if other := &r.Txs[j]; other.ChainID == tx.ChainID {
-			space = space.plus(usageOf(other))
+			space = space.plus(c.usageOf(other))
 			if other.To == tx.To {
 				recipientGas += other.Gas
 			}
@@ -221,6 +223,10 @@ func (b *Book) findBlock(r *protocol.Request, i int) Decision {
 	// Space in the first open block costs the base fee, and space in a later block costs more; see price.go.
 	minPrice := c.backlogPrice(g, space)
 	share := g.RecipientShare(c.Chain)
+	if c.IsEVM() { // One token may be a chain's whole trade, and a caller could hide any recipient behind a contract.
+		share = math.MaxUint64
+		minPrice = c.priceOfUnpaidGas(tx, used.unpaidGas+space.unpaidGas, minPrice)
+	}
 	// The recipient's share is the most gas of one block that may go to one recipient. The price rises once half of
 	// that share is used. A bundle's earlier legs count as used, or else one bundle could take most of a share at the
 	// base fee.
@@ -239,6 +245,8 @@ func (b *Book) findBlock(r *protocol.Request, i int) Decision {
 		return Decision{Refusal: refusal.TooEarly, Chain: chain, Leg: uint8(i)}
 	case isAfterLastBlock || !c.holds(space) || block >= c.First+blocksAhead:
 		return Decision{Refusal: refusal.BlockFull, Chain: chain}
+	case c.IsEVM() && !c.executesInTime(g, space):
+		return Decision{Refusal: refusal.ChainLagging, Chain: chain}
 	case recipientUsed+recipientGas > share:
 		return Decision{Refusal: refusal.AccountBusy, Chain: chain}
 	}
@@ -251,7 +259,7 @@ func (b *Book) checkPrices(txs []ethtx.Tx) (refused Decision) {
 	legs := b.plan.legs[:len(txs)]
 	for i := range legs {
 		planned := &legs[i]
-		offered := txs[i].GasPrice(b.chains[planned.chain].BaseFee)
+		offered := txs[i].GasPrice(b.chains[planned.chain].HeaderBaseFee())
 		if offered.LtUint64(planned.minPrice) && planned.minPrice > refused.Number {
 			refused = Decision{Refusal: refusal.Underpriced, Chain: uint8(planned.chain), Number: planned.minPrice}
 		}

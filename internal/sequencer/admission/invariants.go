@@ -57,7 +57,7 @@ func (c *chain) assertLeg(tx *ethtx.Tx, planned *plannedLeg, s *sender) {
 	debits.Add(&debits, &planned.debit)
 	coveredDebits.assert(!debits.Gt(&planned.account.Balance))
 
-	offered := tx.GasPrice(c.BaseFee)
+	offered := tx.GasPrice(c.HeaderBaseFee())
 	minimumPrice.assert(!offered.LtUint64(max(planned.minPrice, c.BaseFee)))
 }
 
@@ -156,7 +156,8 @@ func (b *Book) verifySenders(c *chain) error {
 		return nil
 	}
 	// Imported accounts hold whatever the chain sent, such as a balance so high that a later credit overflows it.
-	mayHaveImported := b.OverriddenIn > 0 || c.ImportAfter > 0
+	// The credits of an EVM chain are taken on trust too.
+	mayHaveImported := b.OverriddenIn > 0 || c.ImportAfter > 0 || c.IsEVM()
 	for address, s := range c.senders.All() {
 		if s.recovering { // One of its legs may have missed, and then the later ones are expected to fail.
 			continue

@@ -31,10 +31,13 @@ const (
 )
 
 // A usage is an amount of block space.
-type usage struct{ gas, bytes, positions uint64 }
+type usage struct {
+	gas, bytes, positions uint64
+	unpaidGas             uint64 // a part of gas; see chain.unpaidGas
+}
 
 func (u usage) plus(v usage) usage {
-	return usage{u.gas + v.gas, u.bytes + v.bytes, u.positions + v.positions}
+	return usage{u.gas + v.gas, u.bytes + v.bytes, u.positions + v.positions, u.unpaidGas + v.unpaidGas}
 }
 
 // weight returns the space in units of gas. Bytes count instead of gas if they take the larger part of a block.
@@ -123,7 +126,7 @@ func (c *chain) suggestedGasPrice(g *genesis.Genesis) uint64 {
 		suggested = c.price(g.BacklogSurcharge, backlog+headroom, plainTransfer)
 	}
 	busiest := c.recipientLoad(g, c.maxRecipientGas)
-	if used.gas > 0 && busiest >= fullLoad*3/4 { // 45% of the share
+	if used.gas > 0 && !c.IsEVM() && busiest >= fullLoad*3/4 { // 45% of the share
 		suggested = max(suggested, c.recipientPrice(g, busiest+headroom))
 	}
 	return suggested

@@ -225,7 +225,7 @@ func (c *chain) restore(saved *savedChain, find func(txRef) *loggedTx) error {
 				return fmt.Errorf("a leg of block %d of %s is not in the log", block.Number, c.Name)
 			}
 			tx.From = logged.from
-			_, debit := tx.Cost(c.BaseFee)
+			_, debit := tx.Cost(c.HeaderBaseFee())
 			s := c.senders.Open(&tx.From)
 			if s.legs > 0 && tx.Nonce != s.nonce {
 				return fmt.Errorf("%s: promise %d: %w", c.Name, l.sequence, nextNonce)

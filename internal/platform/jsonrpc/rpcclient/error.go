@@ -28,6 +28,25 @@ type ErrorData struct {
 	MinGasPrice   hexutil.Uint64 `json:"minGasPrice"`
 	// TxHash is sent in place of the whole object, in the timeout error of EIP-7966.
 	TxHash common.Hash `json:"-"`
+	// Revert is sent in place of the whole object with CodeReverted. It is what the contract returned, in 0x-hex.
+	Revert string `json:"-"`
+}
+
+// CodeReverted is Ethereum's code for a call that a contract has reverted.
+const CodeReverted = 3
+
+// UnmarshalJSON reads the error. Only its code tells a contract's data from the hash or the nonce of EIP-7966.
+func (e *Error) UnmarshalJSON(text []byte) error {
+	var reverted struct {
+		Code          int
+		Message, Data string
+	}
+	if json.Unmarshal(text, &reverted) == nil && reverted.Code == CodeReverted {
+		*e = Error{reverted.Code, reverted.Message, ErrorData{Revert: reverted.Data}}
+		return nil
+	}
+	type object Error
+	return json.Unmarshal(text, (*object)(e))
 }
 
 // UnmarshalJSON reads the object, or the bare transaction hash or nonce of EIP-7966.
