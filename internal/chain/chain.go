@@ -30,7 +30,7 @@
 //
 // Run adds the I/O of a real node.
 //
-//   - run.go connects the parts, and prepare.go joins and verifies legs before they reach the event loop.
+//   - run.go connects the parts. Before legs reach the event loop, inbox.go acknowledges and prepare.go verifies them.
 //   - store.go and rebuild.go implement Store on a real disk, and migrate.go opens one of version 1.
 //   - history.go and index.go find old blocks and transactions in the log, and age.go tells which may be pruned.
 //   - repair.go fills the holes of the history, and prunedindex.go and latest.go remember pruned transactions.
@@ -138,7 +138,9 @@ type Chain struct {
 	// proofWanted is set by a read that waits for finality.provenAt, and cleared by the next question to settlement.
 	proofWanted atomic.Bool
 	// verifying counts the Legs messages that are being verified off the event loop, or wait for it as VerifiedLegs.
-	verifying atomic.Int32
+	// It also counts the batches of the inboxes.
+	verifying    atomic.Int32
+	acknowledged lastAcknowledged
 }
 
 // New returns a chain that continues from state. The chain does not use the state until settlement agrees with it.
@@ -202,7 +204,7 @@ func (c *Chain) Receive(now time.Time, from string, message any) {
 		c.skipped = max(c.skipped, m.Skipped)
 		c.onPing(now, sender, m)
 	case *protocol.WantHighestSequence:
-		c.net.Send(from, &protocol.HighestSequence{Sequence: c.highestSequence(), Basis: c.state.basis})
+		c.net.Send(from, c.testify())
 	case *protocol.WantAccounts:
 		c.sendAccounts(from, m)
 	case *protocol.Legs:

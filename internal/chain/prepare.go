@@ -1,19 +1,9 @@
 package chain
 
-import (
-	"time"
+import "github.com/keelhaul/keelhaul/internal/core/protocol"
 
-	"github.com/keelhaul/keelhaul/internal/core/protocol"
-)
-
-// The leader sends a few legs every millisecond, so that legs leave before their receipts, but no receipt waits for the
-// chain to read them. Verifying and storing legs is cheapest for many at once, so the chain coalesces its reads.
-const (
-	// coalesceDelay is how long the transport lets messages accumulate before it reads them.
-	coalesceDelay = 5 * time.Millisecond
-	// maxJoinedBytes is the size of transactions at which a joined message takes no further legs.
-	maxJoinedBytes = 512 << 10
-)
+// maxJoinedBytes is the size of transactions at which a joined message takes no further legs.
+const maxJoinedBytes = 512 << 10
 
 // prepare verifies the legs in a peer's messages before the messages reach the event loop. The messages stay in order,
 // so a Ping that follows legs waits for their verification.

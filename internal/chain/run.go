@@ -3,6 +3,7 @@ package chain
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -31,8 +32,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	p.publish()
 	p.registerMetrics(n)
 	n.Status = p.status
-	n.Prepare = p.prepare
-	n.Transport.CoalesceReads(coalesceDelay)
+	p.onLoop, n.Prepare = n.Do, p.receive
 	reads := &api{
 		rules:     p.rules,
 		history:   store.history,
@@ -57,6 +57,8 @@ type process struct {
 	disk      *diskStore
 	rules     *genesis.Chain
 	published atomic.Pointer[progress]
+	inboxes   sync.Map // the *inbox of each peer, by name
+	onLoop    func(func(now time.Time))
 }
 
 // progress is what other goroutines may know about the chain, as of the event loop's last Flush.
@@ -68,6 +70,10 @@ type progress struct {
 	final    promise.BlockNumber
 	provenAt time.Time // finality.provenAt
 	caughtUp bool      // Chain.answersReads
+
+	isSealing bool // Chain.Ready
+	genesis   *genesis.Genesis
+	index     int // the chain's, in genesis
 }
 
 // isHeldUp reports whether a sealed block has waited for settlement for a whole slot.
@@ -75,7 +81,10 @@ func (p *progress) isHeldUp() bool { return p.sealed > p.shown+1 }
 
 func (c *Chain) progress() progress {
 	s := c.state
-	return progress{c.Counts, s.Cursor(), s.durable, s.shown, s.final, c.finality.provenAt, c.answersReads()}
+	return progress{
+		c.Counts, s.Cursor(), s.durable, s.shown, s.final, c.finality.provenAt, c.answersReads(),
+		c.Ready(), s.genesis, s.chain,
+	}
 }
 
 // Tick runs the chain's timers, and starts a checkpoint if one is due.

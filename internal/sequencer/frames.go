@@ -17,7 +17,7 @@ import (
 
 // dropFalseFrames removes the frames that no honest gateway sends. It runs on the goroutine that reads from the peer.
 // The later frames of the session are then out of order, so none of them enters the log either.
-func (h *nodeHost) dropFalseFrames(messages []any) []any {
+func (h *nodeHost) dropFalseFrames(_ string, messages []any) []any {
 	return slices.DeleteFunc(messages, func(message any) bool {
 		frame, isFrame := message.(*protocol.Submit)
 		if !isFrame {

@@ -54,7 +54,7 @@ func TestAGatewayCannotNameAFalseSender(t *testing.T) {
 	} {
 		honest := &protocol.Submit{Requests: slices.Repeat(slices.Concat(request, query), protocol.MaxFrameRequests/2)}
 		ack := &protocol.HeartbeatAck{}
-		kept := h.dropFalseFrames([]any{honest, &protocol.Submit{Requests: frame}, ack})
+		kept := h.dropFalseFrames("gateway", []any{honest, &protocol.Submit{Requests: frame}, ack})
 		if !slices.Equal(kept, []any{honest, ack}) {
 			t.Errorf("of an honest frame, a frame with %s and another message, %d are kept", name, len(kept))
 		}

@@ -80,15 +80,20 @@ func Run(ctx context.Context, n *node.Node) error {
 	return n.Run(ctx, h)
 }
 
-func (h *nodeHost) Send(to string, message any) { h.Transport.Send(to, message) }
+func (h *nodeHost) Send(to string, message any) { h.Transport.Post(to, message) }
 
 func (h *nodeHost) Gateways() []string { return h.Transport.Gateways() }
 
 func (h *nodeHost) Decided(raftlog.EntryID) {}
 
-// SendLegs writes to the chain's socket before returning, and so before any later reply is signed. The kernel sends
-// the written bytes even if this process dies. A chain whose socket is full or closed is not waited for.
-func (h *nodeHost) SendLegs(chain string, legs *protocol.Legs) { h.Transport.SendNow(chain, legs) }
+// maxQueuedLegBytes bounds the legs that wait for a chain whose socket is full.
+const maxQueuedLegBytes = 4 << 20
+
+func (h *nodeHost) SendLegs(chain string, legs *protocol.Legs) {
+	if h.Transport.QueuedBytes(chain) < maxQueuedLegBytes {
+		h.Transport.Post(chain, legs)
+	}
+}
 
 func (h *nodeHost) Reply(reply *Reply) {
 	reply.times.admitted, reply.times.released = reply.times.decided, time.Now()

@@ -12,10 +12,9 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 	"github.com/keelhaul/keelhaul/internal/platform/transport"
-	"github.com/keelhaul/keelhaul/promise"
 )
 
-// hostWithChain returns a running host whose link to the only chain is up. That chain passes its legs to take.
+// hostWithChain returns a running host with a link to the only chain. That chain passes its legs to take.
 // The channel gets a value for each reply that the host passes on.
 func hostWithChain(t *testing.T, take func(*protocol.Legs)) (*nodeHost, <-chan struct{}) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -58,9 +57,6 @@ func hostWithChain(t *testing.T, take func(*protocol.Legs)) (*nodeHost, <-chan s
 	h := &nodeHost{Node: &node.Node{Transport: join(config.Sequencer)}}
 	replied := make(chan struct{}, 1)
 	h.replies.answer = func(*Reply) { replied <- struct{}{} }
-	for !h.Transport.SendNow(string(config.ChainRole), &protocol.Ping{}) {
-		time.Sleep(time.Millisecond)
-	}
 	return h, replied
 }
 
@@ -78,26 +74,10 @@ func TestAChainWhoseSocketIsFullDelaysNoReply(t *testing.T) {
 	}
 	h.Reply(&Reply{Gateway: "gateway"})
 	<-replied
+	if queued := h.Transport.QueuedBytes(string(config.ChainRole)); queued > maxQueuedLegBytes+legsMessageBytes {
+		t.Errorf("%d bytes wait for the chain", queued)
+	}
 	if count := read.Load(); count > messages/2 {
 		t.Fatalf("the reply waited until the chain had read %d of %d messages", count, messages)
-	}
-}
-
-func TestLegsHaveLeftTheProcessWhenTheirReplyIsPassedOn(t *testing.T) {
-	const messages = 100
-	arrived := make(chan *protocol.Legs, messages)
-	h, replied := hostWithChain(t, func(legs *protocol.Legs) { arrived <- legs })
-	for i := range promise.Position(messages) {
-		h.SendLegs(string(config.ChainRole), &protocol.Legs{First: i})
-	}
-	h.Reply(&Reply{Gateway: "gateway"})
-	<-replied
-	h.Transport.Close()
-	for i := range messages {
-		select {
-		case <-arrived:
-		case <-time.After(30 * time.Second):
-			t.Fatalf("only %d of %d messages had left", i, messages)
-		}
 	}
 }

@@ -97,6 +97,10 @@ func PayloadBytes(message any) (bytes int) {
 		}
 	case *Submit:
 		bytes = len(m.Requests)
+	case *Legs:
+		for _, tx := range m.Txs {
+			bytes += len(tx)
+		}
 	case *Statements:
 		for _, run := range m.Runs {
 			bytes += len(run)

@@ -217,7 +217,7 @@ func (n *Node) dispatch(actor Actor, e event) {
 func (n *Node) receive(from string, messages []any) {
 	messages = n.takeChainsMessages(from, messages)
 	if n.Prepare != nil {
-		messages = n.Prepare(messages)
+		messages = n.Prepare(from, messages)
 	}
 	for _, message := range messages {
 		n.enqueue(event{from: from, message: message})

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/common/expfmt"
 
+	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/version"
 )
@@ -102,6 +103,13 @@ func (n *Node) registerWorkMetrics() {
 	}
 	counter("keelhaul_loop_busy_seconds_total", "How long the event loop has worked.",
 		n.Reading(func() float64 { return n.busy.Seconds() }))
+	if n.Role == config.Oracle {
+		return
+	}
+	counter("keelhaul_link_busy_seconds_total", "How long the busiest link to a peer has encoded and written messages.",
+		func() float64 { return n.Transport.BusiestLink().Seconds() })
+	counter("keelhaul_peer_sent_bytes_total", "The size of the messages sent to other nodes.",
+		func() float64 { return float64(n.Transport.SentBytes()) })
 }
 
 // scrape returns all metrics in Prometheus's text format. If the event loop is stuck, the readings are the last

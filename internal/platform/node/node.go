@@ -60,7 +60,7 @@ type Node struct {
 	StoredSigner *config.StoredSigner
 	// Prepare is optional, and may change a peer's messages before they reach the event loop. It is for work that needs
 	// no state, such as checking signatures, and runs on the goroutine that reads from that peer.
-	Prepare func(messages []any) []any
+	Prepare func(from string, messages []any) []any
 	// Leaving is optional, and lets the role hand over its work. Once the node has been asked to stop, Leaving runs on
 	// the event loop at each tick. The node stops when Leaving returns true, or after shutdownTimeout.
 	Leaving func(now time.Time) (done bool)

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
@@ -128,7 +129,13 @@ func (h *nodeHost) checkpointLoop() {
 }
 
 // Send implements Host.
-func (h *nodeHost) Send(to string, message any) { h.Transport.Send(to, message) }
+func (h *nodeHost) Send(to string, message any) {
+	if envelope, isRaft := message.(*protocol.Raft); isRaft && envelope.Leading {
+		h.Transport.Post(to, message)
+	} else {
+		h.Transport.Send(to, message) // A follower has time, and a commit waits for its acknowledgement.
+	}
+}
 
 // Write implements Host.
 func (h *nodeHost) Write(w Write) {

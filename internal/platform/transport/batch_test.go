@@ -11,14 +11,13 @@ import (
 
 // serveBatches returns a gateway that is connected to a sequencer, and a channel with the batches of messages that the
 // sequencer receives. The channel is unbuffered, so the sequencer stops reading whenever the test does.
-func serveBatches(t *testing.T, coalesceFor time.Duration) (*Transport, <-chan []any) {
+func serveBatches(t *testing.T) (*Transport, <-chan []any) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	network := createNetwork(t, listener.Addr().String())
 	sequencer := newTransport(t, network, "sequencer")
-	sequencer.CoalesceReads(coalesceFor)
 	batches := make(chan []any)
 	go sequencer.Serve(listener, func(_ string, messages []any) {
 		select {
@@ -54,7 +53,7 @@ func expectFrames(t *testing.T, batches <-chan []any, first, end uint64) (taken 
 
 func TestASmallMessageDoesNotOvertakeOneThatSendHasQueued(t *testing.T) {
 	const window = 40
-	gateway, batches := serveBatches(t, 0)
+	gateway, batches := serveBatches(t)
 	large := make([]byte, smallBytes+1)
 	for first := uint64(0); first < 50*window; first += window {
 		for frame := first; frame < first+window; frame++ {
@@ -69,7 +68,7 @@ func TestASmallMessageDoesNotOvertakeOneThatSendHasQueued(t *testing.T) {
 }
 
 func TestSendGivesASmallMessageToTheKernelBeforeItReturns(t *testing.T) {
-	gateway, batches := serveBatches(t, 0)
+	gateway, batches := serveBatches(t)
 	message := &protocol.Submit{}
 	for frame := range uint64(100) {
 		message.Frame = frame
@@ -80,14 +79,10 @@ func TestSendGivesASmallMessageToTheKernelBeforeItReturns(t *testing.T) {
 
 func TestABatchIsBounded(t *testing.T) {
 	for _, size := range []int{0, batchBytes / 16} {
-		gateway, batches := serveBatches(t, 0)
-		count := uint64(0)
-		for count < 4*batchMessages {
-			inKernel := gateway.SendNow("sequencer", &protocol.Submit{Frame: count, Requests: make([]byte, size)})
-			if !inKernel {
-				break
-			}
-			count++
+		gateway, batches := serveBatches(t)
+		const count = 3 * batchMessages
+		for frame := range uint64(count) {
+			gateway.Post("sequencer", &protocol.Submit{Frame: frame, Requests: make([]byte, size)})
 		}
 		for _, batch := range expectFrames(t, batches, 0, count) {
 			if len(batch) > batchMessages || len(batch)*size > batchBytes {
@@ -98,7 +93,7 @@ func TestABatchIsBounded(t *testing.T) {
 }
 
 func TestWholeMessagesAreDeliveredWhileTheNextIsStillOnItsWay(t *testing.T) {
-	gateway, batches := serveBatches(t, 0)
+	gateway, batches := serveBatches(t)
 	data := appendMessage(appendMessage(nil, numbered(0)), numbered(1))
 	l := gateway.linkTo("sequencer")
 	for frame, part := range [][]byte{data[:len(data)-1], data[len(data)-1:]} {
@@ -107,27 +102,4 @@ func TestWholeMessagesAreDeliveredWhileTheNextIsStillOnItsWay(t *testing.T) {
 		l.mu.Unlock()
 		expectFrames(t, batches, uint64(frame), uint64(frame+1))
 	}
-}
-
-func TestCoalescedReadsDeliverAStreamInFewBatchesAndStillWakeForOneMessage(t *testing.T) {
-	const coalesceFor, count = 100 * time.Millisecond, 300
-	gateway, batches := serveBatches(t, coalesceFor)
-	began := time.Now()
-	go func() {
-		for frame := range uint64(count) {
-			gateway.Send("sequencer", &protocol.Submit{Frame: frame})
-			time.Sleep(time.Millisecond)
-		}
-	}()
-	taken := expectFrames(t, batches, 0, count)
-	// The bound grows with the time taken, so a busy machine cannot break it. One sleep may be followed by several
-	// reads.
-	periods := int(time.Since(began)/coalesceFor) + 1
-	if len(taken) > 4*periods {
-		t.Errorf("%d batches came in %d periods", len(taken), periods)
-	}
-
-	time.Sleep(2 * coalesceFor)
-	gateway.Send("sequencer", &protocol.Submit{Frame: count})
-	expectFrames(t, batches, count, count+1)
 }

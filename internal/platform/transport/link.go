@@ -25,7 +25,7 @@ const (
 	redialsToWarn = 40
 )
 
-// A link sends messages to one peer. It is dialled at the first Send or SendNow, unless the peer is a gateway.
+// A link sends messages to one peer. It is dialled at the first Send or Post, unless the peer is a gateway.
 type link struct {
 	transport *Transport
 	peer      config.Node
@@ -36,6 +36,8 @@ type link struct {
 	// queued counts the messages in queue, plus those that have been taken from queue but not yet written. While it is
 	// above zero, Send must not write directly, or a message would overtake an earlier one.
 	queued atomic.Int32
+	// queuedBytes is the payload of the messages in queue.
+	queuedBytes atomic.Int64
 	// deliver receives the messages that the peer sends back. It is nil unless one end of the link is a gateway.
 	deliver Deliver
 	// isRemoved is set once the peer has left the network, and ends the dialling.
@@ -49,42 +51,51 @@ type link struct {
 	version protocol.Version
 	// encoded is the buffer in which write encodes a message.
 	encoded []byte
+	// busy is how long the link has encoded and written messages.
+	busy time.Duration
 }
 
 // Send sends a message to a node without blocking. It drops the message if the node is unreachable or its queue is
 // full. The message may be queued, so the caller must not change it afterwards.
 func (t *Transport) Send(to string, message any) {
 	l := t.openLink(to)
-	if l == nil || l.writeIfFree(message) {
-		return
+	if l != nil && !l.writeIfFree(message) {
+		l.enqueue(message)
 	}
+}
+
+// Post is Send for an event loop that has no time to spare. It always leaves encoding and writing to the link's
+// goroutine, which takes all waiting messages in one system call.
+func (t *Transport) Post(to string, message any) {
+	if l := t.openLink(to); l != nil {
+		l.enqueue(message)
+	}
+}
+
+// QueuedBytes returns the protocol.PayloadBytes of the messages that wait in the queue for a node.
+func (t *Transport) QueuedBytes(to string) int {
+	if l := t.linkTo(to); l != nil {
+		return int(l.queuedBytes.Load())
+	}
+	return 0
+}
+
+// enqueue leaves a message to the link's goroutine, or drops it if the queue is full.
+func (l *link) enqueue(message any) {
+	bytes := int64(protocol.PayloadBytes(message))
 	l.queued.Add(1)
 	select {
 	case l.queue <- message:
+		l.queuedBytes.Add(bytes)
 	default:
 		l.queued.Add(-1)
 	}
 }
 
-// SendNow writes a message on the caller's goroutine, and never waits for the peer. It reports whether every byte is in
-// the kernel, which sends them even if this process is killed or stopped the next instant.
-//
-// If the socket is full, the rest of the message waits in a backlog. The message is dropped whole if that backlog is
-// full, if a fault cuts the link, or if the link is down, as it is until the first Send or SendNow has had it dialled.
-//
-// SendNow keeps no reference to the message.
-func (t *Transport) SendNow(to string, message any) bool {
-	l := t.openLink(to)
-	if l == nil {
-		return false
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.conn == nil || l.conn.waitingBytes() >= backlogBytes {
-		return false
-	}
-	l.write(message)
-	return l.conn.waitingBytes() == 0
+// dequeued accounts for a message that has been taken from the queue, and returns it.
+func (l *link) dequeued(message any) any {
+	l.queuedBytes.Add(-int64(protocol.PayloadBytes(message)))
+	return message
 }
 
 // openLink returns the link to a node, and starts dialling it if need be. It returns nil if there is no such link, or
@@ -115,8 +126,10 @@ func (l *link) writeIfFree(message any) bool {
 
 // write sends a message, and closes the connection if that fails. The caller holds l.mu.
 func (l *link) write(message any) {
+	began := time.Now()
 	l.encoded = l.transport.release.appendMessage(l.encoded[:0], message)
 	_, err := l.conn.Write(l.encoded)
+	l.noteWrite(began, len(l.encoded))
 	if err != nil {
 		l.conn.close()
 	}
@@ -155,7 +168,7 @@ func (l *link) run() {
 		}
 		time.Sleep(redialDelay)
 		for range len(l.queue) { // The messages that were queued meanwhile are stale.
-			<-l.queue
+			l.dequeued(<-l.queue)
 			l.queued.Add(-1)
 		}
 	}
@@ -212,14 +225,16 @@ func (l *link) setConnection(conn *stripedConn, version protocol.Version) {
 
 // writeBatch writes first, together with the messages that are queued behind it, up to about writeBytes.
 func (l *link) writeBatch(batch *[]byte, first any) error {
-	*batch = l.transport.release.appendMessage((*batch)[:0], first)
+	began := time.Now()
+	*batch = l.transport.release.appendMessage((*batch)[:0], l.dequeued(first))
 	taken := int32(1)
 	for ; len(l.queue) > 0 && len(*batch) < writeBytes; taken++ {
-		*batch = l.transport.release.appendMessage(*batch, <-l.queue)
+		*batch = l.transport.release.appendMessage(*batch, l.dequeued(<-l.queue))
 	}
 	defer l.queued.Add(-taken)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	_, err := l.conn.Write(*batch)
+	l.noteWrite(began, len(*batch))
 	return err
 }

@@ -3,15 +3,9 @@ package transport
 import (
 	"bytes"
 	"crypto/tls"
-	"fmt"
 	"io"
 	"net"
-	"os"
-	"os/exec"
-	"strconv"
-	"strings"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
@@ -89,14 +83,10 @@ func awaitLink(m *Transport, to string, old *socket) *socket {
 	}
 }
 
-// fillBacklog sends messages from number 0 until the backlog is full, and returns how many it sent.
-func fillBacklog(t *testing.T, m *Transport, to string, s *socket) (sent uint64) {
-	for s.waitingBytes() < backlogBytes {
-		inKernel := m.SendNow(to, numbered(sent))
-		if inKernel && s.waitingBytes() > 0 {
-			t.Fatalf("message %d is said to be in the kernel, but is in the backlog", sent)
-		}
-		sent++
+// fillSocket sends messages from number 0 until the socket is full, and returns how many it sent.
+func fillSocket(m *Transport, to string, s *socket) (sent uint64) {
+	for ; s.waitingBytes() == 0; sent++ {
+		m.Send(to, numbered(sent))
 	}
 	return sent
 }
@@ -109,20 +99,18 @@ func TestAStoppedReaderHoldsUpNeitherTheCallerNorAnotherPeer(t *testing.T) {
 	socket := awaitLink(gateway, "sequencer", nil)
 	awaitLink(gateway, "replica", nil)
 
-	sent := fillBacklog(t, gateway, "sequencer", socket)
-	for number := range uint64(2 * backlogBytes / numberedBytes) {
-		if gateway.SendNow("sequencer", numbered(sent+number)) {
-			t.Fatal("a message is said to have passed a full backlog")
-		}
-		if !gateway.SendNow("replica", numbered(number)) || healthy.next(t) != number {
+	sent := fillSocket(gateway, "sequencer", socket)
+	for number := range uint64(3 * queueLength) {
+		gateway.Post("sequencer", numbered(sent+number))
+		if gateway.Post("replica", numbered(number)); healthy.next(t) != number {
 			t.Fatalf("message %d did not go straight to the healthy peer", number)
 		}
 	}
-	if socket.waitingBytes() > backlogBytes+2*numberedBytes {
-		t.Fatalf("the backlog has grown to %d bytes", socket.waitingBytes())
+	if queued := gateway.QueuedBytes("sequencer"); queued <= 0 || queued > (queueLength+1)*numberedBytes {
+		t.Fatalf("the queue has %d bytes", queued)
 	}
 
-	for number := range sent {
+	for number := range sent + queueLength/2 {
 		got := stopped.next(t)
 		if got != number {
 			t.Fatalf("message %d came in the place of %d", got, number)
@@ -130,8 +118,8 @@ func TestAStoppedReaderHoldsUpNeitherTheCallerNorAnotherPeer(t *testing.T) {
 	}
 	// The dropped messages must have left no part of themselves in the stream.
 	const last = 1 << 40
-	gateway.Send("sequencer", numbered(last))
-	for stopped.next(t) != last {
+	for gateway.Post("sequencer", numbered(last)); stopped.next(t) != last; {
+		gateway.Post("sequencer", numbered(last))
 	}
 }
 
@@ -152,7 +140,7 @@ func TestSendStillDropsWhatAStoppedReaderLeavesInTheQueue(t *testing.T) {
 	}
 }
 
-func TestSendAndSendNowEachKeepTheirOrderOnOneLink(t *testing.T) {
+func TestSendAndPostEachKeepTheirOrderOnOneLink(t *testing.T) {
 	const (
 		count       = 5000
 		window      = 150 // messages of each kind in flight: too few for any to be dropped
@@ -172,7 +160,7 @@ func TestSendAndSendNowEachKeepTheirOrderOnOneLink(t *testing.T) {
 			}
 		})
 		for i := range uint64(window) {
-			gateway.SendNow("sequencer", numbered(nextInstant+i))
+			gateway.Post("sequencer", numbered(nextInstant+i))
 		}
 		senders.Wait()
 		for range 2 * window {
@@ -189,21 +177,25 @@ func TestSendAndSendNowEachKeepTheirOrderOnOneLink(t *testing.T) {
 	}
 }
 
-func TestSendNowStartsAfreshAfterARedial(t *testing.T) {
+func TestALinkStartsAfreshAfterARedial(t *testing.T) {
 	network := createNetwork(t, "127.0.0.1:1")
 	sequencer, in := serveInbox(t, network, "sequencer")
 	gateway := newTransport(t, network, "gateway")
 	old := awaitLink(gateway, "sequencer", nil)
-	sent := fillBacklog(t, gateway, "sequencer", old)
+	sent := fillSocket(gateway, "sequencer", old)
+	for ; gateway.QueuedBytes("sequencer") < queueLength*numberedBytes; sent++ {
+		gateway.Send("sequencer", numbered(sent))
+	}
 
 	in.next(t) // The peer now knows the connection, and stops again at the second message.
 	sequencer.mu.Lock()
 	sequencer.inbound["gateway"].close()
 	sequencer.mu.Unlock()
 	awaitLink(gateway, "sequencer", old)
-	if !gateway.SendNow("sequencer", numbered(sent)) {
-		t.Fatal("the new connection did not take a message")
+	if queued := gateway.QueuedBytes("sequencer"); queued != 0 {
+		t.Fatalf("%d bytes are still queued", queued)
 	}
+	gateway.Post("sequencer", numbered(sent))
 	for message := range in {
 		got, ok := message.(*protocol.Submit)
 		if ok && got.Frame == sent {
@@ -215,80 +207,15 @@ func TestSendNowStartsAfreshAfterARedial(t *testing.T) {
 	}
 }
 
-func TestSendNowDropsAMessageWithoutEncodingIt(t *testing.T) {
-	const unencodable = "Encoding this would panic."
-	network := createNetwork(t, "127.0.0.1:1")
-	_, in := serveInbox(t, network, "sequencer")
-	gateway := newTransport(t, network, "gateway")
-	if gateway.SendNow("replica", unencodable) {
-		t.Error("a link that is down took a message")
-	}
-
-	for !gateway.SendNow("sequencer", numbered(0)) { // SendNow alone must get the link dialled.
-		time.Sleep(time.Millisecond)
-	}
-	in.next(t)
+func TestALinkThatIsCutQueuesNothing(t *testing.T) {
+	gateway := newTransport(t, createNetwork(t, "127.0.0.1:1"), "gateway")
 	gateway.Inject(Fault{Block: []config.Role{config.Sequencer}})
-	if gateway.SendNow("sequencer", unencodable) {
+	if gateway.Post("sequencer", numbered(0)); gateway.QueuedBytes("sequencer") > 0 {
 		t.Error("a link that is cut took a message")
 	}
 }
 
-// The parent reads nothing until the child is dead. One child dies right after its first message. The other first fills
-// its socket, so that most of its messages have yet to leave its kernel.
-func TestWhatSendNowConfirmedOutlivesTheProcess(t *testing.T) {
-	const variable = "TRANSPORT_TEST_CHILD"
-	for name, limit := range map[string]uint64{"one": 1, "all": 10_000} {
-		t.Run(name, func(t *testing.T) {
-			directory, address, isChild := strings.Cut(os.Getenv(variable), "\n")
-			if isChild {
-				sendAndDie(t, directory, address, limit)
-			}
-
-			network := createNetwork(t, "127.0.0.1:1")
-			_, in := serveInbox(t, network, "sequencer")
-			child := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
-			child.Env = append(os.Environ(), variable+"="+network.Dir+"\n"+network.Locate("sequencer").Peer)
-			output, err := child.Output()
-			if child.ProcessState.Sys().(syscall.WaitStatus).Signal() != syscall.SIGKILL {
-				t.Fatalf("the child was not killed: %v\n%s", err, output)
-			}
-			confirmed, err := strconv.ParseUint(string(output), 10, 64)
-			if err != nil || confirmed == 0 {
-				t.Fatalf("the child confirmed %q messages", output)
-			}
-			for number := range confirmed {
-				got := in.next(t)
-				if got != number {
-					t.Fatalf("message %d came in the place of %d", got, number)
-				}
-			}
-		})
-	}
-}
-
-// sendAndDie sends until SendNow returns false or the limit is reached, prints how often it returned true, and
-// kills the process.
-func sendAndDie(t *testing.T, directory, address string, limit uint64) {
-	loaded, err := config.Load(directory)
-	if err != nil {
-		t.Fatal(err)
-	}
-	// A loaded network would take its addresses from the file.
-	network := &config.Network{Dir: directory, Genesis: loaded.Genesis, Topology: loaded.Topology}
-	setAddress(network, "sequencer", address)
-	gateway := newTransport(t, network, "gateway")
-	awaitLink(gateway, "sequencer", nil)
-	confirmed := uint64(0)
-	for confirmed < limit && gateway.SendNow("sequencer", numbered(confirmed)) {
-		confirmed++
-	}
-	fmt.Print(confirmed)
-	syscall.Kill(os.Getpid(), syscall.SIGKILL)
-	select {}
-}
-
-func BenchmarkSendNow(b *testing.B) {
+func BenchmarkSend(b *testing.B) {
 	network := createNetwork(b, "127.0.0.1:1")
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -306,14 +233,10 @@ func BenchmarkSendNow(b *testing.B) {
 	gateway := newTransport(b, network, "gateway")
 	awaitLink(gateway, "sequencer", nil)
 	message := numbered(0)
-	confirmed := 0
 	b.ReportAllocs()
 	for b.Loop() {
-		if gateway.SendNow("sequencer", message) {
-			confirmed++
-		}
+		gateway.Send("sequencer", message)
 	}
-	b.ReportMetric(float64(confirmed)/float64(b.N), "confirmed/op")
 }
 
 func setAddress(network *config.Network, name, address string) {

@@ -187,7 +187,7 @@ func (t *Transport) receive(conn *stripedConn, peer config.Node, deliver Deliver
 		bytes = 0
 	}
 	for _, s := range conn.stripes {
-		s.socket().beforeWaiting = t.beforeWaiting(s.socket(), deliverBatch)
+		s.socket().beforeWaiting = deliverBatch
 	}
 	defer func() {
 		deliverBatch()
@@ -220,24 +220,5 @@ func (t *Transport) receive(conn *stripedConn, peer config.Node, deliver Deliver
 		if len(batch) == batchMessages || bytes >= batchBytes {
 			deliverBatch()
 		}
-	}
-}
-
-// beforeWaiting returns the function that a socket calls when it has nothing left to read. That function delivers the
-// batch. With CoalesceReads, it also sleeps for the rest of the period if the connection is busy.
-func (t *Transport) beforeWaiting(s *socket, deliverBatch func()) func() {
-	if t.coalesceFor == 0 {
-		return deliverBatch
-	}
-	var lastWaitBegan time.Time
-	return func() {
-		now := time.Now()
-		deliverBatch()
-		isBusy := now.Sub(lastWaitBegan) < t.coalesceFor
-		hasKeptUp := time.Since(now) < t.coalesceFor
-		if isBusy && hasKeptUp {
-			s.sleepWithoutWakeUps(t.coalesceFor - time.Since(now))
-		}
-		lastWaitBegan = time.Now()
 	}
 }

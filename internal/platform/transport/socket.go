@@ -7,13 +7,9 @@ import (
 	"slices"
 	"sync"
 	"syscall"
-	"time"
 
 	"github.com/keelhaul/keelhaul/internal/platform/poll"
 )
-
-// backlogBytes is how much may wait behind a full socket before SendNow drops messages.
-const backlogBytes = 4 << 20
 
 // A tcpConn is a *net.TCPConn, or a connection that a ratelimit.PortGuard has accepted.
 type tcpConn interface {
@@ -100,13 +96,6 @@ func (s *socket) Read(p []byte) (int, error) {
 	}
 	s.emptied = r.count < len(p)
 	return r.count, r.err
-}
-
-// sleepWithoutWakeUps sleeps for d. Meanwhile arriving data does not wake the process, unless it reaches writeBytes.
-func (s *socket) sleepWithoutWakeUps(d time.Duration) {
-	setLowWater(s.raw, writeBytes)
-	time.Sleep(d)
-	setLowWater(s.raw, 1)
 }
 
 // stopBlocking makes every later Write collect its bytes for flush.

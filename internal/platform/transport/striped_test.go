@@ -132,7 +132,7 @@ func TestAReplicaThatReadsSlowlyLosesNoMessage(t *testing.T) {
 	t.Parallel()
 	_, replica, _, inbox := connectReplica(t)
 	for range cap(inbox) { // The receiver stops reading once its inbox is full.
-		replica.SendNow("sequencer", new(protocol.Raft))
+		replica.Send("sequencer", new(protocol.Raft))
 	}
 	const large = 64
 	for range large {

@@ -33,8 +33,3 @@ func unsentInKernel(conn syscall.RawConn) (bytes int) {
 	_ = conn.Control(func(fd uintptr) { bytes, _ = unix.IoctlGetInt(int(fd), unix.SIOCOUTQNSD) })
 	return bytes
 }
-
-// setLowWater sets how many bytes must have arrived before the kernel reports a socket as readable.
-func setLowWater(conn syscall.RawConn, bytes int) {
-	_ = conn.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, bytes) })
-}

@@ -6,13 +6,12 @@
 //     receiver does not know is skipped.
 //   - Sending never blocks. Messages are dropped while the peer is unreachable or far behind, and the protocols above
 //     this package cope with the loss.
-//   - Messages to one peer arrive in order, except across a redial. SendNow may overtake Send, because SendNow always
-//     writes at once, while Send may leave a message to the link's goroutine.
+//   - Messages to one peer arrive in order, except across a redial.
 //   - A connection carries messages only from the node that dialled it. A gateway's connection is the exception, and
 //     carries messages both ways.
 //
 // From top to bottom, a message passes through these files:
-//   - link.go has Send, SendNow, and the queue and redialling for one peer.
+//   - link.go has Send, Post, and the queue and redialling for one peer.
 //   - release.go knows the tag of each message, and envelope.go encodes and decodes it.
 //   - striped.go spreads one stream of bytes over several TLS connections.
 //   - socket.go and sys_linux.go are the non-blocking TCP socket beneath TLS.
@@ -73,8 +72,7 @@ type Transport struct {
 	// gateways holds the *gatewayLink of each connected gateway, by name.
 	gateways sync.Map
 	faults   faults
-	// coalesceFor is the period given to CoalesceReads, or zero.
-	coalesceFor time.Duration
+	usage
 
 	// mu guards the fields below.
 	mu sync.Mutex
@@ -120,11 +118,6 @@ func newOfRelease(own *release, network *config.Network, name string, log *slog.
 	go network.Follow(t.ctx.Done(), t.updateLinks)
 	return t, nil
 }
-
-// CoalesceReads makes a busy connection sleep for up to period after each read, so that its messages are delivered in
-// batches and cost few wake-ups. It is off by default because it adds latency; turn it on for a node that is not on the
-// hot path (journal/legs-first.md). Call it before Serve.
-func (t *Transport) CoalesceReads(period time.Duration) { t.coalesceFor = period }
 
 // Close ends every connection.
 func (t *Transport) Close() { t.close() }

@@ -1,0 +1,87 @@
+package chain
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// An inboxRig is a chain whose event loop runs only when the test says so.
+type inboxRig struct {
+	*rig
+	process *process
+	events  chan func(time.Time)
+}
+
+func testInbox(t *testing.T, test func(*testing.T, *inboxRig)) {
+	synctest.Test(t, func(t *testing.T) {
+		r := &inboxRig{rig: newReadyRig(t), events: make(chan func(time.Time), 8)}
+		time.Sleep(time.Until(r.now))
+		r.process = &process{Chain: r.Chain, rules: r.state.rules(), onLoop: func(f func(time.Time)) { r.events <- f }}
+		r.process.publish()
+		test(t, r)
+		r.runLoop()
+	})
+}
+
+// read gives the reader one leg of the leader, and reports whether it is acknowledged at once.
+func (r *inboxRig) read(block promise.BlockNumber, position promise.Position) bool {
+	r.outbox = nil
+	legs := &protocol.Legs{
+		After: protocol.Cursor{Block: block, Next: position}, Block: block, First: position, Leading: true,
+		Sequence: promise.Sequence(position + 1), Txs: [][]byte{alice.pay(uint64(position))},
+	}
+	for _, message := range r.process.receive("a", []any{legs}) {
+		r.events <- func(now time.Time) { r.Receive(now, "a", message) }
+	}
+	return len(r.outbox) == 1 && r.outbox[0].message.(*protocol.LegsAck).Cursor == legs.End()
+}
+
+func (r *inboxRig) runLoop() {
+	time.Sleep(gatherTime)
+	for synctest.Wait(); len(r.events) > 0; {
+		(<-r.events)(r.now)
+	}
+}
+
+func TestAcknowledgedLegsHoldBackTheSealAndAreWitnessed(t *testing.T) {
+	testInbox(t, func(t *testing.T, r *inboxRig) {
+		want(t, "acknowledged", r.read(1, 0) && r.read(1, 1), true)
+		want(t, "the highest sequence number", r.testify().Sequence, 2)
+		r.run(slot + 10*tick)
+		want(t, "the last sealed block", r.state.head().Header.Number, 0)
+		r.runLoop()
+		r.run(tick)
+		want(t, "the legs in the block", len(r.state.block(1).Hashes), 2)
+	})
+}
+
+func TestLegsThatTheChainMayDropAreNotAcknowledgedAtOnce(t *testing.T) {
+	for name, isAcknowledged := range map[string]func(*inboxRig) bool{
+		"after a gap":         func(r *inboxRig) bool { return r.read(1, 1) || r.read(1, 2) },
+		"after a later gap":   func(r *inboxRig) bool { return !r.read(1, 0) || r.read(1, 2) || r.read(1, 3) },
+		"for a distant block": func(r *inboxRig) bool { return r.read(1+protocol.MaxInclusions, 0) },
+		"just before the seal": func(r *inboxRig) bool {
+			time.Sleep(slot - pauseThreshold)
+			return r.read(1, 0)
+		},
+		"during a rebuild": func(r *inboxRig) bool {
+			r.phase = rebuilding
+			r.process.publish()
+			return r.read(1, 0)
+		},
+		"after legs that a rebuild dropped": func(r *inboxRig) bool {
+			r.read(1, 0)
+			r.phase = rebuilding
+			r.runLoop()
+			r.phase = sealing
+			r.process.publish()
+			return r.read(1, 1)
+		},
+	} {
+		testInbox(t, func(t *testing.T, r *inboxRig) { want(t, name, isAcknowledged(r), false) })
+	}
+}
