@@ -263,7 +263,7 @@ func (m *Member) takeStatements(answer *protocol.Statements) {
 // takePost queues the blocks that continue the posting chain, up to what one settlement block holds.
 func (m *Member) takePost(from string, post *protocol.PostBlocks) {
 	g := m.machine.genesis
-	chain := g.ChainByName(from)
+	chain := g.ChainOfNode(from)
 	if chain < 0 || g.Chains[chain].HasLeft() {
 		return
 	}

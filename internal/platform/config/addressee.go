@@ -27,6 +27,15 @@ func (n *Network) CallURL(name string) func() string {
 
 // CallURLs is CallURL for all current nodes of a role other than Gateway.
 func (n *Network) CallURLs(role Role) func() []string {
+	return n.callURLs(func(t *Topology) []string { return t.Names(role) })
+}
+
+// ChainURLs is CallURL for a chain's own node, and then for its standby while it has one.
+func (n *Network) ChainURLs(chain string) func() []string {
+	return n.callURLs(func(t *Topology) []string { return t.NodesOfChain(chain) })
+}
+
+func (n *Network) callURLs(namesIn func(*Topology) []string) func() []string {
 	type urlsIn struct {
 		topology *Topology
 		urls     []string
@@ -36,7 +45,7 @@ func (n *Network) CallURLs(role Role) func() []string {
 		cached := cache.Load()
 		if current := n.CurrentTopology(); cached == nil || cached.topology != current {
 			cached = &urlsIn{topology: current}
-			for _, name := range current.Names(role) {
+			for _, name := range namesIn(current) {
 				cached.urls = append(cached.urls, n.CallURL(name)())
 			}
 			cache.Store(cached)

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -11,7 +12,12 @@ import (
 
 // MoveNode gives a node of the configuration directory dir another host. A port that is 0 stays as it was. If the node
 // serves TLS with a generated certificate, it gets one for the new host.
-func MoveNode(dir, name, host string, httpPort, peerPort uint16) (moved Node, err error) {
+func MoveNode(dir, name, host string, httpPort, peerPort uint16) (Node, error) {
+	return MoveNodeToZone(dir, name, host, "", httpPort, peerPort)
+}
+
+// MoveNodeToZone is MoveNode for a host whose zone the network may not know yet.
+func MoveNodeToZone(dir, name, host, zone string, httpPort, peerPort uint16) (moved Node, err error) {
 	err = EditTopology(dir, func(n *Network) error {
 		i := slices.IndexFunc(n.Nodes, func(node Node) bool { return node.Name == name })
 		if i < 0 {
@@ -20,10 +26,10 @@ func MoveNode(dir, name, host string, httpPort, peerPort uint16) (moved Node, er
 		moved = n.Nodes[i]
 		moved.HTTP = relocate(moved.HTTP, host, httpPort)
 		moved.Peer = relocate(moved.Peer, host, peerPort)
-		if err := n.checkAddressesFree(moved); err != nil {
+		nodes := slices.Replace(slices.Clone(n.Nodes), i, i+1, moved)
+		if err := cmp.Or(n.checkAddressesFree(moved), n.setZone(host, zone), n.changeNodes(nodes)); err != nil {
 			return err
 		}
-		n.Nodes[i] = moved
 		if !moved.HTTPS {
 			return nil
 		}

@@ -34,6 +34,8 @@ type NewNode struct {
 	Name string
 	Role Role
 	Host string
+	// Zone is needed for a new host, if the network has zones.
+	Zone string
 	// HTTPPort and PeerPort are the lowest of the network's ports that are free on the host, if they are 0.
 	HTTPPort, PeerPort int
 	// Adjust is optional, and sets the entry's other fields.
@@ -53,7 +55,10 @@ func AddNode(dir string, wanted NewNode) (added Node, err error) {
 		if peers := n.Of(added.Role); len(peers) > 0 {
 			place = slices.Index(n.Nodes, peers[len(peers)-1]) + 1
 		}
-		n.Nodes = slices.Insert(n.Nodes, place, added)
+		nodes := slices.Insert(slices.Clone(n.Nodes), place, added)
+		if err := cmp.Or(n.setZone(wanted.Host, wanted.Zone), n.changeNodes(nodes)); err != nil {
+			return err
+		}
 		if err := cmp.Or(n.Topology.Validate(n.Genesis), n.checkAddressesFree(added)); err != nil {
 			return err
 		}
@@ -69,7 +74,7 @@ func (n *Network) entryFor(wanted NewNode) (entry Node, err error) {
 		entry.Name = cmp.Or(wanted.Name, fmt.Sprintf("%s-%s", Gateway, strings.ToLower(rand.Text()[:randomNameLength])))
 		entry.HTTPS = n.Of(Gateway)[0].HTTPS
 	}
-	if !nodeName.MatchString(entry.Name) {
+	if !nodeName.MatchString(entry.Name) && !entry.IsStandby() {
 		return entry, fmt.Errorf("%q is no name for a %s; use up to 63 small letters, digits and hyphens",
 			entry.Name, entry.Role)
 	}
@@ -144,7 +149,8 @@ func (t *Topology) Removable(role Role, name string) (Node, error) {
 	case len(t.Of(role)) == 1:
 		return Node{}, fmt.Errorf("%s is the last %s; add another first", name, role)
 	}
-	return node, nil
+	rest := slices.DeleteFunc(slices.Clone(t.Nodes), func(other Node) bool { return other == node })
+	return node, new(*t).changeNodes(rest)
 }
 
 // FoundersOf returns the replicas with which the log of a role began. They identify that log, and vote until an entry

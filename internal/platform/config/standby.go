@@ -1,6 +1,7 @@
 package config
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
@@ -31,4 +32,25 @@ func (t *Topology) NodesOfChain(chain string) []string {
 // ChainNames returns the names of the chains that have a node, in the order of the file.
 func (t *Topology) ChainNames() []string {
 	return slices.DeleteFunc(t.Names(ChainRole), func(name string) bool { return name != genesis.ChainNameOfNode(name) })
+}
+
+func (t *Topology) validateStandbys() error {
+	for _, n := range t.Of(ChainRole) {
+		if own, _ := t.Node(n.ChainName()); own.Role != ChainRole {
+			return fmt.Errorf("%s is the standby of a chain that has no node; remove it first", n.Name)
+		}
+		if names := t.NodesOfChain(n.ChainName()); len(names) > 2 {
+			return fmt.Errorf("%s has the standby %s, and can have only one", names[0], names[1])
+		}
+	}
+	return nil
+}
+
+// NextStandbyName returns the first name for a standby of that chain that has never been given.
+func (n *Network) NextStandbyName(chain string) string {
+	node := Node{Name: chain + genesis.StandbySuffix, Role: ChainRole}
+	for number := 2; n.isNameTaken(node); number++ {
+		node.Name = fmt.Sprintf("%s%s-%d", chain, genesis.StandbySuffix, number)
+	}
+	return node.Name
 }

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -30,7 +31,7 @@ const (
 // Roles lists the roles in the order in which a request meets them.
 var Roles = []Role{Gateway, Sequencer, ChainRole, Settlement, Oracle}
 
-// A Node is one process. A chain's node has the chain's name.
+// A Node is one process. A chain's node has the chain's name, and its standby adds genesis.StandbySuffix.
 type Node struct {
 	// Name is unique in the network, and is the common name in the node's certificate.
 	Name string `toml:"name"`
@@ -125,6 +126,8 @@ type Topology struct {
 	SettlementGroup uint64 `toml:"settlement_group,omitzero"`
 	// Founders has the result of FoundersOf for each role whose replicas have changed. Never change it by hand.
 	Founders map[Role][]string `toml:"founders,omitempty"`
+	// Zones has the zone of every host, or is empty. Commands keep the nodes so that any one zone may be lost.
+	Zones map[string]string `toml:"zones,omitempty"`
 
 	Tuning  Tuning   `toml:"tuning"`
 	Nodes   []Node   `toml:"node"`
@@ -176,10 +179,10 @@ func (t *Topology) Validate(g *genesis.Genesis) error {
 	if t.beginsEven(Sequencer) || t.beginsEven(Settlement) {
 		return errors.New("use an odd number of sequencers, and of settlement members; keelhaul admin adds and removes them later")
 	}
-	if len(t.Of(ChainRole)) != len(g.Chains) {
+	if len(t.ChainNames()) != len(g.Chains) {
 		return fmt.Errorf("give each of the %d chains one node", len(g.Chains))
 	}
-	if err := t.Tuning.validate(); err != nil {
+	if err := cmp.Or(t.validateStandbys(), t.Tuning.validate()); err != nil {
 		return err
 	}
 	return t.validateLimits()
@@ -204,7 +207,7 @@ func (n Node) validate(g *genesis.Genesis) error {
 	if n.HTTPS && n.Role != Gateway {
 		return fmt.Errorf("remove https from %s; only gateways serve it", n.Name)
 	}
-	if n.Role == ChainRole && g.ChainByName(n.Name) < 0 {
+	if n.Role == ChainRole && g.ChainOfNode(n.Name) < 0 {
 		return fmt.Errorf("%s is no chain of the genesis; name a chain's node after the chain", n.Name)
 	}
 	return nil

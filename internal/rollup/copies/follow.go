@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protobuf"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -27,7 +28,10 @@ func (f *follower) follow(ctx context.Context) error {
 	f.reported, f.hasSkipped = protocol.Copied{}, false
 	defer f.missedChain.Store(true)
 	argument := protobuf.Encode(&f.appended)
-	return onlyDiskError(f.Fetch(ctx, f.Chain, protocol.NewBlocks, argument, func(in *bufio.Reader) (err error) {
+	node, ctx, release := f.feeders.use(ctx)
+	defer release()
+	defer func() { f.feeders.noteFailure(time.Now(), node, f.Chain) }()
+	return onlyDiskError(f.Fetch(ctx, node, protocol.NewBlocks, argument, func(in *bufio.Reader) (err error) {
 		for err == nil {
 			if f.buffer, err = readItem(in, f.buffer); err != nil {
 				break
@@ -65,6 +69,7 @@ func (f *follower) append(encoded []byte) error {
 		f.appended.First = b.Header.Number
 	}
 	f.appended.Last, f.appended.Hash = b.Header.Number, b.Hash
+	f.feeders.noteCopied(b.ID())
 	return nil
 }
 
@@ -88,7 +93,9 @@ func (f *follower) endBatch(in *bufio.Reader) error {
 	report.IsWhole = f.whole.Load() != nil
 	if report != f.reported || report.Last > manifest.Final.Number {
 		f.reported = report
-		f.Net.Send(f.Chain, &report)
+		for _, node := range f.feeders.running(time.Now()) {
+			f.Net.Send(node, &report)
+		}
 	}
 	if f.hasSkipped && !f.isFull.Load() {
 		return errors.New("the copy has room again for what it has skipped")

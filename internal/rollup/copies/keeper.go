@@ -46,7 +46,7 @@ const (
 type Config struct {
 	Genesis *genesis.Genesis
 	Tuning  *config.Tuning
-	Chain   string // the name of the chain and its node
+	Chain   string // the name of the chain
 	Dir     string
 	Fetch   Fetch
 	Net     protocol.Sender
@@ -57,6 +57,7 @@ type Config struct {
 type Keeper struct {
 	Config
 	store      *blockstore.Store
+	feeders    *feeders
 	slackBytes int64 // unprunableBytes, except in tests
 
 	manifest   atomic.Pointer[Manifest] // the last that the chain has sent
@@ -73,7 +74,7 @@ func NewKeeper(c Config) *Keeper {
 	options := blockstore.LogOptions(c.Tuning.RetainMiB << 20)
 	options.MaxSyncDelay = maxSyncDelay
 	k := &Keeper{Config: c, store: blockstore.New(c.Genesis, filepath.Join(c.Dir, BlocksDir), options)}
-	k.slackBytes = unprunableBytes
+	k.slackBytes, k.feeders = unprunableBytes, newFeeders(c.Chain)
 	k.manifest.Store(new(Manifest))
 	return k
 }
@@ -95,7 +96,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 		return err
 	}
 	rules := &k.Genesis.Chains[k.Genesis.ChainByName(k.Chain)]
-	repairer := NewRepairer(k.store, rules, k.Fetch, []string{k.Chain})
+	repairer := NewRepairer(k.store, rules, k.fetchFromFeeder, []string{k.Chain})
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.Go(func() error { return Repeat(ctx, redialDelay, (&follower{Keeper: k, log: log}).follow) })
 	workers.Go(func() error { return Repeat(ctx, upkeepInterval, k.prune) })
@@ -146,7 +147,7 @@ func (k *Keeper) complete(ctx context.Context, repairer *Repairer, log *disk.Log
 	var err error
 	if uint64(m.Checkpoint) > k.checkpoint.Load() {
 		read := func(in *bufio.Reader) error { return k.saveCheckpoint(ctx, in, log) }
-		err = k.Fetch(ctx, k.Chain, protocol.ChainCheckpoint, nil, read)
+		err = k.fetchFromFeeder(ctx, k.Chain, protocol.ChainCheckpoint, nil, read)
 	}
 	if k.isFull.Load() {
 		return err
