@@ -39,6 +39,8 @@ type chainMonitor struct {
 	nodes    map[string]*chainPeer // the links' nodes, by name
 	progress []progress            // where the book stood at each recent heartbeat, oldest first
 
+	failover failoverWatch
+
 	firstPing      uint64 // the ID of each link's first ping
 	rounds         int    // counts the calls of ping
 	disconnections uint64 // counts the chains' connections that have closed
@@ -127,7 +129,7 @@ func (cm *chainMonitor) ping(leading bool, openSlot func(chain int) protocol.Ope
 	cm.rounds++
 	for i := range cm.keeper.book.Genesis().Running {
 		c := &cm.links[i]
-		if !leading && (cm.rounds+i)%idlePingRounds != 0 && cm.isIdle(i) {
+		if !leading && (cm.rounds+i)%idlePingRounds != 0 && cm.isIdle(i) && !cm.failover.isUnderWay {
 			for _, n := range c.nodes {
 				n.skipped += heartbeatInterval
 			}
@@ -141,6 +143,7 @@ func (cm *chainMonitor) ping(leading bool, openSlot func(chain int) protocol.Ope
 			SuggestedGasPrice: openSlot(i).SuggestedGasPrice,
 			Skipped:           max(cm.keeper.book.Fence, 1) - 1,
 			Behind:            cm.keeper.mayLackSignedLegs(),
+			FailingOver:       cm.failover.isUnderWay,
 		}
 		m.Closed = cm.lastClosed(i, leading && !m.Behind)
 		for _, n := range c.nodes {

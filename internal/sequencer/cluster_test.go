@@ -161,7 +161,7 @@ func (c *cluster) start(r *replica) {
 	quiet := slog.New(slog.DiscardHandler)
 	r.Sequencer = New(c.network, r.name, Log{}, seed, r, quiet)
 	settings := raftlog.Config{
-		Self: r.name, ElectionTimeout: c.network.Tuning.Election, Lag: LeaderLag, Seed: seed, Log: quiet,
+		Self: r.name, ElectionTimeout: c.network.Tuning.Election, TolerableDelay: TolerableDelay, Seed: seed, Log: quiet,
 		CheckpointEvery: time.Hour, CheckpointBytes: 1 << 40, MemoryBytes: 1 << 30,
 	}
 	for _, member := range c.replicas {

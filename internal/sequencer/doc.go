@@ -56,7 +56,6 @@
 //
 // The operator's requests arrive in admin.go, and are carried out in pauses.go and override.go. eras.go follows what
 // settlement holds for the sequencers. After an override, logs.go starts the new log, and import.go takes the chains'
-// accounts into it. signerkey.go keeps a replica from leading with a key that is not an active signer, reach.go from
-// leading without the gateways, and starvation.go from leading on a starved machine. health.go provides the status page
-// and the metrics.
+// accounts into it. signerkey.go keeps a replica from leading with a key that is not an active signer. offer.go
+// measures what a replica could deliver as the leader. health.go provides the status page and the metrics.
 package sequencer

@@ -135,63 +135,22 @@ func TestTheLastPromiseOfALeaderOutlastsAnElectionOnSlowDisks(t *testing.T) {
 	c.expectLegsIn(open)
 }
 
-func TestLosingTheLeaderWhileAFollowerIsBehindBreaksNoPromise(t *testing.T) {
+func TestAFollowersAbsenceClosesNoBlockEarly(t *testing.T) {
 	c := newCluster(t)
-	behind := c.follower()
-	c.leaveBehind(behind)
-	open := c.propose()
-	c.killAfterDecision()
-	c.run(2500 * time.Millisecond)
-	behind.slow = false
-	c.run(time.Second)
-	c.expectLegsIn(open)
-}
-
-func TestLosingTheLeaderBeforeItHearsFromAPausedFollowerBreaksNoPromise(t *testing.T) {
-	c := newCluster(t)
-	paused := c.follower()
-	paused.dead = true // Its connections stay open.
-	c.leaveBehind(paused)
-	c.run(3 * time.Second)
-	open := c.propose()
-	c.killAfterDecision()
-	paused.dead = false
-	c.run(2 * time.Second)
-	paused.slow = false
-	c.run(time.Second)
-	c.expectLegsIn(open)
-}
-
-func TestAFollowerThatHasDiedClosesNoBlockEarly(t *testing.T) {
-	c := newCluster(t)
-	leader, dead := c.leader(), c.follower()
-	c.kill(dead)
-	leader.Receive(c.now, dead.name, &protocol.Disconnected{})
-	c.leaveBehind(dead)
-	c.run(3 * time.Second)
-	if margin := leader.windows.marginForCatchUp(); margin > 0 {
-		t.Errorf("blocks close %v before their seal", margin)
+	leader, absent := c.leader(), c.follower()
+	expectUsualCutoff := func(when string) {
+		c.run(3 * time.Second)
+		block := c.network.Genesis.BlockAt(0, c.now.UnixMilli()) + 2
+		c.runUntil(c.seal(block).Add(-c.network.Tuning.Cutoff - heartbeatInterval))
+		if open := leader.windows.blockWindow(0, 0).First; open != block {
+			t.Errorf("while a follower is %s, block %d is open just before the cut-off of block %d", when, open, block)
+		}
 	}
-}
-
-// A bundle that names the open block would be refused if that block closed early (G30).
-func TestTheRestartOfAFollowerClosesNoBlockEarly(t *testing.T) {
-	c := newCluster(t)
-	leader, restarted := c.leader(), c.follower()
-	c.start(restarted)
-	// Under load, the log has moved on by the time that the leader hears that the follower is trusted.
-	c.loses = func(sent envelope) bool { return sent.from == restarted.name && restarted.Replica.CaughtUp() }
-	c.run(100 * time.Millisecond)
-	c.leaveBehind(restarted)
-	c.loses = nil
-	c.run(time.Second)
-	if margin := leader.windows.marginForCatchUp(); margin > 0 {
-		t.Errorf("blocks close %v before their seal", margin)
-	}
-	c.run(5 * time.Second)
-	if leader.windows.marginForCatchUp() != catchUpCutoff {
-		t.Error("blocks close as usual, although the follower stays behind")
-	}
+	absent.dead = true // Its connections stay open.
+	c.leaveBehind(absent)
+	expectUsualCutoff("paused")
+	absent.dead = false
+	expectUsualCutoff("behind")
 }
 
 // No entry can be committed without the follower's disk (G5), and no block can wait for that for ever.

@@ -34,13 +34,12 @@ func (s *Sequencer) heartbeat() {
 	if leading {
 		s.leadership.permits.askAgain()
 	}
-	s.chains.sendReport(s.judge.newReport(), slow)
+	s.chains.failover.update(s.keeper)
+	s.chains.sendReport(s.offer.measure(), slow)
 	s.chains.ping(leading, s.openSlot)
 	if slow || s.intake != nil {
 		s.sendGatewayHeartbeats()
 	}
-	s.judge.handOverIfSignerInactive()
-	s.judge.handOverIfCutFromGateways()
 	if slow {
 		s.heartbeats.lastSlow = s.now
 		s.sessions.forget(s.now, s.host.Gateways())
@@ -63,7 +62,7 @@ func (s *Sequencer) sendGatewayHeartbeats() {
 		Epoch:           promise.Epoch(s.Replica.Term()),
 		Counter:         s.heartbeats.sent,
 		Leading:         s.Serving(),
-		Interval:        s.judge.reach.heartbeat,
+		Interval:        s.offer.reach.heartbeat,
 		Log:             s.log.Era,
 		Held:            s.eras.known.Held.Basis,
 	}

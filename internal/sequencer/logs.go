@@ -83,7 +83,7 @@ func (h *nodeHost) openLog(log Log) (*Sequencer, *raftlog.Files, error) {
 		LogID:           uint64(log.Era),
 		Founder:         log.IsFounder,
 		ElectionTimeout: h.Net.Tuning.Election,
-		Lag:             LeaderLag,
+		TolerableDelay:  TolerableDelay,
 		CheckpointEvery: checkpointEvery,
 		CheckpointBytes: checkpointBytes,
 		MemoryBytes:     int(logBytes / logMemoryDivisor),

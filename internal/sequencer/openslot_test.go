@@ -12,7 +12,7 @@ func TestASlotSaysWhenACutOffThatJumpedClosedItsBlock(t *testing.T) {
 		t.Fatalf("the block opens in the future: %+v", slot)
 	}
 	r.run(10 * time.Millisecond)
-	r.windows.followerBehindAt = r.now // Blocks now close over a slot earlier.
+	r.leadership.proposer.commitMargin = maxExtraMargin // Blocks now close a slot earlier.
 	jumpedMs := uint64(r.now.UnixMilli())
 	if got := r.openSlot(0).OpenSinceMs; got != jumpedMs {
 		t.Errorf("the block is open since %d, want %d", got, jumpedMs)

@@ -139,8 +139,8 @@ func (p *proposer) logIsStalled() bool {
 	return len(p.uncommitted) > 0 && elapsed(p.uncommitted[0].at, p.now) > maxExtraMargin
 }
 
-// disksAreVerySlow reports whether commit after commit takes over verySlowCommit.
-func (p *proposer) disksAreVerySlow() bool { return p.commitMargin > verySlowCommit }
+// disksAreVerySlow reports whether commit after commit takes over verySlowCommit, and not for its links.
+func (p *proposer) disksAreVerySlow() bool { return p.commitMargin-p.marginForLinks() > verySlowCommit }
 
 // adjustCommitMargin makes the commit margin follow the time that commits take. One stall says nothing about the next
 // commit, so one late entry never raises the margin. But if the entry that places others anew is late too, the disks
@@ -176,11 +176,13 @@ func (p *proposer) adjustCommitMargin(source proposal, late bool) {
 	}
 }
 
-// allowForLinks raises the commit margin at once to what slow links between the replicas need, which is a round trip
-// for the commit, one for the permit, and one to spare. To learn that from late entries would take several more.
-func (p *proposer) allowForLinks() {
-	needed := min(3*p.Replica.SlowRoundTrip(), maxCommitMargin)
-	p.commitMargin = max(p.commitMargin, needed)
+// allowForLinks raises the commit margin at once to what slow links need. To learn that from late entries would take
+// several more round trips.
+func (p *proposer) allowForLinks() { p.commitMargin = max(p.commitMargin, p.marginForLinks()) }
+
+// marginForLinks returns the commit margin that leaves a round trip for the commit, one for the permit, and one to spare.
+func (p *proposer) marginForLinks() time.Duration {
+	return min(max(3*p.Replica.RoundTrip()-commitAllowance, 0), maxCommitMargin)
 }
 
 // shortestPause is the time between two flushes beyond which the event loop counts as having paused. It is far

@@ -53,7 +53,7 @@ type Sequencer struct {
 	announcer   *announcer      // how far leaders have decided
 	permitGiver *permitGiver    // how far leaders may decide
 	key         *signerKey      // whether this replica may sign
-	judge       *leaderJudge    // whether another replica should lead
+	offer       *offerMeter     // what this replica could deliver as the leader
 	sessions    sessions        // the order of each gateway's frames
 	pause       loopPause
 	heartbeats  heartbeats
@@ -85,7 +85,7 @@ func New(network *config.Network, name string, log Log, seed uint64, host Host, 
 	s.announcer = &announcer{environment: env, keeper: s.keeper, resignations: map[uint64]uint64{}}
 	s.permitGiver = &permitGiver{environment: env, keeper: s.keeper}
 	s.key = &signerKey{settlement: s.settlement}
-	s.judge = newLeaderJudge(env, s.key)
+	s.offer = newOfferMeter(env)
 	s.followBookChains()
 	return s
 }
@@ -101,9 +101,6 @@ func (s *Sequencer) Flush(now time.Time) {
 		return
 	}
 	s.pause.observe(now)
-	if s.leadership != nil {
-		s.windows.watchFollowers()
-	}
 	decidedBefore := s.keeper.decided.Index
 
 	s.replicate()
@@ -161,18 +158,18 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 	}
 	switch m := message.(type) {
 	case *protocol.Submit:
-		s.judge.reach.hear(from)
+		s.offer.reach.hear(from)
 		if s.intake != nil {
 			s.intake.handleSubmit(from, m)
 		}
 	case *protocol.HeartbeatAck:
-		s.judge.reach.hearAck(from, m)
+		s.offer.reach.hearAck(from, m)
 
 	case *protocol.Pong, *protocol.LegsAck, *protocol.PullLegs, *protocol.Accounts:
 		s.receiveFromChain(from, message)
 	case *protocol.ChainStatusReport:
 		s.chains.handleReport(from, m)
-		s.judge.handleReport(from, m)
+		s.offer.handleReport(from, m)
 
 	case *protocol.WantHighestSequence:
 		s.witnesses.testify(from)

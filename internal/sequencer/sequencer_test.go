@@ -73,6 +73,7 @@ func newRig(t *testing.T) *rig {
 		Members:         []string{"leader"},
 		Self:            "leader",
 		ElectionTimeout: network.Tuning.Election,
+		TolerableDelay:  TolerableDelay,
 		CheckpointEvery: time.Hour,
 		CheckpointBytes: 1 << 40,
 		Log:             quiet,

@@ -26,26 +26,13 @@ func (key *signerKey) isInactive() bool {
 	return key.address != nil && key.settlement.status != nil && !slices.Contains(key.settlement.status.Signers, *key.address)
 }
 
-// handOverIfSignerInactive makes a leader without an active key hand over to a replica that can take over. A
-// replica can take over only if its own key is active.
-func (j *leaderJudge) handOverIfSignerInactive() {
-	if !j.Replica.Leading() || !j.key.isInactive() || j.now.Sub(j.lastHandOver) < handOverInterval {
-		return
-	}
-	j.warn("not serving: this key is not an active signer; register it with keelhaul collateral add-signer, or replace it",
-		"signer", *j.key.address)
-	everyPeer := make([]int, len(j.peers))
-	for peer := range everyPeer {
-		everyPeer[peer] = peer
-	}
-	j.handOverToOneOf(everyPeer, "this key is not an active signer")
-}
-
 // proposeStatusWithoutKey lets a leader without an active key put each new settlement status in the log, and lets the
 // book close the final legs. An operator who has retired every key has no leader that serves. But settlement holds a
 // withdrawal until a book has seen the announcement, and a chain that has lost its disk needs the book's final accounts.
 // The entry has no requests, so it makes no promise.
 func (s *Sequencer) proposeStatusWithoutKey() {
+	s.warn("not serving: this key is not an active signer; register it with keelhaul collateral add-signer, or replace it",
+		"signer", *s.key.address)
 	hasWork := s.settlement.status.Height > s.keeper.book.Height || s.keeper.book.Busy()
 	if !hasWork || s.keeper.undecided() > 0 || !s.leadership.proposer.mayPropose() {
 		return

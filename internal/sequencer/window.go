@@ -12,13 +12,6 @@ const (
 	// maxExtraMargin bounds the time by which a block's cut-off is moved earlier, for the chain's backlog and the
 	// commit margin together. A chain that would need more gets no promises.
 	maxExtraMargin = 2 * time.Second
-	// catchUpCutoff is the least time from a block's cut-off to its seal while a follower is catching up. If the leader
-	// were lost, its successor could deliver the last legs only once that follower had the log. G17 allows 3 s for
-	// that.
-	catchUpCutoff = 3 * time.Second
-	// catchUpEasing is how many times as long as catchUpCutoff the return to the usual cut-off takes. A sudden return
-	// would keep one block open for more than two slots, and overfill it.
-	catchUpEasing = 8
 )
 
 // A windowChooser chooses the blocks that new requests may get.
@@ -30,11 +23,8 @@ type windowChooser struct {
 
 	// bookIsComplete is set while the book has decided every promise that was ever sent, as a serving leader's has.
 	bookIsComplete bool
-	// followerBehindAt is when this replica, as the leader, last saw that a successor would have to wait for a
-	// follower.
-	followerBehindAt time.Time
-	gasPricePeaks    []recentPeak // of each chain's suggested gas price
-	lastClosed       []closing    // by chain
+	gasPricePeaks  []recentPeak // of each chain's suggested gas price
+	lastClosed     []closing    // by chain
 	// firstProposed has, by chain, the furthest first open block that an undecided entry of this replica may bring.
 	firstProposed []promise.BlockNumber
 }
@@ -47,13 +37,6 @@ func (w *windowChooser) addChain() {
 }
 
 func (w *windowChooser) setBookIsComplete(isComplete bool) { w.bookIsComplete = isComplete }
-
-// watchFollowers is called in each Flush of a leader.
-func (w *windowChooser) watchFollowers() {
-	if w.Replica.SuccessorWouldWait() {
-		w.followerBehindAt = w.now
-	}
-}
 
 // blockWindow returns which of a chain's blocks may be promised by an entry whose commit takes commitMargin longer than
 // usual. The window is closed, and its First is 0, if the chain may get no promises now.
@@ -126,7 +109,7 @@ func (w *windowChooser) closedUntilMs(status *protocol.ChainStatus, backlog, com
 	chainMs := int64(status.ArrivalMs - status.DelayMs)
 	arrivalMs := max(int64(status.ArrivalMs), chainMs+backlog.Milliseconds())
 	margin := commitMargin + w.network.Tuning.Cutoff
-	return max(arrivalMs+margin.Milliseconds(), chainMs+w.marginForCatchUp().Milliseconds())
+	return arrivalMs + margin.Milliseconds()
 }
 
 // windowWithoutStatus returns the closed window of a chain from which no replica has heard since its start. Once the
@@ -181,14 +164,6 @@ func (w *windowChooser) heldLegs(
 		}
 	}
 	return after, held
-}
-
-// marginForCatchUp returns the least time from a cut-off to its seal, on account of a follower that is or was behind.
-func (w *windowChooser) marginForCatchUp() time.Duration {
-	if w.followerBehindAt.IsZero() {
-		return 0
-	}
-	return catchUpCutoff - w.now.Sub(w.followerBehindAt)/catchUpEasing
 }
 
 // backlogTime returns how long a chain may need for the legs that the chain has not acknowledged.

@@ -46,6 +46,9 @@ type Ping struct {
 	Behind bool `pb:"8"`
 	// Closed is a block up to which no leg will follow CommitCursor, or 0.
 	Closed promise.BlockNumber `pb:"40"`
+	// FailingOver says that the sender holds entries that a lost leader may have decided. Their legs can come only once a
+	// successor has decided them again, so the chain holds back its seals for a while.
+	FailingOver bool `pb:"30"`
 }
 
 // Pong answers a Ping, and all earlier Pings of the same sequencer.
@@ -111,12 +114,14 @@ func (l *Legs) End() Cursor {
 type ChainStatusReport struct {
 	Next   promise.Sequence `pb:"1"` // the sequence number that the sender's book has reached
 	Chains []ChainStatus    `pb:"2"`
-	// Gateways names the gateways that answer the sender's heartbeats quickly.
-	Gateways []string `pb:"3"`
-	// HasUsefulGateway is set if some gateway answers them soon enough for its requests to be served.
-	HasUsefulGateway bool `pb:"4"`
-	// StolenPercent is how much of the processor time that the sender's machine wanted was withheld by its host.
+	// Gateways names the gateways whose requests the sender could answer, and HasUsefulGateway says that there is one.
+	// Only a leader of release 1 reads them.
+	Gateways         []string `pb:"3"`
+	HasUsefulGateway bool     `pb:"4"`
+	// StolenPercent is the processor time that the sender's host withheld. Only release 1 sends and reads it.
 	StolenPercent uint64 `pb:"5"`
+	// UsedMillicores is the processor time that the sender uses, in thousandths of a core.
+	UsedMillicores uint64 `pb:"30"`
 }
 
 // A ChainStatus is what one sequencer knows of one chain. Held, Sealed and Sequence are as in Pong.

@@ -27,9 +27,17 @@ type Raft struct {
 	Installed    uint64 `pb:"14"` // the index of the last checkpoint that the sender got from a peer
 	Watermark    uint64 `pb:"15"` // see raftlog.Replica.Watermark
 
-	// Beat counts the sender's heartbeat intervals. Echo is the last Beat that the sender got from ToIncarnation.
-	Beat uint64 `pb:"16"`
-	Echo uint64 `pb:"17"`
+	// Beat is the sender's time, in a unit that only the sender knows. Echo is the last Beat that the sender got from
+	// ToIncarnation, and HeldUs is how many microseconds ago that was.
+	Beat   uint64 `pb:"16"`
+	Echo   uint64 `pb:"17"`
+	HeldUs uint64 `pb:"30"`
+
+	// Gateways and DelayUs, with CanLead, are what the sender could deliver as the leader. Outbids says that it finds
+	// this to be more than the receiver could. Release 1 sends none of them, and reads ToMajority instead.
+	Gateways uint64 `pb:"31"`
+	DelayUs  uint64 `pb:"32"`
+	Outbids  bool   `pb:"33"`
 
 	// ListDigest stands for the voters in the sender's list, and is 0 if that list has never changed. NonVoter says that
 	// the sender is not among them.

@@ -310,6 +310,27 @@ func TestDeparture6AFollowerThatIsNeverTickedVotesOnceItForgetsItsLeader(t *test
 	c.wantState(2, raft.StateLeader, 2)
 }
 
+func TestDeparture6ALeaderThatIsNeverTickedTakesTheMessagesOfItsTimers(t *testing.T) {
+	c, leader := newLedCluster(t)
+	step := func(kind pb.MessageType) {
+		c.must(leader.Step(&pb.Message{Type: &kind, From: new(raft.LocalAppendThread)}))
+	}
+	c.nodes[2].partitioned = true
+	step(pb.MsgBeat)
+	c.settle()
+	if sent := len(c.takeLost(pb.MsgHeartbeat)); sent != 1 {
+		t.Fatalf("a follower was sent %d heartbeats", sent)
+	}
+
+	leader.TransferLeader(2)
+	leader.TransferLeader(1)
+	c.must(leader.Propose([]byte("Raft takes no proposal during a transfer.")))
+
+	step(pb.MsgCheckQuorum)
+	step(pb.MsgCheckQuorum)
+	c.wantState(1, raft.StateFollower, 1)
+}
+
 func TestDeparture7AVoteCountsOnceAndMayComeLate(t *testing.T) {
 	c := newBareCluster(t)
 	candidate := c.nodes[1]

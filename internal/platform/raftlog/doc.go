@@ -23,7 +23,9 @@
 //   - persist.go queues writes, and holds back votes and acknowledgements until those writes are durable.
 //   - store.go is the part of the log that is in memory, which is all that raft sees.
 //   - trust.go decides when a restarted replica may count toward a quorum again.
-//   - election.go has the timers, heartbeats and transfers of leadership.
+//   - links.go measures round trips and jitter, and election.go has the heartbeats and the timers that follow them.
+//   - judge.go has the rule by which a leader makes way, handover.go transfers the leadership, and readiness.go says
+//     whether a replica could take it.
 //   - catchup.go sends a lagging follower the entries that the leader has only on disk.
 //   - checkpoint.go schedules the replica's checkpoints, and fetches a peer's when entries are not enough.
 //   - files.go stores the log, the hard state and the checkpoints in a directory.
@@ -55,8 +57,10 @@
 //     (checkpoint.go). This relies on the leader accepting the acknowledgement of any index.
 //  5. AdvanceTerm raises the term with a MsgAppResp that the replica sends itself (trust.go). This relies on
 //     raft taking the higher term of any such message.
-//  6. Only leaders call Tick. Followers keep their own timer, and call ForgetLeader and Campaign (election.go). This
-//     relies on a follower that is never ticked granting a pre-vote exactly when it has forgotten its leader.
+//  6. Nobody calls Tick. Followers keep their own timer, and call ForgetLeader and Campaign. A leader gives raft the
+//     MsgBeat and MsgCheckQuorum that its timers would have made, and ends a transfer by one to itself (election.go).
+//     This relies on a follower granting a pre-vote exactly when it has forgotten its leader, on raft taking those
+//     messages from a local thread, and on two checks in a row ending a term.
 //  7. The votes of suspect replicas are held back, and given to raft together with all the other votes (trust.go). This
 //     relies on raft ignoring a vote that it has counted already, and on a candidate's own vote being a message like
 //     the others.

@@ -1,7 +1,6 @@
 package raftlog
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 // storedBytes is the size of each old entry.
@@ -329,113 +327,4 @@ func TestAPatientHandOverWaitsForASlowDiskButNotForEver(t *testing.T) {
 	if waited := e.now.Sub(began); waited < handOverPatience || waited >= 3*time.Second {
 		t.Fatalf("the leader waited for %v", waited)
 	}
-}
-
-func TestALeaderWithALongTimeoutStepsDownOnceItsCommitsTakeOverASecond(t *testing.T) {
-	const ms = time.Millisecond
-	for _, c := range []struct {
-		own, ofFollowers time.Duration // the round trips to a majority
-		leads            bool
-	}{
-		{1000 * ms, 0, true},
-		{1200 * ms, 500 * ms, false},
-		{1200 * ms, 1000 * ms, true},
-		{2000 * ms, 1000 * ms, false},
-		{3000 * ms, 1000 * ms, false},
-	} {
-		e := elect(t, 10)
-		e.lag(time.Second, 0, 0)
-		e.lag(e.Lag.Patience+time.Second, c.own, c.ofFollowers)
-		if leads := e.Leader() == e.Self; leads != c.leads {
-			t.Errorf("with round trips of %v against %v, the replica leads: %t", c.own, c.ofFollowers, leads)
-		}
-	}
-}
-
-// lag lets the given time pass with these round trips to a majority: the leader's own, and that which its followers
-// report.
-func (e *testLeader) lag(duration, own, ofFollowers time.Duration) {
-	inHeartbeats := func(d time.Duration) uint64 { return uint64(d * heartbeatsPerElection / e.ElectionTimeout) }
-	for began := e.now; e.now.Sub(began) < duration; e.tick() {
-		for follower := uint64(2); follower <= 3; follower++ {
-			e.deliver(follower, 9, &pb.Message{Type: pb.MsgHeartbeatResp.Enum()})
-			p := e.peer(follower)
-			p.roundTrip, p.canLead, p.toMajority = inHeartbeats(own), true, inHeartbeats(ofFollowers)
-		}
-	}
-}
-
-// lagBriefly lets a leader with the sequencers' patience lag again and again, each time for half of that patience. In
-// between, its round trip is half as long. The followers' is a quarter, or follows the leader's a moment later.
-func lagBriefly(t *testing.T, followersLagToo bool) (isLeader bool) {
-	e := elect(t, 10)
-	e.Lag.Patience = 400 * time.Millisecond
-	slow, brief := e.Lag.RoundTrip+100*time.Millisecond, e.Lag.Patience/2
-	e.lag(time.Second, 0, 0)
-	for range 5 {
-		e.lag(brief, slow, slow/4)
-		if followersLagToo {
-			e.lag(2*brief, slow, slow)
-		}
-		e.lag(brief, slow/2, slow/4)
-	}
-	return e.Leader() == e.Self
-}
-
-func TestALeaderWhoseLagComesAndGoesMakesWay(t *testing.T) {
-	knownbug.Expect(t, 448, func() error {
-		if lagBriefly(t, false) {
-			return errors.New("the leader has stayed although its lag has kept coming back")
-		}
-		return nil
-	})
-}
-
-func TestALeaderStaysWhenTheDelayOnAllLinksComesAndGoes(t *testing.T) {
-	if !lagBriefly(t, true) {
-		t.Error("the leader has stepped down")
-	}
-}
-
-func TestALeaderWithALongTimeoutOutwaitsStaleReportsWhenAllLinksBecomeSlowAtOnce(t *testing.T) {
-	staysWith := func(delay, staleReport time.Duration) bool {
-		e := elect(t, 10)
-		e.lag(time.Second, 0, 0)
-		// At first the followers report what they measured when only one direction was late, or none.
-		e.lag(delay, delay, 0)
-		e.lag(400*time.Millisecond, 2*delay, 0) // Two followers hear from each other only this often.
-		e.lag(delay, 2*delay, staleReport)
-		e.lag(6*time.Second, 2*delay, 2*delay)
-		return e.Leader() == e.Self
-	}
-	const ms = time.Millisecond
-	for delay := 700 * ms; delay < 2500*ms; delay += 200 * ms {
-		if !staysWith(delay, delay+100*ms) || (delay < 1500*ms && !staysWith(delay, delay)) {
-			t.Errorf("with a delay of %v on all links, the leader has stepped down", delay)
-		}
-	}
-	knownbug.Expect(t, 403, func() error {
-		if !staysWith(1500*ms, 1500*ms) {
-			return errors.New("reports of exactly half of the leader's round trip outlast its patience")
-		}
-		return nil
-	})
-}
-
-// After one delay the followers' statuses come again, but the first answer to a heartbeat takes two.
-func TestALeaderWithALongTimeoutStaysUntilItsHeartbeatsAreAnsweredOverVerySlowLinks(t *testing.T) {
-	const delay = 1800 * time.Millisecond
-	e := elect(t, 10)
-	e.lag(time.Second, 0, 0)
-	for began := e.now; e.now.Sub(began) < 2*delay; e.tick() {
-		for follower := uint64(2); follower <= 3 && e.now.Sub(began) > delay; follower++ {
-			e.Receive(e.now, e.Members[follower-1], &protocol.Raft{Incarnation: follower})
-		}
-	}
-	knownbug.Expect(t, 403, func() error {
-		if e.Leader() != e.Self {
-			return errors.New("the leader has stepped down")
-		}
-		return nil
-	})
 }

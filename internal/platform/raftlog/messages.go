@@ -27,7 +27,6 @@ func (r *Replica) Receive(now time.Time, from string, message any) {
 	r.now = now
 	switch message := message.(type) {
 	case *protocol.Disconnected:
-		r.peer(id).disconnected = true
 		r.peer(id).canLead = false
 		r.peer(id).voting = false
 		r.peer(id).silence = electionsUntilLost * r.ElectionTimeout
@@ -122,6 +121,9 @@ func (r *Replica) step(m *pb.Message, suspect bool) {
 	if m.GetType() == pb.MsgApp && r.Backlogged() {
 		return // The leader sends the entries again.
 	}
+	if r.yields(m, suspect) {
+		return
+	}
 	for _, m := range r.filterMessage(m, suspect) {
 		if m.GetType() == pb.MsgSnap && r.needsCheckpoint(m) {
 			r.handleMsgSnap(m)
@@ -159,7 +161,7 @@ func (r *Replica) address(m *pb.Message) addressed {
 
 // send sends a raft message to a peer, unless the trust rules forbid it or the message can be left out.
 func (r *Replica) send(m addressed) {
-	mayReplicate := r.mayReplicate(r.peer(m.GetTo()), m.GetTerm())
+	mayReplicate := r.mayReplicate(r.peer(m.GetTo()), m.GetTerm()) && !r.isCutOff
 	if m.GetType() == pb.MsgSnap {
 		// A follower that has yet to write what it has been sent needs nothing more for now.
 		p := r.peer(m.GetTo())
@@ -180,7 +182,7 @@ func (r *Replica) send(m addressed) {
 	}
 	if m.GetType() == pb.MsgApp {
 		p := r.peer(m.GetTo())
-		halfHeartbeat := r.ElectionTimeout / heartbeatsPerElection / 2
+		halfHeartbeat := r.heartbeatInterval() / 2
 		if len(m.Entries) > 0 {
 			p.entriesSentAt = r.now
 		} else if r.now.Sub(p.entriesSentAt) < halfHeartbeat {
@@ -205,15 +207,14 @@ func (r *Replica) send(m addressed) {
 func (r *Replica) sendEnvelope(to, toIncarnation uint64, message []byte, entries ...protocol.Entry) {
 	s := r.raft.BasicStatus()
 	durable := r.store.entryID(r.durableIndex())
-	r.host.Send(r.Members[to-1], &protocol.Raft{
+	r.host.Send(r.Members[to-1], r.addMeasurements(r.peer(to), &protocol.Raft{
 		LogID:       r.LogID,
 		Incarnation: r.incarnation, ToIncarnation: toIncarnation, Suspect: !r.trusted,
-		CanLead: r.canLead(), Leading: s.RaftState == raft.StateLeader,
-		Voting: r.unsyncedVotes > 0, Unheard: r.isLost(r.peer(to).silence),
-		ToMajority: r.reportedRoundTrip(), Beat: uint64(r.heartbeats), Echo: r.peer(to).beat,
-		Term: s.GetTerm(), Commit: s.GetCommit(),
+		CanLead: r.canLead(), Leading: s.RaftState == raft.StateLeader && !r.isCutOff,
+		Voting: r.unsyncedVotes > 0,
+		Term:   s.GetTerm(), Commit: s.GetCommit(),
 		DurableIndex: durable.Index, DurableTerm: durable.Term, Installed: r.installed, Watermark: r.watermark,
 		ListDigest: r.digest, NonVoter: !r.isVoter(r.id),
 		Message: message, Entries: entries,
-	})
+	}))
 }

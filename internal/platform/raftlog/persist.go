@@ -122,16 +122,12 @@ func (r *Replica) durableIndex() uint64 {
 // respond delivers votes and acknowledgements whose writes are durable, including those addressed to this replica.
 func (r *Replica) respond(responses []addressed) {
 	for _, response := range responses {
-		if response.GetType() == pb.MsgVoteResp && !response.GetReject() {
-			r.votedAt = r.heartbeats
-			r.campaignAt = max(r.campaignAt, r.silence+2*r.moderateRoundTrip()) // Even its own election needs that long.
+		if isVote(response.Message) && !response.GetReject() {
+			r.noteGrantedVote(response.GetTo())
 		}
 		if response.GetTo() == r.id {
 			r.step(response.Message, !r.trusted)
 			continue
-		}
-		if isVote(response.Message) && !response.GetReject() {
-			r.postponeCampaign()
 		}
 		r.send(response)
 	}

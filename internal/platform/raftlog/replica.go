@@ -65,9 +65,12 @@ type Config struct {
 	// Founder makes the replica trusted from its start. It may be set only in a process that has run since before the
 	// log existed, and so cannot have forgotten any of it.
 	Founder bool
-	// ElectionTimeout is how long a follower goes without a message from the leader before it campaigns.
+	// ElectionTimeout is the least time that a follower goes without a message from the leader before it campaigns.
 	ElectionTimeout time.Duration
-	// Lag says when a leader with slow links makes way for another.
+	// TolerableDelay is how much a leader's links, disk and processors may add to a commit before it makes way for a
+	// replica that would do much better. See judge.go.
+	TolerableDelay time.Duration
+	// Lag stands in for a TolerableDelay of 0.
 	Lag LagLimit
 
 	// CheckpointEvery and CheckpointBytes say when a checkpoint is due: when the last one is CheckpointEvery old, or
@@ -135,6 +138,8 @@ func New(now time.Time, c Config, stored Stored, host Host, machine StateMachine
 	// The incarnation is made odd so that it is never 0, which stands for an unknown incarnation.
 	r.incarnation = r.random.Uint64() | 1
 	r.lastTick = now
+	r.reach.Gateways = 1
+	r.TolerableDelay = cmp.Or(c.TolerableDelay, c.Lag.RoundTrip)
 	r.capturedAt = now
 
 	var continues bool
@@ -161,17 +166,18 @@ func New(now time.Time, c Config, stored Stored, host Host, machine StateMachine
 func raftConfig(id uint64, storage raft.Storage) *raft.Config {
 	return &raft.Config{
 		ID: id, Storage: storage,
-		HeartbeatTick: 1, ElectionTick: quorumCheckTicks, CheckQuorum: true, PreVote: true,
+		HeartbeatTick: 1, ElectionTick: heartbeatsPerElection, CheckQuorum: true, PreVote: true,
 		AsyncStorageWrites: true, DisableProposalForwarding: true,
 		MaxSizePerMsg: messageBytes, MaxInflightMsgs: 256, MaxInflightBytes: inflightBytes,
 	}
 }
 
 // Leading reports whether this replica is a trusted leader that has applied everything that earlier leaders committed,
-// and is not transferring leadership. The result may be out of date: only a commit proves that the replica still leads.
+// hears a majority, and is not transferring leadership. The result may be out of date: only a commit proves that the
+// replica still leads.
 func (r *Replica) Leading() bool {
 	s := r.raft.BasicStatus()
-	staysLeader := s.RaftState == raft.StateLeader && s.LeadTransferee == raft.None
+	staysLeader := s.RaftState == raft.StateLeader && s.LeadTransferee == raft.None && !r.isCutOff
 	appliedEarlierTerms := r.applied.Term == s.GetTerm()
 	return staysLeader && appliedEarlierTerms && r.trusted
 }

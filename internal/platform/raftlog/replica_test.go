@@ -36,7 +36,7 @@ func testConfig(self string, members []string, checkpointBytes int64) Config {
 		Members:         members,
 		Self:            self,
 		ElectionTimeout: time.Second,
-		Lag:             LagLimit{RoundTrip: time.Second, Patience: 3 * time.Second}, // as in settlement
+		TolerableDelay:  time.Second, // as in settlement
 		CheckpointBytes: checkpointBytes,
 		Log:             slog.New(slog.DiscardHandler),
 	}

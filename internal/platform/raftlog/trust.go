@@ -67,15 +67,9 @@ type peer struct {
 	listDigest     uint64 // listDigest is the digest of the peer's list of voters.
 	votesByOwnList bool   // votesByOwnList says that the peer is among them.
 
-	silence      time.Duration // silence is the time since the peer's latest envelope, counted as timers.silence is.
-	disconnected bool          // disconnected says that the peer's connection has closed since its latest envelope.
-
-	beat       uint64 // beat is the Beat of the peer's latest envelope.
-	roundTrip  uint64 // roundTrip is the age of that envelope's Echo on arrival, in heartbeat intervals.
-	toMajority uint64 // toMajority is the peer's own reportedRoundTrip.
-
-	// restartEnds is the time until which the peer counts as restarting, unless it keeps up with the log before then.
-	restartEnds time.Time
+	silence time.Duration // silence is the time since the peer's latest envelope, by Replica.clock.
+	link
+	bid
 
 	// These fields are used while this replica leads.
 	catchUp       *catchUp  // catchUp is nil unless the peer is being sent entries from the disk.
@@ -220,20 +214,11 @@ func (r *Replica) updatePeer(id uint64, envelope *protocol.Raft) {
 	p.listDigest, p.votesByOwnList = envelope.ListDigest, !envelope.NonVoter
 	p.voting = envelope.Voting
 	p.silence = 0
-	p.disconnected = false
-	p.beat, p.toMajority = envelope.Beat, envelope.ToMajority
-	if envelope.ToIncarnation == r.incarnation {
-		p.roundTrip = uint64(r.heartbeats) - envelope.Echo
-	}
+	r.takeMeasurements(p, envelope)
 	p.term = envelope.Term
 	p.commit = envelope.Commit
 	p.durable = EntryID{Index: envelope.DurableIndex, Term: envelope.DurableTerm}
 	p.installed = max(p.installed, envelope.Installed)
-	if p.suspect {
-		p.restartEnds = r.now.Add(restartAllowance)
-	} else if r.isNear(p) {
-		p.restartEnds = time.Time{}
-	}
 	r.RaiseWatermark(envelope.Watermark)
 }
 

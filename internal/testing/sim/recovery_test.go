@@ -311,16 +311,13 @@ func TestAnElectionWaitsForAVoteOverASlowLink(t *testing.T) {
 	failOverWithALateFollower(t, 2)
 }
 
-// The two followers split the first vote.
+// The two followers campaign within the delay of their link.
 func TestAFailoverOverASlowLinkTakesAtMostThreeSeconds(t *testing.T) {
 	t.Parallel()
 	gap := failOverWithALateFollower(t, 1)
-	knownbug.Expect(t, 389, func() error {
-		if gap > 3000 {
-			return errors.New("the failover left no receipt for " + gap.duration().String())
-		}
-		return nil
-	})
+	if gap > 3000 {
+		t.Errorf("the failover left no receipt for %v", gap.duration())
+	}
 }
 
 // delaySequencers gives all links between the sequencers that delay.
@@ -370,18 +367,15 @@ func TestANewLeaderOverSlowLinksDoesNotPlaceItsFirstRequestsAnew(t *testing.T) {
 	}
 }
 
-// The leader cannot tell the sudden silence from a cut, so an election follows, over those links.
+// The leader cannot tell the sudden silence from a cut, so it releases its followers for a moment.
 func TestASuddenDelayOnAllLinksHoldsRequestsUpForAtMostThreeSeconds(t *testing.T) {
 	t.Parallel()
 	s := newStory(t)
 	s.delaySequencers(320)
 	gap := s.timeUntilPromise(s.now)
-	knownbug.Expect(t, 427, func() error {
-		if gap > 3000 {
-			return errors.New("there was no receipt for " + gap.duration().String())
-		}
-		return nil
-	})
+	if gap > 3000 {
+		t.Errorf("there was no receipt for %v", gap.duration())
+	}
 }
 
 func TestSequencersStartAlthoughOneDiskIsSlow(t *testing.T) {
@@ -558,28 +552,25 @@ func TestALeaderWithALongTimeoutStaysWhenAllLinksBecomeSlowerStill(t *testing.T)
 // The followers restart first, so that their heartbeat intervals are out of step with the leader's.
 func TestALeaderWithAVeryLongTimeoutStaysWhenAllLinksBecomeSlow(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, 451, func() error {
-		for offset := millis(0); offset < 200; offset += 30 {
-			for wait := millis(0); wait < 200; wait += 40 {
-				s := story{newTranscript(0), t}
-				s.Tuning.Election = 2 * time.Second
-				s.expect("start", "ok")
-				for _, follower := range s.sequencers[1:] {
-					s.runFor(offset)
-					follower.kill(true)
-					follower.revive()
-					s.runFor(1200)
-				}
-				s.runFor(wait)
-				term := s.sequencers[0].log.Term()
-				s.delaySequencers(520)
-				if s.runFor(3000); s.sequencers[0].log.Term() != term || s.leader(config.Sequencer) == nil {
-					return errors.New("the delay has caused an election")
-				}
+	for offset := millis(0); offset < 200; offset += 30 {
+		for wait := millis(0); wait < 200; wait += 40 {
+			s := story{newTranscript(0), t}
+			s.Tuning.Election = 2 * time.Second
+			s.expect("start", "ok")
+			for _, follower := range s.sequencers[1:] {
+				s.runFor(offset)
+				follower.kill(true)
+				follower.revive()
+				s.runFor(1200)
+			}
+			s.runFor(wait)
+			term := s.sequencers[0].log.Term()
+			s.delaySequencers(520)
+			if s.runFor(3000); s.sequencers[0].log.Term() != term || s.leader(config.Sequencer) == nil {
+				t.Fatal("the delay has caused an election")
 			}
 		}
-		return nil
-	})
+	}
 }
 
 func TestALeaderThatLagsMakesWayAlthoughTheLinkBetweenItsFollowersStalls(t *testing.T) {

@@ -81,7 +81,7 @@ func (d *logDisk) next() uint64 { return d.first + uint64(len(d.entries)) }
 
 // open restores machine from the disk, and starts the raftlog.Replica. Its random limits are small, so that
 // checkpoints, pruning and reads from the disk are common.
-func (r *replica) open(election time.Duration, lag raftlog.LagLimit, machine raftlog.StateMachine) {
+func (r *replica) open(election, tolerableDelay time.Duration, machine raftlog.StateMachine) {
 	r.wiring = wiring{r, observedMachine{machine, r}, func(count int) { r.log.Synced(r.clock(), count) }}
 	if r.plantBug != nil {
 		r.plantBug(r)
@@ -97,7 +97,7 @@ func (r *replica) open(election time.Duration, lag raftlog.LagLimit, machine raf
 		LogID:           uint64(d.log.Era),
 		Founder:         d.log.IsFounder,
 		ElectionTimeout: election,
-		Lag:             lag,
+		TolerableDelay:  tolerableDelay,
 		Seed:            r.random.Uint64(),
 		Log:             r.logger.With("node", r.Name),
 		CheckpointEvery: time.Second,

@@ -35,7 +35,7 @@ func newSequencerNode(n *node) *sequencerNode {
 func (s *sequencerNode) startCore() shell.Actor {
 	s.core = sequencer.New(s.Network, s.Name, s.disk.log, s.random.Uint64(), s, s.logger.With("node", s.Name))
 	s.core.SignAs(crypto.PubkeyToAddress(s.signer.Key.PublicKey))
-	s.open(s.Tuning.Election, sequencer.LeaderLag, s)
+	s.open(s.Tuning.Election, sequencer.TolerableDelay, s)
 	s.core.Replica = s.log
 	return s.core
 }

@@ -1,0 +1,82 @@
+package raftlog
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// handOverPatience is how long HandOverPatiently waits for the successor's disk: a write in progress, and one more.
+// Requests wait for that and two election timeouts more, which must stay below the 3 s of a failover.
+const handOverPatience = 2300 * time.Millisecond
+
+// HandOver starts to transfer leadership to the named replica or, if the name is empty, to the ready replica with the
+// longest log. It is given up unless the successor has written the whole log within two election timeouts.
+func (r *Replica) HandOver(to string) error { return r.handOver(to, 0) }
+
+// HandOverPatiently is HandOver for the operator. It waits longer, although nothing is proposed meanwhile.
+func (r *Replica) HandOverPatiently(to string) error { return r.handOver(to, handOverPatience) }
+
+func (r *Replica) handOver(to string, extraTime time.Duration) error {
+	if r.raft.BasicStatus().RaftState != raft.StateLeader {
+		return errors.New("this replica does not lead")
+	}
+	if to != "" && !slices.Contains(r.Voters(), to) {
+		return fmt.Errorf("there is no replica %q; use one of %v", to, r.Voters())
+	}
+	var best, match uint64
+	for i, name := range r.Members {
+		id := uint64(i + 1)
+		progress := r.progressOf(id)
+		isReady := r.couldSucceed(id) && progress.State == tracker.StateReplicate
+		if isReady && (to == "" || to == name) && progress.Match > match {
+			best, match = id, progress.Match
+		}
+	}
+	if best == raft.None {
+		return errors.New("no such replica is ready to lead; wait until its /readyz answers 200")
+	}
+	r.startHandOver(best, extraTime)
+	return nil
+}
+
+// couldSucceed reports whether a peer could take over from this leader at once.
+func (r *Replica) couldSucceed(id uint64) bool {
+	p := r.peer(id)
+	isReady := id != r.id && r.isVoter(id) && p.canLead && !r.isLost(p.silence)
+	return isReady && r.progressOf(id).Match+maxLagEntries >= r.store.last()
+}
+
+// startHandOver makes raft transfer the leadership. To repeat it for the same successor does not prolong it.
+func (r *Replica) startHandOver(to uint64, extraTime time.Duration) {
+	if r.raft.BasicStatus().LeadTransferee != to || extraTime > 0 {
+		r.handOverEnds = r.clock() + r.handOverTime() + extraTime
+		r.raft.TransferLeader(to)
+	}
+}
+
+// handOverTime returns how long a hand-over may take.
+func (r *Replica) handOverTime() time.Duration { return 2 * (r.ElectionTimeout + r.roundTrip) }
+
+// PrepareToStop prepares a replica for a graceful shutdown, and is meant to be called until it returns true. A leader
+// tries to hand over in each call. PrepareToStop returns true once the replica can stop without costing the others an
+// election timeout, or if no other replica can take over.
+func (r *Replica) PrepareToStop() bool {
+	r.stopping = true
+	r.handOverEnds = min(r.handOverEnds, r.clock()+r.handOverTime()) // Another successor may be ready.
+	s := r.raft.BasicStatus()
+	if s.RaftState == raft.StateLeader {
+		if s.LeadTransferee != raft.None {
+			return false
+		}
+		noSuccessor := r.HandOver("") != nil
+		return noSuccessor
+	}
+	// A replica that has just handed over stays until it knows the new leader, because the successor may need its vote.
+	// It waits for at most one election timeout. Any other follower may stop at once.
+	return s.Lead != raft.None || r.lastLeader != r.id || r.silence > r.ElectionTimeout
+}

@@ -1,0 +1,208 @@
+package raftlog
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+)
+
+// A replica measures its links with the envelopes that it sends anyway. Each carries the sender's clock, and echoes the
+// receiver's. That clock stands still while the replica does not run, because a replica's own pause is no evidence
+// against a peer.
+
+const (
+	// heartbeatsPerElection is the number of heartbeat intervals in Config.ElectionTimeout. An interval ends only at a
+	// tick, and so lasts a little longer: with the default timeout, 15 ms instead of 12.
+	heartbeatsPerElection = 10
+	// electionsUntilLost is the number of election timeouts after which a silent replica counts as out of reach.
+	electionsUntilLost = 4
+	// longSilence is the least silence of a peer that the operator is told of.
+	longSilence = 2 * time.Second
+	// never stands for the time in which too few replicas would answer.
+	never = time.Hour
+)
+
+// A link is what a replica has measured of its connections with one incarnation of a peer. Its times are readings of
+// Replica.clock.
+type link struct {
+	beat      uint64        // beat is the Beat of the peer's latest envelope.
+	heardAt   time.Duration // heardAt is when that envelope arrived.
+	sentAt    time.Duration // sentAt is when the peer was last sent an envelope.
+	answered  time.Duration // answered is when the newest envelope left that the peer is known to have received.
+	roundTrip time.Duration // roundTrip is the last one that was measured.
+	isDeaf    bool          // isDeaf says that the peer has long had no envelope from this replica.
+}
+
+// linkTimes sums up the links of a replica.
+type linkTimes struct {
+	lastTick time.Time     // lastTick is when Tick last ran.
+	ran      time.Duration // ran is the clock as of lastTick.
+	// roundTrip is described at RoundTrip.
+	roundTrip time.Duration
+	// jitter is described at Jitter.
+	jitter time.Duration
+	// lastSilence is for how long, as of lastTick, the replica had not heard from those whom it needs.
+	lastSilence time.Duration
+}
+
+// heartbeatInterval returns how often a leader sends heartbeats.
+func (r *Replica) heartbeatInterval() time.Duration {
+	return min(r.ElectionTimeout/heartbeatsPerElection, r.statusInterval())
+}
+
+// statusInterval returns the longest time between two envelopes to a peer.
+func (r *Replica) statusInterval() time.Duration { return r.TolerableDelay / heartbeatsPerElection }
+
+// clock returns for how long the replica has run. The time since a tick counts as at most one heartbeat interval.
+func (r *Replica) clock() time.Duration {
+	return r.ran + min(max(r.now.Sub(r.lastTick), 0), r.heartbeatInterval())
+}
+
+// advanceClock begins a tick, and returns the time that the replica has run since the last.
+func (r *Replica) advanceClock(leads bool) (passed time.Duration) {
+	passed = r.clock() - r.ran
+	pause := r.now.Sub(r.lastTick)
+	r.ran, r.lastTick = r.ran+passed, r.now
+	r.silence += passed
+	for i := range r.peers {
+		r.peers[i].silence += passed
+	}
+
+	silence := r.silence
+	if leads {
+		silence = r.majoritySilence()
+	}
+	if hasEnded := silence < r.lastSilence; hasEnded && r.lastSilence < r.timeout() {
+		pause = max(pause, r.lastSilence)
+	}
+	r.lastSilence = silence
+	r.followJitter(pause, passed)
+
+	measured := r.ofMajority(func(p *peer) time.Duration {
+		if p.incarnation == 0 || p.silence >= r.timeout() {
+			return never
+		}
+		return p.roundTrip
+	})
+	if measured != never { // The rise is gradual, because a peer that resumes from a pause answers old envelopes.
+		r.roundTrip = min(measured, r.roundTrip+4*passed)
+	}
+	return passed
+}
+
+// followJitter lengthens the timeout after a pause that has used over a third of it, and shortens it again at a tenth
+// of the time that passes. One pause can double the timeout, and many can triple it.
+func (r *Replica) followJitter(pause, passed time.Duration) {
+	growth := min(max(3*pause-r.ElectionTimeout, 0), r.ElectionTimeout)
+	r.jitter = min(max(r.jitter+growth-passed/10, 0), 2*r.ElectionTimeout)
+}
+
+// Jitter returns by how much timeouts are lengthened because this replica, or the messages that it needs, have lately
+// been held up and have then gone on. Overload does that to every replica, and no election would help.
+func (r *Replica) Jitter() time.Duration { return r.jitter }
+
+// timeout returns how long a follower now goes without a message from the leader before it campaigns.
+func (r *Replica) timeout() time.Duration { return r.ElectionTimeout + r.jitter }
+
+// RoundTrip returns the time in which a majority has lately answered this replica, not counting their disks.
+func (r *Replica) RoundTrip() time.Duration { return r.roundTrip }
+
+// roundTripsPerFailover counts the pre-vote, the vote, a new leader's two first entries, a permit, and one to spare.
+const roundTripsPerFailover = 6
+
+// FailoverTime returns how long it would take now, by the measured timeouts, from a leader's falling silent until its
+// successor has decided the entries that it inherits. Half of the timeout is added for the successor's own work.
+func (r *Replica) FailoverTime() time.Duration {
+	return r.timeout() + r.ElectionTimeout/2 + roundTripsPerFailover*r.roundTrip
+}
+
+// ofMajority returns the least time within which a majority of the voters lie. This replica's own time is 0.
+func (r *Replica) ofMajority(timeOf func(*peer) time.Duration) time.Duration {
+	times := make([]time.Duration, 0, 8) // The capacity keeps the slice off the heap.
+	for i := range r.peers {
+		if id := uint64(i + 1); id == r.id && r.isVoter(id) {
+			times = append(times, 0)
+		} else if r.isVoter(id) {
+			times = append(times, min(timeOf(&r.peers[i]), never))
+		}
+	}
+	if len(times) < r.Majority() {
+		return never
+	}
+	slices.Sort(times)
+	return times[r.Majority()-1]
+}
+
+// majoritySilence returns for how long this leader has not heard from a majority that could commit its entries.
+func (r *Replica) majoritySilence() time.Duration {
+	term := r.Term()
+	return r.ofMajority(func(p *peer) time.Duration {
+		if p.isDeaf || !r.mayReplicate(p, term) {
+			return never
+		}
+		return p.silence
+	})
+}
+
+// answerTime returns the round trip to a majority, or the wait for their answers so far if that is longer.
+func (r *Replica) answerTime() time.Duration {
+	overdue := r.clock() - 2*r.statusInterval()
+	return r.ofMajority(func(p *peer) time.Duration { return max(p.roundTrip, overdue-p.answered) })
+}
+
+// isLost reports whether a replica that has been silent for so long counts as out of reach.
+func (r *Replica) isLost(silence time.Duration) bool {
+	return silence >= electionsUntilLost*r.ElectionTimeout
+}
+
+// Unheard returns the voters that have long been silent. Two followers need each other only once their leader is gone.
+func (r *Replica) Unheard() []string {
+	names := []string{}
+	for i, name := range r.Members {
+		silence := r.peers[i].silence
+		if name != r.Self && r.isVoter(uint64(i+1)) && silence >= longSilence && r.isLost(silence) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// addMeasurements completes an envelope to a peer with the times of the link, and with this replica's offer.
+func (r *Replica) addMeasurements(p *peer, envelope *protocol.Raft) *protocol.Raft {
+	p.sentAt = r.clock()
+	envelope.Beat, envelope.Echo, envelope.HeldUs = micros(p.sentAt), p.beat, micros(p.sentAt-p.heardAt)
+	envelope.Unheard = r.isLost(p.silence)
+	envelope.Gateways, envelope.DelayUs = r.offer.gateways, max(micros(r.offer.delay), 1)
+	envelope.Outbids = envelope.Unheard || r.outbids(r.offer, p.offer)
+	envelope.ToMajority = math.MaxUint64
+	if r.offer.delay < never {
+		envelope.ToMajority = uint64(r.offer.delay * heartbeatsPerElection / r.ElectionTimeout)
+	}
+	return envelope
+}
+
+// takeMeasurements records the times and the offer in a peer's envelope.
+func (r *Replica) takeMeasurements(p *peer, envelope *protocol.Raft) {
+	p.beat, p.heardAt = envelope.Beat, r.clock()
+	knowsThisStart := envelope.ToIncarnation == r.incarnation
+	p.isDeaf = envelope.Unheard && knowsThisStart
+	if sent := time.Duration(envelope.Echo) * time.Microsecond; knowsThisStart && p.answered <= sent && sent <= p.heardAt {
+		p.answered = sent
+		p.roundTrip = max(p.heardAt-sent-fromMicros(envelope.HeldUs), 0)
+	}
+	p.offer = offer{isFit: envelope.CanLead, gateways: envelope.Gateways, delay: fromMicros(envelope.DelayUs)}
+	p.claimsMore = envelope.Outbids
+	if envelope.DelayUs == 0 { // Release 1 tells only its round trip, so it gets the benefit of the doubt.
+		p.offer.gateways = max(r.offer.gateways, 1)
+		p.offer.delay = time.Duration(min(envelope.ToMajority, math.MaxUint16)) * r.ElectionTimeout / heartbeatsPerElection
+		p.claimsMore = true
+	}
+}
+
+func micros(d time.Duration) uint64 { return uint64(max(d.Microseconds(), 0)) }
+
+func fromMicros(us uint64) time.Duration {
+	return time.Duration(min(us, micros(never))) * time.Microsecond
+}
