@@ -159,7 +159,7 @@ func (n *Network) checkTimes(p *promise.Promise, request Request, isCurrent bool
 		}
 	}
 	blocksAhead := min(cmp.Or(request.MaxBlocksAhead, genesis.DefaultBlocksAhead), genesis.MaxBlocksAhead)
-	ahead := time.Duration(blocksAhead) * n.Slot
+	ahead := time.Duration(blocksAhead) * n.longestSlot(p.Legs)
 	knowsArrival := !request.Answered.IsZero()
 	if knowsArrival && seal.Sub(request.Answered) > ahead+maxClockSkew {
 		return fmt.Errorf("%w: its last block seals only at %s; if that is soon, set this machine's clock",

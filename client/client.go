@@ -70,6 +70,20 @@ func newClient(urls []string) *Client {
 // trusting the gateways, also check each receipt with a Network that you have filled in yourself.
 func (c *Client) Network() *Network { return c.network.Load() }
 
+// Chain finds a chain that takes promises by its name. Unlike Network.Chain, it also finds one that has just been added.
+func (c *Client) Chain(ctx context.Context, name string) (Chain, error) {
+	if _, known := c.Network().Chain(name); !known {
+		if err := c.refreshNetworkIfOlder(ctx, unknownChainTTL); err != nil {
+			return Chain{}, err
+		}
+	}
+	chain, known := c.Network().Chain(name)
+	if !known {
+		return chain, fmt.Errorf("%w: %q is none of %s", ErrUnknownChain, name, c.Network().chainNames())
+	}
+	return chain, nil
+}
+
 // networkTTL is how long the client trusts a list of signers. A key that has left the list still binds the operator for
 // 30 s. Of those 30 s, a gateway's copy of the list may use up 10 s, networkTTL 10 s, and the call that follows 10 s.
 const networkTTL = 10 * time.Second
@@ -78,7 +92,14 @@ const networkTTL = 10 * time.Second
 // receipt is requested, so that no receipt is accepted from a retired key, and so that a failure here cannot lose a
 // receipt.
 func (c *Client) refreshNetworkIfStale(ctx context.Context) error {
-	if time.Since(time.UnixMilli(c.networkFetchedMs.Load())).Abs() < networkTTL {
+	return c.refreshNetworkIfOlder(ctx, networkTTL)
+}
+
+// unknownChainTTL is for how long the client believes that a chain does not exist, which may be added at any time.
+const unknownChainTTL = 100 * time.Millisecond
+
+func (c *Client) refreshNetworkIfOlder(ctx context.Context, maxAge time.Duration) error {
+	if time.Since(time.UnixMilli(c.networkFetchedMs.Load())).Abs() < maxAge {
 		return nil
 	}
 	_, err := c.fetchShared(ctx, "keelhaul_network", func(ctx context.Context) (any, error) {
@@ -117,6 +138,9 @@ func (c *Client) refreshNetwork(ctx context.Context, params ...any) (*Network, e
 	}
 	if known := c.Network(); known != nil && n.Settlement.Time.IsZero() {
 		n.listedAt = max(n.listedAt, known.Settlement.Number, known.listedAt)
+	}
+	if known := c.Network(); known != nil {
+		n.keepChainsOf(known)
 	}
 	c.network.Store(n)
 	c.gateways.setListed(n.Gateways)

@@ -32,7 +32,7 @@ func (r *clockReading) openBlockAt(n *Network, slot Slot, moment time.Time) prom
 		closedUntil = then
 	}
 	sinceGenesis := max(0, closedUntil.Sub(n.Seal(promise.Leg{ChainID: slot.ChainID})))
-	return promise.BlockNumber(sinceGenesis/n.Slot) + 1
+	return promise.BlockNumber(sinceGenesis/n.slotOf(slot.ChainID)) + 1
 }
 
 // expectsCutoff reports whether a block of one of the chains is due to close between the reading and a moment. Only a
@@ -43,10 +43,17 @@ func (r *clockReading) expectsCutoff(n *Network, chainIDs []uint64, moment time.
 	})
 }
 
+// covers reports whether the reading has each of the chains. One may have been added since.
+func (r *clockReading) covers(chainIDs []uint64) bool {
+	return !slices.ContainsFunc(chainIDs, func(id uint64) bool {
+		return !slices.ContainsFunc(r.slots, func(slot Slot) bool { return slot.ChainID == id })
+	})
+}
+
 // readClock returns a reading that is younger than clockTTL, and tells which blocks of the chains were open at a call.
 func (c *Client) readClock(ctx context.Context, chainIDs []uint64, called time.Time) (*clockReading, error) {
 	known := c.clock.Load()
-	if known != nil && time.Since(known.arrived) < clockTTL && !known.expectsCutoff(c.Network(), chainIDs, called) {
+	if known != nil && time.Since(known.arrived) < clockTTL && known.covers(chainIDs) && !known.expectsCutoff(c.Network(), chainIDs, called) {
 		return known, nil
 	}
 	reading, err := c.fetchShared(ctx, "keelhaul_slots", func(ctx context.Context) (any, error) {

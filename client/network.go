@@ -28,7 +28,7 @@ type Network struct {
 	OldClaimsUntil uint64
 	// GenesisTime is the time from which all block times are counted.
 	GenesisTime time.Time
-	// Slot is the time between two blocks of a chain.
+	// Slot is the time between two blocks of a chain that has no Slot of its own.
 	Slot time.Duration
 	// PenaltyMultiple is how many times its fees a broken promise pays, up to MaxPenalty.
 	PenaltyMultiple uint64
@@ -39,7 +39,8 @@ type Network struct {
 	GraceBlocks uint64
 	// ClaimWindow is for how many settlement blocks after its deadline a promise can be claimed.
 	ClaimWindow uint64
-	Chains      []Chain
+	// Chains are the chains that take promises. RemovedChains take none any more, but their receipts stay valid.
+	Chains, RemovedChains []Chain
 	// Gateways holds the URLs of the gateways, if the operator lists them.
 	Gateways []string
 
@@ -64,7 +65,11 @@ type RetiredSigner struct {
 type Chain struct {
 	Name                       string
 	ChainID, GasLimit, BaseFee uint64
-	Offset                     time.Duration
+	// Offset includes the time from the genesis to the start of a chain that was added later.
+	Offset time.Duration
+	// Slot is the time between two blocks. If it is 0, the network's Slot applies.
+	Slot         time.Duration
+	FeeRecipient common.Address
 }
 
 // A SettlementHead is the number and the timestamp of a settlement block.
@@ -73,21 +78,44 @@ type SettlementHead struct {
 	Time   time.Time
 }
 
-// Chain finds a chain by its name, in lower case.
+// Chain finds a chain that takes promises by its name, in lower case.
 func (n *Network) Chain(name string) (Chain, bool) {
-	return n.find(func(c Chain) bool { return c.Name == name })
+	return findChain(func(c Chain) bool { return c.Name == name }, n.Chains)
 }
 
-// ChainByID finds a chain by its ID.
+// ChainByID finds a chain by its ID, also if the chain has been removed.
 func (n *Network) ChainByID(id uint64) (Chain, bool) {
-	return n.find(func(c Chain) bool { return c.ChainID == id })
+	return findChain(func(c Chain) bool { return c.ChainID == id }, n.Chains, n.RemovedChains)
 }
 
-func (n *Network) find(match func(Chain) bool) (Chain, bool) {
-	if i := slices.IndexFunc(n.Chains, match); i >= 0 {
-		return n.Chains[i], true
+func findChain(match func(Chain) bool, lists ...[]Chain) (Chain, bool) {
+	for _, chains := range lists {
+		if i := slices.IndexFunc(chains, match); i >= 0 {
+			return chains[i], true
+		}
 	}
 	return Chain{}, false
+}
+
+// lacksChain reports whether no chain, removed or not, has an ID.
+func (n *Network) lacksChain(id uint64) bool {
+	_, known := n.ChainByID(id)
+	return !known
+}
+
+// slotOf returns the time between two blocks of a chain.
+func (n *Network) slotOf(chainID uint64) time.Duration {
+	chain, _ := n.ChainByID(chainID)
+	return cmp.Or(chain.Slot, n.Slot)
+}
+
+// longestSlot returns the longest slot of the legs' chains, and at least the network's.
+func (n *Network) longestSlot(legs []promise.Leg) time.Duration {
+	longest := n.Slot
+	for _, leg := range legs {
+		longest = max(longest, n.slotOf(leg.ChainID))
+	}
+	return longest
 }
 
 func (n *Network) chainNames() (names []string) {
@@ -97,15 +125,30 @@ func (n *Network) chainNames() (names []string) {
 	return names
 }
 
-// isSameNetwork reports whether other has the same domain and the same chains, which never change.
+// isSameNetwork reports whether other has the same domain, and agrees on all that never changes of a chain that both have.
 func (n *Network) isSameNetwork(other *Network) bool {
-	return n.Domain == other.Domain && slices.Equal(n.Chains, other.Chains)
+	contradicts := func(own Chain) bool {
+		_, found := findChain(func(c Chain) bool {
+			isSame := c.Name == own.Name && c.ChainID == own.ChainID && c.BaseFee == own.BaseFee && c.Offset == own.Offset &&
+				cmp.Or(c.Slot, other.Slot) == cmp.Or(own.Slot, n.Slot)
+			return (c.Name == own.Name || c.ChainID == own.ChainID) && !isSame
+		}, other.Chains, other.RemovedChains)
+		return found
+	}
+	return n.Domain == other.Domain && !slices.ContainsFunc(slices.Concat(n.Chains, n.RemovedChains), contradicts)
+}
+
+// keepChainsOf adds the chains that only an earlier answer has, because a gateway may not have heard of the newest.
+func (n *Network) keepChainsOf(earlier *Network) {
+	isListed := func(c Chain) bool { return !n.lacksChain(c.ChainID) }
+	n.Chains = append(n.Chains, slices.DeleteFunc(slices.Clone(earlier.Chains), isListed)...)
+	n.RemovedChains = append(n.RemovedChains, slices.DeleteFunc(slices.Clone(earlier.RemovedChains), isListed)...)
 }
 
 // Seal returns when a leg's block seals.
 func (n *Network) Seal(leg promise.Leg) time.Time {
 	chain, _ := n.ChainByID(leg.ChainID)
-	return n.GenesisTime.Add(chain.Offset + time.Duration(leg.BlockNumber)*n.Slot)
+	return n.GenesisTime.Add(chain.Offset + time.Duration(leg.BlockNumber)*cmp.Or(chain.Slot, n.Slot))
 }
 
 // UnmarshalJSON reads the result of keelhaul_network.
@@ -122,15 +165,11 @@ func (n *Network) UnmarshalJSON(text []byte) error {
 		MaxPenalty, LargePenalty                  *hexutil.Big
 		Gateways                                  []string
 		Settlement                                *struct{ Number, TimeMs hexutil.Uint64 }
-		Chains                                    []struct {
-			Name                                 string
-			ChainID, GasLimit, BaseFee, OffsetMs hexutil.Uint64
-		}
+		Chains, RemovedChains                     []describedChain
 	}
 	if err := json.Unmarshal(text, &in); err != nil {
 		return err
 	}
-	millis := func(ms hexutil.Uint64) time.Duration { return time.Duration(ms) * time.Millisecond }
 	*n = Network{
 		Domain:          in.Domain,
 		Signers:         in.Signers,
@@ -151,15 +190,7 @@ func (n *Network) UnmarshalJSON(text []byte) error {
 	if in.Settlement != nil {
 		n.Settlement = SettlementHead{uint64(in.Settlement.Number), time.UnixMilli(int64(in.Settlement.TimeMs))}
 	}
-	for _, chain := range in.Chains {
-		n.Chains = append(n.Chains, Chain{
-			Name:     chain.Name,
-			ChainID:  uint64(chain.ChainID),
-			GasLimit: uint64(chain.GasLimit),
-			BaseFee:  uint64(chain.BaseFee),
-			Offset:   millis(chain.OffsetMs),
-		})
-	}
+	n.Chains, n.RemovedChains = readChains(in.Chains), readChains(in.RemovedChains)
 	if len(n.Chains) == 0 || n.Slot <= 0 || n.SettlementBlock <= 0 {
 		return errors.New("the network has no chains, no slotMs or no settlementBlockMs")
 	}
@@ -168,3 +199,22 @@ func (n *Network) UnmarshalJSON(text []byte) error {
 	}
 	return nil
 }
+
+// A describedChain is a Chain as keelhaul_network gives it.
+type describedChain struct {
+	Name                                         string
+	ChainID, GasLimit, BaseFee, OffsetMs, SlotMs hexutil.Uint64
+	FeeRecipient                                 common.Address
+}
+
+func readChains(described []describedChain) (chains []Chain) {
+	for _, c := range described {
+		chains = append(chains, Chain{
+			Name: c.Name, ChainID: uint64(c.ChainID), GasLimit: uint64(c.GasLimit), BaseFee: uint64(c.BaseFee),
+			Offset: millis(c.OffsetMs), Slot: millis(c.SlotMs), FeeRecipient: c.FeeRecipient,
+		})
+	}
+	return chains
+}
+
+func millis(ms hexutil.Uint64) time.Duration { return time.Duration(ms) * time.Millisecond }

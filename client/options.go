@@ -109,7 +109,7 @@ func (n *Network) unmetOption(p *promise.Promise, o *Options) string {
 	if o.MinPenalty != nil && p.Penalty.CmpBig(o.MinPenalty) < 0 {
 		return fmt.Sprintf("its penalty of %s wei is below minPenalty", p.Penalty.Dec())
 	}
-	latestSeal := o.ExpiresAt.Add(maxCutoff + time.Duration(o.blocksAhead())*n.Slot)
+	latestSeal := o.ExpiresAt.Add(maxCutoff + time.Duration(o.blocksAhead())*n.longestSlot(p.Legs))
 	for _, leg := range p.Legs {
 		excludes := func(r BlockRange) bool {
 			return r.ChainID == leg.ChainID && (leg.BlockNumber < r.Min || (r.Max > 0 && leg.BlockNumber > r.Max))

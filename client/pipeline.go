@@ -248,10 +248,9 @@ func (p *Pipeline) signAgain(future *Future, floors map[uint64]uint64) {
 func (p *Pipeline) sign(calls []Call, nonces map[string]uint64) (txs []*types.Transaction, err error) {
 	taken := map[string]uint64{}
 	for _, call := range calls {
-		chain, ok := p.client.Network().Chain(call.Chain)
-		if !ok {
-			names := p.client.Network().chainNames()
-			return nil, fmt.Errorf("%w: %q is none of %s", ErrUnknownChain, call.Chain, names)
+		chain, err := p.client.Chain(p.ctx, call.Chain)
+		if err != nil {
+			return nil, err
 		}
 		if err := call.checkTip(chain); err != nil {
 			return nil, err

@@ -37,7 +37,7 @@ func (n *Network) PredecessorOf(r *promise.Receipt) *Predecessor {
 // checkSealsBeforeEnd rejects a predecessor's receipt for a block that it cannot have promised. Whoever has an old key
 // could otherwise pass one off as the promise of a coming block.
 func (n *Network) checkSealsBeforeEnd(r *promise.Receipt, predecessor *Predecessor) error {
-	latest := time.UnixMilli(int64(predecessor.EndMs)).Add(genesis.MaxBlocksAhead*n.Slot + maxClockSkew)
+	latest := time.UnixMilli(int64(predecessor.EndMs)).Add(genesis.MaxBlocksAhead*n.longestSlot(r.Promise.Legs) + maxClockSkew)
 	seal, err := n.lastSeal(&r.Promise)
 	if err == nil && seal.After(latest) {
 		return fmt.Errorf("%w: its network had been replaced before its block", promise.ErrInvalidReceipt)

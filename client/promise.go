@@ -59,6 +59,10 @@ func (c *Client) Promise(ctx context.Context, txs []*types.Transaction, options 
 // promiseAll sends the requests in order, as one JSON-RPC batch, and sets the receipt or the error of each.
 func (c *Client) promiseAll(ctx context.Context, requests []*Future) {
 	outage := c.refreshNetworkIfStale(ctx)
+	hasUnknownChain := func(f *Future) bool { return slices.ContainsFunc(f.request.chainIDs(), c.Network().lacksChain) }
+	if outage == nil && slices.ContainsFunc(requests, hasUnknownChain) {
+		outage = c.refreshNetworkIfOlder(ctx, unknownChainTTL)
+	}
 	check := c.receiptChecker(ctx)
 	var calls []*rpcCall
 	var sent []*Future // sent[i] is the request of calls[i].
@@ -240,7 +244,7 @@ type receiptChecker func(*promise.Receipt, func(*Network) error) error
 
 // receiptChecker returns the checker for the receipts of one call. If a check may have failed because the copy of the
 // network is out of date, the checker fetches the network again, at most once for each signer. The copy goes out of
-// date when a signing key is rotated, and when an outage leaves the height of settlement behind the clock. The fetch
+// date when a signing key is rotated, a chain is added, or an outage leaves settlement behind the clock. The fetch
 // names the signer, so the gateway either lists that key or proves its list current. If no gateway can, the receipt may
 // still be good, so the error does not wrap promise.ErrInvalidReceipt.
 //
@@ -253,11 +257,12 @@ func (c *Client) receiptChecker(ctx context.Context) receiptChecker {
 	return func(r *promise.Receipt, check func(*Network) error) error {
 		n := c.Network()
 		err := check(n)
-		if err == nil {
+		hasUnknownChain := slices.ContainsFunc(r.Promise.Legs, func(leg promise.Leg) bool { return n.lacksChain(leg.ChainID) })
+		if err == nil && !hasUnknownChain {
 			return nil
 		}
 		signer, badSignature := n.Domain.Signer(r.Batch, r.Signature)
-		mayBeOutOfDate := errors.Is(err, errUnfairTimes) || !slices.Contains(n.Signers, signer)
+		mayBeOutOfDate := hasUnknownChain || errors.Is(err, errUnfairTimes) || !slices.Contains(n.Signers, signer)
 		if badSignature != nil || !mayBeOutOfDate {
 			return err
 		}

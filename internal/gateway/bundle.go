@@ -28,9 +28,9 @@ func (g *gateway) SendBundle(ctx context.Context, params []*fastjson.Value) (jso
 }
 
 func (g *gateway) prepareBundle(ctx context.Context, params []*fastjson.Value, waitsForGap bool) (jsonrpc.Start, error) {
-	r, err := readBundle(g.genesis, params, time.Now(), g.node.Net.Tuning.Cutoff)
+	r, err := readBundle(g.node.Net.Current(), params, time.Now(), g.node.Net.Tuning.Cutoff)
 	if err != nil {
-		return nil, err
+		return nil, g.doubtUnknownChain(err)
 	}
 	r.MayWaitForGap = waitsForGap
 	start := g.forward(ctx, r)

@@ -11,7 +11,6 @@ import (
 	"github.com/holiman/uint256"
 	"github.com/valyala/fastjson"
 
-	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/gateway/forwarder"
@@ -29,7 +28,6 @@ type gateway struct {
 	*forwarder.Forwarder[replyTarget]
 
 	node     *node.Node
-	genesis  *genesis.Genesis
 	metrics  *metrics
 	shedder  loadShedder
 	recovery recoveryQueue
@@ -74,7 +72,6 @@ func newGateway(n *node.Node) *gateway {
 	g := &gateway{
 		Forwarder:    forwarder.New[replyTarget](n.Transport, rand.Uint64()),
 		node:         n,
-		genesis:      n.Net.Genesis,
 		metrics:      newMetrics(n),
 		senderLimits: ratelimit.NewSenders(n.Net.Tuning.Limits.SenderRate),
 		sockets:      jsonrpc.NewSockets(),
@@ -138,7 +135,7 @@ func (g *gateway) chargeSender(now time.Time, r *forwarder.Result[replyTarget]) 
 
 // sendReplies builds the reply for each result, and passes the reply to the client's connection.
 func (g *gateway) sendReplies(answered time.Time, results []forwarder.Result[replyTarget]) {
-	reader := outcomeReader{genesis: g.genesis}
+	reader := outcomeReader{genesis: g.node.Net.Current()}
 	for i := range results {
 		target := &results[i].Tag
 		result, err := reader.replyTo(&results[i])

@@ -30,7 +30,7 @@ func (g *gateway) server() *jsonrpc.Server {
 	settlement := newRelay(g.node.Net, config.Settlement)
 	events := newEventSource(g.node.Net)
 	methods := jsonrpc.Methods{
-		"keelhaul_network":     networkMethod(g.node.Net, g.leaderSigner.Load, oracles, settlement),
+		"keelhaul_network":     g.knowingChains(networkMethod(g.node.Net, g.leaderSigner.Load, oracles, settlement)),
 		"keelhaul_slots":       g.slotsMethod,
 		"keelhaul_subscribe":   events.subscribe,
 		"keelhaul_unsubscribe": jsonrpc.Unsubscribe,
@@ -62,8 +62,8 @@ func (g *gateway) promiseMethod(ctx context.Context, params []*fastjson.Value) (
 	// Clients that were built before acceptLowerPenalty reject a lower penalty when the payment is already made. All that
 	// sets their calls apart is that they are always in a batch, so the option is off by default there.
 	r := protocol.Request{TakesLess: !jsonrpc.IsInBatch(ctx)}
-	if err := readPromiseRequest(g.genesis, params, &r); err != nil {
-		return nil, err
+	if err := readPromiseRequest(g.node.Net.Current(), params, &r); err != nil {
+		return nil, g.doubtUnknownChain(err)
 	}
 	return g.forward(ctx, &r), nil
 }
@@ -90,11 +90,15 @@ func (g *gateway) slotsMethod(ctx context.Context, p jsonrpc.Params) (any, error
 		return nil, refusal.Unavailable
 	}
 	now := time.Now()
-	slots := make([]map[string]any, len(g.genesis.Chains))
-	for i, chain := range g.genesis.Chains {
+	rules := g.node.Net.Current()
+	var slots []map[string]any
+	for i, chain := range rules.Chains {
+		if !chain.IsOpen() {
+			continue
+		}
 		// If no leader is known, the chain is reported as not accepting requests.
 		slot := protocol.OpenSlot{
-			OpenBlock:         g.genesis.BlockAt(i, now.UnixMilli()) + 1,
+			OpenBlock:         rules.BlockAt(i, now.UnixMilli()) + 1,
 			TimeMs:            uint64(now.UnixMilli()),
 			ClosedUntilMs:     uint64(now.Add(g.node.Net.Tuning.Cutoff).UnixMilli()),
 			MinGasPrice:       chain.BaseFee,
@@ -106,7 +110,7 @@ func (g *gateway) slotsMethod(ctx context.Context, p jsonrpc.Params) (any, error
 			slot.TimeMs += ageMs
 			slot.ClosedUntilMs += ageMs
 		}
-		slots[i] = map[string]any{
+		slots = append(slots, map[string]any{
 			"chainId": hexutil.Uint64(chain.ChainID), "openBlock": hexutil.Uint64(slot.OpenBlock),
 			"gasLeft": hexutil.Uint64(slot.GasLeft), "accepting": slot.Accepting,
 			"minGasPrice":       hexutil.Uint64(slot.MinGasPrice),
@@ -115,7 +119,7 @@ func (g *gateway) slotsMethod(ctx context.Context, p jsonrpc.Params) (any, error
 			"timeMs":            hexutil.Uint64(slot.TimeMs),
 			"closedUntilMs":     hexutil.Uint64(slot.ClosedUntilMs),
 			"openSinceMs":       hexutil.Uint64(slot.OpenSinceMs),
-		}
+		})
 	}
 	return slots, nil
 }

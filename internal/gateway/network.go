@@ -179,13 +179,6 @@ func (l *signerList) headTime() time.Time { return time.UnixMilli(int64(l.head.T
 // The answer settles the key that the caller names, and the leader's, which a caller that names none is about to meet.
 func networkMethod(network *config.Network, leaderSigner func() *common.Address, sources ...relay) jsonrpc.Method {
 	genesis := network.Genesis
-	var chains []map[string]any
-	for _, c := range genesis.Chains {
-		chains = append(chains, map[string]any{
-			"name": c.Name, "chainId": hexutil.Uint64(c.ChainID), "gasLimit": hexutil.Uint64(c.GasLimit),
-			"baseFee": hexutil.Uint64(c.BaseFee), "offsetMs": hexutil.Uint64(c.OffsetMs),
-		})
-	}
 	domain := genesis.Domain()
 	predecessors, oldClaimsUntil := describePredecessors(network)
 	signers := &signerLister{sources: sources, timeout: signerSourceTimeout}
@@ -208,12 +201,13 @@ func networkMethod(network *config.Network, leaderSigner func() *common.Address,
 		if err != nil {
 			return nil, err
 		}
+		chains, removedChains := describeChains(network.Current())
 		gateways := []string{}
 		if network.Tuning.ListGateways {
 			gateways = network.URLs(config.Gateway)()
 		}
 		return map[string]any{
-			"gateways": gateways, "domain": domain, "signers": listed.signers, "chains": chains,
+			"gateways": gateways, "domain": domain, "signers": listed.signers, "chains": chains, "removedChains": removedChains,
 			"genesisTimeMs": hexutil.Uint64(genesis.TimeMs), "slotMs": hexutil.Uint64(genesis.SlotMs),
 			"penaltyMultiple": hexutil.Uint64(genesis.PenaltyMultiple), "maxPenalty": genesis.MaxPenalty.Hex(),
 			"largePenalty": genesis.LargePenalty.Hex(), "retiredSigners": listed.retired,

@@ -22,7 +22,7 @@ func TestTheOpenRPCDocumentListsEveryMethod(t *testing.T) {
 		t.Fatal(err)
 	}
 	genesis := genesis.Default(time.Now())
-	server := (&gateway{genesis: genesis, node: &node.Node{Net: &config.Network{Genesis: genesis}}}).server()
+	server := (&gateway{node: &node.Node{Net: &config.Network{Genesis: genesis}}}).server()
 	served := slices.AppendSeq(slices.Collect(maps.Keys(server.Methods)), maps.Keys(server.Ordered))
 	var listed []string
 	for _, method := range document.Methods {

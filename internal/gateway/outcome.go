@@ -81,6 +81,10 @@ func (r *outcomeReader) refusal(o *protocol.Outcome) error {
 			detail += fmt.Sprintf(" for the sender of txs[%d], whose legs must count up from that one by one", o.Leg)
 		}
 		return &refusal.Error{Reason: o.Refusal, Detail: detail, ChainID: chain.ChainID, ExpectedNonce: o.NextNonce()}
+	case refusal.UnknownChain:
+		if !chain.IsOpen() {
+			return o.Refusal.Because("%s has been removed from the network", chain.Name)
+		}
 	case refusal.Underpriced:
 		detail := fmt.Sprintf("this request must offer %d wei a gas on %s", o.MinGasPrice(), chain.Name)
 		return &refusal.Error{Reason: o.Refusal, Detail: detail, ChainID: chain.ChainID, MinGasPrice: o.MinGasPrice()}

@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 
-	"github.com/keelhaul/keelhaul/internal/gateway/ethrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 	"github.com/keelhaul/keelhaul/internal/platform/poll"
 )
@@ -19,21 +18,13 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 		return err
 	}
 	n.Mux.Handle("/{$}", g.stalls.closingAfterOldRequests(root))
-	for i, chain := range n.Net.Genesis.Chains {
-		server := ethrpc.Server(n.Net, i, g)
-		server.LoadShedder = g
-		server.Sockets = g.sockets
-		for name, method := range server.Ordered {
-			server.Ordered[name] = g.countRefusals(method)
-		}
-		handler := g.stalls.closingAfterOldRequests(server)
-		n.Mux.Handle("/chain/"+chain.Name, handler)
-		n.Mux.Handle("/chain/"+chain.Name+"/{$}", handler)
-	}
+	chains := &chainRouter{gateway: g}
+	n.Mux.Handle("/chain/{chain}", chains)
+	n.Mux.Handle("/chain/{chain}/{$}", chains)
 	ports := startProbing(ctx, n)
 	n.Status = func() (bool, map[string]any) {
 		leader, epoch := g.Leader()
-		return leader != "", map[string]any{
+		return leader != "" && !n.MayLackChains(), map[string]any{
 			"following": leader, "epoch": epoch, "backlog": g.Backlog(), "unreachable": ports.unreachable(),
 		}
 	}

@@ -1,7 +1,7 @@
 // This file turns the options that count from a call into limits that hold for every copy of its request. It uses the
 // sequencers' clock and `performance.now()`, so it does not matter what time this machine believes it is.
 import { max, min } from './amounts.js'
-import { type Network, type Slot, sealOf } from './network.js'
+import { chainById, type Network, type Slot, sealOf, slotMsOf } from './network.js'
 import { blocksAhead, type Options } from './options.js'
 
 /** How long a reading of the sequencers' clock is used. The cut-offs move with the chains' delays. */
@@ -27,8 +27,9 @@ export class SequencersClock {
   /** Returns a recent reading that tells which blocks were open at a call. */
   async read(network: Network, origin: Origin): Promise<Reading> {
     const { known } = this
-    if (known && performance.now() - known.arrivedMs < readingTtlMs && !expectsCutoff(network, known, origin))
-      return known
+    const hasChains = origin.chainIds.every((id) => known?.slots.some(({ chainId }) => chainId === id))
+    const isRecent = known && performance.now() - known.arrivedMs < readingTtlMs
+    if (isRecent && hasChains && !expectsCutoff(network, known, origin)) return known
     this.pending ??= this.fetchSlots()
       .then((slots) => ({ slots, arrivedMs: performance.now() }))
       .finally(() => {
@@ -52,11 +53,11 @@ export type Origin = { chainIds: readonly bigint[]; calledMs: number }
  * `openSinceMs` the cut-off is not known, so only the blocks that had sealed count as closed.
  */
 function openBlockAt(network: Network, slot: Slot, sinceReadingMs: bigint): bigint {
-  const chain = network.chains.find((chain) => chain.chainId === slot.chainId)
+  const chain = chainById(network, slot.chainId)
   if (!chain) return 0n
   const closedUntilMs =
     slot.timeMs + sinceReadingMs < slot.openSinceMs ? min(slot.timeMs, slot.closedUntilMs) : slot.closedUntilMs
-  return max(0n, closedUntilMs + sinceReadingMs - sealOf(network, chain, 0n)) / network.slotMs + 1n
+  return max(0n, closedUntilMs + sinceReadingMs - sealOf(network, chain, 0n)) / slotMsOf(network, chain) + 1n
 }
 
 /** Reports whether a block is due to close between a reading and a call. Only a new reading can say that it did. */

@@ -3,7 +3,7 @@ import { max } from './amounts.js'
 import { absoluteOptions, isRelative, SequencersClock } from './clock.js'
 import { callTimeoutMs, type EndpointPool, type Listing, type Outcome, RpcCall } from './endpoint-pool.js'
 import { asKeelhaulError, InvalidReceiptError, isReason, KeelhaulError, MayExpireError } from './errors.js'
-import { isSameNetwork, type Network, parseNetwork, parseSlot, type Slot } from './network.js'
+import { chainById, isSameNetwork, type Network, parseNetwork, parseSlot, type Slot, withChainsOf } from './network.js'
 import { haveSameLimits, type Options, type Request, unmetOption } from './options.js'
 import { hashBatch, parseQuantity, parseReceipt, type Receipt, requestId as requestIdOf, type Wire } from './receipt.js'
 import { sleep, Turns } from './pacing.js'
@@ -23,6 +23,9 @@ const maxEarlyBatches = 32
  * halted chain holds up no promise on another.
  */
 const maxLookups = 32
+
+/** For how long the client believes that a chain does not exist. */
+const unknownChainTtlMs = 100
 
 /** A request, with the `performance.now()` at which it was made. Its relative options count from then. */
 export type TimedRequest = Request & { calledMs: number }
@@ -48,10 +51,12 @@ export class Gateways {
 
   /**
    * Returns the network, which is fetched again if the copy is too old. This is called before a receipt is requested,
-   * so that no receipt is accepted from a retired key, and so that a failure here cannot lose a receipt.
+   * so that no receipt is accepted from a retired key, and so that a failure here cannot lose a receipt. A copy that
+   * fails `hasChains` is fetched again much sooner, because a chain may be added at any time.
    */
-  async network(): Promise<CurrentNetwork> {
-    if (this.known && Math.abs(Date.now() - this.fetchedMs) < networkTtlMs) return this.known
+  async network(hasChains: (network: Network) => boolean = () => true): Promise<CurrentNetwork> {
+    const ttlMs = this.known && hasChains(this.known) ? networkTtlMs : unknownChainTtlMs
+    if (this.known && Math.abs(Date.now() - this.fetchedMs) < ttlMs) return this.known
     this.pendingRefresh ??= this.refresh().finally(() => {
       this.pendingRefresh = undefined
     })
@@ -72,7 +77,9 @@ export class Gateways {
     const check = this.checker()
     let sendings: Sending[]
     try {
-      await this.network()
+      // Relative options need the times of their chains. Any other request learns of a new chain from its receipt.
+      const chainIds = requests.filter(isRelative).flatMap(({ txs }) => txs.map(chainIdOf))
+      await this.network((network) => chainIds.every((id) => chainById(network, id)))
       const prepare = async (request: TimedRequest): Promise<Sending> => {
         const earlier = this.unresolved.find(request)
         const copies = await this.planCopies(request, earlier, areNew)
@@ -175,7 +182,7 @@ export class Gateways {
   /**
    * Returns a function that runs a check against the client's copy of the network. If the check may have failed because
    * that copy is out of date, the function fetches the network again, at most once for each signer. The copy goes out
-   * of date when a signing key is rotated, and when an outage leaves the height of settlement behind the clock. The
+   * of date when a signing key is rotated, a chain is added, or an outage leaves settlement behind the clock. The
    * fetch names the signer, so the gateway either lists that key or proves its list current. If no gateway can, the
    * receipt may still be good, so the error says nothing of it.
    *
@@ -187,12 +194,14 @@ export class Gateways {
     let outage: Error | undefined
     let asksRecord = true // It turns false at the first miss, so that a batch of bad receipts waits only once.
     return async (check: (network: CurrentNetwork) => Promise<void>) => {
+      const checked = this.known as CurrentNetwork
       try {
-        await check(this.known as CurrentNetwork)
+        await check(checked)
       } catch (error) {
-        const flaw = error instanceof InvalidReceiptError ? error.flaw : undefined
-        if (flaw !== 'signer' && flaw !== 'deadline') throw error
-        const { batch, signature } = (error as InvalidReceiptError).receipt
+        if (!(error instanceof InvalidReceiptError)) throw error
+        const { promise, batch, signature } = error.receipt
+        const hasChains = promise.legs.every(({ chainId }) => chainById(checked, chainId))
+        if (hasChains && error.flaw !== 'signer' && error.flaw !== 'deadline') throw error
         const signer = await signerOf(hashBatch((this.known as Network).domain, batch), signature)
         if (!signer) throw error
         if (outage && !fetchedFor.has(signer)) throw outage
@@ -220,7 +229,7 @@ export class Gateways {
       this.pool.setListed(described)
       // A gateway that has lost sight of settlement names no recent block, and repeats its last list of signers.
       const listedAt = max(parseQuantity(described.listedAt ?? '0x0'), this.known?.listedAt ?? 0n)
-      return { ...network, listedAt: network.settlement?.number ?? listedAt }
+      return { ...withChainsOf(network, this.known), listedAt: network.settlement?.number ?? listedAt }
     }
     this.known = await this.pool.call({ name: 'keelhaul_network', urgent: true }, accept, ...params)
     this.fetchedMs = fetchedMs

@@ -1,8 +1,19 @@
 import type { Address } from 'viem'
+import { max } from './amounts.js'
 import { type Domain, toJson, type Wire } from './receipt.js'
 
 /** One chain. Its block n seals at `genesisTimeMs + offsetMs + n * slotMs`. */
-export type Rollup = { name: string; chainId: bigint; gasLimit: bigint; baseFee: bigint; offsetMs: bigint }
+export type Rollup = {
+  name: string
+  chainId: bigint
+  gasLimit: bigint
+  baseFee: bigint
+  /** It includes the time from the genesis to the start of a chain that was added later. */
+  offsetMs: bigint
+  /** The time between two blocks. Without it, the network's applies. */
+  slotMs?: bigint
+  feeRecipient?: Address
+}
 
 /** A key whose receipts are valid if their deadline is at most `lastDeadline`. */
 type RetiredSigner = { address: Address; lastDeadline: bigint }
@@ -25,7 +36,10 @@ export type Network = {
   largePenalty?: bigint
   graceBlocks: bigint
   claimWindow: bigint
+  /** The chains that take promises. */
   chains: Rollup[]
+  /** The chains that take none any more. Their receipts stay valid. */
+  removedChains?: Rollup[]
   /**
    * A settlement block, from which a fair deadline is estimated. `checkReceipt` always catches a deadline that is too
    * late. It catches one that is too early only if this block is recent, because settlement may have been down since.
@@ -36,6 +50,16 @@ export type Network = {
 const parseDomain = ({ chainId, salt }: Wire<Domain>): Domain => ({ chainId: BigInt(chainId), salt })
 
 const parseRetiredSigner = (s: Wire<RetiredSigner>) => ({ address: s.address, lastDeadline: BigInt(s.lastDeadline) })
+
+const parseRollup = ({ name, chainId, gasLimit, baseFee, offsetMs, slotMs, feeRecipient }: Wire<Rollup>): Rollup => ({
+  name,
+  chainId: BigInt(chainId),
+  gasLimit: BigInt(gasLimit),
+  baseFee: BigInt(baseFee),
+  offsetMs: BigInt(offsetMs),
+  ...(slotMs && { slotMs: BigInt(slotMs) }),
+  ...(feeRecipient && { feeRecipient }),
+})
 
 /** Reads the result of `keelhaul_network`. */
 export function parseNetwork(n: Wire<Network>): Network {
@@ -59,25 +83,50 @@ export function parseNetwork(n: Wire<Network>): Network {
     largePenalty: BigInt(n.largePenalty ?? n.maxPenalty),
     graceBlocks: BigInt(n.graceBlocks),
     claimWindow: BigInt(n.claimWindow),
-    chains: n.chains.map(({ name, chainId, gasLimit, baseFee, offsetMs }) => ({
-      name,
-      chainId: BigInt(chainId),
-      gasLimit: BigInt(gasLimit),
-      baseFee: BigInt(baseFee),
-      offsetMs: BigInt(offsetMs),
-    })),
+    chains: n.chains.map(parseRollup),
+    removedChains: (n.removedChains ?? []).map(parseRollup),
     settlement: n.settlement && { number: BigInt(n.settlement.number), timeMs: BigInt(n.settlement.timeMs) },
   }
 }
 
-/** Returns the time at which a chain's block seals. */
-export function sealOf(network: Network, chain: Rollup, blockNumber: bigint): bigint {
-  return network.genesisTimeMs + chain.offsetMs + blockNumber * network.slotMs
+const allChains = (network: Network) => [...network.chains, ...(network.removedChains ?? [])]
+
+/** Finds a chain by its ID, also if the chain has been removed. */
+export function chainById(network: Network, id: bigint): Rollup | undefined {
+  const hasId = ({ chainId }: Rollup) => chainId === id
+  return network.chains.find(hasId) ?? network.removedChains?.find(hasId)
 }
 
-/** Reports whether two networks have the same domain and the same chains, which never change. */
+/** Returns the time between two blocks of a chain. */
+export function slotMsOf(network: Network, chain: Rollup | undefined): bigint {
+  return chain?.slotMs || network.slotMs
+}
+
+/** Returns the longest slot of the legs' chains, and at least the network's. */
+export function longestSlotMs(network: Network, legs: readonly { chainId: bigint }[]): bigint {
+  return legs.map(({ chainId }) => slotMsOf(network, chainById(network, chainId))).reduce(max, network.slotMs)
+}
+
+/** Returns the time at which a chain's block seals. */
+export function sealOf(network: Network, chain: Rollup, blockNumber: bigint): bigint {
+  return network.genesisTimeMs + chain.offsetMs + blockNumber * slotMsOf(network, chain)
+}
+
+/** Reports whether two networks have the same domain, and agree on all that never changes of a chain that both have. */
 export function isSameNetwork(a: Network, b: Network): boolean {
-  return toJson([a.domain, a.chains]) === toJson([b.domain, b.chains])
+  const fixed = (n: Network, c: Rollup) => toJson([c.name, c.chainId, c.baseFee, c.offsetMs, slotMsOf(n, c)])
+  const agree = (x: Rollup, y: Rollup) => (x.name !== y.name && x.chainId !== y.chainId) || fixed(a, x) === fixed(b, y)
+  return toJson(a.domain) === toJson(b.domain) && allChains(a).every((x) => allChains(b).every((y) => agree(x, y)))
+}
+
+/** Adds the chains that only an earlier answer has, because a gateway may not have heard of the newest. */
+export function withChainsOf(network: Network, earlier: Network | undefined): Network {
+  const missing = (chains: Rollup[] = []) => chains.filter(({ chainId }) => !chainById(network, chainId))
+  return {
+    ...network,
+    chains: [...network.chains, ...missing(earlier?.chains)],
+    removedChains: [...(network.removedChains ?? []), ...missing(earlier?.removedChains)],
+  }
 }
 
 /** A chain's open block, and its prices in wei. */

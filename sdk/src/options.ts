@@ -1,6 +1,6 @@
 import { type Hash, type Hex, toHex } from 'viem'
 import { KeelhaulError } from './errors.js'
-import { type Network, sealOf } from './network.js'
+import { chainById, longestSlotMs, type Network, sealOf } from './network.js'
 import { parseData, parseQuantity, type Statement, toJson } from './receipt.js'
 
 /** The blocks that a request accepts on one chain, inclusive. It needs `min`, `max` or both. */
@@ -125,13 +125,14 @@ export function haveSameLimits(a: Options, b: Options): boolean {
 export function unmetOption(network: Network, { penalty, legs }: Statement, options: Options): string | undefined {
   const { minPenalty = 0n, blocks = [], expiresAtMs } = options
   if (penalty < minPenalty) return `its penalty of ${penalty} wei is below minPenalty`
-  const latestSealMs = expiresAtMs && BigInt(expiresAtMs) + maxCutoffMs + blocksAhead(options) * network.slotMs
+  const aheadMs = blocksAhead(options) * longestSlotMs(network, legs)
+  const latestSealMs = expiresAtMs && BigInt(expiresAtMs) + maxCutoffMs + aheadMs
   for (const { chainId, blockNumber } of legs) {
     const range = blocks.find((range) => BigInt(range.chainId) === chainId)
     const block = `its block ${blockNumber} of chain ${chainId}`
     if (blockNumber < (range?.min ?? 0n) || blockNumber > (range?.max ?? blockNumber))
       return `${block} is not one that was asked for`
-    const chain = network.chains.find((chain) => chain.chainId === chainId)
+    const chain = chainById(network, chainId)
     if (latestSealMs && chain && sealOf(network, chain, blockNumber) > latestSealMs)
       return `${block} was not on offer before the expiry`
   }

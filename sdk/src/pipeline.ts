@@ -3,7 +3,7 @@ import { max } from './amounts.js'
 import { isTransient, isReason, KeelhaulError } from './errors.js'
 import { type Fees, mayPay, type Pricing, uniqueFees, withHeadroom } from './fees.js'
 import type { Gateways } from './gateways.js'
-import type { Rollup } from './network.js'
+import type { Network, Rollup } from './network.js'
 import { cloneOptions, type Options, refuseUnknown } from './options.js'
 import { pacer } from './pacing.js'
 import { maxLegs, type Receipt } from './receipt.js'
@@ -178,7 +178,8 @@ export class Pipeline {
 
   /** Signs the calls of one request. It uses up a nonce for each call, or no nonce at all if it fails. */
   private async sign(calls: readonly Call[]): Promise<SignedCall[]> {
-    const { chains } = await this.gateways.network()
+    const hasChains = ({ chains }: Network) => calls.every((call) => chains.some(({ name }) => name === call.chain))
+    const { chains } = await this.gateways.network(hasChains)
     const nonces = new Map<string, number>()
     const signed: SignedCall[] = []
     for (const call of calls) {

@@ -3,7 +3,7 @@ import { type Hash, type Hex, keccak256, parseTransaction, recoverTransactionAdd
 import type { TransactionSerialized } from 'viem'
 import type { EndpointPool } from './endpoint-pool.js'
 import { isReason, KeelhaulError } from './errors.js'
-import type { Network } from './network.js'
+import { chainById, type Network } from './network.js'
 import { haveSameLimits, type Options, type Request } from './options.js'
 import { sleep } from './pacing.js'
 import { parseQuantity, requestId } from './receipt.js'
@@ -119,7 +119,7 @@ async function isReplaced({ pool, network }: Lookups, txs: readonly Hex[], first
   const spentOn = new Set<string>() // the paths of the chains on which a nonce is used
   for (const [i, tx] of txs.entries()) {
     const { chainId = 0, nonce = 0 } = parseTransaction(tx)
-    const chain = network.chains.find((chain) => chain.chainId === BigInt(chainId))?.name
+    const chain = chainById(network, BigInt(chainId))?.name
     const path = `chain/${chain}`
     const sender = await senderOf(tx)
     // The nonce is read first, so that a transaction that is included meanwhile is not taken for another.

@@ -14,7 +14,7 @@ import {
 } from 'viem'
 import { max, min } from './amounts.js'
 import { InvalidReceiptError, MayExpireError } from './errors.js'
-import { type Network, type Rollup, sealOf } from './network.js'
+import { chainById, longestSlotMs, type Network, type Rollup, sealOf } from './network.js'
 import { blocksAhead, blocksAheadCap, cloneRequest, type Options, type Request, unmetOption } from './options.js'
 import { hashBatch, hashPromise, maxLegs, parseReceipt, type Receipt, requestId, serializeReceipt } from './receipt.js'
 
@@ -72,7 +72,7 @@ async function verifySigner(network: Signers, receipt: Receipt): Promise<Address
  */
 function retiredSignersFor(network: Network, { legs, deadline }: Receipt['promise']): Address[] {
   const sealsInTime = legs.every((leg) => {
-    const chain = network.chains.find(({ chainId }) => chainId === leg.chainId)
+    const chain = chainById(network, leg.chainId)
     return chain && heightAt(network, sealOf(network, chain, leg.blockNumber)) <= deadline
   })
   const registered = (network.retiredSigners ?? []).filter(({ lastDeadline }) => deadline <= lastDeadline)
@@ -90,7 +90,7 @@ async function oldSignerOf(network: Signers, receipt: Receipt): Promise<Address 
     const { promise, batch, signature } = asSettlementReads(receipt)
     const signer = await signerOf(hashBatch(domain, batch), signature)
     const key = signers.find(({ address }) => signer && isAddressEqual(address, signer))
-    const latestSealMs = endMs + BigInt(blocksAheadCap) * network.slotMs + maxClockSkewMs
+    const latestSealMs = endMs + BigInt(blocksAheadCap) * longestSlotMs(network, promise.legs) + maxClockSkewMs
     if (key && promise.deadline <= key.lastDeadline && lastSealOf(network, receipt) <= latestSealMs) return signer
   }
   return undefined
@@ -99,7 +99,7 @@ async function oldSignerOf(network: Signers, receipt: Receipt): Promise<Address 
 /** Returns the time at which the last of a receipt's blocks seals. */
 function lastSealOf(network: Network, receipt: Receipt): bigint {
   const seals = asSettlementReads(receipt).promise.legs.map((leg) => {
-    const chain = network.chains.find(({ chainId }) => chainId === leg.chainId)
+    const chain = chainById(network, leg.chainId)
     if (!chain) throw new InvalidReceiptError('request', 'it names a chain of another network', receipt)
     return sealOf(network, chain, leg.blockNumber)
   })
@@ -197,7 +197,7 @@ async function checkTerms(network: Network, receipt: Receipt, request: Request) 
   let baseFees = 0n
   for (const [i, leg] of promise.legs.entries()) {
     const tx = parseTransaction(request.txs[i] as Hex)
-    const chain = network.chains.find(({ chainId }) => chainId === leg.chainId)
+    const chain = chainById(network, leg.chainId)
     if (!chain || leg.txHash !== hashes[i] || leg.chainId !== BigInt(tx.chainId ?? 0))
       throw new InvalidReceiptError('request', "its legs are not the request's transactions", receipt)
     fees += feeOf(tx, chain)
@@ -246,7 +246,8 @@ function checkTimes(network: Network, receipt: Receipt, options: Options, { answ
   const expected = `its deadline is settlement block ${deadline}, and should be from ${earliest} to ${latest}`
   if (deadline > latest) throw unfair(expected)
   const nowMs = answeredMs === undefined ? undefined : BigInt(Math.floor(answeredMs))
-  if (nowMs !== undefined && sealMs - nowMs > blocksAhead(options) * network.slotMs + maxClockSkewMs)
+  const slotMs = longestSlotMs(network, receipt.promise.legs)
+  if (nowMs !== undefined && sealMs - nowMs > blocksAhead(options) * slotMs + maxClockSkewMs)
     throw unfair("its last block is further ahead than was asked; if that cannot be, set this machine's clock")
   if (deadline < earliest) throw new MayExpireError('deadline', expected, receipt)
   if (nowMs === undefined || !network.settlement) return

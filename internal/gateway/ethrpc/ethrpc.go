@@ -116,10 +116,10 @@ type endpoint struct {
 func newEndpoint(net *config.Network, chain int, backend Backend) *endpoint {
 	return &endpoint{
 		backend:     backend,
-		genesis:     net.Genesis,
+		genesis:     net.Current(),
 		chain:       chain,
-		name:        net.Genesis.Chains[chain].Name,
-		nodeURL:     net.CallURL(net.Genesis.Chains[chain].Name),
+		name:        net.Current().Chains[chain].Name,
+		nodeURL:     net.CallURL(net.Current().Chains[chain].Name),
 		reads:       jsonrpc.NewReadQueue(),
 		oracles:     jsonrpc.NewHedgedCaller(oracleHedgeDelay, net.CallURLs(config.Oracle)),
 		sendTimeout: forwarder.UnknownAfter,

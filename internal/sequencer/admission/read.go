@@ -131,6 +131,7 @@ func (b *Book) Legs(chain int, after protocol.Cursor, maxBytes int) *protocol.Le
 	c := b.chains[chain]
 	for _, block := range c.blocks {
 		m := protocol.Legs{After: after, Block: block.Number, Deadline: block.Deadline, LastDeadline: block.lastDeadline}
+		m.PeakGasLimit = c.PeakGasLimit()
 		if block.Number == after.Block {
 			m.First = after.Next
 		}

@@ -1,0 +1,102 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/gateway/ethrpc"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/platform/registry"
+)
+
+var errChainsNotKnown = refusal.Unavailable.Because("this gateway has yet to learn which chains there are")
+
+// doubtUnknownChain returns err, unless that calls a chain unknown which may have been added before the gateway started.
+func (g *gateway) doubtUnknownChain(err error) error {
+	if g.node.MayLackChains() && errors.Is(err, refusal.UnknownChain) {
+		return errChainsNotKnown
+	}
+	return err
+}
+
+// knowingChains returns a method that first makes sure that the gateway knows the chains, if no leader has named them.
+func (g *gateway) knowingChains(method jsonrpc.Method) jsonrpc.Method {
+	return func(ctx context.Context, p jsonrpc.Params) (any, error) {
+		if g.node.MayLackChains() && registry.Fetch(ctx, g.node.Net) != nil {
+			return nil, errChainsNotKnown
+		}
+		return method(ctx, p)
+	}
+}
+
+// A chainRouter serves /chain/{chain}, for whichever chains the network has.
+type chainRouter struct {
+	gateway *gateway
+	// servers holds the http.Handler of each chain that has been asked for, by its index.
+	servers sync.Map
+}
+
+func (router *chainRouter) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	chain := router.gateway.chainOfPath(w, r)
+	if chain < 0 {
+		return
+	}
+	server, exists := router.servers.Load(chain)
+	if !exists {
+		server, _ = router.servers.LoadOrStore(chain, router.gateway.chainServer(chain))
+	}
+	server.(http.Handler).ServeHTTP(w, r)
+}
+
+// chainOfPath returns the index of the running chain that a request's path names. Otherwise it answers, and returns -1.
+func (g *gateway) chainOfPath(w http.ResponseWriter, r *http.Request) int {
+	mayLackChains, rules, name := g.node.MayLackChains(), g.node.Net.Current(), r.PathValue("chain")
+	switch chain := rules.ChainByName(name); {
+	case chain < 0 && mayLackChains:
+		http.Error(w, errChainsNotKnown.Error(), http.StatusServiceUnavailable)
+	case chain < 0:
+		http.Error(w, "there is no such chain; keelhaul_network lists the chains", http.StatusNotFound)
+	case rules.Chains[chain].HasLeft():
+		http.Error(w, fmt.Sprintf("%s has left the network", name), http.StatusNotFound)
+	default:
+		return chain
+	}
+	return -1
+}
+
+// chainServer returns the handler of Ethereum's methods for one chain.
+func (g *gateway) chainServer(chain int) http.Handler {
+	server := ethrpc.Server(g.node.Net, chain, g)
+	server.LoadShedder = g
+	server.Sockets = g.sockets
+	for name, method := range server.Ordered {
+		server.Ordered[name] = g.countRefusals(method)
+	}
+	return g.stalls.closingAfterOldRequests(server)
+}
+
+// describeChains returns the members chains and removedChains of keelhaul_network.
+func describeChains(rules *genesis.Genesis) (open, removed []map[string]any) {
+	removed = []map[string]any{}
+	for i, c := range rules.Chains {
+		described := map[string]any{
+			"name": c.Name, "chainId": hexutil.Uint64(c.ChainID), "gasLimit": hexutil.Uint64(c.GasLimit),
+			"baseFee": hexutil.Uint64(c.BaseFee), "feeRecipient": c.FeeRecipient, "slotMs": hexutil.Uint64(rules.Slot(i)),
+			// With a late start counted into the offset, one formula gives the seals of all chains.
+			"offsetMs": hexutil.Uint64(rules.SealMs(i, 0) - rules.TimeMs),
+		}
+		if c.IsOpen() {
+			open = append(open, described)
+		} else {
+			removed = append(removed, described)
+		}
+	}
+	return open, removed
+}
