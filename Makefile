@@ -4,10 +4,14 @@
 # Without cgo, recovering a sender is five times slower, and there is no race detector.
 export CGO_ENABLED = 1
 
-.PHONY: browser build check demo soak test lint lint-js portable promtool vulncheck
+.PHONY: browser build check demo evm soak test lint lint-js portable promtool vulncheck
 
 build:
 	go build -o bin/keelhaul ./cmd/keelhaul
+
+# EVM chains need go-ethereum's geth, unmodified. It is under the GPL, and so has a module of its own.
+evm: build
+	go -C geth build -o ../bin/geth github.com/ethereum/go-ethereum/cmd/geth
 
 demo: build
 	bin/keelhaul demo

@@ -34,6 +34,7 @@ type cli struct {
 	Gateway    nodeCmd    `cmd:"" group:"Run it on any hosts" help:"Run a gateway, which serves clients."`
 	Sequencer  nodeCmd    `cmd:"" group:"Run it on any hosts" help:"Run a replica of the sequencer, which makes the promises."`
 	Chain      nodeCmd    `cmd:"" group:"Run it on any hosts" help:"Run a rollup chain."`
+	Engine     engineCmd  `cmd:"" group:"Run it on any hosts" help:"Run go-ethereum for a node of an EVM chain."`
 	Settlement nodeCmd    `cmd:"" group:"Run it on any hosts" help:"Run a member of the settlement chain, whose blocks are the record."`
 	Oracle     nodeCmd    `cmd:"" group:"Run it on any hosts" help:"Run an oracle, which judges the promises in the record."`
 	Node       nodeCmd    `cmd:"" group:"Run it on any hosts" help:"Run a node in whichever role network.toml gives it."`

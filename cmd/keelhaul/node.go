@@ -7,6 +7,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/keelhaul/keelhaul/internal/chain"
+	"github.com/keelhaul/keelhaul/internal/chain/geth"
 	"github.com/keelhaul/keelhaul/internal/gateway"
 	"github.com/keelhaul/keelhaul/internal/ops/dashboard"
 	"github.com/keelhaul/keelhaul/internal/oracle"
@@ -41,6 +42,8 @@ type nodeCmd struct {
 	Config string `required:"" type:"path" placeholder:"DIR" help:"The configuration directory that keelhaul init created."`
 	Name   string `required:"" help:"The node's name in network.toml."`
 	Data   string `required:"" type:"path" placeholder:"DIR" help:"The directory in which the node keeps its state. It is created if it is missing."`
+	Engine string `and:"engine" placeholder:"URL" help:"For an EVM chain, the Engine API of its geth, which keelhaul engine runs on the same host."`
+	JWT    string `and:"engine" type:"path" placeholder:"FILE" help:"For an EVM chain, the file jwt.hex in the directory of its geth."`
 	anchorsFlag
 }
 
@@ -83,6 +86,9 @@ func (c *nodeCmd) Run(ctx context.Context, command *kong.Context) error {
 			return err
 		}
 		n.Net.ServeInheritance(n.Mux)
+	}
+	if c.Engine != "" {
+		return chain.RunWithGeth(ctx, n, geth.Client{URL: c.Engine, JWTFile: c.JWT})
 	}
 	return roles[n.Role](ctx, n)
 }

@@ -13,10 +13,11 @@ import (
 )
 
 type upCmd struct {
-	Dir        string `required:"" type:"path" placeholder:"D" help:"The network's directory. If the directory already holds a network, that network is resumed."`
-	Port       int    `placeholder:"P" help:"The first of up to 100 loopback ports (default: 8545, or those that the network had)."`
-	Gateways   int    `placeholder:"N" help:"How many gateways a new network has (default: 2)."`
-	Sequencers int    `placeholder:"N" help:"How many sequencers a new network has (default: 3)."`
+	Dir        string   `required:"" type:"path" placeholder:"D" help:"The network's directory. If the directory already holds a network, that network is resumed."`
+	Port       int      `placeholder:"P" help:"The first of up to 100 loopback ports (default: 8545, or those that the network had)."`
+	Gateways   int      `placeholder:"N" help:"How many gateways a new network has (default: 2)."`
+	Sequencers int      `placeholder:"N" help:"How many sequencers a new network has (default: 3)."`
+	EVM        []string `placeholder:"NAME" help:"The chains of a new network that run contracts, on the go-ethereum that make evm builds."`
 }
 
 func (c *upCmd) Run(ctx context.Context) error {
@@ -24,7 +25,7 @@ func (c *upCmd) Run(ctx context.Context) error {
 		return err
 	}
 	network, err := devnet.Up(ctx, devnet.Options{
-		Dir: c.Dir, Port: c.Port, Gateways: c.Gateways, Sequencers: c.Sequencers,
+		Dir: c.Dir, Port: c.Port, Gateways: c.Gateways, Sequencers: c.Sequencers, EVM: c.EVM,
 		Log: slog.New(slog.NewTextHandler(os.Stderr, nil)),
 	})
 	if err != nil {

@@ -19,6 +19,8 @@ type Engine interface {
 	// Execute returns the result of the block after the last sealed one. It runs on the event loop, and must not wait.
 	// The chain asks again at each tick until the result is ready. It may instead ask for another block, after a rebuild.
 	Execute(*Order) (result *Execution, isReady bool)
+	// Err says why the engine makes no progress, if it knows.
+	Err() error
 }
 
 // An Order is a block that takes no more legs. It never changes.
@@ -43,6 +45,8 @@ type Execution struct {
 type simulated struct{}
 
 func (simulated) Execute(*Order) (*Execution, bool) { return nil, true }
+
+func (simulated) Err() error { return nil }
 
 // sealClosed seals the closed blocks, as far as the engine has executed them.
 func (c *Chain) sealClosed() {

@@ -54,7 +54,7 @@ func (a *api) feeHistory(ctx context.Context, p jsonrpc.Params) (any, error) {
 	first := max(end-length, min(oldest, end-1))
 	fees := feeHistory{
 		Oldest:   hexutil.Uint64(first),
-		BaseFees: []hexutil.Uint64{hexutil.Uint64(a.rules.BaseFee)},
+		BaseFees: []hexutil.Uint64{hexutil.Uint64(a.rules.HeaderBaseFee())},
 		Ratios:   []float64{},
 	}
 	for number := first; number < end; number++ {
@@ -67,7 +67,7 @@ func (a *api) feeHistory(ctx context.Context, p jsonrpc.Params) (any, error) {
 		if len(percentiles) > 0 {
 			// Wallets choose their tip from the rewards, so every reward is the tip that is needed now. The tips that
 			// were paid would mislead them, because a high one buys a penalty, and no better place.
-			tip := hexutil.Uint64(a.chain.suggestedTip.Load())
+			tip := hexutil.Uint64(a.leastTip() + a.chain.suggestedTip.Load())
 			fees.Rewards = append(fees.Rewards, slices.Repeat([]hexutil.Uint64{tip}, len(percentiles)))
 		}
 	}
@@ -86,6 +86,9 @@ func checkPercentiles(percentiles []float64) error {
 	}
 	return nil
 }
+
+// leastTip returns the tip that every transaction needs, which is 0 except on an EVM chain.
+func (a *api) leastTip() uint64 { return a.rules.BaseFee - a.rules.HeaderBaseFee() }
 
 // gasPriceMethod returns an RPC method whose result is base plus the tip that the sequencers suggest.
 func (a *api) gasPriceMethod(base uint64) jsonrpc.Method {

@@ -5,9 +5,7 @@ import (
 	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/core/types"
 
-	apitypes "github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/promise"
@@ -28,11 +26,12 @@ var errNoFilter = &jsonrpc.Error{
 	Data:    jsonrpc.ErrorData{Reason: refusal.Malformed.String()},
 }
 
-// A filter is what a client polls with eth_getFilterChanges. Only a filter of blocks ever has changes, because the
-// chain has no logs, and its pending transactions are private.
+// A filter is what a client polls with eth_getFilterChanges. A filter of pending transactions never has changes,
+// because those are private.
 type filter struct {
 	isForBlocks bool
-	// reported is the last block whose hash the client has been given.
+	logs        *logFilter // nil unless it is a filter of logs
+	// reported is the last block whose hash or logs the client has been given.
 	reported promise.BlockNumber
 }
 
@@ -75,54 +74,6 @@ func (t *filterTable) remove(id string) {
 	delete(t.older, id)
 }
 
-// A logFilter is the parameter of eth_getLogs and eth_newFilter.
-type logFilter struct {
-	apitypes.LogCriteria
-	FromBlock, ToBlock *blockTag
-	BlockHash          *common.Hash
-}
-
-// readLogFilter returns the one parameter of a call, if it is a well-formed log filter.
-func readLogFilter(p jsonrpc.Params) (f logFilter, err error) {
-	if err := p.Bind(&f); err != nil {
-		return f, err
-	}
-	switch {
-	case f.BlockHash != nil && (f.FromBlock != nil || f.ToBlock != nil):
-		return f, refusal.Malformed.Because("give either blockHash, or fromBlock and toBlock")
-	case !f.FromBlock.isNumberOrName() || !f.ToBlock.isNumberOrName():
-		return f, errNotANumber
-	case f.FromBlock.isPending() || f.ToBlock.isPending():
-		return f, refusal.Malformed.Because(`a pending block has no logs; use "latest"`)
-	}
-	return f, f.Check()
-}
-
-func errReversedRange(from, to promise.BlockNumber) error {
-	return refusal.Malformed.Because("fromBlock, %d, is after toBlock, %d", from, to)
-}
-
-// logs answers eth_getLogs. Every block of the filter must be shown, because a later one could still get logs.
-func (a *api) logs(ctx context.Context, p jsonrpc.Params) (any, error) {
-	f, err := readLogFilter(p)
-	if err != nil {
-		return nil, err
-	}
-	if f.BlockHash != nil {
-		_, err := a.resolveShown(ctx, &blockTag{hash: f.BlockHash})
-		return []types.Log{}, err
-	}
-	from, err := a.resolveShown(ctx, f.FromBlock)
-	if err != nil {
-		return nil, err
-	}
-	to, err := a.resolveShown(ctx, f.ToBlock)
-	if err == nil && from > to {
-		err = errReversedRange(from, to)
-	}
-	return []types.Log{}, err
-}
-
 // newLogFilter answers eth_newFilter, whose range may lie in the future.
 func (a *api) newLogFilter(_ context.Context, p jsonrpc.Params) (any, error) {
 	f, err := readLogFilter(p)
@@ -140,7 +91,13 @@ func (a *api) newLogFilter(_ context.Context, p jsonrpc.Params) (any, error) {
 	if endsAtNumber := f.ToBlock != nil && f.ToBlock.name == ""; endsAtNumber && from > f.ToBlock.number {
 		return nil, errReversedRange(from, f.ToBlock.number)
 	}
-	return a.filters.add(filter{}), nil
+	if a.geth == nil { // No log can ever match.
+		f = logFilter{}
+	}
+	if err := f.CheckKept(); err != nil {
+		return nil, err
+	}
+	return a.filters.add(filter{logs: &f, reported: h.latest}), nil
 }
 
 func (a *api) newPendingTransactionFilter(_ context.Context, p jsonrpc.Params) (any, error) {
@@ -163,7 +120,7 @@ func (a *api) newBlockFilter(_ context.Context, p jsonrpc.Params) (any, error) {
 }
 
 // filterChanges answers eth_getFilterChanges.
-func (a *api) filterChanges(_ context.Context, p jsonrpc.Params) (any, error) {
+func (a *api) filterChanges(ctx context.Context, p jsonrpc.Params) (any, error) {
 	var id string
 	if err := p.Bind(&id); err != nil {
 		return nil, err
@@ -175,6 +132,13 @@ func (a *api) filterChanges(_ context.Context, p jsonrpc.Params) (any, error) {
 	h, err := a.heads()
 	if err != nil {
 		return nil, err
+	}
+	if f.logs != nil && f.logs.BlockHash == nil {
+		var logs any
+		if logs, f.reported, err = a.newLogs(ctx, f.logs, f.reported, h); err == nil {
+			a.filters.put(id, f)
+		}
+		return logs, err
 	}
 	hashes := []common.Hash{}
 	for f.isForBlocks && f.reported < h.latest && len(hashes) < maxFilterChanges {
@@ -190,15 +154,16 @@ func (a *api) filterChanges(_ context.Context, p jsonrpc.Params) (any, error) {
 }
 
 // filterLogs answers eth_getFilterLogs.
-func (a *api) filterLogs(_ context.Context, p jsonrpc.Params) (any, error) {
+func (a *api) filterLogs(ctx context.Context, p jsonrpc.Params) (any, error) {
 	var id string
 	if err := p.Bind(&id); err != nil {
 		return nil, err
 	}
-	if f, found := a.filters.get(id); !found || f.isForBlocks {
+	f, _ := a.filters.get(id)
+	if f.logs == nil {
 		return nil, errNoFilter
 	}
-	return []types.Log{}, nil
+	return a.allLogs(ctx, f.logs)
 }
 
 func (a *api) uninstallFilter(_ context.Context, p jsonrpc.Params) (any, error) {

@@ -30,12 +30,13 @@ type history struct {
 	queueMu sync.Mutex          // guards queue; the Store's lock is taken before it
 	queue   []*blockstore.Block // the blocks that have become current, and are not indexed yet
 
-	mu         sync.Mutex // guards the fields below; it is taken before the Store's lock
-	index      hashIndex
-	open       map[promise.BlockNumber]*openLegs
-	newest     promise.BlockNumber // the last block in the index
-	complete   promise.BlockNumber // the blocks from this one to newest were all there at completeAt; 0 if unknown
-	completeAt uint64              // a value of the Store's Losses
+	mu           sync.Mutex // guards the fields below; it is taken before the Store's lock
+	index        hashIndex
+	open         map[promise.BlockNumber]*openLegs
+	firstIndexed promise.BlockNumber // earlier blocks do not enter the index
+	newest       promise.BlockNumber // the last block in the index
+	complete     promise.BlockNumber // the blocks from this one to newest were all there at completeAt; 0 if unknown
+	completeAt   uint64              // a value of the Store's Losses
 
 	// repairedAt is the value of the Store's Losses up to which all have been repaired, as far as the keepers could. It
 	// is nil until the first repair has ended.
@@ -79,9 +80,15 @@ func (h *history) prune(floor promise.BlockNumber) error {
 	if err := h.blocks.Prune(floor); err != nil {
 		return err
 	}
+	return h.indexFrom(floor)
+}
+
+// indexFrom indexes the new blocks, and forgets the hashes of those before floor.
+func (h *history) indexFrom(floor promise.BlockNumber) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.index.forgetBefore(floor)
+	h.firstIndexed = floor
 	return h.indexNewBlocks()
 }
 
@@ -92,7 +99,7 @@ func (h *history) indexNewBlocks() error {
 		return err
 	}
 	for b := h.nextInQueue(0); b != nil; b = h.nextInQueue(1) {
-		if h.blocks.Current(b.Header.Number) != b {
+		if b.Header.Number < h.firstIndexed || h.blocks.Current(b.Header.Number) != b {
 			continue
 		}
 		hashes, err := h.blocks.Hashes(b.Parts)

@@ -42,6 +42,7 @@ type api struct {
 	onLoop         func(context.Context, func()) error // runs a function on the event loop, and waits for it
 	published      func() *progress                    // returns the progress that the event loop last published
 	showWait       time.Duration                       // the constant showWait, except in tests
+	geth           *gethReads                          // nil on a simulated chain
 	filters        filterTable
 	addressIndexes addressIndexCache
 	// patientReads counts the reads that are waiting for all of showWait.
@@ -59,8 +60,8 @@ func (a *api) methods() jsonrpc.Methods {
 		"net_version":              constant(strconv.FormatUint(a.rules.ChainID, 10)),
 		"web3_clientVersion":       constant("keelhaul/" + a.rules.Name),
 		"eth_gasPrice":             a.gasPriceMethod(a.rules.BaseFee),
-		"eth_maxPriorityFeePerGas": a.gasPriceMethod(0),
-		"eth_baseFee":              constant(hexutil.Uint64(a.rules.BaseFee)),
+		"eth_maxPriorityFeePerGas": a.gasPriceMethod(a.leastTip()),
+		"eth_baseFee":              constant(hexutil.Uint64(a.rules.HeaderBaseFee())),
 		"net_listening":            constant(true),
 		"eth_feeHistory":           a.feeHistory,
 		"eth_syncing":              a.syncing,
@@ -90,18 +91,23 @@ func (a *api) methods() jsonrpc.Methods {
 		"eth_uninstallFilter":             a.uninstallFilter,
 		"eth_getBlockReceipts":            withPrunedCode(a.blockMethod(a.renderReceipts)),
 	}
-	for name, method := range map[string]jsonrpc.Method{
+	for name, method := range a.blockMethods() {
+		methods[fmt.Sprintf(name, "Number")] = byNumber(withPrunedCode(method))
+		methods[fmt.Sprintf(name, "Hash")] = byHash(withPrunedCode(method))
+	}
+	return methods
+}
+
+// blockMethods returns the methods that exist for both a block's "Number" and its "Hash".
+func (a *api) blockMethods() map[string]jsonrpc.Method {
+	return map[string]jsonrpc.Method{
 		"eth_getBlockBy%s":                    a.block,
 		"eth_getHeaderBy%s":                   a.header,
 		"eth_getBlockTransactionCountBy%s":    a.blockMethod(countPositions),
 		"eth_getTransactionByBlock%sAndIndex": a.transactionAt,
 		"eth_getUncleCountByBlock%s":          a.blockMethod(countUncles),
 		"eth_getUncleByBlock%sAndIndex":       uncleAt,
-	} {
-		methods[fmt.Sprintf(name, "Number")] = byNumber(withPrunedCode(method))
-		methods[fmt.Sprintf(name, "Hash")] = byHash(withPrunedCode(method))
 	}
-	return methods
 }
 
 // codePrunedHistory is Ethereum's error code for a block that a node no longer holds.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/keelhaul/keelhaul/internal/chain/geth"
 	apitypes "github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -17,9 +18,19 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// Run runs the chain that n is named after, until ctx ends or its disk fails.
-func Run(ctx context.Context, n *node.Node) error {
+// Run runs the simulated chain that n is named after, until ctx ends or its disk fails.
+func Run(ctx context.Context, n *node.Node) error { return run(ctx, n, nil) }
+
+// RunWithGeth is Run for an EVM chain.
+func RunWithGeth(ctx context.Context, n *node.Node, client geth.Client) error {
+	return run(ctx, n, &client)
+}
+
+func run(ctx context.Context, n *node.Node, client *geth.Client) error {
 	index := n.Net.Genesis.ChainByName(n.Name)
+	if err := checkEngine(n, index, client != nil); err != nil {
+		return err
+	}
 	store, state, err := openStore(n, index)
 	if err != nil {
 		return err
@@ -41,12 +52,16 @@ func Run(ctx context.Context, n *node.Node) error {
 		published: p.published.Load,
 		showWait:  showWait,
 	}
-	n.Mux.Handle("/{$}", &jsonrpc.Server{Methods: reads.awaitingRepair(reads.methods()), Unrepeatable: apitypes.ChangesFilter})
+	methods, runEngine := p.attachEngine(client, reads)
+	n.Mux.Handle("/{$}", &jsonrpc.Server{Methods: reads.awaitingRepair(methods), Unrepeatable: apitypes.ChangesFilter})
 	serving, stopServing := context.WithCancel(context.Background())
 	store.offerTransfers(serving)
 	stop := store.start()
+	var engine sync.WaitGroup
+	engine.Go(func() { runEngine(serving) })
 	err = n.Run(ctx, p)
 	stopServing()
+	engine.Wait()
 	return errors.Join(err, stop())
 }
 
@@ -126,6 +141,10 @@ func (p *process) status() (bool, map[string]any) {
 	}
 	isRepaired := p.disk.history.isRepaired()
 	extra["repairing"], extra["wholeCopies"] = !isRepaired, p.keepers.wholeCopies()
+	if err := p.engine.Err(); err != nil {
+		extra["problem"] = err.Error()
+		return false, extra
+	}
 	return p.Ready() && p.answersReads() && isRepaired && p.keepers.wereWhole, extra
 }
 

@@ -277,12 +277,15 @@ func (m *Member) takePost(from string, post *protocol.PostBlocks) {
 		if !end.isParentOf(&b.Header) || b.Header.ChainID != g.Chains[chain].ChainID {
 			continue
 		}
-		r := record.Rollup{Header: b.Header, Hashes: record.Flatten(b.Hashes)}
+		r := record.Rollup{Header: b.Header, Hashes: record.Flatten(b.Hashes), Body: b.Body}
 		if len(queue) >= record.MaxRollups || size >= record.MaxHashes*common.HashLength || !hashesMatchHeader(&r) {
 			break
 		}
+		if r.CheckExecuted(&g.Chains[chain]) != nil {
+			break
+		}
 		queue = append(queue, r)
-		size += len(r.Hashes)
+		size += len(r.Content())
 		end = chainEnd{Number: b.Header.Number, Hash: b.Header.Hash(g)}
 	}
 	m.posted[chain] = queue
@@ -298,10 +301,10 @@ func (m *Member) waiting(chain int) []record.Rollup {
 	return nil
 }
 
-// bytesOf returns the total size of the blocks' hashes.
+// bytesOf returns the total size of the blocks' content.
 func bytesOf(blocks []record.Rollup) (size int) {
 	for i := range blocks {
-		size += len(blocks[i].Hashes)
+		size += len(blocks[i].Content())
 	}
 	return size
 }
@@ -327,10 +330,10 @@ func (m *Member) nextPieces(endsBlock bool) (pieces []piece) {
 			break
 		}
 		r := &queues[chain][0]
-		size := uint64(len(r.Hashes))
+		size := uint64(len(r.Content()))
 		start := min(m.machine.Chains[chain].bytesReceived(&r.Header), size)
 		end := min(start+budget, size)
-		pieces = append(pieces, piece{r.Header, start, r.Hashes[start:end], end == size})
+		pieces = append(pieces, piece{r.Header, start, r.Content()[start:end], end == size})
 		budget -= end - start
 		taken[chain] += spaceOf(r)
 		queues[chain] = queues[chain][1:]

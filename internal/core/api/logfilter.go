@@ -33,6 +33,22 @@ func (c *LogCriteria) Check() error {
 	return nil
 }
 
+// Filter returns the criteria as the parameter of eth_getLogs, to which the caller adds the blocks.
+func (c *LogCriteria) Filter() map[string]any {
+	return map[string]any{"address": c.Address, "topics": c.Topics}
+}
+
+// maxKeptCriteria bounds the addresses and topics that a node must keep, for a filter or a subscription on an EVM chain.
+const maxKeptCriteria = 100
+
+// CheckKept refuses criteria that are too large to keep.
+func (c *LogCriteria) CheckKept() error {
+	if len(c.Address)+len(slices.Concat(c.Topics...)) > maxKeptCriteria {
+		return refusal.TooLarge.Because("list at most %d addresses and topics", maxKeptCriteria)
+	}
+	return nil
+}
+
 // A oneOrMany is a JSON array, whose brackets may be left out if it has one item.
 type oneOrMany[T any] []*T
 

@@ -157,6 +157,11 @@ func (e *endpoint) server() *jsonrpc.Server {
 	for _, name := range relayedMethods {
 		methods[name] = func(ctx context.Context, p jsonrpc.Params) (any, error) { return e.relay(ctx, name, p) }
 	}
+	if e.isEVM() {
+		methods["eth_getProof"] = func(ctx context.Context, p jsonrpc.Params) (any, error) {
+			return e.relay(ctx, "eth_getProof", p)
+		}
+	}
 	for _, name := range []string{"eth_getTransactionByHash", "eth_getRawTransactionByHash"} {
 		methods[name] = func(ctx context.Context, p jsonrpc.Params) (any, error) {
 			return e.transactionByHash(ctx, name, p)

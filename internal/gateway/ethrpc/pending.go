@@ -14,7 +14,9 @@ import (
 )
 
 // This file answers the reads of accounts at "pending", which is the state after all open promises. Only the leader
-// knows those. The chain answers for every other block.
+// knows those. The chain answers for every other block. On an EVM chain, nobody knows more of that state than the nonces.
+
+func (e *endpoint) isEVM() bool { return e.genesis.Chains[e.chain].IsEVM() }
 
 // transactionCount implements eth_getTransactionCount.
 func (e *endpoint) transactionCount(ctx context.Context, p jsonrpc.Params) (any, error) {
@@ -29,7 +31,7 @@ func (e *endpoint) transactionCount(ctx context.Context, p jsonrpc.Params) (any,
 // balance implements eth_getBalance.
 func (e *endpoint) balance(ctx context.Context, p jsonrpc.Params) (any, error) {
 	address, isPending := pendingAccount(p)
-	if !isPending {
+	if !isPending || e.isEVM() {
 		return e.relay(ctx, "eth_getBalance", p)
 	}
 	balance, err := e.backend.Balance(ctx, e.chain, address)
@@ -69,7 +71,7 @@ func (e *endpoint) trialMethod(name, defaultBlock string) jsonrpc.Method {
 		isFree := cmp.Or(tx.Value, tx.GasPrice, tx.MaxFeePerGas) == nil
 		given := overrides[sender]["balance"]
 		hasBalance := given != nil && string(given) != "null"
-		if err != nil || !namesPending(block) || isFree || hasBalance {
+		if err != nil || !namesPending(block) || isFree || hasBalance || e.isEVM() {
 			return e.relay(ctx, name, p)
 		}
 		balance, err := e.backend.Balance(ctx, e.chain, sender)

@@ -17,8 +17,8 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// subscribe implements eth_subscribe. Only newHeads ever has results, because the chains have no logs, and their
-// pending transactions are private.
+// subscribe implements eth_subscribe. Only an EVM chain has logs, and the pending transactions of every chain are
+// private.
 func (e *endpoint) subscribe(ctx context.Context, p jsonrpc.Params) (any, error) {
 	var topic string
 	if err := p[:min(len(p), 1)].Bind(&topic); err != nil {
@@ -31,20 +31,52 @@ func (e *endpoint) subscribe(ctx context.Context, p jsonrpc.Params) (any, error)
 		if err := p.Bind(&topic, new(&criteria)); err != nil {
 			return nil, err
 		}
-		return stream, criteria.Check()
+		if err := criteria.Check(); err != nil || !e.isEVM() {
+			return stream, err
+		}
+		if err := criteria.CheckKept(); err != nil {
+			return nil, err
+		}
+		return stream, e.followBlocks(ctx, stream, e.logsOfBlock(&criteria))
 	case "newPendingTransactions":
 		return stream, p.Bind(&topic, new(*bool))
 	case "newHeads":
-		var latest hexutil.Uint64
-		err := e.read(ctx, callTimeout, &latest, "eth_blockNumber")
-		stream.Next = func(ctx context.Context) ([]json.RawMessage, error) {
-			latest++
-			header, err := e.awaitHeader(ctx, promise.BlockNumber(latest))
+		return stream, e.followBlocks(ctx, stream, func(ctx context.Context, number promise.BlockNumber) ([]json.RawMessage, error) {
+			header, err := e.awaitHeader(ctx, number)
 			return []json.RawMessage{header}, err
-		}
-		return stream, err
+		})
 	}
 	return nil, refusal.Malformed.Because(`subscribe to "newHeads", "logs" or "newPendingTransactions"`)
+}
+
+// blockResults waits for a block, and returns a subscription's results for it.
+type blockResults func(context.Context, promise.BlockNumber) ([]json.RawMessage, error)
+
+// followBlocks makes a stream give the results of each block after the latest.
+func (e *endpoint) followBlocks(ctx context.Context, stream *jsonrpc.Stream, results blockResults) error {
+	var latest hexutil.Uint64
+	stream.Next = func(ctx context.Context) ([]json.RawMessage, error) {
+		latest++
+		return results(ctx, promise.BlockNumber(latest))
+	}
+	return e.read(ctx, callTimeout, &latest, "eth_blockNumber")
+}
+
+// logsOfBlock returns the results of a subscription to logs. They outlast an outage of the chain, and skip no block.
+func (e *endpoint) logsOfBlock(criteria *api.LogCriteria) blockResults {
+	return func(ctx context.Context, number promise.BlockNumber) (logs []json.RawMessage, err error) {
+		if _, err := e.awaitHeader(ctx, number); err != nil {
+			return nil, err
+		}
+		filter := criteria.Filter()
+		filter["fromBlock"], filter["toBlock"] = hexutil.Uint64(number), hexutil.Uint64(number)
+		for {
+			if err = e.read(ctx, callTimeout, &logs, "eth_getLogs", filter); !isOutage(err) || ctx.Err() != nil {
+				return logs, err
+			}
+			fairqueue.Wait(ctx, func() { rpcclient.Sleep(ctx, pollPause) })
+		}
+	}
 }
 
 // noResults is the Next of a stream that stays silent.

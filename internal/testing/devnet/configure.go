@@ -28,7 +28,9 @@ func configure(dir string, o Options) (*config.Network, error) {
 	t := config.Topology{Tuning: config.DefaultTuning()}
 	t.Tuning.Limits = config.LoadTestLimits()
 	t.Tuning.ListGateways = true
-	o.apply(g, &t.Tuning)
+	if err := o.apply(g, &t.Tuning); err != nil {
+		return nil, err
+	}
 	counts := map[config.Role]int{
 		config.Gateway: cmp.Or(o.Gateways, 2), config.Sequencer: cmp.Or(o.Sequencers, 3),
 		config.ChainRole: len(g.Chains), config.Settlement: 3, config.Oracle: 2,
@@ -46,7 +48,9 @@ func configure(dir string, o Options) (*config.Network, error) {
 // reconfigure changes the ports and the tuning of an existing network. Nothing else about it can change.
 func (o Options) reconfigure(c *config.Network) error {
 	rules := c.Genesis.Hash()
-	o.apply(c.Genesis, &c.Tuning)
+	if err := o.apply(c.Genesis, &c.Tuning); err != nil {
+		return err
+	}
 	counts := map[config.Role]int{}
 	for _, node := range c.Nodes {
 		counts[node.Role]++
@@ -78,13 +82,14 @@ func isLocal(node config.Node) bool {
 	return net.ParseIP(host).IsLoopback() && !node.HTTPS
 }
 
-func (o Options) apply(g *genesis.Genesis, t *config.Tuning) {
+func (o Options) apply(g *genesis.Genesis, t *config.Tuning) error {
 	if o.Genesis != nil {
 		o.Genesis(g)
 	}
 	if o.Tuning != nil {
 		o.Tuning(t)
 	}
+	return useEVM(g, o.EVM)
 }
 
 func placeLocally(g *genesis.Genesis, counts map[config.Role]int, port int) ([]config.Node, error) {

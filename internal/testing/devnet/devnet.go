@@ -29,6 +29,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"github.com/keelhaul/keelhaul/internal/chain/geth"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
@@ -41,6 +42,8 @@ type Options struct {
 	Port int
 	// Gateways and Sequencers are the numbers of nodes in those roles. Zero means 2 and 3 for a new network.
 	Gateways, Sequencers int
+	// EVM names the chains that run on geth, which must lie beside Binary.
+	EVM []string
 	// Binary is the keelhaul command; by default, the running program.
 	Binary string
 	// Genesis and Tuning change the defaults. A network is not resumed if Genesis would change its rules.
@@ -131,6 +134,9 @@ func open(o Options) (_ *Network, err error) {
 	if n.binary, err = findBinary(o.Binary); err != nil {
 		return nil, err
 	}
+	if _, err := geth.Find(n.binary); err != nil && len(o.EVM) > 0 {
+		return nil, err
+	}
 	if n.dir, err = filepath.Abs(o.Dir); err != nil {
 		return nil, err
 	}
@@ -154,7 +160,7 @@ func open(o Options) (_ *Network, err error) {
 	}
 	var members []*member
 	for _, c := range n.Config.Nodes {
-		members = append(members, n.newMember(c))
+		members = append(members, n.newMembers(n.Config.Current(), c)...)
 	}
 	n.setMembers(members)
 	return n, nil

@@ -56,7 +56,9 @@ func (n *Network) KeepDisks() error {
 	}
 	var copies errgroup.Group
 	for _, m := range n.members() {
-		copies.Go(func() error { return clone(m.DataDir, n.keptDir(m.Name)) })
+		if m.Role != Engine { // geth changes its files in place, so a rewind empties its disk.
+			copies.Go(func() error { return clone(m.DataDir, n.keptDir(m.Name)) })
+		}
 	}
 	return copies.Wait()
 }

@@ -110,7 +110,7 @@ func (n *Network) chooseTargets(f Fault) ([]*member, error) {
 			strings.Join(n.Config.Names(config.ChainRole), ", "))
 	}
 	hit, err := n.resolve(f)
-	if err != nil {
+	if err := errors.Join(err, checkEngineFault(f, hit)); err != nil {
 		return nil, err
 	}
 	// A node that is down can be kept down, or lose its disk. Any other fault needs it running.

@@ -32,9 +32,12 @@ func (n *Network) StartNode(ctx context.Context, name string) (Node, error) {
 	if err := os.MkdirAll(n.keptDir(name), 0o700); err != nil { // A rewind goes back to an empty disk.
 		return Node{}, err
 	}
-	node, started, err := n.addMember(n.newMember(entry))
-	if err != nil {
-		return Node{}, err
+	var node Node
+	var started process
+	for _, m := range n.newMembers(current.Current(), entry) {
+		if node, started, err = n.addMember(m); err != nil {
+			return Node{}, err
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
@@ -85,6 +88,10 @@ func (n *Network) indexOf(name string) int {
 func (n *Network) StopNode(name string) error {
 	n.scaling.Lock()
 	defer n.scaling.Unlock()
+	return errors.Join(n.stopMember(name), n.stopMember(EngineName(name)))
+}
+
+func (n *Network) stopMember(name string) error {
 	running, err := n.removeMember(name)
 	if running.alive() {
 		n.terminateWithin(gatewayExitTimeout, []process{running})

@@ -105,7 +105,7 @@ func findProcesses(match func(args []string) bool) (found []process) {
 func (m *member) locate() process {
 	if !m.process.alive() {
 		m.process = process{}
-		found := findProcesses(func(args []string) bool { return slices.Equal(args, m.Argv[1:]) })
+		found := findProcesses(m.runsAs)
 		if len(found) > 0 {
 			m.process = found[0]
 		}

@@ -105,7 +105,7 @@ func (n *Network) awaitService(ctx context.Context) error {
 			if !m.process.alive() {
 				return fmt.Errorf("%s ended as the network started: %s", m.Name, logTail(LogFile(n.dir, m.Name)))
 			}
-			if waiting == nil {
+			if waiting == nil && m.Role != Engine { // A chain is ready only once its engine is.
 				waiting = m.checkServing(ctx, leader.Chains, launched)
 			}
 		}

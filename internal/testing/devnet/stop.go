@@ -48,7 +48,7 @@ func (n *Network) stop() error {
 	}
 	// Settlement goes last, so that its record reaches at least as far as any oracle has judged.
 	n.terminate(n.processesOf(config.Sequencer, config.ChainRole, config.Oracle))
-	n.terminate(n.processesOf(config.Settlement))
+	n.terminate(n.processesOf(config.Settlement, Engine))
 	n.terminateLeftovers()
 	n.children.Wait()
 	return errors.Join(err, os.RemoveAll(n.keptDir("")), os.RemoveAll(n.trashDir()))

@@ -1,0 +1,168 @@
+// Package geth starts and drives an unmodified go-ethereum, which runs as a process of its own.
+//
+// Blocks are imported, and reads are made, on the Engine API's port, which needs a JWT. The methods that build and trace
+// a block have no authentication, so geth serves them only on its IPC socket.
+//
+// client.go makes the calls, and blocks.go and trace.go have the methods. command.go prepares geth's directory and its
+// command line.
+package geth
+
+import (
+	"bytes"
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+)
+
+// maxAnswerBytes bounds an answer, and so the memory that a read can take.
+const maxAnswerBytes = 256 << 20
+
+// A Client calls one geth. It keeps no state, so geth may restart between any two calls.
+type Client struct {
+	// URL is that of the Engine API.
+	URL string
+	// JWTFile holds the Engine API's secret. The IPC socket lies in the same directory.
+	JWTFile string
+}
+
+// An Error is an error that geth has answered.
+type Error struct {
+	Code    int
+	Message string
+	Data    json.RawMessage
+}
+
+func (e *Error) Error() string { return e.Message }
+
+type request struct {
+	Version string `json:"jsonrpc"`
+	ID      int    `json:"id"`
+	Method  string `json:"method"`
+	Params  []any  `json:"params"`
+}
+
+func newRequest(method string, params ...any) request { return request{"2.0", 1, method, params} }
+
+type answer struct {
+	Result json.RawMessage
+	Error  *Error
+}
+
+func (a *answer) decode(method string, result any) error {
+	if a.Error != nil {
+		return fmt.Errorf("%s: %w", method, a.Error)
+	}
+	return json.Unmarshal(a.Result, result)
+}
+
+// Call calls a method on the Engine API's port.
+func (c Client) Call(ctx context.Context, result any, method string, params ...any) error {
+	var a answer
+	if err := c.post(ctx, newRequest(method, params...), &a); err != nil {
+		return err
+	}
+	return a.decode(method, result)
+}
+
+// httpClient uses no proxy, and keeps a connection for each read that the gateways may have under way.
+var httpClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256, DisableCompression: true}}
+
+func (c Client) post(ctx context.Context, body, answers any) error {
+	token, err := c.token()
+	if err != nil {
+		return err
+	}
+	encoded, err := json.Marshal(body)
+	if err != nil {
+		return err
+	}
+	post, err := http.NewRequestWithContext(ctx, http.MethodPost, c.URL, bytes.NewReader(encoded))
+	if err != nil {
+		return err
+	}
+	post.Header = http.Header{"Content-Type": {"application/json"}, "Authorization": {"Bearer " + token}}
+	response, err := httpClient.Do(post)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	text, err := io.ReadAll(io.LimitReader(response.Body, maxAnswerBytes))
+	if err != nil {
+		return err
+	}
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("%s answers %s: %.100s", c.URL, response.Status, bytes.TrimSpace(text))
+	}
+	return json.Unmarshal(text, answers)
+}
+
+// token returns a JWT for one call. It reads the secret each time, since a geth that has lost its disk makes a new one.
+func (c Client) token() (string, error) {
+	secret, err := os.ReadFile(c.JWTFile)
+	if err != nil {
+		return "", err
+	}
+	encode := base64.RawURLEncoding.EncodeToString
+	claims := encode([]byte(`{"alg":"HS256","typ":"JWT"}`)) + "." + encode(fmt.Appendf(nil, `{"iat":%d}`, time.Now().Unix()))
+	mac := hmac.New(sha256.New, common.FromHex(string(bytes.TrimSpace(secret))))
+	mac.Write([]byte(claims))
+	return claims + "." + encode(mac.Sum(nil)), nil
+}
+
+// callLocally calls a method on the IPC socket.
+func (c Client) callLocally(ctx context.Context, result any, method string, params ...any) error {
+	dir, err := os.Open(filepath.Dir(c.JWTFile))
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	// The path of a socket has at most 107 bytes, and that of the directory may have more.
+	conn, err := new(net.Dialer).DialContext(ctx, "unix", fmt.Sprintf("/proc/self/fd/%d/%s", dir.Fd(), socketFile))
+	if err != nil {
+		return fmt.Errorf("reach %s in %s: %w", socketFile, dir.Name(), err)
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	var a answer
+	if err := json.NewEncoder(conn).Encode(newRequest(method, params...)); err != nil {
+		return err
+	}
+	if err := json.NewDecoder(io.LimitReader(conn, maxAnswerBytes)).Decode(&a); err != nil {
+		return fmt.Errorf("%s: %w", method, err)
+	}
+	return a.decode(method, result)
+}
+
+// ErrBehind is the error of a Read whose answer might be out of date.
+var ErrBehind = errors.New("geth lacks a block")
+
+// Read calls a method, provided that geth's chain includes a block. One batch makes the check and the call, so both reach
+// the same process.
+func (c Client) Read(ctx context.Context, needs BlockID, method string, params ...any) (json.RawMessage, error) {
+	check, read := newRequest("eth_getHeaderByNumber", needs.Number), newRequest(method, params...)
+	read.ID++
+	var answers [2]answer
+	if err := c.post(ctx, []request{check, read}, &answers); err != nil {
+		return nil, err
+	}
+	var held BlockID
+	if err := answers[0].decode(check.Method, &held); err != nil || held != needs {
+		return nil, ErrBehind
+	}
+	if answers[1].Error != nil {
+		return nil, answers[1].Error
+	}
+	return answers[1].Result, nil
+}

@@ -1,0 +1,99 @@
+package geth
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/keelhaul/keelhaul/internal/core/evm"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+)
+
+// geth's directory holds these files, beside its database.
+const (
+	jwtFile      = "jwt.hex"
+	socketFile   = "geth.ipc"
+	genesisFile  = "genesis.json"
+	settingsFile = "geth.toml"
+)
+
+// settings closes the peer port, which no flag can.
+const settings = "[Node.P2P]\nListenAddr = \"\"\nNoDial = true\n"
+
+// ClientOf returns the client of the geth that Command starts with these arguments.
+func ClientOf(dir string, listen netip.AddrPort) Client {
+	return Client{URL: "http://" + listen.String(), JWTFile: filepath.Join(dir, jwtFile)}
+}
+
+// Find returns the geth that lies beside a program. One on the PATH may be of any version, and so is not taken.
+func Find(program string) (string, error) {
+	path := filepath.Join(filepath.Dir(program), "geth")
+	if _, err := os.Stat(path); err != nil {
+		return "", fmt.Errorf("an EVM chain needs %s; build it with `make evm`", path)
+	}
+	return path, nil
+}
+
+// Command prepares a directory, which may be missing, for a chain. It returns the command that runs geth there, with no
+// peers and no discovery. Its only port is the Engine API's, at listen.
+func Command(ctx context.Context, program, dir string, listen netip.AddrPort, g *genesis.Genesis, chain int) (*exec.Cmd, error) {
+	if !listen.Addr().IsLoopback() {
+		return nil, errors.New("geth runs on its chain's host, so give it a loopback address")
+	}
+	command := func(ctx context.Context, args ...string) *exec.Cmd {
+		// In any other mode, a geth that is killed loses its last 128 blocks or more.
+		cmd := exec.CommandContext(ctx, program, append([]string{"--datadir", dir, "--state.scheme", "hash"}, args...)...)
+		cmd.Dir, cmd.SysProcAttr = dir, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+		// geth reads every flag from the environment too, where one could open a port.
+		cmd.Env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "GETH_") })
+		return cmd
+	}
+	if err := writeFiles(dir, evm.GenesisFile(g, chain)); err != nil {
+		return nil, err
+	}
+	// This changes nothing in a database that has the genesis. Without it, an empty one would get that of Ethereum.
+	if output, err := command(ctx, "init", genesisFile).CombinedOutput(); err != nil {
+		return nil, fmt.Errorf("geth init in %s: %w\n%s", dir, err, output)
+	}
+	return command(context.WithoutCancel(ctx),
+		"--gcmode", "archive", "--syncmode", "full", "--history.transactions", "0", "--cache", "1024",
+		"--config", settingsFile, "--networkid", fmt.Sprint(g.Chains[chain].ChainID),
+		"--nodiscover", "--maxpeers", "0", "--nat", "none", "--bootnodes", "", "--pcscdpath", "",
+		"--authrpc.addr", listen.Addr().String(), "--authrpc.port", fmt.Sprint(listen.Port()),
+		"--authrpc.jwtsecret", jwtFile, "--ipcpath", "./"+socketFile,
+		"--miner.gaslimit", fmt.Sprint(uint64(evm.HeaderGasLimit)), "--engine.maxreorgdepth", "0", "--rpc.evmtimeout", "2s",
+	), nil
+}
+
+// RunsIn reports whether args, without the program's name, are those of a geth that Command has started in dir.
+func RunsIn(args []string, dir string) bool {
+	return len(args) > 1 && args[0] == "--datadir" && args[1] == dir && !slices.Contains(args, "init")
+}
+
+// writeFiles writes what geth reads as it starts. It leaves alone a directory that holds anything else.
+func writeFiles(dir string, wantedGenesis []byte) error {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	files, err := os.ReadDir(dir)
+	if err != nil {
+		return err
+	}
+	isEmpty := !slices.ContainsFunc(files, func(f os.DirEntry) bool { return f.Name() != "lost+found" })
+	found, err := os.ReadFile(filepath.Join(dir, genesisFile))
+	if isOwn := err == nil && bytes.HasPrefix(wantedGenesis, found); !isOwn && !isEmpty { // A crash may cut the file short.
+		return fmt.Errorf("%s is not the directory of this chain's geth; choose that one, or an empty one", dir)
+	}
+	return errors.Join(
+		os.WriteFile(filepath.Join(dir, genesisFile), wantedGenesis, 0o644),
+		os.WriteFile(filepath.Join(dir, settingsFile), []byte(settings), 0o644),
+	)
+}

@@ -1,0 +1,231 @@
+package chain
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"runtime"
+	"strings"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/keelhaul/keelhaul/internal/chain/geth"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// gethReads has geth answer the reads of an EVM chain. geth holds blocks that are not shown yet, and may lack some that
+// are. So the chain decides which block a tag names, and whether geth is fit to answer. No other method reaches geth.
+type gethReads struct {
+	*api
+	client geth.Client
+	// costly limits the reads that run the EVM or search logs, so that they leave geth the cores to execute blocks.
+	costly *fairqueue.Queue
+}
+
+// methodsWithGeth returns the methods of an EVM chain.
+func (a *api) methodsWithGeth(client geth.Client) jsonrpc.Methods {
+	r := &gethReads{api: a, client: client, costly: fairqueue.NewQueue(max(1, runtime.NumCPU()/4))}
+	a.geth = r
+	methods := a.methods()
+	maps.Copy(methods, jsonrpc.Methods{
+		"eth_getBlockReceipts":        r.ofBlock("eth_getBlockReceipts"),
+		"eth_getTransactionByHash":    r.ofTransaction("eth_getTransactionByHash"),
+		"eth_getTransactionReceipt":   r.ofTransaction("eth_getTransactionReceipt"),
+		"eth_getRawTransactionByHash": r.rawTransaction,
+	})
+	for name, blockAt := range map[string]int{
+		"eth_getBalance": 1, "eth_getTransactionCount": 1, "eth_getCode": 1, "eth_getStorageAt": 2, "eth_getProof": 2,
+	} {
+		methods[name] = r.ofState(name, blockAt)
+	}
+	for _, name := range []string{"eth_call", "eth_estimateGas", "eth_createAccessList"} {
+		methods[name] = r.inTurn(r.ofState(name, 1))
+	}
+	for pattern := range a.blockMethods() {
+		method := r.ofBlock(fmt.Sprintf(pattern, "Number"))
+		methods[fmt.Sprintf(pattern, "Number")], methods[fmt.Sprintf(pattern, "Hash")] = byNumber(method), byHash(method)
+	}
+	return methods
+}
+
+// read calls a method of a geth that holds a shown block.
+func (r *gethReads) read(ctx context.Context, shown promise.BlockNumber, method string, params ...any) (jsonrpc.Encoded, error) {
+	b, err := r.history.block(shown)
+	if err != nil {
+		return nil, err
+	}
+	result, err := r.client.Read(ctx, geth.BlockID{Number: hexutil.Uint64(shown), Hash: b.hash}, method, params...)
+	answered, isAnswer := errors.AsType[*geth.Error](err)
+	switch {
+	case err == nil:
+		return jsonrpc.Encoded(result), nil
+	case !isAnswer || strings.Contains(answered.Message, "indexing is in progress"):
+		return nil, refusal.Unavailable.Because("the execution client of %s is down, or catching up", r.rules.Name)
+	}
+	passed := &jsonrpc.Error{Code: answered.Code, Message: answered.Message}
+	if passed.Code == rpcclient.CodeReverted {
+		_ = json.Unmarshal(answered.Data, &passed.Data.Revert) // A revert need not have data.
+	}
+	return nil, passed
+}
+
+// readLatest calls a method that looks for a hash in all shown blocks.
+func (r *gethReads) readLatest(ctx context.Context, method string, hash common.Hash) (jsonrpc.Encoded, error) {
+	h, err := r.heads()
+	if err != nil {
+		return nil, err
+	}
+	return r.read(ctx, h.latest, method, hash)
+}
+
+// withBlock returns the parameters of a call, with a block's number in place of the one at that index.
+func withBlock(p jsonrpc.Params, index int, number promise.BlockNumber) []any {
+	params := append(p.Any(), make([]any, max(0, index+1-len(p)))...)
+	params[index] = hexutil.Uint64(number)
+	return params
+}
+
+// ofState returns a method that reads the state after the block which its parameter at that index selects.
+func (r *gethReads) ofState(name string, blockAt int) jsonrpc.Method {
+	return func(ctx context.Context, p jsonrpc.Params) (any, error) {
+		var which *blockTag
+		if blockAt < len(p) {
+			if err := json.Unmarshal(p[blockAt], &which); err != nil {
+				return nil, refusal.Malformed.Because("parameter %d: %.200s", blockAt+1, err)
+			}
+		}
+		number, err := r.resolveShown(ctx, which)
+		if err != nil {
+			return nil, err
+		}
+		return r.read(ctx, number, name, withBlock(p, blockAt, number)...)
+	}
+}
+
+// ofBlock returns a method that reads the block which its first parameter selects, or answers null.
+func (r *gethReads) ofBlock(name string) jsonrpc.Method {
+	return func(ctx context.Context, p jsonrpc.Params) (any, error) {
+		var which blockTag
+		if err := p[:min(len(p), 1)].Bind(&which); err != nil {
+			return nil, err
+		}
+		number, isShown, err := r.resolve(ctx, &which)
+		if err != nil || !isShown {
+			return nil, err
+		}
+		return r.read(ctx, number, name, withBlock(p, 0, number)...)
+	}
+}
+
+// ofTransaction returns a method that finds a transaction of a shown block by its hash, or answers null.
+func (r *gethReads) ofTransaction(name string) jsonrpc.Method {
+	return func(ctx context.Context, p jsonrpc.Params) (any, error) {
+		var hash common.Hash
+		if err := p.Bind(&hash); err != nil {
+			return nil, err
+		}
+		result, err := r.readLatest(ctx, name, hash)
+		if err != nil {
+			return nil, err
+		}
+		var place struct {
+			BlockNumber hexutil.Uint64
+			BlockHash   common.Hash
+		}
+		if json.Unmarshal(result, &place) != nil { // geth's pool holds the transactions of a block that the chain has lost.
+			return nil, nil
+		}
+		if isShown, err := r.shows(ctx, geth.BlockID{Number: place.BlockNumber, Hash: place.BlockHash}); !isShown {
+			return nil, err
+		}
+		return result, nil
+	}
+}
+
+func (r *gethReads) rawTransaction(ctx context.Context, p jsonrpc.Params) (any, error) {
+	if tx, err := r.ofTransaction("eth_getTransactionByHash")(ctx, p); tx == nil {
+		return nil, err
+	}
+	return r.read(ctx, r.published().shown, "eth_getRawTransactionByHash", p.Any()...)
+}
+
+// findBlock returns the number of the block with a hash, and whether the chain shows such a block.
+func (r *gethReads) findBlock(ctx context.Context, hash common.Hash) (promise.BlockNumber, bool, error) {
+	header, err := r.readLatest(ctx, "eth_getHeaderByHash", hash)
+	if err != nil {
+		return 0, false, err
+	}
+	var id geth.BlockID
+	if err := json.Unmarshal(header, &id); err != nil {
+		return 0, false, err
+	}
+	isShown, err := r.shows(ctx, id)
+	return promise.BlockNumber(id.Number), isShown, err
+}
+
+// shows reports whether a block of geth's is one that the chain shows. The zero ID, which stands for null, is not.
+func (r *gethReads) shows(ctx context.Context, id geth.BlockID) (bool, error) {
+	if id == (geth.BlockID{}) {
+		return false, nil
+	}
+	b, err := r.shownBlock(ctx, &blockTag{number: promise.BlockNumber(id.Number)})
+	return b != nil && b.hash == id.Hash, err
+}
+
+// inTurn returns a method that waits for its turn among the costly reads.
+func (r *gethReads) inTurn(method jsonrpc.Method) jsonrpc.Method {
+	return func(ctx context.Context, p jsonrpc.Params) (result any, err error) {
+		err = r.costly.Do(ctx, func() error {
+			result, err = method(ctx, p)
+			return err
+		})
+		return result, err
+	}
+}
+
+// These bound a search for logs. geth bounds nothing, so it gets the range in parts that have each used gasPerLogSearch.
+const (
+	maxLogs         = 10_000
+	maxLogBlocks    = 100_000
+	gasPerLogSearch = 100e6
+)
+
+// searchLogs is api.findLogs.
+func (r *gethReads) searchLogs(ctx context.Context, q logQuery) (logs []json.RawMessage, next promise.BlockNumber, err error) {
+	logs, next = []json.RawMessage{}, max(q.from, 1)
+	for end := min(q.to, next+maxLogBlocks-1) + 1; next < end && len(logs) < maxLogs; {
+		first, gas := next, uint64(0)
+		for ; next < end && gas < gasPerLogSearch; next++ {
+			b, err := r.history.block(next)
+			if err != nil {
+				return nil, 0, err
+			}
+			gas += b.header.GasUsed
+		}
+		if gas == 0 {
+			break
+		}
+		filter := q.Filter()
+		filter["fromBlock"], filter["toBlock"] = hexutil.Uint64(first), hexutil.Uint64(next-1)
+		var found []json.RawMessage
+		err := r.costly.Do(ctx, func() error {
+			result, err := r.read(ctx, next-1, "eth_getLogs", filter)
+			if err != nil {
+				return err
+			}
+			return json.Unmarshal(result, &found)
+		})
+		if err != nil {
+			return nil, 0, err
+		}
+		logs = append(logs, found...)
+	}
+	return logs, next, nil
+}
