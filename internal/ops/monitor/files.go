@@ -72,3 +72,14 @@ func (m *Monitor) statuses(ctx context.Context, nodes []config.Node) []*nodeStat
 	requests.Wait()
 	return statuses
 }
+
+// StateOf asks one node whether it serves.
+func (m *Monitor) StateOf(ctx context.Context, node config.Node) State {
+	switch s := m.statusOf(ctx, node); {
+	case s == nil || s.Genesis != m.network.Genesis.Hash():
+		return Down
+	case !s.Ready:
+		return NotReady
+	}
+	return Ready
+}

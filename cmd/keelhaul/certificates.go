@@ -1,0 +1,78 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/ops/monitor"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+)
+
+// monitorForCertificates returns the network's monitor, unless a node may still go back to release 1, which cannot read
+// what these commands write.
+func (f configFlags) monitorForCertificates(ctx context.Context) (*monitor.Monitor, error) {
+	network, err := f.load()
+	if err != nil {
+		return nil, err
+	}
+	m := monitor.New(network, 2*time.Second)
+	if !network.HasAuthority() && m.Poll(ctx).Release < genesis.Release2 {
+		return nil, errors.New("certificates can be changed only while the network runs, after keelhaul admin finish-upgrade")
+	}
+	return m, nil
+}
+
+type authorityCmd struct{ configFlags }
+
+func (c *authorityCmd) Run(ctx context.Context) error {
+	if _, err := c.monitorForCertificates(ctx); err != nil {
+		return err
+	}
+	if err := config.AddAuthority(c.configDir()); err != nil {
+		return err
+	}
+	fmt.Println("Made a new authority. Back up the directory afresh, ship it to every host, and run keelhaul key certificate.")
+	return nil
+}
+
+type certificateCmd struct {
+	configFlags
+	Names []string `arg:"" optional:"" name:"name" help:"Nodes, or operator (default: all)."`
+}
+
+func (c *certificateCmd) Run(ctx context.Context) error {
+	m, err := c.monitorForCertificates(ctx)
+	if err != nil {
+		return err
+	}
+	if err := m.AwaitFile(ctx); err != nil { // A node that lacks the authority would refuse the new certificates.
+		return err
+	}
+	if err := config.RenewCertificates(c.configDir(), c.Names...); err != nil {
+		return err
+	}
+	fmt.Println("Renewed. Ship the configuration, which nodes take up with no restart, and run keelhaul key revoke.")
+	return nil
+}
+
+type revokeCmd certificateCmd
+
+func (c *revokeCmd) Run(ctx context.Context) error {
+	m, err := c.monitorForCertificates(ctx)
+	if err != nil {
+		return err
+	}
+	isNamed := func(name string) bool { return len(c.Names) == 0 || slices.Contains(c.Names, name) }
+	if err := m.AwaitCertificates(ctx, isNamed); err != nil {
+		return err
+	}
+	if err := config.RevokeEarlierCertificates(c.configDir(), c.Names...); err != nil {
+		return err
+	}
+	fmt.Println("Revoked the earlier certificates. A node accepts them until the configuration is shipped to it.")
+	return nil
+}
