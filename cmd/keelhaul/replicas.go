@@ -156,18 +156,27 @@ func changeSigner(ctx context.Context, configDir, sequencer string, kind record.
 	if err != nil {
 		return fmt.Errorf("%w: %w", errNoSigningKey, err)
 	}
+	address := crypto.PubkeyToAddress(key.PublicKey)
+	isDone := func() bool {
+		isActive, err := s.isActiveSigner(ctx, address)
+		return err == nil && isActive == (kind == record.AddSigner)
+	}
+	if isDone() {
+		return nil
+	}
+	// The transaction of a command that was interrupted may get there first.
+	if err := s.sendNext(ctx, &record.OperatorTx{Kind: kind, Signer: address}); err != nil && !isDone() {
+		return err
+	}
+	return nil
+}
+
+func (s *settlementClient) isActiveSigner(ctx context.Context, address common.Address) (bool, error) {
 	type retiredSigner struct{ Address common.Address }
 	var listed []common.Address
 	var retired []retiredSigner
-	if err := cmp.Or(s.call(ctx, &listed, "keelhaul_getSigners"), s.call(ctx, &retired, "keelhaul_getRetiredSigners")); err != nil {
-		return err
-	}
-	address := crypto.PubkeyToAddress(key.PublicKey)
-	isActive := slices.Contains(listed, address) && !slices.Contains(retired, retiredSigner{address})
-	if isActive == (kind == record.AddSigner) {
-		return nil
-	}
-	return s.sendNext(ctx, &record.OperatorTx{Kind: kind, Signer: address})
+	err := cmp.Or(s.call(ctx, &listed, "keelhaul_getSigners"), s.call(ctx, &retired, "keelhaul_getRetiredSigners"))
+	return slices.Contains(listed, address) && !slices.Contains(retired, retiredSigner{address}), err
 }
 
 func describeVoters(list *protocol.ReplicaList) string {

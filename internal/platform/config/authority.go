@@ -127,6 +127,12 @@ func (all authorities) has(name string) bool {
 	return slices.ContainsFunc(all, func(c *x509.Certificate) bool { return c.Subject.CommonName == name })
 }
 
+// HasAuthority reports whether the network has an authority for all roles, which one of release 1 lacks at first.
+func (n *Network) HasAuthority() bool {
+	trusted, _ := n.readAuthorities()
+	return trusted.has(authorityName)
+}
+
 // issuerFor returns the authority that signs for a new node of a role. A network of release 1 gets a new authority,
 // unless the node is a gateway, which then needs no file to be shipped to the other hosts.
 func (n *Network) issuerFor(role Role) (authority, error) {

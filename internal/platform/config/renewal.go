@@ -98,3 +98,11 @@ func RevokeEarlierCertificates(dir string, names ...string) error {
 		return n.writeAuthorities(trusted)
 	})
 }
+
+// RevokeName revokes all certificates of a node that the configuration directory dir does not list.
+func RevokeName(dir, name string) error {
+	return EditTopology(dir, func(n *Network) error {
+		n.Revoked = append(n.Revoked, name)
+		return nil
+	})
+}
