@@ -30,6 +30,11 @@ type adminCmd struct {
 	SetChain    setChainCmd    `cmd:"" help:"Change a chain's gas limit or fee recipient."`
 	RemoveChain removeChainCmd `cmd:"" help:"Close a chain, wait until its promises are judged, and remove it."`
 
+	AddSequencer    addReplicaCmd    `cmd:"" help:"Add a sequencer to the running network. It gets its vote once it has caught up."`
+	RemoveSequencer removeReplicaCmd `cmd:"" help:"Remove a sequencer from the running network, retire its signer and revoke its certificate."`
+	AddMember       addReplicaCmd    `cmd:"" help:"Add a settlement member to the running network. It gets its vote once it has caught up."`
+	RemoveMember    removeReplicaCmd `cmd:"" help:"Remove a settlement member from the running network, and revoke its certificate."`
+
 	AddGateway    addGatewayCmd    `cmd:"" help:"Add a gateway to the running network, and issue its certificate."`
 	RemoveGateway removeGatewayCmd `cmd:"" help:"Remove a gateway from the running network, and revoke its certificate."`
 }

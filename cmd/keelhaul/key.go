@@ -7,6 +7,10 @@ import (
 type keyCmd struct {
 	Signer signerKeyCmd `cmd:"" help:"Give a sequencer a new signing key. The key is encrypted if KEELHAUL_PASSWORD or KEELHAUL_PASSWORD_FILE is set."`
 	API    apiKeyCmd    `cmd:"" help:"Add, list and revoke API keys, with no restart."`
+
+	Certificate certificateCmd `cmd:"" help:"Renew the certificates with which nodes know each other."`
+	Revoke      revokeCmd      `cmd:"" help:"Revoke the certificates from before the last renewal. With no name, revoke the earlier authorities too."`
+	Authority   authorityCmd   `cmd:"" help:"Make a new certificate authority, if the key of the last one is lost or stolen."`
 }
 
 type signerKeyCmd struct {

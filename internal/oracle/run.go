@@ -43,9 +43,11 @@ func Run(ctx context.Context, n *node.Node) error {
 	n.Status = func() (bool, map[string]any) { return queries.Healthy(), queries.Status() }
 	n.Mux.Handle("/{$}", jsonrpc.Handler(queries.Methods()))
 	queries.RegisterMetrics(n.Metrics)
-	var peers []blockstore.Peer
-	for _, member := range n.Net.Names(config.Settlement) {
-		peers = append(peers, verdictstore.HTTPPeer(n.Net, member))
+	peers := func() (peers []blockstore.Peer) {
+		for _, member := range n.Net.CurrentTopology().Names(config.Settlement) {
+			peers = append(peers, verdictstore.HTTPPeer(n.Net, member))
+		}
+		return peers
 	}
 	return queries.Run(ctx, n, idleActor{},
 		func(ctx context.Context) error { return testify(ctx, n.Net, store) },
@@ -92,7 +94,7 @@ func (f *endFinder) find(ctx context.Context) (uint64, error) {
 func follow(
 	ctx context.Context,
 	store *verdictstore.Store,
-	peers []blockstore.Peer,
+	peers func() []blockstore.Peer,
 	knownEnd func() uint64,
 	network *config.Network,
 	log *slog.Logger,
@@ -101,7 +103,7 @@ func follow(
 	members := network.Names(config.Settlement)
 	var warned time.Time
 	for i := rand.IntN(len(members)); ctx.Err() == nil; {
-		if err := store.Repair(ctx, peers); err != nil {
+		if err := store.Repair(ctx, peers()); err != nil {
 			return err
 		}
 		wanted := max(store.Head().Height+1, knownEnd())
@@ -120,6 +122,7 @@ func follow(
 			log.Warn("cannot follow a settlement member; trying the others", "member", members[i], "error", err)
 			warned = time.Now()
 		}
+		members = network.CurrentTopology().Names(config.Settlement)
 		i = (i + 1) % len(members)
 		time.Sleep(retryDelay)
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/platform/store"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/query"
 	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
@@ -59,7 +60,7 @@ func TestAnOracleLeavesAMemberThatSendsNewBlocksButLags(t *testing.T) {
 		}
 		return height
 	}
-	rulestest.Must(t, follow(ctx, oracle, nil, knownEnd, network, quiet))
+	rulestest.Must(t, follow(ctx, oracle, func() []store.Peer { return nil }, knownEnd, network, quiet))
 	if got := lagging.Head().Height; oracle.Head().Height != height || got == height {
 		t.Fatalf("the oracle has block %d, and asked the lagging member %d times", oracle.Head().Height, got)
 	}

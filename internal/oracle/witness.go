@@ -23,15 +23,20 @@ const (
 // restarted wait for that, since their disks may have gone back.
 func testify(ctx context.Context, network *config.Network, store *verdictstore.Store) error {
 	var tellers sync.WaitGroup
-	for _, member := range network.Names(config.Settlement) {
-		tellers.Go(func() {
-			for ; ctx.Err() == nil; rpcclient.Sleep(ctx, testimonyInterval) {
+	defer tellers.Wait()
+	var isBeingTold sync.Map // A silent member must not hold up the others.
+	for ; ctx.Err() == nil; rpcclient.Sleep(ctx, testimonyInterval) {
+		for _, member := range network.CurrentTopology().Names(config.Settlement) {
+			if _, isBusy := isBeingTold.LoadOrStore(member, true); isBusy {
+				continue
+			}
+			tellers.Go(func() {
+				defer isBeingTold.Delete(member)
 				_, last := store.Blocks().Range()
 				tellHeight(ctx, network, member, max(last, store.Head().Height))
-			}
-		})
+			})
+		}
 	}
-	tellers.Wait()
 	return nil
 }
 

@@ -17,7 +17,7 @@ type environment struct {
 	Replica *raftlog.Replica
 
 	network *config.Network
-	peers   []string // the names of the other sequencers
+	peers   []string // the names of the other sequencers, as of the last Tick
 	log     Log
 	host    Host
 	logger  *slog.Logger

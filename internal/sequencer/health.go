@@ -60,6 +60,7 @@ func (s *Sequencer) status() (ready bool, extra map[string]any) {
 		"sequence":      s.keeper.book.NextSequence - 1,
 		"outstanding":   s.keeper.book.Outstanding(time.Now().UnixMilli()),
 		"chains":        chains,
+		"replicas":      s.Replica.List(),
 		"unheard":       s.Replica.Unheard(),
 		"signer":        *s.key.address,
 		"registered":    s.settlement.status != nil && !s.key.isInactive(),

@@ -25,6 +25,8 @@ const (
 	logDirName = "era-%d"
 	// inheritedFile holds the RLP of Log.Inherited. It is written before the directory of that log is made.
 	inheritedFile = "inherited"
+	// votersFileName names the file with the RLP of Log.Voters, if there are any. It is written before the directory too.
+	votersFileName = "voters-%d"
 )
 
 const (
@@ -55,16 +57,32 @@ func (h *nodeHost) latestLog() (log Log, err error) {
 			log.Era = max(log.Era, era)
 		}
 	}
-	read := func(in *bufio.Reader) error {
-		whole, err := io.ReadAll(in) // On a stream, rlp would allocate whatever length a damaged file claims.
-		return errors.Join(err, rlp.DecodeBytes(whole, &log.Inherited))
+	if err := h.readFile(fmt.Sprintf(votersFileName, log.Era), &log.Voters); err != nil {
+		h.Logger.Warn("cannot read the first voters of the log, and waits for settlement to name them", "error", err)
+		log.Voters = nil
 	}
-	if err := disk.ReadFile(filepath.Join(h.DataDir, inheritedFile), read); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := h.readFile(inheritedFile, &log.Inherited); err != nil {
 		h.Logger.Warn("cannot read the statements from before the override; unless settlement or another sequencer "+
 			"has them, their receipts need a claim", "error", err)
 		log.Inherited = nil
 	}
 	return log, nil
+}
+
+// readFile decodes a file of the data directory, if there is one.
+func (h *nodeHost) readFile(name string, value any) error {
+	err := disk.ReadFile(filepath.Join(h.DataDir, name), func(in *bufio.Reader) error {
+		whole, err := io.ReadAll(in) // On a stream, rlp would allocate whatever length a damaged file claims.
+		return errors.Join(err, rlp.DecodeBytes(whole, value))
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+func (h *nodeHost) writeFile(name string, value any) error {
+	return disk.WriteFile(filepath.Join(h.DataDir, name), func(out io.Writer) error { return rlp.Encode(out, value) })
 }
 
 // openLog returns a sequencer on a log's files. It leaves the event loop's state alone.
@@ -80,7 +98,8 @@ func (h *nodeHost) openLog(log Log) (*Sequencer, *raftlog.Files, error) {
 	}
 	h.Logger.Info("log checked", "took", time.Since(began).Round(time.Millisecond))
 	raftConfig := raftlog.Config{
-		LogID:           uint64(log.Era),
+		LogID:           log.id(),
+		Members:         log.Voters,
 		Founder:         log.IsFounder,
 		ElectionTimeout: h.Net.Tuning.Election,
 		TolerableDelay:  TolerableDelay,
@@ -107,8 +126,11 @@ func (h *nodeHost) replaceLog(old *raftlog.Files, log Log) error {
 	if err := old.Close(); err != nil {
 		return err
 	}
-	write := func(out io.Writer) error { return rlp.Encode(out, log.Inherited) }
-	if err := disk.WriteFile(filepath.Join(h.DataDir, inheritedFile), write); err != nil {
+	err := h.writeFile(inheritedFile, log.Inherited)
+	if err == nil && len(log.Voters) > 0 {
+		err = h.writeFile(fmt.Sprintf(votersFileName, log.Era), log.Voters)
+	}
+	if err != nil {
 		return err
 	}
 	if err := disk.MakeDir(disk.OS, logDir(h.DataDir, log.Era)); err != nil {

@@ -17,8 +17,10 @@ import (
 
 // A Log says which of the sequencers' logs a replica keeps. The zero value is the network's first.
 type Log struct {
-	// Era is that of the override with which the log began. It is the raftlog.Config.LogID.
+	// Era is that of the override with which the log began.
 	Era protocol.Era
+	// Voters are those of that override.
+	Voters []string
 	// IsFounder is the raftlog.Config.Founder. It does not outlast the process.
 	IsFounder bool
 	// Inherited are the statements that this disk's earlier logs had decided, and that settlement may still lack.
@@ -31,8 +33,12 @@ func (s *Sequencer) OrderOverride(order *protocol.OverrideOrder) {
 	s.settlement.ask(&protocol.EraRequest{Reached: max(s.eras.reached(), order.Replaces), Override: order})
 }
 
-// isOverridden reports whether an override has ended this replica's log.
-func (s *Sequencer) isOverridden() bool { return s.eras.known.Override.Era > s.log.Era }
+// isOverridden reports whether an override has ended this replica's log. A replica that has lost the file with its log's
+// voters begins that log again.
+func (s *Sequencer) isOverridden() bool {
+	override := &s.eras.known.Override
+	return override.Era > s.log.Era || (override.Era == s.log.Era && !slices.Equal(override.Voters, s.log.Voters))
+}
 
 // leaveLog has the host replace this replica with one on the override's log.
 //
@@ -52,6 +58,7 @@ func (s *Sequencer) leaveLog() {
 	}
 	s.host.BeginLog(Log{
 		Era:       override.Era,
+		Voters:    override.Voters,
 		IsFounder: slices.Contains(override.Founders, s.Replica.Incarnation()),
 		Inherited: inherited,
 	})

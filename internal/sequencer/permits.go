@@ -1,7 +1,6 @@
 package sequencer
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -86,22 +85,28 @@ func (p *permits) send() {
 
 // cover reports whether a majority has permitted this leader to decide the entries up to index.
 func (p *permits) cover(index uint64) bool {
-	count := 0
-	for _, given := range p.given {
-		if given >= index {
-			count++
-		}
-	}
-	return count >= p.Replica.Majority()
+	return p.Replica.List().IsMajority(func(voter string) bool {
+		given, hasAnswered := p.given[voter]
+		return hasAnswered && given >= index
+	})
 }
 
 // permittedEarlier returns an index beyond which no earlier leader can have decided an entry. known is false until a
 // majority has answered. The answers of any majority give such an index, so the lowest answers count.
+//
+// An earlier leader's majority need not overlap this one if its log lacked the present list of sequencers. But it can
+// then have committed only entries before that list's.
 func (p *permits) permittedEarlier() (index uint64, known bool) {
-	answers := slices.Sorted(maps.Values(p.earlier))
+	var answers []uint64
+	for _, voter := range p.Replica.Voters() {
+		if answer, hasAnswered := p.earlier[voter]; hasAnswered {
+			answers = append(answers, answer)
+		}
+	}
+	slices.Sort(answers)
 	majority := p.Replica.Majority()
 	if len(answers) < majority {
 		return 0, false
 	}
-	return answers[majority-1], true
+	return max(answers[majority-1], p.Replica.List().Since.Index), true
 }

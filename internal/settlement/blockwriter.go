@@ -36,9 +36,9 @@ const (
 type blockWriter struct {
 	store *verdictstore.Store
 	log   *slog.Logger
-	// sources and peers lead to the other members.
-	sources []verdictstore.Source
-	peers   []store.Peer
+	// sources and peers return the ways to fetch new blocks, and to repair old ones, from each other member.
+	sources func() []verdictstore.Source
+	peers   func() []store.Peer
 
 	blocks  chan *PendingBlock // the queue from the event loop to run
 	skipped atomic.Uint64      // the last block that the queue will not bring; only the event loop raises it
@@ -51,19 +51,34 @@ func newBlockWriter(s *verdictstore.Store, log *slog.Logger) *blockWriter {
 	return &blockWriter{
 		store:   s,
 		log:     log,
+		sources: func() []verdictstore.Source { return nil },
+		peers:   func() []store.Peer { return nil },
 		blocks:  make(chan *PendingBlock, verdictstore.MaxLag),
 		stopped: make(chan struct{}),
 	}
 }
 
-// addPeer lets the writer fetch from another member.
-func (w *blockWriter) addPeer(n *node.Node, peer string) {
-	w.sources = append(w.sources, func(ctx context.Context, from uint64, read func(*bufio.Reader) error) error {
-		return n.Transport.Fetch(ctx, peer, recordTransfer, record.Encode(from), read)
-	})
-	w.peers = append(w.peers, func(ctx context.Context, want store.Span, read func(*bufio.Reader) error) error {
-		return n.Transport.Fetch(ctx, peer, repairTransfer, protobuf.Encode(new(protocol.WantStoredBlocks(want))), read)
-	})
+// fetchFromPeers lets the writer fetch from the other members that network.toml has at the time.
+func (w *blockWriter) fetchFromPeers(n *node.Node) {
+	others := func() []string {
+		return slices.DeleteFunc(n.Net.CurrentTopology().Names(n.Role), func(name string) bool { return name == n.Name })
+	}
+	w.sources = func() (sources []verdictstore.Source) {
+		for _, peer := range others() {
+			sources = append(sources, func(ctx context.Context, from uint64, read func(*bufio.Reader) error) error {
+				return n.Transport.Fetch(ctx, peer, recordTransfer, record.Encode(from), read)
+			})
+		}
+		return sources
+	}
+	w.peers = func() (peers []store.Peer) {
+		for _, peer := range others() {
+			peers = append(peers, func(ctx context.Context, want store.Span, read func(*bufio.Reader) error) error {
+				return n.Transport.Fetch(ctx, peer, repairTransfer, protobuf.Encode(new(protocol.WantStoredBlocks(want))), read)
+			})
+		}
+		return peers
+	}
 }
 
 // lacksBlocks reports whether the record needs blocks from other members.
@@ -150,9 +165,9 @@ func (w *blockWriter) run(ctx context.Context) (err error) {
 			return nil
 		case next = <-queue:
 		case <-retry.C:
-			if w.lacksBlocks() && len(w.sources) > 0 {
+			if w.lacksBlocks() {
 				attempt++
-				err = w.fetch(ctx, attempt%len(w.sources))
+				err = w.fetch(ctx, attempt)
 			}
 		}
 		if next != nil && next.Number == w.store.Head().Height+1 && err == nil {
@@ -180,13 +195,18 @@ func (w *blockWriter) add(block *PendingBlock) error {
 	return err
 }
 
-// fetch fills the record's holes, and if that is not enough, pulls from the source with the given index.
-func (w *blockWriter) fetch(ctx context.Context, source int) error {
-	if err := w.store.Repair(ctx, w.peers); err != nil || !w.lacksBlocks() {
+// fetch fills the record's holes, and if that is not enough, pulls from the source whose turn it is.
+func (w *blockWriter) fetch(ctx context.Context, attempt int) error {
+	sources := w.sources()
+	if len(sources) == 0 {
+		return nil
+	}
+	if err := w.store.Repair(ctx, w.peers()); err != nil || !w.lacksBlocks() {
 		return err
 	}
-	others := slices.Delete(slices.Clone(w.sources), source, source+1)
-	if _, err := w.store.Pull(ctx, w.sources[source], fetchTimeout, others...); errors.Is(err, verdictstore.ErrFatal) {
+	source := attempt % len(sources)
+	others := slices.Delete(slices.Clone(sources), source, source+1)
+	if _, err := w.store.Pull(ctx, sources[source], fetchTimeout, others...); errors.Is(err, verdictstore.ErrFatal) {
 		return err
 	} else if err != nil && ctx.Err() == nil {
 		w.log.Warn("could not fetch the record; will try another member", "error", err)

@@ -18,11 +18,12 @@ func TestARecordThatLacksBlocksHoldsUpNoLogAndJoinsUpWithIt(t *testing.T) {
 	g.EndBlocksUntil(3 * verdictstore.MaxLag)
 	peer := storetest.FilledStore(t, g, 99, 2*verdictstore.MaxLag)
 	w := newBlockWriter(storetest.FilledStore(t, g, 99, 0), slog.New(slog.DiscardHandler))
-	w.sources = append(w.sources, func(_ context.Context, from uint64, read func(*bufio.Reader) error) error {
+	source := func(_ context.Context, from uint64, read func(*bufio.Reader) error) error {
 		var stream bytes.Buffer
 		_ = peer.WriteStream(&stream, from, true) // The reader finds out.
 		return read(bufio.NewReader(&stream))
-	})
+	}
+	w.sources = func() []verdictstore.Source { return []verdictstore.Source{source} }
 	w.SkipTo(1)
 	for _, b := range g.Blocks[1:] {
 		w.WriteBlock(&PendingBlock{Number: b.Number, TimeMs: b.TimeMs, Body: b.Body})

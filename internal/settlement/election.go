@@ -36,7 +36,7 @@ var errAwaitsReports = errors.New("not every member has reported")
 //
 // A committed entry was on most disks, so it is still on one if most are intact. The second check catches what no disk
 // can notice of itself, such as the rollback of all of them.
-func checkElection(reports map[string]*protocol.DiskReport, reach uint64) error {
+func checkElection(reports map[string]*protocol.DiskReport, voters []string, reach uint64) error {
 	var unsound []string
 	for _, name := range slices.Sorted(maps.Keys(reports)) {
 		switch report := reports[name]; {
@@ -47,11 +47,13 @@ func checkElection(reports map[string]*protocol.DiskReport, reach uint64) error 
 				"have lost data; %s", name, report.Highest, reach, recoverAdvice)
 		case report.Witnessed.Height > reach:
 			return errBehind(report.Witnessed, reach)
-		case !report.IsIntact:
+		case !report.IsIntact && slices.Contains(voters, name):
 			unsound = append(unsound, name)
 		}
 	}
-	if 2*len(unsound) > len(reports) {
+	// Half of the voters may have been a majority of a shorter list, which only their disks had. One alone is not
+	// doubted, or else two members could not get over the loss of one disk.
+	if len(unsound) == len(voters) || (len(unsound) > 1 && 2*len(unsound) >= len(voters)) {
 		return fmt.Errorf("the disks of %s are empty, damaged, old or without their anchors, so final blocks may be lost; %s",
 			strings.Join(unsound, " and "), recoverAdvice)
 	}
@@ -91,17 +93,27 @@ type peerDisk struct {
 }
 
 func newElectorate(
-	name string, peers []string, own *ownDisk, witnesses *witnesses,
+	name string, own *ownDisk, witnesses *witnesses,
 	log *raftlog.Replica, store *verdictstore.Store, net protocol.Sender,
 ) *electorate {
 	e := &electorate{name: name, own: own, witnesses: witnesses, log: log, store: store, net: net, logger: log.Log}
-	for _, peer := range peers {
-		e.peers = append(e.peers, &peerDisk{name: peer})
-	}
+	e.followList()
 	_, e.lastAtStart = store.Blocks().Range()
 	log.SetLogInDoubt(true)
 	log.SetStateInDoubt(true)
 	return e
+}
+
+// followList keeps a peerDisk for each of the log's peers.
+func (e *electorate) followList() {
+	names := e.log.Peers()
+	e.peers = slices.DeleteFunc(e.peers, func(p *peerDisk) bool { return !slices.Contains(names, p.name) })
+	for _, name := range names {
+		if !slices.ContainsFunc(e.peers, func(p *peerDisk) bool { return p.name == name }) {
+			e.peers = append(e.peers, &peerDisk{name: name})
+			e.log.SetLogInDoubt(true)
+		}
+	}
 }
 
 // receive must see each message before the log does, so that no vote counts with the report of an earlier incarnation.
@@ -109,6 +121,7 @@ func (e *electorate) receive(from string, message any) {
 	if want, isQuestion := message.(*protocol.WantSettlementStatus); isQuestion {
 		e.hearWitness(from, want.Seen, nil)
 	}
+	e.followList()
 	i := slices.IndexFunc(e.peers, func(p *peerDisk) bool { return p.name == from })
 	if i < 0 {
 		return
@@ -141,6 +154,7 @@ func (e *electorate) flush(now time.Time) {
 		return
 	}
 	e.reportedAt = now
+	e.followList()
 	own := e.own.report(e.log)
 	e.witnesses.weighChains(own.Reach)
 	own.Witnessed = e.witnesses.furthest
@@ -176,7 +190,7 @@ func (e *electorate) flush(now time.Time) {
 
 // check returns why a member whose log reaches the given block may not win a unanimous election, or nil.
 func (e *electorate) check(now time.Time, reports map[string]*protocol.DiskReport, reach uint64) error {
-	byDisks, byWitnesses := checkElection(reports, reach), e.witnesses.check(now, reach)
+	byDisks, byWitnesses := checkElection(reports, e.log.Voters(), reach), e.witnesses.check(now, reach)
 	if reach == 0 { // Only the witnesses can tell whether empty disks are a loss, or a new network.
 		return cmp.Or(byWitnesses, byDisks)
 	}

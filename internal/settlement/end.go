@@ -25,13 +25,16 @@ type endSearch struct {
 // It asks every member where its log ends. A committed entry is in the log of some member of any majority. So once this
 // member has applied as many entries as each member of a majority had, it has applied all that were committed. The
 // argument needs no leader, and no clock.
+//
+// The majority is one of the list that this member has applied by then. It overlaps every majority of the next list, and
+// so would have led the member to that list's entry, if anything had been committed after it.
 func (m *Member) FindEnd(now time.Time, id uint64, found func(height uint64)) {
 	search := &endSearch{id: id, began: now, ends: map[string]uint64{}, found: found}
 	m.searches = append(m.searches, search)
 	if end := m.logEnd(id); end != nil {
 		search.ends[m.name] = end.Index
 	}
-	for _, member := range m.members {
+	for _, member := range m.log.List().Voters {
 		if member != m.name {
 			m.net.Send(member, &protocol.WantLogEnd{ID: id})
 		}
@@ -57,13 +60,12 @@ func (m *Member) takeLogEnd(from string, end *protocol.LogEnd) {
 // finishSearches ends the searches that have succeeded or run out of time.
 func (m *Member) finishSearches(now time.Time) {
 	m.searches = slices.DeleteFunc(m.searches, func(s *endSearch) bool {
-		reached := 0
-		for _, index := range s.ends {
-			if index <= m.log.Applied().Index {
-				reached++
-			}
+		list, applied := m.log.List(), m.log.Applied().Index
+		isReached := func(member string) bool {
+			index, hasAnswered := s.ends[member]
+			return hasAnswered && index <= applied
 		}
-		if reached <= len(m.members)/2 {
+		if list.Since.Index > applied || !list.IsMajority(isReached) {
 			return now.Sub(s.began) > query.ProofTimeout
 		}
 		s.found(m.machine.Height)

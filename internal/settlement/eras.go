@@ -32,7 +32,7 @@ func (m *Machine) erasAfter(request *protocol.EraRequest) (eras protocol.Eras, c
 	case next > protocol.MaxEra:
 	case order != nil && order.Replaces >= eras.Override.Era:
 		eras.Last, eras.Ticket = next, 0
-		eras.Override = m.planOverride(next, order.Founders)
+		eras.Override = m.planOverride(next, order)
 		eras.Held.Basis = protocol.Basis{Term: next.FirstTerm()} // The old log can pause and resume no more.
 		changed = true
 	case request.Ticket != 0 && !hasEra:
@@ -45,11 +45,12 @@ func (m *Machine) erasAfter(request *protocol.EraRequest) (eras protocol.Eras, c
 // planOverride returns an override that skips every sequence number and block that an earlier log can have promised
 // (G33). Every later status carries the override, and a sequencer that gets one leaves its log. So no earlier log ever
 // knows of more statements or final blocks than the machine has accepted now.
-func (m *Machine) planOverride(era protocol.Era, founders []uint64) protocol.Override {
+func (m *Machine) planOverride(era protocol.Era, order *protocol.OverrideOrder) protocol.Override {
 	override := protocol.Override{
 		Era:          era,
 		NextSequence: max(m.next(), m.Eras.Override.NextSequence) + protocol.MaxUnrecorded,
-		Founders:     founders,
+		Founders:     order.Founders,
+		Voters:       order.Voters,
 	}
 	for chain, end := range m.Chains {
 		lastOpenable := protocol.LastOpenable(m.genesis, chain, end.Number)
@@ -78,7 +79,7 @@ func (m *Member) takeEraRequest(from string, request *protocol.EraRequest) {
 // isWellFormed reports whether a correct sequencer can have sent a request. Every status repeats parts of it.
 func (m *Member) isWellFormed(request *protocol.EraRequest) bool {
 	order := request.Override
-	if order != nil && (order.Replaces > request.Reached || len(order.Founders) > len(m.sequencers)) {
+	if order != nil && (order.Replaces > request.Reached || max(len(order.Founders), len(order.Voters)) > len(m.sequencers)) {
 		return false
 	}
 	held := &request.Held

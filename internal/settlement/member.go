@@ -45,6 +45,7 @@ type Log interface {
 	Last() raftlog.EntryID
 	Applied() raftlog.EntryID
 	Pending() int
+	List() *protocol.ReplicaList
 	Propose(data []byte) bool
 }
 
@@ -53,7 +54,6 @@ type Log interface {
 type Member struct {
 	genesis    *genesis.Genesis
 	name       string
-	members    []string
 	sequencers []string
 	machine    *Machine
 	log        Log
@@ -92,7 +92,6 @@ func NewMember(network *config.Network, name string, machine *Machine, log Log, 
 	return &Member{
 		genesis:    network.Genesis,
 		name:       name,
-		members:    network.Names(config.Settlement),
 		sequencers: network.Names(config.Sequencer),
 		machine:    machine,
 		log:        log,
@@ -362,6 +361,7 @@ func (m *Member) status(want *protocol.WantSettlementStatus) *protocol.Settlemen
 	status.Accepted = m.machine.next() - 1
 	status.Basis = m.machine.Basis
 	status.Eras = m.machine.Eras
+	status.Members = m.log.List()
 	// An override closes only the chains that the machine has, so no other may get promises.
 	status.Chains = slices.Clone(status.Chains[:min(len(status.Chains), len(m.machine.Chains))])
 	for chain := range status.Chains {

@@ -57,6 +57,10 @@ func (rigLog) Leader() string                 { return "settlement-3" }
 func (l rigLog) Leading() bool                { return l.leading }
 func (l rigLog) Pending() int                 { return len(l.pending) }
 
+func (rigLog) List() *protocol.ReplicaList {
+	return &protocol.ReplicaList{Voters: []string{"settlement-1", "settlement-2", "settlement-3"}}
+}
+
 func (l rigLog) Applied() raftlog.EntryID { return raftlog.EntryID{Index: uint64(len(l.entries))} }
 
 func (l rigLog) Last() raftlog.EntryID {

@@ -6,11 +6,11 @@ import (
 	"io"
 	"maps"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/rlp"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protobuf"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/anchor"
@@ -59,11 +59,8 @@ func Run(ctx context.Context, n *node.Node) error {
 	if err != nil {
 		return err
 	}
-	peers := slices.DeleteFunc(n.Net.Names(config.Settlement), func(name string) bool { return name == n.Name })
 	writer := newBlockWriter(store, n.Logger)
-	for _, peer := range peers {
-		writer.addPeer(n, peer)
-	}
+	writer.fetchFromPeers(n)
 	machine := NewMachine(n.Net.Genesis, writer)
 	own, err := newOwnDisk(n.DataDir, isLogIncomplete, anchorFile, machine, writer)
 	if err != nil {
@@ -85,8 +82,13 @@ func Run(ctx context.Context, n *node.Node) error {
 	member := NewMember(n.Net, n.Name, machine, log, n.Transport)
 	member.attestor = &attestor{network: n.Net.Genesis.Hash(), identity: identity}
 	witnesses := newWitnesses(&n.Net.Topology, member.attestor.isGenuine, time.Now())
-	electorate := newElectorate(n.Name, peers, own, witnesses, log, store, n.Transport)
+	electorate := newElectorate(n.Name, own, witnesses, log, store, n.Transport)
 	hearOracles(n, electorate)
+	n.FollowTopology(func(t *config.Topology) {
+		member.sequencers = t.NamesAfter(config.Sequencer, member.sequencers)
+		witnesses.sequencers = member.sequencers
+	})
+	raftlog.OfferList(n, func() (*raftlog.Replica, genesis.Release) { return log, writer.SettlementStatus().Release })
 	queries := query.ForMember(n.Net.Genesis, store)
 
 	queries.ProveWith(func(ctx context.Context) (uint64, error) { return findEnd(ctx, n, member) })
@@ -95,7 +97,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	defer stopKeepers()
 	n.Status = func() (bool, map[string]any) {
 		status := queries.Status()
-		status["leader"], status["unheard"] = log.Leading(), log.Unheard()
+		status["leader"], status["unheard"], status["replicas"] = log.Leading(), log.Unheard(), log.List()
 		if electorate.problem != "" {
 			status["problem"] = electorate.problem
 		}

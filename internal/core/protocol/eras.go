@@ -73,6 +73,8 @@ type Override struct {
 	// Founders are the incarnations of the sequencers that ran when the override was ordered. They cannot have
 	// forgotten anything of the new log, so they are trusted from its start.
 	Founders []uint64 `pb:"4"`
+	// Voters are the sequencers with which the new log begins. If there are none, they are those of the first log.
+	Voters []string `pb:"35" rlp:"optional"`
 }
 
 // Held describes the decisions that no statement shows: pauses, and refusals that an older log would not repeat.
@@ -96,4 +98,5 @@ type EraRequest struct {
 type OverrideOrder struct {
 	Replaces Era      `pb:"1"`
 	Founders []uint64 `pb:"2"`
+	Voters   []string `pb:"35" rlp:"optional"`
 }

@@ -137,6 +137,8 @@ type SettlementStatus struct {
 	ProvenMs uint64 `pb:"10"`
 	// Eras is at least as recent as the rest of the status.
 	Eras Eras `pb:"11"`
+	// Members is the list of settlement's members. A member of release 1 sends none.
+	Members *ReplicaList `pb:"35"`
 	// RegistryVersion is the version of the list of chains after this block. Chains follows that list.
 	RegistryVersion uint64 `pb:"45"`
 	// Release is the release that is in force.

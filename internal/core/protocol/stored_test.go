@@ -21,10 +21,10 @@ func TestTheValuesThatDisksHoldKeepTheirFields(t *testing.T) {
 		new(Basis):         "Index:uint64 Term:uint64",
 		new(Inclusion):     "Block:uint64 End:uint32 Voids:slice FinalAt:uint64 Credits:slice",
 		new(Eras):          "Last:uint64 Ticket:uint64 Override:struct Held:struct",
-		new(Override):      "Era:uint64 NextSequence:uint64 Closed:slice Founders:slice",
+		new(Override):      "Era:uint64 NextSequence:uint64 Closed:slice Founders:slice Voters:slice",
 		new(Held):          "Basis:struct Paused:slice",
 		new(EraRequest):    "Reached:uint64 Ticket:uint64 Held:struct Override:ptr",
-		new(OverrideOrder): "Replaces:uint64 Founders:slice",
+		new(OverrideOrder): "Replaces:uint64 Founders:slice Voters:slice",
 	} {
 		var stored []string
 		for f := range reflect.TypeOf(value).Elem().Fields() {

@@ -22,6 +22,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/nodecall"
 )
@@ -61,8 +62,9 @@ type nodeStatus struct {
 	// GatewayNames comes from a sequencer.
 	GatewayNames []string
 
-	// Unheard comes from a sequencer or a settlement member.
-	Unheard []string
+	// Unheard and Replicas come from a sequencer or a settlement member.
+	Unheard  []string
+	Replicas *protocol.ReplicaList
 
 	// Unreachable comes from a gateway.
 	Unreachable []string

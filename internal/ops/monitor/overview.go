@@ -143,6 +143,8 @@ func summarize(network *config.Network, nodes []config.Node, now time.Time, stat
 		o.addNode(node, statuses[i])
 	}
 	o.checkTopologies(network, statuses)
+	o.checkLists(nodes, statuses)
+	o.checkCertificates(network, now, statuses)
 	o.checkReach(slices.Concat(byRole[config.Sequencer], byRole[config.Settlement], byRole[config.Gateway]))
 	return o
 }

@@ -76,7 +76,9 @@ func (g *Group) unfinished(list *protocol.ReplicaList, name string) (config.Node
 
 // promotionFile returns the file that names a replica during its promotion. Without it, an order that was interrupted
 // just then would add a second replica when it is repeated.
-func (g *Group) promotionFile() string { return filepath.Join(g.network.Dir, "joining-"+string(g.role)) }
+func (g *Group) promotionFile() string {
+	return filepath.Join(g.network.Dir, "joining-"+string(g.role))
+}
 
 // Join makes a learner of a replica that Enlist has returned and that runs, and makes it a voter once it is ready. It
 // returns the new list.
@@ -118,7 +120,9 @@ func (g *Group) awaitReady(ctx context.Context, node config.Node) error {
 }
 
 // IsRunning reports whether a node answers.
-func (g *Group) IsRunning(ctx context.Context, node config.Node) bool { return g.monitor.IsRunning(ctx, node) }
+func (g *Group) IsRunning(ctx context.Context, node config.Node) bool {
+	return g.monitor.IsRunning(ctx, node)
+}
 
 // Leave takes a replica off its log's list, and returns the new list. A leader hands over first. The caller then stops
 // the node, and ends with config.RemoveNode.

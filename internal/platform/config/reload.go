@@ -171,3 +171,15 @@ func (r *reloader) addRemoved(names []string) {
 		}
 	}
 }
+
+// NamesAfter returns the nodes of a role for a running node that has known some already. It forgets only those that have
+// been removed, because the file may be an old copy.
+func (t *Topology) NamesAfter(role Role, known []string) []string {
+	names := t.Names(role)
+	for _, name := range known {
+		if !slices.Contains(names, name) && !slices.Contains(t.revocations(), name) {
+			names = append(names, name)
+		}
+	}
+	return names
+}

@@ -58,14 +58,14 @@ func (s *Store) repairState(ctx context.Context, peers []store.Peer) error {
 }
 
 // KeepRepairing fills the holes of a Whole Store, beside the writer, until ctx ends. Every error is ErrFatal.
-func (s *Store) KeepRepairing(ctx context.Context, peers []store.Peer) error {
+func (s *Store) KeepRepairing(ctx context.Context, peers func() []store.Peer) error {
 	var askedAt time.Time
 	for ctx.Err() == nil {
 		holes := s.blocks.HolesWithin(1, s.Head().Height)
 		isWorthAsking := !s.blocks.IsLost(holes) || time.Since(askedAt) >= lostInterval
 		if len(holes) > 0 && isWorthAsking && s.Phase() == Whole {
 			askedAt = time.Now()
-			repaired, err := s.fill(ctx, holes, peers, nil)
+			repaired, err := s.fill(ctx, holes, peers(), nil)
 			if err != nil && ctx.Err() == nil {
 				return s.fatal(err)
 			}
