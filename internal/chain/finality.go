@@ -66,7 +66,7 @@ func (c *Chain) requestSettlementStatus(now time.Time) {
 	f.askedAt = now
 	want := &protocol.WantSettlementStatus{
 		ViaFollowers: !f.hearsLeader(now), SentMs: uint64(now.UnixMilli()), WithProof: c.proofWanted.Swap(false),
-		Seen: max(f.height, f.heightOnDisk),
+		Seen: max(f.height, f.heightOnDisk), Attestation: f.attestation,
 	}
 	for _, member := range f.members {
 		c.net.Send(member, want)
@@ -117,6 +117,9 @@ func (f *finality) noteLeader(now time.Time, from string, status *protocol.Settl
 // because a block that the chain posted before a restart may reach settlement at any time.
 func (c *Chain) onSettlementStatus(now time.Time, from string, status *protocol.SettlementStatus) {
 	f, s := &c.finality, c.state
+	if a := status.Attestation; a != nil && (f.attestation == nil || a.Height > f.attestation.Height) {
+		f.attestation = a
+	}
 	if c.phase == rebuilding || c.phase == forked || s.chain >= len(status.Chains) {
 		return
 	}

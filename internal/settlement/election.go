@@ -119,7 +119,7 @@ func (e *electorate) followList() {
 // receive must see each message before the log does, so that no vote counts with the report of an earlier incarnation.
 func (e *electorate) receive(from string, message any) {
 	if want, isQuestion := message.(*protocol.WantSettlementStatus); isQuestion {
-		e.hearWitness(from, want.Seen, nil)
+		e.hearWitness(from, want.Seen, want.Attestation)
 	}
 	e.followList()
 	i := slices.IndexFunc(e.peers, func(p *peerDisk) bool { return p.name == from })

@@ -87,6 +87,14 @@ func (m *Member) answerWantStatus(
 ) *protocol.SettlementStatus {
 	m.takeEraRequest(asker, want.Eras)
 	status := m.status(want)
+	if m.attestor != nil && !slices.Contains(m.sequencers, asker) {
+		if want.Attestation == nil || want.Attestation.Height < status.Height {
+			status.Attestation = m.attestor.attest(status.Height)
+		}
+	}
+	if want.Progress != nil {
+		status.TwinLeg = m.lastLegs.ofTwin(asker)
+	}
 	switch p := m.proofs[asker]; {
 	case p == nil || now.Sub(p.began) > query.ProofTimeout:
 	case status.Height >= p.end:

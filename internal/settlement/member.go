@@ -79,6 +79,7 @@ type Member struct {
 	proofs map[string]*proof
 
 	completeness completeness
+	lastLegs     lastLegs
 
 	// These fields hold what the leader has yet to propose.
 	statements  *statements
@@ -97,6 +98,7 @@ func NewMember(network *config.Network, name string, machine *Machine, log Log, 
 		log:        log,
 		net:        net,
 		detours:    map[string]detour{},
+		lastLegs:   lastLegs{},
 		proofs:     map[string]*proof{},
 	}
 }
@@ -107,6 +109,9 @@ func (m *Member) Ready() bool { return m.ready }
 // Receive handles a message.
 func (m *Member) Receive(now time.Time, from string, message any) {
 	m.log.Receive(now, from, message)
+	if want, isQuestion := message.(*protocol.WantSettlementStatus); isQuestion && want.Progress != nil {
+		m.lastLegs[from] = want.Progress.LastLeg
+	}
 	switch message := message.(type) {
 	case *protocol.Raft:
 	case *protocol.WantLogEnd:

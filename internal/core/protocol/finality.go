@@ -95,6 +95,10 @@ type WantSettlementStatus struct {
 	Eras *EraRequest `pb:"5"`
 	// Seen is the highest settlement block that the sender knows of. No log that ends earlier wins a unanimous election.
 	Seen uint64 `pb:"6"`
+	// Attestation is the newest that a chain has, and proves Seen.
+	Attestation *Attestation `pb:"40"`
+	// Progress comes from the nodes of a chain that has a standby.
+	Progress *NodeProgress `pb:"41"`
 }
 
 // RelayAfter is how long a node goes without a status from settlement's leader before it sets ViaFollowers.
@@ -137,6 +141,10 @@ type SettlementStatus struct {
 	ProvenMs uint64 `pb:"10"`
 	// Eras is at least as recent as the rest of the status.
 	Eras Eras `pb:"11"`
+	// Attestation proves Height. Only a chain that lacks it gets it.
+	Attestation *Attestation `pb:"40"`
+	// TwinLeg is the last NodeProgress.LastLeg of the other node of the asker's chain.
+	TwinLeg Cursor `pb:"41"`
 	// Members is the list of settlement's members. A member of release 1 sends none.
 	Members *ReplicaList `pb:"35"`
 	// RegistryVersion is the version of the list of chains after this block. Chains follows that list.
