@@ -21,7 +21,7 @@
 // Chain and State are deterministic, so the simulator can run them: time is an argument, and the disk and bulk
 // transfers are behind the Store interface.
 //
-//   - chain.go has the event handlers, the phases, and the decision when to seal.
+//   - chain.go has the event handlers, the phases, and the decision when to seal. failover.go adds one wait to it.
 //   - sources.go chooses the sequencer from which legs are pulled, and answers Pings.
 //   - verify.go and state.go check legs, charge their senders and seal blocks. engine.go has them executed.
 //   - finality.go posts blocks to settlement, and checks the chain's blocks against the final ones.
@@ -262,7 +262,7 @@ func (c *Chain) sealDue(now time.Time) {
 		c.phase = catchingUp
 		c.catchUpStart = now
 		return
-	case c.phase == sealing && c.awaitsIncomingLegs(now):
+	case c.phase == sealing && (c.awaitsIncomingLegs(now) || c.awaitsFailover(now)):
 		return
 	case !c.caughtUp && !c.sources.hearsCurrent(now):
 		c.sealAlone(now)

@@ -40,10 +40,11 @@ type chainMonitor struct {
 	progress []progress            // where the book stood at each recent heartbeat, oldest first
 
 	failover failoverWatch
+	offer    protocol.ChainStatusReport // the last report, without its chains
 
 	firstPing      uint64 // the ID of each link's first ping
 	rounds         int    // counts the calls of ping
-	disconnections uint64 // counts the chains' connections that have closed
+	disconnections uint64 // counts the news of chains' connections that have closed
 }
 
 func newChainMonitor(env *environment, keeper *bookkeeper, seed uint64) *chainMonitor {
@@ -57,11 +58,13 @@ func (cm *chainMonitor) addChain(name string) {
 	cm.setNodes(cm.topology)
 }
 
-// handleDisconnect notes that a node's connection has closed.
+// handleDisconnect notes that a node's connection has closed. The leader is told at once, because only its followers can
+// tell it whether the chain has died or one link was reset.
 func (cm *chainMonitor) handleDisconnect(node string) {
 	if peer := cm.link(node); peer != nil {
 		cm.disconnections++
 		peer.handleDisconnect(cm.now)
+		cm.sendReport(new(cm.offer), false)
 	}
 }
 
@@ -168,6 +171,7 @@ func (cm *chainMonitor) isIdle(chain int) bool {
 // sendReport adds this replica's status of every chain to a report, and sends it to the leader. All peers get it if
 // toAll is set, or if there is no leader, because any of them may then have to choose block windows soon.
 func (cm *chainMonitor) sendReport(report *protocol.ChainStatusReport, toAll bool) {
+	cm.offer = *report
 	cm.progress = append(cm.progress[max(0, len(cm.progress)-historyLength):], progress{cm.keeper.book.NextSequence, cm.now})
 	// The pings of a replica that is behind ask too little of a chain to say anything about the chain's delay.
 	if !cm.Replica.Current() {
@@ -175,7 +179,9 @@ func (cm *chainMonitor) sendReport(report *protocol.ChainStatusReport, toAll boo
 	}
 	report.Next = cm.keeper.book.NextSequence
 	for i := range cm.links {
-		report.Chains = append(report.Chains, cm.links[i].ownStatus(cm.now))
+		status := cm.links[i].ownStatus(cm.now)
+		_, status.Disconnected = cm.links[i].closedAt()
+		report.Chains = append(report.Chains, status)
 	}
 	leader := cm.Replica.Leader()
 	for _, peer := range cm.peers {
@@ -197,6 +203,9 @@ func (cm *chainMonitor) handleReport(from string, m *protocol.ChainStatusReport)
 	for i, status := range m.Chains[:min(len(m.Chains), len(cm.links))] {
 		status.DelayMs += lagMs
 		status.ArrivalMs += lagMs
+		if status.Disconnected {
+			cm.disconnections++
+		}
 		cm.links[i].reports[slices.Index(cm.peers, from)] = report{status, cm.now}
 	}
 }
@@ -323,16 +332,34 @@ func (c *chainLink) lastAlive() time.Time {
 	return alive
 }
 
-// disconnected reports whether each of the chain's nodes has closed its connection, and none has answered a
-// replica since.
-func (c *chainLink) disconnected() bool {
-	var closedAt time.Time
+// closedAt reports whether each of the chain's nodes has closed its connection to this replica, and when the last did.
+func (c *chainLink) closedAt() (at time.Time, isClosed bool) {
 	for _, n := range c.nodes {
 		if !n.isGone() {
-			return false
-		} else if n.closedAt.After(closedAt) {
-			closedAt = n.closedAt
+			return at, false
+		} else if n.closedAt.After(at) {
+			at = n.closedAt
 		}
 	}
-	return c.lastAlive().Before(closedAt.Add(reportTransit))
+	return at, true
+}
+
+// disconnected reports whether the chain seems to have died: it has closed its connections, and has answered no replica
+// since. If the peers that have reported lately all still have theirs, only this replica's link was reset.
+func (c *chainLink) disconnected() bool {
+	closedAt, isClosed := c.closedAt()
+	if !isClosed || !c.lastAlive().Before(closedAt.Add(reportTransit)) {
+		return false
+	}
+	isReached := false
+	for _, r := range c.reports {
+		if !r.Known || closedAt.Sub(r.at)+time.Duration(r.DelayMs)*time.Millisecond > slowHeartbeatInterval {
+			continue
+		}
+		if r.Disconnected {
+			return true
+		}
+		isReached = true
+	}
+	return !isReached
 }

@@ -297,22 +297,6 @@ func TestReceiptsResumeLateIfTheDisksAreSlowAfterAStall(t *testing.T) {
 	})
 }
 
-func TestALeaderThatIsShortOfCoresKeepsTheLead(t *testing.T) {
-	c := newCluster(t)
-	leader := c.leader()
-	c.decisionTime = c.network.Tuning.Election / 2 // The followers take no time at all.
-	for end := c.now.Add(10 * time.Second); c.now.Before(end) && leader.Serving(); {
-		leader.leadership.proposer.proposeEntry(leader.leadership.proposer.newEntry())
-		c.run(4 * clusterStep)
-	}
-	knownbug.Expect(t, 20, func() error {
-		if leader.Serving() {
-			return fmt.Errorf("%s still leads after 10 s in which its event loop was never idle", leader.name)
-		}
-		return nil
-	})
-}
-
 func TestDisksThatStayVerySlowServeAfterTheFirstCommits(t *testing.T) {
 	c := newCluster(t)
 	c.writeTime = 1600 * time.Millisecond
@@ -379,5 +363,16 @@ func TestNoPingVouchesForACursorThatLacksADeadLeadersLastLegs(t *testing.T) {
 	}
 	if last.Behind {
 		t.Fatal("a replica is still behind")
+	}
+}
+
+func TestAChainThatDiesIsClosedAsSoonAsTheFollowersSeeIt(t *testing.T) {
+	c := newCluster(t)
+	for _, r := range c.replicas {
+		r.Receive(c.now, "ferrow", &protocol.Disconnected{})
+	}
+	c.step()
+	if window := c.leader().windows.blockWindow(0, 0); window.First != 0 {
+		t.Errorf("the chain has the window %+v", window)
 	}
 }

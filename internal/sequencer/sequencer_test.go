@@ -2,7 +2,6 @@ package sequencer
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -319,12 +318,12 @@ func TestAResetOfTheLeadersLinkAloneClosesNoChain(t *testing.T) {
 	})
 	r.expectWindow(t, "before the reset", true, true)
 	r.Receive(r.now, "ferrow", &protocol.Disconnected{})
-	knownbug.Expect(t, 423, func() error {
-		if r.windows.blockWindow(0, 0).First == 0 {
-			return errors.New("the chain is refused, although a follower has just heard from it")
-		}
-		return nil
+	r.expectWindow(t, "after the reset", true, true)
+	r.Receive(r.now, "follower", &protocol.ChainStatusReport{
+		Next:   1,
+		Chains: []protocol.ChainStatus{{Known: true, ArrivalMs: uint64(r.now.UnixMilli()), Disconnected: true}},
 	})
+	r.expectWindow(t, "once the follower's connection has closed too", false, false)
 }
 
 func TestABurstClosesTheBlockEarlier(t *testing.T) {

@@ -134,4 +134,6 @@ type ChainStatus struct {
 	Held      []Cursor            `pb:"6"`
 	Sealed    promise.BlockNumber `pb:"7"`
 	Sequence  promise.Sequence    `pb:"8"`
+	// Disconnected says that the chain has closed its connections to this sequencer, and has not answered since.
+	Disconnected bool `pb:"30"`
 }

@@ -23,6 +23,7 @@ const (
 	// handOverInterval is the least time between two attempts to make way, since nothing is proposed during one.
 	handOverInterval = time.Second
 	// offerMemory is about how long a follower's offer takes to recover, so that one good moment does not win the lead.
+	// A follower remembers a leader's bad moment for as long.
 	offerMemory = time.Second
 )
 
@@ -55,6 +56,8 @@ type bid struct {
 	offer      offer
 	claimsMore bool          // claimsMore says that the peer itself finds that it outbids this replica.
 	chosenAt   time.Duration // chosenAt is Replica.clock as of the last attempt to make way for the peer.
+	// isOutbidUntil is the reading of that clock until which this replica claims to outbid the peer.
+	isOutbidUntil time.Duration
 }
 
 // SetReach gives the state machine's part of the replica's offer.

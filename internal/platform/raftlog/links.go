@@ -175,7 +175,7 @@ func (r *Replica) addMeasurements(p *peer, envelope *protocol.Raft) *protocol.Ra
 	envelope.Beat, envelope.Echo, envelope.HeldUs = micros(p.sentAt), p.beat, micros(p.sentAt-p.heardAt)
 	envelope.Unheard = r.isLost(p.silence)
 	envelope.Gateways, envelope.DelayUs = r.offer.gateways, max(micros(r.offer.delay), 1)
-	envelope.Outbids = envelope.Unheard || r.outbids(r.offer, p.offer)
+	envelope.Outbids = envelope.Unheard || p.sentAt < p.isOutbidUntil
 	envelope.ToMajority = math.MaxUint64
 	if r.offer.delay < never {
 		envelope.ToMajority = uint64(r.offer.delay * heartbeatsPerElection / r.ElectionTimeout)
@@ -194,10 +194,15 @@ func (r *Replica) takeMeasurements(p *peer, envelope *protocol.Raft) {
 	}
 	p.offer = offer{isFit: envelope.CanLead, gateways: envelope.Gateways, delay: fromMicros(envelope.DelayUs)}
 	p.claimsMore = envelope.Outbids
-	if envelope.DelayUs == 0 { // Release 1 tells only its round trip, so it gets the benefit of the doubt.
+	if envelope.Leading && r.outbids(r.offer, p.offer) {
+		p.isOutbidUntil = p.heardAt + offerMemory
+	}
+	if envelope.DelayUs == 0 {
+		// Release 1 tells only its round trip. It is taken to reach the gateways, and to share a stall of this disk unless
+		// its own is ahead.
 		p.offer.gateways = max(r.offer.gateways, 1)
 		p.offer.delay = time.Duration(min(envelope.ToMajority, math.MaxUint16)) * r.ElectionTimeout / heartbeatsPerElection
-		p.claimsMore = true
+		p.claimsMore = envelope.DurableIndex > r.durableIndex() || r.diskDelay() < r.TolerableDelay/2
 	}
 }
 

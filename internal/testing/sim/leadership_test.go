@@ -1,0 +1,161 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	shell "github.com/keelhaul/keelhaul/internal/platform/node"
+)
+
+// delayReplicas gives the links between the replicas of a role one delay, and those to one of them another.
+func (s story) delayReplicas(delay millis, listener *replica, toListener millis) {
+	replicas := s.nodesOf(listener.Role)
+	for _, sender := range replicas {
+		for _, other := range replicas {
+			sender.links[other.index].lag = delay
+		}
+		sender.links[listener.index].lag = toListener
+	}
+}
+
+// keepsTheLead reports whether the leader of a role still has its term after a fault.
+func keepsTheLead(t *testing.T, role config.Role, fault func(s story, leader *replica)) bool {
+	s := newStory(t)
+	s.runFor(3000)
+	leader := s.leader(role)
+	term := leader.log.Term()
+	fault(s, leader)
+	return leader.log.LeadsIn(term)
+}
+
+func TestALeaderStaysWhenAllLinksBecomeSlowAtOnce(t *testing.T) {
+	t.Parallel()
+	for role, delays := range map[config.Role][]millis{
+		config.Sequencer:  {100, 150, 200, 250, 320, 400, 450},
+		config.Settlement: {700, 900, 1100, 1500, 1800},
+	} {
+		for _, delay := range delays {
+			if !keepsTheLead(t, role, func(s story, leader *replica) {
+				s.delayReplicas(delay, leader, delay)
+				s.runFor(4*delay + 2000)
+				s.delayReplicas(0, leader, 0)
+				s.runFor(delay + 2000)
+			}) {
+				t.Errorf("a delay of %v has deposed the leading %s", delay.duration(), role)
+			}
+		}
+	}
+}
+
+func TestSettlementsLeaderMakesWayOnlyForOneThatIsTwiceAsQuick(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		own, ofFollowers millis // the round trips to a majority
+		stays            bool
+	}{{950, 0, true}, {1200, 500, false}, {1200, 1000, true}, {2200, 1000, false}, {3000, 1000, false}} {
+		stays := keepsTheLead(t, config.Settlement, func(s story, leader *replica) {
+			s.delayReplicas(c.ofFollowers/2, leader, c.own-c.ofFollowers/2)
+			s.runFor(c.own + 4000)
+		})
+		if stays != c.stays {
+			t.Errorf("with round trips of %d against %d ms, the leader stays: %t", c.own, c.ofFollowers, stays)
+		}
+	}
+}
+
+func TestALeaderWhoseLagComesAndGoesMakesWay(t *testing.T) {
+	t.Parallel()
+	s := newStoryWithALongTimeout(t) // No silence is then long enough for an election.
+	leader := s.sequencers[0].replica
+	term := leader.log.Term()
+	for i := range 10 {
+		s.delayReplicas(70, leader, []millis{550, 275}[i%2]-70)
+		s.runFor(200)
+	}
+	if leader.log.LeadsIn(term) {
+		t.Error("the leader has stayed although its lag has kept coming back")
+	}
+}
+
+func TestALeaderStaysWhenTheDelayOnAllLinksComesAndGoes(t *testing.T) {
+	t.Parallel()
+	for _, period := range []millis{200, 600, 1500} {
+		s := newStoryWithALongTimeout(t)
+		leader := s.sequencers[0].replica
+		term := leader.log.Term()
+		for i := range 12 {
+			delay := []millis{275, 135, 600, 0}[i%4]
+			s.delayReplicas(delay, leader, delay)
+			s.runFor(period)
+		}
+		if !leader.log.LeadsIn(term) {
+			t.Errorf("a delay that changes every %v has deposed the leader", period.duration())
+		}
+	}
+}
+
+// An overloaded machine lets the leader run less and less often.
+func TestTheTimeoutFollowsPausesThatGrowAndComesBack(t *testing.T) {
+	t.Parallel()
+	s := newStory(t)
+	s.runFor(3000)
+	leader, follower := s.sequencers[0], s.sequencers[1]
+	term, usual := leader.log.Term(), follower.log.FailoverTime()
+	for _, pause := range []millis{60, 70, 100, 150, 250, 300, 300} {
+		s.pause(leader.node, pause)
+		s.runFor(pause + 50)
+	}
+	if !leader.log.LeadsIn(term) {
+		t.Fatal("the pauses have caused an election")
+	}
+	if longest := follower.log.FailoverTime(); longest < 2*usual || longest > 500*time.Millisecond {
+		t.Errorf("a failover would take %v, against %v before", longest, usual)
+	}
+	s.runFor(3000)
+	s.pause(leader.node, 5000)
+	if gap := s.timeUntilPromise(s.now); gap > 200 {
+		t.Errorf("3 s later, a failover left no receipt for %v", gap.duration())
+	}
+}
+
+// A release1Filter removes from the envelopes that a node receives what release 1 does not send.
+type release1Filter struct{ shell.Actor }
+
+func (f release1Filter) Receive(now time.Time, from string, message any) {
+	if envelope, isRaft := message.(*protocol.Raft); isRaft {
+		old := *envelope
+		old.HeldUs, old.Gateways, old.DelayUs, old.Outbids = 0, 0, 0, false
+		message = &old
+	}
+	f.Actor.Receive(now, from, message)
+}
+
+func TestALeaderJudgesFollowersOfTheReleaseBefore(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		fault func(s story, leader *replica)
+		stays bool
+	}{
+		"no fault":    {func(story, *replica) {}, true},
+		"a slow disk": {func(s story, leader *replica) { s.stallDisk(leader.node, 5000) }, false},
+		"no gateways": {func(s story, leader *replica) {
+			s.disconnect([]*node{leader.node}, s.nodesOf(config.Gateway), 5000)
+		}, false},
+		"a stall of all disks": {func(s story, _ *replica) {
+			for _, sequencer := range s.nodesOf(config.Sequencer) {
+				s.stallDisk(sequencer, 2500)
+			}
+		}, true},
+	} {
+		stays := keepsTheLead(t, config.Sequencer, func(s story, leader *replica) {
+			leader.actor = release1Filter{leader.actor}
+			c.fault(s, leader)
+			s.runFor(4000)
+		})
+		if stays != c.stays {
+			t.Errorf("with %s, the leader stays: %t", name, stays)
+		}
+	}
+}
