@@ -50,6 +50,7 @@ type addChainCmd struct {
 	ChainID  uint64  `name:"chain-id" required:"" placeholder:"N" help:"The chain's EIP-155 ID, which no chain of the network may ever have had."`
 	SlotMs   *uint32 `placeholder:"MS" help:"The time between two blocks, from 200 to 12000 (default: slotMs of the genesis). It never changes."`
 	Host     string  `help:"The name or IP address of the chain's machine. It is required with --config."`
+	Zone     string  `help:"The zone of the chain's machine."`
 	HTTPPort uint16  `name:"http-port" placeholder:"P" help:"The node's port for HTTP (default: the first that is free on that host)."`
 	PeerPort uint16  `placeholder:"P" help:"The node's port for other nodes (default: the first that is free on that host)."`
 }
@@ -72,7 +73,9 @@ func (c *addChainCmd) terms() (*record.ChainTerms, error) {
 }
 
 func (c *addChainCmd) node(isLocal bool) (config.NewNode, error) {
-	node := config.NewNode{Name: c.Name, Role: config.ChainRole, Host: c.Host, HTTPPort: int(c.HTTPPort), PeerPort: int(c.PeerPort)}
+	node := config.NewNode{
+		Name: c.Name, Role: config.ChainRole, Host: c.Host, Zone: c.Zone, HTTPPort: int(c.HTTPPort), PeerPort: int(c.PeerPort),
+	}
 	switch {
 	case isLocal && c.Host != "" && c.Host != devnet.Loopback:
 		return node, errors.New("a local network runs on this machine; leave out --host, or use --config")

@@ -40,11 +40,12 @@ type cli struct {
 	Node       nodeCmd    `cmd:"" group:"Run it on any hosts" help:"Run a node in whichever role network.toml gives it."`
 	Status     statusCmd  `cmd:"" group:"Run it on any hosts" help:"Show the status of a network, and fail if the network has a problem."`
 	Targets    targetsCmd `cmd:"" group:"Run it on any hosts" help:"List the nodes as scrape targets for Prometheus."`
-	Admin      adminCmd   `cmd:"" group:"Run it on any hosts" help:"Hand over the leadership, pause a chain, add or remove a gateway, replace a machine, or resume after the loss of most sequencers' disks."`
+	Admin      adminCmd   `cmd:"" group:"Run it on any hosts" help:"Hand over the leadership, pause a chain, add or remove a chain or a gateway, replace a machine, or resume after the loss of most sequencers' disks."`
 	Backup     backupCmd  `cmd:"" group:"Run it on any hosts" help:"Copy the record and every chain from a running network."`
 	Recover    recoverCmd `cmd:"" group:"Run it on any hosts" help:"Bring back a stopped network whose settlement disks are lost, damaged or rolled back."`
 
 	Collateral collateralCmd `cmd:"" group:"The game" help:"Show, deposit or withdraw the operator's collateral, and change the operator's signers."`
+	Follow     followCmd     `cmd:"" group:"The game" help:"From a gateway's URL alone, run an oracle or execute a chain's blocks."`
 	Replay     replayCmd     `cmd:"" group:"The game" help:"Recompute all verdicts from a stopped network's settlement record."`
 	Archive    archiveCmd    `cmd:"" group:"The game" help:"Export the settlement record as immutable, checksummed files."`
 

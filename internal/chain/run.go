@@ -13,6 +13,7 @@ import (
 	apitypes "github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 	"github.com/keelhaul/keelhaul/promise"
@@ -27,7 +28,10 @@ func RunWithGeth(ctx context.Context, n *node.Node, client geth.Client) error {
 }
 
 func run(ctx context.Context, n *node.Node, client *geth.Client) error {
-	index := n.Net.Genesis.ChainByName(n.Name)
+	index, err := findOwnChain(ctx, n)
+	if err != nil {
+		return err
+	}
 	if err := checkEngine(n, index, client != nil); err != nil {
 		return err
 	}
@@ -35,7 +39,7 @@ func run(ctx context.Context, n *node.Node, client *geth.Client) error {
 	if err != nil {
 		return err
 	}
-	p := &process{Chain: New(&n.Net.Topology, state, n.Transport, store), disk: store, rules: state.rules()}
+	p := &process{Chain: New(&n.Net.Topology, state, n.Transport, store), disk: store, network: n.Net, rules: state.rules()}
 	if marks := store.ages.marks; len(marks) > 0 {
 		p.finality.heightOnDisk = marks[len(marks)-1].Height
 	}
@@ -54,6 +58,7 @@ func run(ctx context.Context, n *node.Node, client *geth.Client) error {
 	}
 	methods, runEngine := p.attachEngine(client, reads)
 	n.Mux.Handle("/{$}", &jsonrpc.Server{Methods: reads.awaitingRepair(methods), Unrepeatable: apitypes.ChangesFilter})
+	p.servePublicData(n.Mux)
 	serving, stopServing := context.WithCancel(context.Background())
 	store.offerTransfers(serving)
 	stop := store.start()
@@ -71,6 +76,7 @@ type process struct {
 	*Chain
 	disk      *diskStore
 	rules     *genesis.Chain
+	network   *config.Network
 	published atomic.Pointer[progress]
 	inboxes   sync.Map // the *inbox of each peer, by name
 	onLoop    func(func(now time.Time))

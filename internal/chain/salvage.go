@@ -313,6 +313,11 @@ func (r *Remains) Write(fsys disk.FS, dir string, retainBytes int64) error {
 // WriteUnsettled adds to a chain's directory, after Write, the blocks and the legs that follow Limit. The chain checks
 // them when it starts, as it checks its own log.
 func (r *Remains) WriteUnsettled(fsys disk.FS, dir string, retainBytes int64) (err error) {
+	if r.Chain >= len(r.Genesis.Founding().Chains) {
+		if err := disk.WriteFileOn(fsys, filepath.Join(dir, registryFile), registryWriter(r.Genesis)); err != nil {
+			return err
+		}
+	}
 	options := blockstore.LogOptions(retainBytes)
 	options.FS, options.Urgent = fsys, true
 	log, err := disk.Open(filepath.Join(dir, logDir), options)

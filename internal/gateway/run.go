@@ -21,6 +21,7 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	chains := &chainRouter{gateway: g}
 	n.Mux.Handle("/chain/{chain}", chains)
 	n.Mux.Handle("/chain/{chain}/{$}", chains)
+	g.serveDownloads(n.Mux)
 	ports := startProbing(ctx, n)
 	n.Status = func() (bool, map[string]any) {
 		leader, epoch := g.Leader()

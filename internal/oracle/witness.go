@@ -30,6 +30,9 @@ func testify(ctx context.Context, network *config.Network, store *verdictstore.S
 			if _, isBusy := isBeingTold.LoadOrStore(member, true); isBusy {
 				continue
 			}
+			if member == config.AnyGateway { // No member would believe an outsider.
+				continue
+			}
 			tellers.Go(func() {
 				defer isBeingTold.Delete(member)
 				_, last := store.Blocks().Range()

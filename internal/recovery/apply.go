@@ -62,7 +62,8 @@ func (p *Plan) stageData(ctx context.Context, in *installation) error {
 		dirOf = func(node config.Node) string { return filepath.Join(all, node.Name) }
 	}
 	for _, node := range p.next.Of(config.ChainRole) {
-		if p.Outcome == Successor || p.hasOwnDisk(p.next.Genesis.ChainByName(node.Name)) {
+		chain := p.rules().ChainOfNode(node.Name)
+		if !p.rules().Chains[chain].HasLeft() && (p.Outcome == Successor || p.hasOwnDisk(chain)) {
 			nodes = append(nodes, node)
 		}
 	}
@@ -107,8 +108,10 @@ func (p *Plan) writeMember(fsys disk.FS, dir string) error {
 		}
 		return nil
 	})
-	for chain := 0; chain < len(p.chains) && err == nil; chain++ {
-		err = p.writeChain(fsys, chain, copies.Dir(dir, p.next.Genesis.Chains[chain].Name))
+	for chain, c := range p.next.Genesis.Running {
+		if err == nil {
+			err = p.writeChain(fsys, chain, copies.Dir(dir, c.Name))
+		}
 	}
 	if err != nil {
 		return err

@@ -105,7 +105,7 @@ func claimForBackup(network *config.Network, dir string) (io.Closer, error) {
 func (b *backup) run(ctx context.Context) error {
 	forEachChain := func(do func(ctx context.Context, chain int) error) error {
 		var chains errgroup.Group
-		for i, c := range b.network.Genesis.Chains {
+		for i, c := range b.record.Head().Rules.Running {
 			chains.Go(func() error {
 				if err := do(ctx, i); err != nil {
 					return fmt.Errorf("%s: %w", c.Name, err)
@@ -126,8 +126,10 @@ func (b *backup) run(ctx context.Context) error {
 	if err == nil {
 		err = forEachChain(b.copyBlocks)
 	}
-	for chain := 0; chain < len(b.network.Genesis.Chains) && err == nil; chain++ {
-		err = b.checkChain(chain)
+	for chain := range b.record.Head().Rules.Running {
+		if err == nil {
+			err = b.checkChain(chain)
+		}
 	}
 	return err
 }
@@ -157,7 +159,7 @@ func (b *backup) copyRecord(ctx context.Context) error {
 
 // copyAccounts copies a chain's checkpoint. A young chain has none, and its blocks go back to the genesis.
 func (b *backup) copyAccounts(ctx context.Context, chain int) error {
-	name := b.network.Genesis.Chains[chain].Name
+	name := b.network.Current().Chains[chain].Name
 	dir := copies.Dir(b.dir, name)
 	if err := disk.MakeDir(disk.OS, dir); err != nil {
 		return err
@@ -186,7 +188,7 @@ func (b *backup) finalOf(chain int) blockstore.ID {
 }
 
 func (b *backup) copyBlocks(ctx context.Context, chain int) error {
-	g, members := b.network.Genesis, b.network.Names(config.Settlement)
+	g, members := b.network.Current(), b.network.Names(config.Settlement)
 	name := g.Chains[chain].Name
 	options := blockstore.LogOptions(b.network.Tuning.RetainMiB << 20)
 	blocks := blockstore.New(g, filepath.Join(copies.Dir(b.dir, name), copies.BlocksDir), options)
@@ -199,7 +201,7 @@ func (b *backup) copyBlocks(ctx context.Context, chain int) error {
 
 // checkChain fails unless the backup gives the accounts of a chain's last final block.
 func (b *backup) checkChain(index int) error {
-	g, final := b.network.Genesis, b.finalOf(index)
+	g, final := b.network.Current(), b.finalOf(index)
 	d, err := chain.OpenStopped(disk.OS, g, index, copies.Dir(b.dir, g.Chains[index].Name))
 	if err != nil {
 		return err

@@ -291,7 +291,7 @@ func (m *mergedRecord) hashOf(number uint64) (hash common.Hash, isKnown bool) {
 
 // finalHashes returns, by chain, the hashes of the final blocks that the state and the blocks from first on show.
 func (m *mergedRecord) finalHashes(first uint64) ([]map[promise.BlockNumber]common.Hash, error) {
-	g := m.Network.Genesis
+	g := m.state.Rules()
 	var hashes []map[promise.BlockNumber]common.Hash
 	for _, c := range m.state.SettlementStatus().Chains {
 		hashes = append(hashes, map[promise.BlockNumber]common.Hash{c.Final: c.FinalHash})

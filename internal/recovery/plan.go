@@ -69,7 +69,7 @@ type Plan struct {
 
 // Plan works out how the network comes back. It writes nothing.
 func (s *Survey) Plan(ctx context.Context, choices Choices) (p *Plan, err error) {
-	if len(s.records) == 0 && len(s.archives) == 0 && len(slices.Concat(s.chains...)) == 0 {
+	if len(s.records) == 0 && len(s.archives) == 0 && len(s.chains) == 0 {
 		return nil, errors.New("found no data of this network; name its data directories, backups and archives")
 	}
 	p = &Plan{choices: choices, next: &config.Network{Genesis: s.Network.Genesis, Topology: s.Network.Topology}}
@@ -77,6 +77,9 @@ func (s *Survey) Plan(ctx context.Context, choices Choices) (p *Plan, err error)
 		return nil, fmt.Errorf("this machine's clock shows the year %d; set it, and try again", choices.Now.Year())
 	}
 	if p.record, err = s.merge(ctx); err != nil {
+		return nil, err
+	}
+	if err := p.findChains(); err != nil {
 		return nil, err
 	}
 	p.checkRecord()
@@ -143,7 +146,7 @@ func (p *Plan) hasEveryEntry() bool {
 
 // checkRecord notes each sign that the merged record lacks a block.
 func (p *Plan) checkRecord() {
-	m, g := p.record, p.record.Network.Genesis
+	m, g := p.record, p.rules()
 	if highest := m.highestSeen(); highest > m.state.Height {
 		p.doubtEnd("block %d was final, but the surviving record ends with block %d", highest, m.state.Height)
 	}
@@ -167,7 +170,7 @@ func (p *Plan) checkRecord() {
 			final := &d.Saved.Final
 			return final.Number > c.Final || (final.Number == c.Final && final.Hash(g) != c.FinalHash)
 		}
-		if slices.ContainsFunc(m.chains[i], knowsBetter) {
+		if slices.ContainsFunc(m.chains[g.Chains[i].Name], knowsBetter) {
 			p.doubtEnd("%s has seen blocks become final that the surviving record lacks", g.Chains[i].Name)
 		}
 	}
@@ -215,14 +218,18 @@ func (p *Plan) salvageChains(ctx context.Context, onlyFinal bool) error {
 
 // salvageChainsBy is salvageChains by what the settlement blocks from first on show as final.
 func (p *Plan) salvageChainsBy(ctx context.Context, first uint64, onlyFinal bool) error {
-	g := p.record.Network.Genesis
+	g := p.rules()
 	hashes, err := p.record.finalHashes(first)
 	if err != nil {
 		return err
 	}
 	p.chains = nil
 	for i, c := range p.record.state.SettlementStatus().Chains {
-		salvage := chain.Salvage{Genesis: g, Chain: i, Disks: p.record.chains[i], Final: hashes[i]}
+		salvage := chain.Salvage{Genesis: g, Chain: i, Disks: p.record.chains[g.Chains[i].Name], Final: hashes[i]}
+		if g.Chains[i].HasLeft() {
+			p.chains = append(p.chains, salvage.Ended(p.record.state.Chains[i].Final.Header))
+			continue
+		}
 		if onlyFinal {
 			salvage.Limit = &c.Final
 		}
@@ -268,7 +275,7 @@ func (p *Plan) planNewGroup() error {
 		p.loss("the sequencers' log, as in an override, because most members' logs are gone: the last receipts may " +
 			"need a claim, and a chain that was paused may have to be paused again")
 	}
-	for i, c := range p.next.Genesis.Chains {
+	for i, c := range p.rules().Running {
 		if !p.hasOwnDisk(i) {
 			p.loss("any blocks of %s after %d, which are not final, unless it still has its own disk", c.Name, p.finalOf(i))
 		}
@@ -289,7 +296,7 @@ func (p *Plan) planNewGroup() error {
 // hasOwnDisk reports whether a chain's data directory is among the sources. If not, a new group leaves it alone, since
 // it may know more than they do.
 func (p *Plan) hasOwnDisk(index int) bool {
-	return slices.ContainsFunc(p.record.chains[index], (*chain.StoppedDisk).IsOwn)
+	return slices.ContainsFunc(p.record.chains[p.rules().Chains[index].Name], (*chain.StoppedDisk).IsOwn)
 }
 
 // finalOf returns a chain's last block that the merged record shows as final.

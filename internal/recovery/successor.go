@@ -62,7 +62,7 @@ func (p *Plan) planSuccessor(ctx context.Context) error {
 }
 
 func (p *Plan) noteLostRecord() {
-	const contents = "with their payments, deposits and changes of signers; their receipts need a claim"
+	const contents = "with their payments, deposits and changes of signers and chains; their receipts need a claim"
 	switch next, highest := p.record.state.Height+1, max(p.record.highestSeen(), p.choices.End); {
 	case highest >= next && p.isEndProven():
 		p.loss("the settlement blocks %d to %d, %s", next, highest, contents)
@@ -85,6 +85,9 @@ func (p *Plan) historyOf(chain int) (rules.ChainRemains, error) {
 	name, final := p.next.Genesis.Chains[chain].Name, p.finalOf(chain)
 	history := rules.ChainRemains{Head: p.chains[chain].Head().Number}
 	history.Shared = min(final, p.chains[chain].LastProven())
+	if p.rules().Chains[chain].HasLeft() {
+		return history, nil
+	}
 	err := p.chains[chain].BlocksAfter(history.Shared, func(number promise.BlockNumber, hashes []common.Hash) {
 		history.Later = append(history.Later, record.NewHashRun(uint64(number), hashes))
 	})
@@ -93,7 +96,7 @@ func (p *Plan) historyOf(chain int) (rules.ChainRemains, error) {
 	case history.Head < final:
 		p.undoesFinality = true
 		p.loss("the FINAL blocks %d to %d of %s, whose transactions are undone", history.Head+1, final, name)
-		if history.Head < protocol.StartHeader(p.record.Network.Genesis, chain).Number {
+		if history.Head < protocol.StartHeader(p.rules(), chain).Number {
 			p.loss("blocks of %s that this network inherited: their receipts are paid only if they can still be claimed", name)
 		}
 	case len(p.Obstacles) > 0:
@@ -139,19 +142,19 @@ func (p *Plan) makeGenesis(inheritance []byte) (err error) {
 	}
 	for chain, remains := range p.chains {
 		succession.Heads = append(succession.Heads, genesis.Head(remains.Head()))
-		predecessor.EndMs = max(predecessor.EndMs, old.Genesis.SealMs(chain, remains.Head().Number))
+		predecessor.EndMs = max(predecessor.EndMs, p.rules().SealMs(chain, remains.Head().Number))
 	}
 	if earlier := old.Genesis.Succession; earlier != nil {
 		succession.Predecessors = slices.Clone(earlier.Predecessors)
 	}
 	succession.Predecessors = append(succession.Predecessors, predecessor)
 
-	g := *old.Genesis
+	g := p.refound()
 	g.Succession = succession
 	if g.Signers, p.files, err = old.NewSigners(); err != nil {
 		return err
 	}
-	p.next.Genesis, p.next.SettlementGroup = &g, 0
+	p.next.Genesis, p.next.SettlementGroup = g, 0
 	if p.next.GenesisInUse != "" { // The chains keep their rules, even those that a new network may not have.
 		p.next.GenesisInUse = g.Hash().Hex()
 	}

@@ -22,6 +22,7 @@ import (
 	"text/tabwriter"
 
 	"github.com/keelhaul/keelhaul/internal/chain"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/anchor"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
@@ -29,7 +30,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/archive"
 	"github.com/keelhaul/keelhaul/internal/record/verdictstore"
-	"github.com/keelhaul/keelhaul/internal/rollup/copies"
 	"github.com/keelhaul/keelhaul/internal/settlement"
 )
 
@@ -56,8 +56,11 @@ type Survey struct {
 	records  []*verdictstore.Copy
 	archives []archive.File
 	logs     []memberLog
-	anchors  map[string]anchor.Point // by member
-	chains   [][]*chain.StoppedDisk  // by chain
+	anchors  map[string]anchor.Point         // by member
+	chains   map[string][]*chain.StoppedDisk // by the chain's name
+	unopened []chainDir
+	// chainsSeen has the chains of every list that was found.
+	chainsSeen []genesis.Chain
 
 	// published is the last block that the stores and archives show some member to have published.
 	published uint64
@@ -81,7 +84,7 @@ func Inspect(sources Sources) (*Survey, error) {
 	s := &Survey{
 		Sources: sources,
 		anchors: map[string]anchor.Point{},
-		chains:  make([][]*chain.StoppedDisk, len(sources.Network.Genesis.Chains)),
+		chains:  map[string][]*chain.StoppedDisk{},
 		visited: map[string]bool{},
 	}
 	for _, dir := range sources.Without {
@@ -90,11 +93,16 @@ func Inspect(sources Sources) (*Survey, error) {
 		}
 		s.visited[filepath.Clean(dir)] = true
 	}
-	for _, dir := range sources.Dirs {
-		if err := s.search(filepath.Clean(dir), searchDepth); err != nil {
-			s.Close()
-			return nil, fmt.Errorf("%w; make it readable, or leave it out with --without", err)
-		}
+	var err error
+	for i := 0; i < len(sources.Dirs) && err == nil; i++ {
+		err = s.search(filepath.Clean(sources.Dirs[i]), searchDepth)
+	}
+	if err == nil {
+		err = s.openChains(s.withChainsSeen(s.Network.Genesis))
+	}
+	if err != nil {
+		s.Close()
+		return nil, fmt.Errorf("%w; make it readable, or leave it out with --without", err)
 	}
 	return s, nil
 }
@@ -104,8 +112,10 @@ func (s *Survey) Close() {
 	for _, c := range s.records {
 		c.Close()
 	}
-	for _, d := range slices.Concat(s.chains...) {
-		d.Close()
+	for _, disks := range s.chains {
+		for _, d := range disks {
+			d.Close()
+		}
 	}
 }
 
@@ -179,13 +189,17 @@ func (s *Survey) openDataDir(dir string, owner manifest.Manifest) error {
 	s.DataDirs = append(s.DataDirs, dir)
 	switch owner.Role {
 	case config.ChainRole:
-		return s.openChain(dir, s.Network.Genesis.ChainByName(owner.Node))
+		name := genesis.ChainNameOfNode(owner.Node)
+		saved, err := chain.SavedRegistry(s.FS, dir)
+		s.chainsSeen = append(s.chainsSeen, slices.DeleteFunc(saved.Chains, func(c genesis.Chain) bool { return c.Name != name })...)
+		s.unopened = append(s.unopened, chainDir{dir, name})
+		return err
 	case config.Oracle:
 		return s.openRecord(dir, owner)
 	case backupRole:
-		return errors.Join(s.openRecord(dir, owner), s.openCopies(dir))
+		return errors.Join(s.openRecord(dir, owner), s.listCopies(dir))
 	case config.Settlement:
-		return errors.Join(s.openRecord(dir, owner), s.readLog(dir, owner), s.openCopies(dir))
+		return errors.Join(s.openRecord(dir, owner), s.readLog(dir, owner), s.listCopies(dir))
 	}
 	return nil
 }
@@ -210,6 +224,7 @@ func (s *Survey) openRecord(dir string, owner manifest.Manifest) error {
 	}
 	saved := "no checkpoint"
 	if c.Saved != nil {
+		s.chainsSeen = slices.Concat(c.Saved.Rules().Chains, s.chainsSeen)
 		saved = fmt.Sprintf("a checkpoint at %d", c.Saved.Height)
 	}
 	if last < first {
@@ -226,7 +241,7 @@ func (s *Survey) readLog(dir string, owner manifest.Manifest) error {
 		return s.tolerate(dir, "log of "+owner.Node, err)
 	}
 	l := memberLog{log, owner.Node, owner.Group == s.Network.SettlementGroup}
-	s.logs = append(s.logs, l)
+	s.logs, s.chainsSeen = append(s.logs, l), slices.Concat(log.Chains(), s.chainsSeen)
 	remark := ""
 	if !l.isCurrent {
 		remark = ", and is of another settlement group"
@@ -234,24 +249,6 @@ func (s *Survey) readLog(dir string, owner manifest.Manifest) error {
 		remark = ", and may have lost entries"
 	}
 	s.note(dir, "log of %s: reaches block %d%s", l.member, l.Height, remark)
-	return nil
-}
-
-func (s *Survey) openCopies(dir string) (err error) {
-	for i, c := range s.Network.Genesis.Chains {
-		err = errors.Join(err, s.openChain(copies.Dir(dir, c.Name), i))
-	}
-	return err
-}
-
-func (s *Survey) openChain(dir string, index int) error {
-	name := s.Network.Genesis.Chains[index].Name
-	d, err := chain.OpenStopped(s.FS, s.Network.Genesis, index, dir)
-	if err != nil {
-		return s.tolerate(dir, name, err)
-	}
-	s.chains[index] = append(s.chains[index], d)
-	s.note(dir, "%s: accounts at block %d, and blocks up to %d", name, d.Saved.Final.Number, d.Last())
 	return nil
 }
 

@@ -57,3 +57,6 @@ func (m *Member) ownActions() (actions [][]byte) {
 
 // Registry implements BlockWriter.
 func (w *blockWriter) Registry() *genesis.Registry { return w.store.Head().Rules.Registry() }
+
+// Chains returns the latest list of chains that the log has.
+func (l *StoppedLog) Chains() []genesis.Chain { return l.machine.genesis.Chains }

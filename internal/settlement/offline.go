@@ -165,7 +165,7 @@ type Founding struct {
 
 // Write durably writes the log of one of the group's members into dir.
 func (f *Founding) Write(fsys disk.FS, dir string) error {
-	m := NewMachine(f.Genesis, pendingBlocks{})
+	m := NewMachine(f.Genesis.Founding(), pendingBlocks{})
 	m.adopt(f.End.Registry)
 	m.Height, m.Open.First = f.End.Height, f.End.Recorded+1
 	for chain, final := range f.End.SettlementStatus().Chains {

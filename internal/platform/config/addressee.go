@@ -11,12 +11,19 @@ import (
 // whose answers would be taken for those of the node that was there.
 const AddresseeParameter = "node"
 
+// AnyGateway is a name that no node can have, and to which all gateways of a network answer.
+const AnyGateway = "any_gateway"
+
 // Addressee returns the value of AddresseeParameter for the named node of this network.
 func (n *Network) Addressee(name string) string { return name + "." + n.Genesis.Hash().Hex() }
 
 // AddresseeQuery returns the part of a URL's query that names the node.
 func (n *Network) AddresseeQuery(name string) string {
-	return url.Values{AddresseeParameter: {n.Addressee(name)}}.Encode()
+	query := url.Values{AddresseeParameter: {n.Addressee(name)}}
+	if name == AnyGateway && n.GatewayKey != "" {
+		query.Set("key", n.GatewayKey)
+	}
+	return query.Encode()
 }
 
 // CallURL returns a function that gives the current URL for JSON-RPC calls that only the named node may answer.

@@ -27,6 +27,8 @@ type Network struct {
 	// Genesis has the chains with which the network began. Current has the present ones.
 	Genesis *genesis.Genesis
 	Topology
+	// GatewayKey is the API key with which an outsider calls AnyGateway, if it has one.
+	GatewayKey string
 
 	// reloader is nil unless the Network came from Load.
 	reloader *reloader

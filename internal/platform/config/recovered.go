@@ -35,7 +35,7 @@ func (n *Network) NewSigners() (addresses []common.Address, files map[string][]b
 
 // GenesisText returns the content of the network's genesis.json.
 func (n *Network) GenesisText() []byte {
-	return append(must(json.MarshalIndent(n.Genesis, "", "  ")), '\n')
+	return append(must(json.MarshalIndent(n.Genesis.Founding(), "", "  ")), '\n')
 }
 
 // TopologyText returns the content of the network's network.toml, with the comments of the one that was loaded as old.

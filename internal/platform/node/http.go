@@ -70,9 +70,12 @@ func (n *Node) IdentifyProcess() {
 // refusingMisdirected refuses the requests that name another node; see config.AddresseeParameter. The refusal is no
 // JSON-RPC error, so its receiver takes the node that it wanted for absent.
 func (n *Node) refusingMisdirected(next http.Handler) http.Handler {
-	own := n.Net.Addressee(n.Name)
+	own, alias := n.Net.Addressee(n.Name), ""
+	if n.Role == config.Gateway {
+		alias = n.Net.Addressee(config.AnyGateway)
+	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if named := r.URL.Query().Get(config.AddresseeParameter); named != "" && named != own {
+		if named := r.URL.Query().Get(config.AddresseeParameter); named != "" && named != own && named != alias {
 			http.Error(w, "this is "+own+"; update network.toml", http.StatusMisdirectedRequest)
 			return
 		}

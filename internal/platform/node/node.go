@@ -96,11 +96,16 @@ const AnyRole config.Role = "node"
 
 // Open loads the configuration, and claims the ports and the data directory of the named node. The node must have the
 // given role. An empty dataDir means that the node keeps no data.
-func Open(configDir, name, dataDir string, role config.Role) (_ *Node, err error) {
+func Open(configDir, name, dataDir string, role config.Role) (*Node, error) {
 	network, err := config.Load(configDir)
 	if err != nil {
 		return nil, err
 	}
+	return OpenIn(network, name, dataDir, role)
+}
+
+// OpenIn is Open for a configuration that is in memory.
+func OpenIn(network *config.Network, name, dataDir string, role config.Role) (_ *Node, err error) {
 	self, ok := network.Node(name)
 	if role == AnyRole {
 		role = self.Role

@@ -32,6 +32,7 @@ func (q *Service) Methods() jsonrpc.Methods {
 		"keelhaul_getBalance":         q.getBalance,
 		"keelhaul_collateral":         q.collateral,
 		"keelhaul_getChains":          q.getChains,
+		"keelhaul_getFinalBlock":      q.getFinalBlock,
 		"keelhaul_getSigners":         q.getSigners,
 		"keelhaul_getRetiredSigners":  q.getRetiredSigners,
 		"keelhaul_getSettlementBlock": q.getSettlementBlock,
@@ -146,6 +147,21 @@ func (q *Service) getChains(ctx context.Context, p jsonrpc.Params) (any, error) 
 		return nil, err
 	}
 	return q.answerIfCurrent(ctx, func(s *rules.State) (any, error) { return s.Rules().Registry(), nil })
+}
+
+func (q *Service) getFinalBlock(ctx context.Context, p jsonrpc.Params) (any, error) {
+	var id quantity
+	if err := p.Bind(&id); err != nil {
+		return nil, err
+	}
+	return q.answerIfCurrent(ctx, func(s *rules.State) (any, error) {
+		chain := s.Rules().ChainByID(uint64(id))
+		if chain < 0 {
+			return nil, refusal.UnknownChain.Because("there is no chain %d", id)
+		}
+		header := &s.Chains[chain].Final.Header
+		return object{"number": quantity(header.Number), "hash": header.Hash(s.Rules()), "settlementBlock": quantity(s.Height)}, nil
+	})
 }
 
 func (q *Service) getSigners(ctx context.Context, p jsonrpc.Params) (any, error) {

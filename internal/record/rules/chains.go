@@ -50,12 +50,13 @@ func (s *State) rulesAfter(tx *record.OperatorTx, timeMs int64) (*genesis.Genesi
 // applyChainTx gives effect to a checked operator transaction about a chain.
 func (a *blockApplier) applyChainTx(tx *record.OperatorTx) {
 	if next, err := a.rulesAfter(tx, int64(a.block.TimeMs)); err == nil {
-		a.setRules(next)
+		a.SetRules(next)
 	}
 }
 
-// setRules changes the list of chains, and starts to follow each new one.
-func (s *State) setRules(g *genesis.Genesis) {
+// SetRules changes the list of chains, and starts to follow each new one. Beside the rules, only a recovery calls it,
+// to bequeath a chain whose addition is lost.
+func (s *State) SetRules(g *genesis.Genesis) {
 	s.genesis, s.Registry = g, g.Registry()
 	for chain := len(s.Chains); chain < len(g.Chains); chain++ {
 		s.Chains = append(s.Chains, chainTip{Final: record.Rollup{Header: protocol.StartHeader(g, chain)}})
@@ -68,7 +69,7 @@ func (a *blockApplier) removeSettledChains() {
 	completeAt := a.block.CompleteAt()
 	for chain, c := range a.genesis.Running {
 		if c.IsLeaving() && c.ClosedAt <= completeAt && !a.hasPendingLeg(c) {
-			a.setRules(a.genesis.RemoveChain(chain, a.Height))
+			a.SetRules(a.genesis.RemoveChain(chain, a.Height))
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
@@ -18,9 +19,7 @@ import (
 )
 
 const (
-	recordPath = "/record/v1"
-	// storedPath gives blocks as they are stored, for the repair of an oracle's holes.
-	storedPath = recordPath + "/stored"
+	recordPath, storedPath = api.RecordPath, api.StoredRecordPath
 	// removedHeader names, once for each, the removed gateways that a member knows of. Nobody dials an oracle, so one
 	// with an old network.toml could not learn them otherwise.
 	removedHeader = "Keelhaul-Removed-Gateway"

@@ -1,0 +1,143 @@
+package outsider
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/keelhaul/keelhaul/internal/chain"
+	"github.com/keelhaul/keelhaul/internal/core/api"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// pollInterval is the pause after a question that has brought nothing new.
+const pollInterval = 250 * time.Millisecond
+
+// ErrMismatch is wrapped by the error for blocks that do not give the state that is final.
+var ErrMismatch = errors.New("the chain's public data is wrong")
+
+// A Follower executes one chain's final blocks, and checks the result against an oracle.
+type Follower struct {
+	*chain.Mirror
+	// Txs counts the transactions that it has executed.
+	Txs uint64
+	// OnDelay, if set, is called with each failure after which the Follower tries again.
+	OnDelay func(error)
+
+	gateway *Gateway
+	oracle  *jsonrpc.HedgedCaller
+	rules   *genesis.Genesis
+	index   int
+}
+
+// A finalBlock is the result of keelhaul_getFinalBlock.
+type finalBlock struct {
+	Number hexutil.Uint64
+	Hash   common.Hash
+}
+
+// Follow returns a Follower at the genesis of the chain with a name. oracleURL may be the gateway's own.
+func (g *Gateway) Follow(ctx context.Context, name, oracleURL string) (*Follower, error) {
+	rules, err := g.Rules(ctx)
+	if err != nil {
+		return nil, err
+	}
+	f := &Follower{gateway: g, rules: rules}
+	f.oracle = jsonrpc.NewHedgedCaller(time.Second, func() []string { return []string{oracleURL} })
+	if f.index, err = rules.OpenChain(name); err == nil {
+		f.Mirror, err = chain.NewMirror(rules, f.index, nil)
+	}
+	return f, err
+}
+
+// Advance waits for a later final block, and executes all blocks up to it. The state is then the one that is final.
+func (f *Follower) Advance(ctx context.Context) error {
+	var final finalBlock
+	err := f.repeat(ctx, func() (bool, error) {
+		ctx, cancel := context.WithTimeout(ctx, silenceTimeout)
+		defer cancel()
+		err := f.oracle.Call(ctx, &final, "keelhaul_getFinalBlock", hexutil.Uint64(f.rules.Chains[f.index].ChainID))
+		return err == nil && promise.BlockNumber(final.Number) > f.number(), err
+	})
+	if err != nil {
+		return err
+	}
+	last := promise.BlockNumber(final.Number)
+	if err := f.repeat(ctx, func() (bool, error) {
+		err := f.executeUpTo(ctx, last)
+		return f.number() >= last, err
+	}); err != nil {
+		return err
+	}
+	if f.number() > last { // The state that replaced the pruned blocks is a later one.
+		return f.Advance(ctx)
+	}
+	if _, hash := f.Head(); hash != final.Hash {
+		return fmt.Errorf("%w: its block %d has the hash %s, and the record's has %s", ErrMismatch, last, hash, final.Hash)
+	}
+	return nil
+}
+
+func (f *Follower) number() promise.BlockNumber {
+	header, _ := f.Head()
+	return header.Number
+}
+
+// repeat calls try until it is done, or fails for good.
+func (f *Follower) repeat(ctx context.Context, try func() (isDone bool, err error)) error {
+	for {
+		before := f.number()
+		isDone, err := try()
+		switch {
+		case errors.Is(err, ErrMismatch) || errors.Is(err, errRefused):
+			return err
+		case isDone || ctx.Err() != nil:
+			return ctx.Err()
+		case err != nil && f.OnDelay != nil:
+			f.OnDelay(err)
+		}
+		if f.number() == before {
+			rpcclient.Sleep(ctx, pollInterval)
+		}
+	}
+}
+
+// executeUpTo executes the blocks of one answer, but none after last. If they are pruned, it fetches the state.
+func (f *Follower) executeUpTo(ctx context.Context, last promise.BlockNumber) error {
+	path := "/chain/" + f.rules.Chains[f.index].Name
+	err := f.gateway.get(ctx, path+api.BlocksPath, fmt.Sprint("from=", f.number()+1), func(in *bufio.Reader) error {
+		for blocks := json.NewDecoder(in); f.number() < last; {
+			var b chain.PublicBlock
+			if err := blocks.Decode(&b); err == io.EOF {
+				break
+			} else if err != nil {
+				return err
+			}
+			if err := f.Apply(&b); err != nil {
+				return fmt.Errorf("%w: %w", ErrMismatch, err)
+			}
+			f.Txs += uint64(len(b.Txs))
+		}
+		return nil
+	})
+	if !errors.Is(err, errGone) {
+		return err
+	}
+	return f.gateway.get(ctx, path+api.StatePath, "", func(in *bufio.Reader) error {
+		mirror, err := chain.NewMirror(f.rules, f.index, in)
+		if err == nil {
+			f.Mirror = mirror
+		}
+		return err
+	})
+}

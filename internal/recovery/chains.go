@@ -1,0 +1,102 @@
+package recovery
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+
+	"github.com/keelhaul/keelhaul/internal/chain"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/rollup/copies"
+)
+
+// A chain's directory can be read only with the chain's parameters, and those of an added chain are in the record. So
+// the search only lists such directories, and openChains opens them once something has told the parameters.
+
+// A chainDir is the data directory of a chain's node, or a copy of the chain.
+type chainDir struct{ path, chain string }
+
+func (s *Survey) listCopies(dataDir string) error {
+	entries, err := s.FS.ReadDir(copies.Dir(dataDir, ""))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, entry := range entries {
+		s.unopened = append(s.unopened, chainDir{copies.Dir(dataDir, entry.Name()), entry.Name()})
+	}
+	return err
+}
+
+// openChains opens the listed directories of g's chains. Those of a chain that has left are not needed.
+func (s *Survey) openChains(g *genesis.Genesis) (err error) {
+	s.unopened = slices.DeleteFunc(s.unopened, func(dir chainDir) bool {
+		index := g.ChainByName(dir.chain)
+		if index >= 0 && !g.Chains[index].HasLeft() {
+			err = errors.Join(err, s.openChain(g, index, dir.path))
+		}
+		return index >= 0
+	})
+	return err
+}
+
+func (s *Survey) openChain(g *genesis.Genesis, index int, dir string) error {
+	name := g.Chains[index].Name
+	d, err := chain.OpenStopped(s.FS, g, index, dir)
+	if err != nil {
+		return s.tolerate(dir, name, err)
+	}
+	s.chains[name] = append(s.chains[name], d)
+	s.note(dir, "%s: accounts at block %d, and blocks up to %d", name, d.Saved.Final.Number, d.Last())
+	return nil
+}
+
+// withChainsSeen returns g with each chain that it lacks, but that a checkpoint, a log or the chain's own disk describes.
+func (s *Survey) withChainsSeen(g *genesis.Genesis) *genesis.Genesis {
+	for _, c := range s.chainsSeen {
+		if g.ChainByName(c.Name) < 0 && g.ChainByID(c.ChainID) < 0 {
+			g = g.With(&genesis.Registry{Version: g.RegistryVersion + 1, Chains: append(slices.Clone(g.Chains), c)})
+		}
+	}
+	return g
+}
+
+// rules returns the network's rules, with the chains that the plan continues.
+func (p *Plan) rules() *genesis.Genesis { return p.record.state.Rules() }
+
+// findChains opens the disks of the record's chains. A chain that was added in a lost block needs a successor, which
+// continues it if anything describes it.
+func (p *Plan) findChains() error {
+	m, recorded := p.record, len(p.rules().Chains)
+	if g := m.withChainsSeen(p.rules()); len(g.Chains) > recorded {
+		m.state.SetRules(g)
+	}
+	for _, c := range p.rules().Chains[recorded:] {
+		p.doubtEnd("%s was added by a block that the surviving record lacks", c.Name)
+	}
+	isUnknown := func(name string) bool { return p.rules().ChainByName(name) < 0 }
+	for _, name := range m.Network.ChainNames() {
+		if isUnknown(name) {
+			p.undoesFinality = true
+			p.doubtEnd("%s is in %s, but not in the surviving record", name, config.TopologyFile)
+			p.loss("ALL of %s, which can be added anew; its receipts count as broken if they are claimed", name)
+		}
+	}
+	p.next.Genesis = p.rules()
+	p.next.Nodes = slices.DeleteFunc(slices.Clone(p.next.Nodes), func(n config.Node) bool {
+		return n.Role == config.ChainRole && isUnknown(n.ChainName())
+	})
+	return m.openChains(p.rules())
+}
+
+// refound returns a successor's genesis, without what is its own. A chain whose node is revoked has left, even if the
+// block that says so is lost.
+func (p *Plan) refound() *genesis.Genesis {
+	g := p.rules().Refounded()
+	for _, c := range g.Running {
+		if p.record.Network.IsRemoved(c.Name) {
+			c.ClosedAt, c.RemovedAt = p.record.state.Height+1, p.record.state.Height+1
+		}
+	}
+	return g
+}
