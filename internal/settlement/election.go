@@ -231,9 +231,6 @@ func (e *electorate) steerLeadership() {
 	})
 	e.log.SetStateInDoubt(!isWhole || !isLeaders)
 	e.log.SetUnfitToLead(!isWhole)
-	if !isWhole && e.log.Leading() {
-		_ = e.log.HandOver("") // If no member can take over now, the next flush tries again.
-	}
 }
 
 // noteProblem tells the operator if not even the member whose log reaches furthest could be elected.

@@ -34,10 +34,8 @@ const (
 	logRatio = 4
 )
 
-// LeaderLag says when settlement's leader makes way for one with better links. Each block takes a commit, and one is
-// due every second. The patience outlasts any sudden delay that a leader survives, since it steps down anyway once it
-// has heard no majority for 2.5 s.
-var LeaderLag = raftlog.LagLimit{RoundTrip: time.Second, Patience: 3 * time.Second}
+// TolerableDelay is the members' raftlog.Config.TolerableDelay. Each block takes a commit, and one is due every second.
+const TolerableDelay = time.Second
 
 // Run runs a settlement member.
 func Run(ctx context.Context, n *node.Node) error {
@@ -70,7 +68,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	c := raftlog.Config{
 		ElectionTimeout: electionTimeout,
 		LogID:           n.Net.SettlementGroup,
-		Lag:             LeaderLag,
+		TolerableDelay:  TolerableDelay,
 		CheckpointEvery: time.Minute,
 		CheckpointBytes: logBytes / 2,
 		MemoryBytes:     int(logBytes / 12),

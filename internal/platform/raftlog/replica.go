@@ -70,8 +70,6 @@ type Config struct {
 	// TolerableDelay is how much a leader's links, disk and processors may add to a commit before it makes way for a
 	// replica that would do much better. See judge.go.
 	TolerableDelay time.Duration
-	// Lag stands in for a TolerableDelay of 0.
-	Lag LagLimit
 
 	// CheckpointEvery and CheckpointBytes say when a checkpoint is due: when the last one is CheckpointEvery old, or
 	// when CheckpointBytes of entries have been applied since.
@@ -139,7 +137,6 @@ func New(now time.Time, c Config, stored Stored, host Host, machine StateMachine
 	r.incarnation = r.random.Uint64() | 1
 	r.lastTick = now
 	r.reach.Gateways = 1
-	r.TolerableDelay = cmp.Or(c.TolerableDelay, c.Lag.RoundTrip)
 	r.capturedAt = now
 
 	var continues bool

@@ -34,7 +34,7 @@ func (m *memberNode) startCore() shell.Actor {
 	m.core = nil
 	m.resume()
 	machine := settlement.NewMachine(m.Genesis, m)
-	m.open(memberElection, settlement.LeaderLag.RoundTrip, machine)
+	m.open(memberElection, settlement.TolerableDelay, machine)
 	m.core = settlement.NewMember(m.Network, m.Name, machine, m.log, m)
 	m.fillRecord()
 	return m.core
