@@ -125,6 +125,7 @@ func TestAReplicaGivesNoPermitForATermThatItHasLeft(t *testing.T) {
 
 func TestTheLastPromiseOfALeaderOutlastsAnElectionOnSlowDisks(t *testing.T) {
 	c := newCluster(t)
+	c.network.Tuning.Cutoff = 500 * time.Millisecond // These chains do not hold back their seals for a failover.
 	c.runUntil(c.seal(2).Add(-330 * time.Millisecond))
 	open := c.propose()
 	c.killAfterDecision()

@@ -14,6 +14,9 @@ const (
 	maxExtraMargin = 2 * time.Second
 )
 
+// maxFailoverCutoff bounds the cut-off that a slow failover calls for. The commit margin allows for slower links.
+const maxFailoverCutoff = time.Second
+
 // A windowChooser chooses the blocks that new requests may get.
 type windowChooser struct {
 	*environment
@@ -47,7 +50,7 @@ func (w *windowChooser) blockWindow(chain int, commitMargin time.Duration) admis
 
 // chooseWindow is blockWindow. For an open window it also returns the time until the chain's next cut-off or seal.
 func (w *windowChooser) chooseWindow(chain int, commitMargin time.Duration) (admission.BlockWindow, time.Duration) {
-	g := w.keeper.book.Genesis()
+	g := w.network.Current() // The status may show a gap in the chain's slots that the book has yet to hear of.
 	tuning := &w.network.Tuning
 	link := &w.chains.links[chain]
 	status := link.bestStatus(w.now)
@@ -58,7 +61,9 @@ func (w *windowChooser) chooseWindow(chain int, commitMargin time.Duration) (adm
 		return w.windowWithoutStatus(chain), 0
 	}
 	chainMs := int64(status.ArrivalMs - status.DelayMs) // a lower bound for the chain's clock now
-	window := admission.BlockWindow{Due: max(g.BlockAt(chain, chainMs), status.Sealed)}
+	// No block beyond lastOpenable is closed for good, because the chain may lie, or resume its slots after a gap.
+	due := min(max(g.BlockAt(chain, chainMs), status.Sealed), w.settlement.lastOpenable(chain))
+	window := admission.BlockWindow{Due: due}
 	window.HeldAfter, window.Held = w.heldLegs(chain, &status, window.Due)
 	// A chain whose blocks do not reach settlement would miss its deadlines, however quickly the chain takes legs.
 	firstUnfinal := w.settlement.status.Chains[chain].Final + 1
@@ -104,11 +109,17 @@ func (w *windowChooser) chooseWindow(chain int, commitMargin time.Duration) (adm
 	return window, time.Duration(max(lifetimeMs, 1)) * time.Millisecond
 }
 
+// cutoff returns how long before their seals blocks close. Legs that are decided at the last moment must outlast a
+// failover, whose time grows with the jitter and the round trips that the replicas measure.
+func (w *windowChooser) cutoff() time.Duration {
+	return max(w.network.Tuning.Cutoff, min(commitAllowance+w.Replica.FailoverTime()+lostBlockMargin, maxFailoverCutoff))
+}
+
 // closedUntilMs returns the time, on a chain's clock, up to which the seals of its blocks are too near for new legs.
 func (w *windowChooser) closedUntilMs(status *protocol.ChainStatus, backlog, commitMargin time.Duration) int64 {
 	chainMs := int64(status.ArrivalMs - status.DelayMs)
 	arrivalMs := max(int64(status.ArrivalMs), chainMs+backlog.Milliseconds())
-	margin := commitMargin + w.network.Tuning.Cutoff
+	margin := commitMargin + w.cutoff()
 	return arrivalMs + margin.Milliseconds()
 }
 

@@ -1,6 +1,8 @@
 package sequencer
 
 import (
+	"slices"
+	"sort"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
@@ -11,8 +13,12 @@ import (
 // When most sequencers have restarted, even the best of their logs may lack promises, and no sequencer can tell that
 // from its disk. The chains, settlement and all sequencers' anchors are the witnesses: each knows the protocol.Basis of
 // what has reached it. The sequencers elect no leader until every witness has answered, and the candidate's log reaches
-// the latest basis. Any one witness may be the only one that has seen the last promise, so only a chain that cannot have
-// had a promise since the log's end is left out.
+// the latest basis.
+//
+// One chain must not keep the others down (G26). If every sequencer has an anchor, those hold all promises but the last
+// few milliseconds'. Silent chains are then awaited only for silentChainWait, and a report counts only as far as a
+// second chain bears it out. Without an anchor, any one chain may be the only witness of many promises. Only a chain
+// that cannot have had a promise since the log's end is then left out.
 //
 // The check comes before the election because a leader writes to every disk at once. Raft would then rank those disks
 // above a newer one that the operator puts back, and the promises on that disk would be lost for good.
@@ -40,6 +46,9 @@ type witnesses struct {
 	anchorHeardAt map[string]time.Time         // by other sequencer, the time of its last answer
 	basis         protocol.Basis               // the latest in any answer
 
+	reported    map[uint8]protocol.HighestSequence // by chain, the furthest that it has answered
+	lacksAnchor bool                               // some sequencer has answered that its anchor holds no promise
+
 	anchor protocol.HighestSequence // the last promise that this node has known, on any disk and in any log
 
 	lastProblem   string
@@ -53,11 +62,12 @@ func (w *witnesses) consult() {
 		w.askingSince = time.Time{}
 		clear(w.answeredAt[:])
 		clear(w.anchorHeardAt)
+		w.reported, w.lacksAnchor = nil, false
 		w.Replica.SetLogInDoubt(true)
 		return
 	}
 	if w.askingSince.IsZero() {
-		w.askingSince = w.now
+		w.askingSince, w.reported = w.now, map[uint8]protocol.HighestSequence{}
 	}
 	if w.now.Sub(w.askedAt) >= heartbeatInterval {
 		w.askedAt = w.now
@@ -68,7 +78,8 @@ func (w *witnesses) consult() {
 			w.host.Send(peer, &protocol.WantHighestSequence{})
 		}
 	}
-	w.weigh(&w.anchor)
+	w.weighAnchor(&w.anchor)
+	w.weighChains()
 	// Only the replica with the best log checks it, because the others may well lack promises.
 	isCleared := w.Replica.DelayedByDoubt() && w.haveAllAnswered() && w.logReachesBasis()
 	if era, _ := w.eras.issuedEra(); isCleared && w.Replica.Term() < era.FirstTerm() {
@@ -92,7 +103,7 @@ func (w *witnesses) handleAnswer(from string, highest protocol.HighestSequence) 
 	}
 	chain := w.network.Current().ChainByName(from)
 	if chain < 0 {
-		if w.weigh(&highest) {
+		if w.weighAnchor(&highest) {
 			w.anchorHeardAt[from] = w.now
 		}
 		return
@@ -110,20 +121,58 @@ func (w *witnesses) keepTestimony(m *protocol.Testimony) {
 	if w.askingSince.IsZero() || int(m.Chain) >= len(w.answeredAt) {
 		return
 	}
-	if w.weigh(&m.HighestSequence) {
+	counts, isHeard := w.rate(&m.HighestSequence)
+	if isHeard {
 		w.answeredAt[m.Chain] = w.now
+	}
+	if before := w.reported[m.Chain]; counts {
+		w.reported[m.Chain] = protocol.HighestSequence{
+			Sequence: max(before.Sequence, m.HighestSequence.Sequence), Basis: before.Basis.Max(m.HighestSequence.Basis),
+		}
 	}
 }
 
-// weigh notes how far a witness's answer requires the log to go, and reports whether the witness has now been heard.
-func (w *witnesses) weigh(answer *protocol.HighestSequence) (isHeard bool) {
+// weighAnchor weighs a sequencer's answer, and reports whether that sequencer has now been heard.
+func (w *witnesses) weighAnchor(answer *protocol.HighestSequence) bool {
+	counts, isHeard := w.rate(answer)
+	if counts {
+		w.require(answer.Sequence, answer.Basis)
+	}
+	w.lacksAnchor = w.lacksAnchor || answer.Sequence == 0
+	return isHeard
+}
+
+// weighChains requires what the chains have reported. While no anchor is lacking, it leaves out the furthest report.
+func (w *witnesses) weighChains() {
+	var sequences []promise.Sequence
+	var bases []protocol.Basis
+	for _, answer := range w.reported {
+		sequences, bases = append(sequences, answer.Sequence), append(bases, answer.Basis)
+	}
+	slices.Sort(sequences)
+	sort.Slice(bases, func(i, j int) bool { return bases[i].Before(bases[j]) })
+	last := len(sequences) - 2
+	if w.lacksAnchor {
+		last++
+	}
+	if last >= 0 {
+		w.require(sequences[last], bases[last])
+	}
+}
+
+// require notes that the log must hold a promise and its basis.
+func (w *witnesses) require(sequence promise.Sequence, basis protocol.Basis) {
+	w.basis = w.basis.Max(basis)
+	w.Replica.RaiseWatermark(uint64(sequence))
+}
+
+// rate reports whether an answer is to be weighed, and whether its witness has now been heard.
+func (w *witnesses) rate(answer *protocol.HighestSequence) (counts, isHeard bool) {
 	if w.isBeyondSettlement(answer) && w.log.Era > 0 {
 		_, isIssued := w.eras.issuedEra() // Only then is settlement's status known to be recent.
-		return isIssued
+		return false, isIssued
 	}
-	w.basis = w.basis.Max(answer.Basis)
-	w.Replica.RaiseWatermark(uint64(answer.Sequence))
-	return true
+	return true, true
 }
 
 // isBeyondSettlement reports whether settlement's status leaves no room for an answer. Either the witness is faulty, or
@@ -145,8 +194,9 @@ func (w *witnesses) haveAllAnswered() bool {
 	if _, isIssued := w.eras.issuedEra(); !isIssued {
 		silent, warning = "settlement", silentSettlementWarning
 	}
+	awaitsChains := w.lacksAnchor || w.now.Sub(w.askingSince) < silentChainWait
 	for chain, c := range w.network.Current().Running {
-		if silent == "" && w.now.Sub(w.answeredAt[chain]) > testimonyLifetime && !w.isClosedSinceBook(chain) {
+		if silent == "" && awaitsChains && w.now.Sub(w.answeredAt[chain]) > testimonyLifetime && !w.isClosedSinceBook(chain) {
 			silent = c.Name
 		}
 	}

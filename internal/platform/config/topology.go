@@ -58,7 +58,8 @@ func (n Node) URL() string {
 type Tuning struct {
 	// Election is the election timeout: how long a sequencer waits for a silent leader.
 	Election time.Duration `toml:"election"`
-	// Cutoff is the margin between a block's cut-off and its seal, not counting the chain's measured delay.
+	// Cutoff is the least margin between a block's cut-off and its seal, not counting the chain's measured delay. The
+	// leader takes more while it measures that a failover would need it.
 	Cutoff time.Duration `toml:"cutoff"`
 	// LagLimit is the delay beyond which a chain gets no promises.
 	LagLimit time.Duration `toml:"lag_limit"`
@@ -97,7 +98,7 @@ type Tuning struct {
 func DefaultTuning() Tuning {
 	return Tuning{
 		Election:           120 * time.Millisecond,
-		Cutoff:             500 * time.Millisecond,
+		Cutoff:             320 * time.Millisecond,
 		LagLimit:           300 * time.Millisecond,
 		SilenceLimit:       80 * time.Millisecond,
 		FinalityLimit:      2 * time.Second,

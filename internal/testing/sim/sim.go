@@ -175,7 +175,8 @@ func drawNetwork(r *rand.Rand, s scenario) *config.Network {
 	for i := range g.Chains {
 		c := &g.Chains[i]
 		c.GasLimit = userGas * (4 + r.Uint64N(24))
-		c.OffsetMs = r.Int64N(g.SlotMs)
+		c.SlotMs = oneOf(r, []int64{0, 0, 0, 200, 250, 3 * g.SlotMs})
+		c.OffsetMs = r.Int64N(g.Slot(i))
 		if s.isInterruption() {
 			c.GasLimit *= burstGasFactor
 		}

@@ -106,7 +106,7 @@ func millisOf(d time.Duration) millis { return millis(d.Milliseconds()) }
 func (w *world) playInterruptions() {
 	for range 2 {
 		w.awaitReceipt()
-		w.runFor(between(w.planRand, 0, millis(w.Genesis.SlotMs)))
+		w.runFor(between(w.planRand, 0, millis(w.Genesis.LongestSlot())))
 		w.clients.burst(burstBefore + burstAfter)
 		w.runFor(burstBefore)
 		leader := w.leader(config.Sequencer)
@@ -169,7 +169,7 @@ func (w *world) expectReceipts() {
 
 // drawStall draws the length of a stall. It favors the lengths at which a block's seal is only just missed or met.
 func (w *world) drawStall() millis {
-	critical := millisOf(w.Tuning.Cutoff) + millis(w.Genesis.SlotMs) + 200
+	critical := millisOf(w.Tuning.Cutoff) + millis(w.Genesis.LongestSlot()) + 200
 	return between(w.planRand, 50, pick(w.planRand, 65, critical, pick[millis](w.planRand, 75, 6000, 30_000)))
 }
 

@@ -61,6 +61,7 @@ func (n *network) create(random *rand.Rand, mayPrune bool) {
 		g.TimeMs += 3000 // The nodes start before the launch.
 	}
 	g.Chains[1].OffsetMs = oneOf(random, 0, g.SlotMs/3)
+	slotsMs := mixSlots(g, random)
 	tuning := config.DefaultTuning()
 	tuning.Limits = config.LoadTestLimits()
 	tuning.LogMiB = oneOf(random, 1, 4, tuning.LogMiB)
@@ -92,7 +93,7 @@ func (n *network) create(random *rand.Rand, mayPrune bool) {
 		link.Delay += distance
 	}
 	n.tell("nodes %v; slots of %d ms; logs of %d MiB; pruning: %t; %s is %v away",
-		n.nodes, g.SlotMs, tuning.LogMiB, n.prunes, g.Chains[0].Name, distance)
+		n.nodes, slotsMs, tuning.LogMiB, n.prunes, g.Chains[0].Name, distance)
 }
 
 func (n *network) of(role config.Role) nodes { return n.nodes.of(role) }

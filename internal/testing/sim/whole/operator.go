@@ -48,7 +48,7 @@ func (w *world) restartPaused(i *incident) {
 	const openSlots = 3 // The users' requests accept no later block.
 	chain := i.nodes[0]
 	w.order("admin", "pause", chain.Name)
-	time.Sleep(openSlots*time.Duration(w.Genesis.SlotMs)*time.Millisecond + w.Tuning.Cutoff)
+	time.Sleep(openSlots*time.Duration(w.Genesis.LongestSlot())*time.Millisecond + w.Tuning.Cutoff)
 	w.stop(i)
 	i.atEnd(func() {
 		i.nodes.awaitReady(settleLimit)

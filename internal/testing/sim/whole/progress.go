@@ -131,7 +131,7 @@ func (w *world) judgeWait(waited wait, final *outcome) {
 
 // openFor returns the longest time from a promise in the first open block to its seal.
 func (w *world) openFor() time.Duration {
-	return w.Tuning.Cutoff + time.Duration(w.Genesis.SlotMs)*time.Millisecond
+	return w.Tuning.Cutoff + time.Duration(w.Genesis.LongestSlot())*time.Millisecond
 }
 
 func (w *world) sealOf(leg promise.Leg) moment {

@@ -116,6 +116,9 @@ func (w *world) playSingleFaults() {
 		}
 		w.rest()
 	}
+	if w.random.IntN(3) == 0 {
+		w.restartSequencersWithoutAChain()
+	}
 }
 
 // playStorm overlaps faults. It draws them from a few kinds, and often aims them at one role, so that rare mixes are

@@ -1,0 +1,39 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+)
+
+// The leader dies just as it has decided a promise, and before the leg has left. The stall then holds up the election
+// until after the block was due. The starts cover a whole slot, and so the last moment before a cut-off.
+func TestTheLastPromiseOnAQuickChainOutlastsAnElectionOnSlowDisks(t *testing.T) {
+	t.Parallel()
+	for start := millis(0); start < 250; start += 20 {
+		s := story{newTranscript(0), t}
+		s.Genesis.Chains[0].SlotMs = 250
+		s.expect("start", "ok")
+		s.runFor(start)
+		isDecided := false
+		s.sequencers[0].filterMessage = func(message any) any {
+			if _, isLegs := message.(*protocol.Legs); isLegs || isDecided {
+				isDecided = true
+				return nil
+			}
+			return message
+		}
+		s.do("send alice chains=(ferrow)")
+		for waited := 0; !isDecided; waited++ {
+			if s.runFor(1); waited > 1000 {
+				t.Fatal("the leader has sent no legs")
+			}
+		}
+		s.do("kill sequencer-1")
+		s.do("stall-disks")
+		s.runFor(400)
+		s.do("heal")
+		s.expect("answer alice", "promise 1,")
+		s.expect("verdict alice", "oracle-1: honored")
+	}
+}
