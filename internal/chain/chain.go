@@ -7,7 +7,8 @@
 //   - Each position is filled once, and only in the order of the sequencers' stream of legs. A leg that cannot execute
 //     leaves its position void and changes no account. A leg for a sealed block is dropped.
 //   - A block is sealed on time whether or not its legs have arrived. The exceptions are a wait for legs after a
-//     start or a pause, and a short one for legs that the chain is still working through. A block is posted to
+//     start or a pause, and a short one for legs that the chain is still working through. A node that has a
+//     twin waits longer; see twin.go. A block is posted to
 //     settlement only once it is durable, here and at a majority of the members, which keep copies of this disk.
 //   - A block is shown to clients only once settlement has accepted it. Until then a chain that lost its disk
 //     could seal another.
@@ -26,6 +27,7 @@
 //   - verify.go and state.go check legs, charge their senders and seal blocks. engine.go has them executed.
 //   - finality.go posts blocks to settlement, and checks the chain's blocks against the final ones.
 //   - keepers.go tells which blocks have been copied, and serves the keepers of the copies.
+//   - twin.go, trailing.go and currency.go are for a chain with a standby, and leaving.go announces a stop.
 //   - checkpoint.go has the format of checkpoints, and restore.go replays the log on top of one.
 //
 // Run adds the I/O of a real node.
@@ -77,8 +79,8 @@ type Store interface {
 	Fail(error)
 }
 
-// A phase says how far a chain is from sealing on time. The order matters: in catchingUp and later phases the state is
-// checked, which means that it agrees with settlement's final block.
+// A phase says how far a chain is from sealing on time. The order matters: in trailing and later phases the state is
+// checked, which means that it does not contradict settlement's final block.
 type phase uint8
 
 const (
@@ -86,6 +88,7 @@ const (
 	discarded               // the state is wrong; waiting for a settlement status to rebuild from
 	rebuilding              // waiting for the Store to finish a rebuild
 	forked                  // settlement lacks a final block; the node is stopping
+	trailing                // accepting legs, but lacking blocks of the twin that settlement has accepted
 	catchingUp              // accepting legs, but holding back seals
 	sealing                 // accepting legs and sealing on time
 )
@@ -93,7 +96,7 @@ const (
 // String returns the name that logs and the status page show. They call the phase unchecked "suspect", although it has
 // nothing to do with a suspect Raft replica.
 func (p phase) String() string {
-	return [...]string{"suspect", "discarded", "rebuilding", "forked", "catching up", "sealing"}[p]
+	return [...]string{"suspect", "discarded", "rebuilding", "forked", "trailing", "catching up", "sealing"}[p]
 }
 
 // Counts holds a chain's totals since its process started.
@@ -132,6 +135,11 @@ type Chain struct {
 	finality finality
 	keepers  keepers
 	skipped  promise.Sequence // the highest Ping.Skipped since the start
+
+	twin          twin
+	trail         trail
+	proofs        []*currencyProof // oldest first
+	askedToStopAt time.Time
 
 	// suggestedTip is what wallets should add to the base fee. Any goroutine may read it.
 	suggestedTip atomic.Uint64
@@ -174,7 +182,7 @@ func (c *Chain) Ready() bool { return c.phase == sealing }
 func (c *Chain) answersReads() bool { return c.caughtUp && c.state.final >= c.dueAtStart }
 
 // checked reports whether the state agrees with the last settlement status.
-func (c *Chain) checked() bool { return c.phase >= catchingUp }
+func (c *Chain) checked() bool { return c.phase >= trailing }
 
 // Receive handles a message from another node. Legs may arrive as *protocol.Legs, which Receive then verifies, or as
 // *VerifiedLegs.
@@ -187,6 +195,12 @@ func (c *Chain) Receive(now time.Time, from string, message any) {
 	case *protocol.RelayedSettlementStatus:
 		c.finality.noteRelay(now, from, m.Status)
 		c.onSettlementStatus(now, from, m.Status)
+		return
+	case *protocol.WantHeads:
+		c.sendHeads(from, m)
+		return
+	case *protocol.Heads:
+		c.onHeads(from, m)
 		return
 	case *protocol.Copied:
 		c.keepers.note(from, m)
@@ -258,6 +272,11 @@ func (c *Chain) sealDue(now time.Time) {
 	justResumed := now.Sub(c.resumedAt) < pauseThreshold
 	mayHaveUnreadLegs := c.overdue(now) >= 0 && justResumed
 	switch {
+	case c.hasTwin():
+		c.sealBesideTwin(now)
+		return
+	case c.phase == trailing: // The standby has been removed, and the next status decides.
+		return
 	case c.phase == sealing && mayHaveUnreadLegs:
 		c.phase = catchingUp
 		c.catchUpStart = now

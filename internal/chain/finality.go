@@ -66,7 +66,7 @@ func (c *Chain) requestSettlementStatus(now time.Time) {
 	f.askedAt = now
 	want := &protocol.WantSettlementStatus{
 		ViaFollowers: !f.hearsLeader(now), SentMs: uint64(now.UnixMilli()), WithProof: c.proofWanted.Swap(false),
-		Seen: max(f.height, f.heightOnDisk), Attestation: f.attestation,
+		Seen: max(f.height, f.heightOnDisk), Attestation: f.attestation, Progress: c.progressForMembers(),
 	}
 	for _, member := range f.members {
 		c.net.Send(member, want)
@@ -134,16 +134,20 @@ func (c *Chain) onSettlementStatus(now time.Time, from string, status *protocol.
 		f.heightAt = askedAt
 	}
 	f.accepted = max(reported.Accepted, reported.Final)
+	c.twin.lastLeg = status.TwinLeg
 
 	holdsFinalBlock := s.holds(reported.Final, reported.FinalHash)
 	holdsAcceptedBlock := f.accepted == reported.Final || s.holds(f.accepted, reported.AcceptedHash)
 	switch {
 	case !holdsFinalBlock && reported.Final == s.final:
 		c.stopAtFork(now)
+	case c.mayTrail(reported):
+		c.startTrailing(now, reported)
 	case c.phase == discarded || !holdsFinalBlock:
 		c.markUnchecked(now, discarded)
-		// While settlement holds blocks that are not final yet, a rebuild would be out of date at once.
-		if f.accepted == reported.Final {
+		// While settlement holds blocks that are not final yet, a rebuild would be out of date at once. But a twin never
+		// stops posting.
+		if f.accepted == reported.Final || c.hasTwin() {
 			c.rebuild(blockstore.ID{Number: reported.Final, Hash: reported.FinalHash})
 		}
 	case !holdsAcceptedBlock:
@@ -156,7 +160,9 @@ func (c *Chain) onSettlementStatus(now time.Time, from string, status *protocol.
 			f.provenAt = provenAt
 		}
 		s.shown = max(s.shown, f.accepted)
-		if c.phase == unchecked {
+		if c.phase == trailing && c.caughtUp {
+			c.phase = sealing
+		} else if c.phase == unchecked || c.phase == trailing {
 			c.phase = catchingUp
 			c.catchUpStart = now
 		}
@@ -207,6 +213,7 @@ func (c *Chain) rebuild(final blockstore.ID) {
 		c.state = rebuilt
 		c.phase = unchecked
 		c.finality.posted = 0
+		c.trail.rebuiltTo = final.Number
 		c.Counts.Rebuilds++
 	})
 }

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -332,11 +333,17 @@ func (a *api) transactionMethod(render func(*includedTx) any) jsonrpc.Method {
 }
 
 // legBlock answers keelhaul_getLegBlock, with the number of the block that holds a transaction, or null. The block need
-// not be sealed. That reveals no more than the promise's statement in the record does.
-func (a *api) legBlock(_ context.Context, p jsonrpc.Params) (any, error) {
+// not be sealed. That reveals no more than the promise's statement in the record does. The parameters of
+// keelhaul_hasReached may follow the hash, since the twin may have answered that.
+func (a *api) legBlock(ctx context.Context, p jsonrpc.Params) (any, error) {
 	var hash common.Hash
-	if err := p.Bind(&hash); err != nil {
+	if err := p[:min(len(p), 1)].Bind(&hash); err != nil {
 		return nil, err
+	}
+	if len(p) > 1 {
+		if isReached, err := a.hasReached(ctx, p[1:]); isReached != true {
+			return nil, cmp.Or(err, a.errCatchingUp())
+		}
 	}
 	if _, err := a.heads(); err != nil {
 		return nil, err

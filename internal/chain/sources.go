@@ -159,11 +159,15 @@ func (c *Chain) isBehind() bool {
 func (c *Chain) onPing(now time.Time, r *replica, ping *protocol.Ping) {
 	r.lastPingAt = now
 	r.lastPing = *ping
+	// The book has dropped the legs of final blocks, which a trailing node may lack.
+	if afterFinal := (protocol.Cursor{Block: ping.Final + 1}); c.hasTwin() && ping.CommitCursor.Compare(afterFinal) < 0 {
+		r.lastPing.CommitCursor = afterFinal
+	}
 	c.suggestedTip.Store(c.sources.suggestedTip(c.state.rules().BaseFee))
 	if len(r.unanswered) == maxPings {
 		r.unanswered = r.unanswered[1:]
 	}
-	r.unanswered = append(r.unanswered, unansweredPing{*ping, now})
+	r.unanswered = append(r.unanswered, unansweredPing{r.lastPing, now})
 }
 
 // onDisconnect forgets all about r, and replaces r at once if r was the source.
@@ -289,6 +293,9 @@ func (c *Chain) isSourceSlow(now time.Time) bool {
 // pull makes r the source, and asks r to stream legs from the chain's cursor on.
 func (c *Chain) pull(now time.Time, r *replica) {
 	ls := &c.sources
+	if c.hasTwin() && r.lastPing.Final >= c.state.Cursor().Block {
+		return // Only the keepers have the next legs.
+	}
 	if ls.source != nil && ls.source != r {
 		c.stopStream(now, ls.source)
 	}
@@ -333,6 +340,7 @@ func (c *Chain) sendPong(now time.Time, r *replica) {
 		Held:      s.heldAfter(ping.Final),
 		Sealed:    s.closed,
 		Sequence:  c.highestSequence(),
+		Intent:    c.intent(),
 		Forgotten: s.sealed[0].Header.Number,
 	})
 }

@@ -6,9 +6,11 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// copiesRoutes lists the messages between a chain and the keepers of its copies. Package copies encodes the transfers.
+// copiesRoutes lists the messages between the nodes that hold a chain's blocks. Package copies encodes the transfers.
 var copiesRoutes = []Route{
 	{80, Copied{}, settlement, chain},
+	{155, WantHeads{}, chain, chain},
+	{156, Heads{}, chain, chain},
 }
 
 // Copied tells a chain that a keeper has fsynced consecutive blocks, with their transactions. The keeper repeats it

@@ -12,3 +12,15 @@ type NodeProgress struct {
 	Sealed  promise.BlockNumber `pb:"2"` // its last durable block
 	Hash    common.Hash         `pb:"3"` // of block Sealed
 }
+
+// WantHeads asks the other node of a chain for its Heads, for some reads that wait. If it is lost, they ask settlement.
+type WantHeads struct {
+	ID uint64 `pb:"1"`
+}
+
+// Heads says how far a node's answers to clients may have gone.
+type Heads struct {
+	ID     uint64              `pb:"1"`
+	Sealed promise.BlockNumber `pb:"2"` // the last block that it may have posted
+	Shown  promise.BlockNumber `pb:"3"`
+}

@@ -1,0 +1,132 @@
+package chain
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// A chain with a standby has two nodes, and each is the other's twin. Neither leads. Both take the legs, seal and post,
+// and the same legs give the same block. If two blocks ever differ, settlement keeps the first, and no node has shown the
+// second. So nothing happens when a node is lost, except that its twin's posts are the only ones.
+//
+// But a node that lacks legs must not win with its shorter block. So unlike a lone node, it does not seal just because
+// the time has come. It seals a block that it knows to be complete, and any other only once nobody can do better.
+//
+// trailing.go brings a node up to its twin's blocks, and currency.go keeps its answers from being older than the twin's.
+
+// A twin is what a node knows of the other node of its chain.
+type twin struct {
+	exists  atomic.Bool     // Any goroutine may read it.
+	name    string          // empty if the chain has no standby
+	lastLeg protocol.Cursor // SettlementStatus.TwinLeg
+
+	closed   promise.BlockNumber // the highest Ping.Closed so far
+	closedAt time.Time           // when it last rose
+	// waitsSince is the settlement height since which the node has held back a block that may be short, or nil.
+	waitsSince *uint64
+}
+
+// findTwin notes the other node of the chain, if the topology lists one. self is this node's name.
+func (c *Chain) findTwin(topology *config.Topology, self string) {
+	c.twin.name = ""
+	for _, name := range topology.NodesOfChain(c.state.rules().Name) {
+		if name != self {
+			c.twin.name = name
+		}
+	}
+	c.twin.exists.Store(c.twin.name != "")
+}
+
+func (c *Chain) hasTwin() bool { return c.twin.exists.Load() }
+
+// progressForMembers returns WantSettlementStatus.Progress.
+func (c *Chain) progressForMembers() *protocol.NodeProgress {
+	if !c.hasTwin() {
+		return nil
+	}
+	s, p := c.state, new(protocol.NodeProgress)
+	if held := s.heldAfter(s.final); len(held) > 0 && (c.checked() || c.phase == unchecked) {
+		p.LastLeg = held[len(held)-1]
+	}
+	if c.checked() {
+		p.Sealed, p.Hash = s.durable, s.block(s.durable).hash
+	}
+	return p
+}
+
+// sealBesideTwin is sealDue for a node that has a twin.
+func (c *Chain) sealBesideTwin(now time.Time) {
+	s, t := c.state, &c.twin
+	for _, r := range c.sources.replicas {
+		if r.lastPing.Closed > t.closed {
+			t.closed, t.closedAt = r.lastPing.Closed, now
+		}
+	}
+	// The twin's clock may be ahead of this one.
+	due := max(s.genesis.BlockAt(s.chain, now.UnixMilli()), c.finality.accepted)
+	c.sealThrough(min(due, c.lastComplete()))
+	if c.phase == trailing {
+		t.waitsSince = nil
+		return
+	}
+	if c.sources.isMajority((*replica).isCurrent) && !c.mayLackOverdueLegs(now) {
+		c.phase, c.caughtUp = sealing, true
+	}
+	c.sealUnproven(now)
+}
+
+// lastComplete returns the last block of which the node is sure to hold every leg.
+func (c *Chain) lastComplete() promise.BlockNumber {
+	cursor := c.state.Cursor()
+	complete := cursor.Block - 1
+	for _, r := range c.sources.replicas {
+		// After an override, the twin may have legs that no sequencer knows.
+		twinHasMore := c.twin.lastLeg.Compare(cursor) > 0 && c.twin.lastLeg.Block <= r.lastPing.Closed
+		if !c.isAhead(r) && !twinHasMore {
+			complete = max(complete, r.lastPing.Closed)
+		}
+	}
+	return complete
+}
+
+// sealUnproven seals the overdue blocks that no sequencer vouches for. While more legs may come, or the twin has more, it
+// first waits for a third of the grace period. That is counted in settlement blocks, as deadlines are.
+func (c *Chain) sealUnproven(now time.Time) {
+	s, t, f := c.state, &c.twin, &c.finality
+	// A status from well after the seal has the twin's last word on the block.
+	last := s.genesis.BlockAt(s.chain, min(f.heightAt.UnixMilli(), now.UnixMilli())-stalledStreamLimit.Milliseconds())
+	isAlone := !c.caughtUp && !c.sources.hearsCurrent(now)
+	if isAlone && len(s.unsealed) == 0 { // As in sealAlone, it may have lost legs that it had acknowledged.
+		c.catchUpStart, last = now, 0
+	} else if isAlone {
+		last = min(last, s.Cursor().Block)
+	}
+	if last <= s.closed || (!c.caughtUp && c.hasTimeToWait(now)) {
+		t.waitsSince = nil
+		return
+	}
+	if t.waitsSince == nil {
+		t.waitsSince = new(f.height)
+	}
+	if c.expectsBetterBlock(now) && f.height <= *t.waitsSince+s.genesis.GraceBlocks/3 {
+		return
+	}
+	if !isAlone {
+		c.phase, c.caughtUp = sealing, true
+	}
+	c.sealThrough(last)
+}
+
+// expectsBetterBlock reports whether waiting may bring a fuller block than this node could seal now.
+func (c *Chain) expectsBetterBlock(now time.Time) bool {
+	s := c.state
+	slot := time.Duration(s.genesis.Slot(s.chain)) * time.Millisecond
+	sequencersGoOn := now.Sub(c.twin.closedAt) < slot+catchUpLimit
+	hasJustWoken := now.Sub(c.resumedAt) < catchUpLimit || now.Sub(c.catchUpStart) < catchUpLimit
+	legsComeIn := c.isBehind() || c.verifying.Load() > 0
+	return sequencersGoOn || hasJustWoken || legsComeIn || c.twin.lastLeg.Compare(s.Cursor()) > 0
+}
