@@ -46,7 +46,7 @@ func run(ctx context.Context, n *node.Node, client *geth.Client) error {
 	p.finality.attestation = store.attestation.newest.Load()
 	p.publish()
 	p.registerMetrics(n)
-	n.Status = p.status
+	n.Status, n.Leaving = p.status, p.prepareToStop
 	p.onLoop, n.Prepare = n.Do, p.receive
 	reads := &api{
 		rules:     p.rules,
@@ -57,14 +57,16 @@ func run(ctx context.Context, n *node.Node, client *geth.Client) error {
 		showWait:  showWait,
 	}
 	methods, runEngine := p.attachEngine(client, reads)
-	n.Mux.Handle("/{$}", &jsonrpc.Server{Methods: reads.awaitingRepair(methods), Unrepeatable: apitypes.ChangesFilter})
+	n.Mux.Handle("/{$}", &jsonrpc.Server{Methods: reads.provingCurrency(reads.awaitingRepair(methods)), Unrepeatable: apitypes.ChangesFilter})
 	p.servePublicData(n.Mux)
 	serving, stopServing := context.WithCancel(context.Background())
 	store.offerTransfers(serving)
 	stop := store.start()
 	var engine sync.WaitGroup
 	engine.Go(func() { runEngine(serving) })
+	stopWatching := p.watchForTwin()
 	err = n.Run(ctx, p)
+	stopWatching()
 	stopServing()
 	engine.Wait()
 	return errors.Join(err, stop())
@@ -111,6 +113,7 @@ func (c *Chain) progress() progress {
 // Tick runs the chain's timers, and starts a checkpoint if one is due.
 func (p *process) Tick(now time.Time) {
 	p.Chain.Tick(now)
+	p.fetchIfTrailing(now)
 	p.disk.attestation.newest.Store(p.finality.attestation)
 	if s := p.State(); s != nil {
 		p.disk.noteFinal(p.finality.height, s.finalID())
@@ -123,6 +126,7 @@ func (p *process) Flush(now time.Time) {
 	p.Chain.Flush(now)
 	p.disk.publish(p.progressForKeepers())
 	p.publish()
+	p.advanceProofs(now)
 }
 
 // publish makes the chain's progress visible to other goroutines. It allocates only if the progress has changed.
