@@ -168,7 +168,7 @@ func (t *Topology) Validate(g *genesis.Genesis) error {
 				n.Name)
 		}
 		seen[n.Name] = true
-		if err := n.validate(g); err != nil {
+		if err := n.validate(); err != nil {
 			return err
 		}
 	}
@@ -180,8 +180,10 @@ func (t *Topology) Validate(g *genesis.Genesis) error {
 	if t.beginsEven(Sequencer) || t.beginsEven(Settlement) {
 		return errors.New("use an odd number of sequencers, and of settlement members; keelhaul admin adds and removes them later")
 	}
-	if len(t.ChainNames()) != len(g.Chains) {
-		return fmt.Errorf("give each of the %d chains one node", len(g.Chains))
+	for _, c := range g.Running { // Only the record knows the chains that were added later.
+		if !slices.Contains(t.ChainNames(), c.Name) && !slices.Contains(t.Revoked, c.Name) {
+			return fmt.Errorf("give each chain one node, which has the chain's name; %s has none", c.Name)
+		}
 	}
 	if err := cmp.Or(t.validateStandbys(), t.Tuning.validate()); err != nil {
 		return err
@@ -195,7 +197,7 @@ func (t *Topology) beginsEven(role Role) bool {
 	return t.Founders[role] == nil && len(t.Of(role))%2 == 0
 }
 
-func (n Node) validate(g *genesis.Genesis) error {
+func (n Node) validate() error {
 	if !slices.Contains(Roles, n.Role) {
 		return fmt.Errorf("%s has role %q; use one of %v", n.Name, n.Role, Roles)
 	}
@@ -207,9 +209,6 @@ func (n Node) validate(g *genesis.Genesis) error {
 	}
 	if n.HTTPS && n.Role != Gateway {
 		return fmt.Errorf("remove https from %s; only gateways serve it", n.Name)
-	}
-	if n.Role == ChainRole && g.ChainOfNode(n.Name) < 0 {
-		return fmt.Errorf("%s is no chain of the genesis; name a chain's node after the chain", n.Name)
 	}
 	return nil
 }
