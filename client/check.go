@@ -292,7 +292,7 @@ func (n *Network) penaltyAt(txs []*types.Transaction, price func(Chain, *types.T
 	penalty := new(big.Int)
 	for _, tx := range txs {
 		chain, _ := n.ChainByID(tx.ChainId().Uint64())
-		fee := new(big.Int).Mul(price(chain, tx), new(big.Int).SetUint64(tx.Gas()))
+		fee := new(big.Int).Mul(price(chain, tx), new(big.Int).SetUint64(chain.PaidGas(tx)))
 		penalty.Add(penalty, fee)
 	}
 	penalty.Mul(penalty, new(big.Int).SetUint64(n.PenaltyMultiple))
@@ -304,7 +304,7 @@ func (n *Network) penaltyAt(txs []*types.Transaction, price func(Chain, *types.T
 
 // pricePaid returns what a transaction pays for each gas on the chain.
 func (c Chain) pricePaid(tx *types.Transaction) *big.Int {
-	price := new(big.Int).Add(tx.GasTipCap(), new(big.Int).SetUint64(c.BaseFee))
+	price := new(big.Int).Add(tx.GasTipCap(), new(big.Int).SetUint64(c.headerBaseFee()))
 	if price.Cmp(tx.GasFeeCap()) > 0 {
 		return tx.GasFeeCap()
 	}

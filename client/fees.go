@@ -10,6 +10,10 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/params"
+
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 )
 
 // DefaultMaxGasPrice is the MaxGasPrice, in wei, of a Call that sets none. At that price a plain transfer costs 0.021
@@ -75,6 +79,22 @@ func (c *Client) price(ctx context.Context, call Call, chain Chain, floor uint64
 		return new(big.Int).Add(call.Tip, new(big.Int).SetUint64(chain.BaseFee))
 	}
 	return new(big.Int).SetUint64(min(max(c.suggestedPrice(ctx, chain), floor), call.maxGasPrice()))
+}
+
+// headerBaseFee returns the base fee that the chain's blocks show, to which a transaction's tip is added.
+func (c Chain) headerBaseFee() uint64 {
+	if c.EVM {
+		return genesis.EVMBaseFee
+	}
+	return c.BaseFee
+}
+
+// PaidGas returns the gas for which a transaction surely pays on the chain, and which therefore buys its penalty.
+func (c Chain) PaidGas(tx *types.Transaction) uint64 {
+	if c.EVM {
+		return minGas(tx.Data())
+	}
+	return tx.Gas()
 }
 
 // feeChoices is how many pairs of tip and fee cap uniqueFees chooses from. It must not grow with the base fee, which a

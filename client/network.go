@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -70,6 +71,9 @@ type Chain struct {
 	// Slot is the time between two blocks. If it is 0, the network's Slot applies.
 	Slot         time.Duration
 	FeeRecipient common.Address
+	// EVM is set if the chain runs contracts. Its blocks then show a base fee of 7 wei, and the rest of BaseFee is paid as a
+	// tip. Unused gas is refunded there, and buys no penalty.
+	EVM bool
 }
 
 // A SettlementHead is the number and the timestamp of a settlement block.
@@ -130,7 +134,7 @@ func (n *Network) isSameNetwork(other *Network) bool {
 	contradicts := func(own Chain) bool {
 		_, found := findChain(func(c Chain) bool {
 			isSame := c.Name == own.Name && c.ChainID == own.ChainID && c.BaseFee == own.BaseFee && c.Offset == own.Offset &&
-				cmp.Or(c.Slot, other.Slot) == cmp.Or(own.Slot, n.Slot)
+				c.EVM == own.EVM && cmp.Or(c.Slot, other.Slot) == cmp.Or(own.Slot, n.Slot)
 			return (c.Name == own.Name || c.ChainID == own.ChainID) && !isSame
 		}, other.Chains, other.RemovedChains)
 		return found
@@ -203,6 +207,7 @@ func (n *Network) UnmarshalJSON(text []byte) error {
 // A describedChain is a Chain as keelhaul_network gives it.
 type describedChain struct {
 	Name                                         string
+	Engine                                       genesis.Engine
 	ChainID, GasLimit, BaseFee, OffsetMs, SlotMs hexutil.Uint64
 	FeeRecipient                                 common.Address
 }
@@ -211,7 +216,7 @@ func readChains(described []describedChain) (chains []Chain) {
 	for _, c := range described {
 		chains = append(chains, Chain{
 			Name: c.Name, ChainID: uint64(c.ChainID), GasLimit: uint64(c.GasLimit), BaseFee: uint64(c.BaseFee),
-			Offset: millis(c.OffsetMs), Slot: millis(c.SlotMs), FeeRecipient: c.FeeRecipient,
+			Offset: millis(c.OffsetMs), Slot: millis(c.SlotMs), FeeRecipient: c.FeeRecipient, EVM: c.Engine == genesis.EVM,
 		})
 	}
 	return chains

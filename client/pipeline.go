@@ -17,6 +17,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
 
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -40,7 +41,8 @@ type Call struct {
 	// Value is in wei.
 	Value *big.Int
 	Data  []byte
-	// Gas is the gas limit. Zero means the lowest valid limit, which includes the floor of EIP-7623.
+	// Gas is the gas limit. Zero means the lowest valid limit, which includes the floor of EIP-7623. That runs no
+	// contract, so on an EVM chain a call with Data must set Gas.
 	Gas uint64
 
 	// Tip is the price per gas on top of the base fee, in wei. A call with a Tip pays exactly that, and is never
@@ -276,7 +278,10 @@ func (p *Pipeline) sign(calls []Call, nonces map[string]uint64) (txs []*types.Tr
 }
 
 func (p *Pipeline) signCall(call Call, chain Chain, nonce, priceFloor uint64) (*types.Transaction, error) {
-	tip, feeCap := uniqueFees(p.client.price(p.ctx, call, chain, priceFloor), chain.BaseFee)
+	if chain.EVM && len(call.Data) > 0 && call.Gas == 0 {
+		return nil, refusal.Malformed.Because("%s runs contracts, so a call with data needs a gas limit", chain.Name)
+	}
+	tip, feeCap := uniqueFees(p.client.price(p.ctx, call, chain, priceFloor), chain.headerBaseFee())
 	signer := types.LatestSignerForChainID(new(big.Int).SetUint64(chain.ChainID))
 	return types.SignNewTx(p.key, signer, &types.DynamicFeeTx{
 		Nonce: nonce, To: &call.To, Value: call.Value, Data: call.Data,

@@ -3,12 +3,22 @@ package main
 import (
 	"context"
 	"fmt"
+	"net"
 	"net/netip"
 	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
 	"syscall"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/chain/geth"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
+	"github.com/keelhaul/keelhaul/internal/platform/nodecall"
+	"github.com/keelhaul/keelhaul/internal/platform/registry"
+	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
 
 type engineCmd struct {
@@ -24,16 +34,17 @@ func (c *engineCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if network.Current().ChainOfNode(c.Name) < 0 { // The chain may have joined later.
+		if err := fetchChainsAs(ctx, network, c.Name); err != nil {
+			return err
+		}
+	}
 	g := network.Current()
 	chain := g.ChainOfNode(c.Name)
 	if chain < 0 || !g.Chains[chain].IsEVM() {
 		return fmt.Errorf("%s is no node of an EVM chain", c.Name)
 	}
-	self, err := os.Executable()
-	if err != nil {
-		return err
-	}
-	program, err := geth.Find(self)
+	program, err := findGeth()
 	if err != nil {
 		return err
 	}
@@ -45,4 +56,45 @@ func (c *engineCmd) Run(ctx context.Context) error {
 		return err
 	}
 	return syscall.Exec(command.Path, command.Args, command.Env)
+}
+
+func findGeth() (string, error) {
+	self, err := os.Executable()
+	if err != nil {
+		return "", err
+	}
+	return geth.Find(self)
+}
+
+// printEngineInstructions adds to printInstructions what the nodes of EVM chains need.
+func printEngineInstructions(g *genesis.Genesis, nodes []config.Node) {
+	const portOffset = 100 // The nodes' own ports lie within this many of the first.
+	for _, node := range nodes {
+		if !devnet.HasEngine(g, node) {
+			continue
+		}
+		host, port, _ := net.SplitHostPort(node.HTTP)
+		number, _ := strconv.Atoi(port)
+		listen := netip.AddrPortFrom(netip.MustParseAddr(devnet.Loopback), uint16(number+portOffset))
+		engine, flags := devnet.EngineArgs(node, hostConfigDir, filepath.Join(hostDataDir, devnet.EngineName(node.Name)), listen)
+		fmt.Printf("\n%s runs an EVM. On %s, put the geth that `make evm` builds beside keelhaul, and also run:\n  keelhaul %s\n"+
+			"Add this to the command of %[1]s:\n  %[4]s\n", node.Name, host, strings.Join(engine, " "), strings.Join(flags, " "))
+	}
+}
+
+// fetchChainsAs asks settlement for the chains in the name of a node, until settlement answers or ctx ends.
+func fetchChainsAs(ctx context.Context, network *config.Network, name string) error {
+	identity, err := network.Identity(name)
+	if err != nil {
+		return err
+	}
+	nodecall.Identify(network, identity)
+	for ctx.Err() == nil {
+		if err = registry.Fetch(ctx, network); err == nil {
+			return nil
+		}
+		fmt.Fprintln(os.Stderr, "Waiting for settlement to name the chains:", err)
+		rpcclient.Sleep(ctx, time.Second)
+	}
+	return ctx.Err()
 }

@@ -32,6 +32,7 @@ type initCmd struct {
 	Port       int           `default:"8545" help:"The first of up to 100 ports on each host."`
 	Alloc      []allocation  `placeholder:"ADDRESS=ETHER" help:"Give an address that much ether on every chain. No other address starts with any, except on a network for tests."`
 	Chain      []chainChoice `placeholder:"NAME:ID[:SLOT_MS]" help:"Begin with this chain, in place of the six default ones. Repeat it for each chain. A slot is 200 to 12000 ms, and 2000 by default."`
+	EVM        []string      `placeholder:"NAME" help:"The chains that run contracts, on go-ethereum."`
 	Workload   string        `type:"path" placeholder:"F" help:"Give the network the chains and rules of this workload file, a load test's limits on clients and ether for every address, for keelhaul bench --config. Never use this in production."`
 	Rate       *float64      `placeholder:"N" help:"With --workload, scale its block capacities, for keelhaul bench --rate N."`
 	HTTPS      bool          `help:"Make the gateways serve TLS, with generated certificates that you can replace later."`
@@ -61,6 +62,9 @@ func (c *initCmd) Run(context.Context) error {
 		w.Shape(g)
 	} else if c.Rate != nil {
 		return errors.New("--rate scales a workload, so name one with --workload")
+	}
+	if err := devnet.UseEVM(g, c.EVM); err != nil {
+		return err
 	}
 	hosts := map[config.Role][]string{
 		config.Gateway: c.Gateways, config.Sequencer: c.Sequencers, config.ChainRole: c.Chains,
@@ -97,6 +101,7 @@ func (c *initCmd) Run(context.Context) error {
 		fmt.Printf("Clients must trust %s, as with SSL_CERT_FILE, until keys/NAME.https.* come from a public authority.\n", config.TrustFile)
 	}
 	printInstructions(nodes)
+	printEngineInstructions(g, nodes)
 	return nil
 }
 
@@ -170,9 +175,11 @@ func notAHost(host string) bool {
 	return host == "" || hasStrayCharacters
 }
 
+// These are the directories that the printed instructions suggest for a host.
+const hostConfigDir, hostDataDir = "/etc/keelhaul", "/var/lib/keelhaul"
+
 // printInstructions prints, for each host of the given nodes, which files to copy there and which commands to run.
 func printInstructions(nodes []config.Node) {
-	const configDir, dataDir = "/etc/keelhaul", "/var/lib/keelhaul"
 	var hosts []string
 	nodesByHost := map[string][]config.Node{}
 	for _, node := range nodes {
@@ -191,11 +198,11 @@ func printInstructions(nodes []config.Node) {
 				files = append(files, config.TrustFile)
 			}
 		}
-		fmt.Printf("\nCopy to %s on %s, keeping the keys directory:\n  %s\nThen run there:\n", configDir, host,
+		fmt.Printf("\nCopy to %s on %s, keeping the keys directory:\n  %s\nThen run there:\n", hostConfigDir, host,
 			strings.Join(files, " "))
 		for _, node := range nodesByHost[host] {
 			fmt.Println("  keelhaul",
-				strings.Join(devnet.NodeArgs(node, configDir, filepath.Join(dataDir, node.Name)), " "))
+				strings.Join(devnet.NodeArgs(node, hostConfigDir, filepath.Join(hostDataDir, node.Name)), " "))
 		}
 	}
 }

@@ -131,7 +131,7 @@ func penaltyAdvice(network *client.Network, txs []*types.Transaction, penalty *b
 	missing, perWeiOfTip := new(big.Int).Set(penalty), new(big.Int)
 	for _, tx := range txs {
 		chain, _ := network.ChainByID(tx.ChainId().Uint64())
-		perWei := new(big.Int).SetUint64(tx.Gas() * network.PenaltyMultiple)
+		perWei := new(big.Int).SetUint64(chain.PaidGas(tx) * network.PenaltyMultiple)
 		perWeiOfTip.Add(perWeiOfTip, perWei)
 		missing.Sub(missing, perWei.Mul(perWei, new(big.Int).SetUint64(chain.BaseFee)))
 	}

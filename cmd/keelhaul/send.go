@@ -26,8 +26,9 @@ type sendCmd struct {
 	To     *checkedAddress `xor:"to" placeholder:"ADDRESS" help:"The recipient of each leg (default: the sender)."`
 	Value  etherAmount     `xor:"value" placeholder:"ETHER" help:"The amount of ether that each leg sends."`
 	Data   hexData         `xor:"data" placeholder:"HEX" help:"Each leg's call data."`
+	Gas    uint64          `xor:"gas" placeholder:"G" help:"Each leg's gas limit, which a contract needs (default: the lowest that is valid)."`
 	Key    *string         `env:"KEELHAUL_PRIVATE_KEY" placeholder:"HEX" help:"The sender's private key (default: a new one, which has funds on a local network)."`
-	Tx     signedTxs       `xor:"to,value,data,price,tip" placeholder:"HEX" help:"Send transactions that are signed already."`
+	Tx     signedTxs       `xor:"to,value,data,gas,price,tip" placeholder:"HEX" help:"Send transactions that are signed already."`
 
 	Tip         gweiAmount `xor:"tip" placeholder:"GWEI" help:"Pay exactly this on top of the base fee, which buys a higher penalty (default: what the network asks)."`
 	MaxGasPrice gweiAmount `xor:"price" placeholder:"GWEI" help:"The highest gas price to pay when a chain is congested (default: 1000)."`
@@ -175,7 +176,7 @@ func (c *sendCmd) signAndSend(
 		to := cmp.Or((*common.Address)(c.To), new(crypto.PubkeyToAddress(key.PublicKey)))
 		calls = append(calls, client.Call{
 			Chain: strings.ToLower(chain), To: *to, Value: c.Value.wei.ToBig(), Data: c.Data.Bytes,
-			Tip: tip, MaxGasPrice: c.MaxGasPrice.wei,
+			Gas: c.Gas, Tip: tip, MaxGasPrice: c.MaxGasPrice.wei,
 		})
 	}
 	future := gateways.Pipeline(ctx, key).Send(options, calls...)

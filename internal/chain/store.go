@@ -133,7 +133,7 @@ func (d *diskStore) retainBytes() int64 { return d.node.Net.Tuning.RetainMiB << 
 // shrink frees the space that a lowered RetainMiB makes surplus, before anything is written to a disk that may be full.
 // It has to index the history, so it leaves a log of the usual size alone, and does not slow that start.
 func (d *diskStore) shrink(segmentBytes int64) error {
-	if d.blocks.Size() <= d.retainBytes()+segmentBytes {
+	if d.blocks.Size() <= d.retainBytes()+segmentBytes || d.keepsAllBlocks() {
 		return nil
 	}
 	err := d.indexAndPrune()
@@ -239,12 +239,18 @@ func (d *diskStore) indexAndPrune() (err error) {
 		maxAge := uint64(network.Tuning.RetainFor.Milliseconds() / network.Genesis.SettlementBlockMs)
 		expired, err = d.ages.advance(*mark, maxAge)
 	}
+	if d.keepsAllBlocks() {
+		return errors.Join(err, d.history.indexFrom(min(expired+1, d.saved.Load().block)))
+	}
 	floor := d.floorAfter(expired)
 	if err := errors.Join(err, d.history.pruned.cover(d.blocks, floor, max(floor, d.saved.Load().block))); err != nil {
 		return err
 	}
 	return d.history.prune(floor)
 }
+
+// keepsAllBlocks reports whether the chain has an EVM. A geth that has lost its disk needs every block again.
+func (d *diskStore) keepsAllBlocks() bool { return d.node.Net.Current().Chains[d.chain].IsEVM() }
 
 // floorAfter returns the first block to keep, if those up to expired are too old.
 func (d *diskStore) floorAfter(expired promise.BlockNumber) promise.BlockNumber {

@@ -92,6 +92,9 @@ func describeChains(rules *genesis.Genesis) (open, removed []map[string]any) {
 			// With a late start counted into the offset, one formula gives the seals of all chains.
 			"offsetMs": hexutil.Uint64(rules.SealMs(i, 0) - rules.TimeMs),
 		}
+		if c.IsEVM() {
+			described["engine"] = c.Engine
+		}
 		if c.IsOpen() {
 			open = append(open, described)
 		} else {

@@ -1,5 +1,6 @@
 import { max, min } from './amounts.js'
 import { KeelhaulError } from './errors.js'
+import { headerBaseFee } from './gas.js'
 import type { Gateways } from './gateways.js'
 import type { Rollup } from './network.js'
 
@@ -78,7 +79,8 @@ const feeChoices = 1n << 24n
  * broken promise or an unknown outcome. Without the random choice, an equal call would then be the very same
  * transaction, and one payment would be confirmed for two requests.
  */
-export function uniqueFees(price: bigint, { baseFee }: Rollup) {
+export function uniqueFees(price: bigint, chain: Rollup) {
+  const baseFee = headerBaseFee(chain)
   if (price < baseFee) return { maxFeePerGas: price, maxPriorityFeePerGas: 0n } // It will be refused.
   const tip = price - baseFee
   const spare = (crypto.getRandomValues(new BigUint64Array(1))[0] as bigint) % feeChoices

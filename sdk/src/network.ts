@@ -13,6 +13,11 @@ export type Rollup = {
   /** The time between two blocks. Without it, the network's applies. */
   slotMs?: bigint
   feeRecipient?: Address
+  /**
+   * It is set if the chain runs contracts. Its blocks then show a base fee of 7 wei, and the rest of `baseFee` is paid as
+   * a tip. Unused gas is refunded there, and buys no penalty.
+   */
+  engine?: 'evm'
 }
 
 /** A key whose receipts are valid if their deadline is at most `lastDeadline`. */
@@ -51,7 +56,7 @@ const parseDomain = ({ chainId, salt }: Wire<Domain>): Domain => ({ chainId: Big
 
 const parseRetiredSigner = (s: Wire<RetiredSigner>) => ({ address: s.address, lastDeadline: BigInt(s.lastDeadline) })
 
-const parseRollup = ({ name, chainId, gasLimit, baseFee, offsetMs, slotMs, feeRecipient }: Wire<Rollup>): Rollup => ({
+const parseRollup = ({ name, chainId, gasLimit, baseFee, offsetMs, slotMs, feeRecipient, engine }: Wire<Rollup>): Rollup => ({
   name,
   chainId: BigInt(chainId),
   gasLimit: BigInt(gasLimit),
@@ -59,6 +64,7 @@ const parseRollup = ({ name, chainId, gasLimit, baseFee, offsetMs, slotMs, feeRe
   offsetMs: BigInt(offsetMs),
   ...(slotMs && { slotMs: BigInt(slotMs) }),
   ...(feeRecipient && { feeRecipient }),
+  ...(engine === 'evm' && { engine }),
 })
 
 /** Reads the result of `keelhaul_network`. */
@@ -114,7 +120,7 @@ export function sealOf(network: Network, chain: Rollup, blockNumber: bigint): bi
 
 /** Reports whether two networks have the same domain, and agree on all that never changes of a chain that both have. */
 export function isSameNetwork(a: Network, b: Network): boolean {
-  const fixed = (n: Network, c: Rollup) => toJson([c.name, c.chainId, c.baseFee, c.offsetMs, slotMsOf(n, c)])
+  const fixed = (n: Network, c: Rollup) => toJson([c.name, c.chainId, c.baseFee, c.offsetMs, slotMsOf(n, c), c.engine])
   const agree = (x: Rollup, y: Rollup) => (x.name !== y.name && x.chainId !== y.chainId) || fixed(a, x) === fixed(b, y)
   return toJson(a.domain) === toJson(b.domain) && allChains(a).every((x) => allChains(b).every((y) => agree(x, y)))
 }

@@ -1,7 +1,8 @@
-import { type Address, type Hex, hexToBytes, isHex, type LocalAccount } from 'viem'
+import { type Address, type Hex, isHex, type LocalAccount } from 'viem'
 import { max } from './amounts.js'
 import { isTransient, isReason, KeelhaulError } from './errors.js'
 import { type Fees, mayPay, type Pricing, uniqueFees, withHeadroom } from './fees.js'
+import { minGas } from './gas.js'
 import type { Gateways } from './gateways.js'
 import type { Network, Rollup } from './network.js'
 import { cloneOptions, type Options, refuseUnknown } from './options.js'
@@ -212,6 +213,8 @@ export class Pipeline {
 
   private async signCall(call: Call, chain: Rollup, nonce: number, priceFloor?: bigint): Promise<SignedCall> {
     const { to, value, data, gas = minGas(data) } = call
+    if (chain.engine === 'evm' && call.gas === undefined && (data ?? '0x') !== '0x')
+      throw new KeelhaulError('malformed', `malformed: ${chain.name} runs contracts, so a call with data needs gas`)
     const price = await this.fees.price(call, chain, priceFloor)
     const fees = uniqueFees(price, chain)
     const chainId = Number(chain.chainId)
@@ -275,12 +278,4 @@ function cloneCalls(calls: readonly Call[]): Call[] {
 function mayAnyPay(signed: SignedCall[], chainId: bigint, minGasPrice: bigint): boolean {
   const tooCheap = signed.filter(({ chain, price }) => chain.chainId === chainId && price < minGasPrice)
   return tooCheap.some(({ call }) => mayPay(call, minGasPrice))
-}
-
-/**
- * Returns the lowest valid gas limit. That is the floor of EIP-7623, which for a call with no access list is never
- * below the intrinsic gas of EIP-2028.
- */
-function minGas(data: Hex = '0x'): bigint {
-  return BigInt(hexToBytes(data).reduce((gas, byte) => gas + (byte === 0 ? 10 : 40), 21_000))
 }

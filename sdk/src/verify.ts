@@ -14,6 +14,7 @@ import {
 } from 'viem'
 import { max, min } from './amounts.js'
 import { InvalidReceiptError, MayExpireError } from './errors.js'
+import { headerBaseFee, minGas } from './gas.js'
 import { chainById, longestSlotMs, type Network, type Rollup, sealOf } from './network.js'
 import { blocksAhead, blocksAheadCap, cloneRequest, type Options, type Request, unmetOption } from './options.js'
 import { hashBatch, hashPromise, maxLegs, parseReceipt, type Receipt, requestId, serializeReceipt } from './receipt.js'
@@ -201,7 +202,7 @@ async function checkTerms(network: Network, receipt: Receipt, request: Request) 
     if (!chain || leg.txHash !== hashes[i] || leg.chainId !== BigInt(tx.chainId ?? 0))
       throw new InvalidReceiptError('request', "its legs are not the request's transactions", receipt)
     fees += feeOf(tx, chain)
-    baseFees += chain.baseFee * (tx.gas ?? 0n)
+    baseFees += chain.baseFee * paidGas(tx, chain)
   }
   const sender = await recoverTransactionAddress({ serializedTransaction: request.txs[0] as TransactionSerialized })
   if (!isAddressEqual(sender, promise.beneficiary))
@@ -228,8 +229,13 @@ function checkLegsFollow(receipt: Receipt) {
 }
 
 function feeOf(tx: ReturnType<typeof parseTransaction>, chain: Rollup): bigint {
-  const price = tx.gasPrice ?? min(tx.maxFeePerGas ?? 0n, chain.baseFee + (tx.maxPriorityFeePerGas ?? 0n))
-  return price * (tx.gas ?? 0n)
+  const price = tx.gasPrice ?? min(tx.maxFeePerGas ?? 0n, headerBaseFee(chain) + (tx.maxPriorityFeePerGas ?? 0n))
+  return price * paidGas(tx, chain)
+}
+
+/** Returns the gas for which a transaction surely pays, and which therefore buys its penalty. */
+function paidGas(tx: ReturnType<typeof parseTransaction>, chain: Rollup): bigint {
+  return chain.engine === 'evm' ? minGas(tx.data) : (tx.gas ?? 0n)
 }
 
 /** `lost` is how many blocks settlement may have lost in outages that the network's settlement block does not show. */

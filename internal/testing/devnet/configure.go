@@ -89,7 +89,7 @@ func (o Options) apply(g *genesis.Genesis, t *config.Tuning) error {
 	if o.Tuning != nil {
 		o.Tuning(t)
 	}
-	return useEVM(g, o.EVM)
+	return UseEVM(g, o.EVM)
 }
 
 func placeLocally(g *genesis.Genesis, counts map[config.Role]int, port int) ([]config.Node, error) {

@@ -3,6 +3,7 @@ package devnet
 import (
 	"fmt"
 	"net/netip"
+	"os"
 	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/chain/geth"
@@ -16,8 +17,8 @@ const Engine config.Role = "engine"
 // EngineName returns the name of the geth of a chain's node.
 func EngineName(node string) string { return node + ".engine" }
 
-// useEVM gives the named chains an EVM.
-func useEVM(g *genesis.Genesis, names []string) error {
+// UseEVM gives the named chains an EVM.
+func UseEVM(g *genesis.Genesis, names []string) error {
 	for _, name := range names {
 		chain := g.ChainByName(name)
 		if chain < 0 {
@@ -28,31 +29,36 @@ func useEVM(g *genesis.Genesis, names []string) error {
 	return nil
 }
 
-// engineAddress returns where the geth of a node listens, if the node has one. It takes the node's own port on the next
-// loopback address, and so needs no room in the network's range.
-func engineAddress(g *genesis.Genesis, node config.Node) (address netip.AddrPort, hasEngine bool) {
+// HasEngine reports whether a node belongs to an EVM chain, and so needs a geth.
+func HasEngine(g *genesis.Genesis, node config.Node) bool {
 	chain := g.ChainOfNode(node.Name)
-	if node.Role != config.ChainRole || chain < 0 || !g.Chains[chain].IsEVM() {
-		return address, false
-	}
-	own, _ := netip.ParseAddrPort(node.HTTP) // keelhaul engine refuses the result if this fails.
-	return netip.AddrPortFrom(own.Addr().Next(), own.Port()), true
+	return node.Role == config.ChainRole && chain >= 0 && g.Chains[chain].IsEVM()
 }
 
-// newMembers returns the member for a node, after that for its geth if it has one.
+// EngineArgs returns the arguments of the keelhaul command that runs a node's geth, and the flags that the node needs.
+func EngineArgs(node config.Node, configDir, dataDir string, listen netip.AddrPort) (engine, nodeFlags []string) {
+	client := geth.ClientOf(dataDir, listen)
+	engine = append(NodeArgs(config.Node{Role: Engine, Name: node.Name}, configDir, dataDir), "--listen", listen.String())
+	return engine, []string{"--engine", client.URL, "--jwt", client.JWTFile}
+}
+
+// AddEngine gives a geth to the nodes of a chain that the genesis does not list. The network must know that before any
+// node runs, and knows it by the geth's directory.
+func AddEngine(dir, chain string) error { return os.MkdirAll(DataDir(dir, EngineName(chain)), 0o700) }
+
+// newMembers returns the member for a node, after that for its geth if it has one. That takes the node's own port on
+// the next loopback address, and so needs no room in the network's range.
 func (n *Network) newMembers(g *genesis.Genesis, node config.Node) []*member {
 	m := n.newMember(node)
-	address, hasEngine := engineAddress(g, node)
-	if !hasEngine {
+	_, err := os.Stat(DataDir(n.dir, EngineName(node.ChainName())))
+	if isAddedEVM := err == nil && node.Role == config.ChainRole; !isAddedEVM && !HasEngine(g, node) {
 		return []*member{m}
 	}
-	engine := Node{Name: EngineName(node.Name), Role: Engine, DataDir: DataDir(n.dir, EngineName(node.Name))}
-	client := geth.ClientOf(engine.DataDir, address)
-	engine.URL = client.URL
-	engine.Argv = slices.Concat([]string{n.binary},
-		NodeArgs(config.Node{Role: Engine, Name: node.Name}, n.Config.Dir, engine.DataDir),
-		[]string{"--listen", address.String()})
-	m.Argv = append(m.Argv, "--engine", client.URL, "--jwt", client.JWTFile)
+	own, _ := netip.ParseAddrPort(node.HTTP) // keelhaul engine refuses the result if this fails.
+	listen, name := netip.AddrPortFrom(own.Addr().Next(), own.Port()), EngineName(node.Name)
+	args, nodeFlags := EngineArgs(node, n.Config.Dir, DataDir(n.dir, name), listen)
+	engine := Node{Name: name, Role: Engine, URL: "http://" + listen.String(), DataDir: DataDir(n.dir, name)}
+	engine.Argv, m.Argv = append([]string{n.binary}, args...), append(m.Argv, nodeFlags...)
 	return []*member{{Node: engine}, m}
 }
 
