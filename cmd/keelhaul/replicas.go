@@ -38,13 +38,14 @@ func (c *adminCmd) openGroup(command *kong.Context) (config.Role, *replicas.Grou
 // addReplicaCmd implements add-sequencer and add-member.
 type addReplicaCmd struct {
 	Host     string `help:"The name or IP address of the node's machine. It is required with --config."`
+	Zone     string `help:"The host's zone, if the network has zones and the host is new."`
 	Name     string `help:"The node's name, which no node may ever have had (default: the next number)."`
 	HTTPPort uint16 `name:"http-port" placeholder:"P" help:"The node's port for HTTP (default: the first that is free on that host)."`
 	PeerPort uint16 `placeholder:"P" help:"The node's port for other nodes (default: the first that is free on that host)."`
 }
 
 func (c *addReplicaCmd) Run(ctx context.Context, parent *adminCmd, command *kong.Context) error {
-	wanted := config.NewNode{Name: c.Name, Host: c.Host, HTTPPort: int(c.HTTPPort), PeerPort: int(c.PeerPort)}
+	wanted := config.NewNode{Name: c.Name, Host: c.Host, Zone: c.Zone, HTTPPort: int(c.HTTPPort), PeerPort: int(c.PeerPort)}
 	if parent.Dir != "" {
 		wanted.Host = cmp.Or(c.Host, devnet.Loopback)
 		if wanted.Host != "localhost" && !net.ParseIP(wanted.Host).IsLoopback() {

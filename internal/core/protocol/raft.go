@@ -43,6 +43,7 @@ type Raft struct {
 	// the sender is not among them.
 	ListDigest uint64 `pb:"35"`
 	NonVoter   bool   `pb:"36"`
+	ToTerm     uint64 `pb:"37"` // the receiver's term, as far as the sender knows
 
 	Message []byte  `pb:"18"` // the encoded raft message; empty if only the fields above are sent
 	Entries []Entry `pb:"19"` // Message's entries, kept apart so that the sender's event loop need not copy them

@@ -13,6 +13,13 @@ type ReplicaList struct {
 	Learners []string `pb:"3" json:"learners,omitempty"`
 	// Removed are the last replicas that have left.
 	Removed []string `pb:"4" json:"-"`
+	// Leaving is the last of those, if this very list removes it. The removal may then never be committed.
+	Leaving string `pb:"5" json:"-"`
+}
+
+// HasRemoved reports whether the list proves that the removal of the named replica has been committed.
+func (l *ReplicaList) HasRemoved(name string) bool {
+	return name != l.Leaving && slices.Contains(l.Removed, name)
 }
 
 // Has reports whether the named replica is a voter or a learner.

@@ -131,7 +131,9 @@ func (g *Group) Leave(ctx context.Context, name string) (*protocol.ReplicaList, 
 	if err != nil {
 		return nil, err
 	}
-	if _, err := g.network.Removable(g.role, name); err != nil && !list.Has(name) && !slices.Contains(list.Removed, name) {
+	_, isInFile := g.network.Node(name)
+	isOnlyInLog := !isInFile && (list.Has(name) || slices.Contains(list.Removed, name))
+	if _, err := g.network.Removable(g.role, name); err != nil && !isOnlyInLog {
 		return nil, err
 	}
 	order := raftlog.Change{Kind: raftlog.Remove, Name: name}

@@ -23,7 +23,7 @@ type ChangeKind uint8
 const (
 	AddLearner ChangeKind = iota + 1 // AddLearner makes the leader send its log to a new replica.
 	Promote                          // Promote makes a voter of a learner that has caught up.
-	Remove                           // Remove drops a voter or a learner.
+	Remove                           // Remove drops a voter or a learner. A second entry confirms that.
 )
 
 // A Change is an order to change the list of replicas.
@@ -40,7 +40,7 @@ func (c Change) IsDoneIn(list *protocol.ReplicaList) bool {
 	case Promote:
 		return list.Votes(c.Name)
 	}
-	return !list.Has(c.Name)
+	return list.HasRemoved(c.Name)
 }
 
 // appliedTo returns the list that results from a change that is not yet done.
@@ -67,7 +67,10 @@ func (c Change) appliedTo(list *protocol.ReplicaList) (*protocol.ReplicaList, er
 		if len(next.Voters) == 0 {
 			return nil, fmt.Errorf("%s is the last voter; add another first", c.Name)
 		}
-		next.Removed = slices.Concat(list.Removed[max(0, len(list.Removed)+1-maxRemoved):], []string{c.Name})
+		if c.Name != list.Leaving {
+			next.Removed = slices.Concat(list.Removed[max(0, len(list.Removed)+1-maxRemoved):], []string{c.Name})
+			next.Leaving = c.Name
+		}
 	default:
 		return nil, errors.New("this release does not know that change")
 	}

@@ -59,12 +59,12 @@ func (r *Replica) Majority() int { return r.list.Majority() }
 func (r *Replica) Peers() []string { return r.others }
 
 // SetConfigured tells the replica which replicas network.toml has. That gives none of them a vote, but a unanimous
-// election waits to hear from each; see hasHeardNonVoters.
+// election waits to hear from each; see nonvoters.go.
 func (r *Replica) SetConfigured(names []string) {
 	r.configured = names
 	r.others = nil
 	for _, name := range slices.Concat(r.list.Voters, r.list.Learners, names) {
-		isPeer := name != r.Self && !slices.Contains(r.list.Removed, name)
+		isPeer := name != r.Self && !r.list.HasRemoved(name)
 		if isPeer && !slices.Contains(r.others, name) && r.idOf(name) != raft.None {
 			r.others = append(r.others, name)
 		}
@@ -148,28 +148,6 @@ func forgetProgress(leader *raft.RawNode, members *pb.ConfState, id uint64) {
 		apply(pb.ConfChangeRemoveNode, id)
 		apply(pb.ConfChangeAddLearnerNode, id)
 	}
-}
-
-// hasHeardNonVoters reports whether every peer without a vote has been heard from lately. If the disks of all voters
-// have gone back, so has their list, and only such a peer can tell that it has become a voter since.
-func (r *Replica) hasHeardNonVoters() bool {
-	return !slices.ContainsFunc(r.others, func(name string) bool {
-		p := r.peer(r.idOf(name))
-		return !r.list.Votes(name) && (p.incarnation == 0 || r.isLost(p.silence))
-	})
-}
-
-// hasOutdatedList reports whether a peer has a better log with another list, in which that peer votes. A unanimous
-// election must then be held among the voters of that list.
-func (r *Replica) hasOutdatedList() bool {
-	for i := range r.peers {
-		p := &r.peers[i]
-		isRival := p.incarnation != 0 && !r.isLost(p.silence) && p.votesByOwnList && p.listDigest != r.digest
-		if isRival && protocol.Basis(r.Last()).Before(protocol.Basis(p.durable)) {
-			return true
-		}
-	}
-	return false
 }
 
 // decodeList returns the list in a list entry, or nil for any other entry.

@@ -214,7 +214,7 @@ func (r *Replica) sendEnvelope(to, toIncarnation uint64, message []byte, entries
 		Voting: r.unsyncedVotes > 0,
 		Term:   s.GetTerm(), Commit: s.GetCommit(),
 		DurableIndex: durable.Index, DurableTerm: durable.Term, Installed: r.installed, Watermark: r.watermark,
-		ListDigest: r.digest, NonVoter: !r.isVoter(r.id),
+		ListDigest: r.digest, NonVoter: !r.isVoter(r.id), ToTerm: r.peer(to).term,
 		Message: message, Entries: entries,
 	}))
 }

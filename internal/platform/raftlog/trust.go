@@ -38,7 +38,7 @@ var errOtherHistory = errors.New("this disk holds a history that the other repli
 // SetLogInDoubt, for as long as it has reason to fear a loss.
 //
 // An old disk also has an old list of voters. So a unanimous election needs, beside the votes of the candidate's list,
-// word from every other configured replica that it knows no later list in which it votes (members.go).
+// word from every other configured replica that it knows no later list in which it votes (nonvoters.go).
 type trust struct {
 	incarnation  uint64    // incarnation identifies this start of the replica, and is never 0.
 	trusted      bool      // trusted is set once the steps above are done, and is never cleared.
@@ -66,6 +66,7 @@ type peer struct {
 
 	listDigest     uint64 // listDigest is the digest of the peer's list of voters.
 	votesByOwnList bool   // votesByOwnList says that the peer is among them.
+	seenTerm       uint64 // seenTerm is the term that the peer last knew this incarnation to have.
 
 	silence time.Duration // silence is the time since the peer's latest envelope, by Replica.clock.
 	link
@@ -220,6 +221,12 @@ func (r *Replica) updatePeer(id uint64, envelope *protocol.Raft) {
 	p.durable = EntryID{Index: envelope.DurableIndex, Term: envelope.DurableTerm}
 	p.installed = max(p.installed, envelope.Installed)
 	r.RaiseWatermark(envelope.Watermark)
+	if envelope.ToIncarnation == r.incarnation {
+		p.seenTerm = envelope.ToTerm
+	}
+	if !r.isVoter(id) {
+		r.hearNonVoter(p)
+	}
 }
 
 // filterMessage returns the messages that raft may see in place of m: none, m alone, or m with votes that were held
@@ -261,7 +268,7 @@ func (r *Replica) countVote(m *pb.Message, suspect bool) []*pb.Message {
 	}
 	tally.grants[m.GetFrom()-1] = m
 	granted := slices.DeleteFunc(slices.Clone(tally.grants), func(m *pb.Message) bool { return !r.isVoter(m.GetFrom()) })
-	unanimous := len(granted) == len(r.list.Voters) && r.hasHeardNonVoters() && !r.hasOutdatedList()
+	unanimous := len(granted) == len(r.list.Voters) && r.nonVotersConsent()
 	tally.delayed = unanimous && r.logInDoubt && r.TooFewTrusted()
 	if !unanimous || tally.delayed {
 		voterCounts := m.GetFrom() == r.id || !r.peer(m.GetFrom()).suspect

@@ -1,0 +1,52 @@
+package raftlog
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+)
+
+// If the disks of all voters have gone back, so has their list, and they could elect one of themselves although a
+// replica that they take for a learner has become a voter since, and holds what they have lost. So a unanimous election
+// also needs the consent of every other peer. Such a peer can hold up an election, but never help to win one. Package
+// model shows what goes wrong without each condition in this file.
+
+// nonVotersConsent reports whether the peers without a vote let the present round of this replica's campaign count as
+// unanimous.
+func (r *Replica) nonVotersConsent() bool {
+	for _, name := range r.others {
+		p := r.peer(r.idOf(name))
+		isHeard := p.incarnation != 0 && !r.isLost(p.silence)
+		// Only a status that was sent after the campaign began covers all that the voters may have lost.
+		isFresh := r.tally.kind == pb.MsgPreVoteResp || p.seenTerm >= r.tally.term
+		if !r.list.Votes(name) && (!isHeard || !isFresh || p.term >= r.tally.term) {
+			return false
+		}
+	}
+	return !r.hasOutdatedList()
+}
+
+// hearNonVoter lets a replica that needs a unanimous election act on the status of a peer without a vote. That peer may
+// be the only one left with entries of its term, so no leader may use the term again.
+func (r *Replica) hearNonVoter(p *peer) {
+	if !r.isVoter(r.id) || r.Leader() != "" || !r.TooFewTrusted() {
+		return
+	}
+	r.AdvanceTerm(p.term)
+	if r.tally.kind == pb.MsgVoteResp && r.tally.grants[r.id-1] != nil {
+		r.step(r.tally.grants[r.id-1], !r.trusted)
+	}
+}
+
+// hasOutdatedList reports whether a peer has a better log with another list, in which that peer votes. A unanimous
+// election must then be held among the voters of that list.
+func (r *Replica) hasOutdatedList() bool {
+	for i := range r.peers {
+		p := &r.peers[i]
+		isRival := p.incarnation != 0 && !r.isLost(p.silence) && p.votesByOwnList && p.listDigest != r.digest
+		if isRival && protocol.Basis(r.Last()).Before(protocol.Basis(p.durable)) {
+			return true
+		}
+	}
+	return false
+}
