@@ -54,7 +54,7 @@ func newChainMonitor(env *environment, keeper *bookkeeper, seed uint64) *chainMo
 
 // addChain adds a link to the book's next chain.
 func (cm *chainMonitor) addChain(name string) {
-	cm.links = append(cm.links, chainLink{name: name, reports: make([]report, len(cm.peers))})
+	cm.links = append(cm.links, chainLink{name: name})
 	cm.setNodes(cm.topology)
 }
 
@@ -83,7 +83,7 @@ type chainLink struct {
 	name    string
 	ack     protocol.Cursor // the furthest that a node has reported in a LegsAck
 	nodes   []*nodeLink     // the chain's own node, and then its standby if it has one
-	reports []report        // the newest report of each peer, in the order of environment.peers
+	reports []report        // the newest report of each peer
 }
 
 // A nodeLink holds what one replica knows of one of a chain's nodes.
@@ -117,7 +117,17 @@ type ping struct {
 // A report is a peer's status of one chain, and the local time at which the status came.
 type report struct {
 	protocol.ChainStatus
-	at time.Time
+	at   time.Time
+	from string
+}
+
+// keepReport keeps a report in place of the last one from the same peer.
+func (c *chainLink) keepReport(newest report) {
+	if i := slices.IndexFunc(c.reports, func(r report) bool { return r.from == newest.from }); i >= 0 {
+		c.reports[i] = newest
+	} else {
+		c.reports = append(c.reports, newest)
+	}
 }
 
 // A progress is the next sequence number of this replica's book at one heartbeat.
@@ -206,7 +216,7 @@ func (cm *chainMonitor) handleReport(from string, m *protocol.ChainStatusReport)
 		if status.Disconnected {
 			cm.disconnections++
 		}
-		cm.links[i].reports[slices.Index(cm.peers, from)] = report{status, cm.now}
+		cm.links[i].keepReport(report{ChainStatus: status, at: cm.now, from: from})
 	}
 }
 

@@ -20,11 +20,11 @@ func TestAStepOfTheOwnClockCountsAsDelayAndNotAsTheChainsTime(t *testing.T) {
 			c.nodes[0].handlePong(after, &protocol.Pong{ChainMs: chainMs})
 		},
 		"after a report": func(c *chainLink, before, _ time.Time) {
-			c.reports = []report{{protocol.ChainStatus{Known: true, ArrivalMs: chainMs}, before}}
+			c.reports = []report{{ChainStatus: protocol.ChainStatus{Known: true, ArrivalMs: chainMs}, at: before}}
 		},
 		"between a reading of the chain's clock and a report": func(c *chainLink, before, after time.Time) {
 			c.nodes[0].clock = clockReading{chainMs, before}
-			c.reports = []report{{protocol.ChainStatus{Known: true, ArrivalMs: chainMs}, after}}
+			c.reports = []report{{ChainStatus: protocol.ChainStatus{Known: true, ArrivalMs: chainMs}, at: after}}
 		},
 	} {
 		before := time.Now()
