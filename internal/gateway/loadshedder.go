@@ -45,16 +45,26 @@ type loadShedder struct {
 	// withheld is how far the capacity is below maxBacklog. Only the event loop writes it.
 	withheld atomic.Int64
 
+	// largest is the units of the largest request that was added since the backlog was last short.
+	largest atomic.Int64
+
 	// The remaining fields may be used only on the event loop.
 
 	// answered is the units that the leader has answered since lastReview.
 	answered   int64
 	lastReview time.Time
+	// peak is the longest backlog that an answer has found since lastReview. A slow leader answers much of the backlog at
+	// once, and a review follows an answer, so the backlog at a review is often the shortest. peak stays 0 while the
+	// capacity shrinks, which must end as soon as the backlog is short.
+	peak int64
 	// fallingLimit is the longest backlog that would count as falling.
 	fallingLimit int64
 	// badReviews counts, up to burstReviews, the reviews that found the backlog too long and not falling. Each review
 	// that finds the backlog short enough subtracts one.
 	badReviews int
+	// fallingReviews counts the reviews in a row that found the backlog too long, but falling. They were bad too if the
+	// backlog comes back without a stall of the leader, as that of a flood does which waits for its answers.
+	fallingReviews int
 	// shrinking is true from a review that reduced the capacity until a review finds the backlog short enough.
 	shrinking bool
 }
@@ -100,6 +110,9 @@ func (s *loadShedder) add(units int64) bool {
 		s.remove(units)
 		return false
 	}
+	if units > s.largest.Load() {
+		s.largest.Store(units) // If two race, the smaller may win, which only brings a review forward.
+	}
 	return true
 }
 
@@ -113,8 +126,13 @@ func (s *loadShedder) recordAnswers(units int64) {
 	s.answered += units
 	if s.shrinking {
 		s.withheld.Store(min(s.withheld.Load()+units*3/4, maxBacklog))
+	} else {
+		s.peak = max(s.peak, s.started())
 	}
 }
+
+// started returns the backlog without the messages that are starting.
+func (s *loadShedder) started() int64 { return s.backlog.Load() - s.starting.Load() }
 
 // review adjusts the capacity if reviewInterval has passed.
 //
@@ -125,7 +143,7 @@ func (s *loadShedder) review(now time.Time, deferredUnits func() int64) {
 	if elapsed < reviewInterval {
 		return
 	}
-	backlog := s.backlog.Load() - s.starting.Load() - deferredUnits()
+	backlog := max(s.peak, s.started()) - deferredUnits()
 	answeredInTime := s.answered * int64(targetDelay) / int64(elapsed)
 	// A backlog counts as falling if, since its peak, it has fallen by an eighth of the units that were answered.
 	s.fallingLimit -= s.answered / 8
@@ -134,33 +152,43 @@ func (s *loadShedder) review(now time.Time, deferredUnits func() int64) {
 		s.fallingLimit = backlog
 		s.growCapacity()
 	case s.answered == 0:
+		s.fallingReviews = 0
 		return // The leader is missing or has stalled, and the capacity exists to outlast such a time.
+	case s.shrinking && s.answered < s.largest.Load():
+		return // A backlog of large requests falls in steps. To shrink further between those would refuse light clients.
 	case backlog > s.fallingLimit:
 		s.fallingLimit = backlog
-		s.shrinkCapacity(s.backlog.Load())
+		s.shrinkCapacity()
+	default:
+		s.fallingReviews++
 	}
-	s.answered = 0
+	s.answered, s.peak = 0, 0
 	s.lastReview = now
 }
 
 // growCapacity raises the capacity by a quarter, and by at least a quarter of pipelineUnits, up to maxBacklog.
 func (s *loadShedder) growCapacity() {
 	s.badReviews = max(s.badReviews-1, 0)
+	s.fallingReviews = 0
 	s.shrinking = false
+	s.largest.Store(0)
 	growth := max(s.capacity(), pipelineUnits) / 4
 	s.withheld.Store(max(s.withheld.Load()-growth, 0))
 }
 
 // shrinkCapacity withholds at least a third of the free capacity, unless the backlog may still be a burst.
-func (s *loadShedder) shrinkCapacity(backlog int64) {
+func (s *loadShedder) shrinkCapacity() {
+	s.badReviews = min(s.badReviews+s.fallingReviews, burstReviews)
+	s.fallingReviews = 0
 	if s.badReviews < burstReviews {
 		s.badReviews++
 		return
 	}
 	s.shrinking = true
+	backlog := s.backlog.Load()
 	free := max(s.capacity()-backlog, 0)
 	// No client has more waiting than the whole backlog, so free capacity beyond that amount would refuse nobody.
-	kept := min(free*2/3, backlog)
+	kept := min(free*2/3, max(backlog, s.peak))
 	s.withheld.Add(free - kept)
 }
 

@@ -1,27 +1,51 @@
 package gateway
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
+	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 )
+
+// answerAndReview lets the leader answer some units of a backlog, and one review pass.
+func (s *loadShedder) answerAndReview(backlog, answered int64) {
+	s.backlog.Store(backlog)
+	s.recordAnswers(answered)
+	s.remove(answered)
+	s.review(s.lastReview.Add(reviewInterval), noneDeferred)
+}
 
 // The backlog of a flood that waits for its answers cannot grow, and swings below its peak.
 func TestABacklogThatOnlySwingsIsShedWithinASecond(t *testing.T) {
-	knownbug.Expect(t, 671, func() error {
-		now := time.Unix(0, 0)
-		s := loadShedder{lastReview: now}
-		for review := range int64(time.Second / reviewInterval) {
-			now = now.Add(reviewInterval)
-			s.backlog.Store(32_000 - 4000*(review%2))
-			s.recordAnswers(4000)
-			s.review(now, func() int64 { return 0 })
-		}
-		if s.capacity() == maxBacklog {
-			return errors.New("nothing is shed after a second with a backlog of 0.4 s")
-		}
-		return nil
-	})
+	var s loadShedder
+	for review := range int64(time.Second / reviewInterval) {
+		s.answerAndReview(32_000-4000*(review%2), 4000)
+	}
+	if s.capacity() == maxBacklog {
+		t.Error("nothing is shed after a second with a backlog of 0.4 s")
+	}
+}
+
+func TestABacklogThatIsAnsweredInLumpsIsShedWithinASecond(t *testing.T) {
+	var s loadShedder
+	for range time.Second / reviewInterval {
+		s.answerAndReview(32_000, 17_000)
+	}
+	if s.capacity() == maxBacklog {
+		t.Error("nothing is shed after a second with a backlog of 0.1 s")
+	}
+}
+
+func TestLightClientsKeepTheirCapacityWhileLargeRequestsWait(t *testing.T) {
+	var s loadShedder
+	s.add(1000)
+	for !s.shrinking {
+		s.answerAndReview(32_000, 1000)
+	}
+	for range 2 * time.Second / reviewInterval {
+		s.answerAndReview(32_000, 10)
+	}
+	if !s.accept(ratelimit.Load{AllConnections: 300, Connection: 1}, 1) {
+		t.Errorf("a light request is refused, at a capacity of %d", s.capacity())
+	}
 }
