@@ -1,7 +1,22 @@
 package secp256k1
 
+import "github.com/holiman/uint256"
+
 // An affine holds one point in each lane, in affine coordinates.
 type affine struct{ x, y element }
+
+// generator is G.
+var generator = affine{
+	x: broadcast(uint256.MustFromHex("0x79be667ef9dcbbac55a06295ce870b07029bfcdb2dce28d959f2815b16f81798")),
+	y: broadcast(uint256.MustFromHex("0x483ada7726a3c4655da4fbfc0e1108a8fd17b448a68554199c47d08ffb10d4b8")),
+}
+
+// curveAt sets yy to x³ + 7, which is the square of y for a point on the curve.
+func curveAt(yy, x *element) {
+	square(yy, x)
+	mul(yy, yy, x)
+	subtract(yy, 1, yy, 1, &minusSeven) // The field code has no addition.
+}
 
 // A jacobian holds the point (x/z², y/z³) in each lane.
 //
@@ -28,6 +43,24 @@ func (p *jacobian) double() {
 		doubleIFMA(p)
 	} else {
 		doubleAVX2(p)
+	}
+}
+
+// doubleTimes multiplies p by 2^n.
+func (p *jacobian) doubleTimes(n uint) {
+	for range n {
+		p.double()
+	}
+}
+
+// setToLanesAbove sets each lane of p to the lane of q whose number also has the bit distance. p must not be q.
+func (p *jacobian) setToLanesAbove(q *jacobian, distance int) {
+	for i, coordinate := range [...]*element{&q.x, &q.y, &q.z} {
+		var upper [Lanes]*uint64
+		for lane := range lanesInUse() {
+			upper[lane] = &coordinate[0][lane|distance]
+		}
+		[...]*element{&p.x, &p.y, &p.z}[i].gather(&upper, elementStride)
 	}
 }
 

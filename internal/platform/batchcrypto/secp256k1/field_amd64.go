@@ -57,3 +57,8 @@ func squareRepeatedlyIFMA(z, x *element, n int)
 //
 //go:noescape
 func gatherIFMA(z *element, from *[Lanes]*uint64, stride uintptr)
+
+// loadIFMA implements jacobian.load.
+//
+//go:noescape
+func loadIFMA(p *jacobian, from *[Lanes]*point, bytes int)

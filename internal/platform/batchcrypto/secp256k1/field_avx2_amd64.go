@@ -40,3 +40,13 @@ func rescaleAVX2(m *multiple, f, beta *element)
 //
 //go:noescape
 func gatherAVX2(z *element, from *[Lanes]*uint64, stride uintptr)
+
+// loadAVX2 implements jacobian.load.
+//
+//go:noescape
+func loadAVX2(p *jacobian, from *[Lanes]*point, bytes int)
+
+// storeFour implements jacobian.store for both backends, for the four lanes from that of firstLimb on.
+//
+//go:noescape
+func storeFour(to *[4]*point, firstLimb *uint64)

@@ -11,15 +11,15 @@ import (
 // takes the limbs a and b to a·b/R. So a Mul by montgomerySquare multiplies by R.
 var montgomerySquare = *new(fr.Element).SetBigInt(new(uint256.Int).Neg(order).ToBig())
 
-// invertAll replaces up to Lanes numbers by their inverses modulo n, in Montgomery form. The numbers must be plain, as
+// invertAll replaces numbers by their inverses modulo n, in Montgomery form. The numbers must be plain, as
 // readScalar gives them, and not zero. invertAll inverts only their product (Montgomery's trick). The comments below
-// give the values of the limbs, with P(i) for the product of numbers[:i] and k for len(numbers).
+// give the values of the limbs, with P(i) for the product of numbers[:i] and k for len(numbers). before is scratch
+// memory, in which before[i] becomes P(i)·R^(1−i).
 //
 // One multiplication checks the result of invertScalar, so that a bug in that function cannot yield a wrong key. If the
 // check fails, invertAll reports false, and the signatures of the group go to the library instead.
-func invertAll(numbers []fr.Element) bool {
-	var before [Lanes]fr.Element // before[i] is P(i)·R^(1−i).
-	product := fr.One()          // R, and P(k)·R^(1−k) after the loop
+func invertAll(numbers, before []fr.Element) bool {
+	product := fr.One() // R, and P(k)·R^(1−k) after the loop
 	for i := range numbers {
 		before[i] = product
 		product.Mul(&product, &numbers[i])

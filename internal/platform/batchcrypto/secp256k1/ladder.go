@@ -92,9 +92,7 @@ func (w *workspace) combine(u, v *scalars, oddY *[Lanes]bool) (finished [Lanes]b
 	prefetchMultiplesOfG(u)
 	x, y, yy := &w.point.x, &w.point.y, &w.yy
 	// Step 1.
-	square(yy, x)
-	mul(yy, yy, x)
-	subtract(yy, 1, yy, 1, &minusSeven) // y² = 1·x³ − 1·(−7). The field code has no addition.
+	curveAt(yy, x)
 	mul(x, x, yy)
 	square(y, yy)
 
@@ -180,13 +178,7 @@ func (w *workspace) multipleOfR(v *scalars, part int, at uint) *affine {
 
 // join completes a spread multiplication: it adds λ times each upper lane of p to the matching lower lane.
 func (w *workspace) join(p *jacobian) {
-	for i, coordinate := range [...]*element{&p.x, &p.y, &p.z} {
-		var upper [Lanes]*uint64
-		for lane := range lanesInUse() {
-			upper[lane] = &coordinate[0][lane|lanesInUse()/2]
-		}
-		[...]*element{&w.copy.x, &w.copy.y, &w.copy.z}[i].gather(&upper, elementStride)
-	}
+	w.copy.setToLanesAbove(p, lanesInUse()/2)
 	mul(&w.copy.x, &w.copy.x, &beta) // This multiplies the point by λ.
 	p.addJacobian(&w.copy, &w.scale)
 }
@@ -255,10 +247,7 @@ var tablesOfG = sync.OnceValue(func() *multiplesOfG {
 	w, tables := new(workspace), new(multiplesOfG)
 	multiples := make([]multiple, len(tables[0]))
 	unit := &w.ofG
-	unit.set(&affine{
-		x: broadcast(uint256.MustFromHex("0x79be667ef9dcbbac55a06295ce870b07029bfcdb2dce28d959f2815b16f81798")),
-		y: broadcast(uint256.MustFromHex("0x483ada7726a3c4655da4fbfc0e1108a8fd17b448a68554199c47d08ffb10d4b8")),
-	})
+	unit.set(&generator)
 	for digit := range tables {
 		w.point = unit.affine
 		w.oddMultiples(multiples, &w.point)

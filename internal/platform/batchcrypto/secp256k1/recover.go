@@ -15,7 +15,8 @@
 // Read the files from the top down. recover.go has RecoverAll and one pass, and backend.go chooses the instruction set.
 // inverse.go and scalar.go prepare the scalars u and v, and ladder.go computes u·G + v·R. curve.go has the operations
 // on points, and field.go the arithmetic modulo p. The field assembly files are written by hand, and the formulas
-// assembly files by the program in generate.
+// assembly files by the program in generate. confirm.go checks keys that another node has recovered, with one sum for
+// many signatures, which buckets.go computes.
 package secp256k1
 
 import (
@@ -37,6 +38,8 @@ type Recovery struct {
 
 	Key   [64]byte // x ‖ y, or zero if not Valid
 	Valid bool
+	// PointY is the y of R, which ConfirmAll needs. It is zero if the library has recovered the key.
+	PointY [32]byte
 }
 
 // RecoverAll sets each Key and Valid as crypto.Ecrecover would.
@@ -44,7 +47,7 @@ func RecoverAll(all []Recovery) {
 	var leftToLibrary uint64
 	for group := range slices.Chunk(all, lanesInUse()) {
 		var done [Lanes]bool
-		if activeBackend != backendLibrary && len(group) >= batchSizes[activeBackend].minPass {
+		if activeBackend != backendLibrary {
 			done = recoverPass(group)
 		}
 		for i := range group {
@@ -70,7 +73,7 @@ func RecoveredByLibrary() uint64 { return recoveredByLibrary.Load() }
 // recoverWithLibrary sets Key and Valid by calling libsecp256k1.
 func (r *Recovery) recoverWithLibrary() {
 	key, err := crypto.Ecrecover(r.Digest[:], r.Signature[:])
-	r.Key = [64]byte{}
+	r.Key, r.PointY = [64]byte{}, [32]byte{}
 	r.Valid = err == nil
 	if r.Valid {
 		r.Key = [64]byte(key[1:])
@@ -84,7 +87,7 @@ func recoverPass(group []Recovery) (done [Lanes]bool) {
 	w := workspaces.Get().(*workspace)
 	defer workspaces.Put(w)
 
-	var r, s [Lanes]fr.Element
+	var r, s, scratch [Lanes]fr.Element
 	var oddY [Lanes]bool
 	for i := range group {
 		sig := &group[i].Signature
@@ -95,7 +98,7 @@ func recoverPass(group []Recovery) (done [Lanes]bool) {
 		oddY[i] = sig[64] == 1
 		w.point.x.set(i, new(uint256.Int).SetBytes32(sig[:32]))
 	}
-	if !invertAll(r[:len(group)]) {
+	if !invertAll(r[:len(group)], scratch[:]) {
 		return [Lanes]bool{}
 	}
 	// The key is u·G + v·R, where u = −digest/r and v = s/r. The array r now holds the inverses.
@@ -122,6 +125,8 @@ func recoverPass(group []Recovery) (done [Lanes]bool) {
 			x, y := w.sum.x.get(i), w.sum.y.get(i)
 			x.PutUint256(group[i].Key[:32])
 			y.PutUint256(group[i].Key[32:])
+			pointY := w.point.y.get(i)
+			pointY.PutUint256(group[i].PointY[:])
 			group[i].Valid = true
 		}
 	}
