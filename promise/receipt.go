@@ -52,6 +52,35 @@ func (r *Receipt) Verify(d Domain, signers []common.Address) error {
 // VerifyProof checks that the promise belongs to the batch. It is Verify without the check of the signature, for
 // callers who have already checked the batch's signature for another receipt.
 func (r *Receipt) VerifyProof() error {
+	return r.verifyProof(func() common.Hash { return ProcessProof(r.Promise.Hash(), r.Proof) })
+}
+
+// VerifyProofs returns the result of VerifyProof for each receipt. On a processor with AVX2 or AVX-512 it computes
+// several hashes at once, which is several times faster.
+func VerifyProofs(receipts []Receipt) []error {
+	promises, climbing := make([]Promise, len(receipts)), make([]int, len(receipts))
+	for i := range receipts {
+		promises[i], climbing[i] = receipts[i].Promise, i
+	}
+	nodes, parents := HashAll(promises), make([]common.Hash, len(receipts))
+	for level := 0; level < MaxProofLength && len(climbing) > 0; level++ {
+		climbing = slices.DeleteFunc(climbing, func(i int) bool { return len(receipts[i].Proof) == level })
+		sumAll(parents[:len(climbing)], func(j int, h *hasher) {
+			h.pair(nodes[climbing[j]], receipts[climbing[j]].Proof[level])
+		})
+		for j, i := range climbing {
+			nodes[i] = parents[j]
+		}
+	}
+	errs := make([]error, len(receipts))
+	for i := range receipts {
+		errs[i] = receipts[i].verifyProof(func() common.Hash { return nodes[i] })
+	}
+	return errs
+}
+
+// verifyProof is VerifyProof, given a function for the root that the proof leads to.
+func (r *Receipt) verifyProof(root func() common.Hash) error {
 	p := &r.Promise
 	b := r.Batch
 	switch {
@@ -59,7 +88,7 @@ func (r *Receipt) VerifyProof() error {
 		return fmt.Errorf("%w: a promise has 1 to %d legs, not %d", ErrInvalidReceipt, MaxLegs, len(p.Legs))
 	case p.Sequence < b.FirstSequence || uint64(p.Sequence-b.FirstSequence) >= uint64(b.Count):
 		return fmt.Errorf("%w: sequence %d lies outside its batch", ErrInvalidReceipt, p.Sequence)
-	case len(r.Proof) > MaxProofLength || ProcessProof(p.Hash(), r.Proof) != b.Root:
+	case len(r.Proof) > MaxProofLength || root() != b.Root:
 		return fmt.Errorf("%w: the proof does not lead from the promise to the batch's root", ErrInvalidReceipt)
 	}
 	return nil

@@ -1,20 +1,17 @@
 package load
 
 import (
-	"bytes"
 	"context"
 	"fmt"
-	"net/http"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/coder/websocket"
-	"github.com/valyala/fastjson"
+	"github.com/gobwas/ws"
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
-	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/internal/testing/history"
 	"github.com/keelhaul/keelhaul/internal/testing/workload"
@@ -27,10 +24,11 @@ const (
 	redialDelay = 100 * time.Millisecond
 )
 
-// A client is one connection and the senders that use it. One goroutine signs and writes, and another reads.
+// A client is one connection and the senders that use it. One goroutine signs and writes.
 type client struct {
 	*Generator
-	http *http.Client
+	dialer  net.Dialer
+	checker *checker
 	// neighbour is the client whose requests this client duplicates. It started on another gateway.
 	neighbour *client
 	// promised is the last valid request that got a receipt. That request no longer changes.
@@ -49,9 +47,9 @@ type client struct {
 	// mu guards the fields below.
 	mu         sync.Mutex
 	wallet     wallet
-	conn       *websocket.Conn // nil while the client has no connection
-	gateway    int             // the gateway of conn, or while there is none, the one to dial next
-	quietSince history.Time    // the time of the last answer, or of the first write when no answer was owed
+	conn       *socket      // nil while the client has no connection
+	gateway    int          // the gateway of conn, or while there is none, the one to dial next
+	quietSince history.Time // the time of the last answer, or of the first write when no answer was owed
 }
 
 // post hands an arrival to the writing goroutine.
@@ -153,8 +151,7 @@ func (c *client) flush() {
 		if message == nil {
 			return
 		}
-		// If a write blocks, checkTimeouts ends it. That costs less than a deadline for each write.
-		if err := conn.Write(context.Background(), websocket.MessageText, message); err != nil {
+		if err := conn.write(ws.OpText, message); err != nil {
 			c.abandon(conn)
 		}
 	}
@@ -162,7 +159,7 @@ func (c *client) flush() {
 
 // nextMessage counts an attempt for the next unsent request, and returns the connection and the message to write. It
 // returns nil if there is no connection or no such request.
-func (c *client) nextMessage() (*websocket.Conn, []byte) {
+func (c *client) nextMessage() (*socket, []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.conn == nil {
@@ -184,13 +181,13 @@ func (c *client) nextMessage() (*websocket.Conn, []byte) {
 	return c.conn, r.message
 }
 
-func (c *client) connection() *websocket.Conn {
+func (c *client) connection() *socket {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.conn
 }
 
-// dial tries each gateway once, in turn, until one accepts. It starts the new connection's reading goroutine.
+// dial tries each gateway once, in turn, until one accepts.
 func (c *client) dial(ctx context.Context, dialTimeout time.Duration) (err error) {
 	c.mu.Lock()
 	first := c.gateway
@@ -198,7 +195,7 @@ func (c *client) dial(ctx context.Context, dialTimeout time.Duration) (err error
 	for tried := range c.gateways {
 		gateway := (first + tried) % len(c.gateways)
 		attempt, cancel := context.WithTimeout(ctx, dialTimeout)
-		var conn *websocket.Conn
+		var conn *socket
 		conn, err = c.connect(attempt, gateway)
 		cancel()
 		if err != nil {
@@ -207,30 +204,32 @@ func (c *client) dial(ctx context.Context, dialTimeout time.Duration) (err error
 		c.mu.Lock()
 		c.conn, c.gateway = conn, gateway
 		c.mu.Unlock()
-		c.goroutines.Go(func() { c.read(ctx, conn) })
 		return nil
 	}
 	return err
 }
 
-func (c *client) connect(ctx context.Context, gateway int) (*websocket.Conn, error) {
-	conn, _, err := websocket.Dial(ctx, c.gateways[gateway], &websocket.DialOptions{HTTPClient: c.http})
+func (c *client) connect(ctx context.Context, gateway int) (*socket, error) {
+	conn, err := dialSocket(ctx, &c.dialer, c.gateways[gateway], c.poller)
 	if err != nil {
 		return nil, fmt.Errorf("connect to %s: %w", c.gateways[gateway], err)
 	}
-	conn.SetReadLimit(jsonrpc.MaxMessageBytes)
+	if err := conn.tcp.Watch(func() { c.read(conn) }); err != nil {
+		conn.close()
+		return nil, err
+	}
 	return conn, nil
 }
 
 // abandon closes a connection. Its unanswered requests are sent again, to the next gateway.
-func (c *client) abandon(conn *websocket.Conn) {
+func (c *client) abandon(conn *socket) {
 	c.mu.Lock()
 	if c.conn == conn {
 		c.conn, c.gateway = nil, (c.gateway+1)%len(c.gateways)
 		c.wallet.resend()
 	}
 	c.mu.Unlock()
-	conn.CloseNow()
+	conn.close()
 	c.wakeWriter()
 }
 
@@ -263,58 +262,27 @@ func (c *client) checkTimeouts(ctx context.Context, now history.Time) {
 	}
 }
 
-var parsers fastjson.ParserPool
-
-// read is the reading goroutine of one connection.
-func (c *client) read(ctx context.Context, conn *websocket.Conn) {
-	defer c.abandon(conn)
-	defer context.AfterFunc(ctx, func() { conn.CloseNow() })()
-	var message bytes.Buffer
-	for {
-		_, reader, err := conn.Reader(context.Background())
-		if err != nil {
-			return
-		}
-		message.Reset()
-		if _, err := message.ReadFrom(reader); err != nil {
-			return
-		}
-		if !c.receive(c.now(), message.Bytes()) {
-			return
-		}
+// read passes on what has arrived on a socket. It runs on the poller's thread.
+func (c *client) read(conn *socket) {
+	err := conn.readAll(func(text []byte) { c.checker.add(answer{c, conn, c.now(), text}) })
+	if err != nil {
+		conn.tcp.Unwatch()
+		c.checker.add(answer{client: c, socket: conn})
 	}
 }
 
-// receive handles an answer that arrived at now, and reports whether to stay with this gateway. After a malformed
-// answer or outcome_unknown, the client moves on and sends its pending requests again.
-func (c *client) receive(now history.Time, message []byte) bool {
-	parser := parsers.Get()
-	defer parsers.Put(parser)
-	answer, err := parser.ParseBytes(message)
-	if err != nil || !answer.Exists("id") || answer.Get("id").Type() != fastjson.TypeNumber {
-		return false
-	}
-	d := c.readRefusal(answer.Get("error"))
-	if d.reason == refusal.OutcomeUnknown {
-		return false
-	}
+// takeAnswered returns the request that an answer ends, or nil. An answer from an abandoned socket ends none, because
+// its request is being sent again, and a refusal may no longer hold.
+func (c *client) takeAnswered(a *answer, id uint64, d refusalDetails) *request {
 	c.mu.Lock()
-	c.quietSince = now
-	r := c.wallet.take(answer.GetUint64("id"))
+	defer c.mu.Unlock()
+	if a.socket != c.conn {
+		return nil
+	}
+	c.quietSince = a.arrived
+	r := c.wallet.take(id)
 	if r != nil && d.reason != refusal.None {
 		c.wallet.refused(r, d)
 	}
-	c.mu.Unlock()
-	if r == nil {
-		return true
-	}
-	r.Latency = min(timeout, now.Since(r.Scheduled))
-	if r.Latency < timeout {
-		c.recordOutcome(r.Request, answer, d.reason)
-	}
-	if r.Kind == workload.Valid && r.Outcome == history.Promised {
-		c.promised.Store(r)
-	}
-	c.end(r.Request)
-	return true
+	return r
 }

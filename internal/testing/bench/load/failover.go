@@ -4,8 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/coder/websocket"
-
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 )
 
@@ -13,7 +11,7 @@ import (
 // back to their own once it works.
 
 // leaveIfSilent abandons a connection if its gateway turns out to be silent.
-func (c *client) leaveIfSilent(conn *websocket.Conn, gateway int) {
+func (c *client) leaveIfSilent(conn *socket, gateway int) {
 	if !c.isChecking.CompareAndSwap(false, true) {
 		return
 	}
@@ -43,17 +41,16 @@ func (c *client) returnIfDue(ctx context.Context) {
 		for ; attempt.Err() == nil; rpcclient.Sleep(attempt, time.Millisecond) {
 			if old := c.replaceIfIdle(conn); old != nil {
 				c.toOwn.Done(time.Now())
-				c.goroutines.Go(func() { c.read(ctx, conn) })
-				old.CloseNow()
+				old.close()
 				return
 			}
 		}
-		conn.CloseNow()
+		conn.close()
 	})
 }
 
 // replaceIfIdle returns the connection that it has replaced with one to the client's own gateway, or nil.
-func (c *client) replaceIfIdle(conn *websocket.Conn) (old *websocket.Conn) {
+func (c *client) replaceIfIdle(conn *socket) (old *socket) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.conn == nil || c.wallet.awaiting() {

@@ -4,15 +4,14 @@
 // latency counts from its scheduled time, so any delay in the generator itself counts against the network. That delay
 // is also recorded separately, as lateness. Every request that is made ends exactly once.
 //
-// load.go schedules the requests, and client.go sends them and reads the answers. wallet.go tracks nonces and pending
-// requests, compose.go encodes requests, keys.go signs them, and verify.go checks the answers.
+// load.go schedules the requests, and client.go sends them over socket.go. wallet.go tracks nonces and pending
+// requests, compose.go encodes requests, and keys.go signs them. answers.go reads the answers, and verify.go checks them.
 package load
 
 import (
 	"context"
 	"fmt"
 	"net"
-	"net/http"
 	"os"
 	"runtime"
 	"slices"
@@ -26,6 +25,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
+	"github.com/keelhaul/keelhaul/internal/platform/poll"
 	"github.com/keelhaul/keelhaul/internal/testing/history"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -54,6 +54,8 @@ type Generator struct {
 	signatures   signatures
 	addedSigners addedSigners
 	clients      []*client
+	checkers     []*checker
+	poller       *poll.Poller
 	silences     rpcclient.Silences
 
 	start      atomic.Pointer[time.Time]
@@ -74,17 +76,21 @@ func New(run *history.Run, gateways []string, label string) *Generator {
 		ended: make(chan *history.Request, endedQueueLength),
 	}
 	g.start.Store(new(time.Now()))
+	for range 1 + int(w.PeakRate())/run.Shares/ratePerChecker {
+		g.checkers = append(g.checkers, &checker{Generator: g})
+	}
 	// Unlike make, Repeat touches every page now, so that the page faults do not happen during the run.
 	next := slices.Repeat([]uint32{0}, w.Accounts*chains)
 	for i := run.Share; i < w.Connections; i += run.Shares {
 		c := &client{
 			Generator: g,
+			dialer:    dialerOf(i, w.Addresses),
+			checker:   g.checkers[len(g.clients)%len(g.checkers)],
 			wake:      make(chan struct{}, 1),
 			own:       len(g.clients) % len(gateways),
 			gateway:   len(g.clients) % len(gateways),
 			wallet:    wallet{nonces: nonces{chains, next}},
 		}
-		c.http = httpClientOf(i, w.Addresses)
 		g.clients = append(g.clients, c)
 	}
 	for i, c := range g.clients {
@@ -93,19 +99,22 @@ func New(run *history.Run, gateways []string, label string) *Generator {
 	return g
 }
 
-// httpClientOf returns the HTTP client that dials a connection. If addresses is above zero, the client dials from one
-// of that many addresses in 127.1.0.0/16, and so can reach only this machine.
-func httpClientOf(connection, addresses int) *http.Client {
-	var dialer net.Dialer
+// dialerOf returns the dialer of a connection. If addresses is above zero, it dials from one of that many addresses in
+// 127.1.0.0/16, and so can reach only this machine.
+func dialerOf(connection, addresses int) (dialer net.Dialer) {
 	if addresses > 0 {
 		number := connection % addresses
 		dialer.LocalAddr = &net.TCPAddr{IP: net.IPv4(127, 1, byte(number>>8), byte(number))}
 	}
-	return &http.Client{Transport: &http.Transport{DialContext: dialer.DialContext}}
+	return dialer
 }
 
 // Connect opens the connections, which last until ctx ends.
-func (g *Generator) Connect(ctx context.Context) error {
+func (g *Generator) Connect(ctx context.Context) (err error) {
+	if g.poller, err = poll.Start(ctx, readSpacing, func(readSockets func()) { readSockets() }); err != nil {
+		return err
+	}
+	defer context.AfterFunc(ctx, g.disconnect)
 	dials, failed := errgroup.WithContext(ctx)
 	dials.SetLimit(maxConcurrentDials)
 	for _, c := range g.clients {
@@ -120,6 +129,15 @@ func (g *Generator) Connect(ctx context.Context) error {
 	return nil
 }
 
+func (g *Generator) disconnect() {
+	for _, c := range g.clients {
+		if conn := c.connection(); conn != nil {
+			conn.close()
+		}
+		c.wakeWriter()
+	}
+}
+
 // Ended returns a channel that delivers each request as it ends, and is closed when Run returns. The caller must drain
 // it.
 func (g *Generator) Ended() <-chan *history.Request { return g.ended }
@@ -131,6 +149,9 @@ func (g *Generator) Run(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	for _, c := range g.clients {
 		g.goroutines.Go(func() { c.write(ctx) })
+	}
+	for _, k := range g.checkers {
+		g.goroutines.Go(func() { k.run(ctx) })
 	}
 	var paced atomic.Bool
 	g.goroutines.Go(func() {
@@ -146,12 +167,7 @@ func (g *Generator) Run(ctx context.Context) {
 		}
 	}
 	cancel()
-	for _, c := range g.clients {
-		if conn := c.connection(); conn != nil {
-			conn.CloseNow()
-		}
-		c.wakeWriter()
-	}
+	g.disconnect()
 	g.goroutines.Wait()
 }
 

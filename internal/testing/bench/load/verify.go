@@ -36,21 +36,23 @@ func (g *Generator) readRefusal(failure *fastjson.Value) (d refusalDetails) {
 	return d
 }
 
-// recordOutcome sets the outcome of r from its answer, and verifies the receipt if there is one.
-func (g *Generator) recordOutcome(r *history.Request, answer *fastjson.Value, reason refusal.Reason) {
+// readOutcome reads the receipt in an answer. If there is none, it sets the outcome of r and reports false.
+func readOutcome(r *history.Request, answer *fastjson.Value, reason refusal.Reason, receipt *promise.Receipt) bool {
 	if reason != refusal.None {
-		r.Outcome = history.Refused
-		r.Refusal = reason
-		return
+		r.Outcome, r.Refusal = history.Refused, reason
+	} else if result := answer.Get("result"); result == nil {
+		r.Outcome, r.Problem = history.Garbled, fmt.Sprintf("the answer is %.200s", answer)
+	} else if err := receipt.FromJSON(result); err != nil {
+		r.Outcome, r.Problem = history.Garbled, err.Error()
+	} else {
+		return true
 	}
-	var receipt promise.Receipt
-	var err error
-	if result := answer.Get("result"); result == nil {
-		err = fmt.Errorf("the answer is %.200s", answer)
-	} else if err = receipt.FromJSON(result); err == nil {
-		err = g.verify(r, &receipt)
-	}
-	if err != nil {
+	return false
+}
+
+// recordReceipt sets the outcome of r from its receipt, whose proof has been checked with the result proofErr.
+func (g *Generator) recordReceipt(r *history.Request, receipt *promise.Receipt, proofErr error) {
+	if err := errors.Join(g.verify(r, receipt), proofErr); err != nil {
 		r.Outcome = history.Garbled
 		r.Problem = err.Error()
 		return
@@ -70,7 +72,7 @@ func (g *Generator) recordOutcome(r *history.Request, answer *fastjson.Value, re
 	}
 }
 
-// verify checks that the receipt binds the operator, and that it promises what r requested (G7).
+// verify checks that the operator signed the receipt's batch, and that the receipt promises what r requested (G7).
 func (g *Generator) verify(r *history.Request, receipt *promise.Receipt) error {
 	p := &receipt.Promise
 	genesis := g.run.Genesis
@@ -93,7 +95,7 @@ func (g *Generator) verify(r *history.Request, receipt *promise.Receipt) error {
 	case p.Penalty != penalty:
 		return fmt.Errorf("promise %d has a penalty of %s, not %s", p.Sequence, p.Penalty.Dec(), penalty.Dec())
 	}
-	return errors.Join(receipt.VerifyProof(), g.checkSignature(receipt))
+	return g.checkSignature(receipt)
 }
 
 // signatures caches the signature checks of recent batches, indexed by the first 12 bits of a batch's root. Every

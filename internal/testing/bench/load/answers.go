@@ -1,0 +1,116 @@
+package load
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/valyala/fastjson"
+
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/testing/history"
+	"github.com/keelhaul/keelhaul/internal/testing/workload"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+const (
+	// readSpacing is the least time between two rounds of reading the sockets. An answer's wait for its round counts as
+	// the network's latency.
+	readSpacing = 100 * time.Microsecond
+	// checkSpacing is how long answers gather, once their time is taken. Many proofs are checked for the price of few.
+	checkSpacing = 2 * time.Millisecond
+	// ratePerChecker is how many answers a second each checker is given, which takes a third of a core.
+	ratePerChecker = 30_000
+)
+
+// An answer is a message from a gateway, or else the end of a socket.
+type answer struct {
+	client  *client
+	socket  *socket
+	arrived history.Time
+	text    []byte
+}
+
+// A checker reads the answers of some clients, in the order of their arrival, and ends their requests.
+type checker struct {
+	*Generator
+
+	mu sync.Mutex
+	// arrived is bounded by the number of open requests. texts holds the text of its answers.
+	arrived []answer
+	texts   []byte
+
+	// The rest belongs to run. requests[i] has got receipts[i], whose proof is still to be checked.
+	parser   fastjson.Parser
+	requests []answeredRequest
+	receipts []promise.Receipt
+}
+
+type answeredRequest struct {
+	*request
+	client *client
+}
+
+// add queues a copy of an answer.
+func (k *checker) add(a answer) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.texts = append(k.texts, a.text...)
+	a.text = k.texts[len(k.texts)-len(a.text):]
+	k.arrived = append(k.arrived, a)
+}
+
+func (k *checker) run(ctx context.Context) {
+	var answers []answer
+	var texts []byte
+	for ctx.Err() == nil {
+		time.Sleep(checkSpacing)
+		k.mu.Lock()
+		answers, k.arrived = k.arrived, answers[:0]
+		texts, k.texts = k.texts, texts[:0]
+		k.mu.Unlock()
+		for i := range answers {
+			if a := &answers[i]; !k.read(a) {
+				a.client.abandon(a.socket)
+			}
+		}
+		k.checkReceipts()
+	}
+}
+
+// read handles an answer, and reports whether to stay with its gateway. After the end of a socket, a malformed answer
+// or outcome_unknown, the client moves on and sends its pending requests again.
+func (k *checker) read(a *answer) bool {
+	parsed, err := k.parser.ParseBytes(a.text)
+	if err != nil || !parsed.Exists("id") || parsed.Get("id").Type() != fastjson.TypeNumber {
+		return false
+	}
+	d := k.readRefusal(parsed.Get("error"))
+	if d.reason == refusal.OutcomeUnknown {
+		return false
+	}
+	r := a.client.takeAnswered(a, parsed.GetUint64("id"), d)
+	if r == nil {
+		return true
+	}
+	r.Latency = min(timeout, a.arrived.Since(r.Scheduled))
+	var receipt promise.Receipt
+	if r.Latency < timeout && readOutcome(r.Request, parsed, d.reason, &receipt) {
+		k.requests, k.receipts = append(k.requests, answeredRequest{r, a.client}), append(k.receipts, receipt)
+	} else {
+		k.end(r.Request)
+	}
+	return true
+}
+
+func (k *checker) checkReceipts() {
+	for i, proofErr := range promise.VerifyProofs(k.receipts) {
+		r := k.requests[i]
+		k.recordReceipt(r.Request, &k.receipts[i], proofErr)
+		if r.Kind == workload.Valid && r.Outcome == history.Promised {
+			r.client.promised.Store(r.request)
+		}
+		k.end(r.Request)
+	}
+	k.requests, k.receipts = k.requests[:0], k.receipts[:0]
+}
