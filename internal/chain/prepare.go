@@ -1,6 +1,9 @@
 package chain
 
-import "github.com/keelhaul/keelhaul/internal/core/protocol"
+import (
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+)
 
 // maxJoinedBytes is the size of transactions at which a joined message takes no further legs.
 const maxJoinedBytes = 512 << 10
@@ -23,6 +26,7 @@ func joinLegs(messages []any) (joined []any) {
 		legs, isLegs := message.(*protocol.Legs)
 		hasRoom := last != nil && lastBytes < maxJoinedBytes
 		if isLegs && hasRoom && continues(legs, last) {
+			last.Hints = append(ethtx.PadHints(last.Hints, len(last.Txs)), legs.Hints...)
 			last.Txs = append(last.Txs, legs.Txs...)
 			last.Sequence = legs.Sequence
 			last.Basis = legs.Basis
@@ -55,5 +59,5 @@ func (p *process) verifyIfNew(message any) any {
 		return message
 	}
 	p.verifying.Add(1)
-	return &VerifiedLegs{legs, verify(legs.Txs, p.rules)}
+	return &VerifiedLegs{legs, verify(legs.Txs, legs.Hints, p.rules)}
 }

@@ -32,8 +32,12 @@ type verifiedTx struct {
 	valid bool // whether the leg passes every rule that needs no state
 }
 
+// leastVerifiedShare is the fewest legs that get a core of their own. No receipt waits for their verification, which is
+// cheapest for many at once.
+const leastVerifiedShare = 256
+
 // verify parses and checks raw transactions, and recovers their senders in parallel.
-func verify(raws [][]byte, rules *genesis.Chain) *verification {
+func verify(raws [][]byte, hints []byte, rules *genesis.Chain) *verification {
 	v := verifications.Get().(*verification)
 	v.txs = slices.Grow(v.txs[:0], len(raws))[:len(raws)]
 	v.checked = v.checked[:0]
@@ -41,11 +45,12 @@ func verify(raws [][]byte, rules *genesis.Chain) *verification {
 		tx := &v.txs[i]
 		tx.valid = tx.Parse(raws[i]) == nil && tx.ChainID == rules.ChainID && tx.CheckFor(rules) == nil
 		if tx.valid {
+			tx.Hint = ethtx.HintAt(hints, i)
 			v.checked = append(v.checked, &tx.Tx)
 		}
 	}
 	v.errs = slices.Grow(v.errs[:0], len(v.checked))[:len(v.checked)]
-	ethtx.RecoverInParallel(v.checked, v.errs)
+	ethtx.RecoverInShares(v.checked, v.errs, leastVerifiedShare)
 	errs := v.errs
 	for i := range v.txs {
 		if v.txs[i].valid {
@@ -59,7 +64,7 @@ func verify(raws [][]byte, rules *genesis.Chain) *verification {
 // txsFrom returns the message's legs from index first on. It verifies them now if the message is not verified yet.
 func (v *VerifiedLegs) txsFrom(first int, rules *genesis.Chain) []verifiedTx {
 	if v.verification == nil {
-		return verify(v.Txs[first:], rules).txs
+		return verify(v.Txs[first:], nil, rules).txs
 	}
 	return v.txs[first:]
 }

@@ -40,9 +40,9 @@
 //  9. Reply: gateway.sendReplies, on a new goroutine for every 16 requests. outcomeReader.read builds each receipt with
 //     its Merkle proof, and the JSON-RPC server encodes the receipt and writes it to the client.
 //
-// A wallet's eth_sendRawTransaction differs in step 3: package ethrpc decodes the transaction and recovers its sender
-// on the connection's goroutine, and then enters step 4 through gateway.Promise. Lookups of a receipt or a nonce take
-// the same path as a request for a promise, and have no sender to recover.
+// A wallet's eth_sendRawTransaction differs in step 3: package ethrpc decodes the transaction, and then enters step 4
+// through gateway.Promise. Lookups of a receipt or a nonce take the same path as a request for a promise, and have no
+// sender to recover.
 //
 // # Files
 //

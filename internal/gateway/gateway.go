@@ -59,6 +59,8 @@ type replyTarget struct {
 	isLimited bool
 	// sender is the sender of the request's first leg.
 	sender common.Address
+	// hints has an ethtx.Hint for each transaction that is forwarded.
+	hints []byte
 	// units is how much the request adds to the load shedder's backlog.
 	units int64
 	// decoded is when the request's senders had been recovered. Only a metric uses it.
@@ -77,6 +79,7 @@ func newGateway(n *node.Node) *gateway {
 		sockets:      jsonrpc.NewSockets(),
 	}
 	g.IsAbandoned = func(t *replyTarget) bool { return t.ctx.Err() != nil }
+	g.HintsOf = func(t *replyTarget) []byte { return t.hints }
 	g.recovery.onBatch = g.dispatchBatch
 	g.recovery.origin.Run = rand.Uint64()
 	return g

@@ -6,8 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
@@ -204,13 +202,11 @@ func recoverSenders(batch []*pendingRequest) {
 	size := 0
 	for _, p := range batch {
 		size += p.size
+		p.hints = ethtx.PadHints(nil, len(p.request.Txs))
 		for i := range p.request.Txs {
 			tx := &p.request.Txs[i]
-			// Recovery sets the hash. A transaction from a wallet endpoint has been recovered already.
-			if tx.Hash == (common.Hash{}) {
-				txs = append(txs, tx)
-				owners = append(owners, p)
-			}
+			tx.Hint = ethtx.HintAt(p.hints, i)
+			txs, owners = append(txs, tx), append(owners, p)
 		}
 	}
 	errs := make([]error, len(txs))
@@ -252,7 +248,7 @@ func (g *gateway) checkPromiseRequest(now time.Time, p *pendingRequest) {
 	if p.err == nil && !g.senderLimits.Allow(now, p.sender) {
 		// The request may be a repeat, which must get its promise whatever the rate.
 		p.isLimited = true
-		p.data = protocol.AppendRequest(nil, receiptLookupFor(p.request))
+		p.data, p.hints = protocol.AppendRequest(nil, receiptLookupFor(p.request)), nil
 	}
 	if p.err != nil {
 		g.metrics.count(p.err)

@@ -3,7 +3,7 @@
 // would cost more than all the rest of admission. The tests check this reader against that decoder.
 //
 // ethtx.go parses a transaction and checks the rules that need no state. recover.go computes hashes and senders in
-// batches, and parallel.go spreads that work over several cores.
+// batches, and parallel.go spreads that work over several cores. hint.go lets later nodes do it more cheaply.
 package ethtx
 
 import (
@@ -37,6 +37,8 @@ type Tx struct {
 	Value          uint256.Int
 	To             common.Address // the zero address for a creation
 	Creation       bool
+	// Hint is optional. Recovery uses it unless it is zero, and leaves the true hint, or zero, in its place.
+	Hint *Hint
 
 	kind             byte // the EIP-2718 transaction type
 	data, accessList []byte

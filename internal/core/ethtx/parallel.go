@@ -7,11 +7,23 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/batchcrypto/secp256k1"
 )
 
-// RecoverInParallel does what RecoverAll does, on several cores. It uses only as many cores as get at least about a
-// quarter of a millisecond of work each.
+// RecoverInParallel does what RecoverAll does, on several cores. It uses only as many cores as get a quarter to a half
+// of a millisecond of work each.
 func RecoverInParallel(txs []*Tx, errs []error) {
 	sizes := secp256k1.BackendBatchSizes()
-	cores := max(1, min(len(txs)/sizes.Share, runtime.GOMAXPROCS(0)))
+	if len(txs) > 0 && txs[0].Hint.isGiven() {
+		RecoverInShares(txs, errs, sizes.ConfirmedShare)
+	} else {
+		RecoverInShares(txs, errs, sizes.Share)
+	}
+}
+
+// RecoverInShares does what RecoverAll does, on as many cores as get at least leastShare transactions each.
+func RecoverInShares(txs []*Tx, errs []error, leastShare int) {
+	sizes := secp256k1.BackendBatchSizes()
+	// While all of Go's threads compute, none of them notices that a socket has data.
+	threads := runtime.GOMAXPROCS(0)
+	cores := max(1, min(len(txs)/leastShare, threads-min(2, threads/3)))
 	// Each core's share is rounded up to whole passes of the backend.
 	share := (len(txs) + cores*sizes.Pass - 1) / (cores * sizes.Pass) * sizes.Pass
 	var others sync.WaitGroup

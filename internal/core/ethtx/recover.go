@@ -34,65 +34,77 @@ func (tx *Tx) Recover() error {
 func RecoverAll(txs []*Tx, errs []error) {
 	w := workspaces.Get().(*workspace)
 	defer workspaces.Put(w)
-	for group := range slices.Chunk(txs, groupSize) {
-		w.recoverGroup(group, errs)
-		errs = errs[len(group):]
+	w.txs, w.places, w.recoveries = w.txs[:0], w.places[:0], w.recoveries[:0]
+	w.take(txs, errs, true)
+	hinted := len(w.txs)
+	w.take(txs, errs, false)
+	w.hashTransactions()
+	if !secp256k1.ConfirmAll(w.recoveries[:hinted]) {
+		hinted = 0
 	}
+	secp256k1.RecoverAll(w.recoveries[hinted:])
+	w.nameSenders(errs)
+	clear(w.txs)
 }
 
-// groupSize is how many transactions are hashed together, so that short ones keep the other SIMD lanes busy while one
-// lane hashes a long one.
-const groupSize = 8 * secp256k1.Lanes
-
-// A workspace is the reusable memory for recovering one group of transactions.
+// A workspace is the reusable memory of RecoverAll.
 type workspace struct {
-	inRange    [groupSize]int // the transactions whose signatures are in range
-	sums       [2 * groupSize]common.Hash
-	recoveries [groupSize]secp256k1.Recovery
+	// txs holds the transactions whose signatures are in range, places their indexes among all, and recoveries their
+	// signatures.
+	txs        []*Tx
+	places     []int
+	recoveries []secp256k1.Recovery
+	sums       []common.Hash
 }
 
 var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 
-// recoverGroup does RecoverAll's work for at most groupSize transactions.
-func (w *workspace) recoverGroup(txs []*Tx, errs []error) {
-	inRange := w.inRange[:0]
+// take adds the transactions that have a hint, or those that have none. It refuses signatures that are out of range.
+func (w *workspace) take(txs []*Tx, errs []error, isHinted bool) {
 	for i, tx := range txs {
-		if tx.readSignature(&w.recoveries[len(inRange)].Signature) {
-			inRange = append(inRange, i)
-		} else {
+		if tx.Hint.isGiven() != isHinted {
+			continue
+		}
+		var r secp256k1.Recovery
+		if !tx.readSignature(&r.Signature) {
 			errs[i] = refusal.BadSignature.Because("v, r or s is out of range")
+			continue
 		}
+		if isHinted {
+			r.Key, r.PointY = [64]byte(tx.Hint[:]), [32]byte(tx.Hint[64:])
+		}
+		w.txs, w.places, w.recoveries = append(w.txs, tx), append(w.places, i), append(w.recoveries, r)
 	}
+}
 
-	// A transaction needs two hashes: of the signed part, and of the whole. They take equally long, so they are
-	// computed in neighbouring lanes.
-	sums := w.sums[:2*len(inRange)]
-	recoveries := w.recoveries[:len(inRange)]
-	keccak.SumAll(sums, func(j int, b []byte) []byte {
-		tx := txs[inRange[j/2]]
+// hashTransactions computes two hashes of each transaction: of the signed part, and of the whole. They take equally
+// long, so they are computed in neighbouring lanes.
+func (w *workspace) hashTransactions() {
+	w.sums = slices.Grow(w.sums[:0], 3*len(w.txs))[:2*len(w.txs)]
+	keccak.SumAll(w.sums, func(j int, b []byte) []byte {
 		if j%2 == 0 {
-			return tx.appendSigned(b)
+			return w.txs[j/2].appendSigned(b)
 		}
-		return append(b, tx.Raw...)
+		return append(b, w.txs[j/2].Raw...)
 	})
-	for j := range recoveries {
-		recoveries[j].Digest = sums[2*j]
+	for j := range w.recoveries {
+		w.recoveries[j].Digest = w.sums[2*j]
 	}
-	secp256k1.RecoverAll(recoveries)
-	for j, i := range inRange {
-		if recoveries[j].Valid {
-			txs[i].Hash = sums[2*j+1]
-		}
-	}
+}
 
-	keyHashes := sums[:len(inRange)]
-	keccak.SumAll(keyHashes, func(j int, b []byte) []byte { return append(b, recoveries[j].Key[:]...) })
-	for j, i := range inRange {
-		if recoveries[j].Valid {
-			txs[i].From = common.Address(keyHashes[j][12:])
-			errs[i] = nil
+// nameSenders gives each transaction the result of its recovery.
+func (w *workspace) nameSenders(errs []error) {
+	keyHashes := w.sums[len(w.sums):][:len(w.txs)]
+	keccak.SumAll(keyHashes, func(j int, b []byte) []byte { return append(b, w.recoveries[j].Key[:]...) })
+	for j, tx := range w.txs {
+		r := &w.recoveries[j]
+		if tx.Hint != nil {
+			copy(tx.Hint[copy(tx.Hint[:], r.Key[:]):], r.PointY[:])
+		}
+		if r.Valid {
+			tx.Hash, tx.From, errs[w.places[j]] = w.sums[2*j+1], common.Address(keyHashes[j][12:]), nil
 		} else {
-			errs[i] = refusal.BadSignature.Because("no key made this signature")
+			errs[w.places[j]] = refusal.BadSignature.Because("no key made this signature")
 		}
 	}
 }

@@ -100,6 +100,7 @@ type Legs struct {
 	LastDeadline uint64   `pb:"7"`
 	Leading      bool     `pb:"8"` // the sender is the leader
 	Txs          [][]byte `pb:"9"`
+	Hints        []byte   `pb:"25"` // optional; an ethtx.Hint for each of Txs
 	// PeakGasLimit is the chain's, as the book knows it. The chain may not have heard yet that its limit was raised.
 	PeakGasLimit uint64 `pb:"45"`
 }

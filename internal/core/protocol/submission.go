@@ -77,6 +77,8 @@ type Submit struct {
 	Frame       uint64        `pb:"3"`
 	Epoch       promise.Epoch `pb:"4"`
 	Requests    []byte        `pb:"5"` // the requests one after another, as AppendRequest encodes them
+	// Hints is optional, and has an ethtx.Hint for each transaction of Requests. It does not enter the log.
+	Hints []byte `pb:"25"`
 }
 
 // Answer gives an outcome for each request of a frame, once the frame is committed. The leader may join the session's

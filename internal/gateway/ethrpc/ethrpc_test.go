@@ -121,6 +121,9 @@ func (w *fakeNetwork) isLatestPayment(_ context.Context, p jsonrpc.Params) (any,
 // decide gives each promise a position of its own in the block after the last sealed one.
 func (w *fakeNetwork) decide(r *protocol.Request) (*promise.Receipt, error) {
 	tx := &r.Txs[0]
+	if err := tx.Recover(); err != nil {
+		return nil, err
+	}
 	id := promise.RequestID([]common.Hash{tx.Hash}, r.Salt) // A sequencer derives the ID in the same way.
 	first := w.forgotten
 	if r.Renews {
@@ -323,7 +326,7 @@ func TestResendsThatWaitForAnOracleHoldUpNoNewTransaction(t *testing.T) {
 	e.sendTimeout = time.Hour
 	answers := make(chan error, maxSending)
 	for i := range maxSending {
-		e.send(t.Context(), ethtx.Tx{Nonce: 1}, func(_ *promise.Receipt, err error) { answers <- err })
+		e.send(t.Context(), &ethtx.Tx{Nonce: 1}, func(_ *promise.Receipt, err error) { answers <- err })
 		if i < maxResending {
 			continue
 		}
@@ -332,7 +335,7 @@ func TestResendsThatWaitForAnOracleHoldUpNoNewTransaction(t *testing.T) {
 		}
 	}
 	fresh := make(chan error)
-	e.send(t.Context(), ethtx.Tx{Nonce: 1e6}, func(_ *promise.Receipt, err error) { fresh <- err })
+	e.send(t.Context(), &ethtx.Tx{Nonce: 1e6}, func(_ *promise.Receipt, err error) { fresh <- err })
 	if err := <-fresh; err != nil {
 		t.Fatalf("a new transaction got %v", err)
 	}
@@ -443,7 +446,7 @@ func TestASendDoesNotOutwaitItsLimitForASilentOracle(t *testing.T) {
 	e := endpointBefore(t, config.Oracle, silent)
 	e.sendTimeout = 100 * time.Millisecond
 	answered := make(chan error)
-	e.send(t.Context(), ethtx.Tx{}, func(_ *promise.Receipt, err error) { answered <- err })
+	e.send(t.Context(), &ethtx.Tx{}, func(_ *promise.Receipt, err error) { answered <- err })
 	if err := <-answered; !errors.Is(err, refusal.OutcomeUnknown) {
 		t.Errorf("got %v", err)
 	}

@@ -58,7 +58,7 @@ func TestAFloodOfResendsLeavesRoomForAnotherClientsResend(t *testing.T) {
 	flooder, other := newClient(t), newClient(t)
 	answers := make(chan error, maxResending+2)
 	resend := func(client context.Context) {
-		e.send(client, ethtx.Tx{Nonce: 1}, func(_ *promise.Receipt, err error) { answers <- err })
+		e.send(client, &ethtx.Tx{Nonce: 1}, func(_ *promise.Receipt, err error) { answers <- err })
 	}
 	held := func() int {
 		e.resending.mu.Lock()

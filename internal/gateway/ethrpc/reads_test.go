@@ -145,7 +145,11 @@ func (r *readRig) LatestReceipt(_ context.Context, hash common.Hash) (*promise.R
 }
 
 // Promise refuses the first request for lack of funds, and gives a later one a block far ahead.
-func (r *readRig) Promise(_ context.Context, _ *protocol.Request, reply func(*promise.Receipt, error)) {
+func (r *readRig) Promise(_ context.Context, request *protocol.Request, reply func(*promise.Receipt, error)) {
+	if err := request.Txs[0].Recover(); err != nil {
+		reply(nil, err)
+		return
+	}
 	if r.spentNonces.Load() {
 		reply(nil, refusal.NonceTooLow)
 		return

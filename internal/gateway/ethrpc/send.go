@@ -46,13 +46,13 @@ func (e *endpoint) sendRawTransaction(ctx context.Context, params []*fastjson.Va
 		return nil, api.WithGethMessage(err)
 	}
 	return func(reply jsonrpc.Reply) {
-		e.send(ctx, tx, func(_ *promise.Receipt, err error) { reply(tx.Hash, err) })
+		e.send(ctx, &tx, func(_ *promise.Receipt, err error) { reply(tx.Hash, err) })
 	}, nil
 }
 
 // send makes the one request for tx without waiting, and calls done once with the result. If there is a receipt, done
-// runs on a goroutine of its own, and so may block.
-func (e *endpoint) send(ctx context.Context, tx ethtx.Tx, done func(*promise.Receipt, error)) {
+// runs on a goroutine of its own, and so may block. If the request was forwarded, tx has its hash and sender by then.
+func (e *endpoint) send(ctx context.Context, tx *ethtx.Tx, done func(*promise.Receipt, error)) {
 	if !e.sending.TryAcquire(1) {
 		done(nil, refusal.Overloaded)
 		return
@@ -60,15 +60,16 @@ func (e *endpoint) send(ctx context.Context, tx ethtx.Tx, done func(*promise.Rec
 	// A wallet cannot say how long it will wait, so the request allows the latest block. Each later block costs more,
 	// so the transaction's fee sets the limit.
 	request := &protocol.Request{
-		Kind: protocol.KindPromise, Txs: []ethtx.Tx{tx},
+		Kind: protocol.KindPromise, Txs: []ethtx.Tx{*tx},
 		AnySalt: true, Renews: true, TakesLess: true, MayWaitForGap: true,
 	}
 	request.ChooseBlocksAhead(e.genesis, genesis.MaxBlocksAhead)
 	started := time.Now()
 	e.backend.Promise(ctx, request, func(receipt *promise.Receipt, err error) {
+		*tx = request.Txs[0]
 		go func() {
 			ctx, cancel := context.WithTimeout(ctx, max(e.sendTimeout-time.Since(started), e.sendTimeout/explainDivisor))
-			a := (&pendingSend{e, tx, ctx}).explain(answer{receipt, err})
+			a := (&pendingSend{e, *tx, ctx}).explain(answer{receipt, err})
 			cancel()
 			e.sending.Release(1)
 			done(a.receipt, api.WithGethMessage(a.err))
@@ -76,7 +77,7 @@ func (e *endpoint) send(ctx context.Context, tx ethtx.Tx, done func(*promise.Rec
 	})
 }
 
-// decode parses the one signed transaction in params, checks it against the chain's rules, and recovers its sender.
+// decode parses the one signed transaction in params, and checks it against the chain's rules.
 func (e *endpoint) decode(params []*fastjson.Value) (tx ethtx.Tx, err error) {
 	if len(params) != 1 {
 		return tx, refusal.Malformed.Because("the method takes one signed transaction")
@@ -96,8 +97,7 @@ func (e *endpoint) decode(params []*fastjson.Value) (tx ethtx.Tx, err error) {
 	if err := tx.CheckFor(rules); err != nil {
 		return tx, err
 	}
-	err = tx.Recover()
-	return tx, err
+	return tx, nil
 }
 
 // An answer is the result of one request for a promise.

@@ -50,7 +50,7 @@ func (e *endpoint) sendRawTransactionSync(ctx context.Context, params []*fastjso
 			return
 		}
 		deadline := time.Now().Add(timeout)
-		e.send(ctx, tx, func(receipt *promise.Receipt, err error) {
+		e.send(ctx, &tx, func(receipt *promise.Receipt, err error) {
 			defer client.Release(awaitingBytes)
 			if err != nil {
 				reply(nil, withNonceGapCode(err))

@@ -76,6 +76,8 @@ type Forwarder[T any] struct {
 	// IsAbandoned, if set, reports whether a request's client has gone. Such a request ends instead of being sent,
 	// because its client may have been refused at another gateway since.
 	IsAbandoned func(tag *T) bool
+	// HintsOf, if set, returns a request's part of protocol.Submit.Hints.
+	HintsOf func(tag *T) []byte
 
 	sender protocol.Sender
 	// incarnation distinguishes this start of the gateway from earlier ones, whose answers must be ignored.
@@ -554,8 +556,24 @@ func (f *Forwarder[T]) sendFrame(now time.Time, count int) {
 	f.inFlight = append(f.inFlight, frame)
 	f.sender.Send(f.leader, &protocol.Submit{
 		Incarnation: f.incarnation, Session: f.session, Frame: f.nextFrame, Epoch: f.epoch, Requests: data,
+		Hints: f.joinHints(requests),
 	})
 	f.nextFrame++
+}
+
+func (f *Forwarder[T]) joinHints(requests []request[T]) (hints []byte) {
+	if f.HintsOf == nil {
+		return nil
+	}
+	bytes := 0
+	for i := range requests {
+		bytes += len(f.HintsOf(&requests[i].tag))
+	}
+	hints = make([]byte, 0, bytes)
+	for i := range requests {
+		hints = append(hints, f.HintsOf(&requests[i].tag)...)
+	}
+	return hints
 }
 
 // joinData returns the encodings of requests in one slice, whose length is bytes. If the encodings already lie side by

@@ -14,6 +14,7 @@ func (n *Node) ConfigureRecovery() {
 		secp256k1.UseLibraryOnly()
 	}
 	counts := map[string]func() uint64{
+		"hint":         secp256k1.Confirmed,
 		"assembly":     secp256k1.RecoveredByAssembly,
 		"libsecp256k1": secp256k1.RecoveredByLibrary,
 	}

@@ -16,7 +16,8 @@ const weightBits = 64
 
 // ConfirmAll reports whether each Key and PointY, which may come from anyone, is what RecoverAll would give. For many
 // signatures that is several times cheaper than recovering them. False proves nothing: there may be too few signatures
-// to gain from this, or an addition may have met a special case. The caller must then recover them.
+// to gain from this, or an addition may have met a special case. The caller must then recover them. If
+// the keys are confirmed, it sets each Valid.
 //
 // The key Q of a signature is the only point for which (r/s)·Q + (digest/s)·G − R is zero. ConfirmAll checks that Q
 // and R are on the curve, multiplies each such expression by a random weight, and tests the sum. The group's order is
@@ -30,6 +31,9 @@ func ConfirmAll(all []Recovery) bool {
 	defer confirmers.Put(c)
 	if !c.confirm(all, windowBitsFor(len(all))) {
 		return false
+	}
+	for i := range all {
+		all[i].Valid = true
 	}
 	confirmed.Add(uint64(len(all)))
 	return true
