@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -21,6 +22,7 @@ func testInbox(t *testing.T, test func(*testing.T, *inboxRig)) {
 		r := &inboxRig{rig: newReadyRig(t), events: make(chan func(time.Time), 8)}
 		time.Sleep(time.Until(r.now))
 		r.process = &process{Chain: r.Chain, rules: r.state.rules(), onLoop: func(f func(time.Time)) { r.events <- f }}
+		r.process.network = &config.Network{Genesis: r.genesis}
 		r.process.publish()
 		test(t, r)
 		r.runLoop()

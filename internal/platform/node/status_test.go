@@ -33,7 +33,7 @@ func TestANodeThatHasReadDamagedDataIsNotReady(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n, _, stop := runLoop(t)
 		defer stop()
-		n.Net = new(config.Network)
+		n.Net = &config.Network{Genesis: genesis.Default(time.Now())}
 		n.Status = func() (bool, map[string]any) { return true, nil }
 		if current, err := n.takeStatus(); err != nil || current.ready {
 			t.Fatalf("the status is %s: %v", current.text, err)
