@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"slices"
 	"time"
 
 	"github.com/keelhaul/keelhaul/promise"
@@ -59,6 +60,8 @@ type leadership struct {
 	proposer *proposer
 	permits  *permits
 	decider  *decider
+
+	hasServed bool
 }
 
 // State returns the replica's state. It is derived and not stored, because Raft and settlement can change it with any
@@ -143,7 +146,7 @@ func (s *Sequencer) stopLeading() {
 
 // updateServing starts or ends this replica's service, and sends the gateways a heartbeat if either happens.
 //
-// A leader starts to serve only when its whole log is decided, so every undecided frame of the epoch has a waiting
+// A leader starts to serve only when no frame of its epoch is undecided, so every such frame has a waiting
 // reply. Service may end and resume within one epoch, but the sessions end with it. The gateways then start new
 // sessions, so no session continues with frames missing.
 func (s *Sequencer) updateServing() {
@@ -164,8 +167,23 @@ func (s *Sequencer) updateServing() {
 }
 
 func (s *Sequencer) isReadyToServe() bool {
-	ready := s.Replica.Leading() && s.keeper.undecided() == 0 && s.hasFirstStatuses()
+	ready := s.Replica.Leading() && (s.keeper.undecided() == 0 || s.mayServeEarly()) && s.hasFirstStatuses()
 	return ready && !s.eras.lacksOverride() && !s.witnesses.lacksPromises()
+}
+
+// mayServeEarly reports whether a new leader may take requests while its first entries are undecided, which saves two
+// round trips. The book must have decided all that earlier leaders may have, and the other inherited entries must be
+// placed anew, or about to be. An override and an import go on from what the book says, so they wait for all of the log.
+func (s *Sequencer) mayServeEarly() bool {
+	leader := s.leadership
+	isResolved := leader.decider.opened && (!s.keeper.holdsInherited() || leader.proposer.isPlacingAnew())
+	imports := slices.ContainsFunc(s.keeper.held, func(held *heldEntry) bool { return held.AccountsChunk != nil })
+	return isResolved && !leader.hasServed && !imports && !s.keeper.overridePending()
+}
+
+// holdsInherited reports whether the next entry to decide has the block windows of an earlier term.
+func (k *bookkeeper) holdsInherited() bool {
+	return len(k.held) > 0 && k.held[0].windowSource.at.Term < k.Replica.Term()
 }
 
 // hasFirstStatuses reports whether settlement has given its status, and the chains have had their chance to.
@@ -175,6 +193,7 @@ func (s *Sequencer) hasFirstStatuses() bool {
 }
 
 func (s *Sequencer) startServing() {
+	s.leadership.hasServed = true
 	epoch := promise.Epoch(s.Replica.Term())
 	s.intake = &intake{
 		environment: s.environment, keeper: s.keeper, settlement: s.settlement, eras: s.eras,

@@ -52,7 +52,8 @@ func (p *permits) keep(from string, m *protocol.Permit) {
 	if p.term != m.Term {
 		return
 	}
-	p.given[from] = max(p.given[from], m.Index)
+	// A replica that has permitted an index before will tell every successor so, just as if it had permitted it now.
+	p.given[from] = max(p.given[from], m.Index, m.Earlier)
 	if _, known := p.earlier[from]; !known { // Later answers include the permits of this term.
 		p.earlier[from] = m.Earlier
 	}
