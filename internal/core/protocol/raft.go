@@ -32,6 +32,8 @@ type Raft struct {
 	Beat   uint64 `pb:"16"`
 	Echo   uint64 `pb:"17"`
 	HeldUs uint64 `pb:"30"`
+	// WriteUs is how many microseconds a write of the sender's log has lately taken.
+	WriteUs uint64 `pb:"34"`
 
 	// Gateways and DelayUs, with CanLead, are what the sender could deliver as the leader. Outbids says that it finds
 	// this to be more than the receiver could. Release 1 sends none of them, and reads ToMajority instead.

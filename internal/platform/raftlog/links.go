@@ -32,6 +32,7 @@ type link struct {
 	sentAt    time.Duration // sentAt is when the peer was last sent an envelope.
 	answered  time.Duration // answered is when the newest envelope left that the peer is known to have received.
 	roundTrip time.Duration // roundTrip is the last one that was measured.
+	writeTime time.Duration // writeTime is the peer's writeTimes.usual.
 	isDeaf    bool          // isDeaf says that the peer has long had no envelope from this replica.
 }
 
@@ -41,10 +42,25 @@ type linkTimes struct {
 	ran      time.Duration // ran is the clock as of lastTick.
 	// roundTrip is described at RoundTrip.
 	roundTrip time.Duration
+	// writeTime is described at WriteTime.
+	writeTime time.Duration
+	ownWrites writeTimes
 	// jitter is described at Jitter.
 	jitter time.Duration
 	// lastSilence is for how long, as of lastTick, the replica had not heard from those whom it needs.
 	lastSilence time.Duration
+}
+
+// writeTimes measures the replica's own disk.
+type writeTimes struct {
+	endedAt time.Time     // endedAt is when the last write ended.
+	last    time.Duration // last is how long it took, without its wait for the write before.
+	usual   time.Duration // usual is the shorter of the last two, because one stall says nothing about the next write.
+}
+
+func (w *writeTimes) add(queuedAt, now time.Time) {
+	took := max(min(now.Sub(queuedAt), now.Sub(w.endedAt)), 0)
+	*w = writeTimes{endedAt: now, last: took, usual: min(took, w.last)}
 }
 
 // heartbeatInterval returns how often a leader sends heartbeats.
@@ -80,16 +96,22 @@ func (r *Replica) advanceClock(leads bool) (passed time.Duration) {
 	r.lastSilence = silence
 	r.followJitter(pause, passed)
 
-	measured := r.ofMajority(func(p *peer) time.Duration {
+	if measured := r.ofMajority(0, r.ifHeard(func(p *peer) time.Duration { return p.roundTrip })); measured != never {
+		// The rise is gradual, because a peer that resumes from a pause answers old envelopes.
+		r.roundTrip = min(measured, r.roundTrip+4*passed)
+		r.writeTime = r.ofMajority(r.ownWrites.usual, r.ifHeard(func(p *peer) time.Duration { return p.writeTime }))
+	}
+	return passed
+}
+
+// ifHeard leaves the peers that have not been heard from lately out of a call of ofMajority.
+func (r *Replica) ifHeard(timeOf func(*peer) time.Duration) func(*peer) time.Duration {
+	return func(p *peer) time.Duration {
 		if p.incarnation == 0 || p.silence >= r.timeout() {
 			return never
 		}
-		return p.roundTrip
-	})
-	if measured != never { // The rise is gradual, because a peer that resumes from a pause answers old envelopes.
-		r.roundTrip = min(measured, r.roundTrip+4*passed)
+		return timeOf(p)
 	}
-	return passed
 }
 
 // followJitter lengthens the timeout after a pause that has used over a third of it, and shortens it again at a tenth
@@ -109,21 +131,28 @@ func (r *Replica) timeout() time.Duration { return r.ElectionTimeout + r.jitter 
 // RoundTrip returns the time in which a majority has lately answered this replica, not counting their disks.
 func (r *Replica) RoundTrip() time.Duration { return r.roundTrip }
 
-// roundTripsPerFailover counts the pre-vote, the vote, a new leader's two first entries, a permit, and one to spare.
-const roundTripsPerFailover = 6
+// WriteTime returns the time in which the disks of a majority have lately finished a write.
+func (r *Replica) WriteTime() time.Duration { return r.writeTime }
+
+const (
+	// roundTripsPerFailover counts the pre-vote, the vote, a new leader's two first entries, a permit, and one to spare.
+	roundTripsPerFailover = 6
+	// writesPerFailover counts the write in progress, the vote, and those two entries.
+	writesPerFailover = 4
+)
 
 // FailoverTime returns how long it would take now, by the measured timeouts, from a leader's falling silent until its
 // successor has decided the entries that it inherits. Half of the timeout is added for the successor's own work.
 func (r *Replica) FailoverTime() time.Duration {
-	return r.timeout() + r.ElectionTimeout/2 + roundTripsPerFailover*r.roundTrip
+	return r.timeout() + r.ElectionTimeout/2 + roundTripsPerFailover*r.roundTrip + writesPerFailover*r.writeTime
 }
 
-// ofMajority returns the least time within which a majority of the voters lie. This replica's own time is 0.
-func (r *Replica) ofMajority(timeOf func(*peer) time.Duration) time.Duration {
+// ofMajority returns the least time within which a majority of the voters lie, given this replica's own.
+func (r *Replica) ofMajority(own time.Duration, timeOf func(*peer) time.Duration) time.Duration {
 	times := make([]time.Duration, 0, 8) // The capacity keeps the slice off the heap.
 	for i := range r.peers {
 		if id := uint64(i + 1); id == r.id && r.isVoter(id) {
-			times = append(times, 0)
+			times = append(times, own)
 		} else if r.isVoter(id) {
 			times = append(times, min(timeOf(&r.peers[i]), never))
 		}
@@ -138,7 +167,7 @@ func (r *Replica) ofMajority(timeOf func(*peer) time.Duration) time.Duration {
 // majoritySilence returns for how long this leader has not heard from a majority that could commit its entries.
 func (r *Replica) majoritySilence() time.Duration {
 	term := r.Term()
-	return r.ofMajority(func(p *peer) time.Duration {
+	return r.ofMajority(0, func(p *peer) time.Duration {
 		if p.isDeaf || !r.mayReplicate(p, term) {
 			return never
 		}
@@ -149,7 +178,7 @@ func (r *Replica) majoritySilence() time.Duration {
 // answerTime returns the round trip to a majority, or the wait for their answers so far if that is longer.
 func (r *Replica) answerTime() time.Duration {
 	overdue := r.clock() - 2*r.statusInterval()
-	return r.ofMajority(func(p *peer) time.Duration { return max(p.roundTrip, overdue-p.answered) })
+	return r.ofMajority(0, func(p *peer) time.Duration { return max(p.roundTrip, overdue-p.answered) })
 }
 
 // isLost reports whether a replica that has been silent for so long counts as out of reach.
@@ -173,7 +202,7 @@ func (r *Replica) Unheard() []string {
 func (r *Replica) addMeasurements(p *peer, envelope *protocol.Raft) *protocol.Raft {
 	p.sentAt = r.clock()
 	envelope.Beat, envelope.Echo, envelope.HeldUs = micros(p.sentAt), p.beat, micros(p.sentAt-p.heardAt)
-	envelope.Unheard = r.isLost(p.silence)
+	envelope.Unheard, envelope.WriteUs = r.isLost(p.silence), micros(r.ownWrites.usual)
 	envelope.Gateways, envelope.DelayUs = r.offer.gateways, max(micros(r.offer.delay), 1)
 	envelope.Outbids = envelope.Unheard || p.sentAt < p.isOutbidUntil
 	envelope.ToMajority = math.MaxUint64
@@ -185,7 +214,7 @@ func (r *Replica) addMeasurements(p *peer, envelope *protocol.Raft) *protocol.Ra
 
 // takeMeasurements records the times and the offer in a peer's envelope.
 func (r *Replica) takeMeasurements(p *peer, envelope *protocol.Raft) {
-	p.beat, p.heardAt = envelope.Beat, r.clock()
+	p.beat, p.heardAt, p.writeTime = envelope.Beat, r.clock(), fromMicros(envelope.WriteUs)
 	knowsThisStart := envelope.ToIncarnation == r.incarnation
 	p.isDeaf = envelope.Unheard && knowsThisStart
 	if sent := time.Duration(envelope.Echo) * time.Microsecond; knowsThisStart && p.answered <= sent && sent <= p.heardAt {

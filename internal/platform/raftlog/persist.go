@@ -101,6 +101,9 @@ func (r *Replica) Synced(now time.Time, count int) {
 	r.now = now
 	done := r.writes[:count]
 	r.writes = r.writes[count:]
+	if count > 0 {
+		r.ownWrites.add(done[0].since, now)
+	}
 	for _, w := range done {
 		r.unsyncedBytes -= w.bytes
 		r.unsyncedVotes -= countVotes(w.responses)

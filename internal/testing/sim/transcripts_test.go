@@ -83,7 +83,9 @@ func plantAssumedMajority(s *sequencerNode) {
 	s.filterMessage = func(message any) any {
 		if m, asks := message.(*protocol.WantPermit); asks {
 			permit := &protocol.Permit{Term: m.Term, Index: m.Index, Earlier: m.Index}
-			s.after(1, func() { s.core.Receive(s.clock(), "a follower", permit) })
+			for _, voter := range s.log.Voters() {
+				s.after(1, func() { s.core.Receive(s.clock(), voter, permit) })
+			}
 		}
 		return observe(message)
 	}
