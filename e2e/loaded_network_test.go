@@ -137,16 +137,17 @@ func (s *loadedNetwork) node(name string) devnet.Node {
 func (s *loadedNetwork) leader(role config.Role) (leader string, followers []string) {
 	s.t.Helper()
 	awaitReady(s.t, s.Nodes())
+	replicas := slices.DeleteFunc(s.Nodes(), func(node devnet.Node) bool { return node.Role != role })
 	harness.Eventually(s.t, "one node leads", func() error {
 		followers = nil
-		for _, name := range s.Config.Names(role) {
-			if status, _ := s.node(name).Status(s.t.Context()); status.Leader {
-				leader = name
+		for _, node := range replicas {
+			if status, _ := node.Status(s.t.Context()); status.Leader {
+				leader = node.Name
 			} else {
-				followers = append(followers, name)
+				followers = append(followers, node.Name)
 			}
 		}
-		return expect(len(followers) == len(s.Config.Of(role))-1, "the followers are %v", followers)
+		return expect(len(followers) == len(replicas)-1, "the followers are %v", followers)
 	})
 	return leader, followers
 }

@@ -94,10 +94,9 @@ func (d *diskStore) transfers(ctx context.Context) map[string]func(argument []by
 
 // offerTransfers lets the keepers copy the disk. Nobody else may, because it holds legs that are not public yet.
 func (d *diskStore) offerTransfers(ctx context.Context) {
-	names := keepersOf(&d.node.Net.Topology)
 	for name, serve := range d.transfers(ctx) {
 		d.node.Transport.Offer(name, func(asker config.Node, argument []byte, w io.Writer) error {
-			if !slices.Contains(names, asker.Name) {
+			if asker.Role != config.Settlement {
 				return transport.ErrForbidden
 			}
 			return serve(argument, w)

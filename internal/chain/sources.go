@@ -111,24 +111,7 @@ func (ls *legSources) suggestedTip(baseFee uint64) uint64 {
 // has caught up once it has answered a later Ping from a majority of the replicas. One replica is not enough: it may be
 // partitioned from the others, and then its commit cursor is too low.
 func (ls *legSources) hasLegsCommittedBy(since time.Time) bool {
-	answered := 0
-	for _, r := range ls.replicas {
-		if r.answeredSentMs > since.UnixMilli() {
-			answered++
-		}
-	}
-	return 2*answered > len(ls.replicas)
-}
-
-// isMajority reports whether more than half of the replicas meet a condition.
-func (ls *legSources) isMajority(meets func(*replica) bool) bool {
-	count := 0
-	for _, r := range ls.replicas {
-		if meets(r) {
-			count++
-		}
-	}
-	return 2*count > len(ls.replicas)
+	return ls.isMajority(func(r *replica) bool { return r.answeredSentMs > since.UnixMilli() })
 }
 
 // hearsCurrent reports whether some replica is current, and has pinged lately.

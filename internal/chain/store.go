@@ -204,7 +204,10 @@ func (d *diskStore) start() (stop func() error) {
 	workers.Go(func() {
 		network := d.node.Net
 		repairer := copies.NewRepairer(d.blocks, &network.Current().Chains[d.chain], d.fetch, keepersOf(&network.Topology))
-		repair := func(ctx context.Context) error { return d.repairHistory(ctx, repairer) }
+		repair := func(ctx context.Context) error {
+			repairer.SetPeers(keepersOf(network.CurrentTopology()))
+			return d.repairHistory(ctx, repairer)
+		}
 		d.failOnError(copies.Repeat(ctx, pruneInterval, repair))
 	})
 	return func() error {

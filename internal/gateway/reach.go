@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,24 +23,27 @@ const (
 // A portProber finds out which of the HTTP ports that a gateway relays to it can connect to. A gateway that reaches
 // only the peer ports follows a leader, and yet no client can use it.
 type portProber struct {
-	names   []string
 	reached sync.Map // reached says for each name whether its last probe succeeded.
 }
 
 // startProbing probes the ports of the chains, the settlement members and the oracles until ctx ends.
 func startProbing(ctx context.Context, n *node.Node) *portProber {
 	p := new(portProber)
-	for _, role := range []config.Role{config.ChainRole, config.Settlement, config.Oracle} {
-		p.names = append(p.names, n.Net.Names(role)...)
+	probeNewNodes := func(t *config.Topology) {
+		for _, name := range slices.Concat(t.Names(config.ChainRole), t.Names(config.Settlement), t.Names(config.Oracle)) {
+			if _, isKnown := p.reached.LoadOrStore(name, false); !isKnown {
+				go p.probe(ctx, n.Net, name)
+			}
+		}
 	}
-	for _, name := range p.names {
-		go p.probe(ctx, n.Net, name)
-	}
+	probeNewNodes(&n.Net.Topology)
+	go n.Net.Follow(ctx.Done(), probeNewNodes)
 	return p
 }
 
 func (p *portProber) probe(ctx context.Context, network *config.Network, name string) {
-	for {
+	defer p.reached.Delete(name)
+	for !network.IsRemoved(name) {
 		pause := probeRetryInterval
 		dialling, cancel := context.WithTimeout(ctx, probeTimeout)
 		conn, err := nodecall.Dial(dialling, network, name)
@@ -60,10 +64,11 @@ func (p *portProber) probe(ctx context.Context, network *config.Network, name st
 // unreachable returns the nodes whose last probe failed, or whose first has not ended.
 func (p *portProber) unreachable() []string {
 	names := []string{}
-	for _, name := range p.names {
-		if reached, _ := p.reached.Load(name); reached != true {
-			names = append(names, name)
+	for name, reached := range p.reached.Range {
+		if reached != true {
+			names = append(names, name.(string))
 		}
 	}
+	slices.Sort(names)
 	return names
 }

@@ -289,6 +289,7 @@ func (p *Plan) planNewGroup() error {
 	}
 	var random uint32
 	err := binary.Read(p.choices.Random, binary.BigEndian, &random)
+	p.next.Refound(config.Settlement)
 	p.next.SettlementGroup = floor + 1 + uint64(random)
 	return err
 }

@@ -156,6 +156,7 @@ func (cm *chainMonitor) ping(leading bool, openSlot func(chain int) protocol.Ope
 			SuggestedGasPrice: openSlot(i).SuggestedGasPrice,
 			Skipped:           max(cm.keeper.book.Fence, 1) - 1,
 			Behind:            cm.keeper.mayLackSignedLegs(),
+			Sequencers:        cm.sequencers(),
 			FailingOver:       cm.failover.isUnderWay,
 		}
 		m.Closed = cm.lastClosed(i, leading && !m.Behind)

@@ -76,6 +76,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	h.registerMetrics()
 	n.Leaving = func(time.Time) bool { return h.sequencer.PrepareToStop() }
 	n.Mux.Handle("/{$}", jsonrpc.Handler(jsonrpc.Methods{}))
+	h.followReplicas()
 	n.Transport.Offer(adminTransfer, h.handleAdmin)
 	return n.Run(ctx, h)
 }

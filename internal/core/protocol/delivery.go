@@ -44,6 +44,8 @@ type Ping struct {
 	Skipped promise.Sequence `pb:"7"`
 	// Behind is set while CommitCursor may leave out legs whose receipts were signed, as after a restart.
 	Behind bool `pb:"8"`
+	// Sequencers is the sender's list of the sequencers. A sequencer of release 1 sends none.
+	Sequencers *ReplicaList `pb:"35"`
 	// Closed is a block up to which no leg will follow CommitCursor, or 0.
 	Closed promise.BlockNumber `pb:"40"`
 	// FailingOver says that the sender holds entries that a lost leader may have decided. Their legs can come only once a

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"path/filepath"
 	"strings"
 
@@ -60,4 +61,12 @@ func (n *Network) DrawnSigners(fsys disk.FS) (addresses []common.Address, err er
 		}
 	}
 	return addresses, err
+}
+
+// Refound makes the present replicas of a role the founders of its next log.
+func (t *Topology) Refound(role Role) {
+	if t.Founders[role] != nil {
+		t.Founders = maps.Clone(t.Founders)
+		t.Founders[role] = t.Names(role)
+	}
 }

@@ -74,6 +74,13 @@ func NewRepairer(store *blockstore.Store, rules *genesis.Chain, fetch Fetch, pee
 	return &Repairer{store: store, fetch: fetch, peers: slices.Clone(peers), maxBlockBytes: maxBlockBytes}
 }
 
+// SetPeers replaces the peers. If they are the same, it keeps the order in which they are asked.
+func (r *Repairer) SetPeers(peers []string) {
+	if !slices.Equal(slices.Sorted(slices.Values(peers)), slices.Sorted(slices.Values(r.peers))) {
+		r.peers = slices.Clone(peers)
+	}
+}
+
 // Repair confirms the blocks from first up to the final block last, newest first, and fetches the missing ones. It
 // skips what an earlier call has covered. If it succeeds, most peers lack any block that is still missing.
 func (r *Repairer) Repair(ctx context.Context, first promise.BlockNumber, last blockstore.ID) error {

@@ -63,15 +63,16 @@ func (o Options) reconfigure(c *config.Network) error {
 		if slices.ContainsFunc(c.Nodes, func(node config.Node) bool { return !isLocal(node) }) {
 			return fmt.Errorf("%s has hosts or TLS settings that --port would replace; leave out --port", c.Dir)
 		}
-		nodes, err := placeLocally(c.Genesis, counts, o.Port)
+		// Only the addresses are taken, since nodes may have been added and removed.
+		places, err := placeLocally(new(genesis.Genesis), map[config.Role]int{config.Sequencer: len(c.Nodes)}, o.Port)
 		if err != nil {
 			return err
 		}
-		// The gateways come first. They keep their names, because a removal leaves a gap in their numbers.
-		for i, name := range c.Names(config.Gateway) {
-			nodes[i].Name = name
+		for i, place := range places {
+			if c.Nodes[i].HTTP = place.HTTP; c.Nodes[i].Peer != "" {
+				c.Nodes[i].Peer = place.Peer
+			}
 		}
-		c.Nodes = nodes
 	}
 	return cmp.Or(c.Topology.Validate(c.Genesis), checkPorts(c.Nodes))
 }

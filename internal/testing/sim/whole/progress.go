@@ -45,8 +45,9 @@ func (w *world) wasCalm(waited wait) bool {
 	})
 }
 
+// isMajority reports whether some nodes leave the others of a role without a majority.
 func (w *world) isMajority(some nodes, role config.Role) bool {
-	return 2*len(some.of(role)) > len(w.of(role))
+	return 2*len(some.of(role)) >= len(w.of(role))
 }
 
 // during returns the incidents from which the network had not settled at some time in a period.

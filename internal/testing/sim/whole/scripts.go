@@ -38,6 +38,11 @@ func (w *world) play() {
 	w.users.start()
 	w.readers.start()
 	w.rest()
+	if w.changesReplicas {
+		if w.changeReplicas(); !w.settle() {
+			return
+		}
+	}
 	w.script.play(w)
 	if !w.settle() {
 		return

@@ -12,6 +12,7 @@
 // Start with scripts.go and judge.go. The other files are these:
 //   - network.go builds the network, and keeps its nodes running.
 //   - faults.go, disks.go, disasters.go and mistakes.go harm it, and operator.go and runbook.go look after it.
+//     replicas.go adds and removes sequencers and settlement members.
 //   - users.go, habits.go and sockets.go send requests. readers.go, streams.go and final.go read what is final.
 //   - promises.go and record.go judge the answers, and progress.go judges waits and broken promises.
 package whole
@@ -76,10 +77,12 @@ type world struct {
 	*network
 	// random makes the script's choices. They have a stream of their own, so that a change to the nodes' code leaves
 	// most of a seed's story as it was.
-	random  *rand.Rand
-	script  script
-	users   *users
-	readers *readers
+	random *rand.Rand
+	script script
+	// changesReplicas is set if replicas come and go before the script begins.
+	changesReplicas bool
+	users           *users
+	readers         *readers
 	// focus holds the nodes at which a storm aims, or nil for all.
 	focus     nodes
 	snapshots []snapshot

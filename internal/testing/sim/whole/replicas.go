@@ -1,0 +1,122 @@
+package whole
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/disk/memfs"
+)
+
+// changeReplicas adds and removes sequencers or members before a script begins, so that the script's faults meet four
+// voters, founders that have left, and snapshots from before the change. The judge counts majorities among the final
+// replicas.
+func (w *world) changeReplicas() {
+	role := oneOf(w.random, config.Sequencer, config.Settlement)
+	isCalm := w.random.IntN(2) == 0
+	var upheaval *incident
+	if !isCalm { // A fault that hits a minority of the final replicas may hit a majority of the present ones.
+		upheaval = w.inject(fault{"changes of replicas amid faults", impaired, func(*world, *incident) {}}, w.of(role))
+	}
+	for range 1 + w.random.IntN(5) {
+		var faults sync.WaitGroup
+		if !isCalm {
+			faults.Go(func() { w.disturbReplicas(w.of(role)) })
+		}
+		if count := len(w.of(role)); count == 3 || (count == 4 && w.random.IntN(2) == 0) {
+			w.addReplica(role, &faults)
+		} else {
+			w.removeReplica(role, &faults)
+		}
+		if faults.Wait(); !w.settle() {
+			return
+		}
+		w.takeSnapshot()
+	}
+	if !isCalm {
+		upheaval.nodes, upheaval.settled = w.of(role), w.now()
+		w.heal(upheaval)
+	}
+	w.rest()
+}
+
+// disturbReplicas lets a few faults hit some replicas, of which one may lose its disk.
+func (w *world) disturbReplicas(replicas nodes) {
+	kinds := append(slices.Clone(passingFaults), slices.Repeat(diskLosses[:2], 4)...)
+	for range 1 + w.random.IntN(3) {
+		time.Sleep(between(w.random, 10*time.Millisecond, 4*time.Second))
+		one := oneOf(w.random, replicas...)
+		victims := oneOf(w.random, nodes{one}, nodes{one}, replicas.without(nodes{one}), replicas)
+		i := w.inject(oneOf(w.random, kinds...), victims)
+		time.Sleep(between(w.random, 20*time.Millisecond, 3*time.Second))
+		w.heal(i)
+		kinds = passingFaults
+	}
+}
+
+// orderUntil runs a command, which may be interrupted. It must print what is wanted, at the latest once the faults are over.
+func (w *world) orderUntil(faults *sync.WaitGroup, wanted string, arguments ...string) bool {
+	arguments = append([]string{"admin", "--config", w.Dir}, arguments...)
+	incidents := len(w.incidents)
+	printed, err := w.runWithInterruption(arguments...)
+	if err != nil || !strings.Contains(printed, wanted) {
+		if faults.Wait(); len(w.incidents) > incidents || len(w.during(w.now(), w.now())) > 0 {
+			time.Sleep(operatorPatience)
+			printed, err = w.run(arguments...)
+		}
+	}
+	if err != nil || !strings.Contains(printed, wanted) {
+		w.judge.violate(commandsWork, "%v: %v: %s", arguments, err, printed)
+	}
+	return err == nil
+}
+
+func commandFor(verb string, role config.Role) string {
+	if role == config.Settlement {
+		return verb + "-member"
+	}
+	return verb + "-sequencer"
+}
+
+func (w *world) addReplica(role config.Role, faults *sync.WaitGroup) {
+	command, name := commandFor("add", role), w.NextName(role)
+	w.judge.counts["command: "+command]++
+	address := netip.MustParseAddr(fmt.Sprintf("192.0.2.%d", 100+w.judge.counts["command: "+command]))
+	order := []string{command, "--host", address.String()}
+	if !w.orderUntil(faults, "repeat this command", order...) {
+		return
+	}
+	w.Network = must(config.Load(w.Dir))
+	if role == config.Sequencer {
+		w.users.trustSigner(crypto.PubkeyToAddress(must(w.SigningKey(name)).PublicKey).Hex())
+	}
+	added := &node{Node: w.Locate(name), network: w.network, machine: w.kernel.AddMachine(name, address)}
+	added.machine.Disk.SyncTime = between(w.random, 100*time.Microsecond, 4*time.Millisecond)
+	for _, earlier := range w.snapshots {
+		earlier[added.machine.Disk], earlier[added.machine.Home] = memfs.New(), memfs.New()
+	}
+	added.start()
+	w.nodes = append(slices.Clone(w.nodes), added)
+	w.orderUntil(faults, "Added "+name, order...)
+}
+
+// removeReplica prefers the leader.
+func (w *world) removeReplica(role config.Role, faults *sync.WaitGroup) {
+	command := commandFor("remove", role)
+	w.judge.counts["command: "+command]++
+	leaders := w.of(role).where(func(n *node) bool { return n.status().Leader })
+	leaving := oneOf(w.random, slices.Concat(w.of(role), leaders, leaders)...)
+	if w.orderUntil(faults, "Removed "+leaving.Name, command, leaving.Name) {
+		time.Sleep(between(w.random, time.Millisecond, 3*time.Second))
+		faults.Wait()
+		leaving.hold()
+		leaving.process.Kill()
+		w.nodes, w.Network = w.nodes.without(nodes{leaving}), must(config.Load(w.Dir))
+	}
+}
