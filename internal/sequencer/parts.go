@@ -2,6 +2,8 @@ package sequencer
 
 import (
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -13,12 +15,12 @@ import (
 // A receipt leaves only once its chains have acknowledged its legs, because it is then honored even if all sequencers
 // vanish (G22). Usually all chains do so within milliseconds, and a frame gets one answer. But a slow chain must not
 // hold up the others (G26), so a reply that awaits only slow chains leaves in parts. The first part defers the receipts
-// that name those chains, and another part follows as each chain catches up. The batch is signed once, for the first
-// part. A deferred receipt cannot be built from that part, which lacks the promise itself.
+// that name those chains, and another part follows as each chain catches up. The batch is signed only once.
+// A deferred receipt cannot be built from that part, which lacks the promise itself.
 //
 // A chain that is down, or over Tuning.LagLimit behind, gets no new promises, and its last ones are not held back.
 
-// slowChainDelay is the delay above which a chain is slow. It is three times as long as a chain lets legs gather.
+// slowChainDelay is the delay above which a chain is slow.
 const slowChainDelay = 15 * time.Millisecond
 
 // An outbox holds the decided replies until their chains have the legs.
@@ -30,6 +32,9 @@ type outbox struct {
 
 	replies    []*Reply // the replies of which nothing has left, oldest first
 	partlySent []*Reply // the replies whose receipts have left, except for those that name a slow chain
+
+	ends       []protocol.Cursor     // the end of each chain's legs when the last reply was added
+	deliveries map[int]chainDelivery // by chain, during a release
 }
 
 // add takes the reply of a frame that the book has just decided.
@@ -40,8 +45,10 @@ func (o *outbox) add(reply *Reply, decisions *admission.Decisions) {
 		reply.unheld = basis
 	}
 	reply.times.decided = o.now
-	reply.awaited = o.legsToAwait()
+	reply.awaited = o.legsToAwait(slices.ContainsFunc(decisions.List, mayRepeat))
+	reply.rest = new(restOfAnswer)
 	o.replies = append(o.replies, reply)
+	o.host.Sign(reply)
 }
 
 // hasNewReplies reports whether a reply was decided at the current time.
@@ -56,11 +63,20 @@ type awaitedLegs struct {
 	end     protocol.Cursor
 }
 
-// legsToAwait returns the end of each chain's legs in the book.
-func (o *outbox) legsToAwait() []awaitedLegs {
-	awaited := make([]awaitedLegs, len(o.chains.links))
-	for chain := range awaited {
-		awaited[chain] = awaitedLegs{chain, o.network.Genesis.Chains[chain].ChainID, o.keeper.book.CommitCursor(chain)}
+func mayRepeat(d admission.Decision) bool { return d.Earlier != nil }
+
+// legsToAwait returns the end of the legs of each chain that has got some since the last reply. An earlier promise may
+// name any chain, so a reply that may repeat one awaits them all.
+func (o *outbox) legsToAwait(hasRepeats bool) []awaitedLegs {
+	links, chains := o.chains.links, o.keeper.book.Genesis().Chains
+	o.ends = append(o.ends, make([]protocol.Cursor, max(0, len(links)-len(o.ends)))...)
+	awaited := make([]awaitedLegs, 0, min(len(links), 8))
+	for chain := range links {
+		end := o.keeper.book.CommitCursor(chain)
+		if (hasRepeats || end != o.ends[chain]) && links[chain].ack.Compare(end) < 0 {
+			awaited = append(awaited, awaitedLegs{chain, chains[chain].ChainID, end})
+		}
+		o.ends[chain] = end
 	}
 	return awaited
 }
@@ -72,67 +88,83 @@ type chainDelivery struct {
 	isFailing bool            // the chain is down, or lags too much to get promises
 }
 
-func (cm *chainMonitor) deliveries() []chainDelivery {
-	deliveries := make([]chainDelivery, len(cm.links))
-	for chain := range deliveries {
-		link := &cm.links[chain]
-		own, best := link.ownStatus(cm.now), link.bestStatus(cm.now)
-		deliveries[chain] = chainDelivery{
-			received:  acknowledged(&best),
-			isSlow:    !own.Known || own.DelayMs > millis(slowChainDelay),
-			isFailing: !best.Known || best.DelayMs > millis(cm.network.Tuning.LagLimit) || link.disconnected(),
-		}
-		if link.ack.Compare(deliveries[chain].received) > 0 {
-			deliveries[chain].received = link.ack
-		}
+func (cm *chainMonitor) delivery(chain int) chainDelivery {
+	link := &cm.links[chain]
+	own, best := link.ownStatus(cm.now), link.bestStatus(cm.now)
+	return chainDelivery{
+		received:  acknowledged(&best),
+		isSlow:    !own.Known || own.DelayMs > millis(slowChainDelay),
+		isFailing: !best.Known || best.DelayMs > millis(cm.network.Tuning.LagLimit) || link.disconnected(),
 	}
-	return deliveries
+}
+
+// awaits reports whether receipts must still wait for the legs.
+func (d chainDelivery) awaits(legs awaitedLegs) bool {
+	return !d.isFailing && d.received.Compare(legs.end) < 0
+}
+
+// delivery returns chainMonitor.delivery, which is costly, and is therefore computed at most once in a release.
+func (o *outbox) delivery(chain int) chainDelivery {
+	delivery, isKnown := o.deliveries[chain]
+	if !isKnown {
+		delivery = o.chains.delivery(chain)
+		o.deliveries[chain] = delivery
+	}
+	return delivery
 }
 
 // isEmpty reports whether every decided frame has been passed to the host in full.
 func (o *outbox) isEmpty() bool { return len(o.replies) == 0 && len(o.partlySent) == 0 }
 
-// release passes the replies whose legs have arrived to the host, which signs them and answers the gateways.
+// release passes the replies whose legs have arrived to the host, which answers the gateways. Each gateway's
+// replies leave in order.
 func (o *outbox) release() {
 	if o.isEmpty() {
 		return
 	}
-	deliveries := o.chains.deliveries()
+	clear(o.deliveries)
 	for _, reply := range o.partlySent {
 		before := len(reply.awaited)
-		o.updateAwaited(reply, deliveries)
+		o.updateAwaited(reply)
 		if len(reply.awaited) < before {
 			o.sendPart(reply)
 		}
 	}
 	o.partlySent = slices.DeleteFunc(o.partlySent, func(reply *Reply) bool { return len(reply.awaited) == 0 })
 
-	isQuick := func(legs awaitedLegs) bool { return !deliveries[legs.chain].isSlow }
-	count := 0
-	for _, reply := range o.replies {
-		o.updateAwaited(reply, deliveries)
-		if slices.ContainsFunc(reply.awaited, isQuick) && elapsed(reply.times.decided, o.now) <= slowChainDelay {
-			break
+	waiting := make([]string, 0, 8) // the gateways of which a reply stays
+	o.replies = slices.DeleteFunc(o.replies, func(reply *Reply) bool {
+		if slices.Contains(waiting, reply.Gateway) {
+			return false
 		}
-		count++
-		if len(reply.awaited) == 0 {
+		if o.awaitsQuickChain(reply) {
+			waiting = append(waiting, reply.Gateway)
+			return false
+		}
+		if o.updateAwaited(reply); len(reply.awaited) == 0 {
 			o.host.Reply(reply)
-			continue
+			return true
 		}
-		reply.rest = new(restOfAnswer)
 		o.sendPart(reply)
 		o.partlySent = append(o.partlySent, reply)
-	}
-	o.replies = slices.Delete(o.replies, 0, count)
+		return true
+	})
+}
+
+// awaitsQuickChain reports whether a reply is likely to become whole so soon that it should not leave in parts.
+func (o *outbox) awaitsQuickChain(reply *Reply) bool {
+	isQuick := func(legs awaitedLegs) bool { return o.awaits(legs) && !o.delivery(legs.chain).isSlow }
+	return slices.ContainsFunc(reply.awaited, isQuick) && elapsed(reply.times.decided, o.now) <= slowChainDelay
+}
+
+func (o *outbox) awaits(legs awaitedLegs) bool {
+	return o.chains.links[legs.chain].ack.Compare(legs.end) < 0 && o.delivery(legs.chain).awaits(legs)
 }
 
 // updateAwaited removes from reply.awaited the chains that have the legs, or are no longer waited for.
-func (o *outbox) updateAwaited(reply *Reply, deliveries []chainDelivery) {
+func (o *outbox) updateAwaited(reply *Reply) {
 	isOverdue := elapsed(reply.times.decided, o.now) > o.network.Tuning.LagLimit
-	reply.awaited = slices.DeleteFunc(reply.awaited, func(legs awaitedLegs) bool {
-		delivery := &deliveries[legs.chain]
-		return isOverdue || delivery.isFailing || delivery.received.Compare(legs.end) >= 0
-	})
+	reply.awaited = slices.DeleteFunc(reply.awaited, func(legs awaitedLegs) bool { return isOverdue || !o.awaits(legs) })
 }
 
 // sendPart gives the host a copy of a reply as it stands now, because the host reads it on another goroutine.
@@ -143,10 +175,13 @@ func (o *outbox) sendPart(reply *Reply) {
 	reply.isFollowUp = true
 }
 
-// A restOfAnswer is what has not been sent of the answer to a reply that leaves in parts.
+// A restOfAnswer is what has not been sent of the answer to a reply.
 type restOfAnswer struct {
-	answer  *protocol.Answer // nil until the reply is signed
-	repeats *Repeats
+	signing  sync.Once // sets the fields below
+	isSigned atomic.Bool
+	answer   *protocol.Answer
+	repeats  *Repeats
+	err      error
 }
 
 // takePart returns the next answer, which defers the receipts that name an awaited chain, and keeps only the deferred

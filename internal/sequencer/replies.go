@@ -38,6 +38,14 @@ func (q *replyQueues) add(reply *Reply) {
 	}
 }
 
+// isIdle reports whether none of a gateway's replies is waiting or being answered.
+func (q *replyQueues) isIdle(gateway string) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	_, running := q.waiting[gateway]
+	return !running
+}
+
 // hasRoom reports whether a queue may take another reply.
 func hasRoom(waiting []*Reply, reply *Reply) bool {
 	if len(waiting) >= maxQueuedParts {

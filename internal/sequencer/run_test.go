@@ -81,3 +81,5 @@ func TestAChainWhoseSocketIsFullDelaysNoReply(t *testing.T) {
 		t.Fatalf("the reply waited until the chain had read %d of %d messages", count, messages)
 	}
 }
+
+func (*recordingHost) Sign(*Reply) {}

@@ -22,8 +22,10 @@ type Host interface {
 	protocol.Sender
 	// SendLegs sends legs to a chain. SendLegs drops the legs rather than wait for the chain.
 	SendLegs(chain string, legs *protocol.Legs)
-	// Reply signs the reply with a Signer, and sends the answer to the reply's gateway. The legs of all earlier calls
-	// of SendLegs leave this process first. A frame's reply may come in parts, which must be answered in order.
+	// Sign may have a Signer prepare a decided reply, while its legs travel.
+	Sign(*Reply)
+	// Reply sends the Signer's answer to the reply's gateway. A frame's reply may come in parts, which must be answered
+	// in order.
 	Reply(*Reply)
 	// Gateways returns the names of the gateways that are connected now.
 	Gateways() []string
@@ -73,7 +75,9 @@ func New(network *config.Network, name string, log Log, seed uint64, host Host, 
 	s.chains = newChainMonitor(env, s.keeper, seed)
 	s.streams = &legStreams{environment: env, keeper: s.keeper, chains: s.chains}
 	s.eras = &eraView{environment: env, keeper: s.keeper}
-	s.outbox = &outbox{environment: env, keeper: s.keeper, eras: s.eras, chains: s.chains}
+	s.outbox = &outbox{
+		environment: env, keeper: s.keeper, eras: s.eras, chains: s.chains, deliveries: map[int]chainDelivery{},
+	}
 	s.settlement = &settlementView{
 		environment: env, keeper: s.keeper, eras: s.eras, members: network.Names(config.Settlement),
 	}

@@ -26,10 +26,10 @@ type Reply struct {
 	logged       loggedFrame    // where the frame was proposed; takeReply checks the decided frame against it
 	unheld       protocol.Basis // as in protocol.Answer
 	isRevised    bool           // as in protocol.Answer
-	// awaited lists the chains that still lack legs which were decided up to this frame. Those legs include the earlier
-	// promises with which the frame's repeats are answered. A receipt that names such a chain is held back.
+	// awaited lists the chains that still lack legs of the frame's promises, new or repeated. A receipt that names such
+	// a chain is held back.
 	awaited []awaitedLegs
-	// rest is shared by the parts of a reply that leaves in parts, and is nil for any other. Only the Signer uses it.
+	// rest is shared by the parts of a decided reply. Only the Signer changes it.
 	rest *restOfAnswer
 	// isFollowUp is set in each part but the first.
 	isFollowUp bool
@@ -41,6 +41,8 @@ type Reply struct {
 type Signer struct {
 	Domain promise.Domain
 	Key    *ecdsa.PrivateKey
+
+	buffers sync.Pool // of *[]promise.Promise, into which sign reads a batch
 
 	// The newest signed batches are kept, so that a request which is repeated soon costs only its Merkle proof.
 	// The cache has two generations: when newer exceeds generationBytes, newer replaces older. mu guards both.
@@ -75,11 +77,8 @@ func (s *Signer) Answer(reply *Reply) (*protocol.Answer, *Repeats, error) {
 	if rest == nil {
 		return s.wholeAnswer(reply)
 	}
-	if rest.answer == nil {
-		var err error
-		if rest.answer, rest.repeats, err = s.wholeAnswer(reply); err != nil {
-			return nil, nil, err
-		}
+	if s.Prepare(reply); rest.err != nil {
+		return nil, nil, rest.err
 	}
 	part := rest.takePart(reply.awaited)
 	if len(reply.awaited) > 0 {
@@ -87,6 +86,19 @@ func (s *Signer) Answer(reply *Reply) (*protocol.Answer, *Repeats, error) {
 	}
 	return part, rest.repeats, nil
 }
+
+// Prepare does the costly part of Answer in advance, at most once for a reply. The signature stays in this process
+// until the reply is released.
+func (s *Signer) Prepare(reply *Reply) {
+	rest := reply.rest
+	rest.signing.Do(func() {
+		rest.answer, rest.repeats, rest.err = s.wholeAnswer(reply)
+		rest.isSigned.Store(true)
+	})
+}
+
+// isReady reports whether Answer has next to no work left.
+func (r *Reply) isReady() bool { return r.rest != nil && r.rest.isSigned.Load() && len(r.awaited) == 0 }
 
 func (s *Signer) wholeAnswer(reply *Reply) (*protocol.Answer, *Repeats, error) {
 	decisions := reply.Decisions
@@ -202,7 +214,12 @@ func (s *Signer) cached(batch *admission.Batch) *signedTree {
 
 // sign hashes and signs a batch.
 func (s *Signer) sign(batch *admission.Batch) (*signedTree, error) {
-	promises := make([]promise.Promise, batch.Count())
+	buffer, _ := s.buffers.Get().(*[]promise.Promise)
+	if buffer == nil || cap(*buffer) < batch.Count() {
+		buffer = new(make([]promise.Promise, max(batch.Count(), protocol.MaxFrameRequests)))
+	}
+	defer s.buffers.Put(buffer)
+	promises := (*buffer)[:batch.Count()]
 	for i := range promises {
 		batch.Promise(i, &promises[i])
 	}

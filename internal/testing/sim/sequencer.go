@@ -125,6 +125,9 @@ func (s *sequencerNode) SendLegs(chain string, legs *protocol.Legs) {
 	s.Send(chain, legs)
 }
 
+// Sign leaves the signature to Reply. It has the judge check Durable (G5).
+func (s *sequencerNode) Sign(*sequencer.Reply) { s.judge.durable(s.replica, "signs") }
+
 // Reply signs and sends an answer, as the real signing goroutines do. It first has the judge check Durable (G5).
 func (s *sequencerNode) Reply(reply *sequencer.Reply) {
 	s.judge.durable(s.replica, "signs")
