@@ -53,10 +53,12 @@ type heldEntry struct {
 	windowSource *heldEntry
 	// proposal is zero unless this replica proposed the entry, in the term that the replica now leads.
 	proposal proposal
+	// checks are those of the entry's frames. Only a leader has them.
+	checks []*Check
 }
 
-// hold holds a committed entry, and decides the earlier entries that the new entry declares to be decided.
-func (k *bookkeeper) hold(at raftlog.EntryID, data []byte, proposed proposal) {
+// hold holds and returns a committed entry, and decides the earlier entries that the new entry declares to be decided.
+func (k *bookkeeper) hold(at raftlog.EntryID, data []byte, proposed proposal) *admission.Entry {
 	entry, err := admission.DecodeEntry(data)
 	if err != nil {
 		panic(err) // No later entry may be applied, let alone signed.
@@ -65,17 +67,20 @@ func (k *bookkeeper) hold(at raftlog.EntryID, data []byte, proposed proposal) {
 		k.diverge(errors.New("this disk holds promises that the other sequencers gave up; keep a copy, empty the data directory and start again"))
 	}
 	if k.hasDiverged() {
-		return
+		return entry
 	}
 	k.decideThrough(entry.Decided)
-	held := &heldEntry{at: at, Entry: entry, proposal: proposed}
+	held := &heldEntry{at: at, Entry: entry, proposal: proposed, checks: proposed.checks}
 	held.windowSource = held
 	k.held = append(k.held, held)
 	if !entry.PlacesAnew {
-		return
+		return entry
 	}
 	for i, late := range k.held {
 		late.windowSource = held
+		if entry.DropsFrames {
+			late.Frames, late.checks = nil, nil
+		}
 		if i > 0 {
 			// The book stamps each promise with Book.ClockMs, and answers repeats for a fixed time from that stamp. If
 			// the stall advanced that clock after the stamp, the stall would use up some of that time before the
@@ -84,6 +89,7 @@ func (k *bookkeeper) hold(at raftlog.EntryID, data []byte, proposed proposal) {
 			late.ElapsedMs = 0
 		}
 	}
+	return entry
 }
 
 // followLeaderDecisions decides up to the entry that the newest protocol.Decided names, if that very entry is held.

@@ -113,6 +113,8 @@ func (r *replica) Write(w raftlog.Write) {
 func (r *replica) Fail(err error)   { r.failure = err }
 func (*replica) Gateways() []string { return []string{"gateway"} }
 
+func (r *replica) Check(frames [][]byte) *Check { return r.cluster.check(frames) }
+
 func (*replica) Sign(*Reply)  {}
 func (*replica) BeginLog(Log) {}
 func (*replica) Wake()        {}

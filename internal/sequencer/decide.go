@@ -122,9 +122,22 @@ func (d *decider) confirmNext() {
 	default:
 		d.permits.askFor(d.lastOnTime())
 		if d.permits.cover(source.at.Index) {
-			d.proposer.adjustCommitMargin(source.proposal, false)
-			d.confirmed = source.at.Index
+			d.confirmIfChecked(source)
 		}
+	}
+}
+
+// confirmIfChecked confirms the held entries up to source, or has their frames dropped if one is false.
+func (d *decider) confirmIfChecked(source *heldEntry) {
+	switch falseEntry, isKnown := d.keeper.findFalseEntry(source.at.Index); {
+	case !isKnown:
+	case falseEntry == 0:
+		d.proposer.adjustCommitMargin(source.proposal, false)
+		d.confirmed = source.at.Index
+	case d.proposer.mayPropose():
+		entry := d.proposer.newPlacingEntry()
+		entry.DropsFrames = true
+		d.proposer.proposeEntry(entry)
 	}
 }
 
@@ -184,6 +197,7 @@ func (d *decider) openTerm() {
 		if !d.proposer.mayPropose() {
 			return
 		}
+		d.keeper.checkHeld()
 		d.proposer.proposeEntry(&admission.Entry{Decided: d.keeper.decided.Index})
 	}
 	d.opened = true
@@ -203,6 +217,11 @@ func (d *decider) resolveInherited() {
 			return
 		}
 		bound = max(bound, permitted)
+	}
+	if falseEntry, isKnown := d.keeper.findFalseEntry(bound); !isKnown {
+		return
+	} else if falseEntry > 0 {
+		bound = falseEntry - 1
 	}
 	// An entry that was placed anew can only have been decided together with the entry that did so.
 	mayBeDecided := d.keeper.held[:len(d.keeper.held)-1]

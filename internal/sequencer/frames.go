@@ -1,83 +1,212 @@
 package sequencer
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
+	"github.com/keelhaul/keelhaul/internal/platform/node"
 )
 
 // A chain voids a leg whose signature or form is wrong, and the escrow then pays the beneficiary that the gateway has
-// named. So a sequencer repeats the gateway's checks before a frame reaches the event loop.
+// named. So a sequencer repeats the gateway's checks. It checks a frame's form before the frame reaches the event loop,
+// and its senders while the frame is replicated (checks.go).
 
-// dropFalseFrames removes the frames that no honest gateway sends. It runs on the goroutine that reads from the peer.
-// The later frames of the session are then out of order, so none of them enters the log either.
-func (h *nodeHost) dropFalseFrames(_ string, messages []any) []any {
-	return slices.DeleteFunc(messages, func(message any) bool {
-		frame, isFrame := message.(*protocol.Submit)
+// maxUncheckedFrames bounds the frames that wait for their check. Beyond it the gateways' connections are not read, so
+// that a leader that is short of cores does not propose entries that would be late when their checks end.
+const maxUncheckedFrames = 16
+
+// A frameChecker checks the frames of a real node.
+type frameChecker struct {
+	node    *node.Node
+	latency prometheus.Observer
+	queue   chan *parsedFrame
+	buffers sync.Pool // of *parsedFrame
+	hints   ethtx.HintCache
+
+	// mayOverlap is the last value of Sequencer.TakesUncheckedFrames.
+	mayOverlap atomic.Bool
+	// distrusted has the names of the gateways that have sent a false frame. Their frames are checked before they are
+	// proposed, so that such a gateway can delay the requests of others only once.
+	distrusted sync.Map
+}
+
+func newFrameChecker(n *node.Node) *frameChecker {
+	return &frameChecker{
+		node:    n,
+		latency: n.Latency("keelhaul_sequencer_check_seconds", "Time from a frame's arrival until its senders are checked."),
+		queue:   make(chan *parsedFrame, maxUncheckedFrames),
+		buffers: sync.Pool{New: func() any { return new(parsedFrame) }},
+	}
+}
+
+// A parsedFrame has the transactions of a frame that is being checked.
+type parsedFrame struct {
+	gateway string
+	arrived time.Time
+	check   *Check
+	err     error
+
+	request protocol.Request // the last that was read
+	txs     []ethtx.Tx
+	named   []txNames // one for each of txs
+}
+
+// txNames are what a gateway says of a transaction.
+type txNames struct {
+	hash common.Hash
+	from common.Address
+}
+
+// receive removes the frames that are known to be false, and starts the checks of the others. It runs on the goroutine
+// that reads from the peer. After a removed frame the session's later ones are out of order, so none enters the log.
+func (c *frameChecker) receive(gateway string, messages []any) []any {
+	for i, message := range messages {
+		submit, isFrame := message.(*protocol.Submit)
 		if !isFrame {
-			return false
+			continue
 		}
-		began := time.Now()
-		err := checkFrame(h.Net.Genesis, frame.Requests)
-		h.stages.check.Observe(time.Since(began).Seconds())
-		if err != nil {
-			h.Logger.Error("dropping a false frame; a gateway is faulty or compromised, and should be removed",
-				"error", err)
+		f := c.parse(submit.Requests)
+		f.gateway = gateway
+		for i := range f.txs {
+			f.txs[i].Hint = ethtx.HintAt(submit.Hints, i)
 		}
-		return err != nil
-	})
+		f.checkForm(c.node.Net.Current())
+		if _, isDistrusted := c.distrusted.Load(gateway); f.err == nil && c.mayOverlap.Load() && !isDistrusted {
+			f.check = new(Check)
+			messages[i] = &UncheckedSubmit{submit, f.check}
+			c.queue <- f
+			continue
+		}
+		if c.confirmSenders([]*parsedFrame{f}); !c.finish(f) {
+			messages[i] = nil
+		}
+	}
+	return slices.DeleteFunc(messages, func(message any) bool { return message == nil })
 }
 
-// checkFrame returns an error unless a frame consists of whole requests, whose transactions their chains will accept
-// with the hashes and the senders that the frame names.
-func checkFrame(g *genesis.Genesis, frame []byte) error {
-	named, err := transactionsOf(frame)
-	if err != nil {
-		return err
-	}
-	copies := slices.Clone(named)
-	recovered, errs := make([]*ethtx.Tx, len(named)), make([]error, len(named))
-	for i := range copies {
-		chain := g.ChainByID(copies[i].ChainID)
-		if chain < 0 {
-			return fmt.Errorf("a transaction is for the unknown chain %d", copies[i].ChainID)
+// run checks the queued frames until ctx ends. It takes all that are waiting together, which costs less.
+func (c *frameChecker) run(ctx context.Context) {
+	var frames []*parsedFrame
+	for {
+		select {
+		case f := <-c.queue:
+			frames = append(frames[:0], f)
+		case <-ctx.Done():
+			return
 		}
-		if err := copies[i].Check(g.Chains[chain].BaseFee); err != nil {
-			return err
+		for range len(c.queue) {
+			frames = append(frames, <-c.queue)
 		}
-		recovered[i] = &copies[i]
-	}
-	ethtx.RecoverInParallel(recovered, errs)
-	for i, tx := range recovered {
-		if errs[i] != nil {
-			return errs[i]
-		}
-		if tx.From != named[i].From || tx.Hash != named[i].Hash {
-			return fmt.Errorf("the transaction %s of %s is named as %s of %s",
-				tx.Hash, tx.From, named[i].Hash, named[i].From)
+		c.confirmSenders(frames)
+		for _, f := range frames {
+			if check := f.check; check.End(c.finish(f)) {
+				c.node.Wake()
+			}
 		}
 	}
-	return nil
 }
 
-// transactionsOf returns the transactions of all requests in a frame. The frame must end with a whole request, because
-// the leader may join it to the next frame, which could complete a request that nobody has checked.
-func transactionsOf(frame []byte) ([]ethtx.Tx, error) {
-	txs := make([]ethtx.Tx, 0, min(protocol.CountRequests(frame), protocol.MaxFrameRequests))
-	var request protocol.Request
+// finish reports whether a gateway's frame has passed, and frees f.
+func (c *frameChecker) finish(f *parsedFrame) bool {
+	defer c.free(f)
+	c.latency.Observe(time.Since(f.arrived).Seconds())
+	if f.err != nil {
+		c.distrusted.Store(f.gateway, true)
+		c.node.Logger.Error("dropping a false frame; a gateway is faulty or compromised, and should be removed",
+			"gateway", f.gateway, "error", f.err)
+	}
+	return f.err == nil
+}
+
+// Check is part of Host.
+func (c *frameChecker) Check(frames [][]byte) *Check {
+	check := new(Check)
+	go func() {
+		var parsed []*parsedFrame
+		for _, frame := range frames {
+			parsed = append(parsed, c.parse(frame))
+		}
+		c.confirmSenders(parsed)
+		if check.End(!slices.ContainsFunc(parsed, func(f *parsedFrame) bool { return f.err != nil })) {
+			c.node.Wake()
+		}
+	}()
+	return check
+}
+
+// parse reads the transactions of all requests in a frame. The frame must end with a whole request, because the leader
+// may join it to the next frame, which could complete a request that nobody has checked.
+func (c *frameChecker) parse(frame []byte) *parsedFrame {
+	f := c.buffers.Get().(*parsedFrame)
+	f.arrived, f.txs, f.named = time.Now(), f.txs[:0], f.named[:0]
 	in := wire.Reader{Rest: frame}
 	for count := 0; in.More(); count++ {
 		if count == protocol.MaxFrameRequests {
-			return nil, errors.New("a frame has too many requests")
+			f.err = errors.New("a frame has too many requests")
+			return f
 		}
-		protocol.ReadRequest(&in, &request)
-		txs = append(txs, request.Txs...)
+		protocol.ReadRequest(&in, &f.request)
+		f.txs = append(f.txs, f.request.Txs...)
 	}
-	return txs, in.Err
+	for i := range f.txs {
+		f.named = append(f.named, txNames{f.txs[i].Hash, f.txs[i].From})
+	}
+	f.err = in.Err
+	return f
+}
+
+func (c *frameChecker) free(f *parsedFrame) {
+	clear(f.txs) // This lets the garbage collector free the frame.
+	c.buffers.Put(f)
+}
+
+// checkForm fails a frame with a transaction that its chain would void, whoever has signed it.
+func (f *parsedFrame) checkForm(g *genesis.Genesis) {
+	for i := 0; i < len(f.txs) && f.err == nil; i++ {
+		if chain := g.ChainByID(f.txs[i].ChainID); chain < 0 {
+			f.err = fmt.Errorf("a transaction is for the unknown chain %d", f.txs[i].ChainID)
+		} else {
+			f.err = f.txs[i].CheckFor(&g.Chains[chain])
+		}
+	}
+}
+
+// confirmSenders fails each frame with a transaction whose hash or sender is not the one that the frame names.
+func (c *frameChecker) confirmSenders(frames []*parsedFrame) {
+	count := 0
+	for _, f := range frames {
+		if f.err != nil {
+			f.txs = f.txs[:0]
+		}
+		count += len(f.txs)
+	}
+	txs, errs := make([]*ethtx.Tx, 0, count), make([]error, count)
+	for _, f := range frames {
+		for i := range f.txs {
+			txs = append(txs, &f.txs[i])
+		}
+	}
+	ethtx.RecoverInParallel(txs, errs)
+	c.hints.Keep(txs)
+	for _, f := range frames {
+		for i := 0; i < len(f.txs) && f.err == nil; i++ {
+			tx, named := &f.txs[i], f.named[i]
+			if f.err = errs[i]; f.err == nil && named != (txNames{tx.Hash, tx.From}) {
+				f.err = fmt.Errorf("the transaction %s of %s is named as %s of %s", tx.Hash, tx.From, named.hash, named.from)
+			}
+		}
+		errs = errs[len(f.txs):]
+	}
 }

@@ -29,10 +29,20 @@ func encodedRequest(txs ...ethtx.Tx) []byte {
 	return protocol.AppendRequest(nil, &protocol.Request{Txs: txs, MaxBlocksAhead: 1})
 }
 
+func newTestChecker(g *genesis.Genesis) *frameChecker {
+	return newFrameChecker(&node.Node{Net: &config.Network{Genesis: g}, Logger: slog.New(slog.DiscardHandler)})
+}
+
+// hasPassed waits for the end of a check.
+func hasPassed(c *Check) bool {
+	for c.await() == checkAwaited {
+		time.Sleep(time.Millisecond)
+	}
+	return c.await() == checkPassed
+}
+
 func TestAGatewayCannotNameAFalseSender(t *testing.T) {
 	g := genesis.Default(time.Now())
-	h := &nodeHost{Node: &node.Node{Net: &config.Network{Genesis: g}, Logger: slog.New(slog.DiscardHandler)}}
-	h.stages = newStageMetrics(h.Node)
 	valid := decodedTransfer(t, g.Chains[0].ChainID)
 	falseSender, falseHash, unsigned := valid, valid, valid
 	falseSender.From = common.Address{1}
@@ -54,10 +64,26 @@ func TestAGatewayCannotNameAFalseSender(t *testing.T) {
 	} {
 		honest := &protocol.Submit{Requests: slices.Repeat(slices.Concat(request, query), protocol.MaxFrameRequests/2)}
 		ack := &protocol.HeartbeatAck{}
-		kept := h.dropFalseFrames("gateway", []any{honest, &protocol.Submit{Requests: frame}, ack})
+		kept := newTestChecker(g).receive("gateway", []any{honest, &protocol.Submit{Requests: frame}, ack})
 		if !slices.Equal(kept, []any{honest, ack}) {
 			t.Errorf("of an honest frame, a frame with %s and another message, %d are kept", name, len(kept))
 		}
+
+		c := newTestChecker(g)
+		c.mayOverlap.Store(true)
+		go c.run(t.Context())
+		for i, message := range c.receive("gateway", []any{honest, &protocol.Submit{Requests: frame}}) {
+			if hasPassed(message.(*UncheckedSubmit).Check) != (i == 0) {
+				t.Errorf("beside the log, frame %d of an honest one and one with %s has the wrong result", i, name)
+			}
+		}
+		if kept := c.receive("gateway", []any{&protocol.Submit{Requests: frame}}); len(kept) > 0 {
+			t.Errorf("a second frame with %s may enter the log", name)
+		}
+	}
+	c := newTestChecker(g)
+	if !hasPassed(c.Check([][]byte{request, query})) || hasPassed(c.Check([][]byte{request, encodedRequest(falseSender)})) {
+		t.Error("the check of an inherited entry has the wrong result")
 	}
 }
 
@@ -65,9 +91,11 @@ func BenchmarkCheckFrame(b *testing.B) {
 	const requests = 16
 	g := genesis.Default(time.Now())
 	frame := slices.Repeat(encodedRequest(decodedTransfer(b, g.Chains[0].ChainID)), requests)
+	c := newTestChecker(g)
+	b.ReportAllocs()
 	for b.Loop() {
-		if err := checkFrame(g, frame); err != nil {
-			b.Fatal(err)
+		if len(c.receive("gateway", []any{&protocol.Submit{Requests: frame}})) == 0 {
+			b.Fatal("the frame is dropped")
 		}
 	}
 }

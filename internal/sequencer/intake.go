@@ -81,7 +81,7 @@ func (in *intake) noteDecided(entry *admission.Entry) {
 }
 
 // handleSubmit queues a gateway's frame, or drops the frame if it is out of order or the queue is full.
-func (in *intake) handleSubmit(gateway string, m *protocol.Submit) {
+func (in *intake) handleSubmit(gateway string, m *protocol.Submit, check *Check) {
 	inOrder := in.sessions.advance(in.now, gateway, m)
 	if !inOrder {
 		return
@@ -96,15 +96,17 @@ func (in *intake) handleSubmit(gateway string, m *protocol.Submit) {
 	}
 	in.queuedBytes += len(m.Requests)
 	count := protocol.CountRequests(m.Requests)
-	joined := in.joinLast(gateway, m, count)
-	if !joined {
-		in.queue = append(in.queue, &Reply{Gateway: gateway, Submit: m, requestCount: count, times: stageTimes{received: in.now}})
+	reply := in.joinLast(gateway, m, count)
+	if reply == nil {
+		reply = &Reply{Gateway: gateway, Submit: m, requestCount: count, times: stageTimes{received: in.now}}
+		in.queue = append(in.queue, reply)
 	}
+	reply.checks = append(reply.checks, check)
 }
 
-// joinLast appends a frame to the session's previous frame, if that is still queued and both are small, and reports
-// whether it did so. Joined frames share a signature and an answer, so a gateway can send often at little cost.
-func (in *intake) joinLast(gateway string, m *protocol.Submit, requestCount int) bool {
+// joinLast appends a frame to the session's previous frame, if that is still queued and both are small, and returns
+// its reply, or else nil. Joined frames share a signature and an answer, so a gateway can send often at little cost.
+func (in *intake) joinLast(gateway string, m *protocol.Submit, requestCount int) *Reply {
 	for _, reply := range slices.Backward(in.queue) {
 		last := reply.Submit
 		if reply.Gateway != gateway || last.Incarnation != m.Incarnation {
@@ -113,7 +115,7 @@ func (in *intake) joinLast(gateway string, m *protocol.Submit, requestCount int)
 		tooLarge := len(last.Requests)+len(m.Requests) > joinedFrameBytes
 		tooMany := reply.requestCount+requestCount > protocol.MaxFrameRequests
 		if last.Session != m.Session || tooLarge || tooMany {
-			return false
+			return nil
 		}
 		if !reply.isJoined { // A message that has been sent must not change, so the reply gets a copy.
 			reply.Submit = new(*last)
@@ -122,9 +124,9 @@ func (in *intake) joinLast(gateway string, m *protocol.Submit, requestCount int)
 		}
 		reply.Submit.Requests = append(reply.Submit.Requests, m.Requests...)
 		reply.requestCount += requestCount
-		return true
+		return reply
 	}
-	return false
+	return nil
 }
 
 // dropQueued drops the queued frames of a gateway that starts a new session, as if the network had lost them. Nobody
@@ -174,11 +176,12 @@ func (in *intake) proposeNext() bool {
 	if in.proposer.disksAreVerySlow() {
 		fullBytes = loneEntryBytes
 	}
-	entry.Frames = in.dequeue(in.now, in.Replica.Last().Index+1, fullBytes)
+	var checks []*Check
+	entry.Frames, checks = in.dequeue(in.now, in.Replica.Last().Index+1, fullBytes)
 	in.chargeLog(entry.Frames)
 	in.proposedAt = in.now
 	in.mayProposeCleanup = false
-	in.proposer.proposeEntry(entry)
+	in.proposer.proposeEntry(entry, checks...)
 	return true
 }
 
@@ -225,7 +228,7 @@ type loggedFrame struct {
 
 // dequeue returns the frames for the entry that will get the given index. The frames' replies wait in
 // intake.proposed until the entry is decided.
-func (in *intake) dequeue(now time.Time, entry uint64, fullBytes int) (frames [][]byte) {
+func (in *intake) dequeue(now time.Time, entry uint64, fullBytes int) (frames [][]byte, checks []*Check) {
 	entryBytes := 0
 	for len(in.queue) > 0 && entryBytes < fullBytes {
 		reply := in.queue[0]
@@ -238,10 +241,10 @@ func (in *intake) dequeue(now time.Time, entry uint64, fullBytes int) (frames []
 		in.proposed = append(in.proposed, reply)
 		in.proposedBytes += len(frame)
 		in.queuedBytes -= len(frame)
-		frames = append(frames, frame)
+		frames, checks = append(frames, frame), append(checks, reply.checks...)
 		entryBytes += len(frame)
 	}
-	return frames
+	return frames, checks
 }
 
 // noteCommitted notes the time for the frames of an entry.

@@ -55,6 +55,7 @@ type proposal struct {
 	commitMargin time.Duration // the time allowed beyond commitAllowance
 	placesAnew   bool
 	windows      admission.BlockWindows // of every chain
+	checks       []*Check               // of the entry's frames
 }
 
 // mayPropose reports whether this replica leads, and may choose block windows. After a pause of its event loop, a
@@ -109,14 +110,14 @@ func (p *proposer) rules() admission.Rules {
 func (p *proposer) restartClock() { p.accountedUntil = p.now }
 
 // proposeEntry appends an entry to the log. The caller must have checked mayPropose.
-func (p *proposer) proposeEntry(entry *admission.Entry) {
+func (p *proposer) proposeEntry(entry *admission.Entry, checks ...*Check) {
 	entry.Rules = p.rules()
 	p.entryBuffer = entry.Append(p.entryBuffer[:0])
 	accepted := p.Replica.Propose(p.entryBuffer)
 	if !accepted {
 		panic("a leader could not propose") // The waiting replies would no longer match the log.
 	}
-	p.uncommitted = append(p.uncommitted, proposal{p.now, p.commitMargin, entry.PlacesAnew, p.cache.windows})
+	p.uncommitted = append(p.uncommitted, proposal{p.now, p.commitMargin, entry.PlacesAnew, p.cache.windows, checks})
 	p.windows.noteProposed(entry.Windows)
 	p.lastProposed = p.Replica.Last().Index
 }

@@ -17,11 +17,13 @@ import (
 // A nodeHost is the Host of a Sequencer that runs on a real node.
 type nodeHost struct {
 	*node.Node
+	*frameChecker
 	// sequencer and files are those of the latest log. An override replaces them, on the event loop.
 	sequencer *Sequencer
 	files     *raftlog.Files
 	anchor    *anchorWriter
 	signer    Signer
+	unsigned  chan *Reply
 	replies   replyQueues
 	repeats   *repeatQueue
 	stages    *stageMetrics
@@ -39,9 +41,10 @@ func Run(ctx context.Context, n *node.Node) error {
 		return err
 	}
 	h := &nodeHost{
-		Node:   n,
-		signer: Signer{Domain: n.Net.Genesis.Domain(), Key: key},
-		stages: newStageMetrics(n),
+		Node:         n,
+		signer:       Signer{Domain: n.Net.Genesis.Domain(), Key: key},
+		frameChecker: newFrameChecker(n),
+		stages:       newStageMetrics(n),
 	}
 	n.StoredSigner = n.Net.FollowSigner(n.Name, crypto.PubkeyToAddress(key.PublicKey))
 	if h.anchor, err = openAnchor(disk.OS, anchor.Path(n.AnchorDir, n.Net.Genesis.Hash(), n.Name), n.DataDir); err != nil {
@@ -65,14 +68,15 @@ func Run(ctx context.Context, n *node.Node) error {
 			h.Fail(err)
 		}
 	}()
-	h.replies.answer = h.answer
+	go h.frameChecker.run(running)
+	h.startSigning(running)
 	h.repeats = newRepeatQueue(&h.signer, h)
 	for range repeatWorkers() {
 		go func() { h.Fail(h.repeats.run()) }()
 	}
 	go h.watchProcessors(ctx)
 	n.Status = func() (bool, map[string]any) { return h.sequencer.status() }
-	n.Prepare = h.dropFalseFrames
+	n.Prepare = h.frameChecker.receive
 	h.registerMetrics()
 	n.Leaving = func(time.Time) bool { return h.sequencer.PrepareToStop() }
 	n.Mux.Handle("/{$}", jsonrpc.Handler(jsonrpc.Methods{}))
@@ -85,36 +89,14 @@ func (h *nodeHost) Send(to string, message any) { h.Transport.Post(to, message) 
 
 func (h *nodeHost) Gateways() []string { return h.Transport.Gateways() }
 
-func (h *nodeHost) Decided(raftlog.EntryID) {}
+func (h *nodeHost) Decided(raftlog.EntryID) { h.mayOverlap.Store(h.sequencer.TakesUncheckedFrames()) }
 
 // maxQueuedLegBytes bounds the legs that wait for a chain whose socket is full.
 const maxQueuedLegBytes = 4 << 20
 
 func (h *nodeHost) SendLegs(chain string, legs *protocol.Legs) {
 	if h.Transport.QueuedBytes(chain) < maxQueuedLegBytes {
+		legs.Hints = h.hints.For(legs.Txs)
 		h.Transport.Post(chain, legs)
-	}
-}
-
-func (h *nodeHost) Reply(reply *Reply) {
-	reply.times.admitted, reply.times.released = reply.times.decided, time.Now()
-	h.replies.add(reply)
-}
-
-// answer signs a reply and sends the answer to the gateway. answer runs on that gateway's goroutine in replyQueues.
-func (h *nodeHost) answer(reply *Reply) {
-	answer, repeats, err := h.signer.Answer(reply)
-	if err != nil {
-		h.Fail(err)
-		return
-	}
-	if answer != nil {
-		h.Transport.Send(reply.Gateway, answer)
-	}
-	if repeats != nil {
-		h.repeats.add(time.Now(), repeats)
-	}
-	if !reply.isFollowUp && !reply.endsWaits() {
-		h.stages.observe(reply)
 	}
 }

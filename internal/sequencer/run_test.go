@@ -54,7 +54,7 @@ func hostWithChain(t *testing.T, take func(*protocol.Legs)) (*nodeHost, <-chan s
 		}
 	})
 
-	h := &nodeHost{Node: &node.Node{Transport: join(config.Sequencer)}}
+	h := &nodeHost{Node: &node.Node{Transport: join(config.Sequencer)}, frameChecker: new(frameChecker)}
 	replied := make(chan struct{}, 1)
 	h.replies.answer = func(*Reply) { replied <- struct{}{} }
 	return h, replied
@@ -83,3 +83,5 @@ func TestAChainWhoseSocketIsFullDelaysNoReply(t *testing.T) {
 }
 
 func (*recordingHost) Sign(*Reply) {}
+
+func (*recordingHost) Check([][]byte) *Check { return nil }

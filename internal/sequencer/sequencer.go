@@ -22,6 +22,8 @@ type Host interface {
 	protocol.Sender
 	// SendLegs sends legs to a chain. SendLegs drops the legs rather than wait for the chain.
 	SendLegs(chain string, legs *protocol.Legs)
+	// Check starts to check the senders in frames from the log, and asks for a Flush if Check.End says so.
+	Check(frames [][]byte) *Check
 	// Sign may have a Signer prepare a decided reply, while its legs travel.
 	Sign(*Reply)
 	// Reply sends the Signer's answer to the reply's gateway. A frame's reply may come in parts, which must be answered
@@ -33,7 +35,7 @@ type Host interface {
 	BeginLog(Log)
 	// Wake asks for another Flush soon.
 	Wake()
-	// Decided is called for each entry that the book has decided, so that a simulation can check the book.
+	// Decided is called for each entry that the book has decided.
 	Decided(at raftlog.EntryID)
 }
 
@@ -162,9 +164,11 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 	}
 	switch m := message.(type) {
 	case *protocol.Submit:
+		s.Receive(now, from, &UncheckedSubmit{Submit: m})
+	case *UncheckedSubmit:
 		s.offer.reach.hear(from)
 		if s.intake != nil {
-			s.intake.handleSubmit(from, m)
+			s.intake.handleSubmit(from, m.Submit, m.Check)
 		}
 	case *protocol.HeartbeatAck:
 		s.offer.reach.hearAck(from, m)
@@ -250,8 +254,15 @@ func (s *Sequencer) Apply(at raftlog.EntryID, data []byte) {
 	if s.awaits(at) {
 		s.intake.noteCommitted(at.Index)
 	}
-	s.keeper.hold(at, data, proposed)
+	if entry := s.keeper.hold(at, data, proposed); entry.DropsFrames && s.awaits(at) {
+		s.intake.dropFrames()
+		s.heartbeats.sent++ // A gap in the heartbeats makes each gateway send its requests again at once.
+		s.sendGatewayHeartbeats()
+	}
 }
+
+// TakesUncheckedFrames reports whether the rules in force let an entry drop a false frame that is in the log.
+func (s *Sequencer) TakesUncheckedFrames() bool { return s.keeper.book.Rules >= admission.Rules7 }
 
 // awaits reports whether this replica proposed an entry, and still has the replies that wait for it.
 func (s *Sequencer) awaits(at raftlog.EntryID) bool {

@@ -23,6 +23,7 @@ type Reply struct {
 
 	requestCount int            // how many requests Submit holds
 	isJoined     bool           // Submit is a copy, to which the requests of later frames have been added
+	checks       []*Check       // of the frames in Submit
 	logged       loggedFrame    // where the frame was proposed; takeReply checks the decided frame against it
 	unheld       protocol.Basis // as in protocol.Answer
 	isRevised    bool           // as in protocol.Answer

@@ -16,15 +16,14 @@ type stageTimes struct {
 
 // stageMetrics time the stages of a frame, which follow each other without gaps.
 type stageMetrics struct {
-	check, queue, replication, permit, admission, delivery, signing prometheus.Observer
+	queue, replication, permit, admission, delivery, signing prometheus.Observer
 
 	requests prometheus.Counter
 }
 
 func newStageMetrics(n *node.Node) *stageMetrics {
 	return &stageMetrics{
-		check:       n.Latency("keelhaul_sequencer_check_seconds", "Time to repeat the gateway's checks of a frame."),
-		queue:       n.Latency("keelhaul_sequencer_queue_seconds", "Time from a frame's check to its proposal."),
+		queue:       n.Latency("keelhaul_sequencer_queue_seconds", "Time from a frame's arrival to its proposal."),
 		replication: n.Latency("keelhaul_sequencer_replication_seconds", "Time from a frame's proposal to its commit."),
 		permit:      n.Latency("keelhaul_sequencer_permit_seconds", "Time from a frame's commit until it may be decided."),
 		admission:   n.Latency("keelhaul_sequencer_admission_seconds", "Time until the book has decided a permitted frame."),

@@ -44,6 +44,8 @@ type Entry struct {
 	ReviewsWaiting bool `rlp:"optional"`
 	// Registry is the record's list of chains, if it has changed. It is at least as new as Settlement.
 	Registry *genesis.Registry `rlp:"optional,nil"`
+	// DropsFrames, with PlacesAnew, means that the entries after Decided lose their frames, because one is false.
+	DropsFrames bool `rlp:"optional"`
 
 	// Frames are runs of protocol.AppendRequest. The promises of each frame form one batch.
 	Frames [][]byte `rlp:"-"`

@@ -37,7 +37,7 @@ func (s *sequencerNode) startCore() shell.Actor {
 	s.core.SignAs(crypto.PubkeyToAddress(s.signer.Key.PublicKey))
 	s.open(s.Tuning.Election, sequencer.TolerableDelay, s)
 	s.core.Replica = s.log
-	return s.core
+	return checkingCore{s.core, s}
 }
 
 // BeginLog starts the sequencer again at once, on an empty disk.
