@@ -91,7 +91,7 @@ func Run(ctx context.Context, n *node.Node) error {
 
 	queries.ProveWith(func(ctx context.Context) (uint64, error) { return findEnd(ctx, n, member) })
 	n.Leaving = func(time.Time) bool { return log.PrepareToStop() }
-	hasCopies, stopKeepers := copies.Host(n)
+	hasCopies, keepers, stopKeepers := copies.Host(n)
 	defer stopKeepers()
 	n.Status = func() (bool, map[string]any) {
 		status := queries.Status()
@@ -125,7 +125,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	)
 	offerTransfers(n, store, queries)
 	repair := func(ctx context.Context) error { return store.KeepRepairing(ctx, writer.peers) }
-	err = queries.Run(ctx, n, actor{electorate, member, queries}, writer.run, repair, own.unmarkWhenComplete)
+	err = queries.Run(ctx, n, actor{electorate, member, queries, keepers}, writer.run, repair, own.unmarkWhenComplete)
 	return errors.Join(err, files.Close())
 }
 
@@ -146,9 +146,13 @@ type actor struct {
 	electorate *electorate
 	member     *Member
 	queries    *query.Service
+	keepers    copies.Listener
 }
 
 func (a actor) Receive(now time.Time, from string, message any) {
+	if want, isQuestion := message.(*protocol.WantSettlementStatus); isQuestion && want.Progress != nil {
+		a.keepers(now, from, want.Progress)
+	}
 	a.electorate.receive(from, message)
 	a.member.Receive(now, from, message)
 }

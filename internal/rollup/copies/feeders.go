@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -125,8 +126,9 @@ func (f *feeders) running(now time.Time) []string {
 	return []string{f.current.node}
 }
 
-// NoteSealed tells the keeper the newest durable block of one of the chain's nodes. It does not wait for the disk.
-func (k *Keeper) NoteSealed(now time.Time, node string, sealed blockstore.ID) {
+// noteSealed tells the keeper the newest durable block of one of the chain's nodes. It does not wait for the disk.
+func (k *Keeper) noteSealed(now time.Time, node string, progress *protocol.NodeProgress) {
+	sealed := blockstore.ID{Number: progress.Sealed, Hash: progress.Hash}
 	k.feeders.note(offer{node, sealed, now}, k.manifest.Load().Final.Number)
 }
 

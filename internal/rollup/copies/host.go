@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -49,7 +50,7 @@ var keeperTransfers = map[string]func(*Keeper, []byte, io.Writer) error{
 // Host makes a node of any role a keeper of the network's chains, as they come and go, until stop is called. The copy
 // of a chain that has left stays on the disk. A failure of the disk stops the node. Call Host before the node runs.
 // ready is Keeper.Ready for the chains that there were at the start.
-func Host(n *node.Node) (ready func() bool, stop func()) {
+func Host(n *node.Node) (ready func() bool, hear Listener, stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	h := &host{node: n, stops: map[string]func(){}}
 	for name, serve := range keeperTransfers {
@@ -74,9 +75,18 @@ func Host(n *node.Node) (ready func() bool, stop func()) {
 		}
 	})
 	ready = func() bool { return !slices.ContainsFunc(first, func(k *Keeper) bool { return !k.Ready() }) }
-	return ready, func() {
+	return ready, h.hear, func() {
 		cancel()
 		h.workers.Wait()
+	}
+}
+
+// A Listener must be given the progress that the nodes of chains report.
+type Listener func(now time.Time, node string, progress *protocol.NodeProgress)
+
+func (h *host) hear(now time.Time, node string, progress *protocol.NodeProgress) {
+	if k, isKept := h.keepers.Load(genesis.ChainNameOfNode(node)); isKept {
+		k.(*Keeper).noteSealed(now, node, progress)
 	}
 }
 
