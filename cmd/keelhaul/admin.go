@@ -30,6 +30,9 @@ type adminCmd struct {
 	SetChain    setChainCmd    `cmd:"" help:"Change a chain's gas limit or fee recipient."`
 	RemoveChain removeChainCmd `cmd:"" help:"Close a chain, wait until its promises are judged, and remove it."`
 
+	AddStandby    addStandbyCmd    `cmd:"" help:"Give a chain a second node, so that it goes on when either is lost."`
+	RemoveStandby removeStandbyCmd `cmd:"" help:"Remove a chain's second node, and revoke its certificate."`
+
 	AddSequencer    addReplicaCmd    `cmd:"" help:"Add a sequencer to the running network. It gets its vote once it has caught up."`
 	RemoveSequencer removeReplicaCmd `cmd:"" help:"Remove a sequencer from the running network, retire its signer and revoke its certificate."`
 	AddMember       addReplicaCmd    `cmd:"" help:"Add a settlement member to the running network. It gets its vote once it has caught up."`
@@ -86,6 +89,7 @@ func (c *pauseCmd) Run(ctx context.Context, parent *adminCmd, command *kong.Cont
 type replaceCmd struct {
 	Name     string `arg:"" help:"The node's name in network.toml. The node keeps its name and its keys."`
 	Host     string `required:"" help:"The name or IP address of the new machine."`
+	Zone     string `help:"The zone of a new host, if the network has zones."`
 	HTTPPort uint16 `name:"http-port" placeholder:"P" help:"The node's port for HTTP (default: as before)."`
 	PeerPort uint16 `placeholder:"P" help:"The node's port for other nodes (default: as before)."`
 }
@@ -94,7 +98,7 @@ func (c *replaceCmd) Run(parent *adminCmd) error {
 	if notAHost(c.Host) {
 		return errors.New("give --host as a name or an IP address without a port")
 	}
-	node, err := config.MoveNode(parent.configDir(), c.Name, c.Host, c.HTTPPort, c.PeerPort)
+	node, err := config.MoveNodeToZone(parent.configDir(), c.Name, c.Host, c.Zone, c.HTTPPort, c.PeerPort)
 	if err != nil {
 		return err
 	}

@@ -23,20 +23,22 @@ import (
 )
 
 type initCmd struct {
-	Dir        string        `required:"" type:"path" placeholder:"D" help:"Where to write the configuration and the keys."`
-	Gateways   []string      `required:"" placeholder:"HOST" help:"A host for each gateway. In every list, a host may be repeated."`
-	Sequencers []string      `required:"" placeholder:"HOST" help:"A host for each sequencer. Three sequencers survive the loss of one, and five survive the loss of two."`
-	Chains     []string      `required:"" placeholder:"HOST" help:"Hosts for the chains, which are assigned to the hosts in turn."`
-	Settlement []string      `required:"" placeholder:"HOST" help:"A host for each settlement member."`
-	Oracles    []string      `required:"" placeholder:"HOST" help:"A host for each oracle."`
-	Port       int           `default:"8545" help:"The first of up to 100 ports on each host."`
-	Alloc      []allocation  `placeholder:"ADDRESS=ETHER" help:"Give an address that much ether on every chain. No other address starts with any, except on a network for tests."`
-	Chain      []chainChoice `placeholder:"NAME:ID[:SLOT_MS]" help:"Begin with this chain, in place of the six default ones. Repeat it for each chain. A slot is 200 to 12000 ms, and 2000 by default."`
-	EVM        []string      `placeholder:"NAME" help:"The chains that run contracts, on go-ethereum."`
-	Workload   string        `type:"path" placeholder:"F" help:"Give the network the chains and rules of this workload file, a load test's limits on clients and ether for every address, for keelhaul bench --config. Never use this in production."`
-	Rate       *float64      `placeholder:"N" help:"With --workload, scale its block capacities, for keelhaul bench --rate N."`
-	HTTPS      bool          `help:"Make the gateways serve TLS, with generated certificates that you can replace later."`
-	Testing    bool          `help:"Let anyone who can reach a node inject faults into it, give every address 1,000 ether, and use a load test's limits on clients. Never use this in production."`
+	Dir        string            `required:"" type:"path" placeholder:"D" help:"Where to write the configuration and the keys."`
+	Gateways   []string          `required:"" placeholder:"HOST" help:"A host for each gateway. In every list, a host may be repeated."`
+	Sequencers []string          `required:"" placeholder:"HOST" help:"A host for each sequencer. Three sequencers survive the loss of one, and five survive the loss of two."`
+	Chains     []string          `required:"" placeholder:"HOST" help:"Hosts for the chains, which are assigned to the hosts in turn."`
+	Standbys   []string          `placeholder:"HOST" help:"Give every chain a standby, on these hosts in turn, and apart from the chain's own zone and host."`
+	Settlement []string          `required:"" placeholder:"HOST" help:"A host for each settlement member."`
+	Oracles    []string          `required:"" placeholder:"HOST" help:"A host for each oracle."`
+	Zone       map[string]string `placeholder:"HOST=ZONE" mapsep:"," help:"The zone of each host. With several zones, none may hold most sequencers, most members, or both nodes of a chain."`
+	Port       int               `default:"8545" help:"The first of up to 100 ports on each host."`
+	Alloc      []allocation      `placeholder:"ADDRESS=ETHER" help:"Give an address that much ether on every chain. No other address starts with any, except on a network for tests."`
+	Chain      []chainChoice     `placeholder:"NAME:ID[:SLOT_MS]" help:"Begin with this chain, in place of the six default ones. Repeat it for each chain. A slot is 200 to 12000 ms, and 2000 by default."`
+	EVM        []string          `placeholder:"NAME" help:"The chains that run contracts, on go-ethereum."`
+	Workload   string            `type:"path" placeholder:"F" help:"Give the network the chains and rules of this workload file, a load test's limits on clients and ether for every address, for keelhaul bench --config. Never use this in production."`
+	Rate       *float64          `placeholder:"N" help:"With --workload, scale its block capacities, for keelhaul bench --rate N."`
+	HTTPS      bool              `help:"Make the gateways serve TLS, with generated certificates that you can replace later."`
+	Testing    bool              `help:"Let anyone who can reach a node inject faults into it, give every address 1,000 ether, and use a load test's limits on clients. Never use this in production."`
 }
 
 func (c *initCmd) Run(context.Context) error {
@@ -78,7 +80,16 @@ func (c *initCmd) Run(context.Context) error {
 	if len(c.Chains) < len(g.Chains) {
 		hosts[config.ChainRole] = slices.Repeat(c.Chains, len(g.Chains))[:len(g.Chains)]
 	}
+	if len(c.Standbys) > 0 {
+		if slices.ContainsFunc(c.Standbys, notAHost) {
+			return errors.New("list the standbys' hosts as names or IP addresses without ports, separated by commas")
+		}
+		hosts[devnet.Standby] = c.standbyHosts(hosts[config.ChainRole])
+	}
 	nodes, err := devnet.Place(g, hosts, c.Port)
+	if err == nil {
+		err = c.checkZones(nodes)
+	}
 	if err != nil {
 		return err
 	}
@@ -89,7 +100,7 @@ func (c *initCmd) Run(context.Context) error {
 	if c.isForTests() {
 		tuning.Limits = config.LoadTestLimits()
 	}
-	if _, err := config.Create(c.Dir, g, config.Topology{Tuning: tuning, Nodes: nodes}); err != nil {
+	if _, err := config.Create(c.Dir, g, config.Topology{Tuning: tuning, Nodes: nodes, Zones: c.Zone}); err != nil {
 		return err
 	}
 	fmt.Printf("Wrote %s. Change the rules in %s now, if at all: they are fixed once a node has run.\n", c.Dir,
@@ -192,7 +203,11 @@ func printInstructions(nodes []config.Node) {
 	for _, host := range hosts {
 		files := []string{config.GenesisFile, config.TopologyFile, "ca.crt"}
 		for _, node := range nodesByHost[host] {
-			files = append(files, "keys/"+node.Name+".*")
+			if node.Role == config.ChainRole { // A wildcard would match its standby's keys too.
+				files = append(files, "keys/"+node.Name+".crt", "keys/"+node.Name+".key")
+			} else {
+				files = append(files, "keys/"+node.Name+".*")
+			}
 			// A gateway needs the trust file because its dashboard calls the other gateways.
 			if node.HTTPS && !slices.Contains(files, config.TrustFile) {
 				files = append(files, config.TrustFile)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"strconv"
 	"syscall"
 
@@ -23,6 +24,9 @@ const (
 	loopback     = "127.0.0.1"
 )
 
+// Standby is the key, among the hosts that Place takes, of those for the standbys of the first chains.
+const Standby config.Role = "standby"
+
 // Place creates one node for each host that is listed for a role, and gives it ports from port upward. A host may be
 // listed many times. The hosts of config.ChainRole go with the chains of g, in order.
 func Place(g *genesis.Genesis, hosts map[config.Role][]string, port int) ([]config.Node, error) {
@@ -34,7 +38,7 @@ func Place(g *genesis.Genesis, hosts map[config.Role][]string, port int) ([]conf
 	}
 	var nodes []config.Node
 	placed := map[string]int{}
-	for _, role := range config.Roles {
+	for _, role := range append(slices.Clone(config.Roles), Standby) {
 		for i, host := range hosts[role] {
 			first := port + placed[host]/nodesPerSpan*portSpan + placed[host]%nodesPerSpan
 			if first+peerOffset >= 1<<16 {
@@ -45,7 +49,10 @@ func Place(g *genesis.Genesis, hosts map[config.Role][]string, port int) ([]conf
 			if role == config.ChainRole {
 				node.Name = g.Chains[i].Name
 			}
-			if role.HasPeerPort() {
+			if role == Standby {
+				node.Name, node.Role = g.Chains[i].Name+genesis.StandbySuffix, config.ChainRole
+			}
+			if node.Role.HasPeerPort() {
 				node.Peer = address(peerOffset)
 			}
 			nodes = append(nodes, node)
