@@ -106,8 +106,9 @@ func loadWorkload(path string, rate *float64) (*workload.Workload, error) {
 func (c *benchCmd) runLocal(ctx context.Context, o bench.Options) (err error) {
 	fmt.Printf("Starting the network in %s.\n", c.Dir)
 	o.Local, err = devnet.Up(ctx, devnet.Options{
-		Dir: c.Dir, Port: c.Port, Gateways: o.Workload.Gateways(), Genesis: o.Workload.Shape,
-		Log: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn})),
+		Dir: c.Dir, Port: c.Port, Gateways: o.Workload.Gateways(), Standbys: o.Workload.Network.Standbys,
+		Genesis: o.Workload.Shape,
+		Log:     slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn})),
 	})
 	if err != nil {
 		return err

@@ -17,6 +17,7 @@ type upCmd struct {
 	Port       int      `placeholder:"P" help:"The first of up to 100 loopback ports (default: 8545, or those that the network had)."`
 	Gateways   int      `placeholder:"N" help:"How many gateways a new network has (default: 2)."`
 	Sequencers int      `placeholder:"N" help:"How many sequencers a new network has (default: 3)."`
+	Standbys   bool     `help:"Give each chain of a new network a standby."`
 	EVM        []string `placeholder:"NAME" help:"The chains of a new network that run contracts, on the go-ethereum that make evm builds."`
 }
 
@@ -25,7 +26,7 @@ func (c *upCmd) Run(ctx context.Context) error {
 		return err
 	}
 	network, err := devnet.Up(ctx, devnet.Options{
-		Dir: c.Dir, Port: c.Port, Gateways: c.Gateways, Sequencers: c.Sequencers, EVM: c.EVM,
+		Dir: c.Dir, Port: c.Port, Gateways: c.Gateways, Sequencers: c.Sequencers, EVM: c.EVM, Standbys: c.Standbys,
 		Log: slog.New(slog.NewTextHandler(os.Stderr, nil)),
 	})
 	if err != nil {

@@ -35,6 +35,9 @@ func configure(dir string, o Options) (*config.Network, error) {
 		config.Gateway: cmp.Or(o.Gateways, 2), config.Sequencer: cmp.Or(o.Sequencers, 3),
 		config.ChainRole: len(g.Chains), config.Settlement: 3, config.Oracle: 2,
 	}
+	if o.Standbys {
+		counts[Standby] = len(g.Chains)
+	}
 	var err error
 	if t.Nodes, err = placeLocally(g, counts, cmp.Or(o.Port, DefaultPort)); err != nil {
 		return nil, err
@@ -56,6 +59,9 @@ func (o Options) reconfigure(c *config.Network) error {
 		counts[node.Role]++
 	}
 	differs := func(wanted int, role config.Role) bool { return wanted != 0 && wanted != counts[role] }
+	if o.Standbys && len(c.ChainNames()) == len(c.Of(config.ChainRole)) {
+		return fmt.Errorf("%s describes a network without standbys; resume it, and use keelhaul admin add-standby", c.Dir)
+	}
 	if c.Genesis.Hash() != rules || differs(o.Gateways, config.Gateway) || differs(o.Sequencers, config.Sequencer) {
 		return fmt.Errorf("%s describes a network with other rules or nodes; choose an empty --dir", c.Dir)
 	}

@@ -42,6 +42,8 @@ type Options struct {
 	Port int
 	// Gateways and Sequencers are the numbers of nodes in those roles. Zero means 2 and 3 for a new network.
 	Gateways, Sequencers int
+	// Standbys gives each chain of a new network a standby.
+	Standbys bool
 	// EVM names the chains that run on geth, which must lie beside Binary.
 	EVM []string
 	// Binary is the keelhaul command; by default, the running program.

@@ -99,6 +99,7 @@ func (p *Phase) rateAt(seconds float64) float64 {
 // Network holds changes to the defaults of a local network.
 type Network struct {
 	Gateways        *int     `json:"gateways,omitempty"`
+	Standbys        bool     `json:"standbys,omitempty"`
 	EscrowEther     *float64 `json:"escrowEther,omitempty"`
 	AccountGasShare *float64 `json:"accountGasShare,omitempty"`
 }
