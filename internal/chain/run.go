@@ -48,6 +48,7 @@ func run(ctx context.Context, n *node.Node, client *geth.Client) error {
 	p.registerMetrics(n)
 	n.Status, n.Leaving = p.status, p.prepareToStop
 	p.onLoop, n.Prepare = n.Do, p.receive
+	n.FollowTopology(p.followTopology)
 	reads := &api{
 		rules:     p.rules,
 		history:   store.history,

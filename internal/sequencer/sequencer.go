@@ -81,7 +81,7 @@ func New(network *config.Network, name string, log Log, seed uint64, host Host, 
 		environment: env, keeper: s.keeper, eras: s.eras, chains: s.chains, deliveries: map[int]chainDelivery{},
 	}
 	s.settlement = &settlementView{
-		environment: env, keeper: s.keeper, eras: s.eras, members: network.Names(config.Settlement),
+		environment: env, keeper: s.keeper, eras: s.eras, members: network.CurrentTopology().Names(config.Settlement),
 	}
 	s.windows = &windowChooser{environment: env, keeper: s.keeper, chains: s.chains, settlement: s.settlement}
 	s.witnesses = &witnesses{
@@ -229,6 +229,7 @@ func (s *Sequencer) Tick(now time.Time) {
 	if s.isOverridden() {
 		return
 	}
+	s.peers = s.Replica.Peers()
 	s.Replica.AdvanceTerm(s.log.Era.FirstTerm()) // An empty log begins with the terms of its era.
 	s.settlement.askIfDue()
 	s.witnesses.consult()

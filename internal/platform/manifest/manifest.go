@@ -42,7 +42,7 @@ type Manifest struct {
 	Network common.Hash `json:"network"`
 	Role    config.Role `json:"role"`
 	Node    string      `json:"node"`
-	// Members names all replicas of a sequencer's or a settlement member's log, in the order of their Raft IDs.
+	// Members names the founders of a sequencer's or a settlement member's log. The log itself names its later replicas.
 	Members []string `json:"members,omitempty"`
 	// Group tells apart the successive Raft groups of settlement.
 	Group uint64 `json:"group,omitempty"`
@@ -52,7 +52,7 @@ type Manifest struct {
 func Of(network *config.Network, node config.Node) Manifest {
 	m := Manifest{Format: Format, Network: network.Genesis.Hash(), Role: node.Role, Node: node.Name}
 	if node.Role == config.Sequencer || node.Role == config.Settlement {
-		m.Members = network.Names(node.Role)
+		m.Members = network.FoundersOf(node.Role)
 	}
 	if node.Role == config.Settlement {
 		m.Group = network.SettlementGroup
@@ -114,7 +114,8 @@ func (m Manifest) explain(found Manifest) string {
 			"that keelhaul recover wrote last, or an empty directory", found.Group, config.TopologyFile, m.Group)
 	case !slices.Equal(found.Members, m.Members):
 		return fmt.Sprintf("its log belongs to the members %v, and %s lists %v; list the same members in the same "+
-			"order, or, if the other members' disks have the file's list, use an empty directory",
+			"order, and change them only with keelhaul admin; or, if the other members' disks have the file's list, use an "+
+			"empty directory",
 			found.Members, config.TopologyFile, m.Members)
 	}
 	return fmt.Sprintf("a later release wrote it, in format %d; run that release", found.Format)
