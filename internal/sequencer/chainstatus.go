@@ -99,7 +99,8 @@ type nodeLink struct {
 	skipped    time.Duration  // for how long after that ping no other was sent, because the chain was idle
 	pongAt     time.Time      // when lastPong came
 	clock      clockReading   // zero if no prompt answer has come since the connection last closed
-	closedAt   time.Time      // when the chain's connection to this replica last closed
+	absence    absence
+	closedAt   time.Time // when the chain's connection to this replica last closed
 }
 
 // A clockReading is the chain's clock as given in a prompt Pong, and the local time at which the Pong came.
@@ -230,6 +231,7 @@ func (c *nodeLink) handlePong(now time.Time, m *protocol.Pong) {
 	}
 	c.lastPong = m
 	c.pongAt = now
+	c.absence.notePong(now, m.Intent)
 	c.skipped = 0
 	c.answered = c.unanswered[i]
 	c.roundTrip = elapsed(c.answered.sent, now)
@@ -255,6 +257,7 @@ func (c *chainLink) handleAck(m *protocol.LegsAck) {
 // handleDisconnect notes that the chain's connection has closed.
 func (c *nodeLink) handleDisconnect(now time.Time) {
 	c.closedAt = now
+	c.absence.noteDisconnect(now, c.lastPong)
 	c.clock = clockReading{} // The chain's clock may be set while the chain is down.
 }
 

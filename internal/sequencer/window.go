@@ -63,12 +63,17 @@ func (w *windowChooser) chooseWindow(chain int, commitMargin time.Duration) (adm
 	chainMs := int64(status.ArrivalMs - status.DelayMs) // a lower bound for the chain's clock now
 	// No block beyond lastOpenable is closed for good, because the chain may lie, or resume its slots after a gap.
 	due := min(max(g.BlockAt(chain, chainMs), status.Sealed), w.settlement.lastOpenable(chain))
+	isAway := link.isAway(w.now, tuning.LagLimit)
+	if isAway { // It seals nothing while it is down, and fetches its legs first when it is back. So none has missed.
+		due = min(due, status.Sealed)
+	}
 	window := admission.BlockWindow{Due: due}
 	window.HeldAfter, window.Held = w.heldLegs(chain, &status, window.Due)
 	// A chain whose blocks do not reach settlement would miss its deadlines, however quickly the chain takes legs.
 	firstUnfinal := w.settlement.status.Chains[chain].Final + 1
 	finalityLag := time.Duration(chainMs-g.SealMs(chain, firstUnfinal)) * time.Millisecond
-	if link.disconnected() || status.DelayMs > millis(tuning.LagLimit) || finalityLag > w.halfGrace() {
+	// The requests that were on their way when a restart began are still served.
+	if (link.disconnected() && !isAway) || status.DelayMs > millis(tuning.LagLimit) || finalityLag > w.halfGrace() {
 		return window, 0
 	}
 	if chainMs < max(g.TimeMs, g.Chains[chain].StartMs) { // Before the launch, even the first block may be further ahead than any request allows.
@@ -203,6 +208,7 @@ func (w *windowChooser) openSlot(chain int, commitMargin time.Duration, logIsSta
 	window := w.blockWindow(chain, commitMargin)
 	slot := w.keeper.book.Slot(chain, &window)
 	slot.Accepting = slot.Accepting && !w.settlement.isStale() && !logIsStalled
+	slot.Restarting = !w.keeper.book.Paused(chain) && w.chains.links[chain].isRestarting(w.now, w.network.Tuning.LagLimit, &window)
 	if !slot.Accepting {
 		slot.MaxPenalty.Clear()
 	}
