@@ -1,6 +1,9 @@
 package sequencer
 
-import "github.com/keelhaul/keelhaul/internal/core/protocol"
+import (
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+)
 
 // A replica works with the chains that its book has. The network's list, in config.Network.Current, may be ahead of the
 // book for a moment. The leader then puts it into the log, and until then a new chain's messages are dropped.
@@ -20,6 +23,14 @@ func (s *Sequencer) followBookChains() {
 	}
 }
 
+// followTopology begins to serve new standbys, and forgets removed ones.
+func (s *Sequencer) followTopology(topology *config.Topology) {
+	s.chains.setNodes(topology)
+	if s.leadership != nil {
+		s.streams.startLeading()
+	}
+}
+
 // receiveFromChain handles a message that only a chain sends.
 func (s *Sequencer) receiveFromChain(from string, message any) {
 	peer := s.chains.link(from)
@@ -32,7 +43,7 @@ func (s *Sequencer) receiveFromChain(from string, message any) {
 	case *protocol.LegsAck:
 		peer.handleAck(m)
 	case *protocol.PullLegs:
-		s.streams.handlePull(peer.chain, m)
+		s.streams.handlePull(peer.nodeLink, m)
 	case *protocol.Accounts:
 		if s.intake != nil {
 			s.intake.importer.handleAccounts(peer.chain, m)

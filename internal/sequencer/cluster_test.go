@@ -226,7 +226,7 @@ func (c *cluster) step() {
 		}
 		r.Tick(c.now)
 		if c.pullsAfterEachTick {
-			r.streams.handlePull(0, &protocol.PullLegs{})
+			r.streams.handlePull(r.chains.links[0].nodes[0], &protocol.PullLegs{})
 		}
 		r.Flush(c.now)
 	}

@@ -66,8 +66,7 @@ func (ls *legStreams) stopLeading() {
 }
 
 // handlePull restarts a node's stream at the cursor that the node asks for, or stops a follower's stream.
-func (ls *legStreams) handlePull(chain int, m *protocol.PullLegs) {
-	n := ls.chains.links[chain].nodes[0]
+func (ls *legStreams) handlePull(n *nodeLink, m *protocol.PullLegs) {
 	if m.Stop {
 		n.stream.streaming = ls.leading
 		return
@@ -117,6 +116,10 @@ func (ls *legStreams) streamLegs(chain int, n *nodeLink, maxMessages int) {
 		if legs == nil {
 			c.behind = false
 			return
+		}
+		// The book has dropped the legs of final blocks. A node whose twin has posted those may lack them.
+		if afterFinal := (protocol.Cursor{Block: ls.keeper.book.Final(chain) + 1}); legs.After.Compare(afterFinal) < 0 {
+			legs.After = afterFinal
 		}
 		legs.Basis = ls.keeper.basis
 		legs.Leading = ls.leading

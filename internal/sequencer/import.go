@@ -23,18 +23,24 @@ type importer struct {
 }
 
 type chainImport struct {
-	askedAt  time.Time // when the awaited chunk was last asked for, or zero
-	hasChunk bool      // a chunk has arrived, and is not yet decided
+	askedAt time.Time // when the awaited chunk was last asked for, or zero
+	// retries chooses among the nodes of the chain. They may number their rows differently, so only silence changes it.
+	retries  int
+	hasChunk bool // a chunk has arrived, and is not yet decided
 }
 
 // ask asks each chain for the chunk that the book needs next, if that is due.
-func (im *importer) ask() {
-	for chain, rules := range im.keeper.book.Genesis().Running {
+func (im *importer) ask(chains *chainMonitor) {
+	for chain := range im.keeper.book.Genesis().Running {
 		c := &im.chains[chain]
 		want, isWanted := im.keeper.book.AccountsWanted(chain)
 		if isWanted && !c.hasChunk && im.now.Sub(c.askedAt) >= accountsRetryInterval {
+			if !c.askedAt.IsZero() {
+				c.retries++
+			}
 			c.askedAt = im.now
-			im.host.Send(rules.Name, new(want))
+			nodes := chains.links[chain].nodes
+			im.host.Send(nodes[c.retries%len(nodes)].name, new(want))
 		}
 	}
 }
@@ -62,5 +68,5 @@ func (im *importer) take() (chunk *admission.AccountsChunk) {
 
 // noteDecided lets a chain's next chunk be asked for.
 func (im *importer) noteDecided(chunk *admission.AccountsChunk) {
-	im.chains[chunk.Chain] = chainImport{}
+	im.chains[chunk.Chain] = chainImport{retries: im.chains[chunk.Chain].retries}
 }

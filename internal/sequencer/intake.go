@@ -69,7 +69,7 @@ type intake struct {
 func (in *intake) tick() {
 	in.mayProposeCleanup = true
 	in.pauses.confirm(in.eras)
-	in.importer.ask()
+	in.importer.ask(in.decider.chains)
 }
 
 // noteDecided is given each of this intake's entries once the book has decided it.

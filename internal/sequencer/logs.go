@@ -140,6 +140,7 @@ func (h *nodeHost) replaceLog(old *raftlog.Files, log Log) error {
 	if err == nil {
 		h.Post(func(time.Time) {
 			s.witnesses.resumeAnchor(h.anchor.latest)
+			s.followTopology(h.sequencer.chains.topology)
 			h.sequencer, h.files = s, files
 		})
 	}

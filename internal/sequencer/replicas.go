@@ -18,6 +18,7 @@ func (h *nodeHost) followReplicas() {
 	h.FollowTopology(func(t *config.Topology) {
 		view := h.sequencer.settlement
 		view.members = t.NamesAfter(config.Settlement, view.members)
+		h.sequencer.followTopology(t)
 	})
 }
 

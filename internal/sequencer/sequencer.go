@@ -85,6 +85,7 @@ func New(network *config.Network, name string, log Log, seed uint64, host Host, 
 	}
 	s.windows = &windowChooser{environment: env, keeper: s.keeper, chains: s.chains, settlement: s.settlement}
 	s.witnesses = &witnesses{
+		chains:      s.chains,
 		environment: env, keeper: s.keeper, eras: s.eras, settlement: s.settlement,
 		anchorHeardAt: map[string]time.Time{},
 	}

@@ -33,18 +33,25 @@ const (
 	laterPromiseWarning     = "not serving: others know a later promise; if no other sequencer leads, restore the newest disk or use keelhaul admin override"
 )
 
+// A chainWitness is one of a chain's nodes. Either may be the only one that got the last leg.
+type chainWitness struct {
+	chain     uint8
+	isStandby bool
+}
+
 // witnesses decides whether this replica may win a unanimous election.
 type witnesses struct {
 	*environment
 	keeper     *bookkeeper
 	eras       *eraView
+	chains     *chainMonitor
 	settlement *settlementView
 
 	askingSince   time.Time // zero unless the witnesses are being asked
 	askedAt       time.Time
-	answeredAt    [genesis.MaxChains]time.Time // by chain, the time of its last answer
-	anchorHeardAt map[string]time.Time         // by other sequencer, the time of its last answer
-	basis         protocol.Basis               // the latest in any answer
+	answeredAt    map[chainWitness]time.Time // the time of each last answer
+	anchorHeardAt map[string]time.Time       // by other sequencer, the time of its last answer
+	basis         protocol.Basis             // the latest in any answer
 
 	reported    map[uint8]protocol.HighestSequence // by chain, the furthest that it has answered
 	lacksAnchor bool                               // some sequencer has answered that its anchor holds no promise
@@ -60,7 +67,7 @@ type witnesses struct {
 func (w *witnesses) consult() {
 	if !w.eras.needsUnanimity() {
 		w.askingSince = time.Time{}
-		clear(w.answeredAt[:])
+		w.answeredAt = nil
 		clear(w.anchorHeardAt)
 		w.reported, w.lacksAnchor = nil, false
 		w.Replica.SetLogInDoubt(true)
@@ -68,11 +75,14 @@ func (w *witnesses) consult() {
 	}
 	if w.askingSince.IsZero() {
 		w.askingSince, w.reported = w.now, map[uint8]protocol.HighestSequence{}
+		w.answeredAt = map[chainWitness]time.Time{}
 	}
 	if w.now.Sub(w.askedAt) >= heartbeatInterval {
 		w.askedAt = w.now
 		for _, c := range w.network.Current().Running { // The log may have lost the entry that added a chain.
-			w.host.Send(c.Name, &protocol.WantHighestSequence{})
+			for _, node := range w.chains.topology.NodesOfChain(c.Name) {
+				w.host.Send(node, &protocol.WantHighestSequence{})
+			}
 		}
 		for _, peer := range w.peers {
 			w.host.Send(peer, &protocol.WantHighestSequence{})
@@ -101,14 +111,14 @@ func (w *witnesses) handleAnswer(from string, highest protocol.HighestSequence) 
 	if w.askingSince.IsZero() {
 		return
 	}
-	chain := w.network.Current().ChainByName(from)
+	chain := w.network.Current().ChainOfNode(from)
 	if chain < 0 {
 		if w.weighAnchor(&highest) {
 			w.anchorHeardAt[from] = w.now
 		}
 		return
 	}
-	testimony := &protocol.Testimony{Chain: uint8(chain), HighestSequence: highest}
+	testimony := &protocol.Testimony{Chain: uint8(chain), HighestSequence: highest, OfStandby: from != genesis.ChainNameOfNode(from)}
 	w.keepTestimony(testimony)
 	for _, peer := range w.peers {
 		w.host.Send(peer, testimony)
@@ -118,12 +128,12 @@ func (w *witnesses) handleAnswer(from string, highest protocol.HighestSequence) 
 // keepTestimony notes a chain's answer, if the witnesses are being asked. At other times the trusted replicas hold
 // every promise, and a faulty chain must not be able to stop them.
 func (w *witnesses) keepTestimony(m *protocol.Testimony) {
-	if w.askingSince.IsZero() || int(m.Chain) >= len(w.answeredAt) {
+	if w.askingSince.IsZero() {
 		return
 	}
 	counts, isHeard := w.rate(&m.HighestSequence)
 	if isHeard {
-		w.answeredAt[m.Chain] = w.now
+		w.answeredAt[chainWitness{m.Chain, m.OfStandby}] = w.now
 	}
 	if before := w.reported[m.Chain]; counts {
 		w.reported[m.Chain] = protocol.HighestSequence{
@@ -196,8 +206,11 @@ func (w *witnesses) haveAllAnswered() bool {
 	}
 	awaitsChains := w.lacksAnchor || w.now.Sub(w.askingSince) < silentChainWait
 	for chain, c := range w.network.Current().Running {
-		if silent == "" && awaitsChains && w.now.Sub(w.answeredAt[chain]) > testimonyLifetime && !w.isClosedSinceBook(chain) {
-			silent = c.Name
+		for i, node := range w.chains.topology.NodesOfChain(c.Name) {
+			answeredAt := w.answeredAt[chainWitness{uint8(chain), i > 0}]
+			if silent == "" && awaitsChains && w.now.Sub(answeredAt) > testimonyLifetime && !w.isClosedSinceBook(chain) {
+				silent = node
+			}
 		}
 	}
 	for _, peer := range w.peers {

@@ -42,6 +42,7 @@ func (b Basis) Max(other Basis) Basis {
 type Testimony struct {
 	Chain           uint8 `pb:"1"`
 	HighestSequence `pb:"2"`
+	OfStandby       bool `pb:"40"`
 }
 
 // WantHighestSequence asks a chain or a sequencer for a HighestSequence. Sequencers that may all have lost promises send
