@@ -91,6 +91,7 @@ func (g *gateway) Receive(now time.Time, from string, message any) {
 	leader, _ := g.Leader()
 	if heartbeat, isHeartbeat := message.(*protocol.Heartbeat); isHeartbeat && from == leader {
 		g.leaderSigner.Store(&heartbeat.Signer)
+		g.noteRestarts()
 		if awaited := g.nextHeartbeat.Swap(nil); awaited != nil {
 			awaited.slots = g.Slots()
 			close(awaited.arrived)

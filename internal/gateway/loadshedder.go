@@ -209,9 +209,9 @@ func (g *gateway) Started(units int64) {
 	g.shedder.remove(units)
 }
 
-// deferredUnits returns how much of the backlog waits for late answers.
+// deferredUnits returns how much of the backlog waits for late answers, or for a chain's restart.
 func (g *gateway) deferredUnits() int64 {
-	return g.SumDeferred(func(t *replyTarget) int64 { return t.units })
+	return g.recovery.hold.units.Load() + g.SumDeferred(func(t *replyTarget) int64 { return t.units })
 }
 
 // release takes the requests that have ended out of the backlog. A request that expired does not count as answered,

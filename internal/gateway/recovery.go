@@ -45,6 +45,7 @@ type recoveryQueue struct {
 
 	mu      sync.Mutex
 	waiting waitingLanes
+	hold    restartHold
 	// hasWorker is true while a goroutine is the worker. That goroutine will see every request that is enqueued.
 	hasWorker bool
 }
@@ -101,10 +102,15 @@ func (q *recoveryQueue) holdHeavy(now time.Time, holds bool) {
 
 // wakeWorker starts a worker if there is work and no worker. The caller holds q.mu.
 func (q *recoveryQueue) wakeWorker(now time.Time) {
-	if !q.hasWorker && q.waiting.hasWork(now) {
+	if !q.hasWorker && q.hasWork(now) {
 		q.hasWorker = true
 		go q.processUntilEmpty()
 	}
+}
+
+// hasWork reports whether some request can leave the queue. The caller holds q.mu.
+func (q *recoveryQueue) hasWork(now time.Time) bool {
+	return q.waiting.hasWork(now) || q.hold.isDue(now)
 }
 
 func (q *recoveryQueue) length() int {
@@ -156,14 +162,24 @@ func (q *recoveryQueue) processBatch() {
 		}
 		q.onBatch(overdue)
 	}
-	if len(batch) > 0 {
-		for _, p := range batch {
-			q.origin.Number++
-			p.request.Origin = q.origin
-		}
-		recoverSenders(batch)
-		q.onBatch(batch)
+	q.mu.Lock()
+	released := q.hold.takeDue(time.Now(), maxRecoveryBatch)
+	q.mu.Unlock()
+	if len(released) > 0 {
+		batch = append(released, batch...)
 	}
+	if len(batch) == 0 {
+		return
+	}
+	for _, p := range batch {
+		q.origin.Number++
+		p.request.Origin = q.origin
+	}
+	recoverSenders(batch)
+	q.mu.Lock()
+	batch = batch[:len(released)+len(q.hold.keep(batch[len(released):]))]
+	q.mu.Unlock()
+	q.onBatch(batch)
 }
 
 // stopWorkingIfEmpty reports whether the queue is empty, except for requests that it holds. If so, the caller is no
@@ -171,7 +187,7 @@ func (q *recoveryQueue) processBatch() {
 func (q *recoveryQueue) stopWorkingIfEmpty() bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.hasWorker = q.waiting.hasWork(time.Now())
+	q.hasWorker = q.hasWork(time.Now())
 	return !q.hasWorker
 }
 
