@@ -4,14 +4,16 @@
 # Without cgo, recovering a sender is five times slower, and there is no race detector.
 export CGO_ENABLED = 1
 
-.PHONY: browser build check demo evm soak test lint lint-js portable promtool vulncheck
+.PHONY: browser build check demo evm geth soak test lint lint-js portable promtool vulncheck
 
 build:
 	go build -o bin/keelhaul ./cmd/keelhaul
 
 # EVM chains need go-ethereum's geth, unmodified. It is under the GPL, and so has a module of its own.
-evm: build
-	go -C geth build -o ../bin/geth github.com/ethereum/go-ethereum/cmd/geth
+evm: build geth
+
+geth:
+	built=$$(go -C geth tool -n geth) && install -D "$$built" bin/geth
 
 demo: build
 	bin/keelhaul demo
@@ -36,8 +38,10 @@ soak: build
 #  2. The simulation, which takes every core, runs alone.
 #  3. The tests against real processes run one network for every eight cores (see e2e/harness). They build the
 #     command, which Go's test cache does not see, so they always run.
+# Before them, geth is built beside the linters, so that no test waits for its build.
 test: export PATH := $(PATH):$(CURDIR)/bin
-test: lint vulncheck browser promtool
+test: browser promtool
+	$(MAKE) -j3 --output-sync geth lint vulncheck
 	go test -race -timeout 30m -p $(PACKAGES_AT_ONCE) $(UNITS)
 	go test -race -timeout 30m -p 1 ./$(SIMULATION)/...
 	go test -race -timeout 30m -count=1 ./e2e/...

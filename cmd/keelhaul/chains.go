@@ -49,6 +49,7 @@ type addChainCmd struct {
 	chainFlags
 	ChainID  uint64  `name:"chain-id" required:"" placeholder:"N" help:"The chain's EIP-155 ID, which no chain of the network may ever have had."`
 	SlotMs   *uint32 `placeholder:"MS" help:"The time between two blocks, from 200 to 12000 (default: slotMs of the genesis). It never changes."`
+	EVM      bool    `help:"Run contracts, on go-ethereum. The gas limit is then 150000000 by default, and a slot at least 1000 ms."`
 	Host     string  `help:"The name or IP address of the chain's machine. It is required with --config."`
 	Zone     string  `help:"The zone of the chain's machine."`
 	HTTPPort uint16  `name:"http-port" placeholder:"P" help:"The node's port for HTTP (default: the first that is free on that host)."`
@@ -56,6 +57,9 @@ type addChainCmd struct {
 }
 
 func (c *addChainCmd) terms() (*record.ChainTerms, error) {
+	if c.GasLimit == nil && c.EVM {
+		c.GasLimit = new(uint64(genesis.DefaultEVMGasLimit))
+	}
 	if c.GasLimit == nil {
 		c.GasLimit = new(uint64(genesis.DefaultGasLimit))
 	}
@@ -64,6 +68,9 @@ func (c *addChainCmd) terms() (*record.ChainTerms, error) {
 		return nil, err
 	}
 	terms.ChainID, terms.BaseFee = c.ChainID, genesis.DefaultBaseFee
+	if c.EVM {
+		terms.Engine = genesis.EVM
+	}
 	if c.SlotMs != nil {
 		if terms.SlotMs = *c.SlotMs; terms.SlotMs == 0 {
 			return nil, fmt.Errorf("give --slot-ms a number from %d to %d", genesis.MinSlotMs, genesis.MaxSlotMs)
@@ -94,6 +101,9 @@ func (c *addChainCmd) Run(ctx context.Context, parent *adminCmd) error {
 	if err = errors.Join(err, nodeErr); err != nil {
 		return err
 	}
+	if _, err := findGeth(); err != nil && c.EVM && parent.Dir != "" {
+		return err
+	}
 	s, err := parent.connectForChains(ctx)
 	if err != nil {
 		return err
@@ -117,7 +127,13 @@ func (c *addChainCmd) Run(ctx context.Context, parent *adminCmd) error {
 		fmt.Printf("Added %s. Copy the new %s to every host: the chain gets promises once the others can find its node.\n",
 			c.Name, config.TopologyFile)
 		printInstructions([]config.Node{added})
+		printEngineInstructions(s.Current(), []config.Node{added})
 		return nil
+	}
+	if c.EVM {
+		if err := devnet.AddEngine(parent.Dir, c.Name); err != nil {
+			return err
+		}
 	}
 	if _, err := devnet.StartNodeAt(ctx, parent.Dir, c.Name); err != nil {
 		return err
