@@ -86,7 +86,9 @@ func (r *Replica) worth(o offer) float64 {
 
 // updateOffer measures this replica's offer. A follower is judged by its recent worst, and a leader as it is now.
 func (r *Replica) updateOffer(leads bool, passed time.Duration) {
-	delay := min(r.answerTime()+r.diskDelay()+r.reach.Delay, never)
+	const writes = 2 // An entry waits for the write in progress, and then for its own.
+	ownDisk := max(writes*r.ownWrites.usual, r.diskDelay())
+	delay := min(max(r.answerTime(writes), ownDisk)+r.reach.Delay, never)
 	if remembered := float64(r.offer.delay) * (1 - passed.Seconds()/offerMemory.Seconds()); !leads {
 		delay = max(delay, time.Duration(remembered))
 	}
@@ -105,11 +107,12 @@ func (r *Replica) judgeLeader(passed time.Duration) {
 	}
 	p := r.peer(successor)
 	r.Log.Warn("handing over: another replica would deliver more; check this machine", "to", r.Members[successor-1],
-		"fit", r.offer.isFit, "gateways", r.offer.gateways, "roundTrip", r.answerTime(), "disk", r.diskDelay(),
-		"gatewaysAndProcessors", r.reach.Delay, "itsGateways", p.offer.gateways, "itsDelay", p.offer.delay)
+		"fit", r.offer.isFit, "gateways", r.offer.gateways, "roundTrip", r.answerTime(0),
+		"disk", max(r.ownWrites.usual, r.diskDelay()), "gatewaysAndProcessors", r.reach.Delay,
+		"itsGateways", p.offer.gateways, "itsDelay", p.offer.delay)
 	r.outbidFor = patience - handOverInterval
 	p.chosenAt = r.clock()
-	if r.answerTime() > r.TolerableDelay {
+	if r.answerTime(0) > r.TolerableDelay {
 		r.stepDown() // A hand-over would wait for those slow links, and the others can elect without them.
 	} else {
 		r.startHandOver(successor, 0)

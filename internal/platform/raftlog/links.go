@@ -175,10 +175,11 @@ func (r *Replica) majoritySilence() time.Duration {
 	})
 }
 
-// answerTime returns the round trip to a majority, or the wait for their answers so far if that is longer.
-func (r *Replica) answerTime() time.Duration {
+// answerTime returns the time in which a majority answers, if each peer first makes that many writes. The round trip is
+// the last one, or the wait for an answer so far if that is longer.
+func (r *Replica) answerTime(writes time.Duration) time.Duration {
 	overdue := r.clock() - 2*r.statusInterval()
-	return r.ofMajority(0, func(p *peer) time.Duration { return max(p.roundTrip, overdue-p.answered) })
+	return r.ofMajority(0, func(p *peer) time.Duration { return max(p.roundTrip, overdue-p.answered) + writes*p.writeTime })
 }
 
 // isLost reports whether a replica that has been silent for so long counts as out of reach.
@@ -207,7 +208,7 @@ func (r *Replica) addMeasurements(p *peer, envelope *protocol.Raft) *protocol.Ra
 	envelope.Outbids = envelope.Unheard || p.sentAt < p.isOutbidUntil
 	envelope.ToMajority = math.MaxUint64
 	if r.offer.delay < never {
-		envelope.ToMajority = uint64(r.offer.delay * heartbeatsPerElection / r.ElectionTimeout)
+		envelope.ToMajority = uint64(max(r.offer.delay-r.reach.Delay, 0) * heartbeatsPerElection / r.ElectionTimeout)
 	}
 	return envelope
 }
@@ -227,10 +228,12 @@ func (r *Replica) takeMeasurements(p *peer, envelope *protocol.Raft) {
 		p.isOutbidUntil = p.heardAt + offerMemory
 	}
 	if envelope.DelayUs == 0 {
-		// Release 1 tells only its round trip. It is taken to reach the gateways, and to share a stall of this disk unless
-		// its own is ahead.
+		// Release 1 tells only its round trip. It is taken to reach the gateways, to have a machine like this one, and to
+		// share a stall of this disk unless its own is ahead.
 		p.offer.gateways = max(r.offer.gateways, 1)
 		p.offer.delay = time.Duration(min(envelope.ToMajority, math.MaxUint16)) * r.ElectionTimeout / heartbeatsPerElection
+		p.writeTime = r.ownWrites.usual
+		p.offer.delay += 2*p.writeTime + r.reach.Delay
 		p.claimsMore = envelope.DurableIndex > r.durableIndex() || r.diskDelay() < r.TolerableDelay/2
 	}
 }

@@ -126,7 +126,7 @@ type release1Filter struct{ shell.Actor }
 func (f release1Filter) Receive(now time.Time, from string, message any) {
 	if envelope, isRaft := message.(*protocol.Raft); isRaft {
 		old := *envelope
-		old.HeldUs, old.Gateways, old.DelayUs, old.Outbids = 0, 0, 0, false
+		old.HeldUs, old.WriteUs, old.Gateways, old.DelayUs, old.Outbids = 0, 0, 0, 0, false
 		message = &old
 	}
 	f.Actor.Receive(now, from, message)
@@ -156,6 +156,25 @@ func TestALeaderJudgesFollowersOfTheReleaseBefore(t *testing.T) {
 		})
 		if stays != c.stays {
 			t.Errorf("with %s, the leader stays: %t", name, stays)
+		}
+	}
+}
+
+// The healthy survivor would need the slow disk too, so it must not take the lead from it.
+func TestAFailoverThatNeedsASlowDiskTakesOneTermAndEightWrites(t *testing.T) {
+	t.Parallel()
+	const forMessages = 100
+	for _, write := range []millis{100, 200, 350, 500} {
+		for later := millis(0); later < 2000; later += 330 {
+			s := newStory(t)
+			slow := s.sequencers[1+later%660/330]
+			slow.diskLatency = write
+			s.runFor(later)
+			term := slow.log.Term()
+			s.do("kill sequencer-1")
+			if gap, terms := s.timeUntilPromise(s.now), slow.log.Term()-term; gap > 8*write+forMessages || terms > 1 {
+				t.Errorf("with writes of %v at %s, it took %v and %d terms", write.duration(), slow.Name, gap.duration(), terms)
+			}
 		}
 	}
 }
