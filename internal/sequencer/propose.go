@@ -177,9 +177,12 @@ func (p *proposer) adjustCommitMargin(source proposal, late bool) {
 	}
 }
 
-// allowForLinks raises the commit margin at once to what slow links need. To learn that from late entries would take
-// several more round trips.
-func (p *proposer) allowForLinks() { p.commitMargin = max(p.commitMargin, p.marginForLinks()) }
+// allowForLinks raises the commit margin at once to what slow links need, and slow disks for the write in progress and
+// the entry's own. To learn that from late entries would take several more commits.
+func (p *proposer) allowForLinks() {
+	forDisks := max(2*p.Replica.WriteTime()-commitAllowance, 0)
+	p.commitMargin = max(p.commitMargin, min(p.marginForLinks()+forDisks, maxCommitMargin))
+}
 
 // marginForLinks returns the commit margin that leaves a round trip for the commit, one for the permit, and one to spare.
 func (p *proposer) marginForLinks() time.Duration {

@@ -29,11 +29,6 @@ type nodeHost struct {
 	stages    *stageMetrics
 }
 
-// LeaderLag says when the sequencers' leader makes way for one with better links. A request may need six round trips,
-// which must stay below the 3 s of a failover. The patience covers the time until a follower finds a status overdue,
-// with an election timeout of up to 1 s.
-var LeaderLag = raftlog.LagLimit{RoundTrip: 450 * time.Millisecond, Patience: 400 * time.Millisecond}
-
 // Run runs a sequencer on n until ctx ends.
 func Run(ctx context.Context, n *node.Node) error {
 	key, err := n.Net.SigningKey(n.Name)

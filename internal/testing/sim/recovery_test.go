@@ -352,12 +352,9 @@ func TestAFailoverBetweenRegionsTakesAtMostThreeSeconds(t *testing.T) {
 func TestAFailoverBetweenContinentsTakesAtMostThreeSeconds(t *testing.T) {
 	t.Parallel()
 	gap := newStoryWithDistantSequencers(t, 200).failOver()
-	knownbug.Expect(t, 401, func() error {
-		if gap > 3000 {
-			return errors.New("the failover left no receipt for " + gap.duration().String())
-		}
-		return nil
-	})
+	if gap > 3000 {
+		t.Errorf("the failover left no receipt for %v", gap.duration())
+	}
 }
 
 func TestANewLeaderOverSlowLinksDoesNotPlaceItsFirstRequestsAnew(t *testing.T) {
