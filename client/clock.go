@@ -31,7 +31,8 @@ func (r *clockReading) openBlockAt(n *Network, slot Slot, moment time.Time) prom
 	if then := r.timeAt(moment); then.Before(slot.OpenSince) && then.Before(closedUntil) {
 		closedUntil = then
 	}
-	sinceGenesis := max(0, closedUntil.Sub(n.Seal(promise.Leg{ChainID: slot.ChainID})))
+	chain, _ := n.ChainByID(slot.ChainID)
+	sinceGenesis := max(0, closedUntil.Sub(n.GenesisTime)-chain.Offset)
 	return promise.BlockNumber(sinceGenesis/n.slotOf(slot.ChainID)) + 1
 }
 

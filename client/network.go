@@ -66,7 +66,8 @@ type RetiredSigner struct {
 type Chain struct {
 	Name                       string
 	ChainID, GasLimit, BaseFee uint64
-	// Offset includes the time from the genesis to the start of a chain that was added later.
+	// Offset includes the time from the genesis to the start of a chain that was added later. It also includes
+	// the gaps that long stops have left in the slots, so use Network.Seal for an old block.
 	Offset time.Duration
 	// Slot is the time between two blocks. If it is 0, the network's Slot applies.
 	Slot         time.Duration
@@ -74,6 +75,25 @@ type Chain struct {
 	// EVM is set if the chain runs contracts. Its blocks then show a base fee of 7 wei, and the rest of BaseFee is paid as a
 	// tip. Unused gas is refunded there, and buys no penalty.
 	EVM bool
+
+	gaps *[]gap // a pointer, so that chains can be compared
+}
+
+// A gap is a time in which a chain sealed no blocks.
+type gap struct{ BeforeBlock, LengthMs hexutil.Uint64 }
+
+// offsetOf returns Offset without the gaps that came after a block.
+func (c *Chain) offsetOf(block promise.BlockNumber) time.Duration {
+	offset := c.Offset
+	if c.gaps == nil {
+		return offset
+	}
+	for _, gap := range *c.gaps {
+		if uint64(block) < uint64(gap.BeforeBlock) {
+			offset -= millis(gap.LengthMs)
+		}
+	}
+	return offset
 }
 
 // A SettlementHead is the number and the timestamp of a settlement block.
@@ -133,7 +153,8 @@ func (n *Network) chainNames() (names []string) {
 func (n *Network) isSameNetwork(other *Network) bool {
 	contradicts := func(own Chain) bool {
 		_, found := findChain(func(c Chain) bool {
-			isSame := c.Name == own.Name && c.ChainID == own.ChainID && c.BaseFee == own.BaseFee && c.Offset == own.Offset &&
+			isSame := c.Name == own.Name && c.ChainID == own.ChainID && c.BaseFee == own.BaseFee &&
+				c.offsetOf(0) == own.offsetOf(0) &&
 				c.EVM == own.EVM && cmp.Or(c.Slot, other.Slot) == cmp.Or(own.Slot, n.Slot)
 			return (c.Name == own.Name || c.ChainID == own.ChainID) && !isSame
 		}, other.Chains, other.RemovedChains)
@@ -152,7 +173,7 @@ func (n *Network) keepChainsOf(earlier *Network) {
 // Seal returns when a leg's block seals.
 func (n *Network) Seal(leg promise.Leg) time.Time {
 	chain, _ := n.ChainByID(leg.ChainID)
-	return n.GenesisTime.Add(chain.Offset + time.Duration(leg.BlockNumber)*cmp.Or(chain.Slot, n.Slot))
+	return n.GenesisTime.Add(chain.offsetOf(leg.BlockNumber) + time.Duration(leg.BlockNumber)*cmp.Or(chain.Slot, n.Slot))
 }
 
 // UnmarshalJSON reads the result of keelhaul_network.
@@ -209,6 +230,7 @@ type describedChain struct {
 	Name                                         string
 	Engine                                       genesis.Engine
 	ChainID, GasLimit, BaseFee, OffsetMs, SlotMs hexutil.Uint64
+	Gaps                                         *[]gap
 	FeeRecipient                                 common.Address
 }
 
@@ -216,7 +238,7 @@ func readChains(described []describedChain) (chains []Chain) {
 	for _, c := range described {
 		chains = append(chains, Chain{
 			Name: c.Name, ChainID: uint64(c.ChainID), GasLimit: uint64(c.GasLimit), BaseFee: uint64(c.BaseFee),
-			Offset: millis(c.OffsetMs), Slot: millis(c.SlotMs), FeeRecipient: c.FeeRecipient, EVM: c.Engine == genesis.EVM,
+			Offset: millis(c.OffsetMs), gaps: c.Gaps, Slot: millis(c.SlotMs), FeeRecipient: c.FeeRecipient, EVM: c.Engine == genesis.EVM,
 		})
 	}
 	return chains

@@ -268,7 +268,6 @@ func (c *Chain) Flush(now time.Time) {
 // would drop the legs that arrived during the pause, and so break their promises. So would sealing while a chain that
 // is short of processor time still works through the legs in its sockets.
 func (c *Chain) sealDue(now time.Time) {
-	s := c.state
 	justResumed := now.Sub(c.resumedAt) < pauseThreshold
 	mayHaveUnreadLegs := c.overdue(now) >= 0 && justResumed
 	switch {
@@ -291,7 +290,7 @@ func (c *Chain) sealDue(now time.Time) {
 	}
 	c.phase = sealing
 	c.caughtUp = true
-	c.sealThrough(s.genesis.BlockAt(s.chain, now.UnixMilli()))
+	c.sealThrough(c.lastToSeal(now))
 }
 
 // awaitsIncomingLegs reports whether a seal waits for legs that are being verified, or that a Ping has announced while

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
 	"github.com/keelhaul/keelhaul/promise"
@@ -29,6 +30,7 @@ type finality struct {
 	leader   string              // the member that last answered as settlement's leader
 	heardAt  time.Time           // when the chain asked the question that it answered
 	height   uint64              // the settlement height in the last status, which a follower may have passed on
+	release  genesis.Release     // the release in force in that status
 	heightAt time.Time           // when the chain asked the latest question that was answered
 	provenAt time.Time           // a time at which no later block than the state's was final
 	accepted promise.BlockNumber // the last block that settlement's leader holds, final or not
@@ -129,7 +131,7 @@ func (c *Chain) onSettlementStatus(now time.Time, from string, status *protocol.
 		return
 	}
 	f.oldSince = time.Time{}
-	f.height = status.Height
+	f.height, f.release = status.Height, status.Release
 	if askedAt := status.AskedAt(now); askedAt.After(f.heightAt) {
 		f.heightAt = askedAt
 	}

@@ -144,7 +144,7 @@ func (e *gethEngine) execute(ctx context.Context, order *Order) (*Execution, err
 	}
 	header, txs := evm.NewHeader(), withFillers(h.ChainID, order.Legs, uint64(fillerNonce))
 	header.Number, header.ParentHash, header.Coinbase = new(big.Int).SetUint64(uint64(h.Number)), h.ParentHash, h.FeeRecipient
-	header.Time = uint64(e.genesis.SealMs(e.chain, h.Number) / 1000)
+	header.Time = h.Time(e.genesis, e.chain)
 	header.TxHash, header.Extra = evm.TransactionsRoot(txs), h.TxRoot[:]
 	b := geth.Block{Header: header, Txs: txs}
 	if err := e.client.Build(ctx, b); err != nil {

@@ -115,6 +115,7 @@ func (s *State) replay(number uint64, record *blockstore.Record, execute bool) e
 	case record.Kind == blockstore.SealRecord:
 		b := s.nextBlock()
 		b.Header.GasLimit, b.Header.FeeRecipient = record.Header.GasLimit, record.Header.FeeRecipient
+		b.Header.DelayMs = record.Header.DelayMs
 		if h := &record.Header; s.rules().IsEVM() {
 			s.addExecution(b, &Execution{Outcome: record.Outcome, Header: h.Executed, GasUsed: h.GasUsed}, execute)
 			b.Header.StateDigest = h.StateDigest // The caller checks that of the last block.

@@ -113,7 +113,7 @@ func NewState(g *genesis.Genesis, chain int) *State {
 // stateAt returns a state whose only block is the given final block.
 func stateAt(g *genesis.Genesis, chain int, final protocol.Header, table *accounts.Table, resume uint64) *State {
 	base := &block{RollupBlock: protocol.RollupBlock{Header: final}, hash: final.Hash(g), resume: resume}
-	return &State{
+	s := &State{
 		genesis:  g,
 		chain:    chain,
 		accounts: table,
@@ -122,6 +122,8 @@ func stateAt(g *genesis.Genesis, chain int, final protocol.Header, table *accoun
 		final:    final.Number,
 		durable:  final.Number,
 	}
+	s.noteDelay(final.Number, final.DelayMs)
+	return s
 }
 
 // Cursor returns how far the chain has got in its stream of legs: the end of the newest open block that holds legs,
@@ -350,6 +352,7 @@ func (s *State) nextBlock() *block {
 	b.Header.ParentHash = parent.hash
 	b.Header.TxRoot = protocol.TxRoot(b.Hashes)
 	b.Header.SetParameters(s.parameters())
+	b.Header.DelayMs = s.rules().DelayMs(b.Header.Number)
 	return b
 }
 
@@ -362,6 +365,7 @@ func (s *State) sealBlock(b *block, write func(record []byte) uint64) {
 		s.unsealed = slices.Delete(s.unsealed, 0, 1)
 	}
 	b.hash = b.Header.Hash(s.genesis)
+	s.noteDelay(b.Header.Number, b.Header.DelayMs)
 	s.sealed, s.closed = append(s.sealed, b), max(s.closed, b.Header.Number)
 	record := blockstore.EncodeSeal(&b.Header, b.end().Next)
 	if b.execution != nil {

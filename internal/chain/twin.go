@@ -60,14 +60,14 @@ func (c *Chain) progressForMembers() *protocol.NodeProgress {
 
 // sealBesideTwin is sealDue for a node that has a twin.
 func (c *Chain) sealBesideTwin(now time.Time) {
-	s, t := c.state, &c.twin
+	t := &c.twin
 	for _, r := range c.sources.replicas {
 		if r.lastPing.Closed > t.closed {
 			t.closed, t.closedAt = r.lastPing.Closed, now
 		}
 	}
 	// The twin's clock may be ahead of this one.
-	due := max(s.genesis.BlockAt(s.chain, now.UnixMilli()), c.finality.accepted)
+	due := max(c.lastToSeal(now), c.finality.accepted)
 	c.sealThrough(min(due, c.lastComplete()))
 	if c.phase == trailing {
 		t.waitsSince = nil
@@ -99,6 +99,7 @@ func (c *Chain) sealUnproven(now time.Time) {
 	s, t, f := c.state, &c.twin, &c.finality
 	// A status from well after the seal has the twin's last word on the block.
 	last := s.genesis.BlockAt(s.chain, min(f.heightAt.UnixMilli(), now.UnixMilli())-stalledStreamLimit.Milliseconds())
+	last = min(last, c.lastToSeal(now))
 	isAlone := !c.caughtUp && !c.sources.hearsCurrent(now)
 	if isAlone && len(s.unsealed) == 0 { // As in sealAlone, it may have lost legs that it had acknowledged.
 		c.catchUpStart, last = now, 0

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"sync"
 
@@ -89,11 +90,14 @@ func describeChains(rules *genesis.Genesis) (open, removed []map[string]any) {
 		described := map[string]any{
 			"name": c.Name, "chainId": hexutil.Uint64(c.ChainID), "gasLimit": hexutil.Uint64(c.GasLimit),
 			"baseFee": hexutil.Uint64(c.BaseFee), "feeRecipient": c.FeeRecipient, "slotMs": hexutil.Uint64(rules.Slot(i)),
-			// With a late start counted into the offset, one formula gives the seals of all chains.
-			"offsetMs": hexutil.Uint64(rules.SealMs(i, 0) - rules.TimeMs),
+			// With a late start and the gaps counted into the offset, one formula gives the coming seals of all chains.
+			"offsetMs": hexutil.Uint64(uint64(rules.SealMs(i, 0)-rules.TimeMs) + c.DelayMs(math.MaxUint64)),
 		}
 		if c.IsEVM() {
 			described["engine"] = c.Engine
+		}
+		if len(c.Gaps) > 0 {
+			described["gaps"] = describeGaps(c.Gaps)
 		}
 		if c.IsOpen() {
 			open = append(open, described)
@@ -102,4 +106,15 @@ func describeChains(rules *genesis.Genesis) (open, removed []map[string]any) {
 		}
 	}
 	return open, removed
+}
+
+func describeGaps(gaps []genesis.Gap) (described []map[string]hexutil.Uint64) {
+	var delayMs uint64
+	for _, gap := range gaps {
+		described = append(described, map[string]hexutil.Uint64{
+			"beforeBlock": hexutil.Uint64(gap.From), "lengthMs": hexutil.Uint64(gap.DelayMs - delayMs),
+		})
+		delayMs = gap.DelayMs
+	}
+	return described
 }

@@ -55,7 +55,7 @@ func (p *Plan) planSuccessor(ctx context.Context) error {
 		fmt.Sprintf("takes claims of old receipts for %d blocks, and pays up to %.4f ether for them",
 			g.Succession.ClaimsUntil, genesis.InEther(remains.Fund)),
 		fmt.Sprintf("makes no promise before about %s, when the old open blocks have sealed",
-			p.sealTime(0, settlement.LastOldBlock(g, 0))),
+			p.sealTime(0, protocol.LastOldBlock(g, 0))),
 		"signs under a new domain, which clients and contracts must be given",
 	)
 	return nil

@@ -38,7 +38,9 @@ func (cm *chainMonitor) lastClosed(chain int, isDecider bool) promise.BlockNumbe
 	closed := max(cm.keeper.book.FirstOpen(chain), 1) - 1
 	if link := &cm.links[chain]; isDecider && len(link.nodes) > 1 {
 		if status := link.bestStatus(cm.now); status.Known {
-			closed = max(closed, cm.keeper.book.Genesis().BlockAt(chain, int64(status.ArrivalMs-status.DelayMs)))
+			g := cm.keeper.book.Genesis()
+			due := g.BlockAt(chain, int64(status.ArrivalMs-status.DelayMs))
+			closed = max(closed, min(due, protocol.LastOpenable(g, chain, cm.keeper.book.Final(chain))))
 		}
 	}
 	return closed

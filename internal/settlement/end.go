@@ -87,6 +87,11 @@ func (m *Member) answerWantStatus(
 ) *protocol.SettlementStatus {
 	m.takeEraRequest(asker, want.Eras)
 	status := m.status(want)
+	if chain := m.machine.genesis.ChainOfNode(asker); chain >= 0 && chain < len(status.Chains) {
+		// A chain needs only its own part. Otherwise the statuses would grow with the square of the number of chains.
+		status.Chains = status.Chains[:chain+1]
+		clear(status.Chains[:chain])
+	}
 	if m.attestor != nil && !slices.Contains(m.sequencers, asker) {
 		if want.Attestation == nil || want.Attestation.Height < status.Height {
 			status.Attestation = m.attestor.attest(status.Height)

@@ -21,19 +21,10 @@ func firstEras(g *genesis.Genesis) protocol.Eras {
 	}
 	override := protocol.Override{Era: protocol.Era(g.Succession.Era), NextSequence: g.Succession.FirstSequence}
 	for chain := range g.Chains {
-		override.Closed = append(override.Closed, LastOldBlock(g, chain))
+		override.Closed = append(override.Closed, protocol.LastOldBlock(g, chain))
 	}
 	held := protocol.Held{Basis: protocol.Basis{Term: override.Era.FirstTerm()}, Paused: g.Succession.Paused}
 	return protocol.Eras{Last: override.Era, Override: override, Held: held}
-}
-
-// LastOldBlock returns the last block of a chain that a successor's predecessor can have promised before it was stopped.
-// The successor promises only later ones, so that nobody holds two receipts for one position. No penalty or slash depends
-// on that.
-func LastOldBlock(g *genesis.Genesis, chain int) promise.BlockNumber {
-	endMs := g.Succession.Predecessors[len(g.Succession.Predecessors)-1].EndMs
-	lastOpen := g.BlockAt(chain, endMs+protocol.MaxCutoff.Milliseconds()) + g.MaxBlocksAheadOn(chain)
-	return max(lastOpen, g.Succession.Heads[chain].Number)
 }
 
 // These margins take a recovered network beyond the eras and the sequence numbers that lost disks may have known. The

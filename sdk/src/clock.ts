@@ -1,7 +1,7 @@
 // This file turns the options that count from a call into limits that hold for every copy of its request. It uses the
 // sequencers' clock and `performance.now()`, so it does not matter what time this machine believes it is.
 import { max, min } from './amounts.js'
-import { chainById, type Network, type Slot, sealOf, slotMsOf } from './network.js'
+import { chainById, type Network, type Slot, slotMsOf } from './network.js'
 import { blocksAhead, type Options } from './options.js'
 
 /** How long a reading of the sequencers' clock is used. The cut-offs move with the chains' delays. */
@@ -57,7 +57,8 @@ function openBlockAt(network: Network, slot: Slot, sinceReadingMs: bigint): bigi
   if (!chain) return 0n
   const closedUntilMs =
     slot.timeMs + sinceReadingMs < slot.openSinceMs ? min(slot.timeMs, slot.closedUntilMs) : slot.closedUntilMs
-  return max(0n, closedUntilMs + sinceReadingMs - sealOf(network, chain, 0n)) / slotMsOf(network, chain) + 1n
+  const startMs = network.genesisTimeMs + chain.offsetMs
+  return max(0n, closedUntilMs + sinceReadingMs - startMs) / slotMsOf(network, chain) + 1n
 }
 
 /** Reports whether a block is due to close between a reading and a call. Only a new reading can say that it did. */

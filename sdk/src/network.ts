@@ -8,8 +8,10 @@ export type Rollup = {
   chainId: bigint
   gasLimit: bigint
   baseFee: bigint
-  /** It includes the time from the genesis to the start of a chain that was added later. */
+  /** It includes the time from the genesis to the start of a chain that was added later, and the `gaps`. */
   offsetMs: bigint
+  /** The times in which the chain sealed no blocks. A block before a gap sealed that much earlier. */
+  gaps?: { beforeBlock: bigint; lengthMs: bigint }[]
   /** The time between two blocks. Without it, the network's applies. */
   slotMs?: bigint
   feeRecipient?: Address
@@ -56,15 +58,18 @@ const parseDomain = ({ chainId, salt }: Wire<Domain>): Domain => ({ chainId: Big
 
 const parseRetiredSigner = (s: Wire<RetiredSigner>) => ({ address: s.address, lastDeadline: BigInt(s.lastDeadline) })
 
-const parseRollup = ({ name, chainId, gasLimit, baseFee, offsetMs, slotMs, feeRecipient, engine }: Wire<Rollup>): Rollup => ({
+const parseRollup = ({ name, chainId, gasLimit, baseFee, offsetMs, slotMs, ...optional }: Wire<Rollup>): Rollup => ({
   name,
   chainId: BigInt(chainId),
   gasLimit: BigInt(gasLimit),
   baseFee: BigInt(baseFee),
   offsetMs: BigInt(offsetMs),
   ...(slotMs && { slotMs: BigInt(slotMs) }),
-  ...(feeRecipient && { feeRecipient }),
-  ...(engine === 'evm' && { engine }),
+  ...(optional.feeRecipient && { feeRecipient: optional.feeRecipient }),
+  ...(optional.engine === 'evm' && { engine: optional.engine }),
+  ...(optional.gaps && {
+    gaps: optional.gaps.map((gap) => ({ beforeBlock: BigInt(gap.beforeBlock), lengthMs: BigInt(gap.lengthMs) })),
+  }),
 })
 
 /** Reads the result of `keelhaul_network`. */
@@ -115,12 +120,14 @@ export function longestSlotMs(network: Network, legs: readonly { chainId: bigint
 
 /** Returns the time at which a chain's block seals. */
 export function sealOf(network: Network, chain: Rollup, blockNumber: bigint): bigint {
-  return network.genesisTimeMs + chain.offsetMs + blockNumber * slotMsOf(network, chain)
+  const laterGaps = (chain.gaps ?? []).filter((gap) => blockNumber < gap.beforeBlock)
+  const offsetMs = laterGaps.reduce((offset, gap) => offset - gap.lengthMs, chain.offsetMs)
+  return network.genesisTimeMs + offsetMs + blockNumber * slotMsOf(network, chain)
 }
 
 /** Reports whether two networks have the same domain, and agree on all that never changes of a chain that both have. */
 export function isSameNetwork(a: Network, b: Network): boolean {
-  const fixed = (n: Network, c: Rollup) => toJson([c.name, c.chainId, c.baseFee, c.offsetMs, slotMsOf(n, c), c.engine])
+  const fixed = (n: Network, c: Rollup) => toJson([c.name, c.chainId, c.baseFee, sealOf(n, c, 0n), slotMsOf(n, c), c.engine])
   const agree = (x: Rollup, y: Rollup) => (x.name !== y.name && x.chainId !== y.chainId) || fixed(a, x) === fixed(b, y)
   return toJson(a.domain) === toJson(b.domain) && allChains(a).every((x) => allChains(b).every((y) => agree(x, y)))
 }

@@ -58,6 +58,8 @@ type Chain struct {
 	ClosedAt uint64 `json:"closedAt,omitzero" pb:"11"`
 	// RemovedAt is the settlement block by which every promise on a closed chain had been judged, or 0.
 	RemovedAt uint64 `json:"removedAt,omitzero" pb:"12"`
+	// Gaps are the times for which the chain has no blocks, oldest first.
+	Gaps []Gap `json:"gaps,omitempty" pb:"50"`
 }
 
 // A Period holds the parameters of a chain's blocks up to Last.
@@ -153,17 +155,6 @@ func (g *Genesis) count(has func(*Chain) bool) int {
 // Slot returns the time between two blocks of a chain, in milliseconds.
 func (g *Genesis) Slot(chain int) int64 { return cmp.Or(g.Chains[chain].SlotMs, g.SlotMs) }
 
-// SealMs returns when a block seals, in Unix milliseconds. Block 0 is the empty genesis block.
-func (g *Genesis) SealMs(chain int, block promise.BlockNumber) int64 {
-	c := &g.Chains[chain]
-	return cmp.Or(c.StartMs, g.TimeMs) + c.OffsetMs + int64(block)*g.Slot(chain)
-}
-
-// BlockAt returns the last block of a chain whose seal is due by unixMs.
-func (g *Genesis) BlockAt(chain int, unixMs int64) promise.BlockNumber {
-	return promise.BlockNumber(max(0, unixMs-g.SealMs(chain, 0)) / g.Slot(chain))
-}
-
 // These are the limits on a chain's parameters.
 const (
 	chainIDCeiling  = 1 << 53 // A smaller chain ID is exact as a JavaScript number.
@@ -198,6 +189,10 @@ func (g *Genesis) validateChains(p *problems) {
 			"set %s's slotMs to between %d and %d", c.Name, MinSlotMs, maxSlotMs)
 		p.require(c.OffsetMs == 0 || (c.OffsetMs > 0 && c.OffsetMs < g.Slot(i)), "set %s's offsetMs to between 0 and slotMs", c.Name)
 		p.require(c.StartMs == 0 || (c.StartMs >= g.TimeMs && c.StartMs < maxTimeMs), "remove %s's startMs", c.Name)
+		for j, gap := range c.Gaps {
+			follows := j == 0 || (gap.From > c.Gaps[j-1].From && gap.DelayMs > c.Gaps[j-1].DelayMs)
+			p.require(follows && gap.From > 0 && gap.DelayMs < maxTimeMs, "remove %s's gaps", c.Name)
+		}
 		p.require(c.Engine == Simulated || c.Engine == EVM, "remove %s's engine, or set it to %q", c.Name, EVM)
 		if c.IsEVM() {
 			g.validateEVM(p, i)

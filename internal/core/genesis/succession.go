@@ -61,6 +61,7 @@ type Head struct {
 	GasLimit     uint64         `json:"gasLimit,omitzero"`
 	FeeRecipient common.Address `json:"feeRecipient,omitzero"`
 	Executed     EncodedHeader  `json:"executed,omitzero"`
+	DelayMs      uint64         `json:"delayMs,omitzero"`
 }
 
 // Origin returns the hash of the genesis under which the chains began.

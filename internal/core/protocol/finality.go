@@ -64,6 +64,8 @@ type Header struct {
 	FeeRecipient common.Address `pb:"46" rlp:"optional"`
 	// Executed is the Ethereum header of an EVM chain's block, whose hash is then that header's. Its extra data is TxRoot.
 	Executed genesis.EncodedHeader `pb:"55" rlp:"optional"`
+	// DelayMs is how much later the block seals on account of gaps. See genesis.Gap.
+	DelayMs uint64 `pb:"50" rlp:"optional"`
 }
 
 // A RollupBlock is what settlement keeps of a block. A void position has the zero hash.

@@ -53,7 +53,7 @@ func (h *Header) Ethereum(g *genesis.Genesis, chain int) *types.Header {
 		Coinbase:   h.FeeRecipient,
 		GasUsed:    h.GasUsed,
 		BaseFee:    new(big.Int).SetUint64(g.Chains[chain].BaseFee),
-		Time:       uint64(g.SealMs(chain, h.Number) / 1000),
+		Time:       h.Time(g, chain),
 		MixDigest:  h.plainHash(), // So the block's hash also covers the chain ID, and TxRoot in every case.
 
 		Difficulty:  new(big.Int),
@@ -66,6 +66,11 @@ func (h *Header) Ethereum(g *genesis.Genesis, chain int) *types.Header {
 		shown.TxHash = types.EmptyTxsHash
 	}
 	return shown
+}
+
+// Time returns the block's timestamp, in Unix seconds.
+func (h *Header) Time(g *genesis.Genesis, chain int) uint64 {
+	return (uint64(g.UndelayedSealMs(chain, h.Number)) + h.DelayMs) / 1000
 }
 
 // TxRoot returns the Header.TxRoot of a block with these hashes.

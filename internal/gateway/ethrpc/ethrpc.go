@@ -97,6 +97,8 @@ type endpoint struct {
 	name string
 	// nodeURL returns the URL of the chain's node, which can change while the gateway runs.
 	nodeURL func() string
+	// sealMs follows the gaps in the chain's slots, which genesis may lack.
+	sealMs func(promise.BlockNumber) int64
 	// reads limits the concurrent reads from the chain's node, and shares them fairly among clients.
 	reads *fairqueue.Queue
 	// wholeBlockReads enforces maxWholeBlockReads. A call that has its permit then takes one of reads too.
@@ -117,6 +119,7 @@ func newEndpoint(net *config.Network, chain int, backend Backend) *endpoint {
 	return &endpoint{
 		backend:     backend,
 		genesis:     net.Current(),
+		sealMs:      func(block promise.BlockNumber) int64 { return net.Current().SealMs(chain, block) },
 		chain:       chain,
 		name:        net.Current().Chains[chain].Name,
 		nodeURL:     net.CallURL(net.Current().Chains[chain].Name),

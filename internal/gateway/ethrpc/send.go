@@ -162,7 +162,7 @@ func (s *pendingSend) explainSpentNonce(refused error) error {
 	leg := promise.Leg{TxHash: s.tx.Hash, BlockNumber: block}
 	missing, err := s.hasMissedOnChain(s.ctx, &leg)
 	switch {
-	case err == errNotShown && time.Now().UnixMilli() < s.genesis.SealMs(s.chain, leg.BlockNumber):
+	case err == errNotShown && time.Now().UnixMilli() < s.sealMs(leg.BlockNumber):
 		return refusal.AlreadyKnown.Because("the transaction is promised for block %d", leg.BlockNumber)
 	case err == errNotShown:
 		// "Already known" would end the wallet's resends, so it needs proof once the block is due.
@@ -197,7 +197,7 @@ func (s *pendingSend) hasMissed(a answer) (bool, error) {
 	// A promise that this call has won can be old only after an outage. Sending a new transaction therefore depends on
 	// no further node. The gateway's clock is not trusted with a repeat, because it may be slow.
 	leg := &p.Legs[0]
-	isRepeat, isDue := a.err != nil, time.Now().UnixMilli() >= s.genesis.SealMs(s.chain, leg.BlockNumber)
+	isRepeat, isDue := a.err != nil, time.Now().UnixMilli() >= s.sealMs(leg.BlockNumber)
 	if !isRepeat && !isDue {
 		return false, nil
 	}

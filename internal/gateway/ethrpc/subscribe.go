@@ -107,7 +107,7 @@ func (e *endpoint) awaitHeader(ctx context.Context, number promise.BlockNumber) 
 
 // beginWaitForBlock counts a call as waiting for a stalled chain, from when the block is overdue until end is called.
 func (e *endpoint) beginWaitForBlock(ctx context.Context, number promise.BlockNumber) (end func()) {
-	untilSeal := time.Until(time.UnixMilli(e.genesis.SealMs(e.chain, number)))
+	untilSeal := time.Until(time.UnixMilli(e.sealMs(number)))
 	return ratelimit.Of(ctx).BeginLongWait(max(untilSeal, 0) + stallDelay)
 }
 
@@ -117,8 +117,8 @@ func (e *endpoint) pollHeader(number promise.BlockNumber) (json.RawMessage, erro
 	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
 	defer cancel()
 	// The first wait is bounded by a slot, in case the chain's clock is ahead of this one.
-	untilSealMs := e.genesis.SealMs(e.chain, number) - time.Now().UnixMilli()
-	rpcclient.Sleep(ctx, time.Duration(min(untilSealMs, e.genesis.SlotMs))*time.Millisecond)
+	untilSealMs := e.sealMs(number) - time.Now().UnixMilli()
+	rpcclient.Sleep(ctx, time.Duration(min(untilSealMs, e.genesis.Slot(e.chain)))*time.Millisecond)
 	for backoff := minPollInterval; ctx.Err() == nil; backoff = min(2*backoff, maxPollInterval) {
 		var header *json.RawMessage
 		err := e.read(ctx, callTimeout, &header, "eth_getHeaderByNumber", hexutil.Uint64(number))

@@ -98,7 +98,7 @@ func (e *endpoint) awaitInclusion(
 	defer e.beginWaitForBlock(ctx, receipt.Promise.Legs[0].BlockNumber)()
 	for backoff := time.Duration(0); ; backoff = min(max(2*backoff, minPollInterval), maxPollInterval) {
 		p := &receipt.Promise
-		seal := time.UnixMilli(e.genesis.SealMs(e.chain, p.Legs[0].BlockNumber))
+		seal := time.UnixMilli(e.sealMs(p.Legs[0].BlockNumber))
 		task.Pause()
 		select {
 		case <-time.After(max(time.Until(seal), backoff)):

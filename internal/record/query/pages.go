@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/keelhaul/keelhaul/internal/core/api"
@@ -146,12 +147,22 @@ func (p *page) itemsOf(b *record.Block) (items []any, next *quantity, err error)
 
 func (q *Service) describeRollup(r *record.Rollup) object {
 	h := &r.Header
-	return object{
+	described := object{
 		"chainId": quantity(h.ChainID), "number": quantity(h.Number), "hash": h.Hash(q.genesis),
 		"parentHash": h.ParentHash,
 		"txRoot":     h.TxRoot, "stateDigest": h.StateDigest, "gasUsed": quantity(h.GasUsed),
 		"positions": quantity(r.Count()),
 	}
+	if h.GasLimit != 0 {
+		described["gasLimit"] = quantity(h.GasLimit)
+	}
+	if h.FeeRecipient != (common.Address{}) {
+		described["feeRecipient"] = h.FeeRecipient
+	}
+	if h.DelayMs != 0 {
+		described["delayMs"] = quantity(h.DelayMs)
+	}
+	return described
 }
 
 func describePromise(p *promise.Promise) json.RawMessage { return p.AppendJSON(nil) }

@@ -100,7 +100,9 @@ type blockApplier struct {
 // keeps a protocol.Inclusion: a summary, for the sequencers, of which positions hold a transaction and which are void.
 func (a *blockApplier) applyRollups(b *record.Block) {
 	for _, r := range b.Rollups {
-		t := &a.Chains[a.genesis.ChainByID(r.Header.ChainID)]
+		chain := a.genesis.ChainByID(r.Header.ChainID)
+		a.noteGap(chain, &r.Header)
+		t := &a.Chains[chain]
 		credits := r.Credits()
 		r.Body = nil // No later rule needs it.
 		t.Final = r

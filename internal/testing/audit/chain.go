@@ -155,17 +155,17 @@ func (c *chain) finishBlock() {
 		gas = max(gas, c.block.Header.GasUsed)
 		c.checkContent()
 	}
-	maxBytes := c.GasLimit / gasPerByte
-	if gas > c.GasLimit || b.bytes > maxBytes {
+	maxBytes := c.PeakGasLimit() / gasPerByte
+	if gas > c.PeakGasLimit() || b.bytes > maxBytes {
 		c.violate(Capacity, "%s block %d has %d gas and %d bytes, and room for %d and %d",
-			c.Name, c.number, gas, b.bytes, c.GasLimit, maxBytes)
+			c.Name, c.number, gas, b.bytes, c.PeakGasLimit(), maxBytes)
 	}
 	for _, gas := range b.byRecipient {
 		busiest = max(busiest, gas)
 	}
-	if busiest*basisPoints > c.GasLimit*c.Genesis.AccountGasShareBps {
+	if busiest*basisPoints > c.PeakGasLimit()*c.Genesis.AccountGasShareBps {
 		c.violate(RecipientShare, "one recipient was promised %d of the %d gas of %s block %d",
-			busiest, c.GasLimit, c.Name, c.number)
+			busiest, c.PeakGasLimit(), c.Name, c.number)
 	}
 	clear(b.byRecipient)
 	*b = blockTotals{byRecipient: b.byRecipient}

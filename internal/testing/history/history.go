@@ -44,6 +44,8 @@ type Run struct {
 	Share    int                `json:"share"`   // counts from 0; share 0 also watches the network
 	Shares   int                `json:"shares"`
 	Faults   []Fault            `json:"faults"`
+	// Registry has the record's chains at the end of the run. A Reader's Genesis has its changes to the genesis's chains.
+	Registry *genesis.Registry `json:"registry,omitzero"`
 }
 
 // A Fault is a fault of the workload that was injected, with the nodes that it hit.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/rlp"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 )
 
@@ -53,6 +54,10 @@ func Open(dirs ...string) (*Reader, error) {
 			return nil, fmt.Errorf("%s is share %d of %d; name the history of every share, once",
 				p.dir, p.Share+1, p.Shares)
 		}
+	}
+	if changed := first.Registry; changed != nil && len(changed.Chains) >= len(first.Genesis.Chains) {
+		own := changed.Chains[:len(first.Genesis.Chains)]
+		first.Genesis = first.Genesis.With(&genesis.Registry{Version: changed.Version, Chains: own})
 	}
 	r.History = History{
 		Run:          first.Run,

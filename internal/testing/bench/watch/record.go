@@ -2,7 +2,6 @@ package watch
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -39,8 +38,7 @@ func (w *Watcher) collect(ctx context.Context) error {
 	for i, rollup := range header.RollupBlocks {
 		chain := w.run.Genesis.ChainByID(uint64(rollup.ChainID))
 		if chain < 0 {
-			return fmt.Errorf("it has a block of chain %d, which the genesis does not list; use this network's configuration",
-				rollup.ChainID)
+			continue // The chain has joined since the genesis, and no workload can name it.
 		}
 		if err := w.collectRollup(ctx, chain, i, &rollup); err != nil {
 			return err

@@ -22,6 +22,8 @@ const chainTimeout = time.Second
 type rollupHeader struct {
 	ChainID, Number, GasUsed              quantity
 	Hash, ParentHash, TxRoot, StateDigest common.Hash
+	GasLimit, DelayMs                     quantity
+	FeeRecipient                          common.Address
 }
 
 // collectRollup writes a final block to the history, as its chain serves it. A chain may be down, or may have been
@@ -53,17 +55,23 @@ func (w *Watcher) blockFromChain(ctx context.Context, chain int, number promise.
 	node := w.nodes[slices.IndexFunc(w.nodes, func(n devnet.Node) bool { return n.Name == rules.Name })]
 	var b struct {
 		Hash, ParentHash, TransactionsRoot, StateRoot common.Hash
-		GasUsed                                       quantity
+		GasUsed, GasLimit, Timestamp                  quantity
+		Miner                                         common.Address
 		Transactions                                  []common.Hash
 	}
 	err := call(ctx, node.URL, &b, "eth_getBlockByNumber", quantity(number), false)
 	header := protocol.Header{
-		ChainID:     rules.ChainID,
-		Number:      number,
-		ParentHash:  b.ParentHash,
-		TxRoot:      b.TransactionsRoot,
-		StateDigest: b.StateRoot,
-		GasUsed:     uint64(b.GasUsed),
+		ChainID:      rules.ChainID,
+		Number:       number,
+		ParentHash:   b.ParentHash,
+		TxRoot:       b.TransactionsRoot,
+		StateDigest:  b.StateRoot,
+		GasUsed:      uint64(b.GasUsed),
+		FeeRecipient: b.Miner,
+	}
+	header.DelayMs = (uint64(b.Timestamp) - header.Time(w.run.Genesis, chain)) * 1000
+	if uint64(b.GasLimit) != rules.FirstGasLimit() {
+		header.GasLimit = uint64(b.GasLimit)
 	}
 	if b.GasUsed == 0 && b.TransactionsRoot == types.EmptyTxsHash {
 		// For an empty block, the chain serves Ethereum's empty root in place of the header's. The audit still checks
@@ -79,12 +87,15 @@ func (w *Watcher) blockFromSettlement(
 ) (*history.Block, error) {
 	block := &history.Block{Hash: h.Hash}
 	block.Header = protocol.Header{
-		ChainID:     uint64(h.ChainID),
-		Number:      promise.BlockNumber(h.Number),
-		ParentHash:  h.ParentHash,
-		TxRoot:      h.TxRoot,
-		StateDigest: h.StateDigest,
-		GasUsed:     uint64(h.GasUsed),
+		ChainID:      uint64(h.ChainID),
+		Number:       promise.BlockNumber(h.Number),
+		ParentHash:   h.ParentHash,
+		TxRoot:       h.TxRoot,
+		StateDigest:  h.StateDigest,
+		GasUsed:      uint64(h.GasUsed),
+		GasLimit:     uint64(h.GasLimit),
+		FeeRecipient: h.FeeRecipient,
+		DelayMs:      uint64(h.DelayMs),
 	}
 	for offset := new(quantity); offset != nil; {
 		var page struct {

@@ -18,7 +18,7 @@ func (w *world) rollBackBesideOneWitness() {
 	witness := oneOf(w.random, slices.Concat(chains, w.of(config.Oracle))...)
 	w.takeSnapshot()
 	disks := w.snapshots[len(w.snapshots)-1]
-	time.Sleep(4*time.Duration(w.Genesis.SettlementBlockMs)*time.Millisecond + time.Second)
+	time.Sleep(4*time.Duration(w.Genesis.SettlementBlockMs)*time.Millisecond + time.Second + w.openFor())
 
 	replaced := snapshot{}
 	swap := func(n *node) *memfs.FS {
