@@ -63,7 +63,7 @@ func (p *Plan) stageData(ctx context.Context, in *installation) error {
 	}
 	for _, node := range p.next.Of(config.ChainRole) {
 		chain := p.rules().ChainOfNode(node.Name)
-		if !p.rules().Chains[chain].HasLeft() && (p.Outcome == Successor || p.hasOwnDisk(chain)) {
+		if !p.rules().Chains[chain].HasLeft() && (p.Outcome == Successor || (p.hasOwnDisk(chain) && slices.Contains(p.record.chainNodes, node.Name))) {
 			nodes = append(nodes, node)
 		}
 	}
@@ -75,7 +75,7 @@ func (p *Plan) stageData(ctx context.Context, in *installation) error {
 		case node.Role == config.Settlement:
 			err = p.writeMember(in.fsys, dir)
 		default:
-			chain := p.next.Genesis.ChainByName(node.Name)
+			chain := p.next.Genesis.ChainOfNode(node.Name)
 			if err = p.writeChain(in.fsys, chain, dir); err == nil && p.Outcome == NewGroup {
 				err = p.chains[chain].WriteUnsettled(in.fsys, dir, p.next.Tuning.RetainMiB<<20)
 			}

@@ -53,12 +53,13 @@ type Survey struct {
 	// DataDirs lists the directories of this network's nodes that were found.
 	DataDirs []string
 
-	records  []*verdictstore.Copy
-	archives []archive.File
-	logs     []memberLog
-	anchors  map[string]anchor.Point         // by member
-	chains   map[string][]*chain.StoppedDisk // by the chain's name
-	unopened []chainDir
+	records    []*verdictstore.Copy
+	archives   []archive.File
+	logs       []memberLog
+	anchors    map[string]anchor.Point         // by member
+	chains     map[string][]*chain.StoppedDisk // by the chain's name
+	chainNodes []string                        // the nodes of chains whose own directories were found
+	unopened   []chainDir
 	// chainsSeen has the chains of every list that was found.
 	chainsSeen []genesis.Chain
 
@@ -193,6 +194,7 @@ func (s *Survey) openDataDir(dir string, owner manifest.Manifest) error {
 		saved, err := chain.SavedRegistry(s.FS, dir)
 		s.chainsSeen = append(s.chainsSeen, slices.DeleteFunc(saved.Chains, func(c genesis.Chain) bool { return c.Name != name })...)
 		s.unopened = append(s.unopened, chainDir{dir, name})
+		s.chainNodes = append(s.chainNodes, owner.Node)
 		return err
 	case config.Oracle:
 		return s.openRecord(dir, owner)

@@ -127,7 +127,9 @@ func summarize(network *config.Network, nodes []config.Node, now time.Time, stat
 	rules := network.Current()
 	o.addChains(rules, nodes, len(byRole[config.Settlement]) > 0 && !hasLaterChains(statuses, rules))
 	for _, s := range byRole[config.ChainRole] {
-		o.chain(s.Name).ChainBlocks = s.ChainBlocks
+		if c := o.chain(genesis.ChainNameOfNode(s.Name)); s.Sealed >= c.Sealed { // Of two nodes, the further counts.
+			c.ChainBlocks = s.ChainBlocks
+		}
 	}
 	o.readSequencers(byRole[config.Sequencer])
 	if !slices.ContainsFunc(byRole[config.Settlement], func(s *nodeStatus) bool { return s.Leader }) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/role"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 	"github.com/keelhaul/keelhaul/internal/testing/history"
 	"github.com/keelhaul/keelhaul/promise"
@@ -52,7 +53,11 @@ func (w *Watcher) blockFromChain(ctx context.Context, chain int, number promise.
 	ctx, cancel := context.WithTimeout(ctx, chainTimeout)
 	defer cancel()
 	rules := w.run.Genesis.Chains[chain]
-	node := w.nodes[slices.IndexFunc(w.nodes, func(n devnet.Node) bool { return n.Name == rules.Name })]
+	// The two nodes of a chain with a standby take turns, so the audit sees the blocks of both.
+	nodes := slices.DeleteFunc(slices.Clone(w.nodes), func(n devnet.Node) bool {
+		return n.Role != role.Chain || genesis.ChainNameOfNode(n.Name) != rules.Name
+	})
+	node := nodes[int(number)%len(nodes)]
 	var b struct {
 		Hash, ParentHash, TransactionsRoot, StateRoot common.Hash
 		GasUsed, GasLimit, Timestamp                  quantity

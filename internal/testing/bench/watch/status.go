@@ -8,6 +8,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 	"github.com/keelhaul/keelhaul/internal/testing/history"
@@ -91,7 +92,7 @@ func (w *Watcher) outage(now history.Time) bool {
 	up := map[config.Role]int{}
 	for _, node := range w.nodes {
 		all[node.Role]++
-		idle := node.Role == config.ChainRole && w.run.Workload.Weight(phase, node.Name) == 0
+		idle := node.Role == config.ChainRole && w.run.Workload.Weight(phase, genesis.ChainNameOfNode(node.Name)) == 0
 		if w.health[node.Name].isHealthy() && !idle {
 			up[node.Role]++
 		}
