@@ -16,7 +16,7 @@ import (
 // testAPIKeysChangeWithNoRestart adds two keys, and revokes one while both have a WebSocket open.
 func testAPIKeysChangeWithNoRestart(t *testing.T, s *loadedNetwork) {
 	key := func(args ...string) []string { return append(append([]string{"key", "api"}, args...), "--dir", s.Dir) }
-	urlOf := func(output string) string { return s.Gateway(0) + regexp.MustCompile(`\?key=\w+`).FindString(output) }
+	urlOf := func(output string) string { return s.gateway.url + regexp.MustCompile(`\?key=\w+`).FindString(output) }
 	bridge := urlOf(succeeds(t, key("add", "bridge", "--rate", "900")...))
 	maker := urlOf(succeeds(t, key("--name", "maker", "--rate", "800")...))
 	fails(t, "named \"maker\" already", key("add", "maker", "--rate", "1")...)

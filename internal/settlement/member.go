@@ -241,6 +241,7 @@ func (m *Member) propose(now time.Time, applied uint64) {
 		m.proposedAt = now
 		m.proposedStatements = hasStatements
 		m.writerWasIdle = false
+		e.Version = versionToStart(record.ReleaseAskedFor(e.Actions))
 		m.log.Propose(record.Encode(&e))
 	}
 }
