@@ -94,9 +94,8 @@ type endpoint struct {
 	// chain is the chain's index in the genesis.
 	chain int
 	// name is the name of the chain and of its node.
-	name string
-	// nodeURL returns the URL of the chain's node, which can change while the gateway runs.
-	nodeURL func() string
+	name  string
+	nodes *chainNodes
 	// sealMs follows the gaps in the chain's slots, which genesis may lack.
 	sealMs func(promise.BlockNumber) int64
 	// reads limits the concurrent reads from the chain's node, and shares them fairly among clients.
@@ -122,7 +121,7 @@ func newEndpoint(net *config.Network, chain int, backend Backend) *endpoint {
 		sealMs:      func(block promise.BlockNumber) int64 { return net.Current().SealMs(chain, block) },
 		chain:       chain,
 		name:        net.Current().Chains[chain].Name,
-		nodeURL:     net.CallURL(net.Current().Chains[chain].Name),
+		nodes:       newChainNodes(net.ChainURLs(net.Current().Chains[chain].Name)),
 		reads:       jsonrpc.NewReadQueue(),
 		oracles:     jsonrpc.NewHedgedCaller(oracleHedgeDelay, net.CallURLs(config.Oracle)),
 		sendTimeout: forwarder.UnknownAfter,
@@ -237,7 +236,7 @@ func (e *endpoint) read(ctx context.Context, timeout time.Duration, result any, 
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	defer ratelimit.Of(ctx).BeginLongWait(timeout / silenceDivisor)()
-	err := e.reads.Do(ctx, func() error { return jsonrpc.Call(ctx, e.nodeURL(), result, method, params...) })
+	err := e.reads.Do(ctx, func() error { return e.nodes.call(ctx, timeout == wholeBlockTimeout, result, method, params...) })
 	if _, answered := errors.AsType[*jsonrpc.Error](err); err != nil && !answered {
 		return refusal.Unavailable.Because("the node of %s does not answer", e.name)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
@@ -73,22 +74,30 @@ func (e *endpoint) promisedBlock(
 			return leg.BlockNumber, nil
 		}
 	}
-	if err := e.awaitLegs(ctx); err != nil {
-		return 0, err
-	}
-	if block, err := e.legBlock(ctx, hash); err != nil || block > after {
+	if block, err := e.deliveredLegBlock(ctx, hash); err != nil || block > after {
 		return block, err
 	}
 	return 0, nil
 }
 
-// awaitLegs waits until every leg that was promised before the leader's last answer has reached the chain, or has
-// missed its block. Until then, a transaction that the chain does not know may be on its way.
-func (e *endpoint) awaitLegs(ctx context.Context) error {
+// deliveredLegBlock is legBlock once every leg that was promised before the leader's last answer has reached the chain,
+// or has missed its block. Until then, a transaction that the chain does not know may be on its way.
+func (e *endpoint) deliveredLegBlock(ctx context.Context, hash common.Hash) (promise.BlockNumber, error) {
 	end, err := e.backend.CommitCursor(ctx, e.chain)
-	if err != nil {
-		return err
+	if err == nil {
+		err = e.awaitLegs(ctx, end)
 	}
+	if err != nil {
+		return 0, err
+	}
+	if e.nodes.hasStandby() { // The other node may answer next, and must have come as far.
+		return e.legBlock(ctx, hash, hexutil.Uint64(end.Block), hexutil.Uint64(end.Next))
+	}
+	return e.legBlock(ctx, hash)
+}
+
+// awaitLegs waits until the chain has come to end in its stream of legs.
+func (e *endpoint) awaitLegs(ctx context.Context, end protocol.Cursor) error {
 	defer ratelimit.Of(ctx).BeginLongWait(stallDelay)()
 	block, position := hexutil.Uint64(end.Block), hexutil.Uint64(end.Next)
 	for backoff := minPollInterval; ; backoff = min(2*backoff, maxPollInterval) {
@@ -102,9 +111,9 @@ func (e *endpoint) awaitLegs(ctx context.Context) error {
 }
 
 // legBlock returns the block, sealed or not, in which the chain holds a transaction, or 0 if it holds it in none.
-func (e *endpoint) legBlock(ctx context.Context, hash common.Hash) (promise.BlockNumber, error) {
+func (e *endpoint) legBlock(ctx context.Context, hash common.Hash, reached ...any) (promise.BlockNumber, error) {
 	var block *hexutil.Uint64
-	if err := e.read(ctx, callTimeout, &block, "keelhaul_getLegBlock", hash); err != nil || block == nil {
+	if err := e.read(ctx, callTimeout, &block, "keelhaul_getLegBlock", append([]any{hash}, reached...)...); err != nil || block == nil {
 		return 0, err
 	}
 	return promise.BlockNumber(*block), nil

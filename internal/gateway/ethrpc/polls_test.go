@@ -18,6 +18,7 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
@@ -274,7 +275,7 @@ func atSilentChain(call func(context.Context, *endpoint)) func(context.Context, 
 	return func(ctx context.Context, e *endpoint, wait func()) {
 		chain := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { wait() }))
 		defer chain.Close()
-		e.nodeURL = func() string { return chain.URL }
+		e.nodes = newChainNodes(func() []string { return []string{chain.URL} })
 		call(ctx, e)
 	}
 }
@@ -301,7 +302,7 @@ func atStalledChain(call func(context.Context, *endpoint)) func(context.Context,
 			"keelhaul_hasReached": null, "eth_getHeaderByNumber": null, "eth_getTransactionReceipt": null,
 		}))
 		defer chain.Close()
-		e.nodeURL = func() string { return chain.URL }
+		e.nodes = newChainNodes(func() []string { return []string{chain.URL} })
 		ctx, cancel := context.WithCancel(ctx)
 		go func() {
 			wait()
@@ -315,7 +316,7 @@ func TestASendToAStalledChainCostsNoWebSocketItsConnection(t *testing.T) {
 	t.Parallel()
 	due := &promise.Receipt{Promise: promise.Promise{Legs: []promise.Leg{{BlockNumber: 1}}}}
 	for name, call := range map[string]func(context.Context, *endpoint){
-		"legs":   func(ctx context.Context, e *endpoint) { _ = e.awaitLegs(ctx) },
+		"legs":   func(ctx context.Context, e *endpoint) { _ = e.awaitLegs(ctx, protocol.Cursor{}) },
 		"header": func(ctx context.Context, e *endpoint) { _, _ = e.awaitHeader(ctx, 1) },
 		"inclusion": func(ctx context.Context, e *endpoint) {
 			_, _ = e.awaitInclusion(ctx, ethtx.Tx{}, due, time.Now().Add(callTimeout))

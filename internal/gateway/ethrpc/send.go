@@ -151,10 +151,7 @@ func (s *pendingSend) nonceIsPromised() bool {
 // its hash, or from longer ago than the leader remembers promises.
 func (s *pendingSend) explainSpentNonce(refused error) error {
 	unknown := refusal.OutcomeUnknown.Because("the nonce is spent, but the chain does not say by which transaction")
-	if s.awaitLegs(s.ctx) != nil {
-		return unknown
-	}
-	block, err := s.legBlock(s.ctx, s.tx.Hash)
+	block, err := s.deliveredLegBlock(s.ctx, s.tx.Hash)
 	if err != nil {
 		return unknown
 	}
