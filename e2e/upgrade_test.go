@@ -3,9 +3,9 @@ package e2e
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strconv"
 	"syscall"
 	"testing"
@@ -22,31 +22,21 @@ const firstFormats = "818bb0a"
 // version on its disks. The load and its audit are that commit's too, and run on across the upgrade.
 func TestANetworkOfTheFirstFormatsOpensWithNothingMissing(t *testing.T) {
 	t.Parallel()
-	old := buildCommit(t, firstFormats)
+	old := startOldNetwork(t, firstFormats)
+	s, g, dir := old.loadedNetwork, old.gateway, old.dir
 	runOld := func(args ...string) {
-		output, err := command(t, append([]string{old}, args...)...).CombinedOutput()
+		output, err := command(t, append([]string{old.binary}, args...)...).CombinedOutput()
 		check(t, expect(err == nil, "the old keelhaul %v: %w\n%s", args, err, output))
 	}
-	dir, port := harness.Reserve(t)
-	up := command(t, old, "up", "--dir", dir, "--port", strconv.Itoa(port))
-	check(t, up.Start())
-	var cluster devnet.Cluster
-	harness.Eventually(t, "the old network serves", func() (err error) {
-		cluster, err = readJSON[devnet.Cluster](devnet.ClusterFile(dir))
-		return err
-	})
-	s := &loadedNetwork{t: t, output: t.TempDir(), gateway: connect(t, cluster.Nodes[0].URL)}
-	g := s.gateway
-	s.account = g.newAccount()
 	runOld("collateral", "deposit", "--config", devnet.ConfigDir(dir), "7")
 	g.awaitCollateral(t, ether(1_000_007)) // The audit expects no deposit while it watches.
-	s.startLoad(old, withoutOffsets(t, backgroundWorkload), devnet.ConfigDir(dir))
+	s.startLoad(old.binary, withoutOffsets(t, backgroundWorkload), devnet.ConfigDir(dir))
 
 	runOld("admin", "--dir", dir, "pause", "otterby")
 	honored := g.promise(t, bundle(s.account.nextTx(ferrow), s.account.nextTx(almsgate)))
 	victim := g.newAccount()
 	broken := g.promise(t, bundle(victim.nextTx(tallis)))
-	halted := cluster.Nodes[slices.IndexFunc(cluster.Nodes, func(n devnet.Node) bool { return n.Name == "tallis" })]
+	halted := old.node("tallis")
 	check(t, syscall.Kill(halted.PID, syscall.SIGSTOP))
 	equal(t, "the verdict on the halted chain", g.awaitVerdict(t, broken).Status, "broken")
 	check(t, syscall.Kill(halted.PID, syscall.SIGCONT))
@@ -61,11 +51,11 @@ func TestANetworkOfTheFirstFormatsOpensWithNothingMissing(t *testing.T) {
 	before := facts()
 	lastRequest := bundle(s.account.nextTx(quay), s.account.nextTx(brindle))
 	open := g.promise(t, lastRequest)
-	for _, node := range cluster.Nodes {
+	for _, node := range old.nodes {
 		check(t, syscall.Kill(node.PID, syscall.SIGKILL))
 	}
-	check(t, up.Process.Signal(syscall.SIGTERM))
-	_ = up.Wait() // It reports that its nodes have died.
+	check(t, old.up.Process.Signal(syscall.SIGTERM))
+	_ = old.up.Wait() // It reports that its nodes have died.
 
 	network, err := devnet.Up(t.Context(), devnet.Options{Dir: dir, Binary: harness.Binary})
 	check(t, err)
@@ -82,6 +72,30 @@ func TestANetworkOfTheFirstFormatsOpensWithNothingMissing(t *testing.T) {
 	runOld("send", "ferrow", "quay", "--wait", "--url", g.url)
 	s.checkServes()
 	s.audit()
+}
+
+// An oldNetwork is the network that keelhaul up of an earlier commit has made and started.
+type oldNetwork struct {
+	*loadedNetwork
+	binary, dir string
+	up          *exec.Cmd
+	nodes       []devnet.Node
+	byHand      map[string]*exec.Cmd // the nodes that the test has started itself
+}
+
+func startOldNetwork(t *testing.T, commit string) *oldNetwork {
+	n := &oldNetwork{binary: buildCommit(t, commit), byHand: map[string]*exec.Cmd{}}
+	dir, port := harness.Reserve(t)
+	n.dir, n.up = dir, command(t, n.binary, "up", "--dir", dir, "--port", strconv.Itoa(port))
+	check(t, n.up.Start())
+	harness.Eventually(t, "the old network serves", func() error {
+		cluster, err := readJSON[devnet.Cluster](devnet.ClusterFile(dir))
+		n.nodes = cluster.Nodes
+		return err
+	})
+	n.loadedNetwork = &loadedNetwork{t: t, output: t.TempDir(), gateway: connect(t, n.nodes[0].URL)}
+	n.account = n.gateway.newAccount()
+	return n
 }
 
 // buildCommit builds the command as it was at a commit of this repository.

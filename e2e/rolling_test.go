@@ -1,0 +1,92 @@
+package e2e
+
+import (
+	"os"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/keelhaul/keelhaul/e2e/harness"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/testing/devnet"
+)
+
+// releaseBefore is the commit of the release before this one.
+const releaseBefore = "333cd4d"
+
+// TestTheReleaseBeforeIsUpgradedWithNoStop upgrades every node of that release in turn, under its own load and audit.
+// One node of each role goes back, and the replicas among them lead. Then all run this release, and its rules start.
+func TestTheReleaseBeforeIsUpgradedWithNoStop(t *testing.T) {
+	t.Parallel()
+	old := startOldNetwork(t, releaseBefore)
+	s := old.loadedNetwork
+	s.startLoad(old.binary, withoutOffsets(t, backgroundWorkload), devnet.ConfigDir(old.dir))
+	admin := func(args ...string) []string { return append([]string{"admin", "--dir", old.dir}, args...) }
+	setGasLimit := admin("set-chain", "quay", "--gas-limit", "3000000000")
+
+	for _, role := range []config.Role{config.Gateway, config.Sequencer, config.Settlement, config.Oracle, config.ChainRole} {
+		fails(t, "runs release 1", admin("finish-upgrade")...)
+		for _, node := range old.nodes {
+			if node.Role == role {
+				old.restartWith(harness.Binary, node.Name)
+			}
+		}
+	}
+	s.checkServes()
+	fails(t, "finish-upgrade", setGasLimit...)
+
+	oneOfEach := []string{"quay", "oracle-1", "settlement-1", "settlement-2", "settlement-3", "sequencer-1", "gateway-1"}
+	old.restartWith(old.binary, oneOfEach...)
+	succeeds(t, admin("hand-over", "--to", "sequencer-1")...)
+	s.checkServes()
+	slices.Reverse(oneOfEach)
+	old.restartWith(harness.Binary, oneOfEach...)
+
+	succeeds(t, admin("finish-upgrade")...)
+	succeeds(t, admin("finish-upgrade")...)
+	s.checkServes()
+	for _, name := range []string{"oracle-1", "settlement-1", "sequencer-2"} {
+		old.stop(name)
+		output, err := command(t, append([]string{old.binary}, old.node(name).Argv[1:]...)...).CombinedOutput()
+		check(t, expect(err != nil, "%s went back after the upgrade:\n%s", name, output))
+		old.start(harness.Binary, name)
+	}
+	refusedNothing(t, s.auditUnharmed())
+	succeeds(t, setGasLimit...)
+	s.checkServes()
+}
+
+func (n *oldNetwork) node(name string) *devnet.Node {
+	return &n.nodes[slices.IndexFunc(n.nodes, func(node devnet.Node) bool { return node.Name == name })]
+}
+
+// restartWith restarts one node after another with a binary, as an operator would.
+func (n *oldNetwork) restartWith(binary string, names ...string) {
+	for _, name := range names {
+		n.stop(name)
+		n.start(binary, name)
+	}
+}
+
+func (n *oldNetwork) stop(name string) {
+	pid := n.node(name).PID
+	check(n.t, syscall.Kill(pid, syscall.SIGTERM))
+	if cmd := n.byHand[name]; cmd != nil {
+		check(n.t, cmd.Wait())
+	}
+	harness.Eventually(n.t, name+" has ended", func() error { return expect(syscall.Kill(pid, 0) != nil, "it runs") })
+}
+
+// start starts a node, and waits until the network has no problem.
+func (n *oldNetwork) start(binary, name string) {
+	log, err := os.OpenFile(devnet.LogFile(n.dir, name), os.O_WRONLY|os.O_APPEND, 0)
+	check(n.t, err)
+	defer log.Close()
+	cmd := command(n.t, append([]string{binary}, n.node(name).Argv[1:]...)...)
+	cmd.Stdout, cmd.Stderr = log, log
+	n.t.Logf("starting %s with %s", name, binary)
+	check(n.t, cmd.Start())
+	n.node(name).PID = cmd.Process.Pid
+	n.byHand[name] = cmd
+	succeeds(n.t, "status", "--dir", n.dir, "--wait", harness.Timeout.String())
+}
