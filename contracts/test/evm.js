@@ -1,39 +1,16 @@
 // Compiles the contracts, and runs an EVM for them until the tests of the importing file have ended.
 import assert from 'node:assert/strict'
 import { spawn } from 'node:child_process'
-import { readFileSync } from 'node:fs'
 import { createRequire } from 'node:module'
 import { createInterface } from 'node:readline'
 import { after } from 'node:test'
-import solc from 'solc'
 import { createWalletClient, getContract, http, publicActions } from 'viem'
 import { foundry } from 'viem/chains'
+import { compile } from './compile.js'
 
 const require = createRequire(import.meta.url)
 const artifacts = compile('../examples/Bridge.sol', './Meter.sol')
 export const evm = await startAnvil()
-
-function compile(...paths) {
-  const read = (path) => readFileSync(require.resolve(path), 'utf8')
-  const input = {
-    language: 'Solidity',
-    sources: Object.fromEntries(paths.map((path) => [path, { content: read(path) }])),
-    settings: {
-      evmVersion: 'cancun',
-      optimizer: { enabled: true },
-      outputSelection: { '*': { '*': ['abi', 'evm.bytecode.object'] } },
-    },
-  }
-  const output = JSON.parse(solc.compile(JSON.stringify(input), { import: (path) => ({ contents: read(path) }) }))
-  const ours = (output.errors ?? []).filter(
-    (e) => e.severity === 'error' || !e.sourceLocation?.file.startsWith('@openzeppelin'),
-  )
-  assert.deepEqual(
-    ours.map((e) => e.formattedMessage),
-    [],
-  )
-  return Object.assign({}, ...Object.values(output.contracts))
-}
 
 async function startAnvil() {
   const anvil = spawn(process.execPath, [require.resolve('@foundry-rs/anvil/bin.mjs'), '--port', '0'], {
