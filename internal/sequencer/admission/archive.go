@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/keelhaul/keelhaul/internal/core/wire"
+	"github.com/keelhaul/keelhaul/internal/platform/batchcrypto/keccak"
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
 	"github.com/keelhaul/keelhaul/internal/platform/flatmap"
 	"github.com/keelhaul/keelhaul/promise"
@@ -178,52 +179,6 @@ func (a *Archive) expire(s archiveSave) {
 	}
 }
 
-// load indexes the stored promises. It returns the batches from a sequence number on, and the broken requests.
-func (a *Archive) load(in checkpoint.Records, from promise.Sequence) (
-	batches []*Batch, broken []brokenRequest, err error,
-) {
-	a.read = in.Read
-	var record []byte
-	var starts []uint32
-	for number := in.First; number < in.Next; number++ {
-		if record, err = in.Read(number, record); err != nil {
-			return nil, nil, err
-		}
-		if len(record) > 0 && record[0] == brokenRecord {
-			var list []brokenRequest
-			if err := rlp.DecodeBytes(record[1:], &list); err != nil {
-				return nil, nil, err
-			}
-			broken = append(broken, list...)
-			continue
-		}
-		run := storedRun{record: number}
-		fields := wire.Reader{Rest: record}
-		for fields.UpTo(batchesRecord); fields.More(); {
-			batch, count := readBatch(&fields)
-			batch.starts = starts[:0]
-			if err := errors.Join(fields.Err, batch.findStatements(count)); err != nil {
-				return nil, nil, err
-			}
-			a.index.addBatch(&batch)
-			starts = batch.starts
-			run.next = batch.next()
-			run.clockMs = batch.clockMs
-			if batch.next() > from {
-				kept := batch
-				kept.statements = slices.Clone(batch.statements)
-				kept.starts = slices.Clone(batch.starts)
-				batches = append(batches, &kept)
-			}
-		}
-		if fields.Err != nil {
-			return nil, nil, fields.Err
-		}
-		a.stored = append(a.stored, run)
-	}
-	return batches, broken, nil
-}
-
 // appendBatch appends the stored form of a batch.
 func appendBatch(b []byte, batch *Batch) []byte {
 	for _, field := range [...]uint64{uint64(batch.Epoch), uint64(batch.First), batch.clockMs, uint64(batch.Count())} {
@@ -261,6 +216,12 @@ func (b *Batch) findStatements(count uint64) error {
 type requestIndex struct {
 	tables []*indexTable    // oldest first
 	oldest promise.Sequence // the first sequence number that is not forgotten
+	// firstSlots is about the size of the first table, if it is known that many promises will come.
+	firstSlots int
+
+	// These are the buffers of addBatch, with an element for each promise that has one leg.
+	singles            []int
+	txHashes, unsalted []common.Hash
 }
 
 // An indexTable is a hash table with open addressing. A slot holds the upper bits of a request's hash. Its lower
@@ -288,13 +249,30 @@ func hashOf(id *common.Hash) uint64 {
 // request ID with the zero salt.
 func saltedHashOf(id *common.Hash) uint64 { return ^hashOf(id) }
 
+// addBatch indexes each promise by its request's ID and, where Batch.unsaltedID gives another, by that too. It computes
+// those side by side, because they would otherwise take most of a restart.
 func (x *requestIndex) addBatch(batch *Batch) {
-	var scratch promise.Promise
+	var p promise.Promise
+	x.singles, x.txHashes = x.singles[:0], x.txHashes[:0]
 	for i := range batch.Count() {
-		sequence := batch.First + promise.Sequence(i)
-		x.add(hashOf(new(batch.RequestID(i))), sequence)
-		if id, isSalted := batch.unsaltedID(i, &scratch); isSalted {
-			x.add(saltedHashOf(&id), sequence)
+		if batch.Promise(i, &p); len(p.Legs) == 1 {
+			x.singles, x.txHashes = append(x.singles, i), append(x.txHashes, p.Legs[0].TxHash)
+		}
+	}
+	x.unsalted = append(x.unsalted[:0], x.txHashes...)
+	keccak.SumAll(x.unsalted, func(i int, b []byte) []byte {
+		var zeroSalt common.Hash
+		return append(append(b, x.txHashes[i][:]...), zeroSalt[:]...)
+	})
+	single := 0
+	for i := range batch.Count() {
+		id, sequence := batch.RequestID(i), batch.First+promise.Sequence(i)
+		x.add(hashOf(&id), sequence)
+		if single < len(x.singles) && x.singles[single] == i {
+			if x.unsalted[single] != id {
+				x.add(saltedHashOf(&x.unsalted[single]), sequence)
+			}
+			single++
 		}
 	}
 }
@@ -315,7 +293,7 @@ func (t *indexTable) slot(probe uint64) *uint64 { return &t.slots[probe&uint64(l
 // tableFor returns the table for a new sequence number. It starts a table when the last one is three quarters full, or
 // when the distance does not fit in a slot.
 func (x *requestIndex) tableFor(sequence promise.Sequence) *indexTable {
-	slots := leastSlots
+	slots := min(max(1<<bits.Len(uint(x.firstSlots)), leastSlots), mostSlots)
 	if n := len(x.tables); n > 0 {
 		t := x.tables[n-1]
 		full := 4*t.used >= 3*len(t.slots)
