@@ -130,6 +130,7 @@ func (c *Chain) onSettlementStatus(now time.Time, from string, status *protocol.
 		c.onOldStatus(now, status)
 		return
 	}
+	c.keepers.follow(status.Members)
 	f.oldSince = time.Time{}
 	f.height, f.release = status.Height, status.Release
 	if askedAt := status.AskedAt(now); askedAt.After(f.heightAt) {

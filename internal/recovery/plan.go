@@ -76,6 +76,9 @@ func (s *Survey) Plan(ctx context.Context, choices Choices) (p *Plan, err error)
 	if p.age() > settlement.MaxRecoveryAge {
 		return nil, fmt.Errorf("this machine's clock shows the year %d; set it, and try again", choices.Now.Year())
 	}
+	if err := s.checkMembers(); err != nil {
+		return nil, err
+	}
 	if p.record, err = s.merge(ctx); err != nil {
 		return nil, err
 	}

@@ -154,6 +154,8 @@ func (p *Plan) makeGenesis(inheritance []byte) (err error) {
 	if g.Signers, p.files, err = old.NewSigners(); err != nil {
 		return err
 	}
+	p.next.Refound(config.Settlement)
+	p.next.Refound(config.Sequencer)
 	p.next.Genesis, p.next.SettlementGroup = g, 0
 	if p.next.GenesisInUse != "" { // The chains keep their rules, even those that a new network may not have.
 		p.next.GenesisInUse = g.Hash().Hex()

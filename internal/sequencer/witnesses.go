@@ -30,6 +30,7 @@ const testimonyLifetime = time.Second
 const (
 	silentWitnessWarning    = "not serving: a node that may know a later promise does not answer; start it, or use keelhaul admin override"
 	silentSettlementWarning = "not serving: a node that may know a later promise does not answer; settlement needs a leader, so see what its members report"
+	missingVoterWarning     = "not serving: the best log has a voter that network.toml lacks; restore the newest disk or that entry, or use keelhaul admin override"
 	laterPromiseWarning     = "not serving: others know a later promise; if no other sequencer leads, restore the newest disk or use keelhaul admin override"
 )
 
@@ -65,6 +66,10 @@ type witnesses struct {
 // consult asks the witnesses while only a unanimous election can succeed, and keeps this replica from winning such an
 // election unless its log holds all that the witnesses know, and its term is of the era that was issued for it.
 func (w *witnesses) consult() {
+	if voter := w.Replica.MissingVoter(); voter != "" {
+		w.warn(missingVoterWarning, "voter", voter)
+		w.noteProblem(missingVoterWarning)
+	}
 	if !w.eras.needsUnanimity() {
 		w.askingSince = time.Time{}
 		w.answeredAt = nil

@@ -246,6 +246,10 @@ func (e *electorate) noteProblem(now time.Time, reports map[string]*protocol.Dis
 		}
 		e.blockedBy = e.check(now, reports, reach)
 	}
+	if voter := e.log.MissingVoter(); voter != "" {
+		e.blockedBy = fmt.Errorf("the best log has the voter %s, which network.toml lacks; if it was removed, disks were "+
+			"rolled back or have lost data; %s", voter, recoverAdvice)
+	}
 	switch {
 	case e.blockedBy == nil:
 		e.problem = ""

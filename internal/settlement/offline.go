@@ -54,6 +54,8 @@ type StoppedLog struct {
 	Height uint64
 	// IsComplete is false if the log may lack entries that the member has acknowledged.
 	IsComplete bool
+	// Voters is empty if the list of members has never changed.
+	Voters []string
 
 	machine *Machine
 	blocks  pendingBlocks
@@ -73,12 +75,13 @@ func (pendingBlocks) SettlementStatus() *protocol.SettlementStatus { return nil 
 func ReadLog(fsys disk.FS, g *genesis.Genesis, dir string) (*StoppedLog, error) {
 	l := &StoppedLog{blocks: pendingBlocks{}}
 	l.machine = NewMachine(g, l.blocks)
-	last, hasLoss, err := raftlog.ReplayFiles(fsys, dir, l.machine)
+	end, err := raftlog.ReplayFiles(fsys, dir, l.machine)
 	if err != nil {
 		return nil, err
 	}
 	marks, err := disk.ListOn(fsys, dir, IncompleteFile)
-	l.Last, l.Height, l.IsComplete = last, l.machine.Height, !hasLoss && len(marks) == 0
+	l.Last, l.Height, l.IsComplete = end.Last, l.machine.Height, !end.HasLoss && len(marks) == 0
+	l.Voters = end.Voters
 	// Chains show a block as soon as it is accepted, so the open block is ended, and not dropped.
 	if open := &l.machine.Open; open.Count > 0 || len(open.Rollups) > 0 {
 		open.Actions = append(open.Actions[:min(len(open.Actions), record.MaxActions-1)], []byte(record.Hold))

@@ -1,6 +1,8 @@
 package raftlog
 
 import (
+	"slices"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -49,4 +51,22 @@ func (r *Replica) hasOutdatedList() bool {
 		}
 	}
 	return false
+}
+
+// MissingVoter returns a voter that no election can do without, and that the configuration no longer has, or "". There is
+// one if every disk has gone back to before that voter's removal.
+func (r *Replica) MissingVoter() (name string) {
+	if r.trusted || r.Leader() != "" || r.hasOutdatedList() {
+		return ""
+	}
+	for _, other := range r.others {
+		p := r.peer(r.idOf(other))
+		switch isHeard := p.incarnation != 0 && !r.isLost(p.silence); {
+		case slices.Contains(r.configured, other) && (!isHeard || !p.suspect):
+			return ""
+		case !isHeard:
+			name = other
+		}
+	}
+	return name
 }

@@ -11,20 +11,28 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 )
 
+// A LogEnd describes the end of a stopped replica's log.
+type LogEnd struct {
+	Last EntryID
+	// Voters is empty if the list of replicas has never changed.
+	Voters []string
+	// HasLoss says that entries which had been synced are gone.
+	HasLoss bool
+}
+
 // ReplayFiles restores a machine from the directory of a stopped replica, and applies every later entry, committed or
-// not. It writes nothing. The machine's checkpoints must have no streams. hasLoss says that entries which had been
-// synced are gone.
-func ReplayFiles(fsys disk.FS, dir string, machine StateMachine) (last EntryID, hasLoss bool, err error) {
+// not. It writes nothing. The machine's checkpoints must have no streams.
+func ReplayFiles(fsys disk.FS, dir string, machine StateMachine) (end LogEnd, err error) {
 	var opened []*disk.Log
 	defer func() { err = errors.Join(err, (&stateDir{logs: opened}).close()) }()
 	state, err := newestStatePath(fsys, dir)
 	if err != nil {
-		return last, false, err
+		return end, err
 	}
 	for _, path := range []string{filepath.Join(dir, "log"), filepath.Join(state, "heads"), filepath.Join(state, "copies")} {
 		log, err := disk.Open(path, disk.Options{FS: fsys, ReadOnly: true, KeepHoles: len(opened) == 0})
 		if err != nil {
-			return last, false, err
+			return end, err
 		}
 		opened = append(opened, log)
 	}
@@ -32,7 +40,7 @@ func ReplayFiles(fsys disk.FS, dir string, machine StateMachine) (last EntryID, 
 	checkpoints, err := checkpoint.Open(
 		checkpoint.Logs{Heads: unchangedLog{opened[1]}, Copies: unchangedLog{opened[2]}}, f.entry, f.log.First())
 	if err != nil {
-		return last, false, err
+		return end, err
 	}
 	saved := checkpoints.Reader()
 	stored := Stored{Checkpoint: saved.At, First: f.log.First(), Next: f.log.Next(), Read: f.Read}
@@ -45,11 +53,11 @@ func ReplayFiles(fsys disk.FS, dir string, machine StateMachine) (last EntryID, 
 	}
 	s, continues, err := openStore(nil, stored)
 	if err != nil {
-		return last, false, err
+		return end, err
 	}
-	install, _, err := Restore(machine, saved)
+	install, list, err := Restore(machine, saved)
 	if err != nil {
-		return last, false, err
+		return end, err
 	}
 	install()
 	for _, entry := range s.entries {
@@ -57,7 +65,8 @@ func ReplayFiles(fsys disk.FS, dir string, machine StateMachine) (last EntryID, 
 			machine.Apply(EntryID{Index: entry.GetIndex(), Term: entry.GetTerm()}, ProposalOf(entry.Data))
 		}
 	}
-	return s.entryID(s.last()), !continues || stored.Next < f.log.Next(), nil
+	s.replaceListsThrough(saved.At.Index, list)
+	return LogEnd{s.entryID(s.last()), s.lastList().Voters, !continues || stored.Next < f.log.Next()}, nil
 }
 
 // newestStatePath returns the state directory that keepNewestState would keep.

@@ -48,15 +48,17 @@ func (w *world) changeReplicas() {
 
 // disturbReplicas lets a few faults hit some replicas, of which one may lose its disk.
 func (w *world) disturbReplicas(replicas nodes) {
-	kinds := append(slices.Clone(passingFaults), slices.Repeat(diskLosses[:2], 4)...)
-	for range 1 + w.random.IntN(3) {
+	for number := range 1 + w.random.IntN(3) {
 		time.Sleep(between(w.random, 10*time.Millisecond, 4*time.Second))
 		one := oneOf(w.random, replicas...)
 		victims := oneOf(w.random, nodes{one}, nodes{one}, replicas.without(nodes{one}), replicas)
-		i := w.inject(oneOf(w.random, kinds...), victims)
+		f := oneOf(w.random, passingFaults...)
+		if number == 0 && w.random.IntN(3) == 0 {
+			f, victims = oneOf(w.random, diskLosses[:2]...), nodes{one}
+		}
+		i := w.inject(f, victims)
 		time.Sleep(between(w.random, 20*time.Millisecond, 3*time.Second))
 		w.heal(i)
-		kinds = passingFaults
 	}
 }
 
@@ -112,6 +114,7 @@ func (w *world) removeReplica(role config.Role, faults *sync.WaitGroup) {
 	w.judge.counts["command: "+command]++
 	leaders := w.of(role).where(func(n *node) bool { return n.status().Leader })
 	leaving := oneOf(w.random, slices.Concat(w.of(role), leaders, leaders)...)
+	leaving.mayFail = true // It cannot start again once it has lost its entry.
 	if w.orderUntil(faults, "Removed "+leaving.Name, command, leaving.Name) {
 		time.Sleep(between(w.random, time.Millisecond, 3*time.Second))
 		faults.Wait()

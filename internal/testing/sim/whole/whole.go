@@ -97,6 +97,8 @@ func newWorld(k *kernel.Kernel, keelhaul Command, seed uint64) *world {
 		network: newNetwork(k, keelhaul),
 		random:  rand.New(rand.NewPCG(seed, 0)),
 		script:  scripts[seed%uint64(len(scripts))],
+
+		changesReplicas: seed/uint64(len(scripts))%4 == 3,
 	}
 }
 
