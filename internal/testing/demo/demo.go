@@ -1,6 +1,6 @@
 // Package demo shows Keelhaul at work on a real local network. It sees the network only as a user does, through package
 // client and the wallet endpoints. It prints nothing that it has not checked: a step that fails ends the demo with an
-// error. demo.go holds the steps, and swap.go the requests and checks that they share.
+// error. demo.go and join.go hold the steps, and swap.go the requests and checks that they share.
 package demo
 
 import (
@@ -22,7 +22,7 @@ import (
 const (
 	// openAtKill is how many promises are made just before the leader is killed.
 	openAtKill = 50
-	// timeout ends a demo that is stuck. The demo normally takes about twenty seconds.
+	// timeout ends a demo that is stuck. The demo normally takes under half a minute.
 	timeout = 2 * time.Minute
 )
 
@@ -30,6 +30,7 @@ const (
 type demo struct {
 	out      io.Writer
 	network  *devnet.Network
+	dir      string
 	gateway  string
 	keelhaul *client.Client
 	chains   []client.Chain // the chains of every bundle
@@ -44,7 +45,7 @@ func Run(ctx context.Context, dir string, out io.Writer) (err error) {
 		return err
 	}
 	defer release()
-	s := &demo{out: out}
+	s := &demo{out: out, dir: dir}
 	fmt.Fprintln(out, "Starting a network on this machine. Every node is a process with its own sockets and files.")
 	if s.network, err = devnet.Up(ctx, devnet.Options{Dir: dir, Port: port}); err != nil {
 		return err
@@ -60,6 +61,7 @@ func Run(ctx context.Context, dir string, out io.Writer) (err error) {
 		{"A promise, and where it lands", s.promiseKept},
 		{"The leader dies with promises open", s.leaderDies},
 		{"Quay lags, and a bundle breaks", s.quayLags},
+		{"A seventh rollup joins", s.rollupJoins},
 	} {
 		fmt.Fprintf(out, "\n%d. %s\n", i+1, step.title)
 		if err := step.run(ctx); err != nil {

@@ -1,0 +1,173 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"math/big"
+	"net"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/e2e/harness"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/testing/devnet"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// A rollupTeam uses the chain that it adds through a client that was connected before the chain existed.
+type rollupTeam struct {
+	*loadedNetwork
+	client   *client.Client
+	receipts []*promise.Receipt
+}
+
+var shop = common.Address{0x5b}
+
+// TestARollupJoinsChangesAndLeavesAndNoOtherIsRefused takes a chain through its life, under load and across two
+// failovers, while an outsider follows (G46, G47).
+func TestARollupJoinsChangesAndLeavesAndNoOtherIsRefused(t *testing.T) {
+	s := underLoad(t, devnet.Options{})
+	connected, err := client.Dial(t.Context(), s.Gateway(1))
+	check(t, err)
+	team := &rollupTeam{loadedNetwork: s, client: connected}
+	oracle := team.startOutsideOracle()
+	team.join()
+	team.makeMistakes()
+	team.change()
+	team.follow(oracle)
+	team.leave(oracle)
+
+	r := s.auditUnharmed()
+	for _, reason := range []string{"unknown_chain", "chain_lagging", "unavailable", "block_full"} {
+		equal(t, "the number of refusals with "+reason, r.Refused[reason], 0)
+	}
+	check(t, s.Stop())
+	succeeds(t, "replay", "--dir", s.Dir)
+}
+
+func (s *rollupTeam) admin(args ...string) []string {
+	return append([]string{"admin", "--dir", s.Dir}, args...)
+}
+
+// swap asks for a bundle on Ferrow and the new chain, where it pays the shop 1 wei and uses that much gas.
+func (s *rollupTeam) swap(gas uint64) error {
+	key, _ := crypto.GenerateKey()
+	receipt, err := s.client.Pipeline(s.t.Context(), key).Send(client.Options{},
+		client.Call{Chain: "seventh", To: shop, Value: big.NewInt(1), Gas: gas},
+		client.Call{Chain: "ferrow", To: shop, Value: big.NewInt(1), Gas: 21_000},
+	).Wait()
+	if err == nil {
+		s.receipts = append(s.receipts, receipt)
+	}
+	return err
+}
+
+// amidFailover runs a command, and kills the leader while it runs.
+func (s *rollupTeam) amidFailover(args ...string) {
+	var output strings.Builder
+	cmd := keelhaul(s.t, s.admin(args...)...)
+	cmd.Stdout, cmd.Stderr = &output, &output
+	check(s.t, cmd.Start())
+	_, restart, err := s.Inject(s.t.Context(), devnet.Fault{Do: "kill", Target: "leader"})
+	check(s.t, err)
+	if err := cmd.Wait(); err != nil {
+		s.t.Fatalf("%v: %v\n%s", args, err, &output)
+	}
+	check(s.t, restart(s.t.Context()))
+	harness.Eventually(s.t, "the network is healthy", func() error {
+		output, err := keelhaul(s.t, "status", "--dir", s.Dir).CombinedOutput()
+		return expect(err == nil, "%s", output)
+	})
+}
+
+func (s *rollupTeam) join() {
+	s.amidFailover("add-chain", "seventh", "--chain-id", "7007", "--slot-ms", "500", "--gas-limit", "1000000")
+	check(s.t, s.swap(21_000))
+	chain, _ := s.client.Network().Chain("seventh")
+	equal(s.t, "the new chain's slot", chain.Slot, 500*time.Millisecond)
+	equal(s.t, "its role in cluster.json", nodesOf(s.t, s.Dir)["seventh"].Role, config.ChainRole)
+	equal(s.t, "its ID at a gateway", call[hexutil.Uint64](s.t, s.Gateway(0)+"/chain/seventh", "eth_chainId"), 7007)
+}
+
+func (s *rollupTeam) makeMistakes() {
+	state := func() string {
+		return fmt.Sprint(call[map[string]any](s.t, s.Gateway(0), "keelhaul_collateral")["operatorNonce"],
+			read(filepath.Join(s.Config.Dir, config.TopologyFile)))
+	}
+	before := state()
+	for advice, args := range map[string]string{
+		"no ID is used twice":   "add-chain eighth --chain-id 7007",
+		"no name is used twice": "add-chain seventh --chain-id 7008",
+		"is or was seventh's":   "add-chain seventh --chain-id 7007 --slot-ms 500 --gas-limit 1000000",
+		"has been given before": "add-chain sequencer-1 --chain-id 7008",
+		"between 200 and 12000": "add-chain eighth --chain-id 7008 --slot-ms 199",
+		"between 21000":         "set-chain seventh --gas-limit 20000",
+		"no chain named":        "remove-chain eighth",
+	} {
+		fails(s.t, advice, s.admin(strings.Fields(args)...)...)
+	}
+	equal(s.t, "the operator's nonce, with network.toml,", state(), before)
+}
+
+func (s *rollupTeam) change() {
+	const gas, limit = 3_000_000, 30_000_000
+	check(s.t, expect(s.swap(gas) != nil, "a leg above the gas limit was promised"))
+	succeeds(s.t, s.admin("set-chain", "seventh", "--gas-limit", fmt.Sprint(limit), "--fee-recipient", shop.Hex())...)
+	harness.Eventually(s.t, "the larger leg is promised", func() error { return s.swap(gas) })
+	type parameters struct {
+		GasLimit hexutil.Uint64
+		Miner    common.Address
+	}
+	url := s.Gateway(0) + "/chain/seventh"
+	harness.Eventually(s.t, "a block shows the change", func() error {
+		shown := call[parameters](s.t, url, "eth_getBlockByNumber", "finalized", false)
+		return expect(shown == parameters{limit, shop}, "it has %+v", shown)
+	})
+	equal(s.t, "block 1", call[parameters](s.t, url, "eth_getBlockByNumber", "0x1", false), parameters{GasLimit: 1_000_000})
+}
+
+func (s *rollupTeam) startOutsideOracle() (url string) {
+	free, err := net.Listen("tcp", "127.0.0.1:0")
+	check(s.t, err)
+	check(s.t, free.Close())
+	cmd := keelhaul(s.t, "follow", "record", "--url", s.Gateway(0), "--data", s.t.TempDir(), "--listen", free.Addr().String())
+	check(s.t, cmd.Start())
+	s.t.Cleanup(func() { _ = cmd.Wait() }) // The test's end interrupts it.
+	return "http://" + free.Addr().String()
+}
+
+func (s *rollupTeam) follow(oracle string) {
+	for _, receipt := range s.receipts {
+		s.gateway.awaitVerdict(s.t, receipt)
+	}
+	printed := succeeds(s.t, "follow", "chain", "seventh", "--url", s.Gateway(0), "--oracle", oracle, "--once", "--account", shop.Hex())
+	balance := call[*hexutil.Big](s.t, s.Gateway(0)+"/chain/seventh", "eth_getBalance", shop, "latest").ToInt()
+	equal(s.t, "what the shop has earned", new(big.Int).Sub(balance, ether(1000)).Int64(), int64(len(s.receipts)))
+	check(s.t, expect(strings.Contains(printed, fmt.Sprintf("has %v wei", balance)), "the follower printed %s", printed))
+}
+
+func (s *rollupTeam) leave(oracle string) {
+	check(s.t, s.swap(21_000))
+	s.amidFailover("remove-chain", "seventh")
+	check(s.t, expect(errors.Is(s.swap(21_000), client.ErrUnknownChain), "a removed chain is not refused as unknown"))
+	_, isListed := nodesOf(s.t, s.Dir)["seventh"]
+	equal(s.t, "whether cluster.json still has the chain", isListed, false)
+	newcomer, err := client.Dial(s.t.Context(), s.Gateway(0))
+	check(s.t, err)
+	equal(s.t, "the number of chains", len(newcomer.Network().Chains), 6)
+	for _, r := range s.receipts {
+		for _, url := range []string{s.Gateway(0), oracle} {
+			v := call[verdict](s.t, url, "keelhaul_getVerdict", hexutil.Uint64(r.Promise.Sequence), r.Promise.Hash())
+			equal(s.t, "the verdict at "+url, v.Status, "honored")
+		}
+		check(s.t, newcomer.Verify(s.t.Context(), r))
+		equal(s.t, "the result of a claim", call[common.Hash](s.t, s.Gateway(0), "keelhaul_claim", r), r.Promise.Hash())
+	}
+}
