@@ -1,7 +1,7 @@
 // What developers do with an EVM chain. `go test ./e2e/evm` starts the network, in which quay and tallis have an EVM.
 import assert from 'node:assert/strict'
 import { execFile } from 'node:child_process'
-import { createRequire } from 'node:module'
+import { readFileSync } from 'node:fs'
 import { describe, test } from 'node:test'
 import { promisify } from 'node:util'
 import * as ethers from 'ethers'
@@ -9,9 +9,9 @@ import { createWalletClient, encodeFunctionData, getContract, http, publicAction
 import { generatePrivateKey, mnemonicToAccount, privateKeyToAccount } from 'viem/accounts'
 import { compile } from '../../contracts/test/compile.js'
 
-const require = createRequire(import.meta.url)
 const { keelhaulActions } = await import(process.env.SDK)
-const { Token, Meter } = compile(require.resolve('./Token.sol'), './Meter.sol')
+const tokenPath = 'internal/testing/bench/load/token/Token'
+const { Token, Meter } = compile(`../../${tokenPath}.sol`, './Meter.sol')
 const mnemonic = 'test test test test test test test test test test test junk'
 const account = (addressIndex) => mnemonicToAccount(mnemonic, { addressIndex })
 const keyOf = (index) => toHex(account(index).getHdKey().privateKey)
@@ -29,6 +29,10 @@ async function deploy(client, { abi, evm }, ...args) {
 }
 
 const transferData = (...args) => encodeFunctionData({ abi: Token.abi, functionName: 'transfer', args })
+
+test('the load tests deploy what Token.sol compiles to', () => {
+  assert.equal(readFileSync(`${tokenPath}.hex`, 'utf8').trim(), Token.evm.bytecode.object)
+})
 
 describe('an EVM chain', { concurrency: true }, () => {
   test('viem deploys a token, calls it, and finds its logs', async () => {
@@ -85,7 +89,10 @@ describe('an EVM chain', { concurrency: true }, () => {
         await side.prepareTransactionRequest({ to: tokens[i].address, data: transferData(partnerOf(i), 10n) }),
       )
     const receipt = await sides[0].keelhaul.promise({ txs: await Promise.all(sides.map(sign)) })
-    const verify = (statement) => meter.write.verify([{ ...receipt, statement }, domain.chainId, domain.salt])
+    const verify = (statement) => {
+      const args = [{ ...receipt, statement }, domain.chainId, domain.salt]
+      return sides[0].writeContract({ abi: meter.abi, address: meter.address, functionName: 'verify', args })
+    }
     const verified = await sides[0].waitForTransactionReceipt({ hash: await verify(receipt.promise) })
     assert.equal(verified.status, 'success')
     await assert.rejects(verify({ ...receipt.promise, penalty: 1n }), /InvalidProof/)

@@ -153,6 +153,9 @@ func (q *Service) describeRollup(r *record.Rollup) object {
 		"txRoot":     h.TxRoot, "stateDigest": h.StateDigest, "gasUsed": quantity(h.GasUsed),
 		"positions": quantity(r.Count()),
 	}
+	if h.Executed != "" {
+		described["executed"] = h.Executed
+	}
 	if h.GasLimit != 0 {
 		described["gasLimit"] = quantity(h.GasLimit)
 	}

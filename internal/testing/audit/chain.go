@@ -163,7 +163,7 @@ func (c *chain) finishBlock() {
 	for _, gas := range b.byRecipient {
 		busiest = max(busiest, gas)
 	}
-	if busiest*basisPoints > c.PeakGasLimit()*c.Genesis.AccountGasShareBps {
+	if !c.IsEVM() && busiest*basisPoints > c.PeakGasLimit()*c.Genesis.AccountGasShareBps {
 		c.violate(RecipientShare, "one recipient was promised %d of the %d gas of %s block %d",
 			busiest, c.PeakGasLimit(), c.Name, c.number)
 	}

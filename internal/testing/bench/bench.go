@@ -16,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/heap"
 	"github.com/keelhaul/keelhaul/internal/testing/bench/load"
@@ -121,6 +122,9 @@ func (o *Options) check() error {
 	if o.Shares > o.Workload.Connections {
 		return fmt.Errorf("%d shares need at least as many connections; raise connections in the workload", o.Shares)
 	}
+	if o.Shares > 1 && slices.ContainsFunc(o.Config.Genesis.Chains, func(c genesis.Chain) bool { return c.IsEVM() }) {
+		return errors.New("a network with an EVM chain takes only one load generator")
+	}
 	shaped := *o.Config.Genesis
 	shaped.Chains = slices.Clone(shaped.Chains)
 	o.Workload.Shape(&shaped)
@@ -145,6 +149,14 @@ func (s *runner) prepare(ctx context.Context) (err error) {
 	s.printf("Making %d accounts, and connecting to %d gateways.", s.Workload.Accounts, len(gateways))
 	s.generator = load.New(s.run, gateways, fmt.Sprint(s.Workload.Seed, "@", labelTime.UnixNano()))
 	s.generator.Enough = s.Enough
+	for i, c := range s.run.Genesis.Chains {
+		if s.Workload.Chains[c.Name].Engine == genesis.EVM {
+			s.printf("Deploying a token on %s, and funding its holders.", c.Name)
+			if err := s.generator.DeployToken(ctx, i); err != nil {
+				return err
+			}
+		}
+	}
 	if err := s.generator.Connect(ctx); err != nil {
 		return err
 	}

@@ -53,9 +53,10 @@ func (s *runner) injectFault(ctx, loadCtx context.Context, f workload.Fault) err
 }
 
 // restartedAmong returns the named nodes that have a new process. A node that another fault keeps down has none.
+// An engine is left out, since it has no /readyz.
 func restartedAmong(names []string, before, after []devnet.Node) (restarted []devnet.Node) {
 	for i, node := range after {
-		if slices.Contains(names, node.Name) && node.PID != before[i].PID {
+		if slices.Contains(names, node.Name) && node.PID != before[i].PID && node.Role != devnet.Engine {
 			restarted = append(restarted, node)
 		}
 	}

@@ -55,6 +55,9 @@ func (w *Workload) Arrivals(g *genesis.Genesis) iter.Seq[Arrival] {
 			begins := w.Begins(i)
 			for seconds := range phase.arrivalTimes(random, t.kinds.total()) {
 				a := t.draw(random)
+				if slices.ContainsFunc(a.Legs, func(l Leg) bool { return g.Chains[l.Chain].IsEVM() }) {
+					a.Sender %= TokenHolders
+				}
 				serial++
 				a.Serial = serial
 				a.At = begins + Seconds(seconds)

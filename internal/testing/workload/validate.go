@@ -69,6 +69,8 @@ func (w *Workload) validateNetwork(p *problems) {
 		slotMs := g.Slot(g.ChainByName(name))
 		p.require(slotMs >= genesis.MinSlotMs && slotMs <= genesis.MaxSlotMs,
 			"set chains.%s.slotMs to between %d and %d", name, genesis.MinSlotMs, genesis.MaxSlotMs)
+		p.require(c.Engine == genesis.Simulated || c.Engine == genesis.EVM, "remove chains.%s.engine, or set it to %q",
+			name, genesis.EVM)
 		p.require(c.Weight >= 0, "set chains.%s.weight to 0 or more", name)
 		gasLimitInRange := c.GasLimit >= params.TxGas && c.GasLimit < 1<<40
 		p.require(c.GasLimit == 0 || gasLimitInRange, "set chains.%s.gasLimit to between 21000 and 2^40", name)

@@ -42,7 +42,16 @@ type Chain struct {
 	GasLimit uint64  `json:"gasLimit"` // zero keeps the default
 	OffsetMs int64   `json:"offsetMs"`
 	SlotMs   int64   `json:"slotMs,omitzero"` // zero keeps the default
+	// Engine is genesis.EVM if the chain's legs are transfers of a token, whatever Transactions says.
+	Engine genesis.Engine `json:"engine,omitzero"`
 }
+
+const (
+	// TokenHolders is how many accounts can send on an EVM chain, where each must first be given ether and tokens.
+	TokenHolders = 10_000
+	// TokenTransferGas is the gas limit that a wallet would choose for a transfer to a new holder.
+	TokenTransferGas = 53_000
+)
 
 // A Transaction is one kind of leg.
 type Transaction struct {
@@ -165,6 +174,9 @@ func (w *Workload) shapeChains(g *genesis.Genesis) {
 			})
 		}
 		wanted, c := w.Chains[name], &g.Chains[g.ChainByName(name)]
+		if c.Engine = genesis.Simulated; wanted.Engine == genesis.EVM {
+			c.UseEVM()
+		}
 		c.GasLimit, c.SlotMs = cmp.Or(wanted.GasLimit, c.GasLimit), cmp.Or(wanted.SlotMs, c.SlotMs)
 		c.OffsetMs = wanted.OffsetMs
 	}

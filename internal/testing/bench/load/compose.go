@@ -103,6 +103,10 @@ func (g *Generator) compose(a *workload.Arrival, r *history.Request) []byte {
 			value:   uint256.Int{a.Serial},
 			data:    s.randomData(random, kind.DataBytes),
 		}
+		if g.run.Genesis.Chains[leg.Chain].IsEVM() {
+			s.data = appendTransfer(s.data[:0], tx.to, a.Serial)
+			tx.to, tx.gas, tx.value, tx.data = g.tokens[leg.Chain], workload.TokenTransferGas, uint256.Int{}, s.data
+		}
 		last := i == len(r.Legs)-1
 		if last && a.Kind == workload.Overspend {
 			tx.value.Add(&tx.value, new(uint256.Int).Lsh(g.run.Genesis.InitialBalance, 1))
@@ -117,7 +121,7 @@ func (g *Generator) compose(a *workload.Arrival, r *history.Request) []byte {
 		if invalid && a.Serial%2 == 1 {
 			s.raw = s.raw[:len(s.raw)-1]
 		}
-		leg.Gas = uint32(kind.Gas)
+		leg.Gas = uint32(tx.gas)
 		leg.Bytes = uint32(len(s.raw))
 		leg.Hash = crypto.HashData(s.keccak, s.raw)
 		call = append(hex.AppendEncode(append(call, `"0x`...), s.raw), `",`...)

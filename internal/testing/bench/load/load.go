@@ -51,6 +51,7 @@ type Generator struct {
 	gateways     []string
 	domain       promise.Domain
 	keys         *keyring
+	tokens       []common.Address // by chain
 	signatures   signatures
 	addedSigners addedSigners
 	clients      []*client
@@ -75,6 +76,7 @@ func New(run *history.Run, gateways []string, label string) *Generator {
 		run:          run, gateways: gateways, domain: run.Genesis.Domain(), keys: newKeyring(label, w.Accounts),
 		ended: make(chan *history.Request, endedQueueLength),
 	}
+	g.tokens = make([]common.Address, chains)
 	g.start.Store(new(time.Now()))
 	for range 1 + int(w.PeakRate())/run.Shares/ratePerChecker {
 		g.checkers = append(g.checkers, &checker{Generator: g})

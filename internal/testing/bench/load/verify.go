@@ -81,7 +81,7 @@ func (g *Generator) verify(r *history.Request, receipt *promise.Receipt) error {
 	}
 	var penalty uint256.Int
 	for i := range r.Legs {
-		penalty.AddUint64(&penalty, uint64(r.Legs[i].Gas)*gasPrice)
+		penalty.AddUint64(&penalty, g.paidGas(&r.Legs[i])*gasPrice)
 	}
 	penalty.Mul(&penalty, &uint256.Int{genesis.PenaltyMultiple})
 	if penalty.Gt(genesis.MaxPenalty) {

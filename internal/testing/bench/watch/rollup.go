@@ -25,6 +25,7 @@ type rollupHeader struct {
 	Hash, ParentHash, TxRoot, StateDigest common.Hash
 	GasLimit, DelayMs                     quantity
 	FeeRecipient                          common.Address
+	Executed                              genesis.EncodedHeader
 }
 
 // collectRollup writes a final block to the history, as its chain serves it. A chain may be down, or may have been
@@ -37,16 +38,32 @@ func (w *Watcher) collectRollup(ctx context.Context, chain, index int, header *r
 		if rereads := w.rereads[chain]; len(rereads) == 0 || rereads[len(rereads)-1]+genesis.MaxBlocksAhead < number {
 			w.rereads[chain] = append(rereads, number)
 		}
+	}
+	if served, isServed := block, err == nil; !isServed || header.Executed != "" {
 		err = retry(ctx, w.members, func(url string) (err error) {
 			block, err = w.blockFromSettlement(ctx, url, index, header)
 			return err
 		})
+		if err == nil && isServed {
+			takeContent(block, served)
+		}
 	}
 	if err == nil {
 		w.out.Blocks[chain].Add(block)
 		w.final[chain] = number
 	}
 	return err
+}
+
+// takeContent gives an EVM chain's block from the record the hash and the transactions that geth has served, so that the
+// audit finds any difference. Only the record has the header's other fields, and tells which transactions are fillers.
+func takeContent(recorded, served *history.Block) {
+	for i, hash := range recorded.Hashes[:min(len(recorded.Hashes), len(served.Hashes))] {
+		if hash == (common.Hash{}) {
+			served.Hashes[i] = hash
+		}
+	}
+	recorded.Hash, recorded.Hashes = served.Hash, served.Hashes
 }
 
 func (w *Watcher) blockFromChain(ctx context.Context, chain int, number promise.BlockNumber) (*history.Block, error) {
@@ -101,6 +118,7 @@ func (w *Watcher) blockFromSettlement(
 		GasLimit:     uint64(h.GasLimit),
 		FeeRecipient: h.FeeRecipient,
 		DelayMs:      uint64(h.DelayMs),
+		Executed:     h.Executed,
 	}
 	for offset := new(quantity); offset != nil; {
 		var page struct {

@@ -76,7 +76,7 @@ func New(ctx context.Context, run *history.Run, nodes []devnet.Node, out *histor
 	chains := len(run.Genesis.Chains)
 	w := &Watcher{
 		run:           run,
-		nodes:         nodes,
+		nodes:         slices.DeleteFunc(slices.Clone(nodes), func(n devnet.Node) bool { return n.Role == devnet.Engine }),
 		out:           out,
 		final:         make([]promise.BlockNumber, chains),
 		rereads:       make([][]promise.BlockNumber, chains),
