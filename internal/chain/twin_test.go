@@ -1,0 +1,89 @@
+package chain
+
+import (
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+)
+
+const standby = "ferrow.standby"
+
+// newTwinRig returns a node that has a twin, and holds the first leg of block 1.
+func newTwinRig(t *testing.T) *rig {
+	r := newReadyRig(t)
+	r.findTwin(&config.Topology{Nodes: []config.Node{{Name: standby, Role: config.ChainRole}}}, "ferrow")
+	r.legs(1, 0, alice.pay(0))
+	return r
+}
+
+// runWithSettlement advances the clock while settlement makes blocks, and says how far the twin's legs go.
+func (r *rig) runWithSettlement(d time.Duration, twinLeg protocol.Cursor) {
+	for end := r.now.Add(d); r.now.Before(end); r.run(statusInterval) {
+		r.deliver("l1", &protocol.SettlementStatus{
+			Height: uint64(r.now.Sub(genesisTime).Seconds()), AskedMs: uint64(r.now.UnixMilli()), TwinLeg: twinLeg,
+			Chains: []protocol.ChainFinality{{FinalHash: r.state.block(0).hash}},
+		})
+	}
+}
+
+func TestATwinSealsOnTimeOnlyWhatIsComplete(t *testing.T) {
+	r := newTwinRig(t)
+	r.deliver("a", &protocol.Ping{CommitCursor: protocol.Cursor{Block: 1, Next: 2}, Closed: 1})
+	r.run(3 * slot)
+	want(t, "the last block while a leg is missing", r.sealed(), 0)
+	r.legs(1, 1, alice.pay(1))
+	r.run(tick)
+	want(t, "the last block, although later ones are due", r.sealed(), 1)
+	wantHashes(t, r.state.head().Hashes, alice.pay(0), alice.pay(1))
+
+	r.deliver("a", &protocol.Ping{Final: 2, Closed: 3})
+	r.run(tick)
+	want(t, "the last block once the book has dropped the legs of block 2", r.sealed(), 1)
+}
+
+func TestWithoutSequencersTheTwinWithMoreLegsSealsFirst(t *testing.T) {
+	ahead, behind := newTwinRig(t), newTwinRig(t)
+	ahead.runWithSettlement(slot+time.Second, protocol.Cursor{})
+	want(t, "the last block of the node that has more", ahead.sealed(), 1)
+
+	twinLeg := protocol.Cursor{Block: 1, Next: 2}
+	behind.runWithSettlement(slot+10*time.Second, twinLeg)
+	want(t, "the last block of the node that has less", behind.sealed(), 0)
+	behind.runWithSettlement(2*time.Second, twinLeg)
+	want(t, "whether it has given up on its twin, well before the deadline", behind.sealed() > 0, true)
+}
+
+func TestAReadWaitsUntilTheNodeHasAllThatItsTwinHasShown(t *testing.T) {
+	r := newTwinRig(t)
+	proven := r.joinProof()
+	isProven := func() bool {
+		r.advanceProofs(r.now)
+		select {
+		case <-proven:
+			return true
+		default:
+			return false
+		}
+	}
+	want(t, "proven without an answer", isProven(), false)
+	_, asked := drain[protocol.WantHeads](r)
+	r.deliver(standby, &protocol.Heads{ID: asked[0].ID + 1})
+	want(t, "proven by the answer to an earlier question", isProven(), false)
+	r.deliver(standby, &protocol.Heads{ID: asked[0].ID, Sealed: 1, Shown: 1})
+	want(t, "proven while the twin is ahead", isProven(), false)
+	r.legs(2, 0, alice.pay(1))
+	r.seal()
+	r.settlementStatus(0, 1)
+	want(t, "proven once the block is shown here", isProven(), true)
+
+	proven = r.joinProof()
+	want(t, "proven beside a silent twin", isProven(), false)
+	r.run(proofInterval)
+	r.settlementStatus(1, 1)
+	want(t, "proven by a leader that may have been replaced", isProven(), false)
+	final := []protocol.ChainFinality{{Final: 1, FinalHash: r.state.head().hash}}
+	r.deliver("l1", &protocol.SettlementStatus{Chains: final, ProvenMs: uint64(r.now.UnixMilli())})
+	want(t, "proven by settlement", isProven(), true)
+}
