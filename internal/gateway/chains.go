@@ -14,6 +14,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/gateway/ethrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/platform/poll"
 	"github.com/keelhaul/keelhaul/internal/platform/registry"
 )
 
@@ -40,6 +41,7 @@ func (g *gateway) knowingChains(method jsonrpc.Method) jsonrpc.Method {
 // A chainRouter serves /chain/{chain}, for whichever chains the network has.
 type chainRouter struct {
 	gateway *gateway
+	poller  *poll.Poller
 	// servers holds the http.Handler of each chain that has been asked for, by its index.
 	servers sync.Map
 }
@@ -51,7 +53,7 @@ func (router *chainRouter) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	server, exists := router.servers.Load(chain)
 	if !exists {
-		server, _ = router.servers.LoadOrStore(chain, router.gateway.chainServer(chain))
+		server, _ = router.servers.LoadOrStore(chain, router.gateway.chainServer(chain, router.poller))
 	}
 	server.(http.Handler).ServeHTTP(w, r)
 }
@@ -73,10 +75,10 @@ func (g *gateway) chainOfPath(w http.ResponseWriter, r *http.Request) int {
 }
 
 // chainServer returns the handler of Ethereum's methods for one chain.
-func (g *gateway) chainServer(chain int) http.Handler {
+func (g *gateway) chainServer(chain int, poller *poll.Poller) http.Handler {
 	server := ethrpc.Server(g.node.Net, chain, g)
 	server.LoadShedder = g
-	server.Sockets = g.sockets
+	server.Sockets, server.Poller = g.sockets, poller
 	for name, method := range server.Ordered {
 		server.Ordered[name] = g.countRefusals(method)
 	}

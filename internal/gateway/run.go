@@ -18,7 +18,7 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 		return err
 	}
 	n.Mux.Handle("/{$}", g.stalls.closingAfterOldRequests(root))
-	chains := &chainRouter{gateway: g}
+	chains := &chainRouter{gateway: g, poller: root.Poller}
 	n.Mux.Handle("/chain/{chain}", chains)
 	n.Mux.Handle("/chain/{chain}/{$}", chains)
 	g.serveDownloads(n.Mux)
