@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/lru"
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
@@ -38,7 +39,7 @@ func (n *Network) Check(r *promise.Receipt, request Request) error {
 	if isOfPredecessor {
 		verify = n.Verify
 	}
-	if err := n.checkTerms(r, request, verify); err != nil {
+	if err := n.checkTerms(r, request, common.Address{}, verify); err != nil {
 		return err
 	}
 	if unmet := n.unmetOption(&r.Promise, &request.Options); unmet != "" {
@@ -90,7 +91,30 @@ func (n *Network) errSealsTooLate() error {
 }
 
 // verifyListed verifies that a listed key signed the receipt, which a new receipt needs.
-func (n *Network) verifyListed(r *promise.Receipt) error { return r.Verify(n.Domain, n.Signers) }
+func (n *Network) verifyListed(r *promise.Receipt) error {
+	signed := signedBatch{n.Domain, r.Batch, r.Signature}
+	signer, isKnown := recentSigners.Get(signed)
+	if !isKnown {
+		var err error
+		if signer, err = n.Domain.Signer(r.Batch, r.Signature); err != nil {
+			return err
+		}
+		recentSigners.Add(signed, signer)
+	}
+	if !slices.Contains(n.Signers, signer) {
+		return r.Verify(n.Domain, n.Signers) // That names the flaw.
+	}
+	return r.VerifyProof()
+}
+
+type signedBatch struct {
+	domain    promise.Domain
+	batch     promise.Batch
+	signature promise.Signature
+}
+
+// recentSigners saves a recovery for each further receipt of a batch.
+var recentSigners = lru.NewCache[signedBatch, common.Address](64)
 
 // registeredFor returns those retired keys that are registered for a receipt's deadline.
 func registeredFor(r *promise.Receipt, keys []RetiredSigner) (signers []common.Address) {
@@ -103,15 +127,18 @@ func registeredFor(r *promise.Receipt, keys []RetiredSigner) (signers []common.A
 }
 
 // checkNew is Check for a receipt that has just arrived, against a network that a Client has just fetched.
-func (n *Network) checkNew(r *promise.Receipt, request Request) error {
-	if err := n.checkTerms(r, request, n.verifyListed); err != nil {
+func (n *Network) checkNew(r *promise.Receipt, request Request, sender common.Address) error {
+	if err := n.checkTerms(r, request, sender, n.verifyListed); err != nil {
 		return err
 	}
 	return n.checkTimes(&r.Promise, request, true)
 }
 
-// checkTerms checks all but the times of a receipt, and the options. It leaves the signature to verify.
-func (n *Network) checkTerms(r *promise.Receipt, request Request, verify func(*promise.Receipt) error) error {
+// checkTerms checks all but the times of a receipt, and the options. It leaves the signature to verify. sender is that
+// of the first transaction, or zero if it must be recovered.
+func (n *Network) checkTerms(
+	r *promise.Receipt, request Request, sender common.Address, verify func(*promise.Receipt) error,
+) error {
 	txs := request.Txs
 	p := &r.Promise
 	if err := cmp.Or(checkRequestID(r, request.id()), verify(r), checkLegsFollow(p)); err != nil {
@@ -124,8 +151,10 @@ func (n *Network) checkTerms(r *promise.Receipt, request Request, verify func(*p
 	if !slices.EqualFunc(p.Legs, txs, isLegOf) {
 		return fmt.Errorf("%w: its legs are not the request's transactions", promise.ErrInvalidReceipt)
 	}
-	sender, err := types.Sender(types.LatestSignerForChainID(txs[0].ChainId()), txs[0])
-	if err != nil || sender != p.Beneficiary {
+	if sender == (common.Address{}) {
+		sender, _ = types.Sender(types.LatestSignerForChainID(txs[0].ChainId()), txs[0])
+	}
+	if sender == (common.Address{}) || sender != p.Beneficiary {
 		return fmt.Errorf("%w: its beneficiary is not the first transaction's sender", promise.ErrInvalidReceipt)
 	}
 	least, due := n.LeastPenalty(txs), n.Penalty(txs)

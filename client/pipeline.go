@@ -69,9 +69,10 @@ type Call struct {
 // A request that ends in ErrOutcomeUnknown may still be included, so do not Send its calls again: see Future.Txs. Every
 // Send makes transactions of its own, so an equal call is another payment, even if it gets the same nonce.
 type Pipeline struct {
-	client *Client
-	ctx    context.Context
-	key    *ecdsa.PrivateKey
+	client  *Client
+	ctx     context.Context
+	key     *ecdsa.PrivateKey
+	address common.Address
 
 	mu    sync.Mutex
 	queue []*Future
@@ -85,7 +86,8 @@ type Pipeline struct {
 
 // Pipeline returns a pipeline that works until ctx ends.
 func (c *Client) Pipeline(ctx context.Context, key *ecdsa.PrivateKey) *Pipeline {
-	return &Pipeline{client: c, ctx: ctx, key: key, nonces: map[string]uint64{}}
+	address := crypto.PubkeyToAddress(key.PublicKey)
+	return &Pipeline{client: c, ctx: ctx, key: key, address: address, nonces: map[string]uint64{}}
 }
 
 // A Future is a request that has been queued, and will end in a receipt or an error.
@@ -98,6 +100,8 @@ type Future struct {
 	// called is when the request was made. Its relative options count from then.
 	called time.Time
 	copies sentCopies
+	// sender is the account that has signed the request, or zero if no Pipeline has.
+	sender common.Address
 }
 
 // Wait waits for the request to end, and returns its receipt, which has been checked as by Client.Promise.
@@ -116,6 +120,7 @@ func (f *Future) Txs() []*types.Transaction {
 // Send queues a request for one promise that covers 1 to 16 calls, and returns at once. It copies its arguments.
 func (p *Pipeline) Send(options Options, calls ...Call) *Future {
 	future := &Future{request: Request{Options: options.clone()}, called: time.Now(), done: make(chan struct{})}
+	future.sender = p.address
 	future.calls, future.err = cloneCalls(calls)
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -258,7 +263,7 @@ func (p *Pipeline) sign(calls []Call, nonces map[string]uint64) (txs []*types.Tr
 			return nil, err
 		}
 		if _, known := nonces[call.Chain]; !known {
-			next, err := p.client.Nonce(p.ctx, chain.Name, crypto.PubkeyToAddress(p.key.PublicKey))
+			next, err := p.client.Nonce(p.ctx, chain.Name, p.address)
 			if err != nil {
 				return nil, err
 			}

@@ -30,7 +30,7 @@ func TestAReceiptOfALostHistoryIsNotCalledInvalid(t *testing.T) {
 	}
 	for flaw, err := range map[string]error{
 		"it answers a new request": n.Check(receipt(), Request{Txs: txs, Answered: time.Now()}),
-		"it has just arrived":      n.checkNew(receipt(), Request{Txs: txs}),
+		"it has just arrived":      n.checkNew(receipt(), Request{Txs: txs}, common.Address{}),
 		"it is for other payments": n.Check(receipt(), Request{Txs: txs[:1]}),
 		"its key had been retired": n.Verify(receipt(func(p *promise.Promise) { p.Deadline = 1001 })),
 		"its block comes too late": n.Verify(receipt(func(p *promise.Promise) { p.Legs[0].BlockNumber = 50_000 })),

@@ -134,7 +134,7 @@ func (c *Client) acceptReceipt(f *Future, check receiptChecker) func(json.RawMes
 			return err
 		}
 		request := Request{Txs: f.request.Txs, Options: *f.copies.sent, Answered: time.Now()}
-		if err := check(receipt, func(n *Network) error { return n.checkNew(receipt, request) }); err != nil {
+		if err := check(receipt, func(n *Network) error { return n.checkNew(receipt, request, f.sender) }); err != nil {
 			return err
 		}
 		// A repeat gets its earlier promise whatever its options, so an unmet option does not make a receipt invalid.

@@ -8,8 +8,9 @@ import { haveSameLimits, type Options, type Request, unmetOption } from './optio
 import { hashBatch, parseQuantity, parseReceipt, type Receipt, requestId as requestIdOf, type Wire } from './receipt.js'
 import { sleep, Turns } from './pacing.js'
 import type { SettlementRecord } from './record.js'
+import { signerOf } from './signer.js'
 import { explainSpentNonce, type SentCopies, UnresolvedRequests } from './unresolved.js'
-import { type CurrentNetwork, checkFoundReceipt, checkNewReceipt, signerOf } from './verify.js'
+import { type CurrentNetwork, checkFoundReceipt, checkNewReceipt } from './verify.js'
 
 /**
  * How long the client trusts a list of signers. A key that has left the list still binds the operator for 30 s. Of
@@ -28,7 +29,7 @@ const maxLookups = 32
 const unknownChainTtlMs = 100
 
 /** A request, with the `performance.now()` at which it was made. Its relative options count from then. */
-export type TimedRequest = Request & { calledMs: number }
+export type TimedRequest = Request & { calledMs: number; sender?: Address }
 
 /** A request that is under way. */
 type Sending = { request: Request; copies: SentCopies; call: RpcCall<Receipt> }
@@ -86,7 +87,7 @@ export class Gateways {
         const sent = { ...copies.sent, txs: request.txs }
         const accept = async (result: Wire<Receipt>, answeredMs: number) => {
           const receipt = parseReceipt(result)
-          await check((network) => checkNewReceipt(network, receipt, sent, answeredMs))
+          await check((network) => checkNewReceipt(network, receipt, { ...sent, sender: request.sender }, answeredMs))
           return receipt
         }
         const call = new RpcCall([{ ...sent, acceptLowerPenalty: true }], accept, earlier !== undefined)
@@ -125,7 +126,7 @@ export class Gateways {
 
   /** Returns how a request is sent. If an earlier call with the same options is unresolved, it keeps that one's limits. */
   private async planCopies(request: TimedRequest, earlier: SentCopies | undefined, isNew: boolean): Promise<SentCopies> {
-    const { txs, calledMs, ...asked } = request
+    const { txs, calledMs, sender: _, ...asked } = request
     if (earlier && haveSameLimits(earlier.asked, asked))
       return { ...earlier, sent: { ...earlier.sent, minPenalty: asked.minPenalty } }
     let sent = asked

@@ -153,7 +153,8 @@ export class Pipeline {
    * raises `floors`, the lowest price to offer for each chain ID, to what the refusals demanded plus headroom.
    */
   private async sendRound(requests: SignedRequest[], floors: Map<bigint, bigint>): Promise<SignedRequest[]> {
-    const params = requests.map((r) => ({ ...r.options, calledMs: r.calledMs, txs: r.signed.map(({ tx }) => tx) }))
+    const sender = this.account.address
+    const params = requests.map((r) => ({ ...r.options, calledMs: r.calledMs, sender, txs: r.signed.map(({ tx }) => tx) }))
     const outcomes = await this.gateways.promiseAll(params, { areNew: true })
     const again: SignedRequest[] = []
     const chainsWithGap = new Set<bigint>()

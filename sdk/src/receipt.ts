@@ -1,4 +1,4 @@
-import { type Address, concat, type Hash, type Hex, hashStruct, hashTypedData, keccak256, toHex, zeroHash } from 'viem'
+import { type Address, concat, type Hash, type Hex, keccak256, numberToHex, pad, toHex, zeroHash } from 'viem'
 
 /** States in which block, and at which position, one transaction will be included. */
 export type Leg = { chainId: bigint; blockNumber: bigint; position: number; txHash: Hash }
@@ -28,28 +28,23 @@ export type Domain = { chainId: bigint; salt: Hash }
 /** The JSON-RPC form of a type, in which every number is a hex quantity. */
 export type Wire<T> = T extends bigint | number ? Hex : T extends object ? { [K in keyof T]: Wire<T[K]> } : T
 
-const types = {
-  Leg: [
-    { name: 'chainId', type: 'uint64' },
-    { name: 'blockNumber', type: 'uint64' },
-    { name: 'position', type: 'uint32' },
-    { name: 'txHash', type: 'bytes32' },
-  ],
-  Promise: [
-    { name: 'sequence', type: 'uint64' },
-    { name: 'requestId', type: 'bytes32' },
-    { name: 'beneficiary', type: 'address' },
-    { name: 'penalty', type: 'uint256' },
-    { name: 'deadline', type: 'uint64' },
-    { name: 'legs', type: 'Leg[]' },
-  ],
-  Batch: [
-    { name: 'epoch', type: 'uint64' },
-    { name: 'firstSequence', type: 'uint64' },
-    { name: 'count', type: 'uint32' },
-    { name: 'root', type: 'bytes32' },
-  ],
-} as const
+// EIP-712 hashes are put together by hand, because viem hashes every type again at each call.
+const hashText = (text: string) => keccak256(toHex(text))
+const legType = 'Leg(uint64 chainId,uint64 blockNumber,uint32 position,bytes32 txHash)'
+const typeHashes = {
+  leg: hashText(legType),
+  promise: hashText(
+    `Promise(uint64 sequence,bytes32 requestId,address beneficiary,uint256 penalty,uint64 deadline,Leg[] legs)${legType}`,
+  ),
+  batch: hashText('Batch(uint64 epoch,uint64 firstSequence,uint32 count,bytes32 root)'),
+  domain: hashText('EIP712Domain(string name,string version,uint256 chainId,bytes32 salt)'),
+}
+const nameAndVersion = ['Keelhaul', '1'].map(hashText)
+
+/** Hashes values of one word each. It throws if a number does not fit, or a string is not 32 bytes. */
+function hashWords(...values: (Hex | bigint | number)[]): Hash {
+  return keccak256(concat(values.map((v) => (typeof v === 'string' ? parseData(v) : numberToHex(v, { size: 32 })))))
+}
 
 /**
  * Returns the ID of a request, for `getReceipt`. For a wallet's plain transaction use the zero salt, with which
@@ -61,13 +56,17 @@ export function requestId(txHashes: readonly Hash[], salt?: Hash): Hash {
 
 /** Returns the `promiseHash`, which identifies a promise to settlement and to the oracles. */
 export function hashPromise(promise: Statement): Hash {
-  return hashStruct({ types, primaryType: 'Promise', data: promise })
+  const { sequence, requestId, penalty, deadline } = promise
+  const legs = promise.legs.map((leg) => hashWords(typeHashes.leg, leg.chainId, leg.blockNumber, leg.position, leg.txHash))
+  const beneficiary = pad(parseData(promise.beneficiary, 20))
+  return hashWords(typeHashes.promise, sequence, requestId, beneficiary, penalty, deadline, hashWords(...legs))
 }
 
 /** Returns the EIP-712 digest that a sequencer signs. */
 export function hashBatch({ chainId, salt }: Domain, batch: Batch): Hash {
-  const domain = { name: 'Keelhaul', version: '1', chainId, salt }
-  return hashTypedData({ domain, types, primaryType: 'Batch', message: batch })
+  const domain = hashWords(typeHashes.domain, ...nameAndVersion, chainId, salt)
+  const { epoch, firstSequence, count, root } = batch
+  return keccak256(concat(['0x1901', domain, hashWords(typeHashes.batch, epoch, firstSequence, count, root)]))
 }
 
 /** The most transactions that one promise covers. */

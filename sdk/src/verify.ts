@@ -7,7 +7,6 @@ import {
   isAddressEqual,
   keccak256,
   parseTransaction,
-  recoverAddress,
   recoverTransactionAddress,
   slice,
   type TransactionSerialized,
@@ -18,6 +17,7 @@ import { headerBaseFee, minGas } from './gas.js'
 import { chainById, longestSlotMs, type Network, type Rollup, sealOf } from './network.js'
 import { blocksAhead, blocksAheadCap, cloneRequest, type Options, type Request, unmetOption } from './options.js'
 import { hashBatch, hashPromise, maxLegs, parseReceipt, type Receipt, requestId, serializeReceipt } from './receipt.js'
+import { signerOf } from './signer.js'
 
 /** A network that the client has just fetched. Its signers were read at or after settlement block `listedAt`. */
 export type CurrentNetwork = Network & { listedAt: bigint }
@@ -25,6 +25,9 @@ export type CurrentNetwork = Network & { listedAt: bigint }
 const halfCurveOrder = 0x7fffffffffffffffffffffffffffffff5d576e7357a4501ddfe92f46681b20a0n
 /** How far this machine's clock may differ from the clocks of the chains. */
 const maxClockSkewMs = 30_000n
+
+/** A request, with the account that signed it if the client has done that. */
+type OwnRequest = Request & { sender?: Address }
 
 type Signers = Pick<Network, 'domain' | 'signers'> | Network
 
@@ -116,15 +119,6 @@ function asSettlementReads(receipt: Receipt): Receipt {
   }
 }
 
-/** The signature that was recovered last. All the receipts of a batch have the same one. */
-let recovered: { hash: Hash; signature: Hex; signer: Promise<Address | undefined> } | undefined
-
-export function signerOf(hash: Hash, signature: Hex): Promise<Address | undefined> {
-  if (recovered?.hash !== hash || recovered.signature !== signature)
-    recovered = { hash, signature, signer: recoverAddress({ hash, signature }).catch(() => undefined) }
-  return recovered.signer
-}
-
 /**
  * Rejects a deadline for which a listed key may no longer bind the operator, because the key may be a retired one. The
  * bound is counted in settlement blocks from `listedAt`, so it holds however long settlement is down, and however old
@@ -172,8 +166,8 @@ function lostBlocks(network: Network, receipt: Receipt): bigint {
 }
 
 /** Is `checkReceipt` for a receipt that has just arrived, against a network that the client has just fetched. */
-export async function checkNewReceipt(network: CurrentNetwork, receipt: Receipt, request: Request, answeredMs: number) {
-  await checkTerms({ ...network, retiredSigners: [], predecessors: [] }, receipt, request) // It needs a listed key.
+export async function checkNewReceipt(network: CurrentNetwork, receipt: Receipt, request: OwnRequest, answeredMs: number) {
+  await checkTerms({ ...network, retiredSigners: [], predecessors: [] }, receipt, request, request.sender) // It needs a listed key.
   checkSignerLasts(network, receipt)
   checkTimes(network, receipt, request, { answeredMs, lost: 0n })
 }
@@ -187,7 +181,7 @@ export async function checkFoundReceipt(network: CurrentNetwork, receipt: Receip
 }
 
 /** Checks all but the times of a receipt, and the options. */
-async function checkTerms(network: Network, receipt: Receipt, request: Request) {
+async function checkTerms(network: Network, receipt: Receipt, request: Request, sender?: Address) {
   await verifySigner(network, receipt)
   checkLegsFollow(receipt)
   const { promise } = asSettlementReads(receipt)
@@ -204,7 +198,7 @@ async function checkTerms(network: Network, receipt: Receipt, request: Request) 
     fees += feeOf(tx, chain)
     baseFees += chain.baseFee * paidGas(tx, chain)
   }
-  const sender = await recoverTransactionAddress({ serializedTransaction: request.txs[0] as TransactionSerialized })
+  sender ??= await recoverTransactionAddress({ serializedTransaction: request.txs[0] as TransactionSerialized })
   if (!isAddressEqual(sender, promise.beneficiary))
     throw new InvalidReceiptError('request', "its beneficiary is not the first transaction's sender", receipt)
   const due = min(fees * network.penaltyMultiple, network.maxPenalty)
