@@ -136,10 +136,10 @@ type Chain struct {
 	keepers  keepers
 	skipped  promise.Sequence // the highest Ping.Skipped since the start
 
-	twin          twin
-	trail         trail
-	proofs        []*currencyProof // oldest first
-	askedToStopAt time.Time
+	twin      twin
+	trail     trail
+	proofs    []*currencyProof // oldest first
+	departure departure
 
 	// suggestedTip is what wallets should add to the base fee. Any goroutine may read it.
 	suggestedTip atomic.Uint64

@@ -333,11 +333,16 @@ func (d *diskStore) checkpointIfDue(now time.Time, s *State) {
 	if d.checkpointing || d.failed || !(isMissing || isStale) {
 		return
 	}
-	checkpoint := s.Checkpoint(d.log.Next())
 	rate := float64(checkpointRate)
 	if isMissing { // The keepers may have no checkpoint either.
 		rate = math.Inf(1)
 	}
+	d.startCheckpoint(s, rate)
+}
+
+// startCheckpoint writes a checkpoint in the background, at that many bytes a second. No other may be under way.
+func (d *diskStore) startCheckpoint(s *State, rate float64) {
+	checkpoint := s.Checkpoint(d.log.Next())
 	d.checkpointing = true
 	d.grownBytes = 0
 	d.jobs <- func(ctx context.Context) error {
