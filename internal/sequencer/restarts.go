@@ -45,7 +45,9 @@ func (a *absence) lasts(now time.Time) bool {
 // isAway reports whether a node of the chain is expected back, and no other serves meanwhile.
 func (c *chainLink) isAway(now time.Time, lagLimit time.Duration) (isAway bool) {
 	for _, n := range c.nodes {
-		if n.absence.lasts(now) {
+		// A node that goes on answering other replicas has only lost its link to this one.
+		runsOn := len(c.nodes) == 1 && c.lastAlive().Sub(n.absence.leftAt) > slowHeartbeatInterval
+		if n.absence.lasts(now) && !runsOn {
 			isAway = true
 		} else if len(c.nodes) == 1 || (!n.isGone() && n.lastPong != nil && elapsed(n.pongAt, now) <= lagLimit) {
 			return false
