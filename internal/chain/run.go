@@ -182,6 +182,9 @@ func (p *process) registerMetrics(n *node.Node) {
 		func() float64 { return float64(p.published.Load().sealed) })
 	n.Metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "keelhaul_chain_final_block", Help: "The last final block."},
 		func() float64 { return float64(p.published.Load().final) })
+	if n.IsStandby() { // The alert on accounts adds up all nodes.
+		return
+	}
 	n.Gauge("keelhaul_chain_accounts", "Rows in the chain's account table, which every sequencer holds too.", nil,
 		func() float64 { return float64(p.state.accounts.Rows()) })
 }
