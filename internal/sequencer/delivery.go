@@ -55,6 +55,7 @@ func (ls *legStreams) startLeading() {
 			status = link.bestStatus(ls.now)
 		}
 		n.stream = legStream{streaming: true, streamed: acknowledged(&status)}
+		ls.streamLegs(chain, n, maxNewLegMessages)
 	}
 }
 
@@ -79,11 +80,11 @@ func (ls *legStreams) handlePull(n *nodeLink, m *protocol.PullLegs) {
 // streamNewLegs sends the legs that have just been decided to each node that is not behind. If receipts are about to
 // leave, a node with a small backlog gets all its legs too.
 func (ls *legStreams) streamNewLegs(receiptsWait bool) {
-	for chain, n := range ls.nodes {
-		behind := n.stream.behind
-		catchUpNow := behind && receiptsWait && ls.hasSmallBacklog(chain, n)
-		if !behind || catchUpNow {
-			ls.streamLegs(chain, n, maxNewLegMessages)
+	for chain := range ls.keeper.book.TakeChainsWithNewLegs().All {
+		for _, n := range ls.chains.links[chain].nodes {
+			if !n.stream.behind || (receiptsWait && ls.hasSmallBacklog(chain, n)) {
+				ls.streamLegs(chain, n, maxNewLegMessages)
+			}
 		}
 	}
 }
@@ -94,10 +95,10 @@ func (ls *legStreams) hasSmallBacklog(chain int, n *nodeLink) bool {
 	return bytes <= smallBacklogBytes
 }
 
-// streamBacklogs sends one message of legs to each node that is behind.
+// streamBacklogs sends one message of legs to each node whose stream has any left.
 func (ls *legStreams) streamBacklogs() {
 	for chain, n := range ls.nodes {
-		if n.stream.behind {
+		if n.stream.streaming {
 			ls.streamLegs(chain, n, 1)
 		}
 	}

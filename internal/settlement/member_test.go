@@ -2,7 +2,6 @@ package settlement
 
 import (
 	"bytes"
-	"fmt"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -20,7 +19,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/rules"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -414,23 +412,6 @@ func TestABacklogKeepsNoOtherChainOutOfTheOpenBlock(t *testing.T) {
 			t.Errorf("the block has %d rollup blocks, though more were waiting", len(headers))
 		}
 	}
-}
-
-func TestTheBlocksOfALongStopAreFinalWithinThreeSeconds(t *testing.T) {
-	knownbug.Expect(t, 112, func() error {
-		const overdue = 5 * 43_200 // five days of one chain, or twenty hours of six
-		r := newRig()
-		r.advance(100*time.Millisecond, nil)
-		blocks, end := r.backlog(0, overdue, 0), &r.machine.Chains[0]
-		for range 3 {
-			r.post("ferrow", blocks[end.Number:]...)
-			r.advance(time.Second, nil)
-		}
-		if final := r.machine.atBlockEnd.Chains[0].Number; final < overdue {
-			return fmt.Errorf("after 3 s, %d of %d empty blocks are final, and promises must wait", final, overdue)
-		}
-		return nil
-	})
 }
 
 func TestALeaderThatIsCutOffFromTheOtherRolesWorksThroughAFollower(t *testing.T) {

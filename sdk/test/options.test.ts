@@ -4,6 +4,7 @@ import { checkReceipt, keelhaulActions, type Network, type Options, requestId, s
 import { createClient, http, keccak256, zeroAddress, zeroHash } from 'viem'
 import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
 import { absoluteOptions, SequencersClock } from '../src/clock.js'
+import { isSameNetwork, sealOf } from '../src/network.js'
 import { scripted, serveMethods, sign } from './support.js'
 
 const account = privateKeyToAccount(generatePrivateKey())
@@ -175,4 +176,14 @@ test('no option is dropped silently', async (t) => {
   await assert.rejects(keelhaul.watchVerdicts(unknown).next(), malformed)
   assert.throws(() => keelhaulActions(unknown), malformed)
   assert.deepEqual(copies, [])
+})
+
+test('a gap in the slots of a chain delays only its later blocks, and leaves the network the same', () => {
+  const chain = network.chains[0]!
+  const gaps = [{ beforeBlock: 10n, lengthMs: 60_000n }]
+  const resumed = { ...chain, offsetMs: chain.offsetMs + 60_000n, gaps }
+  assert.equal(sealOf(network, resumed, 9n), sealOf(network, chain, 9n))
+  assert.equal(sealOf(network, resumed, 10n), sealOf(network, chain, 10n) + 60_000n)
+  assert.ok(isSameNetwork(network, { ...network, chains: [resumed] }))
+  assert.ok(!isSameNetwork(network, { ...network, chains: [{ ...resumed, gaps: [] }] }))
 })

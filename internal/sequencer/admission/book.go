@@ -30,7 +30,9 @@ type Book struct {
 	indexes        chainIndexes
 	// closing has the chains with open legs in a final block, and draining those whose Budget.RecentLarge is not zero.
 	closing, draining ChainSet
-	collateral        collateral
+	// withNewLegs is the next result of TakeChainsWithNewLegs. No decision depends on it.
+	withNewLegs ChainSet
+	collateral  collateral
 	// limits are derived from the genesis and Escrow.
 	limits budgetLimits
 
@@ -395,6 +397,7 @@ func (b *Book) admit(r *protocol.Request, id *common.Hash, first txRef, batch *B
 		}
 		if !exposed.Has(planned.chain) {
 			exposed.Add(planned.chain)
+			b.withNewLegs.Add(planned.chain)
 			c.expose(block, &b.plan.exposure, p.Deadline)
 		}
 		if !b.plan.exposure.Large.IsZero() {
@@ -414,6 +417,12 @@ func (b *Book) admit(r *protocol.Request, id *common.Hash, first txRef, batch *B
 	b.collateral.reserve(&p.Beneficiary, &p.Penalty)
 	b.assertPromise(batch)
 	return Decision{Number: uint64(p.Sequence), Batch: batch}
+}
+
+// TakeChainsWithNewLegs returns the chains that have got legs since the last call.
+func (b *Book) TakeChainsWithNewLegs() (chains ChainSet) {
+	chains, b.withNewLegs = b.withNewLegs, ChainSet{}
+	return chains
 }
 
 // override skips the sequence numbers and blocks that lost promises may have used. The book then imports each chain's

@@ -16,6 +16,9 @@ func (w *world) playUpkeep() {
 		}
 		w.rest()
 	}
+	if w.random.IntN(4) == 0 {
+		w.stopForLong()
+	}
 }
 
 // order runs a command on the configuration. The network is healthy, so the command must work.

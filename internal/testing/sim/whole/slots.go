@@ -1,11 +1,13 @@
 package whole
 
 import (
+	"context"
 	"math/rand/v2"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/registry"
 )
 
 // mixSlots gives the chains of every second network slots of their own.
@@ -37,4 +39,36 @@ func (w *world) restartSequencersWithoutAChain() {
 		w.judge.violate(comesBack, "restarted sequencers serve no chain while %v is down: %v", lost, err)
 	}
 	w.heal(absence)
+}
+
+// resumeLimit is how soon a network serves after a stop of any length. A chain's overdue blocks are final within
+// resumeBlocks settlement blocks more.
+const resumeLimit, resumeBlocks = 5 * time.Second, 3
+
+// stopForLong stops every node for many minutes. The time until they serve again must not grow with that.
+func (w *world) stopForLong() {
+	w.users.stop()
+	w.readers.finish()
+	outage := w.inject(oneOf(w.random, kill, powerCut), w.nodes)
+	length := oneOf(w.random, 4*time.Minute, 7*time.Minute, 8*time.Minute)
+	time.Sleep(length)
+	w.heal(outage)
+	limit := resumeLimit + resumeBlocks*time.Duration(w.Genesis.SettlementBlockMs)*time.Millisecond
+	if err := w.users.awaitService(limit); err != nil {
+		w.judge.violate(comesBack, "%v after a long stop: %v", limit, err)
+	}
+	if err := registry.Fetch(context.Background(), w.Network); err != nil {
+		w.judge.violate(comesBack, "no member lists the chains: %v", err)
+	}
+	for _, c := range w.Current().Running {
+		if hasGap := len(c.Gaps) > 0; hasGap != (length > 5*time.Minute) {
+			w.judge.violate(comesBack, "after a stop of %v, %s has the gaps %v", length, c.Name, c.Gaps)
+		}
+	}
+	w.judge.counts["long stops"]++
+	w.users.isStopped = false
+	w.users.start()
+	w.readers.start()
+	w.rest()
+	w.heal(w.inject(oneOf(w.random, kill, diskLosses[0]), nodes{oneOf(w.random, w.of(config.ChainRole)...)}))
 }

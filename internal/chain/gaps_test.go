@@ -1,0 +1,58 @@
+package chain
+
+import (
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// resumeAfter lets the chain go on after a pause, with sequencers that have closed the blocks up to closed.
+func (r *rig) resumeAfter(pause time.Duration, closed promise.BlockNumber) {
+	r.now = r.now.Add(pause)
+	for range 50 {
+		for _, name := range []string{"a", "b", "c"} {
+			r.deliver(name, &protocol.Ping{SentMs: uint64(r.now.UnixMilli()), Closed: closed})
+		}
+		r.run(tick)
+	}
+}
+
+func TestAfterALongStopAChainSealsFewBlocksAndDelaysNoneThatMayHaveBeenUsed(t *testing.T) {
+	const day = 24 * time.Hour
+	for _, closed := range []promise.BlockNumber{0, 1000} {
+		r := newReadyRig(t)
+		r.finality.release = genesis.Release2
+		r.legs(3, 0, alice.pay(0))
+		r.resumeAfter(day, closed)
+
+		used := max(closed, protocol.LastPromisable(r.genesis, 0, 0))
+		if b := r.state.block(used); b.Header.DelayMs != 0 || len(r.state.block(3).Hashes) != 1 {
+			t.Errorf("block %d has a delay of %d ms, or the leg is lost", used, b.Header.DelayMs)
+		}
+		head := r.state.head()
+		age := r.now.Sub(time.Unix(int64(head.Header.Time(r.genesis, 0)), 0))
+		if r.sealed() > used+maxBacklogMs/2000 || age < 0 || age > slot {
+			t.Errorf("the last block is %d, and %v old", r.sealed(), age)
+		}
+		restored, err := r.restore(nil)
+		if err != nil || restored.head().hash != head.hash || restored.genesis.BlockAt(0, r.now.UnixMilli()) != r.sealed() {
+			t.Errorf("a restart does not go on from the same block at the same time: %v", err)
+		}
+	}
+}
+
+func TestAChainSealsOnlySoFarWhileSettlementTakesNothing(t *testing.T) {
+	for release, want := range map[genesis.Release]promise.BlockNumber{genesis.Release1: 600, genesis.Release2: 169} {
+		r := newReadyRig(t)
+		r.finality.release = release
+		for range 20 {
+			r.resumeAfter(time.Minute-50*tick, 0)
+		}
+		if r.sealed() != want || r.state.head().Header.DelayMs != 0 {
+			t.Errorf("release %d: the last block is %+v, want %d", release, r.state.head().Header, want)
+		}
+	}
+}
