@@ -62,7 +62,7 @@ func (r *gatewayReach) hearAck(gateway string, ack *protocol.HeartbeatAck) {
 // advance begins the next heartbeat interval, and forgets the gateways that are silent for longer than jitter explains.
 func (r *gatewayReach) advance(jitter time.Duration) {
 	r.heartbeat++
-	limit := heartbeatsUntilUnreached + uint64(jitter/heartbeatInterval)
+	limit := heartbeatsUntilUnreached + uint64(jitter/2/heartbeatInterval) // A hand-over must still fit into G18.
 	maps.DeleteFunc(r.links, func(_ string, link *gatewayLink) bool { return r.heartbeat-link.heardAt > limit })
 }
 

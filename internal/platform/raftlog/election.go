@@ -70,7 +70,7 @@ func (r *Replica) tickLeader(s raft.BasicStatus, passed time.Duration, isHeartbe
 	r.leaderCommit = s.GetCommit()
 	r.unheard = false
 	silence := r.majoritySilence()
-	r.isCutOff = silence >= r.timeout()+r.ElectionTimeout
+	r.isCutOff = silence >= max(r.timeout(), 2*r.ElectionTimeout)
 	switch {
 	case r.isLost(silence - r.jitter):
 		r.stepDown()
