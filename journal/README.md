@@ -74,6 +74,10 @@ A few terms recur:
 - [copies.md](copies.md): Settlement's members keep the chains' blocks. A second node of each chain writes a third as
   much, but existing networks have none.
 - [eras.md](eras.md): Settlement issues the sequencers' eras, and an override starts an empty log.
+- [one-bad-chain.md](one-bad-chain.md): Restarted sequencers with intact anchors do without silent chains, and believe no
+  single chain.
+- [gaps.md](gaps.md): After a long stop, a chain's block numbers go on and its seals move later, so a stop of any length
+  costs the same.
 
 ## Structure and formats
 

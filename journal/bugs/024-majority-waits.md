@@ -13,11 +13,12 @@
   made, A fails, and B restarts on its own disk. B and C hold the same bytes and get the same messages in both, provided
   that the leg has not reached its chain. If they serve in the second history, they serve in the first, and sign the
   number again. Only A can tell the two apart. Likewise, if all three go back to a copy, only the chain that got the leg
-  can tell, so no other silent chain can be left out. The override is the operator's way to go on.
+  can tell, so no other silent chain could be left out until the sequencers had anchors (bug 36).
+  The override is the operator's way to go on.
 - **Cost:** Availability, as described.
 - **Test:** `TestRestartedSequencersDoNotWaitForAChainThatHaltedLongBefore`, which fails without the fix, and
   `TestRestoredSequencersWaitForAHaltedChainThatHasReopenedSince`. `TestAMajorityServesAfterItRestartsWithoutTheThird`
   is expected to fail. The transcript `disk_wiped.txt` plays the first history.
-- **Known issue:** After most sequencers have restarted, nothing is served until every sequencer, settlement and every
-  chain that had not halted earlier are up, or the operator overrides. Service also waits if a second sequencer fails
+- **Known issue:** After most sequencers have restarted, nothing is served until every sequencer and settlement
+  are up, or the operator overrides. Service also waits if a second sequencer fails
   before a restarted one is ready.

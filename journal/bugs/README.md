@@ -8,7 +8,7 @@ Many from 175 on were caused by an earlier fix, or were left over by one. The nu
 A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
 [known issues](../../docs/known-issues.md) say what remains of the others. `go test ./docs -rewrite` writes this index.
 
-Of 517 bugs, 463 are fixed, 14 are limits, 32 are partly fixed and 8 are open.
+Of 517 bugs, 464 are fixed, 15 are limits, 30 are partly fixed and 8 are open.
 
 | number | bug | state |
 | --- | --- | --- |
@@ -47,7 +47,7 @@ Of 517 bugs, 463 are fixed, 14 are limits, 32 are partly fixed and 8 are open.
 | 33 | [Four failures in long runs were never explained](033-never-explained.md) | partly fixed |
 | 34 | [Whoever holds a bundle can land one leg alone, or make itself the beneficiary](034-one-leg-alone.md) | open |
 | 35 | [Account tables grow without bound, until the sequencers run out of memory](035-account-tables-without-bound.md) | fixed |
-| 36 | [One chain can stop all promising by reporting a promise that the sequencers lack](036-one-chain-stops-all.md) | partly fixed |
+| 36 | [One chain can stop all promising by reporting a promise that the sequencers lack](036-one-chain-stops-all.md) | limit |
 | 37 | [A compromised gateway can name false senders, and collect the penalties](037-gateway-names-false-senders.md) | fixed |
 | 38 | [A dishonest operator, or a stolen signing key, takes all unreserved collateral at once](038-operator-takes-unreserved-collateral.md) | partly fixed |
 | 39 | [A removed gateway keeps its HTTP connections, and a node with an old `network.toml` accepts it again](039-removed-gateway-accepted-again.md) | partly fixed |
@@ -123,7 +123,7 @@ Of 517 bugs, 463 are fixed, 14 are limits, 32 are partly fixed and 8 are open.
 | 109 | [A leader that is cut off from the gateways keeps the lead](109-leader-cut-from-gateways.md) | fixed |
 | 110 | [A silent source of a checkpoint stops service for over 5 s](110-silent-checkpoint-source.md) | fixed |
 | 111 | [A disk stall on an oracle or a settlement member freezes its whole HTTP port](111-stall-freezes-http-port.md) | fixed |
-| 112 | [After a stop, service stays down for a minute for each day of the stop](112-long-stop-keeps-service-down.md) | partly fixed |
+| 112 | [After a stop, service stays down for a minute for each day of the stop](112-long-stop-keeps-service-down.md) | fixed |
 | 113 | [`keelhaul up` cannot resume a network in which a chain is paused](113-up-never-resumes-with-paused-chain.md) | fixed |
 | 114 | [A small `tuning.silence_limit` stops every promise](114-silence-limit-stops-service.md) | fixed |
 | 115 | [Resent wallet transactions are requested again strictly one at a time](115-resends-answered-one-by-one.md) | fixed |

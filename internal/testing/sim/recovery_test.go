@@ -838,20 +838,15 @@ func TestAChainThatReportsAnUnknownPromiseStopsOnlyItself(t *testing.T) {
 	s.expect("request carol chains=(ferrow)", "promise 2,")
 }
 
-// After a restart of all sequencers, a chain's false report cannot be told from the report of a lost promise.
-func TestAChainsFalseReportDoesNotKeepRestartedSequencersDown(t *testing.T) {
+// These sequencers have no anchors, so a chain's false report cannot be told from the report of a lost promise.
+func TestOneChainsReportKeepsRestartedSequencersWithoutAnchorsDown(t *testing.T) {
 	t.Parallel()
 	s := newStory(t)
 	quay := s.chains[1]
 	quay.core.Receive(quay.clock(), "sequencer-2", &protocol.Ping{Skipped: 1000})
 	s.restartFrom(s.backUp()...)
 	s.runFor(5000)
-	knownbug.Expect(t, 36, func() error {
-		if answer := s.do("request alice chains=(ferrow)"); !strings.HasPrefix(answer, "promise") {
-			return errors.New("a request for a healthy chain is " + answer)
-		}
-		return nil
-	})
+	s.expect("request alice chains=(ferrow)", "refused: unavailable")
 }
 
 func TestAChainThatLostItsDiskTooReopensAfterAnOverride(t *testing.T) {
