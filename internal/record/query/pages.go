@@ -148,7 +148,7 @@ func (p *page) itemsOf(b *record.Block) (items []any, next *quantity, err error)
 func (q *Service) describeRollup(r *record.Rollup) object {
 	h := &r.Header
 	described := object{
-		"chainId": quantity(h.ChainID), "number": quantity(h.Number), "hash": h.Hash(q.genesis),
+		"chainId": quantity(h.ChainID), "number": quantity(h.Number), "hash": h.Hash(q.store.Head().Rules),
 		"parentHash": h.ParentHash,
 		"txRoot":     h.TxRoot, "stateDigest": h.StateDigest, "gasUsed": quantity(h.GasUsed),
 		"positions": quantity(r.Count()),

@@ -60,7 +60,7 @@ func (o *outcome) lacksBlocks() bool {
 
 func (w *world) mayHaveLostBlockOf(p *judgedPromise) bool {
 	return w.mostMembersHaveLostData() && slices.ContainsFunc(p.Legs, func(leg promise.Leg) bool {
-		return w.of(config.ChainRole)[w.Genesis.ChainByID(leg.ChainID)].hasLostData
+		return w.nodeOfChain(leg.ChainID).hasLostData
 	})
 }
 
@@ -192,7 +192,7 @@ func (w *world) awaitVerdict(n *node, p *promise.Promise) (v verdict) {
 }
 
 func (w *world) readChains(final *outcome) {
-	for _, chain := range w.of(config.ChainRole) {
+	for _, chain := range slices.Concat(w.of(config.ChainRole), w.departed) {
 		last := uint64(0)
 		for _, p := range final.promises {
 			for _, leg := range p.Legs {
@@ -203,6 +203,9 @@ func (w *world) readChains(final *outcome) {
 		}
 		blocks := make([]*chainBlock, last+1)
 		for number := range blocks {
+			if slices.Contains(w.departed, chain) { // readPruned takes its blocks from the record.
+				break
+			}
 			w.insist(nothingLost, chain, fmt.Sprintf("block %d", number), func() (err error) {
 				blocks[number], err = w.readers.chainBlock(chain, hexutil.Uint64(number))
 				return w.unlessPruned(chain, err)

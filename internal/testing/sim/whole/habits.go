@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/big"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -39,8 +40,11 @@ func (n *network) walletURL(chainID uint64) string {
 func (n *network) anyGateway() *node { return anyOf(n.of(config.Gateway)...) }
 
 func (u *users) pay(sender *user, legs nodes) {
-	waits, _ := u.obtain(sender, legs, func() bool { return u.isStopped })
-	u.waits = append(u.waits, waits...)
+	givesUp := func() bool {
+		return u.isStopped || slices.ContainsFunc(legs, func(n *node) bool { return n.chainID() == u.leavingID })
+	}
+	waits, _ := u.obtain(sender, legs, givesUp)
+	u.waits = append(u.waits, slices.DeleteFunc(waits, func(waited wait) bool { return u.isLeaving(waited.request) })...)
 }
 
 func (u *users) repeat(sender *user, _ nodes) {

@@ -28,6 +28,9 @@ type network struct {
 	// desk is the machine of the operator and the clients. It has no faults, and holds the configuration.
 	desk  *kernel.Machine
 	nodes nodes
+	// leavingID is that of the chain that the operator has begun to remove, and departed has its nodes once it has left.
+	leavingID uint64
+	departed  nodes
 	// incidents holds every fault so far.
 	incidents []*incident
 	// prunes is set if the chains keep only their last few blocks. The record keeps all that a claim could need.

@@ -141,7 +141,7 @@ func (w *world) sealOf(leg promise.Leg) moment {
 
 // mayMiss reports whether a guarantee allows a leg to miss its place.
 func (w *world) mayMiss(p *judgedPromise, leg promise.Leg) bool {
-	chain, seal := w.of(config.ChainRole)[w.Genesis.ChainByID(leg.ChainID)], w.sealOf(leg)
+	chain, seal := w.nodeOfChain(leg.ChainID), w.sealOf(leg)
 	// A leg that is missed voids its sender's later legs (G3), so a fault counts for as long as a block is open.
 	incidents := slices.DeleteFunc(w.during(p.request.sent-w.openFor(), seal), func(i *incident) bool {
 		return i.harm == paused
@@ -170,7 +170,7 @@ func (w *world) mayMiss(p *judgedPromise, leg promise.Leg) bool {
 
 // mayLoseBlock reports whether a fault after the seal may have cost a leg its block, or made that block final too late.
 func (w *world) mayLoseBlock(leg promise.Leg, final *outcome) bool {
-	chain, seal := w.of(config.ChainRole)[w.Genesis.ChainByID(leg.ChainID)], w.sealOf(leg)
+	chain, seal := w.nodeOfChain(leg.ChainID), w.sealOf(leg)
 	if chain.hasLostData && w.mostMembersHaveLostData() && seal < w.succeededAt && !final.holds(leg) {
 		return true // The successor may have found no copy of the block.
 	}

@@ -66,6 +66,7 @@ func (p *promises) noteFailure(r *request, err error) {
 	case isUndecided(reason):
 	case p.keepsPromise(r):
 		j.violate(samePromise, "a request had promise %d, and then got: %v", r.receipts[0].Promise.Sequence, err)
+	case reason == "unknown_chain" && p.net.isLeaving(r):
 	case reason == "expired" && r.hasLimits():
 		r.hasExpired = !p.wasOverriddenSince(r.sent)
 	case !slices.Contains(fitting, reason) && !(r.mustBeRefused && reason == "insufficient_funds"):

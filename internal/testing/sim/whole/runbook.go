@@ -139,6 +139,9 @@ func (w *world) install(out string) {
 	if isSuccessor || w.mostMembersHaveLostData() {
 		w.users.overriddenAt = never
 	}
+	if !isSuccessor {
+		recovered.Genesis = w.Genesis // It has the chains that were added.
+	}
 	w.Network = recovered
 }
 

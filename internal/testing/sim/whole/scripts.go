@@ -43,7 +43,7 @@ func (w *world) play() {
 			return
 		}
 	}
-	w.script.play(w)
+	w.playWithRollups()
 	if !w.settle() {
 		return
 	}

@@ -46,7 +46,7 @@ func (r *readers) followVerdicts(ctx context.Context) {
 		}
 		checkedBlock = judged.SettlementBlock
 		leg := anyOf(p.Legs...)
-		chain := r.of(config.ChainRole)[r.Genesis.ChainByID(leg.ChainID)]
+		chain := r.nodeOfChain(leg.ChainID)
 		number := anyOf[any](hexutil.Uint64(leg.BlockNumber), "finalized")
 		block, err := r.chainBlock(chain, number)
 		if ctx.Err() == nil &&

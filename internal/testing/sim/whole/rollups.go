@@ -1,0 +1,163 @@
+package whole
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/disk/memfs"
+	"github.com/keelhaul/keelhaul/internal/platform/registry"
+)
+
+// A rollup may join before any script, and then meets the same faults as the others. Any may leave afterwards.
+
+const newcomer = "skerry"
+
+// amidFault runs a command, often while a fault lasts. If it fails then, it must work once the fault is over.
+func (w *world) amidFault(arguments ...string) {
+	if w.random.IntN(3) == 0 {
+		w.users.hurry()
+		w.order(arguments...)
+		return
+	}
+	var err error
+	var command sync.WaitGroup
+	f, victims, length := oneOf(w.random, passingFaults...), w.drawVictims(), w.faultTime()
+	delay := between(w.random, time.Millisecond, time.Second)
+	command.Go(func() {
+		time.Sleep(delay)
+		_, err = w.run(append(arguments, "--config", w.Dir)...)
+	})
+	time.Sleep(between(w.random, time.Millisecond, 2*time.Second))
+	i := w.inject(f, victims)
+	time.Sleep(length)
+	w.heal(i)
+	if command.Wait(); err != nil {
+		w.of(config.Settlement).awaitReady(settleLimit)
+		time.Sleep(failoverGap) // A member is still ready for a moment after it has lost its leader.
+		w.order(arguments...)
+	}
+}
+
+// learnChains gives the judge and the users the present list of chains.
+func (w *world) learnChains() {
+	w.insist(comesBack, w.of(config.Settlement)[0], "the chains", func() error {
+		return registry.Fetch(context.Background(), w.Network)
+	})
+	rules := w.Current()
+	w.Network = must(config.Load(w.Dir))
+	w.Genesis = rules
+}
+
+// joinLimit is how soon a new chain gives its first promise (G46).
+const joinLimit = 15 * time.Second
+
+// addChain adds a chain, and reports whether the story can go on.
+func (w *world) addChain() bool {
+	w.judge.counts["chains added"]++
+	address := netip.MustParseAddr("192.0.2.177")
+	slot := oneOf(w.random, 200, 250, w.Genesis.SlotMs)
+	w.amidFault("admin", "add-chain", newcomer, "--chain-id", "7007", "--slot-ms", fmt.Sprint(slot), "--host", address.String())
+	if w.learnChains(); !w.settle() {
+		return false
+	}
+	listed, _ := w.Node(newcomer)
+	added := &node{Node: listed, network: w.network, machine: w.kernel.AddMachine(newcomer, address)}
+	for _, earlier := range w.snapshots {
+		earlier[added.machine.Disk], earlier[added.machine.Home] = memfs.New(), memfs.New()
+	}
+	absence := w.inject(fault{"first start", lost, func(*world, *incident) { added.start() }}, nodes{added})
+	w.nodes = append(w.nodes, added)
+	began := w.now()
+	if _, err := w.users.obtain(w.users.all[0], nodes{added}, func() bool { return w.now()-began > joinLimit }); err != nil {
+		w.judge.violate(service, "a new chain gives no promise: %v", err)
+	}
+	w.heal(absence)
+	w.readers.finish()
+	w.readers.start()
+	return w.settle()
+}
+
+// changeChain gives a chain other parameters, under which every request of the users still fits.
+func (w *world) changeChain() {
+	w.judge.counts["chains changed"]++
+	chain, recipient := oneOf(w.random, w.of(config.ChainRole)...), oneOf(w.random, w.users.all...).address
+	w.amidFault("admin", "set-chain", chain.ChainName(), "--gas-limit", oneOf(w.random, "1000000000", "3000000000"),
+		"--fee-recipient", recipient.Hex())
+}
+
+// removeChain removes any chain. Every promise on it must have its verdict by then, and the rest must go on without it.
+func (w *world) removeChain() {
+	w.judge.counts["chains removed"]++
+	name := oneOf(w.random, w.of(config.ChainRole)...).ChainName()
+	leaving := w.nodes.where(func(n *node) bool { return n.ChainName() == name })
+	w.leavingID = leaving[0].chainID()
+	w.amidFault("admin", "remove-chain", name)
+	w.nodes, w.departed = w.nodes.without(leaving), leaving
+	for _, n := range leaving {
+		n.hold()
+		n.process.Kill()
+	}
+	for _, r := range w.users.requests {
+		for i := 0; i < len(r.receipts) && w.isLeaving(r); i++ {
+			member, p := w.of(config.Settlement)[0], &r.receipts[i].Promise
+			w.insist(rightVerdict, member, "a verdict", func() error {
+				v, err := w.readers.verdict(member, p)
+				if err == nil && !v.isJudged() {
+					w.judge.violate(rightVerdict, "%s has left, and its promise %d is %s", name, p.Sequence, v.Status)
+				}
+				return err
+			})
+		}
+	}
+	if w.settle() {
+		w.heal(w.inject(oneOf(w.random, kill, powerCut), w.of(w.drawNode().Role)))
+	}
+}
+
+// isLeaving reports whether a request has a leg on the chain that the operator has begun to remove.
+func (n *network) isLeaving(r *request) bool {
+	return slices.ContainsFunc(r.txs, func(tx *types.Transaction) bool { return tx.ChainId().Uint64() == n.leavingID })
+}
+
+// nodeOfChain returns a chain's first node, also if the chain has left.
+func (n *network) nodeOfChain(chainID uint64) *node {
+	name := n.Genesis.Chains[n.Genesis.ChainByID(chainID)].Name
+	return slices.Concat(n.nodes, n.departed).where(func(candidate *node) bool { return candidate.Name == name })[0]
+}
+
+// followFromOutside derives a chain's state from what a gateway shows to anyone.
+func (w *world) followFromOutside() {
+	w.judge.counts["chains followed"]++
+	name := oneOf(w.random, w.of(config.ChainRole)...).ChainName()
+	printed, err := w.run("follow", "chain", name, "--once", "--url", w.anyGateway().URL())
+	if err != nil || !strings.Contains(printed, "is final") {
+		w.judge.violate(commandsWork, "an outsider cannot follow %s: %v", name, err)
+	}
+}
+
+// playWithRollups plays the script, and around it the coming and going of chains.
+func (w *world) playWithRollups() {
+	if w.random.IntN(3) == 0 && !w.addChain() {
+		return
+	}
+	if w.random.IntN(4) == 0 {
+		if w.changeChain(); !w.settle() {
+			return
+		}
+	}
+	w.script.play(w)
+	if w.random.IntN(3) == 0 && w.script.keepsRecord && w.settle() { // The judge reads its blocks from the record.
+		w.removeChain()
+	}
+	if w.random.IntN(4) == 0 && w.settle() {
+		w.followFromOutside()
+	}
+}
