@@ -57,7 +57,7 @@ groups:
       - alert: KeelhaulNoSpareReplica
         expr: |
           sum by (role) (keelhaul_ready{role=~"sequencer|settlement"})
-          <= ceil(count by (role) (up{job="keelhaul"}) / 2)
+          <= floor(count by (role) (up{job="keelhaul"}) / 2) + 1
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -180,6 +180,13 @@ groups:
         annotations:
           summary: "{{ $labels.node }} has {{ $value | humanize1024 }}B of disk left."
           runbook: docs/operating.md#disklow
+
+      - alert: KeelhaulCertificateExpiring
+        expr: keelhaul_certificate_expiry_timestamp_seconds - time() < 90 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.node }} expires in {{ $value | humanizeDuration }}."
+          runbook: docs/operating.md#certificateexpiring
 
       - alert: KeelhaulManyAccounts
         expr: |

@@ -51,6 +51,9 @@ A few terms recur:
 ## Replication and recovery
 
 - [replication.md](replication.md): The sequencers embed etcd's Raft library, with our own storage and timers.
+- [changing-replicas.md](changing-replicas.md): The list of replicas is an entry of their log, and an exhaustive search
+  checks it together with lost disks.
+- [certificates.md](certificates.md): One authority, whose key the operator keeps, lets a node of any role join and leave.
 - [suspect-disks.md](suspect-disks.md): A restarted replica is suspect, and does not count until the others have brought
   it up to date.
 - [destructive-calls.md](destructive-calls.md): Every call that removes or overwrites data was read. A node drops only

@@ -8,7 +8,7 @@ Many from 175 on were caused by an earlier fix, or were left over by one. The nu
 A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
 [known issues](../../docs/known-issues.md) say what remains of the others. `go test ./docs -rewrite` writes this index.
 
-Of 517 bugs, 464 are fixed, 15 are limits, 30 are partly fixed and 8 are open.
+Of 517 bugs, 465 are fixed, 15 are limits, 29 are partly fixed and 8 are open.
 
 | number | bug | state |
 | --- | --- | --- |
@@ -51,7 +51,7 @@ Of 517 bugs, 464 are fixed, 15 are limits, 30 are partly fixed and 8 are open.
 | 37 | [A compromised gateway can name false senders, and collect the penalties](037-gateway-names-false-senders.md) | fixed |
 | 38 | [A dishonest operator, or a stolen signing key, takes all unreserved collateral at once](038-operator-takes-unreserved-collateral.md) | partly fixed |
 | 39 | [A removed gateway keeps its HTTP connections, and a node with an old `network.toml` accepts it again](039-removed-gateway-accepted-again.md) | partly fixed |
-| 40 | [Node tokens travel over plain HTTP and can be reused, and certificates never expire](040-node-tokens-can-be-reused.md) | partly fixed |
+| 40 | [Node tokens travel over plain HTTP and can be reused, and certificates never expire](040-node-tokens-can-be-reused.md) | fixed |
 | 41 | [A watcher gains up to 192 ether of large penalties, and 1,500 of ordinary ones, from an outage that it can see](041-watcher-gains-from-outage.md) | open |
 | 42 | [Anyone can raise the suggested fee cheaply, or get wallets refused that pay it](042-suggested-fee-can-be-raised.md) | open |
 | 43 | [Some floods cost their sender little, and slow others](043-cheap-floods.md) | partly fixed |

@@ -83,6 +83,12 @@ func (n *Node) routeMetrics(registry *prometheus.Registry) {
 		Name: "keelhaul_disk_written_bytes_total",
 		Help: "What the process has given the disk to write.",
 	}, func() float64 { return float64(disk.WrittenBytes()) })
+	if n.identity != nil {
+		n.Metrics.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "keelhaul_certificate_expiry_timestamp_seconds",
+			Help: "When other nodes will stop accepting this node's certificate.",
+		}, func() float64 { return float64(n.identity.Status().Expires.Unix()) })
+	}
 	n.registerWorkMetrics()
 	scrapes := &snapshot[[]byte]{take: func() ([]byte, error) { return n.scrape(registry) }, pause: metricsInterval}
 	n.Mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, r *http.Request) {

@@ -87,6 +87,7 @@ func (c *bareCluster) drain(n *bareNode) {
 			case raft.LocalApplyThread:
 				n.applied = m.Entries[len(m.Entries)-1].GetIndex()
 				c.must(n.Step(m.Responses[0]))
+			case placeholderID:
 			default:
 				c.inFlight = append(c.inFlight, m)
 			}
@@ -235,11 +236,8 @@ func TestDeparture2RemovingAndAddingAFollowerForgetsItsProgressAndKeepsTheQuorum
 
 	c.start(3, raft.NewMemoryStorage()) // Node 3 comes back with an empty disk.
 	c.nodes[3].partitioned = true
-	leader.ApplyConfChange(&pb.ConfChange{Type: pb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(3))})
+	forgetProgress(leader.RawNode, threeMembers(), 3)
 	leader.stalled = false
-	c.settle()
-	c.wantApplied(1, 1, 0) // Of the two that are left, the leader alone is no quorum.
-	leader.ApplyConfChange(&pb.ConfChange{Type: pb.ConfChangeAddNode.Enum(), NodeId: new(uint64(3))})
 	c.settle()
 	c.wantProgress(3, tracker.StateProbe, 0)
 	c.wantApplied(1, 1, 0) // The forgotten acknowledgement does not count.
@@ -248,6 +246,20 @@ func TestDeparture2RemovingAndAddingAFollowerForgetsItsProgressAndKeepsTheQuorum
 	c.heartbeat()
 	c.wantApplied(2, 1, 2) // Node 3 votes again, and the log has no further entry.
 	c.wantState(1, raft.StateLeader, 1)
+}
+
+func TestDeparture2APlaceholderKeepsTheQuorumOfAnEvenNumberOfVoters(t *testing.T) {
+	c, leader := newLedCluster(t)
+	two := leader.ApplyConfChange(&pb.ConfChange{Type: pb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(3))})
+	c.nodes[2].partitioned = true
+	c.propose(1)
+	forgetProgress(leader.RawNode, two, 2)
+	c.settle()
+	c.wantApplied(1, 1, 1)
+
+	leader.ApplyConfChange(&pb.ConfChange{Type: pb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(2))})
+	c.settle()
+	c.wantApplied(2, 1, 1) // Without the placeholder, the leader commits alone.
 }
 
 func TestDeparture3AFollowerThatAwaitsASnapshotMayGetEntriesInstead(t *testing.T) {
@@ -443,4 +455,14 @@ func TestDeparture13AHeartbeatWithoutACommitIndexOnlyConfirmsTheLeader(t *testin
 	}
 	c.wantState(1, raft.StateLeader, 1)
 	c.wantProgress(2, tracker.StateReplicate, 1)
+}
+
+func TestDeparture14AReplicaVotesForAndFollowsOneThatItsConfigurationLacks(t *testing.T) {
+	c := newBareCluster(t)
+	c.nodes[1].ApplyConfChange(&pb.ConfChange{Type: pb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(3))})
+	c.nodes[2].ApplyConfChange(&pb.ConfChange{Type: pb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(1))})
+	c.nodes[2].ApplyConfChange(&pb.ConfChange{Type: pb.ConfChangeAddLearnerNode.Enum(), NodeId: new(uint64(2))})
+	c.must(c.nodes[1].Campaign())
+	c.settle()
+	c.wantApplied(1, 1, 0)
 }

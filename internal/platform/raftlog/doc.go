@@ -7,10 +7,11 @@
 //
 // # Invariants
 //
-//   - A [StateMachine] sees an entry only after a majority of the replicas has fsynced the entry.
+//   - A [StateMachine] sees an entry only after a majority of the voters has fsynced the entry.
 //   - A replica is suspect after every start. Its votes and acknowledgements do not count until it holds an entry that
 //     the other replicas committed after that start. The exception is an election in which every replica votes for the
 //     same candidate, because only the best log can win such an election. trust.go has the argument.
+//   - Only an entry of the log changes who votes. members.go has the rules, and package model checks them.
 //   - Clocks decide when things happen, but never what is committed.
 //   - The replica's goroutine never touches the disk.
 //
@@ -23,6 +24,8 @@
 //   - persist.go queues writes, and holds back votes and acknowledgements until those writes are durable.
 //   - store.go is the part of the log that is in memory, which is all that raft sees.
 //   - trust.go decides when a restarted replica may count toward a quorum again.
+//   - members.go keeps the list of replicas, change.go changes it, and admin.go takes the operator's orders to do so.
+//     nonvoters.go guards a unanimous election against a list that has gone back.
 //   - links.go measures round trips and jitter, and election.go has the heartbeats and the timers that follow them.
 //   - judge.go has the rule by which a leader makes way, handover.go transfers the leadership, and readiness.go says
 //     whether a replica could take it.
@@ -46,9 +49,9 @@
 //     for the fsync. So a leader whose own disk is slow can apply an entry that both followers hold. This relies on
 //     raft counting the leader toward a quorum only by the MsgAppResp that the leader sends itself.
 //  2. A replica keeps its ID even if it has lost its disk. So a leader removes a restarted follower and adds it again,
-//     with no entry in the log (trust.go). There is no other way to make raft forget what the follower had
-//     acknowledged. This relies on the quorum staying a majority of all members, and on the follower's progress
-//     starting from nothing.
+//     with no entry in the log, while a placeholder holds its seat (members.go). There is no other way to make raft
+//     forget what the follower had acknowledged. This relies on the quorum being a majority of the voters at each step,
+//     and on the follower's progress starting from nothing.
 //  3. When raft wants to send a follower a snapshot, the leader may instead read the missing entries from its disk, and
 //     send them in MsgApp messages that raft did not make (catchup.go). This relies on raft counting that follower's
 //     acknowledgements, and on raft resuming replication when they reach the entries in memory.
@@ -72,11 +75,14 @@
 //  10. A suspect candidate may have forgotten that it won a term, and must not win that term again. A replica that has
 //     reached the term refuses the candidate with a MsgPreVoteResp that raft did not make (trust.go). This relies on
 //     the candidate taking the higher term of that refusal, whether it asked for a pre-vote or for a vote.
-//  11. There is no Bootstrap and no first snapshot: the Storage names the members, and its log begins at index 1
+//  11. There is no Bootstrap and no first snapshot: the Storage names the founders, and its log begins at index 1
 //     (store.go). This relies on raft electing a leader from empty logs, and on raft's own entries being plain and
 //     empty.
 //  12. Propose lets its caller reuse the data at once (replica.go). This relies on raft copying a proposal.
 //  13. A busy leader sends heartbeats that raft did not make, and that name no commit index (election.go). This relies
 //     on a follower keeping its own commit index, and on the leader's raft accepting responses to heartbeats that it
 //     did not send.
+//  14. The log holds no ConfChange. A replica calls ApplyConfChange whenever the last list in its log changes, even
+//     back, and numbers the replicas in its own way (members.go). This relies on raft obeying such a call at once, and
+//     on a replica voting for and following one that its configuration lacks.
 package raftlog
