@@ -60,7 +60,7 @@ func TestTheBookNeverPromisesWhatGethRejects(t *testing.T) {
 type evmRig struct {
 	*Chain
 	Store
-	t       *testing.T
+	t       testing.TB
 	random  *rand.Rand
 	genesis *genesis.Genesis
 	users   []wallet
@@ -80,7 +80,7 @@ type evmRig struct {
 	adapter    *gethEngine
 }
 
-func newEVMRig(t *testing.T, seed uint64) *evmRig {
+func newEVMRig(t testing.TB, seed uint64) *evmRig {
 	g := genesis.Default(genesisTime)
 	g.Chains, g.Alloc = g.Chains[:1], map[common.Address]*uint256.Int{}
 	r := &evmRig{t: t, random: rand.New(rand.NewPCG(seed, 0)), genesis: g, gethDir: t.TempDir()}
