@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -85,6 +86,9 @@ func faultsCostNoFinalBlock(t *testing.T, network *harness.Network) {
 			must(t, err)
 			undos = append(undos, undo)
 		}
+		if len(faults) == 1 && faults[0].Target == engine {
+			awaitClosed(t, network)
+		}
 		for _, undo := range undos {
 			must(t, undo(ctx))
 		}
@@ -96,6 +100,21 @@ func faultsCostNoFinalBlock(t *testing.T, network *harness.Network) {
 		honored = append(honored, receipt.Promise.Legs...)
 	}
 	harness.Eventually(t, "all legs can be read", func() error { return findLegs(t, network, honored) })
+}
+
+// awaitClosed waits until quay gets no promises. It must not be the lag of its finality that closes it.
+func awaitClosed(t *testing.T, network *harness.Network) {
+	g, began := network.Config.Genesis, time.Now()
+	harness.Eventually(t, "quay closes", func() error {
+		var slots []struct{ Accepting bool }
+		if err := jsonrpc.Call(t.Context(), network.Gateway(0), &slots, "keelhaul_slots"); err != nil || !slots[g.ChainByName("quay")].Accepting {
+			return err
+		}
+		if time.Since(began).Milliseconds() > int64(g.GraceBlocks/3)*g.SettlementBlockMs {
+			t.Fatal("quay still gets promises, although its geth is down")
+		}
+		return errors.New("it is open")
+	})
 }
 
 // findLegs fails the test unless each leg has its promised place, or the chain says that it cannot answer now.

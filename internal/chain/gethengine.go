@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math/big"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -29,8 +30,14 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// gethRetryInterval is the pause after geth has failed.
-const gethRetryInterval = 100 * time.Millisecond
+const (
+	// gethPollInterval is the pause after geth has failed, and between two looks at its head.
+	gethPollInterval = 100 * time.Millisecond
+	// gethSilenceLimit is how long geth may take to name its head, which it can do even while it executes a block.
+	gethSilenceLimit = 2 * time.Second
+	// maxGethLag is by how many blocks geth may trail the order, as it does when the chain's other node is quicker.
+	maxGethLag = 3
+)
 
 // A gethEngine is the Engine of an EVM chain. The chain's log is the truth, and geth only a cache of what follows from
 // it: before each block, the engine brings geth to that block's parent, from wherever it is.
@@ -45,6 +52,7 @@ type gethEngine struct {
 	wake     chan struct{} // tells run that wanted has changed
 	finished atomic.Pointer[finishedOrder]
 	failure  atomic.Pointer[error] // why the last attempt has failed, or nil
+	unfit    atomic.Pointer[error] // the result of the last look at geth's head
 }
 
 type finishedOrder struct {
@@ -79,7 +87,9 @@ func (p *process) attachEngine(client *geth.Client, reads *api) (jsonrpc.Methods
 }
 
 // Err implements Engine.
-func (e *gethEngine) Err() error { return *cmp.Or(e.failure.Load(), new(error)) }
+func (e *gethEngine) Err() error {
+	return cmp.Or(*cmp.Or(e.unfit.Load(), new(error)), e.lastFailure())
+}
 
 // Execute implements Engine.
 func (e *gethEngine) Execute(order *Order) (*Execution, bool) {
@@ -96,11 +106,36 @@ func (e *gethEngine) Execute(order *Order) (*Execution, bool) {
 	return nil, false
 }
 
-// run executes the orders until ctx ends.
+// checkHead returns an error if geth is down, hangs or has lost blocks. So the chain stops getting promises at once, and
+// not only when its next block is due.
+func (e *gethEngine) checkHead(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, gethSilenceLimit)
+	defer cancel()
+	order := e.wanted.Load()
+	head, err := e.client.BlockAt(ctx, "latest")
+	switch {
+	case err != nil:
+		return fmt.Errorf("geth does not answer: %w", err)
+	case order != nil && promise.BlockNumber(head.Number)+maxGethLag < order.Header.Number:
+		return errors.Join(fmt.Errorf("geth has only reached block %d of %d", head.Number, order.Header.Number), e.lastFailure())
+	}
+	return nil
+}
+
+func (e *gethEngine) lastFailure() error { return *cmp.Or(e.failure.Load(), new(error)) }
+
+// run executes the orders, and watches geth, until ctx ends.
 func (e *gethEngine) run(ctx context.Context) {
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	watcher.Go(func() {
+		for ; ctx.Err() == nil; rpcclient.Sleep(ctx, gethPollInterval) {
+			e.unfit.Store(new(e.checkHead(ctx)))
+		}
+	})
 	_ = handleEach(ctx, e.wake, func(struct{}) error { // It never fails.
 		for ctx.Err() == nil && !e.attempt(ctx, e.wanted.Load()) {
-			rpcclient.Sleep(ctx, gethRetryInterval)
+			rpcclient.Sleep(ctx, gethPollInterval)
 		}
 		return nil
 	})

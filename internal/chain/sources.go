@@ -324,6 +324,7 @@ func (c *Chain) sendPong(now time.Time, r *replica) {
 		Sealed:    s.closed,
 		Sequence:  c.highestSequence(),
 		Intent:    c.intent(),
+		Stalled:   c.engine.Err() != nil,
 		Forgotten: s.sealed[0].Header.Number,
 	})
 }

@@ -64,6 +64,7 @@ func (c *chainLink) ownStatus(now time.Time) protocol.ChainStatus {
 	}
 	best.Sequence = max(best.Sequence, other.Sequence)
 	if other.Known && other.DelayMs <= millis(twinClockDelay) {
+		best.Stalled = best.Stalled && other.Stalled
 		best.ArrivalMs = max(best.ArrivalMs, other.ArrivalMs-other.DelayMs+best.DelayMs)
 	}
 	return best

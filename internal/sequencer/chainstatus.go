@@ -289,6 +289,7 @@ func (c *nodeLink) ownStatus(now time.Time) protocol.ChainStatus {
 		Held:      c.lastPong.Held,
 		Sealed:    c.lastPong.Sealed,
 		Sequence:  c.lastPong.Sequence,
+		Stalled:   c.lastPong.Stalled,
 	}
 }
 

@@ -76,6 +76,9 @@ func (w *windowChooser) chooseWindow(chain int, commitMargin time.Duration) (adm
 	if (link.disconnected() && !isAway) || status.DelayMs > millis(tuning.LagLimit) || finalityLag > w.halfGrace() {
 		return window, 0
 	}
+	if status.Stalled { // Users can see that, and could buy promises that are likely to break.
+		return window, 0
+	}
 	if chainMs < max(g.TimeMs, g.Chains[chain].StartMs) { // Before the launch, even the first block may be further ahead than any request allows.
 		return window, 0
 	}

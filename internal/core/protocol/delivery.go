@@ -65,6 +65,8 @@ type Pong struct {
 	// about it or about earlier blocks.
 	Forgotten promise.BlockNumber `pb:"6"`
 	Intent    Intent              `pb:"40"`
+	// Stalled says that the node takes legs, but that its engine cannot seal them now.
+	Stalled bool `pb:"55"`
 }
 
 // An Intent says whether a chain's node has been asked to stop. A node of release 1 does not say.
@@ -139,4 +141,6 @@ type ChainStatus struct {
 	Sequence  promise.Sequence    `pb:"8"`
 	// Disconnected says that the chain has closed its connections to this sequencer, and has not answered since.
 	Disconnected bool `pb:"30"`
+	// Stalled says that no node of the chain can seal. See Pong.
+	Stalled bool `pb:"55"`
 }

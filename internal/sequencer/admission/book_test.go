@@ -95,7 +95,7 @@ func (r *rig) request(spends ...spend) *protocol.Request {
 			ChainID: new(big.Int).SetUint64(r.genesis.Chains[s.chain].ChainID), Nonce: s.nonce, Gas: max(s.gas, 21_000),
 			To:        &common.Address{s.to},
 			GasFeeCap: new(big.Int).SetUint64(cmp.Or(s.feeCap, price)),
-			GasTipCap: new(big.Int).SetUint64(price - r.genesis.Chains[s.chain].BaseFee),
+			GasTipCap: new(big.Int).SetUint64(price - r.genesis.Chains[s.chain].HeaderBaseFee()),
 			Value:     s.value.ToBig(), Data: make([]byte, s.data), R: big.NewInt(int64(s.from)),
 		}).MarshalBinary()
 		request.Txs = append(
