@@ -273,7 +273,8 @@ func (s *settlementClient) chain(name string) *genesis.Chain {
 	return nil
 }
 
-// changeChains puts an operator transaction about a chain in the record, and fetches the list that results.
+// changeChains puts an operator transaction about a chain in the record, fetches the list that results, and waits
+// until clients see it.
 func (s *settlementClient) changeChains(ctx context.Context, kind record.OperatorTxKind, terms *record.ChainTerms) error {
 	tx := &record.OperatorTx{Kind: kind, Chain: terms}
 	err := s.sendNext(ctx, tx)
@@ -287,5 +288,6 @@ func (s *settlementClient) changeChains(ctx context.Context, kind record.Operato
 	if err != nil {
 		return fmt.Errorf("%w; run this command again, which is safe even if it has taken effect", err)
 	}
+	monitor.New(s.Network, time.Second).AwaitChains(ctx)
 	return nil
 }

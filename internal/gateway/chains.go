@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"net/http"
 	"sync"
@@ -18,11 +17,11 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/registry"
 )
 
-var errChainsNotKnown = refusal.Unavailable.Because("this gateway has yet to learn which chains there are")
+var errChainsNotKnown = refusal.Unavailable.Because("this gateway cannot tell now which chains there are")
 
-// doubtUnknownChain returns err, unless that calls a chain unknown which may have been added before the gateway started.
+// doubtUnknownChain returns err, unless that calls a chain unknown of which the gateway may only not have heard.
 func (g *gateway) doubtUnknownChain(err error) error {
-	if g.node.MayLackChains() && errors.Is(err, refusal.UnknownChain) {
+	if g.node.MayHaveOldChains() && errors.Is(err, refusal.UnknownChain) {
 		return errChainsNotKnown
 	}
 	return err
@@ -58,16 +57,14 @@ func (router *chainRouter) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	server.(http.Handler).ServeHTTP(w, r)
 }
 
-// chainOfPath returns the index of the running chain that a request's path names. Otherwise it answers, and returns -1.
+// chainOfPath returns the index of the chain that a request's path names. Otherwise it answers, and returns -1.
 func (g *gateway) chainOfPath(w http.ResponseWriter, r *http.Request) int {
-	mayLackChains, rules, name := g.node.MayLackChains(), g.node.Net.Current(), r.PathValue("chain")
+	mayLackChains, rules, name := g.node.MayHaveOldChains(), g.node.Net.Current(), r.PathValue("chain")
 	switch chain := rules.ChainByName(name); {
 	case chain < 0 && mayLackChains:
 		http.Error(w, errChainsNotKnown.Error(), http.StatusServiceUnavailable)
 	case chain < 0:
 		http.Error(w, "there is no such chain; keelhaul_network lists the chains", http.StatusNotFound)
-	case rules.Chains[chain].HasLeft():
-		http.Error(w, fmt.Sprintf("%s has left the network", name), http.StatusNotFound)
 	default:
 		return chain
 	}
@@ -82,7 +79,25 @@ func (g *gateway) chainServer(chain int, poller *poll.Poller) http.Handler {
 	for name, method := range server.Ordered {
 		server.Ordered[name] = g.countRefusals(method)
 	}
+	for name, method := range server.Methods {
+		server.Methods[name] = g.untilChainLeaves(chain, method)
+	}
 	return g.stalls.closingAfterOldRequests(server)
+}
+
+// untilChainLeaves returns a method that is refused once a chain has left. Sends are not, because only the leader can
+// tell whether one repeats a request that has a promise.
+func (g *gateway) untilChainLeaves(chain int, method jsonrpc.Method) jsonrpc.Method {
+	return func(ctx context.Context, p jsonrpc.Params) (any, error) {
+		if c := &g.node.Net.Current().Chains[chain]; c.HasLeft() {
+			return nil, errRemoved(c)
+		}
+		return method(ctx, p)
+	}
+}
+
+func errRemoved(c *genesis.Chain) error {
+	return refusal.UnknownChain.Because("%s has been removed from the network", c.Name)
 }
 
 // describeChains returns the members chains and removedChains of keelhaul_network.

@@ -51,7 +51,11 @@ func (g *gateway) serveDownloads(mux *http.ServeMux) {
 	}
 	for _, path := range []string{api.BlocksPath, api.StatePath} {
 		mux.HandleFunc("GET /chain/{chain}"+path, func(w http.ResponseWriter, r *http.Request) {
-			if g.chainOfPath(w, r) >= 0 {
+			switch chain := g.chainOfPath(w, r); {
+			case chain < 0:
+			case network.Current().Chains[chain].HasLeft():
+				http.Error(w, "the chain has been removed from the network", http.StatusNotFound)
+			default:
 				relay.serve(w, r, network.CurrentTopology().NodesOfChain(r.PathValue("chain")), path)
 			}
 		})

@@ -83,7 +83,7 @@ func (r *outcomeReader) refusal(o *protocol.Outcome) error {
 		return &refusal.Error{Reason: o.Refusal, Detail: detail, ChainID: chain.ChainID, ExpectedNonce: o.NextNonce()}
 	case refusal.UnknownChain:
 		if !chain.IsOpen() {
-			return o.Refusal.Because("%s has been removed from the network", chain.Name)
+			return errRemoved(chain)
 		}
 	case refusal.Underpriced:
 		detail := fmt.Sprintf("this request must offer %d wei a gas on %s", o.MinGasPrice(), chain.Name)

@@ -27,6 +27,7 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 		leader, epoch := g.Leader()
 		return leader != "" && !n.MayLackChains(), map[string]any{
 			"following": leader, "epoch": epoch, "backlog": g.Backlog(), "unreachable": ports.unreachable(),
+			"registryVersion": n.Net.Current().RegistryVersion,
 		}
 	}
 	return n.Run(ctx, g)

@@ -58,7 +58,7 @@ func (s *Sequencer) openSlot(chain int) protocol.OpenSlot {
 func (s *Sequencer) sendGatewayHeartbeats() {
 	s.heartbeats.sent++
 	heartbeat := protocol.Heartbeat{
-		RegistryVersion: s.network.Current().RegistryVersion,
+		RegistryVersion: s.keeper.book.Genesis().RegistryVersion,
 		Epoch:           promise.Epoch(s.Replica.Term()),
 		Counter:         s.heartbeats.sent,
 		Leading:         s.Serving(),

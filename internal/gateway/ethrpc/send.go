@@ -117,7 +117,8 @@ type pendingSend struct {
 // explain turns the leader's answer into one that is true of the transaction, which may have been sent before. It only
 // reads, and makes no further request for a promise.
 func (s *pendingSend) explain(a answer) answer {
-	mayHideSpentNonce := errors.Is(a.err, refusal.ChainLagging) || errors.Is(a.err, refusal.SenderRecovering)
+	mayHideSpentNonce := errors.Is(a.err, refusal.ChainLagging) || errors.Is(a.err, refusal.SenderRecovering) ||
+		errors.Is(a.err, refusal.UnknownChain) // A closed chain still keeps its promises.
 	switch {
 	case errors.Is(a.err, refusal.NonceTooLow), mayHideSpentNonce && s.nonceIsPromised():
 		return answer{err: s.explainSpentNonce(a.err)}

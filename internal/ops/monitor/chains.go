@@ -54,3 +54,12 @@ func (o *Overview) chain(name string) *Chain {
 	}
 	return new(Chain)
 }
+
+// AwaitChains waits, for a few seconds at most, until every gateway that has a leader knows the chains that the Monitor's
+// network does. A gateway learns them from the sequencers, once those act on them.
+func (m *Monitor) AwaitChains(ctx context.Context) {
+	m.await(ctx, func(s *nodeStatus) bool {
+		serves := s.Ready && m.network.Locate(s.Name).Role == config.Gateway
+		return !serves || s.RegistryVersion >= m.network.Current().RegistryVersion
+	})
+}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"slices"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 )
@@ -12,6 +13,15 @@ import (
 
 // MayLackChains reports whether a gateway has yet to learn, since its start, which chains there are.
 func (n *Node) MayLackChains() bool { return n.mayLackChains.Load() }
+
+// chainsLifetime is for how long a heartbeat vouches for a gateway's list of chains.
+const chainsLifetime = time.Second
+
+// MayHaveOldChains is MayLackChains, and is also true while no sequencer is heard.
+func (n *Node) MayHaveOldChains() bool {
+	confirmedAt := n.chainsConfirmedAt.Load()
+	return n.MayLackChains() || (confirmedAt != nil && time.Since(*confirmedAt) > chainsLifetime)
+}
 
 // takeChainsMessages handles the messages about the list of chains, and returns the others. It drops a settlement status
 // that is ahead of the node's list, so no actor ever gets one.
@@ -32,6 +42,7 @@ func (n *Node) takeChainsMessages(from string, messages []any) []any {
 		case *protocol.Heartbeat:
 			if !n.askIfBehind(from, m.RegistryVersion) {
 				n.mayLackChains.Store(false)
+				n.chainsConfirmedAt.Store(new(time.Now()))
 			}
 		}
 		return false

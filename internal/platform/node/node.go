@@ -78,8 +78,10 @@ type Node struct {
 	// latencies holds the histograms of Latency, by name.
 	latencies sync.Map
 	eventLoop
-	hasFailed     atomic.Bool
-	mayLackChains atomic.Bool
+	hasFailed atomic.Bool
+	// mayLackChains and chainsConfirmedAt say how far a gateway can trust its list of chains.
+	mayLackChains     atomic.Bool
+	chainsConfirmedAt atomic.Pointer[time.Time]
 	// stuckCalls counts the calls that callUnlessStuck has given up on, and that the event loop has not run yet.
 	stuckCalls atomic.Int32
 	// publicCalls holds the functions of PublicCall until they run.

@@ -47,7 +47,7 @@ func (b *Book) check(e *Entry, r *protocol.Request) Decision {
 	for i := range r.Txs {
 		index := b.indexOf(r.Txs[i].ChainID)
 		if index < 0 || !b.chains[index].IsOpen() {
-			return Decision{Refusal: refusal.UnknownChain}
+			return Decision{Refusal: refusal.UnknownChain, Chain: uint8(max(index, 0))}
 		}
 		if !b.chains[index].accepts() {
 			return Decision{Refusal: refusal.ChainLagging, Chain: uint8(index)}
@@ -121,7 +121,8 @@ func (b *Book) lowerPenalty(r *protocol.Request) {
 // mend that, and it is the refusal after which gateways and clients look whether the payment has been made already.
 // It changes only the reason, and so no promise depends on it.
 func (b *Book) preferSpentNonce(txs []ethtx.Tx, refused Decision) Decision {
-	if refused.Refusal == refusal.UnknownChain || refused.Refusal == refusal.NonceTooLow {
+	neverExisted := refused.Refusal == refusal.UnknownChain && b.chains[refused.Chain].IsOpen()
+	if neverExisted || refused.Refusal == refusal.NonceTooLow {
 		return refused
 	}
 	for i := range txs {
