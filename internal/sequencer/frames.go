@@ -61,6 +61,8 @@ type parsedFrame struct {
 	request protocol.Request // the last that was read
 	txs     []ethtx.Tx
 	named   []txNames // one for each of txs
+	// needsQuickChain is set if a request has a MaxBlocksAhead of 0, which a replica of release 1 cannot read.
+	needsQuickChain bool
 }
 
 // txNames are what a gateway says of a transaction.
@@ -150,7 +152,7 @@ func (c *frameChecker) Check(frames [][]byte) *Check {
 // may join it to the next frame, which could complete a request that nobody has checked.
 func (c *frameChecker) parse(frame []byte) *parsedFrame {
 	f := c.buffers.Get().(*parsedFrame)
-	f.arrived, f.txs, f.named = time.Now(), f.txs[:0], f.named[:0]
+	f.arrived, f.txs, f.named, f.needsQuickChain = time.Now(), f.txs[:0], f.named[:0], false
 	in := wire.Reader{Rest: frame}
 	for count := 0; in.More(); count++ {
 		if count == protocol.MaxFrameRequests {
@@ -159,6 +161,7 @@ func (c *frameChecker) parse(frame []byte) *parsedFrame {
 		}
 		protocol.ReadRequest(&in, &f.request)
 		f.txs = append(f.txs, f.request.Txs...)
+		f.needsQuickChain = f.needsQuickChain || (len(f.request.Txs) > 0 && f.request.MaxBlocksAhead == 0)
 	}
 	for i := range f.txs {
 		f.named = append(f.named, txNames{f.txs[i].Hash, f.txs[i].From})
@@ -174,6 +177,9 @@ func (c *frameChecker) free(f *parsedFrame) {
 
 // checkForm fails a frame with a transaction that its chain would void, whoever has signed it.
 func (f *parsedFrame) checkForm(g *genesis.Genesis) {
+	if f.err == nil && f.needsQuickChain && !protocol.HasQuickChain(g, f.txs) {
+		f.err = errors.New("a request accepts no block")
+	}
 	for i := 0; i < len(f.txs) && f.err == nil; i++ {
 		if chain := g.ChainByID(f.txs[i].ChainID); chain < 0 {
 			f.err = fmt.Errorf("a transaction is for the unknown chain %d", f.txs[i].ChainID)

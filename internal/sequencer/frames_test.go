@@ -55,6 +55,7 @@ func TestAGatewayCannotNameAFalseSender(t *testing.T) {
 
 	for name, frame := range map[string][]byte{
 		"a false sender":               slices.Concat(request, query, encodedRequest(valid, falseSender)),
+		"no blocks ahead":              protocol.AppendRequest(nil, &protocol.Request{Txs: []ethtx.Tx{valid}}),
 		"a false hash":                 encodedRequest(falseHash),
 		"no valid signature":           encodedRequest(unsigned),
 		"a leg that its chain refuses": encodedRequest(tooLittleGas),

@@ -1,6 +1,9 @@
 package protocol
 
-import "github.com/keelhaul/keelhaul/internal/core/genesis"
+import (
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+)
 
 // ChooseBlocksAhead sets MaxBlocksAhead to a gateway's own choice, unless the client has set it.
 //
@@ -8,13 +11,17 @@ import "github.com/keelhaul/keelhaul/internal/core/genesis"
 // for such a chain keeps the value 0. On each of its chains, that stands for DefaultBlocksAhead blocks, or for the time
 // of that many slots of Genesis.SlotMs if that is longer.
 func (r *Request) ChooseBlocksAhead(g *genesis.Genesis, blocks uint64) {
-	if r.MaxBlocksAhead != 0 {
-		return
+	if r.MaxBlocksAhead == 0 && !HasQuickChain(g, r.Txs) {
+		r.MaxBlocksAhead = blocks
 	}
-	for i := range r.Txs {
-		if chain := g.ChainByID(r.Txs[i].ChainID); chain >= 0 && g.Slot(chain) < g.SlotMs {
-			return
+}
+
+// HasQuickChain reports whether one of txs is for a chain that is quicker than Genesis.SlotMs.
+func HasQuickChain(g *genesis.Genesis, txs []ethtx.Tx) bool {
+	for i := range txs {
+		if chain := g.ChainByID(txs[i].ChainID); chain >= 0 && g.Slot(chain) < g.SlotMs {
+			return true
 		}
 	}
-	r.MaxBlocksAhead = blocks
+	return false
 }
