@@ -261,7 +261,7 @@ func between(random *rand.Rand, least, most time.Duration) time.Duration {
 // drawNode prefers the leaders, and then the other replicas.
 func (w *world) drawNode() *node {
 	candidates := oneOf(w.random, w.nodes, w.of(config.Sequencer), w.of(config.Sequencer), w.of(config.Settlement),
-		w.of(config.ChainRole))
+		oneOf(w.random, w.of(config.ChainRole)...).twins())
 	if w.focus != nil {
 		candidates = w.focus
 	}
@@ -288,6 +288,9 @@ func (w *world) drawVictims() nodes {
 		return w.nodes
 	case 4:
 		return w.drawSubset()
+	}
+	if len(one.twins()) > 1 && w.random.IntN(5) == 0 {
+		return one.twins()
 	}
 	return nodes{one}
 }

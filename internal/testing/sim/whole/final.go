@@ -60,7 +60,7 @@ func (o *outcome) lacksBlocks() bool {
 
 func (w *world) mayHaveLostBlockOf(p *judgedPromise) bool {
 	return w.mostMembersHaveLostData() && slices.ContainsFunc(p.Legs, func(leg promise.Leg) bool {
-		return w.nodeOfChain(leg.ChainID).hasLostData
+		return w.nodeOfChain(leg.ChainID).chainHasLostData()
 	})
 }
 
@@ -257,7 +257,7 @@ func isBeyondRepair(err error) bool {
 
 // unlessPruned allows a chain to lack old blocks if it prunes, or if the faults may have hit every copy.
 func (w *world) unlessPruned(chain *node, err error) error {
-	mayBeLost := chain.hasLostData && w.mostMembersHaveLostData()
+	mayBeLost := chain.chainHasLostData() && w.mostMembersHaveLostData()
 	if ((w.prunes || mayBeLost) && refusalIn(err).Reason == "pruned") || (mayBeLost && isBeyondRepair(err)) {
 		return nil
 	}

@@ -33,6 +33,8 @@ type network struct {
 	departed  nodes
 	// incidents holds every fault so far.
 	incidents []*incident
+	// standbys is how many of the first chains have a standby.
+	standbys int
 	// prunes is set if the chains keep only their last few blocks. The record keeps all that a claim could need.
 	prunes bool
 	// predecessors are the networks that this one has succeeded, and succeededAt is when the last of them ended.
@@ -73,11 +75,11 @@ func (n *network) create(random *rand.Rand, mayPrune bool) {
 	}
 	counts := map[config.Role]int{
 		config.Gateway: 2, config.Sequencer: oneOf(random, 3, 3, 3, 3, 3, 3, 3, 5), config.ChainRole: len(g.Chains),
-		config.Settlement: 3, config.Oracle: oneOf(random, 1, 2),
+		config.Settlement: 3, devnet.Standby: n.standbys, config.Oracle: oneOf(random, 1, 2),
 	}
 	hosts := map[config.Role][]string{}
 	address := n.desk.Address
-	for _, role := range config.Roles {
+	for _, role := range append(slices.Clone(config.Roles), devnet.Standby) {
 		for range counts[role] {
 			address = address.Next()
 			hosts[role] = append(hosts[role], address.String())
@@ -214,7 +216,9 @@ func (all nodes) where(keep func(*node) bool) nodes {
 }
 
 func (all nodes) of(role config.Role) nodes {
-	return all.where(func(n *node) bool { return n.Role == role })
+	return all.where(func(n *node) bool {
+		return (n.Role == role && !n.IsStandby()) || (role == devnet.Standby && n.IsStandby())
+	})
 }
 
 func (all nodes) without(some nodes) nodes {

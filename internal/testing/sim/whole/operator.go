@@ -10,7 +10,7 @@ import (
 // playUpkeep is an operator's ordinary work, as docs/operating.md describes it, with a slip now and then.
 func (w *world) playUpkeep() {
 	for range 3 {
-		oneOf(w.random, w.restartInTurn, w.rotateKey, w.handOver, w.deposit, w.backUp, w.makeMistake, w.makeMistake)()
+		oneOf(w.random, w.restartInTurn, w.restartChains, w.rotateKey, w.handOver, w.deposit, w.backUp, w.makeMistake, w.makeMistake)()
 		if !w.settle() {
 			return
 		}
@@ -37,10 +37,18 @@ func (w *world) restartInTurn() {
 	}
 }
 
+func (w *world) restartChains() {
+	for _, n := range w.of(config.ChainRole) {
+		w.restart(n)
+	}
+}
+
 // restart restarts a node so that no promise breaks (G30).
 func (w *world) restart(n *node) {
-	if n.Role != config.ChainRole {
-		w.heal(w.inject(stop, nodes{n}))
+	if twins := n.twins(); n.Role != config.ChainRole || len(twins) > 1 {
+		w.heal(w.inject(stop, nodes{oneOf(w.random, twins...)}))
+	} else if w.random.IntN(3) > 0 {
+		w.restartLoneChain(n)
 	} else {
 		w.heal(w.inject(fault{"restart in a pause", paused, (*world).restartPaused}, nodes{n}))
 	}

@@ -59,9 +59,7 @@ func (w *world) during(from, until moment) []*incident {
 
 // victimsOf returns the nodes that any of the incidents hit.
 func (w *world) victimsOf(incidents []*incident) nodes {
-	return w.nodes.where(func(n *node) bool {
-		return slices.ContainsFunc(incidents, func(i *incident) bool { return slices.Contains(i.nodes, n) })
-	})
+	return w.nodes.where(func(n *node) bool { return n.isVictim(incidents) })
 }
 
 // stopsService reports whether the loss of some nodes leaves a user with no claim to be served.
@@ -82,8 +80,9 @@ func (w *world) judgeWait(waited wait, final *outcome) {
 			limit = failoverGap
 		}
 		// A chain that is back has yet to make the blocks final in which a sender's leg may have missed (G13).
-		hitItsChain := len(waited.needed.without(i.nodes.of(config.ChainRole))) < len(waited.needed)
-		if hitItsChain && i.settled < waited.from && refusalIn(waited.obstacle).Reason == "sender_recovering" {
+		hitItsChain := len(waited.needed.without(w.victimsOf(w.during(i.began, i.settled)).of(config.ChainRole))) < len(waited.needed)
+		if hitItsChain && slices.ContainsFunc(i.nodes, func(n *node) bool { return n.Role == config.ChainRole && slices.Contains(waited.needed, n.twins()[0]) }) &&
+			i.settled < waited.from && refusalIn(waited.obstacle).Reason == "sender_recovering" {
 			outages = append(outages, period{i.began, w.finalBy(i.settled)})
 		}
 	}
@@ -171,7 +170,7 @@ func (w *world) mayMiss(p *judgedPromise, leg promise.Leg) bool {
 // mayLoseBlock reports whether a fault after the seal may have cost a leg its block, or made that block final too late.
 func (w *world) mayLoseBlock(leg promise.Leg, final *outcome) bool {
 	chain, seal := w.nodeOfChain(leg.ChainID), w.sealOf(leg)
-	if chain.hasLostData && w.mostMembersHaveLostData() && seal < w.succeededAt && !final.holds(leg) {
+	if chain.chainHasLostData() && w.mostMembersHaveLostData() && seal < w.succeededAt && !final.holds(leg) {
 		return true // The successor may have found no copy of the block.
 	}
 	victims := w.victimsOf(w.during(seal, w.finalBy(seal)))
@@ -179,7 +178,7 @@ func (w *world) mayLoseBlock(leg promise.Leg, final *outcome) bool {
 		return slices.Contains(victims, chain) || w.isMajority(victims, config.Settlement)
 	}
 	return slices.Contains(victims, chain) &&
-		(chain.hasLostData || slices.Contains(w.victimsOf(w.during(seal, seal+lossGap)), chain))
+		(chain.chainHasLostData() || slices.Contains(w.victimsOf(w.during(seal, seal+lossGap)), chain))
 }
 
 // finalBy returns when a block is surely final. That takes two settlement blocks, unless faults are in the way.

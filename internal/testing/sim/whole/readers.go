@@ -52,14 +52,14 @@ type readers struct {
 	promises *promises
 	// height is the highest settlement block that any node has shown, and shown has the same for each chain.
 	height uint64
-	shown  map[*node]uint64
+	shown  map[string]uint64
 	// stop ends the visits and the streams.
 	stop   context.CancelFunc
 	visits sync.WaitGroup
 }
 
 func newReaders(n *network, p *promises) *readers {
-	return &readers{network: n, promises: p, shown: map[*node]uint64{}}
+	return &readers{network: n, promises: p, shown: map[string]uint64{}}
 }
 
 // readPause is the longest time between two visits to a node.
@@ -94,9 +94,9 @@ func (r *readers) beginSuccessor() {
 	r.judge.forget("settlement block")
 	r.judge.forget("the verdict")
 	for _, chain := range r.of(config.ChainRole) {
-		if chain.hasLostData {
+		if chain.chainHasLostData() {
 			r.judge.forget(fmt.Sprintf("block of chain %d", chain.chainID()))
-			r.shown[chain] = 0
+			r.shown[chain.Name] = 0
 		}
 	}
 	r.start()
@@ -105,8 +105,11 @@ func (r *readers) beginSuccessor() {
 // visit reads a node's newest block, and something older. Errors are allowed, but wrong answers are not.
 func (r *readers) visit(n *node) {
 	if n.Role == config.ChainRole {
-		_, _ = r.chainBlock(n, "latest")
-		if known := rand.N(r.shown[n] + 1); isMissing(r.chainBlock(n, hexutil.Uint64(known))) {
+		before := r.shown[n.ChainName()]
+		if latest, err := r.chainBlock(n, "latest"); err == nil && uint64(latest.Number) < before {
+			r.judge.violate(oneHistory, "the latest block of %s is %d, after %d", n, latest.Number, before)
+		}
+		if known := rand.N(r.shown[n.ChainName()] + 1); isMissing(r.chainBlock(n, hexutil.Uint64(known))) {
 			r.judge.violate(oneHistory, "%s denies its block %d", n, known)
 		}
 		return
@@ -153,7 +156,7 @@ func (r *readers) witnessChainBlock(source *node, chainID uint64, number hexutil
 
 func (n *node) chainID() uint64 {
 	g := n.network.Genesis
-	return g.Chains[g.ChainByName(n.Name)].ChainID
+	return g.Chains[g.ChainOfNode(n.Name)].ChainID
 }
 
 // chainBlock asks a chain directly, or through a gateway.
@@ -165,7 +168,7 @@ func (r *readers) chainBlock(n *node, number any) (block *chainBlock, err error)
 	if block == nil {
 		return nil, errNoSuchBlock
 	}
-	r.shown[n] = max(r.shown[n], uint64(block.Number))
+	r.shown[n.ChainName()] = max(r.shown[n.ChainName()], uint64(block.Number))
 	r.witnessChainBlock(n, n.chainID(), block.Number, block.Hash)
 	if block.Number > 0 {
 		r.witnessChainBlock(n, n.chainID(), block.Number-1, block.ParentHash)

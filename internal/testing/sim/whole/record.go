@@ -21,7 +21,9 @@ func (w *world) judgeRecord(final *outcome) {
 	w.judgeOrder(final)
 	w.judgeVerdicts(final)
 	for _, chain := range w.of(config.ChainRole) {
-		w.judgeChain(chain, final)
+		for _, twin := range chain.twins() {
+			w.judgeChain(twin, final)
+		}
 	}
 	for _, r := range w.users.requests {
 		hasMissed := func(p *judgedPromise) bool { return p.request.id == r.id && !final.holds(p.Legs[0]) }

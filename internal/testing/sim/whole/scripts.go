@@ -43,6 +43,11 @@ func (w *world) play() {
 			return
 		}
 	}
+	if w.standbys > 0 && w.random.IntN(3) == 0 {
+		if w.replaceStandby(); !w.settle() {
+			return
+		}
+	}
 	w.playWithRollups()
 	if !w.settle() {
 		return

@@ -57,6 +57,7 @@ func Main(runtime kernel.Runtime, keelhaul Command) {
 	rpcclient.HTTPClient.Transport = ownConnections(func() *rpcclient.Connections { return new(rpcclient.Connections) })
 	kernel.Run(runtime, seed, func(k *kernel.Kernel) {
 		w := newWorld(k, keelhaul, seed)
+		w.standbys = standbysOf(seed)
 		go func() {
 			for range time.Tick(collectionInterval) {
 				k.CollectGarbage()

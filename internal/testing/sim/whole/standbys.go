@@ -1,0 +1,82 @@
+package whole
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/disk/memfs"
+)
+
+// A chain's own node stands for the chain, among the users' legs and in the judge. So nodes.of leaves the standbys out of
+// the role chain, and lists them under devnet.Standby.
+
+// standbysOf returns how many of a seed's chains begin with a standby. The period is prime to the number of scripts.
+func standbysOf(seed uint64) int { return []int{0, 1, 0, 0, 2, 0, 2}[seed%7] }
+
+// twins returns the nodes of a node's chain, of which the chain's own is the first.
+func (n *node) twins() nodes {
+	return slices.Concat(n.network.nodes, n.network.departed).where(func(other *node) bool {
+		return other == n || (n.ChainName() != "" && other.ChainName() == n.ChainName())
+	})
+}
+
+func (n *node) chainHasLostData() bool {
+	return slices.ContainsFunc(n.twins(), func(twin *node) bool { return twin.hasLostData })
+}
+
+// isVictim reports whether the incidents excuse a node from its duties. A chain with a standby is excused only if both
+// nodes were hit, or one's clock (G26, G29).
+func (n *node) isVictim(incidents []*incident) bool {
+	hit := n.twins().where(func(twin *node) bool {
+		return slices.ContainsFunc(incidents, func(i *incident) bool { return slices.Contains(i.nodes, twin) })
+	})
+	isMisled := slices.ContainsFunc(incidents, func(i *incident) bool { return i.harm == misled && len(hit.without(i.nodes)) < len(hit) })
+	return !n.IsStandby() && (len(hit) == len(n.twins()) || isMisled)
+}
+
+// replaceStandby removes the first chain's standby, and gives the chain a new one on an empty machine.
+func (w *world) replaceStandby() {
+	twins := w.of(config.ChainRole)[0].twins()
+	chain, old := twins[0], twins[1]
+	old.hold()
+	old.process.Kill()
+	w.nodes = w.nodes.without(nodes{old})
+	w.order("admin", "remove-standby", chain.Name)
+	w.rest()
+
+	w.judge.counts["command: add-standby"]++
+	address := netip.MustParseAddr(fmt.Sprintf("192.0.2.%d", 200+w.judge.counts["command: add-standby"]))
+	w.order("admin", "add-standby", chain.Name, "--host", address.String())
+	w.Network = must(config.Load(w.Dir))
+	for _, name := range w.NodesOfChain(chain.Name)[1:] {
+		added := &node{Node: w.Locate(name), network: w.network, machine: w.kernel.AddMachine(name, address)}
+		added.hasLostData = true // It does not know what the chain has pruned.
+		for _, earlier := range w.snapshots {
+			earlier[added.machine.Disk], earlier[added.machine.Home] = memfs.New(), memfs.New()
+		}
+		added.start()
+		w.nodes = append(slices.Clone(w.nodes), added)
+	}
+}
+
+// restartLoneChain restarts a chain that has no standby, without a pause. No promise may break, and the gateways must
+// hold its requests, so that none is refused (G30).
+func (w *world) restartLoneChain(chain *node) {
+	i := w.inject(fault{"restart of a lone chain", paused, (*world).stop}, nodes{chain})
+	wasCalm := !slices.ContainsFunc(w.incidents, func(other *incident) bool {
+		return other != i && i.began <= other.settled+failoverGap+w.openFor()
+	})
+	time.Sleep(between(w.random, 20*time.Millisecond, 2*time.Second))
+	w.heal(i)
+	if !w.settle() || !wasCalm {
+		return
+	}
+	for _, waited := range w.users.waits {
+		if waited.until >= i.began && waited.obstacle != nil {
+			w.judge.violate(service, "at %v, during the restart of %s, a user got: %v", waited.from, chain, waited.obstacle)
+		}
+	}
+}
