@@ -77,6 +77,9 @@ func (k *bookkeeper) checkHeld() {
 	}
 }
 
+// isDroppingFrames reports whether an uncommitted entry drops frames. No later frame may be proposed meanwhile.
+func (p *proposer) isDroppingFrames() bool { return p.lastDrop > p.Replica.Applied().Index }
+
 // dropFrames forgets all frames, because an entry has dropped the proposed ones, which the queued ones must not overtake.
 func (in *intake) dropFrames() {
 	in.queue, in.queuedBytes, in.proposed, in.proposedBytes = nil, 0, nil, 0

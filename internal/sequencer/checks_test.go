@@ -87,6 +87,14 @@ func TestNoSuccessorDecidesAFalseFrame(t *testing.T) {
 					c.start(r)
 				}
 			}
+			for frame := range uint64(500) { // A successor serves before it has dropped the frame.
+				for _, r := range c.replicas {
+					query := protocol.AppendRequest(nil, &protocol.Request{Kind: protocol.KindNonce})
+					submit := &protocol.Submit{Session: frame + 1, Epoch: promise.Epoch(r.Replica.Term()), Requests: query}
+					c.inFlight = append(c.inFlight, envelope{"gateway", r.name, submit})
+				}
+				c.step()
+			}
 			c.run(3 * time.Second)
 			c.leader()
 			c.expectPromiseCount(0)

@@ -190,7 +190,7 @@ func (in *intake) logHasRoom() bool {
 	// An entry that followed late ones, or a backlog of confirmed ones, would have to wait with them. In a stall, its
 	// ElapsedMs would also use up the time in which the promises before it answer repeats, before they are even signed.
 	placesLateAnew := in.proposer.isPlacingAnew() && !in.keeper.holdsInherited()
-	heldUp := placesLateAnew || in.decider.hasBacklog() || in.proposer.logIsStalled()
+	heldUp := placesLateAnew || in.proposer.isDroppingFrames() || in.decider.hasBacklog() || in.proposer.logIsStalled()
 	if heldUp || in.logPaidUntil.Sub(in.now) > logBurst || in.Replica.Backlogged() {
 		return false
 	}

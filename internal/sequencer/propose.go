@@ -35,6 +35,7 @@ type proposer struct {
 	// The book's clock, Book.ClockMs, is the sum of the ElapsedMs of all decided entries.
 	accountedUntil time.Time
 	lastProposed   uint64          // the index of this leader's last entry
+	lastDrop       uint64          // that of its last entry with DropsFrames
 	lastRules      admission.Rules // the version of that entry
 	uncommitted    []proposal      // one for each entry that is proposed and not yet committed, oldest first
 	entryBuffer    []byte          // the last entry, whose memory the next one reuses
@@ -120,6 +121,9 @@ func (p *proposer) proposeEntry(entry *admission.Entry, checks ...*Check) {
 	p.uncommitted = append(p.uncommitted, proposal{p.now, p.commitMargin, entry.PlacesAnew, p.cache.windows, checks})
 	p.windows.noteProposed(entry.Windows)
 	p.lastProposed = p.Replica.Last().Index
+	if entry.DropsFrames {
+		p.lastDrop = p.lastProposed
+	}
 }
 
 // takeCommitted returns the proposal of the entry that has just been committed.
