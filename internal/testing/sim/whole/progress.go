@@ -59,7 +59,7 @@ func (w *world) during(from, until moment) []*incident {
 
 // victimsOf returns the nodes that any of the incidents hit.
 func (w *world) victimsOf(incidents []*incident) nodes {
-	return w.nodes.where(func(n *node) bool { return n.isVictim(incidents) })
+	return slices.Concat(w.nodes, w.departed).where(func(n *node) bool { return n.isVictim(incidents) })
 }
 
 // stopsService reports whether the loss of some nodes leaves a user with no claim to be served.
@@ -80,9 +80,10 @@ func (w *world) judgeWait(waited wait, final *outcome) {
 			limit = failoverGap
 		}
 		// A chain that is back has yet to make the blocks final in which a sender's leg may have missed (G13).
-		hitItsChain := len(waited.needed.without(w.victimsOf(w.during(i.began, i.settled)).of(config.ChainRole))) < len(waited.needed)
-		if hitItsChain && slices.ContainsFunc(i.nodes, func(n *node) bool { return n.Role == config.ChainRole && slices.Contains(waited.needed, n.twins()[0]) }) &&
-			i.settled < waited.from && refusalIn(waited.obstacle).Reason == "sender_recovering" {
+		hitItsChain := slices.ContainsFunc(waited.needed.of(config.ChainRole), func(chain *node) bool {
+			return len(i.nodes.without(chain.twins())) < len(i.nodes) && chain.isVictim(w.during(i.began, i.settled))
+		})
+		if hitItsChain && i.settled < waited.from && refusalIn(waited.obstacle).Reason == "sender_recovering" {
 			outages = append(outages, period{i.began, w.finalBy(i.settled)})
 		}
 	}
