@@ -84,6 +84,7 @@ A few terms recur:
 
 ## Structure and formats
 
+- [evm.md](evm.md): An unmodified geth executes an EVM chain's blocks, and the book learns only their credits.
 - [sequencer-parts.md](sequencer-parts.md): The sequencer is made of parts that own their fields, and has named states.
 - [wire-format.md](wire-format.md): Messages are protobuf with fixed numbers, and a handshake agrees on a version.
 - [calls-between-nodes.md](calls-between-nodes.md): Nodes call each other over mutual TLS, in place of tokens.
