@@ -353,8 +353,15 @@ func (b *Book) orEarlierPromise(r *protocol.Request, decision Decision) Decision
 	}
 	id := &r.ID
 	if r.Renews {
-		// A promise that has broken, or may have, is no answer to a request that would renew it.
-		if decision.WaitMs > 0 || b.checkNoncesAreFree(r).Refusal == refusal.None {
+		if decision.WaitMs > 0 {
+			return decision
+		}
+		// A promise that has broken, or may have, is no answer to a request that would renew it. But a call that won that
+		// promise itself must not be told that it was refused.
+		if b.checkNoncesAreFree(r).Refusal == refusal.None {
+			if b.admitted.has(r.Origin) {
+				decision.Earlier, decision.AnySalt, decision.IsCopy = new(r.ID), true, true
+			}
 			return decision
 		}
 		id = b.broken.renewedID(r, b.ClockMs)
