@@ -97,7 +97,7 @@ func TestEditsKeepTheOperatorsComments(t *testing.T) {
 	must(0, RemoveNode(n.Dir, added.Name))
 	text := strings.Join(strings.Fields(filesIn(n.Dir)[TopologyFile]), " ")
 	for _, want := range []string{
-		`# above cutoff = "500ms" # beside`, `# alone [[node]] # heading name = "oracle"`, `"elsewhere:7" # moves`,
+		`# above cutoff = "320ms" # beside`, `# alone [[node]] # heading name = "oracle"`, `"elsewhere:7" # moves`,
 		`# inside # stolen removed_gateways`, `# of the removed gateway # last`,
 	} {
 		if strings.Count(text, want) != 1 {
