@@ -67,6 +67,9 @@ func (n *network) create(random *rand.Rand, mayPrune bool) {
 	}
 	g.Chains[1].OffsetMs = oneOf(random, 0, g.SlotMs/3)
 	slotsMs := mixSlots(g, random)
+	if !slices.ContainsFunc(g.Chains, func(c genesis.Chain) bool { return c.SlotMs != 0 }) && random.IntN(3) == 0 {
+		g.Release = 0
+	}
 	tuning := config.DefaultTuning()
 	tuning.Limits = config.LoadTestLimits()
 	tuning.LogMiB = oneOf(random, 1, 4, tuning.LogMiB)

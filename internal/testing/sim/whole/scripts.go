@@ -38,6 +38,9 @@ func (w *world) play() {
 	w.users.start()
 	w.readers.start()
 	w.rest()
+	if !w.finishUpgrade() {
+		return
+	}
 	if w.changesReplicas {
 		if w.changeReplicas(); !w.settle() {
 			return
