@@ -147,7 +147,7 @@ func (t *Topology) Removable(role Role, name string) (Node, error) {
 	case !isListed || node.Role != role:
 		return Node{}, fmt.Errorf("there is no %s %q; use one of %v", role, name, t.Names(role))
 	case len(t.Of(role)) == 1:
-		return Node{}, fmt.Errorf("%s is the last %s; add another first", name, role)
+		return Node{}, fmt.Errorf("%s is the last %s node; add another first", name, role)
 	}
 	rest := slices.DeleteFunc(slices.Clone(t.Nodes), func(other Node) bool { return other == node })
 	return node, new(*t).changeNodes(rest)

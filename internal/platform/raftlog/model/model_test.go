@@ -12,7 +12,7 @@ var deep = flag.Bool("deep", false, "check larger models too, which takes minute
 var flawed = []Model{
 	{Replicas: 4, Founders: 3, Terms: 2, Entries: 2, Restarts: 1, Changes: 1, Flaw: ResetWithoutPlaceholder},
 	{Replicas: 3, Founders: 1, Terms: 2, Entries: 3, Restarts: 2, Changes: 2, Flaw: IgnoresLaterList},
-	{Replicas: 4, Founders: 3, Terms: 2, Entries: 2, Restarts: 2, Changes: 0, Flaw: IgnoresLearnersTerms},
+	{Replicas: 3, Founders: 2, Terms: 2, Entries: 2, Restarts: 2, Changes: 0, Flaw: IgnoresLearnersTerms},
 	{Replicas: 4, Founders: 4, Terms: 3, Entries: 3, Restarts: 0, Changes: 2, Flaw: ChangesBeforeOwnCommit},
 	{Replicas: 3, Founders: 3, Terms: 2, Entries: 3, Restarts: 1, Changes: 1, Flaw: TrustsAtOnce},
 }

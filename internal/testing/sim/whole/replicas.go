@@ -43,7 +43,18 @@ func (w *world) changeReplicas() {
 		upheaval.nodes, upheaval.settled = w.of(role), w.now()
 		w.heal(upheaval)
 	}
+	if w.random.IntN(4) == 0 {
+		w.replaceCertificates()
+	}
 	w.rest()
+}
+
+// replaceCertificates gives the network a new authority, which ends every connection between its nodes.
+func (w *world) replaceCertificates() {
+	for _, command := range []string{"authority", "certificate", "revoke"} {
+		w.order("key", command)
+	}
+	time.Sleep(2 * time.Second)
 }
 
 // disturbReplicas lets a few faults hit some replicas, of which one may lose its disk.
