@@ -16,6 +16,8 @@ const (
 	reloadPatience = 4 * time.Second
 	// settleTime is how long a node may take to act on a file that it has read, and to dial a new peer.
 	settleTime = 400 * time.Millisecond
+	// redialTime is how long a node may take to move its links to a certificate that it has read.
+	redialTime = time.Second
 )
 
 // AwaitFile waits until every running node has the directory's addresses, revocations and authorities. After a few
@@ -43,6 +45,7 @@ func (m *Monitor) AwaitCertificates(ctx context.Context, isAwaited func(name str
 	if lacking != "" {
 		return fmt.Errorf("an earlier certificate is still in use at %s; ship the configuration there first", lacking)
 	}
+	rpcclient.Sleep(ctx, redialTime)
 	return ctx.Err()
 }
 

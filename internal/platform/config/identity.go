@@ -188,6 +188,16 @@ func (id *Identity) isRevoked(certificate *x509.Certificate) bool {
 // happened before ctx ended.
 func (id *Identity) AwaitRevocation(ctx context.Context, conn *tls.Conn) bool {
 	certificate := conn.ConnectionState().PeerCertificates[0]
+	return await(ctx, func() bool { return id.isRevoked(certificate) })
+}
+
+// AwaitRenewal is AwaitRevocation, but also returns once this identity has another certificate.
+func (id *Identity) AwaitRenewal(ctx context.Context, conn *tls.Conn) bool {
+	own, peers := id.current().certificate.Leaf, conn.ConnectionState().PeerCertificates[0]
+	return await(ctx, func() bool { return id.isRevoked(peers) || !own.Equal(id.current().certificate.Leaf) })
+}
+
+func await(ctx context.Context, hasHappened func() bool) bool {
 	ticker := time.NewTicker(revocationCheckInterval)
 	defer ticker.Stop()
 	for {
@@ -196,7 +206,7 @@ func (id *Identity) AwaitRevocation(ctx context.Context, conn *tls.Conn) bool {
 		case <-ctx.Done():
 			return false
 		}
-		if id.isRevoked(certificate) {
+		if hasHappened() {
 			return true
 		}
 	}

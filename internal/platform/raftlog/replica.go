@@ -154,6 +154,7 @@ func New(now time.Time, c Config, stored Stored, host Host, machine StateMachine
 	if r.raft, err = raft.NewRawNode(config); err != nil {
 		return nil, err
 	}
+	r.configured = c.Members
 	r.obey(r.store.lastList())
 	r.resetElectionTimer(0)
 	return r, nil

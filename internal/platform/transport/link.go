@@ -153,9 +153,7 @@ func (l *link) run() {
 			if vouchesForRemovals(t.self) {
 				go l.tellOfRemovals(ctx, told)
 			}
-			stopWatching := t.closeAtRevocation(l.peer.Name, conn.stripes[0])
 			err = l.serveConn(ctx, conn)
-			stopWatching()
 			end()
 			// TLS reports a rejected certificate only after the dial has succeeded, so a short-lived connection
 			// counts as a failure.
@@ -174,9 +172,10 @@ func (l *link) run() {
 	}
 }
 
-// serveConn writes queued messages to conn until the connection fails or ctx ends.
-func (l *link) serveConn(ctx context.Context, conn *stripedConn) error {
-	ctx, cancel := context.WithCancelCause(ctx)
+// serveConn writes queued messages to conn until the connection fails or serving ends. If either end gets a new
+// certificate, a new connection takes over, and the peer closes the old one.
+func (l *link) serveConn(serving context.Context, conn *stripedConn) error {
+	ctx, cancel := context.WithCancelCause(serving)
 	defer cancel(nil)
 	context.AfterFunc(ctx, conn.close)
 	for _, s := range conn.stripes {
@@ -190,9 +189,15 @@ func (l *link) serveConn(ctx context.Context, conn *stripedConn) error {
 	if len(conn.stripes) > 1 {
 		go func() { cancel(conn.watch(ctx)) }()
 	}
+	renewed := make(chan *stripedConn)
+	if l.peer.Role.HasPeerPort() {
+		go l.renew(ctx, conn, renewed)
+	}
 	var batch []byte
 	for {
 		select {
+		case next := <-renewed:
+			return l.serveConn(serving, next)
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case message := <-l.queue:

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"maps"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
@@ -51,4 +52,23 @@ func (t *Transport) closeAtRevocation(peer string, s stripe) (stop func()) {
 		}
 	}()
 	return stop
+}
+
+// renew dials a successor for a connection, once this node has a new certificate or the peer's has been revoked. A link
+// that was down for a moment would look like the death of its node.
+func (l *link) renew(ctx context.Context, conn *stripedConn, renewed chan<- *stripedConn) {
+	if !l.transport.identity.AwaitRenewal(ctx, conn.stripes[0].conn) {
+		return
+	}
+	next, err := l.transport.dial(ctx, l.peer, hello{})
+	if err != nil {
+		conn.close()
+		return
+	}
+	select {
+	case renewed <- next:
+		time.AfterFunc(handshakeTimeout, conn.close) // The holder of a revoked certificate may not do so.
+	case <-ctx.Done():
+		next.close()
+	}
 }

@@ -49,7 +49,7 @@ func (w *world) changeReplicas() {
 	w.rest()
 }
 
-// replaceCertificates gives the network a new authority, which ends every connection between its nodes.
+// replaceCertificates gives the network a new authority, which replaces every connection between its nodes.
 func (w *world) replaceCertificates() {
 	for _, command := range []string{"authority", "certificate", "revoke"} {
 		w.order("key", command)
