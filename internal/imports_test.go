@@ -34,6 +34,7 @@ var (
 	platform  = set{"internal/platform/..."}
 	ops       = set{"internal/ops/..."}
 	recovery  = set{"internal/recovery/..."}
+	outsider  = set{"internal/outsider/..."}
 	testTools = set{"internal/testing/..."}
 	public    = set{"client/...", "promise/..."}
 
@@ -125,8 +126,8 @@ var rules = []rule{
 		example: [2]string{"internal/gateway", "internal/ops/dashboard"},
 	},
 	{
-		name:     "no running node imports the recovery",
-		packages: slices.Concat(roles, record, core, platform, ops), forbidden: recovery,
+		name:     "no running node imports the recovery, or an outsider's tools",
+		packages: slices.Concat(roles, record, core, platform, ops), forbidden: slices.Concat(recovery, outsider),
 		example: [2]string{"internal/settlement", "internal/recovery"},
 	},
 	{
@@ -198,7 +199,7 @@ func TestTheRulesKeepUpWithTheLayout(t *testing.T) {
 			}
 		}
 	}
-	groups := slices.Concat(roles, record, core, platform, ops, recovery, rollup, testTools)
+	groups := slices.Concat(roles, record, core, platform, ops, recovery, outsider, rollup, testTools)
 	for _, name := range packages {
 		if strings.HasPrefix(name, "internal/") && !groups.contains(name) {
 			t.Errorf("%s belongs to no group; move it, or add a group with its rules", name)

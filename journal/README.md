@@ -125,6 +125,8 @@ A few terms recur:
 
 ## Users and operators
 
+- [registry.md](registry.md): The list of chains is versioned state of the record, and each node holds a snapshot that
+  never changes. A chain leaves once the record provably has all its promises, judged.
 - [subscriptions.md](subscriptions.md): Each subscriber has a cursor, and is served with pages from an oracle.
 - [limits.md](limits.md): A connection over its rate is slowed, and an address or key is refused. overload.md replaced
   this file's shedding.

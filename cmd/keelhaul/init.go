@@ -77,7 +77,7 @@ func (c *initCmd) Run(context.Context) error {
 			return fmt.Errorf("list the %s hosts as names or IP addresses without ports, separated by commas", role)
 		}
 	}
-	if len(c.Chains) < len(g.Chains) {
+	if len(c.Chains) < len(g.Chains) || len(c.Chain) > 0 {
 		hosts[config.ChainRole] = slices.Repeat(c.Chains, len(g.Chains))[:len(g.Chains)]
 	}
 	if len(c.Standbys) > 0 {

@@ -42,7 +42,7 @@ func (c *upCmd) Run(ctx context.Context) error {
 	table.Flush()
 	gateway := network.Config.Of(config.Gateway)[0].URL()
 	fmt.Printf("\nPromises are served at %s, and wallets at %[1]s/chain/%s.\n", gateway,
-		network.Config.Genesis.Chains[0].Name)
+		network.Config.ChainNames()[0])
 	fmt.Printf("The dashboard is at %s\n", gateway+dashboard.Path)
 	fmt.Printf("The nodes log to %s. Ctrl-C stops them.\n", devnet.LogFile(c.Dir, "NAME"))
 

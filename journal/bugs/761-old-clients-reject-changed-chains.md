@@ -1,0 +1,13 @@
+# 761. A client of release 1 stops when the list of chains changes
+
+- **State:** open
+- **Found by:** reading the clients while the registry was built
+- **How it showed:** Both clients fetch the network every 10 s. Those of release 1 take any other list of chains for
+  another network, and then fail every call.
+- **Cause:** That check guards against a gateway which redefines a chain. It was written when chains never changed.
+- **Fix:** None is possible in a program that is deployed. The present clients compare only what never changes of each
+  chain. A gateway cannot give old clients the old list, because their calls look like anyone's.
+- **Cost:** none
+- **Test:** none
+- **Known issue:** A program that uses a Go or TypeScript client of release 1 must connect anew after a chain is added,
+  removed or given another gas limit.
