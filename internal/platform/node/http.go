@@ -50,6 +50,9 @@ func (n *Node) newPortGuard() *ratelimit.PortGuard {
 
 // loadIdentity reads the node's certificate. An oracle may have none, because anyone may run one.
 func (n *Node) loadIdentity() (err error) {
+	if _, followsGateway := n.Net.Node(config.AnyGateway); followsGateway {
+		return nil
+	}
 	n.identity, err = n.Net.Identity(n.Name)
 	if err != nil && n.Role == config.Oracle {
 		n.Logger.Warn("without its certificate this oracle follows the record over plain HTTP, within a public "+
