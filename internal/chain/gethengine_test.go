@@ -35,6 +35,9 @@ var evmSeeds = flag.Uint64("evm-seeds", 1, "how many seeds TestTheBookNeverPromi
 // that it allows. Blocks are missed in part or whole, and execution and finality lag. geth is killed, emptied and led
 // onto lost blocks, and the chain restarts. The only voids may be those after a missed leg of the same sender.
 func TestTheBookNeverPromisesWhatGethRejects(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it needs geth, whose first build takes minutes")
+	}
 	for seed := range *evmSeeds {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			r := newEVMRig(t, seed)

@@ -41,13 +41,14 @@ func (a *api) methodsWithGeth(client geth.Client) jsonrpc.Methods {
 		"eth_getRawTransactionByHash": r.rawTransaction,
 	})
 	for name, blockAt := range map[string]int{
-		"eth_getBalance": 1, "eth_getTransactionCount": 1, "eth_getCode": 1, "eth_getStorageAt": 2, "eth_getProof": 2,
+		"eth_getBalance": 1, "eth_getTransactionCount": 1, "eth_getCode": 1, "eth_getStorageAt": 2,
 	} {
 		methods[name] = r.ofState(name, blockAt)
 	}
 	for _, name := range []string{"eth_call", "eth_estimateGas", "eth_createAccessList"} {
 		methods[name] = r.inTurn(r.ofState(name, 1))
 	}
+	methods["eth_getProof"] = r.inTurn(r.ofState("eth_getProof", 2))
 	for pattern := range a.blockMethods() {
 		method := r.ofBlock(fmt.Sprintf(pattern, "Number"))
 		methods[fmt.Sprintf(pattern, "Number")], methods[fmt.Sprintf(pattern, "Hash")] = byNumber(method), byHash(method)
