@@ -19,7 +19,7 @@ type Engine interface {
 	// Execute returns the result of the block after the last sealed one. It runs on the event loop, and must not wait.
 	// The chain asks again at each tick until the result is ready. It may instead ask for another block, after a rebuild.
 	Execute(*Order) (result *Execution, isReady bool)
-	// Err says why the engine makes no progress, if it knows.
+	// Err says why the chain should get no more promises for now, or is nil.
 	Err() error
 }
 

@@ -47,6 +47,8 @@ type gethEngine struct {
 	chain   int
 	blocks  *blockstore.Store
 	logger  *slog.Logger
+	// maxHistoryBytes is Tuning.EVMHistoryMiB.
+	maxHistoryBytes int64
 
 	wanted   atomic.Pointer[Order]
 	wake     chan struct{} // tells run that wanted has changed
@@ -82,6 +84,7 @@ func (p *process) attachEngine(client *geth.Client, reads *api) (jsonrpc.Methods
 		return reads.methods(), func(context.Context) {}
 	}
 	engine := newGethEngine(*client, p.state.genesis, p.state.chain, p.disk.blocks, p.disk.node.Logger)
+	engine.maxHistoryBytes = p.disk.node.Net.Tuning.EVMHistoryMiB << 20
 	p.engine = engine
 	return reads.methodsWithGeth(*client), engine.run
 }
@@ -122,6 +125,14 @@ func (e *gethEngine) checkHead(ctx context.Context) error {
 	return nil
 }
 
+// checkRoom returns an error once the chain's blocks have reached their bound.
+func (e *gethEngine) checkRoom() error {
+	if e.blocks.FirstWithin(e.maxHistoryBytes) > 0 {
+		return errors.New("its blocks fill tuning.evm_history_mib; raise that here and on the settlement members")
+	}
+	return nil
+}
+
 func (e *gethEngine) lastFailure() error { return *cmp.Or(e.failure.Load(), new(error)) }
 
 // run executes the orders, and watches geth, until ctx ends.
@@ -130,7 +141,7 @@ func (e *gethEngine) run(ctx context.Context) {
 	defer watcher.Wait()
 	watcher.Go(func() {
 		for ; ctx.Err() == nil; rpcclient.Sleep(ctx, gethPollInterval) {
-			e.unfit.Store(new(e.checkHead(ctx)))
+			e.unfit.Store(new(cmp.Or(e.checkHead(ctx), e.checkRoom())))
 		}
 	})
 	_ = handleEach(ctx, e.wake, func(struct{}) error { // It never fails.

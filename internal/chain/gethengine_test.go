@@ -51,6 +51,10 @@ func TestTheBookNeverPromisesWhatGethRejects(t *testing.T) {
 			r.sealThrough(blocks)
 			r.finalizeThrough(blocks)
 			r.wantTrueAccounts()
+			for bound, isFull := range map[int64]bool{r.log.Size(): false, 100_000: true} {
+				r.adapter.maxHistoryBytes = bound
+				want(t, "whether the history is full", r.adapter.checkRoom() != nil, isFull)
+			}
 			t.Logf("%+v, and these decisions: %v", r.Counts, r.decisions)
 			if r.Counts.Executed < 1000 || r.Counts.Void == 0 || r.decisions[refusal.InsufficientFunds.String()] == 0 {
 				t.Error("the seed has not reached the cases that matter")

@@ -81,6 +81,8 @@ type Tuning struct {
 	// is beyond either bound, but never what a claim needs.
 	RetainMiB int64         `toml:"retain_mib"`
 	RetainFor time.Duration `toml:"retain_for"`
+	// EVMHistoryMiB bounds the blocks of an EVM chain, which are never pruned. Beyond it the chain gets no promises.
+	EVMHistoryMiB int64 `toml:"evm_history_mib"`
 	// UseLibsecp256k1 makes every node recover the senders of transactions with libsecp256k1, in place of
 	// Keelhaul's own assembly, which cryptographers have not audited. It is off by default because a signature recovery
 	// then takes up to ten times as long. Turn it on if audited code matters more than the extra cores. See
@@ -108,6 +110,7 @@ func DefaultTuning() Tuning {
 		MaxAccounts:        50_000_000,
 		RetainMiB:          2560,
 		RetainFor:          7 * 24 * time.Hour,
+		EVMHistoryMiB:      32 << 10,
 		Limits:             DefaultLimits(),
 	}
 }
@@ -245,6 +248,8 @@ func (t *Tuning) validate() error {
 		return errors.New("set tuning.chain_legs_per_second and chain_mib_per_second above zero")
 	case t.LogMiB < 1 || t.MaxAccounts < 1 || t.RetainMiB < 1 || t.RetainFor <= 0:
 		return errors.New("set tuning.log_mib, max_accounts, retain_mib and retain_for above zero")
+	case t.EVMHistoryMiB < 1 || t.EVMHistoryMiB > maxMiB:
+		return fmt.Errorf("set tuning.evm_history_mib to between 1 and %d", int64(maxMiB))
 	case max(t.LogMiB, t.RetainMiB, t.ChainMiBPerSecond) > maxMiB:
 		return fmt.Errorf("set tuning.log_mib, retain_mib and chain_mib_per_second to at most %d", int64(maxMiB))
 	}

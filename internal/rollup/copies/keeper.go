@@ -212,11 +212,12 @@ func (r *peerReader) Read(p []byte) (int, error) {
 // prune frees what the chain has pruned, and more if the chain retains far more than this node's RetainMiB. It never
 // frees what a rebuild needs. If the copy exceeds its bound all the same, it refuses the feed.
 func (k *Keeper) prune(context.Context) error {
-	if chain := k.Genesis.ChainByName(k.Chain); chain >= 0 && k.Genesis.Chains[chain].IsEVM() {
-		return nil // Only all its blocks give an EVM chain's contracts and their storage.
+	// Only all its blocks give an EVM chain's contracts and their storage.
+	maxBytes, floor := k.Tuning.EVMHistoryMiB<<20+k.slackBytes, promise.BlockNumber(0)
+	if chain := k.Genesis.ChainByName(k.Chain); chain < 0 || !k.Genesis.Chains[chain].IsEVM() {
+		maxBytes = k.Tuning.RetainMiB<<20 + k.slackBytes
+		floor = max(k.manifest.Load().Floor, k.store.FirstWithin(maxBytes))
 	}
-	maxBytes := k.Tuning.RetainMiB<<20 + k.slackBytes
-	floor := max(k.manifest.Load().Floor, k.store.FirstWithin(maxBytes))
 	err := k.store.Prune(min(floor, promise.BlockNumber(k.checkpoint.Load())))
 	isFull := k.store.Size() > maxBytes+k.slackBytes
 	if wasFull := k.isFull.Swap(isFull); isFull && !wasFull {
