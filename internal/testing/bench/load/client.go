@@ -24,7 +24,7 @@ const (
 	redialDelay = 100 * time.Millisecond
 )
 
-// A client is one connection and the senders that use it. One goroutine signs and writes.
+// A client is one connection and the senders that use it.
 type client struct {
 	*Generator
 	dialer  net.Dialer
@@ -34,11 +34,9 @@ type client struct {
 	// promised is the last valid request that got a receipt. That request no longer changes.
 	promised atomic.Pointer[request]
 
-	// inboxMu guards inbox alone, so that pace never waits for a signature or a socket. No dial or write blocks for
-	// longer than silenceTimeout, which bounds the length of the inbox.
-	inboxMu sync.Mutex
-	inbox   []workload.Arrival
-	wake    chan struct{}
+	// flushing is held while requests are written, which keeps them in order.
+	flushing sync.Mutex
+	wake     chan struct{}
 
 	own        int // the gateway with which the client began
 	toOwn      rpcclient.Return
@@ -52,12 +50,25 @@ type client struct {
 	quietSince history.Time // the time of the last answer, or of the first write when no answer was owed
 }
 
-// post hands an arrival to the writing goroutine.
-func (c *client) post(a workload.Arrival) {
-	c.inboxMu.Lock()
-	c.inbox = append(c.inbox, a)
-	c.inboxMu.Unlock()
-	c.wakeWriter()
+// send signs an arrival and writes it. It never waits for the gateway, and leaves whatever might to the writing
+// goroutine.
+func (c *client) send(a *workload.Arrival) {
+	c.prepare(a)
+	if !c.flushing.TryLock() {
+		c.wakeWriter()
+		return
+	}
+	conn, message := c.nextMessage()
+	if message == nil || conn.writeAtOnce(message) {
+		c.flushing.Unlock()
+		return
+	}
+	c.goroutines.Go(func() {
+		defer c.flushing.Unlock()
+		if err := conn.write(ws.OpText, message); err != nil {
+			c.abandon(conn)
+		}
+	})
 }
 
 func (c *client) wakeWriter() {
@@ -67,21 +78,13 @@ func (c *client) wakeWriter() {
 	}
 }
 
-// write is the writing goroutine. It does not select on ctx.Done, because thousands of goroutines would queue for that
-// channel's lock. Run wakes it instead when ctx ends.
+// write is the writing goroutine, which also dials. It does not select on ctx.Done, because thousands of goroutines
+// would queue for that channel's lock. Run wakes it instead when ctx ends.
 func (c *client) write(ctx context.Context) {
-	var arrivals []workload.Arrival
 	for {
 		<-c.wake
 		if ctx.Err() != nil {
 			return
-		}
-		c.inboxMu.Lock()
-		arrivals, c.inbox = c.inbox, arrivals[:0]
-		c.inboxMu.Unlock()
-		for i := range arrivals {
-			c.prepare(&arrivals[i])
-			c.flush()
 		}
 		if c.connection() == nil {
 			if err := c.dial(ctx, silenceTimeout.Duration()/2); err != nil {
@@ -146,6 +149,8 @@ func (c *client) composeRepeat(a *workload.Arrival, r *history.Request) []byte {
 
 // flush writes every unsent request, in order.
 func (c *client) flush() {
+	c.flushing.Lock()
+	defer c.flushing.Unlock()
 	for {
 		conn, message := c.nextMessage()
 		if message == nil {

@@ -4,7 +4,7 @@
 // latency counts from its scheduled time, so any delay in the generator itself counts against the network. That delay
 // is also recorded separately, as lateness. Every request that is made ends exactly once.
 //
-// load.go schedules the requests, and client.go sends them over socket.go. wallet.go tracks nonces and pending
+// pace.go schedules the requests, and client.go sends them over socket.go. wallet.go tracks nonces and pending
 // requests, compose.go encodes requests, and keys.go signs them. answers.go reads the answers, and verify.go checks them.
 package load
 
@@ -13,14 +13,12 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -171,41 +169,6 @@ func (g *Generator) Run(ctx context.Context) {
 	cancel()
 	g.disconnect()
 	g.goroutines.Wait()
-}
-
-// pace hands each arrival to its client at its time. Every share draws all arrivals, and keeps its own.
-func (g *Generator) pace(ctx context.Context) {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	w := g.run.Workload
-	start := *g.start.Load()
-	for a := range w.Arrivals(g.run.Genesis) {
-		connection := int(a.Sender) % w.Connections
-		if connection%g.run.Shares != g.run.Share {
-			continue
-		}
-		if len(g.Enough) > 0 || !sleepUntil(ctx, start.Add(a.At)) {
-			return
-		}
-		g.open.Add(1)
-		g.clients[connection/g.run.Shares].post(a)
-	}
-	sleepUntil(ctx, start.Add(w.Duration()))
-}
-
-// sleepUntil reports whether the given time came before ctx ended. It sleeps in the kernel, because Go's timers wake an
-// idle process up to a millisecond late.
-func sleepUntil(ctx context.Context, at time.Time) bool {
-	for ctx.Err() == nil {
-		wait := time.Until(at)
-		if wait <= 0 {
-			return true
-		}
-		span := unix.NsecToTimeval(min(wait, timeoutCheckInterval).Nanoseconds())
-		// If the sleep is interrupted, the loop only reads the clock sooner.
-		_, _ = unix.Select(0, nil, nil, nil, &span)
-	}
-	return false
 }
 
 func (g *Generator) now() history.Time { return history.TimeOf(time.Since(*g.start.Load())) }

@@ -68,22 +68,46 @@ func dialSocket(ctx context.Context, from *net.Dialer, url string, poller *poll.
 
 func (s *socket) close() { _ = s.tcp.Close() }
 
-// write sends one frame, and waits until the kernel has taken it.
-func (s *socket) write(code ws.OpCode, payload []byte) error {
+// frameOf returns a frame, in a buffer that the caller must release.
+func frameOf(code ws.OpCode, payload []byte) *bytes.Buffer {
 	frame := buffers.Get().(*bytes.Buffer)
-	defer release(frame)
 	header := ws.Header{Fin: true, OpCode: code, Masked: true, Mask: ws.NewMask(), Length: int64(len(payload))}
-	if err := ws.WriteHeader(frame, header); err != nil {
-		return err
-	}
+	_ = ws.WriteHeader(frame, header) // A buffer takes everything.
 	frame.Write(payload)
 	ws.Cipher(frame.Bytes()[frame.Len()-len(payload):], header.Mask, 0)
+	return frame
+}
+
+// writeAtOnce sends a message, unless that could mean waiting. If it reports false, the caller must use write.
+func (s *socket) writeAtOnce(message []byte) bool {
+	if len(message) > poll.MaxBacklog/2 || !s.writing.TryLock() {
+		return false
+	}
+	frame := frameOf(ws.OpText, message)
+	defer release(frame)
+	if _, err := s.conn.Write(frame.Bytes()); err != nil || s.tcp.Backlog() == 0 {
+		s.writing.Unlock()
+		return err == nil
+	}
+	go func() {
+		defer s.writing.Unlock()
+		_ = s.drain() // If this fails, the gateway is left for its silence.
+	}()
+	return true
+}
+
+func (s *socket) drain() error { return s.tcp.Drain(context.Background(), silenceTimeout.Duration()) }
+
+// write sends one frame, and waits until the kernel has taken it.
+func (s *socket) write(code ws.OpCode, payload []byte) error {
+	frame := frameOf(code, payload)
+	defer release(frame)
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	for piece := range slices.Chunk(frame.Bytes(), poll.MaxBacklog/2) {
 		_, err := s.conn.Write(piece)
 		if err == nil && s.tcp.Backlog() > 0 {
-			err = s.tcp.Drain(context.Background(), silenceTimeout.Duration())
+			err = s.drain()
 		}
 		if err != nil {
 			return err
