@@ -28,7 +28,7 @@ const (
 	// full frame is sent.
 	eagerFrames = 16
 	// partialFramesPerRoundTrip sets the pace of frames that are not full; see maySendPartialFrame.
-	partialFramesPerRoundTrip = 8
+	partialFramesPerRoundTrip = 14
 	// maxFrames and minFrames bound the send window, which is how many frames may be in flight. The part of the send
 	// window above eagerFrames is used only by full frames.
 	maxFrames = 32
