@@ -66,7 +66,7 @@ var errNotJSON = newError(CodeParse, refusal.Malformed, "the message is not JSON
 func parse(parser *fastjson.Parser, text []byte) *message {
 	root, err := parser.ParseBytes(text)
 	// The parser accepts malformed numbers and escapes, so the text must also be validated.
-	if err != nil || fastjson.ValidateBytes(text) != nil {
+	if err != nil || !isJSON(text) {
 		return failedMessage(errNotJSON)
 	}
 	m := &message{batch: root.Type() == fastjson.TypeArray}

@@ -84,6 +84,11 @@ func (g *PortGuard) newClient(conn *conn, principal *principal, memory *pool) *C
 
 type clientKey struct{}
 
+// With returns a context for which Of returns c.
+func With(ctx context.Context, c *Client) context.Context {
+	return context.WithValue(ctx, clientKey{}, c)
+}
+
 // Of returns the client of a request that came through PortGuard.Serve, or nil.
 func Of(ctx context.Context) *Client {
 	c, _ := ctx.Value(clientKey{}).(*Client)

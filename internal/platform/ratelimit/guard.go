@@ -286,7 +286,7 @@ func (g *PortGuard) serve(w http.ResponseWriter, r *http.Request, next http.Hand
 		c.refuse(w, http.StatusTooManyRequests, refusal.RateLimited, refusal.RateLimited.Error())
 		return
 	}
-	next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), clientKey{}, c)))
+	next.ServeHTTP(w, r.WithContext(With(r.Context(), c)))
 }
 
 // publicClient returns the client of a request that comes from no node. It reports false if the request has an unknown

@@ -1,4 +1,4 @@
-// Package keccak computes Ethereum's Keccak-256 of eight messages at a time, in the SIMD lanes of AVX-512 or AVX2. On
+// Package keccak computes Ethereum's Keccak-256 of eight messages at a time with AVX-512, or four with AVX2. On
 // other processors, or with the build tag purego, go-ethereum hashes the messages one by one. Every backend gives the
 // same hashes.
 //
@@ -73,10 +73,14 @@ func SumAll(sums []common.Hash, message func(i int, b []byte) []byte) {
 
 // sumAll is SumAll for the SIMD backends. Each step absorbs one block in every lane that has a message.
 func (s *sponges) sumAll(sums []common.Hash, message func(int, []byte) []byte) {
+	inUse := s.lanes[:]
+	if activeBackend == backendAVX2 {
+		inUse = inUse[:lanes/2] // Two halves would each cost a whole permutation, however few of their lanes were busy.
+	}
 	for started, finished := 0, 0; finished < len(sums); {
 		var blocks [lanes]*[rate]byte // nil for an idle lane
 		var continuing uint8          // a bit for each lane that is in the middle of its message
-		for i := range s.lanes {
+		for i := range inUse {
 			l := &s.lanes[i]
 			if len(l.unread) > 0 {
 				continuing |= 1 << i
@@ -96,7 +100,7 @@ func (s *sponges) sumAll(sums []common.Hash, message func(int, []byte) []byte) {
 		} else {
 			s.state.absorbAVX2(&blocks, continuing)
 		}
-		for i := range s.lanes {
+		for i := range inUse {
 			if l := &s.lanes[i]; blocks[i] != nil && len(l.unread) == 0 {
 				s.state.squeeze(i, &sums[l.message])
 				finished++
@@ -105,9 +109,9 @@ func (s *sponges) sumAll(sums []common.Hash, message func(int, []byte) []byte) {
 	}
 }
 
-// absorbAVX2 does what absorbAVX512 does, for four lanes at a time.
+// absorbAVX2 does what absorbAVX512 does, in the first four lanes.
 func (s *state) absorbAVX2(blocks *[lanes]*[rate]byte, continuing uint8) {
-	for lane, block := range blocks {
+	for lane, block := range blocks[:lanes/2] {
 		if block == nil {
 			continue
 		}
@@ -116,12 +120,7 @@ func (s *state) absorbAVX2(blocks *[lanes]*[rate]byte, continuing uint8) {
 		}
 		s.mixIn(lane, block)
 	}
-	for first := 0; first < lanes; first += 4 {
-		anyLaneIsBusy := [4]*[rate]byte(blocks[first:]) != [4]*[rate]byte{}
-		if anyLaneIsBusy {
-			permuteAVX2(s, first)
-		}
-	}
+	permuteAVX2(s)
 }
 
 // pad appends the original Keccak padding, which Ethereum uses and which differs from that of SHA-3.

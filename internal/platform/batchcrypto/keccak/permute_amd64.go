@@ -32,7 +32,7 @@ var roundConstants = [24]uint64{
 //go:noescape
 func absorbAVX512(s *state, blocks *[lanes]*[rate]byte, continuing uint8)
 
-// permuteAVX2 permutes the four lanes that start at first, which is 0 or 4.
+// permuteAVX2 permutes the first four lanes.
 //
 //go:noescape
-func permuteAVX2(s *state, first int)
+func permuteAVX2(s *state)

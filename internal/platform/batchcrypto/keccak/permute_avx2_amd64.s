@@ -24,11 +24,9 @@
 // CHI writes row y from Y0 to Y4.
 #define CHI(y) MIX(5*y, Y0, Y1, Y2); MIX(5*y+1, Y1, Y2, Y3); MIX(5*y+2, Y2, Y3, Y4); MIX(5*y+3, Y3, Y4, Y0); MIX(5*y+4, Y4, Y0, Y1)
 
-// func permuteAVX2(s *state, first int)
-TEXT ·permuteAVX2(SB), 0, $1600-16
+// func permuteAVX2(s *state)
+TEXT ·permuteAVX2(SB), 0, $1600-8
 	MOVQ s+0(FP), SI
-	MOVQ first+8(FP), AX
-	LEAQ (SI)(AX*8), SI
 	LEAQ 31(SP), DI
 	ANDQ $-32, DI
 	LEAQ ·roundConstants(SB), BX

@@ -6,4 +6,4 @@ package keccak
 func availableBackends() []backend { return []backend{backendLibrary} }
 
 func absorbAVX512(*state, *[lanes]*[rate]byte, uint8) { panic("no lanes") }
-func permuteAVX2(*state, int)                         { panic("no lanes") }
+func permuteAVX2(*state)                              { panic("no lanes") }
