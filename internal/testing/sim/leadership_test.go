@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	shell "github.com/keelhaul/keelhaul/internal/platform/node"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 // delayReplicas gives the links between the replicas of a role one delay, and those to one of them another.
@@ -177,4 +179,15 @@ func TestAFailoverThatNeedsASlowDiskTakesOneTermAndEightWrites(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAFailoverOverRoundTripsOfHalfASecondTakesAtMostThreeSeconds(t *testing.T) {
+	t.Parallel()
+	gap := newStoryWithDistantSequencers(t, 250).failOver()
+	knownbug.Expect(t, 389, func() error {
+		if gap > 3000 {
+			return fmt.Errorf("the failover left no receipt for %v", gap.duration())
+		}
+		return nil
+	})
 }
