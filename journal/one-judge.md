@@ -49,7 +49,13 @@ Real processes on 16 cores of a busy machine:
 - **Mixed releases**, with one and with two new replicas in each role. The lead passed in both directions, at each of
   six hand-overs, six kills and six pauses of a sequencer and six kills of a member. No request failed.
 
-BENCH
+On a 32-core machine that did nothing else:
+
+| run | result |
+| --- | --- |
+| `workloads/zone.json`, twice | Gaps of 189 and 171 ms after silence, and of 60 and 41 ms after the crash. Nothing broke. 180 and 683 of 2.8 million requests got `overloaded`. |
+| 100,000 and then 300,000 requests a second, for 8 s each | No election, and every request was answered. The longest gap was 113 ms. |
+| All sequencers are killed twice, after a minute at 40,000 a second (bug 30) | Ready in 1.03 and 1.37 s. Of the second, 0.1 s went to checking the log, 0.9 s to loading the book, and 0.4 s to the election and the log since the checkpoint. |
 
 ## Does overload explain bugs 33 and 315?
 
@@ -66,6 +72,9 @@ no election. Bug 33's logs are gone, so the same may or may not have happened th
   that margin too, and each request then waited two more round trips.
 - The two replicas' findings rarely coincided when a lag came and went, because one of them is a round trip old. So a
   follower now holds its finding for a second.
+- The first fix of bug 423 kept a chain open on any report that had arrived lately. A follower that was elected straight
+  after a pause read an old report from its socket, and promised a block that had sealed. A new script of the simulation
+  found that. The last reading of the chain's clock, which shows a report's age, now outlasts a closed connection.
 
 ## What is left
 

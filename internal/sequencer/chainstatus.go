@@ -98,7 +98,7 @@ type nodeLink struct {
 	roundTrip  time.Duration  // of that ping
 	skipped    time.Duration  // for how long after that ping no other was sent, because the chain was idle
 	pongAt     time.Time      // when lastPong came
-	clock      clockReading   // zero if no prompt answer has come since the connection last closed
+	clock      clockReading   // zero until the first prompt answer
 	absence    absence
 	closedAt   time.Time // when the chain's connection to this replica last closed
 }
@@ -258,7 +258,6 @@ func (c *chainLink) handleAck(m *protocol.LegsAck) {
 func (c *nodeLink) handleDisconnect(now time.Time) {
 	c.closedAt = now
 	c.absence.noteDisconnect(now, c.lastPong)
-	c.clock = clockReading{} // The chain's clock may be set while the chain is down.
 }
 
 // ownStatus returns the chain's status as this replica has measured it. The status rests on the chain's clock and on
@@ -322,11 +321,17 @@ func (c *chainLink) reportAgeMs(r *report, now time.Time, between func(from, to 
 	// The report may be of either node, and their clocks may differ.
 	var chainMs uint64
 	for _, n := range c.nodes {
-		if nodeMs := n.clock.chainMs + millis(between(n.clock.at, now)); !n.clock.at.IsZero() && (chainMs == 0 || nodeMs < chainMs) {
+		if nodeMs := n.clock.chainMs + millis(between(n.clock.at, now)); n.knowsClock(now) && (chainMs == 0 || nodeMs < chainMs) {
 			chainMs = nodeMs
 		}
 	}
 	return max(ageMs, chainMs-min(chainMs, r.ArrivalMs))
+}
+
+// knowsClock reports whether the last reading of the node's clock still counts. That clock may be set while the node is
+// down. But a stall of this replica closes the connection too, and the old reports that it then reads must show their age.
+func (c *nodeLink) knowsClock(now time.Time) bool {
+	return !c.clock.at.IsZero() && (c.clock.at.After(c.closedAt) || elapsed(c.closedAt, now) < time.Second)
 }
 
 // lastAlive returns the latest time at which any replica knows the chain to have been running. That is the time at

@@ -377,3 +377,13 @@ func TestAChainThatDiesIsClosedAsSoonAsTheFollowersSeeIt(t *testing.T) {
 		t.Errorf("the chain has the window %+v", window)
 	}
 }
+
+func TestAReportThatWaitedThroughAPauseKeepsNoChainOpen(t *testing.T) {
+	r := newRig(t)
+	r.answerPings()
+	old := protocol.ChainStatus{Known: true, ArrivalMs: uint64(r.now.UnixMilli())}
+	r.now = r.now.Add(5 * time.Second)
+	r.Receive(r.now, "ferrow", &protocol.Disconnected{})
+	r.Receive(r.now, "follower", &protocol.ChainStatusReport{Next: 1, Chains: []protocol.ChainStatus{old}})
+	r.expectWindow(t, "after the pause", false, false)
+}

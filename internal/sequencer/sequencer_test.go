@@ -269,6 +269,7 @@ func FuzzAdminRequest(f *testing.F) {
 // answerPings has the first chain, Ferrow, answer the newest Ping at once, and acknowledge the given legs.
 func (r *rig) answerPings(held ...protocol.Cursor) {
 	r.Receive(r.now, "ferrow", &protocol.Pong{
+		Intent:  protocol.Staying,
 		ID:      r.chains.links[0].nodes[0].nextPing - 1,
 		ChainMs: uint64(r.now.UnixMilli()),
 		Held:    held,

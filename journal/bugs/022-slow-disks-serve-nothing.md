@@ -10,7 +10,9 @@
   up to 1.8 s that one quick commit does not end. A leader hands over only if its disk has trailed the others for half a
   second. It proposes nothing more once a commit has taken 2 s. The first requests still fail: the leader needs three
   slow commits to tell slow disks from a stall. A request also waits for the write in progress and for its own, so with
-  writes of over 2.5 s no fix can answer every request in 5 s.
+  writes of over 2.5 s no fix can answer every request in 5 s. Since then, a leader takes its commit margin from the
+  writes that a majority has measured, so two slow writes are enough to learn it, and a new leader knows it from the
+  start.
 - **Cost:** After two stalls of over 1 s in a row, blocks close up to 1.8 s earlier for a second. A hand-over for a slow
   disk can come half a second later, in settlement too.
 - **Test:** `TestDisksThatStayVerySlowServeAfterTheFirstCommits` and

@@ -7,6 +7,8 @@
 - **Cause:** The hand-over went to a follower whose settlement status was stale. The other three are still unexplained,
   and an independent tester could not repeat them.
 - **Fix:** No leader hands over to a replica whose settlement status is stale. Nothing was done for the other three.
+  Elections in overload, which have since been ended, do not explain them: seven such terms broke no promise. See
+  [one-judge.md](../one-judge.md).
 - **Cost:** none
 - **Test:** `TestALeaderDoesNotHandOverToAFollowerWithAStaleSettlementStatus`. The tester's script now passes. No test
   shows the other three, because no way to cause them is known.

@@ -12,11 +12,14 @@
   the slow disk, in turn. At 150 ms those three would just fit. The other two are the new leader's empty entry and the
   commit of the first request. Sharing one fsync among the last three would mean taking requests before the inherited
   entries are resolved, and we did not risk that. We did try starting each term with a commit margin of 600 ms, so that
-  the first request is not placed anew. The median of 12 simulated gaps fell from 0.78 to 0.66 s at 150 ms, and from 1.45
-  to 0.91 s at 200 ms. Both still miss G18, and every failover would close blocks early, so we dropped it.
+  the first request is not placed anew. The median of 12 simulated gaps fell from 0.78 to 0.66 s at 150 ms, and from
+  1.45 to 0.91 s at 200 ms. Both still miss G18, and every failover would close blocks early, so we dropped it. Since
+  then, a term starts with the margin that the measured writes need, and takes requests before its first entries are
+  decided. That bounds the gap by eight writes, which `TestAFailoverThatNeedsASlowDiskTakesOneTermAndEightWrites`
+  checks. Seals wait meanwhile. See [one-judge.md](../one-judge.md).
 - **Cost:** The wire version is 7.
 - **Test:** `TestAnElectionWaitsForTheVoteOfASlowDisk`, for both roles, and `TestSequencersStartAlthoughOneDiskIsSlow`,
   which fail without the fix. The tester's script asks for 500 ms, so it passes at 20 and 50 ms, and still fails at 150
   and 200. `TestAFailoverThatNeedsAVerySlowDiskLeavesAShortGap` is expected to fail.
-- **Known issue:** A failover that needs a sequencer whose fsyncs take over about 100 ms leaves a gap of about five such
-  fsyncs, which is more than the 500 ms of G18.
+- **Known issue:** A failover that needs a sequencer whose fsyncs take over about 70 ms leaves a gap of four to eight
+  such fsyncs, which can be more than the 500 ms of G18.

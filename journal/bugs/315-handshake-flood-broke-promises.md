@@ -18,11 +18,12 @@
   before, and none in 24 after. At a sixth, promises still broke with a wait of 1 s. Not fetching again during a
   verification saved too little, and was left out. Later, the seal also came to wait for legs in verification that no
   Ping has announced, since all Pings can wait behind legs. With verification slowed to 9 MB a second, the flood's test
-  failed in 2 of 2 runs before that, and in none of 3 after.
+  failed in 2 of 2 runs before that, and in none of 3 after. A seal now also [waits for a
+  failover](../absent-follower.md), which covers a leader that stands still while another sequencer runs.
 - **Cost:** Such a block is sealed up to 2 s late. A chain whose links lag still seals on time. Since bug 379,
   the wait also ends when no legs come in.
 - **Test:** `TestASealWaitsBrieflyForLegsThatHaveBeenAnnounced` and
   `TestASealWaitsForLegsInVerificationThatNoPingHasAnnounced`, which fail without the fix. The flood's test is
   unchanged. `TestAChainThatIsSecondsBehindWithItsLegsDropsThem` is expected to fail.
-- **Known issue:** On a host that is so busy that a chain falls over 2 s behind with its legs, or that a leader stands
-  still for most of a second, a flood can still break promises. They are paid.
+- **Known issue:** On a host that is so busy that a chain falls over 2 s behind with its legs, or that all sequencers
+  stand still for most of a second, a flood can still break promises. They are paid.

@@ -8,7 +8,7 @@ Many from 175 on were caused by an earlier fix, or were left over by one. The nu
 A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
 [known issues](../../docs/known-issues.md) say what remains of the others. `go test ./docs -rewrite` writes this index.
 
-Of 519 bugs, 466 are fixed, 15 are limits, 29 are partly fixed and 9 are open.
+Of 519 bugs, 473 are fixed, 15 are limits, 23 are partly fixed and 8 are open.
 
 | number | bug | state |
 | --- | --- | --- |
@@ -31,7 +31,7 @@ Of 519 bugs, 466 are fixed, 15 are limits, 29 are partly fixed and 9 are open.
 | 17 | [Receipts that clients hold break when all sequencers vanish](017-held-receipts-break-when-all-die.md) | partly fixed |
 | 18 | [A paused leader signs receipts for blocks that have sealed](018-paused-leader-signs-for-sealed-blocks.md) | open |
 | 19 | [Promises are born broken after a leader dies in a stall, or all die](019-born-broken-after-a-death.md) | partly fixed |
-| 20 | [An overload after an outage may never end](020-slow-leader-keeps-the-lead.md) | partly fixed |
+| 20 | [An overload after an outage may never end](020-slow-leader-keeps-the-lead.md) | fixed |
 | 21 | [Old repeats get `outcome_unknown` instead of their promise](021-old-repeats-declined.md) | partly fixed |
 | 22 | [On slow disks almost nothing is served](022-slow-disks-serve-nothing.md) | partly fixed |
 | 23 | [Deciding many late entries at once holds the event loop](023-late-entries-hold-the-event-loop.md) | fixed |
@@ -412,9 +412,9 @@ Of 519 bugs, 466 are fixed, 15 are limits, 29 are partly fixed and 9 are open.
 | 398 | [One sender's nonce gap holds up a whole WebSocket, and gets other senders' bundles refused](398-strangers-gap-refuses-bundles.md) | fixed |
 | 399 | [Waiting polls that offer HTTP/2 still cost their address its WebSockets](399-h2c-polls-still-cost-websockets.md) | fixed |
 | 400 | [A burst of `Verdict` calls makes the gateway reset the Go client's own requests](400-go-verdict-burst-evicts-payments.md) | fixed |
-| 401 | [With round trips of 140 to 220 ms between the sequencers, a failover can take over 3 s](401-failover-over-3s-between-regions.md) | partly fixed |
+| 401 | [With round trips of 140 to 220 ms between the sequencers, a failover can take over 3 s](401-failover-over-3s-between-regions.md) | fixed |
 | 402 | [At an address with 100 idle WebSockets, wallets fail payments that are made](402-idle-websockets-outlive-a-paying-wallet.md) | fixed |
-| 403 | [When all links between the members become slow at once, settlement deposes its leader](403-slow-links-depose-settlements-leader.md) | partly fixed |
+| 403 | [When all links between the members become slow at once, settlement deposes its leader](403-slow-links-depose-settlements-leader.md) | fixed |
 | 404 | [With an election timeout of 1 s, a leader that lags holds requests up for over 3 s](404-long-timeout-lagging-leader-stays.md) | fixed |
 | 405 | [While one chain is silent, its polls cost their address its WebSockets to other chains](405-silent-chain-closes-other-sockets.md) | partly fixed |
 | 406 | [`collateral add-signer` registers a mistyped address, or the zero address](406-mistyped-signer-is-registered.md) | fixed |
@@ -434,11 +434,11 @@ Of 519 bugs, 466 are fixed, 15 are limits, 29 are partly fixed and 9 are open.
 | 420 | [One bad bit makes a member or an oracle erase all its later blocks](420-damage-erases-later-blocks.md) | fixed |
 | 421 | [The runbook has the operator empty the members' disks that hold the lost blocks](421-runbook-empties-the-newer-disks.md) | fixed |
 | 422 | [After settlement is restored from a backup, the chains never reopen](422-restored-settlement-strands-the-chains.md) | fixed |
-| 423 | [When only the leader's link to a chain is reset, that chain's requests get `chain_lagging` for a moment](423-reset-link-closes-a-healthy-chain.md) | open |
+| 423 | [When only the leader's link to a chain is reset, that chain's requests get `chain_lagging` for a moment](423-reset-link-closes-a-healthy-chain.md) | fixed |
 | 424 | [A filter's poll that "had no effect" uses up blocks, which are never reported](424-failed-filter-poll-skips-blocks.md) | fixed |
 | 425 | [An honored payment and its block read as null if the chain hears settlement late](425-honored-payment-reads-null.md) | fixed |
 | 426 | [A wallet's repeat of an honored payment gets "nonce too low" once its block is pruned](426-repeat-of-pruned-payment-refused.md) | fixed |
-| 427 | [When all links between the sequencers become slow at once, there are no receipts for 7 s or more](427-sudden-delay-on-all-links.md) | partly fixed |
+| 427 | [When all links between the sequencers become slow at once, there are no receipts for 7 s or more](427-sudden-delay-on-all-links.md) | fixed |
 | 428 | [The documented limits on a leader's round trip are shorter than the real ones](428-documented-round-trips-too-short.md) | fixed |
 | 429 | [A poll that waits keeps the other answers of its batch in memory, uncharged](429-waiting-poll-keeps-its-batch-uncharged.md) | fixed |
 | 430 | [A member's newer disk takes the other history's entries before it stops](430-put-back-member-takes-foreign-entries.md) | fixed |
@@ -459,10 +459,10 @@ Of 519 bugs, 466 are fixed, 15 are limits, 29 are partly fixed and 9 are open.
 | 445 | [After a restore, repeating `retire-signer` voids that key's lost receipts](445-restore-retires-a-key-before-its-claims.md) | limit |
 | 446 | [A wallet's resend of a promised bundle leg gets `chain_lagging`](446-bundle-leg-resend-gets-chain-lagging.md) | fixed |
 | 447 | [After a restore, clients call a lost receipt invalid until it is claimed](447-lost-receipt-is-called-invalid.md) | fixed |
-| 448 | [A leader whose lag comes and goes never makes way](448-jittery-leader-never-makes-way.md) | partly fixed |
+| 448 | [A leader whose lag comes and goes never makes way](448-jittery-leader-never-makes-way.md) | fixed |
 | 449 | [A client's feeds use up the rate that its payments need](449-feeds-get-payments-refused.md) | fixed |
 | 450 | [After a restore, a chain whose disk is incomplete never reopens](450-incomplete-chain-never-reposts.md) | fixed |
-| 451 | [With a long election timeout, a delay on all links deposes the sequencers' leader](451-long-timeout-needless-election.md) | partly fixed |
+| 451 | [With a long election timeout, a delay on all links deposes the sequencers' leader](451-long-timeout-needless-election.md) | fixed |
 | 452 | [The SDK passes no Bearer key of the operator's own making to a listed gateway](452-own-bearer-key-is-dropped.md) | fixed |
 | 453 | [Just after an override, a disk that it gave up keeps restarted sequencers from serving](453-survivor-blocks-election-after-override.md) | fixed |
 | 454 | [A member with a short record makes damaged members give up the blocks that would repair them](454-short-record-undoes-the-repair.md) | fixed |

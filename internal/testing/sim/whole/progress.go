@@ -144,7 +144,7 @@ func (w *world) mayMiss(p *judgedPromise, leg promise.Leg) bool {
 	chain, seal := w.nodeOfChain(leg.ChainID), w.sealOf(leg)
 	// A leg that is missed voids its sender's later legs (G3), so a fault counts for as long as a block is open.
 	incidents := slices.DeleteFunc(w.during(p.request.sent-w.openFor(), seal), func(i *incident) bool {
-		return i.harm == paused
+		return i.harm == paused || i.name == absence.name
 	})
 	victims := w.victimsOf(incidents)
 	hasHarm := func(harms ...harm) bool {

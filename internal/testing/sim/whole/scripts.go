@@ -131,6 +131,8 @@ func (w *world) playSingleFaults() {
 	}
 	if w.random.IntN(3) == 0 {
 		w.restartSequencersWithoutAChain()
+	} else {
+		w.failOverWithoutAFollower()
 	}
 }
 
