@@ -112,7 +112,7 @@ func (w *windowChooser) chooseWindow(chain int, commitMargin time.Duration) (adm
 
 	silence := elapsed(link.lastAlive(), w.now)
 	delay := max(silence, backlog+commitMargin, time.Duration(status.DelayMs)*time.Millisecond)
-	window.Healthy = delay <= tuning.SilenceLimit && finalityLag <= tuning.FinalityLimit
+	window.Healthy = delay <= tuning.SilenceLimit && finalityLag <= tuning.FinalityLimit && !link.disconnected()
 	lifetimeMs := min(g.SealMs(chain, window.First)-closedUntilMs, g.SealMs(chain, window.Due+1)-chainMs)
 	return window, time.Duration(max(lifetimeMs, 1)) * time.Millisecond
 }
