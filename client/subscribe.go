@@ -45,6 +45,10 @@ func (r *Recorded) UnmarshalJSON(text []byte) error {
 	if err != nil {
 		return err
 	}
+	return r.fromJSON(v)
+}
+
+func (r *Recorded) fromJSON(v *fastjson.Value) (err error) {
 	r.SettlementBlock, err = hexutil.DecodeUint64(string(v.GetStringBytes("settlementBlock")))
 	if err != nil {
 		return err
@@ -66,6 +70,7 @@ func (j *Judged) UnmarshalJSON(text []byte) error {
 		Sequence    hexutil.Uint64
 		PromiseHash common.Hash
 		Beneficiary common.Address
+		wireVerdict
 	}
 	if err := json.Unmarshal(text, &in); err != nil {
 		return err
@@ -73,8 +78,10 @@ func (j *Judged) UnmarshalJSON(text []byte) error {
 	j.Sequence = promise.Sequence(in.Sequence)
 	j.PromiseHash = in.PromiseHash
 	j.Beneficiary = in.Beneficiary
-	return j.Verdict.UnmarshalJSON(text)
+	return in.convert(&j.Verdict)
 }
+
+func (j *Judged) fromJSON(v *fastjson.Value) error { return j.UnmarshalJSON(v.MarshalTo(nil)) }
 
 // Promises yields the promises in the order in which they enter the record. It reads, fails over and ends as Verdicts
 // does.
@@ -165,10 +172,35 @@ type eventPage[T any] struct {
 	Genesis common.Hash
 }
 
+// An event is a *Recorded or a *Judged.
+type event interface{ fromJSON(*fastjson.Value) error }
+
+var pageParsers fastjson.ParserPool
+
 // accept decodes a page. It rejects one without a cursor, after which the stream would skip to the present.
 func (p *eventPage[T]) accept(text json.RawMessage) error {
-	if err := decodeInto(p)(text); err != nil {
+	// With encoding/json for the items too, one core could not follow a network at full load.
+	if _, withinLimits := rpcclient.CountValues(text); !withinLimits {
+		return errors.New("a page of events is too large")
+	}
+	parser := pageParsers.Get()
+	defer pageParsers.Put(parser)
+	page, err := parser.ParseBytes(text)
+	if err != nil {
 		return err
+	}
+	items := page.GetArray("items")
+	if len(items) > 0 {
+		page.Del("items")
+	}
+	if err := decodeInto(p)(page.MarshalTo(nil)); err != nil {
+		return err
+	}
+	p.Items = make([]T, len(items))
+	for i, item := range items {
+		if err := any(&p.Items[i]).(event).fromJSON(item); err != nil {
+			return err
+		}
 	}
 	if fastjson.GetString(p.Next, "from") == "" {
 		return errors.New("a page of events has no cursor")

@@ -54,15 +54,21 @@ type Verdict struct {
 
 // UnmarshalJSON reads the result of keelhaul_getVerdict.
 func (v *Verdict) UnmarshalJSON(text []byte) error {
-	var in struct {
-		Status          Status
-		Paid            hexutil.Big
-		MissedLegs      []hexutil.Uint
-		SettlementBlock *hexutil.Uint64
-	}
+	var in wireVerdict
 	if err := json.Unmarshal(text, &in); err != nil {
 		return err
 	}
+	return in.convert(v)
+}
+
+type wireVerdict struct {
+	Status          Status
+	Paid            hexutil.Big
+	MissedLegs      []hexutil.Uint
+	SettlementBlock *hexutil.Uint64
+}
+
+func (in *wireVerdict) convert(v *Verdict) error {
 	if !slices.Contains([]Status{Unknown, Pending, Honored, Broken}, in.Status) {
 		return fmt.Errorf("a verdict has the status %q", in.Status)
 	}

@@ -26,7 +26,9 @@ func joinLegs(messages []any) (joined []any) {
 		legs, isLegs := message.(*protocol.Legs)
 		hasRoom := last != nil && lastBytes < maxJoinedBytes
 		if isLegs && hasRoom && continues(legs, last) {
-			last.Hints = append(ethtx.PadHints(last.Hints, len(last.Txs)), legs.Hints...)
+			if len(legs.Hints) > 0 {
+				last.Hints = append(ethtx.PadHints(last.Hints, len(last.Txs)), legs.Hints...)
+			}
 			last.Txs = append(last.Txs, legs.Txs...)
 			last.Sequence = legs.Sequence
 			last.Basis, last.PeakGasLimit = legs.Basis, legs.PeakGasLimit

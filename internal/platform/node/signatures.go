@@ -13,8 +13,11 @@ func (n *Node) ConfigureRecovery() {
 	if n.Net.Tuning.UseLibsecp256k1 {
 		secp256k1.UseLibraryOnly()
 	}
+	n.Metrics.NewCounterFunc(prometheus.CounterOpts{
+		Name: "keelhaul_signatures_confirmed_total",
+		Help: "Those signatures of the assembly whose keys another node had supplied, which costs less.",
+	}, func() float64 { return float64(secp256k1.Confirmed()) })
 	counts := map[string]func() uint64{
-		"hint":         secp256k1.Confirmed,
 		"assembly":     secp256k1.RecoveredByAssembly,
 		"libsecp256k1": secp256k1.RecoveredByLibrary,
 	}

@@ -35,6 +35,7 @@ func ConfirmAll(all []Recovery) bool {
 	for i := range all {
 		all[i].Valid = true
 	}
+	recoveredByAssembly.Add(uint64(len(all)))
 	confirmed.Add(uint64(len(all)))
 	return true
 }
