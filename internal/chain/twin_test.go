@@ -87,3 +87,11 @@ func TestAReadWaitsUntilTheNodeHasAllThatItsTwinHasShown(t *testing.T) {
 	r.deliver("l1", &protocol.SettlementStatus{Chains: final, ProvenMs: uint64(r.now.UnixMilli())})
 	want(t, "proven by settlement", isProven(), true)
 }
+
+func TestAfterALongStopATwinSealsAllOverdueBlocksAtOnce(t *testing.T) {
+	r := newTwinRig(t)
+	r.now = r.now.Add(100 * slot)
+	r.deliver("a", &protocol.Ping{SentMs: uint64(r.now.UnixMilli()), Closed: protocol.LastOpenable(r.genesis, 0, 0)})
+	r.run(2 * slot)
+	want(t, "the last block, which was due at the Ping", r.sealed(), 100)
+}
