@@ -18,6 +18,9 @@ const (
 	// feedInterval is how often the legs of the open block are sent. They reach the keepers' disks little by little, so
 	// a seal leaves only its own record to copy.
 	feedInterval = 100 * time.Millisecond
+	// quietFeedInterval replaces it after a batch of under smallBatchBytes, so that a chain with few legs costs little.
+	quietFeedInterval = 500 * time.Millisecond
+	smallBatchBytes   = 128 << 10
 	// maxBatchBytes ends a batch at the next seal, so that a keeper which is catching up reports its progress.
 	maxBatchBytes = 4 << 20
 	// maxLagBlocks is how many final blocks a keeper may have yet to get. Beyond that the feed skips to the blocks that
@@ -86,7 +89,7 @@ func (f *Feed) Serve(ctx context.Context, argument []byte, w io.Writer) error {
 		if !hasMore {
 			select {
 			case <-changed:
-			case <-time.After(feedInterval):
+			case <-time.After(s.interval()):
 			case <-ctx.Done():
 			}
 		}
@@ -102,7 +105,15 @@ type subscriber struct {
 	generation uint64              // the Progress.Generation to which the fields below belong
 	block      promise.BlockNumber // the block that is being sent
 	sent       int                 // how many of its parts have been sent
+	batchBytes int                 // the size of the records in the last batch
 	buffer     []byte
+}
+
+func (s *subscriber) interval() time.Duration {
+	if s.batchBytes < smallBatchBytes {
+		return quietFeedInterval
+	}
+	return feedInterval
 }
 
 // sendBatch sends some log records and a Manifest. It reports whether more records are waiting.
@@ -141,7 +152,7 @@ func (s *subscriber) seek(p Progress) {
 
 // sendRecords sends the records that are waiting, or about maxBatchBytes of them.
 func (s *subscriber) sendRecords(p Progress) (hasMore bool, err error) {
-	for bytes := 0; bytes < maxBatchBytes; s.block, s.sent = s.block+1, 0 {
+	for s.batchBytes = 0; s.batchBytes < maxBatchBytes; s.block, s.sent = s.block+1, 0 {
 		parts := s.feed.store.Parts(s.block)
 		if now, _ := s.feed.published(); now.Generation != p.Generation {
 			return false, nil
@@ -158,7 +169,7 @@ func (s *subscriber) sendRecords(p Progress) (hasMore bool, err error) {
 				return false, err
 			}
 			s.sent++
-			bytes += len(s.buffer)
+			s.batchBytes += len(s.buffer)
 		}
 		if !isSealed {
 			return false, nil

@@ -30,10 +30,15 @@ func (h health) isHealthy() bool { return h.up && h.faults == 0 && !h.stalled }
 // Poll samples every node's status and resources, and records outages, until ctx ends.
 func (w *Watcher) Poll(ctx context.Context) {
 	var pollers sync.WaitGroup
-	for _, node := range w.nodes {
+	for i, node := range w.nodes {
+		// The nodes take turns. Dozens that answered at the same moment would take every core from the requests.
+		poll := func(period time.Duration, do func()) {
+			time.Sleep(period * time.Duration(i) / time.Duration(len(w.nodes)))
+			every(ctx, period, do)
+		}
 		var last devnet.Status
-		pollers.Go(func() { every(ctx, statusInterval, func() { last = w.pollStatus(ctx, node, last) }) })
-		pollers.Go(func() { every(ctx, usageInterval, func() { w.pollUsage(ctx, node) }) })
+		pollers.Go(func() { poll(statusInterval, func() { last = w.pollStatus(ctx, node, last) }) })
+		pollers.Go(func() { poll(usageInterval, func() { w.pollUsage(ctx, node) }) })
 	}
 	every(ctx, statusInterval, func() {
 		if now := w.now(); w.outage(now) {
