@@ -59,7 +59,7 @@ memory for any caller, so the node waits until those blocks have sealed, and sen
 ## What else the seeds found
 
 - For about 10 ms after `add-chain` returned, gateways still said `unknown_chain`. The commands now wait for them, and a
-  gateway that hears no sequencer says `unavailable`.
+  gateway that hears no leader says `unavailable`.
 - A wallet's call was refused although it had won a promise ([760](bugs/760-refused-after-winning-a-promise.md)).
 
 Clients of release 1 take a changed list for another network ([761](bugs/761-old-clients-reject-changed-chains.md)).

@@ -118,6 +118,8 @@ func (c *addChainCmd) Run(ctx context.Context, parent *adminCmd) error {
 		if err := s.changeChains(ctx, record.AddChain, terms); err != nil {
 			return err
 		}
+	} else if err := s.awaitGateways(ctx); err != nil {
+		return err
 	}
 	added, err := config.AddNode(s.Dir, wanted)
 	if err != nil {
@@ -288,6 +290,12 @@ func (s *settlementClient) changeChains(ctx context.Context, kind record.Operato
 	if err != nil {
 		return fmt.Errorf("%w; run this command again, which is safe even if it has taken effect", err)
 	}
-	monitor.New(s.Network, time.Second).AwaitChains(ctx)
+	return s.awaitGateways(ctx)
+}
+
+func (s *settlementClient) awaitGateways(ctx context.Context) error {
+	if err := monitor.New(s.Network, time.Second).AwaitChains(ctx); err != nil {
+		return fmt.Errorf("%w, and run this command again", err)
+	}
 	return nil
 }

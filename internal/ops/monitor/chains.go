@@ -2,7 +2,9 @@ package monitor
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
@@ -55,11 +57,24 @@ func (o *Overview) chain(name string) *Chain {
 	return new(Chain)
 }
 
-// AwaitChains waits, for a few seconds at most, until every gateway that has a leader knows the chains that the Monitor's
-// network does. A gateway learns them from the sequencers, once those act on them.
-func (m *Monitor) AwaitChains(ctx context.Context) {
-	m.await(ctx, func(s *nodeStatus) bool {
+// chainsPatience is how long the gateways may take to learn of a change. It allows for an election of settlement's leader.
+const chainsPatience = 15 * time.Second
+
+// AwaitChains waits until every gateway that has a leader knows the chains that the Monitor's network does. A gateway
+// learns them from the sequencers, once those act on them.
+func (m *Monitor) AwaitChains(ctx context.Context) error {
+	knowsChains := func(s *nodeStatus) bool {
 		serves := s.Ready && m.network.Locate(s.Name).Role == config.Gateway
 		return !serves || s.RegistryVersion >= m.network.Current().RegistryVersion
-	})
+	}
+	for began := time.Now(); ctx.Err() == nil; {
+		lacking := m.await(ctx, knowsChains)
+		if lacking == "" {
+			break
+		}
+		if time.Since(began) > chainsPatience {
+			return fmt.Errorf("the change is in the record, but has not reached %s; see keelhaul status", lacking)
+		}
+	}
+	return ctx.Err()
 }

@@ -17,7 +17,7 @@ func (n *Node) MayLackChains() bool { return n.mayLackChains.Load() }
 // chainsLifetime is for how long a heartbeat vouches for a gateway's list of chains.
 const chainsLifetime = time.Second
 
-// MayHaveOldChains is MayLackChains, and is also true while no sequencer is heard.
+// MayHaveOldChains is MayLackChains, and is also true while no leader is heard.
 func (n *Node) MayHaveOldChains() bool {
 	confirmedAt := n.chainsConfirmedAt.Load()
 	return n.MayLackChains() || (confirmedAt != nil && time.Since(*confirmedAt) > chainsLifetime)
@@ -33,20 +33,30 @@ func (n *Node) takeChainsMessages(from string, messages []any) []any {
 			return true
 		case *protocol.Chains:
 			n.Net.LearnChains(m.Registry)
-			n.mayLackChains.Store(false)
 			return true
 		case *protocol.SettlementStatus:
 			return n.askIfBehind(from, m.RegistryVersion)
 		case *protocol.RelayedSettlementStatus:
 			return n.askIfBehind(from, m.Status.RegistryVersion)
 		case *protocol.Heartbeat:
-			if !n.askIfBehind(from, m.RegistryVersion) {
-				n.mayLackChains.Store(false)
-				n.chainsConfirmedAt.Store(new(time.Now()))
-			}
+			n.noteHeartbeat(from, m)
 		}
 		return false
 	})
+}
+
+// noteHeartbeat notes how far a sequencer's heartbeat vouches for the gateway's list.
+func (n *Node) noteHeartbeat(from string, heartbeat *protocol.Heartbeat) {
+	if n.askIfBehind(from, heartbeat.RegistryVersion) {
+		n.chainsConfirmedAt.Store(new(time.Time))
+		return
+	}
+	n.mayLackChains.Store(false)
+	if heartbeat.Leading {
+		n.chainsConfirmedAt.Store(new(time.Now()))
+	} else {
+		n.chainsConfirmedAt.CompareAndSwap(nil, new(time.Time))
+	}
 }
 
 // askIfBehind reports whether a peer has a later version of the list, and if so, asks for it.

@@ -105,7 +105,7 @@ func (w *world) addReplica(role config.Role, faults *sync.WaitGroup) {
 	if !w.orderUntil(faults, "repeat this command", order...) {
 		return
 	}
-	w.Network = must(config.Load(w.Dir))
+	w.reloadTopology()
 	if role == config.Sequencer {
 		w.users.trustSigner(crypto.PubkeyToAddress(must(w.SigningKey(name)).PublicKey).Hex())
 	}
@@ -131,6 +131,7 @@ func (w *world) removeReplica(role config.Role, faults *sync.WaitGroup) {
 		faults.Wait()
 		leaving.hold()
 		leaving.process.Kill()
-		w.nodes, w.Network = w.nodes.without(nodes{leaving}), must(config.Load(w.Dir))
+		w.nodes = w.nodes.without(nodes{leaving})
+		w.reloadTopology()
 	}
 }

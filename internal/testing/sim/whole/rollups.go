@@ -51,6 +51,11 @@ func (w *world) learnChains() {
 	w.insist(comesBack, w.of(config.Settlement)[0], "the chains", func() error {
 		return registry.Fetch(context.Background(), w.Network)
 	})
+	w.reloadTopology()
+}
+
+// reloadTopology reads network.toml again, and keeps the present list of chains, which no file has.
+func (w *world) reloadTopology() {
 	rules := w.Current()
 	w.Network = must(config.Load(w.Dir))
 	w.Genesis = rules

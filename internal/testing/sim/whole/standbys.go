@@ -50,7 +50,7 @@ func (w *world) replaceStandby() {
 	w.judge.counts["command: add-standby"]++
 	address := netip.MustParseAddr(fmt.Sprintf("192.0.2.%d", 200+w.judge.counts["command: add-standby"]))
 	w.order("admin", "add-standby", chain.Name, "--host", address.String())
-	w.Network = must(config.Load(w.Dir))
+	w.reloadTopology()
 	for _, name := range w.NodesOfChain(chain.Name)[1:] {
 		added := &node{Node: w.Locate(name), network: w.network, machine: w.kernel.AddMachine(name, address)}
 		added.hasLostData = true // It does not know what the chain has pruned.
