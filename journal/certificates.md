@@ -13,6 +13,8 @@ the collateral and holds every node's key, so the key adds little to what its th
 - A revocation is a name, or a name and a generation below which its certificates are void. A list of serial numbers would
   need the old certificate at hand, which a restored directory may lack. The generation is the time of issue for the same
   reason.
+- At first a revocation simply reset the links. All went at once, and the simulation showed `chain_lagging`. A link now
+  dials its successor before it gives up a connection.
 - Replicas pass on only the revocations of gateways. Otherwise one stolen replica's key could shut out all other nodes.
 - Certificates last five years, and have always been valid, so only a clock that is years ahead disconnects a node.
 

@@ -38,5 +38,33 @@ Our first design was wrong in three ways. All concern unanimous elections, since
 
 The price is that a majority's restart waits for every replica in the file, even one that has never run.
 
+The final design is safe in these models. The tests visit smaller ones, with 2.2 million states in all, and `-deep` these.
+Five founders with a restart and a change, and three founders with three terms and two restarts, did not end in 4 minutes.
+
+| replicas, of which founders | terms | entries | restarts | changes | millions of states |
+| --- | --- | --- | --- | --- | --- |
+| 3, 1 | 3 | 3 | 3 | 2 | 10.0 |
+| 3, 2 | 2 | 4 | 2 | 2 | 7.5 |
+| 4, 3 | 2 | 2 | 2 | 0 | 2.8 |
+| 4, 3 | 2 | 3 | 1 | 2 | 6.8 |
+| 4, 4 | 2 | 3 | 1 | 1 | 5.0 |
+| 5, 3 | 1 | 4 | 1 | 2 | 0.6 |
+| 5, 4 | 2 | 2 | 1 | 1 | 11.1 |
+
 The whole simulation then found that nobody was told when every disk had gone back to before a removal: the replicas
 waited for the removed one for ever. They now name the command to run.
+
+## Under load
+
+Each run took the sequencers and then the members from three to five and back, and removed the leader each time. It sent
+`steady.json` for 56 s, with up to 18 nodes and the load on 16 cores of a busy virtual machine.
+
+| requests a second | most cores stolen | an addition; a removal | result |
+| --- | --- | --- | --- |
+| 8,000 | 5.0 | 3.7 to 4.3 s; 1.1 to 1.7 s | No refusal in 399,269 requests. The longest gap was 87 ms. |
+| 20,000 | 11.3 | 5.5 to 9.7 s; 1.0 to 2.8 s | 2% refused, for overload and the gaps in nonces after it, while sequencers joined and left. The audit was clean. |
+| 20,000 | 6.3 | 6.4 to 17.5 s; 1.1 to 2.1 s | Half refused or unanswered, and the load itself up to 1.8 s late. **The audit failed**, on a gap of 3.2 s. |
+
+No promise broke in any. Another run at 20,000 refused nothing while the sequencers changed, and then met a full disk.
+The two bad runs were short of cores, which more replicas make worse, but we have no run without changes to compare them
+with. So changes at full load with no refusal are not shown.

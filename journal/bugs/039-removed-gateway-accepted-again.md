@@ -17,7 +17,7 @@
     One dead machine would then be an outage, against G18 and G28.
   - *It is no serious hole.* A sequencer serves only with a majority, whose members dial it, so the removed gateway gets
     promises only if none of them knows either, and since bug 37 it cannot take collateral. Elsewhere it gains only
-    freedom from the limit on its rate, for public data.
+    freedom from the limit on its rate, for public data. Its [certificate](../certificates.md) now expires too.
 - **Cost:** The hello has a new field, and the record stream a new HTTP header. A goroutine for each HTTP connection of
   another node, and for each link of a replica.
 - **Test:** `TestARemovedGatewayLosesItsHTTPConnections`,

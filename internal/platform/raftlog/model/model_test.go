@@ -31,11 +31,13 @@ func TestTheProtocolIsSafeInEveryState(t *testing.T) {
 	models := flawed
 	if *deep {
 		models = append(models,
+			Model{Replicas: 3, Founders: 1, Terms: 3, Entries: 3, Restarts: 3, Changes: 2},
 			Model{Replicas: 3, Founders: 2, Terms: 2, Entries: 4, Restarts: 2, Changes: 2},
 			Model{Replicas: 4, Founders: 3, Terms: 2, Entries: 2, Restarts: 2, Changes: 0},
 			Model{Replicas: 4, Founders: 3, Terms: 2, Entries: 3, Restarts: 1, Changes: 2},
 			Model{Replicas: 4, Founders: 4, Terms: 2, Entries: 3, Restarts: 1, Changes: 1},
 			Model{Replicas: 5, Founders: 3, Terms: 1, Entries: 4, Restarts: 1, Changes: 2},
+			Model{Replicas: 5, Founders: 4, Terms: 2, Entries: 2, Restarts: 1, Changes: 1},
 		)
 	}
 	for _, m := range models {
