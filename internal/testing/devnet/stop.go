@@ -56,7 +56,7 @@ func (n *Network) stop() error {
 
 // drain waits until every promised block has sealed, or should have.
 func (n *Network) drain() {
-	limit := drainSlots * time.Duration(n.Config.Genesis.SlotMs) * time.Millisecond
+	limit := drainSlots * time.Duration(max(n.Config.Genesis.SlotMs, n.Config.Current().LongestSlot())) * time.Millisecond
 	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
 	quorum := len(n.of(config.Sequencer))/2 + 1
