@@ -28,8 +28,8 @@ showed wrong hashes for that chain. The last failed all 17 of the first 40 rando
 
 We first built a push at each change, with a poll every 500 ms for losses. It could not tell a node that a status was
 ahead of its list. Now statuses and heartbeats carry the version, and a node that is behind asks their sender. That
-deleted the timer and the push. A copy of the list in the configuration directory was rejected, because an edited file
-would have reached the book.
+deleted the timer and the push. No node reads the list from the configuration directory, because an edited file would
+reach the book.
 
 ## A change of the gas limit
 
@@ -56,10 +56,25 @@ A gateway passes the record and a chain's final blocks on. The outsider's oracle
 its only member. A chain's checkpoint shows what unsealed legs did. Making one without them would double the node's
 memory for any caller, so the node waits until those blocks have sealed, and sends the file as it is.
 
+## Under load
+
+In each run a chain was added, another changed, the first removed and the leader killed, while an outsider's oracle and
+follower kept within a block of the network. All shared 16 cores of a busy host, so the runs say nothing of latency.
+
+| requests a second | `add-chain` | `remove-chain` | refused | broken | most cores stolen |
+| --- | --- | --- | --- | --- | --- |
+| 15,000 | 4.0 s | 2.0 s | 0 of 375,318 | 0 | 6.7 |
+| 40,000 | 3.4 s | 3.6 s | 25%, for overload and the gaps in nonces that it left | 0 | 6.1 |
+
+The host could not carry the second run: without the changes and the outsider, and with 1.2 cores stolen, it refused 4.5%
+too. What the changes cost at that rate on a quiet machine was not measured.
+
 ## What else the seeds found
 
 - For about 10 ms after `add-chain` returned, gateways still said `unknown_chain`. The commands now wait for them, and a
   gateway that hears no leader says `unavailable`.
+- When all disks went back to before a chain's addition, the successor lost that chain. So `add-chain` leaves a copy of
+  the list in the operator's directory, which only `recover` reads.
 - A wallet's call was refused although it had won a promise ([760](bugs/760-refused-after-winning-a-promise.md)).
 
 Clients of release 1 take a changed list for another network ([761](bugs/761-old-clients-reject-changed-chains.md)).

@@ -121,7 +121,10 @@ func (c *addChainCmd) Run(ctx context.Context, parent *adminCmd) error {
 	} else if err := s.awaitGateways(ctx); err != nil {
 		return err
 	}
-	added, err := config.AddNode(s.Dir, wanted)
+	var added config.Node
+	if err = s.SaveChains(); err == nil {
+		added, err = config.AddNode(s.Dir, wanted)
+	}
 	if err != nil {
 		return fmt.Errorf("%s is in the record, but has no node; run this command again: %w", c.Name, err)
 	}

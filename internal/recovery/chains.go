@@ -1,8 +1,10 @@
 package recovery
 
 import (
+	"encoding/json"
 	"errors"
 	"io/fs"
+	"path/filepath"
 	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/chain"
@@ -51,7 +53,28 @@ func (s *Survey) openChain(g *genesis.Genesis, index int, dir string) error {
 	return nil
 }
 
-// withChainsSeen returns g with each chain that it lacks, but that a checkpoint, a log or the chain's own disk describes.
+// readChainsFile adds to chainsSeen what the operator's configuration says of the chains that have a node in it.
+func (s *Survey) readChainsFile() {
+	path := filepath.Join(s.Network.Dir, config.ChainsFile)
+	var saved genesis.Registry
+	text, err := readFile(s.FS, path)
+	if err == nil {
+		err = json.Unmarshal(text, &saved)
+	}
+	if err == nil {
+		err = s.Network.Genesis.With(&saved).Validate()
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		s.note(path, "left out: %v", err)
+	}
+	for _, c := range saved.Chains {
+		if _, hasNode := s.Network.Node(c.Name); hasNode && err == nil {
+			s.chainsSeen = append(s.chainsSeen, c)
+		}
+	}
+}
+
+// withChainsSeen returns g with each chain that it lacks, but that anything else describes.
 func (s *Survey) withChainsSeen(g *genesis.Genesis) *genesis.Genesis {
 	for _, c := range s.chainsSeen {
 		if g.ChainByName(c.Name) < 0 && g.ChainByID(c.ChainID) < 0 {

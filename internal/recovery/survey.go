@@ -99,6 +99,7 @@ func Inspect(sources Sources) (*Survey, error) {
 		err = s.search(filepath.Clean(sources.Dirs[i]), searchDepth)
 	}
 	if err == nil {
+		s.readChainsFile()
 		err = s.openChains(s.withChainsSeen(s.Network.Genesis))
 	}
 	if err != nil {

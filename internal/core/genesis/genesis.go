@@ -232,5 +232,5 @@ func (g *Genesis) Validate() error {
 	requireShare("beneficiaryExposureBps", g.BeneficiaryExposureBps)
 	requireShare("accountGasShareBps", g.AccountGasShareBps)
 	g.validateChains(&problems)
-	return errors.Join(append(problems, g.Succession.validate(g.Chains))...)
+	return errors.Join(append(problems, g.Succession.validate(g.Founding().Chains))...)
 }

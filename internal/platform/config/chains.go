@@ -2,9 +2,12 @@ package config
 
 import (
 	"cmp"
+	"encoding/json"
+	"path/filepath"
 	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
 )
 
 // knownChains is the latest list of chains that a process has learned.
@@ -60,4 +63,19 @@ func (n *Network) CheckNewNode(wanted NewNode) error {
 	trial := &Network{Genesis: n.Genesis, Topology: n.Topology}
 	trial.Nodes = append(slices.Clone(n.Nodes), entry)
 	return cmp.Or(trial.Topology.Validate(n.Genesis), trial.checkAddressesFree(entry))
+}
+
+// ChainsFile has the list of chains as of the last keelhaul admin add-chain. No node reads it. It lets a recovery describe
+// a chain of which no node's disk knows any more.
+const ChainsFile = "chains.json"
+
+// SaveChains writes ChainsFile.
+func (n *Network) SaveChains() error {
+	lock, err := disk.LockDir(n.Dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	text := must(json.MarshalIndent(n.Current().Registry(), "", "  "))
+	return replaceFile(filepath.Join(n.Dir, ChainsFile), append(text, '\n'), 0o644)
 }
