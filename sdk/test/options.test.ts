@@ -4,7 +4,7 @@ import { checkReceipt, keelhaulActions, type Network, type Options, requestId, s
 import { createClient, http, keccak256, zeroAddress, zeroHash } from 'viem'
 import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
 import { absoluteOptions, SequencersClock } from '../src/clock.js'
-import { isSameNetwork, sealOf } from '../src/network.js'
+import { isSameNetwork, sealOf, withChainsOf } from '../src/network.js'
 import { scripted, serveMethods, sign } from './support.js'
 
 const account = privateKeyToAccount(generatePrivateKey())
@@ -186,4 +186,15 @@ test('a gap in the slots of a chain delays only its later blocks, and leaves the
   assert.equal(sealOf(network, resumed, 10n), sealOf(network, chain, 10n) + 60_000n)
   assert.ok(isSameNetwork(network, { ...network, chains: [resumed] }))
   assert.ok(!isSameNetwork(network, { ...network, chains: [{ ...resumed, gaps: [] }] }))
+})
+
+test('chains may join, change and leave, but none may be redefined or forgotten', async () => {
+  const added = { name: '7', chainId: 7n, gasLimit: 1n, baseFee: 100n, offsetMs: 80_000n, slotMs: 250n }
+  const later = { ...network, chains: [added], removedChains: network.chains }
+  assert.ok(isSameNetwork(network, later))
+  assert.ok(isSameNetwork(later, { ...later, chains: [{ ...added, gasLimit: 2n }] }))
+  assert.ok(!isSameNetwork(later, { ...later, chains: [{ ...added, slotMs: 500n }] }))
+  assert.equal(sealOf(later, added, 4n), genesisTimeMs + 81_000n)
+  assert.deepEqual(withChainsOf(network, later).chains, [...network.chains, added])
+  await checkReceipt(later, await receiptWith(), { txs })
 })
