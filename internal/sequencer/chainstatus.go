@@ -7,6 +7,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -68,10 +69,10 @@ func (cm *chainMonitor) handleDisconnect(node string) {
 	}
 }
 
-// allKnown reports whether each chain has answered some replica.
-func (cm *chainMonitor) allKnown() bool {
+// allKnown reports whether each chain but the given ones has answered some replica.
+func (cm *chainMonitor) allKnown(except admission.ChainSet) bool {
 	for chain := range cm.keeper.book.Genesis().Running {
-		if !cm.links[chain].bestStatus(cm.now).Known {
+		if !except.Has(chain) && !cm.links[chain].bestStatus(cm.now).Known {
 			return false
 		}
 	}

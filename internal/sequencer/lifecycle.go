@@ -188,7 +188,7 @@ func (k *bookkeeper) holdsInherited() bool {
 
 // hasFirstStatuses reports whether settlement has given its status, and the chains have had their chance to.
 func (s *Sequencer) hasFirstStatuses() bool {
-	doneWithChains := s.chains.allKnown() || s.now.Sub(s.caughtUpAt) > silentChainWait
+	doneWithChains := s.chains.allKnown(s.witnesses.silentChains) || s.now.Sub(s.caughtUpAt) > silentChainWait
 	return s.settlement.status != nil && doneWithChains
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -54,8 +55,9 @@ type witnesses struct {
 	anchorHeardAt map[string]time.Time       // by other sequencer, the time of its last answer
 	basis         protocol.Basis             // the latest in any answer
 
-	reported    map[uint8]protocol.HighestSequence // by chain, the furthest that it has answered
-	lacksAnchor bool                               // some sequencer has answered that its anchor holds no promise
+	reported     map[uint8]protocol.HighestSequence // by chain, the furthest that it has answered
+	silentChains admission.ChainSet                 // those of which no node had answered when the log was last checked
+	lacksAnchor  bool                               // some sequencer has answered that its anchor holds no promise
 
 	anchor protocol.HighestSequence // the last promise that this node has known, on any disk and in any log
 
@@ -211,9 +213,12 @@ func (w *witnesses) haveAllAnswered() bool {
 	}
 	awaitsChains := w.lacksAnchor || w.now.Sub(w.askingSince) < silentChainWait
 	for chain, c := range w.network.Current().Running {
+		w.silentChains.Add(chain)
 		for i, node := range w.chains.topology.NodesOfChain(c.Name) {
 			answeredAt := w.answeredAt[chainWitness{uint8(chain), i > 0}]
-			if silent == "" && awaitsChains && w.now.Sub(answeredAt) > testimonyLifetime && !w.isClosedSinceBook(chain) {
+			if w.now.Sub(answeredAt) <= testimonyLifetime {
+				w.silentChains.Remove(chain)
+			} else if silent == "" && awaitsChains && !w.isClosedSinceBook(chain) {
 				silent = node
 			}
 		}

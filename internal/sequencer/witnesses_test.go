@@ -39,7 +39,10 @@ func TestBadChainsKeepRestartedSequencersDownOnlyIfAnAnchorIsLackingOrTwoAgree(t
 			}
 			return slices.Contains(test.silent, e.to)
 		}
-		c.run(3 * time.Second)
+		c.run(silentChainWait + 700*time.Millisecond)
+		if !test.serves {
+			c.run(2 * time.Second)
+		}
 		if serves := slices.ContainsFunc(c.replicas, func(r *replica) bool { return r.Serving() }); serves != test.serves {
 			t.Fatalf("%+v: a replica serves: %t", test, serves)
 		}
