@@ -23,7 +23,7 @@ None of these costs time on the hot path except the third, so they were weighed 
 ## What the choice gives up
 
 A wrong answer now needs all of these at once: every sequencer's disk that held a promise goes back; by less than the
-anchors' lag, or with the anchors, against the manual; settlement has not got the statement; and at most one running
+anchors' lag, or with the anchors, against the manual; settlement has not got the statement; and at most one answering
 chain has a leg of any lost promise. Before, that one chain would have kept the sequencers down. G35 states this.
 
 A lost or empty anchor restores the old, strict rule, since a backup on new machines is just the case in which disks are

@@ -11,7 +11,7 @@
   for their last 50 ms. So while every sequencer has an anchor, silent chains are awaited for 1 s, and the furthest
   report of any chain is left out. See [one-bad-chain.md](../one-bad-chain.md).
 - **Cost:** G35's limit is wider. A rollback of only the sequencers goes unnoticed if it is within the anchors' lag, or
-  takes the anchors too, and neither settlement nor two running chains know a lost promise. G26 states what remains: a
+  takes the anchors too, and neither settlement nor two chains report a lost promise. G26 states what remains: a
   lacking anchor, and two chains that lie.
 - **Test:** `TestAChainThatReportsAnUnknownPromiseStopsOnlyItself`,
   `TestBadChainsKeepRestartedSequencersDownOnlyIfAnAnchorIsLackingOrTwoAgree`, and the simulation's
