@@ -90,6 +90,8 @@ A few terms recur:
 - [evm.md](evm.md): An unmodified geth executes an EVM chain's blocks, and the book learns only their credits.
 - [sequencer-parts.md](sequencer-parts.md): The sequencer is made of parts that own their fields, and has named states.
 - [wire-format.md](wire-format.md): Messages are protobuf with fixed numbers, and a handshake agrees on a version.
+- [releases.md](releases.md): New rules start by one transaction of the operator.
+- [silent-gateways.md](silent-gateways.md): Clients leave a silent gateway when another answers a probe.
 - [calls-between-nodes.md](calls-between-nodes.md): Nodes call each other over mutual TLS, in place of tokens.
 - [files.md](files.md): Each disk has a manifest with its members, and each edited file has one strict parser.
 
