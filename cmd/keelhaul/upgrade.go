@@ -21,12 +21,14 @@ func (*finishUpgradeCmd) Run(ctx context.Context, parent *adminCmd) error {
 	if err != nil {
 		return err
 	}
-	if overview := monitor.New(s.Network, 2*time.Second).Poll(ctx); overview.Release < release {
+	nodes := monitor.New(s.Network, 2*time.Second)
+	if overview := nodes.Poll(ctx); overview.Release < release {
 		if err := overview.CheckAllRun(release); err != nil {
 			return err
 		}
 		tx := &record.OperatorTx{Kind: record.StartRelease, Amount: *uint256.NewInt(uint64(release))}
-		if err := s.sendNext(ctx, tx); err != nil {
+		// The transaction is refused if that of an earlier run has started the release meanwhile.
+		if err := s.sendNext(ctx, tx); err != nil && nodes.Poll(ctx).Release < release {
 			return fmt.Errorf("%w; it is safe to run this command again", err)
 		}
 	}
