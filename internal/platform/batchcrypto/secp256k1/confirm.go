@@ -29,7 +29,7 @@ func ConfirmAll(all []Recovery) bool {
 	}
 	c := confirmers.Get().(*confirmer)
 	defer confirmers.Put(c)
-	if !c.confirm(all, windowBitsFor(len(all))) {
+	if !c.weigh(all) || !c.isSumZero(all, windowBitsFor(len(all), len(c.keys))) {
 		return false
 	}
 	for i := range all {
@@ -45,10 +45,10 @@ var confirmed atomic.Uint64
 // Confirmed returns how many keys ConfirmAll has confirmed in this process.
 func Confirmed() uint64 { return confirmed.Load() }
 
-// windowBitsFor returns the width of window that needs the fewest additions. A signature costs 2.5 of them in each
-// window, and a bucket about 3.5.
-func windowBitsFor(signatures int) (width uint) {
-	cost := func(width uint) int { return (5*signatures + 7<<(width-1)) * int((halfBits-1)/width+1) }
+// windowBitsFor returns the width of window that needs the fewest additions. In each window, a signature costs
+// half an addition, a key two, and a bucket about 3.5.
+func windowBitsFor(signatures, keys int) (width uint) {
+	cost := func(width uint) int { return (signatures + 4*keys + 7<<(width-1)) * int((halfBits-1)/width+1) }
 	for width = minWindowBits; width < maxWindowBits && cost(width+1) < cost(width); {
 		width++
 	}
@@ -65,11 +65,25 @@ type confirmer struct {
 	inverses []fr.Element // of each s
 	scratch  []fr.Element
 	weights  []byte
+
+	// The signatures of one key share a term, so each further one costs a fifth. places has the index of each key.
+	keys   []keyTerm
+	places map[[64]byte]int
+	ofG    fr.Element
 }
 
-var confirmers = sync.Pool{New: func() any { return new(confirmer) }}
+// A keyTerm is a multiple of a key.
+type keyTerm struct {
+	key    [64]byte
+	scalar fr.Element
+}
 
-func (c *confirmer) confirm(all []Recovery, width uint) bool {
+var confirmers = sync.Pool{New: func() any { return newConfirmer() }}
+
+func newConfirmer() *confirmer { return &confirmer{places: map[[64]byte]int{}} }
+
+// weigh draws the weights, and works out the multiples of the keys and of G. It reports false if a number is out of range.
+func (c *confirmer) weigh(all []Recovery) bool {
 	c.inverses, c.scratch = resized(c.inverses, len(all)), resized(c.scratch, len(all))
 	for i := range all {
 		if !readScalar(&c.inverses[i], all[i].Signature[32:64]) {
@@ -82,15 +96,61 @@ func (c *confirmer) confirm(all []Recovery, width uint) bool {
 	c.weights = resized(c.weights, len(all)*weightBits/8)
 	rand.Read(c.weights)
 
-	// A sum of zero would look like a failed addition, so G is added once more than the equations say.
-	c.sum.start(width)
-	ofG := c.sum.startingScalar()
-	ofG.Sub(&fr.Element{1}, &ofG)
-	for first := 0; first < len(all); first += lanesInUse() {
-		if !c.addGroup(all[first:min(first+lanesInUse(), len(all))], first, &ofG) {
+	c.keys, c.ofG = c.keys[:0], fr.Element{}
+	clear(c.places)
+	for i := range all {
+		one := &all[i]
+		var r, digest, factor fr.Element
+		readScalar(&digest, one.Digest[:])
+		if !readScalar(&r, one.Signature[:32]) || one.PointY[31]&1 != one.Signature[64] {
 			return false
 		}
+		place, isKnown := c.places[one.Key]
+		if !isKnown {
+			place, c.places[one.Key] = len(c.keys), len(c.keys)
+			c.keys = append(c.keys, keyTerm{key: one.Key})
+		}
+		// The bits v stand for the weight 2v − (2^64 − 1) of R. The other two points get its negation, over s.
+		v, ofKey := c.weightAt(i), &c.keys[place].scalar
+		factor.Sub(&fr.Element{^v}, &fr.Element{v}).Mul(&factor, &c.inverses[i]).Mul(&factor, &montgomerySquare)
+		ofKey.Add(ofKey, r.Mul(&r, &factor))
+		c.ofG.Add(&c.ofG, digest.Mul(&digest, &factor))
 	}
+	return true
+}
+
+func (c *confirmer) weightAt(i int) uint64 {
+	return binary.LittleEndian.Uint64(c.weights[i*weightBits/8:])
+}
+
+// isSumZero reports whether all points are on the curve, and their multiples, as weigh has left them, add up to zero.
+func (c *confirmer) isSumZero(all []Recovery, width uint) bool {
+	c.sum.start(width)
+	for group := range slices.Chunk(c.keys, lanesInUse()) {
+		var k scalars
+		for lane := range group {
+			k.set(lane, &group[lane].scalar)
+		}
+		if !c.readPoints(len(group), func(lane int) (x, y []byte) { return group[lane].key[:32], group[lane].key[32:] }) {
+			return false
+		}
+		c.addSplit(&k, len(group))
+	}
+	for first := 0; first < len(all); first += lanesInUse() {
+		group := all[first:min(first+lanesInUse(), len(all))]
+		var k [Lanes]half
+		for lane := range group {
+			k[lane] = half{c.weightAt(first + lane)}
+		}
+		if !c.readPoints(len(group), func(lane int) (x, y []byte) { return group[lane].Signature[:32], group[lane].PointY[:] }) {
+			return false
+		}
+		c.addGiven(k[:len(group)], weightBits)
+	}
+
+	// A sum of zero would look like a failed addition, so G is added once more than the equations say.
+	ofG := c.sum.startingScalar()
+	ofG.Sub(&c.ofG, &ofG).Add(&ofG, &fr.Element{1})
 	var k scalars
 	k.set(0, &ofG)
 	c.given.affine = generator
@@ -105,43 +165,12 @@ func (c *confirmer) confirm(all []Recovery, width uint) bool {
 
 func resized[T any](s []T, length int) []T { return slices.Grow(s[:0], length)[:length] }
 
-// addGroup adds the multiples of Q and R to the sum, and those of G to ofG, for one signature in each lane. first is the
-// index of the group's first signature. It reports false if a number is out of range, or a point is not on the curve.
-func (c *confirmer) addGroup(group []Recovery, first int, ofG *fr.Element) bool {
-	var ofKey scalars
-	var ofR [Lanes]half
-	for lane := range group {
-		one := &group[lane]
-		var r, digest fr.Element
-		readScalar(&digest, one.Digest[:])
-		if !readScalar(&r, one.Signature[:32]) || one.PointY[31]&1 != one.Signature[64] {
-			return false
-		}
-		// The bits v stand for the weight 2v − (2^64 − 1) of R. The other two points get its negation, over s.
-		v := binary.LittleEndian.Uint64(c.weights[(first+lane)*weightBits/8:])
-		ofR[lane] = half{v}
-		var factor fr.Element
-		factor.Sub(&fr.Element{^v}, &fr.Element{v}).Mul(&factor, &c.inverses[first+lane]).Mul(&factor, &montgomerySquare)
-		ofKey.set(lane, r.Mul(&r, &factor))
-		ofG.Add(ofG, digest.Mul(&digest, &factor))
-	}
-	if !c.readPoints(group, func(r *Recovery) (x, y []byte) { return r.Key[:32], r.Key[32:] }) {
-		return false
-	}
-	c.addSplit(&ofKey, len(group))
-	if !c.readPoints(group, func(r *Recovery) (x, y []byte) { return r.Signature[:32], r.PointY[:] }) {
-		return false
-	}
-	c.addGiven(ofR[:len(group)], weightBits)
-	return true
-}
-
-// readPoints sets c.given to one point of each signature, and reports whether all are on the curve, with coordinates
-// below p.
-func (c *confirmer) readPoints(group []Recovery, coordinates func(*Recovery) (x, y []byte)) bool {
-	for lane := range group {
+// readPoints sets c.given to a point in each of the first lanes, and reports whether all are on the curve, with
+// coordinates below p.
+func (c *confirmer) readPoints(lanes int, coordinates func(lane int) (x, y []byte)) bool {
+	for lane := range lanes {
 		var x, y uint256.Int
-		xBytes, yBytes := coordinates(&group[lane])
+		xBytes, yBytes := coordinates(lane)
 		if !x.SetBytes32(xBytes).Lt(prime) || !y.SetBytes32(yBytes).Lt(prime) {
 			return false
 		}
@@ -150,7 +179,7 @@ func (c *confirmer) readPoints(group []Recovery, coordinates func(*Recovery) (x,
 	}
 	square(&c.left, &c.given.y)
 	curveAt(&c.right, &c.given.x)
-	for lane := range group {
+	for lane := range lanes {
 		if c.left.get(lane) != c.right.get(lane) {
 			return false
 		}

@@ -10,6 +10,10 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 )
 
+func (c *confirmer) confirm(all []Recovery, width uint) bool {
+	return c.weigh(all) && c.isSumZero(all, width)
+}
+
 func recovered(random *rand.Rand, count int) []Recovery {
 	all := make([]Recovery, count)
 	for i := range all {
@@ -21,7 +25,7 @@ func recovered(random *rand.Rand, count int) []Recovery {
 
 func TestTrueKeysAreConfirmedAtEveryWidthAlsoIfTheyRepeat(t *testing.T) {
 	onEverySIMDBackend(t, func(t *testing.T) {
-		random, c := rand.New(rand.NewPCG(1, 1)), new(confirmer)
+		random, c := rand.New(rand.NewPCG(1, 1)), newConfirmer()
 		for width := uint(minWindowBits); width <= maxWindowBits; width++ {
 			for count := 1; count < 20; count++ {
 				all := recovered(random, count)
@@ -66,6 +70,7 @@ func TestNoFalseKeyIsConfirmed(t *testing.T) {
 		"R negated":              func(a, _ *Recovery) { negate(a.PointY[:]) },
 		"no key":                 func(a, _ *Recovery) { clear(a.Key[:]) },
 		"an s of zero":           func(a, _ *Recovery) { clear(a.Signature[32:64]) },
+		"the key of another":     func(a, b *Recovery) { a.Key = b.Key },
 		"keys swapped":           func(a, b *Recovery) { a.Key, b.Key = b.Key, a.Key },
 		"errors that cancel": func(a, b *Recovery) {
 			*b = *a
@@ -110,7 +115,7 @@ func TestTheLibrarysKeysOfSpecialSignaturesAreConfirmed(t *testing.T) {
 			}
 			point.Y.FillBytes(one.PointY[:])
 			// A special point may equal a bucket that is still as it started, so the other signatures fill those first.
-			if !new(confirmer).confirm(append(slices.Repeat(all, 4), one), minWindowBits) {
+			if !newConfirmer().confirm(append(slices.Repeat(all, 4), one), minWindowBits) {
 				t.Fatalf("digest %x, signature %x: not confirmed", one.Digest, one.Signature)
 			}
 		}
@@ -118,12 +123,12 @@ func TestTheLibrarysKeysOfSpecialSignaturesAreConfirmed(t *testing.T) {
 }
 
 func BenchmarkConfirmAll(b *testing.B) {
-	all, c := recovered(rand.New(rand.NewPCG(7, 7)), 1024), new(confirmer)
+	all, c := recovered(rand.New(rand.NewPCG(7, 7)), 1024), newConfirmer()
 	onEveryBackend(func() {
 		for size := 8; size <= len(all) && activeBackend != backendLibrary; size *= 2 {
 			b.Run(fmt.Sprint(activeBackend, "/", size), func(b *testing.B) {
 				for b.Loop() {
-					c.confirm(all[:size], windowBitsFor(size))
+					c.confirm(all[:size], windowBitsFor(size, size))
 				}
 				b.ReportMetric(float64(b.Elapsed())/float64(b.N*size), "ns/key")
 			})
