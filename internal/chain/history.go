@@ -24,6 +24,8 @@ type history struct {
 	pruned  *prunedIndex
 	genesis *genesis.Genesis
 	chain   int
+	// prunedByTwin may be nil; see twinindex.go.
+	prunedByTwin *prunedIndex
 	// errRepairing is the refusal for whatever may be in a block that a repair will bring.
 	errRepairing error
 
@@ -240,6 +242,9 @@ func (h *history) lookUp(hash common.Hash) (p location, found, isSealed bool, er
 		return p, found, isSealed, err
 	}
 	p.block, found, err = h.pruned.find(hash)
+	if !found && err == nil && h.prunedByTwin != nil {
+		p.block, found, err = h.prunedByTwin.find(hash)
+	}
 	return p, found, true, err
 }
 

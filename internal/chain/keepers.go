@@ -94,6 +94,7 @@ func (d *diskStore) transfers(ctx context.Context) map[string]func(argument []by
 
 // offerTransfers lets the keepers copy the disk. Nobody else may, because it holds legs that are not public yet.
 func (d *diskStore) offerTransfers(ctx context.Context) {
+	d.node.Transport.Offer(protocol.PrunedIndex, d.servePrunedIndex)
 	for name, serve := range d.transfers(ctx) {
 		d.node.Transport.Offer(name, func(asker config.Node, argument []byte, w io.Writer) error {
 			if asker.Role != config.Settlement {

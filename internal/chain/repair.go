@@ -14,6 +14,9 @@ func (d *diskStore) repairHistory(ctx context.Context, repairer *copies.Repairer
 	losses := d.blocks.Losses()
 	err := repairer.Repair(ctx, 0, *d.final.Load())
 	if err == nil {
+		err = d.copyTwinIndexIfDue(ctx)
+	}
+	if err == nil {
 		d.history.noteRepaired(losses)
 	}
 	if copies.IsDiskError(err) {

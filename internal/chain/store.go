@@ -110,7 +110,12 @@ func openStore(n *node.Node, chain int) (*diskStore, *State, error) {
 	if err != nil {
 		return nil, nil, errors.Join(err, log.Close())
 	}
+	prunedByTwin, err := openPrunedIndex(filepath.Join(n.DataDir, twinIndexDir), d.retainBytes())
+	if err != nil {
+		return nil, nil, errors.Join(err, log.Close(), pruned.log.Close())
+	}
 	d.log, d.history, d.feed = log, newHistory(d.blocks, pruned, n.Net.Current(), chain), copies.NewFeed(d.blocks)
+	d.history.prunedByTwin = prunedByTwin
 	d.blocks.Follow(log, state.rebuilt)
 	d.final.Store(new(state.finalID()))
 	for number := max(state.sealed[0].resume, log.First()); number < log.Next(); number++ {
@@ -369,4 +374,6 @@ func (d *diskStore) writeCheckpoint(ctx context.Context, c *Checkpoint, bytesPer
 }
 
 // close closes the files.
-func (d *diskStore) close() error { return errors.Join(d.blocks.Close(), d.history.pruned.log.Close()) }
+func (d *diskStore) close() error {
+	return errors.Join(d.blocks.Close(), d.history.pruned.log.Close(), d.history.prunedByTwin.log.Close())
+}

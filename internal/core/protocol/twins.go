@@ -24,3 +24,6 @@ type Heads struct {
 	Sealed promise.BlockNumber `pb:"2"` // the last block that it may have posted
 	Shown  promise.BlockNumber `pb:"3"`
 }
+
+// PrunedIndex names the transfer in which one node of a chain gives the other its index of pruned transactions.
+const PrunedIndex = "pruned-index"

@@ -53,7 +53,6 @@ func (w *world) replaceStandby() {
 	w.reloadTopology()
 	for _, name := range w.NodesOfChain(chain.Name)[1:] {
 		added := &node{Node: w.Locate(name), network: w.network, machine: w.kernel.AddMachine(name, address)}
-		added.hasLostData = true // It does not know what the chain has pruned.
 		for _, earlier := range w.snapshots {
 			earlier[added.machine.Disk], earlier[added.machine.Home] = memfs.New(), memfs.New()
 		}
