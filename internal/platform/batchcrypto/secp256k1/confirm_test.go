@@ -113,7 +113,7 @@ func TestTheLibrarysKeysOfSpecialSignaturesAreConfirmed(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			point.Y.FillBytes(one.PointY[:])
+			one.PointY = [32]byte(crypto.FromECDSAPub(point)[33:])
 			// A special point may equal a bucket that is still as it started, so the other signatures fill those first.
 			if !newConfirmer().confirm(append(slices.Repeat(all, 4), one), minWindowBits) {
 				t.Fatalf("digest %x, signature %x: not confirmed", one.Digest, one.Signature)

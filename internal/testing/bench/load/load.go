@@ -114,7 +114,6 @@ func (g *Generator) Connect(ctx context.Context) (err error) {
 	if g.poller, err = poll.Start(ctx, readSpacing, func(readSockets func()) { readSockets() }); err != nil {
 		return err
 	}
-	defer context.AfterFunc(ctx, g.disconnect)
 	dials, failed := errgroup.WithContext(ctx)
 	dials.SetLimit(maxConcurrentDials)
 	for _, c := range g.clients {
@@ -122,7 +121,9 @@ func (g *Generator) Connect(ctx context.Context) (err error) {
 			dials.Go(func() error { return c.dial(ctx, history.Timeout) })
 		}
 	}
-	if err := dials.Wait(); err != nil {
+	err = dials.Wait()
+	context.AfterFunc(ctx, g.disconnect)
+	if err != nil {
 		return fmt.Errorf("%w; check that the gateways run, and that ulimit -n allows %d connections",
 			err, len(g.clients))
 	}
