@@ -20,7 +20,9 @@ demo: build
 
 SIMULATION = internal/testing/sim
 PACKAGES_AT_ONCE = $(shell echo $$(( ($$(nproc) + 3) / 4 )))
-UNITS = $$(go list ./... | grep -Ev '/e2e|/$(SIMULATION)')
+# The model's search shares nothing between goroutines, and takes minutes under the race detector.
+MODEL = internal/platform/raftlog/model
+UNITS = $$(go list ./... | grep -Ev '/e2e|/$(SIMULATION)|/$(MODEL)')
 
 # The check for each change: the linters, the unit tests and a few seeds, with no race detector and no real network.
 check: lint
@@ -43,6 +45,7 @@ test: export PATH := $(PATH):$(CURDIR)/bin
 test: browser promtool
 	$(MAKE) -j3 --output-sync geth lint vulncheck
 	go test -race -timeout 30m -p $(PACKAGES_AT_ONCE) $(UNITS)
+	go test ./$(MODEL)
 	go test -race -timeout 30m -p 1 ./$(SIMULATION)/...
 	go test -race -timeout 30m -count=1 ./e2e/...
 
