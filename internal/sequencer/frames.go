@@ -27,6 +27,9 @@ import (
 // that a leader that is short of cores does not propose entries that would be late when their checks end.
 const maxUncheckedFrames = 16
 
+// checkers is how many goroutines should call frameChecker.run. With only one, a frame waits for the batch before it.
+const checkers = 2
+
 // A frameChecker checks the frames of a real node.
 type frameChecker struct {
 	node    *node.Node
@@ -109,7 +112,11 @@ func (c *frameChecker) run(ctx context.Context) {
 			return
 		}
 		for range len(c.queue) {
-			frames = append(frames, <-c.queue)
+			select {
+			case f := <-c.queue:
+				frames = append(frames, f)
+			default:
+			}
 		}
 		c.confirmSenders(frames)
 		for _, f := range frames {

@@ -130,10 +130,10 @@ func (h *nodeHost) checkpointLoop() {
 
 // Send implements Host.
 func (h *nodeHost) Send(to string, message any) {
-	if envelope, isRaft := message.(*protocol.Raft); isRaft && envelope.Leading {
-		h.Transport.Post(to, message)
+	if envelope, isRaft := message.(*protocol.Raft); isRaft && len(envelope.Entries) > 0 {
+		h.After(func() { h.Transport.Send(to, message) })
 	} else {
-		h.Transport.Send(to, message) // A follower has time, and a commit waits for its acknowledgement.
+		h.Transport.Send(to, message) // Neither an acknowledgement nor a heartbeat may wait for a long turn.
 	}
 }
 
