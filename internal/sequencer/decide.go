@@ -80,6 +80,9 @@ func (d *decider) decide() {
 	if !d.opened {
 		d.openTerm()
 	}
+	if d.proposer.commitIsSlow() {
+		defer d.permits.giveBackEarly() // The committed entries may still use theirs.
+	}
 	for budget := decidedBytesPerFlush; len(d.keeper.held) > 0; {
 		next := d.keeper.held[0]
 		if next.at.Index > d.confirmed {
@@ -120,7 +123,9 @@ func (d *decider) confirmNext() {
 		d.proposer.allowForLinks()
 		d.placeAnew()
 	default:
-		d.permits.askFor(d.lastOnTime())
+		if d.permits.useEarly(source.at.Index); !d.permits.cover(source.at.Index) {
+			d.permits.askFor(d.lastOnTime())
+		}
 		if d.permits.cover(source.at.Index) {
 			d.confirmIfChecked(source)
 		}

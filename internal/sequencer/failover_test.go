@@ -93,7 +93,12 @@ func TestTheDeathOfTheLeaderAndAFollowerBreaksPromisesInFlight(t *testing.T) {
 
 func TestALeaderDecidesNothingWithoutAPermit(t *testing.T) {
 	c := newCluster(t)
-	c.loses = func(sent envelope) bool { return isA[*protocol.Permit](sent) }
+	c.loses = func(sent envelope) bool {
+		if m, isRaft := sent.message.(*protocol.Raft); isRaft {
+			m.PermitGiven = 0
+		}
+		return isA[*protocol.Permit](sent)
+	}
 	open := c.propose()
 	c.runUntil(c.seal(open))
 	if len(c.outputs) > 0 {

@@ -36,6 +36,7 @@ type proposer struct {
 	accountedUntil time.Time
 	lastProposed   uint64          // the index of this leader's last entry
 	lastDrop       uint64          // that of its last entry with DropsFrames
+	earlyIndex     uint64          // that of the entry that is being sent, if it may get an early permit
 	lastRules      admission.Rules // the version of that entry
 	uncommitted    []proposal      // one for each entry that is proposed and not yet committed, oldest first
 	entryBuffer    []byte          // the last entry, whose memory the next one reuses
@@ -114,7 +115,11 @@ func (p *proposer) restartClock() { p.accountedUntil = p.now }
 func (p *proposer) proposeEntry(entry *admission.Entry, checks ...*Check) {
 	entry.Rules = p.rules()
 	p.entryBuffer = entry.Append(p.entryBuffer[:0])
+	if p.isKeepingUp() {
+		p.earlyIndex = p.Replica.Last().Index + 1
+	}
 	accepted := p.Replica.Propose(p.entryBuffer)
+	p.earlyIndex = 0
 	if !accepted {
 		panic("a leader could not propose") // The waiting replies would no longer match the log.
 	}

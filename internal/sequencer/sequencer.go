@@ -193,6 +193,9 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 		}
 	case *protocol.Resigned:
 		s.announcer.handleResignation(m)
+	case *protocol.Raft:
+		s.Replica.Receive(now, from, m)
+		s.readPermit(from, m)
 	case *protocol.WantPermit:
 		if permit := s.permitGiver.give(m); permit != nil {
 			s.host.Send(from, permit)
@@ -231,6 +234,7 @@ func (s *Sequencer) Tick(now time.Time) {
 		return
 	}
 	s.peers = s.Replica.Peers()
+	s.Replica.SetStamp(s.stampPermit)
 	s.Replica.AdvanceTerm(s.log.Era.FirstTerm()) // An empty log begins with the terms of its era.
 	s.settlement.askIfDue()
 	s.witnesses.consult()

@@ -82,7 +82,7 @@ func TestABatchIsBounded(t *testing.T) {
 		gateway, batches := serveBatches(t)
 		const count = 3 * batchMessages
 		for frame := range uint64(count) {
-			gateway.Post("sequencer", &protocol.Submit{Frame: frame, Requests: make([]byte, size)})
+			gateway.Send("sequencer", &protocol.Submit{Frame: frame, Requests: make([]byte, size)})
 		}
 		for _, batch := range expectFrames(t, batches, 0, count) {
 			if len(batch) > batchMessages || len(batch)*size > batchBytes {

@@ -25,7 +25,7 @@ const (
 	redialsToWarn = 40
 )
 
-// A link sends messages to one peer. It is dialled at the first Send or Post, unless the peer is a gateway.
+// A link sends messages to one peer. It is dialled at the first Send, unless the peer is a gateway.
 type link struct {
 	transport *Transport
 	peer      config.Node
@@ -60,14 +60,6 @@ type link struct {
 func (t *Transport) Send(to string, message any) {
 	l := t.openLink(to)
 	if l != nil && !l.writeIfFree(message) {
-		l.enqueue(message)
-	}
-}
-
-// Post is Send for an event loop that has no time to spare. It always leaves encoding and writing to the link's
-// goroutine, which takes all waiting messages in one system call.
-func (t *Transport) Post(to string, message any) {
-	if l := t.openLink(to); l != nil {
 		l.enqueue(message)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
-	"sync"
 	"testing"
 	"time"
 
@@ -101,8 +100,8 @@ func TestAStoppedReaderHoldsUpNeitherTheCallerNorAnotherPeer(t *testing.T) {
 
 	sent := fillSocket(gateway, "sequencer", socket)
 	for number := range uint64(3 * queueLength) {
-		gateway.Post("sequencer", numbered(sent+number))
-		if gateway.Post("replica", numbered(number)); healthy.next(t) != number {
+		gateway.Send("sequencer", numbered(sent+number))
+		if gateway.Send("replica", numbered(number)); healthy.next(t) != number {
 			t.Fatalf("message %d did not go straight to the healthy peer", number)
 		}
 	}
@@ -118,8 +117,8 @@ func TestAStoppedReaderHoldsUpNeitherTheCallerNorAnotherPeer(t *testing.T) {
 	}
 	// The dropped messages must have left no part of themselves in the stream.
 	const last = 1 << 40
-	for gateway.Post("sequencer", numbered(last)); stopped.next(t) != last; {
-		gateway.Post("sequencer", numbered(last))
+	for gateway.Send("sequencer", numbered(last)); stopped.next(t) != last; {
+		gateway.Send("sequencer", numbered(last))
 	}
 }
 
@@ -137,43 +136,6 @@ func TestSendStillDropsWhatAStoppedReaderLeavesInTheQueue(t *testing.T) {
 	}
 	if socket.waitingBytes() > 2*writeBytes {
 		t.Fatalf("Send has put %d bytes in the backlog", socket.waitingBytes())
-	}
-}
-
-func TestSendAndPostEachKeepTheirOrderOnOneLink(t *testing.T) {
-	const (
-		count       = 5000
-		window      = 150 // messages of each kind in flight: too few for any to be dropped
-		firstQueued = 1 << 40
-	)
-	network := createNetwork(t, "127.0.0.1:1")
-	_, in := serveInbox(t, network, "sequencer")
-	gateway := newTransport(t, network, "gateway")
-	awaitLink(gateway, "sequencer", nil).SetWriteBuffer(128 << 10) // A small buffer is often full.
-
-	nextInstant, nextQueued := uint64(0), uint64(firstQueued)
-	for nextInstant < count {
-		var senders sync.WaitGroup
-		senders.Go(func() {
-			for i := range uint64(window) {
-				gateway.Send("sequencer", numbered(nextQueued+i))
-			}
-		})
-		for i := range uint64(window) {
-			gateway.Post("sequencer", numbered(nextInstant+i))
-		}
-		senders.Wait()
-		for range 2 * window {
-			got := in.next(t)
-			switch got {
-			case nextInstant:
-				nextInstant++
-			case nextQueued:
-				nextQueued++
-			default:
-				t.Fatalf("message %d came in the place of %d or %d", got, nextInstant, nextQueued)
-			}
-		}
 	}
 }
 
@@ -195,7 +157,7 @@ func TestALinkStartsAfreshAfterARedial(t *testing.T) {
 	if queued := gateway.QueuedBytes("sequencer"); queued != 0 {
 		t.Fatalf("%d bytes are still queued", queued)
 	}
-	gateway.Post("sequencer", numbered(sent))
+	gateway.Send("sequencer", numbered(sent))
 	for message := range in {
 		got, ok := message.(*protocol.Submit)
 		if ok && got.Frame == sent {
@@ -210,7 +172,7 @@ func TestALinkStartsAfreshAfterARedial(t *testing.T) {
 func TestALinkThatIsCutQueuesNothing(t *testing.T) {
 	gateway := newTransport(t, createNetwork(t, "127.0.0.1:1"), "gateway")
 	gateway.Inject(Fault{Block: []config.Role{config.Sequencer}})
-	if gateway.Post("sequencer", numbered(0)); gateway.QueuedBytes("sequencer") > 0 {
+	if gateway.Send("sequencer", numbered(0)); gateway.QueuedBytes("sequencer") > 0 {
 		t.Error("a link that is cut took a message")
 	}
 }

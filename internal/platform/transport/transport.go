@@ -11,7 +11,7 @@
 //     carries messages both ways.
 //
 // From top to bottom, a message passes through these files:
-//   - link.go has Send, Post, and the queue and redialling for one peer.
+//   - link.go has Send, and the queue and redialling for one peer.
 //   - release.go knows the tag of each message, and envelope.go encodes and decodes it.
 //   - striped.go spreads one stream of bytes over several TLS connections.
 //   - socket.go and sys_linux.go are the non-blocking TCP socket beneath TLS.

@@ -292,6 +292,9 @@ func (w *world) playDeadLeader(leader *replica) {
 	longest := w.stallAll(lasts)
 	// In the stall's first moments, the leader still commits and signs what was fsynced before.
 	killAt := between(w.planRand, 0, pick(w.planRand, 40, 6, lasts-1))
+	if killAt%3 == 0 { // These are the first moments at which a death must break nothing.
+		killAt = min(between(w.planRand, lastDecisionsWithin, lastDecisionsWithin+6), lasts-1)
+	}
 	w.runFor(killAt)
 	w.note("the leader is killed during a stall", "node", leader.Name)
 	if killAt < lastDecisionsWithin {
