@@ -128,6 +128,8 @@ A few terms recur:
   digests changed nothing.
 - [search.md](search.md): The bench starts a new network for each rate when it searches for the highest rate.
 - [idle.md](idle.md): Idle nodes tick less often, and small machines run the nodes without the race detector.
+- [many-chains.md](many-chains.md): Accounts and entries cost nothing for the chains that they do not concern, and each
+  limit counts either blocks or time.
 
 ## Users and operators
 

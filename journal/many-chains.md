@@ -1,0 +1,79 @@
+# Cost follows the traffic, and each chain has its own slot
+
+**Decided:** an address has accounts only on the chains that it uses, an entry has only the block windows that changed,
+and each limit counts either blocks or time, by what it protects. A network runs up to 64 chains. This holds.
+
+## The problem
+
+An independent review lifted the limit of 16 chains. At 40,000 requests a second, 24 chains had a p99 of 81 ms, and 64
+served half. An address cost a sequencer 31 bytes plus 12 for every chain, used or not, which is 799 with 64.
+
+## Accounts
+
+The stored form had to stay, so that a release can be rolled back. Only the last of these was built; the other sizes are
+computed.
+
+| layout | bytes for an address on one chain of 64 | on six | why not |
+| --- | --- | --- | --- |
+| A cell in every table, as before | 799 | 799 | |
+| A whole table for each chain | 46 | 276 | The default workload would need 2.7 times the memory. |
+| Pages with a bitmap and packed cells | 62 | 122 | It still grows with the chains, and leaves garbage at each insertion. |
+| **The first account in the address's row, and others in lines of five** | 50 | 114 | Chosen. |
+
+The old index had 1,024 shards with even shares, so all doubled within moments of each other. That once stalled requests
+for 2.4 s. The new one splits one segment of 32 KiB at a time. Its hash is skewed, so that the fullest segments get twice
+the addresses of the emptiest, and splits come at a steady rate.
+
+`BenchmarkThirtyMillionAccounts` allocated 51 bytes an account, garbage included, which is 1.43 GiB. On a busy machine its
+slowest 100,000 insertions took 102 ms, and loading all took 6.3 s. So **a restart at that size still misses G22's 3 s**.
+`BenchmarkReplay`, with six chains, took 6.8 and 6.6 µs a request before, and 6.7 after.
+
+## Entries and messages
+
+- A leader chooses healthy windows anew only at a cut-off or a seal, after 10 ms or 512 promises, or when a connection
+  closes. The book keeps each window until an entry replaces it, and visits only the chains that have work.
+- With 32 quick chains some cut-off passes every 15 ms, so every commit of over 50 ms would have been late. An entry is
+  now late only if it has used up that allowance on some chain.
+- A chain's settlement status describes only that chain.
+- Followers ping an idle chain a third as often. We first let the leader do so too, and the test of G14 failed: it went on
+  selling large penalties after 100 ms of silence. So the leader pings as before.
+- The copies of a quiet chain are fed every 500 ms between seals, not every 100.
+- Many chains on one host used to leave the leader two or three threads. Together they now weigh as much as six.
+
+## What counts blocks, and what counts time
+
+| limit | counts | why |
+| --- | --- | --- |
+| Prices, a recipient's share, a client's `maxBlocksAhead` | the chain's blocks | Filling blocks then costs the same for each second at any slot, and nobody can push a quick chain seconds ahead at the base fee. |
+| The cap on blocks ahead | 8 blocks, and at most 24 s | The rules and old clients allow for 30 s. An override's skip also stays under 45 s. |
+| The default `maxBlocksAhead` | 3 blocks, and at least 6 s | Three blocks of 200 ms would end every wait for a credit or a nonce. |
+| The longest wait, budgets, the grace period, retention | time | Gateways and clients have one timeout, and finality takes as long on any chain. |
+| `eth_sendRawTransactionSync` | 4 of the chain's slots, and at least 8 s | |
+
+The least cut-off is 320 ms, and grows with `Replica.FailoverTime`. It had been 320 ms once before, and that caused bug 16.
+It is safe now only because a chain holds back its seals while the sequencers fail over.
+`TestTheLastPromiseOnAQuickChainOutlastsAnElectionOnSlowDisks` plays that bug against a real chain. With six chains
+of 250 ms at 5,000 requests a second, the time from request to seal had a p50 of 469 ms and a p99 of 573, bundles included.
+The leader was killed, paused and isolated in that run, and no request was refused or broken.
+
+## Measurements
+
+These ran in one sitting on a virtual machine with 32 cores, at 40,000 requests a second for 14 s, with no faults. They
+came before the changes to the copies' feed and the bench's polling. Every request was served, and every audit was clean.
+
+| workload | p50 / p99, ms | most cores stolen | cores of chains; sequencers; settlement | leader's serial µs |
+| --- | --- | --- | --- | --- |
+| steady.json | 6.8 / 16.1 | 1.2 | 1.9; 5.1; 0.9 | 13.5 |
+| many-chains.json | 14.2 / 39.2 | 0.8 | 4.7; 4.7; 1.4 | 14.8 |
+| steady.json | 9.2 / 47.4 | 4.8 | 2.1; 5.3; 1.6 | 13.5 |
+| many-chains.json | 33.8 / 110.9 | 5.7 | 4.9; 4.4; 1.7 | 14.9 |
+| The same, with the data in memory | 12.2 / 71.7 | 7.0 | 4.7; 4.5; 1.2 | 14.4 |
+| The same on disk, with replies in parts after 3 ms, not 15 | 37.0 / 117.3 | 8.7 | 4.8; 4.3; 1.5 | 15.6 |
+
+The sequencers' cost no longer grows with the chains. **But the p99 was 2.4 times that of steady.json, where the target is
+1.5.** What grows is the waking of 32 processes: nearly every second leg is a message of its own, with its own
+acknowledgement, and a reply waits for the slowest of a dozen chains. Their 69 blocks a second also cost four fsyncs each,
+on the disk that the sequencers share. Splitting replies sooner only added bytes.
+
+A profile also showed that the bench asked all 42 nodes for their status at the same instant, four times a second, and that
+each then parsed the whole configuration again. The nodes now take turns, and remember what they have parsed.
