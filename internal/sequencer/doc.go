@@ -17,13 +17,14 @@
 //  1. Propose (propose.go). The leader puts queued frames into a log entry, with the settlement status (settlement.go)
 //     and a block window for each chain, which says which blocks the requests may get (window.go).
 //  2. Replicate (package raftlog). The entry is committed once a majority of the replicas has fsynced it.
+//     Meanwhile the leader checks the frames' senders (checks.go).
 //  3. Decide (decide.go). The leader checks that the commit was not too late for the entry's block windows, and gets
-//     a permit from a majority (permits.go). Then every replica's book turns each request into a promise or a refusal
-//     (bookkeeper.go).
+//     a permit from a majority (permits.go, earlypermits.go). Then every replica's book turns each request into a
+//     promise or a refusal (bookkeeper.go).
 //  4. Deliver (delivery.go). The leader sends the legs of the new promises to their chains, which acknowledge them.
-//  5. Sign (replies.go, sign.go). Off the event loop, the leader signs one batch for each frame, and answers the
-//     gateway. Requests whose promises are old (repeats.go), or name a slow chain (parts.go), get a later answer,
-//     called a late answer.
+//  5. Sign (sign.go, answers.go, replies.go). While the legs travel, the leader signs one batch for each frame, off
+//     the event loop. It then answers the gateway. Requests whose promises are old (repeats.go), or name a slow chain
+//     (parts.go), get a later answer, called a late answer.
 //
 // # Invariants
 //
