@@ -56,6 +56,8 @@ On a 32-core machine that did nothing else:
 | `workloads/zone.json`, twice | Gaps of 189 and 171 ms after silence, and of 60 and 41 ms after the crash. Nothing broke. 180 and 683 of 2.8 million requests got `overloaded`. |
 | 100,000 and then 300,000 requests a second, for 8 s each | No election, and every request was answered. The longest gap was 113 ms. |
 | All sequencers are killed twice, after a minute at 40,000 a second (bug 30) | Ready in 1.03 and 1.37 s. Of the second, 0.1 s went to checking the log, 0.9 s to loading the book, and 0.4 s to the election and the log since the checkpoint. |
+| The fault schedule `single`, once | Nothing broke, and the longest gap was 168 ms. It **failed** G41, with a p99 of 35.7 ms before the faults. |
+| The fault schedule `restarts`, once | It **failed** G22: after the sequencers, settlement and a chain died together, service took 3.7 s from their restart. All other rules held. |
 
 ## Does overload explain bugs 33 and 315?
 

@@ -26,6 +26,8 @@ const (
 	// idlePingRounds is in how many heartbeat intervals an idle chain gets one ping from a follower. After four, a chain
 	// would take the follower for dead.
 	idlePingRounds = 3
+	// distantRoundTrip takes its place while no answer is prompt. Without any reading, an old report would pass for new.
+	distantRoundTrip = 300 * time.Millisecond
 	// reportTransit allows for the time that a peer's report is in transit, which makes a ping look newer than it is.
 	reportTransit = 10 * time.Millisecond
 )
@@ -237,7 +239,8 @@ func (c *nodeLink) handlePong(now time.Time, m *protocol.Pong) {
 	c.answered = c.unanswered[i]
 	c.roundTrip = elapsed(c.answered.sent, now)
 	c.unanswered = c.unanswered[i+1:]
-	if c.roundTrip <= promptRoundTrip {
+	lacksReading := elapsed(c.clock.at, now) > time.Second
+	if c.roundTrip <= promptRoundTrip || (lacksReading && c.roundTrip <= distantRoundTrip) {
 		c.clock = clockReading{m.ChainMs, now}
 	}
 }

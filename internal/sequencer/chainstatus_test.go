@@ -37,3 +37,15 @@ func TestAStepOfTheOwnClockCountsAsDelayAndNotAsTheChainsTime(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOldReportOfADistantChainShowsItsAge(t *testing.T) {
+	const chainMs, pause = 1_000_000, 2 * time.Second
+	now := time.Now()
+	c := &chainLink{nodes: []*nodeLink{{nextPing: 1, unanswered: []ping{{sent: now.Add(-2 * promptRoundTrip)}}}}}
+	c.nodes[0].handlePong(now, &protocol.Pong{ChainMs: chainMs})
+	now = now.Add(pause)
+	c.reports = []report{{ChainStatus: protocol.ChainStatus{Known: true, ArrivalMs: chainMs}, at: now}}
+	if status := c.bestStatus(now); status.DelayMs < millis(pause) {
+		t.Errorf("after a pause of %v, the status is %+v", pause, status)
+	}
+}

@@ -8,7 +8,7 @@ Many from 175 on were caused by an earlier fix, or were left over by one. The nu
 A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
 [known issues](../../docs/known-issues.md) say what remains of the others. `go test ./docs -rewrite` writes this index.
 
-Of 519 bugs, 473 are fixed, 15 are limits, 23 are partly fixed and 8 are open.
+Of 520 bugs, 474 are fixed, 15 are limits, 23 are partly fixed and 8 are open.
 
 | number | bug | state |
 | --- | --- | --- |
@@ -529,5 +529,6 @@ Of 519 bugs, 473 are fixed, 15 are limits, 23 are partly fixed and 8 are open.
 | 690 | [A rollback of all data directories that crosses no settlement block goes unnoticed](690-short-rollback-goes-unnoticed.md) | limit |
 | 700 | [A successor puts a part of a lost final block in its place, and calls the undone promises honored](700-successor-replaces-a-final-block.md) | fixed |
 | 701 | [A second recovery gives the sequence numbers and the eras of a lost settlement group again](701-second-recovery-repeats-numbers.md) | limit |
+| 730 | [A leader that has just been paused promises sealed blocks of a distant chain](730-old-report-of-a-distant-chain.md) | fixed |
 | 760 | [A wallet's call is told that it was refused, although it won a promise](760-refused-after-winning-a-promise.md) | fixed |
 | 761 | [A client of release 1 stops when the list of chains changes](761-old-clients-reject-changed-chains.md) | open |
