@@ -45,7 +45,8 @@ a shared AMD EPYC machine:
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | million gas a second | 17.1 | 17.9 | 30 | 31 | 37 | 40 | 69 | 313 | 490 |
 
-The book assumes 17, for two thirds of the grace period. Pairings, BLS and P-256 were not measured.
+The book assumes 17, for two thirds of the grace period. Pairings, BLS and P-256 were not measured. On a running
+network, 45 s of `JUMPDEST` loops at 16 million gas each got 62 promises, and all were honored.
 
 ## Refunds
 
@@ -60,6 +61,9 @@ On 16 cores of a busy machine, one run had 10,000 requests a second for 50 s, of
 token, and a failover. The audit was clean, and about 100 of 525,000 requests were refused. geth took 0.5 to 1.3 s to
 import a block of 2,000. An earlier run, on cores that other work saturated, needed 3 s for each 2 s block. The bound on
 unexecuted gas then refused a quarter of the transfers, and no promise broke.
+
+In the first of those runs, requests with one leg had a p50 of 32 ms on the EVM chain and on the others alike, and a p99
+of 243 against 234 ms. Those times show the machine's other load. The whole of `workloads/evm.json` has not been run.
 
 ## Smaller choices
 
