@@ -28,6 +28,12 @@ const (
 	// overload rather than as a burst. Those reviews take at least 0.6 s. The backlog must first grow too long, and the
 	// capacity must then shrink, which is why docs/guarantees.md allows about a second in all.
 	burstReviews = 12
+	// maxSkippedReviews is how many reviews a wait for the leader's next answer can count for. It is low enough that a
+	// second stall, while the backlog of the first one drains, is no overload by itself.
+	maxSkippedReviews = burstReviews / 2
+	// shortReviewsPerBad is how many reviews must find the backlog short to cancel a bad one. A flood that comes in waves
+	// is overload too, if the backlog is too long and rising for over a fifth of the time.
+	shortReviewsPerBad = 4
 )
 
 // A loadShedder decides which requests a gateway accepts. It has one rule: a message must leave as much capacity free
@@ -59,12 +65,14 @@ type loadShedder struct {
 	peak int64
 	// fallingLimit is the longest backlog that would count as falling.
 	fallingLimit int64
-	// badReviews counts, up to burstReviews, the reviews that found the backlog too long and not falling. Each review
-	// that finds the backlog short enough subtracts one.
-	badReviews int
+	// badReviews counts, up to burstReviews, the reviews that found the backlog too long and not falling.
+	// shortReviews counts all that found it short.
+	badReviews, shortReviews int
 	// fallingReviews counts the reviews in a row that found the backlog too long, but falling. They were bad too if the
 	// backlog comes back without a stall of the leader, as that of a flood does which waits for its answers.
 	fallingReviews int
+	// wasLong is true if the last review found the backlog too long.
+	wasLong bool
 	// shrinking is true from a review that reduced the capacity until a review finds the backlog short enough.
 	shrinking bool
 }
@@ -158,19 +166,33 @@ func (s *loadShedder) review(now time.Time, deferredUnits func() int64) {
 		return // A backlog of large requests falls in steps. To shrink further between those would refuse light clients.
 	case backlog > s.fallingLimit:
 		s.fallingLimit = backlog
+		s.countSkippedReviews(elapsed)
 		s.shrinkCapacity()
 	default:
+		s.countSkippedReviews(elapsed)
 		s.fallingReviews++
 	}
 	s.answered, s.peak = 0, 0
 	s.lastReview = now
 }
 
+// countSkippedReviews counts the reviews that were put off for want of answers, between two that found the backlog too
+// long. Otherwise, the slower the leader, the later the gateway would shed.
+func (s *loadShedder) countSkippedReviews(elapsed time.Duration) {
+	if s.wasLong {
+		s.fallingReviews += int(min(elapsed/reviewInterval-1, maxSkippedReviews))
+	}
+	s.wasLong = true
+}
+
 // growCapacity raises the capacity by a quarter, and by at least a quarter of pipelineUnits, up to maxBacklog.
 func (s *loadShedder) growCapacity() {
-	s.badReviews = max(s.badReviews-1, 0)
+	s.shortReviews++
+	if s.shortReviews%shortReviewsPerBad == 0 {
+		s.badReviews = max(s.badReviews-1, 0)
+	}
 	s.fallingReviews = 0
-	s.shrinking = false
+	s.wasLong, s.shrinking = false, false
 	s.largest.Store(0)
 	growth := max(s.capacity(), pipelineUnits) / 4
 	s.withheld.Store(max(s.withheld.Load()-growth, 0))

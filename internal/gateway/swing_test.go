@@ -49,3 +49,34 @@ func TestLightClientsKeepTheirCapacityWhileLargeRequestsWait(t *testing.T) {
 		t.Errorf("a light request is refused, at a capacity of %d", s.capacity())
 	}
 }
+
+func TestABacklogThatIsAnsweredSeldomIsShedWithinAboutASecond(t *testing.T) {
+	const wait = 300 * time.Millisecond
+	var s loadShedder
+	for range 1200 * time.Millisecond / wait {
+		s.backlog.Store(32_000)
+		s.recordAnswers(3000)
+		s.review(s.lastReview.Add(wait), noneDeferred)
+	}
+	if s.capacity() == maxBacklog {
+		t.Error("nothing is shed after 1.2 s with a backlog of 3 s")
+	}
+}
+
+func TestWavesAreShedAndBurstsAreNot(t *testing.T) {
+	for period, isShed := range map[int]bool{6: true, 20: false} {
+		var s loadShedder
+		hasShed := false
+		for review := range 200 {
+			if review%period < 3 {
+				s.answerAndReview(20_000, 2000)
+			} else {
+				s.answerAndReview(2000, 2000)
+			}
+			hasShed = hasShed || s.shrinking
+		}
+		if hasShed != isShed {
+			t.Errorf("with a long backlog in 3 of %d reviews, the gateway sheds: %t", period, hasShed)
+		}
+	}
+}
