@@ -59,6 +59,10 @@ On a 32-core machine that did nothing else:
 | The fault schedule `single`, once | Nothing broke, and the longest gap was 168 ms. It **failed** G41, with a p99 of 35.7 ms before the faults. |
 | The fault schedule `restarts`, once | It **failed** G22: after the sequencers, settlement and a chain died together, service took 3.7 s from their restart. All other rules held. |
 
+In the same outage on 16 busy cores, the members took 1.8 to 2.4 s to open their records, and then waited out an election
+timeout. Replicas that have all restarted now campaign as soon as they hear each other. In one run each, the sequencers
+were then ready after 3.2 s instead of 4.0 s. The schedule has not been played since, and `combined` and `outages` not at all.
+
 ## Does overload explain bugs 33 and 315?
 
 It was not shown to. Seven needless terms broke none of 713,465 promises, which agrees with the 80 changes of leader in

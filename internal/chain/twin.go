@@ -139,6 +139,6 @@ func (c *Chain) expectsBetterBlock(now time.Time) bool {
 	slot := time.Duration(s.genesis.Slot(s.chain)) * time.Millisecond
 	sequencersGoOn := now.Sub(c.twin.closedAt) < slot+catchUpLimit
 	hasJustWoken := now.Sub(c.resumedAt) < catchUpLimit || now.Sub(c.catchUpStart) < catchUpLimit
-	legsComeIn := c.isBehind() || c.verifying.Load() > 0
+	legsComeIn := c.isBehind() || c.verifying.Load() > 0 || c.awaitsFailover(now)
 	return sequencersGoOn || hasJustWoken || legsComeIn || c.twin.lastLeg.Compare(s.Cursor()) > 0
 }

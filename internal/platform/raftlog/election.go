@@ -72,7 +72,7 @@ func (r *Replica) tickLeader(s raft.BasicStatus, passed time.Duration, isHeartbe
 	silence := r.majoritySilence()
 	r.isCutOff = silence >= max(r.timeout(), 2*r.ElectionTimeout)
 	switch {
-	case r.isLost(silence - r.jitter):
+	case r.isLost(silence - r.jitter - r.statusInterval()): // A follower that gets no heartbeat speaks that much later.
 		r.stepDown()
 	case s.LeadTransferee == raft.None:
 		r.judgeLeader(passed)
@@ -104,6 +104,11 @@ func (r *Replica) tickFollower(s raft.BasicStatus) {
 	// follower campaigns.
 	if s.Lead != raft.None && r.silence >= r.timeout()-r.ElectionTimeout/5 {
 		_ = r.raft.ForgetLeader()
+	}
+	// After most replicas have restarted there is no leader to wait for, but only the last of the voters.
+	isUntouched := r.lastLeader == raft.None && r.campaigns == 0 && r.votedAt == 0
+	if isUntouched && r.TooFewTrusted() && r.Incarnations() != 0 {
+		r.campaignAt = min(r.campaignAt, r.silence+r.heartbeatInterval()+r.turn())
 	}
 	if r.unsyncedVotes > 0 {
 		// This replica's own vote in a new campaign would be even later. The wait is longer than a peer's, so after a

@@ -191,3 +191,13 @@ func TestAFailoverOverRoundTripsOfHalfASecondTakesAtMostThreeSeconds(t *testing.
 		return nil
 	})
 }
+
+func TestMembersThatHaveAllRestartedWaitForNoElectionTimeout(t *testing.T) {
+	t.Parallel()
+	s := newStory(t)
+	for _, member := range s.nodesOf(config.Settlement) {
+		member.kill(true)
+		member.revive()
+	}
+	s.expectLeaderWithin(millisOf(memberElection)*3/4, config.Settlement)
+}
