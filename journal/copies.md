@@ -38,7 +38,7 @@ block by about 35 ms.
 
 **What it will cost later.** A member takes the logs of all chains: 32 MB/s here, and by proportion 240 MB/s at 300,000
 requests a second. It stores `retain_mib` for each chain, and indexes every retained block in memory, as the chain does.
-With 32 chains and short blocks, the keepers should move to standbys. `keepersOf`, in `internal/chain`, names them.
+[The question was weighed again](standbys.md#the-copies-weighed-again) once chains had standbys. `keepersOf`, in `internal/chain`, names them.
 
 ## The design, and what was rejected
 

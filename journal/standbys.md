@@ -51,6 +51,36 @@ All nodes shared 16 cores and one disk of a busy machine. Every audit was clean,
 | 15,000 a second, no standbys, five restarts of chains | No refusal among 599,821. A chain sealed again 0.39 to 0.69 s after SIGTERM. The slowest receipt took 625 ms. |
 | The same at 40,000 a second, before the last checkpoint was added | Restarts took 0.7 to 2.8 s. The machine was overloaded before the first, and refused 18% in all, so the run says nothing of refusals. |
 
+At 40,000 requests a second, on one virtual machine with 32 cores, each of these ran once. Again every audit was clean, and
+no promise broke.
+
+| run | most cores that the host withheld | result |
+| --- | --- | --- |
+| Six standbys, no fault, 20 s | 0 | p50 6.0 and p99 13.6 ms. The leader sent 3,042 bytes a request, against 2,330 without standbys. The chains took 3.3 cores, against 1.9. |
+| `workloads/standby.json` | 13.2 | **1.8% were refused**, as `overloaded` and then `nonce_too_high`, and none as `chain_lagging`. The p99 was 373 ms, and the longest gap 113 ms. It is not known how much of that the host caused. |
+| No standbys, five restarts of chains | 9.8 | No refusal among 1,599,998. A chain sealed again 0.28 to 0.95 s after SIGTERM. The slowest receipt took 691 ms. |
+
+## The copies, weighed again
+
+[A patch](copies-fewer.patch) for commit 3ea83565 lets two members copy each chain, or none. The load was 40,000 requests a
+second for 20 s, on the same machine, without standbys.
+
+| members that copy | members' writes, MB/s | p99 of receipts, ms | most cores withheld |
+| --- | --- | --- | --- |
+| three | 129, 130 | 35.5, 35.2 | 8.7, 8.7 |
+| two | 99 | 32.3 | 7.8 |
+| none | 37.5, 37.6 | 36.1, 16.0 | 9.1, 2.4 |
+
+So the copies are 92 MB/s of the members' writes. The p99 followed the host, and these runs show no effect of the copies on
+it, though they cannot rule out a small one. **The copies stay as they are.**
+
+- **On the standby alone**, they would cost the members nothing. But a chain would then be lost with two disks of one
+  owner, where today it takes three. And the loss of either node would stop finality, or leave one copy.
+- **On two members**, the third would have to fetch every chain's history just when a zone has failed.
+
+The bytes follow the load, and not the number of chains. The disk space and the fsyncs do grow with each chain, and were not
+measured for 32.
+
 ## Wrong guesses
 
 - That the sequencers' word on closed blocks would do after a long stop. It moves only with finality, so two nodes made up
