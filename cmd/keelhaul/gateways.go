@@ -16,6 +16,7 @@ import (
 type addGatewayCmd struct {
 	Name     string `help:"The gateway's name, which no gateway may ever have had (default: a random one)."`
 	Host     string `help:"The name or IP address of the gateway's machine. It is required with --config."`
+	Zone     string `help:"The zone of a new host, if the network has zones."`
 	HTTPPort uint16 `name:"http-port" placeholder:"P" help:"The gateway's port for clients (default: the first that is free on that host)."`
 }
 
@@ -33,7 +34,7 @@ func (c *addGatewayCmd) Run(ctx context.Context, parent *adminCmd) error {
 	if c.Name != "" && slices.Contains(monitor.New(network, 2*time.Second).GatewayNames(ctx), c.Name) {
 		return fmt.Errorf("the sequencers know a gateway named %s, and no name is used twice", c.Name)
 	}
-	wanted := config.NewNode{Name: c.Name, Role: config.Gateway, Host: c.Host, HTTPPort: int(c.HTTPPort)}
+	wanted := config.NewNode{Name: c.Name, Role: config.Gateway, Host: c.Host, Zone: c.Zone, HTTPPort: int(c.HTTPPort)}
 	added, err := config.AddNode(parent.Config, wanted)
 	if err != nil {
 		return err
@@ -47,8 +48,9 @@ func (c *addGatewayCmd) Run(ctx context.Context, parent *adminCmd) error {
 
 // addLocally adds a gateway to the running local network in dir, which also starts the gateway.
 func (c *addGatewayCmd) addLocally(ctx context.Context, dir string) error {
-	if c.Name != "" || c.Host != "" || c.HTTPPort != 0 {
-		return errors.New("a local network chooses the name and the address; leave out --name, --host and --http-port, or use --config")
+	if c.Name != "" || c.Host != "" || c.Zone != "" || c.HTTPPort != 0 {
+		return errors.New("a local network chooses the name and the address; " +
+			"leave out --name, --host, --zone and --http-port, or use --config")
 	}
 	added, err := devnet.AddGatewayAt(ctx, dir)
 	if err == nil {

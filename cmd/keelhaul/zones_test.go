@@ -86,3 +86,17 @@ func TestNodesComeAndGoOnlySoThatAnyZoneMayBeLost(t *testing.T) {
 		}
 	}
 }
+
+func TestAGatewayIsAddedOnANewHostOfAZone(t *testing.T) {
+	hosts := []string{"127.0.0.1"}
+	c := &initCmd{
+		Dir: filepath.Join(t.TempDir(), "config"), Port: 8545, Zone: map[string]string{hosts[0]: "a"},
+		Gateways: hosts, Sequencers: hosts, Chains: hosts, Settlement: hosts, Oracles: hosts,
+	}
+	if err := c.Run(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	if err := (&addGatewayCmd{Host: "127.0.0.2", Zone: "a"}).Run(t.Context(), &adminCmd{Config: c.Dir}); err != nil {
+		t.Error(err)
+	}
+}

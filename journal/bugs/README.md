@@ -8,7 +8,7 @@ Many from 175 on were caused by an earlier fix, or were left over by one. The nu
 A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
 [known issues](../../docs/known-issues.md) say what remains of the others. `go test ./docs -rewrite` writes this index.
 
-Of 520 bugs, 474 are fixed, 15 are limits, 23 are partly fixed and 8 are open.
+Of 522 bugs, 476 are fixed, 15 are limits, 23 are partly fixed and 8 are open.
 
 | number | bug | state |
 | --- | --- | --- |
@@ -532,3 +532,5 @@ Of 520 bugs, 474 are fixed, 15 are limits, 23 are partly fixed and 8 are open.
 | 730 | [A leader that has just been paused promises sealed blocks of a distant chain](730-old-report-of-a-distant-chain.md) | fixed |
 | 760 | [A wallet's call is told that it was refused, although it won a promise](760-refused-after-winning-a-promise.md) | fixed |
 | 761 | [A client of release 1 stops when the list of chains changes](761-old-clients-reject-changed-chains.md) | open |
+| 800 | [An edit of network.toml during an upgrade keeps the old release from starting](800-an-edit-closes-the-way-back.md) | fixed |
+| 801 | [A network with zones cannot get a gateway on a new host](801-no-gateway-on-a-new-host-of-a-zone.md) | fixed |

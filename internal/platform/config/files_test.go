@@ -106,6 +106,24 @@ func TestEditsKeepTheOperatorsComments(t *testing.T) {
 	}
 }
 
+// The release before refuses a file with a setting that it does not know, so it could not be started again.
+func TestAnEditAddsNoSettingThatTheFileLacked(t *testing.T) {
+	n := smallNetwork(t)
+	rewrite(t, n, TopologyFile, ` *evm_history_mib = .*\n`, "")
+	before := filesIn(n.Dir)[TopologyFile]
+	must(MoveNode(n.Dir, "oracle", "elsewhere", 0, 0))
+	if after := filesIn(n.Dir)[TopologyFile]; strings.ReplaceAll(after, "elsewhere", "host") != before {
+		t.Errorf("moving a node changed\n%s\ninto\n%s", before, after)
+	}
+	must(0, EditTopology(n.Dir, func(n *Network) error {
+		n.Tuning.EVMHistoryMiB = 7
+		return nil
+	}))
+	if got := must(Load(n.Dir)).Tuning.EVMHistoryMiB; got != 7 {
+		t.Errorf("a setting that was changed to 7 is %d", got)
+	}
+}
+
 func TestAHostIsShippedNoKeyOfAnotherHost(t *testing.T) {
 	small := smallNetwork(t)
 	small.Nodes = append(small.Nodes, Node{Name: "gateway.eu", Role: Gateway, HTTP: "[::1]:1"})

@@ -104,7 +104,7 @@ func (n *Network) saveTopology() error {
 	path := filepath.Join(n.Dir, TopologyFile)
 	text, err := textfile.Read(path)
 	if err == nil {
-		text, err = keepComments(text, must(toml.Marshal(n.Topology)))
+		text, err = n.textAfter(text)
 	}
 	if err != nil {
 		return err

@@ -41,11 +41,10 @@ func (n *Network) GenesisText() []byte {
 
 // TopologyText returns the content of the network's network.toml, with the comments of the one that was loaded as old.
 func (n *Network) TopologyText(old *Network) ([]byte, error) {
-	text := must(toml.Marshal(n.Topology))
 	if old.reloader == nil {
-		return text, nil
+		return toml.Marshal(n.Topology)
 	}
-	text, err := keepComments(old.reloader.text, text)
+	text, err := n.textAfter(old.reloader.text)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", TopologyFile, err)
 	}
