@@ -8,7 +8,7 @@ const (
 	ErrMalformed Reason = "malformed"
 	// A transaction's signature is invalid, or has a high s.
 	ErrBadSignature Reason = "bad_signature"
-	// A transaction's chain ID is not one of the network's.
+	// A transaction's chain ID is not one of the network's, or its chain has been removed.
 	ErrUnknownChain Reason = "unknown_chain"
 	// The request, a transaction or its gas limit exceeds a fixed limit.
 	ErrTooLarge Reason = "too_large"

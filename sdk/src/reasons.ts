@@ -6,7 +6,7 @@ export type NodeReason =
   | 'malformed'
   // A transaction's signature is invalid, or has a high s.
   | 'bad_signature'
-  // A transaction's chain ID is not one of the network's.
+  // A transaction's chain ID is not one of the network's, or its chain has been removed.
   | 'unknown_chain'
   // The request, a transaction or its gas limit exceeds a fixed limit.
   | 'too_large'

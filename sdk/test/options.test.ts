@@ -179,7 +179,8 @@ test('no option is dropped silently', async (t) => {
 })
 
 test('a gap in the slots of a chain delays only its later blocks, and leaves the network the same', () => {
-  const chain = network.chains[0]!
+  const [chain] = network.chains
+  assert.ok(chain)
   const gaps = [{ beforeBlock: 10n, lengthMs: 60_000n }]
   const resumed = { ...chain, offsetMs: chain.offsetMs + 60_000n, gaps }
   assert.equal(sealOf(network, resumed, 9n), sealOf(network, chain, 9n))

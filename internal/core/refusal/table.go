@@ -41,7 +41,7 @@ var reasons = [Count]struct {
 	UnknownChain: {
 		"unknown_chain", WrongRequest,
 		"use a chain id that keelhaul_network lists",
-		"A transaction's chain ID is not one of the network's.",
+		"A transaction's chain ID is not one of the network's, or its chain has been removed.",
 	},
 	TooLarge: {
 		"too_large", WrongRequest,
