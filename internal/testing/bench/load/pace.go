@@ -14,6 +14,8 @@ import (
 const (
 	// ratePerPacer is how many requests a second one pacer is given, which takes a quarter of a core.
 	ratePerPacer = 8000
+	// usualPacers is how many there are at least, if there are the cores. On a busy machine, each gets little time.
+	usualPacers = 12
 	// The arrivals are drawn ahead, in at most stretchesAhead stretches of stretchLength.
 	stretchLength  = 20 * time.Millisecond
 	stretchesAhead = 4
@@ -23,7 +25,8 @@ const (
 // of a few pacers, which signs and writes on its own thread, since another thread would take long to wake.
 func (g *Generator) pace(ctx context.Context) {
 	w, start := g.run.Workload, *g.start.Load()
-	pacers := make([]chan []workload.Arrival, max(runtime.GOMAXPROCS(0)/4, 1+int(w.PeakRate())/g.run.Shares/ratePerPacer))
+	needed := 1 + int(w.PeakRate())/g.run.Shares/ratePerPacer
+	pacers := make([]chan []workload.Arrival, max(needed, min(usualPacers, runtime.GOMAXPROCS(0)-1)))
 	var running sync.WaitGroup
 	defer running.Wait()
 	for i := range pacers {
