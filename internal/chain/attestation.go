@@ -8,40 +8,38 @@ import (
 	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/rlp"
-
-	"github.com/keelhaul/keelhaul/internal/core/protocol"
 )
 
-// maxAttestationBytes bounds what is read of a file that may be damaged.
-const maxAttestationBytes = 4096
+// maxProofBytes bounds what is read of a file that may be damaged.
+const maxProofBytes = 4096
 
-// An attestationFile keeps the newest protocol.Attestation, so that a chain that has restarted can still prove how far
-// the record went. It is overwritten in place, and fsynced only before a checkpoint: after a power cut, only the
-// checkpoint says that a block was final. A torn write leaves a signature that nobody accepts.
-type attestationFile struct {
+// A proofFile keeps the newest protocol.Attestation or protocol.Voucher, so that a chain that has restarted can still
+// prove how far the record or the promises went. It is overwritten in place, and fsynced only before a checkpoint. A
+// torn write leaves a proof that nobody accepts.
+type proofFile[T any] struct {
 	path   string
-	newest atomic.Pointer[protocol.Attestation]
+	newest atomic.Pointer[T]
 
 	mutex   sync.Mutex
-	written *protocol.Attestation
+	written *T
 }
 
-func loadAttestation(dataDir string) *attestationFile {
-	f := &attestationFile{path: filepath.Join(dataDir, "attestation")}
+func loadProof[T any](dataDir, name string) *proofFile[T] {
+	f := &proofFile[T]{path: filepath.Join(dataDir, name)}
 	file, err := os.Open(f.path)
 	if err != nil {
 		return f
 	}
 	defer file.Close()
-	if stored := new(protocol.Attestation); rlp.NewStream(file, maxAttestationBytes).Decode(stored) == nil {
+	if stored := new(T); rlp.NewStream(file, maxProofBytes).Decode(stored) == nil {
 		f.written = stored
 		f.newest.Store(stored)
 	}
 	return f
 }
 
-// save writes the newest attestation, and fsyncs it if durably is set.
-func (f *attestationFile) save(durably bool) error {
+// save writes the newest proof, and fsyncs it if durably is set.
+func (f *proofFile[T]) save(durably bool) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	newest := f.newest.Load()
@@ -61,4 +59,8 @@ func (f *attestationFile) save(durably bool) error {
 		err = file.Sync()
 	}
 	return errors.Join(err, file.Close())
+}
+
+func (d *diskStore) saveProofs(durably bool) error {
+	return errors.Join(d.attestation.save(durably), d.voucher.save(durably))
 }

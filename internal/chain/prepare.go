@@ -30,7 +30,7 @@ func joinLegs(messages []any) (joined []any) {
 				last.Hints = append(ethtx.PadHints(last.Hints, len(last.Txs)), legs.Hints...)
 			}
 			last.Txs = append(last.Txs, legs.Txs...)
-			last.Sequence = legs.Sequence
+			last.Sequence, last.VoucherTag = legs.Sequence, legs.VoucherTag
 			last.Basis, last.PeakGasLimit = legs.Basis, legs.PeakGasLimit
 			last.Deadline, last.LastDeadline = legs.Deadline, legs.LastDeadline
 		} else {

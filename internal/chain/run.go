@@ -44,6 +44,7 @@ func run(ctx context.Context, n *node.Node, client *geth.Client) error {
 		p.finality.heightOnDisk = marks[len(marks)-1].Height
 	}
 	p.finality.attestation = store.attestation.newest.Load()
+	p.acknowledged.highest.Voucher = store.voucher.newest.Load()
 	p.publish()
 	p.registerMetrics(n)
 	n.Status, n.Leaving = p.status, p.prepareToStop
@@ -116,6 +117,7 @@ func (p *process) Tick(now time.Time) {
 	p.Chain.Tick(now)
 	p.fetchIfTrailing(now)
 	p.disk.attestation.newest.Store(p.finality.attestation)
+	p.disk.voucher.newest.Store(p.acknowledged.voucher())
 	if s := p.State(); s != nil {
 		p.disk.noteFinal(p.finality.height, s.finalID())
 		p.disk.checkpointIfDue(now, s)

@@ -197,6 +197,7 @@ func (c *Chain) onLegs(now time.Time, r *replica, legs *VerifiedLegs) {
 		c.Counts.Rejected += uint64(len(legs.Txs))
 		return
 	}
+	c.acknowledged.note(legs.Legs)
 	s.acceptLegs(legs, c.store, &c.Counts)
 	if s.Cursor() == before {
 		return

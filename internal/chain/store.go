@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/manifest"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
@@ -58,7 +59,8 @@ type diskStore struct {
 	// newestMark is nil until the chain has been checked against settlement.
 	newestMark  atomic.Pointer[ageMark]
 	ages        *blockAges // Only the goroutine that prunes uses it.
-	attestation *attestationFile
+	attestation *proofFile[protocol.Attestation]
+	voucher     *proofFile[protocol.Voucher]
 
 	waiting atomic.Pointer[func()] // the callback for the next fsync
 	wake    chan struct{}          // wakes the goroutine that fsyncs
@@ -88,7 +90,8 @@ func openStore(n *node.Node, chain int) (*diskStore, *State, error) {
 		wake:  make(chan struct{}, 1),
 		jobs:  make(chan func(context.Context) error, 2),
 	}
-	d.attestation = loadAttestation(n.DataDir)
+	d.attestation = loadProof[protocol.Attestation](n.DataDir, "attestation")
+	d.voucher = loadProof[protocol.Voucher](n.DataDir, "voucher")
 	var state *State
 	restore := func(log *disk.Log) (err error) {
 		state, err = d.restore(log)
@@ -200,7 +203,7 @@ func (d *diskStore) start() (stop func() error) {
 	ticker := time.NewTicker(pruneInterval)
 	workers.Go(func() { d.failOnError(handleEach(ctx, d.wake, func(struct{}) error { return d.fsync() })) })
 	workers.Go(func() {
-		tick := func(time.Time) error { return errors.Join(d.attestation.save(false), d.indexAndPrune()) }
+		tick := func(time.Time) error { return errors.Join(d.saveProofs(false), d.indexAndPrune()) }
 		d.failOnError(handleEach(ctx, ticker.C, tick))
 	})
 	workers.Go(func() {
@@ -218,7 +221,7 @@ func (d *diskStore) start() (stop func() error) {
 	return func() error {
 		cancel()
 		workers.Wait()
-		return d.close()
+		return errors.Join(d.saveProofs(false), d.close())
 	}
 }
 
@@ -364,7 +367,7 @@ func (d *diskStore) startCheckpoint(s *State, rate float64) {
 func (d *diskStore) writeCheckpoint(ctx context.Context, c *Checkpoint, bytesPerSecond float64) error {
 	err := disk.WriteFile(d.checkpointPath(), func(w io.Writer) error {
 		writeErr := c.Write(d.log.RateLimitedWriter(ctx, w, bytesPerSecond))
-		return errors.Join(writeErr, d.log.Sync(), d.attestation.save(true))
+		return errors.Join(writeErr, d.log.Sync(), d.saveProofs(true))
 	})
 	if err != nil {
 		return err

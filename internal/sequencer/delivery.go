@@ -123,6 +123,7 @@ func (ls *legStreams) streamLegs(chain int, n *nodeLink, maxMessages int) {
 			legs.After = afterFinal
 		}
 		legs.Basis = ls.keeper.basis
+		legs.VoucherTag = ls.voucherKey.tag(legs.Sequence, legs.Basis)
 		legs.Leading = ls.leading
 		c.streamed = legs.End()
 		ls.host.SendLegs(n.name, legs)

@@ -23,6 +23,7 @@ type environment struct {
 	logger  *slog.Logger
 	now     time.Time // the time given to the current call of Receive, Tick or Flush
 
+	voucherKey  voucherKey
 	lastWarning time.Time // when the replica last logged why it does not serve
 }
 

@@ -89,6 +89,7 @@ func (h *nodeHost) writeFile(name string, value any) error {
 func (h *nodeHost) openLog(log Log) (*Sequencer, *raftlog.Files, error) {
 	s := New(h.Net, h.Name, log, rand.Uint64(), h, h.Logger)
 	s.SignAs(crypto.PubkeyToAddress(h.signer.Key.PublicKey))
+	s.voucherKey = deriveVoucherKey(h.signer.Key, h.Net.Genesis.Hash())
 	logBytes := h.Net.Tuning.LogMiB << 20
 	began := time.Now()
 	options := raftlog.Options{Streams: admission.Streams, LogBytes: logBytes}

@@ -5,6 +5,8 @@ import (
 	"sort"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
@@ -17,9 +19,9 @@ import (
 // the latest basis.
 //
 // One chain must not keep the others down (G26). If every sequencer has an anchor, those hold all promises but the last
-// few milliseconds'. Silent chains are then awaited only for silentChainWait, and a report counts only as far as a
-// second chain bears it out. Without an anchor, any one chain may be the only witness of many promises. Only a chain
-// that cannot have had a promise since the log's end is then left out.
+// few milliseconds'. Silent chains are then awaited only for silentChainWait, and a report counts only as far as its
+// voucher (vouchers.go) or a second chain bears it out. Without an anchor, any one chain may be the only witness of many
+// promises. Only a chain that cannot have had a promise since the log's end is then left out.
 //
 // The check comes before the election because a leader writes to every disk at once. Raft would then rank those disks
 // above a newer one that the operator puts back, and the promises on that disk would be lost for good.
@@ -56,6 +58,8 @@ type witnesses struct {
 	basis         protocol.Basis             // the latest in any answer
 
 	reported     map[uint8]protocol.HighestSequence // by chain, the furthest that it has answered
+	vouchers     map[chainWitness]*protocol.Voucher // the last that each has shown, genuine or not
+	voucherKeys  map[string]voucherKey              // by sequencer
 	silentChains admission.ChainSet                 // those of which no node had answered when the log was last checked
 	lacksAnchor  bool                               // some sequencer has answered that its anchor holds no promise
 
@@ -82,7 +86,8 @@ func (w *witnesses) consult() {
 	}
 	if w.askingSince.IsZero() {
 		w.askingSince, w.reported = w.now, map[uint8]protocol.HighestSequence{}
-		w.answeredAt = map[chainWitness]time.Time{}
+		w.answeredAt, w.vouchers = map[chainWitness]time.Time{}, map[chainWitness]*protocol.Voucher{}
+		w.voucherKeys = map[string]voucherKey{w.Replica.Self: w.voucherKey}
 	}
 	if w.now.Sub(w.askedAt) >= heartbeatInterval {
 		w.askedAt = w.now
@@ -109,6 +114,7 @@ func (w *witnesses) consult() {
 // testify tells another sequencer what this one's anchor holds.
 func (w *witnesses) testify(to string) {
 	answer := w.anchor
+	answer.VoucherKey = w.voucherKey.secret
 	w.host.Send(to, &answer)
 }
 
@@ -120,6 +126,10 @@ func (w *witnesses) handleAnswer(from string, highest protocol.HighestSequence) 
 	}
 	chain := w.network.Current().ChainOfNode(from)
 	if chain < 0 {
+		if !slices.Contains(w.peers, from) {
+			return // This is a chain of which the replica has not heard yet.
+		}
+		w.learnVoucherKey(from, highest.VoucherKey)
 		if w.weighAnchor(&highest) {
 			w.anchorHeardAt[from] = w.now
 		}
@@ -138,6 +148,12 @@ func (w *witnesses) keepTestimony(m *protocol.Testimony) {
 	if w.askingSince.IsZero() {
 		return
 	}
+	if voucher := m.Voucher; voucher != nil {
+		w.vouchers[chainWitness{m.Chain, m.OfStandby}] = voucher
+		for _, key := range w.voucherKeys {
+			w.weighVoucher(voucher, key)
+		}
+	}
 	counts, isHeard := w.rate(&m.HighestSequence)
 	if isHeard {
 		w.answeredAt[chainWitness{m.Chain, m.OfStandby}] = w.now
@@ -146,6 +162,21 @@ func (w *witnesses) keepTestimony(m *protocol.Testimony) {
 		w.reported[m.Chain] = protocol.HighestSequence{
 			Sequence: max(before.Sequence, m.HighestSequence.Sequence), Basis: before.Basis.Max(m.HighestSequence.Basis),
 		}
+	}
+}
+
+// learnVoucherKey keeps another sequencer's key, and tries it on the vouchers that came before it.
+func (w *witnesses) learnVoucherKey(peer string, secret common.Hash) {
+	w.voucherKeys[peer] = newVoucherKey(secret)
+	for _, voucher := range w.vouchers {
+		w.weighVoucher(voucher, w.voucherKeys[peer])
+	}
+}
+
+// weighVoucher requires a voucher's promise, if the voucher was made with key.
+func (w *witnesses) weighVoucher(v *protocol.Voucher, key voucherKey) {
+	if counts, _ := w.rate(&protocol.HighestSequence{Sequence: v.Sequence, Basis: v.Basis}); counts && key.hasMade(v) {
+		w.require(v.Sequence, v.Basis)
 	}
 }
 

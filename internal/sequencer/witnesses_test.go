@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 )
 
@@ -54,6 +56,62 @@ func TestBadChainsKeepRestartedSequencersDownOnlyIfAnAnchorIsLackingOrTwoAgree(t
 		c.run(100 * time.Millisecond)
 		if next := c.leader().keeper.book.NextSequence; next != last.Sequence+2 {
 			t.Errorf("%+v: a healthy chain got no promise", test)
+		}
+	}
+}
+
+// Every sequencer goes back by one promise, with its anchor, and only one chain has that promise's leg.
+func TestOneChainsVoucherKeepsRolledBackSequencersDownUnlessItIsForged(t *testing.T) {
+	for name, forge := range map[string]func(*protocol.Voucher){
+		"genuine":           nil,
+		"a raised sequence": func(v *protocol.Voucher) { v.Sequence++ },
+		"a raised basis":    func(v *protocol.Voucher) { v.Basis.Index++ },
+		"no tag":            func(v *protocol.Voucher) { v.Tag = nil },
+		"the chain's key":   func(v *protocol.Voucher) { v.Tag = newVoucherKey(common.Hash{9}).tag(v.Sequence, v.Basis) },
+	} {
+		c := newCluster(t)
+		var voucher protocol.Voucher
+		c.loses = func(e envelope) bool {
+			if legs, isLegs := e.message.(*protocol.Legs); isLegs {
+				voucher = protocol.Voucher{Sequence: legs.Sequence, Basis: legs.Basis, Tag: legs.VoucherTag}
+			} else if answer, isAnswer := e.message.(*protocol.HighestSequence); isAnswer && e.from == "ferrow" {
+				answer.Sequence, answer.Basis = voucher.Sequence, voucher.Basis
+				answer.Voucher, answer.VoucherKey = new(voucher), common.Hash{9}
+			}
+			return false
+		}
+		leader := c.leader()
+		leader.voucherKey = newVoucherKey(common.Hash{1})
+		c.propose()
+		c.run(100 * time.Millisecond)
+		anchor := leader.witnesses.anchor
+		var backups []replica
+		for _, r := range c.replicas {
+			backups = append(backups, replica{hardState: r.hardState, log: slices.Clone(r.log)})
+		}
+		c.proposeOn(0, 1)
+		c.run(100 * time.Millisecond)
+		if voucher.Sequence != anchor.Sequence+1 {
+			t.Fatalf("the chain has promise %d, and the anchor promise %d", voucher.Sequence, anchor.Sequence)
+		}
+		if forge != nil {
+			forge(&voucher)
+		}
+		for i, r := range c.replicas {
+			r.hardState, r.log = backups[i].hardState, backups[i].log
+			c.start(r)
+			r.witnesses.resumeAnchor(anchor)
+		}
+		leader.voucherKey = newVoucherKey(common.Hash{1})
+		c.inFlight, c.heldLegs = nil, nil
+		c.run(silentChainWait + 2*time.Second)
+		if serves := slices.ContainsFunc(c.replicas, func(r *replica) bool { return r.Serving() }); serves != (forge != nil) {
+			t.Errorf("%s: a replica serves: %t", name, serves)
+		}
+		for _, r := range c.replicas {
+			if forge == nil && r.witnesses.basis != voucher.Basis {
+				t.Errorf("%s does not believe the voucher of %s", r.name, leader.name)
+			}
 		}
 	}
 }

@@ -107,6 +107,8 @@ type Legs struct {
 	Hints        []byte   `pb:"25"` // optional; an ethtx.Hint for each of Txs
 	// PeakGasLimit is the chain's, as the book knows it. The chain may not have heard yet that its limit was raised.
 	PeakGasLimit uint64 `pb:"45"`
+	// VoucherTag makes a Voucher of Sequence and Basis. A sequencer of release 1 sends none.
+	VoucherTag []byte `pb:"65"`
 }
 
 // End returns the cursor after these legs.

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -53,6 +55,25 @@ type WantHighestSequence struct{}
 type HighestSequence struct {
 	Sequence promise.Sequence `pb:"1"` // as in Pong
 	Basis    Basis            `pb:"2"` // the latest that came with a promise
+	// Voucher is the latest that a chain has. VoucherKey is the key of a sequencer's vouchers, which no chain may learn.
+	Voucher    *Voucher    `pb:"65"`
+	VoucherKey common.Hash `pb:"66"`
+}
+
+// A Voucher proves that a sequencer has sent a chain legs with that Sequence and Basis. Only sequencers can make or
+// check its Tag.
+type Voucher struct {
+	Sequence promise.Sequence `pb:"1"`
+	Basis    Basis            `pb:"2"`
+	Tag      []byte           `pb:"3"`
+}
+
+// VoucherTagBytes is the size of a Voucher's Tag.
+const VoucherTagBytes = 16
+
+// IsAfter reports whether v proves more than another voucher, which may be nil.
+func (v *Voucher) IsAfter(other *Voucher) bool {
+	return other == nil || v.Sequence > other.Sequence || (v.Sequence == other.Sequence && other.Basis.Before(v.Basis))
 }
 
 // WantAccounts asks a chain for the rows of its accounts from Row on, after an override. Block must be final, and
