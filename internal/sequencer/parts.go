@@ -45,7 +45,7 @@ func (o *outbox) add(reply *Reply, decisions *admission.Decisions) {
 		reply.unheld = basis
 	}
 	reply.times.decided = o.now
-	reply.awaited = o.legsToAwait(slices.ContainsFunc(decisions.List, mayRepeat))
+	reply.awaited = o.legsToAwait(reply.endsWaits() || slices.ContainsFunc(decisions.List, mayRepeat))
 	reply.rest = new(restOfAnswer)
 	o.replies = append(o.replies, reply)
 	o.host.Sign(reply)
@@ -66,14 +66,15 @@ type awaitedLegs struct {
 func mayRepeat(d admission.Decision) bool { return d.Earlier != nil }
 
 // legsToAwait returns the end of the legs of each chain that has got some since the last reply. An earlier promise may
-// name any chain, so a reply that may repeat one awaits them all.
-func (o *outbox) legsToAwait(hasRepeats bool) []awaitedLegs {
+// name any chain, so a reply that may repeat one awaits them all. So does one that ends waits, because several such
+// replies share one decision.
+func (o *outbox) legsToAwait(awaitsAll bool) []awaitedLegs {
 	links, chains := o.chains.links, o.keeper.book.Genesis().Chains
 	o.ends = append(o.ends, make([]protocol.Cursor, max(0, len(links)-len(o.ends)))...)
 	awaited := make([]awaitedLegs, 0, min(len(links), 8))
 	for chain := range links {
 		end := o.keeper.book.CommitCursor(chain)
-		if (hasRepeats || end != o.ends[chain]) && links[chain].ack.Compare(end) < 0 {
+		if (awaitsAll || end != o.ends[chain]) && links[chain].ack.Compare(end) < 0 {
 			awaited = append(awaited, awaitedLegs{chain, chains[chain].ChainID, end})
 		}
 		o.ends[chain] = end

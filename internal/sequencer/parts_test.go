@@ -142,3 +142,30 @@ func TestABurstOfLaterPartsCrowdsOutNoReply(t *testing.T) {
 		t.Error("a reply is dropped")
 	}
 }
+
+// One entry ends the waits of two gateways' requests, so the book has both legs before the first reply is made.
+func TestEveryReplyToRequestsThatHaveWaitedAwaitsTheirLegs(t *testing.T) {
+	c := newCluster(t)
+	c.loses = func(sent envelope) bool { return sent.to == "ferrow" }
+	leader := c.leader()
+	for i, nonce := range []uint64{1, 2, 0} {
+		tx, err := ethtx.Decode(txtest.Raw(txtest.Transfer(c.network.Genesis.Chains[0].ChainID, nonce)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		request := &protocol.Request{ID: tx.Hash, Txs: []ethtx.Tx{tx}, MaxBlocksAhead: 1, MayWait: true, MayWaitForGap: true}
+		request.Origin = protocol.Origin{Run: nonce + 1, Number: 1}
+		frame := &protocol.Submit{
+			Epoch: promise.Epoch(leader.Replica.Term()), Incarnation: nonce + 1, Session: 1,
+			Requests: protocol.AppendRequest(nil, request),
+		}
+		c.inFlight = append(c.inFlight, envelope{fmt.Sprint("gateway-", i), leader.name, frame})
+		c.run(8 * clusterStep)
+	}
+	if promises := leader.keeper.book.NextSequence - 1; promises != 3 {
+		t.Fatalf("the book has %d promises", promises)
+	}
+	if held := len(leader.outbox.replies) + len(leader.outbox.partlySent); held != 3 {
+		t.Errorf("only %d of 3 replies wait for a chain that has none of their legs", held)
+	}
+}
