@@ -80,8 +80,8 @@ A few terms recur:
   much, but existing networks have none.
 - [standbys.md](standbys.md): Both nodes of a chain seal, with no election. Gateways hold requests while a lone one restarts.
 - [eras.md](eras.md): Settlement issues the sequencers' eras, and an override starts an empty log.
-- [one-bad-chain.md](one-bad-chain.md): Restarted sequencers with intact anchors do without silent chains, and believe no
-  single chain.
+- [one-bad-chain.md](one-bad-chain.md): Restarted sequencers with intact anchors do without silent chains, and believe a
+  single chain as far as it has a proof.
 - [gaps.md](gaps.md): After a long stop, a chain's block numbers go on and its seals move later, so a stop of any length
   costs the same.
 

@@ -1,7 +1,7 @@
 # One bad chain stops no other
 
-**Decided:** restarted sequencers whose anchors are all intact do without silent chains, and believe no single chain.
-This holds.
+**Decided:** restarted sequencers whose anchors are all intact do without silent chains, and believe a single chain as
+far as its voucher goes. This holds.
 
 ## The problem
 
@@ -10,24 +10,30 @@ promise (bug 36). With 32 teams one chain is nearly always down, so every power 
 
 ## Options
 
-None of these costs time on the hot path except the third, so they were weighed by reasoning, and only the last was built.
+These were weighed by reasoning. The last was built for silence, and the second for lies.
 
 1. **Override by itself** whenever a chain is silent or disagrees. It is safe against any rollback. But a plain power cut
    would then jump the sequence numbers, forget the answers to repeats, and close all chains for up to 45 s.
 2. **Have chains prove their reports**, with a tag from the leader on each message of legs. That exposes a liar, but does
-   nothing about silence, which is the common case. The tag would also have to be in every chain's log and copies.
+   nothing about silence, which is the common case.
 3. **Let receipts wait for the anchors.** That makes the chains needless as witnesses, for one more fsync on every request.
 4. **Trust the anchors as they are.** They did not exist when the bug was called impossible. They hold every promise but
    those of the last 50 ms, and settlement asks for statements every 20 ms.
 
-## What the choice gives up
+## Vouchers
 
-A wrong answer now needs all of these at once: every sequencer's disk that held a promise goes back; by less than the
-anchors' lag, or with the anchors, against the manual; settlement has not got the statement; and at most one answering
-chain has a leg of any lost promise. Before, that one chain would have kept the sequencers down. G35 states this.
+With the anchors alone, the sequencers had to ignore every single chain, and so also an honest one that was the only witness
+of a rollback. So each message of legs has a voucher: an HMAC of its sequence number and basis.
 
-A lost or empty anchor restores the old, strict rule, since a backup on new machines is just the case in which disks are
-likely to be old. So does the agreement of two chains.
+- A signature, as members give for the record's height (bug 522), is too slow for every message. One for each heartbeat
+  would miss the last 25 ms, which is half of just the time that the anchors miss.
+- A key in the log would change its format, and go back with the disks. Each sequencer derives its own from its signing key.
+  It tells the others with its testimony, for which the election waits anyway.
+- The chain keeps only its last voucher, in a file of its own, so release 1 still reads its log. It writes that file every
+  250 ms, and fsyncs it with each checkpoint.
+
+A single chain therefore still proves less than it knows if it has just crashed, if it or the sender ran release 1, or if
+the sender has since been removed or given another key. G35 states this.
 
 ## Other ways in which a chain could harm the rest
 

@@ -35,6 +35,7 @@ func (r *inboxRig) read(block promise.BlockNumber, position promise.Position) bo
 	legs := &protocol.Legs{
 		After: protocol.Cursor{Block: block, Next: position}, Block: block, First: position, Leading: true,
 		Sequence: promise.Sequence(position + 1), Txs: [][]byte{alice.pay(uint64(position))},
+		VoucherTag: []byte{byte(position)},
 	}
 	for _, message := range r.process.receive("a", []any{legs}) {
 		r.events <- func(now time.Time) { r.Receive(now, "a", message) }
@@ -86,4 +87,18 @@ func TestLegsThatTheChainMayDropAreNotAcknowledgedAtOnce(t *testing.T) {
 	} {
 		testInbox(t, func(t *testing.T, r *inboxRig) { want(t, name, isAcknowledged(r), false) })
 	}
+}
+
+func TestAChainShowsTheVoucherOfItsLastLegs(t *testing.T) {
+	testInbox(t, func(t *testing.T, r *inboxRig) {
+		want(t, "acknowledged", r.read(1, 0) && r.read(1, 1), true)
+		r.runLoop()
+		dir := t.TempDir()
+		file := loadProof[protocol.Voucher](dir, "voucher")
+		file.newest.Store(r.testify().Voucher)
+		want(t, "the error of saving", file.save(true), nil)
+		voucher := loadProof[protocol.Voucher](dir, "voucher").newest.Load()
+		want(t, "the sequence number", voucher.Sequence, 2)
+		want(t, "the tag", string(voucher.Tag), "\x01")
+	})
 }

@@ -9,10 +9,10 @@
   bug 195. The rest was long thought impossible: a hostile chain that reports one promise too many looks just like the
   only witness of a promise that all sequencers' disks have lost. The sequencers' anchors now tell the two apart, except
   for their last 50 ms. So while every sequencer has an anchor, silent chains are awaited for 1 s, and the furthest
-  report of any chain is left out. See [one-bad-chain.md](../one-bad-chain.md).
-- **Cost:** G35's limit is wider. A rollback of only the sequencers goes unnoticed if it is within the anchors' lag, or
-  takes the anchors too, and neither settlement nor two chains report a lost promise. G26 states what remains: a
-  lacking anchor, and two chains that lie.
+  report of any chain counts only as far as a sequencer's MAC proves it. See [one-bad-chain.md](../one-bad-chain.md).
+- **Cost:** A single chain that has lost its last proofs in a crash proves less than it knows (G35). G26 states what
+  else remains: a lacking anchor, and two chains that lie.
 - **Test:** `TestAChainThatReportsAnUnknownPromiseStopsOnlyItself`,
-  `TestBadChainsKeepRestartedSequencersDownOnlyIfAnAnchorIsLackingOrTwoAgree`, and the simulation's
-  `restartSequencersWithoutAChain`.
+  `TestBadChainsKeepRestartedSequencersDownOnlyIfAnAnchorIsLackingOrTwoAgree`,
+  `TestOneChainsVoucherKeepsRolledBackSequencersDownUnlessItIsForged`, and the simulation's
+  `rollBackSequencersBesideOneChain` and `restartSequencersWithoutAChain`.

@@ -8,7 +8,7 @@ Many from 175 on were caused by an earlier fix, or were left over by one. The nu
 A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
 [known issues](../../docs/known-issues.md) say what remains of the others. `go test ./docs -rewrite` writes this index.
 
-Of 522 bugs, 476 are fixed, 15 are limits, 23 are partly fixed and 8 are open.
+Of 523 bugs, 477 are fixed, 15 are limits, 23 are partly fixed and 8 are open.
 
 | number | bug | state |
 | --- | --- | --- |
@@ -534,3 +534,4 @@ Of 522 bugs, 476 are fixed, 15 are limits, 23 are partly fixed and 8 are open.
 | 761 | [A client of release 1 stops when the list of chains changes](761-old-clients-reject-changed-chains.md) | open |
 | 800 | [An edit of network.toml during an upgrade keeps the old release from starting](800-an-edit-closes-the-way-back.md) | fixed |
 | 801 | [A network with zones cannot get a gateway on a new host](801-no-gateway-on-a-new-host-of-a-zone.md) | fixed |
+| 840 | [The receipt of a request that has waited can leave before its legs](840-waited-receipt-leaves-before-its-legs.md) | fixed |

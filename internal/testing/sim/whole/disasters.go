@@ -19,7 +19,7 @@ func (w *world) playDisasters() {
 		w.outdateSnapshots()
 		oneOf(w.random,
 			w.loseDisks, w.loseDisks, w.loseDisksInAStorm, w.rollBackSequencers, w.overrideRashly, w.recoverRashly,
-			w.rollBackBesideOneWitness,
+			w.rollBackBesideOneWitness, w.rollBackSequencersBesideOneChain,
 		)()
 		w.followRunbook()
 		if !w.settle() {

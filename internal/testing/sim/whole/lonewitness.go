@@ -20,16 +20,10 @@ func (w *world) rollBackBesideOneWitness() {
 	disks := w.snapshots[len(w.snapshots)-1]
 	time.Sleep(4*time.Duration(w.Genesis.SettlementBlockMs)*time.Millisecond + time.Second + w.openFor())
 
-	replaced := snapshot{}
-	swap := func(n *node) *memfs.FS {
-		data, home := disks[n.machine.Disk].Restart(), disks[n.machine.Home].Restart()
-		replaced[n.machine.Disk], replaced[n.machine.Home] = n.machine.Disk.FS, n.machine.Home.FS
-		n.machine.Home.FS = home
-		return data
-	}
+	goBack, newer := withAnchors("rollback with anchors", disks)
 	victims := slices.Concat(members, chains).without(nodes{witness})
 	absence := w.inject(powerCut, slices.Concat(w.of(config.Sequencer), w.of(config.Oracle)).without(nodes{witness}))
-	rollback := w.inject(replacement("rollback with anchors", swap), victims)
+	rollback := w.inject(goBack, victims)
 	if w.random.IntN(2) == 0 {
 		w.heal(w.inject(kill, nodes{witness}))
 	}
@@ -37,7 +31,18 @@ func (w *world) rollBackBesideOneWitness() {
 	if await(witnessPatience, func() bool { return slices.ContainsFunc(members, func(n *node) bool { return n.status().Leader }) }) {
 		w.judge.violate(oneHistory, "the members have elected a leader, although %s knows later blocks", witness)
 	}
-	disks = replaced
-	w.heal(w.inject(replacement("newer disk", swap), victims))
+	comeBack, _ := withAnchors("newer disk", newer)
+	w.heal(w.inject(comeBack, victims))
 	w.heal(absence)
+}
+
+// withAnchors returns a fault that gives nodes the disks and anchors of a snapshot, and where it keeps those it takes.
+func withAnchors(name string, disks snapshot) (_ fault, replaced snapshot) {
+	replaced = snapshot{}
+	return replacement(name, func(n *node) *memfs.FS {
+		data, home := disks[n.machine.Disk].Restart(), disks[n.machine.Home].Restart()
+		replaced[n.machine.Disk], replaced[n.machine.Home] = n.machine.Disk.FS, n.machine.Home.FS
+		n.machine.Home.FS = home
+		return data
+	}), replaced
 }

@@ -136,14 +136,16 @@ func (w *world) openFor() time.Duration {
 }
 
 func (w *world) sealOf(leg promise.Leg) moment {
-	return time.UnixMilli(w.Genesis.SealMs(w.Genesis.ChainByID(leg.ChainID), leg.BlockNumber)).Sub(w.began)
+	g := w.Current() // Without the gap, a later seal would seem to fall into the stop that left it.
+	return time.UnixMilli(g.SealMs(g.ChainByID(leg.ChainID), leg.BlockNumber)).Sub(w.began)
 }
 
 // mayMiss reports whether a guarantee allows a leg to miss its place.
 func (w *world) mayMiss(p *judgedPromise, leg promise.Leg) bool {
 	chain, seal := w.nodeOfChain(leg.ChainID), w.sealOf(leg)
 	// A leg that is missed voids its sender's later legs (G3), so a fault counts for as long as a block is open.
-	incidents := slices.DeleteFunc(w.during(p.request.sent-w.openFor(), seal), func(i *incident) bool {
+	openFor := w.Tuning.Cutoff + time.Duration(w.Genesis.Slot(w.Genesis.ChainByID(leg.ChainID)))*time.Millisecond
+	incidents := slices.DeleteFunc(w.during(p.request.sent-openFor, seal), func(i *incident) bool {
 		return i.harm == paused || i.name == absence.name
 	})
 	victims := w.victimsOf(incidents)

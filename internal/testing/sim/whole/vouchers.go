@@ -1,0 +1,40 @@
+package whole
+
+import (
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+)
+
+// rollBackSequencersBesideOneChain takes the sequencers back with their anchors, while only one chain that runs knows
+// the lost promises. They must not serve until their newer disks turn up again (G35).
+func (w *world) rollBackSequencersBesideOneChain() {
+	sequencers, chains := w.of(config.Sequencer), w.of(config.ChainRole)
+	witness := oneOf(w.random, chains...)
+	others := w.nodes.where(func(n *node) bool { return n.Role == config.ChainRole }).without(witness.twins())
+	absence := w.inject(kill, others)
+	defer w.heal(absence)
+	unheard := w.inject(kill, w.of(config.Settlement))
+	w.takeSnapshot()
+	getsPromise := func() bool {
+		began := w.now()
+		_, err := w.users.obtain(w.users.all[0], nodes{witness}, func() bool { return w.now()-began > 2*restartLimit })
+		return err == nil
+	}
+	if !getsPromise() {
+		w.heal(unheard)
+		return
+	}
+	goBack, newer := withAnchors("rollback with anchors", w.snapshots[len(w.snapshots)-1])
+	rollback := w.inject(goBack, sequencers)
+	if time.Sleep(time.Second); w.random.IntN(2) == 0 {
+		w.heal(w.inject(kill, witness.twins()))
+	}
+	w.heal(unheard)
+	w.heal(rollback)
+	if w.of(config.Settlement).awaitReady(settleLimit); getsPromise() {
+		w.judge.violate(oneHistory, "the sequencers serve, although %s knows later promises", witness)
+	}
+	comeBack, _ := withAnchors("newer disk", newer)
+	w.heal(w.inject(comeBack, sequencers))
+}
