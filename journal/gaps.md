@@ -1,6 +1,6 @@
 # A long stop leaves a gap in a chain's slots
 
-**Decided:** after a stop of over five minutes, a chain's block numbers go on, and its seals move later. This holds.
+**Decided:** after a stop of over 1,500 slots, a chain's block numbers go on, and its seals move later. This holds.
 
 ## The problem
 
@@ -40,10 +40,13 @@ then in the future. So a hostile chain can change the list once a minute at most
   seals the slots up to its own start.
 
 The block before the gap may become final first, and the book then closes up to 35 s of what follows. So the gap leaves
-at least that much to be made up. While settlement takes no blocks, a chain stops sealing after five minutes, or that
+at least that much to be made up. While settlement takes no blocks, a chain stops sealing after 1,500 slots, or that
 backlog would grow with the outage too.
 
 ## What clients see
 
 `keelhaul_network` counts the gaps into `offsetMs`, so the documented formula gives every coming seal, also to an old
 client that reads the network again. Both clients also read `gaps`, for the seals of old receipts.
+
+An old client that keeps running takes a gap for another network. The bound was five minutes at first, and now is that
+only on an EVM chain ([bug 823](bugs/823-short-stop-ends-old-clients.md)).

@@ -10,16 +10,28 @@ import (
 )
 
 // A chain gets no promises until its overdue blocks are final. So that a stop costs the same however long it was, a
-// chain makes up for only maxBacklogMs of slots, and leaves a genesis.Gap for the rest. For the same reason it stops
+// chain makes up for only MaxBacklogMs of slots, and leaves a genesis.Gap for the rest. For the same reason it stops
 // sealing once settlement has taken no block for that long.
 
-// maxBacklogMs is how much time in empty blocks a chain lets wait for finality.
-const maxBacklogMs = 5 * 60_000
+const (
+	maxBacklogBlocks = 1500
+	// maxEVMBacklogMs is lower, since geth takes milliseconds even for an empty block.
+	maxEVMBacklogMs = 5 * 60_000
+)
+
+// MaxBacklogMs returns how much time in empty blocks a chain lets wait for finality. Every gap makes the clients of
+// release 1 connect anew, so a chain leaves none while the blocks are cheap.
+func MaxBacklogMs(g *genesis.Genesis, chain int) int64 {
+	if g.Chains[chain].IsEVM() {
+		return maxEVMBacklogMs
+	}
+	return maxBacklogBlocks * g.Slot(chain)
+}
 
 // lastToSeal returns the last block that the chain should have sealed by now. It leaves a gap if one is called for.
 func (c *Chain) lastToSeal(now time.Time) promise.BlockNumber {
 	s, nowMs := c.state, now.UnixMilli()
-	g := s.genesis
+	g, maxBacklogMs := s.genesis, MaxBacklogMs(s.genesis, s.chain)
 	if c.finality.release < genesis.Release2 || nowMs-g.SealMs(s.chain, s.final+1) <= maxBacklogMs {
 		return g.BlockAt(s.chain, nowMs)
 	}

@@ -34,7 +34,7 @@ func TestAfterALongStopAChainSealsFewBlocksAndDelaysNoneThatMayHaveBeenUsed(t *t
 		}
 		head := r.state.head()
 		age := r.now.Sub(time.Unix(int64(head.Header.Time(r.genesis, 0)), 0))
-		if r.sealed() > used+maxBacklogMs/2000 || age < 0 || age > slot {
+		if r.sealed() > used+150 || age < 0 || age > slot {
 			t.Errorf("the last block is %d, and %v old", r.sealed(), age)
 		}
 		restored, err := r.restore(nil)
@@ -44,12 +44,21 @@ func TestAfterALongStopAChainSealsFewBlocksAndDelaysNoneThatMayHaveBeenUsed(t *t
 	}
 }
 
+func TestAStopOfFewSlotsMovesNoSeal(t *testing.T) {
+	r := newReadyRig(t)
+	r.finality.release = genesis.Release2
+	r.resumeAfter(45*time.Minute, 0)
+	if r.sealed() != r.genesis.BlockAt(0, r.now.UnixMilli()) || r.state.head().Header.DelayMs != 0 {
+		t.Errorf("the last block is %+v", r.state.head().Header)
+	}
+}
+
 func TestAChainSealsOnlySoFarWhileSettlementTakesNothing(t *testing.T) {
-	for release, want := range map[genesis.Release]promise.BlockNumber{genesis.Release1: 600, genesis.Release2: 169} {
+	for release, want := range map[genesis.Release]promise.BlockNumber{genesis.Release1: 1800, genesis.Release2: 1519} {
 		r := newReadyRig(t)
 		r.finality.release = release
 		for range 20 {
-			r.resumeAfter(time.Minute-50*tick, 0)
+			r.resumeAfter(3*time.Minute-50*tick, 0)
 		}
 		if r.sealed() != want || r.state.head().Header.DelayMs != 0 {
 			t.Errorf("release %d: the last block is %+v, want %d", release, r.state.head().Header, want)

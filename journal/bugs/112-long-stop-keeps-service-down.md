@@ -7,7 +7,7 @@
   until all are final.
 - **Fix:** First, a settlement block took 65,536, and members no longer read a log entry for each (bug 67). Seven days
   still took 96 s on eight cores. We then thought that only skipping block numbers could end the growth, since each hash
-  covers its parent's. But the numbers can go on while the *times* jump. A chain now makes up for at most five minutes,
+  covers its parent's. But the numbers can go on while the *times* jump. A chain now makes up for at most 1,500 slots,
   and delays all later blocks by the rest. See [gaps.md](../gaps.md).
 - **Cost:** A chain's `offsetMs` grows after such a stop. Until `keelhaul admin finish-upgrade`, a network of release 1
   still seals every missed slot.

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/chain"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/registry"
@@ -50,7 +51,7 @@ func (w *world) stopForLong() {
 	w.users.stop()
 	w.readers.finish()
 	outage := w.inject(oneOf(w.random, kill, powerCut), w.nodes)
-	length := oneOf(w.random, 4*time.Minute, 7*time.Minute, 8*time.Minute)
+	length := oneOf(w.random, 4*time.Minute, 8*time.Minute, 55*time.Minute)
 	time.Sleep(length)
 	w.heal(outage)
 	limit := resumeLimit + resumeBlocks*time.Duration(w.Genesis.SettlementBlockMs)*time.Millisecond
@@ -60,8 +61,8 @@ func (w *world) stopForLong() {
 	if err := registry.Fetch(context.Background(), w.Network); err != nil {
 		w.judge.violate(comesBack, "no member lists the chains: %v", err)
 	}
-	for _, c := range w.Current().Running {
-		if hasGap := len(c.Gaps) > 0; hasGap != (length > 5*time.Minute) {
+	for i, c := range w.Current().Running {
+		if hasGap := len(c.Gaps) > 0; hasGap != (length.Milliseconds() > chain.MaxBacklogMs(w.Current(), i)) {
 			w.judge.violate(comesBack, "after a stop of %v, %s has the gaps %v", length, c.Name, c.Gaps)
 		}
 	}
