@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/platform/process"
 )
 
 // RecycledSuffix ends the name of a recycled file: one that holds nothing of value, and waits to be overwritten.
@@ -185,7 +187,7 @@ func writable(fsys FS, path string) bool {
 const freeBytes, freeInterval = 2 << 20, 10 * time.Millisecond
 
 // freeQueue returns the queue of the one goroutine that frees large files.
-var freeQueue = sync.OnceValue(func() chan<- func() {
+var freeQueue = process.Local(func() chan<- func() {
 	jobs := make(chan func(), 256)
 	go func() {
 		for job := range jobs {

@@ -14,6 +14,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 	"github.com/keelhaul/keelhaul/internal/platform/transport"
 )
@@ -37,7 +38,7 @@ type host struct {
 	workers sync.WaitGroup
 	// keepers holds each running *Keeper, by its chain's name.
 	keepers sync.Map
-	// stops holds the function that stops each of them. Only update uses it.
+	// stops holds the function that stops each of them, and waits for its end. Only update uses it.
 	stops map[string]func()
 }
 
@@ -48,7 +49,7 @@ var keeperTransfers = map[string]func(*Keeper, []byte, io.Writer) error{
 }
 
 // Host makes a node of any role a keeper of the network's chains, as they come and go, until stop is called. The copy
-// of a chain that has left stays on the disk. A failure of the disk stops the node. Call Host before the node runs.
+// of a chain that has left is erased. A failure of the disk stops the node. Call Host before the node runs.
 // ready is Keeper.Ready for the chains that there were at the start.
 func Host(n *node.Node) (ready func() bool, hear Listener, stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
@@ -94,14 +95,24 @@ func (h *host) hear(now time.Time, node string, progress *protocol.NodeProgress)
 func (h *host) update(ctx context.Context) (started []*Keeper) {
 	g := h.node.Net.Current()
 	for _, c := range g.Chains {
-		switch stop := h.stops[c.Name]; {
-		case stop == nil && !c.HasLeft():
+		switch {
+		case c.HasLeft():
+			h.erase(c.Name)
+		case h.stops[c.Name] == nil:
 			started = append(started, h.start(ctx, g, c.Name))
-		case stop != nil && c.HasLeft():
-			stop()
 		}
 	}
 	return started
+}
+
+// erase removes the copy of a chain that has left, also if that happened while this node was down.
+func (h *host) erase(chain string) {
+	if stop := h.stops[chain]; stop != nil {
+		stop()
+	}
+	if err := disk.RemoveTree(disk.OS, Dir(h.node.DataDir, chain)); err != nil {
+		h.node.Logger.Warn("cannot erase the copy of a chain that has left", "chain", chain, "error", err)
+	}
 }
 
 func (h *host) start(ctx context.Context, g *genesis.Genesis, chain string) *Keeper {
@@ -125,12 +136,15 @@ func (h *host) start(ctx context.Context, g *genesis.Genesis, chain string) *Kee
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	h.keepers.Store(chain, k)
+	ended := make(chan struct{})
 	h.stops[chain] = func() {
 		h.keepers.Delete(chain)
 		k.missedChain.Store(true)
 		cancel()
+		<-ended
 	}
 	h.workers.Go(func() {
+		defer close(ended)
 		if err := k.Run(ctx); err != nil {
 			n.Fail(err)
 		}
