@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/big"
 	"net"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -17,6 +18,7 @@ import (
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/e2e/harness"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/rollup/copies"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -39,6 +41,7 @@ func TestARollupJoinsChangesAndLeavesAndNoOtherIsRefused(t *testing.T) {
 	team := &rollupTeam{loadedNetwork: s, client: connected}
 	oracle := team.startOutsideOracle()
 	team.join()
+	team.finishInterruptedJoin()
 	team.makeMistakes()
 	team.change()
 	team.follow(oracle)
@@ -50,6 +53,30 @@ func TestARollupJoinsChangesAndLeavesAndNoOtherIsRefused(t *testing.T) {
 	}
 	check(t, s.Stop())
 	succeeds(t, "replay", "--dir", s.Dir)
+}
+
+// An older configuration stands for commands that have died right after they changed the record.
+func TestALocalNetworkStartsAfterInterruptedChangesOfItsChains(t *testing.T) {
+	t.Parallel()
+	network := harness.Start(t, devnet.Options{})
+	dir, saved := network.Dir, t.TempDir()
+	succeeds(t, "send", "--wait", "--dir", dir) // Until their first promise, restarted sequencers need every chain (G26).
+	check(t, os.CopyFS(saved, os.DirFS(devnet.ConfigDir(dir))))
+	changeChains := func() {
+		succeeds(t, "admin", "--dir", dir, "add-chain", "seventh", "--chain-id", "7007")
+		succeeds(t, "admin", "--dir", dir, "remove-chain", "otterby")
+	}
+	changeChains()
+	check(t, errors.Join(network.Stop(), os.RemoveAll(devnet.ConfigDir(dir))))
+	check(t, os.CopyFS(devnet.ConfigDir(dir), os.DirFS(saved)))
+	check(t, command(t, "chmod", "-R", "go=", devnet.ConfigDir(dir)).Run())
+
+	resumed, err := devnet.Up(t.Context(), devnet.Options{Dir: dir, Binary: harness.Binary})
+	check(t, err)
+	t.Cleanup(func() { check(t, resumed.Stop()) })
+	changeChains()
+	succeeds(t, "send", "seventh", "ferrow", "--wait", "--dir", dir)
+	fails(t, "there is no chain", "admin", "--dir", dir, "resume", "otterby")
 }
 
 func (s *rollupTeam) admin(args ...string) []string {
@@ -87,13 +114,23 @@ func (s *rollupTeam) amidFailover(args ...string) {
 	})
 }
 
+var addSeventh = strings.Fields("add-chain seventh --chain-id 7007 --slot-ms 500 --gas-limit 1000000")
+
 func (s *rollupTeam) join() {
-	s.amidFailover("add-chain", "seventh", "--chain-id", "7007", "--slot-ms", "500", "--gas-limit", "1000000")
+	s.amidFailover(addSeventh...)
 	check(s.t, s.swap(21_000))
 	chain, _ := s.client.Network().Chain("seventh")
 	equal(s.t, "the new chain's slot", chain.Slot, 500*time.Millisecond)
 	equal(s.t, "its role in cluster.json", nodesOf(s.t, s.Dir)["seventh"].Role, config.ChainRole)
 	equal(s.t, "its ID at a gateway", call[hexutil.Uint64](s.t, s.Gateway(0)+"/chain/seventh", "eth_chainId"), 7007)
+}
+
+// finishInterruptedJoin repeats an add-chain that seems to have died before it started the node.
+func (s *rollupTeam) finishInterruptedJoin() {
+	s.gateway.awaitVerdict(s.t, s.receipts[0])
+	check(s.t, s.StopNode("seventh"))
+	succeeds(s.t, s.admin(addSeventh...)...)
+	check(s.t, s.swap(21_000))
 }
 
 func (s *rollupTeam) makeMistakes() {
@@ -108,6 +145,7 @@ func (s *rollupTeam) makeMistakes() {
 		"is or was seventh's":   "add-chain seventh --chain-id 7007 --slot-ms 500 --gas-limit 1000000",
 		"has been given before": "add-chain sequencer-1 --chain-id 7008",
 		"between 200 and 12000": "add-chain eighth --chain-id 7008 --slot-ms 199",
+		"has no zones":          "add-chain eighth --chain-id 7008 --zone north",
 		"between 21000":         "set-chain seventh --gas-limit 20000",
 		"no chain named":        "remove-chain eighth",
 	} {
@@ -159,6 +197,10 @@ func (s *rollupTeam) leave(oracle string) {
 	check(s.t, expect(errors.Is(s.swap(21_000), client.ErrUnknownChain), "a removed chain is not refused as unknown"))
 	_, isListed := nodesOf(s.t, s.Dir)["seventh"]
 	equal(s.t, "whether cluster.json still has the chain", isListed, false)
+	harness.Eventually(s.t, "the members have erased their copies", func() error {
+		left, err := filepath.Glob(copies.Dir(devnet.DataDir(s.Dir, "*"), "seventh*"))
+		return expect(err == nil && len(left) == 0, "they have %v: %v", left, err)
+	})
 	newcomer, err := client.Dial(s.t.Context(), s.Gateway(0))
 	check(s.t, err)
 	equal(s.t, "the number of chains", len(newcomer.Network().Chains), 6)

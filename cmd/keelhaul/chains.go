@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -94,7 +95,7 @@ func (c *addChainCmd) node(isLocal bool) (config.NewNode, error) {
 	return node, nil
 }
 
-// Run registers the chain, and then gives it a node. If it is interrupted between the two, the same command does the rest.
+// Run registers the chain, gives it a node, and starts a local one. If it is interrupted, the same command does the rest.
 func (c *addChainCmd) Run(ctx context.Context, parent *adminCmd) error {
 	terms, err := c.terms()
 	wanted, nodeErr := c.node(parent.Dir != "")
@@ -108,25 +109,12 @@ func (c *addChainCmd) Run(ctx context.Context, parent *adminCmd) error {
 	if err != nil {
 		return err
 	}
-	if _, hasNode := s.Node(c.Name); hasNode || !isRegistered(s.Current(), terms) {
-		if _, err := s.Current().AddChain(terms.Chain(), 0); err != nil {
+	added, hasNode := s.Node(c.Name)
+	lacksOnlyStart := hasNode && parent.Dir != "" && !devnet.HasStarted(parent.Dir, c.Name) && isRegistered(s.Current(), terms)
+	if !lacksOnlyStart {
+		if added, err = s.addChain(ctx, terms, wanted); err != nil {
 			return err
 		}
-		if err := s.CheckNewNode(wanted); err != nil {
-			return err
-		}
-		if err := s.changeChains(ctx, record.AddChain, terms); err != nil {
-			return err
-		}
-	} else if err := s.awaitGateways(ctx); err != nil {
-		return err
-	}
-	var added config.Node
-	if err = s.SaveChains(); err == nil {
-		added, err = config.AddNode(s.Dir, wanted)
-	}
-	if err != nil {
-		return fmt.Errorf("%s is in the record, but has no node; run this command again: %w", c.Name, err)
 	}
 	if parent.Dir == "" {
 		fmt.Printf("Added %s. Copy the new %s to every host: the chain gets promises once the others can find its node.\n",
@@ -148,6 +136,28 @@ func (c *addChainCmd) Run(ctx context.Context, parent *adminCmd) error {
 	}
 	fmt.Printf("Added %s, which takes promises. Wallets find it at %s/chain/%s.\n", c.Name, s.Of(config.Gateway)[0].URL(), c.Name)
 	return nil
+}
+
+// addChain registers a chain, unless an interrupted command has done that, and adds its node to the configuration.
+func (s *settlementClient) addChain(ctx context.Context, terms *record.ChainTerms, wanted config.NewNode) (added config.Node, err error) {
+	if _, hasNode := s.Node(terms.Name); !hasNode && isRegistered(s.Current(), terms) {
+		err = s.awaitGateways(ctx)
+	} else {
+		_, err = s.Current().AddChain(terms.Chain(), 0)
+		if err = cmp.Or(err, config.CheckNewNode(s.Dir, wanted)); err == nil {
+			err = s.changeChains(ctx, record.AddChain, terms)
+		}
+	}
+	if err != nil {
+		return added, err
+	}
+	if err = s.SaveChains(); err == nil {
+		added, err = config.AddNode(s.Dir, wanted)
+	}
+	if err != nil {
+		return added, fmt.Errorf("%s is in the record, but has no node; run this command again: %w", terms.Name, err)
+	}
+	return added, nil
 }
 
 // isRegistered reports whether the network has an open chain with exactly these terms.

@@ -1,10 +1,8 @@
 package config
 
 import (
-	"cmp"
 	"encoding/json"
 	"path/filepath"
-	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
@@ -53,17 +51,6 @@ func (n *Network) LearnChains(r *genesis.Registry) {
 // ChainsChanged returns a channel that is closed when the result of Current next changes. To miss no change, call it
 // before Current.
 func (n *Network) ChainsChanged() <-chan struct{} { return n.knownChains().outdated }
-
-// CheckNewNode returns the error with which AddNode would refuse a node, and changes nothing.
-func (n *Network) CheckNewNode(wanted NewNode) error {
-	entry, err := n.entryFor(wanted)
-	if err != nil {
-		return err
-	}
-	trial := &Network{Genesis: n.Genesis, Topology: n.Topology}
-	trial.Nodes = append(slices.Clone(n.Nodes), entry)
-	return cmp.Or(trial.Topology.Validate(n.Genesis), trial.checkAddressesFree(entry))
-}
 
 // ChainsFile has the list of chains as of the last keelhaul admin add-chain. No node reads it. It lets a recovery describe
 // a chain of which no node's disk knows any more.

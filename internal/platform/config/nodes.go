@@ -47,24 +47,39 @@ type NewNode struct {
 // replica no vote.
 func AddNode(dir string, wanted NewNode) (added Node, err error) {
 	err = EditTopology(dir, func(n *Network) error {
-		if added, err = n.entryFor(wanted); err != nil {
-			return err
-		}
-		n.pinFounders(added.Role)
-		place := len(n.Nodes)
-		if peers := n.Of(added.Role); len(peers) > 0 {
-			place = slices.Index(n.Nodes, peers[len(peers)-1]) + 1
-		}
-		nodes := slices.Insert(slices.Clone(n.Nodes), place, added)
-		if err := cmp.Or(n.setZone(wanted.Host, wanted.Zone), n.changeNodes(nodes)); err != nil {
-			return err
-		}
-		if err := cmp.Or(n.Topology.Validate(n.Genesis), n.checkAddressesFree(added)); err != nil {
+		if added, err = n.insertNode(wanted); err != nil {
 			return err
 		}
 		return n.writeKeysOf(added)
 	})
 	return added, err
+}
+
+// CheckNewNode returns the error with which AddNode would refuse a node, and changes nothing.
+func CheckNewNode(dir string, wanted NewNode) error {
+	trial, err := Load(dir)
+	if err == nil {
+		_, err = trial.insertNode(wanted)
+	}
+	return err
+}
+
+// insertNode adds a node to n.Topology, and writes no file.
+func (n *Network) insertNode(wanted NewNode) (Node, error) {
+	added, err := n.entryFor(wanted)
+	if err != nil {
+		return added, err
+	}
+	n.pinFounders(added.Role)
+	place := len(n.Nodes)
+	if peers := n.Of(added.Role); len(peers) > 0 {
+		place = slices.Index(n.Nodes, peers[len(peers)-1]) + 1
+	}
+	nodes := slices.Insert(slices.Clone(n.Nodes), place, added)
+	if err := cmp.Or(n.setZone(wanted.Host, wanted.Zone), n.changeNodes(nodes)); err != nil {
+		return added, err
+	}
+	return added, cmp.Or(n.Topology.Validate(n.Genesis), n.checkAddressesFree(added))
 }
 
 // entryFor chooses the name and the addresses of a new node.

@@ -145,7 +145,7 @@ func (o *Operator) Pause(ctx context.Context, chain string, paused bool) error {
 		}
 	}
 	index := o.network.Current().ChainByName(chain)
-	if index < 0 {
+	if index < 0 || o.network.IsRemoved(chain) {
 		return fmt.Errorf("there is no chain %q; use one of %v", chain, o.network.Names(config.ChainRole))
 	}
 	leader, err := o.awaitLeader(ctx, 0, leaderWait)

@@ -2,6 +2,7 @@ package devnet
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -121,6 +122,14 @@ func (n *Network) removeMember(name string) (process, error) {
 func StartNodeAt(ctx context.Context, dir, name string) (Node, error) {
 	r, err := callOwner(ctx, dir, request{StartNode: name})
 	return r.Added, err
+}
+
+// HasStarted reports whether the network that runs in dir has taken up a node of its configuration.
+func HasStarted(dir, name string) bool {
+	var cluster Cluster
+	text, err := os.ReadFile(ClusterFile(dir))
+	return err == nil && json.Unmarshal(text, &cluster) == nil &&
+		slices.ContainsFunc(cluster.Nodes, func(n Node) bool { return n.Name == name })
 }
 
 // StopNodeAt calls StopNode in the process that runs the network in dir.

@@ -10,10 +10,12 @@ import (
 	"math"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/api"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 )
@@ -105,8 +107,8 @@ func (n *Network) awaitService(ctx context.Context) error {
 			if !m.process.alive() {
 				return fmt.Errorf("%s ended as the network started: %s", m.Name, logTail(LogFile(n.dir, m.Name)))
 			}
-			if waiting == nil && m.Role != Engine { // A chain is ready only once its engine is.
-				waiting = m.checkServing(ctx, leader.Chains, launched)
+			if waiting == nil && m.Role != Engine && !m.hasLostItsChain(leader.Chains) { // A chain waits for its engine.
+				waiting = n.checkServing(ctx, m, leader.Chains, launched)
 			}
 		}
 		if waiting == nil {
@@ -155,9 +157,15 @@ func (n *Network) backlog(ctx context.Context) (blocks uint64) {
 	return blocks
 }
 
+// hasLostItsChain reports whether m is a node that an interrupted remove-chain has left behind, and that is never ready.
+func (m *member) hasLostItsChain(chains []api.ChainHealth) bool {
+	isOwn := func(c api.ChainHealth) bool { return c.Name == genesis.ChainNameOfNode(m.Name) }
+	return m.Role == config.ChainRole && len(chains) > 0 && !slices.ContainsFunc(chains, isOwn)
+}
+
 // checkServing returns why m does not serve yet, or nil. chains is what the leader says about the chains.
 // Until the network is launched, at its genesis time, no chain accepts anything.
-func (m *member) checkServing(ctx context.Context, chains []api.ChainHealth, launched bool) error {
+func (n *Network) checkServing(ctx context.Context, m *member, chains []api.ChainHealth, launched bool) error {
 	if err := m.Ready(ctx); err != nil {
 		return fmt.Errorf("%s is not ready (%w)", m.Name, err)
 	}
@@ -173,7 +181,8 @@ func (m *member) checkServing(ctx context.Context, chains []api.ChainHealth, lau
 		return errors.Join(fmt.Errorf("%s has no leader", m.Name), err)
 	}
 	for i, chain := range chains {
-		waitsForOperator := chain.Paused || chain.Exhausted
+		lacksNode := n.indexOf(chain.Name) < 0 // An interrupted add-chain can be repeated only once the network runs.
+		waitsForOperator := chain.Paused || chain.Exhausted || lacksNode
 		if !slots[i].Accepting && !waitsForOperator {
 			return fmt.Errorf("%s does not show %s accepting", m.Name, chain.Name)
 		}
