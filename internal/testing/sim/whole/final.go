@@ -277,8 +277,12 @@ func (w *world) readPruned(final *outcome) {
 					continue
 				}
 				var page struct{ Items []common.Hash }
-				wanted := map[string]any{"list": "hashes", "rollup": hexutil.Uint64(index)}
-				if err = call(member.URL(), &page, "keelhaul_getSettlementBlock", height, wanted); err == nil {
+				// Every page repeats the list of rollup blocks, which has thousands of empty ones after a long stop.
+				if rollup.Positions > 0 {
+					wanted := map[string]any{"list": "hashes", "rollup": hexutil.Uint64(index)}
+					err = call(member.URL(), &page, "keelhaul_getSettlementBlock", height, wanted)
+				}
+				if err == nil {
 					blocks[rollup.Number] = &chainBlock{
 						Number: rollup.Number, Hash: rollup.Hash, Transactions: page.Items,
 					}

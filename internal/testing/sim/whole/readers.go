@@ -22,8 +22,8 @@ type (
 		Number           hexutil.Uint64
 		Hash, ParentHash common.Hash
 		RollupBlocks     []struct {
-			ChainID, Number hexutil.Uint64
-			Hash            common.Hash
+			ChainID, Number, Positions hexutil.Uint64
+			Hash                       common.Hash
 		}
 	}
 	blockVerdicts struct {
