@@ -51,6 +51,24 @@ func TestALeaderStaysWhenAllLinksBecomeSlowAtOnce(t *testing.T) {
 	}
 }
 
+func TestSettlementsLeaderWithTheShippedTimeoutStaysWhenAllLinksBecomeVerySlow(t *testing.T) {
+	t.Parallel()
+	for delay := millis(700); delay < 2500; delay += 200 {
+		s := story{newTranscript(0), t}
+		for _, member := range s.members {
+			member.election = time.Second
+		}
+		s.expect("start", "ok")
+		s.runFor(3000)
+		leader := s.leader(config.Settlement)
+		term := leader.log.Term()
+		s.delayReplicas(delay, leader, delay)
+		if s.runFor(2*delay + 6400); !leader.log.LeadsIn(term) {
+			t.Errorf("a delay of %v has deposed the leader", delay.duration())
+		}
+	}
+}
+
 func TestSettlementsLeaderMakesWayOnlyForOneThatIsTwiceAsQuick(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -21,10 +22,11 @@ var errWouldBlock = errors.New("the record has not reached the checkpoint")
 type memberNode struct {
 	*replica
 	follower
-	core    *settlement.Member
-	pending []*settlement.PendingBlock // pending holds the blocks that wait to be applied and stored.
-	height  uint64                     // height is that of the state machine, which may be ahead of the record.
-	wanted  uint64                     // wanted is the height that a peer's checkpoint needs the record to have.
+	core     *settlement.Member
+	pending  []*settlement.PendingBlock // pending holds the blocks that wait to be applied and stored.
+	height   uint64                     // height is that of the state machine, which may be ahead of the record.
+	wanted   uint64                     // wanted is the height that a peer's checkpoint needs the record to have.
+	election time.Duration              // if not zero, it replaces memberElection
 }
 
 func (m *memberNode) startCore() shell.Actor {
@@ -34,7 +36,7 @@ func (m *memberNode) startCore() shell.Actor {
 	m.core = nil
 	m.resume()
 	machine := settlement.NewMachine(m.Genesis, m)
-	m.open(memberElection, settlement.TolerableDelay, machine)
+	m.open(cmp.Or(m.election, memberElection), settlement.TolerableDelay, machine)
 	m.core = settlement.NewMember(m.Network, m.Name, machine, m.log, m)
 	m.fillRecord()
 	return m.core
