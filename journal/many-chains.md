@@ -77,3 +77,23 @@ on the disk that the sequencers share. Splitting replies sooner only added bytes
 
 A profile also showed that the bench asked all 42 nodes for their status at the same instant, four times a second, and that
 each then parsed the whole configuration again. The nodes now take turns, and remember what they have parsed.
+
+A second sitting came after those changes and other work on the leader. It shows no gain from them. The variants are in
+[many-chains-trial.patch](many-chains-trial.patch).
+
+| workload | p50 / p99, ms | most cores stolen | cores of chains |
+| --- | --- | --- | --- |
+| steady.json, 14 s | 6.7 / 14.3 | none reported | 2.0 |
+| many-chains.json, whole and with its faults | 34.4 / 116.0 | 3.8 | 4.5 |
+| many-chains.json, 14 s | 28.0 / 52.6 | 2.4 | 4.5 |
+| The same, with six threads for each chain, not two | 26.8 / 51.6 | 1.4 | 4.7 |
+| Entries every 1.5 ms, and chains that verify every 30 ms | 16.7 / 36.6 | none reported | 4.0 |
+| Both | 14.1 / 33.3 | none reported | 4.2 |
+
+The whole run served all 2,398,005 requests, broke nothing, and had a clean audit. Its gaps were 70 and 185 ms. Away from
+the faults, the median of each second's p99 was 76 ms.
+
+Neither remedy was adopted. Neither reaches the target, and the two better runs also had the quieter host, so one run each
+does not show a gain. With 32 chains every stage in the leader slows alike, even the writing of answers, from 0.25 to
+2.3 ms. That suggests that its few threads queue behind the goroutines that write to the chains. More threads for the
+leader, and followers that deliver the legs, have not been tried.
