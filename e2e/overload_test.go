@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -31,6 +30,11 @@ import (
 // largeFlood is a flood of large requests whose nonces are too high. The requests cost their sender nothing, and only
 // the sequencers can refuse them.
 type largeFlood struct {
+	// bodyFile holds the request, which the kernel then sends by itself. Under the race detector, sending from memory is
+	// so slow that half of the flood would wait in this process, and not at the gateway.
+	bodyFile  string
+	bodyBytes int64
+
 	stop    context.CancelFunc
 	running sync.WaitGroup
 	decided atomic.Int64 // decided counts the requests that the sequencers refused.
@@ -52,7 +56,8 @@ func startLargeFlood(t *testing.T, gateways []*gateway, addresses, connections, 
 	check(t, err)
 
 	ctx, cancel := context.WithCancel(t.Context())
-	d := &largeFlood{stop: cancel}
+	d := &largeFlood{bodyFile: filepath.Join(t.TempDir(), "body.json"), bodyBytes: int64(len(body)), stop: cancel}
+	check(t, os.WriteFile(d.bodyFile, body, 0o644))
 	t.Cleanup(d.end)
 	for address := range addresses {
 		dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 2, byte(1+address))}}
@@ -62,7 +67,7 @@ func startLargeFlood(t *testing.T, gateways []*gateway, addresses, connections, 
 			url := gateways[connection%len(gateways)].url
 			d.running.Go(func() {
 				for ctx.Err() == nil {
-					d.send(ctx, web, url, body)
+					d.send(ctx, web, url)
 				}
 			})
 		}
@@ -70,11 +75,15 @@ func startLargeFlood(t *testing.T, gateways []*gateway, addresses, connections, 
 	return d
 }
 
-// send posts body once, and counts whether the request was decided or shed. Unless the request was decided, send then
-// waits 20 ms.
-func (d *largeFlood) send(ctx context.Context, web *http.Client, url string, body []byte) {
+// send posts the request once, and counts whether it was decided or shed. Unless it was decided, send then waits 20 ms.
+func (d *largeFlood) send(ctx context.Context, web *http.Client, url string) {
+	body, err := os.Open(d.bodyFile) // The client closes it.
+	if err != nil {
+		panic(err)
+	}
 	var a answer
-	request, _ := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
+	request, _ := http.NewRequestWithContext(ctx, http.MethodPost, url, body)
+	request.ContentLength = d.bodyBytes
 	response, err := web.Do(request)
 	if err == nil {
 		_ = json.NewDecoder(response.Body).Decode(&a) // A failure counts as neither outcome.

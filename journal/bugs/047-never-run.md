@@ -15,12 +15,14 @@
   shedding [comes by chance](../runs/changed-tests-check.md#the-test-of-overload).
   The other runs were not made: there was no running systemd and no Docker engine, and govulncheck could not reach
   its database.
-  A change of that test's flood was [undone](../runs/changed-tests-check.md#the-test-of-overload), so it can still fail by
-  chance.
-  After the fixes of bug 671 it still did, in two of six runs on two busy cores. In a trace, the sender managed about 25
+  A change of that test's flood was [undone](../runs/changed-tests-check.md#the-test-of-overload).
+  After the fixes of bug 671 the test still failed by chance, in two of six runs on two busy cores. In a trace, the sender managed about 25
   requests a second, and for much of the time at most two waited at the gateway, which is no overload. With the flood
   sent from a file, it was shed in eight of eight runs, and no light request was refused. One run of each kind failed its
   audit. In the one whose log we kept, nodes had stalled for over a second, and receipts for five.
+  The flood is now sent from a file again. An independent review found the same bytes, connections, limits and checks. More
+  of the flood waits at the gateway, which is harder on the light clients. A backlog that only swings is left to the
+  load shedder's unit tests.
 - **Cost:** none
 - **Test:** `TestDiskFaults`. No test can be expected to fail for a run that is missing.
 - **Known issue:** The systemd units, the Docker image and govulncheck have never been run. The test of overload can fail

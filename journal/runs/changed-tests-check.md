@@ -94,6 +94,7 @@ alone, with the race detector. A time limit cut off one more run in each of the 
 
 So the file does not end the random walk. Slow sequencers answer most of the backlog at once, and the load shedder
 reviews only after an answer, so it sees the troughs. Judging the peak between two reviews may help. We did not try it.
+Once bug 671 was fixed, the file [came back](../bugs/047-never-run.md).
 
 ## The time of the unit tests
 
