@@ -132,12 +132,12 @@ func (c *Chain) onSettlementStatus(now time.Time, from string, status *protocol.
 	}
 	c.keepers.follow(status.Members)
 	f.oldSince = time.Time{}
+	c.noteTwinLeg(now, status.TwinLeg)
 	f.height, f.release = status.Height, status.Release
 	if askedAt := status.AskedAt(now); askedAt.After(f.heightAt) {
 		f.heightAt = askedAt
 	}
 	f.accepted = max(reported.Accepted, reported.Final)
-	c.twin.lastLeg = status.TwinLeg
 
 	holdsFinalBlock := s.holds(reported.Final, reported.FinalHash)
 	holdsAcceptedBlock := f.accepted == reported.Final || s.holds(f.accepted, reported.AcceptedHash)

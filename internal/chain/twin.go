@@ -23,6 +23,8 @@ type twin struct {
 	exists  atomic.Bool     // Any goroutine may read it.
 	name    string          // empty if the chain has no standby
 	lastLeg protocol.Cursor // SettlementStatus.TwinLeg
+	// outageEnd is when a status last came after a long time without one. The member may not have heard the twin yet.
+	outageEnd time.Time
 
 	closed   promise.BlockNumber // the highest Ping.Closed so far
 	closedAt time.Time           // when it last rose
@@ -42,6 +44,14 @@ func (c *Chain) findTwin(topology *config.Topology, self string) {
 }
 
 func (c *Chain) hasTwin() bool { return c.twin.exists.Load() }
+
+// noteTwinLeg takes SettlementStatus.TwinLeg. It must run before that status moves finality.heightAt.
+func (c *Chain) noteTwinLeg(now time.Time, leg protocol.Cursor) {
+	c.twin.lastLeg = leg
+	if now.Sub(c.finality.heightAt) > stalledStreamLimit {
+		c.twin.outageEnd = now
+	}
+}
 
 // progressForMembers returns WantSettlementStatus.Progress.
 func (c *Chain) progressForMembers() *protocol.NodeProgress {
@@ -140,5 +150,6 @@ func (c *Chain) expectsBetterBlock(now time.Time) bool {
 	sequencersGoOn := now.Sub(c.twin.closedAt) < slot+catchUpLimit
 	hasJustWoken := now.Sub(c.resumedAt) < catchUpLimit || now.Sub(c.catchUpStart) < catchUpLimit
 	legsComeIn := c.isBehind() || c.verifying.Load() > 0 || c.awaitsFailover(now)
-	return sequencersGoOn || hasJustWoken || legsComeIn || c.twin.lastLeg.Compare(s.Cursor()) > 0
+	twinMayHaveMore := c.twin.lastLeg.Compare(s.Cursor()) > 0 || now.Sub(c.twin.outageEnd) < catchUpLimit
+	return sequencersGoOn || hasJustWoken || legsComeIn || twinMayHaveMore
 }

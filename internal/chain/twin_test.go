@@ -55,6 +55,16 @@ func TestWithoutSequencersTheTwinWithMoreLegsSealsFirst(t *testing.T) {
 	want(t, "whether it has given up on its twin, well before the deadline", behind.sealed() > 0, true)
 }
 
+// A member that resumes may answer this node's questions before it has read the twin's.
+func TestTheFirstStatusesAfterAnOutageLetNoShortBlockWin(t *testing.T) {
+	r := newTwinRig(t)
+	r.runWithSettlement(statusInterval, protocol.Cursor{})
+	r.run(3 * slot)
+	r.runWithSettlement(2*statusInterval, protocol.Cursor{})
+	r.runWithSettlement(slot, protocol.Cursor{Block: 1, Next: 2})
+	want(t, "the last block of the node that has less", r.sealed(), 0)
+}
+
 func TestAReadWaitsUntilTheNodeHasAllThatItsTwinHasShown(t *testing.T) {
 	r := newTwinRig(t)
 	proven := r.joinProof()
