@@ -84,6 +84,7 @@ func (g *gateway) slotsMethod(ctx context.Context, p jsonrpc.Params) (any, error
 	if err := p.Bind(); err != nil {
 		return nil, err
 	}
+	g.stalls.awaitCatchUp(ctx) // Clients that have left this gateway come back as soon as this method answers.
 	var known []protocol.OpenSlot
 	var knownAt time.Time
 	if err := g.node.PublicCall(ctx, func() { known, knownAt = g.Slots(), g.SlotsAt() }); err != nil {

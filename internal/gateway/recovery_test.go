@@ -94,6 +94,17 @@ func TestARequestThatMayHaveWaitedThroughAStallIsNotForwarded(t *testing.T) {
 	}
 }
 
+func TestAClientThatComesBackAfterAStallIsNotRefused(t *testing.T) {
+	var stalls stallWatch
+	stalls.tick(time.Now().Add(-maxQueueWait))
+	stalls.tick(time.Now())
+	stalls.awaitCatchUp(t.Context())
+	now := time.Now()
+	if sent := stalls.earliestArrival(now, func() (time.Duration, error) { return 0, nil }); sent.Before(now) {
+		t.Errorf("a new request counts as %v old", now.Sub(sent))
+	}
+}
+
 func TestARequestThatIsReadLongAfterAStallIsNotForwarded(t *testing.T) {
 	h := newHarness()
 	h.recovery.hasWorker = true // No worker starts, so the request stays in the queue.

@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"context"
 	"net/http"
 	"sync"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 )
 
@@ -53,6 +55,20 @@ func (w *stallWatch) earliestArrival(now time.Time, inputAge func() (time.Durati
 		}
 	}
 	return now
+}
+
+// awaitCatchUp waits for the rest of catchUpTime after a stall, so that a request which follows the caller's answer counts
+// as new.
+func (w *stallWatch) awaitCatchUp(ctx context.Context) {
+	w.mu.Lock()
+	left := catchUpTime - time.Since(w.ended)
+	if w.isStalled(time.Now()) {
+		left = 2 * catchUpTime // That time begins only with the next tick.
+	}
+	w.mu.Unlock()
+	if left > 0 {
+		fairqueue.Wait(ctx, func() { time.Sleep(min(left, 2*catchUpTime)) })
+	}
 }
 
 // closingAfterOldRequests ends an HTTP connection once a request that may have waited through a stall is answered. More
