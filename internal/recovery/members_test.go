@@ -1,9 +1,11 @@
 package recovery
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/settlement"
 )
 
@@ -16,5 +18,18 @@ func TestAFileThatLacksAVoterOfTheBestLogIsRefused(t *testing.T) {
 	s.Network.Revoked = []string{"added"}
 	if err := s.checkMembers(); err != nil {
 		t.Errorf("a member that has been removed since is missed: %v", err)
+	}
+}
+
+func TestANewGroupsOverrideBeginsWithThePresentSequencers(t *testing.T) {
+	w := newWorld(t, members...)
+	w.putRecord(height, "oracle")
+	w.putAnchors(members...)
+	w.putFerrow(height)
+	changed := w.network()
+	changed.Founders = map[config.Role][]string{config.Sequencer: {"removed"}}
+	keepOnlyTheConfiguration(w, &Plan{next: changed})
+	if f := w.plan(Choices{}).founding; !f.Overrides || !slices.Equal(f.Voters, []string{"sequencer"}) {
+		t.Errorf("the group overrides the sequencers: %t, with the voters %v", f.Overrides, f.Voters)
 	}
 }

@@ -270,7 +270,7 @@ func (p *Plan) past() settlement.Past {
 
 func (p *Plan) planNewGroup() error {
 	p.Outcome = NewGroup
-	p.founding = &settlement.Founding{Genesis: p.next.Genesis, End: p.record.state}
+	p.founding = &settlement.Founding{Genesis: p.next.Genesis, End: p.record.state, Voters: p.next.VotersOfOverride()}
 	if p.hasEveryEntry() {
 		p.founding.Past.Logs = []*settlement.StoppedLog{p.record.bestLog().StoppedLog}
 	} else {

@@ -155,6 +155,8 @@ type Founding struct {
 	Past Past
 	// Overrides ends the sequencers' log. It must be set if a lost entry may have held an era, a pause or an override.
 	Overrides bool
+	// Voters is that override's protocol.Override.Voters.
+	Voters []string
 }
 
 // Write durably writes the log of one of the group's members into dir.
@@ -169,7 +171,8 @@ func (f *Founding) Write(fsys disk.FS, dir string) error {
 	if f.Overrides {
 		era, sequence := f.Past.Beyond(f.Genesis)
 		m.Eras.Override.NextSequence = sequence
-		m.Eras, _ = m.erasAfter(&protocol.EraRequest{Reached: era, Override: &protocol.OverrideOrder{Replaces: era}})
+		order := &protocol.OverrideOrder{Replaces: era, Voters: f.Voters}
+		m.Eras, _ = m.erasAfter(&protocol.EraRequest{Reached: era, Override: order})
 	}
 	m.last = raftlog.FoundingEntry()
 	m.noteBlockEnd()

@@ -177,6 +177,15 @@ func (t *Topology) FoundersOf(role Role) []string {
 	return t.Names(role)
 }
 
+// VotersOfOverride returns the sequencers with which an override begins its log, or nil if those are the founders. The log
+// that had the list is being given up, so the operator's file names them.
+func (t *Topology) VotersOfOverride() []string {
+	if names := t.Names(Sequencer); !slices.Equal(names, t.FoundersOf(Sequencer)) {
+		return names
+	}
+	return nil
+}
+
 // pinFounders writes down the founders of a role's log, before the role's nodes change for the first time.
 func (t *Topology) pinFounders(role Role) {
 	if role != Sequencer && role != Settlement {

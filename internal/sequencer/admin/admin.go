@@ -204,10 +204,7 @@ func (o *Operator) orderOverride(ctx context.Context, statuses []sequencer.Admin
 	ctx, cancel := context.WithTimeout(ctx, overrideWait)
 	defer cancel()
 	order := sequencer.PlanOverride(statuses)
-	// The log that had the list is being given up, so the operator's directory names the new log's voters.
-	if names := o.network.Names(config.Sequencer); !slices.Equal(names, o.network.FoundersOf(config.Sequencer)) {
-		order.Voters = names
-	}
+	order.Voters = o.network.VotersOfOverride()
 	for ; ctx.Err() == nil; time.Sleep(pollInterval) {
 		statuses, _ = o.sendToAll(ctx, sequencer.AdminRequest{Override: order}) // Those that fail are asked again.
 		for _, status := range statuses {
