@@ -88,7 +88,7 @@ func (n *Network) applyFault(f *Fault) (hit []*member, killed []process, err err
 			p.signal(syscall.SIGKILL)
 			killed = append(killed, p)
 		case f.pauses():
-			p.signal(syscall.SIGSTOP)
+			p.pause()
 		}
 	}
 	return hit, killed, nil

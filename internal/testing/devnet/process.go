@@ -68,6 +68,15 @@ func (p process) signal(sig syscall.Signal) {
 	}
 }
 
+// pause stops the process, and waits up to a second until it has stopped. The signal reaches one thread first, and on a
+// busy machine the others go on working until that one gets a core.
+func (p process) pause() {
+	p.signal(syscall.SIGSTOP)
+	for deadline := time.Now().Add(time.Second); p.awake() && time.Now().Before(deadline); {
+		time.Sleep(100 * time.Microsecond)
+	}
+}
+
 // await reports whether the process ended before the deadline.
 func (p process) await(deadline time.Time) bool {
 	for p.alive() {
