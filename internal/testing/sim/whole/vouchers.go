@@ -16,12 +16,9 @@ func (w *world) rollBackSequencersBesideOneChain() {
 	defer w.heal(absence)
 	unheard := w.inject(kill, w.of(config.Settlement))
 	w.takeSnapshot()
-	getsPromise := func() bool {
-		began := w.now()
-		_, err := w.users.obtain(w.users.all[0], nodes{witness}, func() bool { return w.now()-began > 2*restartLimit })
-		return err == nil
-	}
-	if !getsPromise() {
+	began := w.now()
+	givesUp := func() bool { return w.now()-began > restartLimit }
+	if _, err := w.users.obtain(w.users.all[0], nodes{witness}, givesUp); err != nil {
 		w.heal(unheard)
 		return
 	}
@@ -32,8 +29,10 @@ func (w *world) rollBackSequencersBesideOneChain() {
 	}
 	w.heal(unheard)
 	w.heal(rollback)
-	if w.of(config.Settlement).awaitReady(settleLimit); getsPromise() {
-		w.judge.violate(oneHistory, "the sequencers serve, although %s knows later promises", witness)
+	w.of(config.Settlement).awaitReady(settleLimit)
+	hasLeader := func() bool { return len(sequencers.where(func(n *node) bool { return n.status().Leader })) > 0 }
+	if await(2*restartLimit, hasLeader) {
+		w.judge.violate(oneHistory, "the sequencers have elected a leader, although %s knows later promises", witness)
 	}
 	comeBack, _ := withAnchors("newer disk", newer)
 	w.heal(w.inject(comeBack, sequencers))
