@@ -105,6 +105,8 @@ A few terms recur:
 - [lanes.md](lanes.md): Senders are recovered and hashes computed in SIMD lanes, with our own assembly for AVX-512 and
   AVX2.
 - [hints.md](hints.md): The leader and the chains confirm the keys that a gateway has recovered, many in one sum.
+- [ways-in.md](ways-in.md): Wallets and both clients got cheaper. Eleven changes for the cost and the tail at full load
+  gained nothing.
 - [book.md](book.md): The book uses flat hash tables and prefetches its keys.
 - [chain-work.md](chain-work.md): Chains prefetch accounts and reuse memory, and the book cleans up after the receipts
   are sent.

@@ -27,13 +27,13 @@
 //     needs neither state nor cryptography. The calls of one JSON-RPC batch may be decoded in parallel.
 //  4. Enqueue: the function that gateway.forward returns, on the reading goroutine. It adds the request to the backlog
 //     and to the recovery queue. This step fixes the order of a client's requests, and starts their time limits.
-//  5. Recover the senders: recoveryQueue.complete and recoverSenders. If few requests wait at the end of a poll round,
-//     that round's thread does this, while another takes the next round. Otherwise a worker is started for it. A large
-//     recovery batch is spread over several cores.
-//  6. Limit the sender: gateway.dispatchBatch, for one batch at a time, in order. It applies each sender's rate limit,
-//     and answers the requests that have failed so far.
+//  5. Recover the senders: recoveryQueue.processBatch and recoverSenders, on the queue's worker. The worker is the
+//     poller's goroutine if few requests wait at the end of a poll round, and otherwise a goroutine that is started
+//     for the purpose. There is at most one worker, which spreads a large recovery batch over several cores.
+//  6. Limit the sender: gateway.dispatchBatch, on the queue's worker. It applies each sender's rate limit, and answers
+//     the requests that have failed so far.
 //  7. Forward: gateway.submitBatch and then gateway.Flush, on the node's event loop. The Forwarder groups the requests
-//     into frames, and sends the frames to the leader. If the event loop is idle, the goroutine of step 6 runs the loop
+//     into frames, and sends the frames to the leader. If the event loop is idle, the queue's worker runs the loop
 //     itself, which saves a wake-up (see node.Node.Do).
 //  8. Receive the answer: Forwarder.Receive and then gateway.Flush, on the event loop. Flush removes the answered
 //     requests from the backlog, and charges each new promise to its sender's rate limit.

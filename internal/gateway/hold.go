@@ -42,6 +42,7 @@ func (h *restartHold) keep(batch []*pendingRequest) []*pendingRequest {
 		if p.err != nil || p.kind != protocol.KindPromise || !(h.namesRestartingChain(p) || h.followsHeld(p)) {
 			return false
 		}
+		p.data = nil // It is encoded again, with a later origin.
 		h.held = append(h.held, p)
 		h.count(p, 1)
 		return true

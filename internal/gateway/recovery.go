@@ -3,8 +3,6 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"runtime"
-	"slices"
 	"sync"
 	"time"
 
@@ -24,14 +22,10 @@ const (
 	// pollRoundSpacing is the least time between two poll rounds. It is therefore the longest that a request waits in
 	// its socket for other requests to accumulate.
 	pollRoundSpacing = 250 * time.Microsecond
-	// maxInlineBatch is the largest recovery batch that a poller's thread processes. A longer queue is left to the worker,
-	// so that the threads go on reading, and refuse what the gateway cannot take.
-	maxInlineBatch = 32
+	// maxInlineBatch is the largest recovery batch that the poller's own goroutine processes. A larger one would delay
+	// the next poll round.
+	maxInlineBatch = 12
 )
-
-// pollThreads returns how many threads take the poll rounds in turn. Recovery takes about twice as long as reading, so
-// more than four would only wait for their turns.
-func pollThreads() int { return min((runtime.GOMAXPROCS(0)+1)/2, 4) }
 
 // maxQueueWait is the longest that a request waits in the recovery queue. The wait counts towards
 // forwarder.UnavailableAfter and must end well before that limit, or the gateway would spend its cores on requests that
@@ -41,30 +35,19 @@ const maxQueueWait = forwarder.UnavailableAfter - time.Second
 var errWaitedTooLong = refusal.Overloaded.Because("this gateway had no time to check the request, and has not forwarded it")
 
 // A recoveryQueue holds requests until their senders are recovered from the signatures (ecrecover). Recovery
-// is cheapest for many signatures at once, so the requests leave in groups, called recovery batches. Several batches
-// may be under way at once. They are passed on in the order in which they left, which keeps each client's requests in
-// order.
+// is cheapest for many signatures at once, so the requests leave in groups, called recovery batches. At most one
+// goroutine, the worker, processes the queue at any time, which keeps each client's requests in order.
 type recoveryQueue struct {
-	// onBatch receives the recovery batches, one at a time. Every request in them has either data or err set.
+	// onBatch receives each recovery batch on the worker's goroutine. Every request in it has either data or err set.
 	onBatch func([]*pendingRequest)
-	// origin is the origin of the last request that was passed on. It belongs to whoever has set isPassingOn.
+	// origin is the origin of the last request that left the queue. It belongs to the worker.
 	origin protocol.Origin
 
 	mu      sync.Mutex
 	waiting waitingLanes
 	hold    restartHold
-	// readers counts the poll rounds that are reading, and hasWorker is true while a goroutine is in processUntilEmpty.
-	// Either will see every request that is enqueued.
-	readers   int
+	// hasWorker is true while a goroutine is the worker. That goroutine will see every request that is enqueued.
 	hasWorker bool
-	// underWay holds the batches that have left and have not been passed on, oldest first.
-	underWay    []*recoveryBatch
-	isPassingOn bool
-}
-
-type recoveryBatch struct {
-	overdue, requests []*pendingRequest
-	isRecovered       bool
 }
 
 // A pendingRequest is a request that the gateway has accepted and not yet handed to the Forwarder.
@@ -117,9 +100,9 @@ func (q *recoveryQueue) holdHeavy(now time.Time, holds bool) {
 	q.wakeWorker(now)
 }
 
-// wakeWorker starts a worker if there is work that nobody will see. The caller holds q.mu.
+// wakeWorker starts a worker if there is work and no worker. The caller holds q.mu.
 func (q *recoveryQueue) wakeWorker(now time.Time) {
-	if q.readers == 0 && !q.hasWorker && q.hasWork(now) {
+	if !q.hasWorker && q.hasWork(now) {
 		q.hasWorker = true
 		go q.processUntilEmpty()
 	}
@@ -127,7 +110,7 @@ func (q *recoveryQueue) wakeWorker(now time.Time) {
 
 // hasWork reports whether some request can leave the queue. The caller holds q.mu.
 func (q *recoveryQueue) hasWork(now time.Time) bool {
-	return q.waiting.hasWork(now) || (len(q.underWay) == 0 && q.hold.isDue(now))
+	return q.waiting.hasWork(now) || q.hold.isDue(now)
 }
 
 func (q *recoveryQueue) length() int {
@@ -136,25 +119,25 @@ func (q *recoveryQueue) length() int {
 	return q.waiting.length()
 }
 
-// runPollRound runs one round of the poller. The round's requests form one recovery batch, which the round's own thread
-// processes unless the queue is long.
+// runPollRound runs one round of the poller. Unless the queue has a worker already, the poller's goroutine becomes the
+// worker before it reads the sockets, so that the round's requests form one recovery batch. The poller's goroutine
+// processes a small batch itself, and leaves a large one to a new goroutine.
 func (q *recoveryQueue) runPollRound(readRequests func()) {
 	q.mu.Lock()
-	q.readers++
+	hadWorker := q.hasWorker
+	q.hasWorker = true
 	q.mu.Unlock()
-	readRequests()
 
-	q.mu.Lock()
-	q.readers--
-	var batch *recoveryBatch
-	now := time.Now()
-	if q.hasWork(now) && q.waiting.length() <= maxInlineBatch {
-		batch = q.startBatch(now)
+	readRequests()
+	if hadWorker {
+		return
 	}
-	q.wakeWorker(now)
-	q.mu.Unlock()
-	if batch != nil {
-		q.complete(batch)
+	if q.length() <= maxInlineBatch {
+		q.processBatch()
+	}
+	isEmpty := q.stopWorkingIfEmpty()
+	if !isEmpty {
+		go q.processUntilEmpty()
 	}
 }
 
@@ -169,54 +152,34 @@ func (q *recoveryQueue) processUntilEmpty() {
 	}
 }
 
-// processBatch takes the next recovery batch, and completes it.
+// processBatch fails the requests that have waited too long, and recovers the senders of the next recovery batch. It
+// passes both groups to onBatch. The caller must be the worker.
 func (q *recoveryQueue) processBatch() {
+	overdue, batch := q.takeBatch(time.Now())
+	if len(overdue) > 0 {
+		for _, p := range overdue {
+			p.err = errWaitedTooLong
+		}
+		q.onBatch(overdue)
+	}
 	q.mu.Lock()
-	batch := q.startBatch(time.Now())
+	released := q.hold.takeDue(time.Now(), maxRecoveryBatch)
 	q.mu.Unlock()
-	q.complete(batch)
-}
-
-// startBatch takes the next recovery batch, and fixes its place in the order. The caller holds q.mu.
-func (q *recoveryQueue) startBatch(now time.Time) *recoveryBatch {
-	batch := new(recoveryBatch)
-	batch.overdue, batch.requests = q.takeBatch(now)
-	q.underWay = append(q.underWay, batch)
-	return batch
-}
-
-// complete recovers a batch's senders, and passes it on. If an earlier batch is still under way, that one's goroutine
-// will pass on both.
-func (q *recoveryQueue) complete(batch *recoveryBatch) {
-	recoverSenders(batch.requests)
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	batch.isRecovered = true
-	for !q.isPassingOn && len(q.underWay) > 0 && q.underWay[0].isRecovered {
-		batch, q.underWay = q.underWay[0], q.underWay[1:]
-		released := q.hold.takeDue(time.Now(), maxRecoveryBatch)
-		requests := append(released, q.hold.keep(batch.requests)...)
-		q.isPassingOn = true
-		q.mu.Unlock()
-		q.passOn(batch.overdue, requests)
-		q.mu.Lock()
-		*batch, q.isPassingOn = recoveryBatch{}, false
+	if len(released) > 0 {
+		batch = append(released, batch...)
 	}
-}
-
-// passOn fails the overdue requests, numbers and encodes the others, and gives all to onBatch.
-func (q *recoveryQueue) passOn(overdue, requests []*pendingRequest) {
-	for _, p := range overdue {
-		p.err = errWaitedTooLong
+	if len(batch) == 0 {
+		return
 	}
-	for _, p := range requests {
+	for _, p := range batch {
 		q.origin.Number++
 		p.request.Origin = q.origin
 	}
-	encodeRequests(requests)
-	if all := slices.Concat(overdue, requests); len(all) > 0 {
-		q.onBatch(all)
-	}
+	recoverSenders(batch)
+	q.mu.Lock()
+	batch = batch[:len(released)+len(q.hold.keep(batch[len(released):]))]
+	q.mu.Unlock()
+	q.onBatch(batch)
 }
 
 // stopWorkingIfEmpty reports whether the queue is empty, except for requests that it holds. If so, the caller is no
@@ -230,8 +193,9 @@ func (q *recoveryQueue) stopWorkingIfEmpty() bool {
 
 // takeBatch removes the overdue requests at the front of the queue, and the next recovery batch behind them. A request
 // that waited through a stall can be older than those before it, so the batch is searched for overdue ones too.
-// The caller holds q.mu.
 func (q *recoveryQueue) takeBatch(now time.Time) (overdue, batch []*pendingRequest) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
 	overdue = q.waiting.takeOverdue(now)
 	next := q.waiting.takeNext(maxRecoveryBatch)
 	batch = next[:0]
@@ -245,12 +209,15 @@ func (q *recoveryQueue) takeBatch(now time.Time) (overdue, batch []*pendingReque
 	return overdue, batch
 }
 
-// recoverSenders recovers the senders of the batch's transactions, and sets err in each request where that fails.
+// recoverSenders recovers the senders of the batch's transactions, and sets either data or err in each request. The
+// encodings lie side by side in one buffer, so that the Forwarder can send them without a copy.
 func recoverSenders(batch []*pendingRequest) {
 	// The capacities allow for two legs in each request. owners[i] is the request that contains txs[i].
 	txs := make([]*ethtx.Tx, 0, 2*len(batch))
 	owners := make([]*pendingRequest, 0, 2*len(batch))
+	size := 0
 	for _, p := range batch {
+		size += p.size
 		p.hints = ethtx.PadHints(nil, len(p.request.Txs))
 		for i := range p.request.Txs {
 			tx := &p.request.Txs[i]
@@ -262,15 +229,6 @@ func recoverSenders(batch []*pendingRequest) {
 	ethtx.RecoverInParallel(txs, errs)
 	for i, err := range errs {
 		owners[i].err = cmp.Or(owners[i].err, err)
-	}
-}
-
-// encodeRequests sets data in each request that has not failed. The encodings lie side by side in one buffer, so that the
-// Forwarder can send them without a copy.
-func encodeRequests(batch []*pendingRequest) {
-	size := 0
-	for _, p := range batch {
-		size += p.size
 	}
 	buffer := make([]byte, 0, size)
 	for _, p := range batch {

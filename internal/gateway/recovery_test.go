@@ -7,7 +7,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"slices"
 	"testing"
 	"time"
 
@@ -66,7 +65,7 @@ func TestTheWaitInTheRecoveryQueueCountsTowardsTheTimeLimits(t *testing.T) {
 			h.Receive(h.now, "a", forwardertest.LeaderHeartbeat(1))
 		}
 		request := nonceRequest(h.now.Add(-time.Second))
-		encodeRequests([]*pendingRequest{request})
+		recoverSenders([]*pendingRequest{request})
 		h.submitBatch([]*pendingRequest{request})
 		h.Forwarder.Flush(h.now)
 
@@ -240,24 +239,5 @@ func TestARequestThatExpiredDuringAStallIsNotSent(t *testing.T) {
 	h.Flush(h.now)
 	if len(h.frames) > 0 {
 		t.Error("it was sent")
-	}
-}
-
-func TestBatchesThatAreRecoveredOutOfOrderArePassedOnInOrder(t *testing.T) {
-	var enqueued, passed []*pendingRequest
-	queue := recoveryQueue{hasWorker: true, onBatch: func(batch []*pendingRequest) { passed = append(passed, batch...) }}
-	var batches []*recoveryBatch
-	for i := range 3 {
-		enqueued = append(enqueued, nonceRequest(time.Now().Add(time.Hour)))
-		queue.enqueue(enqueued[i])
-		batches = append(batches, queue.startBatch(time.Now()))
-	}
-	for _, step := range []struct{ completed, passed int }{{2, 0}, {0, 1}, {1, 3}} {
-		if queue.complete(batches[step.completed]); !slices.Equal(passed, enqueued[:step.passed]) {
-			t.Fatalf("after batch %d, %d requests are passed on, want the first %d", step.completed, len(passed), step.passed)
-		}
-	}
-	if first, last := passed[0].request.Origin, passed[2].request.Origin; last.Number != first.Number+2 {
-		t.Errorf("the origins go from %v to %v", first, last)
 	}
 }

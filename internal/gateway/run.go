@@ -13,7 +13,7 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	g := newGateway(n)
 	ctx = g.contextUntilDrained(ctx)
 	root := g.server()
-	root.Poller, err = poll.StartThreads(ctx, pollThreads(), pollRoundSpacing, g.recovery.runPollRound)
+	root.Poller, err = poll.Start(ctx, pollRoundSpacing, g.recovery.runPollRound)
 	if err != nil {
 		return err
 	}

@@ -1,4 +1,4 @@
-// Package poll serves thousands of sockets in rounds.
+// Package poll serves thousands of sockets from one thread, in rounds.
 //
 // Go's own poller wakes a thread and a goroutine for every message that arrives, and each wake-up costs more than
 // parsing a request. In one round, a Poller instead checks all its sockets at once and handles those that have data. It
@@ -45,12 +45,6 @@ type Poller struct {
 	// runRound wraps each round: see Start.
 	runRound func(handleSockets func())
 
-	// turn is held from the wait for ready sockets until they have been handled.
-	turn sync.Mutex
-	// nextRound is the earliest time of a round that no thread has claimed. schedule guards it.
-	schedule  sync.Mutex
-	nextRound time.Time
-
 	mu sync.RWMutex
 	// epoll is the epoll file descriptor, or -1 once the Poller has stopped.
 	epoll int
@@ -64,26 +58,12 @@ type Poller struct {
 // Poller does not wait at all. For each round the Poller calls runRound, which must call handleSockets once, and may do
 // its own work before and after.
 func Start(ctx context.Context, spacing time.Duration, runRound func(handleSockets func())) (*Poller, error) {
-	return StartThreads(ctx, 1, spacing, runRound)
-}
-
-// StartThreads is Start for several threads that take the rounds in turn. A round can begin as soon as the one before
-// has returned from handleSockets. So a thread can go on with what it has read, and need not wake another for that.
-// Rounds are spacing apart on average.
-func StartThreads(ctx context.Context, threads int, spacing time.Duration, runRound func(handleSockets func())) (*Poller, error) {
 	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, fmt.Errorf("create a poller for sockets: %w", err)
 	}
 	p := &Poller{spacing: spacing, runRound: runRound, epoll: epoll, conns: map[int32]*Conn{}}
-	var running sync.WaitGroup
-	for range threads {
-		running.Go(func() { p.run(ctx) })
-	}
-	go func() {
-		running.Wait()
-		p.stop()
-	}()
+	go p.run(ctx)
 	return p, nil
 }
 
@@ -98,34 +78,22 @@ var shared = process.Local(func() func() (*Poller, error) {
 
 // run makes rounds until ctx ends.
 func (p *Poller) run(ctx context.Context) {
+	defer p.stop()
 	events := make([]unix.EpollEvent, socketsPerRound)
 	var ready []unix.EpollEvent
-	handleSockets := func() {
-		defer p.turn.Unlock()
-		p.handleInParallel(ready)
-	}
+	handleSockets := func() { p.handleInParallel(ready) }
 	for ctx.Err() == nil {
-		p.turn.Lock()
-		count := 0
-		for count <= 0 && ctx.Err() == nil {
-			count, _ = unix.EpollWait(p.epoll, events, idleWaitMs) // EpollWait fails only when a signal interrupts it.
+		count, _ := unix.EpollWait(p.epoll, events, idleWaitMs) // EpollWait fails only when a signal interrupts it.
+		if count <= 0 {
+			continue
 		}
-		ready = events[:max(count, 0)]
 		began := time.Now()
+		ready = events[:count]
 		p.runRound(handleSockets)
 		if count < len(events) {
-			sleep(time.Until(p.claimRound(began.Add(p.spacing))))
+			sleep(p.spacing - time.Since(began))
 		}
 	}
-}
-
-// claimRound returns the time of the caller's next round, which is not before earliest.
-func (p *Poller) claimRound(earliest time.Time) time.Time {
-	p.schedule.Lock()
-	defer p.schedule.Unlock()
-	at := slices.MaxFunc([]time.Time{earliest, p.nextRound, time.Now()}, time.Time.Compare)
-	p.nextRound = at.Add(p.spacing)
-	return at
 }
 
 // sleep waits in the kernel, because Go's timers wake an idle process up to a millisecond late.

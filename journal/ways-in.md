@@ -1,0 +1,79 @@
+# Every way in, and what a request costs
+
+We timed each way of using the network, made the wallets' path and the clients cheaper, and tried eleven ways to cut the
+cost or the tail at full load. None of those eleven gained enough to keep. **The goal of 8 cores at 40,000 requests a
+second is missed: the nodes take 13.** All figures are from a 32-core virtual machine without AVX-512.
+
+## The ways in
+
+These are single runs of `BenchmarkWaysIn`, on an otherwise idle network. "Before" is commit `4a12ae72`, and "after" is
+`c95b29ed`. Most of the fall in latency is due to the leader and the chains. The processor times are mostly this work's.
+
+| way | p50 / p99 before, ms | after | processor time for each, before and after |
+| --- | --- | --- | --- |
+| a lone request on a WebSocket | 2.5 / 7.7 | 2.0 / 3.1 | |
+| 64 WebSockets | 10.5 / 13.3 | 3.4 / 5.8 | gateway 94, 93 µs |
+| 64 wallets over HTTP | 10.5 / 13.6 | 3.6 / 6.7 | gateway 229, 181 µs |
+| 64 wallets on WebSockets | 10.6 / 13.2 | 3.5 / 6.0 | gateway 169, 97 µs |
+| a batch of 100 | 8.8 / 13.8 | 4.9 / 6.8 | gateway 53, 46 µs |
+| a wallet's batch of 100 | 10.8 / 15.8 | 4.9 / 6.5 | gateway 97, 49 µs |
+| 16 legs | 10.2 / 13.0 | 3.8 / 6.2 | gateway 750, 644 µs |
+| 128 KB | 6.7 / 9.1 | 4.3 / 6.6 | |
+| a pending nonce | 2.6 / 4.1 | 2.2 / 3.5 | gateway 257, 257 µs |
+| a balance | 2.4 / 4.4 | 2.3 / 4.3 | gateway 346, 338 µs |
+| Go client, one bundle | 5.5 / 10.0 | 2.1 / 9.3 | client 1.2, 1.0 ms |
+| Go client, 100 at once | 46 / 60 | 25 / 31 | client 414, 244 µs |
+| SDK, one bundle | 11.0 / 16.8 | 6.0 / 10.7 | client 10.8, 5.5 ms |
+| SDK, 100 at once | 555 / 560 | 238 / 255 | client 5.6, 2.6 ms |
+| a Go subscriber | 29,000 a second | 42,000 | client 43, 25 µs |
+| `replay` | 508,000 a second | 576,000 | |
+
+A wallet's sender was recovered alone, and now joins a batch. Both clients recovered the sender of what they had just
+signed. The SDK now checks a familiar signer with a table of its multiples, for a third of the cost of recovery. The Go
+client remembers recent batches, and parses a page of events once. A subscriber only just keeps up with full load.
+`workloads/bursts.json` has not been run.
+
+## What gained nothing
+
+One warm network ran each variant three times for 3 s, in random order, at 40,000 requests a second. A figure is the
+median of the seconds' p50 and p99, which settles no p99. Compare only within a block.
+
+| variant | p50 / p99, ms | cores |
+| --- | --- | --- |
+| none, on a host that stole up to 4 cores | 8.9 / 25 | 13.3 |
+| the poller's sleeps hidden from Go's scheduler | 8.1 / 26 | 13.4 |
+| Go's monitor thread slowed to 1 ms | 9.5 / 21 | 13.2 |
+| a timer slack of 1 µs | 8.5 / 23 | 13.3 |
+| chains gather for 30 ms, not 12 | 9.1 / 25 | 13.4 |
+| | | |
+| none | 7.2 / 15 | 13.0 |
+| no checkpoints at all | 6.7 / 14 | 12.6 |
+| background writes in pieces of 64 KiB | 7.0 / 13 | 12.9 |
+| poll rounds 450 µs apart | 7.3 / 16 | 12.6 |
+| 4 receipts for a goroutine, not 16 | 6.9 / 15 | 12.9 |
+| all disks in memory (another run) | 6.9 / 19 | 12.7 |
+| | | |
+| one poller's thread | 7.3 / 21 | 13.0 |
+| four that take rounds in turn, and recover what they have read | 7.4 / 19 | 13.8 |
+| the same, with settlement and the oracles at idle priority | 7.5 / 17 | 13.8 |
+
+The first block sent frames at once. Spacing them by an eighth of a round trip gave 10.9 / 25, so it is now a fourteenth.
+
+**Wrong guesses.** We expected the tail to come from checkpoints and the shared disk. It stays without either. We
+expected four threads to save wake-ups. The gateway's first stage did fall from 0.85 to 0.5 ms, but the receipt came no
+sooner, and at 80,000 a second they gave 30 / 63 against 26 / 44. [The patch](poll-threads.patch) is kept. Hex in words
+of eight digits was 8% faster to decode and 27% to encode, which did not pay for a package.
+
+## What is left
+
+This profile, in µs a request, had the four threads.
+
+| role | all | signatures | socket calls | Go's scheduler, sleeps | file calls |
+| --- | --- | --- | --- | --- | --- |
+| gateways | 115 | 40 | 20 | 13 | |
+| sequencers | 128 | 23 | over 6 | 19 | 10 |
+| chains | 48 | 13 | 4 | 8 | 3 |
+| settlement | 31 | | | 6 | 11 |
+
+[Hints](hints.md) took signatures from 116 to 76 µs. The sequencers spend their part of that on more frequent entries, and
+settlement takes 11 µs more for its copies. No one part is left whose removal would reach 200 µs.
