@@ -111,7 +111,9 @@ func (p *Plan) historyOf(chain int) (rules.ChainRemains, error) {
 		p.loss("the lists of transactions of %d blocks of %s: their balances stay, but their receipts get no verdict",
 			gaps, name)
 	}
-	p.terms = append(p.terms, fmt.Sprintf("continues %s from block %d, with its balances", name, history.Head))
+	if !p.record.Network.IsRemoved(name) { // See refound.
+		p.terms = append(p.terms, fmt.Sprintf("continues %s from block %d, with its balances", name, history.Head))
+	}
 	return history, err
 }
 
