@@ -213,6 +213,8 @@ has the latest figures.
   loss or wrong answer, and a slower return from a long stop.
 - [runs/one-history-figures.md](runs/one-history-figures.md): The redesign takes about 4% more processor time, and
   settlement writes six times as much.
+- [runs/rollups-and-evm-check.md](runs/rollups-and-evm-check.md): An independent check of changing chains, old programs and
+  EVM chains found four bugs, and nothing promised that geth rejects.
 - [runs/fresh-seeds.md](runs/fresh-seeds.md): An independent check with 2,141 seeds of whole nodes, and a review, found
   two bugs in recovery, and an excuse of the judge that no guarantee allowed.
 
