@@ -118,6 +118,11 @@ func (w *world) judgeWait(waited wait, final *outcome) {
 				outages = append(outages, period{p.request.sent, w.finalBy(w.sealOf(p.Legs[index]))})
 			}
 		}
+		for _, leg := range p.Legs {
+			if p.request.sender == waited.request.sender && w.wasLeftInDoubt(p, leg, waited) {
+				outages = append(outages, period{w.sealOf(leg), w.finalBy(w.sealOf(leg))})
+			}
+		}
 	}
 	slices.SortFunc(outages, func(a, b period) int { return cmp.Compare(a.from, b.from) })
 	owedFrom := waited.from
@@ -128,6 +133,21 @@ func (w *world) judgeWait(waited wait, final *outcome) {
 		}
 		owedFrom = max(owedFrom, outage.until)
 	}
+}
+
+// acknowledgementDelay is how much later than a receipt the leader may count its legs as delivered. That takes a
+// heartbeat interval and a round trip to the furthest chain.
+const acknowledgementDelay = 75 * time.Millisecond
+
+// wasLeftInDoubt reports whether a wait was for a leg that a slow failover had yet to deliver when its block was due.
+// Its sender is then refused (G13), even if the chain holds back the seal, and the leg lands.
+func (w *world) wasLeftInDoubt(p *judgedPromise, leg promise.Leg, waited wait) bool {
+	if refusalIn(waited.obstacle).Reason != "sender_recovering" || !slices.Contains(waited.needed, w.nodeOfChain(leg.ChainID)) {
+		return false
+	}
+	seal := w.sealOf(leg)
+	wasLate := p.held.Receipt == nil || p.held.got > seal-acknowledgementDelay
+	return wasLate && seal < waited.until && len(w.victimsOf(w.during(p.request.sent, seal)).of(config.Sequencer)) > 0
 }
 
 // openFor returns the longest time from a promise in the first open block to its seal.
