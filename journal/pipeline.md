@@ -18,6 +18,7 @@ found that half of the wait was the chains' sleep of 5 ms between two reads.
 | `818bb0a` | 14.3 / 22.8 | machine 1 |
 | all changes, with the writes after the loop's turn | 6.6 / 15.4 | machine 1 |
 | all but the early permit, with the writes on the links' goroutines | 6.1 / 15.1 | machine 2 |
+| all changes, with the links' goroutines and ten cores for the sequencers | 5.9 / 13.1 | machine 3 |
 
 ## What each change gains
 
@@ -78,6 +79,21 @@ virtual core for a preempted one, and so queues a woken thread on a busy core. T
 | an entry every 0.9 ms | 7.3 / 17.4 | 6.7 / 15.2 |
 | cores of its own for each role | 7.3 / 17.4 | 7.3 / 21.3 |
 | ten cores for the sequencers, and the rest for all others | 7.3 / 17.4 | 6.4 / 15.0 |
+
+**Who writes to the sockets.** To save wake-ups, we let the goroutine that had run the loop write after its turn
+([the patch](writes-after-the-turn.patch)). That cut the leader's waits for a thread by half or more, and was slower all
+the same: every message waited for the whole turn, and for the writes before it. A last sweep decided this:
+
+| | p50 / p99 |
+| --- | --- |
+| after the turn | 8.0 / 19.6 |
+| after the turn, with ten cores for the sequencers | 7.0 / 14.7 |
+| by the links' goroutines | 6.4 / 15.6 |
+| by the links' goroutines, with those cores | 6.2 / 14.4 |
+| the same, but the legs after the turn | 5.9 / 13.6 |
+| **by the links' goroutines, with those cores and an entry every 0.9 ms** | **5.8 / 13.1** |
+
+We kept the last. The sweep's probes set the cores; `divideCores`, which now does so, has not been measured itself.
 
 Two further sweeps were worthless, because the host withheld 12 to 13 cores; the floor was then 8.9 / 21 and 2.4 / 50.
 

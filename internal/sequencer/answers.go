@@ -37,13 +37,11 @@ func (h *nodeHost) Sign(reply *Reply) {
 
 func (h *nodeHost) Reply(reply *Reply) {
 	reply.times.released = time.Now()
-	h.After(func() {
-		if reply.isReady() && h.replies.isIdle(reply.Gateway) {
-			h.answer(reply)
-		} else {
-			h.replies.add(reply)
-		}
-	})
+	if reply.isReady() && h.replies.isIdle(reply.Gateway) {
+		h.answer(reply)
+	} else {
+		h.replies.add(reply)
+	}
 }
 
 // answer sends a reply's answer to the gateway. Unless the reply is ready, it runs on a goroutine of replyQueues.
@@ -54,7 +52,7 @@ func (h *nodeHost) answer(reply *Reply) {
 		return
 	}
 	if answer != nil {
-		h.Transport.Send(reply.Gateway, answer)
+		h.Transport.Post(reply.Gateway, answer)
 	}
 	if repeats != nil {
 		h.repeats.add(time.Now(), repeats)

@@ -13,7 +13,7 @@ import (
 const (
 	// entrySpacing is how long frames gather for the next entry while another entry is in flight, unless the next entry
 	// fills up first. The wait needs no timer, because under such load the event loop is never idle for long.
-	entrySpacing = 600 * time.Microsecond
+	entrySpacing = 900 * time.Microsecond
 	// fullEntryBytes is the size of a full entry, which takes no further frame.
 	fullEntryBytes = 256 << 10
 	// loneEntryBytes replaces fullEntryBytes while the disks are so slow that only one entry is in flight.

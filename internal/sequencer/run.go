@@ -82,7 +82,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	return n.Run(ctx, h)
 }
 
-func (h *nodeHost) Send(to string, message any) { h.After(func() { h.Transport.Send(to, message) }) }
+func (h *nodeHost) Send(to string, message any) { h.Transport.Post(to, message) }
 
 func (h *nodeHost) Gateways() []string { return h.Transport.Gateways() }
 
@@ -92,10 +92,8 @@ func (h *nodeHost) Decided(raftlog.EntryID) { h.mayOverlap.Store(h.sequencer.Tak
 const maxQueuedLegBytes = 4 << 20
 
 func (h *nodeHost) SendLegs(chain string, legs *protocol.Legs) {
-	h.After(func() {
-		if h.Transport.QueuedBytes(chain) < maxQueuedLegBytes {
-			legs.Hints = h.hints.For(legs.Txs)
-			h.Transport.Send(chain, legs)
-		}
-	})
+	if h.Transport.QueuedBytes(chain) < maxQueuedLegBytes {
+		legs.Hints = h.hints.For(legs.Txs)
+		h.Transport.Post(chain, legs)
+	}
 }

@@ -73,7 +73,6 @@ func TestAChainWhoseSocketIsFullDelaysNoReply(t *testing.T) {
 		h.SendLegs(string(config.ChainRole), legs)
 	}
 	h.Reply(&Reply{Gateway: "gateway"})
-	h.FinishOutput()
 	<-replied
 	if queued := h.Transport.QueuedBytes(string(config.ChainRole)); queued > maxQueuedLegBytes+legsMessageBytes {
 		t.Errorf("%d bytes wait for the chain", queued)

@@ -111,6 +111,7 @@ func (s *Sequencer) Flush(now time.Time) {
 	decidedBefore := s.keeper.decided.Index
 
 	s.replicate()
+	s.outbox.release() // The replies that are ready need not wait for the book.
 	s.decide()
 	s.deliver(decidedBefore)
 	s.outbox.release()

@@ -91,7 +91,6 @@ type eventLoop struct {
 	events chan event
 	// wakeUp tells Run's goroutine that events are waiting.
 	wakeUp chan struct{}
-	output outputStage
 
 	// running is held while the actor runs, and guards the fields below.
 	running sync.Mutex
@@ -131,12 +130,10 @@ func (n *Node) loop(ctx context.Context, actor Actor) error {
 		case <-idleTimer.C:
 		}
 		n.running.Lock()
-		began := time.Now()
 		n.runBurst()
 		mayStop := shutdownTicks != nil && n.isReadyToStop(stopRequestedAt)
-		n.endTurn(began)
+		n.running.Unlock()
 		if mayStop {
-			n.FinishOutput()
 			return nil
 		}
 		n.runEvents()
@@ -166,9 +163,8 @@ func (n *Node) runEvents() {
 		if !n.running.TryLock() {
 			return
 		}
-		began := time.Now()
 		n.runBurst()
-		n.endTurn(began)
+		n.running.Unlock()
 	}
 }
 
@@ -179,6 +175,7 @@ func (n *Node) runBurst() {
 	if actor == nil || n.hasFailed.Load() {
 		return
 	}
+	defer func(began time.Time) { n.busy += time.Since(began) }(time.Now())
 	if len(n.events) > 0 {
 		for range len(n.events) {
 			n.dispatch(actor, <-n.events)

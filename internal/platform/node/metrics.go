@@ -112,8 +112,8 @@ func (n *Node) registerWorkMetrics() {
 	if n.Role == config.Oracle {
 		return
 	}
-	counter("keelhaul_link_busy_seconds_total", "How long the output stage has worked, or the busiest link if that is more.",
-		func() float64 { return max(n.output.busyTime(), n.Transport.BusiestLink()).Seconds() })
+	counter("keelhaul_link_busy_seconds_total", "How long the busiest link to a peer has encoded and written messages.",
+		func() float64 { return n.Transport.BusiestLink().Seconds() })
 	counter("keelhaul_peer_sent_bytes_total", "The size of the messages sent to other nodes.",
 		func() float64 { return float64(n.Transport.SentBytes()) })
 }

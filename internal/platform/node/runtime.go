@@ -54,6 +54,7 @@ func (n *Node) TuneProcess() {
 		cores := runtime.GOMAXPROCS(0)
 		twiceTheShare := int(2*float64(cores)*n.shareOfHost()) + 1
 		runtime.GOMAXPROCS(max(2, min(cores, twiceTheShare)))
+		n.divideCores()
 	}
 	heap.Configure(profile.heap)
 }

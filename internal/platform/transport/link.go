@@ -64,6 +64,14 @@ func (t *Transport) Send(to string, message any) {
 	}
 }
 
+// Post is Send for an event loop that has no time to spare. It always leaves encoding and writing to the link's
+// goroutine, which takes all waiting messages in one system call.
+func (t *Transport) Post(to string, message any) {
+	if l := t.openLink(to); l != nil {
+		l.enqueue(message)
+	}
+}
+
 // QueuedBytes returns the protocol.PayloadBytes of the messages that wait in the queue for a node.
 func (t *Transport) QueuedBytes(to string) int {
 	if l := t.linkTo(to); l != nil {

@@ -100,7 +100,7 @@ func TestAStoppedReaderHoldsUpNeitherTheCallerNorAnotherPeer(t *testing.T) {
 
 	sent := fillSocket(gateway, "sequencer", socket)
 	for number := range uint64(3 * queueLength) {
-		gateway.Send("sequencer", numbered(sent+number))
+		gateway.Post("sequencer", numbered(sent+number))
 		if gateway.Send("replica", numbered(number)); healthy.next(t) != number {
 			t.Fatalf("message %d did not go straight to the healthy peer", number)
 		}
