@@ -31,7 +31,8 @@ These are single runs of `BenchmarkWaysIn`, on an otherwise idle network. "Befor
 A wallet's sender was recovered alone, and now joins a batch. Both clients recovered the sender of what they had just
 signed. The SDK now checks a familiar signer with a table of its multiples, for a third of the cost of recovery. The Go
 client remembers recent batches, and parses a page of events once. A subscriber only just keeps up with full load.
-`workloads/bursts.json` has not been run.
+`workloads/bursts.json` ran only at half its rate, on 16 cores of a busy machine. Its audit was clean, with 228 / 662 ms,
+and 0.7% of its requests were refused as overloaded.
 
 ## What gained nothing
 
