@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/keelhaul/keelhaul/e2e/harness"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
@@ -43,6 +44,10 @@ func TestAChainWithAStandbyLosesEitherNodeAndRefusesNothing(t *testing.T) {
 	s.restart(standby)
 
 	succeeds(t, admin("remove-standby", "quay")...)
+	// This is what a command leaves that is killed before it starts the node.
+	_, err := config.AddNode(s.Config.Dir, config.NewNode{Name: "tallis.standby", Role: config.ChainRole, Host: devnet.Loopback})
+	check(t, err)
+	succeeds(t, admin("add-standby", "tallis")...)
 	succeeds(t, "status", "--config", s.Config.Dir, "--wait", harness.Timeout.String())
 	checkQuayWorks()
 	refusedNothing(t, s.auditUnharmed())

@@ -35,7 +35,9 @@ func (c *addStandbyCmd) Run(ctx context.Context, parent *adminCmd) error {
 	if err != nil {
 		return err
 	}
-	if names := network.NodesOfChain(c.Chain); len(names) > 1 {
+	names := network.NodesOfChain(c.Chain)
+	lacksOnlyStart := len(names) > 1 && parent.Dir != "" && !devnet.HasStarted(parent.Dir, names[1])
+	if len(names) > 1 && !lacksOnlyStart {
 		return fmt.Errorf("%s has the standby %s, and can have only one", c.Chain, names[1])
 	}
 	nodes := monitor.New(network, 2*time.Second)
@@ -44,8 +46,10 @@ func (c *addStandbyCmd) Run(ctx context.Context, parent *adminCmd) error {
 			"run keelhaul admin finish-upgrade")
 	}
 	wanted.Name = network.NextStandbyName(c.Chain)
-	added, err := config.AddNode(network.Dir, wanted)
-	if err != nil {
+	var added config.Node
+	if lacksOnlyStart { // An earlier run was interrupted.
+		added, _ = network.Node(names[1])
+	} else if added, err = config.AddNode(network.Dir, wanted); err != nil {
 		return err
 	}
 	if parent.Dir == "" {
