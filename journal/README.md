@@ -217,6 +217,8 @@ has the latest figures.
   EVM chains found four bugs, and nothing promised that geth rejects.
 - [runs/fresh-seeds.md](runs/fresh-seeds.md): An independent check with 2,141 seeds of whole nodes, and a review, found
   two bugs in recovery, and an excuse of the judge that no guarantee allowed.
+- [runs/check-of-failover.md](runs/check-of-failover.md): An independent check of failover, standbys, changes of replicas
+  and the upgrade found seven bugs, and no lost receipt or position given twice.
 
 ## Old words, for readers of old commits
 

@@ -8,7 +8,7 @@ Many from 175 on were caused by an earlier fix, or were left over by one. The nu
 A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
 [known issues](../../docs/known-issues.md) say what remains of the others. `go test ./docs -rewrite` writes this index.
 
-Of 531 bugs, 486 are fixed, 15 are limits, 23 are partly fixed and 7 are open.
+Of 532 bugs, 486 are fixed, 15 are limits, 23 are partly fixed and 8 are open.
 
 | number | bug | state |
 | --- | --- | --- |
@@ -538,6 +538,7 @@ Of 531 bugs, 486 are fixed, 15 are limits, 23 are partly fixed and 7 are open.
 | 803 | [Clients go back to a paused gateway at the one moment when it refuses everything](803-clients-come-back-to-refusals.md) | fixed |
 | 804 | [After a recovery, the sequencers wait for founders that were removed](804-recovery-waits-for-removed-sequencers.md) | fixed |
 | 805 | [An interrupted add-standby leaves a local standby that never starts](805-interrupted-add-standby.md) | fixed |
+| 806 | [A local network that was stopped amid a change of replicas does not resume](806-up-waits-for-a-replica-without-a-vote.md) | open |
 | 820 | [An interrupted change of the chains cannot be finished on a local network](820-interrupted-change-of-chains.md) | fixed |
 | 821 | [`add-chain` with a wrong zone registers the chain, and then fails](821-wrong-zone-adds-half-a-chain.md) | fixed |
 | 822 | [A removed chain's copies stay on the members' disks for ever](822-removed-chains-copies-stay.md) | fixed |
