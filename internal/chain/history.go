@@ -2,6 +2,7 @@ package chain
 
 import (
 	"errors"
+	"math"
 	"sync"
 	"sync/atomic"
 
@@ -28,6 +29,7 @@ type history struct {
 	prunedByTwin *prunedIndex
 	// errRepairing is the refusal for whatever may be in a block that a repair will bring.
 	errRepairing error
+	written      writtenLegs
 
 	queueMu sync.Mutex          // guards queue; the Store's lock is taken before it
 	queue   []*blockstore.Block // the blocks that have become current, and are not indexed yet
@@ -157,7 +159,18 @@ func (h *history) withdraw() (withdrawnBefore uint64) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.index, h.open, h.newest = hashIndex{}, nil, 0
+	h.written.forgetThrough(math.MaxUint64)
 	return h.blocks.Withdraw()
+}
+
+// isWholeAfter reports whether the history has every leg that was written to the blocks after a final one.
+func (h *history) isWholeAfter(final promise.BlockNumber) bool {
+	for number, count := range h.written.forgetThrough(final) {
+		if blockstore.Positions(h.blocks.Parts(number)) < count {
+			return false
+		}
+	}
+	return true
 }
 
 // noteRepaired notes that a repair has ended, which began when the Store had that many losses.

@@ -193,6 +193,32 @@ func TestADamagedBlockIsAHoleThatIsRepairedWhileTheChainRuns(t *testing.T) {
 	})
 }
 
+func TestADamagedLegIsNotDeniedBeforeItsBlockIsFinal(t *testing.T) {
+	for _, isSealed := range []bool{false, true} {
+		withCopies(t, func(t *testing.T, r *copiesRig) {
+			r.grow(2)
+			if isSealed {
+				r.sealCopied(paymentOf(3))
+			} else {
+				r.legs(3, 0, paymentOf(3))
+				want(t, "error", r.disk.log.Sync(), nil)
+			}
+			wipeSector(t, r.dir, 3)
+			for range 2 { // The first lookup meets the damage.
+				want(t, "error", r.disk.repairHistory(t.Context(), r.repairer), nil)
+				_, _, err := r.disk.history.legBlock(hashOf(paymentOf(3)))
+				want(t, "the lookup is refused", errors.Is(err, refusal.Unavailable), true)
+			}
+			if isSealed {
+				r.settlementStatus(3, 3)
+				r.disk.noteFinal(3, r.state.finalID())
+				want(t, "error", r.disk.repairHistory(t.Context(), r.repairer), nil)
+				want(t, "error once the block is final", errors.Join(r.readPayment(3), r.disk.history.checkRepaired()), nil)
+			}
+		})
+	}
+}
+
 func TestARebuiltChainDeniesNothingUntilItHasItsOlderBlocks(t *testing.T) {
 	withCopies(t, func(t *testing.T, r *copiesRig) {
 		r.grow(3)

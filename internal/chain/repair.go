@@ -11,12 +11,12 @@ import (
 
 // repairHistory fetches the retained blocks that are damaged or missing, while the chain runs.
 func (d *diskStore) repairHistory(ctx context.Context, repairer *copies.Repairer) error {
-	losses := d.blocks.Losses()
-	err := repairer.Repair(ctx, 0, *d.final.Load())
+	losses, final := d.blocks.Losses(), *d.final.Load()
+	err := repairer.Repair(ctx, 0, final)
 	if err == nil {
 		err = d.copyTwinIndexIfDue(ctx)
 	}
-	if err == nil {
+	if d.history.isWholeAfter(final.Number) && err == nil {
 		d.history.noteRepaired(losses)
 	}
 	if copies.IsDiskError(err) {

@@ -119,6 +119,7 @@ func openStore(n *node.Node, chain int) (*diskStore, *State, error) {
 	}
 	d.log, d.history, d.feed = log, newHistory(d.blocks, pruned, n.Net.Current(), chain), copies.NewFeed(d.blocks)
 	d.history.prunedByTwin = prunedByTwin
+	d.history.written.note(state.heldAfter(state.final)...)
 	d.blocks.Follow(log, state.rebuilt)
 	d.final.Store(new(state.finalID()))
 	for number := max(state.sealed[0].resume, log.First()); number < log.Next(); number++ {
@@ -312,6 +313,7 @@ func (d *diskStore) Append(record []byte) uint64 {
 	if !d.failed {
 		err := d.log.Append(record)
 		d.failed = !d.failOnError(err)
+		d.history.written.note(blockstore.EndOf(record))
 	}
 	d.grownBytes += int64(len(record))
 	return number

@@ -66,6 +66,12 @@ func readPrefix(in *wire.Reader) (p Prefix) {
 // IsSeal reports whether a log record is a SealRecord.
 func IsSeal(record []byte) bool { return len(record) > 0 && Kind(record[0]) == SealRecord }
 
+// EndOf returns the block of a log record, and the position after its last hash.
+func EndOf(record []byte) protocol.Cursor {
+	p := readPrefix(&wire.Reader{Rest: record})
+	return protocol.Cursor{Block: p.Start.Block, Next: p.End()}
+}
+
 // A Run is a series of consecutive legs of one block, which arrived together and have been executed.
 type Run struct {
 	Start     protocol.Cursor  // the block and position of the first leg
