@@ -187,7 +187,25 @@ func (w *world) mayMiss(p *judgedPromise, leg promise.Leg) bool {
 	}
 	// A stall breaks nothing (G19), and a death only what no user held (G22).
 	wasHeldInTime := p.held.Receipt != nil && p.held.got < seal-w.Tuning.LagLimit
-	return hasHarm(lost, ordered) && !wasHeldInTime
+	return (hasHarm(lost, ordered) && !wasHeldInTime) || w.diedInStall(p, seal)
+}
+
+// diedInStall reports whether a stall kept a request in flight beyond a seal, and a majority of the sequencers then died
+// in that stall. They forget their permits, so the request gets the block that has sealed (G22, bug 225).
+func (w *world) diedInStall(p *judgedPromise, seal moment) bool {
+	until := seal
+	for _, i := range w.during(seal, seal) {
+		if i.harm == stalled && len(i.nodes.of(config.Sequencer)) > 0 {
+			until = max(until, i.healed)
+		}
+	}
+	if p.held.Receipt != nil {
+		until = min(until, p.held.got)
+	}
+	deaths := slices.DeleteFunc(w.during(seal, until), func(i *incident) bool {
+		return i.began <= seal || i.harm != lost || slices.Contains([]string{isolation.name, absence.name, "pause"}, i.name)
+	})
+	return w.isMajority(w.victimsOf(deaths), config.Sequencer)
 }
 
 // mayLoseBlock reports whether a fault after the seal may have cost a leg its block, or made that block final too late.
