@@ -140,13 +140,13 @@ func (c *chainNode) stateFromCopy(target chain.RebuildTarget) (*chain.State, err
 		return nil, err
 	}
 	var upToTarget chainDisk
-	var final protocol.Header
+	base := state.Checkpoint(0)
+	final := base.Final // No log record has the genesis, which is the target while no block is final.
 	for _, encoded := range copied.records {
 		if record, _ := blockstore.Decode(encoded); record.Start.Block <= target.Number {
 			upToTarget.records, final = append(upToTarget.records, encoded), record.Header
 		}
 	}
-	base := state.Checkpoint(0)
 	base.Resume = 0
 	state, err = chain.Restore(c.Genesis, c.chain, reader(written(base.Write)), &upToTarget)
 	if err != nil {
