@@ -8,7 +8,7 @@ Many from 175 on were caused by an earlier fix, or were left over by one. The nu
 A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
 [known issues](../../docs/known-issues.md) say what remains of the others. `go test ./docs -rewrite` writes this index.
 
-Of 532 bugs, 486 are fixed, 15 are limits, 23 are partly fixed and 8 are open.
+Of 533 bugs, 487 are fixed, 15 are limits, 23 are partly fixed and 8 are open.
 
 | number | bug | state |
 | --- | --- | --- |
@@ -544,3 +544,4 @@ Of 532 bugs, 486 are fixed, 15 are limits, 23 are partly fixed and 8 are open.
 | 822 | [A removed chain's copies stay on the members' disks for ever](822-removed-chains-copies-stay.md) | fixed |
 | 823 | [A stop of six minutes ends every running client of release 1](823-short-stop-ends-old-clients.md) | fixed |
 | 840 | [The receipt of a request that has waited can leave before its legs](840-waited-receipt-leaves-before-its-legs.md) | fixed |
+| 860 | [A chain denies a promised leg that its disk has damaged](860-damaged-open-leg-is-denied.md) | fixed |

@@ -196,6 +196,7 @@ func TestRegressions(t *testing.T) {
 		report(t, seed, Run(seed, nil))
 	}
 	report(t, 1760673, runSlowly(1760673))
+	report(t, 20187, newWorldOf([]scenario{stormWithDiskFaults}, 20187, nil).play()) // a rebuild to the genesis
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
