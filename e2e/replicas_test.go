@@ -60,6 +60,16 @@ func TestReplicasComeAndGoAndNothingIsRefused(t *testing.T) {
 	check(t, expect(strings.Contains(string(status), "stranger has no vote"), "the status is:\n%s", status))
 	check(t, os.WriteFile(file, []byte(text), 0o644))
 	refusedNothing(t, s.auditUnharmed())
+	testAHalfAddedReplicaIsAddedAfterAStop(t, s)
+}
+
+func testAHalfAddedReplicaIsAddedAfterAStop(t *testing.T, s *loadedNetwork) {
+	check(t, s.Stop())
+	_, err := config.AddNode(s.Config.Dir, config.NewNode{Name: "late", Role: config.Sequencer, Host: "127.0.0.1"})
+	check(t, err)
+	resume(t, s.Dir, 0)
+	succeeds(t, "admin", "--dir", s.Dir, "add-sequencer", "--name", "late")
+	succeeds(t, "status", "--dir", s.Dir, "--wait", harness.Timeout.String())
 }
 
 // unusedAddress returns an address in the network's own range of ports.

@@ -133,7 +133,7 @@ func (s *testNetwork) startLeader(name string, l *fakeLeader) (stop func()) {
 		return n.Run(ctx, l)
 	})
 	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(tick) {
-		if _, status := s.get("/status"); strings.Contains(status, name) {
+		if _, status := s.get("/status"); strings.Contains(status, `"following":"`+name) {
 			return stop
 		}
 	}

@@ -1,6 +1,6 @@
 # 600. A member whose record is cut short while it runs can call a verdict `pruned`
 
-- **State:** fixed
+- **State:** partly fixed
 - **Found by:** the simulation of whole nodes, with seed 187 at `60bcabc1`
 - **How it showed:** A running member's file of the record was cut to 512 bytes. The member filled one hole and stayed
   ready. Later it answered `pruned` for the verdict on an early promise, all through 30 s of asking, although it had
@@ -15,3 +15,4 @@
   deadline.
 - **Test:** `TestABlockThatNoMemberHasKeepsNoEarlierOneFromItsRepair`, `TestARestartedNodeCallsNoDamagedBlockPruned`,
   `TestABlockThatNoRepairBroughtBackIsNotCalledPruned`.
+- **Known issue:** A chain that restarts without its oldest blocks cannot tell that it lost them, and calls them `pruned`.

@@ -8,7 +8,7 @@ Many from 175 on were caused by an earlier fix, or were left over by one. The nu
 A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
 [known issues](../../docs/known-issues.md) say what remains of the others. `go test ./docs -rewrite` writes this index.
 
-Of 533 bugs, 487 are fixed, 15 are limits, 23 are partly fixed and 8 are open.
+Of 534 bugs, 487 are fixed, 15 are limits, 24 are partly fixed and 8 are open.
 
 | number | bug | state |
 | --- | --- | --- |
@@ -517,7 +517,7 @@ Of 533 bugs, 487 are fixed, 15 are limits, 23 are partly fixed and 8 are open.
 | 522 | [Members that go back with their anchors fork the record, although other nodes know better](522-members-go-back-with-their-anchors.md) | limit |
 | 540 | [A member of a new Raft group that loses its checkpoint replays its log from the genesis](540-new-group-replays-from-the-genesis.md) | fixed |
 | 541 | [A member on a new machine, whose file lists no other member, founds a second record](541-lone-member-founds-a-second-record.md) | fixed |
-| 600 | [A member whose record is cut short while it runs can call a verdict `pruned`](600-damaged-member-calls-a-verdict-pruned.md) | fixed |
+| 600 | [A member whose record is cut short while it runs can call a verdict `pruned`](600-damaged-member-calls-a-verdict-pruned.md) | partly fixed |
 | 630 | [`pending` counts a leg that its sender has seen to miss](630-pending-counts-a-missed-leg.md) | fixed |
 | 631 | [A transaction that waits in the book reads as null, and then lands](631-waiting-transaction-reads-as-null.md) | fixed |
 | 632 | [A request that waits in the book holds up its client's unrelated requests](632-waiting-request-holds-up-its-client.md) | fixed |
@@ -538,7 +538,8 @@ Of 533 bugs, 487 are fixed, 15 are limits, 23 are partly fixed and 8 are open.
 | 803 | [Clients go back to a paused gateway at the one moment when it refuses everything](803-clients-come-back-to-refusals.md) | fixed |
 | 804 | [After a recovery, the sequencers wait for founders that were removed](804-recovery-waits-for-removed-sequencers.md) | fixed |
 | 805 | [An interrupted add-standby leaves a local standby that never starts](805-interrupted-add-standby.md) | fixed |
-| 806 | [A local network that was stopped amid a change of replicas does not resume](806-up-waits-for-a-replica-without-a-vote.md) | open |
+| 806 | [A local network that was stopped amid a change of replicas does not resume](806-up-waits-for-a-replica-without-a-vote.md) | fixed |
+| 807 | [A chain whose two nodes are cut off on different sides goes on getting promises that break](807-split-chain-sells-sure-penalties.md) | open |
 | 820 | [An interrupted change of the chains cannot be finished on a local network](820-interrupted-change-of-chains.md) | fixed |
 | 821 | [`add-chain` with a wrong zone registers the chain, and then fails](821-wrong-zone-adds-half-a-chain.md) | fixed |
 | 822 | [A removed chain's copies stay on the members' disks for ever](822-removed-chains-copies-stay.md) | fixed |

@@ -16,6 +16,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 )
@@ -44,6 +45,7 @@ type Status struct {
 	Digest          string
 	Sealed, Final   uint64
 	Chains          []api.ChainHealth
+	Replicas        protocol.ReplicaList
 	Problem         string // what only the operator can mend, if anything
 	StallInjected   bool   // a test has stalled the node's disk
 }
@@ -163,10 +165,21 @@ func (m *member) hasLostItsChain(chains []api.ChainHealth) bool {
 	return m.Role == config.ChainRole && len(chains) > 0 && !slices.ContainsFunc(chains, isOwn)
 }
 
+// hasNoVote reports whether m is a replica that an interrupted command has half added or removed, as a ready replica
+// sees it. Such a node is not ready until that command is repeated.
+func (n *Network) hasNoVote(ctx context.Context, m *member) bool {
+	isReplica := m.Role == config.Sequencer || m.Role == config.Settlement
+	return isReplica && slices.ContainsFunc(n.of(m.Role), func(peer *member) bool {
+		status, err := peer.Status(ctx)
+		voters := status.Replicas.Voters
+		return err == nil && status.Ready && len(voters) > 0 && !slices.Contains(voters, m.Name)
+	})
+}
+
 // checkServing returns why m does not serve yet, or nil. chains is what the leader says about the chains.
 // Until the network is launched, at its genesis time, no chain accepts anything.
 func (n *Network) checkServing(ctx context.Context, m *member, chains []api.ChainHealth, launched bool) error {
-	if err := m.Ready(ctx); err != nil {
+	if err := m.Ready(ctx); err != nil && !n.hasNoVote(ctx, m) {
 		return fmt.Errorf("%s is not ready (%w)", m.Name, err)
 	}
 	if m.Role != config.Gateway || !launched {
