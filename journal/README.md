@@ -217,6 +217,8 @@ has the latest figures.
   EVM chains found four bugs, and nothing promised that geth rejects.
 - [runs/fresh-seeds.md](runs/fresh-seeds.md): An independent check with 2,141 seeds of whole nodes, and a review, found
   two bugs in recovery, and an excuse of the judge that no guarantee allowed.
+- [runs/seeds-of-release-2.md](runs/seeds-of-release-2.md): An independent check with over 2,500 stories of whole nodes found
+  one wrong answer, and two limits that the judge did not know.
 - [runs/check-of-failover.md](runs/check-of-failover.md): An independent check of failover, standbys, changes of replicas
   and the upgrade found seven bugs, and no lost receipt or position given twice.
 
