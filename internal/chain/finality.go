@@ -40,6 +40,7 @@ type finality struct {
 	attestation  *protocol.Attestation // the newest, or nil
 	heightOnDisk uint64                // a settlement height that the disk had noted when the chain started
 	oldSince     time.Time             // since when every status has lacked something that the chain knows, or zero
+	behindSince  time.Time             // when a Ping first had a higher height, or zero if height has risen since
 
 	relay        string    // the follower that passed on the answer to the newest question
 	relayedAt    time.Time // when it did
@@ -133,6 +134,9 @@ func (c *Chain) onSettlementStatus(now time.Time, from string, status *protocol.
 	c.keepers.follow(status.Members)
 	f.oldSince = time.Time{}
 	c.noteTwinLeg(now, status.TwinLeg)
+	if status.Height > f.height {
+		f.behindSince = time.Time{}
+	}
 	f.height, f.release = status.Height, status.Release
 	if askedAt := status.AskedAt(now); askedAt.After(f.heightAt) {
 		f.heightAt = askedAt

@@ -142,6 +142,9 @@ func (c *Chain) isBehind() bool {
 func (c *Chain) onPing(now time.Time, r *replica, ping *protocol.Ping) {
 	r.lastPingAt = now
 	r.lastPing = *ping
+	if f := &c.finality; ping.SettlementHeight > f.height && f.behindSince.IsZero() {
+		f.behindSince = now
+	}
 	// The book has dropped the legs of final blocks, which a trailing node may lack.
 	if afterFinal := (protocol.Cursor{Block: ping.Final + 1}); c.hasTwin() && ping.CommitCursor.Compare(afterFinal) < 0 {
 		r.lastPing.CommitCursor = afterFinal
@@ -326,6 +329,7 @@ func (c *Chain) sendPong(now time.Time, r *replica) {
 		Sequence:  c.highestSequence(),
 		Intent:    c.intent(),
 		Stalled:   c.engine.Err() != nil,
+		CutOff:    c.isCutOff(now),
 		Forgotten: s.sealed[0].Header.Number,
 	})
 }

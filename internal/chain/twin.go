@@ -18,6 +18,10 @@ import (
 //
 // trailing.go brings a node up to its twin's blocks, and currency.go keeps its answers from being older than the twin's.
 
+// cutOffLimit is how long a node may lack a settlement block that a sequencer knows, before it says Pong.CutOff. That
+// leaves time to get the block's status through a follower.
+const cutOffLimit = 2 * protocol.RelayAfter
+
 // A twin is what a node knows of the other node of its chain.
 type twin struct {
 	exists  atomic.Bool     // Any goroutine may read it.
@@ -51,6 +55,12 @@ func (c *Chain) noteTwinLeg(now time.Time, leg protocol.Cursor) {
 	if now.Sub(c.finality.heightAt) > stalledStreamLimit {
 		c.twin.outageEnd = now
 	}
+}
+
+// isCutOff returns Pong.CutOff. An outage of settlement cuts no node off, since the sequencers get no new block either.
+func (c *Chain) isCutOff(now time.Time) bool {
+	since := c.finality.behindSince
+	return c.hasTwin() && !since.IsZero() && now.Sub(since) >= cutOffLimit
 }
 
 // progressForMembers returns WantSettlementStatus.Progress.

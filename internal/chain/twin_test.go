@@ -105,3 +105,19 @@ func TestAfterALongStopATwinSealsAllOverdueBlocksAtOnce(t *testing.T) {
 	r.run(2 * slot)
 	want(t, "the last block, which was due at the Ping", r.sealed(), 100)
 }
+
+func TestATwinSaysThatItIsCutOffOnlyWhileSettlementGoesOnWithoutIt(t *testing.T) {
+	r := newTwinRig(t)
+	isCutOff := func(after time.Duration, height uint64) bool {
+		r.run(after)
+		r.deliver("a", &protocol.Ping{SettlementHeight: height})
+		_, pongs := drain[protocol.Pong](r)
+		return pongs[len(pongs)-1].CutOff
+	}
+	want(t, "cut off in an outage of settlement", isCutOff(5*time.Second, 0), false)
+	want(t, "cut off when a sequencer is the first to hear of its end", isCutOff(0, 3), false)
+	want(t, "cut off before a follower could answer", isCutOff(protocol.RelayAfter+2*statusInterval, 3), false)
+	want(t, "cut off after that", isCutOff(protocol.RelayAfter, 4), true)
+	r.runWithSettlement(statusInterval, protocol.Cursor{})
+	want(t, "cut off after a new status", isCutOff(0, 6), false)
+}

@@ -9,7 +9,8 @@ import (
 )
 
 // A chain may have a standby. Both of its nodes get every ping and leg, and the chain is as well as the better of them.
-// So when one is lost, there is nothing to switch.
+// So when one is lost, there is nothing to switch. But a node that is cut off from settlement cannot make up for the
+// other, whose blocks become final with or without the legs (G13).
 
 // twinClockDelay is the delay up to which the clock of the slower of two nodes counts. It may still seal by that clock.
 const twinClockDelay = time.Second
@@ -51,20 +52,30 @@ func (c *nodeLink) isGone() bool {
 	return !c.closedAt.IsZero() && c.answered.sent.Before(c.closedAt.Add(reportTransit))
 }
 
-// ownStatus returns the status of the node that this replica reaches fastest. The time is that of the clock which is
-// further ahead, so that a block which was due never opens again when the other node becomes the faster.
+func (c *nodeLink) isCutOff() bool { return c.lastPong != nil && c.lastPong.CutOff }
+
+// ownStatus returns the status of the node that this replica reaches fastest, or of the other if that one is cut off from
+// settlement. The time is that of the clock which is further ahead, so that a block which was due never opens again when
+// the other node becomes the faster.
 func (c *chainLink) ownStatus(now time.Time) protocol.ChainStatus {
 	best := c.nodes[0].ownStatus(now)
 	if len(c.nodes) == 1 {
 		return best
 	}
 	other := c.nodes[1].ownStatus(now)
+	isBestCutOff, isOtherCutOff := c.nodes[0].isCutOff(), c.nodes[1].isCutOff()
+	swap := func() { best, other, isBestCutOff, isOtherCutOff = other, best, isOtherCutOff, isBestCutOff }
 	if !best.Known || (other.Known && other.DelayMs < best.DelayMs) {
-		best, other = other, best
+		swap()
+	}
+	if isBestCutOff && other.Known {
+		swap()
+	} else if isBestCutOff {
+		best.Stalled = true
 	}
 	best.Sequence = max(best.Sequence, other.Sequence)
 	if other.Known && other.DelayMs <= millis(twinClockDelay) {
-		best.Stalled = best.Stalled && other.Stalled
+		best.Stalled = best.Stalled && (other.Stalled || isOtherCutOff)
 		best.ArrivalMs = max(best.ArrivalMs, other.ArrivalMs-other.DelayMs+best.DelayMs)
 	}
 	return best

@@ -142,7 +142,7 @@ type progress struct {
 
 // ping sends each chain a Ping. A follower lets the idle chains take turns. The leader cannot, because it would see
 // trouble later, and sell large penalties meanwhile (G14).
-func (cm *chainMonitor) ping(leading bool, openSlot func(chain int) protocol.OpenSlot) {
+func (cm *chainMonitor) ping(leading bool, settlementHeight uint64, openSlot func(chain int) protocol.OpenSlot) {
 	cm.rounds++
 	for i := range cm.keeper.book.Genesis().Running {
 		c := &cm.links[i]
@@ -162,6 +162,7 @@ func (cm *chainMonitor) ping(leading bool, openSlot func(chain int) protocol.Ope
 			Behind:            cm.keeper.mayLackSignedLegs(),
 			Sequencers:        cm.sequencers(),
 			FailingOver:       cm.failover.isUnderWay,
+			SettlementHeight:  settlementHeight,
 		}
 		m.Closed = cm.lastClosed(i, leading && !m.Behind)
 		for _, n := range c.nodes {

@@ -360,7 +360,7 @@ func TestNoPingVouchesForACursorThatLacksADeadLeadersLastLegs(t *testing.T) {
 			if r.dead || r.Replica.Term() == oldTerm {
 				continue
 			}
-			r.chains.ping(r.leadership != nil, r.openSlot)
+			r.chains.ping(r.leadership != nil, r.settlement.height(), r.openSlot)
 			last = *c.inFlight[len(c.inFlight)-len(r.chains.links)].message.(*protocol.Ping)
 			if !last.Behind && last.CommitCursor != (protocol.Cursor{Block: open, Next: 1}) {
 				t.Fatalf("%s vouches for %+v", r.name, last.CommitCursor)

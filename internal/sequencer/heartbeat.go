@@ -36,7 +36,7 @@ func (s *Sequencer) heartbeat() {
 	}
 	s.chains.failover.update(s.keeper)
 	s.chains.sendReport(s.offer.measure(), slow)
-	s.chains.ping(leading, s.openSlot)
+	s.chains.ping(leading, s.settlement.height(), s.openSlot)
 	if slow || s.intake != nil {
 		s.sendGatewayHeartbeats()
 	}

@@ -143,6 +143,14 @@ func (v *settlementView) finalInBook(chain int) promise.BlockNumber {
 	return v.keeper.book.Final(chain)
 }
 
+// height returns that of the newest status, or 0.
+func (v *settlementView) height() uint64 {
+	if v.status == nil {
+		return 0
+	}
+	return v.status.Height
+}
+
 // knows reports whether there is a status that has a chain.
 func (v *settlementView) knows(chain int) bool {
 	return v.status != nil && chain < len(v.status.Chains)

@@ -8,7 +8,7 @@ Many from 175 on were caused by an earlier fix, or were left over by one. The nu
 A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
 [known issues](../../docs/known-issues.md) say what remains of the others. `go test ./docs -rewrite` writes this index.
 
-Of 534 bugs, 487 are fixed, 15 are limits, 24 are partly fixed and 8 are open.
+Of 534 bugs, 487 are fixed, 15 are limits, 25 are partly fixed and 7 are open.
 
 | number | bug | state |
 | --- | --- | --- |
@@ -539,7 +539,7 @@ Of 534 bugs, 487 are fixed, 15 are limits, 24 are partly fixed and 8 are open.
 | 804 | [After a recovery, the sequencers wait for founders that were removed](804-recovery-waits-for-removed-sequencers.md) | fixed |
 | 805 | [An interrupted add-standby leaves a local standby that never starts](805-interrupted-add-standby.md) | fixed |
 | 806 | [A local network that was stopped amid a change of replicas does not resume](806-up-waits-for-a-replica-without-a-vote.md) | fixed |
-| 807 | [A chain whose two nodes are cut off on different sides goes on getting promises that break](807-split-chain-sells-sure-penalties.md) | open |
+| 807 | [A chain whose two nodes are cut off on different sides goes on getting promises that break](807-split-chain-sells-sure-penalties.md) | partly fixed |
 | 820 | [An interrupted change of the chains cannot be finished on a local network](820-interrupted-change-of-chains.md) | fixed |
 | 821 | [`add-chain` with a wrong zone registers the chain, and then fails](821-wrong-zone-adds-half-a-chain.md) | fixed |
 | 822 | [A removed chain's copies stay on the members' disks for ever](822-removed-chains-copies-stay.md) | fixed |

@@ -51,6 +51,8 @@ type Ping struct {
 	// FailingOver says that the sender holds entries that a lost leader may have decided. Their legs can come only once a
 	// successor has decided them again, so the chain holds back its seals for a while.
 	FailingOver bool `pb:"30"`
+	// SettlementHeight is the highest that the sender knows, or 0.
+	SettlementHeight uint64 `pb:"70"`
 }
 
 // Pong answers a Ping, and all earlier Pings of the same sequencer.
@@ -67,6 +69,8 @@ type Pong struct {
 	Intent    Intent              `pb:"40"`
 	// Stalled says that the node takes legs, but that its engine cannot seal them now.
 	Stalled bool `pb:"55"`
+	// CutOff says that settlement goes on without this node. So its twin's blocks become final, whatever this one holds.
+	CutOff bool `pb:"70"`
 }
 
 // An Intent says whether a chain's node has been asked to stop. A node of release 1 does not say.
@@ -143,6 +147,6 @@ type ChainStatus struct {
 	Sequence  promise.Sequence    `pb:"8"`
 	// Disconnected says that the chain has closed its connections to this sequencer, and has not answered since.
 	Disconnected bool `pb:"30"`
-	// Stalled says that no node of the chain can seal. See Pong.
+	// Stalled says that no node of the chain is known that can seal, and is not cut off. See Pong.
 	Stalled bool `pb:"55"`
 }
