@@ -30,6 +30,7 @@ type history struct {
 	// errRepairing is the refusal for whatever may be in a block that a repair will bring.
 	errRepairing error
 	written      writtenLegs
+	kept         firstKept
 
 	queueMu sync.Mutex          // guards queue; the Store's lock is taken before it
 	queue   []*blockstore.Block // the blocks that have become current, and are not indexed yet
@@ -226,7 +227,7 @@ func (h *history) block(number promise.BlockNumber) (*storedBlock, error) {
 	if err := h.checkRepaired(); err != nil && number >= h.blocks.Floor() {
 		return nil, err
 	}
-	if number > h.blocks.Oldest() && number >= h.blocks.Floor() {
+	if (number > h.blocks.Oldest() || h.kept.includes(number)) && number >= h.blocks.Floor() {
 		return nil, errLost(number)
 	}
 	return nil, h.explain(number, blockstore.ErrPruned)

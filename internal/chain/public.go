@@ -81,7 +81,7 @@ func (d *publicData) serveBlocks(w http.ResponseWriter, r *http.Request) error {
 	first := promise.BlockNumber(from)
 	oldest, err := d.history.oldest()
 	if err == nil && first < oldest {
-		http.Error(w, fmt.Sprintf("the blocks before %d are pruned; begin with the state", oldest), http.StatusGone)
+		http.Error(w, fmt.Sprintf("the blocks before %d are pruned or lost; begin with the state", oldest), http.StatusGone)
 		return nil
 	}
 	w.Header().Set("Content-Type", "application/x-ndjson")

@@ -237,6 +237,39 @@ func TestARebuiltChainDeniesNothingUntilItHasItsOlderBlocks(t *testing.T) {
 	})
 }
 
+func TestAChainThatRestartsWithoutItsOldestBlockDoesNotCallItPruned(t *testing.T) {
+	for _, blocks := range []int{3, 80} { // The latter are more than it retains.
+		withCopies(t, func(t *testing.T, r *copiesRig) {
+			r.grow(blocks)
+			r.checkpoint()
+			oldest := r.disk.blocks.Oldest()
+			want(t, "some blocks are pruned", oldest > 1, blocks > 3)
+			r.stopChain()
+			r.startChain() // Pruned blocks come back if they share a file with later ones.
+			firstInFiles := r.disk.blocks.Oldest()
+			r.stopChain()
+			for number := firstInFiles; number <= oldest; number++ {
+				wipeSector(t, r.dir, number)
+			}
+			for _, name := range members {
+				r.loseKeeper(name)
+			}
+			r.startKeepers(members...)
+			for range 2 {
+				r.startChain()
+				want(t, "error", errors.Join(r.disk.indexAndPrune(), r.disk.repairHistory(t.Context(), r.repairer)), nil)
+				want(t, "the repair has ended", r.disk.history.isRepaired(), true)
+				for number := promise.BlockNumber(1); number <= oldest; number++ {
+					_, err := r.disk.history.block(number)
+					want(t, fmt.Sprint("pruned, block ", number), errors.Is(err, refusal.Pruned), number < oldest)
+					want(t, fmt.Sprint("unavailable, block ", number), errors.Is(err, refusal.Unavailable), number == oldest)
+				}
+				r.stopChain()
+			}
+		})
+	}
+}
+
 func TestACopyIsPrunedWithItsChain(t *testing.T) {
 	withCopies(t, func(t *testing.T, r *copiesRig) {
 		for round := range 16 {

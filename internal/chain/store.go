@@ -37,6 +37,7 @@ const (
 	logDir         = "blocks"
 	prunedIndexDir = "pruned"
 	agesFile       = "ages"
+	firstKeptFile  = "first-kept"
 )
 
 // pruneInterval is how often the history is indexed, pruned and repaired in the background.
@@ -119,6 +120,7 @@ func openStore(n *node.Node, chain int) (*diskStore, *State, error) {
 	}
 	d.log, d.history, d.feed = log, newHistory(d.blocks, pruned, n.Net.Current(), chain), copies.NewFeed(d.blocks)
 	d.history.prunedByTwin = prunedByTwin
+	d.history.kept.load(filepath.Join(n.DataDir, firstKeptFile))
 	d.history.written.note(state.heldAfter(state.final)...)
 	d.blocks.Follow(log, state.rebuilt)
 	d.final.Store(new(state.finalID()))
@@ -246,6 +248,7 @@ func (d *diskStore) publish(p copies.Progress) {
 // restart needs.
 func (d *diskStore) indexAndPrune() (err error) {
 	network := d.node.Net
+	defer func() { err = errors.Join(err, d.history.kept.update(d.blocks)) }()
 	var expired promise.BlockNumber
 	if mark := d.newestMark.Load(); mark != nil {
 		maxAge := uint64(network.Tuning.RetainFor.Milliseconds() / network.Genesis.SettlementBlockMs)

@@ -9,10 +9,12 @@
   block to its first, so it got no further, and the whole hole counted as lost.
 - **Fix:** If no member has a hole's last block, the repair goes on with the earlier blocks whose hashes it still knows.
   And a hole is never `pruned`, on a chain either. It is `unavailable`, with the blocks that the node lacks, so callers
-  ask another node.
+  ask another node. A chain notes its first block that is not pruned in the file `first-kept`, so a restart knows a hole
+  at the start too. Release 1 ignores that file.
 - **Cost:** One request to each member for each such block. After a restart the node no longer knows those hashes, so
   only the other nodes serve those blocks. A client that asks for a block that every node has lost tries until its
-  deadline.
+  deadline. A chain writes one small file whenever it prunes.
 - **Test:** `TestABlockThatNoMemberHasKeepsNoEarlierOneFromItsRepair`, `TestARestartedNodeCallsNoDamagedBlockPruned`,
-  `TestABlockThatNoRepairBroughtBackIsNotCalledPruned`.
-- **Known issue:** A chain that restarts without its oldest blocks cannot tell that it lost them, and calls them `pruned`.
+  `TestABlockThatNoRepairBroughtBackIsNotCalledPruned`, `TestAChainThatRestartsWithoutItsOldestBlockDoesNotCallItPruned`.
+- **Known issue:** If every copy has lost a chain's oldest blocks, a node that starts without them on an empty disk, or
+  on one of release 1, calls them `pruned`.
