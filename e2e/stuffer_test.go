@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/big"
 	"sync"
 	"sync/atomic"
@@ -18,6 +19,7 @@ import (
 	"github.com/keelhaul/keelhaul/e2e/harness"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -232,9 +234,7 @@ func (s *stuffer) buyAll(ctx context.Context, left uint64, legs int, size uint64
 		if price > left/totalGas {
 			break
 		}
-		err := jsonrpc.Call(ctx, s.gateway.url, nil, "keelhaul_promise", map[string]any{
-			"txs": bundle(txs...).Txs, "maxBlocksAhead": hexutil.Uint64(genesis.MaxBlocksAhead),
-		})
+		_, err := rpcclient.Direct.CallEncoded(ctx, s.gateway.url, stuffingCall(bundle(txs...)))
 		refused, _ := errors.AsType[*jsonrpc.Error](err)
 		switch {
 		case err == nil:
@@ -251,4 +251,23 @@ func (s *stuffer) buyAll(ctx context.Context, left uint64, legs int, size uint64
 		}
 	}
 	return left
+}
+
+// stuffingCall encodes a request that accepts any block. With encoding/json under the race detector, that took half of
+// the time of an attack on the bytes, which then could not fill a block within its slot.
+//
+//go:norace
+func stuffingCall(r request) []byte {
+	const digits = "0123456789abcdef"
+	call := fmt.Appendf(make([]byte, 0, len(r.Txs)*(2*len(r.Txs[0])+128)),
+		`{"jsonrpc":"2.0","id":1,"method":"keelhaul_promise","params":[{"maxBlocksAhead":"%#x","txs":[`,
+		genesis.MaxBlocksAhead)
+	for _, tx := range r.Txs {
+		call = append(call, `"0x`...)
+		for _, b := range tx {
+			call = append(call, digits[b>>4], digits[b&15])
+		}
+		call = append(call, `",`...)
+	}
+	return append(call[:len(call)-1], "]}]}"...)
 }
