@@ -63,7 +63,9 @@ import a block of 2,000. An earlier run, on cores that other work saturated, nee
 unexecuted gas then refused a quarter of the transfers, and no promise broke.
 
 In the first of those runs, requests with one leg had a p50 of 32 ms on the EVM chain and on the others alike, and a p99
-of 243 against 234 ms. Those times show the machine's other load. The whole of `workloads/evm.json` has not been run.
+of 243 against 234 ms. Those times show the machine's other load. On 32 cores,
+[one whole run](runs/figures-of-release-2.md) of `workloads/evm.json` served every request, with 317,486 legs on the EVM
+chain in 300 s, no broken promise and a clean audit. Its p50 was 6.9 ms, but its p99 45 ms, with up to 8 cores stolen.
 
 ## Smaller choices
 
