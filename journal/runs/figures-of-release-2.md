@@ -47,6 +47,19 @@ These ran at `93f3cef`, with their own seeds.
 In `outages`, a gap of 5,849 ms ended 4.8 s after the replicas were back. The nodes that were killed at 106.3 s took 4.4
 to 4.9 s to be ready. The host was busy in both failed runs, but the cause of neither failure is known.
 
+## Does dividing the cores cost double.json its capacity?
+
+We guessed so, and ran 15 s of it at 9f6c1f7d with and without `divideCores`, in turn. Every audit was clean.
+
+| seed | with: p50 / p99; served; stolen | without |
+| --- | --- | --- |
+| 9901 | 148 / 309; 81%; 5.7 | 81 / 311; 95%; none |
+| 9902 | 79 / 161; all; 3.3 | 97 / 307; 87%; 9.3 |
+| 9903 | 176 / 516; 63%; 14.6 | 140 / 245; 89%; 4.0 |
+
+The guess was wrong, or is not the whole cause: the one quiet run, without it, was overloaded too. Earlier probe builds
+gave 35 / 72 and 26 / 44 in shorter runs. What changed since is not known.
+
 ## Not run
 
 stalls.json, zone.json, bursts.json, soak.json, the schedule `single`, and changes of replicas at full load.
