@@ -12,7 +12,7 @@ import (
 )
 
 // releaseBefore is the commit of the release before this one.
-const releaseBefore = "333cd4d"
+const releaseBefore = "99dacbb5"
 
 // TestTheReleaseBeforeIsUpgradedWithNoStop upgrades every node of that release in turn, under its own load and audit.
 // One node of each role goes back, and the replicas among them lead. Then all run this release, and its rules start.
@@ -22,10 +22,9 @@ func TestTheReleaseBeforeIsUpgradedWithNoStop(t *testing.T) {
 	s := old.loadedNetwork
 	s.startLoad(old.binary, withoutOffsets(t, backgroundWorkload), devnet.ConfigDir(old.dir))
 	admin := func(args ...string) []string { return append([]string{"admin", "--dir", old.dir}, args...) }
-	setGasLimit := admin("set-chain", "quay", "--gas-limit", "3000000000")
 
 	for _, role := range []config.Role{config.Gateway, config.Sequencer, config.Settlement, config.Oracle, config.ChainRole} {
-		fails(t, "runs release 1", admin("finish-upgrade")...)
+		fails(t, "runs release 2", admin("finish-upgrade")...)
 		for _, node := range old.nodes {
 			if node.Role == role {
 				old.restartWith(harness.Binary, node.Name)
@@ -33,7 +32,6 @@ func TestTheReleaseBeforeIsUpgradedWithNoStop(t *testing.T) {
 		}
 	}
 	s.checkServes()
-	fails(t, "finish-upgrade", setGasLimit...)
 
 	oneOfEach := []string{"quay", "oracle-1", "settlement-1", "settlement-2", "settlement-3", "sequencer-1", "gateway-1"}
 	old.restartWith(old.binary, oneOfEach...)
@@ -52,7 +50,7 @@ func TestTheReleaseBeforeIsUpgradedWithNoStop(t *testing.T) {
 		old.start(harness.Binary, name)
 	}
 	refusedNothing(t, s.auditUnharmed())
-	succeeds(t, setGasLimit...)
+	succeeds(t, admin("set-chain", "quay", "--gas-limit", "3000000000")...)
 	s.checkServes()
 }
 

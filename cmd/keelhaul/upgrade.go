@@ -22,13 +22,15 @@ func (*finishUpgradeCmd) Run(ctx context.Context, parent *adminCmd) error {
 		return err
 	}
 	nodes := monitor.New(s.Network, 2*time.Second)
-	if overview := nodes.Poll(ctx); overview.Release < release {
+	overview := nodes.Poll(ctx)
+	// A network that skipped a release, by a stop of all nodes, starts each in turn.
+	for next := max(overview.Release, genesis.Release1) + 1; next <= release; next++ {
 		if err := overview.CheckAllRun(release); err != nil {
 			return err
 		}
-		tx := &record.OperatorTx{Kind: record.StartRelease, Amount: *uint256.NewInt(uint64(release))}
+		tx := &record.OperatorTx{Kind: record.StartRelease, Amount: *uint256.NewInt(uint64(next))}
 		// The transaction is refused if that of an earlier run has started the release meanwhile.
-		if err := s.sendNext(ctx, tx); err != nil && nodes.Poll(ctx).Release < release {
+		if err := s.sendNext(ctx, tx); err != nil && nodes.Poll(ctx).Release < next {
 			return fmt.Errorf("%w; it is safe to run this command again", err)
 		}
 	}

@@ -10,8 +10,10 @@ const (
 	Release1 Release = 1
 	// Release2 lets chains and members join and leave.
 	Release2 Release = 2
+	// Release3 moves money between the ledger and the chains, and lets a bundle bind its legs.
+	Release3 Release = 3
 	// LatestRelease is this program's own release.
-	LatestRelease = Release2
+	LatestRelease = Release3
 )
 
 // FirstRelease returns the release that is in force at block 0.

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strconv"
 	"text/tabwriter"
+
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 )
 
 // Print writes the overview for a terminal. The problems come last, so that they are next to the prompt.
@@ -58,7 +60,7 @@ func (o *Overview) printTotals(out io.Writer) {
 	if o.Leader != "" {
 		fmt.Fprintf(out, "Leader\t%s, in epoch %d, with %d promises outstanding\n", o.Leader, o.Epoch, o.Outstanding)
 	}
-	if next := o.Release + 1; o.Release > 0 && o.CheckAllRun(next) == nil {
+	if next := genesis.LatestRelease; o.Release > 0 && o.Release < next && o.CheckAllRun(next) == nil {
 		fmt.Fprintf(out, "Release\t%d; all nodes run release %d, which keelhaul admin finish-upgrade starts\n", o.Release, next)
 	}
 	if t := o.Traffic; t != nil {

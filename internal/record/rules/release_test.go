@@ -25,6 +25,8 @@ func TestAReleaseStartsOnlyInABlockThatStopsTheReleaseBefore(t *testing.T) {
 		{"the release is unknown", 258, genesis.Release2, genesis.Release1, 4, 3},
 		{"all is in order", 2, genesis.Release2, genesis.Release2, 4, 4},
 		{"there is no way back", 1, genesis.Release2, genesis.Release2, 4, 4},
+		{"a leader of release 2 wrote the block", 3, 0, genesis.Release2, 3, 4},
+		{"the next is in order", 3, genesis.Release3, genesis.Release3, 5, 5},
 	} {
 		g.Body.MayStart = step.mayStart
 		g.EndBlock(g.OperatorTxOf(record.StartRelease, step.asked, common.Address{}))

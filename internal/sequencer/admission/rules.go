@@ -25,16 +25,15 @@ const (
 	Rules6 Rules = 6
 	// Rules7 are the rules of genesis.Release2.
 	Rules7 Rules = 7
+	// Rules8 are the rules of genesis.Release3.
+	Rules8 Rules = 8
 	// LatestRules is the newest version that this release can run.
-	LatestRules = Rules7
+	LatestRules = Rules8
 )
 
 // RulesOf returns the version under which a leader writes while a release is in force.
 func RulesOf(release genesis.Release) Rules {
-	if release < genesis.Release2 {
-		return Rules6
-	}
-	return Rules7
+	return Rules6 + Rules(max(release, genesis.Release1)-genesis.Release1)
 }
 
 // knownRules returns the version with which an entry or a checkpoint starts, unless this release cannot run it.
