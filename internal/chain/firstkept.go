@@ -2,7 +2,6 @@ package chain
 
 import (
 	"bufio"
-	"cmp"
 	"io"
 	"sync/atomic"
 
@@ -13,15 +12,16 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// firstKept remembers the first block that a disk has had and has not pruned, so that a restarted chain can tell lost
-// blocks from pruned ones. It only chooses between two refusals: no block is pruned or left unrepaired because of it.
-// Release 1 ignores the file. What it prunes then counts as lost, until this release prunes again.
+// firstKept remembers the first block that is not known to be pruned, so that a chain can tell lost blocks from pruned
+// ones. It only chooses between two refusals: no block is pruned or left unrepaired because of it.
 type firstKept struct {
 	path  string
-	block atomic.Uint64 // 0 if unknown
+	block atomic.Uint64
+	// byKeepers is the same for the keepers' copies. A disk that started empty has no other way to know.
+	byKeepers atomic.Uint64
 }
 
-// load reads the file at path. If it cannot, the oldest block on the disk will count as the first.
+// load reads the file at path. If it cannot, no block is known to be pruned.
 func (k *firstKept) load(path string) {
 	k.path = path
 	var block uint64
@@ -33,7 +33,7 @@ func (k *firstKept) load(path string) {
 // update follows a Store: forward as that prunes, and back as a repair brings older blocks. Calls must not overlap.
 func (k *firstKept) update(blocks *blockstore.Store) error {
 	saved, oldest := k.block.Load(), uint64(blocks.Oldest())
-	first := max(min(cmp.Or(saved, oldest), oldest), uint64(blocks.Floor()))
+	first := max(min(k.first(), oldest), uint64(blocks.Floor()))
 	if oldest == 0 || first == saved {
 		return nil
 	}
@@ -41,8 +41,7 @@ func (k *firstKept) update(blocks *blockstore.Store) error {
 	return disk.WriteFile(k.path, func(w io.Writer) error { return rlp.Encode(w, first) })
 }
 
+func (k *firstKept) first() uint64 { return max(k.block.Load(), k.byKeepers.Load()) }
+
 // includes reports whether the disk should have a block.
-func (k *firstKept) includes(number promise.BlockNumber) bool {
-	first := k.block.Load()
-	return first > 0 && uint64(number) >= first
-}
+func (k *firstKept) includes(number promise.BlockNumber) bool { return uint64(number) >= k.first() }

@@ -270,6 +270,32 @@ func TestAChainThatRestartsWithoutItsOldestBlockDoesNotCallItPruned(t *testing.T
 	}
 }
 
+func TestAChainOnAnEmptyDiskCallsOnlyThoseBlocksPrunedThatAKeeperPruned(t *testing.T) {
+	withCopies(t, func(t *testing.T, r *copiesRig) {
+		r.grow(3)
+		r.checkpoint()
+		r.stopChain()
+		r.stopKeepers(members...)
+		for _, name := range members {
+			wipeSector(t, r.copyDirs[name], 1)
+		}
+		r.startKeepers(members...)
+		r.dir = t.TempDir()
+		r.startChain()
+		want(t, "error", errors.Join(r.tryRebuild(), r.disk.repairHistory(t.Context(), r.repairer), r.disk.indexAndPrune()), nil)
+		_, err := r.disk.history.block(1)
+		want(t, "a block that every copy lost is unavailable", errors.Is(err, refusal.Unavailable), true)
+	})
+	withCopies(t, func(t *testing.T, r *copiesRig) {
+		r.grow(80)
+		r.checkpoint()
+		r.loseChain()
+		want(t, "error", r.disk.repairHistory(t.Context(), r.repairer), nil)
+		_, err := r.disk.history.block(1)
+		want(t, "a block that every copy pruned is pruned", errors.Is(err, refusal.Pruned), true)
+	})
+}
+
 func TestACopyIsPrunedWithItsChain(t *testing.T) {
 	withCopies(t, func(t *testing.T, r *copiesRig) {
 		for round := range 16 {

@@ -16,6 +16,9 @@ func (d *diskStore) repairHistory(ctx context.Context, repairer *copies.Repairer
 	if err == nil {
 		err = d.copyTwinIndexIfDue(ctx)
 	}
+	if err == nil && !d.history.isRepaired() && uint64(d.blocks.Oldest()) > max(d.history.kept.first(), 1) {
+		d.history.kept.byKeepers.Store(uint64(repairer.PeersFloor(ctx)))
+	}
 	if d.history.isWholeAfter(final.Number) && err == nil {
 		d.history.noteRepaired(losses)
 	}

@@ -300,7 +300,11 @@ func TestPruningKeepsWholeBlocksAndWhatARestartNeeds(t *testing.T) {
 	s.wantRefusal(refusal.Pruned, "eth_getBlockByNumber", "0x2", false)
 	wantHashes(t, call[hashedBlock](s, "eth_getBlockByNumber", "earliest", false).Transactions, alice.pay(2))
 
+	keptPath := filepath.Join(t.TempDir(), firstKeptFile)
+	h.kept.load(keptPath)
+	want(t, "error", h.kept.update(h.blocks), nil)
 	s.api.history = historyOf(t, s.log, s.genesis) // A restart finds the seal of block 1 without its legs.
+	s.api.history.kept.load(keptPath)
 	s.wantRefusal(refusal.Pruned, "eth_getBlockByNumber", "0x1", false)
 	wantHashes(t, call[hashedBlock](s, "eth_getBlockByNumber", "0x3", false).Transactions, alice.pay(2))
 }

@@ -1,6 +1,6 @@
 # 600. A member whose record is cut short while it runs can call a verdict `pruned`
 
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** the simulation of whole nodes, with seed 187 at `60bcabc1`
 - **How it showed:** A running member's file of the record was cut to 512 bytes. The member filled one hole and stayed
   ready. Later it answered `pruned` for the verdict on an early promise, all through 30 s of asking, although it had
@@ -10,11 +10,11 @@
 - **Fix:** If no member has a hole's last block, the repair goes on with the earlier blocks whose hashes it still knows.
   And a hole is never `pruned`, on a chain either. It is `unavailable`, with the blocks that the node lacks, so callers
   ask another node. A chain notes its first block that is not pruned in the file `first-kept`, so a restart knows a hole
-  at the start too. Release 1 ignores that file.
+  at the start too. It calls a block `pruned` only if it has pruned that itself, or if a keeper says so: an empty disk asks them.
 - **Cost:** One request to each member for each such block. After a restart the node no longer knows those hashes, so
   only the other nodes serve those blocks. A client that asks for a block that every node has lost tries until its
-  deadline. A chain writes one small file whenever it prunes.
+  deadline. A chain writes one small file whenever it prunes. If no keeper answers a chain with an empty disk, pruned blocks are
+  `unavailable` there until it prunes one itself.
 - **Test:** `TestABlockThatNoMemberHasKeepsNoEarlierOneFromItsRepair`, `TestARestartedNodeCallsNoDamagedBlockPruned`,
-  `TestABlockThatNoRepairBroughtBackIsNotCalledPruned`, `TestAChainThatRestartsWithoutItsOldestBlockDoesNotCallItPruned`.
-- **Known issue:** If every copy has lost a chain's oldest blocks, a node that starts without them on an empty disk, or
-  on one of release 1, calls them `pruned`.
+  `TestABlockThatNoRepairBroughtBackIsNotCalledPruned`, `TestAChainThatRestartsWithoutItsOldestBlockDoesNotCallItPruned`,
+  `TestAChainOnAnEmptyDiskCallsOnlyThoseBlocksPrunedThatAKeeperPruned`.

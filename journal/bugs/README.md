@@ -8,7 +8,7 @@ Many from 175 on were caused by an earlier fix, or were left over by one. The nu
 A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
 [known issues](../../docs/known-issues.md) say what remains of the others. `go test ./docs -rewrite` writes this index.
 
-Of 534 bugs, 487 are fixed, 15 are limits, 25 are partly fixed and 7 are open.
+Of 534 bugs, 488 are fixed, 15 are limits, 24 are partly fixed and 7 are open.
 
 | number | bug | state |
 | --- | --- | --- |
@@ -517,7 +517,7 @@ Of 534 bugs, 487 are fixed, 15 are limits, 25 are partly fixed and 7 are open.
 | 522 | [Members that go back with their anchors fork the record, although other nodes know better](522-members-go-back-with-their-anchors.md) | limit |
 | 540 | [A member of a new Raft group that loses its checkpoint replays its log from the genesis](540-new-group-replays-from-the-genesis.md) | fixed |
 | 541 | [A member on a new machine, whose file lists no other member, founds a second record](541-lone-member-founds-a-second-record.md) | fixed |
-| 600 | [A member whose record is cut short while it runs can call a verdict `pruned`](600-damaged-member-calls-a-verdict-pruned.md) | partly fixed |
+| 600 | [A member whose record is cut short while it runs can call a verdict `pruned`](600-damaged-member-calls-a-verdict-pruned.md) | fixed |
 | 630 | [`pending` counts a leg that its sender has seen to miss](630-pending-counts-a-missed-leg.md) | fixed |
 | 631 | [A transaction that waits in the book reads as null, and then lands](631-waiting-transaction-reads-as-null.md) | fixed |
 | 632 | [A request that waits in the book holds up its client's unrelated requests](632-waiting-request-holds-up-its-client.md) | fixed |

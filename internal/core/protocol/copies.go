@@ -31,6 +31,8 @@ const (
 	// them back. It starts with a block that is named by its hash, and goes from parent to parent while the sender has
 	// them.
 	OldBlocks = "old-blocks"
+	// PrunedBefore names the transfer in which a keeper tells a chain before which block it has pruned its copy.
+	PrunedBefore = "pruned-before"
 	// ChainCheckpoint names the transfer in which a chain gives a keeper its checkpoint, or a keeper gives it back. A
 	// keeper that has none sends nothing.
 	ChainCheckpoint = "chain-checkpoint"

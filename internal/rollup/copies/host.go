@@ -45,6 +45,7 @@ type host struct {
 // keeperTransfers lists what a keeper serves, by the name of the transfer.
 var keeperTransfers = map[string]func(*Keeper, []byte, io.Writer) error{
 	protocol.OldBlocks:       (*Keeper).ServeOldBlocks,
+	protocol.PrunedBefore:    (*Keeper).ServeFloor,
 	protocol.ChainCheckpoint: (*Keeper).ServeCheckpoint,
 }
 
