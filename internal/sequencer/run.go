@@ -26,6 +26,7 @@ type nodeHost struct {
 	unsigned  chan *Reply
 	replies   replyQueues
 	repeats   *repeatQueue
+	streamer  promiseStreamer
 	stages    *stageMetrics
 }
 
@@ -79,6 +80,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	n.Mux.Handle("/{$}", jsonrpc.Handler(jsonrpc.Methods{}))
 	h.followReplicas()
 	n.Transport.Offer(adminTransfer, h.handleAdmin)
+	h.offerSequenced()
 	return n.Run(ctx, h)
 }
 

@@ -57,6 +57,7 @@ type Sequencer struct {
 	announcer   *announcer      // how far leaders have decided
 	permitGiver *permitGiver    // how far leaders may decide
 	key         *signerKey      // whether this replica may sign
+	releaser    *releaser       // which promises may be shown to readers
 	offer       *offerMeter     // what this replica could deliver as the leader
 	sessions    sessions        // the order of each gateway's frames
 	pause       loopPause
@@ -92,6 +93,7 @@ func New(network *config.Network, name string, log Log, seed uint64, host Host, 
 	s.announcer = &announcer{environment: env, keeper: s.keeper, resignations: map[uint64]uint64{}}
 	s.permitGiver = &permitGiver{environment: env, keeper: s.keeper}
 	s.key = &signerKey{settlement: s.settlement}
+	s.releaser = newReleaser(s)
 	s.offer = newOfferMeter(env)
 	s.followBookChains()
 	return s
@@ -118,6 +120,7 @@ func (s *Sequencer) Flush(now time.Time) {
 
 	s.updateServing()
 	s.propose()
+	s.releaser.flush(s.intake != nil)
 	if s.leadership != nil {
 		s.announcer.announceIfIdle()
 	}
@@ -192,6 +195,8 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 		if from == s.Replica.Leader() {
 			s.keeper.handleDecided(m)
 		}
+	case *protocol.WantReleases, *protocol.Released:
+		s.releaser.receive(from, message)
 	case *protocol.Resigned:
 		s.announcer.handleResignation(m)
 	case *protocol.Raft:

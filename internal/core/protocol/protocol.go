@@ -67,6 +67,7 @@ var Routes = slices.Concat(
 	raftRoutes,
 	witnessesRoutes,
 	decidingRoutes,
+	releaseRoutes,
 	submissionRoutes,
 	deliveryRoutes,
 	finalityRoutes,

@@ -1,0 +1,50 @@
+package protocol
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// releaseRoutes lists the messages by which a follower learns which promises it may show to readers.
+var releaseRoutes = []Route{
+	{248, WantReleases{}, sequencer, sequencer},
+	{249, Released{}, sequencer, sequencer},
+}
+
+// WantReleases goes regularly from a follower that has readers to the leader. The leader answers with its latest
+// Released, and sends each new one for a while.
+type WantReleases struct{}
+
+// Released says that the receipts of all promises up to a decided entry may leave.
+type Released struct {
+	Through Decided `pb:"1"`
+}
+
+// SequencedTransfer takes signed promises from any sequencer to a gateway. Its argument is a WantSequenced, and it is a
+// stream of Sequenced.
+const SequencedTransfer = "sequenced"
+
+// WantSequenced asks for the batches that hold a range of promises.
+type WantSequenced struct {
+	From promise.Sequence `pb:"1"` // 0 stands for the next promise to be released
+	End  promise.Sequence `pb:"2"` // the first promise that is not wanted; with 0, the transfer has no end
+	// TxHash, unless it is zero, selects the batches whose statements contain it. Such a search leaves out the promises
+	// from before the last override.
+	TxHash common.Hash `pb:"3"`
+}
+
+// Sequenced holds the wanted batches since the message before. There is one for each Released, if need be with no batch,
+// so silence means that the sender is behind or has no leader.
+type Sequenced struct {
+	Batches  []SequencedBatch `pb:"1"`
+	Next     promise.Sequence `pb:"2"` // where the next message goes on
+	IsPruned bool             `pb:"3"` // the sender no longer has promise Next, and ends the transfer
+}
+
+// A SequencedBatch is all that the receipts of a batch can be built from.
+type SequencedBatch struct {
+	Batch      promise.Batch     `pb:"1"`
+	Signature  promise.Signature `pb:"2"`
+	Statements []byte            `pb:"3"` // one wire.AppendStatement for each promise
+}
