@@ -37,7 +37,8 @@ const (
 	ErrSenderRecovering Reason = "sender_recovering"
 	// A leg's chain is down, behind or paused, or gets no promises for another reason.
 	ErrChainLagging Reason = "chain_lagging"
-	// The fees buy a penalty below the request's minPenalty. No fee buys more than maxPenalty.
+	// The fees buy less than the request's minPenalty, or its penalty if it has only that. No fee buys more than
+	// maxPenalty.
 	ErrPenaltyTooLow Reason = "penalty_too_low"
 	// Only at /chain/NAME: an earlier call sent this transaction, and it is promised or in a block. It is executed
 	// once.
@@ -50,6 +51,10 @@ const (
 	ErrExpired Reason = "expired"
 	// A block that blocks names as min is too far ahead to wait for.
 	ErrTooEarly Reason = "too_early"
+	// A transaction is bound to other legs or other terms than the request has.
+	ErrBundleRequired Reason = "bundle_required"
+	// beneficiary is not the first leg's sender, and that leg is not bound.
+	ErrUnauthorizedBeneficiary Reason = "unauthorized_beneficiary"
 	// No acceptable block has room.
 	ErrBlockFull Reason = "block_full"
 	// The busy account is the recipient: the transaction would take it over its share of the block.

@@ -32,6 +32,9 @@ func (g *gateway) prepareBundle(ctx context.Context, params []*fastjson.Value, w
 	if err != nil {
 		return nil, g.doubtUnknownChain(err)
 	}
+	if err := g.checkRelease(r); err != nil {
+		return nil, err
+	}
 	r.MayWaitForGap = waitsForGap
 	start := g.forward(ctx, r)
 	return func(reply jsonrpc.Reply) {
@@ -96,7 +99,7 @@ func readBundle(
 		}
 		return err
 	})
-	err = cmp.Or(err, checkBlocks(r))
+	err = cmp.Or(err, checkTerms(r))
 	blocksAhead := uint64(genesis.DefaultBlocksAhead)
 	switch {
 	case last <= rules.BlockAt(chain, now.UnixMilli()):

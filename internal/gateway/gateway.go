@@ -37,6 +37,8 @@ type gateway struct {
 	senderLimits *ratelimit.Senders
 	// leaderSigner is the key that the last leader's heartbeat named, or nil.
 	leaderSigner atomic.Pointer[common.Address]
+	// leaderTakesTerms is set for good by the first heartbeat with TakesTerms.
+	leaderTakesTerms atomic.Bool
 	// nextHeartbeat is nil while no call waits for the leader's next heartbeat.
 	nextHeartbeat atomic.Pointer[awaitedHeartbeat]
 }
@@ -65,8 +67,8 @@ type replyTarget struct {
 	units int64
 	// decoded is when the request's senders had been recovered. Only a metric uses it.
 	decoded time.Time
-	// reply answers the client. The result is a *promise.Receipt, nil if a lookup found none, a uint64 nonce, or a
-	// *uint256.Int balance.
+	// reply answers the client. The result is a *promise.Receipt, nil if a lookup found none, a uint64 nonce, a
+	// *uint256.Int balance, or a *protocol.Quote.
 	reply jsonrpc.Reply
 }
 
@@ -90,6 +92,7 @@ func (g *gateway) Receive(now time.Time, from string, message any) {
 	g.Forwarder.Receive(now, from, message)
 	leader, _ := g.Leader()
 	if heartbeat, isHeartbeat := message.(*protocol.Heartbeat); isHeartbeat && from == leader {
+		g.leaderTakesTerms.CompareAndSwap(false, heartbeat.TakesTerms)
 		g.leaderSigner.Store(&heartbeat.Signer)
 		g.noteRestarts()
 		if awaited := g.nextHeartbeat.Swap(nil); awaited != nil {

@@ -50,6 +50,7 @@ func (g *gateway) server() *jsonrpc.Server {
 			"keelhaul_promise":    g.countRefusals(g.promiseMethod),
 			"eth_sendBundle":      g.countRefusals(g.sendBundle),
 			"keelhaul_getReceipt": g.receiptMethod,
+			"keelhaul_quote":      g.quoteMethod,
 		},
 		LoadShedder: g,
 		Sockets:     g.sockets,
@@ -64,6 +65,9 @@ func (g *gateway) promiseMethod(ctx context.Context, params []*fastjson.Value) (
 	r := protocol.Request{TakesLess: !jsonrpc.IsInBatch(ctx)}
 	if err := readPromiseRequest(g.node.Net.Current(), params, &r); err != nil {
 		return nil, g.doubtUnknownChain(err)
+	}
+	if err := g.checkRelease(&r); err != nil {
+		return nil, err
 	}
 	return g.forward(ctx, &r), nil
 }

@@ -58,6 +58,8 @@ func (r *outcomeReader) read(
 		return nil, r.refusal(o)
 	case kind == protocol.KindNonce:
 		return o.NextNonce(), nil
+	case kind == protocol.KindQuote:
+		return o.Quote, nil
 	case kind == protocol.KindBalance:
 		return cmp.Or(o.Amount, new(uint256.Int)), nil
 	case kind == protocol.KindReceipt && len(o.Statement) == 0:
@@ -88,6 +90,8 @@ func (r *outcomeReader) refusal(o *protocol.Outcome) error {
 	case refusal.Underpriced:
 		detail := fmt.Sprintf("this request must offer %d wei a gas on %s", o.MinGasPrice(), chain.Name)
 		return &refusal.Error{Reason: o.Refusal, Detail: detail, ChainID: chain.ChainID, MinGasPrice: o.MinGasPrice()}
+	case refusal.BundleRequired:
+		return o.Refusal.Because("txs[%d] is bound to other legs or terms", o.Leg)
 	case refusal.PenaltyTooLow:
 		if bought := o.Amount; bought != nil && bought.Lt(r.genesis.MaxPenalty) {
 			return o.Refusal.Because("the penalty is %d times the fees, which makes %s wei",

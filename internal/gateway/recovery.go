@@ -72,6 +72,12 @@ func newPendingRequest(ctx context.Context, r *protocol.Request) *pendingRequest
 	r.MayWait = true
 	r.Client, r.Connection = ratelimit.Of(ctx).Identity()
 	p.size += rangeOverhead * len(r.Blocks)
+	if r.NeedsRelease3() {
+		p.size += txOverhead // That also holds a penalty and a beneficiary.
+	}
+	for i := range r.Drafts {
+		p.size += txOverhead + len(r.Drafts[i].Raw)
+	}
 	for i := range r.Txs {
 		p.size += txOverhead + len(r.Txs[i].Raw)
 	}

@@ -37,10 +37,10 @@ func readPromiseRequest(rules *genesis.Genesis, params []*fastjson.Value, r *pro
 		return err
 	}
 	r.ChooseBlocksAhead(rules, genesis.DefaultBlocksAhead)
-	return checkBlocks(r)
+	return checkTerms(r)
 }
 
-const optionNames = "maxBlocksAhead, blocks, expiresAtMs, minPenalty, acceptLowerPenalty and salt"
+const optionNames = "maxBlocksAhead, blocks, expiresAtMs, penalty, minPenalty, acceptLowerPenalty, beneficiary and salt"
 
 // options has the reader of each optional member of a request.
 var options = map[string]func(*fastjson.Value, *protocol.Request) error{
@@ -52,7 +52,9 @@ var options = map[string]func(*fastjson.Value, *protocol.Request) error{
 		}
 		return malformedUnless(ok && !n.IsZero(), "maxBlocksAhead is a hex quantity, of at least 0x1")
 	},
-	"blocks": readBlocks,
+	"blocks":      readBlocks,
+	"penalty":     readPenalty,
+	"beneficiary": readBeneficiary,
 	"expiresAtMs": func(v *fastjson.Value, r *protocol.Request) (err error) {
 		r.ExpiresAtMs, err = readPositive("expiresAtMs", v)
 		return err
@@ -112,7 +114,7 @@ func readMembers(object *fastjson.Value, read func(name []byte, v *fastjson.Valu
 var errBlocks = refusal.Malformed.Because(
 	"blocks is a list of {chainId, min?, max?}, with at most one for each chain of txs, and with min at most max")
 
-// readBlocks reads the member blocks. checkBlocks completes its checks.
+// readBlocks reads the member blocks. checkTerms completes its checks.
 func readBlocks(v *fastjson.Value, r *protocol.Request) error {
 	list, err := v.Array()
 	if err != nil || len(list) > promise.MaxLegs {
@@ -149,8 +151,11 @@ func readBlocks(v *fastjson.Value, r *protocol.Request) error {
 	return nil
 }
 
-// checkBlocks refuses a range of blocks that would limit none of a request's legs.
-func checkBlocks(r *protocol.Request) error {
+// checkTerms refuses penalties that contradict each other, and a range of blocks that would limit none of the legs.
+func checkTerms(r *protocol.Request) error {
+	if !r.Penalty.IsZero() && r.Penalty.Lt(&r.MinPenalty) {
+		return refusal.Malformed.Because("penalty is below minPenalty")
+	}
 	for _, blocks := range r.Blocks {
 		if !slices.ContainsFunc(r.Txs, func(tx ethtx.Tx) bool { return tx.ChainID == blocks.ChainID }) {
 			return errBlocks
@@ -179,23 +184,27 @@ func readTransactions(rules *genesis.Genesis, values []*fastjson.Value) ([]ethtx
 	}
 	txs := make([]ethtx.Tx, len(values))
 	for i, v := range values {
-		tx := &txs[i]
 		raw, ok := jsonrpc.Bytes(v)
 		if !ok {
 			return nil, refusal.Malformed.Because("txs[%d] is not 0x-hex", i)
 		}
-		if err := tx.Parse(raw); err != nil {
-			return nil, err
-		}
-		chain := rules.ChainByID(tx.ChainID)
-		if chain < 0 {
-			return nil, refusal.UnknownChain.Because("txs[%d] is for chain %d", i, tx.ChainID)
-		}
-		if err := tx.CheckFor(&rules.Chains[chain]); err != nil {
+		if err := parseTransaction(rules, &txs[i], raw, "txs", i); err != nil {
 			return nil, err
 		}
 	}
 	return txs, nil
+}
+
+// parseTransaction parses item i of a list into tx, and checks it against its chain's rules.
+func parseTransaction(rules *genesis.Genesis, tx *ethtx.Tx, raw []byte, list string, i int) error {
+	if err := tx.Parse(raw); err != nil {
+		return err
+	}
+	chain := rules.ChainByID(tx.ChainID)
+	if chain < 0 {
+		return refusal.UnknownChain.Because("%s[%d] is for chain %d", list, i, tx.ChainID)
+	}
+	return tx.CheckFor(&rules.Chains[chain])
 }
 
 // readQuantity reads a hex quantity. It also accepts a whole JSON number, which is unambiguous.

@@ -40,6 +40,8 @@ type frameChecker struct {
 
 	// mayOverlap is the last value of Sequencer.TakesUncheckedFrames.
 	mayOverlap atomic.Bool
+	// takesTerms is the last value of Sequencer.TakesTerms.
+	takesTerms atomic.Bool
 	// distrusted has the names of the gateways that have sent a false frame. Their frames are checked before they are
 	// proposed, so that such a gateway can delay the requests of others only once.
 	distrusted sync.Map
@@ -66,6 +68,7 @@ type parsedFrame struct {
 	named   []txNames // one for each of txs
 	// needsQuickChain is set if a request has a MaxBlocksAhead of 0, which a replica of release 1 cannot read.
 	needsQuickChain bool
+	needsRelease3   bool
 }
 
 // txNames are what a gateway says of a transaction.
@@ -83,6 +86,11 @@ func (c *frameChecker) receive(gateway string, messages []any) []any {
 			continue
 		}
 		f := c.parse(submit.Requests)
+		if f.needsRelease3 && !c.takesTerms.Load() { // A replica of release 2 would decide the frame otherwise.
+			c.free(f)
+			messages[i] = nil
+			continue
+		}
 		f.gateway = gateway
 		for i := range f.txs {
 			f.txs[i].Hint = ethtx.HintAt(submit.Hints, i)
@@ -160,6 +168,7 @@ func (c *frameChecker) Check(frames [][]byte) *Check {
 func (c *frameChecker) parse(frame []byte) *parsedFrame {
 	f := c.buffers.Get().(*parsedFrame)
 	f.arrived, f.txs, f.named, f.needsQuickChain = time.Now(), f.txs[:0], f.named[:0], false
+	f.needsRelease3 = false
 	in := wire.Reader{Rest: frame}
 	for count := 0; in.More(); count++ {
 		if count == protocol.MaxFrameRequests {
@@ -168,6 +177,7 @@ func (c *frameChecker) parse(frame []byte) *parsedFrame {
 		}
 		protocol.ReadRequest(&in, &f.request)
 		f.txs = append(f.txs, f.request.Txs...)
+		f.needsRelease3 = f.needsRelease3 || f.request.NeedsRelease3()
 		f.needsQuickChain = f.needsQuickChain || (len(f.request.Txs) > 0 && f.request.MaxBlocksAhead == 0)
 	}
 	for i := range f.txs {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -65,6 +66,7 @@ func (s *Sequencer) sendGatewayHeartbeats() {
 		Interval:        s.offer.reach.heartbeat,
 		Log:             s.log.Era,
 		Held:            s.eras.known.Held.Basis,
+		TakesTerms:      s.TakesTerms(),
 	}
 	oldestWaiting := map[string]protocol.FrameID{}
 	if heartbeat.Leading {
@@ -81,6 +83,9 @@ func (s *Sequencer) sendGatewayHeartbeats() {
 		s.host.Send(gateway, new(heartbeat))
 	}
 }
+
+// TakesTerms reports whether every replica can read the requests that protocol.Request.NeedsRelease3 describes.
+func (s *Sequencer) TakesTerms() bool { return s.keeper.book.Rules >= admission.Rules8 }
 
 // findOldestWaiting stores in oldest, for each gateway, the first unanswered frame of the gateway's last session. The
 // stages that a frame passes are given from the last to the first.

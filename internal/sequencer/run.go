@@ -88,7 +88,10 @@ func (h *nodeHost) Send(to string, message any) { h.Transport.Post(to, message) 
 
 func (h *nodeHost) Gateways() []string { return h.Transport.Gateways() }
 
-func (h *nodeHost) Decided(raftlog.EntryID) { h.mayOverlap.Store(h.sequencer.TakesUncheckedFrames()) }
+func (h *nodeHost) Decided(raftlog.EntryID) {
+	h.mayOverlap.Store(h.sequencer.TakesUncheckedFrames())
+	h.takesTerms.Store(h.sequencer.TakesTerms())
+}
 
 // maxQueuedLegBytes bounds the legs that wait for a chain whose socket is full.
 const maxQueuedLegBytes = 4 << 20

@@ -8,7 +8,7 @@ Many from 175 on were caused by an earlier fix, or were left over by one. The nu
 A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
 [known issues](../../docs/known-issues.md) say what remains of the others. `go test ./docs -rewrite` writes this index.
 
-Of 534 bugs, 488 are fixed, 15 are limits, 24 are partly fixed and 7 are open.
+Of 534 bugs, 489 are fixed, 15 are limits, 24 are partly fixed and 6 are open.
 
 | number | bug | state |
 | --- | --- | --- |
@@ -45,7 +45,7 @@ Of 534 bugs, 488 are fixed, 15 are limits, 24 are partly fixed and 7 are open.
 | 31 | [A relayed call waits for its whole deadline if one server errs and the next is paused](031-relayed-call-waits-for-paused-node.md) | fixed |
 | 32 | [Suspending the machine, or a jump of a chain's clock, breaks promises](032-suspension-or-clock-jump.md) | partly fixed |
 | 33 | [Four failures in long runs were never explained](033-never-explained.md) | partly fixed |
-| 34 | [Whoever holds a bundle can land one leg alone, or make itself the beneficiary](034-one-leg-alone.md) | open |
+| 34 | [Whoever holds a bundle can land one leg alone, or make itself the beneficiary](034-one-leg-alone.md) | fixed |
 | 35 | [Account tables grow without bound, until the sequencers run out of memory](035-account-tables-without-bound.md) | fixed |
 | 36 | [One chain can stop all promising by reporting a promise that the sequencers lack](036-one-chain-stops-all.md) | limit |
 | 37 | [A compromised gateway can name false senders, and collect the penalties](037-gateway-names-false-senders.md) | fixed |

@@ -35,7 +35,8 @@ export type NodeReason =
   | 'sender_recovering'
   // A leg's chain is down, behind or paused, or gets no promises for another reason.
   | 'chain_lagging'
-  // The fees buy a penalty below the request's minPenalty. No fee buys more than maxPenalty.
+  // The fees buy less than the request's minPenalty, or its penalty if it has only that. No fee buys more than
+  // maxPenalty.
   | 'penalty_too_low'
   // Only at /chain/NAME: an earlier call sent this transaction, and it is promised or in a block. It is executed
   // once.
@@ -48,6 +49,10 @@ export type NodeReason =
   | 'expired'
   // A block that blocks names as min is too far ahead to wait for.
   | 'too_early'
+  // A transaction is bound to other legs or other terms than the request has.
+  | 'bundle_required'
+  // beneficiary is not the first leg's sender, and that leg is not bound.
+  | 'unauthorized_beneficiary'
   // No acceptable block has room.
   | 'block_full'
   // The busy account is the recipient: the transaction would take it over its share of the block.

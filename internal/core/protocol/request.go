@@ -10,6 +10,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/internal/platform/batchcrypto/keccak"
 	"github.com/keelhaul/keelhaul/promise"
@@ -25,6 +26,7 @@ const (
 	KindReceipt                    // asks for the receipt of an earlier request, with ID and AnySalt
 	KindNonce                      // asks for the next nonce after all open promises, with Chain and Sender
 	KindBalance                    // asks for the balance after all open promises, with Chain and Sender
+	KindQuote                      // asks for a Quote, with Drafts and Penalty
 )
 
 // A Request is what a gateway submits. Its bytes go into the log as they are.
@@ -54,6 +56,18 @@ type Request struct {
 	// Renews is for a request with AnySalt. If its promise has broken, it asks for a new one, with the hash of the
 	// broken promise as the salt.
 	Renews bool
+
+	// Penalty is the most cover that the request wants, or 0 for what its fees buy. The reader gives a request that has no
+	// MinPenalty this one.
+	Penalty uint256.Int
+	// Beneficiary is who is to be paid, or zero for the first leg's sender.
+	Beneficiary common.Address
+	// Objection, unless it is None, says that the sender of ObjectingLeg has not consented to this request.
+	// ReadRequests derives both.
+	Objection    refusal.Reason
+	ObjectingLeg uint8
+	// Drafts stand for the transactions that are to be priced. Nobody has signed them.
+	Drafts []ethtx.Tx
 
 	// MayWait lets the request wait in the book, for anything but a gap in its nonces. MayWaitForGap adds that.
 	MayWait, MayWaitForGap bool
@@ -92,6 +106,7 @@ const (
 	flagMayWait // Client and Connection follow
 	flagMayWaitForGap
 	flagLimits // ExpiresAtMs and Blocks follow
+	flagCover  // Penalty and Beneficiary follow
 	allFlags   = 1<<iota - 1
 )
 
@@ -106,7 +121,8 @@ func flagIf(isSet bool, flag uint64) uint64 {
 func appendOptions(b []byte, r *Request) []byte {
 	hasLimits := r.ExpiresAtMs != 0 || len(r.Blocks) > 0
 	b = wire.AppendUint(b, flagIf(r.AnySalt, flagAnySalt)|flagIf(r.TakesLess, flagTakesLess)|flagIf(r.Renews, flagRenews)|
-		flagIf(r.MayWait, flagMayWait)|flagIf(r.MayWaitForGap, flagMayWaitForGap)|flagIf(hasLimits, flagLimits))
+		flagIf(r.MayWait, flagMayWait)|flagIf(r.MayWaitForGap, flagMayWaitForGap)|flagIf(hasLimits, flagLimits)|
+		flagIf(r.namesCover(), flagCover))
 	if r.MayWait {
 		b = wire.AppendUint(wire.AppendUint(b, uint64(r.Client)), r.Connection)
 	}
@@ -115,6 +131,9 @@ func appendOptions(b []byte, r *Request) []byte {
 		for _, blocks := range r.Blocks {
 			b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, blocks.ChainID), uint64(blocks.Min)), uint64(blocks.Max))
 		}
+	}
+	if r.namesCover() {
+		b = append(wire.AppendAmount(b, &r.Penalty), r.Beneficiary[:]...)
 	}
 	return b
 }
@@ -134,6 +153,12 @@ func readOptions(in *wire.Reader, r *Request) {
 		r.ExpiresAtMs = in.Uint()
 		for range in.UpTo(promise.MaxLegs) {
 			r.Blocks = append(r.Blocks, BlockRange{in.Uint(), promise.BlockNumber(in.Uint()), promise.BlockNumber(in.Uint())})
+		}
+	}
+	if flags&flagCover != 0 {
+		r.Penalty, r.Beneficiary = in.Amount(), in.Address()
+		if !r.namesCover() { // NeedsRelease3 would miss such a request.
+			in.Fail()
 		}
 	}
 }
@@ -157,6 +182,8 @@ func AppendRequest(b []byte, r *Request) []byte {
 		return wire.AppendUint(append(b, r.ID[:]...), flagIf(r.AnySalt, flagAnySalt))
 	case KindNonce, KindBalance:
 		return append(wire.AppendUint(b, uint64(r.Chain)), r.Sender[:]...)
+	case KindQuote:
+		return appendQuoteRequest(b, r)
 	}
 	b = wire.AppendUint(wire.AppendUint(b, r.Origin.Run), r.Origin.Number)
 	b = appendOptions(wire.AppendUint(b, uint64(r.LastBlock)), r)
@@ -193,12 +220,13 @@ func ReadRequests(in *wire.Reader, buffer []Request) (requests []Request) {
 			requests[i].ID = ids[i]
 		}
 	}
+	checkConsent(requests)
 	return requests
 }
 
 // ReadRequest reads one request. Unlike ReadRequests, it does not derive the ID of a request for a promise.
 func ReadRequest(in *wire.Reader, r *Request) {
-	*r = Request{Kind: RequestKind(in.UpTo(uint64(KindBalance))), Txs: r.Txs[:0]}
+	*r = Request{Kind: RequestKind(in.UpTo(uint64(KindQuote))), Txs: r.Txs[:0]}
 	switch r.Kind {
 	case KindReceipt:
 		r.ID = in.Hash()
@@ -208,13 +236,18 @@ func ReadRequest(in *wire.Reader, r *Request) {
 		r.Chain = uint8(in.UpTo(genesis.MaxChains - 1))
 		r.Sender = in.Address()
 		return
+	case KindQuote:
+		r.Penalty, r.Drafts = readQuoteRequest(in)
+		return
 	}
 	r.Origin = Origin{Run: in.Uint(), Number: in.Uint()}
 	r.LastBlock = promise.BlockNumber(in.Uint())
 	readOptions(in, r)
 	salt := in.Amount()
 	r.Salt = salt.Bytes32()
-	r.MinPenalty = in.Amount()
+	if r.MinPenalty = in.Amount(); r.MinPenalty.IsZero() {
+		r.MinPenalty = r.Penalty
+	}
 	r.MaxBlocksAhead = in.UpTo(genesis.MaxBlocksAhead)
 	for i := range in.UpTo(promise.MaxLegs) {
 		r.Txs = slices.Grow(r.Txs, 1)[:i+1]
@@ -261,13 +294,15 @@ func Expiries(frame []byte) iter.Seq[uint64] {
 
 // skipRequest passes over the bytes that ReadRequest would read, and returns the request's ExpiresAtMs.
 func skipRequest(in *wire.Reader) (expiresAtMs uint64) {
-	switch RequestKind(in.UpTo(uint64(KindBalance))) {
+	switch RequestKind(in.UpTo(uint64(KindQuote))) {
 	case KindReceipt:
 		in.Take(common.HashLength)
 		readFlag(in)
 	case KindNonce, KindBalance:
 		in.Uint() // the chain
 		in.Take(common.AddressLength)
+	case KindQuote:
+		readQuoteRequest(in)
 	case KindPromise:
 		in.Uint() // the origin's run
 		in.Uint() // the origin's number

@@ -37,6 +37,8 @@ type Heartbeat struct {
 	Held Basis `pb:"9"`
 	// RegistryVersion is that of the sender's list of chains.
 	RegistryVersion uint64 `pb:"45"`
+	// TakesTerms says that the sender's book takes the requests that Request.NeedsRelease3 describes.
+	TakesTerms bool `pb:"110"`
 }
 
 // HeartbeatAck answers a Heartbeat. It lets a leader notice that it has lost gateways which a follower still reaches.
@@ -127,6 +129,8 @@ type Outcome struct {
 	WaitMs uint32 `pb:"10"`
 	// Amount is the answer to a balance query or, with refusal.PenaltyTooLow, the penalty that the fees buy.
 	Amount *uint256.Int `pb:"11"`
+	// Quote is the answer to a request for one.
+	Quote *Quote `pb:"110"`
 }
 
 // Ticket returns the number by which a later Answer names the request. It is valid only with WaitMs.

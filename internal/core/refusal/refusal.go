@@ -45,6 +45,8 @@ const (
 	PromiseBroken
 	Expired
 	TooEarly
+	BundleRequired
+	UnauthorizedBeneficiary
 	Count // the number of reasons, None included
 )
 

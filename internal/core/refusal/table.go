@@ -120,8 +120,8 @@ var reasons = [Count]struct {
 	},
 	PenaltyTooLow: {
 		"penalty_too_low", WrongState,
-		"the penalty would be below minPenalty; ask for less, or pay a higher fee if minPenalty is within maxPenalty",
-		"The fees buy a penalty below the request's `minPenalty`. No fee buys more than `maxPenalty`.",
+		"the cover would be below penalty or minPenalty; ask for less, or pay a higher fee if that is within maxPenalty",
+		"The fees buy less than the request's `minPenalty`, or its `penalty` if it has only that. No fee buys more than `maxPenalty`.",
 	},
 	RateLimited: {
 		"rate_limited", Busy,
@@ -182,5 +182,15 @@ var reasons = [Count]struct {
 		"too_early", WrongState,
 		"the first acceptable block is too far ahead to wait for; send the request when at most 4 blocks must close before it",
 		"A block that `blocks` names as `min` is too far ahead to [wait](#requests-that-wait) for.",
+	},
+	BundleRequired: {
+		"bundle_required", WrongState,
+		"send the whole bundle, in its order and with the terms that it was signed for",
+		"A transaction is [bound](#bound-bundles) to other legs or other terms than the request has.",
+	},
+	UnauthorizedBeneficiary: {
+		"unauthorized_beneficiary", WrongState,
+		"the first leg's sender has not authorized this beneficiary; bind that leg to the bundle and its terms",
+		"`beneficiary` is not the first leg's sender, and that leg is not [bound](#bound-bundles).",
 	},
 }

@@ -13,19 +13,6 @@ import (
 
 // These tests play the attacks that docs/security.md lists as not defended.
 
-func TestTheHolderOfABundleCannotLandOneLegAlone(t *testing.T) {
-	r := newRig(t)
-	payment, counterpayment := spend{chain: ferrow, from: 1, to: 2}, spend{chain: quay, from: 2, to: 1}
-	knownbug.Expect(t, 34, func() error {
-		alone := r.ask(r.request(payment))
-		bundle := r.ask(r.request(payment, counterpayment))
-		if alone.Batch != nil && bundle.Batch == nil {
-			return fmt.Errorf("one leg is promised alone, and the bundle gets %s (B11)", bundle.Refusal.String())
-		}
-		return nil
-	})
-}
-
 func TestAWatcherGainsNothingFromAnOutageThatItSeesFirst(t *testing.T) {
 	r := newBudgetRig(t)
 	knownbug.Expect(t, 41, func() error {

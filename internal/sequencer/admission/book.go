@@ -100,6 +100,8 @@ type Decision struct {
 	Batch *Batch
 	// Amount is the answer to a balance query or, for PenaltyTooLow, the penalty that the fees buy.
 	Amount *uint256.Int
+	// Quote is the answer to a request for one.
+	Quote *protocol.Quote
 
 	// Earlier is the request's ID if the request may have got a promise before. If Decisions.FindEarlier finds that
 	// promise, the client gets it instead of this decision.
@@ -321,6 +323,8 @@ func (b *Book) decide(e *Entry, r *protocol.Request, batch *Batch) Decision {
 		return b.orEarlierPromise(r, b.decideNew(e, r, batch))
 	case protocol.KindReceipt:
 		return b.answerReceiptQuery(r)
+	case protocol.KindQuote:
+		return b.answerQuote(e, r)
 	}
 	return b.answerAccountQuery(r)
 }
@@ -333,6 +337,8 @@ func (b *Book) judge(e *Entry, r *protocol.Request) (id *common.Hash, decision D
 		id = b.broken.renewedID(r, b.ClockMs)
 	}
 	switch {
+	case r.Objection != refusal.None && b.Rules >= Rules8:
+		return id, Decision{Refusal: r.Objection, Leg: r.ObjectingLeg}
 	case e.Stale || b.isTooFarAhead() || b.broken.has(id, b.ClockMs):
 		// With a stale settlement status, no deadline can be set. A request whose promise has broken must not get a
 		// second promise; FindEarlier will find the first one.

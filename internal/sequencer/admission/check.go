@@ -41,20 +41,10 @@ type plannedLeg struct {
 // the promise. check changes nothing but b.plan. A new rule goes here: see the package comment.
 func (b *Book) check(e *Entry, r *protocol.Request) Decision {
 	g, p := b.genesis, &b.plan.promise
-	p.Beneficiary = r.Txs[0].From
-	p.Penalty = uint256.Int{}
+	p.Beneficiary = r.Payee()
 	p.Deadline = 0
-	for i := range r.Txs {
-		index := b.indexOf(r.Txs[i].ChainID)
-		if index < 0 || !b.chains[index].IsOpen() {
-			return Decision{Refusal: refusal.UnknownChain, Chain: uint8(max(index, 0))}
-		}
-		if !b.chains[index].accepts() {
-			return Decision{Refusal: refusal.ChainLagging, Chain: uint8(index)}
-		}
-		fee, debit := b.chains[index].cost(&r.Txs[i])
-		b.plan.legs[i] = plannedLeg{chain: index, debit: debit}
-		p.Penalty.Add(&p.Penalty, &fee)
+	if refused := b.findChains(r); refused.Refusal != refusal.None {
+		return refused
 	}
 	for i := range r.Txs {
 		if refused := b.checkSender(r.Txs, i); refused.Refusal != refusal.None {
@@ -70,6 +60,9 @@ func (b *Book) check(e *Entry, r *protocol.Request) Decision {
 	}
 	if p.Penalty.Lt(&r.MinPenalty) {
 		return Decision{Refusal: refusal.PenaltyTooLow, Amount: p.Penalty.Clone()}
+	}
+	if !r.Penalty.IsZero() {
+		p.Penalty = least(p.Penalty, most(r.Penalty, r.MinPenalty))
 	}
 	for i := range r.Txs {
 		planned := &b.plan.legs[i]
@@ -92,6 +85,25 @@ func (b *Book) check(e *Entry, r *protocol.Request) Decision {
 		refused = b.checkPenalty(len(r.Txs))
 	}
 	return refused
+}
+
+// findChains plans the chain and the debit of each leg, and sets the planned penalty to the sum of their fees.
+func (b *Book) findChains(r *protocol.Request) Decision {
+	p := &b.plan.promise
+	p.Penalty = uint256.Int{}
+	for i := range r.Txs {
+		index := b.indexOf(r.Txs[i].ChainID)
+		if index < 0 || !b.chains[index].IsOpen() {
+			return Decision{Refusal: refusal.UnknownChain, Chain: uint8(max(index, 0))}
+		}
+		if !b.chains[index].accepts() {
+			return Decision{Refusal: refusal.ChainLagging, Chain: uint8(index)}
+		}
+		fee, debit := b.chains[index].cost(&r.Txs[i])
+		b.plan.legs[i] = plannedLeg{chain: index, debit: debit}
+		p.Penalty.Add(&p.Penalty, &fee)
+	}
+	return Decision{}
 }
 
 // lowerPenalty lowers the planned penalty to the most that is on sale. It goes no lower than the request allows, nor

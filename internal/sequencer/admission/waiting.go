@@ -102,7 +102,8 @@ func (b *Book) stillWaits(w *waiter) Decision {
 // would help.
 func (b *Book) causeToWait(r *protocol.Request, judged Decision, isBehind bool) cause {
 	switch judged.Refusal {
-	case refusal.NonceTooLow, refusal.Expired, refusal.UnknownChain, refusal.ChainLagging, refusal.Unavailable:
+	case refusal.NonceTooLow, refusal.Expired, refusal.UnknownChain, refusal.ChainLagging, refusal.Unavailable,
+		refusal.BundleRequired, refusal.UnauthorizedBeneficiary:
 		return cause{}
 	}
 	if !r.MayWait || b.isTooFarOff(r) {

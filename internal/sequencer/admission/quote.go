@@ -1,0 +1,57 @@
+package admission
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+)
+
+// answerQuote gives the blocks and the lowest prices at which a request's drafts would be admitted now, or the refusal
+// that they would get at any price. It asks the rules that Book.check asks, but knows of no sender or beneficiary.
+func (b *Book) answerQuote(e *Entry, r *protocol.Request) Decision {
+	if e.Stale || b.isTooFarAhead() {
+		return Decision{Refusal: refusal.Unavailable}
+	}
+	draft := &protocol.Request{Txs: r.Drafts}
+	if refused := b.findChains(draft); refused.Refusal != refusal.None {
+		return refused
+	}
+	quote := &protocol.Quote{MaxPenalty: *b.genesis.MaxPenalty}
+	// bought is the penalty that the prices buy, and perWei what each further wei of all prices would add.
+	var bought, perWei uint256.Int
+	for i := range draft.Txs {
+		if refused := b.findBlock(draft, i); refused.Refusal != refusal.None {
+			return refused
+		}
+		planned := &b.plan.legs[i]
+		c, price := b.chains[planned.chain], uint256.NewInt(planned.minPrice)
+		quote.Legs = append(quote.Legs, protocol.QuotedLeg{Block: planned.block, GasPrice: *price})
+		quote.MaxPenalty = least(quote.MaxPenalty, b.maxPenalty(planned.chain, c.window.Healthy))
+		weight := uint256.NewInt(draft.Txs[i].PaidGas(c.Chain))
+		weight.Mul(weight, uint256.NewInt(b.genesis.PenaltyMultiple))
+		perWei.Add(&perWei, weight)
+		bought.Add(&bought, weight.Mul(weight, price))
+	}
+	if r.Penalty.Gt(b.genesis.MaxPenalty) {
+		return Decision{Refusal: refusal.PenaltyTooLow}
+	}
+	p := &b.plan.promise
+	p.Beneficiary, p.Penalty = common.Address{}, r.Penalty
+	if r.Penalty.IsZero() {
+		p.Penalty = least(bought, *b.genesis.MaxPenalty)
+		b.lowerPenalty(draft)
+	}
+	if refused := b.checkPenalty(len(draft.Txs)); refused.Refusal != refusal.None {
+		return refused
+	}
+	quote.Penalty = p.Penalty
+	if raise := minus(r.Penalty, &bought); !raise.IsZero() {
+		raise.SubUint64(&raise, 1).Div(&raise, &perWei).AddUint64(&raise, 1) // This rounds up.
+		for i := range quote.Legs {
+			quote.Legs[i].GasPrice.Add(&quote.Legs[i].GasPrice, &raise)
+		}
+	}
+	return Decision{Quote: quote}
+}
