@@ -108,6 +108,7 @@ func (c *benchCmd) runLocal(ctx context.Context, o bench.Options) (err error) {
 	o.Local, err = devnet.Up(ctx, devnet.Options{
 		Dir: c.Dir, Port: c.Port, Gateways: o.Workload.Gateways(), Standbys: o.Workload.Network.Standbys,
 		Genesis: o.Workload.Shape,
+		Tuning:  config.Rate(o.Workload.PeakRate()).SizeLoadTest,
 		Log:     slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn})),
 	})
 	if err != nil {

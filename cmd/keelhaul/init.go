@@ -36,7 +36,7 @@ type initCmd struct {
 	Chain      []chainChoice     `placeholder:"NAME:ID[:SLOT_MS]" help:"Begin with this chain, in place of the six default ones. Repeat it for each chain. A slot is 200 to 12000 ms, and 2000 by default."`
 	EVM        []string          `placeholder:"NAME" help:"The chains that run contracts, on go-ethereum."`
 	Workload   string            `type:"path" placeholder:"F" help:"Give the network the chains and rules of this workload file, a load test's limits on clients and ether for every address, for keelhaul bench --config. Never use this in production."`
-	Rate       *float64          `placeholder:"N" help:"With --workload, scale its block capacities, for keelhaul bench --rate N."`
+	Rate       *float64          `placeholder:"N" help:"Size the blocks, the escrow and the logs for N requests a second. With --workload, scale that as keelhaul bench --rate N does."`
 	HTTPS      bool              `help:"Make the gateways serve TLS, with generated certificates that you can replace later."`
 	Testing    bool              `help:"Let anyone who can reach a node inject faults into it, give every address 1,000 ether, and use a load test's limits on clients. Never use this in production."`
 }
@@ -56,16 +56,8 @@ func (c *initCmd) Run(context.Context) error {
 			g.Chains = append(g.Chains, genesis.Chain(chain))
 		}
 	}
-	if c.Workload != "" {
-		w, err := loadWorkload(c.Workload, c.Rate)
-		if err != nil {
-			return err
-		}
-		w.Shape(g)
-	} else if c.Rate != nil {
-		return errors.New("--rate scales a workload, so name one with --workload")
-	}
-	if err := devnet.UseEVM(g, c.EVM); err != nil {
+	tuning := config.DefaultTuning()
+	if err := c.size(g, &tuning); err != nil {
 		return err
 	}
 	hosts := map[config.Role][]string{
@@ -96,10 +88,6 @@ func (c *initCmd) Run(context.Context) error {
 	for i := range nodes {
 		nodes[i].HTTPS = c.HTTPS && nodes[i].Role == config.Gateway
 	}
-	tuning := config.DefaultTuning()
-	if c.isForTests() {
-		tuning.Limits = config.LoadTestLimits()
-	}
 	if _, err := config.Create(c.Dir, g, config.Topology{Tuning: tuning, Nodes: nodes, Zones: c.Zone}); err != nil {
 		return err
 	}
@@ -117,6 +105,38 @@ func (c *initCmd) Run(context.Context) error {
 }
 
 func (c *initCmd) isForTests() bool { return c.Testing || c.Workload != "" }
+
+// size gives the chains their engines, and fits them and the tuning to the workload or the rate.
+func (c *initCmd) size(g *genesis.Genesis, tuning *config.Tuning) error {
+	var rate config.Rate
+	if c.Rate != nil {
+		rate = config.Rate(*c.Rate)
+		if err := rate.Validate(); err != nil {
+			return err
+		}
+	}
+	if c.Workload != "" {
+		w, err := loadWorkload(c.Workload, c.Rate)
+		if err != nil {
+			return err
+		}
+		w.Shape(g)
+		rate = config.Rate(w.PeakRate())
+	}
+	if err := devnet.UseEVM(g, c.EVM); err != nil {
+		return err
+	}
+	if c.Workload == "" {
+		rate.SizeGenesis(g)
+	}
+	if c.isForTests() {
+		tuning.Limits = config.LoadTestLimits()
+		rate.SizeLoadTest(tuning)
+	} else {
+		rate.SizeTuning(tuning)
+	}
+	return nil
+}
 
 // fund sets the balances with which the network's chains start.
 func (c *initCmd) fund(g *genesis.Genesis) error {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"math"
 	"strings"
 	"testing"
 
@@ -46,5 +47,48 @@ func TestInitDoesNotSayThatATestNetworkCanBeOpenedToThePublic(t *testing.T) {
 	advice := (&initCmd{Testing: true, Workload: "full"}).adviceOnOpening()
 	if !strings.Contains(advice, "Never open") {
 		t.Errorf("the advice is %q", advice)
+	}
+}
+
+func TestARateSetsEverySizeThatItNeeds(t *testing.T) {
+	create := func(rate *float64, workload string) (*config.Network, error) {
+		host := []string{"host"}
+		c := initCmd{Dir: t.TempDir(), Port: 8545, Rate: rate, Workload: workload,
+			Gateways: host, Sequencers: host, Chains: host, Settlement: host, Oracles: host}
+		if err := c.Run(t.Context()); err != nil {
+			return nil, err
+		}
+		return config.Load(c.Dir)
+	}
+	sized, err := create(new(300_000.0), "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	want := config.DefaultTuning()
+	want.LogMiB, want.RetainMiB, want.ChainLegsPerSecond, want.ChainMiBPerSecond = 2880, 19200, 300_000, 300
+	if sized.Tuning != want {
+		t.Errorf("the tuning is %+v", sized.Tuning)
+	}
+	surge, err := create(nil, "../../workloads/surge.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if want.Limits = surge.Tuning.Limits; surge.Tuning != want || want.Limits.ConnectionRate != 30_000 {
+		t.Errorf("the tuning of surge.json is %+v", surge.Tuning)
+	}
+	for i, c := range sized.Genesis.Chains {
+		if c.GasLimit < surge.Genesis.Chains[i].GasLimit || sized.Genesis.Escrow.Lt(surge.Genesis.Escrow) {
+			t.Errorf("%s has %d gas and an escrow of %s, which is less than surge.json needs",
+				c.Name, c.GasLimit, sized.Genesis.Escrow)
+		}
+	}
+	small, err := create(new(100.0), "")
+	if err != nil || small.Tuning != config.DefaultTuning() || small.Genesis.Chains[0].GasLimit != genesis.DefaultGasLimit {
+		t.Errorf("a low rate changed the defaults, or gave the error %v", err)
+	}
+	for _, rate := range []float64{0, -1, 2e6, math.NaN()} {
+		if _, err := create(&rate, ""); err == nil {
+			t.Errorf("the rate %g was accepted", rate)
+		}
 	}
 }

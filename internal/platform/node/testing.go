@@ -9,9 +9,11 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
+	"github.com/keelhaul/keelhaul/internal/platform/process"
 	"github.com/keelhaul/keelhaul/internal/platform/transport"
 )
 
@@ -56,6 +58,8 @@ type Fault struct {
 	transport.Fault
 	// Stall makes every write and fsync to the disk block.
 	Stall bool `json:"stall"`
+	// Kill makes the node send itself SIGKILL, once it has answered.
+	Kill bool `json:"kill,omitzero"`
 }
 
 // A stallFault starts and ends the stalls of this process's disk.
@@ -95,6 +99,11 @@ func (n *Node) injectFault(w http.ResponseWriter, r *http.Request) {
 	if err := decoder.Decode(&fault); err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
+	}
+	if fault.Kill && process.Current == nil { // Simulated nodes share one real process.
+		w.Header().Set("Content-Length", "0")
+		_ = http.NewResponseController(w).Flush() // The fault stands even if its sender has left.
+		_ = syscall.Kill(syscall.Getpid(), syscall.SIGKILL)
 	}
 	n.Logger.Warn("fault injected", "block", fault.Block, "delay", fault.Delay, "ms", fault.Ms, "stall", fault.Stall)
 	n.stall.set(fault.Stall)

@@ -1,8 +1,8 @@
 // Package bench runs a workload against a network, and writes the run's history. Package load runs the clients, package
 // watch collects the network's side, and package report judges and measures from the history alone.
 //
-// bench.go sets up and runs the load, faults.go injects the workload's faults, and progress.go writes the requests to
-// the history and prints the progress.
+// bench.go sets up and runs the load, faults.go and remote.go inject the workload's faults, and progress.go writes the
+// requests to the history and prints the progress.
 package bench
 
 import (
@@ -116,8 +116,10 @@ func Run(ctx context.Context, o Options) (err error) {
 
 // check returns an error if the workload cannot run on this network with these options.
 func (o *Options) check() error {
-	if o.Local == nil && len(o.Workload.Faults) > 0 {
-		return errors.New("faults can be done only to a network that bench starts; remove them from the workload, and do them by other means while it runs")
+	if o.Local == nil {
+		if err := o.checkRemoteFaults(); err != nil {
+			return err
+		}
 	}
 	if o.Shares > o.Workload.Connections {
 		return fmt.Errorf("%d shares need at least as many connections; raise connections in the workload", o.Shares)
@@ -212,9 +214,16 @@ func (s *runner) play(ctx context.Context, fail context.CancelCauseFunc) {
 	s.printf("Running %s for %s, from %s.", s.Workload.Name, s.Workload.Duration(), s.run.Start().Format(time.TimeOnly))
 	loadCtx, endedEarly := context.WithCancel(ctx)
 	defer endedEarly()
-	for _, fault := range s.Workload.Faults {
+	faults, inject := s.Workload.Faults, s.injectFault
+	if s.Local == nil {
+		inject = s.killRemote
+	}
+	if s.Share > 0 {
+		faults = nil
+	}
+	for _, fault := range faults {
 		players.Go(func() {
-			if err := s.injectFault(ctx, loadCtx, fault); err != nil {
+			if err := inject(ctx, loadCtx, fault); err != nil {
 				fail(fmt.Errorf("the fault %s %s at %g s: %w", fault.Do, fault.Target, fault.At, err))
 			}
 		})

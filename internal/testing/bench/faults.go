@@ -30,12 +30,7 @@ func (s *runner) injectFault(ctx, loadCtx context.Context, f workload.Fault) err
 	if err != nil {
 		return err
 	}
-	s.watcher.Faulted(nodes, 1)
-	s.mu.Lock()
-	index := len(s.run.Faults)
-	s.run.Faults = append(s.run.Faults, history.Fault{Fault: f, Nodes: nodes})
-	s.mu.Unlock()
-	s.printf("%6.1f s  %s %s", time.Since(s.run.Start()).Seconds(), f.Do, strings.Join(nodes, ", "))
+	index := s.noteFault(f, nodes)
 	if f.For == nil || !s.sleepUntil(ctx, f.At+*f.For) {
 		return nil
 	}
@@ -50,6 +45,17 @@ func (s *runner) injectFault(ctx, loadCtx context.Context, f workload.Fault) err
 		s.timeRestart(ctx, index, restarted, undoneAt)
 	}
 	return nil
+}
+
+// noteFault records that a fault has hit the nodes, and returns its index among the run's faults.
+func (s *runner) noteFault(f workload.Fault, nodes []string) int {
+	s.watcher.Faulted(nodes, 1)
+	s.mu.Lock()
+	index := len(s.run.Faults)
+	s.run.Faults = append(s.run.Faults, history.Fault{Fault: f, Nodes: nodes})
+	s.mu.Unlock()
+	s.printf("%6.1f s  %s %s", time.Since(s.run.Start()).Seconds(), f.Do, strings.Join(nodes, ", "))
+	return index
 }
 
 // restartedAmong returns the named nodes that have a new process. A node that another fault keeps down has none.

@@ -59,3 +59,8 @@ func (n *Network) postFault(ctx context.Context, m *member) error {
 	}
 	return err
 }
+
+// Kill has the node, which may be on another host, send itself SIGKILL.
+func (n Node) Kill(ctx context.Context) error {
+	return httpJSON(ctx, n.URL+"/fault", node.Fault{Kill: true}, nil)
+}
