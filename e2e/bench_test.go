@@ -54,3 +54,21 @@ func TestBenchLoadsARunningNetworkAloneAndInShares(t *testing.T) {
 	succeeds(t, "audit", "--report", reportFile, histories[1], histories[0])
 	equal(t, "what the shares offered", readReport().Offered, alone.Offered)
 }
+
+func TestBenchKillsTheLeaderOfANetworkThatItHasNotStarted(t *testing.T) {
+	dir := t.TempDir()
+	file, reportFile := filepath.Join(dir, "kill.json"), filepath.Join(dir, "report.json")
+	text := `{"faults": [{"at": 1, "do": "kill", "target": "leader"}],` + lightWorkload[1:]
+	check(t, os.WriteFile(file, []byte(text), 0o644))
+	w, err := workload.Load(file)
+	check(t, err)
+	network := harness.Start(t, devnet.Options{Genesis: w.Shape})
+	succeeds(t, "bench", "--workload", file, "--config", network.Config.Dir, "--dir", dir, "--report", reportFile)
+	r, err := readJSON[report.Report](reportFile)
+	check(t, err)
+	check(t, expect(len(r.Faults) == 1 && r.LeaderChanges > 0, "%v made %d new leaders", r.Faults, r.LeaderChanges))
+	for _, node := range network.Nodes() {
+		_, err := node.Status(t.Context())
+		equal(t, "whether "+node.Name+" is dead", err != nil, node.Name == r.Faults[0].Nodes[0])
+	}
+}

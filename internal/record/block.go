@@ -30,7 +30,7 @@ const Version = 3
 
 // Settlement adds no more statements, hashes, rollup blocks or actions to a block that has reached their limit.
 const (
-	MaxStatementBytes = 32 << 20             // seven seconds of 40,000 promises a second
+	MaxStatementBytes = 128 << 20            // over a million ordinary promises
 	MaxHashes         = genesis.MaxPositions // of all its rollup blocks; twenty seconds of 52,000 legs a second
 	MaxRollups        = 1 << 16              // the empty blocks that six chains seal in six hours without settlement
 	MaxActions        = 4096                 // each costs every oracle up to two signature recoveries

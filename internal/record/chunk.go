@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// maxChunkBytes is generous: a block stays below 140 MiB, and a checkpoint takes 30 bytes for each account paid.
+	// maxChunkBytes is generous: a block stays below 240 MiB, and a checkpoint takes 30 bytes for each account paid.
 	maxChunkBytes = 1 << 30
 	// maxPreallocatedBytes is the most that a chunk's length alone can make a reader allocate.
 	maxPreallocatedBytes = 16 << 20

@@ -9,8 +9,9 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// statementBytes is about the most that one message of statements to settlement holds.
-const statementBytes = 1 << 20
+// statementBytes is about the most that one message of statements to settlement holds. Settlement takes one message
+// for each commit, so 300,000 promises a second leave it 120 ms for each.
+const statementBytes = 4 << 20
 
 // A settlementView is what a replica knows of settlement. It also gives settlement the book's statements.
 type settlementView struct {

@@ -223,8 +223,8 @@ func (m *Machine) acceptableStatements(s *statements) (first promise.Sequence, c
 	for first = s.First; first < m.next() && in.More(); first++ {
 		in.SkipStatement()
 	}
-	rest := in.Rest
-	for in.More() && len(m.Open.Statements)+len(encoded) < record.MaxStatementBytes {
+	rest, room := in.Rest, m.maxStatementBytes()-len(m.Open.Statements)
+	for in.More() && len(encoded) < room {
 		in.SkipStatement()
 		if in.Err == nil {
 			count++
@@ -269,7 +269,10 @@ func (m *Machine) takePiece(p *piece) {
 	if !end.isParentOf(&p.Header) || p.Offset != end.bytesReceived(&p.Header) {
 		return
 	}
-	content := append(end.Partial.Hashes[:p.Offset:p.Offset], p.Hashes...)
+	if p.Offset == 0 { // A checkpoint may share the old bytes, so they are never overwritten.
+		end.Partial.Hashes = nil
+	}
+	content := append(end.Partial.Hashes, p.Hashes...)
 	if !p.Last {
 		end.Partial = record.Rollup{Header: p.Header, Hashes: content}
 		return

@@ -1,6 +1,9 @@
 package settlement
 
-import "github.com/keelhaul/keelhaul/internal/core/genesis"
+import (
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/record"
+)
 
 // An entry that may start a release has a version of its own, and so have all checkpoints after it. A member of an
 // earlier release stops there, before it could publish another block than the others.
@@ -19,4 +22,13 @@ func (s *state) noteVersion(version uint8) {
 		s.Version = max(s.Version, version)
 		s.Open.MayStart = max(s.Open.MayStart, genesis.Release1+genesis.Release(version-entryVersion))
 	}
+}
+
+// maxStatementBytes returns the open block's limit on statements. A member of release 2 leaves out those beyond 32 MiB,
+// so the limit rises only where no such member can follow the log.
+func (m *Machine) maxStatementBytes() int {
+	if m.genesis.Release < genesis.Release3 && m.Version < versionToStart(genesis.Release3) {
+		return 32 << 20
+	}
+	return record.MaxStatementBytes
 }
