@@ -260,10 +260,7 @@ func (c *chainLink) handleAck(m *protocol.LegsAck) {
 }
 
 // handleDisconnect notes that the chain's connection has closed.
-func (c *nodeLink) handleDisconnect(now time.Time) {
-	c.closedAt = now
-	c.absence.noteDisconnect(now, c.lastPong)
-}
+func (c *nodeLink) handleDisconnect(now time.Time) { c.closedAt = now }
 
 // ownStatus returns the chain's status as this replica has measured it. The status rests on the chain's clock and on
 // elapsed time only, so it does not matter what this replica's clock reads (G29).

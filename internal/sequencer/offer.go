@@ -31,11 +31,7 @@ func (o *offerMeter) measure() *protocol.ChainStatusReport {
 	leads := o.Replica.Leader() == o.Replica.Self
 	// A request takes one round trip to its gateway for two between the sequencers.
 	o.Replica.SetReach(raftlog.Reach{Gateways: len(gateways), Delay: roundTrip/2 + o.processors.delay(leads)})
-	return &protocol.ChainStatusReport{
-		Gateways:         gateways,
-		HasUsefulGateway: len(gateways) > 0,
-		UsedMillicores:   uint64(1000 * o.processors.used),
-	}
+	return &protocol.ChainStatusReport{UsedMillicores: uint64(1000 * o.processors.used)}
 }
 
 // handleReport notes how much processor time the leader needs.

@@ -31,13 +31,6 @@ func (a *absence) notePong(now time.Time, intent protocol.Intent) {
 	}
 }
 
-// noteDisconnect takes every stop of a node of release 1 for an orderly one, since such a node does not say.
-func (a *absence) noteDisconnect(now time.Time, lastPong *protocol.Pong) {
-	if lastPong != nil && lastPong.Intent == 0 && !a.backAt.IsZero() {
-		*a = absence{leftAt: now}
-	}
-}
-
 func (a *absence) lasts(now time.Time) bool {
 	return a.backAt.IsZero() && elapsed(a.leftAt, now) < restartLimit
 }

@@ -44,7 +44,7 @@ type Ping struct {
 	Skipped promise.Sequence `pb:"7"`
 	// Behind is set while CommitCursor may leave out legs whose receipts were signed, as after a restart.
 	Behind bool `pb:"8"`
-	// Sequencers is the sender's list of the sequencers. A sequencer of release 1 sends none.
+	// Sequencers is the sender's list of the sequencers.
 	Sequencers *ReplicaList `pb:"35"`
 	// Closed is a block up to which no leg will follow CommitCursor, or 0.
 	Closed promise.BlockNumber `pb:"40"`
@@ -73,7 +73,7 @@ type Pong struct {
 	CutOff bool `pb:"70"`
 }
 
-// An Intent says whether a chain's node has been asked to stop. A node of release 1 does not say.
+// An Intent says whether a chain's node has been asked to stop.
 type Intent uint8
 
 const (
@@ -111,7 +111,7 @@ type Legs struct {
 	Hints        []byte   `pb:"25"` // optional; an ethtx.Hint for each of Txs
 	// PeakGasLimit is the chain's, as the book knows it. The chain may not have heard yet that its limit was raised.
 	PeakGasLimit uint64 `pb:"45"`
-	// VoucherTag makes a Voucher of Sequence and Basis. A sequencer of release 1 sends none.
+	// VoucherTag makes a Voucher of Sequence and Basis.
 	VoucherTag []byte `pb:"65"`
 }
 
@@ -125,12 +125,6 @@ func (l *Legs) End() Cursor {
 type ChainStatusReport struct {
 	Next   promise.Sequence `pb:"1"` // the sequence number that the sender's book has reached
 	Chains []ChainStatus    `pb:"2"`
-	// Gateways names the gateways whose requests the sender could answer, and HasUsefulGateway says that there is one.
-	// Only a leader of release 1 reads them.
-	Gateways         []string `pb:"3"`
-	HasUsefulGateway bool     `pb:"4"`
-	// StolenPercent is the processor time that the sender's host withheld. Only release 1 sends and reads it.
-	StolenPercent uint64 `pb:"5"`
 	// UsedMillicores is the processor time that the sender uses, in thousandths of a core.
 	UsedMillicores uint64 `pb:"30"`
 }

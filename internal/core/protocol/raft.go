@@ -16,7 +16,6 @@ type Raft struct {
 	Leading       bool   `pb:"6"` // the sender leads; Raft itself does not announce that a leader steps down
 	Voting        bool   `pb:"7"` // a vote of the sender waits for the sender's disk
 	Unheard       bool   `pb:"8"` // the sender has had no message from the receiver for several election timeouts
-	ToMajority    uint64 `pb:"9"` // its round trip to a majority, in heartbeat intervals; the maximum if it hears nobody
 
 	// Term and Commit are the sender's term and commit index.
 	Term   uint64 `pb:"10"`
@@ -36,7 +35,7 @@ type Raft struct {
 	WriteUs uint64 `pb:"34"`
 
 	// Gateways and DelayUs, with CanLead, are what the sender could deliver as the leader. Outbids says that it finds
-	// this to be more than the receiver could. Release 1 sends none of them, and reads ToMajority instead.
+	// this to be more than the receiver could.
 	Gateways uint64 `pb:"31"`
 	DelayUs  uint64 `pb:"32"`
 	Outbids  bool   `pb:"33"`

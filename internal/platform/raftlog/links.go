@@ -1,7 +1,6 @@
 package raftlog
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -206,10 +205,6 @@ func (r *Replica) addMeasurements(p *peer, envelope *protocol.Raft) *protocol.Ra
 	envelope.Unheard, envelope.WriteUs = r.isLost(p.silence), micros(r.ownWrites.usual)
 	envelope.Gateways, envelope.DelayUs = r.offer.gateways, max(micros(r.offer.delay), 1)
 	envelope.Outbids = envelope.Unheard || p.sentAt < p.isOutbidUntil
-	envelope.ToMajority = math.MaxUint64
-	if r.offer.delay < never {
-		envelope.ToMajority = uint64(max(r.offer.delay-r.reach.Delay, 0) * heartbeatsPerElection / r.ElectionTimeout)
-	}
 	return envelope
 }
 
@@ -226,15 +221,6 @@ func (r *Replica) takeMeasurements(p *peer, envelope *protocol.Raft) {
 	p.claimsMore = envelope.Outbids
 	if envelope.Leading && r.outbids(r.offer, p.offer) {
 		p.isOutbidUntil = p.heardAt + offerMemory
-	}
-	if envelope.DelayUs == 0 {
-		// Release 1 tells only its round trip. It is taken to reach the gateways, to have a machine like this one, and to
-		// share a stall of this disk unless its own is ahead.
-		p.offer.gateways = max(r.offer.gateways, 1)
-		p.offer.delay = time.Duration(min(envelope.ToMajority, math.MaxUint16)) * r.ElectionTimeout / heartbeatsPerElection
-		p.writeTime = r.ownWrites.usual
-		p.offer.delay += 2*p.writeTime + r.reach.Delay
-		p.claimsMore = envelope.DurableIndex > r.durableIndex() || r.diskDelay() < r.TolerableDelay/2
 	}
 }
 

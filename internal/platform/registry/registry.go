@@ -3,7 +3,6 @@ package registry
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
@@ -22,9 +21,6 @@ func Fetch(ctx context.Context, network *config.Network) error {
 	defer cancel()
 	var r genesis.Registry
 	err := jsonrpc.NewHedgedCaller(hedgeDelay, network.CallURLs(config.Settlement)).Call(ctx, &r, "keelhaul_getChains")
-	if refused, ok := errors.AsType[*jsonrpc.Error](err); ok && refused.Code == jsonrpc.CodeNoMethod {
-		return nil // The member runs release 1, under which the chains are those of the genesis.
-	}
 	if err == nil {
 		network.LearnChains(&r)
 	}

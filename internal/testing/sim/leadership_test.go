@@ -5,9 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
-	shell "github.com/keelhaul/keelhaul/internal/platform/node"
 	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
@@ -140,19 +138,7 @@ func TestTheTimeoutFollowsPausesThatGrowAndComesBack(t *testing.T) {
 	}
 }
 
-// A release1Filter removes from the envelopes that a node receives what release 1 does not send.
-type release1Filter struct{ shell.Actor }
-
-func (f release1Filter) Receive(now time.Time, from string, message any) {
-	if envelope, isRaft := message.(*protocol.Raft); isRaft {
-		old := *envelope
-		old.HeldUs, old.WriteUs, old.Gateways, old.DelayUs, old.Outbids = 0, 0, 0, 0, false
-		message = &old
-	}
-	f.Actor.Receive(now, from, message)
-}
-
-func TestALeaderJudgesFollowersOfTheReleaseBefore(t *testing.T) {
+func TestALeaderGivesWayOnlyToAFollowerThatCouldDeliverMore(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
 		fault func(s story, leader *replica)
@@ -170,7 +156,6 @@ func TestALeaderJudgesFollowersOfTheReleaseBefore(t *testing.T) {
 		}, true},
 	} {
 		stays := keepsTheLead(t, config.Sequencer, func(s story, leader *replica) {
-			leader.actor = release1Filter{leader.actor}
 			c.fault(s, leader)
 			s.runFor(4000)
 		})

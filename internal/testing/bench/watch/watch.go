@@ -17,7 +17,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
-	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 	"github.com/keelhaul/keelhaul/internal/testing/history"
@@ -163,13 +162,7 @@ func (w *Watcher) Follow(ctx context.Context) error {
 		return fmt.Errorf("read the balances: %w", err)
 	}
 	w.reread(ctx)
-	return retry(ctx, w.members, func(url string) error {
-		err := call(ctx, url, &w.run.Registry, "keelhaul_getChains")
-		if refused, ok := errors.AsType[*jsonrpc.Error](err); ok && refused.Code == jsonrpc.CodeNoMethod {
-			return nil // Under release 1, the chains are those of the genesis.
-		}
-		return err
-	})
+	return retry(ctx, w.members, func(url string) error { return call(ctx, url, &w.run.Registry, "keelhaul_getChains") })
 }
 
 // reachedGoal reports whether the collected blocks hold the verdicts on all of the run's promises.
