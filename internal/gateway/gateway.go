@@ -14,6 +14,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/gateway/forwarder"
+	"github.com/keelhaul/keelhaul/internal/gateway/sequenced"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
@@ -33,6 +34,7 @@ type gateway struct {
 	recovery recoveryQueue
 	stalls   stallWatch
 	sockets  *jsonrpc.Sockets
+	feed     *sequenced.Feed
 	// senderLimits limits the rate of new promises for each sender's account.
 	senderLimits *ratelimit.Senders
 	// leaderSigner is the key that the last leader's heartbeat named, or nil.
@@ -79,6 +81,7 @@ func newGateway(n *node.Node) *gateway {
 		metrics:      newMetrics(n),
 		senderLimits: ratelimit.NewSenders(n.Net.Tuning.Limits.SenderRate),
 		sockets:      jsonrpc.NewSockets(),
+		feed:         sequenced.New(n.Transport),
 	}
 	g.IsAbandoned = func(t *replyTarget) bool { return t.ctx.Err() != nil }
 	g.HintsOf = func(t *replyTarget) []byte { return t.hints }
@@ -90,6 +93,7 @@ func newGateway(n *node.Node) *gateway {
 // Receive handles a message from a sequencer. It runs on the event loop.
 func (g *gateway) Receive(now time.Time, from string, message any) {
 	g.Forwarder.Receive(now, from, message)
+	g.feed.Receive(now, from, message)
 	leader, _ := g.Leader()
 	if heartbeat, isHeartbeat := message.(*protocol.Heartbeat); isHeartbeat && from == leader {
 		g.leaderTakesTerms.CompareAndSwap(false, heartbeat.TakesTerms)

@@ -32,7 +32,7 @@ func (g *gateway) server() *jsonrpc.Server {
 	methods := jsonrpc.Methods{
 		"keelhaul_network":     g.knowingChains(networkMethod(g.node.Net, g.leaderSigner.Load, oracles, settlement)),
 		"keelhaul_slots":       g.slotsMethod,
-		"keelhaul_subscribe":   events.subscribe,
+		"keelhaul_subscribe":   g.withSequenced(events.subscribe),
 		"keelhaul_unsubscribe": jsonrpc.Unsubscribe,
 		"keelhaul_getEvents":   events.getEvents,
 		"rpc.discover": func(_ context.Context, p jsonrpc.Params) (any, error) {

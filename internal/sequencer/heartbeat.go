@@ -66,6 +66,7 @@ func (s *Sequencer) sendGatewayHeartbeats() {
 		Interval:        s.offer.reach.heartbeat,
 		Log:             s.log.Era,
 		Held:            s.eras.known.Held.Basis,
+		NextSequence:    s.releaser.nextSequence(),
 		TakesTerms:      s.TakesTerms(),
 	}
 	oldestWaiting := map[string]protocol.FrameID{}

@@ -3,11 +3,13 @@ import { asKeelhaulError, KeelhaulError } from './errors.js'
 import type { Filter, Judged, Recorded, Verdict } from './events.js'
 import { Fees } from './fees.js'
 import { Gateways } from './gateways.js'
+import { type AccountStatement, accountStatement, type TransactionStatus, transactionStatus } from './history.js'
 import type { Network, Slot } from './network.js'
 import { Turns } from './pacing.js'
 import { type Call, Pipeline } from './pipeline.js'
 import type { Receipt } from './receipt.js'
 import { SettlementRecord } from './record.js'
+import { type SequencedFilter, sequenced } from './sequenced.js'
 import { type Outcome, EndpointPool } from './endpoint-pool.js'
 import { cloneRequest, type Options, type Request, refuseUnknown } from './options.js'
 
@@ -93,6 +95,16 @@ export type KeelhaulActions = {
   claim(parameters: { receipt: Receipt }): Promise<Hash>
   /** Returns the penalties that have been paid to an address, in wei. */
   getBalance(parameters: { address: Address }): Promise<bigint>
+  /** Finds the newest promise that has a transaction as a leg, for as long as the oracles keep the record. */
+  getTransactionStatus(parameters: { hash: Hash }): Promise<TransactionStatus | null>
+  /** Returns an address's promises, verdicts and payments since a time, or all that the oracles keep. */
+  getStatement(parameters: { beneficiary: Address; since?: Date }): Promise<AccountStatement>
+  /**
+   * Yields the receipt of everybody's promises, in order, as they are made. It neither skips nor repeats one when it
+   * fails over, and waits through outages. It throws `pruned` if the loop is over a minute behind, or the operator has
+   * overridden the log.
+   */
+  sequenced(filter?: SequencedFilter): AsyncGenerator<Receipt>
   /** Yields the promises in the order in which they enter the record. It behaves as `watchVerdicts` does. */
   watchPromises(filter?: Filter): AsyncGenerator<Recorded>
   /**
@@ -144,6 +156,9 @@ export function keelhaulActions(config: KeelhaulConfig = {}) {
       waitForVerdict: withReason((p) => record.waitForVerdict(p.receipt, p.signal), ['receipt', 'signal']),
       claim: withReason(({ receipt }) => record.claim(receipt), ['receipt']),
       getBalance: withReason(({ address }) => record.balance(address), ['address']),
+      getTransactionStatus: withReason(({ hash }) => turns.take(() => transactionStatus(pool, gateways, hash)), ['hash']),
+      getStatement: withReason((p) => turns.take(() => accountStatement(pool, p.beneficiary, p.since)), ['beneficiary', 'since']),
+      sequenced: (filter = {}) => streamWithReason(sequenced(pool, gateways, filter), filter, ['chainId', 'verify']),
       watchPromises: (filter = {}) => streamWithReason(record.promises(filter), filter),
       watchVerdicts: (filter = {}) => streamWithReason(record.verdicts(filter), filter),
     }
@@ -182,9 +197,9 @@ function withReason<P extends object, R>(action: (parameters: P) => Promise<R>, 
 }
 
 /** Does for a stream what `withReason` does for an action. */
-async function* streamWithReason<T>(stream: AsyncGenerator<T>, filter: Filter): AsyncGenerator<T> {
+async function* streamWithReason<T>(stream: AsyncGenerator<T>, filter: object, fields = ['beneficiary']): AsyncGenerator<T> {
   try {
-    refuseUnknown(filter, ['from', 'beneficiary', 'signal'])
+    refuseUnknown(filter, ['from', ...fields, 'signal'])
     yield* stream
   } catch (error) {
     throw failureOf(error, filter)

@@ -155,6 +155,15 @@ export class EndpointPool {
     }
   }
 
+  /** Returns the nodes' URLs for WebSockets. A browser cannot send headers on those, so an API key is in the query. */
+  socketUrls(): string[] {
+    return this.urls.map((text) => {
+      const url = new URL(text.replace(/^http/, 'ws'))
+      if (this.bearerKey && !url.searchParams.has('key')) url.searchParams.set('key', this.bearerKey)
+      return String(url)
+    })
+  }
+
   /** Of the headers, a listed gateway gets only an API key. */
   private headersFor(url: string): Headers {
     const headers = new Headers(this.given.includes(url) ? this.headers : {})

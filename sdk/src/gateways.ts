@@ -10,7 +10,7 @@ import { sleep, Turns } from './pacing.js'
 import type { SettlementRecord } from './record.js'
 import { signerOf } from './signer.js'
 import { explainSpentNonce, type SentCopies, UnresolvedRequests } from './unresolved.js'
-import { type CurrentNetwork, checkFoundReceipt, checkNewReceipt } from './verify.js'
+import { type CurrentNetwork, checkFoundReceipt, checkNewReceipt, verifySigner } from './verify.js'
 
 /**
  * How long the client trusts a list of signers. A key that has left the list still binds the operator for 30 s. Of
@@ -168,6 +168,12 @@ export class Gateways {
       return receipt
     }
     return this.pool.call({ name: 'keelhaul_getReceipt' }, accept, requestId, 'latest')
+  }
+
+  /** Verifies that the operator has signed a receipt, whoever asked for it and whenever. */
+  async verifySigned(receipt: Receipt) {
+    await this.network()
+    await this.checker()(async (network) => void (await verifySigner(network, receipt)))
   }
 
   slots({ brief = false } = {}): Promise<Slot[]> {

@@ -2,6 +2,7 @@ export { type KeelhaulActions, type KeelhaulConfig, keelhaulActions } from './ac
 export { InvalidReceiptError, KeelhaulError, type Reason } from './errors.js'
 export type { Filter, Judged, Recorded, Verdict } from './events.js'
 export { defaultMaxGasPrice } from './fees.js'
+export type { AccountStatement, MovementRow, PromiseRow, TransactionStatus } from './history.js'
 export { type Network, parseNetwork, type Rollup, type Slot } from './network.js'
 export type { BlockRange, Options, Request } from './options.js'
 export type { Call } from './pipeline.js'
@@ -18,4 +19,5 @@ export {
   serializeReceipt,
   type Wire,
 } from './receipt.js'
+export type { SequencedFilter } from './sequenced.js'
 export { checkReceipt, verifyReceipt } from './verify.js'

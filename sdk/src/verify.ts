@@ -47,7 +47,8 @@ export async function verifyReceipt(network: Signers, receipt: Receipt): Promise
   return signer
 }
 
-async function verifySigner(network: Signers, receipt: Receipt): Promise<Address> {
+/** Is `verifyReceipt` without the check of the deadline. */
+export async function verifySigner(network: Signers, receipt: Receipt): Promise<Address> {
   const { promise, batch, proof, signature } = asSettlementReads(receipt)
   if (promise.legs.length === 0)
     throw new InvalidReceiptError('proof', `a promise has 1 to ${maxLegs} legs`, receipt)

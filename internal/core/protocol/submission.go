@@ -37,6 +37,8 @@ type Heartbeat struct {
 	Held Basis `pb:"9"`
 	// RegistryVersion is that of the sender's list of chains.
 	RegistryVersion uint64 `pb:"45"`
+	// NextSequence is that of the sender's book, or 0 if the sender cannot serve a SequencedTransfer.
+	NextSequence promise.Sequence `pb:"115"`
 	// TakesTerms says that the sender's book takes the requests that Request.NeedsRelease3 describes.
 	TakesTerms bool `pb:"110"`
 }

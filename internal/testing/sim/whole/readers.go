@@ -56,6 +56,7 @@ type readers struct {
 	// stop ends the visits and the streams.
 	stop   context.CancelFunc
 	visits sync.WaitGroup
+	feeds  []*feedReader
 }
 
 func newReaders(n *network, p *promises) *readers {
@@ -68,6 +69,7 @@ const readPause = 1500 * time.Millisecond
 func (r *readers) start() {
 	ctx, stop := context.WithCancel(context.Background())
 	r.stop = stop
+	r.followFeeds(ctx)
 	for _, follow := range []func(context.Context){r.followPromises, r.followVerdicts, r.followBlocks} {
 		r.visits.Go(func() { follow(ctx) })
 	}

@@ -56,6 +56,7 @@ func (w *world) play() {
 		return
 	}
 	w.users.stop()
+	w.readers.awaitFeeds()
 	w.readers.finish()
 	final := w.readEverything()
 	if final == nil {

@@ -1,0 +1,109 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/valyala/fastjson"
+
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// A SequencedFilter restricts Client.Sequenced. The zero value asks for all promises from the start of the loop on.
+type SequencedFilter struct {
+	// ChainID, if it is not 0, selects the promises that have a leg on that chain.
+	ChainID uint64
+	// From is the first sequence number. The sequencers keep a minute of promises.
+	From promise.Sequence
+}
+
+var errLoopEnded = errors.New("the caller's loop has ended")
+
+// Sequenced yields the verified receipt of everybody's promises, in order, as they are made. It neither skips nor repeats
+// one when it fails over, and waits through outages. It ends only with an error: ErrPruned if the loop is over a minute
+// behind or the operator has overridden the log, ErrUnknownChain, ErrNetworkReplaced, or the error of ctx.
+func (c *Client) Sequenced(ctx context.Context, filter SequencedFilter) iter.Seq2[*promise.Receipt, error] {
+	return func(yield func(*promise.Receipt, error) bool) {
+		s := &sequencedStream{client: c, SequencedFilter: filter, yield: yield}
+		var err error
+		// The pool is the stream's own, because a gateway that has no promises to show may serve other calls well.
+		pool := rpcclient.NewPool(c.gateways.urls)
+		pool.Retry(ctx, rpcclient.Backoff{AfterRound: roundBackoff}, func(gateway string) rpcclient.Attempt {
+			err = s.follow(ctx, gateway)
+			if err == errLoopEnded || errors.Is(err, ErrPruned) || errors.Is(err, ErrNetworkReplaced) || isWrongRequest(err) {
+				return rpcclient.Done
+			}
+			return rpcclient.Failed
+		})
+		if err != errLoopEnded {
+			yield(nil, cmp.Or(ctx.Err(), err))
+		}
+	}
+}
+
+// A sequencedStream is one loop over Client.Sequenced. Its From advances with what it reads.
+type sequencedStream struct {
+	SequencedFilter
+	client *Client
+	yield  func(*promise.Receipt, error) bool
+}
+
+// follow reads from one gateway until something fails.
+func (s *sequencedStream) follow(ctx context.Context, gateway string) error {
+	// A position means nothing in a successor network.
+	if err := s.client.refreshNetworkIfStale(ctx); errors.Is(err, ErrNetworkReplaced) {
+		return err
+	}
+	options := struct {
+		ChainID  hexutil.Uint64 `json:"chainId,omitzero"`
+		From     hexutil.Uint64 `json:"from,omitzero"`
+		Progress bool           `json:"progress"`
+	}{hexutil.Uint64(s.ChainID), hexutil.Uint64(s.From), true}
+	take := func(result *fastjson.Value) error { return s.take(ctx, result) }
+	return publicError(rpcclient.Subscribe(ctx, gateway, attemptTimeout, take, "keelhaul_subscribe", "sequenced", options))
+}
+
+// take handles a receipt, or a report of the stream's position.
+func (s *sequencedStream) take(ctx context.Context, result *fastjson.Value) error {
+	if text := result.GetStringBytes("next"); text != nil {
+		next, err := hexutil.DecodeUint64(string(text))
+		if err != nil {
+			return err
+		}
+		return s.skipTo(promise.Sequence(next))
+	}
+	r := new(promise.Receipt)
+	if err := r.FromJSON(result); err != nil {
+		return err
+	}
+	if err := s.client.refreshNetworkIfStale(ctx); err != nil {
+		return err
+	}
+	if err := s.client.receiptChecker(ctx)(r, func(n *Network) error { return n.verifySigner(r) }); err != nil {
+		return err
+	}
+	if err := s.skipTo(r.Promise.Sequence); err != nil {
+		return err
+	}
+	s.From++
+	isOnChain := func(leg promise.Leg) bool { return s.ChainID == 0 || leg.ChainID == s.ChainID }
+	if slices.ContainsFunc(r.Promise.Legs, isOnChain) && !s.yield(r, nil) {
+		return errLoopEnded
+	}
+	return nil
+}
+
+// skipTo moves to a position, unless that would repeat a promise, or skip one that no filter explains.
+func (s *sequencedStream) skipTo(next promise.Sequence) error {
+	if next < s.From || (next > s.From && s.From > 0 && s.ChainID == 0) {
+		return fmt.Errorf("the gateway went on with promise %d in place of %d", next, s.From)
+	}
+	s.From = next
+	return nil
+}
