@@ -132,15 +132,23 @@ func TestANamedPenaltyIsExactOrRefused(t *testing.T) {
 func TestAQuoteIsTheLowestPriceThatAdmits(t *testing.T) {
 	for _, s := range []*stuffer{
 		{rig: newMarket(t), shape: spend{gas: bigGas}, legs: 1, oneRecipient: true},
-		{rig: newMarket(t), shape: spend{gas: bigGas}, legs: 4},
-		{rig: newEVMRig(t)},
+		{rig: newMarket(t), shape: spend{gas: bigGas}, legs: 1},
+		{rig: newRig(t, func(g *genesis.Genesis) {
+			g.Chains[ferrow].Engine, g.Chains[ferrow].GasLimit, g.Chains[quay].GasLimit = genesis.EVM, 160e6, 160e6
+			g.Alloc = map[common.Address]*uint256.Int{{1}: genesis.Ether(100)}
+		})},
 	} {
 		raised := 0
 		for round := range uint64(50) {
-			gas := uint64(300_000)
-			if s.legs > 0 {
+			gas := uint64(2_000_000)
+			switch {
+			case s.oneRecipient:
 				s.buy(1e30)
-			} else if round < 3 {
+			case s.legs > 0:
+				for range 4 {
+					s.buy(1e30)
+				}
+			case round < 3:
 				gas = bigGas
 			}
 			spends := []spend{{from: 1, nonce: 2 * round, gas: gas}, {chain: quay, from: 1, nonce: round}, {from: 1, nonce: 2*round + 1}}
