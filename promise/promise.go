@@ -125,12 +125,18 @@ func HashAll(promises []Promise) []common.Hash {
 func (d Domain) Digest(b Batch) common.Hash {
 	h := newHasher()
 	defer h.release()
+	h.word(batchTypeHash).uint(uint64(b.Epoch)).uint(uint64(b.FirstSequence)).uint(uint64(b.Count)).word(b.Root)
+	return d.digestOf(h.sum(0))
+}
+
+// digestOf returns the EIP-712 digest of the struct with that hashStruct.
+func (d Domain) digestOf(hash common.Hash) common.Hash {
+	h := newHasher()
+	defer h.release()
 	h.word(domainTypeHash).word(nameHash).word(versionHash).uint(d.ChainID).word(d.Salt)
 	domainSeparator := h.sum(0)
-	h.word(batchTypeHash).uint(uint64(b.Epoch)).uint(uint64(b.FirstSequence)).uint(uint64(b.Count)).word(b.Root)
-	batchHash := h.sum(0)
 	h.buf = append(h.buf, 0x19, 0x01) // EIP-712 puts this prefix before the two hashes.
-	return h.word(domainSeparator).word(batchHash).sum(0)
+	return h.word(domainSeparator).word(hash).sum(0)
 }
 
 func hashOf(s string) common.Hash { return crypto.Keccak256Hash([]byte(s)) }

@@ -96,7 +96,10 @@ func (r *Receipt) verifyProof(root func() common.Hash) error {
 
 // Sign signs b for the network d.
 func (d Domain) Sign(b Batch, key *ecdsa.PrivateKey) (Signature, error) {
-	digest := d.Digest(b)
+	return sign(d.Digest(b), key)
+}
+
+func sign(digest common.Hash, key *ecdsa.PrivateKey) (Signature, error) {
 	sig, err := crypto.Sign(digest[:], key)
 	if err != nil {
 		return Signature{}, err
@@ -108,6 +111,10 @@ func (d Domain) Sign(b Batch, key *ecdsa.PrivateKey) (Signature, error) {
 // Signer returns the address that signed b. Every well-formed signature yields some address, so the caller must check
 // that the address is one of the network's signers.
 func (d Domain) Signer(b Batch, sig Signature) (common.Address, error) {
+	return recoverSigner(d.Digest(b), sig)
+}
+
+func recoverSigner(digest common.Hash, sig Signature) (common.Address, error) {
 	sig[64] -= recoveryIDOffset
 	r := new(big.Int).SetBytes(sig[:32])
 	s := new(big.Int).SetBytes(sig[32:64])
@@ -115,7 +122,6 @@ func (d Domain) Signer(b Batch, sig Signature) (common.Address, error) {
 	if !crypto.ValidateSignatureValues(sig[64], r, s, requireLowS) {
 		return common.Address{}, fmt.Errorf("%w: a signature needs a low s, and v 27 or 28", ErrInvalidReceipt)
 	}
-	digest := d.Digest(b)
 	key, err := crypto.Ecrecover(digest[:], sig[:])
 	if err != nil {
 		return common.Address{}, fmt.Errorf("%w: %w", ErrInvalidReceipt, err)

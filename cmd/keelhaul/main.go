@@ -27,6 +27,7 @@ type cli struct {
 	Verify  verifyCmd  `cmd:"" group:"Use it" help:"Check that a receipt binds the operator."`
 	Verdict verdictCmd `cmd:"" group:"Use it" help:"Show whether a promise was honored, or broken and paid."`
 	Claim   claimCmd   `cmd:"" group:"Use it" help:"Put a promise in the record, in case the operator hides it."`
+	Payout  payoutCmd  `cmd:"" group:"Use it" help:"Turn paid penalties into a balance on a chain."`
 
 	Init       initCmd    `cmd:"" group:"Run it on any hosts" help:"Create the configuration and keys of a network."`
 	Pack       packCmd    `cmd:"" group:"Run it on any hosts" help:"Write the tar file that installs one host's nodes, with their keys and no others."`

@@ -52,16 +52,13 @@ func (simulated) Err() error { return nil }
 func (c *Chain) sealClosed() {
 	s := c.state
 	before := s.head()
-	for s.head().Header.Number < s.closed {
+	for s.head().Header.Number < s.closed && !s.hasMissedPayouts() {
 		b := s.nextBlock()
 		result, isReady := c.engine.Execute(&Order{b.Header, b.legs})
 		if !isReady {
 			break
 		}
-		if result != nil {
-			s.addExecution(b, result, true)
-			b.Header.StateDigest = s.digestAfter(b)
-		}
+		s.complete(b, result)
 		s.sealBlock(b, c.store.Append)
 	}
 	if last := s.head(); last != before {
@@ -69,40 +66,55 @@ func (c *Chain) sealClosed() {
 	}
 }
 
-// addExecution completes b, except for its StateDigest. apply is false if the accounts already reflect the credits.
-func (s *State) addExecution(b *block, result *Execution, apply bool) {
-	b.Header.Executed, b.Header.GasUsed, b.execution = result.Header, result.GasUsed, result
-	for address, amount := range result.Credits.All {
-		// A credit counts as a transfer that costs the filler nothing, so that it can be saved and undone like any other.
-		if t := b.transfers.add(transfer{from: genesis.Filler, to: address, value: [2]uint64(amount[:])}); apply {
-			t.applyTo(s.accounts)
-		}
+// complete applies the credits of the result of nextBlock, and finishes its header. result is nil on a simulated chain.
+func (s *State) complete(b *block, result *Execution) {
+	s.addOutcome(b, result, true)
+	// The digest from the block's last legs lacks its own credits, and perhaps those of the blocks before it.
+	if result != nil || (b.Header.Payments != "" && len(b.Hashes)+len(b.transfers) > 0) {
+		b.Header.StateDigest = s.digestAfter(b)
 	}
 }
 
+// addOutcome is complete without the StateDigest. apply is false if the accounts already reflect the credits.
+func (s *State) addOutcome(b *block, result *Execution, apply bool) {
+	if result != nil {
+		b.Header.Executed, b.Header.GasUsed, b.execution = result.Header, result.GasUsed, result
+		s.addCredits(b, result.Credits, apply)
+	}
+	s.addCredits(b, b.Header.Credits(s.genesis), apply)
+}
+
 // digestAfter returns the digest of the accounts without the legs of the unsealed blocks after b.
-func (s *State) digestAfter(b *block) common.Hash {
-	var later []transfer
-	for _, other := range s.unsealed {
-		if other != b {
-			later = append(later, slices.Concat(other.transfers...)...)
+func (s *State) digestAfter(b *block) (digest common.Hash) {
+	later := s.unsealed[slices.Index(s.unsealed, b)+1:]
+	s.withoutBlocks(later, func() { digest = s.accounts.Digest() })
+	return digest
+}
+
+// withoutBlocks calls read while the transfers of some blocks are undone.
+func (s *State) withoutBlocks(blocks []*block, read func()) {
+	var pages transferList
+	for _, b := range blocks {
+		pages = append(pages, b.transfers...)
+	}
+	for _, page := range pages {
+		for _, t := range page {
+			s.accounts.Undo(t.from, t.to, widen(t.debit), widen(t.value))
 		}
 	}
-	for _, t := range later {
-		s.accounts.Undo(t.from, t.to, widen(t.debit), widen(t.value))
+	read()
+	for _, page := range pages {
+		for _, t := range page {
+			t.applyTo(s.accounts)
+		}
 	}
-	digest := s.accounts.Digest()
-	for _, t := range later {
-		t.applyTo(s.accounts)
-	}
-	return digest
 }
 
 // mayLackCredits reports whether a leg for b costs more than its sender has, while the credits of an earlier block are
 // not known. Another node of the chain may have made that block final already. The leg must then wait, so that which
 // positions are void never depends on the speed of the engine.
 func (s *State) mayLackCredits(b *block, tx *verifiedTx) bool {
-	return s.rules().IsEVM() && b.Header.Number > s.head().Header.Number+1 && tx.valid && !s.canPay(&tx.Tx)
+	return b.Header.Number > s.head().Header.Number+1 && s.creditsAtSeals() && tx.valid && !s.canPay(&tx.Tx)
 }
 
 func (s *State) canPay(tx *ethtx.Tx) bool {

@@ -137,7 +137,7 @@ func (c *Chain) onSettlementStatus(now time.Time, from string, status *protocol.
 	if status.Height > f.height {
 		f.behindSince = time.Time{}
 	}
-	f.height, f.release = status.Height, status.Release
+	f.height, f.release, s.due = status.Height, status.Release, reported.Due
 	if askedAt := status.AskedAt(now); askedAt.After(f.heightAt) {
 		f.heightAt = askedAt
 	}
@@ -242,7 +242,7 @@ func (c *Chain) postBlocks(now time.Time) {
 	for number, hashes := f.accepted+1, 0; number <= last && hashes < maxPostHashes; number++ {
 		b := s.block(number).forSettlement()
 		post.Blocks = append(post.Blocks, b)
-		hashes += len(b.Hashes) + (len(b.Body)+len(b.Header.Executed))/common.HashLength
+		hashes += len(b.Hashes) + (len(b.Body)+len(b.Header.Executed)+len(b.Header.Payments))/common.HashLength
 	}
 	f.posted = f.accepted + promise.BlockNumber(len(post.Blocks))
 	f.postedAt = now

@@ -22,6 +22,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/evm"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/payments"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
@@ -192,7 +193,10 @@ func (e *gethEngine) execute(ctx context.Context, order *Order) (*Execution, err
 	header.Number, header.ParentHash, header.Coinbase = new(big.Int).SetUint64(uint64(h.Number)), h.ParentHash, h.FeeRecipient
 	header.Time = h.Time(e.genesis, e.chain)
 	header.TxHash, header.Extra = evm.TransactionsRoot(txs), h.TxRoot[:]
-	b := geth.Block{Header: header, Txs: txs}
+	b := geth.Block{Header: header, Txs: txs, Withdrawals: h.Credits(e.genesis).Withdrawals(uint64(h.Number))}
+	if h.Payments != "" {
+		header.Coinbase, header.WithdrawalsHash = payments.FeeVault, new(evm.WithdrawalsRoot(b.Withdrawals))
+	}
 	if err := e.client.Build(ctx, b); err != nil {
 		return nil, err
 	}
@@ -301,6 +305,7 @@ func (e *gethEngine) readBlock(number promise.BlockNumber) (b geth.Block, err er
 		}
 	}
 	b.Txs = withFillers(stored.Header.ChainID, legs, record.Outcome.FillerNonce) // The last record is the seal.
+	b.Withdrawals = stored.Header.Credits(e.genesis).Withdrawals(uint64(number))
 	b.Header, err = evm.Decode(stored.Header.Executed)
 	return b, err
 }

@@ -97,8 +97,11 @@ func (a *api) changeInBlock(
 	if err != nil {
 		return change, err
 	}
-	if sum, found := index.sum(address); found {
-		return sum, nil
+	if sum, found := index.sum(address); found { // The address then has no positions.
+		change = sum
+	}
+	for to, amount := range b.header.Credits(a.history.genesis).All {
+		change.add(new(creditOf(a.rules, to, amount)))
 	}
 	for _, position := range index.positions(address) {
 		for tx, err := range a.legs(b, position, position) {

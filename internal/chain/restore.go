@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/payments"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
 )
@@ -77,10 +78,10 @@ func Restore(g *genesis.Genesis, chain int, checkpoint *bufio.Reader, records Lo
 	return s, nil
 }
 
-// accountsMatchLog reports whether the accounts have the digest of the newest block. On an EVM chain that must be a
-// sealed one, since credits may have come after the last legs.
+// accountsMatchLog reports whether the accounts have the digest of the newest block. That must be a sealed one
+// if credits may have come after the last legs.
 func (s *State) accountsMatchLog() bool {
-	if len(s.unsealed) == 0 || s.rules().IsEVM() {
+	if len(s.unsealed) == 0 || s.creditsAtSeals() {
 		return s.digestAfter(s.head()) == s.head().Header.StateDigest
 	}
 	return s.accounts.Digest() == s.unsealed[len(s.unsealed)-1].Header.StateDigest
@@ -113,14 +114,7 @@ func (s *State) replay(number uint64, record *blockstore.Record, execute bool) e
 		// The log records of a final block can lie after Resume, since a block's seal may follow a later block's legs.
 		return nil
 	case record.Kind == blockstore.SealRecord:
-		b := s.nextBlock()
-		b.Header.GasLimit, b.Header.FeeRecipient = record.Header.GasLimit, record.Header.FeeRecipient
-		b.Header.DelayMs = record.Header.DelayMs
-		if h := &record.Header; s.rules().IsEVM() {
-			s.addExecution(b, &Execution{Outcome: record.Outcome, Header: h.Executed, GasUsed: h.GasUsed}, execute)
-			b.Header.StateDigest = h.StateDigest // The caller checks that of the last block.
-		}
-		s.sealBlock(b, func([]byte) uint64 { return number })
+		s.sealBlock(s.replayedBlock(record, execute), func([]byte) uint64 { return number })
 		if s.head().Header != record.Header {
 			return fmt.Errorf("the seal in log record %d does not follow from the records before it", number)
 		}
@@ -138,6 +132,25 @@ func (s *State) replay(number uint64, record *blockstore.Record, execute bool) e
 	}
 	s.endRun(b, r, number)
 	return nil
+}
+
+// replayedBlock returns the next block, completed with what only its seal record can tell.
+func (s *State) replayedBlock(seal *blockstore.Record, execute bool) *block {
+	b, h := s.nextBlock(), &seal.Header
+	b.Header.GasLimit, b.Header.FeeRecipient, b.Header.DelayMs = h.GasLimit, h.FeeRecipient, h.DelayMs
+	b.Header.Payments = h.Payments
+	if execute && h.Payments != "" { // The fees and the sums must follow from the state.
+		b.Header.Payments = s.paymentsWith(b, payments.Decode(h.Payments).Payouts)
+	}
+	var result *Execution
+	if s.rules().IsEVM() {
+		result = &Execution{Outcome: seal.Outcome, Header: h.Executed, GasUsed: h.GasUsed}
+	}
+	s.addOutcome(b, result, execute)
+	if result != nil || h.Payments != "" {
+		b.Header.StateDigest = h.StateDigest // The caller checks that of the last block.
+	}
+	return b
 }
 
 // replayLegs adds at most prefetchGroup stored legs to b. It does not verify the stored hashes and senders again.
@@ -160,6 +173,10 @@ func (s *State) replayLegs(b *block, legs []blockstore.Leg, execute bool) error 
 		if !txs[i].valid {
 			b.Hashes = append(b.Hashes, common.Hash{})
 			continue
+		}
+		// No digest covers the legs after the last seal, so each must fit its sender's account.
+		if tx := &txs[i].Tx; execute && s.creditsAtSeals() && tx.Nonce != s.accounts.Get(tx.From).Nonce {
+			return fmt.Errorf("a leg of block %d does not have its sender's nonce", b.Header.Number)
 		}
 		t := b.add(&txs[i].Tx, s.rules())
 		if execute {

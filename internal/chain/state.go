@@ -29,6 +29,8 @@ type State struct {
 	// latestRules is nil, or has a later list of chains than genesis. promisedGasLimit is the highest Legs.PeakGasLimit.
 	latestRules      *genesis.Genesis
 	promisedGasLimit uint64
+	// due is from the latest settlement status. It is nil before release 3.
+	due *protocol.DuePayments
 
 	genesis  *genesis.Genesis
 	chain    int // the chain's index in the genesis
@@ -353,11 +355,16 @@ func (s *State) nextBlock() *block {
 	b.Header.TxRoot = protocol.TxRoot(b.Hashes)
 	b.Header.SetParameters(s.parameters())
 	b.Header.DelayMs = s.rules().DelayMs(b.Header.Number)
+	b.Header.Payments = s.nextPayments(b)
 	return b
 }
 
 // seal seals the next block of a simulated chain.
-func (s *State) seal(write func(record []byte) uint64) { s.sealBlock(s.nextBlock(), write) }
+func (s *State) seal(write func(record []byte) uint64) {
+	b := s.nextBlock()
+	s.complete(b, nil)
+	s.sealBlock(b, write)
+}
 
 // sealBlock seals the result of nextBlock. write must store the seal record and return the record's number.
 func (s *State) sealBlock(b *block, write func(record []byte) uint64) {

@@ -33,6 +33,7 @@ type Action struct {
 	Claim      *promise.Receipt `rlp:"nil"`
 	Conflict   *Conflict        `rlp:"nil"`
 	OperatorTx *OperatorTx      `rlp:"nil"`
+	Payout     *promise.Payout  `rlp:"optional,nil"`
 }
 
 // A Conflict offers two receipts as proof that one position or sequence number was promised twice.
@@ -59,6 +60,9 @@ const (
 	RemoveChain
 )
 
+// IsDeposit reports whether operator transactions of a kind bring ether into the ledger.
+func (k OperatorTxKind) IsDeposit() bool { return k <= DepositBond }
+
 // ConcernsChain reports whether operator transactions of a kind take ChainTerms.
 func (k OperatorTxKind) ConcernsChain() bool { return k >= AddChain && k <= RemoveChain }
 
@@ -74,6 +78,8 @@ type OperatorTx struct {
 	// Each command draws its own. A transaction without a tag counts as done if an equal one is, whatever its tag.
 	Tag   uint64      `rlp:"optional"`
 	Chain *ChainTerms `rlp:"optional,nil"`
+	// Funding is the signed transaction that pays a deposit's amount to payments.DepositVault on some chain.
+	Funding []byte `rlp:"optional"`
 }
 
 // NewTag draws the tag of a command. It is never 0.
@@ -92,13 +98,13 @@ func DecodeAction(encoded []byte) (*Action, error) {
 		return nil, refusal.Malformed.Because("not an action: %v", err)
 	}
 	set := 0
-	for _, present := range []bool{a.Claim != nil, a.Conflict != nil, a.OperatorTx != nil} {
+	for _, present := range []bool{a.Claim != nil, a.Conflict != nil, a.OperatorTx != nil, a.Payout != nil} {
 		if present {
 			set++
 		}
 	}
 	if set != 1 {
-		return nil, refusal.Malformed.Because("an action is one claim, conflict or operator transaction")
+		return nil, refusal.Malformed.Because("an action is one claim, conflict, payout or operator transaction")
 	}
 	return a, nil
 }
@@ -111,6 +117,9 @@ func (tx *OperatorTx) Digest(genesis common.Hash) common.Hash {
 	}
 	if tx.Chain != nil {
 		fields = append(fields, tx.Chain)
+	}
+	if len(tx.Funding) > 0 {
+		fields = append(fields, tx.Funding)
 	}
 	return crypto.Keccak256Hash(Encode(fields))
 }

@@ -11,15 +11,15 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/evm"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/payments"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// No honest block of an EVM chain exceeds these bounds. A credit takes at most 40 bytes, and over 5,000 gas.
+// No honest block of an EVM chain exceeds these bounds.
 const (
-	maxBodyBytes        = 16 << 20
-	maxHeaderBytes      = 1 << 10
-	minGasPerCreditByte = 125
+	maxBodyBytes   = 16 << 20
+	maxHeaderBytes = 1 << 10
 )
 
 // Content returns the bytes that make up a block together with its header: the body on an EVM chain, and the hashes
@@ -52,15 +52,18 @@ func (r *Rollup) Txs() [][]byte {
 	return body.Txs
 }
 
-// ExtraHashes returns the size of what only an EVM chain's block has, counted in hashes.
+// ExtraHashes returns the size of the block's body, Ethereum header and payments, counted in hashes.
 func (r *Rollup) ExtraHashes() uint64 {
-	return uint64(len(r.Body)+len(r.Header.Executed)) / common.HashLength
+	return uint64(len(r.Body)+len(r.Header.Executed)+len(r.Header.Payments)) / common.HashLength
 }
 
 // CheckExecuted returns an error unless the block of an EVM chain is the Ethereum block that its hash names: with the
 // number and the parent of Header, and with the transactions that Hashes lists. A block of any other chain must have no
-// Ethereum header.
+// Ethereum header. The payments of either must be well formed.
 func (r *Rollup) CheckExecuted(c *genesis.Chain) error {
+	if err := payments.Check(c, r.Header.Payments); err != nil {
+		return err
+	}
 	if !c.IsEVM() {
 		if r.Header.Executed != "" || len(r.Body) > 0 {
 			return errors.New("it has an Ethereum header, but its chain has no EVM")
@@ -74,7 +77,7 @@ func (r *Rollup) CheckExecuted(c *genesis.Chain) error {
 	}
 	switch {
 	case len(r.Body) > maxBodyBytes || len(r.Header.Executed) > maxHeaderBytes ||
-		uint64(len(body.Credits)) > c.PeakGasLimit()/minGasPerCreditByte:
+		uint64(len(body.Credits)) > c.PeakGasLimit()/evm.MinGasPerCreditByte:
 		return errors.New("it is larger than its gas allows")
 	case !header.Number.IsUint64() || header.Number.Uint64() != uint64(r.Header.Number):
 		return errors.New("its Ethereum header has another number")

@@ -12,6 +12,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/internal/record/ledger"
+	"github.com/keelhaul/keelhaul/internal/record/transit"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -38,6 +39,8 @@ type Inheritance struct {
 	Verdicts []Verdict
 	// Estates follows the order of genesis.Succession.Predecessors.
 	Estates []Estate
+	// Transit agrees with the inherited chains. It is nil before release 3.
+	Transit *transit.Transit `rlp:"optional,nil"`
 }
 
 // An Estate is the evidence by which one predecessor's receipts are judged.

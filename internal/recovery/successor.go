@@ -28,7 +28,7 @@ func (p *Plan) planSuccessor(ctx context.Context) error {
 		return err
 	}
 	state := p.record.state
-	remains := &rules.Remains{Read: p.record.read, First: p.record.first()}
+	remains := &rules.Remains{Read: p.record.read, First: p.record.first(), NoteMismatch: p.noteMismatch}
 	if remains.Fund.Add(&state.Ledger.Escrow, &state.Ledger.Bond); p.choices.Fund != nil {
 		remains.Fund = *p.choices.Fund
 	}
@@ -43,7 +43,7 @@ func (p *Plan) planSuccessor(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := p.makeGenesis(inheritance.Encode()); err != nil {
+	if err := p.makeGenesis(inheritance); err != nil {
 		return err
 	}
 	g := p.next.Genesis
@@ -92,6 +92,9 @@ func (p *Plan) historyOf(chain int) (rules.ChainRemains, error) {
 		history.Later = append(history.Later, record.NewHashRun(uint64(number), hashes))
 	})
 	slices.Reverse(history.Later)
+	if err == nil {
+		history.Survivor, err = p.survivorOf(chain)
+	}
 	switch {
 	case history.Head < final:
 		p.undoesFinality = true
@@ -122,8 +125,8 @@ func (p *Plan) sealTime(chain int, block promise.BlockNumber) string {
 }
 
 // makeGenesis gives the next network its genesis, and the files that go with it.
-func (p *Plan) makeGenesis(inheritance []byte) (err error) {
-	old := p.record.Network
+func (p *Plan) makeGenesis(bequest *record.Inheritance) (err error) {
+	old, inheritance := p.record.Network, bequest.Encode()
 	era, sequence := p.past().Beyond(old.Genesis)
 	succession := &genesis.Succession{
 		Era:             uint64(era),
@@ -153,6 +156,9 @@ func (p *Plan) makeGenesis(inheritance []byte) (err error) {
 
 	g := p.refound()
 	g.Succession = succession
+	if bequest.Transit != nil { // The chains may have begun to pay under a start of the release that is lost.
+		g.Release = max(g.Release, genesis.Release3)
+	}
 	if g.Signers, p.files, err = old.NewSigners(); err != nil {
 		return err
 	}

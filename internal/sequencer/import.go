@@ -6,6 +6,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // accountsRetryInterval is how long the leader waits for a chain's accounts before it asks again.
@@ -26,19 +27,24 @@ type chainImport struct {
 	askedAt time.Time // when the awaited chunk was last asked for, or zero
 	// retries chooses among the nodes of the chain. They may number their rows differently, so only silence changes it.
 	retries  int
-	hasChunk bool // a chunk has arrived, and is not yet decided
+	blocks   [2]promise.BlockNumber // those of the last two questions
+	hasChunk bool                   // a chunk has arrived, and is not yet decided
+	// early is that chunk while it has credits that the book has yet to hear of, and would then count again.
+	early *protocol.Accounts
 }
 
 // ask asks each chain for the chunk that the book needs next, if that is due.
 func (im *importer) ask(chains *chainMonitor) {
 	for chain := range im.keeper.book.Genesis().Running {
 		c := &im.chains[chain]
+		im.queueIfFinal(chain)
 		want, isWanted := im.keeper.book.AccountsWanted(chain)
 		if isWanted && !c.hasChunk && im.now.Sub(c.askedAt) >= accountsRetryInterval {
-			if !c.askedAt.IsZero() {
+			// After a payout the book wants a later block, which the node may have yet to see as final.
+			if !c.askedAt.IsZero() && want.Block == c.blocks[0] {
 				c.retries++
 			}
-			c.askedAt = im.now
+			c.askedAt, c.blocks = im.now, [2]promise.BlockNumber{c.blocks[1], want.Block}
 			nodes := chains.links[chain].nodes
 			im.host.Send(nodes[c.retries%len(nodes)].name, new(want))
 		}
@@ -48,10 +54,21 @@ func (im *importer) ask(chains *chainMonitor) {
 // handleAccounts queues a chain's answer for the log, if it is the one that the book needs.
 func (im *importer) handleAccounts(chain int, m *protocol.Accounts) {
 	want, isWanted := im.keeper.book.AccountsWanted(chain)
-	if !isWanted || im.chains[chain].hasChunk || m.Wanted != want || len(m.Chunk) > protocol.MaxAccountsBytes {
+	c := &im.chains[chain]
+	if isWanted && !c.hasChunk && m.Wanted == want && len(m.Chunk) <= protocol.MaxAccountsBytes {
+		c.hasChunk, c.early = true, m
+		im.queueIfFinal(chain)
+	}
+}
+
+// queueIfFinal queues a chain's chunk once the book has the credits that the chunk includes.
+func (im *importer) queueIfFinal(chain int) {
+	m := im.chains[chain].early
+	if m == nil || m.AsOf > im.keeper.book.Final(chain) {
 		return
 	}
-	im.chains[chain].hasChunk = true
+	want := m.Wanted
+	im.chains[chain].early = nil
 	im.chunks = append(im.chunks, &admission.AccountsChunk{
 		Chain: uint8(chain), First: want.Row == 0, Last: m.NextRow == 0, Accounts: m.Chunk,
 		Block: want.Block, Row: want.Row, NextRow: m.NextRow, Total: m.Total,
@@ -68,5 +85,6 @@ func (im *importer) take() (chunk *admission.AccountsChunk) {
 
 // noteDecided lets a chain's next chunk be asked for.
 func (im *importer) noteDecided(chunk *admission.AccountsChunk) {
-	im.chains[chunk.Chain] = chainImport{retries: im.chains[chunk.Chain].retries}
+	c := &im.chains[chunk.Chain]
+	*c = chainImport{retries: c.retries, blocks: c.blocks}
 }

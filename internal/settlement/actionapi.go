@@ -29,7 +29,7 @@ func SubmitTimeout(g *genesis.Genesis) time.Duration {
 	return 5*time.Second + 3*max(time.Duration(g.SettlementBlockMs)*time.Millisecond, time.Second)
 }
 
-// An actionAPI accepts claims, conflicts and operator transactions from anyone. Every member has one.
+// An actionAPI accepts claims, conflicts, payouts and operator transactions from anyone. Every member has one.
 type actionAPI struct {
 	store   *verdictstore.Store
 	queries *query.Service
@@ -43,6 +43,7 @@ func (api *actionAPI) methods() jsonrpc.Methods {
 		"keelhaul_claim":          api.claim,
 		"keelhaul_reportConflict": api.reportConflict,
 		"keelhaul_move":           api.operatorTx,
+		"keelhaul_payout":         api.payout,
 	}
 }
 
@@ -78,6 +79,23 @@ func (api *actionAPI) operatorTx(ctx context.Context, p jsonrpc.Params) (any, er
 		return nil, refusal.Malformed.Because("this action is not an operator transaction")
 	}
 	return true, api.submit(ctx, action)
+}
+
+// payout answers keelhaul_payout. A payout that is in the record already is refused, unless the caller says that it may
+// have sent this one before.
+func (api *actionAPI) payout(ctx context.Context, p jsonrpc.Params) (any, error) {
+	var order promise.Payout
+	var mayRepeat *bool
+	if err := p.Bind(&order, &mayRepeat); err != nil {
+		return nil, err
+	}
+	action := &record.Action{Payout: &order}
+	if mayRepeat == nil || !*mayRepeat {
+		if err := api.queries.RefuseIfRecorded(ctx, &order); err != nil {
+			return nil, err
+		}
+	}
+	return order.Hash(), api.submit(ctx, action)
 }
 
 // submit returns once this member's state shows the action as done. An action that is done already, or would have no

@@ -286,7 +286,8 @@ func (m *Member) takePost(from string, post *protocol.PostBlocks) {
 		if len(queue) >= record.MaxRollups || size >= record.MaxHashes*common.HashLength || !hashesMatchHeader(&r) {
 			break
 		}
-		if r.CheckExecuted(&g.Chains[chain]) != nil {
+		paysTooEarly := b.Header.Payments != "" && m.machine.writer.SettlementStatus().Release < genesis.Release3
+		if paysTooEarly || r.CheckExecuted(&g.Chains[chain]) != nil {
 			break
 		}
 		queue = append(queue, r)
@@ -375,7 +376,7 @@ func (m *Member) status(want *protocol.WantSettlementStatus) *protocol.Settlemen
 		c.Accepted, c.AcceptedHash = m.machine.Chains[chain].Number, m.machine.Chains[chain].Hash
 		c.After = math.MaxUint64
 		if chain < len(want.Final) {
-			c.After = want.Final[chain]
+			c.After, c.Due = want.Final[chain], nil // Only sequencers name final blocks, and they make no payments.
 		}
 		firstNew := sort.Search(len(c.Inclusions), func(i int) bool { return c.Inclusions[i].Block > c.After })
 		c.Inclusions = c.Inclusions[firstNew:]

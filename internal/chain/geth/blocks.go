@@ -16,10 +16,12 @@ type BlockID struct {
 	Hash   common.Hash
 }
 
-// A Block is a block of an EVM chain, which has no withdrawals, blobs or requests.
+// A Block is a block of an EVM chain, which has no blobs or requests.
 type Block struct {
 	Header *types.Header
 	Txs    [][]byte
+	// Withdrawals must not be nil.
+	Withdrawals types.Withdrawals
 }
 
 type object = map[string]any
@@ -47,7 +49,7 @@ func (c Client) Build(ctx context.Context, b Block) error {
 	h := b.Header
 	attributes := object{
 		"timestamp": hexutil.Uint64(h.Time), "prevRandao": h.MixDigest, "suggestedFeeRecipient": h.Coinbase,
-		"withdrawals": none, "parentBeaconBlockRoot": h.ParentBeaconRoot,
+		"withdrawals": b.Withdrawals, "parentBeaconBlockRoot": h.ParentBeaconRoot,
 	}
 	var built struct {
 		ExecutionPayload struct {
@@ -76,7 +78,7 @@ func (c Client) Import(ctx context.Context, b Block) error {
 		"receiptsRoot": h.ReceiptHash, "logsBloom": h.Bloom, "prevRandao": h.MixDigest,
 		"blockNumber": (*hexutil.Big)(h.Number), "gasLimit": hexutil.Uint64(h.GasLimit),
 		"gasUsed": hexutil.Uint64(h.GasUsed), "timestamp": hexutil.Uint64(h.Time), "extraData": hexutil.Bytes(h.Extra),
-		"baseFeePerGas": (*hexutil.Big)(h.BaseFee), "transactions": hexList(b.Txs), "withdrawals": none,
+		"baseFeePerGas": (*hexutil.Big)(h.BaseFee), "transactions": hexList(b.Txs), "withdrawals": b.Withdrawals,
 		"blobGasUsed": (*hexutil.Uint64)(h.BlobGasUsed), "excessBlobGas": (*hexutil.Uint64)(h.ExcessBlobGas),
 	}
 	var status payloadStatus

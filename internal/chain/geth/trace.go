@@ -10,7 +10,7 @@ import (
 	"github.com/holiman/uint256"
 )
 
-// BalanceChanges returns by how much a block changes each balance, modulo 2^256. geth needs only the block's parent, so
+// BalanceChanges returns by how much a block's transactions change each balance, modulo 2^256. geth needs only the block's parent, so
 // this can run beside Import.
 func (c Client) BalanceChanges(ctx context.Context, b Block) (map[common.Address]uint256.Int, error) {
 	changes := map[common.Address]uint256.Int{}
@@ -54,6 +54,6 @@ func (b Block) encode() []byte {
 			txs[i] = rlp.RawValue(tx)
 		}
 	}
-	encoded, _ := rlp.EncodeToBytes([]any{b.Header, txs, rlp.RawValue(rlp.EmptyList), rlp.RawValue(rlp.EmptyList)}) // Nothing here can fail to encode.
+	encoded, _ := rlp.EncodeToBytes([]any{b.Header, txs, rlp.RawValue(rlp.EmptyList), b.Withdrawals}) // Nothing here can fail to encode.
 	return encoded
 }

@@ -18,6 +18,12 @@ import (
 // Each credit is encoded as an address and the two low words of the amount.
 type Credits []byte
 
+// A credit takes at most MaxCreditBytes, and a contract needs over 5,000 gas to cause one.
+const (
+	MaxCreditBytes      = 40
+	MinGasPerCreditByte = 5000 / MaxCreditBytes
+)
+
 // Append adds a credit. No chain has 2^128 wei.
 func (c Credits) Append(address common.Address, amount *uint256.Int) Credits {
 	return wire.AppendUint(wire.AppendUint(append(c, address[:]...), amount[0]), amount[1])

@@ -62,7 +62,12 @@ type Head struct {
 	FeeRecipient common.Address `json:"feeRecipient,omitzero"`
 	Executed     EncodedHeader  `json:"executed,omitzero"`
 	DelayMs      uint64         `json:"delayMs,omitzero"`
+
+	Payments EncodedPayments `json:"payments,omitzero"`
 }
+
+// EncodedPayments is the RLP of a payments.Payments, which is held and printed as an EncodedHeader is.
+type EncodedPayments = EncodedHeader
 
 // Origin returns the hash of the genesis under which the chains began.
 func (g *Genesis) Origin() common.Hash {

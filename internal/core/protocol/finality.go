@@ -66,6 +66,8 @@ type Header struct {
 	Executed genesis.EncodedHeader `pb:"55" rlp:"optional"`
 	// DelayMs is how much later the block seals on account of gaps. See genesis.Gap.
 	DelayMs uint64 `pb:"50" rlp:"optional"`
+	// Payments is what the block pays at its seal. Under release 3, every block has them.
+	Payments genesis.EncodedPayments `pb:"105" rlp:"optional"`
 }
 
 // A RollupBlock is what settlement keeps of a block. A void position has the zero hash.
@@ -185,10 +187,14 @@ type ChainFinality struct {
 	Final      promise.BlockNumber `pb:"1"`
 	FinalHash  common.Hash         `pb:"2"`
 	Accepted   promise.BlockNumber `pb:"3"` // the last block that settlement holds, perhaps for its next block
-	Inclusions []Inclusion         `pb:"4"` // the non-empty final blocks after After, in order
+	Inclusions []Inclusion         `pb:"4"` // the final blocks after After that have positions or credits
 	After      promise.BlockNumber `pb:"5"` // from WantSettlementStatus.Final
 	// AcceptedHash is the hash of block Accepted.
 	AcceptedHash common.Hash `pb:"6"`
+	// CreditsAfter is the last block whose credits settlement has forgotten, although a book may lack them.
+	CreditsAfter promise.BlockNumber `pb:"105"`
+	// Due is sent only to the chain's own nodes, and not before release 3.
+	Due *DuePayments `pb:"106"`
 }
 
 // An Inclusion says which positions of a final block hold a transaction: all those before End, except Voids.
@@ -198,6 +204,6 @@ type Inclusion struct {
 	Voids []promise.Position  `pb:"3"`
 	// FinalAt is the settlement block that made the block final.
 	FinalAt uint64 `pb:"4"`
-	// Credits is what the block has paid out, on an EVM chain.
+	// Credits is what the block's payments, and its execution on an EVM chain, have added to balances.
 	Credits evm.Credits `pb:"55" rlp:"optional"`
 }

@@ -16,7 +16,7 @@ import (
 // the messages alone needs the tag rlp:"-".
 func TestTheValuesThatDisksHoldKeepTheirFields(t *testing.T) {
 	for value, want := range map[any]string{
-		new(Header):        "ChainID:uint64 Number:uint64 ParentHash:array TxRoot:array StateDigest:array GasUsed:uint64 GasLimit:uint64 FeeRecipient:array Executed:string DelayMs:uint64",
+		new(Header):        "ChainID:uint64 Number:uint64 ParentHash:array TxRoot:array StateDigest:array GasUsed:uint64 GasLimit:uint64 FeeRecipient:array Executed:string DelayMs:uint64 Payments:string",
 		new(Cursor):        "Block:uint64 Next:uint32",
 		new(Basis):         "Index:uint64 Term:uint64",
 		new(Inclusion):     "Block:uint64 End:uint32 Voids:slice FinalAt:uint64 Credits:slice",

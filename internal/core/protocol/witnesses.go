@@ -96,4 +96,6 @@ type Accounts struct {
 	Chunk   []byte       `pb:"2"` // from accounts.Table.Chunk
 	NextRow uint32       `pb:"3"` // the row to ask for next, or 0 after the last
 	Total   uint64       `pb:"4"` // how many accounts all chunks have together
+	// AsOf is a final block, whose credits Chunk includes. It includes none of a later block.
+	AsOf promise.BlockNumber `pb:"105"`
 }

@@ -67,10 +67,16 @@ func (r Reason) Because(format string, args ...any) error {
 	return &Error{Reason: r, Detail: fmt.Sprintf(format, args...)}
 }
 
+// Saying is Because for a case that the reason's advice does not fit, and which the error therefore leaves out.
+func (r Reason) Saying(format string, args ...any) error {
+	return &Error{Reason: r, Detail: fmt.Sprintf(format, args...), OmitsAdvice: true}
+}
+
 // An Error is a Reason with the details of one case.
 type Error struct {
 	Reason        Reason
 	Detail        string
+	OmitsAdvice   bool
 	ChainID       uint64 // set with the two nonce reasons and with Underpriced
 	ExpectedNonce uint64 // set with the two nonce reasons
 	MinGasPrice   uint64 // set with Underpriced: the price in wei that would have admitted the request
@@ -83,6 +89,9 @@ func (e *Error) Unwrap() error { return e.Reason }
 func (e *Error) Error() string {
 	if e.Detail == "" {
 		return e.Reason.Error()
+	}
+	if e.OmitsAdvice {
+		return e.Reason.String() + ": " + e.Detail
 	}
 	return e.Reason.String() + ": " + e.Detail + "; " + reasons[e.Reason].advice
 }

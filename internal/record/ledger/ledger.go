@@ -3,7 +3,7 @@
 // "The rules" in docs/record.md. All amounts are in wei.
 //
 // Invariants:
-//   - Escrow + Bond + Burned + all balances changes only by deposits and withdrawals.
+//   - Escrow + Bond + Burned + all balances changes only by what comes from a chain or goes to one.
 //   - Reserved ≤ Escrow, and only a promise's own verdict touches its reserve.
 //   - While there is a debt the bond is empty, so a slash never takes what a beneficiary is owed.
 //
@@ -58,9 +58,12 @@ const (
 	EscrowDeposit              // a whole deposit to the escrow, before its repayments
 	BondDeposit                // a whole deposit to the bond, before its repayments
 	Withdrawn                  // a payment to the operator out of the escrow
+	PaidOut                    // a payout, which leaves a balance
+	Returned                   // what comes back to a balance from a chain that has closed
+	Recouped                   // what leaves a balance for a payout that a predecessor made
 )
 
-// An Entry is one movement of money. Account is zero unless a balance was credited.
+// An Entry is one movement of money. Account is zero unless a balance has changed.
 type Entry struct {
 	Cause   Cause
 	Account common.Address
@@ -176,12 +179,17 @@ func (l *Ledger) Announce(amount uint256.Int, due uint64) {
 }
 
 // Withdraw is step 6. It pays out the withdrawals that are due at a block, as far as no open promise or debt needs the
-// escrow. The remainder waits, except for the part that exceeds the escrow, which is cancelled.
-func (l *Ledger) Withdraw(block uint64) {
+// escrow. The remainder waits, except for the part that exceeds the escrow, which is cancelled. The
+// amounts go to the balance of recipient, unless that is nil.
+func (l *Ledger) Withdraw(block uint64, recipient *common.Address) {
 	for len(l.Withdrawals) > 0 && l.Withdrawals[0].Due <= block {
 		w := &l.Withdrawals[0]
 		out := take(&l.Escrow, minOf(w.Amount, minus(l.Escrow, l.Reserved, l.Unbacked, l.Debt)))
-		l.addEntry(Withdrawn, common.Address{}, out)
+		if recipient != nil {
+			l.credit(Withdrawn, *recipient, out)
+		} else {
+			l.addEntry(Withdrawn, common.Address{}, out)
+		}
 		waiting := minOf(minus(w.Amount, out), l.Escrow)
 		take(&l.Announced, minus(w.Amount, waiting))
 		w.Amount = waiting

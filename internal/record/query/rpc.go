@@ -30,6 +30,8 @@ func (q *Service) Methods() jsonrpc.Methods {
 		"keelhaul_getEvents":          q.getEvents,
 		"keelhaul_getFullPages":       q.getFullPages,
 		"keelhaul_getBalance":         q.getBalance,
+		"keelhaul_getPayouts":         q.getPayouts,
+		"keelhaul_getTransit":         q.getTransit,
 		"keelhaul_collateral":         q.collateral,
 		"keelhaul_getChains":          q.getChains,
 		"keelhaul_getFinalBlock":      q.getFinalBlock,

@@ -12,6 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/ledger"
+	"github.com/keelhaul/keelhaul/internal/record/transit"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -43,6 +44,8 @@ func (e *evidence) check(a *record.Action) (by issuer, done bool, err error) {
 		}
 	case a.Conflict != nil:
 		return e.checkConflict(a.Conflict)
+	case a.Payout != nil:
+		done, err = e.checkPayout(a.Payout)
 	default:
 		done, err = e.checkOperatorTx(a.OperatorTx)
 	}
@@ -166,7 +169,7 @@ func (s *State) checkOperatorTx(tx *record.OperatorTx) (done bool, err error) {
 	case tx.Kind == record.RetireSigner && !isActiveSigner:
 		err = refusal.Malformed.Because("%s is not an active signer", tx.Signer)
 	}
-	return false, err
+	return false, cmp.Or(err, s.checkFunding(tx))
 }
 
 // signerIndex returns the index in Signers of an active or retired signer, or -1.
@@ -212,6 +215,8 @@ func (a *blockApplier) applyAction(encoded []byte) {
 		a.claim(by, &action.Claim.Promise)
 	case action.Conflict != nil:
 		a.applyConflict(by, action.Conflict)
+	case action.Payout != nil:
+		a.Transit.PayOut(a.Ledger, a.genesis.ChainByID(action.Payout.ChainID), action.Payout, a.Height, a.block.TimeMs)
 	case action.OperatorTx.Kind == record.StartRelease && a.block.MayStart <= a.Release():
 		// A leader of the release before wrote the block, and that release skips the action.
 	default:
@@ -254,10 +259,10 @@ func (a *blockApplier) applyOperatorTx(tx *record.OperatorTx) {
 	switch tx.Kind {
 	case record.AddChain, record.SetChain, record.RemoveChain:
 		a.applyChainTx(tx)
-	case record.DepositEscrow:
-		a.Ledger.DepositEscrow(tx.Amount)
-	case record.DepositBond:
-		a.Ledger.DepositBond(tx.Amount)
+	case record.DepositEscrow, record.DepositBond:
+		a.applyDeposit(tx)
+	case record.StartRelease:
+		a.startTransit(a.block.TimeMs + transit.NoticeMs)
 	case record.Withdraw:
 		a.Ledger.Announce(tx.Amount, a.Height+a.lookback)
 	case record.AddSigner:

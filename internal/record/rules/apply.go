@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/holiman/uint256"
 
@@ -75,7 +74,10 @@ func (s *State) ApplyBlock(b *record.Block, history History) (*record.BlockVerdi
 	a.removeSettledChains() // step 4, the closed chains
 	a.carryOutSlashes()     // step 5
 	if !b.HoldsWithdrawals() {
-		s.Ledger.Withdraw(s.Height) // step 6
+		a.withdraw() // step 6
+	}
+	if s.Transit != nil {
+		s.Transit.EndBlock(s.genesis, s.Ledger)
 	}
 	if a.err != nil {
 		return nil, fmt.Errorf("judge block %d: %w", b.Number, a.err)
@@ -96,29 +98,18 @@ type blockApplier struct {
 	verdicts record.BlockVerdicts
 }
 
-// applyRollups is step 1: the block's rollup blocks become final. For each rollup block that is not empty, it also
-// keeps a protocol.Inclusion: a summary, for the sequencers, of which positions hold a transaction and which are void.
+// applyRollups is step 1: the block's rollup blocks become final.
 func (a *blockApplier) applyRollups(b *record.Block) {
 	for _, r := range b.Rollups {
 		chain := a.genesis.ChainByID(r.Header.ChainID)
 		a.noteGap(chain, &r.Header)
 		t := &a.Chains[chain]
-		credits := r.Credits()
+		a.addInclusion(t, &r, append(a.applyTransit(chain, &r), r.Credits()...))
 		r.Body = nil // No later rule needs it.
 		t.Final = r
-		if r.Count() == 0 {
-			continue
+		if r.Count() > 0 {
+			t.Awaiting = append(t.Awaiting, finalRollup{r, b.Number})
 		}
-		t.Awaiting = append(t.Awaiting, finalRollup{r, b.Number})
-		inclusion := protocol.Inclusion{Block: r.Header.Number, End: promise.Position(r.Count()), FinalAt: b.Number}
-		inclusion.Credits = credits
-		for position := range inclusion.End {
-			if r.At(position) == (common.Hash{}) {
-				inclusion.Voids = append(inclusion.Voids, position)
-			}
-		}
-		dropped := max(0, len(t.Inclusions)+1-protocol.MaxInclusions)
-		t.Inclusions = append(t.Inclusions[dropped:], inclusion)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/ledger"
+	"github.com/keelhaul/keelhaul/internal/record/transit"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -25,6 +26,8 @@ type Remains struct {
 	Chains []ChainRemains
 	// Fund becomes the Fund of this network's record.Estate.
 	Fund uint256.Int
+	// NoteMismatch is called for each chain that has payouts which cannot be put right.
+	NoteMismatch func(chain int, m transit.Mismatch)
 }
 
 // ChainRemains describe the history of one chain that a successor continues.
@@ -34,6 +37,8 @@ type ChainRemains struct {
 	// Later has those blocks after Shared that have survived, in order, and Head is the last block.
 	Later []record.HashRun
 	Head  promise.BlockNumber
+	// Survivor is nil if the chain has left.
+	Survivor *transit.Survivor
 }
 
 // OldSigners returns the signers as a successor's genesis lists them. drawn are keys of the operator's, any of which a
@@ -85,16 +90,38 @@ type bequest struct {
 }
 
 func (b *bequest) addLedger() {
-	l := &b.result.Ledger
-	*l = ledger.Ledger{Totals: b.Ledger.Totals, Debts: b.Ledger.Debts, Withdrawals: b.Ledger.Withdrawals}
+	l := &ledger.Ledger{Totals: b.Ledger.Totals, Debts: slices.Clone(b.Ledger.Debts)}
+	l.Restore(b.Ledger.Accounts())
 	l.Reserved.Clear() // The successor opens the promises anew.
 	l.Unbacked.Clear()
+	b.addTransit(l)
+	b.result.Ledger = ledger.Ledger{Totals: l.Totals, Debts: l.Debts, Withdrawals: b.Ledger.Withdrawals}
 	b.result.OperatorTxs = b.OperatorTxs
-	b.result.Accounts = b.Ledger.Accounts()
+	b.result.Accounts = l.Accounts()
 	sortAccounts(b.result.Accounts)
 	b.result.Slashed = slices.SortedFunc(maps.Keys(b.slashed), common.Hash.Cmp)
 	for _, pending := range b.Slashes {
 		b.result.Reporters = append(b.result.Reporters, pending.Reporter)
+	}
+}
+
+// addTransit adds the payouts and deposits, and makes them and the ledger l agree with the surviving chains.
+func (b *bequest) addTransit(l *ledger.Ledger) {
+	var survivors []*transit.Survivor
+	for _, c := range b.remains.Chains {
+		survivors = append(survivors, c.Survivor)
+	}
+	if b.Transit != nil {
+		b.result.Transit = b.Transit.Clone()
+	} else if slices.ContainsFunc(survivors, func(s *transit.Survivor) bool { return s != nil && s.Head.Payments != "" }) {
+		b.result.Transit = transit.New(0)
+	} else {
+		return
+	}
+	for chain, m := range b.result.Transit.Reconcile(b.genesis, l, survivors) {
+		if m != (transit.Mismatch{}) {
+			b.remains.NoteMismatch(chain, m)
+		}
 	}
 }
 

@@ -61,6 +61,9 @@ func (s *State) SetRules(g *genesis.Genesis) {
 	for chain := len(s.Chains); chain < len(g.Chains); chain++ {
 		s.Chains = append(s.Chains, chainTip{Final: record.Rollup{Header: protocol.StartHeader(g, chain)}})
 	}
+	if s.Transit != nil {
+		s.Transit.Extend(len(s.Chains))
+	}
 }
 
 // removeSettledChains is the last part of step 4. A closed chain leaves once the block says that all its promises are in

@@ -12,7 +12,7 @@ import (
 func (s *State) Release() genesis.Release {
 	for i := range slices.Backward(s.OperatorTxs) {
 		if tx := &s.OperatorTxs[i]; tx.Kind == record.StartRelease {
-			return genesis.Release(tx.Amount.Uint64())
+			return max(genesis.Release(tx.Amount.Uint64()), s.genesis.FirstRelease()) // A successor may begin at a later one.
 		}
 	}
 	return s.genesis.FirstRelease()

@@ -1,11 +1,12 @@
 // Package rules judges promises. A State is a pure function of the genesis and the settlement record. Together with the
-// packages ledger and record, this package is all that a third party must audit.
+// packages ledger, transit and record, this package is all that a third party must audit.
 //
 // Read it together with docs/record.md. A comment that says "step N" means that step of the page's section "The rules".
 //   - state.go has the State, its checkpoint, and the two limits that the section defines first.
 //   - apply.go has ApplyBlock, which runs steps 1 to 7, and the code of all steps but step 3.
 //   - actions.go has step 3: claims, conflicts and operator transactions.
 //   - chains.go adds, changes and removes chains, in steps 3 and 4.
+//   - money.go moves ether between the ledger and the chains, and inclusions.go keeps what the sequencers must learn.
 //   - evidence.go looks legs and statements up in the record, for steps 3 and 4 and for queries.
 //   - successor.go judges a predecessor's receipts, by the inheritance that bequeath.go makes; see docs/recovery.md.
 //
@@ -37,6 +38,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/ledger"
+	"github.com/keelhaul/keelhaul/internal/record/transit"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -114,6 +116,8 @@ type savedState struct {
 
 	// Registry is nil while the chains are those of the genesis.
 	Registry *genesis.Registry `rlp:"optional,nil"`
+	// Transit is nil before release 3.
+	Transit *transit.Transit `rlp:"optional,nil"`
 }
 
 // A Tally counts promises since the genesis.
@@ -134,6 +138,9 @@ type chainTip struct {
 	// Awaiting holds the final blocks that await statements (step 4), oldest first. They are kept with their hashes,
 	// because nothing bounds how late a statement comes: the sequencers may be down for longer than the look-back.
 	Awaiting []finalRollup
+	// Credited sums the credits of all inclusions since release 3, and CreditsAfter is that of protocol.ChainFinality.
+	Credited     uint256.Int         `rlp:"optional"`
+	CreditsAfter promise.BlockNumber `rlp:"optional"`
 }
 
 // A finalRollup is a rollup block, and the settlement block in which it became final.
@@ -210,6 +217,7 @@ func newState(g *genesis.Genesis, from savedState, slashed []common.Hash) *State
 	if in := inheritanceOf(g); in != nil {
 		s.indexInheritance(in)
 	}
+	s.startTransit(0)
 	return s
 }
 
@@ -283,8 +291,13 @@ func (s *State) SettlementStatus() *protocol.SettlementStatus {
 				Final:      header.Number,
 				FinalHash:  header.Hash(s.genesis),
 				Inclusions: slices.Clone(s.Chains[i].Inclusions),
+
+				CreditsAfter: s.Chains[i].CreditsAfter,
 			},
 		)
+		if s.Transit != nil {
+			status.Chains[i].Due = s.Transit.Due(s.genesis, i, s.Height)
+		}
 	}
 	for _, signer := range s.Signers {
 		if signer.LastDeadline == active {

@@ -54,6 +54,8 @@ func (s *State) indexInheritance(in *record.Inheritance) {
 func (s *State) inherit(in *record.Inheritance) {
 	s.Ledger, s.OperatorTxs = &in.Ledger, in.OperatorTxs
 	s.Ledger.Restore(in.Accounts)
+	s.Transit = in.Transit
+	s.startTransit(0)
 	for i := range s.Ledger.Withdrawals {
 		s.Ledger.Withdrawals[i].Due = s.withdrawalDue()
 	}

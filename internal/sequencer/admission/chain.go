@@ -249,12 +249,15 @@ func (c *chain) isRecovering(address common.Address) bool {
 
 // applyFinality records which legs of the newly final blocks were included. The cleanup closes the legs later.
 func (c *chain) applyFinality(status *ChainFinality, height uint64) {
+	c.importIfCreditsAreLost(status)
 	for _, inclusion := range status.Inclusions {
 		if inclusion.Block <= c.Final {
 			continue
 		}
 		b := c.block(inclusion.Block)
-		if b == nil || inclusion.End > b.legs.count {
+		if inclusion.End == 0 {
+			c.applyEmptyBlock(&inclusion)
+		} else if b == nil || inclusion.End > b.legs.count {
 			// The block holds legs that this book did not promise, so promises have been lost. See Override.
 			tail, _ := c.tail()
 			c.importAfter(max(inclusion.Block, tail))

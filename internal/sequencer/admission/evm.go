@@ -7,7 +7,6 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
-	"github.com/keelhaul/keelhaul/internal/core/evm"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 )
 
@@ -23,14 +22,6 @@ const (
 	// unpaidShareDivisor gives the part of a block that is sold as unpaid gas at the usual price.
 	unpaidShareDivisor = 4
 )
-
-// applyCredits adds the credits of a block that has just become final, and whose legs are still open.
-func (c *chain) applyCredits(credits evm.Credits) {
-	for address, amount := range credits.All {
-		// The chain's own table counts a credit in this way too, so that the two agree.
-		c.accounts.Transfer(genesis.Filler, address, new(uint256.Int), &amount)
-	}
-}
 
 // mayPayStrangers reports whether a transaction has the gas to run a contract, which could pay any address.
 func (c *chain) mayPayStrangers(tx *ethtx.Tx) bool { return c.IsEVM() && tx.Gas > params.TxGas }

@@ -1,0 +1,216 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/ecdsa"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/big"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/params"
+
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// ErrPayoutReturned means that a payout's chain has closed before crediting it. The amount is back in the ledger.
+var ErrPayoutReturned = errors.New("the payout's chain has closed, so the amount is back in the ledger; choose another chain")
+
+// PayoutOptions describe a payout. Only Chain is required.
+type PayoutOptions struct {
+	// Chain is the name of the chain that gets the ether.
+	Chain string
+	// To is the recipient on that chain. The default is the account itself.
+	To *common.Address
+	// Amount is in wei. The default is the account's whole balance, which for an EVM chain is rounded down to gwei.
+	Amount *big.Int
+	// Nonce, if it is set, makes the call safe to repeat, since only one payout can have it. The default is the next.
+	Nonce *uint64
+}
+
+// A PayoutStatus says how far a payout has come.
+type PayoutStatus string
+
+// A payout goes from PayoutPending to one of the other two.
+const (
+	// PayoutPending means that the amount has left the ledger.
+	PayoutPending PayoutStatus = "pending"
+	// PayoutCredited means that a final block of the chain has paid it.
+	PayoutCredited PayoutStatus = "credited"
+	// PayoutReturned means that the chain has closed first, so the amount is back in the ledger.
+	PayoutReturned PayoutStatus = "returned"
+)
+
+// A Payout is a payout that is in the record.
+type Payout struct {
+	// Hash is promise.Payout.Hash.
+	Hash           common.Hash
+	Account, To    common.Address
+	Nonce, ChainID uint64
+	Amount         *big.Int
+	Status         PayoutStatus
+	// Time is that of the settlement block that has it. It is zero in the result of Client.Payout.
+	Time time.Time
+	// BlockNumber is the chain's block that has credited it, or zero.
+	BlockNumber promise.BlockNumber
+}
+
+// UnmarshalJSON reads an item of keelhaul_getPayouts.
+func (p *Payout) UnmarshalJSON(text []byte) error {
+	var in struct {
+		Hash                   common.Hash
+		Account, To            common.Address
+		Nonce, ChainID, TimeMs hexutil.Uint64
+		Amount                 hexutil.Big
+		Status                 PayoutStatus
+		BlockNumber            *hexutil.Uint64
+	}
+	err := json.Unmarshal(text, &in)
+	*p = Payout{
+		Hash: in.Hash, Account: in.Account, To: in.To, Nonce: uint64(in.Nonce), ChainID: uint64(in.ChainID),
+		Amount: in.Amount.ToInt(), Status: in.Status, Time: time.UnixMilli(int64(in.TimeMs)),
+		BlockNumber: promise.BlockNumber(*cmp.Or(in.BlockNumber, new(hexutil.Uint64))),
+	}
+	return err
+}
+
+// Payouts describe one account of the ledger. Amounts are in wei.
+type Payouts struct {
+	// Balance is what is left to pay out. PaidOut sums all payouts that were not returned.
+	Balance, PaidOut *big.Int
+	// Nonce is that of the next payout.
+	Nonce uint64
+	// Payouts has every pending payout and the latest others, up to 16 in all, by nonce.
+	Payouts []Payout
+}
+
+// find returns the payout with a nonce below p.Nonce.
+func (p *Payouts) find(nonce uint64) (Payout, error) {
+	if i := slices.IndexFunc(p.Payouts, func(p Payout) bool { return p.Nonce == nonce }); i >= 0 {
+		return p.Payouts[i], nil
+	}
+	return Payout{}, fmt.Errorf("%w: payout %d is settled, and not among the account's latest", ErrPruned, nonce)
+}
+
+// Payouts returns an account's balance in the ledger, and its latest payouts.
+func (r *Record) Payouts(ctx context.Context, account common.Address) (Payouts, error) {
+	var in struct {
+		Balance, PaidOut hexutil.Big
+		Nonce            hexutil.Uint64
+		Payouts          []Payout
+	}
+	if err := r.nodes.read(ctx, &in, "keelhaul_getPayouts", account); err != nil {
+		return Payouts{}, err
+	}
+	return Payouts{in.Balance.ToInt(), in.PaidOut.ToInt(), uint64(in.Nonce), in.Payouts}, nil
+}
+
+// SendPayout sends a signed payout, and returns once it is in the record. It is safe to repeat.
+func (r *Record) SendPayout(ctx context.Context, order *promise.Payout) error {
+	const mayRepeat = true
+	return r.nodes.write(ctx, nil, "keelhaul_payout", order, mayRepeat)
+}
+
+// Payout moves ether that the ledger has paid to the key's address onto a chain. It returns once the payout is in the
+// record, and WaitForPayout waits for the chain. With ErrOutcomeUnknown it returns the payout too: repeat the call with
+// that Nonce.
+func (c *Client) Payout(ctx context.Context, key *ecdsa.PrivateKey, options PayoutOptions) (Payout, error) {
+	address := crypto.PubkeyToAddress(key.PublicKey)
+	account, err := c.Payouts(ctx, address)
+	if err != nil {
+		return Payout{}, err
+	}
+	order := &promise.Payout{Account: address, Nonce: *cmp.Or(options.Nonce, &account.Nonce), To: *cmp.Or(options.To, &address)}
+	if order.Nonce < account.Nonce {
+		return c.repeatedPayout(ctx, &account, order, &options)
+	}
+	chain, err := c.Chain(ctx, options.Chain)
+	if err != nil {
+		return Payout{}, err
+	}
+	amount := cmp.Or(options.Amount, account.Balance)
+	if options.Amount == nil && chain.EVM {
+		amount = new(big.Int).Sub(amount, new(big.Int).Mod(amount, big.NewInt(params.GWei)))
+	}
+	if options.Amount == nil && amount.Sign() == 0 {
+		return Payout{}, &Error{Reason: ErrInsufficientFunds, Message: fmt.Sprintf(
+			"insufficient_funds: %s has %s wei in the ledger, so there is nothing to pay out to %s", address, account.Balance, chain.Name)}
+	}
+	if order.ChainID = chain.ChainID; amount.Sign() < 0 || order.Amount.SetFromBig(amount) {
+		return Payout{}, fmt.Errorf("%w: %s wei is no amount", ErrMalformed, amount)
+	}
+	if err := order.Sign(c.Network().Domain, key); err != nil {
+		return Payout{}, err
+	}
+	if err = c.SendPayout(ctx, order); err != nil && !errors.Is(err, ErrOutcomeUnknown) {
+		return Payout{}, err
+	}
+	return Payout{
+		Hash: order.Hash(), Account: address, To: order.To, Nonce: order.Nonce, ChainID: order.ChainID,
+		Amount: order.Amount.ToBig(), Status: PayoutPending,
+	}, err
+}
+
+// repeatedPayout returns the payout that has the order's nonce already, if it is one that the options describe.
+func (c *Client) repeatedPayout(ctx context.Context, account *Payouts, order *promise.Payout, options *PayoutOptions) (Payout, error) {
+	earlier, err := account.find(order.Nonce)
+	if err == nil && c.Network().lacksChain(earlier.ChainID) {
+		err = c.refreshNetworkIfOlder(ctx, 0)
+	}
+	if err != nil {
+		return Payout{}, err
+	}
+	chain, _ := c.Network().ChainByID(earlier.ChainID)
+	if chain.Name != options.Chain || earlier.To != order.To || earlier.Amount.Cmp(cmp.Or(options.Amount, earlier.Amount)) != 0 {
+		return Payout{}, &Error{Reason: ErrNonceTooLow, ExpectedNonce: account.Nonce, Message: fmt.Sprintf(
+			"nonce_too_low: another payout of %s had nonce %d; the next has nonce %d", order.Account, order.Nonce, account.Nonce)}
+	}
+	return earlier, nil
+}
+
+// WaitForPayout is Record.WaitForPayout, but also waits until the sequencers count the ether, so that it can be spent.
+func (c *Client) WaitForPayout(ctx context.Context, p Payout) (Payout, error) {
+	p, err := c.Record.WaitForPayout(ctx, p)
+	for ; err == nil || isTransient(err) && ctx.Err() == nil; rpcclient.Sleep(ctx, recordPollInterval/4) {
+		type slot struct{ ChainID, FinalBlock hexutil.Uint64 }
+		var slots []slot
+		isBehind := func(s slot) bool {
+			return uint64(s.ChainID) == p.ChainID && uint64(s.FinalBlock) < uint64(p.BlockNumber)
+		}
+		if err = c.gateways.read(ctx, &slots, "keelhaul_slots"); err == nil && !slices.ContainsFunc(slots, isBehind) {
+			break
+		}
+	}
+	return p, err
+}
+
+// WaitForPayout waits, also through outages, until a final block has credited a payout, or ctx ends. If the chain closes
+// first, the error is ErrPayoutReturned.
+func (r *Record) WaitForPayout(ctx context.Context, p Payout) (Payout, error) {
+	for ; ctx.Err() == nil; rpcclient.Sleep(ctx, recordPollInterval) {
+		account, err := r.Payouts(ctx, p.Account)
+		if err != nil && !isTransient(err) {
+			return p, err
+		} else if err != nil || account.Nonce <= p.Nonce {
+			continue
+		}
+		switch found, err := account.find(p.Nonce); {
+		case err != nil:
+			return p, err
+		case found.Hash != p.Hash:
+			return p, fmt.Errorf("%w: another payout has nonce %d", ErrNonceTooLow, p.Nonce)
+		case found.Status == PayoutReturned:
+			return found, ErrPayoutReturned
+		case found.Status == PayoutCredited:
+			return found, nil
+		}
+	}
+	return p, fmt.Errorf("payout %d is not credited yet: %w", p.Nonce, ctx.Err())
+}

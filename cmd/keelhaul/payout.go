@@ -1,0 +1,93 @@
+package main
+
+import (
+	"context"
+	"crypto/ecdsa"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"github.com/keelhaul/keelhaul/client"
+)
+
+type payoutCmd struct {
+	Key string `required:"" env:"KEELHAUL_PRIVATE_KEY" placeholder:"HEX" help:"The private key of the address to which the penalties were paid."`
+	payoutFlags
+	nodeFlags
+}
+
+func (c *payoutCmd) Run(ctx context.Context) error {
+	key, err := parsePrivateKey(c.Key)
+	if err != nil {
+		return err
+	}
+	gateways, err := c.dial(ctx)
+	if err != nil {
+		return err
+	}
+	return c.payOut(ctx, gateways, key)
+}
+
+func parsePrivateKey(text string) (*ecdsa.PrivateKey, error) {
+	key, err := crypto.HexToECDSA(strings.TrimPrefix(text, "0x"))
+	if err != nil {
+		return nil, errors.New("give the private key as 64 hex digits")
+	}
+	return key, nil
+}
+
+// payoutFlags are the flags of a user's and of the operator's payout.
+type payoutFlags struct {
+	Chain  string          `required:"" placeholder:"NAME" help:"The chain that gets the ether."`
+	To     *checkedAddress `placeholder:"ADDRESS" help:"The recipient on that chain (default: the key's own address)."`
+	Amount etherAmount     `placeholder:"ETHER" help:"The amount (default: the whole balance)."`
+	Nonce  *uint64         `placeholder:"N" help:"The payout's nonce (default: the next). With it, the command pays once however often it is run."`
+	Wait   bool            `help:"Wait until the ether can be spent."`
+	JSON   bool            `help:"Print the result as JSON: {hash, nonce, chainId, to, amount, status, blockNumber}."`
+}
+
+func (f *payoutFlags) payOut(ctx context.Context, gateways *client.Client, key *ecdsa.PrivateKey) error {
+	options := client.PayoutOptions{Chain: strings.ToLower(f.Chain), To: (*common.Address)(f.To), Nonce: f.Nonce}
+	if !f.Amount.wei.IsZero() {
+		options.Amount = f.Amount.wei.ToBig()
+	}
+	p, err := gateways.Payout(ctx, key, options)
+	if errors.Is(err, client.ErrOutcomeUnknown) {
+		return promisedError{fmt.Errorf("%w\nThe payout may still take effect. To be sure that it does so once, "+
+			"repeat this command with --nonce %d", err, p.Nonce)}
+	} else if err != nil {
+		return err
+	}
+	if !f.JSON {
+		fmt.Printf("Payout %d is in the record: %s ether to %s on %s.\n", p.Nonce, inEther(p.Amount), p.To, options.Chain)
+	}
+	if f.Wait || p.Status == client.PayoutReturned {
+		p, err = gateways.WaitForPayout(ctx, p)
+	}
+	switch {
+	case errors.Is(err, client.ErrPayoutReturned):
+		return err
+	case err != nil:
+		return promisedError{fmt.Errorf("%w\nTo go on waiting, repeat this command with --nonce %d", err, p.Nonce)}
+	case f.JSON:
+		return printPayout(&p)
+	case f.Wait:
+		fmt.Printf("Block %d of %s has credited it, and it can be spent.\n", p.BlockNumber, options.Chain)
+	}
+	return nil
+}
+
+func printPayout(p *client.Payout) error {
+	var block *hexutil.Uint64
+	if p.Status == client.PayoutCredited {
+		block = new(hexutil.Uint64(p.BlockNumber))
+	}
+	return printJSON(map[string]any{
+		"hash": p.Hash, "nonce": hexutil.Uint64(p.Nonce), "chainId": hexutil.Uint64(p.ChainID), "to": p.To,
+		"amount": (*hexutil.Big)(p.Amount), "status": p.Status, "blockNumber": block,
+	})
+}

@@ -1,0 +1,81 @@
+package chain
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/core/evm"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/payments"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// Each header counts the payouts that the chain has credited, and settlement numbers them in the same way. So whatever
+// block a node continues from, after a restart, a rebuild or its twin's turn, it credits each payout once.
+
+// nextPayments returns the Payments of b, which follows the last sealed block.
+func (s *State) nextPayments(b *block) genesis.EncodedPayments {
+	sealMs := uint64(s.genesis.SealMs(s.chain, b.Header.Number))
+	hasBegun := s.head().Header.Payments != "" || (s.due != nil && sealMs >= s.due.SinceMs)
+	if !hasBegun {
+		return ""
+	}
+	var payouts []promise.Payout
+	for _, next := range s.uncreditedPayouts() {
+		if next.DueMs > sealMs || len(payouts) == payments.MaxPayouts {
+			break
+		}
+		payouts = append(payouts, next.Payout)
+	}
+	return s.paymentsWith(b, payouts)
+}
+
+// uncreditedPayouts returns the payouts that no sealed block has, as far as they are known.
+func (s *State) uncreditedPayouts() []protocol.DuePayout {
+	if s.due == nil || s.hasMissedPayouts() {
+		return nil
+	}
+	return s.due.Payouts[min(s.lastPayments().PayoutCount-s.due.Credited, uint64(len(s.due.Payouts))):]
+}
+
+// hasMissedPayouts reports whether the twin has credited payouts in final blocks that this node has yet to seal.
+// Settlement lists those no more, so the node must fetch the blocks.
+func (s *State) hasMissedPayouts() bool {
+	return s.due != nil && s.due.Credited > s.lastPayments().PayoutCount
+}
+
+func (s *State) lastPayments() *payments.Payments { return payments.Decode(s.head().Header.Payments) }
+
+// paymentsWith returns the Payments of b if it has these payouts.
+func (s *State) paymentsWith(b *block, payouts []promise.Payout) genesis.EncodedPayments {
+	last := s.lastPayments()
+	var fees uint256.Int
+	if s.rules().IsEVM() { // Only the execution tells the block's own fees, so it shares those of the blocks before.
+		fees.Sub(new(s.accounts.Get(payments.FeeVault).Balance), &last.FeesTotal)
+	} else {
+		for _, page := range b.transfers {
+			for i := range page {
+				fees.Add(&fees, widen(page[i].debit)).Sub(&fees, widen(page[i].value))
+			}
+		}
+	}
+	return last.Next(s.rules(), fees, payouts).Encode()
+}
+
+// addCredits gives b credits at its seal. apply is false if the accounts already reflect them.
+func (s *State) addCredits(b *block, credits evm.Credits, apply bool) {
+	for address, amount := range credits.All {
+		// A credit counts as a transfer that costs its payer nothing, so that it can be saved and undone like any other.
+		if t := b.transfers.add(creditOf(s.rules(), address, amount)); apply {
+			t.applyTo(s.accounts)
+		}
+	}
+}
+
+// creditsAtSeals reports whether accounts change at a seal, and not only when legs arrive.
+func (s *State) creditsAtSeals() bool { return s.rules().IsEVM() || s.head().Header.Payments != "" }
+
+func creditOf(c *genesis.Chain, to common.Address, amount uint256.Int) transfer {
+	return transfer{from: payments.Payer(c), to: to, value: [2]uint64(amount[:])}
+}

@@ -1,0 +1,28 @@
+package ledger
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+)
+
+// Debit takes an amount from an account's balance, or the whole balance if that is less, and returns what it took.
+func (l *Ledger) Debit(cause Cause, account common.Address, amount uint256.Int) uint256.Int {
+	balance := l.balances[account]
+	taken := take(&balance, amount)
+	if l.balances[account] = balance; balance.IsZero() {
+		delete(l.balances, account)
+	}
+	l.addEntry(cause, account, taken)
+	return taken
+}
+
+// Return gives an account back what it has sent towards a chain.
+func (l *Ledger) Return(account common.Address, amount uint256.Int) {
+	l.credit(Returned, account, amount)
+}
+
+// UndoDeposit takes an amount from the escrow and then from the bond, as far as they have it. The ledger must have no
+// reserves.
+func (l *Ledger) UndoDeposit(amount uint256.Int) {
+	take(&l.Bond, minus(amount, take(&l.Escrow, amount)))
+}

@@ -1,0 +1,81 @@
+package query
+
+import (
+	"context"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/record/rules"
+	"github.com/keelhaul/keelhaul/internal/record/transit"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// getPayouts answers keelhaul_getPayouts.
+func (q *Service) getPayouts(ctx context.Context, p jsonrpc.Params) (any, error) {
+	var address common.Address
+	if err := p.Bind(&address); err != nil {
+		return nil, err
+	}
+	return q.answerIfCurrent(ctx, func(s *rules.State) (any, error) {
+		a := new(transit.Account)
+		if s.Transit != nil {
+			a = s.Transit.Account(address)
+		}
+		return object{
+			"balance": wei(s.Ledger.Balance(address)), "paidOut": wei(a.PaidOut), "advance": wei(a.Advance),
+			"nonce": quantity(a.Nonce), "payouts": mapSlice(a.Recent, describePayout), "settlementBlock": quantity(s.Height),
+		}, nil
+	})
+}
+
+func describePayout(item **transit.Payout) object {
+	p, order := *item, &(*item).Order
+	result := object{
+		"hash": order.Hash(), "account": order.Account, "nonce": quantity(order.Nonce), "chainId": quantity(order.ChainID),
+		"to": order.To, "amount": wei(order.Amount), "status": p.Stage.String(), "timeMs": quantity(p.TimeMs), "blockNumber": nil,
+	}
+	if p.Stage == transit.Credited {
+		result["blockNumber"] = quantity(p.Block)
+	}
+	return result
+}
+
+// RefuseIfRecorded returns a refusal if a payout was in the record when the call began.
+func (q *Service) RefuseIfRecorded(ctx context.Context, order *promise.Payout) error {
+	_, err := q.answerIfCurrent(ctx, func(s *rules.State) (any, error) {
+		done, err := q.store.Check(s, &record.Action{Payout: order})
+		if done {
+			err = refusal.AlreadyKnown.Saying("payout %d of %s is in the record already, and counts once; "+
+				"a further payout needs the next nonce", order.Nonce, order.Account)
+		}
+		return nil, err
+	})
+	return err
+}
+
+// getTransit answers keelhaul_getTransit.
+func (q *Service) getTransit(ctx context.Context, p jsonrpc.Params) (any, error) {
+	if err := p.Bind(); err != nil {
+		return nil, err
+	}
+	return q.answerIfCurrent(ctx, func(s *rules.State) (any, error) {
+		chains := []object{}
+		if s.Transit == nil {
+			return chains, nil
+		}
+		for i, c := range s.Transit.Chains {
+			chains = append(chains, object{
+				"chainId": quantity(s.Rules().Chains[i].ChainID), "finalBlock": quantity(s.Chains[i].Final.Header.Number),
+				"paidIn": wei(c.PaidIn), "pending": wei(c.InFlight()), "deposited": wei(c.Deposited),
+				"awaitedDeposits": mapSlice(c.Awaited, func(d *transit.Deposit) object {
+					return object{"operatorNonce": quantity(d.OperatorNonce), "tx": hexutil.Bytes(s.OperatorTxs[d.OperatorNonce].Funding)}
+				}),
+			})
+		}
+		return chains, nil
+	})
+}

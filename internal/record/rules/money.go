@@ -1,0 +1,115 @@
+package rules
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/keelhaul/keelhaul/internal/core/evm"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/payments"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/record/transit"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// This file joins the package transit to the steps of the rules. docs/money.md specifies both.
+
+// ErrNoTransit refuses what needs release 3.
+var ErrNoTransit = refusal.Unsupported.Saying(
+	"no ether moves between the ledger and the chains until the operator runs keelhaul admin finish-upgrade")
+
+// startTransit gives the state its Transit once release 3 is in force. The chains pay from sinceMs on.
+func (s *State) startTransit(sinceMs uint64) {
+	if s.Transit == nil && s.Release() > genesis.Release3 {
+		s.Transit = transit.New(sinceMs)
+	}
+	if s.Transit != nil {
+		s.Transit.Index(len(s.Chains))
+	}
+}
+
+// checkPayout is check for a payout.
+func (s *State) checkPayout(p *promise.Payout) (done bool, err error) {
+	switch {
+	case s.Transit == nil:
+		return false, ErrNoTransit
+	case !p.IsSigned(s.domain):
+		return false, refusal.BadSignature.Saying("%s has not signed this payout for this network", p.Account)
+	}
+	return s.Transit.CheckPayout(s.genesis, s.Ledger, p)
+}
+
+// checkFunding returns a refusal unless an operator transaction has the funding that it needs.
+func (s *State) checkFunding(tx *record.OperatorTx) error {
+	isUsed := func(earlier record.OperatorTx) bool { return bytes.Equal(earlier.Funding, tx.Funding) }
+	switch isFunded := len(tx.Funding) > 0; {
+	case !isFunded && tx.Kind.IsDeposit() && s.Transit != nil && !s.genesis.Testing:
+		return refusal.Malformed.Saying("a deposit comes out of a balance on a chain; name that chain with --from")
+	case !isFunded:
+		return nil
+	case s.Transit == nil:
+		return ErrNoTransit
+	case !tx.Kind.IsDeposit() || slices.ContainsFunc(s.OperatorTxs, isUsed):
+		return refusal.Malformed.Because("a transaction funds one deposit, and nothing else")
+	}
+	if _, _, err := s.Transit.CheckDeposit(s.genesis, tx.Funding, &tx.Amount); err != nil {
+		return refusal.Malformed.Because("%v", err)
+	}
+	return nil
+}
+
+// applyDeposit gives effect to a checked deposit. One that has funding waits for that.
+func (a *blockApplier) applyDeposit(tx *record.OperatorTx) {
+	if len(tx.Funding) == 0 {
+		a.completeDeposit(transit.Deposit{From: a.genesis.Operator, Amount: tx.Amount, OperatorNonce: tx.Nonce})
+	} else if chain, d, err := a.Transit.CheckDeposit(a.genesis, tx.Funding, &tx.Amount); err == nil {
+		d.OperatorNonce = tx.Nonce
+		a.Transit.Chains[chain].Awaited = append(a.Transit.Chains[chain].Awaited, d)
+	}
+}
+
+func (a *blockApplier) completeDeposit(d transit.Deposit) {
+	if a.OperatorTxs[d.OperatorNonce].Kind == record.DepositBond {
+		a.Ledger.DepositBond(d.Amount)
+	} else {
+		a.Ledger.DepositEscrow(d.Amount)
+	}
+}
+
+// applyTransit is the part of step 1 in which a final block credits payouts and completes deposits. It returns the credits
+// of the block's payments, without any payout that the record has not ordered.
+func (a *blockApplier) applyTransit(chain int, r *record.Rollup) evm.Credits {
+	if a.Transit == nil {
+		return nil
+	}
+	paid := payments.Decode(r.Header.Payments)
+	if !a.hasItsWithdrawals(&r.Header) {
+		paid = new(payments.Payments)
+	}
+	paid.Payouts = a.Transit.Credit(chain, r.Header.Number, paid.Payouts)
+	for _, d := range a.Transit.Land(a.genesis, chain, r.Hashes) {
+		a.completeDeposit(d)
+	}
+	return paid.Credits(r.Header.FeeRecipient, a.genesis.Operator)
+}
+
+// hasItsWithdrawals reports whether a block's Ethereum header, if it has one, commits to the block's payments.
+func (s *State) hasItsWithdrawals(h *protocol.Header) bool {
+	if h.Executed == "" {
+		return true
+	}
+	executed, err := evm.Decode(h.Executed)
+	root := evm.WithdrawalsRoot(h.Credits(s.genesis).Withdrawals(uint64(h.Number)))
+	return err == nil && executed.WithdrawalsHash != nil && *executed.WithdrawalsHash == root
+}
+
+// withdraw is step 6. Before release 3, a withdrawal goes to nobody.
+func (a *blockApplier) withdraw() {
+	if a.Transit == nil {
+		a.Ledger.Withdraw(a.Height, nil)
+	} else {
+		a.Ledger.Withdraw(a.Height, &a.genesis.Operator)
+	}
+}

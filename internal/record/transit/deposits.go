@@ -1,0 +1,88 @@
+package transit
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/payments"
+	"github.com/keelhaul/keelhaul/internal/record/ledger"
+)
+
+// A deposit is announced in the record before its transfer is sent, and takes effect when that is final. So no crash
+// leaves ether in the vault that the ledger does not have.
+
+// A Deposit is a transfer to payments.DepositVault, and what it is for.
+type Deposit struct {
+	TxHash common.Hash
+	From   common.Address
+	Nonce  uint64
+	Amount uint256.Int
+	// OperatorNonce is that of the operator transaction which has announced the deposit.
+	OperatorNonce uint64
+}
+
+// CheckDeposit returns the chain and the deposit of a signed transaction, if it would bring that amount to the ledger.
+func (t *Transit) CheckDeposit(g *genesis.Genesis, raw []byte, amount *uint256.Int) (chain int, d Deposit, err error) {
+	tx, err := ethtx.Decode(raw)
+	if err != nil {
+		return 0, d, errors.New("a deposit's funding is a signed transaction")
+	}
+	if chain = g.ChainByID(tx.ChainID); chain < 0 || !g.Chains[chain].IsOpen() {
+		return 0, d, fmt.Errorf("no open chain has the ID %d", tx.ChainID)
+	}
+	if tx.To != payments.DepositVault || tx.Value != *amount {
+		return 0, d, fmt.Errorf("a deposit's transaction pays exactly its amount to %s", payments.DepositVault)
+	}
+	supply := t.Supply(g, chain)
+	for _, other := range t.Chains[chain].Awaited {
+		if other.From != tx.From || other.Nonce != tx.Nonce { // Only one transaction with a nonce can land.
+			supply = excess(supply, other.Amount)
+		}
+	}
+	if amount.Gt(&supply) {
+		return 0, d, fmt.Errorf("all accounts of %s together can deposit only %s wei", g.Chains[chain].Name, supply.Dec())
+	}
+	return chain, Deposit{TxHash: tx.Hash, From: tx.From, Nonce: tx.Nonce, Amount: tx.Value}, nil
+}
+
+// Supply returns the most ether that can be in circulation on a chain. On a test network, where every address has some,
+// that is ledger.MaxAmount.
+func (t *Transit) Supply(g *genesis.Genesis, chain int) uint256.Int {
+	funding, c := g.FundingOf(chain), t.Chains[chain]
+	if !funding.Everyone.IsZero() {
+		return ledger.MaxAmount
+	}
+	given := excess(c.PaidIn, c.Advanced)
+	for _, balance := range funding.Alloc {
+		given.Add(&given, balance)
+	}
+	return excess(given, c.Deposited)
+}
+
+// Land returns the awaited deposits whose transfers are among the hashes of a chain's final block. Each amount is cut
+// down to the chain's supply.
+func (t *Transit) Land(g *genesis.Genesis, chain int, hashes []byte) (landed []Deposit) {
+	c := t.Chains[chain]
+	for hash := range slices.Chunk(hashes, common.HashLength) {
+		if len(c.Awaited) == 0 {
+			break
+		}
+		i := slices.IndexFunc(c.Awaited, func(d Deposit) bool { return bytes.Equal(d.TxHash[:], hash) })
+		if i < 0 {
+			continue
+		}
+		d := c.Awaited[i]
+		d.Amount = least(d.Amount, t.Supply(g, chain))
+		c.Deposited.Add(&c.Deposited, &d.Amount)
+		c.Awaited = slices.DeleteFunc(c.Awaited, func(other Deposit) bool { return other.From == d.From && other.Nonce <= d.Nonce })
+		landed = append(landed, d)
+	}
+	return landed
+}

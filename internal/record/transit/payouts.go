@@ -1,0 +1,198 @@
+package transit
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/payments"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/record/ledger"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+const (
+	// NoticeMs is how long after its settlement block a payment is due on its chain. See protocol.DuePayments.
+	NoticeMs = 2000
+	// maxRecent is how many payouts are kept of each account, and so how many it can have pending.
+	maxRecent = 16
+	// maxQueued is how many payouts can be pending on one chain, and maxAnnounced how many of them a status lists.
+	maxQueued    = 4096
+	maxAnnounced = 4 * payments.MaxPayouts
+)
+
+// An Account is what is kept of one address's payouts.
+type Account struct {
+	Address common.Address
+	// Nonce is that of the next payout.
+	Nonce uint64
+	// PaidOut sums the payouts that were not returned.
+	PaidOut uint256.Int
+	// Advance is what a predecessor has paid out beyond the inherited balance. See Reconcile.
+	Advance uint256.Int
+	// Recent has the latest payouts, by nonce.
+	Recent []*Payout
+
+	recordedNonce uint64 // during Reconcile, Nonce as the surviving record had it
+}
+
+// A Stage says how far a payout has come.
+type Stage uint8
+
+// A payout goes from Pending to one of the other two.
+const (
+	Pending  Stage = iota // it has left the ledger
+	Credited              // a final block has paid it
+	Returned              // its chain has closed, so it is back in the ledger
+)
+
+func (s Stage) String() string { return [...]string{"pending", "credited", "returned"}[s] }
+
+// A Payout is an order that has taken effect.
+type Payout struct {
+	Order promise.Payout
+	// Chain is an index into the registry, and Index counts that chain's payouts.
+	Chain, Index uint64
+	// RecordedAt and TimeMs are the number and the time of its settlement block.
+	RecordedAt, TimeMs uint64
+	Stage              Stage
+	// Block is the chain's block that has credited it, or 0.
+	Block promise.BlockNumber
+}
+
+// Account returns an address's payouts. The caller must not change the result.
+func (t *Transit) Account(address common.Address) *Account {
+	if a := t.accounts[address]; a != nil {
+		return a
+	}
+	return &Account{Address: address}
+}
+
+// CheckPayout reports whether a signed order is in the record already, or else returns a refusal unless it can take effect.
+func (t *Transit) CheckPayout(g *genesis.Genesis, l *ledger.Ledger, order *promise.Payout) (done bool, err error) {
+	a, chain := t.Account(order.Account), g.ChainByID(order.ChainID)
+	isThisOne := func(p *Payout) bool { return p.Order.Nonce == order.Nonce && p.Order.Hash() == order.Hash() }
+	switch {
+	case slices.ContainsFunc(a.Recent, isThisOne):
+		return true, nil
+	case order.Nonce < a.Nonce:
+		return false, a.refuseNonce(refusal.NonceTooLow, order)
+	case order.Nonce > a.Nonce:
+		return false, a.refuseNonce(refusal.NonceTooHigh, order)
+	case chain < 0 || !g.Chains[chain].IsOpen():
+		return false, refusal.UnknownChain.Because("no open chain has the ID %d", order.ChainID)
+	}
+	if err := payments.CheckPayout(&g.Chains[chain], order); err != nil {
+		return false, refusal.Malformed.Because("%v", err)
+	}
+	switch balance := excess(l.Balance(a.Address), a.Advance); {
+	case order.Amount.Gt(&balance):
+		return false, refusal.InsufficientFunds.Saying("%s has %s wei in the ledger, and the payout is of %s",
+			a.Address, balance.Dec(), order.Amount.Dec())
+	case len(a.Recent) >= maxRecent && a.oldestSettled() < 0:
+		return false, refusal.BlockFull.Saying("%d payouts of %s are pending; wait for one", len(a.Recent), a.Address)
+	case len(t.Chains[chain].queue) >= maxQueued:
+		return false, refusal.BlockFull.Saying("%d payouts wait for %s; try again later, or choose another chain",
+			maxQueued, g.Chains[chain].Name)
+	}
+	return false, nil
+}
+
+func (a *Account) refuseNonce(reason refusal.Reason, order *promise.Payout) error {
+	return &refusal.Error{
+		Reason: reason, ChainID: order.ChainID, ExpectedNonce: a.Nonce, OmitsAdvice: true,
+		Detail: fmt.Sprintf("the next payout of %s has nonce %d, not %d", a.Address, a.Nonce, order.Nonce),
+	}
+}
+
+// oldestSettled returns the index in Recent of the first payout that is not pending, or -1.
+func (a *Account) oldestSettled() int {
+	return slices.IndexFunc(a.Recent, func(p *Payout) bool { return p.Stage != Pending })
+}
+
+// PayOut debits a checked order, and queues it for its chain.
+func (t *Transit) PayOut(l *ledger.Ledger, chain int, order *promise.Payout, height, timeMs uint64) {
+	c := t.Chains[chain]
+	p := &Payout{Order: *order, Chain: uint64(chain), Index: c.Credited + uint64(len(c.queue)), RecordedAt: height, TimeMs: timeMs}
+	c.queue = append(c.queue, p)
+	t.debit(l, p)
+}
+
+// debit adds a payout to its account, and takes its amount from the ledger. What the balance lacks becomes an advance.
+func (t *Transit) debit(l *ledger.Ledger, p *Payout) (advance uint256.Int) {
+	order := &p.Order
+	a := t.Account(order.Account)
+	if t.accounts[a.Address] == nil {
+		t.accounts[a.Address], t.Accounts = a, append(t.Accounts, a)
+	}
+	a.Nonce = max(a.Nonce, order.Nonce+1)
+	a.PaidOut.Add(&a.PaidOut, &order.Amount)
+	advance = excess(order.Amount, l.Debit(ledger.PaidOut, a.Address, order.Amount))
+	a.Advance.Add(&a.Advance, &advance)
+	if i := a.oldestSettled(); len(a.Recent) >= maxRecent && i >= 0 {
+		a.Recent = slices.Delete(a.Recent, i, i+1)
+	}
+	a.Recent = append(a.Recent, p)
+	return advance
+}
+
+// Credit takes the payouts that a chain's final block lists, and returns those that continue the chain's queue.
+func (t *Transit) Credit(chain int, block promise.BlockNumber, listed []promise.Payout) []promise.Payout {
+	c := t.Chains[chain]
+	for i := range listed {
+		if len(c.queue) == 0 || c.queue[0].Order != listed[i] {
+			return listed[:i]
+		}
+		c.creditNext(block)
+	}
+	return listed
+}
+
+func (c *Chain) creditNext(block promise.BlockNumber) {
+	p := c.queue[0]
+	p.Stage, p.Block = Credited, block
+	c.queue = c.queue[1:]
+	c.Credited++
+	c.PaidIn.Add(&c.PaidIn, &p.Order.Amount)
+}
+
+// EndBlock returns the pending payouts of each closed chain, where nothing can be spent any more. It then takes the
+// advances out of their accounts' balances.
+func (t *Transit) EndBlock(g *genesis.Genesis, l *ledger.Ledger) {
+	for i, c := range t.Chains {
+		if g.Chains[i].IsOpen() {
+			continue
+		}
+		for _, p := range c.queue {
+			a := t.accounts[p.Order.Account]
+			p.Stage = Returned
+			a.PaidOut.Sub(&a.PaidOut, &p.Order.Amount)
+			l.Return(a.Address, p.Order.Amount)
+		}
+		c.queue = nil
+		if g.Chains[i].HasLeft() {
+			c.Awaited = nil
+		}
+	}
+	t.debtors = slices.DeleteFunc(t.debtors, func(a *Account) bool {
+		return a.Advance.Sub(&a.Advance, new(l.Debit(ledger.Recouped, a.Address, a.Advance))).IsZero()
+	})
+}
+
+// Due returns what a chain must pay, after the settlement block of that height.
+func (t *Transit) Due(g *genesis.Genesis, chain int, height uint64) *protocol.DuePayments {
+	c := t.Chains[chain]
+	due := &protocol.DuePayments{SinceMs: t.SinceMs, Credited: c.Credited}
+	for _, p := range c.queue[:min(len(c.queue), maxAnnounced)] {
+		next := protocol.DuePayout{Payout: p.Order, DueMs: p.TimeMs + NoticeMs}
+		if height > p.RecordedAt+g.GraceBlocks { // A leader's clock that was far ahead must not hold up the queue.
+			next.DueMs = 0
+		}
+		due.Payouts = append(due.Payouts, next)
+	}
+	return due
+}

@@ -1,0 +1,66 @@
+package admission
+
+import (
+	"slices"
+
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/core/evm"
+	"github.com/keelhaul/keelhaul/internal/core/payments"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+)
+
+// A final block's credits are its payouts, its shares of the fees and, on an EVM chain, what its execution paid. They only
+// add, so the book may count them at once, while the block's legs are still open.
+
+// applyCredits adds the credits of a block that has just become final.
+func (c *chain) applyCredits(credits evm.Credits) {
+	for address, amount := range credits.All {
+		// The chain's own table counts a credit in this way too, so that the two agree.
+		c.accounts.Transfer(payments.Payer(c.Chain), address, new(uint256.Int), &amount)
+	}
+}
+
+// applyEmptyBlock takes a final block that has credits, but no positions. An import goes on from its row: the accounts
+// before that get the credits here, and the others come with them, since older chunks no longer count.
+func (c *chain) applyEmptyBlock(inclusion *protocol.Inclusion) {
+	c.applyCredits(inclusion.Credits)
+	if c.Importing {
+		c.ImportAfter = max(c.ImportAfter, inclusion.Block)
+	}
+}
+
+// importIfCreditsAreLost starts an import if settlement has forgotten credits that the book has yet to count.
+func (c *chain) importIfCreditsAreLost(status *ChainFinality) {
+	if status.CreditsAfter > c.Final {
+		tail, _ := c.tail()
+		c.importAfter(max(status.Final, tail))
+	}
+}
+
+// StatusForLog returns what an entry is to hold of settlement's status. It leaves out the credits of a block that has more
+// of them than its promised gas can cause, so a chain that lies cannot fill the log of all chains. The book must have
+// decided every entry whose legs were delivered.
+func (b *Book) StatusForLog(m *protocol.SettlementStatus) *SettlementStatus {
+	status := NewSettlementStatus(m)
+	for i, c := range b.chains[:min(len(b.chains), len(status.Chains))] {
+		inclusions := slices.Clone(status.Chains[i].Inclusions)
+		for j := range inclusions {
+			// The book has those of a final block already.
+			if in := &inclusions[j]; in.Block <= c.Final || uint64(len(in.Credits)) > c.maxCreditBytes(in) {
+				in.Credits = nil
+			}
+		}
+		status.Chains[i].Inclusions = inclusions
+	}
+	return status
+}
+
+// maxCreditBytes returns the most that the credits of an honest block take.
+func (c *chain) maxCreditBytes(inclusion *protocol.Inclusion) uint64 {
+	const forPayments = (payments.MaxPayouts + 2) * evm.MaxCreditBytes
+	if b := c.block(inclusion.Block); b != nil && c.IsEVM() {
+		return forPayments + b.used.gas/evm.MinGasPerCreditByte
+	}
+	return forPayments
+}
