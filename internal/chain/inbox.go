@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -47,6 +48,7 @@ func (p *process) receive(from string, messages []any) []any {
 	if !isKnown {
 		in, _ = p.inboxes.LoadOrStore(from, &inbox{process: p, from: from})
 	}
+	p.followStream(in.(*inbox), messages)
 	isTaken, isFull := in.(*inbox).add(time.Now(), messages)
 	if !isTaken {
 		return p.prepare(messages)
@@ -55,6 +57,21 @@ func (p *process) receive(from string, messages []any) []any {
 		in.(*inbox).empty()
 	}
 	return nil
+}
+
+// followStream empties the inbox of the last sequencer that streamed for the leader, once another does. Otherwise the
+// new stream's first legs would overtake those that they continue.
+func (p *process) followStream(in *inbox, messages []any) {
+	isOfStream := func(message any) bool {
+		legs, isLegs := message.(*protocol.Legs)
+		return isLegs && legs.Leading
+	}
+	if !slices.ContainsFunc(messages, isOfStream) {
+		return
+	}
+	if last := p.streaming.Swap(in); last != nil && last != in {
+		last.empty()
+	}
 }
 
 // add takes the messages if it can acknowledge any of them, or if they must stay behind earlier ones.
@@ -82,7 +99,7 @@ func (in *inbox) add(now time.Time, messages []any) (isTaken, isFull bool) {
 	in.waiting, in.bytes = append(in.waiting, messages...), in.bytes+bytes
 	if last != nil {
 		in.acknowledged.note(last)
-		in.net.Send(in.from, &protocol.LegsAck{Cursor: in.end})
+		in.net.Send(cmp.Or(last.Leader, in.from), &protocol.LegsAck{Cursor: in.end})
 	}
 	if in.timer == nil {
 		in.timer = time.AfterFunc(wait, in.empty)

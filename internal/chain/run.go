@@ -82,7 +82,8 @@ type process struct {
 	rules     *genesis.Chain
 	network   *config.Network
 	published atomic.Pointer[progress]
-	inboxes   sync.Map // the *inbox of each peer, by name
+	inboxes   sync.Map              // the *inbox of each peer, by name
+	streaming atomic.Pointer[inbox] // the one that last got legs of the leader's stream
 	onLoop    func(func(now time.Time))
 }
 

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -30,7 +31,7 @@ const (
 )
 
 // legSources is what the chain knows about the sequencers. The source is the one sequencer from which the chain pulls
-// legs. The leader streams its legs even when it is not the source.
+// legs. The leader, or a follower in its place, streams even when it is not the source.
 type legSources struct {
 	replicas       []*replica
 	source         *replica  // nil if there is none, as always while Chain.checked is false
@@ -39,6 +40,7 @@ type legSources struct {
 	behindSince    time.Time // since when the chain has been behind without getting a leg; zero if it is not behind
 	flowedAt       time.Time // when legs last arrived without a gap, or the chain was last up to date
 	replacedSlowAt time.Time // when a source was last replaced for being slow
+	leader         string    // Legs.Leader of the last new legs
 	hasNewLegs     bool      // legs have arrived since the last LegsAck
 }
 
@@ -206,7 +208,7 @@ func (c *Chain) onLegs(now time.Time, r *replica, legs *VerifiedLegs) {
 		return
 	}
 	ls.behindSince = time.Time{}
-	ls.hasNewLegs = true
+	ls.hasNewLegs, ls.leader = true, legs.Leader
 	// The leader sends legs before it signs their receipts, so the leader becomes the source whenever it brings new
 	// legs.
 	if legs.Leading && r != ls.source {
@@ -300,11 +302,11 @@ func (c *Chain) stopStream(now time.Time, r *replica) {
 	c.net.Send(r.name, &protocol.PullLegs{Stop: true})
 }
 
-// acknowledgeLegs tells the source that new legs have arrived. A leader waits for that before it signs their receipts.
+// acknowledgeLegs tells the source, or the leader for whom it streams, that new legs have arrived. Receipts wait for that.
 func (c *Chain) acknowledgeLegs() {
 	if ls := &c.sources; ls.hasNewLegs && ls.source != nil {
 		ls.hasNewLegs = false
-		c.net.Send(ls.source.name, &protocol.LegsAck{Cursor: c.state.Cursor()})
+		c.net.Send(cmp.Or(ls.leader, ls.source.name), &protocol.LegsAck{Cursor: c.state.Cursor()})
 	}
 }
 

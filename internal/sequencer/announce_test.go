@@ -18,7 +18,7 @@ func TestAFollowerThatLacksTheNewBlockWindowsDecidesNoLateEntry(t *testing.T) {
 	}
 	c.stalled = true
 	open := c.propose()
-	for range maxEntriesInFlight / 2 {
+	for range minWindowEntries / 2 {
 		c.run(10 * time.Millisecond)
 		c.propose()
 	}

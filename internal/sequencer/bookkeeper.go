@@ -92,9 +92,13 @@ func (k *bookkeeper) hold(at raftlog.EntryID, data []byte, proposed proposal) *a
 	return entry
 }
 
-// followLeaderDecisions decides up to the entry that the newest protocol.Decided names, if that very entry is held.
+// followLeaderDecisions decides up to the entry that the newest protocol.Decided names.
 func (k *bookkeeper) followLeaderDecisions() {
-	last := raftlog.EntryID{Index: k.leaderDecided.Index, Term: k.leaderDecided.Term}
+	k.decideIfHeld(raftlog.EntryID{Index: k.leaderDecided.Index, Term: k.leaderDecided.Term})
+}
+
+// decideIfHeld decides up to an entry that the leader has decided, if that very entry is held.
+func (k *bookkeeper) decideIfHeld(last raftlog.EntryID) {
 	if len(k.held) == 0 || last.Index < k.held[0].at.Index {
 		return
 	}

@@ -42,6 +42,7 @@ func (s *Sequencer) receiveFromChain(from string, message any) {
 		peer.handlePong(s.now, m)
 	case *protocol.LegsAck:
 		peer.handleAck(m)
+		peer.stream.noteAck(m)
 	case *protocol.PullLegs:
 		s.streams.handlePull(peer.nodeLink, m)
 	case *protocol.Accounts:

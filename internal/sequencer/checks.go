@@ -16,7 +16,20 @@ import (
 //     has decided an entry that fails it, or a later one.
 
 // A Check is the check of some frames' senders, which runs off the event loop. A nil Check has passed.
-type Check struct{ state atomic.Uint32 }
+type Check struct {
+	state atomic.Uint32
+	start func() // nil unless the check is deferred
+}
+
+// DeferredCheck returns a check that has not begun, because a follower may do it (sharedchecks.go). Otherwise the
+// Sequencer calls start, which must not block.
+func DeferredCheck(start func(*Check)) *Check {
+	check := new(Check)
+	check.start = func() { start(check) }
+	return check
+}
+
+func (c *Check) isDeferred() bool { return c != nil && c.start != nil }
 
 const (
 	checkRunning uint32 = iota

@@ -104,6 +104,9 @@ func (d *decider) decide() {
 		for _, frame := range next.Frames {
 			budget -= len(frame)
 		}
+		if next.windowSource == next {
+			d.proposer.sharer.confirm(next.at)
+		}
 		d.keeper.decideThrough(next.at.Index)
 	}
 }

@@ -56,7 +56,7 @@ func TestALeaderThatDecidesManyLateEntriesTogetherStaysTheLeader(t *testing.T) {
 	term := c.leader().Replica.Term()
 	c.stalled = true
 	var open promise.BlockNumber
-	const entries = maxEntriesInFlight / 2
+	const entries = minWindowEntries / 2
 	for range entries {
 		open = c.propose()
 		c.run(10 * time.Millisecond)

@@ -10,15 +10,19 @@ const (
 	// leave before the receipts.
 	smallBacklogBytes = 256 << 10
 	// maxNewLegMessages bounds what one Flush sends a chain. The bound covers all that the log can have had in flight.
-	maxNewLegMessages = 16
+	maxNewLegMessages = 2 * maxWindowBytes / legsMessageBytes
 )
 
-// A legStream is the state of one replica's stream of legs to one node of a chain. The leader always streams, and a
-// follower streams only while the node pulls from the follower.
+// A legStream is the state of one replica's stream of legs to one node of a chain. The leader streams unless it has
+// left that to a follower (deliverers.go). Any other follower streams only while the node pulls from it.
 type legStream struct {
 	streaming bool
 	streamed  protocol.Cursor // the end of the legs that have been sent
 	behind    bool            // the stream has a backlog, which is sent at the rate of one message in each tick
+
+	acked     protocol.Cursor // the furthest that the node has acknowledged since it last pulled
+	deliverer string          // the follower to which this leader has left the stream, or ""
+	isDuty    bool            // the leader has left the stream to this follower
 }
 
 // legStreams sends the book's legs to their chains.
@@ -28,6 +32,7 @@ type legStreams struct {
 	chains *chainMonitor
 
 	leading bool
+	duty    duty
 }
 
 // nodes yields each node of each chain, with the chain's index.
@@ -46,7 +51,7 @@ func (ls *legStreams) nodes(yield func(int, *nodeLink) bool) {
 func (ls *legStreams) startLeading() {
 	ls.leading = true
 	for chain, n := range ls.nodes {
-		if n.stream.streaming {
+		if n.stream.streaming || n.stream.deliverer != "" {
 			continue
 		}
 		link := &ls.chains.links[chain]
@@ -62,19 +67,19 @@ func (ls *legStreams) startLeading() {
 func (ls *legStreams) stopLeading() {
 	ls.leading = false
 	for _, n := range ls.nodes {
-		n.stream.streaming = false
+		n.stream.streaming, n.stream.deliverer = false, ""
 	}
 }
 
 // handlePull restarts a node's stream at the cursor that the node asks for, or stops a follower's stream.
 func (ls *legStreams) handlePull(n *nodeLink, m *protocol.PullLegs) {
 	if m.Stop {
-		n.stream.streaming = ls.leading
+		n.stream.streaming = (ls.leading && n.stream.deliverer == "") || n.stream.isDuty
 		return
 	}
 	// No legs are sent here. The stream is marked as behind, and the next Tick sends one message. So a faulty chain
 	// cannot get legs at a higher rate by sending many pulls.
-	n.stream = legStream{streaming: true, streamed: m.From, behind: true}
+	n.stream = legStream{streaming: true, streamed: m.From, behind: true, isDuty: n.stream.isDuty}
 }
 
 // streamNewLegs sends the legs that have just been decided to each node that is not behind. If receipts are about to
@@ -124,7 +129,10 @@ func (ls *legStreams) streamLegs(chain int, n *nodeLink, maxMessages int) {
 		}
 		legs.Basis = ls.keeper.basis
 		legs.VoucherTag = ls.voucherKey.tag(legs.Sequence, legs.Basis)
-		legs.Leading = ls.leading
+		legs.Leading = ls.leading || c.isDuty
+		if c.isDuty && !ls.leading {
+			legs.Leader = ls.duty.leader
+		}
 		c.streamed = legs.End()
 		ls.host.SendLegs(n.name, legs)
 	}

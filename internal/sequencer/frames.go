@@ -36,12 +36,14 @@ type frameChecker struct {
 	latency prometheus.Observer
 	queue   chan *parsedFrame
 	buffers sync.Pool // of *parsedFrame
-	hints   ethtx.HintCache
+	hintCarrier
 
 	// mayOverlap is the last value of Sequencer.TakesUncheckedFrames.
 	mayOverlap atomic.Bool
 	// takesTerms is the last value of Sequencer.TakesTerms.
 	takesTerms atomic.Bool
+	// sharing is the last sharingLevel of the Sequencer.
+	sharing atomic.Int32
 	// distrusted has the names of the gateways that have sent a false frame. Their frames are checked before they are
 	// proposed, so that such a gateway can delay the requests of others only once.
 	distrusted sync.Map
@@ -49,10 +51,11 @@ type frameChecker struct {
 
 func newFrameChecker(n *node.Node) *frameChecker {
 	return &frameChecker{
-		node:    n,
-		latency: n.Latency("keelhaul_sequencer_check_seconds", "Time from a frame's arrival until its senders are checked."),
-		queue:   make(chan *parsedFrame, maxUncheckedFrames),
-		buffers: sync.Pool{New: func() any { return new(parsedFrame) }},
+		node:        n,
+		hintCarrier: hintCarrier{net: n.Transport},
+		latency:     n.Latency("keelhaul_sequencer_check_seconds", "Time from a frame's arrival until its senders are checked."),
+		queue:       make(chan *parsedFrame, maxUncheckedFrames),
+		buffers:     sync.Pool{New: func() any { return new(parsedFrame) }},
 	}
 }
 
@@ -81,6 +84,10 @@ type txNames struct {
 // that reads from the peer. After a removed frame the session's later ones are out of order, so none enters the log.
 func (c *frameChecker) receive(gateway string, messages []any) []any {
 	for i, message := range messages {
+		if hints, isHints := message.(*protocol.Hints); isHints {
+			c.handleHints(hints)
+			messages[i] = nil
+		}
 		submit, isFrame := message.(*protocol.Submit)
 		if !isFrame {
 			continue
@@ -91,15 +98,11 @@ func (c *frameChecker) receive(gateway string, messages []any) []any {
 			messages[i] = nil
 			continue
 		}
-		f.gateway = gateway
-		for i := range f.txs {
-			f.txs[i].Hint = ethtx.HintAt(submit.Hints, i)
-		}
+		f.takeSubmit(gateway, submit)
 		f.checkForm(c.node.Net.Current())
 		if _, isDistrusted := c.distrusted.Load(gateway); f.err == nil && c.mayOverlap.Load() && !isDistrusted {
-			f.check = new(Check)
-			messages[i] = &UncheckedSubmit{submit, f.check}
-			c.queue <- f
+			unchecked := &UncheckedSubmit{Submit: submit}
+			messages[i], unchecked.Check = unchecked, c.checkLater(f, submit)
 			continue
 		}
 		if c.confirmSenders([]*parsedFrame{f}); !c.finish(f) {
@@ -107,6 +110,48 @@ func (c *frameChecker) receive(gateway string, messages []any) []any {
 		}
 	}
 	return slices.DeleteFunc(messages, func(message any) bool { return message == nil })
+}
+
+// checkLater queues the check of a frame's senders, or defers it while followers take such checks. It takes over f.
+func (c *frameChecker) checkLater(f *parsedFrame, submit *protocol.Submit) *Check {
+	level, gateway := sharingLevel(c.sharing.Load()), f.gateway
+	if level >= sharesSending {
+		c.share(f.txs)
+	}
+	if level < sharesChecks {
+		return c.enqueue(f, new(Check))
+	}
+	c.free(f)
+	return DeferredCheck(func(check *Check) {
+		go func() { // The leader's window bounds these goroutines.
+			f := c.parse(submit.Requests)
+			f.takeSubmit(gateway, submit)
+			c.enqueue(f, check)
+		}()
+	})
+}
+
+func (c *frameChecker) enqueue(f *parsedFrame, check *Check) *Check {
+	f.check = check
+	c.queue <- f
+	return check
+}
+
+// takeSubmit gives a frame its gateway, and that gateway's hints.
+func (f *parsedFrame) takeSubmit(gateway string, submit *protocol.Submit) {
+	f.gateway = gateway
+	for i := range f.txs {
+		f.txs[i].Hint = ethtx.HintAt(submit.Hints, i)
+	}
+}
+
+// takeHints gives a frame from the log those of its hints that a cache has.
+func (f *parsedFrame) takeHints(cache *ethtx.HintCache) {
+	raws := make([][]byte, len(f.txs))
+	for i := range f.txs {
+		raws[i] = f.txs[i].Raw
+	}
+	f.takeSubmit("", &protocol.Submit{Hints: cache.For(raws)})
 }
 
 // run checks the queued frames until ctx ends. It takes all that are waiting together, which costs less.
@@ -153,7 +198,10 @@ func (c *frameChecker) Check(frames [][]byte) *Check {
 	go func() {
 		var parsed []*parsedFrame
 		for _, frame := range frames {
-			parsed = append(parsed, c.parse(frame))
+			f := c.parse(frame)
+			defer c.free(f)
+			f.takeHints(&c.HintCache)
+			parsed = append(parsed, f)
 		}
 		c.confirmSenders(parsed)
 		if check.End(!slices.ContainsFunc(parsed, func(f *parsedFrame) bool { return f.err != nil })) {
@@ -222,7 +270,7 @@ func (c *frameChecker) confirmSenders(frames []*parsedFrame) {
 		}
 	}
 	ethtx.RecoverInParallel(txs, errs)
-	c.hints.Keep(txs)
+	c.Keep(txs)
 	for _, f := range frames {
 		for i := 0; i < len(f.txs) && f.err == nil; i++ {
 			tx, named := &f.txs[i], f.named[i]

@@ -76,6 +76,9 @@ func (h *nodeHost) registerMetrics() {
 	h.Gauge("keelhaul_sequencer_signer_unknown",
 		"1 if this replica's key is not an active signer at settlement, so that it cannot lead.", nil,
 		node.OneIf(func() bool { return h.sequencer.key.isInactive() }))
+	h.Gauge("keelhaul_sequencer_sharing",
+		"1 if the load makes followers relay entries and deliver legs, and 2 if they also check senders.", nil,
+		func() float64 { return float64(h.sequencer.load.level) })
 	h.Gauge("keelhaul_sequencer_epoch", "The newest epoch that this replica knows.", nil,
 		func() float64 { return float64(h.sequencer.Replica.Term()) })
 	h.Gauge("keelhaul_sequencer_sequence", "The last promise in this replica's book.", nil,

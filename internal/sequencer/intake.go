@@ -20,10 +20,6 @@ const (
 	loneEntryBytes = 1 << 20
 	// joinedFrameBytes bounds a frame that is made by joining others. It is about a hundred ordinary requests.
 	joinedFrameBytes = 64 << 10
-	// maxEntriesInFlight bounds the entries that are proposed and not yet decided.
-	maxEntriesInFlight = 16
-	// maxBytesInFlight keeps large requests from making commits so slow that legs would miss their chosen blocks.
-	maxBytesInFlight = 4 << 20
 	// logBurst is the burst that the log's rate limit allows: the leader may propose at once as many bytes as the rate
 	// allows in this time. See chargeLog.
 	logBurst = 500 * time.Millisecond
@@ -44,6 +40,7 @@ type intake struct {
 	sessions   *sessions
 	proposer   *proposer
 	decider    *decider
+	load       *loadMeter
 
 	epoch         promise.Epoch
 	queue         []*Reply // the frames that wait to be proposed, oldest first
@@ -201,7 +198,7 @@ func (in *intake) logHasRoom() bool {
 	if in.proposer.disksAreVerySlow() {
 		return false // An entry that waited for the write before it would take twice as long, and be late.
 	}
-	pipelineFull := inFlight >= maxEntriesInFlight || in.proposedBytes >= maxBytesInFlight
+	pipelineFull := in.load.fillsWindow(inFlight, in.proposedBytes)
 	gathered := in.queuedBytes >= fullEntryBytes || in.now.Sub(in.proposedAt) >= entrySpacing
 	return gathered && !pipelineFull
 }

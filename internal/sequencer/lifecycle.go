@@ -57,6 +57,7 @@ type lifecycle struct {
 // A leadership is the parts that propose and decide entries in one term in which this replica is the Raft leader.
 type leadership struct {
 	term     uint64
+	sharer   *workSharer
 	proposer *proposer
 	permits  *permits
 	decider  *decider
@@ -115,9 +116,14 @@ func (s *Sequencer) updateLeadership() {
 func (s *Sequencer) startLeading() {
 	env, term := s.environment, s.Replica.Term()
 	leader := &leadership{term: term}
+	leader.sharer = &workSharer{
+		environment: env, load: s.load,
+		deliverers: deliverers{environment: env, streams: s.streams, term: term, nodes: map[string]*deliveryWatch{}},
+		checks:     sharedChecks{environment: env, term: term, restUntil: map[string]time.Time{}},
+	}
 	leader.proposer = &proposer{
 		environment: env, keeper: s.keeper, settlement: s.settlement, windows: s.windows, pause: &s.pause,
-		accountedUntil: s.now,
+		sharer: leader.sharer, accountedUntil: s.now,
 	}
 	leader.permits = &permits{
 		environment: env, permitGiver: s.permitGiver,
@@ -198,7 +204,7 @@ func (s *Sequencer) startServing() {
 	epoch := promise.Epoch(s.Replica.Term())
 	s.intake = &intake{
 		environment: s.environment, keeper: s.keeper, settlement: s.settlement, eras: s.eras,
-		sessions: &s.sessions, proposer: s.leadership.proposer, decider: s.leadership.decider,
+		sessions: &s.sessions, proposer: s.leadership.proposer, decider: s.leadership.decider, load: s.load,
 		epoch:    epoch,
 		importer: importer{environment: s.environment, keeper: s.keeper},
 	}

@@ -30,6 +30,7 @@ type proposer struct {
 	settlement *settlementView
 	windows    *windowChooser
 	pause      *loopPause
+	sharer     *workSharer
 
 	// accountedUntil is the local time from which the next entry's ElapsedMs is measured. The book reads no real clock.
 	// The book's clock, Book.ClockMs, is the sum of the ElapsedMs of all decided entries.
@@ -115,6 +116,7 @@ func (p *proposer) restartClock() { p.accountedUntil = p.now }
 func (p *proposer) proposeEntry(entry *admission.Entry, checks ...*Check) {
 	entry.Rules = p.rules()
 	p.entryBuffer = entry.Append(p.entryBuffer[:0])
+	p.sharer.prepareEntry(p.Replica.Last().Index+1, checks)
 	if p.isKeepingUp() {
 		p.earlyIndex = p.Replica.Last().Index + 1
 	}

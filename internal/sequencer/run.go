@@ -90,15 +90,15 @@ func (h *nodeHost) Gateways() []string { return h.Transport.Gateways() }
 
 func (h *nodeHost) Decided(raftlog.EntryID) {
 	h.mayOverlap.Store(h.sequencer.TakesUncheckedFrames())
+	h.sharing.Store(int32(h.sequencer.load.level))
 	h.takesTerms.Store(h.sequencer.TakesTerms())
 }
 
 // maxQueuedLegBytes bounds the legs that wait for a chain whose socket is full.
-const maxQueuedLegBytes = 4 << 20
+const maxQueuedLegBytes = maxWindowBytes / 2
 
 func (h *nodeHost) SendLegs(chain string, legs *protocol.Legs) {
 	if h.Transport.QueuedBytes(chain) < maxQueuedLegBytes {
-		legs.Hints = h.hints.For(legs.Txs)
-		h.Transport.Post(chain, legs)
+		h.Transport.PostUnfinished(chain, legs, func() { legs.Hints = h.HintCache.For(legs.Txs) })
 	}
 }

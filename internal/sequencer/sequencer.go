@@ -15,7 +15,7 @@ import (
 
 // manyEntries is the number of entries, decided in one Flush, at or above which the leader sends extra Raft
 // heartbeats.
-const manyEntries = maxEntriesInFlight / 2
+const manyEntries = minWindowEntries / 2
 
 // A Host does the I/O of a Sequencer. No method blocks, or calls the sequencer before the method returns.
 type Host interface {
@@ -24,6 +24,8 @@ type Host interface {
 	SendLegs(chain string, legs *protocol.Legs)
 	// Check starts to check the senders in frames from the log, and asks for a Flush if Check.End says so.
 	Check(frames [][]byte) *Check
+	// SendHints sends the hints of the latest frames to the first of some followers, each of which passes them on.
+	SendHints(followers []string)
 	// Sign may have a Signer prepare a decided reply, while its legs travel.
 	Sign(*Reply)
 	// Reply sends the Signer's answer to the reply's gateway. A frame's reply may come in parts, which must be answered
@@ -59,6 +61,8 @@ type Sequencer struct {
 	key         *signerKey      // whether this replica may sign
 	releaser    *releaser       // which promises may be shown to readers
 	offer       *offerMeter     // what this replica could deliver as the leader
+	load        *loadMeter      // how fast the log grows
+	assistant   *assistant      // the work that this replica has taken from the leader
 	sessions    sessions        // the order of each gateway's frames
 	pause       loopPause
 	heartbeats  heartbeats
@@ -95,6 +99,8 @@ func New(network *config.Network, name string, log Log, seed uint64, host Host, 
 	s.key = &signerKey{settlement: s.settlement}
 	s.releaser = newReleaser(s)
 	s.offer = newOfferMeter(env)
+	s.load = &loadMeter{environment: env}
+	s.assistant = &assistant{environment: env, keeper: s.keeper}
 	s.followBookChains()
 	return s
 }
@@ -130,6 +136,8 @@ func (s *Sequencer) Flush(now time.Time) {
 // replicate lets Raft write and send entries. Raft passes each newly committed entry to Apply, which holds the entry.
 func (s *Sequencer) replicate() {
 	s.updateLeadership() // Apply must know whether an entry is this leader's own.
+	s.assistant.advanceChecks()
+	s.assistant.learnCommits()
 	s.Replica.Flush(s.now)
 	s.updateLeadership()
 }
@@ -137,6 +145,7 @@ func (s *Sequencer) replicate() {
 // decide gives the book the held entries that may be decided now.
 func (s *Sequencer) decide() {
 	s.keeper.followLeaderDecisions()
+	s.assistant.decideConfirmed()
 	if s.leadership != nil {
 		s.leadership.decider.decide()
 	}
@@ -197,6 +206,8 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 		}
 	case *protocol.WantReleases, *protocol.Released:
 		s.releaser.receive(from, message)
+	case *protocol.Confirmed, *protocol.Deliveries, *protocol.WantCheck, *protocol.Checked:
+		s.receiveSharedWork(from, message)
 	case *protocol.Resigned:
 		s.announcer.handleResignation(m)
 	case *protocol.Raft:
@@ -250,6 +261,7 @@ func (s *Sequencer) Tick(now time.Time) {
 		return
 	}
 	s.witnesses.noteLastPromise()
+	s.shareWork()
 	s.streams.streamBacklogs()
 	s.heartbeat()
 	if s.intake != nil {
@@ -297,6 +309,7 @@ func (s *Sequencer) entryDecided(at raftlog.EntryID, entry *admission.Entry) {
 	if entry.Registry != nil {
 		s.followBookChains()
 	}
+	s.load.noteDecided(entry)
 	s.counters.countLeaderChange(promise.Epoch(at.Term), !s.caughtUpAt.IsZero())
 	if s.awaits(at) {
 		s.intake.noteDecided(entry)

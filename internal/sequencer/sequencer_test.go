@@ -48,6 +48,7 @@ func (h *recordingHost) Send(to string, message any) {
 func (h *recordingHost) Reply(r *Reply)                { h.answered = append(h.answered, r.Submit) }
 func (*recordingHost) Gateways() []string              { return []string{"a", "b"} }
 func (*recordingHost) BeginLog(Log)                    {}
+func (*recordingHost) SendHints([]string)              {}
 func (*recordingHost) SendLegs(string, *protocol.Legs) {}
 func (*recordingHost) Decided(raftlog.EntryID)         {}
 func (*recordingHost) Wake()                           {}

@@ -67,6 +67,7 @@ var Routes = slices.Concat(
 	raftRoutes,
 	witnessesRoutes,
 	decidingRoutes,
+	sharingRoutes,
 	releaseRoutes,
 	submissionRoutes,
 	deliveryRoutes,
@@ -96,6 +97,8 @@ func PayloadBytes(message any) (bytes int) {
 		for _, entry := range m.Entries {
 			bytes += len(entry.Data)
 		}
+	case *RelayedAppend:
+		bytes = PayloadBytes(&Raft{Entries: m.Entries})
 	case *Submit:
 		bytes = len(m.Requests)
 	case *Legs:

@@ -20,6 +20,8 @@ type Raft struct {
 	// Term and Commit are the sender's term and commit index.
 	Term   uint64 `pb:"10"`
 	Commit uint64 `pb:"11"`
+	// LastIndex is the end of the sender's log, durable or not. Release 2 does not send it.
+	LastIndex uint64 `pb:"90"`
 	// DurableIndex and DurableTerm are the last entry on the sender's disk.
 	DurableIndex uint64 `pb:"12"`
 	DurableTerm  uint64 `pb:"13"`

@@ -116,6 +116,12 @@ func (n *Node) registerWorkMetrics() {
 		func() float64 { return n.Transport.BusiestLink().Seconds() })
 	counter("keelhaul_peer_sent_bytes_total", "The size of the messages sent to other nodes.",
 		func() float64 { return float64(n.Transport.SentBytes()) })
+	for _, role := range []config.Role{config.Gateway, config.Sequencer, config.ChainRole, config.Settlement} {
+		n.Metrics.NewCounterFunc(prometheus.CounterOpts{
+			Name: "keelhaul_peer_sent_bytes_by_role_total", Help: "The size of the messages sent to the nodes of one role.",
+			ConstLabels: prometheus.Labels{"to": string(role)},
+		}, func() float64 { return float64(n.Transport.SentBytesTo(role)) })
+	}
 }
 
 // scrape returns all metrics in Prometheus's text format. If the event loop is stuck, the readings are the last

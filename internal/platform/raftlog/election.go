@@ -39,6 +39,7 @@ func (r *Replica) Tick(now time.Time) {
 	leads := s.RaftState == raft.StateLeader
 	passed := r.advanceClock(leads)
 	r.updateOffer(leads, passed)
+	r.updateRoute(passed)
 	r.sendOldEntries()
 	r.watchFetch()
 

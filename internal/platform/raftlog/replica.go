@@ -92,9 +92,9 @@ const (
 	messageBytes = 256 << 10
 	// inflightBytes bounds the entries that a follower receives in one round trip, which includes the follower's fsync.
 	// See journal/catching-up.md.
-	inflightBytes = 8 << 20
+	inflightBytes = 16 << 20
 	// maxUnsyncedBytes bounds the writes that wait for a slow disk, all of which stay in memory.
-	maxUnsyncedBytes = 4 * inflightBytes
+	maxUnsyncedBytes = 2 * inflightBytes
 )
 
 // A Replica is one of the nodes that keep the log. Its methods must run on one goroutine.
@@ -113,6 +113,7 @@ type Replica struct {
 	trust
 	timers
 	checkpoints
+	routing
 
 	unsyncedBytes int // unsyncedBytes is the sum of the bytes of writes.
 	unsyncedVotes int // unsyncedVotes counts the granted votes among the responses of writes.
@@ -315,6 +316,7 @@ func (r *Replica) processReady() {
 		if ready.SoftState != nil && ready.Lead != raft.None {
 			r.Log.Info("new leader", "leader", r.Leader(), "term", r.Term())
 		}
+		r.sortByRoute(ready.Messages)
 		for _, m := range ready.Messages {
 			switch m.GetTo() {
 			case raft.LocalAppendThread:

@@ -74,7 +74,7 @@ func (t *Transport) serveGateway(conn *stripedConn, gateway config.Node, deliver
 	ctx, end := context.WithCancel(t.ctx)
 	defer end()
 	l := &gatewayLink{
-		link: link{transport: t, peer: gateway, queue: make(chan any, queueLength), deliver: deliver},
+		link: link{transport: t, peer: gateway, queue: make(chan queuedMessage, queueLength), deliver: deliver},
 		end:  end,
 	}
 	l.start.Do(func() {}) // Using up the Once keeps Send from dialling the gateway.

@@ -32,7 +32,7 @@ type link struct {
 	// start runs open once.
 	start sync.Once
 	// queue holds the messages that Send has left to the link's goroutine.
-	queue chan any
+	queue chan queuedMessage
 	// queued counts the messages in queue, plus those that have been taken from queue but not yet written. While it is
 	// above zero, Send must not write directly, or a message would overtake an earlier one.
 	queued atomic.Int32
@@ -60,7 +60,7 @@ type link struct {
 func (t *Transport) Send(to string, message any) {
 	l := t.openLink(to)
 	if l != nil && !l.writeIfFree(message) {
-		l.enqueue(message)
+		l.enqueue(queuedMessage{message: message})
 	}
 }
 
@@ -68,8 +68,21 @@ func (t *Transport) Send(to string, message any) {
 // goroutine, which takes all waiting messages in one system call.
 func (t *Transport) Post(to string, message any) {
 	if l := t.openLink(to); l != nil {
-		l.enqueue(message)
+		l.enqueue(queuedMessage{message: message})
 	}
+}
+
+// PostUnfinished is Post for a message that still needs costly work. The link's goroutine calls finish, which may change
+// the message, just before it encodes the message.
+func (t *Transport) PostUnfinished(to string, message any, finish func()) {
+	if l := t.openLink(to); l != nil {
+		l.enqueue(queuedMessage{message, finish})
+	}
+}
+
+type queuedMessage struct {
+	message any
+	finish  func() // may be nil
 }
 
 // QueuedBytes returns the protocol.PayloadBytes of the messages that wait in the queue for a node.
@@ -81,21 +94,24 @@ func (t *Transport) QueuedBytes(to string) int {
 }
 
 // enqueue leaves a message to the link's goroutine, or drops it if the queue is full.
-func (l *link) enqueue(message any) {
-	bytes := int64(protocol.PayloadBytes(message))
+func (l *link) enqueue(m queuedMessage) {
+	bytes := int64(protocol.PayloadBytes(m.message))
 	l.queued.Add(1)
 	select {
-	case l.queue <- message:
+	case l.queue <- m:
 		l.queuedBytes.Add(bytes)
 	default:
 		l.queued.Add(-1)
 	}
 }
 
-// dequeued accounts for a message that has been taken from the queue, and returns it.
-func (l *link) dequeued(message any) any {
-	l.queuedBytes.Add(-int64(protocol.PayloadBytes(message)))
-	return message
+// dequeued accounts for a message that has been taken from the queue, and returns it finished.
+func (l *link) dequeued(m queuedMessage) any {
+	l.queuedBytes.Add(-int64(protocol.PayloadBytes(m.message)))
+	if m.finish != nil {
+		m.finish()
+	}
+	return m.message
 }
 
 // openLink returns the link to a node, and starts dialling it if need be. It returns nil if there is no such link, or
@@ -137,7 +153,7 @@ func (l *link) write(message any) {
 
 // open starts the link's goroutine.
 func (l *link) open() {
-	l.queue = make(chan any, queueLength)
+	l.queue = make(chan queuedMessage, queueLength)
 	go l.run()
 }
 
@@ -229,7 +245,7 @@ func (l *link) setConnection(conn *stripedConn, version protocol.Version) {
 }
 
 // writeBatch writes first, together with the messages that are queued behind it, up to about writeBytes.
-func (l *link) writeBatch(batch *[]byte, first any) error {
+func (l *link) writeBatch(batch *[]byte, first queuedMessage) error {
 	began := time.Now()
 	*batch = l.transport.release.appendMessage((*batch)[:0], l.dequeued(first))
 	taken := int32(1)

@@ -30,7 +30,7 @@ func (c checkingCore) Receive(now time.Time, from string, message any) {
 			frame = falsify(*frame)
 			c.node.counts["false frame"]++
 		}
-		message = &sequencer.UncheckedSubmit{Submit: frame, Check: c.node.Check([][]byte{frame.Requests})}
+		message = &sequencer.UncheckedSubmit{Submit: frame, Check: c.node.checkFrame(frame.Requests)}
 	}
 	c.Sequencer.Receive(now, from, message)
 }
@@ -49,9 +49,23 @@ func falsify(frame protocol.Submit) *protocol.Submit {
 	return &frame
 }
 
-// Check takes 1 to 6 ms, so that it ends now before the commit and now after it.
+// alwaysShare is a Tuning.ShareMiBPerSecond at which followers take all the work that they can.
+const alwaysShare = 1e-12
+
+// checkFrame returns the check of a gateway's frame, which is deferred if followers may take it.
+func (s *sequencerNode) checkFrame(frame []byte) *sequencer.Check {
+	if s.Tuning.ShareMiBPerSecond != alwaysShare {
+		return s.Check([][]byte{frame})
+	}
+	return sequencer.DeferredCheck(func(check *sequencer.Check) { s.runCheck(check, [][]byte{frame}) })
+}
+
 func (s *sequencerNode) Check(frames [][]byte) *sequencer.Check {
-	check := new(sequencer.Check)
+	return s.runCheck(new(sequencer.Check), frames)
+}
+
+// runCheck takes 1 to 6 ms, so that it ends now before the commit and now after it.
+func (s *sequencerNode) runCheck(check *sequencer.Check, frames [][]byte) *sequencer.Check {
 	s.after(1+millis(len(frames[0])%6), func() {
 		check.End(!slices.ContainsFunc(frames, func(frame []byte) bool { return bytes.Contains(frame, falseSender[:]) }))
 	})

@@ -144,3 +144,5 @@ func (s *sequencerNode) Reply(reply *sequencer.Reply) {
 }
 
 func (s *sequencerNode) Gateways() []string { return s.Names(config.Gateway) }
+
+func (*sequencerNode) SendHints([]string) {}

@@ -37,6 +37,8 @@ type network struct {
 	standbys int
 	// prunes is set if the chains keep only their last few blocks. The record keeps all that a claim could need.
 	prunes bool
+	// shareMiBPerSecond is the tuning of that name.
+	shareMiBPerSecond float64
 	// predecessors are the networks that this one has succeeded, and succeededAt is when the last of them ended.
 	predecessors []*genesis.Genesis
 	succeededAt  moment
@@ -73,6 +75,7 @@ func (n *network) create(random *rand.Rand, mayPrune bool) {
 	tuning := config.DefaultTuning()
 	tuning.Limits = config.LoadTestLimits()
 	tuning.LogMiB = oneOf(random, 1, 4, tuning.LogMiB)
+	tuning.ShareMiBPerSecond = n.shareMiBPerSecond
 	if n.prunes = random.IntN(4) == 0 && mayPrune; n.prunes {
 		tuning.RetainMiB, tuning.RetainFor = 1, 5*time.Second
 	}

@@ -58,6 +58,7 @@ func Main(runtime kernel.Runtime, keelhaul Command) {
 	kernel.Run(runtime, seed, func(k *kernel.Kernel) {
 		w := newWorld(k, keelhaul, seed)
 		w.standbys = standbysOf(seed)
+		w.shareMiBPerSecond = shareMiBPerSecondOf(seed)
 		go func() {
 			for range time.Tick(collectionInterval) {
 				k.CollectGarbage()

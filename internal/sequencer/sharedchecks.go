@@ -1,0 +1,144 @@
+package sequencer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/overdue"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
+	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
+)
+
+// Under the heaviest load the followers take turns at checking an entry's senders (checks.go). A check depends only on
+// the entry's bytes, and an index and a term name those bytes, so any sequencer's word is as good as the leader's own.
+// A follower reports only that an entry has passed. In every other case the leader checks the entry itself, and so also
+// learns which gateway has sent a false frame.
+
+const (
+	// checkerRest is for how long a follower whose check was overdue gets no other.
+	checkerRest = 250 * time.Millisecond
+	// maxWantedChecks bounds the checks that a follower has taken on. It covers all entries that can be in flight.
+	maxWantedChecks = maxWindowBytes / fullEntryBytes
+)
+
+// sharedChecks is a leader's side of that. It lasts for one term.
+type sharedChecks struct {
+	*environment
+
+	term      uint64
+	awaited   []sharedCheck
+	slack     overdue.Slack
+	restUntil map[string]time.Time // by follower
+}
+
+// A sharedCheck is an entry that a follower has been asked to check.
+type sharedCheck struct {
+	index    uint64
+	follower string
+	deferred []*Check
+	waited   time.Duration
+}
+
+// assign finds a replica for the deferred checks of an entry. A leader with only one follower takes every other turn.
+func (c *sharedChecks) assign(index uint64, checks []*Check, followers []string) {
+	if !slices.ContainsFunc(checks, (*Check).isDeferred) {
+		return
+	}
+	shared := sharedCheck{index: index}
+	shared.deferred = slices.DeleteFunc(slices.Clone(checks), func(check *Check) bool { return !check.isDeferred() })
+	followers = slices.DeleteFunc(slices.Clone(followers), func(name string) bool { return c.now.Before(c.restUntil[name]) })
+	turn := int(index % uint64(max(len(followers), 2)))
+	if turn >= len(followers) {
+		shared.runHere()
+		return
+	}
+	shared.follower = followers[turn]
+	c.awaited = append(c.awaited, shared)
+	c.host.Send(shared.follower, &protocol.WantCheck{Index: index, Term: c.term})
+}
+
+func (s *sharedCheck) runHere() {
+	for _, check := range s.deferred {
+		check.start()
+	}
+}
+
+func (c *sharedChecks) handleChecked(m *protocol.Checked) {
+	i := slices.IndexFunc(c.awaited, func(shared sharedCheck) bool { return shared.index == m.Index })
+	if i < 0 || m.Term != c.term {
+		return
+	}
+	for _, check := range c.awaited[i].deferred {
+		check.End(true)
+	}
+	c.awaited = slices.Delete(c.awaited, i, i+1)
+}
+
+// takeBackOverdue has the leader run the checks whose followers are late, or no longer fit for work.
+func (c *sharedChecks) takeBackOverdue(followers []string, passed time.Duration) {
+	c.slack.Fade(passed)
+	patience := c.Replica.Patience() + c.slack.Duration
+	for i := range c.awaited {
+		shared := &c.awaited[i]
+		// The first tick may come just after the check was asked for, so the last one does not count.
+		if shared.waited > patience && !c.now.Before(c.restUntil[shared.follower]) {
+			c.restUntil[shared.follower] = c.now.Add(checkerRest)
+			c.slack.Grow(patience)
+		}
+		shared.waited += passed
+	}
+	c.awaited = slices.DeleteFunc(c.awaited, func(shared sharedCheck) bool {
+		isOverdue := shared.waited-passed > patience || !slices.Contains(followers, shared.follower)
+		if isOverdue {
+			shared.runHere()
+		}
+		return isOverdue
+	})
+}
+
+// A wantedCheck is an entry that a leader has asked this replica to check.
+type wantedCheck struct {
+	at      raftlog.EntryID
+	leader  string
+	askedAt time.Time
+	check   *Check // nil until the entry has come
+}
+
+func (a *assistant) handleWantCheck(leader string, m *protocol.WantCheck) {
+	if len(a.checks) < maxWantedChecks {
+		a.checks = append(a.checks, wantedCheck{at: raftlog.EntryID{Index: m.Index, Term: m.Term}, leader: leader, askedAt: a.now})
+	}
+}
+
+// advanceChecks starts the checks whose entries have come, and reports those that have passed.
+func (a *assistant) advanceChecks() {
+	for i := range a.checks {
+		if wanted := &a.checks[i]; wanted.check == nil {
+			wanted.check = a.startCheck(wanted.at)
+		}
+	}
+	a.checks = slices.DeleteFunc(a.checks, func(wanted wantedCheck) bool {
+		if wanted.check == nil {
+			return a.now.Sub(wanted.askedAt) > slowHeartbeatInterval // The leader has stopped waiting.
+		}
+		state := wanted.check.await()
+		if state == checkPassed {
+			a.host.Send(wanted.leader, &protocol.Checked{Index: wanted.at.Index, Term: wanted.at.Term})
+		}
+		return state != checkAwaited
+	})
+}
+
+// startCheck returns nil if the log lacks the entry.
+func (a *assistant) startCheck(at raftlog.EntryID) *Check {
+	data := a.Replica.Proposal(at)
+	if data == nil {
+		return nil
+	}
+	entry, err := admission.DecodeEntry(data)
+	if err != nil {
+		return nil
+	}
+	return a.host.Check(entry.Frames)
+}
