@@ -14,6 +14,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/chain/geth"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/ops/pack"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/internal/platform/nodecall"
@@ -66,19 +67,26 @@ func findGeth() (string, error) {
 	return geth.Find(self)
 }
 
+// engineOnHost returns how a node of an EVM chain and its geth run on their host.
+func engineOnHost(n config.Node) pack.Engine {
+	const portOffset = 100 // The nodes' own ports lie within this many of the first.
+	_, port, _ := net.SplitHostPort(n.HTTP)
+	number, _ := strconv.Atoi(port)
+	listen := netip.AddrPortFrom(netip.MustParseAddr(devnet.Loopback), uint16(number+portOffset))
+	name := devnet.EngineName(n.Name)
+	args, flags := devnet.EngineArgs(n, hostConfigDir, filepath.Join(hostDataDir, name), listen)
+	nodeArgs := append(devnet.NodeArgs(n, hostConfigDir, filepath.Join(hostDataDir, n.Name)), flags...)
+	return pack.Engine{Name: name, Node: n.Name, Args: args, NodeArgs: nodeArgs}
+}
+
 // printEngineInstructions adds to printInstructions what the nodes of EVM chains need.
 func printEngineInstructions(g *genesis.Genesis, nodes []config.Node) {
-	const portOffset = 100 // The nodes' own ports lie within this many of the first.
 	for _, node := range nodes {
-		if !devnet.HasEngine(g, node) {
-			continue
+		if devnet.HasEngine(g, node) {
+			engine := engineOnHost(node)
+			fmt.Printf("\n%s runs an EVM, so run `make evm` before `keelhaul pack`. Without systemd, it takes two commands:\n"+
+				"  keelhaul %s\n  keelhaul %s\n", node.Name, strings.Join(engine.Args, " "), strings.Join(engine.NodeArgs, " "))
 		}
-		host, port, _ := net.SplitHostPort(node.HTTP)
-		number, _ := strconv.Atoi(port)
-		listen := netip.AddrPortFrom(netip.MustParseAddr(devnet.Loopback), uint16(number+portOffset))
-		engine, flags := devnet.EngineArgs(node, hostConfigDir, filepath.Join(hostDataDir, devnet.EngineName(node.Name)), listen)
-		fmt.Printf("\n%s runs an EVM. On %s, put the geth that `make evm` builds beside keelhaul, and also run:\n  keelhaul %s\n"+
-			"Add this to the command of %[1]s:\n  %[4]s\n", node.Name, host, strings.Join(engine, " "), strings.Join(flags, " "))
 	}
 }
 

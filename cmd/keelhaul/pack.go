@@ -7,6 +7,8 @@ import (
 	"golang.org/x/term"
 
 	"github.com/keelhaul/keelhaul/internal/ops/pack"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
 
 type packCmd struct {
@@ -26,5 +28,31 @@ func (c *packCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	return pack.Write(os.Stdout, network, c.Host, binary)
+	shipment, err := network.ShipmentFor(c.Host)
+	if err != nil {
+		return err
+	}
+	engines, err := enginesOf(network, shipment.Nodes)
+	if err != nil {
+		return err
+	}
+	return pack.Write(os.Stdout, shipment, binary, engines)
+}
+
+// enginesOf returns the geths that some nodes need.
+func enginesOf(network *config.Network, names []string) (engines []pack.Engine, err error) {
+	if err := network.LoadChains(); err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		node, _ := network.Node(name)
+		if devnet.HasEngine(network.Current(), node) {
+			engine := engineOnHost(node)
+			if engine.Program, err = findGeth(); err != nil {
+				return nil, err
+			}
+			engines = append(engines, engine)
+		}
+	}
+	return engines, nil
 }

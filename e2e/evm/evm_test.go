@@ -51,6 +51,8 @@ func TestEVMChains(t *testing.T) {
 	t.Run("dapps", func(t *testing.T) {
 		t.Log(run(t, "env", "GATEWAY="+network.Gateway(0), "SDK="+sdk, "node", "--test", "e2e/evm/dapps.test.js"))
 	})
+	t.Run("dashboard", func(t *testing.T) { theDashboardsSwapGetsPromises(t, network) })
+	t.Run("pack", aPackedHostRunsGeth)
 	t.Run("faults", func(t *testing.T) { faultsCostNoFinalBlock(t, network) })
 	t.Run("import", func(t *testing.T) { aSecondGethReachesTheSameHead(t, network) })
 }

@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"context"
 	"encoding/json"
 	"net"
 	"net/http"
@@ -24,8 +25,8 @@ const faultDuration = 6 * time.Second
 type TestNetwork interface {
 	// IsRunning reports whether such a command runs the network on this machine now.
 	IsRunning() bool
-	// SignSwap signs one leg for each chain, with a new key.
-	SignSwap(chainIDs ...uint64) []*types.Transaction
+	// SignSwap signs one leg for each chain, with a key that has funds there.
+	SignSwap(ctx context.Context, chains ...*genesis.Chain) ([]*types.Transaction, error)
 	// KillLeader kills the leading sequencer.
 	KillLeader(duration time.Duration, applied func(nodes []string)) error
 	// LagChain delays a chain by the duration.
@@ -85,9 +86,13 @@ func (c *controls) signSwap(w http.ResponseWriter, r *http.Request) {
 	if chain == 0 {
 		other = len(chains) - 1
 	}
-	chainIDs := slices.Compact([]uint64{chains[other].ChainID, chains[chain].ChainID})
+	signed, err := c.network.SignSwap(r.Context(), slices.Compact([]*genesis.Chain{&chains[other], &chains[chain]})...)
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
 	var txs []hexutil.Bytes
-	for _, tx := range c.network.SignSwap(chainIDs...) {
+	for _, tx := range signed {
 		raw, _ := tx.MarshalBinary() // The transaction has no field that can fail to encode.
 		txs = append(txs, raw)
 	}

@@ -3,7 +3,6 @@ package pack
 
 import (
 	"archive/tar"
-	"fmt"
 	"io"
 	"maps"
 	"os"
@@ -29,11 +28,7 @@ func file(name string, mode int64, content []byte) entry {
 // Write writes a tar file to be unpacked in the host's root directory. It holds the program at the path binary, the
 // configuration, and a systemd unit and the keys for each of the host's nodes, and for no other. It has no directories,
 // so that unpacking changes no directory's owner or mode. Nothing is written unless every file can be read.
-func Write(w io.Writer, network *config.Network, host, binary string) error {
-	shipment, err := network.ShipmentFor(host)
-	if err != nil {
-		return err
-	}
+func Write(w io.Writer, shipment *config.Shipment, binary string, engines []Engine) error {
 	program, err := os.ReadFile(binary)
 	if err != nil {
 		return err
@@ -49,11 +44,19 @@ func Write(w io.Writer, network *config.Network, host, binary string) error {
 		entries = append(entries, file("./"+path.Join("etc/keelhaul", name), int64(shipped.Mode), shipped.Content))
 	}
 	for _, node := range shipment.Nodes {
-		name := fmt.Sprintf("%skeelhaul.target.wants/keelhaul@%s.service", unitsDir, node)
-		link := tar.Header{Typeflag: tar.TypeSymlink, Name: name, Linkname: "../keelhaul@.service", Mode: 0o777}
-		entries = append(entries, entry{header: link})
+		entries = append(entries, enabled(node))
 	}
-	return writeTar(w, entries)
+	forEngines, err := engineEntries(engines)
+	if err != nil {
+		return err
+	}
+	return writeTar(w, append(entries, forEngines...))
+}
+
+// enabled returns the link that makes an instance of the unit start with the host's others.
+func enabled(instance string) entry {
+	name := unitsDir + "keelhaul.target.wants/keelhaul@" + instance + ".service"
+	return entry{header: tar.Header{Typeflag: tar.TypeSymlink, Name: name, Linkname: "../keelhaul@.service", Mode: 0o777}}
 }
 
 func writeTar(w io.Writer, entries []entry) error {

@@ -1,7 +1,12 @@
 package config
 
 import (
+	"cmp"
 	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
@@ -53,7 +58,7 @@ func (n *Network) LearnChains(r *genesis.Registry) {
 func (n *Network) ChainsChanged() <-chan struct{} { return n.knownChains().outdated }
 
 // ChainsFile has the list of chains as of the last keelhaul admin add-chain. No node reads it. It lets a recovery describe
-// a chain of which no node's disk knows any more.
+// a chain of which no node's disk knows any more, and tells keelhaul pack which chains need a geth.
 const ChainsFile = "chains.json"
 
 // SaveChains writes ChainsFile.
@@ -65,4 +70,19 @@ func (n *Network) SaveChains() error {
 	defer lock.Close()
 	text := must(json.MarshalIndent(n.Current().Registry(), "", "  "))
 	return replaceFile(filepath.Join(n.Dir, ChainsFile), append(text, '\n'), 0o644)
+}
+
+// LoadChains adds to Current what ChainsFile says, if there is one.
+func (n *Network) LoadChains() error {
+	path := filepath.Join(n.Dir, ChainsFile)
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	var saved genesis.Registry
+	if err = cmp.Or(err, json.Unmarshal(text, &saved)); err != nil {
+		return fmt.Errorf("read %s: %w", path, err)
+	}
+	n.LearnChains(&saved)
+	return nil
 }

@@ -5,23 +5,23 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/ethereum/go-ethereum/core/types"
-
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
 
 // Controls carries out the dashboard's buttons through the control socket of a local network. It implements
 // dashboard.TestNetwork.
-type Controls struct{ dir string }
+type Controls struct {
+	dir     string
+	network *config.Network
+}
 
 // ControlsOf returns the controls of the local network whose directory holds the given configuration.
-func ControlsOf(network *config.Network) Controls { return Controls{filepath.Dir(network.Dir)} }
+func ControlsOf(network *config.Network) Controls {
+	return Controls{filepath.Dir(network.Dir), network}
+}
 
 // IsRunning reports whether a process owns the network, and so can be asked for faults.
 func (c Controls) IsRunning() bool { return Runs(c.dir) }
-
-// SignSwap calls the function SignSwap.
-func (Controls) SignSwap(chainIDs ...uint64) []*types.Transaction { return SignSwap(chainIDs...) }
 
 // KillLeader kills the leading sequencer, and restarts it after the duration.
 func (c Controls) KillLeader(duration time.Duration, applied func(nodes []string)) error {

@@ -125,6 +125,8 @@ type Chain struct {
 	MeanFull     float64 `json:"meanFull"` // as a fraction of the gas limit
 	MedianFull   float64 `json:"medianFull"`
 	MostFull     float64 `json:"mostFull"`
+	// LatencyMs is that of the requests whose only leg is on this chain.
+	LatencyMs map[string]float64 `json:"latencyMs,omitempty"`
 }
 
 // Of audits and measures h in one pass, and returns the report.

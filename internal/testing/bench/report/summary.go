@@ -63,10 +63,10 @@ func (r *Report) printPhases(w io.Writer) {
 			fmt.Fprint(w, ", not measured")
 		}
 		fmt.Fprintf(w, ": %s\n  latency %s\n", phase.describe(), describeMs(phase.LatencyMs))
-		fmt.Fprintln(w, "  chain\tlegs promised\trefused\tblocks\tfull: mean\tmedian\tmost")
+		fmt.Fprintln(w, "  chain\tlegs promised\trefused\tblocks\tfull: mean\tmedian\tmost\tone leg: p50\tp99")
 		for _, c := range phase.Chains {
-			fmt.Fprintf(w, "  %s\t%d\t%d\t%d\t%.1f%%\t%.1f%%\t%.1f%%\n",
-				c.Name, c.LegsPromised, c.LegsRefused, c.Blocks, 100*c.MeanFull, 100*c.MedianFull, 100*c.MostFull)
+			fmt.Fprintf(w, "  %s\t%d\t%d\t%d\t%.1f%%\t%.1f%%\t%.1f%%\t%.1f\t%.1f\n", c.Name, c.LegsPromised, c.LegsRefused,
+				c.Blocks, 100*c.MeanFull, 100*c.MedianFull, 100*c.MostFull, c.LatencyMs["p50"], c.LatencyMs["p99"])
 		}
 	}
 }

@@ -22,9 +22,10 @@ type tally struct {
 
 	latency, refusals, lateness, toSeal Histogram
 	phases                              []Histogram
-	seconds, windows                    []Histogram // by scheduled time; windows count from the first measured phase
-	measured                            []span      // the measured phases
-	faults                              []span      // from each fault until the next
+	alone                               map[*Chain]*Histogram // of the requests with one leg
+	seconds, windows                    []Histogram           // by scheduled time; windows count from the first measured phase
+	measured                            []span                // the measured phases
+	faults                              []span                // from each fault until the next
 	lastReceipt                         history.Time
 }
 
@@ -40,6 +41,7 @@ func newTally(run *history.Run, r *Report) *tally {
 	t := &tally{run: run, report: r, phases: make([]Histogram, len(w.Phases)), measured: measuredSpans(w)}
 	t.seconds = make([]Histogram, end/second+1)
 	t.windows = make([]Histogram, end/windowLength+1)
+	t.alone = map[*Chain]*Histogram{}
 	r.Counts = newCounts()
 	r.Noise = map[string]*Counts{}
 	r.Faults = []Fault{}
@@ -112,6 +114,13 @@ func (t *tally) add(r *history.Request) {
 	phase := &t.report.Phases[index]
 	phase.add(r)
 	t.phases[index].Add(r.Latency)
+	if len(r.Legs) == 1 {
+		chain := &phase.Chains[r.Legs[0].Chain]
+		if t.alone[chain] == nil {
+			t.alone[chain] = new(Histogram)
+		}
+		t.alone[chain].Add(r.Latency)
+	}
 	t.seconds[r.Scheduled/second].Add(r.Latency)
 	t.report.Seconds[r.Scheduled/second].add(r)
 	if phase.Measured {
@@ -186,6 +195,9 @@ func (t *tally) finish() {
 	}
 	for i := range t.phases {
 		r.Phases[i].LatencyMs = t.phases[i].percentiles()
+	}
+	for chain, latency := range t.alone {
+		chain.LatencyMs = latency.percentiles()
 	}
 	r.Seconds = r.Seconds[:len(r.Seconds)-1] // The last second is not a whole one.
 	for i := range r.Seconds {
