@@ -166,7 +166,7 @@ func (in *intake) proposeNext() bool {
 		entry.ReviewsWaiting, in.reviewedAt = true, in.now
 	}
 	if needsSettlement {
-		entry.Settlement = admission.NewSettlementStatus(in.settlement.status)
+		entry.Settlement = in.keeper.book.StatusForLog(in.settlement.status)
 		in.nextSettlementHeight = in.settlement.status.Height + 1
 	}
 	fullBytes := fullEntryBytes

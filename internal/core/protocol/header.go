@@ -36,9 +36,12 @@ func (h *Header) SetParameters(c *genesis.Chain) {
 	}
 }
 
-// plainHash returns the Keccak of the header's RLP.
+// plainHash returns the Keccak of the header's RLP without Payments, whose effect StateDigest covers. So the hash of a
+// simulated chain's block follows from what Ethereum's clients see of it.
 func (h *Header) plainHash() common.Hash {
-	encoded, _ := rlp.EncodeToBytes(h) // No field can fail to encode.
+	plain := *h
+	plain.Payments = ""
+	encoded, _ := rlp.EncodeToBytes(&plain) // No field can fail to encode.
 	return crypto.Keccak256Hash(encoded)
 }
 

@@ -70,6 +70,8 @@ type OpenSlot struct {
 	ClosedUntilMs     uint64              `pb:"9"`  // at TimeMs, the blocks that seal by this time are past their cut-off
 	OpenSinceMs       uint64              `pb:"10"` // a time by which the last of those blocks had certainly closed
 	Restarting        bool                `pb:"40"` // the chain should soon be back, so gateways hold its requests
+	// FinalBlock is the chain's last block whose credits the book counts.
+	FinalBlock promise.BlockNumber `pb:"105"`
 }
 
 // Submit carries one frame of requests. Within a session, the leader accepts frames only in the order 0, 1, 2 and so

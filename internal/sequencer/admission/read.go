@@ -60,6 +60,7 @@ func (b *Book) Slot(chain int, window *BlockWindow) protocol.OpenSlot {
 		SuggestedGasPrice: c.suggestedGasPrice(b.genesis),
 		MaxPenalty:        b.maxPenalty(chain, window.Healthy),
 		CommitCursor:      b.CommitCursor(chain),
+		FinalBlock:        c.Final,
 	}
 }
 
