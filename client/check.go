@@ -30,7 +30,7 @@ var errUnfairTimes = fmt.Errorf("%w: its times are unfair", promise.ErrInvalidRe
 var errMayExpire = fmt.Errorf("%w", errUnfairTimes)
 
 // Check verifies offline that the receipt binds the operator and that it answers the request. The promise must have the
-// request's transactions as its legs, the first transaction's sender as its beneficiary, a fair penalty and deadline,
+// request's transactions as its legs, the beneficiary that Options describes, a fair penalty and deadline,
 // and must meet the request's options. If request.Answered is zero, Check does not check how far ahead the blocks are,
 // or how much of the claim window is left. Every error wraps promise.ErrInvalidReceipt.
 func (n *Network) Check(r *promise.Receipt, request Request) error {
@@ -154,10 +154,13 @@ func (n *Network) checkTerms(
 	if sender == (common.Address{}) {
 		sender, _ = types.Sender(types.LatestSignerForChainID(txs[0].ChainId()), txs[0])
 	}
-	if sender == (common.Address{}) || sender != p.Beneficiary {
-		return fmt.Errorf("%w: its beneficiary is not the first transaction's sender", promise.ErrInvalidReceipt)
+	if sender == (common.Address{}) || cmp.Or(request.Beneficiary, sender) != p.Beneficiary {
+		return fmt.Errorf("%w: its beneficiary is not %s", promise.ErrInvalidReceipt, cmp.Or(request.Beneficiary, sender))
 	}
 	least, due := n.LeastPenalty(txs), n.Penalty(txs)
+	if request.Penalty != nil && request.Penalty.Cmp(least) < 0 {
+		least = request.Penalty
+	}
 	if p.Penalty.CmpBig(least) < 0 || p.Penalty.CmpBig(due) > 0 {
 		return fmt.Errorf("%w: its penalty is %s wei, and should be from %s to %s",
 			promise.ErrInvalidReceipt, p.Penalty.Dec(), least, due)
@@ -282,14 +285,8 @@ func (n *Network) checkFound(r *promise.Receipt, arrived time.Time) error {
 // checkLegsFollow checks that a promise's legs on each chain have consecutive positions in one block. The oracle judges
 // each leg by its position alone, so it would honor a promise that reorders or splits a bundle.
 func checkLegsFollow(p *promise.Promise) error {
-	lastOnChain := map[uint64]promise.Leg{}
-	for _, leg := range p.Legs {
-		last, hasLast := lastOnChain[leg.ChainID]
-		follows := leg.BlockNumber == last.BlockNumber && uint64(leg.Position) == uint64(last.Position)+1
-		if hasLast && !follows {
-			return fmt.Errorf("%w: its legs on one chain do not follow each other in one block", promise.ErrInvalidReceipt)
-		}
-		lastOnChain[leg.ChainID] = leg
+	if !p.LegsFollow() {
+		return fmt.Errorf("%w: its legs on one chain do not follow each other in one block", promise.ErrInvalidReceipt)
 	}
 	return nil
 }

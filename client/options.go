@@ -30,6 +30,14 @@ type Options struct {
 	// MinPenalty is the lowest penalty that the request accepts, in wei. Without it, the request accepts less than its
 	// fees would buy if no more is on sale: see Network.LeastPenalty.
 	MinPenalty *big.Int
+	// Penalty is the cover wanted, in wei. The request gets exactly that, or with MinPenalty at most that. A Pipeline
+	// raises the price of the calls that have no Tip until their fees buy it.
+	Penalty *big.Int
+	// Beneficiary is who is paid if the promise breaks. Zero means the first transaction's sender. Any other address
+	// needs that transaction to be bound: see Bind.
+	Beneficiary common.Address
+	// Binding says whether a Pipeline binds the transactions that it signs.
+	Binding Binding
 	// Salt is part of the request ID. Use a new salt to get a new promise for transactions whose promise was broken.
 	Salt common.Hash
 }
@@ -41,8 +49,25 @@ type BlockRange struct {
 }
 
 func (o Options) clone() Options {
-	o.Blocks, o.MinPenalty = slices.Clone(o.Blocks), cloneAmount(o.MinPenalty)
+	o.Blocks, o.MinPenalty, o.Penalty = slices.Clone(o.Blocks), cloneAmount(o.MinPenalty), cloneAmount(o.Penalty)
 	return o
+}
+
+// leastPenalty returns the lowest penalty that the options accept, or nil if they name none.
+func (o *Options) leastPenalty() *big.Int {
+	if o.MinPenalty != nil && o.MinPenalty.Sign() != 0 {
+		return o.MinPenalty
+	}
+	return o.Penalty
+}
+
+// checkCover refuses penalties that no request can have.
+func (o *Options) checkCover() error {
+	least := o.leastPenalty()
+	if most := cmp.Or(o.Penalty, least); least != nil && (least.Sign() <= 0 || most.Cmp(least) < 0 || most.BitLen() > 256) {
+		return fmt.Errorf("%w: a penalty is above zero, below 2^256, and not below the minimum penalty", ErrMalformed)
+	}
+	return nil
 }
 
 // blocksAhead returns MaxBlocksAhead as a gateway reads it.
@@ -66,6 +91,9 @@ func (o *Options) hasSameLimits(other *Options) bool {
 func (c *Client) AbsoluteOptions(ctx context.Context, o Options, called time.Time, chainIDs ...uint64) (Options, error) {
 	if o.ExpiresIn < 0 || (!o.ExpiresAt.IsZero() && o.ExpiresAt.UnixMilli() <= 0) {
 		return o, fmt.Errorf("%w: ExpiresIn is negative, or ExpiresAt is before 1970", ErrMalformed)
+	}
+	if err := o.checkCover(); err != nil {
+		return o, err
 	}
 	if o.MaxBlocksAhead == 0 && o.ExpiresIn == 0 {
 		return o, nil
@@ -108,6 +136,9 @@ const maxCutoff = 4 * time.Second
 func (n *Network) unmetOption(p *promise.Promise, o *Options) string {
 	if o.MinPenalty != nil && p.Penalty.CmpBig(o.MinPenalty) < 0 {
 		return fmt.Sprintf("its penalty of %s wei is below minPenalty", p.Penalty.Dec())
+	}
+	if o.Penalty != nil && (p.Penalty.CmpBig(o.leastPenalty()) < 0 || p.Penalty.CmpBig(o.Penalty) > 0) {
+		return fmt.Sprintf("its penalty of %s wei is not the one that was asked for", p.Penalty.Dec())
 	}
 	latestSeal := o.ExpiresAt.Add(maxCutoff + time.Duration(o.blocksAhead())*n.longestSlot(p.Legs))
 	for _, leg := range p.Legs {

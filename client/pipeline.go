@@ -15,9 +15,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
-	"github.com/ethereum/go-ethereum/params"
 
-	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -42,15 +40,15 @@ type Call struct {
 	Value *big.Int
 	Data  []byte
 	// Gas is the gas limit. Zero means the lowest valid limit, which includes the floor of EIP-7623. That runs no
-	// contract, so on an EVM chain a call with Data must set Gas.
+	// contract, so on an EVM chain a call with Data must set Gas. A binding adds its own gas.
 	Gas uint64
 
 	// Tip is the price per gas on top of the base fee, in wei. A call with a Tip pays exactly that, and is never
 	// repriced. A call without a Tip pays what the network suggests or demands. A tip above the minimum price buys a
 	// higher penalty, not a better position.
 	Tip *big.Int
-	// MaxGasPrice is the highest price per gas that the call pays, in wei. Zero means DefaultMaxGasPrice, or with a Tip,
-	// no limit.
+	// MaxGasPrice is the highest price per gas that the call pays, in wei. Zero means DefaultMaxGasPrice, unless a Tip
+	// or Options.Penalty needs more.
 	MaxGasPrice uint64
 }
 
@@ -93,6 +91,7 @@ func (c *Client) Pipeline(ctx context.Context, key *ecdsa.PrivateKey) *Pipeline 
 // A Future is a request that has been queued, and will end in a receipt or an error.
 type Future struct {
 	calls   []Call
+	drafts  []draft
 	request Request
 	receipt *promise.Receipt
 	err     error
@@ -117,7 +116,15 @@ func (f *Future) Txs() []*types.Transaction {
 	return f.request.Txs
 }
 
-// Send queues a request for one promise that covers 1 to 16 calls, and returns at once. It copies its arguments.
+// Options waits for the request to end, and returns the absolute options with which it was sent. Bound transactions
+// are admitted with no other terms.
+func (f *Future) Options() Options {
+	<-f.done
+	return cmp.Or(f.copies.sent, &f.request.Options).clone()
+}
+
+// Send queues a request for one promise that covers 1 to 16 calls, and returns at once. It copies its arguments. The
+// legs of a bundle are bound to each other and to the options, unless Options.Binding says otherwise.
 func (p *Pipeline) Send(options Options, calls ...Call) *Future {
 	future := &Future{request: Request{Options: options.clone()}, called: time.Now(), done: make(chan struct{})}
 	future.sender = p.address
@@ -199,7 +206,7 @@ func (p *Pipeline) send(b *batch) {
 			future.err = outage
 			continue
 		}
-		future.request.Txs, future.err = p.sign(future.calls, b.nonces)
+		future.err = p.sign(future, b.nonces)
 		if future.err == nil {
 			signed = append(signed, future)
 		} else if isTransient(future.err) {
@@ -233,71 +240,7 @@ func (p *Pipeline) promiseWithRepricing(requests []*Future) {
 		if len(requests) > 0 {
 			p.client.suggestions.Store(nil)
 		}
-		for _, future := range requests {
-			p.signAgain(future, floors)
-		}
+		// A request that cannot be signed again ends in its last refusal.
+		requests = slices.DeleteFunc(requests, func(f *Future) bool { return p.signDrafts(f, floors) != nil })
 	}
-}
-
-// signAgain signs a request's calls at new prices, with the nonces that they had.
-func (p *Pipeline) signAgain(future *Future, floors map[uint64]uint64) {
-	for i, old := range future.request.Txs {
-		chain, _ := p.client.Network().ChainByID(old.ChainId().Uint64())
-		tx, err := p.signCall(future.calls[i], chain, old.Nonce(), floors[chain.ChainID])
-		if err != nil {
-			panic(err) // The same key has signed the same call before.
-		}
-		future.request.Txs[i] = tx
-	}
-}
-
-// sign signs the calls of one request. It uses up a nonce for each call, or no nonce at all if it fails.
-func (p *Pipeline) sign(calls []Call, nonces map[string]uint64) (txs []*types.Transaction, err error) {
-	taken := map[string]uint64{}
-	for _, call := range calls {
-		chain, err := p.client.Chain(p.ctx, call.Chain)
-		if err != nil {
-			return nil, err
-		}
-		if err := call.checkTip(chain); err != nil {
-			return nil, err
-		}
-		if _, known := nonces[call.Chain]; !known {
-			next, err := p.client.Nonce(p.ctx, chain.Name, p.address)
-			if err != nil {
-				return nil, err
-			}
-			nonces[call.Chain] = next
-		}
-		tx, err := p.signCall(call, chain, nonces[call.Chain]+taken[call.Chain], 0)
-		if err != nil {
-			return nil, err
-		}
-		txs = append(txs, tx)
-		taken[call.Chain]++
-	}
-	for chain, count := range taken {
-		nonces[chain] += count
-	}
-	return txs, nil
-}
-
-func (p *Pipeline) signCall(call Call, chain Chain, nonce, priceFloor uint64) (*types.Transaction, error) {
-	if chain.EVM && len(call.Data) > 0 && call.Gas == 0 {
-		return nil, refusal.Malformed.Because("%s runs contracts, so a call with data needs a gas limit", chain.Name)
-	}
-	tip, feeCap := uniqueFees(p.client.price(p.ctx, call, chain, priceFloor), chain.headerBaseFee())
-	signer := types.LatestSignerForChainID(new(big.Int).SetUint64(chain.ChainID))
-	return types.SignNewTx(p.key, signer, &types.DynamicFeeTx{
-		Nonce: nonce, To: &call.To, Value: call.Value, Data: call.Data,
-		Gas: cmp.Or(call.Gas, minGas(call.Data)), GasTipCap: tip, GasFeeCap: feeCap,
-	})
-}
-
-// minGas returns the lowest gas limit that is valid for a call with this data and no access list. That is the floor
-// of EIP-7623, which for such a call is never below the intrinsic gas.
-func minGas(data []byte) uint64 {
-	zeros := uint64(bytes.Count(data, []byte{0}))
-	tokens := zeros + (uint64(len(data))-zeros)*params.TxTokenPerNonZeroByte
-	return params.TxGas + tokens*params.TxCostFloorPerToken
 }

@@ -70,7 +70,7 @@ func (c *Client) promiseAll(ctx context.Context, requests []*Future) {
 		isUnresolved := c.recall(f)
 		f.err = outage
 		if f.err == nil && f.copies.sent == nil {
-			f.err = c.fixOptions(ctx, f)
+			f.err = c.fixOptions(ctx, f, f.request.chainIDs())
 		}
 		if isTransient(f.err) {
 			outage = f.err // The other requests need not wait through the same retries.
@@ -118,8 +118,8 @@ func (c *Client) promiseAll(ctx context.Context, requests []*Future) {
 }
 
 // fixOptions sets the options with which every copy of a request is sent.
-func (c *Client) fixOptions(ctx context.Context, f *Future) error {
-	options, err := c.AbsoluteOptions(ctx, f.request.Options, f.called, f.request.chainIDs()...)
+func (c *Client) fixOptions(ctx context.Context, f *Future, chainIDs []uint64) error {
+	options, err := c.AbsoluteOptions(ctx, f.request.Options, f.called, chainIDs...)
 	if err == nil {
 		f.copies.asked, f.copies.sent = f.request.Options, &options
 	}
@@ -160,11 +160,14 @@ func promiseParam(txs []*types.Transaction, o *Options) (any, error) {
 		Blocks             []blockRange    `json:"blocks,omitzero"`
 		ExpiresAtMs        hexutil.Uint64  `json:"expiresAtMs,omitzero"`
 		MinPenalty         *hexutil.Big    `json:"minPenalty,omitzero"`
+		Penalty            *hexutil.Big    `json:"penalty,omitzero"`
+		Beneficiary        common.Address  `json:"beneficiary,omitzero"`
 		AcceptLowerPenalty bool            `json:"acceptLowerPenalty"`
 		Salt               common.Hash     `json:"salt,omitzero"`
 	}
 	param.MaxBlocksAhead = hexutil.Uint64(o.MaxBlocksAhead)
 	param.MinPenalty = (*hexutil.Big)(o.MinPenalty)
+	param.Penalty, param.Beneficiary = (*hexutil.Big)(o.Penalty), o.Beneficiary
 	param.AcceptLowerPenalty = true
 	param.Salt = o.Salt
 	for _, r := range o.Blocks {

@@ -46,7 +46,8 @@ func (c *Client) recall(f *Future) (isUnresolved bool) {
 	case isUnresolved && earlier.asked.hasSameLimits(&f.request.Options):
 		f.copies = earlier
 		f.copies.sent = new(*earlier.sent)
-		f.copies.sent.MinPenalty = f.request.MinPenalty
+		f.copies.sent.MinPenalty, f.copies.sent.Penalty = f.request.MinPenalty, f.request.Penalty
+		f.copies.sent.Beneficiary = f.request.Beneficiary
 	case isUnresolved:
 		f.copies = sentCopies{first: earlier.first, haveOtherLimits: true}
 	case f.calls != nil:

@@ -2,6 +2,8 @@ package promise
 
 import (
 	"encoding/binary"
+	"fmt"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -51,4 +53,35 @@ func (b *Bundle) AppendPacked(out []byte) []byte {
 		out = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(out, uint64(leg.MinBlock)), uint64(leg.MaxBlock))
 	}
 	return out
+}
+
+// UnpackBundle reads what AppendPacked wrote.
+func UnpackBundle(packed []byte) (*Bundle, error) {
+	const termsBytes, legBytes = 92, 68
+	legs := (len(packed) - termsBytes) / legBytes
+	if legs < 1 || legs > MaxLegs || len(packed) != termsBytes+legs*legBytes {
+		return nil, fmt.Errorf("a bundle has %d bytes of terms, and %d for each of 1 to %d legs", termsBytes, legBytes, MaxLegs)
+	}
+	b := &Bundle{Beneficiary: common.Address(packed), ExpiresAtMs: binary.BigEndian.Uint64(packed[84:])}
+	b.Penalty.SetBytes32(packed[20:])
+	b.MinPenalty.SetBytes32(packed[52:])
+	for leg := range slices.Chunk(packed[termsBytes:], legBytes) {
+		first, last := binary.BigEndian.Uint64(leg[52:]), binary.BigEndian.Uint64(leg[60:])
+		b.Legs = append(b.Legs, BundleLeg{common.Address(leg), common.Hash(leg[20:]), BlockNumber(first), BlockNumber(last)})
+	}
+	return b, nil
+}
+
+// LegsFollow reports whether the promise's legs on each chain have consecutive positions in one block.
+func (p *Promise) LegsFollow() bool {
+	lastOnChain := map[uint64]Leg{}
+	for _, leg := range p.Legs {
+		last, hasLast := lastOnChain[leg.ChainID]
+		follows := leg.BlockNumber == last.BlockNumber && uint64(leg.Position) == uint64(last.Position)+1
+		if hasLast && !follows {
+			return false
+		}
+		lastOnChain[leg.ChainID] = leg
+	}
+	return true
 }

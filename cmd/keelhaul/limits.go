@@ -20,12 +20,14 @@ import (
 
 // limitFlags are the flags of send that restrict the promise.
 type limitFlags struct {
-	MaxBlocksAhead *uint64        `placeholder:"N" help:"How many blocks the promise may choose from. 1 accepts only the block that is open now (default: 3)."`
-	Block          []blockFlag    `placeholder:"CHAIN=N" help:"Accept only this block on that chain. A range is written FIRST..LAST, and either end may be left out."`
-	ExpiresIn      *time.Duration `placeholder:"TIME" help:"Accept no promise later than this from now, such as 500ms."`
-	ExpiresAt      *int64         `placeholder:"MS" help:"Accept no promise after this Unix time in milliseconds, on the sequencers' clock."`
-	MinPenalty     etherAmount    `placeholder:"ETHER" help:"Accept no promise whose penalty is lower. The fees buy the penalty: see --tip."`
-	Salt           common.Hash    `placeholder:"HEX" help:"The request's salt. Use a new salt to get a new promise for transactions whose promise broke."`
+	MaxBlocksAhead *uint64         `placeholder:"N" help:"How many blocks the promise may choose from. 1 accepts only the block that is open now (default: 3)."`
+	Block          []blockFlag     `placeholder:"CHAIN=N" help:"Accept only this block on that chain. A range is written FIRST..LAST, and either end may be left out."`
+	ExpiresIn      *time.Duration  `placeholder:"TIME" help:"Accept no promise later than this from now, such as 500ms."`
+	ExpiresAt      *int64          `placeholder:"MS" help:"Accept no promise after this Unix time in milliseconds, on the sequencers' clock."`
+	MinPenalty     etherAmount     `placeholder:"ETHER" help:"Accept no promise whose penalty is lower. The fees buy the penalty: see --tip."`
+	Penalty        etherAmount     `placeholder:"ETHER" help:"The cover wanted. The fee is raised until it buys that, unless --tip fixes it."`
+	Beneficiary    *checkedAddress `placeholder:"ADDRESS" help:"Who is paid if the promise breaks (default: the first leg's sender). New legs are then bound."`
+	Salt           common.Hash     `placeholder:"HEX" help:"The request's salt. Use a new salt to get a new promise for transactions whose promise broke."`
 }
 
 // check refuses a limit of zero, which the client would take for no limit.
@@ -37,6 +39,8 @@ func (f *limitFlags) check() error {
 		return errors.New("--expires-in must be above zero")
 	case f.ExpiresAt != nil && *f.ExpiresAt <= 0:
 		return errors.New("--expires-at must be above zero")
+	case f.Beneficiary != nil && *f.Beneficiary == checkedAddress{}:
+		return errors.New("--beneficiary must not be the zero address")
 	}
 	return nil
 }
@@ -45,7 +49,10 @@ func (f *limitFlags) check() error {
 func (f *limitFlags) options(
 	ctx context.Context, gateways *client.Client, called time.Time, chainIDs []uint64,
 ) (client.Options, error) {
-	o := client.Options{MinPenalty: f.MinPenalty.wei.ToBig(), Salt: f.Salt}
+	o := client.Options{MinPenalty: f.MinPenalty.wei.ToBig(), Penalty: f.Penalty.orNil(), Salt: f.Salt}
+	if f.Beneficiary != nil {
+		o.Beneficiary = common.Address(*f.Beneficiary)
+	}
 	if f.MaxBlocksAhead != nil {
 		o.MaxBlocksAhead = *f.MaxBlocksAhead
 	}
@@ -65,6 +72,14 @@ func (f *limitFlags) options(
 	return gateways.AbsoluteOptions(ctx, o, called, chainIDs...)
 }
 
+// orNil returns the amount in wei, or nil if its flag was not given.
+func (a *etherAmount) orNil() *big.Int {
+	if a.wei.IsZero() {
+		return nil
+	}
+	return a.wei.ToBig()
+}
+
 // flagsFor returns the flags that give absolute options, each after a space.
 func flagsFor(network *client.Network, o client.Options) (flags string) {
 	if o.Salt != (common.Hash{}) {
@@ -72,6 +87,12 @@ func flagsFor(network *client.Network, o client.Options) (flags string) {
 	}
 	if o.MinPenalty != nil && o.MinPenalty.Sign() > 0 {
 		flags += " --min-penalty " + inEther(o.MinPenalty)
+	}
+	if o.Penalty != nil {
+		flags += " --penalty " + inEther(o.Penalty)
+	}
+	if o.Beneficiary != (common.Address{}) {
+		flags += " --beneficiary " + o.Beneficiary.Hex()
 	}
 	if o.MaxBlocksAhead != 0 {
 		flags += fmt.Sprint(" --max-blocks-ahead ", o.MaxBlocksAhead)

@@ -56,7 +56,9 @@ func TestTheAdviceAfterAnUnknownOutcomeHasTheLimits(t *testing.T) {
 func TestNoFlagIsDroppedSilently(t *testing.T) {
 	for _, arguments := range []string{
 		"send --max-blocks-ahead 0", "send --expires-in 0s", "send --expires-at 0", "send --block ferrow",
-		"send --block ferrow=0", "send --block ferrow=..", "send --block =5", "send --penalty 1",
+		"send --block ferrow=0", "send --block ferrow=..", "send --block =5", "send --penalty 0",
+		"send --beneficiary 0x0000000000000000000000000000000000000000",
+		fmt.Sprintf("send --bind --tx %#x", mustEncode(txtest.Transfer(1, 0))),
 		fmt.Sprintf("send --key 01 --tx %#x", mustEncode(txtest.Transfer(1, 0))),
 	} {
 		if _, err := parseCommand(arguments); err == nil {

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/ecdsa"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -28,11 +29,13 @@ type sendCmd struct {
 	Data   hexData         `xor:"data" placeholder:"HEX" help:"Each leg's call data."`
 	Gas    uint64          `xor:"gas" placeholder:"G" help:"Each leg's gas limit, which a contract needs (default: the lowest that is valid)."`
 	Key    *string         `env:"KEELHAUL_PRIVATE_KEY" placeholder:"HEX" help:"The sender's private key (default: a new one, which has funds on a local network)."`
-	Tx     signedTxs       `xor:"to,value,data,gas,price,tip" placeholder:"HEX" help:"Send transactions that are signed already."`
+	Tx     signedTxs       `xor:"to,value,data,gas,price,tip,bind,quote" placeholder:"HEX" help:"Send transactions that are signed already."`
 
 	Tip         gweiAmount `xor:"tip" placeholder:"GWEI" help:"Pay exactly this on top of the base fee, which buys a higher penalty (default: what the network asks)."`
 	MaxGasPrice gweiAmount `xor:"price" placeholder:"GWEI" help:"The highest gas price to pay when a chain is congested (default: 1000)."`
 	limitFlags
+	Bind  bool `xor:"bind" help:"Commit each leg to the others and to these terms, so that nobody can send it alone or on other terms."`
+	Quote bool `xor:"quote" help:"Only print the blocks, the prices and the penalty that the request would get now."`
 
 	Out  string `type:"path" placeholder:"FILE" help:"Also save the receipt in this file."`
 	Wait bool   `xor:"wait" help:"Wait for the verdict too."`
@@ -57,6 +60,12 @@ func (c *sendCmd) Run(ctx context.Context) error {
 	gateways, err := c.dial(ctx)
 	if err != nil {
 		return err
+	}
+	if len(c.Tx) == 0 && len(c.Chains) == 0 {
+		c.Chains = []string{gateways.Network().Chains[0].Name}
+	}
+	if c.Quote {
+		return c.printQuote(ctx, gateways, called)
 	}
 	receipt, err := c.requestPromise(ctx, gateways, called)
 	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Receipt != nil {
@@ -131,9 +140,6 @@ func (c *sendCmd) requestPromise(ctx context.Context, gateways *client.Client, c
 		return nil, errors.New("a signed transaction names its own chain; give either chains or --tx")
 	}
 	network := gateways.Network()
-	if len(c.Tx) == 0 && len(c.Chains) == 0 {
-		c.Chains = []string{network.Chains[0].Name}
-	}
 	options, err := c.options(ctx, gateways, called, c.chainIDs(network))
 	if err != nil {
 		return nil, c.advise(err, nil, "")
@@ -147,9 +153,7 @@ func (c *sendCmd) requestPromise(ctx context.Context, gateways *client.Client, c
 
 // chainIDs returns the chain of each leg.
 func (c *sendCmd) chainIDs(network *client.Network) (ids []uint64) {
-	for _, tx := range c.Tx.list() {
-		ids = append(ids, tx.ChainId().Uint64())
-	}
+	ids = c.Tx.chainIDs()
 	for _, name := range c.Chains {
 		chain, _ := network.Chain(strings.ToLower(name)) // The Pipeline refuses an unknown name.
 		ids = append(ids, chain.ChainID)
@@ -157,15 +161,25 @@ func (c *sendCmd) chainIDs(network *client.Network) (ids []uint64) {
 	return ids
 }
 
-func (c *sendCmd) signAndSend(
-	ctx context.Context, gateways *client.Client, options client.Options,
-) (*promise.Receipt, error) {
+func (s signedTxs) chainIDs() (ids []uint64) {
+	for _, signed := range s {
+		ids = append(ids, signed.tx.ChainId().Uint64())
+	}
+	return ids
+}
+
+// calls returns the key and the calls that the flags describe, and says in options whether they are bound.
+func (c *sendCmd) calls(options *client.Options) (*ecdsa.PrivateKey, []client.Call, error) {
+	options.Binding = client.BindNever
+	if c.Bind || c.Beneficiary != nil {
+		options.Binding = client.BindAlways
+	}
 	key, err := crypto.GenerateKey()
 	if c.Key != nil {
 		key, err = crypto.HexToECDSA(strings.TrimPrefix(*c.Key, "0x"))
 	}
 	if err != nil {
-		return nil, errors.New("give the private key as 64 hex digits")
+		return nil, nil, errors.New("give the private key as 64 hex digits")
 	}
 	var tip *big.Int
 	if c.Tip.wei > 0 {
@@ -179,13 +193,28 @@ func (c *sendCmd) signAndSend(
 			Gas: c.Gas, Tip: tip, MaxGasPrice: c.MaxGasPrice.wei,
 		})
 	}
+	return key, calls, nil
+}
+
+func (c *sendCmd) signAndSend(
+	ctx context.Context, gateways *client.Client, options client.Options,
+) (*promise.Receipt, error) {
+	key, calls, err := c.calls(&options)
+	if err != nil {
+		return nil, err
+	}
+	if c.Bind { // A network of release 2 would ignore the binding. It refuses to quote, and says why.
+		if _, err := gateways.Quote(ctx, client.Options{}, calls[0]); errors.Is(err, client.ErrMalformed) {
+			return nil, err
+		}
+	}
 	future := gateways.Pipeline(ctx, key).Send(options, calls...)
 	receipt, err := future.Wait()
 	if errors.Is(err, client.ErrUnderpriced) {
 		err = fmt.Errorf("%w\nTo pay that much, raise --max-gas-price", err)
 	}
 	if errors.Is(err, client.ErrPenaltyTooLow) {
-		err = fmt.Errorf("%w\n%s", err, penaltyAdvice(gateways.Network(), future.Txs(), options.MinPenalty))
+		err = fmt.Errorf("%w\n%s", err, penaltyAdvice(gateways.Network(), future.Txs(), cmp.Or(c.MinPenalty.orNil(), options.Penalty)))
 	}
 	return receipt, c.advise(err, future.Txs(), flagsFor(gateways.Network(), options))
 }

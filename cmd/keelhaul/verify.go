@@ -18,16 +18,21 @@ import (
 
 type verifyCmd struct {
 	receiptArg
-	Network string      `type:"existingfile" placeholder:"FILE" help:"A saved result of keelhaul_network. With this file, no node is called."`
-	Tx      signedTxs   `placeholder:"HEX" help:"Also check that the receipt covers these signed transactions, with a fair penalty and deadline."`
-	Salt    common.Hash `placeholder:"HEX" help:"The salt with which the transactions of --tx were sent."`
-	JSON    bool        `help:"Print the result as JSON: {valid, promiseHash, signer} or {valid, error}."`
+	Network     string         `type:"existingfile" placeholder:"FILE" help:"A saved result of keelhaul_network. With this file, no node is called."`
+	Tx          signedTxs      `placeholder:"HEX" help:"Also check that the receipt covers these signed transactions, with a fair penalty and deadline."`
+	Salt        common.Hash    `placeholder:"HEX" help:"The salt with which the transactions of --tx were sent."`
+	Penalty     etherAmount    `placeholder:"ETHER" help:"The penalty that the request of --tx named."`
+	Beneficiary checkedAddress `placeholder:"ADDRESS" help:"The beneficiary that the request of --tx named."`
+	JSON        bool           `help:"Print the result as JSON: {valid, promiseHash, signer} or {valid, error}."`
 	nodeFlags
 }
 
 func (c *verifyCmd) Run(ctx context.Context) error {
 	if len(c.Tx) == 0 && c.Salt != (common.Hash{}) {
 		return errors.New("--salt is checked only together with --tx")
+	}
+	if len(c.Tx) == 0 && (c.Penalty.orNil() != nil || c.Beneficiary != checkedAddress{}) {
+		return errors.New("--penalty and --beneficiary are checked only together with --tx")
 	}
 	network, binds, err := c.network(ctx)
 	if err != nil {
@@ -76,9 +81,10 @@ func (c *verifyCmd) verify(ctx context.Context, network *client.Network, binds b
 	return receipt, binds(ctx, receipt)
 }
 
-// request returns the request that --tx and --salt describe.
+// request returns the request that --tx and its terms describe.
 func (c *verifyCmd) request() client.Request {
-	return client.Request{Txs: c.Tx.list(), Options: client.Options{Salt: c.Salt}}
+	options := client.Options{Salt: c.Salt, Penalty: c.Penalty.orNil(), Beneficiary: common.Address(c.Beneficiary)}
+	return client.Request{Txs: c.Tx.list(), Options: options}
 }
 
 // knowsHeightAtSeal reports whether the network's settlement block is recent enough for Network.Check to catch a

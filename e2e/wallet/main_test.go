@@ -54,6 +54,8 @@ func TestUsers(t *testing.T) {
 		for name, test := range map[string]func(*testing.T, *harness.Network){
 			"libraries": unchangedLibraries, "sync": sendSync, "bundle": sendBundle, "commands": commands,
 			"pipeline":  pipeline,
+			"bound":     boundBundles,
+			"cover":     namedCover,
 			"mutants":   mutatedReceipts,
 			"sdk":       node("--test", "sdk/dist/test/live.test.js"),
 			"contracts": node("--test", "contracts/test/bridge.test.js"),

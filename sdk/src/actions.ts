@@ -6,12 +6,14 @@ import { Gateways } from './gateways.js'
 import { type AccountStatement, accountStatement, type TransactionStatus, transactionStatus } from './history.js'
 import type { Network, Slot } from './network.js'
 import { Turns } from './pacing.js'
-import { type Call, Pipeline } from './pipeline.js'
+import { Pipeline } from './pipeline.js'
+import { prepareQuote, type Quote } from './quote.js'
+import type { Call, SendOptions } from './sign.js'
 import type { Receipt } from './receipt.js'
 import { SettlementRecord } from './record.js'
 import { type SequencedFilter, sequenced } from './sequenced.js'
 import { type Outcome, EndpointPool } from './endpoint-pool.js'
-import { cloneRequest, type Options, type Request, refuseUnknown } from './options.js'
+import { cloneRequest, type Request, refuseUnknown } from './options.js'
 
 /**
  * How many batches of requests a client works on at once. A slice of computing for each takes well under the time for
@@ -77,7 +79,9 @@ export type KeelhaulActions = {
    *
    * The arguments are copied. While no `send` of an account is open, the account may also use `sendTransaction`.
    */
-  send(parameters: Options & { calls: readonly Call[]; account?: LocalAccount }): Promise<Receipt>
+  send(parameters: SendOptions & { calls: readonly Call[]; account?: LocalAccount }): Promise<Receipt>
+  /** Returns the blocks and prices of the request that `send` would make. It ignores limits on blocks or time. */
+  quote(parameters: SendOptions & { calls: readonly Call[] }): Promise<Quote>
   /** Returns the receipt of a recent request, such as a wallet's plain transaction. `requestId` computes the ID. */
   getReceipt(parameters: { requestId: Hash }): Promise<Receipt | null>
   /** Returns the present status of a promise, without waiting for it to be judged. */
@@ -151,6 +155,7 @@ export function keelhaulActions(config: KeelhaulConfig = {}) {
         pipelines.set(account.address, pipeline)
         return pipeline.send(calls, options)
       }),
+      quote: withReason((parameters) => turns.take(prepareQuote(pool, gateways, parameters))),
       getReceipt: withReason(({ requestId }) => turns.take(() => gateways.receipt(requestId)), ['requestId']),
       getVerdict: withReason(({ receipt }) => record.verdict(receipt), ['receipt']),
       waitForVerdict: withReason((p) => record.waitForVerdict(p.receipt, p.signal), ['receipt', 'signal']),

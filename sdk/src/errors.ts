@@ -24,6 +24,8 @@ export class KeelhaulError extends Error {
   declare minGasPrice?: bigint
   /** The request's signed transactions. After `outcome_unknown`, send them again with the same options. */
   declare txs?: readonly Hex[]
+  /** The absolute options with which `txs` were sent. Bound transactions are admitted with no other terms. */
+  declare options?: object
   /** The request's verified receipt. It is set with `already_known`. */
   declare receipt?: Receipt
 

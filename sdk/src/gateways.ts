@@ -28,8 +28,8 @@ const maxLookups = 32
 /** For how long the client believes that a chain does not exist. */
 const unknownChainTtlMs = 100
 
-/** A request, with the `performance.now()` at which it was made. Its relative options count from then. */
-export type TimedRequest = Request & { calledMs: number; sender?: Address }
+/** A request, with the `performance.now()` at which it was made. Its relative options count from then, or have become `absolute`. */
+export type TimedRequest = Request & { calledMs: number; sender?: Address; absolute?: Options }
 
 /** A request that is under way. */
 type Sending = { request: Request; copies: SentCopies; call: RpcCall<Receipt> }
@@ -117,7 +117,7 @@ export class Gateways {
           this.unresolved.remove(request)
           this.clock.forget()
         }
-        call.outcome = { error: Object.assign(error, { txs: request.txs }) }
+        call.outcome = { error: Object.assign(error, { txs: request.txs, options: copies.sent }) }
       }
     }
     await (calls.some(needsLookup) ? this.inLookupTurn(explainErrors) : explainErrors())
@@ -126,17 +126,21 @@ export class Gateways {
 
   /** Returns how a request is sent. If an earlier call with the same options is unresolved, it keeps that one's limits. */
   private async planCopies(request: TimedRequest, earlier: SentCopies | undefined, isNew: boolean): Promise<SentCopies> {
-    const { txs, calledMs, sender: _, ...asked } = request
+    const { txs, calledMs, sender: _, absolute, ...asked } = request
+    const { minPenalty, penalty, beneficiary } = asked
     if (earlier && haveSameLimits(earlier.asked, asked))
-      return { ...earlier, sent: { ...earlier.sent, minPenalty: asked.minPenalty } }
-    let sent = asked
-    if (isRelative(asked)) {
-      const origin = { chainIds: txs.map(chainIdOf), calledMs }
-      const network = this.known as Network
-      sent = absoluteOptions(network, await this.clock.read(network, origin), origin, asked)
-    }
+      return { ...earlier, sent: { ...earlier.sent, minPenalty, penalty, beneficiary } }
+    const sent = absolute ?? (await this.absolute(asked, calledMs, () => txs.map(chainIdOf)))
     const firstSentMs = earlier?.firstSentMs ?? (isNew ? Date.now() : 0)
     return { firstSentMs, asked, sent, haveOtherLimits: earlier !== undefined }
+  }
+
+  /** Returns the options with which every copy of a request is sent. The client must know the request's chains. */
+  async absolute(options: Options, calledMs: number, chainIds: () => bigint[]): Promise<Options> {
+    if (!isRelative(options)) return options
+    const origin = { chainIds: chainIds(), calledMs }
+    const network = this.known as Network
+    return absoluteOptions(network, await this.clock.read(network, origin), origin, options)
   }
 
   /** Returns the error of a request that could not be sent. */

@@ -1,11 +1,13 @@
 export { type KeelhaulActions, type KeelhaulConfig, keelhaulActions } from './actions.js'
+export { bindBundle, bindingAddress, bindingGas, bundleOf, type UnsignedLeg } from './bundle.js'
 export { InvalidReceiptError, KeelhaulError, type Reason } from './errors.js'
 export type { Filter, Judged, Recorded, Verdict } from './events.js'
 export { defaultMaxGasPrice } from './fees.js'
 export type { AccountStatement, MovementRow, PromiseRow, TransactionStatus } from './history.js'
 export { type Network, parseNetwork, type Rollup, type Slot } from './network.js'
 export type { BlockRange, Options, Request } from './options.js'
-export type { Call } from './pipeline.js'
+export type { Quote } from './quote.js'
+export type { Call, SendOptions } from './sign.js'
 export {
   type Batch,
   type Domain,

@@ -1,4 +1,4 @@
-import { type Hash, type Hex, toHex } from 'viem'
+import { type Address, type Hash, type Hex, toHex, zeroAddress } from 'viem'
 import { KeelhaulError } from './errors.js'
 import { chainById, longestSlotMs, type Network, sealOf } from './network.js'
 import { parseData, parseQuantity, type Statement, toJson } from './receipt.js'
@@ -29,6 +29,13 @@ export type Options = {
    * if no more is on sale, down to what its base fees buy.
    */
   minPenalty?: bigint
+  /**
+   * The cover wanted, in wei. The request gets exactly that, or with `minPenalty` at most that. `send` raises the price
+   * of the calls that have no `tip` until their fees buy it. Only a `maxGasPrice` that is given limits that.
+   */
+  penalty?: bigint
+  /** Who is paid if the promise breaks. The first transaction must be bound to it. @default that transaction's sender */
+  beneficiary?: Address
   /** Part of the request ID. Use a new salt to get a new promise for transactions whose promise was broken. */
   salt?: Hash
 }
@@ -75,8 +82,8 @@ function readNumber(value: unknown, bits = 64): bigint {
   return parseQuantity(typeof value === 'bigint' || typeof value === 'number' ? toHex(value) : value, bits)
 }
 
-function readPositive(value: unknown): bigint {
-  const number = readNumber(value)
+function readPositive(value: unknown, bits = 64): bigint {
+  const number = readNumber(value, bits)
   if (number === 0n) throw new RangeError('it must be above zero')
   return number
 }
@@ -101,6 +108,11 @@ export function cloneOptions(options: Options): Options {
     expiresInMs: (value) => Number(readPositive(value)),
     expiresAtMs: readPositive,
     minPenalty: (value) => readNumber(value, 256),
+    penalty: (value) => readPositive(value, 256),
+    beneficiary: (value) => {
+      if (value === zeroAddress) throw new RangeError('it must not be the zero address')
+      return parseData(value, 20)
+    },
     salt: (value) => parseData(value),
   })
 }
@@ -125,6 +137,8 @@ export function haveSameLimits(a: Options, b: Options): boolean {
 export function unmetOption(network: Network, { penalty, legs }: Statement, options: Options): string | undefined {
   const { minPenalty = 0n, blocks = [], expiresAtMs } = options
   if (penalty < minPenalty) return `its penalty of ${penalty} wei is below minPenalty`
+  if (options.penalty && (penalty < (minPenalty || options.penalty) || penalty > options.penalty))
+    return `its penalty of ${penalty} wei is not the one that was asked for`
   const aheadMs = blocksAhead(options) * longestSlotMs(network, legs)
   const latestSealMs = expiresAtMs && BigInt(expiresAtMs) + maxCutoffMs + aheadMs
   for (const { chainId, blockNumber } of legs) {

@@ -1,13 +1,12 @@
-import { type Address, type Hex, isHex, type LocalAccount } from 'viem'
+import { type Hex, isHex, type LocalAccount } from 'viem'
 import { max } from './amounts.js'
 import { isTransient, isReason, KeelhaulError } from './errors.js'
-import { type Fees, mayPay, type Pricing, uniqueFees, withHeadroom } from './fees.js'
-import { minGas } from './gas.js'
+import { type Fees, mayPay, withHeadroom } from './fees.js'
 import type { Gateways } from './gateways.js'
-import type { Network, Rollup } from './network.js'
-import { cloneOptions, type Options, refuseUnknown } from './options.js'
+import { type Options, refuseUnknown } from './options.js'
 import { pacer } from './pacing.js'
 import { maxLegs, type Receipt } from './receipt.js'
+import { type Call, cloneSendOptions, type Draft, draftCalls, type DraftRequest, type SendOptions, signDrafts } from './sign.js'
 
 /** The most requests that may wait in a pipeline. */
 const maxQueued = 16_384
@@ -21,20 +20,10 @@ const maxBatchData = 4 << 20
 /** The size of the largest transaction that a gateway accepts, so no call can have more data. */
 const maxDataBytes = 128 << 10
 
-/** A transaction that still lacks its nonce and signature. In this file, "call" never means a JSON-RPC call. */
-export type Call = Pricing & {
-  /** The name of the chain, such as 'ferrow'. */
-  chain: string
-  to: Address
-  value?: bigint
-  data?: Hex
-  /** The gas limit. @default the lowest valid limit, which includes the floor of EIP-7623 */
-  gas?: bigint
-}
-
 type Queued = {
   calls: readonly Call[]
   options: Options
+  isBound: boolean
   calledMs: number
   resolve(receipt: Receipt): void
   reject(error: unknown): void
@@ -43,10 +32,7 @@ type Queued = {
 /** Requests that are linked by their chains, and the number of hex digits in their call data. */
 type Batch = { requests: Queued[]; chains: Set<string>; dataSize: number }
 
-/** A call with its nonce, and its latest signature and price. */
-type SignedCall = { call: Call; chain: Rollup; nonce: number; price: bigint; tx: Hex }
-
-type SignedRequest = Queued & { signed: SignedCall[] }
+type SignedRequest = Queued & DraftRequest & { txs: Hex[] }
 
 /**
  * Assigns nonces to one account's requests, signs them and sends those of each chain in order. Requests that are queued
@@ -78,12 +64,12 @@ export class Pipeline {
     return this.busy.size === 0 && this.queue.length === 0
   }
 
-  send(calls: readonly Call[], options: Options): Promise<Receipt> {
+  send(calls: readonly Call[], options: SendOptions): Promise<Receipt> {
     return new Promise((resolve, reject) => {
       if (this.queue.length === maxQueued)
         throw new KeelhaulError('overloaded', 'the pipeline is full; wait for earlier requests')
       const calledMs = performance.now()
-      const queued = { calls: cloneCalls(calls), options: cloneOptions(options), calledMs, resolve, reject }
+      const queued = { calls: cloneCalls(calls), ...cloneSendOptions(options, calls), calledMs, resolve, reject }
       if (this.isIdle) this.outdated = new Set(this.nonces.keys())
       this.queue.push(queued)
       if (this.isDispatchDue || usesAny(queued, this.busy)) return
@@ -123,7 +109,7 @@ export class Pipeline {
     for (const queued of batch) {
       await pace()
       try {
-        pending.push({ ...queued, signed: await this.sign(queued.calls) })
+        pending.push(await this.sign(queued))
       } catch (error) {
         // A transient error means that no gateway answered a query that signing needs, such as for a nonce. The whole
         // JSON-RPC batch then fails, because each further request would wait through the same retries.
@@ -139,10 +125,9 @@ export class Pipeline {
       pending = await this.sendRound(pending, floors)
       // A refusal as underpriced shows that the cached price suggestions are stale, so they are fetched again.
       if (pending.length > 0) this.fees.forget()
-      for (const { signed } of pending) {
+      for (const request of pending) {
         await pace()
-        for (const [i, { call, chain, nonce }] of signed.entries())
-          signed[i] = await this.signCall(call, chain, nonce, floors.get(chain.chainId))
+        request.txs = await signDrafts(this.account, this.fees, request, floors)
       }
     }
   }
@@ -154,7 +139,7 @@ export class Pipeline {
    */
   private async sendRound(requests: SignedRequest[], floors: Map<bigint, bigint>): Promise<SignedRequest[]> {
     const sender = this.account.address
-    const params = requests.map((r) => ({ ...r.options, calledMs: r.calledMs, sender, txs: r.signed.map(({ tx }) => tx) }))
+    const params = requests.map(({ options, calledMs, absolute, txs }) => ({ ...options, calledMs, sender, absolute, txs }))
     const outcomes = await this.gateways.promiseAll(params, { areNew: true })
     const again: SignedRequest[] = []
     const chainsWithGap = new Set<bigint>()
@@ -165,12 +150,12 @@ export class Pipeline {
         continue
       }
       const { chainId = 0n, minGasPrice = 0n } = outcome.error as KeelhaulError
-      const paysMore = isReason(outcome.error, 'underpriced') && mayAnyPay(request.signed, chainId, minGasPrice)
+      const paysMore = isReason(outcome.error, 'underpriced') && mayAnyPay(request.drafts, chainId, minGasPrice)
       const isBehindGap = isReason(outcome.error, 'nonce_too_high') && chainsWithGap.has(chainId)
       if (paysMore) floors.set(chainId, max(floors.get(chainId) ?? 0n, withHeadroom(minGasPrice)))
       if (paysMore || isBehindGap) {
         again.push(request)
-        for (const { chain } of request.signed) chainsWithGap.add(chain.chainId)
+        for (const { chain } of request.drafts) chainsWithGap.add(chain.chainId)
       } else {
         this.fail(request, outcome.error)
       }
@@ -179,23 +164,19 @@ export class Pipeline {
   }
 
   /** Signs the calls of one request. It uses up a nonce for each call, or no nonce at all if it fails. */
-  private async sign(calls: readonly Call[]): Promise<SignedCall[]> {
-    const hasChains = ({ chains }: Network) => calls.every((call) => chains.some(({ name }) => name === call.chain))
-    const { chains } = await this.gateways.network(hasChains)
+  private async sign(queued: Queued): Promise<SignedRequest> {
+    const { network, drafts } = await draftCalls(this.gateways, queued.calls)
     const nonces = new Map<string, number>()
-    const signed: SignedCall[] = []
-    for (const call of calls) {
-      const chain = chains.find((chain) => chain.name === call.chain)
-      if (!chain) {
-        const names = chains.map((chain) => chain.name).join(', ')
-        throw new KeelhaulError('unknown_chain', `"${call.chain}" is none of ${names}`)
-      }
-      const nonce = nonces.get(chain.name) ?? (await this.firstNonce(chain.name))
-      signed.push(await this.signCall(call, chain, nonce))
-      nonces.set(chain.name, nonce + 1)
+    for (const draft of drafts) {
+      draft.nonce = nonces.get(draft.chain.name) ?? (await this.firstNonce(draft.chain.name))
+      nonces.set(draft.chain.name, draft.nonce + 1)
     }
+    const chainIds = drafts.map(({ chain }) => chain.chainId)
+    const absolute = await this.gateways.absolute(queued.options, queued.calledMs, () => chainIds)
+    const request = { ...queued, network, drafts, absolute }
+    const txs = await signDrafts(this.account, this.fees, request)
     for (const [chain, nonce] of nonces) this.nonces.set(chain, nonce)
-    return signed
+    return { ...request, txs }
   }
 
   /** Returns the nonce of a request's first call on a chain. */
@@ -210,17 +191,6 @@ export class Pipeline {
     const nonce = await this.gateways.nonce(chain, this.account.address, { brief: true }).catch(() => counted)
     this.nonces.set(chain, nonce)
     return nonce
-  }
-
-  private async signCall(call: Call, chain: Rollup, nonce: number, priceFloor?: bigint): Promise<SignedCall> {
-    const { to, value, data, gas = minGas(data) } = call
-    if (chain.engine === 'evm' && call.gas === undefined && (data ?? '0x') !== '0x')
-      throw new KeelhaulError('malformed', `malformed: ${chain.name} runs contracts, so a call with data needs gas`)
-    const price = await this.fees.price(call, chain, priceFloor)
-    const fees = uniqueFees(price, chain)
-    const chainId = Number(chain.chainId)
-    const tx = await this.account.signTransaction({ chainId, nonce, to, value, data, gas, ...fees })
-    return { call, chain, nonce, price, tx }
   }
 }
 
@@ -257,7 +227,7 @@ function usesAny({ calls }: Queued, chains: Set<string>): boolean {
 }
 
 /** Returns a copy of the calls. It refuses a request that could make a gateway refuse the whole JSON-RPC batch. */
-function cloneCalls(calls: readonly Call[]): Call[] {
+export function cloneCalls(calls: readonly Call[]): Call[] {
   if (!Array.isArray(calls) || calls.length === 0) throw new KeelhaulError('malformed', 'a request needs a call')
   return calls.map((call: Call) => {
     // In a call that comes from JSON, null stands for a field that is left out.
@@ -276,7 +246,7 @@ function cloneCalls(calls: readonly Call[]): Call[] {
  * Reports whether some call offered less than `minGasPrice` on that chain, and is allowed to offer that much. A refusal
  * does not say which leg was underpriced, so a leg that may not pay more can be one that need not.
  */
-function mayAnyPay(signed: SignedCall[], chainId: bigint, minGasPrice: bigint): boolean {
-  const tooCheap = signed.filter(({ chain, price }) => chain.chainId === chainId && price < minGasPrice)
+function mayAnyPay(drafts: Draft[], chainId: bigint, minGasPrice: bigint): boolean {
+  const tooCheap = drafts.filter(({ chain, price }) => chain.chainId === chainId && price < minGasPrice)
   return tooCheap.some(({ call }) => mayPay(call, minGasPrice))
 }

@@ -141,7 +141,7 @@ function hashPair(a: Hash, b: Hash): Hash {
 
 /**
  * Verifies offline that the receipt binds the operator and that it answers the request. The promise must have the
- * request's transactions as its legs, the first transaction's sender as its beneficiary, a fair penalty and deadline,
+ * request's transactions as its legs, the beneficiary that `Options` describes, a fair penalty and deadline,
  * and must meet the request's options. `answeredMs` is the time at which the receipt arrived. Without it, this function
  * does not check how far ahead the blocks are, or how much of the claim window is left.
  */
@@ -152,7 +152,7 @@ export async function checkReceipt(network: Network, receipt: Receipt, request: 
   const { promise } = asSettlementReads(receipt)
   const unmet = unmetOption(network, promise, request)
   if (unmet) {
-    const flaw = promise.penalty < (request.minPenalty ?? 0n) ? 'penalty' : 'request'
+    const flaw = promise.penalty < (request.minPenalty ?? request.penalty ?? 0n) ? 'penalty' : 'request'
     const advice = 'the request is promised all the same, so do not repeat the payment'
     throw new InvalidReceiptError(flaw, `${unmet}; ${advice}`, receipt)
   }
@@ -199,12 +199,13 @@ async function checkTerms(network: Network, receipt: Receipt, request: Request, 
     fees += feeOf(tx, chain)
     baseFees += chain.baseFee * paidGas(tx, chain)
   }
-  sender ??= await recoverTransactionAddress({ serializedTransaction: request.txs[0] as TransactionSerialized })
-  if (!isAddressEqual(sender, promise.beneficiary))
-    throw new InvalidReceiptError('request', "its beneficiary is not the first transaction's sender", receipt)
+  const serializedTransaction = request.txs[0] as TransactionSerialized
+  const beneficiary = request.beneficiary ?? sender ?? (await recoverTransactionAddress({ serializedTransaction }))
+  if (!isAddressEqual(beneficiary, promise.beneficiary))
+    throw new InvalidReceiptError('request', `its beneficiary is not ${beneficiary}`, receipt)
   const due = min(fees * network.penaltyMultiple, network.maxPenalty)
   // If the penalty that the fees buy is not on sale, a request gets a lower one.
-  const least = min(baseFees * network.penaltyMultiple, min(due, network.largePenalty ?? due))
+  const least = [baseFees * network.penaltyMultiple, due, network.largePenalty ?? due, request.penalty ?? due].reduce(min)
   const flaw = `its penalty is ${promise.penalty} wei, and should be from ${least} to ${due}`
   if (promise.penalty < least || promise.penalty > due) throw new InvalidReceiptError('penalty', flaw, receipt)
 }

@@ -1,5 +1,5 @@
 // These tests need a network, which `go test ./e2e/wallet` starts for them.
-import { keelhaulActions, requestId } from '@keelhaul/sdk'
+import { bindBundle, bundleOf, keelhaulActions, requestId } from '@keelhaul/sdk'
 import { build } from 'esbuild'
 import assert from 'node:assert/strict'
 import { spawn } from 'node:child_process'
@@ -111,7 +111,7 @@ describe('against a network', { concurrency: 2 }, () => {
     async function sendToBusyRecipient(maxGasPrice: bigint) {
       const { keelhaul, account } = newClient()
       const call = { chain: 'otterby', to: account.address }
-      const first = keelhaul.send({ calls: Array(12).fill({ ...call, maxGasPrice: ceiling }) })
+      const first = keelhaul.send({ calls: Array(12).fill({ ...call, maxGasPrice: ceiling }), bind: false })
       const [, last] = await Promise.all([first, keelhaul.send({ calls: [{ ...call, maxGasPrice }] })])
       return last
     }
@@ -121,6 +121,29 @@ describe('against a network', { concurrency: 2 }, () => {
     const otterby = (await newClient().keelhaul.getSlots())[5]
     assert.deepEqual([reason, chainId], ['underpriced', otterby?.chainId])
     assert.ok(minGasPrice > baseFee && otterby && otterby.suggestedGasPrice > baseFee)
+  })
+
+  test('a bundle gets its quoted terms, and a bound leg gets nothing alone', async () => {
+    const [{ keelhaul, account: maker }, { account: taker }] = [newClient(), newClient()]
+    const terms = { penalty: parseEther('0.01') + 1n, beneficiary: taker.address }
+    const calls = ['ferrow', 'quay'].map((chain) => ({ chain, to: maker.address }))
+    const quote = await keelhaul.quote({ calls, ...terms })
+    const legs = quote.legs.map(({ chainId, gasPrice }, i) => ({
+      from: (i ? taker : maker).address,
+      tx: { chainId: Number(chainId), to: maker.address, gas: 21_000n, maxFeePerGas: gasPrice, maxPriorityFeePerGas: gasPrice },
+    }))
+    const options = { ...terms, blocks: quote.legs.map(({ chainId, blockNumber }) => ({ chainId, min: blockNumber })) }
+    const bound = bindBundle(legs, options)
+    const txs = await Promise.all(bound.txs.map((tx, i) => (i ? taker : maker).signTransaction(tx)))
+    assert.equal(await bundleOf({ txs, ...options }), bound.bundle)
+    await assert.rejects(keelhaul.promise({ txs: txs.slice(1) }), { reason: 'bundle_required' })
+    await assert.rejects(keelhaul.promise({ txs, ...terms }), { reason: 'bundle_required' })
+    const receipts = [await keelhaul.promise({ txs, ...options })]
+    receipts.push(await keelhaul.send({ calls, ...terms, expiresInMs: 60_000, maxBlocksAhead: 8 }))
+    for (const { promise } of receipts)
+      assert.deepEqual([promise.penalty, promise.beneficiary.toLowerCase()], [quote.penalty, taker.address.toLowerCase()])
+    const refused = await keelhaul.send({ calls, expiresAtMs: 1 }).catch((error) => error)
+    await assert.rejects(keelhaul.promise({ txs: refused.txs }), { reason: 'bundle_required' })
   })
 
   test('a hidden promise is claimed and paid, with no gateway', async () => {

@@ -154,13 +154,21 @@ test('a penalty is fair from what the base fees buy to what all fees buy', async
     await assert.rejects(checkReceipt(network, await receiptWith(penalty), { txs }), { flaw: 'penalty' })
 })
 
+test('a receipt must have the penalty and the beneficiary that the request names', async () => {
+  const receipt = await receiptWith(5n)
+  await checkReceipt(network, receipt, { txs, penalty: 5n, beneficiary: receipt.promise.beneficiary })
+  for (const terms of [{ penalty: 4n }, { penalty: 6n }, { penalty: 5n, beneficiary: `0x${'c0'.repeat(20)}` as const }])
+    await assert.rejects(checkReceipt(network, receipt, { txs, ...terms }), { name: 'InvalidReceiptError' })
+  await assert.rejects(checkReceipt(network, await receiptWith(leastPenalty), { txs, penalty: duePenalty }), { flaw: 'penalty' })
+})
+
 test('no option is dropped silently', async (t) => {
   const { keelhaul, copies } = await clientOf(t, () => 'block_full')
   const [call, receipt] = [{ chain: '1', to: zeroAddress }, await receiptWith()]
   const malformed = { reason: 'malformed' }
   const wrongOptions: object[] = [
-    ...[{ minPenality: 1n }, { penalty: 1n }, { beneficiary: zeroAddress }, { blockNumber: 1n }, { minPenalty: '' }],
-    ...[{ maxBlocksAhead: 0 }, { expiresInMs: 0 }, { expiresAtMs: new Date() }, { salt: false }, { blocks: {} }],
+    ...[{ minPenality: 1n }, { penalty: 0n }, { beneficiary: zeroAddress }, { blockNumber: 1n }, { minPenalty: '' }],
+    ...[{ maxBlocksAhead: 0 }, { expiresInMs: 0 }, { expiresAtMs: new Date() }, { salt: false }, { blocks: {} }, { bind: 'yes' }],
     ...[{ blocks: [{ chainId: 1, maximum: 4n }] }, { blocks: [{ chainId: 1 }] }, { blocks: [{ max: 4n }] }],
   ]
   for (const options of wrongOptions) {

@@ -1,0 +1,148 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"math/big"
+
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/params"
+)
+
+// A draft is a call on its way to a signature.
+type draft struct {
+	Call
+	chain      Chain
+	nonce, gas uint64 // gas does not count a binding
+	price      *big.Int
+}
+
+// sign signs the calls of one request. It uses up a nonce for each call, or no nonce at all if it fails.
+func (p *Pipeline) sign(f *Future, nonces map[string]uint64) error {
+	taken := map[string]uint64{}
+	var chainIDs []uint64
+	for _, call := range f.calls {
+		chain, err := p.client.Chain(p.ctx, call.Chain)
+		if err != nil {
+			return err
+		}
+		gas, err := call.gasOn(chain)
+		if err := cmp.Or(err, call.checkTip(chain)); err != nil {
+			return err
+		}
+		if _, known := nonces[call.Chain]; !known {
+			next, err := p.client.Nonce(p.ctx, chain.Name, p.address)
+			if err != nil {
+				return err
+			}
+			nonces[call.Chain] = next
+		}
+		f.drafts = append(f.drafts, draft{Call: call, chain: chain, nonce: nonces[call.Chain] + taken[call.Chain], gas: gas})
+		chainIDs = append(chainIDs, chain.ChainID)
+		taken[call.Chain]++
+	}
+	if err := p.client.fixOptions(p.ctx, f, chainIDs); err != nil {
+		return err
+	}
+	if err := p.signDrafts(f, nil); err != nil {
+		return err
+	}
+	for chain, count := range taken {
+		nonces[chain] += count
+	}
+	return nil
+}
+
+// signDrafts prices, binds and signs a request's drafts. floors has the lowest price to offer for some chain IDs. If it
+// fails, the request keeps the transactions that it had.
+func (p *Pipeline) signDrafts(f *Future, floors map[uint64]uint64) (err error) {
+	options := f.copies.sent
+	isBound := options.binds(len(f.drafts))
+	for i, d := range f.drafts {
+		f.drafts[i].price = p.client.price(p.ctx, d.Call, d.chain, floors[d.chain.ChainID])
+	}
+	if options.Penalty != nil {
+		p.client.Network().raisePrices(f.drafts, isBound, options.Penalty)
+	}
+	legs, txs := make([]UnsignedLeg, len(f.drafts)), make([]*types.Transaction, len(f.drafts))
+	for i, d := range f.drafts {
+		tip, feeCap := uniqueFees(d.price, d.chain.headerBaseFee())
+		legs[i] = UnsignedLeg{p.address, &types.DynamicFeeTx{
+			ChainID: new(big.Int).SetUint64(d.chain.ChainID), Nonce: d.nonce, To: &d.To, Value: d.Value, Data: d.Data,
+			Gas: d.gas, GasTipCap: tip, GasFeeCap: feeCap,
+		}}
+	}
+	if isBound {
+		if _, err := Bind(legs, *options); err != nil {
+			return err
+		}
+	}
+	for i, leg := range legs {
+		if txs[i], err = types.SignNewTx(p.key, types.LatestSignerForChainID(leg.Tx.ChainID), leg.Tx); err != nil {
+			return err
+		}
+	}
+	f.request.Txs = txs
+	return nil
+}
+
+// raisePrices raises the drafts' prices evenly until their fees buy a penalty, as far as their calls allow.
+func (n *Network) raisePrices(drafts []draft, areBound bool, penalty *big.Int) {
+	if penalty.Cmp(n.MaxPenalty) > 0 {
+		return
+	}
+	for range drafts { // Each round buys the penalty, or takes a draft to its limit.
+		missing, perWei := new(big.Int).Set(penalty), new(big.Int)
+		var raisable []draft
+		for _, d := range drafts {
+			weight := new(big.Int).SetUint64(d.paidGas(areBound))
+			weight.Mul(weight, new(big.Int).SetUint64(n.PenaltyMultiple))
+			missing.Sub(missing, new(big.Int).Mul(weight, d.price))
+			if d.Tip == nil && !d.isAtLimit() {
+				raisable = append(raisable, d)
+				perWei.Add(perWei, weight)
+			}
+		}
+		if missing.Sign() <= 0 || perWei.Sign() == 0 {
+			return
+		}
+		raise := missing.Add(missing, perWei).Sub(missing, big.NewInt(1)).Div(missing, perWei) // This rounds up.
+		for _, d := range raisable {
+			if d.price.Add(d.price, raise); d.isAtLimit() {
+				d.price.SetUint64(d.MaxGasPrice)
+			}
+		}
+	}
+}
+
+func (d *draft) isAtLimit() bool {
+	return d.MaxGasPrice != 0 && d.price.Cmp(new(big.Int).SetUint64(d.MaxGasPrice)) >= 0
+}
+
+// paidGas is Chain.PaidGas for the transaction that the draft will become.
+func (d *draft) paidGas(isBound bool) uint64 {
+	switch {
+	case d.chain.EVM:
+		return minGas(d.Data)
+	case isBound:
+		return withBindingGas(d.gas)
+	}
+	return d.gas
+}
+
+// gasOn returns the call's gas limit, without that of a binding.
+func (c *Call) gasOn(chain Chain) (uint64, error) {
+	if chain.EVM && len(c.Data) > 0 && c.Gas == 0 {
+		return 0, fmt.Errorf("%w: %s runs contracts, so a call with data needs a gas limit", ErrMalformed, chain.Name)
+	}
+	return cmp.Or(c.Gas, minGas(c.Data)), nil
+}
+
+// minGas returns the lowest gas limit that is valid for a call with this data and no access list. That is the floor
+// of EIP-7623, which for such a call is never below the intrinsic gas.
+func minGas(data []byte) uint64 {
+	zeros := uint64(bytes.Count(data, []byte{0}))
+	tokens := zeros + (uint64(len(data))-zeros)*params.TxTokenPerNonZeroByte
+	return params.TxGas + tokens*params.TxCostFloorPerToken
+}

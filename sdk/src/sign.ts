@@ -1,0 +1,96 @@
+// This file prices, binds and signs the calls of one request.
+import type { Address, Hex, LocalAccount } from 'viem'
+import { min } from './amounts.js'
+import { bindBundle, withBindingGas } from './bundle.js'
+import { KeelhaulError } from './errors.js'
+import { type Fees, type Pricing, uniqueFees } from './fees.js'
+import { minGas } from './gas.js'
+import type { Gateways } from './gateways.js'
+import type { Network, Rollup } from './network.js'
+import { cloneOptions, type Options } from './options.js'
+
+/** A transaction that still lacks its nonce and signature. Here, "call" never means a JSON-RPC call. */
+export type Call = Pricing & {
+  /** The name of the chain, such as 'ferrow'. */
+  chain: string
+  to: Address
+  value?: bigint
+  data?: Hex
+  /** The gas limit, to which a binding adds its own. @default the lowest valid limit, with the floor of EIP-7623 */
+  gas?: bigint
+}
+
+/** The options of a request that the client signs. */
+export type SendOptions = Options & {
+  /**
+   * Whether the legs commit to each other and to the terms, so that nobody can send one alone or on other terms.
+   *
+   * @default true for several calls, or with `beneficiary`
+   */
+  bind?: boolean
+}
+
+/** Is `cloneOptions` for a request of these calls, and says whether they are bound. */
+export function cloneSendOptions({ bind, ...rest }: SendOptions, calls: readonly Call[]) {
+  if (typeof (bind ?? false) !== 'boolean') throw new KeelhaulError('malformed', 'malformed: bind is true or false')
+  const options = cloneOptions(rest)
+  return { options, isBound: bind ?? (calls.length > 1 || options.beneficiary !== undefined) }
+}
+
+/** A call on its way to a signature. `gas` does not count a binding, and `price` is that of the latest signature. */
+export type Draft = { call: Call; chain: Rollup; gas: bigint; nonce: number; price: bigint }
+
+/** Returns the drafts of some calls, without their nonces and prices, and the network that has their chains. */
+export async function draftCalls(gateways: Gateways, calls: readonly Call[]) {
+  const hasChains = ({ chains }: Network) => calls.every((call) => chains.some(({ name }) => name === call.chain))
+  const network: Network = await gateways.network(hasChains)
+  const drafts = calls.map((call): Draft => {
+    const chain = network.chains.find((chain) => chain.name === call.chain)
+    if (!chain) {
+      const names = network.chains.map((chain) => chain.name).join(', ')
+      throw new KeelhaulError('unknown_chain', `"${call.chain}" is none of ${names}`)
+    }
+    if (chain.engine === 'evm' && call.gas === undefined && (call.data ?? '0x') !== '0x')
+      throw new KeelhaulError('malformed', `malformed: ${chain.name} runs contracts, so a call with data needs gas`)
+    return { call, chain, gas: BigInt(call.gas ?? minGas(call.data)), nonce: 0, price: 0n }
+  })
+  return { network, drafts }
+}
+
+/** A request whose nonces and absolute options are fixed. */
+export type DraftRequest = { network: Network; drafts: Draft[]; absolute: Options; isBound: boolean }
+
+/** Sets the price of each draft, and signs them. `floors` has the lowest price to offer for some chain IDs. */
+export async function signDrafts(account: LocalAccount, fees: Fees, request: DraftRequest, floors?: Map<bigint, bigint>) {
+  const { drafts, absolute, isBound } = request
+  for (const draft of drafts) draft.price = await fees.price(draft.call, draft.chain, floors?.get(draft.chain.chainId))
+  if (absolute.penalty) raisePrices(request, absolute.penalty)
+  const legs = drafts.map(({ call: { to, value, data }, chain, nonce, gas, price }) => ({
+    from: account.address,
+    tx: { chainId: Number(chain.chainId), nonce, to, value, data, gas, ...uniqueFees(price, chain) },
+  }))
+  const signed: Hex[] = []
+  for (const tx of isBound ? bindBundle(legs, absolute).txs : legs.map((leg) => leg.tx))
+    signed.push(await account.signTransaction(tx))
+  return signed
+}
+
+/** Raises the drafts' prices evenly until their fees buy a penalty, as far as their calls allow. */
+function raisePrices({ network, drafts, isBound }: DraftRequest, penalty: bigint) {
+  if (penalty > network.maxPenalty) return
+  const weight = ({ call, chain, gas }: Draft) => {
+    const limit = isBound ? withBindingGas(gas) : gas
+    return network.penaltyMultiple * (chain.engine === 'evm' ? minGas(call.data) : limit)
+  }
+  // Each round buys the penalty, or takes a draft to its limit.
+  for (let round = 0; round < drafts.length; round++) {
+    const missing = drafts.reduce((rest, draft) => rest - weight(draft) * draft.price, penalty)
+    const raisable = drafts.filter(({ call, price }) => call.tip === undefined && price !== call.maxGasPrice)
+    const perWei = raisable.reduce((sum, draft) => sum + weight(draft), 0n)
+    if (missing <= 0n || perWei === 0n) return
+    for (const draft of raisable) {
+      const raised = draft.price + (missing + perWei - 1n) / perWei
+      draft.price = min(raised, draft.call.maxGasPrice ?? raised)
+    }
+  }
+}
