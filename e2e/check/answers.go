@@ -46,11 +46,11 @@ func (j *judge) checkAnswers(h *requestHistory) {
 	}
 }
 
-// matchesRequest reports whether a receipt promises exactly the request's transactions, to the request's sender, with
-// the penalty that the formula gives. A bundle's legs on one chain must have consecutive positions in one block.
+// matchesRequest reports whether a receipt promises exactly the request's transactions, to its beneficiary, with the
+// penalty that it names or the formula gives. A bundle's legs on one chain must have consecutive positions in one block.
 func (j *judge) matchesRequest(r *Receipt, h *requestHistory) bool {
 	p := &r.Promise
-	if p.RequestID != h.id || p.Beneficiary != h.sender || len(p.Legs) != len(h.txs) {
+	if p.RequestID != h.id || p.Beneficiary != j.beneficiary(h) || len(p.Legs) != len(h.txs) {
 		return false
 	}
 	fees := new(big.Int)
@@ -70,6 +70,9 @@ func (j *judge) matchesRequest(r *Receipt, h *requestHistory) bool {
 	penalty := new(big.Int).Mul(fees, j.Network.PenaltyMultiple.ToInt())
 	if penalty.Cmp(j.Network.MaxPenalty.ToInt()) > 0 {
 		penalty = j.Network.MaxPenalty.ToInt()
+	}
+	if named := j.Requests[h.index].Penalty; named != 0 {
+		penalty = new(big.Int).SetUint64(uint64(named))
 	}
 	return penalty.Cmp(p.Penalty.ToInt()) == 0
 }

@@ -138,6 +138,11 @@ var doctorings = []struct {
 	{"the penalty is too small", validReceipts, func(r *Recording) {
 		forge(r, func(p, _ *Receipt) { p.Promise.Penalty = oneWei })
 	}},
+	{"a bound request is admitted on other terms", staysBound, func(r *Recording) {
+		for i := range r.Requests {
+			r.Requests[i].Penalty *= 2
+		}
+	}},
 	{"a receipt is forgotten", samePromise, func(r *Recording) {
 		find(r, methodReceipt, "signature").Result = []byte("null")
 	}},

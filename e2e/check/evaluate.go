@@ -93,6 +93,7 @@ var scheduleRules = []scheduleRule{
 	{text: "G34 oracles agree", checkerRules: []rule{oraclesAgree}, auditRules: []string{"oracles agree"}},
 	{text: "G34 a replay agrees with the oracles", check: replayAgrees},
 	{text: "G35 what is final never changes", checkerRules: []rule{oneHistory}, auditRules: []string{"what is final"}},
+	{text: "G48 a bound bundle is not hijacked", checkerRules: []rule{staysBound}},
 	{text: "G36 collateral is conserved", checkerRules: []rule{conserved}, auditRules: []string{"units"}},
 	{
 		text:         "G17 a failover takes at most 3 s",

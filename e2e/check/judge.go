@@ -33,6 +33,7 @@ const (
 	oneHistory              rule = "chains and settlement members show one unbroken history (G8, G24, G35)"
 	oraclesAgree            rule = "oracles agree (G34)"
 	conserved               rule = "collateral is conserved, and backs every promise (G36)"
+	staysBound              rule = "a bound leg is admitted only with its bundle and its terms (G48)"
 	// completeRecording checks no guarantee itself. It keeps the other rules from passing for lack of evidence.
 	completeRecording rule = "the recording is complete"
 )
@@ -137,6 +138,7 @@ func judgeRecording(recording *Recording, faults Faults) *findings {
 	j.expect(completeRecording, len(j.Unfinished) == 0 && len(j.promised) > 0,
 		"%d promises; not collected: %.500q", len(j.promised), strings.Join(j.Unfinished, "; "))
 	j.checkOrder()
+	j.checkBindings()
 	j.checkGaps()
 	j.countRepeats()
 	j.checkHistory()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/big"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -21,7 +22,8 @@ const collectTimeout = 2 * time.Minute
 type recorder struct {
 	Addresses
 	network    Network
-	firstBlock number // is the first settlement block that the readers read
+	firstBlock number      // is the first settlement block that the readers read
+	hasQuote   atomic.Bool // is set once a gateway has given a quote
 
 	mu        sync.Mutex // guards the fields below
 	recording Recording
@@ -138,11 +140,13 @@ func (r *recorder) readAccounts(ctx context.Context, address common.Address) err
 		r.locked(func() { r.recording.Accounts = append(r.recording.Accounts, state) })
 	}
 	for _, oracle := range r.Oracles {
-		paid, err := await[*hexutil.Big](ctx, []string{oracle}, "keelhaul_getBalance", address)
-		if err != nil {
-			return err
+		for _, address := range []common.Address{address, coldAddress(address)} {
+			paid, err := await[*hexutil.Big](ctx, []string{oracle}, "keelhaul_getBalance", address)
+			if err != nil {
+				return err
+			}
+			r.locked(func() { r.recording.Payments = append(r.recording.Payments, Payment{address, oracle, paid}) })
 		}
-		r.locked(func() { r.recording.Payments = append(r.recording.Payments, Payment{address, oracle, paid}) })
 	}
 	return nil
 }

@@ -51,6 +51,8 @@ type Request struct {
 	Txs            []hexutil.Bytes `json:"txs"`
 	MaxBlocksAhead number          `json:"maxBlocksAhead"`
 	Salt           common.Hash     `json:"salt"`
+	Penalty        number          `json:"penalty,omitzero"`
+	Beneficiary    common.Address  `json:"beneficiary,omitzero"`
 }
 
 // The methods that a Call can have.

@@ -59,7 +59,12 @@ func (s *sender) run(ctx, sending context.Context) {
 		for i := range chains {
 			chains[i] = s.network.Chains[rand.N(len(s.network.Chains))]
 		}
-		request := s.sign(chains)
+		var request signedRequest
+		if rand.N(4) == 0 && s.takesTerms(ctx, chains[0]) {
+			request = s.signOnTerms(ctx, chains)
+		} else {
+			request = s.sign(chains)
+		}
 		switch rand.N(10) {
 		case 0: // Another request competes for the same nonces at another gateway.
 			s.sendInBackground(ctx, s.sign(chains), s.gateway+1)
@@ -113,28 +118,48 @@ func (s *sender) probe(ctx, sending context.Context, request signedRequest, chai
 
 // sign makes a request with one transfer for each item of chains, and adds the request to the recording. The transfers
 // start at the sender's next nonces. sign does not advance those nonces, so two calls give conflicting requests.
-func (s *sender) sign(chains []Chain) signedRequest {
-	request := signedRequest{Request: Request{MaxBlocksAhead: number(1 + rand.N(3))}, firstChain: chains[0]}
+func (s *sender) sign(chains []Chain) signedRequest { return s.add(s.compose(Request{}, chains)) }
+
+// compose signs the transfers of sign. If terms names a penalty, they are bound.
+func (s *sender) compose(terms Request, chains []Chain) signedRequest {
+	request, isBound := signedRequest{Request: terms, firstChain: chains[0]}, terms.Penalty != 0
+	request.MaxBlocksAhead = number(1 + rand.N(3))
+	leastGas := params.TxGas
+	if isBound {
+		leastGas += bindingGas
+	}
+	var txs []*types.Transaction
 	crand.Read(request.Salt[:])
 	earlierLegs := map[number]number{} // The key is a chain ID.
 	for _, chain := range chains {
 		chainID := new(big.Int).SetUint64(uint64(chain.ChainID))
 		var recipient common.Address
 		crand.Read(recipient[:])
-		tx := types.MustSignNewTx(s.key, types.LatestSignerForChainID(chainID), &types.DynamicFeeTx{
+		txs = append(txs, types.NewTx(&types.DynamicFeeTx{
 			ChainID:   chainID,
 			Nonce:     uint64(s.nonces[chain.ChainID] + earlierLegs[chain.ChainID]),
 			To:        &recipient,
 			Value:     big.NewInt(rand.N[int64](1000)),
-			Gas:       params.TxGas + rand.N[uint64](9000),
+			Gas:       leastGas + rand.N[uint64](9000),
 			GasFeeCap: big.NewInt(params.GWei),
 			GasTipCap: big.NewInt(rand.N[int64](params.GWei)),
-		})
-		raw, _ := tx.MarshalBinary() // MarshalBinary fails only for an unknown transaction type.
-		request.Txs = append(request.Txs, raw)
+		}))
 		earlierLegs[chain.ChainID]++
+	}
+	for _, tx := range txs {
+		if isBound {
+			tx = types.NewTx(withBinding(tx, bundleHash(&terms, s.address, txs)))
+		}
+		tx, _ = types.SignTx(tx, types.LatestSignerForChainID(tx.ChainId()), s.key) // The key and the type are valid.
+		raw, _ := tx.MarshalBinary()                                                // MarshalBinary fails only for an unknown transaction type.
+		request.Txs = append(request.Txs, raw)
 		s.locked(func() { s.own[tx.Hash()] = true })
 	}
+	return request
+}
+
+// add adds a request to the recording.
+func (s *sender) add(request signedRequest) signedRequest {
 	s.locked(func() {
 		request.index = len(s.recording.Requests)
 		s.recording.Requests = append(s.recording.Requests, request.Request)

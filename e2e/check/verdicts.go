@@ -40,7 +40,7 @@ func (j *judge) checkVerdicts() {
 		j.expect(rightVerdicts, isRightlyHonored || isRightlyBroken,
 			"promise %d missed the legs %v, and the oracles list it as %+v", p.Sequence, missed, broken)
 		if isRightlyBroken {
-			isPaidToHolder := broken.PromiseHash == h.promiseHash && broken.Beneficiary == h.sender
+			isPaidToHolder := broken.PromiseHash == h.promiseHash && broken.Beneficiary == j.beneficiary(h)
 			isPaidInFull := broken.Paid.ToInt().Cmp(p.Penalty.ToInt()) == 0
 			j.expect(paidOnce, isPaidToHolder && isPaidInFull, "%+v was paid as %+v", p, broken)
 

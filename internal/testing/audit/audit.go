@@ -103,7 +103,7 @@ func (a *auditor) addRequest(r *history.Request) {
 		if r.Outcome == history.Refused && !neverDecided {
 			a.violate(SamePromise, "%s was promised, and then refused with %s", describe(r), r.Refusal.String())
 		}
-	case r.Kind == workload.Overspend || r.Kind == workload.Invalid:
+	case r.Kind.MustBeRefused():
 		a.forbid(r, r.Legs, NoiseRefused)
 	case r.Outcome == history.Refused && r.Attempts == 1:
 		a.forbid(r, r.Legs, RefusalLeavesNoTrace)
@@ -178,7 +178,7 @@ func (a *auditor) judge(r *history.Request) {
 		a.violate(RisingEpochs, "promise %d has epoch %d, after epoch %d",
 			r.Receipt.Sequence, r.Receipt.Epoch, a.last.Receipt.Epoch)
 	}
-	if r.Kind == workload.Overspend || r.Kind == workload.Invalid {
+	if r.Kind.MustBeRefused() {
 		a.violate(NoiseRefused, "%s got promise %d", describe(r), r.Receipt.Sequence)
 	}
 	a.noteOwnAccount(r.Receipt.Beneficiary)

@@ -34,6 +34,8 @@ type Request struct {
 	Problem   string // what was wrong with the answer, if Outcome is Garbled
 	Legs      []Leg
 	Receipt   *Receipt `rlp:"nil"`
+	// IsBound is set if the legs are bound, and the request names its penalty and its beneficiary.
+	IsBound bool `rlp:"optional"`
 }
 
 // Done returns when the request ended.

@@ -22,11 +22,15 @@ const (
 	Conflict
 	Overspend
 	Invalid
+	Hijack
 )
 
 func (k Kind) String() string {
-	return [...]string{"valid", "duplicate", "conflict", "overspend", "invalid"}[k]
+	return [...]string{"valid", "duplicate", "conflict", "overspend", "invalid", "hijack"}[k]
 }
+
+// MustBeRefused reports whether no request of that kind may ever be admitted.
+func (k Kind) MustBeRefused() bool { return k >= Overspend }
 
 // An Arrival is one scheduled request. Accounts are numbers below Workload.Accounts.
 type Arrival struct {
@@ -35,6 +39,7 @@ type Arrival struct {
 	Kind          Kind
 	Sender        uint32
 	NextBlockOnly bool
+	IsBound       bool
 	Legs          []Leg
 }
 
@@ -91,16 +96,16 @@ type traffic struct {
 	workload                          *Workload
 	kinds, legs, chains, transactions weightedChoice
 	senders, recipients               accountPicker
-	nextBlockOnly                     float64
+	nextBlockOnly, bound              float64
 }
 
 func (w *Workload) traffic(phase int, g *genesis.Genesis) *traffic {
 	m := w.mix(phase)
 	t := &traffic{
-		workload: w, nextBlockOnly: *m.NextBlockOnly,
+		workload: w, nextBlockOnly: *m.NextBlockOnly, bound: *m.Bound,
 		senders: newAccountPicker(w.Accounts, *m.Senders), recipients: newAccountPicker(w.Accounts, *m.Recipients),
 	}
-	for _, share := range []float64{1, m.Noise.Duplicate, m.Noise.Conflict, m.Noise.Overspend, m.Noise.Invalid} {
+	for _, share := range []float64{1, m.Noise.Duplicate, m.Noise.Conflict, m.Noise.Overspend, m.Noise.Invalid, m.Noise.Hijack} {
 		t.kinds.add(share)
 	}
 	for i, chain := range g.Chains {
@@ -120,6 +125,7 @@ func (t *traffic) draw(random *rand.Rand) Arrival {
 		Sender:        t.senders.draw(random),
 		NextBlockOnly: random.Float64() < t.nextBlockOnly,
 	}
+	a.IsBound = a.Kind == Hijack || t.bound > 0 && random.Float64() < t.bound
 	count := 1 + t.legs.draw(random)
 	for len(a.Legs) < count {
 		chain := uint8(t.chains.draw(random))

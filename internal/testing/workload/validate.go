@@ -153,8 +153,11 @@ func (w *Workload) validateMix(p *problems, name string, m Mix) {
 	if m.NextBlockOnly != nil {
 		p.requireFraction(name+"nextBlockOnly", *m.NextBlockOnly)
 	}
+	if m.Bound != nil {
+		p.requireFraction(name+"bound", *m.Bound)
+	}
 	if n := m.Noise; n != nil {
-		p.require(min(n.Duplicate, n.Conflict, n.Overspend, n.Invalid) >= 0, "set every share in %snoise to 0 or more",
+		p.require(min(n.Duplicate, n.Conflict, n.Overspend, n.Invalid, n.Hijack) >= 0, "set every share in %snoise to 0 or more",
 			name)
 	}
 }

@@ -66,6 +66,7 @@ type Mix struct {
 	Recipients    *Skew           `json:"recipients,omitempty"`
 	Legs          map[int]float64 `json:"legs,omitempty"`
 	NextBlockOnly *float64        `json:"nextBlockOnly,omitempty"`
+	Bound         *float64        `json:"bound,omitempty"`
 	Noise         *Noise          `json:"noise,omitempty"`
 }
 
@@ -82,6 +83,7 @@ type Noise struct {
 	Conflict  float64 `json:"conflict"`
 	Overspend float64 `json:"overspend"`
 	Invalid   float64 `json:"invalid"`
+	Hijack    float64 `json:"hijack,omitempty"`
 }
 
 // A Phase is a period of traffic at a constant rate, or at a rate that ramps linearly to RampTo.

@@ -102,6 +102,7 @@ func (c *client) prepare(a *workload.Arrival) {
 	r := &history.Request{
 		Kind:      a.Kind,
 		Sender:    a.Sender,
+		IsBound:   a.IsBound,
 		Scheduled: history.TimeOf(a.At),
 		Legs:      make([]history.Leg, len(a.Legs)),
 	}
@@ -134,7 +135,7 @@ func (c *client) composeRepeat(a *workload.Arrival, r *history.Request) []byte {
 	}
 	r.Sender = original.Sender
 	if a.Kind == workload.Duplicate {
-		r.Legs = slices.Clone(original.Legs)
+		r.Legs, r.IsBound = slices.Clone(original.Legs), original.IsBound
 		return slices.Clip(original.call)
 	}
 	taken := &original.Legs[0]

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"sync"
 
@@ -16,6 +17,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/testing/history"
 	"github.com/keelhaul/keelhaul/internal/testing/workload"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 const (
@@ -29,13 +31,15 @@ const (
 	legOverhead  = 288
 )
 
-// A transaction is an EIP-1559 transaction without an access list. It is encoded here because go-ethereum's type
+// A transaction is an EIP-1559 transaction, whose access list has at most a binding.
+// It is encoded here because go-ethereum's type
 // allocates a big.Int for each number, and would cost more than the signature.
 type transaction struct {
 	chainID, nonce, gas uint64
 	to                  common.Address
 	value               uint256.Int
 	data                []byte
+	binding             *common.Hash
 }
 
 // encode encodes the transaction into buffer. If sig is nil, it returns the bytes that are signed.
@@ -49,7 +53,16 @@ func (t *transaction) encode(buffer []byte, sig *signature) []byte {
 	w.WriteBytes(t.to[:])
 	w.WriteUint256(&t.value)
 	w.WriteBytes(t.data)
-	w.ListEnd(w.List())
+	accessList := w.List()
+	if t.binding != nil {
+		entry := w.List()
+		w.WriteBytes(promise.BindingAddress[:])
+		keys := w.List()
+		w.WriteBytes(t.binding[:])
+		w.ListEnd(keys)
+		w.ListEnd(entry)
+	}
+	w.ListEnd(accessList)
 	if sig != nil {
 		r := sig.r.Bytes()
 		s := sig.s.Bytes()
@@ -63,18 +76,20 @@ func (t *transaction) encode(buffer []byte, sig *signature) []byte {
 
 // scratch is memory that compose reuses.
 type scratch struct {
-	data, raw []byte
-	keccak    crypto.KeccakState
+	txs    []transaction
+	raw    []byte
+	keccak crypto.KeccakState
 }
 
 var scratches = sync.Pool{New: func() any { return &scratch{keccak: crypto.NewKeccakState()} }}
 
-func (s *scratch) randomData(random *rand.PCG, size int) []byte {
-	s.data = s.data[:0]
-	for len(s.data) < size {
-		s.data = binary.LittleEndian.AppendUint64(s.data, random.Uint64())
+// randomData returns that many random bytes, in the memory of buffer.
+func randomData(buffer []byte, random *rand.PCG, size int) []byte {
+	buffer = buffer[:0]
+	for len(buffer) < size {
+		buffer = binary.LittleEndian.AppendUint64(buffer, random.Uint64())
 	}
-	return s.data[:size]
+	return buffer[:size]
 }
 
 // compose signs the legs of a, with the nonces that r holds, and returns the call up to its ID. It fills in each leg's
@@ -91,29 +106,35 @@ func (g *Generator) compose(a *workload.Arrival, r *history.Request) []byte {
 	}
 	call := append(make([]byte, 0, size), callStart...)
 	random := rand.NewPCG(uint64(g.run.Workload.Seed), a.Serial)
+	s.txs = slices.Grow(s.txs[:0], len(r.Legs))[:len(r.Legs)]
 	for i := range r.Legs {
-		leg := &r.Legs[i]
+		leg, tx := &r.Legs[i], &s.txs[i]
 		kind := a.Legs[i].Transaction
 		// The value is small, and makes every transaction of the run distinct, even if it retries a refused nonce.
-		tx := transaction{
+		*tx = transaction{
 			chainID: g.run.Genesis.Chains[leg.Chain].ChainID,
 			nonce:   uint64(leg.Nonce),
 			gas:     kind.Gas,
 			to:      g.keys.addresses[leg.Recipient],
 			value:   uint256.Int{a.Serial},
-			data:    s.randomData(random, kind.DataBytes),
+			data:    randomData(tx.data, random, kind.DataBytes),
 		}
 		if g.run.Genesis.Chains[leg.Chain].IsEVM() {
-			s.data = appendTransfer(s.data[:0], tx.to, a.Serial)
-			tx.to, tx.gas, tx.value, tx.data = g.tokens[leg.Chain], workload.TokenTransferGas, uint256.Int{}, s.data
+			tx.data = appendTransfer(tx.data[:0], tx.to, a.Serial)
+			tx.to, tx.gas, tx.value = g.tokens[leg.Chain], workload.TokenTransferGas, uint256.Int{}
 		}
-		last := i == len(r.Legs)-1
-		if last && a.Kind == workload.Overspend {
+		if i == len(r.Legs)-1 && a.Kind == workload.Overspend {
 			tx.value.Add(&tx.value, new(uint256.Int).Lsh(g.run.Genesis.InitialBalance, 1))
 		}
+	}
+	if r.IsBound {
+		g.bind(s, r)
+	}
+	for i := range r.Legs {
+		leg, tx := &r.Legs[i], &s.txs[i]
 		s.raw = tx.encode(s.raw, nil)
 		sig := g.keys.sign(r.Sender, crypto.HashData(s.keccak, s.raw))
-		invalid := last && a.Kind == workload.Invalid
+		invalid := i == len(r.Legs)-1 && a.Kind == workload.Invalid
 		if invalid && a.Serial%2 == 0 {
 			sig.flip()
 		}

@@ -87,11 +87,15 @@ func (g *Generator) verify(r *history.Request, receipt *promise.Receipt) error {
 	if penalty.Gt(genesis.MaxPenalty) {
 		penalty = *genesis.MaxPenalty
 	}
+	beneficiary := g.keys.addresses[r.Sender]
+	if r.IsBound {
+		beneficiary, penalty = g.termsOf(r)
+	}
 	switch {
 	case p.RequestID != r.ID() || !slices.EqualFunc(r.Legs, p.Legs, sameLeg):
 		return fmt.Errorf("promise %d is for another request", p.Sequence)
-	case p.Beneficiary != g.keys.addresses[r.Sender]:
-		return fmt.Errorf("promise %d pays %s, who is not the sender", p.Sequence, p.Beneficiary)
+	case p.Beneficiary != beneficiary:
+		return fmt.Errorf("promise %d pays %s, not %s", p.Sequence, p.Beneficiary, beneficiary.Hex())
 	case p.Penalty != penalty:
 		return fmt.Errorf("promise %d has a penalty of %s, not %s", p.Sequence, p.Penalty.Dec(), penalty.Dec())
 	}

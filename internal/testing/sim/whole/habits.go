@@ -22,7 +22,7 @@ func (u *users) act(sender *user) {
 		legs = append(legs, anyOf(u.of(config.ChainRole)...))
 	}
 	habit := anyOf(u.pay, anyOf(
-		u.repeat, u.overspend, u.skipNonce, u.sendBurst, u.readNonce, u.resendLeg, u.payAndWait, u.payInTime,
+		u.repeat, u.overspend, u.skipNonce, u.sendBurst, u.readNonce, u.resendLeg, u.payAndWait, u.payInTime, u.payOnTerms,
 	))
 	habit(sender, legs)
 }
@@ -79,18 +79,26 @@ func (u *users) readNonce(sender *user, legs nodes) {
 // payInTime sends a request with a time limit or a last block, until its outcome is known.
 func (u *users) payInTime(sender *user, legs nodes) {
 	r := u.compose(sender, legs, anyAmount())
+	u.limit(r)
+	u.sendUntilDecided(r)
+}
+
+func (u *users) limit(r *request) {
 	limit := time.Now().Add(rand.N(anyOf(50*time.Millisecond, 3*time.Second))).UnixMilli()
-	if chainID := legs[0].chainID(); rand.N(2) == 0 {
+	if chainID := r.txs[0].ChainId().Uint64(); rand.N(2) == 0 {
 		last := 1 + u.Genesis.BlockAt(u.Genesis.ChainByID(chainID), limit)
 		r.limits.Blocks = []blockLimit{{hexutil.Uint64(chainID), hexutil.Uint64(last)}}
 	} else {
 		r.limits.ExpiresAtMs = hexutil.Uint64(limit)
 	}
+}
+
+func (u *users) sendUntilDecided(r *request) {
 	for ; !u.isStopped; time.Sleep(10 * retryPause) {
 		err := u.send(r, u.anyGateway())
 		if err == nil {
-			sender.pass(r)
-			sender.last = r
+			r.sender.pass(r)
+			r.sender.last = r
 		}
 		if err == nil || !isUndecided(refusalIn(err).Reason) {
 			return
@@ -101,6 +109,10 @@ func (u *users) payInTime(sender *user, legs nodes) {
 // resendLeg broadcasts a promised transaction again, as wallets do. A refusal would make the user pay twice.
 func (u *users) resendLeg(sender *user, _ nodes) {
 	if sender.last == nil {
+		return
+	}
+	if sender.last.isBound {
+		u.broadcastAlone(sender.last)
 		return
 	}
 	r, asked := u.newRequest(sender, anyOf(sender.last.txs...)), u.now()

@@ -1,6 +1,7 @@
 package whole
 
 import (
+	"cmp"
 	"fmt"
 	"math/big"
 	"slices"
@@ -67,6 +68,10 @@ func (p *promises) noteFailure(r *request, err error) {
 	case p.keepsPromise(r):
 		j.violate(samePromise, "a request had promise %d, and then got: %v", r.receipts[0].Promise.Sequence, err)
 	case reason == "unknown_chain" && p.net.isLeaving(r):
+	case r.isBound && r.mustBeRefused:
+		if reason != "bundle_required" {
+			j.violate(validAnswers, "a hijacked request got %s: %v", reason, err)
+		}
 	case reason == "expired" && r.hasLimits():
 		r.hasExpired = !p.wasOverriddenSince(r.sent)
 	case !slices.Contains(fitting, reason) && !(r.mustBeRefused && reason == "insufficient_funds"):
@@ -105,7 +110,7 @@ func (p *promises) notePromise(r *request, promised *promise.Promise, source str
 	j := p.net.judge
 	// A wallet whose promise broke may get a new one, under another ID.
 	isRight := (promised.RequestID == r.id || r.isFromWallet) &&
-		promised.Beneficiary == r.sender.address && len(promised.Legs) == len(r.txs)
+		promised.Beneficiary == r.beneficiary() && len(promised.Legs) == len(r.txs)
 	for i, tx := range r.txs {
 		isRight = isRight && promised.Legs[i].TxHash == tx.Hash() && promised.Legs[i].ChainID == tx.ChainId().Uint64()
 	}
@@ -129,7 +134,7 @@ func (p *promises) penaltyOf(r *request) *big.Int {
 	for _, tx := range r.txs {
 		fees += tx.Gas() * tx.GasFeeCap().Uint64()
 	}
-	return new(big.Int).SetUint64(fees * p.net.Genesis.PenaltyMultiple)
+	return new(big.Int).SetUint64(cmp.Or(uint64(r.limits.Penalty), fees*p.net.Genesis.PenaltyMultiple))
 }
 
 // noteNonce notes that a user was told which nonce is next.

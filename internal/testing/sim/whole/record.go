@@ -117,7 +117,7 @@ func (w *world) judgeLedger(final *outcome) {
 		// A successor also inherits the payments for promises that no user holds, and that its record does not list.
 		most := new(big.Int).Set(owed)
 		for _, r := range w.users.requests {
-			if r.sender == u && r.hadNoAnswer && r.sent <= w.succeededAt {
+			if r.beneficiary() == u.address && r.hadNoAnswer && r.sent <= w.succeededAt {
 				most.Add(most, w.users.penaltyOf(r))
 			}
 		}
@@ -164,7 +164,7 @@ func (w *world) judgeChain(chain *node, final *outcome) {
 	promised := map[promise.Leg]transfer{}
 	for _, p := range final.promises {
 		for i, leg := range p.Legs {
-			promised[leg] = transfer{p.request.txs[i], p.Beneficiary}
+			promised[leg] = transfer{p.request.txs[i], p.request.sender.address}
 		}
 	}
 	// After an override, a leg may have landed whose promise reached neither its user nor the record.

@@ -103,7 +103,9 @@ type request struct {
 	hadNoAnswer bool
 	// mustBeRefused is set if the sender could never pay, or the nonces have a gap.
 	mustBeRefused bool
-	receipts      []heldReceipt
+	// isBound is set if the legs are bound, to another request if this one must be refused.
+	isBound  bool
+	receipts []heldReceipt
 	// failures describes the attempts that got no receipt.
 	failures []string
 }
@@ -123,6 +125,9 @@ type promiseParameter struct {
 type limits struct {
 	Blocks      []blockLimit   `json:"blocks,omitempty"`
 	ExpiresAtMs hexutil.Uint64 `json:"expiresAtMs,omitempty"`
+	Penalty     hexutil.Uint64 `json:"penalty,omitempty"`
+	Beneficiary common.Address `json:"beneficiary,omitzero"`
+	Salt        common.Hash    `json:"salt,omitzero"`
 }
 
 type blockLimit struct {
@@ -287,7 +292,7 @@ func (u *users) send(r *request, gateway *node) error {
 	raw := r.parameter().Txs
 	asked := u.now()
 	receipt := new(promise.Receipt)
-	if len(raw) == 1 && !r.hasLimits() && asked == r.sent && rand.N(3) == 0 {
+	if len(raw) == 1 && !r.hasLimits() && !r.isBound && asked == r.sent && rand.N(3) == 0 {
 		r.isFromWallet = true
 		chain := u.Genesis.Chains[u.Genesis.ChainByID(r.txs[0].ChainId().Uint64())]
 		if err := call(gateway.URL()+"/chain/"+chain.Name, nil, "eth_sendRawTransaction", raw[0]); err != nil {
