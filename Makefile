@@ -20,7 +20,8 @@ demo: build
 
 SIMULATION = internal/testing/sim
 PACKAGES_AT_ONCE = $(shell echo $$(( ($$(nproc) + 3) / 4 )))
-# The model's search shares nothing between goroutines, and takes minutes under the race detector.
+# The model's search, and each story in the simulation of the cores, run on one goroutine. The race detector would have
+# nothing to find there, and makes them ten times slower.
 MODEL = internal/platform/raftlog/model
 UNITS = $$(go list ./... | grep -Ev '/e2e|/$(SIMULATION)|/$(MODEL)')
 
@@ -45,8 +46,8 @@ test: export PATH := $(PATH):$(CURDIR)/bin
 test: browser promtool
 	$(MAKE) -j3 --output-sync geth lint vulncheck
 	go test -race -timeout 30m -p $(PACKAGES_AT_ONCE) $(UNITS)
-	go test ./$(MODEL)
-	go test -race -timeout 30m -p 1 ./$(SIMULATION)/...
+	go test -timeout 30m ./$(MODEL) ./$(SIMULATION)
+	go test -race -timeout 30m -p 1 $$(go list ./$(SIMULATION)/... | grep '/$(SIMULATION)/')
 	go test -race -timeout 30m -count=1 ./e2e/...
 
 # The dashboard's test is skipped without Chromium. This target installs Chromium if make runs as root.

@@ -45,7 +45,15 @@ a shared AMD EPYC machine:
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | million gas a second | 17.1 | 17.9 | 30 | 31 | 37 | 40 | 69 | 313 | 490 |
 
-The book assumes 17, for two thirds of the grace period. Pairings, BLS and P-256 were not measured. On a running
+The book assumes 17, for two thirds of the grace period. The other precompiles were timed later, once or twice, on cores
+that were busy with other work:
+
+| loop | BN254 add | BLS G1 multiply | G2 multiply | G1, G2 add | ecrecover | BLAKE2 | BLS maps | BLS pairing | BN254 multiply | P-256 | BN254 pairing |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| million gas a second | 14.4, 14.3 | 10.2, 18.2 | 15.2, 19.7 | 17, 18 | 19 | 25 | 33, 44 | 35 | 36 | 37 | 61 |
+
+So KZG is not the slowest, as we had guessed: it gave 9.2 and 24 in those runs. Additions on BN254 would take 24 s of the
+30 s of grace. We kept the rule, since that still fits, but the slack is a fifth and not a third. On a running
 network, 45 s of `JUMPDEST` loops at 16 million gas each got 62 promises, and all were honored.
 
 ## Refunds
