@@ -78,14 +78,8 @@ func (s *sequencedStream) take(ctx context.Context, result *fastjson.Value) erro
 		}
 		return s.skipTo(promise.Sequence(next))
 	}
-	r := new(promise.Receipt)
-	if err := r.FromJSON(result); err != nil {
-		return err
-	}
-	if err := s.client.refreshNetworkIfStale(ctx); err != nil {
-		return err
-	}
-	if err := s.client.receiptChecker(ctx)(r, func(n *Network) error { return n.verifySigner(r) }); err != nil {
+	r, err := s.client.readSigned(ctx, result)
+	if err != nil {
 		return err
 	}
 	if err := s.skipTo(r.Promise.Sequence); err != nil {
@@ -106,4 +100,13 @@ func (s *sequencedStream) skipTo(next promise.Sequence) error {
 	}
 	s.From = next
 	return nil
+}
+
+// readSigned reads a receipt, and verifies that the operator has signed it, whoever asked for it and whenever.
+func (c *Client) readSigned(ctx context.Context, v *fastjson.Value) (*promise.Receipt, error) {
+	r := new(promise.Receipt)
+	if err := cmp.Or(r.FromJSON(v), c.refreshNetworkIfStale(ctx)); err != nil {
+		return nil, err
+	}
+	return r, c.receiptChecker(ctx)(r, func(n *Network) error { return n.verifySigner(r) })
 }

@@ -29,6 +29,7 @@ type followCmd struct {
 type followRecordCmd struct {
 	Data   string `required:"" type:"path" placeholder:"DIR" help:"The directory in which the oracle keeps the record. It is created if it is missing."`
 	Listen string `default:"127.0.0.1:8645" placeholder:"HOST:PORT" help:"Where the oracle answers JSON-RPC and /status."`
+	archiveFlag
 }
 
 func (c *followRecordCmd) Run(ctx context.Context, parent *followCmd) error {
@@ -46,6 +47,9 @@ func (c *followRecordCmd) Run(ctx context.Context, parent *followCmd) error {
 	}
 	n, err := node.OpenIn(network, outsider.OracleName, c.Data, config.Oracle)
 	if err != nil {
+		return err
+	}
+	if err := c.applyTo(n); err != nil {
 		return err
 	}
 	slog.SetDefault(n.Logger)

@@ -27,7 +27,12 @@ type cli struct {
 	Verify  verifyCmd  `cmd:"" group:"Use it" help:"Check that a receipt binds the operator."`
 	Verdict verdictCmd `cmd:"" group:"Use it" help:"Show whether a promise was honored, or broken and paid."`
 	Claim   claimCmd   `cmd:"" group:"Use it" help:"Put a promise in the record, in case the operator hides it."`
-	Payout  payoutCmd  `cmd:"" group:"Use it" help:"Turn paid penalties into a balance on a chain."`
+
+	Sequenced sequencedCmd `cmd:"" group:"Use it" help:"Print the receipt of everybody's promises as they are made, one line of JSON for each."`
+	Lookup    lookupCmd    `cmd:"" group:"Use it" help:"Find a transaction's promise by its hash, and show how far it has come."`
+	Statement statementCmd `cmd:"" group:"Use it" help:"List an address's promises, verdicts, penalties and payouts."`
+
+	Payout payoutCmd `cmd:"" group:"Use it" help:"Turn paid penalties into a balance on a chain."`
 
 	Init       initCmd    `cmd:"" group:"Run it on any hosts" help:"Create the configuration and keys of a network."`
 	Pack       packCmd    `cmd:"" group:"Run it on any hosts" help:"Write the tar file that installs one host's nodes, with their keys and no others."`

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 
 	"github.com/alecthomas/kong"
@@ -15,6 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
+	"github.com/keelhaul/keelhaul/internal/record/verdictstore"
 	"github.com/keelhaul/keelhaul/internal/sequencer"
 	"github.com/keelhaul/keelhaul/internal/settlement"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
@@ -45,6 +47,22 @@ type nodeCmd struct {
 	Engine string `and:"engine" placeholder:"URL" help:"For an EVM chain, the Engine API of its geth, which keelhaul engine runs on the same host."`
 	JWT    string `and:"engine" type:"path" placeholder:"FILE" help:"For an EVM chain, the file jwt.hex in the directory of its geth."`
 	anchorsFlag
+	archiveFlag
+}
+
+// archiveFlag is the flag that makes an oracle keep its history.
+type archiveFlag struct {
+	Archive bool `help:"For an oracle: never prune the record. This lasts until you delete the file record-archive in the data directory."`
+}
+
+func (f archiveFlag) applyTo(n *node.Node) error {
+	switch {
+	case !f.Archive:
+		return nil
+	case n.Role != config.Oracle:
+		return errors.New("--archive is only for an oracle")
+	}
+	return verdictstore.KeepForGood(n.DataDir)
 }
 
 // anchorsFlag is the flag that says where settlement members and sequencers keep their anchors.
@@ -64,6 +82,9 @@ func (c *nodeCmd) Run(ctx context.Context, command *kong.Context) error {
 	role := config.Role(command.Command())
 	n, err := node.Open(c.Config, c.Name, c.Data, role)
 	if err != nil {
+		return err
+	}
+	if err := c.applyTo(n); err != nil {
 		return err
 	}
 	// With this default, the logs of packages that have no logger of their own name the node too.

@@ -69,6 +69,13 @@ await call('keelhaul_getReceipt', promise.requestId)
 await call('keelhaul_getReceipt', zeroHash)
 await call('keelhaul_getReceipt', promise.requestId, 'latest')
 
+await call('keelhaul_getTransactionStatus', promise.legs[0].txHash)
+await call('keelhaul_getTransactionStatus', promise.requestId)
+const sequenced = await call('keelhaul_subscribe', 'sequenced', { chainId: chains[1].chainId, from: promise.sequence, progress: true })
+while (!notifications.some((n) => n.signature) || !notifications.some((n) => n.next)) await receive()
+await call('keelhaul_unsubscribe', sequenced)
+notifications.length = 0
+
 const start = { from: '0x1', skip: '0x0', beneficiary: account.address }
 const subscription = await call('keelhaul_subscribe', 'promises', start)
 await call('keelhaul_subscribe', 'verdicts', start)
@@ -96,6 +103,7 @@ await call('keelhaul_reportConflict', serializeReceipt(honest), serializeReceipt
 while (notifications.at(-1).status !== 'broken') await receive()
 await call('keelhaul_getVerdicts', notifications.at(-1).settlementBlock)
 await call('keelhaul_getSettlementBlock', notifications.at(-1).settlementBlock, { list: 'actions' })
+await call('keelhaul_getStatement', { beneficiary: account.address, sinceMs: '0x1' })
 await call('keelhaul_getSettlementBlock', 'latest')
 
 for (const { name, params } of document.methods) {

@@ -3,8 +3,10 @@ package gateway
 import (
 	"context"
 	"errors"
+	"maps"
 	"math"
 	"net/http"
+	"regexp"
 	"sync"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -13,7 +15,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/gateway/ethrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
-	"github.com/keelhaul/keelhaul/internal/platform/poll"
 	"github.com/keelhaul/keelhaul/internal/platform/registry"
 )
 
@@ -40,7 +41,7 @@ func (g *gateway) knowingChains(method jsonrpc.Method) jsonrpc.Method {
 // A chainRouter serves /chain/{chain}, for whichever chains the network has.
 type chainRouter struct {
 	gateway *gateway
-	poller  *poll.Poller
+	root    *jsonrpc.Server
 	// servers holds the http.Handler of each chain that has been asked for, by its index.
 	servers sync.Map
 }
@@ -52,7 +53,7 @@ func (router *chainRouter) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	server, exists := router.servers.Load(chain)
 	if !exists {
-		server, _ = router.servers.LoadOrStore(chain, router.gateway.chainServer(chain, router.poller))
+		server, _ = router.servers.LoadOrStore(chain, router.gateway.chainServer(chain, router.root))
 	}
 	server.(http.Handler).ServeHTTP(w, r)
 }
@@ -71,18 +72,33 @@ func (g *gateway) chainOfPath(w http.ResponseWriter, r *http.Request) int {
 	return -1
 }
 
-// chainServer returns the handler of Ethereum's methods for one chain.
-func (g *gateway) chainServer(chain int, poller *poll.Poller) http.Handler {
+// chainServer returns the handler of Ethereum's methods for one chain, and of Keelhaul's reads.
+func (g *gateway) chainServer(chain int, root *jsonrpc.Server) http.Handler {
 	server := ethrpc.Server(g.node.Net, chain, g)
 	server.LoadShedder = g
-	server.Sockets, server.Poller = g.sockets, poller
+	server.Sockets, server.Poller = g.sockets, root.Poller
 	for name, method := range server.Ordered {
 		server.Ordered[name] = g.countRefusals(method)
 	}
 	for name, method := range server.Methods {
 		server.Methods[name] = g.untilChainLeaves(chain, method)
 	}
+	copyReads(server.Methods, root.Methods)
+	copyReads(server.Ordered, root.Ordered)
+	server.Polls = maps.Clone(server.Polls)
+	copyReads(server.Polls, root.Polls)
 	return g.stalls.closingAfterOldRequests(server)
+}
+
+// readName matches those of Keelhaul's own methods that change nothing.
+var readName = regexp.MustCompile(`^keelhaul_(get.*|network|slots|quote|(un)?subscribe)$`)
+
+func copyReads[T any](to, from map[string]T) {
+	for name, method := range from {
+		if readName.MatchString(name) {
+			to[name] = method
+		}
+	}
 }
 
 // untilChainLeaves returns a method that is refused once a chain has left. Sends are not, because only the leader can

@@ -13,12 +13,13 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	g := newGateway(n)
 	ctx = g.contextUntilDrained(ctx)
 	root := g.server()
+	g.mountHistory(root.Methods)
 	root.Poller, err = poll.Start(ctx, pollRoundSpacing, g.recovery.runPollRound)
 	if err != nil {
 		return err
 	}
 	n.Mux.Handle("/{$}", g.stalls.closingAfterOldRequests(root))
-	chains := &chainRouter{gateway: g, poller: root.Poller}
+	chains := &chainRouter{gateway: g, root: root}
 	n.Mux.Handle("/chain/{chain}", chains)
 	n.Mux.Handle("/chain/{chain}/{$}", chains)
 	g.serveDownloads(n.Mux)

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -16,9 +17,11 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 	blockstore "github.com/keelhaul/keelhaul/internal/platform/store"
+	"github.com/keelhaul/keelhaul/internal/record/finder"
 	"github.com/keelhaul/keelhaul/internal/record/query"
 	"github.com/keelhaul/keelhaul/internal/record/verdictstore"
 )
@@ -37,11 +40,12 @@ func Run(ctx context.Context, n *node.Node) error {
 		return err
 	}
 	members := jsonrpc.NewHedgedCaller(hedgeDelay, n.Net.CallURLs(config.Settlement))
-	finder := &endFinder{members: members, store: store, fail: n.Fail}
+	ends := &endFinder{members: members, store: store, fail: n.Fail}
 	queries := query.ForOracle(n.Net.Genesis, store)
-	queries.ProveWith(finder.find)
+	queries.ProveWith(ends.find)
 	n.Status = func() (bool, map[string]any) { return queries.Healthy(), queries.Status() }
-	n.Mux.Handle("/{$}", jsonrpc.Handler(queries.Methods()))
+	index := finder.New(disk.OS, filepath.Join(n.DataDir, finder.Dir), store.Blocks(), n.Logger)
+	n.Mux.Handle("/{$}", jsonrpc.Handler(queries.MethodsWith(index)))
 	queries.RegisterMetrics(n.Metrics)
 	peers := func() (peers []blockstore.Peer) {
 		for _, member := range n.Net.CurrentTopology().Names(config.Settlement) {
@@ -51,8 +55,12 @@ func Run(ctx context.Context, n *node.Node) error {
 	}
 	return queries.Run(ctx, n, idleActor{},
 		func(ctx context.Context) error { return testify(ctx, n.Net, store) },
-		func(ctx context.Context) error { return follow(ctx, store, peers, finder.end.Load, n.Net, n.Logger) },
+		func(ctx context.Context) error { return follow(ctx, store, peers, ends.end.Load, n.Net, n.Logger) },
 		func(ctx context.Context) error { return store.KeepRepairing(ctx, peers) },
+		func(ctx context.Context) error {
+			index.Keep(ctx, func() <-chan struct{} { return store.Head().Superseded })
+			return nil
+		},
 	)
 }
 

@@ -20,6 +20,8 @@ type BlockVerdicts struct {
 	// rules track by their hashes. The promise log may lack such a promise, or have another one under its sequence
 	// number.
 	Tracked []PromiseOutcome `rlp:"optional"`
+	// Movements lists every change of a balance, once release 3 is in force.
+	Movements []Movement `rlp:"optional"`
 }
 
 // HonoredInLog returns Honored without the promises of Tracked, so that each sequence number in the result stands for

@@ -1,12 +1,14 @@
 import { type Address, type Hash, numberToHex } from 'viem'
 import type { EndpointPool } from './endpoint-pool.js'
-import { isBusy } from './errors.js'
+import { isBusy, isReason, KeelhaulError } from './errors.js'
 import type { Gateways } from './gateways.js'
 import { sleep } from './pacing.js'
 import { parseData, parseQuantity, parseReceipt, parseStatement, type Receipt, type Statement, type Wire } from './receipt.js'
 
 /** The pause before a page of a statement is asked for again at a busy node. */
 const busyPauseMs = 250
+/** How often a statement is begun. Its oldest blocks may be pruned between two pages. */
+const maxAttempts = 3
 
 /** How far a transaction's newest promise has come. */
 export type TransactionStatus = {
@@ -25,7 +27,8 @@ export type PromiseRow = {
   timeMs: bigint
   settlementBlock: bigint
   promise: Statement
-  status: 'pending' | 'honored' | 'broken'
+  /** The status at the end of the period. It is `unknown` if the promise's block is pruned. */
+  status: 'unknown' | 'pending' | 'honored' | 'broken'
   judgedMs?: bigint
 }
 
@@ -36,8 +39,8 @@ export type MovementRow = {
   settlementBlock: bigint
   credit: bigint
   debit: bigint
-  /** The balance afterwards. Blocks from before release 3 do not have it. */
-  balance?: bigint
+  /** The balance afterwards. */
+  balance: bigint
   /** The promise for which a penalty was paid. */
   sequence?: bigint
   /** Where a payout went. */
@@ -70,37 +73,41 @@ export function transactionStatus(pool: EndpointPool, gateways: Gateways, hash: 
 }
 
 type Row = PromiseRow | MovementRow
-type Page = Omit<AccountStatement, 'opening'> & { next?: unknown }
+/** Only the first page describes the period. */
+type Page = Wire<Omit<AccountStatement, 'opening' | 'rows'>> & { rows: Row[]; next: unknown }
 
 export async function accountStatement(pool: EndpointPool, beneficiary: Address, since?: Date): Promise<AccountStatement> {
-  const query = { beneficiary, sinceMs: since && numberToHex(since.getTime()) }
-  const { next, ...first } = await readPage(pool, query)
+  for (let attempt = 1; ; attempt++) {
+    try {
+      return await readStatement(pool, beneficiary, since)
+    } catch (error) {
+      if (!isReason(error, 'pruned') || attempt === maxAttempts) throw error
+    }
+  }
+}
+
+async function readStatement(pool: EndpointPool, beneficiary: Address, since?: Date): Promise<AccountStatement> {
+  const { rows, next, ...period } = await readPage(pool, { beneficiary, sinceMs: since && numberToHex(since.getTime()) })
   for (let cursor = next; cursor; ) {
     const page = await readPage(pool, { beneficiary, cursor })
-    first.rows.push(...page.rows)
+    rows.push(...page.rows)
     cursor = page.next
   }
-  let opening = first.closing
-  for (const row of first.rows.toReversed()) {
+  const closing = parseQuantity(period.closing, 256)
+  let opening = closing
+  for (const row of rows.toReversed()) {
     if (row.kind === 'promise') continue
-    if ((row.balance ?? opening) !== opening) throw new Error(`the statement does not add up in block ${row.settlementBlock}`)
+    if ((row.balance ??= opening) !== opening)
+      throw new KeelhaulError('unavailable', `the statement does not add up in settlement block ${row.settlementBlock}`)
     opening += row.debit - row.credit
   }
-  return { ...first, opening }
+  return { fromMs: parseQuantity(period.fromMs), toMs: parseQuantity(period.toMs), pruned: period.pruned, opening, closing, rows }
 }
 
 async function readPage(pool: EndpointPool, query: object): Promise<Page> {
-  const accept = (page: Wire<Page>): Page => ({
-    fromMs: parseQuantity(page.fromMs),
-    toMs: parseQuantity(page.toMs),
-    closing: parseQuantity(page.closing, 256),
-    pruned: page.pruned,
-    rows: page.rows.map(parseRow),
-    next: page.next,
-  })
   for (;;) {
     try {
-      return await pool.call({ name: 'keelhaul_getStatement' }, accept, query)
+      return await pool.call({ name: 'keelhaul_getStatement' }, (page) => ({ ...page, rows: page.rows.map(parseRow) }), query)
     } catch (error) {
       if (!isBusy(error)) throw error
       await sleep(busyPauseMs)

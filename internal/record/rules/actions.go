@@ -217,6 +217,7 @@ func (a *blockApplier) applyAction(encoded []byte) {
 		a.applyConflict(by, action.Conflict)
 	case action.Payout != nil:
 		a.Transit.PayOut(a.Ledger, a.genesis.ChainByID(action.Payout.ChainID), action.Payout, a.Height, a.block.TimeMs)
+		a.payouts = append(a.payouts, action.Payout)
 	case action.OperatorTx.Kind == record.StartRelease && a.block.MayStart <= a.Release():
 		// A leader of the release before wrote the block, and that release skips the action.
 	default:

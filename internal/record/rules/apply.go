@@ -89,6 +89,7 @@ func (s *State) ApplyBlock(b *record.Block, history History) (*record.BlockVerdi
 	preimage := record.Encode([]any{s.Digest, b.Hash, verdicts.Honored, verdicts.Broken, entries, &s.Ledger.Totals})
 	s.Digest = crypto.Keccak256Hash(preimage)
 	verdicts.Digest = s.Digest
+	verdicts.Movements = a.movements(entries)
 	return verdicts, nil
 }
 
@@ -96,6 +97,7 @@ func (s *State) ApplyBlock(b *record.Block, history History) (*record.BlockVerdi
 type blockApplier struct {
 	evidence
 	verdicts record.BlockVerdicts
+	payouts  []*promise.Payout // those that have taken effect
 }
 
 // applyRollups is step 1: the block's rollup blocks become final.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"path/filepath"
 	"slices"
 
@@ -45,12 +46,19 @@ func openCheckpointFiles(dir string, options disk.Options) (*store.Checkpoints, 
 }
 
 func openCheckpointer(network *config.Network, name, dir string, blocks *recordstore.Store) (*checkpointer, error) {
+	keepsAll, err := isKeptForGood(dir)
+	if err != nil {
+		return nil, err
+	}
 	files, err := openCheckpointFiles(dir, disk.Options{SegmentBytes: segmentBytes(network.Tuning)})
 	c := &checkpointer{
 		files:    files,
 		blocks:   blocks,
 		maxBytes: network.Tuning.RetainMiB << 20,
 		maxAge:   uint64(network.Tuning.RetainFor.Milliseconds() / network.Genesis.SettlementBlockMs),
+	}
+	if keepsAll {
+		c.maxBytes, c.maxAge = math.MaxInt64, math.MaxUint64
 	}
 	names := append(network.Names(config.Settlement), network.Names(config.Oracle)...)
 	if i := slices.Index(names, name); i >= 0 {

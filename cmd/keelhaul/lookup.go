@@ -1,0 +1,84 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+type lookupCmd struct {
+	TxHash common.Hash `arg:"" name:"tx-hash" help:"The hash of any leg."`
+	JSON   bool        `help:"Print the result as JSON: {stage, receipt, paid}, with paid as a decimal string."`
+	nodeFlags
+}
+
+func (c *lookupCmd) Run(ctx context.Context) error {
+	gateways, err := c.dial(ctx)
+	if err != nil {
+		return err
+	}
+	status, err := gateways.TransactionStatus(ctx, c.TxHash)
+	if err != nil {
+		return err
+	}
+	if status == nil {
+		return fmt.Errorf("%s has no promise, or only one that the oracles have pruned", c.TxHash)
+	}
+	p := &status.Promise
+	if c.JSON {
+		var receipt any = map[string]json.RawMessage{"promise": p.AppendJSON(nil)}
+		if status.Receipt != nil {
+			receipt = status.Receipt
+		}
+		return json.NewEncoder(os.Stdout).Encode(map[string]any{"stage": status.Stage, "receipt": receipt, "paid": status.Paid.String()})
+	}
+	fmt.Printf("Promise %d is %s. Its penalty is %s ether, of which %s has been paid %s.\n",
+		p.Sequence, status.Stage, inEther(p.Penalty.ToBig()), p.Beneficiary, inEther(status.Paid))
+	for _, leg := range p.Legs {
+		chain, _ := gateways.Network().ChainByID(leg.ChainID)
+		fmt.Printf("  %s block %d, position %d: %s\n", chain.Name, leg.BlockNumber, leg.Position, leg.TxHash)
+	}
+	return nil
+}
+
+type sequencedCmd struct {
+	Chain string `placeholder:"NAME" help:"Print only the promises that have a leg on this chain."`
+	From  uint64 `placeholder:"N" help:"Begin with this sequence number, which may be a minute old (default: the next)."`
+	nodeFlags
+}
+
+func (c *sequencedCmd) Run(ctx context.Context) error {
+	gateways, err := c.dial(ctx)
+	if err != nil {
+		return err
+	}
+	filter := client.SequencedFilter{From: promise.Sequence(c.From)}
+	if c.Chain != "" {
+		chain, err := gateways.Chain(ctx, c.Chain)
+		if err != nil {
+			return err
+		}
+		filter.ChainID = chain.ChainID
+	}
+	err = interruptibly(ctx, func() error {
+		for receipt, err := range gateways.Sequenced(ctx, filter) {
+			if err == nil {
+				_, err = os.Stdout.Write(append(receipt.AppendJSON(nil), '\n'))
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if ctx.Err() != nil {
+		return nil // An interrupt is how this command ends.
+	}
+	return err
+}

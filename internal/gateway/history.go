@@ -1,0 +1,155 @@
+package gateway
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/valyala/fastjson"
+
+	"github.com/keelhaul/keelhaul/internal/core/api"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/gateway/sequenced"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+const (
+	// statusTimeout is below the 2 s after which a client leaves a silent gateway.
+	statusTimeout = 1800 * time.Millisecond
+	// detailTimeout limits a call without which there is still an answer.
+	detailTimeout = 500 * time.Millisecond
+	// furtherBlocks is how much further back another oracle must reach to count. All prune at slightly different times.
+	furtherBlocks = 60
+)
+
+// history answers the methods that look promises up by a transaction's hash or by their beneficiary.
+type history struct {
+	net     *config.Network
+	oracles relay
+	feed    *sequenced.Feed
+}
+
+// mountHistory gives the methods a relay of their own, so that long statements hold up no verdict.
+func (g *gateway) mountHistory(methods jsonrpc.Methods) {
+	h := history{g.node.Net, newRelay(g.node.Net, config.Oracle), g.feed}
+	methods["keelhaul_getTransactionStatus"] = h.transactionStatus
+	methods["keelhaul_getStatement"] = h.statement
+}
+
+// A transactionStatus is the result of keelhaul_getTransactionStatus.
+type transactionStatus struct {
+	Stage string `json:"stage"`
+	// Receipt is a *promise.Receipt, or has only the promise once the sequencers have forgotten its batch.
+	Receipt any         `json:"receipt"`
+	Paid    hexutil.Big `json:"paid"`
+}
+
+// transactionStatus implements keelhaul_getTransactionStatus. An oracle searches the record, and a sequencer the promises
+// that come after it.
+func (h history) transactionStatus(ctx context.Context, p jsonrpc.Params) (any, error) {
+	var txHash common.Hash
+	if err := p.Bind(&txHash); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	var found api.FoundPromise
+	if err := h.oracles.read(ctx, &found, "keelhaul_findPromise", txHash); err != nil {
+		return nil, refusal.Unavailable.Because("no oracle can search the record now")
+	}
+	if found.Promise == nil || found.Status == "broken" {
+		end, err := h.feed.NextSequence(ctx)
+		var newer *promise.Receipt
+		if err == nil {
+			newer, err = h.feed.Find(ctx, txHash, promise.Sequence(found.Recorded)+1, end)
+		}
+		if newer != nil {
+			return &transactionStatus{Stage: h.openStage(ctx, &newer.Promise), Receipt: newer}, nil
+		}
+		if err != nil && found.Promise == nil {
+			return nil, refusal.Unavailable.Because("the record has no such promise, and no sequencer can search the newer ones now")
+		}
+	}
+	if found.Promise == nil && found.IsPruned {
+		h.askIfQuick(ctx, h.oracles.nodes, &found, "keelhaul_findPromise", txHash, true)
+	}
+	if found.Promise == nil {
+		return nil, nil
+	}
+	return h.recordedStatus(ctx, txHash, &found)
+}
+
+// recordedStatus returns the status of a promise that an oracle has found.
+func (h history) recordedStatus(ctx context.Context, txHash common.Hash, found *api.FoundPromise) (any, error) {
+	var p promise.Promise
+	parsed, err := fastjson.ParseBytes(found.Promise)
+	if err != nil || p.FromJSON(parsed) != nil {
+		return nil, refusal.Unavailable.Because("an oracle sent a malformed promise; tell the operator")
+	}
+	status := &transactionStatus{Stage: "broken", Receipt: map[string]any{"promise": found.Promise}, Paid: found.Paid}
+	switch found.Status {
+	case "honored":
+		status.Stage = "final"
+	case "pending":
+		status.Stage = h.openStage(ctx, &p)
+	}
+	ctx, cancel := context.WithTimeout(ctx, detailTimeout)
+	defer cancel()
+	if receipt, _ := h.feed.Find(ctx, txHash, p.Sequence, p.Sequence+1); receipt != nil && receipt.Promise.Hash() == p.Hash() {
+		status.Receipt = receipt
+	}
+	return status, nil
+}
+
+// openStage returns the stage of a promise that has no verdict. It is included once each leg's chain shows the leg.
+func (h history) openStage(ctx context.Context, p *promise.Promise) string {
+	rules := h.net.Current()
+	isMissing := func(leg promise.Leg) bool {
+		chain := rules.ChainByID(leg.ChainID)
+		if chain < 0 || rules.SealMs(chain, leg.BlockNumber) > time.Now().Add(detailTimeout).UnixMilli() {
+			return true
+		}
+		var landed *struct{ BlockNumber hexutil.Uint64 }
+		nodes := jsonrpc.NewHedgedCaller(relayHedgeDelay, h.net.ChainURLs(rules.Chains[chain].Name))
+		h.askIfQuick(ctx, nodes, &landed, "eth_getTransactionReceipt", leg.TxHash)
+		return landed == nil || promise.BlockNumber(landed.BlockNumber) != leg.BlockNumber
+	}
+	if slices.ContainsFunc(p.Legs, isMissing) {
+		return "promised"
+	}
+	return "included"
+}
+
+// askIfQuick makes a call that can only improve an answer. After a failure, result is as it was.
+func (h history) askIfQuick(ctx context.Context, nodes *jsonrpc.HedgedCaller, result any, method string, params ...any) {
+	ctx, cancel := context.WithTimeout(ctx, detailTimeout)
+	defer cancel()
+	_ = h.oracles.reads.Do(ctx, func() error { return nodes.Call(ctx, result, method, params...) })
+}
+
+// statement implements keelhaul_getStatement. If one oracle has pruned a part of the period, another may have it.
+func (h history) statement(ctx context.Context, p jsonrpc.Params) (any, error) {
+	var query json.RawMessage
+	if err := p.Bind(&query); err != nil {
+		return nil, err
+	}
+	result, err := h.oracles.method("keelhaul_getStatement", h.oracles.read, refusal.Unavailable)(ctx, p)
+	if err != nil || fastjson.Exists(query, "cursor") {
+		return result, err
+	}
+	page := result.(jsonrpc.Encoded)
+	var period struct {
+		Pruned    bool
+		FromBlock hexutil.Uint64
+	}
+	if json.Unmarshal(page, &period) == nil && period.Pruned {
+		before := max(period.FromBlock, furtherBlocks+2) - furtherBlocks
+		h.askIfQuick(ctx, h.oracles.nodes, &page, "keelhaul_getStatement", query, before)
+	}
+	return page, nil
+}

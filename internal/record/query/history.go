@@ -1,0 +1,176 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/core/api"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
+	"github.com/keelhaul/keelhaul/internal/platform/store"
+	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/record/finder"
+	"github.com/keelhaul/keelhaul/internal/record/rules"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+const (
+	// maxIndexWait is how long a query waits for the index to have the newest block.
+	maxIndexWait = 500 * time.Millisecond
+	// maxPlacesOfHash is far more than one transaction has promises.
+	maxPlacesOfHash = 1 << 16
+)
+
+// history answers the questions that need the index, which only oracles keep.
+type history struct {
+	*Service
+	index *finder.Index
+}
+
+// MethodsWith returns Methods, and those that need an index.
+func (q *Service) MethodsWith(index *finder.Index) jsonrpc.Methods {
+	h, methods := history{q, index}, q.Methods()
+	methods["keelhaul_findPromise"] = h.findPromise
+	methods["keelhaul_getStatement"] = h.getStatement
+	return methods
+}
+
+// find is finder.Index.Find, once the index has had the time to reach block last.
+func (h history) find(
+	ctx context.Context, key finder.Key, from finder.Place, last uint64, limit int,
+) ([]finder.Place, []store.Span, error) {
+	for began := time.Now(); h.index.Last() < last && time.Since(began) < maxIndexWait && ctx.Err() == nil; {
+		fairqueue.Wait(ctx, func() { rpcclient.Sleep(ctx, 2*time.Millisecond) })
+	}
+	return h.index.Find(key, from, last, limit)
+}
+
+func errUnsearched(blocks store.Span) error {
+	return refusal.Unavailable.Because("this oracle lacks settlement blocks %d to %d, or is still indexing them",
+		blocks.First, blocks.Last)
+}
+
+// A judgedPromise is a promise in the record, with its verdict so far.
+type judgedPromise struct {
+	promise.Promise
+	// verdict is nil if it depends on blocks that are pruned.
+	verdict *record.Verdict
+	owed    uint256.Int
+}
+
+// statusAt returns the promise's status at the end of a block.
+func (j *judgedPromise) statusAt(height uint64) string {
+	switch {
+	case j.verdict == nil:
+		return "unknown"
+	case j.verdict.JudgedAt == 0 || j.verdict.JudgedAt > height:
+		return "pending"
+	case j.verdict.Missed == 0:
+		return "honored"
+	}
+	return "broken"
+}
+
+// promisesAt returns the wanted promises of a place. Of the claims, it returns those that have taken effect.
+func (h history) promisesAt(place finder.Place, isWanted func(*promise.Promise) bool) (found []judgedPromise, err error) {
+	add := func(p *promise.Promise) bool {
+		if !isWanted(p) {
+			return true
+		}
+		j, hash := judgedPromise{Promise: *p}, p.Hash()
+		j.Legs = slices.Clone(p.Legs)
+		_, err = h.answer(func(s *rules.State) (_ any, err error) {
+			j.verdict, err = h.store.Verdict(s, p.Sequence, hash)
+			j.owed = s.Ledger.Owed(hash)
+			return nil, err
+		})
+		if errors.Is(err, refusal.Pruned) {
+			err = nil
+		}
+		if j.verdict != nil || place.Part() != finder.Claims {
+			found = append(found, j)
+		}
+		return err == nil
+	}
+	switch place.Part() {
+	case finder.Verdicts:
+	case finder.Claims:
+		b, err := h.blocks.Block(place.Block())
+		if err != nil {
+			return nil, err
+		}
+		b.Claims(add)
+	default:
+		group, err := h.blocks.Group(place.Block(), uint64(place.Part()))
+		if err != nil {
+			return nil, err
+		}
+		group.Promises(func(p *promise.Promise, _ []byte) bool { return add(p) })
+	}
+	return found, err
+}
+
+// findPromise answers keelhaul_findPromise. If the second parameter is true, an oracle that has pruned blocks and finds
+// nothing answers pruned, which makes a gateway ask the next oracle.
+func (h history) findPromise(ctx context.Context, p jsonrpc.Params) (any, error) {
+	var txHash common.Hash
+	var mustKnow *bool
+	if err := p.Bind(&txHash, &mustKnow); err != nil {
+		return nil, err
+	}
+	return h.current(ctx, func() (any, bool, error) {
+		found, err := h.newestPromise(ctx, txHash)
+		if err == nil && found.Promise == nil && found.IsPruned && mustKnow != nil && *mustKnow {
+			err = refusal.Pruned
+		}
+		return found, err == nil && found.Status != "honored", err
+	})
+}
+
+// newestPromise returns the promise with the highest number that has a transaction as a leg.
+func (h history) newestPromise(ctx context.Context, txHash common.Hash) (*api.FoundPromise, error) {
+	if !h.Ready() {
+		return nil, errCatchingUp
+	}
+	head := h.store.Head()
+	first, _ := h.blocks.Range()
+	places, unsearched, err := h.find(ctx, finder.OfHash(txHash), finder.At(first, 0), head.Height, maxPlacesOfHash)
+	if err != nil {
+		return nil, err
+	}
+	var newest *judgedPromise
+	var newestAt uint64
+	for _, place := range places {
+		promises, err := h.promisesAt(place, func(p *promise.Promise) bool {
+			return slices.ContainsFunc(p.Legs, func(leg promise.Leg) bool { return leg.TxHash == txHash })
+		})
+		if err != nil && !errors.Is(err, refusal.Pruned) {
+			return nil, err
+		}
+		for i, p := range promises {
+			if p.verdict != nil && (newest == nil || p.Sequence > newest.Sequence) {
+				newest, newestAt = &promises[i], place.Block()
+			}
+		}
+		fairqueue.Of(ctx).Yield()
+	}
+	found := &api.FoundPromise{Recorded: quantity(head.Recorded), IsPruned: first > 1}
+	if newest != nil {
+		found.Promise, found.Status = newest.AppendJSON(nil), newest.statusAt(h.store.Head().Height)
+	}
+	if found.Status == "broken" {
+		found.Paid = hexutil.Big(*new(uint256.Int).Sub(&newest.verdict.Penalty, &newest.owed).ToBig())
+	}
+	if n := len(unsearched); n > 0 && unsearched[n-1].Last > newestAt && found.Status != "honored" {
+		return nil, errUnsearched(unsearched[n-1])
+	}
+	return found, nil
+}
