@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bufio"
 	"cmp"
 	"io"
 	"net"
@@ -9,6 +10,19 @@ import (
 	"syscall"
 
 	"github.com/keelhaul/keelhaul/internal/platform/poll"
+)
+
+// recordBytes is the size of a full TLS record. TLS reads and writes one record at a time, and a system call for each
+// would cost more than its encryption.
+const recordBytes = 16 << 10
+
+// A writeMode says what a socket does with the bytes that TLS writes.
+type writeMode uint8
+
+const (
+	writeAtOnce       writeMode = iota // as a handshake needs
+	collectAndWait                     // flush waits until the kernel has taken them
+	collectAndBacklog                  // flush never waits
 )
 
 // A tcpConn is a *net.TCPConn, or a connection that a ratelimit.PortGuard has accepted.
@@ -33,11 +47,13 @@ type socket struct {
 	beforeWaiting func()
 	// emptied is set if the last read did not fill its buffer, so that another read would find nothing.
 	emptied bool
+	// readAhead is nil until an authenticated peer has sent more than a record at once.
+	readAhead *bufio.Reader
 
 	// mu guards the fields below. It is never held while waiting for the peer.
-	mu          sync.Mutex
-	nonBlocking bool
-	sender      systemCall
+	mu     sync.Mutex
+	mode   writeMode
+	sender systemCall
 	// unsent holds the bytes that Write has collected, and that neither flush nor drain has taken.
 	unsent []byte
 	// waiting counts the bytes in unsent, plus those that drain has taken but not yet written.
@@ -77,6 +93,20 @@ func newSocket(conn net.Conn) *socket {
 
 // Read reads from the connection, and calls beforeWaiting before it blocks.
 func (s *socket) Read(p []byte) (int, error) {
+	if s.readAhead != nil {
+		return s.readAhead.Read(p)
+	}
+	n, err := unbuffered{s}.Read(p)
+	if n >= recordBytes && s.reader == s.tcpConn {
+		s.readAhead = bufio.NewReaderSize(unbuffered{s}, segmentBytes)
+	}
+	return n, err
+}
+
+// unbuffered reads a socket beneath its readAhead.
+type unbuffered struct{ *socket }
+
+func (s unbuffered) Read(p []byte) (int, error) {
 	if s.beforeWaiting == nil {
 		return s.reader.Read(p)
 	}
@@ -98,16 +128,23 @@ func (s *socket) Read(p []byte) (int, error) {
 	return r.count, r.err
 }
 
-// stopBlocking makes every later Write collect its bytes for flush.
+// stopBlocking is collect, and also keeps flush from waiting.
 func (s *socket) stopBlocking() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.nonBlocking = true
+	s.mode = collectAndBacklog
+}
+
+// collect makes every later Write collect its bytes for flush.
+func (s *socket) collect() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.mode = max(s.mode, collectAndWait)
 }
 
 func (s *socket) Write(p []byte) (int, error) {
 	s.mu.Lock()
-	if !s.nonBlocking {
+	if s.mode == writeAtOnce {
 		s.mu.Unlock()
 		return s.tcpConn.Write(p)
 	}
@@ -117,11 +154,21 @@ func (s *socket) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// flush gives the kernel what Write has collected, without blocking, and starts drain for whatever the kernel does not
-// take. It does nothing while drain is running.
+// flush gives the kernel what Write has collected. After stopBlocking it starts drain for whatever the kernel does not
+// take at once, and does nothing while drain is running.
 func (s *socket) flush() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.mode == collectAndWait {
+		collected := s.unsent
+		s.unsent = nil
+		s.mu.Unlock()
+		_, err := s.tcpConn.Write(collected)
+		s.mu.Lock()
+		s.waiting -= len(collected)
+		s.unsent = append(collected[:0], s.unsent...)
+		return err
+	}
 	if s.drained != nil || len(s.unsent) == 0 {
 		return nil
 	}

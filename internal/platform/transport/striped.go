@@ -59,6 +59,7 @@ func (s stripe) socket() *socket { return s.conn.NetConn().(*socket) }
 
 // write encrypts p and flushes it to the socket.
 func (s stripe) write(p []byte) error {
+	s.socket().collect()
 	_, err := s.conn.Write(p)
 	if err != nil {
 		return err
