@@ -51,7 +51,9 @@ func (h *nodeHost) answer(reply *Reply) {
 		h.Fail(err)
 		return
 	}
-	if answer != nil {
+	if answer != nil && sharingLevel(h.sharing.Load()) >= sharesSending {
+		h.Transport.PostUnfinished(reply.Gateway, answer, answer.OmitTrees)
+	} else if answer != nil {
 		h.Transport.Post(reply.Gateway, answer)
 	}
 	if repeats != nil {

@@ -134,7 +134,9 @@ func (r *replica) work(d time.Duration) {
 // newCluster returns a cluster that serves, 100 ms after the first chain has sealed its first block. The sequencers are
 // named a, b and c, and have the default genesis and tuning. The limits for checkpoints are so high that no test
 // reaches them.
-func newCluster(t *testing.T) *cluster {
+func newCluster(t *testing.T) *cluster { return newClusterOf(t, "a", "b", "c") }
+
+func newClusterOf(t *testing.T, names ...string) *cluster {
 	now := time.Now()
 	c := &cluster{t: t, now: now.Add(-time.Duration(now.Nanosecond()))}
 	c.network = &config.Network{Genesis: genesis.Default(c.now)}
@@ -143,7 +145,6 @@ func newCluster(t *testing.T) *cluster {
 		{Name: "gateway", Role: config.Gateway},
 		{Name: "settlement", Role: config.Settlement},
 	}
-	names := []string{"a", "b", "c"}
 	for _, name := range names {
 		c.network.Nodes = append(c.network.Nodes, config.Node{Name: name, Role: config.Sequencer})
 	}

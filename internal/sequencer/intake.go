@@ -25,9 +25,9 @@ const (
 	logBurst = 500 * time.Millisecond
 	// minLogRate is the lowest value of the log's rate limit, in bytes a second.
 	minLogRate = 32 << 20
-	// maxQueueBytes bounds the frames that wait to be proposed. One second of full load, which is 40,000 requests, is
-	// 27 MB. Frames beyond the bound are dropped, and their gateways send them again.
-	maxQueueBytes = 64 << 20
+	// maxQueueBytes bounds the frames that wait to be proposed. It is 0.6 s of a surge of 300,000 requests a
+	// second. Frames beyond the bound are dropped, and their gateways send them again.
+	maxQueueBytes = 128 << 20
 )
 
 // An intake holds the gateways' frames from their arrival until they are decided, and fills entries with them. It exists

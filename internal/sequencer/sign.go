@@ -117,7 +117,7 @@ func (s *Signer) wholeAnswer(reply *Reply) (*protocol.Answer, *Repeats, error) {
 				if own, err = s.signAndKeep(d.Batch); err != nil {
 					return nil, nil, err
 				}
-				answer.addBatch(own).Tree = flatten(own.tree)
+				answer.addBatch(own).Tree = protocol.FlattenTree(own.tree)
 			}
 			answer.addPromise(d.Sequence(), own)
 			continue
@@ -195,15 +195,6 @@ func (a *answerBuilder) addPromise(sequence promise.Sequence, signed *signedTree
 		outcome.Proof = signed.tree.Proof(leaf, signed.source.Count())
 	}
 	a.Outcomes = append(a.Outcomes, outcome)
-}
-
-// flatten returns the hashes of a tree as one run of bytes.
-func flatten(tree promise.Tree) []byte {
-	flat := make([]byte, 0, len(tree)*common.HashLength)
-	for i := range tree {
-		flat = append(flat, tree[i][:]...)
-	}
-	return flat
 }
 
 // cached returns the signed form of a batch if the cache has it, and otherwise nil.

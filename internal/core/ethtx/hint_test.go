@@ -47,3 +47,27 @@ func TestHintsSaveWorkAndNeverChangeASender(t *testing.T) {
 		t.Error("false hints are not put right, and would reach the chains")
 	}
 }
+
+func TestPackedHintsReachAnotherCacheAndNameASenderOnce(t *testing.T) {
+	var txs []*ethtx.Tx
+	var raws [][]byte
+	var hints []byte
+	for i := range byte(6) {
+		hint := &ethtx.Hint{0: 1 + i%2, ethtx.HintBytes - 1: 1 + i}
+		txs, raws, hints = append(txs, &ethtx.Tx{Raw: []byte{i}, Hint: hint}), append(raws, []byte{i}), append(hints, hint[:]...)
+	}
+	var packer ethtx.HintPacker
+	packer.Add(ethtx.KeyHints(len(txs), func(i int) *ethtx.Tx { return txs[i] }))
+	packed := packer.Take()
+	if len(packed) > len(hints)*2/3 {
+		t.Errorf("%d bytes of hints of two senders were packed into %d", len(hints), len(packed))
+	}
+	cache := new(ethtx.HintCache)
+	for cut := range packed {
+		cache.KeepPacked(packed[:cut])
+		cache.KeepPacked(packed[cut+1:])
+	}
+	if cache.KeepPacked(packed); !bytes.Equal(cache.For(raws), hints) {
+		t.Error("the hints have changed on their way")
+	}
+}

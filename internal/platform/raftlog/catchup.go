@@ -14,9 +14,13 @@ import (
 // instead. They are read off the event loop, and sent in one message for each tick. Raft resumes replication by itself
 // once the follower's acknowledgements reach the entries in memory.
 
-// catchUpBytes is the size of one message of old entries. With a tick of 5 ms it gives 200 MB/s, which is seven times
-// the log's growth at full load.
-const catchUpBytes = 1 << 20
+const (
+	// catchUpBytes is the least size of one message of old entries. With a tick of 5 ms it gives 200 MB/s, which is seven
+	// times the log's growth at 40,000 requests a second.
+	catchUpBytes = 1 << 20
+	// maxCatchUpBytes is the most. Between the two, a message is half as large again as the log's growth since the last.
+	maxCatchUpBytes = inflightBytes / 4
+)
 
 // A catchUp is the leader's state for one follower that is being sent entries from the disk.
 type catchUp struct {
@@ -24,6 +28,7 @@ type catchUp struct {
 	next    uint64    // next is the first entry that has not been sent.
 	unacked []uint64  // unacked holds the last index of each message that is not yet acknowledged.
 	ackedAt time.Time // ackedAt is when unacked last shrank, or was last empty.
+	grown   int       // grown is the size of the entries that have been applied since the last read began.
 	reading bool      // reading is set while the host reads the entries from next on.
 }
 
@@ -38,6 +43,7 @@ func (r *Replica) tryStartCatchUp(m *pb.Message) bool {
 	if matched+1 < r.store.diskFirst || matched >= snapshotID(m.Snapshot).Index {
 		return false
 	}
+	p.via, p.sentIndex = nil, 0 // Old entries are not relayed.
 	p.catchUp = &catchUp{term: m.GetTerm(), next: matched + 1, ackedAt: r.now}
 	return true
 }
@@ -69,13 +75,24 @@ func (r *Replica) sendOldEntries() {
 			c.next = max(c.next, progress.Match+1)
 		}
 		readable := min(r.applied.Index, r.durableIndex())
+		bytes := min(max(c.grown*3/2, catchUpBytes), maxCatchUpBytes)
 		switch {
 		case r.now.Sub(c.ackedAt) > r.catchUpTimeout():
 			r.abandonCatchUp(id)
-		case !c.reading && c.next <= readable && len(c.unacked) < inflightBytes/catchUpBytes:
-			c.reading = true
+		case !c.reading && c.next <= readable && len(c.unacked) < inflightBytes/bytes:
+			c.reading, c.grown = true, 0
 			send := func(entries []*pb.Entry) { r.sendReadEntries(id, c, entries) }
-			r.host.ReadEntries(c.next, readable, catchUpBytes, send)
+			r.host.ReadEntries(c.next, readable, bytes, send)
+		}
+	}
+}
+
+// noteGrowth is given the size of each entry that is applied.
+func (r *Replica) noteGrowth(bytes int) {
+	r.bytesSinceCapture += int64(bytes)
+	for i := range r.peers {
+		if c := r.peers[i].catchUp; c != nil {
+			c.grown += bytes
 		}
 	}
 }

@@ -466,3 +466,31 @@ func TestDeparture14AReplicaVotesForAndFollowsOneThatItsConfigurationLacks(t *te
 	c.settle()
 	c.wantApplied(1, 1, 0)
 }
+
+func TestDeparture15AFollowerTakesTheCommitIndexOfAHeartbeatAndRepeatsItsContext(t *testing.T) {
+	c, leader := newLedCluster(t)
+	leader.partitioned = true
+	c.propose(1)
+	c.deliver(&pb.Message{
+		Type: pb.MsgHeartbeat.Enum(), From: new(uint64(1)), To: new(uint64(2)), Term: new(uint64(1)),
+		Commit: new(uint64(2)), Context: ownHeartbeat,
+	})
+	c.wantApplied(1, 2, 1)
+	if responses := c.takeLost(pb.MsgHeartbeatResp); len(responses) != 1 || len(responses[0].Context) == 0 {
+		t.Fatalf("the follower has responded with %v", responses)
+	}
+}
+
+func TestDeparture16ARepeatedAcknowledgementOfAnUnreachableFollowerHasAllLaterEntriesSentAgain(t *testing.T) {
+	c, leader := newLedCluster(t)
+	c.nodes[3].partitioned = true
+	c.propose(3)
+	c.nodes[3].partitioned = false
+	leader.ReportUnreachable(3)
+	c.must(leader.Step(&pb.Message{
+		Type: pb.MsgAppResp.Enum(), From: new(uint64(3)), To: new(uint64(1)), Term: new(uint64(1)), Index: new(uint64(1)),
+	}))
+	c.wantProgress(3, tracker.StateReplicate, 1)
+	c.settle()
+	c.wantProgress(3, tracker.StateReplicate, 4)
+}

@@ -220,6 +220,9 @@ func entriesToSend(stored []*pb.Entry) []protocol.Entry {
 func (r *Replica) sendEnvelope(to, toIncarnation uint64, message []byte, entries ...protocol.Entry) {
 	s := r.raft.BasicStatus()
 	durable := r.store.entryID(r.durableIndex())
+	if to == s.Lead {
+		r.reportedIndex = r.store.last()
+	}
 	r.host.Send(r.Members[to-1], r.stamped(r.addMeasurements(r.peer(to), &protocol.Raft{
 		LogID:       r.LogID,
 		Incarnation: r.incarnation, ToIncarnation: toIncarnation, Suspect: !r.trusted,

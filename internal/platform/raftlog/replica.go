@@ -296,7 +296,7 @@ func (r *Replica) apply(entry *pb.Entry) {
 		return
 	}
 	r.applied = EntryID{Index: entry.GetIndex(), Term: entry.GetTerm()}
-	r.bytesSinceCapture += int64(sizeOf(entry))
+	r.noteGrowth(sizeOf(entry))
 	if incarnation, ok := decodeBarrier(entry); ok {
 		r.barrierCommitted(incarnation, entry.GetTerm())
 	} else if isProposal(entry) {

@@ -16,15 +16,20 @@ import (
 // So trouble changes the order, and does not add to what the leader sends, just when its link may be the trouble. Only
 // a follower that answers the leader, and yet does not get what is relayed to it, is sent its own copy.
 
-// directTime is for how long a follower gets its own copy before a relay is tried again.
-const directTime = 10 * time.Second
+const (
+	// directTime is for how long a follower gets its own copy before a relay is tried again.
+	directTime = 10 * time.Second
+	// maxUnwrittenEntries is how many committed entries a prompt follower's disk may lack. At twice as many, raft may
+	// stop sending it entries.
+	maxUnwrittenEntries = inflightBytes / messageBytes / 2
+)
 
 // A relayGrade says how well a follower would relay. A lower one is better.
 type relayGrade int
 
 const (
 	prompt relayGrade = iota
-	late              // The follower trails whoever sends it the entries, or could not lead.
+	late              // The follower trails whoever sends it the entries, or could not keep up for long.
 	silent
 )
 
@@ -33,6 +38,8 @@ type routing struct {
 	wantsRelays bool
 	route       []uint64 // route holds raft IDs. It is empty unless this replica leads, and wants relays.
 	routeSlack  overdue.Slack
+	// reportedIndex is the end of the log as of this follower's last envelope to its leader.
+	reportedIndex uint64
 }
 
 // A routeStop is what a leader knows of one follower's part in the route.
@@ -62,6 +69,12 @@ func (r *Replica) PromptFollowers() (names []string) {
 // Patience returns how long a leader waits for work that it has left to a follower, on a calm network.
 func (r *Replica) Patience() time.Duration {
 	return r.heartbeatInterval() + min(2*r.roundTrip, r.ElectionTimeout/4)
+}
+
+// owesReport reports whether this follower should tell a peer, its leader, of new entries that its disk is slow to write.
+// The leader would otherwise take it for a relay that is stuck.
+func (r *Replica) owesReport(p *peer) bool {
+	return r.wantsRelays && r.reportedIndex != r.store.last() && r.clock()-p.sentAt >= r.heartbeatInterval()/3
 }
 
 // chooseRelays returns the followers by way of which an append that ends at last goes to another.
@@ -105,8 +118,10 @@ func (r *Replica) updateRoute(passed time.Duration) {
 	}
 	byGrade := func(a, b uint64) int { return cmp.Compare(r.peer(a).grade, r.peer(b).grade) }
 	if !slices.IsSortedFunc(r.route, byGrade) {
-		slices.SortStableFunc(r.route, byGrade)
-		r.routeSlack.Grow(patience)
+		first := r.route[0]
+		if slices.SortStableFunc(r.route, byGrade); r.route[0] != first {
+			r.routeSlack.Grow(patience)
+		}
 	}
 	for i := range r.peers {
 		id, p := uint64(i+1), &r.peers[i]
@@ -126,21 +141,25 @@ func (r *Replica) gradeStop(p *peer, place int, passed, patience time.Duration) 
 		atSource = r.peer(p.via[len(p.via)-1]).lastIndex
 	}
 	trailsBy := p.trailing.Observe(passed, p.lastIndex >= p.trailing.Goal, atSource)
+	isJustHeard := p.silence <= passed
+	isUnfit := !p.canLead || p.durable.Index+maxUnwrittenEntries < r.applied.Index
 	switch {
 	case p.silence > patience+r.heartbeatInterval():
 		p.grade = silent
-	case trailsBy > patience || !p.canLead:
+	case p.grade == silent && !isJustHeard:
+	case trailsBy > patience || isUnfit || p.grade == silent:
 		p.grade = late
-	default:
+	case trailsBy == 0 && isJustHeard:
 		p.grade = prompt
 	}
 
 	transitLimit := 2 * r.ElectionTimeout
-	if isNeededForCommits := place+1 < r.Majority(); isNeededForCommits {
-		transitLimit = 2 * patience
+	hasGoal := func(voter string) bool { return voter == r.Self || r.peer(r.idOf(voter)).lastIndex >= p.transit.Goal }
+	if holdsUpCommits := !r.list.IsMajority(hasGoal); holdsUpCommits {
+		transitLimit = patience + r.Patience()
 	}
 	isRelayBlameless := len(p.via) == 0 || p.grade == silent || p.lastIndex >= p.transit.Goal
-	if p.transit.Observe(passed, isRelayBlameless, p.sentIndex) > transitLimit {
+	if p.transit.Observe(passed, isRelayBlameless, min(p.sentIndex, atSource)) > transitLimit {
 		r.Log.Warn("entries do not get from one follower to another, so the leader sends them twice; check their link",
 			"from", r.Members[p.via[len(p.via)-1]-1], "to", r.Members[r.route[place]-1])
 		p.directUntil, p.via = r.clock()+directTime, nil

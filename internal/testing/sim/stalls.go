@@ -324,6 +324,10 @@ func (w *world) playAllPaused() {
 	lasts := between(w.planRand, 200, 5000)
 	spread := pick[millis](w.planRand, 50, 0, 10)
 	w.runToJustAfterDecision("all are paused")
+	if leader := w.leader(config.Sequencer); leader != nil && w.Tuning.ShareMiBPerSecond == alwaysShare {
+		// The decision ends only when a follower has sent the legs, so this pause is the one of bug 18.
+		w.judge.recordDeath(leader.log.Term())
+	}
 	for _, s := range w.sequencers {
 		w.pause(s.node, lasts+between(w.planRand, 0, spread))
 	}

@@ -83,11 +83,7 @@ func newWorld(seed uint64, logOutput io.Writer) *world {
 func newWorldOf(scenarios []scenario, seed uint64, logOutput io.Writer) *world {
 	w := newEmptyWorld(seed)
 	w.scenario = oneOf(w.planRand, scenarios)
-	network := drawNetwork(w.planRand, w.scenario)
-	if seed%3 == 0 {
-		network.Tuning.ShareMiBPerSecond = alwaysShare
-	}
-	w.populate(network, logOutput)
+	w.populate(drawNetwork(w.planRand, w.scenario), logOutput)
 	return w
 }
 

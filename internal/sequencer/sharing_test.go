@@ -1,0 +1,239 @@
+package sequencer
+
+import (
+	"cmp"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// A busyCluster is a cluster whose leader shares all the work that it can, and gets a request in every step.
+type busyCluster struct {
+	*cluster
+	tx         ethtx.Tx
+	chainHas   protocol.Cursor
+	isLost     func(envelope) bool
+	sentBytes  map[string]int // of entries and legs, by sender
+	frameBytes int
+	ownChecks  int // counts the checks that a leader has run itself
+}
+
+func newBusyCluster(t *testing.T, names ...string) *busyCluster {
+	c := &busyCluster{cluster: newClusterOf(t, names...), isLost: func(envelope) bool { return false }}
+	c.tx = decodedTransfer(t, c.network.Genesis.Chains[0].ChainID)
+	c.network.Tuning.ShareMiBPerSecond = 1e-12
+	c.loses = c.intercept
+	c.serve(150 * time.Millisecond)
+	return c
+}
+
+// intercept has the first chain acknowledge its legs, and drop those that leave a gap.
+func (c *busyCluster) intercept(sent envelope) (isLost bool) {
+	c.sentBytes[sent.from] += protocol.PayloadBytes(sent.message)
+	legs, isLegs := sent.message.(*protocol.Legs)
+	if c.isLost(sent) || (isLegs && (c.chainHas.Compare(legs.After) < 0 || c.chainHas.Compare(legs.End()) >= 0)) {
+		return true
+	}
+	if isLegs {
+		c.chainHas = legs.End()
+		c.inFlight = append(c.inFlight, envelope{sent.to, cmp.Or(legs.Leader, sent.from), &protocol.LegsAck{Cursor: c.chainHas}})
+	}
+	return false
+}
+
+// submit gives the leader a transfer of a new sender, whose check is deferred.
+func (c *busyCluster) submit(isFalse bool) {
+	tx, leader := c.tx, c.leader()
+	copy(tx.From[:], fmt.Sprintf("%8d", c.frames))
+	if copy(tx.Hash[:], tx.From[:]); isFalse {
+		tx.From = falseSender
+	}
+	frame := &protocol.Submit{Session: 1, Frame: c.frames, Epoch: promise.Epoch(leader.Replica.Term()), Requests: encodedRequest(tx)}
+	check := DeferredCheck(func(check *Check) {
+		c.ownChecks++
+		check.End(!isFalse)
+	})
+	leader.Receive(c.now, "gateway", &UncheckedSubmit{Submit: frame, Check: check})
+	c.frames++
+	c.frameBytes += len(frame.Requests)
+}
+
+// serve runs the load, and returns the longest time without a reply. It first clears the counts.
+func (c *busyCluster) serve(d time.Duration) (gap time.Duration) {
+	c.sentBytes, c.frameBytes, c.ownChecks = map[string]int{}, 0, 0
+	c.chainHas.Block = max(c.chainHas.Block, 1)
+	for end, repliedAt := c.now.Add(d), c.now; c.now.Before(end); {
+		replies := len(c.parts)
+		c.submit(false)
+		c.step()
+		if gap = max(gap, c.now.Sub(repliedAt)); len(c.parts) > replies && len(c.parts[len(c.parts)-1].awaited) == 0 {
+			repliedAt = c.now
+		}
+		if promised := len(c.promisedBlocks()); promised > int(c.chainHas.Next) {
+			c.t.Fatalf("%d receipts have left, and the chain has %d legs", promised, c.chainHas.Next)
+		}
+	}
+	return gap
+}
+
+// expectOneCopyEach checks that no sequencer has sent the requests more than once, allowing for the entries' other fields.
+func (c *busyCluster) expectOneCopyEach() {
+	c.t.Helper()
+	for name, bytes := range c.sentBytes {
+		if bytes > c.frameBytes*5/4 {
+			c.t.Errorf("%s has sent %d bytes for %d bytes of requests", name, bytes, c.frameBytes)
+		}
+	}
+}
+
+func (c *cluster) named(name string) *replica { return c.replicas[name[0]-'a'] }
+
+var threeAndFive = [][]string{{"a", "b", "c"}, {"a", "b", "c", "d", "e"}}
+
+func TestUnderHeavyLoadNoSequencerSendsARequestTwice(t *testing.T) {
+	for _, names := range threeAndFive {
+		c := newBusyCluster(t, names...)
+		if gap := c.serve(100 * time.Millisecond); gap > 3*clusterStep || c.ownChecks > 0 {
+			t.Errorf("the longest gap is %v, and the leader has checked %d frames", gap, c.ownChecks)
+		}
+		c.expectOneCopyEach()
+
+		c.network.Tuning.ShareMiBPerSecond = 1
+		c.leader().load.neededAt = time.Time{}
+		if gap := c.serve(50 * time.Millisecond); gap > 5*clusterStep {
+			t.Errorf("the end of the sharing left a gap of %v", gap)
+		}
+		c.serve(50 * time.Millisecond)
+		for name, bytes := range c.sentBytes {
+			if bytes > 0 && name != c.leader().name {
+				t.Errorf("%s still sends for the leader under a light load", name)
+			}
+		}
+	}
+}
+
+func TestAFollowerThatFailsAtItsShareDelaysReceiptsOnlyBriefly(t *testing.T) {
+	const ms = time.Millisecond
+	for _, fault := range []struct {
+		name     string
+		begin    func(c *busyCluster, victim *replica)
+		maxGap   time.Duration
+		isLinkOK bool // whether the leader can still get by with one copy
+	}{
+		{"dead", func(c *busyCluster, victim *replica) {
+			victim.dead = true
+			c.inFlight = append(c.inFlight, envelope{victim.name, c.leader().name, &protocol.Disconnected{}})
+		}, 8 * ms, true},
+		{"silent", func(_ *busyCluster, victim *replica) { victim.dead = true }, 30 * ms, true},
+		{"stalled", func(_ *busyCluster, victim *replica) { victim.slow = true }, 8 * ms, true},
+		{"cut off from the chains", func(c *busyCluster, victim *replica) {
+			c.isLost = func(sent envelope) bool {
+				return sent.from == victim.name && c.network.Genesis.ChainByName(sent.to) >= 0
+			}
+		}, 30 * ms, true},
+		{"cut off from the other followers", func(c *busyCluster, victim *replica) {
+			leader := c.leader().name
+			c.isLost = func(sent envelope) bool { return sent.from == victim.name && len(sent.to) == 1 && sent.to != leader }
+		}, 60 * ms, false},
+	} {
+		for _, names := range threeAndFive {
+			for place := range len(names) - 1 {
+				t.Run(fmt.Sprintf("follower %d of %d is %s", place+1, len(names)-1, fault.name), func(t *testing.T) {
+					t.Parallel()
+					c := newBusyCluster(t, names...)
+					leader := c.leader()
+					term := leader.Replica.Term()
+					fault.begin(c, c.named(leader.leadership.sharer.followers[place]))
+					gap := c.serve(350 * ms)
+					if t.Log("the longest gap is", gap); gap > fault.maxGap {
+						t.Errorf("that is over %v", fault.maxGap)
+					}
+					if gap := c.serve(50 * ms); gap > 3*clusterStep || !leader.Replica.LeadsIn(term) {
+						t.Errorf("later the longest gap is %v, in term %d after %d", gap, c.leader().Replica.Term(), term)
+					}
+					if sent := c.sentBytes[leader.name]; fault.isLinkOK && sent > c.frameBytes*5/4 {
+						t.Errorf("the leader has sent %d bytes for %d bytes of requests", sent, c.frameBytes)
+					}
+					for _, r := range c.replicas {
+						if behind := leader.Replica.Last().Index - r.Replica.Last().Index; !r.dead && !r.slow && behind > 10 {
+							t.Errorf("%s lacks %d entries", r.name, behind)
+						}
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestNoFollowerVouchesForAFalseFrame(t *testing.T) {
+	for turn := range time.Duration(2) {
+		c := newBusyCluster(t, threeAndFive[0]...)
+		c.serve(turn * clusterStep)
+		c.run(heartbeatInterval)
+		honest := promise.Sequence(c.frames)
+		c.submit(true)
+		if c.run(5 * clusterStep); c.ownChecks > 0 {
+			t.Error("the leader has not left the check to a follower")
+		}
+		c.run(slowHeartbeatInterval)
+		c.expectPromiseCount(honest)
+	}
+}
+
+func TestARelayedEntryDoesNotKeepALostLeaderInOffice(t *testing.T) {
+	c := newBusyCluster(t, threeAndFive[0]...)
+	var relayed envelope
+	c.isLost = func(sent envelope) bool {
+		if m, isRelayed := sent.message.(*protocol.RelayedAppend); isRelayed && len(m.Entries) > 0 {
+			relayed = sent
+		}
+		return false
+	}
+	c.serve(5 * clusterStep)
+	stale := relayed
+	c.leader().dead = true
+	for range 3 * c.network.Tuning.Election / 2 / clusterStep {
+		c.inFlight = append(c.inFlight, stale)
+		c.step()
+	}
+	c.leader()
+}
+
+func TestTheWindowAndTheSharingFollowTheLoad(t *testing.T) {
+	c := newCluster(t)
+	l := &loadMeter{environment: &environment{network: c.network}}
+	offer := func(requestsPerSecond int, d time.Duration) {
+		for range d / (5 * time.Millisecond) {
+			l.now = l.now.Add(5 * time.Millisecond)
+			l.recentBytes += float64(700 * requestsPerSecond / 200)
+			l.tick(true)
+		}
+	}
+	for _, step := range []struct {
+		rate  int
+		lasts time.Duration
+		want  sharingLevel
+	}{
+		{40_000, 5 * time.Second, sharesNothing},
+		{100_000, 2 * time.Second, sharesSending},
+		{70_000, 5 * time.Second, sharesSending},
+		{300_000, time.Second, sharesChecks},
+		{0, time.Second, sharesChecks},
+		{100_000, 5 * time.Second, sharesSending},
+		{40_000, 5 * time.Second, sharesNothing},
+	} {
+		if offer(step.rate, step.lasts); l.level != step.want {
+			t.Errorf("after %d requests a second for %v the level is %d, want %d", step.rate, step.lasts, l.level, step.want)
+		}
+	}
+	if !l.fillsWindow(1, minWindowBytes) || !l.fillsWindow(minWindowEntries, 1) {
+		t.Error("a light load has widened the window")
+	}
+	if offer(300_000, 3*time.Second); l.fillsWindow(2*minWindowEntries, 2*minWindowBytes) {
+		t.Error("a surge has not doubled the window")
+	}
+}
