@@ -18,6 +18,7 @@ type bookkeeper struct {
 	listener decisionListener
 
 	book         *admission.Book
+	parsing      parseQueue
 	held         []*heldEntry    // the entries that are committed and not yet decided, in log order
 	decided      raftlog.EntryID // the last entry that the book has decided
 	checkpointed raftlog.EntryID // the last entry in the newest checkpoint
@@ -69,6 +70,7 @@ func (k *bookkeeper) hold(at raftlog.EntryID, data []byte, proposed proposal) *a
 	if k.hasDiverged() {
 		return entry
 	}
+	entry.Parsing = k.parsing.take(at)
 	k.decideThrough(entry.Decided)
 	held := &heldEntry{at: at, Entry: entry, proposal: proposed, checks: proposed.checks}
 	held.windowSource = held

@@ -130,6 +130,7 @@ func (s *Sequencer) Flush(now time.Time) {
 	if s.leadership != nil {
 		s.announcer.announceIfIdle()
 	}
+	s.keeper.parsing.start(s.Replica, s.keeper.book)
 	s.keeper.book.FinishEntry() // The book's cleanup comes last, because no request waits for it.
 }
 

@@ -106,32 +106,12 @@ func (t *Table) PrefetchRow(address *common.Address) {
 	}
 }
 
-// PrefetchAccount starts to load an account that lies outside its row, as one in a Set may. Only the writer may call
-// it, some time after PrefetchRow.
-func (t *Table) PrefetchAccount(address *common.Address) {
-	if row, found := t.directory.likelyRow(address); found {
-		t.directory.prefetchLine(row, t.owner)
-	}
-}
-
 // Transfer raises the sender's nonce, takes debit from the sender, and credits value to the recipient. The rest of the
 // debit is the fee, which is burned. The caller must have checked the nonce and the balance.
 func (t *Table) Transfer(from, to common.Address, debit, value *uint256.Int) {
 	t.lock()
 	defer t.unlock()
-	var carry uint64
-	row, sender := t.open(&from)
-	sender.nonce++
-	sender.gainLow, carry = bits.Sub64(sender.gainLow, debit[0], 0)
-	sender.gainHigh -= debit[1] + carry
-	t.change(row, sender)
-	if value.IsZero() {
-		return
-	}
-	row, recipient := t.open(&to)
-	recipient.gainLow, carry = bits.Add64(recipient.gainLow, value[0], 0)
-	recipient.gainHigh += value[1] + carry
-	t.change(row, recipient)
+	t.pay(&Payment{&from, &to, [2]uint64(debit[:]), [2]uint64(value[:])})
 }
 
 // Clear puts every account back to its initial state.

@@ -3,6 +3,8 @@ package admission
 import (
 	"math"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
@@ -11,7 +13,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
-	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -49,10 +50,19 @@ type Book struct {
 
 	// cleanupBudget is how many cleanup steps the last entry has left for FinishEntry.
 	cleanupBudget int
+	// runs are the legs that the last entry closes. updates is empty unless other goroutines apply them to the tables.
+	runs    []closingRun
+	updates []*tableUpdate
+	// accountCount is the number of final accounts when no update was last under way.
+	accountCount int64
 
-	// group, plan and nextTx are scratch space for the entry that is being decided. nextTx locates the first
+	work Work
+	// sharedCleanupTook is how long FinishEntry took beside those updates.
+	sharedCleanupTook time.Duration
+	parseBuffers      sync.Pool // of *parsedEntry
+
+	// plan and nextTx are scratch space for the entry that is being decided. nextTx locates the first
 	// transaction of the current request in the log.
-	group  [prefetchGroup]protocol.Request
 	plan   plan
 	nextTx txRef
 	// timeMs is that entry's time of day, which lies between earliestMs and latestMs; see boundTime.
@@ -164,16 +174,17 @@ func New(g *genesis.Genesis) *Book {
 	return b
 }
 
-// Apply calls Decide and then FinishEntry.
+// Apply calls Decide, and then finishes all of the entry's cleanup.
 func (b *Book) Apply(at checkpoint.EntryID, e *Entry, decided func(*Decisions)) {
 	b.Decide(at, e, decided)
-	b.FinishEntry()
+	b.settle()
 }
 
 // Decide applies the committed entry e, which has the ID at. It calls decided once for each frame, in order, and
 // once more if waits have ended.
 func (b *Book) Decide(at checkpoint.EntryID, e *Entry, decided func(*Decisions)) {
-	b.FinishEntry()
+	b.settle()
+	began := time.Now()
 	epoch := promise.Epoch(at.Term)
 	b.nextTx = txRef{entry: at.Index}
 	b.applyFacts(epoch, e)
@@ -181,11 +192,12 @@ func (b *Book) Decide(at checkpoint.EntryID, e *Entry, decided func(*Decisions))
 		b.review()
 	}
 	var legs int
-	for _, frame := range e.Frames {
+	for _, frame := range b.parsed(e).frames {
 		decisions, asked := b.decideFrame(epoch, e, frame)
 		legs += asked
 		decided(decisions)
 	}
+	b.freeParsed(e)
 	if e.DecidesRequests() {
 		if decisions := b.resume(epoch, e); decisions != nil {
 			legs += len(decisions.List)
@@ -193,10 +205,11 @@ func (b *Book) Decide(at checkpoint.EntryID, e *Entry, decided func(*Decisions))
 		}
 	}
 	if len(e.Frames) == 0 {
-		b.cleanupBudget = cleanupStepsWhenIdle
+		b.startCleanup(cleanupStepsWhenIdle)
 	} else {
-		b.cleanupBudget = cleanupStepsPerEntry + legs*3/2 // cleanup.go explains the factor.
+		b.startCleanup(cleanupStepsPerEntry + legs*3/2) // cleanup.go explains the factor.
 	}
+	b.work.Busy += time.Since(began)
 }
 
 // applyFacts applies all of an entry but its requests. It visits only the chains that the entry concerns.
@@ -271,12 +284,10 @@ func (b *Book) applySettlementStatus(status *SettlementStatus) {
 }
 
 // decideFrame decides a frame's requests, whose promises form one batch. It also returns how many legs they asked for.
-func (b *Book) decideFrame(epoch promise.Epoch, e *Entry, frame []byte) (decisions *Decisions, legs int) {
-	const typicalRequestBytes = 400
-	decisions = &Decisions{List: make([]Decision, 0, len(frame)/typicalRequestBytes+1)}
+func (b *Book) decideFrame(epoch promise.Epoch, e *Entry, frame parsedFrame) (decisions *Decisions, legs int) {
+	decisions = &Decisions{List: make([]Decision, 0, len(frame.requests))}
 	batch := b.openBatch(epoch)
-	for in := (wire.Reader{Rest: frame}); in.More(); {
-		group := protocol.ReadRequests(&in, b.group[:])
+	for group := range slices.Chunk(frame.requests, prefetchGroup) {
 		b.prefetchRequests(group)
 		for i := range group {
 			decision := b.decide(e, &group[i], batch)
@@ -287,9 +298,9 @@ func (b *Book) decideFrame(epoch promise.Epoch, e *Entry, frame []byte) (decisio
 			legs += len(group[i].Txs)
 			b.nextTx.number += uint32(len(group[i].Txs))
 		}
-		if in.Err != nil {
-			decisions.List = append(decisions.List, Decision{Refusal: refusal.Malformed})
-		}
+	}
+	if frame.isMalformed {
+		decisions.List = append(decisions.List, Decision{Refusal: refusal.Malformed})
 	}
 	return b.closeBatch(batch, decisions), legs
 }
@@ -442,7 +453,8 @@ func (b *Book) TakeChainsWithNewLegs() (chains ChainSet) {
 // accounts to learn which legs were included. Under Rules5 an override could follow other entries, so it also drops all
 // open legs, and sets Fence so that no earlier promise is signed again.
 func (b *Book) override(epoch promise.Epoch, o *Override) {
-	b.cleanUp(math.MaxInt)
+	b.startCleanup(math.MaxInt)
+	b.settle()
 	b.NextSequence = max(b.NextSequence, o.NextSequence)
 	b.OverriddenIn, b.Fence = epoch, b.NextSequence
 	b.closing = ChainSet{}

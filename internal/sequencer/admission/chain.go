@@ -25,21 +25,26 @@ type chain struct {
 	maxBlocksAhead, defaultBlocksAhead promise.BlockNumber
 	// accounts reflect every leg that has been closed.
 	accounts *accounts.Table
+	*openSums
+	// blocks are the blocks that have open legs, in order.
+	blocks []*block
+	// recipientGas is the gas that each recipient has used in the last of blocks.
+	recipientGas flatmap.Map[common.Address, uint64]
+	// maxRecipientGas is the largest value in recipientGas.
+	maxRecipientGas uint64
+}
+
+// openSums sum up the open legs of a chain by address.
+type openSums struct {
 	// senders are the accounts that have open legs.
 	senders flatmap.Map[common.Address, sender]
 	// recovering lists the senders whose recovering flag is set, so that a checkpoint need not search for them.
 	recovering map[common.Address]struct{}
-	// blocks are the blocks that have open legs, in order.
-	blocks []*block
 	// credits sums the values of open legs by recipient, as far as block.summed says.
 	credits flatmap.Map[common.Address, uint256.Int]
 	// doubtfulCredits counts the open legs with a value whose sender is recovering, by recipient. It is nil until a query
 	// needs it, and again once another sender is recovering, or none is.
 	doubtfulCredits map[common.Address]int
-	// recipientGas is the gas that each recipient has used in the last of blocks.
-	recipientGas flatmap.Map[common.Address, uint64]
-	// maxRecipientGas is the largest value in recipientGas.
-	maxRecipientGas uint64
 }
 
 // chainTotals are the values of a chain that a checkpoint stores as they are.
@@ -295,34 +300,10 @@ func (c *chain) block(number promise.BlockNumber) *block {
 // closing reports whether a final block still has open legs.
 func (c *chain) closing() bool { return len(c.blocks) > 0 && c.blocks[0].Number <= c.lastSettled() }
 
-// closeLeg applies or drops the oldest leg of a final block, and returns it.
+// closeLeg passes the oldest leg of a final block, and returns it. closing.go applies the leg to the tables.
 func (c *chain) closeLeg() *leg {
 	b := c.blocks[0]
 	l := b.legs.at(b.Closed)
-	debit := uint256.Int{l.debit[0], l.debit[1]}
-	value := uint256.Int{l.value[0], l.value[1]}
-	if b.included(b.Closed) {
-		paid := value
-		if c.IsEVM() { // The block's credits have paid whoever got the value.
-			paid.Clear()
-		}
-		c.accounts.Transfer(l.from, l.to, &debit, &paid)
-	}
-	if b.Closed < b.summed {
-		c.closeCredit(&l.to, &value)
-	}
-	if c.doubtfulCredits != nil && !value.IsZero() && c.isRecovering(l.from) {
-		c.doubtfulCredits[l.to]--
-	}
-	if s := c.senders.Open(&l.from); s.legs == 1 {
-		if s.recovering {
-			c.endRecovery(l.from)
-		}
-		c.senders.Delete(&l.from)
-	} else {
-		s.legs--
-		s.debit.Sub(&s.debit, &debit)
-	}
 	b.Closed++
 	if b.Closed == b.legs.count {
 		c.Budget.Open.subtract(&b.Exposure)

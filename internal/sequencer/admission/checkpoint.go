@@ -66,7 +66,7 @@ type capturedHead struct {
 // Checkpoint captures the book without copying anything large. The returned function saves the capture, on any
 // goroutine. That function must be called exactly once, and before the next Checkpoint.
 func (b *Book) Checkpoint() checkpoint.Saver {
-	b.FinishEntry()
+	b.settle()
 	head := b.captureHead()
 	increment := b.accounts.Capture()
 	archive := b.archive
@@ -143,7 +143,7 @@ func (h *capturedHead) encode() (data []byte, entries []uint64) {
 // have applied the same entries have the same fingerprint, whatever checkpoints they went through. Fingerprint reads
 // the whole book.
 func (b *Book) Fingerprint() common.Hash {
-	b.FinishEntry()
+	b.settle()
 	var sum common.Hash
 	// The parts are combined by XOR, because the order of a hash table differs between processes.
 	add := func(part ...any) {

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"slices"
+	"time"
 
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -18,43 +19,61 @@ const (
 // answer may take.
 const retryWindowMs = 70_000
 
-// FinishEntry does the cleanup that Decide has left, if any. No answer depends on the cleanup, so a leader can send its
-// legs and receipts first. The next Decide, Checkpoint or Fingerprint calls FinishEntry anyway, so replicas stay
-// identical whenever they call it. Until then, queries see fewer final legs closed.
-func (b *Book) FinishEntry() {
-	b.cleanUp(b.cleanupBudget)
-	b.cleanupBudget = 0
+// startCleanup allows that many steps of each cleanup task. If many legs close, other goroutines begin with them now.
+func (b *Book) startCleanup(steps int) {
+	b.cleanupBudget = steps
+	if legs := b.chooseRuns(steps); legs >= leastLegsToShare {
+		b.shareUpdates()
+	}
 }
 
-// cleanUp does up to that many steps of each cleanup task.
-func (b *Book) cleanUp(steps int) {
-	b.closeLegs(steps)
+// FinishEntry does the cleanup that Decide has left to the book's goroutine, if any. No answer depends on the cleanup, so
+// a leader can send its legs and receipts first. The next Decide, Checkpoint or Fingerprint calls FinishEntry anyway, so
+// replicas stay identical whenever they call it. Until then, queries see fewer final legs closed.
+func (b *Book) FinishEntry() {
+	steps := b.cleanupBudget
+	if steps == 0 {
+		return
+	}
+	b.cleanupBudget = 0
+	began, isShared := time.Now(), len(b.updates) > 0
+	for i := range b.runs {
+		if i+1 < len(b.runs) {
+			prefetchLegs(b.runs[i+1].legs)
+		}
+		if b.closeRun(&b.runs[i]); !isShared {
+			b.runs[i].updateAccounts()
+			b.runs[i].updateSums()
+		}
+	}
 	b.sweep(steps)
 	b.broken.forgetExpired(b.ClockMs, steps)
+	if isShared {
+		b.sharedCleanupTook = time.Since(began)
+	} else {
+		b.accountCount = b.accounts.Count()
+		b.work.Busy += time.Since(began)
+	}
 }
 
-// closeLegs closes up to that many legs of final blocks. It releases the penalty of a recorded promise with the
-// promise's last leg.
-func (b *Book) closeLegs(steps int) {
-	for chain := range b.closing.All {
-		c := b.chains[chain]
-		for ; steps > 0 && c.closing(); steps-- {
-			b.prefetchLegs(c, c.blocks[0])
-			b.countLoss(c)
-			l := c.closeLeg()
-			i, openLegs := b.promiseOf(l)
-			if openLegs == nil {
-				continue
-			}
-			*openLegs--
-			if *openLegs == 0 && l.sequence <= b.Recorded {
-				b.release(l.batch, i)
-			}
+// closeRun closes the next legs of a chain. It releases the penalty of a recorded promise with the promise's last leg.
+func (b *Book) closeRun(run *closingRun) {
+	c := run.chain
+	b.prefetchPromises(run.legs)
+	for range run.legs {
+		b.countLoss(c)
+		l := c.closeLeg()
+		i, openLegs := b.promiseOf(l)
+		if openLegs == nil {
+			continue
 		}
-		if c.closing() {
-			return
+		*openLegs--
+		if *openLegs == 0 && l.sequence <= b.Recorded {
+			b.release(l.batch, i)
 		}
-		b.closing.Remove(chain)
+	}
+	if !c.closing() {
+		b.closing.Remove(b.indexOf(c.ChainID))
 	}
 }
 

@@ -3,6 +3,8 @@ package admission
 import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // The book has promised every credit itself, so it can tell funds that are not final yet from funds that are missing.
@@ -11,11 +13,16 @@ import (
 // openCredits returns the sum of the values that the open legs pay to an address.
 func (c *chain) openCredits(address *common.Address) uint256.Int {
 	for _, b := range c.blocks {
-		for b.summed = max(b.summed, b.Closed); b.summed < b.legs.count; b.summed++ {
-			if l := b.legs.at(b.summed); l.value != [2]uint64{} {
-				sum := c.credits.Open(&l.to)
-				sum.Add(sum, &uint256.Int{l.value[0], l.value[1]})
+		for b.summed = max(b.summed, b.Closed); b.summed < b.legs.count; {
+			legs := b.legs.run(b.summed, prefetchGroup)
+			c.prefetchCredits(legs)
+			for i := range legs {
+				if l := &legs[i]; l.value != [2]uint64{} {
+					sum := c.credits.Open(&l.to)
+					sum.Add(sum, &uint256.Int{l.value[0], l.value[1]})
+				}
 			}
+			b.summed += promise.Position(len(legs))
 		}
 	}
 	sum, _ := c.credits.Get(address)

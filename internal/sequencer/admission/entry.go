@@ -49,6 +49,8 @@ type Entry struct {
 
 	// Frames are runs of protocol.AppendRequest. The promises of each frame form one batch.
 	Frames [][]byte `rlp:"-"`
+	// Parsing is optional. It comes from Book.ParseAhead, and saves the book the parsing of Frames.
+	Parsing *Parsing `rlp:"-"`
 }
 
 // DecidesRequests reports whether the entry may give promises or refusals, to its own requests or to waiting ones.

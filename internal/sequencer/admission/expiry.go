@@ -45,12 +45,9 @@ func (b *Book) hasExpired(r *protocol.Request) bool {
 // HasExpiryIn reports whether an entry may admit a request whose expiry time is fromMs or later, and before toMs.
 func (b *Book) HasExpiryIn(e *Entry, fromMs, toMs uint64) bool {
 	isIn := func(expiresAtMs uint64) bool { return max(fromMs, 1) <= expiresAtMs && expiresAtMs < toMs }
-	for _, frame := range e.Frames {
-		for expiresAtMs := range protocol.Expiries(frame) {
-			if isIn(expiresAtMs) {
-				return true
-			}
-		}
+	expiries := b.parsed(e).expiries
+	if i, _ := slices.BinarySearch(expiries, fromMs); i < len(expiries) && isIn(expiries[i]) {
+		return true
 	}
 	return slices.ContainsFunc(b.waiting.all, func(w *waiter) bool { return isIn(w.request.ExpiresAtMs) })
 }

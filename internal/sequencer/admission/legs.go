@@ -58,3 +58,9 @@ func (list *legList) add(l leg) {
 	*list.at(list.count) = l
 	list.count++
 }
+
+// run returns up to that many legs from a position on. It may return fewer than there are, but at least one.
+func (list *legList) run(first promise.Position, most int) []leg {
+	legs := list.pages[first/legsPerPage][first%legsPerPage:]
+	return legs[:min(len(legs), most, int(list.count-first))]
+}

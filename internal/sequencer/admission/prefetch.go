@@ -5,7 +5,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/accounts"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/flatmap"
 )
@@ -13,63 +13,72 @@ import (
 // The book's tables are far larger than the processor's caches, and a decision is a series of lookups that each wait
 // for memory. Prefetching lets those cache misses overlap. Nothing in this file affects anything but the caches.
 
-// prefetchGroup is how many requests are read and prefetched together.
+// prefetchGroup is how many requests, or legs, are prefetched together.
 const prefetchGroup = 32
 
-// prefetchRequests prefetches what deciding the requests will read: first the index slots, and then the accounts that
-// those slots point to.
+// prefetchRequests prefetches what deciding the requests will read.
 func (b *Book) prefetchRequests(requests []protocol.Request) {
-	eachLeg := func(do func(*chain, *ethtx.Tx)) {
-		for i := range requests {
-			for j := range requests[i].Txs {
-				if chain := b.indexOf(requests[i].Txs[j].ChainID); chain >= 0 {
-					do(b.chains[chain], &requests[i].Txs[j])
-				}
+	var ahead accounts.Prefetcher
+	for i := range requests {
+		for j := range requests[i].Txs {
+			tx := &requests[i].Txs[j]
+			if j == 0 {
+				b.collateral.beneficiaries.Prefetch(&tx.From)
+			}
+			if index := b.indexOf(tx.ChainID); index >= 0 {
+				c := b.chains[index]
+				ahead.Add(c.accounts, &tx.From)
+				c.senders.Prefetch(&tx.From)
+				c.recipientGas.Prefetch(&tx.To)
 			}
 		}
 	}
-	eachLeg(func(c *chain, tx *ethtx.Tx) {
-		c.accounts.PrefetchSlot(&tx.From)
-		c.senders.Prefetch(&tx.From)
-		c.recipientGas.Prefetch(&tx.To)
-	})
-	for i := range requests {
-		if r := &requests[i]; len(r.Txs) > 0 {
-			b.collateral.beneficiaries.Prefetch(&r.Txs[0].From)
-		}
-	}
-	eachLeg(func(c *chain, tx *ethtx.Tx) { c.accounts.PrefetchRow(&tx.From) })
-	eachLeg(func(c *chain, tx *ethtx.Tx) { c.accounts.PrefetchAccount(&tx.From) })
+	ahead.Finish()
 }
 
-// prefetchLegs is called before each leg of a block is closed, and prefetches for later legs. It works in stages: data
-// that holds the address of other data is fetched further ahead.
-func (b *Book) prefetchLegs(c *chain, block *block) {
-	const near, far = 4, 8 // distances in legs
-	if block.Closed+2*far >= block.legs.count {
-		return
+func prefetchLegs(legs []leg) {
+	const step = 2 * flatmap.LineBytes
+	for offset := uintptr(0); offset < uintptr(len(legs))*unsafe.Sizeof(leg{}); offset += step {
+		flatmap.Prefetch(unsafe.Add(unsafe.Pointer(&legs[0]), offset), flatmap.LineBytes+1)
 	}
-	furthest := block.legs.at(block.Closed + 2*far)
-	flatmap.Prefetch(unsafe.Pointer(&furthest.batch), unsafe.Sizeof(leg{})-unsafe.Offsetof(leg{}.batch))
-	flatmap.Prefetch(unsafe.Pointer(&furthest.from), common.AddressLength)
-	flatmap.Prefetch(unsafe.Pointer(block.legs.at(block.Closed+far+near).batch), unsafe.Sizeof(Batch{}))
-	l := block.legs.at(block.Closed + far)
-	if l.batch != nil {
-		flatmap.Prefetch(unsafe.Pointer(&l.batch.starts[l.sequence-l.batch.First]), 1)
+}
+
+// prefetchPromises prefetches what releasing the penalties of the legs' promises will read.
+func (b *Book) prefetchPromises(legs []leg) {
+	for i := range legs {
+		flatmap.Prefetch(unsafe.Pointer(legs[i].batch), unsafe.Sizeof(Batch{}))
 	}
-	c.accounts.PrefetchSlot(&l.from)
-	c.accounts.PrefetchSlot(&l.to)
-	c.senders.Prefetch(&l.from)
-	b.collateral.beneficiaries.Prefetch(&l.from) // Most legs are sent by their promise's beneficiary.
-	l = block.legs.at(block.Closed + near)
-	c.accounts.PrefetchRow(&l.from)
-	c.accounts.PrefetchRow(&l.to)
-	if l.batch != nil {
-		start := l.batch.starts[l.sequence-l.batch.First]
-		const reservationBytes = 32 // the beneficiary and a typical penalty
-		flatmap.Prefetch(unsafe.Pointer(&l.batch.statements[start+common.HashLength]), reservationBytes)
+	for i := range legs {
+		b.collateral.beneficiaries.Prefetch(&legs[i].from) // Most legs are sent by their promise's beneficiary.
 	}
-	l = block.legs.at(block.Closed + near/2)
-	c.accounts.PrefetchAccount(&l.from)
-	c.accounts.PrefetchAccount(&l.to)
+	for i := range legs {
+		if l := &legs[i]; l.batch != nil {
+			flatmap.Prefetch(unsafe.Pointer(&l.batch.starts[l.sequence-l.batch.First]), 1)
+		}
+	}
+	for i := range legs {
+		if l := &legs[i]; l.batch != nil {
+			const reservationBytes = 32 // the beneficiary and a typical penalty
+			start := l.batch.starts[l.sequence-l.batch.First]
+			flatmap.Prefetch(unsafe.Pointer(&l.batch.statements[start+common.HashLength]), reservationBytes)
+		}
+	}
+}
+
+// prefetchSums prefetches what updateSums will read.
+func (r *closingRun) prefetchSums() {
+	for i := range r.legs {
+		r.chain.senders.Prefetch(&r.legs[i].from)
+	}
+	if r.first < r.block.summed {
+		r.chain.prefetchCredits(r.legs)
+	}
+}
+
+func (c *chain) prefetchCredits(legs []leg) {
+	for i := range legs {
+		if legs[i].value != [2]uint64{} {
+			c.credits.Prefetch(&legs[i].to)
+		}
+	}
 }

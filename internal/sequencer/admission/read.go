@@ -9,7 +9,7 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// Nothing in this file changes the book.
+// Nothing in this file changes what the book decides.
 
 // Busy reports whether cleanup is pending. Only an entry advances the cleanup, so an idle leader must append some.
 func (b *Book) Busy() bool {
@@ -29,7 +29,7 @@ func (b *Book) WindowStart(chain int) promise.BlockNumber { return b.chains[chai
 func (b *Book) Paused(chain int) bool { return b.chains[chain].Paused }
 
 // Accounts counts the final accounts of all chains.
-func (b *Book) Accounts() int64 { return b.accounts.Count() }
+func (b *Book) Accounts() int64 { return b.accountCount }
 
 // Reserved returns the sum of the open penalties.
 func (b *Book) Reserved() uint256.Int { return b.collateral.reserved }
@@ -194,6 +194,7 @@ func (b *Book) LastStatement() promise.Sequence {
 // and the chain checks them against the digest in its final block.
 func (b *Book) FinalAccounts(chain int) (block promise.BlockNumber, snapshot *accounts.Snapshot) {
 	if c := b.chains[chain]; !c.closing() {
+		b.settle()
 		return c.Final, c.accounts.Snapshot()
 	}
 	return 0, nil

@@ -29,7 +29,8 @@ func (b *Book) adopt(g *genesis.Genesis) {
 	for i := range g.Chains {
 		if i == len(b.chains) {
 			b.chains = append(b.chains, &chain{
-				accounts: b.accounts.AddTable(g.FundingOf(i)), recovering: map[common.Address]struct{}{},
+				accounts: b.accounts.AddTable(g.FundingOf(i)),
+				openSums: &openSums{recovering: map[common.Address]struct{}{}},
 			})
 			b.indexes.add(g.Chains[i].ChainID, i)
 		}

@@ -48,6 +48,7 @@ func Restore(g *genesis.Genesis, in *checkpoint.Reader) (*Book, error) {
 	if err := parts.Wait(); err != nil {
 		return nil, err
 	}
+	b.accountCount = b.accounts.Count()
 	b.linkLegs()
 	b.boundTime()
 	for i, c := range b.chains {
@@ -112,6 +113,7 @@ func (b *Book) restorePromises(in checkpoint.Records, head *savedHead) error {
 
 // restoreWaiting reads the waiting requests from the log. They are saved in the log's order.
 func (b *Book) restoreWaiting(in *checkpoint.Reader, saved []savedWaiter) error {
+	var group [prefetchGroup]protocol.Request
 	for len(saved) > 0 {
 		next := txRef{entry: saved[0].Entry}
 		entry, err := readEntry(in, next.entry)
@@ -120,7 +122,7 @@ func (b *Book) restoreWaiting(in *checkpoint.Reader, saved []savedWaiter) error 
 		}
 		for _, frame := range entry.Frames {
 			for requests := (wire.Reader{Rest: frame}); requests.More(); {
-				for _, r := range protocol.ReadRequests(&requests, b.group[:]) {
+				for _, r := range protocol.ReadRequests(&requests, group[:]) {
 					if len(saved) > 0 && saved[0].ref() == next && b.canWait(&r, saved[0].Cause) {
 						b.waiting.restore(saved[0], &r)
 						saved = saved[1:]
