@@ -102,4 +102,5 @@ func (h *nodeHost) registerMetrics() {
 		Help: "Repeats of old requests that got outcome_unknown because too many were waiting.",
 	}, func() float64 { return float64(h.repeats.declined.Load()) })
 	h.registerChainMetrics()
+	h.registerBookMetrics()
 }

@@ -46,3 +46,15 @@ func (m *stageMetrics) observe(reply *Reply) {
 	m.signing.Observe(time.Since(t.released).Seconds())
 	m.requests.Add(float64(reply.requestCount))
 }
+
+// registerBookMetrics registers the measures of the book's own stage.
+func (h *nodeHost) registerBookMetrics() {
+	h.Metrics.NewCounterFunc(prometheus.CounterOpts{
+		Name: "keelhaul_sequencer_book_busy_seconds_total",
+		Help: "How long the book has decided requests or closed legs, on the event loop or beside it.",
+	}, h.Reading(func() float64 { return h.sequencer.Book().Work().Busy.Seconds() }))
+	h.Metrics.NewCounterFunc(prometheus.CounterOpts{
+		Name: "keelhaul_sequencer_late_parsings_total",
+		Help: "Entries that the event loop parsed itself, because parsing them ahead had not finished.",
+	}, h.Reading(func() float64 { return float64(h.sequencer.Book().Work().LateParsings) }))
+}

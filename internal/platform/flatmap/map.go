@@ -41,6 +41,9 @@ func Hash[K Key](key *K) uint64 {
 // With many more shards, the array of shards would itself fall out of the caches.
 const shardCount = 64
 
+// fullShare stands for all the slots of a shard.
+const fullShare = 256
+
 // A Map is a hash table with open addressing and linear probing. The zero value is empty, and a Map never shrinks. It
 // is not safe for concurrent use, even by readers alone, because a read may allocate the shards or finish a Clear.
 type Map[K Key, V any] struct {
@@ -55,6 +58,9 @@ type shard[K Key, V any] struct {
 	slots []slot[K, V]
 	// used counts the slots that hold a key.
 	used int32
+	// maxShare is the part of fullShare at which the shard grows. It is 40% to 65%, and differs between the shards, which
+	// fill evenly and would otherwise all grow at the same moment.
+	maxShare uint8
 	// clears is the value of Map.clears when the shard was last emptied.
 	clears uint32
 }
@@ -71,6 +77,9 @@ type slot[K Key, V any] struct {
 func (m *Map[K, V]) locate(key *K) (s *shard[K, V], tag uint32) {
 	if m.shards == nil {
 		m.shards = new([shardCount]shard[K, V])
+		for i := range m.shards {
+			m.shards[i].maxShare = fullShare*2/5 + uint8(i)
+		}
 	}
 	hash := Hash(key)
 	return m.shard(hash % shardCount), uint32(hash>>32) | 1<<31
@@ -118,7 +127,7 @@ func (m *Map[K, V]) Get(key *K) (value V, found bool) {
 // the next Open, Delete or Clear.
 func (m *Map[K, V]) Open(key *K) *V {
 	s, tag := m.locate(key)
-	if 8*int(s.used) >= 5*len(s.slots) { // A shard grows when it is five eighths full.
+	if fullShare*int(s.used) >= int(s.maxShare)*len(s.slots) {
 		s.grow()
 	}
 	entry := &s.slots[s.find(tag, key)]

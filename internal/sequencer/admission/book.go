@@ -269,6 +269,7 @@ func (b *Book) applySettlementStatus(status *SettlementStatus) {
 	b.Recorded = status.Recorded
 	b.Escrow = *status.Escrow
 	b.limits = newBudgetLimits(b.genesis, &b.Escrow)
+	b.collateral.forgetBeneficiaries(&b.limits)
 	for i, c := range b.chains[:min(len(b.chains), len(status.Chains))] {
 		c.applyFinality(&status.Chains[i], status.Height)
 		if c.HasLeft() && status.Height >= c.RemovedAt {

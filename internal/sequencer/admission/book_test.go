@@ -503,7 +503,7 @@ func TestAnyHistoryKeepsTheInvariants(t *testing.T) {
 				}
 				for _, c := range r.chains {
 					for address, s := range c.senders.All() {
-						if balance := c.accounts.Get(address).Balance; s.debit.Gt(&balance) {
+						if balance := c.accounts.Get(address).Balance; s.debit.wide().Gt(&balance) {
 							t.Fatalf("%s has promised more than it has", address)
 						}
 					}
@@ -522,7 +522,7 @@ func TestAnyHistoryKeepsTheInvariants(t *testing.T) {
 		}
 		reserved := r.Reserved()
 		if !reserved.IsZero() ||
-			size(&r.collateral.beneficiaries)+size(&r.chains[0].senders)+size(&r.chains[1].senders) > 0 {
+			size(r.reservedByBeneficiary())+size(&r.chains[0].senders)+size(&r.chains[1].senders) > 0 {
 			t.Fatal("something is still open when every block is final")
 		}
 	})

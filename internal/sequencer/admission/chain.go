@@ -27,11 +27,8 @@ type chain struct {
 	accounts *accounts.Table
 	*openSums
 	// blocks are the blocks that have open legs, in order.
-	blocks []*block
-	// recipientGas is the gas that each recipient has used in the last of blocks.
-	recipientGas flatmap.Map[common.Address, uint64]
-	// maxRecipientGas is the largest value in recipientGas.
-	maxRecipientGas uint64
+	blocks       []*block
+	recipientGas *recipientGas
 }
 
 // openSums sum up the open legs of a chain by address.
@@ -72,7 +69,7 @@ type chainTotals struct {
 // A sender sums up the open legs of one account on one chain.
 type sender struct {
 	nonce uint64 // the next nonce after the open legs
-	debit uint256.Int
+	debit amount
 	legs  uint32
 	// recovering means that one of the legs may have missed its block, in which case the later ones will fail too. The
 	// sender gets no promise until all its legs are closed.
@@ -166,8 +163,7 @@ func (c *chain) openBlock(number promise.BlockNumber) *block {
 	if n := len(c.blocks); n > 0 && c.blocks[n-1].Number == number {
 		return c.blocks[n-1]
 	}
-	c.recipientGas.Clear()
-	c.maxRecipientGas = 0
+	c.recipientGas.clear()
 	fresh := &block{blockTotals: blockTotals{Number: number}}
 	c.blocks = append(c.blocks, fresh)
 	return fresh
@@ -176,17 +172,15 @@ func (c *chain) openBlock(number promise.BlockNumber) *block {
 // place gives tx the next position of block b, and adds it to s, the open legs of its sender.
 func (c *chain) place(b *block, s *sender, l leg, tx *ethtx.Tx, debit *uint256.Int) {
 	l.raw, l.from = tx.Raw, tx.From
-	l.to = tx.To
-	l.debit = [2]uint64(debit[:])
-	l.value = [2]uint64(tx.Value[:])
+	l.to, l.gas = tx.To, tx.Gas
+	l.debit = amount(debit[:])
+	l.value = amount(tx.Value[:])
 	l.offset = b.used.bytes
 	b.legs.add(l)
 	b.used = b.used.plus(c.usageOf(tx))
-	recipientGas := c.recipientGas.Open(&tx.To)
-	*recipientGas += tx.Gas
-	c.maxRecipientGas = max(c.maxRecipientGas, *recipientGas)
+	*c.recipientGas.bound(&tx.To) += tx.Gas
 	s.nonce, s.legs = tx.Nonce+1, s.legs+1
-	s.debit.Add(&s.debit, debit)
+	s.debit.add(l.debit)
 }
 
 func (c *chain) usageOf(tx *ethtx.Tx) usage {

@@ -110,7 +110,7 @@ func (b *Book) findChains(r *protocol.Request) Decision {
 // than the ordinary penalty that the legs would buy at the base fee. So a higher fee never gets a request refused.
 func (b *Book) lowerPenalty(r *protocol.Request) {
 	g, p := b.genesis, &b.plan.promise
-	large := least(p.Penalty, b.collateral.available(&b.limits, &p.Beneficiary))
+	large := b.backedPenalty(p)
 	ordinary := least(large, *g.LargePenalty)
 	var floor uint256.Int
 	for i := range r.Txs {
@@ -152,7 +152,7 @@ func (b *Book) preferSpentNonce(txs []ethtx.Tx, refused Decision) Decision {
 
 // checkPenalty checks the planned penalty against the escrow, and against each chain's budget for penalties.
 func (b *Book) checkPenalty(legs int) Decision {
-	if reason := b.collateral.check(&b.limits, &b.plan.promise); reason != refusal.None {
+	if reason := b.checkCollateral(&b.plan.promise); reason != refusal.None {
 		return Decision{Refusal: reason}
 	}
 	b.plan.exposure = exposureOf(b.genesis, &b.plan.promise.Penalty)
@@ -178,14 +178,14 @@ func (b *Book) checkSender(txs []ethtx.Tx, i int) Decision {
 	}
 	// A refusal reserves nothing, so the nonce that it names does not count the request's own legs.
 	refused := Decision{Chain: uint8(planned.chain), Leg: uint8(i), Number: s.nonce}
+	needed := tx.MaxCost()
+	needed.Add(&needed, s.debit.wide())
 	for j := range i {
 		if txs[j].ChainID == tx.ChainID && txs[j].From == tx.From {
 			s.nonce++
-			s.debit.Add(&s.debit, &b.plan.legs[j].debit)
+			needed.Add(&needed, &b.plan.legs[j].debit)
 		}
 	}
-	needed := tx.MaxCost()
-	needed.Add(&needed, &s.debit)
 	switch {
 	case s.recovering:
 		refused.Refusal = refusal.SenderRecovering
@@ -226,12 +226,6 @@ func (b *Book) findBlock(r *protocol.Request, i int) Decision {
 	block, used := c.blockFor(space)
 	planned.block = block
 	planned.isResold = c.fitsRoomLeftBehind(space)
-	// recipientUsed is the gas that earlier promises to this recipient take in the block. c.recipientGas describes only
-	// the last block that has legs, so it does not apply to a block that is still empty.
-	var recipientUsed uint64
-	if used.bytes > 0 { // Every leg takes some bytes, so this means that the block has legs.
-		recipientUsed, _ = c.recipientGas.Get(&tx.To)
-	}
 
 	// Space in the first open block costs the base fee, and space in a later block costs more; see price.go.
 	minPrice := c.backlogPrice(g, space)
@@ -239,6 +233,12 @@ func (b *Book) findBlock(r *protocol.Request, i int) Decision {
 	if c.IsEVM() { // One token may be a chain's whole trade, and a caller could hide any recipient behind a contract.
 		share = math.MaxUint64
 		minPrice = c.priceOfUnpaidGas(tx, used.unpaidGas+space.unpaidGas, minPrice)
+	}
+	// recipientUsed is the gas that earlier promises to this recipient take in the block. It is left at 0 where even its
+	// bound is too low for any rule below. c.recipientGas does not apply to a block that is still empty.
+	var recipientUsed uint64
+	if used.positions > 0 && 2*(*c.recipientGas.bound(&tx.To)+recipientGas) >= share {
+		recipientUsed, _ = c.exactRecipientGas().exact.Get(&tx.To)
 	}
 	// The recipient's share is the most gas of one block that may go to one recipient. The price rises once half of
 	// that share is used. A bundle's earlier legs count as used, or else one bundle could take most of a share at the

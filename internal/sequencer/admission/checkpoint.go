@@ -162,16 +162,16 @@ func (b *Book) Fingerprint() common.Hash {
 			add(id, r.ExpiresMs, r.PromiseHash)
 		}
 	}
-	for address, open := range b.collateral.beneficiaries.All() {
+	for address, open := range b.reservedByBeneficiary().All() {
 		add(address, &open)
 	}
 	for _, c := range b.chains {
 		add(c.ChainID, c.accounts.Digest())
 		for address, s := range c.senders.All() {
-			add(c.ChainID, address, s.nonce, &s.debit, s.legs)
+			add(c.ChainID, address, s.nonce, s.debit.wide(), s.legs)
 		}
 		if number, used := c.tail(); used.gas > 0 && number > c.Final {
-			add(c.ChainID, used.gas, used.bytes, c.maxRecipientGas)
+			add(c.ChainID, used.gas, used.bytes, c.exactRecipientGas().most)
 		}
 	}
 	return sum

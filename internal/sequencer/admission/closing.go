@@ -4,8 +4,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/holiman/uint256"
-
 	"github.com/keelhaul/keelhaul/internal/core/accounts"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -116,9 +114,9 @@ func (r *closingRun) updateSums() {
 	r.prefetchSums()
 	for i := range r.legs {
 		l := &r.legs[i]
-		value := uint256.Int{l.value[0], l.value[1]}
+		value := l.value.wide()
 		if r.first+promise.Position(i) < r.block.summed {
-			c.closeCredit(&l.to, &value)
+			c.closeCredit(&l.to, value)
 		}
 		if c.doubtfulCredits != nil && !value.IsZero() && c.isRecovering(l.from) {
 			c.doubtfulCredits[l.to]--
@@ -130,7 +128,7 @@ func (r *closingRun) updateSums() {
 			c.senders.Delete(&l.from)
 		} else {
 			s.legs--
-			s.debit.Sub(&s.debit, &uint256.Int{l.debit[0], l.debit[1]})
+			s.debit.subtract(l.debit)
 		}
 	}
 }

@@ -9,31 +9,65 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// collateral sums the penalties of the promises that may still be judged, in total and by beneficiary.
+// collateral sums the penalties of the promises that may still be judged.
 type collateral struct {
-	reserved      uint256.Int
-	beneficiaries flatmap.Map[common.Address, uint256.Int]
+	reserved uint256.Int
+	// beneficiaries divides reserved by beneficiary. No beneficiary can reach its limit before all together do, so this
+	// large table is nil until then, and again once reserved is below half of that limit.
+	beneficiaries *flatmap.Map[common.Address, uint256.Int]
 }
 
-// check refuses a promise whose penalty would exceed the escrow, or the limit for one beneficiary.
-func (c *collateral) check(limits *budgetLimits, p *promise.Promise) refusal.Reason {
+// checkCollateral refuses a promise whose penalty would exceed the escrow, or the limit for one beneficiary.
+func (b *Book) checkCollateral(p *promise.Promise) refusal.Reason {
 	var sum uint256.Int
-	sum.Add(&c.reserved, &p.Penalty)
-	if sum.Gt(&limits.escrow) {
+	if sum.Add(&b.collateral.reserved, &p.Penalty).Gt(&b.limits.escrow) {
 		return refusal.CollateralExhausted
 	}
-	open, _ := c.beneficiaries.Get(&p.Beneficiary)
-	sum.Add(&open, &p.Penalty)
-	if sum.Gt(&limits.beneficiary) {
+	if open := b.reservedFor(p); sum.Add(&open, &p.Penalty).Gt(&b.limits.beneficiary) {
 		return refusal.ExposureLimit
 	}
 	return refusal.None
 }
 
-// available returns the largest penalty that check would accept for a beneficiary.
-func (c *collateral) available(limits *budgetLimits, beneficiary *common.Address) uint256.Int {
-	open, _ := c.beneficiaries.Get(beneficiary)
-	return least(minus(limits.escrow, &c.reserved), minus(limits.beneficiary, &open))
+// backedPenalty returns as much of a promise's penalty as checkCollateral would accept.
+func (b *Book) backedPenalty(p *promise.Promise) uint256.Int {
+	open := b.reservedFor(p)
+	return least(p.Penalty, least(minus(b.limits.escrow, &b.collateral.reserved), minus(b.limits.beneficiary, &open)))
+}
+
+// reservedFor returns the open penalties of a promise's beneficiary. It returns those of all beneficiaries instead, if
+// even they leave room for the promise within the limit for one.
+func (b *Book) reservedFor(p *promise.Promise) uint256.Int {
+	var sum uint256.Int
+	if !sum.Add(&b.collateral.reserved, &p.Penalty).Gt(&b.limits.beneficiary) {
+		return b.collateral.reserved
+	}
+	open, _ := b.reservedByBeneficiary().Get(&p.Beneficiary)
+	return open
+}
+
+// reservedByBeneficiary returns collateral.beneficiaries, and fills it from the open promises if it is nil.
+func (b *Book) reservedByBeneficiary() *flatmap.Map[common.Address, uint256.Int] {
+	if b.collateral.beneficiaries == nil {
+		sums := collateral{beneficiaries: new(flatmap.Map[common.Address, uint256.Int])}
+		for _, batch := range b.batches {
+			for i := range batch.Count() {
+				if b.openLegs.of(batch, i) != nil {
+					beneficiary, penalty := batch.reservation(i)
+					sums.reserve(&beneficiary, &penalty)
+				}
+			}
+		}
+		b.collateral.beneficiaries = sums.beneficiaries
+	}
+	return b.collateral.beneficiaries
+}
+
+// forgetBeneficiaries drops the sums by beneficiary, if they are unlikely to be needed soon.
+func (c *collateral) forgetBeneficiaries(limits *budgetLimits) {
+	if c.reserved.Lt(new(uint256.Int).Rsh(&limits.beneficiary, 1)) {
+		c.beneficiaries = nil
+	}
 }
 
 // release undoes reserve, by adding the penalty's negative modulo 2^256.
@@ -43,6 +77,9 @@ func (c *collateral) release(beneficiary *common.Address, penalty *uint256.Int) 
 
 func (c *collateral) reserve(beneficiary *common.Address, penalty *uint256.Int) {
 	c.reserved.Add(&c.reserved, penalty)
+	if c.beneficiaries == nil {
+		return
+	}
 	open := c.beneficiaries.Open(beneficiary)
 	open.Add(open, penalty)
 	if open.IsZero() {

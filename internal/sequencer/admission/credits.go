@@ -17,9 +17,9 @@ func (c *chain) openCredits(address *common.Address) uint256.Int {
 			legs := b.legs.run(b.summed, prefetchGroup)
 			c.prefetchCredits(legs)
 			for i := range legs {
-				if l := &legs[i]; l.value != [2]uint64{} {
+				if l := &legs[i]; l.value != (amount{}) {
 					sum := c.credits.Open(&l.to)
-					sum.Add(sum, &uint256.Int{l.value[0], l.value[1]})
+					sum.Add(sum, l.value.wide())
 				}
 			}
 			b.summed += promise.Position(len(legs))
@@ -49,7 +49,7 @@ func (c *chain) awaitsCredits(address *common.Address, amount *uint256.Int) bool
 func (c *chain) pendingBalance(address common.Address) *uint256.Int {
 	account, credits := c.accounts.Get(address), c.openCredits(&address)
 	s, _ := c.senders.Get(&address)
-	return new(minus(*credits.Add(&credits, &account.Balance), &s.debit))
+	return new(minus(*credits.Add(&credits, &account.Balance), s.debit.wide()))
 }
 
 // hasDoubtfulCredit reports whether an open leg of a recovering sender pays an address.
@@ -58,7 +58,7 @@ func (c *chain) hasDoubtfulCredit(address common.Address) bool {
 		c.doubtfulCredits = map[common.Address]int{}
 		for _, b := range c.blocks {
 			for position := b.Closed; position < b.legs.count; position++ {
-				if l := b.legs.at(position); l.value != [2]uint64{} && c.isRecovering(l.from) {
+				if l := b.legs.at(position); l.value != (amount{}) && c.isRecovering(l.from) {
 					c.doubtfulCredits[l.to]++
 				}
 			}

@@ -53,8 +53,8 @@ func (c *chain) assertLeg(tx *ethtx.Tx, planned *plannedLeg, s *sender) {
 	}
 	nextNonce.assert(tx.Nonce == expectedNonce && !s.recovering)
 
-	debits := s.debit
-	debits.Add(&debits, &planned.debit)
+	debits := s.debit.wide()
+	debits.Add(debits, &planned.debit)
 	coveredDebits.assert(!debits.Gt(&planned.account.Balance))
 
 	offered := tx.GasPrice(c.HeaderBaseFee())
@@ -166,7 +166,7 @@ func (b *Book) verifySenders(c *chain) error {
 		if s.nonce != account.Nonce+uint64(s.legs) {
 			return fmt.Errorf("sender %s: %w", address, nextNonce)
 		}
-		if s.debit.Gt(&account.Balance) && !mayHaveImported {
+		if s.debit.wide().Gt(&account.Balance) && !mayHaveImported {
 			return fmt.Errorf("sender %s: %w", address, coveredDebits)
 		}
 	}

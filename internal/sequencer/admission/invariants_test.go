@@ -34,7 +34,7 @@ func TestEachAssertionFiresOnItsBug(t *testing.T) {
 		{"a gap after the account's nonce", nextNonce, func(_ *rig, _ *chain, s *sender) { *s = sender{} }},
 		{"a recovering sender", nextNonce, func(_ *rig, _ *chain, s *sender) { s.recovering = true }},
 		{"a promised balance", coveredDebits, func(r *rig, _ *chain, s *sender) {
-			s.debit = *r.genesis.InitialBalance
+			s.debit = amount(r.genesis.InitialBalance[:])
 		}},
 		{"an exhausted escrow", reservedPenalties, func(r *rig, _ *chain, _ *sender) {
 			r.collateral.reserved = r.Escrow

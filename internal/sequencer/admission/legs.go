@@ -1,7 +1,10 @@
 package admission
 
 import (
+	"math/bits"
+
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -16,10 +19,25 @@ type leg struct {
 	offset   uint64 // the bytes of the block's earlier legs
 	from     common.Address
 
-	// to, debit and value are copied out of raw, which has long left the processor's caches when the leg is closed. A
-	// balance covered both amounts, so they fit in 128 bits.
+	// These are copied out of raw, which has long left the processor's caches when they are needed.
 	to           common.Address
-	debit, value [2]uint64
+	gas          uint64
+	debit, value amount
+}
+
+// An amount is wei that a balance has covered, so it fits in 128 bits. The low word comes first.
+type amount [2]uint64
+
+func (a amount) wide() *uint256.Int { return &uint256.Int{a[0], a[1]} }
+
+func (a *amount) add(b amount) {
+	low, carry := bits.Add64(a[0], b[0], 0)
+	*a = amount{low, a[1] + b[1] + carry}
+}
+
+func (a *amount) subtract(b amount) {
+	low, borrow := bits.Sub64(a[0], b[0], 0)
+	*a = amount{low, a[1] - b[1] - borrow}
 }
 
 // A txRef locates a transaction in the log: the index of its entry, and how many transactions precede it in that entry.

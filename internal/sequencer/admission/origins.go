@@ -62,19 +62,30 @@ type admittedOrigins struct {
 	newer, older map[protocol.Origin]uint64
 	// newerSinceMs is the book's clock when newer began.
 	newerSinceMs uint64
+	// last is the word that was added to last, and lastBits are its bits that newer has yet to get.
+	last     protocol.Origin
+	lastBits uint64
 }
 
 func (a *admittedOrigins) add(origin protocol.Origin, clockMs uint64) {
-	if a.newer == nil || clockMs-a.newerSinceMs >= admittedMemoryMs {
-		*a = admittedOrigins{newer: map[protocol.Origin]uint64{}, older: a.newer, newerSinceMs: clockMs}
-	}
 	word, bit := bitOf(origin)
-	a.newer[word] |= bit
+	if word != a.last {
+		a.store(clockMs)
+		a.last, a.lastBits = word, 0
+	}
+	a.lastBits |= bit
+}
+
+func (a *admittedOrigins) store(clockMs uint64) {
+	if a.newer == nil || clockMs-a.newerSinceMs >= admittedMemoryMs {
+		a.newer, a.older, a.newerSinceMs = map[protocol.Origin]uint64{}, a.newer, clockMs
+	}
+	a.newer[a.last] |= a.lastBits
 }
 
 func (a *admittedOrigins) has(origin protocol.Origin) bool {
 	word, bit := bitOf(origin)
-	return (a.newer[word]|a.older[word])&bit != 0
+	return word == a.last && a.lastBits&bit != 0 || (a.newer[word]|a.older[word])&bit != 0
 }
 
 func bitOf(origin protocol.Origin) (word protocol.Origin, bit uint64) {

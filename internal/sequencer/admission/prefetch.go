@@ -22,14 +22,13 @@ func (b *Book) prefetchRequests(requests []protocol.Request) {
 	for i := range requests {
 		for j := range requests[i].Txs {
 			tx := &requests[i].Txs[j]
-			if j == 0 {
+			if j == 0 && b.collateral.beneficiaries != nil {
 				b.collateral.beneficiaries.Prefetch(&tx.From)
 			}
 			if index := b.indexOf(tx.ChainID); index >= 0 {
 				c := b.chains[index]
 				ahead.Add(c.accounts, &tx.From)
 				c.senders.Prefetch(&tx.From)
-				c.recipientGas.Prefetch(&tx.To)
 			}
 		}
 	}
@@ -48,7 +47,7 @@ func (b *Book) prefetchPromises(legs []leg) {
 	for i := range legs {
 		flatmap.Prefetch(unsafe.Pointer(legs[i].batch), unsafe.Sizeof(Batch{}))
 	}
-	for i := range legs {
+	for i := 0; i < len(legs) && b.collateral.beneficiaries != nil; i++ {
 		b.collateral.beneficiaries.Prefetch(&legs[i].from) // Most legs are sent by their promise's beneficiary.
 	}
 	for i := range legs {
@@ -77,7 +76,7 @@ func (r *closingRun) prefetchSums() {
 
 func (c *chain) prefetchCredits(legs []leg) {
 	for i := range legs {
-		if legs[i].value != [2]uint64{} {
+		if legs[i].value != (amount{}) {
 			c.credits.Prefetch(&legs[i].to)
 		}
 	}

@@ -125,9 +125,12 @@ func (c *chain) suggestedGasPrice(g *genesis.Genesis) uint64 {
 	if backlog >= fullLoad*9/10 {
 		suggested = c.price(g.BacklogSurcharge, backlog+headroom, plainTransfer)
 	}
-	busiest := c.recipientLoad(g, c.maxRecipientGas)
-	if used.gas > 0 && !c.IsEVM() && busiest >= fullLoad*3/4 { // 45% of the share
-		suggested = max(suggested, c.recipientPrice(g, busiest+headroom))
+	isBusy := func(gas uint64) bool { return c.recipientLoad(g, gas) >= fullLoad*3/4 } // 45% of the share
+	if used.gas == 0 || c.IsEVM() || !isBusy(c.recipientGas.highestBound()) {
+		return suggested
+	}
+	if most := c.exactRecipientGas().most; isBusy(most) {
+		suggested = max(suggested, c.recipientPrice(g, c.recipientLoad(g, most)+headroom))
 	}
 	return suggested
 }

@@ -29,8 +29,9 @@ func (b *Book) adopt(g *genesis.Genesis) {
 	for i := range g.Chains {
 		if i == len(b.chains) {
 			b.chains = append(b.chains, &chain{
-				accounts: b.accounts.AddTable(g.FundingOf(i)),
-				openSums: &openSums{recovering: map[common.Address]struct{}{}},
+				accounts:     b.accounts.AddTable(g.FundingOf(i)),
+				openSums:     &openSums{recovering: map[common.Address]struct{}{}},
+				recipientGas: new(recipientGas),
 			})
 			b.indexes.add(g.Chains[i].ChainID, i)
 		}

@@ -25,6 +25,7 @@ type Usage struct {
 	PeerBytes uint64 `rlp:"optional"`
 	LoopBusy  Time   `rlp:"optional"`
 	LinkBusy  Time   `rlp:"optional"`
+	BookBusy  Time   `rlp:"optional"`
 }
 
 // A Bucket counts how often a stage took at most Within. A stage's buckets are in ascending order, and the last has no

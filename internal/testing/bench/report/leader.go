@@ -9,7 +9,7 @@ type Leader struct {
 }
 
 // leaderCosts sums the counters of the sequencers, over the intervals in which they answered requests.
-type leaderCosts struct{ requests, bytes, loop, link float64 }
+type leaderCosts struct{ requests, bytes, loop, link, book float64 }
 
 func (c *leaderCosts) add(grown *history.Usage, share float64) {
 	if grown.Requests > 0 {
@@ -17,6 +17,7 @@ func (c *leaderCosts) add(grown *history.Usage, share float64) {
 		c.bytes += share * float64(grown.PeerBytes)
 		c.loop += share * float64(grown.LoopBusy)
 		c.link += share * float64(grown.LinkBusy)
+		c.book += share * float64(grown.BookBusy)
 	}
 }
 
@@ -24,5 +25,5 @@ func (c *leaderCosts) perRequest() Leader {
 	if c.requests == 0 {
 		return Leader{}
 	}
-	return Leader{BytesOut: c.bytes / c.requests, SerialMicros: max(c.loop, c.link) / c.requests}
+	return Leader{BytesOut: c.bytes / c.requests, SerialMicros: max(c.loop, c.link, c.book) / c.requests}
 }

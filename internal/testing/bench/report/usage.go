@@ -70,6 +70,7 @@ func growth(before, after *history.Usage) history.Usage {
 		PeerBytes:     after.PeerBytes - before.PeerBytes,
 		LoopBusy:      after.LoopBusy - before.LoopBusy,
 		LinkBusy:      after.LinkBusy - before.LinkBusy,
+		BookBusy:      after.BookBusy - min(after.BookBusy, before.BookBusy),
 		SentBytes:     after.SentBytes - min(after.SentBytes, before.SentBytes),
 		ReceivedBytes: after.ReceivedBytes - min(after.ReceivedBytes, before.ReceivedBytes),
 	}

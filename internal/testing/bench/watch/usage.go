@@ -105,6 +105,8 @@ func readMetrics(metrics io.Reader, usage *history.Usage) error {
 			usage.PeerBytes = uint64(value)
 		case "keelhaul_loop_busy_seconds_total":
 			usage.LoopBusy = history.TimeOf(workload.Seconds(value))
+		case "keelhaul_sequencer_book_busy_seconds_total":
+			usage.BookBusy = history.TimeOf(workload.Seconds(value))
 		case "keelhaul_link_busy_seconds_total":
 			usage.LinkBusy = history.TimeOf(workload.Seconds(value))
 		default:
