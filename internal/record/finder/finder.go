@@ -7,7 +7,7 @@
 // Invariants:
 //   - The index follows from the record alone. A run that is damaged, missing or of another record is built again.
 //   - A look-up names every place of its key, and perhaps others, or it names the blocks for which it cannot tell.
-//   - Memory holds at most two tables, however long the record is.
+//   - Memory holds at most three tables, however long the record is.
 package finder
 
 import (
@@ -36,7 +36,12 @@ type Index struct {
 
 	mu     sync.RWMutex
 	runs   []*run // in the order of their blocks; a run's file exists while the run is in the list
-	newest *table // its blocks come after those of all runs
+	full   *table // nil, or being saved; its blocks come after those of all runs
+	newest *table // its blocks come last
+
+	// saving is the goroutine that saves full, and saveErr its result. Only addNewBlocks uses them.
+	saving  sync.WaitGroup
+	saveErr error
 }
 
 // New returns an Index that has no block until Keep runs.
@@ -68,9 +73,19 @@ func (x *Index) Find(key Key, from Place, last uint64, limit int) (places []Plac
 		}
 		places = append(places, found...)
 	}
-	places = append(places, x.newest.find(entry{key, from})...)
+	for _, t := range x.tables() {
+		places = append(places, t.find(entry{key, from})...)
+	}
 	places = slices.DeleteFunc(places[:min(len(places), limit)], func(p Place) bool { return p.Block() > last })
 	return places, x.gaps(from.Block(), last), nil
+}
+
+// tables returns the tables in the order of their blocks. The caller holds mu.
+func (x *Index) tables() []*table {
+	if x.full == nil {
+		return []*table{x.newest}
+	}
+	return []*table{x.full, x.newest}
 }
 
 // noteDamage reports whether an error means that the run must be built again, and if so has Keep do that.
@@ -94,7 +109,9 @@ func (x *Index) gaps(first, last uint64) (gaps []store.Span) {
 			pass(r.Span)
 		}
 	}
-	pass(x.newest.Span)
+	for _, t := range x.tables() {
+		pass(t.Span)
+	}
 	pass(store.Span{First: last + 1})
 	return gaps
 }

@@ -52,6 +52,7 @@ func (x *Index) Keep(ctx context.Context, changed func() <-chan struct{}) {
 	older.Go(func() { repeat(x.tendRuns) })
 	repeat(x.addNewBlocks)
 	older.Wait()
+	x.saving.Wait()
 }
 
 // newRun describes the run of a span. If the record does not have the span's last block, the name has the zero hash.
@@ -97,16 +98,28 @@ func (x *Index) addNewBlocks(ctx context.Context) error {
 		if err != nil || t.Last >= last {
 			return err
 		}
-		r, err := x.save(ctx, t.Span, t.count, t.sorted)
-		if err != nil {
+		x.saving.Wait()
+		if err := x.saveErr; err != nil {
+			x.saving.Go(func() { x.saveFull(ctx) })
 			return err
 		}
 		x.mu.Lock()
-		x.insert(r)
-		x.newest = newTable(max(next, first))
+		x.full, x.newest = t, newTable(max(next, first))
 		x.mu.Unlock()
+		x.saving.Go(func() { x.saveFull(ctx) }) // Look-ups would otherwise wait for the disk.
 	}
 	return nil
+}
+
+// saveFull replaces the full table with a run.
+func (x *Index) saveFull(ctx context.Context) {
+	r, err := x.save(ctx, x.full.Span, x.full.count, x.full.sorted)
+	if x.saveErr = err; err == nil {
+		x.mu.Lock()
+		defer x.mu.Unlock()
+		x.insert(r)
+		x.full = nil
+	}
 }
 
 // fill adds blocks to a table until it has block last, is full, or meets a block that the record lacks. It returns the
@@ -164,12 +177,12 @@ func (x *Index) replace(old []*run, r *run) (err error) {
 	return err
 }
 
-// snapshot returns the runs, and the retained blocks before the newest table that are in none.
+// snapshot returns the runs, and the retained blocks before the tables that are in none.
 func (x *Index) snapshot() (runs []*run, gaps []store.Span) {
 	first, _ := x.blocks.Range()
 	x.mu.RLock()
 	defer x.mu.RUnlock()
-	return slices.Clone(x.runs), x.gaps(first, x.newest.First-1)
+	return slices.Clone(x.runs), x.gaps(first, x.tables()[0].First-1)
 }
 
 // tendRuns drops the runs that are pruned or damaged, indexes the blocks between runs, and merges runs.
