@@ -60,6 +60,8 @@ func (c *Check) await() uint32 {
 type UncheckedSubmit struct {
 	*protocol.Submit
 	Check *Check
+	// RequestCount is what protocol.CountRequests says of the frame, or 0 if the host has not counted.
+	RequestCount int
 }
 
 // findFalseEntry returns the first held entry up to last that has a false frame, or 0 if there is none. isKnown is false

@@ -28,7 +28,7 @@ func (c *cluster) commitUnchecked(isFalse bool) *Check {
 	}
 	leader, check := c.leader(), new(Check)
 	frame := &protocol.Submit{Session: 1, Epoch: promise.Epoch(leader.Replica.Term()), Requests: encodedRequest(tx)}
-	leader.Receive(c.now, "other", &UncheckedSubmit{frame, check})
+	leader.Receive(c.now, "other", &UncheckedSubmit{Submit: frame, Check: check})
 	c.run(10 * clusterStep)
 	if len(leader.keeper.held) == 0 || !leader.leadership.permits.cover(leader.keeper.held[0].at.Index) {
 		c.t.Fatal("the entry is not held with a permit")

@@ -66,9 +66,10 @@ type parsedFrame struct {
 	check   *Check
 	err     error
 
-	request protocol.Request // the last that was read
-	txs     []ethtx.Tx
-	named   []txNames // one for each of txs
+	requestCount int
+	request      protocol.Request // the last that was read
+	txs          []ethtx.Tx
+	named        []txNames // one for each of txs
 	// needsQuickChain is set if a request has a MaxBlocksAhead of 0, which a replica of release 1 cannot read.
 	needsQuickChain bool
 	needsRelease3   bool
@@ -101,7 +102,7 @@ func (c *frameChecker) receive(gateway string, messages []any) []any {
 		f.takeSubmit(gateway, submit)
 		f.checkForm(c.node.Net.Current())
 		if _, isDistrusted := c.distrusted.Load(gateway); f.err == nil && c.mayOverlap.Load() && !isDistrusted {
-			unchecked := &UncheckedSubmit{Submit: submit}
+			unchecked := &UncheckedSubmit{Submit: submit, RequestCount: f.requestCount}
 			messages[i], unchecked.Check = unchecked, c.checkLater(f, submit)
 			continue
 		}
@@ -218,8 +219,8 @@ func (c *frameChecker) parse(frame []byte) *parsedFrame {
 	f.arrived, f.txs, f.named, f.needsQuickChain = time.Now(), f.txs[:0], f.named[:0], false
 	f.needsRelease3 = false
 	in := wire.Reader{Rest: frame}
-	for count := 0; in.More(); count++ {
-		if count == protocol.MaxFrameRequests {
+	for f.requestCount = 0; in.More(); f.requestCount++ {
+		if f.requestCount == protocol.MaxFrameRequests {
 			f.err = errors.New("a frame has too many requests")
 			return f
 		}

@@ -78,7 +78,8 @@ func (in *intake) noteDecided(entry *admission.Entry) {
 }
 
 // handleSubmit queues a gateway's frame, or drops the frame if it is out of order or the queue is full.
-func (in *intake) handleSubmit(gateway string, m *protocol.Submit, check *Check) {
+func (in *intake) handleSubmit(gateway string, frame *UncheckedSubmit) {
+	m, count := frame.Submit, frame.RequestCount
 	inOrder := in.sessions.advance(in.now, gateway, m)
 	if !inOrder {
 		return
@@ -92,13 +93,15 @@ func (in *intake) handleSubmit(gateway string, m *protocol.Submit, check *Check)
 		return
 	}
 	in.queuedBytes += len(m.Requests)
-	count := protocol.CountRequests(m.Requests)
+	if count == 0 {
+		count = protocol.CountRequests(m.Requests)
+	}
 	reply := in.joinLast(gateway, m, count)
 	if reply == nil {
 		reply = &Reply{Gateway: gateway, Submit: m, requestCount: count, times: stageTimes{received: in.now}}
 		in.queue = append(in.queue, reply)
 	}
-	reply.checks = append(reply.checks, check)
+	reply.checks = append(reply.checks, frame.Check)
 }
 
 // joinLast appends a frame to the session's previous frame, if that is still queued and both are small, and returns

@@ -30,10 +30,11 @@ const (
 )
 
 const (
-	// checkpointEvery and checkpointBytes bound the log since the last checkpoint, which a restart must replay. At full
-	// load the log grows by checkpointBytes in a second.
+	// checkpointEvery and checkpointBytes bound the log since the last checkpoint, which a restart must replay. Each
+	// checkpoint lists all open legs, so they must not come much more often under load. The log grows by checkpointBytes in
+	// a second at 160,000 requests a second.
 	checkpointEvery = time.Second
-	checkpointBytes = 28 << 20
+	checkpointBytes = 112 << 20
 	// logMemoryDivisor gives the part of the log's size limit that is also kept in memory.
 	logMemoryDivisor = 12
 )

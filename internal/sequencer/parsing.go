@@ -11,7 +11,7 @@ const (
 	// leastBytesToParseAhead is the size of an entry from which parsing it takes longer than waking a thread.
 	leastBytesToParseAhead = 16 << 10
 	// maxParsedAhead bounds the entries that are parsed ahead and not yet committed.
-	maxParsedAhead = 32
+	maxParsedAhead = 64
 )
 
 // A parseQueue has the entries of the log parsed while they are replicated, on the leader and on the followers.

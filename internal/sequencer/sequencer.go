@@ -183,7 +183,7 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 	case *UncheckedSubmit:
 		s.offer.reach.hear(from)
 		if s.intake != nil {
-			s.intake.handleSubmit(from, m.Submit, m.Check)
+			s.intake.handleSubmit(from, m)
 		}
 	case *protocol.HeartbeatAck:
 		s.offer.reach.hearAck(from, m)

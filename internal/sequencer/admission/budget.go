@@ -103,8 +103,12 @@ func (b *budget) available(limits *budgetLimits, healthy bool) (available exposu
 
 // admits reports whether the chain may sell a penalty.
 func (b *budget) admits(limits *budgetLimits, healthy bool, penalty *exposure) bool {
-	// Most penalties are ordinary, and skip the arithmetic for large ones.
-	left := b.available(limits, healthy && !penalty.Large.IsZero())
+	if penalty.Large.IsZero() { // Most penalties are ordinary, and need less arithmetic.
+		var used uint256.Int
+		used.Add(&b.Open.Ordinary, &b.Lost)
+		return !used.Add(&used, &penalty.Ordinary).Gt(&limits.ordinary) || penalty.Ordinary.IsZero()
+	}
+	left := b.available(limits, healthy)
 	return !penalty.Ordinary.Gt(&left.Ordinary) && !penalty.Large.Gt(&left.Large)
 }
 

@@ -39,7 +39,7 @@ func (b *Book) FinishEntry() {
 	began, isShared := time.Now(), len(b.updates) > 0
 	for i := range b.runs {
 		if i+1 < len(b.runs) {
-			prefetchLegs(b.runs[i+1].legs)
+			prefetchAll(b.runs[i+1].legs)
 		}
 		if b.closeRun(&b.runs[i]); !isShared {
 			b.runs[i].updateAccounts()

@@ -38,7 +38,7 @@ func (u *tableUpdate) finish() {
 		began := time.Now()
 		for i := range u.runs {
 			if i+1 < len(u.runs) {
-				prefetchLegs(u.runs[i+1].legs)
+				prefetchAll(u.runs[i+1].legs)
 			}
 			u.apply(&u.runs[i])
 		}

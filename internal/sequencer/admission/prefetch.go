@@ -18,6 +18,10 @@ const prefetchGroup = 32
 
 // prefetchRequests prefetches what deciding the requests will read.
 func (b *Book) prefetchRequests(requests []protocol.Request) {
+	prefetchAll(requests) // Another core has written them.
+	for i := range requests {
+		prefetchAll(requests[i].Txs)
+	}
 	var ahead accounts.Prefetcher
 	for i := range requests {
 		for j := range requests[i].Txs {
@@ -35,10 +39,10 @@ func (b *Book) prefetchRequests(requests []protocol.Request) {
 	ahead.Finish()
 }
 
-func prefetchLegs(legs []leg) {
+func prefetchAll[T any](items []T) {
 	const step = 2 * flatmap.LineBytes
-	for offset := uintptr(0); offset < uintptr(len(legs))*unsafe.Sizeof(leg{}); offset += step {
-		flatmap.Prefetch(unsafe.Add(unsafe.Pointer(&legs[0]), offset), flatmap.LineBytes+1)
+	for offset := uintptr(0); offset < uintptr(len(items))*unsafe.Sizeof(items[0]); offset += step {
+		flatmap.Prefetch(unsafe.Add(unsafe.Pointer(unsafe.SliceData(items)), offset), flatmap.LineBytes+1)
 	}
 }
 
