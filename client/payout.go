@@ -214,3 +214,12 @@ func (r *Record) WaitForPayout(ctx context.Context, p Payout) (Payout, error) {
 	}
 	return p, fmt.Errorf("payout %d is not credited yet: %w", p.Nonce, ctx.Err())
 }
+
+// ChainBalance returns the wei that an address will have on the chain with that name once its promises are kept.
+func (c *Client) ChainBalance(ctx context.Context, chain string, address common.Address) (*big.Int, error) {
+	var balance hexutil.Big
+	if err := c.gateways.call(ctx, chainRead(chain, "eth_getBalance"), &balance, address, "pending"); err != nil {
+		return nil, err
+	}
+	return balance.ToInt(), nil
+}

@@ -102,8 +102,8 @@ func TestAProductionNetworkIsClosedToStrangers(t *testing.T) {
 		"--report", report)
 	counts, err := readJSON[struct{ Receipts int }](report)
 	check(t, errors.Join(err, expect(counts.Receipts > 0, "nothing was promised over wss")))
-	succeedsWith(t, env, "send", "--url", network.Nodes[0].URL()) // This command uses the Go client, over HTTPS.
-	succeedsWith(t, env, "collateral", "deposit", "1", "--config", configDir)
+	succeedsWith(t, env, "send", "--url", network.Nodes[0].URL())             // This command uses the Go client, over HTTPS.
+	succeedsWith(t, env, "collateral", "deposit", "1", "--config", configDir) // This comes out of the operator's balance.
 	testNoSecretIsLogged(t, dir, network)
 }
 

@@ -18,8 +18,9 @@ import (
 
 type collateralCmd struct {
 	Show         showCollateralCmd `cmd:"" help:"Show the escrow, the bond and the signers."`
-	Deposit      depositCmd        `cmd:"" help:"Pay any debts, and add the rest to the escrow or the bond."`
-	Withdraw     withdrawCmd       `cmd:"" help:"Announce a withdrawal from the escrow. The amount leaves once no promise that it backs can be claimed any more."`
+	Deposit      depositCmd        `cmd:"" help:"Out of a balance on a chain, pay any debts, and add the rest to the escrow or the bond."`
+	Withdraw     withdrawCmd       `cmd:"" help:"Announce a withdrawal from the escrow. The amount goes to the operator's balance in the ledger once no promise that it backs can be claimed any more."`
+	Payout       operatorPayoutCmd `cmd:"" help:"Move withdrawn collateral from the ledger to a chain."`
 	AddSigner    addSignerCmd      `cmd:"" help:"Register a key that signs receipts."`
 	RetireSigner retireSignerCmd   `cmd:"" help:"Retire a key that no sequencer uses any more. The receipts that the key has signed stay valid."`
 }
@@ -32,20 +33,6 @@ func (c *showCollateralCmd) Run(ctx context.Context) error {
 		return err
 	}
 	return s.show(ctx)
-}
-
-type depositCmd struct {
-	operatorTxFlags
-	Ether etherAmount `arg:"" help:"The amount of ether, such as 2.5."`
-	Bond  bool        `help:"Add to the bond instead of the escrow."`
-}
-
-func (c *depositCmd) Run(ctx context.Context) error {
-	tx := &record.OperatorTx{Kind: record.DepositEscrow, Amount: c.Ether.wei}
-	if c.Bond {
-		tx.Kind = record.DepositBond
-	}
-	return c.send(ctx, tx)
 }
 
 type withdrawCmd struct {
@@ -92,14 +79,10 @@ type operatorTxFlags struct {
 	Tag   uint64  `placeholder:"N" help:"With --nonce, the tag of the transaction to repeat. Without it, an equal transaction of another command counts as this one."`
 }
 
-// send signs an operator transaction with the operator's key, and waits until the transaction is in the record.
-func (f *operatorTxFlags) send(ctx context.Context, tx *record.OperatorTx) error {
+// record signs an operator transaction with the operator's key, and waits until the transaction is in the record.
+func (f *operatorTxFlags) record(ctx context.Context, s *settlementClient, tx *record.OperatorTx) (err error) {
 	if f.Tag != 0 && f.Nonce == nil {
 		return errors.New("--tag needs --nonce; give both as the failed command printed them")
-	}
-	s, err := f.connect()
-	if err != nil {
-		return err
 	}
 	if f.Nonce != nil {
 		tx.Nonce, tx.Tag = *f.Nonce, f.Tag
@@ -116,10 +99,22 @@ func (f *operatorTxFlags) send(ctx context.Context, tx *record.OperatorTx) error
 		return err
 	}
 	fmt.Printf("Operator transaction %d is in the record.\n", tx.Nonce)
+	return nil
+}
+
+// send calls record, and shows the result.
+func (f *operatorTxFlags) send(ctx context.Context, tx *record.OperatorTx) error {
+	s, err := f.connect()
+	if err == nil {
+		err = f.record(ctx, s, tx)
+	}
+	if err != nil {
+		return err
+	}
 	switch tx.Kind {
 	case record.Withdraw:
-		fmt.Printf("The withdrawal is due in %d settlement blocks. Until then, the amount can still pay penalties.\n",
-			rules.LookbackBlocks(s.Genesis))
+		fmt.Printf("The withdrawal is due in %d settlement blocks. Until then, the amount can still pay penalties.\n"+
+			"It then goes to the operator's balance, which keelhaul collateral payout moves to a chain.\n", rules.LookbackBlocks(s.Genesis))
 	case record.RetireSigner:
 		fmt.Printf("The key stays listed for %d settlement blocks. Receipts that it signs in that time still bind.\n",
 			rules.LookbackBlocks(s.Genesis))
@@ -181,7 +176,9 @@ type collateral struct {
 func (s *settlementClient) show(ctx context.Context) error {
 	var c collateral
 	var signers []common.Address
-	err := errors.Join(s.call(ctx, &c, "keelhaul_collateral"), s.call(ctx, &signers, "keelhaul_getSigners"))
+	var balance hexutil.Big
+	err := errors.Join(s.call(ctx, &c, "keelhaul_collateral"), s.call(ctx, &signers, "keelhaul_getSigners"),
+		s.call(ctx, &balance, "keelhaul_getBalance", s.Genesis.Operator))
 	if err != nil {
 		return err
 	}
@@ -193,6 +190,7 @@ func (s *settlementClient) show(ctx context.Context) error {
 	printAmount("bond", &c.Bond)
 	printAmount("burned", &c.Burned)
 	printAmount("debt", &c.Debt)
+	printAmount("to pay out", &balance)
 	for _, signer := range signers {
 		fmt.Printf("%-15s %s\n", "signer", signer)
 	}

@@ -106,11 +106,21 @@ await call('keelhaul_getSettlementBlock', notifications.at(-1).settlementBlock, 
 await call('keelhaul_getStatement', { beneficiary: account.address, sinceMs: '0x1' })
 await call('keelhaul_getSettlementBlock', 'latest')
 
+const types = { Payout: ['address account', 'uint64 nonce', 'uint64 chainId', 'address to', 'uint256 amount'].map((f) => f.split(' ')).map(([type, name]) => ({ type, name })) }
+async function signPayout(nonce) {
+  const message = { account: account.address, nonce, chainId: chains[0].chainId, to: account.address, amount: '0x1' }
+  const domain = { name: 'Keelhaul', version: '1', ...(await keelhaul.getNetwork()).domain }
+  return { ...message, signature: await account.signTypedData({ domain, types, primaryType: 'Payout', message }) }
+}
+await call('keelhaul_payout', await signPayout('0x0'), true)
+await call('keelhaul_getPayouts', account.address)
+used.set('keelhaul_payout', [await signPayout('0x1'), false]) // The first would be refused as a replay.
+
 for (const { name, params } of document.methods) {
   const all = used.get(name)
   assert.ok(all, `${name} was not called with all its parameters`)
   const required = params.filter((param) => param.required).length
-  const wrong = [[...all, '0x1'], ...all.map((_, i) => all.with(i, true)), ...(required > 0 ? [all.slice(0, required - 1)] : [])]
+  const wrong = [[...all, '0x1'], ...all.map((right, i) => all.with(i, typeof right === 'boolean' ? 1 : true)), ...(required > 0 ? [all.slice(0, required - 1)] : [])]
   for (const given of wrong) assert.equal((await exchange(name, given)).error?.code, -32602, `${name} took ${JSON.stringify(given)}`)
   assert.ifError((await exchange(name, all.slice(0, required))).error)
 }

@@ -76,6 +76,7 @@ func (a *api) methods() jsonrpc.Methods {
 		"keelhaul_getLegBlock":        a.legBlock,
 		"keelhaul_isLatestPayment":    a.isLatestPayment,
 		"keelhaul_hasReached":         a.hasReached,
+		"keelhaul_getSupply":          a.supply,
 
 		"eth_call":             a.trialMethod(prepareCall),
 		"eth_estimateGas":      a.trialMethod(prepareEstimate),

@@ -163,6 +163,9 @@ func (s *Salvage) openRecords(head blockstore.ID) (records [][]byte, err error) 
 // fails, the state is of no use.
 func (r *Remains) sealOpenBlocks() error {
 	s := r.state
+	if r.Genesis.FirstRelease() >= genesis.Release3 { // Block 0 does not show that the chain shares its fees.
+		s.due = new(protocol.DuePayments)
+	}
 	open, err := r.openRecords(s.finalID())
 	if err != nil {
 		return err

@@ -43,6 +43,7 @@ func (g *gateway) server() *jsonrpc.Server {
 		"keelhaul_collateral", "keelhaul_getFinalBlock")
 	settlement.mountReads(methods, "keelhaul_getSettlementBlock")
 	settlement.mountActions(methods, "keelhaul_claim", "keelhaul_reportConflict")
+	mountPayouts(methods, oracles, settlement)
 	return &jsonrpc.Server{
 		Methods: methods,
 		Polls:   map[string]time.Duration{"keelhaul_getVerdict": verdictPollWait},
@@ -124,6 +125,7 @@ func (g *gateway) slotsMethod(ctx context.Context, p jsonrpc.Params) (any, error
 			"timeMs":            hexutil.Uint64(slot.TimeMs),
 			"closedUntilMs":     hexutil.Uint64(slot.ClosedUntilMs),
 			"openSinceMs":       hexutil.Uint64(slot.OpenSinceMs),
+			"finalBlock":        hexutil.Uint64(slot.FinalBlock),
 		})
 	}
 	return slots, nil

@@ -15,7 +15,7 @@ import (
 // The relay asks several members, and one that is asked late would take the gateway's own first copy for a replay. So the
 // gateway first finds out whether the payout is new, and if so lets the members accept a repeat.
 func mountPayouts(methods jsonrpc.Methods, oracles, settlement relay) {
-	oracles.mountReads(methods, "keelhaul_getPayouts", "keelhaul_getTransit")
+	oracles.mountReads(methods, "keelhaul_getPayouts")
 	const name = "keelhaul_payout"
 	methods[name] = func(ctx context.Context, p jsonrpc.Params) (any, error) {
 		var order promise.Payout

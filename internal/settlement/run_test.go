@@ -57,6 +57,7 @@ func newClusterWithBlocksOf(t *testing.T, blockMs int64) *cluster {
 	t.Cleanup(release)
 	g := genesis.Default(time.Now())
 	g.Chains, g.SlotMs, g.SettlementBlockMs, g.GraceBlocks, g.ClaimWindow = g.Chains[:1], 100, blockMs, 4, 20
+	g.Testing = true // A deposit then needs no chain.
 	hosts := slices.Repeat([]string{"127.0.0.1"}, 3)
 	topology := config.Topology{Tuning: config.DefaultTuning()}
 	topology.Tuning.LogMiB, topology.Tuning.RetainMiB = 1, 1

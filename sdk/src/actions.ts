@@ -6,6 +6,7 @@ import { Gateways } from './gateways.js'
 import { type AccountStatement, accountStatement, type TransactionStatus, transactionStatus } from './history.js'
 import type { Network, Slot } from './network.js'
 import { Turns } from './pacing.js'
+import { Payer, type Payout, type PayoutOptions, type Payouts } from './payout.js'
 import { Pipeline } from './pipeline.js'
 import { prepareQuote, type Quote } from './quote.js'
 import type { Call, SendOptions } from './sign.js'
@@ -97,8 +98,20 @@ export type KeelhaulActions = {
    * the promise's hash once the promise is in the record.
    */
   claim(parameters: { receipt: Receipt }): Promise<Hash>
-  /** Returns the penalties that have been paid to an address, in wei. */
+  /** Returns the penalties that have been paid to an address, less its payouts, in wei. */
   getBalance(parameters: { address: Address }): Promise<bigint>
+  /**
+   * Moves ether that the ledger has paid to the account onto a chain, and returns once the payout is in the record. After
+   * `outcome_unknown`, repeat the call with the error's `expectedNonce` as its `nonce`.
+   */
+  payout(parameters: PayoutOptions & { account?: LocalAccount }): Promise<Payout>
+  /**
+   * Waits, also through outages, until a payout can be spent. If its chain closes first, this throws `unknown_chain`, and
+   * the amount is back in the ledger.
+   */
+  waitForPayout(parameters: { payout: Payout; signal?: AbortSignal }): Promise<Payout>
+  /** Returns an address's balance in the ledger, and its latest payouts. */
+  getPayouts(parameters: { address: Address }): Promise<Payouts>
   /** Finds the newest promise that has a transaction as a leg, for as long as the oracles keep the record. */
   getTransactionStatus(parameters: { hash: Hash }): Promise<TransactionStatus | null>
   /** Returns an address's promises, verdicts and payments since a time, or all that the oracles keep. */
@@ -131,10 +144,12 @@ export function keelhaulActions(config: KeelhaulConfig = {}) {
     const pool = config.gateways
       ? new EndpointPool(config.gateways)
       : new EndpointPool([gatewayOf(client.transport.url)], new Headers(client.transport.fetchOptions?.headers))
-    const record = new SettlementRecord(config.settlement ? new EndpointPool(config.settlement) : pool)
+    const recordPool = config.settlement ? new EndpointPool(config.settlement) : pool
+    const record = new SettlementRecord(recordPool)
     const turns = new Turns(maxBatches)
     const slotReads = new Turns(slotTurns)
     const gateways = new Gateways(pool, record, turns)
+    const payer = new Payer(recordPool, pool, gateways)
     const fees = new Fees(gateways)
     const pipelines = new Map<Address, Pipeline>()
     let forgetAtSize = maxPipelines
@@ -161,6 +176,12 @@ export function keelhaulActions(config: KeelhaulConfig = {}) {
       waitForVerdict: withReason((p) => record.waitForVerdict(p.receipt, p.signal), ['receipt', 'signal']),
       claim: withReason(({ receipt }) => record.claim(receipt), ['receipt']),
       getBalance: withReason(({ address }) => record.balance(address), ['address']),
+      payout: withReason(async ({ account = client.account, ...options }) => {
+        if (account?.type !== 'local') throw new KeelhaulError('malformed', 'payout needs a local account')
+        return payer.payout(account, options)
+      }, ['account', 'chain', 'to', 'amount', 'nonce']),
+      waitForPayout: withReason((p) => payer.wait(p.payout, p.signal), ['payout', 'signal']),
+      getPayouts: withReason(({ address }) => payer.payouts(address), ['address']),
       getTransactionStatus: withReason(({ hash }) => turns.take(() => transactionStatus(pool, gateways, hash)), ['hash']),
       getStatement: withReason((p) => turns.take(() => accountStatement(pool, p.beneficiary, p.since)), ['beneficiary', 'since']),
       sequenced: (filter = {}) => streamWithReason(sequenced(pool, gateways, filter), filter, ['chainId', 'verify']),

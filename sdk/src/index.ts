@@ -6,6 +6,7 @@ export { defaultMaxGasPrice } from './fees.js'
 export type { AccountStatement, MovementRow, PromiseRow, TransactionStatus } from './history.js'
 export { type Network, parseNetwork, type Rollup, type Slot } from './network.js'
 export type { BlockRange, Options, Request } from './options.js'
+export type { Payout, PayoutOptions, Payouts } from './payout.js'
 export type { Quote } from './quote.js'
 export type { Call, SendOptions } from './sign.js'
 export {

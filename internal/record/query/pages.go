@@ -156,6 +156,9 @@ func (q *Service) describeRollup(r *record.Rollup) object {
 	if h.Executed != "" {
 		described["executed"] = h.Executed
 	}
+	if h.Payments != "" {
+		described["payments"] = h.Payments
+	}
 	if h.GasLimit != 0 {
 		described["gasLimit"] = quantity(h.GasLimit)
 	}

@@ -71,11 +71,16 @@ func (q *Service) getTransit(ctx context.Context, p jsonrpc.Params) (any, error)
 			chains = append(chains, object{
 				"chainId": quantity(s.Rules().Chains[i].ChainID), "finalBlock": quantity(s.Chains[i].Final.Header.Number),
 				"paidIn": wei(c.PaidIn), "pending": wei(c.InFlight()), "deposited": wei(c.Deposited),
-				"awaitedDeposits": mapSlice(c.Awaited, func(d *transit.Deposit) object {
-					return object{"operatorNonce": quantity(d.OperatorNonce), "tx": hexutil.Bytes(s.OperatorTxs[d.OperatorNonce].Funding)}
-				}),
+				"deposits": append(describeDeposits(s, c.Landed, true), describeDeposits(s, c.Awaited, false)...),
 			})
 		}
 		return chains, nil
+	})
+}
+
+func describeDeposits(s *rules.State, deposits []transit.Deposit, arePaid bool) []object {
+	return mapSlice(deposits, func(d *transit.Deposit) object {
+		tx := hexutil.Bytes(s.OperatorTxs[d.OperatorNonce].Funding)
+		return object{"operatorNonce": quantity(d.OperatorNonce), "tx": tx, "paid": arePaid}
 	})
 }

@@ -22,7 +22,7 @@ var ErrNoTransit = refusal.Unsupported.Saying(
 
 // startTransit gives the state its Transit once release 3 is in force. The chains pay from sinceMs on.
 func (s *State) startTransit(sinceMs uint64) {
-	if s.Transit == nil && s.Release() > genesis.Release3 {
+	if s.Transit == nil && s.Release() >= genesis.Release3 {
 		s.Transit = transit.New(sinceMs)
 	}
 	if s.Transit != nil {

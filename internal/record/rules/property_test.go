@@ -42,7 +42,7 @@ func TestUnitsAreConservedUnderAnyHistory(t *testing.T) {
 			return sum.Add(sum, &player.Ledger.Burned).Uint64()
 		}
 		for range blocks {
-			before, due := held(), uint64(0)
+			before, withdrawn, due := held(), player.Ledger.Balance(player.Config.Operator), uint64(0)
 			for _, w := range player.Ledger.Withdrawals {
 				if w.Due <= player.Height+1 {
 					due += w.Amount.Uint64()
@@ -50,7 +50,10 @@ func TestUnitsAreConservedUnderAnyHistory(t *testing.T) {
 			}
 			player.Deposited = 0
 			player.PlayBlock()
-			if left := before + player.Deposited - held(); left > due {
+			if held() != before+player.Deposited {
+				t.Fatalf("in block %d, %d wei and deposits of %d became %d", player.Height, before, player.Deposited, held())
+			}
+			if left := new(player.Ledger.Balance(player.Config.Operator)).Uint64() - withdrawn.Uint64(); left > due {
 				t.Fatalf("in block %d, %d wei left with withdrawals of %d due", player.Height, int64(left), due)
 			}
 			b := player.Ledger
@@ -87,7 +90,7 @@ func wantEveryPenaltyPaidOrOwedOnce(player *rulestest.RandomPlayer) {
 	}
 	got := player.Ledger.Debt.Uint64()
 	for _, account := range player.Ledger.Accounts() {
-		if account.Address != rulestest.Reporter {
+		if account.Address != rulestest.Reporter && account.Address != player.Config.Operator {
 			got += account.Balance.Uint64()
 		}
 	}

@@ -84,5 +84,6 @@ func (t *Transit) Land(g *genesis.Genesis, chain int, hashes []byte) (landed []D
 		c.Awaited = slices.DeleteFunc(c.Awaited, func(other Deposit) bool { return other.From == d.From && other.Nonce <= d.Nonce })
 		landed = append(landed, d)
 	}
+	c.Landed = append(c.Landed, landed...)
 	return landed
 }

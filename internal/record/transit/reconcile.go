@@ -127,6 +127,9 @@ func (t *Transit) reconcileDeposits(g *genesis.Genesis, l *ledger.Ledger, chain 
 	c.Deposited.Add(&c.Deposited, &gained).Sub(&c.Deposited, &lost)
 	c.Awaited = slices.DeleteFunc(c.Awaited, func(d Deposit) bool {
 		nonce, _ := s.Account(d.From)
+		if d.Nonce < nonce && !d.Amount.Gt(&gained) {
+			gained, c.Landed = excess(gained, d.Amount), append(c.Landed, d)
+		}
 		return d.Nonce < nonce
 	})
 }

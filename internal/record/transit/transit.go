@@ -42,8 +42,8 @@ type Chain struct {
 	Advanced uint256.Int
 	// Deposited sums the deposits that came from the chain.
 	Deposited uint256.Int
-	// Awaited has the deposits whose transfers are not final yet.
-	Awaited []Deposit
+	// Awaited has the deposits whose transfers are not final yet, and Landed those whose transfers are.
+	Awaited, Landed []Deposit
 
 	queue []*Payout // the pending payouts, in order
 }

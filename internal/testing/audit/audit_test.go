@@ -53,6 +53,21 @@ func TestAnHonestRunIsCleanAndCounted(t *testing.T) {
 	}
 }
 
+func TestAChainThatMakesEtherIsCaught(t *testing.T) {
+	w := new(world)
+	w.promise()
+	w.seal()
+	w.settle()
+	h := w.history()
+	h.Supplies = []history.Supply{
+		{Node: "ferrow", Gain: uint256.NewInt(7), PaidIn: uint256.NewInt(7)},
+		{Node: "quay", Gain: uint256.NewInt(8), PaidIn: uint256.NewInt(7)},
+	}
+	if v := Check(h).Violations(); len(v) != 1 || !strings.HasPrefix(v[0], string(ChainsConserve)) {
+		t.Errorf("the violations are %q", v)
+	}
+}
+
 func TestPlantedViolationsAreCaught(t *testing.T) {
 	all := slices.Concat(answerPlants, positionPlants, noncePlants, verdictPlants, recordPlants, servicePlants)
 	for _, p := range all {

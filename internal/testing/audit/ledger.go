@@ -58,6 +58,12 @@ func (a *auditor) checkLedger(samples iter.Seq[*history.Collateral]) {
 				o.awarded.Dec(), address, o.balance.Dec())
 		}
 	}
+	for _, s := range a.Supplies {
+		if !s.Gain.Eq(s.PaidIn) {
+			a.violate(ChainsConserve, "the accounts of %s have gained %s wei, modulo 2^256, by payouts of %s",
+				s.Node, s.Gain.Dec(), s.PaidIn.Dec())
+		}
+	}
 	var first *uint256.Int
 	for c := range samples {
 		block := a.record.summary(c.Height)

@@ -52,6 +52,8 @@ const (
 	PaidInFull Rule = "a broken promise is paid in full (G1)"
 	// Conservation checks G36: the ledger neither creates nor loses a wei, and reserves no more than the escrow.
 	Conservation Rule = "units are conserved (G36)"
+	// ChainsConserve checks G51 for simulated chains: their accounts gain exactly what the ledger pays out to them.
+	ChainsConserve Rule = "a chain neither makes nor loses ether (G51)"
 	// Finality checks G35: blocks build on each other, and the chains agree with the record.
 	Finality Rule = "what is final never changes (G35)"
 	// OraclesAgree checks G34: all oracles, and both ways of asking one, give the same verdicts.

@@ -1,10 +1,11 @@
 // Package demo shows Keelhaul at work on a real local network. It sees the network only as a user does, through package
 // client and the wallet endpoints. It prints nothing that it has not checked: a step that fails ends the demo with an
-// error. demo.go and join.go hold the steps, and swap.go the requests and checks that they share.
+// error. demo.go, join.go and spend.go hold the steps, and swap.go the requests and checks that they share.
 package demo
 
 import (
 	"context"
+	"crypto/ecdsa"
 	"errors"
 	"fmt"
 	"io"
@@ -33,7 +34,8 @@ type demo struct {
 	dir      string
 	gateway  string
 	keelhaul *client.Client
-	chains   []client.Chain // the chains of every bundle
+	chains   []client.Chain    // the chains of every bundle
+	bob      *ecdsa.PrivateKey // the key of the user whose promise breaks
 }
 
 // Run starts a network in dir, runs the demo's steps with their output going to out, and stops the network.
@@ -62,6 +64,7 @@ func Run(ctx context.Context, dir string, out io.Writer) (err error) {
 		{"The leader dies with promises open", s.leaderDies},
 		{"Quay lags, and a bundle breaks", s.quayLags},
 		{"A seventh rollup joins", s.rollupJoins},
+		{"Bob spends his penalty", s.penaltyIsSpent},
 	} {
 		fmt.Fprintf(out, "\n%d. %s\n", i+1, step.title)
 		if err := step.run(ctx); err != nil {

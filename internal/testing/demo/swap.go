@@ -2,6 +2,7 @@ package demo
 
 import (
 	"context"
+	"crypto/ecdsa"
 	"errors"
 	"fmt"
 	"math/big"
@@ -30,6 +31,10 @@ func (s *demo) askForSwap(ctx context.Context) (*promise.Receipt, error) {
 	if err != nil {
 		return nil, err
 	}
+	return s.askForSwapOf(ctx, key)
+}
+
+func (s *demo) askForSwapOf(ctx context.Context, key *ecdsa.PrivateKey) (*promise.Receipt, error) {
 	var legs []client.Call
 	for _, chain := range s.chains {
 		legs = append(legs, client.Call{
@@ -58,11 +63,14 @@ func (s *demo) swap(ctx context.Context) (r *promise.Receipt, took time.Duration
 // several attempts.
 func (s *demo) swapIntoLag(ctx context.Context) (r *promise.Receipt, heal func(context.Context) error, err error) {
 	fault := devnet.Fault{Do: "lag", Target: "quay", Ms: int(lag.Milliseconds())}
+	if s.bob, err = crypto.GenerateKey(); err != nil {
+		return nil, nil, err
+	}
 	for {
 		if _, heal, err = s.network.Inject(ctx, fault); err != nil {
 			return nil, nil, err
 		}
-		r, err = s.askForSwap(ctx)
+		r, err = s.askForSwapOf(ctx, s.bob)
 		if !errors.Is(err, client.ErrChainLagging) {
 			return r, heal, err
 		}

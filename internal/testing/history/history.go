@@ -11,6 +11,8 @@ import (
 	"iter"
 	"time"
 
+	"github.com/holiman/uint256"
+
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/testing/workload"
 )
@@ -46,6 +48,15 @@ type Run struct {
 	Faults   []Fault            `json:"faults"`
 	// Registry has the record's chains at the end of the run. A Reader's Genesis has its changes to the genesis's chains.
 	Registry *genesis.Registry `json:"registry,omitzero"`
+	// Supplies are read at the end of the run, on a test network that has never burned fees.
+	Supplies []Supply `json:"supplies,omitempty"`
+}
+
+// A Supply is what all accounts of a simulated chain's node have gained together, and what the ledger has paid to its chain.
+type Supply struct {
+	Node   string       `json:"node"`
+	Gain   *uint256.Int `json:"gain"`
+	PaidIn *uint256.Int `json:"paidIn"`
 }
 
 // A Fault is a fault of the workload that was injected, with the nodes that it hit.

@@ -9,6 +9,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/accounts"
+	"github.com/keelhaul/keelhaul/internal/core/payments"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/record"
@@ -201,7 +202,7 @@ func (j *judge) checkChain(chain int) {
 	table := accounts.New(j.Genesis.Funding())
 	var parent common.Hash
 	for i, b := range j.final[chain] {
-		var gas uint64
+		var gas, fees uint64
 		for index, hash := range b.Hashes {
 			if hash == (common.Hash{}) {
 				j.counts["void"]++
@@ -217,12 +218,15 @@ func (j *judge) checkChain(chain int) {
 				isPromised = slices.Contains(p.Legs, leg)
 			}
 			debit := new(uint256.Int).AddUint64(&tx.Value, tx.Gas*tx.FeeCap.Uint64())
-			gas += tx.Gas
+			gas, fees = gas+tx.Gas, fees+tx.Gas*tx.FeeCap.Uint64()
 			if !isPromised || tx.Nonce != sender.Nonce || debit.Gt(&sender.Balance) {
 				j.violate(SoundBlocks, "position %v holds nonce %d of an account at %v; promised: %t",
 					at, tx.Nonce, sender, isPromised)
 			}
 			table.Transfer(tx.From, tx.To, debit, &tx.Value)
+		}
+		if fees > 0 { // These chains have no fee recipient.
+			table.Transfer(payments.FeeVault, j.Genesis.Operator, new(uint256.Int), uint256.NewInt(fees))
 		}
 		wrongParent := i > 0 && b.Header.ParentHash != parent
 		if gas > rules.GasLimit || b.Header.StateDigest != table.Digest() || wrongParent {

@@ -49,6 +49,7 @@ func SmallGenesis() *genesis.Genesis {
 	g.Signers = []common.Address{AddressOf(SignerKey), AddressOf(StandbyKey)}
 	g.Chains = g.Chains[:2]
 	g.SlotMs = 100
+	g.Testing = true // A deposit then needs no chain.
 	g.GraceBlocks = 4
 	g.ClaimWindow = 5
 	g.Escrow = uint256.NewInt(1000)

@@ -15,7 +15,9 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
@@ -162,6 +164,11 @@ func (w *Watcher) Follow(ctx context.Context) error {
 		return fmt.Errorf("read the balances: %w", err)
 	}
 	w.reread(ctx)
+	if g := w.run.Genesis; g.Testing && g.FirstRelease() >= genesis.Release3 && g.Succession == nil {
+		if err := retry(ctx, w.members, func(url string) error { return w.readSupplies(ctx, url) }); err != nil {
+			return fmt.Errorf("add up the chains' accounts: %w", err)
+		}
+	}
 	return retry(ctx, w.members, func(url string) error { return call(ctx, url, &w.run.Registry, "keelhaul_getChains") })
 }
 
@@ -188,7 +195,12 @@ func (w *Watcher) readBalances(ctx context.Context, url string) error {
 	balances := make([]history.Balance, len(addresses))
 	err := inParallel(len(addresses), func(i int) error {
 		balances[i].Address = addresses[i]
-		return call(ctx, url, &balances[i].Paid, "keelhaul_getBalance", addresses[i])
+		var account struct{ Balance, PaidOut uint256.Int }
+		if call(ctx, url, &account, "keelhaul_getPayouts", addresses[i]) != nil { // Release 2 has no such method.
+			return call(ctx, url, &balances[i].Paid, "keelhaul_getBalance", addresses[i])
+		}
+		balances[i].Paid.Add(&account.Balance, &account.PaidOut)
+		return nil
 	})
 	for i := 0; err == nil && i < len(balances); i++ {
 		w.out.Balances.Add(&balances[i])

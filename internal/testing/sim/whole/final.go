@@ -284,7 +284,7 @@ func (w *world) readPruned(final *outcome) {
 				}
 				if err == nil {
 					blocks[rollup.Number] = &chainBlock{
-						Number: rollup.Number, Hash: rollup.Hash, Transactions: page.Items,
+						Number: rollup.Number, Hash: rollup.Hash, Transactions: page.Items, Miner: rollup.FeeRecipient,
 					}
 					w.judge.counts["pruned blocks"]++
 				}

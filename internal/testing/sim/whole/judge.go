@@ -19,6 +19,7 @@ const (
 	rightAccounts  rule = "nonces and balances follow from the promises and the blocks (G9, G11)"
 	rightVerdict   rule = "every promise is honored, or paid in full (G1, G2)"
 	conservation   rule = "the ledger neither creates nor loses a wei (G36)"
+	paidOutOnce    rule = "each payout is credited once, or returned (G50)"
 	nothingLost    rule = "every final block and transaction can be read (G23, G40)"
 	noNeedlessLoss rule = "a promise breaks only where a guarantee allows it (G18, G19, G22, G26, G30)"
 	service        rule = "requests are served in time (G17 to G22, G26, G28)"

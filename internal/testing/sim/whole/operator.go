@@ -87,4 +87,5 @@ func (w *world) handOver() {
 func (w *world) deposit() {
 	w.order("collateral", "deposit", "1")
 	w.depositedEther++
+	w.depositFromChain()
 }

@@ -24,6 +24,7 @@ type (
 		RollupBlocks     []struct {
 			ChainID, Number, Positions hexutil.Uint64
 			Hash                       common.Hash
+			FeeRecipient               common.Address
 		}
 	}
 	blockVerdicts struct {
@@ -33,6 +34,7 @@ type (
 		Number           hexutil.Uint64
 		Hash, ParentHash common.Hash
 		Transactions     []common.Hash
+		Miner            common.Address
 	}
 	verdict struct {
 		Status          string

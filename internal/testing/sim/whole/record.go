@@ -12,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/payments"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -107,6 +108,7 @@ func (w *world) judgeVerdicts(final *outcome) {
 func (w *world) judgeLedger(final *outcome) {
 	oracle := w.of(config.Oracle)[0]
 	escrow := new(big.Int).Add(w.Genesis.Escrow.ToBig(), genesis.Ether(w.depositedEther).ToBig())
+	escrow.Add(escrow, w.judgeTransit())
 	for _, u := range w.users.all {
 		owed := new(big.Int)
 		for _, p := range final.promises {
@@ -121,15 +123,11 @@ func (w *world) judgeLedger(final *outcome) {
 				most.Add(most, w.users.penaltyOf(r))
 			}
 		}
-		var paid hexutil.Big
-		w.insist(conservation, oracle, "a balance", func() error {
-			return call(oracle.URL(), &paid, "keelhaul_getBalance", u.address)
-		})
-		if paid.ToInt().Cmp(owed) < 0 || paid.ToInt().Cmp(most) > 0 {
-			w.judge.violate(conservation, "%s was paid %v, and its verdicts add up to %v",
-				u.address, paid.ToInt(), owed)
+		paid := w.awarded(u.address)
+		if paid.Cmp(owed) < 0 || paid.Cmp(most) > 0 {
+			w.judge.violate(conservation, "%s was paid %v, and its verdicts add up to %v", u.address, paid, owed)
 		}
-		escrow.Sub(escrow, paid.ToInt())
+		escrow.Sub(escrow, paid)
 	}
 	w.insist(conservation, oracle, "the right collateral", func() error {
 		var got struct{ Escrow, Reserved, Bond hexutil.Big }
@@ -176,7 +174,8 @@ func (w *world) judgeChain(chain *node, final *outcome) {
 			}
 		}
 	}
-	nonces, balances := map[common.Address]uint64{}, map[common.Address]*big.Int{}
+	nonces, balances := map[common.Address]uint64{}, map[common.Address]*big.Int{payments.DepositVault: new(big.Int)}
+	var fees []fee
 	for _, u := range w.users.all {
 		balances[u.address] = w.Genesis.InitialBalance.ToBig()
 	}
@@ -197,13 +196,16 @@ func (w *world) judgeChain(chain *node, final *outcome) {
 			nonces[tx.from]++
 			balances[tx.from].Sub(balances[tx.from], tx.Cost())
 			balances[*tx.To()].Add(balances[*tx.To()], tx.Value())
+			fees = append(fees, fee{block, new(big.Int).Sub(tx.Cost(), tx.Value())})
 			w.readBack(chain, block.Number, tx.Transaction)
 		}
 	}
+	w.judgeFees(chain, fees, balances)
 	for _, u := range w.users.all {
 		nonce := new(big.Int).SetUint64(nonces[u.address])
 		w.expectNumber(rightAccounts, chain, nonce, "eth_getTransactionCount", u.address, "latest")
 		w.expectNumber(rightAccounts, chain, balances[u.address], "eth_getBalance", u.address, "latest")
+		w.expectSpendable(chain, u.address, balances[u.address])
 	}
 }
 

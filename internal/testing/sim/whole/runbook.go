@@ -99,6 +99,7 @@ func (w *world) recover(wantsSuccessor bool) {
 		arguments = append(arguments, "--successor")
 	}
 	plan, err := w.run(append([]string{"recover", "plan"}, arguments...)...)
+	w.money.lostPayouts = w.money.lostPayouts || strings.Contains(plan, "payouts that")
 	_, advice, _ := strings.Cut(plan, "To accept this")
 	for _, flag := range []string{"--successor", "--lose-chain-blocks"} {
 		if strings.Contains(advice, flag) {

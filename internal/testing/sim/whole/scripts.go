@@ -41,6 +41,7 @@ func (w *world) play() {
 	if !w.finishUpgrade() {
 		return
 	}
+	w.startPayouts()
 	if w.changesReplicas {
 		if w.changeReplicas(); !w.settle() {
 			return

@@ -14,6 +14,7 @@
 //   - faults.go, disks.go, disasters.go and mistakes.go harm it, and operator.go and runbook.go look after it.
 //     replicas.go adds and removes sequencers and settlement members.
 //   - users.go, habits.go and sockets.go send requests. readers.go, streams.go and final.go read what is final.
+//   - money.go moves ether between the ledger and the chains, and moneyjudge.go checks that none is made or lost.
 //   - promises.go and record.go judge the answers, and progress.go judges waits and broken promises.
 package whole
 
@@ -92,6 +93,7 @@ type world struct {
 	backups []string
 	// depositedEther is what the operator has added to the escrow.
 	depositedEther uint64
+	money          money
 }
 
 func newWorld(k *kernel.Kernel, keelhaul Command, seed uint64) *world {

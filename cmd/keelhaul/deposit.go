@@ -1,0 +1,220 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"crypto/ecdsa"
+	"errors"
+	"fmt"
+	"math/big"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/params"
+
+	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/core/payments"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
+	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/settlement"
+)
+
+type depositCmd struct {
+	operatorTxFlags
+	gatewayFlags
+	Ether etherAmount `arg:"" help:"The amount of ether, such as 2.5."`
+	Bond  bool        `help:"Add to the bond instead of the escrow."`
+	From  string      `placeholder:"CHAIN" help:"The chain whose balance pays (default: the first that has enough; on a test network, none)."`
+	Key   *string     `placeholder:"HEX" help:"The private key of the account that pays (default: the operator's)."`
+}
+
+func (c *depositCmd) Run(ctx context.Context) error {
+	s, err := c.connect()
+	if err != nil {
+		return err
+	}
+	tx := &record.OperatorTx{Kind: record.DepositEscrow, Amount: c.Ether.wei}
+	if c.Bond {
+		tx.Kind = record.DepositBond
+	}
+	deposits, etherMoves, err := s.fundedDeposits(ctx)
+	if err != nil {
+		return err
+	}
+	isRepeat := c.Nonce != nil && deposits[*c.Nonce] != nil
+	isFunded := isRepeat || c.From != "" || c.Key != nil || (etherMoves && !s.Genesis.Testing)
+	if !isFunded {
+		return c.send(ctx, tx)
+	}
+	gateways, err := c.dial(ctx, s.Network)
+	if err == nil && !isRepeat {
+		tx.Funding, err = c.signTransfer(ctx, s, gateways)
+	}
+	if err != nil {
+		return err
+	}
+	for nonce, d := range deposits {
+		if bytes.Equal(d.Tx, tx.Funding) {
+			return fmt.Errorf("this deposit is announced already, and not paid yet; repeat the command with --nonce %d", nonce)
+		}
+	}
+	if err := c.record(ctx, s, tx); err != nil {
+		return err
+	}
+	if err := s.payDeposit(ctx, gateways, tx.Nonce); err != nil {
+		return err
+	}
+	return s.show(ctx)
+}
+
+// signTransfer returns the transaction that pays the deposit.
+func (c *depositCmd) signTransfer(ctx context.Context, s *settlementClient, gateways *client.Client) ([]byte, error) {
+	key, err := s.SigningKey(config.OperatorName)
+	if c.Key != nil {
+		key, err = parsePrivateKey(*c.Key)
+	}
+	chains := gateways.Network().Chains
+	if err == nil && c.From != "" {
+		chains = make([]client.Chain, 1)
+		chains[0], err = gateways.Chain(ctx, strings.ToLower(c.From))
+	}
+	if err != nil {
+		return nil, err
+	}
+	var problems []error
+	for _, chain := range chains {
+		transfer, err := transferToVault(ctx, gateways, chain, key, c.Ether.wei.ToBig())
+		if err == nil {
+			fmt.Printf("%s pays the deposit on %s.\n", crypto.PubkeyToAddress(key.PublicKey), chain.Name)
+			return transfer.MarshalBinary()
+		}
+		problems = append(problems, err)
+	}
+	return nil, fmt.Errorf("a deposit comes out of a balance on a chain, which --key and --from can name, but:\n%w",
+		errors.Join(problems...))
+}
+
+// transferToVault signs a payment to the deposit vault, unless the key's balance is too low.
+func transferToVault(
+	ctx context.Context, gateways *client.Client, chain client.Chain, key *ecdsa.PrivateKey, amount *big.Int,
+) (*types.Transaction, error) {
+	payer := crypto.PubkeyToAddress(key.PublicKey)
+	nonce, errOfNonce := gateways.Nonce(ctx, chain.Name, payer)
+	balance, errOfBalance := gateways.ChainBalance(ctx, chain.Name, payer)
+	slots, errOfSlots := gateways.Slots(ctx)
+	if err := errors.Join(errOfNonce, errOfBalance, errOfSlots); err != nil {
+		return nil, fmt.Errorf("%s: %w", chain.Name, err)
+	}
+	price := new(big.Int).SetUint64(chain.BaseFee)
+	if i := slices.IndexFunc(slots, func(s client.Slot) bool { return s.ChainID == chain.ChainID }); i >= 0 {
+		price.SetUint64(max(chain.BaseFee, slots[i].SuggestedGasPrice))
+	}
+	tx := types.NewTx(&types.LegacyTx{Nonce: nonce, GasPrice: price, Gas: params.TxGas, To: &payments.DepositVault, Value: amount})
+	if balance.Cmp(tx.Cost()) < 0 {
+		return nil, fmt.Errorf("%s has %s ether on %s, and needs %s", payer, inEther(balance), chain.Name, inEther(tx.Cost()))
+	}
+	return types.SignTx(tx, types.NewEIP155Signer(new(big.Int).SetUint64(chain.ChainID)), key)
+}
+
+// A fundedDeposit is one of the deposits that keelhaul_getTransit lists.
+type fundedDeposit struct {
+	OperatorNonce hexutil.Uint64
+	Tx            hexutil.Bytes
+	Paid          bool
+}
+
+// fundedDeposits returns the deposits that are paid or can still be, by operator nonce. etherMoves is false before release 3.
+func (s *settlementClient) fundedDeposits(ctx context.Context) (all map[uint64]*fundedDeposit, etherMoves bool, err error) {
+	var chains []struct{ Deposits []*fundedDeposit }
+	// A member of release 2 answers that it has no such method.
+	if err := s.call(ctx, &chains, "keelhaul_getTransit"); jsonrpc.Inconclusive(err) {
+		return nil, false, err
+	}
+	all = map[uint64]*fundedDeposit{}
+	for _, chain := range chains {
+		for _, d := range chain.Deposits {
+			all[uint64(d.OperatorNonce)] = d
+		}
+	}
+	return all, len(chains) > 0, nil
+}
+
+// payDeposit sends the transfer of an announced deposit, and waits until that is final.
+func (s *settlementClient) payDeposit(ctx context.Context, gateways *client.Client, nonce uint64) (err error) {
+	const pollInterval = 250 * time.Millisecond
+	g := s.Genesis
+	grace := time.Duration(int64(g.GraceBlocks)*g.SettlementBlockMs) * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, grace+settlement.SubmitTimeout(g))
+	defer cancel()
+	for ; ctx.Err() == nil; rpcclient.Sleep(ctx, pollInterval) {
+		deposits, isKnown, failure := s.fundedDeposits(ctx)
+		switch d := deposits[nonce]; {
+		case !isKnown:
+		case d == nil:
+			return errors.New("the deposit is void, and has moved nothing: its chain has left, or another deposit took its place")
+		case d.Paid:
+			return nil
+		default:
+			failure = sendTransfer(ctx, gateways, d.Tx)
+		}
+		if ctx.Err() == nil {
+			err = failure
+		}
+	}
+	return errors.Join(err, fmt.Errorf("the deposit's transfer is not final yet; repeat this command with --nonce %d", nonce))
+}
+
+// sendTransfer gets a new promise for a signed transaction, and waits for its verdict.
+func sendTransfer(ctx context.Context, gateways *client.Client, raw []byte) error {
+	tx := new(types.Transaction)
+	if err := tx.UnmarshalBinary(raw); err != nil {
+		return err
+	}
+	salt := common.BigToHash(new(big.Int).SetUint64(record.NewTag()))
+	receipt, err := gateways.Promise(ctx, []*types.Transaction{tx}, client.Options{Salt: salt})
+	if err == nil {
+		_, err = gateways.WaitVerdict(ctx, receipt)
+	}
+	return err
+}
+
+// gatewayFlags are the flags of an operator's command that also acts as a user.
+type gatewayFlags struct {
+	URL []string `help:"The URLs of gateways, with an API key if they need one (default: those of the configuration)."`
+}
+
+func (f *gatewayFlags) dial(ctx context.Context, network *config.Network) (*client.Client, error) {
+	if len(f.URL) > 0 {
+		return client.Dial(ctx, f.URL...)
+	}
+	return client.Dial(ctx, network.URLs(config.Gateway)()...)
+}
+
+type operatorPayoutCmd struct {
+	configFlags
+	gatewayFlags
+	payoutFlags
+}
+
+func (c *operatorPayoutCmd) Run(ctx context.Context) error {
+	network, err := c.load()
+	if err != nil {
+		return err
+	}
+	key, err := network.SigningKey(config.OperatorName)
+	if err != nil {
+		return err
+	}
+	gateways, err := c.dial(ctx, network)
+	if err != nil {
+		return err
+	}
+	return c.payOut(ctx, gateways, key)
+}

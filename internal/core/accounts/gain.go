@@ -1,0 +1,15 @@
+package accounts
+
+import "github.com/holiman/uint256"
+
+// Gain returns by how much all balances together exceed the initial ones, in two's complement. It reads the whole table.
+func (t *Table) Gain() (sum uint256.Int) {
+	t.lock()
+	defer t.unlock()
+	for row := range t.directory.rows {
+		s := t.get(row)
+		sign := uint64(int64(s.gainHigh) >> 63)
+		sum.Add(&sum, &uint256.Int{s.gainLow, s.gainHigh, sign, sign})
+	}
+	return sum
+}

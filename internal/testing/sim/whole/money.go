@@ -1,0 +1,154 @@
+package whole
+
+import (
+	"crypto/ecdsa"
+	"math/big"
+	"math/rand/v2"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/payments"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// money is what has been moved between the ledger and the chains. moneyjudge.go judges it.
+type money struct {
+	// payee holds hidden, a receipt that the operator has signed and broken. So every story has a penalty to pay out.
+	payee  *ecdsa.PrivateKey
+	hidden *promise.Receipt
+	orders []*order
+	// upgradedMs is when release 3 was known to be in force.
+	upgradedMs int64
+	// lostPayouts is set if a recovery has said that it cannot put some payouts right.
+	lostPayouts bool
+}
+
+// An order is a signed payout. Each has a recipient of its own, whose balance thus shows how often it was credited.
+type order struct {
+	promise.Payout
+	// acceptedAt is when a node first said that it is in the record, or never.
+	acceptedAt  moment
+	hadNoAnswer bool
+}
+
+// startPayouts has every user, and the payee, pay out whatever they are paid, until the users stop.
+func (w *world) startPayouts() {
+	m := &w.money
+	m.upgradedMs, m.payee = time.Now().UnixMilli(), crypto.ToECDSAUnsafe(crypto.Keccak256([]byte("payee")))
+	p := promise.Promise{
+		Sequence: 1 << 61, Beneficiary: crypto.PubkeyToAddress(m.payee.PublicKey), Penalty: *genesis.Ether(1),
+		Deadline: w.readers.height, Legs: []promise.Leg{{ChainID: w.Genesis.Chains[0].ChainID}},
+	}
+	m.hidden = &promise.Receipt{Promise: p, Batch: promise.Batch{Epoch: 1, FirstSequence: p.Sequence, Count: 1, Root: p.Hash()}}
+	m.hidden.Signature = must(w.Genesis.Domain().Sign(m.hidden.Batch, must(w.SigningKey(w.of(config.Sequencer)[0].Name))))
+	member := w.of(config.Settlement)[0]
+	w.insist(rightVerdict, member, "a claim", func() error { return call(member.URL(), nil, "keelhaul_claim", m.hidden) })
+	for _, key := range w.payers() {
+		w.users.running.Go(func() {
+			for !w.users.isStopped {
+				w.payOut(key)
+				time.Sleep(rand.N(3 * time.Second))
+			}
+		})
+	}
+	if anyOf(true, false) {
+		w.depositFromChain()
+	}
+}
+
+func (w *world) payers() []*ecdsa.PrivateKey {
+	keys := []*ecdsa.PrivateKey{w.money.payee}
+	for _, u := range w.users.all {
+		keys = append(keys, u.key)
+	}
+	return keys
+}
+
+// A ledgerAccount is the result of keelhaul_getPayouts.
+type ledgerAccount struct {
+	Balance, PaidOut, Advance hexutil.Big
+	Nonce                     hexutil.Uint64
+	Payouts                   []struct{ Status string }
+}
+
+// payOut moves a part of a balance to some chain. It may then replay the order, or send one with another recipient.
+func (w *world) payOut(key *ecdsa.PrivateKey) {
+	var account ledgerAccount
+	address := crypto.PubkeyToAddress(key.PublicKey)
+	if call(w.anyGateway().URL(), &account, "keelhaul_getPayouts", address) != nil || account.Balance.ToInt().Sign() == 0 {
+		return
+	}
+	o := &order{acceptedAt: never, Payout: promise.Payout{
+		Account: address, Nonce: uint64(account.Nonce), ChainID: anyOf(w.of(config.ChainRole)...).chainID(), To: w.newRecipient(),
+	}}
+	part := anyOf[int64](1, 3)
+	if key == w.money.payee {
+		part = 50
+	}
+	o.Amount.SetFromBig(new(big.Int).Div(account.Balance.ToInt(), big.NewInt(part)))
+	check(o.Sign(w.Genesis.Domain(), key))
+	w.money.orders = append(w.money.orders, o)
+	for range anyOf(1, 1, 2) {
+		w.sendOrder(o)
+	}
+	if rand.N(4) == 0 {
+		forged := &order{acceptedAt: never, Payout: o.Payout}
+		forged.Nonce, forged.To = o.Nonce+anyOf[uint64](0, 1), w.newRecipient()
+		w.money.orders = append(w.money.orders, forged)
+		if w.sendOrder(forged); forged.acceptedAt != never {
+			w.judge.violate(paidOutOnce, "a forged payout was accepted")
+		}
+		forged.hadNoAnswer = false
+	}
+}
+
+func (w *world) newRecipient() common.Address {
+	return common.BigToAddress(big.NewInt(1<<32 + int64(len(w.money.orders))))
+}
+
+func (w *world) sendOrder(o *order) {
+	err := call(anyOf(w.anyGateway(), anyOf(w.of(config.Settlement)...)).URL(), nil, "keelhaul_payout", o.Payout)
+	reason := refusalIn(err).Reason
+	switch {
+	case err != nil:
+		w.judge.counts["payout refused: "+reason]++
+		o.hadNoAnswer = o.hadNoAnswer || reason == "" || reason == "outcome_unknown"
+	case o.acceptedAt != never:
+		w.judge.violate(paidOutOnce, "payout %d of %s was accepted twice", o.Nonce, o.Account)
+	default:
+		o.acceptedAt = w.now()
+	}
+}
+
+// depositFromChain adds to the escrow out of the balance of the operator's own user. It does not wait for finality.
+func (w *world) depositFromChain() {
+	sender, member, leg := w.users.all[0], w.of(config.Settlement)[0], anyOf(w.of(config.ChainRole)...)
+	chain := w.Genesis.Chains[w.Genesis.ChainByID(leg.chainID())]
+	id := new(big.Int).SetUint64(chain.ChainID)
+	transfer := types.MustSignNewTx(sender.key, types.LatestSignerForChainID(id), &types.DynamicFeeTx{
+		ChainID: id, Nonce: sender.nonces[chain.ChainID], GasFeeCap: new(big.Int).SetUint64(chain.BaseFee), Gas: 21_000,
+		To: &payments.DepositVault, Value: anyAmount(),
+	})
+	var before struct{ OperatorNonce hexutil.Uint64 }
+	w.insist(commandsWork, member, "the collateral", func() error { return call(member.URL(), &before, "keelhaul_collateral") })
+	tx := &record.OperatorTx{Kind: record.DepositEscrow, Nonce: uint64(before.OperatorNonce), Funding: must(transfer.MarshalBinary())}
+	tx.Amount.SetFromBig(transfer.Value())
+	check(tx.Sign(w.Genesis.Hash(), must(w.SigningKey(config.OperatorName))))
+	w.insist(commandsWork, member, "a deposit", func() error {
+		return call(member.URL(), nil, "keelhaul_move", hexutil.Bytes((&record.Action{OperatorTx: tx}).Encode()))
+	})
+	r := w.users.newRequest(sender, transfer)
+	waited := wait{request: r, from: w.now(), needed: nodes{leg}}
+	if w.users.insistOn(&waited, func() bool { return w.now()-waited.from > settleLimit }) == nil {
+		sender.pass(r)
+		sender.last = r
+		w.judge.counts["deposits from a chain"]++
+	}
+}

@@ -1,0 +1,156 @@
+package whole
+
+import (
+	"errors"
+	"fmt"
+	"math/big"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/payments"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// settledAccount reads an account of the ledger once none of its payouts is pending.
+func (w *world) settledAccount(address common.Address) (account ledgerAccount) {
+	oracle := w.of(config.Oracle)[0]
+	w.insist(paidOutOnce, oracle, "an end to the payouts", func() error {
+		err := call(oracle.URL(), &account, "keelhaul_getPayouts", address)
+		if slices.Contains(account.Payouts, struct{ Status string }{"pending"}) {
+			err = errors.Join(err, errors.New("one is pending"))
+		}
+		return err
+	})
+	return account
+}
+
+// awarded returns all that the ledger has paid to an address.
+func (w *world) awarded(address common.Address) *big.Int {
+	account := w.settledAccount(address)
+	sum := new(big.Int).Add(account.Balance.ToInt(), account.PaidOut.ToInt())
+	return sum.Sub(sum, account.Advance.ToInt())
+}
+
+// gainOf returns what an address has on a chain beyond its initial balance.
+func (w *world) gainOf(chain *node, address common.Address) *big.Int {
+	balance := (*hexutil.Big)(w.Genesis.InitialBalance.ToBig())
+	w.insist(rightAccounts, chain, "a balance", func() error { return call(chain.URL(), balance, "eth_getBalance", address, "latest") })
+	return new(big.Int).Sub(balance.ToInt(), w.Genesis.InitialBalance.ToBig())
+}
+
+// judgeTransit checks that what has left the ledger is what the chains have got. It returns what the escrow should have
+// gained by deposits from the chains, less the payee's penalty.
+func (w *world) judgeTransit() *big.Int {
+	m, member := &w.money, w.of(config.Settlement)[0]
+	isClaimed := w.succeededAt == 0 || call(member.URL(), nil, "keelhaul_claim", m.hidden) == nil
+	paid := w.awarded(m.hidden.Promise.Beneficiary)
+	if m.hidden.Promise.Penalty.CmpBig(paid) != 0 && (isClaimed || paid.Sign() != 0) {
+		w.judge.violate(conservation, "the holder of a hidden receipt was paid %v", paid)
+	}
+	missing, gained := new(big.Int), new(big.Int).Neg(paid)
+	for _, key := range w.payers() {
+		missing.Add(missing, new(w.settledAccount(crypto.PubkeyToAddress(key.PublicKey))).PaidOut.ToInt())
+	}
+	var transits []struct {
+		ChainID           hexutil.Uint64
+		PaidIn, Deposited hexutil.Big
+	}
+	w.insist(conservation, member, "what has moved", func() error { return call(member.URL(), &transits, "keelhaul_getTransit") })
+	for _, t := range transits {
+		credited, deposited := t.PaidIn.ToInt(), t.Deposited.ToInt()
+		if uint64(t.ChainID) != w.leavingID { // Only the record can speak for a chain that has left.
+			chain := w.nodeOfChain(uint64(t.ChainID))
+			credited, deposited = w.judgeOrders(chain), w.gainOf(chain, payments.DepositVault)
+		}
+		missing.Sub(missing, credited)
+		gained.Add(gained, deposited)
+	}
+	if missing.Sign() != 0 && !m.lostPayouts {
+		w.judge.violate(paidOutOnce, "the ledger has paid out %v wei more than the chains have credited", missing)
+	}
+	return gained
+}
+
+// judgeOrders checks each payout to a chain, and returns the sum of those that it has credited.
+func (w *world) judgeOrders(chain *node) *big.Int {
+	sum := new(big.Int)
+	for _, o := range w.money.orders {
+		if o.ChainID != chain.chainID() {
+			continue
+		}
+		got := w.gainOf(anyOf(chain.twins()...), o.To)
+		mayBeLost := o.acceptedAt <= w.succeededAt && w.mostMembersHaveLostData()
+		if got.Sign() == 0 && (o.acceptedAt == never || mayBeLost) {
+			continue
+		}
+		if o.Amount.CmpBig(got) != 0 || (o.acceptedAt == never && !o.hadNoAnswer) {
+			w.judge.violate(paidOutOnce, "%s has credited %v for payout %d of %s, of %s, which was accepted at %v",
+				chain, got, o.Nonce, o.Account, o.Amount.Dec(), o.acceptedAt)
+		}
+		w.expectSpendable(chain, o.To, got.Add(got, w.Genesis.InitialBalance.ToBig()))
+		sum.Add(sum, o.Amount.ToBig())
+		w.judge.counts["payouts credited"]++
+	}
+	for _, twin := range chain.twins() {
+		var supply struct{ Gain hexutil.Big }
+		w.insist(conservation, twin, "accounts that add up", func() error {
+			err := call(twin.URL(), &supply, "keelhaul_getSupply")
+			// Earlier releases burned the fees, and judgeFees checks how many.
+			if err == nil && supply.Gain.ToInt().Cmp(sum) != 0 && w.beganWithFees() {
+				return fmt.Errorf("they have gained %v by payouts of %v", supply.Gain.ToInt(), sum)
+			}
+			return err
+		})
+	}
+	return sum
+}
+
+// beganWithFees reports whether the chains have shared their fees from the start.
+func (w *world) beganWithFees() bool {
+	return append(w.predecessors, w.Genesis)[0].FirstRelease() >= genesis.Release3
+}
+
+// expectSpendable checks that the sequencers come to count exactly that balance.
+func (w *world) expectSpendable(chain *node, address common.Address, want *big.Int) {
+	w.insist(rightAccounts, chain, fmt.Sprintf("%s a pending balance of %v", address, want), func() error {
+		var got hexutil.Big
+		err := call(w.walletURL(chain.chainID()), &got, "eth_getBalance", address, "pending")
+		if err == nil && got.ToInt().Cmp(want) != 0 {
+			return fmt.Errorf("it is %v", got.ToInt())
+		}
+		return err
+	})
+}
+
+// A fee is what one transaction has paid for its gas.
+type fee struct {
+	block  *chainBlock
+	amount *big.Int
+}
+
+// judgeFees checks the operator's share of a chain's fees, and adds the fee recipients' shares to their balances.
+func (w *world) judgeFees(chain *node, fees []fee, balances map[common.Address]*big.Int) {
+	const noticeMs = 2000
+	got, want := w.gainOf(chain, w.Genesis.Operator), new(big.Int)
+	for _, f := range slices.Backward(fees) {
+		sealMs := w.Genesis.SealMs(w.Genesis.ChainByID(chain.chainID()), promise.BlockNumber(f.block.Number))
+		if mayBeBurned := !w.beganWithFees() && sealMs < w.money.upgradedMs+noticeMs; mayBeBurned && got.Cmp(want) == 0 {
+			break
+		}
+		want.Add(want, f.amount)
+		if recipient := balances[f.block.Miner]; recipient != nil {
+			half := new(big.Int).Rsh(f.amount, 1)
+			recipient.Add(recipient, half)
+			want.Sub(want, half)
+		}
+	}
+	if got.Cmp(want) != 0 {
+		w.judge.violate(conservation, "the operator has got %v in fees at %s, and not %v", got, chain, want)
+	}
+	w.expectSpendable(chain, w.Genesis.Operator, got.Add(got, w.Genesis.InitialBalance.ToBig()))
+}
