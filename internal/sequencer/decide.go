@@ -45,8 +45,6 @@ const (
 	// decidedBytesPerFlush is the size of the requests after which a leader leaves further entries to the next Flush.
 	// After a stall, all that was in flight is due at once, and would hold the event loop for longer than an election.
 	decidedBytesPerFlush = fullEntryBytes
-	// extraHeartbeatInterval spaces the heartbeats between decisions, each of which costs the event loop system calls.
-	extraHeartbeatInterval = 20 * time.Millisecond
 )
 
 // A decider chooses when a leader's book decides each held entry, and which entries are placed anew. It lasts for one
@@ -68,8 +66,6 @@ type decider struct {
 	confirmed uint64
 	// waitingSince is when this leader began to wait for the resignations of earlier leaders.
 	waitingSince time.Time
-	// extraHeartbeatAt is when a heartbeat was last sent between two decisions.
-	extraHeartbeatAt time.Time
 }
 
 // hasBacklog reports whether the book has yet to decide entries that are confirmed.
@@ -99,9 +95,9 @@ func (d *decider) decide() {
 			d.host.Wake()
 			return
 		}
-		if budget < decidedBytesPerFlush && d.now.Sub(d.extraHeartbeatAt) >= extraHeartbeatInterval {
+		// A heartbeat costs the event loop system calls, which a leader that keeps up can save.
+		if isBehind := elapsed(next.proposal.at, d.now) > commitAllowance; isBehind && budget < decidedBytesPerFlush {
 			d.Replica.SendHeartbeats() // On a busy core, even a few entries may take as long as an election timeout.
-			d.extraHeartbeatAt = d.now
 		}
 		if next.AccountsChunk != nil {
 			budget -= len(next.AccountsChunk.Accounts)
