@@ -83,6 +83,32 @@ describe('against a network', { concurrency: 2 }, () => {
     assert.deepEqual(posted.data, ['honored', 'honored'])
   })
 
+  test('a promise is streamed past a broken gateway, is found by a leg, and is in its statement', async (t) => {
+    const broken = await serve(t, async (request) => void request.socket.destroy())
+    const { keelhaul, account } = newClient({ gateways: [broken, gateway] })
+    const send = () => keelhaul.send({ calls: ['brindle', 'tallis'].map((chain) => ({ chain, to: friend })) })
+    const first = await send()
+    const { chainId, txHash } = first.promise.legs[1] ?? assert.fail()
+    const stream = keelhaul.sequenced({ chainId, from: first.promise.sequence })
+    assert.deepEqual((await stream.next()).value.promise, first.promise)
+    const receipt = await send()
+    for await (const { promise } of stream) {
+      assert.ok(promise.legs.some((leg) => leg.chainId === chainId) && promise.sequence <= receipt.promise.sequence)
+      if (promise.sequence === receipt.promise.sequence) break
+    }
+    await assert.rejects(keelhaul.sequenced({ chainId: 1 }).next(), { reason: 'unknown_chain' })
+    await assert.rejects(keelhaul.sequenced({ from: 2n ** 60n, signal: AbortSignal.timeout(100) }).next(), { name: 'TimeoutError' })
+
+    await Promise.all([keelhaul.waitForVerdict({ receipt: first }), keelhaul.waitForVerdict({ receipt })])
+    const status = await keelhaul.getTransactionStatus({ hash: txHash })
+    assert.deepEqual([status?.stage, status?.promise, status?.paid], ['final', first.promise, 0n])
+    assert.equal(await keelhaul.getTransactionStatus({ hash: first.promise.requestId }), null)
+    const { rows, opening, closing, pruned } = await keelhaul.getStatement({ beneficiary: account.address })
+    assert.deepEqual([opening, closing, pruned], [0n, 0n, false])
+    const listed = rows.map((row) => row.kind === 'promise' && [row.promise, row.status])
+    assert.deepEqual(listed, [first, receipt].map(({ promise }) => [promise, 'honored']))
+  })
+
   test('a pipeline keeps its order, gets past a refusal, and shows in both subscriptions', async () => {
     const { keelhaul, account } = newClient({ gateways: ['http://127.0.0.1:1', gateway] })
     const send = (value: bigint) =>

@@ -16,7 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-const feedIsWhole rule = "the sequenced stream gives every promise once, signed and in order"
+const feedIsWhole rule = "the sequenced stream gives every promise once, signed and in order (G53)"
 
 // A feedReader follows the topic sequenced with no client, which would hide a gateway's mistakes by failing over.
 type feedReader struct {
@@ -28,9 +28,10 @@ type feedReader struct {
 	heardAt     moment
 }
 
-// followFeeds starts one reader of all promises, and one of a single chain's.
+// followFeeds starts one reader of all promises, one of a single chain's, and one that looks promises up.
 func (r *readers) followFeeds(ctx context.Context) {
 	r.feeds = nil
+	r.visits.Go(func() { r.lookUpHashes(ctx) })
 	for _, chainID := range []uint64{0, r.Genesis.Chains[0].ChainID} {
 		f := &feedReader{readers: r, chainID: chainID, got: map[promise.Sequence]bool{}}
 		r.feeds = append(r.feeds, f)

@@ -1,0 +1,88 @@
+package whole
+
+import (
+	"context"
+	"encoding/json"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/valyala/fastjson"
+
+	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+const canBeFound rule = "a promise is found by any leg's hash, and is once in its beneficiary's statement (G54)"
+
+// lookUpHashes asks the gateways about the legs of the users' receipts, all through the faults.
+func (r *readers) lookUpHashes(ctx context.Context) {
+	began := r.now()
+	for ; ctx.Err() == nil; rpcclient.Sleep(ctx, rand.N(readPause)) {
+		answered := slices.DeleteFunc(slices.Clone(r.promises.requests), func(q *request) bool {
+			return len(q.receipts) == 0 || q.sent < began
+		})
+		if len(answered) == 0 {
+			continue
+		}
+		q := anyOf(answered[len(answered)-1], anyOf(answered...))
+		held := &q.receipts[0].Promise
+		var status *struct {
+			Stage   string
+			Receipt struct{ Promise json.RawMessage }
+		}
+		leg := anyOf(held.Legs...)
+		if call(r.walletURL(leg.ChainID), &status, "keelhaul_getTransactionStatus", leg.TxHash) != nil ||
+			r.promises.wasOverriddenSince(q.sent) {
+			continue
+		}
+		var found promise.Promise
+		if status != nil {
+			r.judge.counts["a transaction's stage: "+status.Stage]++
+			check(found.FromJSON(fastjson.MustParseBytes(status.Receipt.Promise)))
+		}
+		mayBePruned := status == nil && r.now()-q.sent > r.Tuning.RetainFor
+		if found.Sequence <= held.Sequence && found.Hash() != held.Hash() && !mayBePruned {
+			r.judge.violate(canBeFound, "a leg of promise %d leads to %+v", held.Sequence, found)
+		}
+	}
+}
+
+// judgeStatements compares each beneficiary's statement with the verdicts. The client checks that it adds up.
+func (w *world) judgeStatements(final *outcome) {
+	want := map[common.Address]map[common.Hash]string{}
+	var beneficiaries []common.Address
+	for _, p := range final.promises {
+		if want[p.Beneficiary] == nil {
+			want[p.Beneficiary], beneficiaries = map[common.Hash]string{}, append(beneficiaries, p.Beneficiary)
+		}
+		want[p.Beneficiary][p.Hash()] = p.verdict.Status
+	}
+	for _, beneficiary := range beneficiaries {
+		var s *client.Statement
+		gateway := anyOf(w.of(config.Gateway)...)
+		w.insist(canBeFound, gateway, "a statement", func() (err error) {
+			s, err = client.NewRecord(gateway.URL()).Statement(context.Background(), beneficiary, time.Time{})
+			return err
+		})
+		if s == nil || s.Pruned {
+			continue
+		}
+		unlisted := want[beneficiary]
+		for _, row := range s.Rows {
+			if w.judge.counts["a statement's row: "+row.Kind]++; row.Promise == nil {
+				continue
+			}
+			if verdict := unlisted[row.Promise.Hash()]; verdict != string(row.Status) {
+				w.judge.violate(canBeFound, "a statement calls promise %d %s, and not %q", row.Sequence, row.Status, verdict)
+			}
+			delete(unlisted, row.Promise.Hash())
+		}
+		if len(unlisted) > 0 || s.Opening.Sign() != 0 {
+			w.judge.violate(canBeFound, "%s's statement lacks %d promises, and opens with %v wei", beneficiary, len(unlisted), s.Opening)
+		}
+	}
+}
