@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
-	"fmt"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
@@ -117,16 +116,17 @@ func (k *socket) stream(s *subscription) {
 	defer k.unsubscribe(s.id)
 	task := k.client.NewTask()
 	ctx := fairqueue.With(s.ctx, task)
+	task.Resume()
+	defer task.Pause()
 	for ctx.Err() == nil {
-		task.Resume()
+		task.Yield()
 		results, err := s.Next(ctx)
-		task.Pause()
 		member := "result"
 		if err != nil {
 			member = "error"
 			results = []json.RawMessage{appendError(nil, err)}
 		}
-		if k.notify(s, member, results) != nil {
+		if k.notify(task, s, member, results) != nil {
 			k.disconnect() // The write may have stopped in the middle of a WebSocket frame.
 			return
 		}
@@ -134,26 +134,4 @@ func (k *socket) stream(s *subscription) {
 			return
 		}
 	}
-}
-
-// notify writes one notification for each value. The name of the value's JSON member is "result" or "error".
-func (k *socket) notify(s *subscription, member string, values []json.RawMessage) error {
-	const closing = "}}"
-	opening := fmt.Sprintf(`{"jsonrpc":"2.0","method":%q,"params":{"subscription":%q,%q:`,
-		s.Notification, s.id, member)
-	size := 0
-	for _, value := range values {
-		size += maxFrameHeader + len(opening) + len(value) + len(closing)
-	}
-	frames := make([]byte, 0, size)
-	for _, value := range values {
-		frames = appendFrameHeader(frames, len(opening)+len(value)+len(closing))
-		frames = append(append(append(frames, opening...), value...), closing...)
-	}
-	k.writing.Lock()
-	defer k.writing.Unlock()
-	if s.ctx.Err() != nil || len(frames) == 0 {
-		return nil
-	}
-	return k.writeAndWait(frames)
 }

@@ -64,6 +64,7 @@ func (w *world) play() {
 		return
 	}
 	w.judgeLedger(final)
+	w.judgeStatements(final)
 	if final.lacksBlocks() {
 		w.judge.counts["stories that are judged only in part, because no disk has some block"]++
 		return
