@@ -6,11 +6,14 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 )
 
-// restoreTrees completes a sequencer's answers before they reach the event loop. One that cannot be completed counts as
-// lost, so its requests are sent again.
-func restoreTrees(_ string, messages []any) []any {
-	return slices.DeleteFunc(messages, func(message any) bool {
-		answer, isAnswer := message.(*protocol.Answer)
-		return isAnswer && !answer.RestoreTrees()
-	})
+// newTreeRestorer returns a node.Node.Prepare that completes the sequencers' answers. One that cannot be completed counts
+// as lost, so its requests are sent again.
+func newTreeRestorer() func(from string, messages []any) []any {
+	var trees protocol.TreeBuilder
+	return func(_ string, messages []any) []any {
+		return slices.DeleteFunc(messages, func(message any) bool {
+			answer, isAnswer := message.(*protocol.Answer)
+			return isAnswer && !trees.Restore(answer)
+		})
+	}
 }

@@ -155,4 +155,6 @@ type SignedBatch struct {
 	Batch     promise.Batch     `pb:"1"`
 	Tree      []byte            `pb:"2"` // promise.Tree, flat; empty for the batch of an earlier frame
 	Signature promise.Signature `pb:"3"`
+	// Leaves has the hashes of the deferred promises, if Answer.OmitTrees has removed Tree.
+	Leaves []common.Hash `pb:"90"`
 }

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -9,8 +10,9 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// A batch's tree is a third of an Answer. Under heavy load the leader omits it, and the gateway builds it again from the
-// promises. That hashes them twice, but gateways can be added, and leaders cannot. A gateway of release 2 needs the tree.
+// A batch's tree is a third of an Answer, and most of one that comes in parts. Under heavy load the leader omits it, and
+// the gateway builds it again from the promises. That hashes them twice, but gateways can be added, and leaders cannot.
+// A gateway of release 2 needs the tree.
 
 // FlattenTree returns a tree in the form of SignedBatch.Tree.
 func FlattenTree(tree promise.Tree) []byte {
@@ -21,56 +23,113 @@ func FlattenTree(tree promise.Tree) []byte {
 	return flat
 }
 
-// OmitTrees removes each tree that RestoreTrees can build. It changes no memory that the answer shares with another.
+// OmitTrees removes the trees, which a TreeBuilder can restore. It changes no memory that the answer shares with another.
 func (a *Answer) OmitTrees() {
 	a.Batches = slices.Clone(a.Batches)
 	for i := range a.Batches {
-		if signed := &a.Batches[i]; len(signed.Tree) > 0 && a.statementsOf(i) != nil {
-			signed.Tree = nil
+		signed := &a.Batches[i]
+		if len(signed.Tree) > 0 && !a.Late {
+			for leaf, statement := range a.statementsOf(i) {
+				if statement == nil {
+					signed.Leaves = append(signed.Leaves, common.Hash(signed.Tree[leaf*common.HashLength:]))
+				}
+			}
 		}
+		signed.Tree = nil
 	}
 }
 
-// RestoreTrees undoes OmitTrees. It reports false if the promises are not those that were signed.
-func (a *Answer) RestoreTrees() bool {
+// statementsOf returns the statements of one of the answer's batches in order, with nil for those that it lacks.
+func (a *Answer) statementsOf(index int) [][]byte {
+	batch := &a.Batches[index].Batch
+	statements := make([][]byte, min(int(batch.Count), len(a.Outcomes)))
+	for i := range a.Outcomes {
+		o := &a.Outcomes[i]
+		leaf := uint64(o.Sequence() - batch.FirstSequence)
+		if len(o.Statement) > 0 && int(o.Batch) == index && leaf < uint64(len(statements)) {
+			statements[leaf] = o.Statement
+		}
+	}
+	return statements
+}
+
+// keptTreeBytes bounds one generation of a TreeBuilder's trees. It is two seconds of 30,000 requests a second.
+const keptTreeBytes = 4 << 20
+
+// A TreeBuilder restores the trees of a gateway's answers. It is safe for concurrent use.
+type TreeBuilder struct {
+	mu sync.Mutex
+	// newer and older hold, by their roots, the trees that late answers may need.
+	newer, older map[common.Hash][]byte
+	newerBytes   int
+}
+
+// Restore undoes OmitTrees. It must be given every answer. It reports false if the promises are not those that were
+// signed, or if an earlier part of the answer was lost.
+func (b *TreeBuilder) Restore(a *Answer) bool {
 	for i := range a.Batches {
 		signed := &a.Batches[i]
-		if len(signed.Tree) > 0 {
+		lacksProof := func(o Outcome) bool { return len(o.Statement) > 0 && int(o.Batch) == i && len(o.Proof) == 0 }
+		switch isNeeded := len(signed.Leaves) > 0 || slices.ContainsFunc(a.Outcomes, lacksProof); {
+		case len(signed.Tree) > 0:
+		case !isNeeded || signed.Batch.Count < 2:
 			continue
+		case a.Late:
+			signed.Tree = b.find(signed.Batch.Root)
+		default:
+			signed.Tree, signed.Leaves = buildTree(signed, a.statementsOf(i)), nil
 		}
-		statements := a.statementsOf(i)
-		if statements == nil { // It is the batch of an earlier frame, whose outcomes have proofs.
-			continue
-		}
-		promises := make([]promise.Promise, len(statements))
-		for leaf, statement := range statements {
-			in := wire.Reader{Rest: statement}
-			in.Statement(&promises[leaf], signed.Batch.FirstSequence+promise.Sequence(leaf))
-		}
-		tree := promise.NewTree(promise.HashAll(promises))
-		if tree.Root() != signed.Batch.Root {
+		if signed.Tree == nil {
 			return false
 		}
-		signed.Tree = FlattenTree(tree)
+		if !a.Late && slices.ContainsFunc(a.Outcomes, func(o Outcome) bool { return o.Deferred }) {
+			b.keep(signed)
+		}
 	}
 	return true
 }
 
-// statementsOf returns the statements of one of the answer's batches in order, or nil unless the answer has them all.
-func (a *Answer) statementsOf(index int) [][]byte {
-	batch := &a.Batches[index].Batch
-	if batch.Count == 0 || int(batch.Count) > len(a.Outcomes) {
-		return nil
-	}
-	statements := make([][]byte, batch.Count)
-	for i := range a.Outcomes {
-		o := &a.Outcomes[i]
-		if leaf := uint64(o.Sequence() - batch.FirstSequence); len(o.Statement) > 0 && int(o.Batch) == index && leaf < uint64(batch.Count) {
-			statements[leaf] = o.Statement
+// buildTree returns nil unless the statements and signed.Leaves together lead to the signed root.
+func buildTree(signed *SignedBatch, statements [][]byte) []byte {
+	promises := make([]promise.Promise, 0, len(statements))
+	for leaf, statement := range statements {
+		if statement != nil {
+			in := wire.Reader{Rest: statement}
+			promises = promises[:len(promises)+1]
+			in.Statement(&promises[len(promises)-1], signed.Batch.FirstSequence+promise.Sequence(leaf))
 		}
 	}
-	if slices.ContainsFunc(statements, func(statement []byte) bool { return statement == nil }) {
+	if len(statements) != int(signed.Batch.Count) || len(promises)+len(signed.Leaves) != len(statements) {
 		return nil
 	}
-	return statements
+	hashed, sent, leaves := promise.HashAll(promises), signed.Leaves, make([]common.Hash, len(statements))
+	for leaf, statement := range statements {
+		if statement != nil {
+			leaves[leaf], hashed = hashed[0], hashed[1:]
+		} else {
+			leaves[leaf], sent = sent[0], sent[1:]
+		}
+	}
+	if tree := promise.NewTree(leaves); tree.Root() == signed.Batch.Root {
+		return FlattenTree(tree)
+	}
+	return nil
+}
+
+func (b *TreeBuilder) keep(signed *SignedBatch) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.newerBytes += len(signed.Tree); b.newer == nil || b.newerBytes > keptTreeBytes {
+		b.older, b.newer, b.newerBytes = b.newer, map[common.Hash][]byte{}, 0
+	}
+	b.newer[signed.Batch.Root] = signed.Tree
+}
+
+func (b *TreeBuilder) find(root common.Hash) []byte {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if tree := b.newer[root]; tree != nil {
+		return tree
+	}
+	return b.older[root]
 }

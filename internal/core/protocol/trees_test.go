@@ -1,14 +1,14 @@
 package protocol
 
 import (
-	"reflect"
+	"bytes"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-func TestATreeIsOmittedOnlyIfTheGatewayCanBuildIt(t *testing.T) {
+func TestAGatewayRestoresOmittedTreesOrDropsTheAnswer(t *testing.T) {
 	newAnswer := func() *Answer {
 		answer := &Answer{Outcomes: []Outcome{{Number: 8}}} // The first is the answer to a query.
 		var promises []promise.Promise
@@ -21,18 +21,24 @@ func TestATreeIsOmittedOnlyIfTheGatewayCanBuildIt(t *testing.T) {
 		answer.Batches = []SignedBatch{{Batch: promise.Batch{FirstSequence: 7, Count: 5, Root: tree.Root()}, Tree: FlattenTree(tree)}}
 		return answer
 	}
-	whole := newAnswer()
-	if whole.OmitTrees(); whole.Batches[0].Tree != nil || !whole.RestoreTrees() || !reflect.DeepEqual(whole, newAnswer()) {
-		t.Error("the tree of a whole answer was sent, or came back changed")
-	}
-	part := newAnswer()
-	part.Outcomes[2] = Outcome{Deferred: true}
-	if part.OmitTrees(); part.Batches[0].Tree == nil {
-		t.Error("an answer that defers a promise has lost its tree")
+	whole, first, late := newAnswer(), newAnswer(), newAnswer()
+	first.Outcomes[2], first.Outcomes[4] = Outcome{Deferred: true}, Outcome{Deferred: true}
+	late.Late, late.Outcomes = true, []Outcome{late.Outcomes[2], {Deferred: true}}
+	var trees TreeBuilder
+	for i, answer := range []*Answer{whole, first, late} {
+		if answer.OmitTrees(); answer.Batches[0].Tree != nil {
+			t.Errorf("answer %d still has its tree", i)
+		}
+		if answer.Late && new(TreeBuilder).Restore(answer) {
+			t.Error("a late answer was accepted without its first part")
+		}
+		if !trees.Restore(answer) || !bytes.Equal(answer.Batches[0].Tree, newAnswer().Batches[0].Tree) {
+			t.Errorf("answer %d has not got its tree back", i)
+		}
 	}
 	altered := newAnswer()
 	altered.OmitTrees()
-	if altered.Outcomes[2].Statement[0]++; altered.RestoreTrees() {
+	if altered.Outcomes[2].Statement[0]++; trees.Restore(altered) {
 		t.Error("a tree was built of promises that were not signed")
 	}
 }
