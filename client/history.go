@@ -32,7 +32,7 @@ const (
 type TransactionStatus struct {
 	Stage   Stage
 	Promise promise.Promise
-	// Receipt is verified. It is nil once the sequencers have forgotten the promise, which takes at least a minute.
+	// Receipt is verified. It is nil if no sequencer that answers has the signature any more.
 	Receipt *promise.Receipt
 	// Paid is what the beneficiary has received, in wei.
 	Paid *big.Int

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"slices"
 	"time"
 
@@ -44,7 +45,7 @@ func (g *gateway) mountHistory(methods jsonrpc.Methods) {
 // A transactionStatus is the result of keelhaul_getTransactionStatus.
 type transactionStatus struct {
 	Stage string `json:"stage"`
-	// Receipt is a *promise.Receipt, or has only the promise once the sequencers have forgotten its batch.
+	// Receipt is a *promise.Receipt, or has only the promise if no sequencer has its signature.
 	Receipt any         `json:"receipt"`
 	Paid    hexutil.Big `json:"paid"`
 }
@@ -98,9 +99,15 @@ func (h history) recordedStatus(ctx context.Context, txHash common.Hash, found *
 	case "pending":
 		status.Stage = h.openStage(ctx, &p)
 	}
-	ctx, cancel := context.WithTimeout(ctx, detailTimeout)
-	defer cancel()
-	if receipt, _ := h.feed.Find(ctx, txHash, p.Sequence, p.Sequence+1); receipt != nil && receipt.Promise.Hash() == p.Hash() {
+	receipt, err := h.feed.Find(ctx, txHash, p.Sequence, p.Sequence+1)
+	if receipt == nil && (found.Status != "pending" || errors.Is(err, refusal.Pruned)) { // Otherwise it may not be released.
+		receipt = h.feed.Rebuild(ctx, p.Sequence, func(first promise.Sequence, count uint32) []byte {
+			var statements hexutil.Bytes
+			h.askIfQuick(ctx, h.oracles.nodes, &statements, "keelhaul_getPromiseLog", hexutil.Uint64(first), hexutil.Uint64(count))
+			return statements
+		})
+	}
+	if receipt != nil && receipt.Promise.Hash() == p.Hash() {
 		status.Receipt = receipt
 	}
 	return status, nil

@@ -81,6 +81,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	h.followReplicas()
 	n.Transport.Offer(adminTransfer, h.handleAdmin)
 	h.offerSequenced()
+	defer h.keepSignatures()()
 	return n.Run(ctx, h)
 }
 

@@ -3,9 +3,11 @@ package sequencer
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"io"
 	"math"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,8 +19,10 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protobuf"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/transport"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
+	"github.com/keelhaul/keelhaul/internal/sequencer/signatures"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -54,7 +58,38 @@ func (h *nodeHost) publish(r release) {
 
 func (h *nodeHost) offerSequenced() {
 	h.streamer.latest.Store(&publishedRelease{superseded: make(chan struct{})})
-	h.Transport.Offer(protocol.SequencedTransfer, func(asker config.Node, argument []byte, w io.Writer) error {
+	h.offerGateways(protocol.SequencedTransfer, func(want protocol.WantSequenced, w io.Writer) error {
+		return h.streamer.serve(&h.signer, want, w.(flushWriter))
+	})
+}
+
+// retainDivisor gives the part of Tuning.RetainMiB that old signatures may take. That lasts as long as the record does,
+// unless batches have fewer than two promises on average.
+const retainDivisor = 4
+
+// keepSignatures keeps the signatures of new batches on the disk for gateways, until stop is called.
+func (h *nodeHost) keepSignatures() (stop func()) {
+	kept := &signatures.Log{
+		FS: disk.OS, Dir: filepath.Join(h.DataDir, signatures.Dir), MaxBytes: h.Net.Tuning.RetainMiB << 20 / retainDivisor,
+	}
+	h.signer.kept = kept
+	h.offerGateways(protocol.SignatureTransfer, func(want protocol.WantSequenced, w io.Writer) error {
+		if found := kept.Find(want.From); found != nil {
+			return protobuf.Write(w, found)
+		}
+		return nil
+	})
+	ctx, cancel := context.WithCancel(context.Background())
+	var writer sync.WaitGroup
+	writer.Go(func() { kept.Run(ctx, h.Logger) })
+	return func() {
+		cancel()
+		writer.Wait()
+	}
+}
+
+func (h *nodeHost) offerGateways(name string, serve func(protocol.WantSequenced, io.Writer) error) {
+	h.Transport.Offer(name, func(asker config.Node, argument []byte, w io.Writer) error {
 		if asker.Role != config.Gateway {
 			return transport.ErrForbidden
 		}
@@ -62,7 +97,7 @@ func (h *nodeHost) offerSequenced() {
 		if err := protobuf.Decode(argument, &want); err != nil {
 			return err
 		}
-		return h.streamer.serve(&h.signer, want, w.(flushWriter))
+		return serve(want, w)
 	})
 }
 

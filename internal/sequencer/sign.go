@@ -12,6 +12,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
+	"github.com/keelhaul/keelhaul/internal/sequencer/signatures"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -43,7 +44,8 @@ type Signer struct {
 	Domain promise.Domain
 	Key    *ecdsa.PrivateKey
 
-	buffers sync.Pool // of *[]promise.Promise, into which sign reads a batch
+	kept    *signatures.Log // gets the signature of each new batch, unless it is nil
+	buffers sync.Pool       // of *[]promise.Promise, into which sign reads a batch
 
 	// The newest signed batches are kept, so that a request which is repeated soon costs only its Merkle proof.
 	// The cache has two generations: when newer exceeds generationBytes, newer replaces older. mu guards both.
@@ -117,6 +119,7 @@ func (s *Signer) wholeAnswer(reply *Reply) (*protocol.Answer, *Repeats, error) {
 				if own, err = s.signAndKeep(d.Batch); err != nil {
 					return nil, nil, err
 				}
+				s.kept.Add(own.Batch, own.Signature)
 				answer.addBatch(own).Tree = protocol.FlattenTree(own.tree)
 			}
 			answer.addPromise(d.Sequence(), own)

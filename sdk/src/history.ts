@@ -15,7 +15,7 @@ export type TransactionStatus = {
   /** `included` means that every leg is in its block, and `final` that the promise is honored. */
   stage: 'promised' | 'included' | 'final' | 'broken'
   promise: Statement
-  /** The verified receipt, for as long as the sequencers keep it, which is at least a minute. */
+  /** The verified receipt, or null if no sequencer that answers has the signature any more. */
   receipt: Receipt | null
   /** What the beneficiary has received, in wei. */
   paid: bigint

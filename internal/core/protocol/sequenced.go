@@ -48,3 +48,17 @@ type SequencedBatch struct {
 	Signature  promise.Signature `pb:"2"`
 	Statements []byte            `pb:"3"` // one wire.AppendStatement for each promise
 }
+
+// SignatureTransfer asks a sequencer whether it has signed a promise, which the From of a WantSequenced names. If so, the
+// transfer has one KeptSignature.
+const SignatureTransfer = "signature"
+
+// A KeptSignature is what the receipts of a batch need besides its promises, which the record has. Sequencers store its
+// fields in this order.
+type KeptSignature struct {
+	First     promise.Sequence  `pb:"1"`
+	Epoch     promise.Epoch     `pb:"2"`
+	Count     uint32            `pb:"3"`
+	RootStart [8]byte           `pb:"4"` // the first bytes of the batch's root
+	Signature promise.Signature `pb:"5"`
+}

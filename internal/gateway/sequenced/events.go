@@ -20,6 +20,15 @@ type event struct {
 
 // receiptsOf returns the receipt of each promise of a batch.
 func receiptsOf(b *protocol.SequencedBatch) ([]promise.Receipt, error) {
+	receipts, err := receiptsUnderOwnRoot(b)
+	if err == nil && receipts[0].Batch != b.Batch {
+		return nil, errBadBatch
+	}
+	return receipts, err
+}
+
+// receiptsUnderOwnRoot is receiptsOf with the root that the statements have, in place of the batch's.
+func receiptsUnderOwnRoot(b *protocol.SequencedBatch) ([]promise.Receipt, error) {
 	promises := make([]promise.Promise, 0, min(int(b.Batch.Count), protocol.MaxFrameRequests))
 	in := wire.Reader{Rest: b.Statements}
 	for i := 0; in.More(); i++ {
@@ -29,13 +38,11 @@ func receiptsOf(b *protocol.SequencedBatch) ([]promise.Receipt, error) {
 	if in.Err != nil || len(promises) == 0 || len(promises) != int(b.Batch.Count) {
 		return nil, errBadBatch
 	}
-	tree := promise.NewTree(promise.HashAll(promises))
-	if tree.Root() != b.Batch.Root {
-		return nil, errBadBatch
-	}
+	tree, batch := promise.NewTree(promise.HashAll(promises)), b.Batch
+	batch.Root = tree.Root()
 	receipts := make([]promise.Receipt, len(promises))
 	for i, p := range promises {
-		receipts[i] = promise.Receipt{Promise: p, Batch: b.Batch, Proof: tree.Proof(i, len(promises)), Signature: b.Signature}
+		receipts[i] = promise.Receipt{Promise: p, Batch: batch, Proof: tree.Proof(i, len(promises)), Signature: b.Signature}
 	}
 	return receipts, nil
 }

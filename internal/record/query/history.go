@@ -40,6 +40,7 @@ func (q *Service) MethodsWith(index *finder.Index) jsonrpc.Methods {
 	h, methods := history{q, index}, q.Methods()
 	methods["keelhaul_findPromise"] = h.findPromise
 	methods["keelhaul_getStatement"] = h.getStatement
+	methods["keelhaul_getPromiseLog"] = h.getPromiseLog
 	return methods
 }
 
@@ -173,4 +174,24 @@ func (h history) newestPromise(ctx context.Context, txHash common.Hash) (*api.Fo
 		return nil, errUnsearched(unsearched[n-1])
 	}
 	return found, nil
+}
+
+// getPromiseLog answers keelhaul_getPromiseLog, from which a gateway rebuilds the Merkle tree of a batch.
+func (h history) getPromiseLog(_ context.Context, p jsonrpc.Params) (any, error) {
+	var first, count quantity
+	if err := p.Bind(&first, &count); err != nil {
+		return nil, err
+	}
+	if count > statementsPerPage {
+		return nil, refusal.Malformed.Because("ask for at most %d statements", statementsPerPage)
+	}
+	statements := hexutil.Bytes{}
+	for count > 0 {
+		body, _, err := h.blocks.Statements(promise.Sequence(first), uint64(count))
+		if err != nil || body.First != promise.Sequence(first) {
+			return statements, err
+		}
+		statements, first, count = append(statements, body.Statements...), first+quantity(body.Count), count-quantity(body.Count)
+	}
+	return statements, nil
 }

@@ -3,6 +3,7 @@ package whole
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -32,7 +33,7 @@ func (r *readers) lookUpHashes(ctx context.Context) {
 		held := &q.receipts[0].Promise
 		var status *struct {
 			Stage   string
-			Receipt struct{ Promise json.RawMessage }
+			Receipt json.RawMessage
 		}
 		leg := anyOf(held.Legs...)
 		if call(r.walletURL(leg.ChainID), &status, "keelhaul_getTransactionStatus", leg.TxHash) != nil ||
@@ -42,12 +43,30 @@ func (r *readers) lookUpHashes(ctx context.Context) {
 		var found promise.Promise
 		if status != nil {
 			r.judge.counts["a transaction's stage: "+status.Stage]++
-			check(found.FromJSON(fastjson.MustParseBytes(status.Receipt.Promise)))
+			check(found.FromJSON(fastjson.MustParseBytes(status.Receipt).Get("promise")))
+			r.checkIfSigned(status.Receipt, r.now()-q.sent)
 		}
 		mayBePruned := status == nil && r.now()-q.sent > r.Tuning.RetainFor
 		if found.Sequence <= held.Sequence && found.Hash() != held.Hash() && !mayBePruned {
 			r.judge.violate(canBeFound, "a leg of promise %d leads to %+v", held.Sequence, found)
 		}
+	}
+}
+
+// checkIfSigned verifies a receipt that a look-up has given, unless it has only its promise.
+func (r *readers) checkIfSigned(text json.RawMessage, age time.Duration) {
+	const beyondArchive = 80 * time.Second
+	isSigned := fastjson.Exists(text, "signature")
+	if age > beyondArchive {
+		r.judge.counts[fmt.Sprint("an old promise is found with its signature: ", isSigned)]++
+	}
+	if !isSigned {
+		return
+	}
+	var receipt promise.Receipt
+	check(receipt.UnmarshalJSON(text))
+	if err := receipt.Verify(r.Genesis.Domain(), slices.Concat(r.Genesis.Signers, r.promises.addedSigners)); err != nil {
+		r.judge.violate(canBeFound, "promise %d is found as an %v", receipt.Promise.Sequence, err)
 	}
 }
 
