@@ -55,6 +55,8 @@ const (
 	ErrBundleRequired Reason = "bundle_required"
 	// beneficiary is not the first leg's sender, and that leg is not bound.
 	ErrUnauthorizedBeneficiary Reason = "unauthorized_beneficiary"
+	// The record does not show that the transaction was included without its bundle, or not yet.
+	ErrNoSplit Reason = "no_split"
 	// No acceptable block has room.
 	ErrBlockFull Reason = "block_full"
 	// The busy account is the recipient: the transaction would take it over its share of the block.

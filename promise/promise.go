@@ -35,7 +35,7 @@ type Promise struct {
 	Sequence Sequence
 	// RequestID identifies the request that the promise answers. See the function RequestID.
 	RequestID common.Hash
-	// Beneficiary is the sender of the first leg's transaction.
+	// Beneficiary is the sender of the first leg's transaction, or whom that sender has named in a Bundle.
 	Beneficiary common.Address
 	// Penalty is in wei.
 	Penalty  uint256.Int

@@ -28,6 +28,8 @@ type cli struct {
 	Verdict verdictCmd `cmd:"" group:"Use it" help:"Show whether a promise was honored, or broken and paid."`
 	Claim   claimCmd   `cmd:"" group:"Use it" help:"Put a promise in the record, in case the operator hides it."`
 
+	ReportSplit reportSplitCmd `cmd:"" group:"Use it" help:"Collect the penalty for a bound leg that was included without its bundle."`
+
 	Sequenced sequencedCmd `cmd:"" group:"Use it" help:"Print the receipt of everybody's promises as they are made, one line of JSON for each."`
 	Lookup    lookupCmd    `cmd:"" group:"Use it" help:"Find a transaction's promise by its hash, and show how far it has come."`
 	Statement statementCmd `cmd:"" group:"Use it" help:"List an address's promises, verdicts, penalties and payouts."`

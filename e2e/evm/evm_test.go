@@ -53,9 +53,13 @@ func TestEVMChains(t *testing.T) {
 	})
 	t.Run("dashboard", func(t *testing.T) { theDashboardsSwapGetsPromises(t, network) })
 	t.Run("pack", aPackedHostRunsGeth)
+	t.Run("terms", func(t *testing.T) { aBoundBundleRunsOnGeth(t, network) })
 	t.Run("faults", func(t *testing.T) { faultsCostNoFinalBlock(t, network) })
 	t.Run("import", func(t *testing.T) { aSecondGethReachesTheSameHead(t, network) })
 }
+
+// tenthKey is that of the tenth account of the test mnemonic.
+const tenthKey = "2a871d0798f97d79848a013d4936a73bf4cc922c825d33c1cf7073dff6d409c6"
 
 func quayURL(network *harness.Network) string { return network.Gateway(0) + "/chain/quay" }
 
@@ -64,8 +68,7 @@ func faultsCostNoFinalBlock(t *testing.T, network *harness.Network) {
 	ctx := t.Context()
 	c, err := client.Dial(ctx, network.Gateway(0))
 	must(t, err)
-	// This is the tenth account of the test mnemonic.
-	key, err := crypto.HexToECDSA("2a871d0798f97d79848a013d4936a73bf4cc922c825d33c1cf7073dff6d409c6")
+	key, err := crypto.HexToECDSA(tenthKey)
 	must(t, err)
 	payer := c.Pipeline(ctx, key)
 	engine := devnet.EngineName("quay")

@@ -62,7 +62,8 @@ await call('keelhaul_network', { signer: account.address })
 const transfer = (nonce) => account.signTransaction({ chainId: Number(chains[1].chainId), nonce, to: account.address, gas: 21_000n, maxFeePerGas: 10n ** 9n })
 const [, { openBlock }] = await call('keelhaul_slots')
 const limits = { blocks: [{ chainId: chains[1].chainId, min: openBlock }], expiresAtMs: toHex(Date.now() + 600_000) }
-const options = { minPenalty: '0x1', acceptLowerPenalty: true, salt: zeroHash, ...limits }
+await call('keelhaul_quote', { legs: [{ chainId: chains[1].chainId, to: account.address, gas: '0x7000', data: '0x01' }], penalty: '0x9' })
+const options = { minPenalty: '0x1', penalty: toHex(10n ** 18n), beneficiary: account.address, acceptLowerPenalty: true, salt: zeroHash, ...limits }
 const { promise } = await call('keelhaul_promise', { txs: [await transfer(0)], maxBlocksAhead: '0x3', ...options })
 await call('eth_sendBundle', { txs: [await transfer(1)], blockNumber: toHex(BigInt(openBlock) + 8n), minTimestamp: 1, maxTimestamp: 2 ** 40, ...options })
 await call('keelhaul_getReceipt', promise.requestId)
@@ -116,7 +117,14 @@ await call('keelhaul_payout', await signPayout('0x0'), true)
 await call('keelhaul_getPayouts', account.address)
 used.set('keelhaul_payout', [await signPayout('0x1'), false]) // The first would be refused as a replay.
 
-for (const { name, params } of document.methods) {
+// An honest operator gives no split to report.
+const split = { tx: await transfer(0), blockNumber: '0x1', position: '0x0', bundle: '0x00', otherTx: '0x' }
+const { params: [{ schema: splitSchema }] } = document.methods.find(({ name }) => name === 'keelhaul_reportSplit')
+fits(splitSchema, split, 'a split')
+assert.equal((await exchange('keelhaul_reportSplit', [split])).error.data.reason, 'no_split')
+assert.equal((await exchange('keelhaul_reportSplit', [{ ...split, typo: 1 }])).error.data.reason, 'malformed')
+
+for (const { name, params } of document.methods.filter((method) => method.name !== 'keelhaul_reportSplit')) {
   const all = used.get(name)
   assert.ok(all, `${name} was not called with all its parameters`)
   const required = params.filter((param) => param.required).length

@@ -42,7 +42,7 @@ func (g *gateway) server() *jsonrpc.Server {
 	oracles.mountReads(methods, "keelhaul_getVerdict", "keelhaul_getVerdicts", "keelhaul_getBalance",
 		"keelhaul_collateral", "keelhaul_getFinalBlock")
 	settlement.mountReads(methods, "keelhaul_getSettlementBlock")
-	settlement.mountActions(methods, "keelhaul_claim", "keelhaul_reportConflict")
+	settlement.mountActions(methods, "keelhaul_claim", "keelhaul_reportConflict", "keelhaul_reportSplit")
 	mountPayouts(methods, oracles, settlement)
 	return &jsonrpc.Server{
 		Methods: methods,

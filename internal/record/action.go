@@ -34,6 +34,7 @@ type Action struct {
 	Conflict   *Conflict        `rlp:"nil"`
 	OperatorTx *OperatorTx      `rlp:"nil"`
 	Payout     *promise.Payout  `rlp:"optional,nil"`
+	Split      *Split           `rlp:"optional,nil"`
 }
 
 // A Conflict offers two receipts as proof that one position or sequence number was promised twice.
@@ -88,23 +89,28 @@ func NewTag() uint64 { return rand.Uint64() | 1 }
 // Encode returns the action as a block holds it.
 func (a *Action) Encode() []byte { return Encode(a) }
 
+var errLongAction = refusal.Malformed.Because("an action takes at most %d bytes, and a split %d", MaxActionBytes, MaxSplitBytes)
+
 // DecodeAction reads what Encode wrote.
 func DecodeAction(encoded []byte) (*Action, error) {
-	if len(encoded) > MaxActionBytes {
-		return nil, refusal.Malformed.Because("an action takes at most %d bytes", MaxActionBytes)
+	if len(encoded) > MaxSplitBytes {
+		return nil, errLongAction
 	}
 	a := new(Action)
 	if err := rlp.DecodeBytes(encoded, a); err != nil {
 		return nil, refusal.Malformed.Because("not an action: %v", err)
 	}
+	if len(encoded) > MaxActionBytes && a.Split == nil {
+		return nil, errLongAction
+	}
 	set := 0
-	for _, present := range []bool{a.Claim != nil, a.Conflict != nil, a.OperatorTx != nil, a.Payout != nil} {
+	for _, present := range []bool{a.Claim != nil, a.Conflict != nil, a.OperatorTx != nil, a.Payout != nil, a.Split != nil} {
 		if present {
 			set++
 		}
 	}
 	if set != 1 {
-		return nil, refusal.Malformed.Because("an action is one claim, conflict, payout or operator transaction")
+		return nil, refusal.Malformed.Because("an action is one claim, conflict, payout, split or operator transaction")
 	}
 	return a, nil
 }

@@ -346,5 +346,14 @@ func (m *mergedRecord) Position(chainID uint64, block promise.BlockNumber, at pr
 	return b.Rollups[slices.Index(m.recent[number].rollups, id)].At(at), number, nil
 }
 
+// Block implements rules.History.
+func (m *mergedRecord) Block(number uint64) (*record.Block, error) {
+	if m.recent[number] == nil {
+		return nil, m.errNotRecent()
+	}
+	b, _, err := m.read(number)
+	return b, err
+}
+
 // Forgotten implements rules.History. Only queries need it.
 func (m *mergedRecord) Forgotten(common.Hash) (record.Verdict, bool) { return record.Verdict{}, false }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
@@ -42,6 +43,7 @@ func (api *actionAPI) methods() jsonrpc.Methods {
 	return jsonrpc.Methods{
 		"keelhaul_claim":          api.claim,
 		"keelhaul_reportConflict": api.reportConflict,
+		"keelhaul_reportSplit":    api.reportSplit,
 		"keelhaul_move":           api.operatorTx,
 		"keelhaul_payout":         api.payout,
 	}
@@ -64,6 +66,17 @@ func (api *actionAPI) reportConflict(ctx context.Context, p jsonrpc.Params) (any
 		return nil, err
 	}
 	return true, api.submit(ctx, &record.Action{Conflict: &conflict})
+}
+
+func (api *actionAPI) reportSplit(ctx context.Context, p jsonrpc.Params) (any, error) {
+	var split record.Split
+	if err := p.Bind(&split); err != nil {
+		return nil, err
+	}
+	if len(split.OtherTx) > ethtx.MaxBytes {
+		return nil, refusal.TooLarge.Because("otherTx has %d bytes", len(split.OtherTx))
+	}
+	return true, api.submit(ctx, &record.Action{Split: &split})
 }
 
 func (api *actionAPI) operatorTx(ctx context.Context, p jsonrpc.Params) (any, error) {

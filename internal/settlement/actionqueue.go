@@ -23,6 +23,9 @@ type actionLine struct {
 // add queues an action. If the queue is full, the client with the most actions loses its newest, which its member will
 // forward again.
 func (q *actionQueue) add(client uint64, action []byte) {
+	if len(action) > record.MaxActionBytes && !q.hasRoomForLong(client) {
+		return
+	}
 	own := slices.IndexFunc(q.lines, func(line actionLine) bool { return line.client == client })
 	if own < 0 {
 		own, q.lines = len(q.lines), append(q.lines, actionLine{client: client})
@@ -43,6 +46,22 @@ func (q *actionQueue) add(client uint64, action []byte) {
 	if len(line.actions) == 0 {
 		q.lines = slices.Delete(q.lines, longest, longest+1)
 	}
+}
+
+// maxLongActions bounds the queued actions beyond record.MaxActionBytes, which only the report of a split can be.
+const maxLongActions = 8
+
+// hasRoomForLong reports whether a client may queue such an action. Each client may have one.
+func (q *actionQueue) hasRoomForLong(client uint64) bool {
+	count := 0
+	for _, line := range q.lines {
+		if slices.ContainsFunc(line.actions, func(a []byte) bool { return len(a) > record.MaxActionBytes }) {
+			if count++; line.client == client {
+				return false
+			}
+		}
+	}
+	return count < maxLongActions
 }
 
 // take removes up to that many actions, one from each client in turn.

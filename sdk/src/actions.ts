@@ -10,6 +10,7 @@ import { Payer, type Payout, type PayoutOptions, type Payouts } from './payout.j
 import { Pipeline } from './pipeline.js'
 import { prepareQuote, type Quote } from './quote.js'
 import type { Call, SendOptions } from './sign.js'
+import { reportSplit, type Split } from './split.js'
 import type { Receipt } from './receipt.js'
 import { SettlementRecord } from './record.js'
 import { type SequencedFilter, sequenced } from './sequenced.js'
@@ -98,6 +99,8 @@ export type KeelhaulActions = {
    * the promise's hash once the promise is in the record.
    */
   claim(parameters: { receipt: Receipt }): Promise<Hash>
+  /** Reports a bound transaction that was included without its bundle, and returns once the penalty is paid. */
+  reportSplit(parameters: Split): Promise<void>
   /** Returns the penalties that have been paid to an address, less its payouts, in wei. */
   getBalance(parameters: { address: Address }): Promise<bigint>
   /**
@@ -175,6 +178,7 @@ export function keelhaulActions(config: KeelhaulConfig = {}) {
       getVerdict: withReason(({ receipt }) => record.verdict(receipt), ['receipt']),
       waitForVerdict: withReason((p) => record.waitForVerdict(p.receipt, p.signal), ['receipt', 'signal']),
       claim: withReason(({ receipt }) => record.claim(receipt), ['receipt']),
+      reportSplit: withReason(async (p) => reportSplit(pool, recordPool, await gateways.network(), p), ['tx', 'bundle', 'otherTx']),
       getBalance: withReason(({ address }) => record.balance(address), ['address']),
       payout: withReason(async ({ account = client.account, ...options }) => {
         if (account?.type !== 'local') throw new KeelhaulError('malformed', 'payout needs a local account')

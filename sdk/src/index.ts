@@ -9,6 +9,7 @@ export type { BlockRange, Options, Request } from './options.js'
 export type { Payout, PayoutOptions, Payouts } from './payout.js'
 export type { Quote } from './quote.js'
 export type { Call, SendOptions } from './sign.js'
+export type { Split } from './split.js'
 export {
   type Batch,
   type Domain,

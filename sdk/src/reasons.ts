@@ -53,6 +53,8 @@ export type NodeReason =
   | 'bundle_required'
   // beneficiary is not the first leg's sender, and that leg is not bound.
   | 'unauthorized_beneficiary'
+  // The record does not show that the transaction was included without its bundle, or not yet.
+  | 'no_split'
   // No acceptable block has room.
   | 'block_full'
   // The busy account is the recipient: the transaction would take it over its share of the block.

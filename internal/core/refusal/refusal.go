@@ -47,6 +47,7 @@ const (
 	TooEarly
 	BundleRequired
 	UnauthorizedBeneficiary
+	NoSplit
 	Count // the number of reasons, None included
 )
 

@@ -188,6 +188,11 @@ var reasons = [Count]struct {
 		"send the whole bundle, in its order and with the terms that it was signed for",
 		"A transaction is [bound](#bound-bundles) to other legs or other terms than the request has.",
 	},
+	NoSplit: {
+		"no_split", WrongState,
+		"the record shows no split to pay for; report a bound transaction soon after its block is final",
+		"The record does not show that the transaction was [included without its bundle](record.md#splits), or not yet.",
+	},
 	UnauthorizedBeneficiary: {
 		"unauthorized_beneficiary", WrongState,
 		"the first leg's sender has not authorized this beneficiary; bind that leg to the bundle and its terms",

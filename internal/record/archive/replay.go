@@ -95,6 +95,15 @@ func (h history) Position(chainID uint64, block promise.BlockNumber, at promise.
 	return common.Hash{}, 0, refusal.Pruned
 }
 
+func (h history) Block(number uint64) (*record.Block, error) {
+	for _, c := range h {
+		if b, err := c.Block(number); !isAbsence(err) && !errors.Is(err, refusal.Unavailable) {
+			return b, err
+		}
+	}
+	return nil, refusal.Pruned
+}
+
 func (h history) Forgotten(promiseHash common.Hash) (verdict record.Verdict, found bool) {
 	for i := 0; i < len(h) && !found; i++ {
 		verdict, found = h[i].Forgotten(promiseHash)

@@ -180,6 +180,8 @@ func describeAction(encoded []byte) object {
 	case err != nil:
 	case a.Claim != nil:
 		described["claim"] = a.Claim
+	case a.Split != nil:
+		described["split"] = a.Split
 	case a.Conflict != nil:
 		described["conflict"] = object{
 			"receipts": []promise.Receipt{a.Conflict.A, a.Conflict.B},

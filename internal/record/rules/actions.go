@@ -44,6 +44,8 @@ func (e *evidence) check(a *record.Action) (by issuer, done bool, err error) {
 		}
 	case a.Conflict != nil:
 		return e.checkConflict(a.Conflict)
+	case a.Split != nil:
+		_, done, err = e.checkSplit(a.Split)
 	case a.Payout != nil:
 		done, err = e.checkPayout(a.Payout)
 	default:
@@ -206,6 +208,10 @@ func (s *State) RetiredSigners(yield func(address common.Address, lastDeadline u
 func (a *blockApplier) applyAction(encoded []byte) {
 	action, err := record.DecodeAction(encoded)
 	if err != nil {
+		return
+	}
+	if action.Split != nil {
+		a.applySplit(action.Split)
 		return
 	}
 	by, done, err := a.check(action)

@@ -58,6 +58,7 @@ func (s *State) ApplyBlock(b *record.Block, history History) (*record.BlockVerdi
 	if err := s.CheckNextBlock(b); err != nil {
 		return nil, err
 	}
+	hasSkipped := b.First > s.Recorded+1
 	s.Height = b.Number
 	s.Hash = b.Hash
 	s.Recorded = b.First + promise.Sequence(b.Count) - 1
@@ -65,6 +66,7 @@ func (s *State) ApplyBlock(b *record.Block, history History) (*record.BlockVerdi
 
 	a.applyRollups(b)    // step 1
 	a.applyStatements(b) // step 2
+	a.noteSpans(hasSkipped)
 	for _, encoded := range b.Actions {
 		a.applyAction(encoded) // step 3
 	}

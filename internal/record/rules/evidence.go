@@ -23,6 +23,8 @@ type History interface {
 		block promise.BlockNumber,
 		position promise.Position,
 	) (hash common.Hash, finalAt uint64, err error)
+	// Block returns a block of the look-back.
+	Block(number uint64) (*record.Block, error)
 	// Forgotten returns the verdict of a tracked promise that the State has forgotten (BlockVerdicts.Forgotten).
 	Forgotten(promiseHash common.Hash) (record.Verdict, bool)
 }

@@ -7,6 +7,7 @@
 //   - actions.go has step 3: claims, conflicts and operator transactions.
 //   - chains.go adds, changes and removes chains, in steps 3 and 4.
 //   - money.go moves ether between the ledger and the chains, and inclusions.go keeps what the sequencers must learn.
+//   - splits.go judges the reports of split bundles, in step 3.
 //   - evidence.go looks legs and statements up in the record, for steps 3 and 4 and for queries.
 //   - successor.go judges a predecessor's receipts, by the inheritance that bequeath.go makes; see docs/recovery.md.
 //
@@ -118,6 +119,8 @@ type savedState struct {
 	Registry *genesis.Registry `rlp:"optional,nil"`
 	// Transit is nil before release 3.
 	Transit *transit.Transit `rlp:"optional,nil"`
+	// Splits is nil until a block has been applied under release 3.
+	Splits *splitState `rlp:"optional,nil"`
 }
 
 // A Tally counts promises since the genesis.

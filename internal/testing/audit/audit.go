@@ -96,6 +96,8 @@ func (a *auditor) addRequest(r *history.Request) {
 	case r.Outcome == history.Garbled:
 		a.violate(ValidAnswers, "%s: %s", describe(r), r.Problem)
 		a.nonces.noteUnknownOutcome(r)
+	case r.Refusal == refusal.BundleRequired && r.Kind != workload.Hijack:
+		a.violate(ValidAnswers, "%s is whole, and got bundle_required", describe(r))
 	case r.Kind == workload.Duplicate:
 		// A duplicate may be refused as overloaded or unavailable, but the book must not decide it again.
 		code := r.Refusal.Code()

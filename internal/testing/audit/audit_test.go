@@ -106,6 +106,8 @@ var answerPlants = []plantedFault{
 	{name: "a duplicate judged afresh", rule: SamePromise, history: func(w *world) {
 		w.duplicate.Outcome, w.duplicate.Refusal = history.Refused, refusal.NonceTooLow
 	}},
+	{name: "a hijack admitted", rule: NoiseRefused, history: func(w *world) { w.promises[9].Kind = workload.Hijack }},
+	{name: "a whole bundle called split", rule: ValidAnswers, history: func(w *world) { w.noise.Refusal = refusal.BundleRequired }},
 	{name: "a duplicate turned away", history: func(w *world) {
 		w.duplicate.Outcome, w.duplicate.Refusal = history.Refused, refusal.Overloaded
 	}},

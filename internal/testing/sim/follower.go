@@ -129,6 +129,10 @@ func (f *follower) Position(
 	return common.Hash{}, 0, nil
 }
 
+func (f *follower) Block(number uint64) (*record.Block, error) {
+	return f.store.blocks[number-1].Block, nil
+}
+
 func (f *follower) Forgotten(promiseHash common.Hash) (record.Verdict, bool) {
 	for _, b := range f.store.blocks {
 		for _, verdict := range b.verdicts.Forgotten {

@@ -148,6 +148,9 @@ func (g *Generator) compose(a *workload.Arrival, r *history.Request) []byte {
 		call = append(hex.AppendEncode(append(call, `"0x`...), s.raw), `",`...)
 	}
 	call[len(call)-1] = ']'
+	if r.IsBound {
+		call = g.appendTerms(call, r)
+	}
 	if a.NextBlockOnly {
 		call = append(call, `,"maxBlocksAhead":"0x1"`...)
 	}

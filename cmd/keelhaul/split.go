@@ -1,0 +1,50 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/keelhaul/keelhaul/client"
+)
+
+type reportSplitCmd struct {
+	Tx      signedTxs `required:"" placeholder:"HEX" help:"The bundle's signed transactions, in order. Also give the terms that they were signed for."`
+	OtherTx signedTx  `placeholder:"HEX" help:"A transaction that was promised in place of one of them."`
+	limitFlags
+	nodeFlags
+}
+
+func (c *reportSplitCmd) Run(ctx context.Context) error {
+	if c.ExpiresIn != nil || c.MaxBlocksAhead != nil {
+		return errors.New("a bundle's terms are absolute; give --expires-at and --block")
+	}
+	gateways, err := c.dial(ctx)
+	if err != nil {
+		return err
+	}
+	request := client.Request{Txs: c.Tx.list()}
+	if request.Options, err = c.options(ctx, gateways, time.Now(), c.Tx.chainIDs()); err != nil {
+		return err
+	}
+	bundle, err := request.Bundle()
+	if err != nil {
+		return err
+	}
+	var refusals []error
+	for i, tx := range request.Txs {
+		switch err := gateways.ReportSplit(ctx, bundle, tx, c.OtherTx.tx); {
+		case err == nil:
+			fmt.Printf("Leg %d was included without its bundle or its terms. The penalty is paid.\n", i)
+		case errors.Is(err, client.ErrNoSplit):
+			refusals = append(refusals, fmt.Errorf("leg %d: %w", i, err))
+		default:
+			return err
+		}
+	}
+	if len(refusals) < len(request.Txs) {
+		return nil
+	}
+	return errors.Join(refusals...)
+}

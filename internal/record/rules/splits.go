@@ -1,0 +1,260 @@
+package rules
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// This file judges reports that a bound leg was included without its bundle: see "Splits" in docs/record.md.
+
+// maxUnstatedPenalties is how many of the largest penalties the splits at one chain's unstated positions may cost within
+// the look-back. The chain itself can fill such a position, and must not be able to drain the collateral.
+const maxUnstatedPenalties = 20
+
+// splitState is what the State keeps for judging splits, from release 3 on. It reaches back as far as the look-back.
+type splitState struct {
+	// BindsFrom is the first block whose statements cannot have been made before the sequencers knew of release 3.
+	BindsFrom uint64
+	Chains    []statedPositions
+	Paid      []paidSplit // oldest first
+}
+
+// statedPositions say in which settlement block the statements passed each recent position of a chain.
+type statedPositions struct {
+	From  protocol.Cursor // the start of the first span
+	Spans []statedSpan
+	// FollowsSkip is the next span's.
+	FollowsSkip bool
+}
+
+// A statedSpan has the positions up to End, from the end of the span before.
+type statedSpan struct {
+	End    protocol.Cursor
+	Height uint64
+	// FollowsSkip is set if sequence numbers were skipped since the span before, so that honest statements may be lost.
+	FollowsSkip bool
+}
+
+// A paidSplit is the payment that a valid report earns.
+type paidSplit struct {
+	ID      common.Hash // stands for the bundle and the leg's sender
+	Height  uint64
+	Payee   common.Address
+	Penalty uint256.Int
+	Missed  uint16 // has a bit for each leg of the bundle
+	// UnstatedOn is the leg's chain ID if no statement had the leg, and otherwise 0.
+	UnstatedOn uint64
+}
+
+// noteSpans ends step 2. hasSkipped says whether sequence numbers were skipped before this block.
+func (a *blockApplier) noteSpans(hasSkipped bool) {
+	if a.Splits == nil {
+		if a.Release() < genesis.Release3 {
+			return
+		}
+		a.Splits, hasSkipped = new(splitState), hasSkipped || a.genesis.Succession != nil
+		if a.Height > 1 {
+			a.Splits.BindsFrom = a.Height + maxDeadlineLead(a.genesis)
+		}
+	}
+	s := a.Splits
+	s.Paid = slices.DeleteFunc(s.Paid, func(p paidSplit) bool { return p.Height+a.lookback < a.Height })
+	s.Chains = append(s.Chains, make([]statedPositions, len(a.Chains)-len(s.Chains))...)
+	for i := range s.Chains {
+		c, stated := &s.Chains[i], a.Chains[i].Stated
+		c.FollowsSkip = c.FollowsSkip || hasSkipped
+		if n := len(c.Spans); stated != c.From && (n == 0 || stated != c.Spans[n-1].End) {
+			c.Spans, c.FollowsSkip = append(c.Spans, statedSpan{stated, a.Height, c.FollowsSkip}), false
+		}
+		for len(c.Spans) > 0 && (c.Spans[0].Height+a.lookback < a.Height || c.Spans[0].Height < s.BindsFrom) {
+			c.From, c.Spans = c.Spans[0].End, c.Spans[1:]
+		}
+	}
+}
+
+// A boundLeg is what a record.Split says, once that is known to be consistent.
+type boundLeg struct {
+	promise.Leg
+	tx     ethtx.Tx
+	bundle *promise.Bundle
+	index  int // in the bundle
+	chain  int
+}
+
+func (s *State) readSplit(split *record.Split) (leg boundLeg, err error) {
+	if s.Splits == nil {
+		return leg, refusal.Malformed.Because("splits are judged from release 3 on, which keelhaul admin finish-upgrade starts")
+	}
+	if leg.tx, err = ethtx.Decode(split.Tx); err != nil {
+		return leg, err
+	}
+	if leg.chain = s.genesis.ChainByID(leg.tx.ChainID); leg.chain < 0 || leg.chain >= len(s.Splits.Chains) {
+		return leg, refusal.UnknownChain
+	}
+	if hash, _ := leg.tx.Binding(); hash != crypto.Keccak256Hash(split.Bundle) {
+		return leg, refusal.NoSplit.Because("the transaction is not bound to this bundle")
+	}
+	if leg.bundle, err = promise.UnpackBundle(split.Bundle); err != nil {
+		return leg, refusal.Malformed.Because("%v", err)
+	}
+	leg.index = slices.IndexFunc(leg.bundle.Legs, func(l promise.BundleLeg) bool { return isLeg(&leg.tx, l) })
+	if leg.index < 0 {
+		return leg, refusal.NoSplit.Because("the transaction is not a leg of its bundle")
+	}
+	leg.Leg = promise.Leg{
+		ChainID: leg.tx.ChainID, BlockNumber: promise.BlockNumber(split.BlockNumber),
+		Position: promise.Position(min(split.Position, genesis.MaxPositions)), TxHash: leg.tx.Hash,
+	}
+	return leg, nil
+}
+
+func isLeg(tx *ethtx.Tx, leg promise.BundleLeg) bool {
+	return tx.From == leg.Sender && crypto.Keccak256Hash(tx.AppendLeg(nil)) == leg.Digest
+}
+
+// checkSplit is check for the report of a split. It also returns the payment that is due.
+func (e *evidence) checkSplit(split *record.Split) (due paidSplit, done bool, err error) {
+	leg, err := e.readSplit(split)
+	if err != nil {
+		return due, false, err
+	}
+	due = leg.payment(e.genesis, e.now)
+	if hash, finalAt := e.position(&leg.Leg); hash != leg.TxHash || finalAt+e.lookback < e.now {
+		return due, false, refusal.NoSplit.Because("the transaction is not at that position of a recent final block")
+	}
+	if slices.ContainsFunc(e.Splits.Paid, func(p paidSplit) bool { return p.ID == due.ID }) {
+		return due, true, nil
+	}
+	p, span, err := e.statementOf(&leg)
+	switch {
+	case err != nil:
+	case p != nil && leg.isKeptBy(e.genesis, p, split.OtherTx) && p.Deadline <= span.Height+e.lookback:
+		err = refusal.NoSplit.Because("promise %d has the whole bundle on its terms, and is honored or paid", p.Sequence)
+	case p == nil && span.FollowsSkip:
+		err = refusal.NoSplit.Because("the transaction's promise may have been lost in an override; claim its receipt")
+	case p == nil:
+		due.UnstatedOn = leg.ChainID
+		err = e.checkUnstatedLimit(due)
+	}
+	return due, false, err
+}
+
+// statementOf returns the statement that has a leg, or nil. Positions are promised in order, so it looks only at the
+// block in which the statements passed the leg's position.
+func (e *evidence) statementOf(leg *boundLeg) (*promise.Promise, statedSpan, error) {
+	stated, place := &e.Splits.Chains[leg.chain], protocol.Cursor{Block: leg.BlockNumber, Next: leg.Position}
+	i := slices.IndexFunc(stated.Spans, func(s statedSpan) bool { return place.Compare(s.End) < 0 })
+	switch {
+	case place.Compare(stated.From) < 0, i >= 0 && stated.Spans[i].Height+e.lookback < e.now:
+		return nil, statedSpan{}, refusal.NoSplit.Because("the position was stated too long ago, or before bindings held")
+	case i < 0:
+		return nil, statedSpan{}, refusal.NoSplit.Because("no statement has reached that position yet; report again " +
+			"once a later promise on that chain is in the record")
+	}
+	span, block := stated.Spans[i], e.block
+	if block == nil || block.Number != span.Height {
+		var err error
+		if block, err = e.history.Block(span.Height); err != nil {
+			e.err = cmp.Or(e.err, err)
+			return nil, span, err
+		}
+	}
+	for p := range block.Promises {
+		if slices.Contains(p.Legs, leg.Leg) {
+			return p, span, nil
+		}
+	}
+	return nil, span, nil
+}
+
+// isKeptBy reports whether a statement has the leg's whole bundle on its terms, as far as the record and otherTx show.
+func (leg *boundLeg) isKeptBy(g *genesis.Genesis, p *promise.Promise, otherTx []byte) bool {
+	bundle := leg.bundle
+	floor := lesser(leg.penaltyAt(g, *uint256.NewInt(g.Chains[leg.chain].BaseFee)), *g.LargePenalty)
+	least := cmp.Or(bundle.MinPenalty, floor)
+	if len(p.Legs) != len(bundle.Legs) || p.Legs[leg.index] != leg.Leg {
+		return false
+	}
+	other, err := ethtx.Decode(otherTx)
+	otherHash := crypto.Keccak256Hash(otherTx)
+	for i, stated := range p.Legs {
+		asked := bundle.Legs[i]
+		isInItsBlocks := asked.MinBlock <= stated.BlockNumber && stated.BlockNumber <= cmp.Or(asked.MaxBlock, stated.BlockNumber)
+		isReplaced := stated.TxHash == otherHash && (err != nil || !isLeg(&other, asked) || other.ChainID != stated.ChainID)
+		if !isInItsBlocks || isReplaced {
+			return false
+		}
+	}
+	return p.Beneficiary == bundle.Beneficiary && !p.Penalty.Lt(&least) && p.LegsFollow()
+}
+
+// payment returns what a split of the leg costs. The bundle's beneficiary was chosen by its first sender, so any other
+// sender is paid itself.
+func (leg *boundLeg) payment(g *genesis.Genesis, now uint64) paidSplit {
+	bundle, sender := leg.bundle, leg.tx.From
+	due := paidSplit{
+		ID: crypto.Keccak256Hash(bundle.Hash().Bytes(), sender[:]), Height: now, Payee: sender, Missed: 1<<len(bundle.Legs) - 1,
+	}
+	if sender == bundle.Legs[0].Sender {
+		due.Payee = bundle.Beneficiary
+	}
+	bought := leg.penaltyAt(g, leg.tx.GasPrice(g.Chains[leg.chain].HeaderBaseFee()))
+	if bought.Lt(&bundle.MinPenalty) {
+		bought = bundle.MinPenalty
+	}
+	due.Penalty = lesser(cmp.Or(bundle.Penalty, bought), *g.MaxPenalty)
+	return due
+}
+
+// penaltyAt returns the penalty that the leg's own fee buys at a gas price.
+func (leg *boundLeg) penaltyAt(g *genesis.Genesis, price uint256.Int) uint256.Int {
+	penalty := lesser(price, *g.MaxPenalty)
+	for _, factor := range []uint64{leg.tx.PaidGas(&g.Chains[leg.chain]), g.PenaltyMultiple} {
+		penalty = lesser(*penalty.Mul(&penalty, uint256.NewInt(factor)), *g.MaxPenalty)
+	}
+	return penalty
+}
+
+func lesser(a, b uint256.Int) uint256.Int {
+	return slices.MinFunc([]uint256.Int{a, b}, func(a, b uint256.Int) int { return a.Cmp(&b) })
+}
+
+// checkUnstatedLimit refuses a payment that would exceed maxUnstatedPenalties.
+func (e *evidence) checkUnstatedLimit(due paidSplit) error {
+	sum := due.Penalty
+	for _, p := range e.Splits.Paid {
+		if p.UnstatedOn == due.UnstatedOn && p.Height+e.lookback >= e.now {
+			sum.Add(&sum, &p.Penalty)
+		}
+	}
+	if sum.Gt(new(uint256.Int).Mul(e.genesis.MaxPenalty, uint256.NewInt(maxUnstatedPenalties))) {
+		return refusal.NoSplit.Because("no statement has the transaction, and this chain's limit for such splits is used up for now")
+	}
+	return nil
+}
+
+// applySplit is step 3 for the report of a split. The payment counts as a broken promise with the sequence number 0.
+func (a *blockApplier) applySplit(split *record.Split) {
+	due, done, err := a.checkSplit(split)
+	if done || err != nil {
+		return
+	}
+	a.Splits.Paid = append(a.Splits.Paid, due)
+	paid := a.Ledger.Pay(due.ID, due.Payee, due.Penalty)
+	a.Broken++
+	a.Paid.Add(&a.Paid, &paid)
+	a.verdicts.Broken = append(a.verdicts.Broken, record.PromiseOutcome{
+		PromiseHash: due.ID, Beneficiary: due.Payee, Paid: paid, Missed: due.Missed,
+	})
+}
