@@ -191,6 +191,16 @@ func (s *settlementClient) show(ctx context.Context) error {
 	printAmount("burned", &c.Burned)
 	printAmount("debt", &c.Debt)
 	printAmount("to pay out", &balance)
+	var chains []struct {
+		Name   string
+		Surety *hexutil.Big
+	}
+	_ = s.call(ctx, &chains, "keelhaul_getTransit") // A member of release 2 has no such method.
+	for _, chain := range chains {
+		if chain.Surety != nil {
+			printAmount("surety of "+chain.Name, chain.Surety)
+		}
+	}
 	for _, signer := range signers {
 		fmt.Printf("%-15s %s\n", "signer", signer)
 	}

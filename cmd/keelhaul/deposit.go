@@ -29,10 +29,11 @@ import (
 type depositCmd struct {
 	operatorTxFlags
 	gatewayFlags
-	Ether etherAmount `arg:"" help:"The amount of ether, such as 2.5."`
-	Bond  bool        `help:"Add to the bond instead of the escrow."`
-	From  string      `placeholder:"CHAIN" help:"The chain whose balance pays (default: the first that has enough; on a test network, none)."`
-	Key   *string     `placeholder:"HEX" help:"The private key of the account that pays (default: the operator's)."`
+	Ether  etherAmount `arg:"" help:"The amount of ether, such as 2.5."`
+	Bond   bool        `xor:"for" help:"Add to the bond instead of the escrow."`
+	Surety string      `xor:"for" placeholder:"CHAIN" help:"Add to that chain's surety, which from then on repays and limits the chain's penalties."`
+	From   string      `placeholder:"CHAIN" help:"The chain whose balance pays (default: the first that has enough; on a test network, none)."`
+	Key    *string     `placeholder:"HEX" help:"The private key of the account that pays (default: the operator's)."`
 }
 
 func (c *depositCmd) Run(ctx context.Context) error {
@@ -43,6 +44,8 @@ func (c *depositCmd) Run(ctx context.Context) error {
 	tx := &record.OperatorTx{Kind: record.DepositEscrow, Amount: c.Ether.wei}
 	if c.Bond {
 		tx.Kind = record.DepositBond
+	} else if c.Surety != "" {
+		tx.Kind, tx.Chain = record.DepositSurety, &record.ChainTerms{Name: c.Surety}
 	}
 	deposits, etherMoves, err := s.fundedDeposits(ctx)
 	if err != nil {
@@ -80,7 +83,7 @@ func (c *depositCmd) signTransfer(ctx context.Context, s *settlementClient, gate
 	if c.Key != nil {
 		key, err = parsePrivateKey(*c.Key)
 	}
-	chains := gateways.Network().Chains
+	chains := slices.DeleteFunc(slices.Clone(gateways.Network().Chains), func(chain client.Chain) bool { return chain.Name == c.Surety })
 	if err == nil && c.From != "" {
 		chains = make([]client.Chain, 1)
 		chains[0], err = gateways.Chain(ctx, strings.ToLower(c.From))

@@ -24,6 +24,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/evm"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
@@ -159,7 +160,7 @@ func aSecondGethReachesTheSameHead(t *testing.T, network *harness.Network) {
 		must(t, blocks.Decode(&public))
 		header, err := evm.Decode(public.Header.Executed)
 		must(t, err)
-		b := geth.Block{Header: header}
+		b := geth.Block{Header: header, Withdrawals: new(protocol.Header(public.Header)).Credits(g).Withdrawals(header.Number.Uint64())}
 		for _, tx := range public.Txs {
 			if len(tx) == 0 {
 				tx = evm.Filler(public.Header.ChainID, public.FillerNonce)

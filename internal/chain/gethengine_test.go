@@ -43,6 +43,7 @@ func TestTheBookNeverPromisesWhatGethRejects(t *testing.T) {
 			r := newEVMRig(t, seed)
 			const blocks = 80
 			for number := promise.BlockNumber(1); number <= blocks; number++ {
+				r.orderPayouts()
 				r.deliver(number, r.sell(number, 120))
 				r.sealThrough(number - min(number, r.upTo(2)))
 				r.finalizeThrough(r.state.durable - min(r.state.durable, r.upTo(2)))
@@ -99,6 +100,7 @@ func newEVMRig(t testing.TB, seed uint64) *evmRig {
 	}
 	g.Chains[0].UseEVM()
 	g.Chains[0].FeeRecipient = r.users[1].address
+	g.Operator = r.users[3].address
 	var err error
 	r.log, err = disk.Open(t.TempDir(), disk.Options{})
 	want(t, "error", err, nil)
@@ -106,6 +108,7 @@ func newEVMRig(t testing.TB, seed uint64) *evmRig {
 	r.geth = gethtest.Start(t, r.gethDir, g, 0)
 	r.adapter = newGethEngine(r.geth.Client, g, 0, historyOf(t, r.log, g).blocks, nil)
 	r.Chain = &Chain{state: NewState(g, 0), store: r, engine: r}
+	r.state.due = &protocol.DuePayments{SinceMs: uint64(g.SealMs(0, 10))}
 	r.book = admission.New(g)
 	r.status = admission.SettlementStatus{Escrow: g.Escrow, Chains: make([]admission.ChainFinality, 1)}
 	r.finalizeThrough(0)
@@ -166,6 +169,14 @@ func (r *evmRig) sell(number promise.BlockNumber, requests int) (legs []ethtx.Tx
 		}
 	}
 	return legs
+}
+
+// orderPayouts queues up to two payouts, to users or to contracts.
+func (r *evmRig) orderPayouts() {
+	for range r.upTo(2) {
+		to := oneOf(r, oneOf(r, r.users...).address, oneOf(r, append(slices.Clip(r.pots), carol)...))
+		r.state.due.Payouts = append(r.state.due.Payouts, protocol.DuePayout{Payout: promise.Payout{To: to, Amount: *genesis.Ether(3)}})
+	}
 }
 
 // hostileTx returns a transaction that moves ether in some way that the book cannot see. Its gas and its fees lie at or
@@ -252,12 +263,13 @@ func (r *evmRig) finalizeThrough(last promise.BlockNumber) {
 		rollup := record.RollupOf(posted.Header, posted.Body)
 		want(r.t, "error", rollup.CheckExecuted(&r.genesis.Chains[0]), nil)
 		inclusion := protocol.Inclusion{Block: finality.Final, End: promise.Position(rollup.Count()), Credits: rollup.Credits()}
+		inclusion.Credits = append(posted.Header.Credits(r.genesis), inclusion.Credits...)
 		for position := range inclusion.End {
 			if rollup.At(position) == (common.Hash{}) {
 				inclusion.Voids = append(inclusion.Voids, position)
 			}
 		}
-		if inclusion.End > 0 { // Each status repeats the earlier inclusions, whose credits must not count twice.
+		if inclusion.End > 0 || len(inclusion.Credits) > 0 { // Each status repeats the earlier inclusions, whose credits must not count twice.
 			finality.Inclusions = append(finality.Inclusions, inclusion)
 		}
 		r.state.finalize(finality.Final)
@@ -286,7 +298,7 @@ func (r *evmRig) disturb(number promise.BlockNumber) {
 		restored, err := Restore(r.genesis, 0, bufio.NewReader(bytes.NewReader(r.checkpoint)), r.log)
 		want(r.t, "error", err, nil)
 		restored.finalize(r.state.final)
-		r.state = restored
+		r.state, restored.due = restored, r.state.due
 	}
 }
 

@@ -74,7 +74,9 @@ func (s *State) addCredits(b *block, credits evm.Credits, apply bool) {
 }
 
 // creditsAtSeals reports whether accounts change at a seal, and not only when legs arrive.
-func (s *State) creditsAtSeals() bool { return s.rules().IsEVM() || s.head().Header.Payments != "" }
+func (s *State) creditsAtSeals() bool {
+	return s.due != nil || s.rules().IsEVM() || s.head().Header.Payments != ""
+}
 
 func creditOf(c *genesis.Chain, to common.Address, amount uint256.Int) transfer {
 	return transfer{from: payments.Payer(c), to: to, value: [2]uint64(amount[:])}

@@ -75,6 +75,7 @@ type rig struct {
 	genesis *genesis.Genesis
 	now     time.Time
 	outbox  []sent
+	due     *protocol.DuePayments // for each settlement status
 
 	records [][]byte       // the log records that the chain has appended
 	synced  func()         // the callback of the last Sync, which a test calls to complete the fsync
@@ -165,7 +166,7 @@ func (r *rig) settlementStatus(final, accepted promise.BlockNumber) {
 
 // settlementStatusWithHash delivers a settlement status whose final block has the given hash.
 func (r *rig) settlementStatusWithHash(final promise.BlockNumber, hash common.Hash, accepted promise.BlockNumber) {
-	chains := []protocol.ChainFinality{{Final: final, FinalHash: hash, Accepted: accepted}}
+	chains := []protocol.ChainFinality{{Final: final, FinalHash: hash, Accepted: accepted, Due: r.due}}
 	if b := r.state.block(accepted); b != nil {
 		chains[0].AcceptedHash = b.hash
 	}

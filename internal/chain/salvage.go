@@ -25,9 +25,19 @@ type Salvage struct {
 	Disks   []*StoppedDisk
 	// Final has the hashes of the final blocks that the record still shows. No other block with such a number is taken.
 	Final map[promise.BlockNumber]common.Hash
+	// FinalPayments has the payments of those blocks, which their legs do not tell.
+	FinalPayments map[promise.BlockNumber]genesis.EncodedPayments
 	// Limit, unless it is nil, is the last block to take. Without it, the legs that no block has sealed are taken too,
 	// except on an EVM chain, whose blocks only an engine can seal.
 	Limit *promise.BlockNumber
+}
+
+// NoteFinal sets Final and FinalPayments.
+func (s *Salvage) NoteFinal(headers []protocol.Header) {
+	s.Final, s.FinalPayments = map[promise.BlockNumber]common.Hash{}, map[promise.BlockNumber]genesis.EncodedPayments{}
+	for _, h := range headers {
+		s.Final[h.Number], s.FinalPayments[h.Number] = h.Hash(s.Genesis), h.Payments
+	}
 }
 
 // Remains are the longest history of a chain that its surviving disks give together, with the accounts at its end.
@@ -182,7 +192,12 @@ func (r *Remains) sealOpenBlocks() error {
 		records[record.Start.Block] = append(records[record.Start.Block], encoded)
 	}
 	for len(s.unsealed) > 0 {
-		s.seal(func(seal []byte) uint64 {
+		b := s.nextBlock()
+		if recorded, isFinal := r.FinalPayments[b.Header.Number]; isFinal {
+			b.Header.Payments = recorded
+		}
+		s.complete(b, nil)
+		s.sealBlock(b, func(seal []byte) uint64 {
 			r.sealedHere[r.idOf(&s.head().Header)] = append(records[s.final+1], seal)
 			return 0
 		})

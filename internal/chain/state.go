@@ -359,13 +359,6 @@ func (s *State) nextBlock() *block {
 	return b
 }
 
-// seal seals the next block of a simulated chain.
-func (s *State) seal(write func(record []byte) uint64) {
-	b := s.nextBlock()
-	s.complete(b, nil)
-	s.sealBlock(b, write)
-}
-
 // sealBlock seals the result of nextBlock. write must store the seal record and return the record's number.
 func (s *State) sealBlock(b *block, write func(record []byte) uint64) {
 	if len(b.Hashes) > 0 {

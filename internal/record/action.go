@@ -59,10 +59,12 @@ const (
 	AddChain
 	SetChain
 	RemoveChain
+	// DepositSurety takes an amount, and ChainTerms with only a name.
+	DepositSurety
 )
 
 // IsDeposit reports whether operator transactions of a kind bring ether into the ledger.
-func (k OperatorTxKind) IsDeposit() bool { return k <= DepositBond }
+func (k OperatorTxKind) IsDeposit() bool { return k <= DepositBond || k == DepositSurety }
 
 // ConcernsChain reports whether operator transactions of a kind take ChainTerms.
 func (k OperatorTxKind) ConcernsChain() bool { return k >= AddChain && k <= RemoveChain }

@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/lru"
 
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/rules"
@@ -289,12 +290,10 @@ func (m *mergedRecord) hashOf(number uint64) (hash common.Hash, isKnown bool) {
 	return hash, isKnown
 }
 
-// finalHashes returns, by chain, the hashes of the final blocks that the state and the blocks from first on show.
-func (m *mergedRecord) finalHashes(first uint64) ([]map[promise.BlockNumber]common.Hash, error) {
-	g := m.state.Rules()
-	var hashes []map[promise.BlockNumber]common.Hash
-	for _, c := range m.state.SettlementStatus().Chains {
-		hashes = append(hashes, map[promise.BlockNumber]common.Hash{c.Final: c.FinalHash})
+// finalHeaders returns, by chain, the headers of the final blocks that the state and the blocks from first on show.
+func (m *mergedRecord) finalHeaders(first uint64) (headers [][]protocol.Header, err error) {
+	for i := range m.state.Chains {
+		headers = append(headers, []protocol.Header{m.state.Chains[i].Final.Header})
 	}
 	for number := first; number <= m.state.Height; number++ {
 		b, _, err := m.read(number)
@@ -304,10 +303,11 @@ func (m *mergedRecord) finalHashes(first uint64) ([]map[promise.BlockNumber]comm
 			continue
 		}
 		for _, r := range b.Rollups {
-			hashes[g.ChainByID(r.Header.ChainID)][r.Header.Number] = r.Header.Hash(g)
+			chain := m.state.Rules().ChainByID(r.Header.ChainID)
+			headers[chain] = append(headers[chain], r.Header)
 		}
 	}
-	return hashes, nil
+	return headers, nil
 }
 
 // errNotRecent is the error of a lookup that finds nothing, while the block after the look-back is being judged.

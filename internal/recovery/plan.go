@@ -222,13 +222,14 @@ func (p *Plan) salvageChains(ctx context.Context, onlyFinal bool) error {
 // salvageChainsBy is salvageChains by what the settlement blocks from first on show as final.
 func (p *Plan) salvageChainsBy(ctx context.Context, first uint64, onlyFinal bool) error {
 	g := p.rules()
-	hashes, err := p.record.finalHashes(first)
+	headers, err := p.record.finalHeaders(first)
 	if err != nil {
 		return err
 	}
 	p.chains = nil
 	for i, c := range p.record.state.SettlementStatus().Chains {
-		salvage := chain.Salvage{Genesis: g, Chain: i, Disks: p.record.chains[g.Chains[i].Name], Final: hashes[i]}
+		salvage := chain.Salvage{Genesis: g, Chain: i, Disks: p.record.chains[g.Chains[i].Name]}
+		salvage.NoteFinal(headers[i])
 		if g.Chains[i].HasLeft() {
 			p.chains = append(p.chains, salvage.Ended(p.record.state.Chains[i].Final.Header))
 			continue

@@ -10,7 +10,7 @@ import { join } from 'node:path'
 import { json } from 'node:stream/consumers'
 import { describe, test, type TestContext } from 'node:test'
 import { fileURLToPath } from 'node:url'
-import { createWalletClient, type Hex, http, parseEther, parseGwei } from 'viem'
+import { createPublicClient, createWalletClient, type Hex, http, parseEther, parseGwei } from 'viem'
 import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
 import { pay } from '../examples/wallet.js'
 import { serve, sign } from './support.js'
@@ -187,6 +187,18 @@ describe('against a network', { concurrency: 2 }, () => {
     const { status, paid, missedLegs } = await keelhaul.waitForVerdict({ receipt })
     assert.deepEqual({ status, paid, missedLegs }, { status: 'broken', paid: 77n, missedLegs: [0] })
     assert.equal(await keelhaul.getBalance({ address: account.address }), 77n)
+
+    const to = privateKeyToAccount(generatePrivateKey()).address
+    const reader = createPublicClient({ transport: http(`${gateway}/chain/ferrow`) })
+    const before = await reader.getBalance({ address: to })
+    const payout = await keelhaul.payout({ chain: 'ferrow', to, amount: 70n })
+    assert.equal((await keelhaul.payout({ chain: 'ferrow', to, nonce: payout.nonce })).hash, payout.hash)
+    await assert.rejects(keelhaul.payout({ chain: 'quay', nonce: payout.nonce }), { reason: 'nonce_too_low' })
+    await assert.rejects(keelhaul.payout({ chain: 'ferrow', amount: 8n }), { reason: 'insufficient_funds' })
+    assert.equal((await keelhaul.waitForPayout({ payout })).status, 'credited')
+    assert.equal(await reader.getBalance({ address: to, blockTag: 'pending' }), before + 70n)
+    const { balance, paidOut } = await keelhaul.getPayouts({ address: account.address })
+    assert.deepEqual([balance, paidOut], [7n, 70n])
   })
 
   test("viem's own sendTransactionSync returns the included transaction", async () => {

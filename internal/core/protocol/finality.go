@@ -195,6 +195,8 @@ type ChainFinality struct {
 	CreditsAfter promise.BlockNumber `pb:"105"`
 	// Due is sent only to the chain's own nodes, and not before release 3.
 	Due *DuePayments `pb:"106"`
+	// Surety is what is left of the chain's surety, or nil if it has never had one.
+	Surety *uint256.Int `pb:"107"`
 }
 
 // An Inclusion says which positions of a final block hold a transaction: all those before End, except Voids.

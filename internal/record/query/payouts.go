@@ -69,10 +69,14 @@ func (q *Service) getTransit(ctx context.Context, p jsonrpc.Params) (any, error)
 		}
 		for i, c := range s.Transit.Chains {
 			chains = append(chains, object{
-				"chainId": quantity(s.Rules().Chains[i].ChainID), "finalBlock": quantity(s.Chains[i].Final.Header.Number),
-				"paidIn": wei(c.PaidIn), "pending": wei(c.InFlight()), "deposited": wei(c.Deposited),
+				"name": s.Rules().Chains[i].Name, "chainId": quantity(s.Rules().Chains[i].ChainID),
+				"finalBlock": quantity(s.Chains[i].Final.Header.Number),
+				"paidIn":     wei(c.PaidIn), "pending": wei(c.InFlight()), "deposited": wei(c.Deposited),
 				"deposits": append(describeDeposits(s, c.Landed, true), describeDeposits(s, c.Awaited, false)...),
 			})
+			if c.Surety != nil {
+				chains[i]["surety"], chains[i]["guarantor"] = wei(c.Surety.Amount), c.Surety.Guarantor
+			}
 		}
 		return chains, nil
 	})

@@ -156,6 +156,8 @@ func (s *State) checkOperatorTx(tx *record.OperatorTx) (done bool, err error) {
 	amountInRange := !tx.Amount.IsZero() && !tx.Amount.Gt(&ledger.MaxAmount)
 	isActiveSigner := i >= 0 && s.Signers[i].LastDeadline == active
 	switch {
+	case tx.Kind == record.DepositSurety:
+		err = s.checkSurety(tx)
 	case tx.Kind.ConcernsChain() || tx.Chain != nil:
 		err = s.checkChainTx(tx)
 	case tx.Kind == record.StartRelease:
@@ -266,7 +268,7 @@ func (a *blockApplier) applyOperatorTx(tx *record.OperatorTx) {
 	switch tx.Kind {
 	case record.AddChain, record.SetChain, record.RemoveChain:
 		a.applyChainTx(tx)
-	case record.DepositEscrow, record.DepositBond:
+	case record.DepositEscrow, record.DepositBond, record.DepositSurety:
 		a.applyDeposit(tx)
 	case record.StartRelease:
 		a.startTransit(a.block.TimeMs + transit.NoticeMs)

@@ -274,6 +274,7 @@ func (a *blockApplier) judge(p *promise.Promise, reserved bool, by issuer) (miss
 		return 0
 	}
 	hash := p.Hash()
+	a.chargeSureties(p, missed)
 	paid := a.Ledger.Pay(hash, p.Beneficiary, cappedPenalty(p))
 	a.Broken++
 	a.Paid.Add(&a.Paid, &paid)

@@ -71,10 +71,46 @@ func (a *blockApplier) applyDeposit(tx *record.OperatorTx) {
 }
 
 func (a *blockApplier) completeDeposit(d transit.Deposit) {
-	if a.OperatorTxs[d.OperatorNonce].Kind == record.DepositBond {
+	switch tx := &a.OperatorTxs[d.OperatorNonce]; tx.Kind {
+	case record.DepositSurety:
+		a.Transit.Chains[a.genesis.ChainByName(tx.Chain.Name)].Pledge(a.Ledger, &d)
+	case record.DepositBond:
 		a.Ledger.DepositBond(d.Amount)
-	} else {
+	default:
 		a.Ledger.DepositEscrow(d.Amount)
+	}
+}
+
+// checkSurety returns a refusal unless a deposit can become a chain's surety. It leaves the rest to checkFunding.
+func (s *State) checkSurety(tx *record.OperatorTx) error {
+	if s.Transit == nil {
+		return ErrNoTransit
+	}
+	if tx.Chain == nil || tx.Amount.IsZero() || tx.Amount.Gt(&payments.MaxAmount) {
+		return refusal.Malformed.Because("a surety names a chain, and is above zero and at most 2^90 wei")
+	}
+	chain, err := s.genesis.OpenChain(tx.Chain.Name)
+	if err != nil {
+		return refusal.Malformed.Because("%v", err)
+	}
+	source, d, err := s.Transit.CheckDeposit(s.genesis, tx.Funding, &tx.Amount)
+	switch pledged := s.Transit.Chains[chain].Surety; {
+	case err != nil:
+	case source == chain:
+		return refusal.Malformed.Saying("a chain could forge its own ether, so its surety must come from another")
+	case pledged != nil && pledged.Guarantor != d.From:
+		return refusal.Malformed.Saying("only %s, who has paid this surety, can add to it", pledged.Guarantor)
+	}
+	return nil
+}
+
+// chargeSureties has the chains that have missed a promise's legs repay its penalty, as far as they have sureties.
+func (a *blockApplier) chargeSureties(p *promise.Promise, missed uint16) {
+	rest := cappedPenalty(p)
+	for i := 0; a.Transit != nil && i < len(p.Legs); i++ {
+		if chain := a.genesis.ChainByID(p.Legs[i].ChainID); chain >= 0 && missed&(1<<i) != 0 {
+			rest = a.Transit.Chains[chain].Cover(a.Ledger, rest)
+		}
 	}
 }
 

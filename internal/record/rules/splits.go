@@ -251,6 +251,9 @@ func (a *blockApplier) applySplit(split *record.Split) {
 		return
 	}
 	a.Splits.Paid = append(a.Splits.Paid, due)
+	if chain := a.genesis.ChainByID(due.UnstatedOn); chain >= 0 {
+		a.Transit.Chains[chain].Cover(a.Ledger, due.Penalty)
+	}
 	paid := a.Ledger.Pay(due.ID, due.Payee, due.Penalty)
 	a.Broken++
 	a.Paid.Add(&a.Paid, &paid)

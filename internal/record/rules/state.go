@@ -300,6 +300,9 @@ func (s *State) SettlementStatus() *protocol.SettlementStatus {
 		)
 		if s.Transit != nil {
 			status.Chains[i].Due = s.Transit.Due(s.genesis, i, s.Height)
+			if pledged := s.Transit.Chains[i].Surety; pledged != nil {
+				status.Chains[i].Surety = pledged.Amount.Clone()
+			}
 		}
 	}
 	for _, signer := range s.Signers {

@@ -175,7 +175,7 @@ func (t *Transit) EndBlock(g *genesis.Genesis, l *ledger.Ledger) {
 		}
 		c.queue = nil
 		if g.Chains[i].HasLeft() {
-			c.Awaited = nil
+			c.release(l)
 		}
 	}
 	t.debtors = slices.DeleteFunc(t.debtors, func(a *Account) bool {

@@ -1,7 +1,8 @@
 // Package transit follows the ether that moves between the ledger and the chains. It is a part of the rules, and as pure
 // as they are. docs/money.md is its specification.
 //
-// payouts.go moves ether to the chains, and deposits.go from them. reconcile.go joins a ledger with chains that have
+// payouts.go moves ether to the chains, and deposits.go from them. sureties.go has a chain pay for its own misses.
+// reconcile.go joins a ledger with chains that have
 // survived to other points, for a successor.
 //
 // Invariants:
@@ -44,6 +45,8 @@ type Chain struct {
 	Deposited uint256.Int
 	// Awaited has the deposits whose transfers are not final yet, and Landed those whose transfers are.
 	Awaited, Landed []Deposit
+	// Surety is nil unless somebody has pledged one for the chain.
+	Surety *Surety `rlp:"nil"`
 
 	queue []*Payout // the pending payouts, in order
 }

@@ -90,6 +90,7 @@ type budget struct {
 	RecentLarge uint256.Int
 	// Cooldown is how many settlement blocks of good health must pass before large penalties are on sale again.
 	Cooldown uint64
+	Surety   surety `rlp:"optional"`
 }
 
 // available returns how much more of ordinary and of large penalties the chain may sell.
@@ -98,12 +99,15 @@ func (b *budget) available(limits *budgetLimits, healthy bool) (available exposu
 	if healthy && b.Cooldown == 0 {
 		available.Large = least(minus(limits.large, &b.Open.Large), minus(limits.largeBurst, &b.RecentLarge))
 	}
+	if b.Surety.IsPledged {
+		b.Surety.limit(&available, &b.Open)
+	}
 	return available
 }
 
 // admits reports whether the chain may sell a penalty.
 func (b *budget) admits(limits *budgetLimits, healthy bool, penalty *exposure) bool {
-	if penalty.Large.IsZero() { // Most penalties are ordinary, and need less arithmetic.
+	if penalty.Large.IsZero() && !b.Surety.IsPledged { // Most penalties are ordinary, and need less arithmetic.
 		var used uint256.Int
 		used.Add(&b.Open.Ordinary, &b.Lost)
 		return !used.Add(&used, &penalty.Ordinary).Gt(&limits.ordinary) || penalty.Ordinary.IsZero()
@@ -135,6 +139,7 @@ func (b *budget) passTime(limits *budgetLimits, elapsedMs uint64) {
 // lose counts penalties that the chain has made the operator pay.
 func (b *budget) lose(g *genesis.Genesis, limits *budgetLimits, lost *exposure) {
 	b.Lost.Add(&b.Lost, &lost.Ordinary)
+	b.Surety.lose(g, lost)
 	if !lost.Large.IsZero() || !b.Lost.Lt(&limits.largeLoss) {
 		b.Cooldown = g.LossMemoryBlocks
 	}
@@ -143,6 +148,7 @@ func (b *budget) lose(g *genesis.Genesis, limits *budgetLimits, lost *exposure) 
 // refill forgets a part of the chain's losses. It is called for each settlement block that finds the chain healthy.
 func (b *budget) refill(limits *budgetLimits) {
 	b.Lost = minus(b.Lost, &limits.refill)
+	b.Surety.passBlock()
 	if b.Cooldown > 0 {
 		b.Cooldown--
 	}

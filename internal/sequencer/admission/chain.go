@@ -248,6 +248,7 @@ func (c *chain) isRecovering(address common.Address) bool {
 
 // applyFinality records which legs of the newly final blocks were included. The cleanup closes the legs later.
 func (c *chain) applyFinality(status *ChainFinality, height uint64) {
+	c.Budget.Surety.update(status.Surety)
 	c.importIfCreditsAreLost(status)
 	for _, inclusion := range status.Inclusions {
 		if inclusion.Block <= c.Final {

@@ -1,0 +1,48 @@
+package transit
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/record/ledger"
+)
+
+// A Surety is what those who run a chain's nodes have pledged. They can make their chain miss any leg, and no rule can tell
+// their addresses from a user's. So the surety repays each penalty that their chain causes, and the book sells no more
+// penalties there than it covers. journal/money.md has the alternatives.
+type Surety struct {
+	// Guarantor has paid the surety, and gets back what is left once the chain has gone.
+	Guarantor common.Address
+	Amount    uint256.Int
+}
+
+// Pledge adds a deposit to a chain's surety. If another guarantor has come first, the deposit goes to its payer's balance.
+func (c *Chain) Pledge(l *ledger.Ledger, d *Deposit) {
+	if c.Surety == nil {
+		c.Surety = &Surety{Guarantor: d.From}
+	}
+	if c.Surety.Guarantor == d.From {
+		c.Surety.Amount.Add(&c.Surety.Amount, &d.Amount)
+	} else {
+		l.Return(d.From, d.Amount)
+	}
+}
+
+// Cover moves as much of a penalty as the chain's surety has to the escrow, and returns the rest.
+func (c *Chain) Cover(l *ledger.Ledger, penalty uint256.Int) (rest uint256.Int) {
+	if c.Surety == nil {
+		return penalty
+	}
+	l.DepositEscrow(least(penalty, c.Surety.Amount))
+	rest, c.Surety.Amount = excess(penalty, c.Surety.Amount), excess(c.Surety.Amount, penalty)
+	return rest
+}
+
+// release ends the deposits and the surety of a chain that has left.
+func (c *Chain) release(l *ledger.Ledger) {
+	c.Awaited = nil
+	if c.Surety != nil {
+		l.Return(c.Surety.Guarantor, c.Surety.Amount)
+		c.Surety.Amount.Clear()
+	}
+}

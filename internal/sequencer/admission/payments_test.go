@@ -1,0 +1,109 @@
+package admission
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/core/accounts"
+	"github.com/keelhaul/keelhaul/internal/core/evm"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/payments"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+func oneEtherFor(to byte) evm.Credits {
+	return evm.Credits{}.Append(common.Address{to}, genesis.Ether(1))
+}
+
+func TestAPayoutCanBeSpentOnceItIsFinalAndCountsOnce(t *testing.T) {
+	r := newRig(t)
+	r.refused(refusal.InsufficientFunds, r.request(spend{from: 1, value: genesis.Ether(1)}))
+	r.finalize(ferrow, protocol.Inclusion{Block: 3, Credits: oneEtherFor(1)})
+	r.save(0)
+	r.restart()
+	r.sendStatus()
+	r.refused(refusal.InsufficientFunds, r.request(spend{from: 1, value: genesis.Ether(2)}))
+	r.promised(spend{from: 1, value: genesis.Ether(1)})
+}
+
+func TestPayoutsNeitherRestartAnImportNorCountTwice(t *testing.T) {
+	r := newRig(t)
+	table, block := accounts.New(r.genesis.Funding()), promise.BlockNumber(0)
+	payOut := func(to byte) {
+		block++
+		table.Transfer(payments.FeeVault, common.Address{to}, new(uint256.Int), genesis.Ether(1))
+		r.finalize(ferrow, protocol.Inclusion{Block: block, Credits: oneEtherFor(to)})
+	}
+	for to := range byte(4) {
+		payOut(to + 1)
+	}
+	r.apply(Entry{Override: &Override{NextSequence: 1000, Closed: []promise.BlockNumber{0, 0}}})
+	for row, to := range []byte{3, 1, 9, 1, 4, 2} {
+		overtaken := r.chunkOf(table, uint32(row))
+		payOut(to)
+		r.apply(Entry{AccountsChunk: overtaken})
+		r.apply(Entry{AccountsChunk: r.chunkOf(table, uint32(row))})
+	}
+	if c := r.chains[ferrow]; c.Importing || c.accounts.Digest() != table.Digest() {
+		t.Error("the book does not have the chain's accounts")
+	}
+}
+
+func TestABookThatHasMissedCreditsImportsTheAccounts(t *testing.T) {
+	r := newRig(t)
+	r.status.Chains[ferrow].CreditsAfter = 2
+	r.finalize(ferrow, protocol.Inclusion{Block: 3, Credits: oneEtherFor(1)})
+	r.refused(refusal.ChainLagging, r.request(spend{from: 2}))
+	r.promised(spend{chain: quay, from: 2})
+	r.status.Chains[ferrow].Final = 5
+	r.sendStatus()
+	r.importAccounts(1)
+	r.promised(spend{from: 2})
+}
+
+func TestTheLogTakesOnlyTheCreditsThatPromisedGasCanCause(t *testing.T) {
+	r := newRig(t, func(g *genesis.Genesis) {
+		g.Chains[ferrow].UseEVM()
+		g.Alloc = map[common.Address]*uint256.Int{{1}: genesis.Ether(1)}
+	})
+	r.promised(spend{from: 1, gas: 90_000})
+	fair, flood := evm.Credits(bytes.Repeat(oneEtherFor(1), 100)), evm.Credits(bytes.Repeat(oneEtherFor(1), 30_000))
+	for _, c := range []struct {
+		block   promise.BlockNumber
+		credits evm.Credits
+		want    int
+	}{{5, fair, len(fair)}, {5, flood, 0}, {6, fair, 0}} {
+		inclusions := []protocol.Inclusion{{Block: c.block, End: 1, Credits: c.credits}}
+		status := r.StatusForLog(&protocol.SettlementStatus{Chains: []protocol.ChainFinality{{Inclusions: inclusions}}})
+		if got := len(status.Chains[ferrow].Inclusions[0].Credits); got != c.want || len(inclusions[0].Credits) == 0 {
+			t.Errorf("of %d bytes for block %d, the log takes %d", len(c.credits), c.block, got)
+		}
+	}
+}
+
+func TestAChainSellsNoMorePenaltiesThanItsSuretyCovers(t *testing.T) {
+	r := newBudgetRig(t)
+	r.status.Chains[ferrow].Surety = uint256.NewInt(2*topLarge + 3*topOrdinary)
+	r.sendStatus()
+	r.sells("large bundles", r.buyAll(largePrice, ferrow, quay), 2)
+	r.sells("ordinary penalties", r.buyAll(ordinaryPrice, ferrow), 3)
+
+	// The chain misses them all, and no verdict has charged the surety yet.
+	r.finalize(ferrow, protocol.Inclusion{Block: 5, End: 1, Voids: []promise.Position{0}})
+	r.windows[ferrow].First = 6
+	r.save(100)
+	r.restart()
+	r.sells("penalties before the verdicts", r.buyAll(ordinaryPrice, ferrow), 0)
+	r.sells("penalties on another chain", r.buyAll(ordinaryPrice, quay), 300)
+
+	r.status.Chains[ferrow].Surety = uint256.NewInt(topOrdinary)
+	for range 100 {
+		r.sendStatus()
+	}
+	r.sells("penalties after a new deposit", r.buyAll(ordinaryPrice, ferrow), 1)
+}
