@@ -57,12 +57,12 @@ func (h *harness) Send(_ string, message any) {
 func (h *harness) offer(count int, kind uint64) (refused int) {
 	data := wire.AppendBytes(nil, binary.BigEndian.AppendUint64(nil, kind))
 	for range count {
-		accepted := h.shedder.accept(ratelimit.Load{AllConnections: 1, Connection: 1}, 1)
+		accepted := h.admits(ratelimit.Load{AllConnections: 1, Connection: 1}, 1)
 		if !accepted {
 			refused++
 			continue
 		}
-		h.shedder.add(1)
+		h.backlog.add(1)
 		h.Submit(h.now, data,
 			replyTarget{ctx: context.Background(), kind: protocol.KindNonce, units: 1, reply: func(any, error) {}})
 		h.Started(1)
@@ -99,41 +99,13 @@ func (h *harness) load(duration time.Duration, perTick int) (refused int) {
 	return refused
 }
 
-// wantFullCapacity lets every request end, and checks that the backlog is empty and the capacity is full again.
+// wantFullCapacity lets every request end, and checks that the backlog is empty.
 func (h *harness) wantFullCapacity(t *testing.T) {
 	t.Helper()
 	h.load(forwarder.UnknownAfter+2*time.Second, 0)
-	if backlog, capacity := h.shedder.backlog.Load(), h.shedder.capacity(); backlog != 0 || capacity != maxBacklog {
-		t.Fatalf("with nothing under way, the backlog is %d and the capacity %d", backlog, capacity)
+	if backlog := h.backlog.units.Load(); backlog != 0 {
+		t.Fatalf("with nothing under way, the backlog is %d", backlog)
 	}
-}
-
-func TestTheLoadShedderKeepsTheForwarderBusyAndItsQueueShort(t *testing.T) {
-	h := newHarness()
-	refused := h.load(1200*time.Millisecond, 100)
-	h.hasLeader = true
-	refused += h.load(2*time.Second, 100)
-	if refused > 0 || h.Backlog() > protocol.MaxFrameRequests {
-		t.Fatalf("through a failover, %d refused and %d waiting", refused, h.Backlog())
-	}
-
-	h.load(3*time.Second, 400)
-	h.answered = 0
-	for range 100 {
-		refused += h.load(10*tick, 400)
-		if h.Backlog() > 18_750 {
-			t.Fatalf("in lasting overload, %d wait", h.Backlog())
-		}
-	}
-	if refused == 0 || h.answered < 1000*protocol.MaxFrameRequests*9/10 {
-		t.Fatalf("in lasting overload, %d refused and %d served", refused, h.answered)
-	}
-
-	h.load(time.Second, 100)
-	if refused := h.load(time.Second, 100); refused > 0 {
-		t.Fatalf("%d refused after the load fell", refused)
-	}
-	h.wantFullCapacity(t)
 }
 
 func TestRequestsThatExpireFreeTheirCapacity(t *testing.T) {
@@ -151,9 +123,10 @@ func TestRequestsThatExpireFreeTheirCapacity(t *testing.T) {
 func TestRepeatsThatWaitForALateAnswerAreNotOverload(t *testing.T) {
 	h := newHarness()
 	h.hasLeader = true
-	h.offer(2*pipelineUnits, oldRepeat)
-	if refused := h.load(forwarder.UnknownAfter, 50); refused > 0 {
-		t.Errorf("%d of %d new requests were refused", refused, forwarder.UnknownAfter/tick*50)
+	h.offer(8192, oldRepeat)
+	h.load(time.Second, 50)
+	if h.Backlog() < 8192 || h.Room(h.now) == 0 {
+		t.Errorf("beside %d requests that wait for a late answer, there is room for %d", h.Backlog(), h.Room(h.now))
 	}
 	h.wantFullCapacity(t)
 }

@@ -4,7 +4,7 @@
 //
 // # Invariants
 //
-//   - A client's requests reach the leader in the order in which they started, even if they are sent again after a
+//   - A connection's requests reach the leader in the order in which they started, even if they are sent again after a
 //     failover.
 //   - One call is one request for a promise. A request that must wait does so in the leader's book.
 //   - A request that was ever forwarded ends in a receipt, in a refusal that the replicated log has confirmed, or in
@@ -21,8 +21,8 @@
 //     goroutine is normally the poller's, which reads all ready sockets in one poll round (recoveryQueue.runPollRound)
 //     and uses further goroutines if there are many. For an HTTP request, and for any message that could hold up the
 //     poller, the reading goroutine is the connection's own.
-//  2. Shed load: gateway.Accept, on the reading goroutine. The load shedder takes capacity for the whole message, or
-//     refuses the message as overloaded before any transaction is decoded.
+//  2. Shed load: gateway.Accept, on the reading goroutine. It adds the whole message to the backlog, or refuses the
+//     message as overloaded before any transaction is decoded.
 //  3. Decode: gateway.promiseMethod and readPromiseRequest, on the reading goroutine. They apply every rule that
 //     needs neither state nor cryptography. The calls of one JSON-RPC batch may be decoded in parallel.
 //  4. Enqueue: the function that gateway.forward returns, on the reading goroutine. It adds the request to the backlog
@@ -49,7 +49,7 @@
 //   - run.go starts the gateway, and drain.go shuts it down gracefully.
 //   - methods.go lists the JSON-RPC methods, which openrpc.json describes.
 //   - loadshedder.go is step 2. request.go and bundle.go (eth_sendBundle) are step 3. recovery.go is steps 4 to 7,
-//     and lanes.go orders its queue.
+//     and waiting.go has its queue, with the rule for overload.
 //   - gateway.go and outcome.go are steps 8 and 9.
 //   - stall.go dates the requests that waited while the gateway stood still.
 //   - relay.go, network.go, subscribe.go and pages.go serve the methods that oracles or settlement members answer.

@@ -27,10 +27,12 @@ import (
 type gateway struct {
 	// The Forwarder may be used only on the event loop.
 	*forwarder.Forwarder[replyTarget]
+	// submittedUnits counts all that the Forwarder has been given. It too belongs to the event loop.
+	submittedUnits int64
 
 	node     *node.Node
 	metrics  *metrics
-	shedder  loadShedder
+	backlog  backlog
 	recovery recoveryQueue
 	stalls   stallWatch
 	sockets  *jsonrpc.Sockets
@@ -65,7 +67,7 @@ type replyTarget struct {
 	sender common.Address
 	// hints has an ethtx.Hint for each transaction that is forwarded.
 	hints []byte
-	// units is how much the request adds to the load shedder's backlog.
+	// units is how much the request adds to the backlog.
 	units int64
 	// decoded is when the request's senders had been recovered. Only a metric uses it.
 	decoded time.Time
@@ -86,6 +88,7 @@ func newGateway(n *node.Node) *gateway {
 	g.IsAbandoned = func(t *replyTarget) bool { return t.ctx.Err() != nil }
 	g.HintsOf = func(t *replyTarget) []byte { return t.hints }
 	g.recovery.onBatch = g.dispatchBatch
+	g.recovery.allowed = maxBacklog
 	g.recovery.origin.Run = rand.Uint64()
 	return g
 }
@@ -123,7 +126,7 @@ func (g *gateway) Flush(now time.Time) {
 		g.Tick(now) // The requests that expired during a stall must end before anything is sent.
 	}
 	if results := g.Forwarder.Flush(now); len(results) > 0 {
-		g.release(results)
+		g.release(now, results)
 		for i := range results {
 			g.chargeSender(now, &results[i])
 		}
@@ -131,9 +134,8 @@ func (g *gateway) Flush(now time.Time) {
 			go g.sendReplies(now, group)
 		}
 	}
-	g.recovery.holdHeavy(now, g.IsLeaderBehind(now))
-	g.shedder.review(now, g.deferredUnits)
-	g.metrics.backlog.Set(float64(g.Backlog()))
+	g.recovery.allow(now, g.submittedUnits+g.Room(now))
+	g.metrics.backlog.Set(float64(g.Backlog() + g.recovery.length()))
 }
 
 // chargeSender charges a new promise to its sender's rate limit. Anyone can send a request again, so a repeat must not
@@ -234,8 +236,7 @@ func (g *gateway) query(ctx context.Context, r *protocol.Request) (any, error) {
 	p := newPendingRequest(ctx, r)
 	client := ratelimit.Of(ctx)
 	defer client.End(p.units)
-	if !g.shedder.accept(client.Begin(p.units), p.units) {
-		client.NoteRefusal()
+	if !g.admits(client.Begin(p.units), p.units) {
 		return nil, refusal.Overloaded
 	}
 	var result any

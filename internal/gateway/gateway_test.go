@@ -332,7 +332,7 @@ func TestPipelinedRequestsKeepTheirOrderThroughAFailover(t *testing.T) {
 
 func TestOverloadIsRefusedBeforeDecoding(t *testing.T) {
 	g := newGateway(&node.Node{Net: &config.Network{Genesis: defaults}})
-	g.shedder.add(maxBacklog)
+	g.backlog.add(maxBacklog)
 	answer := httptest.NewRecorder()
 	g.server().ServeHTTP(answer, httptest.NewRequest(http.MethodPost, "/",
 		strings.NewReader(`{"jsonrpc":"2.0","id":1,"method":"keelhaul_promise"}`)))
@@ -359,13 +359,13 @@ func TestInvalidJSONIsMalformedEvenInOverload(t *testing.T) {
 		{0, `{"jsonrpc":"2.0","id":7,"method":"keelhaul_promise","params":[1.2.3]}`, notJSON},
 	} {
 		g := newGateway(&node.Node{Net: &config.Network{Genesis: defaults}})
-		g.shedder.add(c.backlog)
+		g.backlog.add(c.backlog)
 		answer := httptest.NewRecorder()
 		g.server().ServeHTTP(answer, httptest.NewRequest(http.MethodPost, "/", strings.NewReader(c.text)))
 		if !strings.HasPrefix(answer.Body.String(), c.want) {
 			t.Errorf("with a backlog of %d, %s got %s", c.backlog, c.text, answer.Body)
 		}
-		if backlog := g.shedder.backlog.Load(); backlog != c.backlog {
+		if backlog := g.backlog.units.Load(); backlog != c.backlog {
 			t.Errorf("%s changed the backlog from %d to %d", c.text, c.backlog, backlog)
 		}
 	}

@@ -180,7 +180,7 @@ func TestOverloadRefusesTheHeavyAddressBeforeAnyWork(t *testing.T) {
 	web := &http.Server{Handler: &jsonrpc.Server{LoadShedder: g, Ordered: map[string]jsonrpc.Ordered{
 		"hold": func(context.Context, []*fastjson.Value) (jsonrpc.Start, error) {
 			return func(reply jsonrpc.Reply) {
-				g.shedder.add(1) // The gateway's own methods do the same.
+				g.backlog.add(1) // The gateway's own methods do the same.
 				held <- reply
 			}, nil
 		},
@@ -197,10 +197,10 @@ func TestOverloadRefusesTheHeavyAddressBeforeAnyWork(t *testing.T) {
 	answered := make(chan string)
 	go func() { answered <- s.postFrom("127.0.0.2", "", calls(500, "hold")) }()
 	first := <-held
-	for len(held) < 499 || g.shedder.backlog.Load() > 500 { // Wait until all 500 calls have started.
+	for len(held) < 499 || g.backlog.units.Load() > 500 { // Wait until all 500 calls have started.
 		time.Sleep(time.Millisecond)
 	}
-	g.shedder.withheld.Store(maxBacklog - 500 - 250)
+	g.backlog.units.Store(maxBacklog - 250)
 	s.wantFrom("127.0.0.2", "", calls(3, "work"), `"reason":"overloaded"`, 3)
 	s.wantFrom("127.0.0.3", "", calls(125, "work"), `"reason":"block_full"`, 125)
 	first(nil, nil)
@@ -208,8 +208,7 @@ func TestOverloadRefusesTheHeavyAddressBeforeAnyWork(t *testing.T) {
 		(<-held)(nil, nil)
 	}
 	<-answered
-	g.shedder.remove(500)
-	// This capacity accepts three calls only if neither the answered nor the refused calls have left any load behind.
-	g.shedder.withheld.Store(maxBacklog - 2*3)
+	// This backlog accepts three calls only if neither the answered nor the refused calls have left any load behind.
+	g.backlog.units.Store(maxBacklog - 2*3)
 	s.wantFrom("127.0.0.2", "", calls(3, "work"), `"reason":"block_full"`, 3)
 }

@@ -36,7 +36,7 @@ var errWaitedTooLong = refusal.Overloaded.Because("this gateway had no time to c
 
 // A recoveryQueue holds requests until their senders are recovered from the signatures (ecrecover). Recovery
 // is cheapest for many signatures at once, so the requests leave in groups, called recovery batches. At most one
-// goroutine, the worker, processes the queue at any time, which keeps each client's requests in order.
+// goroutine, the worker, processes the queue at any time, which keeps each connection's requests in order.
 type recoveryQueue struct {
 	// onBatch receives each recovery batch on the worker's goroutine. Every request in it has either data or err set.
 	onBatch func([]*pendingRequest)
@@ -44,8 +44,12 @@ type recoveryQueue struct {
 	origin protocol.Origin
 
 	mu      sync.Mutex
-	waiting waitingLanes
-	hold    restartHold
+	waiting waitingRequests
+	// passed counts the units that have ever left for the Forwarder. Requests leave the queue while it is below allowed.
+	passed, allowed int64
+	// ended counts those of them that have their answer.
+	ended int64
+	hold  restartHold
 	// hasWorker is true while a goroutine is the worker. That goroutine will see every request that is enqueued.
 	hasWorker bool
 }
@@ -54,21 +58,18 @@ type recoveryQueue struct {
 type pendingRequest struct {
 	replyTarget
 	request *protocol.Request
-	client  any       // client identifies the IP address or API key that sent the request.
+	share   ratelimit.Share
 	arrived time.Time // arrived is when the request's time limits began.
 	size    int       // size is an upper bound on len(data).
 	data    []byte    // data is the encoded request. It is set once the senders are recovered.
 	err     error     // err is the reason for refusing the request, if there is one.
-
-	// clientLoad is how many units the client had unanswered when the request was accepted.
-	clientLoad int64
 }
 
 func newPendingRequest(ctx context.Context, r *protocol.Request) *pendingRequest {
 	// These are more bytes than the encoding adds to a request, to each of its transactions, and to each range of blocks.
 	const requestOverhead, txOverhead, rangeOverhead = 128, 56, 24
 	p := &pendingRequest{replyTarget: replyTarget{ctx: ctx, kind: r.Kind}, request: r, size: requestOverhead}
-	p.client = ratelimit.Of(ctx).Principal()
+	p.share = ratelimit.Of(ctx).Share()
 	r.MayWait = true
 	r.Client, r.Connection = ratelimit.Of(ctx).Identity()
 	p.size += rangeOverhead * len(r.Blocks)
@@ -81,9 +82,12 @@ func newPendingRequest(ctx context.Context, r *protocol.Request) *pendingRequest
 	for i := range r.Txs {
 		p.size += txOverhead + len(r.Txs[i].Raw)
 	}
-	p.units = unitsOf(p.size)
+	p.units = forwarder.Units(p.size)
 	return p
 }
+
+// Cost implements fairqueue.Job.
+func (p *pendingRequest) Cost() time.Duration { return p.share.CostOf(p.units) }
 
 // isOverdue reports whether the request has waited too long to be forwarded.
 func (p *pendingRequest) isOverdue(now time.Time) bool { return now.Sub(p.arrived) >= maxQueueWait }
@@ -92,17 +96,32 @@ func (p *pendingRequest) isOverdue(now time.Time) bool { return now.Sub(p.arrive
 func (q *recoveryQueue) enqueue(p *pendingRequest) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.waiting.add(p)
-	q.wakeWorker(time.Now())
+	now := time.Now()
+	q.waiting.add(now, p, q.passed-q.ended)
+	q.wakeWorker(now)
 }
 
-// holdHeavy says whether the requests of heavy clients must stay in the queue. They stay while the leader is behind,
-// because no request can overtake them once they are numbered and in the Forwarder. The caller must call holdHeavy
-// every few milliseconds, so that requests which become overdue meanwhile are refused.
-func (q *recoveryQueue) holdHeavy(now time.Time, holds bool) {
+// refuses reports whether a client's message must be refused as overloaded.
+func (q *recoveryQueue) refuses(share ratelimit.Share, units int64) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.waiting.holdsHeavy = holds
+	return q.waiting.units > minReserveUnits && q.waiting.refuses(time.Now(), share, units)
+}
+
+// end records that forwarded requests of that many units have ended.
+func (q *recoveryQueue) end(now time.Time, units int64) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.ended += units
+	q.waiting.standing.answer(now, units)
+}
+
+// allow lets requests leave the queue until that many units have left it in all. The caller must call allow every few
+// milliseconds, so that requests which become overdue meanwhile are refused.
+func (q *recoveryQueue) allow(now time.Time, units int64) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.allowed = units
 	q.wakeWorker(now)
 }
 
@@ -116,7 +135,7 @@ func (q *recoveryQueue) wakeWorker(now time.Time) {
 
 // hasWork reports whether some request can leave the queue. The caller holds q.mu.
 func (q *recoveryQueue) hasWork(now time.Time) bool {
-	return q.waiting.hasWork(now) || q.hold.isDue(now)
+	return q.waiting.hasWork(now, q.allowed-q.passed) || q.hold.isDue(now)
 }
 
 func (q *recoveryQueue) length() int {
@@ -184,6 +203,7 @@ func (q *recoveryQueue) processBatch() {
 	recoverSenders(batch)
 	q.mu.Lock()
 	batch = batch[:len(released)+len(q.hold.keep(batch[len(released):]))]
+	q.passed += forwardedUnits(batch)
 	q.mu.Unlock()
 	q.onBatch(batch)
 }
@@ -197,22 +217,21 @@ func (q *recoveryQueue) stopWorkingIfEmpty() bool {
 	return !q.hasWorker
 }
 
-// takeBatch removes the overdue requests at the front of the queue, and the next recovery batch behind them. A request
-// that waited through a stall can be older than those before it, so the batch is searched for overdue ones too.
+// takeBatch removes the next recovery batch from the queue, and the requests that are found overdue.
 func (q *recoveryQueue) takeBatch(now time.Time) (overdue, batch []*pendingRequest) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	overdue = q.waiting.takeOverdue(now)
-	next := q.waiting.takeNext(maxRecoveryBatch)
-	batch = next[:0]
-	for _, p := range next {
-		if p.isOverdue(now) {
-			overdue = append(overdue, p)
-		} else {
-			batch = append(batch, p)
+	return q.waiting.take(now, q.allowed-q.passed)
+}
+
+// forwardedUnits returns the units of those requests of a recovery batch that go on to the Forwarder.
+func forwardedUnits(batch []*pendingRequest) (units int64) {
+	for _, p := range batch {
+		if p.data != nil {
+			units += p.units
 		}
 	}
-	return overdue, batch
+	return units
 }
 
 // recoverSenders recovers the senders of the batch's transactions, and sets either data or err in each request. The
@@ -280,9 +299,10 @@ func (g *gateway) checkPromiseRequest(now time.Time, p *pendingRequest) {
 // submitBatch hands a recovery batch to the Forwarder, and removes the batch's failed requests from the backlog. It
 // runs on the event loop.
 func (g *gateway) submitBatch(batch []*pendingRequest) {
+	g.submittedUnits += forwardedUnits(batch)
 	for _, p := range batch {
 		if p.err != nil {
-			g.shedder.remove(p.units)
+			g.backlog.remove(p.units)
 		} else {
 			g.Submit(p.arrived, p.data, p.replyTarget)
 		}
@@ -298,14 +318,13 @@ func (g *gateway) forward(ctx context.Context, r *protocol.Request) jsonrpc.Star
 
 // enqueue adds a request to the backlog and to the recovery queue.
 func (g *gateway) enqueue(p *pendingRequest, reply jsonrpc.Reply) {
-	added := g.shedder.add(p.units)
+	added := g.backlog.add(p.units)
 	if !added {
 		g.metrics.count(refusal.Overloaded)
 		reply(nil, refusal.Overloaded)
 		return
 	}
 	client := ratelimit.Of(p.ctx)
-	p.clientLoad = client.Load().AllConnections
 	if p.kind != protocol.KindPromise {
 		client = nil // An old query does no harm, and a long call makes queries while its client is silent.
 	}

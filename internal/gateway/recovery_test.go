@@ -29,16 +29,16 @@ func nonceRequest(arrived time.Time) *pendingRequest {
 
 func TestOverdueRequestsAreRefusedWithoutRecovery(t *testing.T) {
 	var passed []*pendingRequest
-	queue := recoveryQueue{onBatch: func(batch []*pendingRequest) { passed = append(passed, batch...) }}
+	queue := recoveryQueue{allowed: maxBacklog, onBatch: func(batch []*pendingRequest) { passed = append(passed, batch...) }}
 	const overdue = 3 * maxRecoveryBatch
 	for range overdue {
 		// Recovery would fail on this transaction, with another reason.
 		request := newPendingRequest(t.Context(),
 			&protocol.Request{Kind: protocol.KindPromise, Txs: make([]ethtx.Tx, 1)})
 		request.arrived = time.Now().Add(-maxQueueWait)
-		queue.waiting.add(request)
+		queue.waiting.add(time.Now(), request, 0)
 	}
-	queue.waiting.add(nonceRequest(time.Now().Add(time.Hour)))
+	queue.waiting.add(time.Now(), nonceRequest(time.Now().Add(time.Hour)), 0)
 
 	queue.processBatch()
 	if len(passed) != overdue+1 {
@@ -213,8 +213,8 @@ func TestAnHTTPConnectionEndsAfterARequestThatWaitedThroughAStall(t *testing.T) 
 
 func TestAnOldRequestIsOverdueBehindANewOne(t *testing.T) {
 	now := time.Now()
-	queue := recoveryQueue{hasWorker: true} // No worker starts, so the requests stay in the queue.
-	const pairs = 2 * lightRequests         // That fills both lanes.
+	queue := recoveryQueue{allowed: maxBacklog, hasWorker: true} // No worker starts, so the requests stay in the queue.
+	const pairs = 32
 	for range pairs {
 		queue.enqueue(nonceRequest(now))
 		queue.enqueue(nonceRequest(now.Add(-maxQueueWait)))

@@ -106,6 +106,7 @@ type Forwarder[T any] struct {
 	windowResizedAt time.Time
 	// answeredAt is when the leader last answered a frame.
 	answeredAt time.Time
+	budget     budget
 
 	// inFlight holds the frames that were sent in this session and have no answer, oldest first.
 	inFlight []sentFrame[T]
@@ -151,6 +152,8 @@ type sentFrame[T any] struct {
 	sent   time.Time
 	// size is how many outcomes the answer must have, which includes those of expired requests.
 	size int
+	// units is the frame's work, and unitsAhead that of the frames which were in flight when it was sent.
+	units, unitsAhead int64
 	// requests holds the frame's requests, less the expired ones at its front. So they match the last len(requests)
 	// outcomes of the answer.
 	requests []request[T]
@@ -172,6 +175,7 @@ func New[T any](sender protocol.Sender, incarnation uint64) *Forwarder[T] {
 		incarnation:   incarnation,
 		resendTimeout: minResendTimeout,
 		sendWindow:    maxFrames,
+		budget:        budget{units: ampleBudget},
 		waiting:       map[uint64]request[T]{},
 	}
 }
@@ -184,30 +188,6 @@ func (f *Forwarder[T]) Slots() []protocol.OpenSlot { return f.slots }
 
 // Backlog returns how many requests have no Result yet.
 func (f *Forwarder[T]) Backlog() int { return f.backlog }
-
-// IsLeaderBehind reports whether the leader answers, but so slowly that a full frame waits for room in the send window.
-func (f *Forwarder[T]) IsLeaderBehind(now time.Time) bool {
-	if len(f.inFlight) < f.sendWindow || now.Sub(f.answeredAt) >= leaderTimeout {
-		return false
-	}
-	_, full := f.measureFrame()
-	return full
-}
-
-// SumDeferred adds up the weights of the requests that wait for a late answer, or in the book.
-func (f *Forwarder[T]) SumDeferred(weight func(*T) int64) (sum int64) {
-	for _, r := range f.waiting {
-		sum += weight(&r.tag)
-	}
-	for _, frame := range f.deferred {
-		for i := range frame.requests {
-			if r := &frame.requests[i]; !r.hasResult {
-				sum += weight(&r.tag)
-			}
-		}
-	}
-	return sum
-}
 
 // Submit queues a request, encoded by protocol.AppendRequest, for the next Flush. The caller must bound the backlog.
 // The request's time limits count from arrived, which is when the gateway accepted the request.
@@ -296,6 +276,7 @@ func (f *Forwarder[T]) receiveAnswer(now time.Time, m *protocol.Answer) {
 		f.resendTimeout = min(max(minResendTimeout, resendTimeoutFactor*roundTrip), maxResendTimeout)
 	}
 	f.resizeWindow(now, roundTrip)
+	f.budget.observe(f.inFlight[i].sent, now, f.inFlight[i].unitsAhead, f.inFlight[i].units)
 	f.answeredAt = now
 	f.inFlight = slices.Delete(f.inFlight, i, i+1)
 }
@@ -337,6 +318,7 @@ func (f *Forwarder[T]) joinFrames(first uint64, size int) (index int, found bool
 	joined.requests = slices.Grow(joined.requests, size-len(joined.requests))
 	for _, later := range f.inFlight[index+1 : end] {
 		joined.requests = append(joined.requests, later.requests...)
+		joined.units += later.units
 	}
 	joined.size = size
 	f.inFlight = slices.Delete(f.inFlight, index+1, end)
@@ -531,7 +513,7 @@ func (f *Forwarder[T]) measureFrame() (count int, full bool) {
 // the abandoned ones.
 func (f *Forwarder[T]) sendFrame(now time.Time, count int) {
 	requests := make([]request[T], 0, count)
-	bytes := 0
+	bytes, units := 0, int64(0)
 	for range count {
 		queue, ifAbandoned := &f.toResend, refusal.OutcomeUnknown
 		if len(f.toResend) == 0 {
@@ -543,6 +525,7 @@ func (f *Forwarder[T]) sendFrame(now time.Time, count int) {
 		}
 		r := pop(queue)
 		bytes += len(r.data)
+		units += Units(len(r.data))
 		requests = append(requests, r)
 	}
 	if len(requests) == 0 {
@@ -553,6 +536,7 @@ func (f *Forwarder[T]) sendFrame(now time.Time, count int) {
 		f.resendTimerStart = now
 	}
 	frame := sentFrame[T]{number: f.nextFrame, sent: now, size: len(requests), requests: requests}
+	frame.units, frame.unitsAhead = units, f.unitsInFlight()
 	f.inFlight = append(f.inFlight, frame)
 	f.sender.Send(f.leader, &protocol.Submit{
 		Incarnation: f.incarnation, Session: f.session, Frame: f.nextFrame, Epoch: f.epoch, Requests: data,

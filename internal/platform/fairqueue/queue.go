@@ -53,8 +53,11 @@ type group struct {
 	waitingChildren waitingHeap
 	// index is the group's position in its parent's waitingChildren.
 	index int
-	// waiters holds a chan struct{} for each waiting call, in order of arrival. Only a connection has waiters.
+	// waiters holds the waiting calls in order of arrival: a chan struct{} for each in a Queue, and a Job in a Line. Only
+	// a connection has waiters.
 	waiters list.List
+	// waitingCost is the cost of the group's jobs in a Line.
+	waitingCost time.Duration
 }
 
 // A Permit is one unit of a Queue's capacity, which a flow has held since the given time.
@@ -95,7 +98,7 @@ type waiter struct {
 func (q *Queue) join(flow Flow) waiter {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	w := waiter{queue: q, leaf: q.root.child(flow.Client).child(flow.Connection), granted: make(chan struct{})}
+	w := waiter{queue: q, leaf: q.root.leaf(flow), granted: make(chan struct{})}
 	w.element = w.leaf.waiters.PushBack(w.granted)
 	w.leaf.addCalls(1, 0)
 	q.grant()
@@ -129,19 +132,14 @@ func (w waiter) withdraw() bool {
 	return true
 }
 
-// grant hands free permits to the waiters that are next. It descends from the root, always to the child that has used
-// the least time. The caller holds q.mu.
+// grant hands free permits to the waiters that are next. The caller holds q.mu.
 func (q *Queue) grant() {
 	for q.free > 0 && len(q.root.waitingChildren) > 0 {
 		now := time.Now()
 		if now.Before(q.reservedUntil) && now.Before(q.root.waitingChildren[0].slowUntil) {
 			return
 		}
-		next := &q.root
-		for len(next.waitingChildren) > 0 {
-			next.clock = max(next.clock, next.waitingChildren[0].used)
-			next = next.waitingChildren[0]
-		}
+		next := q.root.nextLeaf()
 		q.free--
 		next.addCalls(-1, 1)
 		close(next.waiters.Remove(next.waiters.Front()).(chan struct{}))
@@ -172,19 +170,37 @@ func (p *Permit) releaseAfter(cost time.Duration) {
 	q := p.queue
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	for g := p.group; g.parent != nil; g = g.parent {
-		g.used += cost
-		g.parent.clock += cost / time.Duration(g.parent.activeChildren)
-		if g.waiting > 0 {
-			heap.Fix(&g.parent.waitingChildren, g.index)
-		}
-	}
+	p.group.charge(cost)
 	p.group.addCalls(0, -1)
 	q.free++
 	q.grant()
 }
 
 func (g *group) active() bool { return g.waiting+g.holding > 0 }
+
+// leaf returns the group of a flow's connection. g is the root.
+func (g *group) leaf(flow Flow) *group { return g.child(flow.Client).child(flow.Connection) }
+
+// nextLeaf returns the connection whose turn it is. It descends from g, always to the waiting child that has used the
+// least time.
+func (g *group) nextLeaf() *group {
+	for len(g.waitingChildren) > 0 {
+		g.clock = max(g.clock, g.waitingChildren[0].used)
+		g = g.waitingChildren[0]
+	}
+	return g
+}
+
+// charge adds to the time that an active group and its ancestors have used.
+func (g *group) charge(cost time.Duration) {
+	for ; g.parent != nil; g = g.parent {
+		g.used += cost
+		g.parent.clock += cost / time.Duration(g.parent.activeChildren)
+		if g.waiting > 0 {
+			heap.Fix(&g.parent.waitingChildren, g.index)
+		}
+	}
+}
 
 // child returns the child with the given key, and creates it if need be. Idle children are kept for a while, so that a
 // flow's used time is remembered between two of its calls.

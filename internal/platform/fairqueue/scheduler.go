@@ -14,8 +14,9 @@
 //   - Turns are given by fair queuing among clients, so a client that asks for much delays mostly itself.
 //   - The nil Task needs no turns, so the same code serves trusted callers.
 //
-// scheduler.go has the Scheduler and its tasks. queue.go has the fair semaphore that orders the turns. io.go wraps
-// reads, writes and HTTP handlers, so that a task gives up its turn while it waits for the network.
+// scheduler.go has the Scheduler and its tasks. queue.go has the fair semaphore that orders the turns, and line.go
+// gives the same order to work that has no goroutine. io.go wraps reads, writes and HTTP handlers, so that a task gives
+// up its turn while it waits for the network.
 package fairqueue
 
 import (

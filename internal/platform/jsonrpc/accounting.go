@@ -200,7 +200,6 @@ func (d *dispatcher) shed(m *message, units int64) {
 		return
 	}
 	d.client.End(units)
-	d.client.NoteRefusal()
 	for i := range m.calls {
 		if c := &m.calls[i]; ordered(c) {
 			c.err = refusal.Overloaded

@@ -52,15 +52,14 @@ type Client struct {
 	number uint64
 	// principal is the principal of the client's API key or node, or else of its address.
 	principal *principal
+	// flow is the place of the client in fair queues.
+	flow fairqueue.Flow
 	// key is nil if the client has no API key.
 	key *keyPrincipal
 	// rate is the principal's limit, in units a second.
 	rate int64
 	// viaNode is set if the request comes from another node, and so has no limit on its rate.
 	viaNode bool
-
-	// relayedConnection is the value of connectionHeader, if a gateway relays the request.
-	relayedConnection string
 
 	mu sync.Mutex
 	// held is all the memory that the client holds, in bytes, including the unpooled part.
@@ -76,7 +75,7 @@ type Client struct {
 
 func (g *PortGuard) newClient(conn *conn, principal *principal, memory *pool) *Client {
 	return &Client{
-		guard: g, conn: conn, principal: principal, number: g.clients.Add(1),
+		guard: g, conn: conn, principal: principal, flow: flowOf(principal, conn), number: g.clients.Add(1),
 		memory: holding{pool: memory, principal: principal, conn: conn},
 		relays: holding{pool: g.relays, principal: principal, conn: conn},
 	}

@@ -59,8 +59,6 @@ type principal struct {
 	overdraft bucket
 	// turns gives each call that waits in Client.AwaitSpare the time of its next attempt.
 	turns bucket
-	// refusals counts recent refusals in overload: see Client.NoteRefusal.
-	refusals bucket
 	// load counts the units that have no answer yet: see Client.Begin.
 	load gauge
 	// waitingPolls counts the polls of an address that keep an HTTP connection: see Client.BeginLongWait.

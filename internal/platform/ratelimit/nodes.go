@@ -3,6 +3,7 @@ package ratelimit
 import (
 	"encoding/hex"
 	"fmt"
+	"hash/maphash"
 	"net/http"
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
@@ -21,7 +22,7 @@ const (
 func NameClient(r *http.Request) {
 	if c := Of(r.Context()); c != nil {
 		r.Header.Set(clientHeader, c.name())
-		r.Header.Set(connectionHeader, fmt.Sprintf("%016x", flowOf(c.principal, c.conn).Connection))
+		r.Header.Set(connectionHeader, fmt.Sprintf("%016x", c.flow.Connection))
 	}
 }
 
@@ -51,6 +52,8 @@ func (g *PortGuard) nodeClient(r *http.Request, conn *conn) *Client {
 	}
 	c := g.newClient(conn, principal, memory)
 	c.viaNode = true
-	c.relayedConnection = r.Header.Get(connectionHeader)
+	if relayed := r.Header.Get(connectionHeader); relayed != "" {
+		c.flow.Connection = maphash.String(flowSeed, relayed)
+	}
 	return c
 }

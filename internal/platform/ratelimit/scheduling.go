@@ -28,11 +28,7 @@ func (c *Client) NewTask() *fairqueue.Task {
 	if c == nil {
 		return nil
 	}
-	flow := flowOf(c.principal, c.conn)
-	if c.relayedConnection != "" {
-		flow.Connection = maphash.String(flowSeed, c.relayedConnection)
-	}
-	return c.guard.scheduler.NewTask(flow)
+	return c.guard.scheduler.NewTask(c.flow)
 }
 
 // ID returns a number that all clients of one address, API key or node share, until this process ends.
@@ -40,7 +36,7 @@ func (c *Client) ID() uint64 {
 	if c == nil {
 		return 0
 	}
-	return flowOf(c.principal, c.conn).Client
+	return c.flow.Client
 }
 
 func flowOf(a *principal, c *conn) fairqueue.Flow {

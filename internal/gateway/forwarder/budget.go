@@ -1,0 +1,144 @@
+package forwarder
+
+import (
+	"math"
+	"time"
+)
+
+// unitBytes is how many bytes of a request count as one unit of work. Its client sent twice as many, in hex, which is
+// one unit of the rate limits.
+const unitBytes = 512
+
+// Units returns the work that a request of that size counts as.
+func Units(bytes int) int64 { return int64(max(1, bytes/unitBytes)) }
+
+const (
+	// minTargetRoundTrip is the round trip up to which a budget is never reduced, however near the leader is.
+	minTargetRoundTrip = 40 * time.Millisecond
+	// ampleBudget is the least budget, in units, except while probes are being made. minBudget is the least of all.
+	ampleBudget, minBudget = 4096, 256
+	// quietUnits is so little work in flight that it makes no queue at the leader.
+	quietUnits = 64
+	// A probe costs about one base round trip of the leader's time, so the interval between probes is roundTripsPerProbe
+	// of those, within these bounds.
+	minProbeInterval, maxProbeInterval = 500 * time.Millisecond, 4 * time.Second
+	roundTripsPerProbe                 = 16
+)
+
+// A probeState says how far a probe has come. Only quietUnits may be in flight during a probe.
+type probeState int
+
+const (
+	notProbing probeState = iota
+	// draining lasts until a frame of the probe is answered. The leader's queue is then gone, for all gateways at once.
+	draining
+	// measuring lasts until one more frame is answered, which has met no queue.
+	measuring
+)
+
+// A budget is how many units a gateway should have under way at the leader: as many as the leader answers in twice the
+// base round trip, which is the round trip without a queue. More would not be answered sooner. They would only wait at
+// the leader, where no request can overtake a flood.
+//
+// While the budget is used up, there is always a queue, and the base round trip cannot be seen. A probe then lets the
+// queue drain for a moment, as TCP's BBR does. Gateways probe at the same times of their clocks, so that none takes
+// another's queue for distance. If the clocks differ, budgets grow, which costs only latency. See journal/overload.md.
+type budget struct {
+	units int64
+	base  time.Duration
+	// steadyBase is the shorter base of the last two probes. One probe that meets a stall does not put off the next.
+	steadyBase time.Duration
+	// usedUpAt is when the budget was last found to be used up, and checkedAt is when it was last looked at.
+	usedUpAt, checkedAt time.Time
+	// probe has had its value since probeChangedAt.
+	probe          probeState
+	probeChangedAt time.Time
+	// firstOfProbe is the round trip that ended the state draining.
+	firstOfProbe time.Duration
+}
+
+func (b *budget) target() time.Duration { return max(minTargetRoundTrip, 2*b.base) }
+
+// observe adapts the budget to an answer. Its frame had that many units, and was sent behind others that were in flight.
+func (b *budget) observe(sent, now time.Time, unitsAhead, units int64) {
+	roundTrip := max(now.Sub(sent), time.Microsecond)
+	b.base = min(b.base, roundTrip)
+	if b.probe != notProbing && !sent.Before(b.probeChangedAt) {
+		b.advanceProbe(now, roundTrip)
+		return
+	}
+	// The leader has answered all that was in flight within the round trip, so it can answer this much within the target.
+	inTarget := (unitsAhead + units) * int64(b.target()) / int64(roundTrip)
+	switch {
+	case now.Sub(b.probeChangedAt) > 2*b.probeInterval()+4*b.base:
+		// Without a recent probe, a long round trip may as well be a stall or a slow disk, where less would not help.
+		b.units = max(b.units, inTarget, ampleBudget)
+	case roundTrip <= b.target():
+		b.units = max(b.units, inTarget)
+	default:
+		b.units = max(min(b.units, inTarget), minBudget)
+	}
+}
+
+// advanceProbe takes the round trip of a frame that was sent in the probe's present state.
+func (b *budget) advanceProbe(now time.Time, roundTrip time.Duration) {
+	b.probeChangedAt = now
+	if b.probe == draining && 2*roundTrip > minTargetRoundTrip {
+		b.probe, b.firstOfProbe = measuring, roundTrip
+		return
+	}
+	if b.probe == measuring {
+		roundTrip = min(roundTrip, b.firstOfProbe)
+	}
+	targetBefore := b.target()
+	b.probe, b.base, b.steadyBase = notProbing, roundTrip, min(b.base, roundTrip)
+	b.units = max(b.units*int64(b.target())/int64(targetBefore), minBudget)
+}
+
+// probeInterval is minProbeInterval times a power of two, so that gateways with other intervals still probe together.
+func (b *budget) probeInterval() time.Duration {
+	interval := minProbeInterval
+	for interval < min(roundTripsPerProbe*b.steadyBase, maxProbeInterval) {
+		interval *= 2
+	}
+	return interval
+}
+
+// limit returns how many units may be under way now.
+func (b *budget) limit(now time.Time) int64 {
+	isProbeDue := b.checkedAt.Before(now.Truncate(b.probeInterval())) && now.Sub(b.probeChangedAt) > 4*b.steadyBase
+	if b.probe == notProbing && isProbeDue && now.Sub(b.usedUpAt) < b.target() {
+		b.probe, b.probeChangedAt = draining, now
+	}
+	b.checkedAt = now
+	if b.probe != notProbing {
+		return quietUnits
+	}
+	return b.units
+}
+
+// Room returns how many more units the caller should submit now. It should keep the rest in a queue of its own, because
+// nothing can overtake a request that has been submitted. There is no limit while no leader answers, so that requests
+// are ready for the next one.
+func (f *Forwarder[T]) Room(now time.Time) int64 {
+	if f.leader == "" || now.Sub(f.answeredAt) >= leaderTimeout {
+		return math.MaxInt32
+	}
+	room := f.budget.limit(now) - f.unitsInFlight()
+	for _, queue := range [][]request[T]{f.toResend, f.unsent} {
+		for i := 0; i < len(queue) && room > 0; i++ {
+			room -= Units(len(queue[i].data))
+		}
+	}
+	if room <= 0 {
+		f.budget.usedUpAt = now
+	}
+	return max(room, 0)
+}
+
+func (f *Forwarder[T]) unitsInFlight() (units int64) {
+	for i := range f.inFlight {
+		units += f.inFlight[i].units
+	}
+	return units
+}

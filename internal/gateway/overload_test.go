@@ -1,0 +1,409 @@
+package gateway
+
+import (
+	"context"
+	"encoding/binary"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/core/wire"
+	"github.com/keelhaul/keelhaul/internal/gateway/forwarder"
+	"github.com/keelhaul/keelhaul/internal/gateway/forwarder/forwardertest"
+	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
+	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
+)
+
+// A loadModel runs the queues, backlogs and Forwarders of some gateways, in front of a leader that works off their
+// frames in order. Time advances in steps of one millisecond.
+type loadModel struct {
+	t        *testing.T
+	gateways []*modelGateway
+	// capacity is the units that the leader works off in a millisecond, and distance is how long its answer then takes.
+	capacity int64
+	distance time.Duration
+	// epoch is that of the leader, or 0 while there is none.
+	epoch uint64
+
+	now time.Time
+	// queued waits for the leader, which has spent worked units on the first. answers are on their way back.
+	queued, answers []modelFrame
+	worked          int64
+	connections     uint64
+}
+
+type modelGateway struct {
+	*forwarder.Forwarder[modelCall]
+	model      *loadModel
+	waiting    waitingRequests
+	backlog    backlog
+	unitsAhead int64
+	callers    map[*pendingRequest]modelCall
+}
+
+type modelFrame struct {
+	from   *modelGateway
+	submit *protocol.Submit
+	units  int64
+	due    time.Time
+}
+
+// A modelCall is the number'th call of its caller.
+type modelCall struct {
+	*caller
+	number  int
+	arrived time.Time
+}
+
+// A crowd is a group of like connections, with what they got in the last run.
+type crowd struct {
+	callers []*caller
+	every   int   // every is the number of milliseconds between a connection's messages.
+	calls   int   // calls is the number of calls in each message.
+	units   int64 // units is the size of each call.
+	window  int64 // window, if set, is the load at which a connection waits for an answer.
+	data    []byte
+
+	served, refused, failedLate int64
+	longestWait                 time.Duration
+}
+
+// A caller is one connection.
+type caller struct {
+	*crowd
+	gateway *modelGateway
+	share   ratelimit.Share
+	// addressLoad points to the load of the connection's IP address.
+	addressLoad    *int64
+	load           int64
+	sent, answered int
+}
+
+const servedEachMs = 30
+
+func newLoadModel(t *testing.T, gateways int) *loadModel {
+	m := &loadModel{t: t, capacity: servedEachMs, distance: 4 * time.Millisecond, epoch: 1, now: time.Unix(1e9, 0)}
+	for i := range gateways {
+		g := &modelGateway{model: m, callers: map[*pendingRequest]modelCall{}}
+		g.Forwarder = forwarder.New[modelCall](g, uint64(i))
+		m.gateways = append(m.gateways, g)
+	}
+	return m
+}
+
+func (g *modelGateway) Send(_ string, message any) {
+	if submit, ok := message.(*protocol.Submit); ok {
+		frame := modelFrame{from: g, submit: submit}
+		for in := (wire.Reader{Rest: submit.Requests}); in.More(); {
+			frame.units += forwarder.Units(len(in.Bytes()))
+		}
+		g.model.queued = append(g.model.queued, frame)
+	}
+}
+
+// crowd returns that many connections from that many addresses, each of which sends some small calls at intervals.
+func (m *loadModel) crowd(connections, addresses, every, calls int) *crowd {
+	c := &crowd{every: every, calls: calls}
+	c.resize(1)
+	loads, firstAddress := make([]int64, addresses), m.connections
+	for i := range connections {
+		flow := fairqueue.Flow{Client: firstAddress + uint64(i%addresses), Connection: m.connections}
+		c.callers = append(c.callers, &caller{crowd: c, gateway: m.gateways[i%len(m.gateways)],
+			share: ratelimit.Share{Flow: flow, Rate: 500}, addressLoad: &loads[i%addresses]})
+		m.connections++
+	}
+	return c
+}
+
+func (c *crowd) resize(units int64) {
+	request := binary.BigEndian.AppendUint64(nil, newRequest)
+	if units > 1 {
+		request = append(request, make([]byte, units*512)...)
+	}
+	c.units, c.data = units, wire.AppendBytes(nil, request)
+}
+
+// moveTo gives all of a crowd the address of another crowd's first connection.
+func (c *crowd) moveTo(other *crowd) *crowd {
+	for _, from := range c.callers {
+		from.share.Flow.Client, from.addressLoad = other.callers[0].share.Flow.Client, other.callers[0].addressLoad
+	}
+	return c
+}
+
+// run lets the crowds send for the given time, and returns the share of the leader's capacity that they were served.
+func (m *loadModel) run(duration time.Duration, crowds ...*crowd) (utilization float64) {
+	for _, c := range crowds {
+		c.served, c.refused, c.failedLate, c.longestWait = 0, 0, 0, 0
+	}
+	for range duration.Milliseconds() {
+		for _, c := range crowds {
+			for i := int(m.now.UnixMilli() % int64(c.every)); i < len(c.callers); i += c.every {
+				if from := c.callers[i]; c.window == 0 || from.load < c.window {
+					from.send(m.now)
+				}
+			}
+		}
+		m.now = m.now.Add(time.Millisecond)
+		m.lead()
+		for _, g := range m.gateways {
+			g.step(m.now)
+		}
+	}
+	for _, c := range crowds {
+		utilization += float64(c.served*c.units) / float64(m.capacity*duration.Milliseconds())
+	}
+	return utilization
+}
+
+func (from *caller) send(now time.Time) {
+	g, units := from.gateway, int64(from.calls)*from.units
+	load := ratelimit.Load{AllConnections: *from.addressLoad + units, Connection: from.load + units}
+	if g.waiting.refuses(now, from.share, units) || !g.backlog.reserve(load, units) {
+		from.refused += int64(from.calls)
+		return
+	}
+	*from.addressLoad, from.load = load.AllConnections, load.Connection
+	for range from.calls {
+		p := &pendingRequest{replyTarget: replyTarget{ctx: context.Background(), units: from.units},
+			share: from.share, arrived: now}
+		from.sent++
+		g.callers[p] = modelCall{from, from.sent, now}
+		g.waiting.add(now, p, g.unitsAhead)
+	}
+}
+
+// lead does one millisecond of the leader's work.
+func (m *loadModel) lead() {
+	if m.epoch == 0 {
+		m.queued, m.answers = nil, nil
+	}
+	m.worked += m.capacity
+	for len(m.queued) > 0 && m.worked >= m.queued[0].units {
+		m.worked -= m.queued[0].units
+		m.queued[0].due = m.now.Add(m.distance)
+		m.answers, m.queued = append(m.answers, m.queued[0]), m.queued[1:]
+	}
+	if len(m.queued) == 0 {
+		m.worked = 0
+	}
+	for ; len(m.answers) > 0 && !m.now.Before(m.answers[0].due); m.answers = m.answers[1:] {
+		m.answers[0].from.Receive(m.now, "a", forwardertest.Answer(m.answers[0].submit))
+	}
+}
+
+// heartbeat returns the leader's next heartbeat to a gateway.
+func (m *loadModel) heartbeat(to *modelGateway) any {
+	if m.epoch == 0 {
+		return new(protocol.Disconnected)
+	}
+	heartbeat := forwardertest.LeaderHeartbeat(1)
+	for _, frames := range [][]modelFrame{m.answers, m.queued} {
+		for _, frame := range frames {
+			if s := frame.submit; frame.from == to {
+				heartbeat.OldestWaiting = protocol.FrameID{Incarnation: s.Incarnation, Session: s.Session, Frame: s.Frame}
+				return heartbeat
+			}
+		}
+	}
+	return heartbeat
+}
+
+func (g *modelGateway) step(now time.Time) {
+	g.Receive(now, "a", g.model.heartbeat(g))
+	g.Tick(now)
+	if room := g.Room(now); g.waiting.hasWork(now, room) {
+		overdue, batch := g.waiting.take(now, room)
+		for _, p := range overdue {
+			g.end(now, g.callers[p], refusal.Overloaded)
+			delete(g.callers, p)
+		}
+		for _, p := range batch {
+			g.unitsAhead += p.units
+			g.Submit(p.arrived, g.callers[p].data, g.callers[p])
+			delete(g.callers, p)
+		}
+	}
+	for _, result := range g.Flush(now) {
+		g.unitsAhead -= result.Tag.units
+		g.waiting.standing.answer(now, result.Tag.units)
+		g.end(now, result.Tag, result.Outcome.Refusal)
+	}
+	g.Room(now)
+}
+
+func (g *modelGateway) end(now time.Time, call modelCall, reason refusal.Reason) {
+	g.backlog.remove(call.units)
+	*call.addressLoad -= call.units
+	call.load -= call.units
+	call.longestWait = max(call.longestWait, now.Sub(call.arrived))
+	if reason != refusal.None {
+		call.failedLate++
+		return
+	}
+	if call.number < call.answered {
+		g.model.t.Fatalf("call %d of a connection was served after call %d", call.number, call.answered)
+	}
+	call.answered = call.number
+	call.served++
+}
+
+// wantServed checks that a crowd lost nothing in the last run, and waited no longer than that.
+func (m *loadModel) wantServed(when string, c *crowd, within time.Duration) {
+	m.t.Helper()
+	if c.refused+c.failedLate > 0 || c.longestWait > within {
+		m.t.Errorf("%s, %d calls were refused at once and %d later, and one waited %v",
+			when, c.refused, c.failedLate, c.longestWait)
+	}
+}
+
+// TestTheHeaviestClientLosesFirst offers at least three times the capacity, beside honest clients (G16).
+func TestTheHeaviestClientLosesFirst(t *testing.T) {
+	for name, floodBeside := range map[string]func(m *loadModel, honest *crowd) *crowd{
+		"18 connections":      func(m *loadModel, _ *crowd) *crowd { return m.crowd(18, 1, 18, 100) },
+		"the largest batches": func(m *loadModel, _ *crowd) *crowd { return m.crowd(18, 1, 180, 1000) },
+		"at the same address": func(m *loadModel, honest *crowd) *crowd { return m.crowd(18, 1, 18, 100).moveTo(honest) },
+		"many addresses":      func(m *loadModel, _ *crowd) *crowd { return m.crowd(180, 180, 2, 1) },
+		"many connections":    func(m *loadModel, _ *crowd) *crowd { return m.crowd(2700, 1, 30, 1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := newLoadModel(t, 3)
+			honest := m.crowd(30, 1, 300, 1)
+			flood := floodBeside(m, honest)
+			m.run(time.Second, honest)
+			m.run(4*time.Second, honest, flood)
+			m.wantServed("as the flood began", honest, 500*time.Millisecond)
+			if flood.failedLate > flood.refused/20 {
+				t.Errorf("as the flood began, %d of its calls were refused late", flood.failedLate)
+			}
+			utilization := m.run(2*time.Second, honest, flood)
+			m.wantServed("in the flood", honest, 200*time.Millisecond)
+			if utilization < 0.95 || flood.longestWait > time.Second {
+				t.Errorf("%.0f%% of the capacity is served, and the flood waits %v", 100*utilization, flood.longestWait)
+			}
+			flood.every *= 12
+			m.run(time.Second, honest, flood)
+			m.run(time.Second, honest, flood)
+			m.wantServed("after the flood", flood, time.Second)
+		})
+	}
+}
+
+func TestAnAPIKeyIsServedInProportionToItsRate(t *testing.T) {
+	m := newLoadModel(t, 1)
+	maker, flood := m.crowd(1, 1, 1, 4), m.crowd(180, 180, 2, 1)
+	maker.callers[0].share.Rate = 20_000
+	m.run(3*time.Second, maker, flood)
+	m.wantServed("beside a flood from many addresses", maker, 500*time.Millisecond)
+}
+
+func TestWhatIsAdmittedAsOverloadBeginsIsAnsweredInTime(t *testing.T) {
+	for _, capacity := range []int{5, 20} {
+		m := newLoadModel(t, 1)
+		m.capacity = int64(capacity)
+		flood := m.crowd(30*capacity, 30*capacity, 10, 1)
+		if m.run(5*time.Second, flood); flood.failedLate > flood.refused/20 || flood.refused == 0 {
+			t.Errorf("at %d,000 a second, %d were refused at once and %d late", capacity, flood.refused, flood.failedLate)
+		}
+	}
+}
+
+func TestABurstIsNotShed(t *testing.T) {
+	m := newLoadModel(t, 1)
+	burst := m.crowd(1, 1, 1, 3*servedEachMs)
+	for range 3 {
+		m.run(300*time.Millisecond, burst)
+		m.wantServed("in a burst", burst, time.Second)
+		m.run(time.Second)
+	}
+}
+
+func TestALoadNearTheCapacityIsNotShed(t *testing.T) {
+	m := newLoadModel(t, 3)
+	clients := m.crowd(280, 1, 10, 1)
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 500 {
+		m.capacity = random.Int64N(2*servedEachMs + 1)
+		m.run(20*time.Millisecond, clients)
+		m.wantServed("with a leader of uneven speed", clients, time.Second)
+	}
+}
+
+// TestAFailoverIsNotOverloadButASlowLeaderIs uses leaders with little capacity to spare, so the backlog of each failover
+// takes seconds to drain.
+func TestAFailoverIsNotOverloadButASlowLeaderIs(t *testing.T) {
+	m := newLoadModel(t, 1)
+	clients := m.crowd(200, 1, 10, 1)
+	for _, c := range []struct {
+		gap      time.Duration
+		capacity int64
+	}{{200 * time.Millisecond, 22}, {1500 * time.Millisecond, 27}} {
+		for _, epochInGap := range []uint64{0, 1} { // The leader dies, or is silent.
+			m.run(100*time.Millisecond, clients)
+			m.capacity, m.epoch = 0, epochInGap
+			m.run(c.gap, clients)
+			m.wantServed("in a failover", clients, time.Second)
+			m.capacity, m.epoch = c.capacity, 1
+			m.run(5*time.Second, clients)
+			m.wantServed("after a failover", clients, c.gap+500*time.Millisecond)
+		}
+	}
+
+	m.capacity = 12
+	m.run(6*time.Second, clients)
+	if used := m.run(2*time.Second, clients); clients.refused == 0 || used < 0.95 || clients.longestWait > 250*time.Millisecond {
+		t.Fatalf("in lasting overload, %.0f%% of the capacity is served, within %v", 100*used, clients.longestWait)
+	}
+	m.capacity = 25
+	m.run(time.Second, clients)
+	m.run(time.Second, clients)
+	m.wantServed("after the leader had recovered", clients, 20*time.Millisecond)
+}
+
+// TestTheCapacityOutlastsTheLongestFailover gives one IP address a third of the full load of 40,000 requests a second,
+// and one connection from that IP address an eighth of that third. The rates assume that a request takes 1.6 units.
+func TestTheCapacityOutlastsTheLongestFailover(t *testing.T) {
+	m := newLoadModel(t, 1)
+	m.epoch = 0
+	many := m.crowd(210, 1, 10, 1)
+	busy := m.crowd(1, 1, 1, 3).moveTo(many)
+	if m.run(forwarder.UnavailableAfter, many, busy); many.refused+busy.refused > 0 {
+		t.Errorf("%d and %d were refused", many.refused, busy.refused)
+	}
+}
+
+func TestALongRoundTripAloneIsNotOverload(t *testing.T) {
+	for _, units := range []int64{1, 4, 250} {
+		m := newLoadModel(t, 1)
+		clients := m.crowd(int(1200/units), 1, 100, 1)
+		clients.resize(units)
+		m.run(time.Second, clients)
+		m.distance = 250 * time.Millisecond
+		m.run(5*time.Second, clients)
+		m.wantServed("when the round trip grew", clients, 2*time.Second)
+		m.run(time.Second, clients)
+		m.wantServed("with a long round trip", clients, m.distance+100*time.Millisecond)
+	}
+}
+
+// TestAFloodOfLargeRequestsBearsItsOwnCost has each flooder wait for its answers, so its queue does not grow, and is
+// answered in lumps.
+func TestAFloodOfLargeRequestsBearsItsOwnCost(t *testing.T) {
+	for _, capacity := range []int64{25, 200} {
+		m := newLoadModel(t, 1)
+		m.capacity = capacity
+		honest, flood := m.crowd(50, 1, 50, 1), m.crowd(32, 2, 20, 1)
+		flood.resize(1000)
+		flood.window = flood.units
+		m.run(5*time.Second, honest, flood)
+		m.wantServed("as the flood began", honest, 2*time.Second)
+		m.run(5*time.Second, honest, flood)
+		m.wantServed("in the flood", honest, 300*time.Millisecond)
+		if flood.refused == 0 || flood.served == 0 {
+			t.Errorf("of the flood, %d are refused and %d served", flood.refused, flood.served)
+		}
+	}
+}
