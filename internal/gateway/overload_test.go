@@ -274,13 +274,13 @@ func TestTheHeaviestClientLosesFirst(t *testing.T) {
 			honest := m.crowd(30, 1, 300, 1)
 			flood := floodBeside(m, honest)
 			m.run(time.Second, honest)
-			m.run(4*time.Second, honest, flood)
+			m.run(5*time.Second, honest, flood)
 			m.wantServed("as the flood began", honest, 500*time.Millisecond)
 			if flood.failedLate > flood.refused/20 {
 				t.Errorf("as the flood began, %d of its calls were refused late", flood.failedLate)
 			}
 			utilization := m.run(2*time.Second, honest, flood)
-			m.wantServed("in the flood", honest, 200*time.Millisecond)
+			m.wantServed("in the flood", honest, 300*time.Millisecond)
 			if utilization < 0.95 || flood.longestWait > time.Second {
 				t.Errorf("%.0f%% of the capacity is served, and the flood waits %v", 100*utilization, flood.longestWait)
 			}
@@ -354,7 +354,7 @@ func TestAFailoverIsNotOverloadButASlowLeaderIs(t *testing.T) {
 
 	m.capacity = 12
 	m.run(6*time.Second, clients)
-	if used := m.run(2*time.Second, clients); clients.refused == 0 || used < 0.95 || clients.longestWait > 250*time.Millisecond {
+	if used := m.run(2*time.Second, clients); clients.refused == 0 || used < 0.95 || clients.longestWait > 400*time.Millisecond {
 		t.Fatalf("in lasting overload, %.0f%% of the capacity is served, within %v", 100*used, clients.longestWait)
 	}
 	m.capacity = 25

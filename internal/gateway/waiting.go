@@ -12,6 +12,9 @@ const (
 	sweepInterval = 100 * time.Millisecond
 	// smallUnits is the size up to which a message is never refused if its connection has nothing waiting.
 	smallUnits = 32
+	// One unit in every expressInterval, and a burst of smallUnits, may pass the queue. That is too little to make a queue
+	// at the leader.
+	expressInterval = 4 * time.Millisecond
 )
 
 // waitingRequests is the only queue of a gateway that can grow long while a leader answers. Whatever the gateway's cores
@@ -24,13 +27,17 @@ type waitingRequests struct {
 	// stay behind, so fairness costs nothing until it is needed.
 	fresh []*pendingRequest
 	line  fairqueue.Line[*pendingRequest]
-	// units is the sum over both.
+	// express holds requests of clients that have nothing in line. They leave even if the leader has no room, so they do
+	// not wait for a flood's requests to be answered. expressPaidUntil limits their rate.
+	express          []*pendingRequest
+	expressPaidUntil time.Time
+	// units is the sum over all three.
 	units              int64
 	standing           standing
 	sweptAt, refusedAt time.Time
 }
 
-func (w *waitingRequests) length() int { return len(w.fresh) + w.line.Len() }
+func (w *waitingRequests) length() int { return len(w.fresh) + len(w.express) + w.line.Len() }
 
 // refuses reports whether a client's message must be refused, because the queue is longer than it may be, and the client
 // has more than its share of the allowed length.
@@ -60,7 +67,20 @@ func (w *waitingRequests) add(now time.Time, p *pendingRequest, unitsAhead int64
 		return
 	}
 	w.lineUp()
+	if !w.line.HasClient(p.share.Flow.Client) && w.payForExpress(now, p.units) {
+		w.express = append(w.express, p)
+		return
+	}
 	w.line.Push(p.share.Flow, p)
+}
+
+func (w *waitingRequests) payForExpress(now time.Time, units int64) bool {
+	debt := max(w.expressPaidUntil.Sub(now), 0) + time.Duration(units)*expressInterval
+	if debt > smallUnits*expressInterval {
+		return false
+	}
+	w.expressPaidUntil = now.Add(debt)
+	return true
 }
 
 func (w *waitingRequests) lineUp() {
@@ -72,7 +92,7 @@ func (w *waitingRequests) lineUp() {
 
 // hasWork reports whether take should be called.
 func (w *waitingRequests) hasWork(now time.Time, room int64) bool {
-	return w.length() > 0 && (room > 0 || w.isSweepDue(now))
+	return w.length() > 0 && (room > 0 || len(w.fresh)+len(w.express) > 0 || w.isSweepDue(now))
 }
 
 func (w *waitingRequests) isSweepDue(now time.Time) bool {
@@ -90,8 +110,12 @@ func (w *waitingRequests) take(now time.Time, room int64) (overdue, batch []*pen
 		batch = append(batch, p)
 		room -= p.units
 	}
+	batch = make([]*pendingRequest, 0, min(w.length(), maxRecoveryBatch))
+	for _, p := range w.express {
+		leave(p)
+	}
+	w.express = nil
 	if w.units <= room {
-		batch = w.fresh[:0]
 		for _, p := range w.fresh {
 			leave(p)
 		}

@@ -14,7 +14,7 @@ func Units(bytes int) int64 { return int64(max(1, bytes/unitBytes)) }
 
 const (
 	// minTargetRoundTrip is the round trip up to which a budget is never reduced, however near the leader is.
-	minTargetRoundTrip = 40 * time.Millisecond
+	minTargetRoundTrip = 80 * time.Millisecond
 	// ampleBudget is the least budget, in units, except while probes are being made. minBudget is the least of all.
 	ampleBudget, minBudget = 4096, 256
 	// quietUnits is so little work in flight that it makes no queue at the leader.
@@ -69,21 +69,23 @@ func (b *budget) observe(sent, now time.Time, unitsAhead, units int64) {
 	}
 	// The leader has answered all that was in flight within the round trip, so it can answer this much within the target.
 	inTarget := (unitsAhead + units) * int64(b.target()) / int64(roundTrip)
+	// Each frame makes only its own part of the change, so the budget follows the mean round trip and not the extremes.
+	change := units*int64(b.target())/int64(roundTrip) - units
 	switch {
 	case now.Sub(b.probeChangedAt) > 2*b.probeInterval()+4*b.base:
 		// Without a recent probe, a long round trip may as well be a stall or a slow disk, where less would not help.
 		b.units = max(b.units, inTarget, ampleBudget)
 	case roundTrip <= b.target():
-		b.units = max(b.units, inTarget)
+		b.units = max(b.units, min(b.units+change, inTarget))
 	default:
-		b.units = max(min(b.units, inTarget), minBudget)
+		b.units = max(b.units+change, minBudget)
 	}
 }
 
 // advanceProbe takes the round trip of a frame that was sent in the probe's present state.
 func (b *budget) advanceProbe(now time.Time, roundTrip time.Duration) {
 	b.probeChangedAt = now
-	if b.probe == draining && 2*roundTrip > minTargetRoundTrip {
+	if b.probe == draining && 4*roundTrip > minTargetRoundTrip {
 		b.probe, b.firstOfProbe = measuring, roundTrip
 		return
 	}

@@ -57,14 +57,19 @@ func (l *Line[J]) removeFirst(leaf *group) J {
 // Has reports whether a job of the flow waits.
 func (l *Line[J]) Has(flow Flow) bool { return l.waitingCostOf(flow) > 0 }
 
+// HasClient reports whether a job of any of a client's flows waits.
+func (l *Line[J]) HasClient(client uint64) bool {
+	return l.root.children[client] != nil && l.root.children[client].waiting > 0
+}
+
 // ExceedsShare reports whether a flow has used up its share, if the given fraction of all that waits were divided equally
 // among the waiting clients, and each client's part among its waiting connections. That must hold for its client, and
 // with a further job of that cost, for its connection.
 func (l *Line[J]) ExceedsShare(fraction float64, flow Flow, cost time.Duration) bool {
-	client := l.root.children[flow.Client]
-	if client == nil || client.waiting == 0 {
+	if !l.HasClient(flow.Client) {
 		return false
 	}
+	client := l.root.children[flow.Client]
 	share := time.Duration(fraction*float64(l.root.waitingCost)) / time.Duration(len(l.root.waitingChildren))
 	return client.waitingCost >= share && l.waitingCostOf(flow)+cost > share/time.Duration(len(client.waitingChildren))
 }

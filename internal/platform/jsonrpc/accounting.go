@@ -200,6 +200,7 @@ func (d *dispatcher) shed(m *message, units int64) {
 		return
 	}
 	d.client.End(units)
+	d.shedAt = time.Now()
 	for i := range m.calls {
 		if c := &m.calls[i]; ordered(c) {
 			c.err = refusal.Overloaded

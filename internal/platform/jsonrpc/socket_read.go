@@ -57,9 +57,10 @@ type input struct {
 // and waits until the poller hands the socket back.
 func (k *socket) readUntilEnd() {
 	for {
-		k.task.Resume()
 		err := k.readOnGoroutine()
-		k.task.Pause()
+		if err == poll.ErrWouldBlock && k.isFlooding() {
+			err = k.readWhileFlooding()
+		}
 		if err != poll.ErrWouldBlock {
 			k.dropInput()
 			if err == io.EOF { // The client has closed its sending side, and may still read.
@@ -109,6 +110,8 @@ func (k *socket) dropInput() {
 
 // readOnGoroutine takes steps, no faster than the connection's rate limit allows, until a step fails or would block.
 func (k *socket) readOnGoroutine() error {
+	k.task.Resume()
+	defer k.task.Pause()
 	for k.ctx.Err() == nil {
 		if k.client.Delay() > 0 {
 			k.task.Wait(func() { k.client.Wait(k.ctx) })
@@ -140,7 +143,7 @@ func (k *socket) readOnPoller() {
 			err = k.step(true)
 		}
 	}
-	if err != poll.ErrWouldBlock {
+	if err != poll.ErrWouldBlock || k.isFlooding() {
 		k.wakeReader()
 	}
 }
