@@ -21,7 +21,6 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -461,20 +460,4 @@ func TestOldWaitsKeepNoFeedGoing(t *testing.T) {
 			t.Fatal("the feed still takes from the client's rate")
 		}
 	}
-}
-
-func TestVerdictsAreReadAtAGatewayWhoseRateClaimsUseUp(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, 386, func() error {
-		ctx, cancel := context.WithTimeout(t.Context(), 2*claimDelay)
-		defer cancel()
-		// The gateway has no rate to spare for polls, and serves claims and events. There are too few waits for a feed.
-		honored := object{"status": "honored", "sequence": "0x0", "promiseHash": receipt().Promise.Hash()}
-		_, err := NewRecord(serve(t, jsonrpc.Methods{
-			"keelhaul_getVerdict": scripted(refusal.RateLimited),
-			"keelhaul_claim":      scripted(true),
-			"keelhaul_getEvents":  scripted(object{"items": []object{honored}, "next": object{"from": "0x1"}}),
-		})).WaitVerdict(ctx, receipt())
-		return err
-	})
 }

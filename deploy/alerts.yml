@@ -173,6 +173,16 @@ groups:
           summary: "{{ $labels.node }} cannot serve {{ $value | humanizePercentage }} of its requests."
           runbook: docs/operating.md#overloaded
 
+      - alert: KeelhaulGatewayFull
+        expr: |
+          increase(keelhaul_gateway_evictions_total[5m]) > 0
+          or keelhaul_gateway_resource_used / keelhaul_gateway_resource_capacity > 0.9
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} is short of {{ $labels.resource }} for its clients."
+          runbook: docs/operating.md#gatewayfull
+
       - alert: KeelhaulDiskLow
         expr: keelhaul_disk_free_bytes < 8 * 2^30
         for: 1m

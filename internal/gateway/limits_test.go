@@ -95,6 +95,21 @@ func TestPollsForVerdictsLeaveTheRateThatRequestsNeed(t *testing.T) {
 	}
 }
 
+// Each kind of call uses up its own rate for longer than any test runs, and must leave the other kinds theirs.
+func TestWaitingForVerdictsHasRatesOfItsOwn(t *testing.T) {
+	s := newTestNetwork(t, func(n *config.Topology) { n.Tuning.Limits.AddressRate = 1 })
+	methods := []string{"keelhaul_claim", "keelhaul_getEvents", "keelhaul_promise", "keelhaul_getVerdict"}
+	for _, method := range methods {
+		call := `{"jsonrpc":"2.0","id":1,"method":"` + method + `"}`
+		if method == "keelhaul_getVerdict" { // Polls are charged one by one.
+			s.wantFrom("127.0.0.2", "", call, "rate_limited", 0)
+			return
+		}
+		s.wantFrom("127.0.0.2", "", batchOf(100, func(uint64) string { return call }), "rate_limited", 0)
+		s.wantFrom("127.0.0.2", "", call, `"reason":"rate_limited"`, 1)
+	}
+}
+
 func TestOnlyNewPromisesSpendASendersRate(t *testing.T) {
 	s := newTestNetwork(t, func(n *config.Topology) { n.Tuning.Limits.SenderRate = 2 })
 	s.startLeader("sequencer-1", &fakeLeader{epoch: 1})

@@ -32,6 +32,7 @@ type eventSource struct {
 	genesis common.Hash
 	// blockPolls lets the subscribers that wait for the same settlement block share one polling loop.
 	blockPolls singleflight.Group
+	groups     watchGroups
 }
 
 func newEventSource(net *config.Network) *eventSource {
@@ -39,7 +40,7 @@ func newEventSource(net *config.Network) *eventSource {
 		oracles: jsonrpc.NewHedgedCaller(relayHedgeDelay, net.CallURLs(config.Oracle)),
 		permits: fairqueue.NewQueue(maxPageFetches),
 		fetches: map[pagePlace]*pageFetch{},
-	}}
+	}, groups: watchGroups{open: map[pagePlace]*watchGroup{}}}
 }
 
 // getEvents implements keelhaul_getEvents.
@@ -83,29 +84,41 @@ func (s *eventSource) subscribe(ctx context.Context, p jsonrpc.Params) (any, err
 	if err != nil {
 		return nil, err
 	}
-	next := func(ctx context.Context) ([]json.RawMessage, error) {
-		for len(page.Items) == 0 && ctx.Err() == nil {
-			if !page.More {
-				fairqueue.Wait(ctx, func() { s.awaitBlockAfter(ctx, page.SettlementBlock) })
-			}
-			following, err := s.read(ctx, topic, page.Next)
-			isTemporary := errors.Is(err, refusal.Unavailable) ||
-				errors.Is(err, refusal.Overloaded) ||
-				errors.Is(err, refusal.RateLimited)
-			switch {
-			case isTemporary:
-				page.More = false // The next iteration waits, and then continues from the same cursor.
-			case err != nil:
-				return nil, err
-			default:
-				page = following
-			}
-		}
-		items := page.Items
-		page.Items = nil
-		return items, ctx.Err()
+	stream := &jsonrpc.Stream{Notification: "keelhaul_subscription", First: page.Items}
+	follow := s.followAll
+	if page.Next.Beneficiary != nil {
+		follow, stream.First = s.watch, cloneItems(page.Items)
 	}
-	return &jsonrpc.Stream{Notification: "keelhaul_subscription", Next: next}, nil
+	page.Items = nil
+	stream.Next = func(ctx context.Context) (items []json.RawMessage, err error) {
+		page, err = follow(ctx, topic, page)
+		items, page.Items = page.Items, nil
+		return items, err
+	}
+	return stream, nil
+}
+
+// followAll returns the first page after the given one that has events.
+func (s *eventSource) followAll(ctx context.Context, topic string, page api.Events) (api.Events, error) {
+	for len(page.Items) == 0 && ctx.Err() == nil {
+		if !page.More {
+			fairqueue.Wait(ctx, func() { s.awaitBlockAfter(ctx, page.SettlementBlock) })
+		}
+		switch following, err := s.read(ctx, topic, page.Next); {
+		case isTemporary(err):
+			page.More = false // The next iteration waits, and then continues from the same cursor.
+		case err != nil:
+			return api.Events{}, err
+		default:
+			page = following
+		}
+	}
+	return page, ctx.Err()
+}
+
+// isTemporary reports whether a subscription outlasts the error of a read.
+func isTemporary(err error) bool {
+	return errors.Is(err, refusal.Unavailable) || errors.Is(err, refusal.Overloaded) || errors.Is(err, refusal.RateLimited)
 }
 
 // awaitBlockAfter waits until the record has a settlement block after the given one. All subscribers that wait for the

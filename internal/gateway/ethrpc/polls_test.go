@@ -351,10 +351,39 @@ func TestAPollOfASilentChainCostsNoWebSocketItsConnection(t *testing.T) {
 	}
 }
 
+// The polls have not waited long enough to show an outage, but they are what fills the address's connections.
 func TestTheFirstPollsOfASilentChainCostNoWebSocketItsConnection(t *testing.T) {
 	t.Parallel()
-	socket, _ := connectDuringAPoll(t, 0, readFromSilentChain(time.Hour))
-	knownbug.Expect(t, 405, func() error { return callOver(t.Context(), socket) })
+	const polls = 2
+	begun := make(chan struct{}, polls)
+	chain := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		select {
+		case begun <- struct{}{}:
+		default:
+		}
+		<-t.Context().Done()
+	}))
+	t.Cleanup(chain.Close)
+	r := newReadRig(t)
+	r.network.Nodes[0].HTTP = chain.Listener.Addr().String()
+	limits := config.DefaultLimits()
+	limits.AddressConnections = polls + 1
+	url := "http://" + serveWithLimits(t, Server(r.network, 0, r), limits)
+	socket, _, err := websocket.Dial(t.Context(), url, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer socket.CloseNow()
+	for range polls {
+		go jsonrpc.Call(jsonrpc.WithoutRepeats(t.Context()), url, nil, "eth_blockNumber")
+		<-begun
+	}
+	if err := jsonrpc.Call(t.Context(), url, nil, "eth_chainId"); err != nil { // This is one connection too many.
+		t.Fatal(err)
+	}
+	if err := callOver(t.Context(), socket); err != nil {
+		t.Error(err)
+	}
 }
 
 // connectDuringAPoll opens a WebSocket, starts a poll over HTTP, and opens one connection too many once the poll's first

@@ -66,8 +66,9 @@ type nodeStatus struct {
 	Unheard  []string
 	Replicas *protocol.ReplicaList
 
-	// Unreachable comes from a gateway.
-	Unreachable []string
+	// These fields come from a gateway.
+	Unreachable, Full            []string
+	Connections, ConnectionLimit int64
 	// otherScheme is set for a gateway that has answered, but not by the scheme that network.toml gives.
 	otherScheme bool
 

@@ -90,6 +90,9 @@ func TestProblems(t *testing.T) {
 			s[quay] = nil
 			s[gateway].Unreachable = []string{"quay"}
 		},
+		"gateway is at its limit of 5000 connections, and closes idle ones": func(s []*nodeStatus) {
+			s[gateway].Full, s[gateway].ConnectionLimit = []string{"connections"}, 5000
+		},
 		"gateway cannot reach the HTTP port of quay, oracle": func(s []*nodeStatus) {
 			s[gateway].Unreachable = []string{"quay", "oracle"}
 		},

@@ -148,6 +148,7 @@ func summarize(network *config.Network, nodes []config.Node, now time.Time, stat
 	o.checkLists(nodes, statuses)
 	o.checkCertificates(network, now, statuses)
 	o.checkReach(slices.Concat(byRole[config.Sequencer], byRole[config.Settlement], byRole[config.Gateway]))
+	o.checkCrowding(byRole[config.Gateway])
 	return o
 }
 
@@ -329,7 +330,10 @@ func (o *Overview) addNode(node config.Node, s *nodeStatus) {
 func (s *nodeStatus) detail(role config.Role) string {
 	switch role {
 	case config.Gateway:
-		return fmt.Sprintf("epoch %d", s.Epoch)
+		if s.ConnectionLimit == 0 { // Release 2 does not say.
+			return fmt.Sprintf("epoch %d", s.Epoch)
+		}
+		return fmt.Sprintf("epoch %d, %d of %d connections", s.Epoch, s.Connections, s.ConnectionLimit)
 	case config.Sequencer:
 		return fmt.Sprintf("epoch %d, at promise %d", s.Epoch, s.Sequence)
 	case config.ChainRole:

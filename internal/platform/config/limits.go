@@ -32,10 +32,10 @@ type Limits struct {
 }
 
 // DefaultLimits returns limits that are safe on the internet. They give an IP address what one anonymous user needs,
-// and heavier users get API keys.
+// and heavier users get API keys. Four gateways with 25,000 connections each have room for the clients of one that fails.
 func DefaultLimits() Limits {
 	return Limits{
-		Connections: 10_000, AddressConnections: 100, MemoryMiB: 1024, AddressMemoryMiB: 256,
+		Connections: 36_000, AddressConnections: 100, MemoryMiB: 1024, AddressMemoryMiB: 256,
 		ConnectionRate: 20_000, AddressRate: 500, NodeRate: 500, SenderRate: 25_000,
 	}
 }

@@ -43,7 +43,7 @@ const (
 
 // errOverClientLimit refuses a call whose client has used up its allowance of memory or of relayed calls.
 var errOverClientLimit = refusal.Overloaded.Because(
-	"this address or API key has too many large messages or calls under way")
+	"this address or API key has more large messages or calls under way than this node has room for")
 
 // A messageMemory charges the memory of one message to its client while the message arrives.
 type messageMemory struct {
@@ -110,10 +110,14 @@ func (d *dispatcher) holdAnswers(m *message) error {
 		return nil
 	}
 	bytes := int64(len(m.calls)) * bytesPerAnswer
-	if !d.client.Hold(d.task, bytes) {
+	switch {
+	case d.client.Hold(d.task, bytes):
+		m.answerBytes = bytes
+	case d.unread.Load() > freeAnswers: // The client does not read, so refusals would pile up too.
 		return errOverClientLimit
+	default:
+		m.refuse(errOverClientLimit)
 	}
-	m.answerBytes = bytes
 	return nil
 }
 
@@ -145,7 +149,7 @@ func (d *dispatcher) parse(parser *fastjson.Parser, text []byte) (m *message, he
 
 // charge counts a message against the client's rate limit. If the client is over the limit, all the calls of the
 // message are refused before any work is done, except the Server's Companions while the client may overdraw. The
-// Server's Polls are charged later, by withSpareRate, unless the message is charged for its size.
+// Server's Polls are charged later, by paced, unless the message is charged for its size.
 func (d *dispatcher) charge(m *message, units int) {
 	m.client = d.client
 	if units == len(m.calls) {
@@ -156,7 +160,7 @@ func (d *dispatcher) charge(m *message, units int) {
 			}
 		}
 	}
-	if units == 0 || d.client.Charge(units) {
+	if units == 0 || d.client.ChargeTo(m.allowance(), units) {
 		return
 	}
 	for i := range m.calls {
@@ -172,10 +176,27 @@ func (d *dispatcher) charge(m *message, units int) {
 	}
 }
 
-// withSpareRate returns a Method that runs method once its client can spare a unit of its rate.
-func withSpareRate(method Method, patience time.Duration) Method {
+// allowances names the methods with which clients wait for verdicts, at any node.
+var allowances = map[string]ratelimit.Allowance{
+	"keelhaul_getVerdict": ratelimit.ForPolls, "keelhaul_getEvents": ratelimit.ForEvents,
+	"keelhaul_claim": ratelimit.ForClaims,
+}
+
+// allowance returns the allowance that all calls of the message have, or else ForCalls.
+func (m *message) allowance() ratelimit.Allowance {
+	first := allowances[string(m.calls[0].method)]
+	for i := 1; i < len(m.calls) && first != ratelimit.ForCalls; i++ {
+		if allowances[string(m.calls[i].method)] != first {
+			return ratelimit.ForCalls
+		}
+	}
+	return first
+}
+
+// paced returns a Method that runs method once its client's allowance for polls has a unit.
+func paced(method Method, patience time.Duration) Method {
 	return func(ctx context.Context, p Params) (any, error) {
-		if !ratelimit.Of(ctx).AwaitSpare(ctx, min(patience, MaxPollWait+lastRateWait-Age(ctx))) {
+		if !ratelimit.Of(ctx).AwaitPoll(ctx, min(patience, MaxPollWait+lastRateWait-Age(ctx))) {
 			return nil, refusal.RateLimited
 		}
 		return method(ctx, p)

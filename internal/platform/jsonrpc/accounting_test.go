@@ -14,7 +14,7 @@ import (
 func TestPollsThatHaveUsedUpTheirTimeStillWaitForTheRateLimit(t *testing.T) {
 	limits := config.DefaultTuning().Limits
 	limits.AddressRate = 10
-	poll := withSpareRate(func(context.Context, Params) (any, error) { return true, nil }, MaxPollWait)
+	poll := paced(func(context.Context, Params) (any, error) { return true, nil }, MaxPollWait)
 	server := &http.Server{Handler: Handler(Methods{"polls": func(ctx context.Context, _ Params) (_ any, err error) {
 		late := context.WithValue(ctx, arrivalKey{}, time.Now().Add(-MaxPollWait))
 		for i := int64(0); i < limits.AddressRate && err == nil; i++ {

@@ -129,6 +129,9 @@ func (d *dispatcher) dispatchInline(text []byte) error {
 func (d *dispatcher) start(m *message, text []byte) error {
 	units := max(len(m.calls), len(text)/ratelimit.UnitBytes)
 	d.charge(m, units)
+	if d.client.IsDismissed() {
+		m.refuse(errDismissed)
+	}
 	if err := d.awaitCapacity(m); err != nil {
 		return err
 	}
@@ -246,7 +249,7 @@ func (d *dispatcher) prepare(c *call) {
 		return
 	}
 	if c.pollWait > 0 {
-		method = withSpareRate(method, c.pollWait)
+		method = paced(method, c.pollWait)
 	}
 	params := make(Params, len(c.params))
 	paramBytes := 0

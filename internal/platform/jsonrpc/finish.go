@@ -7,6 +7,7 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 )
 
@@ -17,6 +18,10 @@ const (
 	hangUpGrace = 500 * time.Millisecond
 	// hangUpTimeout is how long the connection of such a client is kept for its answers.
 	hangUpTimeout = 10 * time.Second
+
+	// dismissalGrace is how long the calls of a connection go on after it has had to make room for another. A request for
+	// a promise is answered by then, and other calls are then answered with what is known.
+	dismissalGrace = 5 * time.Second
 
 	// finishPollInterval is how often a connection that is about to end checks whether its answers are written.
 	finishPollInterval = 5 * time.Millisecond
@@ -32,6 +37,26 @@ func (d *dispatcher) hangUp(disconnect func()) {
 		grace.Stop()
 		timeout.Stop()
 	})
+}
+
+var errDismissed = refusal.Unavailable.Because("this node or this address has too many connections, so this one is closing")
+
+// hurry is called when the connection is dismissed. It starts dismissalGrace.
+func (d *dispatcher) hurry() {
+	grace := time.AfterFunc(dismissalGrace, d.abandonCalls)
+	context.AfterFunc(d.ctx, func() { grace.Stop() })
+}
+
+// finish closes the socket once its calls are answered.
+func (k *socket) finish() {
+	k.awaitAnswers()
+	k.goAway()
+}
+
+// dismiss implements ratelimit.Session.Finish.
+func (k *socket) dismiss() {
+	k.hurry()
+	go k.finish()
 }
 
 // awaitAnswers returns when the answer to every call that has started is written, or the socket has ended.
@@ -90,10 +115,7 @@ func (s *Sockets) add(k *socket) (remove func()) {
 		return func() {}
 	}
 	s.open.Add(1)
-	stop := context.AfterFunc(s.finishing, func() {
-		k.awaitAnswers()
-		k.goAway()
-	})
+	stop := context.AfterFunc(s.finishing, k.finish)
 	return func() {
 		stop()
 		s.open.Add(-1)

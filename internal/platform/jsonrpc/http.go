@@ -79,18 +79,22 @@ func (s *Server) servePost(w http.ResponseWriter, r *http.Request) {
 	defer context.AfterFunc(in.client.Connection(), cancel)()
 	d := s.newDispatcher(ctx, func(m *message) { answered <- m })
 	defer context.AfterFunc(r.Context(), func() { d.hangUp(cancel) })()
+	in.client.Attach(ratelimit.Session{IsBusy: func() bool { return true }, Finish: d.hurry})
 	if d.dispatch(body.Bytes()) == nil {
 		d.task.Pause()
 		select {
 		case m := <-answered:
 			d.task.Resume()
+			if in.client.IsDismissed() {
+				w.Header().Set("Connection", "close")
+			}
 			respond(w, http.StatusOK, m)
 			d.written(m)
 			return
 		case <-ctx.Done():
 		}
 	}
-	// The client has left or has no memory for answers, or the node is stopping. Returning would send an empty 200.
+	// The client has left, or the node is stopping. Returning would send an empty 200.
 	panic(http.ErrAbortHandler)
 }
 

@@ -79,7 +79,7 @@ type Server struct {
 	// refusal it takes for that call's. The rate limit refuses them only when it is sure to refuse that call too.
 	Companions map[string]bool
 	// Polls names the Methods that clients call again and again while they wait, and says for how long a call may wait
-	// for its client's rate limit. Polls get only the rate that the client's other calls can spare.
+	// for its client's rate limit. They are charged to ratelimit.ForPolls.
 	Polls map[string]time.Duration
 	// Unrepeatable names the Methods whose result a second call cannot get again. If there is no room for such a result,
 	// the call's outcome is unknown, because a refusal would say that it had no effect.

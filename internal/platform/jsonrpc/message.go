@@ -60,6 +60,13 @@ var null = []byte("null")
 // failedMessage returns a message whose whole answer is err, for input that could not be read as calls.
 func failedMessage(err error) *message { return &message{calls: []call{{id: null, err: err}}} }
 
+// refuse makes err the answer to all calls of a message that has not started.
+func (m *message) refuse(err error) {
+	for i := range m.calls {
+		m.calls[i].err = err
+	}
+}
+
 var errNotJSON = newError(CodeParse, refusal.Malformed, "the message is not JSON; send a JSON-RPC 2.0 call or batch")
 
 // parse parses text, which must have passed rpcclient.CountValues. A call that is malformed has its err set.

@@ -17,6 +17,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/poll"
+	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 )
 
 // A socket is one WebSocket. Its connection is registered with a poller, so reads and writes never block.
@@ -83,6 +84,7 @@ func (s *Server) serveSocket(w http.ResponseWriter, r *http.Request) {
 	k.input.buffer = bytes.NewBuffer(slices.Clone(early))
 	if k.moveToPoller() == nil {
 		k.tcp.UsePings(k.ping)
+		k.client.Attach(ratelimit.Session{IsBusy: func() bool { return k.unwritten.Load() > 0 }, Finish: k.dismiss})
 		defer s.Sockets.add(k)()
 		k.readUntilEnd()
 	}

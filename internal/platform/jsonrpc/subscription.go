@@ -14,9 +14,9 @@ import (
 const (
 	// StreamBytes is about how much one call of a Stream's Next may return.
 	StreamBytes = 128 << 10
-	// streamCost is the memory that a client is charged for one subscription. The results exist three times: as they
-	// arrived, as they were split, and in their WebSocket frames.
-	streamCost = 3 * StreamBytes
+	// streamCost is the memory that a client is charged for a subscription's goroutine and filter. Results are charged
+	// only while they wait to be written.
+	streamCost = 16 << 10
 	// maxStreams is the most subscriptions on one WebSocket.
 	maxStreams = 64
 )
@@ -28,6 +28,8 @@ var errTooManyStreams = refusal.Overloaded.Because("this client has too many sub
 type Stream struct {
 	// Notification is the method name in the notifications.
 	Notification string
+	// First holds the results that come before those of Next, if there are any.
+	First []json.RawMessage
 	// Next returns the next results. It is not called again until these are written, so nothing queues up for a slow
 	// reader. An error ends the subscription, and reaches the client as a last notification with "error" in place of
 	// "result".
@@ -40,6 +42,8 @@ type subscription struct {
 	id string
 	// answer is the message whose answer carries id. It is set to nil once that answer is written.
 	answer *message
+	// held is the memory that the client is charged for the subscription. socket.mu guards it.
+	held   int64
 	ctx    context.Context
 	cancel context.CancelFunc
 }
@@ -61,14 +65,14 @@ func subscribe(ctx context.Context, m *message, stream *Stream) (id string, err 
 	if !ok {
 		return "", refusal.Malformed.Because("a subscription needs a WebSocket, at this same URL")
 	}
-	s := &subscription{Stream: stream, id: NewID(), answer: m}
-	if !k.client.Hold(fairqueue.Of(ctx), streamCost) {
+	s := &subscription{Stream: stream, id: NewID(), answer: m, held: streamCost + resultsMemory(stream.First)}
+	if !k.client.Hold(fairqueue.Of(ctx), s.held) {
 		return "", errTooManyStreams
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if len(k.subscriptions) == maxStreams {
-		k.client.Release(streamCost)
+		k.client.Release(s.held)
 		return "", errTooManyStreams
 	}
 	s.ctx, s.cancel = context.WithCancel(ctx)
@@ -94,7 +98,8 @@ func (k *socket) unsubscribe(id string) bool {
 	if ok {
 		s.cancel()
 		delete(k.subscriptions, id)
-		k.client.Release(streamCost)
+		k.client.Release(s.held)
+		s.held = 0
 	}
 	return ok
 }
@@ -118,20 +123,49 @@ func (k *socket) stream(s *subscription) {
 	ctx := fairqueue.With(s.ctx, task)
 	task.Resume()
 	defer task.Pause()
+	k.deliver(task, s, "result", s.First)
+	k.releaseFirst(s)
 	for ctx.Err() == nil {
 		task.Yield()
 		results, err := s.Next(ctx)
+		bytes := resultsMemory(results)
+		if !k.client.Hold(task, bytes) {
+			bytes, err = 0, errNoRoomForResult
+		}
 		member := "result"
 		if err != nil {
 			member = "error"
 			results = []json.RawMessage{appendError(nil, err)}
 		}
-		if k.notify(task, s, member, results) != nil {
-			k.disconnect() // The write may have stopped in the middle of a WebSocket frame.
-			return
-		}
+		k.deliver(task, s, member, results)
+		k.client.Release(bytes)
 		if err != nil {
 			return
 		}
 	}
+}
+
+// deliver is notify, and ends the socket if that fails, because the write may have stopped in the middle of a frame.
+func (k *socket) deliver(task *fairqueue.Task, s *subscription, member string, values []json.RawMessage) {
+	k.client.NoteActivity()
+	if k.notify(task, s, member, values) != nil {
+		k.disconnect()
+	}
+}
+
+// releaseFirst lets go of a subscription's first results, which have been written.
+func (k *socket) releaseFirst(s *subscription) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	kept := min(s.held, streamCost)
+	k.client.Release(s.held - kept)
+	s.First, s.held = nil, kept
+}
+
+// resultsMemory returns what a client is charged for a stream's results, whether or not other clients share them.
+func resultsMemory(results []json.RawMessage) (bytes int64) {
+	for _, result := range results {
+		bytes += int64(bytesPerParam + len(result))
+	}
+	return bytes
 }

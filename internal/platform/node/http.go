@@ -28,18 +28,24 @@ import (
 // WebSockets stay open.
 func (n *Node) FinishHTTP(ctx context.Context) { _ = n.server.Shutdown(ctx) }
 
+// maxConnectionsOffGateway bounds the clients of a node that is no gateway, and whose memory is needed for other work.
+const maxConnectionsOffGateway = 10_000
+
 // newPortGuard returns the guard of the public HTTP port. Only a gateway accepts API keys and gives each IP address
 // AddressRate. Every other role gives each IP address NodeRate, and schedules all work on the port fairly.
 func (n *Node) newPortGuard() *ratelimit.PortGuard {
 	limits := n.Net.Tuning.Limits
 	scheduler := fairqueue.NewScheduler(publicCores(n.Role))
 	if n.Role == config.Gateway {
-		guard := ratelimit.NewPortGuard(limits, n.Net.APIKeys)
+		guard := ratelimit.NewGatewayGuard(limits, n.Net.APIKeys)
+		n.resources = resourcesOf(guard)
+		n.registerResourceMetrics()
 		go n.Net.Follow(n.stopped, func(current *config.Topology) { guard.SetKeys(current.APIKeys) })
 		guard.ScheduleTasks(scheduler)
 		return guard
 	}
 	limits.AddressRate = limits.NodeRate
+	limits.Connections = min(limits.Connections, maxConnectionsOffGateway)
 	guard := ratelimit.NewPortGuard(limits, nil)
 	guard.Schedule(scheduler)
 	if n.identity != nil {
@@ -168,6 +174,7 @@ func (n *Node) takeStatus() (status, error) {
 		"genesis":         n.Net.Genesis.Hash(),
 		"addresses":       n.Net.AddressDigest(),
 	}
+	n.resources.describe(fields)
 	if n.Role == config.Sequencer {
 		fields["gatewayNames"] = n.gatewayNames()
 	}

@@ -50,6 +50,8 @@ type Node struct {
 	// Mux routes the requests of the node's public HTTP port.
 	Mux     *http.ServeMux
 	Metrics promauto.Factory
+	// resources is set at a gateway, before it serves HTTP.
+	resources clientResources
 	// Transport is nil on an oracle, which has no peers.
 	Transport *transport.Transport
 

@@ -14,7 +14,8 @@
 //
 // guard.go has the PortGuard, which accepts connections and gives each request a Client; start there. client.go charges
 // a Client for calls and memory. bucket.go has the token buckets behind all rates, and pool.go shares out memory and
-// connections. nodeport.go and nodes.go recognize other nodes, scheduling.go connects clients to package fairqueue,
+// connections. dismiss.go ends the connection that must make room, and usage.go tells the operator.
+// nodeport.go and nodes.go recognize other nodes, scheduling.go connects clients to package fairqueue,
 // load.go measures clients for load shedding, and senders.go limits the promises of each sender. descriptors.go divides
 // the process's file descriptors.
 package ratelimit
@@ -160,14 +161,30 @@ func (c *Client) Delay() time.Duration {
 	return c.conn.calls.debt(time.Now()) - connectionBurst
 }
 
-// Charge charges the connection and the principal for a message, and reports whether the principal can afford it.
-func (c *Client) Charge(units int) bool {
+// An Allowance is one of a principal's separate rates, each of which equals its rate limit. Waiting for a verdict takes up
+// to one poll and one claim for each payment. With a common rate, any of these could leave nothing for the others.
+type Allowance int
+
+// These are the allowances.
+const (
+	ForCalls Allowance = iota // ForCalls is for all that has no allowance of its own, such as payments.
+	ForPolls
+	ForEvents
+	ForClaims
+	allowances
+)
+
+// Charge is ChargeTo for the allowance ForCalls.
+func (c *Client) Charge(units int) bool { return c.ChargeTo(ForCalls, units) }
+
+// ChargeTo charges the connection and the principal for a message, and reports whether the principal can afford it.
+func (c *Client) ChargeTo(allowance Allowance, units int) bool {
 	if c == nil || c.viaNode {
 		return true
 	}
 	now := time.Now()
 	c.conn.calls.spend(now, int64(units), c.guard.limits.ConnectionRate)
-	return c.principal.calls.take(now, int64(units), c.rate)
+	return c.principal.spent[allowance].take(now, int64(units), c.rate)
 }
 
 // Overdraw charges the principal for calls that Charge has refused, and reports whether it has overdrawn by less than a
@@ -178,17 +195,8 @@ func (c *Client) Overdraw(units int) bool {
 	if !c.principal.overdraft.take(now, int64(units), c.rate) {
 		return false
 	}
-	c.principal.calls.spend(now, int64(units), c.rate)
+	c.principal.spent[ForCalls].spend(now, int64(units), c.rate)
 	return true
-}
-
-// ChargeSpare is like Charge, for work that can wait. It fails once half of the burst is spent, so that the other half
-// remains for the client's other calls.
-func (c *Client) ChargeSpare(units int) bool {
-	if c == nil || c.viaNode {
-		return true
-	}
-	return c.principal.calls.debt(time.Now()) < burst/2 && c.Charge(units)
 }
 
 // BeginLongWait counts a read of the client as waiting, from the end of delay until end is called. Over HTTP each such
@@ -209,11 +217,11 @@ func (c *Client) BeginLongWait(delay time.Duration) (end func()) {
 	}
 }
 
-// AwaitSpare waits until ChargeSpare succeeds for one unit. It reports false if ctx ends first, or as soon as the calls
+// AwaitPoll waits until one unit can be charged ForPolls. It reports false if ctx ends first, or as soon as the calls
 // that wait already would use up all of patience. Their attempts together are no more frequent than the rate.
-func (c *Client) AwaitSpare(ctx context.Context, patience time.Duration) bool {
+func (c *Client) AwaitPoll(ctx context.Context, patience time.Duration) bool {
 	deadline := time.Now().Add(patience)
-	for !c.ChargeSpare(1) {
+	for !c.ChargeTo(ForPolls, 1) {
 		now, turns := time.Now(), &c.principal.turns
 		if ctx.Err() != nil || max(turns.debt(now), 0) >= deadline.Sub(now) {
 			return false

@@ -16,6 +16,9 @@ const (
 	relayShare     = 2 // calls that a gateway makes for its clients
 )
 
+// gatewayClientShare replaces clientShare at a gateway, which no node calls and which has no peer port.
+const gatewayClientShare = 11
+
 // descriptors returns how many file descriptors a share has.
 func descriptors(sixteenths int64) int64 {
 	var files syscall.Rlimit

@@ -38,6 +38,7 @@ type PortGuard struct {
 	clients atomic.Uint64
 
 	connections     *pool // open connections of unauthenticated clients
+	dismissed       *pool // connections that have lost their slot, and are kept for their answers
 	nodeConnections *pool // open connections of other nodes
 	relays          *pool // calls to other nodes that are under way for clients
 	memory          *pool // bytes held for clients' requests
@@ -54,29 +55,43 @@ type PortGuard struct {
 
 // A principal holds the usage of one address, API key or node, over all its connections.
 type principal struct {
-	calls, dials bucket
-	// overdraft counts the part of calls that was spent through Client.Overdraw.
+	spent [allowances]bucket
+	dials bucket
+	// overdraft counts the part of ForCalls that was spent through Client.Overdraw.
 	overdraft bucket
-	// turns gives each call that waits in Client.AwaitSpare the time of its next attempt.
+	// turns gives each call that waits in Client.AwaitPoll the time of its next attempt.
 	turns bucket
 	// load counts the units that have no answer yet: see Client.Begin.
 	load gauge
 	// waitingPolls counts the polls of an address that keep an HTTP connection: see Client.BeginLongWait.
 	waitingPolls gauge
+	// httpRequests and webSockets count those of an address that are being served.
+	httpRequests, webSockets gauge
 }
 
 // NewPortGuard returns a guard that enforces limits and accepts the given API keys.
 func NewPortGuard(limits config.Limits, keys []config.APIKey) *PortGuard {
+	return newPortGuard(limits, keys, clientShare)
+}
+
+// NewGatewayGuard is NewPortGuard for a node that no other node calls, and whose clients may therefore have most of its
+// file descriptors.
+func NewGatewayGuard(limits config.Limits, keys []config.APIKey) *PortGuard {
+	return newPortGuard(limits, keys, gatewayClientShare)
+}
+
+func newPortGuard(limits config.Limits, keys []config.APIKey, descriptorShare int64) *PortGuard {
 	memory, addressMemory := limits.MemoryMiB<<20, limits.AddressMemoryMiB<<20
-	maxConnections := min(limits.Connections, descriptors(clientShare))
+	maxConnections := min(limits.Connections, descriptors(descriptorShare))
 	nodeConnections := min(maxNodeConnections, descriptors(nodeShare))
 	relays := MaxRelays()
 	g := &PortGuard{
 		limits:          limits,
 		addresses:       newTable[[16]byte, principal](1 << 16),
 		nodePrincipals:  newTable[string, principal](1 << 16),
-		connections:     newPool(maxConnections, limits.AddressConnections, idleTimeOrDebt),
-		nodeConnections: newPool(nodeConnections, nodeConnections, idleTimeOrDebt),
+		connections:     newConnectionPool(maxConnections, limits.AddressConnections),
+		dismissed:       newConnectionPool(1+maxConnections/connectionsPerDismissed, limits.AddressConnections),
+		nodeConnections: newPool(nodeConnections, nodeConnections, idleness),
 		relays:          newPool(relays, relays, sizeWeightedByAge),
 		memory:          newPool(memory, addressMemory, sizeWeightedByAge),
 		nodeMemory:      newPool(addressMemory, addressMemory, sizeWeightedByAge),
@@ -88,8 +103,7 @@ func NewPortGuard(limits config.Limits, keys []config.APIKey) *PortGuard {
 
 // NewPeerPortGuard returns the guard of a peer port, whose limits apply to connections until Trust is called for them.
 func NewPeerPortGuard(limits config.Limits) *PortGuard {
-	limits.Connections = min(limits.Connections, descriptors(handshakeShare))
-	return NewPortGuard(limits, nil)
+	return newPortGuard(limits, nil, handshakeShare)
 }
 
 // Listen wraps the TCP listener of a port that speaks TLS. Beyond the limits on connections, each new connection evicts
@@ -130,12 +144,13 @@ func (l listener) takeSlot(raw *net.TCPConn) *conn {
 		return nil
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
-	c.calls.spend(now, 0, 1) // Spending nothing starts the connection's idle time, which idleTimeOrDebt reads.
+	c.calls.spend(now, 0, 1) // Spending nothing starts the connection's idle time, which idleness reads.
 	c.slot = holding{pool: g.connections, principal: c.address, conn: c}
 	c.nodeSlot = holding{pool: g.nodeConnections, conn: c}
+	c.dismissedSlot = holding{pool: g.dismissed, principal: c.address, conn: c}
 	evicted, ok := c.slot.take(1)
 	for _, h := range evicted {
-		h.conn.abort()
+		h.conn.dismiss()
 	}
 	if !ok {
 		c.cancel()
@@ -189,6 +204,11 @@ type conn struct {
 	// slot is the connection's holding in the pool of clients' connections. nodeSlot replaces it, and gets its
 	// principal, once the connection is known to be another node's.
 	slot, nodeSlot holding
+	// isDismissed is set once the connection has lost its slot. It then has dismissedSlot, until its calls are answered.
+	isDismissed   atomic.Bool
+	dismissedSlot holding
+	// session is nil while the connection owes its client nothing: see Client.Attach.
+	session atomic.Pointer[Session]
 	// caller is the gateway or oracle at the other end of an HTTP connection, or zero for any other client.
 	caller config.Node
 	// unread holds the byte that showed whether the client speaks TLS, until Read has returned it.
@@ -196,8 +216,8 @@ type conn struct {
 	// calls measures the connection against its own rate.
 	calls bucket
 	load  gauge
-	// isWebSocket is set if the connection's latest request asked for a WebSocket.
-	isWebSocket atomic.Bool
+	// isWebSocket is set if the connection's latest request asked for a WebSocket, and hasKey if it had a known API key.
+	isWebSocket, hasKey atomic.Bool
 	// ctx ends when the connection is closed, and ends the contexts of its requests.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -210,6 +230,7 @@ func (c *conn) Close() error {
 	c.cancel()
 	c.slot.end()
 	c.nodeSlot.end()
+	c.dismissedSlot.end()
 	defer c.task.Load().End()
 	return c.Conn.Close()
 }
@@ -245,6 +266,11 @@ func (g *PortGuard) Serve(server *http.Server, l net.Listener, settings *tls.Con
 		context.AfterFunc(c.ctx, cancel)
 		return context.WithValue(ctx, connKey{}, c)
 	}
+	server.ConnState = func(accepted net.Conn, state http.ConnState) {
+		if state == http.StateIdle {
+			guarded(accepted).endSession()
+		}
+	}
 	next := g.serveInTurns(server.Handler)
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { g.serve(w, r, next) })
 	return server.Serve(l)
@@ -274,6 +300,13 @@ func (g *PortGuard) serve(w http.ResponseWriter, r *http.Request, next http.Hand
 		defer context.AfterFunc(c.key.valid, conn.abort)()
 	}
 	conn.isWebSocket.Store(strings.EqualFold(r.Header.Get("Upgrade"), "websocket"))
+	conn.hasKey.Store(c.key != nil)
+	served := &conn.address.httpRequests
+	if conn.isWebSocket.Load() {
+		served = &conn.address.webSockets
+	}
+	served.Add(1)
+	defer served.Add(-1)
 	// The JSON-RPC server charges for its own calls. Any other request, such as /metrics, is rare and costs far more
 	// than a call, so it is charged like a mistake. The empty request with which clients probe costs what a call does.
 	units := mistakeUnits

@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// sampleSize is how many of a principal's holdings are compared to find one to evict. The choice is among one
-	// principal's holdings, so it need not be exact, and making room must stay cheap.
+	// sampleSize is how many holdings are compared to find one to evict. The choice need not be exact, and making room
+	// must stay cheap.
 	sampleSize = 128
 	// gracePeriod is how long a holding counts as new, and is less likely to be evicted. An honest message or call
 	// seldom needs longer.
@@ -17,18 +17,24 @@ const (
 // A pool is a resource of which a node has a fixed amount, such as memory or connections.
 //
 // A full pool does not refuse the latest client. It evicts a holding of the principal that has the most, so a principal
-// that holds much of the pool cannot keep out a principal that asks for less.
+// that holds much of the pool cannot keep out a principal that asks for less. A pool of connections instead compares the
+// holdings of all principals, by a score that grows with what each principal has.
 type pool struct {
 	capacity int64
 	// principalCapacity is the most that one principal may hold.
 	principalCapacity int64
-	// evictionScore ranks the holdings of one principal. The holding with the greatest score is evicted first.
+	// evictionScore ranks holdings. The holding with the greatest score is evicted first.
 	evictionScore func(h *holding, now time.Time) float64
 
 	mu   sync.Mutex
 	used int64
 	// shares has an entry for each principal that holds anything.
 	shares map[*principal]*share
+	// all has every holding, in a pool that evicts by score alone. It is nil in any other pool.
+	all map[*holding]struct{}
+	// evictions and lastEviction are as in Usage.
+	evictions    int64
+	lastEviction time.Time
 }
 
 // A share is all that one principal has of a pool.
@@ -62,19 +68,17 @@ func newPool(capacity, principalCapacity int64, evictionScore func(*holding, tim
 	}
 }
 
+// newConnectionPool returns a pool that closes idle connections first.
+func newConnectionPool(capacity, principalCapacity int64) *pool {
+	p := newPool(capacity, principalCapacity, idleness)
+	p.all = map[*holding]struct{}{}
+	return p
+}
+
 // sizeWeightedByAge is an eviction score that puts the largest holding first. A holding in its grace period counts only
 // in proportion to its age.
 func sizeWeightedByAge(h *holding, now time.Time) float64 {
 	return float64(h.amount) * min(now.Sub(h.since), gracePeriod).Seconds()
-}
-
-// idleTimeOrDebt is the eviction score of a connection: how long it has sent nothing, or how far it has run ahead of
-// its rate. While polls keep connections of an address, its WebSockets go last.
-func idleTimeOrDebt(h *holding, now time.Time) float64 {
-	if h.conn.isWebSocket.Load() && h.principal.waitingPolls.Load() > 0 {
-		return 0
-	}
-	return h.conn.calls.debt(now).Abs().Seconds()
 }
 
 // take adds amount to the holding, and returns the holdings that were evicted to make room. The caller must close their
@@ -88,8 +92,14 @@ func (h *holding) take(amount int64) (evicted []*holding, ok bool) {
 		return nil, false
 	}
 	h.add(amount)
-	for s := p.shareToShrink(h.principal); s != nil; s = p.shareToShrink(h.principal) {
-		victim := p.chooseVictim(s, h)
+	for own := p.shares[h.principal]; own.used > p.principalCapacity || p.used > p.capacity; {
+		candidates := own.holdings
+		if own.used <= p.principalCapacity {
+			candidates = p.candidatesWhenFull(own)
+			p.evictions++
+			p.lastEviction = time.Now()
+		}
+		victim := p.chooseVictim(candidates, h)
 		if victim == h {
 			h.add(-amount)
 			return evicted, false
@@ -102,32 +112,27 @@ func (h *holding) take(amount int64) (evicted []*holding, ok bool) {
 	return evicted, true
 }
 
-// shareToShrink returns the share that must lose a holding now that taker has taken more, or nil if there is room. That
-// is the taker's own share if it exceeds the principal's capacity, and otherwise the largest share of a pool that is
-// over capacity.
-func (p *pool) shareToShrink(taker *principal) *share {
-	largest := p.shares[taker]
-	if largest.used > p.principalCapacity {
-		return largest
+// candidatesWhenFull returns the holdings of which one must go when the pool is over its capacity.
+func (p *pool) candidatesWhenFull(taker *share) map[*holding]struct{} {
+	if p.all != nil {
+		return p.all
 	}
-	if p.used <= p.capacity {
-		return nil
-	}
+	largest := taker
 	for _, s := range p.shares {
-		if s.used >= largest.used && s != p.shares[taker] {
+		if s.used >= largest.used && s != taker {
 			largest = s
 		}
 	}
-	return largest
+	return largest.holdings
 }
 
-// chooseVictim returns the holding with the greatest eviction score in a sample of the share. A taker in its grace
+// chooseVictim returns the candidate with the greatest eviction score in a sample of them. A taker in its grace
 // period is the last choice, so that a large message gets past many small holdings at its own address.
-func (p *pool) chooseVictim(s *share, taker *holding) *holding {
+func (p *pool) chooseVictim(candidates map[*holding]struct{}, taker *holding) *holding {
 	now := time.Now()
 	victim, greatest := taker, -1.0
 	sampled := 0
-	for h := range s.holdings { // Iteration over a map starts at a random place, which makes this a sample.
+	for h := range candidates { // Iteration over a map starts at a random place, which makes this a sample.
 		spared := h == taker && now.Sub(h.since) < gracePeriod
 		if score := p.evictionScore(h, now); score > greatest && !spared {
 			victim, greatest = h, score
@@ -176,12 +181,16 @@ func (h *holding) add(amount int64) {
 	if h.amount == 0 {
 		h.since = time.Now()
 		s.holdings[h] = struct{}{}
+		if p.all != nil {
+			p.all[h] = struct{}{}
+		}
 	}
 	h.amount += amount
 	s.used += amount
 	p.used += amount
 	if h.amount == 0 {
 		delete(s.holdings, h)
+		delete(p.all, h)
 	}
 	if s.used == 0 {
 		delete(p.shares, h.principal)
