@@ -21,7 +21,7 @@ func TestAPromiseIsStreamedFoundAndListedThroughFailovers(t *testing.T) {
 	s := underLoad(t, devnet.Options{Genesis: shortSlots})
 	ctx, cancel := context.WithTimeout(t.Context(), 3*harness.Timeout)
 	defer cancel()
-	c, err := client.Dial(ctx, s.Gateway(1), s.Gateway(0))
+	c, err := client.Dial(ctx, s.Gateway(0), s.Gateway(1))
 	check(t, err)
 	maker := s.gateway.newAccount()
 	swap := func() *promise.Receipt { return s.gateway.promise(t, bundle(maker.nextTx(ferrow), maker.nextTx(quay))) }
@@ -40,7 +40,7 @@ func TestAPromiseIsStreamedFoundAndListedThroughFailovers(t *testing.T) {
 		equal(t, "the streamed batch", streamed.Batch, own.Batch)
 	}
 	readThrough(receipts[0])
-	for _, target := range []string{"leader", s.Config.Of(config.Gateway)[1].Name, "follower"} {
+	for _, target := range []string{"leader", s.Config.Of(config.Gateway)[0].Name, "follower"} {
 		_, undo := s.inject("kill", target)
 		receipts = append(receipts, swap())
 		readThrough(receipts[len(receipts)-1])

@@ -1,4 +1,3 @@
-import { WebSocket } from 'isows'
 import { numberToHex } from 'viem'
 import type { EndpointPool } from './endpoint-pool.js'
 import { isReason, isWrongRequest, KeelhaulError } from './errors.js'
@@ -74,6 +73,7 @@ const hexOf = (n: bigint | undefined) => (n === undefined ? undefined : numberTo
 
 /** Yields the results of one subscription until its socket ends, and throws the gateway's refusal if there is one. */
 async function* notifications(url: string, options: object, signal: AbortSignal | undefined) {
+  const { WebSocket } = await import('isows') // A bundle's copy throws where there is no WebSocket, even if unused.
   const socket = new WebSocket(url)
   const unread: string[] = []
   const state = { isOpen: true, wake: () => {} }

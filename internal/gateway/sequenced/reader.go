@@ -72,6 +72,9 @@ func (f *Feed) NewReader(ctx context.Context, options Options) (*Reader, error) 
 	if options.From != nil {
 		r.next = max(1, promise.Sequence(*options.From))
 	}
+	if r.next >= v.next {
+		r.caughtUpAt = time.Now()
+	}
 	if r.next < v.first {
 		if _, err := f.past(ctx, r.next, v.first); errors.Is(err, refusal.Pruned) {
 			return nil, err
