@@ -140,6 +140,9 @@ A few terms recur:
 - [registry.md](registry.md): The list of chains is versioned state of the record, and each node holds a snapshot that
   never changes. A chain leaves once the record provably has all its promises, judged.
 - [subscriptions.md](subscriptions.md): Each subscriber has a cursor, and is served with pages from an oracle.
+- [sequenced.md](sequenced.md): Followers sign and serve the stream of promises, and the leader only says how far they may.
+- [finding-promises.md](finding-promises.md): Oracles index hashes and addresses in sorted files, and leaders keep their
+  signatures.
 - [limits.md](limits.md): A connection over its rate is slowed, and an address or key is refused. overload.md replaced
   this file's shedding.
 - [overload.md](overload.md): A message is accepted only if it leaves as much capacity free as its client has waiting.

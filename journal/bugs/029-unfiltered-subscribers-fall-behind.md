@@ -14,9 +14,11 @@
   - With 50 ms, it got 5,000 before, and 37,000 now. Verdicts are smaller, and came at 61,000. Larger fetches would
     reach further, but each holds one of a gateway's two permits, for which all other readers wait. Nothing was measured
     under full load.
+  - The topic [`sequenced`](../sequenced.md) gives every promise with no oracle and no round trips. The topics of the
+    record are still fetched page by page.
 - **Cost:** Up to 20 MB in a gateway. Oracles have a new method, whose answer takes up to 2 MB.
 - **Test:** `TestAReaderThatTrailsAnotherCostsNoFetch` and `TestAReaderKeepsUpWithFullLoadThroughADistantOracle`, which
   fail without the fix, and `TestFullPagesAreThoseThatComeOneByOne`.
   `TestAReaderKeepsUpWithFullLoadThroughAnOracleOnAnotherContinent` is expected to fail.
-- **Known issue:** At full load, a subscriber without a filter falls behind if its gateway's round trip to the oracles
-  is over about 40 ms, or they are short of cores. In the end it gets `pruned`.
+- **Known issue:** At full load, a subscriber to the whole record falls behind if its gateway's round trip to the
+  oracles is over about 40 ms, or they are short of cores. In the end it gets `pruned`.
