@@ -1,10 +1,6 @@
 package chain
 
 import (
-	"slices"
-
-	"github.com/ethereum/go-ethereum/common"
-
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/evm"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
@@ -68,27 +64,25 @@ func (c *Chain) sealClosed() {
 
 // complete applies the credits of the result of nextBlock, and finishes its header. result is nil on a simulated chain.
 func (s *State) complete(b *block, result *Execution) {
-	s.addOutcome(b, result, true)
-	// The digest from the block's last legs lacks its own credits, and perhaps those of the blocks before it.
-	if result != nil || (b.Header.Payments != "" && len(b.Hashes)+len(b.transfers) > 0) {
-		b.Header.StateDigest = s.digestAfter(b)
+	if credits := s.addOutcome(b, result, true); result != nil || b.Header.Payments != "" {
+		b.Header.StateDigest = s.digestAfter(b, credits)
 	}
 }
 
-// addOutcome is complete without the StateDigest. apply is false if the accounts already reflect the credits.
-func (s *State) addOutcome(b *block, result *Execution, apply bool) {
+// addOutcome is complete without the StateDigest, and returns the credits. apply is false if the accounts already reflect them.
+func (s *State) addOutcome(b *block, result *Execution, apply bool) (added []transfer) {
+	credits := b.Header.Credits(s.genesis)
 	if result != nil {
 		b.Header.Executed, b.Header.GasUsed, b.execution = result.Header, result.GasUsed, result
-		s.addCredits(b, result.Credits, apply)
+		credits = append(credits, result.Credits...)
 	}
-	s.addCredits(b, b.Header.Credits(s.genesis), apply)
-}
-
-// digestAfter returns the digest of the accounts without the legs of the unsealed blocks after b.
-func (s *State) digestAfter(b *block) (digest common.Hash) {
-	later := s.unsealed[slices.Index(s.unsealed, b)+1:]
-	s.withoutBlocks(later, func() { digest = s.accounts.Digest() })
-	return digest
+	for address, amount := range credits.All {
+		t := b.transfers.add(creditOf(s.rules(), address, amount))
+		if added = append(added, *t); apply {
+			t.applyTo(s.accounts)
+		}
+	}
+	return added
 }
 
 // withoutBlocks calls read while the transfers of some blocks are undone.

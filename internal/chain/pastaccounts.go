@@ -61,8 +61,7 @@ func (a *api) account(ctx context.Context, address common.Address, which *blockT
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return accounts.Account{}, err
 		}
-		account.Nonce -= change.sent
-		account.Balance.Sub(&account.Balance, &change.gain)
+		account = change.undo(account)
 	}
 	return account, nil
 }

@@ -4,7 +4,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
-	"github.com/keelhaul/keelhaul/internal/core/evm"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/payments"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -63,21 +62,12 @@ func (s *State) paymentsWith(b *block, payouts []promise.Payout) genesis.Encoded
 	return last.Next(s.rules(), fees, payouts).Encode()
 }
 
-// addCredits gives b credits at its seal. apply is false if the accounts already reflect them.
-func (s *State) addCredits(b *block, credits evm.Credits, apply bool) {
-	for address, amount := range credits.All {
-		// A credit counts as a transfer that costs its payer nothing, so that it can be saved and undone like any other.
-		if t := b.transfers.add(creditOf(s.rules(), address, amount)); apply {
-			t.applyTo(s.accounts)
-		}
-	}
-}
-
 // creditsAtSeals reports whether accounts change at a seal, and not only when legs arrive.
 func (s *State) creditsAtSeals() bool {
 	return s.due != nil || s.rules().IsEVM() || s.head().Header.Payments != ""
 }
 
+// creditOf returns a credit as a transfer that costs its payer nothing, so that it can be saved and undone like any other.
 func creditOf(c *genesis.Chain, to common.Address, amount uint256.Int) transfer {
 	return transfer{from: payments.Payer(c), to: to, value: [2]uint64(amount[:])}
 }

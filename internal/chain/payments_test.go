@@ -23,7 +23,7 @@ var operator, dave = common.Address{0x0e}, common.Address{0xda}
 func newPayingRig(t *testing.T) *rig {
 	r := newReadyRig(t)
 	r.genesis.Operator, r.genesis.Chains[0].FeeRecipient = operator, alice.address
-	r.due = new(protocol.DuePayments)
+	r.state, r.due = NewState(r.genesis, 0), new(protocol.DuePayments)
 	r.settlementStatus(0, 0)
 	return r
 }
@@ -83,6 +83,28 @@ func TestEachPayoutIsCreditedOnceWhateverPartOfTheLogSurvives(t *testing.T) {
 	}
 }
 
+func TestABlockIsTheSameHoweverManyLaterLegsCameBeforeItsSeal(t *testing.T) {
+	const blocks = 5
+	early, late := newPayingRig(t), newPayingRig(t)
+	deliver := func(r *rig, number promise.BlockNumber) {
+		recipient := []common.Address{operator, alice.address, dave, payments.FeeVault}[number%4]
+		to := func(tx *types.DynamicFeeTx) { tx.To = &recipient }
+		r.orderPayout(number, dave, uint256.NewInt(1))
+		r.legs(number, 0, alice.pay(uint64(number-1), to), bob.pay(uint64(number-1), to))
+	}
+	for number := promise.BlockNumber(1); number <= blocks; number++ {
+		deliver(early, number)
+	}
+	for number := promise.BlockNumber(1); number <= blocks; number++ {
+		if deliver(late, number); number == 3 {
+			restored, err := early.restore(nil)
+			want(t, "error", err, nil)
+			early.state, restored.due = restored, early.due
+		}
+		want(t, "the header", early.seal().Header, late.seal().Header)
+	}
+}
+
 // A node whose twin has made a payout final gets the legs that spend it, perhaps before it has sealed that block itself.
 func TestALegThatSpendsAnUnsealedPayoutWaits(t *testing.T) {
 	r := newPayingRig(t)
@@ -138,4 +160,20 @@ func (s *State) seal(write func(record []byte) uint64) {
 	b := s.nextBlock()
 	s.complete(b, nil)
 	s.sealBlock(b, write)
+}
+
+// BenchmarkPaymentsAtASeal has a chain's share of full load: 17,000 legs in the block, and 2,800 of the next.
+func BenchmarkPaymentsAtASeal(b *testing.B) {
+	s := NewState(genesis.Default(genesisTime), 0)
+	s.due, s.unsealed = new(protocol.DuePayments), []*block{{}, {}}
+	s.accounts.Digest()
+	for i := range 17_000 + 2_800 {
+		from, to := common.Address{1, byte(i), byte(i >> 8)}, common.Address{2, byte(i), byte(i >> 8)}
+		s.unsealed[i/17_000].transfers.add(transfer{from, to, [2]uint64{2}, [2]uint64{1}}).applyTo(s.accounts)
+	}
+	credits := []transfer{creditOf(s.rules(), operator, uint256.Int{1}), creditOf(s.rules(), dave, uint256.Int{1})}
+	for b.Loop() {
+		s.nextPayments(s.unsealed[0])
+		s.digestAfter(s.unsealed[0], credits)
+	}
 }

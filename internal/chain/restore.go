@@ -81,8 +81,8 @@ func Restore(g *genesis.Genesis, chain int, checkpoint *bufio.Reader, records Lo
 // accountsMatchLog reports whether the accounts have the digest of the newest block. That must be a sealed one
 // if credits may have come after the last legs.
 func (s *State) accountsMatchLog() bool {
-	if len(s.unsealed) == 0 || s.creditsAtSeals() {
-		return s.digestAfter(s.head()) == s.head().Header.StateDigest
+	if sealed := s.measureDigests(); len(s.unsealed) == 0 || s.creditsAtSeals() {
+		return sealed == s.head().Header.StateDigest
 	}
 	return s.accounts.Digest() == s.unsealed[len(s.unsealed)-1].Header.StateDigest
 }

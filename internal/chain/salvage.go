@@ -191,6 +191,7 @@ func (r *Remains) sealOpenBlocks() error {
 		}
 		records[record.Start.Block] = append(records[record.Start.Block], encoded)
 	}
+	s.measureDigests()
 	for len(s.unsealed) > 0 {
 		b := s.nextBlock()
 		if recorded, isFinal := r.FinalPayments[b.Header.Number]; isFinal {

@@ -58,6 +58,7 @@ type block struct {
 	protocol.RollupBlock
 	hash         common.Hash  // set at the seal
 	transfers    transferList // what the block's legs did to the accounts
+	digestBefore uint256.Int  // until the seal; see digests.go
 	payments     []payment    // until the block is final
 	bytes        uint64       // the total size of the block's transactions
 	deadline     uint64       // the settlement height by which the block must be final; 0 if unknown
@@ -199,6 +200,9 @@ func (s *State) acceptLegs(legs *VerifiedLegs, store Store, counts *Counts) {
 		return
 	}
 	s.promisedGasLimit = max(s.promisedGasLimit, legs.PeakGasLimit)
+	if len(b.Hashes) == 0 {
+		s.noteDigestBefore(b)
+	}
 	txs := legs.txsFrom(repeats, s.rules())
 	r := blockstore.Run{Start: b.end(), GasBefore: b.Header.GasUsed, Sequence: s.sequence, Basis: s.basis}
 	r.Deadline, r.LastDeadline, r.Legs = legs.Deadline, legs.LastDeadline, s.legBuffer[:0]

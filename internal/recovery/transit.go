@@ -4,9 +4,14 @@ import (
 	"github.com/keelhaul/keelhaul/internal/record/transit"
 )
 
-// survivorOf returns what the ledger must be reconciled with, of a chain that has not left.
+// survivorOf returns what the ledger must be reconciled with. It is nil for a chain that has closed, or whose copies
+// were erased at its removal: nothing can be spent there, so the record stands.
 func (p *Plan) survivorOf(chain int) (*transit.Survivor, error) {
-	remains := p.chains[chain]
+	remains, c := p.chains[chain], &p.rules().Chains[chain]
+	isErased := p.record.Network.IsRemoved(c.Name) && remains.Head().Number < p.finalOf(chain)
+	if !c.IsOpen() || isErased {
+		return nil, nil
+	}
 	later, err := remains.HeadersAfter(min(p.finalOf(chain), remains.LastProven()))
 	return &transit.Survivor{Head: remains.Head(), Later: later, Account: remains.Account}, err
 }

@@ -2,6 +2,7 @@ package whole
 
 import (
 	"crypto/ecdsa"
+	"fmt"
 	"math/big"
 	"math/rand/v2"
 	"time"
@@ -24,11 +25,17 @@ type money struct {
 	payee  *ecdsa.PrivateKey
 	hidden *promise.Receipt
 	orders []*order
+	// guaranteed is the chain that has had a surety since pledgedAt, or nil.
+	guaranteed *node
+	pledgedAt  moment
 	// upgradedMs is when release 3 was known to be in force.
 	upgradedMs int64
 	// lostPayouts is set if a recovery has said that it cannot put some payouts right.
 	lostPayouts bool
 }
+
+// suretyEther is more than a chain's budget, so the surety causes no refusal.
+const suretyEther = 5000
 
 // An order is a signed payout. Each has a recipient of its own, whose balance thus shows how often it was credited.
 type order struct {
@@ -60,6 +67,11 @@ func (w *world) startPayouts() {
 	}
 	if anyOf(true, false) {
 		w.depositFromChain()
+	}
+	if w.script.keepsRecord && anyOf(true, false) {
+		m.guaranteed = anyOf(w.of(config.ChainRole)...)
+		w.order("collateral", "deposit", fmt.Sprint(suretyEther), "--surety", m.guaranteed.Name)
+		m.pledgedAt = w.now()
 	}
 }
 

@@ -44,8 +44,8 @@ func (w *world) gainOf(chain *node, address common.Address) *big.Int {
 }
 
 // judgeTransit checks that what has left the ledger is what the chains have got. It returns what the escrow should have
-// gained by deposits from the chains, less the payee's penalty.
-func (w *world) judgeTransit() *big.Int {
+// gained by deposits from the chains and by a surety, less the payee's penalty.
+func (w *world) judgeTransit(final *outcome) *big.Int {
 	m, member := &w.money, w.of(config.Settlement)[0]
 	isClaimed := w.succeededAt == 0 || call(member.URL(), nil, "keelhaul_claim", m.hidden) == nil
 	paid := w.awarded(m.hidden.Promise.Beneficiary)
@@ -57,8 +57,8 @@ func (w *world) judgeTransit() *big.Int {
 		missing.Add(missing, new(w.settledAccount(crypto.PubkeyToAddress(key.PublicKey))).PaidOut.ToInt())
 	}
 	var transits []struct {
-		ChainID           hexutil.Uint64
-		PaidIn, Deposited hexutil.Big
+		ChainID                   hexutil.Uint64
+		PaidIn, Deposited, Surety hexutil.Big
 	}
 	w.insist(conservation, member, "what has moved", func() error { return call(member.URL(), &transits, "keelhaul_getTransit") })
 	for _, t := range transits {
@@ -69,11 +69,35 @@ func (w *world) judgeTransit() *big.Int {
 		}
 		missing.Sub(missing, credited)
 		gained.Add(gained, deposited)
+		if m.guaranteed != nil && m.guaranteed.chainID() == uint64(t.ChainID) {
+			gained.Add(gained, w.judgeSurety(final, t.Surety.ToInt()))
+		}
 	}
 	if missing.Sign() != 0 && !m.lostPayouts {
 		w.judge.violate(paidOutOnce, "the ledger has paid out %v wei more than the chains have credited", missing)
 	}
 	return gained
+}
+
+// judgeSurety checks that a surety has repaid the penalties of its chain's misses and no others, and returns their sum.
+func (w *world) judgeSurety(final *outcome, left *big.Int) *big.Int {
+	repaid := new(big.Int).Sub(genesis.Ether(suretyEther).ToBig(), left)
+	repaid.Sub(repaid, w.awarded(w.Genesis.Operator)) // That is what came back, if the chain has left.
+	least, most := new(big.Int), new(big.Int)
+	for _, p := range final.promises {
+		isOnChain := func(i hexutil.Uint) bool { return p.Legs[i].ChainID == w.money.guaranteed.chainID() }
+		if slices.ContainsFunc(p.verdict.MissedLegs, isOnChain) {
+			most.Add(most, p.Penalty.ToBig())
+			if p.request.sent > w.money.pledgedAt {
+				least.Add(least, p.Penalty.ToBig())
+			}
+		}
+	}
+	if repaid.Cmp(least) < 0 || repaid.Cmp(most) > 0 {
+		w.judge.violate(conservation, "a surety has repaid %v, and its chain has cost %v to %v", repaid, least, most)
+	}
+	w.judge.counts["sureties that repaid penalties"] += repaid.Sign()
+	return repaid
 }
 
 // judgeOrders checks each payout to a chain, and returns the sum of those that it has credited.

@@ -108,7 +108,7 @@ func (w *world) judgeVerdicts(final *outcome) {
 func (w *world) judgeLedger(final *outcome) {
 	oracle := w.of(config.Oracle)[0]
 	escrow := new(big.Int).Add(w.Genesis.Escrow.ToBig(), genesis.Ether(w.depositedEther).ToBig())
-	escrow.Add(escrow, w.judgeTransit())
+	escrow.Add(escrow, w.judgeTransit(final))
 	for _, u := range w.users.all {
 		owed := new(big.Int)
 		for _, p := range final.promises {
