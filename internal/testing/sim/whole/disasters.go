@@ -25,6 +25,7 @@ func (w *world) playDisasters() {
 		if !w.settle() {
 			return
 		}
+		w.upgradeSuccessor()
 		w.rest()
 	}
 }

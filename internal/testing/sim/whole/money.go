@@ -75,6 +75,14 @@ func (w *world) startPayouts() {
 	}
 }
 
+// upgradeSuccessor finishes the upgrade again, as docs/recovery.md says, in case a successor has lost every trace of it.
+func (w *world) upgradeSuccessor() {
+	if w.succeededAt > 0 && !w.beganWithFees() {
+		w.order("admin", "finish-upgrade")
+		w.money.upgradedMs = time.Now().UnixMilli()
+	}
+}
+
 func (w *world) payers() []*ecdsa.PrivateKey {
 	keys := []*ecdsa.PrivateKey{w.money.payee}
 	for _, u := range w.users.all {
