@@ -15,7 +15,9 @@ const (
 	// statusInterval is how often the chain asks the settlement members for the settlement status.
 	statusInterval = 100 * time.Millisecond
 	// repostTimeout is how long the chain waits for settlement to accept posted blocks before it posts them again.
+	// It waits timePerHash longer for each of their hashes, which is what a link of 10 MB/s needs.
 	repostTimeout = 400 * time.Millisecond
+	timePerHash   = 3 * time.Microsecond
 	// maxPostBlocks and maxPostHashes keep a PostBlocks message to about a megabyte. The message ends with the block
 	// that reaches either limit.
 	maxPostBlocks = 4096
@@ -35,7 +37,7 @@ type finality struct {
 	provenAt time.Time           // a time at which no later block than the state's was final
 	accepted promise.BlockNumber // the last block that settlement's leader holds, final or not
 	posted   promise.BlockNumber // the last block that was sent to settlement's leader
-	postedAt time.Time           // when that block was sent
+	repostAt time.Time           // when to give that post up for lost
 
 	attestation  *protocol.Attestation // the newest, or nil
 	heightOnDisk uint64                // a settlement height that the disk had noted when the chain started
@@ -229,7 +231,7 @@ func (c *Chain) rebuild(final blockstore.ID) {
 // keepers. One message is in flight at a time.
 func (c *Chain) postBlocks(now time.Time) {
 	f, s := &c.finality, c.state
-	inFlight := f.posted > f.accepted && now.Sub(f.postedAt) < repostTimeout
+	inFlight := f.posted > f.accepted && now.Before(f.repostAt)
 	receiver := f.receiver(now)
 	if f.accepted >= s.durable || inFlight || receiver == "" {
 		return
@@ -238,13 +240,13 @@ func (c *Chain) postBlocks(now time.Time) {
 	if last == f.accepted {
 		return
 	}
-	post := new(protocol.PostBlocks)
-	for number, hashes := f.accepted+1, 0; number <= last && hashes < maxPostHashes; number++ {
+	post, hashes := new(protocol.PostBlocks), 0
+	for number := f.accepted + 1; number <= last && hashes < maxPostHashes; number++ {
 		b := s.block(number).forSettlement()
 		post.Blocks = append(post.Blocks, b)
 		hashes += len(b.Hashes) + (len(b.Body)+len(b.Header.Executed)+len(b.Header.Payments))/common.HashLength
 	}
 	f.posted = f.accepted + promise.BlockNumber(len(post.Blocks))
-	f.postedAt = now
+	f.repostAt = now.Add(repostTimeout + time.Duration(hashes)*timePerHash)
 	c.net.Send(receiver, post)
 }

@@ -67,11 +67,16 @@ func (v *settlementView) ask(request *protocol.EraRequest) {
 
 // sendStatements answers a settlement member's request for the promise log, if there is anything to say.
 func (v *settlementView) sendStatements(member string, want *protocol.WantStatements) {
+	if answer := v.statementsFor(want); answer != nil && !(answer.Jump && want.IsAhead) {
+		answer.FromLeader = v.Replica.Leading()
+		v.host.Send(member, answer)
+	}
+}
+
+// statementsFor returns the answer to a request for the promise log, or nil.
+func (v *settlementView) statementsFor(want *protocol.WantStatements) *protocol.Statements {
 	if v.keeper.overridePending() || v.keeper.book.AwaitsJump(want.From) {
-		if answer := v.statementsBeforeJump(want); answer != nil {
-			v.host.Send(member, answer)
-		}
-		return
+		return v.statementsBeforeJump(want)
 	}
 	answer := v.keeper.book.Statements(want.From, statementBytes)
 	if want.WithEnd {
@@ -80,8 +85,8 @@ func (v *settlementView) sendStatements(member string, want *protocol.WantStatem
 	}
 	if answer != nil {
 		answer.Basis = v.keeper.basis
-		v.host.Send(member, answer)
 	}
+	return answer
 }
 
 // handleStatus handles an answer that came from settlement's leader itself.

@@ -14,18 +14,15 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/verdictstore"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 const (
-	// pollInterval is how often the leader asks a sequencer for statements.
-	pollInterval = 25 * time.Millisecond
 	// proposeInterval is the least time between two entries, so a member does at most 50 fsyncs a second.
 	proposeInterval = 20 * time.Millisecond
-	// fullAnswerBytes is a threshold: after an answer of at least this size, more statements are probably waiting, so
-	// the leader asks again at once.
-	fullAnswerBytes = 512 << 10
 
-	// pieceBytes is how many bytes of rollup blocks an entry carries, or a quarter of the backlog if that is more.
+	// pieceBytes is how many bytes of rollup blocks an entry carries. It may instead carry a quarter of the backlog, or
+	// as many as it has of statements.
 	pieceBytes = 256 << 10
 	// actionsPerEntry limits the actions in one entry. An ordinary claim takes about 600 bytes.
 	actionsPerEntry = 256
@@ -65,10 +62,11 @@ type Member struct {
 	nextBlockAt time.Time // when the open block is due to end
 	endedBlock  uint64    // the last block whose end this member has proposed, or 0 once it no longer leads
 	proposedAt  time.Time // when the last entry was proposed
-	pollAt      time.Time // when to ask for statements next
-	polls       int       // counts the polls, so that the sequencers are asked in turn
+	poller      poller
 	// proposedStatements is whether the last entry that was proposed has statements.
 	proposedStatements bool
+	// ahead is the sequence number after those statements, if they were a full answer, and otherwise 0.
+	ahead promise.Sequence
 	// writerWasIdle is whether the BlockWriter has had every block at some time since the last entry was proposed.
 	writerWasIdle bool
 	// detours holds, by name, the way to each node that has asked for the status through a follower.
@@ -135,7 +133,7 @@ func (m *Member) gather(now time.Time, from string, message any) {
 	case *protocol.Relay:
 		m.takeRelay(now, from, message)
 	case *protocol.Statements:
-		m.takeStatements(message)
+		m.takeStatements(from, message)
 	case *protocol.PostBlocks:
 		m.takePost(from, message)
 	case *protocol.ForwardedAction:
@@ -184,18 +182,22 @@ func (m *Member) Flush(now time.Time) {
 	m.poll(now)
 }
 
-// poll asks the next sequencer for statements, if that is due. With slow commits some entry is always pending, so poll
-// waits only for an entry that has statements, which the answer would repeat.
+// poll asks a sequencer for statements, if that is due. While an entry with a few statements is pending, it waits. Behind
+// one with many it asks ahead, so that the next answer travels during the commit.
 func (m *Member) poll(now time.Time) {
-	statementsPending := m.log.Pending() > 0 && m.proposedStatements
-	if statementsPending || m.statements != nil || now.Before(m.pollAt) {
+	from, isAhead := m.machine.next(), m.log.Pending() > 0 && m.proposedStatements
+	if isAhead {
+		from = m.ahead
+	}
+	// A sequencer of release 2 would ignore IsAhead.
+	mayAskAhead := m.ahead > 0 && m.machine.writer.SettlementStatus().Release >= genesis.Release3
+	if m.statements != nil || (isAhead && !mayAskAhead) {
 		return
 	}
-	m.pollAt = now.Add(pollInterval)
-	m.polls++
-	// An answer's Jump is relative to the number that was asked for, so that number must be committed.
-	want := &protocol.WantStatements{From: m.machine.next(), WithEnd: m.needsPromiseLogEnd()}
-	m.askForStatements(now, m.sequencers[m.polls%len(m.sequencers)], want)
+	if sequencer := m.poller.next(now, m.sequencers); sequencer != "" {
+		want := &protocol.WantStatements{From: from, WithEnd: m.needsPromiseLogEnd(), IsAhead: isAhead}
+		m.askForStatements(now, sequencer, want)
+	}
 }
 
 func (m *Member) blockTime() time.Duration {
@@ -207,17 +209,19 @@ func (m *Member) blockTime() time.Duration {
 func (m *Member) propose(now time.Time, applied uint64) {
 	mayEndBlock := m.height < applied+maxUnappliedBlocks
 	endsBlock := mayEndBlock && !now.Before(m.nextBlockAt)
-	e := entry{Version: entryVersion, Pieces: m.nextPieces(endsBlock), Eras: m.eraRequests, Registry: m.newRegistry()}
-	m.eraRequests = nil
+	e := entry{Version: entryVersion, Eras: m.eraRequests, Registry: m.newRegistry()}
+	m.eraRequests, m.ahead = nil, 0
 	if s := m.statements; s != nil {
 		if first, count, run := m.machine.acceptableStatements(s); count > 0 || m.machine.mayJump(s) {
 			e.Statements = statements{First: first, Jump: s.Jump, Data: run, Basis: s.Basis}
+			if len(run) >= fullAnswerBytes {
+				m.ahead = first + promise.Sequence(count)
+			}
 		}
 		m.statements = nil
-		if len(e.Statements.Data) >= fullAnswerBytes {
-			m.pollAt = now
-		}
+		m.poller.noteProposed(now, len(e.Statements.Data), endsBlock)
 	}
+	e.Pieces = m.nextPieces(max(pieceBytes, len(e.Statements.Data)), endsBlock)
 	if endsBlock {
 		e.Actions = m.ownActions()
 	}
@@ -253,12 +257,14 @@ func (m *Member) keepsSchedule(now time.Time) bool {
 	return late <= m.blockTime()/2 || max(late, lastCommit) <= m.blockTime()
 }
 
-// takeStatements keeps a sequencer's answer for the next entry, unless another answer is waiting.
-func (m *Member) takeStatements(answer *protocol.Statements) {
+// takeStatements keeps a sequencer's answer for the next entry, unless one that starts no earlier is waiting.
+func (m *Member) takeStatements(from string, answer *protocol.Statements) {
 	if answer.End != nil {
 		m.completeness.note(answer.End, m.machine.next())
 	}
-	if m.statements == nil && (len(answer.Runs) > 0 || answer.Jump) {
+	isNewest := m.statements == nil || answer.First > m.statements.First
+	if isNewest && (len(answer.Runs) > 0 || answer.Jump) {
+		m.poller.noteAnswer(from, answer)
 		m.statements = &statements{
 			First: answer.First, Jump: answer.Jump, Data: slices.Concat(answer.Runs...), Basis: answer.Basis,
 		}
@@ -318,7 +324,7 @@ func bytesOf(blocks []record.Rollup) (size int) {
 // nextPieces returns the pieces of rollup blocks for the next entry, each chain's oldest first. So that a backlog holds
 // up no other chain, the chain that has the least in the open block goes next. And each chain keeps to an equal share,
 // which leaves room for those that post later, until the entry that ends the block takes whatever is left.
-func (m *Member) nextPieces(endsBlock bool) (pieces []piece) {
+func (m *Member) nextPieces(leastBudget int, endsBlock bool) (pieces []piece) {
 	if len(m.posted) == 0 || !m.machine.roomForRollups() {
 		return nil
 	}
@@ -327,7 +333,7 @@ func (m *Member) nextPieces(endsBlock bool) (pieces []piece) {
 		m.posted[chain] = m.waiting(chain)
 		backlog += bytesOf(m.posted[chain])
 	}
-	budget := uint64(max(pieceBytes, backlog/4))
+	budget := uint64(max(leastBudget, backlog/4))
 	share := uint64(record.MaxHashes / len(m.posted))
 	queues, taken := slices.Clone(m.posted), slices.Clone(m.machine.taken)
 	for budget > 0 && len(m.machine.Open.Rollups)+len(pieces) < record.MaxRollups {

@@ -48,7 +48,7 @@ func (m *Member) takeRelay(now time.Time, follower string, relay *protocol.Relay
 	case relay.Post != nil:
 		m.takePost(relay.Node, relay.Post)
 	case relay.Statements != nil:
-		m.takeStatements(relay.Statements)
+		m.takeStatements(relay.Node, relay.Statements)
 	case relay.WantStatus != nil && m.ready:
 		m.detours[relay.Node] = detour{follower, now}
 		status := m.answerWantStatus(now, relay.Node, relay.WantStatus)

@@ -29,9 +29,12 @@ type WantStatements struct {
 	From promise.Sequence `pb:"1"`
 	// WithEnd asks for Statements.End, even if there is no statement to send.
 	WithEnd bool `pb:"2"`
+	// IsAhead says that the statements before From are not committed yet. The answer must then be no jump, which
+	// would skip them if their entry were lost.
+	IsAhead bool `pb:"95"`
 }
 
-// Statements holds consecutive committed promises, of at most about a megabyte. First is the sequence number that was
+// Statements holds consecutive committed promises, of at most about 4 MiB. First is the sequence number that was
 // asked for, except across an override. In that case First is higher, and Jump says that no promise lies between.
 // A jump comes before the first promise after it, and so without statements.
 type Statements struct {
@@ -42,6 +45,8 @@ type Statements struct {
 	Runs  [][]byte       `pb:"3"`
 	Basis Basis          `pb:"4"`
 	End   *PromiseLogEnd `pb:"5"`
+	// FromLeader says that the sender leads, and had better be spared.
+	FromLeader bool `pb:"95"`
 }
 
 // A PromiseLogEnd says that every promise beyond Last is made with a settlement status of at least Height, and so
