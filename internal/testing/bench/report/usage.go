@@ -14,6 +14,7 @@ type Usage struct {
 	PeakMemoryMiB float64 `json:"peakMemoryMiB"`
 	DiskMiB       float64 `json:"diskMiB"`
 	WrittenMBps   float64 `json:"writtenMBps"`
+	PeerMBps      float64 `json:"peerMBps"` // what the process sent to other nodes, before TLS
 	SentMBps      float64 `json:"sentMBps,omitempty"`
 	ReceivedMBps  float64 `json:"receivedMBps,omitempty"`
 
@@ -95,6 +96,7 @@ func growth(before, after *history.Usage) history.Usage {
 func (u *Usage) add(grown history.Usage, weight float64) {
 	u.Cores += weight * float64(grown.CPU)
 	u.WrittenMBps += weight * float64(grown.WrittenBytes)
+	u.PeerMBps += weight * float64(grown.PeerBytes)
 	u.SentMBps += weight * float64(grown.SentBytes)
 	u.ReceivedMBps += weight * float64(grown.ReceivedBytes)
 }
