@@ -18,6 +18,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/store"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/finder"
+	"github.com/keelhaul/keelhaul/internal/record/recordstore"
 	"github.com/keelhaul/keelhaul/internal/record/rules"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -33,11 +34,12 @@ const (
 type history struct {
 	*Service
 	index *finder.Index
+	scan  *recordstore.Scan // Each query sets it, in its own copy of the history.
 }
 
 // MethodsWith returns Methods, and those that need an index.
 func (q *Service) MethodsWith(index *finder.Index) jsonrpc.Methods {
-	h, methods := history{q, index}, q.Methods()
+	h, methods := history{Service: q, index: index}, q.Methods()
 	methods["keelhaul_findPromise"] = h.findPromise
 	methods["keelhaul_getStatement"] = h.getStatement
 	methods["keelhaul_getPromiseLog"] = h.getPromiseLog
@@ -88,8 +90,11 @@ func (h history) promisesAt(place finder.Place, isWanted func(*promise.Promise) 
 		}
 		j, hash := judgedPromise{Promise: *p}, p.Hash()
 		j.Legs = slices.Clone(p.Legs)
+		if place.Part() != finder.Claims {
+			h.scan.Current, h.scan.CurrentAt = &j.Promise, place.Block()
+		}
 		_, err = h.answer(func(s *rules.State) (_ any, err error) {
-			j.verdict, err = h.store.Verdict(s, p.Sequence, hash)
+			j.verdict, err = h.store.VerdictThrough(h.scan, s, p.Sequence, hash)
 			j.owed = s.Ledger.Owed(hash)
 			return nil, err
 		})
@@ -127,6 +132,7 @@ func (h history) findPromise(ctx context.Context, p jsonrpc.Params) (any, error)
 	if err := p.Bind(&txHash, &mustKnow); err != nil {
 		return nil, err
 	}
+	h.scan = h.blocks.NewScan()
 	return h.current(ctx, func() (any, bool, error) {
 		found, err := h.newestPromise(ctx, txHash)
 		if err == nil && found.Promise == nil && found.IsPruned && mustKnow != nil && *mustKnow {

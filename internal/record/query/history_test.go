@@ -17,24 +17,32 @@ import (
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/finder"
 	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
+	"github.com/keelhaul/keelhaul/internal/record/verdictstore"
 	"github.com/keelhaul/keelhaul/internal/record/verdictstore/storetest"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // serveHistory returns the URL of an oracle that has a game's blocks, and has indexed them.
 func serveHistory(t *testing.T, g *rulestest.Game, retainMiB int64) string {
-	q := readyServiceOf(t, g, retainMiB)
-	q.ProveWith(func(context.Context) (uint64, error) { return g.Height, nil })
+	return serveIndexed(t, readyServiceOf(t, g, retainMiB))
+}
+
+func serveIndexed(t testing.TB, q *Service) string {
+	height := q.store.Head().Height
+	q.SetReady(true)
+	q.ProveWith(func(context.Context) (uint64, error) { return height, nil })
 	index := finder.New(disk.OS, t.TempDir(), q.blocks, slog.Default())
 	var jobs sync.WaitGroup
 	jobs.Go(func() { index.Keep(t.Context(), func() <-chan struct{} { return nil }) })
 	jobs.Go(func() { q.keepProving(t.Context()) })
 	t.Cleanup(jobs.Wait)
-	for index.Last() < g.Height {
+	for index.Last() < height {
 		time.Sleep(time.Millisecond)
 	}
 	server := httptest.NewServer(jsonrpc.Handler(q.MethodsWith(index)))
@@ -42,7 +50,7 @@ func serveHistory(t *testing.T, g *rulestest.Game, retainMiB int64) string {
 	return server.URL
 }
 
-func statementOf(t *testing.T, url string, account common.Address, since time.Time) *client.Statement {
+func statementOf(t testing.TB, url string, account common.Address, since time.Time) *client.Statement {
 	s, err := client.NewRecord(url).Statement(t.Context(), account, since)
 	must(t, err)
 	return s
@@ -116,6 +124,17 @@ func TestAStatementSaysWhetherItsPeriodIsPruned(t *testing.T) {
 	}
 }
 
+func TestAnArchiveKeepsWhatItsRetentionWouldPrune(t *testing.T) {
+	g, dir := storetest.LongGame(t), t.TempDir()
+	must(t, verdictstore.KeepForGood(dir))
+	storetest.Fill(t, g, dir, 1, g.Height)
+	store := storetest.OpenStore(t, g, dir, 1)
+	t.Cleanup(func() { store.Close() })
+	if s := statementOf(t, serveIndexed(t, ForMember(g.Config, store)), rulestest.Alice, time.Time{}); s.Pruned || s.Opening.Sign() != 0 {
+		t.Errorf("the statement begins at %v, with %v wei", s.From, s.Opening)
+	}
+}
+
 // All hashes of a game share one key of the index.
 func TestAHashFindsItsNewestPromise(t *testing.T) {
 	g := rulestest.SmallGame(t)
@@ -142,4 +161,30 @@ func TestAHashFindsItsNewestPromise(t *testing.T) {
 			t.Errorf("transaction %d is %s in %s", tx, verdict, found.Promise)
 		}
 	}
+}
+
+// BenchmarkStatement reads the statement of an address that has every fourth promise.
+func BenchmarkStatement(b *testing.B) {
+	const blocks, promisesEach = 40, 10_000
+	g := rulestest.NewGame(b, rulestest.SmallGenesis(), b.TempDir())
+	network := &config.Network{Genesis: g.Config, Topology: config.Topology{Tuning: config.DefaultTuning()}}
+	store, err := verdictstore.Open(b.Context(), network, "", b.TempDir(), slog.Default())
+	must(b, err)
+	b.Cleanup(func() { store.Close() })
+	for block := range promise.BlockNumber(blocks) {
+		for position := range promise.Position(promisesEach) {
+			p := g.Promise(0, g.Height+4, g.Leg(rulestest.Ferrow, block+1, position, 1))
+			p.Beneficiary[1] = byte(position % 4)
+			g.AddStatement(p)
+		}
+		g.Seal(rulestest.Ferrow, bytes.Repeat([]byte{1}, promisesEach)...)
+		g.EndBlock()
+		must(b, store.Add(g.Blocks[block]))
+	}
+	url := serveIndexed(b, ForMember(g.Config, store))
+	rows := 0
+	for b.Loop() {
+		rows += len(statementOf(b, url, rulestest.Alice, time.Time{}).Rows)
+	}
+	b.ReportMetric(float64(rows)/b.Elapsed().Seconds(), "rows/s")
 }

@@ -81,6 +81,7 @@ func (h history) getStatement(ctx context.Context, p jsonrpc.Params) (_ any, err
 		}
 		query.Cursor = &statementCursor{Place: quantity(finder.At(uint64(page.FromBlock), 0)), ToBlock: page.ToBlock}
 	}
+	h.scan = h.blocks.NewScan()
 	var text []byte
 	if text, page.Next, err = h.appendRows(ctx, []byte(`{"rows":[`), *query.Beneficiary, *query.Cursor); err != nil {
 		return nil, err

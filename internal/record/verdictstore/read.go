@@ -31,7 +31,14 @@ func (s *Store) Check(state *rules.State, a *record.Action) (done bool, err erro
 // The verdict of a tracked promise is stored with a later block, and so may lie in a hole. With such a hole, Verdict
 // does not call a promise unknown, and gives only a verdict that tracking cannot have changed.
 func (s *Store) Verdict(state *rules.State, sequence promise.Sequence, hash common.Hash) (*record.Verdict, error) {
-	verdict, err := state.Verdict(sequence, hash, s.blocks)
+	return s.VerdictThrough(s.blocks, state, sequence, hash)
+}
+
+// VerdictThrough is Verdict with another reader of the Store's blocks, such as a recordstore.Scan.
+func (s *Store) VerdictThrough(
+	blocks rules.History, state *rules.State, sequence promise.Sequence, hash common.Hash,
+) (*record.Verdict, error) {
+	verdict, err := state.Verdict(sequence, hash, blocks)
 	if err != nil || sequence > state.Recorded || s.blocks.CheckForgotten(0) == nil {
 		return verdict, err
 	}
