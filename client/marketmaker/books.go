@@ -119,11 +119,14 @@ func (m *maker) chainOf(leg promise.Leg) string {
 	return chain.Name
 }
 
-// reconcile enters every leg that has landed into the books, and compares them with the chains and the ledger.
+// reconcile enters every leg that has landed into the books, and compares them with the chains and the statement.
 func (m *maker) reconcile(ctx context.Context, b books) error {
-	paid := new(big.Int)
+	paid, uncollected := new(big.Int), new(big.Int)
 	for _, t := range m.trades {
 		paid.Add(paid, t.verdict.Paid)
+		if t.from == m.treasury.address { // This promise came after the payout.
+			uncollected.Add(uncollected, t.verdict.Paid)
+		}
 		for i, tx := range t.txs {
 			hasLanded, err := m.hasLanded(ctx, t, i)
 			if err != nil {
@@ -142,12 +145,16 @@ func (m *maker) reconcile(ctx context.Context, b books) error {
 	if !maps.EqualFunc(b, shown, func(x, y *big.Int) bool { return x.Cmp(y) == 0 }) {
 		return fmt.Errorf("the books have %v, and the chains %v", b, shown)
 	}
-	ledger, err := m.Payouts(ctx, m.treasury.address)
+	statement, err := m.Statement(ctx, m.treasury.address, m.Network().GenesisTime)
 	if err != nil {
 		return err
 	}
-	if new(big.Int).Add(ledger.Balance, ledger.PaidOut).Cmp(paid) != 0 {
-		return fmt.Errorf("the verdicts paid %s wei, but the ledger has %s and has paid out %s", paid, ledger.Balance, ledger.PaidOut)
+	credited := new(big.Int).Set(statement.Opening)
+	for _, row := range statement.Rows {
+		credited.Add(credited, row.Credit)
+	}
+	if credited.Cmp(paid) != 0 || statement.Closing.Cmp(uncollected) != 0 {
+		return fmt.Errorf("the verdicts paid %s wei, but the statement credits %s, and closes with %s", paid, credited, statement.Closing)
 	}
 	fmt.Println(len(m.trades), "promises reconcile to the wei")
 	return nil

@@ -203,9 +203,10 @@ func (c *sendCmd) signAndSend(
 	if err != nil {
 		return nil, err
 	}
-	if c.Bind { // A network of release 2 would ignore the binding. It refuses to quote, and says why.
-		if _, err := gateways.Quote(ctx, client.Options{}, calls[0]); errors.Is(err, client.ErrMalformed) {
-			return nil, err
+	if c.Bind { // A network of release 2 would ignore the binding. It also gives no quote.
+		_, err := gateways.Quote(ctx, client.Options{}, calls[0])
+		if errors.Is(err, client.ErrMalformed) || errors.Is(err, client.ErrUnavailable) {
+			return nil, fmt.Errorf("nothing was sent, because no quote shows that the network honors a binding: %w", err)
 		}
 	}
 	future := gateways.Pipeline(ctx, key).Send(options, calls...)

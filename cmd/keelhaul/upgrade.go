@@ -2,13 +2,18 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
+	"github.com/ethereum/go-ethereum/params"
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/ops/monitor"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/record"
 )
 
@@ -34,6 +39,19 @@ func (*finishUpgradeCmd) Run(ctx context.Context, parent *adminCmd) error {
 			return fmt.Errorf("%w; it is safe to run this command again", err)
 		}
 	}
+	awaitGateways(ctx, s.Network)
 	fmt.Printf("Release %d is in force. No node can go back to an earlier one.\n", release)
 	return nil
+}
+
+// awaitGateways gives the gateways a moment to hear of the release from the sequencers. Until then they refuse quotes.
+func awaitGateways(ctx context.Context, network *config.Network) {
+	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
+	leg := map[string]any{"chainId": network.Genesis.Chains[0].ChainID, "to": network.Genesis.Operator, "gas": params.TxGas}
+	for _, gateway := range network.Of(config.Gateway) {
+		for errors.Is(jsonrpc.Call(ctx, gateway.URL(), nil, "keelhaul_quote", map[string]any{"legs": []any{leg}}), refusal.Malformed) {
+			time.Sleep(20 * time.Millisecond)
+		}
+	}
 }

@@ -108,6 +108,7 @@ var judgeRules = []struct {
 	{"G11 ", []rule{pendingNonce}, nil},
 	{"G13 ", nil, []audit.Rule{audit.NoSurePenalty}},
 	{"G34 oracles", []rule{oraclesAgree}, []audit.Rule{audit.OraclesAgree}},
+	{"G48 ", []rule{staysBound}, nil},
 	{"G35 ", []rule{oneHistory}, []audit.Rule{audit.Finality}},
 	{"G36 ", []rule{conserved}, []audit.Rule{audit.Conservation}},
 	{"G17 a failover", []rule{shortGaps}, []audit.Rule{audit.FailoverGap}},

@@ -57,6 +57,9 @@ func (w *world) play() {
 		return
 	}
 	w.users.stop()
+	for _, r := range w.users.requests {
+		w.users.crySplit(r)
+	}
 	w.readers.awaitFeeds()
 	w.readers.finish()
 	final := w.readEverything()

@@ -18,6 +18,9 @@ func (r *request) beneficiary() common.Address { return cmp.Or(r.limits.Benefici
 // payOnTerms gets a quote, and binds a request to a beneficiary, a penalty and a limit. Often a holder then tries to get
 // other legs or terms admitted first.
 func (u *users) payOnTerms(sender *user, legs nodes) {
+	if len(u.requests) > 0 {
+		u.crySplit(anyOf(u.requests...))
+	}
 	r := u.compose(sender, legs, anyAmount())
 	if !u.quote(r) {
 		return
@@ -84,7 +87,7 @@ func (u *users) bind(r *request) *request {
 		txs = append(txs, types.MustSignNewTx(r.sender.key, types.LatestSignerForChainID(tx.ChainId()), withKey(tx, bundle.Hash())))
 	}
 	bound := u.newRequest(r.sender, txs...)
-	bound.limits, bound.isBound = r.limits, true
+	bound.limits, bound.isBound, bound.bundle = r.limits, true, &bundle
 	return bound
 }
 
@@ -112,5 +115,25 @@ func (u *users) broadcastAlone(bundle *request) {
 		u.noteFailure(r, err)
 	} else {
 		u.judge.violate(validAnswers, "a wallet got the bound leg %s admitted alone", r.txs[0].Hash())
+	}
+}
+
+// crySplit reports each leg of a bound request that has landed as a split. The operator is honest, so none may be paid.
+func (u *users) crySplit(r *request) {
+	for i := 0; i < len(r.txs) && r.bundle != nil; i++ {
+		var landed *struct{ BlockNumber, TransactionIndex hexutil.Uint64 }
+		if call(u.walletURL(r.txs[i].ChainId().Uint64()), &landed, "eth_getTransactionReceipt", r.txs[i].Hash()) != nil || landed == nil {
+			continue
+		}
+		raw := r.parameter().Txs
+		err := call(u.anyGateway().URL(), nil, "keelhaul_reportSplit", map[string]any{
+			"tx": raw[i], "otherTx": anyOf(raw...), "bundle": hexutil.Bytes(r.bundle.AppendPacked(nil)),
+			"blockNumber": landed.BlockNumber, "position": landed.TransactionIndex,
+		})
+		reason := refusalIn(err).Reason
+		u.judge.counts["false report of a split: "+reason]++
+		if err == nil || reason != "no_split" && !isUndecided(reason) {
+			u.judge.violate(rightVerdict, "leg %d of the request of %v was reported as a split, and got: %v", i, r.sent, err)
+		}
 	}
 }

@@ -104,7 +104,9 @@ type request struct {
 	// mustBeRefused is set if the sender could never pay, or the nonces have a gap.
 	mustBeRefused bool
 	// isBound is set if the legs are bound, to another request if this one must be refused.
-	isBound  bool
+	isBound bool
+	// bundle is what the legs of a whole request are bound to, or nil.
+	bundle   *promise.Bundle
 	receipts []heldReceipt
 	// failures describes the attempts that got no receipt.
 	failures []string
