@@ -29,6 +29,8 @@ A few terms recur:
   each batch.
 - [admission.md](admission.md): Requests are replicated first and decided after the commit, so a deposed leader has
   nothing to undo.
+- [bound-bundles.md](bound-bundles.md): A leg commits to its bundle and terms in its access list, and the record pays
+  for a split that its victim reports.
 - [cutoff.md](cutoff.md): The election timeout is 120 ms. The cut-off went from 500 to 320 ms, and permits.md took it
   back to 500 ms.
 - [late-entries.md](late-entries.md): An entry that commits too late is placed anew, so a stalled disk breaks no
