@@ -55,7 +55,6 @@ func TestUsers(t *testing.T) {
 			"libraries": unchangedLibraries, "sync": sendSync, "bundle": sendBundle, "commands": commands,
 			"pipeline":  pipeline,
 			"bound":     boundBundles,
-			"cover":     namedCover,
 			"mutants":   mutatedReceipts,
 			"sdk":       node("--test", "sdk/dist/test/live.test.js"),
 			"contracts": node("--test", "contracts/test/bridge.test.js"),
@@ -73,6 +72,7 @@ func TestUsers(t *testing.T) {
 			})
 		}
 	})
+	t.Run("cover", func(t *testing.T) { namedCover(t, network) }) // It needs Otterby to itself.
 	t.Run("failing", func(t *testing.T) { tradeThroughFailures(t, network) })
 }
 

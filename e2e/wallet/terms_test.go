@@ -107,6 +107,20 @@ func namedCover(t *testing.T, network *harness.Network) {
 		t.Errorf("a leg that the pipeline has signed got %v when sent alone", err)
 	}
 
+	harness.Eventually(t, "a quote meets a recipient in demand", func() error {
+		call := client.Call{Chain: "otterby", To: newUser(t, network).address}
+		pipeline.Send(client.Options{}, client.Call{Chain: call.Chain, To: call.To, Gas: 280_000}).Txs()
+		quote, err := c.Quote(t.Context(), client.Options{}, call)
+		if err != nil || quote.Legs[0].GasPrice.Int64() < 5e9 {
+			return errors.Join(err, errors.New("the recipient's block may have closed"))
+		}
+		otterby, _ := c.Network().Chain(call.Chain)
+		call.Tip = new(big.Int).SetUint64(quote.Legs[0].GasPrice.Uint64() - otterby.BaseFee)
+		_, err = pipeline.Send(client.Options{}, call).Wait()
+		must(t, err)
+		return nil
+	})
+
 	send := []string{"send", "--url", network.Gateway(0), "ferrow", "quay", "--bind", "--penalty"}
 	for want, flags := range map[string][]string{
 		"25300 gas at 19762845850 wei":           {"0.01", "--quote"},
