@@ -99,7 +99,9 @@ func (h history) recordedStatus(ctx context.Context, txHash common.Hash, found *
 	case "pending":
 		status.Stage = h.openStage(ctx, &p)
 	}
-	receipt, err := h.feed.Find(ctx, txHash, p.Sequence, p.Sequence+1)
+	briefly, cancel := context.WithTimeout(ctx, detailTimeout) // Find needs a leader, and Rebuild does not.
+	defer cancel()
+	receipt, err := h.feed.Find(briefly, txHash, p.Sequence, p.Sequence+1)
 	if receipt == nil && (found.Status != "pending" || errors.Is(err, refusal.Pruned)) { // Otherwise it may not be released.
 		receipt = h.feed.Rebuild(ctx, p.Sequence, func(first promise.Sequence, count uint32) []byte {
 			var statements hexutil.Bytes

@@ -40,7 +40,8 @@ type Feed struct {
 	window      []event
 	next        promise.Sequence // 0 until a sequencer has answered
 	bytes       int              // of the window's receipts
-	advanced    chan struct{}    // closed at the sequencer's next message, which may hold no promise
+	advanced    chan struct{}    // closed at the next promise, or now and then while a sequencer says there is none
+	advancedAt  time.Time
 	isFollowing bool
 	readers     int       // how many are between enter and leave
 	leftAt      time.Time // when the last of them left
@@ -114,6 +115,9 @@ func (f *Feed) follow() {
 func (f *Feed) add(events []event, next promise.Sequence) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if next == f.next && time.Since(f.advancedAt) < progressInterval/2 {
+		return
+	}
 	if f.next+promise.Sequence(len(events)) != next {
 		f.window, f.bytes = nil, 0
 	}
@@ -125,7 +129,7 @@ func (f *Feed) add(events []event, next promise.Sequence) {
 		f.bytes -= len(f.window[0].receipt)
 	}
 	close(f.advanced)
-	f.advanced = make(chan struct{})
+	f.advanced, f.advancedAt = make(chan struct{}), time.Now()
 }
 
 // A view is the window at one moment.

@@ -15,11 +15,11 @@ import (
 func (f *Feed) Rebuild(
 	ctx context.Context, sequence promise.Sequence, statementsOf func(first promise.Sequence, count uint32) []byte,
 ) *promise.Receipt {
-	argument := protobuf.Encode(&protocol.WantSequenced{From: sequence})
+	want := &protocol.WantSequenced{From: sequence}
 	for _, from := range f.ranked(time.Now()) {
 		var kept protocol.KeptSignature
 		read := func(in *bufio.Reader) error { return protobuf.Read(in, &kept) }
-		fetch := func() error { return f.fetcher.Fetch(ctx, from.name, protocol.SignatureTransfer, argument, read) }
+		fetch := func() error { return f.ask(ctx, from.name, protocol.SignatureTransfer, want, read) }
 		if f.history.searches.Do(ctx, fetch) != nil {
 			continue
 		}

@@ -21,6 +21,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
+	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -228,6 +229,27 @@ func TestAFilteredReaderLearnsHowFarItHasCome(t *testing.T) {
 				t.Fatalf("got %s and %v, not %s", results, err, next)
 			}
 			s.promise(10)
+		}
+	})
+}
+
+func TestASearchAtASilentSequencerHoldsNoTurn(t *testing.T) {
+	play(t, func(t *testing.T, s *sequencers) {
+		s.promise(10)
+		s.with(func() { s.silent = s.ranked(time.Now())[0].name })
+		turns := fairqueue.NewScheduler(1)
+		searcher, other := turns.NewTask(fairqueue.Flow{Client: 1}), turns.NewTask(fairqueue.Flow{Client: 2})
+		searcher.Resume()
+		defer searcher.End()
+		go func() {
+			began := time.Now()
+			if other.Resume(); time.Since(began) > 0 {
+				t.Errorf("another client waited for %v", time.Since(began))
+			}
+			other.End()
+		}()
+		if found, err := s.Find(fairqueue.With(t.Context(), searcher), common.Hash{7}, 1, 11); found == nil || found.Promise.Sequence != 7 {
+			t.Errorf("found %v: %v", found, err)
 		}
 	})
 }

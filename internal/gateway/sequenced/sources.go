@@ -13,6 +13,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protobuf"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -163,7 +164,7 @@ func (s *sources) transfer(
 	defer cancel()
 	silence := time.AfterFunc(openTimeout, cancel)
 	defer silence.Stop()
-	return s.fetcher.Fetch(ctx, from, protocol.SequencedTransfer, protobuf.Encode(want), func(in *bufio.Reader) error {
+	return s.ask(ctx, from, protocol.SequencedTransfer, want, func(in *bufio.Reader) error {
 		for {
 			m := new(protocol.Sequenced)
 			if err := protobuf.Read(in, m); err != nil {
@@ -182,4 +183,12 @@ func (s *sources) transfer(
 			silence.Reset(silenceTimeout)
 		}
 	})
+}
+
+// ask runs a transfer, and gives up the turn of ctx meanwhile.
+func (s *sources) ask(
+	ctx context.Context, from, name string, want *protocol.WantSequenced, read func(*bufio.Reader) error,
+) (err error) {
+	fairqueue.Wait(ctx, func() { err = s.fetcher.Fetch(ctx, from, name, protobuf.Encode(want), read) })
+	return err
 }
