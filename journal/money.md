@@ -68,10 +68,10 @@ and deposits from a chain stop at what it was given.
 
 ## Cost
 
-Two runs of 16 s at 20,000 requests a second, on 16 cores of a shared machine, before the cheaper digest. The figures are cores,
+Three runs of 16 s at 20,000 requests a second, on 16 cores of a shared machine, before the cheaper digest. The figures are cores,
 and the host was too busy to judge latency.
 
 | payments | sequencers | gateways | chains | settlement |
 | --- | --- | --- | --- | --- |
 | off | 3.41 | 2.21 | 1.37 | 0.90 |
-| on | 3.30 | 2.28 | 1.45 | 1.00 |
+| on | 3.30 and 3.20 | 2.28 and 2.15 | 1.45 and 1.41 | 1.00 and 0.96 |

@@ -202,6 +202,8 @@ type ChainFinality struct {
 	Due *DuePayments `pb:"106"`
 	// Surety is what is left of the chain's surety, or nil if it has never had one.
 	Surety *uint256.Int `pb:"107"`
+	// Arriving has the pending payouts that the chain credits next, so that a request which spends one can wait for it.
+	Arriving evm.Credits `pb:"108"`
 }
 
 // An Inclusion says which positions of a final block hold a transaction: all those before End, except Voids.

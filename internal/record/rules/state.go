@@ -300,6 +300,7 @@ func (s *State) SettlementStatus() *protocol.SettlementStatus {
 		)
 		if s.Transit != nil {
 			status.Chains[i].Due = s.Transit.Due(s.genesis, i, s.Height)
+			status.Chains[i].Arriving = s.Transit.Chains[i].Arriving()
 			if pledged := s.Transit.Chains[i].Surety; pledged != nil {
 				status.Chains[i].Surety = pledged.Amount.Clone()
 			}

@@ -18,6 +18,9 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/rlp"
 	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/core/evm"
+	"github.com/keelhaul/keelhaul/internal/core/payments"
 )
 
 // A Transit is the state of all payouts and deposits. It is not safe for concurrent use. Its fields are exported only for
@@ -99,6 +102,14 @@ func (c *Chain) InFlight() (sum uint256.Int) {
 		sum.Add(&sum, &p.Order.Amount)
 	}
 	return sum
+}
+
+// Arriving returns the credits of as many pending payouts as one block can have.
+func (c *Chain) Arriving() (credits evm.Credits) {
+	for _, p := range c.queue[:min(len(c.queue), payments.MaxPayouts)] {
+		credits = credits.Append(p.Order.To, &p.Order.Amount)
+	}
+	return credits
 }
 
 // excess returns a - b, or zero if b is larger.

@@ -64,6 +64,8 @@ type chainTotals struct {
 	Skipped promise.BlockNumber `rlp:"optional"`
 	// Abandoned means that the chain has left, and that the book has the last of its final blocks.
 	Abandoned bool `rlp:"optional"`
+	// Arriving is the evm.Credits of that name in the latest settlement status.
+	Arriving string `rlp:"optional"`
 }
 
 // A sender sums up the open legs of one account on one chain.
@@ -248,6 +250,7 @@ func (c *chain) isRecovering(address common.Address) bool {
 
 // applyFinality records which legs of the newly final blocks were included. The cleanup closes the legs later.
 func (c *chain) applyFinality(status *ChainFinality, height uint64) {
+	c.Arriving = status.Arriving
 	c.Budget.Surety.update(status.Surety)
 	c.importIfCreditsAreLost(status)
 	for _, inclusion := range status.Inclusions {

@@ -3,6 +3,7 @@ package admission
 import (
 	"slices"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/evm"
@@ -28,6 +29,17 @@ func (c *chain) applyEmptyBlock(inclusion *protocol.Inclusion) {
 	if c.Importing {
 		c.ImportAfter = max(c.ImportAfter, inclusion.Block)
 	}
+}
+
+// awaitsPayout reports whether payouts that are on their way bring an address at least an amount.
+func (c *chain) awaitsPayout(address *common.Address, amount *uint256.Int) bool {
+	var sum uint256.Int
+	for to, arriving := range evm.Credits(c.Arriving).All {
+		if to == *address {
+			sum.Add(&sum, &arriving)
+		}
+	}
+	return !sum.Lt(amount)
 }
 
 // importIfCreditsAreLost starts an import if settlement has forgotten credits that the book has yet to count.

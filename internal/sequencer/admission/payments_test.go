@@ -107,3 +107,18 @@ func TestAChainSellsNoMorePenaltiesThanItsSuretyCovers(t *testing.T) {
 	}
 	r.sells("penalties after a new deposit", r.buyAll(ordinaryPrice, ferrow), 1)
 }
+
+func TestARequestWaitsForAPayoutThatIsOnItsWay(t *testing.T) {
+	w := newWalletRig(t)
+	w.status.Chains[ferrow].Arriving = string(oneEtherFor(1))
+	w.sendStatus()
+	w.send(w.call(onCredit), w.call(spend{from: 2, value: onCredit.value}))
+	w.status.Chains[ferrow].Final = 2
+	w.sendStatus()
+	w.pass(0)
+	w.expect("waits insufficient_funds")
+	w.status.Chains[ferrow].Arriving = ""
+	w.finalize(ferrow, protocol.Inclusion{Block: 3, Credits: oneEtherFor(1)})
+	w.pass(0)
+	w.expect("5.0 insufficient_funds")
+}

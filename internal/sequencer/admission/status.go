@@ -29,14 +29,16 @@ type ChainFinality struct {
 	After        promise.BlockNumber
 	AcceptedHash common.Hash
 	CreditsAfter promise.BlockNumber `rlp:"optional"`
-	Surety       *uint256.Int        `rlp:"optional"`
+	Arriving     string              `rlp:"optional"`
+	// Surety must stay the last field, or nil would be stored as zero.
+	Surety *uint256.Int `rlp:"optional"`
 }
 
 // NewSettlementStatus returns the part of settlement's message that an Entry holds.
 func NewSettlementStatus(m *protocol.SettlementStatus) *SettlementStatus {
 	chains := make([]ChainFinality, len(m.Chains))
 	for i, c := range m.Chains {
-		chains[i] = ChainFinality{c.Final, c.FinalHash, c.Accepted, c.Inclusions, c.After, c.AcceptedHash, c.CreditsAfter, c.Surety}
+		chains[i] = ChainFinality{c.Final, c.FinalHash, c.Accepted, c.Inclusions, c.After, c.AcceptedHash, c.CreditsAfter, string(c.Arriving), c.Surety}
 	}
 	return &SettlementStatus{m.Height, m.Escrow, m.Recorded, m.Accepted, chains, m.Signers, m.Withdrawing}
 }

@@ -119,6 +119,8 @@ func (b *Book) causeToWait(r *protocol.Request, judged Decision, isBehind bool) 
 		return cause{forBlock, judged.Leg, r.BlocksOn(tx.ChainID).Min}
 	case reason == refusal.NonceTooHigh && r.MayWaitForGap && isFirstOfSender(r, leg):
 		return cause{State: forGap, Leg: judged.Leg}
+	case reason == refusal.InsufficientFunds && c.awaitsPayout(&tx.From, &b.plan.shortfall):
+		return cause{forFinality, judged.Leg, c.Final + 1}
 	case len(c.blocks) == 0: // Nothing is left to become final.
 	case reason == refusal.SenderRecovering && tx.Nonce < judged.Number && b.settlementKeepsPace(),
 		reason == refusal.InsufficientFunds && c.awaitsCredits(&tx.From, &b.plan.shortfall):
@@ -163,7 +165,7 @@ func (b *Book) causeHasPassed(w *waiter) bool {
 		// A request of the sender that waits for something else may yet fill the gap, whichever its connection is.
 		return b.ClockMs >= w.GapEndMs && !b.waiting.hasLine(accountOf(tx))
 	case forFinality:
-		return c.block(w.Cause.Block) == nil || !c.accepts()
+		return (w.Cause.Block <= c.Final && c.block(w.Cause.Block) == nil) || !c.accepts()
 	case forBlock:
 		tail, _ := c.tail()
 		return tail >= w.Cause.Block
