@@ -7,7 +7,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
 
-// TestFollowersThatShareTheWorkFailAndHarmNobody has the followers relay, deliver and check at any load. It pauses one,
+// TestFollowersThatShareTheWorkFailAndHarmNobody has the leader share its work at any load. It pauses one follower,
 // cuts the other off from the chains, and kills the leader. No promise may break (G18).
 func TestFollowersThatShareTheWorkFailAndHarmNobody(t *testing.T) {
 	s := underLoad(t, devnet.Options{Genesis: shortSlots, Tuning: func(u *config.Tuning) { u.ShareMiBPerSecond = 1e-6 }})

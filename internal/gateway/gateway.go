@@ -30,6 +30,7 @@ type gateway struct {
 	// submittedUnits counts all that the Forwarder has been given. It too belongs to the event loop.
 	submittedUnits int64
 
+	uplink   *uplink
 	node     *node.Node
 	metrics  *metrics
 	backlog  backlog
@@ -77,8 +78,10 @@ type replyTarget struct {
 }
 
 func newGateway(n *node.Node) *gateway {
+	link := &uplink{net: n.Transport}
 	g := &gateway{
-		Forwarder:    forwarder.New[replyTarget](n.Transport, rand.Uint64()),
+		Forwarder:    forwarder.New[replyTarget](link, rand.Uint64()),
+		uplink:       link,
 		node:         n,
 		metrics:      newMetrics(n),
 		senderLimits: ratelimit.NewSenders(n.Net.Tuning.Limits.SenderRate),

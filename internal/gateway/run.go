@@ -31,6 +31,6 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 			"registryVersion": n.Net.Current().RegistryVersion,
 		}
 	}
-	n.Prepare = newTreeRestorer()
+	n.Prepare = g.uplink.receive
 	return n.Run(ctx, g)
 }

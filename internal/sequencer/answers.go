@@ -51,7 +51,7 @@ func (h *nodeHost) answer(reply *Reply) {
 		h.Fail(err)
 		return
 	}
-	if answer != nil && sharingLevel(h.sharing.Load()) >= sharesSending {
+	if answer != nil && sharingLevel(h.sharing.Load()) >= sharesFrames {
 		h.Transport.PostUnfinished(reply.Gateway, answer, answer.OmitTrees)
 	} else if answer != nil {
 		h.Transport.Post(reply.Gateway, answer)

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/sequencer/framecopies"
 )
 
 // Recovering a frame's senders takes about as long as replicating it, so the leader does both at once. The log may
@@ -19,6 +20,8 @@ import (
 type Check struct {
 	state atomic.Uint32
 	start func() // nil unless the check is deferred
+	// copied follows the frame to Host.Proposing. It is nil unless the followers have been sent copies.
+	copied *framecopies.Frame
 }
 
 // DeferredCheck returns a check that has not begun, because a follower may do it (sharedchecks.go). Otherwise the

@@ -115,10 +115,10 @@ func (*replica) Gateways() []string { return []string{"gateway"} }
 
 func (r *replica) Check(frames [][]byte) *Check { return r.cluster.check(frames) }
 
-func (*replica) SendHints([]string) {}
-func (*replica) Sign(*Reply)        {}
-func (*replica) BeginLog(Log)       {}
-func (*replica) Wake()              {}
+func (*replica) Proposing(raftlog.EntryID, []byte, []*Check) {}
+func (*replica) Sign(*Reply)                                 {}
+func (*replica) BeginLog(Log)                                {}
+func (*replica) Wake()                                       {}
 
 func (r *replica) Decided(raftlog.EntryID) { r.work(r.cluster.decisionTime) }
 

@@ -98,13 +98,9 @@ func (d *deliverers) choose(chain int, n *nodeLink, followers []string, passed t
 	return current
 }
 
-// usualDeliverer evens out what the followers send. The last relays no entries, which are about as large as the legs of
-// all chains. So it serves the chains' own nodes, and all take turns at the standbys.
+// usualDeliverer gives the followers the chains in turn, and the two nodes of one chain to different followers.
 func (c *chainLink) usualDeliverer(chain int, n *nodeLink, followers []string) string {
-	if n == c.nodes[0] {
-		return followers[len(followers)-1]
-	}
-	return followers[chain%len(followers)]
+	return followers[(chain+slices.Index(c.nodes, n))%len(followers)]
 }
 
 // isNear reports whether a follower has lately found the chain to be at most so much further away than this replica does.

@@ -17,6 +17,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
+	"github.com/keelhaul/keelhaul/internal/sequencer/framecopies"
 )
 
 // A chain voids a leg whose signature or form is wrong, and the escrow then pays the beneficiary that the gateway has
@@ -36,7 +37,7 @@ type frameChecker struct {
 	latency prometheus.Observer
 	queue   chan *parsedFrame
 	buffers sync.Pool // of *parsedFrame
-	hintCarrier
+	hints   ethtx.HintCache
 
 	// mayOverlap is the last value of Sequencer.TakesUncheckedFrames.
 	mayOverlap atomic.Bool
@@ -51,11 +52,10 @@ type frameChecker struct {
 
 func newFrameChecker(n *node.Node) *frameChecker {
 	return &frameChecker{
-		node:        n,
-		hintCarrier: hintCarrier{net: n.Transport},
-		latency:     n.Latency("keelhaul_sequencer_check_seconds", "Time from a frame's arrival until its senders are checked."),
-		queue:       make(chan *parsedFrame, maxUncheckedFrames),
-		buffers:     sync.Pool{New: func() any { return new(parsedFrame) }},
+		node:    n,
+		latency: n.Latency("keelhaul_sequencer_check_seconds", "Time from a frame's arrival until its senders are checked."),
+		queue:   make(chan *parsedFrame, maxUncheckedFrames),
+		buffers: sync.Pool{New: func() any { return new(parsedFrame) }},
 	}
 }
 
@@ -85,10 +85,6 @@ type txNames struct {
 // that reads from the peer. After a removed frame the session's later ones are out of order, so none enters the log.
 func (c *frameChecker) receive(gateway string, messages []any) []any {
 	for i, message := range messages {
-		if hints, isHints := message.(*protocol.Hints); isHints {
-			c.handleHints(hints)
-			messages[i] = nil
-		}
 		submit, isFrame := message.(*protocol.Submit)
 		if !isFrame {
 			continue
@@ -99,7 +95,8 @@ func (c *frameChecker) receive(gateway string, messages []any) []any {
 			messages[i] = nil
 			continue
 		}
-		f.takeSubmit(gateway, submit)
+		f.gateway = gateway
+		f.takeHints(submit.Hints)
 		f.checkForm(c.node.Net.Current())
 		if _, isDistrusted := c.distrusted.Load(gateway); f.err == nil && c.mayOverlap.Load() && !isDistrusted {
 			unchecked := &UncheckedSubmit{Submit: submit, RequestCount: f.requestCount}
@@ -115,21 +112,22 @@ func (c *frameChecker) receive(gateway string, messages []any) []any {
 
 // checkLater queues the check of a frame's senders, or defers it while followers take such checks. It takes over f.
 func (c *frameChecker) checkLater(f *parsedFrame, submit *protocol.Submit) *Check {
-	level, gateway := sharingLevel(c.sharing.Load()), f.gateway
-	if level >= sharesSending {
-		c.share(f.txs)
+	gateway, copied := f.gateway, framecopies.NewFrame(f.arrived, submit)
+	if sharingLevel(c.sharing.Load()) < sharesWork || copied == nil { // Without a copy, a follower has no hints.
+		return c.enqueue(f, &Check{copied: copied})
 	}
-	if level < sharesChecks {
-		return c.enqueue(f, new(Check))
-	}
+	c.keepHints(f)
 	c.free(f)
-	return DeferredCheck(func(check *Check) {
+	check := DeferredCheck(func(check *Check) {
 		go func() { // The leader's window bounds these goroutines.
 			f := c.parse(submit.Requests)
-			f.takeSubmit(gateway, submit)
+			f.gateway = gateway
+			f.takeHints(submit.Hints)
 			c.enqueue(f, check)
 		}()
 	})
+	check.copied = copied
+	return check
 }
 
 func (c *frameChecker) enqueue(f *parsedFrame, check *Check) *Check {
@@ -138,21 +136,23 @@ func (c *frameChecker) enqueue(f *parsedFrame, check *Check) *Check {
 	return check
 }
 
-// takeSubmit gives a frame its gateway, and that gateway's hints.
-func (f *parsedFrame) takeSubmit(gateway string, submit *protocol.Submit) {
-	f.gateway = gateway
+// takeHints gives each transaction its part of a message's hints.
+func (f *parsedFrame) takeHints(hints []byte) {
 	for i := range f.txs {
-		f.txs[i].Hint = ethtx.HintAt(submit.Hints, i)
+		f.txs[i].Hint = ethtx.HintAt(hints, i)
 	}
 }
 
-// takeHints gives a frame from the log those of its hints that a cache has.
-func (f *parsedFrame) takeHints(cache *ethtx.HintCache) {
+// keepHints keeps a frame's hints for the delivery of its legs, and for a follower's check.
+func (c *frameChecker) keepHints(f *parsedFrame) { c.hints.Keep(f.txs) }
+
+// findHints gives a frame from the log those of its hints that have been kept.
+func (c *frameChecker) findHints(f *parsedFrame) {
 	raws := make([][]byte, len(f.txs))
 	for i := range f.txs {
 		raws[i] = f.txs[i].Raw
 	}
-	f.takeSubmit("", &protocol.Submit{Hints: cache.For(raws)})
+	f.takeHints(c.hints.For(raws))
 }
 
 // run checks the queued frames until ctx ends. It takes all that are waiting together, which costs less.
@@ -201,7 +201,7 @@ func (c *frameChecker) Check(frames [][]byte) *Check {
 		for _, frame := range frames {
 			f := c.parse(frame)
 			defer c.free(f)
-			f.takeHints(&c.HintCache)
+			c.findHints(f)
 			parsed = append(parsed, f)
 		}
 		c.confirmSenders(parsed)
@@ -271,8 +271,8 @@ func (c *frameChecker) confirmSenders(frames []*parsedFrame) {
 		}
 	}
 	ethtx.RecoverInParallel(txs, errs)
-	c.Keep(txs)
 	for _, f := range frames {
+		c.keepHints(f)
 		for i := 0; i < len(f.txs) && f.err == nil; i++ {
 			tx, named := &f.txs[i], f.named[i]
 			if f.err = errs[i]; f.err == nil && named != (txNames{tx.Hash, tx.From}) {

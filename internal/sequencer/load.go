@@ -25,13 +25,13 @@ const (
 	minWindowEntries = minWindowBytes / fullEntryBytes
 )
 
-// A sharingLevel says how much of its work a leader leaves to the followers. See sharing.go.
+// A sharingLevel says how much of its work a leader leaves to others. See sharing.go.
 type sharingLevel int32
 
 const (
 	sharesNothing sharingLevel = iota
-	sharesSending              // from config.Tuning.ShareBytesPerSecond on
-	sharesChecks               // from twice that on
+	sharesFrames               // from config.Tuning.ShareBytesPerSecond on
+	sharesWork                 // from twice that on
 )
 
 // A loadMeter measures how fast the log grows. Every replica does, so a new leader begins at its predecessor's level.
@@ -61,7 +61,7 @@ func (l *loadMeter) tick(mayShare bool) time.Duration {
 	if !mayShare {
 		thresholds = 0
 	}
-	if reached := sharingLevel(min(thresholds, float64(sharesChecks))); reached > l.level || l.now.Sub(l.neededAt) > levelDropDelay {
+	if reached := sharingLevel(min(thresholds, float64(sharesWork))); reached > l.level || l.now.Sub(l.neededAt) > levelDropDelay {
 		l.level = reached
 	}
 	if thresholds >= keptLevelShare*float64(l.level) {

@@ -107,6 +107,7 @@ func (h *nodeHost) openLog(log Log) (*Sequencer, *raftlog.Files, error) {
 		TolerableDelay:  TolerableDelay,
 		CheckpointEvery: checkpointEvery,
 		CheckpointBytes: checkpointBytes,
+		SendEnvelope:    h.appends.Send,
 		MemoryBytes:     int(logBytes / logMemoryDivisor),
 	}
 	s.Replica, err = raftlog.Start(h.Node, raftConfig, files, stored, s)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 )
 
@@ -116,9 +117,11 @@ func (p *proposer) restartClock() { p.accountedUntil = p.now }
 func (p *proposer) proposeEntry(entry *admission.Entry, checks ...*Check) {
 	entry.Rules = p.rules()
 	p.entryBuffer = entry.Append(p.entryBuffer[:0])
-	p.sharer.prepareEntry(p.Replica.Last().Index+1, checks)
+	at := raftlog.EntryID{Index: p.Replica.Last().Index + 1, Term: p.Replica.Term()}
+	p.host.Proposing(at, p.entryBuffer, checks)
+	p.sharer.assignChecks(at.Index, checks)
 	if p.isKeepingUp() {
-		p.earlyIndex = p.Replica.Last().Index + 1
+		p.earlyIndex = at.Index
 	}
 	accepted := p.Replica.Propose(p.entryBuffer)
 	p.earlyIndex = 0

@@ -12,6 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
+	"github.com/keelhaul/keelhaul/internal/sequencer/framecopies"
 )
 
 // A nodeHost is the Host of a Sequencer that runs on a real node.
@@ -28,6 +29,8 @@ type nodeHost struct {
 	repeats   *repeatQueue
 	streamer  promiseStreamer
 	stages    *stageMetrics
+	copies    framecopies.Store
+	appends   *framecopies.Sender
 }
 
 // Run runs a sequencer on n until ctx ends.
@@ -41,6 +44,7 @@ func Run(ctx context.Context, n *node.Node) error {
 		signer:       Signer{Domain: n.Net.Genesis.Domain(), Key: key},
 		frameChecker: newFrameChecker(n),
 		stages:       newStageMetrics(n),
+		appends:      framecopies.NewSender(n.Transport),
 	}
 	n.StoredSigner = n.Net.FollowSigner(n.Name, crypto.PubkeyToAddress(key.PublicKey))
 	if h.anchor, err = openAnchor(disk.OS, anchor.Path(n.AnchorDir, n.Net.Genesis.Hash(), n.Name), n.DataDir); err != nil {
@@ -74,7 +78,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	}
 	go h.watchProcessors(ctx)
 	n.Status = func() (bool, map[string]any) { return h.sequencer.status() }
-	n.Prepare = h.frameChecker.receive
+	n.Prepare = h.prepare
 	h.registerMetrics()
 	n.Leaving = func(time.Time) bool { return h.sequencer.PrepareToStop() }
 	n.Mux.Handle("/{$}", jsonrpc.Handler(jsonrpc.Methods{}))
@@ -100,6 +104,6 @@ const maxQueuedLegBytes = maxWindowBytes / 2
 
 func (h *nodeHost) SendLegs(chain string, legs *protocol.Legs) {
 	if h.Transport.QueuedBytes(chain) < maxQueuedLegBytes {
-		h.Transport.PostUnfinished(chain, legs, func() { legs.Hints = h.HintCache.For(legs.Txs) })
+		h.Transport.PostUnfinished(chain, legs, func() { legs.Hints = h.hints.For(legs.Txs) })
 	}
 }

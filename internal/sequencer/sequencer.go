@@ -24,8 +24,8 @@ type Host interface {
 	SendLegs(chain string, legs *protocol.Legs)
 	// Check starts to check the senders in frames from the log, and asks for a Flush if Check.End says so.
 	Check(frames [][]byte) *Check
-	// SendHints sends the hints of the latest frames to the first of some followers, each of which passes them on.
-	SendHints(followers []string)
+	// Proposing is given each entry just before it is proposed, with the checks of its frames. It must not keep data.
+	Proposing(at raftlog.EntryID, data []byte, checks []*Check)
 	// Sign may have a Signer prepare a decided reply, while its legs travel.
 	Sign(*Reply)
 	// Reply sends the Signer's answer to the reply's gateway. A frame's reply may come in parts, which must be answered

@@ -45,14 +45,14 @@ func (h *recordingHost) Send(to string, message any) {
 	}
 }
 
-func (h *recordingHost) Reply(r *Reply)                { h.answered = append(h.answered, r.Submit) }
-func (*recordingHost) Gateways() []string              { return []string{"a", "b"} }
-func (*recordingHost) BeginLog(Log)                    {}
-func (*recordingHost) SendHints([]string)              {}
-func (*recordingHost) SendLegs(string, *protocol.Legs) {}
-func (*recordingHost) Decided(raftlog.EntryID)         {}
-func (*recordingHost) Wake()                           {}
-func (h *recordingHost) Write(raftlog.Write)           { h.writes++ }
+func (h *recordingHost) Reply(r *Reply)                            { h.answered = append(h.answered, r.Submit) }
+func (*recordingHost) Gateways() []string                          { return []string{"a", "b"} }
+func (*recordingHost) BeginLog(Log)                                {}
+func (*recordingHost) Proposing(raftlog.EntryID, []byte, []*Check) {}
+func (*recordingHost) SendLegs(string, *protocol.Legs)             {}
+func (*recordingHost) Decided(raftlog.EntryID)                     {}
+func (*recordingHost) Wake()                                       {}
+func (h *recordingHost) Write(raftlog.Write)                       { h.writes++ }
 
 // newRig returns a rig whose sequencer serves, with the default genesis and tuning and an empty escrow. The network has
 // the sequencers "leader" and "follower" and the gateways "a" and "b", but "leader" is the only member of the Raft

@@ -47,7 +47,7 @@ func (c *sharedChecks) assign(index uint64, checks []*Check, followers []string)
 	}
 	shared := sharedCheck{index: index}
 	shared.deferred = slices.DeleteFunc(slices.Clone(checks), func(check *Check) bool { return !check.isDeferred() })
-	followers = slices.DeleteFunc(slices.Clone(followers), func(name string) bool { return c.now.Before(c.restUntil[name]) })
+	followers = slices.DeleteFunc(slices.Clone(followers), c.isResting)
 	turn := int(index % uint64(max(len(followers), 2)))
 	if turn >= len(followers) {
 		shared.runHere()
@@ -79,23 +79,24 @@ func (c *sharedChecks) handleChecked(m *protocol.Checked) {
 func (c *sharedChecks) takeBackOverdue(followers []string, passed time.Duration) {
 	c.slack.Fade(passed)
 	patience := c.Replica.Patience() + c.slack.Duration
-	for i := range c.awaited {
-		shared := &c.awaited[i]
-		// The first tick may come just after the check was asked for, so the last one does not count.
-		if shared.waited > patience && !c.now.Before(c.restUntil[shared.follower]) {
+	c.awaited = slices.DeleteFunc(c.awaited, func(shared sharedCheck) bool {
+		if shared.waited <= patience && slices.Contains(followers, shared.follower) && !c.isResting(shared.follower) {
+			return false
+		}
+		if !c.isResting(shared.follower) {
 			c.restUntil[shared.follower] = c.now.Add(checkerRest)
 			c.slack.Grow(patience)
 		}
-		shared.waited += passed
-	}
-	c.awaited = slices.DeleteFunc(c.awaited, func(shared sharedCheck) bool {
-		isOverdue := shared.waited-passed > patience || !slices.Contains(followers, shared.follower)
-		if isOverdue {
-			shared.runHere()
-		}
-		return isOverdue
+		shared.runHere()
+		return true
 	})
+	// The first tick may have come just after a check was asked for, so this one counts only from the next on.
+	for i := range c.awaited {
+		c.awaited[i].waited += passed
+	}
 }
+
+func (c *sharedChecks) isResting(follower string) bool { return c.now.Before(c.restUntil[follower]) }
 
 // A wantedCheck is an entry that a leader has asked this replica to check.
 type wantedCheck struct {

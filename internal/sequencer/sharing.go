@@ -10,37 +10,36 @@ import (
 )
 
 // A leader that does everything itself sends each transaction to every follower and to its chain. That is quickest, until
-// its link fills. So under heavy load (load.go) it shares its work with the followers:
+// its links fill. So under heavy load (load.go) others take a share, in two levels that each add a hop to a receipt:
 //
-//   - They relay the entries to each other, so the leader sends one copy (package raftlog).
-//   - They deliver the legs, and the chains acknowledge those to the leader (deliverers.go).
-//   - Under still heavier load they check the senders (sharedchecks.go).
+//  1. The gateways send the followers copies of their frames, which the leader's appends then omit (package
+//     framecopies). They also build the Merkle trees of their answers (protocol.TreeBuilder).
+//  2. The followers deliver the legs (deliverers.go), and check the senders (sharedchecks.go).
 //
-// The leader alone says who does what, watches the results, and gives work that is overdue to another replica. Nothing
-// that makes a promise safe is shared: the leader still counts the fsyncs, decides, awaits the chains and signs.
+// The leader says which follower does what, watches the results, and gives work that is overdue to another replica. It
+// still counts the fsyncs of whole entries, decides, awaits the chains and signs.
 
-// A workSharer is a leader's side of that. It lasts for one term.
+// A workSharer is a leader's side of the second level. It lasts for one term.
 type workSharer struct {
 	*environment
 	load *loadMeter
 
-	followers  []string // those that are fit for work, in the order in which they get the entries
+	followers  []string // those that may be given work
 	deliverers deliverers
 	checks     sharedChecks
 }
 
 // tick gives out the work anew. passed is the time that the replica has run since the last call.
 func (w *workSharer) tick(passed time.Duration) {
-	w.followers = w.Replica.PromptFollowers()
+	if w.followers = nil; w.load.level == sharesWork {
+		w.followers = w.Replica.PromptFollowers()
+	}
 	w.deliverers.update(w.followers, passed)
 	w.checks.takeBackOverdue(w.followers, passed)
 }
 
-// prepareEntry is called just before an entry is proposed, with the checks of its frames.
-func (w *workSharer) prepareEntry(index uint64, checks []*Check) {
-	if w.load.level > sharesNothing {
-		w.host.SendHints(w.followers)
-	}
+// assignChecks is called just before an entry is proposed, with the checks of its frames.
+func (w *workSharer) assignChecks(index uint64, checks []*Check) {
 	w.checks.assign(index, checks, w.followers)
 }
 
@@ -88,10 +87,9 @@ func (a *assistant) decideConfirmed() {
 	})
 }
 
-// shareWork runs in each tick. A replica of release 2 could take no share.
+// shareWork runs in each tick. A node of release 2 could take no share.
 func (s *Sequencer) shareWork() {
 	passed := s.load.tick(s.keeper.book.Rules >= admission.Rules8)
-	s.Replica.SetRelaying(s.load.level > sharesNothing)
 	s.streams.endStaleDuties()
 	if s.leadership != nil {
 		s.leadership.sharer.tick(passed)

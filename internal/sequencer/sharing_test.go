@@ -14,12 +14,11 @@ import (
 // A busyCluster is a cluster whose leader shares all the work that it can, and gets a request in every step.
 type busyCluster struct {
 	*cluster
-	tx         ethtx.Tx
-	chainHas   protocol.Cursor
-	isLost     func(envelope) bool
-	sentBytes  map[string]int // of entries and legs, by sender
-	frameBytes int
-	ownChecks  int // counts the checks that a leader has run itself
+	tx        ethtx.Tx
+	chainHas  protocol.Cursor
+	isLost    func(envelope) bool
+	sentBytes map[string]int // of legs, by sender
+	ownChecks int            // counts the checks that a leader has run itself
 }
 
 func newBusyCluster(t *testing.T, names ...string) *busyCluster {
@@ -33,8 +32,10 @@ func newBusyCluster(t *testing.T, names ...string) *busyCluster {
 
 // intercept has the first chain acknowledge its legs, and drop those that leave a gap.
 func (c *busyCluster) intercept(sent envelope) (isLost bool) {
-	c.sentBytes[sent.from] += protocol.PayloadBytes(sent.message)
 	legs, isLegs := sent.message.(*protocol.Legs)
+	if isLegs {
+		c.sentBytes[sent.from] += protocol.PayloadBytes(legs)
+	}
 	if c.isLost(sent) || (isLegs && (c.chainHas.Compare(legs.After) < 0 || c.chainHas.Compare(legs.End()) >= 0)) {
 		return true
 	}
@@ -59,12 +60,11 @@ func (c *busyCluster) submit(isFalse bool) {
 	})
 	leader.Receive(c.now, "gateway", &UncheckedSubmit{Submit: frame, Check: check})
 	c.frames++
-	c.frameBytes += len(frame.Requests)
 }
 
 // serve runs the load, and returns the longest time without a reply. It first clears the counts.
 func (c *busyCluster) serve(d time.Duration) (gap time.Duration) {
-	c.sentBytes, c.frameBytes, c.ownChecks = map[string]int{}, 0, 0
+	c.sentBytes, c.ownChecks = map[string]int{}, 0
 	c.chainHas.Block = max(c.chainHas.Block, 1)
 	for end, repliedAt := c.now.Add(d), c.now; c.now.Before(end); {
 		replies := len(c.parts)
@@ -80,27 +80,19 @@ func (c *busyCluster) serve(d time.Duration) (gap time.Duration) {
 	return gap
 }
 
-// expectOneCopyEach checks that no sequencer has sent the requests more than once, allowing for the entries' other fields.
-func (c *busyCluster) expectOneCopyEach() {
-	c.t.Helper()
-	for name, bytes := range c.sentBytes {
-		if bytes > c.frameBytes*5/4 {
-			c.t.Errorf("%s has sent %d bytes for %d bytes of requests", name, bytes, c.frameBytes)
-		}
-	}
-}
-
 func (c *cluster) named(name string) *replica { return c.replicas[name[0]-'a'] }
 
 var threeAndFive = [][]string{{"a", "b", "c"}, {"a", "b", "c", "d", "e"}}
 
-func TestUnderHeavyLoadNoSequencerSendsARequestTwice(t *testing.T) {
+func TestUnderHeavyLoadFollowersDeliverAndCheck(t *testing.T) {
 	for _, names := range threeAndFive {
 		c := newBusyCluster(t, names...)
 		if gap := c.serve(100 * time.Millisecond); gap > 3*clusterStep || c.ownChecks > 0 {
 			t.Errorf("the longest gap is %v, and the leader has checked %d frames", gap, c.ownChecks)
 		}
-		c.expectOneCopyEach()
+		if len(c.sentBytes) != 1 || c.sentBytes[c.leader().name] > 0 {
+			t.Errorf("the bytes of legs are %v, and %s leads", c.sentBytes, c.leader().name)
+		}
 
 		c.network.Tuning.ShareMiBPerSecond = 1
 		c.leader().load.neededAt = time.Time{}
@@ -119,26 +111,21 @@ func TestUnderHeavyLoadNoSequencerSendsARequestTwice(t *testing.T) {
 func TestAFollowerThatFailsAtItsShareDelaysReceiptsOnlyBriefly(t *testing.T) {
 	const ms = time.Millisecond
 	for _, fault := range []struct {
-		name     string
-		begin    func(c *busyCluster, victim *replica)
-		maxGap   time.Duration
-		isLinkOK bool // whether the leader can still get by with one copy
+		name   string
+		begin  func(c *busyCluster, victim *replica)
+		maxGap time.Duration
 	}{
 		{"dead", func(c *busyCluster, victim *replica) {
 			victim.dead = true
 			c.inFlight = append(c.inFlight, envelope{victim.name, c.leader().name, &protocol.Disconnected{}})
-		}, 8 * ms, true},
-		{"silent", func(_ *busyCluster, victim *replica) { victim.dead = true }, 30 * ms, true},
-		{"stalled", func(_ *busyCluster, victim *replica) { victim.slow = true }, 8 * ms, true},
+		}, 8 * ms},
+		{"silent", func(_ *busyCluster, victim *replica) { victim.dead = true }, 30 * ms},
+		{"stalled", func(_ *busyCluster, victim *replica) { victim.slow = true }, 8 * ms},
 		{"cut off from the chains", func(c *busyCluster, victim *replica) {
 			c.isLost = func(sent envelope) bool {
 				return sent.from == victim.name && c.network.Genesis.ChainByName(sent.to) >= 0
 			}
-		}, 30 * ms, true},
-		{"cut off from the other followers", func(c *busyCluster, victim *replica) {
-			leader := c.leader().name
-			c.isLost = func(sent envelope) bool { return sent.from == victim.name && len(sent.to) == 1 && sent.to != leader }
-		}, 60 * ms, false},
+		}, 30 * ms},
 	} {
 		for _, names := range threeAndFive {
 			for place := range len(names) - 1 {
@@ -155,8 +142,8 @@ func TestAFollowerThatFailsAtItsShareDelaysReceiptsOnlyBriefly(t *testing.T) {
 					if gap := c.serve(50 * ms); gap > 3*clusterStep || !leader.Replica.LeadsIn(term) {
 						t.Errorf("later the longest gap is %v, in term %d after %d", gap, c.leader().Replica.Term(), term)
 					}
-					if sent := c.sentBytes[leader.name]; fault.isLinkOK && sent > c.frameBytes*5/4 {
-						t.Errorf("the leader has sent %d bytes for %d bytes of requests", sent, c.frameBytes)
+					if sent := c.sentBytes[leader.name]; sent > 0 {
+						t.Errorf("the leader has sent %d bytes of legs, although a follower could", sent)
 					}
 					for _, r := range c.replicas {
 						if behind := leader.Replica.Last().Index - r.Replica.Last().Index; !r.dead && !r.slow && behind > 10 {
@@ -184,25 +171,6 @@ func TestNoFollowerVouchesForAFalseFrame(t *testing.T) {
 	}
 }
 
-func TestARelayedEntryDoesNotKeepALostLeaderInOffice(t *testing.T) {
-	c := newBusyCluster(t, threeAndFive[0]...)
-	var relayed envelope
-	c.isLost = func(sent envelope) bool {
-		if m, isRelayed := sent.message.(*protocol.RelayedAppend); isRelayed && len(m.Entries) > 0 {
-			relayed = sent
-		}
-		return false
-	}
-	c.serve(5 * clusterStep)
-	stale := relayed
-	c.leader().dead = true
-	for range 3 * c.network.Tuning.Election / 2 / clusterStep {
-		c.inFlight = append(c.inFlight, stale)
-		c.step()
-	}
-	c.leader()
-}
-
 func TestTheWindowAndTheSharingFollowTheLoad(t *testing.T) {
 	c := newCluster(t)
 	l := &loadMeter{environment: &environment{network: c.network}}
@@ -219,11 +187,11 @@ func TestTheWindowAndTheSharingFollowTheLoad(t *testing.T) {
 		want  sharingLevel
 	}{
 		{40_000, 5 * time.Second, sharesNothing},
-		{100_000, 2 * time.Second, sharesSending},
-		{70_000, 5 * time.Second, sharesSending},
-		{300_000, time.Second, sharesChecks},
-		{0, time.Second, sharesChecks},
-		{100_000, 5 * time.Second, sharesSending},
+		{100_000, 2 * time.Second, sharesFrames},
+		{70_000, 5 * time.Second, sharesFrames},
+		{300_000, time.Second, sharesWork},
+		{0, time.Second, sharesWork},
+		{100_000, 5 * time.Second, sharesFrames},
 		{40_000, 5 * time.Second, sharesNothing},
 	} {
 		if offer(step.rate, step.lasts); l.level != step.want {

@@ -36,7 +36,9 @@ func TestHintsSaveWorkAndNeverChangeASender(t *testing.T) {
 	hints := ethtx.PadHints(nil, len(raws))
 	txs, _ := recoverWith(hints)
 	cache := new(ethtx.HintCache)
-	cache.Keep(txs[10:])
+	for _, tx := range txs[10:] {
+		cache.Keep([]ethtx.Tx{*tx})
+	}
 	hasLanes := secp256k1.BackendBatchSizes().Pass > 1
 	if _, confirmed := recoverWith(cache.For(raws)); hasLanes && confirmed < 30 {
 		t.Errorf("only %d of 30 senders with hints were confirmed", confirmed)
@@ -45,29 +47,5 @@ func TestHintsSaveWorkAndNeverChangeASender(t *testing.T) {
 	shifted := slices.Concat(hints[ethtx.HintBytes:], hints[:ethtx.HintBytes])
 	if recoverWith(shifted); !bytes.Equal(shifted, hints) {
 		t.Error("false hints are not put right, and would reach the chains")
-	}
-}
-
-func TestPackedHintsReachAnotherCacheAndNameASenderOnce(t *testing.T) {
-	var txs []*ethtx.Tx
-	var raws [][]byte
-	var hints []byte
-	for i := range byte(6) {
-		hint := &ethtx.Hint{0: 1 + i%2, ethtx.HintBytes - 1: 1 + i}
-		txs, raws, hints = append(txs, &ethtx.Tx{Raw: []byte{i}, Hint: hint}), append(raws, []byte{i}), append(hints, hint[:]...)
-	}
-	var packer ethtx.HintPacker
-	packer.Add(ethtx.KeyHints(len(txs), func(i int) *ethtx.Tx { return txs[i] }))
-	packed := packer.Take()
-	if len(packed) > len(hints)*2/3 {
-		t.Errorf("%d bytes of hints of two senders were packed into %d", len(hints), len(packed))
-	}
-	cache := new(ethtx.HintCache)
-	for cut := range packed {
-		cache.KeepPacked(packed[:cut])
-		cache.KeepPacked(packed[cut+1:])
-	}
-	if cache.KeepPacked(packed); !bytes.Equal(cache.For(raws), hints) {
-		t.Error("the hints have changed on their way")
 	}
 }

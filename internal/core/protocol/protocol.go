@@ -97,8 +97,8 @@ func PayloadBytes(message any) (bytes int) {
 		for _, entry := range m.Entries {
 			bytes += len(entry.Data)
 		}
-	case *RelayedAppend:
-		bytes = PayloadBytes(&Raft{Entries: m.Entries})
+	case *FrameCopy:
+		bytes = len(m.Requests)
 	case *Submit:
 		bytes = len(m.Requests)
 	case *Legs:

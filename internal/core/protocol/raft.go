@@ -20,8 +20,6 @@ type Raft struct {
 	// Term and Commit are the sender's term and commit index.
 	Term   uint64 `pb:"10"`
 	Commit uint64 `pb:"11"`
-	// LastIndex is the end of the sender's log, durable or not. Release 2 does not send it.
-	LastIndex uint64 `pb:"90"`
 	// DurableIndex and DurableTerm are the last entry on the sender's disk.
 	DurableIndex uint64 `pb:"12"`
 	DurableTerm  uint64 `pb:"13"`
@@ -62,4 +60,9 @@ type Raft struct {
 type Entry struct {
 	Term uint64 `pb:"1"`
 	Data []byte `pb:"2"`
+	// Omitted lists the frames that have been left out of Data, in order. Checksum is then the XXH64 of the whole data.
+	Omitted  []OmittedFrame `pb:"90"`
+	Checksum uint64         `pb:"91"`
+	// Index is known only to the sender. The receiver counts on from the index in the message.
+	Index uint64 `pb:"-"`
 }

@@ -37,6 +37,8 @@ type Heartbeat struct {
 	Held Basis `pb:"9"`
 	// RegistryVersion is that of the sender's list of chains.
 	RegistryVersion uint64 `pb:"45"`
+	// WantsCopies asks for a FrameCopy of each frame that goes to another sequencer.
+	WantsCopies bool `pb:"90"`
 	// NextSequence is that of the sender's book, or 0 if the sender cannot serve a SequencedTransfer.
 	NextSequence promise.Sequence `pb:"115"`
 	// TakesTerms says that the sender's book takes the requests that Request.NeedsRelease3 describes.
@@ -86,6 +88,8 @@ type Submit struct {
 	Requests    []byte        `pb:"5"` // the requests one after another, as AppendRequest encodes them
 	// Hints is optional, and has an ethtx.Hint for each transaction of Requests. It does not enter the log.
 	Hints []byte `pb:"25"`
+	// CopiedTo names the followers that have been sent a FrameCopy.
+	CopiedTo []string `pb:"90"`
 }
 
 // Answer gives an outcome for each request of a frame, once the frame is committed. The leader may join the session's

@@ -73,7 +73,7 @@ type Tuning struct {
 	// block's cut-off that much earlier.
 	ChainLegsPerSecond int64 `toml:"chain_legs_per_second"`
 	ChainMiBPerSecond  int64 `toml:"chain_mib_per_second"`
-	// ShareMiBPerSecond is the growth of the sequencers' log from which followers take work from the leader. That adds a
+	// ShareMiBPerSecond is the growth of the sequencers' log from which other nodes take work from the leader. That adds a
 	// hop to each receipt, and spares the leader's link. 0 stands for the default. See journal/sharing.md.
 	ShareMiBPerSecond float64 `toml:"share_mib_per_second,omitzero"`
 	// LogMiB is how much of its log a sequencer keeps. A replica that is further behind fetches a peer's checkpoint.

@@ -43,7 +43,6 @@ func (r *Replica) tryStartCatchUp(m *pb.Message) bool {
 	if matched+1 < r.store.diskFirst || matched >= snapshotID(m.Snapshot).Index {
 		return false
 	}
-	p.via, p.sentIndex = nil, 0 // Old entries are not relayed.
 	p.catchUp = &catchUp{term: m.GetTerm(), next: matched + 1, ackedAt: r.now}
 	return true
 }

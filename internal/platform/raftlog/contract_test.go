@@ -480,17 +480,3 @@ func TestDeparture15AFollowerTakesTheCommitIndexOfAHeartbeatAndRepeatsItsContext
 		t.Fatalf("the follower has responded with %v", responses)
 	}
 }
-
-func TestDeparture16ARepeatedAcknowledgementOfAnUnreachableFollowerHasAllLaterEntriesSentAgain(t *testing.T) {
-	c, leader := newLedCluster(t)
-	c.nodes[3].partitioned = true
-	c.propose(3)
-	c.nodes[3].partitioned = false
-	leader.ReportUnreachable(3)
-	c.must(leader.Step(&pb.Message{
-		Type: pb.MsgAppResp.Enum(), From: new(uint64(3)), To: new(uint64(1)), Term: new(uint64(1)), Index: new(uint64(1)),
-	}))
-	c.wantProgress(3, tracker.StateReplicate, 1)
-	c.settle()
-	c.wantProgress(3, tracker.StateReplicate, 4)
-}

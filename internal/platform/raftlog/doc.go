@@ -29,7 +29,7 @@
 //   - links.go measures round trips and jitter, and election.go has the heartbeats and the timers that follow them.
 //   - judge.go has the rule by which a leader makes way, handover.go transfers the leadership, and readiness.go says
 //     whether a replica could take it.
-//   - relay.go lets followers pass entries on to each other, and route.go chooses their order.
+//   - sharing.go serves a state machine whose leader leaves work to its followers.
 //   - catchup.go sends a lagging follower the entries that the leader has only on disk.
 //   - checkpoint.go schedules the replica's checkpoints, and fetches a peer's when entries are not enough.
 //   - files.go stores the log, the hard state and the checkpoints in a directory.
@@ -87,7 +87,5 @@
 //     back, and numbers the replicas in its own way (members.go). This relies on raft obeying such a call at once, and
 //     on a replica voting for and following one that its configuration lacks.
 //  15. A follower whose state machine has heard of a commit gives raft a heartbeat in the leader's name, and drops the
-//     response (relay.go). This relies on raft taking that commit index, and on the response repeating the context.
-//  16. When a relay fails, the leader reports each follower behind it as unreachable, and then repeats that follower's
-//     last acknowledgement (route.go). This relies on raft then sending all later entries again, without a probe.
+//     response (sharing.go). This relies on raft taking that commit index, and on the response repeating the context.
 package raftlog

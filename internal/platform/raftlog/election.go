@@ -39,7 +39,6 @@ func (r *Replica) Tick(now time.Time) {
 	leads := s.RaftState == raft.StateLeader
 	passed := r.advanceClock(leads)
 	r.updateOffer(leads, passed)
-	r.updateRoute(passed)
 	r.sendOldEntries()
 	r.watchFetch()
 
@@ -55,8 +54,7 @@ func (r *Replica) Tick(now time.Time) {
 	for i := range r.peers {
 		id, p := uint64(i+1), &r.peers[i]
 		isUnsettled := s.Lead == raft.None || r.isCutOff || !r.trusted || p.suspect
-		isWanted := (isHeartbeatDue && isUnsettled) || (id == s.Lead && r.owesReport(p))
-		if id != r.id && (isWanted || r.clock()-p.sentAt >= r.statusInterval()) {
+		if id != r.id && ((isHeartbeatDue && isUnsettled) || r.clock()-p.sentAt >= r.statusInterval()) {
 			r.sendEnvelope(id, p.incarnation, nil)
 		}
 	}

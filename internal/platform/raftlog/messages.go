@@ -15,8 +15,7 @@ import (
 // maxNumber bounds the terms and indexes that a peer may name, so that counting on from them never overflows.
 const maxNumber = 1 << 62
 
-// Receive handles a message from a peer. It ignores every type but protocol.Raft, protocol.RelayedAppend and
-// protocol.Disconnected.
+// Receive handles a message from a peer. It ignores every type but protocol.Raft and protocol.Disconnected.
 func (r *Replica) Receive(now time.Time, from string, message any) {
 	id := uint64(slices.Index(r.Members, from) + 1)
 	if _, isFromReplica := message.(*protocol.Raft); isFromReplica && id == 0 {
@@ -32,9 +31,6 @@ func (r *Replica) Receive(now time.Time, from string, message any) {
 		r.peer(id).voting = false
 		r.peer(id).silence = electionsUntilLost * r.ElectionTimeout
 		r.expireLeader(id)
-		r.updateRoute(0)
-	case *protocol.RelayedAppend:
-		r.receiveRelayed(*message)
 	case *protocol.Raft:
 		if message.LogID != r.LogID {
 			return
@@ -196,39 +192,28 @@ func (r *Replica) send(m addressed) {
 		}
 	}
 	// The entries travel in the envelope, outside the protobuf encoding.
-	entries := entriesToSend(m.Entries)
+	entries := make([]protocol.Entry, len(m.Entries))
+	for i, e := range m.Entries {
+		entries[i] = protocol.Entry{Index: e.GetIndex(), Term: e.GetTerm(), Data: e.Data}
+	}
 	m.Entries = nil
 	encoded, err := proto.Marshal(m.Message)
 	if err != nil {
 		panic(fmt.Sprintf("encode %v: %v", m.GetType(), err))
 	}
-	mayRelay := len(r.route) > 0 && m.GetType() == pb.MsgApp && r.peer(m.GetTo()).catchUp == nil
-	if !mayRelay || !r.sendByRelay(m, encoded, entries) {
-		r.sendEnvelope(m.GetTo(), m.toIncarnation, encoded, entries...)
-	}
-}
-
-func entriesToSend(stored []*pb.Entry) []protocol.Entry {
-	entries := make([]protocol.Entry, len(stored))
-	for i, e := range stored {
-		entries[i] = protocol.Entry{Term: e.GetTerm(), Data: e.Data}
-	}
-	return entries
+	r.sendEnvelope(m.GetTo(), m.toIncarnation, encoded, entries...)
 }
 
 // sendEnvelope sends a peer this replica's status, together with an encoded raft message if message is not empty.
 func (r *Replica) sendEnvelope(to, toIncarnation uint64, message []byte, entries ...protocol.Entry) {
 	s := r.raft.BasicStatus()
 	durable := r.store.entryID(r.durableIndex())
-	if to == s.Lead {
-		r.reportedIndex = r.store.last()
-	}
 	r.host.Send(r.Members[to-1], r.stamped(r.addMeasurements(r.peer(to), &protocol.Raft{
 		LogID:       r.LogID,
 		Incarnation: r.incarnation, ToIncarnation: toIncarnation, Suspect: !r.trusted,
 		CanLead: r.canLead(), Leading: s.RaftState == raft.StateLeader && !r.isCutOff,
 		Voting: r.unsyncedVotes > 0,
-		Term:   s.GetTerm(), Commit: s.GetCommit(), LastIndex: r.store.last(),
+		Term:   s.GetTerm(), Commit: s.GetCommit(),
 		DurableIndex: durable.Index, DurableTerm: durable.Term, Installed: r.installed, Watermark: r.watermark,
 		ListDigest: r.digest, NonVoter: !r.isVoter(r.id), ToTerm: r.peer(to).term,
 		Message: message, Entries: entries,

@@ -81,6 +81,8 @@ type Config struct {
 	// ApplyBytes bounds the entries that one Flush applies, so that a replica with a backlog still responds to its
 	// peers. The default is 128 KiB.
 	ApplyBytes uint64
+	// SendEnvelope, if it is set, sends the envelopes of a real node in place of its transport. It must not block.
+	SendEnvelope func(to string, envelope *protocol.Raft)
 	// Seed determines the incarnation and the random election delays. It must be different at every start.
 	Seed uint64
 	// Log receives the replica's log lines, and raft's.
@@ -113,7 +115,6 @@ type Replica struct {
 	trust
 	timers
 	checkpoints
-	routing
 
 	unsyncedBytes int // unsyncedBytes is the sum of the bytes of writes.
 	unsyncedVotes int // unsyncedVotes counts the granted votes among the responses of writes.
@@ -316,7 +317,6 @@ func (r *Replica) processReady() {
 		if ready.SoftState != nil && ready.Lead != raft.None {
 			r.Log.Info("new leader", "leader", r.Leader(), "term", r.Term())
 		}
-		r.sortByRoute(ready.Messages)
 		for _, m := range ready.Messages {
 			switch m.GetTo() {
 			case raft.LocalAppendThread:

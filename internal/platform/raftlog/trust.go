@@ -71,7 +71,6 @@ type peer struct {
 	silence time.Duration // silence is the time since the peer's latest envelope, by Replica.clock.
 	link
 	bid
-	routeStop
 
 	// These fields are used while this replica leads.
 	catchUp       *catchUp  // catchUp is nil unless the peer is being sent entries from the disk.
@@ -218,7 +217,7 @@ func (r *Replica) updatePeer(id uint64, envelope *protocol.Raft) {
 	p.silence = 0
 	r.takeMeasurements(p, envelope)
 	p.term = envelope.Term
-	p.commit, p.lastIndex = envelope.Commit, envelope.LastIndex
+	p.commit = envelope.Commit
 	p.durable = EntryID{Index: envelope.DurableIndex, Term: envelope.DurableTerm}
 	p.installed = max(p.installed, envelope.Installed)
 	r.RaiseWatermark(envelope.Watermark)

@@ -145,4 +145,4 @@ func (s *sequencerNode) Reply(reply *sequencer.Reply) {
 
 func (s *sequencerNode) Gateways() []string { return s.Names(config.Gateway) }
 
-func (*sequencerNode) SendHints([]string) {}
+func (*sequencerNode) Proposing(raftlog.EntryID, []byte, []*sequencer.Check) {}

@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-// TestSharedWork plays the scenarios of TestSeeds and TestStalls with followers that relay, deliver and check.
+// TestSharedWork plays the scenarios of TestSeeds and TestStalls with followers that deliver and check.
 func TestSharedWork(t *testing.T) {
 	playSeeds(t, func(seed uint64, logOutput io.Writer) Result {
 		w := newWorldOf(append([]scenario{failovers, failovers, storm, storm, storm, disaster}, stallScenarios...), seed, logOutput)
