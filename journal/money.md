@@ -63,6 +63,8 @@ and deposits from a chain stop at what it was given.
   goes on from its row.
 - **A recovery that sealed open legs after block 0 burned their fees.** The simulation's sum of all accounts found that in its
   first 48 seeds. It also could not rebuild a final block that had payouts, and now takes those from the record.
+- **A deposit needs a promise, and a promise needs escrow.** An escrow that had run dry could never have been filled. A lone
+  transfer to the vault may now get a penalty of 0.
 - **A gateway asks several members**, so a late one would call the gateway's own first copy a replay. It now asks first
   whether the nonce is new.
 
@@ -75,3 +77,6 @@ and the host was too busy to judge latency.
 | --- | --- | --- | --- | --- |
 | off | 3.41 | 2.21 | 1.37 | 0.90 |
 | on | 3.30 and 3.20 | 2.28 and 2.15 | 1.45 and 1.41 | 1.00 and 0.96 |
+
+In one run at 15,000 a second with standbys, a chain's node and then the leader were killed. 104 payouts took 3.3 to 5.2 s from the
+call until they could be spent, with a median of 4.0. Each was credited once, no node rebuilt, and the audit was clean.

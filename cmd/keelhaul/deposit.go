@@ -7,11 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"math/rand/v2"
+	"net/url"
 	"slices"
 	"strings"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -56,12 +57,10 @@ func (c *depositCmd) Run(ctx context.Context) error {
 	if !isFunded {
 		return c.send(ctx, tx)
 	}
-	gateways, err := c.dial(ctx, s.Network)
-	if err == nil && !isRepeat {
-		tx.Funding, err = c.signTransfer(ctx, s, gateways)
-	}
-	if err != nil {
-		return err
+	if !isRepeat {
+		if tx.Funding, err = c.signTransfer(ctx, s); err != nil {
+			return err
+		}
 	}
 	for nonce, d := range deposits {
 		if bytes.Equal(d.Tx, tx.Funding) {
@@ -71,14 +70,18 @@ func (c *depositCmd) Run(ctx context.Context) error {
 	if err := c.record(ctx, s, tx); err != nil {
 		return err
 	}
-	if err := s.payDeposit(ctx, gateways, tx.Nonce); err != nil {
+	if err := s.payDeposit(ctx, c.gatewaysOf(s.Network), tx.Nonce); err != nil {
 		return err
 	}
 	return s.show(ctx)
 }
 
 // signTransfer returns the transaction that pays the deposit.
-func (c *depositCmd) signTransfer(ctx context.Context, s *settlementClient, gateways *client.Client) ([]byte, error) {
+func (c *depositCmd) signTransfer(ctx context.Context, s *settlementClient) ([]byte, error) {
+	gateways, err := client.Dial(ctx, c.gatewaysOf(s.Network)...)
+	if err != nil {
+		return nil, err
+	}
 	key, err := s.SigningKey(config.OperatorName)
 	if c.Key != nil {
 		key, err = parsePrivateKey(*c.Key)
@@ -131,11 +134,15 @@ type fundedDeposit struct {
 	OperatorNonce hexutil.Uint64
 	Tx            hexutil.Bytes
 	Paid          bool
+	chain         string
 }
 
 // fundedDeposits returns the deposits that are paid or can still be, by operator nonce. etherMoves is false before release 3.
 func (s *settlementClient) fundedDeposits(ctx context.Context) (all map[uint64]*fundedDeposit, etherMoves bool, err error) {
-	var chains []struct{ Deposits []*fundedDeposit }
+	var chains []struct {
+		Name     string
+		Deposits []*fundedDeposit
+	}
 	// A member of release 2 answers that it has no such method.
 	if err := s.call(ctx, &chains, "keelhaul_getTransit"); jsonrpc.Inconclusive(err) {
 		return nil, false, err
@@ -143,15 +150,15 @@ func (s *settlementClient) fundedDeposits(ctx context.Context) (all map[uint64]*
 	all = map[uint64]*fundedDeposit{}
 	for _, chain := range chains {
 		for _, d := range chain.Deposits {
-			all[uint64(d.OperatorNonce)] = d
+			all[uint64(d.OperatorNonce)], d.chain = d, chain.Name
 		}
 	}
 	return all, len(chains) > 0, nil
 }
 
 // payDeposit sends the transfer of an announced deposit, and waits until that is final.
-func (s *settlementClient) payDeposit(ctx context.Context, gateways *client.Client, nonce uint64) (err error) {
-	const pollInterval = 250 * time.Millisecond
+func (s *settlementClient) payDeposit(ctx context.Context, gateways []string, nonce uint64) (err error) {
+	const pollInterval = 500 * time.Millisecond
 	g := s.Genesis
 	grace := time.Duration(int64(g.GraceBlocks)*g.SettlementBlockMs) * time.Millisecond
 	ctx, cancel := context.WithTimeout(ctx, grace+settlement.SubmitTimeout(g))
@@ -165,7 +172,7 @@ func (s *settlementClient) payDeposit(ctx context.Context, gateways *client.Clie
 		case d.Paid:
 			return nil
 		default:
-			failure = sendTransfer(ctx, gateways, d.Tx)
+			failure = sendTransfer(ctx, gateways[rand.N(len(gateways))], d)
 		}
 		if ctx.Err() == nil {
 			err = failure
@@ -174,18 +181,15 @@ func (s *settlementClient) payDeposit(ctx context.Context, gateways *client.Clie
 	return errors.Join(err, fmt.Errorf("the deposit's transfer is not final yet; repeat this command with --nonce %d", nonce))
 }
 
-// sendTransfer gets a new promise for a signed transaction, and waits for its verdict.
-func sendTransfer(ctx context.Context, gateways *client.Client, raw []byte) error {
-	tx := new(types.Transaction)
-	if err := tx.UnmarshalBinary(raw); err != nil {
+// sendTransfer sends a deposit's transfer as a wallet would, which renews its promise if that has broken.
+func sendTransfer(ctx context.Context, gateway string, d *fundedDeposit) error {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	endpoint, err := url.JoinPath(gateway, "chain", d.chain)
+	if err != nil {
 		return err
 	}
-	salt := common.BigToHash(new(big.Int).SetUint64(record.NewTag()))
-	receipt, err := gateways.Promise(ctx, []*types.Transaction{tx}, client.Options{Salt: salt})
-	if err == nil {
-		_, err = gateways.WaitVerdict(ctx, receipt)
-	}
-	return err
+	return jsonrpc.Call(ctx, endpoint, nil, "eth_sendRawTransaction", d.Tx)
 }
 
 // gatewayFlags are the flags of an operator's command that also acts as a user.
@@ -193,11 +197,11 @@ type gatewayFlags struct {
 	URL []string `help:"The URLs of gateways, with an API key if they need one (default: those of the configuration)."`
 }
 
-func (f *gatewayFlags) dial(ctx context.Context, network *config.Network) (*client.Client, error) {
+func (f *gatewayFlags) gatewaysOf(network *config.Network) []string {
 	if len(f.URL) > 0 {
-		return client.Dial(ctx, f.URL...)
+		return f.URL
 	}
-	return client.Dial(ctx, network.URLs(config.Gateway)()...)
+	return network.URLs(config.Gateway)()
 }
 
 type operatorPayoutCmd struct {
@@ -215,7 +219,7 @@ func (c *operatorPayoutCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	gateways, err := c.dial(ctx, network)
+	gateways, err := client.Dial(ctx, c.gatewaysOf(network)...)
 	if err != nil {
 		return err
 	}

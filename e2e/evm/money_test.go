@@ -38,7 +38,7 @@ func newPerson(name string) person {
 	return person{key, hexutil.Encode(secret), crypto.PubkeyToAddress(key.PublicKey)}
 }
 
-// TestEtherMovesBetweenTheLedgerAndBothKindsOfChain runs a network where only a banker has ether.
+// TestEtherMovesBetweenTheLedgerAndBothKindsOfChain runs a network where only a banker has ether, and the escrow is empty.
 // Quay has an EVM, and Tallis is simulated (G50, G51).
 func TestEtherMovesBetweenTheLedgerAndBothKindsOfChain(t *testing.T) {
 	link := filepath.Join(filepath.Dir(harness.Binary), "geth")
@@ -49,7 +49,7 @@ func TestEtherMovesBetweenTheLedgerAndBothKindsOfChain(t *testing.T) {
 		g.Chains = g.Chains[g.ChainByName("quay"):][:2]
 		g.Chains[0].FeeRecipient, g.Chains[1].FeeRecipient = team.address, team.address
 		g.SlotMs, g.SettlementBlockMs, g.GraceBlocks = 1000, 250, 120
-		g.InitialBalance = new(uint256.Int)
+		g.InitialBalance, g.Escrow = new(uint256.Int), new(uint256.Int)
 		g.Alloc = map[common.Address]*uint256.Int{banker.address: genesis.Ether(10)}
 	}})
 	ctx, g := t.Context(), network.Config.Genesis
@@ -107,7 +107,7 @@ func TestEtherMovesBetweenTheLedgerAndBothKindsOfChain(t *testing.T) {
 
 	// The surety has repaid the penalty.
 	collateral, err := c.Collateral(ctx)
-	if must(t, err); new(uint256.Int).Add(g.Escrow, genesis.Ether(1)).CmpBig(collateral.Escrow) != 0 {
+	if must(t, err); genesis.Ether(1).CmpBig(collateral.Escrow) != 0 {
 		t.Errorf("the escrow is %v", collateral.Escrow)
 	}
 	for name, supply := range map[string]uint64{"quay": 10e18 - 1e18 + 0.25e18, "tallis": 10e18 - 3e18 + 0.75e18} {

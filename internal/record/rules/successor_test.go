@@ -15,6 +15,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/rules"
 	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
+	"github.com/keelhaul/keelhaul/internal/record/transit"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -32,6 +33,8 @@ func succeed(t *testing.T, g *rulestest.Game, fund uint64, history rules.ChainRe
 		First:  1,
 		Chains: []rules.ChainRemains{history, {Shared: quay, Head: quay}},
 		Fund:   *uint256.NewInt(fund),
+
+		NoteMismatch: func(chain int, m transit.Mismatch) { t.Logf("chain %d: %+v", chain, m) },
 	})
 	rulestest.Must(t, err)
 	file, next := inheritance.Encode(), *g.Config

@@ -121,6 +121,9 @@ func (b *Book) lowerPenalty(r *protocol.Request) {
 		floor.Add(&floor, fee.Mul(fee, uint256.NewInt(g.Chains[index].BaseFee)))
 	}
 	floor.Mul(&floor, uint256.NewInt(g.PenaltyMultiple))
+	if b.Rules >= Rules8 && isDeposit(r) {
+		floor.Clear()
+	}
 	floor = most(r.MinPenalty, least(floor, least(p.Penalty, *g.LargePenalty)))
 	if large.Gt(g.LargePenalty) {
 		p.Penalty = most(large, floor)

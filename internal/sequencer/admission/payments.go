@@ -42,6 +42,12 @@ func (c *chain) awaitsPayout(address *common.Address, amount *uint256.Int) bool 
 	return !sum.Lt(amount)
 }
 
+// isDeposit reports whether a request only pays the deposit vault. Its penalty may be lowered to nothing, or else an escrow
+// that has run dry could never be filled again.
+func isDeposit(r *protocol.Request) bool {
+	return len(r.Txs) == 1 && r.Txs[0].To == payments.DepositVault
+}
+
 // importIfCreditsAreLost starts an import if settlement has forgotten credits that the book has yet to count.
 func (c *chain) importIfCreditsAreLost(status *ChainFinality) {
 	if status.CreditsAfter > c.Final {
