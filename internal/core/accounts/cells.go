@@ -51,18 +51,25 @@ const (
 
 // A stripe holds what does not fit into the rows of every stripeCount-th page.
 type stripe struct {
-	pages []*[pageLines]line
-	lines lineNumber
-	wide  map[wideKey]state // the few states that do not fit in a cell
+	pages    []*[pageLines]line
+	lines    lineNumber
+	freeLine lineNumber        // the first of a list of lines that no row uses
+	wide     map[wideKey]state // the few states that do not fit in a cell
 }
 
 type wideKey struct{ row, table uint32 }
 
 func stripeOf(row uint32) int { return int(row / pageRows % stripeCount) }
 
-func (s *stripe) line(n lineNumber) *line { return &s.pages[(n-1)/pageLines][(n-1)%pageLines] }
+func (s *stripe) line(n lineNumber) *line {
+	return element[line](unsafe.Pointer(s.pages[(n-1)/pageLines]), uint32(n-1)%pageLines)
+}
 
 func (s *stripe) addLine() lineNumber {
+	if n := s.freeLine; n != 0 {
+		s.freeLine, s.line(n).more = s.line(n).more, 0
+		return n
+	}
 	if s.lines%pageLines == 0 {
 		s.pages = append(s.pages, new([pageLines]line))
 	}
@@ -89,6 +96,17 @@ func (d *directory) cell(row uint32, o owner) (*cell, *lineNumber) {
 	return nil, link
 }
 
+// openCell returns a table's cell in a row, or else a free one, for which it may add a line.
+func (d *directory) openCell(row uint32, o owner) *cell {
+	c, link := d.cell(row, o)
+	if c != nil {
+		return c
+	}
+	stripe := &d.stripes[stripeOf(row)]
+	*link = stripe.addLine()
+	return &stripe.line(*link).cells[0]
+}
+
 func (d *directory) get(row uint32, o owner) state {
 	switch c, _ := d.cell(row, o); {
 	case c == nil || c.owner() != o:
@@ -103,11 +121,7 @@ func (d *directory) get(row uint32, o owner) state {
 // set stores a state, and returns by how much that changes the number of the table's touched accounts.
 func (d *directory) set(row uint32, o owner, s state) (touched int) {
 	stripe, key := &d.stripes[stripeOf(row)], wideKey{row, uint32(o.table())}
-	c, link := d.cell(row, o)
-	if c == nil {
-		*link = stripe.addLine()
-		c = &stripe.line(*link).cells[0]
-	}
+	c := d.openCell(row, o)
 	untouched := cell{ownerAndNonce: uint32(o) << nonceBits}
 	if c.owner() == o && *c != untouched {
 		touched--
@@ -146,8 +160,6 @@ func (d *directory) nextOwner(o owner) owner {
 // prefetchLine reads a row, and starts to load its first line unless the row itself has the table's cell.
 func (d *directory) prefetchLine(row uint32, o owner) {
 	if h := d.pages.at(row); h.more != 0 && !h.first.isFor(o) {
-		const size = unsafe.Sizeof(line{})
-		page := d.stripes[stripeOf(row)].pages[(h.more-1)/pageLines]
-		flatmap.Prefetch(unsafe.Add(unsafe.Pointer(page), uintptr((h.more-1)%pageLines)*size), size)
+		flatmap.Prefetch(unsafe.Pointer(d.stripes[stripeOf(row)].line(h.more)), 1)
 	}
 }

@@ -13,10 +13,10 @@ import (
 const pageRows = 1 << 11
 
 // A directory gives each address a row, which holds the address's accounts. The tables of a Set share one, so an
-// address is stored once, and costs nothing on the chains that it does not use. Rows are only ever added.
+// address is stored once, and costs nothing on the chains that it does not use. Only reuse.go frees rows.
 //
-// With its part of the index, an address takes 50 bytes on one chain, and 64 more for each five further chains. So no
-// account takes more than 57.
+// With its part of the index, an address takes 46 bytes on one chain, and 64 more for each five further chains. So no
+// account takes more than 55.
 type directory struct {
 	mu      sync.Mutex // also guards the tables that use the directory
 	pages   rowPages
@@ -24,6 +24,7 @@ type directory struct {
 	index   index
 	touched int64 // the sum of the tables' counts
 	stripes [stripeCount]stripe
+	reuse   *rowReuse // nil until a table is dropped
 }
 
 // A holder is what a row holds: an address, its first account, and the way to its others.
@@ -35,19 +36,28 @@ type holder struct {
 
 type rowPages []*[pageRows]holder
 
-func (p rowPages) at(row uint32) *holder { return &p[row/pageRows][row%pageRows] }
+func (p rowPages) at(row uint32) *holder {
+	return element[holder](unsafe.Pointer(p[row/pageRows]), row%pageRows)
+}
+
+// element returns element i of a page. To take its address in the usual way would read the start of the page, as a check
+// for nil, and so wait for memory twice.
+func element[T any](page unsafe.Pointer, i uint32) *T {
+	var zero T
+	return (*T)(unsafe.Add(page, uintptr(i)*unsafe.Sizeof(zero)))
+}
 
 func (d *directory) address(row uint32) *common.Address { return &d.pages.at(row).address }
 
 // find returns the row of an address.
 func (d *directory) find(address *common.Address) (row uint32, found bool) {
-	return d.index.find(tagOf(address), func(row uint32) bool { return *d.address(row) == *address })
+	return d.index.find(hashOf(address), func(row uint32) bool { return *d.address(row) == *address })
 }
 
 // likelyRow returns the first row whose tag matches an address. Unlike find, it does not compare the addresses, which
 // would wait for memory.
 func (d *directory) likelyRow(address *common.Address) (row uint32, found bool) {
-	return d.index.find(tagOf(address), func(uint32) bool { return true })
+	return d.index.find(hashOf(address), func(uint32) bool { return true })
 }
 
 // open returns the row of an address, and adds a row if the address is new.
@@ -55,10 +65,9 @@ func (d *directory) open(address *common.Address) uint32 {
 	if row, found := d.find(address); found {
 		return row
 	}
-	row := d.rows
-	d.extend(row + 1)
+	row := d.newRow()
 	*d.address(row) = *address
-	d.index.add(tagOf(address), row)
+	d.index.add(hashOf(address), row, d.pages)
 	return row
 }
 
@@ -70,21 +79,8 @@ func (d *directory) extend(rows uint32) {
 	d.rows = max(d.rows, rows)
 }
 
-// indexAll builds the index of a directory whose addresses have just been loaded.
-func (d *directory) indexAll() {
-	d.index.reserve(d.rows)
-	const prefetchAhead = 16
-	for row := range d.rows {
-		if row+prefetchAhead < d.rows {
-			d.prefetchSlot(d.address(row + prefetchAhead))
-		}
-		d.index.add(tagOf(d.address(row)), row)
-	}
-}
+func (d *directory) prefetchSlot(address *common.Address) { d.index.prefetch(hashOf(address)) }
 
-func (d *directory) prefetchSlot(address *common.Address) { d.index.prefetch(tagOf(address)) }
-
-func (d *directory) prefetchRow(row uint32) {
-	const size = unsafe.Sizeof(holder{})
-	flatmap.Prefetch(unsafe.Add(unsafe.Pointer(d.pages[row/pageRows]), uintptr(row%pageRows)*size), size)
+func (p rowPages) prefetch(row uint32) {
+	flatmap.Prefetch(unsafe.Pointer(p.at(row)), unsafe.Sizeof(holder{}))
 }

@@ -1,7 +1,7 @@
 package accounts
 
 import (
-	"errors"
+	"encoding/binary"
 	"fmt"
 	"math"
 	"sync"
@@ -43,7 +43,6 @@ func (s *Set) Load(in checkpoint.Records) error {
 	if err := l.load(); err != nil {
 		return fmt.Errorf("load accounts: %w", err)
 	}
-	l.directory.indexAll()
 	return nil
 }
 
@@ -64,30 +63,28 @@ func (l *loader) load() error {
 	if l.addressedRows != l.savedRows || l.directory.rows != l.savedRows {
 		return fmt.Errorf("%d addresses are there for %d rows, of %d", l.addressedRows, l.directory.rows, l.savedRows)
 	}
-	return nil
+	return l.directory.indexAll()
 }
 
 // read fills a group with the log records from first on, and decodes them.
-func (l *loader) read(first uint64, group []loadedRecord) (err error) {
+func (l *loader) read(first uint64, group []loadedRecord) error {
 	var decoders errgroup.Group
+	for i := range group {
+		decoders.Go(func() (err error) {
+			r := &group[i]
+			if r.data, err = l.in.Read(first+uint64(i), r.data); err != nil {
+				return err
+			}
+			return r.decode(l.maxRows, len(l.Tables))
+		})
+	}
+	err := decoders.Wait()
 	for i := 0; i < len(group) && err == nil; i++ {
-		r, number := &group[i], first+uint64(i)
-		r.data, err = l.in.Read(number, r.data)
-		switch {
-		case err != nil:
-		case len(r.data) < 2:
-			err = wire.ErrMalformed
-		case r.data[0] == endRecord:
-			err = l.endIncrement(number, r.data)
-		case r.data[0] == addressesRecord, r.data[0] < endRecord && int(r.data[1]) < len(l.Tables):
-		default:
-			err = wire.ErrMalformed
-		}
-		if err == nil {
-			decoders.Go(func() error { return r.decode(l.maxRows) })
+		if group[i].data[0] == endRecord {
+			err = l.endIncrement(first+uint64(i), group[i].data)
 		}
 	}
-	return errors.Join(err, decoders.Wait())
+	return err
 }
 
 func (l *loader) endIncrement(number uint64, record []byte) error {
@@ -104,7 +101,13 @@ func (l *loader) endIncrement(number uint64, record []byte) error {
 }
 
 // decode reads the record's addresses, or its states as appendState writes them.
-func (r *loadedRecord) decode(maxRows uint64) error {
+func (r *loadedRecord) decode(maxRows uint64, tables int) error {
+	if len(r.data) < 2 || r.data[0] > reusedRecord {
+		return wire.ErrMalformed
+	}
+	if namesTable := r.data[0] == statesRecord || r.data[0] == clearRecord; namesTable && int(r.data[1]) >= tables {
+		return wire.ErrMalformed
+	}
 	r.rows, r.addresses = 0, nil
 	for i := range r.states {
 		r.states[i] = r.states[i][:0]
@@ -115,6 +118,16 @@ func (r *loadedRecord) decode(maxRows uint64) error {
 		first := uint32(in.UpTo(maxRows))
 		count := len(in.Rest) / common.AddressLength
 		r.rows, r.addresses = first+uint32(count), in.Rest[:count*common.AddressLength]
+	case reusedRecord:
+		for in.More() {
+			if reused := in.Take(reusedRowBytes); reused != nil {
+				row := binary.BigEndian.Uint32(reused)
+				if uint64(row) >= maxRows {
+					return wire.ErrMalformed
+				}
+				r.rows = max(r.rows, row+1)
+			}
+		}
 	case statesRecord:
 		in.Rest = r.data[2:]
 		for row := uint32(0); in.More(); r.rows = row + 1 {
@@ -139,31 +152,44 @@ func (l *loader) apply(group []loadedRecord) {
 	for i := range group {
 		r := &group[i]
 		l.directory.extend(r.rows)
-		for rest := r.addresses; len(rest) > 0; rest = rest[common.AddressLength:] {
-			*l.directory.address(r.rows - uint32(len(rest)/common.AddressLength)) = common.Address(rest)
+		if len(r.addresses) > 0 {
 			l.addressedRows = max(l.addressedRows, r.rows)
 		}
 		if r.data[0] == clearRecord {
-			l.applyStates(group[start:i])
+			l.applyByStripe(group[start:i])
 			l.Tables[r.data[1]].forgetAccounts()
 			start = i
 		}
 	}
-	l.applyStates(group[start:])
+	l.applyByStripe(group[start:])
 }
 
-func (l *loader) applyStates(group []loadedRecord) {
-	var stripes sync.WaitGroup
-	for stripe := range stripeCount {
-		stripes.Go(func() {
-			for i := range group {
-				if states := group[i].states[stripe]; len(states) > 0 {
-					l.Tables[group[i].data[1]].loadStates(states)
-				}
+func (l *loader) applyByStripe(group []loadedRecord) {
+	inParallel(func(stripe int) {
+		for i := range group {
+			l.directory.loadAddresses(&group[i], stripe)
+			if states := group[i].states[stripe]; len(states) > 0 && !l.Tables[group[i].data[1]].isDropped {
+				l.Tables[group[i].data[1]].loadStates(states)
 			}
-		})
+		}
+	})
+}
+
+// loadAddresses stores the addresses that a log record has for one stripe.
+func (d *directory) loadAddresses(r *loadedRecord, stripe int) {
+	first := r.rows - uint32(len(r.addresses)/common.AddressLength)
+	for row := first; row < r.rows; row++ {
+		if stripeOf(row) == stripe {
+			*d.address(row) = common.Address(r.addresses[(row-first)*common.AddressLength:])
+		} else {
+			row |= pageRows - 1
+		}
 	}
-	stripes.Wait()
+	for rest := r.data[1:]; r.data[0] == reusedRecord && len(rest) > 0; rest = rest[reusedRowBytes:] {
+		if row := binary.BigEndian.Uint32(rest); stripeOf(row) == stripe {
+			*d.address(row) = common.Address(rest[4:])
+		}
+	}
 }
 
 // loadStates stores states of one stripe.
@@ -172,7 +198,7 @@ func (t *Table) loadStates(states []rowState) {
 	d, touched := t.directory, 0
 	for i, s := range states {
 		if i+far < len(states) {
-			d.prefetchRow(states[i+far].row)
+			d.pages.prefetch(states[i+far].row)
 			d.prefetchLine(states[i+near].row, t.owner)
 		}
 		touched += d.set(s.row, t.owner, s.state)

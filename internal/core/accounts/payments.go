@@ -53,7 +53,7 @@ type Prefetcher struct {
 	count  int
 	wanted [64]struct {
 		table *Table
-		tag   uint32
+		hash  addressHash
 		row   uint32
 	}
 }
@@ -64,8 +64,8 @@ func (p *Prefetcher) Add(t *Table, address *common.Address) {
 		p.Finish()
 	}
 	w := &p.wanted[p.count]
-	w.table, w.tag = t, tagOf(address)
-	t.directory.index.prefetch(w.tag)
+	w.table, w.hash = t, hashOf(address)
+	t.directory.index.prefetch(w.hash)
 	p.count++
 }
 
@@ -74,8 +74,8 @@ func (p *Prefetcher) Finish() {
 	known := p.wanted[:0]
 	for _, w := range p.wanted[:p.count] {
 		d, found := w.table.directory, false
-		if w.row, found = d.index.find(w.tag, func(uint32) bool { return true }); found {
-			d.prefetchRow(w.row)
+		if w.row, found = d.index.find(w.hash, func(uint32) bool { return true }); found {
+			d.pages.prefetch(w.row)
 			known = append(known, w)
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
 )
@@ -44,9 +46,13 @@ type changes struct {
 	list    []rowState // in the order in which they happened
 }
 
-// An increment's slice has minSliceRows rows, and one more for every changesPerRow changes. At 40,000 requests a second
-// for 3 million addresses, the slices then take twice the bytes of the changes, and a lap lasts two or three minutes.
-const changesPerRow, minSliceRows = 5, 16
+// sliceRows returns the length of the slice that goes with that many changes. The slices take about twice the bytes of the
+// changes, so a restart reads one and a half times the set. An address takes about the bytes of two accounts.
+func (d *directory) sliceRows(changes int) uint32 {
+	const least = 16
+	accountsPerRow := 2 + float64(d.touched)/float64(max(d.rows, 1))
+	return least + uint32(1.6*float64(changes)/accountsPerRow)
+}
 
 // maxRecycledChanges is the longest list of changes that is kept for reuse. An import of accounts makes a list of
 // millions.
@@ -58,6 +64,7 @@ const (
 	statesRecord           // a table, and then states as appendState writes them
 	clearRecord            // a table
 	endRecord              // the end of an increment: the cursor after its slice, and the number of rows
+	reusedRecord           // rows that have got another address, each with that address
 )
 
 // recordBytes is the approximate size of a full log record.
@@ -81,6 +88,7 @@ type Increment struct {
 	set           *Set
 	addresses     rowPages
 	newRows, rows uint32 // the rows from newRows on are new
+	reused        []uint32
 	changes       []changes
 	sliceFrom     uint32
 	sliceEnd      sliceCursor
@@ -101,11 +109,14 @@ func (s *Set) Capture() *Increment {
 	if count == 0 && !cleared {
 		return inc
 	}
-	end := min(d.rows, s.cursor.row+uint32(minSliceRows+count/changesPerRow))
+	end := min(d.rows, s.cursor.row+d.sliceRows(count))
 	for i, t := range s.Tables {
 		inc.changes = append(inc.changes, *t.unsaved)
 		*t.unsaved = changes{list: s.recycled[i][:0]}
 		inc.slices = append(inc.slices, t.snapshotOf(inc.sliceFrom, end))
+	}
+	if d.reuse != nil {
+		inc.reused, d.reuse.unsaved = d.reuse.unsaved, nil
 	}
 	inc.sliceEnd = sliceCursor{s.cursor.lap, end}
 	s.savedRows = d.rows
@@ -130,6 +141,7 @@ func (inc *Increment) Write(out *checkpoint.Appender) {
 	saved := savedIncrement{firstRecord: out.Next(), end: inc.sliceEnd}
 	inc.writeAddresses(out, inc.newRows, inc.rows)
 	inc.writeAddresses(out, inc.sliceFrom, min(inc.sliceEnd.row, inc.newRows))
+	inc.writeReused(out)
 	for table, c := range inc.changes {
 		if c.cleared {
 			out.Append([]byte{clearRecord, byte(table)})
@@ -160,17 +172,38 @@ func (s *Set) add(latest savedIncrement) {
 	}
 }
 
-// writeAddresses writes the addresses of the rows from row up to end.
+// writeAddresses writes the addresses of the rows from row up to end. A free row may have got another address since the
+// capture. That does no harm, because a row without accounts is loaded as a free one.
 func (inc *Increment) writeAddresses(out *checkpoint.Appender, row, end uint32) {
 	var record []byte
 	for row < end {
 		record = binary.AppendUvarint(append(record[:0], addressesRecord), uint64(row))
-		for ; row < end && len(record) < recordBytes; row++ {
-			record = append(record, inc.addresses.at(row).address[:]...)
+		for row < end && len(record) < recordBytes {
+			count := min(end-row, snapshotStep, uint32(recordBytes-len(record)-1)/common.AddressLength+1)
+			record = slices.Grow(record, int(count)*common.AddressLength)
+			inc.set.directory.mu.Lock()
+			for stop := row + count; row < stop; row++ {
+				record = append(record, inc.addresses.at(row).address[:]...)
+			}
+			inc.set.directory.mu.Unlock()
 		}
 		out.Append(record)
 	}
 }
+
+// writeReused writes the new addresses of reused rows. No row is freed before the increment's slices have been read.
+func (inc *Increment) writeReused(out *checkpoint.Appender) {
+	var record []byte
+	for rows := range slices.Chunk(inc.reused, recordBytes/reusedRowBytes) {
+		record = append(record[:0], reusedRecord)
+		for _, row := range rows {
+			record = append(binary.BigEndian.AppendUint32(record, row), inc.addresses.at(row).address[:]...)
+		}
+		out.Append(record)
+	}
+}
+
+const reusedRowBytes = 4 + common.AddressLength
 
 // latestOf yields the last change of each row, in the order of the rows.
 func latestOf(list []rowState) func(func(rowState) bool) {

@@ -202,8 +202,8 @@ func TestAnIncrementMayFillManyLogRecords(t *testing.T) {
 }
 
 func TestTheStreamDoesNotGrowWithTheNumberOfChanges(t *testing.T) {
-	const addresses, transfersPerIncrement = 2000, 200
-	// A lap holds each row in full, and changesPerRow changes for it. A state takes at most 24 bytes here.
+	const addresses, transfersPerIncrement, changesPerRow = 2000, 200, 5
+	// A lap holds each row in full, and at most changesPerRow changes for it. A state takes at most 24 bytes here.
 	const mostBytes = addresses * (common.AddressLength + (setTables+changesPerRow)*24)
 	m := newSetModel(t, 1, addresses)
 	for round := range 400 {

@@ -12,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/wire"
 )
 
 // snapshotStep is how many rows a snapshot copies each time it takes the lock, which takes a microsecond or two. With
@@ -92,7 +93,13 @@ func (s *Snapshot) all(yield func(rowState) bool) {
 func (s *Snapshot) take(states []state) []state {
 	first := s.next
 	page := (first - s.first) / pageRows
+	for i := 0; i < len(states); i += 2 { // The writer must not wait while the rows come from memory.
+		s.addresses.prefetch(first + uint32(i))
+	}
 	s.directory.mu.Lock()
+	for i := range states {
+		s.directory.prefetchLine(first+uint32(i), s.table.owner)
+	}
 	for i := range states {
 		states[i] = s.table.get(first + uint32(i))
 	}
@@ -169,8 +176,19 @@ func (t *Table) Chunk(first, rows uint32) (chunk []byte, next uint32) {
 // Load reads what Snapshot.Write wrote, and no further.
 func Load(in *bufio.Reader, initial genesis.Funding) (*Table, error) {
 	t := New(initial)
-	if err := t.Merge(in); err != nil {
+	d := t.directory
+	err := readAccounts(in, func(group []storedAccount) {
+		for i := range group {
+			row := d.newRow()
+			*d.address(row) = group[i].address
+			t.count(d.set(row, t.owner, group[i].state))
+		}
+	})
+	if err != nil {
 		return nil, err
+	}
+	if err := d.indexAll(); err != nil {
+		return nil, fmt.Errorf("load accounts: %w", err)
 	}
 	return t, nil
 }
@@ -179,19 +197,30 @@ func Load(in *bufio.Reader, initial genesis.Funding) (*Table, error) {
 func (t *Table) Merge(in *bufio.Reader) error {
 	t.lock()
 	defer t.unlock()
+	return readAccounts(in, func(group []storedAccount) {
+		var ahead Prefetcher
+		for i := range group {
+			ahead.Add(t, &group[i].address)
+		}
+		ahead.Finish()
+		for i := range group {
+			t.change(t.directory.open(&group[i].address), group[i].state)
+		}
+	})
+}
+
+// readAccounts reads a snapshot or a chunk, and passes on its accounts in groups. The last account that it passes on
+// before an error may be incomplete.
+func readAccounts(in *bufio.Reader, use func([]storedAccount)) error {
 	count, err := binary.ReadUvarint(in)
 	var buffer [mergeGroup]storedAccount
 	for err == nil && count > 0 {
 		group := buffer[:0]
 		for ; err == nil && count > 0 && len(group) < mergeGroup; count-- {
 			group = group[:len(group)+1]
-			account := &group[len(group)-1]
-			err = account.read(in)
-			t.directory.prefetchSlot(&account.address)
+			err = group[len(group)-1].read(in)
 		}
-		for i := range group {
-			t.change(t.directory.open(&group[i].address), group[i].state)
-		}
+		use(group)
 	}
 	if err != nil {
 		return fmt.Errorf("load accounts: %w", err)
@@ -209,6 +238,14 @@ type storedAccount struct {
 
 // read reads what appendAccount wrote.
 func (a *storedAccount) read(in *bufio.Reader) error {
+	buffered, _ := in.Peek(in.Buffered())
+	fields := wire.Reader{Rest: buffered}
+	a.address, a.nonce = fields.Address(), fields.Uint()
+	if a.gainLow, a.gainHigh = negate(uint64(fields.Int()), uint64(fields.Int())); fields.Err == nil {
+		_, err := in.Discard(len(buffered) - len(fields.Rest))
+		return err
+	}
+	// The account goes on beyond the buffer, so it is read in the slow way.
 	a.address = common.Address{}
 	_, addressErr := io.ReadFull(in, a.address[:])
 	nonce, nonceErr := binary.ReadUvarint(in)

@@ -7,7 +7,7 @@
 //
 // table.go has the Table. directory.go gives each address a row, which index.go finds, and cells.go packs the row's
 // accounts. snapshot.go copies a whole table. A sequencer keeps the tables of all chains in a Set, which set.go saves in
-// increments and load.go loads.
+// increments, load.go loads, and reuse.go rids of the chains that have left.
 package accounts
 
 import (
@@ -50,7 +50,8 @@ type Table struct {
 	touched   int          // how many states are not zero
 	digest    *uint256.Int // nil until the first call of Digest
 	snapshots []*Snapshot  // the snapshots that have not been released
-	unsaved   *changes     // nil unless the table belongs to a Set
+	isDropped bool
+	unsaved   *changes // nil unless the table belongs to a Set
 }
 
 // New returns a table in which every address has its initial balance.
@@ -102,7 +103,7 @@ func (t *Table) PrefetchSlot(address *common.Address) { t.directory.prefetchSlot
 // index, so it should come some time after PrefetchSlot.
 func (t *Table) PrefetchRow(address *common.Address) {
 	if row, found := t.directory.likelyRow(address); found {
-		t.directory.prefetchRow(row)
+		t.directory.pages.prefetch(row)
 	}
 }
 
@@ -146,9 +147,17 @@ func (t *Table) Digest() common.Hash {
 	t.lock()
 	defer t.unlock()
 	if t.digest == nil {
+		var sums [stripeCount]uint256.Int
+		inParallel(func(worker int) {
+			var sum uint256.Int
+			for row, end := shareOf(worker, 0, t.directory.rows); row < end; row++ {
+				sum.Add(&sum, new(t.hash(row, t.get(row))))
+			}
+			sums[worker] = sum
+		})
 		t.digest = new(uint256.Int)
-		for row := range t.directory.rows {
-			t.digest.Add(t.digest, new(t.hash(row, t.get(row))))
+		for i := range sums {
+			t.digest.Add(t.digest, &sums[i])
 		}
 	}
 	return t.digest.Bytes32()

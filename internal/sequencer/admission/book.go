@@ -271,9 +271,13 @@ func (b *Book) applySettlementStatus(status *SettlementStatus) {
 	b.limits = newBudgetLimits(b.genesis, &b.Escrow)
 	b.collateral.forgetBeneficiaries(&b.limits)
 	for i, c := range b.chains[:min(len(b.chains), len(status.Chains))] {
+		if c.Dropped {
+			continue
+		}
 		c.applyFinality(&status.Chains[i], status.Height)
 		if c.HasLeft() && status.Height >= c.RemovedAt {
 			c.abandon()
+			b.dropAccounts(c)
 		}
 		if c.closing() {
 			b.closing.Add(i)

@@ -66,6 +66,8 @@ type chainTotals struct {
 	Abandoned bool `rlp:"optional"`
 	// Arriving is the evm.Credits of that name in the latest settlement status.
 	Arriving string `rlp:"optional"`
+	// Dropped means that the book has forgotten the accounts of an abandoned chain.
+	Dropped bool `rlp:"optional"`
 }
 
 // A sender sums up the open legs of one account on one chain.

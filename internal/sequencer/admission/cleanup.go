@@ -22,6 +22,7 @@ const retryWindowMs = 70_000
 // startCleanup allows that many steps of each cleanup task. If many legs close, other goroutines begin with them now.
 func (b *Book) startCleanup(steps int) {
 	b.cleanupBudget = steps
+	b.accounts.Sweep(rowsSweptPerEntry)
 	if legs := b.chooseRuns(steps); legs >= leastLegsToShare {
 		b.shareUpdates()
 	}

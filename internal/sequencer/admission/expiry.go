@@ -90,8 +90,8 @@ func (b *Book) refuseExpired(r *protocol.Request) Decision {
 func (b *Book) checkNoncesAreFree(r *protocol.Request) Decision {
 	for i := range r.Txs {
 		tx, index := &r.Txs[i], b.indexOf(r.Txs[i].ChainID)
-		if index < 0 {
-			return Decision{Refusal: refusal.UnknownChain}
+		if index < 0 || b.chains[index].Dropped {
+			return Decision{Refusal: refusal.UnknownChain, Chain: uint8(max(index, 0))}
 		}
 		if !b.chains[index].hasTrueAccounts() {
 			return Decision{Refusal: refusal.ChainLagging, Chain: uint8(index)}

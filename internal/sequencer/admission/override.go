@@ -74,7 +74,7 @@ func (c *chain) skipThrough(block promise.BlockNumber, rules Rules) {
 }
 
 // hasTrueAccounts reports whether the book's accounts are the chain's, and no leg of an earlier log can change them.
-func (c *chain) hasTrueAccounts() bool { return !c.Importing && c.Final >= c.Skipped }
+func (c *chain) hasTrueAccounts() bool { return !c.Importing && !c.Dropped && c.Final >= c.Skipped }
 
 // importAfter closes the chain until the book has imported all its accounts, as of that block or a later one.
 func (c *chain) importAfter(block promise.BlockNumber) {
@@ -85,7 +85,7 @@ func (c *chain) importAfter(block promise.BlockNumber) {
 
 // readyToImport reports whether the chain awaits an import, and no promised leg can change its accounts any more.
 func (c *chain) readyToImport() bool {
-	return c.Importing && c.Final >= c.ImportAfter && len(c.blocks) == 0
+	return c.Importing && !c.Dropped && c.Final >= c.ImportAfter && len(c.blocks) == 0
 }
 
 // importAccounts merges one chunk of a chain's own accounts. The last chunk ends the import, if it is complete.

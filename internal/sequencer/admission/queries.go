@@ -41,6 +41,8 @@ func (b *Book) answerAccountQuery(r *protocol.Request) Decision {
 		return Decision{Refusal: refusal.UnknownChain}
 	}
 	switch c := b.chains[r.Chain]; {
+	case c.Dropped:
+		return Decision{Refusal: refusal.UnknownChain, Chain: r.Chain}
 	case !c.hasTrueAccounts():
 		return Decision{Refusal: refusal.Unavailable}
 	case c.isRecovering(r.Sender):

@@ -11,7 +11,8 @@ import (
 
 // The list of chains lives in the record, and reaches the book through Entry.Registry. A new chain starts with no legs
 // and a closed block window. A new gas limit holds at once, so a block that is already above it is full. A closed chain
-// gets no new promises, but its legs are delivered and closed as ever. Once it has left, the rest of them are dropped.
+// gets no new promises, but its legs are delivered and closed as ever. Once it has left, the rest of them are dropped,
+// and then its accounts.
 
 // Genesis returns the network's rules, with the chains that the book has. Methods that take a chain's index accept only
 // those.
@@ -30,7 +31,7 @@ func (b *Book) adopt(g *genesis.Genesis) {
 		if i == len(b.chains) {
 			b.chains = append(b.chains, &chain{
 				accounts:     b.accounts.AddTable(g.FundingOf(i)),
-				openSums:     &openSums{recovering: map[common.Address]struct{}{}},
+				openSums:     newOpenSums(),
 				recipientGas: new(recipientGas),
 			})
 			b.indexes.add(g.Chains[i].ChainID, i)
@@ -50,6 +51,20 @@ func (c *chain) abandon() {
 		}
 	}
 }
+
+// rowsSweptPerEntry gives a dropped chain's memory to the others within a few minutes at full load.
+const rowsSweptPerEntry = 256
+
+// dropAccounts forgets the accounts of an abandoned chain, once its last leg is closed.
+func (b *Book) dropAccounts(c *chain) {
+	if b.Rules >= Rules8 && len(c.blocks) == 0 {
+		c.Dropped, c.Importing = true, false
+		c.openSums, c.recipientGas = newOpenSums(), new(recipientGas)
+		b.accounts.Drop(c.accounts)
+	}
+}
+
+func newOpenSums() *openSums { return &openSums{recovering: map[common.Address]struct{}{}} }
 
 // lastSettled returns the last block whose legs may be closed.
 func (c *chain) lastSettled() promise.BlockNumber {

@@ -130,3 +130,30 @@ func TestEachChainsOwnSlotSetsItsDeadlinesAndHowFarAheadItIsPromised(t *testing.
 	}
 	r.refused(refusal.BlockFull, fill(9, 0, ferrow))
 }
+
+func TestTheBookForgetsTheAccountsOfAChainThatHasLeft(t *testing.T) {
+	r := newRig(t)
+	paid := r.request(spend{chain: quay, from: 1})
+	first := promiseOf(r.ask(paid))
+	r.finalize(quay, protocol.Inclusion{Block: 5, End: 1})
+	r.restartFromGenesis()
+	if r.Accounts() != 1 {
+		t.Fatalf("the book has %d accounts", r.Accounts())
+	}
+	r.changeChains(func(chains []genesis.Chain) []genesis.Chain {
+		chains[quay].ClosedAt, chains[quay].RemovedAt = 1, 3
+		return chains
+	})
+	r.status.Height = 3
+	r.sendStatus()
+	r.promised(spend{from: 2}) // This account takes the row of the forgotten one.
+	r.finalize(ferrow, protocol.Inclusion{Block: 5, End: 1})
+	r.restartFromGenesis()
+	if r.Accounts() != 1 {
+		t.Errorf("the book has %d accounts", r.Accounts())
+	}
+	r.refused(refusal.UnknownChain, &protocol.Request{Kind: protocol.KindNonce, Chain: quay, Sender: paid.Txs[0].From})
+	if repeat := r.ask(paid); repeat.Batch == nil || repeat.Sequence() != first.Sequence {
+		t.Errorf("a repeat got %+v", repeat)
+	}
+}

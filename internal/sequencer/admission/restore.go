@@ -39,6 +39,11 @@ func Restore(g *genesis.Genesis, in *checkpoint.Reader) (*Book, error) {
 	b.totals = head.Totals
 	b.origins = head.Origins
 	b.limits = newBudgetLimits(g, &b.Escrow)
+	for i, c := range b.chains {
+		if head.Chains[i].Totals.Dropped {
+			b.accounts.Drop(c.accounts)
+		}
+	}
 
 	var parts errgroup.Group
 	parts.Go(func() error { return b.accounts.Load(in.Streams[accountsStream]) })
