@@ -25,6 +25,9 @@ type directory struct {
 	touched int64 // the sum of the tables' counts
 	stripes [stripeCount]stripe
 	reuse   *rowReuse // nil until a table is dropped
+
+	isFrozen    bool
+	overwritten []overwritten // since Set.Freeze, oldest first
 }
 
 // A holder is what a row holds: an address, its first account, and the way to its others.

@@ -54,9 +54,9 @@ func (d *directory) sliceRows(changes int) uint32 {
 	return least + uint32(1.6*float64(changes)/accountsPerRow)
 }
 
-// maxRecycledChanges is the longest list of changes that is kept for reuse. An import of accounts makes a list of
-// millions.
-const maxRecycledChanges = 1 << 17
+// maxRecycledChanges is the longest list of changes that is kept for reuse. An import of accounts
+// makes a list of millions.
+const maxRecycledChanges = 1 << 19
 
 // These are the kinds of log record, with their contents. Each log record starts with its kind.
 const (

@@ -71,11 +71,11 @@ func (t *Table) Rows() int {
 
 // Get returns the state of an address. It takes no lock, so only the writer may call it.
 func (t *Table) Get(address common.Address) Account {
-	return t.account(&address, t.stateOf(&address))
+	return t.account(&address, t.shownState(&address))
 }
 
 // Has reports whether an address counts among Rows. It takes no lock, so only the writer may call it.
-func (t *Table) Has(address common.Address) bool { return t.stateOf(&address).isTouched() }
+func (t *Table) Has(address common.Address) bool { return t.shownState(&address).isTouched() }
 
 // Row returns the row of an address, which never changes. It takes no lock, so only the writer may call it.
 func (t *Table) Row(address *common.Address) (row uint32, found bool) {
@@ -91,8 +91,12 @@ func (t *Table) stateOf(address *common.Address) state {
 
 // open returns the row and the state of an address that is about to change.
 func (t *Table) open(address *common.Address) (row uint32, s state) {
-	row = t.directory.open(address)
-	return row, t.get(row)
+	d := t.directory
+	row = d.open(address)
+	if s = t.get(row); d.isFrozen {
+		d.overwritten = append(d.overwritten, overwritten{t.owner, row, s})
+	}
+	return row, s
 }
 
 // PrefetchSlot starts to load an address's slot of the index into the processor's cache. Only the writer may call it,

@@ -50,16 +50,16 @@ type Book struct {
 
 	// cleanupBudget is how many cleanup steps the last entry has left for FinishEntry.
 	cleanupBudget int
-	// runs are the legs that the last entry closes. updates is empty unless other goroutines apply them to the tables.
-	runs    []closingRun
-	updates []*tableUpdate
+	// runs are the legs that the last entry closes. shared is nil unless other goroutines apply them to the tables.
+	runs   []closingRun
+	shared *sharedClosing
 	// accountCount is the number of final accounts when no update was last under way.
 	accountCount int64
 
 	work Work
-	// sharedCleanupTook is how long FinishEntry took beside those updates.
-	sharedCleanupTook time.Duration
-	parseBuffers      sync.Pool // of *parsedEntry
+	// passTook and cleanupTook are how long the last Decide and FinishEntry took.
+	passTook, cleanupTook time.Duration
+	parseBuffers          sync.Pool // of *parsedEntry
 
 	// plan and nextTx are scratch space for the entry that is being decided. nextTx locates the first
 	// transaction of the current request in the log.
@@ -191,11 +191,13 @@ func (b *Book) Decide(at checkpoint.EntryID, e *Entry, decided func(*Decisions))
 	if e.ReviewsWaiting {
 		b.review()
 	}
-	var legs int
-	for _, frame := range b.parsed(e).frames {
-		decisions, asked := b.decideFrame(epoch, e, frame)
-		legs += asked
-		decided(decisions)
+	parsed := b.parsed(e)
+	legs, lookups := len(parsed.txs), b.newLookups(parsed.txs)
+	b.accounts.Sweep(rowsSweptPerEntry)
+	b.shareAccounts(lookups, cleanupSteps(e, legs))
+	ahead := b.newRequestPrefetcher(parsed)
+	for _, frame := range parsed.frames {
+		decided(b.decideFrame(epoch, e, frame, lookups, &ahead))
 	}
 	b.freeParsed(e)
 	if e.DecidesRequests() {
@@ -204,12 +206,8 @@ func (b *Book) Decide(at checkpoint.EntryID, e *Entry, decided func(*Decisions))
 			decided(decisions)
 		}
 	}
-	if len(e.Frames) == 0 {
-		b.startCleanup(cleanupStepsWhenIdle)
-	} else {
-		b.startCleanup(cleanupStepsPerEntry + legs*3/2) // cleanup.go explains the factor.
-	}
-	b.work.Busy += time.Since(began)
+	b.startCleanup(cleanupSteps(e, legs))
+	b.passTook = time.Since(began)
 }
 
 // applyFacts applies all of an entry but its requests. It visits only the chains that the entry concerns.
@@ -288,26 +286,26 @@ func (b *Book) applySettlementStatus(status *SettlementStatus) {
 	}
 }
 
-// decideFrame decides a frame's requests, whose promises form one batch. It also returns how many legs they asked for.
-func (b *Book) decideFrame(epoch promise.Epoch, e *Entry, frame parsedFrame) (decisions *Decisions, legs int) {
-	decisions = &Decisions{List: make([]Decision, 0, len(frame.requests))}
+// decideFrame decides a frame's requests, whose promises form one batch.
+func (b *Book) decideFrame(
+	epoch promise.Epoch, e *Entry, frame parsedFrame, lookups *senderLookups, ahead *requestPrefetcher,
+) *Decisions {
+	decisions := &Decisions{List: make([]Decision, len(frame.requests))}
 	batch := b.openBatch(epoch)
-	for group := range slices.Chunk(frame.requests, prefetchGroup) {
-		b.prefetchRequests(group)
-		for i := range group {
-			decision := b.decide(e, &group[i], batch)
-			decisions.List = append(decisions.List, decision)
-			if decision.WaitMs > 0 {
-				decisions.Waiting = append(decisions.Waiting, group[i].Origin)
-			}
-			legs += len(group[i].Txs)
-			b.nextTx.number += uint32(len(group[i].Txs))
+	for i := range frame.requests {
+		r := &frame.requests[i]
+		ahead.advance(len(r.Txs))
+		b.plan.senders = lookups.await(int(b.nextTx.number), len(r.Txs))
+		if decisions.List[i] = b.decide(e, r, batch); decisions.List[i].WaitMs > 0 {
+			decisions.Waiting = append(decisions.Waiting, r.Origin)
 		}
+		b.nextTx.number += uint32(len(r.Txs))
 	}
+	b.plan.senders = nil
 	if frame.isMalformed {
 		decisions.List = append(decisions.List, Decision{Refusal: refusal.Malformed})
 	}
-	return b.closeBatch(batch, decisions), legs
+	return b.closeBatch(batch, decisions)
 }
 
 // openBatch returns an empty batch, which grows in the plan's buffers.

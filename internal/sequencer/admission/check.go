@@ -22,6 +22,8 @@ type plan struct {
 	exposure exposure
 	// shortfall is what the sender lacks, if the refusal is InsufficientFunds.
 	shortfall uint256.Int
+	// senders are the final accounts of the request's senders, or nil if it has waited. found is the buffer that holds them.
+	senders, found []accounts.Account
 	// statements and starts are the reused buffers in which a frame's batch grows.
 	statements []byte
 	starts     []uint32
@@ -173,7 +175,11 @@ func (b *Book) checkPenalty(legs int) Decision {
 func (b *Book) checkSender(txs []ethtx.Tx, i int) Decision {
 	tx, planned := &txs[i], &b.plan.legs[i]
 	c := b.chains[planned.chain]
-	planned.account = c.accounts.Get(tx.From)
+	if b.plan.senders != nil {
+		planned.account = b.plan.senders[i]
+	} else {
+		planned.account = c.accounts.Get(tx.From)
+	}
 	account := &planned.account
 	s, open := c.senders.Get(&tx.From)
 	if !open {

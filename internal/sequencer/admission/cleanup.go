@@ -19,12 +19,19 @@ const (
 // answer may take.
 const retryWindowMs = 70_000
 
-// startCleanup allows that many steps of each cleanup task. If many legs close, other goroutines begin with them now.
+// cleanupSteps returns the steps of an entry that has decided that many legs.
+func cleanupSteps(e *Entry, legs int) int {
+	if len(e.Frames) == 0 {
+		return cleanupStepsWhenIdle
+	}
+	return cleanupStepsPerEntry + legs*3/2
+}
+
+// startCleanup allows that many steps of each cleanup task.
 func (b *Book) startCleanup(steps int) {
 	b.cleanupBudget = steps
-	b.accounts.Sweep(rowsSweptPerEntry)
-	if legs := b.chooseRuns(steps); legs >= leastLegsToShare {
-		b.shareUpdates()
+	if b.chooseRuns(steps); b.shared != nil {
+		b.shareSums()
 	}
 }
 
@@ -37,23 +44,18 @@ func (b *Book) FinishEntry() {
 		return
 	}
 	b.cleanupBudget = 0
-	began, isShared := time.Now(), len(b.updates) > 0
-	for i := range b.runs {
-		if i+1 < len(b.runs) {
-			prefetchAll(b.runs[i+1].legs)
+	began, isShared := time.Now(), b.shared != nil
+	applyRuns(b.runs, func(run *closingRun) {
+		if b.closeRun(run); !isShared {
+			run.updateAccounts()
+			run.updateSums()
 		}
-		if b.closeRun(&b.runs[i]); !isShared {
-			b.runs[i].updateAccounts()
-			b.runs[i].updateSums()
-		}
-	}
+	})
 	b.sweep(steps)
 	b.broken.forgetExpired(b.ClockMs, steps)
-	if isShared {
-		b.sharedCleanupTook = time.Since(began)
-	} else {
+	if b.cleanupTook = time.Since(began); !isShared {
 		b.accountCount = b.accounts.Count()
-		b.work.Busy += time.Since(began)
+		b.work.Busy += b.passTook + b.cleanupTook
 	}
 }
 

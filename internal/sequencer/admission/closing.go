@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -9,12 +10,17 @@ import (
 )
 
 // Closing a leg changes three things that share no memory: the final accounts, the sums of the open legs, and the
-// penalties (cleanup.go). Only a decision reads the first two. So when an entry closes many legs, each of those gets a
-// goroutine, which works while the book's own goroutine delivers the entry's legs and replicates the next entries.
-// Book.settle waits for both, so every decision sees the same state as if one goroutine had done it all.
+// penalties (cleanup.go). For a large entry, the first two get a goroutine each:
+//
+//	the book's goroutine:  | decisions            | penalties | delivery, replication | next entry
+//	the accounts':         | lookups | transfers               |
+//	the sums':                                    | sums    |
+//
+// The transfers can overlap the decisions, because those see the accounts frozen. Book.settle waits for both goroutines,
+// so every decision sees the same state as if one goroutine had done it all.
 
-// leastLegsToShare is the number of legs from which closing them takes far longer than waking a thread.
-const leastLegsToShare = 128
+// leastLegsToShare is the number of new and closing legs from which an entry takes far longer than waking a thread.
+const leastLegsToShare = 192
 
 // A closingRun is consecutive legs of a final block, at most prefetchGroup of them.
 type closingRun struct {
@@ -24,26 +30,36 @@ type closingRun struct {
 	legs  []leg
 }
 
-// A tableUpdate applies the runs of one entry to one kind of table. It runs once, on the first goroutine that asks.
-type tableUpdate struct {
-	runs  []closingRun
-	apply func(*closingRun)
-	once  sync.Once
-	took  time.Duration
+// A task runs once, on the first goroutine that calls finish.
+type task struct {
+	run  func()
+	once sync.Once
+	took time.Duration
 }
 
-// finish returns once the update has run.
-func (u *tableUpdate) finish() {
-	u.once.Do(func() {
+// finish returns once the task has run.
+func (t *task) finish() {
+	t.once.Do(func() {
 		began := time.Now()
-		for i := range u.runs {
-			if i+1 < len(u.runs) {
-				prefetchAll(u.runs[i+1].legs)
-			}
-			u.apply(&u.runs[i])
-		}
-		u.took = time.Since(began)
+		t.run()
+		t.took = time.Since(began)
 	})
+}
+
+// A sharedClosing is the work that one entry has given to other goroutines.
+type sharedClosing struct {
+	accounts, sums task
+	// legs is how many legs the first task covers. The waits that the entry ends add some more.
+	legs int
+}
+
+func applyRuns(runs []closingRun, apply func(*closingRun)) {
+	for i := range runs {
+		if i+1 < len(runs) {
+			prefetchAll(runs[i+1].legs)
+		}
+		apply(&runs[i])
+	}
 }
 
 // chooseRuns lists the next legs to close, up to that many, and returns their number.
@@ -64,12 +80,33 @@ func (b *Book) chooseRuns(most int) (legs int) {
 	return legs
 }
 
-// shareUpdates has other goroutines apply b.runs to the tables.
-func (b *Book) shareUpdates() {
-	for _, apply := range [...]func(*closingRun){(*closingRun).updateAccounts, (*closingRun).updateSums} {
-		update := &tableUpdate{runs: b.runs, apply: apply}
-		b.updates = append(b.updates, update)
-		go update.finish()
+// shareAccounts starts the accounts' goroutine if the entry is large. The cleanup will have at least that many steps.
+func (b *Book) shareAccounts(lookups *senderLookups, steps int) {
+	for index := range b.closing.All {
+		if c := b.chains[index]; c.lastSettled() >= c.First { // The entry's own legs might be among the next to close.
+			return
+		}
+	}
+	legs := b.chooseRuns(steps)
+	if len(lookups.txs)+legs < leastLegsToShare {
+		return
+	}
+	runs := slices.Clone(b.runs)
+	b.shared = &sharedClosing{legs: legs}
+	b.shared.accounts.run = func() {
+		lookups.workAhead()
+		applyRuns(runs, (*closingRun).updateAccounts)
+	}
+	b.accounts.Freeze()
+	go b.shared.accounts.finish()
+}
+
+// shareSums starts the sums' goroutine.
+func (b *Book) shareSums() {
+	runs := b.runs
+	b.shared.sums.run = func() { applyRuns(runs, (*closingRun).updateSums) }
+	if len(runs) > 0 {
+		go b.shared.sums.finish()
 	}
 }
 
@@ -77,16 +114,22 @@ func (b *Book) shareUpdates() {
 // or openSums.
 func (b *Book) settle() {
 	b.FinishEntry()
-	if len(b.updates) == 0 {
+	shared := b.shared
+	if shared == nil {
 		return
 	}
-	longest := b.sharedCleanupTook
-	for _, update := range b.updates {
-		update.finish()
-		longest = max(longest, update.took)
+	b.shared = nil
+	shared.sums.finish()
+	shared.accounts.finish()
+	b.accounts.Thaw()
+	for _, run := range b.runs {
+		done := min(shared.legs, len(run.legs))
+		shared.legs -= done
+		if run.first, run.legs = run.first+promise.Position(done), run.legs[done:]; len(run.legs) > 0 {
+			run.updateAccounts()
+		}
 	}
-	b.work.Busy += longest
-	b.updates = b.updates[:0]
+	b.work.Busy += max(b.passTook+max(b.cleanupTook, shared.sums.took), shared.accounts.took)
 	b.accountCount = b.accounts.Count()
 }
 
@@ -135,8 +178,8 @@ func (r *closingRun) updateSums() {
 
 // Work measures the book, for the metrics. No decision depends on it.
 type Work struct {
-	// Busy sums the time of each entry's decisions, and of the longest part of its cleanup. The next entry needs both, so
-	// together they are one serial stage.
+	// Busy sums the longest path through each entry's decisions and cleanup. The next entry needs all of that work, so it
+	// is one serial stage, on however many goroutines it runs.
 	Busy time.Duration
 	// LateParsings counts the entries whose Parsing had not finished when it was needed.
 	LateParsings uint64

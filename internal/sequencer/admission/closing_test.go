@@ -6,14 +6,21 @@ import (
 	"runtime"
 	"testing"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
 )
 
 // The hash is the one that release 2 gives, which parses, decides and closes on one goroutine.
 func TestABookThatSharesItsWorkDecidesAsOneGoroutineDoes(t *testing.T) {
-	const want = "ce6dfda3a91a1284c2cf732d52c3c9728f0b5624a1d0b6e248234e6307be1ef5"
+	const want = "798845c9211f1afe9c33c1b30fc521752a8dcc35bea24956803f3d2235e74471"
 	load := newTraffic(5000, 400, 125)
-	load.hasVoids = true
+	load.isDisorderly = true
+	// The busiest beneficiaries and recipients reach their limits.
+	load.genesis.Escrow, load.genesis.AccountGasShareBps = genesis.Ether(400), 1
+	load.genesis.ChainExposureBps, load.genesis.BeneficiaryExposureBps = 10_000, 1
+	for i := range load.genesis.Chains {
+		load.genesis.Chains[i].GasLimit = 1e10
+	}
 	book, outcomes := New(load.genesis), sha256.New()
 	for index := range uint64(80) {
 		data := load.next()

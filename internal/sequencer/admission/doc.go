@@ -46,5 +46,6 @@
 //     a clock, so that the replicas stay identical.
 //   - read.go has the queries, and archive.go keeps recent promises for requests that are repeated.
 //   - checkpoint.go saves the book, and restore.go loads it.
-//   - prefetch.go only makes the book faster.
+//   - parse.go, lookups.go and closing.go give other goroutines the work on both sides of the decisions.
+//   - prefetch.go and recipients.go only make the book faster.
 package admission

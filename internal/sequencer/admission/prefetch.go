@@ -5,8 +5,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/keelhaul/keelhaul/internal/core/accounts"
-	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/flatmap"
 )
 
@@ -16,33 +14,55 @@ import (
 // prefetchGroup is how many requests, or legs, are prefetched together.
 const prefetchGroup = 32
 
-// prefetchRequests prefetches what deciding the requests will read.
-func (b *Book) prefetchRequests(requests []protocol.Request) {
-	prefetchAll(requests) // Another core has written them.
-	for i := range requests {
-		prefetchAll(requests[i].Txs)
+// A requestPrefetcher stays some requests ahead of the decisions, so that its cache misses overlap with their work. It
+// loads the parsed requests, which another core has written, and then their senders' sums.
+type requestPrefetcher struct {
+	book        *Book
+	parsed      *parsedEntry
+	request, tx int // the next to load
+}
+
+// requestsAhead and sumsBehind are the prefetcher's lead, and by how many transactions the sums follow it.
+const requestsAhead, sumsBehind = 8, 4
+
+func (b *Book) newRequestPrefetcher(parsed *parsedEntry) requestPrefetcher {
+	p := requestPrefetcher{book: b, parsed: parsed}
+	for range requestsAhead {
+		p.advance(1)
 	}
-	var ahead accounts.Prefetcher
-	for i := range requests {
-		for j := range requests[i].Txs {
-			tx := &requests[i].Txs[j]
-			if j == 0 && b.collateral.beneficiaries != nil {
-				b.collateral.beneficiaries.Prefetch(&tx.From)
-			}
-			if index := b.indexOf(tx.ChainID); index >= 0 {
-				c := b.chains[index]
-				ahead.Add(c.accounts, &tx.From)
-				c.senders.Prefetch(&tx.From)
-			}
+	return p
+}
+
+// advance moves on by one request, which has that many transactions.
+func (p *requestPrefetcher) advance(legs int) {
+	b, requests, txs := p.book, p.parsed.requests, p.parsed.txs
+	if p.request++; p.request <= len(requests) {
+		prefetchAll(requests[p.request-1 : p.request])
+	}
+	for end := p.tx + legs; p.tx < end && p.tx-sumsBehind < len(txs); p.tx++ {
+		if p.tx < len(txs) {
+			prefetchBytes(unsafe.Pointer(&txs[p.tx]), unsafe.Offsetof(txs[0].Hint)) // The book reads no later field.
+		}
+		if p.tx < sumsBehind {
+			continue
+		}
+		tx := &txs[p.tx-sumsBehind]
+		if index := b.indexOf(tx.ChainID); index >= 0 {
+			b.chains[index].senders.Prefetch(&tx.From)
+		}
+		if b.collateral.beneficiaries != nil {
+			b.collateral.beneficiaries.Prefetch(&tx.From)
 		}
 	}
-	ahead.Finish()
 }
 
 func prefetchAll[T any](items []T) {
-	const step = 2 * flatmap.LineBytes
-	for offset := uintptr(0); offset < uintptr(len(items))*unsafe.Sizeof(items[0]); offset += step {
-		flatmap.Prefetch(unsafe.Add(unsafe.Pointer(unsafe.SliceData(items)), offset), flatmap.LineBytes+1)
+	prefetchBytes(unsafe.Pointer(unsafe.SliceData(items)), uintptr(len(items))*unsafe.Sizeof(items[0]))
+}
+
+func prefetchBytes(first unsafe.Pointer, size uintptr) {
+	for offset := uintptr(0); offset < size; offset += 2 * flatmap.LineBytes {
+		flatmap.Prefetch(unsafe.Add(first, offset), flatmap.LineBytes+1)
 	}
 }
 

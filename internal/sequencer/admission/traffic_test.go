@@ -3,6 +3,7 @@ package admission
 import (
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -19,7 +20,7 @@ import (
 type traffic struct {
 	genesis                     *genesis.Genesis
 	accounts, perEntry, entryMs int
-	hasVoids                    bool // whether chains void some legs, whose senders then get refusals
+	isDisorderly                bool // whether there are void legs, queries, and requests that wait for earlier nonces
 
 	random   *rand.Rand
 	ms       uint64
@@ -52,8 +53,16 @@ func (t *traffic) next() []byte {
 	if t.ms%1000 == 0 {
 		entry.Settlement = t.status()
 	}
-	for i := range t.perEntry {
-		entry.Frames[i/perFrame] = protocol.AppendRequest(entry.Frames[i/perFrame], t.request())
+	requests := make([]*protocol.Request, t.perEntry)
+	for i := range requests {
+		requests[i] = t.request()
+	}
+	if t.isDisorderly {
+		slices.Reverse(requests)
+	}
+	for i, r := range requests {
+		r.Origin = protocol.Origin{Run: 1, Number: t.sent + uint64(i)}
+		entry.Frames[i/perFrame] = protocol.AppendRequest(entry.Frames[i/perFrame], r)
 	}
 	t.ms += uint64(t.entryMs)
 	return entry.Encode()
@@ -79,7 +88,7 @@ func (t *traffic) status() *SettlementStatus {
 		finality := ChainFinality{Final: promise.BlockNumber(final)}
 		if end := t.counts[[2]uint64{c.ChainID, final}]; end > 0 {
 			finality.Inclusions = []protocol.Inclusion{{Block: finality.Final, End: end}}
-			if t.hasVoids {
+			if t.isDisorderly {
 				finality.Inclusions[0].Voids = []promise.Position{end / 3, end / 2}
 			}
 		}
@@ -92,11 +101,11 @@ func (t *traffic) request() *protocol.Request {
 	chains := len(t.genesis.Chains)
 	chain := t.random.IntN(chains)
 	sender, from := t.account(0.3)
-	if t.sent++; t.hasVoids && t.sent%20 == 1 {
+	if t.sent++; t.isDisorderly && t.sent%20 == 1 {
 		return &protocol.Request{Kind: protocol.KindBalance, Chain: uint8(chain), Sender: from}
 	}
 	r := &protocol.Request{
-		Origin: protocol.Origin{Run: 1, Number: t.sent}, MaxBlocksAhead: 3, TakesLess: true, MayWait: true, Client: 1 << 31,
+		MaxBlocksAhead: 3, TakesLess: true, MayWait: true, MayWaitForGap: t.isDisorderly, Client: 1 << 31,
 	}
 	if overspends := t.sent%500 == 0; overspends {
 		r.Txs = append(r.Txs, t.transaction(chain, from, t.nonces[sender*chains+chain], new(uint256.Int).Lsh(t.genesis.InitialBalance, 1)))
