@@ -223,7 +223,7 @@ func (k *bookkeeper) restore(in *checkpoint.Reader) (install func(), err error) 
 	}
 	book, err := admission.Restore(k.network.Genesis, &proposals)
 	return func() {
-		k.book = book
+		k.book, book.Stopwatch = book, k.stopwatch
 		k.held = nil
 		k.partlyDecided = false
 		k.decided = in.At

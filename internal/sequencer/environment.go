@@ -6,6 +6,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
+	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 )
 
 // warningInterval is the shortest time between two warnings that say why the replica does not serve.
@@ -23,6 +24,7 @@ type environment struct {
 	logger  *slog.Logger
 	now     time.Time // the time given to the current call of Receive, Tick or Flush
 
+	stopwatch   admission.Stopwatch // nil except on a real node
 	voucherKey  voucherKey
 	lastWarning time.Time // when the replica last logged why it does not serve
 }

@@ -93,6 +93,7 @@ func (h *nodeHost) openLog(log Log) (*Sequencer, *raftlog.Files, error) {
 	s.voucherKey = deriveVoucherKey(h.signer.Key, h.Net.Genesis.Hash())
 	logBytes := h.Net.Tuning.LogMiB << 20
 	began := time.Now()
+	s.stopwatch = func() time.Duration { return time.Since(began) }
 	options := raftlog.Options{Streams: admission.Streams, LogBytes: logBytes}
 	files, stored, err := raftlog.OpenFiles(disk.OS, logDir(h.DataDir, log.Era), options)
 	if err != nil {

@@ -56,7 +56,9 @@ type Book struct {
 	// accountCount is the number of final accounts when no update was last under way.
 	accountCount int64
 
-	work Work
+	// Stopwatch is optional, and only measures work.
+	Stopwatch Stopwatch
+	work      Work
 	// passTook and cleanupTook are how long the last Decide and FinishEntry took.
 	passTook, cleanupTook time.Duration
 	parseBuffers          sync.Pool // of *parsedEntry
@@ -184,7 +186,7 @@ func (b *Book) Apply(at checkpoint.EntryID, e *Entry, decided func(*Decisions)) 
 // once more if waits have ended.
 func (b *Book) Decide(at checkpoint.EntryID, e *Entry, decided func(*Decisions)) {
 	b.settle()
-	began := time.Now()
+	began := b.Stopwatch.read()
 	epoch := promise.Epoch(at.Term)
 	b.nextTx = txRef{entry: at.Index}
 	b.applyFacts(epoch, e)
@@ -207,7 +209,7 @@ func (b *Book) Decide(at checkpoint.EntryID, e *Entry, decided func(*Decisions))
 		}
 	}
 	b.startCleanup(cleanupSteps(e, legs))
-	b.passTook = time.Since(began)
+	b.passTook = b.Stopwatch.read() - began
 }
 
 // applyFacts applies all of an entry but its requests. It visits only the chains that the entry concerns.

@@ -2,7 +2,6 @@ package admission
 
 import (
 	"slices"
-	"time"
 
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -44,7 +43,7 @@ func (b *Book) FinishEntry() {
 		return
 	}
 	b.cleanupBudget = 0
-	began, isShared := time.Now(), b.shared != nil
+	began, isShared := b.Stopwatch.read(), b.shared != nil
 	applyRuns(b.runs, func(run *closingRun) {
 		if b.closeRun(run); !isShared {
 			run.updateAccounts()
@@ -53,7 +52,7 @@ func (b *Book) FinishEntry() {
 	})
 	b.sweep(steps)
 	b.broken.forgetExpired(b.ClockMs, steps)
-	if b.cleanupTook = time.Since(began); !isShared {
+	if b.cleanupTook = b.Stopwatch.read() - began; !isShared {
 		b.accountCount = b.accounts.Count()
 		b.work.Busy += b.passTook + b.cleanupTook
 	}

@@ -38,11 +38,11 @@ type task struct {
 }
 
 // finish returns once the task has run.
-func (t *task) finish() {
+func (t *task) finish(watch Stopwatch) {
 	t.once.Do(func() {
-		began := time.Now()
+		began := watch.read()
 		t.run()
-		t.took = time.Since(began)
+		t.took = watch.read() - began
 	})
 }
 
@@ -98,7 +98,7 @@ func (b *Book) shareAccounts(lookups *senderLookups, steps int) {
 		applyRuns(runs, (*closingRun).updateAccounts)
 	}
 	b.accounts.Freeze()
-	go b.shared.accounts.finish()
+	go b.shared.accounts.finish(b.Stopwatch)
 }
 
 // shareSums starts the sums' goroutine.
@@ -106,7 +106,7 @@ func (b *Book) shareSums() {
 	runs := b.runs
 	b.shared.sums.run = func() { applyRuns(runs, (*closingRun).updateSums) }
 	if len(runs) > 0 {
-		go b.shared.sums.finish()
+		go b.shared.sums.finish(b.Stopwatch)
 	}
 }
 
@@ -119,8 +119,8 @@ func (b *Book) settle() {
 		return
 	}
 	b.shared = nil
-	shared.sums.finish()
-	shared.accounts.finish()
+	shared.sums.finish(b.Stopwatch)
+	shared.accounts.finish(b.Stopwatch)
 	b.accounts.Thaw()
 	for _, run := range b.runs {
 		done := min(shared.legs, len(run.legs))
@@ -174,6 +174,16 @@ func (r *closingRun) updateSums() {
 			s.debit.subtract(l.debit)
 		}
 	}
+}
+
+// A Stopwatch returns the time since some fixed moment, on any goroutine. The book itself reads no clock.
+type Stopwatch func() time.Duration
+
+func (watch Stopwatch) read() time.Duration {
+	if watch == nil {
+		return 0
+	}
+	return watch()
 }
 
 // Work measures the book, for the metrics. No decision depends on it.
