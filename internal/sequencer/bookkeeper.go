@@ -71,6 +71,7 @@ func (k *bookkeeper) hold(at raftlog.EntryID, data []byte, proposed proposal) *a
 		return entry
 	}
 	entry.Parsing = k.parsing.take(at)
+	k.parsing.start(k.Replica, k.book) // A replica that catches up gets many committed entries in one Flush.
 	k.decideThrough(entry.Decided)
 	held := &heldEntry{at: at, Entry: entry, proposal: proposed, checks: proposed.checks}
 	held.windowSource = held

@@ -41,6 +41,7 @@ func (q *parseQueue) start(log *raftlog.Replica, book *admission.Book) {
 			q.entries = append(q.entries, parsingEntry{at, book.ParseAhead(data)})
 		}
 	}
+	q.last = log.Last()
 }
 
 // take returns the parsing of a committed entry, or nil. It forgets the entries that another leader's have replaced.
