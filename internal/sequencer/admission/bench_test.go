@@ -22,6 +22,8 @@ func BenchmarkBook(b *testing.B) {
 	if err != nil {
 		b.Fatal(err)
 	}
+	start := time.Now()
+	book.Stopwatch = func() time.Duration { return time.Since(start) }
 	var pass, cleanup time.Duration
 	var decided []*Decisions
 	step := func() {
