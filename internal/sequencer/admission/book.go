@@ -51,7 +51,7 @@ type Book struct {
 	// cleanupBudget is how many cleanup steps the last entry has left for FinishEntry.
 	cleanupBudget int
 	// runs are the legs that the last entry closes. shared is nil unless other goroutines apply them to the tables.
-	runs   []closingRun
+	runs   []legRun
 	shared *sharedClosing
 	// accountCount is the number of final accounts when no update was last under way.
 	accountCount int64

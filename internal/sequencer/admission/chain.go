@@ -29,6 +29,8 @@ type chain struct {
 	// blocks are the blocks that have open legs, in order.
 	blocks       []*block
 	recipientGas *recipientGas
+	// sumsCreditsFor counts down from entriesAfterQuestion. No decision depends on it.
+	sumsCreditsFor int
 }
 
 // openSums sum up the open legs of a chain by address.

@@ -44,7 +44,7 @@ func (b *Book) FinishEntry() {
 	}
 	b.cleanupBudget = 0
 	began, isShared := b.Stopwatch.read(), b.shared != nil
-	applyRuns(b.runs, func(run *closingRun) {
+	applyRuns(b.runs, func(run *legRun) {
 		if b.closeRun(run); !isShared {
 			run.updateAccounts()
 			run.updateSums()
@@ -59,7 +59,7 @@ func (b *Book) FinishEntry() {
 }
 
 // closeRun closes the next legs of a chain. It releases the penalty of a recorded promise with the promise's last leg.
-func (b *Book) closeRun(run *closingRun) {
+func (b *Book) closeRun(run *legRun) {
 	c := run.chain
 	b.prefetchPromises(run.legs)
 	for range run.legs {

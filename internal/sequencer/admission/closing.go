@@ -22,8 +22,8 @@ import (
 // leastLegsToShare is the number of new and closing legs from which an entry takes far longer than waking a thread.
 const leastLegsToShare = 192
 
-// A closingRun is consecutive legs of a final block, at most prefetchGroup of them.
-type closingRun struct {
+// A legRun is consecutive legs of a block, at most prefetchGroup of them.
+type legRun struct {
 	chain *chain
 	block *block
 	first promise.Position
@@ -53,7 +53,7 @@ type sharedClosing struct {
 	legs int
 }
 
-func applyRuns(runs []closingRun, apply func(*closingRun)) {
+func applyRuns(runs []legRun, apply func(*legRun)) {
 	for i := range runs {
 		if i+1 < len(runs) {
 			prefetchAll(runs[i+1].legs)
@@ -71,7 +71,7 @@ func (b *Book) chooseRuns(most int) (legs int) {
 		for _, block := range c.blocks {
 			for first := block.Closed; block.Number <= c.lastSettled() && first < block.legs.count && legs < most; {
 				run := block.legs.run(first, min(most-legs, prefetchGroup))
-				b.runs = append(b.runs, closingRun{c, block, first, run})
+				b.runs = append(b.runs, legRun{c, block, first, run})
 				first += promise.Position(len(run))
 				legs += len(run)
 			}
@@ -95,7 +95,7 @@ func (b *Book) shareAccounts(lookups *senderLookups, steps int) {
 	b.shared = &sharedClosing{legs: legs}
 	b.shared.accounts.run = func() {
 		lookups.workAhead()
-		applyRuns(runs, (*closingRun).updateAccounts)
+		applyRuns(runs, (*legRun).updateAccounts)
 	}
 	b.accounts.Freeze()
 	go b.shared.accounts.finish(b.Stopwatch)
@@ -103,9 +103,18 @@ func (b *Book) shareAccounts(lookups *senderLookups, steps int) {
 
 // shareSums starts the sums' goroutine.
 func (b *Book) shareSums() {
-	runs := b.runs
-	b.shared.sums.run = func() { applyRuns(runs, (*closingRun).updateSums) }
-	if len(runs) > 0 {
+	runs, unsummed := b.runs, []legRun(nil)
+	for _, c := range b.chains {
+		if c.sumsCreditsFor > 0 {
+			c.sumsCreditsFor--
+			unsummed = slices.AppendSeq(unsummed, c.takeUnsummed)
+		}
+	}
+	b.shared.sums.run = func() {
+		applyRuns(unsummed, (*legRun).addCredits)
+		applyRuns(runs, (*legRun).updateSums)
+	}
+	if len(runs)+len(unsummed) > 0 {
 		go b.shared.sums.finish(b.Stopwatch)
 	}
 }
@@ -134,7 +143,7 @@ func (b *Book) settle() {
 }
 
 // updateAccounts applies the legs that were included to the final accounts.
-func (r *closingRun) updateAccounts() {
+func (r *legRun) updateAccounts() {
 	var buffer [prefetchGroup]accounts.Payment
 	payments := buffer[:0]
 	for i := range r.legs {
@@ -152,7 +161,7 @@ func (r *closingRun) updateAccounts() {
 }
 
 // updateSums takes the legs out of their chain's openSums.
-func (r *closingRun) updateSums() {
+func (r *legRun) updateSums() {
 	c := r.chain
 	r.prefetchSums()
 	for i := range r.legs {

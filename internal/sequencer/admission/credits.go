@@ -12,21 +12,38 @@ import (
 
 // openCredits returns the sum of the values that the open legs pay to an address.
 func (c *chain) openCredits(address *common.Address) uint256.Int {
-	for _, b := range c.blocks {
-		for b.summed = max(b.summed, b.Closed); b.summed < b.legs.count; {
-			legs := b.legs.run(b.summed, prefetchGroup)
-			c.prefetchCredits(legs)
-			for i := range legs {
-				if l := &legs[i]; l.value != (amount{}) {
-					sum := c.credits.Open(&l.to)
-					sum.Add(sum, l.value.wide())
-				}
-			}
-			b.summed += promise.Position(len(legs))
-		}
+	c.sumsCreditsFor = entriesAfterQuestion
+	for run := range c.takeUnsummed {
+		run.addCredits()
 	}
 	sum, _ := c.credits.Get(address)
 	return sum
+}
+
+// entriesAfterQuestion is for how many large entries after a question the sums' goroutine keeps a chain's credits up to
+// date, so that the next question finds little left to sum.
+const entriesAfterQuestion = 1000
+
+// takeUnsummed yields the open legs that credits lacks. The caller must pass them all to addCredits.
+func (c *chain) takeUnsummed(yield func(legRun) bool) {
+	for _, b := range c.blocks {
+		for b.summed = max(b.summed, b.Closed); b.summed < b.legs.count; {
+			run := legRun{c, b, b.summed, b.legs.run(b.summed, prefetchGroup)}
+			if b.summed += promise.Position(len(run.legs)); !yield(run) {
+				return
+			}
+		}
+	}
+}
+
+func (r *legRun) addCredits() {
+	r.chain.prefetchCredits(r.legs)
+	for i := range r.legs {
+		if l := &r.legs[i]; l.value != (amount{}) {
+			sum := r.chain.credits.Open(&l.to)
+			sum.Add(sum, l.value.wide())
+		}
+	}
 }
 
 // closeCredit takes the value of a leg that openCredits has counted out of its recipient's sum.

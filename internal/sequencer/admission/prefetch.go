@@ -5,6 +5,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/platform/flatmap"
 )
 
@@ -22,8 +23,15 @@ type requestPrefetcher struct {
 	request, tx int // the next to load
 }
 
-// requestsAhead and sumsBehind are the prefetcher's lead, and by how many transactions the sums follow it.
-const requestsAhead, sumsBehind = 8, 4
+const (
+	// sumsTogether is how many senders' sums are prefetched at once. A prefetch holds up the processor while it walks the
+	// page tables, and only the walks of neighboring prefetches overlap.
+	sumsTogether = 16
+	// sumsBehind is by how many transactions the last of those follows the prefetcher.
+	sumsBehind = 4
+	// requestsAhead is the prefetcher's lead.
+	requestsAhead = sumsTogether + 2*sumsBehind
+)
 
 func (b *Book) newRequestPrefetcher(parsed *parsedEntry) requestPrefetcher {
 	p := requestPrefetcher{book: b, parsed: parsed}
@@ -39,19 +47,23 @@ func (p *requestPrefetcher) advance(legs int) {
 	if p.request++; p.request <= len(requests) {
 		prefetchAll(requests[p.request-1 : p.request])
 	}
-	for end := p.tx + legs; p.tx < end && p.tx-sumsBehind < len(txs); p.tx++ {
+	for end := p.tx + legs; p.tx < end; p.tx++ {
 		if p.tx < len(txs) {
 			prefetchBytes(unsafe.Pointer(&txs[p.tx]), unsafe.Offsetof(txs[0].Hint)) // The book reads no later field.
 		}
-		if p.tx < sumsBehind {
-			continue
+		if first := p.tx - sumsBehind - sumsTogether; first >= 0 && first < len(txs) && first%sumsTogether == 0 {
+			b.prefetchSenders(txs[first:min(first+sumsTogether, len(txs))])
 		}
-		tx := &txs[p.tx-sumsBehind]
-		if index := b.indexOf(tx.ChainID); index >= 0 {
-			b.chains[index].senders.Prefetch(&tx.From)
+	}
+}
+
+func (b *Book) prefetchSenders(txs []ethtx.Tx) {
+	for i := range txs {
+		if index := b.indexOf(txs[i].ChainID); index >= 0 {
+			b.chains[index].senders.Prefetch(&txs[i].From)
 		}
 		if b.collateral.beneficiaries != nil {
-			b.collateral.beneficiaries.Prefetch(&tx.From)
+			b.collateral.beneficiaries.Prefetch(&txs[i].From)
 		}
 	}
 }
@@ -89,7 +101,7 @@ func (b *Book) prefetchPromises(legs []leg) {
 }
 
 // prefetchSums prefetches what updateSums will read.
-func (r *closingRun) prefetchSums() {
+func (r *legRun) prefetchSums() {
 	for i := range r.legs {
 		r.chain.senders.Prefetch(&r.legs[i].from)
 	}
