@@ -156,7 +156,7 @@ func (l listener) takeSlot(raw *net.TCPConn) *conn {
 		c.cancel()
 		return nil
 	}
-	if g.schedulesConnections {
+	if g.schedulesConnections || l.limitDials { // Thousands of handshakes at once must not take every core.
 		c.task.Store(g.scheduler.NewTask(flowOf(c.address, c)))
 	}
 	return c
@@ -284,6 +284,8 @@ func (g *PortGuard) serve(w http.ResponseWriter, r *http.Request, next http.Hand
 	if g.schedulesConnections {
 		reattach := conn.detachTask()
 		defer reattach()
+	} else {
+		conn.task.Swap(nil).End()
 	}
 	if c == nil {
 		var known bool

@@ -19,8 +19,8 @@ func (g *PortGuard) Schedule(s *fairqueue.Scheduler) {
 	g.schedulesConnections = true
 }
 
-// ScheduleTasks is Schedule for a port that is on the hot path. On such a port, only the tasks of Client.NewTask wait
-// for turns.
+// ScheduleTasks is Schedule for a port that is on the hot path. On such a port, only TLS handshakes and the tasks of
+// Client.NewTask wait for turns.
 func (g *PortGuard) ScheduleTasks(s *fairqueue.Scheduler) { g.scheduler = s }
 
 // NewTask returns a paused task that works for the client.
