@@ -58,7 +58,7 @@ func (w *waitingRequests) refuses(now time.Time, share ratelimit.Share, units in
 func (w *waitingRequests) add(now time.Time, p *pendingRequest, unitsAhead int64) {
 	// A queue that refusals have emptied does not show that the load can be served.
 	if w.length() == 0 && now.Sub(w.refusedAt) > burstTime {
-		w.standing = standing{since: now, answeredAt: now, excused: unitsAhead}
+		w.standing = standing{since: now, answeredAt: now, ahead: unitsAhead}
 	}
 	w.standing.accept(now, p.units)
 	w.units += p.units
@@ -137,9 +137,9 @@ func (w *waitingRequests) take(now time.Time, room int64) (overdue, batch []*pen
 const (
 	// burstTime is how long a queue may stand, apart from its longest pause, before it must begin to shrink.
 	burstTime = 300 * time.Millisecond
-	// It must then shrink by one unit for every acceptedPerShrink that are accepted, and for every refusedPerShrink that
-	// are refused. So the harder a flood is, the sooner its queue is short.
-	acceptedPerShrink, refusedPerShrink = 10, 3
+	// It must then shrink at 1/slowestShrink of the rate at which requests came until then, and by one more unit for every
+	// refusedPerShrink that are refused. So the harder a flood is, the sooner its queue is short.
+	slowestShrink, refusedPerShrink = 10, 3
 	// The work of reserveTime may always wait, and at least minReserveUnits, so that the leader never runs out of work
 	// while requests are refused.
 	reserveTime     = 100 * time.Millisecond
@@ -156,9 +156,9 @@ type standing struct {
 	// answeredAt is when requests were last answered, and longestPause is the longest that none were, until then.
 	answeredAt   time.Time
 	longestPause time.Duration
-	// excused counts the units that were under way when the queue began, or were accepted while it might grow.
-	excused                        int64
-	acceptedLater, refused, served int64
+	// ahead counts the units that were under way when the queue began, and burst those that came while it might grow.
+	ahead, burst    int64
+	refused, served int64
 }
 
 func (s *standing) mayGrow(now time.Time) bool {
@@ -169,9 +169,7 @@ func (s *standing) mayGrow(now time.Time) bool {
 // accept records that units have joined the queue.
 func (s *standing) accept(now time.Time, units int64) {
 	if s.mayGrow(now) {
-		s.excused += units
-	} else {
-		s.acceptedLater += units
+		s.burst += units
 	}
 }
 
@@ -188,5 +186,8 @@ func (s *standing) allowedUnits(now time.Time) int64 {
 		return maxBacklog
 	}
 	reserve := s.served / int64(now.Sub(s.since)/reserveTime)
-	return max(minReserveUnits, reserve, s.excused-s.acceptedLater/acceptedPerShrink-s.refused/refusedPerShrink)
+	growing := burstTime + s.longestPause
+	shrinking := now.Sub(s.since) - growing
+	shrunk := s.burst*shrinking.Milliseconds()/(slowestShrink*growing.Milliseconds()) + s.refused/refusedPerShrink
+	return max(minReserveUnits, reserve, s.ahead+s.burst-shrunk)
 }

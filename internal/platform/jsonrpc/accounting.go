@@ -221,7 +221,7 @@ func (d *dispatcher) shed(m *message, units int64) {
 		return
 	}
 	d.client.End(units)
-	d.shedAt = time.Now()
+	m.isInline = false // A write is most of a refusal's cost. On a busy node, the writing goroutine joins many.
 	for i := range m.calls {
 		if c := &m.calls[i]; ordered(c) {
 			c.err = refusal.Overloaded

@@ -64,8 +64,6 @@ type dispatcher struct {
 	client       *ratelimit.Client
 	// task belongs to the goroutine that dispatches. It is nil on a gateway, where only Methods run as tasks.
 	task *fairqueue.Task
-	// shedAt is when the LoadShedder last refused a message. It belongs to the goroutine that dispatches.
-	shedAt time.Time
 	// done receives each message after its last reply. It must not block.
 	done func(*message)
 	// unwritten counts the calls that have started and whose answers are not written yet.

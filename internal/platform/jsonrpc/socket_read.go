@@ -58,9 +58,6 @@ type input struct {
 func (k *socket) readUntilEnd() {
 	for {
 		err := k.readOnGoroutine()
-		if err == poll.ErrWouldBlock && k.isFlooding() {
-			err = k.readWhileFlooding()
-		}
 		if err != poll.ErrWouldBlock {
 			k.dropInput()
 			if err == io.EOF { // The client has closed its sending side, and may still read.
@@ -143,7 +140,7 @@ func (k *socket) readOnPoller() {
 			err = k.step(true)
 		}
 	}
-	if err != poll.ErrWouldBlock || k.isFlooding() {
+	if err != poll.ErrWouldBlock {
 		k.wakeReader()
 	}
 }

@@ -263,11 +263,3 @@ func (c *Conn) SetLinger(seconds int) error {
 	}
 	return unix.SetsockoptLinger(c.fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1, Linger: int32(seconds)})
 }
-
-// LookAgain makes the next Read ask the kernel, although the Poller has not reported new data. It is for a reader that
-// keeps a connection unwatched for a while.
-func (c *Conn) LookAgain() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.emptied = false
-}
