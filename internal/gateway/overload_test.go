@@ -398,7 +398,7 @@ func TestAFloodOfLargeRequestsBearsItsOwnCost(t *testing.T) {
 		honest, flood := m.crowd(50, 1, 50, 1), m.crowd(32, 2, 20, 1)
 		flood.resize(1000)
 		flood.window = flood.units
-		m.run(2500*time.Millisecond, honest, flood)
+		m.run(3500*time.Millisecond, honest, flood)
 		m.wantServed("as the flood began", honest, time.Second)
 		if flood.refused == 0 {
 			t.Errorf("at a capacity of %d, nothing is refused in the first seconds", capacity)

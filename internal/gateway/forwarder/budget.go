@@ -48,8 +48,8 @@ type budget struct {
 	base  time.Duration
 	// steadyBase is the shorter base of the last two probes. One probe that meets a stall does not put off the next.
 	steadyBase time.Duration
-	// usedUpAt is when the budget was last found to be used up, and checkedAt is when it was last looked at.
-	usedUpAt, checkedAt time.Time
+	// These are when the budget was last looked at, found to be used up, and found with nothing in flight.
+	checkedAt, usedUpAt, idleAt time.Time
 	// probe has had its value since probeChangedAt.
 	probe          probeState
 	probeChangedAt time.Time
@@ -123,7 +123,10 @@ func (b *budget) limit(now time.Time) int64 {
 // nothing can overtake a request that has been submitted. There is no limit while no leader answers, so that requests
 // are ready for the next one.
 func (f *Forwarder[T]) Room(now time.Time) int64 {
-	if f.leader == "" || now.Sub(f.answeredAt) >= leaderTimeout {
+	if len(f.inFlight)+len(f.toResend) == 0 {
+		f.budget.idleAt = now
+	}
+	if f.leader == "" || min(now.Sub(f.answeredAt), now.Sub(f.budget.idleAt)) >= leaderTimeout {
 		return math.MaxInt32
 	}
 	room := f.budget.limit(now) - f.unitsInFlight()
