@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"iter"
 	"math"
 	"slices"
 
@@ -281,19 +280,8 @@ func CountRequests(frame []byte) (count int) {
 	return count
 }
 
-// Expiries yields the ExpiresAtMs of each request of a frame, without parsing the transactions.
-func Expiries(frame []byte) iter.Seq[uint64] {
-	return func(yield func(uint64) bool) {
-		for in := (wire.Reader{Rest: frame}); in.More(); {
-			if !yield(skipRequest(&in)) {
-				return
-			}
-		}
-	}
-}
-
-// skipRequest passes over the bytes that ReadRequest would read, and returns the request's ExpiresAtMs.
-func skipRequest(in *wire.Reader) (expiresAtMs uint64) {
+// skipRequest passes over the bytes that ReadRequest would read.
+func skipRequest(in *wire.Reader) {
 	switch RequestKind(in.UpTo(uint64(KindQuote))) {
 	case KindReceipt:
 		in.Take(common.HashLength)
@@ -309,7 +297,6 @@ func skipRequest(in *wire.Reader) (expiresAtMs uint64) {
 		in.Uint() // LastBlock
 		var options Request
 		readOptions(in, &options)
-		expiresAtMs = options.ExpiresAtMs
 		in.Amount() // the salt
 		in.Amount() // the minimum penalty
 		in.Uint()   // MaxBlocksAhead
@@ -322,5 +309,4 @@ func skipRequest(in *wire.Reader) (expiresAtMs uint64) {
 			in.Bytes()
 		}
 	}
-	return expiresAtMs
 }
