@@ -80,7 +80,9 @@ type dispatcher struct {
 // newDispatcher returns a dispatcher that hands each answered message to done, which must not block.
 func (s *Server) newDispatcher(ctx context.Context, done func(*message)) *dispatcher {
 	callCtx, abandonCalls := context.WithCancel(ctx)
-	client := ratelimit.Of(ctx) // Every call looks it up, so callCtx has it in its outermost layer.
+	// Every call looks these two values up, so callCtx has them in its outermost layers.
+	client := ratelimit.Of(ctx)
+	callCtx = context.WithValue(callCtx, batchKey{}, nil)
 	return &dispatcher{server: s, ctx: ctx, callCtx: ratelimit.With(callCtx, client), abandonCalls: abandonCalls,
 		client: client, task: fairqueue.Of(ctx),
 		done: done, capacityFreed: make(chan struct{}, 1)}
