@@ -1,5 +1,5 @@
 // Package heap sets up Go's heap for a process that must answer within milliseconds. It has two settings: a ballast,
-// which spaces out garbage collections, and huge pages. Neither takes memory until the process uses it, and the runtime
+// which spaces out garbage collections, and huge pages. Neither takes memory long before it is used, and the runtime
 // still decides when to collect. journal/runtime-settings.md compares these settings with the alternatives.
 package heap
 
@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -33,6 +34,8 @@ type Settings struct {
 	GarbageBytes int
 	// HugePageBytes is how much of the heap should be on huge pages, which make lookups in large tables faster.
 	HugePageBytes int
+	// PopulatesAhead takes those pages a little before they are needed, so that no request waits for one.
+	PopulatesAhead bool
 }
 
 // Configure applies the settings. A process calls it once, at its start, before its heap has grown.
@@ -48,18 +51,24 @@ func Configure(s Settings) {
 		ballast = allocateBlocks(s.GarbageBytes * 100 / gcPercent)
 		debug.SetGCPercent(gcPercent)
 	}
-	adviseHugePages(s.HugePageBytes)
+	blocks := adviseHugePages(s.HugePageBytes)
+	if s.PopulatesAhead {
+		go populateAhead(blocks)
+	}
 }
 
 // adviseHugePages grows the heap without using the new part, marks that part for huge pages, and frees it. The kernel's
 // advice stays on those addresses, which Go uses for its next allocations.
-func adviseHugePages(bytes int) {
+func adviseHugePages(bytes int) (addresses []uintptr) {
 	blocks := allocateBlocks(bytes)
 	for _, block := range blocks {
 		_ = unix.Madvise(block, unix.MADV_HUGEPAGE) // A kernel without huge pages refuses, which costs only speed.
+		addresses = append(addresses, uintptr(unsafe.Pointer(&block[0])))
 	}
 	clear(blocks)
 	debug.FreeOSMemory()
+	slices.Sort(addresses)
+	return addresses
 }
 
 // allocateBlocks allocates memory that the process has never used, which Go therefore does not need to clear. The

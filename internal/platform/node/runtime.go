@@ -18,11 +18,16 @@ type resourceProfile struct {
 }
 
 var resourceProfiles = map[config.Role]resourceProfile{
-	config.Gateway:    {coreWeight: 5, heap: heap.Settings{GarbageBytes: 192 << 20, HugePageBytes: 1 << 30}},
-	config.Sequencer:  {coreWeight: 4, heap: heap.Settings{GarbageBytes: 128 << 20, HugePageBytes: 2 << 30}},
-	config.ChainRole:  {coreWeight: 3, heap: backgroundHeap},
+	config.Gateway:    {coreWeight: 5, heap: hotHeap(192<<20, 1<<30)},
+	config.Sequencer:  {coreWeight: 4, heap: hotHeap(128<<20, 2<<30)},
+	config.ChainRole:  {coreWeight: 3, heap: hotHeap(48<<20, 256<<20)},
 	config.Settlement: {coreWeight: 2, heap: backgroundHeap},
 	config.Oracle:     {coreWeight: 2, heap: backgroundHeap},
+}
+
+// hotHeap is for the roles that a receipt waits for.
+func hotHeap(garbageBytes, hugePageBytes int) heap.Settings {
+	return heap.Settings{GarbageBytes: garbageBytes, HugePageBytes: hugePageBytes, PopulatesAhead: true}
 }
 
 // backgroundHeap is for the roles that are not on the hot path.

@@ -13,7 +13,7 @@ import (
 var sink []byte
 
 func main() {
-	heap.Configure(heap.Settings{GarbageBytes: 128 << 20, HugePageBytes: 1 << 30})
+	heap.Configure(heap.Settings{GarbageBytes: 128 << 20, HugePageBytes: 1 << 30, PopulatesAhead: true})
 
 	var totalPages, residentPages int
 	statm, _ := os.ReadFile("/proc/self/statm")
