@@ -16,8 +16,8 @@ import (
 
 const (
 	// gatherTime is how long acknowledged legs wait for more. Any other message ends the wait, so that a Ping measures
-	// only the chain's work.
-	gatherTime = 12 * time.Millisecond
+	// only the chain's work. It is a little under the time between two Pings, so that a Ping finds few legs waiting.
+	gatherTime = 22 * time.Millisecond
 	// An inbox with maxInboxBytes or maxInboxMessages is full, and its connection is not read until it has been emptied.
 	maxInboxBytes    = 1 << 20
 	maxInboxMessages = 1024
