@@ -49,6 +49,11 @@ type order struct {
 func (w *world) startPayouts() {
 	m := &w.money
 	m.upgradedMs, m.payee = time.Now().UnixMilli(), crypto.ToECDSAUnsafe(crypto.Keccak256([]byte("payee")))
+	if w.script.keepsRecord && anyOf(true, false) {
+		m.guaranteed = anyOf(w.of(config.ChainRole)...)
+		w.order("collateral", "deposit", fmt.Sprint(suretyEther), "--surety", m.guaranteed.Name)
+		m.pledgedAt = w.now()
+	}
 	p := promise.Promise{
 		Sequence: 1 << 61, Beneficiary: crypto.PubkeyToAddress(m.payee.PublicKey), Penalty: *genesis.Ether(1),
 		Deadline: w.readers.height, Legs: []promise.Leg{{ChainID: w.Genesis.Chains[0].ChainID}},
@@ -67,11 +72,6 @@ func (w *world) startPayouts() {
 	}
 	if anyOf(true, false) {
 		w.depositFromChain()
-	}
-	if w.script.keepsRecord && anyOf(true, false) {
-		m.guaranteed = anyOf(w.of(config.ChainRole)...)
-		w.order("collateral", "deposit", fmt.Sprint(suretyEther), "--surety", m.guaranteed.Name)
-		m.pledgedAt = w.now()
 	}
 }
 

@@ -84,6 +84,9 @@ func (w *world) judgeSurety(final *outcome, left *big.Int) *big.Int {
 	repaid := new(big.Int).Sub(genesis.Ether(suretyEther).ToBig(), left)
 	repaid.Sub(repaid, w.awarded(w.Genesis.Operator)) // That is what came back, if the chain has left.
 	least, most := new(big.Int), new(big.Int)
+	if hidden := &w.money.hidden.Promise; hidden.Legs[0].ChainID == w.money.guaranteed.chainID() {
+		least, most = hidden.Penalty.ToBig(), hidden.Penalty.ToBig()
+	}
 	for _, p := range final.promises {
 		isOnChain := func(i hexutil.Uint) bool { return p.Legs[i].ChainID == w.money.guaranteed.chainID() }
 		if slices.ContainsFunc(p.verdict.MissedLegs, isOnChain) {
