@@ -389,6 +389,21 @@ func TestALongRoundTripAloneIsNotOverload(t *testing.T) {
 	}
 }
 
+func TestAFloodThatFitsIntoAnOldBudgetDoesNotQueueAtTheLeader(t *testing.T) {
+	m := newLoadModel(t, 1)
+	honest, flood := m.crowd(5, 1, 50, 1), m.crowd(32, 2, 20, 1)
+	flood.resize(1000)
+	flood.window = flood.units
+	m.capacity = 1000 // The log's rate limit allows such a burst.
+	m.run(200*time.Millisecond, honest, flood)
+	m.capacity = 64
+	m.run(3*time.Second, honest, flood)
+	m.run(5*time.Second, honest, flood)
+	if m.wantServed("in the flood", honest, 300*time.Millisecond); flood.refused == 0 {
+		t.Error("nothing is refused")
+	}
+}
+
 // TestAFloodOfLargeRequestsBearsItsOwnCost has each flooder wait for its answers, so its queue does not grow, and is
 // answered in lumps.
 func TestAFloodOfLargeRequestsBearsItsOwnCost(t *testing.T) {

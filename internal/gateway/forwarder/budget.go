@@ -48,8 +48,8 @@ type budget struct {
 	base  time.Duration
 	// steadyBase is the shorter base of the last two probes. One probe that meets a stall does not put off the next.
 	steadyBase time.Duration
-	// These are when the budget was last looked at, found to be used up, and found with nothing in flight.
-	checkedAt, usedUpAt, idleAt time.Time
+	// These are when the budget was last looked at, seemed to meet a queue, and had nothing in flight.
+	checkedAt, congestedAt, idleAt time.Time
 	// probe has had its value since probeChangedAt.
 	probe          probeState
 	probeChangedAt time.Time
@@ -66,6 +66,10 @@ func (b *budget) observe(sent, now time.Time, unitsAhead, units int64) {
 	if b.probe != notProbing && !sent.Before(b.probeChangedAt) {
 		b.advanceProbe(now, roundTrip)
 		return
+	}
+	// A budget may have grown so large that a long queue at the leader does not use it up.
+	if unitsAhead+units > ampleBudget && roundTrip > max(minTargetRoundTrip, b.steadyBase*3/2) {
+		b.congestedAt = now
 	}
 	// The leader has answered all that was in flight within the round trip, so it can answer this much within the target.
 	inTarget := (unitsAhead + units) * int64(b.target()) / int64(roundTrip)
@@ -109,7 +113,7 @@ func (b *budget) probeInterval() time.Duration {
 // limit returns how many units may be under way now.
 func (b *budget) limit(now time.Time) int64 {
 	isProbeDue := b.checkedAt.Before(now.Truncate(b.probeInterval())) && now.Sub(b.probeChangedAt) > 4*b.steadyBase
-	if b.probe == notProbing && isProbeDue && now.Sub(b.usedUpAt) < b.target() {
+	if b.probe == notProbing && isProbeDue && now.Sub(b.congestedAt) < b.target() {
 		b.probe, b.probeChangedAt = draining, now
 	}
 	b.checkedAt = now
@@ -136,7 +140,7 @@ func (f *Forwarder[T]) Room(now time.Time) int64 {
 		}
 	}
 	if room <= 0 {
-		f.budget.usedUpAt = now
+		f.budget.congestedAt = now
 	}
 	return max(room, 0)
 }

@@ -1,6 +1,9 @@
 package fairqueue
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // A Job is something that waits in a Line.
 type Job interface {
@@ -36,8 +39,8 @@ func (l *Line[J]) Pop() J {
 
 // DropWhile removes jobs from the front of every flow for as long as they match, and charges nobody for them.
 func (l *Line[J]) DropWhile(matches func(J) bool) (dropped []J) {
-	for _, client := range l.root.children {
-		for _, leaf := range client.children {
+	for _, client := range slices.Clone(l.root.waitingChildren) {
+		for _, leaf := range slices.Clone(client.waitingChildren) {
 			for leaf.waiting > 0 && matches(leaf.waiters.Front().Value.(J)) {
 				dropped = append(dropped, l.removeFirst(leaf))
 			}
