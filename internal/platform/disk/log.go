@@ -55,6 +55,9 @@ type Options struct {
 	// KeepCached leaves old segments in the page cache. It costs memory, so set it only for a log that a restart reads
 	// in full. See journal/soak.md for why old segments are otherwise dropped.
 	KeepCached bool
+	// CachedSegments replaces cachedSegments. With fewer, a log that nobody reads soon writes into pages that it has just
+	// freed, which on a virtual machine cost a fraction of new ones.
+	CachedSegments int
 	// ReadOnly makes Open repair nothing. Only the methods that read may then be used.
 	ReadOnly bool
 	// Check is optional, and may read the log before Open repairs anything. If it fails, so does Open, and every file

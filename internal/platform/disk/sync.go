@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -114,7 +115,7 @@ func (l *Log) cacheAhead() {
 // which the caller holds.
 func (l *Log) uncacheOne() {
 	l.mu.RLock()
-	old := l.segments[:max(0, len(l.segments)-cachedSegments)]
+	old := l.segments[:max(0, len(l.segments)-cmp.Or(l.options.CachedSegments, cachedSegments))]
 	l.mu.RUnlock()
 	if i := slices.IndexFunc(old, func(s *segment) bool { return !s.uncached }); i >= 0 {
 		old[i].file.Uncache()

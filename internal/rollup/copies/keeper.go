@@ -72,6 +72,7 @@ type Keeper struct {
 // NewKeeper returns a Keeper that does nothing before Run.
 func NewKeeper(c Config) *Keeper {
 	options := blockstore.LogOptions(c.Tuning.RetainMiB << 20)
+	options.CachedSegments = 2 // A copy is read only to rebuild its chain.
 	options.MaxSyncDelay = maxSyncDelay
 	k := &Keeper{Config: c, store: blockstore.New(c.Genesis, filepath.Join(c.Dir, BlocksDir), options)}
 	k.slackBytes, k.feeders = unprunableBytes, newFeeders(c.Chain)
