@@ -132,6 +132,8 @@ A few terms recur:
 - [bodies.md](bodies.md): Replicating digests instead of request bodies gained too little, so we removed it.
 - [scale.md](scale.md): On separate machines, the bottleneck is the leader's link to its followers. A second trial of
   digests changed nothing.
+- [sharing.md](sharing.md): Under heavy load gateways copy frames to the followers, which deliver legs and check senders.
+  That beat followers that relay, and separate stores.
 - [machines.md](machines.md): Separate machines, up to 300,000 a second: the ceiling, a surge and losses of power.
 - [search.md](search.md): The bench starts a new network for each rate when it searches for the highest rate.
 - [idle.md](idle.md): Idle nodes tick less often, and small machines run the nodes without the race detector.

@@ -1,8 +1,9 @@
 # Ordering digests instead of bodies
 
 We tried having gateways send request bodies to all sequencers, so that the leader replicates only digests. The design
-gained nothing at the target load and cost CPU, so we removed it, and the leader replicates whole entries. This decision
-still holds, and [a second trial](scale.md#ordering-digests-again) on a later version came to the same choice.
+gained nothing at the target load and cost CPU, so we removed it, and the leader replicates whole entries.
+[A second trial](scale.md#ordering-digests-again) came to the same choice. [A third design](sharing.md), which has no
+mode to fall back to, is now used under heavy load.
 
 ## The problem
 

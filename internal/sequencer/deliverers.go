@@ -37,14 +37,17 @@ type deliveryWatch struct {
 }
 
 // update moves the streams that are overdue, or that a better replica can take, and tells the followers.
-func (d *deliverers) update(followers []string, passed time.Duration) {
+func (d *deliverers) update(followers []string, level sharingLevel, passed time.Duration) {
 	var changed []string
 	for chain, n := range d.streams.nodes {
-		current := n.stream.deliverer
-		if len(followers) == 0 && current == "" {
+		current, candidates := n.stream.deliverer, followers
+		if isStandby := n != d.streams.chains.links[chain].nodes[0]; !isStandby && level < sharesWork {
+			candidates = nil
+		}
+		if len(candidates) == 0 && current == "" {
 			continue
 		}
-		if next := d.choose(chain, n, followers, passed); next != current {
+		if next := d.choose(chain, n, candidates, passed); next != current {
 			d.streams.leaveTo(next, chain, n)
 			changed = append(changed, current, next)
 		}

@@ -13,13 +13,14 @@ import (
 // its links fill. So under heavy load (load.go) others take a share, in two levels that each add a hop to a receipt:
 //
 //  1. The gateways send the followers copies of their frames, which the leader's appends then omit (package
-//     framecopies). They also build the Merkle trees of their answers (protocol.TreeBuilder).
-//  2. The followers deliver the legs (deliverers.go), and check the senders (sharedchecks.go).
+//     framecopies). They also build the Merkle trees of their answers (protocol.TreeBuilder). The followers deliver
+//     the legs of standbys, for which no receipt need wait.
+//  2. The followers deliver all legs (deliverers.go), and check the senders (sharedchecks.go).
 //
 // The leader says which follower does what, watches the results, and gives work that is overdue to another replica. It
 // still counts the fsyncs of whole entries, decides, awaits the chains and signs.
 
-// A workSharer is a leader's side of the second level. It lasts for one term.
+// A workSharer gives a leader's work to its followers. It lasts for one term.
 type workSharer struct {
 	*environment
 	load *loadMeter
@@ -31,10 +32,10 @@ type workSharer struct {
 
 // tick gives out the work anew. passed is the time that the replica has run since the last call.
 func (w *workSharer) tick(passed time.Duration) {
-	if w.followers = nil; w.load.level == sharesWork {
+	if w.followers = nil; w.load.level >= sharesFrames {
 		w.followers = w.Replica.PromptFollowers()
 	}
-	w.deliverers.update(w.followers, passed)
+	w.deliverers.update(w.followers, w.load.level, passed)
 	w.checks.takeBackOverdue(w.followers, passed)
 }
 

@@ -3,7 +3,8 @@
 - **State:** open
 - **Found by:** reading the journal and the documents
 - **How it showed:** All sequencers were paused across a seal, and 8 to 199 promises broke.
-- **Cause:** The pause falls between the leader's check of the time and its writing the legs.
+- **Cause:** The pause falls between the leader's check of the time and its writing the legs. While
+  [followers deliver](../sharing.md), that lasts one hop longer.
 - **Fix:** None is possible; [permits.md](../permits.md) has the proof. We tried chains that wait for absent sequencers
   before they seal. That closes a short pause, but stops the chains whenever the sequencers are away, against the
   promise of a block every 2 s. And in a pause that outlasts the deadlines, it broke receipts that are honored today.

@@ -1,0 +1,1 @@
+# Taking bytes and work off the leader
