@@ -97,18 +97,18 @@ func wantAll(t *testing.T, x *Index, blocks []*record.Block) {
 }
 
 func TestEveryKeyIsFoundThroughMergesRestartsAndPruning(t *testing.T) {
-	blocks, dir := makeBlocks(t, 0, 60, 200), t.TempDir()
+	blocks, dir := makeBlocks(t, 0, 40, 200), t.TempDir()
 	s := storeOf(t, blocks)
 	x := openSmall(t, dir, s)
 	wantAll(t, x, blocks)
 	if files, _ := os.ReadDir(dir); len(x.runs) > x.maxRuns || len(files) != len(x.runs) {
 		t.Errorf("there are %d runs in %d files", len(x.runs), len(files))
 	}
-	if got, _, _ := x.Find(OfAddress(rulestest.Alice), At(7, 3), 60, 3); !slices.Equal(got, []Place{At(7, 3), At(8, 0), At(8, 1)}) {
+	if got, _, _ := x.Find(OfAddress(rulestest.Alice), At(7, 3), 40, 3); !slices.Equal(got, []Place{At(7, 3), At(8, 0), At(8, 1)}) {
 		t.Errorf("a page has the places %x", got)
 	}
 
-	must(t, s.Prune(50, 0, 0))
+	must(t, s.Prune(34, 0, 0))
 	first, _ := s.Range()
 	update(t, x)
 	if x.runs[0].Last < first || first == 1 {

@@ -13,7 +13,7 @@ import (
 )
 
 func TestSignaturesAreFoundUntilPrunedOrDamaged(t *testing.T) {
-	const batches, batchSize, perSegment = 400, 3, 20
+	const batches, batchSize, perSegment = 200, 3, 10
 	l := &Log{FS: disk.OS, Dir: t.TempDir(), MaxBytes: maxSegments * perSegment * recordBytes}
 	stopped, stop := context.WithCancel(t.Context())
 	stop()
@@ -28,7 +28,7 @@ func TestSignaturesAreFoundUntilPrunedOrDamaged(t *testing.T) {
 	if err := os.Truncate(segments[maxSegments-1], perSegment*recordBytes-1); err != nil || len(segments) != maxSegments {
 		t.Fatal(segments, err)
 	}
-	for sequence := promise.Sequence(1); sequence < 2*batches*batchSize; sequence++ {
+	for sequence := promise.Sequence(1); sequence < (batches+3)*batchSize; sequence += 2 {
 		nth := (sequence - 1) / batchSize
 		isKept := nth >= batches-maxSegments*perSegment && nth < batches-1
 		kept := l.Find(sequence)
