@@ -27,6 +27,20 @@ write every few seconds, so the table is now saved beside the next one.
 Promises that are not in the record yet are found by a follower, which scans their bytes. An index of legs there would have
 cost every request something.
 
+### What it costs
+
+Four runs offered 100,000 requests a second for 20 s to one quiet machine with 32 cores, which served 82,000 to 85,000.
+The figures are for both oracles together.
+
+| seed | cores, without the index | with it | peak MiB, without | with it |
+| --- | --- | --- | --- | --- |
+| 27201 | 0.60 | 0.78 | 687 | 1,095 |
+| 27202 | 0.43 | 0.49 | 929 | 750 |
+
+`BenchmarkIndex` takes 0.6 to 1.0 µs for a promise. The index had 27 MiB when the record had 215. During the second run,
+`keelhaul lookup` took 53 ms, and the statement of the busiest sender, with 7,518 rows, 0.6 s. Reading each page of the
+record once for a statement, and not once for each verdict, took an oracle's time for a row from 26 to 16 µs.
+
 ## Old receipts
 
 The record has no signatures. Three ways to give a whole receipt after the sequencers' 72 s were considered:

@@ -47,8 +47,13 @@ the quarter of the cores that public reads have.
 | | 10 | 334 | 26.7 | 15.4 | 14.3 | 13.2 |
 | | 200 | | 25.6 | 14.8 | fell behind | dropped |
 
-- Two runs with no subscriber differ by more than 200 subscribers add, so the rise of 0.5 to 1.2 ms may or may not be
-  real. The host was busy in the copied version's first and third run.
+- The host was busy in the copied version's first and third run.
+- A later run at 3,300 a second alternated 0 and 200 subscribers, for 8 s each. The payers' p99 was 4.9, 5.3, 4.7 and 5.2 ms.
+  So about 0.5 ms of the rise is real, and the aim of no rise is missed by that much. With 0, 200, 0 and 400 subscribers
+  to the topic `promises`, which the review had used, it was 5.3, 6.2, 5.3 and 5.9 ms.
+- With 100,000 a second offered, the machine was overloaded and served 83,000. One subscriber kept up, but its events came
+  12 ms after the receipt at the median, and 60 ms at the p99. The leader sent 909 and 942 bytes a request with it, and
+  1,017 and 1,052 without, so its cost there is lost in the noise.
 - A mistake in the script shrank one chain's blocks, so 18% of the background load was refused. The rates are those served.
 - One run on a shared machine, at 4,000 a second with 200 subscribers, had a payers' p99 of 110 ms and events 591 ms late.
   All gateways had a gap of 144 ms in it, which points to the shared disk, but that was not proved.

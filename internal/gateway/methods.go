@@ -44,6 +44,7 @@ func (g *gateway) server() *jsonrpc.Server {
 	settlement.mountReads(methods, "keelhaul_getSettlementBlock")
 	settlement.mountActions(methods, "keelhaul_claim", "keelhaul_reportConflict", "keelhaul_reportSplit")
 	mountPayouts(methods, oracles, settlement)
+	g.mountHistory(methods)
 	return &jsonrpc.Server{
 		Methods: methods,
 		Polls:   map[string]time.Duration{"keelhaul_getVerdict": verdictPollWait},

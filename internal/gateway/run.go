@@ -13,7 +13,6 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	g := newGateway(n)
 	ctx = g.contextUntilDrained(ctx)
 	root := g.server()
-	g.mountHistory(root.Methods)
 	root.Poller, err = poll.Start(ctx, pollRoundSpacing, g.recovery.runPollRound)
 	if err != nil {
 		return err
