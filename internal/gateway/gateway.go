@@ -151,7 +151,9 @@ func (g *gateway) chargeSender(now time.Time, r *forwarder.Result[replyTarget]) 
 
 // sendReplies builds the reply for each result, and passes the reply to the client's connection.
 func (g *gateway) sendReplies(answered time.Time, results []forwarder.Result[replyTarget]) {
-	reader := outcomeReader{genesis: g.node.Net.Current()}
+	reader := outcomeReaders.Get().(*outcomeReader)
+	defer outcomeReaders.Put(reader)
+	reader.genesis, reader.batch = g.node.Net.Current(), nil
 	for i := range results {
 		target := &results[i].Tag
 		result, err := reader.replyTo(&results[i])

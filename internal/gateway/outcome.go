@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
@@ -25,6 +26,8 @@ type outcomeReader struct {
 	batch   *protocol.SignedBatch
 	tree    promise.Tree
 }
+
+var outcomeReaders = sync.Pool{New: func() any { return new(outcomeReader) }}
 
 // replyTo returns the result and the error with which to answer a request that has ended. A payment that is already
 // known has both, and so has the nonce of a sender that is recovering.

@@ -119,6 +119,8 @@ type Forwarder[T any] struct {
 	toResend []request[T]
 	// unsent holds the requests that were never sent.
 	unsent []request[T]
+	// shortUnsent is the memory of unsent while that is short, as it nearly always is.
+	shortUnsent [32]request[T]
 	// undoable holds the requests whose refusals wait for settlement; see undoable.go.
 	undoable []undoableRefusal[T]
 	// sweptAt is when all these were last searched for expired requests.
@@ -192,6 +194,9 @@ func (f *Forwarder[T]) Backlog() int { return f.backlog }
 // Submit queues a request, encoded by protocol.AppendRequest, for the next Flush. The caller must bound the backlog.
 // The request's time limits count from arrived, which is when the gateway accepted the request.
 func (f *Forwarder[T]) Submit(arrived time.Time, data []byte, tag T) {
+	if len(f.unsent) == 0 {
+		f.unsent = f.shortUnsent[:0]
+	}
 	f.unsent = append(f.unsent, request[T]{tag: tag, data: data, arrived: arrived, order: f.submitted})
 	f.submitted++
 	f.backlog++
