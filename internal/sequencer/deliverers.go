@@ -52,13 +52,13 @@ func (d *deliverers) update(followers []string, level sharingLevel, passed time.
 			changed = append(changed, current, next)
 		}
 	}
-	if d.now.Sub(d.announcedAt) >= heartbeatInterval {
+	if level > sharesNothing && d.now.Sub(d.announcedAt) >= heartbeatInterval {
 		d.announcedAt = d.now
-		changed = append(changed, followers...)
+		changed = d.peers
 	}
 	for _, peer := range d.peers {
 		if slices.Contains(changed, peer) {
-			d.announce(peer)
+			d.announce(peer, level)
 		}
 	}
 }
@@ -128,8 +128,8 @@ func (c *nodeLink) received(now time.Time) protocol.Cursor {
 }
 
 // announce tells a follower all the nodes that it streams to.
-func (d *deliverers) announce(follower string) {
-	m := &protocol.Deliveries{Term: d.term}
+func (d *deliverers) announce(follower string, level sharingLevel) {
+	m := &protocol.Deliveries{Term: d.term, Level: uint8(level)}
 	for _, n := range d.streams.nodes {
 		if n.stream.deliverer == follower {
 			m.Nodes = append(m.Nodes, protocol.Delivery{Node: n.name, From: n.received(d.now)})

@@ -13,6 +13,13 @@ const (
 	keptLevelShare = 0.75
 	// levelDropDelay is for how long the load must be lower than that.
 	levelDropDelay = 2 * time.Second
+	// The links to the followers count as full once their round trip has exceeded fullLinkRoundTrip for fullLinkTime,
+	// while the log grows by leastFullLinkRate bytes a second. With less, they are only slow, and sharing would not help.
+	fullLinkRoundTrip = 15 * time.Millisecond
+	fullLinkTime      = 200 * time.Millisecond
+	leastFullLinkRate = 8 << 20
+	// linkRateLife is for how long the rate of full links is remembered, unless sharing lets the log grow faster.
+	linkRateLife = 5 * time.Second
 	// longestTick is the most that one tick counts against a follower. The rest was a pause of this replica.
 	longestTick = 10 * time.Millisecond
 
@@ -30,11 +37,12 @@ type sharingLevel int32
 
 const (
 	sharesNothing sharingLevel = iota
-	sharesFrames               // from config.Tuning.ShareBytesPerSecond on
+	sharesFrames               // from loadMeter.threshold on
 	sharesWork                 // from twice that on
 )
 
-// A loadMeter measures how fast the log grows. Every replica does, so a new leader begins at its predecessor's level.
+// A loadMeter measures how fast the log grows. A follower also takes its leader's level, so that it asks for copies
+// when the leader needs them, and begins there if it comes to lead.
 type loadMeter struct {
 	*environment
 
@@ -42,6 +50,10 @@ type loadMeter struct {
 	tickedAt    time.Time
 	level       sharingLevel
 	neededAt    time.Time // when the load last called for that level
+
+	linksFreeAt   time.Time // when the links to the followers last had no queue
+	linkRate      float64   // the log's growth when they were last full
+	linkRateUntil time.Time
 }
 
 func (l *loadMeter) noteDecided(entry *admission.Entry) {
@@ -57,7 +69,7 @@ func (l *loadMeter) tick(mayShare bool) time.Duration {
 	passed := max(l.now.Sub(l.tickedAt), 0)
 	l.tickedAt = l.now
 	l.recentBytes /= 1 + passed.Seconds()/loadMemory.Seconds()
-	thresholds := l.bytesPerSecond() / l.network.Tuning.ShareBytesPerSecond()
+	thresholds := l.bytesPerSecond() / l.threshold()
 	if !mayShare {
 		thresholds = 0
 	}
@@ -68,6 +80,36 @@ func (l *loadMeter) tick(mayShare bool) time.Duration {
 		l.neededAt = l.now
 	}
 	return min(passed, longestTick)
+}
+
+// watchLinks is given the round trip to this leader's followers. Full links would keep the log from ever growing by the
+// configured threshold, however great the demand.
+func (l *loadMeter) watchLinks(roundTrip time.Duration) {
+	const clearlyFaster = 1.1
+	rate := l.bytesPerSecond()
+	if l.level > sharesNothing || roundTrip < fullLinkRoundTrip || rate < leastFullLinkRate {
+		l.linksFreeAt = l.now
+	}
+	if l.now.Sub(l.linksFreeAt) > fullLinkTime {
+		l.linkRate, l.linkRateUntil = rate, l.now.Add(linkRateLife)
+	} else if l.now.Before(l.linkRateUntil) && rate > clearlyFaster*l.linkRate {
+		l.linkRateUntil = l.now.Add(linkRateLife)
+	}
+}
+
+// threshold returns the log's growth from which the leader shares.
+func (l *loadMeter) threshold() float64 {
+	if l.now.Before(l.linkRateUntil) {
+		return min(l.network.Tuning.ShareBytesPerSecond(), keptLevelShare*l.linkRate)
+	}
+	return l.network.Tuning.ShareBytesPerSecond()
+}
+
+// follow takes the leader's level.
+func (l *loadMeter) follow(level sharingLevel) {
+	if level >= l.level && level <= sharesWork {
+		l.level, l.neededAt = level, l.now
+	}
 }
 
 // fillsWindow reports whether so many entries, or so many bytes of requests, are in flight that no more may be proposed.

@@ -90,6 +90,11 @@ func (a *assistant) decideConfirmed() {
 
 // shareWork runs in each tick. A node of release 2 could take no share.
 func (s *Sequencer) shareWork() {
+	var roundTrip time.Duration
+	if s.leadership != nil {
+		roundTrip = s.Replica.RoundTrip()
+	}
+	s.load.watchLinks(roundTrip)
 	passed := s.load.tick(s.keeper.book.Rules >= admission.Rules8)
 	s.streams.endStaleDuties()
 	if s.leadership != nil {
@@ -109,6 +114,7 @@ func (s *Sequencer) receiveSharedWork(from string, message any) {
 	case *protocol.Confirmed:
 		s.assistant.handleConfirmed(m)
 	case *protocol.Deliveries:
+		s.load.follow(sharingLevel(m.Level))
 		s.streams.handleDeliveries(from, m)
 	case *protocol.WantCheck:
 		s.assistant.handleWantCheck(from, m)

@@ -174,10 +174,12 @@ func TestNoFollowerVouchesForAFalseFrame(t *testing.T) {
 func TestTheWindowAndTheSharingFollowTheLoad(t *testing.T) {
 	c := newCluster(t)
 	l := &loadMeter{environment: &environment{network: c.network}}
+	var roundTrip time.Duration
 	offer := func(requestsPerSecond int, d time.Duration) {
 		for range d / (5 * time.Millisecond) {
 			l.now = l.now.Add(5 * time.Millisecond)
 			l.recentBytes += float64(700 * requestsPerSecond / 200)
+			l.watchLinks(roundTrip)
 			l.tick(true)
 		}
 	}
@@ -197,6 +199,17 @@ func TestTheWindowAndTheSharingFollowTheLoad(t *testing.T) {
 		if offer(step.rate, step.lasts); l.level != step.want {
 			t.Errorf("after %d requests a second for %v the level is %d, want %d", step.rate, step.lasts, l.level, step.want)
 		}
+	}
+	roundTrip = 2 * fullLinkRoundTrip
+	if offer(40_000, 2*fullLinkTime); l.level != sharesFrames {
+		t.Error("full links have not started the sharing")
+	}
+	roundTrip = 0
+	if offer(50_000, 3*linkRateLife); l.level != sharesFrames {
+		t.Error("the sharing has ended while the load would fill the links")
+	}
+	if offer(40_000, 2*linkRateLife); l.level != sharesNothing {
+		t.Error("the sharing goes on although it gains nothing")
 	}
 	if !l.fillsWindow(1, minWindowBytes) || !l.fillsWindow(minWindowEntries, 1) {
 		t.Error("a light load has widened the window")

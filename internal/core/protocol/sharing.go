@@ -39,10 +39,11 @@ type Confirmed struct {
 }
 
 // Deliveries lists all the chains' nodes to which a follower is to stream legs for the leader of Term. The leader
-// repeats it in each heartbeat interval.
+// repeats it in each heartbeat interval while it shares any work.
 type Deliveries struct {
 	Term  uint64     `pb:"1"`
 	Nodes []Delivery `pb:"2"`
+	Level uint8      `pb:"3"` // how much of its work the leader shares
 }
 
 // A Delivery names a chain's node, and the end of the legs that it has acknowledged.
