@@ -36,12 +36,10 @@ func (h *nodeHost) keepCopy(gateway string, m *protocol.FrameCopy) {
 	if digest, isKept := h.copies.Keep(time.Now(), gateway, m.Requests); isKept {
 		h.Transport.Send(m.Leader, &protocol.HasFrame{Digest: digest})
 	}
-	if sharingLevel(h.sharing.Load()) == sharesWork {
-		f := h.parse(m.Requests)
-		f.takeHints(m.Hints)
-		h.keepHints(f)
-		h.free(f)
-	}
+	f := h.parse(m.Requests)
+	f.takeHints(m.Hints)
+	h.keepHints(f)
+	h.free(f)
 }
 
 // Proposing is part of Host.

@@ -45,6 +45,8 @@ type frameChecker struct {
 	takesTerms atomic.Bool
 	// sharing is the last sharingLevel of the Sequencer.
 	sharing atomic.Int32
+	// lateAt is when a check last took longer than lateCheck, or nil.
+	lateAt atomic.Pointer[time.Time]
 	// distrusted has the names of the gateways that have sent a false frame. Their frames are checked before they are
 	// proposed, so that such a gateway can delay the requests of others only once.
 	distrusted sync.Map
@@ -113,7 +115,7 @@ func (c *frameChecker) receive(gateway string, messages []any) []any {
 // checkLater queues the check of a frame's senders, or defers it while followers take such checks. It takes over f.
 func (c *frameChecker) checkLater(f *parsedFrame, submit *protocol.Submit) *Check {
 	gateway, copied := f.gateway, framecopies.NewFrame(f.arrived, submit)
-	if sharingLevel(c.sharing.Load()) < sharesWork || copied == nil { // Without a copy, a follower has no hints.
+	if !c.mayDefer() || copied == nil { // Without a copy, a follower has no hints.
 		return c.enqueue(f, &Check{copied: copied})
 	}
 	c.keepHints(f)
@@ -128,6 +130,18 @@ func (c *frameChecker) checkLater(f *parsedFrame, submit *protocol.Submit) *Chec
 	})
 	check.copied = copied
 	return check
+}
+
+// A leader whose check has taken over lateCheck leaves the checks to its followers for deferringTime. It does not do so
+// sooner, because a commit needs only the quicker follower, and the checks then need each in turn.
+const (
+	lateCheck     = 15 * time.Millisecond
+	deferringTime = 100 * time.Millisecond
+)
+
+func (c *frameChecker) mayDefer() bool {
+	level, lateAt := sharingLevel(c.sharing.Load()), c.lateAt.Load()
+	return level == sharesAll || (level > sharesNothing && lateAt != nil && time.Since(*lateAt) < deferringTime)
 }
 
 func (c *frameChecker) enqueue(f *parsedFrame, check *Check) *Check {
@@ -184,7 +198,10 @@ func (c *frameChecker) run(ctx context.Context) {
 // finish reports whether a gateway's frame has passed, and frees f.
 func (c *frameChecker) finish(f *parsedFrame) bool {
 	defer c.free(f)
-	c.latency.Observe(time.Since(f.arrived).Seconds())
+	took := time.Since(f.arrived)
+	if c.latency.Observe(took.Seconds()); took > lateCheck {
+		c.lateAt.Store(new(time.Now()))
+	}
 	if f.err != nil {
 		c.distrusted.Store(f.gateway, true)
 		c.node.Logger.Error("dropping a false frame; a gateway is faulty or compromised, and should be removed",

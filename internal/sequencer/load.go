@@ -25,9 +25,9 @@ const (
 
 	// A leader has what the log takes in windowTime proposed and undecided, within the bounds below. With more, commits
 	// would be so slow that legs miss their chosen blocks. A full window grows if commits are quicker than windowTime.
-	windowTime     = commitAllowance
+	windowTime     = 3 * commitAllowance
 	minWindowBytes = 4 << 20
-	maxWindowBytes = 16 << 20
+	maxWindowBytes = 32 << 20
 	// minWindowEntries is how many entries the smallest window takes, whatever their size.
 	minWindowEntries = minWindowBytes / fullEntryBytes
 )
@@ -39,7 +39,18 @@ const (
 	sharesNothing sharingLevel = iota
 	sharesFrames               // from loadMeter.threshold on
 	sharesWork                 // from twice that on
+	// sharesAll leaves every check to the followers, and not only while the leader's own are late. It takes a hundred
+	// times the threshold, so only tests reach it.
+	sharesAll
 )
+
+// levelAt returns the level for a load of so many times the threshold.
+func levelAt(thresholds float64) sharingLevel {
+	if thresholds >= 100 {
+		return sharesAll
+	}
+	return min(sharingLevel(thresholds), sharesWork)
+}
 
 // A loadMeter measures how fast the log grows. A follower also takes its leader's level, so that it asks for copies
 // when the leader needs them, and begins there if it comes to lead.
@@ -73,10 +84,10 @@ func (l *loadMeter) tick(mayShare bool) time.Duration {
 	if !mayShare {
 		thresholds = 0
 	}
-	if reached := sharingLevel(min(thresholds, float64(sharesWork))); reached > l.level || l.now.Sub(l.neededAt) > levelDropDelay {
+	if reached := levelAt(thresholds); reached > l.level || l.now.Sub(l.neededAt) > levelDropDelay {
 		l.level = reached
 	}
-	if thresholds >= keptLevelShare*float64(l.level) {
+	if levelAt(thresholds/keptLevelShare) >= l.level {
 		l.neededAt = l.now
 	}
 	return min(passed, longestTick)
@@ -107,7 +118,7 @@ func (l *loadMeter) threshold() float64 {
 
 // follow takes the leader's level.
 func (l *loadMeter) follow(level sharingLevel) {
-	if level >= l.level && level <= sharesWork {
+	if level >= l.level && level <= sharesAll {
 		l.level, l.neededAt = level, l.now
 	}
 }

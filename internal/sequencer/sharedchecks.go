@@ -10,7 +10,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 )
 
-// Under the heaviest load the followers take turns at checking an entry's senders (checks.go). A check depends only on
+// While the leader is behind, the followers take turns at checking an entry's senders (checks.go). A check depends only on
 // the entry's bytes, and an index and a term name those bytes, so any sequencer's word is as good as the leader's own.
 // A follower reports only that an entry has passed. In every other case the leader checks the entry itself, and so also
 // learns which gateway has sent a false frame.

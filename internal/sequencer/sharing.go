@@ -15,7 +15,9 @@ import (
 //  1. The gateways send the followers copies of their frames, which the leader's appends then omit (package
 //     framecopies). They also build the Merkle trees of their answers (protocol.TreeBuilder). The followers deliver
 //     the legs of standbys, for which no receipt need wait.
-//  2. The followers deliver all legs (deliverers.go), and check the senders (sharedchecks.go).
+//  2. The followers deliver all legs (deliverers.go).
+//
+// At either level, the followers check the senders while the leader is short of cores for that (sharedchecks.go).
 //
 // The leader says which follower does what, watches the results, and gives work that is overdue to another replica. It
 // still counts the fsyncs of whole entries, decides, awaits the chains and signs.

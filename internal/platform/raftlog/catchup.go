@@ -19,7 +19,7 @@ const (
 	// times the log's growth at 40,000 requests a second.
 	catchUpBytes = 1 << 20
 	// maxCatchUpBytes is the most. Between the two, a message is half as large again as the log's growth since the last.
-	maxCatchUpBytes = inflightBytes / 4
+	maxCatchUpBytes = inflightBytes / 8
 )
 
 // A catchUp is the leader's state for one follower that is being sent entries from the disk.

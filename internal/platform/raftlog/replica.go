@@ -94,9 +94,9 @@ const (
 	messageBytes = 256 << 10
 	// inflightBytes bounds the entries that a follower receives in one round trip, which includes the follower's fsync.
 	// See journal/catching-up.md.
-	inflightBytes = 16 << 20
+	inflightBytes = 32 << 20
 	// maxUnsyncedBytes bounds the writes that wait for a slow disk, all of which stay in memory.
-	maxUnsyncedBytes = 2 * inflightBytes
+	maxUnsyncedBytes = inflightBytes
 )
 
 // A Replica is one of the nodes that keep the log. Its methods must run on one goroutine.
