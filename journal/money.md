@@ -45,6 +45,10 @@ user's. So it gains nothing only if it forfeits as much as it collects.
 | Demand a surety of every chain with a recipient | The upgrade would close such chains, and a recipient need not run any node. |
 | **A surety, which the operator takes before handing over a node's keys** | Chosen. It repays the penalties, and caps their sale. |
 
+At first the surety was only an option, so a rollup that joined by the usual command could farm. Now a chain that joins with
+another's fee recipient starts with an empty one. A founding chain, or one that gets its recipient later, does not: that would
+close a running chain, and the operator holds its keys.
+
 Without a surety the gain remains, within G14. No rule can tell a chain's fault from the sequencers', so with one the team
 trusts the operator.
 

@@ -19,6 +19,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/registry"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/rules"
+	"github.com/keelhaul/keelhaul/internal/record/transit"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
 
@@ -115,6 +116,10 @@ func (c *addChainCmd) Run(ctx context.Context, parent *adminCmd) error {
 		if added, err = s.addChain(ctx, terms, wanted); err != nil {
 			return err
 		}
+	}
+	if transit.NeedsSurety(s.Genesis, terms.Chain().FeeRecipient) {
+		fmt.Printf("Under release 3, %s gets promises only as far as its surety covers them. Its team pays one with:\n"+
+			"  keelhaul collateral deposit ETHER --surety %[1]s --from CHAIN --key KEY --config %s\n\n", c.Name, s.Dir)
 	}
 	if parent.Dir == "" {
 		fmt.Printf("Added %s. Copy the new %s to every host: the chain gets promises once the others can find its node.\n",

@@ -98,7 +98,7 @@ func (s *State) checkSurety(tx *record.OperatorTx) error {
 	case err != nil:
 	case source == chain:
 		return refusal.Malformed.Saying("a chain could forge its own ether, so its surety must come from another")
-	case pledged != nil && pledged.Guarantor != d.From:
+	case pledged.IsPledged() && pledged.Guarantor != d.From:
 		return refusal.Malformed.Saying("only %s, who has paid this surety, can add to it", pledged.Guarantor)
 	}
 	return nil

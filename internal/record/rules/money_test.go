@@ -224,6 +224,26 @@ func TestWhoeverHasPledgedASuretyGainsNothingByMakingItsChainLag(t *testing.T) {
 	wantBalances(g, balances{escrow: 1000 - 7, bond: 2000, alice: 7})
 }
 
+func TestAnothersChainJoinsWithAnEmptySurety(t *testing.T) {
+	for recipient, needsOne := range map[common.Address]bool{{}: false, rulestest.Bob: true} {
+		g := publicGame(t)
+		terms := &record.ChainTerms{Name: "skerry", ChainID: 77, GasLimit: 5e6, BaseFee: 1, FeeRecipient: &recipient}
+		g.EndBlock(g.ChainTxOf(record.AddChain, terms))
+		restart(t, g)
+		surety := func() *uint256.Int { return g.SettlementStatus().Chains[g.Rules().ChainByName("skerry")].Surety }
+		if got := surety(); (got != nil && got.IsZero()) != needsOne {
+			t.Errorf("with the recipient %s, the surety is %v", recipient, got)
+		}
+		transfer := g.TransferOf(ferrow, 0, 300)
+		g.EndBlock(g.DepositOf(record.DepositSurety, 300, transfer, &record.ChainTerms{Name: "skerry"}))
+		g.SealTransfer(ferrow, transfer)
+		g.EndBlock()
+		if got := surety(); got.Uint64() != 300 {
+			t.Errorf("after the first deposit, the surety is %v", got)
+		}
+	}
+}
+
 func TestNoEtherMovesBeforeRelease3(t *testing.T) {
 	rules2 := rulestest.SmallGenesis()
 	rules2.Release = genesis.Release2

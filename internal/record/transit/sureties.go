@@ -4,6 +4,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/record/ledger"
 )
 
@@ -11,14 +12,24 @@ import (
 // their addresses from a user's. So the surety repays each penalty that their chain causes, and the book sells no more
 // penalties there than it covers. journal/money.md has the alternatives.
 type Surety struct {
-	// Guarantor has paid the surety, and gets back what is left once the chain has gone.
+	// Guarantor has paid the surety, and gets back what is left once the chain has gone. It is zero while a surety that
+	// the chain needs is still unpaid.
 	Guarantor common.Address
 	Amount    uint256.Int
 }
 
+// IsPledged reports whether a surety, which may be nil, has a guarantor.
+func (s *Surety) IsPledged() bool { return s != nil && s.Guarantor != common.Address{} }
+
+// NeedsSurety reports whether a chain that joins with that fee recipient sells no penalty until it has a surety. That
+// holds for each chain whose fees show that it is not the operator's own, unless the ether is only for testing.
+func NeedsSurety(g *genesis.Genesis, feeRecipient common.Address) bool {
+	return !g.Testing && feeRecipient != common.Address{} && feeRecipient != g.Operator
+}
+
 // Pledge adds a deposit to a chain's surety. If another guarantor has come first, the deposit goes to its payer's balance.
 func (c *Chain) Pledge(l *ledger.Ledger, d *Deposit) {
-	if c.Surety == nil {
+	if !c.Surety.IsPledged() {
 		c.Surety = &Surety{Guarantor: d.From}
 	}
 	if c.Surety.Guarantor == d.From {

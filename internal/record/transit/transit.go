@@ -48,7 +48,7 @@ type Chain struct {
 	Deposited uint256.Int
 	// Awaited has the deposits whose transfers are not final yet, and Landed those whose transfers are.
 	Awaited, Landed []Deposit
-	// Surety is nil unless somebody has pledged one for the chain.
+	// Surety is nil unless the chain has one, or needs one.
 	Surety *Surety `rlp:"nil"`
 
 	queue []*Payout // the pending payouts, in order
