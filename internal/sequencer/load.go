@@ -25,7 +25,7 @@ const (
 
 	// A leader has what the log takes in windowTime proposed and undecided, within the bounds below. With more, commits
 	// would be so slow that legs miss their chosen blocks. A full window grows if commits are quicker than windowTime.
-	windowTime     = 3 * commitAllowance
+	windowTime     = 140 * time.Millisecond
 	minWindowBytes = 4 << 20
 	maxWindowBytes = 32 << 20
 	// minWindowEntries is how many entries the smallest window takes, whatever their size.

@@ -146,7 +146,7 @@ func (e testLeader) sent(to uint64) uint64 {
 }
 
 func TestAFollowerWithALongRoundTripGainsOnTheLogInSmallSteps(t *testing.T) {
-	const next, roundTrip, designLoad = 20_000, 100 * time.Millisecond, 27 << 20
+	const next, roundTrip, designLoad = 40_000, 100 * time.Millisecond, 27 << 20
 	e := elect(t, next)
 	e.acknowledge(2, e.Last().Index)
 	e.rejectProbe(3, 1)
