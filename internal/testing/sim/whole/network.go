@@ -74,6 +74,7 @@ func (n *network) create(random *rand.Rand, mayPrune bool) {
 	}
 	tuning := config.DefaultTuning()
 	tuning.Limits = config.LoadTestLimits()
+	tuning.Limits.Connections = maxConnections
 	tuning.LogMiB = oneOf(random, 1, 4, tuning.LogMiB)
 	tuning.ShareMiBPerSecond = n.shareMiBPerSecond
 	if n.prunes = random.IntN(4) == 0 && mayPrune; n.prunes {

@@ -72,7 +72,9 @@ func (r *readers) start() {
 	ctx, stop := context.WithCancel(context.Background())
 	r.stop = stop
 	r.followFeeds(ctx)
-	for _, follow := range []func(context.Context){r.followPromises, r.followVerdicts, r.followBlocks} {
+	for _, follow := range []func(context.Context){
+		r.followPromises, r.followVerdicts, r.followBlocks, r.watchBeneficiary, r.watchBeneficiary, r.crowdGateway,
+	} {
 		r.visits.Go(func() { follow(ctx) })
 	}
 	for _, n := range r.nodes.without(r.of(config.Sequencer)) {
