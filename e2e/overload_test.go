@@ -21,6 +21,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/keelhaul/keelhaul/e2e/harness"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/testing/bench/report"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
@@ -93,8 +94,9 @@ func (d *largeFlood) send(ctx context.Context, web *http.Client, url string) {
 	case a.reason() == "nonce_too_high":
 		d.decided.Add(1)
 		return
-	case a.reason() == "overloaded" && !strings.Contains(a.Error.Message, "large messages"):
-		// A refusal for lack of memory does not count.
+	case a.reason() == "overloaded" && !strings.Contains(a.Error.Message, "large messages") &&
+		!strings.Contains(a.Error.Message, "had no time"):
+		// A refusal for lack of memory does not count, nor does one that comes only after a long wait.
 		d.shed.Add(1)
 	}
 	time.Sleep(20 * time.Millisecond)
@@ -107,11 +109,16 @@ func (d *largeFlood) end() {
 }
 
 // TestInOverloadTheFloodIsRefusedAndOthersAreServed floods a gateway during a light load, and only the flood may be
-// refused (G16). The flood waits for its answers, so it overloads a network of any speed. It never has enough in flight
-// to be refused while the gateway's load shedder allows its full capacity.
+// refused (G16). Small blocks limit the log to 32 MiB/s, and the flood always has 32 MB waiting for answers, so it
+// overloads the network on a machine of any speed. It never has enough in flight to fill the gateway's backlog.
 func TestInOverloadTheFloodIsRefusedAndOthersAreServed(t *testing.T) {
-	s := underLoad(t, devnet.Options{Genesis: shortSlots})
-	flood := startLargeFlood(t, []*gateway{s.gateway}, 2, 16, 4)
+	s := underLoad(t, devnet.Options{Genesis: func(g *genesis.Genesis) {
+		shortSlots(g)
+		for i := range g.Chains {
+			g.Chains[i].GasLimit = 250_000_000
+		}
+	}})
+	flood := startLargeFlood(t, []*gateway{s.gateway}, 4, 16, 4)
 	harness.Eventually(t, "the flood is refused", func() error {
 		return expect(flood.shed.Load() > 0, "%d were decided", flood.decided.Load())
 	})
