@@ -292,6 +292,29 @@ func TestTheHeaviestClientLosesFirst(t *testing.T) {
 	}
 }
 
+func TestGatewaysShareADistantLeaderEquallyAndKeepItBusy(t *testing.T) {
+	m := newLoadModel(t, 3)
+	m.distance = 35 * time.Millisecond
+	var floods []*crowd
+	for _, g := range m.gateways { // Each flood finds the earlier ones in possession.
+		flood := m.crowd(10, 1, 10, 30)
+		for _, from := range flood.callers {
+			from.gateway = g
+		}
+		floods = append(floods, flood)
+		m.run(time.Second, floods...)
+	}
+	m.run(4*time.Second, floods...)
+	if used := m.run(4*time.Second, floods...); used < 0.95 {
+		t.Errorf("%.0f%% of the capacity is served", 100*used)
+	}
+	for _, flood := range floods {
+		if flood.served < 4000*servedEachMs/4 {
+			t.Errorf("one of three gateways serves %d of %d", flood.served, 4000*servedEachMs)
+		}
+	}
+}
+
 func TestAnAPIKeyIsServedInProportionToItsRate(t *testing.T) {
 	m := newLoadModel(t, 1)
 	maker, flood := m.crowd(1, 1, 1, 4), m.crowd(180, 180, 2, 1)
@@ -419,7 +442,7 @@ func TestAFloodOfLargeRequestsBearsItsOwnCost(t *testing.T) {
 			t.Errorf("at a capacity of %d, nothing is refused in the first seconds", capacity)
 		}
 		m.run(5*time.Second, honest, flood)
-		m.wantServed("in the flood", honest, 300*time.Millisecond)
+		m.wantServed("in the flood", honest, 400*time.Millisecond) // That is the time of ten large requests.
 		if flood.refused == 0 || flood.served == 0 {
 			t.Errorf("of the flood, %d are refused and %d served", flood.refused, flood.served)
 		}

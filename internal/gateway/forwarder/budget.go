@@ -1,6 +1,7 @@
 package forwarder
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -15,6 +16,8 @@ func Units(bytes int) int64 { return int64(max(1, bytes/unitBytes)) }
 const (
 	// minTargetRoundTrip is the round trip up to which a budget is never reduced, however near the leader is.
 	minTargetRoundTrip = 80 * time.Millisecond
+	// maxQueueing is the most that a target adds to a short base round trip.
+	maxQueueing = 150 * time.Millisecond
 	// ampleBudget is the least budget, in units, except while probes are being made. minBudget is the least of all.
 	ampleBudget, minBudget = 4096, 256
 	// quietUnits is so little work in flight that it makes no queue at the leader.
@@ -22,7 +25,7 @@ const (
 	// A probe costs about one base round trip of the leader's time, so the interval between probes is roundTripsPerProbe
 	// of those, within these bounds.
 	minProbeInterval, maxProbeInterval = 500 * time.Millisecond, 4 * time.Second
-	roundTripsPerProbe                 = 16
+	roundTripsPerProbe                 = 48
 )
 
 // A probeState says how far a probe has come. Only quietUnits may be in flight during a probe.
@@ -36,8 +39,8 @@ const (
 	measuring
 )
 
-// A budget is how many units a gateway should have under way at the leader: as many as the leader answers in twice the
-// base round trip, which is the round trip without a queue. More would not be answered sooner. They would only wait at
+// A budget is how many units a gateway should have under way at the leader: as many as the leader answers in a few times
+// the base round trip, which is the round trip without a queue. More would not be answered sooner. They would only wait at
 // the leader, where no request can overtake a flood.
 //
 // While the budget is used up, there is always a queue, and the base round trip cannot be seen. A probe then lets the
@@ -48,6 +51,8 @@ type budget struct {
 	base  time.Duration
 	// steadyBase is the shorter base of the last two probes. One probe that meets a stall does not put off the next.
 	steadyBase time.Duration
+	// shortest is the shortest round trip so far. It is much the same at all gateways, whatever their probes have met.
+	shortest time.Duration
 	// These are when the budget was last looked at, seemed to meet a queue, and had nothing in flight.
 	checkedAt, congestedAt, idleAt time.Time
 	// probe has had its value since probeChangedAt.
@@ -57,31 +62,37 @@ type budget struct {
 	firstOfProbe time.Duration
 }
 
-func (b *budget) target() time.Duration { return max(minTargetRoundTrip, 2*b.base) }
+// target returns the round trip that the budget aims at. A busy pipeline with uneven links needs several base round trips
+// of work to stay full. If the base is long, most of it is distance or a slow fsync, and two are enough.
+func (b *budget) target() time.Duration {
+	return max(minTargetRoundTrip, min(5*b.base, b.base+maxQueueing), 2*b.base)
+}
 
 // observe adapts the budget to an answer. Its frame had that many units, and was sent behind others that were in flight.
 func (b *budget) observe(sent, now time.Time, unitsAhead, units int64) {
 	roundTrip := max(now.Sub(sent), time.Microsecond)
-	b.base = min(b.base, roundTrip)
+	b.base, b.shortest = min(b.base, roundTrip), min(cmp.Or(b.shortest, roundTrip), roundTrip)
 	if b.probe != notProbing && !sent.Before(b.probeChangedAt) {
 		b.advanceProbe(now, roundTrip)
 		return
 	}
 	// A budget may have grown so large that a long queue at the leader does not use it up.
-	if unitsAhead+units > ampleBudget && roundTrip > max(minTargetRoundTrip, b.steadyBase*3/2) {
-		b.congestedAt = now
+	if unitsAhead+units > ampleBudget && roundTrip > max(minTargetRoundTrip, b.shortest*2) {
+		b.congestedAt, b.units = now, min(b.units, 2*(unitsAhead+units))
 	}
 	// The leader has answered all that was in flight within the round trip, so it can answer this much within the target.
 	inTarget := (unitsAhead + units) * int64(b.target()) / int64(roundTrip)
 	// Each frame makes only its own part of the change, so the budget follows the mean round trip and not the extremes.
 	change := units*int64(b.target())/int64(roundTrip) - units
+	// Every gateway also adds the same amount in each round trip, so that their shares of the leader become equal.
+	change += minBudget * units / (unitsAhead + units)
 	switch {
-	case now.Sub(b.probeChangedAt) > 2*b.probeInterval()+4*b.base:
+	case now.Sub(b.probeChangedAt) > 2*b.probeInterval()+8*b.base:
 		// Without a recent probe, a long round trip may as well be a stall or a slow disk, where less would not help.
 		b.units = max(b.units, inTarget, ampleBudget)
 	case roundTrip <= b.target():
-		b.units = max(b.units, min(b.units+change, inTarget))
-	default:
+		b.units = max(b.units, min(b.units+change, inTarget+minBudget))
+	case b.probe == notProbing || b.base > 0: // The first probe may yet show that the round trip is distance.
 		b.units = max(b.units+change, minBudget)
 	}
 }
@@ -98,13 +109,13 @@ func (b *budget) advanceProbe(now time.Time, roundTrip time.Duration) {
 	}
 	targetBefore := b.target()
 	b.probe, b.base, b.steadyBase = notProbing, roundTrip, min(b.base, roundTrip)
-	b.units = max(b.units*int64(b.target())/int64(targetBefore), minBudget)
+	b.units = max(b.units*int64(min(b.target(), 2*targetBefore))/int64(targetBefore), minBudget)
 }
 
 // probeInterval is minProbeInterval times a power of two, so that gateways with other intervals still probe together.
 func (b *budget) probeInterval() time.Duration {
 	interval := minProbeInterval
-	for interval < min(roundTripsPerProbe*b.steadyBase, maxProbeInterval) {
+	for interval < min(roundTripsPerProbe*b.shortest, maxProbeInterval) {
 		interval *= 2
 	}
 	return interval
@@ -112,7 +123,7 @@ func (b *budget) probeInterval() time.Duration {
 
 // limit returns how many units may be under way now.
 func (b *budget) limit(now time.Time) int64 {
-	isProbeDue := b.checkedAt.Before(now.Truncate(b.probeInterval())) && now.Sub(b.probeChangedAt) > 4*b.steadyBase
+	isProbeDue := b.checkedAt.Before(now.Truncate(b.probeInterval())) && now.Sub(b.probeChangedAt) > 8*b.steadyBase
 	if b.probe == notProbing && isProbeDue && now.Sub(b.congestedAt) < b.target() {
 		b.probe, b.probeChangedAt = draining, now
 	}
