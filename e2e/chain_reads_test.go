@@ -38,7 +38,8 @@ func TestAChainShowsItsBlocksAndCountsItsAccounts(t *testing.T) {
 		rows := func(chain string) float64 {
 			return metricValue(t, network.Config.Locate(chain).URL(), "keelhaul_chain_accounts")
 		}
-		equal(t, "Quay's rows", rows("quay"), 1+promise.MaxLegs)
+		const forFees = 2 // the fee vault and the operator
+		equal(t, "Quay's rows", rows("quay"), 1+promise.MaxLegs+forFees)
 		equal(t, "Ferrow's rows", rows("ferrow"), 0)
 	})
 }

@@ -40,9 +40,7 @@ func TestEVMChains(t *testing.T) {
 	link := filepath.Join(filepath.Dir(harness.Binary), "geth")
 	must(t, os.Symlink(gethtest.Program(t), link))
 	t.Cleanup(func() { os.Remove(link) })
-	if _, err := os.Stat("../../node_modules"); err != nil {
-		run(t, "npm", "install", "--no-save", "--ignore-scripts", "--no-audit", "--no-fund", "--prefer-offline")
-	}
+	harness.InstallNodeModules(t, "../..")
 	sdk := filepath.Join(t.TempDir(), "sdk.mjs")
 	run(t, "node_modules/.bin/esbuild", "sdk/src/index.ts", "--bundle", "--format=esm", "--outfile="+sdk)
 

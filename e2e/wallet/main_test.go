@@ -29,7 +29,7 @@ func TestMain(m *testing.M) { harness.Main(m) }
 // TestUsers runs every client, library and example against one healthy network (G11, G43). Its last subtest kills nodes
 // of that network while two clients trade.
 func TestUsers(t *testing.T) {
-	run(t, "npm", "install", "--no-save", "--ignore-scripts", "--no-audit", "--no-fund", "--prefer-offline")
+	harness.InstallNodeModules(t, root)
 	run(t, "npm", "test", "--workspace", "sdk")
 	example := filepath.Join(t.TempDir(), "example")
 	run(t, "go", "build", "-o", example, "./client/example")

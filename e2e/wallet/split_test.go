@@ -61,9 +61,7 @@ func TestAnOperatorWhoIncludesABoundLegAlonePaysOnce(t *testing.T) {
 	bundle, err := (&client.Request{Txs: txs, Options: options}).Bundle()
 	must(t, err)
 	must(t, c.ReportSplit(ctx, bundle, txs[0], nil))
-	if _, err := os.Stat(filepath.Join(root, "node_modules")); err != nil {
-		run(t, "npm", "install", "--no-save", "--ignore-scripts", "--no-audit", "--no-fund", "--prefer-offline")
-	}
+	harness.InstallNodeModules(t, root)
 	run(t, "npm", "run", "build", "--workspace", "sdk")
 	run(t, "node", "e2e/wallet/split.js", network.Gateway(1), options.Penalty.String(), raw[0], raw[1])
 
