@@ -43,9 +43,9 @@ func (c *chain) awaitsPayout(address *common.Address, amount *uint256.Int) bool 
 }
 
 // isDeposit reports whether a request only pays the deposit vault. Its penalty may be lowered to nothing, or else an escrow
-// that has run dry could never be filled again.
+// that has run dry could never be filled again. A bound leg keeps the floor, below which the record would pay it as a split.
 func isDeposit(r *protocol.Request) bool {
-	return len(r.Txs) == 1 && r.Txs[0].To == payments.DepositVault
+	return len(r.Txs) == 1 && r.Txs[0].To == payments.DepositVault && !r.Txs[0].IsBound()
 }
 
 // importIfCreditsAreLost starts an import if settlement has forgotten credits that the book has yet to count.

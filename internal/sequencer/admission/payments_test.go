@@ -2,12 +2,16 @@ package admission
 
 import (
 	"bytes"
+	"math/big"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/accounts"
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/evm"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/payments"
@@ -121,4 +125,20 @@ func TestARequestWaitsForAPayoutThatIsOnItsWay(t *testing.T) {
 	w.finalize(ferrow, protocol.Inclusion{Block: 3, Credits: oneEtherFor(1)})
 	w.pass(0)
 	w.expect("5.0 insufficient_funds")
+}
+
+func TestOnlyAnUnboundDepositGetsAPenaltyBelowTheFloor(t *testing.T) {
+	r := newRig(t, func(g *genesis.Genesis) { g.Escrow = new(uint256.Int) })
+	deposit := func() *protocol.Request {
+		raw, _ := types.NewTx(&types.DynamicFeeTx{
+			ChainID: new(big.Int).SetUint64(r.genesis.Chains[ferrow].ChainID), To: &payments.DepositVault,
+			Gas: 30_000, GasFeeCap: big.NewInt(gwei), R: big.NewInt(1),
+		}).MarshalBinary()
+		tx := ethtx.Tx{Raw: raw, Hash: crypto.Keccak256Hash(raw), From: common.Address{1}}
+		return &protocol.Request{MaxBlocksAhead: 3, TakesLess: true, Txs: []ethtx.Tx{tx}}
+	}
+	r.refused(refusal.CollateralExhausted, bind(deposit(), 0))
+	if d := r.ask(deposit()); d.Batch == nil {
+		t.Errorf("an unbound deposit gets %s", d.Refusal.String())
+	}
 }
