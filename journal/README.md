@@ -151,6 +151,10 @@ A few terms recur:
 - [limits.md](limits.md): A connection over its rate is slowed, and an address or key is refused. overload.md replaced
   this file's shedding.
 - [overload.md](overload.md): A message is accepted only if it leaves as much capacity free as its client has waiting.
+- [standing-queue.md](standing-queue.md): A flood queues fairly at the gateway, and only a queue that does not shrink is
+  refused.
+- [crowds.md](crowds.md): Idle subscribers sleep in groups, idle connections are closed first, and waiting for verdicts
+  has rates of its own.
 - [public-ports.md](public-ports.md): All work on a public port runs in turns that a fair queue hands out, so reads
   cannot stall a node.
 - [memory-allowance.md](memory-allowance.md): When client memory is full, a node evicts from the address that holds the

@@ -1,5 +1,7 @@
 # One rule for overload
 
+[standing-queue.md](standing-queue.md) has replaced the reviews of the capacity that this page describes.
+
 A gateway sheds load by one rule: it accepts a message only if as much capacity stays free as that message's client
 already has waiting. The rule replaced seven separate mechanisms, among them the shedding in
 [limits.md](limits.md#shedding), and it still holds. A gateway that is itself short of cores misses the target of

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/gateway/forwarder/forwardertest"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 // A loadModel runs the queues, backlogs and Forwarders of some gateways, in front of a leader that works off their
@@ -313,6 +315,28 @@ func TestGatewaysShareADistantLeaderEquallyAndKeepItBusy(t *testing.T) {
 			t.Errorf("one of three gateways serves %d of %d", flood.served, 4000*servedEachMs)
 		}
 	}
+}
+
+func TestALightClientDoesNotWaitBehindTheFramesThatHaveBeenSent(t *testing.T) {
+	m := newLoadModel(t, 1)
+	light, flood := m.crowd(1, 1, 50, 1), m.crowd(18, 1, 18, 100)
+	m.run(2*time.Second, light, flood)
+	m.run(time.Second, light, flood)
+	knownbug.Expect(t, 26, func() error {
+		if light.longestWait > 50*time.Millisecond {
+			return fmt.Errorf("a light client waits %v for the frames of a flood (G16)", light.longestWait)
+		}
+		return nil
+	})
+}
+
+func TestNoRequestIsHeldBackForALeaderThatHasStalled(t *testing.T) {
+	m := newLoadModel(t, 1)
+	clients := m.crowd(200, 1, 10, 1)
+	m.run(100*time.Millisecond, clients)
+	m.capacity = 0
+	m.run(forwarder.UnavailableAfter-100*time.Millisecond, clients)
+	m.wantServed("before they had waited as long as a failover may take", clients, time.Second)
 }
 
 func TestAnAPIKeyIsServedInProportionToItsRate(t *testing.T) {

@@ -150,7 +150,7 @@ const (
 // queue may grow for a short time, and must then shrink. What it has beyond that is overload.
 //
 // So a load that the network can serve is not refused, because its queue empties. The leader's longest pause does not
-// count, and so neither does a failover, whatever its length. See journal/overload.md.
+// count, and so neither does a failover, whatever its length. See journal/standing-queue.md.
 type standing struct {
 	since time.Time
 	// answeredAt is when requests were last answered, and longestPause is the longest that none were, until then.

@@ -14,7 +14,8 @@
     the median of `eth_gasPrice` fell from 47 and 70 ms to 22 and 23 ms. The case that took 2.8 s was not rebuilt.
   - *Refused large requests.* Other clients were not refused, and waited about 70 ms. At the public 500 units a second,
     filling the log takes over a hundred addresses. Keeping refusals out of the log would need the leader to decide
-    before it replicates, and charging for them would need accounts for clients. Both are new designs.
+    before it replicates, and charging for them would need accounts for clients. Both are new designs. Such a
+    flood now [queues at its gateway](../standing-queue.md), where other clients overtake it.
   - *Resent wallet transactions: fixed.* Two addresses and a slow chain, or slow oracles, could fill the 4,096 places in
     which resends wait, and others' resends then got `outcome_unknown`. There are now 8,192, and a client must leave as
     many free as it holds.

@@ -8,5 +8,5 @@
 - **Fix:** A backlog of 4,096 units is always allowed, as the documents say. The test of a flood of large requests, for
   which the limit was made, passes unchanged.
 - **Cost:** None.
-- **Test:** `TestAFewLargerRequestsWithALongRoundTripAreNotOverload`, which fails without the fix. The tester's script
+- **Test:** `TestALongRoundTripAloneIsNotOverload`, which fails without the fix. The tester's script
   now passes.

@@ -8,5 +8,5 @@
 - **Fix:** Every query passes the rule and counts in its client's load. The capacity never falls below zero, so it
   returns within a tenth of a second.
 - **Cost:** In overload, a read of the pending nonce can get `overloaded`.
-- **Test:** `TestAReadOfThePendingNoncePassesTheLoadShedder` and `TestTheCapacityReturnsSoonAfterAnyFlood`, which fail
+- **Test:** `TestAReadOfThePendingNoncePassesTheLoadShedder` and `TestTheHeaviestClientLosesFirst`, which fail
   without the fix. The tester's script now passes.

@@ -1,6 +1,6 @@
 # 345. Claims of recorded promises keep all verdicts from being read
 
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** an independent tester
 - **How it showed:** A client of an honest network waited for 600 new verdicts a second, at a member that allows 500
   calls. After some seconds it read no verdict at all. Both clients did so.
@@ -13,4 +13,5 @@
   need neither polls nor such claims, and the others still do: see bug 386.
 - **Test:** `TestVerdictsAreReadWhileClaimsAreRateLimited`, and "verdicts are read while claims are rate-limited" in the
   SDK, which fail without the fix.
-  What remains is bug 386, whose `TestVerdictsAreReadAtAGatewayWhoseRateClaimsUseUp` is expected to fail.
+- **Since then:** Polls, events and claims each have [a rate of their own](../crowds.md#rates), which ends that cost.
+  `TestWaitingForVerdictsHasRatesOfItsOwn` checks it.

@@ -1,6 +1,6 @@
 # 358. A client's polls for verdicts use up the rate that its payments need
 
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** an independent tester
 - **How it showed:** With the public limits, a Go client made 100 payments a second, a fifth of its rate, and waited for
   each verdict. 195 of 1,000 payments got `rate_limited`.
@@ -11,4 +11,5 @@
 - **Cost:** A client that polls at its limit has half the burst for its other calls. Its polls take up to a second
   longer, and a batch of polls can be refused in part.
 - **Test:** `TestPollsForVerdictsLeaveTheRateThatRequestsNeed`, which fails without the fix.
-  What remains is bug 386, whose `TestVerdictsAreReadAtAGatewayWhoseRateClaimsUseUp` is expected to fail.
+- **Since then:** Polls, events and claims each have [a rate of their own](../crowds.md#rates), which ends that cost.
+  `TestWaitingForVerdictsHasRatesOfItsOwn` checks it.

@@ -1,6 +1,6 @@
 # 386. At over half of its rate, a client that waits for each verdict at a gateway reads none, and has payments refused
 
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** an independent tester
 - **How it showed:** With the public limits, a Go client made 300 payments a second, and called `WaitVerdict` for each.
   After some seconds it read no verdict, and a tenth of its payments got `rate_limited`. At 250 a second only the
@@ -23,13 +23,10 @@
   | 450 | 30 | 2,951, 21 s | 0, 3.9 s |
   | 350 | 600 | not run | 0, 5.1 s |
 
-- **What remains:** Waits that begin after their verdict need a poll each, as before. A list of beneficiaries is charged
-  for its size, and holds at most 1,024, so a client with hundreds of them at once cannot use all of its rate for
-  payments. An unfiltered stream would bring 10 MB of verdicts a second at full load. Delaying claims, or giving them
-  only the spare rate, would let a hidden promise's window close, as in bugs 312 and 344. Such a client needs an API
-  key, or settlement members for its waits.
+- **The rest:** Waits that begin after their verdict need a poll each, and a long list of beneficiaries is charged for its
+  size. So polls, events and claims now each have [a rate of their own](../crowds.md#rates), at every node.
 - **Cost:** A feed takes 4 units a second of its client's rate, or about 18 for every 100 beneficiaries, and makes its
   node scan each new block for their events. The list caused bugs 485 and 486.
 - **Test:** `TestManyWaitsNeedNoPollAndClaimOnlyWhatIsHidden`, "many waits need no poll, and claim only what is hidden"
   in the SDK, and `TestAReaderWithAListOfBeneficiariesGetsTheirEventsInOrder`, which fail without the fix.
-  `TestVerdictsAreReadAtAGatewayWhoseRateClaimsUseUp` shows what remains, and is expected to fail.
+  `TestWaitingForVerdictsHasRatesOfItsOwn` checks the separate rates.

@@ -1,6 +1,6 @@
 # 405. While one chain is silent, its polls cost their address its WebSockets to other chains
 
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** an independent tester
 - **How it showed:** With Ferrow paused, 25 reads of its receipts a second made the gateway close all ten of the same
   address's subscriptions to Quay within 5 s. With Ferrow killed, they stayed open.
@@ -13,13 +13,11 @@
   whose disk stalls answers each read at once, so the calls that wait for its legs or for a block were left out too.
   They now count after 500 ms, but for a block only from its seal. That covers resends, look-ups by hash and
   `eth_sendRawTransactionSync`.
-- **What remains:** In the first 500 ms a silent chain looks like a healthy one. An address that fills its connections
-  within that time still loses WebSockets. Sparing them for every read under way is bug 402, which is worse.
+- **The rest:** In the first 500 ms a silent chain looks like a healthy one. So an address's WebSockets are also spared while
+  it has more HTTP calls under way than WebSockets. An address with over 50 can still lose the excess in that time.
 - **Cost:** A chain that takes over 500 ms for a read, for its legs or to show a sealed block counts as being in an
   outage, with the cost of bug 392.
 - **Test:** `TestAPollOfASilentChainCostsNoWebSocketItsConnection`,
   `TestAResendToASilentChainCostsNoWebSocketItsConnection` and
   `TestASendToAStalledChainCostsNoWebSocketItsConnection`, which fail without the fix. The testers' scripts now
-  pass. `TestTheFirstPollsOfASilentChainCostNoWebSocketItsConnection` is expected to fail.
-- **Known issue:** If a chain is paused or cut off, and an address's reads of it over HTTP fill its 100 connections
-  within half a second, it loses WebSockets, also those to other chains. Subscribe again.
+  pass. `TestTheFirstPollsOfASilentChainCostNoWebSocketItsConnection` checks the rest.

@@ -14,6 +14,5 @@
   request. With only these, a trace still showed 2.5 s of overload that was not shed. So a wait between two long backlogs
   now counts for up to six reviews, and four short reviews cancel a bad one, where one did.
 - **Cost:** Bursts that keep the backlog too long and rising for over a fifth of the time now count as overload.
-- **Test:** `TestABacklogThatOnlySwingsIsShedWithinASecond`, `TestABacklogThatIsAnsweredInLumpsIsShedWithinASecond`,
-  `TestABacklogThatIsAnsweredSeldomIsShedWithinAboutASecond`, `TestWavesAreShedAndBurstsAreNot`,
-  `TestLightClientsKeepTheirCapacityWhileLargeRequestsWait`.
+- **Test:** [Another rule](../standing-queue.md) has since replaced the reviews. Light clients no longer wait behind such a
+  flood, which is refused within about 3 s: `TestAFloodOfLargeRequestsBearsItsOwnCost`.

@@ -8,7 +8,7 @@ Many from 175 on were caused by an earlier fix, or were left over by one. The nu
 A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
 [known issues](../../docs/known-issues.md) say what remains of the others. `go test ./docs -rewrite` writes this index.
 
-Of 535 bugs, 490 are fixed, 15 are limits, 24 are partly fixed and 6 are open.
+Of 535 bugs, 494 are fixed, 15 are limits, 20 are partly fixed and 6 are open.
 
 | number | bug | state |
 | --- | --- | --- |
@@ -357,7 +357,7 @@ Of 535 bugs, 490 are fixed, 15 are limits, 24 are partly fixed and 6 are open.
 | 342 | [Sequencers that are restored from a backup undo a confirmed pause](342-restore-undoes-a-pause.md) | fixed |
 | 343 | [A backup that is copied over the data directory stops the node](343-backup-over-a-full-directory-stops-the-node.md) | fixed |
 | 344 | [Claims wait behind polls that fail slowly, until their window has closed](344-claims-wait-behind-failing-polls.md) | fixed |
-| 345 | [Claims of recorded promises keep all verdicts from being read](345-needless-claims-stop-all-verdicts.md) | partly fixed |
+| 345 | [Claims of recorded promises keep all verdicts from being read](345-needless-claims-stop-all-verdicts.md) | fixed |
 | 346 | [The Go example claims hidden promises too late](346-go-example-claims-too-late.md) | fixed |
 | 347 | [`keelhaul send` exits with 1 for a request that is promised](347-send-exits-1-though-promised.md) | fixed |
 | 348 | [Both clients say that a nonce is promised, if a bundle uses it twice](348-clients-call-duplicate-nonce-promised.md) | fixed |
@@ -370,7 +370,7 @@ Of 535 bugs, 490 are fixed, 15 are limits, 24 are partly fixed and 6 are open.
 | 355 | [Subscribing with ethers while a chain restarts ends the process](355-subscribe-during-restart-ends-ethers-process.md) | fixed |
 | 356 | [The rate limit ends ethers' waits, or its process](356-rate-limit-ends-ethers-process.md) | fixed |
 | 357 | [A payment that reads `honored` cannot be spent yet](357-honored-payment-not-spendable.md) | fixed |
-| 358 | [A client's polls for verdicts use up the rate that its payments need](358-verdict-polls-get-payments-refused.md) | partly fixed |
+| 358 | [A client's polls for verdicts use up the rate that its payments need](358-verdict-polls-get-payments-refused.md) | fixed |
 | 359 | [Reads of verdicts that wait hold up everything else on a WebSocket](359-verdict-reads-hold-up-websocket.md) | fixed |
 | 360 | [A gateway that is far from the other nodes serves no client](360-distant-gateway-serves-no-client.md) | fixed |
 | 361 | [The runbook moves a chain without a pause, and without its disk](361-runbook-moves-a-chain-without-its-disk.md) | fixed |
@@ -398,7 +398,7 @@ Of 535 bugs, 490 are fixed, 15 are limits, 24 are partly fixed and 6 are open.
 | 383 | [`cast send` says "not admitted" of a payment that is made](383-cast-says-not-admitted-but-pays.md) | fixed |
 | 384 | [In the first 10 s without oracles and settlement, a new client pays, and then calls the honest receipt invalid](384-new-client-rejects-its-honest-receipt.md) | fixed |
 | 385 | [A member on a disk of a lost history is ready, gives false verdicts, and can be elected](385-lost-member-is-ready-before-it-is-compared.md) | fixed |
-| 386 | [At over half of its rate, a client that waits for each verdict at a gateway reads none, and has payments refused](386-needless-claims-get-payments-refused.md) | partly fixed |
+| 386 | [At over half of its rate, a client that waits for each verdict at a gateway reads none, and has payments refused](386-needless-claims-get-payments-refused.md) | fixed |
 | 387 | [A sequencer on a disk of a lost history can be elected, and then stops the healthy ones](387-lost-sequencer-is-trusted-before-it-is-compared.md) | fixed |
 | 388 | [A leader that is stopped for 85 ms of every 100 keeps the lead, and proposes nothing](388-throttled-leader-proposes-nothing.md) | fixed |
 | 389 | [If one follower's messages are late, no leader is elected](389-no-election-over-a-slow-link.md) | partly fixed |
@@ -417,7 +417,7 @@ Of 535 bugs, 490 are fixed, 15 are limits, 24 are partly fixed and 6 are open.
 | 402 | [At an address with 100 idle WebSockets, wallets fail payments that are made](402-idle-websockets-outlive-a-paying-wallet.md) | fixed |
 | 403 | [When all links between the members become slow at once, settlement deposes its leader](403-slow-links-depose-settlements-leader.md) | fixed |
 | 404 | [With an election timeout of 1 s, a leader that lags holds requests up for over 3 s](404-long-timeout-lagging-leader-stays.md) | fixed |
-| 405 | [While one chain is silent, its polls cost their address its WebSockets to other chains](405-silent-chain-closes-other-sockets.md) | partly fixed |
+| 405 | [While one chain is silent, its polls cost their address its WebSockets to other chains](405-silent-chain-closes-other-sockets.md) | fixed |
 | 406 | [`collateral add-signer` registers a mistyped address, or the zero address](406-mistyped-signer-is-registered.md) | fixed |
 | 407 | [A client command ignores `--url` if `--dir` is given too](407-dir-overrides-url.md) | fixed |
 | 408 | [The largest `claimWindow` lets the operator withdraw while promises can be claimed](408-endless-claim-window-wraps.md) | fixed |

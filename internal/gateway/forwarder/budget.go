@@ -45,7 +45,7 @@ const (
 //
 // While the budget is used up, there is always a queue, and the base round trip cannot be seen. A probe then lets the
 // queue drain for a moment, as TCP's BBR does. Gateways probe at the same times of their clocks, so that none takes
-// another's queue for distance. If the clocks differ, budgets grow, which costs only latency. See journal/overload.md.
+// another's queue for distance. If the clocks differ, budgets grow, which costs only latency. See journal/standing-queue.md.
 type budget struct {
 	units int64
 	base  time.Duration
