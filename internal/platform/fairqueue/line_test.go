@@ -61,7 +61,7 @@ func TestALightClientOvertakesAFloodInALine(t *testing.T) {
 	if line.ExceedsShare(0.5, light, time.Millisecond) || !line.ExceedsShare(0.5, Flow{Client: 1}, time.Millisecond) {
 		t.Error("the light client counts as heavy, or the flood does not")
 	}
-	if line.Pop().flow != light && line.Pop().flow != light {
+	if first, second := line.Pop(), line.Pop(); first.flow != light && second.flow != light {
 		t.Error("the light client's job is not among the next two")
 	}
 }
