@@ -51,6 +51,7 @@ func TestAPromiseIsStreamedFoundAndListedThroughFailovers(t *testing.T) {
 	s.gateway.checkHonored(t, receipts...)
 	leg := receipts[1].Promise.Legs[1].TxHash
 	equal(t, "the stage", call[struct{ Stage string }](t, s.gateway.chainURL(ferrow), "keelhaul_getTransactionStatus", leg).Stage, "final")
+	call[any](t, s.gateway.chainURL(ferrow), "keelhaul_collateral")
 	found := succeeds(t, "lookup", "--dir", s.Dir, leg.Hex())
 	check(t, expect(strings.HasPrefix(found, fmt.Sprintf("Promise %d is final", receipts[1].Promise.Sequence)), "%s", found))
 	fails(t, "has no promise", "lookup", "--dir", s.Dir, receipts[1].Promise.RequestID.Hex())

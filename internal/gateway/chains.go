@@ -91,7 +91,7 @@ func (g *gateway) chainServer(chain int, root *jsonrpc.Server) http.Handler {
 }
 
 // readName matches those of Keelhaul's own methods that change nothing.
-var readName = regexp.MustCompile(`^keelhaul_(get.*|network|slots|quote|(un)?subscribe)$`)
+var readName = regexp.MustCompile(`^keelhaul_(get.*|network|slots|collateral|quote|(un)?subscribe)$`)
 
 func copyReads[T any](to, from map[string]T) {
 	for name, method := range from {
