@@ -8,7 +8,7 @@ Many from 175 on were caused by an earlier fix, or were left over by one. The nu
 A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
 [known issues](../../docs/known-issues.md) say what remains of the others. `go test ./docs -rewrite` writes this index.
 
-Of 535 bugs, 494 are fixed, 15 are limits, 20 are partly fixed and 6 are open.
+Of 536 bugs, 495 are fixed, 15 are limits, 20 are partly fixed and 6 are open.
 
 | number | bug | state |
 | --- | --- | --- |
@@ -114,6 +114,7 @@ Of 535 bugs, 494 are fixed, 15 are limits, 20 are partly fixed and 6 are open.
 | 100 | [If a settlement block covers more than eight slots, healthy senders get `sender_recovering`](100-short-slots-stop-senders.md) | fixed |
 | 101 | [A nearly full block can never be read with its transactions](101-full-block-unreadable.md) | fixed |
 | 1010 | [A bound transfer to the deposit vault is paid as a split](1010-bound-deposit-farms-splits.md) | fixed |
+| 1011 | [A deposed leader can hide a new promise from a look-up](1011-deposed-leader-hides-a-promise.md) | fixed |
 | 102 | [The refusal of a bundle names a nonce or a price with which the next request is refused again](102-bundle-refusals-mislead.md) | fixed |
 | 103 | [On a damaged record, `archive` says "up to date" and `replay` judges only a part](103-damaged-record-archived-as-up-to-date.md) | fixed |
 | 104 | [`keelhaul archive` says that blocks were pruned, though two members hold them](104-archive-says-pruned-falsely.md) | fixed |

@@ -253,3 +253,23 @@ func TestASearchAtASilentSequencerHoldsNoTurn(t *testing.T) {
 		}
 	})
 }
+
+func TestADeposedLeaderHidesNoPromiseFromALookUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var s sources
+		leader := &protocol.Heartbeat{Epoch: 2, Leading: true, NextSequence: 50}
+		deposed := &protocol.Heartbeat{Epoch: 1, Leading: true, NextSequence: 10}
+		s.Receive(time.Now(), "b", leader)
+		var next promise.Sequence
+		go func() { next, _ = s.NextSequence(t.Context()) }()
+		for range 2 {
+			synctest.Wait()
+			s.Receive(time.Now(), "b", leader)
+			synctest.Wait()
+			s.Receive(time.Now(), "a", deposed)
+		}
+		if synctest.Wait(); next != leader.NextSequence {
+			t.Errorf("a look-up would search only up to %d", next)
+		}
+	})
+}

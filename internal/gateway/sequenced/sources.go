@@ -49,6 +49,7 @@ type sources struct {
 type source struct {
 	name              string
 	isLeading         bool
+	epoch             promise.Epoch
 	heardAt, failedAt time.Time
 }
 
@@ -59,8 +60,12 @@ func (s *sources) Receive(now time.Time, from string, message any) {
 		return
 	}
 	s.update(from, func(known *source) {
-		known.heardAt, known.isLeading = now, m.Leading
-		if awaited := s.awaited; m.Leading && awaited != nil {
+		known.heardAt, known.isLeading, known.epoch = now, m.Leading, m.Epoch
+		// A deposed leader goes on for a moment, and knows nothing of its successor's promises.
+		isNewer := func(other source) bool {
+			return other.isLeading && other.epoch > m.Epoch && now.Sub(other.heardAt) <= heartbeatTimeout
+		}
+		if awaited := s.awaited; m.Leading && awaited != nil && !slices.ContainsFunc(s.known, isNewer) {
 			s.awaited, awaited.next = nil, m.NextSequence
 			close(awaited.arrived)
 		}
