@@ -23,6 +23,26 @@ func shareOf(worker int, first, end uint32) (from, to uint32) {
 	return min(first+uint32(worker)*size, end), min(first+uint32(worker+1)*size, end)
 }
 
+// allocate returns memory that the kernel has already supplied, which takes about as long as filling it. Goroutines gain
+// from doing that together only if each has huge pages of its own, so each allocates all that it needs at once.
+func allocate[T any](count uint32) []T {
+	items := make([]T, count)
+	clear(items)
+	return items
+}
+
+// reserve gives an empty directory the pages for that many rows.
+func (d *directory) reserve(rows uint32) {
+	d.pages = make(rowPages, (rows+pageRows-1)/pageRows)
+	inParallel(func(worker int) {
+		from, to := shareOf(worker, 0, uint32(len(d.pages)))
+		pages := allocate[[pageRows]holder](to - from)
+		for i := range pages {
+			d.pages[from+uint32(i)] = &pages[i]
+		}
+	})
+}
+
 // reserve gives an empty index the segments that it would have after that many additions. By chance a segment may get a
 // few percent more than maxSegmentRows, which still fit.
 func (x *index) reserve(rows uint32) {
@@ -42,9 +62,9 @@ func (x *index) reserve(rows uint32) {
 	}
 	inParallel(func(worker int) {
 		from, to := shareOf(worker, 0, uint32(len(firsts)))
-		for _, first := range firsts[from:to] {
-			s := segment{buckets: new([segmentBuckets]bucket), depth: x.segments[first].depth}
-			clear(s.buckets[:]) // Fresh memory that is read before it is written costs two page faults.
+		buckets := allocate[[segmentBuckets]bucket](to - from)
+		for n, first := range firsts[from:to] {
+			s := segment{buckets: &buckets[n], depth: x.segments[first].depth}
 			for i := range 1 << (x.depth - s.depth) {
 				x.segments[first+i] = s
 			}

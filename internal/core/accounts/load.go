@@ -48,6 +48,7 @@ func (s *Set) Load(in checkpoint.Records) error {
 
 // load reads each group of log records while the one before it is applied.
 func (l *loader) load() error {
+	l.reserveRows()
 	var groups [2][loadGroup]loadedRecord
 	var applying sync.WaitGroup
 	for first, turn := l.in.First, 0; first < l.in.Next; first, turn = first+loadGroup, 1-turn {
@@ -64,6 +65,18 @@ func (l *loader) load() error {
 		return fmt.Errorf("%d addresses are there for %d rows, of %d", l.addressedRows, l.directory.rows, l.savedRows)
 	}
 	return l.directory.indexAll()
+}
+
+// reserveRows allocates the rows that the last increment counts. It leaves any damage for the reading to report.
+func (l *loader) reserveRows() {
+	if l.in.First == l.in.Next {
+		return
+	}
+	if record, err := l.in.Read(l.in.Next-1, nil); err == nil && len(record) > 0 && record[0] == endRecord {
+		if _, rows, err := readEnd(record); err == nil && uint64(rows) <= l.maxRows {
+			l.directory.reserve(rows)
+		}
+	}
 }
 
 // read fills a group with the log records from first on, and decodes them.
@@ -87,13 +100,22 @@ func (l *loader) read(first uint64, group []loadedRecord) error {
 	return err
 }
 
-func (l *loader) endIncrement(number uint64, record []byte) error {
+// readEnd reads an endRecord.
+func readEnd(record []byte) (end sliceCursor, rows uint32, err error) {
 	fields := wire.Reader{Rest: record[1:]}
-	end := sliceCursor{fields.Uint(), uint32(fields.UpTo(math.MaxUint32))}
-	l.savedRows = uint32(fields.UpTo(math.MaxUint32))
-	if fields.Err != nil || end.row > l.savedRows {
-		return wire.ErrMalformed
+	end = sliceCursor{fields.Uint(), uint32(fields.UpTo(math.MaxUint32))}
+	if rows = uint32(fields.UpTo(math.MaxUint32)); end.row > rows {
+		fields.Fail()
 	}
+	return end, rows, fields.Err
+}
+
+func (l *loader) endIncrement(number uint64, record []byte) error {
+	end, rows, err := readEnd(record)
+	if err != nil {
+		return err
+	}
+	l.savedRows = rows
 	l.cursor = end.next(l.savedRows)
 	l.add(savedIncrement{l.incrementStart, end})
 	l.incrementStart = number + 1

@@ -29,7 +29,7 @@ var ballast [][]byte
 
 // Settings says what a process asks of its heap.
 type Settings struct {
-	// GarbageBytes is how much garbage may pile up between collections, in addition to a quarter of the live heap.
+	// GarbageBytes is how much garbage may pile up between collections, in addition to at most a quarter of the live heap.
 	// Without it, a process with a small heap would collect many times a second.
 	GarbageBytes int
 	// HugePageBytes is how much of the heap should be on huge pages, which make lookups in large tables faster.
@@ -49,7 +49,7 @@ func Configure(s Settings) {
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
 		// The collector allows gcPercent of the ballast as garbage, so the ballast is sized to make that GarbageBytes.
 		ballast = allocateBlocks(s.GarbageBytes * 100 / gcPercent)
-		debug.SetGCPercent(gcPercent)
+		limitGarbage(uint64(s.GarbageBytes))
 	}
 	blocks := adviseHugePages(s.HugePageBytes)
 	if s.PopulatesAhead {

@@ -37,6 +37,14 @@ type task struct {
 	took time.Duration
 }
 
+// start offers the task to another goroutine.
+func (t *task) start(watch Stopwatch) {
+	go t.finish(watch)
+	// Go keeps the newest goroutine for the thread that started it, and idle threads sleep before they take it. This
+	// thread stays busy, so an empty goroutine takes that place.
+	go func() {}()
+}
+
 // finish returns once the task has run.
 func (t *task) finish(watch Stopwatch) {
 	t.once.Do(func() {
@@ -98,7 +106,7 @@ func (b *Book) shareAccounts(lookups *senderLookups, steps int) {
 		applyRuns(runs, (*legRun).updateAccounts)
 	}
 	b.accounts.Freeze()
-	go b.shared.accounts.finish(b.Stopwatch)
+	b.shared.accounts.start(b.Stopwatch)
 }
 
 // shareSums starts the sums' goroutine.
@@ -115,7 +123,7 @@ func (b *Book) shareSums() {
 		applyRuns(runs, (*legRun).updateSums)
 	}
 	if len(runs)+len(unsummed) > 0 {
-		go b.shared.sums.finish(b.Stopwatch)
+		b.shared.sums.start(b.Stopwatch)
 	}
 }
 
