@@ -44,6 +44,7 @@ func (h *nodeHost) keepCopy(gateway string, m *protocol.FrameCopy) {
 
 // Proposing is part of Host.
 func (h *nodeHost) Proposing(at raftlog.EntryID, data []byte, checks []*Check) {
+	h.checkQueued()
 	var copied []*framecopies.Frame
 	for _, check := range checks {
 		if check != nil && check.copied != nil {

@@ -16,6 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
+	"github.com/keelhaul/keelhaul/internal/platform/batchcrypto/secp256k1"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 	"github.com/keelhaul/keelhaul/internal/sequencer/framecopies"
 )
@@ -36,7 +37,8 @@ type frameChecker struct {
 	node    *node.Node
 	latency prometheus.Observer
 	queue   chan *parsedFrame
-	buffers sync.Pool // of *parsedFrame
+	due     chan struct{} // holds a signal while the queued frames should be checked
+	buffers sync.Pool     // of *parsedFrame
 	hints   ethtx.HintCache
 
 	// mayOverlap is the last value of Sequencer.TakesUncheckedFrames.
@@ -57,6 +59,7 @@ func newFrameChecker(n *node.Node) *frameChecker {
 		node:    n,
 		latency: n.Latency("keelhaul_sequencer_check_seconds", "Time from a frame's arrival until its senders are checked."),
 		queue:   make(chan *parsedFrame, maxUncheckedFrames),
+		due:     make(chan struct{}, 1),
 		buffers: sync.Pool{New: func() any { return new(parsedFrame) }},
 	}
 }
@@ -126,6 +129,7 @@ func (c *frameChecker) checkLater(f *parsedFrame, submit *protocol.Submit) *Chec
 			f.gateway = gateway
 			f.takeHints(submit.Hints)
 			c.enqueue(f, check)
+			c.checkQueued()
 		}()
 	})
 	check.copied = copied
@@ -144,10 +148,26 @@ func (c *frameChecker) mayDefer() bool {
 	return level == sharesAll || (level > sharesNothing && lateAt != nil && time.Since(*lateAt) < deferringTime)
 }
 
+// enqueue leaves a frame for the next checkQueued, unless enough work has gathered.
 func (c *frameChecker) enqueue(f *parsedFrame, check *Check) *Check {
 	f.check = check
+	isLarge := len(f.txs) >= secp256k1.BackendBatchSizes().ConfirmedShare
 	c.queue <- f
+	if isLarge || len(c.queue) >= maxUncheckedFrames*3/4 {
+		c.checkQueued()
+	}
 	return check
+}
+
+// checkQueued starts the check of the queued frames, and must follow the proposal of any of them. All frames of an entry
+// together cost about half as much as each by itself, and their check still ends before the commit. It never blocks.
+func (c *frameChecker) checkQueued() {
+	if len(c.queue) > 0 {
+		select {
+		case c.due <- struct{}{}:
+		default:
+		}
+	}
 }
 
 // takeHints gives each transaction its part of a message's hints.
@@ -174,8 +194,8 @@ func (c *frameChecker) run(ctx context.Context) {
 	var frames []*parsedFrame
 	for {
 		select {
-		case f := <-c.queue:
-			frames = append(frames[:0], f)
+		case <-c.due:
+			frames = frames[:0]
 		case <-ctx.Done():
 			return
 		}

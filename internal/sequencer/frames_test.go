@@ -73,7 +73,9 @@ func TestAGatewayCannotNameAFalseSender(t *testing.T) {
 		c := newTestChecker(g)
 		c.mayOverlap.Store(true)
 		go c.run(t.Context())
-		for i, message := range c.receive("gateway", []any{honest, &protocol.Submit{Requests: frame}}) {
+		unchecked := c.receive("gateway", []any{honest, &protocol.Submit{Requests: frame}})
+		c.checkQueued()
+		for i, message := range unchecked {
 			if hasPassed(message.(*UncheckedSubmit).Check) != (i == 0) {
 				t.Errorf("beside the log, frame %d of an honest one and one with %s has the wrong result", i, name)
 			}
