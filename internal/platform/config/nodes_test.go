@@ -8,9 +8,15 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
 )
 
 // forceReload makes the next lookup read network.toml again, without a wait for reloadInterval.
@@ -163,5 +169,26 @@ func TestAddingAndRemovingReplicasKeepsTheFounders(t *testing.T) {
 	must(0, RemoveNode(running.Dir, "sequencer"))
 	if founders := must(Load(running.Dir)).FoundersOf(Sequencer); len(founders) != 1 || founders[0] != "sequencer" {
 		t.Error("the founders have become", founders)
+	}
+}
+
+func TestASuccessorKnowsTheKeysOfAddedSequencers(t *testing.T) {
+	n := smallNetwork(t)
+	wanted := slices.Clone(n.Genesis.Signers)
+	add := func() string {
+		name := must(AddNode(n.Dir, NewNode{Role: Sequencer, Host: "other"})).Name
+		wanted = append(wanted, crypto.PubkeyToAddress(must(n.SigningKey(name)).PublicKey))
+		return name
+	}
+	removed, rekeyed := add(), add()
+	must(0, RemoveNode(n.Dir, removed))
+	wanted = append(wanted, must(must(Load(n.Dir)).ReplaceSigningKey(rekeyed)))
+	t.Setenv(PasswordVariable, "open sesame")
+	add()
+	t.Setenv(PasswordVariable, "")
+
+	slices.SortFunc(wanted, common.Address.Cmp)
+	if drawn := must(n.DrawnSigners(disk.OS)); !slices.Equal(drawn, wanted) {
+		t.Errorf("the signers are %v, and not %v", drawn, wanted)
 	}
 }

@@ -4,13 +4,17 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
+	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/BurntSushi/toml"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 )
@@ -51,15 +55,52 @@ func (n *Network) TopologyText(old *Network) ([]byte, error) {
 	return text, nil
 }
 
-// DrawnSigners returns the addresses of all keys that ReplaceSigningKey has drawn in this directory.
+// DrawnSigners returns the addresses of all signing keys that this directory has given to sequencers, including replaced
+// keys and those of removed sequencers. A lost part of the record may have registered any of them. It needs no password.
 func (n *Network) DrawnSigners(fsys disk.FS) (addresses []common.Address, err error) {
 	paths, err := disk.ListOn(fsys, filepath.Join(n.Dir, keysDir), "")
 	for _, path := range paths {
-		if _, suffix, _ := strings.Cut(filepath.Base(path), ".signer."); common.IsHexAddress(suffix) {
-			addresses = append(addresses, common.HexToAddress(suffix))
+		owner, suffix, isSigningKey := strings.Cut(filepath.Base(path), ".signer")
+		if !isSigningKey || owner == OperatorName {
+			continue
+		}
+		if named := strings.TrimPrefix(suffix, "."); common.IsHexAddress(named) { // The name outlasts damage.
+			addresses = append(addresses, common.HexToAddress(named))
+			continue
+		}
+		text, err := readKeyFile(fsys, path)
+		if err != nil {
+			return nil, err
+		}
+		if address, isKey := addressOfSigner(text); isKey {
+			addresses = append(addresses, address)
 		}
 	}
-	return addresses, err
+	slices.SortFunc(addresses, common.Address.Cmp)
+	return slices.Compact(addresses), err
+}
+
+func readKeyFile(fsys disk.FS, path string) ([]byte, error) {
+	const maxBytes = 1 << 16
+	file, err := fsys.OpenFile(path, os.O_RDONLY)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(io.NewSectionReader(file, 0, maxBytes))
+}
+
+// addressOfSigner returns the address of the key in a file. A keystore has that in the clear.
+func addressOfSigner(text []byte) (address common.Address, isKey bool) {
+	var stored struct{ Address string }
+	if json.Unmarshal(text, &stored) == nil {
+		return common.HexToAddress(stored.Address), common.IsHexAddress(stored.Address)
+	}
+	key, err := decodeSigner(text, "")
+	if err != nil {
+		return address, false
+	}
+	return crypto.PubkeyToAddress(key.PublicKey), true
 }
 
 // Refound makes the present replicas of a role the founders of its next log.
