@@ -95,30 +95,13 @@ func (x *prunedIndex) load(record uint64) error {
 // cover durably indexes the blocks before floor. So that tables are few, it goes on into the blocks before final, which
 // can no longer change. Calls must not overlap.
 func (x *prunedIndex) cover(blocks *blockstore.Store, floor, final promise.BlockNumber) error {
-	const maxTableEntries = 1 << 23 // This bounds the memory for sorting.
-	fullEntries := int(min(x.maxBytes/fullTables/entryBytes, maxTableEntries))
-	next := blocks.Oldest()
-	if tables := *x.tables.Load(); next > 0 && len(tables) > 0 {
-		next = max(next, tables[len(tables)-1].last+1)
-	}
-	for 0 < next && next < floor {
-		var entries []prunedEntry
-		for ; next < final && len(entries) < fullEntries; next++ {
-			b := blocks.Current(next)
-			if b == nil {
-				continue
-			}
-			hashes, err := blocks.Hashes(b.Parts)
-			if err != nil && !errors.Is(err, blockstore.ErrDamaged) {
-				return err
-			}
-			for _, hash := range hashes {
-				if hash != (common.Hash{}) {
-					entries = append(entries, prunedEntry{hashPrefix(hash), next})
-				}
-			}
+	for next := firstUncovered(blocks, *x.tables.Load()); 0 < next && next < floor; {
+		table, end, err := x.makeTable(blocks, next, final)
+		if err != nil {
+			return err
 		}
-		if err := errors.Join(x.log.Append(encodeTable(entries, next-1)), x.log.Sync()); err != nil {
+		next = end
+		if err := errors.Join(x.log.Append(table), x.log.Sync()); err != nil {
 			return err
 		}
 		if err := x.load(x.log.Next() - 1); err != nil {
@@ -126,6 +109,40 @@ func (x *prunedIndex) cover(blocks *blockstore.Store, floor, final promise.Block
 		}
 	}
 	return nil
+}
+
+// firstUncovered returns the first stored block after those of the tables, or 0 if no block is stored.
+func firstUncovered(blocks *blockstore.Store, tables []*prunedTable) promise.BlockNumber {
+	oldest := blocks.Oldest()
+	if oldest == 0 || len(tables) == 0 {
+		return oldest
+	}
+	return max(oldest, tables[len(tables)-1].last+1)
+}
+
+// makeTable returns a table of the blocks from first to just before end, which is at most final.
+func (x *prunedIndex) makeTable(
+	blocks *blockstore.Store, first, final promise.BlockNumber,
+) (table []byte, end promise.BlockNumber, err error) {
+	const maxTableEntries = 1 << 23 // This bounds the memory for sorting.
+	fullEntries := int(min(x.maxBytes/fullTables/entryBytes, maxTableEntries))
+	var entries []prunedEntry
+	for end = first; end < final && len(entries) < fullEntries; end++ {
+		b := blocks.Current(end)
+		if b == nil {
+			continue
+		}
+		hashes, err := blocks.Hashes(b.Parts)
+		if err != nil && !errors.Is(err, blockstore.ErrDamaged) && !errors.Is(err, blockstore.ErrPruned) {
+			return nil, 0, err
+		}
+		for _, hash := range hashes {
+			if hash != (common.Hash{}) {
+				entries = append(entries, prunedEntry{hashPrefix(hash), end})
+			}
+		}
+	}
+	return encodeTable(entries, end-1), end, nil
 }
 
 // encodeTable sorts the entries of the blocks up to last, and returns their log record.

@@ -73,18 +73,41 @@ func (d *diskStore) servePrunedIndex(asker config.Node, _ []byte, w io.Writer) e
 	if asker.ChainName() != d.node.ChainName() {
 		return transport.ErrForbidden
 	}
-	for _, x := range []*prunedIndex{d.history.prunedByTwin, d.history.pruned} {
-		for _, t := range *x.tables.Load() {
-			table, err := x.log.Read(t.record)
-			if err == nil {
-				err = rlp.Encode(w, table)
-			}
-			if err != nil && !blockstore.IsHole(err) {
-				return err
-			}
+	own, byTwin := d.history.pruned, d.history.prunedByTwin
+	tables := *own.tables.Load()
+	if err := errors.Join(byTwin.send(w, *byTwin.tables.Load()), own.send(w, tables)); err != nil {
+		return err
+	}
+	// The asker may prune a block before it could fetch it, so it also gets tables of the blocks that are still here.
+	afterFinal := d.final.Load().Number + 1
+	for next := firstUncovered(d.blocks, tables); 0 < next && next < afterFinal && !d.keepsAllBlocks(); {
+		table, end, err := own.makeTable(d.blocks, next, afterFinal)
+		if err == nil {
+			err = rlp.Encode(w, table)
 		}
+		if err != nil {
+			return err
+		}
+		next = end
+	}
+	wasSent := func(t *prunedTable) bool { return slices.Contains(tables, t) }
+	if err := own.send(w, slices.DeleteFunc(slices.Clone(*own.tables.Load()), wasSent)); err != nil {
+		return err
 	}
 	return rlp.Encode(w, []byte{})
+}
+
+func (x *prunedIndex) send(w io.Writer, tables []*prunedTable) error {
+	for _, t := range tables {
+		table, err := x.log.Read(t.record)
+		if err == nil {
+			err = rlp.Encode(w, table)
+		}
+		if err != nil && !blockstore.IsHole(err) {
+			return err
+		}
+	}
+	return nil
 }
 
 // receive adds the tables of servePrunedIndex that the index lacks.
