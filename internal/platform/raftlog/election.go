@@ -30,6 +30,9 @@ type timers struct {
 	isCutOff      bool          // isCutOff is set while this replica leads and hears no majority.
 	stopping      bool          // stopping is set by PrepareToStop, and keeps the replica from campaigning.
 	unheard       bool          // unheard says that the leader does not receive this replica's messages.
+
+	// lastIncarnations is the last value of Replica.Incarnations for which a unanimous election was due.
+	lastIncarnations uint64
 }
 
 // Tick advances the replica's timers. The caller must call Tick many times in each Config.ElectionTimeout.
@@ -105,9 +108,10 @@ func (r *Replica) tickFollower(s raft.BasicStatus) {
 	if s.Lead != raft.None && r.silence >= r.timeout()-r.ElectionTimeout/5 {
 		_ = r.raft.ForgetLeader()
 	}
-	// After most replicas have restarted there is no leader to wait for, but only the last of the voters.
-	isUntouched := r.lastLeader == raft.None && r.campaigns == 0 && r.votedAt == 0
-	if isUntouched && r.TooFewTrusted() && r.Incarnations() != 0 {
+	// After most replicas have restarted there is no leader to wait for, but only the last of the voters. The campaigns
+	// before that one started could not win, so they say nothing of how slow votes are.
+	if all := r.Incarnations(); s.Lead == raft.None && r.TooFewTrusted() && all != 0 && all != r.lastIncarnations {
+		r.lastIncarnations, r.campaigns = all, 0
 		r.campaignAt = min(r.campaignAt, r.silence+r.heartbeatInterval()+r.turn())
 	}
 	if r.unsyncedVotes > 0 {
