@@ -135,7 +135,7 @@ func (c *Chain) onSettlementStatus(now time.Time, from string, status *protocol.
 	}
 	c.keepers.follow(status.Members)
 	f.oldSince = time.Time{}
-	c.noteTwinLeg(now, status.TwinLeg)
+	c.noteTwinProgress(now, status)
 	if status.Height > f.height {
 		f.behindSince = time.Time{}
 	}

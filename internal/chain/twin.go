@@ -27,6 +27,8 @@ type twin struct {
 	exists  atomic.Bool     // Any goroutine may read it.
 	name    string          // empty if the chain has no standby
 	lastLeg protocol.Cursor // SettlementStatus.TwinLeg
+	// isSilent is SettlementStatus.TwinIsSilent. Such a twin may be dead, or be taking legs beyond a partition.
+	isSilent bool
 	// outageEnd is when a status last came after a long time without one. The member may not have heard the twin yet.
 	outageEnd time.Time
 
@@ -49,9 +51,9 @@ func (c *Chain) findTwin(topology *config.Topology, self string) {
 
 func (c *Chain) hasTwin() bool { return c.twin.exists.Load() }
 
-// noteTwinLeg takes SettlementStatus.TwinLeg. It must run before that status moves finality.heightAt.
-func (c *Chain) noteTwinLeg(now time.Time, leg protocol.Cursor) {
-	c.twin.lastLeg = leg
+// noteTwinProgress takes what a status says of the twin. It must run before that status moves finality.heightAt.
+func (c *Chain) noteTwinProgress(now time.Time, status *protocol.SettlementStatus) {
+	c.twin.lastLeg, c.twin.isSilent = status.TwinLeg, status.TwinIsSilent
 	if now.Sub(c.finality.heightAt) > stalledStreamLimit {
 		c.twin.outageEnd = now
 	}
@@ -124,8 +126,8 @@ func (c *Chain) closedBy(r *replica) promise.BlockNumber {
 	return max(ping.Closed, g.BlockAt(chain, min(int64(ping.SentMs), r.lastPingAt.UnixMilli())))
 }
 
-// sealUnproven seals the overdue blocks that no sequencer vouches for. While more legs may come, or the twin has more, it
-// first waits for a third of the grace period. That is counted in settlement blocks, as deadlines are.
+// sealUnproven seals the overdue blocks that no sequencer vouches for. While more legs may come, or the twin may have
+// more, it first waits for longestWait.
 func (c *Chain) sealUnproven(now time.Time) {
 	s, t, f := c.state, &c.twin, &c.finality
 	// A status from well after the seal has the twin's last word on the block.
@@ -144,13 +146,21 @@ func (c *Chain) sealUnproven(now time.Time) {
 	if t.waitsSince == nil {
 		t.waitsSince = new(f.height)
 	}
-	if c.expectsBetterBlock(now) && f.height <= *t.waitsSince+s.genesis.GraceBlocks/3 {
+	if c.expectsBetterBlock(now) && f.height <= *t.waitsSince+longestWait(s.genesis.GraceBlocks) {
 		return
 	}
 	if !isAlone {
 		c.phase, c.caughtUp = sealing, true
 	}
 	c.sealThrough(last)
+}
+
+// longestWait returns for how many settlement blocks a node holds back a block that may be short. After half of the grace
+// period, sequencers on the other side of a partition have stopped promising, so no sender gets a promise after a miss
+// (G13). But the legs that the block does have must meet their deadlines.
+func longestWait(graceBlocks uint64) uint64 {
+	const blocksUntilFinal = 4 // The wait begins and ends up to a block late, and finality takes two.
+	return min(graceBlocks/2, graceBlocks-min(graceBlocks, blocksUntilFinal))
 }
 
 // expectsBetterBlock reports whether waiting may bring a fuller block than this node could seal now.
@@ -160,6 +170,6 @@ func (c *Chain) expectsBetterBlock(now time.Time) bool {
 	sequencersGoOn := now.Sub(c.twin.closedAt) < slot+catchUpLimit
 	hasJustWoken := now.Sub(c.resumedAt) < catchUpLimit || now.Sub(c.catchUpStart) < catchUpLimit
 	legsComeIn := c.isBehind() || c.verifying.Load() > 0 || c.awaitsFailover(now)
-	twinMayHaveMore := c.twin.lastLeg.Compare(s.Cursor()) > 0 || now.Sub(c.twin.outageEnd) < catchUpLimit
+	twinMayHaveMore := c.twin.isSilent || c.twin.lastLeg.Compare(s.Cursor()) > 0 || now.Sub(c.twin.outageEnd) < catchUpLimit
 	return sequencersGoOn || hasJustWoken || legsComeIn || twinMayHaveMore
 }

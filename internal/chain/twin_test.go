@@ -20,10 +20,14 @@ func newTwinRig(t *testing.T) *rig {
 
 // runWithSettlement advances the clock while settlement makes blocks, and says how far the twin's legs go.
 func (r *rig) runWithSettlement(d time.Duration, twinLeg protocol.Cursor) {
+	r.runWithStatuses(d, twinLeg, false)
+}
+
+func (r *rig) runWithStatuses(d time.Duration, twinLeg protocol.Cursor, twinIsSilent bool) {
 	for end := r.now.Add(d); r.now.Before(end); r.run(statusInterval) {
 		r.deliver("l1", &protocol.SettlementStatus{
 			Height: uint64(r.now.Sub(genesisTime).Seconds()), AskedMs: uint64(r.now.UnixMilli()), TwinLeg: twinLeg,
-			Chains: []protocol.ChainFinality{{FinalHash: r.state.block(0).hash}},
+			Chains: []protocol.ChainFinality{{FinalHash: r.state.block(0).hash}}, TwinIsSilent: twinIsSilent,
 		})
 	}
 }
@@ -49,10 +53,23 @@ func TestWithoutSequencersTheTwinWithMoreLegsSealsFirst(t *testing.T) {
 	want(t, "the last block of the node that has more", ahead.sealed(), 1)
 
 	twinLeg := protocol.Cursor{Block: 1, Next: 2}
-	behind.runWithSettlement(slot+10*time.Second, twinLeg)
+	behind.runWithSettlement(slot+15*time.Second, twinLeg)
 	want(t, "the last block of the node that has less", behind.sealed(), 0)
 	behind.runWithSettlement(2*time.Second, twinLeg)
 	want(t, "whether it has given up on its twin, well before the deadline", behind.sealed() > 0, true)
+}
+
+func TestANodeThatReachesOnlySettlementWaitsOutAPartition(t *testing.T) {
+	healed, lasting := newTwinRig(t), newTwinRig(t)
+	healed.runWithStatuses(slot+15*time.Second, protocol.Cursor{}, true)
+	want(t, "the last block while the sequencers may still be promising", healed.sealed(), 0)
+	healed.legs(1, 1, alice.pay(1))
+	healed.deliver("a", &protocol.Ping{CommitCursor: protocol.Cursor{Block: 1, Next: 2}, Closed: 1})
+	healed.run(tick)
+	wantHashes(t, healed.state.block(1).Hashes, alice.pay(0), alice.pay(1))
+
+	lasting.runWithStatuses(slot+17*time.Second, protocol.Cursor{}, true)
+	want(t, "whether it has given up, well before the deadline", lasting.sealed() > 0, true)
 }
 
 // A member that resumes may answer this node's questions before it has read the twin's.

@@ -98,7 +98,7 @@ func (m *Member) answerWantStatus(
 		}
 	}
 	if want.Progress != nil {
-		status.TwinLeg = m.lastLegs.ofTwin(asker)
+		status.TwinLeg, status.TwinIsSilent = m.lastLegs.ofTwin(now, asker)
 	}
 	switch p := m.proofs[asker]; {
 	case p == nil || now.Sub(p.began) > query.ProofTimeout:

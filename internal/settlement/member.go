@@ -108,7 +108,7 @@ func (m *Member) Ready() bool { return m.ready }
 func (m *Member) Receive(now time.Time, from string, message any) {
 	m.log.Receive(now, from, message)
 	if want, isQuestion := message.(*protocol.WantSettlementStatus); isQuestion && want.Progress != nil {
-		m.lastLegs[from] = want.Progress.LastLeg
+		m.lastLegs[from] = lastLeg{want.Progress.LastLeg, now}
 	}
 	switch message := message.(type) {
 	case *protocol.Raft:

@@ -154,6 +154,8 @@ type SettlementStatus struct {
 	Attestation *Attestation `pb:"40"`
 	// TwinLeg is the last NodeProgress.LastLeg of the other node of the asker's chain.
 	TwinLeg Cursor `pb:"41"`
+	// TwinIsSilent says that the member has not heard that node lately, so TwinLeg may be out of date.
+	TwinIsSilent bool `pb:"125"`
 	// Members is the list of settlement's members. A member of release 1 sends none.
 	Members *ReplicaList `pb:"35"`
 	// RegistryVersion is the version of the list of chains after this block. Chains follows that list.

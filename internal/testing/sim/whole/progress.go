@@ -166,7 +166,7 @@ func (w *world) mayMiss(p *judgedPromise, leg promise.Leg) bool {
 	// A leg that is missed voids its sender's later legs (G3), so a fault counts for as long as a block is open.
 	openFor := w.Tuning.Cutoff + time.Duration(w.Genesis.Slot(w.Genesis.ChainByID(leg.ChainID)))*time.Millisecond
 	incidents := slices.DeleteFunc(w.during(p.request.sent-openFor, seal), func(i *incident) bool {
-		return i.harm == paused || i.name == absence.name
+		return i.harm == paused || i.name == absence.name || isShortSplit(i)
 	})
 	victims := w.victimsOf(incidents)
 	hasHarm := func(harms ...harm) bool {
@@ -175,7 +175,7 @@ func (w *world) mayMiss(p *judgedPromise, leg promise.Leg) bool {
 		})
 	}
 	switch {
-	case slices.Contains(victims, chain): // G26
+	case slices.Contains(victims, chain) || w.wasSplit(chain, incidents): // G26
 		return true
 	case hasHarm(misled): // G29
 		return true
@@ -214,7 +214,7 @@ func (w *world) mayLoseBlock(leg promise.Leg, final *outcome) bool {
 	if chain.chainHasLostData() && w.mostMembersHaveLostData() && seal < w.succeededAt && !final.holds(leg) {
 		return true // The successor may have found no copy of the block.
 	}
-	victims := w.victimsOf(w.during(seal, w.finalBy(seal)))
+	victims := w.victimsOf(slices.DeleteFunc(w.during(seal, w.finalBy(seal)), isShortSplit))
 	if final.holds(leg) {
 		return slices.Contains(victims, chain) || w.isMajority(victims, config.Settlement)
 	}

@@ -140,6 +140,10 @@ func (w *world) playSingleFaults() {
 	} else {
 		w.failOverWithoutAFollower()
 	}
+	if twins := w.of(config.ChainRole)[0].twins(); len(twins) > 1 && w.settle() {
+		w.rest()
+		w.splitChain(twins)
+	}
 }
 
 // playStorm overlaps faults. It draws them from a few kinds, and often aims them at one role, so that rare mixes are

@@ -37,6 +37,46 @@ func (n *node) isVictim(incidents []*incident) bool {
 	return !n.IsStandby() && (len(hit) == len(n.twins()) || isMisled)
 }
 
+// wasSplit reports whether a partition took one node of a chain away from the sequencers, together with settlement, for
+// longer than that node holds back a block. An isolation names only one of its sides, but harms both: the other node then
+// gets the legs, and cannot post them (G28).
+func (w *world) wasSplit(chain *node, incidents []*incident) bool {
+	return slices.ContainsFunc(incidents, func(i *incident) bool {
+		hasANode := len(i.nodes.without(chain.twins())) < len(i.nodes)
+		return i.name == isolation.name && hasANode && w.isMajority(i.nodes, config.Settlement) && i.settled-i.began > w.longestHold()
+	})
+}
+
+// longestHold returns for how long a node holds back a block whose legs may be at its twin.
+func (w *world) longestHold() time.Duration {
+	return time.Duration(int64(w.Genesis.GraceBlocks/2)*w.Genesis.SettlementBlockMs) * time.Millisecond
+}
+
+// shortSplit leaves one node of a chain without the sequencers, and the other without settlement. It ends within
+// longestHold, so it excuses no broken promise (G28).
+var shortSplit = fault{"short split of a chain", impaired, func(w *world, i *incident) {
+	withSettlement := nodes{oneOf(w.random, i.nodes...)}
+	withSequencers := i.nodes.without(withSettlement)
+	i.cut(linksBetween(withSettlement, slices.Concat(withSequencers, w.of(config.Sequencer))))
+	i.cut(linksBetween(withSequencers, w.of(config.Settlement)))
+}}
+
+// splitChain plays a shortSplit, which is sometimes part of a partition between the sequencers and settlement.
+func (w *world) splitChain(twins nodes) {
+	const reconnection = 3 * time.Second
+	incidents := []*incident{w.inject(shortSplit, twins)}
+	if w.random.IntN(2) == 0 {
+		cut := func(w *world, i *incident) { i.cut(linksBetween(i.nodes, w.of(config.Sequencer))) }
+		incidents = append(incidents, w.inject(fault{shortSplit.name, impaired, cut}, w.of(config.Settlement)))
+	}
+	time.Sleep(between(w.random, 2*time.Second, w.longestHold()-reconnection))
+	for _, i := range incidents {
+		w.heal(i)
+	}
+}
+
+func isShortSplit(i *incident) bool { return i.name == shortSplit.name }
+
 // replaceStandby removes the first chain's standby, and gives the chain a new one on an empty machine.
 func (w *world) replaceStandby() {
 	twins := w.of(config.ChainRole)[0].twins()
