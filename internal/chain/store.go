@@ -370,7 +370,11 @@ func (d *diskStore) startCheckpoint(s *State, rate float64) {
 // writeCheckpoint writes c at a limited rate. It fsyncs the log before the new file replaces the old one, so the log
 // records that the checkpoint reflects are never less durable than the checkpoint.
 func (d *diskStore) writeCheckpoint(ctx context.Context, c *Checkpoint, bytesPerSecond float64) error {
-	err := disk.WriteFile(d.checkpointPath(), func(w io.Writer) error {
+	fsys := disk.OS
+	if math.IsInf(bytesPerSecond, 1) {
+		fsys = disk.Hurried(fsys)
+	}
+	err := disk.WriteFileOn(fsys, d.checkpointPath(), func(w io.Writer) error {
 		writeErr := c.Write(d.log.RateLimitedWriter(ctx, w, bytesPerSecond))
 		return errors.Join(writeErr, d.log.Sync(), d.saveProofs(true))
 	})

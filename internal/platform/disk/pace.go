@@ -17,11 +17,19 @@ const (
 	// defaultMaxSyncDelay is the most that backing off adds to one file, or to one round of a log's writeback. A Sync
 	// waits for at most three rounds, which is half of the 15 s within which a chain's blocks must reach settlement.
 	defaultMaxSyncDelay = 2500 * time.Millisecond
-	// maxBacklog is how many bytes of a log may wait for a slow device. A log with a larger backlog does not back off,
-	// because such a log is usually being copied from another node, and the network lacks a node until the copy is
-	// complete.
+	// maxBacklog is how many bytes of a log may wait for the device. A log with a larger backlog does not pause between its
+	// pieces, because such a log is usually being copied from another node, and the network lacks a node until the copy
+	// is complete.
 	maxBacklog = 32 << 20
 )
+
+// Hurried returns a file system whose background writers do not pause between their pieces. Each still has only one piece
+// in front of an fsync. It is for a node that cannot serve until it has written.
+func Hurried(fsys FS) FS { return hurriedFS{fsys} }
+
+type hurriedFS struct{ FS }
+
+func (hurriedFS) Sleep(time.Duration) {}
 
 // A pacer sends the pieces of a background writer to the device, one at a time. A piece that takes long has waited in
 // the same queue as the fsyncs that receipts wait for. So after a slow piece the pacer backs off, and lets that queue

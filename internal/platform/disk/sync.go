@@ -87,7 +87,7 @@ func (l *Log) pacedWriteBack(spread time.Duration) {
 	for _, u := range list {
 		for ; l.writeBackErr == nil && u.written+pieceBytes <= u.upTo; u.written += pieceBytes {
 			if l.appended.Load()-backlogStart > maxBacklog {
-				maxDelay = 0
+				interval, maxDelay = spread/pieces, 0
 			}
 			_, l.writeBackErr = l.pacer.writeBack(u.file, u.written, interval, maxDelay)
 		}
