@@ -8,7 +8,7 @@ Many from 175 on were caused by an earlier fix, or were left over by one. The nu
 A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
 [known issues](../../docs/known-issues.md) say what remains of the others. `go test ./docs -rewrite` writes this index.
 
-Of 536 bugs, 495 are fixed, 15 are limits, 20 are partly fixed and 6 are open.
+Of 540 bugs, 500 are fixed, 15 are limits, 19 are partly fixed and 6 are open.
 
 | number | bug | state |
 | --- | --- | --- |
@@ -541,10 +541,14 @@ Of 536 bugs, 495 are fixed, 15 are limits, 20 are partly fixed and 6 are open.
 | 804 | [After a recovery, the sequencers wait for founders that were removed](804-recovery-waits-for-removed-sequencers.md) | fixed |
 | 805 | [An interrupted add-standby leaves a local standby that never starts](805-interrupted-add-standby.md) | fixed |
 | 806 | [A local network that was stopped amid a change of replicas does not resume](806-up-waits-for-a-replica-without-a-vote.md) | fixed |
-| 807 | [A chain whose two nodes are cut off on different sides goes on getting promises that break](807-split-chain-sells-sure-penalties.md) | partly fixed |
+| 807 | [A chain whose two nodes are cut off on different sides goes on getting promises that break](807-split-chain-sells-sure-penalties.md) | fixed |
 | 820 | [An interrupted change of the chains cannot be finished on a local network](820-interrupted-change-of-chains.md) | fixed |
 | 821 | [`add-chain` with a wrong zone registers the chain, and then fails](821-wrong-zone-adds-half-a-chain.md) | fixed |
 | 822 | [A removed chain's copies stay on the members' disks for ever](822-removed-chains-copies-stay.md) | fixed |
 | 823 | [A stop of six minutes ends every running client of release 1](823-short-stop-ends-old-clients.md) | fixed |
 | 840 | [The receipt of a request that has waited can leave before its legs](840-waited-receipt-leaves-before-its-legs.md) | fixed |
 | 860 | [A chain denies a promised leg that its disk has damaged](860-damaged-open-leg-is-denied.md) | fixed |
+| 990 | [A successor refuses the receipts of an added sequencer](990-successor-forgets-added-sequencer.md) | fixed |
+| 991 | [A short partition between a chain's two nodes breaks its promises](991-partition-between-twins-breaks-promises.md) | fixed |
+| 992 | [A rebuilt node of a chain denies final transactions](992-rebuilt-twin-denies-transactions.md) | fixed |
+| 993 | [Restarted replicas wait out a back-off although all are back](993-back-off-delays-restart.md) | fixed |
