@@ -147,7 +147,7 @@ func (b *Book) preferSpentNonce(txs []ethtx.Tx, refused Decision) Decision {
 		if index < 0 || !b.chains[index].hasTrueAccounts() {
 			continue
 		}
-		if c := b.chains[index]; tx.Nonce < c.accounts.Get(tx.From).Nonce {
+		if c := b.chains[index]; tx.Nonce < b.senderAccount(c, txs, i).Nonce {
 			next := c.nextNonce(tx.From)
 			return Decision{Refusal: refusal.NonceTooLow, Chain: uint8(index), Leg: uint8(i), Number: next}
 		}
@@ -170,16 +170,20 @@ func (b *Book) checkPenalty(legs int) Decision {
 	return Decision{}
 }
 
+// senderAccount returns the final account of the sender of leg i, in the request that is being judged.
+func (b *Book) senderAccount(c *chain, txs []ethtx.Tx, i int) accounts.Account {
+	if b.plan.senders != nil {
+		return b.plan.senders[i]
+	}
+	return c.accounts.Get(txs[i].From)
+}
+
 // checkSender checks the nonce and the cost of leg i against its sender's final account, the sender's open legs, and
 // the earlier legs of the same request.
 func (b *Book) checkSender(txs []ethtx.Tx, i int) Decision {
 	tx, planned := &txs[i], &b.plan.legs[i]
 	c := b.chains[planned.chain]
-	if b.plan.senders != nil {
-		planned.account = b.plan.senders[i]
-	} else {
-		planned.account = c.accounts.Get(tx.From)
-	}
+	planned.account = b.senderAccount(c, txs, i)
 	account := &planned.account
 	s, open := c.senders.Get(&tx.From)
 	if !open {
