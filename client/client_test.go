@@ -35,7 +35,7 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-const deadURL = "http://127.0.0.1:1"
+const deadURL = "http://127.0.0.1:0"
 
 var (
 	key = crypto.ToECDSAUnsafe(crypto.Keccak256([]byte("sequencer")))

@@ -74,7 +74,7 @@ func TestACommandThatWaitsForItsInputCanBeInterrupted(t *testing.T) {
 	defer writer.Close()
 	ctx, interrupt := context.WithCancel(t.Context())
 	interrupt()
-	claim := claimCmd{receiptArg: receiptArg{input}, nodeFlags: nodeFlags{URL: []string{"http://127.0.0.1:1"}}}
+	claim := claimCmd{receiptArg: receiptArg{input}, nodeFlags: nodeFlags{URL: []string{"http://127.0.0.1:0"}}}
 	if err := claim.Run(ctx); !errors.Is(err, context.Canceled) {
 		t.Errorf("got %v", err)
 	}

@@ -76,7 +76,7 @@ func commands(t *testing.T, network *harness.Network) {
 	must(t, jsonrpc.Call(t.Context(), network.Gateway(0), &described, "keelhaul_network"))
 	must(t, os.WriteFile(rules, described, 0o600))
 	keelhaul(succeeds, "is valid.*quay", "", "verify", gateway, saved)
-	keelhaul(succeeds, `"valid":true`, receipt, "verify", "--url=http://127.0.0.1:1", "--network", rules, "--tx", first,
+	keelhaul(succeeds, `"valid":true`, receipt, "verify", "--url=http://127.0.0.1:0", "--network", rules, "--tx", first,
 		"--json")
 	keelhaul(fails, `another request.*"valid":false`, receipt, "verify", "--network", rules, "--tx", second, "--json")
 	keelhaul(fails, "should hold a receipt", "{}", "verify", "--network", rules)

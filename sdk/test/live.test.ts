@@ -110,7 +110,7 @@ describe('against a network', { concurrency: 2 }, () => {
   })
 
   test('a pipeline keeps its order, gets past a refusal, and shows in both subscriptions', async () => {
-    const { keelhaul, account } = newClient({ gateways: ['http://127.0.0.1:1', gateway] })
+    const { keelhaul, account } = newClient({ gateways: ['http://127.0.0.1:0', gateway] })
     const send = (value: bigint) =>
       keelhaul.send({ calls: ['brindle', 'tallis'].map((chain) => ({ chain, to: friend, value })) })
     const receipts = await Promise.all(Array.from({ length: 20 }, (_, i) => send(BigInt(i))))
@@ -174,7 +174,7 @@ describe('against a network', { concurrency: 2 }, () => {
 
   test('a hidden promise is claimed and paid, with no gateway', async () => {
     const { domain, chains, settlement } = await newClient().keelhaul.getNetwork()
-    const { keelhaul, account } = newClient({ gateways: ['http://127.0.0.1:1'], settlement: [member] })
+    const { keelhaul, account } = newClient({ gateways: ['http://127.0.0.1:0'], settlement: [member] })
     const receipt = await sign(privateKeyToAccount(SIGNER_KEY as Hex), domain, {
       sequence: 1n << 40n,
       requestId: requestId([]),

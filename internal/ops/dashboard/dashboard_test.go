@@ -76,7 +76,7 @@ func TestViewersShareAPollAndSeeNoAddress(t *testing.T) {
 	mux := http.NewServeMux()
 	Mount(mux, &config.Network{Genesis: g, Topology: config.Topology{Nodes: []config.Node{
 		{Name: "oracle-1", Role: config.Oracle, HTTP: oracle.Listener.Addr().String()},
-		{Name: "oracle-2", Role: config.Oracle, HTTP: "127.0.0.1:1"},
+		{Name: "oracle-2", Role: config.Oracle, HTTP: "127.0.0.1:0"},
 	}}}, nil)
 
 	start := time.Now()

@@ -282,7 +282,7 @@ func TestAHedgedCallGetsPastDeadPausedUnreadyAndDamagedServers(t *testing.T) {
 		asked.Add(1)
 		return nil, refusal.Unavailable
 	}}))
-	const dead = "http://127.0.0.1:1"
+	const dead = "http://127.0.0.1:0"
 	err := callAny(t, []string{dead, unready}, "repeat", 1)
 	if !jsonrpc.Inconclusive(err) || asked.Load() != 1 {
 		t.Fatalf("after %d calls: %v", asked.Load(), err)
@@ -318,7 +318,7 @@ func TestAHedgedCallGetsPastAServerThatIsBusyOrHasPruned(t *testing.T) {
 		if err := callAny(t, []string{refusing, refusing}, "repeat"); !errors.Is(err, reason) {
 			t.Errorf("got %v, want %v", err, reason)
 		}
-		err := callAny(t, []string{refusing, "http://127.0.0.1:1"}, "repeat")
+		err := callAny(t, []string{refusing, "http://127.0.0.1:0"}, "repeat")
 		if !jsonrpc.Inconclusive(err) {
 			t.Errorf("beside a server that did not answer: %v", err)
 		}

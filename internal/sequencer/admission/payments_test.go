@@ -15,6 +15,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/evm"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/payments"
+	"github.com/keelhaul/keelhaul/internal/core/protobuf"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/promise"
@@ -110,6 +111,18 @@ func TestAChainSellsNoMorePenaltiesThanItsSuretyCovers(t *testing.T) {
 		r.sendStatus()
 	}
 	r.sells("penalties after a new deposit", r.buyAll(ordinaryPrice, ferrow), 1)
+}
+
+func TestAnEmptySuretyReachesTheBookAndSellsNothing(t *testing.T) {
+	r := newBudgetRig(t)
+	sent := &protocol.SettlementStatus{Escrow: new(uint256.Int), Chains: []protocol.ChainFinality{{Surety: new(uint256.Int)}}}
+	var received protocol.SettlementStatus
+	if err := protobuf.Decode(protobuf.Encode(sent), &received); err != nil {
+		t.Fatal(err)
+	}
+	r.status.Chains[ferrow].Surety = received.Chains[0].Surety
+	r.sendStatus()
+	r.sells("penalties", r.buyAll(ordinaryPrice, ferrow), 0)
 }
 
 func TestARequestWaitsForAPayoutThatIsOnItsWay(t *testing.T) {
