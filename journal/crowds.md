@@ -28,6 +28,10 @@ Polls, events and claims each have a rate of their own. Three earlier fixes had 
 [386](bugs/386-needless-claims-get-payments-refused.md)). But a payment can need a poll and a claim, so no division serves a
 client near its limit. The price is that an address can cost a node four times its rate, though no more of any one kind.
 
+With the public limits, a Go client made 450 payments a second for 15 s, each from a new account. All 6,750 got their
+verdict, whether the wait began at once or 6 s later. On a machine that stalled for seconds, 3 and 8% of the payments were
+still `rate_limited`, probably because they then arrived in bursts. Release 2 failed 33 and 26% of its payments or waits there.
+
 ## Measured
 
 One quiet machine with 32 cores, and four gateways with TLS. **A process there may open only 20,000 files, so each gateway

@@ -45,7 +45,14 @@ one core varied twofold between runs, so small differences mean nothing.
 probably because the leader's entries are smaller. We chose 80 ms. In the row with 64%, a receipt costs about 79 µs and a
 refusal 7 µs, which predicts 81% at three times the capacity.
 
-These runs came before the last three changes under "What failed".
+These runs came before the last five changes under "What failed". Three single runs on a busy machine came before only the
+last two or three. There the ramp underrates the capacity, since more than that was served.
+
+| short of cores | load | served | light client: median, longest, failed | p99 in the second second after |
+| --- | --- | --- | --- | --- |
+| sequencers, two cores | 3.3 times 24,300 | 27,200 | 160 ms, 549 ms, 0 | 77 ms |
+| the only gateway, one core | 3.0 times 11,800 | 13,900 | 234 ms, 625 ms, 0 | 23 ms |
+| the same, while the leader falls silent | 0.9 times 11,100 | all, through an election | 22 ms, 211 ms, 0 | |
 
 ## What failed
 
@@ -64,6 +71,10 @@ These runs came before the last three changes under "What failed".
   45 ms, 110,000 a second were served and the leader was often idle. With a target of 300 ms and a newer book, 134,000 were.
   Some gateways got a quarter of what others did. The target is now five times a short base, probes are a third as frequent,
   and each gateway adds the same amount in each round trip.
+- **Letting only 32 units pass a held queue at once.** After a stall of a second on two cores, 14 light requests were
+  refused, in one of ten runs of the test of overload. We think that they had arrived together, and so had to queue.
+- **Parsing every large request as it came.** Under the race detector, 64 of them took all of a gateway's cores, and two were
+  served in 40 s. Now clients take turns, and a request that gets none in a second is refused unparsed.
 
 ## What is left
 

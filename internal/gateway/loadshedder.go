@@ -73,6 +73,9 @@ func (g *gateway) Accept(load ratelimit.Load, units int64, calls int) bool {
 // now counts in the backlog by itself.
 func (g *gateway) Started(units int64) { g.backlog.remove(units) }
 
+// RefusedUnparsed implements jsonrpc.LoadShedder. The message counts as one request.
+func (g *gateway) RefusedUnparsed() { g.metrics.count(refusal.Overloaded) }
+
 // release takes the requests that have ended out of the backlog.
 func (g *gateway) release(now time.Time, results []forwarder.Result[replyTarget]) {
 	var ended int64

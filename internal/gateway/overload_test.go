@@ -263,6 +263,7 @@ func (m *loadModel) wantServed(when string, c *crowd, within time.Duration) {
 
 // TestTheHeaviestClientLosesFirst offers at least three times the capacity, beside honest clients (G16).
 func TestTheHeaviestClientLosesFirst(t *testing.T) {
+	t.Parallel()
 	for name, floodBeside := range map[string]func(m *loadModel, honest *crowd) *crowd{
 		"18 connections":      func(m *loadModel, _ *crowd) *crowd { return m.crowd(18, 1, 18, 100) },
 		"the largest batches": func(m *loadModel, _ *crowd) *crowd { return m.crowd(18, 1, 180, 1000) },
@@ -295,6 +296,7 @@ func TestTheHeaviestClientLosesFirst(t *testing.T) {
 }
 
 func TestGatewaysShareADistantLeaderEquallyAndKeepItBusy(t *testing.T) {
+	t.Parallel()
 	m := newLoadModel(t, 3)
 	m.distance = 35 * time.Millisecond
 	var floods []*crowd
@@ -318,6 +320,7 @@ func TestGatewaysShareADistantLeaderEquallyAndKeepItBusy(t *testing.T) {
 }
 
 func TestALightClientDoesNotWaitBehindTheFramesThatHaveBeenSent(t *testing.T) {
+	t.Parallel()
 	m := newLoadModel(t, 1)
 	light, flood := m.crowd(1, 1, 50, 1), m.crowd(18, 1, 18, 100)
 	m.run(2*time.Second, light, flood)
@@ -331,6 +334,7 @@ func TestALightClientDoesNotWaitBehindTheFramesThatHaveBeenSent(t *testing.T) {
 }
 
 func TestNoRequestIsHeldBackForALeaderThatHasStalled(t *testing.T) {
+	t.Parallel()
 	m := newLoadModel(t, 1)
 	clients := m.crowd(200, 1, 10, 1)
 	m.run(100*time.Millisecond, clients)
@@ -340,6 +344,7 @@ func TestNoRequestIsHeldBackForALeaderThatHasStalled(t *testing.T) {
 }
 
 func TestAnAPIKeyIsServedInProportionToItsRate(t *testing.T) {
+	t.Parallel()
 	m := newLoadModel(t, 1)
 	maker, flood := m.crowd(1, 1, 1, 4), m.crowd(180, 180, 2, 1)
 	maker.callers[0].share.Rate = 20_000
@@ -348,6 +353,7 @@ func TestAnAPIKeyIsServedInProportionToItsRate(t *testing.T) {
 }
 
 func TestWhatIsAdmittedAsOverloadBeginsIsAnsweredInTime(t *testing.T) {
+	t.Parallel()
 	for _, capacity := range []int{5, 20} {
 		m := newLoadModel(t, 1)
 		m.capacity = int64(capacity)
@@ -359,6 +365,7 @@ func TestWhatIsAdmittedAsOverloadBeginsIsAnsweredInTime(t *testing.T) {
 }
 
 func TestABurstIsNotShed(t *testing.T) {
+	t.Parallel()
 	m := newLoadModel(t, 1)
 	burst := m.crowd(1, 1, 1, 3*servedEachMs)
 	for range 3 {
@@ -369,6 +376,7 @@ func TestABurstIsNotShed(t *testing.T) {
 }
 
 func TestALoadNearTheCapacityIsNotShed(t *testing.T) {
+	t.Parallel()
 	m := newLoadModel(t, 3)
 	clients := m.crowd(280, 1, 10, 1)
 	random := rand.New(rand.NewPCG(1, 2))
@@ -382,6 +390,7 @@ func TestALoadNearTheCapacityIsNotShed(t *testing.T) {
 // TestAFailoverIsNotOverloadButASlowLeaderIs uses leaders with little capacity to spare, so the backlog of each failover
 // takes seconds to drain.
 func TestAFailoverIsNotOverloadButASlowLeaderIs(t *testing.T) {
+	t.Parallel()
 	m := newLoadModel(t, 1)
 	clients := m.crowd(200, 1, 10, 1)
 	for _, c := range []struct {
@@ -413,6 +422,7 @@ func TestAFailoverIsNotOverloadButASlowLeaderIs(t *testing.T) {
 // TestTheCapacityOutlastsTheLongestFailover gives one IP address a third of the full load of 40,000 requests a second,
 // and one connection from that IP address an eighth of that third. The rates assume that a request takes 1.6 units.
 func TestTheCapacityOutlastsTheLongestFailover(t *testing.T) {
+	t.Parallel()
 	m := newLoadModel(t, 1)
 	m.epoch = 0
 	many := m.crowd(210, 1, 10, 1)
@@ -423,6 +433,7 @@ func TestTheCapacityOutlastsTheLongestFailover(t *testing.T) {
 }
 
 func TestALongRoundTripAloneIsNotOverload(t *testing.T) {
+	t.Parallel()
 	for _, units := range []int64{1, 4, 250} {
 		m := newLoadModel(t, 1)
 		clients := m.crowd(int(1200/units), 1, 100, 1)
@@ -437,6 +448,7 @@ func TestALongRoundTripAloneIsNotOverload(t *testing.T) {
 }
 
 func TestAFloodThatFitsIntoAnOldBudgetDoesNotQueueAtTheLeader(t *testing.T) {
+	t.Parallel()
 	m := newLoadModel(t, 1)
 	honest, flood := m.crowd(5, 1, 50, 1), m.crowd(32, 2, 20, 1)
 	flood.resize(1000)
@@ -454,6 +466,7 @@ func TestAFloodThatFitsIntoAnOldBudgetDoesNotQueueAtTheLeader(t *testing.T) {
 // TestAFloodOfLargeRequestsBearsItsOwnCost has each flooder wait for its answers, so its queue does not grow, and is
 // answered in lumps.
 func TestAFloodOfLargeRequestsBearsItsOwnCost(t *testing.T) {
+	t.Parallel()
 	for _, capacity := range []int64{25, 200} {
 		m := newLoadModel(t, 1)
 		m.capacity = capacity

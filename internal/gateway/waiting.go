@@ -12,9 +12,9 @@ const (
 	sweepInterval = 100 * time.Millisecond
 	// smallUnits is the size up to which a message is never refused if its connection has nothing waiting.
 	smallUnits = 32
-	// One unit in every expressInterval, and a burst of smallUnits, may pass the queue. That is too little to make a queue
-	// at the leader.
-	expressInterval = 4 * time.Millisecond
+	// Small requests may pass the queue at one unit in every expressInterval, which is too little to make a queue at the
+	// leader. Those that a stall has held up arrive together, and may take expressBurst of that rate at once.
+	expressInterval, expressBurst = 4 * time.Millisecond, maxQueueWait
 )
 
 // waitingRequests is the only queue of a gateway that can grow long while a leader answers. Whatever the gateway's cores
@@ -76,7 +76,7 @@ func (w *waitingRequests) add(now time.Time, p *pendingRequest, unitsAhead int64
 
 func (w *waitingRequests) payForExpress(now time.Time, units int64) bool {
 	debt := max(w.expressPaidUntil.Sub(now), 0) + time.Duration(units)*expressInterval
-	if debt > smallUnits*expressInterval {
+	if units > smallUnits || debt > expressBurst {
 		return false
 	}
 	w.expressPaidUntil = now.Add(debt)

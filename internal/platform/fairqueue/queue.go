@@ -83,6 +83,16 @@ func (q *Queue) Do(ctx context.Context, work func() error) error {
 	return work()
 }
 
+// DoFor is Do for a caller that has no task, and names its flow.
+func (q *Queue) DoFor(ctx context.Context, flow Flow, work func()) error {
+	permit, err := q.join(flow).await(ctx)
+	if err == nil {
+		defer permit.release()
+		work()
+	}
+	return err
+}
+
 // A waiter is one call's place in a Queue.
 type waiter struct {
 	queue *Queue

@@ -80,7 +80,12 @@ func (s *Server) servePost(w http.ResponseWriter, r *http.Request) {
 	d := s.newDispatcher(ctx, func(m *message) { answered <- m })
 	defer context.AfterFunc(r.Context(), func() { d.hangUp(cancel) })()
 	in.client.Attach(ratelimit.Session{IsBusy: func() bool { return true }, Finish: d.hurry})
-	if d.dispatch(body.Bytes()) == nil {
+	switch err := d.dispatchPost(body.Bytes()); err {
+	case errNotParsed:
+		in.client.Charge(body.Len() / ratelimit.UnitBytes)
+		respond(w, http.StatusServiceUnavailable, failedMessage(err))
+		return
+	case nil:
 		d.task.Pause()
 		select {
 		case m := <-answered:

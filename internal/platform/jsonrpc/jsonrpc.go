@@ -104,6 +104,8 @@ type LoadShedder interface {
 	Accept(load ratelimit.Load, units int64, calls int) bool
 	// Started gives that capacity back, once the message's calls have started.
 	Started(units int64)
+	// RefusedUnparsed counts a message that the Server has refused by itself, for want of time to parse it.
+	RefusedUnparsed()
 }
 
 // Handler returns a Server for methods whose calls need no order.

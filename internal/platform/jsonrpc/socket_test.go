@@ -325,6 +325,8 @@ func TestAnIdleWebSocketIsEvicted(t *testing.T) {
 		idle := p.dial(t)
 		idle.ask()
 		p.dial(t).ask()
+		idle.next(ws.OpClose)
+		idle.send(clientFrame(ws.OpClose, true, ""))
 		idle.expectEnd()
 	})
 }
