@@ -43,8 +43,11 @@ func (a *Answer) OmitTrees() {
 
 // statementsOf returns the statements of one of the answer's batches in order, with nil for those that it lacks.
 func (a *Answer) statementsOf(index int) [][]byte {
-	batch := &a.Batches[index].Batch
-	statements := make([][]byte, min(int(batch.Count), len(a.Outcomes)))
+	signed := &a.Batches[index]
+	batch := &signed.Batch
+	// A batch of requests that have waited may also hold the promises of other answers.
+	most := len(a.Outcomes) + len(signed.Leaves) + len(signed.Tree)/common.HashLength
+	statements := make([][]byte, min(int(batch.Count), most))
 	for i := range a.Outcomes {
 		o := &a.Outcomes[i]
 		leaf := uint64(o.Sequence() - batch.FirstSequence)

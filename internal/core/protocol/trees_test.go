@@ -24,8 +24,10 @@ func TestAGatewayRestoresOmittedTreesOrDropsTheAnswer(t *testing.T) {
 	whole, first, late := newAnswer(), newAnswer(), newAnswer()
 	first.Outcomes[2], first.Outcomes[4] = Outcome{Deferred: true}, Outcome{Deferred: true}
 	late.Late, late.Outcomes = true, []Outcome{late.Outcomes[2], {Deferred: true}}
+	share := newAnswer() // The promises of requests that have waited form one batch, whichever gateways sent them.
+	share.Outcomes = share.Outcomes[4:]
 	var trees TreeBuilder
-	for i, answer := range []*Answer{whole, first, late} {
+	for i, answer := range []*Answer{whole, first, late, share} {
 		if answer.OmitTrees(); answer.Batches[0].Tree != nil {
 			t.Errorf("answer %d still has its tree", i)
 		}
