@@ -124,9 +124,12 @@ func TestRepeatsThatWaitForALateAnswerAreNotOverload(t *testing.T) {
 	h := newHarness()
 	h.hasLeader = true
 	h.offer(8192, oldRepeat)
-	h.load(time.Second, 50)
+	refused := h.load(time.Second, 50)
 	if h.Backlog() < 8192 || h.Room(h.now) == 0 {
 		t.Errorf("beside %d requests that wait for a late answer, there is room for %d", h.Backlog(), h.Room(h.now))
+	}
+	if refused += h.load(forwarder.UnknownAfter-time.Second, 50); refused > 0 {
+		t.Errorf("%d of %d new requests were refused", refused, forwarder.UnknownAfter/tick*50)
 	}
 	h.wantFullCapacity(t)
 }

@@ -28,9 +28,10 @@ func (g *gateway) SendBundle(ctx context.Context, params []*fastjson.Value) (jso
 }
 
 func (g *gateway) prepareBundle(ctx context.Context, params []*fastjson.Value, waitsForGap bool) (jsonrpc.Start, error) {
-	r, err := readBundle(g.node.Net.Current(), params, time.Now(), g.node.Net.Tuning.Cutoff)
+	rules := g.node.Net.Current()
+	r, err := readBundle(rules, params, time.Now(), g.node.Net.Tuning.Cutoff)
 	if err != nil {
-		return nil, g.doubtUnknownChain(err)
+		return g.refuseUnder(rules, err)
 	}
 	if err := g.checkRelease(r); err != nil {
 		return nil, err

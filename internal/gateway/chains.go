@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"math"
 	"net/http"
@@ -19,14 +18,6 @@ import (
 )
 
 var errChainsNotKnown = refusal.Unavailable.Because("this gateway cannot tell now which chains there are")
-
-// doubtUnknownChain returns err, unless that calls a chain unknown of which the gateway may only not have heard.
-func (g *gateway) doubtUnknownChain(err error) error {
-	if g.node.MayHaveOldChains() && errors.Is(err, refusal.UnknownChain) {
-		return errChainsNotKnown
-	}
-	return err
-}
 
 // knowingChains returns a method that first makes sure that the gateway knows the chains, if no leader has named them.
 func (g *gateway) knowingChains(method jsonrpc.Method) jsonrpc.Method {
@@ -60,9 +51,9 @@ func (router *chainRouter) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 // chainOfPath returns the index of the chain that a request's path names. Otherwise it answers, and returns -1.
 func (g *gateway) chainOfPath(w http.ResponseWriter, r *http.Request) int {
-	mayLackChains, rules, name := g.node.MayHaveOldChains(), g.node.Net.Current(), r.PathValue("chain")
-	switch chain := rules.ChainByName(name); {
-	case chain < 0 && mayLackChains:
+	rules := g.node.Net.Current()
+	switch chain := rules.ChainByName(r.PathValue("chain")); {
+	case chain < 0 && !g.chainsCheck.await(r.Context(), rules):
 		http.Error(w, errChainsNotKnown.Error(), http.StatusServiceUnavailable)
 	case chain < 0:
 		http.Error(w, "there is no such chain; keelhaul_network lists the chains", http.StatusNotFound)

@@ -38,6 +38,8 @@ type gateway struct {
 	stalls   stallWatch
 	sockets  *jsonrpc.Sockets
 	feed     *sequenced.Feed
+	// chainsCheck comes before each answer that there is no such chain.
+	chainsCheck *chainsCheck
 	// senderLimits limits the rate of new promises for each sender's account.
 	senderLimits *ratelimit.Senders
 	// leaderSigner is the key that the last leader's heartbeat named, or nil.
@@ -84,6 +86,7 @@ func newGateway(n *node.Node) *gateway {
 		uplink:       link,
 		node:         n,
 		metrics:      newMetrics(n),
+		chainsCheck:  &chainsCheck{network: n.Net},
 		senderLimits: ratelimit.NewSenders(n.Net.Tuning.Limits.SenderRate),
 		sockets:      jsonrpc.NewSockets(),
 		feed:         sequenced.New(n.Transport),

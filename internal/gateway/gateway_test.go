@@ -95,7 +95,7 @@ func (s *testNetwork) start(name string, role config.Role, run func(context.Cont
 // serve fakes the named node with a JSON-RPC server on that node's HTTP address.
 func (s *testNetwork) serve(name string, methods jsonrpc.Methods) (stop func() error) {
 	n, _ := s.Node(name)
-	if n.Role == config.Settlement {
+	if n.Role == config.Settlement && methods["keelhaul_getChains"] == nil {
 		methods["keelhaul_getChains"] = func(context.Context, jsonrpc.Params) (any, error) { return s.Genesis.Registry(), nil }
 	}
 	server := &http.Server{Handler: jsonrpc.Handler(methods)}

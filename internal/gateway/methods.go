@@ -65,8 +65,9 @@ func (g *gateway) promiseMethod(ctx context.Context, params []*fastjson.Value) (
 	// Clients that were built before acceptLowerPenalty reject a lower penalty when the payment is already made. All that
 	// sets their calls apart is that they are always in a batch, so the option is off by default there.
 	r := protocol.Request{TakesLess: !jsonrpc.IsInBatch(ctx)}
-	if err := readPromiseRequest(g.node.Net.Current(), params, &r); err != nil {
-		return nil, g.doubtUnknownChain(err)
+	rules := g.node.Net.Current()
+	if err := readPromiseRequest(rules, params, &r); err != nil {
+		return g.refuseUnder(rules, err)
 	}
 	if err := g.checkRelease(&r); err != nil {
 		return nil, err

@@ -50,9 +50,10 @@ func readAddress(v *fastjson.Value) (common.Address, bool) {
 
 // quoteMethod implements keelhaul_quote. The query goes through the log, so it counts the caller's earlier requests.
 func (g *gateway) quoteMethod(ctx context.Context, params []*fastjson.Value) (jsonrpc.Start, error) {
-	r, err := readQuoteRequest(g.node.Net.Current(), params)
+	rules := g.node.Net.Current()
+	r, err := readQuoteRequest(rules, params)
 	if err != nil {
-		return nil, g.doubtUnknownChain(err)
+		return g.refuseUnder(rules, err)
 	}
 	if err := g.checkRelease(r); err != nil {
 		return nil, err

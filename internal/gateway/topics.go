@@ -22,8 +22,11 @@ func (g *gateway) withSequenced(recorded jsonrpc.Method) jsonrpc.Method {
 		case options == nil:
 			options = new(sequenced.Options)
 		}
-		if id := options.ChainID; id != nil && g.node.Net.Current().ChainByID(uint64(*id)) < 0 {
-			return nil, g.doubtUnknownChain(refusal.UnknownChain.Because("there is no chain %d", *id))
+		if id, rules := options.ChainID, g.node.Net.Current(); id != nil && rules.ChainByID(uint64(*id)) < 0 {
+			if !g.chainsCheck.await(ctx, rules) {
+				return nil, errChainsNotKnown
+			}
+			return nil, refusal.UnknownChain.Because("there is no chain %d", *id)
 		}
 		reader, err := g.feed.NewReader(ctx, *options)
 		if err != nil {

@@ -2,7 +2,6 @@ package node
 
 import (
 	"slices"
-	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 )
@@ -13,15 +12,6 @@ import (
 
 // MayLackChains reports whether a gateway has yet to learn, since its start, which chains there are.
 func (n *Node) MayLackChains() bool { return n.mayLackChains.Load() }
-
-// chainsLifetime is for how long a heartbeat vouches for a gateway's list of chains.
-const chainsLifetime = time.Second
-
-// MayHaveOldChains is MayLackChains, and is also true while no leader is heard.
-func (n *Node) MayHaveOldChains() bool {
-	confirmedAt := n.chainsConfirmedAt.Load()
-	return n.MayLackChains() || (confirmedAt != nil && time.Since(*confirmedAt) > chainsLifetime)
-}
 
 // takeChainsMessages handles the messages about the list of chains, and returns the others. It drops a settlement status
 // that is ahead of the node's list, so no actor ever gets one.
@@ -39,24 +29,12 @@ func (n *Node) takeChainsMessages(from string, messages []any) []any {
 		case *protocol.RelayedSettlementStatus:
 			return n.askIfBehind(from, m.Status.RegistryVersion)
 		case *protocol.Heartbeat:
-			n.noteHeartbeat(from, m)
+			if !n.askIfBehind(from, m.RegistryVersion) {
+				n.mayLackChains.Store(false)
+			}
 		}
 		return false
 	})
-}
-
-// noteHeartbeat notes how far a sequencer's heartbeat vouches for the gateway's list.
-func (n *Node) noteHeartbeat(from string, heartbeat *protocol.Heartbeat) {
-	if n.askIfBehind(from, heartbeat.RegistryVersion) {
-		n.chainsConfirmedAt.Store(new(time.Time))
-		return
-	}
-	n.mayLackChains.Store(false)
-	if heartbeat.Leading {
-		n.chainsConfirmedAt.Store(new(time.Now()))
-	} else {
-		n.chainsConfirmedAt.CompareAndSwap(nil, new(time.Time))
-	}
 }
 
 // askIfBehind reports whether a peer has a later version of the list, and if so, asks for it.

@@ -81,9 +81,8 @@ type Node struct {
 	latencies sync.Map
 	eventLoop
 	hasFailed atomic.Bool
-	// mayLackChains and chainsConfirmedAt say how far a gateway can trust its list of chains.
-	mayLackChains     atomic.Bool
-	chainsConfirmedAt atomic.Pointer[time.Time]
+	// mayLackChains is set until a gateway has learned the list of chains.
+	mayLackChains atomic.Bool
 	// stuckCalls counts the calls that callUnlessStuck has given up on, and that the event loop has not run yet.
 	stuckCalls atomic.Int32
 	// publicCalls holds the functions of PublicCall until they run.

@@ -17,12 +17,17 @@ const (
 
 // Fetch makes network.Current have every change of the chains that the record had when Fetch was called.
 func Fetch(ctx context.Context, network *config.Network) error {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	var r genesis.Registry
-	err := jsonrpc.NewHedgedCaller(hedgeDelay, network.CallURLs(config.Settlement)).Call(ctx, &r, "keelhaul_getChains")
+	r, err := Read(ctx, network)
 	if err == nil {
-		network.LearnChains(&r)
+		network.LearnChains(r)
 	}
 	return err
+}
+
+// Read returns the list that Fetch would learn.
+func Read(ctx context.Context, network *config.Network) (*genesis.Registry, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	r := new(genesis.Registry)
+	return r, jsonrpc.NewHedgedCaller(hedgeDelay, network.CallURLs(config.Settlement)).Call(ctx, r, "keelhaul_getChains")
 }
