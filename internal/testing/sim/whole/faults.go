@@ -124,6 +124,7 @@ func (w *world) cutPower(i *incident) {
 	for _, n := range i.nodes {
 		i.atEnd(n.hold())
 		n.machine.CutPower(oneOf(w.random, 0, 0.5, 0.9))
+		n.powerCuts = append(n.powerCuts, time.Now())
 	}
 }
 

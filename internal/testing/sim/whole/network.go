@@ -144,6 +144,8 @@ type node struct {
 	hasLostData bool
 	// hasDamagedRecord is set if damage has hit a file of the node's settlement blocks.
 	hasDamagedRecord bool
+	// powerCuts are the times at which the machine has lost power.
+	powerCuts []time.Time
 }
 
 func (n *node) String() string { return n.Name }

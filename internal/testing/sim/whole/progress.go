@@ -22,6 +22,7 @@ const (
 
 // judgeProgress finds the waits and the broken promises that no fault excuses.
 func (w *world) judgeProgress(final *outcome) {
+	w.judgeGaps()
 	for _, waited := range w.users.waits {
 		w.judgeWait(waited, final)
 		if waited.obstacle != nil && w.wasCalm(waited) {
@@ -186,7 +187,8 @@ func (w *world) mayMiss(p *judgedPromise, leg promise.Leg) bool {
 		return true // The chain may have been out of every sequencer's reach (G22, G26).
 	}
 	// A stall breaks nothing (G19), and a death only what no user held (G22).
-	wasHeldInTime := p.held.Receipt != nil && p.held.got < seal-w.Tuning.LagLimit
+	signedAt, wasHeld := w.users.signedAt[p.Hash()]
+	wasHeldInTime := wasHeld && signedAt < seal-w.Tuning.LagLimit
 	return (hasHarm(lost, ordered) && !wasHeldInTime) || w.diedInStall(p, seal)
 }
 

@@ -19,6 +19,8 @@ type promises struct {
 	requests []*request
 	// byHash holds the promises of the present network for which users have receipts.
 	byHash map[common.Hash]*promise.Promise
+	// signedAt holds when anyone first had the receipt of a promise, be it from the stream.
+	signedAt map[common.Hash]moment
 	// addedSigners are the keys that the operator has registered since the genesis.
 	addedSigners []common.Address
 	// overriddenAt is when the network settled after the operator last gave up the sequencers' log. It is zero before
@@ -36,7 +38,7 @@ type setback struct {
 }
 
 func newPromises(n *network) *promises {
-	return &promises{net: n, byHash: map[common.Hash]*promise.Promise{}}
+	return &promises{net: n, byHash: map[common.Hash]*promise.Promise{}, signedAt: map[common.Hash]moment{}}
 }
 
 func (p *promises) trustSigner(address string) {
@@ -94,6 +96,7 @@ func (p *promises) noteReceipt(r *request, receipt *promise.Receipt) {
 		j.violate(validAnswers, "promise %d: %v", promised.Sequence, err)
 	}
 	p.notePromise(r, promised, "a gateway")
+	p.noteSigned(receipt, "a gateway")
 	p.byHash[promised.Hash()] = promised
 	if slices.ContainsFunc(r.receipts, func(held heldReceipt) bool { return held.Promise.Hash() == promised.Hash() }) {
 		return
@@ -103,6 +106,13 @@ func (p *promises) noteReceipt(r *request, receipt *promise.Receipt) {
 			r.receipts[0].Promise.Sequence, promised.Sequence)
 	}
 	r.receipts = append(r.receipts, heldReceipt{receipt, p.net.now()})
+}
+
+// noteSigned requires that all sequencers sign a promise in the same batch, and notes when it was first seen.
+func (p *promises) noteSigned(receipt *promise.Receipt, source string) {
+	hash := receipt.Promise.Hash()
+	p.net.judge.witness(promisedOnce, source, fmt.Sprintf("the batch of promise %s", hash), receipt.Batch)
+	p.signedAt[hash] = cmp.Or(p.signedAt[hash], p.net.now())
 }
 
 // notePromise checks a promise, from a receipt or from the record, against its request and against all other promises.

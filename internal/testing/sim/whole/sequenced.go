@@ -82,6 +82,7 @@ func (f *feedReader) take(result *fastjson.Value) error {
 	}
 	f.judge.counts["the sequenced stream: a promise"]++
 	f.judge.witness(promisedOnce, "the sequenced stream", fmt.Sprintf("promise %d", p.Sequence), p.Hash())
+	f.promises.noteSigned(&receipt, "the sequenced stream")
 	err = f.skipTo(p.Sequence)
 	f.got[p.Sequence] = true
 	f.next++

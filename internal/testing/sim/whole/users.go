@@ -1,7 +1,6 @@
 package whole
 
 import (
-	"context"
 	"crypto/ecdsa"
 	"encoding/json"
 	"errors"
@@ -29,13 +28,6 @@ const (
 	// retryPause is the least pause before a user asks again.
 	retryPause = 20 * time.Millisecond
 )
-
-// call calls a method of a node.
-func call(url string, result any, method string, params ...any) error {
-	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
-	defer cancel()
-	return rpcclient.Direct.Call(ctx, url, result, method, params...)
-}
 
 // A refusal is the data of an error. It is zero if the node gave no answer.
 type refusal struct {
@@ -67,6 +59,8 @@ type users struct {
 	isStopped bool
 	running   sync.WaitGroup
 	waits     []wait
+	// gapWaits are those of transactions that came before the nonce below theirs.
+	gapWaits []wait
 }
 
 // A user has one request under way at a time.
@@ -248,7 +242,9 @@ func (u *users) insistOn(waited *wait, givesUp func() bool) error {
 		if err == nil || waited.hadWrongNonce {
 			return err
 		}
-		waited.obstacle = err
+		if !u.wasCutWhileIdle(err) {
+			waited.obstacle = err
+		}
 		if givesUp() {
 			return err
 		}
