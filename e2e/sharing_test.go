@@ -13,7 +13,7 @@ func TestFollowersThatShareTheWorkFailAndHarmNobody(t *testing.T) {
 	s := underLoad(t, devnet.Options{Genesis: shortSlots, Tuning: func(u *config.Tuning) { u.ShareMiBPerSecond = 1e-6 }})
 	s.checkServes()
 	leader, followers := s.leader(config.Sequencer)
-	equal(t, "the level of sharing", metricValue(t, s.node(leader).URL, "keelhaul_sequencer_sharing"), 3)
+	equal(t, "the level of sharing", metricValue(t, s.node(leader).URL, "keelhaul_sequencer_sharing"), 2)
 	for i, do := range []string{"pause", "cut"} {
 		_, undo := s.inject(do, followers[i])
 		s.checkServes()

@@ -53,7 +53,7 @@ func (h *nodeHost) answer(reply *Reply) {
 		h.Fail(err)
 		return
 	}
-	if answer != nil && sharingLevel(h.sharing.Load()) >= sharesFrames {
+	if answer != nil && sharingLevel(h.sharing.Load()) >= sharesWork {
 		h.Transport.PostUnfinished(reply.Gateway, answer, func() {
 			if h.Transport.Version(reply.Gateway) >= protocol.TreeBuilderVersion {
 				answer.OmitTrees()

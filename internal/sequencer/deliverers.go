@@ -9,8 +9,9 @@ import (
 )
 
 // Under heavy load, a follower streams each chain's node its legs in the leader's place. The node acknowledges them to
-// the leader, so a receipt waits for just what it waits for otherwise (G22). If acknowledgements are overdue, the stream
-// moves to another follower, and then to the leader. It stays there for as long as the node itself is slow.
+// the leader, so a receipt waits for just what it waits for otherwise (G22). If acknowledgements stop, the stream moves
+// to another follower, and then to the leader. If they are only late, it tries another follower and not the leader,
+// because in overload every stream is late, and the leader has the least room.
 
 const (
 	// delivererRest is how long a stream stays where it has been moved because legs were overdue.
@@ -31,7 +32,8 @@ type deliverers struct {
 
 // A deliveryWatch is what a leader knows of the timeliness of one node's legs.
 type deliveryWatch struct {
-	legs      overdue.Watch[protocol.Cursor]
+	legs      overdue.Watch[protocol.Cursor] // times the legs from their decision to their acknowledgement
+	progress  overdue.Watch[protocol.Cursor] // times the wait for any acknowledgement
 	slack     overdue.Slack
 	restUntil time.Time
 }
@@ -40,14 +42,11 @@ type deliveryWatch struct {
 func (d *deliverers) update(followers []string, level sharingLevel, passed time.Duration) {
 	var changed []string
 	for chain, n := range d.streams.nodes {
-		current, candidates := n.stream.deliverer, followers
-		if isStandby := n != d.streams.chains.links[chain].nodes[0]; !isStandby && level < sharesWork {
-			candidates = nil
-		}
-		if len(candidates) == 0 && current == "" {
+		current := n.stream.deliverer
+		if len(followers) == 0 && current == "" {
 			continue
 		}
-		if next := d.choose(chain, n, candidates, passed); next != current {
+		if next := d.choose(chain, n, followers, passed); next != current {
 			d.streams.leaveTo(next, chain, n)
 			changed = append(changed, current, next)
 		}
@@ -71,8 +70,12 @@ func (d *deliverers) choose(chain int, n *nodeLink, followers []string, passed t
 	watch, current, end := d.nodes[n.name], n.stream.deliverer, d.streams.keeper.book.CommitCursor(chain)
 	watch.slack.Fade(passed)
 	patience := d.Replica.Patience() + watch.slack.Duration
-	isMet := n.received(d.now).Compare(watch.legs.Goal) >= 0
-	isOverdue := watch.legs.Observe(passed, isMet, end) > patience
+	received := n.received(d.now)
+	isMet := received.Compare(watch.legs.Goal) >= 0
+	delay := watch.legs.Observe(passed, isMet, end)
+	silence := watch.progress.Observe(passed, isMet || received != watch.progress.Goal, received)
+	isUrgent := delay > max(d.network.Tuning.LagLimit/2, patience) // Soon the chain would get no promises.
+	isOverdue := silence > patience || isUrgent
 	isResting := d.now.Before(watch.restUntil)
 
 	link := &d.streams.chains.links[chain]
@@ -81,14 +84,16 @@ func (d *deliverers) choose(chain int, n *nodeLink, followers []string, passed t
 	if i := slices.IndexFunc(followers, isFit); i >= 0 {
 		spare = followers[i]
 	}
+	isUnfit := current != "" && !slices.Contains(followers, current)
+	mayTrySpare := delay > patience && !isResting && spare != "" && current == link.usualDeliverer(chain, n, followers)
 	switch {
 	case current == "" && (isOverdue || n.stream.behind):
 		watch.restUntil = d.now.Add(delivererRest)
-	case isOverdue || (current != "" && !slices.Contains(followers, current)):
-		watch.legs.Observe(0, true, end)
+	case isOverdue || isUnfit || mayTrySpare:
+		watch.progress.Observe(0, true, received)
 		watch.slack.Grow(patience)
 		watch.restUntil = d.now.Add(delivererRest)
-		if isOverdue && isResting {
+		if isUrgent || (isOverdue && isResting) {
 			return ""
 		}
 		return spare

@@ -77,7 +77,7 @@ func (h *nodeHost) registerMetrics() {
 		"1 if this replica's key is not an active signer at settlement, so that it cannot lead.", nil,
 		node.OneIf(func() bool { return h.sequencer.key.isInactive() }))
 	h.Gauge("keelhaul_sequencer_sharing",
-		"1 if the load makes gateways copy frames to the followers, and 2 if those also deliver the legs.", nil,
+		"Above 0 while the load makes gateways and followers take work from the leader.", nil,
 		func() float64 { return float64(h.sequencer.load.level) })
 	h.Gauge("keelhaul_sequencer_epoch", "The newest epoch that this replica knows.", nil,
 		func() float64 { return float64(h.sequencer.Replica.Term()) })

@@ -65,7 +65,7 @@ func (s *Sequencer) sendGatewayHeartbeats() {
 		Leading:         s.Serving(),
 		Interval:        s.offer.reach.heartbeat,
 		Log:             s.log.Era,
-		WantsCopies:     s.load.level >= sharesFrames && s.Replica.Current(),
+		WantsCopies:     s.load.level >= sharesWork && s.Replica.Current(),
 		Held:            s.eras.known.Held.Basis,
 		NextSequence:    s.releaser.nextSequence(),
 		TakesTerms:      s.TakesTerms(),

@@ -13,9 +13,9 @@ const (
 	keptLevelShare = 0.75
 	// levelDropDelay is for how long the load must be lower than that.
 	levelDropDelay = 2 * time.Second
-	// The links to the followers count as full once their round trip has exceeded fullLinkRoundTrip for fullLinkTime,
-	// while the log grows by leastFullLinkRate bytes a second. With less, they are only slow, and sharing would not help.
-	fullLinkRoundTrip = 15 * time.Millisecond
+	// The links to the followers count as full once their round trip has been over fullLinkRoundTrip for fullLinkTime
+	// longer than under it, while the log grows by leastFullLinkRate bytes a second. With less, they are only slow.
+	fullLinkRoundTrip = 10 * time.Millisecond
 	fullLinkTime      = 200 * time.Millisecond
 	leastFullLinkRate = 8 << 20
 	// linkRateLife is for how long the rate of full links is remembered, unless sharing lets the log grow faster.
@@ -37,8 +37,7 @@ type sharingLevel int32
 
 const (
 	sharesNothing sharingLevel = iota
-	sharesFrames               // from loadMeter.threshold on
-	sharesWork                 // from twice that on
+	sharesWork                 // from loadMeter.threshold on
 	// sharesAll leaves every check to the followers, and not only while the leader's own are late. It takes a hundred
 	// times the threshold, so only tests reach it.
 	sharesAll
@@ -62,8 +61,8 @@ type loadMeter struct {
 	level       sharingLevel
 	neededAt    time.Time // when the load last called for that level
 
-	linksFreeAt   time.Time // when the links to the followers last had no queue
-	linkRate      float64   // the log's growth when they were last full
+	fullFor       time.Duration // counts toward fullLinkTime
+	linkRate      float64       // the log's growth when they were last full
 	linkRateUntil time.Time
 }
 
@@ -93,15 +92,16 @@ func (l *loadMeter) tick(mayShare bool) time.Duration {
 	return min(passed, longestTick)
 }
 
-// watchLinks is given the round trip to this leader's followers. Full links would keep the log from ever growing by the
-// configured threshold, however great the demand.
+// watchLinks is given the round trip to this leader's followers before each tick. Full links would keep the log from
+// ever growing by the configured threshold, however great the demand.
 func (l *loadMeter) watchLinks(roundTrip time.Duration) {
 	const clearlyFaster = 1.1
 	rate := l.bytesPerSecond()
+	passed := min(l.now.Sub(l.tickedAt), longestTick)
 	if l.level > sharesNothing || roundTrip < fullLinkRoundTrip || rate < leastFullLinkRate {
-		l.linksFreeAt = l.now
+		passed = -passed
 	}
-	if l.now.Sub(l.linksFreeAt) > fullLinkTime {
+	if l.fullFor = max(l.fullFor+passed, 0); l.fullFor > fullLinkTime {
 		l.linkRate, l.linkRateUntil = rate, l.now.Add(linkRateLife)
 	} else if l.now.Before(l.linkRateUntil) && rate > clearlyFaster*l.linkRate {
 		l.linkRateUntil = l.now.Add(linkRateLife)

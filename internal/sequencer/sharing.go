@@ -10,14 +10,12 @@ import (
 )
 
 // A leader that does everything itself sends each transaction to every follower and to its chain. That is quickest, until
-// its links fill. So under heavy load (load.go) others take a share, in two levels that each add a hop to a receipt:
+// its links fill. So under heavy load (load.go) others take a share, which adds two hops to a receipt:
 //
-//  1. The gateways send the followers copies of their frames, which the leader's appends then omit (package
-//     framecopies). They also build the Merkle trees of their answers (protocol.TreeBuilder). The followers deliver
-//     the legs of standbys, for which no receipt need wait.
-//  2. The followers deliver all legs (deliverers.go).
-//
-// At either level, the followers check the senders while the leader is short of cores for that (sharedchecks.go).
+//   - The gateways send the followers copies of their frames, which the leader's appends then omit (package
+//     framecopies). They also build the Merkle trees of their answers (protocol.TreeBuilder).
+//   - The followers deliver the legs (deliverers.go).
+//   - They also check the senders, while the leader is short of cores for that (sharedchecks.go).
 //
 // The leader says which follower does what, watches the results, and gives work that is overdue to another replica. It
 // still counts the fsyncs of whole entries, decides, awaits the chains and signs.
@@ -34,7 +32,7 @@ type workSharer struct {
 
 // tick gives out the work anew. passed is the time that the replica has run since the last call.
 func (w *workSharer) tick(passed time.Duration) {
-	if w.followers = nil; w.load.level >= sharesFrames {
+	if w.followers = nil; w.load.level >= sharesWork {
 		w.followers = w.Replica.PromptFollowers()
 	}
 	w.deliverers.update(w.followers, w.load.level, passed)

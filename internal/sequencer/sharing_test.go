@@ -189,11 +189,11 @@ func TestTheWindowAndTheSharingFollowTheLoad(t *testing.T) {
 		want  sharingLevel
 	}{
 		{40_000, 5 * time.Second, sharesNothing},
-		{100_000, 2 * time.Second, sharesFrames},
-		{70_000, 5 * time.Second, sharesFrames},
+		{100_000, 2 * time.Second, sharesWork},
+		{70_000, 5 * time.Second, sharesWork},
 		{300_000, time.Second, sharesWork},
 		{0, time.Second, sharesWork},
-		{100_000, 5 * time.Second, sharesFrames},
+		{100_000, 5 * time.Second, sharesWork},
 		{40_000, 5 * time.Second, sharesNothing},
 	} {
 		if offer(step.rate, step.lasts); l.level != step.want {
@@ -201,11 +201,11 @@ func TestTheWindowAndTheSharingFollowTheLoad(t *testing.T) {
 		}
 	}
 	roundTrip = 2 * fullLinkRoundTrip
-	if offer(40_000, 2*fullLinkTime); l.level != sharesFrames {
+	if offer(40_000, 2*fullLinkTime); l.level != sharesWork {
 		t.Error("full links have not started the sharing")
 	}
 	roundTrip = 0
-	if offer(50_000, 3*linkRateLife); l.level != sharesFrames {
+	if offer(50_000, 3*linkRateLife); l.level != sharesWork {
 		t.Error("the sharing has ended while the load would fill the links")
 	}
 	if offer(40_000, 2*linkRateLife); l.level != sharesNothing {
