@@ -135,6 +135,7 @@ A few terms recur:
 - [sharing.md](sharing.md): Under heavy load gateways copy frames to the followers, which deliver legs and check senders.
   That beat followers that relay, and separate stores.
 - [machines.md](machines.md): Separate machines, up to 300,000 a second: the ceiling, a surge and losses of power.
+- [wide-record.md](wide-record.md): The record takes a million promises a block, and `init --rate` sizes a network.
 - [search.md](search.md): The bench starts a new network for each rate when it searches for the highest rate.
 - [idle.md](idle.md): Idle nodes tick less often, and small machines run the nodes without the race detector.
 - [many-chains.md](many-chains.md): Accounts and entries cost nothing for the chains that they do not concern, and each
