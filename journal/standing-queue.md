@@ -70,13 +70,20 @@ last two or three. There the ramp underrates the capacity, since more than that 
 - **A target of twice the base, with a probe every 16 round trips.** On nine gateway machines with round trips of 25 to
   45 ms, 110,000 a second were served and the leader was often idle. With a target of 300 ms and a newer book, 134,000 were.
   Some gateways got a quarter of what others did. The target is now five times a short base, probes are a third as frequent,
-  and each gateway adds the same amount in each round trip.
+  and each gateway adds the same amount in each round trip. Twelve gateway machines then served 104,000 to 114,000 of 250,000
+  a second, and 103,000 of 150,000, with a leader that was never idle.
 - **Letting only 32 units pass a held queue at once.** After a stall of a second on two cores, 14 light requests were
   refused, in one of ten runs of the test of overload. We think that they had arrived together, and so had to queue.
 - **Parsing every large request as it came.** Under the race detector, 64 of them took all of a gateway's cores, and two were
   served in 40 s. Now clients take turns, and a request that gets none in a second is refused unparsed.
 
 ## What is left
+
+The model in the tests meets some bounds only in a looser form than the old load shedder's model did.
+With a slow leader, 98% is served within 300 ms, where the bounds were 99% and 250 ms. A flood's own requests may wait
+1 s, where its queue was held to about 60 ms. At 5,000 a second, up to 5% of a flood's first refusals come late, where none
+did. Beside large requests a light client may wait 400 ms, at a quarter of the capacity for which the bound was 150 ms. A flood
+that waits for its answers is refused within 3.5 s, and not 1 s. Waves are refused only if they exceed the capacity on average.
 
 A light client waits for the leader's queue, because the leader takes a session's frames in order. A second session for
 light clients would end that. At a gateway that is short of cores, the wait is in the sockets and in Go's scheduler.

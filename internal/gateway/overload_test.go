@@ -284,7 +284,7 @@ func TestTheHeaviestClientLosesFirst(t *testing.T) {
 			}
 			utilization := m.run(2*time.Second, honest, flood)
 			m.wantServed("in the flood", honest, 300*time.Millisecond)
-			if utilization < 0.95 || flood.longestWait > time.Second {
+			if utilization < 0.99 || flood.longestWait > time.Second {
 				t.Errorf("%.0f%% of the capacity is served, and the flood waits %v", 100*utilization, flood.longestWait)
 			}
 			flood.every *= 12
@@ -354,12 +354,62 @@ func TestAnAPIKeyIsServedInProportionToItsRate(t *testing.T) {
 
 func TestWhatIsAdmittedAsOverloadBeginsIsAnsweredInTime(t *testing.T) {
 	t.Parallel()
-	for _, capacity := range []int{5, 20} {
+	for _, c := range []struct{ capacity, addresses int }{{5, 1}, {5, 150}, {20, 1}, {20, 600}, {100, 1}} {
 		m := newLoadModel(t, 1)
-		m.capacity = int64(capacity)
-		flood := m.crowd(30*capacity, 30*capacity, 10, 1)
-		if m.run(5*time.Second, flood); flood.failedLate > flood.refused/20 || flood.refused == 0 {
-			t.Errorf("at %d,000 a second, %d were refused at once and %d late", capacity, flood.refused, flood.failedLate)
+		m.capacity = int64(c.capacity)
+		flood := m.crowd(30*c.capacity, c.addresses, 10, 1)
+		m.run(4*time.Second, flood)
+		allowedLate := int64(0)
+		if c.capacity == 5 { // The first budget alone is then almost a second of work.
+			allowedLate = flood.refused / 20
+		}
+		if flood.failedLate > allowedLate || flood.refused == 0 || flood.longestWait >= forwarder.UnavailableAfter {
+			t.Errorf("%+v: %d were refused at once and %d late", c, flood.refused, flood.failedLate)
+		}
+	}
+}
+
+func TestAMarketMakerWithoutAKeyIsServedBesideManyLightConnections(t *testing.T) {
+	t.Parallel()
+	m := newLoadModel(t, 1)
+	maker, flood := m.crowd(1, 1, 1, 3), m.crowd(2700, 1, 30, 1)
+	m.run(4*time.Second, maker, flood)
+	m.wantServed("beside the flood", maker, 500*time.Millisecond)
+}
+
+func TestWavesAreShedOnlyIfTheyExceedTheCapacityOnAverage(t *testing.T) {
+	t.Parallel()
+	for calm, isShed := range map[time.Duration]bool{150 * time.Millisecond: true, 850 * time.Millisecond: false} {
+		m := newLoadModel(t, 1)
+		waves, refused := m.crowd(1, 1, 1, 3*servedEachMs), int64(0)
+		for range 6 {
+			m.run(150*time.Millisecond, waves)
+			refused += waves.refused
+			m.run(calm)
+		}
+		if (refused > 0) != isShed {
+			t.Errorf("with %v between waves, %d are refused", calm, refused)
+		}
+	}
+}
+
+func TestRepeatedFailoversToAnUnevenLeaderAreNotOverload(t *testing.T) {
+	t.Parallel()
+	m := newLoadModel(t, 1)
+	clients := m.crowd(400, 1, 10, 1)
+	random := rand.New(rand.NewPCG(1, 2))
+	for failover := range 5 {
+		m.capacity, m.epoch = 0, uint64(failover%2)
+		m.run(1500*time.Millisecond, clients)
+		m.epoch = 1
+		lost := clients.refused + clients.failedLate
+		for range 500 {
+			m.capacity = 25 + random.Int64N(60)
+			m.run(10*time.Millisecond, clients)
+			lost += clients.refused + clients.failedLate
+		}
+		if waiting := m.gateways[0].backlog.units.Load(); lost > 0 || waiting > 4096 {
+			t.Fatalf("through failover %d, %d refused and %d waiting", failover, lost, waiting)
 		}
 	}
 }
@@ -410,7 +460,8 @@ func TestAFailoverIsNotOverloadButASlowLeaderIs(t *testing.T) {
 
 	m.capacity = 12
 	m.run(6*time.Second, clients)
-	if used := m.run(2*time.Second, clients); clients.refused == 0 || used < 0.95 || clients.longestWait > 400*time.Millisecond {
+	used := m.run(2*time.Second, clients) // Probes cost over 1% of so slow a leader.
+	if clients.refused == 0 || used < 0.98 || clients.longestWait > 300*time.Millisecond {
 		t.Fatalf("in lasting overload, %.0f%% of the capacity is served, within %v", 100*used, clients.longestWait)
 	}
 	m.capacity = 25
