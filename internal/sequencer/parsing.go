@@ -37,7 +37,7 @@ func (q *parseQueue) start(log *raftlog.Replica, book *admission.Book) {
 		if len(q.entries) == maxParsedAhead {
 			return
 		}
-		if q.last = at; len(data) >= leastBytesToParseAhead {
+		if q.last = at; len(data) >= leastBytesToParseAhead || admission.IsAlwaysShared(at.Index) {
 			q.entries = append(q.entries, parsingEntry{at, book.ParseAhead(data)})
 		}
 	}

@@ -22,6 +22,10 @@ import (
 // leastLegsToShare is the number of new and closing legs from which an entry takes far longer than waking a thread.
 const leastLegsToShare = 192
 
+// IsAlwaysShared reports whether an entry's work goes to other goroutines however small it is. That holds for a few, so
+// that every test and every quiet network runs the code on which a surge depends.
+func IsAlwaysShared(index uint64) bool { return index%32 == 0 }
+
 // A legRun is consecutive legs of a block, at most prefetchGroup of them.
 type legRun struct {
 	chain *chain
@@ -96,7 +100,7 @@ func (b *Book) shareAccounts(lookups *senderLookups, steps int) {
 		}
 	}
 	legs := b.chooseRuns(steps)
-	if len(lookups.txs)+legs < leastLegsToShare {
+	if len(lookups.txs)+legs < leastLegsToShare && !IsAlwaysShared(b.nextTx.entry) {
 		return
 	}
 	runs := slices.Clone(b.runs)
