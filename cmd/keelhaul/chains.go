@@ -117,7 +117,8 @@ func (c *addChainCmd) Run(ctx context.Context, parent *adminCmd) error {
 			return err
 		}
 	}
-	if transit.NeedsSurety(s.Genesis, terms.Chain().FeeRecipient) {
+	needsSurety := transit.NeedsSurety(s.Genesis, terms.Chain().FeeRecipient)
+	if needsSurety {
 		fmt.Printf("Under release 3, %s gets promises only as far as its surety covers them. Its team pays one with:\n"+
 			"  keelhaul collateral deposit ETHER --surety %[1]s --from CHAIN --key KEY --config %s\n\n", c.Name, s.Dir)
 	}
@@ -136,10 +137,14 @@ func (c *addChainCmd) Run(ctx context.Context, parent *adminCmd) error {
 	if _, err := devnet.StartNodeAt(ctx, parent.Dir, c.Name); err != nil {
 		return err
 	}
-	if err := awaitPromises(ctx, s.Network, c.Name); err != nil {
+	if err := awaitPromises(ctx, s.Network, c.Name, needsSurety); err != nil {
 		return err
 	}
-	fmt.Printf("Added %s, which takes promises. Wallets find it at %s/chain/%s.\n", c.Name, s.Of(config.Gateway)[0].URL(), c.Name)
+	state := "takes promises"
+	if needsSurety {
+		state = "needs that surety"
+	}
+	fmt.Printf("Added %s, which %s. Wallets find it at %s/chain/%s.\n", c.Name, state, s.Of(config.Gateway)[0].URL(), c.Name)
 	return nil
 }
 
@@ -173,11 +178,11 @@ func isRegistered(g *genesis.Genesis, terms *record.ChainTerms) bool {
 	})
 }
 
-// awaitPromises waits until the leader makes promises on a chain, and the chain's node answers reads.
-func awaitPromises(ctx context.Context, network *config.Network, name string) error {
+// awaitPromises waits until the leader makes promises on a chain or lacks only its surety, and its node answers reads.
+func awaitPromises(ctx context.Context, network *config.Network, name string, needsSurety bool) error {
 	ctx, cancel := context.WithTimeout(ctx, chainOpenTimeout)
 	defer cancel()
-	accepts := func(c monitor.Chain) bool { return c.Name == name && c.Accepting }
+	accepts := func(c monitor.Chain) bool { return c.Name == name && (c.Accepting || needsSurety && c.Exhausted) }
 	isReady := func(n monitor.Node) bool { return n.Name == name && n.State == monitor.Ready }
 	for m := monitor.New(network, time.Second); ctx.Err() == nil; rpcclient.Sleep(ctx, chainPollInterval) {
 		if overview := m.Poll(ctx); slices.ContainsFunc(overview.Chains, accepts) && slices.ContainsFunc(overview.Nodes, isReady) {
