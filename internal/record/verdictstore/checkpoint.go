@@ -15,13 +15,20 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/store"
 	"github.com/keelhaul/keelhaul/internal/record/recordstore"
 	"github.com/keelhaul/keelhaul/internal/record/rules"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // checkpointEvery is the number of blocks between two checkpoints. A checkpoint is written only when the next one is
 // taken. So the written one still has its blocks if the store loses its end, and a replay of a pruned record always has
-// some blocks to judge afresh. A start judges up to twice this many blocks again, at about 50 ms each under full load,
-// and after a power cut service waits for that (G22). But a write that yields to other writers needs up to 15 s.
+// some blocks to judge afresh. The Store then waits for the last write, which a slow disk must have had time for.
 const checkpointEvery = 15
+
+// A start judges up to two intervals again, at about 50 ms a block under full load, and after a power cut service waits
+// for that (G22). So an interval with busyPromises ends after leastInterval, if the last write has ended.
+const (
+	leastInterval = 4
+	busyPromises  = 100_000
+)
 
 // A checkpointer saves a Store's state, and prunes the blocks that the saved state does not need.
 type checkpointer struct {
@@ -35,10 +42,11 @@ type checkpointer struct {
 	// their checkpoints at once.
 	firstAt uint64
 
-	unsaved   func() []byte // encodes the checkpoint that was taken last, and is the next to be written
-	unsavedAt uint64        // the height of unsaved
-	savedAt   uint64        // the height of the checkpoint that is on the disk, or is being written
-	saving    chan error    // gets the result of the save that takeIfDue started; nil if there is none
+	unsaved   func() []byte    // encodes the checkpoint that was taken last, and is the next to be written
+	unsavedAt uint64           // the height of unsaved
+	recorded  promise.Sequence // its State.Recorded
+	savedAt   uint64           // the height of the checkpoint that is on the disk, or is being written
+	saving    chan error       // gets the result of the save that takeIfDue started; nil if there is none
 }
 
 func openCheckpointFiles(dir string, options disk.Options) (*store.Checkpoints, error) {
@@ -71,16 +79,18 @@ func (c *checkpointer) close() error { return errors.Join(c.awaitSave(), c.files
 
 // take notes a checkpoint, which the next one will cause to be written.
 func (c *checkpointer) take(state *rules.State) {
-	c.unsaved, c.unsavedAt = state.Snapshot(), state.Height
+	c.unsaved, c.unsavedAt, c.recorded = state.Snapshot(), state.Height, state.Recorded
 }
 
 // takeIfDue takes a checkpoint when one is due, and starts to write the previous one and to prune behind it.
 // Writing and pruning run on another goroutine, because they wait when the disk is slow, and verdicts should not.
 // takeIfDue returns the error of an earlier write that has ended.
 func (c *checkpointer) takeIfDue(state *rules.State) error {
-	intervalHasPassed := c.unsaved == nil || state.Height >= c.unsavedAt+checkpointEvery
-	isDue := state.Height >= c.firstAt && intervalHasPassed
-	saveHasEnded := len(c.saving) > 0
+	saveHasEnded, interval := len(c.saving) > 0, uint64(checkpointEvery)
+	if state.Recorded >= c.recorded+busyPromises && (c.saving == nil || saveHasEnded) {
+		interval = leastInterval
+	}
+	isDue := state.Height >= c.firstAt && (c.unsaved == nil || state.Height >= c.unsavedAt+interval)
 	if !isDue && !saveHasEnded {
 		return nil
 	}
