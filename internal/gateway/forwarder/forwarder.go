@@ -29,6 +29,8 @@ const (
 	eagerFrames = 16
 	// partialFramesPerRoundTrip sets the pace of frames that are not full; see maySendPartialFrame.
 	partialFramesPerRoundTrip = 14
+	// firstFrameSpacing is the time between the first frames for a new leader; see isAheadOfNewLeader.
+	firstFrameSpacing = 10 * time.Millisecond
 	// maxFrames and minFrames bound the send window, which is how many frames may be in flight. The part of the send
 	// window above eagerFrames is used only by full frames.
 	maxFrames = 32
@@ -104,8 +106,9 @@ type Forwarder[T any] struct {
 	// sendWindow is how many frames may be in flight, and windowResizedAt is when that number was last decided.
 	sendWindow      int
 	windowResizedAt time.Time
-	// answeredAt is when the leader last answered a frame.
+	// answeredAt is when the leader last answered a frame, and answeredIn is the epoch of that answer.
 	answeredAt time.Time
+	answeredIn promise.Epoch
 	budget     budget
 
 	// inFlight holds the frames that were sent in this session and have no answer, oldest first.
@@ -282,7 +285,7 @@ func (f *Forwarder[T]) receiveAnswer(now time.Time, m *protocol.Answer) {
 	}
 	f.resizeWindow(now, roundTrip)
 	f.budget.observe(f.inFlight[i].sent, now, f.inFlight[i].unitsAhead, f.inFlight[i].units)
-	f.answeredAt = now
+	f.answeredAt, f.answeredIn = now, f.epoch
 	f.inFlight = slices.Delete(f.inFlight, i, i+1)
 }
 
@@ -473,7 +476,7 @@ func (f *Forwarder[T]) Flush(now time.Time) (results []Result[T]) {
 		if count == 0 {
 			break
 		}
-		if !full && !f.maySendPartialFrame(now) {
+		if (!full && !f.maySendPartialFrame(now)) || f.isAheadOfNewLeader(now) {
 			break
 		}
 		f.sendFrame(now, count)
@@ -481,6 +484,13 @@ func (f *Forwarder[T]) Flush(now time.Time) (results []Result[T]) {
 	results = f.results
 	f.results = nil
 	return results
+}
+
+// isAheadOfNewLeader paces the frames for a successor until its first answer. All gateways have a failover's backlog for
+// it, and if that came at once, it would parse, write and check all of it before it answered the oldest request.
+func (f *Forwarder[T]) isAheadOfNewLeader(now time.Time) bool {
+	isSuccessor := f.answeredIn != 0 && f.answeredIn != f.epoch
+	return isSuccessor && len(f.inFlight) > 0 && now.Sub(f.inFlight[0].sent) < time.Duration(len(f.inFlight))*firstFrameSpacing
 }
 
 // maySendPartialFrame reports whether a frame that is not full may be sent now. It spreads such frames over a round
