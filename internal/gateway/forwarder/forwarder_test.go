@@ -375,7 +375,11 @@ func TestTheSendWindowRecoversAfterAStallAndAtANewEpochButNotAtALostHeartbeat(t 
 		t.Errorf("%d frames are in flight after a lost heartbeat", len(h.inFlight))
 	}
 	h.receive("b", forwardertest.LeaderHeartbeat(2))
-	if len(h.inFlight) != maxFrames {
+	if len(h.inFlight) != 1 {
+		t.Errorf("a new leader has got %d frames at once", len(h.inFlight))
+	}
+	h.now = h.now.Add(maxFrames * firstFrameSpacing)
+	if h.flush(); len(h.inFlight) != maxFrames {
 		t.Errorf("%d frames are in flight to a new leader", len(h.inFlight))
 	}
 }
@@ -611,6 +615,7 @@ func TestAJoinedAnswerGivesEachRequestItsOwnOutcomeAfterAnOlderOneExpired(t *tes
 	deferred.Outcomes = slices.Repeat([]protocol.Outcome{{Deferred: true}}, protocol.MaxFrameRequests)
 	h.receive("a", deferred)
 	h.receive("b", forwardertest.LeaderHeartbeat(2))
+	h.wait(firstFrameSpacing)
 	frames := expectSizes(t, h.take(), protocol.MaxFrameRequests, 1)
 
 	h.now = expiry
