@@ -91,7 +91,8 @@ func Run(ctx context.Context, n *node.Node) error {
 
 	queries.ProveWith(func(ctx context.Context) (uint64, error) { return findEnd(ctx, n, member) })
 	n.Leaving = func(time.Time) bool { return log.PrepareToStop() }
-	hasCopies, keepers, stopKeepers := copies.Host(n)
+	gate := newCopyGate(time.Now(), hasLargeCopies(n.DataDir))
+	hasCopies, keepers, stopKeepers := copies.Host(n, gate.opened)
 	defer stopKeepers()
 	n.Status = func() (bool, map[string]any) {
 		status := queries.Status()
@@ -125,7 +126,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	)
 	offerTransfers(n, store, queries)
 	repair := func(ctx context.Context) error { return store.KeepRepairing(ctx, writer.peers) }
-	err = queries.Run(ctx, n, actor{electorate, member, queries, keepers}, writer.run, repair, own.unmarkWhenComplete)
+	err = queries.Run(ctx, n, actor{electorate, member, queries, keepers, gate}, writer.run, repair, own.unmarkWhenComplete)
 	return errors.Join(err, files.Close())
 }
 
@@ -147,6 +148,7 @@ type actor struct {
 	member     *Member
 	queries    *query.Service
 	keepers    copies.Listener
+	gate       *copyGate
 }
 
 func (a actor) Receive(now time.Time, from string, message any) {
@@ -157,7 +159,10 @@ func (a actor) Receive(now time.Time, from string, message any) {
 	a.member.Receive(now, from, message)
 }
 
-func (a actor) Tick(now time.Time) { a.member.Tick(now) }
+func (a actor) Tick(now time.Time) {
+	a.member.Tick(now)
+	a.gate.tick(now, a.member.log.Leader() != "")
+}
 
 func (a actor) Flush(now time.Time) {
 	a.electorate.flush(now)

@@ -51,6 +51,8 @@ type Config struct {
 	Fetch   Fetch
 	Net     protocol.Sender
 	Logger  *slog.Logger
+	// MayLoad, if set, is closed once the Keeper may read what the copy held before the start.
+	MayLoad <-chan struct{}
 }
 
 // A Keeper keeps the copy of one chain.
@@ -102,6 +104,13 @@ func (k *Keeper) Run(ctx context.Context) error {
 	workers.Go(func() error { return Repeat(ctx, redialDelay, (&follower{Keeper: k, log: log}).follow) })
 	workers.Go(func() error { return Repeat(ctx, upkeepInterval, k.prune) })
 	workers.Go(func() error {
+		if k.MayLoad != nil {
+			select {
+			case <-k.MayLoad:
+			case <-ctx.Done():
+				return nil
+			}
+		}
 		if err := k.load(); err != nil {
 			return err
 		}
