@@ -55,9 +55,11 @@ func (c *chain) abandon() {
 // rowsSweptPerEntry gives a dropped chain's memory to the others within a few minutes at full load.
 const rowsSweptPerEntry = 256
 
-// dropAccounts forgets the accounts of an abandoned chain, once its last leg is closed.
+// dropAccounts forgets the accounts of an abandoned chain, once its last leg is closed. It first waits for the retry
+// window, in which a wallet that resends a leg must not be refused as if it had not paid.
 func (b *Book) dropAccounts(c *chain) {
-	if b.Rules >= Rules8 && len(c.blocks) == 0 {
+	mayBeResent := (b.Height-c.RemovedAt)*uint64(b.genesis.SettlementBlockMs) < retryWindowMs
+	if b.Rules >= Rules8 && len(c.blocks) == 0 && !mayBeResent {
 		c.Dropped, c.Importing = true, false
 		c.openSums, c.recipientGas = newOpenSums(), new(recipientGas)
 		b.accounts.Drop(c.accounts)

@@ -146,6 +146,11 @@ func TestTheBookForgetsTheAccountsOfAChainThatHasLeft(t *testing.T) {
 	})
 	r.status.Height = 3
 	r.sendStatus()
+	resent := *paid
+	resent.Salt[0]++
+	r.refused(refusal.NonceTooLow, &resent)
+	r.status.Height += retryWindowMs / uint64(r.genesis.SettlementBlockMs)
+	r.sendStatus()
 	r.promised(spend{from: 2}) // This account takes the row of the forgotten one.
 	r.finalize(ferrow, protocol.Inclusion{Block: 5, End: 1})
 	r.restartFromGenesis()
