@@ -43,5 +43,8 @@ func (l *Link) enqueue(bytes int) time.Duration {
 	return l.freeAt - current + l.Delay + rand.N(l.Delay/4+1)
 }
 
+// Backlog returns how long the link needs for what is queued on it. A change of BytesPerSecond does not shorten that.
+func (l *Link) Backlog() time.Duration { return max(l.freeAt-now(), 0) }
+
 // drops decides whether a packet is lost.
 func (l *Link) drops() bool { return l.Cuts > 0 || (l.Loss > 0 && rand.Float64() < l.Loss) }

@@ -195,10 +195,17 @@ func (w *world) delay(i *incident) {
 
 func (w *world) narrow(i *incident) {
 	rate := oneOf[int64](w.random, 32<<10, 256<<10, 2<<20)
-	for _, link := range w.drawLinks(i) {
+	links := w.drawLinks(i)
+	for _, link := range links {
 		link.BytesPerSecond = rate
-		i.atEnd(func() { link.BytesPerSecond = kernel.DefaultBytesPerSecond })
 	}
+	i.atEnd(func() {
+		var backlog time.Duration
+		for _, link := range links {
+			link.BytesPerSecond, backlog = kernel.DefaultBytesPerSecond, max(backlog, link.Backlog())
+		}
+		time.Sleep(backlog) // Until then, some link is as narrow as before.
+	})
 	i.detail += fmt.Sprintf(" (%d KiB/s)", rate>>10)
 }
 
