@@ -235,6 +235,8 @@ has the latest figures.
   one wrong answer, and two limits that the judge did not know.
 - [runs/check-of-failover.md](runs/check-of-failover.md): An independent check of failover, standbys, changes of replicas
   and the upgrade found seven bugs, and no lost receipt or position given twice.
+- [runs/check-of-money-and-terms.md](runs/check-of-money-and-terms.md): An independent check of payouts, bound bundles and
+  the stream found a way to farm splits.
 - [runs/figures-of-release-2.md](runs/figures-of-release-2.md): Release 2 met 15 ms in two runs of three, did not carry
   twice the load, and failed two rules of the fault schedules.
 
