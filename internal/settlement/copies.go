@@ -21,16 +21,16 @@ const (
 // cut, that would take the disk from the elections and from the other nodes of its host, for which all service waits
 // (G22). Finality needs only the new blocks. See journal/failover-at-full-load.md.
 type copyGate struct {
-	opened  chan struct{}
-	opensAt time.Time // zero once opened is closed
+	turn    chan struct{} // copies.Config.LoadTurn
+	opensAt time.Time     // zero once the token is out
 }
 
 func newCopyGate(now time.Time, mustWait bool) *copyGate {
-	g := &copyGate{opened: make(chan struct{})}
+	g := &copyGate{turn: make(chan struct{}, 1)}
 	if mustWait {
 		g.opensAt = now.Add(maxCopyDelay)
 	} else {
-		close(g.opened)
+		g.turn <- struct{}{}
 	}
 	return g
 }
@@ -40,7 +40,7 @@ func (g *copyGate) tick(now time.Time, hasLeader bool) {
 	case g.opensAt.IsZero():
 	case !now.Before(g.opensAt):
 		g.opensAt = time.Time{}
-		close(g.opened)
+		g.turn <- struct{}{}
 	case hasLeader && soon.Before(g.opensAt):
 		g.opensAt = soon
 	}

@@ -27,13 +27,7 @@ func TestLargeCopiesWaitForTheElectionsButNotForLong(t *testing.T) {
 		gate := newCopyGate(start, hasLargeCopies(dir))
 		for waited := time.Duration(0); waited <= c.wanted; waited += 50 * time.Millisecond {
 			gate.tick(start.Add(waited), waited >= c.leaderAt)
-			isOpen := false
-			select {
-			case <-gate.opened:
-				isOpen = true
-			default:
-			}
-			if isOpen != (waited == c.wanted) {
+			if isOpen := len(gate.turn) == 1; isOpen != (waited == c.wanted) {
 				t.Fatalf("%+v: open after %v: %t", c, waited, isOpen)
 			}
 		}

@@ -92,7 +92,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	queries.ProveWith(func(ctx context.Context) (uint64, error) { return findEnd(ctx, n, member) })
 	n.Leaving = func(time.Time) bool { return log.PrepareToStop() }
 	gate := newCopyGate(time.Now(), hasLargeCopies(n.DataDir))
-	hasCopies, keepers, stopKeepers := copies.Host(n, gate.opened)
+	hasCopies, keepers, stopKeepers := copies.Host(n, gate.turn)
 	defer stopKeepers()
 	n.Status = func() (bool, map[string]any) {
 		status := queries.Status()

@@ -34,9 +34,9 @@ func AsChain(fetch Fetch, chain string) Fetch {
 
 // A host runs a node's keepers, one for each chain that has not left.
 type host struct {
-	node    *node.Node
-	mayLoad <-chan struct{}
-	workers sync.WaitGroup
+	node     *node.Node
+	loadTurn chan struct{}
+	workers  sync.WaitGroup
 	// keepers holds each running *Keeper, by its chain's name.
 	keepers sync.Map
 	// stops holds the function that stops each of them, and waits for its end. Only update uses it.
@@ -52,10 +52,10 @@ var keeperTransfers = map[string]func(*Keeper, []byte, io.Writer) error{
 
 // Host makes a node of any role a keeper of the network's chains, as they come and go, until stop is called. The copy
 // of a chain that has left is erased. A failure of the disk stops the node. Call Host before the node runs.
-// ready is Keeper.Ready for the chains that there were at the start. mayLoad is Config.MayLoad.
-func Host(n *node.Node, mayLoad <-chan struct{}) (ready func() bool, hear Listener, stop func()) {
+// ready is Keeper.Ready for the chains that there were at the start. loadTurn is Config.LoadTurn.
+func Host(n *node.Node, loadTurn chan struct{}) (ready func() bool, hear Listener, stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
-	h := &host{node: n, mayLoad: mayLoad, stops: map[string]func(){}}
+	h := &host{node: n, loadTurn: loadTurn, stops: map[string]func(){}}
 	for name, serve := range keeperTransfers {
 		n.Transport.Offer(name, func(asker config.Node, argument []byte, w io.Writer) error {
 			if k, isKept := h.keepers.Load(asker.ChainName()); isKept {
@@ -121,7 +121,7 @@ func (h *host) start(ctx context.Context, g *genesis.Genesis, chain string) *Kee
 	n := h.node
 	k := NewKeeper(Config{
 		Genesis: g, Tuning: &n.Net.Tuning, Chain: chain, Dir: Dir(n.DataDir, chain),
-		Fetch: n.Transport.Fetch, Net: n.Transport, Logger: n.Logger, MayLoad: h.mayLoad,
+		Fetch: n.Transport.Fetch, Net: n.Transport, Logger: n.Logger, LoadTurn: h.loadTurn,
 	})
 	n.Metrics.NewGaugeFunc(prometheus.GaugeOpts{
 		Name:        "keelhaul_copy_whole_block",

@@ -51,8 +51,9 @@ type Config struct {
 	Fetch   Fetch
 	Net     protocol.Sender
 	Logger  *slog.Logger
-	// MayLoad, if set, is closed once the Keeper may read what the copy held before the start.
-	MayLoad <-chan struct{}
+	// LoadTurn, if set, passes one token among a node's keepers. Only its holder reads what its copy held before the
+	// start, because all of them at once would hold up the disk's fsyncs for a second.
+	LoadTurn chan struct{}
 }
 
 // A Keeper keeps the copy of one chain.
@@ -104,14 +105,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 	workers.Go(func() error { return Repeat(ctx, redialDelay, (&follower{Keeper: k, log: log}).follow) })
 	workers.Go(func() error { return Repeat(ctx, upkeepInterval, k.prune) })
 	workers.Go(func() error {
-		if k.MayLoad != nil {
-			select {
-			case <-k.MayLoad:
-			case <-ctx.Done():
-				return nil
-			}
-		}
-		if err := k.load(); err != nil {
+		if err := k.loadInTurn(ctx); err != nil || ctx.Err() != nil {
 			return err
 		}
 		return Repeat(ctx, feedInterval, func(ctx context.Context) error {
@@ -134,6 +128,19 @@ type checkpointHead struct {
 
 // IsLost reports whether an error of disk.ReadFile means that the file is missing or damaged.
 func IsLost(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrCorrupt) }
+
+func (k *Keeper) loadInTurn(ctx context.Context) error {
+	if k.LoadTurn == nil {
+		return k.load()
+	}
+	select {
+	case token := <-k.LoadTurn:
+		defer func() { k.LoadTurn <- token }()
+		return k.load()
+	case <-ctx.Done():
+		return nil
+	}
+}
 
 // load reads what the copy held before the start.
 func (k *Keeper) load() error {
