@@ -1,5 +1,5 @@
 // Package cores measures how much processor time this process uses, and how much more it could have, from Linux's /proc
-// and its control groups of version 2.
+// and its control groups of version 2. It also shortens the waits of its threads for a core.
 package cores
 
 import (

@@ -2,13 +2,12 @@ package node
 
 import (
 	"net"
-	"os"
 	"slices"
-	"strconv"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/cores"
 )
 
 // leastCoresToDivide is the size of a host below which a third of it would be too little for the sequencers.
@@ -27,11 +26,9 @@ func (n *Node) divideCores() {
 	if unix.SchedGetaffinity(0, &allowed) != nil || slices.ContainsFunc(n.Net.Nodes, isElsewhere) {
 		return
 	}
-	cores := coresOf(n.Role, allowed)
-	threads, _ := os.ReadDir("/proc/self/task") // Later threads inherit the setting. A failure costs only speed.
-	for _, thread := range threads {
-		id, _ := strconv.Atoi(thread.Name())
-		_ = unix.SchedSetaffinity(id, &cores)
+	part := coresOf(n.Role, allowed)
+	for _, id := range cores.Threads() {
+		_ = unix.SchedSetaffinity(id, &part) // A failure costs only speed.
 	}
 }
 

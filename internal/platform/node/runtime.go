@@ -6,6 +6,7 @@ import (
 	"runtime"
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/cores"
 	"github.com/keelhaul/keelhaul/internal/platform/heap"
 	"github.com/keelhaul/keelhaul/internal/platform/process"
 )
@@ -15,23 +16,19 @@ type resourceProfile struct {
 	// coreWeight sets the role's share of the cores, relative to the other nodes on the same host.
 	coreWeight int
 	heap       heap.Settings
+	// isHot is set if receipts wait for the role.
+	isHot bool
 }
 
 var resourceProfiles = map[config.Role]resourceProfile{
-	config.Gateway:    {coreWeight: 5, heap: hotHeap(192<<20, 1<<30)},
-	config.Sequencer:  {coreWeight: 4, heap: hotHeap(128<<20, 2<<30)},
-	config.ChainRole:  {coreWeight: 3, heap: hotHeap(48<<20, 256<<20)},
-	config.Settlement: {coreWeight: 2, heap: backgroundHeap},
-	config.Oracle:     {coreWeight: 2, heap: backgroundHeap},
+	config.Gateway:    {coreWeight: 5, heap: heap.Settings{GarbageBytes: 192 << 20, HugePageBytes: 1 << 30}, isHot: true},
+	config.Sequencer:  {coreWeight: 4, heap: heap.Settings{GarbageBytes: 128 << 20, HugePageBytes: 2 << 30}, isHot: true},
+	config.ChainRole:  {coreWeight: 3, heap: smallHeap, isHot: true},
+	config.Settlement: {coreWeight: 2, heap: smallHeap},
+	config.Oracle:     {coreWeight: 2, heap: smallHeap},
 }
 
-// hotHeap is for the roles that a receipt waits for.
-func hotHeap(garbageBytes, hugePageBytes int) heap.Settings {
-	return heap.Settings{GarbageBytes: garbageBytes, HugePageBytes: hugePageBytes, PopulatesAhead: true}
-}
-
-// backgroundHeap is for the roles that are not on the hot path.
-var backgroundHeap = heap.Settings{GarbageBytes: 48 << 20, HugePageBytes: 256 << 20}
+var smallHeap = heap.Settings{GarbageBytes: 48 << 20, HugePageBytes: 256 << 20}
 
 // publicCores returns how many cores the work for a role's public port may use.
 func publicCores(role config.Role) float64 {
@@ -60,6 +57,10 @@ func (n *Node) TuneProcess() {
 		twiceTheShare := int(2*float64(cores)*n.shareOfHost()) + 1
 		runtime.GOMAXPROCS(max(2, min(cores, twiceTheShare)))
 		n.divideCores()
+	}
+	if profile.isHot {
+		cores.ShortenSlices()
+		profile.heap.PopulatesAhead = true
 	}
 	heap.Configure(profile.heap)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/cores"
 )
 
 const (
@@ -100,6 +101,7 @@ func (l *link) enqueue(m queuedMessage) {
 	select {
 	case l.queue <- m:
 		l.queuedBytes.Add(bytes)
+		cores.ShareWoken()
 	default:
 		l.queued.Add(-1)
 	}

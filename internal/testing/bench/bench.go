@@ -18,6 +18,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/cores"
 	"github.com/keelhaul/keelhaul/internal/platform/heap"
 	"github.com/keelhaul/keelhaul/internal/testing/bench/load"
 	"github.com/keelhaul/keelhaul/internal/testing/bench/watch"
@@ -27,10 +28,10 @@ import (
 )
 
 const (
-	// The generator gets one core for each ratePerCore requests a second, plus extraCores. With more cores, Go's
-	// scheduler spends them on looking for work, and both the generator and the nodes beside it get slower.
+	// The generator gets one core for each ratePerCore requests a second, plus extraCores. With fewer, its sleeping
+	// pacers hold them all. With many more, Go's scheduler spends them on looking for work.
 	ratePerCore = 8000
-	extraCores  = 4
+	extraCores  = 9
 	// leadIn lets the pollers see every node before the first request.
 	leadIn = time.Second
 )
@@ -106,8 +107,9 @@ func Run(ctx context.Context, o Options) (err error) {
 	if err := s.prepare(ctx); err != nil {
 		return err
 	}
-	cores := extraCores + rate/ratePerCore
-	previous := runtime.GOMAXPROCS(min(cores, runtime.GOMAXPROCS(0)))
+	cores.ShortenSlices()
+	threads := extraCores + rate/ratePerCore
+	previous := runtime.GOMAXPROCS(min(threads, runtime.GOMAXPROCS(0)))
 	defer runtime.GOMAXPROCS(previous)
 	s.play(ctx, fail)
 	s.run.Workload = s.Workload.Until(s.generator.Lasted)

@@ -14,8 +14,8 @@ import (
 const (
 	// ratePerPacer is how many requests a second one pacer is given, which takes a quarter of a core.
 	ratePerPacer = 8000
-	// usualPacers is how many there are at least, if there are the cores. On a busy machine, each gets little time.
-	usualPacers = 12
+	// On a busy machine each gets little time, so there are sparePacers more, up to usualPacers, if there are the cores.
+	sparePacers, usualPacers = 2, 12
 	// The arrivals are drawn ahead, in at most stretchesAhead stretches of stretchLength.
 	stretchLength  = 20 * time.Millisecond
 	stretchesAhead = 4
@@ -26,7 +26,7 @@ const (
 func (g *Generator) pace(ctx context.Context) {
 	w, start := g.run.Workload, *g.start.Load()
 	needed := 1 + int(w.PeakRate())/g.run.Shares/ratePerPacer
-	pacers := make([]chan []workload.Arrival, max(needed, min(usualPacers, runtime.GOMAXPROCS(0)-1)))
+	pacers := make([]chan []workload.Arrival, max(needed, min(needed+sparePacers, usualPacers, runtime.GOMAXPROCS(0)-1)))
 	var running sync.WaitGroup
 	defer running.Wait()
 	for i := range pacers {
