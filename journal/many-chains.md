@@ -97,3 +97,12 @@ Neither remedy was adopted. Neither reaches the target, and the two better runs 
 does not show a gain. With 32 chains every stage in the leader slows alike, even the writing of answers, from 0.25 to
 2.3 ms. That suggests that its few threads queue behind the goroutines that write to the chains. More threads for the
 leader, and followers that deliver the legs, have not been tried.
+
+## How chains reach the record, and the list of chains the nodes
+
+Each chain has an equal share of a settlement block, and may use what the others leave. A node that gets no timely answer
+from settlement's leader reaches it through the other members, and sequencers relay its status to each other.
+
+The list of chains lives in the record. Each replicated machine takes a new list from its own log, so all its replicas
+change at the same entry. Any other node sees the list's version in a settlement status or a heartbeat, and asks the sender
+for one that it lacks.

@@ -29,3 +29,17 @@ the eight states in one switch, and starting, ending and proposing all switch on
 
 240 seeds of the simulation and 60 with disk faults gave the same trace before and after. One difference is deliberate,
 and changed none of those traces: a replica whose book has diverged no longer proposes while its node stops.
+
+## Smaller mechanisms on a request's path
+
+- The leader joins the small frames of each gateway, and writes a block window only if it has changed.
+- It checks the senders while the entry is replicated. A false one makes it drop all undecided frames, which the gateways
+  then send again.
+- If a commit takes under 3 ms, the permits come with its acknowledgements. A slower one gives those back.
+- Sending a frame again would only add to a slow leader's load. So its heartbeat names each gateway's oldest undecided
+  frame, and the gateway keeps waiting. If answers take seconds, gateways keep fewer frames in flight.
+- A copy of a refused request is not admitted behind a later request of its gateway.
+- The event loop has no thread of its own: whichever goroutine delivers an event runs it, which saves a wake-up. A leader
+  leaves its entries, legs and answers to one goroutine for each link.
+- Under load, other goroutines parse each entry while it is replicated, look up its senders ahead of the book's pass, and
+  apply final legs to the accounts beside it ([`closing.go`](../internal/sequencer/admission/closing.go)).

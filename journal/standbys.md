@@ -93,3 +93,10 @@ measured for 32.
 The limit under G11 was examined, and is no wrong answer. `pending` is what follows if all promises are kept. The leader
 learns of a lost leg with the chain's first answer after the seal. Until then it hears no node of the chain, and so sells
 no promise there.
+
+## How long a chain waits before it seals
+
+A restarted chain waits until most sequencers have caught up and pinged it, and it has fetched the legs of its overdue
+blocks. That lasts at most 15 s, and less if its own legs would miss their deadlines. But while no sequencer is current, it
+never seals beyond its last leg. After a mere pause it waits up to 5 s for legs. If no sequencer can say that a block is
+complete, a silent twin is awaited for half of the grace period.
