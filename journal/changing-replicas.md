@@ -20,6 +20,8 @@ proves the record's end only with a list that it has applied. Chains count pings
 sent. An override carries the voters of its new log. Settlement's witnesses are still the sequencers in the file: they
 only delay an election.
 
+A leader makes a change only once it has committed an entry of its term, and the last change. A checkpoint carries the list.
+
 ## The search
 
 `internal/platform/raftlog/model` visits every state of a model with elections, replication, barriers, changes, and

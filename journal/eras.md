@@ -32,6 +32,9 @@ A chain's report that lies beyond the counter is false, unless settlement has go
 it always. An independent review showed that every later restart then needed another override (bug 670). So only a
 network's first log stays down on it.
 
+A new leader goes on with an import where the last one stopped, and a leg in a skipped block starts that chain's import
+again. Old logs hand settlement their statements only until the first chain reopens.
+
 ## The import, measured
 
 All 16 nodes ran on four cores of a busy machine. A scratch build made each of the six chains invent 5 million accounts.
