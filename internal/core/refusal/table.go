@@ -156,12 +156,13 @@ var reasons = [Count]struct {
 	Unsupported: {
 		"unsupported", WrongRequest,
 		"this chain runs no contracts; send a transaction that has a recipient",
-		"The transaction would create a contract.",
+		"The call needs an [EVM](evm.md), such as to create a contract, or is a payout or a deposit before release 3.",
 	},
 	AlreadyKnown: {
 		"already_known", WrongState,
 		"an earlier call sent this transaction, and it counts once; wait for its receipt, and give a further payment the next nonce",
-		"Only at `/chain/NAME`: an earlier call sent this transaction, and it is promised or in a block. It is executed once.",
+		"At `/chain/NAME`: an earlier call sent this transaction, and it is promised or in a block. It is executed once. " +
+			"A repeated [payout](money.md#spend-a-penalty) gets this too.",
 	},
 	AccountLimit: {
 		"account_limit", WrongState,
