@@ -61,3 +61,8 @@ clients check each row against the next, and the last against the ledger.
 
 The record's own index stays in memory, at about 280 bytes for a block and 4 for each 64 promises, and a start reads all of
 it. Those sizes are from the types, and no long run has confirmed them. For years of history it must move to the disk.
+
+## Forgotten verdicts
+
+When the rules forget the hash of a tracked promise, its verdict is still needed for look-ups. It is stored with the
+settlement block in which the hash is forgotten, under the name *forgotten verdict*.

@@ -39,3 +39,10 @@ states this limit.
 
 An independent check confirmed that the golden record changed only for its version. With the old record, the old digests
 and `record.Version` at 1, the new rules pass `TestTheGoldenRecordIsJudgedAsEver`.
+
+## The terms of the two leads
+
+The 15 slots in `maxDeadlineLead` are the 8 blocks that a request may go ahead, plus a safety margin of 7, which more than
+covers the cut-off. One grace period follows the seal, and the second allows for a sequencer whose settlement status is
+stale. The 120 s in `retiredKeyLead` are 30 s each for an old list of signers, a client's fast clock, the client's
+tolerance, and slack.
