@@ -22,7 +22,7 @@ const (
 	ErrClaimExpired Reason = "claim_expired"
 	// The two receipts do not give one position or one sequence number to different promises.
 	ErrNoConflict Reason = "no_conflict"
-	// The transaction would create a contract.
+	// The call needs an EVM, such as to create a contract, or is a payout or a deposit before release 3.
 	ErrUnsupported Reason = "unsupported"
 	// The nonce is spent or promised, or an earlier leg of the request has it. A nonce that a final block has used
 	// gets this reason even if others apply, such as chain_lagging. The error has data.chainId and data.expectedNonce.
@@ -40,8 +40,8 @@ const (
 	// The fees buy less than the request's minPenalty, or its penalty if it has only that. No fee buys more than
 	// maxPenalty.
 	ErrPenaltyTooLow Reason = "penalty_too_low"
-	// Only at /chain/NAME: an earlier call sent this transaction, and it is promised or in a block. It is executed
-	// once.
+	// At /chain/NAME: an earlier call sent this transaction, and it is promised or in a block. It is executed once. A
+	// repeated payout gets this too.
 	ErrAlreadyKnown Reason = "already_known"
 	// The sender, or a recipient of value, is new to the chain, and the network has as many accounts as it can hold.
 	ErrAccountLimit Reason = "account_limit"

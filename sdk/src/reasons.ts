@@ -20,7 +20,7 @@ export type NodeReason =
   | 'claim_expired'
   // The two receipts do not give one position or one sequence number to different promises.
   | 'no_conflict'
-  // The transaction would create a contract.
+  // The call needs an EVM, such as to create a contract, or is a payout or a deposit before release 3.
   | 'unsupported'
   // The nonce is spent or promised, or an earlier leg of the request has it. A nonce that a final block has used
   // gets this reason even if others apply, such as chain_lagging. The error has data.chainId and data.expectedNonce.
@@ -38,8 +38,8 @@ export type NodeReason =
   // The fees buy less than the request's minPenalty, or its penalty if it has only that. No fee buys more than
   // maxPenalty.
   | 'penalty_too_low'
-  // Only at /chain/NAME: an earlier call sent this transaction, and it is promised or in a block. It is executed
-  // once.
+  // At /chain/NAME: an earlier call sent this transaction, and it is promised or in a block. It is executed once. A
+  // repeated payout gets this too.
   | 'already_known'
   // The sender, or a recipient of value, is new to the chain, and the network has as many accounts as it can hold.
   | 'account_limit'
