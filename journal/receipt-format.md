@@ -39,3 +39,14 @@ so a receipt is worthless on another network.
 A proof made of sorted pairs does not prove the index of its leaf. A verifier must therefore check separately that the
 sequence number lies within the batch. One of the invalid test vectors has a good proof and a good signature, and fails
 only that check.
+
+## The gas of `verify`
+
+These figures are from solc 0.8.37, with its optimizer.
+
+| legs | hashes in the proof | gas |
+| --- | --- | --- |
+| 1 | 0 | 11,711 |
+| 2 | 4 | 13,657 |
+| 2 | 8 | 14,541 |
+| 16 | 8 | 29,090 |
