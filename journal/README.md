@@ -40,6 +40,8 @@ A few terms recur:
 - [permits.md](permits.md): A leader decides only with a majority's permit, and signs only once the chains have the
   legs. Some failures at the worst instant still break promises, and no design avoids that.
 - [one-judge.md](one-judge.md): One rule, on what each replica could deliver, says when a leader makes way.
+- [failover-at-full-load.md](failover-at-full-load.md): A new leader gets the backlog at a pace, and a restart reads old
+  copies only after the elections.
 - [absent-follower.md](absent-follower.md): A seal waits for a slow failover, so no block closes early in case of one.
 - [lag.md](lag.md): Lag is measured by a ping that a chain answers only once it holds its legs. cutoff.md later lowered
   the limit.

@@ -20,7 +20,8 @@
   the test, the leader would have to place entries anew during the stall, without knowing when it ends. We did not build
   that. Later, a profile showed that one goroutine spent most of a sequencer's start on hashing the promises of the last
   minute, for their index. It now hashes eight at a time, and loads parts side by side, which halved that load from 2.0
-  s to 1.0 s on a busy host. See [one-judge.md](../one-judge.md).
+  s to 1.0 s on a busy host. See [one-judge.md](../one-judge.md). Three further waits have been removed
+  since; see [failover-at-full-load.md](../failover-at-full-load.md).
 - **Cost:** Members and oracles write their checkpoint, about 12 MB at full load, twice as often.
 - **Test:** `TestAStartJudgesFewerThanThirtyBlocksAgain` and `TestARevisitedBlockIsNotReadAgain`, which fail without the
   fix. `TestReceiptsResumeLateIfTheDisksAreSlowAfterAStall` is expected to fail.
