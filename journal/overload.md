@@ -257,3 +257,12 @@ address is refused too seldom to look heavy.
 - **The leader's bursts are still long** when entries are placed anew. They no longer silence the leader, but one long
   page fault or stall still can.
 - **Addresses that are each refused less than 100 times a second** still look like light clients.
+
+## How to measure it
+
+    go test ./e2e -run OverloadFigures -measure -v
+
+This confines a gateway, or the sequencers, to one core with `taskset`, and aims to offer three times their capacity,
+from one IP address and from 200. For each second, it prints what the flood and a light client got. The capacities in
+`e2e/overload_test.go` suit one particular machine. Each run begins with a rising rate, from which you can read your
+own.
