@@ -43,11 +43,7 @@ func TestMain(m *testing.M) {
 	if *coverDir != "" {
 		flags = []string{"-cover", "-coverpkg", module + "internal/...," + module + "cmd/..."}
 	}
-	// The users are too few to fill an entry for which the shipped book would close legs on other goroutines.
-	shareSooner := overlay.Edit{
-		File: must(filepath.Abs("../../../sequencer/admission/closing.go")), Old: "const leastLegsToShare = ", New: "$0 4 //",
-	}
-	program = must(overlay.Build(dir, module+"cmd/keelhaul", []overlay.Edit{shareSooner}, flags...))
+	program = must(overlay.Build(dir, module+"cmd/keelhaul", nil, flags...))
 	m.Run()
 }
 
