@@ -214,12 +214,12 @@ func (b *Book) Decide(at checkpoint.EntryID, e *Entry, decided func(*Decisions))
 
 // applyFacts applies all of an entry but its requests. It visits only the chains that the entry concerns.
 func (b *Book) applyFacts(epoch promise.Epoch, e *Entry) {
-	if e.Rules > b.Rules {
-		b.Rules = e.Rules
+	if e.Rules > b.Rules && b.Rules < Rules7 {
 		for _, c := range b.chains {
 			c.window = windowTerms{} // A checkpoint from before Rules7 has none.
 		}
 	}
+	b.Rules = max(b.Rules, e.Rules)
 	b.ClockMs += e.ElapsedMs
 	if e.Registry != nil {
 		b.adopt(b.genesis.With(e.Registry))

@@ -93,3 +93,10 @@ func TestRulesStartAtAnEntryAndNeverGoBack(t *testing.T) {
 		}
 	}
 }
+
+func TestTheFirstEntryOfNewRulesClosesNoChain(t *testing.T) {
+	r := newRig(t)
+	r.Rules = Rules7
+	r.windows = nil // A leader sends only those that have changed.
+	r.promised(spend{from: 1})
+}
