@@ -8,7 +8,7 @@ Many from 175 on were caused by an earlier fix, or were left over by one. The nu
 A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
 [known issues](../../docs/known-issues.md) say what remains of the others. `go test ./docs -rewrite` writes this index.
 
-Of 543 bugs, 503 are fixed, 15 are limits, 19 are partly fixed and 6 are open.
+Of 545 bugs, 505 are fixed, 15 are limits, 19 are partly fixed and 6 are open.
 
 | number | bug | state |
 | --- | --- | --- |
@@ -121,6 +121,8 @@ Of 543 bugs, 503 are fixed, 15 are limits, 19 are partly fixed and 6 are open.
 | 1040 | [A gateway calls a new chain unknown after an outage of the sequencers](1040-new-chain-called-unknown.md) | fixed |
 | 1041 | [Under heavy load, a gateway drops the receipts of requests that have waited](1041-shared-batch-loses-its-tree.md) | fixed |
 | 1042 | [Just after a chain's removal, a wallet's resend of a paid leg is refused](1042-resend-refused-after-removal.md) | fixed |
+| 1043 | [Finishing an upgrade closes every chain for up to a slot](1043-finishing-an-upgrade-closes-chains.md) | fixed |
+| 1044 | [A wallet's resend of a promised leg is refused if the leader falls silent](1044-resend-refused-on-a-silent-leader.md) | fixed |
 | 105 | [After a `replace`, `status` reports health although one host has the old addresses](105-status-misses-stale-addresses.md) | fixed |
 | 106 | [`status` reports health while every request is refused for lack of collateral](106-status-healthy-without-collateral.md) | fixed |
 | 107 | [`status` reports a stopped network as healthy if another runs on the same ports](107-status-reports-another-network.md) | fixed |

@@ -61,6 +61,8 @@ type fakeNetwork struct {
 	landing int
 	// isLagging makes the leader refuse every new request.
 	isLagging bool
+	// nonceErr is the error of each question for a nonce.
+	nonceErr error
 	// onPoll, if set, is called once, before the chain next answers.
 	onPoll func()
 }
@@ -215,7 +217,7 @@ func (w *fakeNetwork) expectAlreadyKnown(method string) {
 func (w *fakeNetwork) Nonce(context.Context, int, common.Address) (uint64, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.nonce, nil
+	return w.nonce, w.nonceErr
 }
 
 // verdict fakes keelhaul_getVerdict. Promises with sequence numbers below w.broken are broken, and all others are
@@ -393,6 +395,10 @@ func TestABundlesLegIsNotRefusedForItsChainsLag(t *testing.T) {
 	}
 	if err := send(1); !errors.Is(err, refusal.ChainLagging) {
 		t.Errorf("while the chain is down, a new transaction got %v", err)
+	}
+	w.change(func() { w.nonceErr = refusal.Unavailable })
+	if err := send(0); !errors.Is(err, refusal.OutcomeUnknown) {
+		t.Errorf("while the leader is silent too, the leg got %v", err)
 	}
 }
 

@@ -120,7 +120,7 @@ func (s *pendingSend) explain(a answer) answer {
 	mayHideSpentNonce := errors.Is(a.err, refusal.ChainLagging) || errors.Is(a.err, refusal.SenderRecovering) ||
 		errors.Is(a.err, refusal.UnknownChain) // A closed chain still keeps its promises.
 	switch {
-	case errors.Is(a.err, refusal.NonceTooLow), mayHideSpentNonce && s.nonceIsPromised():
+	case errors.Is(a.err, refusal.NonceTooLow), mayHideSpentNonce && s.nonceMayBePromised():
 		return answer{err: s.explainSpentNonce(a.err)}
 	case a.receipt == nil:
 		return a
@@ -141,17 +141,21 @@ func (s *pendingSend) explain(a answer) answer {
 	return a
 }
 
-// nonceIsPromised reports whether an open leg has the transaction's nonce. That leg may be the transaction itself.
-func (s *pendingSend) nonceIsPromised() bool {
+// nonceMayBePromised is false only if the leader knows of no leg with the transaction's nonce. Such a leg may be the
+// transaction itself.
+func (s *pendingSend) nonceMayBePromised() bool {
 	next, err := s.backend.Nonce(s.ctx, s.chain, s.tx.From)
-	return (err == nil || errors.Is(err, refusal.SenderRecovering)) && s.tx.Nonce < next
+	if err == nil || errors.Is(err, refusal.SenderRecovering) {
+		return s.tx.Nonce < next
+	}
+	return !errors.Is(err, refusal.UnknownChain)
 }
 
 // explainSpentNonce returns the error for a refused transaction whose nonce is spent. A refusal invites signing again,
 // which would pay twice if the transaction itself has the nonce: as a bundle's leg, which the leader does not find by
 // its hash, or from longer ago than the leader remembers promises.
 func (s *pendingSend) explainSpentNonce(refused error) error {
-	unknown := refusal.OutcomeUnknown.Because("the nonce is spent, but the chain does not say by which transaction")
+	unknown := refusal.OutcomeUnknown.Because("the nonce may be spent, and the chain does not say by which transaction")
 	block, err := s.deliveredLegBlock(s.ctx, s.tx.Hash)
 	if err != nil {
 		return unknown
