@@ -20,8 +20,8 @@ demo: build
 
 SIMULATION = internal/testing/sim
 PACKAGES_AT_ONCE = $(shell echo $$(( ($$(nproc) + 3) / 4 )))
-# The model's search, and each story in the simulation of the cores, run on one goroutine. The race detector would have
-# nothing to find there, and makes them ten times slower.
+# The race detector makes the model's search and the simulation of the cores ten times slower. Only the book starts
+# goroutines there, so a few seeds get the detector.
 MODEL = internal/platform/raftlog/model
 UNITS = $$(go list ./... | grep -Ev '/e2e|/$(SIMULATION)|/$(MODEL)')
 
@@ -47,6 +47,7 @@ test: browser promtool
 	$(MAKE) -j3 --output-sync geth lint vulncheck
 	go test -race -timeout 30m -p $(PACKAGES_AT_ONCE) $(UNITS)
 	go test -timeout 30m ./$(MODEL) ./$(SIMULATION)
+	go test -race ./$(SIMULATION) -run TestSharedWork -seeds 8
 	go test -race -timeout 30m -p 1 $$(go list ./$(SIMULATION)/... | grep '/$(SIMULATION)/')
 	go test -race -timeout 30m -count=1 ./e2e/...
 
