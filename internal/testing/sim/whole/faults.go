@@ -43,6 +43,8 @@ const (
 type incident struct {
 	fault
 	nodes nodes
+	// among holds all nodes that the network had at the time. Replicas may have joined since.
+	among nodes
 	// detail says how strong the fault is.
 	detail string
 	// healed is when the fault was undone, and settled is when all nodes were ready again. Both are never until then.
@@ -60,7 +62,7 @@ func (i *incident) atEnd(undo func()) { i.undo = append(i.undo, undo) }
 func (w *world) inject(f fault, victims nodes) *incident {
 	w.users.hurry()
 	time.Sleep(between(w.random, 200*time.Microsecond, 80*time.Millisecond))
-	i := &incident{fault: f, nodes: victims, began: w.now(), healed: never, settled: never}
+	i := &incident{fault: f, nodes: victims, among: slices.Clone(w.nodes), began: w.now(), healed: never, settled: never}
 	w.incidents = append(w.incidents, i)
 	w.judge.counts["fault: "+f.name]++
 	f.begin(w, i)

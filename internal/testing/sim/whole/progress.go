@@ -51,6 +51,13 @@ func (w *world) isMajority(some nodes, role config.Role) bool {
 	return 2*len(some.of(role)) >= len(w.of(role))
 }
 
+// hitMajority reports whether some incidents left a role without a majority.
+func (w *world) hitMajority(incidents []*incident, role config.Role) bool {
+	return w.isMajority(w.victimsOf(incidents), role) || slices.ContainsFunc(incidents, func(i *incident) bool {
+		return len(i.among) > 0 && 2*len(i.nodes.of(role)) >= len(i.among.of(role))
+	})
+}
+
 // during returns the incidents from which the network had not settled at some time in a period.
 func (w *world) during(from, until moment) []*incident {
 	return slices.DeleteFunc(slices.Clone(w.incidents), func(i *incident) bool {
@@ -63,10 +70,10 @@ func (w *world) victimsOf(incidents []*incident) nodes {
 	return slices.Concat(w.nodes, w.departed).where(func(n *node) bool { return n.isVictim(incidents) })
 }
 
-// stopsService reports whether the loss of some nodes leaves a user with no claim to be served.
-func (w *world) stopsService(victims, needed nodes) bool {
-	return w.isMajority(victims, config.Sequencer) || w.isMajority(victims, config.Settlement) ||
-		len(needed.without(victims)) < len(needed)
+// stopsService reports whether some incidents leave a user with no claim to be served.
+func (w *world) stopsService(incidents []*incident, needed nodes) bool {
+	return w.hitMajority(incidents, config.Sequencer) || w.hitMajority(incidents, config.Settlement) ||
+		len(needed.without(w.victimsOf(incidents))) < len(needed)
 }
 
 // judgeWait takes out of a wait the times in which no service was owed, and checks the longest part that is left.
@@ -93,7 +100,7 @@ func (w *world) judgeWait(waited wait, final *outcome) {
 		if len(together) > 1 || len(i.nodes) > 1 || i.harm != lost {
 			limit = failoverGap
 		}
-		if w.stopsService(w.victimsOf(together), waited.needed) || i.harm == misled {
+		if w.stopsService(together, waited.needed) || i.harm == misled {
 			limit = failoverGap
 			until := i.healed
 			isTimed := len(together) == 1 && (i.harm == stalled || i.name == kill.name || i.name == powerCut.name)
@@ -180,7 +187,7 @@ func (w *world) mayMiss(p *judgedPromise, leg promise.Leg) bool {
 		return true
 	case hasHarm(misled): // G29
 		return true
-	case !w.isMajority(victims, config.Sequencer): // G18, G21, G28
+	case !w.hitMajority(incidents, config.Sequencer): // G18, G21, G28
 		return false
 	case hasHarm(impaired) ||
 		slices.ContainsFunc(incidents, func(i *incident) bool { return i.name == isolation.name }):
