@@ -49,3 +49,16 @@ sends took 366, 361 and 359 ms in Go, and 400, 388 and 383 ms in TypeScript. Non
 | `workloads/zone.json` | 26103 | None of 2,800,867 requests was refused, and nothing broke. The gaps were 149 ms after silence and 48 ms after the crash. The slowest request took 499 ms. |
 | Two sequencers are added, and two leaders removed. Then the same with members. | 26104 | None of 1,997,710 was refused, and nothing broke. The p99 was 16.4 ms, and the longest gap 40 ms. An addition took 3.3 to 5.6 s, and a removal under 1 s. |
 | `outages`, before the copies waited | its own | **Failed** G22 (8.4 s), G23 (6.4 s) and G41 (18.8 ms), with up to 2 cores stolen. |
+| `outages`, after that | its own | Service was back in **2.0 s**, and G22 and G23 held. It **failed** G41 (36.5 ms), with up to 5 cores stolen. The members were ready only after 9.7 s, when they had read their copies. |
+| 30 s of `workloads/failover.json`'s load, with six pauses and isolations of the leader | 26203 | The gaps were 168, 149, 144, 139, 144 and 149 ms. Nothing was refused or broken. |
+
+## G41 in the schedules
+
+We guessed that the recorder's reading of every block through a gateway raised the p99. So we ran only the calm phase,
+once each, with at most 0.3 cores stolen. The p99 was 11.6 ms without the recorder, 12.4 ms with its readers, and 12.6 ms
+with all of it on eight cores that the sequencers do not use. So the guess was wrong. In the two failed runs above, the
+machine's processors waited 37 and 276 s for the host, and the p99 rose with that. Stolen time is thus the likely cause,
+but the whole recorder was not tried unpinned on a quiet host. **No schedule has passed whole since these changes**, and
+`single`, `combined` and `restarts` were not played.
+
+Bug 15's gap is unchanged. It needs a log with a hole; see [absent-follower.md](absent-follower.md).
