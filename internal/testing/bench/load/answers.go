@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/valyala/fastjson"
@@ -34,6 +35,9 @@ type answer struct {
 // A checker reads the answers of some clients, in the order of their arrival, and ends their requests.
 type checker struct {
 	*Generator
+	// readThrough is the history.Time before which every answer has been read. Timeouts run on this clock, so that a
+	// checker that falls behind does not make a gateway look silent.
+	readThrough atomic.Uint64
 
 	mu sync.Mutex
 	// arrived is bounded by the number of open requests. texts holds the text of its answers.
@@ -65,6 +69,7 @@ func (k *checker) run(ctx context.Context) {
 	var texts []byte
 	for ctx.Err() == nil {
 		time.Sleep(checkSpacing)
+		takenAt := k.now()
 		k.mu.Lock()
 		answers, k.arrived = k.arrived, answers[:0]
 		texts, k.texts = k.texts, texts[:0]
@@ -74,6 +79,7 @@ func (k *checker) run(ctx context.Context) {
 				a.client.abandon(a.socket)
 			}
 		}
+		k.readThrough.Store(uint64(takenAt))
 		k.checkReceipts()
 	}
 }

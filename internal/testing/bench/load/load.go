@@ -164,7 +164,7 @@ func (g *Generator) Run(ctx context.Context) {
 	for ctx.Err() == nil && busy() {
 		time.Sleep(timeoutCheckInterval)
 		for _, c := range g.clients {
-			c.checkTimeouts(ctx, g.now())
+			c.checkTimeouts(ctx, history.Time(c.checker.readThrough.Load()))
 		}
 	}
 	cancel()

@@ -128,6 +128,25 @@ func TestNoDelayIsHidden(t *testing.T) {
 	}
 }
 
+func TestAGatewayIsNotLeftForAnswersThatTheGeneratorHasYetToCheck(t *testing.T) {
+	run := newRun(t, 0.5)
+	g := New(run, []string{newFakeOperator(run.Genesis).gateway(t, none)}, "test")
+	g.ended = make(chan *history.Request) // The checker then stops at its first answer.
+	if err := g.Connect(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	run.StartMs = time.Now().UnixMilli()
+	go g.Run(t.Context())
+	time.Sleep(silenceTimeout.Duration() + 500*time.Millisecond)
+	resent := 0
+	for r := range g.Ended() {
+		resent += int(r.Attempts) - 1
+	}
+	if resent != 0 {
+		t.Errorf("%d requests were sent again", resent)
+	}
+}
+
 func TestSharesSplitTheSenders(t *testing.T) {
 	run := newRun(t, 0.5)
 	gateway := newFakeOperator(run.Genesis).gateway(t, none)
