@@ -94,6 +94,8 @@ func (d *largeFlood) send(ctx context.Context, web *http.Client, url string) {
 	case a.reason() == "nonce_too_high":
 		d.decided.Add(1)
 		return
+	case err == nil && response.StatusCode != http.StatusOK && !harness.NodesHaveRaceDetector():
+		// The queue must refuse the flood. Only under the race detector can parsing be so slow that no queue forms.
 	case a.reason() == "overloaded" && !strings.Contains(a.Error.Message, "large messages") &&
 		!strings.Contains(a.Error.Message, "had no time"):
 		// A refusal for lack of memory does not count, nor does one that comes only after a long wait.

@@ -65,14 +65,16 @@ func Main(m *testing.M) {
 
 // Build builds the keelhaul command, with further flags for go build.
 func Build(binary string, flags ...string) error {
-	race := testsHaveRaceDetector() && runtime.NumCPU() >= coresForRace
-	args := append([]string{"build", fmt.Sprintf("-race=%t", race), "-o", binary}, flags...)
+	args := append([]string{"build", fmt.Sprintf("-race=%t", NodesHaveRaceDetector()), "-o", binary}, flags...)
 	build := exec.Command("go", append(args, "github.com/keelhaul/keelhaul/cmd/keelhaul")...)
 	if output, err := build.CombinedOutput(); err != nil {
 		return fmt.Errorf("%v: %w\n%s", build, err, output)
 	}
 	return nil
 }
+
+// NodesHaveRaceDetector reports whether Build uses the race detector.
+func NodesHaveRaceDetector() bool { return testsHaveRaceDetector() && runtime.NumCPU() >= coresForRace }
 
 func testsHaveRaceDetector() bool {
 	info, _ := debug.ReadBuildInfo()

@@ -291,6 +291,15 @@ func TestTheHeaviestClientLosesFirst(t *testing.T) {
 			m.run(time.Second, honest, flood)
 			m.run(time.Second, honest, flood)
 			m.wantServed("after the flood", flood, time.Second)
+			m.run(time.Second, honest, flood)
+
+			control := newLoadModel(t, 3) // It has the same load, and never had the flood.
+			light := control.crowd(30, 1, 300, 1)
+			calm := floodBeside(control, light)
+			calm.every = flood.every
+			control.run(3*time.Second, light, calm)
+			m.wantServed("2 s after the flood", honest, calm.longestWait+10*time.Millisecond)
+			m.wantServed("2 s after the flood", flood, calm.longestWait+10*time.Millisecond)
 		})
 	}
 }
@@ -529,10 +538,14 @@ func TestAFloodOfLargeRequestsBearsItsOwnCost(t *testing.T) {
 		if flood.refused == 0 {
 			t.Errorf("at a capacity of %d, nothing is refused in the first seconds", capacity)
 		}
-		m.run(5*time.Second, honest, flood)
-		m.wantServed("in the flood", honest, 400*time.Millisecond) // That is the time of ten large requests.
-		if flood.refused == 0 || flood.served == 0 {
-			t.Errorf("of the flood, %d are refused and %d served", flood.refused, flood.served)
+		used := m.run(5*time.Second, honest, flood)
+		// A light client waits for the leader's queue, and for the large requests that overshoot the budget.
+		m.wantServed("in the flood", honest, 100*time.Millisecond+time.Duration(7*flood.units/capacity)*time.Millisecond)
+		if flood.refused == 0 || used < 0.8 {
+			t.Errorf("%d of the flood are refused, and %.0f%% of the capacity is served", flood.refused, 100*used)
 		}
+		m.run(2*time.Second, honest)
+		m.run(time.Second, honest)
+		m.wantServed("2 s after the flood", honest, 20*time.Millisecond)
 	}
 }
