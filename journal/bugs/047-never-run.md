@@ -26,7 +26,7 @@
   The test's premise was wrong too: a fast machine served 185 of the flood's requests a second, and had none to refuse. Its
   network's log is now limited to 32 MiB/s, its flood is twice as heavy, and a late refusal does not count. It then passed 15 of
   16 runs on two cores that other work shared. In the other, nodes stalled, receipts paused for 3.2 s, and the audit failed.
-  That gap is the likely violation, but the log was deleted before the list of violations was read.
+  In [a like failure](../runs/check-of-sharing-and-crowds.md#the-tests-of-overload), that gap was the only violation.
 - **Cost:** none
 - **Test:** `TestDiskFaults`. No test can be expected to fail for a run that is missing.
 - **Known issue:** The systemd units, the Docker image and govulncheck have never been run. The test of overload fails

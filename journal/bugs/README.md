@@ -8,7 +8,7 @@ Many from 175 on were caused by an earlier fix, or were left over by one. The nu
 A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
 [known issues](../../docs/known-issues.md) say what remains of the others. `go test ./docs -rewrite` writes this index.
 
-Of 545 bugs, 505 are fixed, 15 are limits, 19 are partly fixed and 6 are open.
+Of 547 bugs, 506 are fixed, 15 are limits, 19 are partly fixed and 7 are open.
 
 | number | bug | state |
 | --- | --- | --- |
@@ -126,6 +126,8 @@ Of 545 bugs, 505 are fixed, 15 are limits, 19 are partly fixed and 6 are open.
 | 105 | [After a `replace`, `status` reports health although one host has the old addresses](105-status-misses-stale-addresses.md) | fixed |
 | 106 | [`status` reports health while every request is refused for lack of collateral](106-status-healthy-without-collateral.md) | fixed |
 | 107 | [`status` reports a stopped network as healthy if another runs on the same ports](107-status-reports-another-network.md) | fixed |
+| 1070 | [A bench that falls behind reports an outage of a network that serves](1070-bench-blames-gateways-for-its-own-lag.md) | fixed |
+| 1071 | [Calls lose their answers when too many busy connections are closing](1071-too-many-closing-connections-lose-answers.md) | open |
 | 108 | [If one follower's fsync is slow, no leader is elected](108-slow-fsync-no-leader.md) | partly fixed |
 | 109 | [A leader that is cut off from the gateways keeps the lead](109-leader-cut-from-gateways.md) | fixed |
 | 110 | [A silent source of a checkpoint stops service for over 5 s](110-silent-checkpoint-source.md) | fixed |

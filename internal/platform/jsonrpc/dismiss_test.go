@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -17,6 +18,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 // A crowdedServer has a guard with small limits. Its method hold signals held, and answers once release is closed.
@@ -137,6 +139,29 @@ func TestAConnectionThatMustMakeRoomGetsItsAnswersFirst(t *testing.T) {
 	if err := <-posted; err != nil {
 		t.Errorf("the HTTP call that was under way got %v", err)
 	}
+}
+
+func TestCallsKeepTheirAnswersHoweverManyConnectionsMustMakeRoom(t *testing.T) {
+	const calls = 3 // One has the slot, and one is kept for its answer.
+	s := newCrowdedServer(t, 1, 1024)
+	posted, started := make(chan error, calls), 0
+	for range calls {
+		ended := make(chan error, 1)
+		go func() { ended <- jsonrpc.Call(jsonrpc.WithoutRepeats(t.Context()), s.url, nil, "hold") }()
+		select {
+		case <-s.held:
+			started++
+			go func() { posted <- <-ended }()
+		case <-ended: // It was turned away, and has not started.
+		}
+	}
+	close(s.release)
+	knownbug.Expect(t, 1071, func() (lost error) {
+		for range started {
+			lost = errors.Join(lost, <-posted)
+		}
+		return lost
+	})
 }
 
 func TestIdleSubscribersLeaveAllMemoryToOthers(t *testing.T) {
