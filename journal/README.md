@@ -112,6 +112,8 @@ A few terms recur:
 - [hints.md](hints.md): The leader and the chains confirm the keys that a gateway has recovered, many in one sum.
 - [ways-in.md](ways-in.md): Wallets and both clients got cheaper. Eleven changes for the cost and the tail at full load
   gained nothing.
+- [book-stages.md](book-stages.md): Parsing, look-ups and closing run beside the book's pass, which still misses 2 µs.
+- [many-accounts.md](many-accounts.md): Thirty million accounts load in parallel, and a removed chain's are forgotten.
 - [book.md](book.md): The book uses flat hash tables and prefetches its keys.
 - [chain-work.md](chain-work.md): Chains prefetch accounts and reuse memory, and the book cleans up after the receipts
   are sent.

@@ -22,6 +22,8 @@
   minute, for their index. It now hashes eight at a time, and loads parts side by side, which halved that load from 2.0
   s to 1.0 s on a busy host. See [one-judge.md](../one-judge.md). Three further waits have been removed
   since; see [failover-at-full-load.md](../failover-at-full-load.md).
+  With 30 million accounts, parallel loading and unpaced copies bring all sequencers back in 3.2 s under full load, and one
+  on an empty disk in 6.2 s. A chain of 9 million on an empty disk took 10.8 s. See [many-accounts.md](../many-accounts.md).
 - **Cost:** Members and oracles write their checkpoint, about 12 MB at full load, twice as often.
 - **Test:** `TestAStartJudgesFewerThanThirtyBlocksAgain` and `TestARevisitedBlockIsNotReadAgain`, which fail without the
   fix. `TestReceiptsResumeLateIfTheDisksAreSlowAfterAStall` is expected to fail.
