@@ -69,7 +69,7 @@ No one stage makes the tail: all that wake a thread are slow together. We first 
 without them gave 7.6 / 15.1 against 7.2 / 15.0, and capturing one takes under 0.3 ms. `/proc/*/task/*/schedstat` showed
 more. **Half of the cores are idle, yet the threads of chains and followers wait for a core for 0.6 s in each second that
 they run.** An fsync takes 0.55 ms and a commit 1.8. Our guess, which we did not confirm, is that Linux takes a halted
-virtual core for a preempted one, and so queues a woken thread on a busy core. The cause of the tail is thus not removed.
+virtual core for a preempted one, and so queues a woken thread on a busy core. [tail.md](tail.md) has a later trace.
 
 | remedies, each against its own sweep's base | base | with it |
 | --- | --- | --- |

@@ -3,7 +3,7 @@
 We compared the runtime's settings one at a time, and kept three: huge pages, a heap ballast, and a share of the cores
 for each node. We removed the touching of memory, our own timing of collections, `heap.Borrow` and the scheduling
 priorities, which [runtime.md](runtime.md), [cold.md](cold.md) and [slack.md](slack.md) had added. This decision still
-holds.
+holds, except that [tail.md](tail.md) brings back a small form of the touching.
 
 ## The problem
 

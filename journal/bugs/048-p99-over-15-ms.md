@@ -6,7 +6,7 @@
 - **Cause:** On virtual machines, the host takes cores away. The fixes of bugs 17 and 19 then added two round trips to
   every receipt.
 - **Fix:** [The stages now run side by side](../pipeline.md), which took the p99 from 23 to 13 ms. Threads that wait for
-  a core make most of the rest.
+  a core [make most of the rest](../tail.md).
 - **Cost:** [The changes](../changes-of-the-fixes.md#speed) have the figures before and after the fixes.
 - **Test:** `keelhaul bench --workload workloads/steady.json` shows it. No test is expected to fail, because tests do
   not assert on speed, which depends on the machine.
