@@ -237,6 +237,8 @@ has the latest figures.
   two bugs in recovery, and an excuse of the judge that no guarantee allowed.
 - [runs/seeds-of-release-2.md](runs/seeds-of-release-2.md): An independent check with over 2,500 stories of whole nodes found
   one wrong answer, and two limits that the judge did not know.
+- [runs/seeds-of-release-3.md](runs/seeds-of-release-3.md): An independent review of shared work, the stream and the book's
+  stages, with fresh seeds and planted bugs, found five wrong answers, and no loss or fork.
 - [runs/check-of-failover.md](runs/check-of-failover.md): An independent check of failover, standbys, changes of replicas
   and the upgrade found seven bugs, and no lost receipt or position given twice.
 - [runs/check-of-money-and-terms.md](runs/check-of-money-and-terms.md): An independent check of payouts, bound bundles and

@@ -169,7 +169,7 @@ func (n *node) startWith(configDir, dataDir string) {
 	n.process = process
 	go func() {
 		err := process.Wait()
-		if err == nil || errors.Is(err, kernel.ErrKilled) || n.holds > 0 {
+		if err == nil || errors.Is(err, kernel.ErrKilled) || n.holds > 0 || n.endsAsRemoved(err) {
 			return
 		}
 		n.network.tell("%s ends: %v", n, err)

@@ -132,6 +132,11 @@ func (n *network) isLeaving(r *request) bool {
 	return slices.ContainsFunc(r.txs, func(tx *types.Transaction) bool { return tx.ChainId().Uint64() == n.leavingID })
 }
 
+// endsAsRemoved reports whether a fault has restarted a chain's node after its removal, which the node must refuse.
+func (n *node) endsAsRemoved(err error) bool {
+	return strings.Contains(err.Error(), "has no chain named") && n.chainID() == n.network.leavingID
+}
+
 // nodeOfChain returns a chain's first node, also if the chain has left.
 func (n *network) nodeOfChain(chainID uint64) *node {
 	name := n.Genesis.Chains[n.Genesis.ChainByID(chainID)].Name
