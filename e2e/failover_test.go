@@ -178,6 +178,11 @@ func refusedNothing(t *testing.T, r report.Report) {
 	for reason, count := range r.Refused {
 		check(t, expect(count == 0, "%d requests were refused as %s", count, reason))
 	}
+	for second, counts := range r.Seconds {
+		if len(counts.Refused) > 0 {
+			t.Logf("second %d of the load has the refusals %v", second, counts.Refused)
+		}
+	}
 }
 
 // testGatewayDrains checks that a gateway that is asked to stop still answers a request that it has already received.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/keelhaul/keelhaul/e2e/harness"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
@@ -82,7 +83,7 @@ func (n *oldNetwork) start(binary, name string) {
 	defer log.Close()
 	cmd := command(n.t, append([]string{binary}, n.node(name).Argv[1:]...)...)
 	cmd.Stdout, cmd.Stderr = log, log
-	n.t.Logf("starting %s with %s", name, binary)
+	n.t.Logf("%s: starting %s with %s", time.Now().Format(time.StampMilli), name, binary)
 	check(n.t, cmd.Start())
 	n.node(name).PID = cmd.Process.Pid
 	n.byHand[name] = cmd
