@@ -60,6 +60,12 @@ The model's bounds on what is served are stricter than the 80% of G16. But no ca
 later, and that of large requests did not check the 80%. They do now. The model's light clients wait up to 333 ms, and real ones
 had medians of 120 to 390 ms beside starved sequencers, so G16 no longer promises them 100 ms there.
 
+## Repeated at 63ce0d0b
+
+The rolling upgrade and the way back refused nothing, with 51,535 receipts and a longest gap of 147 ms. Seven faults of one
+sequencer at 20,000 a second broke none of 873,539 promises, and both streams were whole. The longest gap was 233 ms. The host
+was short of cores: 2,859 requests were refused as overloaded, and the wiped sequencer took 9.4 s to be ready.
+
 ## Not tried
 
 Sharing at the default threshold, which 16 busy cores did not reach; full or slow links; a loss of power; false frames; TLS; API keys.
