@@ -99,10 +99,27 @@ The errors are 2.2, 3.6 and 0.6. The two rows for the load generator improve the
 
 ## Processor time
 
-The nodes still take about 13 cores: gateways 4.6, the leader 3.3, followers 2.0, chains 2.1, members 1.0 and oracles 0.3. The
+The nodes still take 12.2 cores: gateways 4.2, the leader 3.1, followers 1.9, chains 1.9, members 0.9 and oracles 0.3. The
 gateways' recovery alone takes 1.6, and is already SIMD assembly. A third of all time is the kernel's, and the rest of each
 profile is flat. Every setting that saved more than 2% cost latency or needed a privilege, so 8 cores need another design.
 
 We did not measure these by themselves: a transfer takes one system call for eight TLS records, a gateway finds a call's batch
 mark at once (3% of its profile) and reuses two buffers, and members cache 2 segments of each copy instead of 8. The nodes still
-write 290 MB/s. Its rise from 180 is the members' [copies](copies.md).
+write 300 MB/s. Its rise from 180 is the members' [copies](copies.md).
+
+## Against release 2
+
+These ran in turn on one machine, for 15 s or, at twice the load, 12 s. "Now" has all other changes since `99dacbb5` too, and
+its own load generator. Only the last pair had a quiet host. The time to the promised seal did not grow, but **memory did**.
+
+| workload, seed | build | p50 / p99 | served | cores | MiB | stolen |
+| --- | --- | --- | --- | --- | --- | --- |
+| steady, 12041, the machine's first run | now | 7.8 / 22.1 | all | 13.8 | 4,849 | 2.8 |
+| steady, 12042 | `99dacbb5` | 9.9 / 31.2 | all | 12.3 | 3,937 | 4.8 |
+| | now | 5.9 / 14.0 | all | 12.5 | 4,785 | 0.7 |
+| double, 12043 | `99dacbb5` | 74 / 209 | 98% | 17.7 | 6,092 | 0.9 |
+| | now | 25 / 84 | all | 17.8 | 7,284 | 0.8 |
+| steady, 12044 | `99dacbb5` | 6.4 / 14.1 | all | 12.4 | 3,836 | |
+| | now | 5.4 / 11.7 | all | 12.2 | 4,861 | |
+
+The floor took 1.7 / 3.1 on an earlier machine, so the last run is 3.2 and 3.8 times that, against a goal of 2.2.
