@@ -18,7 +18,8 @@ type busyCluster struct {
 	chainHas  protocol.Cursor
 	isLost    func(envelope) bool
 	sentBytes map[string]int // of legs, by sender
-	ownChecks int            // counts the checks that a leader has run itself
+	receipts  int
+	ownChecks int // counts the checks that a leader has run itself
 }
 
 func newBusyCluster(t *testing.T, names ...string) *busyCluster {
@@ -73,8 +74,9 @@ func (c *busyCluster) serve(d time.Duration) (gap time.Duration) {
 		if gap = max(gap, c.now.Sub(repliedAt)); len(c.parts) > replies && len(c.parts[len(c.parts)-1].awaited) == 0 {
 			repliedAt = c.now
 		}
-		if promised := len(c.promisedBlocks()); promised > int(c.chainHas.Next) {
-			c.t.Fatalf("%d receipts have left, and the chain has %d legs", promised, c.chainHas.Next)
+		c.receipts += len(c.promisedBlocks())
+		if c.outputs = nil; c.receipts > int(c.chainHas.Next) {
+			c.t.Fatalf("%d receipts have left, and the chain has %d legs", c.receipts, c.chainHas.Next)
 		}
 	}
 	return gap

@@ -63,6 +63,6 @@ type Entry struct {
 	// Omitted lists the frames that have been left out of Data, in order. Checksum is then the XXH64 of the whole data.
 	Omitted  []OmittedFrame `pb:"90"`
 	Checksum uint64         `pb:"91"`
-	// Index is known only to the sender. The receiver counts on from the index in the message.
-	Index uint64 `pb:"-"`
+	// Index is for the sender, which omits the frames. The receiver counts on from the index in the message.
+	Index uint64 `pb:"92"`
 }
