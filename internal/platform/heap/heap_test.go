@@ -17,7 +17,8 @@ func TestTheSettingsSpaceCollectionsAndTakeNoMemoryUntilItIsUsed(t *testing.T) {
 	}
 	run := func(environment ...string) (idleMiB, collections int) {
 		command := exec.Command(program)
-		command.Env = append(os.Environ(), "GOGC=", "GOMEMLIMIT=")
+		// What is allocated during a concurrent collection would make the counts depend on the machine's load.
+		command.Env = append(os.Environ(), "GOGC=", "GOMEMLIMIT=", "GODEBUG=gcstoptheworld=1")
 		command.Env = append(command.Env, environment...)
 		output, err := command.Output()
 		if err != nil {
