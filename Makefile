@@ -40,7 +40,8 @@ soak: build
 #  1. The unit tests run one package for every four cores.
 #  2. The simulation, which takes every core, runs alone.
 #  3. The tests against real processes run one network for every eight cores (see e2e/harness). They build the
-#     command, which Go's test cache does not see, so they always run.
+#     command, which Go's test cache does not see, so they always run. Under the race detector a flood never
+#     reaches the gateway's queue, so the test of overload also runs without it.
 # Before them, geth is built beside the linters, so that no test waits for its build.
 test: export PATH := $(PATH):$(CURDIR)/bin
 test: browser promtool
@@ -50,6 +51,7 @@ test: browser promtool
 	go test -race ./$(SIMULATION) -run TestSharedWork -seeds 8
 	go test -race -timeout 30m -p 1 $$(go list ./$(SIMULATION)/... | grep '/$(SIMULATION)/')
 	go test -race -timeout 30m -count=1 ./e2e/...
+	go test -count=1 ./e2e -run TestInOverload
 
 # The dashboard's test is skipped without Chromium. This target installs Chromium if make runs as root.
 browser:

@@ -110,6 +110,10 @@ func (c *addChainCmd) Run(ctx context.Context, parent *adminCmd) error {
 	if err != nil {
 		return err
 	}
+	needsSurety := transit.NeedsSurety(s.Genesis, terms.Chain().FeeRecipient)
+	if needsSurety && monitor.New(s.Network, 2*time.Second).Poll(ctx).Release < genesis.Release3 {
+		return errors.New("a chain with a fee recipient of its own needs a surety; run keelhaul admin finish-upgrade first")
+	}
 	added, hasNode := s.Node(c.Name)
 	lacksOnlyStart := hasNode && parent.Dir != "" && !devnet.HasStarted(parent.Dir, c.Name) && isRegistered(s.Current(), terms)
 	if !lacksOnlyStart {
@@ -117,9 +121,8 @@ func (c *addChainCmd) Run(ctx context.Context, parent *adminCmd) error {
 			return err
 		}
 	}
-	needsSurety := transit.NeedsSurety(s.Genesis, terms.Chain().FeeRecipient)
 	if needsSurety {
-		fmt.Printf("Under release 3, %s gets promises only as far as its surety covers them. Its team pays one with:\n"+
+		fmt.Printf("%s gets promises only as far as its surety covers them. Its team pays one with:\n"+
 			"  keelhaul collateral deposit ETHER --surety %[1]s --from CHAIN --key KEY --config %s\n\n", c.Name, s.Dir)
 	}
 	if parent.Dir == "" {

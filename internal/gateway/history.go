@@ -72,8 +72,8 @@ func (h history) transactionStatus(ctx context.Context, p jsonrpc.Params) (any, 
 		if newer != nil {
 			return &transactionStatus{Stage: h.openStage(ctx, &newer.Promise), Receipt: newer}, nil
 		}
-		if err != nil && found.Promise == nil {
-			return nil, refusal.Unavailable.Because("the record has no such promise, and no sequencer can search the newer ones now")
+		if err != nil {
+			return nil, refusal.Unavailable.Because("the record has no unbroken promise for it, and no sequencer can search the newer ones now")
 		}
 	}
 	if found.Promise == nil && found.IsPruned {

@@ -115,6 +115,7 @@ func (b *bequest) addTransit(l *ledger.Ledger) {
 		b.result.Transit = b.Transit.Clone()
 	} else if slices.ContainsFunc(survivors, func(s *transit.Survivor) bool { return s != nil && s.Head.Payments != "" }) {
 		b.result.Transit = transit.New(0)
+		b.result.Transit.Join(b.genesis)
 	} else {
 		return
 	}

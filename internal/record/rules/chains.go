@@ -10,7 +10,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/internal/record"
-	"github.com/keelhaul/keelhaul/internal/record/transit"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -50,14 +49,8 @@ func (s *State) rulesAfter(tx *record.OperatorTx, timeMs int64) (*genesis.Genesi
 
 // applyChainTx gives effect to a checked operator transaction about a chain.
 func (a *blockApplier) applyChainTx(tx *record.OperatorTx) {
-	next, err := a.rulesAfter(tx, int64(a.block.TimeMs))
-	if err != nil {
-		return
-	}
-	a.SetRules(next)
-	last := len(next.Chains) - 1
-	if tx.Kind == record.AddChain && a.Transit != nil && transit.NeedsSurety(next, next.Chains[last].FeeRecipient) {
-		a.Transit.Chains[last].Surety = new(transit.Surety)
+	if next, err := a.rulesAfter(tx, int64(a.block.TimeMs)); err == nil {
+		a.SetRules(next)
 	}
 }
 
@@ -69,7 +62,7 @@ func (s *State) SetRules(g *genesis.Genesis) {
 		s.Chains = append(s.Chains, chainTip{Final: record.Rollup{Header: protocol.StartHeader(g, chain)}})
 	}
 	if s.Transit != nil {
-		s.Transit.Extend(len(s.Chains))
+		s.Transit.Join(g)
 	}
 }
 

@@ -244,6 +244,17 @@ func TestAnothersChainJoinsWithAnEmptySurety(t *testing.T) {
 	}
 }
 
+func TestAChainWhoseAdditionTheRecordHasLostNeedsItsSuretyToo(t *testing.T) {
+	g := publicGame(t)
+	terms := &record.ChainTerms{Name: "skerry", ChainID: 77, GasLimit: 5e6, BaseFee: 1, FeeRecipient: new(rulestest.Bob)}
+	found, err := g.Rules().AddChain(terms.Chain(), g.Rules().TimeMs)
+	rulestest.Must(t, err)
+	g.SetRules(found)
+	if got := g.Transit.Clone().Chains[found.ChainByName("skerry")].Surety; got == nil || !got.Amount.IsZero() {
+		t.Errorf("its surety is %v", got)
+	}
+}
+
 func TestNoEtherMovesBeforeRelease3(t *testing.T) {
 	rules2 := rulestest.SmallGenesis()
 	rules2.Release = genesis.Release2

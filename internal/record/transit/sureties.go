@@ -27,6 +27,17 @@ func NeedsSurety(g *genesis.Genesis, feeRecipient common.Address) bool {
 	return !g.Testing && feeRecipient != common.Address{} && feeRecipient != g.Operator
 }
 
+// Join extends t to the chains of g. Each new one that has joined the network starts with the surety that it needs.
+func (t *Transit) Join(g *genesis.Genesis) {
+	known := len(t.Chains)
+	t.Extend(len(g.Chains))
+	for chain := max(known, len(g.Founding().Chains)); chain < len(g.Chains); chain++ {
+		if NeedsSurety(g, g.Chains[chain].FeeRecipient) {
+			t.Chains[chain].Surety = new(Surety)
+		}
+	}
+}
+
 // Pledge adds a deposit to a chain's surety. If another guarantor has come first, the deposit goes to its payer's balance.
 func (c *Chain) Pledge(l *ledger.Ledger, d *Deposit) {
 	if !c.Surety.IsPledged() {
