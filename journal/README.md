@@ -250,6 +250,8 @@ has the latest figures.
   overload and crowds found no loss of a promise, one bug of the bench, and answers lost at a full gateway.
 - [runs/figures-of-release-2.md](runs/figures-of-release-2.md): Release 2 met 15 ms in two runs of three, did not carry
   twice the load, and failed two rules of the fault schedules.
+- [runs/figures-of-release-3.md](runs/figures-of-release-3.md): Release 3 met 15 ms in three runs of three, but its p99
+  at twice the load on one machine is worse than release 2's.
 
 ## Old words, for readers of old commits
 
