@@ -24,6 +24,8 @@
   since; see [failover-at-full-load.md](../failover-at-full-load.md).
   With 30 million accounts, parallel loading and unpaced copies bring all sequencers back in 3.2 s under full load, and one
   on an empty disk in 6.2 s. A chain of 9 million on an empty disk took 10.8 s. See [many-accounts.md](../many-accounts.md).
+  On [separate machines](../machines.md) at 90,000 a second, service took 3.4 s after a loss of power. A leader that was
+  killed in a surge was ready 10.8 s after its restart.
 - **Cost:** Members and oracles write their checkpoint, about 12 MB at full load, twice as often.
 - **Test:** `TestAStartJudgesFewerThanThirtyBlocksAgain` and `TestARevisitedBlockIsNotReadAgain`, which fail without the
   fix. `TestReceiptsResumeLateIfTheDisksAreSlowAfterAStall` is expected to fail.
