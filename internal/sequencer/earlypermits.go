@@ -31,6 +31,8 @@ type earlyGrant struct {
 	term, round   uint64
 	wanted, given uint64
 	wantedAt      time.Time // when wanted last changed
+	// heardAt is when the leader's last envelope was read, and resumedAt when that last ended a silence.
+	heardAt, resumedAt time.Time
 }
 
 // stampPermit adds the leader's question, or a follower's answer, to an envelope that is about to leave.
@@ -66,6 +68,10 @@ func (g *permitGiver) enterTerm(term uint64) {
 func (g *permitGiver) noteWanted(m *protocol.Raft) {
 	g.enterTerm(m.Term)
 	e := &g.early
+	if !e.heardAt.IsZero() && elapsed(e.heardAt, g.now) > slowHeartbeatInterval {
+		e.resumedAt = g.now
+	}
+	e.heardAt = g.now
 	if m.PermitRound > e.round || (m.PermitRound == e.round && m.PermitWanted > e.wanted) {
 		e.round, e.wanted, e.wantedAt = m.PermitRound, m.PermitWanted, g.now
 		e.given = min(e.given, e.wanted)
@@ -78,7 +84,9 @@ func (g *permitGiver) giveEarly(m *protocol.Raft) {
 	if m.Suspect || m.Term != e.term {
 		return
 	}
-	if m.DurableTerm == e.term && elapsed(e.wantedAt, g.Replica.Now()) <= earlyPermitLife {
+	// After a silence, as when this process was paused, a question may have waited in a socket since its leader was lost.
+	mayBeOld := !e.resumedAt.IsZero() && e.wantedAt.Sub(e.resumedAt) < slowHeartbeatInterval
+	if m.DurableTerm == e.term && !mayBeOld && elapsed(e.wantedAt, g.Replica.Now()) <= earlyPermitLife {
 		e.given = max(e.given, min(e.wanted, m.DurableIndex))
 	}
 	m.PermitRound, m.PermitGiven = e.round, e.given
