@@ -55,3 +55,23 @@ func TestAnEarlyPermitDoesNotOutlastAStall(t *testing.T) {
 		})
 	}
 }
+
+func TestAnEntryThatWaitedInAPausedFollowersSocketIsPlacedAnew(t *testing.T) {
+	c := newCluster(t)
+	leader, paused := c.leader(), c.follower()
+	var socket []envelope
+	c.loses = func(sent envelope) bool {
+		if sent.from == leader.name && sent.to == paused.name {
+			socket = append(socket, sent)
+		}
+		return sent.from == leader.name && isA[*protocol.Raft](sent)
+	}
+	paused.dead = true
+	open := c.propose()
+	c.step()
+	c.kill(leader)
+	c.runUntil(c.seal(open).Add(100 * time.Millisecond))
+	paused.dead, c.loses, c.inFlight = false, nil, append(socket, c.inFlight...)
+	c.run(recoveryTime)
+	c.expectLegsIn(open + 1)
+}
