@@ -8,7 +8,7 @@ Many from 175 on were caused by an earlier fix, or were left over by one. The nu
 A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
 [known issues](../../docs/known-issues.md) say what remains of the others. `go test ./docs -rewrite` writes this index.
 
-Of 554 bugs, 509 are fixed, 15 are limits, 20 are partly fixed and 10 are open.
+Of 555 bugs, 510 are fixed, 15 are limits, 20 are partly fixed and 10 are open.
 
 | number | bug | state |
 | --- | --- | --- |
@@ -562,6 +562,7 @@ Of 554 bugs, 509 are fixed, 15 are limits, 20 are partly fixed and 10 are open.
 | 860 | [A chain denies a promised leg that its disk has damaged](860-damaged-open-leg-is-denied.md) | fixed |
 | 930 | [Refusals went on after a surge had ended](930-refusals-outlast-a-surge.md) | open |
 | 980 | [A leader whose disk is full leaves a promise that is born broken](980-full-disk-keeps-early-permits.md) | fixed |
+| 981 | [A follower that was paused gives an early permit for a block that has sealed](981-paused-follower-gives-an-early-permit.md) | fixed |
 | 990 | [A successor refuses the receipts of an added sequencer](990-successor-forgets-added-sequencer.md) | fixed |
 | 991 | [A short partition between a chain's two nodes breaks its promises](991-partition-between-twins-breaks-promises.md) | fixed |
 | 992 | [A rebuilt node of a chain denies final transactions](992-rebuilt-twin-denies-transactions.md) | fixed |
