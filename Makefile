@@ -42,9 +42,10 @@ soak: build
 #  3. The tests against real processes run one network for every eight cores (see e2e/harness). They build the
 #     command, which Go's test cache does not see, so they always run. Under the race detector a flood never
 #     reaches the gateway's queue, so the test of overload also runs without it.
-# Before them, geth is built beside the linters, so that no test waits for its build.
+# Before them, geth is built beside the linters, so that no test waits for its build. npm runs first, because Go's
+# tools fail if its directory changes while they walk the tree.
 test: export PATH := $(PATH):$(CURDIR)/bin
-test: browser promtool
+test: browser promtool node_modules/.package-lock.json
 	$(MAKE) -j3 --output-sync geth lint vulncheck
 	go test -race -timeout 30m -p $(PACKAGES_AT_ONCE) $(UNITS)
 	go test -timeout 30m ./$(MODEL) ./$(SIMULATION)
