@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -15,10 +16,26 @@ var (
 
 	bugTitle = regexp.MustCompile(`^# (\d+)\. (.*)`)
 	bugState = regexp.MustCompile(`(?m)^- \*\*State:\*\* (fixed|limit|partly fixed|open)$`)
+
+	expectedFailure = regexp.MustCompile(`knownbug\.Expect\([\w.]+, (\d+),`)
 )
+
+// beyondTests says, for each open bug that no test shows, why none does.
+var beyondTests = map[string]string{
+	"33":   "no way to cause it is known",
+	"47":   "it is a list of runs that were not made",
+	"48":   "it is a latency, which depends on the machine",
+	"761":  "it is in the clients of an older release",
+	"930":  "it showed once, on separate machines",
+	"1102": "its test is not written yet",
+	"1103": "it is a fault of tests, and not of the product",
+	"1104": "no way to cause it is known",
+}
 
 // A bug is what a file of journal/bugs says of itself.
 type bug struct{ file, number, title, state string }
+
+func (b bug) isOpen() bool { return b.state == "open" || b.state == "partly fixed" }
 
 func bugs(t *testing.T) (all []bug) {
 	paths, err := filepath.Glob(filepath.Join(root, "journal/bugs/[0-9]*.md"))
@@ -62,11 +79,34 @@ func TestEveryOpenBugIsOnceAmongTheKnownIssues(t *testing.T) {
 	page := read(t, "known-issues.md")
 	for _, b := range bugs(t) {
 		want := 0
-		if b.state == "open" || b.state == "partly fixed" {
+		if b.isOpen() {
 			want = 1
 		}
 		if links := strings.Count(page, "/"+b.file); links != want {
 			t.Errorf("%s has the state %s, and known-issues.md links to it %d times", b.file, b.state, links)
+		}
+	}
+}
+
+func TestEveryOpenBugHasATestThatIsExpectedToFail(t *testing.T) {
+	expected := inTestFiles(t, expectedFailure)
+	for _, b := range bugs(t) {
+		if !b.isOpen() || slices.Contains(expected, b.number) {
+			continue
+		}
+		if reason, isExcused := beyondTests[b.number]; isExcused {
+			t.Logf("no test shows %s: %s", b.file, reason)
+		} else {
+			t.Errorf("%s has the state %s, and no test names it in knownbug.Expect", b.file, b.state)
+		}
+	}
+}
+
+func TestEveryExpectedFailureHasTheFileOfAnUnfixedBug(t *testing.T) {
+	all := bugs(t)
+	for _, number := range inTestFiles(t, expectedFailure) {
+		if !slices.ContainsFunc(all, func(b bug) bool { return b.number == number && b.state != "fixed" }) {
+			t.Errorf("a test expects bug %s, which is fixed or has no file", number)
 		}
 	}
 }

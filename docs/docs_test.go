@@ -47,7 +47,7 @@ func TestEveryLinkResolves(t *testing.T) {
 }
 
 func TestEveryCitedTestExists(t *testing.T) {
-	declared := declaredTests(t)
+	declared := inTestFiles(t, declaredTest)
 	for _, document := range documents(t) {
 		for _, name := range citedTest.FindAllString(read(t, document), -1) {
 			if !slices.Contains(declared, name) {
@@ -92,10 +92,10 @@ func anchors(t *testing.T, path string) []string {
 	return all
 }
 
-// declaredTests returns the names of all tests and fuzz targets in the repository.
-func declaredTests(t *testing.T) []string {
+// inTestFiles returns the first group of each match of pattern in the repository's Go tests.
+func inTestFiles(t *testing.T, pattern *regexp.Regexp) []string {
 	t.Helper()
-	var names []string
+	var groups []string
 	err := filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil {
 			return err
@@ -104,14 +104,14 @@ func declaredTests(t *testing.T) []string {
 			return filepath.SkipDir
 		}
 		if strings.HasSuffix(path, "_test.go") {
-			names = append(names, submatches(declaredTest, read(t, path))...)
+			groups = append(groups, submatches(pattern, read(t, path))...)
 		}
 		return nil
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
-	return names
+	return groups
 }
 
 // submatches returns the first group of each match of pattern in text.
