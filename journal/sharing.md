@@ -15,7 +15,7 @@ leader's outgoing bytes. It was **one pair of machines**: a pair carried 45 to 1
   the other. That one delivers the legs.
 - **Stores** ([patch](sharing-stores.patch), on `e7a04bab`; `KEELHAUL_STORES` names their hosts for `init`). Three more
   processes get, check and fsync the frames, and deliver the legs. The log holds summaries. It has no recovery from faults.
-- **Copies**, as in [replication](../docs/replication.md#sharing-the-leaders-work).
+- **Copies**, as [below](#the-design).
 
 Each row is one run of 8 s at 40,000 a second, with steady.json's mix and the sharing forced on. One 32-core machine
 without AVX-512 ran everything. Bytes and processor time are for one request. Every audit was clean.
@@ -52,6 +52,21 @@ machine cannot take in the log, and need three more machines and a recovery of t
 
 [Two earlier trials](bodies.md) of copies lost because a follower waited for its copy, and then fell back to whole entries
 for 2 s. Now the leader omits only what a follower has said that it holds, so a late copy costs only its own bytes.
+
+## The design
+
+- **Copies.** Gateways copy each frame to the followers. A follower tells the leader the SHA-256 of each copy, and the
+  leader's append omits just those frames. The follower puts them back before Raft sees the entry, so a majority still
+  fsyncs whole entries. A frame whose copy is 10 ms late travels in its append. No follower waits for another.
+- **Trees.** Gateways build the Merkle trees of their answers, and check them against the signed roots.
+- **Legs.** The followers deliver them, and a chain acknowledges them to the leader, so a receipt waits for them as ever.
+  If acknowledgements are overdue, the stream moves to another follower. It moves to the leader only if they stop there
+  too, or lag by half of `lag_limit`.
+- **Senders.** The followers take turns at checking senders while the leader's checks take over 15 ms.
+  A follower only reports that an entry has passed. If that is overdue, the leader checks the entry itself.
+
+Work is overdue after 12 ms and two round trips, and after up to 60 ms more if it has lately had to move. So a
+follower that falls silent with such work holds up receipts for that long, once.
 
 ## What failed
 
