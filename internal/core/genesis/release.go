@@ -12,8 +12,10 @@ const (
 	Release2 Release = 2
 	// Release3 moves money between the ledger and the chains, and lets a bundle bind its legs.
 	Release3 Release = 3
+	// Release4 makes and loses no ether when chains join and leave, and takes only announced deposits.
+	Release4 Release = 4
 	// LatestRelease is this program's own release.
-	LatestRelease = Release3
+	LatestRelease = Release4
 )
 
 // FirstRelease returns the release that is in force at block 0.

@@ -27,6 +27,8 @@ func TestAReleaseStartsOnlyInABlockThatStopsTheReleaseBefore(t *testing.T) {
 		{"there is no way back", 1, genesis.Release2, genesis.Release2, 4, 4},
 		{"a leader of release 2 wrote the block", 3, 0, genesis.Release2, 3, 4},
 		{"the next is in order", 3, genesis.Release3, genesis.Release3, 5, 5},
+		{"a leader of release 3 wrote the block", 4, 0, genesis.Release3, 3, 5},
+		{"the last is in order", 4, genesis.Release4, genesis.Release4, 6, 6},
 	} {
 		g.Body.MayStart = step.mayStart
 		g.EndBlock(g.OperatorTxOf(record.StartRelease, step.asked, common.Address{}))

@@ -27,8 +27,10 @@ const (
 	Rules7 Rules = 7
 	// Rules8 are the rules of genesis.Release3.
 	Rules8 Rules = 8
+	// Rules9 are the rules of genesis.Release4.
+	Rules9 Rules = 9
 	// LatestRules is the newest version that this release can run.
-	LatestRules = Rules8
+	LatestRules = Rules9
 )
 
 // RulesOf returns the version under which a leader writes while a release is in force.
