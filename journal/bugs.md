@@ -79,7 +79,7 @@ are described as they were made, and later entries of the journal replaced some 
     a promise need only be remembered, and kept or paid. But legs were streamed only on a tick, and the less frequent
     ticks had also made legs wait for one more tick; d345f66 fixed that order. The new test is stricter on what is
     promised (both receipts, their verdicts and the exact payment), but it is not as strict on delivery. It passes even
-    if both promises always miss, so it would not have caught that delay. *Fix:* on the reviewer's advice, the test now
+    if both promises always miss, so it would not have caught that delay. *Fix:* on the review's advice, the test now
     demands, before the second fault, that the promise made before the first fault is kept. The event loop loses no
     tick, but a chain now notices a silent leg source up to about 40 ms later. *Open:*
     [2 misses in 20 runs against none in 17](idle.md) neither show nor rule out a remaining delay.

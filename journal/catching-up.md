@@ -89,7 +89,7 @@ gaining at a delay of about 100 ms. [Striped connections](braids.md) came later.
 
 With the larger window, the leader read and sent 8 MiB in one iteration of its event loop whenever a follower that was
 behind came back or got a new leader. Only acknowledgements were rate-limited, and only reads from the disk were
-counted. A new test failed for that reason, and we left the failing step out of the test, which a reviewer found less
+counted. A new test failed for that reason, and we left the failing step out of the test, which a review found less
 strict. In failover.json, the second in which the isolated leader returned had a p99 of 13, 17 and 22 ms, against 16, 17
 and 12 ms with a window of 2 MiB.
 
@@ -99,8 +99,8 @@ and 12 ms with a window of 2 MiB.
 | One budget for all followers, in the store (`06d457e`) | A review starved a second follower with it, among five replicas: 8,144 entries behind, and growing |
 | **A catch-up budget for each follower** (`839abcb`) | Chosen. Once the budget is spent, the store gives raft nothing to send, from memory or disk, until the next tick |
 
-The step is back in the test, and a reviewer found the test stricter than each earlier version. For the last design,
-another new test had to acknowledge and tick in the opposite order; a second reviewer accepted that. On machine A, the
+The step is back in the test, and a review found the test stricter than each earlier version. For the last design,
+another new test had to acknowledge and tick in the opposite order; a second review accepted that. On machine A, the
 second of the leader's return has since been under 15 ms in five runs out of six, and 18 ms in the other. But no run on
 A compared the two commits. On machine B they ran alternately, and
 [the host's noise was larger than any gain](runs/first-figures.md#faults).

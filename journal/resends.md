@@ -40,7 +40,7 @@ under 8,000 requests a second were served, and H failed [at another step](runs/f
 
 ## Late is not lost
 
-That change left the root cause in place: a gateway could not tell a late frame from a lost one. In a reviewer's model,
+That change left the root cause in place: a gateway could not tell a late frame from a lost one. In a review's model,
 nothing was served on a 4 MiB/s disk, and a lightly loaded gateway lost its place in the queue with each new session.
 Gaps of 976 and 1,018 ms in the check also looked like a gateway's waits of 0.2 and 0.8 s, though we never proved that.
 

@@ -1,7 +1,7 @@
 # 234. An early version erases the disk of a chain that was stopped during a rebuild
 
 - **State:** fixed
-- **Found by:** a developer, by reading
+- **Found by:** reading the code
 - **How it showed:** It was not run. The version before the rebuild record erases every chain's disk that it cannot
   replay, and such a record follows the checkpoint until its rebuild has ended.
 - **Cause:** Only the directories of members and oracles were closed to early versions.

@@ -1,7 +1,7 @@
 # 246. Anyone who asks for a pruned block can hold up a member's next block
 
 - **State:** fixed
-- **Found by:** a developer, by reading
+- **Found by:** reading the code
 - **How it showed:** It was not shown on a network. `/record/v1` sorted the ledger's accounts under the lock that a new
   block needs. On busy cores, that took 0.14 s for 100,000 accounts that had been paid, and 2.3 s for a million.
 - **Cause:** The whole checkpoint was encoded under the lock.

@@ -1,7 +1,7 @@
 # 317. A restarted chain waits out the later deadlines of a block
 
 - **State:** fixed
-- **Found by:** a developer, by reading
+- **Found by:** reading the code
 - **How it showed:** In a test, a chain that restarted without sequencers just after a block's earliest deadline waited
   15 s, past the deadline of a bundle in that block.
 - **Cause:** The fix of bug 257 kept only the earliest deadline of a block.

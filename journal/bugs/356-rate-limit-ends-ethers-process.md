@@ -1,7 +1,7 @@
 # 356. The rate limit ends ethers' waits, or its process
 
 - **State:** fixed
-- **Found by:** a developer, who followed up bug 330
+- **Found by:** following up bug 330
 - **How it showed:** With the public limits, ethers waited for 700 payments on one WebSocket. Their polls came together
   at each block, and some got `rate_limited`.
 - **Cause:** That of bug 330.

@@ -1,7 +1,7 @@
 # 417. A wrong fingerprint of a pruned block makes one history pass for two
 
 - **State:** fixed
-- **Found by:** a developer, by reading
+- **Found by:** reading the code
 - **How it showed:** In a unit test, one bad bit in `record.fingerprints` made the records of two healthy members differ.
   On that result a member that joins stops with `two different records`, and a unanimous election waits. An entry that
   was left from the ring's previous round did the same.

@@ -1,7 +1,7 @@
 # 419. `status` calls a running gateway down once `network.toml` has changed its `https`
 
 - **State:** fixed
-- **Found by:** a developer, by reading
+- **Found by:** reading the code
 - **How it showed:** In a test, the operator's `network.toml` had the change of bug 322 too. `status` said only that the
   gateway was down, and not that its certificate was missing. That invites the restart which would fail.
 - **Cause:** It asked by the scheme in the file, and a gateway keeps its scheme until it restarts.

@@ -1,7 +1,7 @@
 # 462. A damaged disk of a lost history keeps that history's fingerprints
 
 - **State:** fixed
-- **Found by:** a developer, by reading
+- **Found by:** reading the code
 - **How it showed:** In a unit test, a disk of a lost history was damaged before the block at which the histories part.
   It caught up with members that had pruned that far, and then contradicted a true block. Such a member would stop a
   chain or a member that has a true old disk, and confirm a lost one.

@@ -1,7 +1,7 @@
 # 463. `archive` and `replay` take a slow member for one that is down
 
 - **State:** fixed
-- **Found by:** a developer, by reading
+- **Found by:** reading the code
 - **How it showed:** In a unit test, a running member answered after 1.2 s. `archive` then added the blocks of a lost
   history, and exited 0.
 - **Cause:** Each question to a node had 1 s. A member may take 3 s just to prove that it has no such block.

@@ -193,7 +193,7 @@ These points fell short:
 ## An independent review of 0724474 to ca2fb22
 
 Someone who wrote none of the code read these changes, except for the trial of
-[digests instead of bodies](../bodies.md), and ran single unit tests, with no network. The reviewer found nothing that
+[digests instead of bodies](../bodies.md), and ran single unit tests, with no network. The review found nothing that
 loses data, changes a decision of the book or lets replicas diverge.
 
 | changed test | judgement |
