@@ -26,6 +26,7 @@ type benchCmd struct {
 	Search   bool      `xor:"network" help:"Run the workload at one rate after another, to find the highest rate that meets --p99."`
 	P99      float64   `name:"p99" default:"15" placeholder:"MS" help:"With --search, the p99 latency, in milliseconds, to stay under in every 10 s (default: 15)."`
 	Config   string    `xor:"network" type:"path" placeholder:"C" help:"Start no network, and send the load to the running network that this configuration directory describes."`
+	Program  string    `xor:"network" type:"existingfile" placeholder:"F" help:"Start the nodes from this keelhaul program. If the file is replaced, each node changes at its next restart."`
 	Share    string    `default:"1/1" placeholder:"I/N" help:"With --config, divide the senders into N shares, and send the load of share I. keelhaul audit joins the N histories."`
 	Start    time.Time `placeholder:"TIME" help:"When the load begins, such as 2030-01-02T15:04:05Z. All shares need the same time."`
 	reportFiles
@@ -107,6 +108,7 @@ func (c *benchCmd) runLocal(ctx context.Context, o bench.Options) (err error) {
 	fmt.Printf("Starting the network in %s.\n", c.Dir)
 	o.Local, err = devnet.Up(ctx, devnet.Options{
 		Dir: c.Dir, Port: c.Port, Gateways: o.Workload.Gateways(), Standbys: o.Workload.Network.Standbys,
+		Binary:  c.Program,
 		Genesis: o.Workload.Shape,
 		Tuning:  config.Rate(o.Workload.PeakRate()).SizeLoadTest,
 		Log:     slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn})),

@@ -61,8 +61,9 @@ func (s *runner) noteFault(f workload.Fault, nodes []string) int {
 // restartedAmong returns the named nodes that have a new process. A node that another fault keeps down has none.
 // An engine is left out, since it has no /readyz.
 func restartedAmong(names []string, before, after []devnet.Node) (restarted []devnet.Node) {
-	for i, node := range after {
-		if slices.Contains(names, node.Name) && node.PID != before[i].PID && node.Role != devnet.Engine {
+	for _, node := range after {
+		isSame := slices.ContainsFunc(before, func(n devnet.Node) bool { return n.PID == node.PID })
+		if slices.Contains(names, node.Name) && !isSame && node.Role != devnet.Engine {
 			restarted = append(restarted, node)
 		}
 	}
