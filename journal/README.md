@@ -12,6 +12,7 @@ A few terms recur:
 
 - The *baseline* is commit `17f9d05`, the first that did the whole job. The *first version* is commit `670e5d2`.
 - The *floor* is a program that moves the same bytes along the same path as Keelhaul, and does no other work.
+- An *independent* tester, check or review is a model that did not write the code, and not a person.
 - A *gap* is a time without any receipt. The *worst 10 s* is the p99 of a run's worst 10 s window.
 - *Stolen* or *withheld* cores are CPU time that a virtual machine's host gave to other tenants.
 - Names such as steady.json are [workloads](../docs/workloads.md). Names such as Quay and Ferrow are their chains.
