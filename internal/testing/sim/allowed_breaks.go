@@ -33,8 +33,21 @@ func (j *judge) signed(answer *protocol.Answer) {
 // recordDeath records that the leader of a term is killed now.
 func (j *judge) recordDeath(term uint64) { j.deaths = append(j.deaths, death{j.now, term}) }
 
+// A pausedDecision is a pause of all sequencers while a follower may have had legs to deliver.
+type pausedDecision struct {
+	at millis
+	// next is the first sequence number that the leader had not given.
+	next promise.Sequence
+}
+
+// recordPause records that all sequencers are paused now, and how far the leader has decided.
+func (j *judge) recordPause(leader *replica) {
+	index := slices.IndexFunc(j.sequencers, func(s *sequencerNode) bool { return s.replica == leader })
+	j.pauses = append(j.pauses, pausedDecision{j.now, j.sequencers[index].core.Book().NextSequence})
+}
+
 // checkBreakAllowed checks HarmlessStall and ReceiptsSurvive (G19, G22): an interruption may break a promise only if
-// the promise was in flight and unsigned at a death.
+// the promise was in flight and unsigned at a death, or decided and unsigned at a pausedDecision.
 func (j *judge) checkBreakAllowed(p *trackedPromise) {
 	if p.missed == 0 || !j.scenario.isInterruption() {
 		return
@@ -50,6 +63,10 @@ func (j *judge) checkBreakAllowed(p *trackedPromise) {
 	})
 	if allowed {
 		j.counts["broken, in flight and unsigned at a death"]++
+		return
+	}
+	if slices.ContainsFunc(j.pauses, func(d pausedDecision) bool { return p.Sequence < d.next && (!signed || first.at > d.at) }) {
+		j.counts["broken, decided and unsigned at a pause"]++
 		return
 	}
 	rule := HarmlessStall

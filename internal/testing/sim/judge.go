@@ -96,6 +96,7 @@ type judge struct {
 
 	signatures   map[promise.Sequence]signature // signatures has the first signature of each promise.
 	deaths       []death
+	pauses       []pausedDecision
 	newestServed millis // newestServed is when the newest request that has a receipt began.
 
 	overriddenAt millis // overriddenAt is the time before which a disaster may have lost a request.

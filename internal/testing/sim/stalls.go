@@ -21,7 +21,8 @@ import (
 //   - Stall and dead leader: the leader is killed during a stall. No promise may break, unless the leader dies in the
 //     stall's first moments, and then only what was in flight and unsigned.
 //   - All killed, for 0.2 to 5 s: only what was in flight and unsigned may break.
-//   - All paused, for 0.2 to 5 s: no promise may break.
+//   - All paused, for 0.2 to 5 s: no promise may break. While followers deliver, those may that the leader had decided
+//     and not yet signed (bug 18).
 //   - Storm with stalls: a storm, under its usual rules, with stalls among its faults.
 func RunStalls(seed uint64, logOutput io.Writer) Result {
 	return newWorldOf(stallScenarios, seed, logOutput).play()
@@ -326,7 +327,7 @@ func (w *world) playAllPaused() {
 	w.runToJustAfterDecision("all are paused")
 	if leader := w.leader(config.Sequencer); leader != nil && w.Tuning.ShareMiBPerSecond == alwaysShare {
 		// The decision ends only when a follower has sent the legs, so this pause is the one of bug 18.
-		w.judge.recordDeath(leader.log.Term())
+		w.judge.recordPause(leader)
 	}
 	for _, s := range w.sequencers {
 		w.pause(s.node, lasts+between(w.planRand, 0, spread))
