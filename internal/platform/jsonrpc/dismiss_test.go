@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -18,7 +17,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 // A crowdedServer has a guard with small limits. Its method hold signals held, and answers once release is closed.
@@ -156,12 +154,26 @@ func TestCallsKeepTheirAnswersHoweverManyConnectionsMustMakeRoom(t *testing.T) {
 		}
 	}
 	close(s.release)
-	knownbug.Expect(t, 1071, func() (lost error) {
-		for range started {
-			lost = errors.Join(lost, <-posted)
+	for range started {
+		if err := <-posted; err != nil {
+			t.Errorf("a call that had started got %v", err)
 		}
-		return lost
-	})
+	}
+}
+
+func TestAnIdleConnectionMakesRoomWhileNoBusyOneCan(t *testing.T) {
+	s := newCrowdedServer(t, 1, 1024)
+	closing := s.open(1, "", "quick")
+	send(t, closing, call(1, "hold", "[]"))
+	<-s.held
+	s.open(2, "", "subscribe")
+	time.Sleep(time.Second) // Until then its answer may be on the way.
+	s.open(3, "", "quick")
+	close(s.release)
+	if answer := receive(t, closing); !fastjson.GetBool(answer, "result") {
+		t.Errorf("the call that was under way got %s", answer)
+	}
+	s.wantCloseFrame(closing)
 }
 
 func TestIdleSubscribersLeaveAllMemoryToOthers(t *testing.T) {

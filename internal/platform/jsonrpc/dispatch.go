@@ -184,6 +184,9 @@ func (d *dispatcher) awaitCapacity(m *message) error {
 // message took.
 func (d *dispatcher) written(m *message) {
 	calls := int64(len(m.calls))
+	if d.unwritten.Load() == calls {
+		d.client.NoteActivity() // A connection is idle from its last answer on.
+	}
 	wasFull := d.unwritten.Add(-calls)+calls > maxUnwritten
 	if wasFull {
 		select {

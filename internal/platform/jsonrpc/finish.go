@@ -59,9 +59,14 @@ func (k *socket) dismiss() {
 	go k.finish()
 }
 
+// isBusy implements ratelimit.Session.IsBusy.
+func (k *socket) isBusy() bool {
+	return k.isDispatching.Load() || k.unwritten.Load() > 0 || k.tcp.Backlog() > 0
+}
+
 // awaitAnswers returns when the answer to every call that has started is written, or the socket has ended.
 func (k *socket) awaitAnswers() {
-	for k.isDispatching.Load() || k.unwritten.Load() > 0 || k.tcp.Backlog() > 0 {
+	for k.isBusy() {
 		rpcclient.Sleep(k.ctx, finishPollInterval)
 		if k.ctx.Err() != nil {
 			return

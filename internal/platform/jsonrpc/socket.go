@@ -84,7 +84,7 @@ func (s *Server) serveSocket(w http.ResponseWriter, r *http.Request) {
 	k.input.buffer = bytes.NewBuffer(slices.Clone(early))
 	if k.moveToPoller() == nil {
 		k.tcp.UsePings(k.ping)
-		k.client.Attach(ratelimit.Session{IsBusy: func() bool { return k.unwritten.Load() > 0 }, Finish: k.dismiss})
+		k.client.Attach(ratelimit.Session{IsBusy: k.isBusy, Finish: k.dismiss})
 		defer s.Sockets.add(k)()
 		k.readUntilEnd()
 	}

@@ -17,7 +17,43 @@ const (
 	dismissalTimeout = 10 * time.Second
 	// connectionsPerDismissed bounds the connections that are kept so, beyond the limit on connections.
 	connectionsPerDismissed = 16
+	// deliveryTime is how long an answer that has been written may still be on its way.
+	deliveryTime = time.Second
 )
+
+// slotScore is the eviction score of an open connection.
+func slotScore(h *holding, now time.Time) float64 {
+	if !h.conn.canBeDismissed(now) {
+		return neverEvicted
+	}
+	return idleness(h, now)
+}
+
+// dismissedScore is the eviction score of a dismissed connection, which an eviction ends at once.
+func dismissedScore(h *holding, now time.Time) float64 {
+	if h.conn.mayOweAnswers(now) {
+		return neverEvicted
+	}
+	return idleness(h, now)
+}
+
+func (c *conn) mayOweAnswers(now time.Time) bool {
+	session := c.session.Load()
+	return session != nil && (session.IsBusy() || -c.calls.debt(now) < deliveryTime)
+}
+
+// canBeDismissed reports whether the connection owes nothing, or else there is room to keep it for its answers.
+func (c *conn) canBeDismissed(now time.Time) bool {
+	return !c.mayOweAnswers(now) || c.dismissedSlot.hasRoomFor(1)
+}
+
+// stopCalls makes the connection refuse further calls, unless one has just started whose answer could not be awaited.
+func (c *conn) stopCalls() bool {
+	c.isDismissed.Store(true) // This comes first, so that no call starts after the check.
+	canBeDismissed := c.canBeDismissed(time.Now())
+	c.isDismissed.Store(canBeDismissed)
+	return canBeDismissed
+}
 
 // idleness is the eviction score of a connection: for how long it has had nothing to do, or how far it has run ahead of
 // its rate, times the number of connections that its address has. Those with an API key count alone.
@@ -46,7 +82,7 @@ func (a *principal) isFilledByPolls() bool {
 
 // A Session is the server's side of an HTTP request or a WebSocket, which may owe its client answers.
 type Session struct {
-	// IsBusy reports whether a call is under way.
+	// IsBusy reports whether a call is under way, or its answer is not written yet.
 	IsBusy func() bool
 	// Finish has the server answer the calls that it has started, and then close the connection. It must not block.
 	Finish func()
@@ -70,9 +106,8 @@ func (c *Client) NoteActivity() {
 	}
 }
 
-// dismiss ends a connection that has lost its slot, once its calls are answered.
+// dismiss ends a connection that has lost its slot, once its calls are answered. It follows stopCalls.
 func (c *conn) dismiss() {
-	c.isDismissed.Store(true)
 	session := c.session.Load()
 	if session == nil {
 		_ = c.Close() // The kernel still sends the last response.
@@ -82,7 +117,7 @@ func (c *conn) dismiss() {
 	for _, h := range evicted {
 		h.conn.abort()
 	}
-	if !ok {
+	if !ok { // Then it owes nothing.
 		c.abort()
 		return
 	}

@@ -89,13 +89,14 @@ func newPortGuard(limits config.Limits, keys []config.APIKey, descriptorShare in
 		limits:          limits,
 		addresses:       newTable[[16]byte, principal](1 << 16),
 		nodePrincipals:  newTable[string, principal](1 << 16),
-		connections:     newConnectionPool(maxConnections, limits.AddressConnections),
-		dismissed:       newConnectionPool(1+maxConnections/connectionsPerDismissed, limits.AddressConnections),
+		connections:     newConnectionPool(maxConnections, limits.AddressConnections, slotScore),
+		dismissed:       newConnectionPool(1+maxConnections/connectionsPerDismissed, limits.AddressConnections, dismissedScore),
 		nodeConnections: newPool(nodeConnections, nodeConnections, idleness),
 		relays:          newPool(relays, relays, sizeWeightedByAge),
 		memory:          newPool(memory, addressMemory, sizeWeightedByAge),
 		nodeMemory:      newPool(addressMemory, addressMemory, sizeWeightedByAge),
 	}
+	g.connections.prepareEviction = (*conn).stopCalls
 	g.keys.Store(&apiKeys{})
 	g.SetKeys(keys)
 	return g

@@ -12,6 +12,8 @@ const (
 	// gracePeriod is how long a holding counts as new, and is less likely to be evicted. An honest message or call
 	// seldom needs longer.
 	gracePeriod = time.Second
+	// neverEvicted is the eviction score of a holding that must stay. If all have it, the pool refuses the taker.
+	neverEvicted = -1.0
 )
 
 // A pool is a resource of which a node has a fixed amount, such as memory or connections.
@@ -25,6 +27,8 @@ type pool struct {
 	principalCapacity int64
 	// evictionScore ranks holdings. The holding with the greatest score is evicted first.
 	evictionScore func(h *holding, now time.Time) float64
+	// prepareEviction, unless it is nil, is called with the lock held. If it reports false, the taker is refused instead.
+	prepareEviction func(victim *conn) bool
 
 	mu   sync.Mutex
 	used int64
@@ -68,9 +72,9 @@ func newPool(capacity, principalCapacity int64, evictionScore func(*holding, tim
 	}
 }
 
-// newConnectionPool returns a pool that closes idle connections first.
-func newConnectionPool(capacity, principalCapacity int64) *pool {
-	p := newPool(capacity, principalCapacity, idleness)
+// newConnectionPool returns a pool that evicts by score alone.
+func newConnectionPool(capacity, principalCapacity int64, evictionScore func(*holding, time.Time) float64) *pool {
+	p := newPool(capacity, principalCapacity, evictionScore)
 	p.all = map[*holding]struct{}{}
 	return p
 }
@@ -100,7 +104,7 @@ func (h *holding) take(amount int64) (evicted []*holding, ok bool) {
 			p.lastEviction = time.Now()
 		}
 		victim := p.chooseVictim(candidates, h)
-		if victim == h {
+		if victim == h || (p.prepareEviction != nil && !p.prepareEviction(victim.conn)) {
 			h.add(-amount)
 			return evicted, false
 		}
@@ -110,6 +114,18 @@ func (h *holding) take(amount int64) (evicted []*holding, ok bool) {
 		evicted = append(evicted, victim)
 	}
 	return evicted, true
+}
+
+// hasRoomFor reports whether the holding could take amount without an eviction.
+func (h *holding) hasRoomFor(amount int64) bool {
+	p := h.pool
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	left := p.principalCapacity
+	if own := p.shares[h.principal]; own != nil {
+		left -= own.used
+	}
+	return amount <= min(left, p.capacity-p.used)
 }
 
 // candidatesWhenFull returns the holdings of which one must go when the pool is over its capacity.
@@ -130,7 +146,7 @@ func (p *pool) candidatesWhenFull(taker *share) map[*holding]struct{} {
 // period is the last choice, so that a large message gets past many small holdings at its own address.
 func (p *pool) chooseVictim(candidates map[*holding]struct{}, taker *holding) *holding {
 	now := time.Now()
-	victim, greatest := taker, -1.0
+	victim, greatest := taker, neverEvicted
 	sampled := 0
 	for h := range candidates { // Iteration over a map starts at a random place, which makes this a sample.
 		spared := h == taker && now.Sub(h.since) < gracePeriod
