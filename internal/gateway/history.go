@@ -1,10 +1,10 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -24,6 +24,8 @@ const (
 	statusTimeout = 1800 * time.Millisecond
 	// detailTimeout limits a call without which there is still an answer.
 	detailTimeout = 500 * time.Millisecond
+	// legTimeout is how long a chain has to say whether a leg is in its block. It leaves time to ask another leg's chain.
+	legTimeout = time.Second
 	// furtherBlocks is how much further back another oracle must reach to count. All prune at slightly different times.
 	furtherBlocks = 60
 )
@@ -70,14 +72,15 @@ func (h history) transactionStatus(ctx context.Context, p jsonrpc.Params) (any, 
 			newer, err = h.feed.Find(ctx, txHash, promise.Sequence(found.Recorded)+1, end)
 		}
 		if newer != nil {
-			return &transactionStatus{Stage: h.openStage(ctx, &newer.Promise), Receipt: newer}, nil
+			stage, err := h.openStage(ctx, &newer.Promise)
+			return &transactionStatus{Stage: stage, Receipt: newer}, err
 		}
 		if err != nil {
 			return nil, refusal.Unavailable.Because("the record has no unbroken promise for it, and no sequencer can search the newer ones now")
 		}
 	}
 	if found.Promise == nil && found.IsPruned {
-		h.askIfQuick(ctx, h.oracles.nodes, &found, "keelhaul_findPromise", txHash, true)
+		h.askOraclesIfQuick(ctx, &found, "keelhaul_findPromise", txHash, true)
 	}
 	if found.Promise == nil {
 		return nil, nil
@@ -97,7 +100,9 @@ func (h history) recordedStatus(ctx context.Context, txHash common.Hash, found *
 	case "honored":
 		status.Stage = "final"
 	case "pending":
-		status.Stage = h.openStage(ctx, &p)
+		if status.Stage, err = h.openStage(ctx, &p); err != nil {
+			return nil, err
+		}
 	}
 	briefly, cancel := context.WithTimeout(ctx, detailTimeout) // Find needs a leader, and Rebuild does not.
 	defer cancel()
@@ -105,7 +110,7 @@ func (h history) recordedStatus(ctx context.Context, txHash common.Hash, found *
 	if receipt == nil && (found.Status != "pending" || errors.Is(err, refusal.Pruned)) { // Otherwise it may not be released.
 		receipt = h.feed.Rebuild(ctx, p.Sequence, func(first promise.Sequence, count uint32) []byte {
 			var statements hexutil.Bytes
-			h.askIfQuick(ctx, h.oracles.nodes, &statements, "keelhaul_getPromiseLog", hexutil.Uint64(first), hexutil.Uint64(count))
+			h.askOraclesIfQuick(ctx, &statements, "keelhaul_getPromiseLog", hexutil.Uint64(first), hexutil.Uint64(count))
 			return statements
 		})
 	}
@@ -115,30 +120,48 @@ func (h history) recordedStatus(ctx context.Context, txHash common.Hash, found *
 	return status, nil
 }
 
-// openStage returns the stage of a promise that has no verdict. It is included once each leg's chain shows the leg.
-func (h history) openStage(ctx context.Context, p *promise.Promise) string {
-	rules := h.net.Current()
-	isMissing := func(leg promise.Leg) bool {
-		chain := rules.ChainByID(leg.ChainID)
-		if chain < 0 || rules.SealMs(chain, leg.BlockNumber) > time.Now().Add(detailTimeout).UnixMilli() {
-			return true
+// openStage returns the stage of a promise that has no verdict. It is included once each leg's chain shows the leg. It is
+// promised only if a leg is known to be missing, so that the stage never goes back.
+func (h history) openStage(ctx context.Context, p *promise.Promise) (string, error) {
+	var unknown error
+	for _, leg := range p.Legs {
+		isMissing, err := h.isMissing(ctx, leg)
+		if isMissing {
+			return "promised", nil
 		}
-		var landed *struct{ BlockNumber hexutil.Uint64 }
-		nodes := jsonrpc.NewHedgedCaller(relayHedgeDelay, h.net.ChainURLs(rules.Chains[chain].Name))
-		h.askIfQuick(ctx, nodes, &landed, "eth_getTransactionReceipt", leg.TxHash)
-		return landed == nil || promise.BlockNumber(landed.BlockNumber) != leg.BlockNumber
+		unknown = cmp.Or(unknown, err)
 	}
-	if slices.ContainsFunc(p.Legs, isMissing) {
-		return "promised"
-	}
-	return "included"
+	return "included", unknown
 }
 
-// askIfQuick makes a call that can only improve an answer. After a failure, result is as it was.
-func (h history) askIfQuick(ctx context.Context, nodes *jsonrpc.HedgedCaller, result any, method string, params ...any) {
+// isMissing reports whether a leg is not in its block, or not yet. The gateway's clock may be slow, so it decides only if
+// the chain does not answer.
+func (h history) isMissing(ctx context.Context, leg promise.Leg) (bool, error) {
+	rules := h.net.Current()
+	chain := rules.ChainByID(leg.ChainID)
+	if chain < 0 {
+		return false, errChainsNotKnown
+	}
+	name := rules.Chains[chain].Name
+	var landed *struct{ BlockNumber hexutil.Uint64 }
+	nodes := jsonrpc.NewHedgedCaller(relayHedgeDelay, h.net.ChainURLs(name))
+	asking, cancel := context.WithTimeout(ctx, legTimeout)
+	defer cancel()
+	err := h.oracles.reads.Do(asking, func() error { return nodes.Call(asking, &landed, "eth_getTransactionReceipt", leg.TxHash) })
+	switch {
+	case err == nil:
+		return landed == nil || promise.BlockNumber(landed.BlockNumber) != leg.BlockNumber, nil
+	case time.Now().UnixMilli() < rules.SealMs(chain, leg.BlockNumber):
+		return true, nil
+	}
+	return false, refusal.Unavailable.Because("it has a promise, but %s does not say now whether block %d has the leg", name, leg.BlockNumber)
+}
+
+// askOraclesIfQuick makes a call that can only improve an answer. After a failure, result is as it was.
+func (h history) askOraclesIfQuick(ctx context.Context, result any, method string, params ...any) {
 	ctx, cancel := context.WithTimeout(ctx, detailTimeout)
 	defer cancel()
-	_ = h.oracles.reads.Do(ctx, func() error { return nodes.Call(ctx, result, method, params...) })
+	_ = h.oracles.read(ctx, result, method, params...)
 }
 
 // statement implements keelhaul_getStatement. If one oracle has pruned a part of the period, another may have it.
@@ -158,7 +181,7 @@ func (h history) statement(ctx context.Context, p jsonrpc.Params) (any, error) {
 	}
 	if json.Unmarshal(page, &period) == nil && period.Pruned {
 		before := max(period.FromBlock, furtherBlocks+2) - furtherBlocks
-		h.askIfQuick(ctx, h.oracles.nodes, &page, "keelhaul_getStatement", query, before)
+		h.askOraclesIfQuick(ctx, &page, "keelhaul_getStatement", query, before)
 	}
 	return page, nil
 }

@@ -4,9 +4,11 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"sync/atomic"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
@@ -18,11 +20,43 @@ func TestATransactionIsNotCalledBrokenWhileItMayHaveANewerPromise(t *testing.T) 
 	s := newTestNetwork(t)
 	old := &promise.Promise{Sequence: 1, Legs: []promise.Leg{{ChainID: s.Genesis.Chains[0].ChainID, TxHash: common.Hash{1}}}}
 	s.serve("oracle-1", jsonrpc.Methods{"keelhaul_findPromise": func(context.Context, jsonrpc.Params) (any, error) {
-		return &api.FoundPromise{Promise: must(json.Marshal(old)), Status: "broken"}, nil
+		return &api.FoundPromise{Promise: old.AppendJSON(nil), Status: "broken"}, nil
 	}})
 	var status json.RawMessage
 	err := jsonrpc.Call(t.Context(), s.url, &status, "keelhaul_getTransactionStatus", common.Hash{1})
 	if !errors.Is(err, refusal.Unavailable) {
 		t.Errorf("with no sequencer, the status is %s, %v", status, err)
 	}
+}
+
+func TestAStageDoesNotGoBackWhenAChainIsSilent(t *testing.T) {
+	s := newTestNetwork(t)
+	due := promise.Leg{ChainID: ferrow, TxHash: common.Hash{1}}
+	ahead := promise.Leg{ChainID: ferrow, TxHash: common.Hash{2}, BlockNumber: 1 << 20}
+	var legs atomic.Pointer[[]promise.Leg]
+	s.serve("oracle-1", jsonrpc.Methods{"keelhaul_findPromise": func(context.Context, jsonrpc.Params) (any, error) {
+		return &api.FoundPromise{Promise: (&promise.Promise{Sequence: 1, Legs: *legs.Load()}).AppendJSON(nil), Status: "pending"}, nil
+	}})
+	stopChain := s.serve("ferrow", jsonrpc.Methods{"eth_getTransactionReceipt": func(_ context.Context, p jsonrpc.Params) (any, error) {
+		var txHash common.Hash
+		err := p.Bind(&txHash)
+		if txHash == ahead.TxHash {
+			return map[string]any{"blockNumber": hexutil.Uint64(ahead.BlockNumber)}, err
+		}
+		return map[string]any{"blockNumber": "0x0"}, err
+	}})
+	expect := func(stage string, reason error, promised ...promise.Leg) {
+		t.Helper()
+		legs.Store(&promised)
+		var status struct{ Stage string }
+		err := jsonrpc.Call(t.Context(), s.url, &status, "keelhaul_getTransactionStatus", promised[0].TxHash)
+		if status.Stage != stage || !errors.Is(err, reason) {
+			t.Errorf("the stage is %q, %v", status.Stage, err)
+		}
+	}
+	expect("included", nil, due)
+	expect("included", nil, ahead) // The gateway's clock is slow.
+	stopChain()
+	expect("", refusal.Unavailable, due)
+	expect("promised", nil, due, ahead)
 }
