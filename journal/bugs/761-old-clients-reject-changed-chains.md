@@ -6,11 +6,15 @@
   another network, and then fail every call. An independent check saw both do so. The old command connects each time, and
   works on.
 - **Cause:** That check guards against a gateway which redefines a chain. It was written when chains never changed.
-- **Fix:** None is possible in a program that is deployed. The present clients compare only what never changes of each
-  chain. A gateway cannot give old clients the old list, because their calls look like anyone's. It could give it to every caller
-  that names no parameter, but then no plain program would see an added chain. After a gap, an old `offsetMs` would also
-  make them reject each receipt's deadline.
+- **Fix:** The present clients compare only what never changes of each chain. No gateway can mend the old ones. Take two
+  clients after a change, one of release 1 and one of release 2 or 3. Both send `keelhaul_network` with no parameter, cookie or
+  header of their own, perhaps on a new connection and to another gateway. The first works on only if `chains` is the list that
+  it first saw. The second can use an added chain, or check a deadline after a gap, only if `chains` is the present list. The
+  calls are the same bytes, so they get the same answer, and one client fails. Freezing the list would move the bug to the
+  later releases and to every plain program. It would not even cure a gap, after which the old `offsetMs` makes an old
+  client reject each receipt's deadline.
 - **Cost:** none
-- **Test:** none
+- **Test:** `TestAClientOfRelease1KnowsItsNetworkAfterAChainHasChanged` is expected to fail. It applies the old clients'
+  comparison, and does not run them.
 - **Known issue:** A program that uses a Go or TypeScript client of release 1 must connect anew after a chain is added,
   removed or given another gas limit, and after a long stop has left a gap in a chain's slots.
