@@ -316,7 +316,7 @@ func (e *endpoints) dropHopeless(m method, calls []*rpcCall, node string) (rest 
 			c.ruledOut = append(c.ruledOut, node)
 		}
 		mayHaveWritten := c.mayHaveRun && m.ifUnanswered == ErrOutcomeUnknown
-		keepsError := pruned || (c.isTurnedAway && !mayHaveWritten)
+		keepsError := (pruned || c.isTurnedAway) && !mayHaveWritten
 		if slices.ContainsFunc(e.urls(), func(url string) bool { return !slices.Contains(c.ruledOut, url) }) {
 			rest = append(rest, c)
 		} else if !keepsError {

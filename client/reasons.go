@@ -78,6 +78,7 @@ const (
 	ErrUnavailable Reason = "unavailable"
 	// The request may or may not have a promise. Send the same request again, to any gateway.
 	ErrOutcomeUnknown Reason = "outcome_unknown"
-	// The call reads history that the node no longer holds.
+	// The call reads history that the node no longer holds. A request for a removed chain was not admitted now, but
+	// may have been before.
 	ErrPruned Reason = "pruned"
 )

@@ -134,3 +134,15 @@ func TestResendsForAHaltedChainLeaveTheRateToOtherCalls(t *testing.T) {
 		t.Errorf("two resends took %v: %v", took, err)
 	}
 }
+
+func TestAForgottenChainLeavesAnUnknownOutcomeUnknown(t *testing.T) {
+	for want, answers := range map[error][]any{
+		ErrPruned:         {refusal.Pruned},
+		ErrOutcomeUnknown: {refusal.OutcomeUnknown, refusal.Pruned},
+	} {
+		_, err := clientOf(gateway(t, "keelhaul_promise", answers...)).Promise(t.Context(), txs, Options{})
+		if !errors.Is(err, want) {
+			t.Errorf("got %v, want %v", err, want)
+		}
+	}
+}

@@ -90,6 +90,9 @@ func (r *outcomeReader) refusal(o *protocol.Outcome) error {
 		if !chain.IsOpen() {
 			return errRemoved(chain)
 		}
+	case refusal.Pruned:
+		return o.Refusal.Because("%s has been removed from the network, so this call had no effect; "+
+			"keelhaul_getTransactionStatus tells whether an earlier one had, which the sequencers no longer know", chain.Name)
 	case refusal.Underpriced:
 		detail := fmt.Sprintf("this request must offer %d wei a gas on %s", o.MinGasPrice(), chain.Name)
 		return &refusal.Error{Reason: o.Refusal, Detail: detail, ChainID: chain.ChainID, MinGasPrice: o.MinGasPrice()}

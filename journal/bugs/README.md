@@ -8,7 +8,7 @@ Many from 175 on were caused by an earlier fix, or were left over by one. The nu
 A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
 [known issues](../../docs/known-issues.md) say what remains of the others. `go test ./docs -rewrite` writes this index.
 
-Of 555 bugs, 510 are fixed, 15 are limits, 20 are partly fixed and 10 are open.
+Of 557 bugs, 513 are fixed, 15 are limits, 20 are partly fixed and 9 are open.
 
 | number | bug | state |
 | --- | --- | --- |
@@ -127,7 +127,7 @@ Of 555 bugs, 510 are fixed, 15 are limits, 20 are partly fixed and 10 are open.
 | 106 | [`status` reports health while every request is refused for lack of collateral](106-status-healthy-without-collateral.md) | fixed |
 | 107 | [`status` reports a stopped network as healthy if another runs on the same ports](107-status-reports-another-network.md) | fixed |
 | 1070 | [A bench that falls behind reports an outage of a network that serves](1070-bench-blames-gateways-for-its-own-lag.md) | fixed |
-| 1071 | [Calls lose their answers when too many busy connections are closing](1071-too-many-closing-connections-lose-answers.md) | open |
+| 1071 | [Calls lose their answers when too many busy connections are closing](1071-too-many-closing-connections-lose-answers.md) | fixed |
 | 108 | [If one follower's fsync is slow, no leader is elected](108-slow-fsync-no-leader.md) | partly fixed |
 | 109 | [A leader that is cut off from the gateways keeps the lead](109-leader-cut-from-gateways.md) | fixed |
 | 110 | [A silent source of a checkpoint stops service for over 5 s](110-silent-checkpoint-source.md) | fixed |
@@ -140,6 +140,8 @@ Of 555 bugs, 510 are fixed, 15 are limits, 20 are partly fixed and 10 are open.
 | 112 | [After a stop, service stays down for a minute for each day of the stop](112-long-stop-keeps-service-down.md) | fixed |
 | 113 | [`keelhaul up` cannot resume a network in which a chain is paused](113-up-never-resumes-with-paused-chain.md) | fixed |
 | 114 | [A small `tuning.silence_limit` stops every promise](114-silence-limit-stops-service.md) | fixed |
+| 1140 | [A resend of a paid request gets `unknown_chain` once its chain is forgotten](1140-paid-resend-gets-unknown-chain.md) | fixed |
+| 1141 | [A look-up's stage goes back from `included` to `promised`](1141-included-goes-back-to-promised.md) | fixed |
 | 115 | [Resent wallet transactions are requested again strictly one at a time](115-resends-answered-one-by-one.md) | fixed |
 | 116 | [One unreadable spot in the leader's old log keeps a follower from catching up](116-unreadable-log-blocks-catch-up.md) | fixed |
 | 117 | [A chain on an empty or old disk stays down for as long as one follower is cut off](117-rebuild-stuck-on-follower.md) | fixed |

@@ -224,7 +224,7 @@ export class EndpointPool {
   private dropHopeless<T>(method: Method, calls: RpcCall<T>[]): RpcCall<T>[] {
     const rest: RpcCall<T>[] = []
     for (const call of calls) {
-      const keepsError = isReason(call.outcome.error, 'pruned') || (call.isTurnedAway && !call.mayHaveRun)
+      const keepsError = (isReason(call.outcome.error, 'pruned') || call.isTurnedAway) && !call.mayHaveRun
       if (this.urls.some((url) => !call.ruledOut.has(url))) rest.push(call)
       else if (!keepsError) giveUp(method, call)
     }

@@ -76,5 +76,6 @@ export type NodeReason =
   | 'unavailable'
   // The request may or may not have a promise. Send the same request again, to any gateway.
   | 'outcome_unknown'
-  // The call reads history that the node no longer holds.
+  // The call reads history that the node no longer holds. A request for a removed chain was not admitted now, but
+  // may have been before.
   | 'pruned'

@@ -95,3 +95,9 @@ test('a client leaves a silent gateway as soon as another answers a probe, and c
   isPaused = false
   for (const end = Date.now() + 60_000; (await who()) !== 'own'; await sleep(50)) assert.ok(Date.now() < end)
 })
+
+test('a forgotten chain leaves an unknown outcome unknown', async (t) => {
+  const pool = new EndpointPool([await serveMethods(t, { write: scripted('outcome_unknown', 'pruned') })])
+  for (const reason of ['outcome_unknown', 'pruned'])
+    await assert.rejects(pool.call({ name: 'write', writes: true }, String), { reason })
+})

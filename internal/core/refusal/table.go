@@ -146,7 +146,7 @@ var reasons = [Count]struct {
 	Pruned: {
 		"pruned", Forgotten,
 		"this node no longer holds that history; replay it from an archive",
-		"The call reads history that the node no longer holds.",
+		"The call reads history that the node no longer holds. A request for a [removed chain](rollups.md#leave) was not admitted now, but may have been before.",
 	},
 	Underpriced: {
 		"underpriced", NoCapacity,

@@ -360,10 +360,10 @@ func (b *Book) judge(e *Entry, r *protocol.Request) (id *common.Hash, decision D
 		// second promise; FindEarlier will find the first one.
 		return id, Decision{Refusal: refusal.Unavailable}
 	case b.hasExpired(r):
-		return id, b.refuseExpired(r)
+		return id, b.unlessForgotten(r.Txs, b.refuseExpired(r))
 	}
 	if decision = b.check(e, r); decision.Refusal != refusal.None {
-		decision = b.preferSpentNonce(r.Txs, decision)
+		decision = b.unlessForgotten(r.Txs, b.preferSpentNonce(r.Txs, decision))
 	}
 	return id, decision
 }

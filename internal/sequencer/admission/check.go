@@ -2,6 +2,7 @@ package admission
 
 import (
 	"math"
+	"slices"
 
 	"github.com/holiman/uint256"
 
@@ -151,6 +152,20 @@ func (b *Book) preferSpentNonce(txs []ethtx.Tx, refused Decision) Decision {
 			next := c.nextNonce(tx.From)
 			return Decision{Refusal: refusal.NonceTooLow, Chain: uint8(index), Leg: uint8(i), Number: next}
 		}
+	}
+	return refused
+}
+
+// unlessForgotten replaces UnknownChain with Pruned if the book lacks the nonces of one of the chains. Clients take
+// UnknownChain to mean that no copy of the request was ever admitted, and only the nonces show that. It changes only the
+// reason, and so no promise depends on it.
+func (b *Book) unlessForgotten(txs []ethtx.Tx, refused Decision) Decision {
+	neverExisted := func(tx ethtx.Tx) bool { return b.indexOf(tx.ChainID) < 0 }
+	if refused.Refusal != refusal.UnknownChain || slices.ContainsFunc(txs, neverExisted) {
+		return refused
+	}
+	if slices.ContainsFunc(txs, func(tx ethtx.Tx) bool { return !b.chains[b.indexOf(tx.ChainID)].hasTrueAccounts() }) {
+		refused.Refusal = refusal.Pruned
 	}
 	return refused
 }

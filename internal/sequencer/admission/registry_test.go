@@ -158,6 +158,9 @@ func TestTheBookForgetsTheAccountsOfAChainThatHasLeft(t *testing.T) {
 		t.Errorf("the book has %d accounts", r.Accounts())
 	}
 	r.refused(refusal.UnknownChain, &protocol.Request{Kind: protocol.KindNonce, Chain: quay, Sender: paid.Txs[0].From})
+	r.refused(refusal.Pruned, &resent) // UnknownChain would deny the payment.
+	resent.Blocks = []protocol.BlockRange{{ChainID: paid.Txs[0].ChainID, Max: 1}}
+	r.refused(refusal.Pruned, &resent)
 	if repeat := r.ask(paid); repeat.Batch == nil || repeat.Sequence() != first.Sequence {
 		t.Errorf("a repeat got %+v", repeat)
 	}
