@@ -23,7 +23,7 @@ import (
 )
 
 type engineCmd struct {
-	Config string         `required:"" type:"path" placeholder:"DIR" help:"The configuration directory that keelhaul init created."`
+	configFlags
 	Name   string         `required:"" help:"The name of the chain's node in network.toml."`
 	Data   string         `required:"" type:"path" placeholder:"DIR" help:"The directory in which geth keeps its state, and jwt.hex. It is created if it is missing."`
 	Listen netip.AddrPort `default:"127.0.0.1:8551" placeholder:"IP:PORT" help:"The loopback address of the Engine API (default: ${default})."`
@@ -31,7 +31,7 @@ type engineCmd struct {
 
 // Run replaces this process with geth, so that signals reach geth itself.
 func (c *engineCmd) Run(ctx context.Context) error {
-	network, err := config.Load(c.Config)
+	network, err := config.Load(c.configDir())
 	if err != nil {
 		return err
 	}

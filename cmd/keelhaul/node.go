@@ -41,7 +41,7 @@ func runGateway(ctx context.Context, n *node.Node) error {
 // nodeCmd implements the five commands that are named after a role, and the command that is named after node.AnyRole.
 // The name of the selected command gives the role.
 type nodeCmd struct {
-	Config string `required:"" type:"path" placeholder:"DIR" help:"The configuration directory that keelhaul init created."`
+	configFlags
 	Name   string `required:"" help:"The node's name in network.toml."`
 	Data   string `required:"" type:"path" placeholder:"DIR" help:"The directory in which the node keeps its state. It is created if it is missing."`
 	Engine string `and:"engine" placeholder:"URL" help:"For an EVM chain, the Engine API of its geth, which keelhaul engine runs on the same host."`
@@ -80,7 +80,7 @@ func (f anchorsFlag) anchorDir() (string, error) {
 func (c *nodeCmd) Run(ctx context.Context, command *kong.Context) error {
 	defer node.FlushLog()
 	role := config.Role(command.Command())
-	n, err := node.Open(c.Config, c.Name, c.Data, role)
+	n, err := node.Open(c.configDir(), c.Name, c.Data, role)
 	if err != nil {
 		return err
 	}
