@@ -48,7 +48,7 @@ func (simulated) Err() error { return nil }
 func (c *Chain) sealClosed() {
 	s := c.state
 	before := s.head()
-	for s.head().Header.Number < s.closed && !s.hasMissedPayouts() {
+	for s.head().Header.Number < s.closed && c.knowsNextPayments() {
 		b := s.nextBlock()
 		result, isReady := c.engine.Execute(&Order{b.Header, b.legs})
 		if !isReady {

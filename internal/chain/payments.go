@@ -1,6 +1,8 @@
 package chain
 
 import (
+	"time"
+
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
@@ -36,6 +38,39 @@ func (s *State) uncreditedPayouts() []protocol.DuePayout {
 		return nil
 	}
 	return s.due.Payouts[min(s.lastPayments().PayoutCount-s.due.Credited, uint64(len(s.due.Payouts))):]
+}
+
+// knowsNextPayments reports whether the next block would pay what it does at the twin. A node that is cut off from
+// settlement still closes its blocks on time, but seals them only once it is back. It could post none before.
+func (c *Chain) knowsNextPayments() bool {
+	s, a := c.state, &c.twin.announced
+	switch {
+	case s.hasMissedPayouts():
+		return false
+	case a.untilMs == 0: // There is no twin, or the member is too old to say.
+		return true
+	case s.due != nil && len(s.due.Payouts) == protocol.MaxDuePayouts && len(s.uncreditedPayouts()) < payments.MaxPayouts:
+		return false // The list goes on once the sealed blocks are final.
+	}
+	return s.genesis.SealMs(s.chain, s.head().Header.Number+1) <= max(a.untilMs, a.outrunMs)
+}
+
+// announcements says up to which time a node that has a twin has heard of all payments that are due.
+type announcements struct {
+	untilMs int64 // SettlementStatus.AnnouncedMs
+	// outrunMs does not rest on the clock of settlement's leader, which could hold up the chain if it were slow. The node
+	// has heard of all settlement blocks that had ended by then. That will hold for nextMs at the height nextHeight.
+	outrunMs, nextMs int64
+	nextHeight       uint64
+}
+
+func (a *announcements) note(now time.Time, status *protocol.SettlementStatus) {
+	const maxUnshownBlocks = 2 // So many blocks may have ended that a status does not show yet.
+	a.untilMs = int64(status.AnnouncedMs)
+	if status.Height >= a.nextHeight {
+		a.outrunMs, a.nextMs = a.nextMs, status.AskedAt(now).UnixMilli()
+		a.nextHeight = status.Height + maxUnshownBlocks
+	}
 }
 
 // hasMissedPayouts reports whether the twin has credited payouts in final blocks that this node has yet to seal.

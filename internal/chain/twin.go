@@ -15,6 +15,7 @@ import (
 //
 // But a node that lacks legs must not win with its shorter block. So unlike a lone node, it does not seal just because
 // the time has come. It seals a block that it knows to be complete, and any other only once nobody can do better.
+// Nor does it seal a block before it knows the payments; see payments.go.
 //
 // trailing.go brings a node up to its twin's blocks, and currency.go keeps its answers from being older than the twin's.
 
@@ -31,6 +32,7 @@ type twin struct {
 	isSilent bool
 	// outageEnd is when a status last came after a long time without one. The member may not have heard the twin yet.
 	outageEnd time.Time
+	announced announcements
 
 	closed   promise.BlockNumber // the highest Ping.Closed so far
 	closedAt time.Time           // when it last rose
@@ -54,6 +56,7 @@ func (c *Chain) hasTwin() bool { return c.twin.exists.Load() }
 // noteTwinProgress takes what a status says of the twin. It must run before that status moves finality.heightAt.
 func (c *Chain) noteTwinProgress(now time.Time, status *protocol.SettlementStatus) {
 	c.twin.lastLeg, c.twin.isSilent = status.TwinLeg, status.TwinIsSilent
+	c.twin.announced.note(now, status)
 	if now.Sub(c.finality.heightAt) > stalledStreamLimit {
 		c.twin.outageEnd = now
 	}
@@ -127,7 +130,7 @@ func (c *Chain) closedBy(r *replica) promise.BlockNumber {
 }
 
 // sealUnproven seals the overdue blocks that no sequencer vouches for. While more legs may come, or the twin may have
-// more, it first waits for longestWait.
+// more, it first waits for as long as the deadlines allow.
 func (c *Chain) sealUnproven(now time.Time) {
 	s, t, f := c.state, &c.twin, &c.finality
 	// A status from well after the seal has the twin's last word on the block.
@@ -146,7 +149,7 @@ func (c *Chain) sealUnproven(now time.Time) {
 	if t.waitsSince == nil {
 		t.waitsSince = new(f.height)
 	}
-	if c.expectsBetterBlock(now) && f.height <= *t.waitsSince+longestWait(s.genesis.GraceBlocks) {
+	if c.expectsBetterBlock(now) && c.hasTimeToHoldBack() {
 		return
 	}
 	if !isAlone {
@@ -155,12 +158,24 @@ func (c *Chain) sealUnproven(now time.Time) {
 	c.sealThrough(last)
 }
 
-// longestWait returns for how many settlement blocks a node holds back a block that may be short. After half of the grace
-// period, sequencers on the other side of a partition have stopped promising, so no sender gets a promise after a miss
-// (G13). But the legs that the block does have must meet their deadlines.
-func longestWait(graceBlocks uint64) uint64 {
-	const blocksUntilFinal = 4 // The wait begins and ends up to a block late, and finality takes two.
-	return min(graceBlocks/2, graceBlocks-min(graceBlocks, blocksUntilFinal))
+// blocksBeforeDeadline is how many settlement blocks must be left for a node to go on holding back a seal. Finality
+// takes two, the node may hear of a block late, and the members must copy the backlog.
+const blocksBeforeDeadline = 5
+
+// hasTimeToHoldBack reports whether the legs that the node has would meet their deadlines after a further wait. By the
+// end of that, sequencers on the other side of a partition have stopped promising, so no sender gets a promise after a
+// miss (G13). They stop after half of the grace period, so a short one leaves a block less to spare.
+func (c *Chain) hasTimeToHoldBack() bool {
+	s, height, since := c.state, c.finality.height, *c.twin.waitsSince
+	grace := s.genesis.GraceBlocks
+	deadline := since + grace
+	for _, b := range s.unsealed {
+		if b.deadline > since {
+			deadline = min(deadline, b.deadline)
+		}
+	}
+	leastWait := min(grace/2, grace-min(grace, blocksBeforeDeadline-1))
+	return height <= since+leastWait || height+blocksBeforeDeadline <= deadline
 }
 
 // expectsBetterBlock reports whether waiting may bring a fuller block than this node could seal now.

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/holiman/uint256"
+
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
@@ -53,7 +55,7 @@ func TestWithoutSequencersTheTwinWithMoreLegsSealsFirst(t *testing.T) {
 	want(t, "the last block of the node that has more", ahead.sealed(), 1)
 
 	twinLeg := protocol.Cursor{Block: 1, Next: 2}
-	behind.runWithSettlement(slot+15*time.Second, twinLeg)
+	behind.runWithSettlement(slot+25*time.Second, twinLeg)
 	want(t, "the last block of the node that has less", behind.sealed(), 0)
 	behind.runWithSettlement(2*time.Second, twinLeg)
 	want(t, "whether it has given up on its twin, well before the deadline", behind.sealed() > 0, true)
@@ -61,15 +63,73 @@ func TestWithoutSequencersTheTwinWithMoreLegsSealsFirst(t *testing.T) {
 
 func TestANodeThatReachesOnlySettlementWaitsOutAPartition(t *testing.T) {
 	healed, lasting := newTwinRig(t), newTwinRig(t)
-	healed.runWithStatuses(slot+15*time.Second, protocol.Cursor{}, true)
-	want(t, "the last block while the sequencers may still be promising", healed.sealed(), 0)
+	healed.runWithStatuses(slot+25*time.Second, protocol.Cursor{}, true)
+	want(t, "the last block while a missing leg could meet its deadline", healed.sealed(), 0)
 	healed.legs(1, 1, alice.pay(1))
 	healed.deliver("a", &protocol.Ping{CommitCursor: protocol.Cursor{Block: 1, Next: 2}, Closed: 1})
 	healed.run(tick)
 	wantHashes(t, healed.state.block(1).Hashes, alice.pay(0), alice.pay(1))
 
-	lasting.runWithStatuses(slot+17*time.Second, protocol.Cursor{}, true)
+	lasting.runWithStatuses(slot+27*time.Second, protocol.Cursor{}, true)
 	want(t, "whether it has given up, well before the deadline", lasting.sealed() > 0, true)
+}
+
+func TestANodeHoldsBackNoLegBeyondItsDeadline(t *testing.T) {
+	r := newTwinRig(t)
+	r.state.unsealed[0].deadline = 25
+	r.runWithStatuses(20*time.Second, protocol.Cursor{}, true)
+	want(t, "the last block at height 20", r.sealed(), 0)
+	r.runWithStatuses(1500*time.Millisecond, protocol.Cursor{}, true)
+	want(t, "whether it has given up at height 21", r.sealed() > 0, true)
+}
+
+// newPayingTwinRig returns a node that has a twin, and knows its first ten blocks to be complete.
+func newPayingTwinRig(t *testing.T) *rig {
+	r := newPayingRig(t)
+	r.findTwin(&config.Topology{Nodes: []config.Node{{Name: standby, Role: config.ChainRole}}}, "ferrow")
+	r.deliver("a", &protocol.Ping{Closed: 10})
+	r.runWithAnnouncements(statusInterval, 0)
+	return r
+}
+
+// runWithAnnouncements advances the clock while settlement makes blocks, under a leader whose clock is slow by skew.
+func (r *rig) runWithAnnouncements(d, skew time.Duration) {
+	for end := r.now.Add(d); r.now.Before(end); r.run(statusInterval) {
+		r.deliver("l1", &protocol.SettlementStatus{
+			Height: uint64(r.now.Sub(genesisTime).Seconds()), AskedMs: uint64(r.now.UnixMilli()),
+			AnnouncedMs: uint64(r.now.Add(-skew).Truncate(time.Second).UnixMilli()) + protocol.NoticeMs(r.genesis),
+			Chains:      []protocol.ChainFinality{{FinalHash: r.state.block(0).hash, Due: new(*r.due)}},
+		})
+	}
+}
+
+func TestANodeThatIsCutOffWhenAPayoutFallsDueSealsItsTwinsBlocks(t *testing.T) {
+	connected, cutOff := newPayingTwinRig(t), newPayingTwinRig(t)
+	connected.orderPayout(2, dave, uint256.NewInt(1))
+	connected.runWithAnnouncements(3*slot, 0)
+	want(t, "the last block of the node that hears settlement", connected.sealed(), 3)
+
+	cutOff.orderPayout(2, dave, uint256.NewInt(1))
+	cutOff.run(3 * slot)
+	want(t, "the last block that the other has closed", cutOff.state.closed, 3)
+	cutOff.runWithAnnouncements(statusInterval, 0)
+	want(t, "its last header once it is back", cutOff.state.head().Header, connected.state.head().Header)
+	want(t, "the recipient's gain", cutOff.gainOf(dave), 1)
+}
+
+func TestATwinSealsNoBlockBeyondAListOfPayoutsThatWasCutShort(t *testing.T) {
+	r := newPayingTwinRig(t)
+	for range protocol.MaxDuePayouts {
+		r.orderPayout(2, dave, uint256.NewInt(1))
+	}
+	r.runWithAnnouncements(8*slot, 0)
+	want(t, "the last block", r.sealed(), 5)
+}
+
+func TestASlowClockAtSettlementDelaysATwinsSealsOnlyByFourOfItsBlocks(t *testing.T) {
+	r := newPayingTwinRig(t)
+	r.runWithAnnouncements(5*slot+4*time.Second, time.Hour)
+	want(t, "whether block 5 is sealed", r.sealed() >= 5, true)
 }
 
 // A member that resumes may answer this node's questions before it has read the twin's.

@@ -99,6 +99,7 @@ func (m *Member) answerWantStatus(
 	}
 	if want.Progress != nil {
 		status.TwinLeg, status.TwinIsSilent = m.lastLegs.ofTwin(now, asker)
+		status.AnnouncedMs = m.appliedMs + protocol.NoticeMs(m.genesis)
 	}
 	switch p := m.proofs[asker]; {
 	case p == nil || now.Sub(p.began) > query.ProofTimeout:

@@ -59,6 +59,7 @@ type Member struct {
 
 	ready       bool
 	height      uint64    // the machine's height at the last Flush
+	appliedMs   uint64    // the time of the last block that the BlockWriter is known to have applied
 	nextBlockAt time.Time // when the open block is due to end
 	endedBlock  uint64    // the last block whose end this member has proposed, or 0 once it no longer leads
 	proposedAt  time.Time // when the last entry was proposed
@@ -155,6 +156,9 @@ func (m *Member) Flush(now time.Time) {
 	m.log.Flush(now)
 	m.finishSearches(now)
 	applied, height := m.machine.writer.SettlementStatus().Height, m.machine.Height
+	if applied == height {
+		m.appliedMs = m.machine.TimeMs
+	}
 	// To become ready, the writer must have every block. To stay ready, it may lag by a few.
 	lagsLittle := m.ready && applied+verdictstore.MaxLag >= height
 	writerKeepsUp := applied >= height || lagsLittle

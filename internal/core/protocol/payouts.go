@@ -8,7 +8,8 @@ import (
 )
 
 // DuePayments tell a chain what its blocks must pay. The times, in Unix milliseconds, name the first seal that pays. They
-// lie a little ahead when they are announced, so that both nodes of a chain have heard by then, and seal the same block.
+// lie NoticeMs ahead when they are announced. So a status decides the payments of all seals up to its AnnouncedMs, and
+// both nodes of a chain seal the same blocks if they go no further.
 type DuePayments struct {
 	// SinceMs is when blocks begin to have payments.
 	SinceMs uint64 `pb:"1"`
@@ -16,6 +17,13 @@ type DuePayments struct {
 	Credited uint64      `pb:"2"`
 	Payouts  []DuePayout `pb:"3"`
 }
+
+// MaxDuePayouts is the most payouts that DuePayments list.
+const MaxDuePayouts = 4 * payments.MaxPayouts
+
+// NoticeMs returns how long after its settlement block a payout is due. It outlasts the next settlement block by a
+// second or more, so that no seal has to wait for that.
+func NoticeMs(g *genesis.Genesis) uint64 { return uint64(max(g.SettlementBlockMs, 1000) + 1000) }
 
 // A DuePayout is a payout that the ledger has debited.
 type DuePayout struct {

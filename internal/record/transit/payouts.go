@@ -16,13 +16,12 @@ import (
 )
 
 const (
-	// NoticeMs is how long after its settlement block a payment is due on its chain. See protocol.DuePayments.
+	// NoticeMs is how long after the settlement block that starts release 3 the chains' blocks begin to have payments.
 	NoticeMs = 2000
 	// maxRecent is how many payouts are kept of each account, and so how many it can have pending.
 	maxRecent = 16
-	// maxQueued is how many payouts can be pending on one chain, and maxAnnounced how many of them a status lists.
-	maxQueued    = 4096
-	maxAnnounced = 4 * payments.MaxPayouts
+	// maxQueued is how many payouts can be pending on one chain.
+	maxQueued = 4096
 )
 
 // An Account is what is kept of one address's payouts.
@@ -187,8 +186,8 @@ func (t *Transit) EndBlock(g *genesis.Genesis, l *ledger.Ledger) {
 func (t *Transit) Due(g *genesis.Genesis, chain int, height uint64) *protocol.DuePayments {
 	c := t.Chains[chain]
 	due := &protocol.DuePayments{SinceMs: t.SinceMs, Credited: c.Credited}
-	for _, p := range c.queue[:min(len(c.queue), maxAnnounced)] {
-		next := protocol.DuePayout{Payout: p.Order, DueMs: p.TimeMs + NoticeMs}
+	for _, p := range c.queue[:min(len(c.queue), protocol.MaxDuePayouts)] {
+		next := protocol.DuePayout{Payout: p.Order, DueMs: p.TimeMs + protocol.NoticeMs(g)}
 		if height > p.RecordedAt+g.GraceBlocks { // A leader's clock that was far ahead must not hold up the queue.
 			next.DueMs = 0
 		}

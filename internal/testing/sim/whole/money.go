@@ -65,7 +65,7 @@ func (w *world) startPayouts() {
 	for _, key := range w.payers() {
 		w.users.running.Go(func() {
 			for !w.users.isStopped {
-				w.payOut(key)
+				w.payOutOn(anyOf(w.of(config.ChainRole)...), key)
 				time.Sleep(rand.N(3 * time.Second))
 			}
 		})
@@ -98,15 +98,15 @@ type ledgerAccount struct {
 	Payouts                   []struct{ Status string }
 }
 
-// payOut moves a part of a balance to some chain. It may then replay the order, or send one with another recipient.
-func (w *world) payOut(key *ecdsa.PrivateKey) {
+// payOutOn moves a part of a balance to a chain. It may then replay the order, or send one with another recipient.
+func (w *world) payOutOn(chain *node, key *ecdsa.PrivateKey) {
 	var account ledgerAccount
 	address := crypto.PubkeyToAddress(key.PublicKey)
 	if call(w.anyGateway().URL(), &account, "keelhaul_getPayouts", address) != nil || account.Balance.ToInt().Sign() == 0 {
 		return
 	}
 	o := &order{acceptedAt: never, Payout: promise.Payout{
-		Account: address, Nonce: uint64(account.Nonce), ChainID: anyOf(w.of(config.ChainRole)...).chainID(), To: w.newRecipient(),
+		Account: address, Nonce: uint64(account.Nonce), ChainID: chain.chainID(), To: w.newRecipient(),
 	}}
 	part := anyOf[int64](1, 3)
 	if key == w.money.payee {

@@ -142,7 +142,7 @@ func (w *world) playSingleFaults() {
 	}
 	if twins := w.of(config.ChainRole)[0].twins(); len(twins) > 1 && w.settle() {
 		w.rest()
-		w.splitChain(twins)
+		w.playTwinsApart(twins)
 	}
 }
 

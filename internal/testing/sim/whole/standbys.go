@@ -43,13 +43,15 @@ func (n *node) isVictim(incidents []*incident) bool {
 func (w *world) wasSplit(chain *node, incidents []*incident) bool {
 	return slices.ContainsFunc(incidents, func(i *incident) bool {
 		hasANode := len(i.nodes.without(chain.twins())) < len(i.nodes)
-		return i.name == isolation.name && hasANode && w.isMajority(i.nodes, config.Settlement) && i.settled-i.began > w.longestHold()
+		hasSettlement := 2*len(i.nodes.of(config.Settlement)) > len(i.among.of(config.Settlement))
+		lacksSequencers := 2*len(i.nodes.of(config.Sequencer)) < len(i.among.of(config.Sequencer))
+		return i.name == isolation.name && hasANode && hasSettlement && lacksSequencers && i.healed-i.began > w.longestHold()
 	})
 }
 
 // longestHold returns for how long a node holds back a block whose legs may be at its twin.
 func (w *world) longestHold() time.Duration {
-	return time.Duration(int64(w.Genesis.GraceBlocks/2)*w.Genesis.SettlementBlockMs) * time.Millisecond
+	return time.Duration(int64(w.Genesis.GraceBlocks-5)*w.Genesis.SettlementBlockMs) * time.Millisecond
 }
 
 // shortSplit leaves one node of a chain without the sequencers, and the other without settlement. It ends within
