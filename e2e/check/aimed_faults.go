@@ -29,6 +29,12 @@ func (p *player) inject(do, target string) {
 	command.Stdout = os.Stdout
 	command.Stderr = os.Stderr
 	aimed.Exit = exitCode(command.Run())
+	p.addAimed(aimed)
+}
+
+func (p *player) addAimed(aimed aimedFault) {
+	p.aimedMu.Lock()
+	defer p.aimedMu.Unlock()
 	p.facts.Aimed = append(p.facts.Aimed, aimed)
 }
 

@@ -73,7 +73,8 @@ func (j *judge) checkHistory() {
 }
 
 // checkInclusions checks the included transactions against the answers: none was refused (G10), and each is where its
-// receipt says (G3). It then checks each account's final nonce and balance against the included transactions (G9).
+// receipt says (G3). It then checks each account's final nonce and balance against the included transactions (G9)
+// and the credited payouts (G50).
 func (j *judge) checkInclusions() {
 	nonces := map[account][]uint64{}
 	spent := sums[account]{}
@@ -95,18 +96,29 @@ func (j *judge) checkInclusions() {
 			spent.add(h.account(i), new(big.Int).Add(j.fee(tx), tx.Value()))
 		}
 	}
-	j.expect(completeRecording, len(j.Accounts) >= len(nonces),
-		"only %d of %d accounts were read", len(j.Accounts), len(nonces))
+	unread := map[account]bool{}
+	for a := range nonces {
+		unread[a] = true
+	}
+	for _, p := range j.Payouts {
+		unread[account{p.To, p.ChainID}] = true
+	}
+	maps.DeleteFunc(unread, func(a account, _ bool) bool { return j.Network.hasLeft(a.chainID) })
+	for _, c := range j.credits {
+		spent.add(account{c.to, c.block.chainID}, new(big.Int).Neg(c.amount))
+	}
 	for _, shown := range j.Accounts {
 		a := account{shown.Address, shown.ChainID}
+		delete(unread, a)
 		used := slices.Sorted(slices.Values(nonces[a]))
 		areContiguous := len(used) == int(shown.Nonce)
 		for i, nonce := range used {
 			areContiguous = areContiguous && nonce == uint64(i)
 		}
-		j.expect(includedAsPromised, areContiguous && spent.equal(a, shown.Spent.ToInt()),
+		j.expect(includedAsPromised, areContiguous && spent.equal(a, shown.Spent),
 			"the chain shows %+v after the nonces %v, which cost %v", shown, used, spent[a])
 	}
+	j.expect(completeRecording, len(unread) == 0, "%d accounts were not read", len(unread))
 }
 
 // sums adds up amounts by key. The sum of an absent key is zero.

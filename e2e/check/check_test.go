@@ -29,6 +29,7 @@ func must(t *testing.T, err error) {
 }
 
 // recordFaults records clients on a real network, while the leader is killed and then a halted chain breaks promises.
+// Their holders then take payouts, and spend them.
 func recordFaults(t *testing.T) *Recording {
 	network := harness.Start(t, devnet.Options{
 		Genesis: func(g *genesis.Genesis) {
@@ -43,7 +44,8 @@ func recordFaults(t *testing.T) *Recording {
 		}
 		return all
 	}
-	r, err := newRecorder(t.Context(), Addresses{urls(config.Gateway), urls(config.Settlement), urls(config.Oracle)})
+	addresses := Addresses{urls(config.Gateway), urls(config.Settlement), urls(config.Oracle), urls(config.ChainRole)}
+	r, err := newRecorder(t.Context(), addresses)
 	must(t, err)
 	sending, stop := context.WithCancel(t.Context())
 	defer stop()
@@ -70,6 +72,15 @@ func recordFaults(t *testing.T) *Recording {
 		must(t, undo(t.Context()))
 	}
 	awaitAnswer(methodNonce, "0x")
+	awaitAnswer(methodLookup, "stage")
+	harness.Eventually(t, "a payout is spent once it is final", func() (err error) {
+		r.locked(func() {
+			if !slices.ContainsFunc(r.recording.Spends, r.recording.isFinalAndPromised) {
+				err = context.DeadlineExceeded
+			}
+		})
+		return err
+	})
 	stop()
 	return <-done
 }
@@ -89,7 +100,7 @@ func TestAnHonestRecordPassesAndADoctoredOneDoesNot(t *testing.T) {
 	if len(f.violations) > 0 {
 		t.Fatal("the network broke its guarantees")
 	}
-	for _, d := range doctorings {
+	for _, d := range slices.Concat(doctorings, extendedDoctorings) {
 		r, err := loadRecording(path)
 		must(t, err)
 		d.edit(r)
@@ -128,12 +139,14 @@ func TestADeathExcusesOnlyWhatWasInFlight(t *testing.T) {
 
 var oneWei = (*hexutil.Big)(big.NewInt(1))
 
-// doctorings lists edits of an honest recording, each with a rule that the edited recording must violate.
-var doctorings = []struct {
+// A doctoring is an edit of an honest recording, with a rule that the edited recording must violate.
+type doctoring struct {
 	name string
 	rule rule
 	edit func(r *Recording)
-}{
+}
+
+var doctorings = []doctoring{
 	{"an unknown key signs", validReceipts, func(r *Recording) { r.Network.Signers = nil }},
 	{"the penalty is too small", validReceipts, func(r *Recording) {
 		forge(r, func(p, _ *Receipt) { p.Promise.Penalty = oneWei })
@@ -174,7 +187,7 @@ var doctorings = []struct {
 	{"service is late", shortGaps, func(r *Recording) { r.Start = r.Start.Add(-4 * time.Second) }},
 	{"a leg is dropped and not paid for", rightVerdicts, func(r *Recording) { ownBlock(r).Own = nil }},
 	{"a leg moves", includedAsPromised, func(r *Recording) { ownBlock(r).Own[0].Position++ }},
-	{"a sender is overcharged", includedAsPromised, func(r *Recording) { r.Accounts[0].Spent = oneWei }},
+	{"a sender is overcharged", includedAsPromised, func(r *Recording) { r.Accounts[0].Spent = oneWei.ToInt() }},
 	{"a broken promise is never judged", rightVerdicts, func(r *Recording) {
 		editBrokenPromises(r, func(v *BlockVerdicts) { v.Broken = nil })
 	}},

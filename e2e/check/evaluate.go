@@ -55,6 +55,8 @@ type scheduleRule struct {
 	auditRules   []string
 }
 
+var onlyChanges = []string{"changes"}
+
 var scheduleRules = []scheduleRule{
 	{text: "G7 receipts verify", checkerRules: []rule{validReceipts}, auditRules: []string{"every answer"}},
 	{
@@ -105,7 +107,11 @@ var scheduleRules = []scheduleRule{
 	{text: "G26 a lag is paid within 5 s", only: []string{"combined"}, check: lagIsPaidSoon},
 	{text: "G23 replicas catch up, sequencers within 6 s", check: replicasCatchUp},
 	{text: "G23 no node dies unless it is killed", check: noNodeDies},
-	{text: "G22 service is back within 3 s of an outage", only: []string{"outages", "restarts"}, check: outagesEnd},
+	{
+		text:  "G22 service is back within 3 s of an outage",
+		only:  []string{"outages", "restarts", "changes"},
+		check: outagesEnd,
+	},
 	{
 		text:  "G18, G26 a loss after a restart breaks nothing else, within 500 ms",
 		only:  []string{"restarts"},
@@ -122,6 +128,24 @@ var scheduleRules = []scheduleRule{
 		only:  []string{"restarts"},
 		check: allAimedKillsHappened,
 	},
+	{text: "G26, G28, G30, G31 only a lone chain's fault breaks promises", only: onlyChanges, check: changesBreakNothing},
+	{text: "G18, G20, G31 no change or single loss leaves a gap over 500 ms", only: onlyChanges, check: changesLeaveShortGaps},
+	{text: "G30 a rolling restart refuses no request", only: onlyChanges, check: restartsRefuseNothing},
+	{text: "G30, G31, G46 the whole script was carried out under load", only: onlyChanges, check: scriptWasPlayed},
+	{text: "G46 only a chain that has left is unknown", only: onlyChanges, checkerRules: []rule{knownChains}},
+	{
+		text:         "G50 a payout is paid once, and can be spent",
+		only:         onlyChanges,
+		checkerRules: []rule{payoutsOnce, payoutsSpent},
+	},
+	{
+		text:         "G51 ether is conserved",
+		only:         onlyChanges,
+		checkerRules: []rule{etherConserved, chainsConserve},
+		auditRules:   []string{"a chain neither"},
+	},
+	{text: "G53 the stream has no holes", only: onlyChanges, checkerRules: []rule{wholeStream}},
+	{text: "G54 promises are found, and statements add up", only: onlyChanges, checkerRules: []rule{promisesFound}},
 	{text: "G41 p99 is under 15 ms in the 10 s before the faults", check: calmPhaseIsFast},
 	{text: "every fault was injected, and neither judge found a violation", check: runIsComplete},
 }
@@ -304,7 +328,7 @@ func catchUpTimes(log string) (seconds []float64, err error) {
 	return seconds, nil
 }
 
-// noNodeDies requires that no node logged a crash, and that the bench saw no node end.
+// noNodeDies requires that no node logged a crash, and that the bench saw no node end unasked.
 func noNodeDies(e *evidence) (bool, string) {
 	var crashed []string
 	for _, node := range slices.Sorted(maps.Keys(e.logs)) {
@@ -312,7 +336,7 @@ func noNodeDies(e *evidence) (bool, string) {
 			crashed = append(crashed, node)
 		}
 	}
-	return len(crashed) == 0 && !strings.Contains(e.benchOutput, nodeEndedText), fmt.Sprint(crashed)
+	return len(crashed) == 0 && e.unaskedEnds() == 0, fmt.Sprint(crashed)
 }
 
 // outagesEnd requires that each of the recorder's gaps ended within afterOutageSeconds of its own start, or of the end

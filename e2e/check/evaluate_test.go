@@ -42,7 +42,7 @@ func passingEvidence(t *testing.T, name string) *evidence {
 	w, _, err := found[0].readWorkload()
 	must(t, err)
 	f := newFindings()
-	for _, c := range judgeRules {
+	for _, c := range slices.Concat(judgeRules, extendedJudgeRules) {
 		for _, r := range c.checker {
 			f.tested[r] = 1
 		}
@@ -64,6 +64,7 @@ func passingEvidence(t *testing.T, name string) *evidence {
 		},
 	}
 	e.report.Phases[1].LatencyMs.P99 = 14.99
+	e.report.Seconds = slices.Repeat([]benchSecond{{GapMs: 500}}, 300)
 	for _, timed := range w.Faults {
 		e.report.Faults = append(e.report.Faults, benchFault{At: timed.At})
 	}
@@ -81,18 +82,22 @@ func passingEvidence(t *testing.T, name string) *evidence {
 	case "restarts": // Only the aimed fault excuses the first miss, and only the outage excuses the second.
 		e.report.Misses = []miss{{"ferrow", 49, 50, 0}, {"tallis", 76, 77, 0}}
 		f.gaps = append(f.gaps, gapAt(82.3, 4000), gapAt(132, 3000))
+	case "changes":
+		addPassingScript(e)
 	}
 	return e
+}
+
+type judgeRule struct {
+	rule    string
+	checker []rule
+	audit   []audit.Rule
 }
 
 // judgeRules lists each schedule rule that asks the two judges, by the start of its text, with the rules of the checker
 // and of the audit whose violation must fail it. It repeats scheduleRules on purpose, with the audit's own constants,
 // so that a reworded rule of the audit fails this test.
-var judgeRules = []struct {
-	rule    string
-	checker []rule
-	audit   []audit.Rule
-}{
+var judgeRules = []judgeRule{
 	{"G7 ", []rule{validReceipts}, []audit.Rule{audit.ValidAnswers}},
 	{"G1, G2 ", []rule{rightVerdicts}, []audit.Rule{audit.JudgedOnce, audit.RightVerdict}},
 	{"G1 ", []rule{paidOnce}, []audit.Rule{audit.PaidInFull}},
@@ -230,10 +235,10 @@ var failingEdits = []ruleEdits{
 	}},
 }
 
-// judgeRuleEdits returns, for each of judgeRules, edits in which a judge finds a violation or the checker tests
+// judgeRuleEdits returns, for each of the rules, edits in which a judge finds a violation or the checker tests
 // nothing.
-func judgeRuleEdits() (all []ruleEdits) {
-	for _, c := range judgeRules {
+func judgeRuleEdits(rules []judgeRule, schedules []schedule) (all []ruleEdits) {
+	for _, c := range rules {
 		var edits []evidenceEdit
 		for _, r := range c.checker {
 			edits = append(edits,
@@ -261,7 +266,10 @@ func TestEvidenceAtTheLimitsPasses(t *testing.T) {
 
 func TestDoctoredEvidenceFailsEachScheduleRule(t *testing.T) {
 	covered := map[string]bool{}
-	for _, c := range slices.Concat(failingEdits, judgeRuleEdits()) {
+	changes, err := findSchedules(onlyChanges)
+	must(t, err)
+	ofJudges := append(judgeRuleEdits(judgeRules, schedules), judgeRuleEdits(extendedJudgeRules, changes)...)
+	for _, c := range slices.Concat(failingEdits, failingChanges, ofJudges) {
 		for _, edit := range c.edits {
 			e := passingEvidence(t, c.schedule)
 			edit.edit(e)

@@ -40,11 +40,17 @@ type benchReport struct {
 	Others struct {
 		Broken int `json:"broken"`
 	} `json:"others"`
-	Unanswered   int          `json:"unanswered"`
-	LongestGapMs float64      `json:"longestGapMs"`
-	Misses       []miss       `json:"misses"`
-	Faults       []benchFault `json:"faults"`
-	Phases       []benchPhase `json:"phases"`
+	Unanswered   int           `json:"unanswered"`
+	LongestGapMs float64       `json:"longestGapMs"`
+	Misses       []miss        `json:"misses"`
+	Faults       []benchFault  `json:"faults"`
+	Phases       []benchPhase  `json:"phases"`
+	Seconds      []benchSecond `json:"seconds"`
+}
+
+// A benchSecond holds the bench's figures for one second of the load.
+type benchSecond struct {
+	GapMs float64 `json:"gapMs"` // is the longest gap between receipts that began in it
 }
 
 // A miss stands for the legs that missed their blocks on one chain, among the requests that were first sent between two

@@ -34,6 +34,13 @@ const (
 	oraclesAgree            rule = "oracles agree (G34)"
 	conserved               rule = "collateral is conserved, and backs every promise (G36)"
 	staysBound              rule = "a bound leg is admitted only with its bundle and its terms (G48)"
+	knownChains             rule = "only a chain that has left is unknown (G46)"
+	payoutsOnce             rule = "a payout is credited once or returned, and a forged or replayed one moves nothing (G50)"
+	payoutsSpent            rule = "a payout can be spent, and not a wei more (G50)"
+	etherConserved          rule = "a balance in the ledger is its penalties less its payouts (G51)"
+	chainsConserve          rule = "a chain's accounts gain exactly its payouts (G51)"
+	wholeStream             rule = "the stream gives each promise once and in order (G53)"
+	promisesFound           rule = "a leg's hash finds its promise, and a statement is complete and adds up (G54)"
 	// completeRecording checks no guarantee itself. It keeps the other rules from passing for lack of evidence.
 	completeRecording rule = "the recording is complete"
 )
@@ -97,6 +104,8 @@ type requestHistory struct {
 	receipt     *Receipt
 	promiseHash common.Hash
 	received    time.Time
+	// verdict is "honored" or "broken", as checkVerdicts works it out from the blocks.
+	verdict string
 }
 
 // An account is a sender on one chain.
@@ -122,6 +131,9 @@ type judge struct {
 	promised []*requestHistory // holds the requests that have a receipt, by sequence number
 	chains   map[number]Chain  // is keyed by chain ID
 
+	credits   []credit                           // are the payouts that the final blocks list
+	penalties map[common.Address][]listedVerdict // holds the broken promises of each beneficiary
+
 	// checkHistory fills the remaining fields.
 	settlementBlocks []SettlementBlock
 	included         map[common.Hash]Location // says where each of the recorder's transactions was included
@@ -142,9 +154,16 @@ func judgeRecording(recording *Recording, faults Faults) *findings {
 	j.checkGaps()
 	j.countRepeats()
 	j.checkHistory()
+	j.credits = j.finalCredits()
 	j.checkInclusions()
 	j.checkNonces()
 	j.checkVerdicts()
+	j.checkUnknownChains()
+	j.checkPayouts()
+	j.checkSupplies()
+	j.checkStream()
+	j.checkStatements()
+	j.checkLookups()
 	return &j.findings
 }
 
@@ -166,7 +185,6 @@ func (j *judge) buildHistories() {
 		j.requests = append(j.requests, h)
 	}
 	outcomes := map[string]int{}
-	byAnswerTime := func(a, b Call) int { return a.Answered.Compare(b.Answered) }
 	for _, call := range slices.SortedFunc(slices.Values(j.Calls), byAnswerTime) {
 		h := j.requests[call.Request]
 		h.calls = append(h.calls, call)

@@ -9,15 +9,18 @@
 //
 //   - recording.go defines the recording and its file.
 //   - recorder.go drives a run. sender.go has the clients, and readers.go reads blocks and verdicts. Both make their
-//     calls through rpc.go.
+//     calls through rpc.go. membership.go follows the chains and signers that come and go.
 //   - judge.go lists the rules, each with the guarantee that it checks. answers.go, blocks.go, verdicts.go and
 //     deaths.go apply the rules, and receipt.go verifies receipts.
+//   - In an extended run, payee.go takes and spends payouts, and payouts.go judges them. supply.go, stream.go and
+//     statements.go each record and judge one more guarantee.
 //
 // `check play` runs fault schedules on one machine, and `check evaluate` checks those runs against their limits. These
 // two also use the keelhaul command, its reports, its logs and the layout of its data directories:
 //
 //   - schedule.go lists the schedules, which schedules/README.md describes.
 //   - play.go runs a schedule, and aimed_faults.go injects the faults that depend on the network's state.
+//   - script.go lists the acts of the schedule "changes", operator.go carries them out, and changes.go has its rules.
 //   - evidence.go reads what a run left, and evaluate.go has the schedule rules and their limits.
 package main
 
@@ -38,7 +41,11 @@ type Addresses struct {
 	Gateways   []string `required:"" placeholder:"URL" help:"The gateways."`
 	Settlement []string `required:"" placeholder:"URL" help:"The settlement members."`
 	Oracles    []string `required:"" placeholder:"URL" help:"The oracles."`
+	Chains     []string `placeholder:"URL" help:"The chains' own nodes, on a test network. This extends the run to payouts, statements, look-ups and the stream."`
 }
+
+// isExtended reports whether the run also tests G50, G51, G53 and G54.
+func (a *Addresses) isExtended() bool { return len(a.Chains) > 0 }
 
 // runCmd is the subcommand `check run`.
 type runCmd struct {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -23,6 +24,9 @@ type playCmd struct {
 	Out       string   `arg:"" type:"path" help:"The directory that gets the evidence of each schedule."`
 	Schedules []string `arg:"" optional:"" help:"The schedules to play. The default is all of them."`
 	Port      int      `default:"26000" help:"The first port of the network."`
+	Rate      int      `placeholder:"N" help:"Scale the load and the blocks to N requests a second. The limits are those of 40,000."`
+	From      []string `type:"existingfile" placeholder:"PROGRAM" help:"The older keelhaul from which the schedule changes upgrades. Repeat it for each release on the way, oldest first."`
+	Evaluate  bool     `help:"Go on to check evaluate."`
 }
 
 // Run plays the schedules one after another, each on a new network.
@@ -35,16 +39,21 @@ func (c *playCmd) Run() error {
 	for _, s := range chosen {
 		out := filepath.Join(c.Out, s.name)
 		p := &player{
-			schedule:   s,
-			keelhaul:   c.Keelhaul,
-			firstPort:  c.Port,
-			outDir:     out,
-			networkDir: filepath.Join(out, s.directory),
-			facts:      runFacts{Aimed: []aimedFault{}, RecorderExit: notRun, ReplayExit: notRun},
+			schedule:    s,
+			keelhaul:    c.Keelhaul,
+			oldPrograms: c.From,
+			rate:        c.Rate,
+			firstPort:   c.Port,
+			outDir:      out,
+			networkDir:  filepath.Join(out, s.directory),
+			facts:       runFacts{Aimed: []aimedFault{}, RecorderExit: notRun, ReplayExit: notRun},
 		}
 		if err := p.play(); err != nil {
 			failures = append(failures, fmt.Errorf("%s: %w", s.name, err))
 		}
+	}
+	if c.Evaluate {
+		failures = append(failures, (&evaluateCmd{c.Out, c.Schedules}).Run())
 	}
 	return errors.Join(failures...)
 }
@@ -60,13 +69,15 @@ var roles = []struct {
 // injects the aimed faults, whose time or target depends on the state of the network.
 type player struct {
 	schedule
-	keelhaul   string // is the path of the program
-	firstPort  int
-	outDir     string
-	networkDir string
-	start      time.Time // is when the load started
-	// facts needs no lock, because each of its fields is written by one goroutine only.
-	facts runFacts
+	keelhaul    string   // is the path of the program
+	oldPrograms []string // are the releases through which a script upgrades to that program
+	rate        int      // replaces the workload's rate, unless it is 0
+	firstPort   int
+	outDir      string
+	networkDir  string
+	start       time.Time  // is when the load started
+	aimedMu     sync.Mutex // guards facts.Aimed. Each other field of facts is written by one goroutine only.
+	facts       runFacts
 }
 
 // play runs the schedule, leaves its evidence in outDir, and deletes the network's data.
@@ -98,14 +109,30 @@ func (p *player) play() error {
 
 func (p *player) configDir() string { return filepath.Join(p.networkDir, "config") }
 
+// firstProgram returns the program that makes the network, and from which the nodes first start.
+func (p *player) firstProgram() string {
+	if p.isScripted && len(p.oldPrograms) > 0 {
+		return p.oldPrograms[0]
+	}
+	return p.keelhaul
+}
+
+// loadArgs returns the flags that describe the load, on which `keelhaul init` and `keelhaul bench` must agree.
+func (p *player) loadArgs(workloadPath string) []string {
+	if p.rate == 0 {
+		return []string{"--workload", workloadPath}
+	}
+	return []string{"--workload", workloadPath, "--rate", strconv.Itoa(p.rate)}
+}
+
 // configure writes the network's configuration, with the schedule's changes.
 func (p *player) configure(workloadPath string) error {
 	port := strconv.Itoa(p.firstPort)
-	args := []string{"init", "--dir", p.configDir(), "--testing", "--port", port, "--workload", workloadPath}
+	args := append([]string{"init", "--dir", p.configDir(), "--testing", "--port", port}, p.loadArgs(workloadPath)...)
 	for _, role := range roles {
 		args = append(args, "--"+role.flag+"=127.0.0.1"+strings.Repeat(",127.0.0.1", role.count-1))
 	}
-	if output, err := exec.Command(p.keelhaul, args...).CombinedOutput(); err != nil {
+	if output, err := exec.Command(p.firstProgram(), args...).CombinedOutput(); err != nil {
 		return fmt.Errorf("keelhaul init: %w: %s", err, output)
 	}
 	return errors.Join(p.applyTuning(), p.applyGenesis())
@@ -153,7 +180,14 @@ func (p *player) runBench(w workload, workloadPath string) error {
 	}
 	defer saved.Close()
 	report := filepath.Join(p.outDir, benchReportFile)
-	bench := exec.Command(p.keelhaul, "bench", "--workload", workloadPath, "--dir", p.networkDir, "--report", report)
+	args := append([]string{"bench", "--dir", p.networkDir, "--report", report}, p.loadArgs(workloadPath)...)
+	if p.isScripted {
+		if err := p.install(p.firstProgram()); err != nil {
+			return err
+		}
+		args = append(args, "--program", p.installed())
+	}
+	bench := exec.Command(p.keelhaul, args...)
 	output, err := bench.StdoutPipe()
 	if err != nil {
 		return err
@@ -179,6 +213,8 @@ const (
 // followBench reads the bench's output to its end, and does the player's work at each stage that the bench announces.
 func (p *player) followBench(bench *os.Process, output *bufio.Reader, w workload) error {
 	var tasks sync.WaitGroup
+	loading, endLoad := context.WithCancel(context.Background())
+	defer endLoad()
 	var startErr, recordErr, injectErr, pauseErr, replayErr error
 	for {
 		line, err := output.ReadString('\n')
@@ -191,8 +227,14 @@ func (p *player) followBench(bench *os.Process, output *bufio.Reader, w workload
 			today := time.Now().Format(time.DateOnly)
 			p.start, startErr = time.ParseInLocation(time.DateTime, today+" "+announced[1], time.Local)
 			p.facts.Start = float64(p.start.Unix())
-			tasks.Go(func() { recordErr = p.runRecorder(w) })
-			tasks.Go(func() { injectErr = p.injectAimedFaults(p) })
+			tasks.Go(func() { recordErr = p.runRecorder(loading, w) })
+			tasks.Go(func() {
+				injectErr = p.injectAimedFaults(p)
+				if p.isScripted {
+					endLoad()
+					injectErr = errors.Join(injectErr, bench.Signal(syscall.SIGUSR1))
+				}
+			})
 		case strings.HasPrefix(line, loadEndText):
 			// The bench is paused here, or it would stop the network while the recorder is still reading.
 			pauseErr = bench.Signal(syscall.SIGSTOP)
@@ -206,8 +248,9 @@ func (p *player) followBench(bench *os.Process, output *bufio.Reader, w workload
 	return errors.Join(startErr, recordErr, injectErr, pauseErr, replayErr)
 }
 
-// runRecorder runs `check run` from the start of the load until a second before its end.
-func (p *player) runRecorder(w workload) error {
+// runRecorder runs `check run` from the start of the load until a second before its end, or until the context
+// loading ends.
+func (p *player) runRecorder(loading context.Context, w workload) error {
 	self, err := os.Executable()
 	if err != nil {
 		return err
@@ -227,11 +270,18 @@ func (p *player) runRecorder(w workload) error {
 	for _, role := range []string{"gateways", "settlement", "oracles"} {
 		args = append(args, "--"+role, strings.Join(p.urls(role), ","))
 	}
+	if p.isScripted {
+		args = append(args, "--chains", strings.Join(p.urls("chains"), ","))
+	}
 	recorder := exec.Command(self, args...)
 	recorder.Stdout = output
 	recorder.Stderr = output
 	p.sleepUntil(0)
-	p.facts.RecorderExit = exitCode(recorder.Run())
+	if err := recorder.Start(); err != nil {
+		return errors.Join(err, output.Close())
+	}
+	defer context.AfterFunc(loading, func() { _ = recorder.Process.Signal(os.Interrupt) })() // It may have ended.
+	p.facts.RecorderExit = exitCode(recorder.Wait())
 	return output.Close()
 }
 

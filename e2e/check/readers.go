@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -31,8 +32,23 @@ func (r *recorder) startReaders(ctx context.Context, readers *sync.WaitGroup) {
 	for _, url := range r.Oracles {
 		start(url, func(n number) error { return r.readVerdicts(ctx, url, n) })
 	}
-	for _, chain := range r.network.Chains {
-		start(chain.Name, func(n number) error { return r.readBlocks(ctx, chain, n) })
+	startChain := func(chain Chain) { start(chain.Name, func(n number) error { return r.readBlocks(ctx, chain, n) }) }
+	chains := r.presentChains()
+	for _, chain := range chains {
+		startChain(chain)
+	}
+	readers.Go(func() { r.followNetwork(ctx, startChain) })
+	if r.isExtended() {
+		r.recording.Stream.ChainID = chains[len(chains)-1].ChainID
+		readers.Go(func() { r.followStream(ctx) })
+	}
+	for _, url := range r.Chains {
+		readers.Go(func() {
+			for ctx.Err() == nil {
+				_ = r.readSupply(ctx, url) // An old release gives no sum. Only the last one is required.
+				sleep(ctx, supplyInterval)
+			}
+		})
 	}
 }
 
@@ -61,14 +77,18 @@ func (r *recorder) readVerdicts(ctx context.Context, url string, n number) error
 
 // readBlocks asks a chain for those of its blocks that became final in settlement block n.
 func (r *recorder) readBlocks(ctx context.Context, chain Chain, n number) error {
-	for _, header := range r.awaitHeaders(ctx, n) {
+	for index, header := range r.awaitHeaders(ctx, n) {
 		if header.ChainID != chain.ChainID {
 			continue
 		}
-		shown, err := await[struct {
+		shown, err := awaitChain[struct {
 			Hash         common.Hash
 			Transactions []common.Hash
-		}](ctx, r.chainURLs(chain), "eth_getBlockByNumber", header.Number, false)
+		}](ctx, r, chain, "eth_getBlockByNumber", header.Number, false)
+		if errors.Is(err, errChainLeft) {
+			shown.Hash = header.Hash
+			shown.Transactions, err = r.readHashes(ctx, n, index)
+		}
 		if err != nil {
 			return err
 		}
@@ -89,10 +109,27 @@ func (r *recorder) readBlocks(ctx context.Context, chain Chain, n number) error 
 	return nil
 }
 
+// readHashes returns the transactions of a chain's block from the record, where the block has the given index in
+// settlement block n. Only the record shows the last blocks of a chain that has left.
+func (r *recorder) readHashes(ctx context.Context, n number, index int) (hashes []common.Hash, err error) {
+	for offset := new(number); offset != nil; {
+		which := map[string]any{"list": "hashes", "rollup": number(index), "offset": offset}
+		page, err := await[struct {
+			Items []common.Hash
+			Next  *number
+		}](ctx, r.Settlement, "keelhaul_getSettlementBlock", n, which)
+		if err != nil {
+			return nil, err
+		}
+		hashes, offset = append(hashes, page.Items...), page.Next
+	}
+	return hashes, nil
+}
+
 // awaitHeaders waits until some settlement member has shown block n, and returns the headers that the block made final.
 // It returns nil if ctx ends first.
 func (r *recorder) awaitHeaders(ctx context.Context, n number) (headers []Header) {
-	for sleep(ctx, 50*time.Millisecond) {
+	for {
 		found := false
 		r.locked(func() {
 			for _, blocks := range r.recording.Settlement {
@@ -102,9 +139,8 @@ func (r *recorder) awaitHeaders(ctx context.Context, n number) (headers []Header
 				}
 			}
 		})
-		if found {
-			break
+		if found || !sleep(ctx, 50*time.Millisecond) {
+			return headers
 		}
 	}
-	return headers
 }

@@ -20,13 +20,14 @@ func fields(namesAndTypes ...string) (list []apitypes.Type) {
 	return list
 }
 
-// eip712 holds the EIP-712 types of a receipt, as docs/api.md defines them.
+// eip712 holds the EIP-712 types of a receipt and of a payout, as docs/api.md and docs/money.md define them.
 var eip712 = apitypes.Types{
 	"EIP712Domain": fields("name", "string", "version", "string", "chainId", "uint256", "salt", "bytes32"),
 	"Leg":          fields("chainId", "uint64", "blockNumber", "uint64", "position", "uint32", "txHash", "bytes32"),
 	"Promise": fields("sequence", "uint64", "requestId", "bytes32", "beneficiary", "address",
 		"penalty", "uint256", "deadline", "uint64", "legs", "Leg[]"),
-	"Batch": fields("epoch", "uint64", "firstSequence", "uint64", "count", "uint32", "root", "bytes32"),
+	"Batch":  fields("epoch", "uint64", "firstSequence", "uint64", "count", "uint32", "root", "bytes32"),
+	"Payout": fields("account", "address", "nonce", "uint64", "chainId", "uint64", "to", "address", "amount", "uint256"),
 }
 
 type message = apitypes.TypedDataMessage
@@ -98,20 +99,29 @@ func (n *Network) verify(r *Receipt) (common.Hash, error) {
 	if err != nil {
 		return hash, err
 	}
-	if len(r.Signature) != crypto.SignatureLength {
-		return hash, errors.New("the signature has the wrong length")
+	signer, err := recoverSigner(digest, r.Signature)
+	if err == nil && !n.maySign(signer, r.Promise.Deadline) {
+		err = fmt.Errorf("the batch is signed by %s, which is not a signer for its deadline", signer)
 	}
-	signature := slices.Clone(r.Signature)
+	return hash, err
+}
+
+// recoverSigner returns the address that has signed a digest.
+func recoverSigner(digest, signature []byte) (signer common.Address, err error) {
+	if len(signature) != crypto.SignatureLength {
+		return signer, errors.New("the signature has the wrong length")
+	}
+	signature = slices.Clone(signature)
 	signature[crypto.RecoveryIDOffset] -= signatureVBase
 	sigR := new(big.Int).SetBytes(signature[:32])
 	sigS := new(big.Int).SetBytes(signature[32:64])
 	const requireLowS = true
 	if !crypto.ValidateSignatureValues(signature[crypto.RecoveryIDOffset], sigR, sigS, requireLowS) {
-		return hash, errors.New("the signature is malformed")
+		return signer, errors.New("the signature is malformed")
 	}
 	key, err := crypto.SigToPub(digest, signature)
-	if err == nil && !slices.Contains(n.Signers, crypto.PubkeyToAddress(*key)) {
-		err = fmt.Errorf("the batch is signed by %s, which is not a signer", crypto.PubkeyToAddress(*key))
+	if err != nil {
+		return signer, err
 	}
-	return hash, err
+	return crypto.PubkeyToAddress(*key), nil
 }

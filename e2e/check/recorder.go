@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"math/big"
@@ -11,7 +12,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
-	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/signer/core/apitypes"
 )
 
 // collectTimeout bounds the wait for verdicts and other evidence after the clients have stopped.
@@ -21,9 +22,10 @@ const collectTimeout = 2 * time.Minute
 // network prunes them within minutes.
 type recorder struct {
 	Addresses
-	network    Network
-	firstBlock number      // is the first settlement block that the readers read
-	hasQuote   atomic.Bool // is set once a gateway has given a quote
+	domain          apitypes.TypedDataDomain
+	firstBlock      number      // is the first settlement block that the readers read
+	hasQuote        atomic.Bool // is set once a gateway has given a quote
+	initialBalances sync.Map    // caches the results of initialBalance, by chain ID
 
 	mu        sync.Mutex // guards the fields below
 	recording Recording
@@ -40,7 +42,7 @@ func newRecorder(ctx context.Context, a Addresses) (*recorder, error) {
 	latest, err := await[SettlementBlock](ctx, a.Settlement, "keelhaul_getSettlementBlock", "latest")
 	return &recorder{
 		Addresses:  a,
-		network:    network,
+		domain:     network.Domain,
 		firstBlock: latest.Number + 1,
 		own:        map[common.Hash]bool{},
 		lastRead:   map[string]number{},
@@ -98,6 +100,9 @@ func (r *recorder) readFinalState(ctx context.Context, senders []*sender) error 
 		queries.Go(func() { r.noteUnfinished(r.readAccounts(ctx, s.address)) })
 	}
 	queries.Wait()
+	if r.isExtended() {
+		r.readExtendedState(ctx, senders)
+	}
 	return r.awaitReaders(ctx)
 }
 
@@ -123,21 +128,64 @@ func (r *recorder) awaitReaders(ctx context.Context) error {
 	return err
 }
 
-// readAccounts records a sender's nonce and spending on each chain, and its payments at each oracle. Every address
-// starts with the same balance, so the balance of an unused address shows what the sender started with.
+// readExtendedState reads what only an extended run records.
+func (r *recorder) readExtendedState(ctx context.Context, senders []*sender) {
+	var payouts []Payout
+	r.locked(func() { payouts = r.recording.Payouts })
+	var queries sync.WaitGroup
+	for _, chain := range r.presentChains() {
+		queries.Go(func() {
+			for _, p := range payouts {
+				if p.ChainID == chain.ChainID {
+					r.noteUnfinished(r.readAccount(ctx, chain, p.To))
+				}
+			}
+		})
+	}
+	for _, url := range r.Chains {
+		queries.Go(func() { r.noteUnfinished(r.readSupply(ctx, url)) })
+	}
+	for i, s := range senders {
+		_, err := r.readLedger(ctx, s.address)
+		r.noteUnfinished(errors.Join(err, r.readStatement(ctx, []string{r.Oracles[i%len(r.Oracles)]}, s.address)))
+	}
+	r.noteUnfinished(r.awaitStream(ctx))
+	queries.Wait()
+}
+
+// initialBalance returns the balance with which every address starts on a chain, which an unused address shows.
+func (r *recorder) initialBalance(ctx context.Context, chain Chain) (*big.Int, error) {
+	if known, ok := r.initialBalances.Load(chain.ChainID); ok {
+		return known.(*big.Int), nil
+	}
+	var unused common.Address
+	rand.Read(unused[:])
+	balance, err := awaitChain[*hexutil.Big](ctx, r, chain, "eth_getBalance", unused, "latest")
+	if err == nil {
+		r.initialBalances.Store(chain.ChainID, balance.ToInt())
+	}
+	return balance.ToInt(), err
+}
+
+// readAccount records an address's nonce and spending on one chain.
+func (r *recorder) readAccount(ctx context.Context, chain Chain, address common.Address) error {
+	nonce, nonceErr := awaitChain[number](ctx, r, chain, "eth_getTransactionCount", address, "latest")
+	left, leftErr := awaitChain[*hexutil.Big](ctx, r, chain, "eth_getBalance", address, "latest")
+	initial, initialErr := r.initialBalance(ctx, chain)
+	if err := errors.Join(nonceErr, leftErr, initialErr); err != nil {
+		return err
+	}
+	state := Account{address, chain.ChainID, nonce, new(big.Int).Sub(initial, left.ToInt())}
+	r.locked(func() { r.recording.Accounts = append(r.recording.Accounts, state) })
+	return nil
+}
+
+// readAccounts records a sender's nonce and spending on each chain, and its payments at each oracle.
 func (r *recorder) readAccounts(ctx context.Context, address common.Address) error {
-	unused := common.BytesToAddress(crypto.Keccak256(address[:]))
-	for _, chain := range r.network.Chains {
-		urls := r.chainURLs(chain)
-		nonce, nonceErr := await[number](ctx, urls, "eth_getTransactionCount", address, "latest")
-		left, leftErr := await[*hexutil.Big](ctx, urls, "eth_getBalance", address, "latest")
-		initial, initialErr := await[*hexutil.Big](ctx, urls, "eth_getBalance", unused, "latest")
-		if err := errors.Join(nonceErr, leftErr, initialErr); err != nil {
+	for _, chain := range r.presentChains() {
+		if err := r.readAccount(ctx, chain, address); err != nil {
 			return err
 		}
-		spent := (*hexutil.Big)(new(big.Int).Sub(initial.ToInt(), left.ToInt()))
-		state := Account{address, chain.ChainID, nonce, spent}
-		r.locked(func() { r.recording.Accounts = append(r.recording.Accounts, state) })
 	}
 	for _, oracle := range r.Oracles {
 		for _, address := range []common.Address{address, coldAddress(address)} {
@@ -151,10 +199,29 @@ func (r *recorder) readAccounts(ctx context.Context, address common.Address) err
 	return nil
 }
 
-// chainURLs returns a chain's JSON-RPC endpoint at each gateway.
-func (r *recorder) chainURLs(c Chain) (urls []string) {
+var errChainLeft = errors.New("the chain has left")
+
+// awaitChain is await for a chain's endpoint at the gateways. It returns errChainLeft once the chain has left.
+func awaitChain[T any](ctx context.Context, r *recorder, c Chain, method string, params ...any) (T, error) {
+	var urls []string
 	for _, gateway := range r.Gateways {
 		urls = append(urls, gateway+"/chain/"+c.Name)
 	}
-	return urls
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	go func() {
+		for sleep(ctx, time.Second) {
+			if !hasChain(r.presentChains(), c.ChainID) {
+				stop(errChainLeft)
+			}
+		}
+	}()
+	result, err := await[T](ctx, urls, method, params...)
+	if refusal, ok := errors.AsType[*Refusal](err); ok && refusal.Data.Reason == "unknown_chain" {
+		// The refusal is right only if the network soon lists the chain as removed.
+		const listingDelay = 10 * time.Second
+		sleep(ctx, listingDelay)
+		return result, errors.Join(err, context.Cause(ctx))
+	}
+	return result, err
 }

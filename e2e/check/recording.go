@@ -4,6 +4,7 @@ import (
 	"compress/gzip"
 	"encoding/json"
 	"errors"
+	"math/big"
 	"os"
 	"time"
 
@@ -30,14 +31,30 @@ type Recording struct {
 	Accounts   []Account // were read after the last verdict
 	Payments   []Payment // were read after the last verdict
 	Unfinished []string  // describes the evidence that could not be collected
+
+	// Only an extended run has the remaining fields.
+	Payouts     []Payout
+	PayoutCalls []Call // have an index into Payouts as their Request
+	Spends      []Spend
+	Ledger      []LedgerAccount
+	Supplies    []Supply
+	Statements  []Statement // were read after the last verdict
+	Stream      Stream
 }
 
-// Network is the answer of keelhaul_network.
+// Network is the answer of keelhaul_network. In a recording, Signers and Chains have all that were listed at any time.
 type Network struct {
 	Domain                      apitypes.TypedDataDomain
 	Signers                     []common.Address
 	PenaltyMultiple, MaxPenalty *hexutil.Big
-	Chains                      []Chain
+	Chains, RemovedChains       []Chain
+	RetiredSigners              []RetiredSigner
+}
+
+// A RetiredSigner is a key that binds only for deadlines up to LastDeadline.
+type RetiredSigner struct {
+	Address      common.Address
+	LastDeadline number
 }
 
 // A Chain is one of the rollups.
@@ -60,6 +77,7 @@ const (
 	methodPromise = "keelhaul_promise"
 	methodReceipt = "keelhaul_getReceipt"
 	methodVerdict = "keelhaul_getVerdict"
+	methodLookup  = "keelhaul_getTransactionStatus"
 	methodNonce   = "eth_getTransactionCount" // asks for the pending nonce of the account of the request's first leg
 )
 
@@ -87,6 +105,8 @@ func (c *Call) outcome() string {
 	}
 	return outcomeReceipt
 }
+
+func byAnswerTime(a, b Call) int { return a.Answered.Compare(b.Answered) }
 
 func (c *Call) asksForReceipt() bool { return c.Method == methodPromise || c.Method == methodReceipt }
 
@@ -133,6 +153,7 @@ type SettlementBlock struct {
 type Header struct {
 	ChainID, Number, GasUsed number
 	Hash, ParentHash, TxRoot common.Hash
+	Payments                 hexutil.Bytes `json:",omitempty"`
 }
 
 // A Block is a final block as its chain shows it. The recording does not keep the whole list of transaction hashes.
@@ -180,10 +201,10 @@ type Collateral struct {
 type Account struct {
 	Address        common.Address
 	ChainID, Nonce number
-	Spent          *hexutil.Big // is the balance of an unused address minus the balance of this account
+	Spent          *big.Int // is the balance of an unused address minus the balance of this account
 }
 
-// A Payment is the sum of the penalties that a sender has been paid, as one oracle reports it.
+// A Payment is the sum of the penalties that a sender has been paid, less its payouts, as one oracle reports it.
 type Payment struct {
 	Address common.Address
 	Oracle  string

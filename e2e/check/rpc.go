@@ -33,10 +33,24 @@ const (
 // isTemporary reports whether the refusal is about the service, so that the request should be sent again.
 func (r *Refusal) isTemporary() bool { return r.Code == codeUnavailable || r.Code == codeLimitExceeded }
 
+func rpcRequest(method string, params ...any) any {
+	params = append([]any{}, params...) // An empty list must be encoded as [], and not as null.
+	return map[string]any{"jsonrpc": "2.0", "id": 1, "method": method, "params": params}
+}
+
+// makeCall makes one call about the request or the payout with the given index, and returns it with its answer.
+func makeCall(ctx context.Context, index int, url, method string, params ...any) Call {
+	call := Call{Request: index, Method: method, URL: url, Sent: time.Now()}
+	result, err := post(ctx, url, method, params...)
+	call.Answered = time.Now()
+	call.Result = result
+	call.Refusal, _ = errors.AsType[*Refusal](err)
+	return call
+}
+
 // post makes one JSON-RPC call. If the node answers with an error, that error is a *Refusal.
 func post(ctx context.Context, url, method string, params ...any) (json.RawMessage, error) {
-	params = append([]any{}, params...) // An empty list must be encoded as [], and not as null.
-	body, err := json.Marshal(map[string]any{"jsonrpc": "2.0", "id": 1, "method": method, "params": params})
+	body, err := json.Marshal(rpcRequest(method, params...))
 	if err != nil {
 		return nil, err
 	}
@@ -79,7 +93,7 @@ func await[T any](ctx context.Context, urls []string, method string, params ...a
 			shouldRetry = sleep(ctx, 200*time.Millisecond)
 		}
 		if !shouldRetry {
-			return result, fmt.Errorf("%s%v at %v: %w", method, params, urls, errors.Join(err, ctx.Err()))
+			return result, fmt.Errorf("%s%v at %v: %w", method, params, urls, errors.Join(err, context.Cause(ctx)))
 		}
 	}
 }

@@ -21,6 +21,9 @@ type schedule struct {
 	directory string
 	// tuning and genesis replace values in network.toml and genesis.json, so that pruning starts within the run.
 	tuning, genesis map[string]int
+	// isScripted is set if the aimed faults are a script, which upgrades the nodes. The load then ends with the script,
+	// and the recorder's run is extended.
+	isScripted bool
 }
 
 // schedules lists every schedule for one machine. The numbers are seconds from the start of the load.
@@ -49,6 +52,14 @@ var schedules = []schedule{
 		injectAimedFaults: (*player).killAfterRestarts,
 		outages:           2,
 	},
+	{
+		name:              "changes",
+		directory:         "net",
+		injectAimedFaults: func(p *player) error { return p.playChanges(26) },
+		outages:           1,
+		tuning:            map[string]int{"retain_mib": 256},
+		isScripted:        true,
+	},
 }
 
 // findSchedules returns the schedules with the given names, or all schedules if no name is given.
@@ -60,7 +71,7 @@ func findSchedules(names []string) ([]schedule, error) {
 	for _, name := range names {
 		i := slices.IndexFunc(schedules, func(s schedule) bool { return s.name == name })
 		if i < 0 {
-			return nil, fmt.Errorf("no schedule is named %q; use single, combined, outages or restarts", name)
+			return nil, fmt.Errorf("no schedule is named %q; use single, combined, outages, restarts or changes", name)
 		}
 		found = append(found, schedules[i])
 	}

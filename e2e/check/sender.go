@@ -5,11 +5,11 @@ import (
 	"crypto/ecdsa"
 	crand "crypto/rand"
 	"encoding/json"
-	"errors"
 	"math/big"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -37,12 +37,14 @@ type sender struct {
 	gateway int               // selects the gateway that the sender uses for as long as that gateway answers
 	nonces  map[number]number // holds the next nonce, by chain ID
 	tasks   *sync.WaitGroup   // counts the goroutines of all senders
+	isPaid  atomic.Bool       // is set once one of the sender's promises has broken
 }
 
 // newSender returns a sender with a new key, whose gateway has the given index.
 func newSender(r *recorder, gateway int, tasks *sync.WaitGroup) *sender {
 	key, _ := crypto.GenerateKey() // GenerateKey fails only if the system has no randomness.
-	return &sender{r, key, crypto.PubkeyToAddress(key.PublicKey), gateway, map[number]number{}, tasks}
+	address := crypto.PubkeyToAddress(key.PublicKey)
+	return &sender{recorder: r, key: key, address: address, gateway: gateway, nonces: map[number]number{}, tasks: tasks}
 }
 
 // A signedRequest is a request that has been added to the recording.
@@ -54,10 +56,14 @@ type signedRequest struct {
 
 // run sends new requests until the context sending ends. Calls that are under way then continue until ctx ends.
 func (s *sender) run(ctx, sending context.Context) {
+	startPayouts := sync.OnceFunc(func() { s.tasks.Go(func() { s.takePayouts(ctx, sending) }) })
 	for sleep(sending, rand.N(2*time.Second/requestsPerSender)) {
+		if s.isExtended() && s.isPaid.Load() {
+			startPayouts()
+		}
 		chains := make([]Chain, legCounts[rand.N(len(legCounts))])
 		for i := range chains {
-			chains[i] = s.network.Chains[rand.N(len(s.network.Chains))]
+			chains[i] = pick(s.presentChains())
 		}
 		var request signedRequest
 		if rand.N(4) == 0 && s.takesTerms(ctx, chains[0]) {
@@ -90,7 +96,7 @@ func (s *sender) run(ctx, sending context.Context) {
 
 // probe tests a promise that has just arrived, at another gateway. It repeats the request, asks for the receipt or asks
 // for the pending nonce, each either at once or at a random time in the repeat window. Or it sends a new request with
-// the nonces that the promise has used.
+// the nonces that the promise has used. An extended run also looks up a leg's hash.
 func (s *sender) probe(ctx, sending context.Context, request signedRequest, chains []Chain) {
 	gateway := s.gateway + 1
 	var delay time.Duration
@@ -113,6 +119,10 @@ func (s *sender) probe(ctx, sending context.Context, request signedRequest, chai
 		callAfterDelay(s.url(gateway)+"/chain/"+request.firstChain.Name, methodNonce, s.address, "pending")
 	case 6:
 		s.sendInBackground(ctx, s.sign(chains), gateway)
+	case 7:
+		if s.isExtended() && s.hasQuote.Load() { // The release that gives quotes also finds promises.
+			callAfterDelay(s.url(gateway), methodLookup, crypto.Keccak256Hash(pick(request.Txs)))
+		}
 	}
 }
 
@@ -150,12 +160,17 @@ func (s *sender) compose(terms Request, chains []Chain) signedRequest {
 		if isBound {
 			tx = types.NewTx(withBinding(tx, bundleHash(&terms, s.address, txs)))
 		}
-		tx, _ = types.SignTx(tx, types.LatestSignerForChainID(tx.ChainId()), s.key) // The key and the type are valid.
-		raw, _ := tx.MarshalBinary()                                                // MarshalBinary fails only for an unknown transaction type.
-		request.Txs = append(request.Txs, raw)
-		s.locked(func() { s.own[tx.Hash()] = true })
+		request.Txs = append(request.Txs, s.signLeg(tx))
 	}
 	return request
+}
+
+// signLeg signs and encodes a transaction, and has the readers look out for it.
+func (s *sender) signLeg(tx *types.Transaction) []byte {
+	tx, _ = types.SignTx(tx, types.LatestSignerForChainID(tx.ChainId()), s.key) // The key and the type are valid.
+	raw, _ := tx.MarshalBinary()                                                // MarshalBinary fails only for an unknown transaction type.
+	s.locked(func() { s.own[tx.Hash()] = true })
+	return raw
 }
 
 // add adds a request to the recording.
@@ -208,6 +223,7 @@ func (s *sender) pollVerdict(ctx context.Context, request signedRequest, call Ca
 		answer := s.recordCall(ctx, request, urls[rand.N(len(urls))], methodVerdict, receipt.Promise.Sequence, hash)
 		var verdict Verdict
 		if err := json.Unmarshal(answer.Result, &verdict); err == nil && verdict.isFinal() {
+			s.isPaid.CompareAndSwap(false, verdict.Status == "broken")
 			return
 		}
 	}
@@ -215,11 +231,7 @@ func (s *sender) pollVerdict(ctx context.Context, request signedRequest, call Ca
 
 // recordCall makes one call about a request, and adds the call and its answer to the recording.
 func (s *sender) recordCall(ctx context.Context, request signedRequest, url, method string, params ...any) Call {
-	call := Call{Request: request.index, Method: method, URL: url, Sent: time.Now()}
-	result, err := post(ctx, url, method, params...)
-	call.Answered = time.Now()
-	call.Result = result
-	call.Refusal, _ = errors.AsType[*Refusal](err)
+	call := makeCall(ctx, request.index, url, method, params...)
 	s.locked(func() { s.recording.Calls = append(s.recording.Calls, call) })
 	return call
 }

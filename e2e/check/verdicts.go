@@ -1,8 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"maps"
+	"math"
 	"math/big"
 	"slices"
 	"sort"
@@ -27,6 +29,10 @@ func (j *judge) checkVerdicts() {
 	for _, h := range j.promised {
 		p := &h.receipt.Promise
 		due, missed := j.expectedVerdict(h)
+		h.verdict = "honored"
+		if missed != nil {
+			h.verdict = "broken"
+		}
 		found := listed[p.Sequence]
 		isListedWhenDue := len(found) == 1 && found[0].settlementBlock == due
 		j.expect(rightVerdicts, isListedWhenDue,
@@ -113,10 +119,8 @@ func (j *judge) expectedVerdict(h *requestHistory) (due number, missed []number)
 // checkVerdictQueries checks the answers of keelhaul_getVerdict, and requires at least one final answer. That method
 // takes the promise's hash, so its answer shows that the record holds this very promise under the sequence number.
 func (j *judge) checkVerdictQueries(h *requestHistory, missed []number) {
-	wantStatus := "honored"
 	wantPaid := new(big.Int)
 	if missed != nil {
-		wantStatus = "broken"
 		wantPaid = h.receipt.Promise.Penalty.ToInt()
 	}
 	hasFinalAnswer := false
@@ -129,25 +133,37 @@ func (j *judge) checkVerdictQueries(h *requestHistory, missed []number) {
 			continue
 		}
 		hasFinalAnswer = true
-		isRight := v.Status == wantStatus && v.Paid.ToInt().Cmp(wantPaid) == 0 && slices.Equal(v.MissedLegs, missed)
+		isRight := v.Status == h.verdict && v.Paid.ToInt().Cmp(wantPaid) == 0 && slices.Equal(v.MissedLegs, missed)
 		j.expect(rightVerdicts, isRight,
-			"request %d is %s, but %s answered %s", h.index, wantStatus, call.URL, call.Result)
+			"request %d is %s, but %s answered %s", h.index, h.verdict, call.URL, call.Result)
 	}
 	j.expect(rightVerdicts, hasFinalAnswer,
 		"no oracle gave a verdict on the hash of promise %d", h.receipt.Promise.Sequence)
+}
+
+// penaltiesUpTo returns the sum of the penalties that were listed for an address, up to a settlement block.
+func (j *judge) penaltiesUpTo(address common.Address, block number) *big.Int {
+	sum := new(big.Int)
+	for _, v := range j.penalties[address] {
+		if v.settlementBlock <= block {
+			sum.Add(sum, v.broken.Paid.ToInt())
+		}
+	}
+	return sum
 }
 
 // checkLedger checks each sender's balance against the penalties that were listed for it (G1). It also checks that the
 // escrow, the bond, the burned amount and all clients' penalties keep the same total, and that the escrow covers what
 // is reserved (G36). It assumes that nobody moves collateral or reports a conflict during the run.
 func (j *judge) checkLedger(blocks []BlockVerdicts) {
-	owed := sums[common.Address]{}
+	j.penalties = map[common.Address][]listedVerdict{}
 	paidUpTo := map[number]*big.Int{} // holds the sum of all penalties up to each settlement block
 	paid := new(big.Int)
 	brokenCount := 0
 	for _, block := range blocks {
 		for _, broken := range block.Broken {
-			owed.add(broken.Beneficiary, broken.Paid.ToInt())
+			verdict := listedVerdict{block.SettlementBlock, &broken}
+			j.penalties[broken.Beneficiary] = append(j.penalties[broken.Beneficiary], verdict)
 			paid = new(big.Int).Add(paid, broken.Paid.ToInt())
 		}
 		paidUpTo[block.SettlementBlock] = paid
@@ -155,9 +171,14 @@ func (j *judge) checkLedger(blocks []BlockVerdicts) {
 	}
 	j.addFigure("%d promises of all clients broke, and %v wei were paid", brokenCount, paid)
 	j.expect(completeRecording, len(j.Payments) > 0 && len(j.Collateral) > 0, "the ledger was not read")
+	paidOut := map[common.Address]*big.Int{} // checkLedgerAccounts compares these last readings with the credits.
+	for _, ledger := range j.Ledger {
+		paidOut[ledger.Address] = ledger.PaidOut.ToInt()
+	}
 	for _, p := range j.Payments {
-		j.expect(paidOnce, owed.equal(p.Address, p.Paid.ToInt()),
-			"%+v, but the penalties come to %v", p, owed[p.Address])
+		owed := j.penaltiesUpTo(p.Address, math.MaxUint64)
+		owed.Sub(owed, cmp.Or(paidOut[p.Address], common.Big0))
+		j.expect(paidOnce, owed.Cmp(p.Paid.ToInt()) == 0, "%+v, but the penalties less the payouts come to %v", p, owed)
 	}
 	var firstTotal *big.Int
 	for _, c := range j.Collateral {

@@ -113,6 +113,7 @@ type Second struct {
 	Counts
 	LatencyMs map[string]float64 `json:"latencyMs"`
 	Arrived   uint64             `json:"arrived"` // receipts that arrived in this second, whenever requested
+	GapMs     float64            `json:"gapMs"`   // the longest gap between receipts that began in this second
 }
 
 // A Chain holds one rollup's figures in one phase. A block belongs to the phase that contains the mean scheduled time

@@ -165,6 +165,8 @@ func (t *tally) addReceipt(r *history.Request, phase *Phase) {
 func (t *tally) endGap(at history.Time) {
 	gap := span{t.lastReceipt, max(t.lastReceipt, at)}
 	t.lastReceipt = gap.to
+	began := &t.report.Seconds[min(int(gap.from/second), len(t.seconds)-1)]
+	began.GapMs = max(began.GapMs, ms(gap.to-gap.from))
 	for _, measured := range t.measured {
 		t.report.LongestGapMs = max(t.report.LongestGapMs, ms(gap.overlap(measured)))
 	}
