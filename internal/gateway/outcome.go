@@ -10,6 +10,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/payments"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
@@ -98,6 +99,9 @@ func (r *outcomeReader) refusal(o *protocol.Outcome) error {
 		return &refusal.Error{Reason: o.Refusal, Detail: detail, ChainID: chain.ChainID, MinGasPrice: o.MinGasPrice()}
 	case refusal.BundleRequired:
 		return o.Refusal.Because("txs[%d] is bound to other legs or terms", o.Leg)
+	case refusal.Unsupported:
+		return o.Refusal.Saying("%s is the deposit vault, where this ether would be lost; only keelhaul collateral deposit "+
+			"can send there", payments.DepositVault)
 	case refusal.PenaltyTooLow:
 		if bought := o.Amount; bought != nil && bought.Lt(r.genesis.MaxPenalty) {
 			return o.Refusal.Because("the penalty is %d times the fees, which makes %s wei",

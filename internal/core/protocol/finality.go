@@ -165,6 +165,8 @@ type SettlementStatus struct {
 	RegistryVersion uint64 `pb:"45"`
 	// Release is the release that is in force.
 	Release genesis.Release `pb:"60"`
+	// Deposits has the hashes of the announced deposits' transfers, one after another. It is empty before release 4.
+	Deposits []byte `pb:"131"`
 }
 
 // AskedAt returns when the question was sent, for its sender, who gets the answer now. A link that lags delivers a

@@ -286,6 +286,9 @@ func (s *State) SettlementStatus() *protocol.SettlementStatus {
 	status := &protocol.SettlementStatus{Height: s.Height, Escrow: &backing, Recorded: s.Recorded, Release: s.Release()}
 	status.RegistryVersion = s.genesis.RegistryVersion
 	status.Withdrawing = len(s.Ledger.Withdrawals) > 0
+	if status.Release >= genesis.Release4 {
+		status.Deposits = s.Transit.AwaitedHashes()
+	}
 	for i := range s.Chains {
 		header := &s.Chains[i].Final.Header
 		status.Chains = append(

@@ -52,6 +52,16 @@ func (t *Transit) CheckDeposit(g *genesis.Genesis, raw []byte, amount *uint256.I
 	return chain, Deposit{TxHash: tx.Hash, From: tx.From, Nonce: tx.Nonce, Amount: tx.Value}, nil
 }
 
+// AwaitedHashes returns protocol.SettlementStatus.Deposits. The book admits no other transfer to the vault.
+func (t *Transit) AwaitedHashes() (hashes []byte) {
+	for _, c := range t.Chains {
+		for i := range c.Awaited {
+			hashes = append(hashes, c.Awaited[i].TxHash[:]...)
+		}
+	}
+	return hashes
+}
+
 // Supply returns the most ether that can be in circulation on a chain. On a test network, where every address has some,
 // that is ledger.MaxAmount.
 func (t *Transit) Supply(g *genesis.Genesis, chain int) uint256.Int {

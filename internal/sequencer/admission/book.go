@@ -91,6 +91,8 @@ type totals struct {
 	ExpiredMs uint64 `rlp:"optional"`
 	// HeightClockMs is ClockMs when Height last rose.
 	HeightClockMs uint64 `rlp:"optional"`
+	// Deposits comes from the latest settlement status.
+	Deposits string `rlp:"optional"`
 }
 
 // A Decision is the outcome of one request: a refusal, a promise, a wait, or the answer to a query.
@@ -268,6 +270,7 @@ func (b *Book) applySettlementStatus(status *SettlementStatus) {
 	b.Height = status.Height
 	b.Recorded = status.Recorded
 	b.Escrow = *status.Escrow
+	b.Deposits = status.Deposits
 	b.limits = newBudgetLimits(b.genesis, &b.Escrow)
 	b.collateral.forgetBeneficiaries(&b.limits)
 	for i, c := range b.chains[:min(len(b.chains), len(status.Chains))] {

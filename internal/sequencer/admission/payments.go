@@ -6,6 +6,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/evm"
 	"github.com/keelhaul/keelhaul/internal/core/payments"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -46,6 +47,19 @@ func (c *chain) awaitsPayout(address *common.Address, amount *uint256.Int) bool 
 // that has run dry could never be filled again. A bound leg keeps the floor, below which the record would pay it as a split.
 func isDeposit(r *protocol.Request) bool {
 	return len(r.Txs) == 1 && r.Txs[0].To == payments.DepositVault && !r.Txs[0].IsBound()
+}
+
+// isUnannouncedDeposit reports whether a transaction would put ether in the deposit vault for which nobody is credited.
+func (b *Book) isUnannouncedDeposit(tx *ethtx.Tx) bool {
+	if tx.To != payments.DepositVault {
+		return false
+	}
+	for rest := b.Deposits; len(rest) >= common.HashLength; rest = rest[common.HashLength:] {
+		if rest[:common.HashLength] == string(tx.Hash[:]) {
+			return false
+		}
+	}
+	return true
 }
 
 // importIfCreditsAreLost starts an import if settlement has forgotten credits that the book has yet to count.

@@ -18,6 +18,7 @@ type SettlementStatus struct {
 	Chains      []ChainFinality
 	Signers     []common.Address `rlp:"optional"`
 	Withdrawing bool             `rlp:"optional"`
+	Deposits    string           `rlp:"optional"`
 }
 
 // A ChainFinality is what the log keeps of a protocol.ChainFinality.
@@ -40,5 +41,5 @@ func NewSettlementStatus(m *protocol.SettlementStatus) *SettlementStatus {
 	for i, c := range m.Chains {
 		chains[i] = ChainFinality{c.Final, c.FinalHash, c.Accepted, c.Inclusions, c.After, c.AcceptedHash, c.CreditsAfter, string(c.Arriving), c.Surety}
 	}
-	return &SettlementStatus{m.Height, m.Escrow, m.Recorded, m.Accepted, chains, m.Signers, m.Withdrawing}
+	return &SettlementStatus{m.Height, m.Escrow, m.Recorded, m.Accepted, chains, m.Signers, m.Withdrawing, string(m.Deposits)}
 }

@@ -103,7 +103,7 @@ func (b *Book) stillWaits(w *waiter) Decision {
 func (b *Book) causeToWait(r *protocol.Request, judged Decision, isBehind bool) cause {
 	switch judged.Refusal {
 	case refusal.NonceTooLow, refusal.Expired, refusal.UnknownChain, refusal.ChainLagging, refusal.Unavailable,
-		refusal.BundleRequired, refusal.UnauthorizedBeneficiary, refusal.Pruned:
+		refusal.BundleRequired, refusal.UnauthorizedBeneficiary, refusal.Pruned, refusal.Unsupported:
 		return cause{}
 	}
 	if !r.MayWait || b.isTooFarOff(r) {
