@@ -121,6 +121,9 @@ func (c *addChainCmd) Run(ctx context.Context, parent *adminCmd) error {
 			return err
 		}
 	}
+	if s.chain(c.Name).Unfunded {
+		fmt.Printf("%s starts without ether. Payouts bring it there, as with keelhaul payout --chain %[1]s.\n", c.Name)
+	}
 	if needsSurety {
 		fmt.Printf("%s gets promises only as far as its surety covers them. Its team pays one with:\n"+
 			"  keelhaul collateral deposit ETHER --surety %[1]s --from CHAIN --key KEY --config %s\n\n", c.Name, s.Dir)
@@ -176,7 +179,7 @@ func (s *settlementClient) addChain(ctx context.Context, terms *record.ChainTerm
 // isRegistered reports whether the network has an open chain with exactly these terms.
 func isRegistered(g *genesis.Genesis, terms *record.ChainTerms) bool {
 	return slices.ContainsFunc(g.Chains, func(c genesis.Chain) bool {
-		c.StartMs = 0
+		c.StartMs, c.Unfunded = 0, false
 		return reflect.DeepEqual(c, terms.Chain())
 	})
 }

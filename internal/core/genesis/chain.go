@@ -51,6 +51,8 @@ type Chain struct {
 	Engine  Engine `json:"engine,omitzero" pb:"8"`
 	// FeeRecipient is the miner that the chain's new blocks name.
 	FeeRecipient common.Address `json:"feeRecipient,omitzero" pb:"9"`
+	// Unfunded says that no address starts with ether. It is set for a chain that joins a network that is not for testing.
+	Unfunded bool `json:"unfunded,omitzero" pb:"131"`
 
 	// Earlier has the parameters that the chain had before each change, oldest first.
 	Earlier []Period `json:"earlier,omitempty" pb:"10"`

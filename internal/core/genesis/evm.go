@@ -56,6 +56,9 @@ func (c *Chain) HeaderBaseFee() uint64 {
 // FundingOf returns the balances with which a chain starts. Ethereum's state cannot give ether to every address, so on
 // an EVM chain InitialBalance goes to ten well-known accounts.
 func (g *Genesis) FundingOf(chain int) Funding {
+	if g.Chains[chain].Unfunded {
+		return Funding{}
+	}
 	if !g.Chains[chain].IsEVM() {
 		return g.Funding()
 	}

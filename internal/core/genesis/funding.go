@@ -12,7 +12,7 @@ type Funding struct {
 	Alloc    map[common.Address]*uint256.Int
 }
 
-// Funding returns the balances with which every chain starts.
+// Funding returns the balances with which the founding chains start.
 func (g *Genesis) Funding() Funding { return Funding{Everyone: *g.InitialBalance, Alloc: g.Alloc} }
 
 // Of returns the first balance of an address. The caller must not change it.

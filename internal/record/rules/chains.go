@@ -20,7 +20,7 @@ func (s *State) Rules() *genesis.Genesis { return s.genesis }
 // the time.
 func (s *State) checkChainTx(tx *record.OperatorTx) error {
 	if _, err := s.rulesAfter(tx, s.genesis.TimeMs); err != nil {
-		return refusal.Malformed.Because("%v", err)
+		return refusal.Malformed.Saying("%v", err)
 	}
 	return nil
 }
@@ -34,7 +34,9 @@ func (s *State) rulesAfter(tx *record.OperatorTx, timeMs int64) (*genesis.Genesi
 	case terms == nil || !tx.Kind.ConcernsChain():
 		return nil, errors.New("an operator transaction names a chain if, and only if, it adds, changes or removes one")
 	case tx.Kind == record.AddChain:
-		return g.AddChain(terms.Chain(), timeMs)
+		c := terms.Chain()
+		c.Unfunded = s.ConservesEther()
+		return g.AddChain(c, timeMs)
 	}
 	chain, err := g.OpenChain(terms.Name)
 	if err != nil {
@@ -44,7 +46,13 @@ func (s *State) rulesAfter(tx *record.OperatorTx, timeMs int64) (*genesis.Genesi
 		return g.CloseChain(chain, s.Height)
 	}
 	c := &g.Chains[chain]
-	return g.SetChain(chain, cmp.Or(terms.GasLimit, c.GasLimit), *cmp.Or(terms.FeeRecipient, &c.FeeRecipient), timeMs)
+	feeRecipient := *cmp.Or(terms.FeeRecipient, &c.FeeRecipient)
+	if s.ConservesEther() {
+		if err := s.Transit.CheckRecipient(g, chain, feeRecipient); err != nil {
+			return nil, err
+		}
+	}
+	return g.SetChain(chain, cmp.Or(terms.GasLimit, c.GasLimit), feeRecipient, timeMs)
 }
 
 // applyChainTx gives effect to a checked operator transaction about a chain.

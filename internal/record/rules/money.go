@@ -28,7 +28,14 @@ func (s *State) startTransit(sinceMs uint64) {
 	if s.Transit != nil {
 		s.Transit.Index(len(s.Chains))
 	}
+	if s.ConservesEther() {
+		s.Transit.RequireSureties(s.genesis, 0)
+	}
 }
+
+// ConservesEther reports whether chains join without ether, and leave only once their balances are in the ledger. On a test
+// network every address has ether from nowhere.
+func (s *State) ConservesEther() bool { return s.Release() >= genesis.Release4 && !s.genesis.Testing }
 
 // checkPayout is check for a payout.
 func (s *State) checkPayout(p *promise.Payout) (done bool, err error) {

@@ -18,11 +18,18 @@ func (s *State) Release() genesis.Release {
 	return s.genesis.FirstRelease()
 }
 
-// checkStartRelease returns a refusal unless tx names the next release, and this program can run that.
+// checkStartRelease returns a refusal unless tx names the next release, and that can start.
 func (s *State) checkStartRelease(tx *record.OperatorTx) error {
 	if next := s.Release() + 1; next > genesis.LatestRelease || tx.Amount.CmpUint64(uint64(next)) != 0 {
 		return refusal.Malformed.Because("release %s cannot start: release %d is in force, and this node runs release %d",
 			tx.Amount.Dec(), s.Release(), genesis.LatestRelease)
+	}
+	if s.Release() == genesis.Release3 { // Release 4 would sell no promise on a chain that lacks its surety.
+		for chain, c := range s.genesis.Running {
+			if err := s.Transit.CheckRecipient(s.genesis, chain, c.FeeRecipient); err != nil && c.IsOpen() {
+				return refusal.Malformed.Saying("release 4 cannot start: %v", err)
+			}
+		}
 	}
 	return nil
 }

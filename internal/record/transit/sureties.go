@@ -1,6 +1,8 @@
 package transit
 
 import (
+	"fmt"
+
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
@@ -21,8 +23,8 @@ type Surety struct {
 // IsPledged reports whether a surety, which may be nil, has a guarantor.
 func (s *Surety) IsPledged() bool { return s != nil && s.Guarantor != common.Address{} }
 
-// NeedsSurety reports whether a chain that joins with that fee recipient sells no penalty until it has a surety. That
-// holds for each chain whose fees show that it is not the operator's own, unless the ether is only for testing.
+// NeedsSurety reports whether a chain with that fee recipient sells no penalty until it has a surety. That holds for each
+// chain whose fees show that it is not the operator's own, unless the ether is only for testing.
 func NeedsSurety(g *genesis.Genesis, feeRecipient common.Address) bool {
 	return !g.Testing && feeRecipient != common.Address{} && feeRecipient != g.Operator
 }
@@ -31,11 +33,25 @@ func NeedsSurety(g *genesis.Genesis, feeRecipient common.Address) bool {
 func (t *Transit) Join(g *genesis.Genesis) {
 	known := len(t.Chains)
 	t.Extend(len(g.Chains))
-	for chain := max(known, len(g.Founding().Chains)); chain < len(g.Chains); chain++ {
-		if NeedsSurety(g, g.Chains[chain].FeeRecipient) {
+	t.RequireSureties(g, max(known, len(g.Founding().Chains)))
+}
+
+// RequireSureties gives an empty surety to each chain from first on that needs one, and has none.
+func (t *Transit) RequireSureties(g *genesis.Genesis, first int) {
+	for chain := first; chain < len(g.Chains); chain++ {
+		if t.CheckRecipient(g, chain, g.Chains[chain].FeeRecipient) != nil {
 			t.Chains[chain].Surety = new(Surety)
 		}
 	}
+}
+
+// CheckRecipient returns an error if a chain with that fee recipient would sell penalties that no surety limits.
+func (t *Transit) CheckRecipient(g *genesis.Genesis, chain int, feeRecipient common.Address) error {
+	if NeedsSurety(g, feeRecipient) && t.Chains[chain].Surety == nil {
+		return fmt.Errorf("with the fee recipient %s, %s needs a surety; first run keelhaul collateral deposit ETHER "+
+			"--surety %[2]s --from CHAIN --key KEY", feeRecipient, g.Chains[chain].Name)
+	}
+	return nil
 }
 
 // Pledge adds a deposit to a chain's surety. If another guarantor has come first, the deposit goes to its payer's balance.
