@@ -53,6 +53,7 @@ A few terms recur:
   is healthy.
 - [waiting-in-the-book.md](waiting-in-the-book.md): One call is one request, which waits in the book if it must.
 - [lower-penalties.md](lower-penalties.md): A request gets the penalty that is on sale, unless it insists on more.
+- [conservation.md](conservation.md): Chains join without ether and leave emptied, and a successor proves its ether or stops.
 - [money.md](money.md): Payouts go through a queue that headers count, fees are split evenly, and a surety stops farming.
 - [limits-at-the-call.md](limits-at-the-call.md): Clients fix a request's blocks and expiry when they are called.
 

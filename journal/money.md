@@ -47,7 +47,7 @@ user's. So it gains nothing only if it forfeits as much as it collects.
 
 At first the surety was only an option, so a rollup that joined by the usual command could farm. Now a chain that joins with
 another's fee recipient starts with an empty one. A founding chain, or one that gets its recipient later, does not: that would
-close a running chain, and the operator holds its keys.
+close a running chain, and the operator holds its keys. [Release 4](conservation.md) closes that gap too.
 
 Without a surety the gain remains, within G14. No rule can tell a chain's fault from the sequencers', so with one the team
 trusts the operator.

@@ -222,10 +222,12 @@ func (c *setChainCmd) Run(ctx context.Context, parent *adminCmd) error {
 }
 
 type removeChainCmd struct {
-	Name string `arg:"" help:"The chain's name. No other chain can ever use its name or its ID."`
+	Name    string       `arg:"" help:"The chain's name. No other chain can ever use its name or its ID."`
+	Abandon *etherAmount `placeholder:"ETHER" help:"The most ether that may end with the chain, because contracts hold it or no node of the chain is up (default: none)."`
+	gatewayFlags
 }
 
-// Run closes the chain, waits until it has left, and removes its nodes. It skips what an earlier run has done.
+// Run closes and empties the chain, waits until it has left, and removes its nodes. It skips what an earlier run has done.
 func (c *removeChainCmd) Run(ctx context.Context, parent *adminCmd) error {
 	s, err := parent.connectForChains(ctx)
 	if err != nil {
@@ -235,13 +237,12 @@ func (c *removeChainCmd) Run(ctx context.Context, parent *adminCmd) error {
 	switch chain := s.chain(c.Name); {
 	case chain == nil || (chain.HasLeft() && len(nodes) == 0):
 		_, err = s.Current().OpenChain(c.Name)
-	case chain.IsOpen():
-		err = s.changeChains(ctx, record.RemoveChain, &record.ChainTerms{Name: c.Name})
+	case !chain.HasLeft():
+		err = c.closeAndEmpty(ctx, s)
 	}
 	if err != nil {
 		return err
 	}
-	fmt.Printf("Settlement block %d has closed %s to new promises.\n", s.chain(c.Name).ClosedAt, c.Name)
 	if err := s.awaitLeaving(ctx, c.Name); err != nil {
 		return err
 	}
@@ -263,11 +264,46 @@ func (c *removeChainCmd) Run(ctx context.Context, parent *adminCmd) error {
 	return nil
 }
 
+func (c *removeChainCmd) closeAndEmpty(ctx context.Context, s *settlementClient) error {
+	if s.Genesis.HasFreeEther() { // No ledger could hold the balances of all addresses.
+		fmt.Printf("This network is for tests, so the balances on %s end with it.\n", c.Name)
+		return c.close(ctx, s)
+	}
+	exit := &chainExit{settlementClient: s, name: c.Name, gateways: c.gatewaysOf(s.Network)}
+	if c.Abandon != nil {
+		exit.mayAbandon = c.Abandon.wei
+	}
+	if err := exit.check(ctx); err != nil {
+		return fmt.Errorf("nothing was changed: %w", err)
+	}
+	if err := c.close(ctx, s); err != nil {
+		return err
+	}
+	if err := exit.finish(ctx); err != nil {
+		return fmt.Errorf("%s is closed, and stays until its balances have moved; run this command again: %w", c.Name, err)
+	}
+	return nil
+}
+
+func (c *removeChainCmd) close(ctx context.Context, s *settlementClient) error {
+	if s.chain(c.Name).IsOpen() {
+		if err := s.changeChains(ctx, record.RemoveChain, &record.ChainTerms{Name: c.Name}); err != nil {
+			return err
+		}
+	}
+	fmt.Printf("Settlement block %d has closed %s to new promises.\n", s.chain(c.Name).ClosedAt, c.Name)
+	return nil
+}
+
+// timeToLastDeadline returns how long it can take until every promise that exists now has a verdict.
+func (s *settlementClient) timeToLastDeadline() time.Duration {
+	blocks := rules.LookbackBlocks(s.Genesis) - s.Genesis.ClaimWindow
+	return time.Duration(blocks) * time.Duration(s.Genesis.SettlementBlockMs) * time.Millisecond
+}
+
 // awaitLeaving waits until a closed chain has left. If the chain is down, that lasts until its promises' deadlines.
 func (s *settlementClient) awaitLeaving(ctx context.Context, name string) error {
-	lastDeadline := time.Duration(rules.LookbackBlocks(s.Genesis)-s.Genesis.ClaimWindow) *
-		time.Duration(s.Genesis.SettlementBlockMs) * time.Millisecond
-	ctx, cancel := context.WithTimeout(ctx, lastDeadline)
+	ctx, cancel := context.WithTimeout(ctx, s.timeToLastDeadline())
 	defer cancel()
 	for registry.Fetch(ctx, s.Network) != nil || !s.chain(name).HasLeft() {
 		if rpcclient.Sleep(ctx, chainPollInterval); ctx.Err() != nil {

@@ -16,14 +16,15 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
-	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/payments"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/record/transit"
 	"github.com/keelhaul/keelhaul/internal/settlement"
 )
 
@@ -58,7 +59,7 @@ func (c *depositCmd) Run(ctx context.Context) error {
 		return c.send(ctx, tx)
 	}
 	if !isRepeat {
-		if tx.Funding, err = c.signTransfer(ctx, s); err != nil {
+		if tx.Funding, err = c.signTransfer(ctx, s, tx.Purpose()); err != nil {
 			return err
 		}
 	}
@@ -77,7 +78,7 @@ func (c *depositCmd) Run(ctx context.Context) error {
 }
 
 // signTransfer returns the transaction that pays the deposit.
-func (c *depositCmd) signTransfer(ctx context.Context, s *settlementClient) ([]byte, error) {
+func (c *depositCmd) signTransfer(ctx context.Context, s *settlementClient, purpose transit.Purpose) ([]byte, error) {
 	gateways, err := client.Dial(ctx, c.gatewaysOf(s.Network)...)
 	if err != nil {
 		return nil, err
@@ -96,7 +97,7 @@ func (c *depositCmd) signTransfer(ctx context.Context, s *settlementClient) ([]b
 	}
 	var problems []error
 	for _, chain := range chains {
-		transfer, err := transferToVault(ctx, gateways, chain, key, c.Ether.wei.ToBig())
+		transfer, err := transferToVault(ctx, gateways, chain, key, c.Ether.wei.ToBig(), []byte(purpose))
 		if err == nil {
 			fmt.Printf("%s pays the deposit on %s.\n", crypto.PubkeyToAddress(key.PublicKey), chain.Name)
 			return transfer.MarshalBinary()
@@ -109,7 +110,7 @@ func (c *depositCmd) signTransfer(ctx context.Context, s *settlementClient) ([]b
 
 // transferToVault signs a payment to the deposit vault, unless the key's balance is too low.
 func transferToVault(
-	ctx context.Context, gateways *client.Client, chain client.Chain, key *ecdsa.PrivateKey, amount *big.Int,
+	ctx context.Context, gateways *client.Client, chain client.Chain, key *ecdsa.PrivateKey, amount *big.Int, data []byte,
 ) (*types.Transaction, error) {
 	payer := crypto.PubkeyToAddress(key.PublicKey)
 	nonce, errOfNonce := gateways.Nonce(ctx, chain.Name, payer)
@@ -122,7 +123,9 @@ func transferToVault(
 	if i := slices.IndexFunc(slots, func(s client.Slot) bool { return s.ChainID == chain.ChainID }); i >= 0 {
 		price.SetUint64(max(chain.BaseFee, slots[i].SuggestedGasPrice))
 	}
-	tx := types.NewTx(&types.LegacyTx{Nonce: nonce, GasPrice: price, Gas: params.TxGas, To: &payments.DepositVault, Value: amount})
+	tx := types.NewTx(&types.LegacyTx{
+		Nonce: nonce, GasPrice: price, Gas: ethtx.IntrinsicGas(data, false), To: &payments.DepositVault, Value: amount, Data: data,
+	})
 	if balance.Cmp(tx.Cost()) < 0 {
 		return nil, fmt.Errorf("%s has %s ether on %s, and needs %s", payer, inEther(balance), chain.Name, inEther(tx.Cost()))
 	}

@@ -78,6 +78,7 @@ type planFlags struct {
 	remainsFlags
 	Successor       bool          `help:"Accept a successor network, or ask for one although the genesis could stay."`
 	LoseChainBlocks bool          `help:"Accept that final transactions are undone, or may be, because no disk has their blocks."`
+	MisplaceEther   bool          `help:"Accept that the payouts, deposits or balances which the plan lists are lost, paid twice or paid to the wrong place, because no disk proves whose they are."`
 	End             uint64        `placeholder:"BLOCK" help:"If the anchors are lost, vouch that no later settlement block was ever final. If one was, the record forks and the bond can be slashed."`
 	Fund            *etherAmount  `placeholder:"ETHER" help:"The most that a successor pays for claims of old receipts (default: the escrow and the bond). Lower it if an old key was stolen."`
 	ClaimFor        time.Duration `default:"168h" help:"For how long a successor takes such claims. No collateral can be withdrawn meanwhile."`
@@ -88,8 +89,8 @@ func (f *planFlags) plan(ctx context.Context, survey *recovery.Survey) (*recover
 		return nil, errors.New("set --claim-for above zero")
 	}
 	choices := recovery.Choices{
-		Successor: f.Successor, LoseChainBlocks: f.LoseChainBlocks, End: f.End, ClaimFor: f.ClaimFor,
-		Now: time.Now(), Random: rand.Reader,
+		Successor: f.Successor, LoseChainBlocks: f.LoseChainBlocks, MisplaceEther: f.MisplaceEther,
+		End: f.End, ClaimFor: f.ClaimFor, Now: time.Now(), Random: rand.Reader,
 	}
 	if f.Fund != nil {
 		choices.Fund = &f.Fund.wei

@@ -4,16 +4,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/payments"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/ops/monitor"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/platform/registry"
 	"github.com/keelhaul/keelhaul/internal/record"
 )
 
@@ -39,18 +42,23 @@ func (*finishUpgradeCmd) Run(ctx context.Context, parent *adminCmd) error {
 			return fmt.Errorf("%w; it is safe to run this command again", err)
 		}
 	}
-	awaitGateways(ctx, s.Network)
+	awaitNewRules(ctx, s.Network)
 	fmt.Printf("Release %d is in force. No node can go back to an earlier one.\n", release)
 	return nil
 }
 
-// awaitGateways gives the gateways a moment to hear of the release from the sequencers. Until then they refuse quotes.
-func awaitGateways(ctx context.Context, network *config.Network) {
+// awaitNewRules gives the sequencers and the gateways a moment to hear of the release. Only under its rules is a quote for a
+// transfer to the deposit vault refused as unsupported.
+func awaitNewRules(ctx context.Context, network *config.Network) {
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()
-	leg := map[string]any{"chainId": network.Genesis.Chains[0].ChainID, "to": network.Genesis.Operator, "gas": params.TxGas}
+	_ = registry.Fetch(ctx, network) // At worst, the wait lasts its whole time.
+	chains := network.Current().Chains
+	open := slices.IndexFunc(chains, func(c genesis.Chain) bool { return c.IsOpen() })
+	leg := map[string]any{"chainId": chains[max(open, 0)].ChainID, "to": payments.DepositVault, "gas": params.TxGas}
+	quote := map[string]any{"legs": []any{leg}}
 	for _, gateway := range network.Of(config.Gateway) {
-		for errors.Is(jsonrpc.Call(ctx, gateway.URL(), nil, "keelhaul_quote", map[string]any{"legs": []any{leg}}), refusal.Malformed) {
+		for ctx.Err() == nil && !errors.Is(jsonrpc.Call(ctx, gateway.URL(), nil, "keelhaul_quote", quote), refusal.Unsupported) {
 			time.Sleep(20 * time.Millisecond)
 		}
 	}

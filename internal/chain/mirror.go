@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/accounts"
 	"github.com/keelhaul/keelhaul/internal/core/evm"
@@ -35,6 +36,11 @@ func (m *Mirror) Head() (protocol.Header, common.Hash) {
 // Account returns an account after the last block.
 func (m *Mirror) Account(address common.Address) accounts.Account {
 	return m.state.accounts.Get(address)
+}
+
+// Balances yields the balances after the last block, except for those that every address starts with.
+func (m *Mirror) Balances(yield func(common.Address, uint256.Int) bool) {
+	m.state.accounts.Balances(yield)
 }
 
 // Apply executes the next block, which must give its header. After an error the Mirror is of no use.

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -311,23 +310,6 @@ func (r *Remains) BlocksAfter(after promise.BlockNumber, visit func(promise.Bloc
 		visit(id.Number, hashes)
 		return err
 	})
-}
-
-// HeadersAfter returns the headers of the surviving blocks after a number, in order.
-func (r *Remains) HeadersAfter(after promise.BlockNumber) (headers []protocol.Header, err error) {
-	err = r.walk(after+1, func(_ blockstore.ID, records [][]byte) error {
-		seal, err := blockstore.Decode(records[len(records)-1])
-		headers = append(headers, seal.Header)
-		return err
-	})
-	slices.Reverse(headers)
-	return headers, err
-}
-
-// Account returns an address's nonce and balance after the last block.
-func (r *Remains) Account(address common.Address) (nonce uint64, balance uint256.Int) {
-	account := r.state.accounts.Get(address)
-	return account.Nonce, account.Balance
 }
 
 // Write durably writes the accounts and all surviving blocks into an empty directory. That directory then serves as a

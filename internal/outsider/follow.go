@@ -46,17 +46,19 @@ type finalBlock struct {
 	Hash   common.Hash
 }
 
-// Follow returns a Follower at the genesis of the chain with a name. oracleURL may be the gateway's own.
-func (g *Gateway) Follow(ctx context.Context, name, oracleURL string) (*Follower, error) {
+// Follow returns a Follower at the genesis of the chain with a name. An oracle's URL may be the gateway's own.
+func (g *Gateway) Follow(ctx context.Context, name string, oracleURLs ...string) (*Follower, error) {
 	rules, err := g.Rules(ctx)
 	if err != nil {
 		return nil, err
 	}
 	f := &Follower{gateway: g, rules: rules}
-	f.oracle = jsonrpc.NewHedgedCaller(time.Second, func() []string { return []string{oracleURL} })
-	if f.index, err = rules.OpenChain(name); err == nil {
-		f.Mirror, err = chain.NewMirror(rules, f.index, nil)
+	f.oracle = jsonrpc.NewHedgedCaller(time.Second, func() []string { return oracleURLs })
+	if f.index = rules.ChainByName(name); f.index < 0 || rules.Chains[f.index].HasLeft() {
+		_, err = rules.OpenChain(name)
+		return nil, err
 	}
+	f.Mirror, err = chain.NewMirror(rules, f.index, nil)
 	return f, err
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/record/transit"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -61,6 +62,8 @@ const (
 	RemoveChain
 	// DepositSurety takes an amount, and ChainTerms with only a name.
 	DepositSurety
+	// ReturnBalances takes Balances, and ChainTerms with only a name.
+	ReturnBalances
 )
 
 // IsDeposit reports whether operator transactions of a kind bring ether into the ledger.
@@ -83,6 +86,19 @@ type OperatorTx struct {
 	Chain *ChainTerms `rlp:"optional,nil"`
 	// Funding is the signed transaction that pays a deposit's amount to payments.DepositVault on some chain.
 	Funding []byte `rlp:"optional"`
+	// Balances has the next balances of a closed chain, as evm.Credits. See transit.Exit.
+	Balances string `rlp:"optional"`
+}
+
+// Purpose returns what a deposit is for.
+func (tx *OperatorTx) Purpose() transit.Purpose {
+	switch tx.Kind {
+	case DepositSurety:
+		return transit.ForSurety(tx.Chain.Name)
+	case DepositBond:
+		return transit.ForBond
+	}
+	return transit.ForEscrow
 }
 
 // NewTag draws the tag of a command. It is never 0.
@@ -102,7 +118,8 @@ func DecodeAction(encoded []byte) (*Action, error) {
 	if err := rlp.DecodeBytes(encoded, a); err != nil {
 		return nil, refusal.Malformed.Because("not an action: %v", err)
 	}
-	if len(encoded) > MaxActionBytes && a.Split == nil {
+	mayBeLong := a.Split != nil || (a.OperatorTx != nil && a.OperatorTx.Kind == ReturnBalances)
+	if len(encoded) > MaxActionBytes && !mayBeLong {
 		return nil, errLongAction
 	}
 	set := 0
@@ -128,6 +145,9 @@ func (tx *OperatorTx) Digest(genesis common.Hash) common.Hash {
 	}
 	if len(tx.Funding) > 0 {
 		fields = append(fields, tx.Funding)
+	}
+	if tx.Balances != "" {
+		fields = append(fields, []string{tx.Balances}) // As a list, it cannot pass for Funding.
 	}
 	return crypto.Keccak256Hash(Encode(fields))
 }

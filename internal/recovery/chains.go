@@ -116,6 +116,11 @@ func (p *Plan) findChains() error {
 // block that says so is lost.
 func (p *Plan) refound() *genesis.Genesis {
 	g := p.rules().Refounded()
+	for i, c := range p.rules().Running {
+		if c.IsLeaving() && p.record.state.ConservesEther() { // It stays, closed, until its balances have moved.
+			g.Chains[i].ClosedAt, g.Chains[i].RemovedAt = 1, 0
+		}
+	}
 	for _, c := range g.Running {
 		if p.record.Network.IsRemoved(c.Name) {
 			c.ClosedAt, c.RemovedAt = p.record.state.Height+1, p.record.state.Height+1

@@ -25,6 +25,8 @@ type Choices struct {
 	Successor bool
 	// LoseChainBlocks allows a plan that may undo final transactions to be applied.
 	LoseChainBlocks bool
+	// MisplaceEther allows one in which ether may be lost, be paid twice, or go to the wrong place.
+	MisplaceEther bool
 	// End, unless it is 0, is the operator's word that no later block was published. It stands in for lost anchors.
 	End uint64
 	// Fund is the most that a successor pays for claims of this network's receipts. Nil means the escrow and the bond.
@@ -60,6 +62,7 @@ type Plan struct {
 	// mayEndEarly is true unless the record provably has the last final block, and undoesFinality if a final transaction
 	// may not come back.
 	mayEndEarly, undoesFinality bool
+	misplacesEther              bool     // whether too little has survived to put all ether where it belongs
 	terms                       []string // what a successor does for the users of this network
 
 	next     *config.Network
@@ -316,6 +319,9 @@ func (p *Plan) missingConsent() (flags []string) {
 	}
 	if p.undoesFinality && !p.choices.LoseChainBlocks {
 		flags = append(flags, "--lose-chain-blocks")
+	}
+	if p.misplacesEther && !p.choices.MisplaceEther {
+		flags = append(flags, "--misplace-ether")
 	}
 	return flags
 }

@@ -1,29 +1,117 @@
 package recovery
 
 import (
+	"errors"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/keelhaul/keelhaul/internal/core/payments"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/transit"
 )
 
-// survivorOf returns what the ledger must be reconciled with. It is nil for a chain that has closed, or whose copies
-// were erased at its removal: nothing can be spent there, so the record stands.
+// survivorOf returns what the ledger must be reconciled with. It is nil for a chain whose balances ended when it closed,
+// or whose copies were erased at its removal: nothing can be spent there, so the record stands.
 func (p *Plan) survivorOf(chain int) (*transit.Survivor, error) {
-	remains, c := p.chains[chain], &p.rules().Chains[chain]
-	isErased := p.record.Network.IsRemoved(c.Name) && remains.Head().Number < p.finalOf(chain)
-	if !c.IsOpen() || isErased {
+	remains, c, state := p.chains[chain], &p.rules().Chains[chain], p.record.state
+	s := &transit.Survivor{Head: remains.Head(), Account: remains.Account, WasRemoved: p.record.Network.IsRemoved(c.Name)}
+	isErased := s.WasRemoved && (s.Head.Number < p.finalOf(chain) || len(remains.Disks) == 0)
+	if isErased && state.ConservesEther() {
+		p.noteMismatch(chain, transit.Mismatch{Unreturned: state.Transit.Unreturned(p.rules(), chain)})
+	}
+	if isErased || (!c.IsOpen() && !state.ConservesEther()) {
 		return nil, nil
 	}
-	later, err := remains.HeadersAfter(min(p.finalOf(chain), remains.LastProven()))
-	return &transit.Survivor{Head: remains.Head(), Later: later, Account: remains.Account}, err
+	if !c.IsEVM() { // The table does not know what a contract has spent.
+		s.Balances = remains.Balances
+	}
+	shared := min(p.finalOf(chain), remains.LastProven())
+	own, errOfOwn := remains.HeadersAfter(shared)
+	undone, errOfUndone := p.record.undoneHeaders(&s.Head)
+	s.Headers = slices.Concat(p.record.strayHeaders(&s.Head), undone, own)
+	transfers, err := remains.PaymentsAfter(shared, payments.DepositVault)
+	for _, tx := range transfers {
+		d := transit.Deposit{TxHash: tx.Hash, From: tx.From, Nonce: tx.Nonce, Amount: tx.Value}
+		s.Transfers = append(s.Transfers, transit.Transfer{Deposit: d, Purpose: transit.Purpose(tx.Data())})
+	}
+	return s, errors.Join(errOfOwn, errOfUndone, err)
 }
 
-// noteMismatch notes the payouts of a chain that the successor cannot put right.
+// undoneHeaders returns the record's headers of head's chain that count more payouts than head does.
+func (m *mergedRecord) undoneHeaders(head *protocol.Header) (headers []protocol.Header, err error) {
+	count, first := payments.Decode(head.Payments).PayoutCount, m.first()
+	if t := m.state.Transit; t == nil || t.Chains[m.state.Rules().ChainByID(head.ChainID)].Credited <= count {
+		return nil, nil
+	}
+	for _, file := range m.archives {
+		first = min(first, file.First)
+	}
+	var wanted common.Hash // zero after a hole
+	for number := m.state.Height; number >= max(first, 1); number-- {
+		b, _, err := m.read(number)
+		if err != nil {
+			return nil, err
+		}
+		if b == nil {
+			b = m.find(number, func(b *record.Block) bool { return wanted == b.Hash || wanted == common.Hash{} })
+		}
+		if b == nil {
+			wanted = common.Hash{}
+			continue
+		}
+		wanted = b.ParentHash
+		own := headersOf(b, head.ChainID)
+		if headers = append(headers, own...); len(own) > 0 && payments.Decode(own[0].Payments).PayoutCount <= count {
+			break
+		}
+	}
+	return headers, nil
+}
+
+// strayHeaders returns the headers up to head that have survived in settlement blocks beyond a lost one.
+func (m *mergedRecord) strayHeaders(head *protocol.Header) (headers []protocol.Header) {
+	for number := m.state.Height + 1; number <= m.highestSeen(); number++ {
+		if b := m.find(number, func(*record.Block) bool { return true }); b != nil {
+			headers = append(headers, headersOf(b, head.ChainID)...)
+		}
+	}
+	return slices.DeleteFunc(headers, func(h protocol.Header) bool { return h.Number > head.Number })
+}
+
+func headersOf(b *record.Block, chainID uint64) (headers []protocol.Header) {
+	for _, r := range b.Rollups {
+		if r.Header.ChainID == chainID {
+			headers = append(headers, r.Header)
+		}
+	}
+	return headers
+}
+
+// noteMismatch notes the ether of a chain that the successor cannot put right.
 func (p *Plan) noteMismatch(chain int, m transit.Mismatch) {
-	name := p.rules().Chains[chain].Name
+	name, before := p.rules().Chains[chain].Name, len(p.Losses)
 	if m.Undebited > 0 {
 		p.loss("who made %d payouts that %s has credited: the ledger may pay them a second time", m.Undebited, name)
 	}
 	if m.Lost > 0 {
 		p.undoesFinality = true
-		p.loss("%d payouts that the undone blocks of %s had credited", m.Lost, name)
+		p.loss("%d payouts that the undone blocks of %s had credited: no disk says whose they were", m.Lost, name)
 	}
+	for _, d := range m.Refunded {
+		p.loss("what %s has deposited %s wei for, on %s: it goes to that balance in the ledger", d.From, d.Amount.Dec(), name)
+	}
+	if !m.Surplus.IsZero() {
+		p.loss("where %s wei in the deposit vault of %s came from: it goes to the escrow, as far as the chain was given "+
+			"that much", m.Surplus.Dec(), name)
+	}
+	if !m.Deficit.IsZero() {
+		p.loss("%s wei of undone deposits from %s, which are spent or unknown: the escrow and the bond give that up, "+
+			"as far as they have it", m.Deficit.Dec(), name)
+	}
+	if !m.Unreturned.IsZero() {
+		p.loss("the %s wei that %s held when it was removed: no disk here says whose they were", m.Unreturned.Dec(), name)
+	}
+	p.misplacesEther = p.misplacesEther || len(p.Losses) > before
 }

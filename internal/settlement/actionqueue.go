@@ -48,7 +48,7 @@ func (q *actionQueue) add(client uint64, action []byte) {
 	}
 }
 
-// maxLongActions bounds the queued actions beyond record.MaxActionBytes, which only the report of a split can be.
+// maxLongActions bounds the queued actions beyond record.MaxActionBytes, which are splits and lists of balances.
 const maxLongActions = 8
 
 // hasRoomForLong reports whether a client may queue such an action. Each client may have one.

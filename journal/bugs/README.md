@@ -8,7 +8,7 @@ Many from 175 on were caused by an earlier fix, or were left over by one. The nu
 A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
 [known issues](../../docs/known-issues.md) say what remains of the others. `go test ./docs -rewrite` writes this index.
 
-Of 557 bugs, 513 are fixed, 15 are limits, 20 are partly fixed and 9 are open.
+Of 562 bugs, 518 are fixed, 15 are limits, 20 are partly fixed and 9 are open.
 
 | number | bug | state |
 | --- | --- | --- |
@@ -139,6 +139,11 @@ Of 557 bugs, 513 are fixed, 15 are limits, 20 are partly fixed and 9 are open.
 | 111 | [A disk stall on an oracle or a settlement member freezes its whole HTTP port](111-stall-freezes-http-port.md) | fixed |
 | 112 | [After a stop, service stays down for a minute for each day of the stop](112-long-stop-keeps-service-down.md) | fixed |
 | 113 | [`keelhaul up` cannot resume a network in which a chain is paused](113-up-never-resumes-with-paused-chain.md) | fixed |
+| 1130 | [A successor repeats or loses payouts, and gives bonds and sureties to the escrow](1130-successor-misplaces-ether.md) | fixed |
+| 1131 | [Ether that is sent to the deposit vault unannounced is lost](1131-vault-swallows-ether.md) | fixed |
+| 1132 | [A removed chain's balances are lost](1132-removed-chain-loses-balances.md) | fixed |
+| 1133 | [An added chain repeats the genesis allocation](1133-added-chain-makes-ether.md) | fixed |
+| 1134 | [A founding or changed chain has another's fee recipient, and no surety](1134-recipient-without-a-surety.md) | fixed |
 | 114 | [A small `tuning.silence_limit` stops every promise](114-silence-limit-stops-service.md) | fixed |
 | 1140 | [A resend of a paid request gets `unknown_chain` once its chain is forgotten](1140-paid-resend-gets-unknown-chain.md) | fixed |
 | 1141 | [A look-up's stage goes back from `included` to `promised`](1141-included-goes-back-to-promised.md) | fixed |

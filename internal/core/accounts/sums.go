@@ -23,3 +23,17 @@ func (t *Table) DigestTerm(address common.Address, a Account) uint256.Int {
 	gain := a.Balance.Sub(&a.Balance, t.initial.Of(&address))
 	return t.hash(row, state{a.Nonce, gain[0], gain[1]})
 }
+
+// Balances yields the balance of each address that has a row, or an initial balance of its own.
+func (t *Table) Balances(yield func(common.Address, uint256.Int) bool) {
+	for row := range t.directory.rows {
+		if address, s := t.directory.address(row), t.get(row); s.isTouched() && !yield(*address, t.account(address, s).Balance) {
+			return
+		}
+	}
+	for address, balance := range t.initial.Alloc {
+		if !t.Has(address) && !yield(address, *balance) {
+			return
+		}
+	}
+}

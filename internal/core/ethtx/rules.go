@@ -52,3 +52,6 @@ func whyUnreadable(raw []byte) error {
 	}
 	return refusal.Malformed.Because("not a " + kinds)
 }
+
+// Data returns the call data.
+func (tx *Tx) Data() []byte { return tx.data }

@@ -25,3 +25,6 @@ func (f *Funding) Of(address *common.Address) *uint256.Int {
 
 // IsEmpty reports whether no address has any ether, so that nobody can send a transaction.
 func (f Funding) IsEmpty() bool { return f.Everyone.IsZero() && len(f.Alloc) == 0 }
+
+// HasFreeEther reports whether the network is for tests, where ether comes from nowhere.
+func (g *Genesis) HasFreeEther() bool { return g.Testing || !g.InitialBalance.IsZero() }

@@ -36,6 +36,11 @@ func (g *Genesis) Mistakes() error {
 	p.require(!g.MaxPenalty.IsZero(), "set maxPenalty above 0, in wei, or no broken promise is ever paid")
 	_, fundsNobody := g.Alloc[common.Address{}]
 	p.require(!fundsNobody, "remove the zero address from alloc: nobody has its key")
+	if len(g.Chains) == 1 && g.Release >= Release4 && !g.HasFreeEther() {
+		recipient := g.Chains[0].FeeRecipient
+		p.require(recipient == common.Address{} || recipient == g.Operator,
+			"remove the only chain's feeRecipient, or list a second chain from which its surety can be paid")
+	}
 	for i := range g.Chains {
 		g.findChainMistakes(&p, &g.Chains[i])
 	}

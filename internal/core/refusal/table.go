@@ -156,7 +156,8 @@ var reasons = [Count]struct {
 	Unsupported: {
 		"unsupported", WrongRequest,
 		"this chain runs no contracts; send a transaction that has a recipient",
-		"The call needs an [EVM](evm.md), such as to create a contract, or is a payout or a deposit before release 3.",
+		"The call needs an [EVM](evm.md), such as to create a contract, pays the [deposit vault](money.md#collateral) " +
+			"unannounced, or is a payout or a deposit before release 3.",
 	},
 	AlreadyKnown: {
 		"already_known", WrongState,

@@ -21,8 +21,8 @@ func (l *Ledger) Return(account common.Address, amount uint256.Int) {
 	l.credit(Returned, account, amount)
 }
 
-// UndoDeposit takes an amount from the escrow and then from the bond, as far as they have it. The ledger must have no
-// reserves.
-func (l *Ledger) UndoDeposit(amount uint256.Int) {
-	take(&l.Bond, minus(amount, take(&l.Escrow, amount)))
-}
+// TakeEscrow takes up to an amount from the escrow, and returns what it took. The ledger must have no reserves.
+func (l *Ledger) TakeEscrow(amount uint256.Int) uint256.Int { return take(&l.Escrow, amount) }
+
+// TakeBond is TakeEscrow for the bond.
+func (l *Ledger) TakeBond(amount uint256.Int) uint256.Int { return take(&l.Bond, amount) }

@@ -74,6 +74,10 @@ func (q *Service) getTransit(ctx context.Context, p jsonrpc.Params) (any, error)
 				"paidIn":     wei(c.PaidIn), "pending": wei(c.InFlight()), "deposited": wei(c.Deposited),
 				"deposits": append(describeDeposits(s, c.Landed, true), describeDeposits(s, c.Awaited, false)...),
 			})
+			if s.ConservesEther() {
+				chains[i]["supply"] = wei(s.Transit.Unreturned(s.Rules(), i))
+				chains[i]["exit"], chains[i]["returnedUpTo"] = c.Exit.Stage.String(), c.Exit.Last
+			}
 			if c.Surety != nil {
 				chains[i]["surety"], chains[i]["guarantor"] = wei(c.Surety.Amount), c.Surety.Guarantor
 			}

@@ -156,6 +156,8 @@ func (s *State) checkOperatorTx(tx *record.OperatorTx) (done bool, err error) {
 	amountInRange := !tx.Amount.IsZero() && !tx.Amount.Gt(&ledger.MaxAmount)
 	isActiveSigner := i >= 0 && s.Signers[i].LastDeadline == active
 	switch {
+	case tx.Kind == record.ReturnBalances || tx.Balances != "":
+		err = s.checkReturn(tx)
 	case tx.Kind == record.DepositSurety:
 		err = s.checkSurety(tx)
 	case tx.Kind.ConcernsChain() || tx.Chain != nil:
@@ -270,6 +272,9 @@ func (a *blockApplier) applyOperatorTx(tx *record.OperatorTx) {
 		a.applyChainTx(tx)
 	case record.DepositEscrow, record.DepositBond, record.DepositSurety:
 		a.applyDeposit(tx)
+	case record.ReturnBalances:
+		a.Transit.Chains[a.genesis.ChainByName(tx.Chain.Name)].Return(a.Ledger, []byte(tx.Balances))
+		a.OperatorTxs[tx.Nonce].Balances = "" // The state keeps each operator transaction for ever.
 	case record.StartRelease:
 		a.startTransit(a.block.TimeMs + transit.NoticeMs)
 	case record.Withdraw:

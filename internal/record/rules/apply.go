@@ -79,7 +79,7 @@ func (s *State) ApplyBlock(b *record.Block, history History) (*record.BlockVerdi
 		a.withdraw() // step 6
 	}
 	if s.Transit != nil {
-		s.Transit.EndBlock(s.genesis, s.Ledger)
+		s.Transit.EndBlock(s.genesis, s.Ledger, s.ConservesEther())
 	}
 	if a.err != nil {
 		return nil, fmt.Errorf("judge block %d: %w", b.Number, a.err)

@@ -26,7 +26,7 @@ type Remains struct {
 	Chains []ChainRemains
 	// Fund becomes the Fund of this network's record.Estate.
 	Fund uint256.Int
-	// NoteMismatch is called for each chain that has payouts which cannot be put right.
+	// NoteMismatch is called for each chain, with whatever cannot be put right there.
 	NoteMismatch func(chain int, m transit.Mismatch)
 }
 
@@ -119,10 +119,11 @@ func (b *bequest) addTransit(l *ledger.Ledger) {
 	} else {
 		return
 	}
-	for chain, m := range b.result.Transit.Reconcile(b.genesis, l, survivors) {
-		if m != (transit.Mismatch{}) {
-			b.remains.NoteMismatch(chain, m)
-		}
+	ended := &transit.Predecessor{
+		Rules: b.genesis, IsRelease4: b.Release() >= genesis.Release4, Ledger: l, PurposeOf: b.purposeOf, Survivors: survivors,
+	}
+	for chain, m := range b.result.Transit.Reconcile(ended) {
+		b.remains.NoteMismatch(chain, m)
 	}
 }
 

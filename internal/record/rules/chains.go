@@ -75,11 +75,12 @@ func (s *State) SetRules(g *genesis.Genesis) {
 }
 
 // removeSettledChains is the last part of step 4. A closed chain leaves once the block says that all its promises are in
-// the record, and none of them awaits a verdict.
+// the record, none of them awaits a verdict, and its balances have moved.
 func (a *blockApplier) removeSettledChains() {
 	completeAt := a.block.CompleteAt()
 	for chain, c := range a.genesis.Running {
-		if c.IsLeaving() && c.ClosedAt <= completeAt && !a.hasPendingLeg(c) {
+		isSettled := c.IsLeaving() && c.ClosedAt <= completeAt && !a.hasPendingLeg(c)
+		if isSettled && (!a.ConservesEther() || a.Transit.BeginExit(a.genesis, chain)) {
 			a.SetRules(a.genesis.RemoveChain(chain, a.Height))
 		}
 	}

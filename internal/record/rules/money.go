@@ -33,9 +33,10 @@ func (s *State) startTransit(sinceMs uint64) {
 	}
 }
 
-// ConservesEther reports whether chains join without ether, and leave only once their balances are in the ledger. On a test
-// network every address has ether from nowhere.
-func (s *State) ConservesEther() bool { return s.Release() >= genesis.Release4 && !s.genesis.Testing }
+// ConservesEther reports whether chains join without ether, and leave only once their balances are in the ledger.
+func (s *State) ConservesEther() bool {
+	return s.Release() >= genesis.Release4 && !s.genesis.HasFreeEther()
+}
 
 // checkPayout is check for a payout.
 func (s *State) checkPayout(p *promise.Payout) (done bool, err error) {
@@ -45,7 +46,10 @@ func (s *State) checkPayout(p *promise.Payout) (done bool, err error) {
 	case !p.IsSigned(s.domain):
 		return false, refusal.BadSignature.Saying("%s has not signed this payout for this network", p.Account)
 	}
-	return s.Transit.CheckPayout(s.genesis, s.Ledger, p)
+	if done, err = s.Transit.CheckPayout(s.genesis, s.Ledger, p); done || err != nil || s.Release() < genesis.Release4 {
+		return done, err
+	}
+	return false, s.Transit.CheckTurn(s.genesis, s.Ledger, p)
 }
 
 // checkFunding returns a refusal unless an operator transaction has the funding that it needs.
@@ -78,14 +82,22 @@ func (a *blockApplier) applyDeposit(tx *record.OperatorTx) {
 }
 
 func (a *blockApplier) completeDeposit(d transit.Deposit) {
-	switch tx := &a.OperatorTxs[d.OperatorNonce]; tx.Kind {
-	case record.DepositSurety:
-		a.Transit.Chains[a.genesis.ChainByName(tx.Chain.Name)].Pledge(a.Ledger, &d)
-	case record.DepositBond:
-		a.Ledger.DepositBond(d.Amount)
-	default:
-		a.Ledger.DepositEscrow(d.Amount)
+	a.Transit.Complete(a.genesis, a.Ledger, a.purposeOf(&d), &d)
+}
+
+func (s *State) purposeOf(d *transit.Deposit) transit.Purpose {
+	return s.OperatorTxs[d.OperatorNonce].Purpose()
+}
+
+// checkReturn returns a refusal unless an operator transaction can move a closed chain's balances to the ledger.
+func (s *State) checkReturn(tx *record.OperatorTx) error {
+	if !s.ConservesEther() || tx.Kind != record.ReturnBalances || tx.Chain == nil || s.genesis.ChainByName(tx.Chain.Name) < 0 {
+		return refusal.Malformed.Saying("balances move only from a chain that is named, under release 4, and off test networks")
 	}
+	if err := s.Transit.CheckReturn(s.genesis, s.genesis.ChainByName(tx.Chain.Name), evm.Credits(tx.Balances)); err != nil {
+		return refusal.Malformed.Saying("%v", err)
+	}
+	return nil
 }
 
 // checkSurety returns a refusal unless a deposit can become a chain's surety. It leaves the rest to checkFunding.

@@ -20,10 +20,13 @@ import (
 )
 
 // publicGame returns a game that is not for testing, in which only Bob has ether: 500 wei on each chain.
-func publicGame(t *testing.T) *rulestest.Game {
+func publicGame(t *testing.T, changes ...func(*genesis.Genesis)) *rulestest.Game {
 	g := rulestest.SmallGenesis()
 	g.Testing, g.InitialBalance = false, new(uint256.Int)
 	g.Alloc = map[common.Address]*uint256.Int{rulestest.Bob: uint256.NewInt(500)}
+	for _, change := range changes {
+		change(g)
+	}
 	return rulestest.NewGame(t, g, t.TempDir())
 }
 
@@ -219,7 +222,9 @@ func TestWhoeverHasPledgedASuretyGainsNothingByMakingItsChainLag(t *testing.T) {
 	wantSurety(180)
 	g.EndBlock(g.ChainTxOf(record.RemoveChain, terms))
 	g.Body.Actions = append(g.Body.Actions, record.Complete(g.Height))
-	g.EndBlocksUntil(g.Height + 2)
+	g.EndBlock()
+	g.Body.Actions = append(g.Body.Actions, record.Complete(g.Height))
+	g.EndBlock(returnOf(g, nil))
 	wantBob(t, g, 300)
 	wantBalances(g, balances{escrow: 1000 - 7, bond: 2000, alice: 7})
 }
@@ -274,7 +279,7 @@ func TestNoEtherMovesBeforeRelease3(t *testing.T) {
 func survivorAt(inVault uint64, headers ...protocol.Header) rules.ChainRemains {
 	head := headers[len(headers)-1]
 	account := func(common.Address) (uint64, uint256.Int) { return 0, *uint256.NewInt(inVault) }
-	return rules.ChainRemains{Head: head.Number, Survivor: &transit.Survivor{Head: head, Later: headers, Account: account}}
+	return rules.ChainRemains{Head: head.Number, Survivor: &transit.Survivor{Head: head, Headers: headers, Account: account}}
 }
 
 func TestASuccessorDoesNotPayAgainWhatOnlyTheChainRemembers(t *testing.T) {
@@ -295,6 +300,9 @@ func TestASuccessorDoesNotPayAgainWhatOnlyTheChainRemembers(t *testing.T) {
 	g.EndBlock(old.ClaimOf(lostPenalty))
 	wantBob(t, g, 10+100-4-76, transit.Credited, transit.Credited)
 	wantBalances(g, balances{escrow: 1000 - 110 + 200, bond: 2000})
+	if supply := g.Transit.Supply(g.Rules(), ferrow); supply.Uint64() != 500+4+76-200 {
+		t.Errorf("once the advance is settled, the chain's supply is %d", &supply)
+	}
 	wantCheck(g, g.PayoutOf(1, ferrow, 1), false, refusal.NonceTooLow)
 	g.EndBlock(g.PayoutOf(2, ferrow, 1))
 	if due := g.SettlementStatus().Chains[ferrow].Due; due.Credited != 3 || len(due.Payouts) != 1 {

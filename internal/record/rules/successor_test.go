@@ -25,17 +25,7 @@ const ferrow, claimsUntil = rulestest.Ferrow, 100
 // signing keys, so that only the domain tells two networks' receipts apart.
 func succeed(t *testing.T, g *rulestest.Game, fund uint64, history rules.ChainRemains) *rulestest.Game {
 	t.Helper()
-	quay := g.Headers[rulestest.Quay].Number
-	inheritance, err := g.Bequeath(&rules.Remains{
-		Read: func(n uint64) (*record.Block, *record.BlockVerdicts, error) {
-			return g.Blocks[n-1], g.Verdicts[n-1], nil
-		},
-		First:  1,
-		Chains: []rules.ChainRemains{history, {Shared: quay, Head: quay}},
-		Fund:   *uint256.NewInt(fund),
-
-		NoteMismatch: func(chain int, m transit.Mismatch) { t.Logf("chain %d: %+v", chain, m) },
-	})
+	inheritance, err := g.Bequeath(remainsOf(g, fund, history))
 	rulestest.Must(t, err)
 	file, next := inheritance.Encode(), *g.Config
 	next.Succession = &genesis.Succession{
@@ -53,6 +43,21 @@ func succeed(t *testing.T, g *rulestest.Game, fund uint64, history rules.ChainRe
 	successor := rulestest.NewGame(t, &next, t.TempDir())
 	successor.Body.First = next.Succession.FirstSequence
 	return successor
+}
+
+// remainsOf returns the whole record of a game, and Quay's blocks, with a history of Ferrow.
+func remainsOf(g *rulestest.Game, fund uint64, history rules.ChainRemains) *rules.Remains {
+	quay := g.Headers[rulestest.Quay].Number
+	return &rules.Remains{
+		Read: func(n uint64) (*record.Block, *record.BlockVerdicts, error) {
+			return g.Blocks[n-1], g.Verdicts[n-1], nil
+		},
+		First:  1,
+		Chains: []rules.ChainRemains{history, {Shared: quay, Head: quay}},
+		Fund:   *uint256.NewInt(fund),
+
+		NoteMismatch: func(int, transit.Mismatch) {},
+	}
 }
 
 // blockOf returns a chain's block with the given test transactions.

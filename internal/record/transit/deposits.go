@@ -91,9 +91,14 @@ func (t *Transit) Land(g *genesis.Genesis, chain int, hashes []byte) (landed []D
 		d := c.Awaited[i]
 		d.Amount = least(d.Amount, t.Supply(g, chain))
 		c.Deposited.Add(&c.Deposited, &d.Amount)
-		c.Awaited = slices.DeleteFunc(c.Awaited, func(other Deposit) bool { return other.From == d.From && other.Nonce <= d.Nonce })
+		c.endAwaitedUpTo(&d)
 		landed = append(landed, d)
 	}
 	c.Landed = append(c.Landed, landed...)
 	return landed
+}
+
+// endAwaitedUpTo forgets a deposit that has landed, and those whose transfers can then land no more.
+func (c *Chain) endAwaitedUpTo(d *Deposit) {
+	c.Awaited = slices.DeleteFunc(c.Awaited, func(other Deposit) bool { return other.From == d.From && other.Nonce <= d.Nonce })
 }

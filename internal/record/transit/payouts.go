@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/params"
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
@@ -22,6 +23,8 @@ const (
 	maxRecent = 16
 	// maxQueued is how many payouts can be pending on one chain.
 	maxQueued = 4096
+	// longQueue is as many as four blocks credit. See CheckTurn.
+	longQueue = 4 * payments.MaxPayouts
 )
 
 // An Account is what is kept of one address's payouts.
@@ -35,6 +38,8 @@ type Account struct {
 	Advance uint256.Int
 	// Recent has the latest payouts, by nonce.
 	Recent []*Payout
+	// AdvancedOn says which chains have credited the advance. It is nil before release 4.
+	AdvancedOn []Share `rlp:"optional"`
 
 	recordedNonce uint64 // during Reconcile, Nonce as the surviving record had it
 }
@@ -101,6 +106,19 @@ func (t *Transit) CheckPayout(g *genesis.Genesis, l *ledger.Ledger, order *promi
 	return false, nil
 }
 
+// CheckTurn refuses a checked order for a part of a balance while its chain's queue is long. Payouts are free, so one balance
+// could otherwise keep a place in the queue for ever. This way each place beyond longQueue costs a whole balance.
+func (t *Transit) CheckTurn(g *genesis.Genesis, l *ledger.Ledger, order *promise.Payout) error {
+	chain := g.ChainByID(order.ChainID)
+	rest := excess(excess(l.Balance(order.Account), t.Account(order.Account).Advance), order.Amount)
+	isWhole := rest.IsZero() || (g.Chains[chain].IsEVM() && rest.LtUint64(params.GWei))
+	if queued := len(t.Chains[chain].queue); queued >= longQueue && !isWhole {
+		return refusal.BlockFull.Saying("%d payouts wait for %s; pay out the whole balance, or try again later",
+			queued, g.Chains[chain].Name)
+	}
+	return nil
+}
+
 func (a *Account) refuseNonce(reason refusal.Reason, order *promise.Payout) error {
 	return &refusal.Error{
 		Reason: reason, ChainID: order.ChainID, ExpectedNonce: a.Nonce, OmitsAdvice: true,
@@ -160,10 +178,11 @@ func (c *Chain) creditNext(block promise.BlockNumber) {
 }
 
 // EndBlock returns the pending payouts of each closed chain, where nothing can be spent any more. It then takes the
-// advances out of their accounts' balances.
-func (t *Transit) EndBlock(g *genesis.Genesis, l *ledger.Ledger) {
+// advances out of their accounts' balances. With hasExits, a closed chain goes on crediting until it has left: a payout that
+// it had sealed already would otherwise come back twice, the second time as a balance.
+func (t *Transit) EndBlock(g *genesis.Genesis, l *ledger.Ledger, hasExits bool) {
 	for i, c := range t.Chains {
-		if g.Chains[i].IsOpen() {
+		if g.Chains[i].IsOpen() || (hasExits && g.Chains[i].IsLeaving()) {
 			continue
 		}
 		for _, p := range c.queue {
@@ -178,7 +197,8 @@ func (t *Transit) EndBlock(g *genesis.Genesis, l *ledger.Ledger) {
 		}
 	}
 	t.debtors = slices.DeleteFunc(t.debtors, func(a *Account) bool {
-		return a.Advance.Sub(&a.Advance, new(l.Debit(ledger.Recouped, a.Address, a.Advance))).IsZero()
+		t.recoup(l, a)
+		return a.Advance.IsZero()
 	})
 }
 

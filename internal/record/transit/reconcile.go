@@ -2,6 +2,7 @@ package transit
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -16,120 +17,227 @@ import (
 // A successor continues each chain from its last surviving block, which may lie before or after the last that the
 // surviving record knows. The chain's balances stand, so the ledger is made to agree with them.
 
+// A Predecessor is the network that ends.
+type Predecessor struct {
+	Rules *genesis.Genesis
+	// IsRelease4 says that release 4 was in force, or a later one.
+	IsRelease4 bool
+	// Ledger must have no reserves.
+	Ledger *ledger.Ledger
+	// PurposeOf returns what an announced deposit is for.
+	PurposeOf func(*Deposit) Purpose
+	// Survivors follows the order of the chains. That of a chain whose balances count no more is nil.
+	Survivors []*Survivor
+}
+
 // A Survivor is what a successor continues of one chain.
 type Survivor struct {
 	Head protocol.Header
-	// Later has the surviving headers that the record may lack, in order.
-	Later []protocol.Header
+	// Headers has, in any order, those from any disk whose payouts either the record or the chain may lack.
+	Headers []protocol.Header
+	// Transfers has those of the surviving blocks that the record may lack, in order.
+	Transfers []Transfer
 	// Account returns an address's nonce and balance after Head.
 	Account func(common.Address) (nonce uint64, balance uint256.Int)
+	// WasRemoved says that the chain has left in a lost settlement block. Balances then yields what each owner had after
+	// Head, unless it is nil.
+	WasRemoved bool
+	Balances   iter.Seq2[common.Address, uint256.Int]
 }
 
-// A Mismatch counts a chain's payouts of which too little has survived to put them right.
+// A Mismatch is what too little has survived of to put it right, on one chain.
 type Mismatch struct {
-	// Undebited ones are on the chain, and may still be in the ledger too. Lost ones are in neither.
+	// Undebited payouts are on the chain, and may still be in the ledger too. Lost ones are in neither.
 	Undebited, Lost uint64
+	// Refunded has the deposits of no known purpose, which went to their payers' balances.
+	Refunded []Deposit
+	// Surplus is what the vault has from no known payer. The escrow gets it, as far as the chain's supply allows.
+	Surplus uint256.Int
+	// Deficit is what the vault lacks, beyond what could be taken back. It comes out of the escrow, and then the bond.
+	Deficit uint256.Int
+	// Unreturned is the ether of a removed chain whose owners are not known.
+	Unreturned uint256.Int
 }
 
-// Reconcile makes t and a ledger without reserves agree with the chains, and returns the mismatch of each. g has the rules
-// of the network that ends. The survivor of a chain that has left is nil.
-func (t *Transit) Reconcile(g *genesis.Genesis, l *ledger.Ledger, survivors []*Survivor) []Mismatch {
-	t.Index(len(survivors))
+// A reconciler does the work of Reconcile for one chain.
+type reconciler struct {
+	*Predecessor
+	*Chain
+	transit  *Transit
+	index    int
+	survivor *Survivor
+	undone   []Deposit
+	mismatch Mismatch
+}
+
+// Reconcile makes t and the ledger agree with the chains, and returns the mismatch of each.
+func (t *Transit) Reconcile(p *Predecessor) []Mismatch {
+	t.Index(len(p.Survivors))
 	for _, a := range t.Accounts {
 		a.recordedNonce = a.Nonce
 	}
-	mismatches := make([]Mismatch, len(survivors))
-	for chain, s := range survivors {
-		if s != nil {
-			mismatches[chain] = t.reconcilePayouts(g, l, chain, s)
-			t.reconcileDeposits(g, l, chain, s)
+	var chains []*reconciler
+	for index, s := range p.Survivors {
+		if s == nil {
+			continue
 		}
+		r := &reconciler{Predecessor: p, Chain: t.Chains[index], transit: t, index: index, survivor: s}
+		r.reconcilePayouts()
+		r.undone = r.undoDeposits()
+		r.landTransfers()
+		r.landByNonces()
+		chains = append(chains, r)
 	}
-	l.TakeEntries() // They belong to no block.
+	mismatches := make([]Mismatch, len(p.Survivors))
+	for _, r := range chains { // Only now has the ledger all deposits, out of which it can take others back.
+		r.settleVault()
+		r.finishExit()
+		mismatches[r.index] = r.mismatch
+	}
+	p.Ledger.TakeEntries() // They belong to no block.
 	return mismatches
 }
 
-func (t *Transit) reconcilePayouts(g *genesis.Genesis, l *ledger.Ledger, chain int, s *Survivor) (m Mismatch) {
-	c, count := t.Chains[chain], payments.Decode(s.Head.Payments).PayoutCount
-	if count < c.Credited {
-		m.Lost = c.Credited - count - t.undoPayouts(chain, count)
+func (r *reconciler) reconcilePayouts() {
+	count, listed := payments.Decode(r.survivor.Head.Payments).PayoutCount, r.listedPayouts()
+	if count < r.Credited {
+		r.mismatch.Lost = r.Credited - count - r.undoPayouts(count, listed)
 	}
-	for len(c.queue) > 0 && c.Credited < count {
-		c.creditNext(s.Head.Number)
+	for len(r.queue) > 0 && r.Credited < count {
+		r.creditNext(r.survivor.Head.Number)
 	}
-	known := c.Credited
-	m.Undebited = count - min(count, known) - t.debitLaterPayouts(g, l, chain, s.Later, known)
+	listed = slices.DeleteFunc(listed, func(p *Payout) bool { return p.Index >= count })
+	r.mismatch.Undebited = count - min(count, r.Credited) - r.debitLaterPayouts(listed)
 
-	t.Index(len(t.Chains))
-	c.Credited = count
-	for i, p := range c.queue {
+	r.transit.Index(len(r.transit.Chains))
+	r.Credited = count
+	for i, p := range r.queue {
 		p.Index, p.RecordedAt = count+uint64(i), 0
 	}
-	return m
 }
 
-// undoPayouts makes a chain's payouts from an index on pending again, and returns how many it has found.
-func (t *Transit) undoPayouts(chain int, first uint64) (found uint64) {
-	c := t.Chains[chain]
-	for _, a := range t.Accounts {
-		for _, p := range a.Recent {
-			if p.Chain == uint64(chain) && p.Stage == Credited && p.Index >= first {
-				p.Stage, p.Block = Pending, 0
-				c.PaidIn.Sub(&c.PaidIn, &p.Order.Amount)
-				found++
-			}
-		}
-	}
-	return found
-}
-
-// debitLaterPayouts debits the payouts from an index on, which only lost settlement blocks had, and returns their number.
-// It trusts the headers for no more than the accounts have signed.
-//
-// The penalty that such a payout came from may be lost too. The successor then pays that again, and the advance takes it.
-func (t *Transit) debitLaterPayouts(
-	g *genesis.Genesis, l *ledger.Ledger, chain int, headers []protocol.Header, next uint64,
-) (found uint64) {
-	c, domain := t.Chains[chain], g.Domain()
-	for _, h := range headers {
+// listedPayouts returns the payouts that the survivor's headers credit, by index. One may come more than once.
+func (r *reconciler) listedPayouts() (listed []*Payout) {
+	for _, h := range append(slices.Clone(r.survivor.Headers), r.survivor.Head) {
 		paid := payments.Decode(h.Payments)
 		for i, order := range paid.Payouts {
-			index := paid.PayoutCount - uint64(len(paid.Payouts)-i)
-			a := t.Account(order.Account)
-			if j := slices.IndexFunc(a.Recent, func(p *Payout) bool { return p.Order.Nonce == order.Nonce }); j >= 0 {
-				if p := a.Recent[j]; p.Stage == Credited && p.Order == order {
-					p.Block = h.Number
-				}
-				continue
+			if order.ChainID == h.ChainID {
+				listed = append(listed, &Payout{
+					Order: order, Chain: uint64(r.index), Index: paid.PayoutCount - uint64(len(paid.Payouts)-i),
+					TimeMs: h.Time(r.Rules, r.index) * 1000, Stage: Credited, Block: h.Number,
+				})
 			}
-			if index < next || order.Nonce < a.recordedNonce || order.ChainID != h.ChainID || !order.IsSigned(domain) {
-				continue
-			}
-			timeMs := h.Time(g, chain) * 1000
-			advance := t.debit(l, &Payout{Order: order, Chain: uint64(chain), Index: index, TimeMs: timeMs, Stage: Credited, Block: h.Number})
-			slices.SortFunc(t.accounts[order.Account].Recent, func(x, y *Payout) int { return cmp.Compare(x.Order.Nonce, y.Order.Nonce) })
-			c.PaidIn.Add(&c.PaidIn, &order.Amount)
-			c.Advanced.Add(&c.Advanced, &advance)
-			next, found = index+1, found+1
 		}
+	}
+	slices.SortStableFunc(listed, func(a, b *Payout) int { return cmp.Compare(a.Index, b.Index) })
+	return listed
+}
+
+// undoPayouts makes the chain's payouts from an index on pending again, and returns how many it has found. Those that their
+// accounts no longer keep come from the headers, which it trusts for no more than account and chain have moved.
+func (r *reconciler) undoPayouts(first uint64, listed []*Payout) uint64 {
+	found := map[uint64]bool{}
+	undo := func(p *Payout) {
+		p.Stage, p.Block, found[p.Index] = Pending, 0, true
+		r.PaidIn.Sub(&r.PaidIn, &p.Order.Amount)
+	}
+	for _, a := range r.transit.Accounts {
+		for _, p := range a.Recent {
+			if p.Chain == uint64(r.index) && p.Stage == Credited && p.Index >= first {
+				undo(p)
+			}
+		}
+	}
+	for _, p := range listed {
+		a, amount := r.transit.Account(p.Order.Account), &p.Order.Amount
+		isMissing := p.Index >= first && p.Index < r.Credited && !found[p.Index]
+		isForgotten := p.Order.Nonce < a.recordedNonce && a.find(p.Order.Nonce) == nil
+		if isMissing && isForgotten && !amount.Gt(&a.PaidOut) && !amount.Gt(&r.PaidIn) {
+			undo(p)
+			a.Recent = append(a.Recent, p)
+			a.sort()
+		}
+	}
+	return uint64(len(found))
+}
+
+// debitLaterPayouts debits the payouts that only lost settlement blocks had, and returns their number. It trusts the
+// headers for no more than the accounts have signed.
+//
+// The penalty that such a payout came from may be lost too. The successor then pays that again, and the advance takes it.
+func (r *reconciler) debitLaterPayouts(listed []*Payout) (found uint64) {
+	next, domain := r.Credited, r.Rules.Domain()
+	for _, p := range listed {
+		a := r.transit.Account(p.Order.Account)
+		if kept := a.find(p.Order.Nonce); kept != nil {
+			if kept.Stage == Credited && kept.Order == p.Order {
+				kept.Block = p.Block
+			}
+			continue
+		}
+		if p.Index < next || p.Order.Nonce < a.recordedNonce || !p.Order.IsSigned(domain) {
+			continue
+		}
+		advance := r.transit.debit(r.Ledger, p)
+		a = r.transit.Account(p.Order.Account)
+		a.sort()
+		r.PaidIn.Add(&r.PaidIn, &p.Order.Amount)
+		r.Advanced.Add(&r.Advanced, &advance)
+		if r.IsRelease4 && !advance.IsZero() {
+			a.AdvancedOn = append(a.AdvancedOn, Share{p.Chain, advance})
+		}
+		next, found = p.Index+1, found+1
 	}
 	return found
 }
 
-// reconcileDeposits gives the escrow what the chain's vault has beyond the recorded deposits, or takes what it lacks.
-func (t *Transit) reconcileDeposits(g *genesis.Genesis, l *ledger.Ledger, chain int, s *Survivor) {
-	c, funding := t.Chains[chain], g.FundingOf(chain)
-	_, balance := s.Account(payments.DepositVault)
-	inVault := excess(balance, *funding.Of(&payments.DepositVault))
-	gained, lost := least(excess(inVault, c.Deposited), t.Supply(g, chain)), excess(c.Deposited, inVault)
-	l.DepositEscrow(gained)
-	l.UndoDeposit(lost)
-	c.Deposited.Add(&c.Deposited, &gained).Sub(&c.Deposited, &lost)
-	c.Awaited = slices.DeleteFunc(c.Awaited, func(d Deposit) bool {
-		nonce, _ := s.Account(d.From)
-		if d.Nonce < nonce && !d.Amount.Gt(&gained) {
-			gained, c.Landed = excess(gained, d.Amount), append(c.Landed, d)
+// find returns the recent payout with a nonce, or nil.
+func (a *Account) find(nonce uint64) *Payout {
+	if i := slices.IndexFunc(a.Recent, func(p *Payout) bool { return p.Order.Nonce == nonce }); i >= 0 {
+		return a.Recent[i]
+	}
+	return nil
+}
+
+func (a *Account) sort() {
+	slices.SortFunc(a.Recent, func(x, y *Payout) int { return cmp.Compare(x.Order.Nonce, y.Order.Nonce) })
+}
+
+// finishExit moves a removed chain's balances to the ledger, as lost settlement blocks had done.
+func (r *reconciler) finishExit() {
+	if !r.survivor.WasRemoved || r.Rules.HasFreeEther() {
+		return
+	}
+	r.mismatch.Unreturned = r.transit.Unreturned(r.Rules, r.index)
+	if r.survivor.Balances == nil || !r.IsRelease4 {
+		return
+	}
+	if due, sum := r.Exit.Due(r.survivor.Balances); !sum.Gt(&r.mismatch.Unreturned) {
+		for _, a := range due {
+			r.returnBalance(r.Ledger, a.Address, a.Balance)
 		}
-		return d.Nonce < nonce
-	})
+		r.Exit.Stage = Emptied
+		r.mismatch.Unreturned.Clear()
+	}
+}
+
+// A Share is the part of an account's advance that one chain has credited.
+type Share struct {
+	Chain  uint64
+	Amount uint256.Int
+}
+
+// recoup takes an account's advance out of its balance, as far as that goes. The ledger has then paid for that ether, so it
+// becomes a part of its chain's supply.
+func (t *Transit) recoup(l *ledger.Ledger, a *Account) {
+	taken := l.Debit(ledger.Recouped, a.Address, a.Advance)
+	a.Advance.Sub(&a.Advance, &taken)
+	for i := range a.AdvancedOn {
+		share, c := &a.AdvancedOn[i], t.Chains[a.AdvancedOn[i].Chain]
+		part := least(taken, share.Amount)
+		taken, share.Amount, c.Advanced = excess(taken, part), excess(share.Amount, part), excess(c.Advanced, part)
+	}
+	if a.Advance.IsZero() {
+		a.AdvancedOn = nil
+	}
 }

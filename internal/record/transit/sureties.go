@@ -54,8 +54,8 @@ func (t *Transit) CheckRecipient(g *genesis.Genesis, chain int, feeRecipient com
 	return nil
 }
 
-// Pledge adds a deposit to a chain's surety. If another guarantor has come first, the deposit goes to its payer's balance.
-func (c *Chain) Pledge(l *ledger.Ledger, d *Deposit) {
+// pledge adds a deposit to a chain's surety. If another guarantor has come first, the deposit goes to its payer's balance.
+func (c *Chain) pledge(l *ledger.Ledger, d *Deposit) {
 	if !c.Surety.IsPledged() {
 		c.Surety = &Surety{Guarantor: d.From}
 	}

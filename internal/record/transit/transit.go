@@ -2,7 +2,7 @@
 // as they are. docs/money.md is its specification.
 //
 // payouts.go moves ether to the chains, and deposits.go from them. sureties.go has a chain pay for its own misses.
-// reconcile.go joins a ledger with chains that have
+// exits.go empties a chain that leaves. reconcile.go joins a ledger with chains that have
 // survived to other points, for a successor.
 //
 // Invariants:
@@ -50,6 +50,8 @@ type Chain struct {
 	Awaited, Landed []Deposit
 	// Surety is nil unless the chain has one, or needs one.
 	Surety *Surety `rlp:"nil"`
+	// Exit stays zero before release 4, and on a test network.
+	Exit Exit `rlp:"optional"`
 
 	queue []*Payout // the pending payouts, in order
 }

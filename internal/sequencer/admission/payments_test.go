@@ -140,6 +140,7 @@ func TestARequestWaitsForAPayoutThatIsOnItsWay(t *testing.T) {
 	w.expect("5.0 insufficient_funds")
 }
 
+// A transfer to the vault gets no promise at all until it is announced.
 func TestOnlyAnUnboundDepositGetsAPenaltyBelowTheFloor(t *testing.T) {
 	r := newRig(t, func(g *genesis.Genesis) { g.Escrow = new(uint256.Int) })
 	deposit := func() *protocol.Request {
@@ -150,7 +151,13 @@ func TestOnlyAnUnboundDepositGetsAPenaltyBelowTheFloor(t *testing.T) {
 		tx := ethtx.Tx{Raw: raw, Hash: crypto.Keccak256Hash(raw), From: common.Address{1}}
 		return &protocol.Request{MaxBlocksAhead: 3, TakesLess: true, Txs: []ethtx.Tx{tx}}
 	}
-	r.refused(refusal.CollateralExhausted, bind(deposit(), 0))
+	bound := bind(deposit(), 0)
+	r.refused(refusal.Unsupported, deposit())
+	r.status.Deposits = string(bound.Txs[0].Hash[:]) + string(deposit().Txs[0].Hash[:])
+	r.sendStatus()
+	r.save(0)
+	r.restart()
+	r.refused(refusal.CollateralExhausted, bound)
 	if d := r.ask(deposit()); d.Batch == nil {
 		t.Errorf("an unbound deposit gets %s", d.Refusal.String())
 	}

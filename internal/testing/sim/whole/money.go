@@ -12,10 +12,12 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/payments"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/record/transit"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -152,10 +154,16 @@ func (w *world) depositFromChain() {
 	sender, member, leg := w.users.all[0], w.of(config.Settlement)[0], anyOf(w.of(config.ChainRole)...)
 	chain := w.Genesis.Chains[w.Genesis.ChainByID(leg.chainID())]
 	id := new(big.Int).SetUint64(chain.ChainID)
-	transfer := types.MustSignNewTx(sender.key, types.LatestSignerForChainID(id), &types.DynamicFeeTx{
-		ChainID: id, Nonce: sender.nonces[chain.ChainID], GasFeeCap: new(big.Int).SetUint64(chain.BaseFee), Gas: 21_000,
-		To: &payments.DepositVault, Value: anyAmount(),
-	})
+	toVault := func(data []byte) *types.Transaction {
+		return types.MustSignNewTx(sender.key, types.LatestSignerForChainID(id), &types.DynamicFeeTx{
+			ChainID: id, Nonce: sender.nonces[chain.ChainID], GasFeeCap: new(big.Int).SetUint64(chain.BaseFee),
+			Gas: ethtx.IntrinsicGas(data, false), To: &payments.DepositVault, Value: anyAmount(), Data: data,
+		})
+	}
+	unannounced := w.users.newRequest(sender, toVault(nil))
+	unannounced.mustBeRefused = true
+	_ = w.users.send(unannounced, w.anyGateway()) // A receipt would be a violation.
+	transfer := toVault([]byte(transit.ForEscrow))
 	var before struct{ OperatorNonce hexutil.Uint64 }
 	w.insist(commandsWork, member, "the collateral", func() error { return call(member.URL(), &before, "keelhaul_collateral") })
 	tx := &record.OperatorTx{Kind: record.DepositEscrow, Nonce: uint64(before.OperatorNonce), Funding: must(transfer.MarshalBinary())}
@@ -166,9 +174,15 @@ func (w *world) depositFromChain() {
 	})
 	r := w.users.newRequest(sender, transfer)
 	waited := wait{request: r, from: w.now(), needed: nodes{leg}}
-	if w.users.insistOn(&waited, func() bool { return w.now()-waited.from > settleLimit }) == nil {
+	err := w.users.insistOn(&waited, func() bool { return w.now()-waited.from > settleLimit })
+	if refusalIn(err).Reason == "unsupported" { // That is right only until the leader has heard of the announcement.
+		w.judge.violate(validAnswers, "an announced deposit is still refused: %v", err)
+	}
+	if err == nil {
 		sender.pass(r)
 		sender.last = r
 		w.judge.counts["deposits from a chain"]++
 	}
 }
+
+func (r *request) paysVault() bool { return *r.txs[0].To() == payments.DepositVault }

@@ -101,7 +101,7 @@ func (w *world) recover(wantsSuccessor bool) {
 	plan, err := w.run(append([]string{"recover", "plan"}, arguments...)...)
 	w.money.lostPayouts = w.money.lostPayouts || strings.Contains(plan, "payouts that")
 	_, advice, _ := strings.Cut(plan, "To accept this")
-	for _, flag := range []string{"--successor", "--lose-chain-blocks"} {
+	for _, flag := range []string{"--successor", "--lose-chain-blocks", "--misplace-ether"} {
 		if strings.Contains(advice, flag) {
 			arguments = append(arguments, flag)
 		}

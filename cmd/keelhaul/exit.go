@@ -1,0 +1,225 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/core/evm"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/ops/monitor"
+	"github.com/keelhaul/keelhaul/internal/outsider"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
+	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/record/ledger"
+	"github.com/keelhaul/keelhaul/internal/record/transit"
+)
+
+// balancesPerTx keeps an operator transaction within record.MaxSplitBytes.
+const balancesPerTx = 4096
+
+// A chainExit moves the balances of a chain that is being removed to the ledger.
+type chainExit struct {
+	*settlementClient
+	name     string
+	gateways []string
+	// mayAbandon is the most ether that the operator lets end with the chain.
+	mayAbandon uint256.Int
+
+	gateway  string             // the one that follower reads from
+	follower *outsider.Follower // nil if no node of the chain is up
+}
+
+// exitStatus is the part of a chain's keelhaul_getTransit that concerns its exit.
+type exitStatus struct {
+	Name, Exit      string
+	Supply, Pending hexutil.U256
+	ReturnedUpTo    common.Address
+}
+
+func (e *chainExit) status(ctx context.Context) (*exitStatus, error) {
+	var chains []*exitStatus
+	if err := e.call(ctx, &chains, "keelhaul_getTransit"); err != nil {
+		return nil, err
+	}
+	if i := slices.IndexFunc(chains, func(c *exitStatus) bool { return c.Name == e.name }); i >= 0 {
+		return chains[i], nil
+	}
+	return nil, fmt.Errorf("settlement does not list %s", e.name)
+}
+
+// check returns an error if more ether would end with the chain than the operator allows. It changes nothing.
+func (e *chainExit) check(ctx context.Context) error {
+	overview := monitor.New(e.Network, 2*time.Second).Poll(ctx)
+	if overview.Release < genesis.Release4 {
+		return fmt.Errorf("the balances on %s would be lost; run keelhaul admin finish-upgrade first", e.name)
+	}
+	isUp := func(n monitor.Node) bool {
+		node, _ := e.Node(n.Name)
+		return n.Role == config.ChainRole && node.ChainName() == e.name && n.State != monitor.Down
+	}
+	status, err := e.status(ctx)
+	if err == nil && slices.ContainsFunc(overview.Nodes, isUp) {
+		err = e.follow(ctx)
+	}
+	if err == nil {
+		_, err = e.balances(ctx, status)
+	}
+	return err
+}
+
+// follow derives the chain's accounts from its public blocks, at the first gateway that answers.
+func (e *chainExit) follow(ctx context.Context) error {
+	fmt.Printf("Reading the balances on %s, and checking them against the record.\n", e.name)
+	var problems []error
+	for _, e.gateway = range e.gateways {
+		gateway, err := outsider.At(e.gateway)
+		if err == nil {
+			e.follower, err = gateway.Follow(ctx, e.name, e.URLs(config.Settlement)()...)
+		}
+		if err == nil {
+			e.follower.OnDelay = func(err error) { fmt.Fprintln(os.Stderr, "Trying again:", err) }
+			return e.follower.Advance(ctx)
+		}
+		problems = append(problems, err)
+	}
+	return errors.Join(problems...)
+}
+
+// balances returns those that have yet to move, unless that leaves more behind than the operator allows.
+func (e *chainExit) balances(ctx context.Context, status *exitStatus) ([]ledger.Account, error) {
+	supply := (*uint256.Int)(&status.Supply)
+	if e.follower == nil {
+		return nil, e.checkLoss(supply, "no node of the chain is up to tell whose it is; start one")
+	}
+	due, sum := (&transit.Exit{Last: status.ReturnedUpTo}).Due(e.follower.Balances)
+	var lost uint256.Int
+	why := "contracts hold it; have their users take it out"
+	for i := 0; e.chain(e.name).IsEVM() && i < len(due); i++ {
+		held, err := e.contractBalance(ctx, due[i].Address)
+		if err != nil {
+			return nil, err
+		}
+		if held != nil { // No key could pay it out of the ledger.
+			lost.Add(&lost, held)
+			sum.Sub(&sum, &due[i].Balance)
+			due[i].Balance.Clear()
+		}
+	}
+	if sum.Gt(supply) {
+		lost.Add(&lost, &sum).Sub(&lost, supply)
+		why = "the chain shows more than it was given, so all balances would be cut alike; see docs/money.md"
+		for i := range due {
+			due[i].Balance.MulDivOverflow(&due[i].Balance, supply, &sum)
+		}
+	}
+	return slices.DeleteFunc(due, func(a ledger.Account) bool { return a.Balance.IsZero() }), e.checkLoss(&lost, why)
+}
+
+func (e *chainExit) checkLoss(lost *uint256.Int, why string) error {
+	if lost.Gt(&e.mayAbandon) {
+		return fmt.Errorf("%s ether on %s would be lost: %s, or give it up with --abandon %[1]s", inEther(lost.ToBig()), e.name, why)
+	}
+	return nil
+}
+
+// contractBalance returns what a contract holds, or nil if the address has no code.
+func (e *chainExit) contractBalance(ctx context.Context, address common.Address) (*uint256.Int, error) {
+	if e.follower.Account(address).Nonce > 0 { // It has signed a transaction.
+		return nil, nil
+	}
+	var code hexutil.Bytes
+	if err := e.read(ctx, &code, "eth_getCode", address); err != nil || len(code) == 0 {
+		return nil, err
+	}
+	held := new(uint256.Int)
+	return held, e.read(ctx, (*hexutil.U256)(held), "eth_getBalance", address)
+}
+
+// read asks the chain about an address. It tries again for a while, since a gateway limits the rate of calls.
+func (e *chainExit) read(ctx context.Context, result any, method string, address common.Address) error {
+	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+	defer cancel()
+	endpoint, _ := url.JoinPath(e.gateway, "chain", e.name) // follow has parsed the URL.
+	for {
+		err := jsonrpc.Call(ctx, endpoint, result, method, address, "latest")
+		if err == nil || ctx.Err() != nil {
+			return err
+		}
+		rpcclient.Sleep(ctx, chainPollInterval)
+	}
+}
+
+// finish moves the balances of the closed chain that have not moved yet, and then lets it leave.
+func (e *chainExit) finish(ctx context.Context) error {
+	status, err := e.awaitRest(ctx)
+	if err != nil || status.Exit == transit.Emptied.String() {
+		return err
+	}
+	due, err := e.balances(ctx, status)
+	if err != nil {
+		return err
+	}
+	var sum uint256.Int
+	for _, part := range append(slices.Collect(slices.Chunk(due, balancesPerTx)), nil) {
+		var balances evm.Credits
+		for _, a := range part {
+			balances = balances.Append(a.Address, &a.Balance)
+			sum.Add(&sum, &a.Balance)
+		}
+		tx := &record.OperatorTx{Kind: record.ReturnBalances, Chain: &record.ChainTerms{Name: e.name}, Balances: string(balances)}
+		if err := e.sendNext(ctx, tx); err != nil {
+			return err
+		}
+	}
+	fmt.Printf("Moved %d balances, %s ether in all, to the ledger. Their owners spend them with keelhaul payout.\n",
+		len(due), inEther(sum.ToBig()))
+	return nil
+}
+
+// awaitRest waits until no balance on the closed chain can change any more, and brings the follower there.
+func (e *chainExit) awaitRest(ctx context.Context) (*exitStatus, error) {
+	for deadline := time.Now().Add(e.timeToLastDeadline()); ; rpcclient.Sleep(ctx, chainPollInterval) {
+		status, err := e.status(ctx)
+		switch {
+		case err != nil:
+			return nil, err
+		case time.Now().After(deadline):
+			return nil, fmt.Errorf("%s still has open promises or payouts; see keelhaul status", e.name)
+		case status.Exit == transit.Trading.String():
+		case status.Exit == transit.Emptied.String() || e.follower == nil:
+			return status, nil
+		case (*uint256.Int)(&status.Pending).IsZero():
+			if err := e.catchUp(ctx); err != nil {
+				return nil, err
+			}
+			return e.status(ctx)
+		}
+	}
+}
+
+// catchUp follows the chain beyond the present. One that is behind may still seal legs whose promises have broken, and an
+// EVM chain shares their fees a block later.
+func (e *chainExit) catchUp(ctx context.Context) error {
+	g := e.Current()
+	chain := g.ChainByName(e.name)
+	until := time.Now().Add(time.Duration(g.Slot(chain)) * time.Millisecond)
+	for {
+		if err := e.follower.Advance(ctx); err != nil {
+			return err
+		}
+		if head, _ := e.follower.Head(); int64(head.Time(g, chain)) > until.Unix() {
+			return nil
+		}
+	}
+}

@@ -1,0 +1,109 @@
+package rules_test
+
+import (
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/core/evm"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/payments"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
+	"github.com/keelhaul/keelhaul/internal/record/transit"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+func TestAnAddedChainMakesNoEtherFromRelease4On(t *testing.T) {
+	for release, want := range map[genesis.Release]uint64{genesis.Release3: 500, genesis.Release4: 0} {
+		g := publicGame(t, func(g *genesis.Genesis) { g.Release = release })
+		g.EndBlock(g.ChainTxOf(record.AddChain, &record.ChainTerms{Name: "skerry", ChainID: 77, GasLimit: 5e6, BaseFee: 1}))
+		restart(t, g)
+		if supply := g.Transit.Supply(g.Rules(), g.Rules().ChainByName("skerry")); supply.Uint64() != want {
+			t.Errorf("under release %d, the chain starts with %d wei", release, &supply)
+		}
+	}
+}
+
+func TestNoChainHasAnothersFeeRecipientWithoutASurety(t *testing.T) {
+	pledge := func(g *rulestest.Game) {
+		transfer := g.TransferOf(rulestest.Quay, 0, 300)
+		g.EndBlock(g.DepositOf(record.DepositSurety, 300, transfer, &record.ChainTerms{Name: "ferrow"}))
+		g.SealTransfer(rulestest.Quay, transfer)
+		g.EndBlock()
+	}
+	bobs := func(g *genesis.Genesis) { g.Chains[ferrow].FeeRecipient = rulestest.Bob }
+	if surety := publicGame(t, bobs).SettlementStatus().Chains[ferrow].Surety; surety == nil || !surety.IsZero() {
+		t.Errorf("a founding chain has the surety %v", surety)
+	}
+	changed, upgraded := publicGame(t), publicGame(t, bobs, func(g *genesis.Genesis) { g.Release = genesis.Release3 })
+	for g, action := range map[*rulestest.Game]func() *record.Action{
+		changed: func() *record.Action {
+			return changed.ChainTxOf(record.SetChain, &record.ChainTerms{Name: "ferrow", FeeRecipient: new(rulestest.Bob)})
+		},
+		upgraded: func() *record.Action { return upgraded.OperatorTxOf(record.StartRelease, 4, common.Address{}) },
+	} {
+		wantCheck(g, action(), false, refusal.Malformed)
+		pledge(g)
+		wantCheck(g, action(), false, nil)
+	}
+}
+
+// returnOf returns a signed transaction that moves some of Ferrow's balances to the ledger.
+func returnOf(g *rulestest.Game, balances evm.Credits) *record.Action {
+	tx := &record.OperatorTx{Kind: record.ReturnBalances, Nonce: g.Nonce(), Chain: &record.ChainTerms{Name: "ferrow"}, Balances: string(balances)}
+	rulestest.Must(g.T, tx.Sign(g.Genesis, rulestest.OperatorKey))
+	return &record.Action{OperatorTx: tx}
+}
+
+func TestAChainLeavesOnlyOnceItsBalancesAreInTheLedger(t *testing.T) {
+	g := publicGame(t)
+	endBlock := func(actions ...*record.Action) {
+		g.Body.Actions = append(g.Body.Actions, record.Complete(g.Height+1))
+		g.EndBlock(actions...)
+	}
+	of := func(a common.Address, amount uint64) evm.Credits {
+		return evm.Credits{}.Append(a, uint256.NewInt(amount))
+	}
+	g.PayBob(ferrow, 40)
+	payout := g.PayoutOf(0, ferrow, 40)
+	wantCheck(g, returnOf(g, of(rulestest.Bob, 1)), false, refusal.Malformed)
+	endBlock(payout, g.ChainTxOf(record.RemoveChain, &record.ChainTerms{Name: "ferrow"}))
+	wantBob(t, g, 0, transit.Pending)
+	wantCheck(g, returnOf(g, of(rulestest.Bob, 500)), false, refusal.Malformed)
+	g.SealPayouts(ferrow, 0, payout)
+	endBlock()
+
+	forged := returnOf(g, of(rulestest.Bob, 1))
+	forged.OperatorTx.Balances = string(of(rulestest.Bob, 2))
+	wantCheck(g, forged, false, refusal.BadSignature)
+	for _, wrong := range []evm.Credits{
+		of(rulestest.Bob, 541), of(payments.DepositVault, 1), of(rulestest.Bob, 1)[:21], append(of(rulestest.Bob, 1), of(rulestest.Bob, 1)...),
+	} {
+		wantCheck(g, returnOf(g, wrong), false, refusal.Malformed)
+	}
+	first := returnOf(g, of(rulestest.Bob, 539))
+	endBlock(first, first)
+	wantBob(t, g, 539, transit.Credited)
+	wantCheck(g, returnOf(g, of(rulestest.Bob, 1)), false, refusal.Malformed)
+	if endBlock(); g.Rules().Chains[ferrow].HasLeft() {
+		t.Fatal("the chain has left before the last of its balances")
+	}
+	endBlock(returnOf(g, nil))
+	if endBlock(); !g.Rules().Chains[ferrow].HasLeft() {
+		t.Fatal("the emptied chain stays")
+	}
+}
+
+func TestALongQueueTakesOnlyWholeBalances(t *testing.T) {
+	g := publicGame(t)
+	g.PayBob(ferrow, 100)
+	for i := range 256 {
+		g.Transit.PayOut(g.Ledger, ferrow, &promise.Payout{Account: common.Address{1, byte(i)}}, g.Height, 0)
+	}
+	wantCheck(g, g.PayoutOf(0, ferrow, 99), false, refusal.BlockFull)
+	wantCheck(g, g.PayoutOf(0, ferrow, 100), false, nil)
+	wantCheck(g, g.PayoutOf(0, rulestest.Quay, 99), false, nil)
+}

@@ -1,0 +1,119 @@
+package rules_test
+
+import (
+	"maps"
+	"reflect"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/record/rules"
+	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
+	"github.com/keelhaul/keelhaul/internal/record/transit"
+)
+
+// mismatchOf returns what a successor could not put right of Ferrow's history.
+func mismatchOf(g *rulestest.Game, history rules.ChainRemains) transit.Mismatch {
+	var all [2]transit.Mismatch
+	remains := remainsOf(g, 0, history)
+	remains.NoteMismatch = func(chain int, m transit.Mismatch) { all[chain] = m }
+	_, err := g.Bequeath(remains)
+	rulestest.Must(g.T, err)
+	return all[ferrow]
+}
+
+func wantMismatch(t *testing.T, g *rulestest.Game, history rules.ChainRemains, want transit.Mismatch) {
+	t.Helper()
+	if got := mismatchOf(g, history); !reflect.DeepEqual(got, want) {
+		t.Errorf("the mismatch is %+v, want %+v", got, want)
+	}
+}
+
+func TestASuccessorRepeatsMoreUndonePayoutsThanAnAccountKeeps(t *testing.T) {
+	old := publicGame(t)
+	old.PayBob(ferrow, 100)
+	history := survivorAt(0, old.Headers[ferrow])
+	var undone []protocol.Header
+	for nonce := range uint64(20) {
+		payout := old.PayoutOf(nonce, ferrow, 2)
+		old.EndBlock(payout)
+		old.SealPayouts(ferrow, nonce, payout)
+		undone = append(undone, old.Headers[ferrow])
+	}
+	old.EndBlock()
+	wantMismatch(t, old, history, transit.Mismatch{Lost: 4})
+	history.Survivor.Headers = undone
+	wantMismatch(t, old, history, transit.Mismatch{})
+	g := succeed(t, old, 0, history)
+	restart(t, g)
+	if c := g.Transit.Chains[ferrow]; new(c.InFlight()).Uint64() != 40 || !c.PaidIn.IsZero() {
+		t.Errorf("%d wei are pending, and %d paid", new(c.InFlight()), &c.PaidIn)
+	}
+}
+
+// Bob deposits 100 wei to the bond, and 300 to Quay's surety.
+func TestASuccessorKeepsEachDepositForItsPurpose(t *testing.T) {
+	for name, c := range map[string]struct{ isAnnounced, isFinal, isOnChain, hasBlocks bool }{
+		"only the chain has them":     {false, false, true, true},
+		"they were not final yet":     {true, false, true, true},
+		"only the nonces show them":   {true, false, true, false},
+		"both have them":              {true, true, true, true},
+		"their transfers were undone": {true, true, false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			old := publicGame(t)
+			history := survivorAt(0, old.Headers[ferrow])
+			deposit := func(kind record.OperatorTxKind, nonce, amount uint64, terms *record.ChainTerms) {
+				raw := old.TransferOf(ferrow, nonce, amount)
+				action := old.DepositOf(kind, amount, raw, terms)
+				if c.isAnnounced {
+					old.EndBlock(action)
+				}
+				if c.isFinal {
+					old.SealTransfer(ferrow, raw)
+					old.EndBlock()
+				}
+				if s := history.Survivor; c.hasBlocks {
+					d := transit.Deposit{TxHash: crypto.Keccak256Hash(raw), From: rulestest.Bob, Nonce: nonce, Amount: action.OperatorTx.Amount}
+					s.Transfers = append(s.Transfers, transit.Transfer{Deposit: d, Purpose: action.OperatorTx.Purpose()})
+				}
+			}
+			deposit(record.DepositBond, 0, 100, nil)
+			deposit(record.DepositSurety, 1, 300, &record.ChainTerms{Name: old.Config.Chains[rulestest.Quay].Name})
+			var bond, surety uint64
+			if c.isOnChain {
+				bond, surety = 100, 300
+				history.Survivor.Account = func(common.Address) (uint64, uint256.Int) { return 2, *uint256.NewInt(400) }
+			}
+			wantMismatch(t, old, history, transit.Mismatch{})
+			g := succeed(t, old, 0, history)
+			wantBalances(g, balances{escrow: 1000, bond: 2000 + bond})
+			if got := g.SettlementStatus().Chains[rulestest.Quay].Surety; got == nil || got.Uint64() != surety {
+				t.Errorf("the surety is %v, want %d", got, surety)
+			}
+		})
+	}
+}
+
+func TestASuccessorReportsEachDepositThatItCannotPlace(t *testing.T) {
+	old := publicGame(t)
+	history := survivorAt(70, old.Headers[ferrow])
+	unlabeled := transit.Deposit{From: rulestest.Bob, Amount: *uint256.NewInt(50)}
+	history.Survivor.Transfers = []transit.Transfer{{Deposit: unlabeled}}
+	wantMismatch(t, old, history, transit.Mismatch{Refunded: []transit.Deposit{unlabeled}, Surplus: *uint256.NewInt(20)})
+	wantBob(t, succeed(t, old, 0, history), 50)
+}
+
+func TestASuccessorReturnsTheBalancesOfAChainWhoseRemovalIsLost(t *testing.T) {
+	old := publicGame(t)
+	history := survivorAt(0, old.Headers[ferrow])
+	history.Survivor.WasRemoved = true
+	wantMismatch(t, old, history, transit.Mismatch{Unreturned: *uint256.NewInt(500)})
+	history.Survivor.Balances = maps.All(map[common.Address]uint256.Int{rulestest.Bob: *uint256.NewInt(500)})
+	wantMismatch(t, old, history, transit.Mismatch{})
+	wantBob(t, succeed(t, old, 0, history), 500)
+}
