@@ -30,9 +30,10 @@ type earlyPermits struct {
 type earlyGrant struct {
 	term, round   uint64
 	wanted, given uint64
-	wantedAt      time.Time // when wanted last changed
-	// heardAt is when the leader's last envelope was read, and resumedAt when that last ended a silence.
-	heardAt, resumedAt time.Time
+	wantedAt      time.Time // when wanted last changed, or zero if that question may have been old
+	heardAt       time.Time // when the leader's last envelope was read
+	// beat is the Raft.Beat of this replica's last envelope, and silentBeat is what it was when a silence last ended.
+	beat, silentBeat uint64
 }
 
 // stampPermit adds the leader's question, or a follower's answer, to an envelope that is about to leave.
@@ -61,32 +62,36 @@ func (s *Sequencer) readPermit(from string, m *protocol.Raft) {
 func (g *permitGiver) enterTerm(term uint64) {
 	if g.early.term != term {
 		g.permitted = max(g.permitted, g.early.given)
-		g.early = earlyGrant{term: term}
+		g.early = earlyGrant{term: term, beat: g.early.beat}
 	}
 }
 
 func (g *permitGiver) noteWanted(m *protocol.Raft) {
 	g.enterTerm(m.Term)
 	e := &g.early
-	if !e.heardAt.IsZero() && elapsed(e.heardAt, g.now) > slowHeartbeatInterval {
-		e.resumedAt = g.now
+	if elapsed(e.heardAt, g.now) > slowHeartbeatInterval {
+		e.silentBeat = e.beat
 	}
 	e.heardAt = g.now
 	if m.PermitRound > e.round || (m.PermitRound == e.round && m.PermitWanted > e.wanted) {
 		e.round, e.wanted, e.wantedAt = m.PermitRound, m.PermitWanted, g.now
 		e.given = min(e.given, e.wanted)
+		// After a silence, as when this process was paused, a question may have waited in a socket since its leader was
+		// lost. Only one that echoes a later envelope has not.
+		if m.Echo <= e.silentBeat {
+			e.wantedAt = time.Time{}
+		}
 	}
 }
 
 // giveEarly permits the entries that the leader has just asked for, as far as they are on this replica's disk.
 func (g *permitGiver) giveEarly(m *protocol.Raft) {
 	e := &g.early
+	e.beat = m.Beat
 	if m.Suspect || m.Term != e.term {
 		return
 	}
-	// After a silence, as when this process was paused, a question may have waited in a socket since its leader was lost.
-	mayBeOld := !e.resumedAt.IsZero() && e.wantedAt.Sub(e.resumedAt) < slowHeartbeatInterval
-	if m.DurableTerm == e.term && !mayBeOld && elapsed(e.wantedAt, g.Replica.Now()) <= earlyPermitLife {
+	if m.DurableTerm == e.term && elapsed(e.wantedAt, g.Replica.Now()) <= earlyPermitLife {
 		e.given = max(e.given, min(e.wanted, m.DurableIndex))
 	}
 	m.PermitRound, m.PermitGiven = e.round, e.given

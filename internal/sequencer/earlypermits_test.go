@@ -57,21 +57,32 @@ func TestAnEarlyPermitDoesNotOutlastAStall(t *testing.T) {
 }
 
 func TestAnEntryThatWaitedInAPausedFollowersSocketIsPlacedAnew(t *testing.T) {
-	c := newCluster(t)
-	leader, paused := c.leader(), c.follower()
-	var socket []envelope
-	c.loses = func(sent envelope) bool {
-		if sent.from == leader.name && sent.to == paused.name {
-			socket = append(socket, sent)
-		}
-		return sent.from == leader.name && isA[*protocol.Raft](sent)
+	for _, timeToReadAnEnvelope := range []time.Duration{0, 12 * time.Millisecond} {
+		t.Run(timeToReadAnEnvelope.String(), func(t *testing.T) {
+			c := newCluster(t)
+			leader, paused := c.leader(), c.follower()
+			var socket []envelope
+			isCutOff := false
+			c.loses = func(sent envelope) bool {
+				if sent.from == leader.name && sent.to == paused.name {
+					socket = append(socket, sent)
+				}
+				return isCutOff && sent.from == leader.name && isA[*protocol.Raft](sent)
+			}
+			paused.dead = true
+			c.run(400 * time.Millisecond)
+			isCutOff = true
+			open := c.propose()
+			c.step()
+			c.kill(leader)
+			c.runUntil(c.seal(open).Add(100 * time.Millisecond))
+			paused.dead, c.loses = false, nil
+			for _, sent := range socket {
+				c.deliver(sent)
+				c.run(timeToReadAnEnvelope)
+			}
+			c.run(recoveryTime)
+			c.expectLegsIn(open + 1)
+		})
 	}
-	paused.dead = true
-	open := c.propose()
-	c.step()
-	c.kill(leader)
-	c.runUntil(c.seal(open).Add(100 * time.Millisecond))
-	paused.dead, c.loses, c.inFlight = false, nil, append(socket, c.inFlight...)
-	c.run(recoveryTime)
-	c.expectLegsIn(open + 1)
 }
