@@ -2,20 +2,41 @@ package chain
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 )
 
-// farewellTime is how long a node goes on after it has said that it leaves. Its Pongs tell the leader, whose
-// heartbeats make the gateways hold this chain's requests, and the legs that were on their way arrive.
+// farewellTime is how long a node goes on after a Pong has told the leader that it leaves. The leader's heartbeats make
+// the gateways hold this chain's requests, and the legs that were on their way arrive.
 const farewellTime = 150 * time.Millisecond
+
+// longestFarewell is how long a node goes on if the leader sends no Ping that it could answer.
+const longestFarewell = time.Second
 
 // lastCheckpointWait leaves time for the farewell within the 3 s that a node may take to stop.
 const lastCheckpointWait = 2 * time.Second
 
 // A departure says how far an orderly stop has come. Its times are zero until then.
-type departure struct{ askedAt, announcedAt time.Time }
+type departure struct{ askedAt, announcedAt, toldLeaderAt time.Time }
+
+// notePong is given each Ping that the node answers.
+func (d *departure) notePong(now time.Time, answered *protocol.Ping) {
+	if answered.Leading && !d.announcedAt.IsZero() && d.toldLeaderAt.IsZero() {
+		d.toldLeaderAt = now
+	}
+}
+
+// hasSaidFarewell reports whether a node may stop. A leader that has not been told would take it for dead, and refuse.
+func (c *Chain) hasSaidFarewell(now time.Time) bool {
+	d := &c.departure
+	hasPassed := func(since time.Time, wait time.Duration) bool { return !since.IsZero() && now.Sub(since) >= wait }
+	if !slices.ContainsFunc(c.sources.replicas, func(r *replica) bool { return r.lastPing.Leading }) {
+		return hasPassed(d.announcedAt, farewellTime)
+	}
+	return hasPassed(d.toldLeaderAt, farewellTime) || hasPassed(d.announcedAt, longestFarewell)
+}
 
 // intent returns Pong.Intent.
 func (c *Chain) intent() protocol.Intent {
@@ -41,5 +62,5 @@ func (p *process) prepareToStop(now time.Time) (isDone bool) {
 	if l.announcedAt.IsZero() && (!d.checkpointing || now.Sub(l.askedAt) >= lastCheckpointWait) {
 		l.announcedAt = now
 	}
-	return !l.announcedAt.IsZero() && now.Sub(l.announcedAt) >= farewellTime
+	return p.hasSaidFarewell(now)
 }

@@ -323,6 +323,7 @@ func (c *Chain) sendPong(now time.Time, r *replica) {
 	ping := r.unanswered[reached-1]
 	r.unanswered = r.unanswered[reached:]
 	r.answeredSentMs = int64(ping.SentMs)
+	c.departure.notePong(now, &ping.Ping)
 	c.net.Send(r.name, &protocol.Pong{
 		ID:        ping.ID,
 		ChainMs:   uint64(now.UnixMilli()),

@@ -64,7 +64,25 @@ type proposal struct {
 
 // mayPropose reports whether this replica leads, and may choose block windows. After a pause of its event loop, a
 // leader must first give the chains time to answer its pings; see loopPause.
-func (p *proposer) mayPropose() bool { return p.Replica.Leading() && p.pause.isOver(p.now) }
+func (p *proposer) mayPropose() bool {
+	return p.Replica.Leading() && p.pause.isOver(p.now) && !p.wouldBlameAChainForAPause()
+}
+
+// wouldBlameAChainForAPause reports whether an entry would close an open chain as lagging, although that chain has had
+// less than Tuning.LagLimit to answer since this replica's own pause. On a busy host, an answer takes that long.
+func (p *proposer) wouldBlameAChainForAPause() bool {
+	lagLimit := p.network.Tuning.LagLimit
+	if elapsed(p.pause.endedAt, p.now) >= lagLimit {
+		return false
+	}
+	for chain, window := range p.cache.windows.All {
+		link := &p.windows.chains.links[chain]
+		if window.First > 0 && link.bestStatus(p.now).DelayMs > millis(lagLimit) && !link.disconnected() {
+			return true
+		}
+	}
+	return false
+}
 
 // newEntry returns an entry without requests, which has the time since the last entry and the current block windows.
 func (p *proposer) newEntry() *admission.Entry {
@@ -130,7 +148,7 @@ func (p *proposer) proposeEntry(entry *admission.Entry, checks ...*Check) {
 	}
 	p.uncommitted = append(p.uncommitted, proposal{p.now, p.commitMargin, entry.PlacesAnew, p.cache.windows, checks})
 	p.windows.noteProposed(entry.Windows)
-	p.lastProposed = p.Replica.Last().Index
+	p.lastProposed, p.pause.hasProposed = p.Replica.Last().Index, true
 	if entry.DropsFrames {
 		p.lastDrop = p.lastProposed
 	}
@@ -212,6 +230,9 @@ const shortestPause = 80 * time.Millisecond
 type loopPause struct {
 	lastFlush time.Time
 	resumeAt  time.Time
+	// endedAt is when a pause last ended. Of several between two entries, only the first counts.
+	endedAt     time.Time
+	hasProposed bool // since endedAt
 }
 
 // observe is given the time of each Flush. A pause within the wait does not begin another, or a process that runs only
@@ -219,6 +240,9 @@ type loopPause struct {
 func (p *loopPause) observe(now time.Time) {
 	if elapsed(p.lastFlush, now) > shortestPause && p.isOver(p.lastFlush) {
 		p.resumeAt = now.Add(heartbeatInterval)
+		if p.hasProposed {
+			p.endedAt, p.hasProposed = now, false
+		}
 	}
 	p.lastFlush = now
 }

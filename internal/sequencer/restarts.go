@@ -35,12 +35,11 @@ func (a *absence) lasts(now time.Time) bool {
 	return a.backAt.IsZero() && elapsed(a.leftAt, now) < restartLimit
 }
 
-// isAway reports whether a node of the chain is expected back, and no other serves meanwhile.
+// isAway reports whether a node of the chain is expected back, and no other serves meanwhile. Only the node's own
+// answer ends that. A peer's report may be older than it looks, and one wrong heartbeat has all held requests refused.
 func (c *chainLink) isAway(now time.Time, lagLimit time.Duration) (isAway bool) {
 	for _, n := range c.nodes {
-		// A node that goes on answering other replicas has only lost its link to this one.
-		runsOn := len(c.nodes) == 1 && c.lastAlive().Sub(n.absence.leftAt) > slowHeartbeatInterval
-		if n.absence.lasts(now) && !runsOn {
+		if n.absence.lasts(now) {
 			isAway = true
 		} else if len(c.nodes) == 1 || (!n.isGone() && n.lastPong != nil && elapsed(n.pongAt, now) <= lagLimit) {
 			return false
