@@ -47,7 +47,7 @@ func (c *Chain) knowsNextPayments() bool {
 	switch {
 	case s.hasMissedPayouts():
 		return false
-	case a.untilMs == 0: // There is no twin, or the member is too old to say.
+	case !a.areMade:
 		return true
 	case s.due != nil && len(s.due.Payouts) == protocol.MaxDuePayouts && len(s.uncreditedPayouts()) < payments.MaxPayouts:
 		return false // The list goes on once the sealed blocks are final.
@@ -57,6 +57,7 @@ func (c *Chain) knowsNextPayments() bool {
 
 // announcements says up to which time a node that has a twin has heard of all payments that are due.
 type announcements struct {
+	areMade bool  // false if there is no twin, or if the member is of release 3
 	untilMs int64 // SettlementStatus.AnnouncedMs
 	// outrunMs does not rest on the clock of settlement's leader, which could hold up the chain if it were slow. The node
 	// has heard of all settlement blocks that had ended by then. That will hold for nextMs at the height nextHeight.
@@ -64,9 +65,14 @@ type announcements struct {
 	nextHeight       uint64
 }
 
-func (a *announcements) note(now time.Time, status *protocol.SettlementStatus) {
+// note takes a status. A change of the fee recipient or the gas limit alters blocks too, so the status counts only if
+// the node has its list of chains. latest is State.latestRules.
+func (a *announcements) note(now time.Time, status *protocol.SettlementStatus, latest *genesis.Genesis) {
 	const maxUnshownBlocks = 2 // So many blocks may have ended that a status does not show yet.
-	a.untilMs = int64(status.AnnouncedMs)
+	a.areMade = status.AnnouncedMs > 0
+	if latest == nil || latest.RegistryVersion >= status.RegistryVersion {
+		a.untilMs = int64(status.AnnouncedMs)
+	}
 	if status.Height >= a.nextHeight {
 		a.outrunMs, a.nextMs = a.nextMs, status.AskedAt(now).UnixMilli()
 		a.nextHeight = status.Height + maxUnshownBlocks

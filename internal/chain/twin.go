@@ -56,7 +56,7 @@ func (c *Chain) hasTwin() bool { return c.twin.exists.Load() }
 // noteTwinProgress takes what a status says of the twin. It must run before that status moves finality.heightAt.
 func (c *Chain) noteTwinProgress(now time.Time, status *protocol.SettlementStatus) {
 	c.twin.lastLeg, c.twin.isSilent = status.TwinLeg, status.TwinIsSilent
-	c.twin.announced.note(now, status)
+	c.twin.announced.note(now, status, c.state.latestRules)
 	if now.Sub(c.finality.heightAt) > stalledStreamLimit {
 		c.twin.outageEnd = now
 	}

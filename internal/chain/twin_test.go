@@ -117,6 +117,21 @@ func TestANodeThatIsCutOffWhenAPayoutFallsDueSealsItsTwinsBlocks(t *testing.T) {
 	want(t, "the recipient's gain", cutOff.gainOf(dave), 1)
 }
 
+func TestATwinSealsNoBlockBeforeItHasAChangeOfItsChain(t *testing.T) {
+	r := newPayingTwinRig(t)
+	r.run(3 * slot)
+	for version, sealed := range []int{1, 3} {
+		r.state.latestRules = new(*r.genesis)
+		r.state.latestRules.RegistryVersion = uint64(version)
+		r.deliver("l1", &protocol.SettlementStatus{
+			Height: 6, AnnouncedMs: uint64(r.now.UnixMilli()), RegistryVersion: 1,
+			Chains: []protocol.ChainFinality{{FinalHash: r.state.block(0).hash}},
+		})
+		r.run(tick)
+		want(t, "the last block", int(r.sealed()), sealed)
+	}
+}
+
 func TestATwinSealsNoBlockBeyondAListOfPayoutsThatWasCutShort(t *testing.T) {
 	r := newPayingTwinRig(t)
 	for range protocol.MaxDuePayouts {
