@@ -27,9 +27,7 @@ var beyondTests = map[string]string{
 	"48":   "it is a latency, which depends on the machine",
 	"761":  "it is in the clients of an older release",
 	"930":  "it showed once, on separate machines",
-	"1102": "its test is not written yet",
 	"1103": "it is a fault of tests, and not of the product",
-	"1104": "no way to cause it is known",
 }
 
 // A bug is what a file of journal/bugs says of itself.

@@ -85,6 +85,8 @@ A few terms recur:
 - [holes.md](holes.md): Damage is a hole, which is repaired by hash before any election.
 - [copies.md](copies.md): Settlement's members keep the chains' blocks. A second node of each chain writes a third as
   much, but existing networks have none.
+- [same-blocks.md](same-blocks.md): A node with a twin seals only blocks whose payments it knows, and waits out a split
+  until just before the deadline.
 - [standbys.md](standbys.md): Both nodes of a chain seal, with no election. Gateways hold requests while a lone one restarts.
 - [eras.md](eras.md): Settlement issues the sequencers' eras, and an override starts an empty log.
 - [one-bad-chain.md](one-bad-chain.md): Restarted sequencers with intact anchors do without silent chains, and believe a

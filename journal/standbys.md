@@ -99,4 +99,4 @@ no promise there.
 A restarted chain waits until most sequencers have caught up and pinged it, and it has fetched the legs of its overdue
 blocks. That lasts at most 15 s, and less if its own legs would miss their deadlines. But while no sequencer is current, it
 never seals beyond its last leg. After a mere pause it waits up to 5 s for legs. If no sequencer can say that a block is
-complete, a silent twin is awaited for half of the grace period.
+complete, a silent twin is awaited for half of the grace period, and [later for longer](same-blocks.md#splits).

@@ -1,10 +1,12 @@
 # 1102. A chain's two nodes seal different blocks if one misses a payout
 
-- **State:** open
-- **Found by:** the work on payouts; [an independent review](../runs/review-of-changed-judges.md) did not reproduce it
-- **How it shows:** One node of a chain with a standby is cut off from settlement when a payout falls due. It seals another block
-  than its twin, and rebuilds afterwards. Until it has, the chain has no standby to rely on.
-- **Cause:** Legs come from the sequencers, but payouts only from settlement's status.
-- **Not tried:** Having a node that is cut off from settlement take a block's payments from its twin, or hold the block back.
-- **Test:** none
-- **Known issue:** Such a node seals another block, and must rebuild.
+- **State:** fixed
+- **Found by:** the work on payouts
+- **How it showed:** One node of a chain with a standby was cut off from settlement when a payout fell due. It sealed another
+  block than its twin, and rebuilt afterwards. Until it had, the chain had no standby to rely on.
+- **Cause:** Legs come from the sequencers, but payouts only from settlement's status. A node took an old status for complete.
+- **Fix:** A status says up to which time all payments are announced, and a node with a twin seals no further. That also covers a
+  change of the fee recipient or the gas limit. See [same-blocks.md](../same-blocks.md).
+- **Cost:** While settlement is over a second behind, such a chain seals late. Its blocks close on time.
+- **Test:** `TestANodeThatIsCutOffWhenAPayoutFallsDueSealsItsTwinsBlocks`, `TestATwinSealsNoBlockBeforeItHasAChangeOfItsChain`
+  and `TestSeeds`. Without the fix, 8 of 12 seeds that play the case fail.

@@ -7,6 +7,8 @@
 - **Cause:** Only the paused follower's socket had the entry, so no sequencer asked the chain to hold its seal. The follower timed
   its early permit from when it read the question. We inferred that from the election's outcome, and the test reproduces it.
   Our first traces misled us, because the seed told another story in a build with prints and without the race detector.
-- **Fix:** For 100 ms after a silence of 100 ms, a follower gives no early permit.
-- **Cost:** One more round trip for the requests in that time.
+- **Fix:** After a silence of 100 ms, a follower gives an early permit only for a question that echoes one of its later envelopes.
+  The first fix gave none for 100 ms instead. An independent review broke that in the test, with a follower that needs longer
+  to read its socket.
+- **Cost:** One more round trip for the requests of the first round trip after a silence, or in a new term.
 - **Test:** `TestAnEntryThatWaitedInAPausedFollowersSocketIsPlacedAnew`
