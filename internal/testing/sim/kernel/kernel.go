@@ -44,7 +44,8 @@ type Runtime interface {
 	SetStopped(process any, stopped bool)
 	// SetClockOffset sets how far a process's wall clock is ahead.
 	SetClockOffset(process any, nanoseconds int64)
-	// CollectGarbage collects once all other goroutines wait, which leaves their order as it was.
+	// CollectGarbage collects once all other goroutines wait, which leaves their order as it was. It does nothing if
+	// the heap has grown little.
 	CollectGarbage()
 }
 

@@ -24,6 +24,9 @@ import (
 //go:embed simulation.go.txt
 var addedToRuntime string
 
+//go:embed ed25519.go.txt
+var addedToEd25519 string
+
 // An Edit replaces Old with New, in which $0 stands for Old. A relative File is one of the standard library.
 type Edit struct{ File, Old, New string }
 
@@ -92,6 +95,13 @@ var edits = []Edit{
 	{"runtime/time.go", "\t\tgp.bubble = nil", "$0; gp.process = nil"},
 	{"runtime/proc.go", "\texecute(gp, inheritTime)\n}", "if simParkIfStopped(gp) { goto top }\n$0"},
 
+	// These only save processor time: stacks start at the size to which most grow, and TLS repeats less arithmetic.
+	{"runtime/stack.go", "var startingStackSize uint32 = fixedStack", "$0 * 4"},
+	{"runtime/stack.go", "func gcComputeStartingStackSize() {", "$0\n if true { return }"},
+	{"crypto/ed25519/ed25519.go", "func newKeyFromSeed(", "func deriveKey("},
+	{"crypto/ed25519/ed25519.go", "func VerifyWithOptions(", "func verifyAnew("},
+	{"crypto/ed25519/ed25519.go", "copy(signature, sig)", "$0; noteSigned(privateKey, message, sig)"},
+
 	// A process's system calls and sockets belong to the simulated kernel.
 	{"runtime/netpoll.go", "errno := netpollopen(fd, pd)", "errno := simPollOpen(fd, pd)"},
 	{"runtime/netpoll.go", "\tnetpollclose(pd.fd)", "if !SimIsInProcess() { $0 }"},
@@ -144,7 +154,10 @@ func Build(dir, mainPackage string, planted []Edit, flags ...string) (program st
 
 // write puts edited copies of the files under sources into dir, and returns the path of the overlay's index.
 func write(dir, sources string, edits []Edit) (index string, err error) {
-	texts := map[string]string{filepath.Join(sources, "runtime/simulation.go"): addedToRuntime}
+	texts := map[string]string{
+		filepath.Join(sources, "runtime/simulation.go"):        addedToRuntime,
+		filepath.Join(sources, "crypto/ed25519/simulation.go"): addedToEd25519,
+	}
 	for _, e := range edits {
 		file := e.File
 		if !filepath.IsAbs(file) {
