@@ -1,10 +1,13 @@
 package recovery
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/payments"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -18,10 +21,13 @@ func (p *Plan) survivorOf(chain int) (*transit.Survivor, error) {
 	remains, c, state := p.chains[chain], &p.rules().Chains[chain], p.record.state
 	s := &transit.Survivor{Head: remains.Head(), Account: remains.Account, WasRemoved: p.record.Network.IsRemoved(c.Name)}
 	isErased := s.WasRemoved && (s.Head.Number < p.finalOf(chain) || len(remains.Disks) == 0)
-	if isErased && state.ConservesEther() {
-		p.noteMismatch(chain, transit.Mismatch{Unreturned: state.Transit.Unreturned(p.rules(), chain)})
+	hasBalances := c.IsOpen() || state.ConservesEther()
+	if isErased && hasBalances && !p.rules().HasFreeEther() { // Lost blocks may have started release 4, and emptied it.
+		t := cmp.Or(state.Transit, transit.New(0))
+		t.Extend(len(p.chains))
+		p.noteMismatch(chain, transit.Mismatch{Unreturned: t.Unreturned(p.rules(), chain)})
 	}
-	if isErased || (!c.IsOpen() && !state.ConservesEther()) {
+	if isErased || !hasBalances {
 		return nil, nil
 	}
 	if !c.IsEVM() { // The table does not know what a contract has spent.
@@ -114,4 +120,16 @@ func (p *Plan) noteMismatch(chain int, m transit.Mismatch) {
 		p.loss("the %s wei that %s held when it was removed: no disk here says whose they were", m.Unreturned.Dec(), name)
 	}
 	p.misplacesEther = p.misplacesEther || len(p.Losses) > before
+}
+
+// noteAdvances tells of the payouts that lost settlement blocks had provided the balances for. t may be nil.
+func (p *Plan) noteAdvances(t *transit.Transit) {
+	var sum uint256.Int
+	for _, a := range cmp.Or(t, transit.New(0)).Accounts {
+		sum.Add(&sum, &a.Advance)
+	}
+	if !sum.IsZero() {
+		p.terms = append(p.terms, fmt.Sprintf("takes %s wei, which the chains have paid out already, from those accounts' "+
+			"next payments; repeat any withdrawal that is lost", sum.Dec()))
+	}
 }

@@ -54,7 +54,11 @@ type world struct {
 }
 
 func newWorld(t *testing.T, members ...string) *world {
-	w := &world{Game: rulestest.SmallGame(t), t: t, fs: memfs.New(), root: t.TempDir()}
+	return worldOf(t, rulestest.SmallGame(t), members)
+}
+
+func worldOf(t *testing.T, game *rulestest.Game, members []string) *world {
+	w := &world{Game: game, t: t, fs: memfs.New(), root: t.TempDir()}
 	g, table := w.Config, accounts.New(w.Config.Funding())
 	for nonce := range uint64(height + 1) {
 		raw, err := txtest.Transfer(g.Chains[0].ChainID, nonce).MarshalBinary()
