@@ -46,7 +46,7 @@
 //
 // # Files
 //
-//   - run.go starts the gateway, and drain.go shuts it down gracefully.
+//   - run.go starts the gateway, startup.go holds its first calls, and drain.go shuts it down gracefully.
 //   - methods.go lists the JSON-RPC methods, which openrpc.json describes.
 //   - loadshedder.go is step 2. request.go and bundle.go (eth_sendBundle) are step 3. recovery.go is steps 4 to 7,
 //     and waiting.go has its queue, with the rule for overload.

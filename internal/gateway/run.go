@@ -17,8 +17,9 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	if err != nil {
 		return err
 	}
-	n.Mux.Handle("/{$}", g.stalls.closingAfterOldRequests(root))
-	chains := &chainRouter{gateway: g, root: root}
+	knowsRules := func() bool { return g.leaderSigner.Load() != nil && !n.MayLackChains() }
+	n.Mux.Handle("/{$}", holdUntilReady(knowsRules, g.stalls.closingAfterOldRequests(root)))
+	chains := holdUntilReady(knowsRules, &chainRouter{gateway: g, root: root})
 	n.Mux.Handle("/chain/{chain}", chains)
 	n.Mux.Handle("/chain/{chain}/{$}", chains)
 	g.serveDownloads(n.Mux)

@@ -8,7 +8,7 @@ Many from 175 on were caused by an earlier fix, or were left over by one. The nu
 A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
 [known issues](../../docs/known-issues.md) say what remains of the others. `go test ./docs -rewrite` writes this index.
 
-Of 562 bugs, 520 are fixed, 15 are limits, 20 are partly fixed and 7 are open.
+Of 563 bugs, 521 are fixed, 15 are limits, 20 are partly fixed and 7 are open.
 
 | number | bug | state |
 | --- | --- | --- |
@@ -151,6 +151,7 @@ Of 562 bugs, 520 are fixed, 15 are limits, 20 are partly fixed and 7 are open.
 | 116 | [One unreadable spot in the leader's old log keeps a follower from catching up](116-unreadable-log-blocks-catch-up.md) | fixed |
 | 117 | [A chain on an empty or old disk stays down for as long as one follower is cut off](117-rebuild-stuck-on-follower.md) | fixed |
 | 118 | [A chain on an empty disk never comes back if one old block is damaged on settlement's leader](118-chain-rebuild-asks-only-the-leader.md) | fixed |
+| 1180 | [A gateway that has just started refuses some requests](1180-restarted-gateway-refuses.md) | fixed |
 | 119 | [Once a network has been stopped for hours, a chain that later loses its disk can never rebuild](119-rebuild-after-long-stop.md) | fixed |
 | 120 | [With a small `log_mib`, a follower fetches checkpoint after checkpoint](120-small-log-catch-up.md) | fixed |
 | 121 | [While one chain is down, the sequencers' `copies` log grows without bound](121-dead-chain-fills-disks.md) | fixed |
