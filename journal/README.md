@@ -250,6 +250,8 @@ has the latest figures.
   and the upgrade found seven bugs, and no lost receipt or position given twice.
 - [runs/check-of-money-and-terms.md](runs/check-of-money-and-terms.md): An independent check of payouts, bound bundles and
   the stream found a way to farm splits.
+- [runs/check-of-changes.md](runs/check-of-changes.md): An independent check of faults during an upgrade, changes of
+  membership and payouts, with how its record judges each guarantee.
 - [runs/check-of-sharing-and-crowds.md](runs/check-of-sharing-and-crowds.md): An independent check of shared work, upgrades,
   overload and crowds found no loss of a promise, one bug of the bench, and answers lost at a full gateway.
 - [runs/figures-of-release-2.md](runs/figures-of-release-2.md): Release 2 met 15 ms in two runs of three, did not carry

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -150,7 +151,7 @@ func (p *player) applyTuning() error {
 		if !setting.Match(text) {
 			return fmt.Errorf("%s does not set %s", path, key)
 		}
-		text = setting.ReplaceAll(text, fmt.Appendf(nil, "%s = %d", key, value))
+		text = setting.ReplaceAll(text, fmt.Appendf(nil, "%s = %d", key, max(1, value*cmp.Or(p.rate, fullRate)/fullRate)))
 	}
 	return os.WriteFile(path, text, 0o666)
 }

@@ -9,6 +9,9 @@ import (
 //go:embed schedules/*.json
 var workloadFiles embed.FS
 
+// fullRate is the peak rate of every schedule's workload, in requests a second.
+const fullRate = 40_000
+
 // A schedule is one fault test on one machine. Its load and its timed faults are in the workload file
 // schedules/NAME.json. The fields hold what a workload file cannot express.
 type schedule struct {
@@ -19,7 +22,8 @@ type schedule struct {
 	outages int
 	// directory is the name of the network's directory.
 	directory string
-	// tuning and genesis replace values in network.toml and genesis.json, so that pruning starts within the run.
+	// tuning and genesis replace values in network.toml and genesis.json, so that pruning starts within the run. Those
+	// of tuning are sizes for fullRate, and scale with the rate.
 	tuning, genesis map[string]int
 	// isScripted is set if the aimed faults are a script, which upgrades the nodes. The load then ends with the script,
 	// and the recorder's run is extended.
@@ -58,6 +62,7 @@ var schedules = []schedule{
 		injectAimedFaults: func(p *player) error { return p.playChanges(26) },
 		outages:           1,
 		tuning:            map[string]int{"retain_mib": 256},
+		genesis:           map[string]int{"claimWindow": 60},
 		isScripted:        true,
 	},
 }

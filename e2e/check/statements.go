@@ -15,6 +15,7 @@ import (
 type Statement struct {
 	Beneficiary common.Address
 	Pruned      bool
+	FromMs      number
 	Closing     *hexutil.Big
 	Rows        []StatementRow
 	Next        any
@@ -43,8 +44,8 @@ func (r *recorder) readStatement(ctx context.Context, urls []string, address com
 	return err
 }
 
-// checkStatements checks that a statement closes with the ledger's balance, and lists no promise twice. Unless it is
-// pruned, it must add up, and list each promise of its address with the right verdict.
+// checkStatements checks that a statement closes with the ledger's balance, and lists each promise of its period once,
+// with the right verdict. Unless it is pruned, it must also add up from nothing.
 func (j *judge) checkStatements() {
 	balances := map[common.Address]*big.Int{}
 	for _, p := range j.Payments {
@@ -75,7 +76,8 @@ func (j *judge) checkStatements() {
 			s.Beneficiary, sum, closing, balance)
 		for _, h := range promises[s.Beneficiary] {
 			status, isListed := listed[h.receipt.Promise.Sequence]
-			j.expect(promisesFound, status == h.verdict || (s.Pruned && !isListed),
+			isPruned := s.Pruned && !isListed && h.sent.UnixMilli() <= int64(s.FromMs)
+			j.expect(promisesFound, status == h.verdict || isPruned,
 				"promise %d is %s, and its statement says %q", h.receipt.Promise.Sequence, h.verdict, status)
 		}
 	}

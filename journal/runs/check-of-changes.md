@@ -1,0 +1,48 @@
+# An independent check of faults during changes
+
+The schedule [`changes`](../../e2e/check/schedules/README.md) was written by a tester who wrote none of the nodes. It
+upgrades a network under load, adds and removes chains and replicas, and strikes nodes of every role. Two records are
+kept. The bench's *audit* judges the whole load. The *checker* judges 200 requests a second of its own, with repeats,
+rivals, queries and payouts.
+
+## How the record judges each promise
+
+The brief's five promises are G1; G2; G3 and G4; G5 and G17; and G34. Its three failures at scale are G18, G9 and G26, and
+its speed is G41.
+
+| guarantee | how it is judged |
+| --- | --- |
+| G1, G2 | Both work out each verdict from the receipt and the final blocks, and compare the oracles' verdict and payment. |
+| G3, G4, G8 | No position or number repeats, positions and epochs rise, and each leg is where it was promised or nowhere. |
+| G5 | Only in part. A receipt that was lost with a wiped leader would fail G1, but no fault here drops unsynced writes. |
+| G6 | Requests are repeated and looked up at the other gateway, for a minute. |
+| G7, G39 | Every receipt is verified. The checker holds a retired key to its last deadline. Nothing is withdrawn. |
+| G9 | Gas, bytes, recipients' shares, nonces and final balances are added up. Rival and overspending requests must fail. |
+| G10 | A request that was only ever refused is in no block. None expires. |
+| G11 | Each reported nonce lies between the receipts held and the requests sent. Pending balances are not read. |
+| G13 | The audit looks for a promise after its sender's missed leg. |
+| G17, G18, G20 | Before the outage, no gap exceeds 500 ms, and no fault of a sequencer excuses a miss. |
+| G22 | All sequencers and members die. Service is back within 3 s, and only requests of the seconds around that may break. |
+| G23, G24 | Every node gets ready again on an old or empty disk, and a sequencer on a damaged one. None dies unasked. |
+| G26, G28 | A miss needs a fault on its own chain, and that chain must lack a standby. |
+| G27 | Only in part. Ledger nonces and look-ups must be current, but `unknown` and `pending` are not judged. |
+| G30 | A restart excuses no miss, and none of the checker's requests is refused during one. No node goes back. |
+| G31 | A sequencer and a member join, and the leader and that member leave, under the limits of G18. No node moves. |
+| G34, G35 | Oracles, members and chains agree on every block. The replay covers only the blocks since the last checkpoint. |
+| G36 | Collateral and payments keep their sum, and the escrow covers what is reserved. |
+| G40 | Only in part: both records must be complete while nodes prune. |
+| G41 | The p99 of the 10 s before the faults. |
+| G42 | The report has the peaks, but no limit applies. |
+| G46 | Two chains join and are used. One leaves amid a failover, and one while it is down. `unknown_chain` must be true. |
+| G48, G49 | A hijacked request must get `bundle_required`, and any other its penalty and beneficiary. Quotes are not judged. |
+| G50 | Each payout has a new payee. An acknowledged one is in one final block or returned, and forged, replayed, rival and overdrawn ones move nothing. The payee spends its whole balance, after being refused one wei more. |
+| G51 | Each reading of a balance in the ledger is its penalties less its payouts. Each first chain's accounts gain exactly its payouts, from release 3 on. |
+| G53 | One subscriber follows one chain through all faults. It must get each of the checker's promises there, in order. |
+| G54 | Legs are looked up by hash, and each sender's statement must have its promises and its balance. |
+
+The record cannot judge these, which keep the tests that the guarantees name:
+
+- G12 needs pipelined requests that are known to be valid. G19, G21, G25, G29 and G32 need a stalled disk, five sequencers,
+  a full disk, wrong clocks, and gateways that come and go.
+- G14, G15, G16, G44, G52 and G57 need hostile clients or overload. G33, G37 and G38 need an override or a lying operator.
+- G43, G45 and G47 are about Ethereum's tools, the runbook on real hosts, and outsiders. G55 and G56 need an EVM chain.
