@@ -22,12 +22,11 @@ var (
 
 // beyondTests says, for each open bug that no test shows, why none does.
 var beyondTests = map[string]string{
-	"33":   "no way to cause it is known",
-	"47":   "it is a list of runs that were not made",
-	"48":   "it is a latency, which depends on the machine",
-	"761":  "it is in the clients of an older release",
-	"930":  "it showed once, on separate machines",
-	"1103": "it is a fault of tests, and not of the product",
+	"33":  "no way to cause it is known",
+	"47":  "it is a list of runs that were not made",
+	"48":  "it is a latency, which depends on the machine",
+	"761": "it is in the clients of an older release",
+	"930": "it showed once, on separate machines",
 }
 
 // A bug is what a file of journal/bugs says of itself.

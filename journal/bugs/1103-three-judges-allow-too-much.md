@@ -1,6 +1,6 @@
 # 1103. Three fault tests allow more than they should
 
-- **State:** partly fixed
+- **State:** fixed
 - **Found by:** [an independent review](../runs/review-of-changed-judges.md), by reading
 - **Cause:** Each was changed after it had failed, and by more than that failure called for.
   - `wasSplit` in the simulation of whole nodes counts a partition until all nodes are ready again. So beside other faults, a short
@@ -10,8 +10,9 @@
     [Bug 18](018-paused-leader-signs-for-sealed-blocks.md) concerns only those that the leader had decided.
   - If the nodes have the race detector, `TestInOverloadTheFloodIsRefusedAndOthersAreServed` passes with a queue that never refuses.
     That is how `make test` runs it on eight cores or more.
-- **Fix:** `make test` also runs the test of overload without the race detector.
-- **Not tried:** Counting a partition until it heals, and only with most sequencers outside. Excusing only the sequence numbers
-  that a book had given at the pause.
-- **Test:** none
-- **Known issue:** The first two could miss a fault. We know of none that they hide.
+- **Fix:** `wasSplit` counts a partition until it heals, and only with most members inside and most sequencers outside. The script's
+  last 3 s are for the reconnection, which G28's limit includes. A pause excuses only the sequence numbers that the leader had given
+  and not yet signed. `make test` also runs the test of overload without the race detector.
+- **What the stricter judges showed:** Nothing new. 150 seeds that only pause all sequencers, while followers deliver, broke 299
+  promises, and the leader had decided each. 39 seeds that only split a chain, for 0.05 to 4 s less than G28's limit or 25 s, broke none.
+- **Test:** `TestAPauseExcusesNoPromiseThatWasStillUndecided`

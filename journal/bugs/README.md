@@ -8,7 +8,7 @@ Many from 175 on were caused by an earlier fix, or were left over by one. The nu
 A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
 [known issues](../../docs/known-issues.md) say what remains of the others. `go test ./docs -rewrite` writes this index.
 
-Of 563 bugs, 521 are fixed, 15 are limits, 20 are partly fixed and 7 are open.
+Of 563 bugs, 522 are fixed, 15 are limits, 19 are partly fixed and 7 are open.
 
 | number | bug | state |
 | --- | --- | --- |
@@ -134,7 +134,7 @@ Of 563 bugs, 521 are fixed, 15 are limits, 20 are partly fixed and 7 are open.
 | 1100 | [A look-up says `broken` for a transaction that has a newer promise](1100-broken-hides-a-newer-promise.md) | fixed |
 | 1101 | [Another's chain can run without the surety that it should need](1101-chain-escapes-its-surety.md) | fixed |
 | 1102 | [A chain's two nodes seal different blocks if one misses a payout](1102-cut-off-twin-misses-a-payout.md) | fixed |
-| 1103 | [Three fault tests allow more than they should](1103-three-judges-allow-too-much.md) | partly fixed |
+| 1103 | [Three fault tests allow more than they should](1103-three-judges-allow-too-much.md) | fixed |
 | 1104 | [On a busy host, the rolling upgrade refused a few requests](1104-upgrade-refuses-on-a-busy-host.md) | fixed |
 | 111 | [A disk stall on an oracle or a settlement member freezes its whole HTTP port](111-stall-freezes-http-port.md) | fixed |
 | 112 | [After a stop, service stays down for a minute for each day of the stop](112-long-stop-keeps-service-down.md) | fixed |

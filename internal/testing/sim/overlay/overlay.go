@@ -100,7 +100,7 @@ var edits = []Edit{
 	{"runtime/stack.go", "func gcComputeStartingStackSize() {", "$0\n if true { return }"},
 	{"crypto/ed25519/ed25519.go", "func newKeyFromSeed(", "func deriveKey("},
 	{"crypto/ed25519/ed25519.go", "func VerifyWithOptions(", "func verifyAnew("},
-	{"crypto/ed25519/ed25519.go", "copy(signature, sig)", "$0; noteSigned(privateKey, message, sig)"},
+	{"crypto/ed25519/ed25519.go", "return ed25519.Sign(k, message)", "return noteSigned(priv, message, ed25519.Sign(k, message))"},
 
 	// A process's system calls and sockets belong to the simulated kernel.
 	{"runtime/netpoll.go", "errno := netpollopen(fd, pd)", "errno := simPollOpen(fd, pd)"},
