@@ -175,13 +175,13 @@ func TestARestartOfAPausedChainBreaksNothing(t *testing.T) {
 // refusedNothing checks that the load met no refusal.
 func refusedNothing(t *testing.T, r report.Report) {
 	t.Helper()
-	for reason, count := range r.Refused {
-		check(t, expect(count == 0, "%d requests were refused as %s", count, reason))
-	}
 	for second, counts := range r.Seconds {
 		if len(counts.Refused) > 0 {
 			t.Logf("second %d of the load has the refusals %v", second, counts.Refused)
 		}
+	}
+	for reason, count := range r.Refused {
+		check(t, expect(count == 0, "%d requests were refused as %s", count, reason))
 	}
 }
 
