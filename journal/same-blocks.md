@@ -14,8 +14,12 @@ client saw that block, so the simulation's judge did not either. It now counts t
 
 Of 12 seeds that cut a node off during a payout, 8 failed without that field. With it, none of 30 did.
 
-A block still closes on time. Only its header waits, which a node that is cut off could not post anyway. Four details:
+A block still closes on time. Only its header waits, which a node that is cut off could not post anyway. The details:
 
+- The legs are synced when the block closes. We first forgot that only seals had done so. In four seeds, a recovery after an
+  outage of settlement then lost them, and receipts broke.
+- If the sequencers have not heard from settlement either, a node seals after the grace period all the same. A successor takes only
+  the sealed blocks of an EVM chain.
 - With settlement blocks of over a second, every seal would wait. So the notice is then one block and a second.
 - A slow clock at settlement's leader would halt the chain. So a node also seals once settlement has ended two more blocks, which
   delays it by at most four.

@@ -318,8 +318,13 @@ func (c *Chain) sealAlone(now time.Time) {
 
 // sealThrough closes the blocks up to last to further legs. Each is sealed as soon as the engine has executed it.
 func (c *Chain) sealThrough(last promise.BlockNumber) {
-	c.state.closed = max(c.state.closed, last)
+	s := c.state
+	closesBlocks := last > s.closed
+	s.closed = max(s.closed, last)
 	c.sealClosed()
+	if closesBlocks && s.head().Header.Number < s.closed && !c.knowsNextPayments() {
+		c.sync() // The seal may wait for long, and a recovery must find the legs.
+	}
 }
 
 // awaitsLegs reports whether a chain that is catching up must still hold back its seals. A chain acknowledges legs

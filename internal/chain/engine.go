@@ -57,9 +57,15 @@ func (c *Chain) sealClosed() {
 		s.complete(b, result)
 		s.sealBlock(b, c.store.Append)
 	}
-	if last := s.head(); last != before {
-		c.store.Sync(func() { s.durable = max(s.durable, last.Header.Number) })
+	if s.head() != before {
+		c.sync()
 	}
+}
+
+// sync makes the log durable, and with it the blocks that are sealed by now.
+func (c *Chain) sync() {
+	s, last := c.state, c.state.head().Header.Number
+	c.store.Sync(func() { s.durable = max(s.durable, last) })
 }
 
 // complete applies the credits of the result of nextBlock, and finishes its header. result is nil on a simulated chain.

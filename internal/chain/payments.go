@@ -47,12 +47,19 @@ func (c *Chain) knowsNextPayments() bool {
 	switch {
 	case s.hasMissedPayouts():
 		return false
-	case !a.areMade:
+	case !a.areMade || c.settlementSeemsLost():
 		return true
 	case s.due != nil && len(s.due.Payouts) == protocol.MaxDuePayouts && len(s.uncreditedPayouts()) < payments.MaxPayouts:
 		return false // The list goes on once the sealed blocks are final.
 	}
 	return s.genesis.SealMs(s.chain, s.head().Header.Number+1) <= max(a.untilMs, a.outrunMs)
+}
+
+// settlementSeemsLost reports whether the node has had no status for a grace period, and no sequencer has had a later one.
+// A successor may then be needed, which can take only the sealed blocks of an EVM chain.
+func (c *Chain) settlementSeemsLost() bool {
+	g, f := c.state.genesis, &c.finality
+	return f.behindSince.IsZero() && c.tickedAt.Sub(f.heightAt).Milliseconds() > int64(g.GraceBlocks)*g.SettlementBlockMs
 }
 
 // announcements says up to which time a node that has a twin has heard of all payments that are due.

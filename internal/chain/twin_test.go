@@ -117,6 +117,22 @@ func TestANodeThatIsCutOffWhenAPayoutFallsDueSealsItsTwinsBlocks(t *testing.T) {
 	want(t, "the recipient's gain", cutOff.gainOf(dave), 1)
 }
 
+func TestWhileSettlementIsDownATwinSavesItsLegsAndAtLastSealsThem(t *testing.T) {
+	down, cutOff := newPayingTwinRig(t), newPayingTwinRig(t)
+	down.run(slot)
+	down.legs(2, 0, alice.pay(0))
+	down.synced = nil
+	down.run(slot)
+	want(t, "the last block", down.sealed(), 1)
+	want(t, "whether block 2 was synced when it closed", down.synced != nil, true)
+	down.run(30 * time.Second)
+	want(t, "the last block after the grace period", down.sealed(), 10)
+
+	cutOff.deliver("a", &protocol.Ping{Closed: 10, SettlementHeight: 1})
+	cutOff.run(time.Minute)
+	want(t, "that of a node without which settlement goes on", cutOff.sealed(), 1)
+}
+
 func TestATwinSealsNoBlockBeforeItHasAChangeOfItsChain(t *testing.T) {
 	r := newPayingTwinRig(t)
 	r.run(3 * slot)
