@@ -709,14 +709,19 @@ func TestABurstOfRequestsTakesTurns(t *testing.T) {
 	t.Parallel()
 	var underWay atomic.Int32
 	var swamped atomic.Bool
-	c := clientOf(serve(t, jsonrpc.Methods{"keelhaul_promise": func(context.Context, jsonrpc.Params) (any, error) {
+	rpc := jsonrpc.Handler(jsonrpc.Methods{"keelhaul_promise": func(context.Context, jsonrpc.Params) (any, error) {
+		time.Sleep(500 * time.Millisecond)
+		return nil, refusal.GasTooLow
+	}})
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if underWay.Add(1) > 100 {
 			swamped.Store(true)
 		}
 		defer underWay.Add(-1)
-		time.Sleep(500 * time.Millisecond)
-		return nil, refusal.GasTooLow
-	}}))
+		rpc.ServeHTTP(w, r)
+	}))
+	defer server.Close()
+	c := clientOf(server.URL)
 	var requests sync.WaitGroup
 	for range 200 {
 		requests.Go(func() { _, _ = c.Promise(t.Context(), txs, Options{}) })

@@ -39,34 +39,6 @@ const (
 	refusedBackoff = time.Second
 )
 
-// A gateway resets an address's connections beyond 100, and leaves their outcomes unknown. So calls take turns, and
-// requestTurns, readTurns, slotTurns and claimTurns add up to 96. The rest is for fetching the network. The kinds are
-// separate so that an outage of the leader, of the oracles or of a chain does not hold up the calls that others answer.
-const (
-	// requestTurns is how many calls that the leader answers are under way at once: batches of requests, look-ups of
-	// receipts, and pending nonces.
-	requestTurns = 48
-	// nonceTurns is how many of the requestTurns may go to the pending nonces of one chain. These are retried while the
-	// chain's accounts are imported, and must then leave turns for the other chains.
-	nonceTurns = 32
-	// earlyTurns is how many of the requestTurns may go to requests that name a first block, and may wait for it.
-	earlyTurns = 32
-	// readTurns is how many reads of the record or of the chains, and reports of conflicts, are under way at once.
-	readTurns = 32
-	// chainTurns is how many of the readTurns may go to one chain, and streamTurns how many to streams of events.
-	chainTurns, streamTurns = 8, 8
-	// slotTurns is how many reads of the slots are under way at once. The gateway answers them by itself.
-	slotTurns = 8
-)
-
-// A limit says how many of the batches that share its name may be under way at once.
-type limit struct {
-	name  string
-	turns int
-}
-
-var requestLimit, readLimit = limit{"requests", requestTurns}, limit{"reads", readTurns}
-
 // endpoints are the nodes that a client may call. The endpoint pool chooses the node for each attempt. This type
 // decides which calls to send again, and which error a call ends in.
 type endpoints struct {
@@ -79,7 +51,8 @@ type endpoints struct {
 	// listedMs is the Unix time at which the list of gateways was last set or asked for.
 	listedMs atomic.Int64
 	// turns maps each limit to a chan struct{}, which holds one element for each turn that is taken.
-	turns sync.Map
+	turns    sync.Map
+	overflow overflow
 }
 
 func newEndpoints(urls []string) *endpoints {
@@ -154,6 +127,8 @@ type method struct {
 	mayRunLate bool
 	// isUrgent is true for the calls on the way to a receipt, which a gateway usually answers at once.
 	isUrgent bool
+	// mayWait is true if a call may wait in the book. Its batch then gives up its turn to others.
+	mayWait bool
 	// limits are those of which a batch needs a turn each. The turns are taken in this order.
 	limits []limit
 	// retryPause is added after each attempt that settles nothing.
@@ -230,13 +205,17 @@ func (e *endpoints) callOne(ctx context.Context, m method, accept func(json.RawM
 func (e *endpoints) callAll(ctx context.Context, m method, pending []*rpcCall) {
 	retrying, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	leave := e.takeTurn(retrying, m)
-	defer func() { leave() }()
+	turn := e.newTurn(m)
+	turn.take(retrying)
+	defer turn.leave()
 	isRetry := false
 	backoff := rpcclient.Backoff{AfterAttempt: m.retryPause, AfterRound: roundBackoff}
 	e.pool.ReturnIfDue()
 	e.pool.Retry(retrying, backoff, func(node string) rpcclient.Attempt {
-		e.attempt(ctx, m, node, pending, isRetry)
+		if turn.take(retrying); isRetry && retrying.Err() != nil { // The last attempt may have given up the turn.
+			return rpcclient.Inconclusive
+		}
+		e.attempt(ctx, m, node, pending, isRetry, turn)
 		if ctx.Err() != nil {
 			cancel() // The end of ctx may reach the attempt first, and the pool would take that for the node's failure.
 		}
@@ -247,9 +226,8 @@ func (e *endpoints) callAll(ctx context.Context, m method, pending []*rpcCall) {
 		case len(pending) == 0:
 			return rpcclient.Done
 		case !slices.ContainsFunc(pending, (*rpcCall).mayDoBetterElsewhere):
-			leave()
+			turn.leave()
 			rpcclient.Sleep(retrying, refusedBackoff)
-			leave = e.takeTurn(retrying, m)
 			return rpcclient.Inconclusive
 		case nodeWorks:
 			return rpcclient.Inconclusive
@@ -258,25 +236,6 @@ func (e *endpoints) callAll(ctx context.Context, m method, pending []*rpcCall) {
 	})
 	for _, c := range pending {
 		m.giveUp(c, retrying.Err())
-	}
-}
-
-// takeTurn waits until a batch of the method may be sent, or ctx ends. It returns the function that ends the turn.
-func (e *endpoints) takeTurn(ctx context.Context, m method) (leave func()) {
-	var taken []chan struct{}
-	for _, l := range m.limits {
-		stored, _ := e.turns.LoadOrStore(l, make(chan struct{}, l.turns))
-		turns := stored.(chan struct{})
-		select {
-		case turns <- struct{}{}:
-			taken = append(taken, turns)
-		case <-ctx.Done():
-		}
-	}
-	return func() {
-		for _, turns := range taken {
-			<-turns
-		}
 	}
 }
 

@@ -10,8 +10,11 @@ var errSilent = errors.New("the node is silent")
 
 // attempt is method.attempt, but leaves a silent gateway early if the method is urgent. The retry of a large call does
 // not, because on a slow link a probe would wait behind the upload.
-func (e *endpoints) attempt(ctx context.Context, m method, node string, calls []*rpcCall, isRetry bool) {
+func (e *endpoints) attempt(ctx context.Context, m method, node string, calls []*rpcCall, isRetry bool, t *turn) {
 	transport := untilSilence(isRetry)
+	if !m.mayWait {
+		t = nil
+	}
 	m.attempt(ctx, node, calls, func(request *http.Request) ([]byte, string, error) {
 		if !m.isUrgent || (isRetry && request.ContentLength > slowUploadRate) {
 			return transport(request)
@@ -19,6 +22,6 @@ func (e *endpoints) attempt(ctx context.Context, m method, node string, calls []
 		watched, cancel := context.WithCancelCause(request.Context())
 		defer cancel(nil)
 		defer e.silences.Watch(node, e.urls(), func() { cancel(errSilent) })()
-		return transport(request.WithContext(watched))
+		return e.overflow.send(request.WithContext(watched), transport, t)
 	})
 }

@@ -75,10 +75,6 @@ func (o *Options) blocksAhead() uint64 {
 	return min(cmp.Or(o.MaxBlocksAhead, genesis.DefaultBlocksAhead), genesis.MaxBlocksAhead)
 }
 
-func (o *Options) namesFirstBlock() bool {
-	return slices.ContainsFunc(o.Blocks, func(r BlockRange) bool { return r.Min > 0 })
-}
-
 // hasSameLimits reports whether two options limit a request's blocks and time alike.
 func (o *Options) hasSameLimits(other *Options) bool {
 	return o.MaxBlocksAhead == other.MaxBlocksAhead && slices.Equal(o.Blocks, other.Blocks) &&

@@ -93,10 +93,7 @@ func (c *Client) promiseAll(ctx context.Context, requests []*Future) {
 		return
 	}
 	m := method{name: "keelhaul_promise", ifUnanswered: ErrOutcomeUnknown, mayRunLate: true, limits: []limit{requestLimit}}
-	m.isUrgent = true
-	if slices.ContainsFunc(sent, func(f *Future) bool { return f.request.namesFirstBlock() }) {
-		m.limits = []limit{{"early requests", earlyTurns}, requestLimit}
-	}
+	m.isUrgent, m.mayWait = true, true
 	c.gateways.callAll(ctx, m, calls)
 	lookups, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()

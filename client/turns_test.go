@@ -5,13 +5,17 @@ package client
 
 import (
 	"context"
+	"errors"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/valyala/fastjson"
 
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 )
 
@@ -54,4 +58,39 @@ func TestLookUpsAndReadsOfAChainTakeTurns(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRequestsThatWaitInTheBookHoldUpNoOthers(t *testing.T) {
+	t.Parallel()
+	const requests = 3 * requestTurns // This server runs at most 128 calls of one connection.
+	var seen sync.Map
+	var arrived atomic.Int32
+	allHaveArrived := make(chan struct{})
+	c := clientOf(serve(t, jsonrpc.Methods{
+		"keelhaul_network": scripted(networkJSON),
+		"keelhaul_promise": func(ctx context.Context, p jsonrpc.Params) (any, error) {
+			if _, isRetry := seen.LoadOrStore(string(p[0]), true); !isRetry && arrived.Add(1) == requests {
+				close(allHaveArrived)
+			}
+			select {
+			case <-allHaveArrived:
+			case <-ctx.Done():
+			}
+			return nil, refusal.GasTooLow.Because("%s", fastjson.GetString(p[0], "salt"))
+		},
+	}))
+	var calls sync.WaitGroup
+	for i := range requests {
+		calls.Go(func() {
+			options := Options{Salt: common.Hash{1, byte(i)}}
+			if i%2 == 0 {
+				options.Blocks = []BlockRange{{ChainID: 1, Min: 502}}
+			}
+			_, err := c.Promise(t.Context(), txs, options)
+			if !errors.Is(err, ErrGasTooLow) || !strings.Contains(err.Error(), options.Salt.Hex()) {
+				t.Errorf("request %d got %v", i, err)
+			}
+		})
+	}
+	calls.Wait()
 }

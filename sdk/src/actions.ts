@@ -24,7 +24,7 @@ import { cloneRequest, type Request, refuseUnknown } from './options.js'
 const maxBatches = 48
 /**
  * How many calls of `getSlots` are under way at once. With `maxBatches` and the turns of the record, that makes 96
- * calls. A gateway resets an address's connections beyond 100, and leaves their outcomes unknown.
+ * calls. A gateway closes an address's connections beyond 100, which may leave outcomes unknown.
  */
 const slotTurns = 8
 /** How many accounts' pipelines a client keeps, unless more have had open requests at once. */
@@ -161,7 +161,7 @@ export function keelhaulActions(config: KeelhaulConfig = {}) {
       getSlots: () => slotReads.take(() => gateways.slots()),
       promise: withReason(async (request) => {
         const clone = { ...cloneRequest(request), calledMs: performance.now() }
-        const [outcome] = (await gateways.inTurn([clone], () => gateways.promiseAll([clone]))) as [Outcome<Receipt>]
+        const [outcome] = (await gateways.inTurn(() => gateways.promiseAll([clone]))) as [Outcome<Receipt>]
         if (outcome.error) throw outcome.error
         return outcome.result
       }),

@@ -1,27 +1,13 @@
 import { type Hex, sha256, stringToBytes } from 'viem'
 import { InvalidReceiptError, isReason, isTransient, isWrongRequest, KeelhaulError, type Reason } from './errors.js'
-import { answersProbe, Return, Silences } from './failover.js'
-import { pacer, sleep } from './pacing.js'
+import { Return, Silences } from './failover.js'
+import { Overflow } from './overflow.js'
+import { pacer, sleep, type Turns } from './pacing.js'
+import { attemptTimeoutMs, post, type Urgency } from './post.js'
 import { toJson } from './receipt.js'
 
-/** How long one node may be silent before the call goes to the next node. */
-const attemptTimeoutMs = 2_000
 /** How long a call is retried in all. An attempt whose answer is still arriving is not cut off. */
 export const callTimeoutMs = 10_000
-/** How much of an answer counts as progress, so that a node cannot hold a call by sending a byte now and then. */
-const progressBytes = 1024
-/**
- * The speed of the slowest link that a retry allows for. A node is silent until it has the whole call, and a client
- * cannot see how much of the call is still on the way.
- */
-const slowUploadBytesPerMs = 32
-/** How long a node may take to answer an empty request when an upload begins. */
-const probeTimeoutMs = 5_000
-/**
- * Replaces `probeTimeoutMs` after the first probe. By then the upload has filled the queue of a slow link, and a probe
- * may have to pass through it several times in order to connect.
- */
-const queuedProbeTimeoutMs = 30_000
 /** How often a client that only reads the record asks for the listed gateways. */
 const listTtlMs = 10_000
 /** The pause each time that every node has failed once more. */
@@ -51,6 +37,8 @@ export type Method = {
   brief?: boolean
   /** A pause that is added after each attempt that settles nothing. */
   retryPauseMs?: number
+  /** The caller has one of these turns, and lends it while the call waits: in the book, or after refusals that settle nothing. */
+  turns?: Turns
 }
 
 export type Outcome<T> = { result: T; error?: undefined } | { error: Error }
@@ -100,6 +88,7 @@ export class EndpointPool {
   private preferred = 0
   private readonly toFirst = new Return()
   private readonly silences = new Silences()
+  private readonly overflow = new Overflow()
 
   /** The given URLs, followed by those of the gateways that the network lists. */
   private urls: readonly string[]
@@ -157,11 +146,23 @@ export class EndpointPool {
 
   /** Returns the nodes' URLs for WebSockets. A browser cannot send headers on those, so an API key is in the query. */
   socketUrls(): string[] {
-    return this.urls.map((text) => {
-      const url = new URL(text.replace(/^http/, 'ws'))
-      if (this.bearerKey && !url.searchParams.has('key')) url.searchParams.set('key', this.bearerKey)
-      return String(url)
-    })
+    return this.urls.map((url) => this.socketUrl(url))
+  }
+
+  private socketUrl(text: string): string {
+    const url = new URL(text.replace(/^http/, 'ws'))
+    if (this.bearerKey && !url.searchParams.has('key')) url.searchParams.set('key', this.bearerKey)
+    return String(url)
+  }
+
+  private urgency(node: string, { turns }: Method): Urgency {
+    let needsHeaders = false // A WebSocket could not have them.
+    this.headers.forEach((_, name) => (needsHeaders ||= name !== 'authorization' || !this.bearerKey))
+    return {
+      watch: (onSilence) => this.silences.watch(node, this.urls, onSilence),
+      route: (url, body, signal, overHttp) =>
+        needsHeaders ? overHttp() : this.overflow.send({ url: this.socketUrl(url.href), body, signal, turns }, overHttp),
+    }
   }
 
   /** Of the headers, a listed gateway gets only an API key. */
@@ -179,11 +180,9 @@ export class EndpointPool {
     return call.outcome.result
   }
 
-  /**
-   * Tries one node after another, for up to ten seconds, until each call has a result or a conclusive error. After
-   * refusals that settle nothing, it waits with `pause`, in which the caller can let other calls go ahead.
-   */
-  async batch<T>(method: Method, calls: RpcCall<T>[], pause = sleep) {
+  /** Tries one node after another, for up to ten seconds, until each call has a result or a conclusive error. */
+  async batch<T>(method: Method, calls: RpcCall<T>[]) {
+    const pause = (ms: number) => method.turns?.standAside(() => sleep(ms)) ?? sleep(ms)
     const end = Date.now() + (method.brief ? attemptTimeoutMs : callTimeoutMs)
     const first = this.preferred
     void this.returnIfDue()
@@ -192,8 +191,7 @@ export class EndpointPool {
       if (attempt > 0 && !pending.some(mayDoBetterElsewhere)) await pause(refusedBackoffMs)
       const node = (first + attempt) % this.urls.length
       const url = this.urls[node] as string
-      const watch: Watch = (onSilence) => this.silences.watch(url, this.urls, onSilence)
-      await send(url, this.headersFor(url), method, pending, attempt > 0, method.urgent ? watch : undefined)
+      await send(url, this.headersFor(url), method, pending, attempt > 0, method.urgent ? this.urgency(url, method) : undefined)
       const nodeWorks = pending.some(isAnswered)
       pending = this.dropHopeless(method, toSendAgain(method, pending))
       if (pending.length === 0) {
@@ -280,9 +278,6 @@ function toSendAgain<T>(method: Method, calls: RpcCall<T>[]): RpcCall<T>[] {
   return pending
 }
 
-/** Watches a node for silence, until its result is called. */
-type Watch = (onSilence: () => void) => () => void
-
 /** Sends the calls to one node as one JSON-RPC batch, and sets the outcome of each call. */
 async function send<T>(
   node: string,
@@ -290,7 +285,7 @@ async function send<T>(
   method: Method,
   calls: RpcCall<T>[],
   isRetry: boolean,
-  watch?: Watch,
+  urgency?: Urgency,
 ) {
   const url = new URL(node)
   if (method.path) url.pathname = `${url.pathname.replace(/\/$/, '')}/${method.path}`
@@ -301,7 +296,7 @@ async function send<T>(
   let isWholeRefusal: boolean
   for (const call of calls) call.isTurnedAway = false
   try {
-    const answered = JSON.parse(await post(url, headers, `[${body}]`, isRetry, watch))
+    const answered = JSON.parse(await post(url, headers, `[${body}]`, isRetry, urgency))
     // A node that refuses a whole batch sends a single error object.
     isWholeRefusal = !Array.isArray(answered)
     answers = isWholeRefusal ? calls.map((_, id) => ({ id, error: answered.error })) : answered
@@ -322,56 +317,6 @@ async function send<T>(
       if (wouldRepeat) call.ruledOut.add(node)
     }
     await pace()
-  }
-}
-
-/**
- * Posts a body and returns the answer, unless the node is silent for `attemptTimeoutMs`. Only a retry allows for a slow
- * link as well, so that a large call leaves a dead node as soon as a small one does. That allowance can be minutes, so
- * it lasts only while the node answers probes. The retry of a large call is not watched, because on a slow link a probe
- * would wait behind the upload.
- */
-async function post(url: URL, headers: Headers, body: string, isRetry: boolean, watch?: Watch): Promise<string> {
-  const attempt = new AbortController()
-  const leave = () => attempt.abort(new Error('the node is silent'))
-  const abortIn = (ms: number) => setTimeout(leave, ms)
-  const allowanceMs = isRetry ? body.length / slowUploadBytesPerMs : 0
-  const upload = new AbortController()
-  if (allowanceMs > probeTimeoutMs) void probe(url, upload.signal, abortIn)
-  let silence = abortIn(attemptTimeoutMs + allowanceMs)
-  const stopWatching = allowanceMs > 1_000 ? undefined : watch?.(leave)
-  try {
-    const response = await fetch(url, { method: 'POST', headers, body, signal: attempt.signal })
-    if (!response.body) return await response.text()
-    const reader = response.body.getReader()
-    const decoder = new TextDecoder()
-    let text = ''
-    let lengthAtProgress = 0
-    for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
-      text += decoder.decode(chunk.value, { stream: true })
-      if (text.length - lengthAtProgress < progressBytes) continue
-      lengthAtProgress = text.length
-      upload.abort()
-      clearTimeout(silence)
-      silence = abortIn(attemptTimeoutMs)
-    }
-    return text
-  } finally {
-    stopWatching?.()
-    upload.abort()
-    clearTimeout(silence)
-    // Node frees the connection only in the next phase of its event loop. A call before that would open another one.
-    if (typeof setImmediate === 'function') await new Promise((resolve) => setImmediate(resolve))
-  }
-}
-
-/** Sends a node empty requests until `signal` aborts. A timer from `startTimer` runs while each is unanswered. */
-async function probe(url: URL, signal: AbortSignal, startTimer: (ms: number) => ReturnType<typeof setTimeout>) {
-  for (let timeoutMs = probeTimeoutMs; !signal.aborted; timeoutMs = queuedProbeTimeoutMs) {
-    const silence = startTimer(timeoutMs)
-    await answersProbe(url, signal) // The upload notices a failure by itself.
-    clearTimeout(silence)
-    await sleep(attemptTimeoutMs)
   }
 }
 

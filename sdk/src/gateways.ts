@@ -6,7 +6,7 @@ import { asKeelhaulError, InvalidReceiptError, isReason, KeelhaulError, MayExpir
 import { chainById, isSameNetwork, type Network, parseNetwork, parseSlot, type Slot, withChainsOf } from './network.js'
 import { haveSameLimits, type Options, type Request, unmetOption } from './options.js'
 import { hashBatch, parseQuantity, parseReceipt, type Receipt, requestId as requestIdOf, type Wire } from './receipt.js'
-import { sleep, Turns } from './pacing.js'
+import { Turns } from './pacing.js'
 import type { SettlementRecord } from './record.js'
 import { signerOf } from './signer.js'
 import { explainSpentNonce, type SentCopies, UnresolvedRequests } from './unresolved.js'
@@ -17,8 +17,6 @@ import { type CurrentNetwork, checkFoundReceipt, checkNewReceipt, verifySigner }
  * those 30 s, a gateway's copy of the list may use up 10 s, this limit 10 s, and the call that follows 10 s.
  */
 const networkTtlMs = 10_000
-/** How many of the client's turns may go to requests that name a first block, and may wait for it. */
-const maxEarlyBatches = 32
 /**
  * How many of the client's turns may go to looking transactions up on their chains. The others stay free, so that a
  * halted chain holds up no promise on another.
@@ -42,7 +40,6 @@ export class Gateways {
   private readonly unresolved = new UnresolvedRequests()
   private readonly clock = new SequencersClock(() => this.slots())
   private readonly lookupTurns = new Turns(maxLookups)
-  private readonly earlyTurns = new Turns(maxEarlyBatches)
 
   constructor(
     private readonly pool: EndpointPool,
@@ -64,10 +61,9 @@ export class Gateways {
     return this.pendingRefresh
   }
 
-  /** Runs `work`, which sends requests with these options, in one of the client's turns. */
-  inTurn<T>(options: Options[], work: () => Promise<T>): Promise<T> {
-    const namesFirstBlock = options.some(({ blocks }) => blocks?.some((range) => range.min))
-    return namesFirstBlock ? this.earlyTurns.take(() => this.turns.take(work)) : this.turns.take(work)
+  /** Runs `work`, which sends requests, in one of the client's turns. */
+  inTurn<T>(work: () => Promise<T>): Promise<T> {
+    return this.turns.take(work)
   }
 
   /**
@@ -99,9 +95,8 @@ export class Gateways {
       return requests.map((request) => ({ error: this.notSent(request, cause) }))
     }
     const calls = sendings.map(({ call }) => call)
-    const method = { name: 'keelhaul_promise', writes: true, mayRunLate: true, urgent: true }
-    // No refusal of a halted chain settles a request that may have run, so such a call lends its turn while it waits.
-    await this.pool.batch(method, calls, (ms) => this.turns.standAside(() => sleep(ms)))
+    const method = { name: 'keelhaul_promise', writes: true, mayRunLate: true, urgent: true, turns: this.turns }
+    await this.pool.batch(method, calls)
     const needsLookup = (call: RpcCall<Receipt>) =>
       isReason(call.outcome.error, 'nonce_too_low') && (call.mayHaveRun || !areNew)
     const explainErrors = async () => {

@@ -30,6 +30,11 @@ export class Turns {
 
   constructor(private readonly limit: number) {}
 
+  /** Whether a call waits for a turn. */
+  get areWanted(): boolean {
+    return this.waiting.length > 0
+  }
+
   /** Runs `work` in its turn. The work may wait for another turn only while it stands aside. */
   async take<T>(work: () => Promise<T>): Promise<T> {
     await this.enter()

@@ -88,8 +88,7 @@ export class Pipeline {
 
   private async run({ requests, chains }: Batch) {
     for (const chain of chains) this.busy.add(chain)
-    const options = requests.map((queued) => queued.options)
-    const sent = this.gateways.inTurn(options, () => this.sendBatch(requests))
+    const sent = this.gateways.inTurn(() => this.sendBatch(requests))
     await sent.catch((error) => {
       for (const queued of requests) this.fail(queued, error)
     })

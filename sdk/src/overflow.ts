@@ -1,0 +1,139 @@
+import { type Turns, unlessAborted } from './pacing.js'
+
+/** How long a batch of requests keeps its turn while others wait for one. */
+const yieldAfterMs = 100
+/** The size of the largest batch that shares a WebSocket. On a slow link it delays the others. */
+const maxSharedBytes = 16 << 10
+/** How long a WebSocket may take to open, before its calls use HTTP instead. */
+const openTimeoutMs = 1_000
+/** On a WebSocket, the IDs of batch n begin at n times this. No shared batch has as many calls. */
+const idsPerBatch = 1_000
+
+/** One attempt at an urgent batch. If it may wait in the book, then its caller has one of `turns`. */
+type Attempt = { url: string; body: string; signal: AbortSignal; turns?: Turns }
+
+/**
+ * A request may wait in the sequencers' book for seconds, and over HTTP it keeps a connection meanwhile. If others wait
+ * for a turn, such a request lends its own. It still has its connection, so until it ends, urgent calls share a WebSocket.
+ */
+export class Overflow {
+  /** Exists while `waiting` is above 0. That ends within the time of one attempt, so no WebSocket gets old. */
+  private current?: SocketSet
+  /** The number of HTTP attempts that lend their turn. */
+  private waiting = 0
+
+  /** Returns the answer to an attempt, which goes to a WebSocket at `url` if need be. */
+  async send({ url, body, signal, turns }: Attempt, overHttp: () => Promise<string>): Promise<string> {
+    if (body.length > maxSharedBytes) return overHttp()
+    const shared = await this.current?.use(url, async (opening) => {
+      const socket = await unlessAborted(opening, signal)
+      if (!socket?.isOpen) return undefined
+      const answer = unlessAborted(socket.send(body), signal)
+      return turns && (await isWantedBefore(turns, answer)) ? turns.standAside(() => answer) : answer
+    })
+    if (shared !== undefined) return shared
+    const answer = overHttp()
+    return turns && (await isWantedBefore(turns, answer)) ? this.lendTurn(url, turns, answer) : answer
+  }
+
+  private lendTurn(url: string, turns: Turns, answer: Promise<string>): Promise<string> {
+    this.current ??= new SocketSet()
+    this.waiting++
+    const ended = settled(answer).then(() => {
+      if (--this.waiting === 0) this.current = undefined
+    })
+    return this.current.use(url, async (opening) => {
+      const socket = await Promise.race([opening, ended])
+      return socket?.isOpen ? turns.standAside(() => answer) : answer
+    })
+  }
+}
+
+async function settled(work: Promise<unknown>) {
+  await Promise.allSettled([work])
+}
+
+/** Looks every `yieldAfterMs` whether others wait for a turn, and reports whether they did before the answer came. */
+function isWantedBefore(turns: Turns, answer: Promise<string>): Promise<boolean> {
+  return new Promise((resolve) => {
+    const looks = setInterval(() => turns.areWanted && resolve(true), yieldAfterMs)
+    void settled(answer).then(() => {
+      clearInterval(looks)
+      resolve(false)
+    })
+  })
+}
+
+/** Has a WebSocket for each URL, and closes them when its last user has ended. */
+class SocketSet {
+  private readonly sockets = new Map<string, Promise<SharedSocket | undefined>>()
+  private users = 0
+
+  async use<T>(url: string, work: (opening: Promise<SharedSocket | undefined>) => Promise<T>): Promise<T> {
+    const opening = this.sockets.get(url) ?? openSocket(url).catch(() => undefined) // Some proxies allow none.
+    this.sockets.set(url, opening)
+    this.users++
+    try {
+      return await work(opening)
+    } finally {
+      if (--this.users === 0) for (const opened of this.sockets.values()) void opened.then((socket) => socket?.close())
+    }
+  }
+}
+
+async function openSocket(url: string): Promise<SharedSocket> {
+  const { WebSocket } = await import('isows') // A bundle's copy throws where there is no WebSocket, even if unused.
+  const socket = new WebSocket(url)
+  const shared = new SharedSocket(socket)
+  const timeout = setTimeout(() => shared.close(), openTimeoutMs)
+  const opened = new Promise((resolve) => socket.addEventListener('open', resolve))
+  await unlessAborted(opened, shared.closed).finally(() => clearTimeout(timeout))
+  return shared
+}
+
+/** Carries any number of batches at once, so that none of them waits for another's answer. */
+class SharedSocket {
+  private readonly closing = new AbortController()
+  readonly closed = this.closing.signal
+  private batches = 0
+  /** What to do with the answer, by the number of its batch. */
+  private readonly pending = new Map<number, (answer: string) => void>()
+
+  constructor(private readonly socket: WebSocket) {
+    socket.addEventListener('message', ({ data }) => this.receive(String(data)))
+    socket.addEventListener('error', () => this.close())
+    socket.addEventListener('close', () => this.close())
+  }
+
+  get isOpen(): boolean {
+    return !this.closed.aborted
+  }
+
+  close() {
+    if (!this.isOpen) return
+    this.closing.abort(new Error('the WebSocket has closed'))
+    this.socket.close()
+  }
+
+  send(body: string): Promise<string> {
+    const number = ++this.batches
+    this.socket.send(shiftIds(JSON.parse(body), number * idsPerBatch))
+    return unlessAborted(new Promise((resolve) => this.pending.set(number, resolve)), this.closed)
+  }
+
+  private receive(text: string) {
+    try {
+      const answers = JSON.parse(text)
+      const number = Math.floor(answers[0]?.id / idsPerBatch)
+      this.pending.get(number)?.(shiftIds(answers, -number * idsPerBatch))
+      this.pending.delete(number)
+    } catch {
+      this.close()
+    }
+  }
+}
+
+/** Adds to the ID of each call or answer of a batch, and encodes the batch. */
+function shiftIds(batch: { id: number }[], by: number): string {
+  return JSON.stringify(batch.map((item) => ({ ...item, id: item.id + by })))
+}
