@@ -58,8 +58,8 @@ test('a slow link is not taken for silence', async (t) => {
 test('an inconclusive answer sends no later call to a dead node', async (t) => {
   // The first call goes from the dead node to the working one and back. While it waits there, a second call is made.
   let deadCalls = 0
-  const dead = await serve(t, async (_, response) => {
-    if (++deadCalls === 2) await keelhaul.getSlots()
+  const dead = await serve(t, async ({ method }, response) => {
+    if (method === 'POST' && ++deadCalls === 2) await keelhaul.getSlots() // A probe is no call.
     response.destroy()
   })
   const gateways = [dead, await serveMethods(t, { keelhaul_slots: scripted('unavailable', []) })]

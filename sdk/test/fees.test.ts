@@ -23,6 +23,7 @@ import {
   zeroHash,
 } from 'viem'
 import { generatePrivateKey, privateKeyToAccount } from 'viem/accounts'
+import { uniqueFees } from '../src/fees.js'
 import { serve, sign } from './support.js'
 
 const baseFee = parseGwei('0.1')
@@ -317,4 +318,10 @@ test('options of the wrong type get a receipt, or are refused before the payment
     ...unsendable.map((options) => assert.rejects(sendWith(options), { reason: 'malformed' })),
   ])
   assert.equal(market.promised.length, sendable.length)
+})
+
+test('an overstated base fee does not raise a tip', () => {
+  const baseFee = 1n << 55n
+  const { maxPriorityFeePerGas } = uniqueFees(baseFee + gwei, { name: 'ferrow', chainId: 1n, gasLimit: 0n, offsetMs: 0n, baseFee })
+  assert.ok(maxPriorityFeePerGas < gwei + (1n << 24n))
 })

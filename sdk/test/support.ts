@@ -12,8 +12,9 @@ export async function sign(signer: PrivateKeyAccount, domain: Domain, promise: S
 }
 
 /** Serves HTTP until the test ends, and returns the URL. */
-export async function serve(t: TestContext, listener: RequestListener): Promise<string> {
+export async function serve(t: TestContext, listener: RequestListener, upgrade?: (...event: unknown[]) => void) {
   const server = createServer(listener)
+  if (upgrade) server.on('upgrade', upgrade)
   await new Promise<void>((resolve) => server.listen(0, '127.0.0.1', resolve))
   t.after(() => server.close().closeAllConnections())
   return `http://127.0.0.1:${(server.address() as AddressInfo).port}`
