@@ -21,7 +21,7 @@ const MaxReads = rpcclient.MaxIdleConnections
 const readQueues = 8
 
 // NewReadQueue returns the queue for a gateway's reads at one node. It lets fewer than MaxReads through if the process
-// has few file descriptors, because a relayed call beyond ratelimit.MaxRelays would cost some client its connection.
+// has few file descriptors, because a relayed call beyond ratelimit.MaxRelays would cancel those of some client.
 func NewReadQueue() *fairqueue.Queue {
 	return fairqueue.NewQueue(min(MaxReads, max(1, int(ratelimit.MaxRelays())/readQueues)))
 }
@@ -60,12 +60,13 @@ func sendAsNode(request *http.Request) (text []byte, status string, err error) {
 	}
 	client := ratelimit.Of(request.Context())
 	task := fairqueue.Of(request.Context())
-	if !client.BeginRelay(task) {
+	ctx, endRelay, ok := client.BeginRelay(request.Context())
+	if !ok {
 		return nil, "", errRelayOverClientLimit
 	}
-	defer client.EndRelay()
+	defer endRelay()
 	var response *http.Response
-	task.Wait(func() { response, err = send(request, rpcclient.HTTPClient) })
+	task.Wait(func() { response, err = send(request.WithContext(ctx), rpcclient.HTTPClient) })
 	if err != nil {
 		return nil, "", err
 	}

@@ -43,6 +43,21 @@ func newCrowdedServer(t *testing.T, connections, memoryMiB int64) *crowdedServer
 			<-s.release
 			return true, nil
 		},
+		"relay": func(ctx context.Context, p jsonrpc.Params) (any, error) {
+			var count int
+			err := p.Bind(&count)
+			var relayed context.Context
+			for range count {
+				var end func()
+				relayed, end, _ = ratelimit.Of(ctx).BeginRelay(ctx)
+				defer end()
+			}
+			if count > 1 { // These go to a silent node.
+				s.held <- struct{}{}
+				<-relayed.Done()
+			}
+			return relayed.Err() == nil, err
+		},
 		"subscribe": func(context.Context, jsonrpc.Params) (any, error) {
 			return &jsonrpc.Stream{Next: func(ctx context.Context) ([]json.RawMessage, error) {
 				<-ctx.Done()
@@ -174,6 +189,28 @@ func TestAnIdleConnectionMakesRoomWhileNoBusyOneCan(t *testing.T) {
 		t.Errorf("the call that was under way got %s", answer)
 	}
 	s.wantCloseFrame(closing)
+}
+
+func TestAClientThatLosesItsRelayedCallsKeepsItsOtherAnswers(t *testing.T) {
+	s := newCrowdedServer(t, 4, 1024)
+	heavy, light := s.open(1, "", "quick"), s.open(2, "", "quick")
+	send(t, heavy, call(1, "hold", "[]"))
+	<-s.held
+	send(t, heavy, call(2, "relay", fmt.Sprintf("[%d]", ratelimit.MaxRelays())))
+	<-s.held
+	expect := func(ws *websocket.Conn, want bool) {
+		t.Helper()
+		if answer := receive(t, ws); !strings.Contains(string(answer), fmt.Sprint(`"result":`, want)) {
+			t.Errorf("got %s, want %t", answer, want)
+		}
+	}
+	send(t, light, call(1, "relay", "[1]"))
+	expect(light, true)
+	expect(heavy, false)
+	send(t, heavy, call(3, "relay", "[1]"))
+	expect(heavy, true)
+	close(s.release)
+	expect(heavy, true)
 }
 
 func TestIdleSubscribersLeaveAllMemoryToOthers(t *testing.T) {

@@ -67,8 +67,8 @@ type Client struct {
 	held int64
 	// memory holds the bytes beyond unpooledBytes.
 	memory holding
-	// relays holds the client's calls to other nodes that are under way.
-	relays holding
+	// relays holds the client's calls to other nodes that are under way. It is nil before the first.
+	relays *relayGroup
 	// pooled is set once memory or relays has been used. Until then, close need not lock the pools.
 	pooled bool
 	closed bool
@@ -78,7 +78,6 @@ func (g *PortGuard) newClient(conn *conn, principal *principal, memory *pool) *C
 	return &Client{
 		guard: g, conn: conn, principal: principal, flow: flowOf(principal, conn), number: g.clients.Add(1),
 		memory: holding{pool: memory, principal: principal, conn: conn},
-		relays: holding{pool: g.relays, principal: principal, conn: conn},
 	}
 }
 
@@ -279,25 +278,6 @@ func (c *Client) Release(bytes int64) {
 // pooledPart returns how many of a client's held bytes count against the pool of memory.
 func pooledPart(held int64) int64 { return max(held-unpooledBytes, 0) }
 
-// BeginRelay reports whether one more call to another node may be made for the client. It counts until EndRelay.
-func (c *Client) BeginRelay(task *fairqueue.Task) bool {
-	if c == nil {
-		return true
-	}
-	c.mu.Lock()
-	evicted, ok := c.take(&c.relays, 1)
-	c.mu.Unlock()
-	c.evict(task, evicted)
-	return ok
-}
-
-// EndRelay gives back what BeginRelay took.
-func (c *Client) EndRelay() {
-	if c != nil {
-		c.relays.release(1)
-	}
-}
-
 // take adds amount to one of the client's holdings, as holding.take does. The caller holds c.mu.
 func (c *Client) take(h *holding, amount int64) (evicted []*holding, ok bool) {
 	if c.closed || amount == 0 {
@@ -333,6 +313,8 @@ func (c *Client) close() {
 	c.closed = true
 	if c.pooled {
 		c.memory.end()
+	}
+	if c.relays != nil {
 		c.relays.end()
 	}
 }

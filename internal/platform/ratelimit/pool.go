@@ -51,7 +51,9 @@ type share struct {
 type holding struct {
 	pool      *pool
 	principal *principal
-	conn      *conn
+	// An eviction closes conn. A holding of relays has cancel instead.
+	conn   *conn
+	cancel func()
 
 	// The pool's lock guards these fields.
 	amount int64
@@ -85,8 +87,8 @@ func sizeWeightedByAge(h *holding, now time.Time) float64 {
 	return float64(h.amount) * min(now.Sub(h.since), gracePeriod).Seconds()
 }
 
-// take adds amount to the holding, and returns the holdings that were evicted to make room. The caller must close their
-// connections, even if take fails. It fails if the holding is closed, would by itself exceed the principal's capacity,
+// take adds amount to the holding, and returns the holdings that were evicted to make room. The caller must end their
+// connections or relays, even if take fails. It fails if the holding is closed, would by itself exceed the principal's capacity,
 // or is the next to be evicted.
 func (h *holding) take(amount int64) (evicted []*holding, ok bool) {
 	p := h.pool
