@@ -19,9 +19,12 @@ import (
 
 const canBeFound rule = "a promise is found by any leg's hash, and is once in its beneficiary's statement (G54)"
 
+var stageOrder = map[string]int{"promised": 1, "included": 2, "final": 3, "broken": 3}
+
 // lookUpHashes asks the gateways about the legs of the users' receipts, all through the faults.
 func (r *readers) lookUpHashes(ctx context.Context) {
 	began := r.now()
+	stages := map[common.Hash]string{} // the latest, by the promise's hash
 	for ; ctx.Err() == nil; rpcclient.Sleep(ctx, rand.N(readPause)) {
 		answered := slices.DeleteFunc(slices.Clone(r.promises.requests), func(q *request) bool {
 			return len(q.receipts) == 0 || q.sent < began
@@ -45,6 +48,10 @@ func (r *readers) lookUpHashes(ctx context.Context) {
 			r.judge.counts["a transaction's stage: "+status.Stage]++
 			check(found.FromJSON(fastjson.MustParseBytes(status.Receipt).Get("promise")))
 			r.checkIfSigned(status.Receipt, r.now()-q.sent)
+			if before := stages[found.Hash()]; before != status.Stage && stageOrder[before] >= stageOrder[status.Stage] {
+				r.judge.violate(canBeFound, "promise %d was %s, and then %s", found.Sequence, before, status.Stage)
+			}
+			stages[found.Hash()] = status.Stage
 		}
 		mayBePruned := status == nil && r.now()-q.sent > r.Tuning.RetainFor
 		if found.Sequence <= held.Sequence && found.Hash() != held.Hash() && !mayBePruned {
