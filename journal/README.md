@@ -165,6 +165,8 @@ A few terms recur:
   refused.
 - [crowds.md](crowds.md): Idle subscribers sleep in groups, idle connections are closed first, and waiting for verdicts
   has rates of its own.
+- [waiting-batches.md](waiting-batches.md): A client's batch that waits in the book gives up its turn, and other calls
+  share a WebSocket meanwhile.
 - [public-ports.md](public-ports.md): All work on a public port runs in turns that a fair queue hands out, so reads
   cannot stall a node.
 - [memory-allowance.md](memory-allowance.md): When client memory is full, a node evicts from the address that holds the

@@ -8,7 +8,7 @@ Many from 175 on were caused by an earlier fix, or were left over by one. The nu
 A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
 [known issues](../../docs/known-issues.md) say what remains of the others. `go test ./docs -rewrite` writes this index.
 
-Of 563 bugs, 522 are fixed, 15 are limits, 19 are partly fixed and 7 are open.
+Of 566 bugs, 524 are fixed, 16 are limits, 19 are partly fixed and 7 are open.
 
 | number | bug | state |
 | --- | --- | --- |
@@ -147,6 +147,9 @@ Of 563 bugs, 522 are fixed, 15 are limits, 19 are partly fixed and 7 are open.
 | 114 | [A small `tuning.silence_limit` stops every promise](114-silence-limit-stops-service.md) | fixed |
 | 1140 | [A resend of a paid request gets `unknown_chain` once its chain is forgotten](1140-paid-resend-gets-unknown-chain.md) | fixed |
 | 1141 | [A look-up's stage goes back from `included` to `promised`](1141-included-goes-back-to-promised.md) | fixed |
+| 1142 | [Batches that wait in the book take all of a client's turns](1142-waiting-batches-take-all-turns.md) | fixed |
+| 1143 | [Too many relayed reads cost a client its connection, and its other answers](1143-relayed-reads-cost-a-connection.md) | fixed |
+| 1144 | [The first read of an account 128 full blocks back may get `unavailable`](1144-first-deep-read-times-out.md) | limit |
 | 115 | [Resent wallet transactions are requested again strictly one at a time](115-resends-answered-one-by-one.md) | fixed |
 | 116 | [One unreadable spot in the leader's old log keeps a follower from catching up](116-unreadable-log-blocks-catch-up.md) | fixed |
 | 117 | [A chain on an empty or old disk stays down for as long as one follower is cut off](117-rebuild-stuck-on-follower.md) | fixed |
