@@ -25,7 +25,6 @@ var beyondTests = map[string]string{
 	"33":  "no way to cause it is known",
 	"47":  "it is a list of runs that were not made",
 	"48":  "it is a latency, which depends on the machine",
-	"761": "it is in the clients of an older release",
 	"930": "it showed once, on separate machines",
 }
 
@@ -104,6 +103,15 @@ func TestEveryExpectedFailureHasTheFileOfAnUnfixedBug(t *testing.T) {
 	for _, number := range inTestFiles(t, expectedFailure) {
 		if !slices.ContainsFunc(all, func(b bug) bool { return b.number == number && b.state != "fixed" }) {
 			t.Errorf("a test expects bug %s, which is fixed or has no file", number)
+		}
+	}
+}
+
+func TestEveryKnownIssueHasAFile(t *testing.T) {
+	issues, _, _ := strings.Cut(read(t, "known-issues.md"), "\n## Not tested")
+	for _, entry := range strings.Split(issues, "\n- ")[1:] {
+		if !strings.Contains(entry, "](../journal/bugs/") {
+			t.Errorf("this known issue links to no file in journal/bugs: %s", entry)
 		}
 	}
 }
