@@ -7,7 +7,7 @@ rivals, queries and payouts.
 
 ## How the record judges each promise
 
-The brief's five promises are G1; G2; G3 and G4; G5 and G17; and G34. Its three failures at scale are G18, G9 and G26, and
+Keelhaul's five main promises are G1; G2; G3 and G4; G5 and G17; and G34. Its three failures at scale are G18, G9 and G26, and
 its speed is G41.
 
 | guarantee | how it is judged |
