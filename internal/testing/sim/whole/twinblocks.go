@@ -2,6 +2,7 @@ package whole
 
 import (
 	"bytes"
+	"regexp"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -36,10 +37,16 @@ func (w *world) playTwinsApart(twins nodes) {
 	}
 }
 
-// rebuilds returns how many rebuilds the nodes' present processes have logged.
+var rebuildForLack = regexp.MustCompile(`will rebuild" error="fetch block \d+: no intact copy`)
+
+// rebuilds returns how many rebuilds the nodes' present processes have logged. It leaves out those for a block that the
+// node never sealed, and that the keepers had pruned by the time that it could ask them.
 func (all nodes) rebuilds() (count int) {
 	for _, n := range all {
 		count += bytes.Count(n.output.printed.Bytes(), []byte("msg=rebuilt "))
+		if n.network.prunes {
+			count -= len(rebuildForLack.FindAll(n.output.printed.Bytes(), -1))
+		}
 	}
 	return count
 }
