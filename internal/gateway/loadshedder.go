@@ -83,5 +83,5 @@ func (g *gateway) release(now time.Time, results []forwarder.Result[replyTarget]
 		ended += results[i].Tag.units
 	}
 	g.backlog.remove(ended)
-	g.recovery.end(now, ended)
+	g.NoteRefused(g.recovery.end(now, ended))
 }

@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"encoding/binary"
-	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -15,7 +14,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/gateway/forwarder/forwardertest"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 // A loadModel runs the queues, backlogs and Forwarders of some gateways, in front of a leader that works off their
@@ -37,12 +35,10 @@ type loadModel struct {
 }
 
 type modelGateway struct {
-	*forwarder.Forwarder[modelCall]
-	model      *loadModel
-	waiting    waitingRequests
-	backlog    backlog
-	unitsAhead int64
-	callers    map[*pendingRequest]modelCall
+	*forwarder.Forwarder[*modelCall]
+	model   *loadModel
+	waiting waitingRequests
+	backlog backlog
 }
 
 type modelFrame struct {
@@ -52,8 +48,9 @@ type modelFrame struct {
 	due    time.Time
 }
 
-// A modelCall is the number'th call of its caller.
+// A modelCall is the number'th call of its caller. It travels as its request's context.
 type modelCall struct {
+	context.Context
 	*caller
 	number  int
 	arrived time.Time
@@ -88,8 +85,8 @@ const servedEachMs = 30
 func newLoadModel(t *testing.T, gateways int) *loadModel {
 	m := &loadModel{t: t, capacity: servedEachMs, distance: 4 * time.Millisecond, epoch: 1, now: time.Unix(1e9, 0)}
 	for i := range gateways {
-		g := &modelGateway{model: m, callers: map[*pendingRequest]modelCall{}}
-		g.Forwarder = forwarder.New[modelCall](g, uint64(i))
+		g := &modelGateway{model: m}
+		g.Forwarder = forwarder.New[*modelCall](g, uint64(i))
 		m.gateways = append(m.gateways, g)
 	}
 	return m
@@ -169,11 +166,9 @@ func (from *caller) send(now time.Time) {
 	}
 	*from.addressLoad, from.load = load.AllConnections, load.Connection
 	for range from.calls {
-		p := &pendingRequest{replyTarget: replyTarget{ctx: context.Background(), units: from.units},
-			share: from.share, arrived: now}
 		from.sent++
-		g.callers[p] = modelCall{from, from.sent, now}
-		g.waiting.add(now, p, g.unitsAhead)
+		call := &modelCall{caller: from, number: from.sent, arrived: now}
+		g.waiting.add(now, &pendingRequest{replyTarget: replyTarget{ctx: call, units: from.units}, share: from.share, arrived: now})
 	}
 }
 
@@ -219,24 +214,22 @@ func (g *modelGateway) step(now time.Time) {
 	if room := g.Room(now); g.waiting.hasWork(now, room) {
 		overdue, batch := g.waiting.take(now, room)
 		for _, p := range overdue {
-			g.end(now, g.callers[p], refusal.Overloaded)
-			delete(g.callers, p)
+			g.end(now, p.ctx.(*modelCall), refusal.Overloaded)
 		}
 		for _, p := range batch {
-			g.unitsAhead += p.units
-			g.Submit(p.arrived, g.callers[p].data, g.callers[p])
-			delete(g.callers, p)
+			g.waiting.unitsAhead += p.units
+			g.Submit(p.arrived, p.ctx.(*modelCall).data, p.ctx.(*modelCall))
 		}
 	}
 	for _, result := range g.Flush(now) {
-		g.unitsAhead -= result.Tag.units
-		g.waiting.standing.answer(now, result.Tag.units)
+		g.waiting.end(now, result.Tag.units)
+		g.NoteRefused(g.waiting.takeRefused())
 		g.end(now, result.Tag, result.Outcome.Refusal)
 	}
 	g.Room(now)
 }
 
-func (g *modelGateway) end(now time.Time, call modelCall, reason refusal.Reason) {
+func (g *modelGateway) end(now time.Time, call *modelCall, reason refusal.Reason) {
 	g.backlog.remove(call.units)
 	*call.addressLoad -= call.units
 	call.load -= call.units
@@ -334,12 +327,7 @@ func TestALightClientDoesNotWaitBehindTheFramesThatHaveBeenSent(t *testing.T) {
 	light, flood := m.crowd(1, 1, 50, 1), m.crowd(18, 1, 18, 100)
 	m.run(2*time.Second, light, flood)
 	m.run(time.Second, light, flood)
-	knownbug.Expect(t, 26, func() error {
-		if light.longestWait > 50*time.Millisecond {
-			return fmt.Errorf("a light client waits %v for the frames of a flood (G16)", light.longestWait)
-		}
-		return nil
-	})
+	m.wantServed("in the flood", light, 50*time.Millisecond)
 }
 
 func TestNoRequestIsHeldBackForALeaderThatHasStalled(t *testing.T) {
@@ -368,11 +356,7 @@ func TestWhatIsAdmittedAsOverloadBeginsIsAnsweredInTime(t *testing.T) {
 		m.capacity = int64(c.capacity)
 		flood := m.crowd(30*c.capacity, c.addresses, 10, 1)
 		m.run(4*time.Second, flood)
-		allowedLate := int64(0)
-		if c.capacity == 5 { // The first budget alone is then almost a second of work.
-			allowedLate = flood.refused / 20
-		}
-		if flood.failedLate > allowedLate || flood.refused == 0 || flood.longestWait >= forwarder.UnavailableAfter {
+		if flood.failedLate > 0 || flood.refused == 0 || flood.longestWait >= forwarder.UnavailableAfter {
 			t.Errorf("%+v: %d were refused at once and %d late", c, flood.refused, flood.failedLate)
 		}
 	}
@@ -421,6 +405,16 @@ func TestRepeatedFailoversToAnUnevenLeaderAreNotOverload(t *testing.T) {
 			t.Fatalf("through failover %d, %d refused and %d waiting", failover, lost, waiting)
 		}
 	}
+
+	m.capacity = 25
+	m.run(4*time.Second, clients)
+	if used := m.run(5*time.Second, clients); clients.refused == 0 || used < 0.99 || clients.longestWait > 250*time.Millisecond {
+		t.Fatalf("in lasting overload, %.1f%% of the capacity is served, within %v", 100*used, clients.longestWait)
+	}
+	m.capacity = 50
+	m.run(time.Second, clients)
+	m.run(time.Second, clients)
+	m.wantServed("after the leader had recovered", clients, 20*time.Millisecond)
 }
 
 func TestABurstIsNotShed(t *testing.T) {
@@ -469,8 +463,8 @@ func TestAFailoverIsNotOverloadButASlowLeaderIs(t *testing.T) {
 
 	m.capacity = 12
 	m.run(6*time.Second, clients)
-	used := m.run(2*time.Second, clients) // Probes cost over 1% of so slow a leader.
-	if clients.refused == 0 || used < 0.98 || clients.longestWait > 300*time.Millisecond {
+	used := m.run(2*time.Second, clients)
+	if clients.refused == 0 || used < 0.99 || clients.longestWait > 250*time.Millisecond {
 		t.Fatalf("in lasting overload, %.0f%% of the capacity is served, within %v", 100*used, clients.longestWait)
 	}
 	m.capacity = 25
@@ -496,7 +490,7 @@ func TestALongRoundTripAloneIsNotOverload(t *testing.T) {
 	t.Parallel()
 	for _, units := range []int64{1, 4, 250} {
 		m := newLoadModel(t, 1)
-		clients := m.crowd(int(1200/units), 1, 100, 1)
+		clients := m.crowd(int(1500/units), 1, 100, 1)
 		clients.resize(units)
 		m.run(time.Second, clients)
 		m.distance = 250 * time.Millisecond
@@ -533,11 +527,13 @@ func TestAFloodOfLargeRequestsBearsItsOwnCost(t *testing.T) {
 		honest, flood := m.crowd(50, 1, 50, 1), m.crowd(32, 2, 20, 1)
 		flood.resize(1000)
 		flood.window = flood.units
-		m.run(3500*time.Millisecond, honest, flood)
+		m.run(time.Second, honest, flood)
 		m.wantServed("as the flood began", honest, time.Second)
 		if flood.refused == 0 {
-			t.Errorf("at a capacity of %d, nothing is refused in the first seconds", capacity)
+			t.Errorf("at a capacity of %d, nothing is refused in the first second", capacity)
 		}
+		m.run(2500*time.Millisecond, honest, flood)
+		m.wantServed("as the flood began", honest, time.Second)
 		used := m.run(5*time.Second, honest, flood)
 		// A light client waits for the leader's queue, and for the large requests that overshoot the budget.
 		m.wantServed("in the flood", honest, 100*time.Millisecond+time.Duration(7*flood.units/capacity)*time.Millisecond)

@@ -47,9 +47,7 @@ type recoveryQueue struct {
 	waiting waitingRequests
 	// passed counts the units that have ever left for the Forwarder. Requests leave the queue while it is below allowed.
 	passed, allowed int64
-	// ended counts those of them that have their answer.
-	ended int64
-	hold  restartHold
+	hold            restartHold
 	// hasWorker is true while a goroutine is the worker. That goroutine will see every request that is enqueued.
 	hasWorker bool
 }
@@ -97,7 +95,7 @@ func (q *recoveryQueue) enqueue(p *pendingRequest) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	now := time.Now()
-	q.waiting.add(now, p, q.passed-q.ended)
+	q.waiting.add(now, p)
 	q.wakeWorker(now)
 }
 
@@ -105,15 +103,15 @@ func (q *recoveryQueue) enqueue(p *pendingRequest) {
 func (q *recoveryQueue) refuses(share ratelimit.Share, units int64) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return q.waiting.units > minReserveUnits && q.waiting.refuses(time.Now(), share, units)
+	return q.waiting.units > reserveUnits && q.waiting.refuses(time.Now(), share, units)
 }
 
-// end records that forwarded requests of that many units have ended.
-func (q *recoveryQueue) end(now time.Time, units int64) {
+// end records that forwarded requests of that many units have ended. It returns the units refused since the last call.
+func (q *recoveryQueue) end(now time.Time, units int64) (refused int64) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.ended += units
-	q.waiting.standing.answer(now, units)
+	q.waiting.end(now, units)
+	return q.waiting.takeRefused()
 }
 
 // allow lets requests leave the queue until that many units have left it in all. The caller must call allow every few
@@ -203,7 +201,9 @@ func (q *recoveryQueue) processBatch() {
 	recoverSenders(batch)
 	q.mu.Lock()
 	batch = batch[:len(released)+len(q.hold.keep(batch[len(released):]))]
-	q.passed += forwardedUnits(batch)
+	units := forwardedUnits(batch)
+	q.passed += units
+	q.waiting.unitsAhead += units
 	q.mu.Unlock()
 	q.onBatch(batch)
 }

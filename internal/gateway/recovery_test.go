@@ -36,9 +36,9 @@ func TestOverdueRequestsAreRefusedWithoutRecovery(t *testing.T) {
 		request := newPendingRequest(t.Context(),
 			&protocol.Request{Kind: protocol.KindPromise, Txs: make([]ethtx.Tx, 1)})
 		request.arrived = time.Now().Add(-maxQueueWait)
-		queue.waiting.add(time.Now(), request, 0)
+		queue.waiting.add(time.Now(), request)
 	}
-	queue.waiting.add(time.Now(), nonceRequest(time.Now().Add(time.Hour)), 0)
+	queue.waiting.add(time.Now(), nonceRequest(time.Now().Add(time.Hour)))
 
 	queue.processBatch()
 	if len(passed) != overdue+1 {

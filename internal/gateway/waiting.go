@@ -10,6 +10,10 @@ import (
 const (
 	// sweepInterval is how often a long-standing queue is searched for overdue requests.
 	sweepInterval = 100 * time.Millisecond
+	// agedAfter is the wait from which a request may leave out of turn. agedPerTurn units may, for each that leaves in turn.
+	agedAfter, agedPerTurn = 100 * time.Millisecond, 3
+	// reserveUnits may always wait, so that the leader never runs out of work while requests are refused.
+	reserveUnits = 1024
 	// smallUnits is the size up to which a message is never refused if its connection has nothing waiting.
 	smallUnits = 32
 	// Small requests may pass the queue at one unit in every expressInterval, which is too little to make a queue at the
@@ -31,10 +35,21 @@ type waitingRequests struct {
 	// not wait for a flood's requests to be answered. expressPaidUntil limits their rate.
 	express          []*pendingRequest
 	expressPaidUntil time.Time
-	// units is the sum over all three.
-	units              int64
-	standing           standing
-	sweptAt, refusedAt time.Time
+	// units is the sum over all three, and unitsAhead that of the requests which have left, and have no answer yet.
+	units, unitsAhead int64
+	// arrivals has the requests of line in the order in which they joined it, and some that have left it.
+	arrivals []arrival
+	// agedCredit is how many units aged requests may take out of turn.
+	agedCredit int64
+	standing   standing
+	sweptAt    time.Time
+	// refused counts the units that were refused since the last takeRefused.
+	refused int64
+}
+
+type arrival struct {
+	flow fairqueue.Flow
+	at   time.Time
 }
 
 func (w *waitingRequests) length() int { return len(w.fresh) + len(w.express) + w.line.Len() }
@@ -42,25 +57,37 @@ func (w *waitingRequests) length() int { return len(w.fresh) + len(w.express) + 
 // refuses reports whether a client's message must be refused, because the queue is longer than it may be, and the client
 // has more than its share of the allowed length.
 func (w *waitingRequests) refuses(now time.Time, share ratelimit.Share, units int64) bool {
-	allowed := w.standing.allowedUnits(now)
-	if w.units <= allowed || units <= smallUnits && !w.line.Has(share.Flow) {
+	allowed := max(w.standing.allowedBacklog(now)-w.unitsAhead, reserveUnits)
+	if w.units <= reserveUnits || w.units+units <= allowed || units <= smallUnits && !w.line.Has(share.Flow) {
 		return false
 	}
-	isRefused := w.line.ExceedsShare(float64(allowed)/float64(w.units), share.Flow, share.CostOf(units))
+	// However far the queue is over its length, a client with half of the average is not the cause.
+	fraction := max(float64(allowed)/float64(w.units+units), 0.5)
+	isRefused := units > allowed || w.line.ExceedsShare(fraction, share.Flow, share.CostOf(units))
 	if isRefused {
-		w.standing.refused += units
-		w.refusedAt = now
+		w.standing.refuse(now, units)
+		w.refused += units
 	}
 	return isRefused
 }
 
-// add puts a request behind all others of its connection. unitsAhead have left the queue, and have no answer yet.
-func (w *waitingRequests) add(now time.Time, p *pendingRequest, unitsAhead int64) {
-	// A queue that refusals have emptied does not show that the load can be served.
-	if w.length() == 0 && now.Sub(w.refusedAt) > burstTime {
-		w.standing = standing{since: now, answeredAt: now, ahead: unitsAhead}
+func (w *waitingRequests) takeRefused() (units int64) {
+	units, w.refused = w.refused, 0
+	return units
+}
+
+// end records that requests of that many units, which had left the queue, have their answers.
+func (w *waitingRequests) end(now time.Time, units int64) {
+	w.unitsAhead -= units
+	w.standing.answer(now, units)
+}
+
+// add puts a request behind all others of its connection.
+func (w *waitingRequests) add(now time.Time, p *pendingRequest) {
+	if w.length() == 0 {
+		w.standing.restartIfCalm(now, w.unitsAhead)
 	}
-	w.standing.accept(now, p.units)
+	w.standing.accept(now, p.units, w.unitsAhead+w.units+p.units)
 	w.units += p.units
 	if w.line.Len() == 0 && len(w.fresh) < maxRecoveryBatch {
 		w.fresh = append(w.fresh, p)
@@ -71,7 +98,32 @@ func (w *waitingRequests) add(now time.Time, p *pendingRequest, unitsAhead int64
 		w.express = append(w.express, p)
 		return
 	}
+	w.push(p)
+}
+
+func (w *waitingRequests) push(p *pendingRequest) {
+	if w.line.Len() == 0 {
+		w.arrivals = nil
+	}
+	w.arrivals = append(w.arrivals, arrival{p.share.Flow, p.arrived})
 	w.line.Push(p.share.Flow, p)
+}
+
+// pop removes the next request from line. Turns alone would leave all of a backlog to the busiest connection, which would
+// then wait for seconds behind a queue of a few hundred milliseconds. So aged requests get most of what leaves, oldest
+// first. Their clients are charged for that, and so get fewer of the turns.
+func (w *waitingRequests) pop(now time.Time) *pendingRequest {
+	for w.agedCredit > 0 && len(w.arrivals) > 0 && now.Sub(w.arrivals[0].at) >= agedAfter {
+		oldest := w.arrivals[0]
+		w.arrivals = w.arrivals[1:]
+		if p, waits := w.line.First(oldest.flow); waits && !p.arrived.After(oldest.at) {
+			w.agedCredit -= p.units
+			return w.line.PopFlow(oldest.flow)
+		}
+	}
+	p := w.line.Pop()
+	w.agedCredit = min(w.agedCredit, 0) + agedPerTurn*p.units
+	return p
 }
 
 func (w *waitingRequests) payForExpress(now time.Time, units int64) bool {
@@ -85,7 +137,7 @@ func (w *waitingRequests) payForExpress(now time.Time, units int64) bool {
 
 func (w *waitingRequests) lineUp() {
 	for _, p := range w.fresh {
-		w.line.Push(p.share.Flow, p)
+		w.push(p)
 	}
 	w.fresh = nil
 }
@@ -129,65 +181,10 @@ func (w *waitingRequests) take(now time.Time, room int64) (overdue, batch []*pen
 		}
 	}
 	for w.line.Len() > 0 && room > 0 && len(batch) < maxRecoveryBatch {
-		leave(w.line.Pop())
+		leave(w.pop(now))
+	}
+	if room <= 0 && w.units > reserveUnits {
+		w.standing.heldAt = now
 	}
 	return overdue, batch
-}
-
-const (
-	// burstTime is how long a queue may stand, apart from its longest pause, before it must begin to shrink.
-	burstTime = 300 * time.Millisecond
-	// It must then shrink at 1/slowestShrink of the rate at which requests came until then, and by one more unit for every
-	// refusedPerShrink that are refused. So the harder a flood is, the sooner its queue is short.
-	slowestShrink, refusedPerShrink = 10, 3
-	// The work of reserveTime may always wait, and at least minReserveUnits, so that the leader never runs out of work
-	// while requests are refused.
-	reserveTime     = 100 * time.Millisecond
-	minReserveUnits = 1024
-)
-
-// A standing follows a queue from the moment when it was last empty, and holds the gateway's one rule for overload: a
-// queue may grow for a short time, and must then shrink. What it has beyond that is overload.
-//
-// So a load that the network can serve is not refused, because its queue empties. The leader's longest pause does not
-// count, and so neither does a failover, whatever its length. See journal/standing-queue.md.
-type standing struct {
-	since time.Time
-	// answeredAt is when requests were last answered, and longestPause is the longest that none were, until then.
-	answeredAt   time.Time
-	longestPause time.Duration
-	// ahead counts the units that were under way when the queue began, and burst those that came while it might grow.
-	ahead, burst    int64
-	refused, served int64
-}
-
-func (s *standing) mayGrow(now time.Time) bool {
-	isInLongestPause := now.Sub(s.answeredAt) > s.longestPause
-	return isInLongestPause || now.Sub(s.since)-s.longestPause < burstTime
-}
-
-// accept records that units have joined the queue.
-func (s *standing) accept(now time.Time, units int64) {
-	if s.mayGrow(now) {
-		s.burst += units
-	}
-}
-
-// answer records that the leader has answered some units.
-func (s *standing) answer(now time.Time, units int64) {
-	s.longestPause = max(s.longestPause, now.Sub(s.answeredAt))
-	s.answeredAt = now
-	s.served += units
-}
-
-// allowedUnits returns how long the queue may be.
-func (s *standing) allowedUnits(now time.Time) int64 {
-	if s.mayGrow(now) {
-		return maxBacklog
-	}
-	reserve := s.served / int64(now.Sub(s.since)/reserveTime)
-	growing := burstTime + s.longestPause
-	shrinking := now.Sub(s.since) - growing
-	shrunk := s.burst*shrinking.Milliseconds()/(slowestShrink*growing.Milliseconds()) + s.refused/refusedPerShrink
-	return max(minReserveUnits, reserve, s.ahead+s.burst-shrunk)
 }

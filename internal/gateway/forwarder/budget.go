@@ -1,7 +1,6 @@
 package forwarder
 
 import (
-	"cmp"
 	"math"
 	"time"
 )
@@ -14,144 +13,134 @@ const unitBytes = 512
 func Units(bytes int) int64 { return int64(max(1, bytes/unitBytes)) }
 
 const (
-	// minTargetRoundTrip is the round trip up to which a budget is never reduced, however near the leader is.
-	minTargetRoundTrip = 80 * time.Millisecond
-	// maxQueueing is the most that a target adds to a short base round trip.
-	maxQueueing = 150 * time.Millisecond
-	// ampleBudget is the least budget, in units, except while probes are being made. minBudget is the least of all.
-	ampleBudget, minBudget = 4096, 256
-	// quietUnits is so little work in flight that it makes no queue at the leader.
-	quietUnits = 64
-	// A probe costs about one base round trip of the leader's time, so the interval between probes is roundTripsPerProbe
-	// of those, within these bounds.
-	minProbeInterval, maxProbeInterval = 500 * time.Millisecond, 4 * time.Second
-	roundTripsPerProbe                 = 48
+	// A whole budget is what the leader answers in wholeSpan, within the bounds minWholeBudget and maxWholeBudget. One that
+	// is cut is what the leader answers in cutSpan, or in two usual round trips.
+	wholeSpan, cutSpan             = 300 * time.Millisecond, 30 * time.Millisecond
+	minWholeBudget, maxWholeBudget = 4096, 16384
+	// extraUnits are added to every budget, so that the gateways' shares of the leader become equal.
+	extraUnits = 192
+	// reviewInterval is the least time between two changes of a budget, and rateMemory is how long its rates remember.
+	reviewInterval, rateMemory = 100 * time.Millisecond, 200 * time.Millisecond
+	// A load is a flood if more than one unit is refused for every answeredPerRefused that are answered.
+	answeredPerRefused = 3
+	// A cut is eased while the leader answers less than keptShare of what it did before.
+	keptShare = 0.9
+	// settlingTime is how long a change of state takes to show, at all gateways.
+	settlingTime = 700 * time.Millisecond
+	// After maxCutTime the budget is whole for a moment, in case the leader has become able to serve everything.
+	maxCutTime = 30 * time.Second
+	// A cut is futile if the round trip stays above shortRoundTrip, because of slow disks or another gateway's queue. The next
+	// one then waits for a multiple of retryInterval on the clock, so that the gateways try together.
+	shortRoundTrip, retryInterval = wholeSpan / 2, 16 * time.Second
 )
 
-// A probeState says how far a probe has come. Only quietUnits may be in flight during a probe.
-type probeState int
-
-const (
-	notProbing probeState = iota
-	// draining lasts until a frame of the probe is answered. The leader's queue is then gone, for all gateways at once.
-	draining
-	// measuring lasts until one more frame is answered, which has met no queue.
-	measuring
-)
-
-// A budget is how many units a gateway should have under way at the leader: as many as the leader answers in a few times
-// the base round trip, which is the round trip without a queue. More would not be answered sooner. They would only wait at
-// the leader, where no request can overtake a flood.
+// A budget is how many units a gateway may have under way at the leader. The rest waits in the gateway, where a light
+// client can overtake it.
 //
-// While the budget is used up, there is always a queue, and the base round trip cannot be seen. A probe then lets the
-// queue drain for a moment, as TCP's BBR does. Gateways probe at the same times of their clocks, so that none takes
-// another's queue for distance. If the clocks differ, budgets grow, which costs only latency. See journal/standing-queue.md.
+// A long round trip is no reason to cut the budget. A busy leader needs more under way, and not less, because it then works
+// in larger batches. Only a flood cuts it, and a flood is more than the whole budget would serve, even if the cut costs all
+// that it may. So a cut cannot cause the refusals that keep it in force. See journal/budget.md.
 type budget struct {
 	units int64
-	base  time.Duration
-	// steadyBase is the shorter base of the last two probes. One probe that meets a stall does not put off the next.
-	steadyBase time.Duration
-	// shortest is the shortest round trip so far. It is much the same at all gateways, whatever their probes have met.
-	shortest time.Duration
-	// These are when the budget was last looked at, seemed to meet a queue, and had nothing in flight.
-	checkedAt, congestedAt, idleAt time.Time
-	// probe has had its value since probeChangedAt.
-	probe          probeState
-	probeChangedAt time.Time
-	// firstOfProbe is the round trip that ended the state draining.
-	firstOfProbe time.Duration
+	isCut bool
+	cutAt time.Time
+	// shortAt is when the cut began, or last had a short round trip. nextCutAt is the earliest time for another.
+	shortAt, nextCutAt time.Time
+	// answerRate and refusalRate are in units a second. So is capacity, which is what was answered just before the cut.
+	answerRate, refusalRate, capacity float64
+	// usualRoundTrip is that of the load which was served before refusals began.
+	usualRoundTrip time.Duration
+
+	// The other fields count from reviewedAt on. waited sums the round trips of the units that were answered.
+	reviewedAt        time.Time
+	answered, refused int64
+	waited            time.Duration
 }
 
-// target returns the round trip that the budget aims at. A busy pipeline with uneven links needs several base round trips
-// of work to stay full. If the base is long, most of it is distance or a slow fsync, and two are enough.
-func (b *budget) target() time.Duration {
-	return max(minTargetRoundTrip, min(5*b.base, b.base+maxQueueing), 2*b.base)
-}
-
-// observe adapts the budget to an answer. Its frame had that many units, and was sent behind others that were in flight.
+// observe is given the answer to a frame of that many units, which was sent behind others that were in flight.
 func (b *budget) observe(sent, now time.Time, unitsAhead, units int64) {
 	roundTrip := max(now.Sub(sent), time.Microsecond)
-	b.base, b.shortest = min(b.base, roundTrip), min(cmp.Or(b.shortest, roundTrip), roundTrip)
-	if b.probe != notProbing && !sent.Before(b.probeChangedAt) {
-		b.advanceProbe(now, roundTrip)
-		return
+	if b.answered == 0 && sent.After(b.reviewedAt) { // An idle time says nothing about the leader.
+		b.reviewedAt = sent
 	}
-	// A budget may have grown so large that a long queue at the leader does not use it up.
-	if unitsAhead+units > ampleBudget && roundTrip > max(minTargetRoundTrip, b.shortest*2) {
-		b.congestedAt, b.units = now, min(b.units, 2*(unitsAhead+units))
+	b.answered += units
+	b.waited += time.Duration(units) * roundTrip
+	if now.Sub(b.reviewedAt) >= reviewInterval {
+		b.measure(now, unitsAhead+units)
+		b.review(now, unitsAhead+units, roundTrip)
 	}
-	// The leader has answered all that was in flight within the round trip, so it can answer this much within the target.
-	inTarget := (unitsAhead + units) * int64(b.target()) / int64(roundTrip)
-	// Each frame makes only its own part of the change, so the budget follows the mean round trip and not the extremes.
-	change := units*int64(b.target())/int64(roundTrip) - units
-	// Every gateway also adds the same amount in each round trip, so that their shares of the leader become equal.
-	change += minBudget * units / (unitsAhead + units)
+}
+
+func (b *budget) measure(now time.Time, inFlight int64) {
+	fade := func(rate float64, units int64) float64 {
+		return (rate*rateMemory.Seconds() + float64(units)) / (rateMemory + now.Sub(b.reviewedAt)).Seconds()
+	}
+	b.answerRate, b.refusalRate = fade(b.answerRate, b.answered), fade(b.refusalRate, b.refused)
+	if hasRoom := inFlight < b.units*3/4; hasRoom && b.refused == 0 && !b.isCut {
+		// It rises only slowly, because a flood makes a queue even before it has used up the budget.
+		mean := b.waited / time.Duration(b.answered)
+		b.usualRoundTrip = min(mean, max(b.usualRoundTrip*9/8, cutSpan/5))
+	}
+	b.reviewedAt, b.answered, b.refused, b.waited = now, 0, 0, 0
+}
+
+// review sets the budget. The leader has just answered all of inFlight units within one round trip.
+func (b *budget) review(now time.Time, inFlight int64, roundTrip time.Duration) {
+	isFlood := answeredPerRefused*b.refusalRate > b.answerRate
+	if !b.isCut || roundTrip <= shortRoundTrip {
+		b.shortAt = now
+	}
 	switch {
-	case now.Sub(b.probeChangedAt) > 2*b.probeInterval()+8*b.base:
-		// Without a recent probe, a long round trip may as well be a stall or a slow disk, where less would not help.
-		b.units = max(b.units, inTarget, ampleBudget)
-	case roundTrip <= b.target():
-		b.units = max(b.units, min(b.units+change, inTarget+minBudget))
-	case b.probe == notProbing || b.base > 0: // The first probe may yet show that the round trip is distance.
-		b.units = max(b.units+change, minBudget)
+	case !b.isCut:
+		if isFlood && !now.Before(b.nextCutAt) && inFlight >= b.units/2 { // With less, the gateway itself is short of cores.
+			b.isCut, b.cutAt, b.units = true, now, 0
+			b.capacity = float64(inFlight) / roundTrip.Seconds()
+			b.answerRate = b.capacity
+		}
+	case !isFlood || now.Sub(b.cutAt) >= maxCutTime:
+		b.isCut, b.nextCutAt = false, now.Add(settlingTime)
+	case now.Sub(b.shortAt) >= 2*settlingTime:
+		b.isCut, b.nextCutAt = false, now.Add(settlingTime+retryInterval).Truncate(retryInterval)
 	}
-}
-
-// advanceProbe takes the round trip of a frame that was sent in the probe's present state.
-func (b *budget) advanceProbe(now time.Time, roundTrip time.Duration) {
-	b.probeChangedAt = now
-	if b.probe == draining && 4*roundTrip > minTargetRoundTrip {
-		b.probe, b.firstOfProbe = measuring, roundTrip
+	switch {
+	case !b.isCut:
+		b.units = wholeBudget(b.answerRate)
 		return
+	case now.Sub(b.cutAt) >= settlingTime && b.answerRate < keptShare*b.capacity:
+		b.units += b.units / 8
+	default:
+		b.units -= b.units / 32
 	}
-	if b.probe == measuring {
-		roundTrip = min(roundTrip, b.firstOfProbe)
-	}
-	targetBefore := b.target()
-	b.probe, b.base, b.steadyBase = notProbing, roundTrip, min(b.base, roundTrip)
-	b.units = max(b.units*int64(min(b.target(), 2*targetBefore))/int64(targetBefore), minBudget)
+	least := unitsIn(min(max(cutSpan, 2*b.usualRoundTrip), wholeSpan), max(b.capacity, b.answerRate))
+	b.units = min(max(b.units, least), maxWholeBudget)
 }
 
-// probeInterval is minProbeInterval times a power of two, so that gateways with other intervals still probe together.
-func (b *budget) probeInterval() time.Duration {
-	interval := minProbeInterval
-	for interval < min(roundTripsPerProbe*b.shortest, maxProbeInterval) {
-		interval *= 2
-	}
-	return interval
+func wholeBudget(rate float64) int64 {
+	return min(max(unitsIn(wholeSpan, rate), minWholeBudget), maxWholeBudget)
 }
 
-// limit returns how many units may be under way now.
-func (b *budget) limit(now time.Time) int64 {
-	isProbeDue := b.checkedAt.Before(now.Truncate(b.probeInterval())) && now.Sub(b.probeChangedAt) > 8*b.steadyBase
-	if b.probe == notProbing && isProbeDue && now.Sub(b.congestedAt) < b.target() {
-		b.probe, b.probeChangedAt = draining, now
-	}
-	b.checkedAt = now
-	if b.probe != notProbing {
-		return quietUnits
-	}
-	return b.units
-}
+func unitsIn(span time.Duration, rate float64) int64 { return int64(rate*span.Seconds()) + extraUnits }
+
+// NoteRefused tells the Forwarder that the gateway has refused that many units, because too many wait for Room.
+func (f *Forwarder[T]) NoteRefused(units int64) { f.budget.refused += units }
 
 // Room returns how many more units the caller should submit now. It should keep the rest in a queue of its own, because
 // nothing can overtake a request that has been submitted. There is no limit while no leader answers, so that requests
-// are ready for the next one.
+// are ready for the next one, unless they are a flood.
 func (f *Forwarder[T]) Room(now time.Time) int64 {
 	if len(f.inFlight)+len(f.toResend) == 0 {
-		f.budget.idleAt = now
+		f.idleAt = now
 	}
-	if f.leader == "" || min(now.Sub(f.answeredAt), now.Sub(f.budget.idleAt)) >= leaderTimeout {
+	isSilent := min(now.Sub(f.answeredAt), now.Sub(f.idleAt)) >= leaderTimeout
+	isFlooded := f.budget.isCut && now.Sub(f.answeredAt) < leaderTimeout
+	if (f.leader == "" || isSilent) && !isFlooded {
 		return math.MaxInt32
 	}
-	room := f.budget.limit(now) - f.unitsInFlight()
+	room := f.budget.units - f.unitsInFlight()
 	for _, queue := range [][]request[T]{f.toResend, f.unsent} {
 		for i := 0; i < len(queue) && room > 0; i++ {
 			room -= Units(len(queue[i].data))
 		}
-	}
-	if room <= 0 {
-		f.budget.congestedAt = now
 	}
 	return max(room, 0)
 }

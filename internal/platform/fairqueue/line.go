@@ -31,8 +31,20 @@ func (l *Line[J]) Push(flow Flow, job J) {
 }
 
 // Pop removes the next job, and charges its flow for it. The Line must not be empty.
-func (l *Line[J]) Pop() J {
-	leaf := l.root.nextLeaf()
+func (l *Line[J]) Pop() J { return l.serve(l.root.nextLeaf()) }
+
+// First returns the first job of a flow, if it has one.
+func (l *Line[J]) First(flow Flow) (job J, waits bool) {
+	if !l.Has(flow) {
+		return job, false
+	}
+	return l.root.leaf(flow).waiters.Front().Value.(J), true
+}
+
+// PopFlow is Pop for a flow whose turn it need not be. A job of the flow must wait.
+func (l *Line[J]) PopFlow(flow Flow) J { return l.serve(l.root.leaf(flow)) }
+
+func (l *Line[J]) serve(leaf *group) J {
 	leaf.charge(leaf.waiters.Front().Value.(J).Cost())
 	return l.removeFirst(leaf)
 }

@@ -1,0 +1,178 @@
+package gateway
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
+)
+
+func TestALastingFloodIsHeldToAShortBacklog(t *testing.T) {
+	t.Parallel()
+	for name, crowdsOf := range map[string]func(m *loadModel) (honest, flood *crowd){
+		"16 connections":      func(m *loadModel) (_, _ *crowd) { return m.crowd(100, 1, 10, 1), m.crowd(16, 1, 5, 100) },
+		"the largest batches": func(m *loadModel) (_, _ *crowd) { return m.crowd(100, 1, 10, 1), m.crowd(16, 1, 50, 1000) },
+		"at the same address": func(m *loadModel) (_, _ *crowd) {
+			honest := m.crowd(100, 1, 10, 1)
+			return honest, m.crowd(16, 1, 5, 100).moveTo(honest)
+		},
+		"many addresses":   func(m *loadModel) (_, _ *crowd) { return m.crowd(100, 100, 100, 1), m.crowd(100, 100, 1, 3) },
+		"many connections": func(m *loadModel) (_, _ *crowd) { return m.crowd(1, 1, 1, 8), m.crowd(3000, 1, 10, 1) },
+		"equal clients":    func(m *loadModel) (_, _ *crowd) { return m.crowd(1, 1, 100, 1), m.crowd(3000, 3000, 10, 1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := newLoadModel(t, 1)
+			m.capacity = 100
+			honest, flood := crowdsOf(m)
+			m.run(time.Second, honest, flood)
+			if m.wantServed("as the flood began", honest, 500*time.Millisecond); flood.refused == 0 {
+				t.Error("nothing is refused in the first second")
+			}
+			m.run(2*time.Second, honest, flood)
+			m.wantServed("as the flood began", honest, 500*time.Millisecond)
+			used := m.run(2*time.Second, honest, flood)
+			m.wantServed("in the flood", honest, 100*time.Millisecond)
+			if waiting := m.gateways[0].backlog.units.Load(); used < 0.99 || waiting > 6144 {
+				t.Errorf("%.1f%% of the capacity is served, and %d wait", 100*used, waiting)
+			}
+		})
+	}
+}
+
+func TestNobodyWaitsLongInAFloodOfTheLargestRequests(t *testing.T) {
+	t.Parallel()
+	m := newLoadModel(t, 1)
+	m.capacity = 100
+	honest, flood := m.crowd(50, 1, 10, 1), m.crowd(5, 5, 10, 1)
+	flood.resize(4096)
+	flood.window = 3 * flood.units
+	m.run(4*time.Second, honest, flood)
+	m.wantServed("as the flood began", honest, time.Second)
+	m.run(5*time.Second, honest, flood)
+	if m.wantServed("in the flood", honest, 150*time.Millisecond); flood.longestWait > 150*time.Millisecond {
+		t.Errorf("the flood waits %v", flood.longestWait)
+	}
+}
+
+// TestWhichBacklogsAreOverload gives the queue a backlog of a set size in each step, of which the leader then answers a part.
+func TestWhichBacklogsAreOverload(t *testing.T) {
+	const step, budget, requestUnits = 50 * time.Millisecond, 16_000, 1000
+	waves := func(period int) func(int) int64 {
+		return func(i int) int64 {
+			if i%period < 3 {
+				return 20_000
+			}
+			return 2000
+		}
+	}
+	for name, c := range map[string]struct {
+		backlog        func(step int) int64
+		answered       int64
+		step, duration time.Duration
+		isShed         bool
+	}{
+		"one that only swings":   {func(i int) int64 { return 32_000 - 4000*int64(i%2) }, 4000, step, time.Second, true},
+		"one answered in lumps":  {func(int) int64 { return 32_000 }, budget, step, time.Second, true},
+		"one answered seldom":    {func(int) int64 { return 32_000 }, 3000, 6 * step, 1200 * time.Millisecond, true},
+		"waves, in 3 of 6 steps": {waves(6), 2000, step, 10 * time.Second, true},
+		"bursts, in 3 of 20":     {waves(20), 2000, step, 10 * time.Second, false},
+	} {
+		var w waitingRequests
+		now, share := time.Unix(1e9, 0), ratelimit.Share{Rate: 500}
+		answer := func(units int64) {
+			_, batch := w.take(now, budget-w.unitsAhead)
+			w.unitsAhead += int64(len(batch)) * requestUnits
+			w.end(now, units)
+		}
+		for i := range int(c.duration / c.step) {
+			for w.units+w.unitsAhead > c.backlog(i) {
+				answer(requestUnits)
+			}
+			for w.units+w.unitsAhead < c.backlog(i) && !w.refuses(now, share, requestUnits) {
+				w.add(now, &pendingRequest{replyTarget: replyTarget{ctx: context.Background(), units: requestUnits}, share: share, arrived: now})
+			}
+			now = now.Add(c.step)
+			answer(c.answered)
+		}
+		if hasShed := w.refused > 0; hasShed != c.isShed {
+			t.Errorf("%s: the gateway sheds: %t", name, hasShed)
+		}
+	}
+}
+
+// unevenLoad returns 40 units a millisecond for two gateways. One of them also has a connection with a sixth of its load.
+func (m *loadModel) unevenLoad() (many, busy *crowd) {
+	return m.crowd(360, 1, 10, 1), m.crowd(1, 1, 1, 4)
+}
+
+// TestALeaderThatIsLateButKeepsUpIsNotHeldBack plays a busy host, whose round trip grows while its capacity stays (bug 1120).
+func TestALeaderThatIsLateButKeepsUpIsNotHeldBack(t *testing.T) {
+	t.Parallel()
+	m := newLoadModel(t, 2)
+	m.capacity = 44
+	many, busy := m.unevenLoad()
+	for range 4 {
+		for _, distance := range []time.Duration{10, 60, 150, 30, 200, 100} {
+			m.distance = distance * time.Millisecond
+			m.run(400*time.Millisecond, many, busy)
+			m.wantServed("while the round trip swings", many, 250*time.Millisecond)
+			m.wantServed("while the round trip swings", busy, 250*time.Millisecond)
+		}
+	}
+}
+
+func TestTheBusiestConnectionDoesNotBearAllOfABacklog(t *testing.T) {
+	t.Parallel()
+	m := newLoadModel(t, 2)
+	many, busy := m.unevenLoad()
+	busy.moveTo(many)
+	m.capacity = 44
+	m.run(time.Second, many, busy)
+	m.capacity = 0
+	m.run(700*time.Millisecond, many, busy)
+	m.capacity = 50
+	m.run(5*time.Second, many, busy)
+	m.wantServed("after a stall of 700 ms", many, time.Second)
+	m.wantServed("after a stall of 700 ms", busy, time.Second)
+}
+
+// TestAllIsNormalTwoSecondsAfterAnyTrouble has a load of four fifths of the capacity (G16, bug 930).
+func TestAllIsNormalTwoSecondsAfterAnyTrouble(t *testing.T) {
+	t.Parallel()
+	for name, trouble := range map[string]func(m *loadModel, usual ...*crowd){
+		"a flood": func(m *loadModel, usual ...*crowd) { m.run(3*time.Second, append(usual, m.crowd(110, 1, 10, 10))...) },
+		"a failover in a flood": func(m *loadModel, usual ...*crowd) {
+			all := append(usual, m.crowd(110, 1, 10, 10))
+			m.run(2*time.Second, all...)
+			m.epoch = 0
+			m.run(200*time.Millisecond, all...)
+			m.epoch = 1
+			m.run(time.Second, all...)
+		},
+		"a stall":       func(m *loadModel, usual ...*crowd) { m.capacity = 0; m.run(400*time.Millisecond, usual...) },
+		"a slow leader": func(m *loadModel, usual ...*crowd) { m.capacity = 10; m.run(4*time.Second, usual...) },
+		"slow disks": func(m *loadModel, usual ...*crowd) {
+			m.distance = 600 * time.Millisecond
+			m.run(4*time.Second, usual...)
+		},
+	} {
+		for _, distance := range []time.Duration{4 * time.Millisecond, 50 * time.Millisecond, 150 * time.Millisecond} {
+			t.Run(name+" at "+distance.String(), func(t *testing.T) {
+				t.Parallel()
+				m := newLoadModel(t, 2)
+				many, busy := m.unevenLoad()
+				m.capacity, m.distance = 50, distance
+				m.run(2*time.Second, many, busy)
+				usualWait := many.longestWait
+				trouble(m, many, busy)
+				m.capacity, m.distance = 50, distance
+				m.run(2*time.Second, many, busy)
+				m.run(time.Second, many, busy)
+				m.wantServed("2 s later", many, usualWait+10*time.Millisecond)
+				m.wantServed("2 s later", busy, usualWait+10*time.Millisecond)
+			})
+		}
+	}
+}

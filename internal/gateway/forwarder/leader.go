@@ -1,0 +1,76 @@
+package forwarder
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// Leader returns the sequencer that is followed, or "" if there is none, and the highest epoch that had a leader.
+func (f *Forwarder[T]) Leader() (name string, epoch promise.Epoch) { return f.leader, f.epoch }
+
+// Slots returns each chain's open block, as the leader's last heartbeat described it, or nil if there is no leader.
+func (f *Forwarder[T]) Slots() []protocol.OpenSlot { return f.slots }
+
+// SlotsAt returns when the heartbeat arrived that Slots comes from.
+func (f *Forwarder[T]) SlotsAt() time.Time { return f.lastHeartbeatAt }
+
+// receiveHeartbeat follows the sequencer that leads, and forgets a leader that has stepped down.
+func (f *Forwarder[T]) receiveHeartbeat(now time.Time, from string, m *protocol.Heartbeat) {
+	switch {
+	case m.Epoch < f.epoch && now.Sub(f.lastHeartbeatAt) < UnknownAfter:
+		// A heartbeat of an older epoch is ignored, but not for ever. After a long time without a leader, every
+		// sequencer's disk may have been rolled back, and the older epoch may be the current one.
+	case m.Leading:
+		if m.Epoch != f.epoch {
+			f.sendWindow = maxFrames
+		}
+		// A gap in the counter means that messages were lost, and answers may have been among them.
+		if m.Epoch != f.epoch || m.Counter > f.heartbeatCounter+1 {
+			f.resendTimeout = minResendTimeout
+			f.newSession()
+		}
+		f.followLog(m.Log)
+		f.leader = from
+		f.epoch = m.Epoch
+		f.lastHeartbeatAt = now
+		f.heartbeatCounter = m.Counter
+		f.slots = m.Slots
+		if len(f.inFlight) > 0 {
+			oldest := protocol.FrameID{Incarnation: f.incarnation, Session: f.session, Frame: f.inFlight[0].number}
+			if m.OldestWaiting == oldest {
+				f.resendTimerStart = now // The leader is working on the frame, so the frame was not lost.
+			}
+		}
+	case from == f.leader:
+		f.loseLeader()
+	}
+}
+
+// loseLeader forgets a leader that has stepped down or disconnected, and starts a new session.
+func (f *Forwarder[T]) loseLeader() {
+	f.leader = ""
+	f.slots = nil
+	f.newSession()
+}
+
+// newSession stops waiting for the current session's answers, and queues the unanswered requests to be sent first.
+func (f *Forwarder[T]) newSession() {
+	unanswered := f.takeAllWaiting()
+	for _, frame := range slices.Concat(f.deferred, f.inFlight) {
+		unanswered = append(unanswered, frame.requests...)
+	}
+	unanswered = slices.DeleteFunc(unanswered, func(r request[T]) bool { return r.hasResult })
+	slices.SortFunc(unanswered, func(a, b request[T]) int { return cmp.Compare(a.order, b.order) })
+	for i := range unanswered {
+		unanswered[i].isResent = true
+	}
+	f.inFlight = nil
+	f.deferred = nil
+	f.toResend = append(unanswered, f.toResend...)
+	f.session++
+	f.nextFrame = 0
+}

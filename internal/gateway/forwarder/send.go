@@ -1,0 +1,152 @@
+package forwarder
+
+import (
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+)
+
+// These constants limit the size of a frame, and the pace of frames.
+const (
+	// maxFrameBytes is the most bytes that one frame carries, except that a larger request is sent alone.
+	maxFrameBytes = 1 << 20
+	// eagerFrames limits the frames that are sent before they are full. With this many frames or more in flight, only a
+	// full frame is sent.
+	eagerFrames = 16
+	// partialFramesPerRoundTrip sets the pace of frames that are not full; see maySendPartialFrame.
+	partialFramesPerRoundTrip = 14
+	// firstFrameSpacing is the time between the first frames for a new leader; see isAheadOfNewLeader.
+	firstFrameSpacing = 10 * time.Millisecond
+)
+
+// Flush sends the frames that are due, and returns the Results since the last Flush. No timer fills the frames.
+// Instead, requests accumulate while earlier frames are in flight, so frames grow with the load.
+func (f *Forwarder[T]) Flush(now time.Time) (results []Result[T]) {
+	for f.leader != "" && len(f.inFlight) < f.sendWindow {
+		count, full := f.measureFrame()
+		if count == 0 {
+			break
+		}
+		if (!full && !f.maySendPartialFrame(now)) || f.isAheadOfNewLeader(now) {
+			break
+		}
+		f.sendFrame(now, count)
+	}
+	results = f.results
+	f.results = nil
+	return results
+}
+
+// isAheadOfNewLeader paces the frames for a successor until its first answer. All gateways have a failover's backlog for
+// it, and if that came at once, it would parse, write and check all of it before it answered the oldest request.
+func (f *Forwarder[T]) isAheadOfNewLeader(now time.Time) bool {
+	isSuccessor := f.answeredIn != 0 && f.answeredIn != f.epoch
+	return isSuccessor && len(f.inFlight) > 0 && now.Sub(f.inFlight[0].sent) < time.Duration(len(f.inFlight))*firstFrameSpacing
+}
+
+// maySendPartialFrame reports whether a frame that is not full may be sent now. It spreads such frames over a round
+// trip, which it estimates by the age of the oldest frame. Otherwise, with a distant leader, all EagerFrames frames
+// would leave early in the round trip, and later requests would wait for the rest of it.
+func (f *Forwarder[T]) maySendPartialFrame(now time.Time) bool {
+	if len(f.inFlight) == 0 {
+		return true
+	}
+	oldest := f.inFlight[0].sent
+	newest := f.inFlight[len(f.inFlight)-1].sent
+	return len(f.inFlight) < f.EagerFrames && now.Sub(newest) >= now.Sub(oldest)/partialFramesPerRoundTrip
+}
+
+// measureFrame returns how many requests the next frame would carry, and whether that frame would be full.
+func (f *Forwarder[T]) measureFrame() (count int, full bool) {
+	bytes := 0
+	for _, queue := range [][]request[T]{f.toResend, f.unsent} {
+		for i := range queue {
+			size := len(queue[i].data)
+			if count > 0 && bytes+size > maxFrameBytes {
+				return count, true
+			}
+			count++
+			bytes += size
+			if count == protocol.MaxFrameRequests {
+				return count, true
+			}
+		}
+	}
+	return count, bytes >= maxFrameBytes
+}
+
+// sendFrame sends the next count requests, which measureFrame has measured, to the leader as one frame. It leaves out
+// the abandoned ones.
+func (f *Forwarder[T]) sendFrame(now time.Time, count int) {
+	requests := make([]request[T], 0, count)
+	bytes, units := 0, int64(0)
+	for range count {
+		queue, ifAbandoned := &f.toResend, refusal.OutcomeUnknown
+		if len(f.toResend) == 0 {
+			queue, ifAbandoned = &f.unsent, refusal.Unavailable
+		}
+		if f.IsAbandoned != nil && f.IsAbandoned(&(*queue)[0].tag) {
+			f.finish(pop(queue), protocol.Outcome{Refusal: ifAbandoned}, nil)
+			continue
+		}
+		r := pop(queue)
+		bytes += len(r.data)
+		units += Units(len(r.data))
+		requests = append(requests, r)
+	}
+	if len(requests) == 0 {
+		return
+	}
+	data := joinData(requests, bytes)
+	if len(f.inFlight) == 0 {
+		f.resendTimerStart = now
+	}
+	frame := sentFrame[T]{number: f.nextFrame, sent: now, size: len(requests), requests: requests}
+	frame.units, frame.unitsAhead = units, f.unitsInFlight()
+	f.inFlight = append(f.inFlight, frame)
+	f.sender.Send(f.leader, &protocol.Submit{
+		Incarnation: f.incarnation, Session: f.session, Frame: f.nextFrame, Epoch: f.epoch, Requests: data,
+		Hints: f.joinHints(requests),
+	})
+	f.nextFrame++
+}
+
+func (f *Forwarder[T]) joinHints(requests []request[T]) (hints []byte) {
+	if f.HintsOf == nil {
+		return nil
+	}
+	bytes := 0
+	for i := range requests {
+		bytes += len(f.HintsOf(&requests[i].tag))
+	}
+	hints = make([]byte, 0, bytes)
+	for i := range requests {
+		hints = append(hints, f.HintsOf(&requests[i].tag)...)
+	}
+	return hints
+}
+
+// joinData returns the encodings of requests in one slice, whose length is bytes. If the encodings already lie side by
+// side in memory, as they do for requests whose senders the gateway recovered together, they are not copied.
+func joinData[T any](requests []request[T], bytes int) []byte {
+	if first := requests[0].data; cap(first) >= bytes {
+		rest := first[:bytes]
+		for i := 0; len(rest) > 0; i++ {
+			next := requests[i].data
+			isAdjacent := len(next) > 0 && &next[0] == &rest[0]
+			if !isAdjacent {
+				break
+			}
+			rest = rest[len(next):]
+		}
+		if len(rest) == 0 {
+			return first[:bytes:bytes]
+		}
+	}
+	data := make([]byte, 0, bytes)
+	for i := range requests {
+		data = append(data, requests[i].data...)
+	}
+	return data
+}

@@ -1,0 +1,87 @@
+package gateway
+
+import "time"
+
+const (
+	// A backlog may take all that arrives in burstTime, and has growthTime to reach that size. The leader's longest pause
+	// is added to both.
+	burstTime, growthTime = 300 * time.Millisecond, 600 * time.Millisecond
+	// It must then shrink by one unit for every answeredPerShrink that are answered, and by one more for every
+	// refusedPerShrink that are refused. So the harder a flood is, the sooner its queue is short.
+	answeredPerShrink, refusedPerShrink = 16, 3
+)
+
+// A standing follows a backlog from the moment when requests began to queue, and holds the gateway's one rule for overload:
+// a backlog may grow for a short time, and must then shrink. What it has beyond that is overload. The backlog is the queue
+// together with what has left it and has no answer, so a change of the Forwarder's budget does not count.
+//
+// So a load that the network can serve is not refused, because its queue empties. The leader's longest pause does not
+// count, and so neither does a failover, whatever its length. See journal/standing-queue.md.
+type standing struct {
+	since time.Time
+	// answeredAt is when requests were last answered, and longestPause is the longest that none were, until then.
+	answeredAt   time.Time
+	longestPause time.Duration
+	// burst is the size to which the backlog may grow. ceiling is the size that it reached, less what it has had to shrink.
+	burst   int64
+	ceiling float64
+	// refusedAt is when a request was last refused, and heldAt when a long queue last waited for the leader.
+	refusedAt, heldAt time.Time
+}
+
+// restartIfCalm is called while the queue is empty. That does not show that the load can be served if refusals have emptied
+// it, or if it is so only between two waves.
+func (s *standing) restartIfCalm(now time.Time, backlog int64) {
+	if !s.isRefusing(now) && now.Sub(s.heldAt) > burstTime {
+		*s = standing{since: now, answeredAt: now, burst: backlog}
+	}
+}
+
+func (s *standing) isRefusing(now time.Time) bool { return now.Sub(s.refusedAt) <= burstTime }
+
+// age returns for how long the queue has stood, apart from its longest pause. It is 0 during that pause, unless the queue
+// is known to be overload.
+func (s *standing) age(now time.Time) time.Duration {
+	switch {
+	case s.isRefusing(now):
+		return growthTime
+	case now.Sub(s.answeredAt) > s.longestPause:
+		return 0
+	}
+	return now.Sub(s.since) - s.longestPause
+}
+
+// accept records that units have joined the queue, and brought the backlog to that size.
+func (s *standing) accept(now time.Time, units, backlog int64) {
+	age := s.age(now)
+	if age < burstTime {
+		s.burst += units
+	}
+	if age < growthTime {
+		s.ceiling = max(s.ceiling, float64(backlog))
+	}
+}
+
+func (s *standing) refuse(now time.Time, units int64) {
+	s.refusedAt = now
+	s.ceiling -= float64(units) / refusedPerShrink
+}
+
+// answer records that the leader has answered some units.
+func (s *standing) answer(now time.Time, units int64) {
+	s.longestPause = max(s.longestPause, now.Sub(s.answeredAt))
+	s.answeredAt = now
+	if s.age(now) >= growthTime {
+		s.ceiling -= float64(units) / answeredPerShrink
+	}
+}
+
+func (s *standing) allowedBacklog(now time.Time) int64 {
+	switch age := s.age(now); {
+	case age < burstTime:
+		return maxBacklog
+	case age < growthTime:
+		return s.burst
+	}
+	return int64(s.ceiling)
+}
