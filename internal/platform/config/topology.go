@@ -118,9 +118,9 @@ func DefaultTuning() Tuning {
 	}
 }
 
-// ShareBytesPerSecond returns ShareMiBPerSecond in bytes. The default is reached at about 85,000 ordinary requests a
-// second, when the leader sends 200 MB a second.
-func (t *Tuning) ShareBytesPerSecond() float64 { return cmp.Or(t.ShareMiBPerSecond, 56) * (1 << 20) }
+// ShareBytesPerSecond returns ShareMiBPerSecond in bytes. The default is reached at about 95,000 ordinary requests a
+// second, when the leader sends 220 MB a second.
+func (t *Tuning) ShareBytesPerSecond() float64 { return cmp.Or(t.ShareMiBPerSecond, 64) * (1 << 20) }
 
 // Topology is the content of network.toml.
 type Topology struct {
