@@ -2,7 +2,7 @@
 
 A gateway keeps only a budget of work at the leader. The rest waits in one fair queue, which may grow for 300 ms and must
 then shrink. This replaced the load shedder's reviews and the two lanes of [overload.md](overload.md). That page's rule
-remains only as the bound on memory.
+remains only as the bound on memory. This page describes release 3. [budget.md](budget.md) has since replaced its budget.
 
 ## The problem
 
@@ -79,11 +79,7 @@ last two or three. There the ramp underrates the capacity, since more than that 
 
 ## What is left
 
-The model in the tests meets some bounds only in a looser form than the old load shedder's model did.
-With a slow leader, 98% is served within 300 ms, where the bounds were 99% and 250 ms. A flood's own requests may wait
-1 s, where its queue was held to about 60 ms. At 5,000 a second, up to 5% of a flood's first refusals come late, where none
-did. Beside large requests a light client may wait 400 ms, at a quarter of the capacity for which the bound was 150 ms. A flood
-that waits for its answers is refused within 3.5 s, and not 1 s. Waves are refused only if they exceed the capacity on average.
+In release 3 the model in the tests met six bounds only in a looser form than release 2 did. They are [restored](budget.md#the-six-bounds).
 
 A light client waits for the leader's queue, because the leader takes a session's frames in order. A second session for
 light clients would end that. At a gateway that is short of cores, the wait is in the sockets and in Go's scheduler.

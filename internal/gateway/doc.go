@@ -49,7 +49,7 @@
 //   - run.go starts the gateway, startup.go holds its first calls, and drain.go shuts it down gracefully.
 //   - methods.go lists the JSON-RPC methods, which openrpc.json describes.
 //   - loadshedder.go is step 2. request.go and bundle.go (eth_sendBundle) are step 3. recovery.go is steps 4 to 7,
-//     and waiting.go has its queue, with the rule for overload.
+//     and waiting.go has its queue. standing.go is the rule for overload.
 //   - gateway.go and outcome.go are steps 8 and 9.
 //   - stall.go dates the requests that waited while the gateway stood still.
 //   - relay.go, network.go, subscribe.go and pages.go serve the methods that oracles or settlement members answer.

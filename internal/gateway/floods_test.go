@@ -2,10 +2,12 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 func TestALastingFloodIsHeldToAShortBacklog(t *testing.T) {
@@ -54,6 +56,20 @@ func TestNobodyWaitsLongInAFloodOfTheLargestRequests(t *testing.T) {
 	if m.wantServed("in the flood", honest, 150*time.Millisecond); flood.longestWait > 150*time.Millisecond {
 		t.Errorf("the flood waits %v", flood.longestWait)
 	}
+}
+
+func TestALightClientKeepsItsLatencyInSlightOverload(t *testing.T) {
+	t.Parallel()
+	m := newLoadModel(t, 1)
+	light, heavy := m.crowd(1, 1, 50, 1), m.crowd(18, 1, 18, servedEachMs*6/5)
+	m.run(4*time.Second, light, heavy)
+	m.wantServed("in slight overload", light, 350*time.Millisecond)
+	knownbug.Expect(t, 26, func() error {
+		if light.longestWait > 50*time.Millisecond {
+			return fmt.Errorf("a light client waits %v behind a whole budget (G16)", light.longestWait)
+		}
+		return nil
+	})
 }
 
 // TestWhichBacklogsAreOverload gives the queue a backlog of a set size in each step, of which the leader then answers a part.

@@ -1,8 +1,10 @@
 package sequencer
 
 import (
+	"slices"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 )
 
@@ -98,7 +100,7 @@ func (l *loadMeter) watchLinks(roundTrip time.Duration) {
 	const clearlyFaster = 1.1
 	rate := l.bytesPerSecond()
 	passed := min(l.now.Sub(l.tickedAt), longestTick)
-	if l.level > sharesNothing || roundTrip < fullLinkRoundTrip || rate < leastFullLinkRate {
+	if l.level > sharesNothing || roundTrip < fullLinkRoundTrip || rate < leastFullLinkRate || !l.hasLinks() {
 		passed = -passed
 	}
 	if l.fullFor = max(l.fullFor+passed, 0); l.fullFor > fullLinkTime {
@@ -106,6 +108,13 @@ func (l *loadMeter) watchLinks(roundTrip time.Duration) {
 	} else if l.now.Before(l.linkRateUntil) && rate > clearlyFaster*l.linkRate {
 		l.linkRateUntil = l.now.Add(linkRateLife)
 	}
+}
+
+// hasLinks reports whether the sequencers have several hosts. On one, a long round trip shows a shortage of cores, which
+// sharing would make worse.
+func (l *loadMeter) hasLinks() bool {
+	sequencers := l.network.CurrentTopology().Of(config.Sequencer)
+	return slices.ContainsFunc(sequencers, func(n config.Node) bool { return n.Host() != sequencers[0].Host() })
 }
 
 // threshold returns the log's growth from which the leader shares.

@@ -3,11 +3,13 @@ package sequencer
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -191,8 +193,9 @@ func TestTheWindowAndTheSharingFollowTheLoad(t *testing.T) {
 		want  sharingLevel
 	}{
 		{40_000, 5 * time.Second, sharesNothing},
+		{80_000, 5 * time.Second, sharesNothing},
 		{100_000, 2 * time.Second, sharesWork},
-		{70_000, 5 * time.Second, sharesWork},
+		{80_000, 5 * time.Second, sharesWork},
 		{300_000, time.Second, sharesWork},
 		{0, time.Second, sharesWork},
 		{100_000, 5 * time.Second, sharesWork},
@@ -203,6 +206,10 @@ func TestTheWindowAndTheSharingFollowTheLoad(t *testing.T) {
 		}
 	}
 	roundTrip = 2 * fullLinkRoundTrip
+	if offer(40_000, 2*fullLinkTime); l.level != sharesNothing {
+		t.Error("one busy host was taken for full links")
+	}
+	c.network.Nodes = append(slices.Clip(c.network.Nodes), config.Node{Role: config.Sequencer, HTTP: "192.0.2.1:8545"})
 	if offer(40_000, 2*fullLinkTime); l.level != sharesWork {
 		t.Error("full links have not started the sharing")
 	}

@@ -8,7 +8,7 @@ Many from 175 on were caused by an earlier fix, or were left over by one. The nu
 A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
 [known issues](../../docs/known-issues.md) say what remains of the others. `go test ./docs -rewrite` writes this index.
 
-Of 566 bugs, 524 are fixed, 16 are limits, 19 are partly fixed and 7 are open.
+Of 567 bugs, 525 are fixed, 16 are limits, 19 are partly fixed and 7 are open.
 
 | number | bug | state |
 | --- | --- | --- |
@@ -138,6 +138,7 @@ Of 566 bugs, 524 are fixed, 16 are limits, 19 are partly fixed and 7 are open.
 | 1104 | [On a busy host, the rolling upgrade refused a few requests](1104-upgrade-refuses-on-a-busy-host.md) | fixed |
 | 111 | [A disk stall on an oracle or a settlement member freezes its whole HTTP port](111-stall-freezes-http-port.md) | fixed |
 | 112 | [After a stop, service stays down for a minute for each day of the stop](112-long-stop-keeps-service-down.md) | fixed |
+| 1120 | [On a busy host, requests waited 2 s in a gateway while the leader had room](1120-budget-starves-a-gateway.md) | fixed |
 | 113 | [`keelhaul up` cannot resume a network in which a chain is paused](113-up-never-resumes-with-paused-chain.md) | fixed |
 | 1130 | [A successor repeats or loses payouts, and gives bonds and sureties to the escrow](1130-successor-misplaces-ether.md) | fixed |
 | 1131 | [Ether that is sent to the deposit vault unannounced is lost](1131-vault-swallows-ether.md) | fixed |
