@@ -63,6 +63,8 @@ type fakeNetwork struct {
 	isLagging bool
 	// nonceErr is the error of each question for a nonce.
 	nonceErr error
+	// catchingUpFor is how many more calls of keelhaul_hasReached the chain refuses.
+	catchingUpFor int
 	// onPoll, if set, is called once, before the chain next answers.
 	onPoll func()
 }
@@ -81,7 +83,7 @@ func newFakeNetworkSince(t *testing.T, genesisTime time.Time) *fakeNetwork {
 	w.chain = httptest.NewServer(jsonrpc.Handler(jsonrpc.Methods{
 		"eth_getTransactionReceipt": w.chainReceipt,
 		"keelhaul_getLegBlock":      func(context.Context, jsonrpc.Params) (any, error) { return nil, nil },
-		"keelhaul_hasReached":       func(context.Context, jsonrpc.Params) (any, error) { return true, nil },
+		"keelhaul_hasReached":       w.hasReached,
 		"eth_getHeaderByNumber":     w.header,
 		"keelhaul_isLatestPayment":  w.isLatestPayment,
 		"eth_blockNumber": func(context.Context, jsonrpc.Params) (sealed any, _ error) {
@@ -400,6 +402,23 @@ func TestABundlesLegIsNotRefusedForItsChainsLag(t *testing.T) {
 	if err := send(0); !errors.Is(err, refusal.OutcomeUnknown) {
 		t.Errorf("while the leader is silent too, the leg got %v", err)
 	}
+}
+
+func (w *fakeNetwork) hasReached(context.Context, jsonrpc.Params) (any, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.catchingUpFor > 0 {
+		w.catchingUpFor--
+		return nil, refusal.Unavailable
+	}
+	return true, nil
+}
+
+func TestAResendWaitsForARestartingChainToAnswerReads(t *testing.T) {
+	w := newFakeNetwork(t)
+	w.send(1)
+	w.change(func() { w.forgotten, w.landing, w.catchingUpFor = 1, 1, 3 })
+	w.expectAlreadyKnown("eth_sendRawTransaction")
 }
 
 func TestAResendGetsANewPromiseAtAGatewayWhoseClockIsSlow(t *testing.T) {

@@ -1,6 +1,7 @@
 package ethrpc
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -17,6 +18,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -155,10 +157,38 @@ func (s *pendingSend) nonceMayBePromised() bool {
 // which would pay twice if the transaction itself has the nonce: as a bundle's leg, which the leader does not find by
 // its hash, or from longer ago than the leader remembers promises.
 func (s *pendingSend) explainSpentNonce(refused error) error {
-	unknown := refusal.OutcomeUnknown.Because("the nonce may be spent, and the chain does not say by which transaction")
+	err := s.checkNotOnChain()
+	if errors.Is(refused, refusal.NonceTooLow) && errors.Is(err, refusal.Unavailable) {
+		err = s.checkOnceChainAnswers()
+	}
+	if err != nil && !errors.Is(err, refusal.AlreadyKnown) {
+		return refusal.OutcomeUnknown.Because("the nonce may be spent, and the chain does not say by which transaction")
+	}
+	return cmp.Or(err, refused)
+}
+
+// checkOnceChainAnswers repeats checkNotOnChain while that is unavailable. It is for a chain that the leader takes to be
+// well, and so is most likely restarting. Such a chain gets promises again a moment before it answers reads.
+func (s *pendingSend) checkOnceChainAnswers() error {
+	var err error = refusal.Unavailable
+	client := ratelimit.Of(s.ctx)
+	if !s.resending.take(client, maxResending) {
+		return err
+	}
+	defer s.resending.release(client)
+	defer client.BeginLongWait(stallDelay)()
+	for backoff := minPollInterval; errors.Is(err, refusal.Unavailable) && s.ctx.Err() == nil; backoff = min(2*backoff, maxPollInterval) {
+		fairqueue.Wait(s.ctx, func() { rpcclient.Sleep(s.ctx, backoff) })
+		err = s.checkNotOnChain()
+	}
+	return err
+}
+
+// checkNotOnChain returns refusal.AlreadyKnown if the chain holds the transaction, and another error if it does not say.
+func (s *pendingSend) checkNotOnChain() error {
 	block, err := s.deliveredLegBlock(s.ctx, s.tx.Hash)
 	if err != nil {
-		return unknown
+		return err
 	}
 	// If the chain names no block, the leg has block 0, which is always shown. The receipt then decides.
 	leg := promise.Leg{TxHash: s.tx.Hash, BlockNumber: block}
@@ -176,13 +206,10 @@ func (s *pendingSend) explainSpentNonce(refused error) error {
 	if err == nil && !hasLanded { // The chain may have forgotten the transaction's block.
 		err = s.read(s.ctx, callTimeout, &hasLanded, "keelhaul_isLatestPayment", s.tx.From, s.tx.Hash)
 	}
-	switch {
-	case hasLanded:
+	if hasLanded {
 		return refusal.AlreadyKnown.Because("the transaction is in a block")
-	case err != nil:
-		return unknown
 	}
-	return refused
+	return err
 }
 
 // chainReceipt returns the members of the chain's receipt for a transaction, or nil if the transaction has not landed.
