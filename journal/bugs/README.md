@@ -8,7 +8,7 @@ Many from 175 on were caused by an earlier fix, or were left over by one. The nu
 A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
 [known issues](../../docs/known-issues.md) say what remains of the others. `go test ./docs -rewrite` writes this index.
 
-Of 568 bugs, 526 are fixed, 16 are limits, 19 are partly fixed and 7 are open.
+Of 569 bugs, 527 are fixed, 16 are limits, 19 are partly fixed and 7 are open.
 
 | number | bug | state |
 | --- | --- | --- |
@@ -154,6 +154,7 @@ Of 568 bugs, 526 are fixed, 16 are limits, 19 are partly fixed and 7 are open.
 | 115 | [Resent wallet transactions are requested again strictly one at a time](115-resends-answered-one-by-one.md) | fixed |
 | 116 | [One unreadable spot in the leader's old log keeps a follower from catching up](116-unreadable-log-blocks-catch-up.md) | fixed |
 | 1160 | [A wallet's spent nonce gets `outcome_unknown` during a chain's restart](1160-spent-nonce-unknown-in-a-restart.md) | fixed |
+| 1161 | [A file that loses its end under a running node is repaired one block a second](1161-cut-file-is-repaired-one-block-a-second.md) | fixed |
 | 117 | [A chain on an empty or old disk stays down for as long as one follower is cut off](117-rebuild-stuck-on-follower.md) | fixed |
 | 118 | [A chain on an empty disk never comes back if one old block is damaged on settlement's leader](118-chain-rebuild-asks-only-the-leader.md) | fixed |
 | 1180 | [A gateway that has just started refuses some requests](1180-restarted-gateway-refuses.md) | fixed |

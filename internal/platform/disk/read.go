@@ -49,18 +49,36 @@ func (l *Log) ReadAt(number uint64, p []byte, offset int64) error {
 
 // readPages reads whole pages of a record, and verifies their checksums. offset must be a multiple of pageBytes.
 func (l *Log) readPages(s *segment, r *record, number uint64, pages []byte, offset int64) error {
-	err := s.read(r, pages, offset)
-	if isUnreadable(err) {
+	isDamaged, err := s.readChecked(r, pages, offset)
+	if isDamaged {
 		return errors.Join(l.damaged(s, number), err)
 	}
-	if err != nil {
-		return err
+	return err
+}
+
+// readChecked is readPages without any note of the damage that it finds.
+func (s *segment) readChecked(r *record, pages []byte, offset int64) (isDamaged bool, err error) {
+	if err := s.read(r, pages, offset); err != nil {
+		return isUnreadable(err), err
 	}
 	sums := pageSums(pages)
-	if !slices.Equal(sums, r.sums[offset/pageBytes:][:len(sums)]) {
-		return l.damaged(s, number)
+	return !slices.Equal(sums, r.sums[offset/pageBytes:][:len(sums)]), nil
+}
+
+// markHolesFrom marks the records of a segment from number on, up to the first that begins with an intact page. So a file
+// that has lost its end is repaired at once, and not one record at a time as readers come to them.
+func (l *Log) markHolesFrom(s *segment, number uint64) {
+	page := make([]byte, pageBytes)
+	for ; ; number++ {
+		holder, r := l.find(number)
+		if holder != s {
+			return
+		}
+		if isDamaged, _ := s.readChecked(&r, page[:min(r.length(), pageBytes)], 0); !isDamaged {
+			return
+		}
+		l.markHole(s, number)
 	}
-	return nil
 }
 
 // find returns a record and its segment. The segment is nil if the log does not hold the record.
@@ -90,6 +108,7 @@ func (l *Log) damaged(s *segment, number uint64) error {
 	err := fmt.Errorf("record %d of %s: %w", number, l.dir, ErrCorrupt)
 	if l.options.KeepHoles {
 		l.markHole(s, number)
+		l.markHolesFrom(s, number+1)
 		return err
 	}
 	foundDamage().Store(true)
