@@ -253,6 +253,8 @@ has the latest figures.
   and the upgrade found seven bugs, and no lost receipt or position given twice.
 - [runs/check-of-money-and-terms.md](runs/check-of-money-and-terms.md): An independent check of payouts, bound bundles and
   the stream found a way to farm splits.
+- [runs/check-of-removals.md](runs/check-of-removals.md): An independent check of chains that leave among faults found that
+  one contract could cut every balance.
 - [runs/check-of-changes.md](runs/check-of-changes.md): An independent check of faults during an upgrade, changes of
   membership and payouts, with how its record judges each guarantee.
 - [runs/check-of-sharing-and-crowds.md](runs/check-of-sharing-and-crowds.md): An independent check of shared work, upgrades,

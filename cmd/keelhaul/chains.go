@@ -273,13 +273,13 @@ func (c *removeChainCmd) closeAndEmpty(ctx context.Context, s *settlementClient)
 	if c.Abandon != nil {
 		exit.mayAbandon = c.Abandon.wei
 	}
-	if err := exit.check(ctx); err != nil {
+	if err := exit.check(ctx); err != nil && !exit.isEmptied(ctx) {
 		return fmt.Errorf("nothing was changed: %w", err)
 	}
 	if err := c.close(ctx, s); err != nil {
 		return err
 	}
-	if err := exit.finish(ctx); err != nil {
+	if err := exit.finish(ctx); err != nil && !exit.isEmptied(ctx) {
 		return fmt.Errorf("%s is closed, and stays until its balances have moved; run this command again: %w", c.Name, err)
 	}
 	return nil

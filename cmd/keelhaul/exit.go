@@ -42,9 +42,9 @@ type chainExit struct {
 
 // exitStatus is the part of a chain's keelhaul_getTransit that concerns its exit.
 type exitStatus struct {
-	Name, Exit      string
-	Supply, Pending hexutil.U256
-	ReturnedUpTo    common.Address
+	Name, Exit              string
+	Supply, PaidIn, Pending hexutil.U256
+	ReturnedUpTo            common.Address
 }
 
 func (e *chainExit) status(ctx context.Context) (*exitStatus, error) {
@@ -72,10 +72,44 @@ func (e *chainExit) check(ctx context.Context) error {
 	if err == nil && slices.ContainsFunc(overview.Nodes, isUp) {
 		err = e.follow(ctx)
 	}
-	if err == nil {
-		_, err = e.balances(ctx, status)
+	if err != nil {
+		return err
 	}
+	return e.checkSince(ctx, status)
+}
+
+// checkSince checks the balances of a chain that is not at rest. The follower's block is later than the status, so the
+// supply there may be higher by the payouts in between.
+func (e *chainExit) checkSince(ctx context.Context, earlier *exitStatus) error {
+	now, err := e.status(ctx)
+	if err != nil {
+		return err
+	}
+	bound := *earlier
+	supply := (*uint256.Int)(&bound.Supply)
+	supply.Add(supply, (*uint256.Int)(&now.PaidIn)).Add(supply, (*uint256.Int)(&now.Pending))
+	supply.Sub(supply, (*uint256.Int)(&earlier.PaidIn))
+	_, err = e.balances(ctx, &bound)
 	return err
+}
+
+// isEmptied reports whether the last balance is known to have moved, be it by another run of the command.
+func (e *chainExit) isEmptied(ctx context.Context) bool {
+	status, err := e.status(ctx)
+	return err == nil && status.Exit == transit.Emptied.String()
+}
+
+// untilEmptied calls wait, and ends it if the chain is emptied. Such a chain gets no further final block.
+func (e *chainExit) untilEmptied(ctx context.Context, wait func(context.Context) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for ctx.Err() == nil && !e.isEmptied(ctx) {
+			rpcclient.Sleep(ctx, time.Second)
+		}
+	}()
+	return wait(ctx)
 }
 
 // follow derives the chain's accounts from its public blocks, at the first gateway that answers.
@@ -89,7 +123,7 @@ func (e *chainExit) follow(ctx context.Context) error {
 		}
 		if err == nil {
 			e.follower.OnDelay = func(err error) { fmt.Fprintln(os.Stderr, "Trying again:", err) }
-			return e.follower.Advance(ctx)
+			return e.untilEmptied(ctx, e.follower.Advance)
 		}
 		problems = append(problems, err)
 	}
@@ -106,15 +140,13 @@ func (e *chainExit) balances(ctx context.Context, status *exitStatus) ([]ledger.
 	var lost uint256.Int
 	why := "contracts hold it; have their users take it out"
 	for i := 0; e.chain(e.name).IsEVM() && i < len(due); i++ {
-		held, err := e.contractBalance(ctx, due[i].Address)
+		owned, locked, err := e.evmBalance(ctx, due[i])
 		if err != nil {
 			return nil, err
 		}
-		if held != nil { // No key could pay it out of the ledger.
-			lost.Add(&lost, held)
-			sum.Sub(&sum, &due[i].Balance)
-			due[i].Balance.Clear()
-		}
+		lost.Add(&lost, &locked)
+		sum.Sub(&sum, &due[i].Balance).Add(&sum, &owned)
+		due[i].Balance = owned
 	}
 	if sum.Gt(supply) {
 		lost.Add(&lost, &sum).Sub(&lost, supply)
@@ -133,26 +165,34 @@ func (e *chainExit) checkLoss(lost *uint256.Int, why string) error {
 	return nil
 }
 
-// contractBalance returns what a contract holds, or nil if the address has no code.
-func (e *chainExit) contractBalance(ctx context.Context, address common.Address) (*uint256.Int, error) {
-	if e.follower.Account(address).Nonce > 0 { // It has signed a transaction.
-		return nil, nil
+// evmBalance returns what an account of the follower really has. That is locked if it has code, since no key could pay it
+// out of the ledger. The follower does not know what a contract has spent, and one that has destroyed itself has no code.
+func (e *chainExit) evmBalance(ctx context.Context, a ledger.Account) (owned, locked uint256.Int, err error) {
+	if e.follower.Account(a.Address).Nonce > 0 { // It has signed a transaction.
+		return a.Balance, locked, nil
 	}
 	var code hexutil.Bytes
-	if err := e.read(ctx, &code, "eth_getCode", address); err != nil || len(code) == 0 {
-		return nil, err
+	if err = e.read(ctx, (*hexutil.U256)(&owned), "eth_getBalance", a.Address); err == nil && !owned.IsZero() {
+		err = e.read(ctx, &code, "eth_getCode", a.Address)
 	}
-	held := new(uint256.Int)
-	return held, e.read(ctx, (*hexutil.U256)(held), "eth_getBalance", address)
+	if len(code) > 0 {
+		return uint256.Int{}, owned, err
+	}
+	if owned.Gt(&a.Balance) { // Only the follower's figure is checked against the record.
+		owned = a.Balance
+	}
+	return owned, locked, err
 }
 
-// read asks the chain about an address. It tries again for a while, since a gateway limits the rate of calls.
+// read asks the chain about an address, at the follower's block. It tries again for a while, since a gateway limits the
+// rate of calls.
 func (e *chainExit) read(ctx context.Context, result any, method string, address common.Address) error {
 	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
 	defer cancel()
 	endpoint, _ := url.JoinPath(e.gateway, "chain", e.name) // follow has parsed the URL.
+	head, _ := e.follower.Head()
 	for {
-		err := jsonrpc.Call(ctx, endpoint, result, method, address, "latest")
+		err := jsonrpc.Call(ctx, endpoint, result, method, address, hexutil.Uint64(head.Number))
 		if err == nil || ctx.Err() != nil {
 			return err
 		}
@@ -200,7 +240,7 @@ func (e *chainExit) awaitRest(ctx context.Context) (*exitStatus, error) {
 		case status.Exit == transit.Emptied.String() || e.follower == nil:
 			return status, nil
 		case (*uint256.Int)(&status.Pending).IsZero():
-			if err := e.catchUp(ctx); err != nil {
+			if err := e.untilEmptied(ctx, e.catchUp); err != nil {
 				return nil, err
 			}
 			return e.status(ctx)

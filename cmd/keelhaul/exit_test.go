@@ -1,0 +1,95 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/chain"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/outsider"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
+	"github.com/keelhaul/keelhaul/internal/record/transit"
+)
+
+// newExit returns the exit of an EVM chain on which three addresses have been paid 100 wei each. The first still has that,
+// the second was a contract that has destroyed itself, and the third is a contract with 7 wei left.
+func newExit(t *testing.T, now exitStatus) *chainExit {
+	owner, destroyed, contract, paid := common.Address{1}, common.Address{2}, common.Address{3}, uint256.NewInt(100)
+	g := rulestest.SmallGenesis()
+	g.InitialBalance, g.Alloc = new(uint256.Int), map[common.Address]*uint256.Int{owner: paid, destroyed: paid, contract: paid}
+	g.Chains[0].Engine, now.Name = genesis.EVM, g.Chains[0].Name
+	answers := func(of map[common.Address]string) func(context.Context, jsonrpc.Params) (any, error) {
+		return func(_ context.Context, p jsonrpc.Params) (any, error) {
+			var address common.Address
+			err := p.Bind(&address, new(string))
+			return of[address], err
+		}
+	}
+	server := httptest.NewServer(jsonrpc.Handler(jsonrpc.Methods{
+		"keelhaul_getTransit": func(context.Context, jsonrpc.Params) (any, error) { return []*exitStatus{&now}, nil },
+		"eth_getBalance":      answers(map[common.Address]string{owner: "0x64", destroyed: "0x0", contract: "0x7"}),
+		"eth_getCode":         answers(map[common.Address]string{owner: "0x", destroyed: "0x", contract: "0x00"}),
+	}))
+	t.Cleanup(server.Close)
+	mirror, err := chain.NewMirror(g, 0, nil)
+	rulestest.Must(t, err)
+	members := jsonrpc.NewHedgedCaller(time.Minute, func() []string { return []string{server.URL} })
+	return &chainExit{
+		settlementClient: &settlementClient{&config.Network{Genesis: g}, members},
+		name:             now.Name, gateway: server.URL, follower: &outsider.Follower{Mirror: mirror},
+	}
+}
+
+func TestALeavingChainMovesWhatItsOwnersReallyHave(t *testing.T) {
+	for _, c := range []struct {
+		name                string
+		supply, lost, moved uint64
+	}{
+		{"only the contract's ether is lost", 107, 7, 100},
+		{"balances beyond the supply are cut", 60, 47, 60},
+	} {
+		status := exitStatus{Supply: hexutil.U256{c.supply}}
+		e := newExit(t, status)
+		e.mayAbandon.SetUint64(c.lost - 1)
+		if _, err := e.balances(t.Context(), &status); err == nil {
+			t.Errorf("%s: more is lost than the operator allows", c.name)
+		}
+		e.mayAbandon.SetUint64(c.lost)
+		due, err := e.balances(t.Context(), &status)
+		if err != nil || len(due) != 1 || due[0].Balance.Uint64() != c.moved {
+			t.Errorf("%s: got %v, %v", c.name, due, err)
+		}
+	}
+}
+
+func TestAPayoutDuringTheCheckOfALeavingChainIsNoLoss(t *testing.T) {
+	e := newExit(t, exitStatus{PaidIn: hexutil.U256{25}, Pending: hexutil.U256{10}})
+	e.mayAbandon.SetUint64(7)
+	for supply, isEnough := range map[uint64]bool{70: true, 69: false} {
+		err := e.checkSince(t.Context(), &exitStatus{Supply: hexutil.U256{supply}, PaidIn: hexutil.U256{5}})
+		if (err == nil) != isEnough {
+			t.Errorf("with an earlier supply of %d: %v", supply, err)
+		}
+	}
+}
+
+func TestNoCommandWaitsForTheBlocksOfAnEmptiedChain(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	err := newExit(t, exitStatus{Exit: transit.Emptied.String()}).untilEmptied(ctx, func(ctx context.Context) error {
+		<-ctx.Done()
+		return ctx.Err()
+	})
+	if !errors.Is(err, context.Canceled) {
+		t.Fatal(err)
+	}
+}
