@@ -46,7 +46,7 @@ func (p *Plan) planSuccessor(ctx context.Context) error {
 	if err := p.makeGenesis(inheritance); err != nil {
 		return err
 	}
-	p.noteAdvances(inheritance.Transit)
+	p.noteAdvances(inheritance)
 	g := p.next.Genesis
 	p.founding = &settlement.Founding{Genesis: g, End: rules.NewState(g)}
 	p.terms = append(p.terms,

@@ -3,7 +3,6 @@ package recovery
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -11,6 +10,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/payments"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/transit"
 )
@@ -122,14 +122,24 @@ func (p *Plan) noteMismatch(chain int, m transit.Mismatch) {
 	p.misplacesEther = p.misplacesEther || len(p.Losses) > before
 }
 
-// noteAdvances tells of the payouts that lost settlement blocks had provided the balances for. t may be nil.
-func (p *Plan) noteAdvances(t *transit.Transit) {
+// noteAdvances notes the payouts for which only lost settlement blocks had provided the balances. That ether now exists
+// twice: on the chain that has credited it, and wherever those blocks took it from.
+func (p *Plan) noteAdvances(inheritance *record.Inheritance) {
+	t := cmp.Or(inheritance.Transit, transit.New(0))
 	var sum uint256.Int
-	for _, a := range cmp.Or(t, transit.New(0)).Accounts {
+	for _, a := range t.Accounts {
 		sum.Add(&sum, &a.Advance)
 	}
+	for _, a := range inheritance.Accounts { // The first block settles this part.
+		if advance := &t.Account(a.Address).Advance; advance.Lt(&a.Balance) {
+			a.Balance = *advance
+		}
+		sum.Sub(&sum, &a.Balance)
+	}
 	if !sum.IsZero() {
-		p.terms = append(p.terms, fmt.Sprintf("takes %s wei, which the chains have paid out already, from those accounts' "+
-			"next payments; repeat any withdrawal that is lost", sum.Dec()))
+		p.misplacesEther = true
+		p.loss("the source of %s wei that the chains have paid out: it exists twice until those accounts' next payments "+
+			"settle it; repeat any lost withdrawal, and if a chain was removed, use the %s from after that",
+			sum.Dec(), config.TopologyFile)
 	}
 }

@@ -182,10 +182,12 @@ func (w *world) putAnchorsAt(last uint64, names ...string) {
 	}
 }
 
-func (w *world) putArchive() {
+func (w *world) putArchive() { w.putArchiveOf(1, height) }
+
+func (w *world) putArchiveOf(first, last uint64) {
 	w.must(disk.MakeDir(w.fs, w.path("archive")))
-	w.must(disk.WriteFileOn(w.fs, w.path("archive", fmt.Sprintf("%012d-%012d.blocks", 1, height)), func(out io.Writer) error {
-		for _, b := range w.Blocks {
+	w.must(disk.WriteFileOn(w.fs, w.path("archive", fmt.Sprintf("%012d-%012d.blocks", first, last)), func(out io.Writer) error {
+		for _, b := range w.Blocks[first-1 : last] {
 			w.must(record.WriteChunk(out, b.Bytes))
 		}
 		return nil

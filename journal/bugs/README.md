@@ -8,7 +8,7 @@ Many from 175 on were caused by an earlier fix, or were left over by one. The nu
 A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
 [known issues](../../docs/known-issues.md) say what remains of the others. `go test ./docs -rewrite` writes this index.
 
-Of 569 bugs, 527 are fixed, 16 are limits, 19 are partly fixed and 7 are open.
+Of 572 bugs, 530 are fixed, 16 are limits, 19 are partly fixed and 7 are open.
 
 | number | bug | state |
 | --- | --- | --- |
@@ -165,6 +165,9 @@ Of 569 bugs, 527 are fixed, 16 are limits, 19 are partly fixed and 7 are open.
 | 123 | [Lowering `log_mib` does not bring back sequencers whose disks are full](123-full-disk-does-not-recover.md) | fixed |
 | 124 | [After `log_mib` is lowered, the log stays at about 200 MiB](124-lowering-log-mib-frees-little.md) | fixed |
 | 125 | [A stranger's idle connections to a node's two ports crash it](125-two-ports-take-all-descriptors.md) | fixed |
+| 1250 | [A contract that destroys itself cuts every balance of a leaving chain](1250-destroyed-contract-cuts-all-balances.md) | fixed |
+| 1251 | [A successor makes ether without asking](1251-successor-doubles-a-removed-chain.md) | fixed |
+| 1252 | [remove-chain raises false alarms](1252-false-alarms-of-remove-chain.md) | fixed |
 | 126 | [Whoever runs an oracle can crash all three sequencers with its node token](126-oracle-token-kills-nodes.md) | fixed |
 | 127 | [Reads of the pending nonce bypass the load shedder, and drive its capacity below zero](127-nonce-flood-wedges-gateway.md) | fixed |
 | 128 | [A subscription keeps up to 1 MiB of its parameters, uncharged](128-subscriptions-keep-uncharged-memory.md) | fixed |
