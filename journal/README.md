@@ -187,6 +187,7 @@ A few terms recur:
 - [simulation.md](simulation.md): A seeded simulation drives the nodes' real logic, and found nine bugs in its first
   runs.
 - [whole-nodes.md](whole-nodes.md): The shipped commands run on a simulated kernel. Its seeds found 9 of 20 old bugs.
+- [cost-of-a-seed.md](cost-of-a-seed.md): Such a seed has no one large cost, and became only a little cheaper.
 - [power-cuts.md](power-cuts.md): The storage code is tested on an in-memory file system that loses unsynced changes.
 - [readability.md](readability.md): The packages are grouped by role, private words gave way to standard terms, and two
   new readers found statements that were false.
