@@ -8,7 +8,7 @@ Many from 175 on were caused by an earlier fix, or were left over by one. The nu
 A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
 [known issues](../../docs/known-issues.md) say what remains of the others. `go test ./docs -rewrite` writes this index.
 
-Of 572 bugs, 530 are fixed, 16 are limits, 19 are partly fixed and 7 are open.
+Of 572 bugs, 531 are fixed, 16 are limits, 19 are partly fixed and 6 are open.
 
 | number | bug | state |
 | --- | --- | --- |
@@ -577,7 +577,7 @@ Of 572 bugs, 530 are fixed, 16 are limits, 19 are partly fixed and 7 are open.
 | 823 | [A stop of six minutes ends every running client of release 1](823-short-stop-ends-old-clients.md) | fixed |
 | 840 | [The receipt of a request that has waited can leave before its legs](840-waited-receipt-leaves-before-its-legs.md) | fixed |
 | 860 | [A chain denies a promised leg that its disk has damaged](860-damaged-open-leg-is-denied.md) | fixed |
-| 930 | [Refusals went on after a surge had ended](930-refusals-outlast-a-surge.md) | open |
+| 930 | [Refusals went on after a surge had ended](930-refusals-outlast-a-surge.md) | fixed |
 | 980 | [A leader whose disk is full leaves a promise that is born broken](980-full-disk-keeps-early-permits.md) | fixed |
 | 981 | [A follower that was paused gives an early permit for a block that has sealed](981-paused-follower-gives-an-early-permit.md) | fixed |
 | 990 | [A successor refuses the receipts of an added sequencer](990-successor-forgets-added-sequencer.md) | fixed |

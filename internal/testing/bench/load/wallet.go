@@ -122,16 +122,22 @@ func (w *wallet) refused(r *request, d refusalDetails) {
 }
 
 // rewind makes nonce the sender's next nonce on the chain. It marks the sender's pending legs from that nonce on, so
-// that their refusals do not rewind the sender again.
+// that their refusals do not rewind the sender again. A bundle among them is bound to be refused, so its other chains go back
+// too. If they waited for that refusal, a busy sender's new bundles would pass the gap from chain to chain without end.
 func (w *wallet) rewind(sender uint32, chain uint8, nonce uint32) {
 	*w.nonces.of(sender, chain) = nonce
+	var doomed []*request
 	for _, r := range w.pending {
 		if r == nil || r.Sender != sender {
 			continue
 		}
 		i := slices.IndexFunc(r.Legs, func(l history.Leg) bool { return l.Chain == chain })
-		if i >= 0 && r.Legs[i].Nonce >= nonce {
+		if i >= 0 && r.Legs[i].Nonce >= nonce && r.rewound&(1<<i) == 0 {
 			r.rewound |= 1 << i
+			doomed = append(doomed, r)
 		}
+	}
+	for _, r := range doomed {
+		w.refused(r, refusalDetails{chain: -1})
 	}
 }

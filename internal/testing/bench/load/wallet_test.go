@@ -1,6 +1,7 @@
 package load
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -45,9 +46,8 @@ func TestASenderGoesBackOnce(t *testing.T) {
 	s.send(0)
 	s.send(0, 1)
 	s.send(1)
-	s.refuse(0, full, 0, 2)
+	s.refuse(0, full, 0, 0) // The bundle follows a nonce gap on chain 0, so it will leave one on chain 1.
 	s.send(0)
-	// This bundle followed a nonce gap on chain 0, and its refusal leaves a new gap on chain 1.
 	s.refuse(1, refusalDetails{refusal.NonceTooHigh, 0, 0}, 1, 0)
 	s.send(1)
 	s.refuse(2, refusalDetails{refusal.NonceTooHigh, 1, 0}, 1, 1)
@@ -68,4 +68,40 @@ func TestASenderFollowsTheExpectedNonce(t *testing.T) {
 	s.refuse(0, refusalDetails{refusal.NonceTooLow, 0, 5}, 5, 0)
 	s.send(0)
 	s.refuse(1, refusalDetails{refusal.NonceTooHigh, 0, 3}, 3, 0) // as after a missed block
+}
+
+// TestABusySenderRecoversFromOneRefusal has 100 requests under way, of which some are bundles (bug 930).
+func TestABusySenderRecoversFromOneRefusal(t *testing.T) {
+	const underWay, chains = 100, 6
+	s := &walletTest{t, wallet{nonces: nonces{chains, make([]uint32, chains)}}}
+	random := rand.New(rand.NewPCG(1, 2))
+	var expected [chains]uint32
+	refused := 0
+	for id := range uint64(20 * underWay) {
+		if first := random.IntN(chains); id%4 == 0 {
+			s.send(uint8(first), uint8((first+1+random.IntN(chains-1))%chains))
+		} else {
+			s.send(uint8(first))
+		}
+		if id < underWay {
+			continue
+		}
+		r := s.take(id - underWay)
+		gap := slices.IndexFunc(r.Legs, func(leg history.Leg) bool { return leg.Nonce != expected[leg.Chain] })
+		switch {
+		case id == underWay:
+			s.refused(r, full)
+		case gap >= 0:
+			refused++
+			chain := r.Legs[gap].Chain
+			s.refused(r, refusalDetails{refusal.NonceTooHigh, int(chain), expected[chain]})
+		default:
+			for _, leg := range r.Legs {
+				expected[leg.Chain]++
+			}
+		}
+	}
+	if refused > underWay {
+		t.Errorf("one refusal has caused %d more", refused)
+	}
 }
