@@ -13,7 +13,8 @@
   lagging, for up to `lag_limit`. A chain's 150 ms begin when it has told the leader, for which it waits up to a second.
   Side by side for 120 s, the old build refused 63 requests as `chain_lagging` in 41 restarts, and ended a hold wrongly four times.
   The new one refused 6 in 45 restarts, and ended none. Those 6 followed stalls of 200 to 600 ms, in no restart of their chain.
-  So the test can still fail on a host that is that busy (G30).
+  So the test can still fail on a host that is that busy (G30). It passed three of four runs at a load of 100 to 270 on 32 cores.
+  The other refused 10 requests, which were not traced. Some of its nodes run the release before, without these fixes.
 - **Cost:** A chain that falls silent during a leader's pause delays the other chains' requests once, by up to 300 ms. If a
   restarted chain reaches only the followers, its requests are held for the whole 3.5 s.
 - **Test:** `TestALateReportEndsNoHoldForARestartingChain`, `TestALeaderBlamesNoChainForItsOwnPause` and
