@@ -21,7 +21,7 @@ demo: build
 SIMULATION = internal/testing/sim
 PACKAGES_AT_ONCE = $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 # The race detector makes the model's search and the simulation of the cores ten times slower. Only the book starts
-# goroutines there, so a few seeds get the detector.
+# goroutines there, so a few seeds get the detector. The gateway's model of overload is built only without it.
 MODEL = internal/platform/raftlog/model
 UNITS = $$(go list ./... | grep -Ev '/e2e|/$(SIMULATION)|/$(MODEL)')
 
@@ -48,7 +48,7 @@ test: export PATH := $(PATH):$(CURDIR)/bin
 test: browser promtool node_modules/.package-lock.json
 	$(MAKE) -j3 --output-sync geth lint vulncheck
 	go test -race -timeout 30m -p $(PACKAGES_AT_ONCE) $(UNITS)
-	go test -timeout 30m ./$(MODEL) ./$(SIMULATION)
+	go test -timeout 30m ./$(MODEL) ./$(SIMULATION) ./internal/gateway
 	go test -race ./$(SIMULATION) -run TestSharedWork -seeds 8
 	go test -race -timeout 30m -p 1 $$(go list ./$(SIMULATION)/... | grep '/$(SIMULATION)/')
 	go test -race -timeout 30m -count=1 ./e2e/...

@@ -1,3 +1,5 @@
+//go:build !race
+
 package gateway
 
 import (
@@ -17,7 +19,8 @@ import (
 )
 
 // A loadModel runs the queues, backlogs and Forwarders of some gateways, in front of a leader that works off their
-// frames in order. Time advances in steps of one millisecond.
+// frames in order. Time advances in steps of one millisecond. It starts no goroutine, so make test runs it without the
+// race detector, which would make it take minutes.
 type loadModel struct {
 	t        *testing.T
 	gateways []*modelGateway
