@@ -37,7 +37,7 @@ func (w *world) playTwinsApart(twins nodes) {
 	}
 }
 
-var rebuildForLack = regexp.MustCompile(`will rebuild" error="fetch block \d+: no intact copy`)
+var rebuildForLack = regexp.MustCompile(`will rebuild".* error="fetch block \d+: no intact copy`)
 
 // rebuilds returns how many rebuilds the nodes' present processes have logged. It leaves out those for a block that the
 // node never sealed, and that the keepers had pruned by the time that it could ask them.
