@@ -19,12 +19,14 @@ const (
 	maxSharedBytes = 16 << 10
 	// openTimeout is how long a WebSocket may take to open, before its calls use HTTP instead.
 	openTimeout = time.Second
+	// redialAfter is how long after its dial a WebSocket that has failed is tried again.
+	redialAfter = 5 * time.Second
 )
 
 // An overflow has the WebSockets that calls share while some HTTP connection has no turn. Its zero value is ready.
 type overflow struct {
 	mu sync.Mutex
-	// current is nil unless a connection has no turn. That ends within attemptTimeout, so no WebSocket gets old.
+	// current is nil unless a connection has no turn. Once the WebSockets are open, that ends within attemptTimeout.
 	current *socketSet
 }
 
@@ -38,6 +40,7 @@ type socketSet struct {
 }
 
 type sharedSocket struct {
+	since  time.Time
 	dialed chan struct{}
 	// socket is nil if it could not be opened, as behind some proxies.
 	socket *rpcclient.Socket
@@ -102,7 +105,7 @@ func (o *overflow) join() *socketSet {
 
 // open returns the socket for a URL to one of the set's users. It returns nil if that is not open before ctx ends.
 func (set *socketSet) open(ctx context.Context, url string) *rpcclient.Socket {
-	stored, exists := set.sockets.LoadOrStore(url, &sharedSocket{dialed: make(chan struct{})})
+	stored, exists := set.sockets.LoadOrStore(url, &sharedSocket{since: time.Now(), dialed: make(chan struct{})})
 	shared := stored.(*sharedSocket)
 	if !exists {
 		go set.keepOpen(shared, url)
@@ -111,6 +114,9 @@ func (set *socketSet) open(ctx context.Context, url string) *rpcclient.Socket {
 	case <-shared.dialed:
 		if shared.socket != nil && shared.socket.IsOpen() {
 			return shared.socket
+		}
+		if time.Since(shared.since) >= redialAfter {
+			set.sockets.CompareAndDelete(url, shared)
 		}
 	case <-ctx.Done():
 	}

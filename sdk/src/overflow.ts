@@ -6,6 +6,8 @@ const yieldAfterMs = 100
 const maxSharedBytes = 16 << 10
 /** How long a WebSocket may take to open, before its calls use HTTP instead. */
 const openTimeoutMs = 1_000
+/** How long after its dial a WebSocket that has failed is tried again. */
+const redialAfterMs = 5_000
 /** On a WebSocket, the IDs of batch n begin at n times this. No shared batch has as many calls. */
 const idsPerBatch = 1_000
 
@@ -17,7 +19,7 @@ type Attempt = { url: string; body: string; signal: AbortSignal; turns?: Turns }
  * for a turn, such a request lends its own. It still has its connection, so until it ends, urgent calls share a WebSocket.
  */
 export class Overflow {
-  /** Exists while `waiting` is above 0. That ends within the time of one attempt, so no WebSocket gets old. */
+  /** Exists while `waiting` is above 0. Once the WebSockets are open, that ends within the time of one attempt. */
   private current?: SocketSet
   /** The number of HTTP attempts that lend their turn. */
   private waiting = 0
@@ -66,23 +68,39 @@ function isWantedBefore(turns: Turns, answer: Promise<string>): Promise<boolean>
 
 /** Has a WebSocket for each URL, and closes them when its last user has ended. */
 class SocketSet {
-  private readonly sockets = new Map<string, Promise<SharedSocket | undefined>>()
+  private readonly sockets = new Map<string, { opening: Promise<SharedSocket | undefined>; sinceMs: number }>()
   private users = 0
 
   async use<T>(url: string, work: (opening: Promise<SharedSocket | undefined>) => Promise<T>): Promise<T> {
-    const opening = this.sockets.get(url) ?? openSocket(url).catch(() => undefined) // Some proxies allow none.
-    this.sockets.set(url, opening)
     this.users++
     try {
-      return await work(opening)
+      return await work(this.open(url))
     } finally {
-      if (--this.users === 0) for (const opened of this.sockets.values()) void opened.then((socket) => socket?.close())
+      if (--this.users === 0) for (const { opening } of this.sockets.values()) void opening.then((socket) => socket?.close())
     }
+  }
+
+  private async open(url: string): Promise<SharedSocket | undefined> {
+    // Some proxies allow no WebSocket.
+    const dial = this.sockets.get(url) ?? { opening: openSocket(url).catch(() => undefined), sinceMs: performance.now() }
+    this.sockets.set(url, dial)
+    const socket = await dial.opening
+    const isDue = !socket?.isOpen && performance.now() - dial.sinceMs >= redialAfterMs
+    if (isDue && this.sockets.get(url) === dial) this.sockets.delete(url)
+    return socket
   }
 }
 
+/** Node's own WebSocket cannot be ended without the gateway's answer, and keeps the program alive until then. That of ws can. */
+async function loadWebSocket(): Promise<typeof WebSocket> {
+  const isNode = typeof process === 'object' && process.release?.name === 'node'
+  // @ts-expect-error ws has no types of its own.
+  const ofNode: typeof WebSocket | undefined = isNode ? (await import('ws')).WebSocket : undefined
+  return ofNode ?? (await import('isows')).WebSocket // A bundle's copy throws where there is no WebSocket, even if unused.
+}
+
 async function openSocket(url: string): Promise<SharedSocket> {
-  const { WebSocket } = await import('isows') // A bundle's copy throws where there is no WebSocket, even if unused.
+  const WebSocket = await loadWebSocket()
   const socket = new WebSocket(url)
   const shared = new SharedSocket(socket)
   const timeout = setTimeout(() => shared.close(), openTimeoutMs)
@@ -99,7 +117,7 @@ class SharedSocket {
   /** What to do with the answer, by the number of its batch. */
   private readonly pending = new Map<number, (answer: string) => void>()
 
-  constructor(private readonly socket: WebSocket) {
+  constructor(private readonly socket: WebSocket & { terminate?(): void }) {
     socket.addEventListener('message', ({ data }) => this.receive(String(data)))
     socket.addEventListener('error', () => this.close())
     socket.addEventListener('close', () => this.close())
@@ -112,7 +130,8 @@ class SharedSocket {
   close() {
     if (!this.isOpen) return
     this.closing.abort(new Error('the WebSocket has closed'))
-    this.socket.close()
+    if (this.socket.terminate) this.socket.terminate()
+    else this.socket.close()
   }
 
   send(body: string): Promise<string> {
