@@ -174,15 +174,13 @@ func (w *world) depositFromChain() {
 	})
 	r := w.users.newRequest(sender, transfer)
 	waited := wait{request: r, from: w.now(), needed: nodes{leg}}
-	err := w.users.insistOn(&waited, func() bool { return w.now()-waited.from > settleLimit })
-	if refusalIn(err).Reason == "unsupported" { // That is right only until the leader has heard of the announcement.
-		w.judge.violate(validAnswers, "an announced deposit is still refused: %v", err)
+	if err := w.users.insistOn(&waited, func() bool { return w.now()-waited.from > settleLimit }); err != nil {
+		w.judge.violate(validAnswers, "an announced deposit gets no promise: %v", err)
+		return
 	}
-	if err == nil {
-		sender.pass(r)
-		sender.last = r
-		w.judge.counts["deposits from a chain"]++
-	}
+	sender.pass(r)
+	sender.last = r
+	w.judge.counts["deposits from a chain"]++
 }
 
 func (r *request) paysVault() bool { return *r.txs[0].To() == payments.DepositVault }

@@ -71,7 +71,11 @@ func (p *promises) noteFailure(r *request, err error) {
 		j.violate(samePromise, "a request had promise %d, and then got: %v", r.receipts[0].Promise.Sequence, err)
 	case reason == "unknown_chain" && p.net.isLeaving(r):
 	case reason == "pruned" && p.net.isLeaving(r) && (len(p.net.departed) > 0 || p.wasOverriddenSince(0)):
-	case reason == "unsupported" && r.paysVault(): // depositFromChain judges that.
+	case r.paysVault() && r.mustBeRefused:
+		if reason != "unsupported" {
+			j.violate(validAnswers, "an unannounced deposit got %s: %v", reason, err)
+		}
+	case r.paysVault() && reason == "unsupported" && p.net.now()-r.sent < failoverGap: // The leader may lack the announcement.
 	case r.isBound && r.mustBeRefused:
 		if reason != "bundle_required" {
 			j.violate(validAnswers, "a hijacked request got %s: %v", reason, err)
