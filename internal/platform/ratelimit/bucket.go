@@ -43,17 +43,27 @@ func (b *bucket) take(now time.Time, units, rate int64) bool {
 
 // A table maps every key to one of a fixed number of slots, so it needs no lock and no client can make it grow. Keys
 // whose hashes collide share a slot. The seed is secret, so a client cannot choose whose slot it shares.
+//
+// Most ports see few clients, so each page of slots is allocated at its first use.
 type table[K comparable, V any] struct {
 	seed  maphash.Seed
-	slots []V
+	pages []atomic.Pointer[[pageSlots]V]
 }
 
+const pageSlots = 64
+
+// newTable returns a table with that many slots, which must be a multiple of pageSlots.
 func newTable[K comparable, V any](slots int) table[K, V] {
-	return table[K, V]{maphash.MakeSeed(), make([]V, slots)}
+	return table[K, V]{maphash.MakeSeed(), make([]atomic.Pointer[[pageSlots]V], slots/pageSlots)}
 }
 
 func (t table[K, V]) slot(key K) *V {
-	return &t.slots[maphash.Comparable(t.seed, key)%uint64(len(t.slots))]
+	hash := maphash.Comparable(t.seed, key)
+	page := &t.pages[hash/pageSlots%uint64(len(t.pages))]
+	if page.Load() == nil {
+		page.CompareAndSwap(nil, new([pageSlots]V))
+	}
+	return &page.Load()[hash%pageSlots]
 }
 
 // A gauge counts something that is taken and given back.
