@@ -21,7 +21,7 @@ const (
 //
 // blocks holds the addresses of free blocks, lowest first, which is the order in which Go uses them. A wrong guess costs
 // only speed, since the advice changes no byte. populateAhead returns when the heap has outgrown the blocks.
-func populateAhead(blocks []uintptr) {
+func populateAhead(blocks []uintptr, aheadBytes int) {
 	start := heldBytes()
 	var peak, populated int
 	for interval := restingInterval; ; interval = min(2*interval, restingInterval) {
@@ -29,7 +29,7 @@ func populateAhead(blocks []uintptr) {
 		if size := heldBytes() - start; size > peak+hugePageBytes {
 			peak, interval = size, growingInterval/2
 		}
-		for ; populated < peak+min(peak/4, maxAheadBytes); populated += hugePageBytes {
+		for ; populated < peak+min(peak/4, aheadBytes); populated += hugePageBytes {
 			if populated == len(blocks)*blockBytes {
 				return
 			}

@@ -53,7 +53,7 @@ func Configure(s Settings) {
 	}
 	blocks := adviseHugePages(s.HugePageBytes)
 	if s.PopulatesAhead {
-		go populateAhead(blocks)
+		go populateAhead(blocks, min(s.GarbageBytes/4, maxAheadBytes)) // A heap with little garbage grows slowly.
 	}
 }
 

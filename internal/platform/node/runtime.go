@@ -23,12 +23,13 @@ type resourceProfile struct {
 var resourceProfiles = map[config.Role]resourceProfile{
 	config.Gateway:    {coreWeight: 5, heap: heap.Settings{GarbageBytes: 192 << 20, HugePageBytes: 1 << 30}, isHot: true},
 	config.Sequencer:  {coreWeight: 4, heap: heap.Settings{GarbageBytes: 128 << 20, HugePageBytes: 2 << 30}, isHot: true},
-	config.ChainRole:  {coreWeight: 3, heap: smallHeap, isHot: true},
-	config.Settlement: {coreWeight: 2, heap: smallHeap},
-	config.Oracle:     {coreWeight: 2, heap: smallHeap},
+	config.ChainRole:  {coreWeight: 3, heap: heap.Settings{GarbageBytes: 48 << 20, HugePageBytes: 256 << 20}, isHot: true},
+	config.Settlement: {coreWeight: 2, heap: backgroundHeap},
+	config.Oracle:     {coreWeight: 2, heap: backgroundHeap},
 }
 
-var smallHeap = heap.Settings{GarbageBytes: 48 << 20, HugePageBytes: 256 << 20}
+// backgroundHeap is for roles whose collections delay no receipt, and are cheap because their data has few pointers.
+var backgroundHeap = heap.Settings{GarbageBytes: 24 << 20, HugePageBytes: 256 << 20}
 
 // publicCores returns how many cores the work for a role's public port may use.
 func publicCores(role config.Role) float64 {
