@@ -31,6 +31,9 @@ var errNoFilter = &jsonrpc.Error{
 type filter struct {
 	isForBlocks bool
 	logs        *logFilter // nil unless it is a filter of logs
+
+	// polling is held throughout a poll, so that polls which overlap do not report the same blocks.
+	polling sync.Mutex
 	// reported is the last block whose hash or logs the client has been given.
 	reported promise.BlockNumber
 }
@@ -39,26 +42,26 @@ type filter struct {
 // replaces older.
 type filterTable struct {
 	mu           sync.Mutex
-	newer, older map[string]filter
+	newer, older map[string]*filter
 }
 
 // add keeps a new filter, and returns its ID.
-func (t *filterTable) add(f filter) string {
+func (t *filterTable) add(f *filter) string {
 	id := jsonrpc.NewID()
 	t.put(id, f)
 	return id
 }
 
-func (t *filterTable) put(id string, f filter) {
+func (t *filterTable) put(id string, f *filter) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.newer == nil || len(t.newer) == filtersPerGeneration {
-		t.older, t.newer = t.newer, map[string]filter{}
+		t.older, t.newer = t.newer, map[string]*filter{}
 	}
 	t.newer[id] = f
 }
 
-func (t *filterTable) get(id string) (f filter, found bool) {
+func (t *filterTable) get(id string) (f *filter, found bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if f, found = t.newer[id]; !found {
@@ -97,7 +100,7 @@ func (a *api) newLogFilter(_ context.Context, p jsonrpc.Params) (any, error) {
 	if err := f.CheckKept(); err != nil {
 		return nil, err
 	}
-	return a.filters.add(filter{logs: &f, reported: h.latest}), nil
+	return a.filters.add(&filter{logs: &f, reported: h.latest}), nil
 }
 
 func (a *api) newPendingTransactionFilter(_ context.Context, p jsonrpc.Params) (any, error) {
@@ -105,7 +108,7 @@ func (a *api) newPendingTransactionFilter(_ context.Context, p jsonrpc.Params) (
 	if err := p.Bind(&full); err != nil {
 		return nil, err
 	}
-	return a.filters.add(filter{}), nil
+	return a.filters.add(&filter{}), nil
 }
 
 func (a *api) newBlockFilter(_ context.Context, p jsonrpc.Params) (any, error) {
@@ -116,7 +119,7 @@ func (a *api) newBlockFilter(_ context.Context, p jsonrpc.Params) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return a.filters.add(filter{isForBlocks: true, reported: h.latest}), nil
+	return a.filters.add(&filter{isForBlocks: true, reported: h.latest}), nil
 }
 
 // filterChanges answers eth_getFilterChanges.
@@ -129,26 +132,29 @@ func (a *api) filterChanges(ctx context.Context, p jsonrpc.Params) (any, error) 
 	if !found {
 		return nil, errNoFilter
 	}
+	f.polling.Lock()
+	defer f.polling.Unlock()
 	h, err := a.heads()
 	if err != nil {
 		return nil, err
 	}
 	if f.logs != nil && f.logs.BlockHash == nil {
-		var logs any
-		if logs, f.reported, err = a.newLogs(ctx, f.logs, f.reported, h); err == nil {
+		logs, reported, err := a.newLogs(ctx, f.logs, f.reported, h)
+		if err == nil {
+			f.reported = reported
 			a.filters.put(id, f)
 		}
 		return logs, err
 	}
 	hashes := []common.Hash{}
-	for f.isForBlocks && f.reported < h.latest && len(hashes) < maxFilterChanges {
-		f.reported++
-		b, err := a.history.block(f.reported)
+	for n := f.reported + 1; f.isForBlocks && n <= h.latest && len(hashes) < maxFilterChanges; n++ {
+		b, err := a.history.block(n)
 		if err != nil {
 			return nil, err
 		}
 		hashes = append(hashes, b.hash)
 	}
+	f.reported += promise.BlockNumber(len(hashes))
 	a.filters.put(id, f)
 	return hashes, nil
 }
