@@ -238,6 +238,8 @@ has the latest figures.
   finds, several of which gave two histories.
 - [runs/old-scripts-check.md](runs/old-scripts-check.md): An independent check with 101 scripts of old bugs found no new
   loss or wrong answer, and a slower return from a long stop.
+- [runs/scripts-of-the-reviews.md](runs/scripts-of-the-reviews.md): The scripts of the independent reviews found one wrong
+  answer, and a killed network of 818bb0a opened with nothing missing.
 - [runs/one-history-figures.md](runs/one-history-figures.md): The redesign takes about 4% more processor time, and
   settlement writes six times as much.
 - [runs/rollups-and-evm-check.md](runs/rollups-and-evm-check.md): An independent check of changing chains, old programs and

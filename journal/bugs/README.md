@@ -8,7 +8,7 @@ Many from 175 on were caused by an earlier fix, or were left over by one. The nu
 A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
 [known issues](../../docs/known-issues.md) say what remains of the others. `go test ./docs -rewrite` writes this index.
 
-Of 574 bugs, 533 are fixed, 16 are limits, 19 are partly fixed and 6 are open.
+Of 575 bugs, 534 are fixed, 16 are limits, 19 are partly fixed and 6 are open.
 
 | number | bug | state |
 | --- | --- | --- |
@@ -160,6 +160,7 @@ Of 574 bugs, 533 are fixed, 16 are limits, 19 are partly fixed and 6 are open.
 | 1180 | [A gateway that has just started refuses some requests](1180-restarted-gateway-refuses.md) | fixed |
 | 119 | [Once a network has been stopped for hours, a chain that later loses its disk can never rebuild](119-rebuild-after-long-stop.md) | fixed |
 | 120 | [With a small `log_mib`, a follower fetches checkpoint after checkpoint](120-small-log-catch-up.md) | fixed |
+| 1200 | [Polls of one filter that overlap report the same blocks](1200-overlapping-polls-repeat-blocks.md) | fixed |
 | 121 | [While one chain is down, the sequencers' `copies` log grows without bound](121-dead-chain-fills-disks.md) | fixed |
 | 122 | [A follower whose disk stalls grows without bound](122-stalled-follower-memory.md) | fixed |
 | 123 | [Lowering `log_mib` does not bring back sequencers whose disks are full](123-full-disk-does-not-recover.md) | fixed |
