@@ -109,3 +109,6 @@ An *era* is the time between two overrides.
   of them with planted bugs, though this rule fired in none of those seeds.
 - The forwarder's own test reached `unavailable` only by luck, 22 times in 300,000 requests, and not at all after fix 2.
   Each seed of that test now ends with an outage that is long enough to cause `unavailable`.
+- Two of three disks were rolled back, and the third lacked the last three entries, none with a signed promise. No witness
+  could show that, so the sequencers went on, and used those indexes again (seed 3625589454992 at `23e24771`). The judge now
+  forgets such entries, but none at all if any of them had a signed promise.

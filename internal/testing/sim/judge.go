@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"math/bits"
 	"slices"
@@ -219,6 +220,29 @@ func (j *judge) compareWholeBook(s *sequencerNode, at raftlog.EntryID) {
 	if !agree(j.fingerprints, at, fingerprint) {
 		j.violate(SameBook, "%s's book at %v differs from another replica's", s.Name, at)
 	}
+}
+
+// forgetUnseenEnd forgets the last entries of the sequencers' log if no survivor has them, and none of their promises was
+// signed. Nothing can show such a loss, so the sequencers may use those indexes again.
+func (j *judge) forgetUnseenEnd(survivors []*sequencerNode) {
+	survives := func(at raftlog.EntryID) bool {
+		holders := j.holders[logEntryKey{config.Sequencer, at}]
+		return slices.ContainsFunc(survivors, func(s *sequencerNode) bool { return holders&(1<<s.index) != 0 })
+	}
+	lastKept, firstLost := uint64(0), promise.Sequence(1)
+	for at, book := range j.books {
+		if survives(at) {
+			lastKept, firstLost = max(lastKept, at.Index), max(firstLost, book.next)
+		}
+	}
+	for sequence := range j.signatures {
+		if sequence >= firstLost {
+			return
+		}
+	}
+	maps.DeleteFunc(j.terms, func(key logIndexKey, term uint64) bool {
+		return key.role == config.Sequencer && key.index > lastKept && !survives(raftlog.EntryID{Index: key.index, Term: term})
+	})
 }
 
 // forgetLog forgets the entries and books seen so far. It is for the loss of every sequencer's disk, after which even
