@@ -30,12 +30,14 @@ func TestALastingFloodIsHeldToAShortBacklog(t *testing.T) {
 			m := newLoadModel(t, 1)
 			m.capacity = 100
 			honest, flood := crowdsOf(m)
-			m.run(time.Second, honest, flood)
+			usedAtFirst := m.run(time.Second, honest, flood)
 			if m.wantServed("as the flood began", honest, 500*time.Millisecond); flood.refused == 0 {
 				t.Error("nothing is refused in the first second")
 			}
-			m.run(2*time.Second, honest, flood)
-			m.wantServed("as the flood began", honest, 500*time.Millisecond)
+			usedAtFirst = (usedAtFirst + 2*m.run(2*time.Second, honest, flood)) / 3
+			if m.wantServed("as the flood began", honest, 500*time.Millisecond); usedAtFirst < 0.99 {
+				t.Errorf("as the flood began, %.1f%% of the capacity was served", 100*usedAtFirst)
+			}
 			used := m.run(2*time.Second, honest, flood)
 			m.wantServed("in the flood", honest, 100*time.Millisecond)
 			if waiting := m.gateways[0].backlog.units.Load(); used < 0.99 || waiting > 6144 {
@@ -58,6 +60,29 @@ func TestNobodyWaitsLongInAFloodOfTheLargestRequests(t *testing.T) {
 	if m.wantServed("in the flood", honest, 150*time.Millisecond); flood.longestWait > 150*time.Millisecond {
 		t.Errorf("the flood waits %v", flood.longestWait)
 	}
+}
+
+func TestANewGatewayFarFromItsLeaderRefusesNothing(t *testing.T) {
+	t.Parallel()
+	m := newLoadModel(t, 1)
+	m.capacity, m.distance = 100, 250*time.Millisecond
+	clients := m.crowd(150, 1, 10, 1)
+	m.run(10*time.Second, clients)
+	m.wantServed("from its start", clients, time.Second)
+}
+
+// TestAFloodIsHeldThroughTheRenewalOfACut outlasts the 30 s after which the budget is whole for a moment (G16).
+func TestAFloodIsHeldThroughTheRenewalOfACut(t *testing.T) {
+	t.Parallel()
+	m := newLoadModel(t, 2)
+	light, flood := m.crowd(2, 1, 50, 1), m.crowd(18, 1, 18, 100)
+	m.run(3*time.Second, light, flood)
+	used := m.run(31*time.Second, light, flood)
+	if m.wantServed("through the renewal", light, 350*time.Millisecond); used < 0.99 || flood.failedLate > 0 {
+		t.Errorf("%.1f%% of the capacity is served, and %d calls were refused late", 100*used, flood.failedLate)
+	}
+	m.run(2*time.Second, light, flood)
+	m.wantServed("after the renewal", light, 100*time.Millisecond)
 }
 
 func TestALightClientKeepsItsLatencyInSlightOverload(t *testing.T) {

@@ -354,11 +354,11 @@ func TestAnAPIKeyIsServedInProportionToItsRate(t *testing.T) {
 
 func TestWhatIsAdmittedAsOverloadBeginsIsAnsweredInTime(t *testing.T) {
 	t.Parallel()
-	for _, c := range []struct{ capacity, addresses int }{{5, 1}, {5, 150}, {20, 1}, {20, 600}, {100, 1}} {
+	for _, c := range []struct{ capacity, addresses int }{{5, 1}, {5, 150}, {20, 1}, {20, 600}, {100, 1}, {100, 3000}} {
 		m := newLoadModel(t, 1)
 		m.capacity = int64(c.capacity)
 		flood := m.crowd(30*c.capacity, c.addresses, 10, 1)
-		m.run(4*time.Second, flood)
+		m.run(10*time.Second, flood)
 		if flood.failedLate > 0 || flood.refused == 0 || flood.longestWait >= forwarder.UnavailableAfter {
 			t.Errorf("%+v: %d were refused at once and %d late", c, flood.refused, flood.failedLate)
 		}
@@ -497,7 +497,7 @@ func TestALongRoundTripAloneIsNotOverload(t *testing.T) {
 		clients.resize(units)
 		m.run(time.Second, clients)
 		m.distance = 250 * time.Millisecond
-		m.run(5*time.Second, clients)
+		m.run(10*time.Second, clients)
 		m.wantServed("when the round trip grew", clients, 2*time.Second)
 		m.run(time.Second, clients)
 		m.wantServed("with a long round trip", clients, m.distance+100*time.Millisecond)
