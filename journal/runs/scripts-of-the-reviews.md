@@ -30,7 +30,7 @@ leader got about 43 s of processor time. Neither run had an election.
 
 ## A network of 818bb0a
 
-Sixteen nodes of 818bb0a ran on a real disk, at about 1,800 requests a second, with one lag. All were killed under that
+Sixteen nodes of 818bb0a ran on a real disk, at about 1,500 requests a second, with one lag. All were killed under that
 load, and then upgraded as the changelog says, through `finish-upgrade` and new certificates. The nodes were started by
 hand, not by systemd. One Go client of 818bb0a ran throughout, and recorded its own share of the load.
 
