@@ -20,6 +20,7 @@
 //
 //   - schedule.go lists the schedules, which schedules/README.md describes.
 //   - play.go runs a schedule, and aimed_faults.go injects the faults that depend on the network's state.
+//     replay.go replays the record at the end.
 //   - script.go lists the acts of the schedule "changes", operator.go carries them out, and changes.go has its rules.
 //   - evidence.go reads what a run left, and evaluate.go has the schedule rules and their limits.
 package main

@@ -105,7 +105,11 @@ func (p *player) play() error {
 	p.facts.Recycling = p.recyclingNodes()
 	factsErr := writeJSON(filepath.Join(p.outDir, factsFile), p.facts)
 	logsErr := os.Rename(filepath.Join(p.networkDir, logsDirectory), filepath.Join(p.outDir, logsDirectory))
-	return errors.Join(runErr, factsErr, logsErr, os.RemoveAll(p.networkDir))
+	var historyErr error
+	if p.facts.BenchExit != 0 {
+		historyErr = os.Rename(filepath.Join(p.networkDir, historyDirectory), filepath.Join(p.outDir, historyDirectory))
+	}
+	return errors.Join(runErr, factsErr, logsErr, historyErr, os.RemoveAll(p.networkDir))
 }
 
 func (p *player) configDir() string { return filepath.Join(p.networkDir, "config") }
@@ -229,6 +233,9 @@ func (p *player) followBench(bench *os.Process, output *bufio.Reader, w workload
 			p.start, startErr = time.ParseInLocation(time.DateTime, today+" "+announced[1], time.Local)
 			p.facts.Start = float64(p.start.Unix())
 			tasks.Go(func() { recordErr = p.runRecorder(loading, w) })
+			if p.isScripted {
+				tasks.Go(func() { p.keepArchive(loading) })
+			}
 			tasks.Go(func() {
 				injectErr = p.injectAimedFaults(p)
 				if p.isScripted {
@@ -283,29 +290,6 @@ func (p *player) runRecorder(loading context.Context, w workload) error {
 	}
 	defer context.AfterFunc(loading, func() { _ = recorder.Process.Signal(os.Interrupt) })() // It may have ended.
 	p.facts.RecorderExit = exitCode(recorder.Wait())
-	return output.Close()
-}
-
-// runReplay replays the record up to the last settlement block whose digest the recorder received from an oracle.
-func (p *player) runReplay() error {
-	recording, err := loadRecording(filepath.Join(p.outDir, recordingFile))
-	if err != nil {
-		return err
-	}
-	var last number
-	for _, blocks := range recording.Verdicts {
-		for _, block := range blocks {
-			last = max(last, block.SettlementBlock)
-		}
-	}
-	output, err := os.Create(filepath.Join(p.outDir, replayFile))
-	if err != nil {
-		return err
-	}
-	replay := exec.Command(p.keelhaul, "replay", "--dir", p.networkDir, "--json", fmt.Sprintf("--to=%d", last))
-	replay.Stdout = output
-	replay.Stderr = os.Stderr
-	p.facts.ReplayExit = exitCode(replay.Run())
 	return output.Close()
 }
 

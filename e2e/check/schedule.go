@@ -117,6 +117,7 @@ const (
 	benchReportFile    = "report.json"    // holds the benchReport
 	replayFile         = "replay.json"    // holds the replayResult
 	logsDirectory      = "logs"           // holds one log for each node
+	historyDirectory   = "history"        // holds the bench's history, which is large, and so only if the bench failed
 )
 
 // runFacts is what only the player of a schedule knows about the run.

@@ -28,7 +28,7 @@ its speed is G41.
 | G27 | Only in part. Ledger nonces and look-ups must be current, but `unknown` and `pending` are not judged. |
 | G30 | A restart excuses no miss, and none of the checker's requests is refused during one. No node goes back. |
 | G31 | A sequencer and a member join, and the leader and that member leave, under the limits of G18. No node moves. |
-| G34, G35 | Oracles, members and chains agree on every block. The replay covers only the blocks since the last checkpoint. |
+| G34, G35 | Oracles, members and chains agree on every block. A replay from the genesis has the oracles' digest. |
 | G36 | Collateral and payments keep their sum, and the escrow covers what is reserved. |
 | G40 | Only in part: both records must be complete while nodes prune. |
 | G41 | The p99 of the 10 s before the faults. |
