@@ -7,6 +7,7 @@ import (
 	"math/big"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -100,18 +101,31 @@ func TestAnHonestRecordPassesAndADoctoredOneDoesNot(t *testing.T) {
 	if len(f.violations) > 0 {
 		t.Fatal("the network broke its guarantees")
 	}
-	for _, d := range slices.Concat(doctorings, extendedDoctorings) {
-		r, err := loadRecording(path)
-		must(t, err)
-		d.edit(r)
-		if len(judgeRecording(r, Faults{}).violations[d.rule]) == 0 {
-			t.Errorf("%s: no violation of %q", d.name, d.rule)
-		}
-	}
+	expectViolations(t, r, doctorings)
+	expectViolations(t, withFewCalls(r), extendedDoctorings)
 	// A halted chain broke these promises, so nothing that happened to the sequencers excuses them.
 	if len(judgeRecording(r, Faults{SequencersOnly: true}).violations[survivesSequencerFaults]) == 0 {
 		t.Errorf("no violation of %q", survivesSequencerFaults)
 	}
+}
+
+// expectViolations checks that each edit of a recording violates a rule which the recording itself keeps.
+func expectViolations(t *testing.T, honest *Recording, edits []doctoring) {
+	before := judgeRecording(honest, Faults{}).violations
+	text, err := json.Marshal(honest)
+	must(t, err)
+	var judges sync.WaitGroup
+	for _, d := range edits {
+		r := new(Recording)
+		must(t, json.Unmarshal(text, r))
+		d.edit(r)
+		judges.Go(func() {
+			if after := judgeRecording(r, Faults{}).violations; len(before[d.rule]) > 0 || len(after[d.rule]) == 0 {
+				t.Errorf("%s: %q has %d violations, and had %q", d.name, d.rule, len(after[d.rule]), before[d.rule])
+			}
+		})
+	}
+	judges.Wait()
 }
 
 func TestADeathExcusesOnlyWhatWasInFlight(t *testing.T) {

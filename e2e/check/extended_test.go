@@ -79,8 +79,21 @@ var extendedDoctorings = []doctoring{
 		r.Statements[0].Rows = append(r.Statements[0].Rows, StatementRow{Credit: oneWei})
 	}},
 	{"a statement lacks its promises", promisesFound, func(r *Recording) {
-		r.Statements[0].Rows = slices.DeleteFunc(r.Statements[0].Rows, func(row StatementRow) bool { return row.Promise != nil })
+		for i, s := range r.Statements {
+			r.Statements[i].Rows = slices.DeleteFunc(s.Rows, func(row StatementRow) bool { return row.Promise != nil })
+		}
 	}},
+}
+
+// withFewCalls returns a recording without the calls that extendedDoctorings do not need, since receipts are slow to judge.
+func withFewCalls(r *Recording) *Recording {
+	needed := []int{
+		finalSpend(r).Request, find(r, methodLookup, "stage").Request,
+		find(r, methodPromise, `"`+r.Stream.ChainID.String()+`"`).Request,
+	}
+	few := *r
+	few.Calls = slices.DeleteFunc(slices.Clone(r.Calls), func(c Call) bool { return !slices.Contains(needed, c.Request) })
+	return &few
 }
 
 // refusalFor returns a refusal that is not temporary.

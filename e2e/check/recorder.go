@@ -146,8 +146,10 @@ func (r *recorder) readExtendedState(ctx context.Context, senders []*sender) {
 		queries.Go(func() { r.noteUnfinished(r.readSupply(ctx, url)) })
 	}
 	for i, s := range senders {
-		_, err := r.readLedger(ctx, s.address)
-		r.noteUnfinished(errors.Join(err, r.readStatement(ctx, []string{r.Oracles[i%len(r.Oracles)]}, s.address)))
+		for _, address := range []common.Address{s.address, coldAddress(s.address)} {
+			_, err := r.readLedger(ctx, address)
+			r.noteUnfinished(errors.Join(err, r.readStatement(ctx, []string{r.Oracles[i%len(r.Oracles)]}, address)))
+		}
 	}
 	r.noteUnfinished(r.awaitStream(ctx))
 	queries.Wait()

@@ -56,7 +56,11 @@ type signedRequest struct {
 
 // run sends new requests until the context sending ends. Calls that are under way then continue until ctx ends.
 func (s *sender) run(ctx, sending context.Context) {
-	startPayouts := sync.OnceFunc(func() { s.tasks.Go(func() { s.takePayouts(ctx, sending) }) })
+	startPayouts := sync.OnceFunc(func() {
+		cold := &sender{recorder: s.recorder, key: coldKey(s.address), address: coldAddress(s.address), tasks: s.tasks}
+		s.tasks.Go(func() { s.takePayouts(ctx, sending) })
+		s.tasks.Go(func() { cold.takePayouts(ctx, sending) })
+	})
 	for sleep(sending, rand.N(2*time.Second/requestsPerSender)) {
 		if s.isExtended() && s.isPaid.Load() {
 			startPayouts()

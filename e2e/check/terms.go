@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/ecdsa"
 	"encoding/binary"
 	"math/big"
 	"math/rand/v2"
@@ -41,7 +42,14 @@ func bundleHash(r *Request, sender common.Address, txs []*types.Transaction) com
 }
 
 // coldAddress returns the beneficiary that a sender names.
-func coldAddress(sender common.Address) common.Address { return crypto.CreateAddress(sender, 0) }
+func coldAddress(sender common.Address) common.Address {
+	return crypto.PubkeyToAddress(coldKey(sender).PublicKey)
+}
+
+// coldKey returns the key of coldAddress. Anyone can work it out, which risks only penalties of under a gwei each.
+func coldKey(sender common.Address) *ecdsa.PrivateKey {
+	return crypto.ToECDSAUnsafe(crypto.Keccak256(sender[:]))
+}
 
 // takesTerms reports whether the network has given a quote, and so holds bindings.
 func (s *sender) takesTerms(ctx context.Context, chain Chain) bool {

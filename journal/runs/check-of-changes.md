@@ -46,3 +46,27 @@ The record cannot judge these, which keep the tests that the guarantees name:
   a full disk, wrong clocks, and gateways that come and go.
 - G14, G15, G16, G44, G52 and G57 need hostile clients or overload. G33, G37 and G38 need an override or a lying operator.
 - G43, G45 and G47 are about Ethereum's tools, the runbook on real hosts, and outsiders. G55 and G56 need an EVM chain.
+
+## Runs
+
+The machine was shared, with a load of 100 to 250, so every run missed G41. None lost a promise or a wei, or gave a wrong
+answer. A *step* is one fault, restart or order.
+
+| requests a second | from release | steps | promises | broken and paid | payouts credited, returned | other rules that failed |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2,000 | 2 | 96 | 977,060 | 584 | 1,801, 9 | G30, by [bug 1180](../bugs/1180-restarted-gateway-refuses.md); the first three mistakes below |
+| 3,000 | 3 | 76 | 968,359 | 905 | 912, 8 | Gaps of up to 11 s, while the starved bench sent 10 s late. The checker was served throughout those. |
+| 2,000 | 3 | 76 | 514,851 | 579 | 975, 13 | None. The longest gap before the outage was 189 ms. |
+| 20,000, on 16 cores | 3 | 76 | 6,052,827 | 5,188 | 1,037, 5 | G22 took 3.3 s ([bug 30](../bugs/030-limits-on-restarts.md)); the last mistake below |
+| 2,000 | 2 | 96 | 674,731 | 541 | 932, 8 | G30, only on the way to release 3, which has bug 1180 |
+
+Two parts of the script, of 115 s and 70 s, also ran at 40,000 a second. The bench stayed at 2.5 GiB and wrote 7 MB of
+history a second. The checker grew by under 3 MB a second.
+
+## The checker's own mistakes
+
+- It held its own clients' gaps to 500 ms. They had all moved to one gateway, and waited while that was paused. The limit
+  now applies to the bench's gaps, which it reports for each second.
+- It counted against G30 the `unavailable` of a request that spends a payout which is not final yet. The manual allows that.
+- It took `unknown_chain`, for the last blocks of a chain that had left, as missing evidence. It now reads them from the record.
+- The replay of the pruned record began at a checkpoint after the recording's end. It now begins at the genesis, from an archive.
