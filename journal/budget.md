@@ -44,6 +44,29 @@ so the fix of bug 981 was not the cause either.
 The price is [a light client's latency in slight overload](bugs/026-overload-refuses-light-clients.md), which was about 100 ms. As in
 release 2, a gateway whose round trip exceeds 300 ms gets 4,096 units through in each.
 
+## Against release 3
+
+Each pair ran in turn on one machine with 32 cores, once. Every audit was clean. "Stolen" is the most cores withheld in a second.
+
+| load, seed | `862be762`: p50 / p99; served; stolen | now |
+| --- | --- | --- |
+| double.json for 36 s, 14011 | 62 / 297; all; 3.7 | 30 / 90; all; 3.6 |
+| double.json, 14033 | 31 / 555; 98.9%; 1.7 | 17 / 238; all; 0.1 |
+| double.json, 14023, with stalls of the disk | 54 / 2,081; 88.3%; 3.8 | 33 / **2,048; 84.3%**; 3.4 |
+| overload.json with a flood of 14 s, 14021 | 70 / 2,048; 79.7%; 1.8 | 41 / 145; 84.9%; 0.9 |
+| 70,000 a second, and 170,000 for 8 s, 14012 | 50 / 2,077; 76.4%; 2.2 | 59 / 739; **72.1%**; 3.4 |
+| failover.json for 30 s, with a kill and a cut, 14013 | 7.3 / 83; all; 6.1 | 6.2 / 60; all; 0.5 |
+| steady.json for 20 s, 14022 | 5.6 / 13.5; all; 0.4 | 6.1 / **16.2**; all; 1.6 |
+| steady.json for 16 s, 14031 | 6.5 / 19.6; all; 1.0 | 7.7 / **41.5**; all; 7.5 |
+| steady.json for 16 s, 14032 | 6.6 / 19.3; all; 3.4 | 6.1 / 14.3; all; 1.2 |
+
+- **double.json still misses 15 ms.** On a quiet host a second's p99 is 25 to 60 ms. Nodes and load take 24 of the 32 cores, while the
+  leader's loop is only half busy. All that was far worse came with a slow disk. In run 14023 the mean fsync was 23 to 53 ms for 6 to 12 s.
+- In run 14033, sharing began after such a hiccup, and stayed on.
+- The slowest refusal took 0.2 and 1.0 s in the two floods, against 2.2 and 2.5 s. Nothing was refused from the second second after them.
+- In each pair of steady.json, the run with more stolen time was the slower. So they show neither a gain nor a loss.
+- While the leader is cut off from the chains, the p99 is 60 to 70 ms. It was back at 13 ms in the next second.
+
 ## What failed
 
 - **Halving the budget in each round trip, and doubling it when the rate fell.** With three gateways in the model, the one that cut
