@@ -250,8 +250,8 @@ has the latest figures.
   one wrong answer, and two limits that the judge did not know.
 - [runs/seeds-of-release-3.md](runs/seeds-of-release-3.md): An independent review of shared work, the stream and the book's
   stages, with fresh seeds and planted bugs, found five wrong answers, and no loss or fork.
-- [runs/review-of-changed-judges.md](runs/review-of-changed-judges.md): Which changed fault tests of release 3 are as strict as
-  before, and which guarantees became weaker.
+- [runs/review-of-changed-judges.md](runs/review-of-changed-judges.md): Which changed fault tests of releases 3 and 4 are as
+  strict as before, and which guarantees became weaker.
 - [runs/check-of-failover.md](runs/check-of-failover.md): An independent check of failover, standbys, changes of replicas
   and the upgrade found seven bugs, and no lost receipt or position given twice.
 - [runs/check-of-money-and-terms.md](runs/check-of-money-and-terms.md): An independent check of payouts, bound bundles and

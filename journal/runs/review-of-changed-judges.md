@@ -45,6 +45,10 @@ The network had TLS, an API key and two chains with standbys, on a crowded host.
 | The leader paused, or killed beside a paused follower, three times each | 7,032 receipts, as many promises, and no refusal. |
 | A gateway started with no leader | Its first read took 1.03 s, and the next 15 ms. |
 
+By reading, a chain with a standby seals only four blocks for each round of finality while over 256 payouts wait. With slots of
+200 ms, a full queue could bring its legs near their deadlines. A burst of 6,000 payouts delayed no seal, but only 348 were confirmed,
+so that is untested.
+
 It tried no browser, no EVM chain and no public limits.
 
 ## Release 3
