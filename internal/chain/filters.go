@@ -7,6 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -132,7 +133,7 @@ func (a *api) filterChanges(ctx context.Context, p jsonrpc.Params) (any, error) 
 	if !found {
 		return nil, errNoFilter
 	}
-	f.polling.Lock()
+	fairqueue.Wait(ctx, f.polling.Lock) // The poll that has the lock may need this turn.
 	defer f.polling.Unlock()
 	h, err := a.heads()
 	if err != nil {
@@ -165,8 +166,8 @@ func (a *api) filterLogs(ctx context.Context, p jsonrpc.Params) (any, error) {
 	if err := p.Bind(&id); err != nil {
 		return nil, err
 	}
-	f, _ := a.filters.get(id)
-	if f.logs == nil {
+	f, found := a.filters.get(id)
+	if !found || f.logs == nil {
 		return nil, errNoFilter
 	}
 	return a.allLogs(ctx, f.logs)

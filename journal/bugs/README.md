@@ -8,7 +8,7 @@ Many from 175 on were caused by an earlier fix, or were left over by one. The nu
 A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
 [known issues](../../docs/known-issues.md) say what remains of the others. `go test ./docs -rewrite` writes this index.
 
-Of 575 bugs, 534 are fixed, 16 are limits, 19 are partly fixed and 6 are open.
+Of 576 bugs, 535 are fixed, 16 are limits, 19 are partly fixed and 6 are open.
 
 | number | bug | state |
 | --- | --- | --- |
@@ -172,6 +172,7 @@ Of 575 bugs, 534 are fixed, 16 are limits, 19 are partly fixed and 6 are open.
 | 126 | [Whoever runs an oracle can crash all three sequencers with its node token](126-oracle-token-kills-nodes.md) | fixed |
 | 1260 | [A silent gateway keeps a finished Node.js program alive](1260-silent-gateway-keeps-node-alive.md) | fixed |
 | 1261 | [A shared WebSocket that fails is not tried again while requests wait](1261-shared-websocket-is-dialed-once.md) | fixed |
+| 1262 | [Polls of one filter can stall a chain's reads, and an unknown filter's logs panic](1262-lock-of-a-filter-stalls-reads.md) | fixed |
 | 127 | [Reads of the pending nonce bypass the load shedder, and drive its capacity below zero](127-nonce-flood-wedges-gateway.md) | fixed |
 | 128 | [A subscription keeps up to 1 MiB of its parameters, uncharged](128-subscriptions-keep-uncharged-memory.md) | fixed |
 | 129 | [A stranger's 40 TLS handshakes a second keep a restarted follower or gateway out for 17 s or more](129-costly-handshakes-lock-out-peers.md) | fixed |

@@ -14,10 +14,12 @@ An independent review compared each changed fault test and judge with that of re
 | `pruned` for a leaving chain | Yes. Only requests that could get `unknown_chain` may get it. No judge checks that a paid request never gets `unknown_chain`; unit tests do. |
 | `unsupported` for the vault | Yes. An announced deposit may get it only briefly, and must get its promise. |
 | `--misplace-ether` in the runbook | Yes. The sums are judged as before. It does not check that the stop was called for. |
-| Rebuilds of twins | New. Its one excuse is a block that the node never sealed and that was pruned. |
+| Rebuilds of twins | New. Its one excuse is a block that the node never sealed and that was pruned. That rebuild could hide a different block. |
 | The rolling upgrade | Yes, from release 3. No test upgrades release 2 any more, and a third fewer seeds begin at release 1 or 2. |
 | The paused follower's socket | Stricter. |
 | The checker's accounts, signers and ends of nodes | Yes, or stricter. Only a scripted restart's clean exit, and a removed chain's accounts, are left out. |
+| The checker's schedule `changes` | New. The bench's gaps have the same limit. Its G30 leaves out early spends, and its outage excuses by whole seconds. |
+| `forgetUnseenEnd` | **Looser**, and rightly. It applies only after the loss of most disks, to entries that no survivor has and whose promises nobody signed. |
 | The simulation's cache of signatures | Yes. It remembers only a valid key, message and signature together. |
 | `TestABurstOfRequestsTakesTurns` | Yes. It counts connections, which is what a gateway limits. |
 | The SDK's split tests | Yes. Every assertion is kept. |
