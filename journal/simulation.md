@@ -111,4 +111,5 @@ An *era* is the time between two overrides.
   Each seed of that test now ends with an outage that is long enough to cause `unavailable`.
 - Two of three disks were rolled back, and the third lacked the last three entries, none with a signed promise. No witness
   could show that, so the sequencers went on, and used those indexes again (seed 3625589454992 at `23e24771`). The judge now
-  forgets such entries, but none at all if any of them had a signed promise.
+  forgets the entries after the last signed promise, unless a survivor has them. Its first version overlooked that a damaged
+  disk may keep more than any survivor (seed 16877278781343).

@@ -222,26 +222,23 @@ func (j *judge) compareWholeBook(s *sequencerNode, at raftlog.EntryID) {
 	}
 }
 
-// forgetUnseenEnd forgets the last entries of the sequencers' log if no survivor has them, and none of their promises was
-// signed. Nothing can show such a loss, so the sequencers may use those indexes again.
+// forgetUnseenEnd forgets the sequencers' entries that follow that of the last signed promise, and that no survivor has.
+// Nothing can show their loss, so the sequencers may use those indexes again.
 func (j *judge) forgetUnseenEnd(survivors []*sequencerNode) {
-	survives := func(at raftlog.EntryID) bool {
-		holders := j.holders[logEntryKey{config.Sequencer, at}]
-		return slices.ContainsFunc(survivors, func(s *sequencerNode) bool { return holders&(1<<s.index) != 0 })
-	}
-	lastKept, firstLost := uint64(0), promise.Sequence(1)
-	for at, book := range j.books {
-		if survives(at) {
-			lastKept, firstLost = max(lastKept, at.Index), max(firstLost, book.next)
-		}
-	}
+	var lastSigned promise.Sequence
 	for sequence := range j.signatures {
-		if sequence >= firstLost {
-			return
+		lastSigned = max(lastSigned, sequence)
+	}
+	var lastSeen uint64 = math.MaxUint64
+	for at, book := range j.books {
+		if book.next > lastSigned {
+			lastSeen = min(lastSeen, at.Index)
 		}
 	}
 	maps.DeleteFunc(j.terms, func(key logIndexKey, term uint64) bool {
-		return key.role == config.Sequencer && key.index > lastKept && !survives(raftlog.EntryID{Index: key.index, Term: term})
+		holders := j.holders[logEntryKey{key.role, raftlog.EntryID{Index: key.index, Term: term}}]
+		survives := slices.ContainsFunc(survivors, func(s *sequencerNode) bool { return holders&(1<<s.index) != 0 })
+		return key.role == config.Sequencer && key.index > lastSeen && !survives
 	})
 }
 
