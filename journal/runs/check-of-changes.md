@@ -49,7 +49,7 @@ The record cannot judge these, which keep the tests that the guarantees name:
 
 ## Runs
 
-The machine was shared, with a load of 100 to 250, so every run missed G41. None lost a promise or a wei, or gave a wrong
+The machine was shared, with a load of 30 to 250, so every run missed G41. None lost a promise or a wei, or gave a wrong
 answer. A *step* is one fault, restart or order.
 
 | requests a second | from release | steps | promises | broken and paid | payouts credited, returned | other rules that failed |
@@ -59,6 +59,7 @@ answer. A *step* is one fault, restart or order.
 | 2,000 | 3 | 76 | 514,851 | 579 | 975, 13 | None. The longest gap before the outage was 189 ms. |
 | 20,000, on 16 cores | 3 | 76 | 6,052,827 | 5,188 | 1,037, 5 | G22 took 3.3 s ([bug 30](../bugs/030-limits-on-restarts.md)); the last mistake below |
 | 2,000 | 2 | 96 | 674,731 | 541 | 932, 8 | G30, only on the way to release 3, which has bug 1180 |
+| 3,000 | 3 | 76 | 780,206 | 828 | 1,269, 7 | None. The longest gap before the outage was 137 ms. |
 
 Two parts of the script, of 115 s and 70 s, also ran at 40,000 a second. The bench stayed at 2.5 GiB and wrote 7 MB of
 history a second. The checker grew by under 3 MB a second.
