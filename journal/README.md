@@ -262,6 +262,8 @@ has the latest figures.
   membership and payouts, with how its record judges each guarantee.
 - [runs/check-of-sharing-and-crowds.md](runs/check-of-sharing-and-crowds.md): An independent check of shared work, upgrades,
   overload and crowds found no loss of a promise, one bug of the bench, and answers lost at a full gateway.
+- [runs/machines-of-release-4.md](runs/machines-of-release-4.md): On separate machines, release 4 served everything 2 s after a
+  surge, and lost no receipt to losses of power once its stores had pruned.
 - [runs/figures-of-release-2.md](runs/figures-of-release-2.md): Release 2 met 15 ms in two runs of three, did not carry
   twice the load, and failed two rules of the fault schedules.
 - [runs/figures-of-release-3.md](runs/figures-of-release-3.md): Release 3 met 15 ms in three runs of three, but its p99

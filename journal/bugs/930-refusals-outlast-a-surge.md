@@ -9,6 +9,7 @@
   run on 23 machines. The `nonce_too_high` still lasted 20 s, and were right. The load generator took a nonce back only on
   the chains of the refused request. A bundle that was under way behind it then left a gap on another chain, and with many
   bundles in a round trip, the busiest senders never caught up.
-- **Fix:** The generator goes back at once on every chain of such a bundle. That was not run again on separate machines.
+- **Fix:** The generator goes back at once on every chain of such a bundle. In
+  [the next run](../runs/machines-of-release-4.md) on those machines, all was served from 2 s after the surge.
 - **Test:** `TestAllIsNormalTwoSecondsAfterAnyTrouble` and `TestABusySenderRecoversFromOneRefusal`. Without the fix, one refusal
   causes 1,707 more in the second.
