@@ -53,6 +53,29 @@ so that is untested.
 
 It tried no browser, no EVM chain and no public limits.
 
+### The last changes
+
+A second independent review read what was changed after the first, or by it. It ran the fixes' Go tests, and replayed no seed.
+[The list of promises](check-of-changes.md) names each of G1 to G57. The record tests G5 least, since no fault drops unsynced writes.
+
+| Change of a judge | Is the new one as strict? |
+| --- | --- |
+| `changes` takes the bench's gaps | Yes. The old rule measured its own waiting clients. The limit is the same, and G17 still bounds their gaps. |
+| Its G30 leaves out early spends | Yes, for every request that G30 covers. But it counts only the checker's requests, and not the bench's. |
+| `unknown_chain` for a read | Yes. It is still an error unless the chain is listed as removed within 10 s. |
+| The replay from an archive | Stricter: it begins at the genesis. |
+| The simulation's vault | Stricter. An unannounced deposit has one right refusal, and an announced one must get its promise. |
+
+| Fix | Verdict |
+| --- | --- |
+| 1160 | Right. `nonce_too_low` is still passed on only once the chain has answered, and the waits are bounded. |
+| 1161 | Right. Only a record that fails its own check becomes a hole. |
+| 1180 | Right. A gateway that hears no leader within its first second refuses as before. |
+| 1250, 1252 | Right. geth keeps every block's state, and the last check has no allowance for payouts. |
+| 1251 | Right. It changes the plan's losses, and not the inheritance. |
+| 1260, 1261 | Right. A socket is replaced only once it has closed, and each is closed with its last user. |
+| 1262 | Right. |
+
 ## Release 3
 
 An independent review read each fault test that was changed after a failure. It asked whether the old test was wrong by the
