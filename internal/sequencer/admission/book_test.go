@@ -147,7 +147,7 @@ func (r *rig) answer(frame *Decisions, d Decision) Decision {
 	if !d.Matches(batch, int(sequence-batch.First)) {
 		r.Fatalf("promise %d is another request's", sequence)
 	}
-	return Decision{Number: uint64(sequence), Batch: batch}
+	return Decision{Number: uint64(sequence), Batch: batch, IsCopy: d.IsCopy}
 }
 
 // ask applies an entry that holds only the given request, and returns the decision.

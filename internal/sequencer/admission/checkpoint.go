@@ -39,6 +39,7 @@ type savedHead struct {
 	Origins    origins
 	Waiting    []savedWaiter     `rlp:"optional"`
 	Registry   *genesis.Registry `rlp:"optional,nil"` // nil until the chains differ from those of the genesis
+	Admitted   *savedOrigins     `rlp:"optional,nil"` // nil before Rules9, since release 3 could not read it
 }
 
 type savedChain struct {
@@ -68,6 +69,7 @@ type capturedHead struct {
 func (b *Book) Checkpoint() checkpoint.Saver {
 	b.settle()
 	head := b.captureHead()
+	admitted := b.admitted.capture(b.ClockMs)
 	increment := b.accounts.Capture()
 	archive := b.archive
 	statements := archiveSave{
@@ -79,6 +81,9 @@ func (b *Book) Checkpoint() checkpoint.Saver {
 	return func(streams []*checkpoint.Appender) ([]byte, []uint64, error) {
 		increment.Write(streams[accountsStream])
 		archive.save(streams[statementsStream], statements)
+		if Rules(head.Version) >= Rules9 {
+			head.Admitted = admitted()
+		}
 		data, entries := head.encode()
 		return data, entries, nil
 	}

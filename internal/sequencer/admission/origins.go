@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -55,8 +56,8 @@ func (all *origins) noteAdmitted(request protocol.Origin) {
 const admittedMemoryMs = 10_000
 
 // admittedOrigins is the set of the origins of recently admitted requests. It tells a gateway's copy of an admitted
-// request from another request for the same promise. It affects no decision, so no checkpoint stores it. A copy that it
-// has forgotten counts as another request, which is the safe mistake.
+// request from another request for the same promise. It affects no decision, so replicas need not agree on it. A copy
+// that it has forgotten counts as another request, which is the safe mistake.
 type admittedOrigins struct {
 	// The set has two generations. Each has a bit for each request, and is keyed by the origin of a word's first bit.
 	newer, older map[protocol.Origin]uint64
@@ -86,6 +87,57 @@ func (a *admittedOrigins) store(clockMs uint64) {
 func (a *admittedOrigins) has(origin protocol.Origin) bool {
 	word, bit := bitOf(origin)
 	return word == a.last && a.lastBits&bit != 0 || (a.newer[word]|a.older[word])&bit != 0
+}
+
+// savedOrigins is how a checkpoint stores admittedOrigins.
+type savedOrigins struct {
+	Newer, Older []savedWord
+	NewerSinceMs uint64
+}
+
+type savedWord struct {
+	First protocol.Origin
+	Bits  uint64
+}
+
+// capture returns a function that gives the set as it is now, on any goroutine. The older generation never changes, so
+// only the newer is copied at once.
+func (a *admittedOrigins) capture(clockMs uint64) func() *savedOrigins {
+	set := *a
+	if clockMs-set.newerSinceMs >= 2*admittedMemoryMs { // An idle book would save them for ever.
+		set.newer, set.older = nil, nil
+	}
+	newer := append(wordsOf(set.newer), savedWord{set.last, set.lastBits})
+	return func() *savedOrigins {
+		return &savedOrigins{sortWords(newer), sortWords(wordsOf(set.older)), set.newerSinceMs}
+	}
+}
+
+func (s *savedOrigins) restore() admittedOrigins {
+	return admittedOrigins{newer: generationOf(s.Newer), older: generationOf(s.Older), newerSinceMs: s.NewerSinceMs}
+}
+
+func wordsOf(generation map[protocol.Origin]uint64) []savedWord {
+	words := make([]savedWord, 0, len(generation)+1)
+	for first, bits := range generation {
+		words = append(words, savedWord{first, bits})
+	}
+	return words
+}
+
+func sortWords(words []savedWord) []savedWord {
+	slices.SortFunc(words, func(a, b savedWord) int {
+		return cmp.Or(cmp.Compare(a.First.Run, b.First.Run), cmp.Compare(a.First.Number, b.First.Number), cmp.Compare(a.Bits, b.Bits))
+	})
+	return words
+}
+
+func generationOf(words []savedWord) map[protocol.Origin]uint64 {
+	generation := make(map[protocol.Origin]uint64, len(words))
+	for _, word := range words {
+		generation[word.First] |= word.Bits
+	}
+	return generation
 }
 
 func bitOf(origin protocol.Origin) (word protocol.Origin, bit uint64) {

@@ -38,6 +38,9 @@ func Restore(g *genesis.Genesis, in *checkpoint.Reader) (*Book, error) {
 	b.adopt(g)
 	b.totals = head.Totals
 	b.origins = head.Origins
+	if head.Admitted != nil {
+		b.admitted = head.Admitted.restore()
+	}
 	b.limits = newBudgetLimits(g, &b.Escrow)
 	for i, c := range b.chains {
 		if head.Chains[i].Totals.Dropped {

@@ -25,7 +25,7 @@ func (u *users) payOutOfOrder(sender *user, legs nodes) {
 		sent, url := &sends[i], u.walletURL(legs[0].chainID())
 		calls.Go(func() {
 			sent.obstacle = call(url, nil, "eth_sendRawTransaction", sent.request.parameter().Txs[0])
-			// A leader that has restarted cannot tell the gateway's second copy from another call.
+			// Before release 4, a leader that has restarted cannot tell the gateway's second copy from another call.
 			if sent.obstacle != nil && refusalIn(sent.obstacle).Reason != "already_known" {
 				u.noteFailure(sent.request, sent.obstacle)
 			}
