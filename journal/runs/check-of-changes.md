@@ -47,7 +47,23 @@ The record cannot judge these, which keep the tests that the guarantees name:
 - G14, G15, G16, G44, G52 and G57 need hostile clients or overload. G33, G37 and G38 need an override or a lying operator.
 - G43, G45 and G47 are about Ethereum's tools, the runbook on real hosts, and outsiders. G55 and G56 need an EVM chain.
 
-## Runs
+## The final code, at full load
+
+Another independent tester played the schedules at `bdc85cd9`, at 40,000 requests a second, on 32 cores and a real disk. At most
+one core had other work. Each was played once. A run of `changes` at `30c039cd` was ended after 140 s, unjudged, because the fix of
+[bug 1240](../bugs/1240-first-call-already-known.md) had changed the code.
+
+**`changes` held all its 30 rules**, from release 3, in 76 steps and 306 s.
+
+- The bench held 11,834,141 promises, and the checker 56,026. All 9,468 that broke were paid. Each broke in a fault of a
+  chain without a standby, or was in flight when all sequencers died, as 66 missed legs were.
+- Of the payouts, 1,653 were credited and 11 returned.
+- The p99 before the faults was 9.9 ms, on nodes that were still those of release 3. The longest gap before the outage was 136 ms.
+  The slowest sequencer was trusted after 3.7 s, and service was back 2.7 s after the outage.
+- No rule counts the bench's refusals during the upgrade, so we read them. The only ones were 2 to 13 `nonce_too_high` a second. They
+  began with the first lag, and did not rise with any restart. We take them for senders who come back after a missed leg.
+
+## Earlier runs
 
 The machine was shared, with a load of 30 to 250, so every run missed G41. None lost a promise or a wei, or gave a wrong
 answer. A *step* is one fault, restart or order.

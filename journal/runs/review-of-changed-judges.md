@@ -71,6 +71,7 @@ A second independent review read what was changed after the first, or by it. It 
 | 1160 | Right. `nonce_too_low` is still passed on only once the chain has answered, and the waits are bounded. |
 | 1161 | Right. Only a record that fails its own check becomes a hole. |
 | 1180 | Right. A gateway that hears no leader within its first second refuses as before. |
+| 1240 | Right, by reading. The saver shares only a generation that never changes, and no checkpoint that release 3 may read has the field. |
 | 1250, 1252 | Right. geth keeps every block's state, and the last check has no allowance for payouts. |
 | 1251 | Right. It changes the plan's losses, and not the inheritance. |
 | 1260, 1261 | Right. A socket is replaced only once it has closed, and each is closed with its last user. |
