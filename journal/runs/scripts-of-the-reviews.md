@@ -4,6 +4,11 @@ An independent check ran all these scripts, at commits 862be762 to 44da54ed. It 
 [bug 1200](../bugs/1200-overlapping-polls-repeat-blocks.md), and no loss. The host had a load of 100 to 200, so five
 scripts of old bugs, and one of stress, failed there and held in their one run on 16 quiet cores.
 
+Another tester ran them again on the final code, `bdc85cd9`, with the machine's 32 cores free, and every result was as below. The 82
+held, and so did all adapted copies, the 13 of 818bb0a, that commit's network and the copied command. Bug 15 showed as two long
+gaps, bug 18 as 12 broken promises of 397,384, and bug 108 as a gap of 1.15 s. Of the 24 originals that no longer fit, only that
+of 68 ran again. `TestUsers` of 818bb0a did not.
+
 ## The 109 scripts of bugs 1 to 139
 
 | Unchanged | Number | Which |
@@ -24,9 +29,9 @@ client. With the client of 818bb0a, it kept all 5,459 verdicts.
 
 The eight of users' cases hold, and so do three of stress. The 38 public cases held once, and then found bug 1200.
 
-**The fourth script of stress has not held at its full size.** It allows 40 s for the chains to reopen after an override.
-With 5 million accounts on quiet cores, that took 37 s. With its 27 million on the busy cores it took 233 s, in which the
-leader got about 43 s of processor time. Neither run had an election.
+The fourth script of stress allows 40 s for the chains to reopen after an override. On the final code, with all its 27 million
+accounts, that took 36 s. Earlier, on the busy cores, it had taken 233 s, in which the leader got about 43 s of processor time.
+Neither run had an election.
 
 ## A network of 818bb0a
 
