@@ -12,7 +12,7 @@
   be slow.
 - **Fix:** A checkpoint is now 15 to 30 blocks old, and a start keeps the last blocks in memory as a running node does.
   After a minute at 12,000 requests a second, opening a member's record took 0.5 s instead of 0.8 s, on a noisy host. A
-  start also still checks every retained block's checksums. The schedules were not played again. On their host the
+  start also still checks every retained block's checksums. On the schedules' host the
   sequencers' own 3 s would still miss the limit; that time is work that grows with the accounts and the load, and we
   found no wait in it. A leader no longer hands over because its disk's stall ends a moment after the others' (bug 22),
   which saves an election after a stall. The second commit cannot be avoided: a late entry's blocks are gone, and its
@@ -26,6 +26,7 @@
   on an empty disk in 6.2 s. A chain of 9 million on an empty disk took 10.8 s. See [many-accounts.md](../many-accounts.md).
   On [separate machines](../machines.md) at 90,000 a second, service took 3.4 s after a loss of power. A leader that was
   killed in a surge was ready 10.8 s after its restart.
+  With release 4 on a quiet machine, [the schedules](../runs/check-of-changes.md) met both limits at 40,000 a second.
 - **Cost:** Members and oracles write their checkpoint, about 12 MB at full load, twice as often.
 - **Test:** `TestAStartJudgesFewerThanThirtyBlocksAgain` and `TestARevisitedBlockIsNotReadAgain`, which fail without the
   fix. `TestReceiptsResumeLateIfTheDisksAreSlowAfterAStall` is expected to fail.

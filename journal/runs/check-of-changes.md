@@ -63,6 +63,14 @@ one core had other work. Each was played once. A run of `changes` at `30c039cd` 
 - No rule counts the bench's refusals during the upgrade, so we read them. The only ones were 2 to 13 `nonce_too_high` a second. They
   began with the first lag, and did not rise with any restart. We take them for senders who come back after a missed leg.
 
+These schedules held all their rules too:
+
+| schedule | promises | broken and paid | p99 before the faults | slowest sequencer trusted | its own limits |
+| --- | --- | --- | --- | --- | --- |
+| `outages` | 4,776,990 | 145 | 8.6 ms | 3.3 s | Service was back 2.2 s after the replicas. |
+| `combined` | 5,869,376 | 4,096 | 8.9 ms | 0.4 s | The lag was paid within 2.1 s. |
+| `single` | 4,871,240 | 0 | 9.1 ms | 2.5 s | The longest gap was 142 ms. |
+
 ## Earlier runs
 
 The machine was shared, with a load of 30 to 250, so every run missed G41. None lost a promise or a wei, or gave a wrong
