@@ -70,6 +70,7 @@ These schedules held all their rules too:
 | `outages` | 4,776,990 | 145 | 8.6 ms | 3.3 s | Service was back 2.2 s after the replicas. |
 | `combined` | 5,869,376 | 4,096 | 8.9 ms | 0.4 s | The lag was paid within 2.1 s. |
 | `single` | 4,871,240 | 0 | 9.1 ms | 2.5 s | The longest gap was 142 ms. |
+| `restarts` | 5,558,072 | 133 | 11.7 ms | 1.9 s | Service was back after 1.8 s. A loss left a gap of 74 ms, or 431 ms beside a follower that was behind. |
 
 ## Earlier runs
 
