@@ -269,6 +269,8 @@ has the latest figures.
   twice the load, and failed two rules of the fault schedules.
 - [runs/figures-of-release-3.md](runs/figures-of-release-3.md): Release 3 met 15 ms in three runs of three, but its p99
   at twice the load on one machine is worse than release 2's.
+- [runs/figures-of-release-4.md](runs/figures-of-release-4.md): Release 4 meets 15 ms on a quiet host, and every workload
+  had a clean audit. One run stalled for seconds with no fault.
 
 ## Old words, for readers of old commits
 
