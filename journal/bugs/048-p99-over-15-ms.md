@@ -8,9 +8,9 @@
 - **Fix:** [The stages now run side by side](../pipeline.md), which took the p99 from 23 to 13 ms. Threads that wait for
   a core [make most of the rest](../tail.md). [Release 4's figures](../runs/figures-of-release-4.md) have every run.
 - **Not explained:** In one run of restarts.json (seed 15011), long before its first fault, the p99 reached 3.1 s, and
-  requests were refused for 8 s. There was no election, and at most 2 cores were stolen. The `fsync` stage was not kept.
+  requests were refused for 8 s. The leader stayed, and at most 2 cores were stolen. The `fsync` stage was not kept.
 - **Cost:** [The changes](../changes-of-the-fixes.md#speed) have the figures before and after the fixes.
 - **Test:** `keelhaul bench --workload workloads/steady.json` shows it. No test is expected to fail, because tests do
   not assert on speed, which depends on the machine.
 - **Known issue:** At 40,000 requests a second the p99 latency is 11 to 12 ms on a quiet 32-core machine, but a busy
-  host takes it over the target of 15 ms.
+  host takes it over the target of 15 ms. At 80,000 on one machine, it is 0.5 to 0.9 s.

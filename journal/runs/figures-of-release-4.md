@@ -24,12 +24,40 @@ broke. `30c039c` is release 4 without the fix of bug 1240.
 | `30c039c` | 15003 | 6.42 | **15.81** | **17.41** | 1.82; 3.33 | 3.5; 4.7 | 1,491 | 12.6 | 4,943 | 304 | 11.3; 2,288 | 4.6 |
 
 The median p50 fell by 62%, and the p99 by 51%. Memory is the same, and the seal is nearer. **The goals of 2.2 times the
-floor and of 8 cores are missed, and disk writes rose by 70%.** The floor itself did not run while 4.6 cores were stolen.
+floor and of 8 cores are missed, and disk writes rose by 70%.** The floor does not report stolen cores.
 
 | medians: cores; MiB; MB/s | chains | gateways | oracles | sequencers | settlement |
 | --- | --- | --- | --- | --- | --- |
 | `818bb0a` | 2.4; 945; 32 | 4.0; 576; 0 | 0.2; 451; 14 | 5.0; 2,144; 113 | 0.5; 826; 21 |
 | `30c039c` | 2.0; 983; 31 | 4.2; 595; 0 | 0.3; 472; 20 | 5.0; 2,003; 116 | 1.0; 840; 137 |
+
+## double.json and steady.json, against release 3
+
+The commits took turns on another machine. `862be76` is release 3, and `6680456` has the code of `bdc85cd`, release 4.
+No promise broke, and the leader never changed.
+
+| workload | commit | seed | p50 | p99 | worst 10 s | served | longest gap | seal | cores | MiB | MB/s | leader | stolen |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| double | `862be76` | 15031 | 90.37 | **1,946** | 2,085 | **93.1%** | 267 | 1,610 | 18.8 | 10,878 | 551 | 7.5; 444 | 3.8 |
+| double | `862be76` | 15032 | 71.17 | **2,077** | 2,138 | **87.5%** | 301 | 1,667 | 17.4 | 11,145 | 514 | 7.1; 1,022 | 2.5 |
+| double | `862be76` | 15033 | 52.09 | **539** | 1,925 | **99.6%** | 171 | 1,540 | 18.6 | 10,268 | 573 | 7.2; 366 | 3.2 |
+| double | `6680456` | 15031 | 30.91 | **563** | 1,311 | **97.6%** | 222 | 1,565 | 18.0 | 11,222 | 582 | 6.7; 1,751 | 0.7 |
+| double | `6680456` | 15032 | 44.41 | **479** | 705 | **99.8%** | 189 | 1,548 | 17.6 | 10,374 | 570 | 6.6; 2,206 | 3.3 |
+| double | `6680456` | 15033 | 40.45 | **907** | 1,036 | **93.6%** | 307 | 1,663 | 17.2 | 12,265 | 557 | 6.3; 2,072 | 0.2 |
+| steady | `862be76` | 15034 | 5.18 | 10.69 | 11.13 | all | 8 | 1,491 | 11.9 | 5,637 | 306 | 10.7; 2,294 | 0.7 |
+| steady | `862be76` | 15035 | 5.28 | 11.01 | 11.74 | all | 10 | 1,491 | 12.1 | 5,684 | 306 | 11.0; 2,290 | 0.2 |
+| steady | `862be76` | 15036 | 5.13 | 10.75 | 11.29 | all | 8 | 1,491 | 11.7 | 5,598 | 304 | 10.7; 2,293 | 0.1 |
+| steady | `6680456` | 15034 | 5.21 | 10.81 | 11.52 | all | 9 | 1,491 | 11.9 | 4,918 | 308 | 10.9; 2,292 | 0.2 |
+| steady | `6680456` | 15035 | 5.36 | 11.78 | 12.70 | all | 11 | 1,491 | 12.2 | 4,851 | 307 | 11.2; 2,291 | 0.3 |
+| steady | `6680456` | 15036 | 5.01 | 10.69 | 11.20 | all | 11 | 1,491 | 11.6 | 4,890 | 306 | 10.5; 2,292 | 0.1 |
+
+- **steady:** Latency and cores are unchanged. Memory fell by 13%.
+- **double:** **Both releases miss 15 ms by far.** The worst 10 s are better in every pair, and the p99 of `decode` is 145 to
+  635, against 231 to 1,857. But the ranges of the p99 and of the share served overlap, release 3 won both in the last
+  pair, and it had the busier host in two pairs. So these runs do not show a gain in those two, nor the size of that in p50.
+- **A quiet host does not save double.json.** Each run of release 4 held a p99 of 40 to 170 until second 33, 45 or 58, and then
+  of 0.2 to 1.5 s for 8 to 28 s. Its worst run had the least stolen time, and the slowest `fsync`: a p99 of 53, against 13
+  and 16. That points to the one shared disk, but does not show it.
 
 ## The other workloads
 
@@ -52,14 +80,15 @@ Each ran once, on the code of `bdc85cd`. Seeds 15011 to 15016 shared one machine
 | overload | 15027 | 36.86 | 150 | 163 | 94.3% | 0 | 29 | 1,524 | 14.2 | 6,942 | 439 | 0.2 |
 | evm | 15028 | 6.54 | **22.66** | 34.94 | all | 0 | 68 | 1,491 | 12.9 | 6,896 | 313 | 5.0 |
 
-- **restarts:** **With no fault and no election, the p99 reached 3.1 s between seconds 70 and 80**, and requests were
+- **restarts:** **With no fault and no change of leader, the p99 reached 3.1 s between seconds 70 and 80**, and requests were
   refused from second 73 to 80. The cause is not known, and the run's stages were not kept. The p99 of a second also
   reached 201 near second 50, and 161 near 180. The whole run refused 164,951 as `overloaded`. The leader was ready 1.7 s
   after its restart, and a follower on an empty disk after 3.1 s; the limits are 3 and 6. After the death of all, they were
   ready and serving 1.9 s after their start, which meets G22 and **misses the goal of 1.5 s**.
 - **failover:** The gaps were 49 and 52 after kills, 87 after a cut, 148 after an isolation, and **231 after a pause**,
-  against a target of 150. The report gives the second kill the gap of the pause that follows it, so its own is not known;
-  its second had a p99 of 78. **From second 25, before that kill, to 46, every second had a p99 of 30 or more.**
+  against a target of 150. The report has 231 for the kill before that pause too. That is very likely the same gap, which
+  counts for each fault that it overlaps: the kill's second had a p99 of 78.
+  **From second 25, before that kill, to 46, every second had a p99 of 30 or more.**
 - **zone:** The gaps were 163 after silence and 36 after the crash, against 200 and 100. The slowest request took 532, and
   the worst second had a p99 of 438; the goal for a silent gateway's clients is 500.
 - **disks:** The 163 were in flight when all sequencers died, and their receipts came after the restart, as G22 allows.
