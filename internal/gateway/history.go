@@ -32,16 +32,23 @@ const (
 
 // history answers the methods that look promises up by a transaction's hash or by their beneficiary.
 type history struct {
-	net     *config.Network
-	oracles relay
-	feed    *sequenced.Feed
+	net       *config.Network
+	oracles   relay
+	feed      *sequenced.Feed
+	askLeader func(context.Context) error
 }
 
 // mountHistory gives the methods a relay of their own, so that long statements hold up no verdict.
 func (g *gateway) mountHistory(methods jsonrpc.Methods) {
-	h := history{g.node.Net, newRelay(g.node.Net, config.Oracle), g.feed}
+	h := history{g.node.Net, newRelay(g.node.Net, config.Oracle), g.feed, g.askLeader}
 	methods["keelhaul_getTransactionStatus"] = h.transactionStatus
 	methods["keelhaul_getStatement"] = h.statement
+}
+
+// askLeader waits for the leader's answer to a query that finds nothing.
+func (g *gateway) askLeader(ctx context.Context) error {
+	_, err := g.LatestReceipt(ctx, common.Hash{})
+	return err
 }
 
 // A transactionStatus is the result of keelhaul_getTransactionStatus.
@@ -66,7 +73,7 @@ func (h history) transactionStatus(ctx context.Context, p jsonrpc.Params) (any, 
 		return nil, refusal.Unavailable.Because("no oracle can search the record now")
 	}
 	if found.Promise == nil || found.Status == "broken" {
-		end, err := h.feed.NextSequence(ctx)
+		end, err := h.feed.NextSequence(ctx, h.askLeader)
 		var newer *promise.Receipt
 		if err == nil {
 			newer, err = h.feed.Find(ctx, txHash, promise.Sequence(found.Recorded)+1, end)

@@ -254,6 +254,25 @@ func TestASearchAtASilentSequencerHoldsNoTurn(t *testing.T) {
 	})
 }
 
+func TestDelayedHeartbeatsHideNoPromiseFromALookUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var s sources
+		var next promise.Sequence
+		answered := make(chan error, 1)
+		go func() { next, _ = s.NextSequence(t.Context(), func(context.Context) error { return <-answered }) }()
+		for range 5 {
+			synctest.Wait()
+			s.Receive(time.Now(), "a", &protocol.Heartbeat{Epoch: 1, Leading: true, NextSequence: 10})
+		}
+		answered <- nil
+		synctest.Wait()
+		s.Receive(time.Now(), "a", &protocol.Heartbeat{Epoch: 1, Leading: true, NextSequence: 50})
+		if synctest.Wait(); next != 50 {
+			t.Errorf("a look-up would search only up to %d", next)
+		}
+	})
+}
+
 func TestADeposedLeaderHidesNoPromiseFromALookUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var s sources
@@ -261,13 +280,11 @@ func TestADeposedLeaderHidesNoPromiseFromALookUp(t *testing.T) {
 		deposed := &protocol.Heartbeat{Epoch: 1, Leading: true, NextSequence: 10}
 		s.Receive(time.Now(), "b", leader)
 		var next promise.Sequence
-		go func() { next, _ = s.NextSequence(t.Context()) }()
-		for range 2 {
-			synctest.Wait()
-			s.Receive(time.Now(), "b", leader)
-			synctest.Wait()
-			s.Receive(time.Now(), "a", deposed)
-		}
+		go func() { next, _ = s.NextSequence(t.Context(), func(context.Context) error { return nil }) }()
+		synctest.Wait()
+		s.Receive(time.Now(), "a", deposed)
+		synctest.Wait()
+		s.Receive(time.Now(), "b", leader)
 		if synctest.Wait(); next != leader.NextSequence {
 			t.Errorf("a look-up would search only up to %d", next)
 		}

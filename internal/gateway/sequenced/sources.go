@@ -78,20 +78,21 @@ type awaitedHeartbeat struct {
 	next    promise.Sequence
 }
 
-// NextSequence returns a number above that of every receipt which has left the leader. It waits for two heartbeats,
-// because the first may have been under way while a receipt took a quicker path, through another gateway.
-func (s *sources) NextSequence(ctx context.Context) (next promise.Sequence, err error) {
-	for range 2 {
-		s.knownMu.Lock()
-		awaited := cmp.Or(s.awaited, &awaitedHeartbeat{arrived: make(chan struct{})})
-		s.awaited = awaited
-		s.knownMu.Unlock()
-		if await(ctx, awaited.arrived); ctx.Err() != nil {
-			return 0, errNoSource
-		}
-		next = awaited.next
+// NextSequence returns a number above that of every receipt which has left the leader. Any number of heartbeats may have
+// been under way while a receipt took a quicker path, through another gateway. So it first calls askLeader, which must wait
+// for any answer of the leader, and takes the heartbeat that follows that answer on their connection.
+func (s *sources) NextSequence(ctx context.Context, askLeader func(context.Context) error) (promise.Sequence, error) {
+	if err := askLeader(ctx); err != nil {
+		return 0, err
 	}
-	return next, nil
+	s.knownMu.Lock()
+	awaited := cmp.Or(s.awaited, &awaitedHeartbeat{arrived: make(chan struct{})})
+	s.awaited = awaited
+	s.knownMu.Unlock()
+	if await(ctx, awaited.arrived); ctx.Err() != nil {
+		return 0, errNoSource
+	}
+	return awaited.next, nil
 }
 
 func (s *sources) update(name string, change func(*source)) {
