@@ -251,6 +251,8 @@ has the latest figures.
   one wrong answer, and two limits that the judge did not know.
 - [runs/seeds-of-release-3.md](runs/seeds-of-release-3.md): An independent review of shared work, the stream and the book's
   stages, with fresh seeds and planted bugs, found five wrong answers, and no loss or fork.
+- [runs/seeds-of-release-4.md](runs/seeds-of-release-4.md): 119,000 fresh seeds of the cores passed, and four of 2,065 stories
+  of whole nodes failed.
 - [runs/review-of-changed-judges.md](runs/review-of-changed-judges.md): Which changed fault tests of releases 3 and 4 are as
   strict as before, and which guarantees became weaker.
 - [runs/check-of-failover.md](runs/check-of-failover.md): An independent check of failover, standbys, changes of replicas
