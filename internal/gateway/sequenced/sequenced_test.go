@@ -283,6 +283,8 @@ func TestADeposedLeaderHidesNoPromiseFromALookUp(t *testing.T) {
 		go func() { next, _ = s.NextSequence(t.Context(), func(context.Context) error { return nil }) }()
 		synctest.Wait()
 		s.Receive(time.Now(), "a", deposed)
+		time.Sleep(2 * time.Second) // The leader is silent for as long as a look-up may take.
+		s.Receive(time.Now(), "a", deposed)
 		synctest.Wait()
 		s.Receive(time.Now(), "b", leader)
 		if synctest.Wait(); next != leader.NextSequence {

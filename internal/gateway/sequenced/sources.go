@@ -24,6 +24,9 @@ const (
 	openTimeout, silenceTimeout = time.Second, 200 * time.Millisecond
 	// failureMemory is for how long a sequencer that has failed is asked only after the others.
 	failureMemory = 10 * time.Second
+	// epochMemory is for how long a silent leader outranks those of older epochs. That is far longer than a look-up takes, but
+	// not for ever, because every sequencer's disk may have been rolled back.
+	epochMemory = 10 * time.Second
 )
 
 var (
@@ -44,12 +47,14 @@ type sources struct {
 	knownMu sync.Mutex
 	known   []source          // in a random order, so that the gateways spread over the followers
 	awaited *awaitedHeartbeat // nil while nobody waits
+	// epoch is that of the newest leader, which was last heard at ledAt.
+	epoch promise.Epoch
+	ledAt time.Time
 }
 
 type source struct {
 	name              string
 	isLeading         bool
-	epoch             promise.Epoch
 	heardAt, failedAt time.Time
 }
 
@@ -60,12 +65,12 @@ func (s *sources) Receive(now time.Time, from string, message any) {
 		return
 	}
 	s.update(from, func(known *source) {
-		known.heardAt, known.isLeading, known.epoch = now, m.Leading, m.Epoch
-		// A deposed leader goes on for a moment, and knows nothing of its successor's promises.
-		isNewer := func(other source) bool {
-			return other.isLeading && other.epoch > m.Epoch && now.Sub(other.heardAt) <= heartbeatTimeout
+		known.heardAt, known.isLeading = now, m.Leading
+		if m.Leading && (m.Epoch >= s.epoch || now.Sub(s.ledAt) > epochMemory) {
+			s.epoch, s.ledAt = m.Epoch, now
 		}
-		if awaited := s.awaited; m.Leading && awaited != nil && !slices.ContainsFunc(s.known, isNewer) {
+		// A deposed leader goes on for a moment, and knows nothing of its successor's promises.
+		if awaited := s.awaited; m.Leading && m.Epoch == s.epoch && awaited != nil {
 			s.awaited, awaited.next = nil, m.NextSequence
 			close(awaited.arrived)
 		}
