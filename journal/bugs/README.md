@@ -8,7 +8,7 @@ Many from 175 on were caused by an earlier fix, or were left over by one. The nu
 A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
 [known issues](../../docs/known-issues.md) say what remains of the others. `go test ./docs -rewrite` writes this index.
 
-Of 578 bugs, 536 are fixed, 16 are limits, 19 are partly fixed and 7 are open.
+Of 579 bugs, 537 are fixed, 16 are limits, 19 are partly fixed and 7 are open.
 
 | number | bug | state |
 | --- | --- | --- |
@@ -167,6 +167,7 @@ Of 578 bugs, 536 are fixed, 16 are limits, 19 are partly fixed and 7 are open.
 | 124 | [After `log_mib` is lowered, the log stays at about 200 MiB](124-lowering-log-mib-frees-little.md) | fixed |
 | 1240 | [A wallet's first call got "already known" after all sequencers had restarted](1240-first-call-already-known.md) | fixed |
 | 1241 | [After a short partition, a chain's blocks become final a second late](1241-finality-resumes-late.md) | open |
+| 1242 | [A gateway on a slow link found no promise for a transaction that had one](1242-slow-link-hides-a-promise.md) | fixed |
 | 125 | [A stranger's idle connections to a node's two ports crash it](125-two-ports-take-all-descriptors.md) | fixed |
 | 1250 | [A contract that destroys itself cuts every balance of a leaving chain](1250-destroyed-contract-cuts-all-balances.md) | fixed |
 | 1251 | [A successor makes ether without asking](1251-successor-doubles-a-removed-chain.md) | fixed |
