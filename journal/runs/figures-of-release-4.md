@@ -114,3 +114,13 @@ Each ran once, on the code of `bdc85cd`. Seeds 15011 to 15016 shared one machine
 ## Not run
 
 soak.json, surge.json and the fault schedules are not part of this check.
+
+## Half an hour
+
+soak.json ran on `bdc85cd9` with seed 16001, on another 32-core machine, which has AVX-512. Its disk was too small for the
+default retention, so `retain_mib` was 1,024. All 71,994,688 requests got receipts, the leader never changed, and the audit was
+clean. The p50 was 4.9 ms, and **the p99 25 ms**, with 90 in the worst 10 s and up to 3.5 cores stolen.
+
+The tests of bug 1242's fix took up to 20 cores at a low priority from about the third minute to the 23rd, so this is no figure
+for a quiet machine. The mean of the 2 s windows' p99 was 8.7 ms in the first two minutes, and 11.4 in the last six.
+The nodes' peaks of memory added up to **7,354 MiB**, against about 4,900 in a minute's run. We did not record whether it still grew.
