@@ -23,6 +23,7 @@
 // transfers are behind the Store interface.
 //
 //   - chain.go has the event handlers, the phases, and the decision when to seal. failover.go adds one wait to it.
+//   - complete.go tells of which blocks the chain is sure to hold every leg.
 //   - sources.go chooses the sequencer from which legs are pulled, and answers Pings.
 //   - verify.go and state.go check legs, charge their senders and seal blocks. engine.go has them executed.
 //   - finality.go posts blocks to settlement, and checks the chain's blocks against the final ones.
@@ -339,7 +340,8 @@ func (c *Chain) awaitsLegs(now time.Time) bool {
 	if c.mayLackOverdueLegs(now) {
 		return waited < refetchLimit
 	}
-	return waited < catchUpLimit && !c.sources.hasLegsCommittedBy(c.catchUpStart)
+	s := c.state
+	return waited < catchUpLimit && c.lastComplete() < s.genesis.BlockAt(s.chain, now.UnixMilli())
 }
 
 // hasTimeToWait reports whether a chain that has started can go on waiting, without making the legs that it does hold

@@ -209,7 +209,7 @@ func TestAfterAPauseTheChainTakesItsLegsBeforeItSeals(t *testing.T) {
 	r.now = r.now.Add(3 * slot)
 	r.run(2 * tick)
 	// Sequencer c is partitioned from its leader, and the first Ping from a has waited in the socket during the pause.
-	r.ping("c", protocol.Cursor{})
+	r.deliver("c", &protocol.Ping{SentMs: uint64(r.now.UnixMilli())})
 	r.deliver("a", &protocol.Ping{SentMs: uint64(genesisTime.UnixMilli()) + 100})
 	r.run(tick)
 	r.ping("a", protocol.Cursor{Block: 1, Next: 1})

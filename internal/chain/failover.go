@@ -15,7 +15,15 @@ func (c *Chain) awaitsFailover(now time.Time) bool {
 	g := c.state.genesis
 	grace := time.Duration(g.GraceBlocks) * time.Duration(g.SettlementBlockMs) * time.Millisecond
 	asks := func(r *replica) bool { return r.lastPing.FailingOver && now.Sub(r.lastPingAt) < stalledStreamLimit }
-	vouches := func(r *replica) bool { return r.lastPing.Leading && r.isCurrent() && c.sources.isLive(r) }
-	isAsked := slices.ContainsFunc(c.sources.replicas, asks) && !slices.ContainsFunc(c.sources.replicas, vouches)
+	isAsked := slices.ContainsFunc(c.sources.replicas, asks) && !slices.ContainsFunc(c.sources.replicas, c.sources.vouches)
 	return isAsked && c.isCursorOverdue(now) && c.overdue(now) < min(failoverWait, grace/2)
+}
+
+// vouches reports whether a replica leads, and a majority says that it keeps up in that term. The leader's own word is
+// not enough: one that was paused or is cut off does not know that it is being replaced.
+func (ls *legSources) vouches(leader *replica) bool {
+	follows := func(r *replica) bool {
+		return r.isCurrent() && ls.isLive(r) && !r.lastPing.FailingOver && r.lastPing.Term == leader.lastPing.Term
+	}
+	return leader.lastPing.Leading && follows(leader) && ls.isMajority(follows)
 }

@@ -69,8 +69,9 @@ func (c *Chain) requestSettlementStatus(now time.Time) {
 		return
 	}
 	f.askedAt = now
+	withProof := c.proofWanted.Swap(false) || c.needsProofToSeal()
 	want := &protocol.WantSettlementStatus{
-		ViaFollowers: !f.hearsLeader(now), SentMs: uint64(now.UnixMilli()), WithProof: c.proofWanted.Swap(false),
+		ViaFollowers: !f.hearsLeader(now), SentMs: uint64(now.UnixMilli()), WithProof: withProof,
 		Seen: max(f.height, f.heightOnDisk), Attestation: f.attestation, Progress: c.progressForMembers(),
 	}
 	for _, member := range f.members {

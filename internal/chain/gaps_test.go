@@ -11,8 +11,8 @@ import (
 
 // resumeAfter lets the chain go on after a pause, with sequencers that have closed the blocks up to closed.
 func (r *rig) resumeAfter(pause time.Duration, closed promise.BlockNumber) {
-	r.now = r.now.Add(pause)
-	for range 50 {
+	r.now = r.now.Add(pause - catchUpLimit)
+	for range catchUpLimit/tick + 50 {
 		for _, name := range []string{"a", "b", "c"} {
 			r.deliver(name, &protocol.Ping{SentMs: uint64(r.now.UnixMilli()), Closed: closed})
 		}

@@ -143,7 +143,15 @@ func (r *rig) deliver(from string, message any) {
 // ping delivers a Ping from a sequencer. Sequencer a is the leader.
 func (r *rig) ping(from string, commitCursor protocol.Cursor) {
 	nowMs := uint64(r.now.UnixMilli())
-	r.deliver(from, &protocol.Ping{ID: nowMs, SentMs: nowMs, CommitCursor: commitCursor, Leading: from == "a"})
+	r.deliver(from, &protocol.Ping{
+		ID: nowMs, SentMs: nowMs, CommitCursor: commitCursor, Leading: from == "a", Closed: r.lastClosed(),
+	})
+}
+
+// lastClosed returns the last block that healthy sequencers would have closed by now.
+func (r *rig) lastClosed() promise.BlockNumber {
+	cutOff := r.genesis.BlockAt(0, r.now.Add(config.DefaultTuning().Cutoff).UnixMilli())
+	return min(cutOff, protocol.LastOpenable(r.genesis, 0, r.state.final))
 }
 
 // pingAll delivers a Ping with the same commit cursor from each of the three sequencers.

@@ -46,13 +46,12 @@ type legSources struct {
 
 // A replica is what the chain knows about one sequencer.
 type replica struct {
-	name           string
-	lastPingAt     time.Time // when the last Ping arrived; zero before the first Ping and after a disconnect
-	lastPing       protocol.Ping
-	unanswered     []unansweredPing // oldest first
-	answeredSentMs int64            // the SentMs of the last Ping that was answered
-	stoppedAt      time.Time        // when the replica was last told to stop its stream
-	rewoundAt      time.Time        // when the replica, as the leader, was last asked to rewind its stream
+	name       string
+	lastPingAt time.Time // when the last Ping arrived; zero before the first Ping and after a disconnect
+	lastPing   protocol.Ping
+	unanswered []unansweredPing // oldest first
+	stoppedAt  time.Time        // when the replica was last told to stop its stream
+	rewoundAt  time.Time        // when the replica, as the leader, was last asked to rewind its stream
 }
 
 // An unansweredPing is a Ping whose commit cursor the chain has not reached yet.
@@ -106,14 +105,6 @@ func (ls *legSources) suggestedTip(baseFee uint64) uint64 {
 		}
 	}
 	return price - baseFee
-}
-
-// hasLegsCommittedBy reports whether the chain holds every leg that was committed at the given time. A Ping carries its
-// replica's commit cursor, and the chain answers the Ping only when it holds the legs up to that cursor. So the chain
-// has caught up once it has answered a later Ping from a majority of the replicas. One replica is not enough: it may be
-// partitioned from the others, and then its commit cursor is too low.
-func (ls *legSources) hasLegsCommittedBy(since time.Time) bool {
-	return ls.isMajority(func(r *replica) bool { return r.answeredSentMs > since.UnixMilli() })
 }
 
 // hearsCurrent reports whether some replica is current, and has pinged lately.
@@ -322,7 +313,6 @@ func (c *Chain) sendPong(now time.Time, r *replica) {
 	}
 	ping := r.unanswered[reached-1]
 	r.unanswered = r.unanswered[reached:]
-	r.answeredSentMs = int64(ping.SentMs)
 	c.departure.notePong(now, &ping.Ping)
 	c.net.Send(r.name, &protocol.Pong{
 		ID:        ping.ID,

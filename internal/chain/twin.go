@@ -104,31 +104,6 @@ func (c *Chain) sealBesideTwin(now time.Time) {
 	c.sealUnproven(now)
 }
 
-// lastComplete returns the last block of which the node is sure to hold every leg.
-func (c *Chain) lastComplete() promise.BlockNumber {
-	cursor := c.state.Cursor()
-	complete := cursor.Block - 1
-	for _, r := range c.sources.replicas {
-		closed := c.closedBy(r)
-		// After an override, the twin may have legs that no sequencer knows.
-		twinHasMore := c.twin.lastLeg.Compare(cursor) > 0 && c.twin.lastLeg.Block <= closed
-		if !c.isAhead(r) && !twinHasMore {
-			complete = max(complete, closed)
-		}
-	}
-	return complete
-}
-
-// closedBy returns the last block in which no leg can follow a replica's last Ping. After a long stop, Ping.Closed stays
-// near the final block, so that the chain can leave a gap. No block that was due at the Ping gets a promise all the same.
-func (c *Chain) closedBy(r *replica) promise.BlockNumber {
-	g, chain, ping := c.state.genesis, c.state.chain, &r.lastPing
-	if !r.isCurrent() || ping.Closed < protocol.LastOpenable(g, chain, ping.Final) {
-		return ping.Closed
-	}
-	return max(ping.Closed, g.BlockAt(chain, min(int64(ping.SentMs), r.lastPingAt.UnixMilli())))
-}
-
 // sealUnproven seals the overdue blocks that no sequencer vouches for. While more legs may come, or the twin may have
 // more, it first waits for as long as the deadlines allow.
 func (c *Chain) sealUnproven(now time.Time) {

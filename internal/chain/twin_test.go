@@ -210,6 +210,7 @@ func TestAfterALongStopATwinSealsAllOverdueBlocksAtOnce(t *testing.T) {
 	r := newTwinRig(t)
 	r.now = r.now.Add(100 * slot)
 	r.deliver("a", &protocol.Ping{SentMs: uint64(r.now.UnixMilli()), Closed: protocol.LastOpenable(r.genesis, 0, 0)})
+	r.proveStatus()
 	r.run(2 * slot)
 	want(t, "the last block, which was due at the Ping", r.sealed(), 100)
 }

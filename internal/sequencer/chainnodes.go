@@ -5,7 +5,6 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
-	"github.com/keelhaul/keelhaul/promise"
 )
 
 // A chain may have a standby. Both of its nodes get every ping and leg, and the chain is as well as the better of them.
@@ -31,20 +30,6 @@ func (cm *chainMonitor) setNodes(topology *config.Topology) {
 		}
 	}
 	cm.topology, cm.nodes = topology, peers
-}
-
-// lastClosed returns Ping.Closed. isDecider is set for a leader that has decided all that it inherited. It promises no
-// block that is due, even if no entry says so yet.
-func (cm *chainMonitor) lastClosed(chain int, isDecider bool) promise.BlockNumber {
-	closed := max(cm.keeper.book.FirstOpen(chain), 1) - 1
-	if link := &cm.links[chain]; isDecider && len(link.nodes) > 1 {
-		if status := link.bestStatus(cm.now); status.Known {
-			g := cm.keeper.book.Genesis()
-			due := g.BlockAt(chain, int64(status.ArrivalMs-status.DelayMs))
-			closed = max(closed, min(due, protocol.LastOpenable(g, chain, cm.keeper.book.Final(chain))))
-		}
-	}
-	return closed
 }
 
 // isGone reports whether the node has closed its connection to this replica, and has not answered it since.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 func TestANodeThatIsCutOffFromSettlementKeepsNoChainOpenByItself(t *testing.T) {
@@ -57,6 +58,54 @@ func TestEveryReplicaTellsTheChainsSettlementsHeight(t *testing.T) {
 	for _, r := range c.replicas {
 		if heights[r.name] != 1 {
 			t.Errorf("the Pings of %s have the height %d", r.name, heights[r.name])
+		}
+	}
+}
+
+// newClusterWithStandby returns a cluster whose first chain has a standby, and each replica's last Ping to that standby.
+func newClusterWithStandby(t *testing.T) (*cluster, map[string]*protocol.Ping) {
+	c, pings := newCluster(t), map[string]*protocol.Ping{}
+	for _, r := range c.replicas {
+		r.chains.setNodes(&config.Topology{Nodes: []config.Node{{Name: "ferrow.standby", Role: config.ChainRole}}})
+	}
+	c.loses = func(sent envelope) bool {
+		if ping, isPing := sent.message.(*protocol.Ping); isPing && sent.to == "ferrow.standby" {
+			pings[sent.from] = ping
+		}
+		return sent.to == "ferrow.standby"
+	}
+	return c, pings
+}
+
+func TestALeaderThatWakesFromAPauseCallsNoBlockOfItsSuccessorClosed(t *testing.T) {
+	c, pings := newClusterWithStandby(t)
+	paused := c.leader()
+	paused.dead = true
+	c.run(time.Second)
+	block := c.propose()
+	c.runUntil(c.seal(block).Add(50 * time.Millisecond))
+	c.expectLegsIn(block)
+
+	paused.Tick(c.now)
+	delete(pings, paused.name)
+	c.step()
+	if ping := pings[paused.name]; ping.Closed >= block {
+		t.Errorf("its Ping closes block %d at %+v, without its successor's leg", ping.Closed, ping.CommitCursor)
+	}
+}
+
+func TestAnIdleLogClosesEachBlockOfAChainWithAStandbyBeforeItsSeal(t *testing.T) {
+	c, pings := newClusterWithStandby(t)
+	for block := promise.BlockNumber(2); block < 5; block++ {
+		before := c.leader().Replica.Last().Index
+		c.runUntil(c.seal(block))
+		for _, r := range c.replicas {
+			if closed := pings[r.name].Closed; closed != block {
+				t.Errorf("at the seal of block %d, %s has closed block %d", block, r.name, closed)
+			}
+		}
+		if entries := c.leader().Replica.Last().Index - before; entries > 2 {
+			t.Errorf("block %d took %d entries", block, entries)
 		}
 	}
 }

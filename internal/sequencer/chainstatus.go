@@ -156,7 +156,9 @@ func (cm *chainMonitor) ping(leading bool, settlementHeight uint64, openSlot fun
 			SentMs:            uint64(cm.now.UnixMilli()),
 			CommitCursor:      cm.keeper.book.CommitCursor(i),
 			Final:             cm.keeper.book.Final(i),
+			Closed:            max(cm.keeper.book.FirstOpen(i), 1) - 1,
 			Leading:           leading,
+			Term:              cm.Replica.Term(),
 			SuggestedGasPrice: openSlot(i).SuggestedGasPrice,
 			Skipped:           max(cm.keeper.book.Fence, 1) - 1,
 			Behind:            cm.keeper.mayLackSignedLegs(),
@@ -164,7 +166,6 @@ func (cm *chainMonitor) ping(leading bool, settlementHeight uint64, openSlot fun
 			FailingOver:       cm.failover.isUnderWay,
 			SettlementHeight:  settlementHeight,
 		}
-		m.Closed = cm.lastClosed(i, leading && !m.Behind)
 		for _, n := range c.nodes {
 			m.ID = n.nextPing
 			n.nextPing++

@@ -54,7 +54,8 @@ type intake struct {
 	logPaidUntil time.Time
 	// nextSettlementHeight is the lowest settlement height that has not been proposed.
 	nextSettlementHeight uint64
-	// mayProposeCleanup is set by each tick and cleared by each proposal, so cleanup gets at most one entry in a tick.
+	// mayProposeCleanup is set by each tick and cleared by each proposal, so cleanup and the closing of blocks get at
+	// most one entry in a tick.
 	mayProposeCleanup bool
 
 	override *admission.Override // the one that waits to be proposed, or nil
@@ -152,11 +153,12 @@ func (in *intake) propose() {
 }
 
 // proposeNext proposes one entry, and reports whether there was a reason to: queued frames, a new settlement height, a
-// request of the operator, or cleanup and reviews that the book does only when it gets an entry.
+// request of the operator, or what the book does only when it gets an entry: cleanup, reviews and closing blocks.
 func (in *intake) proposeNext() bool {
 	hasOperatorWork := in.override != nil || len(in.pauses.unproposed) > 0 || len(in.importer.chunks) > 0
 	needsSettlement := in.settlement.status.Height >= in.nextSettlementHeight
-	needsCleanup := in.mayProposeCleanup && in.keeper.undecided() == 0 && in.keeper.book.Busy()
+	needsCleanup := in.mayProposeCleanup && in.keeper.undecided() == 0 &&
+		(in.keeper.book.Busy() || in.proposer.hasBlockToClose())
 	needsReview := in.needsReview()
 	if len(in.queue) == 0 && !needsSettlement && !needsCleanup && !needsReview && !hasOperatorWork {
 		return false

@@ -84,6 +84,21 @@ func (p *proposer) wouldBlameAChainForAPause() bool {
 	return false
 }
 
+// hasBlockToClose reports whether an entry would close a block of a chain with a standby. Its nodes seal on time only
+// what the decided log has closed, since a leader that went by its clock might have been deposed without knowing.
+func (p *proposer) hasBlockToClose() bool {
+	for chain := range p.keeper.book.Genesis().Running {
+		if len(p.windows.chains.links[chain].nodes) == 1 || chain >= len(p.cache.windows) {
+			continue
+		}
+		window := p.windows.blockWindow(chain, p.commitMargin)
+		if window.FirstOpen() > max(p.keeper.book.FirstOpen(chain), p.cache.windows[chain].FirstOpen()) {
+			return true
+		}
+	}
+	return false
+}
+
 // newEntry returns an entry without requests, which has the time since the last entry and the current block windows.
 func (p *proposer) newEntry() *admission.Entry {
 	passed := p.now.Sub(p.accountedUntil).Truncate(time.Millisecond)

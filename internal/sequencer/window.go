@@ -149,7 +149,7 @@ func (v *settlementView) lastOpenable(chain int) promise.BlockNumber {
 // noteProposed notes the block windows of an entry that this replica has proposed.
 func (w *windowChooser) noteProposed(windows admission.BlockWindows) {
 	for chain, window := range windows.All {
-		w.firstProposed[chain] = max(w.firstProposed[chain], window.First, window.Due+1)
+		w.firstProposed[chain] = max(w.firstProposed[chain], window.FirstOpen())
 	}
 }
 

@@ -35,6 +35,9 @@ func (w *BlockWindow) Equal(other *BlockWindow) bool {
 	return w.terms() == other.terms() && w.HeldAfter == other.HeldAfter && slices.Equal(w.Held, other.Held)
 }
 
+// FirstOpen returns the first block that an entry with this window does not close for good.
+func (w *BlockWindow) FirstOpen() promise.BlockNumber { return max(w.First, w.Due+1) }
+
 // windowTerms are the part of a block window that later entries still need.
 type windowTerms struct {
 	First, Due promise.BlockNumber
