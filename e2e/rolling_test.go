@@ -13,7 +13,7 @@ import (
 )
 
 // releaseBefore is the commit of the release before this one.
-const releaseBefore = "862be762"
+const releaseBefore = "16cebb7f"
 
 // TestTheReleaseBeforeIsUpgradedWithNoStop upgrades every node of that release in turn, under its own load and audit.
 // One node of each role goes back, and the replicas among them lead. Then all run this release, and its rules start.
@@ -25,7 +25,7 @@ func TestTheReleaseBeforeIsUpgradedWithNoStop(t *testing.T) {
 	admin := func(args ...string) []string { return append([]string{"admin", "--dir", old.dir}, args...) }
 
 	for _, role := range []config.Role{config.Gateway, config.Sequencer, config.Settlement, config.Oracle, config.ChainRole} {
-		fails(t, "runs release 3", admin("finish-upgrade")...)
+		fails(t, "runs release 4", admin("finish-upgrade")...)
 		for _, node := range old.nodes {
 			if node.Role == role {
 				old.restartWith(harness.Binary, node.Name)

@@ -4,8 +4,6 @@ import (
 	"context"
 	"runtime"
 	"time"
-
-	"github.com/keelhaul/keelhaul/internal/core/protocol"
 )
 
 // maxUnsignedReplies bounds the replies that wait for a signing goroutine. Any other is signed when it is released.
@@ -54,11 +52,7 @@ func (h *nodeHost) answer(reply *Reply) {
 		return
 	}
 	if answer != nil && sharingLevel(h.sharing.Load()) >= sharesWork {
-		h.Transport.PostUnfinished(reply.Gateway, answer, func() {
-			if h.Transport.Version(reply.Gateway) >= protocol.TreeBuilderVersion {
-				answer.OmitTrees()
-			}
-		})
+		h.Transport.PostUnfinished(reply.Gateway, answer, answer.OmitTrees)
 	} else if answer != nil {
 		h.Transport.Post(reply.Gateway, answer)
 	}

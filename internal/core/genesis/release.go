@@ -14,8 +14,10 @@ const (
 	Release3 Release = 3
 	// Release4 makes and loses no ether when chains join and leave, and takes only announced deposits.
 	Release4 Release = 4
+	// Release5 corrects rules of the record and of the book. CHANGELOG.md lists them.
+	Release5 Release = 5
 	// LatestRelease is this program's own release.
-	LatestRelease = Release4
+	LatestRelease = Release5
 )
 
 // FirstRelease returns the release that is in force at block 0.

@@ -13,9 +13,6 @@ import (
 // A batch's tree is a third of an Answer, and most of one that comes in parts. Under heavy load the leader omits it, and
 // the gateway builds it again from the promises. That hashes them twice, but gateways can be added, and leaders cannot.
 
-// TreeBuilderVersion is the first in which a gateway can do that.
-const TreeBuilderVersion Version = 12
-
 // FlattenTree returns a tree in the form of SignedBatch.Tree.
 func FlattenTree(tree promise.Tree) []byte {
 	flat := make([]byte, 0, len(tree)*common.HashLength)

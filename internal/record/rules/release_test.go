@@ -28,7 +28,9 @@ func TestAReleaseStartsOnlyInABlockThatStopsTheReleaseBefore(t *testing.T) {
 		{"a leader of release 2 wrote the block", 3, 0, genesis.Release2, 3, 4},
 		{"the next is in order", 3, genesis.Release3, genesis.Release3, 5, 5},
 		{"a leader of release 3 wrote the block", 4, 0, genesis.Release3, 3, 5},
-		{"the last is in order", 4, genesis.Release4, genesis.Release4, 6, 6},
+		{"release 4 is in order", 4, genesis.Release4, genesis.Release4, 6, 6},
+		{"a leader of release 4 wrote the block", 5, 0, genesis.Release4, 3, 6},
+		{"the last is in order", 5, genesis.Release5, genesis.Release5, 7, 7},
 	} {
 		g.Body.MayStart = step.mayStart
 		g.EndBlock(g.OperatorTxOf(record.StartRelease, step.asked, common.Address{}))

@@ -29,8 +29,10 @@ const (
 	Rules8 Rules = 8
 	// Rules9 are the rules of genesis.Release4.
 	Rules9 Rules = 9
+	// Rules10 are the rules of genesis.Release5.
+	Rules10 Rules = 10
 	// LatestRules is the newest version that this release can run.
-	LatestRules = Rules9
+	LatestRules = Rules10
 )
 
 // RulesOf returns the version under which a leader writes while a release is in force.
