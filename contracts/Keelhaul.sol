@@ -60,6 +60,8 @@ library Keelhaul {
     error UnsupportedTransaction();
     error WrongChain();
     error WrongRecipient();
+    /// The recipient is a contract. Its code may revert the payment, which keeps the promise all the same.
+    error RecipientHasCode();
     error AmountTooLow(uint256 amount);
 
     bytes1 private constant ACCESS_LIST_TYPE = 0x01; // EIP-2930
@@ -112,6 +114,8 @@ library Keelhaul {
     /// @notice Reverts unless `transaction` is the leg's transaction, and pays `recipient` at least `minAmount` wei on
     /// `chainId`. This function does not check the receipt, so take the leg from a receipt that `verify` has accepted.
     /// @param transaction The signed transaction, as `eth_sendRawTransaction` takes it.
+    /// @param recipient An account without code, since a payment to a contract may revert. This function can check that
+    /// only on its own chain. For another EVM chain the caller must, as examples/relayer.js does.
     /// @return amount The transaction's value. Tokens that its data may move do not count.
     function verifyPayment(
         Leg calldata leg,
@@ -119,7 +123,7 @@ library Keelhaul {
         uint64 chainId,
         address recipient,
         uint256 minAmount
-    ) internal pure returns (uint256 amount) {
+    ) internal view returns (uint256 amount) {
         if (keccak256(transaction) != leg.txHash) revert WrongTransaction();
         (uint256 signedChainId, Memory.Slice to, Memory.Slice value) = decodeTransaction(transaction);
         if (leg.chainId != chainId || signedChainId != chainId) revert WrongChain();
@@ -127,6 +131,7 @@ library Keelhaul {
         // A contract creation has an empty recipient, which RLP.readAddress would read as the zero address.
         bool hasRecipient = Memory.length(to) == ENCODED_ADDRESS_BYTES;
         if (!hasRecipient || RLP.readAddress(to) != recipient) revert WrongRecipient();
+        if (chainId == block.chainid && recipient.code.length != 0) revert RecipientHasCode();
 
         amount = RLP.readUint256(value);
         if (amount < minAmount) revert AmountTooLow(amount);

@@ -7,7 +7,8 @@ import {Keelhaul} from "@keelhaul/contracts/Keelhaul.sol";
 /// vault on one chain.
 /// @dev A receipt verifies for ever, also after its promise has broken, and this contract cannot see settlement. So
 /// only the relayer, who deployed it, may present receipts. The relayer asks for each promise itself, with a leg of its
-/// own first, so that it is the beneficiary, and checks that the promise has not broken.
+/// own first, so that it is the beneficiary, and checks that the promise has not broken. It also checks that the vault
+/// can have no code, which could revert a deposit whose promise is kept.
 contract Bridge {
     using Keelhaul for Keelhaul.Receipt;
     using Keelhaul for Keelhaul.Leg;

@@ -182,8 +182,34 @@ test('the relayer does not present a promise that has broken', async () => {
   const bridge = await deployBridge()
   const [own, deposit] = [await signDeposit('eip1559', { nonce: 3 }), await signDeposit('eip1559')]
   const { statement, ...signed } = await signReceipt([own, deposit])
-  const keelhaul = { promise: () => ({ ...signed, promise: statement }), getVerdict: () => ({ status: 'broken' }) }
+  const keelhaul = {
+    getNetwork: () => ({ chains: [{ chainId: BigInt(depositChain) }] }),
+    promise: () => ({ ...signed, promise: statement }),
+    getVerdict: () => ({ status: 'broken' }),
+  }
   await assert.rejects(relay(keelhaul, bridge, own, deposit), /has broken/)
+})
+
+test('a payment to a contract, which may revert, is no deposit', async () => {
+  const [chainId, { address: to }] = [await evm.getChainId(), await deployBridge()]
+  const bridge = await deploy('Bridge', domain.chainId, domain.salt, [signer.address], chainId, to)
+  await assertRefused(bridge, 'RecipientHasCode', await signDeposit('eip1559', { chainId, to }), { chainId })
+})
+
+test('on an EVM chain, the relayer sends only a deposit that cannot revert', async () => {
+  const deposit = await signDeposit('eip1559')
+  const keelhaul = {
+    getNetwork: () => ({ chains: [{ chainId: BigInt(depositChain), engine: 'evm' }] }),
+    promise: () => Promise.reject(new Error('it was sent')),
+  }
+  const chainWith = (nonce, code) => ({ getChainId: () => depositChain, getTransactionCount: () => nonce, getCode: () => code })
+  for (const [chain, outcome] of [
+    [undefined, /needs a client/],
+    [chainWith(1, '0x00'), /could revert/],
+    [chainWith(0), /could revert/],
+    [chainWith(1), /it was sent/],
+  ])
+    await assert.rejects(relay(keelhaul, undefined, deposit, deposit, chain), outcome)
 })
 
 test('other kinds of transaction are refused', async () => {
