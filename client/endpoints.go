@@ -123,8 +123,6 @@ type method struct {
 	name string
 	// ifUnanswered is the error that a call ends in if an attempt may have arrived and no attempt was answered.
 	ifUnanswered Reason
-	// mayRunLate is true if a copy of a call that a gateway still holds can succeed after another copy was refused.
-	mayRunLate bool
 	// isUrgent is true for the calls on the way to a receipt, which a gateway usually answers at once.
 	isUrgent bool
 	// mayWait is true if a call may wait in the book. Its batch then gives up its turn to others.
@@ -143,8 +141,8 @@ type rpcCall struct {
 	err    error
 	// mayHaveRun is set once an attempt has ended without telling whether the call took effect.
 	mayHaveRun bool
-	// expiresWithAllCopies is set if ErrExpired settles the call, because no copy of it has other limits.
-	expiresWithAllCopies bool
+	// alsoForGood has the reasons that rule out every copy of this call, beside those that do so for any.
+	alsoForGood []Reason
 	// isTurnedAway is set if err is one node's objection to the whole message, such as to its API key. That says
 	// nothing about the call.
 	isTurnedAway bool
@@ -165,6 +163,13 @@ func (c *rpcCall) isAnswered() bool {
 func (c *rpcCall) mayDoBetterElsewhere() bool {
 	isDown := errors.Is(c.err, ErrUnavailable) || errors.Is(c.err, ErrOutcomeUnknown)
 	return !c.isAnswered() || isDown || errors.Is(c.err, ErrPruned)
+}
+
+// isRefusedForGood reports whether the latest attempt's refusal rules out the copies that nodes may still hold. Whether a
+// request's nonce that is too low stays so is for Client.explainSpentNonce to find out.
+func (c *rpcCall) isRefusedForGood() bool {
+	reason, _ := errors.AsType[Reason](c.err)
+	return reason.IsForGood() || slices.Contains(c.alsoForGood, reason)
 }
 
 // decodeInto returns an accept function that sets the variable to which result points, unless result is nil.
@@ -244,18 +249,15 @@ func (m method) toSendAgain(calls []*rpcCall) (again []*rpcCall) {
 	for _, c := range calls {
 		refusal, answered := errors.AsType[*Error](c.err)
 		switch {
-		case c.err == nil, answered && refusal.Receipt != nil, c.expiresWithAllCopies && errors.Is(c.err, ErrExpired):
+		case c.err == nil, answered && refusal.Receipt != nil, errors.Is(c.err, ErrExpired) && c.isRefusedForGood():
 			continue
 		case neverSent(c.err), c.isTurnedAway, errors.Is(c.err, ErrUnavailable), errors.Is(c.err, ErrPruned):
 			// This attempt has certainly had no effect, and another node may do better.
 		case !answered, refusal.Reason == "", errors.Is(c.err, ErrOutcomeUnknown):
 			// An error without a reason comes from a failing node, or from a proxy.
 			c.mayHaveRun = true
-		case c.mayHaveRun && m.ifUnanswered == ErrOutcomeUnknown && isTransient(c.err):
-			// A refusal for one gateway's load says nothing about the earlier attempt.
-		case c.mayHaveRun && m.mayRunLate && !isWrongRequest(c.err) && !errors.Is(c.err, ErrNonceTooLow):
-			// The cause of the refusal may pass before the earlier attempt arrives. Whether a nonce that is too low
-			// stays so is for Client.explainSpentNonce to find out.
+		case c.mayHaveRun && m.ifUnanswered == ErrOutcomeUnknown && !c.isRefusedForGood():
+			// The cause of the refusal may pass before the earlier attempt arrives.
 		case len(again) > 0:
 			// The refusal may be due to the gap in the nonces that an earlier, unfinished call has left.
 		default:
@@ -394,7 +396,7 @@ func isTransient(err error) bool {
 // isBusy reports whether err is a refusal because of a node's load or its rate limit.
 func isBusy(err error) bool { return errors.Is(err, ErrOverloaded) || errors.Is(err, ErrRateLimited) }
 
-// isWrongRequest reports whether err is a refusal that every copy of the request gets, whenever it arrives.
+// isWrongRequest reports whether err objects to the call itself, so that it is no use to repeat the call now.
 func isWrongRequest(err error) bool {
 	reason, _ := errors.AsType[Reason](err)
 	return slices.Contains([]Reason{

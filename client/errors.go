@@ -1,6 +1,9 @@
 package client
 
-import "github.com/keelhaul/keelhaul/promise"
+import (
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/promise"
+)
 
 // A Reason says why a call failed. It is the value of error.data.reason in the JSON-RPC error. Test for a Reason with
 // errors.Is. After any reason but ErrOutcomeUnknown, ErrAlreadyKnown and ErrAlreadyIncluded, the request has reserved
@@ -13,6 +16,17 @@ type Reason string
 
 // Error returns the reason as the API spells it.
 func (r Reason) Error() string { return string(r) }
+
+// IsForGood reports whether no later state of the network can undo a refusal. It then holds for the copies of the call that
+// other processes have sent, too.
+func (r Reason) IsForGood() bool {
+	for known := range refusal.Count {
+		if known.String() == string(r) {
+			return refusal.IsForGood(known)
+		}
+	}
+	return false
+}
 
 // ErrAlreadyIncluded means that a transaction of the request is in a block, so it must not be signed again. The Client
 // finds this out from the chain when a request is sent again after the gateways have forgotten its receipt.

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"crypto/ecdsa"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"math/big"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -16,6 +18,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -91,45 +94,129 @@ type Payouts struct {
 	Payouts []Payout
 }
 
-// find returns the payout with a nonce below p.Nonce.
-func (p *Payouts) find(nonce uint64) (Payout, error) {
-	if i := slices.IndexFunc(p.Payouts, func(p Payout) bool { return p.Nonce == nonce }); i >= 0 {
-		return p.Payouts[i], nil
-	}
-	return Payout{}, fmt.Errorf("%w: payout %d is settled, and not among the account's latest", ErrPruned, nonce)
+// A ledgerAccount is a result of keelhaul_getPayouts.
+type ledgerAccount struct {
+	Payouts
+	// hasRelease5 says that the nodes take a payout's tag, and find a payout by its nonce.
+	hasRelease5 bool
 }
 
 // Payouts returns an account's balance in the ledger, and its latest payouts.
 func (r *Record) Payouts(ctx context.Context, account common.Address) (Payouts, error) {
-	var in struct {
-		Balance, PaidOut hexutil.Big
-		Nonce            hexutil.Uint64
-		Payouts          []Payout
-	}
-	if err := r.nodes.read(ctx, &in, "keelhaul_getPayouts", account); err != nil {
-		return Payouts{}, err
-	}
-	return Payouts{in.Balance.ToInt(), in.PaidOut.ToInt(), uint64(in.Nonce), in.Payouts}, nil
+	a, err := r.readAccount(ctx, account)
+	return a.Payouts, err
 }
 
-// SendPayout sends a signed payout, and returns once it is in the record. It is safe to repeat.
+func (r *Record) readAccount(ctx context.Context, params ...any) (ledgerAccount, error) {
+	var in struct {
+		Balance, PaidOut hexutil.Big
+		Nonce, Release   hexutil.Uint64
+		Payouts          []Payout
+	}
+	if err := r.nodes.read(ctx, &in, "keelhaul_getPayouts", params...); err != nil {
+		return ledgerAccount{}, err
+	}
+	payouts := Payouts{in.Balance.ToInt(), in.PaidOut.ToInt(), uint64(in.Nonce), in.Payouts}
+	return ledgerAccount{payouts, genesis.Release(in.Release) >= genesis.Release5}, nil
+}
+
+// findPayout returns the payout of an address whose nonce is below that of its account.
+func (r *Record) findPayout(ctx context.Context, address common.Address, a ledgerAccount, nonce uint64) (_ Payout, err error) {
+	hasNonce := func(p Payout) bool { return p.Nonce == nonce }
+	if a.hasRelease5 && !slices.ContainsFunc(a.Payouts.Payouts, hasNonce) {
+		if a, err = r.readAccount(ctx, address, hexutil.Uint64(nonce)); err != nil {
+			return Payout{}, err
+		}
+	}
+	if i := slices.IndexFunc(a.Payouts.Payouts, hasNonce); i >= 0 {
+		return a.Payouts.Payouts[i], nil
+	}
+	return Payout{}, fmt.Errorf("%w: payout %d was made and settled long ago; see the account's statement", ErrPruned, nonce)
+}
+
+// SendPayout sends a signed payout, and returns once it is in the record. It is safe to repeat. A node that was silent may
+// still forward its copy, so from then on every refusal that may pass is ErrOutcomeUnknown, until the nonce is used.
 func (r *Record) SendPayout(ctx context.Context, order *promise.Payout) error {
+	return r.sendPayout(ctx, order, false)
+}
+
+// sendPayout is SendPayout. With isTagged, an equal payout of another call does not count as this one.
+func (r *Record) sendPayout(ctx context.Context, order *promise.Payout, isTagged bool) error {
 	const mayRepeat = true
-	return r.nodes.write(ctx, nil, "keelhaul_payout", order, mayRepeat)
+	call := &rpcCall{params: []any{order, mayRepeat}, accept: decodeInto(nil), alsoForGood: []Reason{ErrUnknownChain}}
+	if isTagged {
+		call.params = append(call.params, hexutil.Uint64(rand.Uint64()|1))
+	}
+	id := payoutID(order.Account, order.Nonce)
+	_, call.mayHaveRun = r.unresolvedPayouts.find(id)
+	r.nodes.callAll(ctx, method{name: "keelhaul_payout", ifUnanswered: ErrOutcomeUnknown, limits: []limit{readLimit}}, []*rpcCall{call})
+	switch {
+	case errors.Is(call.err, ErrOutcomeUnknown):
+		r.unresolvedPayouts.add(id, sentCopies{})
+	case errors.Is(call.err, ErrAlreadyKnown):
+		return nonceIsTaken(order, order.Nonce+1)
+	}
+	return call.err
+}
+
+func payoutID(account common.Address, nonce uint64) common.Hash {
+	return common.BytesToHash(binary.BigEndian.AppendUint64(account[:], nonce))
+}
+
+func nonceIsTaken(order *promise.Payout, next uint64) error {
+	return &Error{Reason: ErrNonceTooLow, ExpectedNonce: next, Message: fmt.Sprintf(
+		"nonce_too_low: another payout of %s had nonce %d, so this one was not made; the next has nonce %d", order.Account, order.Nonce, next)}
+}
+
+// awaitPayersTurn waits until no other call is using an account's next nonce. The caller must then call done.
+func (r *Record) awaitPayersTurn(ctx context.Context, account common.Address) (done func(), err error) {
+	own := make(chan struct{})
+	for {
+		other, isTaken := r.payers.LoadOrStore(account, own)
+		if !isTaken {
+			return func() { r.payers.Delete(account); close(own) }, nil
+		}
+		select {
+		case <-other.(chan struct{}):
+		case <-ctx.Done():
+			return nil, fmt.Errorf("%w: gave up behind another payout of %s (%w)", ErrUnavailable, account, ctx.Err())
+		}
+	}
 }
 
 // Payout moves ether that the ledger has paid to the key's address onto a chain. It returns once the payout is in the
 // record, and WaitForPayout waits for the chain. With ErrOutcomeUnknown it returns the payout too: repeat the call with
 // that Nonce.
+//
+// Calls for one key take turns. If another process takes the nonce first, even for an equal payout, the error is ErrNonceTooLow.
 func (c *Client) Payout(ctx context.Context, key *ecdsa.PrivateKey, options PayoutOptions) (Payout, error) {
 	address := crypto.PubkeyToAddress(key.PublicKey)
-	account, err := c.Payouts(ctx, address)
+	if options.Nonce == nil {
+		done, err := c.awaitPayersTurn(ctx, address)
+		if err != nil {
+			return Payout{}, err
+		}
+		defer done()
+		return c.payOut(ctx, key, options)
+	}
+	p, err := c.payOut(ctx, key, options)
+	_, isUnresolved := c.unresolvedPayouts.find(payoutID(address, *options.Nonce))
+	isSettled := err == nil || errors.Is(err, ErrNonceTooLow) || errors.Is(err, ErrUnknownChain) || errors.Is(err, ErrMalformed)
+	if isUnresolved && !isSettled && !errors.Is(err, ErrOutcomeUnknown) {
+		return Payout{Account: address, Nonce: *options.Nonce}, fmt.Errorf("%w: the payout could not be sent again: %v", ErrOutcomeUnknown, err)
+	}
+	return p, err
+}
+
+func (c *Client) payOut(ctx context.Context, key *ecdsa.PrivateKey, options PayoutOptions) (Payout, error) {
+	address := crypto.PubkeyToAddress(key.PublicKey)
+	account, err := c.readAccount(ctx, address)
 	if err != nil {
 		return Payout{}, err
 	}
 	order := &promise.Payout{Account: address, Nonce: *cmp.Or(options.Nonce, &account.Nonce), To: *cmp.Or(options.To, &address)}
 	if order.Nonce < account.Nonce {
-		return c.repeatedPayout(ctx, &account, order, &options)
+		return c.repeatedPayout(ctx, account, order, &options)
 	}
 	chain, err := c.Chain(ctx, options.Chain)
 	if err != nil {
@@ -149,7 +236,7 @@ func (c *Client) Payout(ctx context.Context, key *ecdsa.PrivateKey, options Payo
 	if err := order.Sign(c.Network().Domain, key); err != nil {
 		return Payout{}, err
 	}
-	if err = c.SendPayout(ctx, order); err != nil && !errors.Is(err, ErrOutcomeUnknown) {
+	if err = c.sendPayout(ctx, order, options.Nonce == nil && account.hasRelease5); err != nil && !errors.Is(err, ErrOutcomeUnknown) {
 		return Payout{}, err
 	}
 	return Payout{
@@ -159,8 +246,8 @@ func (c *Client) Payout(ctx context.Context, key *ecdsa.PrivateKey, options Payo
 }
 
 // repeatedPayout returns the payout that has the order's nonce already, if it is one that the options describe.
-func (c *Client) repeatedPayout(ctx context.Context, account *Payouts, order *promise.Payout, options *PayoutOptions) (Payout, error) {
-	earlier, err := account.find(order.Nonce)
+func (c *Client) repeatedPayout(ctx context.Context, account ledgerAccount, order *promise.Payout, options *PayoutOptions) (Payout, error) {
+	earlier, err := c.findPayout(ctx, order.Account, account, order.Nonce)
 	if err == nil && c.Network().lacksChain(earlier.ChainID) {
 		err = c.refreshNetworkIfOlder(ctx, 0)
 	}
@@ -169,8 +256,7 @@ func (c *Client) repeatedPayout(ctx context.Context, account *Payouts, order *pr
 	}
 	chain, _ := c.Network().ChainByID(earlier.ChainID)
 	if chain.Name != options.Chain || earlier.To != order.To || earlier.Amount.Cmp(cmp.Or(options.Amount, earlier.Amount)) != 0 {
-		return Payout{}, &Error{Reason: ErrNonceTooLow, ExpectedNonce: account.Nonce, Message: fmt.Sprintf(
-			"nonce_too_low: another payout of %s had nonce %d; the next has nonce %d", order.Account, order.Nonce, account.Nonce)}
+		return Payout{}, nonceIsTaken(order, account.Nonce)
 	}
 	return earlier, nil
 }
@@ -179,29 +265,50 @@ func (c *Client) repeatedPayout(ctx context.Context, account *Payouts, order *pr
 func (c *Client) WaitForPayout(ctx context.Context, p Payout) (Payout, error) {
 	p, err := c.Record.WaitForPayout(ctx, p)
 	for ; err == nil || isTransient(err) && ctx.Err() == nil; rpcclient.Sleep(ctx, recordPollInterval/4) {
-		type slot struct{ ChainID, FinalBlock hexutil.Uint64 }
-		var slots []slot
-		isBehind := func(s slot) bool {
-			return uint64(s.ChainID) == p.ChainID && uint64(s.FinalBlock) < uint64(p.BlockNumber)
-		}
-		if err = c.gateways.read(ctx, &slots, "keelhaul_slots"); err == nil && !slices.ContainsFunc(slots, isBehind) {
+		var isSpendable bool
+		if isSpendable, err = c.isSpendable(ctx, &p); isSpendable {
 			break
 		}
 	}
 	return p, err
 }
 
+// isSpendable reports whether the sequencers count a credited payout. A gateway that hears no leader accepts nothing, and
+// would never say so. The next gateway is asked then.
+func (c *Client) isSpendable(ctx context.Context, p *Payout) (isSpendable bool, err error) {
+	type slot struct {
+		ChainID, FinalBlock hexutil.Uint64
+		Accepting           bool
+	}
+	accept := func(text json.RawMessage) error {
+		var slots []slot
+		if err := decodeInto(&slots)(text); err != nil {
+			return err
+		}
+		isSpendable = !slices.ContainsFunc(slots, func(s slot) bool {
+			return uint64(s.ChainID) == p.ChainID && uint64(s.FinalBlock) < uint64(p.BlockNumber)
+		})
+		if !isSpendable && !slices.ContainsFunc(slots, func(s slot) bool { return s.Accepting }) {
+			return errors.New("the gateway may not hear the sequencers")
+		}
+		return nil
+	}
+	err = c.gateways.callOne(ctx, method{name: "keelhaul_slots", ifUnanswered: ErrUnavailable, limits: []limit{readLimit}}, accept)
+	return isSpendable, err
+}
+
 // WaitForPayout waits, also through outages, until a final block has credited a payout, or ctx ends. If the chain closes
 // first, the error is ErrPayoutReturned.
 func (r *Record) WaitForPayout(ctx context.Context, p Payout) (Payout, error) {
 	for ; ctx.Err() == nil; rpcclient.Sleep(ctx, recordPollInterval) {
-		account, err := r.Payouts(ctx, p.Account)
+		account, err := r.readAccount(ctx, p.Account)
 		if err != nil && !isTransient(err) {
 			return p, err
 		} else if err != nil || account.Nonce <= p.Nonce {
 			continue
 		}
-		switch found, err := account.find(p.Nonce); {
+		switch found, err := r.findPayout(ctx, p.Account, account, p.Nonce); {
+		case isTransient(err):
 		case err != nil:
 			return p, err
 		case found.Hash != p.Hash:

@@ -82,7 +82,7 @@ func (c *Client) promiseAll(ctx context.Context, requests []*Future) {
 		if f.err == nil {
 			calls = append(calls, &rpcCall{
 				params: []any{param}, accept: c.acceptReceipt(f, check),
-				mayHaveRun: isUnresolved, expiresWithAllCopies: !f.copies.haveOtherLimits,
+				mayHaveRun: isUnresolved, alsoForGood: c.alsoForGood(f),
 			})
 			sent = append(sent, f)
 		} else if isUnresolved {
@@ -92,7 +92,7 @@ func (c *Client) promiseAll(ctx context.Context, requests []*Future) {
 	if len(calls) == 0 {
 		return
 	}
-	m := method{name: "keelhaul_promise", ifUnanswered: ErrOutcomeUnknown, mayRunLate: true, limits: []limit{requestLimit}}
+	m := method{name: "keelhaul_promise", ifUnanswered: ErrOutcomeUnknown, limits: []limit{requestLimit}}
 	m.isUrgent, m.mayWait = true, true
 	c.gateways.callAll(ctx, m, calls)
 	lookups, cancel := context.WithTimeout(ctx, callTimeout)

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,6 +24,9 @@ const maxUnresolved = 4 * maxQueued
 // clockMargin is how far this machine's clock may be ahead of the sequencers'. A receipt's check allows half.
 const clockMargin = time.Minute
 
+// depositVault takes only the transfers that the record has announced.
+var depositVault = common.HexToAddress("0x4b65656c6861756c000000000000000000000002")
+
 // errMayBePruned means that the chain cannot tell whether a transaction was included, now or later.
 var errMayBePruned = errors.New("a nonce is used, and the chain has pruned blocks that may have held these very " +
 	"transactions; do not repeat the payment unless your own records show that it was not made")
@@ -38,12 +42,17 @@ type sentCopies struct {
 	haveOtherLimits bool
 }
 
+// differFrom reports whether some of the copies may expire later than the others. Those of a payout have no options.
+func (s *sentCopies) differFrom(other *sentCopies) bool {
+	return s.haveOtherLimits || (s.sent != nil && !s.sent.hasSameLimits(other.sent))
+}
+
 // recall reports whether an earlier call for a request has ended in ErrOutcomeUnknown. If so, the request takes over
 // what is known of that call's copies.
 func (c *Client) recall(f *Future) (isUnresolved bool) {
 	earlier, isUnresolved := c.unresolved.find(f.request.id())
-	switch {
-	case isUnresolved && earlier.asked.hasSameLimits(&f.request.Options):
+	switch asked := &f.request.Options; {
+	case isUnresolved && (asked.hasSameLimits(&earlier.asked) || asked.hasSameLimits(earlier.sent)):
 		f.copies = earlier
 		f.copies.sent = new(*earlier.sent)
 		f.copies.sent.MinPenalty, f.copies.sent.Penalty = f.request.MinPenalty, f.request.Penalty
@@ -54,6 +63,23 @@ func (c *Client) recall(f *Future) (isUnresolved bool) {
 		f.copies.first = time.Now()
 	}
 	return isUnresolved
+}
+
+// alsoForGood returns the reasons that rule out every copy of this request, although they may pass for another: a later
+// limit may not have expired, a chain may be added, and the leader may yet hear that a deposit is announced.
+func (c *Client) alsoForGood(f *Future) []Reason {
+	paysVault := func(tx *types.Transaction) bool { return tx.To() != nil && *tx.To() == depositVault }
+	reasons := make([]Reason, 0, 3)
+	if !f.copies.haveOtherLimits {
+		reasons = append(reasons, ErrExpired)
+	}
+	if !slices.ContainsFunc(f.request.chainIDs(), c.Network().lacksChain) {
+		reasons = append(reasons, ErrUnknownChain)
+	}
+	if !slices.ContainsFunc(f.request.Txs, paysVault) {
+		reasons = append(reasons, ErrUnsupported)
+	}
+	return reasons
 }
 
 // A requestSet holds at least the latest maxUnresolved request IDs that were added. Its zero value is empty.
@@ -68,7 +94,7 @@ func (s *requestSet) add(id common.Hash, copies sentCopies) {
 	if s.newer == nil || len(s.newer) == maxUnresolved {
 		s.newer, s.older = map[common.Hash]sentCopies{}, s.newer
 	}
-	if concurrent, found := s.newer[id]; found && (concurrent.haveOtherLimits || !concurrent.sent.hasSameLimits(copies.sent)) {
+	if concurrent, found := s.newer[id]; found && concurrent.differFrom(&copies) {
 		copies.haveOtherLimits = true
 	}
 	s.newer[id] = copies

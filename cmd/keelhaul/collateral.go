@@ -92,8 +92,8 @@ func (f *operatorTxFlags) record(ctx context.Context, s *settlementClient, tx *r
 	}
 	wasSigned := tx.Signature != [65]byte{}
 	if err != nil && wasSigned && jsonrpc.Inconclusive(err) {
-		return fmt.Errorf("%w\nThe operator transaction may still take effect. To be sure that it does so once, "+
-			"repeat this command with --nonce %d --tag %d", err, tx.Nonce, tx.Tag)
+		return promisedError{fmt.Errorf("%w\nThe operator transaction may still take effect. To be sure that it does so once, "+
+			"repeat this command with --nonce %d --tag %d", err, tx.Nonce, tx.Tag)}
 	}
 	if err != nil {
 		return err
@@ -119,7 +119,15 @@ func (f *operatorTxFlags) send(ctx context.Context, tx *record.OperatorTx) error
 		fmt.Printf("The key stays listed for %d settlement blocks. Receipts that it signs in that time still bind.\n",
 			rules.LookbackBlocks(s.Genesis))
 	}
-	return s.show(ctx)
+	return s.showAfterTx(ctx)
+}
+
+// showAfterTx is show for a command whose operator transaction has taken effect.
+func (s *settlementClient) showAfterTx(ctx context.Context) error {
+	if err := s.show(ctx); err != nil {
+		return promisedError{fmt.Errorf("%w\nThe command has taken effect, so do not repeat it", err)}
+	}
+	return nil
 }
 
 // A settlementClient calls whichever settlement member answers.
@@ -137,10 +145,15 @@ func (f *settlementFlags) connect() (*settlementClient, error) {
 }
 
 func (s *settlementClient) call(ctx context.Context, result any, method string, params ...any) error {
+	return s.act(ctx, nil, result, method, params...)
+}
+
+// act is jsonrpc.HedgedCaller.Act with a time limit.
+func (s *settlementClient) act(ctx context.Context, isForGood func(error) bool, result any, method string, params ...any) error {
 	// The last member is called only after the others have been given some time.
 	ctx, cancel := context.WithTimeout(ctx, 12*time.Second+settlement.SubmitTimeout(s.Genesis))
 	defer cancel()
-	return s.members.Call(ctx, result, method, params...)
+	return s.members.Act(ctx, isForGood, result, method, params...)
 }
 
 // sendNext gives an operator transaction the next nonce, signs it, and waits until it is in the record.
@@ -163,7 +176,7 @@ func (s *settlementClient) sendSigned(ctx context.Context, tx *record.OperatorTx
 	if err := tx.Sign(s.Genesis.Hash(), key); err != nil {
 		return err
 	}
-	return s.call(ctx, nil, "keelhaul_move", hexutil.Bytes((&record.Action{OperatorTx: tx}).Encode()))
+	return s.act(ctx, record.RulesOutOperatorTx, nil, "keelhaul_move", hexutil.Bytes((&record.Action{OperatorTx: tx}).Encode()))
 }
 
 // collateral is the result of keelhaul_collateral.
@@ -195,7 +208,9 @@ func (s *settlementClient) show(ctx context.Context) error {
 		Name   string
 		Surety *hexutil.Big
 	}
-	_ = s.call(ctx, &chains, "keelhaul_getTransit") // A member of release 2 has no such method.
+	if err := s.call(ctx, &chains, "keelhaul_getTransit"); err != nil {
+		return err
+	}
 	for _, chain := range chains {
 		if chain.Surety != nil {
 			printAmount("surety of "+chain.Name, chain.Surety)

@@ -74,7 +74,7 @@ func (c *depositCmd) Run(ctx context.Context) error {
 	if err := s.payDeposit(ctx, c.gatewaysOf(s.Network), tx.Nonce); err != nil {
 		return err
 	}
-	return s.show(ctx)
+	return s.showAfterTx(ctx)
 }
 
 // signTransfer returns the transaction that pays the deposit.
@@ -146,8 +146,7 @@ func (s *settlementClient) fundedDeposits(ctx context.Context) (all map[uint64]*
 		Name     string
 		Deposits []*fundedDeposit
 	}
-	// A member of release 2 answers that it has no such method.
-	if err := s.call(ctx, &chains, "keelhaul_getTransit"); jsonrpc.Inconclusive(err) {
+	if err := s.call(ctx, &chains, "keelhaul_getTransit"); err != nil {
 		return nil, false, err
 	}
 	all = map[uint64]*fundedDeposit{}
@@ -181,7 +180,7 @@ func (s *settlementClient) payDeposit(ctx context.Context, gateways []string, no
 			err = failure
 		}
 	}
-	return errors.Join(err, fmt.Errorf("the deposit's transfer is not final yet; repeat this command with --nonce %d", nonce))
+	return promisedError{errors.Join(err, fmt.Errorf("the deposit's transfer is not final yet; repeat this command with --nonce %d", nonce))}
 }
 
 // sendTransfer sends a deposit's transfer as a wallet would, which renews its promise if that has broken.
@@ -224,7 +223,7 @@ func (c *operatorPayoutCmd) Run(ctx context.Context) error {
 	}
 	gateways, err := client.Dial(ctx, c.gatewaysOf(network)...)
 	if err != nil {
-		return err
+		return c.unlessRepeated(err)
 	}
 	return c.payOut(ctx, gateways, key)
 }

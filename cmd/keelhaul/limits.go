@@ -63,11 +63,14 @@ func (f *limitFlags) options(
 		o.ExpiresAt = time.UnixMilli(*f.ExpiresAt)
 	}
 	for _, b := range f.Block {
-		chain, known := gateways.Network().Chain(b.chain)
-		if !known || !slices.Contains(chainIDs, chain.ChainID) {
+		i := slices.IndexFunc(chainIDs, func(id uint64) bool {
+			chain, _ := gateways.Network().ChainByID(id) // A repeat's chain may have been removed since.
+			return chain.Name == b.chain
+		})
+		if i < 0 {
 			return o, fmt.Errorf("--block names %q, on which the request has no leg", b.chain)
 		}
-		o.Blocks = append(o.Blocks, client.BlockRange{ChainID: chain.ChainID, Min: b.first, Max: b.last})
+		o.Blocks = append(o.Blocks, client.BlockRange{ChainID: chainIDs[i], Min: b.first, Max: b.last})
 	}
 	return gateways.AbsoluteOptions(ctx, o, called, chainIDs...)
 }

@@ -27,7 +27,7 @@ func (c *payoutCmd) Run(ctx context.Context) error {
 	}
 	gateways, err := c.dial(ctx)
 	if err != nil {
-		return err
+		return c.unlessRepeated(err)
 	}
 	return c.payOut(ctx, gateways, key)
 }
@@ -60,7 +60,7 @@ func (f *payoutFlags) payOut(ctx context.Context, gateways *client.Client, key *
 		return promisedError{fmt.Errorf("%w\nThe payout may still take effect. To be sure that it does so once, "+
 			"repeat this command with --nonce %d", err, p.Nonce)}
 	} else if err != nil {
-		return err
+		return f.unlessRepeated(err)
 	}
 	if !f.JSON {
 		fmt.Printf("Payout %d is in the record: %s ether to %s on %s.\n", p.Nonce, inEther(p.Amount), p.To, options.Chain)
@@ -74,11 +74,24 @@ func (f *payoutFlags) payOut(ctx context.Context, gateways *client.Client, key *
 	case err != nil:
 		return promisedError{fmt.Errorf("%w\nTo go on waiting, repeat this command with --nonce %d", err, p.Nonce)}
 	case f.JSON:
-		return printPayout(&p)
+		if err := printPayout(&p); err != nil {
+			return promisedError{fmt.Errorf("%w\nThe payout is made. To see it again, repeat this command with --nonce %d", err, p.Nonce)}
+		}
 	case f.Wait:
 		fmt.Printf("Block %d of %s has credited it, and it can be spent.\n", p.BlockNumber, options.Chain)
 	}
 	return nil
+}
+
+// unlessRepeated returns the failure of a run that has made no payout. With --nonce an earlier run may have, or its copy may
+// still arrive, so that is a promisedError unless it rules them out.
+func (f *payoutFlags) unlessRepeated(err error) error {
+	reason, _ := errors.AsType[client.Reason](err)
+	if f.Nonce == nil || reason.IsForGood() || reason == client.ErrUnknownChain {
+		return err
+	}
+	return promisedError{fmt.Errorf("%w\nThis run has paid nothing. If an earlier one had this nonce, its payout may be made "+
+		"all the same, so go on only with --nonce %d", err, *f.Nonce)}
 }
 
 func printPayout(p *client.Payout) error {

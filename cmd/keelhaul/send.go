@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math/big"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -34,8 +35,8 @@ type sendCmd struct {
 	Tip         gweiAmount `xor:"tip" placeholder:"GWEI" help:"Pay exactly this on top of the base fee, which buys a higher penalty (default: what the network asks)."`
 	MaxGasPrice gweiAmount `xor:"price" placeholder:"GWEI" help:"The highest gas price to pay when a chain is congested (default: 1000)."`
 	limitFlags
-	Bind  bool `xor:"bind" help:"Commit each leg to the others and to these terms, so that nobody can send it alone or on other terms."`
-	Quote bool `xor:"quote" help:"Only print the blocks, the prices and the penalty that the request would get now."`
+	Bind  *bool `xor:"bind" negatable:"" help:"Commit each leg to the others and to these terms, so that nobody can send it alone or on other terms (default: if there are several legs)."`
+	Quote bool  `xor:"quote" help:"Only print the blocks, the prices and the penalty that the request would get now."`
 
 	Out  string `type:"path" placeholder:"FILE" help:"Also save the receipt in this file."`
 	Wait bool   `xor:"wait" help:"Wait for the verdict too."`
@@ -59,7 +60,7 @@ func (c *sendCmd) Run(ctx context.Context) error {
 	}
 	gateways, err := c.dial(ctx)
 	if err != nil {
-		return err
+		return c.advise(err, nil, "")
 	}
 	if len(c.Tx) == 0 && len(c.Chains) == 0 {
 		c.Chains = []string{gateways.Network().Chains[0].Name}
@@ -171,7 +172,7 @@ func (s signedTxs) chainIDs() (ids []uint64) {
 // calls returns the key and the calls that the flags describe, and says in options whether they are bound.
 func (c *sendCmd) calls(options *client.Options) (*ecdsa.PrivateKey, []client.Call, error) {
 	options.Binding = client.BindNever
-	if c.Bind || c.Beneficiary != nil {
+	if *cmp.Or(c.Bind, new(len(c.Chains) > 1)) || c.Beneficiary != nil {
 		options.Binding = client.BindAlways
 	}
 	key, err := crypto.GenerateKey()
@@ -203,9 +204,9 @@ func (c *sendCmd) signAndSend(
 	if err != nil {
 		return nil, err
 	}
-	if c.Bind { // A network of release 2 would ignore the binding. It also gives no quote.
+	if c.Bind != nil && *c.Bind { // A network of release 2 would ignore the binding. It also gives no quote.
 		_, err := gateways.Quote(ctx, client.Options{}, calls[0])
-		if errors.Is(err, client.ErrMalformed) || errors.Is(err, client.ErrUnavailable) {
+		if errors.Is(err, client.ErrMalformed) || saysNothingOfRequest(err) {
 			return nil, fmt.Errorf("nothing was sent, because no quote shows that the network honors a binding: %w", err)
 		}
 	}
@@ -238,8 +239,17 @@ func (c *sendCmd) advise(err error, txs []*types.Transaction, flags string) erro
 	case len(c.Tx) > 0 && !isSettled:
 		// This process cannot know of an earlier one's attempts.
 		err = fmt.Errorf("%w\nIf an earlier attempt ended in outcome_unknown, that attempt may still be promised", err)
+		if saysNothingOfRequest(err) {
+			err = promisedError{err}
+		}
 	}
 	return err
+}
+
+// saysNothingOfRequest reports whether a request that was paid long ago could get err too.
+func saysNothingOfRequest(err error) bool {
+	reason, _ := errors.AsType[client.Reason](err)
+	return slices.Contains([]client.Reason{client.ErrUnavailable, client.ErrOverloaded, client.ErrRateLimited, client.ErrPruned}, reason)
 }
 
 // hexData is a flag that holds bytes in 0x-hex.

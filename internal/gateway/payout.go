@@ -5,33 +5,43 @@ import (
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
 // mountPayouts adds the methods for payouts.
 //
 // The relay asks several members, and one that is asked late would take the gateway's own first copy for a replay. So the
-// gateway first finds out whether the payout is new, and if so lets the members accept a repeat.
+// gateway first finds out whether the payout is new, and if so lets the members accept a repeat. A tag keeps them from
+// taking another call's equal payout for that.
 func mountPayouts(methods jsonrpc.Methods, oracles, settlement relay) {
 	oracles.mountReads(methods, "keelhaul_getPayouts")
 	const name = "keelhaul_payout"
 	methods[name] = func(ctx context.Context, p jsonrpc.Params) (any, error) {
 		var order promise.Payout
 		var mayRepeat *bool
-		if err := p.Bind(&order, &mayRepeat); err != nil {
+		var tag *hexutil.Uint64
+		if err := p.Bind(&order, &mayRepeat, &tag); err != nil {
 			return nil, err
 		}
 		send := func(ctx context.Context, result any, _ string, _ ...any) error {
 			if mayRepeat == nil || !*mayRepeat {
-				var account struct{ Nonce hexutil.Uint64 }
+				var account struct{ Nonce, Release hexutil.Uint64 }
 				if err := settlement.read(ctx, &account, "keelhaul_getPayouts", order.Account); err != nil {
 					return err
 				}
 				mayRepeat = new(order.Nonce >= uint64(account.Nonce))
+				if tag == nil && genesis.Release(account.Release) >= genesis.Release5 {
+					tag = new(hexutil.Uint64(record.NewTag()))
+				}
 			}
-			return settlement.nodes.Call(ctx, result, name, order, *mayRepeat)
+			if tag == nil { // A member of release 4 takes no third parameter.
+				return settlement.act(ctx, result, name, order, mayRepeat)
+			}
+			return settlement.act(ctx, result, name, order, mayRepeat, tag)
 		}
 		return settlement.method(name, send, refusal.OutcomeUnknown)(ctx, p)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/record"
 )
 
 const (
@@ -34,6 +35,11 @@ func (r relay) read(ctx context.Context, result any, method string, params ...an
 	return r.reads.Do(ctx, func() error { return r.nodes.Call(ctx, result, method, params...) })
 }
 
+// act calls a method that puts a user's action in the record.
+func (r relay) act(ctx context.Context, result any, method string, params ...any) error {
+	return r.nodes.Act(ctx, record.RulesOutAction, result, method, params...)
+}
+
 // mountReads adds to methods the named relayed methods, which must change nothing.
 func (r relay) mountReads(methods jsonrpc.Methods, names ...string) {
 	for _, name := range names {
@@ -45,7 +51,7 @@ func (r relay) mountReads(methods jsonrpc.Methods, names ...string) {
 // reads, so that their long waits do not hold up reads.
 func (r relay) mountActions(methods jsonrpc.Methods, names ...string) {
 	for _, name := range names {
-		methods[name] = r.method(name, r.nodes.Call, refusal.OutcomeUnknown)
+		methods[name] = r.method(name, r.act, refusal.OutcomeUnknown)
 	}
 }
 

@@ -3,6 +3,7 @@ package record
 import (
 	"bytes"
 	"crypto/ecdsa"
+	"errors"
 	"math/big"
 	"math/rand/v2"
 	"slices"
@@ -29,13 +30,34 @@ func (b *Body) HoldsWithdrawals() bool {
 	return slices.ContainsFunc(b.Actions, func(action []byte) bool { return string(action) == Hold })
 }
 
-// An Action is what anyone may put in the record. Exactly one field is set.
+// An Action is what anyone may put in the record. Exactly one pointer is set.
 type Action struct {
 	Claim      *promise.Receipt `rlp:"nil"`
 	Conflict   *Conflict        `rlp:"nil"`
 	OperatorTx *OperatorTx      `rlp:"nil"`
 	Payout     *promise.Payout  `rlp:"optional,nil"`
 	Split      *Split           `rlp:"optional,nil"`
+	// Tag tells apart two callers that have signed equal payouts, of which only one takes effect. Only a payout has one,
+	// from release 5 on. A payout without a tag counts as done if an equal one is, whatever its tag.
+	Tag uint64 `rlp:"optional"`
+}
+
+// RulesOutAction reports whether err shows that no copy of a user's action can take effect. Its chain never opens again.
+func RulesOutAction(err error) bool {
+	return refusal.IsForGood(err) || errors.Is(err, refusal.UnknownChain)
+}
+
+// RulesOutOperatorTx is RulesOutAction for an operator transaction, which is malformed also for causes that pass.
+func RulesOutOperatorTx(err error) bool {
+	return errors.Is(err, refusal.NonceTooLow) || errors.Is(err, refusal.BadSignature)
+}
+
+// IsRuledOutBy calls whichever of those two applies.
+func (a *Action) IsRuledOutBy(err error) bool {
+	if a.OperatorTx != nil {
+		return RulesOutOperatorTx(err)
+	}
+	return RulesOutAction(err)
 }
 
 // A Conflict offers two receipts as proof that one position or sequence number was promised twice.
@@ -101,7 +123,7 @@ func (tx *OperatorTx) Purpose() transit.Purpose {
 	return transit.ForEscrow
 }
 
-// NewTag draws the tag of a command. It is never 0.
+// NewTag draws the tag of a command or a call. It is never 0.
 func NewTag() uint64 { return rand.Uint64() | 1 }
 
 // Encode returns the action as a block holds it.
@@ -128,7 +150,7 @@ func DecodeAction(encoded []byte) (*Action, error) {
 			set++
 		}
 	}
-	if set != 1 {
+	if set != 1 || (a.Tag != 0 && a.Payout == nil) {
 		return nil, refusal.Malformed.Because("an action is one claim, conflict, payout, split or operator transaction")
 	}
 	return a, nil

@@ -1,6 +1,7 @@
 package settlement
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -94,25 +95,38 @@ func (api *actionAPI) operatorTx(ctx context.Context, p jsonrpc.Params) (any, er
 	return true, api.submit(ctx, action)
 }
 
-// payout answers keelhaul_payout. A payout that is in the record already is refused, unless the caller says that it may
-// have sent this one before.
+// payout answers keelhaul_payout. A payout that another call has put in the record is refused, unless the caller says that
+// it may have sent this one before. Calls with one tag count as one call.
 func (api *actionAPI) payout(ctx context.Context, p jsonrpc.Params) (any, error) {
 	var order promise.Payout
 	var mayRepeat *bool
-	if err := p.Bind(&order, &mayRepeat); err != nil {
+	var tag *hexutil.Uint64
+	if err := p.Bind(&order, &mayRepeat, &tag); err != nil {
 		return nil, err
 	}
 	action := &record.Action{Payout: &order}
-	if mayRepeat == nil || !*mayRepeat {
+	isFirst := mayRepeat == nil || !*mayRepeat
+	if isFirst {
 		if err := api.queries.RefuseIfRecorded(ctx, &order); err != nil {
 			return nil, err
 		}
 	}
-	return order.Hash(), api.submit(ctx, action)
+	if tag != nil {
+		action.Tag = uint64(*tag)
+	} else if isFirst && api.store.Head().Release >= genesis.Release5 {
+		action.Tag = record.NewTag()
+	}
+	err := api.submit(ctx, action)
+	if errors.Is(err, refusal.NonceTooLow) && !isFirst {
+		err = cmp.Or(api.queries.RefuseIfForgotten(&order), err)
+	}
+	return order.Hash(), err
 }
 
 // submit returns once this member's state shows the action as done. An action that is done already, or would have no
 // effect, is never written. The port's memory allowance bounds the calls that wait here, fairly among clients.
+//
+// A copy that has been forwarded cannot be called back. From then on, a refusal whose cause may pass is no answer.
 func (api *actionAPI) submit(ctx context.Context, action *record.Action) error {
 	ctx, cancel := context.WithTimeout(ctx, api.timeout)
 	defer cancel()
@@ -120,18 +134,20 @@ func (api *actionAPI) submit(ctx context.Context, action *record.Action) error {
 	if api.mayBeRecordedSoon(action) {
 		firstForward = 1
 	}
+	isForwarded := false
 	for round := 0; ; round++ {
 		head := api.store.Head()
 		done, err := api.queries.Check(ctx, action)
-		// After the first round the action may have been forwarded, so the client must not be told that it was refused.
-		if round > 0 && errors.Is(err, refusal.Unavailable) {
-			return refusal.OutcomeUnknown
-		}
-		if done || err != nil {
+		switch {
+		case err == nil && done:
+			return nil
+		case err != nil && (!isForwarded || action.IsRuledOutBy(err)):
 			return err
-		}
-		if round%blocksPerForward == firstForward {
+		case errors.Is(err, refusal.Unavailable):
+			return refusal.OutcomeUnknown // Another member may know more.
+		case err == nil && round%blocksPerForward == firstForward:
 			api.forward(ctx, &protocol.ForwardedAction{Action: action.Encode(), Client: ratelimit.Of(ctx).ID()})
+			isForwarded = true
 		}
 		fairqueue.Wait(ctx, func() {
 			select {
@@ -139,7 +155,9 @@ func (api *actionAPI) submit(ctx context.Context, action *record.Action) error {
 			case <-ctx.Done():
 			}
 		})
-		if ctx.Err() != nil {
+		if ctx.Err() != nil && err != nil {
+			return refusal.OutcomeUnknown.Because("settlement has not recorded it yet, and still may once this has passed (%v)", err)
+		} else if ctx.Err() != nil {
 			return refusal.OutcomeUnknown.Because("settlement has not recorded it yet")
 		}
 	}

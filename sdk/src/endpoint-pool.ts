@@ -1,5 +1,5 @@
 import { type Hex, sha256, stringToBytes } from 'viem'
-import { InvalidReceiptError, isReason, isTransient, isWrongRequest, KeelhaulError, type Reason } from './errors.js'
+import { InvalidReceiptError, isForGood, isReason, isWrongRequest, KeelhaulError, type Reason } from './errors.js'
 import { Return, Silences } from './failover.js'
 import { Overflow } from './overflow.js'
 import { pacer, sleep, type Turns } from './pacing.js'
@@ -29,8 +29,6 @@ export type Method = {
   path?: string
   /** The method may have taken effect even if the call fails. */
   writes?: boolean
-  /** A copy of the call that a gateway still holds can succeed after another copy was refused. */
-  mayRunLate?: boolean
   /** The call is on the way to a receipt, and a gateway usually answers it at once. */
   urgent?: boolean
   /** The method is tried once at each node, for only two seconds in all. */
@@ -55,8 +53,8 @@ export class RpcCall<T> {
   isTurnedAway = false
   /** The nodes that would only answer the same again: `pruned`, an invalid receipt, or turning the message away. */
   readonly ruledOut = new Set<string>()
-  /** `expired` settles the call, because no copy of it has other limits. */
-  expiresWithAllCopies = false
+  /** Reports whether a refusal rules out the copies that nodes may still hold. */
+  isRuledOutBy: (error: Error) => boolean = isForGood
   readonly params: string
 
   constructor(
@@ -261,16 +259,14 @@ function toSendAgain<T>(method: Method, calls: RpcCall<T>[]): RpcCall<T>[] {
   const pending: RpcCall<T>[] = []
   for (const call of calls) {
     const { error } = call.outcome
-    if (!error || (call.expiresWithAllCopies && isReason(error, 'expired'))) continue
+    if (!error || (isReason(error, 'expired') && call.isRuledOutBy(error))) continue
     // Browsers do not tell whether a request that failed had been sent.
     const unanswered = !isRefusal(error) || isReason(error, 'outcome_unknown')
     call.mayHaveRun ||= unanswered && method.writes === true
     const nodeFailed = unanswered || call.isTurnedAway || isReason(error, 'unavailable', 'pruned')
     // The cause of a refusal may pass before an earlier attempt arrives. Whether a nonce that is too low stays so is
     // for `explainSpentNonce` to find out.
-    const mayPass = method.mayRunLate && !isWrongRequest(error) && !isReason(error, 'nonce_too_low')
-    // A refusal for one gateway's load says nothing about an earlier attempt.
-    const stillUnknown = call.mayHaveRun && (mayPass || isTransient(error))
+    const stillUnknown = call.mayHaveRun && !call.isRuledOutBy(error)
     // A refusal may be due to the gap in the nonces that an earlier, unfinished call has left.
     const isBehindUnfinishedCall = pending.length > 0
     if (nodeFailed || stillUnknown || isBehindUnfinishedCall) pending.push(call)

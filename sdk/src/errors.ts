@@ -22,6 +22,11 @@ export class KeelhaulError extends Error {
   declare expectedNonce?: number
   /** The gas price, in wei, that this request had to offer. It is set with `underpriced`. */
   declare minGasPrice?: bigint
+  /**
+   * Set with `nonce_too_low` if the nonce is promised and not yet final. It may then be promised to these very
+   * transactions, with another salt, or to others. Send the request again in a few seconds to learn which.
+   */
+  declare mayBePromised?: boolean
   /** The request's signed transactions. After `outcome_unknown`, send them again with the same options. */
   declare txs?: readonly Hex[]
   /** The absolute options with which `txs` were sent. Bound transactions are admitted with no other terms. */
@@ -69,7 +74,13 @@ export function isBusy(error: unknown): boolean {
   return isReason(error, 'overloaded', 'rate_limited')
 }
 
-/** Reports whether an error is a refusal that every copy of the request gets, whenever it arrives. */
+/** Reports whether an error is a refusal that every copy of a call gets, however late it arrives. */
+export function isForGood(error: unknown): boolean {
+  const isInvalid = isReason(error, 'malformed', 'bad_signature', 'too_large', 'fee_too_low', 'gas_too_low', 'invalid_receipt')
+  return isInvalid || isReason(error, 'claim_expired', 'no_conflict', 'nonce_too_low', 'already_known')
+}
+
+/** Reports whether an error objects to the call itself, so that it is no use to repeat the call now. */
 export function isWrongRequest(error: unknown): boolean {
   const invalidTransaction = isReason(error, 'bad_signature', 'fee_too_low', 'gas_too_low', 'unsupported')
   return invalidTransaction || isReason(error, 'malformed', 'unknown_chain', 'too_large')

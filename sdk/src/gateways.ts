@@ -1,15 +1,15 @@
-import { type Address, type Hash, type Hex, parseTransaction } from 'viem'
+import type { Address, Hash, Hex } from 'viem'
 import { max } from './amounts.js'
 import { absoluteOptions, isRelative, SequencersClock } from './clock.js'
 import { callTimeoutMs, type EndpointPool, type Listing, type Outcome, RpcCall } from './endpoint-pool.js'
-import { asKeelhaulError, InvalidReceiptError, isReason, KeelhaulError, MayExpireError } from './errors.js'
+import { asKeelhaulError, InvalidReceiptError, isForGood, isReason, KeelhaulError, MayExpireError } from './errors.js'
 import { chainById, isSameNetwork, type Network, parseNetwork, parseSlot, type Slot, withChainsOf } from './network.js'
 import { haveSameLimits, type Options, type Request, unmetOption } from './options.js'
 import { hashBatch, parseQuantity, parseReceipt, type Receipt, requestId as requestIdOf, type Wire } from './receipt.js'
 import { Turns } from './pacing.js'
 import type { SettlementRecord } from './record.js'
 import { signerOf } from './signer.js'
-import { explainSpentNonce, type SentCopies, UnresolvedRequests } from './unresolved.js'
+import { chainIdOf, explainSpentNonce, rulesOutRequest, type SentCopies, UnresolvedRequests } from './unresolved.js'
 import { type CurrentNetwork, checkFoundReceipt, checkNewReceipt, verifySigner } from './verify.js'
 
 /**
@@ -87,7 +87,7 @@ export class Gateways {
           return receipt
         }
         const call = new RpcCall([{ ...sent, acceptLowerPenalty: true }], accept, earlier !== undefined)
-        call.expiresWithAllCopies = !copies.haveOtherLimits
+        call.isRuledOutBy = (error) => isForGood(error) || rulesOutRequest(error, this.known as Network, request.txs, copies)
         return { request, copies, call }
       }
       sendings = await Promise.all(requests.map(prepare))
@@ -122,9 +122,8 @@ export class Gateways {
   /** Returns how a request is sent. If an earlier call with the same options is unresolved, it keeps that one's limits. */
   private async planCopies(request: TimedRequest, earlier: SentCopies | undefined, isNew: boolean): Promise<SentCopies> {
     const { txs, calledMs, sender: _, absolute, ...asked } = request
-    const { minPenalty, penalty, beneficiary } = asked
-    if (earlier && haveSameLimits(earlier.asked, asked))
-      return { ...earlier, sent: { ...earlier.sent, minPenalty, penalty, beneficiary } }
+    const repeated = asRepeatOf(earlier, asked)
+    if (repeated) return repeated
     const sent = absolute ?? (await this.absolute(asked, calledMs, () => txs.map(chainIdOf)))
     const firstSentMs = earlier?.firstSentMs ?? (isNew ? Date.now() : 0)
     return { firstSentMs, asked, sent, haveOtherLimits: earlier !== undefined }
@@ -139,12 +138,14 @@ export class Gateways {
   }
 
   /** Returns the error of a request that could not be sent. */
-  private notSent(request: Request, cause: unknown): KeelhaulError {
+  private notSent(request: TimedRequest, cause: unknown): KeelhaulError {
     const { reason, message } = asKeelhaulError(cause)
-    const error = this.unresolved.find(request)
+    const { txs, calledMs: _called, sender: _sender, absolute, ...asked } = request
+    const earlier = this.unresolved.find(request)
+    const error = earlier
       ? new KeelhaulError('outcome_unknown', `outcome_unknown: the request could not be sent again: ${cause}`)
       : new KeelhaulError(reason, message)
-    return Object.assign(error, { cause, txs: request.txs })
+    return Object.assign(error, { cause, txs, options: asRepeatOf(earlier, asked)?.sent ?? absolute ?? asked })
   }
 
   /** Exchanges the caller's turn for one of the few in which a chain may be waited for. */
@@ -254,11 +255,9 @@ function checkOptions(network: Network, receipt: Receipt, options: Options): Out
   return { error: Object.assign(new KeelhaulError('already_known', message), { receipt }) }
 }
 
-/** Returns a transaction's chain, or 0 for a transaction that a gateway will refuse, with the exact reason. */
-function chainIdOf(tx: Hex): bigint {
-  try {
-    return BigInt(parseTransaction(tx).chainId ?? 0)
-  } catch {
-    return 0n
-  }
+/** Returns the copies of a call that asks for an earlier call's limits, as those were given or as they were sent. */
+function asRepeatOf(earlier: SentCopies | undefined, asked: Options): SentCopies | undefined {
+  if (!earlier || !(haveSameLimits(asked, earlier.asked) || haveSameLimits(asked, earlier.sent))) return undefined
+  const { minPenalty, penalty, beneficiary } = asked
+  return { ...earlier, sent: { ...earlier.sent, minPenalty, penalty, beneficiary } }
 }

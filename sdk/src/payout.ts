@@ -1,6 +1,6 @@
 import { type Address, type Hash, hashStruct, type Hex, isAddressEqual, type LocalAccount } from 'viem'
-import type { EndpointPool } from './endpoint-pool.js'
-import { isReason, isTransient, KeelhaulError } from './errors.js'
+import { type EndpointPool, RpcCall } from './endpoint-pool.js'
+import { isForGood, isReason, isTransient, KeelhaulError } from './errors.js'
 import type { Gateways } from './gateways.js'
 import type { Network } from './network.js'
 import { sleep, Turns } from './pacing.js'
@@ -57,9 +57,16 @@ export type Payouts = {
   payouts: Payout[]
 }
 
+/** A result of `keelhaul_getPayouts`. From release 5 on, the nodes take a payout's tag, and find a payout by its nonce. */
+type LedgerAccount = Payouts & { hasRelease5: boolean }
+
 /** Moves ether from the ledger to the chains. */
 export class Payer {
   private readonly turns = new Turns(4)
+  /** The end of the last call of each account that has calls without a nonce under way. */
+  private readonly lastCalls = new Map<Address, Promise<unknown>>()
+  /** The nonces of each account's payouts that have ended in `outcome_unknown`, and are not settled since. */
+  private readonly unresolved = new Set<`${Address} ${bigint}`>()
 
   constructor(
     private readonly record: EndpointPool,
@@ -67,12 +74,40 @@ export class Payer {
     private readonly gateways: Gateways,
   ) {}
 
-  payouts(address: Address): Promise<Payouts> {
-    return this.turns.take(() => this.record.call({ name: 'keelhaul_getPayouts' }, parsePayouts, address))
+  async payouts(address: Address): Promise<Payouts> {
+    const { hasRelease5: _, ...account } = await this.account(address)
+    return account
   }
 
+  private account(...params: [address: Address, nonce?: bigint]): Promise<LedgerAccount> {
+    return this.turns.take(() => this.record.call({ name: 'keelhaul_getPayouts' }, parseAccount, ...params))
+  }
+
+  /** Makes a payout. An account's calls take turns, so that each gets a nonce of its own. */
   async payout(signer: LocalAccount, options: PayoutOptions): Promise<Payout> {
-    const account = await this.payouts(signer.address)
+    if (options.nonce !== undefined) return this.repeatable(signer, options, options.nonce)
+    const pay = () => this.payOut(signer, options)
+    const call = this.lastCalls.get(signer.address)?.then(pay, pay) ?? pay()
+    this.lastCalls.set(signer.address, call)
+    return call.finally(() => this.lastCalls.get(signer.address) === call && this.lastCalls.delete(signer.address))
+  }
+
+  /** Makes a payout whose nonce is given. A failure leaves an unknown outcome unknown, unless it rules out every copy. */
+  private async repeatable(signer: LocalAccount, options: PayoutOptions, nonce: bigint): Promise<Payout> {
+    const id = `${signer.address} ${nonce}` as const
+    try {
+      const payout = await this.payOut(signer, options)
+      this.unresolved.delete(id)
+      return payout
+    } catch (cause) {
+      if (!this.unresolved.has(id) || rulesOutPayout(cause) || isReason(cause, 'outcome_unknown')) throw cause
+      const error = new KeelhaulError('outcome_unknown', `outcome_unknown: the payout could not be sent again: ${cause}`, { cause })
+      throw Object.assign(error, { expectedNonce: Number(nonce) })
+    }
+  }
+
+  private async payOut(signer: LocalAccount, options: PayoutOptions): Promise<Payout> {
+    const account = await this.account(signer.address)
     const { to = signer.address, nonce = account.nonce } = options
     if (typeof nonce !== 'bigint' || typeof (options.amount ?? 0n) !== 'bigint')
       throw new KeelhaulError('malformed', 'malformed: amount and nonce are bigints')
@@ -81,7 +116,7 @@ export class Payer {
     const chain = find(network)
     if (!chain) throw new KeelhaulError('unknown_chain', `unknown_chain: the network has no chain ${options.chain}`)
     if (nonce < account.nonce) {
-      const earlier = withNonce(account, nonce)
+      const earlier = await this.find(signer.address, account, nonce)
       if (earlier.chainId === chain.chainId && isAddressEqual(earlier.to, to) && earlier.amount === (options.amount ?? earlier.amount))
         return earlier
       throw nonceIsTaken(nonce)
@@ -93,23 +128,42 @@ export class Payer {
     const message = { account: signer.address, nonce, chainId: chain.chainId, to, amount }
     const domain = { name: 'Keelhaul', version: '1', chainId: network.domain.chainId, salt: network.domain.salt }
     const signature = await signer.signTypedData({ domain, types, primaryType: 'Payout', message })
-    const mayRepeat = true
-    await this.turns
-      .take(() => this.record.call({ name: 'keelhaul_payout', writes: true }, () => {}, { ...message, signature }, mayRepeat))
-      .catch((error) => {
-        if (isReason(error, 'outcome_unknown')) Object.assign(error, { expectedNonce: Number(nonce) })
-        throw error
-      })
+    await this.send({ ...message, signature }, options.nonce === undefined && account.hasRelease5)
     return { hash: hashStruct({ types, primaryType: 'Payout', data: message }), ...message, status: 'pending' }
+  }
+
+  /** Sends a signed payout. With `isTagged`, an equal payout of another call does not count as this one. */
+  private async send(order: { account: Address; nonce: bigint; signature: Hex }, isTagged: boolean) {
+    const id = `${order.account} ${order.nonce}` as const
+    const mayRepeat = true
+    const tag = isTagged ? [BigInt(Math.floor(Math.random() * Number.MAX_SAFE_INTEGER)) + 1n] : []
+    const call = new RpcCall([order, mayRepeat, ...tag], () => {}, this.unresolved.has(id))
+    call.isRuledOutBy = rulesOutPayout
+    await this.turns.take(() => this.record.batch({ name: 'keelhaul_payout', writes: true }, [call]))
+    const { error } = call.outcome
+    if (isReason(error, 'outcome_unknown')) {
+      this.unresolved.add(id)
+      error.expectedNonce = Number(order.nonce)
+    }
+    if (error) throw isReason(error, 'already_known') ? nonceIsTaken(order.nonce) : error
+  }
+
+  /** Returns the payout of an address whose nonce is below that of its account. */
+  private async find(address: Address, account: LedgerAccount, nonce: bigint): Promise<Payout> {
+    const hasNonce = (payout: Payout) => payout.nonce === nonce
+    let found = account.payouts.find(hasNonce)
+    if (account.hasRelease5) found ??= (await this.account(address, nonce)).payouts.find(hasNonce)
+    if (found) return found
+    throw new KeelhaulError('pruned', `pruned: payout ${nonce} was made and settled long ago; see the account's statement`)
   }
 
   async wait(payout: Payout, signal?: AbortSignal): Promise<Payout> {
     for (; ; await sleep(pollIntervalMs)) {
       signal?.throwIfAborted()
       try {
-        const account = await this.payouts(payout.account)
+        const account = await this.account(payout.account)
         if (account.nonce <= payout.nonce) continue
-        const found = withNonce(account, payout.nonce)
+        const found = await this.find(payout.account, account, payout.nonce)
         if (found.hash !== payout.hash) throw nonceIsTaken(payout.nonce)
         if (found.status === 'returned')
           throw new KeelhaulError('unknown_chain', "unknown_chain: the payout's chain has closed, so the amount is back in the ledger")
@@ -120,26 +174,31 @@ export class Payer {
     }
   }
 
-  /** Reports whether the sequencers count a payout in its recipient's balance. */
+  /**
+   * Reports whether the sequencers count a payout in its recipient's balance. A gateway that hears no leader accepts
+   * nothing, and would never say so. The next gateway is asked then.
+   */
   private async isSpendable({ chainId, blockNumber }: Payout): Promise<boolean> {
     if (blockNumber === undefined) return false
-    const accept = (slots: { chainId: Hex; finalBlock: Hex }[]) =>
-      slots.every((slot) => BigInt(slot.chainId) !== chainId || BigInt(slot.finalBlock) >= blockNumber)
+    const accept = (slots: { chainId: Hex; finalBlock: Hex; accepting: boolean }[]) => {
+      if (slots.every((slot) => BigInt(slot.chainId) !== chainId || BigInt(slot.finalBlock) >= blockNumber)) return true
+      if (slots.some((slot) => slot.accepting)) return false
+      throw new Error('the gateway may not hear the sequencers')
+    }
     return this.turns.take(() => this.gatewayPool.call({ name: 'keelhaul_slots' }, accept))
   }
 }
 
+/** Reports whether an error shows that no copy of a payout can be made. A chain that has closed never opens again. */
+function rulesOutPayout(error: unknown): boolean {
+  return isForGood(error) || isReason(error, 'unknown_chain')
+}
+
 function nonceIsTaken(nonce: bigint): KeelhaulError {
-  return new KeelhaulError('nonce_too_low', `nonce_too_low: another payout has nonce ${nonce}`)
+  return new KeelhaulError('nonce_too_low', `nonce_too_low: another payout has nonce ${nonce}, so this one was not made`)
 }
 
-function withNonce(account: Payouts, nonce: bigint): Payout {
-  const found = account.payouts.find((payout) => payout.nonce === nonce)
-  if (!found) throw new KeelhaulError('pruned', `pruned: payout ${nonce} is settled, and not among the account's latest`)
-  return found
-}
-
-function parsePayouts({ balance, paidOut, nonce, payouts }: Wire<Payouts>): Payouts {
+function parseAccount({ balance, paidOut, nonce, payouts, release }: Wire<Payouts> & { release?: Hex }): LedgerAccount {
   const parse = (p: Wire<Payout>): Payout => ({
     hash: p.hash,
     account: p.account,
@@ -150,5 +209,6 @@ function parsePayouts({ balance, paidOut, nonce, payouts }: Wire<Payouts>): Payo
     status: p.status,
     ...(p.blockNumber ? { blockNumber: BigInt(p.blockNumber) } : {}),
   })
-  return { balance: BigInt(balance), paidOut: BigInt(paidOut), nonce: BigInt(nonce), payouts: payouts.map(parse) }
+  const hasRelease5 = Number(release) >= 5
+  return { balance: BigInt(balance), paidOut: BigInt(paidOut), nonce: BigInt(nonce), payouts: payouts.map(parse), hasRelease5 }
 }

@@ -11,6 +11,7 @@ import { parseQuantity, requestId } from './receipt.js'
 /** How many such requests the client remembers: those of four full pipelines. */
 const maxUnresolved = 65_536
 const pollIntervalMs = 200
+const depositVault = '0x4b65656c6861756c000000000000000000000002'
 /** How far this machine's clock may be ahead of the sequencers'. It is twice what a receipt's check allows. */
 const clockMarginMs = 60_000
 
@@ -63,6 +64,30 @@ function idOf({ txs, salt }: Request): Hash {
   return requestId(hashes, salt)
 }
 
+/**
+ * Reports whether a refusal rules out every copy of a request, although it may pass for another: a later limit may not
+ * have expired, a chain may be added, and the leader may yet hear that a deposit is announced.
+ */
+export function rulesOutRequest(error: Error, network: Network, txs: readonly Hex[], copies: SentCopies): boolean {
+  if (isReason(error, 'expired')) return !copies.haveOtherLimits
+  if (isReason(error, 'unsupported')) return txs.every((tx) => fieldsOf(tx).to?.toLowerCase() !== depositVault)
+  return isReason(error, 'unknown_chain') && txs.every((tx) => chainById(network, chainIdOf(tx)))
+}
+
+/** Returns a transaction's chain, or 0 if it has none. */
+export function chainIdOf(tx: Hex): bigint {
+  return BigInt(fieldsOf(tx).chainId ?? 0)
+}
+
+/** Returns no field of a transaction that a gateway will refuse, with the exact reason. */
+function fieldsOf(tx: Hex): { chainId?: number; to?: Hex | null } {
+  try {
+    return parseTransaction(tx)
+  } catch {
+    return {}
+  }
+}
+
 /** Where to look transactions up, and until when. */
 type Lookups = { pool: EndpointPool; network: Network; endMs: number }
 
@@ -85,6 +110,7 @@ export async function explainSpentNonce(
     for (; Date.now() < lookups.endMs; await sleep(pollIntervalMs)) {
       if ((await isReplaced(lookups, txs, firstSentMs)) || (await usesNonceTwice(txs))) return refusal
       if (mayHaveRun) continue
+      refusal.mayBePromised = true
       refusal.message =
         'nonce_too_low: that nonce is promised already, to other transactions, or to these very ones with another ' +
         'salt; before you pay anew, send this request again in a few seconds to learn which'

@@ -3,7 +3,9 @@ package jsonrpc
 import (
 	"context"
 	"errors"
+	"net"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -35,6 +37,12 @@ func NewHedgedCaller(hedgeDelay time.Duration, urls func() []string) *HedgedCall
 // Call is like the function Call, and returns the first conclusive answer. It calls each node at most once. If no
 // answer is conclusive, it returns the errors of all the nodes, joined.
 func (h *HedgedCaller) Call(ctx context.Context, result any, method string, params ...any) error {
+	return h.Act(ctx, nil, result, method, params...)
+}
+
+// Act is Call for a call that changes something. While one node may still act on its copy, another node's refusal is
+// conclusive only if isForGood says so. A nil isForGood stands for a call that changes nothing.
+func (h *HedgedCaller) Act(ctx context.Context, isForGood func(error) bool, result any, method string, params ...any) error {
 	body, err := rpcclient.EncodeCall(method, params)
 	if err != nil {
 		return err
@@ -42,7 +50,11 @@ func (h *HedgedCaller) Call(ctx context.Context, result any, method string, para
 	caller := fairqueue.Of(ctx)
 	oneHasEnded, noteEnd := context.WithCancel(context.Background())
 	defer noteEnd()
+	var liveCopies atomic.Int64
 	attempt := func(ctx context.Context, url string) rpcclient.Outcome {
+		if liveCopies.Add(1) < 0 {
+			return rpcclient.Outcome{Err: context.Canceled}
+		}
 		defer noteEnd()
 		ctx, giveUp := context.WithCancelCause(ctx)
 		defer giveUp(nil)
@@ -51,16 +63,26 @@ func (h *HedgedCaller) Call(ctx context.Context, result any, method string, para
 		task := caller.Fork()
 		defer task.End()
 		text, err := nodeTransport.CallEncoded(fairqueue.With(ctx, task), url, body)
+		if hadNoEffect(err) {
+			liveCopies.Add(-1)
+		}
 		return rpcclient.Outcome{Result: text, Err: err}
 	}
+	failsOver := func(err error) bool {
+		const noMoreCopies = -1 << 32 // An attempt that is only just starting must not follow a refusal.
+		mayPass := err != nil && isForGood != nil && !isForGood(err)
+		return anotherNodeMayAnswer(err) || (mayPass && !liveCopies.CompareAndSwap(0, noMoreCopies))
+	}
 	caller.Pause()
-	outcome, failures := h.pool.Hedge(ctx, h.hedgeDelay, anotherNodeMayAnswer, attempt)
+	outcome, failures := h.pool.Hedge(ctx, h.hedgeDelay, failsOver, attempt)
 	caller.Resume()
 	if outcome == nil {
 		// A node that gave no conclusive answer may have acted, or may hold what another has lost. That other node's
 		// error would wrongly deny it.
 		if slices.ContainsFunc(failures, Inconclusive) {
 			failures = slices.DeleteFunc(failures, func(err error) bool { return !Inconclusive(err) })
+		} else if isForGood != nil && liveCopies.Load() > 0 {
+			return refusal.OutcomeUnknown.Because("%v", errors.Join(failures...))
 		}
 		return errors.Join(failures...)
 	}
@@ -105,4 +127,13 @@ func anotherNodeMayAnswer(err error) bool {
 	isBusy := errors.Is(err, refusal.Overloaded) || errors.Is(err, refusal.RateLimited)
 	isLocalToNode := isInternal || errors.Is(err, refusal.Pruned) || isBusy
 	return isLocalToNode || Inconclusive(err)
+}
+
+// hadNoEffect reports whether a call that ended in err has certainly left nothing behind at its node.
+func hadNoEffect(err error) bool {
+	if e, answered := errors.AsType[*Error](err); answered {
+		return e.Code != CodeInternal && !errors.Is(err, refusal.OutcomeUnknown)
+	}
+	e, failed := errors.AsType[*net.OpError](err)
+	return failed && e.Op == "dial"
 }

@@ -182,21 +182,36 @@ func describeAction(encoded []byte) object {
 		described["claim"] = a.Claim
 	case a.Split != nil:
 		described["split"] = a.Split
+	case a.Payout != nil:
+		described["payout"] = a.Payout
 	case a.Conflict != nil:
 		described["conflict"] = object{
 			"receipts": []promise.Receipt{a.Conflict.A, a.Conflict.B},
 			"reporter": a.Conflict.Reporter,
 		}
-	default:
-		tx := a.OperatorTx
-		described["move"] = object{
-			"kind":      quantity(tx.Kind),
-			"nonce":     quantity(tx.Nonce),
-			"amount":    wei(tx.Amount),
-			"signer":    tx.Signer,
-			"tag":       quantity(tx.Tag),
-			"signature": hexutil.Bytes(tx.Signature[:]),
-		}
+	case a.OperatorTx != nil:
+		described["move"] = describeOperatorTx(a.OperatorTx)
+	}
+	return described
+}
+
+func describeOperatorTx(tx *record.OperatorTx) object {
+	described := object{
+		"kind":      quantity(tx.Kind),
+		"nonce":     quantity(tx.Nonce),
+		"amount":    wei(tx.Amount),
+		"signer":    tx.Signer,
+		"tag":       quantity(tx.Tag),
+		"signature": hexutil.Bytes(tx.Signature[:]),
+	}
+	if tx.Chain != nil {
+		described["chain"] = tx.Chain.Name
+	}
+	if len(tx.Funding) > 0 {
+		described["funding"] = hexutil.Bytes(tx.Funding)
+	}
+	if tx.Balances != "" {
+		described["balances"] = hexutil.Bytes(tx.Balances)
 	}
 	return described
 }

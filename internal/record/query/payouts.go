@@ -14,10 +14,11 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// getPayouts answers keelhaul_getPayouts.
+// getPayouts answers keelhaul_getPayouts. With a nonce, it lists only the payout that has it.
 func (q *Service) getPayouts(ctx context.Context, p jsonrpc.Params) (any, error) {
 	var address common.Address
-	if err := p.Bind(&address); err != nil {
+	var nonce *quantity
+	if err := p.Bind(&address, &nonce); err != nil {
 		return nil, err
 	}
 	return q.answerIfCurrent(ctx, func(s *rules.State) (any, error) {
@@ -25,9 +26,17 @@ func (q *Service) getPayouts(ctx context.Context, p jsonrpc.Params) (any, error)
 		if s.Transit != nil {
 			a = s.Transit.Account(address)
 		}
+		payouts := a.Recent
+		if nonce != nil && len(payouts) > 0 {
+			payouts = nil
+			if found := s.Transit.Find(address, uint64(*nonce)); found != nil {
+				payouts = append(payouts, found)
+			}
+		}
 		return object{
 			"balance": wei(s.Ledger.Balance(address)), "paidOut": wei(a.PaidOut), "advance": wei(a.Advance),
-			"nonce": quantity(a.Nonce), "payouts": mapSlice(a.Recent, describePayout), "settlementBlock": quantity(s.Height),
+			"nonce": quantity(a.Nonce), "payouts": mapSlice(payouts, describePayout), "settlementBlock": quantity(s.Height),
+			"release": quantity(s.Release()),
 		}, nil
 	})
 }
@@ -49,10 +58,22 @@ func (q *Service) RefuseIfRecorded(ctx context.Context, order *promise.Payout) e
 	_, err := q.answerIfCurrent(ctx, func(s *rules.State) (any, error) {
 		done, err := q.store.Check(s, &record.Action{Payout: order})
 		if done {
-			err = refusal.AlreadyKnown.Saying("payout %d of %s is in the record already, and counts once; "+
-				"a further payout needs the next nonce", order.Nonce, order.Account)
+			err = transit.RefuseRepeat(order)
 		}
 		return nil, err
+	})
+	return err
+}
+
+// RefuseIfForgotten returns a refusal if nobody can tell any more whether a payout is the one that has used its nonce.
+func (q *Service) RefuseIfForgotten(order *promise.Payout) error {
+	_, err := q.answer(func(s *rules.State) (any, error) {
+		isUsed := s.Transit != nil && order.Nonce < s.Transit.Account(order.Account).Nonce
+		if isUsed && s.Transit.Find(order.Account, order.Nonce) == nil {
+			return nil, refusal.Pruned.Saying("payout %d of %s was made long ago, and may be this one; see the account's statement",
+				order.Nonce, order.Account)
+		}
+		return nil, nil
 	})
 	return err
 }

@@ -47,7 +47,7 @@ func (e *evidence) check(a *record.Action) (by issuer, done bool, err error) {
 	case a.Split != nil:
 		_, done, err = e.checkSplit(a.Split)
 	case a.Payout != nil:
-		done, err = e.checkPayout(a.Payout)
+		done, err = e.checkPayout(a.Payout, a.Tag)
 	default:
 		done, err = e.checkOperatorTx(a.OperatorTx)
 	}
@@ -146,7 +146,7 @@ func (s *State) checkOperatorTx(tx *record.OperatorTx) (done bool, err error) {
 	case tx.Nonce < s.Nonce() && tx.Repeats(&s.OperatorTxs[tx.Nonce]):
 		return true, nil
 	case tx.Nonce < s.Nonce():
-		return false, refusal.Malformed.Because(
+		return false, refusal.NonceTooLow.Saying(
 			"another operator transaction took nonce %d, so this one has no effect; the next has nonce %d",
 			tx.Nonce, s.Nonce())
 	}
@@ -226,8 +226,7 @@ func (a *blockApplier) applyAction(encoded []byte) {
 	case action.Conflict != nil:
 		a.applyConflict(by, action.Conflict)
 	case action.Payout != nil:
-		a.Transit.PayOut(a.Ledger, a.genesis.ChainByID(action.Payout.ChainID), action.Payout, a.Height, a.block.TimeMs)
-		a.payouts = append(a.payouts, action.Payout)
+		a.applyPayout(action.Payout, action.Tag)
 	case action.OperatorTx.Kind == record.StartRelease && a.block.MayStart <= a.Release():
 		// A leader of the release before wrote the block, and that release skips the action.
 	default:

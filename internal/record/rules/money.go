@@ -39,17 +39,28 @@ func (s *State) ConservesEther() bool {
 }
 
 // checkPayout is check for a payout.
-func (s *State) checkPayout(p *promise.Payout) (done bool, err error) {
+func (s *State) checkPayout(p *promise.Payout, tag uint64) (done bool, err error) {
 	switch {
 	case s.Transit == nil:
 		return false, ErrNoTransit
+	case tag != 0 && s.Release() < genesis.Release5:
+		return false, refusal.Unsupported.Saying("a payout has no tag until the operator runs keelhaul admin finish-upgrade")
 	case !p.IsSigned(s.domain):
 		return false, refusal.BadSignature.Saying("%s has not signed this payout for this network", p.Account)
 	}
-	if done, err = s.Transit.CheckPayout(s.genesis, s.Ledger, p); done || err != nil || s.Release() < genesis.Release4 {
+	if done, err = s.Transit.CheckPayout(s.genesis, s.Ledger, p, tag); done || err != nil || s.Release() < genesis.Release4 {
 		return done, err
 	}
 	return false, s.Transit.CheckTurn(s.genesis, s.Ledger, p)
+}
+
+// applyPayout gives effect to a checked payout.
+func (a *blockApplier) applyPayout(order *promise.Payout, tag uint64) {
+	if a.Release() >= genesis.Release5 {
+		a.Transit.MakeRoom(order.Account)
+	}
+	a.Transit.PayOut(a.Ledger, a.genesis.ChainByID(order.ChainID), order, a.Height, a.block.TimeMs).Tag = tag
+	a.payouts = append(a.payouts, order)
 }
 
 // checkFunding returns a refusal unless an operator transaction has the funding that it needs.

@@ -21,6 +21,8 @@ const (
 	NoticeMs = 2000
 	// maxRecent is how many payouts are kept of each account, and so how many it can have pending.
 	maxRecent = 16
+	// maxEarlier is how many further payouts are kept of all accounts together. They take 3 MB.
+	maxEarlier = 16384
 	// maxQueued is how many payouts can be pending on one chain.
 	maxQueued = 4096
 	// longQueue is as many as four blocks credit. See CheckTurn.
@@ -66,6 +68,8 @@ type Payout struct {
 	Stage              Stage
 	// Block is the chain's block that has credited it, or 0.
 	Block promise.BlockNumber
+	// Tag is that of its action.
+	Tag uint64 `rlp:"optional"`
 }
 
 // Account returns an address's payouts. The caller must not change the result.
@@ -76,13 +80,46 @@ func (t *Transit) Account(address common.Address) *Account {
 	return &Account{Address: address}
 }
 
+// Find returns an address's payout with that nonce, or nil if there is none yet, or it is no longer kept.
+func (t *Transit) Find(address common.Address, nonce uint64) *Payout {
+	a := t.Account(address)
+	if nonce >= a.Nonce {
+		return nil
+	}
+	for _, kept := range [][]*Payout{a.Recent, t.Earlier} {
+		if i := slices.IndexFunc(kept, func(p *Payout) bool { return p.Order.Nonce == nonce && p.Order.Account == address }); i >= 0 {
+			return kept[i]
+		}
+	}
+	return nil
+}
+
+// MakeRoom moves the payout that an address's next one would displace to Earlier.
+func (t *Transit) MakeRoom(address common.Address) {
+	if p := t.Account(address).displace(); p != nil {
+		t.Earlier = append(t.Earlier[max(0, len(t.Earlier)+1-maxEarlier):], p)
+	}
+}
+
+// displace removes and returns the oldest settled payout, if Recent is full.
+func (a *Account) displace() (p *Payout) {
+	if i := a.oldestSettled(); len(a.Recent) >= maxRecent && i >= 0 {
+		p = a.Recent[i]
+		a.Recent = slices.Delete(a.Recent, i, i+1)
+	}
+	return p
+}
+
 // CheckPayout reports whether a signed order is in the record already, or else returns a refusal unless it can take effect.
-func (t *Transit) CheckPayout(g *genesis.Genesis, l *ledger.Ledger, order *promise.Payout) (done bool, err error) {
+func (t *Transit) CheckPayout(g *genesis.Genesis, l *ledger.Ledger, order *promise.Payout, tag uint64) (done bool, err error) {
 	a, chain := t.Account(order.Account), g.ChainByID(order.ChainID)
-	isThisOne := func(p *Payout) bool { return p.Order.Nonce == order.Nonce && p.Order.Hash() == order.Hash() }
+	earlier := t.Find(order.Account, order.Nonce)
+	isRecorded := earlier != nil && earlier.Order.Hash() == order.Hash()
 	switch {
-	case slices.ContainsFunc(a.Recent, isThisOne):
+	case isRecorded && (tag == 0 || tag == earlier.Tag):
 		return true, nil
+	case isRecorded:
+		return false, RefuseRepeat(order)
 	case order.Nonce < a.Nonce:
 		return false, a.refuseNonce(refusal.NonceTooLow, order)
 	case order.Nonce > a.Nonce:
@@ -104,6 +141,12 @@ func (t *Transit) CheckPayout(g *genesis.Genesis, l *ledger.Ledger, order *promi
 			maxQueued, g.Chains[chain].Name)
 	}
 	return false, nil
+}
+
+// RefuseRepeat returns the refusal of an order that another call has put in the record.
+func RefuseRepeat(order *promise.Payout) error {
+	return refusal.AlreadyKnown.Saying("payout %d of %s is in the record already, and counts once; "+
+		"a further payout needs the next nonce", order.Nonce, order.Account)
 }
 
 // CheckTurn refuses a checked order for a part of a balance while its chain's queue is long. Payouts are free, so one balance
@@ -132,11 +175,12 @@ func (a *Account) oldestSettled() int {
 }
 
 // PayOut debits a checked order, and queues it for its chain.
-func (t *Transit) PayOut(l *ledger.Ledger, chain int, order *promise.Payout, height, timeMs uint64) {
+func (t *Transit) PayOut(l *ledger.Ledger, chain int, order *promise.Payout, height, timeMs uint64) *Payout {
 	c := t.Chains[chain]
 	p := &Payout{Order: *order, Chain: uint64(chain), Index: c.Credited + uint64(len(c.queue)), RecordedAt: height, TimeMs: timeMs}
 	c.queue = append(c.queue, p)
 	t.debit(l, p)
+	return p
 }
 
 // debit adds a payout to its account, and takes its amount from the ledger. What the balance lacks becomes an advance.
@@ -150,9 +194,7 @@ func (t *Transit) debit(l *ledger.Ledger, p *Payout) (advance uint256.Int) {
 	a.PaidOut.Add(&a.PaidOut, &order.Amount)
 	advance = excess(order.Amount, l.Debit(ledger.PaidOut, a.Address, order.Amount))
 	a.Advance.Add(&a.Advance, &advance)
-	if i := a.oldestSettled(); len(a.Recent) >= maxRecent && i >= 0 {
-		a.Recent = slices.Delete(a.Recent, i, i+1)
-	}
+	a.displace()
 	a.Recent = append(a.Recent, p)
 	return advance
 }

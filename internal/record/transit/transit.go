@@ -32,6 +32,8 @@ type Transit struct {
 	Chains []*Chain
 	// Accounts has every account that has made a payout, in the order of their first ones.
 	Accounts []*Account
+	// Earlier has the latest maxEarlier payouts that their accounts no longer list, oldest first. It is empty before release 5.
+	Earlier []*Payout `rlp:"optional"`
 
 	accounts map[common.Address]*Account
 	debtors  []*Account // those with an advance
@@ -82,11 +84,12 @@ func (t *Transit) Index(chains int) {
 	}
 }
 
-// Clone returns a copy that shares no memory with t.
+// Clone returns a copy for a successor, which shares no memory with t. It lacks Earlier, whose blocks may be undone.
 func (t *Transit) Clone() *Transit {
 	encoded, _ := rlp.EncodeToBytes(t) // No field can fail to encode, or to decode again.
 	clone := new(Transit)
 	_ = rlp.DecodeBytes(encoded, clone)
+	clone.Earlier = nil
 	clone.Index(len(t.Chains))
 	return clone
 }

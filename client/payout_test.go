@@ -1,0 +1,145 @@
+//go:build linux
+
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"math/big"
+	"net/http/httptest"
+	"os"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/keelhaul/keelhaul/internal/core/ethtx/txtest"
+	"github.com/keelhaul/keelhaul/internal/core/payments"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+func nodeWith(t *testing.T, methods jsonrpc.Methods) string {
+	server := httptest.NewServer(jsonrpc.Handler(methods))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func accountAt(nonce uint64, payouts ...object) object {
+	return object{"balance": "0x64", "paidOut": "0x0", "nonce": hexutil.Uint64(nonce), "release": "0x5", "payouts": payouts}
+}
+
+func endsAfterSilence(reason Reason, alsoForGood []Reason) bool {
+	call := &rpcCall{err: &Error{Reason: reason}, mayHaveRun: true, alsoForGood: alsoForGood}
+	return len(method{ifUnanswered: ErrOutcomeUnknown}.toSendAgain([]*rpcCall{call})) == 0
+}
+
+func TestAfterSilenceOnlyARefusalForGoodEndsAWrite(t *testing.T) {
+	var table map[Reason]bool
+	text, err := os.ReadFile("../internal/core/refusal/testdata/for-good.json")
+	if err != nil || json.Unmarshal(text, &table) != nil {
+		t.Fatal("the table cannot be read", err)
+	}
+	for reason, isForGood := range table {
+		if endsAfterSilence(reason, nil) != isForGood {
+			t.Errorf("%s ends the call: %t", reason, !isForGood)
+		}
+	}
+}
+
+func TestADepositOrANewChainMayStillBeAdmitted(t *testing.T) {
+	toVault := func(tx *types.DynamicFeeTx) { tx.To = &payments.DepositVault }
+	for reason, tx := range map[Reason]*types.Transaction{
+		ErrUnsupported: txtest.Transfer(1, 0, toVault), ErrUnknownChain: txtest.Transfer(77, 0),
+	} {
+		ends := func(txs ...*types.Transaction) bool {
+			return endsAfterSilence(reason, clientOf(deadURL).alsoForGood(&Future{request: Request{Txs: txs}}))
+		}
+		if ends(tx) || !ends(txs...) {
+			t.Errorf("%s ends this request: %t, and a plain one: %t", reason, ends(tx), ends(txs...))
+		}
+	}
+}
+
+func TestARepeatWithTheOptionsThatWereSentCanExpire(t *testing.T) {
+	c, sent := clientOf(deadURL), Options{ExpiresAt: started}
+	repeat := &Future{request: Request{Txs: txs, Options: sent}}
+	c.unresolved.add(repeat.request.id(), sentCopies{asked: Options{ExpiresIn: time.Second}, sent: &sent})
+	if !c.recall(repeat) || !endsAfterSilence(ErrExpired, c.alsoForGood(repeat)) {
+		t.Error("expired would not settle the request")
+	}
+}
+
+func TestAPayoutStaysUnknownWhileACopyCanBeMade(t *testing.T) {
+	var giveUp atomic.Pointer[context.CancelFunc]
+	var calls atomic.Int32
+	c := clientOf(nodeWith(t, jsonrpc.Methods{
+		"keelhaul_getPayouts": scripted(accountAt(0), accountAt(0), refusal.Overloaded),
+		"keelhaul_payout": func(context.Context, jsonrpc.Params) (any, error) {
+			if n := calls.Add(1); n == 1 {
+				return nil, refusal.OutcomeUnknown
+			} else if n%2 == 1 {
+				(*giveUp.Load())()
+			}
+			return nil, refusal.BlockFull
+		},
+	}))
+	for i, nonce := range []*uint64{nil, new(uint64), new(uint64)} {
+		ctx, cancel := context.WithCancel(t.Context())
+		giveUp.Store(&cancel)
+		if _, err := c.Payout(ctx, key, PayoutOptions{Chain: "ferrow", Nonce: nonce}); !errors.Is(err, ErrOutcomeUnknown) {
+			t.Errorf("call %d: %v", i, err)
+		}
+	}
+}
+
+func TestEachConfirmedPayoutHasANonceOfItsOwn(t *testing.T) {
+	var next atomic.Uint64
+	pay := func(_ context.Context, p jsonrpc.Params) (any, error) {
+		var order promise.Payout
+		var tag *hexutil.Uint64
+		err := p.Bind(&order, new(bool), &tag)
+		if !next.CompareAndSwap(order.Nonce, order.Nonce+1) && tag != nil {
+			err = refusal.AlreadyKnown
+		}
+		return order.Hash(), err
+	}
+	read := func(context.Context, jsonrpc.Params) (any, error) { return accountAt(next.Load()), nil }
+	options := PayoutOptions{Chain: "ferrow", Amount: big.NewInt(1)}
+	c := clientOf(nodeWith(t, jsonrpc.Methods{"keelhaul_getPayouts": read, "keelhaul_payout": pay}))
+	var calls sync.WaitGroup
+	for range 8 {
+		calls.Go(func() {
+			if _, err := c.Payout(t.Context(), key, options); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	calls.Wait()
+	late := clientOf(nodeWith(t, jsonrpc.Methods{"keelhaul_getPayouts": scripted(accountAt(7)), "keelhaul_payout": pay}))
+	if _, err := late.Payout(t.Context(), key, options); !errors.Is(err, ErrNonceTooLow) || next.Load() != 8 {
+		t.Errorf("%d payouts were made, and one that lost its nonce gave %v", next.Load(), err)
+	}
+}
+
+func TestAWaitFindsAnOldPayoutAndPassesAGatewayThatIsCutOff(t *testing.T) {
+	credited := object{"nonce": "0x0", "chainId": "0x1", "status": "credited", "blockNumber": "0x9"}
+	slots := func(final string, accepting bool) jsonrpc.Method {
+		return scripted([]object{{"chainId": "0x1", "finalBlock": final, "accepting": accepting}})
+	}
+	read := func(_ context.Context, p jsonrpc.Params) (any, error) {
+		return accountAt(20, []object{credited}[:len(p)-1]...), nil
+	}
+	c := clientOf(nodeWith(t, jsonrpc.Methods{"keelhaul_getPayouts": read, "keelhaul_slots": slots("0x0", false)}),
+		nodeWith(t, jsonrpc.Methods{"keelhaul_getPayouts": read, "keelhaul_slots": slots("0x9", true)}))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if p, err := c.WaitForPayout(ctx, Payout{}); err != nil || p.BlockNumber != 9 {
+		t.Errorf("got %+v, %v", p, err)
+	}
+}

@@ -1,0 +1,98 @@
+import type { KeelhaulError, Payout } from '@keelhaul/sdk'
+import assert from 'node:assert/strict'
+import { readFileSync } from 'node:fs'
+import { test, type TestContext } from 'node:test'
+import type { Hex } from 'viem'
+import { EndpointPool } from '../src/endpoint-pool.js'
+import type { Gateways } from '../src/gateways.js'
+import { Payer } from '../src/payout.js'
+import { clientOf, network, signer, txs } from './mock-network.js'
+import { scripted, serveMethods } from './support.js'
+
+const accountAt = (nonce: bigint, ...payouts: object[]) => ({ balance: 100n, paidOut: 0n, nonce, release: 5n, payouts })
+const order = { account: signer, chain: '1', amount: 1n }
+
+/** Returns a function that gives an answer after the ten seconds of a call have passed. */
+function lateAnswers(t: TestContext) {
+  t.mock.timers.enable({ apis: ['Date'], now: Date.now() })
+  return (answer: unknown) => {
+    t.mock.timers.tick(11_000)
+    return answer
+  }
+}
+
+test('after silence, only a refusal for good ends a write', async (t) => {
+  const table = new URL('../../../internal/core/refusal/testdata/for-good.json', import.meta.url)
+  const check = async ([reason, isForGood]: [string, unknown]) => {
+    const methods = { write: scripted('outcome_unknown', reason, '0x1') }
+    const pool = new EndpointPool([await serveMethods(t, methods), await serveMethods(t, methods)])
+    const outcome = await pool.call({ name: 'write', writes: true }, String).catch((error) => error.reason)
+    assert.equal(outcome, isForGood ? reason : '0x1')
+  }
+  await Promise.all(Object.entries(JSON.parse(readFileSync(table, 'utf8'))).map(check))
+})
+
+test('a payout stays unknown while a copy can be made', async (t) => {
+  const [late, answer] = [lateAnswers(t), scripted('outcome_unknown', 'block_full')]
+  const client = await clientOf(t, {
+    keelhaul_getPayouts: scripted(accountAt(0n), accountAt(0n), 'overloaded'),
+    keelhaul_payout: () => late(answer()),
+  })
+  for (const nonce of [undefined, 0n, 0n])
+    await assert.rejects(client.payout({ ...order, nonce }), { reason: 'outcome_unknown', expectedNonce: 0 })
+})
+
+test('each confirmed payout has a nonce of its own', async (t) => {
+  let next = 0n
+  const keelhaul_payout = ({ nonce }: { nonce: Hex }, _: boolean, tag?: Hex) => {
+    if (BigInt(nonce) === next) next++
+    else if (tag) return 'already_known'
+    return '0x'
+  }
+  const client = await clientOf(t, { keelhaul_getPayouts: () => accountAt(next), keelhaul_payout })
+  await Promise.all([client.payout(order), client.payout(order), client.payout(order)])
+  assert.equal(next, 3n)
+  const late = await clientOf(t, { keelhaul_getPayouts: () => accountAt(2n), keelhaul_payout })
+  await assert.rejects(late.payout(order), { reason: 'nonce_too_low' })
+})
+
+test('a wait finds an old payout, and passes a gateway that is cut off', async (t) => {
+  const payout: Payout = { hash: '0x', account: '0x', nonce: 0n, chainId: 1n, to: '0x', amount: 1n, status: 'credited', blockNumber: 9n }
+  const gateway = (finalBlock: bigint) =>
+    serveMethods(t, {
+      keelhaul_getPayouts: (_: Hex, nonce?: Hex) => (nonce ? accountAt(20n, payout) : accountAt(20n)),
+      keelhaul_slots: () => [{ chainId: 1n, finalBlock, accepting: finalBlock > 0n }],
+    })
+  const pool = new EndpointPool([await gateway(0n), await gateway(9n)])
+  assert.deepEqual(await new Payer(pool, pool, {} as Gateways).wait(payout, AbortSignal.timeout(60_000)), payout)
+})
+
+test("a repeat with the error's options keeps them through an outage, and then expires", async (t) => {
+  const late = lateAnswers(t)
+  let isDown = false
+  let isFirst = true
+  const timeMs = BigInt(Date.now())
+  const prices = { gasLeft: 0n, minGasPrice: 0n, suggestedGasPrice: 0n, maxPenalty: 0n }
+  const slot = { ...prices, openBlock: 41n, finalBlock: 0n, timeMs, closedUntilMs: timeMs, openSinceMs: timeMs, accepting: true }
+  const client = await clientOf(t, {
+    keelhaul_network: () => (isDown ? late('unavailable') : network),
+    keelhaul_slots: () => network.chains.map(({ chainId }) => ({ ...slot, chainId })),
+    keelhaul_promise: () => late(isFirst ? 'outcome_unknown' : 'expired'),
+  })
+  const failureOf = (options?: object): Promise<KeelhaulError> => client.promise({ txs, ...options }).catch((error) => error)
+  const first = await failureOf({ expiresInMs: 500 })
+  isFirst = false
+  isDown = true
+  const second = await failureOf(first.options)
+  assert.deepEqual([second.reason, 'expiresAtMs' in (second.options ?? {})], ['outcome_unknown', true])
+  isDown = false
+  assert.equal((await failureOf(second.options)).reason, 'expired')
+})
+
+test('a deposit that is not announced yet may still be admitted', async (t) => {
+  const [late, answer] = [lateAnswers(t), scripted('outcome_unknown', 'unsupported')]
+  const client = await clientOf(t, { keelhaul_promise: () => late(answer()) })
+  const to = '0x4b65656c6861756c000000000000000000000002'
+  const deposit = await signer.signTransaction({ chainId: Number(network.domain.chainId) + 1, to, gasPrice: 1n })
+  for (const _ of ['silence', 'refusal']) await assert.rejects(client.promise({ txs: [deposit] }), { reason: 'outcome_unknown' })
+})
