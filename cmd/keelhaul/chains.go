@@ -222,8 +222,9 @@ func (c *setChainCmd) Run(ctx context.Context, parent *adminCmd) error {
 }
 
 type removeChainCmd struct {
-	Name    string       `arg:"" help:"The chain's name. No other chain can ever use its name or its ID."`
-	Abandon *etherAmount `placeholder:"ETHER" help:"The most ether that may end with the chain, because contracts hold it or no node of the chain is up (default: none)."`
+	Name             string       `arg:"" help:"The chain's name. No other chain can ever use its name or its ID."`
+	Abandon          *etherAmount `placeholder:"ETHER" help:"The most ether that may end with the chain, because contracts hold it or no node of the chain is up (default: none)."`
+	AbandonContracts bool         `help:"Let an EVM chain's contracts end with it, with their tokens and all other state."`
 	gatewayFlags
 }
 
@@ -269,7 +270,8 @@ func (c *removeChainCmd) closeAndEmpty(ctx context.Context, s *settlementClient)
 		fmt.Printf("This network is for tests, so the balances on %s end with it.\n", c.Name)
 		return c.close(ctx, s)
 	}
-	exit := &chainExit{settlementClient: s, name: c.Name, gateways: c.gatewaysOf(s.Network)}
+	exit := &chainExit{settlementClient: s, name: c.Name, gateways: c.gatewaysOf(s.Network), mayAbandonContracts: c.AbandonContracts}
+	ctx = trustingGateways(ctx, s.Network)
 	if c.Abandon != nil {
 		exit.mayAbandon = c.Abandon.wei
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -21,6 +22,7 @@ type collateralCmd struct {
 	Deposit      depositCmd        `cmd:"" help:"Out of a balance on a chain, pay any debts, and add the rest to the escrow or the bond."`
 	Withdraw     withdrawCmd       `cmd:"" help:"Announce a withdrawal from the escrow. The amount goes to the operator's balance in the ledger once no promise that it backs can be claimed any more."`
 	Payout       operatorPayoutCmd `cmd:"" help:"Move withdrawn collateral from the ledger to a chain."`
+	Refund       refundCmd         `cmd:"" help:"Move ether that a contract has paid to a deposit vault to its owner's balance in the ledger."`
 	AddSigner    addSignerCmd      `cmd:"" help:"Register a key that signs receipts."`
 	RetireSigner retireSignerCmd   `cmd:"" help:"Retire a key that no sequencer uses any more. The receipts that the key has signed stay valid."`
 }
@@ -42,6 +44,18 @@ type withdrawCmd struct {
 
 func (c *withdrawCmd) Run(ctx context.Context) error {
 	return c.send(ctx, &record.OperatorTx{Kind: record.Withdraw, Amount: c.Ether.wei})
+}
+
+type refundCmd struct {
+	operatorTxFlags
+	Ether etherAmount    `arg:"" help:"The amount of ether, such as 2.5."`
+	From  string         `required:"" placeholder:"CHAIN" help:"The EVM chain whose deposit vault has the ether."`
+	To    checkedAddress `required:"" placeholder:"ADDRESS" help:"The owner, who needs its key to pay the ether out."`
+}
+
+func (c *refundCmd) Run(ctx context.Context) error {
+	chain := &record.ChainTerms{Name: strings.ToLower(c.From)}
+	return c.send(ctx, &record.OperatorTx{Kind: record.Refund, Amount: c.Ether.wei, Signer: common.Address(c.To), Chain: chain})
 }
 
 type addSignerCmd struct {
@@ -205,8 +219,8 @@ func (s *settlementClient) show(ctx context.Context) error {
 	printAmount("debt", &c.Debt)
 	printAmount("to pay out", &balance)
 	var chains []struct {
-		Name   string
-		Surety *hexutil.Big
+		Name          string
+		Surety, Stray *hexutil.Big
 	}
 	if err := s.call(ctx, &chains, "keelhaul_getTransit"); err != nil {
 		return err
@@ -214,6 +228,9 @@ func (s *settlementClient) show(ctx context.Context) error {
 	for _, chain := range chains {
 		if chain.Surety != nil {
 			printAmount("surety of "+chain.Name, chain.Surety)
+		}
+		if chain.Stray != nil {
+			printAmount("to refund on "+chain.Name, chain.Stray)
 		}
 	}
 	for _, signer := range signers {

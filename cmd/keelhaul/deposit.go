@@ -9,6 +9,8 @@ import (
 	"math/big"
 	"math/rand/v2"
 	"net/url"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -20,6 +22,7 @@ import (
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/payments"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
@@ -43,6 +46,7 @@ func (c *depositCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	ctx = trustingGateways(ctx, s.Network)
 	tx := &record.OperatorTx{Kind: record.DepositEscrow, Amount: c.Ether.wei}
 	if c.Bond {
 		tx.Kind = record.DepositBond
@@ -165,6 +169,7 @@ func (s *settlementClient) payDeposit(ctx context.Context, gateways []string, no
 	grace := time.Duration(int64(g.GraceBlocks)*g.SettlementBlockMs) * time.Millisecond
 	ctx, cancel := context.WithTimeout(ctx, grace+settlement.SubmitTimeout(g))
 	defer cancel()
+	isNonceUsed := false // by a block that was final before the record was last read
 	for ; ctx.Err() == nil; rpcclient.Sleep(ctx, pollInterval) {
 		deposits, isKnown, failure := s.fundedDeposits(ctx)
 		switch d := deposits[nonce]; {
@@ -173,8 +178,11 @@ func (s *settlementClient) payDeposit(ctx context.Context, gateways []string, no
 			return errors.New("the deposit is void, and has moved nothing: its chain has left, or another deposit took its place")
 		case d.Paid:
 			return nil
+		case isNonceUsed:
+			return errors.New("the deposit is void, and has moved nothing: another transaction of its payer has used its nonce; " +
+				"run this command again without --nonce")
 		default:
-			failure = sendTransfer(ctx, gateways[rand.N(len(gateways))], d)
+			isNonceUsed, failure = sendTransfer(ctx, gateways[rand.N(len(gateways))], d)
 		}
 		if ctx.Err() == nil {
 			err = failure
@@ -183,15 +191,21 @@ func (s *settlementClient) payDeposit(ctx context.Context, gateways []string, no
 	return promisedError{errors.Join(err, fmt.Errorf("the deposit's transfer is not final yet; repeat this command with --nonce %d", nonce))}
 }
 
-// sendTransfer sends a deposit's transfer as a wallet would, which renews its promise if that has broken.
-func sendTransfer(ctx context.Context, gateway string, d *fundedDeposit) error {
+// sendTransfer sends a deposit's transfer as a wallet would, which renews its promise if that has broken. It reports whether a
+// final block has used the transfer's nonce.
+func sendTransfer(ctx context.Context, gateway string, d *fundedDeposit) (isNonceUsed bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
-	endpoint, err := url.JoinPath(gateway, "chain", d.chain)
-	if err != nil {
-		return err
+	endpoint, errOfURL := url.JoinPath(gateway, "chain", d.chain)
+	tx, errOfTx := ethtx.Decode(d.Tx)
+	if err := errors.Join(errOfURL, errOfTx); err != nil {
+		return false, err
 	}
-	return jsonrpc.Call(ctx, endpoint, nil, "eth_sendRawTransaction", d.Tx)
+	var finalNonce hexutil.Uint64
+	if err = jsonrpc.Call(ctx, endpoint, nil, "eth_sendRawTransaction", d.Tx); errors.Is(err, refusal.NonceTooLow) {
+		err = errors.Join(err, jsonrpc.Call(ctx, endpoint, &finalNonce, "eth_getTransactionCount", tx.From, "finalized"))
+	}
+	return uint64(finalNonce) > tx.Nonce, err
 }
 
 // gatewayFlags are the flags of an operator's command that also acts as a user.
@@ -204,6 +218,15 @@ func (f *gatewayFlags) gatewaysOf(network *config.Network) []string {
 		return f.URL
 	}
 	return network.URLs(config.Gateway)()
+}
+
+// trustingGateways returns a context whose calls trust the certificates that keelhaul init has made for the gateways.
+func trustingGateways(ctx context.Context, network *config.Network) context.Context {
+	certificates, err := os.ReadFile(filepath.Join(network.Dir, config.TrustFile))
+	if err != nil { // The file exists only if gateways serve TLS.
+		return ctx
+	}
+	return rpcclient.Trusting(ctx, certificates)
 }
 
 type operatorPayoutCmd struct {
@@ -221,6 +244,7 @@ func (c *operatorPayoutCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	ctx = trustingGateways(ctx, network)
 	gateways, err := client.Dial(ctx, c.gatewaysOf(network)...)
 	if err != nil {
 		return c.unlessRepeated(err)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/url"
 	"os"
 	"slices"
 	"time"
@@ -18,15 +17,16 @@ import (
 	"github.com/keelhaul/keelhaul/internal/ops/monitor"
 	"github.com/keelhaul/keelhaul/internal/outsider"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
-	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/internal/record"
-	"github.com/keelhaul/keelhaul/internal/record/ledger"
 	"github.com/keelhaul/keelhaul/internal/record/transit"
 )
 
 // balancesPerTx keeps an operator transaction within record.MaxSplitBytes.
 const balancesPerTx = 4096
+
+// followerPatience outlasts the minute for which a download waits at a silent gateway.
+const followerPatience = 150 * time.Second
 
 // A chainExit moves the balances of a chain that is being removed to the ledger.
 type chainExit struct {
@@ -34,17 +34,17 @@ type chainExit struct {
 	name     string
 	gateways []string
 	// mayAbandon is the most ether that the operator lets end with the chain.
-	mayAbandon uint256.Int
+	mayAbandon          uint256.Int
+	mayAbandonContracts bool
 
-	gateway  string             // the one that follower reads from
 	follower *outsider.Follower // nil if no node of the chain is up
 }
 
 // exitStatus is the part of a chain's keelhaul_getTransit that concerns its exit.
 type exitStatus struct {
-	Name, Exit              string
-	Supply, PaidIn, Pending hexutil.U256
-	ReturnedUpTo            common.Address
+	Name, Exit                                string
+	Supply, PaidIn, Pending, Deposited, Stray hexutil.U256
+	ReturnedUpTo                              common.Address
 }
 
 func (e *chainExit) status(ctx context.Context) (*exitStatus, error) {
@@ -79,17 +79,16 @@ func (e *chainExit) check(ctx context.Context) error {
 }
 
 // checkSince checks the balances of a chain that is not at rest. The follower's block is later than the status, so the
-// supply there may be higher by the payouts in between.
+// supply there may be higher by the payouts in between, and lower by the deposits.
 func (e *chainExit) checkSince(ctx context.Context, earlier *exitStatus) error {
 	now, err := e.status(ctx)
 	if err != nil {
 		return err
 	}
-	bound := *earlier
-	supply := (*uint256.Int)(&bound.Supply)
-	supply.Add(supply, (*uint256.Int)(&now.PaidIn)).Add(supply, (*uint256.Int)(&now.Pending))
-	supply.Sub(supply, (*uint256.Int)(&earlier.PaidIn))
-	_, err = e.balances(ctx, &bound)
+	most := uint256.Int(earlier.Supply)
+	most.Add(&most, new(excess(now.PaidIn, earlier.PaidIn))).Add(&most, (*uint256.Int)(&now.Pending))
+	least := excess(uint256.Int(earlier.Supply), excess(now.Deposited, earlier.Deposited))
+	_, err = e.balancesWithin(ctx, earlier, least, most)
 	return err
 }
 
@@ -112,92 +111,29 @@ func (e *chainExit) untilEmptied(ctx context.Context, wait func(context.Context)
 	return wait(ctx)
 }
 
-// follow derives the chain's accounts from its public blocks, at the first gateway that answers.
+// follow derives the chain's accounts from its public blocks, at whichever gateway answers.
 func (e *chainExit) follow(ctx context.Context) error {
 	fmt.Printf("Reading the balances on %s, and checking them against the record.\n", e.name)
-	var problems []error
-	for _, e.gateway = range e.gateways {
-		gateway, err := outsider.At(e.gateway)
-		if err == nil {
-			e.follower, err = gateway.Follow(ctx, e.name, e.URLs(config.Settlement)()...)
+	var gateways []*outsider.Gateway
+	for _, address := range e.gateways {
+		gateway, err := outsider.At(address)
+		if err != nil {
+			return err
 		}
+		gateway.Client = rpcclient.HTTPClient
+		gateways = append(gateways, gateway)
+	}
+	var problems []error
+	for i, gateway := range gateways {
+		f, err := gateway.Follow(ctx, e.name, e.URLs(config.Settlement)()...)
 		if err == nil {
-			e.follower.OnDelay = func(err error) { fmt.Fprintln(os.Stderr, "Trying again:", err) }
-			return e.untilEmptied(ctx, e.follower.Advance)
+			f.OnDelay = func(err error) { fmt.Fprintln(os.Stderr, "Trying again:", err) }
+			f.Others, f.Patience, e.follower = slices.Concat(gateways[i+1:], gateways[:i]), followerPatience, f
+			return e.untilEmptied(ctx, f.Advance)
 		}
 		problems = append(problems, err)
 	}
 	return errors.Join(problems...)
-}
-
-// balances returns those that have yet to move, unless that leaves more behind than the operator allows.
-func (e *chainExit) balances(ctx context.Context, status *exitStatus) ([]ledger.Account, error) {
-	supply := (*uint256.Int)(&status.Supply)
-	if e.follower == nil {
-		return nil, e.checkLoss(supply, "no node of the chain is up to tell whose it is; start one")
-	}
-	due, sum := (&transit.Exit{Last: status.ReturnedUpTo}).Due(e.follower.Balances)
-	var lost uint256.Int
-	why := "contracts hold it; have their users take it out"
-	for i := 0; e.chain(e.name).IsEVM() && i < len(due); i++ {
-		owned, locked, err := e.evmBalance(ctx, due[i])
-		if err != nil {
-			return nil, err
-		}
-		lost.Add(&lost, &locked)
-		sum.Sub(&sum, &due[i].Balance).Add(&sum, &owned)
-		due[i].Balance = owned
-	}
-	if sum.Gt(supply) {
-		lost.Add(&lost, &sum).Sub(&lost, supply)
-		why = "the chain shows more than it was given, so all balances would be cut alike; see docs/money.md"
-		for i := range due {
-			due[i].Balance.MulDivOverflow(&due[i].Balance, supply, &sum)
-		}
-	}
-	return slices.DeleteFunc(due, func(a ledger.Account) bool { return a.Balance.IsZero() }), e.checkLoss(&lost, why)
-}
-
-func (e *chainExit) checkLoss(lost *uint256.Int, why string) error {
-	if lost.Gt(&e.mayAbandon) {
-		return fmt.Errorf("%s ether on %s would be lost: %s, or give it up with --abandon %[1]s", inEther(lost.ToBig()), e.name, why)
-	}
-	return nil
-}
-
-// evmBalance returns what an account of the follower really has. That is locked if it has code, since no key could pay it
-// out of the ledger. The follower does not know what a contract has spent, and one that has destroyed itself has no code.
-func (e *chainExit) evmBalance(ctx context.Context, a ledger.Account) (owned, locked uint256.Int, err error) {
-	if e.follower.Account(a.Address).Nonce > 0 { // It has signed a transaction.
-		return a.Balance, locked, nil
-	}
-	var code hexutil.Bytes
-	if err = e.read(ctx, (*hexutil.U256)(&owned), "eth_getBalance", a.Address); err == nil && !owned.IsZero() {
-		err = e.read(ctx, &code, "eth_getCode", a.Address)
-	}
-	if len(code) > 0 {
-		return uint256.Int{}, owned, err
-	}
-	if owned.Gt(&a.Balance) { // Only the follower's figure is checked against the record.
-		owned = a.Balance
-	}
-	return owned, locked, err
-}
-
-// read asks the chain about an address, at the follower's block. It tries again for a while, since a gateway limits the
-// rate of calls.
-func (e *chainExit) read(ctx context.Context, result any, method string, address common.Address) error {
-	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
-	defer cancel()
-	endpoint, _ := url.JoinPath(e.gateway, "chain", e.name) // follow has parsed the URL.
-	head, _ := e.follower.Head()
-	for {
-		err := jsonrpc.Call(ctx, endpoint, result, method, address, hexutil.Uint64(head.Number))
-		if err == nil || ctx.Err() != nil {
-			return err
-		}
-		rpcclient.Sleep(ctx, chainPollInterval)
-	}
 }
 
 // finish moves the balances of the closed chain that have not moved yet, and then lets it leave.

@@ -45,7 +45,7 @@ func newExit(t *testing.T, now exitStatus) *chainExit {
 	members := jsonrpc.NewHedgedCaller(time.Minute, func() []string { return []string{server.URL} })
 	return &chainExit{
 		settlementClient: &settlementClient{&config.Network{Genesis: g}, members},
-		name:             now.Name, gateway: server.URL, follower: &outsider.Follower{Mirror: mirror},
+		name:             now.Name, gateways: []string{server.URL}, follower: &outsider.Follower{Mirror: mirror},
 	}
 }
 
@@ -56,6 +56,7 @@ func TestALeavingChainMovesWhatItsOwnersReallyHave(t *testing.T) {
 	}{
 		{"only the contract's ether is lost", 107, 7, 100},
 		{"balances beyond the supply are cut", 60, 47, 60},
+		{"ether that no account shows is lost too", 157, 57, 100},
 	} {
 		status := exitStatus{Supply: hexutil.U256{c.supply}}
 		e := newExit(t, status)
@@ -91,5 +92,25 @@ func TestNoCommandWaitsForTheBlocksOfAnEmptiedChain(t *testing.T) {
 	})
 	if !errors.Is(err, context.Canceled) {
 		t.Fatal(err)
+	}
+}
+
+func TestAChainThatIsDownLosesNoPendingPayout(t *testing.T) {
+	e := newExit(t, exitStatus{Pending: hexutil.U256{5}})
+	e.follower = nil
+	if err := e.checkSince(t.Context(), new(exitStatus)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestBurnedBaseFeesDoNotStopARemovalButContractsDo(t *testing.T) {
+	status := exitStatus{Supply: hexutil.U256{107 + 3*genesis.EVMBaseFee}}
+	e := newExit(t, status)
+	e.mayAbandon.SetUint64(7)
+	e.follower.GasUsed, e.follower.MayHaveContracts = 3, true
+	for _, e.mayAbandonContracts = range []bool{false, true} {
+		if _, err := e.balances(t.Context(), &status); (err == nil) != e.mayAbandonContracts {
+			t.Errorf("with --abandon-contracts=%t: %v", e.mayAbandonContracts, err)
+		}
 	}
 }

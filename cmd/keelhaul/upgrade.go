@@ -42,7 +42,7 @@ func (*finishUpgradeCmd) Run(ctx context.Context, parent *adminCmd) error {
 			return fmt.Errorf("%w; it is safe to run this command again", err)
 		}
 	}
-	awaitNewRules(ctx, s.Network)
+	awaitNewRules(trustingGateways(ctx, s.Network), s.Network)
 	fmt.Printf("Release %d is in force. No node can go back to an earlier one.\n", release)
 	return nil
 }

@@ -100,8 +100,8 @@ func (r *outcomeReader) refusal(o *protocol.Outcome) error {
 	case refusal.BundleRequired:
 		return o.Refusal.Because("txs[%d] is bound to other legs or terms", o.Leg)
 	case refusal.Unsupported:
-		return o.Refusal.Saying("%s is the deposit vault, where this ether would be lost; only keelhaul collateral deposit "+
-			"can send there", payments.DepositVault)
+		return o.Refusal.Saying("the ether of txs[%d] would be lost, because nobody can spend from its recipient; only keelhaul "+
+			"collateral deposit can send to the deposit vault, %s", o.Leg, payments.DepositVault)
 	case refusal.PenaltyTooLow:
 		if bought := o.Amount; bought != nil && bought.Lt(r.genesis.MaxPenalty) {
 			return o.Refusal.Because("the penalty is %d times the fees, which makes %s wei",

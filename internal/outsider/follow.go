@@ -7,13 +7,17 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/keelhaul/keelhaul/internal/chain"
 	"github.com/keelhaul/keelhaul/internal/core/api"
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/evm"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
@@ -33,6 +37,13 @@ type Follower struct {
 	Txs uint64
 	// OnDelay, if set, is called with each failure after which the Follower tries again.
 	OnDelay func(error)
+	// Others are the gateways that it turns to, in a circle, after a failure.
+	Others []*Gateway
+	// Patience, unless it is zero, is how long it goes on after failures that bring no block.
+	Patience time.Duration
+	// GasUsed sums the gas of an EVM chain's blocks, and MayHaveContracts says that a transaction there has tried to create one.
+	GasUsed          uint64
+	MayHaveContracts bool
 
 	gateway *Gateway
 	oracle  *jsonrpc.HedgedCaller
@@ -97,14 +108,22 @@ func (f *Follower) number() promise.BlockNumber {
 
 // repeat calls try until it is done, or fails for good.
 func (f *Follower) repeat(ctx context.Context, try func() (isDone bool, err error)) error {
-	for {
+	for lastSuccess := time.Now(); ; {
 		before := f.number()
 		isDone, err := try()
+		if err == nil || f.number() > before {
+			lastSuccess = time.Now()
+		}
+		if err != nil && len(f.Others) > 0 {
+			f.gateway, f.Others = f.Others[0], append(f.Others[1:], f.gateway)
+		}
 		switch {
 		case errors.Is(err, ErrMismatch) || errors.Is(err, errRefused):
 			return err
 		case isDone || ctx.Err() != nil:
 			return ctx.Err()
+		case err != nil && f.Patience > 0 && time.Since(lastSuccess) > f.Patience:
+			return fmt.Errorf("gave up after %s without a block: %w", f.Patience, err)
 		case err != nil && f.OnDelay != nil:
 			f.OnDelay(err)
 		}
@@ -112,6 +131,23 @@ func (f *Follower) repeat(ctx context.Context, try func() (isDone bool, err erro
 			rpcclient.Sleep(ctx, pollInterval)
 		}
 	}
+}
+
+// deploymentFactory is the one contract that every EVM chain starts with and that can create others.
+var deploymentFactory = params.DeterministicFactoryAddress
+
+// count adds an executed block to the Follower's figures.
+func (f *Follower) count(b *chain.PublicBlock) {
+	f.Txs += uint64(len(b.Txs))
+	executed, err := evm.Decode(b.Header.Executed)
+	if err != nil {
+		return // It is of a simulated chain.
+	}
+	f.GasUsed += executed.GasUsed
+	f.MayHaveContracts = f.MayHaveContracts || slices.ContainsFunc(b.Txs, func(raw hexutil.Bytes) bool {
+		var tx ethtx.Tx
+		return tx.Parse(raw) == nil && (tx.Creation || tx.To == deploymentFactory)
+	})
 }
 
 // executeUpTo executes the blocks of one answer, but none after last. If they are pruned, it fetches the state.
@@ -128,7 +164,7 @@ func (f *Follower) executeUpTo(ctx context.Context, last promise.BlockNumber) er
 			if err := f.Apply(&b); err != nil {
 				return fmt.Errorf("%w: %w", ErrMismatch, err)
 			}
-			f.Txs += uint64(len(b.Txs))
+			f.count(&b)
 		}
 		return nil
 	})

@@ -30,7 +30,11 @@ const (
 var errGone, errRefused = errors.New("pruned"), errors.New("refused")
 
 // A Gateway is the public port of one of a network's gateways.
-type Gateway struct{ url *url.URL }
+type Gateway struct {
+	url *url.URL
+	// Client makes the downloads.
+	Client *http.Client
+}
 
 // At returns the Gateway with a URL, which may end in ?key=API_KEY.
 func At(address string) (*Gateway, error) {
@@ -38,7 +42,7 @@ func At(address string) (*Gateway, error) {
 	if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
 		return nil, errors.New("give a gateway's URL as http://host:port or https://host:port")
 	}
-	return &Gateway{parsed}, nil
+	return &Gateway{parsed, http.DefaultClient}, nil
 }
 
 // get calls read with the body of the answer to a GET.
@@ -53,7 +57,7 @@ func (g *Gateway) get(ctx context.Context, path, query string, read func(*bufio.
 	if err != nil {
 		return err
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := g.Client.Do(request)
 	if err != nil {
 		return fmt.Errorf("GET %s at %s: %w", path, g.url.Host, errors.Unwrap(err)) // The whole URL may hold a key.
 	}

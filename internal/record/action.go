@@ -86,6 +86,8 @@ const (
 	DepositSurety
 	// ReturnBalances takes Balances, and ChainTerms with only a name.
 	ReturnBalances
+	// Refund takes an amount, its owner as the Signer, and ChainTerms with only a name. See transit.Chain.Stray.
+	Refund
 )
 
 // IsDeposit reports whether operator transactions of a kind bring ether into the ledger.

@@ -20,8 +20,8 @@ export type NodeReason =
   | 'claim_expired'
   // The two receipts do not give one position or one sequence number to different promises.
   | 'no_conflict'
-  // The call needs an EVM, such as to create a contract, pays the deposit vault unannounced, or is a payout or a
-  // deposit before release 3.
+  // The call needs an EVM, such as to create a contract, pays the deposit vault unannounced, pays an address that
+  // nobody has, or is a payout or a deposit before release 3.
   | 'unsupported'
   // The nonce is spent or promised, or an earlier leg of the request has it. A nonce that a final block has used
   // gets this reason even if others apply, such as chain_lagging. The error has data.chainId and data.expectedNonce.

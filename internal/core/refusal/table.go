@@ -157,7 +157,7 @@ var reasons = [Count]struct {
 		"unsupported", WrongRequest,
 		"this chain runs no contracts; send a transaction that has a recipient",
 		"The call needs an [EVM](evm.md), such as to create a contract, pays the [deposit vault](money.md#collateral) " +
-			"unannounced, or is a payout or a deposit before release 3.",
+			"unannounced, pays [an address that nobody has](money.md#the-sum-of-all-ether), or is a payout or a deposit before release 3.",
 	},
 	AlreadyKnown: {
 		"already_known", WrongState,

@@ -89,6 +89,15 @@ func New(escrow, bond uint256.Int) *Ledger {
 // Balance returns what has been paid to an account.
 func (l *Ledger) Balance(account common.Address) uint256.Int { return l.balances[account] }
 
+// Sum returns the sum of the first invariant.
+func (l *Ledger) Sum() (sum uint256.Int) {
+	sum.Add(&l.Escrow, &l.Bond).Add(&sum, &l.Burned)
+	for _, balance := range l.balances {
+		add(&sum, balance)
+	}
+	return sum
+}
+
 // Owed returns what is still unpaid of a promise's penalty.
 func (l *Ledger) Owed(promise common.Hash) uint256.Int {
 	if i := slices.IndexFunc(l.Debts, func(d Debt) bool { return d.Promise == promise }); i >= 0 {

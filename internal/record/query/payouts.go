@@ -99,6 +99,9 @@ func (q *Service) getTransit(ctx context.Context, p jsonrpc.Params) (any, error)
 				chains[i]["supply"] = wei(s.Transit.Unreturned(s.Rules(), i))
 				chains[i]["exit"], chains[i]["returnedUpTo"] = c.Exit.Stage.String(), c.Exit.Last
 			}
+			if stray := s.Transit.Refundable(s.Rules(), i); !stray.IsZero() {
+				chains[i]["stray"] = wei(stray)
+			}
 			if c.Surety != nil {
 				chains[i]["surety"], chains[i]["guarantor"] = wei(c.Surety.Amount), c.Surety.Guarantor
 			}

@@ -23,6 +23,10 @@ func (q *Service) Status() map[string]any {
 		},
 	}
 	status["releaseInForce"] = head.SettlementStatus.Release
+	if head.UnaccountedWei.Sign() != 0 {
+		status["problem"] = "the sum of all ether has changed by " + head.UnaccountedWei.String() +
+			" wei, which no rule explains; see EtherUnaccounted in docs/operating.md"
+	}
 	if problem := q.store.Problem(); problem != "" {
 		status["problem"] = problem
 	}
@@ -64,5 +68,7 @@ func (q *Service) RegisterMetrics(metrics promauto.Factory) {
 	gauge("burned_ether",
 		"What has been slashed from the bond and burned.", func(h *Head) float64 { return ether(h.Collateral.Burned) })
 	gauge("paid_ether", "Penalties paid at verdicts since the genesis.", func(h *Head) float64 { return ether(h.Paid) })
+	gauge("unaccounted_wei", "By how much the sum of all ether has changed without a cause, since the node started.",
+		func(h *Head) float64 { wei, _ := h.UnaccountedWei.Float64(); return wei })
 	gauge("debt_ether", "Penalties that could not be paid.", func(h *Head) float64 { return ether(h.Collateral.Debt) })
 }

@@ -158,6 +158,8 @@ func (s *State) checkOperatorTx(tx *record.OperatorTx) (done bool, err error) {
 	switch {
 	case tx.Kind == record.ReturnBalances || tx.Balances != "":
 		err = s.checkReturn(tx)
+	case tx.Kind == record.Refund:
+		err = s.checkRefund(tx)
 	case tx.Kind == record.DepositSurety:
 		err = s.checkSurety(tx)
 	case tx.Kind.ConcernsChain() || tx.Chain != nil:
@@ -238,7 +240,7 @@ func (a *blockApplier) applyAction(encoded []byte) {
 // broken, it is charged to that predecessor's fund at once, so that the block's other claims see what is left.
 func (a *blockApplier) claim(by issuer, p *promise.Promise) {
 	t := a.track(p, false)
-	t.Issuer = by
+	t.Issuer, t.IsUnstated = by, a.Release() >= genesis.Release5
 	if by == thisNetwork {
 		return
 	}
@@ -274,6 +276,8 @@ func (a *blockApplier) applyOperatorTx(tx *record.OperatorTx) {
 	case record.ReturnBalances:
 		a.Transit.Chains[a.genesis.ChainByName(tx.Chain.Name)].Return(a.Ledger, []byte(tx.Balances))
 		a.OperatorTxs[tx.Nonce].Balances = "" // The state keeps each operator transaction for ever.
+	case record.Refund:
+		a.Transit.Chains[a.genesis.ChainByName(tx.Chain.Name)].Refund(a.Ledger, tx.Signer, tx.Amount)
 	case record.StartRelease:
 		a.startTransit(a.block.TimeMs + transit.NoticeMs)
 	case record.Withdraw:

@@ -8,6 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/holiman/uint256"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/internal/record"
@@ -58,6 +59,7 @@ func (s *State) ApplyBlock(b *record.Block, history History) (*record.BlockVerdi
 	if err := s.CheckNextBlock(b); err != nil {
 		return nil, err
 	}
+	s.beginCount()
 	hasSkipped := b.First > s.Recorded+1
 	s.Height = b.Number
 	s.Hash = b.Hash
@@ -92,6 +94,9 @@ func (s *State) ApplyBlock(b *record.Block, history History) (*record.BlockVerdi
 	s.Digest = crypto.Keccak256Hash(preimage)
 	verdicts.Digest = s.Digest
 	verdicts.Movements = a.movements(entries)
+	if len(entries) > 0 || a.hasDeposited {
+		s.countEther()
+	}
 	return verdicts, nil
 }
 
@@ -100,6 +105,8 @@ type blockApplier struct {
 	evidence
 	verdicts record.BlockVerdicts
 	payouts  []*promise.Payout // those that have taken effect
+	// hasDeposited is set by a deposit, which leaves no entry in the ledger if it is for a surety.
+	hasDeposited bool
 }
 
 // applyRollups is step 1: the block's rollup blocks become final.
@@ -204,12 +211,15 @@ func (s *State) track(p *promise.Promise, reserve bool) *trackedPromise {
 }
 
 // reserveClaimed is step 2 for a promise that was claimed before its statement came. Unless the promise has been judged
-// already, its penalty is now reserved if that much escrow is free.
+// already, its penalty is now reserved if that much escrow is free. If it has broken, the sureties now repay it.
 func (a *blockApplier) reserveClaimed(t *trackedPromise) {
 	if t.Verdict.JudgedAt == 0 {
 		a.Ledger.Close(t.Verdict.Penalty, t.Reserved)
 		t.Reserved = a.Ledger.Open(t.Verdict.Penalty, true)
+	} else if t.IsUnstated {
+		a.chargeSureties(&t.Promise, t.Verdict.Missed)
 	}
+	t.IsUnstated = false
 }
 
 // judgeOpen is step 4 for the untracked promises: it judges those that are due, and keeps the others in Open.
@@ -222,7 +232,7 @@ func (a *blockApplier) judgeOpen() {
 		reserved := in.Uint() == 1
 		in.Statement(&p, sequence)
 		if a.due(p.Deadline, p.Legs) {
-			a.judge(&p, reserved, thisNetwork)
+			a.judge(&p, reserved, false, thisNetwork)
 		} else {
 			stillOpen = append(stillOpen, before[:len(before)-len(in.Rest)]...)
 		}
@@ -237,7 +247,7 @@ func (a *blockApplier) judgeTracked() {
 		p := &t.Promise
 		if t.Verdict.JudgedAt == 0 && (t.Issuer != thisNetwork || a.due(p.Deadline, p.Legs)) {
 			t.Verdict.JudgedAt = a.Height
-			t.Verdict.Missed = a.judge(p, t.Reserved, t.Issuer)
+			t.Verdict.Missed = a.judge(p, t.Reserved, t.IsUnstated, t.Issuer)
 			if t.Verdict.Missed == 0 {
 				a.verdicts.Tracked = append(a.verdicts.Tracked, record.PromiseOutcome{
 					Sequence: p.Sequence, PromiseHash: t.Verdict.PromiseHash, Beneficiary: p.Beneficiary,
@@ -260,7 +270,7 @@ func (a *blockApplier) judgeTracked() {
 
 // judge gives one due promise its verdict (step 4), and pays the penalty if the promise is broken. It returns a bit for
 // each leg that was not kept.
-func (a *blockApplier) judge(p *promise.Promise, reserved bool, by issuer) (missed uint16) {
+func (a *blockApplier) judge(p *promise.Promise, reserved, isUnstated bool, by issuer) (missed uint16) {
 	a.Pending--
 	a.Ledger.Close(cappedPenalty(p), reserved)
 	if by == thisNetwork {
@@ -274,7 +284,11 @@ func (a *blockApplier) judge(p *promise.Promise, reserved bool, by issuer) (miss
 		return 0
 	}
 	hash := p.Hash()
-	a.chargeSureties(p, missed)
+	// No chain is to blame for a promise that the operator has lost or made up, or that a recovery may have undone.
+	isInherited := by != thisNetwork && a.Release() >= genesis.Release5
+	if !isUnstated && !isInherited {
+		a.chargeSureties(p, missed)
+	}
 	paid := a.Ledger.Pay(hash, p.Beneficiary, cappedPenalty(p))
 	a.Broken++
 	a.Paid.Add(&a.Paid, &paid)

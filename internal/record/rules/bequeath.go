@@ -60,7 +60,9 @@ func (s *State) OldSigners(drawn ...common.Address) (signers []genesis.OldSigner
 func (s *State) Bequeath(remains *Remains) (*record.Inheritance, error) {
 	b := &bequest{State: s, remains: remains, open: map[promise.Sequence]bool{}, broken: map[common.Hash]record.Verdict{}}
 	b.estate = record.Estate{Height: s.Height, Fund: remains.Fund, Chains: make([]record.ChainEvidence, len(s.Chains))}
-	b.addLedger()
+	if err := b.addLedger(); err != nil {
+		return nil, err
+	}
 	b.addEarlierEstates()
 	b.addOpenAndTracked()
 	b.cutEarlierEstates()
@@ -89,12 +91,14 @@ type bequest struct {
 	broken map[common.Hash]record.Verdict // without their penalties
 }
 
-func (b *bequest) addLedger() {
+func (b *bequest) addLedger() error {
 	l := &ledger.Ledger{Totals: b.Ledger.Totals, Debts: slices.Clone(b.Ledger.Debts)}
 	l.Restore(b.Ledger.Accounts())
 	l.Reserved.Clear() // The successor opens the promises anew.
 	l.Unbacked.Clear()
-	b.addTransit(l)
+	if err := b.addTransit(l); err != nil {
+		return err
+	}
 	b.result.Ledger = ledger.Ledger{Totals: l.Totals, Debts: l.Debts, Withdrawals: b.Ledger.Withdrawals}
 	b.result.OperatorTxs = b.OperatorTxs
 	b.result.Accounts = l.Accounts()
@@ -103,10 +107,11 @@ func (b *bequest) addLedger() {
 	for _, pending := range b.Slashes {
 		b.result.Reporters = append(b.result.Reporters, pending.Reporter)
 	}
+	return nil
 }
 
 // addTransit adds the payouts and deposits, and makes them and the ledger l agree with the surviving chains.
-func (b *bequest) addTransit(l *ledger.Ledger) {
+func (b *bequest) addTransit(l *ledger.Ledger) error {
 	var survivors []*transit.Survivor
 	for _, c := range b.remains.Chains {
 		survivors = append(survivors, c.Survivor)
@@ -117,14 +122,17 @@ func (b *bequest) addTransit(l *ledger.Ledger) {
 		b.result.Transit = transit.New(0)
 		b.result.Transit.Join(b.genesis)
 	} else {
-		return
+		return nil
 	}
 	ended := &transit.Predecessor{
 		Rules: b.genesis, IsRelease4: b.Release() >= genesis.Release4, Ledger: l, PurposeOf: b.purposeOf, Survivors: survivors,
 	}
-	for chain, m := range b.result.Transit.Reconcile(ended) {
+	before := b.result.Transit.Sum(b.genesis, l)
+	mismatches := b.result.Transit.Reconcile(ended)
+	for chain, m := range mismatches {
 		b.remains.NoteMismatch(chain, m)
 	}
+	return checkReconciled(before, b.result.Transit.Sum(b.genesis, l), mismatches)
 }
 
 // addEarlierEstates passes on what this network inherited itself. If its window for old receipts has closed, they stay

@@ -10,6 +10,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/record/transit"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -58,6 +59,9 @@ func (s *State) rulesAfter(tx *record.OperatorTx, timeMs int64) (*genesis.Genesi
 // applyChainTx gives effect to a checked operator transaction about a chain.
 func (a *blockApplier) applyChainTx(tx *record.OperatorTx) {
 	if next, err := a.rulesAfter(tx, int64(a.block.TimeMs)); err == nil {
+		if tx.Kind == record.AddChain {
+			a.noteNewEther(transit.Allocated(next, len(next.Chains)-1))
+		}
 		a.SetRules(next)
 	}
 }

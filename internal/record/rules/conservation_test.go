@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/evm"
@@ -106,4 +107,65 @@ func TestALongQueueTakesOnlyWholeBalances(t *testing.T) {
 	wantCheck(g, g.PayoutOf(0, ferrow, 99), false, refusal.BlockFull)
 	wantCheck(g, g.PayoutOf(0, ferrow, 100), false, nil)
 	wantCheck(g, g.PayoutOf(0, rulestest.Quay, 99), false, nil)
+}
+
+func TestASuretyRepaysOnlyAPromiseThatTheSequencersHaveStated(t *testing.T) {
+	for release, whileUnstated := range map[genesis.Release]uint64{genesis.Release4: 290, genesis.Release5: 300} {
+		g := publicGame(t, func(g *genesis.Genesis) { g.Release = release })
+		transfer := g.TransferOf(rulestest.Quay, 0, 300)
+		g.EndBlock(g.DepositOf(record.DepositSurety, 300, transfer, &record.ChainTerms{Name: "ferrow"}))
+		g.SealTransfer(rulestest.Quay, transfer)
+		lost := g.Promise(10, 2, g.Leg(ferrow, 9, 0, 1))
+		g.EndBlock(g.ClaimOf(lost))
+		restart(t, g)
+		before := g.Transit.Chains[ferrow].Surety.Amount
+		g.AddStatement(lost)
+		g.EndBlock()
+		if after := g.Transit.Chains[ferrow].Surety.Amount; before.Uint64() != whileUnstated || after.Uint64() != 290 || g.Broken != 1 {
+			t.Errorf("under release %d, the surety is %d, and %d after the statement", release, &before, &after)
+		}
+	}
+}
+
+func TestADeadDepositBlocksNoOther(t *testing.T) {
+	for release, want := range map[genesis.Release]error{genesis.Release4: refusal.Malformed, genesis.Release5: nil} {
+		g := publicGame(t, func(g *genesis.Genesis) { g.Release = release })
+		g.EndBlock(g.DepositOf(record.DepositEscrow, 300, g.TransferOf(ferrow, 0, 300), nil))
+		wantCheck(g, g.DepositOf(record.DepositEscrow, 300, g.TransferOf(ferrow, 1, 300), nil), false, want)
+	}
+}
+
+func TestEtherThatAContractPaysToTheDepositVaultCanBeRefunded(t *testing.T) {
+	g := publicGame(t, func(g *genesis.Genesis) { g.Chains[ferrow].UseEVM() })
+	refundOf := func(amount uint64) *record.Action {
+		tx := &record.OperatorTx{
+			Kind: record.Refund, Nonce: g.Nonce(), Amount: uint256.Int{amount}, Signer: rulestest.Bob, Chain: &record.ChainTerms{Name: "ferrow"},
+		}
+		rulestest.Must(t, tx.Sign(g.Genesis, rulestest.OperatorKey))
+		return &record.Action{OperatorTx: tx}
+	}
+	g.Seal(ferrow)
+	g.EditLastRollup(ferrow, func(r *record.Rollup) {
+		r.Header.Executed = genesis.EncodedHeader(record.Encode(&types.Header{
+			Number: common.Big1, ParentHash: r.Header.ParentHash, Extra: r.Header.TxRoot[:], TxHash: types.EmptyTxsHash,
+		}))
+		r.Body = record.Encode(&evm.Body{Credits: evm.Credits{}.Append(payments.DepositVault, uint256.NewInt(40))})
+	})
+	g.EndBlock()
+	restart(t, g)
+	g.EndBlock(refundOf(30))
+	wantBob(t, g, 30)
+	wantCheck(g, refundOf(11), false, refusal.Malformed)
+	wantCheck(g, refundOf(10), false, nil)
+}
+
+func TestANodeNoticesEtherThatComesFromNowhere(t *testing.T) {
+	g := publicGame(t)
+	g.EndBlock()
+	g.Ledger.Return(rulestest.Bob, uint256.Int{3})
+	b, err := record.BuildBlock(2, 2000, g.Hash, &g.Body)
+	rulestest.Must(t, err)
+	if _, err := g.ApplyBlock(b, g.Store); err != nil || g.UnaccountedWei().Int64() != 3 {
+		t.Errorf("got %s wei, %v", g.UnaccountedWei(), err)
+	}
 }

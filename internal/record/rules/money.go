@@ -76,7 +76,7 @@ func (s *State) checkFunding(tx *record.OperatorTx) error {
 	case !tx.Kind.IsDeposit() || slices.ContainsFunc(s.OperatorTxs, isUsed):
 		return refusal.Malformed.Because("a transaction funds one deposit, and nothing else")
 	}
-	if _, _, err := s.Transit.CheckDeposit(s.genesis, tx.Funding, &tx.Amount); err != nil {
+	if _, _, err := s.Transit.CheckDeposit(s.genesis, s.Release(), tx.Funding, &tx.Amount); err != nil {
 		return refusal.Malformed.Because("%v", err)
 	}
 	return nil
@@ -85,14 +85,16 @@ func (s *State) checkFunding(tx *record.OperatorTx) error {
 // applyDeposit gives effect to a checked deposit. One that has funding waits for that.
 func (a *blockApplier) applyDeposit(tx *record.OperatorTx) {
 	if len(tx.Funding) == 0 {
+		a.noteNewEther(tx.Amount)
 		a.completeDeposit(transit.Deposit{From: a.genesis.Operator, Amount: tx.Amount, OperatorNonce: tx.Nonce})
-	} else if chain, d, err := a.Transit.CheckDeposit(a.genesis, tx.Funding, &tx.Amount); err == nil {
+	} else if chain, d, err := a.Transit.CheckDeposit(a.genesis, a.Release(), tx.Funding, &tx.Amount); err == nil {
 		d.OperatorNonce = tx.Nonce
 		a.Transit.Chains[chain].Awaited = append(a.Transit.Chains[chain].Awaited, d)
 	}
 }
 
 func (a *blockApplier) completeDeposit(d transit.Deposit) {
+	a.hasDeposited = true
 	a.Transit.Complete(a.genesis, a.Ledger, a.purposeOf(&d), &d)
 }
 
@@ -111,6 +113,20 @@ func (s *State) checkReturn(tx *record.OperatorTx) error {
 	return nil
 }
 
+// checkRefund returns a refusal unless an operator transaction can move stray ether from a deposit vault to the ledger.
+func (s *State) checkRefund(tx *record.OperatorTx) error {
+	if s.Release() < genesis.Release5 || tx.Chain == nil || s.genesis.ChainByName(tx.Chain.Name) < 0 {
+		return refusal.Malformed.Saying("a refund needs release 5, and names one of the network's chains")
+	}
+	if tx.Amount.IsZero() || payments.IsReserved(tx.Signer) {
+		return refusal.Malformed.Saying("a refund is above zero, and goes to an address that can have a key")
+	}
+	if most := s.Transit.Refundable(s.genesis, s.genesis.ChainByName(tx.Chain.Name)); tx.Amount.Gt(&most) {
+		return refusal.Malformed.Saying("the deposit vault of %s has only %s wei to refund", tx.Chain.Name, most.Dec())
+	}
+	return nil
+}
+
 // checkSurety returns a refusal unless a deposit can become a chain's surety. It leaves the rest to checkFunding.
 func (s *State) checkSurety(tx *record.OperatorTx) error {
 	if s.Transit == nil {
@@ -123,7 +139,7 @@ func (s *State) checkSurety(tx *record.OperatorTx) error {
 	if err != nil {
 		return refusal.Malformed.Because("%v", err)
 	}
-	source, d, err := s.Transit.CheckDeposit(s.genesis, tx.Funding, &tx.Amount)
+	source, d, err := s.Transit.CheckDeposit(s.genesis, s.Release(), tx.Funding, &tx.Amount)
 	switch pledged := s.Transit.Chains[chain].Surety; {
 	case err != nil:
 	case source == chain:
@@ -155,8 +171,12 @@ func (a *blockApplier) applyTransit(chain int, r *record.Rollup) evm.Credits {
 		paid = new(payments.Payments)
 	}
 	paid.Payouts = a.Transit.Credit(chain, r.Header.Number, paid.Payouts)
-	for _, d := range a.Transit.Land(a.genesis, chain, r.Hashes) {
+	landed := a.Transit.Land(a.genesis, chain, r.Hashes)
+	for _, d := range landed {
 		a.completeDeposit(d)
+	}
+	if len(r.Body) > 0 && a.Release() >= genesis.Release5 {
+		a.Transit.Chains[chain].NoteStray(r.Credits(), landed)
 	}
 	return paid.Credits(r.Header.FeeRecipient, a.genesis.Operator)
 }

@@ -82,6 +82,7 @@ type State struct {
 	tracked map[common.Hash]*trackedPromise
 	// slashed holds the pairID of every conflict that has counted, so that no pair of batches counts twice.
 	slashed map[common.Hash]struct{}
+	ether   etherCount
 	inherited
 }
 
@@ -161,6 +162,8 @@ type trackedPromise struct {
 	// Reserved is true if the penalty has a reserve in the escrow.
 	Reserved bool
 	Issuer   issuer `rlp:"optional"`
+	// IsUnstated is true, from release 5 on, while only a claim vouches for the promise.
+	IsUnstated bool `rlp:"optional"`
 }
 
 // A slash is a pending slash. A conflict adds it in step 3, and step 5 carries it out.

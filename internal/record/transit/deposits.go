@@ -29,7 +29,7 @@ type Deposit struct {
 }
 
 // CheckDeposit returns the chain and the deposit of a signed transaction, if it would bring that amount to the ledger.
-func (t *Transit) CheckDeposit(g *genesis.Genesis, raw []byte, amount *uint256.Int) (chain int, d Deposit, err error) {
+func (t *Transit) CheckDeposit(g *genesis.Genesis, release genesis.Release, raw []byte, amount *uint256.Int) (chain int, d Deposit, err error) {
 	tx, err := ethtx.Decode(raw)
 	if err != nil {
 		return 0, d, errors.New("a deposit's funding is a signed transaction")
@@ -41,8 +41,11 @@ func (t *Transit) CheckDeposit(g *genesis.Genesis, raw []byte, amount *uint256.I
 		return 0, d, fmt.Errorf("a deposit's transaction pays exactly its amount to %s", payments.DepositVault)
 	}
 	supply := t.Supply(g, chain)
+	// An awaited deposit may be dead, since the record cannot see what else has used its nonce. And without an advance, a
+	// chain's accounts cannot pay more than its supply anyway.
+	countsAwaited := release < genesis.Release5 || !t.Chains[chain].Advanced.IsZero()
 	for _, other := range t.Chains[chain].Awaited {
-		if other.From != tx.From || other.Nonce != tx.Nonce { // Only one transaction with a nonce can land.
+		if countsAwaited && (other.From != tx.From || other.Nonce != tx.Nonce) { // Only one transaction with a nonce can land.
 			supply = excess(supply, other.Amount)
 		}
 	}
@@ -65,14 +68,12 @@ func (t *Transit) AwaitedHashes() (hashes []byte) {
 // Supply returns the most ether that can be in circulation on a chain. On a test network, where every address has some,
 // that is ledger.MaxAmount.
 func (t *Transit) Supply(g *genesis.Genesis, chain int) uint256.Int {
-	funding, c := g.FundingOf(chain), t.Chains[chain]
-	if !funding.Everyone.IsZero() {
+	if funding := g.FundingOf(chain); !funding.Everyone.IsZero() {
 		return ledger.MaxAmount
 	}
+	c := t.Chains[chain]
 	given := excess(c.PaidIn, c.Advanced)
-	for _, balance := range funding.Alloc {
-		given.Add(&given, balance)
-	}
+	given.Add(&given, new(Allocated(g, chain)))
 	return excess(given, c.Deposited)
 }
 

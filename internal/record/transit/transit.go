@@ -3,7 +3,7 @@
 //
 // payouts.go moves ether to the chains, and deposits.go from them. sureties.go has a chain pay for its own misses.
 // exits.go empties a chain that leaves. reconcile.go joins a ledger with chains that have
-// survived to other points, for a successor.
+// survived to other points, for a successor. sum.go adds all ether up.
 //
 // Invariants:
 //   - A payout leaves the ledger when it is recorded. It is then credited by one final block, or returned, and never both.
@@ -46,7 +46,7 @@ type Chain struct {
 	PaidIn   uint256.Int
 	// Advanced is the part of PaidIn that no balance covered when a successor began. Only the chain's own disk vouches for it.
 	Advanced uint256.Int
-	// Deposited sums the deposits that came from the chain.
+	// Deposited sums the deposits and refunds that came from the chain.
 	Deposited uint256.Int
 	// Awaited has the deposits whose transfers are not final yet, and Landed those whose transfers are.
 	Awaited, Landed []Deposit
@@ -54,6 +54,8 @@ type Chain struct {
 	Surety *Surety `rlp:"nil"`
 	// Exit stays zero before release 4, and on a test network.
 	Exit Exit `rlp:"optional"`
+	// Stray is what contracts have paid to the deposit vault since release 5, less the refunds.
+	Stray uint256.Int `rlp:"optional"`
 
 	queue []*Payout // the pending payouts, in order
 }

@@ -90,7 +90,7 @@ func (r *reconciler) landByNonces() {
 		}
 		return d.Nonce < nonce
 	})
-	if sum == excess(r.inVault(), r.Deposited) {
+	if sum == excess(excess(r.inVault(), r.Deposited), r.Stray) {
 		for _, d := range ended {
 			r.land(d)
 		}
@@ -101,6 +101,7 @@ func (r *reconciler) landByNonces() {
 func (r *reconciler) settleVault() {
 	m := &r.mismatch
 	m.Surplus, m.Deficit = excess(r.inVault(), r.Deposited), excess(r.Deposited, r.inVault())
+	r.Stray, m.Surplus = least(r.Stray, m.Surplus), excess(m.Surplus, r.Stray)
 	r.Deposited.Sub(&r.Deposited, &m.Deficit)
 	r.Ledger.DepositEscrow(r.draw(m.Surplus))
 	for _, d := range r.undone {

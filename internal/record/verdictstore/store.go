@@ -21,6 +21,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math/big"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -103,10 +104,13 @@ type Head struct {
 	Collateral ledger.Totals
 	Superseded chan struct{} // closed when the Store has a newer Head
 	Published  time.Time
+	// UnaccountedWei is that of rules.State.
+	UnaccountedWei *big.Int
 }
 
 func headOf(s *rules.State) *Head {
-	return &Head{s.SettlementStatus(), s.Rules(), s.Hash, s.Digest, s.Tally, s.Ledger.Totals, make(chan struct{}), time.Now()}
+	return &Head{s.SettlementStatus(), s.Rules(), s.Hash, s.Digest, s.Tally, s.Ledger.Totals, make(chan struct{}), time.Now(),
+		s.UnaccountedWei()}
 }
 
 // Open opens the Store of the named node in dir. After damage the Store may be Repairing, with its Head at the genesis.

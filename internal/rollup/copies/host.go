@@ -99,7 +99,7 @@ func (h *host) update(ctx context.Context) (started []*Keeper) {
 	for _, c := range g.Chains {
 		switch {
 		case c.HasLeft():
-			h.erase(c.Name)
+			h.retire(c.Name, c.IsEVM() || !g.HasFreeEther())
 		case h.stops[c.Name] == nil:
 			started = append(started, h.start(ctx, g, c.Name))
 		}
@@ -107,10 +107,14 @@ func (h *host) update(ctx context.Context) (started []*Keeper) {
 	return started
 }
 
-// erase removes the copy of a chain that has left, also if that happened while this node was down.
-func (h *host) erase(chain string) {
+// retire stops copying a chain that has left, also if that happened while this node was down. The copy is kept if it may be
+// the last proof of contracts, or of whose ether the chain did not return.
+func (h *host) retire(chain string, keepsCopy bool) {
 	if stop := h.stops[chain]; stop != nil {
 		stop()
+	}
+	if keepsCopy {
+		return
 	}
 	if err := disk.RemoveTree(disk.OS, Dir(h.node.DataDir, chain)); err != nil {
 		h.node.Logger.Warn("cannot erase the copy of a chain that has left", "chain", chain, "error", err)

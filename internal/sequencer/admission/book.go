@@ -288,6 +288,9 @@ func (b *Book) applySettlementStatus(status *SettlementStatus) {
 		if newHeight && c.window.Healthy {
 			c.Budget.refill(&b.limits)
 		}
+		if newHeight && (c.window.Healthy || b.Rules >= Rules10) {
+			c.Budget.Surety.passBlock()
+		}
 	}
 }
 

@@ -139,7 +139,6 @@ func (b *budget) passTime(limits *budgetLimits, elapsedMs uint64) {
 // lose counts penalties that the chain has made the operator pay.
 func (b *budget) lose(g *genesis.Genesis, limits *budgetLimits, lost *exposure) {
 	b.Lost.Add(&b.Lost, &lost.Ordinary)
-	b.Surety.lose(g, lost)
 	if !lost.Large.IsZero() || !b.Lost.Lt(&limits.largeLoss) {
 		b.Cooldown = g.LossMemoryBlocks
 	}
@@ -148,7 +147,6 @@ func (b *budget) lose(g *genesis.Genesis, limits *budgetLimits, lost *exposure) 
 // refill forgets a part of the chain's losses. It is called for each settlement block that finds the chain healthy.
 func (b *budget) refill(limits *budgetLimits) {
 	b.Lost = minus(b.Lost, &limits.refill)
-	b.Surety.passBlock()
 	if b.Cooldown > 0 {
 		b.Cooldown--
 	}

@@ -99,7 +99,7 @@ func (b *Book) findChains(r *protocol.Request) Decision {
 		if index < 0 || !b.chains[index].IsOpen() {
 			return Decision{Refusal: refusal.UnknownChain, Chain: uint8(max(index, 0))}
 		}
-		if b.Rules >= Rules9 && b.isUnannouncedDeposit(&r.Txs[i]) {
+		if b.wouldDestroyEther(b.chains[index], &r.Txs[i]) {
 			return Decision{Refusal: refusal.Unsupported, Chain: uint8(index), Leg: uint8(i)}
 		}
 		if !b.chains[index].accepts() {

@@ -82,8 +82,9 @@ func (b *Book) closeRun(run *legRun) {
 // countLoss charges the chain's budget if the leg that is about to be closed has broken its promise.
 func (b *Book) countLoss(c *chain) {
 	block := c.blocks[0]
+	b.countOwed(c, block)
 	if block.Late && block.Closed == block.legs.count-1 {
-		c.Budget.lose(b.genesis, &b.limits, &block.Exposure)
+		b.lose(c, &block.Exposure)
 	}
 	l := block.legs.at(block.Closed)
 	if block.included(block.Closed) || l.sequence == block.LastLost {
@@ -97,7 +98,7 @@ func (b *Book) countLoss(c *chain) {
 	b.noteBroken(l.batch, i)
 	if !block.Late {
 		l.batch.Promise(i, &b.plan.promise)
-		c.Budget.lose(b.genesis, &b.limits, new(exposureOf(b.genesis, &b.plan.promise.Penalty)))
+		b.lose(c, new(exposureOf(b.genesis, &b.plan.promise.Penalty)))
 	}
 }
 

@@ -49,17 +49,27 @@ func isDeposit(r *protocol.Request) bool {
 	return len(r.Txs) == 1 && r.Txs[0].To == payments.DepositVault && !r.Txs[0].IsBound()
 }
 
-// isUnannouncedDeposit reports whether a transaction would put ether in the deposit vault for which nobody is credited.
-func (b *Book) isUnannouncedDeposit(tx *ethtx.Tx) bool {
-	if tx.To != payments.DepositVault {
+// wouldDestroyEther reports whether a transaction pays an address from which nobody would ever get the ether back.
+func (b *Book) wouldDestroyEther(c *chain, tx *ethtx.Tx) bool {
+	switch {
+	case tx.To == payments.DepositVault:
+		return b.Rules >= Rules9 && !b.isAnnounced(tx)
+	case b.Rules < Rules10 || !payments.IsReserved(tx.To) || tx.Creation || tx.Value.IsZero():
 		return false
+	case tx.To == payments.FeeVault:
+		return !c.IsEVM() // There it is the coinbase, and the next block shares what it gets.
 	}
+	return tx.To != common.Address{} || !b.genesis.HasFreeEther() // Tests often pay the zero address.
+}
+
+// isAnnounced reports whether the record awaits a transaction as a deposit.
+func (b *Book) isAnnounced(tx *ethtx.Tx) bool {
 	for rest := b.Deposits; len(rest) >= common.HashLength; rest = rest[common.HashLength:] {
 		if rest[:common.HashLength] == string(tx.Hash[:]) {
-			return false
+			return true
 		}
 	}
-	return true
+	return false
 }
 
 // importIfCreditsAreLost starts an import if settlement has forgotten credits that the book has yet to count.

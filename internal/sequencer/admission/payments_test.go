@@ -162,3 +162,37 @@ func TestOnlyAnUnboundDepositGetsAPenaltyBelowTheFloor(t *testing.T) {
 		t.Errorf("an unbound deposit gets %s", d.Refusal.String())
 	}
 }
+
+func TestNoPromiseSendsEtherWhereNobodyCanSpendIt(t *testing.T) {
+	r := newRig(t, func(g *genesis.Genesis) {
+		g.Testing, g.InitialBalance = false, new(uint256.Int)
+		g.Alloc = map[common.Address]*uint256.Int{{1}: genesis.Ether(1)}
+	})
+	transfer := func(to common.Address, value int64) *protocol.Request {
+		raw, _ := types.NewTx(&types.DynamicFeeTx{
+			ChainID: new(big.Int).SetUint64(r.genesis.Chains[ferrow].ChainID), To: &to, Value: big.NewInt(value),
+			Gas: 30_000, GasFeeCap: big.NewInt(gwei), R: big.NewInt(1),
+		}).MarshalBinary()
+		return &protocol.Request{MaxBlocksAhead: 3, Txs: []ethtx.Tx{{Raw: raw, Hash: crypto.Keccak256Hash(raw), From: common.Address{1}}}}
+	}
+	for _, to := range []common.Address{payments.FeeVault, genesis.Filler, {}} {
+		r.refused(refusal.Unsupported, transfer(to, 1))
+	}
+	if d := r.ask(transfer(common.Address{}, 0)); d.Batch == nil {
+		t.Errorf("a transfer of nothing gets %s", d.Refusal.String())
+	}
+}
+
+func TestAPenaltyThatASuretyHasRepaidIsNotCountedAgain(t *testing.T) {
+	r := newBudgetRig(t)
+	r.status.Chains[ferrow].Surety = uint256.NewInt(3 * topOrdinary)
+	r.sendStatus()
+	r.sells("ordinary penalties", r.buyAll(ordinaryPrice, ferrow), 3)
+
+	// The chain misses them all. They are judged, and the guarantor fills the surety again.
+	r.status.Recorded = 3
+	r.finalize(ferrow, protocol.Inclusion{Block: 5, End: 1, Voids: []promise.Position{0}})
+	r.windows[ferrow].First = 6
+	r.sendStatus()
+	r.sells("penalties after a new deposit", r.buyAll(ordinaryPrice, ferrow), 3)
+}

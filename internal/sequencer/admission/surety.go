@@ -1,9 +1,12 @@
 package admission
 
 import (
+	"slices"
+
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // A surety caps the penalties of a chain whose guarantor repays them. See transit.Surety. Its zero value caps nothing.
@@ -12,7 +15,7 @@ type surety struct {
 	// Amount is from the latest settlement status.
 	Amount uint256.Int
 	// Owed sums the lost penalties that Amount may still include, since a verdict can wait for a bundle's other legs. It is
-	// cleared after OwedFor more settlement blocks of good health.
+	// cleared after OwedFor more settlement blocks, which before Rules10 must find the chain healthy.
 	Owed    uint256.Int
 	OwedFor uint64
 }
@@ -37,7 +40,34 @@ func (s *surety) lose(g *genesis.Genesis, lost *exposure) {
 	}
 }
 
-// passBlock counts a settlement block of good health.
+// lose counts penalties that a chain has made the operator pay. Before Rules10 its surety owes them all, even if it has paid.
+func (b *Book) lose(c *chain, lost *exposure) {
+	c.Budget.lose(b.genesis, &b.limits, lost)
+	if b.Rules < Rules10 {
+		c.Budget.Surety.lose(b.genesis, lost)
+	}
+}
+
+// countOwed has a chain's surety owe the penalty of the leg that is about to be closed, if that leg may have broken its
+// promise, and the latest status may be from before the verdict.
+func (b *Book) countOwed(c *chain, block *block) {
+	if !c.Budget.Surety.IsPledged || b.Rules < Rules10 || (!block.Late && block.included(block.Closed)) {
+		return
+	}
+	l, p := block.legs.at(block.Closed), &b.plan.promise
+	i, openLegs := b.promiseOf(l)
+	if openLegs == nil || l.sequence == block.LastLost {
+		return
+	}
+	l.batch.Promise(i, p)
+	isOpen := func(leg promise.Leg) bool { return leg.BlockNumber > b.chains[b.indexOf(leg.ChainID)].Final }
+	isDue := p.Deadline <= b.Height || !slices.ContainsFunc(p.Legs, isOpen)
+	if !isDue || p.Sequence > b.Recorded {
+		c.Budget.Surety.lose(b.genesis, new(exposureOf(b.genesis, &p.Penalty)))
+	}
+}
+
+// passBlock counts a settlement block.
 func (s *surety) passBlock() {
 	if s.OwedFor = max(s.OwedFor, 1) - 1; s.OwedFor == 0 {
 		s.Owed.Clear()

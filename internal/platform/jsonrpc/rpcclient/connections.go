@@ -3,6 +3,7 @@ package rpcclient
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"io"
 	"net"
 	"net/http"
@@ -51,7 +52,7 @@ func (c *Connections) take(server string) *http.Transport {
 	}
 	return &http.Transport{
 		DialContext:     duringCall(new(net.Dialer).DialContext),
-		DialTLSContext:  duringCall(new(tls.Dialer).DialContext),
+		DialTLSContext:  duringCall(dialTLS),
 		MaxConnsPerHost: 1,
 		IdleConnTimeout: 30 * time.Second,
 	}
@@ -94,4 +95,21 @@ func duringCall(dial dialFunc) dialFunc {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		return dial(ctx.Value(callContextKey{}).(context.Context), network, address)
 	}
+}
+
+type trustKey struct{}
+
+// Trusting returns a context whose calls trust these PEM certificates, beside the system's.
+func Trusting(ctx context.Context, certificates []byte) context.Context {
+	roots, err := x509.SystemCertPool()
+	if err != nil {
+		roots = x509.NewCertPool()
+	}
+	roots.AppendCertsFromPEM(certificates)
+	return context.WithValue(ctx, trustKey{}, &tls.Config{RootCAs: roots})
+}
+
+func dialTLS(ctx context.Context, network, address string) (net.Conn, error) {
+	settings, _ := ctx.Value(trustKey{}).(*tls.Config)
+	return (&tls.Dialer{Config: settings}).DialContext(ctx, network, address)
 }

@@ -190,6 +190,9 @@ func (g *Game) EndBlock(actions ...*record.Action) *record.BlockVerdicts {
 	Must(g.T, err)
 	verdicts, err := g.ApplyBlock(b, g.Store)
 	Must(g.T, err)
+	if wei := g.UnaccountedWei(); wei.Sign() != 0 {
+		g.T.Fatalf("block %d has changed the sum of all ether by %s wei", b.Number, wei)
+	}
 	Must(g.T, g.Store.Append(b, verdicts))
 	g.Body = record.Body{First: b.First + promise.Sequence(b.Count)}
 	g.Blocks = append(g.Blocks, b)

@@ -1,0 +1,42 @@
+package transit
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/core/evm"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/payments"
+	"github.com/keelhaul/keelhaul/internal/record/ledger"
+)
+
+// Nothing can stop a contract from paying the deposit vault. The record counts that ether, and the operator says whose it is.
+// The chain must not say so itself, or whoever runs its nodes could move all its ether to their own balance.
+
+// NoteStray counts what a final block's execution has paid the deposit vault beyond the deposits that have landed in it.
+func (c *Chain) NoteStray(executed evm.Credits, landed []Deposit) {
+	for address, gain := range executed.All {
+		if address != payments.DepositVault {
+			continue
+		}
+		for _, d := range landed {
+			gain = excess(gain, d.Amount)
+		}
+		c.Stray = least(*gain.Add(&gain, &c.Stray), ledger.MaxAmount)
+	}
+}
+
+// Refundable returns how much of a chain's stray ether can move to the ledger.
+func (t *Transit) Refundable(g *genesis.Genesis, chain int) (amount uint256.Int) {
+	if g.Chains[chain].HasLeft() {
+		return amount
+	}
+	return least(t.Chains[chain].Stray, t.Unreturned(g, chain))
+}
+
+// Refund moves a refundable amount to its owner's balance.
+func (c *Chain) Refund(l *ledger.Ledger, owner common.Address, amount uint256.Int) {
+	c.Stray.Sub(&c.Stray, &amount)
+	c.Deposited.Add(&c.Deposited, &amount)
+	l.Return(owner, amount)
+}

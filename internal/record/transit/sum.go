@@ -1,0 +1,36 @@
+package transit
+
+import (
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/record/ledger"
+)
+
+// Sum adds up the network's ether: the ledger, the sureties, the pending payouts and what each chain has been given, less the
+// advances. No step is clamped at zero, which could hide a mistake.
+//
+// The named losses stay in the sum: what a slash has burned, and what a chain that has left did not return. So only test
+// ether, a chain that joined before release 4, and a successor's Mismatch.Deficit change it.
+func (t *Transit) Sum(g *genesis.Genesis, l *ledger.Ledger) uint256.Int {
+	sum := l.Sum()
+	for i, c := range t.Chains {
+		sum.Add(&sum, new(Allocated(g, i))).Add(&sum, &c.PaidIn).Add(&sum, new(c.InFlight()))
+		sum.Sub(&sum, &c.Deposited).Sub(&sum, &c.Exit.Returned)
+		if c.Surety != nil {
+			sum.Add(&sum, &c.Surety.Amount)
+		}
+	}
+	for _, a := range t.debtors {
+		sum.Sub(&sum, &a.Advance)
+	}
+	return sum
+}
+
+// Allocated sums the balances that the genesis gives to named addresses on a chain.
+func Allocated(g *genesis.Genesis, chain int) (sum uint256.Int) {
+	for _, balance := range g.FundingOf(chain).Alloc {
+		sum.Add(&sum, balance)
+	}
+	return sum
+}
