@@ -45,6 +45,13 @@ groups:
           summary: "Penalties of {{ $value }} ether are owed and cannot be paid."
           runbook: docs/operating.md#debt
 
+      - alert: KeelhaulEtherUnaccounted
+        expr: max(abs(keelhaul_unaccounted_wei)) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The sum of all ether has changed by {{ $value }} wei, which no rule explains."
+          runbook: docs/operating.md#etherunaccounted
+
       - alert: KeelhaulBondSlashed
         expr: |
           keelhaul:burned_ether > min_over_time(keelhaul:burned_ether[1h])

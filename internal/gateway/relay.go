@@ -8,7 +8,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
-	"github.com/keelhaul/keelhaul/internal/record"
 )
 
 const (
@@ -37,7 +36,7 @@ func (r relay) read(ctx context.Context, result any, method string, params ...an
 
 // act calls a method that puts a user's action in the record.
 func (r relay) act(ctx context.Context, result any, method string, params ...any) error {
-	return r.nodes.Act(ctx, record.RulesOutAction, result, method, params...)
+	return r.nodes.Act(ctx, refusal.RulesOutAction, result, method, params...)
 }
 
 // mountReads adds to methods the named relayed methods, which must change nothing.

@@ -42,12 +42,7 @@ type Action struct {
 	Tag uint64 `rlp:"optional"`
 }
 
-// RulesOutAction reports whether err shows that no copy of a user's action can take effect. Its chain never opens again.
-func RulesOutAction(err error) bool {
-	return refusal.IsForGood(err) || errors.Is(err, refusal.UnknownChain)
-}
-
-// RulesOutOperatorTx is RulesOutAction for an operator transaction, which is malformed also for causes that pass.
+// RulesOutOperatorTx is refusal.RulesOutAction for an operator transaction, which is malformed also for causes that pass.
 func RulesOutOperatorTx(err error) bool {
 	return errors.Is(err, refusal.NonceTooLow) || errors.Is(err, refusal.BadSignature)
 }
@@ -57,7 +52,7 @@ func (a *Action) IsRuledOutBy(err error) bool {
 	if a.OperatorTx != nil {
 		return RulesOutOperatorTx(err)
 	}
-	return RulesOutAction(err)
+	return refusal.RulesOutAction(err)
 }
 
 // A Conflict offers two receipts as proof that one position or sequence number was promised twice.

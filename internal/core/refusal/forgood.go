@@ -15,3 +15,6 @@ var forGood = []Reason{
 func IsForGood(err error) bool {
 	return slices.ContainsFunc(forGood, func(r Reason) bool { return errors.Is(err, r) })
 }
+
+// RulesOutAction is IsForGood for a user's action in the record, whose chain never opens again once it has closed.
+func RulesOutAction(err error) bool { return IsForGood(err) || errors.Is(err, UnknownChain) }

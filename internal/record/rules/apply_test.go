@@ -289,7 +289,7 @@ func TestOfTwoEqualOperatorTxsWithOneNonceOnlyOneIsDone(t *testing.T) {
 	g.EndBlock(g.OperatorTxOf(record.DepositBond, 7, common.Address{})) // A later one changes no answer.
 	wantCheck(g, first, true, nil)
 	wantCheck(g, repeat, true, nil)
-	wantCheck(g, second, false, refusal.Malformed)
+	wantCheck(g, second, false, refusal.NonceTooLow)
 	wantBalances(g, balances{escrow: 1005, bond: 2007})
 }
 

@@ -98,7 +98,8 @@ func TestAChainSellsNoMorePenaltiesThanItsSuretyCovers(t *testing.T) {
 	r.sells("large bundles", r.buyAll(largePrice, ferrow, quay), 2)
 	r.sells("ordinary penalties", r.buyAll(ordinaryPrice, ferrow), 3)
 
-	// The chain misses them all, and no verdict has charged the surety yet.
+	// The chain misses them all. The bundles' verdicts wait for Quay, and so have not charged the surety yet.
+	r.status.Chains[ferrow].Surety = uint256.NewInt(2 * topLarge)
 	r.finalize(ferrow, protocol.Inclusion{Block: 5, End: 1, Voids: []promise.Position{0}})
 	r.windows[ferrow].First = 6
 	r.save(100)
@@ -190,7 +191,6 @@ func TestAPenaltyThatASuretyHasRepaidIsNotCountedAgain(t *testing.T) {
 	r.sells("ordinary penalties", r.buyAll(ordinaryPrice, ferrow), 3)
 
 	// The chain misses them all. They are judged, and the guarantor fills the surety again.
-	r.status.Recorded = 3
 	r.finalize(ferrow, protocol.Inclusion{Block: 5, End: 1, Voids: []promise.Position{0}})
 	r.windows[ferrow].First = 6
 	r.sendStatus()

@@ -1,0 +1,31 @@
+package outsider
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/chain"
+	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
+)
+
+func TestAFollowerLeavesADeadGatewayOrGivesUp(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	mirror, err := chain.NewMirror(rulestest.SmallGenesis(), 0, nil)
+	rulestest.Must(t, err)
+	dead, errDead := new(Gateway), errors.New("connection refused")
+	for f, want := range map[*Follower]error{{Others: []*Gateway{{}}}: nil, {Patience: time.Nanosecond}: errDead} {
+		f.Mirror, f.gateway = mirror, dead
+		err := f.repeat(ctx, func() (bool, error) {
+			if f.gateway == dead {
+				return false, errDead
+			}
+			return true, nil
+		})
+		if !errors.Is(err, want) {
+			t.Errorf("got %v, want %v", err, want)
+		}
+	}
+}
