@@ -112,6 +112,10 @@ func TestAPublicNetworkNeitherMakesNorLosesEther(t *testing.T) {
 	gift := alice.nextTx(quay)
 	g.promise(t, bundle(gift))
 	succeeds(t, n.args("admin remove-chain quay")...)
+	defer func() {
+		kept, _ := filepath.Glob(filepath.Join(devnet.DataDir(next, "*"), "copies", "quay"))
+		check(t, expect(len(kept) > 0, "no member has kept the blocks of the removed chain"))
+	}()
 	equal(t, "what the gift's recipient has in the ledger", inLedger(*gift.To()).String(), "1")
 	sum := new(big.Int).Add(inLedger(alice.address), inLedger(network.Genesis.Operator))
 	equal(t, "Quay's ether and its surety", sum.Add(sum, gift.Value()).String(), ether(130).String())

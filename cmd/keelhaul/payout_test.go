@@ -2,14 +2,17 @@ package main
 
 import (
 	"context"
+	"encoding/pem"
 	"errors"
 	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
 )
@@ -79,4 +82,15 @@ func TestSendBindsABundleUnlessToldNotTo(t *testing.T) {
 			t.Errorf("%v: got %d, %v", send.Chains, options.Binding, err)
 		}
 	}
+}
+
+func TestTheOperatorsCommandsTrustTheGatewaysCertificates(t *testing.T) {
+	gateway := httptest.NewTLSServer(jsonrpc.Handler(jsonrpc.Methods{
+		"ping": func(context.Context, jsonrpc.Params) (any, error) { return true, nil },
+	}))
+	defer gateway.Close()
+	network := &config.Network{Dir: t.TempDir()}
+	certificate := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: gateway.Certificate().Raw})
+	rulestest.Must(t, os.WriteFile(filepath.Join(network.Dir, config.TrustFile), certificate, 0o600))
+	rulestest.Must(t, jsonrpc.Call(trustingGateways(t.Context(), network), gateway.URL, nil, "ping"))
 }

@@ -2,13 +2,13 @@ package gateway
 
 import (
 	"context"
+	"math/rand/v2"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
-	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -35,7 +35,7 @@ func mountPayouts(methods jsonrpc.Methods, oracles, settlement relay) {
 				}
 				mayRepeat = new(order.Nonce >= uint64(account.Nonce))
 				if tag == nil && genesis.Release(account.Release) >= genesis.Release5 {
-					tag = new(hexutil.Uint64(record.NewTag()))
+					tag = new(hexutil.Uint64(rand.Uint64() | 1))
 				}
 			}
 			if tag == nil { // A member of release 4 takes no third parameter.

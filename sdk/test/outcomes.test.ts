@@ -94,5 +94,5 @@ test('a deposit that is not announced yet may still be admitted', async (t) => {
   const client = await clientOf(t, { keelhaul_promise: () => late(answer()) })
   const to = '0x4b65656c6861756c000000000000000000000002'
   const deposit = await signer.signTransaction({ chainId: Number(network.domain.chainId) + 1, to, gasPrice: 1n })
-  for (const _ of ['silence', 'refusal']) await assert.rejects(client.promise({ txs: [deposit] }), { reason: 'outcome_unknown' })
+  for (let call = 0; call < 2; call++) await assert.rejects(client.promise({ txs: [deposit] }), { reason: 'outcome_unknown' })
 })
