@@ -80,16 +80,14 @@ func (w *world) judgeTransit(final *outcome) *big.Int {
 }
 
 // judgeSurety checks that a surety has repaid the penalties of its chain's misses and no others, and returns their sum.
+// A promise that the operator has hidden or lost is not the chain's miss.
 func (w *world) judgeSurety(final *outcome, left *big.Int) *big.Int {
 	repaid := new(big.Int).Sub(genesis.Ether(suretyEther).ToBig(), left)
 	repaid.Sub(repaid, w.awarded(w.Genesis.Operator)) // That is what came back, if the chain has left.
 	least, most := new(big.Int), new(big.Int)
-	if hidden := &w.money.hidden.Promise; hidden.Legs[0].ChainID == w.money.guaranteed.chainID() {
-		least, most = hidden.Penalty.ToBig(), hidden.Penalty.ToBig()
-	}
 	for _, p := range final.promises {
 		isOnChain := func(i hexutil.Uint) bool { return p.Legs[i].ChainID == w.money.guaranteed.chainID() }
-		if slices.ContainsFunc(p.verdict.MissedLegs, isOnChain) {
+		if p.isPublished && slices.ContainsFunc(p.verdict.MissedLegs, isOnChain) {
 			most.Add(most, p.Penalty.ToBig())
 			if p.request.sent > w.money.pledgedAt {
 				least.Add(least, p.Penalty.ToBig())
