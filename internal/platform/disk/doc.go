@@ -21,6 +21,7 @@
 //     stall for fault tests. Package memfs is an FS that simulates power cuts.
 //   - log.go changes a Log, open.go opens it, read.go reads it, and sync.go makes it durable. segment.go has its files.
 //   - holes.go has the index that tells damage from a torn write, and lets a log keep the records beyond damage.
+//   - start.go has the mark that tells the loss of the oldest files from pruning.
 //   - migrate.go rewrites the previous release's segments whose records refer to another log's files.
 //   - file.go reads and writes whole files, and dir.go makes, lists and removes directories durably.
 //   - pace.go paces background writes, and recycle.go reuses old files or frees them gradually.

@@ -29,7 +29,7 @@ const (
 	// unfinishedFile is the name of a file of the log while that file is being replaced.
 	unfinishedFile = "unfinished"
 	// indexSyncInterval spares most calls of Sync a second fsync. After a power cut, damage to the records of the last
-	// such interval looks like a torn write.
+	// such interval looks like a torn write. So it does not apply to a log with Options.OnLoss.
 	indexSyncInterval = time.Second
 )
 
@@ -148,7 +148,8 @@ func (l *Log) extendIndex(u unsyncedSegment) error {
 			return err
 		}
 	}
-	return l.writeIndex(u.segment, u.indexed, entries, time.Since(l.indexSyncedAt) >= indexSyncInterval)
+	durably := l.options.OnLoss != nil || time.Since(l.indexSyncedAt) >= indexSyncInterval
+	return l.writeIndex(u.segment, u.indexed, entries, durably)
 }
 
 // syncIndex makes a segment's index durable, without the entries of any records that the segment has dropped.
@@ -215,8 +216,12 @@ func (l *Log) renewIndexes(indexes []string) error {
 			}
 			continue
 		}
-		unfinished := filepath.Join(l.dir, unfinishedFile)
-		if err := l.writeIndexTo(unfinished, s, 0, s.encodeIndex(0), true); err != nil {
+		unfinished, indexed := filepath.Join(l.dir, unfinishedFile), s.indexed
+		if err := l.writeIndexTo(unfinished, s, 0, s.encodeIndex(0), true); errors.Is(err, syscall.ENOSPC) {
+			// An index may lag, and only a log that opens can be pruned.
+			s.indexed = indexed
+			continue
+		} else if err != nil {
 			return err
 		}
 		if err := errors.Join(l.fsys.Rename(unfinished, s.indexPath()), l.fsys.SyncDir(l.dir)); err != nil {

@@ -67,6 +67,8 @@ type Options struct {
 	// Without it the log ends before its first bad record, as a log must whose records mean nothing after a gap. See
 	// journal/holes.md.
 	KeepHoles bool
+	// MarkStart is for a log with KeepHoles. It makes the loss of the oldest files a hole, which would look like pruning.
+	MarkStart bool
 	// OnLoss is optional, for a log without KeepHoles. Open calls it before it drops records that had been synced, which
 	// no crash makes necessary.
 	OnLoss func() error
@@ -187,6 +189,12 @@ func (l *Log) segmentWithRoom() (*segment, error) {
 	if s.end() < l.options.SegmentBytes {
 		return s, nil
 	}
+	// Without an index, this is how Open knows that only the last segment can have unsynced records.
+	if !l.options.isIndexed() {
+		if err := l.Sync(); err != nil {
+			return nil, err
+		}
+	}
 	s, err := l.createSegment(s.next())
 	if err != nil {
 		return nil, err
@@ -298,6 +306,9 @@ func (l *Log) Prune(number uint64) error {
 		return nil
 	}
 	l.awaitReads()
+	if err := l.markStart(l.First()); err != nil {
+		return err
+	}
 	return l.recycled.add(dropped)
 }
 
@@ -323,7 +334,7 @@ func (l *Log) Reset(first uint64) error {
 	defer l.flushing.Unlock()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if err := l.removeIndexes(l.segments); err != nil {
+	if err := errors.Join(l.unmarkStart(), l.removeIndexes(l.segments)); err != nil {
 		return err
 	}
 	if err := l.removeAll(l.segments); err != nil {
@@ -334,7 +345,7 @@ func (l *Log) Reset(first uint64) error {
 		return err
 	}
 	l.segments = []*segment{s}
-	return l.fsys.SyncDir(l.dir)
+	return errors.Join(l.fsys.SyncDir(l.dir), l.markStart(first))
 }
 
 // Close closes the files, without syncing them. No change to the log may be in progress, or follow.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 )
 
@@ -94,11 +95,13 @@ func (l *Log) cleanUp(dropped []*segment, indexes []string, holesEnd uint64) err
 		}
 		return l.Reset(0)
 	}
-	// What a dead process left in the page cache may not be on the device yet.
 	for _, s := range l.segments {
-		if err := s.file.Sync(); err != nil {
+		if err := errors.Join(s.rewrite(l.unproven(s)), s.file.Sync()); err != nil {
 			return err
 		}
+	}
+	if err := l.restoreStart(); err != nil {
+		return err
 	}
 	if l.options.isIndexed() {
 		if err := l.SkipTo(holesEnd); err != nil {
@@ -112,4 +115,33 @@ func (l *Log) cleanUp(dropped []*segment, indexes []string, holesEnd uint64) err
 		return err
 	}
 	return l.TruncateFrom(l.Next())
+}
+
+// unproven returns the records of a segment that an earlier process may have left only in the page cache.
+func (l *Log) unproven(s *segment) []record {
+	_, awaitsMigration := s.file.(*inlinedFile)
+	if awaitsMigration || (!l.options.isIndexed() && s != l.last()) { // See segmentWithRoom.
+		return nil
+	}
+	return s.records[min(max(s.indexed-1, 0), len(s.records)):]
+}
+
+// rewrite writes records again, unchanged. An fsync alone would not make them durable: after a failed writeback, Linux
+// keeps the pages readable, takes them for written, and reports the error only once.
+func (s *segment) rewrite(records []record) error {
+	for len(records) > 0 {
+		intact := slices.IndexFunc(records, func(r record) bool { return r.isHole })
+		if intact < 0 {
+			intact = len(records)
+		}
+		if intact > 0 {
+			start, length := records[0].start, records[intact-1].end-records[0].start
+			from, to := io.NewSectionReader(s.file, start, length), io.NewOffsetWriter(s.file, start)
+			if _, err := io.CopyBuffer(to, from, make([]byte, min(length, pieceBytes))); err != nil {
+				return err
+			}
+		}
+		records = records[min(intact+1, len(records)):]
+	}
+	return nil
 }

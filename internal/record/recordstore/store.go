@@ -50,7 +50,7 @@ type Store struct {
 
 // Open opens or creates the store in dir. If its blocks are of another version, Open fails and changes nothing.
 func Open(dir string, options disk.Options) (*Store, error) {
-	options.Check = checkVersion
+	options.Check, options.MarkStart = checkVersion, true
 	log, err := store.Open(dir, options)
 	if err != nil {
 		return nil, err

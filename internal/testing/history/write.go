@@ -70,7 +70,8 @@ func Create(dir string, run *Run) (*Writer, error) {
 	w := &Writer{dir: dir, run: run}
 	var failure error
 	open := func(name string, segment int64) *file {
-		log, err := disk.Open(filepath.Join(dir, name), disk.Options{SegmentBytes: segment})
+		// A log that keeps holes has an index, so no Append waits for an fsync.
+		log, err := disk.Open(filepath.Join(dir, name), disk.Options{SegmentBytes: segment, KeepHoles: true})
 		failure = errors.Join(failure, err)
 		w.files = append(w.files, &file{name: name, log: log})
 		return w.files[len(w.files)-1]

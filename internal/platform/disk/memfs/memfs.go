@@ -66,6 +66,17 @@ func (m *FS) PowerCut(survival float64, seed uint64) *FS {
 // every change, but the unsynced changes can still be lost in a PowerCut.
 func (m *FS) Restart() *FS { return m.copyInodes((*inode).afterRestart) }
 
+// FailedWriteBack is Restart after the device has failed to write the unsynced pages of all files. As in Linux, reads
+// still see those pages, but no Sync writes them.
+func (m *FS) FailedWriteBack() *FS {
+	return m.copyInodes(func(n *inode) *inode {
+		if n = n.afterRestart(); !n.isDir {
+			n.unsynced = nil
+		}
+		return n
+	})
+}
+
 func (m *FS) copyInodes(copyOne func(*inode) *inode) *FS {
 	m.mu.Lock()
 	defer m.mu.Unlock()
