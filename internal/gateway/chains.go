@@ -14,6 +14,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/gateway/ethrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 	"github.com/keelhaul/keelhaul/internal/platform/registry"
 )
 
@@ -53,6 +54,8 @@ func (router *chainRouter) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (g *gateway) chainOfPath(w http.ResponseWriter, r *http.Request) int {
 	rules := g.node.Net.Current()
 	switch chain := rules.ChainByName(r.PathValue("chain")); {
+	case chain < 0 && !ratelimit.Of(r.Context()).Charge(1):
+		http.Error(w, refusal.RateLimited.Error(), http.StatusTooManyRequests)
 	case chain < 0 && !g.chainsCheck.await(r.Context(), rules):
 		http.Error(w, errChainsNotKnown.Error(), http.StatusServiceUnavailable)
 	case chain < 0:

@@ -26,6 +26,9 @@ func MaxRelays() int64 { return min(maxRelays, descriptors(relayShare)) }
 // maxNodeConnections bounds the memory for the connections of other nodes, where the limit on open files does not.
 const maxNodeConnections = 8 * maxRelays
 
+// maxHeaders bounds the names in a request's headers. Parsed, each takes over 100 bytes for as long as the request lasts.
+const maxHeaders = 100
+
 // A PortGuard enforces the limits on the clients of one port.
 type PortGuard struct {
 	limits config.Limits
@@ -249,9 +252,14 @@ type connKey struct{}
 func (g *PortGuard) Serve(server *http.Server, l net.Listener, settings *tls.Config) error {
 	switch {
 	case settings != nil:
-		l = tls.NewListener(g.Listen(l), settings)
+		l = newGreetingListener(listener{Listener: l, guard: g, limitDials: true}, func(c *conn) (net.Conn, error) {
+			secure := tls.Server(c, settings)
+			_ = c.handshake(secure) // net/http gets the same error, and tells a client of plain HTTP what is wrong.
+			return secure, nil
+		})
 	case g.nodes != nil:
-		l = newMixedListener(listener{Listener: l, guard: g}) // Its handshakes take turns, so dials need no limit.
+		// Its handshakes take turns, so dials need no limit.
+		l = newGreetingListener(listener{Listener: l, guard: g}, (*conn).negotiate)
 	default:
 		// A plain connection costs no more than a request. A limit on dials would only let one client shut out the
 		// nodes and other clients that share its address.
@@ -261,6 +269,7 @@ func (g *PortGuard) Serve(server *http.Server, l net.Listener, settings *tls.Con
 	server.ReadTimeout = 30 * time.Second
 	server.IdleTimeout = 2 * time.Minute
 	server.MaxHeaderBytes = 16 << 10
+	server.DisableGeneralOptionsHandler = true // net/http would answer "OPTIONS *" itself, free of any limit.
 	server.ConnContext = func(ctx context.Context, accepted net.Conn) context.Context {
 		c := guarded(accepted)
 		ctx, cancel := context.WithCancel(ctx)
@@ -285,8 +294,6 @@ func (g *PortGuard) serve(w http.ResponseWriter, r *http.Request, next http.Hand
 	if g.schedulesConnections {
 		reattach := conn.detachTask()
 		defer reattach()
-	} else {
-		conn.task.Swap(nil).End()
 	}
 	if c == nil {
 		var known bool
@@ -316,8 +323,14 @@ func (g *PortGuard) serve(w http.ResponseWriter, r *http.Request, next http.Hand
 	if r.URL.Path == "/" {
 		units = 1
 	}
-	if !isRPC(r) && !c.Charge(units) {
+	isRPC := hasRPCPath(r) && (r.Method == http.MethodPost || conn.isWebSocket.Load())
+	if !isRPC && !c.Charge(units) {
 		c.refuse(w, http.StatusTooManyRequests, refusal.RateLimited, refusal.RateLimited.Error())
+		return
+	}
+	if len(r.Header)+len(r.Trailer) > maxHeaders {
+		w.Header().Set("Connection", "close")
+		c.refuse(w, http.StatusRequestHeaderFieldsTooLarge, refusal.TooLarge, fmt.Sprintf("send at most %d headers", maxHeaders))
 		return
 	}
 	next.ServeHTTP(w, r.WithContext(With(r.Context(), c)))
@@ -341,11 +354,10 @@ func (g *PortGuard) publicClient(r *http.Request, conn *conn) (c *Client, ok boo
 	return c, !hasKey
 }
 
-// isRPC reports whether a request is a JSON-RPC call or opens a JSON-RPC WebSocket.
-func isRPC(r *http.Request) bool {
-	isPostOrUpgrade := r.Method == http.MethodPost || r.Header.Get("Upgrade") != ""
-	hasRPCPath := r.URL.Path == "/" || strings.HasPrefix(r.URL.Path, "/chain/")
-	return isPostOrUpgrade && hasRPCPath
+// hasRPCPath reports whether a request is for a path at which JSON-RPC is served.
+func hasRPCPath(r *http.Request) bool {
+	name, isChain := strings.CutPrefix(strings.TrimSuffix(r.URL.Path, "/"), "/chain/")
+	return r.URL.Path == "/" || (isChain && !strings.Contains(name, "/"))
 }
 
 // apiKeyOf returns the request's API key, or "". The key may be in the URL, because wallets and browsers' WebSockets

@@ -1,7 +1,6 @@
 package ratelimit
 
 import (
-	"context"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -34,73 +33,6 @@ func (g *PortGuard) AcceptNodes(role config.Role, identity *config.Identity) {
 	g.nodes = &nodePort{role, identity, identity.TLS()}
 }
 
-// A mixedListener accepts both plain connections and those of nodes, whose handshakes it completes. Each connection waits
-// for its first byte on a goroutine of its own, so that a silent client holds up nobody.
-type mixedListener struct {
-	listener
-	// ctx ends when the listener is closed.
-	ctx      context.Context
-	cancel   context.CancelFunc
-	accepted chan acceptance
-}
-
-type acceptance struct {
-	conn net.Conn
-	err  error
-}
-
-func newMixedListener(inner listener) *mixedListener {
-	l := &mixedListener{listener: inner, accepted: make(chan acceptance)}
-	l.ctx, l.cancel = context.WithCancel(context.Background())
-	go func() {
-		for l.ctx.Err() == nil {
-			if c, err := inner.Accept(); err != nil {
-				l.pass(acceptance{err: err})
-			} else {
-				go l.greet(c.(*conn))
-			}
-		}
-	}()
-	return l
-}
-
-func (l *mixedListener) Accept() (net.Conn, error) {
-	select {
-	case next := <-l.accepted:
-		return next.conn, next.err
-	case <-l.ctx.Done():
-		return nil, net.ErrClosed
-	}
-}
-
-func (l *mixedListener) Close() error {
-	l.cancel()
-	return l.listener.Close()
-}
-
-// pass gives Accept its next result, and reports false if the listener has been closed.
-func (l *mixedListener) pass(next acceptance) bool {
-	select {
-	case l.accepted <- next:
-		return true
-	case <-l.ctx.Done():
-		return false
-	}
-}
-
-// greet passes a connection on once it is ready for HTTP, or else closes it.
-func (l *mixedListener) greet(c *conn) {
-	stopWatching := context.AfterFunc(l.ctx, c.abort)
-	c.SetDeadline(time.Now().Add(greetingTimeout))
-	ready, err := c.negotiate()
-	c.SetDeadline(time.Time{})
-	c.task.Load().Pause() // The server's goroutine takes the next turn.
-	stopWatching()
-	if err != nil || !l.pass(acceptance{conn: ready}) {
-		c.Close()
-	}
-}
-
 // negotiate returns c itself if the client speaks plain HTTP, and otherwise the TLS connection on top of c.
 func (c *conn) negotiate() (net.Conn, error) {
 	first := make([]byte, 1)
@@ -114,12 +46,10 @@ func (c *conn) negotiate() (net.Conn, error) {
 	port := c.guard.nodes
 	limited := &handshakeLimit{conn: c, left: HandshakeBytes}
 	secure := tls.Server(limited, port.settings)
-	if err := secure.Handshake(); err != nil {
+	if err := c.handshake(secure); err != nil {
 		return nil, err
 	}
 	limited.isLifted = true
-	// Through TLS, Read could not recognize the read with which net/http watches for a hangup. Handlers still take turns.
-	c.task.Swap(nil).End()
 	caller, err := port.identity.Recognize(secure.ConnectionState().PeerCertificates[0])
 	if err != nil {
 		return nil, err
