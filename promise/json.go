@@ -1,6 +1,7 @@
 package promise
 
 import (
+	"bytes"
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
@@ -83,8 +84,10 @@ func appendData(b []byte, prefix string, data []byte) []byte {
 func (r *Receipt) FromJSON(v *fastjson.Value) error {
 	var in jsonReader
 	*r = Receipt{}
+	in.once(v, "promise", "batch", "proof", "signature")
 	in.promise(v.Get("promise"), &r.Promise)
 	batch := v.Get("batch")
+	in.once(batch, "epoch", "firstSequence", "count", "root")
 	r.Batch.Epoch = Epoch(in.quantity(batch, "epoch", 64))
 	r.Batch.FirstSequence = Sequence(in.quantity(batch, "firstSequence", 64))
 	r.Batch.Count = uint32(in.quantity(batch, "count", 32))
@@ -115,7 +118,26 @@ func (in *jsonReader) require(ok bool, name string) {
 	}
 }
 
+// once requires that an object has none of the named members twice. Readers of JSON differ in which of two they take,
+// and Go's ignores case, so another program could otherwise read terms that were never verified.
+func (in *jsonReader) once(object *fastjson.Value, names ...string) {
+	var seen uint
+	object.GetObject().Visit(func(key []byte, _ *fastjson.Value) {
+		for i, name := range names {
+			if !bytes.EqualFold(key, []byte(name)) {
+				continue
+			}
+			if seen&(1<<i) != 0 && in.err == nil {
+				in.err = fmt.Errorf("%w: %s is given twice", ErrInvalidReceipt, name)
+			}
+			seen |= 1 << i
+			return
+		}
+	})
+}
+
 func (in *jsonReader) promise(statement *fastjson.Value, p *Promise) {
+	in.once(statement, "sequence", "requestId", "beneficiary", "penalty", "deadline", "legs")
 	p.Sequence = Sequence(in.quantity(statement, "sequence", 64))
 	p.Deadline = in.quantity(statement, "deadline", 64)
 	in.data(statement.Get("requestId"), "requestId", p.RequestID[:])
@@ -125,6 +147,7 @@ func (in *jsonReader) promise(statement *fastjson.Value, p *Promise) {
 	p.Legs = make([]Leg, len(legs))
 	for i, v := range legs {
 		leg := &p.Legs[i]
+		in.once(v, "chainId", "blockNumber", "position", "txHash")
 		leg.ChainID = in.quantity(v, "chainId", 64)
 		leg.BlockNumber = BlockNumber(in.quantity(v, "blockNumber", 64))
 		leg.Position = Position(in.quantity(v, "position", 32))
