@@ -31,7 +31,7 @@ func newRelay(net *config.Network, role config.Role) relay {
 
 // read calls a method that the node answers at once. Clients take turns if there are many such calls.
 func (r relay) read(ctx context.Context, result any, method string, params ...any) error {
-	return r.reads.Do(ctx, func() error { return r.nodes.Call(ctx, result, method, params...) })
+	return r.reads.DoInTime(ctx, func() error { return r.nodes.Call(ctx, result, method, params...) })
 }
 
 // act calls a method that puts a user's action in the record.

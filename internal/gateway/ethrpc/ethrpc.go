@@ -222,10 +222,10 @@ func (e *endpoint) relayWholeBlock(ctx context.Context, method string, p jsonrpc
 	ctx, cancel := context.WithTimeout(ctx, wholeBlockTimeout)
 	defer cancel()
 	var result jsonrpc.Encoded
-	err := e.wholeBlockReads.Do(ctx, func() error {
+	err := e.wholeBlockReads.DoInTime(ctx, func() error {
 		return e.read(ctx, wholeBlockTimeout, &result, method, p.Any()...)
 	})
-	if err != nil && err == ctx.Err() {
+	if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) {
 		return nil, refusal.Unavailable.Because("the node of %s is busy with other whole blocks", e.name)
 	}
 	return result, err
@@ -236,7 +236,7 @@ func (e *endpoint) read(ctx context.Context, timeout time.Duration, result any, 
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	defer ratelimit.Of(ctx).BeginLongWait(timeout / silenceDivisor)()
-	err := e.reads.Do(ctx, func() error { return e.nodes.call(ctx, timeout == wholeBlockTimeout, result, method, params...) })
+	err := e.reads.DoInTime(ctx, func() error { return e.nodes.call(ctx, timeout == wholeBlockTimeout, result, method, params...) })
 	if _, answered := errors.AsType[*jsonrpc.Error](err); err != nil && !answered {
 		return refusal.Unavailable.Because("the node of %s does not answer", e.name)
 	}

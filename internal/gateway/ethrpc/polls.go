@@ -19,8 +19,9 @@ import (
 const (
 	// pollTimeout is how long after its arrival a poll is given up.
 	pollTimeout = jsonrpc.MaxPollWait
-	// pollPause is the time between two attempts of a poll.
-	pollPause = 500 * time.Millisecond
+	// pollPause and maxPollPause bound the time between two attempts of a poll, which is an eighth of its age. So the
+	// polls that gather in a long outage do not take the processor from all other calls.
+	pollPause, maxPollPause = 500 * time.Millisecond, 4 * time.Second
 )
 
 // pacedPolls are the polls that wait for their client's rate limit. eth_blockNumber may overdraw that limit instead.
@@ -62,7 +63,8 @@ func (e *endpoint) outlasting(name string, method jsonrpc.Method) jsonrpc.Method
 			defer ratelimit.Of(ctx).BeginLongWait(0)()
 		}
 		for isOutage(err) {
-			fairqueue.Wait(ctx, func() { rpcclient.Sleep(ctx, pollPause) })
+			pause := min(max(jsonrpc.Age(ctx)/8, pollPause), maxPollPause)
+			fairqueue.Wait(ctx, func() { rpcclient.Sleep(ctx, pause) })
 			if ctx.Err() != nil {
 				return nil, refusal.OutcomeUnknown.Because("%s cannot be read now; a transaction that was sent may "+
 					"have a promise, or have landed, so do not sign it anew", e.name)

@@ -83,6 +83,17 @@ func (q *Queue) Do(ctx context.Context, work func() error) error {
 	return work()
 }
 
+// DoInTime is Do for work that must end by the deadline of ctx, and is costly to abandon. It gives up waiting once only a
+// fifth of the time is left. Otherwise a long queue would start all its work just too late, and never finish any.
+func (q *Queue) DoInTime(ctx context.Context, work func() error) error {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		waiting, cancel := context.WithDeadline(ctx, deadline.Add(-time.Until(deadline)/5))
+		defer cancel()
+		ctx = waiting
+	}
+	return q.Do(ctx, work)
+}
+
 // DoFor is Do for a caller that has no task, and names its flow.
 func (q *Queue) DoFor(ctx context.Context, flow Flow, work func()) error {
 	permit, err := q.join(flow).await(ctx)
