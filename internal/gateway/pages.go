@@ -16,6 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 )
 
 const (
@@ -200,9 +201,9 @@ func (r *pageReader) competeToFetch(ctx context.Context, f *pageFetch, cursor ap
 	// Do fails only if the wait has ended, and the caller sees why.
 	_ = r.permits.Do(waiting, func() error {
 		if r.claim(f) {
-			// The other readers still need the page if this one hangs up.
+			// The other readers still need the page if this one hangs up, or is at its limits.
 			deadline, _ := ctx.Deadline()
-			calling, cancel := context.WithDeadline(context.WithoutCancel(ctx), deadline)
+			calling, cancel := context.WithDeadline(ratelimit.With(context.WithoutCancel(ctx), nil), deadline)
 			defer cancel()
 			began := time.Now()
 			f.err = f.call(calling, r.oracles, cursor)
