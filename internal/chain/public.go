@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"strconv"
 	"time"
 
@@ -50,10 +51,11 @@ type publicData struct {
 	history        *history
 	checkpointPath func() string
 	published      func() *progress
+	readers        stateReaders
 }
 
 func (p *process) servePublicData(mux *http.ServeMux) {
-	d := &publicData{p.disk.history, p.disk.checkpointPath, p.published.Load}
+	d := &publicData{history: p.disk.history, checkpointPath: p.disk.checkpointPath, published: p.published.Load}
 	mux.HandleFunc("GET "+apitypes.BlocksPath, d.admitting(d.serveBlocks))
 	mux.HandleFunc("GET "+apitypes.StatePath, d.admitting(d.serveState))
 }
@@ -90,7 +92,7 @@ func (d *publicData) serveBlocks(w http.ResponseWriter, r *http.Request) error {
 		var b *storedBlock
 		if b, err = d.history.block(number); err == nil {
 			txs += b.positions()
-			err = d.writeBlock(timedWriter{w}, b)
+			err = d.writeBlock(timedWriter{w, context.Background()}, b)
 		}
 	}
 	return err
@@ -129,9 +131,22 @@ func (d *publicData) serveState(w http.ResponseWriter, r *http.Request) error {
 	if err := http.NewResponseController(w).Flush(); err != nil {
 		return err
 	}
+	path := d.checkpointPath()
+	file, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	wanted, leave := d.readers.join(file)
+	defer leave()
+	ctx, cancel := context.WithCancel(r.Context())
+	defer cancel()
+	defer context.AfterFunc(wanted, func() {
+		cancel()
+		http.NewResponseController(w).SetWriteDeadline(time.Now())
+	})()
 	// The first write comes after the file has been opened, so the file has no leg beyond the cursor of that moment.
-	return copies.ServeCheckpoint(d.checkpointPath(), &gatedWriter{w: timedWriter{w}, open: func() error {
-		return d.awaitShown(r.Context(), d.published().cursor.Block)
+	return copies.ServeCheckpoint(path, &gatedWriter{w: timedWriter{w, wanted}, open: func() error {
+		return d.awaitShown(ctx, d.published().cursor.Block)
 	}})
 }
 
@@ -164,9 +179,15 @@ func (g *gatedWriter) Write(p []byte) (int, error) {
 }
 
 // A timedWriter sets a deadline before each write, so that a reader who stops reading is dropped.
-type timedWriter struct{ http.ResponseWriter }
+type timedWriter struct {
+	http.ResponseWriter
+	ctx context.Context // No write begins after ctx has ended.
+}
 
 func (w timedWriter) Write(p []byte) (int, error) {
 	http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(publicWriteTimeout))
+	if err := w.ctx.Err(); err != nil {
+		return 0, err
+	}
 	return w.ResponseWriter.Write(p)
 }
