@@ -60,11 +60,13 @@ func (t *blockTag) parse(text string) error {
 // among returns the head that the tag names, if it names one. A nil tag means "latest". So does "pending", because legs
 // are private until their block is sealed.
 func (t *blockTag) among(h heads) (number promise.BlockNumber, isHead bool) {
-	if t == nil || t.name == "latest" || t.name == "pending" {
+	if t.isLatest() {
 		return h.latest, true
 	}
 	return h.final, t.isFinalHead()
 }
+
+func (t *blockTag) isLatest() bool { return t == nil || t.name == "latest" || t.isPending() }
 
 func (t *blockTag) isPending() bool { return t != nil && t.name == "pending" }
 
@@ -99,6 +101,10 @@ func byHash(method jsonrpc.Method) jsonrpc.Method {
 // resolve returns the number of the block that a tag selects, and whether the chain shows such a block. "earliest" is
 // the oldest block that has not been pruned.
 func (a *api) resolve(ctx context.Context, t *blockTag) (number promise.BlockNumber, isShown bool, err error) {
+	if t.isLatest() {
+		h, err := a.currentHeads(ctx)
+		return h.latest, err == nil, err
+	}
 	if t.isFinalHead() {
 		if err := a.awaitFreshStatus(ctx); err != nil {
 			return 0, false, err

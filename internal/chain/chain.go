@@ -27,6 +27,7 @@
 //   - sources.go chooses the sequencer from which legs are pulled, and answers Pings.
 //   - verify.go and state.go check legs, charge their senders and seal blocks. engine.go has them executed.
 //   - finality.go posts blocks to settlement, and checks the chain's blocks against the final ones.
+//   - announcements.go holds back the blocks for which the record may have news.
 //   - keepers.go tells which blocks have been copied, and serves the keepers of the copies.
 //   - twin.go, trailing.go and currency.go are for a chain with a standby, and leaving.go announces a stop.
 //   - checkpoint.go has the format of checkpoints, and restore.go replays the log on top of one.

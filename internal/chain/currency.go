@@ -42,7 +42,7 @@ func (c *Chain) joinProof() <-chan struct{} {
 // sendHeads answers the twin, unless an earlier process of this node may have shown more than this one knows.
 func (c *Chain) sendHeads(from string, want *protocol.WantHeads) {
 	if from == c.twin.name && c.answersReads() {
-		c.net.Send(from, &protocol.Heads{ID: want.ID, Sealed: c.state.durable, Shown: c.state.shown})
+		c.net.Send(from, &protocol.Heads{ID: want.ID, Sealed: c.state.durable, Shown: c.state.shown, Posted: c.finality.offered})
 	}
 }
 
@@ -50,6 +50,7 @@ func (c *Chain) onHeads(from string, heads *protocol.Heads) {
 	for _, proof := range c.proofs {
 		if proof.id == heads.ID && from == c.twin.name {
 			proof.heads = heads
+			c.finality.offered = max(c.finality.offered, heads.Posted)
 		}
 	}
 }

@@ -79,12 +79,12 @@ func (t *filterTable) remove(id string) {
 }
 
 // newLogFilter answers eth_newFilter, whose range may lie in the future.
-func (a *api) newLogFilter(_ context.Context, p jsonrpc.Params) (any, error) {
+func (a *api) newLogFilter(ctx context.Context, p jsonrpc.Params) (any, error) {
 	f, err := readLogFilter(p)
 	if err != nil {
 		return nil, err
 	}
-	h, err := a.heads()
+	h, err := a.currentHeads(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -112,11 +112,11 @@ func (a *api) newPendingTransactionFilter(_ context.Context, p jsonrpc.Params) (
 	return a.filters.add(&filter{}), nil
 }
 
-func (a *api) newBlockFilter(_ context.Context, p jsonrpc.Params) (any, error) {
+func (a *api) newBlockFilter(ctx context.Context, p jsonrpc.Params) (any, error) {
 	if err := p.Bind(); err != nil {
 		return nil, err
 	}
-	h, err := a.heads()
+	h, err := a.currentHeads(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -135,7 +135,7 @@ func (a *api) filterChanges(ctx context.Context, p jsonrpc.Params) (any, error) 
 	}
 	fairqueue.Wait(ctx, f.polling.Lock) // The poll that has the lock may need this turn.
 	defer f.polling.Unlock()
-	h, err := a.heads()
+	h, err := a.currentHeads(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -38,6 +38,9 @@ type finality struct {
 	accepted promise.BlockNumber // the last block that settlement's leader holds, final or not
 	posted   promise.BlockNumber // the last block that was sent to settlement's leader
 	repostAt time.Time           // when to give that post up for lost
+	// offered is the last block that the node or its twin is known to have posted to anyone. So it may be final.
+	offered   promise.BlockNumber
+	announced announcements
 
 	attestation  *protocol.Attestation // the newest, or nil
 	heightOnDisk uint64                // a settlement height that the disk had noted when the chain started
@@ -65,7 +68,11 @@ type RebuildTarget struct {
 // requestSettlementStatus asks every member for the settlement status, at most once in each statusInterval.
 func (c *Chain) requestSettlementStatus(now time.Time) {
 	f := &c.finality
-	if now.Sub(f.askedAt).Abs() < statusInterval {
+	interval := statusInterval
+	if c.proofWanted.Load() && f.offered > c.state.shown { // A read of the latest block is waiting.
+		interval = proofInterval
+	}
+	if now.Sub(f.askedAt).Abs() < interval {
 		return
 	}
 	f.askedAt = now
@@ -137,6 +144,7 @@ func (c *Chain) onSettlementStatus(now time.Time, from string, status *protocol.
 	c.keepers.follow(status.Members)
 	f.oldSince = time.Time{}
 	c.noteTwinProgress(now, status)
+	f.announced.note(now, status, s.latestRules)
 	if status.Height > f.height {
 		f.behindSince = time.Time{}
 	}
@@ -164,6 +172,8 @@ func (c *Chain) onSettlementStatus(now time.Time, from string, status *protocol.
 		// Settlement holds a block that this disk lacks. That block will be final in a moment, so the chain must not
 		// seal or show another block with the same number.
 		c.markUnchecked(now, unchecked)
+	case c.isOutdated(f.accepted + 1):
+		c.markUnchecked(now, discarded)
 	default:
 		s.finalize(reported.Final)
 		if provenAt := status.ProvenAt(now); provenAt.After(f.provenAt) {
@@ -238,16 +248,17 @@ func (c *Chain) postBlocks(now time.Time) {
 		return
 	}
 	last := min(s.durable, c.keepers.copiedThrough(s, f.accepted), f.accepted+maxPostBlocks)
-	if last == f.accepted {
+	if last == f.accepted || !c.mayPost(f.accepted+1) {
 		return
 	}
 	post, hashes := new(protocol.PostBlocks), 0
-	for number := f.accepted + 1; number <= last && hashes < maxPostHashes; number++ {
+	for number := f.accepted + 1; number <= last && hashes < maxPostHashes && c.mayPost(number); number++ {
 		b := s.block(number).forSettlement()
 		post.Blocks = append(post.Blocks, b)
 		hashes += len(b.Hashes) + (len(b.Body)+len(b.Header.Executed)+len(b.Header.Payments))/common.HashLength
 	}
 	f.posted = f.accepted + promise.BlockNumber(len(post.Blocks))
+	f.offered = max(f.offered, f.posted)
 	f.repostAt = now.Add(repostTimeout + time.Duration(hashes)*timePerHash)
 	c.net.Send(receiver, post)
 }

@@ -1,8 +1,6 @@
 package chain
 
 import (
-	"time"
-
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
@@ -38,52 +36,6 @@ func (s *State) uncreditedPayouts() []protocol.DuePayout {
 		return nil
 	}
 	return s.due.Payouts[min(s.lastPayments().PayoutCount-s.due.Credited, uint64(len(s.due.Payouts))):]
-}
-
-// knowsNextPayments reports whether the next block would pay what it does at the twin. A node that is cut off from
-// settlement still closes its blocks on time, but seals them only once it is back. It could post none before.
-func (c *Chain) knowsNextPayments() bool {
-	s, a := c.state, &c.twin.announced
-	switch {
-	case s.hasMissedPayouts():
-		return false
-	case !a.areMade || c.settlementSeemsLost():
-		return true
-	case s.due != nil && len(s.due.Payouts) == protocol.MaxDuePayouts && len(s.uncreditedPayouts()) < payments.MaxPayouts:
-		return false // The list goes on once the sealed blocks are final.
-	}
-	return s.genesis.SealMs(s.chain, s.head().Header.Number+1) <= max(a.untilMs, a.outrunMs)
-}
-
-// settlementSeemsLost reports whether the node has had no status for a grace period, and no sequencer has had a later one.
-// A successor may then be needed, which can take only the sealed blocks of an EVM chain.
-func (c *Chain) settlementSeemsLost() bool {
-	g, f := c.state.genesis, &c.finality
-	return f.behindSince.IsZero() && c.tickedAt.Sub(f.heightAt).Milliseconds() > int64(g.GraceBlocks)*g.SettlementBlockMs
-}
-
-// announcements says up to which time a node that has a twin has heard of all payments that are due.
-type announcements struct {
-	areMade bool  // false if there is no twin, or if the member is of release 3
-	untilMs int64 // SettlementStatus.AnnouncedMs
-	// outrunMs does not rest on the clock of settlement's leader, which could hold up the chain if it were slow. The node
-	// has heard of all settlement blocks that had ended by then. That will hold for nextMs at the height nextHeight.
-	outrunMs, nextMs int64
-	nextHeight       uint64
-}
-
-// note takes a status. A change of the fee recipient or the gas limit alters blocks too, so the status counts only if
-// the node has its list of chains. latest is State.latestRules.
-func (a *announcements) note(now time.Time, status *protocol.SettlementStatus, latest *genesis.Genesis) {
-	const maxUnshownBlocks = 2 // So many blocks may have ended that a status does not show yet.
-	a.areMade = status.AnnouncedMs > 0
-	if latest == nil || latest.RegistryVersion >= status.RegistryVersion {
-		a.untilMs = int64(status.AnnouncedMs)
-	}
-	if status.Height >= a.nextHeight {
-		a.outrunMs, a.nextMs = a.nextMs, status.AskedAt(now).UnixMilli()
-		a.nextHeight = status.Height + maxUnshownBlocks
-	}
 }
 
 // hasMissedPayouts reports whether the twin has credited payouts in final blocks that this node has yet to seal.

@@ -23,7 +23,7 @@ func TestAChangeOfTheGasLimitVoidsNoPromisedLeg(t *testing.T) {
 	t.Run("a cut of which only the chain knows", func(t *testing.T) {
 		r := newReadyRig(t)
 		r.genesis.Chains[0].GasLimit = large
-		r.state.latestRules, _ = r.genesis.SetChain(0, small, carol, r.genesis.TimeMs-3000)
+		r.state.latestRules, _ = r.genesis.SetChain(0, small, carol, 0)
 		r.legs(1, 0, leg)
 		full, next := r.seal(), r.seal()
 		wantHashes(t, full.Hashes, leg)

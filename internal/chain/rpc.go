@@ -16,22 +16,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
-	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/promise"
-)
-
-const (
-	// showWait is how long a read waits for a block that is sealed, and not shown yet.
-	showWait         = 10 * statusInterval
-	showPollInterval = statusInterval / 5
-	// maxPatientReads is how many reads may wait for all of showWait. Each holds one of a gateway's connections to the
-	// chain, so without a limit the wallets that poll during an outage of settlement would keep every other read out.
-	maxPatientReads = jsonrpc.MaxReads / 4
-	// briefShowWait is how long the other reads wait. It still covers the next settlement status.
-	briefShowWait = 2 * statusInterval
-	// freshStatusWait is how long they wait for a proven settlement status, which takes two questions.
-	freshStatusWait = 4 * statusInterval
 )
 
 // api answers Ethereum's JSON-RPC. Only the reads of accounts, eth_syncing and keelhaul_hasReached run on the event
@@ -145,67 +131,6 @@ func (a *api) errCatchingUp() error {
 	return refusal.Unavailable.Because("%s is catching up with settlement and the sequencers", a.rules.Name)
 }
 
-// heads holds the numbers of the last shown block and the last final block.
-type heads struct{ latest, final promise.BlockNumber }
-
-// heads returns the published heads, or a refusal if the chain has not caught up since it started.
-func (a *api) heads() (heads, error) {
-	p := a.published()
-	if !p.caughtUp {
-		return heads{}, a.errCatchingUp()
-	}
-	return heads{p.shown, p.final}, nil
-}
-
-// awaitShown reports whether a block is shown. For a block that may be on its way to settlement it waits a moment,
-// because a client can learn from an oracle that the block is final before the chain's next settlement status says so.
-// If the wait is in vain, the block may be final all the same, so the read is refused.
-func (a *api) awaitShown(ctx context.Context, number promise.BlockNumber) (bool, error) {
-	wait := a.showWait
-	if a.patientReads.Add(1) <= maxPatientReads {
-		defer a.patientReads.Add(-1)
-	} else {
-		a.patientReads.Add(-1)
-		wait = briefShowWait
-		if a.published().isHeldUp() {
-			wait = 0
-		}
-	}
-	deadline := time.Now().Add(wait)
-	for {
-		p := a.published()
-		if number <= p.shown || number > p.sealed {
-			return number <= p.shown, nil
-		}
-		if ctx.Err() != nil || !time.Now().Before(deadline) {
-			return false, refusal.Unavailable.Because("%s has no word from settlement on its newest blocks", a.rules.Name)
-		}
-		fairqueue.Wait(ctx, func() { time.Sleep(showPollInterval) })
-	}
-}
-
-// awaitFreshStatus waits for a settlement status that is proven to include all that is final by now, if a sealed block
-// is not known to be final. A client may have learned from an oracle that it is. If none comes, the read is refused.
-func (a *api) awaitFreshStatus(ctx context.Context) error {
-	began, before, wait := time.Now(), a.published(), a.showWait
-	defer a.patientReads.Add(-1)
-	if a.patientReads.Add(1) > maxPatientReads {
-		wait = min(wait, freshStatusWait)
-		if before.isHeldUp() {
-			wait = 0
-		}
-	}
-	for p := before; p.final < before.sealed && !p.provenAt.After(began); p = a.published() {
-		if ctx.Err() != nil || time.Since(began) >= wait {
-			return refusal.Unavailable.Because("%s has no word from settlement on which blocks are final; "+
-				"those up to %d are", a.rules.Name, p.final)
-		}
-		a.chain.proofWanted.Store(true)
-		fairqueue.Wait(ctx, func() { time.Sleep(showPollInterval) })
-	}
-	return nil
-}
-
 func (a *api) syncing(ctx context.Context, p jsonrpc.Params) (any, error) {
 	if err := p.Bind(); err != nil {
 		return nil, err
@@ -227,11 +152,11 @@ func (a *api) syncing(ctx context.Context, p jsonrpc.Params) (any, error) {
 	return progress, nil
 }
 
-func (a *api) blockNumber(_ context.Context, p jsonrpc.Params) (any, error) {
+func (a *api) blockNumber(ctx context.Context, p jsonrpc.Params) (any, error) {
 	if err := p.Bind(); err != nil {
 		return nil, err
 	}
-	t, err := a.heads()
+	t, err := a.currentHeads(ctx)
 	return hexutil.Uint64(t.latest), err
 }
 

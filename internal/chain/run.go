@@ -92,6 +92,7 @@ type progress struct {
 	Counts
 	cursor   protocol.Cursor
 	sealed   promise.BlockNumber // the last durable block
+	offered  promise.BlockNumber // finality.offered
 	shown    promise.BlockNumber
 	final    promise.BlockNumber
 	provenAt time.Time // finality.provenAt
@@ -108,7 +109,7 @@ func (p *progress) isHeldUp() bool { return p.sealed > p.shown+1 }
 func (c *Chain) progress() progress {
 	s := c.state
 	return progress{
-		c.Counts, s.Cursor(), s.durable, s.shown, s.final, c.finality.provenAt, c.answersReads(),
+		c.Counts, s.Cursor(), s.durable, c.finality.offered, s.shown, s.final, c.finality.provenAt, c.answersReads(),
 		c.Ready(), s.genesis, s.chain,
 	}
 }

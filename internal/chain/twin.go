@@ -15,7 +15,6 @@ import (
 //
 // But a node that lacks legs must not win with its shorter block. So unlike a lone node, it does not seal just because
 // the time has come. It seals a block that it knows to be complete, and any other only once nobody can do better.
-// Nor does it seal a block before it knows the payments; see payments.go.
 //
 // trailing.go brings a node up to its twin's blocks, and currency.go keeps its answers from being older than the twin's.
 
@@ -32,7 +31,6 @@ type twin struct {
 	isSilent bool
 	// outageEnd is when a status last came after a long time without one. The member may not have heard the twin yet.
 	outageEnd time.Time
-	announced announcements
 
 	closed   promise.BlockNumber // the highest Ping.Closed so far
 	closedAt time.Time           // when it last rose
@@ -56,7 +54,6 @@ func (c *Chain) hasTwin() bool { return c.twin.exists.Load() }
 // noteTwinProgress takes what a status says of the twin. It must run before that status moves finality.heightAt.
 func (c *Chain) noteTwinProgress(now time.Time, status *protocol.SettlementStatus) {
 	c.twin.lastLeg, c.twin.isSilent = status.TwinLeg, status.TwinIsSilent
-	c.twin.announced.note(now, status, c.state.latestRules)
 	if now.Sub(c.finality.heightAt) > stalledStreamLimit {
 		c.twin.outageEnd = now
 	}

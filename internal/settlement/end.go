@@ -91,6 +91,7 @@ func (m *Member) answerWantStatus(
 		// A chain needs only its own part. Otherwise the statuses would grow with the square of the number of chains.
 		status.Chains = status.Chains[:chain+1]
 		clear(status.Chains[:chain])
+		status.AnnouncedMs = m.appliedMs + protocol.NoticeMs(m.genesis)
 	}
 	if m.attestor != nil && !slices.Contains(m.sequencers, asker) {
 		if want.Attestation == nil || want.Attestation.Height < status.Height {
@@ -99,7 +100,6 @@ func (m *Member) answerWantStatus(
 	}
 	if want.Progress != nil {
 		status.TwinLeg, status.TwinIsSilent = m.lastLegs.ofTwin(now, asker)
-		status.AnnouncedMs = m.appliedMs + protocol.NoticeMs(m.genesis)
 	}
 	switch p := m.proofs[asker]; {
 	case p == nil || now.Sub(p.began) > query.ProofTimeout:

@@ -6,13 +6,12 @@ import (
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // The methods here make the next Registry. They are part of the rules of the record, so what they accept and what they
 // return must stay the same for every block that exists.
-
-// changeDelayMs is how long after a change a chain's blocks show it. By then all of its nodes should know.
-const changeDelayMs = 3000
 
 // AddChain returns g with another chain, whose block 0 lies in the slot of timeMs. Slots count from the genesis, so
 // chains with equal slots and offsets seal together.
@@ -39,11 +38,17 @@ func (g *Genesis) AddChain(c Chain, timeMs int64) (*Genesis, error) {
 	return next, nil
 }
 
-// SetChain returns g with other parameters for an open chain, as changed at timeMs.
-func (g *Genesis) SetChain(chain int, gasLimit uint64, feeRecipient common.Address, timeMs int64) (*Genesis, error) {
+// LastBeforeChange returns the last block of a chain that seals within noticeMs of a settlement block's time.
+func (g *Genesis) LastBeforeChange(chain int, timeMs, noticeMs int64) promise.BlockNumber {
+	return g.BlockAt(chain, min(timeMs, maxTimeMs)+noticeMs)
+}
+
+// SetChain returns g with other parameters for an open chain, in its blocks after last.
+func (g *Genesis) SetChain(
+	chain int, gasLimit uint64, feeRecipient common.Address, last promise.BlockNumber,
+) (*Genesis, error) {
 	next := g.next()
 	c := &next.Chains[chain]
-	last := g.BlockAt(chain, min(timeMs, maxTimeMs)+changeDelayMs)
 	c.Earlier = append(slices.Clone(c.Earlier), Period{last, c.GasLimit, c.FeeRecipient})
 	c.GasLimit, c.FeeRecipient = gasLimit, feeRecipient
 	var p problems

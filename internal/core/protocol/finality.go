@@ -156,8 +156,8 @@ type SettlementStatus struct {
 	TwinLeg Cursor `pb:"41"`
 	// TwinIsSilent says that the member has not heard that node lately, so TwinLeg may be out of date.
 	TwinIsSilent bool `pb:"125"`
-	// AnnouncedMs says that no later settlement block will make a payment due by that time. Only a node that has a twin
-	// gets it. See DuePayments.
+	// AnnouncedMs says that no later settlement block will make a payment or a change of a chain due by that time. Only
+	// a chain gets it. See DuePayments.
 	AnnouncedMs uint64 `pb:"137"`
 	// Members is the list of settlement's members. A member of release 1 sends none.
 	Members *ReplicaList `pb:"35"`

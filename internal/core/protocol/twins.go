@@ -23,6 +23,7 @@ type Heads struct {
 	ID     uint64              `pb:"1"`
 	Sealed promise.BlockNumber `pb:"2"` // the last block that it may have posted
 	Shown  promise.BlockNumber `pb:"3"`
+	Posted promise.BlockNumber `pb:"164"` // the last block that it knows either node to have posted
 }
 
 // PrunedIndex names the transfer in which one node of a chain gives the other its index of pruned transactions.

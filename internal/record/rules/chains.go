@@ -53,7 +53,7 @@ func (s *State) rulesAfter(tx *record.OperatorTx, timeMs int64) (*genesis.Genesi
 			return nil, err
 		}
 	}
-	return g.SetChain(chain, cmp.Or(terms.GasLimit, c.GasLimit), feeRecipient, timeMs)
+	return s.setChain(chain, cmp.Or(terms.GasLimit, c.GasLimit), feeRecipient, timeMs)
 }
 
 // applyChainTx gives effect to a checked operator transaction about a chain.

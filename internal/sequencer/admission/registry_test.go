@@ -44,7 +44,7 @@ func TestAChainJoinsGetsALowerGasLimitAndLeavesWithOpenLegs(t *testing.T) {
 	r.at(r.promised(spend{chain: third, from: 2}).Legs[0], 9, 1)
 
 	r.changeChains(func(chains []genesis.Chain) []genesis.Chain {
-		lowered, err := r.genesis.SetChain(third, 30_000, chains[third].FeeRecipient, r.genesis.TimeMs)
+		lowered, err := r.genesis.SetChain(third, 30_000, chains[third].FeeRecipient, 1)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -1,0 +1,65 @@
+package chain
+
+import (
+	"testing"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+)
+
+// newAnnouncedRig returns a lone node whose last status covers only block 1.
+func newAnnouncedRig(t *testing.T) *rig {
+	r := newPayingRig(t)
+	r.runWithAnnouncements(statusInterval, 0)
+	return r
+}
+
+// hearOfNewRecipient gives the node a status with the news that carol gets the fees from block 2 on.
+func (r *rig) hearOfNewRecipient() {
+	r.state.latestRules, _ = r.genesis.SetChain(0, r.genesis.Chains[0].GasLimit, carol, 1)
+	r.runWithAnnouncements(statusInterval, 0)
+}
+
+// postAll makes all sealed blocks durable and copied, and returns those that the node posts.
+func (r *rig) postAll() (blocks []protocol.Header) {
+	r.synced()
+	r.outbox, r.finality.posted = nil, 0
+	r.copied("l1", 1, r.sealed())
+	_, posts := drain[protocol.PostBlocks](r)
+	for _, post := range posts {
+		for _, b := range post.Blocks {
+			blocks = append(blocks, b.Header)
+		}
+	}
+	return blocks
+}
+
+func TestALoneNodeWithoutWhichSettlementGoesOnPaysNoFormerRecipient(t *testing.T) {
+	r := newAnnouncedRig(t)
+	r.deliver("a", &protocol.Ping{SettlementHeight: 1})
+	r.legs(2, 0, alice.pay(0))
+	r.run(3 * slot)
+	want(t, "the last closed block", r.state.closed, 3)
+	r.hearOfNewRecipient()
+	posted := r.postAll()
+	want(t, "the recipient of block 1", posted[0].FeeRecipient, alice.address)
+	want(t, "the recipient of block 2", posted[1].FeeRecipient, carol)
+}
+
+func TestBlocksThatWereSealedWithoutNewsArePostedOnlyOnceConfirmed(t *testing.T) {
+	unchanged, changed := newAnnouncedRig(t), newAnnouncedRig(t)
+	for _, r := range []*rig{unchanged, changed} {
+		r.run(3 * slot)
+		want(t, "the last block of a node that hears nobody", r.sealed(), 3)
+		want(t, "the blocks that it posts", len(r.postAll()), 1)
+	}
+	unchanged.runWithAnnouncements(statusInterval, 0)
+	want(t, "the blocks that it posts if nothing has changed", len(unchanged.postAll()), 3)
+
+	changed.hearOfNewRecipient()
+	want(t, "the blocks that it posts after a change", len(changed.postAll()), 1)
+	for range 2 {
+		final := []protocol.ChainFinality{{Final: 1, FinalHash: changed.state.block(1).hash}}
+		changed.deliver("l1", &protocol.SettlementStatus{Height: 7, Chains: final})
+	}
+	want(t, "whether it rebuilds from block 1", changed.target != nil && changed.target.Number == 1, true)
+}

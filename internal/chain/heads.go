@@ -1,0 +1,104 @@
+package chain
+
+import (
+	"context"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// A client can learn from an oracle that a block is final before the chain's next settlement status says so. So a read
+// whose answer could be outdated by that status waits for it, and is refused if none comes.
+
+const (
+	// showWait is how long a read waits for a block that is sealed, and not shown yet.
+	showWait         = 10 * statusInterval
+	showPollInterval = statusInterval / 5
+	// maxPatientReads is how many reads may wait for all of showWait. Each holds one of a gateway's connections to the
+	// chain, so without a limit the wallets that poll during an outage of settlement would keep every other read out.
+	maxPatientReads = jsonrpc.MaxReads / 4
+	// briefShowWait is how long the other reads wait. It still covers the next settlement status.
+	briefShowWait = 2 * statusInterval
+	// freshStatusWait is how long they wait for a proven settlement status, which takes two questions.
+	freshStatusWait = 4 * statusInterval
+)
+
+// heads holds the numbers of the last shown block and the last final block.
+type heads struct{ latest, final promise.BlockNumber }
+
+// heads returns the published heads, or a refusal if the chain has not caught up since it started.
+func (a *api) heads() (heads, error) {
+	p := a.published()
+	if !p.caughtUp {
+		return heads{}, a.errCatchingUp()
+	}
+	return heads{p.shown, p.final}, nil
+}
+
+// currentHeads returns heads whose latest block is no older than any that was final at the call. It waits only while a
+// block has been posted, and settlement has not said what became of it.
+func (a *api) currentHeads(ctx context.Context) (heads, error) {
+	began, offered := time.Now(), a.published().offered
+	isCurrent := func(p *progress) bool { return !p.caughtUp || p.shown >= offered || a.isProvenSince(p, began) }
+	if !a.awaitStatus(ctx, freshStatusWait, isCurrent) {
+		return heads{}, a.errNoWord()
+	}
+	return a.heads()
+}
+
+// awaitShown reports whether a block is shown. It waits for one that may be on its way to settlement.
+func (a *api) awaitShown(ctx context.Context, number promise.BlockNumber) (bool, error) {
+	if !a.awaitStatus(ctx, briefShowWait, func(p *progress) bool { return number <= p.shown || number > p.sealed }) {
+		return false, a.errNoWord()
+	}
+	return number <= a.published().shown, nil
+}
+
+// awaitFreshStatus waits for a settlement status that is proven to include all that is final by now, if a sealed block
+// is not known to be final.
+func (a *api) awaitFreshStatus(ctx context.Context) error {
+	began, sealed := time.Now(), a.published().sealed
+	if !a.awaitStatus(ctx, freshStatusWait, func(p *progress) bool { return p.final >= sealed || a.isProvenSince(p, began) }) {
+		return refusal.Unavailable.Because("%s has no word from settlement on which blocks are final; "+
+			"those up to %d are", a.rules.Name, a.published().final)
+	}
+	return nil
+}
+
+// isProvenSince reports whether p includes all that was final at a time. If not, it has the chain ask for a proof.
+func (a *api) isProvenSince(p *progress, since time.Time) bool {
+	if p.provenAt.After(since) {
+		return true
+	}
+	a.chain.proofWanted.Store(true)
+	return false
+}
+
+// awaitStatus reports whether the progress comes to meet a condition in time. briefWait is for a read beyond
+// maxPatientReads.
+func (a *api) awaitStatus(ctx context.Context, briefWait time.Duration, isMet func(*progress) bool) bool {
+	began, wait := time.Now(), a.showWait
+	if a.patientReads.Add(1) <= maxPatientReads {
+		defer a.patientReads.Add(-1)
+	} else {
+		a.patientReads.Add(-1)
+		wait = min(wait, briefWait)
+		if a.published().isHeldUp() {
+			wait = 0
+		}
+	}
+	for !isMet(a.published()) {
+		if ctx.Err() != nil || time.Since(began) >= wait {
+			return false
+		}
+		fairqueue.Wait(ctx, func() { time.Sleep(showPollInterval) })
+	}
+	return true
+}
+
+func (a *api) errNoWord() error {
+	return refusal.Unavailable.Because("%s has no word from settlement on its newest blocks", a.rules.Name)
+}
