@@ -24,7 +24,7 @@ func TestASharedFetchOutlastsTheClientThatBeganIt(t *testing.T) {
 
 	source, _ := serveEvents(t, 0)
 	cursor := api.Cursor{From: new(hexutil.Uint64(1))}
-	if _, err := source.pages.read(ofAClientThatHasLeft, "promises", cursor); err != nil {
+	if _, err := source.read(ofAClientThatHasLeft, "promises", cursor); err != nil {
 		t.Errorf("all readers of the page got: %v", err)
 	}
 }
