@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"runtime"
-	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -62,12 +61,15 @@ func (r *gethReads) read(ctx context.Context, shown promise.BlockNumber, method 
 	if err != nil {
 		return nil, err
 	}
-	result, err := r.client.Read(ctx, geth.BlockID{Number: hexutil.Uint64(shown), Hash: b.hash}, method, params...)
+	var result json.RawMessage
+	fairqueue.Wait(ctx, func() {
+		result, err = r.client.Read(ctx, geth.BlockID{Number: hexutil.Uint64(shown), Hash: b.hash}, method, params...)
+	})
 	answered, isAnswer := errors.AsType[*geth.Error](err)
 	switch {
 	case err == nil:
 		return jsonrpc.Encoded(result), nil
-	case !isAnswer || strings.Contains(answered.Message, "indexing is in progress"):
+	case !isAnswer || answered.Message == "transaction indexing is in progress":
 		return nil, refusal.Unavailable.Because("the execution client of %s is down, or catching up", r.rules.Name)
 	}
 	passed := &jsonrpc.Error{Code: answered.Code, Message: answered.Message}
@@ -180,11 +182,20 @@ func (r *gethReads) shows(ctx context.Context, id geth.BlockID) (bool, error) {
 	return b != nil && b.hash == id.Hash, err
 }
 
-// inTurn returns a method that waits for its turn among the costly reads.
+// errReadTimeout has the code and the words of geth's own error.
+var errReadTimeout = &jsonrpc.Error{Code: -32000, Message: fmt.Sprintf("execution aborted (timeout = %v)", geth.ReadTimeout)}
+
+// inTurn returns a method that waits for its turn among the costly reads. The turn ends after geth.ReadTimeout, which
+// geth itself applies only to eth_call.
 func (r *gethReads) inTurn(method jsonrpc.Method) jsonrpc.Method {
 	return func(ctx context.Context, p jsonrpc.Params) (result any, err error) {
 		err = r.costly.Do(ctx, func() error {
-			result, err = method(ctx, p)
+			limited, cancel := context.WithTimeout(ctx, geth.ReadTimeout)
+			defer cancel()
+			result, err = method(limited, p)
+			if err != nil && limited.Err() != nil && ctx.Err() == nil {
+				return errReadTimeout
+			}
 			return err
 		})
 		return result, err

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/evm"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
@@ -25,8 +26,11 @@ const (
 	settingsFile = "geth.toml"
 )
 
-// settings closes the peer port, which no flag can.
-const settings = "[Node.P2P]\nListenAddr = \"\"\nNoDial = true\n"
+// ReadTimeout is how long a client's read may run the EVM.
+const ReadTimeout = 2 * time.Second
+
+// settings does what no flag can. It closes the peer port, and keeps the socket's path relative, and so short enough.
+const settings = "[Node]\nIPCPath = \"./" + socketFile + "\"\n[Node.P2P]\nListenAddr = \"\"\nNoDial = true\n"
 
 // ClientOf returns the client of the geth that Command starts with these arguments.
 func ClientOf(dir string, listen netip.AddrPort) Client {
@@ -48,6 +52,9 @@ func Command(ctx context.Context, program, dir string, listen netip.AddrPort, g 
 	if !listen.Addr().IsLoopback() {
 		return nil, errors.New("geth runs on its chain's host, so give it a loopback address")
 	}
+	if strings.Contains(dir, "$") {
+		return nil, fmt.Errorf("geth would take the $ in %s for a variable; choose a directory without one", dir)
+	}
 	command := func(ctx context.Context, args ...string) *exec.Cmd {
 		// In any other mode, a geth that is killed loses its last 128 blocks or more.
 		cmd := exec.CommandContext(ctx, program, append([]string{"--datadir", dir, "--state.scheme", "hash"}, args...)...)
@@ -68,8 +75,10 @@ func Command(ctx context.Context, program, dir string, listen netip.AddrPort, g 
 		"--config", settingsFile, "--networkid", fmt.Sprint(g.Chains[chain].ChainID),
 		"--nodiscover", "--maxpeers", "0", "--nat", "none", "--bootnodes", "", "--pcscdpath", "",
 		"--authrpc.addr", listen.Addr().String(), "--authrpc.port", fmt.Sprint(listen.Port()),
-		"--authrpc.jwtsecret", jwtFile, "--ipcpath", "./"+socketFile,
-		"--miner.gaslimit", fmt.Sprint(uint64(evm.HeaderGasLimit)), "--engine.maxreorgdepth", "0", "--rpc.evmtimeout", "2s",
+		"--authrpc.jwtsecret", jwtFile,
+		"--verbosity", "1", // With warnings, geth logs each call that reverts, with a reason of any length.
+		"--miner.gaslimit", fmt.Sprint(uint64(evm.HeaderGasLimit)), "--engine.maxreorgdepth", "0",
+		"--rpc.evmtimeout", ReadTimeout.String(),
 	), nil
 }
 

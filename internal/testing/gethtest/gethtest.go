@@ -39,6 +39,8 @@ type Geth struct {
 	geth.Client
 	// Kill ends the process as a crash would.
 	Kill func()
+	// Log has what geth has logged. Read it only after Kill.
+	Log *bytes.Buffer
 }
 
 // Start runs the geth of a chain in dir, and waits until it answers.
@@ -58,7 +60,7 @@ func Start(t testing.TB, dir string, g *genesis.Genesis, chain int) *Geth {
 	if err := command.Start(); err != nil {
 		t.Fatal(err)
 	}
-	started := &Geth{Client: geth.ClientOf(dir, listen), Kill: sync.OnceFunc(func() {
+	started := &Geth{Client: geth.ClientOf(dir, listen), Log: &log, Kill: sync.OnceFunc(func() {
 		_, _ = command.Process.Kill(), command.Wait() // The process ends either way.
 		release()
 	})}

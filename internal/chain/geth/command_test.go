@@ -1,0 +1,48 @@
+package geth_test
+
+import (
+	"net/netip"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/chain/geth"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/testing/gethtest"
+)
+
+func startIn(t *testing.T, dir string) *gethtest.Geth {
+	g := genesis.Default(time.Now())
+	g.Chains[0].UseEVM()
+	return gethtest.Start(t, dir, g, 0)
+}
+
+func TestGethStartsInADirectoryWithALongPath(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), strings.Repeat("long", 30))
+	startIn(t, dir)
+	if sockets, _ := filepath.Glob(filepath.Join(dir, "geth.ipc")); len(sockets) != 1 {
+		t.Error("the socket is not in geth's directory")
+	}
+}
+
+func TestADirectoryThatGethWouldMisreadIsRefused(t *testing.T) {
+	dir, listen := filepath.Join(t.TempDir(), "a$b"), netip.MustParseAddrPort("127.0.0.1:1")
+	_, err := geth.Command(t.Context(), "true", dir, listen, genesis.Default(time.Now()), 0)
+	if err == nil || !strings.Contains(err.Error(), "variable") {
+		t.Errorf("the error is %v", err)
+	}
+}
+
+func TestACallThatRevertsWritesNothingToTheLog(t *testing.T) {
+	started := startIn(t, t.TempDir())
+	const revert = "0x60006000fd"
+	err := started.Call(t.Context(), new(string), "eth_call", map[string]string{"data": revert}, "latest")
+	if err == nil || !strings.Contains(err.Error(), "reverted") {
+		t.Fatalf("the call ended with %v", err)
+	}
+	started.Kill()
+	if log := started.Log.String(); strings.Contains(log, "eth_call") {
+		t.Errorf("the log has the call:\n%s", log)
+	}
+}
