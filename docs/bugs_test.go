@@ -22,10 +22,9 @@ var (
 
 // beyondTests says, for each open bug that no test shows, why none does.
 var beyondTests = map[string]string{
-	"33":   "no way to cause it is known",
-	"47":   "it is a list of runs that were not made",
-	"48":   "it is a latency, which depends on the machine",
-	"1241": "only one seed of one build has shown it",
+	"33": "no way to cause it is known",
+	"47": "it is a list of runs that were not made",
+	"48": "it is a latency, which depends on the machine",
 }
 
 // A bug is what a file of journal/bugs says of itself.

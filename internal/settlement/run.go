@@ -152,7 +152,7 @@ type actor struct {
 }
 
 func (a actor) Receive(now time.Time, from string, message any) {
-	if want, isQuestion := message.(*protocol.WantSettlementStatus); isQuestion && want.Progress != nil {
+	if want, isQuestion := message.(*protocol.WantSettlementStatus); isQuestion {
 		a.keepers(now, from, want.Progress)
 	}
 	a.electorate.receive(from, message)

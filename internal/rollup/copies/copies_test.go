@@ -83,6 +83,7 @@ func (s *source) Send(_ string, message any) { s.reported.Store(message.(*protoc
 func (s *source) fetch(ctx context.Context, _, name string, argument []byte, read func(*bufio.Reader) error) error {
 	in, out := io.Pipe()
 	defer in.Close()
+	defer context.AfterFunc(ctx, func() { in.Close() })()
 	go func() {
 		switch name {
 		case protocol.NewBlocks:

@@ -126,8 +126,12 @@ func (f *feeders) running(now time.Time) []string {
 	return []string{f.current.node}
 }
 
-// noteSealed tells the keeper the newest durable block of one of the chain's nodes. It does not wait for the disk.
-func (k *Keeper) noteSealed(now time.Time, node string, progress *protocol.NodeProgress) {
+// hear is the keeper's Listener. It does not wait for the disk.
+func (k *Keeper) hear(now time.Time, node string, progress *protocol.NodeProgress) {
+	k.outages.noteMessage(now, node)
+	if progress == nil {
+		return
+	}
 	sealed := blockstore.ID{Number: progress.Sealed, Hash: progress.Hash}
 	k.feeders.note(offer{node, sealed, now}, k.manifest.Load().Final.Number)
 }

@@ -30,12 +30,15 @@ func (f *follower) follow(ctx context.Context) error {
 	argument := protobuf.Encode(&f.appended)
 	node, ctx, release := f.feeders.use(ctx)
 	defer release()
+	ctx, endFeed := f.outages.watch(ctx, node)
+	defer endFeed()
 	defer func() { f.feeders.noteFailure(time.Now(), node, f.Chain) }()
 	return onlyDiskError(f.Fetch(ctx, node, protocol.NewBlocks, argument, func(in *bufio.Reader) (err error) {
 		for err == nil {
 			if f.buffer, err = readItem(in, f.buffer); err != nil {
 				break
 			}
+			f.outages.noteItem(time.Now())
 			if len(f.buffer) == 0 {
 				err = f.endBatch(in)
 			} else {

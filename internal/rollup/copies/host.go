@@ -84,12 +84,12 @@ func Host(n *node.Node, loadTurn chan struct{}) (ready func() bool, hear Listene
 	}
 }
 
-// A Listener must be given the progress that the nodes of chains report.
+// A Listener must be told whenever a node asks for the settlement status, with the progress that it reports, or nil.
 type Listener func(now time.Time, node string, progress *protocol.NodeProgress)
 
 func (h *host) hear(now time.Time, node string, progress *protocol.NodeProgress) {
 	if k, isKept := h.keepers.Load(genesis.ChainNameOfNode(node)); isKept {
-		k.(*Keeper).noteSealed(now, node, progress)
+		k.(*Keeper).hear(now, node, progress)
 	}
 }
 

@@ -61,6 +61,7 @@ type Keeper struct {
 	Config
 	store      *blockstore.Store
 	feeders    *feeders
+	outages    outageWatch
 	slackBytes int64 // unprunableBytes, except in tests
 
 	manifest   atomic.Pointer[Manifest] // the last that the chain has sent

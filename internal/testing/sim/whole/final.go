@@ -41,7 +41,8 @@ type judgedPromise struct {
 // readEverything waits for all verdicts, and then reads every block from every node. It returns nil after a violation.
 func (w *world) readEverything() *outcome {
 	final := &outcome{blocks: map[uint64][]*chainBlock{}, finalAt: map[common.Hash]uint64{}}
-	for _, read := range []func(*outcome){w.readPromises, w.readVerdicts, w.readChains, w.readRecord, w.readPruned} {
+	// The chains come last. After a long stop their blocks take minutes to read, in which the record may be pruned.
+	for _, read := range []func(*outcome){w.readPromises, w.readVerdicts, w.readRecord, w.readRecordedBlocks, w.readChains} {
 		if read(final); len(w.judge.violations) > 0 {
 			return nil
 		}
@@ -191,27 +192,33 @@ func (w *world) awaitVerdict(n *node, p *promise.Promise) (v verdict) {
 	return v
 }
 
-func (w *world) readChains(final *outcome) {
-	for _, chain := range slices.Concat(w.of(config.ChainRole), w.departed) {
-		last := uint64(0)
-		for _, p := range final.promises {
-			for _, leg := range p.Legs {
-				if leg.ChainID == chain.chainID() {
-					last = max(last, uint64(leg.BlockNumber))
-				}
+// lastPromised returns the highest block of a chain that a promise names.
+func (o *outcome) lastPromised(chainID uint64) (last promise.BlockNumber) {
+	for _, p := range o.promises {
+		for _, leg := range p.Legs {
+			if leg.ChainID == chainID {
+				last = max(last, leg.BlockNumber)
 			}
 		}
-		blocks := make([]*chainBlock, last+1)
+	}
+	return last
+}
+
+// readChains replaces what the record says of each block with what its chain says, unless that has pruned it.
+func (w *world) readChains(final *outcome) {
+	for _, chain := range w.of(config.ChainRole) {
+		blocks := final.blocks[chain.chainID()]
 		for number := range blocks {
-			if slices.Contains(w.departed, chain) { // readPruned takes its blocks from the record.
-				break
-			}
-			w.insist(nothingLost, chain, fmt.Sprintf("block %d", number), func() (err error) {
-				blocks[number], err = w.readers.chainBlock(chain, hexutil.Uint64(number))
-				return w.unlessPruned(chain, err)
+			w.insist(nothingLost, chain, fmt.Sprintf("block %d", number), func() error {
+				block, err := w.readers.chainBlock(chain, hexutil.Uint64(number))
+				if err == nil {
+					blocks[number] = block
+				} else if err = w.unlessPruned(chain, err); err == nil {
+					w.judge.counts["pruned blocks"]++
+				}
+				return err
 			})
 		}
-		final.blocks[chain.chainID()] = blocks
 	}
 }
 
@@ -264,8 +271,11 @@ func (w *world) unlessPruned(chain *node, err error) error {
 	return err
 }
 
-// readPruned takes the blocks that the chains have pruned from the record.
-func (w *world) readPruned(final *outcome) {
+// readRecordedBlocks takes the chains' blocks from the record, which also has those that are pruned or whose chain has left.
+func (w *world) readRecordedBlocks(final *outcome) {
+	for _, chain := range slices.Concat(w.of(config.ChainRole), w.departed) {
+		final.blocks[chain.chainID()] = make([]*chainBlock, final.lastPromised(chain.chainID())+1)
+	}
 	member := w.of(config.Settlement)[0]
 	for height := hexutil.Uint64(1); final.lacksBlocks() && uint64(height) <= w.readers.height; height++ {
 		w.insist(nothingLost, member, fmt.Sprintf("the hashes in settlement block %d", height), func() error {
@@ -286,7 +296,6 @@ func (w *world) readPruned(final *outcome) {
 					blocks[rollup.Number] = &chainBlock{
 						Number: rollup.Number, Hash: rollup.Hash, Transactions: page.Items, Miner: rollup.FeeRecipient,
 					}
-					w.judge.counts["pruned blocks"]++
 				}
 			}
 			return err

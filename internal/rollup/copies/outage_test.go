@@ -1,0 +1,89 @@
+package copies
+
+import (
+	"bufio"
+	"context"
+	"io"
+	"log/slog"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+)
+
+// keeperConfig returns the Config of a keeper that copies from s.
+func (s *source) keeperConfig() Config {
+	return Config{
+		Genesis: s.genesis, Tuning: &config.Tuning{RetainMiB: 1}, Chain: s.genesis.Chains[0].Name, Dir: s.t.TempDir(),
+		Fetch: s.fetch, Net: s, Logger: slog.New(slog.DiscardHandler),
+	}
+}
+
+// runKeeper runs a keeper until stop is called.
+func runKeeper(t *testing.T, c Config) (k *Keeper, stop func()) {
+	k = NewKeeper(c)
+	ctx, cancel := context.WithCancel(t.Context())
+	ended := make(chan error)
+	go func() { ended <- k.Run(ctx) }()
+	return k, func() {
+		cancel()
+		check(t, <-ended)
+	}
+}
+
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(p []byte) (int, error) { return f(p) }
+
+func TestASilentFeedIsReplacedOnlyWhenItsChainIsBackFromAnOutage(t *testing.T) {
+	for name, isCutOff := range map[string]bool{"the chain is cut off": true, "its disk is slow": false} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newSource(t)
+			s.reported.Store(new(protocol.Copied))
+			c := s.keeperConfig()
+			var feeds, silentFeed atomic.Int32
+			c.Fetch = func(ctx context.Context, from, name string, argument []byte, read func(*bufio.Reader) error) error {
+				if name != protocol.NewBlocks {
+					return s.fetch(ctx, from, name, argument, read)
+				}
+				feed := feeds.Add(1)
+				return s.fetch(ctx, from, name, argument, func(in *bufio.Reader) error {
+					return read(bufio.NewReader(readerFunc(func(p []byte) (int, error) {
+						n, err := in.Read(p)
+						if silentFeed.Load() == feed {
+							<-ctx.Done()
+							return 0, io.ErrClosedPipe
+						}
+						return n, err
+					})))
+				})
+			}
+			k, stop := runKeeper(t, c)
+			defer stop()
+			ask := func(times int) {
+				for range times {
+					k.hear(time.Now(), c.Chain, nil)
+					time.Sleep(100 * time.Millisecond)
+				}
+			}
+			s.feed.Publish(Progress{Generation: 1})
+			ask(20)
+
+			silentFeed.Store(1)
+			sealed := s.seal().Number
+			s.feed.Publish(Progress{Generation: 1, Sealed: sealed})
+			if isCutOff {
+				time.Sleep(1800 * time.Millisecond)
+			} else {
+				ask(18)
+			}
+			ask(1)
+			if isCopied := s.reported.Load().Last == sealed; isCopied != isCutOff {
+				t.Errorf("%s: after %d feeds, that the block is copied is %v", name, feeds.Load(), isCopied)
+			}
+		})
+	}
+}
