@@ -69,8 +69,8 @@ func TestEtherMovesBetweenTheLedgerAndBothKindsOfChain(t *testing.T) {
 	}
 
 	keelhaul("has 0 ether on tallis", "collateral", "deposit", "1", "--from", "tallis")
-	keelhaul("", "collateral", "deposit", "1", "--key", banker.hex, "--from", "quay")
-	keelhaul("", "collateral", "deposit", "1", "--nonce", "0")
+	keelhaul("", "collateral", "deposit", "2", "--key", banker.hex, "--from", "quay")
+	keelhaul("", "collateral", "deposit", "2", "--nonce", "0")
 	keelhaul("", "collateral", "deposit", "3", "--key", banker.hex, "--surety", "quay")
 
 	hidden := promise.Promise{Sequence: 1e9, Beneficiary: user.address, Penalty: *genesis.Ether(1), Deadline: 1e6}
@@ -105,12 +105,12 @@ func TestEtherMovesBetweenTheLedgerAndBothKindsOfChain(t *testing.T) {
 		t.Fatalf("the promise is %s", verdict.Status)
 	}
 
-	// The surety has repaid the penalty.
+	// The operator has hidden the promise, so the escrow has paid its penalty, and not the surety.
 	collateral, err := c.Collateral(ctx)
 	if must(t, err); genesis.Ether(1).CmpBig(collateral.Escrow) != 0 {
 		t.Errorf("the escrow is %v", collateral.Escrow)
 	}
-	for name, supply := range map[string]uint64{"quay": 10e18 - 1e18 + 0.25e18, "tallis": 10e18 - 3e18 + 0.75e18} {
+	for name, supply := range map[string]uint64{"quay": 10e18 - 2e18 + 0.25e18, "tallis": 10e18 - 3e18 + 0.75e18} {
 		harness.Eventually(t, "the ether of "+name+" adds up", func() error {
 			return checkSupply(t, network, name, supply, g.Operator, team.address, banker.address, user.address)
 		})

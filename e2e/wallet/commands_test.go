@@ -38,7 +38,7 @@ func commands(t *testing.T, network *harness.Network) {
 	first, second := u.transfer(0, 0).String(), u.transfer(0, 1).String()
 
 	receipt := keelhaul(succeeds, `^{"promise":.*}$`, "", "send", gateway, "--tx", first, "--json")
-	keelhaul(succeeds, "ferrow +block.*quay +block.*"+u.address.Hex()+" is paid 0.000042.* ether.*is honored", "",
+	keelhaul(succeeds, "ferrow +block.*quay +block.*"+u.address.Hex()+" is paid 0.00005068 ether.*is honored", "",
 		"send", "--dir", network.Dir, "ferrow", "quay",
 		"--key", hexutil.Encode(crypto.FromECDSA(u.key)), "--to", recipient.Hex(),
 		"--value", "0.5", "--data", "0x01", "--out", saved, "--wait")

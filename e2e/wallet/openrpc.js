@@ -115,7 +115,8 @@ async function signPayout(nonce) {
 }
 await call('keelhaul_payout', await signPayout('0x0'), true)
 await call('keelhaul_getPayouts', account.address)
-used.set('keelhaul_payout', [await signPayout('0x1'), false]) // The first would be refused as a replay.
+await call('keelhaul_getPayouts', account.address, '0x0')
+used.set('keelhaul_payout', [await signPayout('0x1'), false, '0x7']) // The first would be refused as a replay.
 
 // An honest operator gives no split to report.
 const split = { tx: await transfer(0), blockNumber: '0x1', position: '0x0', bundle: '0x00', otherTx: '0x' }
