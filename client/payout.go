@@ -131,7 +131,8 @@ func (r *Record) findPayout(ctx context.Context, address common.Address, a ledge
 	if i := slices.IndexFunc(a.Payouts.Payouts, hasNonce); i >= 0 {
 		return a.Payouts.Payouts[i], nil
 	}
-	return Payout{}, fmt.Errorf("%w: payout %d was made and settled long ago; see the account's statement", ErrPruned, nonce)
+	return Payout{}, fmt.Errorf("%w: the record is past nonce %d, and holds no payout with it; check the recipient before you pay anew",
+		ErrPruned, nonce)
 }
 
 // SendPayout sends a signed payout, and returns once it is in the record. It is safe to repeat. A node that was silent may

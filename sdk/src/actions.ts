@@ -1,4 +1,5 @@
 import type { Address, Client, Hash, LocalAccount } from 'viem'
+import { cloneSigned } from './bundle.js'
 import { asKeelhaulError, KeelhaulError } from './errors.js'
 import type { Filter, Judged, Recorded, Verdict } from './events.js'
 import { Fees } from './fees.js'
@@ -15,7 +16,7 @@ import type { Receipt } from './receipt.js'
 import { SettlementRecord } from './record.js'
 import { type SequencedFilter, sequenced } from './sequenced.js'
 import { type Outcome, EndpointPool } from './endpoint-pool.js'
-import { cloneRequest, type Request, refuseUnknown } from './options.js'
+import { type Request, refuseUnknown } from './options.js'
 
 /**
  * How many batches of requests a client works on at once. A slice of computing for each takes well under the time for
@@ -160,7 +161,7 @@ export function keelhaulActions(config: KeelhaulConfig = {}) {
       getNetwork: () => gateways.network(),
       getSlots: () => slotReads.take(() => gateways.slots()),
       promise: withReason(async (request) => {
-        const clone = { ...cloneRequest(request), calledMs: performance.now() }
+        const clone = { ...cloneSigned(request), calledMs: performance.now() }
         const [outcome] = (await gateways.inTurn(() => gateways.promiseAll([clone]))) as [Outcome<Receipt>]
         if (outcome.error) throw outcome.error
         return outcome.result

@@ -3,7 +3,7 @@ import { parseTransaction, recoverTransactionAddress, serializeTransaction, zero
 import type { TransactionSerializable, TransactionSerializableEIP1559, TransactionSerialized } from 'viem'
 import { max, min } from './amounts.js'
 import { KeelhaulError } from './errors.js'
-import { cloneOptions, type Options, type Request } from './options.js'
+import { cloneOptions, cloneRequest, type Options, type Request } from './options.js'
 import { parseData } from './receipt.js'
 
 /** Marks the entry of an access list that binds a transaction. It spells "Keelhaul.BoundBundle". */
@@ -71,4 +71,11 @@ function isBinding({ address }: AccessList[number]): boolean {
 function boundTo(bundleHash: Hash, tx: UnsignedLeg['tx']): UnsignedLeg['tx'] {
   const accessList: AccessList = [...(tx.accessList ?? []), { address: bindingAddress, storageKeys: [bundleHash] }]
   return { ...tx, accessList, gas: withBindingGas(tx.gas) }
+}
+
+/** Is `cloneRequest` for what may repeat a `send`, and so still have its `bind`, which the signatures have settled. */
+export function cloneSigned({ bind, ...request }: Request & { bind?: boolean }): Request {
+  if (bind && !request.txs.every((tx) => parseTransaction(tx).accessList?.some(isBinding)))
+    throw new KeelhaulError('malformed', 'malformed: a signed transaction cannot be bound any more')
+  return cloneRequest(request)
 }

@@ -28,7 +28,7 @@ export type PayoutOptions = {
   /** In wei. @default the account's whole balance, which for an EVM chain is rounded down to gwei */
   amount?: bigint
   /** Makes the call safe to repeat, since only one payout can have it. @default the next */
-  nonce?: bigint
+  nonce?: bigint | number
 }
 
 /** A payout that is in the record. */
@@ -85,7 +85,10 @@ export class Payer {
 
   /** Makes a payout. An account's calls take turns, so that each gets a nonce of its own. */
   async payout(signer: LocalAccount, options: PayoutOptions): Promise<Payout> {
-    if (options.nonce !== undefined) return this.repeatable(signer, options, options.nonce)
+    const { nonce = 0n } = options
+    if (!(typeof nonce === 'bigint' || Number.isSafeInteger(nonce)) || typeof (options.amount ?? 0n) !== 'bigint')
+      throw new KeelhaulError('malformed', 'malformed: amount is a bigint, and nonce a whole number')
+    if (options.nonce !== undefined) return this.repeatable(signer, options, BigInt(nonce))
     const pay = () => this.payOut(signer, options)
     const call = this.lastCalls.get(signer.address)?.then(pay, pay) ?? pay()
     this.lastCalls.set(signer.address, call)
@@ -108,9 +111,8 @@ export class Payer {
 
   private async payOut(signer: LocalAccount, options: PayoutOptions): Promise<Payout> {
     const account = await this.account(signer.address)
-    const { to = signer.address, nonce = account.nonce } = options
-    if (typeof nonce !== 'bigint' || typeof (options.amount ?? 0n) !== 'bigint')
-      throw new KeelhaulError('malformed', 'malformed: amount and nonce are bigints')
+    const { to = signer.address } = options
+    const nonce = BigInt(options.nonce ?? account.nonce)
     const find = (network: Network) => [...network.chains, ...(network.removedChains ?? [])].find(({ name }) => name === options.chain)
     const network = await this.gateways.network((network) => !!find(network))
     const chain = find(network)
@@ -154,7 +156,7 @@ export class Payer {
     let found = account.payouts.find(hasNonce)
     if (account.hasRelease5) found ??= (await this.account(address, nonce)).payouts.find(hasNonce)
     if (found) return found
-    throw new KeelhaulError('pruned', `pruned: payout ${nonce} was made and settled long ago; see the account's statement`)
+    throw new KeelhaulError('pruned', `pruned: the record is past nonce ${nonce}, and holds no payout with it; check the recipient before you pay anew`)
   }
 
   async wait(payout: Payout, signal?: AbortSignal): Promise<Payout> {

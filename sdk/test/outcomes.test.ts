@@ -96,3 +96,27 @@ test('a deposit that is not announced yet may still be admitted', async (t) => {
   const deposit = await signer.signTransaction({ chainId: Number(network.domain.chainId) + 1, to, gasPrice: 1n })
   for (let call = 0; call < 2; call++) await assert.rejects(client.promise({ txs: [deposit] }), { reason: 'outcome_unknown' })
 })
+
+test("a payout is repeated with the error's expectedNonce", async (t) => {
+  const client = await clientOf(t, { keelhaul_getPayouts: () => accountAt(0n), keelhaul_payout: () => '0x' })
+  assert.equal((await client.payout({ ...order, nonce: 0 })).nonce, 0n)
+})
+
+test('a send is repeated with the same options, bind included', async (t) => {
+  const late = lateAnswers(t)
+  const client = await clientOf(t, {
+    keelhaul_slots: () => [],
+    eth_getTransactionCount: () => '0x0',
+    keelhaul_promise: () => late('outcome_unknown'),
+  })
+  const options: object = { bind: true }
+  const error = await client.send({ account: signer, calls: [{ chain: '1', to: signer.address }], ...options }).catch((error) => error)
+  await assert.rejects(client.promise({ txs: error.txs, ...options }), { reason: 'outcome_unknown' })
+  await assert.rejects(client.promise({ txs, ...options }), { reason: 'malformed' })
+})
+
+test('a payment without a recipient is not signed', async (t) => {
+  const client = await clientOf(t, { keelhaul_slots: () => [], eth_getTransactionCount: () => '0x0', keelhaul_promise: () => 'block_full' })
+  for (const to of ['', null, undefined] as Hex[])
+    await assert.rejects(client.send({ account: signer, calls: [{ chain: '1', to, value: 1n, gas: 100_000n }] }), { reason: 'malformed' })
+})

@@ -70,7 +70,7 @@ func (q *Service) RefuseIfForgotten(order *promise.Payout) error {
 	_, err := q.answer(func(s *rules.State) (any, error) {
 		isUsed := s.Transit != nil && order.Nonce < s.Transit.Account(order.Account).Nonce
 		if isUsed && s.Transit.Find(order.Account, order.Nonce) == nil {
-			return nil, refusal.Pruned.Saying("payout %d of %s was made long ago, and may be this one; see the account's statement",
+			return nil, refusal.Pruned.Saying("the record no longer holds payout %d of %s, which may be this one; check its recipient",
 				order.Nonce, order.Account)
 		}
 		return nil, nil
