@@ -117,6 +117,6 @@ test('a send is repeated with the same options, bind included', async (t) => {
 
 test('a payment without a recipient is not signed', async (t) => {
   const client = await clientOf(t, { keelhaul_slots: () => [], eth_getTransactionCount: () => '0x0', keelhaul_promise: () => 'block_full' })
-  for (const to of ['', null, undefined] as Hex[])
+  for (const to of ['', null, undefined] as unknown as Hex[])
     await assert.rejects(client.send({ account: signer, calls: [{ chain: '1', to, value: 1n, gas: 100_000n }] }), { reason: 'malformed' })
 })
