@@ -70,15 +70,24 @@ func TestTheIndexOfBugsIsCurrent(t *testing.T) {
 	}
 }
 
+// knownIssues returns that section of the README.
+func knownIssues(t *testing.T) string {
+	_, section, found := strings.Cut(read(t, filepath.Join(root, "README.md")), "\n## Known issues\n")
+	if !found {
+		t.Fatal("the README has no known issues")
+	}
+	return section
+}
+
 func TestEveryOpenBugIsOnceAmongTheKnownIssues(t *testing.T) {
-	page := read(t, "known-issues.md")
+	page := knownIssues(t)
 	for _, b := range bugs(t) {
 		want := 0
 		if b.isOpen() {
 			want = 1
 		}
 		if links := strings.Count(page, "/"+b.file); links != want {
-			t.Errorf("%s has the state %s, and known-issues.md links to it %d times", b.file, b.state, links)
+			t.Errorf("%s has the state %s, and the README links to it %d times", b.file, b.state, links)
 		}
 	}
 }
@@ -107,7 +116,7 @@ func TestEveryExpectedFailureHasTheFileOfAnUnfixedBug(t *testing.T) {
 }
 
 func TestEveryKnownIssueHasAFile(t *testing.T) {
-	issues, _, _ := strings.Cut(read(t, "known-issues.md"), "\n## Not tested")
+	issues, _, _ := strings.Cut(knownIssues(t), "\n### Not tested")
 	for _, entry := range strings.Split(issues, "\n- ")[1:] {
 		if !strings.Contains(entry, "](../journal/bugs/") {
 			t.Errorf("this known issue links to no file in journal/bugs: %s", entry)

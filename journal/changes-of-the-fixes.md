@@ -4,7 +4,7 @@
 
 This version fixes over 400 bugs, and puts safety before speed and availability. This page says what you may notice,
 and what the fixes cost. The numbers in brackets are bugs, each of which has a file in [journal/bugs](bugs).
-The README's [known issues](../docs/known-issues.md) list what is still open.
+The README's [known issues](../README.md#known-issues) list what is still open.
 
 **No disk of a sequencer, a settlement member or an oracle from an earlier version can be used.** A node refuses such a
 disk, and does not erase it. Old and new nodes refuse each other too, so a running network cannot be upgraded. Let its

@@ -81,8 +81,6 @@ Those records had at most 60 blocks. The migration of a full record was not time
 
 ## What is left
 
-- After a power cut, damage to the last second of a log looks like a torn write. If that strikes the same entry on most
-  members, the anchors still protect every published block, but not the entries of the open one.
 - Two histories whose records no longer overlap cannot be compared. They arise only if every anchor was rolled back too.
 - A block's hash does not cover its verdicts, so a repair trusts its member for those, as for a checkpoint.
 - Nothing reads old blocks while a node runs. Their damage is found by the next query or start.

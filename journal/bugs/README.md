@@ -6,9 +6,9 @@ Many from 175 on were caused by an earlier fix, or were left over by one. The nu
 [list](../bugs.md).
 
 A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
-[known issues](../../docs/known-issues.md) say what remains of the others. `go test ./docs -rewrite` writes this index.
+[known issues](../../README.md#known-issues) say what remains of the others. `go test ./docs -rewrite` writes this index.
 
-Of 579 bugs, 537 are fixed, 16 are limits, 19 are partly fixed and 7 are open.
+Of 626 bugs, 585 are fixed, 16 are limits, 19 are partly fixed and 6 are open.
 
 | number | bug | state |
 | --- | --- | --- |
@@ -166,7 +166,7 @@ Of 579 bugs, 537 are fixed, 16 are limits, 19 are partly fixed and 7 are open.
 | 123 | [Lowering `log_mib` does not bring back sequencers whose disks are full](123-full-disk-does-not-recover.md) | fixed |
 | 124 | [After `log_mib` is lowered, the log stays at about 200 MiB](124-lowering-log-mib-frees-little.md) | fixed |
 | 1240 | [A wallet's first call got "already known" after all sequencers had restarted](1240-first-call-already-known.md) | fixed |
-| 1241 | [After a short partition, a chain's blocks become final a second late](1241-finality-resumes-late.md) | open |
+| 1241 | [After a short partition, a chain's blocks become final a second late](1241-finality-resumes-late.md) | fixed |
 | 1242 | [A gateway on a slow link found no promise for a transaction that had one](1242-slow-link-hides-a-promise.md) | fixed |
 | 125 | [A stranger's idle connections to a node's two ports crash it](125-two-ports-take-all-descriptors.md) | fixed |
 | 1250 | [A contract that destroys itself cuts every balance of a leaving chain](1250-destroyed-contract-cuts-all-balances.md) | fixed |
@@ -180,18 +180,56 @@ Of 579 bugs, 537 are fixed, 16 are limits, 19 are partly fixed and 7 are open.
 | 128 | [A subscription keeps up to 1 MiB of its parameters, uncharged](128-subscriptions-keep-uncharged-memory.md) | fixed |
 | 129 | [A stranger's 40 TLS handshakes a second keep a restarted follower or gateway out for 17 s or more](129-costly-handshakes-lock-out-peers.md) | fixed |
 | 130 | [Anyone can use up a sender's rate at a quiet gateway, by repeating its requests](130-repeats-use-up-senders-rate.md) | fixed |
+| 1300 | [A leader that woke from a pause made a chain with a standby seal short](1300-resumed-leader-makes-a-chain-seal-short.md) | fixed |
+| 1304 | [After a failed fsync, a restarted node took unwritten data for durable](1304-failed-fsync-is-taken-for-durable.md) | fixed |
+| 1305 | [A payout was refused with `block_full`, and made all the same](1305-refused-payout-is-made.md) | fixed |
+| 1306 | [A payout that the client reported as refused was made afterwards](1306-refused-payout-is-made-later.md) | fixed |
+| 1307 | [The example bridge credited a deposit that reverted](1307-bridge-credits-reverted-deposit.md) | fixed |
 | 131 | [In the TypeScript SDK, one call with `data: null` ends the process](131-typescript-bad-call-kills-process.md) | fixed |
+| 1316 | [An oracle that lost the oldest file of its record called those blocks pruned](1316-lost-first-file-reads-as-pruned.md) | fixed |
+| 1317 | [A `set-chain` during a long outage of the chain overrode all later ones for as long again](1317-set-chain-in-an-outage-outlasts-later-ones.md) | fixed |
+| 1318 | [A chain that missed settlement around a `set-chain` paid its fees to the old recipient](1318-cut-off-chain-pays-the-old-recipient.md) | fixed |
+| 1319 | [`remove-chain` destroyed ether in a contract that the credits had missed](1319-removal-overlooks-a-contracts-ether.md) | fixed |
 | 132 | [One wrong field in `keelhaul_network` crashes the program that uses the Go client](132-go-panics-on-lying-gateway.md) | fixed |
+| 1320 | [A transfer to the fee vault of a simulated chain was promised and lost](1320-transfer-to-fee-vault-is-lost.md) | fixed |
+| 1324 | [Two equal payouts were both confirmed, and one was made](1324-equal-payouts-confirmed-one-made.md) | fixed |
 | 133 | [`keelhaul verdict` and `claim` ignore Ctrl-C and SIGTERM while they wait for standard input](133-commands-ignore-signals.md) | fixed |
+| 1330 | [A chain that was cut off from settlement answered `latest` without a final payment](1330-latest-is-older-than-the-final-block.md) | fixed |
+| 1335 | [In the SDK, a second `outcome_unknown` had no `options`](1335-second-unknown-loses-options.md) | fixed |
+| 1338 | [`keelhaul payout --json` exited with 1 after it had paid](1338-payout-made-but-exits-1.md) | fixed |
+| 1339 | [The flags that `send` printed for a resend failed once the chain had left](1339-resend-fails-after-chain-left.md) | fixed |
 | 134 | [A leader that can send but no longer hears its followers leaves a gap of up to 0.7 s](134-deaf-leader-gap.md) | fixed |
 | 135 | [A wallet's repeat can wait 8 s for `outcome_unknown`](135-wallet-answer-after-5s.md) | fixed |
+| 1355 | [The wait for a credited payout failed with `pruned` after 16 more](1355-credited-payout-ends-in-pruned.md) | fixed |
 | 136 | [When a gateway sends a frame again, a sender's earlier request can be admitted after its later one](136-resend-admits-out-of-order.md) | fixed |
+| 1362 | [A deposit whose nonce was used was awaited for ever, and blocked the next](1362-dead-deposit-blocks-the-next.md) | fixed |
+| 1363 | [`remove-chain` called the pending payouts of a chain that was down lost](1363-removal-calls-pending-payouts-lost.md) | fixed |
 | 137 | [A subscriber that reads steadily is disconnected as if it had read nothing for 10 s](137-steady-subscriber-disconnected.md) | fixed |
+| 1378 | [A client that hung up got other clients' pages of events refused](1378-reader-that-hangs-up-fails-others.md) | fixed |
+| 1379 | [A contract's reason for a revert was taken for an outage of geth](1379-revert-is-taken-for-an-outage.md) | fixed |
 | 138 | [`admin replace` moves a TLS gateway without a certificate for its new host](138-replace-breaks-https-gateway.md) | fixed |
+| 1381 | [Twenty `OPTIONS *` requests hung an HTTPS gateway until its restart](1381-options-hangs-an-https-gateway.md) | fixed |
+| 1382 | [Each request with oversized headers froze an HTTPS gateway for half a second](1382-long-headers-freeze-an-https-gateway.md) | fixed |
+| 1383 | [Slow downloads of a chain's state filled its disk](1383-slow-downloads-fill-a-chains-disk.md) | fixed |
+| 1384 | [After a 15 s outage of a chain's node, its reads stayed down](1384-reads-stay-down-after-an-outage.md) | fixed |
+| 1386 | [`verify` called a receipt valid that had a second, forged `promise`](1386-verify-accepts-a-doubled-member.md) | fixed |
 | 139 | [Standard Ethereum reads that need no EVM do not exist at /chain/NAME](139-ethereum-methods-missing.md) | fixed |
+| 1390 | [A page of actions that held a payout could not be read](1390-page-with-a-payout-panics.md) | fixed |
+| 1392 | [A node whose files had filled its disk could not start with a lower `retain_mib`](1392-full-disk-cannot-be-pruned.md) | fixed |
+| 1398 | [While geth worked on one slow read, the chain's node answered nobody](1398-slow-read-blocks-a-chains-port.md) | fixed |
+| 1399 | [One `eth_createAccessList` every 5 s made other clients' estimates fail](1399-access-list-shuts-out-estimates.md) | fixed |
 | 140 | [An oracle or member that once cannot open `fold.checkpoint` erases its record](140-unreadable-file-erases-record.md) | fixed |
+| 1400 | [A free `eth_call` of 28 bytes wrote 4 MB to geth's log](1400-free-reads-fill-the-log-of-geth.md) | fixed |
+| 1403 | [With any `Upgrade` header, a chain's downloads were free of the rate limit](1403-upgrade-header-makes-downloads-free.md) | fixed |
+| 1404 | [An idle WebSocket kept half a MiB of parsed headers](1404-parsed-headers-escape-the-memory-limit.md) | fixed |
+| 1408 | [`remove-chain` hung if its gateway died](1408-removal-hangs-on-a-dead-gateway.md) | fixed |
+| 1409 | [A wait for a payout never ended at a gateway that was cut off](1409-payout-wait-hangs-at-cut-off-gateway.md) | fixed |
 | 141 | [A chain that once cannot open `accounts.v1` erases all its transactions](141-unreadable-file-erases-chain.md) | fixed |
+| 1412 | [A repeat with the options that the client had returned never ended in `expired`](1412-expired-request-stays-unknown.md) | fixed |
+| 1416 | [geth could not start in a directory with a long path](1416-geth-cannot-start-in-a-long-directory.md) | fixed |
 | 142 | [If one settlement member's clock is a week ahead for a moment, every node erases the record's history](142-one-members-clock-erases-record.md) | fixed |
+| 1422 | [After `init --https`, `collateral deposit` and `remove-chain` failed](1422-operator-commands-fail-with-https.md) | fixed |
+| 1425 | [Penalties that a surety had repaid were subtracted from it again](1425-repaid-loss-eats-a-new-surety.md) | fixed |
 | 143 | [The receipt of a final transaction turns from `pruned` to null](143-pruned-transaction-reads-null.md) | limit |
 | 144 | [`keelhaul archive` says "up to date" if the directory holds an earlier network's archive](144-archive-of-old-network-says-up-to-date.md) | fixed |
 | 145 | [Restored sequencers give a position twice if its chain is silent for a moment](145-restored-sequencers-give-position-twice.md) | fixed |
@@ -200,12 +238,18 @@ Of 579 bugs, 537 are fixed, 16 are limits, 19 are partly fixed and 7 are open.
 | 148 | [After a chain's fast clock is corrected, the sequencers promise a block that is over a minute away](148-far-promises-after-chain-clock-step.md) | fixed |
 | 149 | [A withdrawal falls due while the sequencers are down, and a promise that is recorded afterwards has no reserve](149-late-statement-has-no-reserve.md) | fixed |
 | 150 | [After a key rotation, a settlement member that is cut off refuses a valid claim](150-cut-off-member-refuses-valid-claim.md) | fixed |
+| 1501 | [Ether that a contract sent to the deposit vault was lost for good](1501-contract-burns-ether-in-deposit-vault.md) | fixed |
+| 1502 | [`remove-chain` ended a chain's contracts with no stop, and its copies were erased](1502-removal-ends-contracts-unannounced.md) | fixed |
+| 1506 | [After a power cut, damage to the last second of a member's Raft log passed for a torn write](1506-damage-passes-for-a-torn-write.md) | fixed |
+| 1508 | [A surety repaid promises that the operator had lost](1508-surety-pays-for-the-operators-losses.md) | fixed |
 | 151 | [After a key rotation, `keelhaul verify` calls the old key's receipts invalid](151-old-receipts-invalid-after-rotation.md) | fixed |
 | 152 | [A gateway whose clock is slow confirms a wallet's resend of a broken promise](152-slow-gateway-confirms-broken-resend.md) | fixed |
 | 153 | [While one oracle is behind, a wallet's resend of a broken promise is confirmed](153-wallet-resend-trusts-lagging-oracle.md) | fixed |
+| 1532 | [The simulation's judge reads for so long that the record is pruned meanwhile](1532-judge-outlasts-the-record.md) | fixed |
 | 154 | [A gateway whose clock is slow executes a bundle whose last block has sealed](154-slow-gateway-executes-expired-bundle.md) | fixed |
 | 155 | [While one oracle restarts, the gateway passes on the other's `pruned`](155-pruned-final-while-oracle-restarts.md) | fixed |
 | 156 | [While the clock of settlement's leader is 35 s slow, clients call honest receipts invalid](156-slow-member-clock-voids-receipts.md) | fixed |
+| 1562 | [`keelhaul send` left its bundles unbound](1562-send-leaves-bundles-unbound.md) | fixed |
 | 157 | [After a sequencer outage of four minutes, the documented resend calls a payment that was made an "invalid receipt"](157-resend-after-outage-invalid-receipt.md) | fixed |
 | 158 | [With `salt: null` or `maxBlocksAhead: 3n`, the TypeScript SDK pays, and then throws a TypeError](158-typescript-pays-then-throws.md) | fixed |
 | 159 | [`keelhaul send --out FILE | head -1` pays, and dies before it writes the receipt](159-send-piped-loses-receipt.md) | fixed |
@@ -220,6 +264,9 @@ Of 579 bugs, 537 are fixed, 16 are limits, 19 are partly fixed and 7 are open.
 | 168 | [`replay --archive` prints old totals if `--data` names no record](168-replay-ignores-unreadable-record.md) | fixed |
 | 169 | [BondSlashed and PromisesBroken fire for an old incident](169-alerts-fire-for-old-losses.md) | fixed |
 | 170 | [While the sequencers' disks stall, no alert says that no promise is made](170-stall-raises-no-alert.md) | fixed |
+| 1700 | [The SDK signed a payment without a recipient, and its ether was lost](1700-call-without-to-burns-its-value.md) | fixed |
+| 1701 | [The SDK's documented repeat of a payout got `malformed`](1701-payout-repeat-is-malformed.md) | fixed |
+| 1702 | [In the SDK, the repeat of a paid request with `bind` got `malformed`](1702-repeat-with-bind-is-malformed.md) | fixed |
 | 171 | [The runbook's Prometheus never scrapes gateways that serve TLS](171-tls-gateways-never-scraped.md) | fixed |
 | 172 | [A sender that is over its rate cannot get its existing promise again](172-sender-rate-refuses-repeats.md) | fixed |
 | 173 | [With the oracles 4 ms away, 2,000 idle subscribers delay everyone's events by 4 to 20 s](173-idle-subscribers-delay-events.md) | fixed |

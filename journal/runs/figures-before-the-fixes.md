@@ -11,7 +11,7 @@ a minute on one machine whose host is not busy. Over half an hour its p99 was 11
 
 Virtual machines share their hosts, so each figure is shown with that of the *floor*. That is a program which moves
 the same bytes along the same path, with an fsync on two of three replicas, and does nothing else. Every run had a clean
-[audit](../../docs/bench.md). [Known issues](../../docs/known-issues.md) lists the misses. The journal has
+[audit](../../docs/bench.md). [Known issues](../../README.md#known-issues) lists the misses. The journal has
 [each run](../runs/speed-figures.md) and [those on separate machines](../scale.md).
 
 ## Latency

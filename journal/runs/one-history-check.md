@@ -55,7 +55,7 @@ Each fix was tested again with the scenario that had shown the fault.
 
 | | find | state |
 | --- | --- | --- |
-| 13 | All data directories go back, with the anchors intact, but across no settlement block: by under a second, or by 6 s while the members were down. The network served, signed 288 sequence numbers twice, and lost 1,000 ether of its bond. | **Open**, in the [known issues](../../docs/known-issues.md) |
+| 13 | All data directories go back, with the anchors intact, but across no settlement block: by under a second, or by 6 s while the members were down. The network served, signed 288 sequence numbers twice, and lost 1,000 ether of its bond. | **Open**, in the [known issues](../../README.md#known-issues) |
 | 4 | Only the members go back, with their anchors or before they have any. They published other blocks and verdicts. | Fixed where sequencers know better; the rest is a limit ([522](../bugs/522-members-go-back-with-their-anchors.md)) |
 | 1 | A member on a new machine, whose file listed only itself, founded a second record beside the running one. | Fixed ([541](../bugs/541-lone-member-founds-a-second-record.md)) |
 | 11 | After that fix, it still did so if every host had the shorter list. | Fixed with find 4 |

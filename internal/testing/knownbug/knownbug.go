@@ -1,5 +1,5 @@
 // Package knownbug marks a test as expected to fail, because it shows a bug that is still open. Each such bug has a
-// file in journal/bugs, and an entry in docs/known-issues.md.
+// file in journal/bugs, and an entry in the README's known issues.
 package knownbug
 
 import "testing"
