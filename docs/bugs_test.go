@@ -118,7 +118,7 @@ func TestEveryExpectedFailureHasTheFileOfAnUnfixedBug(t *testing.T) {
 func TestEveryKnownIssueHasAFile(t *testing.T) {
 	issues, _, _ := strings.Cut(knownIssues(t), "\n### Not tested")
 	for _, entry := range strings.Split(issues, "\n- ")[1:] {
-		if !strings.Contains(entry, "](../journal/bugs/") {
+		if !strings.Contains(entry, "](journal/bugs/") {
 			t.Errorf("this known issue links to no file in journal/bugs: %s", entry)
 		}
 	}

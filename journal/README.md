@@ -83,6 +83,7 @@ A few terms recur:
 - [successors.md](successors.md): Settlement never goes back. Anchors reveal a rollback, and an offline command makes a
   new group or a successor network.
 - [holes.md](holes.md): Damage is a hole, which is repaired by hash before any election.
+- [failed-fsync.md](failed-fsync.md): A log writes again what it cannot prove durable.
 - [copies.md](copies.md): Settlement's members keep the chains' blocks. A second node of each chain writes a third as
   much, but existing networks have none.
 - [same-blocks.md](same-blocks.md): A node with a twin seals only blocks whose payments it knows, and waits out a split
@@ -251,6 +252,7 @@ has the latest figures.
   one wrong answer, and two limits that the judge did not know.
 - [runs/seeds-of-release-3.md](runs/seeds-of-release-3.md): An independent review of shared work, the stream and the book's
   stages, with fresh seeds and planted bugs, found five wrong answers, and no loss or fork.
+- [runs/further-finds-in-release-4.md](runs/further-finds-in-release-4.md): The reports of bugs 1703 and 1720 to 1733.
 - [runs/seeds-of-release-4.md](runs/seeds-of-release-4.md): 119,000 fresh seeds of the cores passed, and four of 2,065 stories
   of whole nodes failed.
 - [runs/review-of-changed-judges.md](runs/review-of-changed-judges.md): Which changed fault tests of releases 3 and 4 are as

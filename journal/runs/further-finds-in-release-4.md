@@ -51,7 +51,7 @@ The plan says "No block, balance or verdict will be lost". One leg lands, the ot
 ## 1724. A repeat is answered with its old, broken receipt, and the same call then has the payment executed under a promise that nobody is sent
 
 **Kind:** wrong answer. **Promises:** A6 (a forwarded request *ends* in a receipt, a refusal or `outcome_unknown`), A15 (`keelhaul_getReceipt` says `unavailable` while
-a request waits), A23 (`unavailable` if a newer promise cannot be ruled out). This is the lead on `waiting.go` in api/LEADS.md, by a simpler route.
+a request waits), A23 (`unavailable` if a newer promise cannot be ruled out).
 
 **Trigger:** a promise breaks (its chain is cut off for one seal). 70 to 72 s after the receipt the user sends the same request again, and it has to wait in the book. The
 script names a later `min` block; by reading, a wait for a credit, or behind an earlier request of the connection, does the same. No fault is on at that time.
@@ -134,7 +134,7 @@ The plan warns only of the opposite, a lost pause. `status` does name the pause.
 
 ## 1730. A rolling restart of the sequencers drops the suggested price to the base fee, and a wallet that pays it is refused
 
-**Promises:** A31 (`eth_gasPrice` is enough at the highest demand of the last 30 s), G15, G30 (a rolling restart refuses no request), C1. A lead of api/LEADS.md.
+**Promises:** A31 (`eth_gasPrice` is enough at the highest demand of the last 30 s), G15, G30 (a rolling restart refuses no request), C1.
 
 **Trigger:** demand fills one and a half blocks (a gas limit of 30 million keeps that cheap). The three sequencers are restarted one at a time with SIGTERM, each once all are ready.
 
@@ -147,7 +147,7 @@ Control (no restart): still 49 after 9 s, and the transfer is admitted.
 
 ## 1731. A gateway that stops in good order hangs up on a Sync call of a slow chain, whose payment is made
 
-**Promises:** G30 (a rolling restart is harmless; drain.go: "answers every call that has started"), A6, W3. A lead of api/LEADS.md.
+**Promises:** G30 (a rolling restart is harmless; drain.go: "answers every call that has started"), A6, W3.
 
 **Trigger:** a chain with 12 s slots. `eth_sendRawTransactionSync` just after a cut-off, and SIGTERM to its gateway 50 ms later.
 
@@ -160,7 +160,7 @@ At the limit the call is dropped, where it could get its timeout error (code 4),
 
 ## 1732. On a chain that is a little quicker than 2 s, a wallet gets `block_full` though one of its 8 blocks has room
 
-**Promise:** W1 (docs/api.md: a promise "for any of the next 8 blocks"). A lead of api/LEADS.md. No fault is needed.
+**Promise:** W1 (docs/api.md: a promise "for any of the next 8 blocks"). No fault is needed.
 
 **Trigger:** slots of 1,900 ms. Five open blocks are full, and a wallet's transfer pays the price of the sixth.
 
@@ -174,7 +174,7 @@ Control (2,000 ms slots): the wallet gets it.
 
 ## 1733. A promise that is claimed before it is stated is listed in two statements of adjacent periods
 
-**Promise:** G54 (each promise once), if read over adjacent periods; each statement alone has it once. Lead 6 of record/LEADS.md.
+**Promise:** G54 (each promise once), if read over adjacent periods; each statement alone has it once.
 
 **Trigger:** the sequencers are cut off from settlement for about 6 s. The holder claims its receipt, takes a statement, and later the next one from `toMs + 1`.
 
