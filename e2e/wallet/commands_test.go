@@ -63,7 +63,7 @@ func commands(t *testing.T, network *harness.Network) {
 	toPool := []string{"send", gateway, "--to", newUser(t, network).address.Hex(), "--max-gas-price"}
 	harness.Eventually(t, "a transfer meets a recipient in demand", func() error {
 		_, err := tryRun(t, "", harness.Binary,
-			slices.Concat(toPool, []string{"5"}, slices.Repeat([]string{"otterby"}, 12))...)
+			slices.Concat(toPool, []string{"5", "--no-bind"}, slices.Repeat([]string{"otterby"}, 12))...)
 		out, _ := tryRun(t, "", harness.Binary, append(toPool, "0.1", "otterby")...)
 		if !regexp.MustCompile("(?s)underpriced.*raise --max-gas-price").MatchString(out) {
 			return errors.Join(err, errors.New(out)) // The two requests may have got different blocks.
