@@ -46,8 +46,8 @@ func (n *Network) Check(r *promise.Receipt, request Request) error {
 		return fmt.Errorf("%w: %s; the request is promised all the same, so do not repeat the payment",
 			promise.ErrInvalidReceipt, unmet)
 	}
-	if isOfPredecessor {
-		return nil
+	if err := n.checkFloor(&r.Promise, request); err != nil || isOfPredecessor {
+		return err
 	}
 	return n.checkTimes(&r.Promise, request, false)
 }
@@ -134,8 +134,8 @@ func (n *Network) checkNew(r *promise.Receipt, request Request, sender common.Ad
 	return n.checkTimes(&r.Promise, request, true)
 }
 
-// checkTerms checks all but the times of a receipt, and the options. It leaves the signature to verify. sender is that
-// of the first transaction, or zero if it must be recovered.
+// checkTerms checks all but the times of a receipt, its floor and the options. It leaves the signature to verify. sender
+// is that of the first transaction, or zero if it must be recovered.
 func (n *Network) checkTerms(
 	r *promise.Receipt, request Request, sender common.Address, verify func(*promise.Receipt) error,
 ) error {
@@ -157,13 +157,21 @@ func (n *Network) checkTerms(
 	if sender == (common.Address{}) || cmp.Or(request.Beneficiary, sender) != p.Beneficiary {
 		return fmt.Errorf("%w: its beneficiary is not %s", promise.ErrInvalidReceipt, cmp.Or(request.Beneficiary, sender))
 	}
-	least, due := n.LeastPenalty(txs), n.Penalty(txs)
+	if due := n.Penalty(txs); p.Penalty.CmpBig(due) > 0 {
+		return fmt.Errorf("%w: its penalty is %s wei, and should be at most %s", promise.ErrInvalidReceipt, p.Penalty.Dec(), due)
+	}
+	return nil
+}
+
+// checkFloor rejects a penalty below the least that a request gets. The promise binds all the same, and is honest if an
+// earlier copy of the request named that penalty.
+func (n *Network) checkFloor(p *promise.Promise, request Request) error {
+	least := n.LeastPenalty(request.Txs)
 	if request.Penalty != nil && request.Penalty.Cmp(least) < 0 {
 		least = request.Penalty
 	}
-	if p.Penalty.CmpBig(least) < 0 || p.Penalty.CmpBig(due) > 0 {
-		return fmt.Errorf("%w: its penalty is %s wei, and should be from %s to %s",
-			promise.ErrInvalidReceipt, p.Penalty.Dec(), least, due)
+	if p.Penalty.CmpBig(least) < 0 {
+		return fmt.Errorf("%w: its penalty is %s wei, and should be at least %s", promise.ErrInvalidReceipt, p.Penalty.Dec(), least)
 	}
 	return nil
 }

@@ -95,6 +95,14 @@ func (c *Client) refreshNetworkIfStale(ctx context.Context) error {
 	return c.refreshNetworkIfOlder(ctx, networkTTL)
 }
 
+// checkNotReplaced fails in a successor network, where neither a position nor a signature of this one means anything.
+func (c *Client) checkNotReplaced(ctx context.Context) error {
+	if err := c.refreshNetworkIfStale(ctx); errors.Is(err, ErrNetworkReplaced) {
+		return err
+	}
+	return nil
+}
+
 // unknownChainTTL is for how long the client believes that a chain does not exist, which may be added at any time.
 const unknownChainTTL = 100 * time.Millisecond
 

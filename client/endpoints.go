@@ -146,8 +146,10 @@ type rpcCall struct {
 	// isTurnedAway is set if err is one node's objection to the whole message, such as to its API key. That says
 	// nothing about the call.
 	isTurnedAway bool
-	// invalidReceipt is why the latest receipt that a node sent was rejected.
-	invalidReceipt error
+	// rejection is why the latest receipt or network that a node sent was rejected.
+	rejection error
+	// request is set if the call asks for a promise.
+	request *Request
 	// ruledOut holds the nodes that would only answer the same again: with ErrPruned, with an invalid receipt, or by
 	// turning the message away.
 	ruledOut []string
@@ -295,8 +297,8 @@ func (m method) giveUp(c *rpcCall, why error) {
 	}
 	// The last error is quoted and not wrapped, so that errors.Is finds only one Reason.
 	last := errors.New("no attempt")
-	if c.invalidReceipt != nil {
-		last = c.invalidReceipt
+	if c.rejection != nil {
+		last = c.rejection
 	} else if c.err != nil {
 		last = errors.New(c.err.Error())
 	}
@@ -324,8 +326,8 @@ func (m method) attempt(ctx context.Context, node string, calls []*rpcCall, tran
 			c.err = c.accept(answers[i].Result)
 		}
 		c.isTurnedAway = err != nil && isWrongRequest(c.err)
-		if errors.Is(c.err, promise.ErrInvalidReceipt) {
-			c.invalidReceipt = c.err
+		if errors.Is(c.err, promise.ErrInvalidReceipt) || errors.Is(c.err, ErrNetworkReplaced) {
+			c.rejection = c.err
 		}
 	}
 }
@@ -349,6 +351,7 @@ func untilSilence(isRetry bool) rpcclient.Transport {
 		}
 		silence := time.AfterFunc(attemptTimeout+allowance, leave)
 		defer silence.Stop()
+		defer deferWhileWaiting(ctx, silence)()
 		// On a distant link, connecting takes much of the time, and shows that the node is not silent.
 		connected := func() { silence.Reset(attemptTimeout + allowance) }
 		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{

@@ -12,7 +12,9 @@ var errSilent = errors.New("the node is silent")
 // not, because on a slow link a probe would wait behind the upload.
 func (e *endpoints) attempt(ctx context.Context, m method, node string, calls []*rpcCall, isRetry bool, t *turn) {
 	transport := untilSilence(isRetry)
-	if !m.mayWait {
+	if m.mayWait {
+		ctx = context.WithValue(ctx, waitCheckKey{}, e.waitCheck(node, calls))
+	} else {
 		t = nil
 	}
 	m.attempt(ctx, node, calls, func(request *http.Request) ([]byte, string, error) {

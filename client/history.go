@@ -62,7 +62,7 @@ func (c *Client) TransactionStatus(ctx context.Context, txHash common.Hash) (sta
 		status = found
 		return nil
 	}
-	m := method{name: "keelhaul_getTransactionStatus", ifUnanswered: ErrUnavailable, limits: []limit{readLimit}}
+	m := method{name: "keelhaul_getTransactionStatus", ifUnanswered: ErrUnavailable, limits: historyLimits}
 	err = c.gateways.callOne(ctx, m, accept, txHash)
 	return status, err
 }
@@ -135,7 +135,7 @@ func (r *Record) readStatement(ctx context.Context, beneficiary common.Address, 
 		}
 		return err
 	}
-	m := method{name: "keelhaul_getStatement", ifUnanswered: ErrUnavailable, limits: []limit{readLimit}}
+	m := method{name: "keelhaul_getStatement", ifUnanswered: ErrUnavailable, limits: historyLimits}
 	for query != nil {
 		if err := r.nodes.callOne(ctx, m, accept, query); isBusy(err) && ctx.Err() == nil {
 			rpcclient.Sleep(ctx, roundBackoff)

@@ -55,8 +55,11 @@ func (o Options) clone() Options {
 
 // leastPenalty returns the lowest penalty that the options accept, or nil if they name none.
 func (o *Options) leastPenalty() *big.Int {
-	if o.MinPenalty != nil && o.MinPenalty.Sign() != 0 {
+	switch {
+	case o.MinPenalty != nil && o.MinPenalty.Sign() != 0:
 		return o.MinPenalty
+	case o.MinPenalty != nil && o.Penalty != nil:
+		return big.NewInt(1)
 	}
 	return o.Penalty
 }

@@ -26,7 +26,7 @@ const (
 // An overflow has the WebSockets that calls share while some HTTP connection has no turn. Its zero value is ready.
 type overflow struct {
 	mu sync.Mutex
-	// current is nil unless a connection has no turn. Once the WebSockets are open, that ends within attemptTimeout.
+	// current is nil unless a connection has no turn. Once the WebSockets are open, that ends within one attempt.
 	current *socketSet
 }
 
@@ -55,8 +55,11 @@ func (o *overflow) send(request *http.Request, overHTTP rpcclient.Transport, t *
 	if set := o.join(); set != nil {
 		defer set.users.Done()
 		if socket := set.open(request.Context(), url); socket != nil {
-			ctx, cancel := context.WithTimeoutCause(request.Context(), attemptTimeout, errSilent)
-			defer cancel()
+			ctx, cancel := context.WithCancelCause(request.Context())
+			defer cancel(nil)
+			silence := time.AfterFunc(attemptTimeout, func() { cancel(errSilent) })
+			defer silence.Stop()
+			defer deferWhileWaiting(ctx, silence)()
 			defer t.whenWanted(func(context.Context) { t.leave() })()
 			return socket.Send(request.WithContext(ctx))
 		}

@@ -211,6 +211,9 @@ func (c *Client) Payout(ctx context.Context, key *ecdsa.PrivateKey, options Payo
 
 func (c *Client) payOut(ctx context.Context, key *ecdsa.PrivateKey, options PayoutOptions) (Payout, error) {
 	address := crypto.PubkeyToAddress(key.PublicKey)
+	if err := c.checkNotReplaced(ctx); err != nil {
+		return Payout{}, err
+	}
 	account, err := c.readAccount(ctx, address)
 	if err != nil {
 		return Payout{}, err

@@ -82,7 +82,7 @@ func (c *Client) promiseAll(ctx context.Context, requests []*Future) {
 		if f.err == nil {
 			calls = append(calls, &rpcCall{
 				params: []any{param}, accept: c.acceptReceipt(f, check),
-				mayHaveRun: isUnresolved, alsoForGood: c.alsoForGood(f),
+				mayHaveRun: isUnresolved, alsoForGood: c.alsoForGood(f), request: &f.request,
 			})
 			sent = append(sent, f)
 		} else if isUnresolved {
@@ -135,9 +135,15 @@ func (c *Client) acceptReceipt(f *Future, check receiptChecker) func(json.RawMes
 			return err
 		}
 		// A repeat gets its earlier promise whatever its options, so an unmet option does not make a receipt invalid.
-		if unmet := c.Network().unmetOption(&receipt.Promise, &request.Options); unmet != "" {
+		known := func(unmet string) error {
 			return &Error{Reason: ErrAlreadyKnown, Receipt: receipt,
 				Message: "already_known: the request is promised, but " + unmet + "; do not repeat it"}
+		}
+		if unmet := c.Network().unmetOption(&receipt.Promise, &request.Options); unmet != "" {
+			return known(unmet)
+		}
+		if err := c.Network().checkFloor(&receipt.Promise, request); err != nil {
+			return fmt.Errorf("%w (unless an earlier copy asked for that: %w)", known("with little cover"), err)
 		}
 		f.receipt = receipt
 		return nil
@@ -163,7 +169,9 @@ func promiseParam(txs []*types.Transaction, o *Options) (any, error) {
 		Salt               common.Hash     `json:"salt,omitzero"`
 	}
 	param.MaxBlocksAhead = hexutil.Uint64(o.MaxBlocksAhead)
-	param.MinPenalty = (*hexutil.Big)(o.MinPenalty)
+	if o.MinPenalty != nil {
+		param.MinPenalty = (*hexutil.Big)(o.leastPenalty())
+	}
 	param.Penalty, param.Beneficiary = (*hexutil.Big)(o.Penalty), o.Beneficiary
 	param.AcceptLowerPenalty = true
 	param.Salt = o.Salt

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/big"
@@ -21,7 +22,8 @@ type Quote struct {
 type QuotedLeg struct {
 	ChainID     uint64
 	BlockNumber promise.BlockNumber
-	// Gas is the gas limit with which a Pipeline would sign the call, and GasPrice the lowest price that admits it.
+	// Gas is the gas limit with which a Pipeline would sign the call, and GasPrice the lowest price that admits it, or
+	// the price that its Tip makes.
 	Gas      uint64
 	GasPrice *big.Int
 }
@@ -33,6 +35,7 @@ func (c *Client) Quote(ctx context.Context, options Options, calls ...Call) (*Qu
 		return nil, err
 	}
 	quote := new(Quote)
+	var drafts []draft
 	var legs []map[string]any
 	for _, call := range calls {
 		chain, err := c.Chain(ctx, call.Chain)
@@ -40,9 +43,10 @@ func (c *Client) Quote(ctx context.Context, options Options, calls ...Call) (*Qu
 			return nil, err
 		}
 		gas, err := call.gasOn(chain)
-		if err != nil {
+		if err := cmp.Or(err, call.checkTip(chain)); err != nil {
 			return nil, err
 		}
+		drafts = append(drafts, draft{Call: call, chain: chain, gas: gas})
 		if options.binds(len(calls)) {
 			gas = withBindingGas(gas)
 		}
@@ -56,18 +60,72 @@ func (c *Client) Quote(ctx context.Context, options Options, calls ...Call) (*Qu
 			BlockNumber hexutil.Uint64
 			GasPrice    hexutil.Big
 		}
-		Penalty, MaxPenalty hexutil.Big
+		MaxPenalty hexutil.Big
 	}
 	m := method{name: "keelhaul_quote", ifUnanswered: ErrUnavailable, isUrgent: true, limits: []limit{requestLimit}}
-	if err := c.gateways.call(ctx, m, &in, map[string]any{"legs": legs, "penalty": (*hexutil.Big)(options.Penalty)}); err != nil {
+	ask := func(penalty *big.Int) error {
+		return c.gateways.call(ctx, m, &in, map[string]any{"legs": legs, "penalty": (*hexutil.Big)(penalty)})
+	}
+	var token *big.Int // The least penalty raises no price, and is on sale whenever any is.
+	if options.Penalty != nil {
+		token = big.NewInt(1)
+	}
+	if err := ask(token); err != nil {
 		return nil, err
 	}
 	if len(in.Legs) != len(calls) {
 		return nil, fmt.Errorf("%w: the gateway has quoted other legs", ErrUnavailable)
 	}
 	for i, leg := range in.Legs {
-		quote.Legs[i].BlockNumber, quote.Legs[i].GasPrice = promise.BlockNumber(leg.BlockNumber), leg.GasPrice.ToInt()
+		if err := drafts[i].offer(leg.GasPrice.ToInt()); err != nil {
+			return nil, err
+		}
+		quote.Legs[i].BlockNumber, quote.Legs[i].GasPrice = promise.BlockNumber(leg.BlockNumber), drafts[i].price
 	}
-	quote.Penalty, quote.MaxPenalty = in.Penalty.ToInt(), in.MaxPenalty.ToInt()
-	return quote, nil
+	bought := c.Network().buyPenalty(drafts, &options)
+	quote.MaxPenalty = cloneAmount(in.MaxPenalty.ToInt())
+	quote.Penalty = lesser(bought, quote.MaxPenalty)
+	switch least := options.leastPenalty(); {
+	case least == nil || quote.Penalty.Cmp(least) >= 0:
+		return quote, nil
+	case bought.Cmp(least) < 0:
+		return nil, fmt.Errorf("%w: the fees buy a penalty of only %s wei", ErrPenaltyTooLow, bought)
+	default: // The gateway knows why so much is not on sale.
+		return nil, cmp.Or(ask(least), fmt.Errorf("%w: only %s wei are on sale", ErrExposureLimit, quote.MaxPenalty))
+	}
+}
+
+// offer sets a draft's price to what its call pays where space costs lowest, unless the call may not pay that.
+func (d *draft) offer(lowest *big.Int) error {
+	d.price = lowest
+	highest := new(big.Int).SetUint64(d.maxGasPrice())
+	if d.Tip != nil {
+		d.price = highest.Add(d.Tip, highest.SetUint64(d.chain.BaseFee))
+	}
+	if highest.Cmp(lowest) < 0 {
+		return &Error{Reason: ErrUnderpriced, ChainID: d.chain.ChainID, MinGasPrice: lowest.Uint64(),
+			Message: fmt.Sprintf("underpriced: %s asks %s wei a gas, and the call pays at most %s", d.chain.Name, lowest, highest)}
+	}
+	return nil
+}
+
+// buyPenalty raises the drafts' prices as a Pipeline does, and returns the penalty that the request then asks for.
+func (n *Network) buyPenalty(drafts []draft, o *Options) *big.Int {
+	areBound := o.binds(len(drafts))
+	if o.Penalty != nil {
+		n.raisePrices(drafts, areBound, o.Penalty)
+	}
+	bought := new(big.Int)
+	for _, d := range drafts {
+		weight := n.penaltyPerWei(&d, areBound)
+		bought.Add(bought, weight.Mul(weight, d.price))
+	}
+	return lesser(lesser(bought, n.MaxPenalty), cmp.Or(o.Penalty, bought))
+}
+
+func lesser(a, b *big.Int) *big.Int {
+	if a.Cmp(b) > 0 {
+		a = b
+	}
+	return cloneAmount(a)
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/valyala/fastjson"
@@ -15,7 +16,8 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// A SequencedFilter restricts Client.Sequenced. The zero value asks for all promises from the start of the loop on.
+// A SequencedFilter restricts Client.Sequenced. The zero value asks for all promises from the start of the loop on. If
+// the first gateway is slow to answer, the stream begins up to a few seconds earlier, so that it skips none.
 type SequencedFilter struct {
 	// ChainID, if it is not 0, selects the promises that have a leg on that chain.
 	ChainID uint64
@@ -23,14 +25,20 @@ type SequencedFilter struct {
 	From promise.Sequence
 }
 
-var errLoopEnded = errors.New("the caller's loop has ended")
+// promptStart is how soon a gateway must name its position for that to count as the start of the loop.
+const promptStart = 300 * time.Millisecond
+
+var (
+	errLoopEnded = errors.New("the caller's loop has ended")
+	errLateStart = errors.New("the gateway has named its position too late")
+)
 
 // Sequenced yields the verified receipt of everybody's promises, in order, as they are made. It neither skips nor repeats
 // one when it fails over, and waits through outages. It ends only with an error: ErrPruned if the loop is over a minute
 // behind or the operator has overridden the log, ErrUnknownChain, ErrNetworkReplaced, or the error of ctx.
 func (c *Client) Sequenced(ctx context.Context, filter SequencedFilter) iter.Seq2[*promise.Receipt, error] {
 	return func(yield func(*promise.Receipt, error) bool) {
-		s := &sequencedStream{client: c, SequencedFilter: filter, yield: yield}
+		s := &sequencedStream{client: c, SequencedFilter: filter, yield: yield, began: time.Now()}
 		var err error
 		// The pool is the stream's own, because a gateway that has no promises to show may serve other calls well.
 		pool := rpcclient.NewPool(c.gateways.urls)
@@ -52,13 +60,25 @@ type sequencedStream struct {
 	SequencedFilter
 	client *Client
 	yield  func(*promise.Receipt, error) bool
+	began  time.Time
+}
+
+// hasMissedStart reports whether only the record can still tell where the stream starts.
+func (s *sequencedStream) hasMissedStart() bool {
+	return s.From == 0 && time.Since(s.began) > promptStart
 }
 
 // follow reads from one gateway until something fails.
 func (s *sequencedStream) follow(ctx context.Context, gateway string) error {
-	// A position means nothing in a successor network.
-	if err := s.client.refreshNetworkIfStale(ctx); errors.Is(err, ErrNetworkReplaced) {
+	if err := s.client.checkNotReplaced(ctx); err != nil {
 		return err
+	}
+	if s.hasMissedStart() {
+		from, err := s.client.positionAt(ctx, "promises", s.began)
+		if err != nil {
+			return err
+		}
+		s.From = promise.Sequence(max(from, 1))
 	}
 	options := struct {
 		ChainID  hexutil.Uint64 `json:"chainId,omitzero"`
@@ -71,12 +91,15 @@ func (s *sequencedStream) follow(ctx context.Context, gateway string) error {
 
 // take handles a receipt, or a report of the stream's position.
 func (s *sequencedStream) take(ctx context.Context, result *fastjson.Value) error {
+	if s.hasMissedStart() {
+		return errLateStart
+	}
 	if text := result.GetStringBytes("next"); text != nil {
 		next, err := hexutil.DecodeUint64(string(text))
 		if err != nil {
 			return err
 		}
-		return s.skipTo(promise.Sequence(next))
+		return cmp.Or(s.skipTo(promise.Sequence(next)), s.client.checkNotReplaced(ctx))
 	}
 	r, err := s.client.readSigned(ctx, result)
 	if err != nil {

@@ -96,8 +96,7 @@ func (n *Network) raisePrices(drafts []draft, areBound bool, penalty *big.Int) {
 		missing, perWei := new(big.Int).Set(penalty), new(big.Int)
 		var raisable []draft
 		for _, d := range drafts {
-			weight := new(big.Int).SetUint64(d.paidGas(areBound))
-			weight.Mul(weight, new(big.Int).SetUint64(n.PenaltyMultiple))
+			weight := n.penaltyPerWei(&d, areBound)
 			missing.Sub(missing, new(big.Int).Mul(weight, d.price))
 			if d.Tip == nil && !d.isAtLimit() {
 				raisable = append(raisable, d)
@@ -114,6 +113,12 @@ func (n *Network) raisePrices(drafts []draft, areBound bool, penalty *big.Int) {
 			}
 		}
 	}
+}
+
+// penaltyPerWei returns the penalty that each wei of a draft's price buys.
+func (n *Network) penaltyPerWei(d *draft, isBound bool) *big.Int {
+	weight := new(big.Int).SetUint64(d.paidGas(isBound))
+	return weight.Mul(weight, new(big.Int).SetUint64(n.PenaltyMultiple))
 }
 
 func (d *draft) isAtLimit() bool {

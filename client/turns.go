@@ -8,8 +8,9 @@ import (
 )
 
 // A gateway closes an address's connections beyond 100, which may leave outcomes unknown. So calls take turns, and
-// requestTurns, readTurns, slotTurns and claimTurns add up to 96. The rest is for fetching the network. The kinds are
-// separate so that an outage of the leader, of the oracles or of a chain does not hold up the calls that others answer.
+// requestTurns, readTurns, slotTurns and claimTurns add up to 96. The rest is for fetching the network, and for asking
+// whether requests wait. The kinds are separate so
+// that an outage of the leader, of the oracles or of a chain does not hold up the calls that others answer.
 const (
 	// requestTurns is how many calls that the leader answers are under way at once: batches of requests, look-ups of
 	// receipts, and pending nonces.
@@ -21,6 +22,8 @@ const (
 	readTurns = 32
 	// chainTurns is how many of the readTurns may go to one chain, and streamTurns how many to streams of events.
 	chainTurns, streamTurns = 8, 8
+	// historyTurns is how many of the readTurns may go to look-ups and statements, which a dead chain can hold up.
+	historyTurns = 12
 	// slotTurns is how many reads of the slots are under way at once. The gateway answers them by itself.
 	slotTurns = 8
 )
@@ -32,6 +35,8 @@ type limit struct {
 }
 
 var requestLimit, readLimit = limit{"requests", requestTurns}, limit{"reads", readTurns}
+
+var historyLimits = []limit{{"history", historyTurns}, readLimit}
 
 // A turn is one batch's right to be under way.
 type turn struct {

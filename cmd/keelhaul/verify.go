@@ -21,7 +21,8 @@ type verifyCmd struct {
 	Network     string         `type:"existingfile" placeholder:"FILE" help:"A saved result of keelhaul_network. With this file, no node is called."`
 	Tx          signedTxs      `placeholder:"HEX" help:"Also check that the receipt covers these signed transactions, with a fair penalty and deadline."`
 	Salt        common.Hash    `placeholder:"HEX" help:"The salt with which the transactions of --tx were sent."`
-	Penalty     etherAmount    `placeholder:"ETHER" help:"The penalty that the request of --tx named."`
+	Penalty     etherAmount    `placeholder:"ETHER" help:"The penalty that the request of --tx named. The receipt's must be at most that."`
+	MinPenalty  etherAmount    `placeholder:"ETHER" help:"The lowest penalty that the request of --tx accepted: its --min-penalty, or else its --penalty."`
 	Beneficiary checkedAddress `placeholder:"ADDRESS" help:"The beneficiary that the request of --tx named."`
 	JSON        bool           `help:"Print the result as JSON: {valid, promiseHash, signer} or {valid, error}."`
 	nodeFlags
@@ -31,8 +32,8 @@ func (c *verifyCmd) Run(ctx context.Context) error {
 	if len(c.Tx) == 0 && c.Salt != (common.Hash{}) {
 		return errors.New("--salt is checked only together with --tx")
 	}
-	if len(c.Tx) == 0 && (c.Penalty.orNil() != nil || c.Beneficiary != checkedAddress{}) {
-		return errors.New("--penalty and --beneficiary are checked only together with --tx")
+	if len(c.Tx) == 0 && (c.Penalty.orNil() != nil || c.MinPenalty.orNil() != nil || c.Beneficiary != checkedAddress{}) {
+		return errors.New("--penalty, --min-penalty and --beneficiary are checked only together with --tx")
 	}
 	network, binds, err := c.network(ctx)
 	if err != nil {

@@ -28,6 +28,8 @@ const maxBatches = 48
  * calls. A gateway closes an address's connections beyond 100, which may leave outcomes unknown.
  */
 const slotTurns = 8
+/** How many of `maxBatches` may go to look-ups and statements, which a dead chain or oracle can hold up. */
+const historyTurns = 8
 /** How many accounts' pipelines a client keeps, unless more have had open requests at once. */
 const maxPipelines = 1024
 
@@ -123,7 +125,7 @@ export type KeelhaulActions = {
   /**
    * Yields the receipt of everybody's promises, in order, as they are made. It neither skips nor repeats one when it
    * fails over, and waits through outages. It throws `pruned` if the loop is over a minute behind, or the operator has
-   * overridden the log.
+   * overridden the log. It also throws once the gateways refuse the API key, or serve another network.
    */
   sequenced(filter?: SequencedFilter): AsyncGenerator<Receipt>
   /** Yields the promises in the order in which they enter the record. It behaves as `watchVerdicts` does. */
@@ -152,6 +154,8 @@ export function keelhaulActions(config: KeelhaulConfig = {}) {
     const record = new SettlementRecord(recordPool)
     const turns = new Turns(maxBatches)
     const slotReads = new Turns(slotTurns)
+    const historyReads = new Turns(historyTurns)
+    const readHistory = <T>(work: () => Promise<T>) => historyReads.take(() => turns.take(work))
     const gateways = new Gateways(pool, record, turns)
     const payer = new Payer(recordPool, pool, gateways)
     const fees = new Fees(gateways)
@@ -187,9 +191,9 @@ export function keelhaulActions(config: KeelhaulConfig = {}) {
       }, ['account', 'chain', 'to', 'amount', 'nonce']),
       waitForPayout: withReason((p) => payer.wait(p.payout, p.signal), ['payout', 'signal']),
       getPayouts: withReason(({ address }) => payer.payouts(address), ['address']),
-      getTransactionStatus: withReason(({ hash }) => turns.take(() => transactionStatus(pool, gateways, hash)), ['hash']),
-      getStatement: withReason((p) => turns.take(() => accountStatement(pool, p.beneficiary, p.since)), ['beneficiary', 'since']),
-      sequenced: (filter = {}) => streamWithReason(sequenced(pool, gateways, filter), filter, ['chainId', 'verify']),
+      getTransactionStatus: withReason(({ hash }) => readHistory(() => transactionStatus(pool, gateways, hash)), ['hash']),
+      getStatement: withReason((p) => readHistory(() => accountStatement(pool, p.beneficiary, p.since)), ['beneficiary', 'since']),
+      sequenced: (filter = {}) => streamWithReason(sequenced(pool, gateways, record, filter), filter, ['chainId', 'verify']),
       watchPromises: (filter = {}) => streamWithReason(record.promises(filter), filter),
       watchVerdicts: (filter = {}) => streamWithReason(record.verdicts(filter), filter),
     }

@@ -1,8 +1,8 @@
 import { type Hex, sha256, stringToBytes } from 'viem'
-import { InvalidReceiptError, isForGood, isReason, isWrongRequest, KeelhaulError, type Reason } from './errors.js'
+import { InvalidReceiptError, isForGood, isReason, isWrongRequest, KeelhaulError, NetworkReplacedError, type Reason } from './errors.js'
 import { Return, Silences } from './failover.js'
 import { Overflow } from './overflow.js'
-import { pacer, sleep, type Turns } from './pacing.js'
+import { pacer, sleep, Turns } from './pacing.js'
 import { attemptTimeoutMs, post, type Urgency } from './post.js'
 import { toJson } from './receipt.js'
 
@@ -47,8 +47,10 @@ export type Accept<T> = (result: any, answeredMs: number) => T | Promise<T>
 /** One JSON-RPC call, with the outcome of its latest attempt. */
 export class RpcCall<T> {
   outcome: Outcome<T> = { error: new Error('no attempt') }
-  /** Why the latest receipt that a node sent was rejected. */
-  invalidReceipt?: InvalidReceiptError
+  /** Why the latest receipt or network that a node sent was rejected. */
+  rejection?: Error
+  /** Is set if the call asks for a promise. */
+  requestId?: () => Hex
   /** The error is one node's objection to the whole message, such as to its API key. That says nothing of the call. */
   isTurnedAway = false
   /** The nodes that would only answer the same again: `pruned`, an invalid receipt, or turning the message away. */
@@ -87,6 +89,7 @@ export class EndpointPool {
   private readonly toFirst = new Return()
   private readonly silences = new Silences()
   private readonly overflow = new Overflow()
+  private readonly waitChecks = new Turns(2)
 
   /** The given URLs, followed by those of the gateways that the network lists. */
   private urls: readonly string[]
@@ -153,14 +156,27 @@ export class EndpointPool {
     return String(url)
   }
 
-  private urgency(node: string, { turns }: Method): Urgency {
+  private urgency<T>(node: string, { turns }: Method, calls: RpcCall<T>[]): Urgency {
     let needsHeaders = false // A WebSocket could not have them.
     this.headers.forEach((_, name) => (needsHeaders ||= name !== 'authorization' || !this.bearerKey))
     return {
       watch: (onSilence) => this.silences.watch(node, this.urls, onSilence),
+      waits: (signal) => this.waitChecks.take(async () => !signal.aborted && this.waitsAt(node, calls, signal)),
       route: (url, body, signal, overHttp) =>
         needsHeaders ? overHttp() : this.overflow.send({ url: this.socketUrl(url.href), body, signal, turns }, overHttp),
     }
+  }
+
+  /**
+   * Reports whether one of the calls waits in the book. Its receipt is then unavailable at once, whereas a gateway that
+   * reaches no leader takes longer than the attempt has left.
+   */
+  private async waitsAt<T>(node: string, calls: RpcCall<T>[], signal: AbortSignal): Promise<boolean> {
+    const ids = calls.flatMap((call) => call.requestId?.() ?? [])
+    if (ids.length === 0) return false
+    const body = JSON.stringify(ids.map((hash, id) => ({ jsonrpc: '2.0', id, method: 'keelhaul_getReceipt', params: [hash] })))
+    const response = await fetch(node, { method: 'POST', headers: this.headersFor(node), body, signal })
+    return ((await response.json()) as Answer[]).some(({ error }) => error?.data?.reason === 'unavailable')
   }
 
   /** Of the headers, a listed gateway gets only an API key. */
@@ -189,7 +205,8 @@ export class EndpointPool {
       if (attempt > 0 && !pending.some(mayDoBetterElsewhere)) await pause(refusedBackoffMs)
       const node = (first + attempt) % this.urls.length
       const url = this.urls[node] as string
-      await send(url, this.headersFor(url), method, pending, attempt > 0, method.urgent ? this.urgency(url, method) : undefined)
+      const urgency = method.urgent ? this.urgency(url, method, pending) : undefined
+      await send(url, this.headersFor(url), method, pending, attempt > 0, urgency)
       const nodeWorks = pending.some(isAnswered)
       pending = this.dropHopeless(method, toSendAgain(method, pending))
       if (pending.length === 0) {
@@ -250,7 +267,7 @@ function mayDoBetterElsewhere<T>(call: RpcCall<T>): boolean {
 /** Sets the error of a call that got no conclusive answer. */
 function giveUp<T>(method: Method, call: RpcCall<T>) {
   const reason = call.mayHaveRun ? 'outcome_unknown' : 'unavailable'
-  const cause = call.invalidReceipt ?? call.outcome.error
+  const cause = call.rejection ?? call.outcome.error
   call.outcome = { error: new KeelhaulError(reason, `${reason}: gave up on ${method.name} after: ${cause}`, { cause }) }
 }
 
@@ -307,7 +324,7 @@ async function send<T>(
       call.outcome = { result: await call.accept(resultOf(answers.find((answer) => answer.id === id)), answeredMs) }
     } catch (error) {
       call.outcome = { error: error as Error }
-      if (error instanceof InvalidReceiptError) call.invalidReceipt = error
+      if (error instanceof InvalidReceiptError || error instanceof NetworkReplacedError) call.rejection = error
       call.isTurnedAway = isWholeRefusal && isWrongRequest(error)
       const wouldRepeat = call.isTurnedAway || error instanceof InvalidReceiptError || isReason(error, 'pruned')
       if (wouldRepeat) call.ruledOut.add(node)

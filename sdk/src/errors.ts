@@ -91,5 +91,14 @@ export function asKeelhaulError(cause: unknown): KeelhaulError {
   return cause instanceof KeelhaulError ? cause : new KeelhaulError('malformed', `malformed: ${cause}`, { cause })
 }
 
+/** Is the cause of `unavailable` if the gateways now serve another network, such as a successor. */
+export class NetworkReplacedError extends Error {
+  override name = 'NetworkReplacedError'
+
+  constructor() {
+    super('the gateway now describes another network; check its URL, and make a new client')
+  }
+}
+
 /** Reports a receipt whose only flaw is that too little time may be left in which to claim it. */
 export class MayExpireError extends InvalidReceiptError {}

@@ -26,6 +26,15 @@ export type Pricing = {
   maxGasPrice?: bigint
 }
 
+/** Returns what a call offers for each gas where the network asks for a price. */
+export function offer({ tip, maxGasPrice }: Pricing, chain: Rollup, asked: bigint): bigint {
+  if (tip === undefined) return min(asked, maxGasPrice ?? defaultMaxGasPrice)
+  const price = chain.baseFee + tip
+  if (price > (maxGasPrice ?? price))
+    throw new KeelhaulError('malformed', `malformed: with its tip a call pays ${price} wei a gas, over maxGasPrice`)
+  return price
+}
+
 /** Chooses gas prices, from the gateways' suggestions. */
 export class Fees {
   private known?: Promise<{ prices: Map<bigint, bigint>; fetchedMs: number }>
@@ -33,12 +42,8 @@ export class Fees {
   constructor(private readonly gateways: Gateways) {}
 
   /** Returns a call's gas price. A call that sets no tip offers at least `floor`, up to its `maxGasPrice`. */
-  async price({ tip, maxGasPrice }: Pricing, chain: Rollup, floor = 0n): Promise<bigint> {
-    if (tip === undefined) return min(max(await this.suggested(chain), floor), maxGasPrice ?? defaultMaxGasPrice)
-    const price = chain.baseFee + tip
-    if (price > (maxGasPrice ?? price))
-      throw new KeelhaulError('malformed', `malformed: with its tip a call pays ${price} wei a gas, over maxGasPrice`)
-    return price
+  async price(pricing: Pricing, chain: Rollup, floor = 0n): Promise<bigint> {
+    return offer(pricing, chain, pricing.tip === undefined ? max(await this.suggested(chain), floor) : 0n)
   }
 
   /** Discards the suggestions, so that the next call of `price` fetches them again. */

@@ -1,8 +1,16 @@
-import type { Address, Hash, Hex } from 'viem'
+import { type Address, type Hash, type Hex, keccak256 } from 'viem'
 import { max } from './amounts.js'
 import { absoluteOptions, isRelative, SequencersClock } from './clock.js'
 import { callTimeoutMs, type EndpointPool, type Listing, type Outcome, RpcCall } from './endpoint-pool.js'
-import { asKeelhaulError, InvalidReceiptError, isForGood, isReason, KeelhaulError, MayExpireError } from './errors.js'
+import {
+  asKeelhaulError,
+  InvalidReceiptError,
+  isForGood,
+  isReason,
+  KeelhaulError,
+  MayExpireError,
+  NetworkReplacedError,
+} from './errors.js'
 import { chainById, isSameNetwork, type Network, parseNetwork, parseSlot, type Slot, withChainsOf } from './network.js'
 import { haveSameLimits, type Options, type Request, unmetOption } from './options.js'
 import { hashBatch, parseQuantity, parseReceipt, type Receipt, requestId as requestIdOf, type Wire } from './receipt.js'
@@ -72,6 +80,7 @@ export class Gateways {
    */
   async promiseAll(requests: TimedRequest[], { areNew = false } = {}): Promise<Outcome<Receipt>[]> {
     const check = this.checker()
+    const belowFloor = new Map<Receipt, InvalidReceiptError | undefined>()
     let sendings: Sending[]
     try {
       // Relative options need the times of their chains. Any other request learns of a new chain from its receipt.
@@ -83,11 +92,14 @@ export class Gateways {
         const sent = { ...copies.sent, txs: request.txs }
         const accept = async (result: Wire<Receipt>, answeredMs: number) => {
           const receipt = parseReceipt(result)
-          await check((network) => checkNewReceipt(network, receipt, { ...sent, sender: request.sender }, answeredMs))
+          await check(async (network) => {
+            belowFloor.set(receipt, await checkNewReceipt(network, receipt, { ...sent, sender: request.sender }, answeredMs))
+          })
           return receipt
         }
         const call = new RpcCall([{ ...sent, acceptLowerPenalty: true }], accept, earlier !== undefined)
         call.isRuledOutBy = (error) => isForGood(error) || rulesOutRequest(error, this.known as Network, request.txs, copies)
+        call.requestId = () => requestIdOf(request.txs.map((tx) => keccak256(tx)), request.salt)
         return { request, copies, call }
       }
       sendings = await Promise.all(requests.map(prepare))
@@ -102,7 +114,8 @@ export class Gateways {
     const explainErrors = async () => {
       const lookups = { pool: this.pool, network: this.known as Network, endMs: Date.now() + callTimeoutMs }
       for (const { request, copies, call } of sendings) {
-        if (!call.outcome.error) call.outcome = checkOptions(lookups.network, call.outcome.result, copies.sent)
+        if (!call.outcome.error)
+          call.outcome = checkOptions(lookups.network, call.outcome.result, copies.sent, belowFloor.get(call.outcome.result))
         let error = call.outcome.error as KeelhaulError | undefined
         if (!error) continue
         if (needsLookup(call))
@@ -231,8 +244,7 @@ export class Gateways {
     const fetchedMs = Date.now()
     const accept = (described: Wire<Network> & Listing & { listedAt?: Hex }) => {
       const network = parseNetwork(described)
-      if (this.known && !isSameNetwork(this.known, network))
-        throw new Error('the gateway now describes another network; check its URL, and make a new client')
+      if (this.known && !isSameNetwork(this.known, network)) throw new NetworkReplacedError()
       this.pool.setListed(described)
       // A gateway that has lost sight of settlement names no recent block, and repeats its last list of signers.
       const listedAt = max(parseQuantity(described.listedAt ?? '0x0'), this.known?.listedAt ?? 0n)
@@ -248,11 +260,11 @@ export class Gateways {
  * Returns the outcome of a request that has got a valid receipt. A repeat gets its earlier promise whatever its options,
  * so an unmet option does not make the receipt invalid.
  */
-function checkOptions(network: Network, receipt: Receipt, options: Options): Outcome<Receipt> {
-  const unmet = unmetOption(network, receipt.promise, options)
+function checkOptions(network: Network, receipt: Receipt, options: Options, belowFloor?: Error): Outcome<Receipt> {
+  const unmet = unmetOption(network, receipt.promise, options) ?? (belowFloor && 'with less cover than its fees buy')
   if (!unmet) return { result: receipt }
   const message = `already_known: the request is promised, but ${unmet}; do not repeat it`
-  return { error: Object.assign(new KeelhaulError('already_known', message), { receipt }) }
+  return { error: Object.assign(new KeelhaulError('already_known', message, belowFloor && { cause: belowFloor }), { receipt }) }
 }
 
 /** Returns the copies of a call that asks for an earlier call's limits, as those were given or as they were sent. */

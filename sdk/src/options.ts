@@ -99,7 +99,7 @@ function readBlockRange(given: object): BlockRange {
  * none that would fail a whole JSON-RPC batch, or the check of a receipt after the payment.
  */
 export function cloneOptions(options: Options): Options {
-  return readFields<Options>(options, {
+  const clone = readFields<Options>(options, {
     maxBlocksAhead: (value) => Math.min(Number(readPositive(value)), blocksAheadCap),
     blocks: (value) => {
       if (!Array.isArray(value)) throw new TypeError('it must be a list of { chainId, min, max }')
@@ -115,6 +115,8 @@ export function cloneOptions(options: Options): Options {
     },
     salt: (value) => parseData(value),
   })
+  if (clone.penalty && clone.minPenalty === 0n) clone.minPenalty = 1n
+  return clone
 }
 
 /** Is `cloneOptions` for a request. */

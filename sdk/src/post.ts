@@ -18,10 +18,17 @@ const probeTimeoutMs = 5_000
  */
 const queuedProbeTimeoutMs = 30_000
 
+/** When a client asks whether its requests wait. That leaves the question some time before `attemptTimeoutMs` ends. */
+const waitCheckMs = attemptTimeoutMs - 600
+/** So many questions outlast the longest wait. */
+const maxWaitChecks = 7
+
 /** What an urgent call has beyond any other. */
 export type Urgency = {
   /** Watches the node for silence, until its result is called. */
   watch(onSilence: () => void): () => void
+  /** Reports whether the node is silent only because a request waits in the book. */
+  waits(signal: AbortSignal): Promise<boolean>
   /** Gets the answer, with `overHttp` or on a shared WebSocket. */
   route(url: URL, body: string, signal: AbortSignal, overHttp: () => Promise<string>): Promise<string>
 }
@@ -41,6 +48,16 @@ export async function post(url: URL, headers: Headers, body: string, isRetry: bo
   if (allowanceMs > probeTimeoutMs) void probe(url, upload.signal, abortIn)
   let silence = abortIn(attemptTimeoutMs + allowanceMs)
   const stopWatching = allowanceMs > 1_000 ? undefined : urgency?.watch(leave)
+  const noteProgress = () => {
+    clearTimeout(silence)
+    silence = abortIn(attemptTimeoutMs)
+  }
+  // An attempt that is given up leaves a copy whose fate is unknown, and no later refusal can be believed.
+  let checksLeft = maxWaitChecks
+  const waitChecks = setInterval(async () => {
+    const waits = checksLeft-- > 0 && (await urgency?.waits(upload.signal).catch(() => false))
+    if (waits && !upload.signal.aborted) noteProgress()
+  }, waitCheckMs)
   const overHttp = async () => {
     const response = await fetch(url, { method: 'POST', headers, body, signal: attempt.signal })
     if (!response.body) return await response.text()
@@ -53,8 +70,7 @@ export async function post(url: URL, headers: Headers, body: string, isRetry: bo
       if (text.length - lengthAtProgress < progressBytes) continue
       lengthAtProgress = text.length
       upload.abort()
-      clearTimeout(silence)
-      silence = abortIn(attemptTimeoutMs)
+      noteProgress()
     }
     return text
   }
@@ -62,6 +78,7 @@ export async function post(url: URL, headers: Headers, body: string, isRetry: bo
     return await (urgency?.route(url, body, attempt.signal, overHttp) ?? overHttp())
   } finally {
     stopWatching?.()
+    clearInterval(waitChecks)
     upload.abort()
     clearTimeout(silence)
     // Node frees the connection only in the next phase of its event loop. A call before that would open another one.

@@ -1,13 +1,16 @@
+import { min } from './amounts.js'
 import { withBindingGas } from './bundle.js'
 import type { EndpointPool } from './endpoint-pool.js'
+import { KeelhaulError } from './errors.js'
+import { offer } from './fees.js'
 import type { Gateways } from './gateways.js'
 import { cloneCalls } from './pipeline.js'
 import { parseQuantity, type Wire } from './receipt.js'
-import { type Call, cloneSendOptions, draftCalls, type SendOptions } from './sign.js'
+import { type Call, cloneSendOptions, type Draft, draftCalls, penaltyPerWei, raisePrices, type SendOptions } from './sign.js'
 
 /** Says on what terms a request would have been admitted when it was given. It reserves nothing. */
 export type Quote = {
-  /** For each call, the gas limit with which `send` would sign it, and the lowest price that admits it. */
+  /** For each call, the gas limit with which `send` would sign it, and the lowest price that admits it, or its tip's. */
   legs: { chainId: bigint; blockNumber: bigint; gas: bigint; gasPrice: bigint }[]
   /** The cover that the request would get at those prices. */
   penalty: bigint
@@ -21,7 +24,7 @@ export function prepareQuote(pool: EndpointPool, gateways: Gateways, given: Send
   const calls = cloneCalls(givenCalls)
   const { options, isBound } = cloneSendOptions(givenOptions, calls)
   return async (): Promise<Quote> => {
-    const { drafts } = await draftCalls(gateways, calls)
+    const { network, drafts } = await draftCalls(gateways, calls)
     const legs = drafts.map(({ call: { to, data }, chain: { chainId }, gas }) => {
       return { chainId, to, data, gas: isBound ? withBindingGas(gas) : gas }
     })
@@ -33,6 +36,26 @@ export function prepareQuote(pool: EndpointPool, gateways: Gateways, given: Send
       penalty: parseQuantity(quote.penalty, 256),
       maxPenalty: parseQuantity(quote.maxPenalty, 256),
     })
-    return pool.call({ name: 'keelhaul_quote', urgent: true }, accept, { legs, penalty: options.penalty })
+    const ask = (penalty?: bigint) => pool.call({ name: 'keelhaul_quote', urgent: true }, accept, { legs, penalty })
+    const quote = await ask(options.penalty && 1n) // The least penalty raises no price, and is on sale whenever any is.
+    quote.legs.forEach((leg, i) => setPrice(drafts[i] as Draft, leg.gasPrice))
+    if (options.penalty) raisePrices({ network, drafts, isBound }, options.penalty)
+    quote.legs.forEach((leg, i) => (leg.gasPrice = (drafts[i] as Draft).price))
+    const fees = drafts.reduce((sum, draft) => sum + penaltyPerWei(network, draft, isBound) * draft.price, 0n)
+    const bought = min(min(fees, network.maxPenalty), options.penalty ?? fees)
+    const least = options.minPenalty ?? options.penalty ?? 0n
+    if (bought < least) throw new KeelhaulError('penalty_too_low', `penalty_too_low: the fees buy a penalty of only ${bought} wei`)
+    if (quote.maxPenalty >= least) return { ...quote, penalty: min(bought, quote.maxPenalty) }
+    await ask(least) // The gateway knows why so much is not on sale.
+    throw new KeelhaulError('exposure_limit', `exposure_limit: only ${quote.maxPenalty} wei are on sale`)
   }
+}
+
+/** Sets a draft's price to what its call pays where space costs `lowest`, unless the call may not pay that. */
+function setPrice(draft: Draft, lowest: bigint) {
+  const { name, chainId } = draft.chain
+  draft.price = offer(draft.call, draft.chain, lowest)
+  if (draft.price >= lowest) return
+  const message = `underpriced: ${name} asks ${lowest} wei a gas, and the call pays at most ${draft.price}`
+  throw Object.assign(new KeelhaulError('underpriced', message), { chainId, minGasPrice: lowest })
 }

@@ -242,7 +242,7 @@ export class SettlementRecord {
    * Returns a position in a topic that misses no event since a moment in the past. It counts blocks, because settlement
    * never makes them faster than its interval. So no clock needs to be right, or free of steps.
    */
-  private async positionAt(topic: Topic, momentMs: number): Promise<bigint> {
+  async positionAt(topic: Topic, momentMs: number): Promise<bigint> {
     const latest = await this.readBlock('latest')
     const back = BigInt(Math.floor(performance.now() - momentMs)) / latest.intervalMs + spareBlocks
     const number = latest.number > back ? latest.number - back : 0n

@@ -1,9 +1,10 @@
 import { numberToHex } from 'viem'
-import type { EndpointPool } from './endpoint-pool.js'
-import { isReason, isWrongRequest, KeelhaulError } from './errors.js'
+import { callTimeoutMs, type EndpointPool } from './endpoint-pool.js'
+import { isReason, isWrongRequest, KeelhaulError, NetworkReplacedError } from './errors.js'
 import type { Gateways } from './gateways.js'
-import { pacer, sleep } from './pacing.js'
+import { pacer, sleep, unlessAborted } from './pacing.js'
 import { parseQuantity, parseReceipt, type Receipt } from './receipt.js'
+import type { SettlementRecord } from './record.js'
 
 /** How long a gateway may be silent before the stream moves to the next. It reports its position four times a second. */
 const silenceMs = 2000
@@ -11,6 +12,8 @@ const silenceMs = 2000
 const roundBackoffMs = 100
 /** A WebSocket cannot be paused. With this many unread messages it is closed, and the stream later resumes. */
 const maxUnread = 8192
+/** How soon a gateway must name its position for that to count as the start of the loop. */
+const promptStartMs = 300
 
 /** Restricts `sequenced`. */
 export type SequencedFilter = {
@@ -19,7 +22,7 @@ export type SequencedFilter = {
   /**
    * The first sequence number. The sequencers keep a minute of promises.
    *
-   * @default the next promise after the start of the loop
+   * @default the next promise after the start of the loop, or one a few seconds before if the first gateway is slow
    */
   from?: bigint
   /**
@@ -33,7 +36,13 @@ export type SequencedFilter = {
 }
 
 /** Yields each signed promise once and in order, from one gateway after another. */
-export async function* sequenced(pool: EndpointPool, gateways: Gateways, filter: SequencedFilter): AsyncGenerator<Receipt> {
+export async function* sequenced(
+  pool: EndpointPool,
+  gateways: Gateways,
+  record: SettlementRecord,
+  filter: SequencedFilter,
+): AsyncGenerator<Receipt> {
+  const beganMs = performance.now()
   const { signal, verify = true } = filter
   const chainId = filter.chainId === undefined ? undefined : BigInt(filter.chainId)
   let next = filter.from === undefined ? undefined : BigInt(filter.from) || 1n
@@ -43,16 +52,22 @@ export async function* sequenced(pool: EndpointPool, gateways: Gateways, filter:
       throw new Error(`the gateway went on with promise ${position} in place of ${next}`)
     next = position
   }
+  const hasMissedStart = () => next === undefined && performance.now() - beganMs > promptStartMs
+  const sockets = { haveOpened: false, failingSinceMs: beganMs }
   const pace = pacer()
   for (let attempt = 0; ; attempt++) {
     signal?.throwIfAborted()
-    const options = { chainId: hexOf(chainId), from: hexOf(next), progress: true }
     void pool.keepListed()
     const urls = pool.socketUrls()
     try {
-      for await (const result of notifications(urls[attempt % urls.length] as string, options, signal)) {
+      if (hasMissedStart()) next = (await unlessAborted(record.positionAt('promises', beganMs), signal)) || 1n
+      const options = { chainId: hexOf(chainId), from: hexOf(next), progress: true }
+      const onOpen = () => (sockets.haveOpened = true)
+      for await (const result of notifications(urls[attempt % urls.length] as string, options, signal, onOpen)) {
+        if (hasMissedStart()) break
         if ('next' in result) {
           skipTo(parseQuantity(result.next))
+          await answers(gateways.network(), signal)
           continue
         }
         const receipt = parseReceipt(result)
@@ -63,16 +78,40 @@ export async function* sequenced(pool: EndpointPool, gateways: Gateways, filter:
         await pace()
       }
     } catch (error) {
-      if (isReason(error, 'pruned') || isWrongRequest(error)) throw error
+      if (endsStream(error)) throw error
     }
-    if ((attempt + 1) % urls.length === 0) await sleep(roundBackoffMs)
+    if (signal?.aborted || (attempt + 1) % urls.length !== 0) continue
+    // A WebSocket does not tell why its handshake was refused, but a call over HTTP does.
+    const askedMs = performance.now()
+    const isUp = (await answers(gateways.network(() => false), signal)) && performance.now() - askedMs < silenceMs
+    if (!isUp) sockets.failingSinceMs = performance.now()
+    if (!sockets.haveOpened && performance.now() - sockets.failingSinceMs > callTimeoutMs)
+      throw new KeelhaulError('unavailable', 'unavailable: the gateways answer, but open no WebSocket; check any proxy')
+    await sleep(roundBackoffMs)
+  }
+}
+
+/** Reports whether no gateway will ever go on with a stream after this error. */
+function endsStream(error: unknown): boolean {
+  const isReplaced = error instanceof Error && error.cause instanceof NetworkReplacedError
+  return isReplaced || isReason(error, 'pruned') || isWrongRequest(error)
+}
+
+/** Reports whether a call succeeds, and throws only an error that ends the stream. */
+async function answers(call: Promise<unknown>, signal: AbortSignal | undefined): Promise<boolean> {
+  try {
+    await unlessAborted(call, signal)
+    return true
+  } catch (error) {
+    if (endsStream(error)) throw error
+    return false
   }
 }
 
 const hexOf = (n: bigint | undefined) => (n === undefined ? undefined : numberToHex(n))
 
 /** Yields the results of one subscription until its socket ends, and throws the gateway's refusal if there is one. */
-async function* notifications(url: string, options: object, signal: AbortSignal | undefined) {
+async function* notifications(url: string, options: object, signal: AbortSignal | undefined, onOpen: () => void) {
   const { WebSocket } = await import('isows') // A bundle's copy throws where there is no WebSocket, even if unused.
   const socket = new WebSocket(url)
   const unread: string[] = []
@@ -85,6 +124,7 @@ async function* notifications(url: string, options: object, signal: AbortSignal 
     state.wake()
   }
   const call = { jsonrpc: '2.0', id: 1, method: 'keelhaul_subscribe', params: ['sequenced', options] }
+  socket.addEventListener('open', onOpen)
   socket.addEventListener('open', () => socket.send(JSON.stringify(call)))
   socket.addEventListener('message', ({ data }) => {
     if (state.isOpen && unread.push(String(data)) >= maxUnread) close()

@@ -75,13 +75,16 @@ export async function signDrafts(account: LocalAccount, fees: Fees, request: Dra
   return signed
 }
 
+/** Returns the penalty that each wei of a draft's price buys. */
+export function penaltyPerWei(network: Network, { call, chain, gas }: Draft, isBound: boolean): bigint {
+  const limit = isBound ? withBindingGas(gas) : gas
+  return network.penaltyMultiple * (chain.engine === 'evm' ? minGas(call.data) : limit)
+}
+
 /** Raises the drafts' prices evenly until their fees buy a penalty, as far as their calls allow. */
-function raisePrices({ network, drafts, isBound }: DraftRequest, penalty: bigint) {
+export function raisePrices({ network, drafts, isBound }: Omit<DraftRequest, 'absolute'>, penalty: bigint) {
   if (penalty > network.maxPenalty) return
-  const weight = ({ call, chain, gas }: Draft) => {
-    const limit = isBound ? withBindingGas(gas) : gas
-    return network.penaltyMultiple * (chain.engine === 'evm' ? minGas(call.data) : limit)
-  }
+  const weight = (draft: Draft) => penaltyPerWei(network, draft, isBound)
   // Each round buys the penalty, or takes a draft to its limit.
   for (let round = 0; round < drafts.length; round++) {
     const missing = drafts.reduce((rest, draft) => rest - weight(draft) * draft.price, penalty)

@@ -148,7 +148,7 @@ function hashPair(a: Hash, b: Hash): Hash {
 export async function checkReceipt(network: Network, receipt: Receipt, request: Request, answeredMs?: number) {
   if (answeredMs !== undefined) network = { ...network, predecessors: [] } // They answer no request any more.
   request = cloneRequest(request)
-  await checkTerms(network, receipt, request)
+  const belowFloor = await checkTerms(network, receipt, request)
   const { promise } = asSettlementReads(receipt)
   const unmet = unmetOption(network, promise, request)
   if (unmet) {
@@ -156,6 +156,7 @@ export async function checkReceipt(network: Network, receipt: Receipt, request: 
     const advice = 'the request is promised all the same, so do not repeat the payment'
     throw new InvalidReceiptError(flaw, `${unmet}; ${advice}`, receipt)
   }
+  if (belowFloor) throw belowFloor
   if (await oldSignerOf(network, receipt)) return
   checkTimes(network, receipt, request, { answeredMs, lost: lostBlocks(network, receipt) })
 }
@@ -166,11 +167,16 @@ function lostBlocks(network: Network, receipt: Receipt): bigint {
   return max(0n, heightAt(network, lastSealOf(network, receipt)) - lastSureHeight)
 }
 
-/** Is `checkReceipt` for a receipt that has just arrived, against a network that the client has just fetched. */
+/**
+ * Is `checkReceipt` for a receipt that has just arrived, against a network that the client has just fetched. It returns
+ * what `checkTerms` does.
+ */
 export async function checkNewReceipt(network: CurrentNetwork, receipt: Receipt, request: OwnRequest, answeredMs: number) {
-  await checkTerms({ ...network, retiredSigners: [], predecessors: [] }, receipt, request, request.sender) // It needs a listed key.
+  const listed = { ...network, retiredSigners: [], predecessors: [] }
+  const belowFloor = await checkTerms(listed, receipt, request, request.sender)
   checkSignerLasts(network, receipt)
   checkTimes(network, receipt, request, { answeredMs, lost: 0n })
+  return belowFloor
 }
 
 /** Is `checkNewReceipt` for a receipt that was looked up, so that its request is not known. */
@@ -181,7 +187,10 @@ export async function checkFoundReceipt(network: CurrentNetwork, receipt: Receip
   checkTimes(network, receipt, { maxBlocksAhead: blocksAheadCap }, { answeredMs, lost: 0n })
 }
 
-/** Checks all but the times of a receipt, and the options. */
+/**
+ * Checks all but the times of a receipt, and the options. It only returns the flaw of a penalty that is too low, since
+ * the promise binds, and is honest if an earlier copy of the request named that penalty.
+ */
 async function checkTerms(network: Network, receipt: Receipt, request: Request, sender?: Address) {
   await verifySigner(network, receipt)
   checkLegsFollow(receipt)
@@ -207,7 +216,8 @@ async function checkTerms(network: Network, receipt: Receipt, request: Request, 
   // If the penalty that the fees buy is not on sale, a request gets a lower one.
   const least = [baseFees * network.penaltyMultiple, due, network.largePenalty ?? due, request.penalty ?? due].reduce(min)
   const flaw = `its penalty is ${promise.penalty} wei, and should be from ${least} to ${due}`
-  if (promise.penalty < least || promise.penalty > due) throw new InvalidReceiptError('penalty', flaw, receipt)
+  if (promise.penalty > due) throw new InvalidReceiptError('penalty', flaw, receipt)
+  return promise.penalty < least ? new InvalidReceiptError('penalty', flaw, receipt) : undefined
 }
 
 /**

@@ -1,0 +1,73 @@
+//go:build linux
+
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"maps"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// idleAt returns a stream that only reports a position.
+func idleAt(next string) *jsonrpc.Stream {
+	return &jsonrpc.Stream{Notification: "keelhaul_subscription", Next: func(ctx context.Context) ([]json.RawMessage, error) {
+		rpcclient.Sleep(ctx, 10*time.Millisecond)
+		return []json.RawMessage{[]byte(`{"next":"` + next + `"}`)}, ctx.Err()
+	}}
+}
+
+// endOfStream returns the error in which a stream of receipts ends.
+func endOfStream(t *testing.T, c *Client, filter SequencedFilter) (err error) {
+	ctx, cancel := context.WithTimeout(t.Context(), 4*callTimeout)
+	defer cancel()
+	for _, err = range c.Sequenced(ctx, filter) {
+	}
+	return err
+}
+
+func TestAStreamOfReceiptsThatStartsLateSkipsNone(t *testing.T) {
+	server := httptest.NewServer(jsonrpc.Handler(jsonrpc.Methods{
+		"keelhaul_network": scripted(networkJSON),
+		"keelhaul_getSettlementBlock": scripted(object{
+			"number": "0x320", "settlementBlockMs": "0x3e8", "firstSequence": "0x5", "statementCount": "0x2",
+		}),
+		"keelhaul_subscribe": func(_ context.Context, p jsonrpc.Params) (any, error) {
+			var options map[string]any
+			if err := p.Bind(new(string), &options); err != nil || options["from"] == hexutil.EncodeUint64(7) {
+				return nil, refusal.Pruned
+			}
+			time.Sleep(2 * promptStart)
+			return idleAt("0x9"), nil
+		},
+	}))
+	defer server.Close()
+	if err := endOfStream(t, clientOf(server.URL), SequencedFilter{}); !errors.Is(err, ErrPruned) {
+		t.Errorf("the stream never asked for the promises since its start: %v", err)
+	}
+}
+
+func TestAStreamOfReceiptsEndsInAnotherNetwork(t *testing.T) {
+	t.Parallel()
+	other := maps.Clone(networkJSON)
+	other["domain"] = promise.Domain{ChainID: 10}
+	server := httptest.NewServer(jsonrpc.Handler(jsonrpc.Methods{
+		"keelhaul_network": scripted(other), "keelhaul_subscribe": scripted(idleAt("0x9")),
+	}))
+	defer server.Close()
+	c := clientOf(server.URL)
+	c.networkFetchedMs.Store(time.Now().Add(time.Second - networkTTL).UnixMilli())
+	if err := endOfStream(t, c, SequencedFilter{From: 9}); !errors.Is(err, ErrNetworkReplaced) {
+		t.Error(err)
+	}
+}
