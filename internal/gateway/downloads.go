@@ -71,7 +71,13 @@ type downloadRelay struct {
 	failedAt map[string]time.Time
 }
 
+// serve relays a download in its client's turns.
 func (d *downloadRelay) serve(w http.ResponseWriter, r *http.Request, nodes []string, path string) {
+	relay := func(w http.ResponseWriter, r *http.Request) { d.relay(w, r, nodes, path) }
+	ratelimit.Of(r.Context()).NewTask().Serve(http.HandlerFunc(relay), w, r)
+}
+
+func (d *downloadRelay) relay(w http.ResponseWriter, r *http.Request, nodes []string, path string) {
 	if !ratelimit.Of(r.Context()).Hold(fairqueue.Of(r.Context()), downloadBytes) {
 		http.Error(w, "too many downloads at once", http.StatusServiceUnavailable)
 		return

@@ -3,18 +3,37 @@ package fairqueue
 import (
 	"io"
 	"net/http"
+	"time"
 )
+
+// costPerByte is about what the kernel spends to move a byte through a socket. That work is done between turns.
+const costPerByte = time.Nanosecond
+
+// chargeFor adds the cost of moving that many bytes to the present turn.
+func (t *Task) chargeFor(bytes int) {
+	if t == nil {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.turn != nil {
+		t.turn.since = t.turn.since.Add(-time.Duration(bytes) * costPerByte)
+	}
+}
 
 // Read gives up the turn while it reads, so that a client that sends slowly holds no turn. It returns in a new turn, in
 // which the data is handled.
 func (t *Task) Read(r io.Reader, p []byte) (int, error) {
 	t.Pause()
-	defer t.Resume()
-	return r.Read(p)
+	n, err := r.Read(p)
+	t.Resume()
+	t.chargeFor(n)
+	return n, err
 }
 
 // Write gives up the turn while it writes, so that a client that reads slowly holds no turn.
 func (t *Task) Write(w io.Writer, p []byte) (int, error) {
+	t.chargeFor(len(p))
 	t.Pause()
 	defer t.Resume()
 	return w.Write(p)

@@ -108,6 +108,7 @@ func respond(w http.ResponseWriter, status int, m *message) {
 	buffer := buffers.Get().(*bytes.Buffer)
 	defer releaseBuffer(buffer)
 	answer := m.appendAnswer(buffer.AvailableBuffer())
+	m.dropResults()
 	if len(answer) == 0 {
 		w.WriteHeader(http.StatusNoContent)
 		return

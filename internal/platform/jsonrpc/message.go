@@ -174,6 +174,13 @@ func (m *message) appendAnswer(b []byte) []byte {
 	return b
 }
 
+// dropResults frees the results of a message whose answer has been encoded. The client is charged for only one copy.
+func (m *message) dropResults() {
+	for i := range m.calls {
+		m.calls[i].result = nil
+	}
+}
+
 // An appender is a result that encodes itself.
 type appender interface{ AppendJSON([]byte) []byte }
 

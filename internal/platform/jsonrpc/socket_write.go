@@ -133,6 +133,7 @@ func (k *socket) writeCoalesced(task *fairqueue.Task, messages []*message) error
 		task.Resume()
 		for len(messages) > 0 && frames.Len() < flushBytes {
 			appendAnswerFrame(frames, messages[0])
+			messages[0].dropResults()
 			messages = messages[1:]
 		}
 		task.Pause()
