@@ -85,6 +85,7 @@ func (c *verifyCmd) verify(ctx context.Context, network *client.Network, binds b
 // request returns the request that --tx and its terms describe.
 func (c *verifyCmd) request() client.Request {
 	options := client.Options{Salt: c.Salt, Penalty: c.Penalty.orNil(), Beneficiary: common.Address(c.Beneficiary)}
+	options.MinPenalty = c.MinPenalty.orNil()
 	return client.Request{Txs: c.Tx.list(), Options: options}
 }
 
