@@ -6,13 +6,12 @@ import (
 	"math"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/valyala/fastjson"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/gateway/resolver"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -29,7 +28,7 @@ func (g *gateway) SendBundle(ctx context.Context, params []*fastjson.Value) (jso
 
 func (g *gateway) prepareBundle(ctx context.Context, params []*fastjson.Value, waitsForGap bool) (jsonrpc.Start, error) {
 	rules := g.node.Net.Current()
-	r, err := readBundle(rules, params, time.Now(), g.node.Net.Tuning.Cutoff)
+	r, hasSealed, err := readBundle(rules, params, time.Now(), g.node.Net.Tuning.Cutoff)
 	if err != nil {
 		return g.refuseUnder(rules, err)
 	}
@@ -37,36 +36,34 @@ func (g *gateway) prepareBundle(ctx context.Context, params []*fastjson.Value, w
 		return nil, err
 	}
 	r.MayWaitForGap = waitsForGap
-	start := g.forward(ctx, r)
+	p := newPendingRequest(ctx, r)
+	if hasSealed {
+		p.unlessRepeat = resolver.ErrLastBlockSealed
+	}
 	return func(reply jsonrpc.Reply) {
-		start(func(result any, err error) {
-			receipt, _ := result.(*promise.Receipt)
-			switch {
-			case err != nil:
-				reply(nil, err)
-			case receipt == nil:
-				reply(nil, refusal.BlockFull.Because("the last block that the bundle allows has sealed, so name a later one"))
-			default:
-				reply(map[string]any{"bundleHash": receipt.Promise.RequestID, "keelhaulReceipt": receipt}, nil)
+		g.enqueue(p, func(result any, err error) {
+			if receipt, isReceipt := result.(*promise.Receipt); isReceipt && err == nil {
+				result = map[string]any{"bundleHash": receipt.Promise.RequestID, "keelhaulReceipt": receipt}
 			}
+			reply(result, err)
 		})
 	}, nil
 }
 
 // readBundle turns the parameter of eth_sendBundle into a request. The last block that the bundle allows, on the chain
-// of its first transaction, becomes LastBlock, which holds however long the request waits. If that block has sealed,
-// the request only looks up an earlier promise, so that sending the bundle again stays safe.
+// of its first transaction, becomes LastBlock, which holds however long the request waits. hasSealed says that
+// this block has sealed.
 func readBundle(
 	rules *genesis.Genesis, params []*fastjson.Value, now time.Time, cutoff time.Duration,
-) (r *protocol.Request, err error) {
+) (r *protocol.Request, hasSealed bool, err error) {
 	if len(params) != 1 || params[0].Type() != fastjson.TypeObject {
-		return nil, refusal.Malformed.Because("the method takes one object: {txs, blockNumber?, maxTimestamp?, minPenalty?, salt?}")
+		return nil, false, refusal.Malformed.Because("the method takes one object: {txs, blockNumber?, maxTimestamp?, minPenalty?, salt?}")
 	}
 	bundle := params[0]
 	r = &protocol.Request{Kind: protocol.KindPromise, TakesLess: true}
 	r.Txs, err = readTransactions(rules, bundle.GetArray("txs"))
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	chain := rules.ChainByID(r.Txs[0].ChainID)
 	last := promise.BlockNumber(math.MaxUint64) // The maximum means that the bundle sets no limit.
@@ -102,17 +99,14 @@ func readBundle(
 	})
 	err = cmp.Or(err, checkTerms(r))
 	blocksAhead := uint64(genesis.DefaultBlocksAhead)
-	switch {
-	case last <= rules.BlockAt(chain, now.UnixMilli()):
-		return receiptLookupFor(r), err
-	case last < math.MaxUint64:
+	if last < math.MaxUint64 {
 		r.LastBlock = last
 		// The bundle's other chains get about as much time. closed is the newest block whose cut-off has passed.
 		closed := rules.BlockAt(chain, now.Add(cutoff).UnixMilli())
 		blocksAhead = min(uint64(max(last, closed+1)-closed), genesis.MaxBlocksAhead)
 	}
 	r.ChooseBlocksAhead(rules, blocksAhead)
-	return r, err
+	return r, last <= rules.BlockAt(chain, now.UnixMilli()), err
 }
 
 func isNull(v *fastjson.Value) bool { return v.Type() == fastjson.TypeNull }
@@ -125,13 +119,4 @@ func readLimit(name []byte, v *fastjson.Value) (uint64, error) {
 		return 0, refusal.Malformed.Because("%s is a number or a hex quantity, below 2^48", name)
 	}
 	return n.Uint64(), nil
-}
-
-// receiptLookupFor returns a query for the receipt that the request r may have got earlier.
-func receiptLookupFor(r *protocol.Request) *protocol.Request {
-	hashes := make([]common.Hash, len(r.Txs))
-	for i := range r.Txs {
-		hashes[i] = crypto.Keccak256Hash(r.Txs[i].Raw)
-	}
-	return &protocol.Request{Kind: protocol.KindReceipt, ID: promise.RequestID(hashes, r.Salt), AnySalt: r.AnySalt}
 }

@@ -6,12 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
 	"github.com/valyala/fastjson"
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx/txtest"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
-	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -35,13 +33,12 @@ func TestABundlesLimitsBecomeMaxBlocksAhead(t *testing.T) {
 		`"blockNumber":"latest"`: malformed, `"minTimestamp":1022`: malformed, `"replacementUuid":"a"`: malformed,
 	} {
 		param := fastjson.MustParse(fmt.Sprintf(`{"txs":["%#x"],%s}`, must(tx.MarshalBinary()), members))
-		r, err := readBundle(genesis, []*fastjson.Value{param}, now, 500*time.Millisecond)
+		r, hasSealed, err := readBundle(genesis, []*fastjson.Value{param}, now, 500*time.Millisecond)
 		ok := errors.Is(err, refusal.Malformed)
 		if want == lookup {
-			ok = err == nil && r.Kind == protocol.KindReceipt &&
-				r.ID == promise.RequestID([]common.Hash{tx.Hash()}, common.Hash{})
+			ok = err == nil && hasSealed
 		} else if want > 0 {
-			ok = err == nil && r.Kind == protocol.KindPromise && r.MaxBlocksAhead == uint64(want) &&
+			ok = err == nil && !hasSealed && r.MaxBlocksAhead == uint64(want) &&
 				r.LastBlock == lastBlocks[members]
 		}
 		if !ok {

@@ -12,7 +12,6 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
-	"github.com/keelhaul/keelhaul/internal/gateway/ethrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 	"github.com/keelhaul/keelhaul/internal/platform/registry"
@@ -68,7 +67,7 @@ func (g *gateway) chainOfPath(w http.ResponseWriter, r *http.Request) int {
 
 // chainServer returns the handler of Ethereum's methods for one chain, and of Keelhaul's reads.
 func (g *gateway) chainServer(chain int, root *jsonrpc.Server) http.Handler {
-	server := ethrpc.Server(g.node.Net, chain, g)
+	server := g.wallets.Server(chain)
 	server.LoadShedder = g
 	server.Sockets, server.Poller = g.sockets, root.Poller
 	for name, method := range server.Ordered {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/gateway/ethrpc"
 	"github.com/keelhaul/keelhaul/internal/gateway/forwarder"
 	"github.com/keelhaul/keelhaul/internal/gateway/sequenced"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
@@ -38,6 +39,8 @@ type gateway struct {
 	stalls   stallWatch
 	sockets  *jsonrpc.Sockets
 	feed     *sequenced.Feed
+	wallets  *ethrpc.Endpoints
+	history  history
 	// chainsCheck comes before each answer that there is no such chain.
 	chainsCheck *chainsCheck
 	// senderLimits limits the rate of new promises for each sender's account.
@@ -46,6 +49,8 @@ type gateway struct {
 	leaderSigner atomic.Pointer[common.Address]
 	// leaderTakesTerms is set for good by the first heartbeat with TakesTerms.
 	leaderTakesTerms atomic.Bool
+	// leaderLog is the Log of the last leader's heartbeat.
+	leaderLog atomic.Uint64
 	// nextHeartbeat is nil while no call waits for the leader's next heartbeat.
 	nextHeartbeat atomic.Pointer[awaitedHeartbeat]
 }
@@ -59,13 +64,15 @@ type awaitedHeartbeat struct {
 // A replyTarget holds what the gateway needs to answer a request once the Forwarder has ended the request.
 type replyTarget struct {
 	// ctx is the context of the client's call, which ends when the client has gone.
-	ctx  context.Context
-	kind protocol.RequestKind
+	ctx     context.Context
+	kind    protocol.RequestKind
+	request *protocol.Request
 	// isPayment is set if a wallet asks for a promise. A wallet takes each success for one more payment, so a promise
 	// that another call has won must not look like a success.
 	isPayment bool
-	// isLimited is set if the sender is over its rate. The leader is then asked only for an earlier promise.
-	isLimited bool
+	// unlessRepeat is the gateway's own refusal, if it has one. A repeat must get its promise all the same, so the leader is
+	// asked only for that.
+	unlessRepeat error
 	// sender is the sender of the request's first leg.
 	sender common.Address
 	// hints has an ethtx.Hint for each transaction that is forwarded.
@@ -91,6 +98,8 @@ func newGateway(n *node.Node) *gateway {
 		sockets:      jsonrpc.NewSockets(),
 		feed:         sequenced.New(n.Transport),
 	}
+	g.wallets = ethrpc.NewEndpoints(n.Net, g)
+	g.history = g.newHistory()
 	g.IsAbandoned = func(t *replyTarget) bool { return t.ctx.Err() != nil }
 	g.HintsOf = func(t *replyTarget) []byte { return t.hints }
 	g.recovery.onBatch = g.dispatchBatch
@@ -107,6 +116,7 @@ func (g *gateway) Receive(now time.Time, from string, message any) {
 	if heartbeat, isHeartbeat := message.(*protocol.Heartbeat); isHeartbeat && from == leader {
 		g.leaderTakesTerms.CompareAndSwap(false, heartbeat.TakesTerms)
 		g.leaderSigner.Store(&heartbeat.Signer)
+		g.leaderLog.Store(uint64(heartbeat.Log))
 		g.noteRestarts()
 		if awaited := g.nextHeartbeat.Swap(nil); awaited != nil {
 			awaited.slots = g.Slots()
@@ -160,11 +170,12 @@ func (g *gateway) sendReplies(answered time.Time, results []forwarder.Result[rep
 	for i := range results {
 		target := &results[i].Tag
 		result, err := reader.replyTo(&results[i])
-		if target.kind == protocol.KindPromise {
-			g.metrics.count(err)
-			g.metrics.forward.Observe(answered.Sub(target.decoded).Seconds())
+		if target.kind != protocol.KindPromise {
+			target.reply(result, err)
+			continue
 		}
-		target.reply(result, err)
+		g.metrics.forward.Observe(answered.Sub(target.decoded).Seconds())
+		g.finish(target, results[i].Outcome.Nonces, result, err)
 	}
 }
 

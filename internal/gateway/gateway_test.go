@@ -151,6 +151,11 @@ type fakeLeader struct {
 	block promise.BlockNumber
 	// unanswered, if set, receives a signal for each frame, and the leader then answers no frame.
 	unanswered chan struct{}
+	// script, if set, decides every request.
+	script func(*protocol.Request) protocol.Outcome
+	// log and next are the Log and the NextSequence of its heartbeats.
+	log  protocol.Era
+	next promise.Sequence
 
 	node     *node.Node
 	key      *ecdsa.PrivateKey
@@ -163,7 +168,7 @@ func (l *fakeLeader) Flush(time.Time) {}
 func (l *fakeLeader) Tick(time.Time) {
 	slots := slices.Repeat([]protocol.OpenSlot{{OpenBlock: 9, GasLeft: 1000, Accepting: true}}, 6)
 	slots[0].CommitCursor = protocol.Cursor{Block: 9, Next: 4}
-	l.node.Transport.Send("gateway-1", &protocol.Heartbeat{Epoch: l.epoch, Leading: true, Slots: slots})
+	l.node.Transport.Send("gateway-1", &protocol.Heartbeat{Epoch: l.epoch, Leading: true, Slots: slots, Log: l.log, NextSequence: l.next})
 }
 
 func (l *fakeLeader) Receive(_ time.Time, from string, message any) {
@@ -188,6 +193,8 @@ func (l *fakeLeader) decide(r *protocol.Request, a *protocol.Answer) protocol.Ou
 	genesis := l.node.Net.Genesis
 	p, known := l.promised[r.ID]
 	switch {
+	case l.script != nil:
+		return l.script(r)
 	case r.Kind == protocol.KindNonce:
 		return protocol.Outcome{Number: l.nonces[genesis.Chains[r.Chain].ChainID]}
 	case r.Kind == protocol.KindReceipt && !known:
@@ -236,7 +243,8 @@ func TestALookUpWaitsForTheLegsThatTheLeaderHasPromised(t *testing.T) {
 			return true, nil
 		},
 	})
-	s.startLeader("sequencer-1", &fakeLeader{epoch: 1})
+	s.serve("oracle-1", jsonrpc.Methods{"keelhaul_findPromise": null})
+	s.startLeader("sequencer-1", &fakeLeader{epoch: 1, next: 1})
 	answer := s.post("/chain/ferrow", "eth_getTransactionByHash", fmt.Sprintf("[%q]", common.Hash{1}))
 	if answer.Error != nil || len(asked) == 0 || <-asked != `["0x9" "0x4"]` {
 		t.Errorf("the chain was not asked about the leader's commit cursor, and the call got %+v", answer)

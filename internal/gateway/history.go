@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -11,8 +10,8 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/valyala/fastjson"
 
-	"github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/gateway/resolver"
 	"github.com/keelhaul/keelhaul/internal/gateway/sequenced"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
@@ -24,26 +23,38 @@ const (
 	statusTimeout = 1800 * time.Millisecond
 	// detailTimeout limits a call without which there is still an answer.
 	detailTimeout = 500 * time.Millisecond
-	// legTimeout is how long a chain has to say whether a leg is in its block. It leaves time to ask another leg's chain.
-	legTimeout = time.Second
 	// furtherBlocks is how much further back another oracle must reach to count. All prune at slightly different times.
 	furtherBlocks = 60
 )
 
 // history answers the methods that look promises up by a transaction's hash or by their beneficiary.
 type history struct {
-	net       *config.Network
-	oracles   relay
-	feed      *sequenced.Feed
-	askLeader func(context.Context) error
+	oracles  relay
+	feed     *sequenced.Feed
+	resolver *resolver.Resolver
 }
 
-// mountHistory gives the methods a relay of their own, so that long statements hold up no verdict.
-func (g *gateway) mountHistory(methods jsonrpc.Methods) {
-	h := history{g.node.Net, newRelay(g.node.Net, config.Oracle), g.feed, g.askLeader}
-	methods["keelhaul_getTransactionStatus"] = h.transactionStatus
-	methods["keelhaul_getStatement"] = h.statement
+// newHistory gives the methods a relay of their own, so that long statements hold up no verdict.
+func (g *gateway) newHistory() history {
+	return history{newRelay(g.node.Net, config.Oracle), g.feed, g.wallets.Resolver}
 }
+
+func (g *gateway) mountHistory(methods jsonrpc.Methods) {
+	methods["keelhaul_getTransactionStatus"] = g.history.transactionStatus
+	methods["keelhaul_getStatement"] = g.history.statement
+}
+
+// ReceiptAfter implements resolver.Sequencers.
+func (g *gateway) ReceiptAfter(ctx context.Context, txHash common.Hash, after promise.Sequence) (*promise.Receipt, error) {
+	end, err := g.feed.NextSequence(ctx, g.askLeader)
+	if err != nil {
+		return nil, err
+	}
+	return g.feed.Find(ctx, txHash, after+1, end)
+}
+
+// WereOverridden implements resolver.Sequencers.
+func (g *gateway) WereOverridden() bool { return g.leaderLog.Load() > 0 }
 
 // askLeader waits for the leader's answer to a query that finds nothing.
 func (g *gateway) askLeader(ctx context.Context) error {
@@ -57,10 +68,16 @@ type transactionStatus struct {
 	// Receipt is a *promise.Receipt, or has only the promise if no sequencer has its signature.
 	Receipt any         `json:"receipt"`
 	Paid    hexutil.Big `json:"paid"`
+	// Legs says, for a broken promise, what has become of each leg's transaction.
+	Legs []string `json:"legs,omitempty"`
 }
 
-// transactionStatus implements keelhaul_getTransactionStatus. An oracle searches the record, and a sequencer the promises
-// that come after it.
+// fateNames are the values of transactionStatus.Legs. A transaction is called missed only with proof.
+var fateNames = map[resolver.Fate]string{
+	resolver.Landed: "landed", resolver.Absent: "missed", resolver.Open: "open", resolver.Unknown: "open",
+}
+
+// transactionStatus implements keelhaul_getTransactionStatus.
 func (h history) transactionStatus(ctx context.Context, p jsonrpc.Params) (any, error) {
 	var txHash common.Hash
 	if err := p.Bind(&txHash); err != nil {
@@ -68,100 +85,54 @@ func (h history) transactionStatus(ctx context.Context, p jsonrpc.Params) (any, 
 	}
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	var found api.FoundPromise
-	if err := h.oracles.read(ctx, &found, "keelhaul_findPromise", txHash); err != nil {
-		return nil, refusal.Unavailable.Because("no oracle can search the record now")
+	found, err := h.resolver.NewestPromise(ctx, txHash)
+	if err != nil || found.Promise == nil {
+		return nil, err
 	}
-	if found.Promise == nil || found.Status == "broken" {
-		end, err := h.feed.NextSequence(ctx, h.askLeader)
-		var newer *promise.Receipt
-		if err == nil {
-			newer, err = h.feed.Find(ctx, txHash, promise.Sequence(found.Recorded)+1, end)
+	status := &transactionStatus{Stage: "promised", Paid: found.Paid}
+	switch found.Status {
+	case resolver.Honored:
+		status.Stage = "final"
+	case resolver.Broken:
+		status.Stage = "broken"
+		for _, fate := range h.resolver.FatesOfLegs(ctx, txHash, found) {
+			status.Legs = append(status.Legs, fateNames[fate])
 		}
-		if newer != nil {
-			stage, err := h.openStage(ctx, &newer.Promise)
-			return &transactionStatus{Stage: stage, Receipt: newer}, err
+	default:
+		if isIncluded, err := h.resolver.IsIncluded(ctx, found.Promise); err != nil {
+			return nil, err
+		} else if isIncluded {
+			status.Stage = "included"
 		}
-		if err != nil {
-			return nil, refusal.Unavailable.Because("the record has no unbroken promise for it, and no sequencer can search the newer ones now")
-		}
 	}
-	if found.Promise == nil && found.IsPruned {
-		h.askOraclesIfQuick(ctx, &found, "keelhaul_findPromise", txHash, true)
+	if receipt := h.receiptOf(ctx, found); receipt != nil {
+		status.Receipt = receipt
+	} else {
+		status.Receipt = map[string]json.RawMessage{"promise": found.Promise.AppendJSON(nil)}
 	}
-	if found.Promise == nil {
-		return nil, nil
-	}
-	return h.recordedStatus(ctx, txHash, &found)
+	return status, nil
 }
 
-// recordedStatus returns the status of a promise that an oracle has found.
-func (h history) recordedStatus(ctx context.Context, txHash common.Hash, found *api.FoundPromise) (any, error) {
-	var p promise.Promise
-	parsed, err := fastjson.ParseBytes(found.Promise)
-	if err != nil || p.FromJSON(parsed) != nil {
-		return nil, refusal.Unavailable.Because("an oracle sent a malformed promise; tell the operator")
+// receiptOf returns the receipt of a promise that was found, or nil if no sequencer has its signature.
+func (h history) receiptOf(ctx context.Context, found *resolver.Search) *promise.Receipt {
+	if found.Receipt != nil {
+		return found.Receipt
 	}
-	status := &transactionStatus{Stage: "broken", Receipt: map[string]any{"promise": found.Promise}, Paid: found.Paid}
-	switch found.Status {
-	case "honored":
-		status.Stage = "final"
-	case "pending":
-		if status.Stage, err = h.openStage(ctx, &p); err != nil {
-			return nil, err
-		}
-	}
+	p := found.Promise
 	briefly, cancel := context.WithTimeout(ctx, detailTimeout) // Find needs a leader, and Rebuild does not.
 	defer cancel()
-	receipt, err := h.feed.Find(briefly, txHash, p.Sequence, p.Sequence+1)
-	if receipt == nil && (found.Status != "pending" || errors.Is(err, refusal.Pruned)) { // Otherwise it may not be released.
+	receipt, err := h.feed.Find(briefly, p.Legs[0].TxHash, p.Sequence, p.Sequence+1)
+	if receipt == nil && (found.Status != resolver.Pending || errors.Is(err, refusal.Pruned)) { // Otherwise it may not be released.
 		receipt = h.feed.Rebuild(ctx, p.Sequence, func(first promise.Sequence, count uint32) []byte {
 			var statements hexutil.Bytes
 			h.askOraclesIfQuick(ctx, &statements, "keelhaul_getPromiseLog", hexutil.Uint64(first), hexutil.Uint64(count))
 			return statements
 		})
 	}
-	if receipt != nil && receipt.Promise.Hash() == p.Hash() {
-		status.Receipt = receipt
+	if receipt == nil || receipt.Promise.Hash() != p.Hash() {
+		return nil
 	}
-	return status, nil
-}
-
-// openStage returns the stage of a promise that has no verdict. It is included once each leg's chain shows the leg. It is
-// promised only if a leg is known to be missing, so that the stage never goes back.
-func (h history) openStage(ctx context.Context, p *promise.Promise) (string, error) {
-	var unknown error
-	for _, leg := range p.Legs {
-		isMissing, err := h.isMissing(ctx, leg)
-		if isMissing {
-			return "promised", nil
-		}
-		unknown = cmp.Or(unknown, err)
-	}
-	return "included", unknown
-}
-
-// isMissing reports whether a leg is not in its block, or not yet. The gateway's clock may be slow, so it decides only if
-// the chain does not answer.
-func (h history) isMissing(ctx context.Context, leg promise.Leg) (bool, error) {
-	rules := h.net.Current()
-	chain := rules.ChainByID(leg.ChainID)
-	if chain < 0 {
-		return false, errChainsNotKnown
-	}
-	name := rules.Chains[chain].Name
-	var landed *struct{ BlockNumber hexutil.Uint64 }
-	nodes := jsonrpc.NewHedgedCaller(relayHedgeDelay, h.net.ChainURLs(name))
-	asking, cancel := context.WithTimeout(ctx, legTimeout)
-	defer cancel()
-	err := h.oracles.reads.Do(asking, func() error { return nodes.Call(asking, &landed, "eth_getTransactionReceipt", leg.TxHash) })
-	switch {
-	case err == nil:
-		return landed == nil || promise.BlockNumber(landed.BlockNumber) != leg.BlockNumber, nil
-	case time.Now().UnixMilli() < rules.SealMs(chain, leg.BlockNumber):
-		return true, nil
-	}
-	return false, refusal.Unavailable.Because("it has a promise, but %s does not say now whether block %d has the leg", name, leg.BlockNumber)
+	return receipt
 }
 
 // askOraclesIfQuick makes a call that can only improve an answer. After a failure, result is as it was.
@@ -188,7 +159,11 @@ func (h history) statement(ctx context.Context, p jsonrpc.Params) (any, error) {
 	}
 	if json.Unmarshal(page, &period) == nil && period.Pruned {
 		before := max(period.FromBlock, furtherBlocks+2) - furtherBlocks
-		h.askOraclesIfQuick(ctx, &page, "keelhaul_getStatement", query, before)
+		ctx, cancel := context.WithTimeout(ctx, relayTimeout)
+		defer cancel()
+		if err := resolver.UnlessAllPruned(h.oracles.read(ctx, &page, "keelhaul_getStatement", query, before)); err != nil {
+			return nil, err
+		}
 	}
 	return page, nil
 }

@@ -19,7 +19,7 @@ func TestARestartHoldsOnlyItsChainsRequestsAndThoseThatMustFollowThem(t *testing
 		for _, chainID := range chainIDs {
 			r.Txs = append(r.Txs, ethtx.Tx{ChainID: chainID, From: common.Address{sender}})
 		}
-		return &pendingRequest{replyTarget: replyTarget{kind: r.Kind, units: 1}, request: r, arrived: now}
+		return &pendingRequest{replyTarget: replyTarget{kind: r.Kind, units: 1, request: r}, arrived: now}
 	}
 	before, bundle, after, stranger := requestOf(1, other), requestOf(1, other, restarting), requestOf(1, other), requestOf(2, other)
 	for name, end := range map[string]func(*restartHold) time.Time{

@@ -2,9 +2,11 @@ package gateway
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
@@ -15,6 +17,9 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/internal/gateway/forwarder"
+	"github.com/keelhaul/keelhaul/internal/gateway/resolver"
+	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
+	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -34,7 +39,7 @@ var outcomeReaders = sync.Pool{New: func() any { return new(outcomeReader) }}
 // known has both, and so has the nonce of a sender that is recovering.
 func (r *outcomeReader) replyTo(ended *forwarder.Result[replyTarget]) (any, error) {
 	kind := ended.Tag.kind
-	if ended.Tag.isLimited {
+	if ended.Tag.unlessRepeat != nil {
 		kind = protocol.KindReceipt
 	}
 	result, err := r.read(kind, &ended.Outcome, ended.Batches)
@@ -43,12 +48,55 @@ func (r *outcomeReader) replyTo(ended *forwarder.Result[replyTarget]) (any, erro
 		return ended.Outcome.NextNonce(), err
 	case err != nil:
 		return nil, err
-	case result == nil && ended.Tag.isLimited:
-		return nil, errSenderLimited
+	case result == nil && ended.Tag.unlessRepeat != nil:
+		return nil, ended.Tag.unlessRepeat
 	case ended.Tag.isPayment && ended.Outcome.IsRepeat:
 		return result, refusal.AlreadyKnown
 	}
 	return result, nil
+}
+
+// finish answers a request for a promise that the Forwarder has ended. Every refusal of such a request passes through
+// here, whichever method took it.
+func (g *gateway) finish(target *replyTarget, nonces protocol.Nonces, result any, err error) {
+	if err != nil {
+		refused := &resolver.Refusal{Request: target.request, Err: err, Nonces: nonces, IsPayment: target.isPayment}
+		if refused.NeedsCheck() {
+			go g.finishOnceChecked(*target, refused)
+			return
+		}
+	}
+	g.metrics.count(err)
+	target.reply(result, err)
+}
+
+func (g *gateway) finishOnceChecked(target replyTarget, refused *resolver.Refusal) {
+	timeout := statusTimeout
+	if target.isPayment { // A wallet asks no other gateway, and does not ask again.
+		timeout = max(timeout, forwarder.UnknownAfter-time.Since(target.decoded))
+	}
+	// The call's own task may be serving the other calls of its batch. A client that has closed only its sending side
+	// still waits for the answer.
+	task := ratelimit.Of(target.ctx).NewTask()
+	ctx, cancel := context.WithTimeout(fairqueue.With(context.WithoutCancel(target.ctx), task), timeout)
+	defer cancel()
+	defer context.AfterFunc(ratelimit.Of(ctx).Connection(), cancel)()
+	var result any
+	earlier, err := g.wallets.Resolver.Check(ctx, refused)
+	if earlier != nil {
+		result, err = g.answerWith(ctx, earlier)
+	}
+	task.End()
+	g.metrics.count(err)
+	target.reply(result, err)
+}
+
+// answerWith returns the answer to a request whose only trace is an old promise, of which no leg has landed.
+func (g *gateway) answerWith(ctx context.Context, earlier *resolver.Search) (any, error) {
+	if receipt := g.history.receiptOf(ctx, earlier); receipt != nil {
+		return receipt, nil
+	}
+	return nil, refusal.PromiseBroken.Because("the request was admitted as promise %d", earlier.Promise.Sequence)
 }
 
 // read returns the result or the error with which to answer a request of the given kind.

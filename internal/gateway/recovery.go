@@ -55,7 +55,6 @@ type recoveryQueue struct {
 // A pendingRequest is a request that the gateway has accepted and not yet handed to the Forwarder.
 type pendingRequest struct {
 	replyTarget
-	request *protocol.Request
 	share   ratelimit.Share
 	arrived time.Time // arrived is when the request's time limits began.
 	size    int       // size is an upper bound on len(data).
@@ -66,7 +65,7 @@ type pendingRequest struct {
 func newPendingRequest(ctx context.Context, r *protocol.Request) *pendingRequest {
 	// These are more bytes than the encoding adds to a request, to each of its transactions, and to each range of blocks.
 	const requestOverhead, txOverhead, rangeOverhead = 128, 56, 24
-	p := &pendingRequest{replyTarget: replyTarget{ctx: ctx, kind: r.Kind}, request: r, size: requestOverhead}
+	p := &pendingRequest{replyTarget: replyTarget{ctx: ctx, kind: r.Kind, request: r}, size: requestOverhead}
 	p.share = ratelimit.Of(ctx).Share()
 	r.MayWait = true
 	r.Client, r.Connection = ratelimit.Of(ctx).Identity()
@@ -286,10 +285,12 @@ func (g *gateway) checkPromiseRequest(now time.Time, p *pendingRequest) {
 	g.metrics.decode.Observe(now.Sub(p.arrived).Seconds())
 	p.sender = p.request.Txs[0].From
 	p.decoded = now
-	if p.err == nil && !g.senderLimits.Allow(now, p.sender) {
-		// The request may be a repeat, which must get its promise whatever the rate.
-		p.isLimited = true
-		p.data, p.hints = protocol.AppendRequest(nil, receiptLookupFor(p.request)), nil
+	if p.err == nil && p.unlessRepeat == nil && !g.senderLimits.Allow(now, p.sender) {
+		p.unlessRepeat = errSenderLimited
+	}
+	if p.err == nil && p.unlessRepeat != nil {
+		lookUp := &protocol.Request{Kind: protocol.KindReceipt, ID: p.request.DeriveID(), AnySalt: p.request.AnySalt}
+		p.data, p.hints = protocol.AppendRequest(nil, lookUp), nil
 	}
 	if p.err != nil {
 		g.metrics.count(p.err)

@@ -92,6 +92,15 @@ func (r *Request) BlocksOn(chainID uint64) BlockRange {
 	return BlockRange{}
 }
 
+// DeriveID returns the ID of a request for a promise whose transactions have been recovered.
+func (r *Request) DeriveID() common.Hash {
+	hashes := make([]common.Hash, len(r.Txs))
+	for i := range r.Txs {
+		hashes[i] = r.Txs[i].Hash
+	}
+	return promise.RequestID(hashes, r.Salt)
+}
+
 // NamesFirstBlock reports whether the request has a lowest acceptable block on any chain.
 func (r *Request) NamesFirstBlock() bool {
 	return slices.ContainsFunc(r.Blocks, func(blocks BlockRange) bool { return blocks.Min > 0 })

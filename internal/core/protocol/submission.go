@@ -139,7 +139,23 @@ type Outcome struct {
 	Amount *uint256.Int `pb:"11"`
 	// Quote is the answer to a request for one.
 	Quote *Quote `pb:"110"`
+	// Nonces comes with the refusal of a request for a promise.
+	Nonces Nonces `pb:"170"`
 }
+
+// Nonces is what the book knows of the nonces of a request that it refuses.
+type Nonces uint8
+
+const (
+	// NoncesUnchecked means that no book has said anything of them.
+	NoncesUnchecked Nonces = iota
+	// NoncesFree proves that none of the request's transactions is promised or in a block.
+	NoncesFree
+	// NoncesTaken means that one of them is promised or spent, to that transaction or to another.
+	NoncesTaken
+	// NoncesUnknown means that the book has promised none of them, but lacks a chain's accounts, as after an override.
+	NoncesUnknown
+)
 
 // Ticket returns the number by which a later Answer names the request. It is valid only with WaitMs.
 func (o *Outcome) Ticket() uint64 { return o.Number }

@@ -29,7 +29,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/gateway/forwarder"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/gateway/resolver"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
@@ -50,8 +50,6 @@ const (
 	// maxWholeBlockReads is how many such calls may be under way. The chain renders only a few blocks at once, and the
 	// calls that wait there would otherwise take all places for reads, each for seconds.
 	maxWholeBlockReads = jsonrpc.MaxReads / 8
-	// oracleHedgeDelay is how long a call waits for one oracle before the next oracle is asked too.
-	oracleHedgeDelay = 250 * time.Millisecond
 )
 
 // relayedMethods lists the methods that are passed on to the chain's node.
@@ -69,22 +67,16 @@ var relayedMethods = []string{
 
 // A Backend takes a wallet's requests to the sequencers. The gateway implements it.
 type Backend interface {
+	resolver.Sequencers
 	// Promise forwards a request, after all earlier requests. The request's transactions must be checked, and their
 	// senders recovered. Promise does not wait. It calls reply once, on any goroutine, with a receipt or an error.
 	// If another call has won the promise, reply gets both the receipt and refusal.AlreadyKnown. The request is not
-	// sent after ctx has ended.
+	// sent after ctx has ended. A refusal has passed resolver.Resolver.Check.
 	Promise(ctx context.Context, request *protocol.Request, reply func(*promise.Receipt, error))
 	// SendBundle is eth_sendBundle, for a bundle that waits for a gap in its nonces as a transaction does.
 	SendBundle(ctx context.Context, params []*fastjson.Value) (jsonrpc.Start, error)
 	// Balance returns an address's balance on a chain after all open promises, which is what a request may spend.
 	Balance(ctx context.Context, chain int, address common.Address) (*uint256.Int, error)
-	// Nonce returns the sender's next nonce on a chain, counting open promises. If one of those may have missed its
-	// block, it returns that nonce and refusal.SenderRecovering.
-	Nonce(ctx context.Context, chain int, sender common.Address) (uint64, error)
-	// LatestReceipt returns the receipt of a transaction's newest promise, or nil if it has no recent one.
-	LatestReceipt(ctx context.Context, txHash common.Hash) (*promise.Receipt, error)
-	// CommitCursor returns the end of a chain's promised legs, as of the leader's last answer or later.
-	CommitCursor(ctx context.Context, chain int) (protocol.Cursor, error)
 }
 
 // An endpoint implements Ethereum's JSON-RPC methods for one chain.
@@ -102,40 +94,34 @@ type endpoint struct {
 	reads *fairqueue.Queue
 	// wholeBlockReads enforces maxWholeBlockReads. A call that has its permit then takes one of reads too.
 	wholeBlockReads *fairqueue.Queue
-	oracles         *jsonrpc.HedgedCaller
+	resolver        *resolver.Resolver
 	// sendTimeout limits a send that does not wait in the book. Only tests change it.
 	sendTimeout time.Duration
 	// pollTimeout is the constant of that name, except in tests.
 	pollTimeout time.Duration
 	// headerPolls lets the calls that wait for the same block share one polling loop.
 	headerPolls singleflight.Group
-	// These enforce maxSending, maxOracleCalls and maxResending.
-	sending, oracleCalls *semaphore.Weighted
-	resending            sharedPlaces
+	// sending enforces maxSending.
+	sending *semaphore.Weighted
 }
 
-func newEndpoint(net *config.Network, chain int, backend Backend) *endpoint {
+func (all *Endpoints) newEndpoint(chain int) *endpoint {
+	net := all.net
 	return &endpoint{
-		backend:     backend,
+		backend:     all.backend,
 		genesis:     net.Current(),
 		sealMs:      func(block promise.BlockNumber) int64 { return net.Current().SealMs(chain, block) },
 		chain:       chain,
 		name:        net.Current().Chains[chain].Name,
 		nodes:       newChainNodes(net.ChainURLs(net.Current().Chains[chain].Name)),
 		reads:       jsonrpc.NewReadQueue(),
-		oracles:     jsonrpc.NewHedgedCaller(oracleHedgeDelay, net.CallURLs(config.Oracle)),
+		resolver:    all.Resolver,
 		sendTimeout: forwarder.UnknownAfter,
 		pollTimeout: pollTimeout,
 		sending:     semaphore.NewWeighted(maxSending),
-		oracleCalls: semaphore.NewWeighted(maxOracleCalls),
 
 		wholeBlockReads: fairqueue.NewQueue(maxWholeBlockReads),
 	}
-}
-
-// Server returns the handler for /chain/NAME of the chain with that index.
-func Server(net *config.Network, chain int, backend Backend) *jsonrpc.Server {
-	return newEndpoint(net, chain, backend).server()
 }
 
 func (e *endpoint) server() *jsonrpc.Server {

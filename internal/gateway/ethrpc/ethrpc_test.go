@@ -27,6 +27,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/gateway/forwarder"
+	"github.com/keelhaul/keelhaul/internal/gateway/resolver"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
@@ -35,6 +37,45 @@ import (
 
 // fakeDeadline is the deadline of every promise of a fake leader.
 const fakeDeadline = 30
+
+// A checkingBackend has the refusals of a fake leader checked, as a gateway has.
+type checkingBackend struct {
+	Backend
+	resolver *resolver.Resolver
+}
+
+func (b *checkingBackend) Promise(ctx context.Context, r *protocol.Request, reply func(*promise.Receipt, error)) {
+	b.Backend.Promise(ctx, r, func(receipt *promise.Receipt, err error) {
+		refused := &resolver.Refusal{Request: r, Err: err, IsPayment: true}
+		if !refused.NeedsCheck() {
+			reply(receipt, err)
+			return
+		}
+		go func() {
+			ctx, cancel := context.WithTimeout(ctx, forwarder.UnknownAfter)
+			defer cancel()
+			_, err := b.resolver.Check(ctx, refused)
+			reply(nil, err)
+		}()
+	})
+}
+
+func (*checkingBackend) WereOverridden() bool { return false }
+
+func (*checkingBackend) ReceiptAfter(context.Context, common.Hash, promise.Sequence) (*promise.Receipt, error) {
+	return nil, nil
+}
+
+func newEndpoint(network *config.Network, chain int, leader Backend) *endpoint {
+	backend := &checkingBackend{Backend: leader}
+	all := NewEndpoints(network, backend)
+	backend.resolver = all.Resolver
+	return all.of(chain)
+}
+
+func Server(network *config.Network, chain int, leader Backend) *jsonrpc.Server {
+	return newEndpoint(network, chain, leader).server()
+}
 
 // A fakeNetwork stands in for the sequencers, an oracle and a chain, and knows one sender.
 type fakeNetwork struct {
@@ -149,7 +190,7 @@ func (w *fakeNetwork) decide(r *protocol.Request) (*promise.Receipt, error) {
 	i := len(w.promises)
 	w.promises = append(w.promises, promise.Promise{
 		Sequence: promise.Sequence(i), RequestID: id, Deadline: fakeDeadline,
-		Legs: []promise.Leg{{TxHash: tx.Hash, BlockNumber: w.sealed + 1, Position: promise.Position(i)}},
+		Legs: []promise.Leg{{ChainID: tx.ChainID, TxHash: tx.Hash, BlockNumber: w.sealed + 1, Position: promise.Position(i)}},
 	})
 	w.nonce++
 	return &promise.Receipt{Promise: w.promises[i]}, nil
@@ -314,7 +355,7 @@ func TestSyncReportsANonceGapAsEIP7966Does(t *testing.T) {
 type promisingBackend struct{ Backend }
 
 func (promisingBackend) Promise(_ context.Context, r *protocol.Request, reply func(*promise.Receipt, error)) {
-	leg := promise.Leg{BlockNumber: promise.BlockNumber(r.Txs[0].Nonce)}
+	leg := promise.Leg{ChainID: 7001, BlockNumber: promise.BlockNumber(r.Txs[0].Nonce)}
 	reply(&promise.Receipt{Promise: promise.Promise{Legs: []promise.Leg{leg}}}, nil)
 }
 
@@ -331,7 +372,7 @@ func TestResendsThatWaitForAnOracleHoldUpNoNewTransaction(t *testing.T) {
 	answers := make(chan error, maxSending)
 	for i := range maxSending {
 		e.send(t.Context(), &ethtx.Tx{Nonce: 1}, func(_ *promise.Receipt, err error) { answers <- err })
-		if i < maxResending {
+		if i < resolver.MaxChecks {
 			continue
 		}
 		if err := <-answers; !errors.Is(err, refusal.OutcomeUnknown) {

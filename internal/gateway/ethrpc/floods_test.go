@@ -10,6 +10,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/gateway/resolver"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/promise"
@@ -56,27 +57,23 @@ func TestAFloodOfResendsLeavesRoomForAnotherClientsResend(t *testing.T) {
 	e := endpointBefore(t, config.Oracle, slowOracle)
 	e.sendTimeout = time.Hour
 	flooder, other := newClient(t), newClient(t)
-	answers := make(chan error, maxResending+2)
+	answers := make(chan error, resolver.MaxChecks+2)
 	resend := func(client context.Context) {
 		e.send(client, &ethtx.Tx{Nonce: 1}, func(_ *promise.Receipt, err error) { answers <- err })
 	}
-	held := func() int {
-		e.resending.mu.Lock()
-		defer e.resending.mu.Unlock()
-		return e.resending.taken
-	}
+	held := e.resolver.Checks
 	awaitPlacesOrAnswers := func(resends int) {
 		for held()+len(answers) < resends {
 			time.Sleep(time.Millisecond)
 		}
 	}
-	for range maxResending + 1 {
+	for range resolver.MaxChecks + 1 {
 		resend(flooder)
 	}
-	awaitPlacesOrAnswers(maxResending + 1)
+	awaitPlacesOrAnswers(resolver.MaxChecks + 1)
 	flood := held()
 	resend(other)
-	awaitPlacesOrAnswers(maxResending + 2)
+	awaitPlacesOrAnswers(resolver.MaxChecks + 2)
 	if flood != 4096 || held() != flood+1 {
 		t.Errorf("one address holds %d places for resends, and another gets %d", flood, held()-flood)
 	}

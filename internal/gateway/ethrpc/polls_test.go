@@ -283,7 +283,9 @@ func atSilentChain(call func(context.Context, *endpoint)) func(context.Context, 
 func TestAResendToASilentChainCostsNoWebSocketItsConnection(t *testing.T) {
 	t.Parallel()
 	for _, call := range []func(context.Context, *endpoint){
-		func(ctx context.Context, e *endpoint) { _, _ = e.hasMissedOnChain(ctx, new(promise.Leg)) },
+		func(ctx context.Context, e *endpoint) {
+			_, _ = e.resolver.HasMissed(ctx, &promise.Promise{Legs: []promise.Leg{{ChainID: e.genesis.Chains[0].ChainID}}}, true)
+		},
 		func(ctx context.Context, e *endpoint) { _, _ = e.chainReceipt(ctx, common.Hash{}) },
 	} {
 		socket, _ := connectDuringAPoll(t, 3*callTimeout/silenceDivisor, atSilentChain(call))

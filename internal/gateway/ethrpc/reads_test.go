@@ -89,7 +89,7 @@ func newReadRig(t *testing.T) *readRig {
 		"eth_getHeaderByNumber":     r.header,
 		"keelhaul_getLegBlock": func(_ context.Context, p jsonrpc.Params) (any, error) {
 			var hash common.Hash
-			err := p.Bind(&hash)
+			err := p[:1].Bind(&hash)
 			if open := r.openLeg.Load(); open != nil && *open == hash {
 				return hexutil.Uint64(1 << 30), nil
 			}
@@ -110,8 +110,11 @@ func newReadRig(t *testing.T) *readRig {
 		"eth_getRawTransactionByHash": onceIncluded("raw"),
 	}))
 	t.Cleanup(chain.Close)
+	oracle := httptest.NewServer(jsonrpc.Handler(jsonrpc.Methods{"keelhaul_findPromise": answer(func() any { return struct{}{} })}))
+	t.Cleanup(oracle.Close)
 	r.network = &config.Network{Genesis: g, Topology: config.Topology{Nodes: []config.Node{
 		{Name: "ferrow", Role: config.ChainRole, HTTP: chain.Listener.Addr().String()},
+		{Role: config.Oracle, HTTP: oracle.Listener.Addr().String()},
 	}}}
 	gateway := httptest.NewServer(Server(r.network, 0, r))
 	t.Cleanup(gateway.Close)
@@ -140,7 +143,7 @@ func (r *readRig) LatestReceipt(_ context.Context, hash common.Hash) (*promise.R
 	if hash == (common.Hash{}) || hash == bundleLeg {
 		return nil, nil
 	}
-	legs := []promise.Leg{{ChainID: r.chainID, BlockNumber: promisedBlock}}
+	legs := []promise.Leg{{ChainID: r.chainID, BlockNumber: promisedBlock, TxHash: hash}}
 	return &promise.Receipt{Promise: promise.Promise{Legs: legs}}, nil
 }
 
@@ -155,7 +158,7 @@ func (r *readRig) Promise(_ context.Context, request *protocol.Request, reply fu
 		return
 	}
 	r.requests.Add(1)
-	reply(&promise.Receipt{Promise: promise.Promise{Legs: []promise.Leg{{BlockNumber: 1 << 30}}}}, nil)
+	reply(&promise.Receipt{Promise: promise.Promise{Legs: []promise.Leg{{ChainID: r.chainID, BlockNumber: 1 << 30}}}}, nil)
 }
 
 // Nonce counts three promised transactions for every sender.

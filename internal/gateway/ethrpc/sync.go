@@ -14,6 +14,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/gateway/resolver"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
@@ -113,7 +114,7 @@ func (e *endpoint) awaitInclusion(
 			return landed, nil
 		}
 		mayBeJudged := time.Since(seal).Milliseconds() >= e.genesis.SettlementBlockMs
-		if !mayBeJudged || e.verdict(polling, p) != "broken" {
+		if !mayBeJudged || e.resolver.JudgedFate(polling, p) != resolver.Absent {
 			continue
 		}
 		missed := p.Legs[0].BlockNumber

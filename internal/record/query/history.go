@@ -1,9 +1,11 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -34,16 +36,34 @@ const (
 type history struct {
 	*Service
 	index *finder.Index
-	scan  *recordstore.Scan // Each query sets it, in its own copy of the history.
+	// inherited returns the promises that a successor has judged in its block 1.
+	inherited func() map[common.Hash][]*promise.Promise
+	scan      *recordstore.Scan // Each query sets it, in its own copy of the history.
 }
 
 // MethodsWith returns Methods, and those that need an index.
 func (q *Service) MethodsWith(index *finder.Index) jsonrpc.Methods {
 	h, methods := history{Service: q, index: index}, q.Methods()
+	h.inherited = sync.OnceValue(q.indexInherited)
 	methods["keelhaul_findPromise"] = h.findPromise
 	methods["keelhaul_getStatement"] = h.getStatement
 	methods["keelhaul_getPromiseLog"] = h.getPromiseLog
 	return methods
+}
+
+// indexInherited returns the promises that a predecessor has left open, by the hashes of their legs.
+func (q *Service) indexInherited() map[common.Hash][]*promise.Promise {
+	if q.genesis.Succession == nil {
+		return nil
+	}
+	inheritance, _ := record.DecodeInheritance(q.genesis.Succession.Inheritance()) // The rules have decoded it before.
+	byHash := map[common.Hash][]*promise.Promise{}
+	for i, p := range inheritance.Open {
+		for _, leg := range p.Legs {
+			byHash[leg.TxHash] = append(byHash[leg.TxHash], &inheritance.Open[i])
+		}
+	}
+	return byHash
 }
 
 // find is finder.Index.Find, once the index has had the time to reach block last.
@@ -82,25 +102,32 @@ func (j *judgedPromise) statusAt(height uint64) string {
 	return "broken"
 }
 
+// addVerdict completes a judgedPromise.
+func (h history) addVerdict(j *judgedPromise) error {
+	hash := j.Hash()
+	_, err := h.answer(func(s *rules.State) (_ any, err error) {
+		j.verdict, err = h.store.VerdictThrough(h.scan, s, j.Sequence, hash)
+		j.owed = s.Ledger.Owed(hash)
+		return nil, err
+	})
+	if errors.Is(err, refusal.Pruned) {
+		return nil
+	}
+	return err
+}
+
 // promisesAt returns the wanted promises of a place. Of the claims, it returns those that have taken effect.
 func (h history) promisesAt(place finder.Place, isWanted func(*promise.Promise) bool) (found []judgedPromise, err error) {
 	add := func(p *promise.Promise) bool {
 		if !isWanted(p) {
 			return true
 		}
-		j, hash := judgedPromise{Promise: *p}, p.Hash()
+		j := judgedPromise{Promise: *p}
 		j.Legs = slices.Clone(p.Legs)
 		if place.Part() != finder.Claims {
 			h.scan.Current, h.scan.CurrentAt = &j.Promise, place.Block()
 		}
-		_, err = h.answer(func(s *rules.State) (_ any, err error) {
-			j.verdict, err = h.store.VerdictThrough(h.scan, s, p.Sequence, hash)
-			j.owed = s.Ledger.Owed(hash)
-			return nil, err
-		})
-		if errors.Is(err, refusal.Pruned) {
-			err = nil
-		}
+		err = h.addVerdict(&j)
 		if j.verdict != nil || place.Part() != finder.Claims {
 			found = append(found, j)
 		}
@@ -129,21 +156,22 @@ func (h history) promisesAt(place finder.Place, isWanted func(*promise.Promise) 
 func (h history) findPromise(ctx context.Context, p jsonrpc.Params) (any, error) {
 	var txHash common.Hash
 	var mustKnow *bool
-	if err := p.Bind(&txHash, &mustKnow); err != nil {
+	var options api.FindOptions
+	if err := p.Bind(&txHash, &mustKnow, new(&options)); err != nil {
 		return nil, err
 	}
 	h.scan = h.blocks.NewScan()
 	return h.current(ctx, func() (any, bool, error) {
-		found, err := h.newestPromise(ctx, txHash)
+		found, err := h.newestPromise(ctx, txHash, options.RequestID)
 		if err == nil && found.Promise == nil && found.IsPruned && mustKnow != nil && *mustKnow {
 			err = refusal.Pruned
 		}
-		return found, err == nil && found.Status != "honored", err
+		return found, err == nil && found.Status != "honored" && !options.MayBeBehind, err
 	})
 }
 
 // newestPromise returns the promise with the highest number that has a transaction as a leg.
-func (h history) newestPromise(ctx context.Context, txHash common.Hash) (*api.FoundPromise, error) {
+func (h history) newestPromise(ctx context.Context, txHash common.Hash, requestID *common.Hash) (*api.FoundPromise, error) {
 	if !h.Ready() {
 		return nil, errCatchingUp
 	}
@@ -155,10 +183,21 @@ func (h history) newestPromise(ctx context.Context, txHash common.Hash) (*api.Fo
 	}
 	var newest *judgedPromise
 	var newestAt uint64
+	isWanted := func(p *promise.Promise) bool {
+		hasLeg := slices.ContainsFunc(p.Legs, func(leg promise.Leg) bool { return leg.TxHash == txHash })
+		return hasLeg && (requestID == nil || p.RequestID == *requestID)
+	}
+	for _, p := range h.inherited()[txHash] {
+		j := &judgedPromise{Promise: *p}
+		if err := h.addVerdict(j); err != nil {
+			return nil, err
+		}
+		if isWanted(p) && j.verdict != nil && (newest == nil || p.Sequence > newest.Sequence) {
+			newest = j
+		}
+	}
 	for _, place := range places {
-		promises, err := h.promisesAt(place, func(p *promise.Promise) bool {
-			return slices.ContainsFunc(p.Legs, func(leg promise.Leg) bool { return leg.TxHash == txHash })
-		})
+		promises, err := h.promisesAt(place, isWanted)
 		if err != nil && !errors.Is(err, refusal.Pruned) {
 			return nil, err
 		}
@@ -170,11 +209,17 @@ func (h history) newestPromise(ctx context.Context, txHash common.Hash) (*api.Fo
 		fairqueue.Of(ctx).Yield()
 	}
 	found := &api.FoundPromise{Recorded: quantity(head.Recorded), IsPruned: first > 1}
-	if newest != nil {
+	if found.IsPruned || h.genesis.Succession != nil {
+		sinceMs, _ := h.blocks.TimeOf(first) // It may just have been pruned.
+		found.SinceMs = quantity(cmp.Or(sinceMs, uint64(time.Now().UnixMilli())))
+	}
+	mayBeRenewed := newestAt == 0 && found.IsPruned // A pruned block may have had a successor of the inherited promise.
+	if newest != nil && !mayBeRenewed {
 		found.Promise, found.Status = newest.AppendJSON(nil), newest.statusAt(h.store.Head().Height)
 	}
 	if found.Status == "broken" {
 		found.Paid = hexutil.Big(*new(uint256.Int).Sub(&newest.verdict.Penalty, &newest.owed).ToBig())
+		found.Missed, found.JudgedAt = newest.verdict.Missed, quantity(newest.verdict.JudgedAt)
 	}
 	if n := len(unsearched); n > 0 && unsearched[n-1].Last > newestAt && found.Status != "honored" {
 		return nil, errUnsearched(unsearched[n-1])

@@ -102,6 +102,8 @@ type Decision struct {
 	Chain uint8
 	// Leg is the index of the transaction that a refusal concerns.
 	Leg uint8
+	// Nonces comes with the refusal of a request for a promise.
+	Nonces protocol.Nonces
 	// WaitMs, if it is not 0, means that the request waits in the book, for at most that much longer.
 	WaitMs uint32
 	// Number has one of four meanings:
@@ -360,11 +362,11 @@ func (b *Book) judge(e *Entry, r *protocol.Request) (id *common.Hash, decision D
 	}
 	switch {
 	case r.Objection != refusal.None && b.Rules >= Rules8:
-		return id, Decision{Refusal: r.Objection, Leg: r.ObjectingLeg}
+		return id, b.preferSpentNonce(r.Txs, Decision{Refusal: r.Objection, Leg: r.ObjectingLeg})
 	case e.Stale || b.isTooFarAhead() || b.broken.has(id, b.ClockMs):
 		// With a stale settlement status, no deadline can be set. A request whose promise has broken must not get a
 		// second promise; FindEarlier will find the first one.
-		return id, Decision{Refusal: refusal.Unavailable}
+		return id, b.preferSpentNonce(r.Txs, Decision{Refusal: refusal.Unavailable})
 	case b.hasExpired(r):
 		return id, b.unlessForgotten(r.Txs, b.refuseExpired(r))
 	}
@@ -374,10 +376,14 @@ func (b *Book) judge(e *Entry, r *protocol.Request) (id *common.Hash, decision D
 	return id, decision
 }
 
-// orEarlierPromise lets an earlier promise of the request replace a decision that is no promise.
+// orEarlierPromise lets an earlier promise of the request replace a decision that is no promise. Every refusal of a
+// request passes through here.
 func (b *Book) orEarlierPromise(r *protocol.Request, decision Decision) Decision {
 	if decision.Batch != nil {
 		return decision
+	}
+	if r.Kind == protocol.KindPromise && decision.Refusal != refusal.None {
+		decision.Nonces = b.noncesOf(r)
 	}
 	id := &r.ID
 	if r.Renews {

@@ -102,3 +102,18 @@ func (b *Book) checkNoncesAreFree(r *protocol.Request) Decision {
 	}
 	return Decision{}
 }
+
+// noncesOf tells a gateway whether a refusal may hide a payment. No promise depends on it.
+func (b *Book) noncesOf(r *protocol.Request) protocol.Nonces {
+	nonces := protocol.NoncesFree
+	for i := range r.Txs {
+		switch tx, index := &r.Txs[i], b.indexOf(r.Txs[i].ChainID); {
+		case index < 0: // No transaction of that chain has ever been admitted.
+		case !b.chains[index].hasTrueAccounts():
+			nonces = protocol.NoncesUnknown
+		case tx.Nonce < b.chains[index].nextNonce(tx.From):
+			return protocol.NoncesTaken
+		}
+	}
+	return nonces
+}

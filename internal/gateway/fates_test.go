@@ -1,0 +1,237 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/keelhaul/keelhaul/internal/core/ethtx/txtest"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// A past is what has become of one transaction, which the leader no longer finds, and what the sources still know of it.
+type past struct {
+	// verdict is that of its promise for block 5, or "" if it had none. atDeadline says when that was judged.
+	verdict    string
+	atDeadline bool
+	// hasLanded and isReplaced say which transaction has its nonce, if any.
+	hasLanded, isReplaced bool
+	// refused and nonces are the book's answer to the request.
+	refused refusal.Reason
+	nonces  protocol.Nonces
+	// isLost means that an override has lost the promise.
+	isLost bool
+	// pruned and away list the names of nodes. hasGap means that the chain's index of pruned blocks lacks block 5.
+	pruned, away string
+	hasGap       bool
+}
+
+var (
+	oldTx      = txtest.Transfer(ferrow, 0)
+	oldPromise = promise.Promise{
+		Sequence: 1, Deadline: 30, RequestID: promise.RequestID([]common.Hash{oldTx.Hash()}, common.Hash{}),
+		Legs: []promise.Leg{{ChainID: ferrow, BlockNumber: 5, TxHash: oldTx.Hash()}},
+	}
+)
+
+func always(result any, err error) jsonrpc.Method {
+	return func(context.Context, jsonrpc.Params) (any, error) { return result, err }
+}
+
+func (p past) nextNonce() uint64 {
+	if p.hasLanded || p.isReplaced {
+		return 1
+	}
+	return 0
+}
+
+func (p past) chain() jsonrpc.Methods {
+	found, block := always(nil, nil), always(nil, nil)
+	switch {
+	case p.hasGap:
+		found, block = always(nil, refusal.Pruned), always(nil, refusal.Pruned)
+	case p.hasLanded && strings.Contains(p.pruned, "ferrow"):
+		found, block = always(nil, refusal.Pruned), always("0x5", nil)
+	case p.hasLanded:
+		found, block = always(map[string]string{"blockNumber": "0x5"}, nil), always("0x5", nil)
+	}
+	return jsonrpc.Methods{
+		"eth_getTransactionReceipt": found, "eth_getTransactionByHash": found, "keelhaul_getLegBlock": block,
+		"eth_blockNumber": always("0x8", nil), "eth_getHeaderByNumber": always(struct{}{}, nil),
+		"keelhaul_hasReached": always(true, nil), "keelhaul_isLatestPayment": always(false, nil),
+		"eth_getTransactionCount": always(hexutil.Uint64(p.nextNonce()), nil),
+	}
+}
+
+func (p past) oracle(name string) jsonrpc.Methods {
+	isPruned := strings.Contains(p.pruned, name)
+	found := map[string]any{"recorded": "0x1", "pruned": isPruned}
+	switch {
+	case isPruned:
+		found["sinceMs"] = "0x1000"
+	case p.verdict == "broken" && p.atDeadline:
+		found["missed"], found["judgedAt"] = 1, hexutil.Uint64(oldPromise.Deadline)
+	case p.verdict == "broken":
+		found["missed"], found["judgedAt"] = 1, "0x9"
+	}
+	if p.verdict != "" && !isPruned && !p.isLost {
+		found["promise"], found["status"] = json.RawMessage(oldPromise.AppendJSON(nil)), p.verdict
+	}
+	return jsonrpc.Methods{"keelhaul_findPromise": func(_ context.Context, params jsonrpc.Params) (any, error) {
+		if isPruned && len(params) > 1 && string(params[1]) == "true" {
+			return nil, refusal.Pruned
+		}
+		return found, nil
+	}}
+}
+
+func (p past) decide(r *protocol.Request) protocol.Outcome {
+	switch {
+	case r.Kind == protocol.KindNonce && p.nonces == protocol.NoncesUnknown:
+		return protocol.Outcome{Refusal: refusal.Unavailable}
+	case r.Kind != protocol.KindPromise:
+		return protocol.Outcome{Number: p.nextNonce()}
+	case r.ExpiresAtMs != 0 && p.nonces == protocol.NoncesFree:
+		return protocol.Outcome{Refusal: refusal.Expired, Nonces: p.nonces}
+	}
+	return protocol.Outcome{Refusal: p.refused, Nonces: p.nonces, Number: p.nextNonce()}
+}
+
+// start returns a gateway in front of the sources that are not away.
+func (p past) start(t *testing.T) *testNetwork {
+	s := newTestNetwork(t)
+	nodes := map[string]jsonrpc.Methods{"oracle-1": p.oracle("oracle-1"), "oracle-2": p.oracle("oracle-2"), "ferrow": p.chain()}
+	for _, other := range s.Genesis.Chains[1:] {
+		nodes[other.Name] = past{}.chain()
+	}
+	for name, methods := range nodes {
+		if !strings.Contains(p.away, name) {
+			s.serve(name, methods)
+		}
+	}
+	leader := &fakeLeader{epoch: 1, next: 2, script: p.decide}
+	if p.isLost {
+		leader.log = 1
+	}
+	s.startLeader("sequencer-1", leader)
+	return s
+}
+
+// gist returns an answer in one word.
+func (r response) gist() string {
+	if r.Error != nil {
+		return r.Error.Data.Reason
+	}
+	var result *struct {
+		Stage string
+		Legs  []string
+	}
+	if json.Unmarshal(r.Result, &result) != nil || result == nil {
+		return string(r.Result)
+	}
+	return strings.Join(append([]string{cmp.Or(result.Stage, "found")}, result.Legs...), ":")
+}
+
+func TestEveryEntranceTellsTheFateOfAnOldRequest(t *testing.T) {
+	raw, hash := quoted(oldTx), fmt.Sprintf("[%q]", oldTx.Hash())
+	entrances := [][3]string{
+		{"/", "keelhaul_promise", `[{"txs":[` + raw + `]}]`},
+		{"/", "keelhaul_promise", `[{"txs":[` + raw + `],"expiresAtMs":"0x1"}]`},
+		{"/", "eth_sendBundle", `[{"txs":[` + raw + `],"maxTimestamp":1}]`},
+		{"/chain/ferrow", "eth_sendRawTransaction", "[" + raw + "]"},
+		{"/chain/ferrow", "eth_sendRawTransactionSync", "[" + raw + "]"},
+		{"/chain/ferrow", "eth_getTransactionByHash", hash},
+		{"/", "keelhaul_getTransactionStatus", hash},
+	}
+	const (
+		free, taken, unknown = protocol.NoncesFree, protocol.NoncesTaken, protocol.NoncesUnknown
+		tooLow, lagging      = refusal.NonceTooLow, refusal.ChainLagging
+		oracles              = "oracle-1 oracle-2"
+		// These are the answers to the five sends. A dash skips a look-up that would wait for its source.
+		paid     = "nonce_too_low nonce_too_low nonce_too_low already_known already_known "
+		replaced = "nonce_too_low nonce_too_low nonce_too_low nonce_too_low nonce_too_low "
+		unsent   = "chain_lagging expired block_full chain_lagging chain_lagging "
+		broken   = "chain_lagging promise_broken promise_broken chain_lagging chain_lagging "
+		inDoubt  = "unavailable unavailable unavailable outcome_unknown outcome_unknown "
+	)
+	for name, c := range map[string]struct {
+		past
+		want string
+	}{
+		"new":                       {past{refused: lagging, nonces: free}, unsent + "null null"},
+		"new, chain away":           {past{refused: lagging, nonces: free, away: "ferrow"}, unsent + "- null"},
+		"new, oracle away":          {past{refused: lagging, nonces: free, away: "oracle-1"}, unsent + "null null"},
+		"new, after an override":    {past{refused: lagging, nonces: unknown, isLost: true}, "chain_lagging chain_lagging block_full chain_lagging chain_lagging null null"},
+		"new, record pruned":        {past{refused: lagging, nonces: free, pruned: oracles}, "chain_lagging pruned - - - null null"},
+		"paid":                      {past{verdict: "honored", hasLanded: true, refused: tooLow, nonces: taken}, paid + "found final"},
+		"paid, bound":               {past{verdict: "honored", hasLanded: true, refused: refusal.BundleRequired, nonces: taken}, paid + "found final"},
+		"paid, bound, older leader": {past{verdict: "honored", hasLanded: true, refused: refusal.BundleRequired}, paid + "found final"},
+		"paid, settlement away":     {past{verdict: "honored", hasLanded: true, refused: refusal.Unavailable, nonces: taken}, paid + "found final"},
+		"paid, chain away":          {past{verdict: "honored", hasLanded: true, refused: tooLow, nonces: taken, away: "ferrow"}, paid + "- final"},
+		"paid, oracles away":        {past{verdict: "honored", hasLanded: true, refused: tooLow, nonces: taken, away: oracles}, paid + "found unavailable"},
+		"paid, gap in the index":    {past{verdict: "honored", hasLanded: true, refused: tooLow, nonces: taken, hasGap: true}, paid + "pruned final"},
+		"paid, all pruned":          {past{verdict: "honored", hasLanded: true, refused: tooLow, nonces: taken, pruned: oracles + " ferrow"}, paid + "pruned pruned"},
+		"paid, archived":            {past{verdict: "honored", hasLanded: true, refused: tooLow, nonces: taken, pruned: "oracle-1"}, paid + "found final"},
+		"paid, archive away":        {past{verdict: "honored", hasLanded: true, refused: tooLow, nonces: taken, pruned: "oracle-1", away: "oracle-2"}, paid + "found unavailable"},
+		"paid, lost":                {past{hasLanded: true, refused: lagging, nonces: unknown, isLost: true}, paid + "found pruned"},
+		"paid, lost, chain away":    {past{hasLanded: true, refused: lagging, nonces: unknown, isLost: true, away: "ferrow"}, inDoubt + "- unavailable"},
+		"paid, lost, gap":           {past{hasLanded: true, refused: lagging, nonces: unknown, isLost: true, hasGap: true}, inDoubt + "pruned pruned"},
+		"replaced":                  {past{isReplaced: true, refused: tooLow, nonces: taken}, replaced + "null null"},
+		"replaced, chain away":      {past{isReplaced: true, refused: tooLow, nonces: taken, away: "ferrow"}, "nonce_too_low nonce_too_low block_full nonce_too_low nonce_too_low - null"},
+		"replaced, override":        {past{isReplaced: true, refused: lagging, nonces: unknown, isLost: true}, replaced + "null null"},
+		"replaced after a miss":     {past{verdict: "broken", isReplaced: true, refused: refusal.SenderRecovering, nonces: taken}, replaced + "promise_broken broken:missed"},
+		"missed":                    {past{verdict: "broken", refused: lagging, nonces: free}, broken + "promise_broken broken:missed"},
+		"missed, chain away":        {past{verdict: "broken", refused: lagging, nonces: free, away: "ferrow"}, broken + "- broken:missed"},
+		"missed, oracles away":      {past{verdict: "broken", refused: lagging, nonces: free, away: oracles}, "chain_lagging unavailable unavailable - - - unavailable"},
+		"late":                      {past{verdict: "broken", atDeadline: true, hasLanded: true, refused: tooLow, nonces: taken}, paid + "found broken:landed"},
+		"late, chain away":          {past{verdict: "broken", atDeadline: true, hasLanded: true, refused: lagging, nonces: taken, away: "ferrow"}, inDoubt + "- broken:open"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := c.start(t)
+			for i, want := range strings.Fields(c.want) {
+				if e := entrances[i]; want != "-" {
+					if answer := s.post(e[0], e[1], e[2]); answer.gist() != want {
+						t.Errorf("entrance %d, %s, gives %s and not %s: %v", i, e[1], answer.gist(), want, answer.Error)
+					}
+				}
+			}
+		})
+	}
+}
+
+func TestAPendingBundleIsNotTheNewestPromiseOfALegThatHasMissed(t *testing.T) {
+	s := newTestNetwork(t)
+	bundle := oldPromise
+	bundle.Legs = []promise.Leg{oldPromise.Legs[0], {ChainID: quay, BlockNumber: 1 << 20}}
+	found := map[string]any{"promise": json.RawMessage(bundle.AppendJSON(nil)), "status": "pending"}
+	s.serve("oracle-1", jsonrpc.Methods{"keelhaul_findPromise": always(found, nil)})
+	s.serve("ferrow", past{}.chain())
+	if answer := s.post("/", "keelhaul_getTransactionStatus", fmt.Sprintf("[%q]", oldTx.Hash())); answer.gist() != "unavailable" {
+		t.Errorf("with no sequencer to rule out a renewal, the answer is %s", answer.gist())
+	}
+}
+
+func TestAStatementIsNotCalledPrunedWhileAnArchiveIsAway(t *testing.T) {
+	s := newTestNetwork(t)
+	pruning := jsonrpc.Methods{"keelhaul_getStatement": func(_ context.Context, p jsonrpc.Params) (any, error) {
+		if len(p) > 1 {
+			return nil, refusal.Pruned
+		}
+		return map[string]any{"pruned": true, "fromBlock": "0x100"}, nil
+	}}
+	for _, step := range [][2]string{{"oracle-1", "unavailable"}, {"oracle-2", "found"}} {
+		s.serve(step[0], pruning)
+		if answer := s.post("/", "keelhaul_getStatement", "[{}]"); answer.gist() != step[1] {
+			t.Errorf("once %s runs, the answer is %s", step[0], answer.gist())
+		}
+	}
+}

@@ -1,0 +1,163 @@
+package resolver
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// A Fate is what has become of a transaction, or of a promised leg.
+type Fate uint8
+
+const (
+	// Unknown is the fate that comes with an error.
+	Unknown Fate = iota
+	// Absent means that it is in no block, and will be in none unless it gets a new promise.
+	Absent
+	// Open means that its block is not shown yet. The chain may have sealed that block, and be cut off from settlement.
+	Open
+	// Landed means that it is in a block that is shown or pruned.
+	Landed
+)
+
+// A chain is one chain as a source.
+type chain struct {
+	*Resolver
+	rules *genesis.Genesis
+	// index is negative if the gateway has yet to hear of the chain.
+	index int
+}
+
+func (r *Resolver) chain(id uint64) chain {
+	rules := r.net.Current()
+	return chain{r, rules, rules.ChainByID(id)}
+}
+
+func (c chain) hasNodes() bool { return c.index >= 0 && !c.rules.Chains[c.index].HasLeft() }
+
+func (c chain) read(ctx context.Context, result any, method string, params ...any) error {
+	if !c.hasNodes() {
+		return refusal.Unavailable.Because("this gateway knows no node of the chain")
+	}
+	return c.nodesOf(c.index).Read(ctx, result, method, params...)
+}
+
+// isDue reports whether a block should have sealed by the gateway's clock, which may be slow.
+func (c chain) isDue(block promise.BlockNumber) bool {
+	return c.index < 0 || time.Now().UnixMilli() >= c.rules.SealMs(c.index, block)
+}
+
+// legBlock returns the block, whether open, sealed or pruned, in which the chain has a transaction, or 0.
+func (c chain) legBlock(ctx context.Context, hash common.Hash, reached ...any) (promise.BlockNumber, error) {
+	var block *hexutil.Uint64
+	if err := c.read(ctx, &block, "keelhaul_getLegBlock", append([]any{hash}, reached...)...); err != nil || block == nil {
+		return 0, err
+	}
+	return promise.BlockNumber(*block), nil
+}
+
+// deliveredLegBlock is legBlock once every leg that was promised before the leader's last answer has reached the chain,
+// or has missed its block. Until then, a transaction that the chain does not know may be on its way.
+func (c chain) deliveredLegBlock(ctx context.Context, hash common.Hash) (promise.BlockNumber, error) {
+	end, err := c.sequencers.CommitCursor(ctx, c.index)
+	if err != nil {
+		return 0, err
+	}
+	block, position := hexutil.Uint64(end.Block), hexutil.Uint64(end.Next)
+	poll(ctx, func() (isReached bool) {
+		err = c.read(ctx, &isReached, "keelhaul_hasReached", block, position)
+		return isReached || err != nil
+	})
+	if err != nil {
+		return 0, err
+	}
+	return c.legBlock(ctx, hash, block, position) // A standby may answer next, and must have come as far.
+}
+
+// receiptBlock returns the shown or pruned block that has a transaction, or 0.
+func (c chain) receiptBlock(ctx context.Context, hash common.Hash) (promise.BlockNumber, error) {
+	var receipt struct{ BlockNumber hexutil.Uint64 }
+	err := c.read(ctx, &receipt, "eth_getTransactionReceipt", hash)
+	if errors.Is(err, refusal.Pruned) { // Either the transaction's block is pruned, or the index of such blocks has a gap.
+		if block, _ := c.legBlock(ctx, hash); block > 0 {
+			return block, nil
+		}
+	}
+	return promise.BlockNumber(receipt.BlockNumber), err
+}
+
+// fateOfLeg returns the fate of a transaction that was promised for a block. If it has landed, which may be under another
+// promise, landedIn says where.
+func (c chain) fateOfLeg(
+	ctx context.Context, hash common.Hash, block promise.BlockNumber,
+) (_ Fate, landedIn promise.BlockNumber, err error) {
+	var shown hexutil.Uint64
+	if err := c.read(ctx, &shown, "eth_blockNumber"); err != nil {
+		return Unknown, 0, err
+	}
+	if promise.BlockNumber(shown) < block {
+		return Open, 0, nil
+	}
+	if landedIn, err = c.receiptBlock(ctx, hash); landedIn > 0 {
+		return Landed, landedIn, nil
+	}
+	if err == nil && block > 0 { // This call fails if the block is pruned, and so may be beyond the index.
+		err = c.read(ctx, nil, "eth_getHeaderByNumber", hexutil.Uint64(block))
+	}
+	if err != nil {
+		return Unknown, 0, err
+	}
+	return Absent, 0, nil
+}
+
+// provenFateOfLeg is fateOfLeg, except that it waits for a block that is due. Open ends a wallet's resends, so it must not
+// be said of a leg that has missed.
+func (c chain) provenFateOfLeg(ctx context.Context, hash common.Hash, block promise.BlockNumber) (Fate, error) {
+	fate, _, err := c.fateOfLeg(ctx, hash, block)
+	if fate != Open || !c.isDue(block) {
+		return fate, err
+	}
+	if c.nodesOf(c.index).AwaitBlock(ctx, block) != nil {
+		return Unknown, refusal.Unavailable.Because("block %d is due, and not shown", block)
+	}
+	fate, _, err = c.fateOfLeg(ctx, hash, block)
+	return fate, err
+}
+
+// fateOf returns the fate of a transaction whose promise is not at hand, if it has any.
+func (c chain) fateOf(ctx context.Context, tx *ethtx.Tx, mayBeOnItsWay bool) (Fate, error) {
+	block, err := c.legBlock(ctx, tx.Hash)
+	if err == nil && block == 0 && mayBeOnItsWay {
+		block, err = c.deliveredLegBlock(ctx, tx.Hash)
+	}
+	fate := Unknown
+	if err == nil { // Block 0 is always shown. The receipt then decides, which geth has for longer than the index.
+		fate, err = c.provenFateOfLeg(ctx, tx.Hash, block)
+	}
+	if fate != Absent && !errors.Is(err, refusal.Pruned) {
+		return fate, err
+	}
+	var isLatest bool // The chain knows this however old the block is.
+	if err := c.read(ctx, &isLatest, "keelhaul_isLatestPayment", tx.From, tx.Hash); err != nil {
+		return Unknown, err
+	}
+	if isLatest {
+		return Landed, nil
+	}
+	return fate, err
+}
+
+// nextNonce returns a sender's next nonce after the shown blocks.
+func (c chain) nextNonce(ctx context.Context, sender common.Address) (uint64, error) {
+	var next hexutil.Uint64
+	err := c.read(ctx, &next, "eth_getTransactionCount", sender, "latest")
+	return uint64(next), err
+}

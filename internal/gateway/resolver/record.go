@@ -1,0 +1,186 @@
+package resolver
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/valyala/fastjson"
+
+	"github.com/keelhaul/keelhaul/internal/core/api"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// These are the statuses of a verdict.
+const (
+	Pending = "pending"
+	Honored = "honored"
+	Broken  = "broken"
+)
+
+var (
+	errNoOracle    = refusal.Unavailable.Because("no oracle can search the record now")
+	errNoSequencer = refusal.Unavailable.Because("no sequencer can search the promises that are newer than the record now")
+	errNoArchive   = refusal.Unavailable.Because("an oracle that may have more of the record than the others does not answer")
+)
+
+// A Search is the result of a search for a transaction's promise.
+type Search struct {
+	// Promise is nil if none was found. Receipt is set if it came from the sequencers, and not from the record.
+	Promise *promise.Promise
+	Receipt *promise.Receipt
+	// Status and Paid are those of the promise's verdict.
+	Status string
+	Paid   hexutil.Big
+
+	answer api.FoundPromise
+	// older is an error if an oracle is away that may have a part of the record which was not searched.
+	older error
+}
+
+// searchRecord asks an oracle for a transaction's newest promise. If that finds none and has pruned, it asks the others.
+func (r *Resolver) searchRecord(ctx context.Context, hash common.Hash, options api.FindOptions) (*Search, error) {
+	s := new(Search)
+	find := func(ctx context.Context, mustKnow bool) error {
+		var answer api.FoundPromise
+		err := r.askOracles(ctx, &answer, "keelhaul_findPromise", hash, mustKnow, options)
+		if errors.Is(err, refusal.Malformed) { // During an upgrade, the oracle may know no options yet.
+			err = r.askOracles(ctx, &answer, "keelhaul_findPromise", hash, mustKnow)
+		}
+		if err == nil {
+			s.answer = answer
+		}
+		return err
+	}
+	if find(ctx, false) != nil {
+		return nil, errNoOracle
+	}
+	if s.answer.Promise == nil && s.answer.IsPruned {
+		briefly, cancel := context.WithTimeout(ctx, 2*sourceTimeout)
+		defer cancel()
+		s.older = UnlessAllPruned(find(briefly, true))
+	}
+	if s.answer.Promise == nil {
+		return s, nil
+	}
+	s.Promise, s.Status, s.Paid = new(promise.Promise), s.answer.Status, s.answer.Paid
+	if parsed, err := fastjson.ParseBytes(s.answer.Promise); err != nil || s.Promise.FromJSON(parsed) != nil {
+		return nil, refusal.Unavailable.Because("an oracle sent a malformed promise; tell the operator")
+	}
+	return s, nil
+}
+
+// UnlessAllPruned takes the error of a hedged call for an old part of the record. It returns nil if the call succeeded, or
+// if every oracle has said that it lacks that part.
+func UnlessAllPruned(err error) error {
+	failures := []error{err}
+	if joined, isJoined := err.(interface{ Unwrap() []error }); isJoined {
+		failures = joined.Unwrap()
+	}
+	if err != nil && slices.ContainsFunc(failures, func(err error) bool { return !errors.Is(err, refusal.Pruned) }) {
+		return errNoArchive
+	}
+	return nil
+}
+
+func (r *Resolver) askOracles(ctx context.Context, result any, method string, params ...any) error {
+	return r.oracleReads.Do(ctx, func() error { return r.oracles.Call(ctx, result, method, params...) })
+}
+
+// searchNewer continues a search of the record in the sequencers' promises, from the very number at which it ended.
+func (r *Resolver) searchNewer(ctx context.Context, hash common.Hash, recorded *Search) (*Search, error) {
+	newer, err := r.sequencers.ReceiptAfter(ctx, hash, promise.Sequence(recorded.answer.Recorded))
+	switch {
+	case newer != nil:
+		return &Search{Promise: &newer.Promise, Receipt: newer, Status: Pending}, nil
+	case err != nil:
+		return nil, errNoSequencer
+	}
+	return recorded, nil
+}
+
+// NewestPromise searches for the newest promise that has a transaction as a leg, with its present verdict. It fails with
+// refusal.Pruned if only the transaction's chain still knows of one.
+func (r *Resolver) NewestPromise(ctx context.Context, hash common.Hash) (*Search, error) {
+	s, err := r.newestPromise(ctx, hash, api.FindOptions{})
+	if err != nil || s.Promise != nil {
+		return s, err
+	}
+	if err = r.ruleOutPromise(ctx, hash, s); errors.Is(err, refusal.Pruned) {
+		// The chain may have the leg of a promise that was made after the search.
+		if s, err := r.newestPromise(ctx, hash, api.FindOptions{}); err != nil || s.Promise != nil {
+			return s, err
+		}
+	}
+	return s, err
+}
+
+func (r *Resolver) newestPromise(ctx context.Context, hash common.Hash, options api.FindOptions) (*Search, error) {
+	s, err := r.searchRecord(ctx, hash, options)
+	switch {
+	case err != nil || s.Status == Honored:
+		return s, err
+	case s.Status != Pending || options.MayBeBehind:
+		return r.searchNewer(ctx, hash, s)
+	case len(s.Promise.Legs) == 1: // The block that frees its nonce also gives it a verdict.
+		return s, nil
+	}
+	// A bundle's verdict waits for all its legs, and one that has missed can get a new promise meanwhile.
+	leg := &s.Promise.Legs[s.indexOf(hash)]
+	c := r.chain(leg.ChainID)
+	briefly, cancel := context.WithTimeout(ctx, sourceTimeout)
+	defer cancel()
+	fate, _, _ := c.fateOfLeg(briefly, hash, leg.BlockNumber)
+	switch {
+	case fate == Landed, fate != Absent && !c.isDue(leg.BlockNumber):
+		return s, nil
+	case fate == Open: // Only a chain that is cut off from settlement can be wrong in that.
+		if newest, err := r.searchNewer(briefly, hash, s); err == nil {
+			return newest, nil
+		}
+		return s, nil
+	}
+	return r.searchNewer(ctx, hash, s)
+}
+
+// indexOf returns the index of the leg that was sought.
+func (s *Search) indexOf(hash common.Hash) int {
+	return max(0, slices.IndexFunc(s.Promise.Legs, func(leg promise.Leg) bool { return leg.TxHash == hash }))
+}
+
+// recordedFate returns what the verdict proves of leg i. A leg that is missing at the deadline proves nothing: its block
+// may be merely late, and may yet be shown with the leg.
+func (s *Search) recordedFate(i int) Fate {
+	hasMissed := s.answer.Missed>>i&1 == 1
+	switch {
+	case s.Status == Honored, s.answer.Missed != 0 && !hasMissed:
+		return Landed
+	case hasMissed && uint64(s.answer.JudgedAt) < s.Promise.Deadline:
+		return Absent
+	}
+	return Unknown
+}
+
+// isComplete reports whether a search has covered every promise that was ever made.
+func (r *Resolver) isComplete(s *Search) bool {
+	return !s.answer.IsPruned && r.net.Current().Succession == nil && !r.sequencers.WereOverridden()
+}
+
+// JudgedFate returns what an oracle's verdict proves of a promise with one leg. It is Unknown if no oracle answers.
+func (r *Resolver) JudgedFate(ctx context.Context, p *promise.Promise) Fate {
+	var verdict struct {
+		Status          string
+		SettlementBlock hexutil.Uint64
+	}
+	if r.askOracles(ctx, &verdict, "keelhaul_getVerdict", hexutil.Uint64(p.Sequence), p.Hash()) != nil {
+		return Unknown
+	}
+	s := Search{Promise: p, Status: verdict.Status}
+	if verdict.Status == Broken {
+		s.answer.Missed, s.answer.JudgedAt = 1, verdict.SettlementBlock
+	}
+	return s.recordedFate(0)
+}

@@ -1,0 +1,198 @@
+package resolver
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/keelhaul/keelhaul/internal/core/api"
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+)
+
+// ErrLastBlockSealed refuses a bundle whose last block has sealed. Like refusal.Expired, it says that the request never
+// had a promise.
+var ErrLastBlockSealed = refusal.BlockFull.Because("the last block that the bundle allows has sealed, so name a later one")
+
+// A Refusal is a request for a promise that is about to be refused.
+type Refusal struct {
+	// Request has its senders recovered.
+	Request *protocol.Request
+	Err     error
+	// Nonces is what the book has said with the refusal.
+	Nonces protocol.Nonces
+	// IsPayment is set for a wallet's transaction. A wallet takes "nonce too low" to mean that another one has the nonce,
+	// whereas other clients look their transactions up after it.
+	IsPayment bool
+}
+
+// NeedsCheck reports whether a refusal might hide that the request, or one of its transactions, was carried out before. It
+// is false for nearly all refusals of new requests, which therefore cost no read.
+func (f *Refusal) NeedsCheck() bool {
+	switch reason, _ := errors.AsType[refusal.Reason](f.Err); reason {
+	case refusal.None, refusal.AlreadyKnown, refusal.OutcomeUnknown, refusal.Pruned, refusal.Overloaded, refusal.Malformed:
+		return false
+	case refusal.NonceTooLow:
+		return f.IsPayment
+	}
+	return f.Nonces != protocol.NoncesFree || f.deniesPromise()
+}
+
+func (f *Refusal) deniesPromise() bool {
+	return errors.Is(f.Err, refusal.Expired) || f.Err == ErrLastBlockSealed
+}
+
+// isOptional reports whether the book has not seen the request, and the refusal only asks for the same call again.
+func (f *Refusal) isOptional() bool {
+	return f.Nonces == protocol.NoncesUnchecked && (errors.Is(f.Err, refusal.Unavailable) || errors.Is(f.Err, refusal.RateLimited))
+}
+
+// inDoubt returns the answer for when no source can tell.
+func (f *Refusal) inDoubt() error {
+	switch {
+	case f.isOptional():
+		return f.Err
+	case f.IsPayment:
+		return refusal.OutcomeUnknown.Because("the nonce may be spent, and no node says by which transaction")
+	case errors.Is(f.Err, refusal.SenderRecovering): // That states the doubt itself.
+		return f.Err
+	}
+	return refusal.Unavailable.Because("no node can tell now whether the request was carried out before")
+}
+
+// Check returns the true answer to a refused request: an error, or else the promise that the request got longer ago than
+// the leader remembers. It only reads, and makes no further request for a promise.
+func (r *Resolver) Check(ctx context.Context, f *Refusal) (*Search, error) {
+	places := &r.checks
+	if f.isOptional() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, sourceTimeout/2)
+		defer cancel()
+		places = &r.optionalChecks
+	}
+	release, hasPlace := places.take(ctx)
+	if !hasPlace {
+		return nil, f.inDoubt()
+	}
+	defer release()
+	if f.Nonces != protocol.NoncesFree {
+		answers, doubts := make([]error, len(f.Request.Txs)), make([]error, len(f.Request.Txs))
+		checking, stop := context.WithCancel(ctx)
+		defer stop()
+		inParallel(checking, len(answers), func(ctx context.Context, i int) {
+			var isKnown bool
+			if isKnown, answers[i] = r.checkLeg(ctx, f, i); !isKnown {
+				doubts[i] = f.inDoubt()
+			} else if answers[i] != nil {
+				stop()
+			}
+		})
+		if err := cmp.Or(append(answers, doubts...)...); err != nil {
+			return nil, err
+		}
+	}
+	if f.deniesPromise() {
+		return r.checkNeverPromised(ctx, f)
+	}
+	return nil, f.Err
+}
+
+// checkLeg returns the error that must replace a refusal because of the request's transaction i, if any.
+func (r *Resolver) checkLeg(ctx context.Context, f *Refusal, i int) (isKnown bool, answer error) {
+	tx := &f.Request.Txs[i]
+	c := r.chain(tx.ChainID)
+	nonces, promisedNext := r.askBook(ctx, f, c, tx)
+	if nonces == protocol.NoncesFree {
+		return true, nil
+	}
+	isTooLow := errors.Is(f.Err, refusal.NonceTooLow)
+	var fate Fate
+	var err error
+	poll(ctx, func() bool {
+		fate, err = r.fateOf(ctx, tx, nonces == protocol.NoncesTaken)
+		// A chain that the leader takes to be well is most likely restarting. It gets promises a moment before it answers.
+		return !isTooLow || !errors.Is(err, refusal.Unavailable) || !c.hasNodes()
+	})
+	switch {
+	case f.IsPayment && fate == Landed:
+		return true, refusal.AlreadyKnown.Because("the transaction is in a block")
+	case f.IsPayment && fate == Open:
+		return true, refusal.AlreadyKnown.Because("the transaction is promised for a block")
+	case isTooLow || fate == Unknown && !errors.Is(err, refusal.Pruned):
+		return fate == Absent, nil
+	}
+	// The sender's nonce shows whether another transaction has replaced this one. It also closes a gap in the chain's index.
+	briefly, cancel := context.WithTimeout(ctx, sourceTimeout)
+	defer cancel()
+	landedNext, err := c.nextNonce(briefly, tx.From)
+	detail := fmt.Sprintf("txs[%d] itself is promised or in a block", i)
+	switch isSpent := tx.Nonce < landedNext; {
+	case fate == Unknown:
+		return err == nil && !isSpent && nonces != protocol.NoncesTaken, nil
+	case fate == Absent && !isSpent:
+		return true, nil
+	case fate == Absent && nonces != protocol.NoncesTaken && f.IsPayment:
+		// No leader has vouched that nothing was on its way, so the transaction itself may have landed just now.
+		if fate, _ = c.fateOf(ctx, tx, false); fate != Absent {
+			return false, nil
+		}
+		fallthrough
+	case fate == Absent:
+		detail = fmt.Sprintf("a block has used the nonce of txs[%d]", i)
+	}
+	expected := max(promisedNext, landedNext, tx.Nonce+1)
+	return true, &refusal.Error{Reason: refusal.NonceTooLow, Detail: detail, ChainID: tx.ChainID, ExpectedNonce: expected}
+}
+
+// askBook returns what the book knows of the nonce of one of a refused request's transactions. If it had to ask, it also
+// returns the sender's next nonce.
+func (r *Resolver) askBook(ctx context.Context, f *Refusal, c chain, tx *ethtx.Tx) (protocol.Nonces, uint64) {
+	switch {
+	case errors.Is(f.Err, refusal.NonceTooLow):
+		return protocol.NoncesTaken, 0
+	case f.Nonces == protocol.NoncesUnknown && len(f.Request.Txs) == 1,
+		f.isOptional() && errors.Is(f.Err, refusal.Unavailable): // There is no leader to ask.
+		return protocol.NoncesUnknown, 0
+	}
+	next, err := r.sequencers.Nonce(ctx, c.index, tx.From)
+	switch {
+	case err != nil && !errors.Is(err, refusal.SenderRecovering):
+		return cmp.Or(f.Nonces, protocol.NoncesUnknown), 0
+	case tx.Nonce < next:
+		return protocol.NoncesTaken, next
+	}
+	return protocol.NoncesFree, next
+}
+
+// checkNeverPromised is Check for a request that has no transaction in any block. A promise whose legs have all missed
+// leaves a trace only in the record. The leader's archive keeps each promise until it is there, so the two ranges join.
+func (r *Resolver) checkNeverPromised(ctx context.Context, f *Refusal) (*Search, error) {
+	id := f.Request.DeriveID()
+	s, err := r.searchRecord(ctx, f.Request.Txs[0].Hash, api.FindOptions{RequestID: &id})
+	switch {
+	case err != nil, s.Promise != nil && s.Promise.RequestID != id:
+		return nil, f.inDoubt()
+	case s.Promise != nil:
+		return s, nil
+	case r.endOfLimits(f.Request) >= uint64(s.answer.SinceMs):
+		return nil, f.Err
+	}
+	return nil, cmp.Or(s.older, refusal.Pruned.Saying("the request's limits have passed, and none of its transactions is in a "+
+		"block; the record no longer shows whether it had a promise that broke"))
+}
+
+// endOfLimits returns about the time after which no copy of a request was admitted.
+func (r *Resolver) endOfLimits(request *protocol.Request) uint64 {
+	endMs := cmp.Or(request.ExpiresAtMs, math.MaxUint64)
+	lastOfBundle := protocol.BlockRange{ChainID: request.Txs[0].ChainID, Max: request.LastBlock}
+	for _, blocks := range append([]protocol.BlockRange{lastOfBundle}, request.Blocks...) {
+		const farOff = 1 << 40 // The time of such a block would overflow.
+		if c := r.chain(blocks.ChainID); 0 < blocks.Max && blocks.Max < farOff {
+			endMs = min(endMs, uint64(c.rules.SealMs(c.index, blocks.Max)))
+		}
+	}
+	return endMs
+}
