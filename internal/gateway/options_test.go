@@ -25,7 +25,8 @@ func TestEveryOptionReachesTheBookOrIsRefused(t *testing.T) {
 			return r, readPromiseRequest(rules, params, r)
 		},
 		"eth_sendBundle": func(params []*fastjson.Value) (*protocol.Request, error) {
-			return readBundle(rules, params, time.Now(), 0)
+			r, _, err := readBundle(rules, params, time.Now(), 0)
+			return r, err
 		},
 	}
 	params := func(members string) []*fastjson.Value {

@@ -18,7 +18,6 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
-	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
@@ -318,7 +317,7 @@ func TestASendToAStalledChainCostsNoWebSocketItsConnection(t *testing.T) {
 	t.Parallel()
 	due := &promise.Receipt{Promise: promise.Promise{Legs: []promise.Leg{{BlockNumber: 1}}}}
 	for name, call := range map[string]func(context.Context, *endpoint){
-		"legs":   func(ctx context.Context, e *endpoint) { _ = e.awaitLegs(ctx, protocol.Cursor{}) },
+		"legs":   func(ctx context.Context, e *endpoint) { _, _ = e.promisedBlock(ctx, common.Hash{}, 0) },
 		"header": func(ctx context.Context, e *endpoint) { _, _ = e.awaitHeader(ctx, 1) },
 		"inclusion": func(ctx context.Context, e *endpoint) {
 			_, _ = e.awaitInclusion(ctx, ethtx.Tx{}, due, time.Now().Add(callTimeout))

@@ -362,11 +362,11 @@ func (b *Book) judge(e *Entry, r *protocol.Request) (id *common.Hash, decision D
 	}
 	switch {
 	case r.Objection != refusal.None && b.Rules >= Rules8:
-		return id, b.preferSpentNonce(r.Txs, Decision{Refusal: r.Objection, Leg: r.ObjectingLeg})
+		return id, Decision{Refusal: r.Objection, Leg: r.ObjectingLeg}
 	case e.Stale || b.isTooFarAhead() || b.broken.has(id, b.ClockMs):
 		// With a stale settlement status, no deadline can be set. A request whose promise has broken must not get a
 		// second promise; FindEarlier will find the first one.
-		return id, b.preferSpentNonce(r.Txs, Decision{Refusal: refusal.Unavailable})
+		return id, Decision{Refusal: refusal.Unavailable}
 	case b.hasExpired(r):
 		return id, b.unlessForgotten(r.Txs, b.refuseExpired(r))
 	}
