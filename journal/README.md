@@ -158,6 +158,7 @@ A few terms recur:
   never changes. A chain leaves once the record provably has all its promises, judged.
 - [subscriptions.md](subscriptions.md): Each subscriber has a cursor, and is served with pages from an oracle.
 - [sequenced.md](sequenced.md): Followers sign and serve the stream of promises, and the leader only says how far they may.
+- [resolver.md](resolver.md): One resolver in the gateway says whether a request was paid, and says no only with proof.
 - [finding-promises.md](finding-promises.md): Oracles index hashes and addresses in sorted files, and leaders keep their
   signatures.
 - [limits.md](limits.md): A connection over its rate is slowed, and an address or key is refused. overload.md replaced

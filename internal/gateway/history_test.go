@@ -31,6 +31,7 @@ func TestATransactionIsNotCalledBrokenWhileItMayHaveANewerPromise(t *testing.T) 
 
 func TestAStageDoesNotGoBackWhenAChainIsSilent(t *testing.T) {
 	s := newTestNetwork(t)
+	s.startLeader("sequencer-1", &fakeLeader{epoch: 1, next: 1, script: past{}.decide}) // It rules out a renewal.
 	due := promise.Leg{ChainID: ferrow, TxHash: common.Hash{1}}
 	ahead := promise.Leg{ChainID: ferrow, TxHash: common.Hash{2}, BlockNumber: 1 << 20}
 	var legs atomic.Pointer[[]promise.Leg]

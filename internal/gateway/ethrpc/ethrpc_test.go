@@ -38,6 +38,8 @@ import (
 // fakeDeadline is the deadline of every promise of a fake leader.
 const fakeDeadline = 30
 
+var firstChainID = genesis.Default(time.Time{}).Chains[0].ChainID
+
 // A checkingBackend has the refusals of a fake leader checked, as a gateway has.
 type checkingBackend struct {
 	Backend
@@ -355,7 +357,7 @@ func TestSyncReportsANonceGapAsEIP7966Does(t *testing.T) {
 type promisingBackend struct{ Backend }
 
 func (promisingBackend) Promise(_ context.Context, r *protocol.Request, reply func(*promise.Receipt, error)) {
-	leg := promise.Leg{ChainID: 7001, BlockNumber: promise.BlockNumber(r.Txs[0].Nonce)}
+	leg := promise.Leg{ChainID: firstChainID, BlockNumber: promise.BlockNumber(r.Txs[0].Nonce)}
 	reply(&promise.Receipt{Promise: promise.Promise{Legs: []promise.Leg{leg}}}, nil)
 }
 
