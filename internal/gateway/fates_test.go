@@ -235,3 +235,11 @@ func TestAStatementIsNotCalledPrunedWhileAnArchiveIsAway(t *testing.T) {
 		}
 	}
 }
+
+func TestARepeatIsNotRefusedForGoodWhileNoLeaderCanGiveItsReceipt(t *testing.T) {
+	s := newTestNetwork(t)
+	s.serve("ferrow", past{hasLanded: true}.chain())
+	if answer := s.post("/", "keelhaul_promise", `[{"txs":[`+quoted(oldTx)+`]}]`); answer.gist() != "unavailable" {
+		t.Errorf("the answer is %s", answer.gist())
+	}
+}

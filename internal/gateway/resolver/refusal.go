@@ -37,6 +37,10 @@ func (f *Refusal) NeedsCheck() bool {
 		return false
 	case refusal.NonceTooLow:
 		return f.IsPayment
+	case refusal.Unavailable:
+		if f.Nonces == protocol.NoncesUnchecked { // No leader has seen the request, and the next may have its receipt.
+			return f.IsPayment
+		}
 	}
 	return f.Nonces != protocol.NoncesFree || f.deniesPromise()
 }
@@ -121,6 +125,8 @@ func (r *Resolver) checkLeg(ctx context.Context, f *Refusal, i int) (isKnown boo
 		return true, refusal.AlreadyKnown.Because("the transaction is in a block")
 	case f.IsPayment && fate == Open:
 		return true, refusal.AlreadyKnown.Because("the transaction is promised for a block")
+	case fate == Open && errors.Is(f.Err, refusal.BundleRequired): // The whole bundle, for which it asks, gets the receipt.
+		return true, nil
 	case isTooLow || fate == Unknown && !errors.Is(err, refusal.Pruned):
 		return fate == Absent, nil
 	}

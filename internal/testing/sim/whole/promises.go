@@ -77,7 +77,8 @@ func (p *promises) noteFailure(r *request, err error) {
 		}
 	case r.paysVault() && reason == "unsupported" && p.net.now()-r.sent < failoverGap: // The leader may lack the announcement.
 	case r.isBound && r.mustBeRefused:
-		if reason != "bundle_required" {
+		saysNonceIsTaken := reason == "nonce_too_low" || reason == "already_known"
+		if reason != "bundle_required" && !(saysNonceIsTaken && p.mayHaveLostANonce(r)) {
 			j.violate(validAnswers, "a hijacked request got %s: %v", reason, err)
 		}
 	case reason == "expired" && r.hasLimits():
@@ -85,6 +86,21 @@ func (p *promises) noteFailure(r *request, err error) {
 	case !slices.Contains(fitting, reason) && !(r.mustBeRefused && reason == "insufficient_funds"):
 		j.violate(validAnswers, "a sound request got %s: %v", reason, err)
 	}
+}
+
+// mayHaveLostANonce reports whether another request, which may have been admitted, has one of a request's nonces.
+func (p *promises) mayHaveLostANonce(r *request) bool {
+	for _, other := range p.requests {
+		for _, tx := range other.txs {
+			hasItsNonce := func(own *types.Transaction) bool {
+				return own.Nonce() == tx.Nonce() && own.ChainId().Cmp(tx.ChainId()) == 0
+			}
+			if other.sender == r.sender && !other.mustBeRefused && other.mayBeAdmitted() && slices.ContainsFunc(r.txs, hasItsNonce) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // keepsPromise reports whether a request has a promise that a repeat must get again.
