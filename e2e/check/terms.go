@@ -89,7 +89,7 @@ func (j *judge) checkBindings() {
 		list := h.txs[0].AccessList()
 		isHijacked := len(list) > 0 && !slices.Contains(list[0].StorageKeys, bundleHash(&j.Requests[h.index], h.sender, h.txs))
 		for _, call := range h.calls {
-			if call.Method == methodPromise && call.isDecided() {
+			if call.Method == methodPromise && call.isDecided() && call.outcome() != "nonce_too_low" { // That reason goes before all others.
 				j.expect(staysBound, isHijacked == (call.outcome() == "bundle_required"),
 					"request %d got %s; bound to another: %t", h.index, call.outcome(), isHijacked)
 			}

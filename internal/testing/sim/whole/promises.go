@@ -71,6 +71,8 @@ func (p *promises) noteFailure(r *request, err error) {
 		j.violate(samePromise, "a request had promise %d, and then got: %v", r.receipts[0].Promise.Sequence, err)
 	case reason == "unknown_chain" && p.net.isLeaving(r):
 	case reason == "pruned" && p.net.isLeaving(r) && (len(p.net.departed) > 0 || p.wasOverriddenSince(0)):
+	case reason == "pruned" && r.hasLimits() && p.net.Genesis.Succession != nil && p.wasOverriddenSince(r.sent):
+		// A successor cannot rule out that its predecessor admitted the request, as "expired" would.
 	case r.paysVault() && r.mustBeRefused:
 		if reason != "unsupported" {
 			j.violate(validAnswers, "an unannounced deposit got %s: %v", reason, err)
