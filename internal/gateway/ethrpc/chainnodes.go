@@ -29,8 +29,6 @@ func newChainNodes(urls func() []string) *chainNodes {
 	return &chainNodes{urls, jsonrpc.NewHedgedCaller(standbyHedgeDelay, urls), jsonrpc.NewHedgedCaller(wholeBlockHedgeDelay, urls)}
 }
 
-func (c *chainNodes) hasStandby() bool { return len(c.urls()) > 1 }
-
 func (c *chainNodes) call(ctx context.Context, isWholeBlock bool, result any, method string, params ...any) error {
 	switch urls := c.urls(); {
 	case len(urls) == 1:
