@@ -80,17 +80,17 @@ type planFlags struct {
 	LoseChainBlocks bool          `help:"Accept that final transactions are undone, or may be, because no disk has their blocks."`
 	MisplaceEther   bool          `help:"Accept that the payouts, deposits or balances which the plan lists are lost, paid twice or paid to the wrong place, because no disk proves whose they are."`
 	End             uint64        `placeholder:"BLOCK" help:"If the anchors are lost, vouch that no later settlement block was ever final. If one was, the record forks and the bond can be slashed."`
-	Fund            *etherAmount  `placeholder:"ETHER" help:"The most that a successor pays for claims of old receipts (default: the escrow and the bond). Lower it if an old key was stolen."`
+	Fund            *etherAmount  `placeholder:"ETHER" help:"The most that a successor pays for claims of old receipts (default: no limit). Set it if an old key was stolen."`
 	ClaimFor        time.Duration `default:"168h" help:"For how long a successor takes such claims. No collateral can be withdrawn meanwhile."`
 }
 
-func (f *planFlags) plan(ctx context.Context, survey *recovery.Survey) (*recovery.Plan, error) {
+func (f *planFlags) plan(ctx context.Context, survey *recovery.Survey, inPlace bool) (*recovery.Plan, error) {
 	if f.ClaimFor <= 0 {
 		return nil, errors.New("set --claim-for above zero")
 	}
 	choices := recovery.Choices{
 		Successor: f.Successor, LoseChainBlocks: f.LoseChainBlocks, MisplaceEther: f.MisplaceEther,
-		End: f.End, ClaimFor: f.ClaimFor, Now: time.Now(), Random: rand.Reader,
+		End: f.End, ClaimFor: f.ClaimFor, InPlace: inPlace, Now: time.Now(), Random: rand.Reader,
 	}
 	if f.Fund != nil {
 		choices.Fund = &f.Fund.wei
@@ -113,7 +113,7 @@ func (c *recoverPlanCmd) Run(ctx context.Context) error {
 	if err := checkStopped(ctx, survey); err != nil {
 		return err
 	}
-	_, err = c.plan(ctx, survey)
+	_, err = c.plan(ctx, survey, c.Dir != "")
 	return err
 }
 
@@ -165,12 +165,9 @@ func (c *recoverApplyCmd) apply(ctx context.Context, root string) error {
 	if err := checkStopped(ctx, survey); err != nil {
 		return err
 	}
-	plan, err := c.plan(ctx, survey)
+	plan, err := c.plan(ctx, survey, root == c.Dir)
 	if err != nil {
 		return err
-	}
-	if plan.Outcome == recovery.Recovered && c.Out != "" {
-		return errors.New("nothing was written")
 	}
 	return plan.Apply(ctx, root)
 }

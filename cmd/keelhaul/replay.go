@@ -68,21 +68,26 @@ func (f *recordFlags) locate(ctx context.Context) (source archive.Source, witnes
 	}, nil
 }
 
-// anchoredEnd returns the last block that any member has published, or nil unless all their anchors are at hand.
+// anchoredEnd returns the last block that any member has published, or nil unless all their present anchors are at hand.
 func (f *recordFlags) anchoredEnd(network *config.Network) *archive.End {
 	dir, err := f.anchorDir()
 	if err != nil {
 		return nil
 	}
 	var end anchor.Point
+	stamps := map[string][]anchor.Stamp{}
 	for _, name := range network.Names(config.Settlement) {
-		point, err := anchor.Read(disk.OS, anchor.Path(dir, network.Genesis.Hash(), name))
+		point, stamp, err := anchor.ReadStamped(disk.OS, anchor.Path(dir, network.Genesis.Hash(), name))
 		if err != nil {
 			return nil
 		}
 		if point.Height > end.Height {
 			end = point
 		}
+		stamps[name] = []anchor.Stamp{stamp}
+	}
+	if len(anchor.Present(network, stamps)) < len(stamps) {
+		return nil
 	}
 	return new(archive.End(end))
 }

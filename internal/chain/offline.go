@@ -24,12 +24,16 @@ type StoppedDisk struct {
 	checkpointPath string // empty if there is no intact checkpoint
 	blocks         *blockstore.Store
 	log            *disk.Log // nil in a copy
+	// limit is the last block that counts. It is noLimit unless the disk is a predecessor's.
+	limit promise.BlockNumber
 }
+
+const noLimit = ^promise.BlockNumber(0)
 
 // OpenStopped opens a chain's data directory or a copy, and changes nothing there.
 func OpenStopped(fsys disk.FS, g *genesis.Genesis, chain int, dir string) (*StoppedDisk, error) {
 	options := disk.Options{FS: fsys, ReadOnly: true, KeepHoles: true}
-	d := &StoppedDisk{fsys: fsys, blocks: blockstore.New(g, filepath.Join(dir, copies.BlocksDir), options)}
+	d := &StoppedDisk{fsys: fsys, limit: noLimit, blocks: blockstore.New(g, filepath.Join(dir, copies.BlocksDir), options)}
 	d.Saved.Final = protocol.GenesisHeader(g, chain)
 	for _, name := range []string{version1CheckpointFile, copies.CheckpointFile} {
 		path := filepath.Join(dir, name)
@@ -56,12 +60,21 @@ func OpenStopped(fsys disk.FS, g *genesis.Genesis, chain int, dir string) (*Stop
 // Close releases the files.
 func (d *StoppedDisk) Close() error { return d.blocks.Close() }
 
-// IsOwn reports whether the disk is the chain's, and not a copy.
-func (d *StoppedDisk) IsOwn() bool { return d.log != nil }
+// KeepInherited makes a predecessor's disk count only for the blocks that the successor g has inherited.
+func (d *StoppedDisk) KeepInherited(g *genesis.Genesis, chain int) {
+	head, saved := protocol.StartHeader(g, chain), &d.Saved.Final
+	d.limit = head.Number
+	if saved.Number >= head.Number && saved.Hash(g) != head.Hash(g) {
+		d.Saved, d.checkpointPath = Checkpoint{Final: protocol.GenesisHeader(g, chain)}, ""
+	}
+}
+
+// IsOwn reports whether the disk is the chain's, and neither a copy nor a predecessor's.
+func (d *StoppedDisk) IsOwn() bool { return d.log != nil && d.limit == noLimit }
 
 // Last returns the last sealed block that the disk knows.
 func (d *StoppedDisk) Last() promise.BlockNumber {
-	if b := d.blocks.CurrentBefore(^promise.BlockNumber(0)); b != nil {
+	if b := d.blocks.CurrentBefore(noLimit); b != nil {
 		return max(b.Header.Number, d.Saved.Final.Number)
 	}
 	return d.Saved.Final.Number

@@ -49,7 +49,8 @@ type Remains struct {
 	sealedHere map[blockstore.ID][][]byte
 }
 
-// Run returns the remains. Every block after a checkpoint is executed again, and must give its header.
+// Run returns the remains. Every block after a checkpoint is executed again, and must give its header. An EVM chain's
+// engine is rebuilt from block 1, so such a chain ends before the first block that no disk has.
 func (s Salvage) Run() (*Remains, error) {
 	empty := &StoppedDisk{Saved: Checkpoint{Final: protocol.GenesisHeader(s.Genesis, s.Chain)}}
 	bases := slices.DeleteFunc(append(slices.Clone(s.Disks), empty), func(d *StoppedDisk) bool {
@@ -70,6 +71,14 @@ func (s Salvage) Run() (*Remains, error) {
 			continue
 		}
 		r := &Remains{Salvage: s, state: state, proven: base.Saved.Final.Number, sealedHere: map[blockstore.ID][][]byte{}}
+		var missing promise.BlockNumber
+		if err == nil && s.Genesis.Chains[s.Chain].IsEVM() {
+			missing, err = r.lastMissing()
+		}
+		if err == nil && missing > 0 {
+			bases = slices.DeleteFunc(bases, func(d *StoppedDisk) bool { return d.Saved.Final.Number >= missing })
+			continue
+		}
 		if err == nil {
 			err = r.executeUpTo(head)
 		}
@@ -83,6 +92,18 @@ func (s Salvage) Run() (*Remains, error) {
 			return r, nil
 		}
 	}
+}
+
+// lastMissing returns the last block up to the state's that is intact on no disk, or 0.
+func (r *Remains) lastMissing() (promise.BlockNumber, error) {
+	wanted := r.state.final
+	err := r.walk(1, func(id blockstore.ID, _ [][]byte) error {
+		if id.Number == wanted {
+			wanted--
+		}
+		return nil
+	})
+	return wanted, err
 }
 
 func (s *Salvage) idOf(h *protocol.Header) blockstore.ID {
@@ -102,7 +123,7 @@ func (s *Salvage) furthest(start blockstore.ID) blockstore.ID {
 		for _, parent := range level {
 			for _, d := range s.Disks {
 				for _, b := range d.blocks.Children(parent) {
-					if s.admits(b.ID()) && !slices.Contains(next, b.ID()) {
+					if b.Header.Number <= d.limit && s.admits(b.ID()) && !slices.Contains(next, b.ID()) {
 						next = append(next, b.ID())
 					}
 				}
@@ -150,7 +171,7 @@ func (s *Salvage) openRecords(head blockstore.ID) (records [][]byte, err error) 
 	var most *StoppedDisk
 	var parts []blockstore.Part
 	for _, d := range s.Disks {
-		if d.IsOwn() && d.Last() == head.Number {
+		if d.log != nil && d.Last() == head.Number && head.Number < d.limit {
 			if open := slices.Concat(d.blocks.Unsealed()...); len(open) > len(parts) {
 				most, parts = d, open
 			}

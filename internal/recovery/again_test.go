@@ -6,6 +6,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/settlement"
 	"github.com/keelhaul/keelhaul/promise"
@@ -16,6 +17,8 @@ func keepOnlyTheConfiguration(w *world, plan *Plan) {
 	w.must(err)
 	w.must(w.fs.Remove(w.path(configDir, config.TopologyFile)))
 	w.must(writeFile(w.fs, w.path(configDir, config.TopologyFile), topology))
+	w.must(disk.RemoveTree(w.fs, w.path("anchors"))) // The new group's members write them anew.
+	w.putAnchors(members...)
 }
 
 // Each new group loses its disks before its record shows how far it has jumped, so every recovery has the same sources.

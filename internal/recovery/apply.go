@@ -21,6 +21,9 @@ import (
 // A recovered network has the layout of a local one: ROOT/config, and ROOT/data/NODE.
 const configDir, dataDir = "config", "data"
 
+// replacedTopology is in a configuration directory only if a recovery has changed that directory in place.
+var replacedTopology = fmt.Sprintf(keptName, config.TopologyFile, 1)
+
 // Apply writes the recovered network into root. If the configuration that was inspected lies there, the result takes the
 // place of the old directories, which are renamed. Call Resume first, and admit only one caller for each root.
 func (p *Plan) Apply(ctx context.Context, root string) error {
@@ -126,6 +129,7 @@ func (p *Plan) stageConfig(in *installation, isInPlace bool) (err error) {
 		if err := readConfig(in.fsys, p.record.Network.Dir, files); err != nil {
 			return err
 		}
+		delete(files, replacedTopology)
 	}
 	maps.Copy(files, p.files)
 	if files[config.TopologyFile], err = p.next.TopologyText(p.record.Network); err != nil {

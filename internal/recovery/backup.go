@@ -8,14 +8,15 @@ import (
 	"io"
 	"log/slog"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/keelhaul/keelhaul/internal/chain"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/internal/platform/manifest"
 	"github.com/keelhaul/keelhaul/internal/platform/transport"
 	"github.com/keelhaul/keelhaul/internal/record/verdictstore"
@@ -28,8 +29,10 @@ const (
 	backupRole config.Role = "backup"
 	// chunkTimeout limits the wait for one block of the record.
 	chunkTimeout = 10 * time.Second
-	// backupAttempts allows for members that prune a block between two transfers.
+	// backupAttempts allows for a link that drops, and for members that prune a block between two transfers.
 	backupAttempts = 3
+	// retryPause lies between two attempts.
+	retryPause = time.Second
 )
 
 // A backup copies the record and the chains from the members of a running network.
@@ -43,8 +46,7 @@ type backup struct {
 // Backup writes all that is final into the empty directory dir: the record, and each chain's accounts and retained
 // blocks. It needs the operator's certificate. It checks the result as a recovery would, and returns its last block.
 func Backup(ctx context.Context, network *config.Network, dir string) (head *verdictstore.Head, err error) {
-	silent := slog.New(slog.DiscardHandler)
-	peers, err := transport.New(network, config.OperatorName, silent)
+	peers, err := transport.New(network, config.OperatorName, slog.New(slog.DiscardHandler))
 	if err != nil {
 		return nil, err
 	}
@@ -55,16 +57,12 @@ func Backup(ctx context.Context, network *config.Network, dir string) (head *ver
 	}
 	defer lock.Close()
 	b := &backup{network: network, dir: dir, fetch: peers.Fetch}
-	if b.record, err = verdictstore.Open(ctx, network, "", dir, silent); err != nil {
-		return nil, err
+	head, err = b.attempt(ctx)
+	for attempts := 1; err != nil && ctx.Err() == nil && attempts < backupAttempts; attempts++ {
+		rpcclient.Sleep(ctx, retryPause)
+		head, err = b.attempt(ctx)
 	}
-	for range backupAttempts {
-		if err = b.run(ctx); err == nil || ctx.Err() != nil {
-			break
-		}
-	}
-	head = b.record.Head()
-	if err = errors.Join(err, b.record.Close()); err != nil {
+	if err != nil {
 		return nil, fmt.Errorf("the backup is incomplete; run the same command again: %w", err)
 	}
 	if succession := network.Genesis.Succession; succession != nil {
@@ -101,6 +99,19 @@ func claimForBackup(network *config.Network, dir string) (io.Closer, error) {
 	return lock, nil
 }
 
+// attempt adds what the directory lacks, and checks the result.
+func (b *backup) attempt(ctx context.Context) (head *verdictstore.Head, err error) {
+	if b.record, err = verdictstore.Open(ctx, b.network, "", b.dir, slog.New(slog.DiscardHandler)); err != nil {
+		return nil, err
+	}
+	err = b.run(ctx)
+	head = b.record.Head()
+	if err = errors.Join(err, b.record.Close()); err != nil {
+		return nil, err
+	}
+	return head, checkRestores(ctx, Sources{FS: disk.OS, Network: b.network, Dirs: []string{b.dir}}, head.Height)
+}
+
 // run copies the accounts first, so that none are of a later block than the record has.
 func (b *backup) run(ctx context.Context) error {
 	forEachChain := func(do func(ctx context.Context, chain int) error) error {
@@ -124,12 +135,7 @@ func (b *backup) run(ctx context.Context) error {
 		err = b.copyRecord(ctx)
 	}
 	if err == nil {
-		err = forEachChain(b.copyBlocks)
-	}
-	for chain := range b.record.Head().Rules.Running {
-		if err == nil {
-			err = b.checkChain(chain)
-		}
+		err = forEachChain(func(ctx context.Context, chain int) error { return b.copyBlocks(ctx, chain, b.finalOf(chain)) })
 	}
 	return err
 }
@@ -187,32 +193,37 @@ func (b *backup) finalOf(chain int) blockstore.ID {
 	return blockstore.ID{Number: c.Final, Hash: c.FinalHash}
 }
 
-func (b *backup) copyBlocks(ctx context.Context, chain int) error {
+// copyBlocks copies a chain's blocks from final back. It leaves one out only if most members say that they lack it.
+func (b *backup) copyBlocks(ctx context.Context, chain int, final blockstore.ID) error {
 	g, members := b.network.Current(), b.network.Names(config.Settlement)
 	name := g.Chains[chain].Name
 	options := blockstore.LogOptions(b.network.Tuning.RetainMiB << 20)
 	blocks := blockstore.New(g, filepath.Join(copies.Dir(b.dir, name), copies.BlocksDir), options)
 	err := blocks.Load()
 	if err == nil {
-		_, err = copies.NewRepairer(blocks, &g.Chains[chain], copies.AsChain(b.fetch, name), members).Fill(ctx, 1, b.finalOf(chain))
+		err = copies.NewRepairer(blocks, &g.Chains[chain], copies.AsChain(b.fetch, name), members).Repair(ctx, 1, final)
 	}
 	return errors.Join(err, blocks.Close())
 }
 
-// checkChain fails unless the backup gives the accounts of a chain's last final block.
-func (b *backup) checkChain(index int) error {
-	g, final := b.network.Current(), b.finalOf(index)
-	d, err := chain.OpenStopped(disk.OS, g, index, copies.Dir(b.dir, g.Chains[index].Name))
+// checkRestores fails unless a recovery from the sources alone gets the record up to a height, and all its chains.
+func checkRestores(ctx context.Context, sources Sources, height uint64) error {
+	s, err := Inspect(sources)
 	if err != nil {
 		return err
 	}
-	defer d.Close()
-	remains, err := chain.Salvage{Genesis: g, Chain: index, Disks: []*chain.StoppedDisk{d}, Limit: &final.Number}.Run()
-	if err != nil {
+	defer s.Close()
+	s.published = height
+	p := new(Plan)
+	if p.record, err = s.merge(ctx); err != nil {
 		return err
 	}
-	if head := remains.Head(); head.Hash(g) != final.Hash {
-		return fmt.Errorf("no member has sent block %d of %s", head.Number+1, g.Chains[index].Name)
+	if err := s.openChains(p.rules()); err != nil {
+		return err
 	}
-	return nil
+	p.checkRecord()
+	if err := p.salvageChains(ctx, true); err != nil || len(p.Obstacles) == 0 {
+		return err
+	}
+	return errors.New(strings.Join(p.Obstacles, "; "))
 }

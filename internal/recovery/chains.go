@@ -1,14 +1,17 @@
 package recovery
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"path/filepath"
 	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/chain"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/rollup/copies"
 )
@@ -17,15 +20,18 @@ import (
 // the search only lists such directories, and openChains opens them once something has told the parameters.
 
 // A chainDir is the data directory of a chain's node, or a copy of the chain.
-type chainDir struct{ path, chain string }
+type chainDir struct {
+	path, chain     string
+	isOfPredecessor bool
+}
 
-func (s *Survey) listCopies(dataDir string) error {
+func (s *Survey) listCopies(dataDir string, isOfPredecessor bool) error {
 	entries, err := s.FS.ReadDir(copies.Dir(dataDir, ""))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	for _, entry := range entries {
-		s.unopened = append(s.unopened, chainDir{copies.Dir(dataDir, entry.Name()), entry.Name()})
+		s.unopened = append(s.unopened, chainDir{copies.Dir(dataDir, entry.Name()), entry.Name(), isOfPredecessor})
 	}
 	return err
 }
@@ -35,18 +41,24 @@ func (s *Survey) openChains(g *genesis.Genesis) (err error) {
 	s.unopened = slices.DeleteFunc(s.unopened, func(dir chainDir) bool {
 		index := g.ChainByName(dir.chain)
 		if index >= 0 && !g.Chains[index].HasLeft() {
-			err = errors.Join(err, s.openChain(g, index, dir.path))
+			err = errors.Join(err, s.openChain(g, index, dir))
 		}
 		return index >= 0
 	})
 	return err
 }
 
-func (s *Survey) openChain(g *genesis.Genesis, index int, dir string) error {
-	name := g.Chains[index].Name
+func (s *Survey) openChain(g *genesis.Genesis, index int, found chainDir) error {
+	dir, name := found.path, found.chain
+	if found.isOfPredecessor && index >= len(g.Succession.Heads) { // The chain was lost, and has been added anew.
+		return nil
+	}
 	d, err := chain.OpenStopped(s.FS, g, index, dir)
 	if err != nil {
 		return s.tolerate(dir, name, err)
+	}
+	if found.isOfPredecessor {
+		d.KeepInherited(g, index)
 	}
 	s.chains[name] = append(s.chains[name], d)
 	s.note(dir, "%s: accounts at block %d, and blocks up to %d", name, d.Saved.Final.Number, d.Last())
@@ -110,6 +122,40 @@ func (p *Plan) findChains() error {
 		return n.Role == config.ChainRole && isUnknown(n.ChainName())
 	})
 	return m.openChains(p.rules())
+}
+
+// adoptGaps adds the gaps that the surviving blocks show, and the surviving record lacks.
+func (p *Plan) adoptGaps() error {
+	for i := range p.rules().Running {
+		headers, err := p.chains[i].HeadersAfter(p.finalOf(i))
+		if err != nil {
+			return err
+		}
+		slices.SortFunc(headers, func(a, b protocol.Header) int { return cmp.Compare(a.Number, b.Number) })
+		for _, h := range headers {
+			if g := p.rules(); h.DelayMs > g.Chains[i].DelayMs(h.Number) {
+				p.record.state.SetRules(g.WithGap(i, genesis.Gap{From: h.Number, DelayMs: h.DelayMs}))
+			}
+		}
+	}
+	p.next.Genesis = p.rules()
+	return nil
+}
+
+// addMissingNodes gives a node to each chain of a successor that has none, as after an interrupted add-chain. No
+// configuration loads without a node for each chain of its genesis.
+func (p *Plan) addMissingNodes() error {
+	for _, c := range p.next.Genesis.Running {
+		if _, hasNode := p.next.Node(c.Name); hasNode {
+			continue
+		}
+		node, err := p.record.Network.PlaceChain(&p.next.Topology, c.Name, p.files)
+		if err != nil {
+			return fmt.Errorf("%s has no node for %s, and none can be added: %w", config.TopologyFile, c.Name, err)
+		}
+		p.terms = append(p.terms, fmt.Sprintf("gives %s a node at %s, which keelhaul admin replace can move", c.Name, node.HTTP))
+	}
+	return nil
 }
 
 // refound returns a successor's genesis, without what is its own. A chain whose node is revoked has left, even if the

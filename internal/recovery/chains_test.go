@@ -26,7 +26,7 @@ func TestASuccessorContinuesAChainWhoseAdditionIsLostIfAnythingDescribesIt(t *te
 		w.putFerrow(height)
 		w.AddSkerry()
 		w.editTopology(func(n *config.Network) {
-			n.Nodes = append(n.Nodes, config.Node{Name: "skerry", Role: config.ChainRole})
+			n.Nodes = append(n.Nodes, config.Node{Name: "skerry", Role: config.ChainRole, HTTP: "host:1", Peer: "host:2"})
 		})
 		if isDescribed {
 			w.must((&settlement.Founding{Genesis: w.Config, End: w.State}).Write(w.fs, w.claim(members[0])))
@@ -51,6 +51,7 @@ func TestARecoveryNeedsNoDiskOfAChainThatHasLeft(t *testing.T) {
 		w.states = append(w.states, w.Checkpoint())
 		w.editTopology(func(n *config.Network) {
 			n.Nodes = slices.DeleteFunc(n.Nodes, func(node config.Node) bool { return node.Name == "ferrow" })
+			n.Revoked = []string{"ferrow"}
 		})
 		w.putRecord(height+1, members...)
 		w.putAnchorsAt(height+1, members...)

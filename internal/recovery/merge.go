@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/record/archive"
 	"github.com/keelhaul/keelhaul/internal/record/rules"
 	"github.com/keelhaul/keelhaul/internal/record/verdictstore"
 	"github.com/keelhaul/keelhaul/promise"
@@ -32,6 +34,8 @@ type mergedRecord struct {
 	// recent has the surviving blocks of the state's look-back, by number, and finalAt finds their rollup blocks.
 	recent  map[uint64]*recentBlock
 	finalAt map[rollupID]uint64
+	// older has the blocks before the look-back that no store has, and that the merge has judged.
+	older map[uint64]*recentBlock
 
 	blocks       lru.BasicLRU[uint64, *record.Block]
 	archiveFiles lru.BasicLRU[string, []*record.Block]
@@ -91,9 +95,20 @@ func (s *Survey) bestLog() (best *memberLog) {
 	return best
 }
 
+// checkpoints returns the states from which a merge can start, from the latest back to the genesis.
+func (s *Survey) checkpoints() []*rules.State {
+	starts := []*rules.State{rules.NewState(s.Network.Genesis)}
+	for _, c := range s.records {
+		if c.Saved != nil {
+			starts = append(starts, c.Saved)
+		}
+	}
+	slices.SortFunc(starts, func(a, b *rules.State) int { return cmp.Compare(b.Height, a.Height) })
+	return starts
+}
+
 // merge returns the record that reaches furthest, and among those one without holes.
 func (s *Survey) merge(ctx context.Context) (best *mergedRecord, err error) {
-	starts := []*rules.State{rules.NewState(s.Network.Genesis)}
 	for _, c := range s.records {
 		first, last := c.Range()
 		for number := first; number <= last; number++ {
@@ -103,12 +118,8 @@ func (s *Survey) merge(ctx context.Context) (best *mergedRecord, err error) {
 				}
 			}
 		}
-		if c.Saved != nil {
-			starts = append(starts, c.Saved)
-		}
 	}
-	slices.SortFunc(starts, func(a, b *rules.State) int { return cmp.Compare(b.Height, a.Height) })
-	for _, start := range starts {
+	for _, start := range s.checkpoints() {
 		m, err := s.mergeFrom(ctx, start, math.MaxUint64)
 		if errors.Is(err, errNeedsHole) { // That has left the state half changed.
 			m, err = s.mergeFrom(ctx, start, m.state.Height-1)
@@ -134,6 +145,7 @@ func (s *Survey) mergeFrom(ctx context.Context, start *rules.State, last uint64)
 	}
 	m := &mergedRecord{
 		Survey: s, state: state, recent: map[uint64]*recentBlock{}, finalAt: map[rollupID]uint64{},
+		older:        map[uint64]*recentBlock{},
 		blocks:       lru.NewBasicLRU[uint64, *record.Block](cachedBlocks),
 		archiveFiles: lru.NewBasicLRU[string, []*record.Block](cachedArchiveFiles),
 	}
@@ -157,6 +169,40 @@ func (s *Survey) mergeFrom(ctx context.Context, start *rules.State, last uint64)
 		m.forget(state.OldestNeeded() - 1)
 	}
 	return m, ctx.Err()
+}
+
+// judgeArchived lets read find the blocks from first on that only archives have, and that lie before the checkpoint from
+// which the merge began. An archive has no verdicts, so they are worked out from an earlier checkpoint.
+func (m *mergedRecord) judgeArchived(ctx context.Context, first uint64) error {
+	last := m.state.OldestNeeded() - 1
+	for _, start := range m.checkpoints() {
+		for last >= first && !m.isOnlyArchived(last) {
+			last--
+		}
+		if last < first || start.Height >= last {
+			continue
+		}
+		part, err := m.mergeFrom(ctx, start, last)
+		if err != nil && !errors.Is(err, errNeedsHole) {
+			return err
+		}
+		maps.Copy(m.older, part.older)
+		maps.Copy(m.older, part.recent)
+		if part.recent[last] != nil {
+			last = start.Height
+		}
+	}
+	return nil
+}
+
+// isOnlyArchived reports whether an archive has a block that read does not find.
+func (m *mergedRecord) isOnlyArchived(number uint64) bool {
+	holds := func(file archive.File) bool { return file.First <= number && number <= file.Last }
+	if m.older[number] != nil || !slices.ContainsFunc(m.archives, holds) {
+		return false
+	}
+	b, _ := m.stored(number)
+	return b == nil
 }
 
 // next returns the block that follows the state, or nil. isBuilt says that it comes from a log.
@@ -211,10 +257,7 @@ func (m *mergedRecord) find(number uint64, fits func(*record.Block) bool) *recor
 		blocks, isCached := m.archiveFiles.Get(file.Path)
 		if !isCached {
 			// A damaged file gives no blocks, and the plan then says that they are missing.
-			_ = file.ReadOn(m.FS, func(b *record.Block) error {
-				blocks = append(blocks, b)
-				return nil
-			})
+			blocks, _ = m.readArchiveFile(file)
 			m.archiveFiles.Add(file.Path, blocks)
 		}
 		if i := number - file.First; i < uint64(len(blocks)) && fits(blocks[i]) {
@@ -241,6 +284,9 @@ func (m *mergedRecord) forget(number uint64) {
 			delete(m.finalAt, id)
 		}
 		delete(m.recent, number)
+		if b, _ := m.stored(number); b == nil {
+			m.older[number] = old
+		}
 	}
 }
 
@@ -254,6 +300,9 @@ func (m *mergedRecord) holesAt(height uint64) int {
 // first returns the first block that read may find.
 func (m *mergedRecord) first() uint64 {
 	oldest := m.state.OldestNeeded()
+	for number := range m.older {
+		oldest = min(oldest, number)
+	}
 	for _, c := range m.records {
 		if first, last := c.Range(); first <= last {
 			oldest = min(oldest, first)
@@ -264,7 +313,7 @@ func (m *mergedRecord) first() uint64 {
 
 // read returns a block with its verdicts, or nil if they have not survived.
 func (m *mergedRecord) read(number uint64) (*record.Block, *record.BlockVerdicts, error) {
-	kept := m.recent[number]
+	kept := cmp.Or(m.recent[number], m.older[number])
 	if kept == nil {
 		b, verdicts := m.stored(number)
 		return b, verdicts, nil
@@ -281,7 +330,7 @@ func (m *mergedRecord) read(number uint64) (*record.Block, *record.BlockVerdicts
 
 // hashOf returns the hash of a block of the record, if it is known.
 func (m *mergedRecord) hashOf(number uint64) (hash common.Hash, isKnown bool) {
-	if kept := m.recent[number]; kept != nil {
+	if kept := cmp.Or(m.recent[number], m.older[number]); kept != nil {
 		return kept.hash, true
 	}
 	for i := 0; i < len(m.records) && !isKnown; i++ {
@@ -293,7 +342,7 @@ func (m *mergedRecord) hashOf(number uint64) (hash common.Hash, isKnown bool) {
 // finalHeaders returns, by chain, the headers of the final blocks that the state and the blocks from first on show.
 func (m *mergedRecord) finalHeaders(first uint64) (headers [][]protocol.Header, err error) {
 	for i := range m.state.Chains {
-		headers = append(headers, []protocol.Header{m.state.Chains[i].Final.Header})
+		headers = append(headers, []protocol.Header{protocol.StartHeader(m.state.Rules(), i), m.state.Chains[i].Final.Header})
 	}
 	for number := first; number <= m.state.Height; number++ {
 		b, _, err := m.read(number)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -13,8 +14,10 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/chain"
+	"github.com/keelhaul/keelhaul/internal/platform/anchor"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
+	"github.com/keelhaul/keelhaul/internal/record/rules"
 	"github.com/keelhaul/keelhaul/internal/settlement"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -29,10 +32,12 @@ type Choices struct {
 	MisplaceEther bool
 	// End, unless it is 0, is the operator's word that no later block was published. It stands in for lost anchors.
 	End uint64
-	// Fund is the most that a successor pays for claims of this network's receipts. Nil means the escrow and the bond.
+	// Fund is the most that a successor pays for claims of this network's receipts. Nil sets no limit.
 	Fund *uint256.Int
 	// ClaimFor is for how long a successor takes such claims.
 	ClaimFor time.Duration
+	// InPlace says that the result is to replace the directories from which the nodes run.
+	InPlace bool
 
 	Now    time.Time
 	Random io.Reader
@@ -94,14 +99,20 @@ func (s *Survey) Plan(ctx context.Context, choices Choices) (p *Plan, err error)
 			return nil, err
 		}
 	}
-	if len(p.Obstacles) == 0 && s.isUnstarted() && (!choices.Successor || p.record.state.Height == 0) {
+	isRerun := choices.InPlace && s.isUnstarted()
+	if len(p.Obstacles) == 0 && isRerun && (!choices.Successor || p.record.state.Height == 0) {
 		return p, nil
 	}
 	p.checkEnd()
 	if len(p.Obstacles) > 0 || choices.Successor {
-		return p, p.planSuccessor(ctx)
+		err = p.planSuccessor(ctx)
+	} else {
+		err = p.planNewGroup(ctx)
 	}
-	return p, p.planNewGroup()
+	if err != nil {
+		return nil, err
+	}
+	return p, p.next.Topology.Validate(p.next.Genesis.Founding()) // A node does so when it starts.
 }
 
 func (p *Plan) obstacle(format string, args ...any) {
@@ -131,20 +142,27 @@ func (s *Survey) membersWith(condition func(memberLog) bool) int {
 
 func (s *Survey) memberCount() int { return len(s.Network.Names(config.Settlement)) }
 
-// isUnstarted reports whether every member's log is as Apply wrote it.
+// isUnstarted reports whether every member's log is as Apply wrote it in place. What Apply wrote elsewhere stays
+// unchanged however long its copies serve, so it proves nothing.
 func (s *Survey) isUnstarted() bool {
+	if wasInPlace, _ := exists(s.FS, filepath.Join(s.Network.Dir, replacedTopology)); !wasInPlace {
+		return false
+	}
 	isFounded := s.Network.SettlementGroup != 0 || s.Network.Genesis.Succession != nil
 	isFresh := func(l memberLog) bool { return l.Last == raftlog.FoundingEntry() && l.Height >= s.highestSeen() }
 	return isFounded && s.membersWith(isFresh) == s.memberCount()
 }
+
+// anchored returns the members whose present anchors are at hand.
+func (s *Survey) anchored() []string { return anchor.Present(s.Network, s.stamps) }
 
 // hasEveryEntry reports whether most members have a log that has not gone back. Each committed entry is then in the
 // best of them.
 func (p *Plan) hasEveryEntry() bool {
 	s := p.record.Survey
 	return 2*s.membersWith(func(l memberLog) bool {
-		if point, isAtHand := s.anchors[l.member]; isAtHand {
-			return l.Height >= point.Height
+		if slices.Contains(s.anchored(), l.member) {
+			return l.Height >= s.anchors[l.member].Height
 		}
 		return p.choices.End > 0 && l.Height >= p.choices.End
 	}) > s.memberCount() && s.bestLog().Height >= s.highestSeen()
@@ -190,11 +208,11 @@ func (p *Plan) checkEnd() {
 	}
 	switch m := p.record; {
 	case p.isEndProven():
-	case len(m.anchors) == m.memberCount():
+	case len(m.anchored()) == m.memberCount():
 		p.doubtEnd("the anchors have gone back too, so later blocks than %d may have been final", m.highestSeen())
 	default:
 		p.doubtEnd("only %d of %d members' anchors are at hand, and too few intact logs, so later blocks than %d may "+
-			"have been final; if you are certain where the record ends, say so with --end", len(m.anchors), m.memberCount(), m.highestSeen())
+			"have been final; if you are certain where the record ends, say so with --end", len(m.anchored()), m.memberCount(), m.highestSeen())
 	}
 }
 
@@ -208,18 +226,35 @@ func (s *Survey) hasEveryAnchor() bool {
 	for _, point := range s.anchors {
 		highest = max(highest, point.Height)
 	}
-	return len(s.anchors) == s.memberCount() && highest >= s.published
+	return len(s.anchored()) == s.memberCount() && highest >= s.published
 }
 
 // salvageChains puts each chain together, up to its last final block or as far as it goes.
 func (p *Plan) salvageChains(ctx context.Context, onlyFinal bool) error {
 	err := p.salvageChainsBy(ctx, p.record.state.OldestNeeded(), onlyFinal)
+	if err == nil && !onlyFinal {
+		err = p.record.judgeArchived(ctx, p.firstUndone())
+	}
 	// A chain that ends before the look-back may end with blocks that never became final. Only the older record tells.
 	isInDoubt := func(c *chain.Remains) bool { return !c.FollowsRecord() }
 	if err == nil && !onlyFinal && slices.ContainsFunc(p.chains, isInDoubt) {
 		return p.salvageChainsBy(ctx, p.record.first(), onlyFinal)
 	}
 	return err
+}
+
+// firstUndone returns a settlement block before which no promise names a final block that the chains may have lost.
+func (p *Plan) firstUndone() uint64 {
+	for _, state := range append([]*rules.State{p.record.state}, p.record.checkpoints()...) {
+		isKept := true
+		for i := range min(len(state.Chains), len(p.chains)) {
+			isKept = isKept && (p.rules().Chains[i].HasLeft() || state.Chains[i].Final.Header.Number <= p.chains[i].LastProven())
+		}
+		if isKept {
+			return state.OldestNeeded()
+		}
+	}
+	return 1
 }
 
 // salvageChainsBy is salvageChains by what the settlement blocks from first on show as final.
@@ -272,7 +307,10 @@ func (p *Plan) past() settlement.Past {
 	return past
 }
 
-func (p *Plan) planNewGroup() error {
+func (p *Plan) planNewGroup(ctx context.Context) error {
+	if err := p.record.judgeArchived(ctx, p.record.first()); err != nil {
+		return err
+	}
 	p.Outcome = NewGroup
 	p.founding = &settlement.Founding{Genesis: p.next.Genesis, End: p.record.state, Voters: p.next.VotersOfOverride()}
 	if p.hasEveryEntry() {

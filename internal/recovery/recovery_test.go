@@ -112,7 +112,7 @@ func TestANewGroupKeepsAChainsBlocksAndLegsThatAreNotFinal(t *testing.T) {
 func claimAll(w *world) (*rulestest.Game, uint64) {
 	successor := rulestest.NewGame(w.t, w.network().Genesis, w.t.TempDir())
 	for range 2 {
-		for _, b := range w.Blocks {
+		for _, b := range w.Blocks[:height] {
 			successor.EndBlock(w.ClaimOf(b.Statement(b.First)), w.ClaimOf(b.Statement(b.First+1)))
 		}
 	}

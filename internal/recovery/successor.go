@@ -27,10 +27,15 @@ func (p *Plan) planSuccessor(ctx context.Context) error {
 	if err := p.salvageChains(ctx, false); err != nil {
 		return err
 	}
+	if err := p.adoptGaps(); err != nil {
+		return err
+	}
 	state := p.record.state
 	remains := &rules.Remains{Read: p.record.read, First: p.record.first(), NoteMismatch: p.noteMismatch}
-	if remains.Fund.Add(&state.Ledger.Escrow, &state.Ledger.Bond); p.choices.Fund != nil {
-		remains.Fund = *p.choices.Fund
+	remains.Fund.SetAllOne()
+	pays := "owes whatever the collateral cannot pay"
+	if fund := p.choices.Fund; fund != nil {
+		remains.Fund, pays = *fund, fmt.Sprintf("pays up to %.4f ether for them", genesis.InEther(*fund))
 	}
 	for chain := range p.chains {
 		history, err := p.historyOf(chain)
@@ -46,15 +51,17 @@ func (p *Plan) planSuccessor(ctx context.Context) error {
 	if err := p.makeGenesis(inheritance); err != nil {
 		return err
 	}
+	if err := p.addMissingNodes(); err != nil {
+		return err
+	}
 	p.noteAdvances(inheritance)
 	g := p.next.Genesis
 	p.founding = &settlement.Founding{Genesis: g, End: rules.NewState(g)}
 	p.terms = append(p.terms,
 		fmt.Sprintf("keeps %d balances of the ledger, an escrow of %.4f ether and a bond of %.4f", len(inheritance.Accounts),
-			genesis.InEther(state.Ledger.Escrow), genesis.InEther(state.Ledger.Bond)),
+			genesis.InEther(inheritance.Ledger.Escrow), genesis.InEther(inheritance.Ledger.Bond)),
 		fmt.Sprintf("judges %d open promises in its first block, and pays those that broke", p.founding.End.Pending),
-		fmt.Sprintf("takes claims of old receipts for %d blocks, and pays up to %.4f ether for them",
-			g.Succession.ClaimsUntil, genesis.InEther(remains.Fund)),
+		fmt.Sprintf("takes claims of old receipts for %d blocks, and %s", g.Succession.ClaimsUntil, pays),
 		fmt.Sprintf("makes no promise before about %s, when the old open blocks have sealed",
 			p.sealTime(0, protocol.LastOldBlock(g, 0))),
 		"signs under a new domain, which clients and contracts must be given",

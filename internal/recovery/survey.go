@@ -1,9 +1,9 @@
 // Package recovery brings a network back when its nodes cannot do so themselves, and makes the backups for that. It is
 // for the commands recover and backup, and no running node imports it. docs/recovery.md is its manual.
 //
-// A recovery has three steps. survey.go opens whatever has survived. plan.go decides between a new settlement group and
-// a successor, from the record that merge.go puts together; successor.go makes a successor's genesis. apply.go writes
-// the result, and install.go puts it in place.
+// A recovery has three steps. survey.go opens whatever has survived, and provenance.go finds out whose it is. plan.go
+// decides between a new settlement group and a successor, from the record that merge.go puts together; successor.go
+// makes a successor's genesis. apply.go writes the result, and install.go puts it in place.
 //
 // Invariants:
 //   - Only Apply and Resume write, and they erase nothing but what an interrupted Apply has left.
@@ -56,7 +56,8 @@ type Survey struct {
 	records    []*verdictstore.Copy
 	archives   []archive.File
 	logs       []memberLog
-	anchors    map[string]anchor.Point         // by member
+	anchors    map[string]anchor.Point         // the highest of each member
+	stamps     map[string][]anchor.Stamp       // of all anchors of each member
 	chains     map[string][]*chain.StoppedDisk // by the chain's name
 	chainNodes []string                        // the nodes of chains whose own directories were found
 	unopened   []chainDir
@@ -85,6 +86,7 @@ func Inspect(sources Sources) (*Survey, error) {
 	s := &Survey{
 		Sources: sources,
 		anchors: map[string]anchor.Point{},
+		stamps:  map[string][]anchor.Stamp{},
 		chains:  map[string][]*chain.StoppedDisk{},
 		visited: map[string]bool{},
 	}
@@ -149,8 +151,7 @@ func (s *Survey) search(dir string, depth int) error {
 		return s.openDataDir(dir, owner)
 	}
 	if isKnown, _ := manifest.IsOfNetwork(s.FS, dir, s.Network.Genesis.Hash()); isKnown {
-		s.note(dir, "belongs to another network")
-		return nil
+		return s.openForeign(dir)
 	}
 	if err := errors.Join(s.readAnchors(dir), s.listArchive(dir)); err != nil {
 		return err
@@ -194,15 +195,15 @@ func (s *Survey) openDataDir(dir string, owner manifest.Manifest) error {
 		name := genesis.ChainNameOfNode(owner.Node)
 		saved, err := chain.SavedRegistry(s.FS, dir)
 		s.chainsSeen = append(s.chainsSeen, slices.DeleteFunc(saved.Chains, func(c genesis.Chain) bool { return c.Name != name })...)
-		s.unopened = append(s.unopened, chainDir{dir, name})
+		s.unopened = append(s.unopened, chainDir{path: dir, chain: name})
 		s.chainNodes = append(s.chainNodes, owner.Node)
 		return err
 	case config.Oracle:
 		return s.openRecord(dir, owner)
 	case backupRole:
-		return errors.Join(s.openRecord(dir, owner), s.listCopies(dir))
+		return errors.Join(s.openRecord(dir, owner), s.listCopies(dir, false))
 	case config.Settlement:
-		return errors.Join(s.openRecord(dir, owner), s.readLog(dir, owner), s.listCopies(dir))
+		return errors.Join(s.openRecord(dir, owner), s.readLog(dir, owner), s.listCopies(dir, false))
 	}
 	return nil
 }
@@ -264,30 +265,25 @@ func (s *Survey) readAnchors(dir string) error {
 	}
 	for _, member := range s.Network.Names(config.Settlement) {
 		path := anchor.Path(dir, s.Network.Genesis.Hash(), member)
-		switch point, err := anchor.Read(s.FS, path); {
+		switch point, stamp, err := anchor.ReadStamped(s.FS, path); {
 		case errors.Is(err, fs.ErrNotExist):
 		case err != nil:
 			if err := s.tolerate(dir, "anchor of "+member, err); err != nil {
 				return err
 			}
 		default:
-			s.note(dir, "anchor of %s: block %d", member, point.Height)
+			remark := ""
+			if stamp != anchor.NoStamp && stamp != anchor.StampOf(s.Network, member) {
+				remark = ", from another address or settlement group, so it proves no end"
+			}
+			s.note(dir, "anchor of %s: block %d%s", member, point.Height, remark)
+			s.stamps[member] = append(s.stamps[member], stamp)
 			if point.Height >= s.anchors[member].Height {
 				s.anchors[member] = point
 			}
 		}
 	}
 	return nil
-}
-
-func (s *Survey) listArchive(dir string) error {
-	files, err := archive.ListOn(s.FS, dir)
-	if len(files) > 0 {
-		s.archives = append(s.archives, files...)
-		s.published = max(s.published, files[len(files)-1].Last)
-		s.note(dir, "archive: blocks %d to %d", files[0].First, files[len(files)-1].Last)
-	}
-	return err
 }
 
 // Print lists what was found.

@@ -88,11 +88,14 @@ func worldOf(t *testing.T, game *rulestest.Game, members []string) *world {
 	}
 	network := &config.Network{Genesis: g, Topology: config.Topology{Tuning: config.DefaultTuning()}}
 	network.Nodes = []config.Node{
-		{Name: "sequencer", Role: config.Sequencer}, {Name: "oracle", Role: config.Oracle},
+		{Name: "sequencer", Role: config.Sequencer}, {Name: "oracle", Role: config.Oracle}, {Name: "gateway", Role: config.Gateway},
 		{Name: g.Chains[0].Name, Role: config.ChainRole}, {Name: g.Chains[1].Name, Role: config.ChainRole},
 	}
 	for _, name := range members {
 		network.Nodes = append(network.Nodes, config.Node{Name: name, Role: config.Settlement})
+	}
+	for i := range network.Nodes {
+		network.Nodes[i].HTTP, network.Nodes[i].Peer = fmt.Sprint("host:", 100+i), fmt.Sprint("host:", 150+i)
 	}
 	topology, err := network.TopologyText(network)
 	w.must(err)
@@ -178,6 +181,7 @@ func (w *world) putAnchorsAt(last uint64, names ...string) {
 		w.must(disk.MakeDir(w.fs, "/elsewhere"))
 		a, err := anchor.Open(w.fs, anchor.Path(w.path("anchors"), w.Genesis, name), "/elsewhere")
 		w.must(err)
+		a.Stamp = anchor.StampOf(w.network(), name)
 		w.must(a.Advance(anchor.Point{Height: last, Hash: w.Blocks[last-1].Hash}))
 	}
 }
@@ -227,6 +231,7 @@ func (w *world) plan(choices Choices) *Plan {
 	survey, err := Inspect(Sources{FS: w.fs, Network: w.network(), Dirs: []string{w.root}})
 	w.must(err)
 	choices.Now, choices.Random = cmp.Or(choices.Now, time.UnixMilli(w.Config.TimeMs)), rand.NewChaCha8([32]byte{})
+	choices.InPlace = true
 	plan, err := survey.Plan(w.t.Context(), choices)
 	w.must(err)
 	return plan

@@ -19,6 +19,7 @@ func firstEras(g *genesis.Genesis) protocol.Eras {
 	if g.Succession == nil {
 		return protocol.Eras{}
 	}
+	g = g.Founding() // Later chains and gaps are no part of the start.
 	override := protocol.Override{Era: protocol.Era(g.Succession.Era), NextSequence: g.Succession.FirstSequence}
 	for chain := range g.Chains {
 		override.Closed = append(override.Closed, protocol.LastOldBlock(g, chain))

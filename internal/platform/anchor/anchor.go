@@ -13,6 +13,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"net/url"
 	"os"
@@ -41,11 +42,14 @@ type File struct {
 	// Lost is true if the anchor was damaged, or missing although the data directory has had one. The node then
 	// cannot tell whether its disk has gone back, and a member must not vouch for the end of the record.
 	Lost bool
+	// Stamp is written with each point. A member sets it before it calls Advance.
+	Stamp Stamp
 
 	fsys          disk.FS
 	path, dataDir string
 	height        uint64
 	isMarked      bool
+	storedStamp   Stamp
 }
 
 // DefaultDir returns the directory for anchors among the user's state files, which no copy of a network's directories
@@ -68,14 +72,22 @@ func Path(dir string, genesis common.Hash, node string) string {
 
 // Read returns what an anchor holds, and writes nothing. The error wraps fs.ErrNotExist or disk.ErrCorrupt if the file
 // is missing or damaged.
-func Read(fsys disk.FS, path string) (p Point, err error) {
+func Read(fsys disk.FS, path string) (Point, error) {
+	p, _, err := ReadStamped(fsys, path)
+	return p, err
+}
+
+// ReadStamped is Read for a caller that also needs the Stamp.
+func ReadStamped(fsys disk.FS, path string) (p Point, stamp Stamp, err error) {
 	err = disk.ReadFileOn(fsys, path, func(in *bufio.Reader) error {
 		if binary.Read(in, binary.BigEndian, &p) != nil {
 			return fmt.Errorf("%s: %w", path, disk.ErrCorrupt)
 		}
-		return nil
+		rest, err := io.ReadAll(in)
+		copy(stamp[:], rest)
+		return err
 	})
-	return p, err
+	return p, stamp, err
 }
 
 // Open opens the anchor at path, which belongs to the member whose data is in dataDir.
@@ -91,7 +103,7 @@ func Open(fsys disk.FS, path, dataDir string) (*File, error) {
 		return nil, err
 	}
 	f := &File{fsys: fsys, path: path, dataDir: dataDir, isMarked: len(marks) > 0}
-	switch f.AtStart, err = Read(fsys, path); {
+	switch f.AtStart, f.storedStamp, err = ReadStamped(fsys, path); {
 	case errors.Is(err, fs.ErrNotExist):
 		f.Lost = f.isMarked
 	case errors.Is(err, disk.ErrCorrupt):
@@ -110,15 +122,29 @@ func (f *File) Advance(to Point) error {
 		return nil
 	}
 	content := append(binary.BigEndian.AppendUint64(nil, to.Height), to.Hash[:]...)
-	if err := disk.OverwriteFileOn(f.fsys, f.path, content); err != nil {
+	if f.Stamp != NoStamp {
+		content = append(content, f.Stamp[:]...)
+	}
+	if err := f.write(content); err != nil {
 		return fmt.Errorf("write the anchor: %w", err)
 	}
-	f.height = to.Height
+	f.height, f.storedStamp = to.Height, f.Stamp
 	if f.isMarked {
 		return nil
 	}
 	f.isMarked = true
 	return createEmpty(f.fsys, filepath.Join(f.dataDir, markFile))
+}
+
+// write replaces the file if its size may change, and otherwise overwrites it.
+func (f *File) write(content []byte) error {
+	if f.storedStamp == f.Stamp {
+		return disk.OverwriteFileOn(f.fsys, f.path, content)
+	}
+	return disk.WriteFileOn(f.fsys, f.path, func(out io.Writer) error {
+		_, err := out.Write(content)
+		return err
+	})
 }
 
 func createEmpty(fsys disk.FS, path string) error {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"maps"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -36,6 +37,23 @@ func (n *Network) NewSigners() (addresses []common.Address, files map[string][]b
 		addresses, files[keyFile(name, "signer")] = append(addresses, address), content
 	}
 	return addresses, files, nil
+}
+
+// PlaceChain adds a chain's node to a successor's topology, on the host of the first member. It writes nothing, and adds
+// the node's certificate to files.
+func (n *Network) PlaceChain(next *Topology, name string, files map[string][]byte) (Node, error) {
+	host, _, _ := net.SplitHostPort(n.Of(Settlement)[0].HTTP) // Load has checked the address.
+	node, err := (&Network{Dir: n.Dir, Topology: *next}).entryFor(NewNode{Name: name, Role: ChainRole, Host: host})
+	if err != nil {
+		return node, err
+	}
+	issuer, err := n.issuerFor(ChainRole)
+	if err != nil {
+		return node, err
+	}
+	issuer.issue(files, node, 0)
+	next.Nodes = append(slices.Clone(next.Nodes), node)
+	return node, nil
 }
 
 // GenesisText returns the content of the network's genesis.json.

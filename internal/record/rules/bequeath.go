@@ -89,6 +89,8 @@ type bequest struct {
 
 	open   map[promise.Sequence]bool      // the untracked promises that have no verdict
 	broken map[common.Hash]record.Verdict // without their penalties
+	// nextHole is the first lost block after the one that is being read, or 0. No earlier block hides a payment.
+	nextHole uint64
 }
 
 func (b *bequest) addLedger() error {
@@ -232,6 +234,7 @@ func (b *bequest) addBlocks() error {
 		}
 		if block == nil {
 			b.estate.DoubtfulUntil = max(b.estate.DoubtfulUntil, number+maxDeadlineLead(b.genesis))
+			b.nextHole = number
 			continue
 		}
 		for _, v := range verdicts.Broken {
@@ -293,7 +296,7 @@ func (b *bequest) addStatements(block *record.Block) []common.Hash {
 			verdict.Penalty = cappedPenalty(p)
 			b.result.Verdicts = append(b.result.Verdicts, verdict)
 		case b.hasLostLeg(p):
-			if p.Deadline > b.estate.DoubtfulUntil {
+			if p.Deadline > b.estate.DoubtfulUntil || b.lastClaimBlock(p.Deadline) < b.nextHole {
 				b.result.Open = append(b.result.Open, *p)
 			}
 			hashes[i] = common.Hash{}
