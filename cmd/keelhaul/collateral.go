@@ -129,6 +129,9 @@ func (f *operatorTxFlags) send(ctx context.Context, tx *record.OperatorTx) error
 	case record.Withdraw:
 		fmt.Printf("The withdrawal is due in %d settlement blocks. Until then, the amount can still pay penalties.\n"+
 			"It then goes to the operator's balance, which keelhaul collateral payout moves to a chain.\n", rules.LookbackBlocks(s.Genesis))
+		if succession := s.Genesis.Succession; succession != nil {
+			fmt.Printf("From release 5 on, it also waits for block %d, until which old receipts can be claimed.\n", succession.ClaimsUntil)
+		}
 	case record.RetireSigner:
 		fmt.Printf("The key stays listed for %d settlement blocks. Receipts that it signs in that time still bind.\n",
 			rules.LookbackBlocks(s.Genesis))

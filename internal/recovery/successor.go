@@ -119,8 +119,11 @@ func (p *Plan) historyOf(chain int) (rules.ChainRemains, error) {
 			"transactions are undone", proven+1, history.Head, name)
 	}
 	if gaps := int(history.Head-history.Shared) - len(history.Later); gaps > 0 {
-		p.loss("the lists of transactions of %d blocks of %s: their balances stay, but their receipts get no verdict",
-			gaps, name)
+		receipts := "count as broken"
+		if p.record.state.Release() < genesis.Release5 {
+			receipts = "get no verdict before release 5"
+		}
+		p.loss("the lists of transactions of %d blocks of %s: their balances stay, but their receipts %s", gaps, name, receipts)
 	}
 	if !p.record.Network.IsRemoved(name) { // See refound.
 		p.terms = append(p.terms, fmt.Sprintf("continues %s from block %d, with its balances", name, history.Head))

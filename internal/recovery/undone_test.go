@@ -143,3 +143,12 @@ func TestPromisesInABlockThatCannotBeProvedFinalAreJudgedAgain(t *testing.T) {
 	successor.EndBlock()
 	successor.WantVerdict(undone, 1, 1)
 }
+
+func TestASuccessorOwesWhatItsCollateralCannotPay(t *testing.T) {
+	w, successor := succeeded(t)
+	collateral := successor.Ledger.Escrow.Uint64() + successor.Ledger.Bond.Uint64()
+	successor.EndBlock(w.ClaimOf(w.Promise(collateral+7, 100, w.Leg(rulestest.Ferrow, 50, 0, 1))))
+	if debt := successor.Ledger.Debt.Uint64(); debt != 7 {
+		t.Errorf("the debt is %d wei", debt)
+	}
+}

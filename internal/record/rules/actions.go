@@ -282,7 +282,11 @@ func (a *blockApplier) applyOperatorTx(tx *record.OperatorTx) {
 	case record.StartRelease:
 		a.startTransit(a.block.TimeMs + transit.NoticeMs)
 	case record.Withdraw:
-		a.Ledger.Announce(tx.Amount, a.Height+a.lookback)
+		due := a.Height + a.lookback
+		if a.Release() >= genesis.Release5 {
+			due = a.withdrawalDue()
+		}
+		a.Ledger.Announce(tx.Amount, due)
 	case record.AddSigner:
 		a.Signers = append(a.Signers, signer{tx.Signer, active})
 	case record.RetireSigner:

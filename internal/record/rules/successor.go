@@ -160,18 +160,20 @@ func (e *evidence) checkOldInTime(by issuer, p *promise.Promise) error {
 }
 
 // missedInEstate returns a bit for each leg that the inheritance shows not to be at its position, whenever its block
-// became final. If isKnown is false, the block of some other leg has not survived.
+// became final. If isKnown is false, the block of some other leg has not survived. From release 5 on, such a leg counts
+// as missed, since it is the operator who has lost the proof.
 func (s *State) missedInEstate(by issuer, p *promise.Promise) (legs uint16, isKnown bool) {
 	isKnown = true
 	for i := range p.Legs {
-		isKept, hasSurvived := false, true
+		isKept, isDecided := false, true
 		if chain := s.genesis.ChainByID(p.Legs[i].ChainID); chain >= 0 && chain < len(s.estates[by-1].Chains) {
-			isKept, hasSurvived = s.estates[by-1].Chains[chain].Keeps(&p.Legs[i])
+			isKept, isDecided = s.estates[by-1].Chains[chain].Keeps(&p.Legs[i])
+			isDecided = isDecided || s.Release() >= genesis.Release5
 		}
-		if hasSurvived && !isKept {
+		if isDecided && !isKept {
 			legs |= 1 << i
 		}
-		isKnown = isKnown && hasSurvived
+		isKnown = isKnown && isDecided
 	}
 	return legs, isKnown
 }

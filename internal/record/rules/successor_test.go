@@ -201,7 +201,6 @@ func TestASuccessorRefusesTheOldReceiptsThatDoNotBind(t *testing.T) {
 	wantCheck(g, old.ClaimOf(broken(1, 15)), false, refusal.ClaimExpired)
 	wantCheck(g, old.ClaimOf(broken(1, 16)), false, nil)
 	wantCheck(g, &record.Action{Claim: old.Receipt(broken(1, 5000), rulestest.StandbyKey)}, false, refusal.InvalidReceipt)
-	wantCheck(g, old.ClaimOf(old.Promise(1, 30, old.Leg(ferrow, 1, 0, 1))), false, refusal.Pruned)
 
 	g.EndBlock(old.ClaimOf(broken(20, 30)), old.ClaimOf(broken(20, 31)))
 	wantPaid(t, g, 20)
@@ -258,4 +257,39 @@ func TestAnInheritedBlockThatASecondSuccessorLosesIsPaidFor(t *testing.T) {
 	second := succeed(t, first, 1000, rules.ChainRemains{})
 	second.EndBlock(old.ClaimOf(undone), old.ClaimOf(paid))
 	wantPaid(t, second, 3)
+}
+
+// gameOfRelease returns a small game that begins under a release.
+func gameOfRelease(t *testing.T, release genesis.Release) *rulestest.Game {
+	g := rulestest.SmallGenesis()
+	g.Release = release
+	return rulestest.NewGame(t, g, t.TempDir())
+}
+
+func TestAWithdrawalInASuccessorWaitsForTheOldClaims(t *testing.T) {
+	for release, held := range map[genesis.Release]uint64{genesis.Release4: 0, genesis.Release5: 1000} {
+		g := succeed(t, gameOfRelease(t, release), 1000, rules.ChainRemains{})
+		g.EndBlock(g.OperatorTxOf(record.Withdraw, 1000, common.Address{}))
+		g.EndBlocksUntil(claimsUntil - 1)
+		before := g.Ledger.Escrow.Uint64()
+		if g.EndBlock(); before != held || !g.Ledger.Escrow.IsZero() {
+			t.Errorf("under release %d, the escrow was %d, and then %s", release, before, g.Ledger.Escrow.Dec())
+		}
+	}
+}
+
+func TestAReceiptWhoseBlockNoDiskHadIsPaid(t *testing.T) {
+	for release, refused := range map[genesis.Release]error{genesis.Release4: refusal.Pruned, genesis.Release5: nil} {
+		old := gameOfRelease(t, release)
+		old.AddStatement(old.Promise(1, 6, old.Leg(ferrow, 1, 0, 1)))
+		old.EndBlock()
+		claim := old.ClaimOf(old.Promise(2, 30, old.Leg(ferrow, 1, 1, 2)))
+		g := succeed(t, old, 1000, rules.ChainRemains{Later: []record.HashRun{blockOf(2)}, Head: 2})
+		wantCheck(g, claim, false, refused)
+		if g.EndBlock(claim, claim); refused == nil {
+			wantPaid(t, g, 3)
+		} else {
+			wantPaid(t, g, 0)
+		}
+	}
 }
