@@ -47,6 +47,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	if err != nil {
 		return err
 	}
+	anchorFile.Stamp = anchor.StampOf(n.Net, n.Name)
 	logBytes := n.Net.Tuning.LogMiB << 20 / logRatio
 	options := raftlog.Options{LogBytes: logBytes, MaxSyncDelay: maxSyncDelay}
 	files, stored, isLogIncomplete, err := openLog(n.DataDir, options)
