@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/alecthomas/kong"
 
@@ -75,12 +76,18 @@ type pauseCmd struct {
 }
 
 func (c *pauseCmd) Run(ctx context.Context, parent *adminCmd, command *kong.Context) error {
-	operator, err := parent.operator()
+	network, err := config.Load(parent.configDir())
+	if err != nil {
+		return err
+	}
+	operator, err := admin.New(network)
 	if err != nil {
 		return err
 	}
 	verb := command.Selected().Name
 	if err = operator.Pause(ctx, c.Chain, verb == "pause"); err == nil {
+		done := config.PauseNote{Paused: verb == "pause", TimeMs: time.Now().UnixMilli()}
+		note(network, func(n *config.Notes) { n.Pauses[c.Chain] = done })
 		fmt.Printf("Promises on %s are %sd.\n", c.Chain, verb)
 	}
 	return err

@@ -193,6 +193,7 @@ func (s *settlementClient) sendSigned(ctx context.Context, tx *record.OperatorTx
 	if err := tx.Sign(s.Genesis.Hash(), key); err != nil {
 		return err
 	}
+	noteOperatorTx(s.Network, tx)
 	return s.act(ctx, record.RulesOutOperatorTx, nil, "keelhaul_move", hexutil.Bytes((&record.Action{OperatorTx: tx}).Encode()))
 }
 

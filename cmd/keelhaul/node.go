@@ -62,7 +62,7 @@ func (f archiveFlag) applyTo(n *node.Node) error {
 	case n.Role != config.Oracle:
 		return errors.New("--archive is only for an oracle")
 	}
-	return verdictstore.KeepForGood(n.DataDir)
+	return verdictstore.KeepForGood(disk.OS, n.DataDir)
 }
 
 // anchorsFlag is the flag that says where settlement members and sequencers keep their anchors.

@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/keelhaul/keelhaul/internal/ops/monitor"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
@@ -76,17 +78,21 @@ func (c *recoverInspectCmd) Run(context.Context) error {
 // planFlags are the operator's choices.
 type planFlags struct {
 	remainsFlags
-	Successor       bool          `help:"Accept a successor network, or ask for one although the genesis could stay."`
-	LoseChainBlocks bool          `help:"Accept that final transactions are undone, or may be, because no disk has their blocks."`
-	MisplaceEther   bool          `help:"Accept that the payouts, deposits or balances which the plan lists are lost, paid twice or paid to the wrong place, because no disk proves whose they are."`
-	End             uint64        `placeholder:"BLOCK" help:"If the anchors are lost, vouch that no later settlement block was ever final. If one was, the record forks and the bond can be slashed."`
-	Fund            *etherAmount  `placeholder:"ETHER" help:"The most that a successor pays for claims of old receipts (default: no limit). Set it if an old key was stolen."`
-	ClaimFor        time.Duration `default:"168h" help:"For how long a successor takes such claims. No collateral can be withdrawn meanwhile."`
+	Successor       bool             `help:"Accept a successor network, or ask for one although the genesis could stay."`
+	LoseChainBlocks bool             `help:"Accept that final transactions are undone, or may be, because no disk has their blocks."`
+	MisplaceEther   bool             `help:"Accept that the payouts, deposits or balances which the plan lists are lost, paid twice or paid to the wrong place, because no disk proves whose they are."`
+	End             uint64           `placeholder:"BLOCK" help:"If the anchors are lost, vouch that no later settlement block was ever final. If one was, the record forks and the bond can be slashed."`
+	Fund            *etherAmount     `placeholder:"ETHER" help:"The most that a successor pays for claims of old receipts (default: no limit for the keys in use, and the escrow and the bond for all others)."`
+	Stolen          []checkedAddress `placeholder:"ADDRESS" help:"Signing keys that were stolen. --fund then does not limit the other keys that were in use."`
+	ClaimFor        time.Duration    `default:"168h" help:"For how long a successor takes such claims. No collateral can be withdrawn meanwhile."`
 }
 
 func (f *planFlags) plan(ctx context.Context, survey *recovery.Survey, inPlace bool) (*recovery.Plan, error) {
 	if f.ClaimFor <= 0 {
 		return nil, errors.New("set --claim-for above zero")
+	}
+	if len(f.Stolen) > 0 && f.Fund == nil {
+		return nil, errors.New("--stolen needs --fund, the most that the receipts of such keys may cost")
 	}
 	choices := recovery.Choices{
 		Successor: f.Successor, LoseChainBlocks: f.LoseChainBlocks, MisplaceEther: f.MisplaceEther,
@@ -94,6 +100,9 @@ func (f *planFlags) plan(ctx context.Context, survey *recovery.Survey, inPlace b
 	}
 	if f.Fund != nil {
 		choices.Fund = &f.Fund.wei
+	}
+	for _, key := range f.Stolen {
+		choices.Stolen = append(choices.Stolen, common.Address(key))
 	}
 	plan, err := survey.Plan(ctx, choices)
 	if err == nil {

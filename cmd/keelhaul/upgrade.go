@@ -42,6 +42,7 @@ func (*finishUpgradeCmd) Run(ctx context.Context, parent *adminCmd) error {
 			return fmt.Errorf("%w; it is safe to run this command again", err)
 		}
 	}
+	note(s.Network, func(n *config.Notes) { n.Release = release })
 	awaitNewRules(trustingGateways(ctx, s.Network), s.Network)
 	fmt.Printf("Release %d is in force. No node can go back to an earlier one.\n", release)
 	return nil

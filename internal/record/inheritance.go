@@ -47,7 +47,7 @@ type Inheritance struct {
 type Estate struct {
 	// Height is the predecessor's last surviving block. A receipt whose claim window had closed by then stays expired.
 	Height uint64
-	// Fund is the most that claims of these receipts may cost.
+	// Fund is the most that claims of these receipts may cost, apart from those that a Trusted key has signed.
 	Fund uint256.Int
 	// Statements has the promises of each settlement block within the look-back, and Honored says which were honored.
 	// Both are in order. They leave out the numbers from FirstSequence, the predecessor's first, to before OldestSequence.
@@ -59,6 +59,8 @@ type Estate struct {
 	DoubtfulUntil uint64
 	// Chains follows the order of the genesis. It is empty if no receipt can be claimed any more.
 	Chains []ChainEvidence
+	// Trusted has the keys that were in use at the end. It is empty before release 5.
+	Trusted []common.Address `rlp:"optional"`
 }
 
 // An HonoredSpan is a range of recorded promises that one settlement block judged as honored.

@@ -63,6 +63,11 @@ func (p *Plan) stageData(ctx context.Context, in *installation) error {
 	if p.Outcome == Successor {
 		all := in.stage(dataDir)
 		dirOf = func(node config.Node) string { return filepath.Join(all, node.Name) }
+		for _, node := range p.next.Of(config.Oracle) {
+			if slices.Contains(p.record.archiveOracles, node.Name) {
+				nodes = append(nodes, node)
+			}
+		}
 	}
 	for _, node := range p.next.Of(config.ChainRole) {
 		chain := p.rules().ChainOfNode(node.Name)
@@ -77,6 +82,8 @@ func (p *Plan) stageData(ctx context.Context, in *installation) error {
 		case err != nil:
 		case node.Role == config.Settlement:
 			err = p.writeMember(in.fsys, dir)
+		case node.Role == config.Oracle:
+			err = verdictstore.KeepForGood(in.fsys, dir)
 		default:
 			chain := p.next.Genesis.ChainOfNode(node.Name)
 			if err = p.writeChain(in.fsys, chain, dir); err == nil && p.Outcome == NewGroup {

@@ -153,7 +153,7 @@ func (p *Plan) addMissingNodes() error {
 		if err != nil {
 			return fmt.Errorf("%s has no node for %s, and none can be added: %w", config.TopologyFile, c.Name, err)
 		}
-		p.terms = append(p.terms, fmt.Sprintf("gives %s a node at %s, which keelhaul admin replace can move", c.Name, node.HTTP))
+		p.term("gives %s a node at %s, which keelhaul admin replace can move", c.Name, node.HTTP)
 	}
 	return nil
 }

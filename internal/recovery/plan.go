@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/chain"
@@ -32,8 +33,10 @@ type Choices struct {
 	MisplaceEther bool
 	// End, unless it is 0, is the operator's word that no later block was published. It stands in for lost anchors.
 	End uint64
-	// Fund is the most that a successor pays for claims of this network's receipts. Nil sets no limit.
-	Fund *uint256.Int
+	// Fund is the most that a successor pays for claims of this network's receipts, and Stolen has the keys that call for
+	// it. See setFund.
+	Fund   *uint256.Int
+	Stolen []common.Address
 	// ClaimFor is for how long a successor takes such claims.
 	ClaimFor time.Duration
 	// InPlace says that the result is to replace the directories from which the nodes run.
@@ -127,6 +130,10 @@ func (p *Plan) doubtEnd(format string, args ...any) {
 
 func (p *Plan) loss(format string, args ...any) {
 	p.Losses = append(p.Losses, fmt.Sprintf(format, args...))
+}
+
+func (p *Plan) term(format string, args ...any) {
+	p.terms = append(p.terms, fmt.Sprintf(format, args...))
 }
 
 // membersWith returns how many members have a complete log of the present group that meets a condition.
@@ -316,9 +323,9 @@ func (p *Plan) planNewGroup(ctx context.Context) error {
 	if p.hasEveryEntry() {
 		p.founding.Past.Logs = []*settlement.StoppedLog{p.record.bestLog().StoppedLog}
 	} else {
-		p.founding.Past, p.founding.Overrides = p.past(), true
+		p.founding.Past, p.founding.Overrides, p.founding.Paused = p.past(), true, p.paused()
 		p.loss("the sequencers' log, as in an override, because most members' logs are gone: the last receipts may " +
-			"need a claim, and a chain that was paused may have to be paused again")
+			"need a claim")
 	}
 	for i, c := range p.rules().Running {
 		if !p.hasOwnDisk(i) {
@@ -382,6 +389,7 @@ func (p *Plan) String() string {
 		fmt.Fprintf(&text, "Plan: a successor network, with another genesis and new signing keys.\n"+
 			"It inherits the record up to block %d, %s.\n", state.Height, state.Hash)
 	}
+	list("Nothing of this network was found in:", p.record.fruitless)
 	list("The genesis cannot stay, unless you find more disks, backups, archives or anchors:", p.Obstacles)
 	list("What will be lost:", p.Losses)
 	if len(p.Losses) == 0 {

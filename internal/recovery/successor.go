@@ -32,11 +32,6 @@ func (p *Plan) planSuccessor(ctx context.Context) error {
 	}
 	state := p.record.state
 	remains := &rules.Remains{Read: p.record.read, First: p.record.first(), NoteMismatch: p.noteMismatch}
-	remains.Fund.SetAllOne()
-	pays := "owes whatever the collateral cannot pay"
-	if fund := p.choices.Fund; fund != nil {
-		remains.Fund, pays = *fund, fmt.Sprintf("pays up to %.4f ether for them", genesis.InEther(*fund))
-	}
 	for chain := range p.chains {
 		history, err := p.historyOf(chain)
 		if err != nil {
@@ -48,7 +43,14 @@ func (p *Plan) planSuccessor(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := p.makeGenesis(inheritance); err != nil {
+	signers, err := p.oldSigners()
+	if err != nil {
+		return err
+	}
+	if err := p.setFund(inheritance, signers); err != nil {
+		return err
+	}
+	if err := p.makeGenesis(inheritance, signers); err != nil {
 		return err
 	}
 	if err := p.addMissingNodes(); err != nil {
@@ -61,7 +63,7 @@ func (p *Plan) planSuccessor(ctx context.Context) error {
 		fmt.Sprintf("keeps %d balances of the ledger, an escrow of %.4f ether and a bond of %.4f", len(inheritance.Accounts),
 			genesis.InEther(inheritance.Ledger.Escrow), genesis.InEther(inheritance.Ledger.Bond)),
 		fmt.Sprintf("judges %d open promises in its first block, and pays those that broke", p.founding.End.Pending),
-		fmt.Sprintf("takes claims of old receipts for %d blocks, and %s", g.Succession.ClaimsUntil, pays),
+		fmt.Sprintf("takes claims of old receipts for %d blocks", g.Succession.ClaimsUntil),
 		fmt.Sprintf("makes no promise before about %s, when the old open blocks have sealed",
 			p.sealTime(0, protocol.LastOldBlock(g, 0))),
 		"signs under a new domain, which clients and contracts must be given",
@@ -120,13 +122,13 @@ func (p *Plan) historyOf(chain int) (rules.ChainRemains, error) {
 	}
 	if gaps := int(history.Head-history.Shared) - len(history.Later); gaps > 0 {
 		receipts := "count as broken"
-		if p.record.state.Release() < genesis.Release5 {
+		if p.nextRelease() < genesis.Release5 {
 			receipts = "get no verdict before release 5"
 		}
 		p.loss("the lists of transactions of %d blocks of %s: their balances stay, but their receipts %s", gaps, name, receipts)
 	}
 	if !p.record.Network.IsRemoved(name) { // See refound.
-		p.terms = append(p.terms, fmt.Sprintf("continues %s from block %d, with its balances", name, history.Head))
+		p.term("continues %s from block %d, with its balances", name, history.Head)
 	}
 	return history, err
 }
@@ -135,13 +137,23 @@ func (p *Plan) sealTime(chain int, block promise.BlockNumber) string {
 	return time.UnixMilli(p.next.Genesis.SealMs(chain, block)).UTC().Format(time.RFC3339)
 }
 
+// nextRelease returns the release under which a successor begins. Release 5 asks nothing of a network of release 4 but that
+// all nodes run it, and only its rules pay every old receipt.
+func (p *Plan) nextRelease() genesis.Release {
+	release := max(p.record.state.Release(), p.record.notes.Release)
+	if release == genesis.Release4 {
+		return genesis.Release5
+	}
+	return release
+}
+
 // makeGenesis gives the next network its genesis, and the files that go with it.
-func (p *Plan) makeGenesis(bequest *record.Inheritance) (err error) {
+func (p *Plan) makeGenesis(bequest *record.Inheritance, signers []genesis.OldSigner) (err error) {
 	old, inheritance := p.record.Network, bequest.Encode()
 	era, sequence := p.past().Beyond(old.Genesis)
 	succession := &genesis.Succession{
 		Era:             uint64(era),
-		Paused:          p.past().Paused(old.Genesis),
+		Paused:          p.paused(),
 		FirstSequence:   sequence,
 		ClaimsUntil:     max(rules.LookbackBlocks(old.Genesis), uint64(p.choices.ClaimFor.Milliseconds()/old.Genesis.SettlementBlockMs)),
 		InheritanceHash: sha256.Sum256(inheritance),
@@ -149,13 +161,7 @@ func (p *Plan) makeGenesis(bequest *record.Inheritance) (err error) {
 	if _, err := io.ReadFull(p.choices.Random, succession.Nonce[:]); err != nil {
 		return err
 	}
-	drawn, err := old.DrawnSigners(p.record.FS)
-	if err != nil {
-		return err
-	}
-	predecessor := genesis.Predecessor{
-		Genesis: old.Genesis.Hash(), Signers: p.record.state.OldSigners(drawn...), EndMs: p.choices.Now.UnixMilli(),
-	}
+	predecessor := genesis.Predecessor{Genesis: old.Genesis.Hash(), Signers: signers, EndMs: p.choices.Now.UnixMilli()}
 	for chain, remains := range p.chains {
 		succession.Heads = append(succession.Heads, genesis.Head(remains.Head()))
 		predecessor.EndMs = max(predecessor.EndMs, p.rules().SealMs(chain, remains.Head().Number))
@@ -167,6 +173,10 @@ func (p *Plan) makeGenesis(bequest *record.Inheritance) (err error) {
 
 	g := p.refound()
 	g.Succession = succession
+	if next := p.nextRelease(); next > p.record.state.Release() {
+		g.Release = next
+		p.term("begins under release %d, which every node must run", next)
+	}
 	if bequest.Transit != nil { // The chains may have begun to pay under a start of the release that is lost.
 		g.Release = max(g.Release, genesis.Release3)
 	}

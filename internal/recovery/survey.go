@@ -33,8 +33,9 @@ import (
 	"github.com/keelhaul/keelhaul/internal/settlement"
 )
 
-// searchDepth is how many levels below a named directory are searched, enough for HOST/var/lib/keelhaul/NODE.
-const searchDepth = 5
+// linkDepth is down to which level below a named directory symbolic links are followed. Deeper ones are a copied host's own,
+// and would lead all over this machine.
+const linkDepth = 5
 
 // Sources say where to look for the remains of a network.
 type Sources struct {
@@ -53,6 +54,7 @@ type Survey struct {
 	// DataDirs lists the directories of this network's nodes that were found.
 	DataDirs []string
 
+	notes      *config.Notes
 	records    []*verdictstore.Copy
 	archives   []archive.File
 	logs       []memberLog
@@ -61,6 +63,8 @@ type Survey struct {
 	chains     map[string][]*chain.StoppedDisk // by the chain's name
 	chainNodes []string                        // the nodes of chains whose own directories were found
 	unopened   []chainDir
+	// archiveOracles names the oracles that prune nothing.
+	archiveOracles []string
 	// chainsSeen has the chains of every list that was found.
 	chainsSeen []genesis.Chain
 
@@ -69,8 +73,9 @@ type Survey struct {
 	// hasSuccessor is true if the anchors show that a successor of this network has run.
 	hasSuccessor bool
 
-	visited  map[string]bool
-	findings [][2]string // a path, and what is there
+	visited   map[string]bool // by realPath
+	fruitless []string        // those of Dirs in which nothing was found
+	findings  [][2]string     // a path, and what is there
 }
 
 // A memberLog is the Raft log in a member's data directory.
@@ -94,11 +99,12 @@ func Inspect(sources Sources) (*Survey, error) {
 		if _, err := s.FS.ReadDir(dir); err != nil {
 			return nil, err
 		}
-		s.visited[filepath.Clean(dir)] = true
+		s.visited[realPath(dir)] = true
 	}
 	var err error
+	s.notes, err = s.Network.ReadNotes(s.FS)
 	for i := 0; i < len(sources.Dirs) && err == nil; i++ {
-		err = s.search(filepath.Clean(sources.Dirs[i]), searchDepth)
+		err = s.searchNamed(filepath.Clean(sources.Dirs[i]))
 	}
 	if err == nil {
 		s.readChainsFile()
@@ -138,11 +144,31 @@ func (s *Survey) tolerate(path, what string, err error) error {
 	return fmt.Errorf("%s: %w", path, err)
 }
 
+// realPath returns the path of a directory without symbolic links.
+func realPath(dir string) string {
+	if resolved, err := filepath.EvalSymlinks(dir); err == nil {
+		return resolved
+	}
+	return filepath.Clean(dir)
+}
+
+// searchNamed searches a directory that the operator has named, and notes if that gives nothing.
+func (s *Survey) searchNamed(dir string) error {
+	wasVisited, before := s.visited[realPath(dir)], len(s.findings)+len(s.DataDirs)
+	err := s.search(dir, 0)
+	isBelow := func(finding [2]string) bool { return strings.HasPrefix(finding[0], dir+string(filepath.Separator)) }
+	if !wasVisited && len(s.findings)+len(s.DataDirs) == before && !slices.ContainsFunc(s.findings, isBelow) {
+		s.fruitless = append(s.fruitless, dir)
+	}
+	return err
+}
+
 func (s *Survey) search(dir string, depth int) error {
-	if s.visited[dir] || strings.Contains(filepath.Base(dir), stagedSuffix) {
+	resolved := realPath(dir)
+	if s.visited[resolved] || strings.Contains(filepath.Base(dir), stagedSuffix) {
 		return nil
 	}
-	s.visited[dir] = true
+	s.visited[resolved] = true
 	entries, err := s.FS.ReadDir(dir)
 	if err != nil {
 		return err
@@ -161,10 +187,13 @@ func (s *Survey) search(dir string, depth int) error {
 		isDir := entry.IsDir() && entry.Name() != "lost+found"
 		if entry.Type()&fs.ModeSymlink != 0 {
 			_, err := s.FS.ReadDir(path)
-			isDir = err == nil
+			isDir = err == nil && depth < linkDepth
+			if err == nil && !isDir {
+				s.note(path, "a link that was not followed; name it to have it searched")
+			}
 		}
-		if isDir && depth > 0 {
-			if err := s.search(path, depth-1); err != nil {
+		if isDir {
+			if err := s.search(path, depth+1); err != nil {
 				return err
 			}
 		}
@@ -199,7 +228,11 @@ func (s *Survey) openDataDir(dir string, owner manifest.Manifest) error {
 		s.chainNodes = append(s.chainNodes, owner.Node)
 		return err
 	case config.Oracle:
-		return s.openRecord(dir, owner)
+		isArchive, err := verdictstore.IsKeptForGood(s.FS, dir)
+		if isArchive {
+			s.archiveOracles = append(s.archiveOracles, owner.Node)
+		}
+		return errors.Join(err, s.openRecord(dir, owner))
 	case backupRole:
 		return errors.Join(s.openRecord(dir, owner), s.listCopies(dir, false))
 	case config.Settlement:
@@ -294,6 +327,10 @@ func (s *Survey) Print(w io.Writer) error {
 	}
 	if len(s.findings) == 0 {
 		fmt.Fprintln(out, "Found nothing of this network.")
+		return out.Flush()
+	}
+	for _, dir := range s.fruitless {
+		fmt.Fprintf(out, "%s\tnothing of this network\n", dir)
 	}
 	return out.Flush()
 }

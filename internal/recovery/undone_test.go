@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/rules"
@@ -145,7 +146,7 @@ func TestPromisesInABlockThatCannotBeProvedFinalAreJudgedAgain(t *testing.T) {
 }
 
 func TestASuccessorOwesWhatItsCollateralCannotPay(t *testing.T) {
-	w, successor := succeeded(t)
+	w, successor := succeededWithKey(t, rulestest.SignerKey, config.Notes{}, consent)
 	collateral := successor.Ledger.Escrow.Uint64() + successor.Ledger.Bond.Uint64()
 	successor.EndBlock(w.ClaimOf(w.Promise(collateral+7, 100, w.Leg(rulestest.Ferrow, 50, 0, 1))))
 	if debt := successor.Ledger.Debt.Uint64(); debt != 7 {

@@ -124,10 +124,13 @@ func (p Past) merged(g *genesis.Genesis) (eras protocol.Eras, basis protocol.Bas
 	return eras, basis
 }
 
-// Paused returns the IDs of the chains that were last known to be paused.
-func (p Past) Paused(g *genesis.Genesis) []uint64 {
+// Paused returns the IDs of the chains that were last known to be paused, and the time of the logs' last block.
+func (p Past) Paused(g *genesis.Genesis) (ids []uint64, untilMs int64) {
+	for _, l := range p.Logs {
+		untilMs = max(untilMs, int64(l.machine.TimeMs))
+	}
 	eras, _ := p.merged(g)
-	return eras.Held.Paused
+	return eras.Held.Paused, untilMs
 }
 
 // Beyond returns an era and a sequence number that no sequencer of the network has reached. If the clock is behind
@@ -156,8 +159,9 @@ type Founding struct {
 	Past Past
 	// Overrides ends the sequencers' log. It must be set if a lost entry may have held an era, a pause or an override.
 	Overrides bool
-	// Voters is that override's protocol.Override.Voters.
+	// Voters is that override's protocol.Override.Voters, and Paused has the IDs of the chains that are paused after it.
 	Voters []string
+	Paused []uint64
 }
 
 // Write durably writes the log of one of the group's members into dir.
@@ -171,7 +175,7 @@ func (f *Founding) Write(fsys disk.FS, dir string) error {
 	m.Eras, m.Basis = f.Past.merged(f.Genesis)
 	if f.Overrides {
 		era, sequence := f.Past.Beyond(f.Genesis)
-		m.Eras.Override.NextSequence = sequence
+		m.Eras.Override.NextSequence, m.Eras.Held.Paused = sequence, f.Paused
 		order := &protocol.OverrideOrder{Replaces: era, Voters: f.Voters}
 		m.Eras, _ = m.erasAfter(&protocol.EraRequest{Reached: era, Override: order})
 	}

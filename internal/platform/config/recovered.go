@@ -86,7 +86,7 @@ func (n *Network) DrawnSigners(fsys disk.FS) (addresses []common.Address, err er
 			addresses = append(addresses, common.HexToAddress(named))
 			continue
 		}
-		text, err := readKeyFile(fsys, path)
+		text, err := readSmallFile(fsys, path)
 		if err != nil {
 			return nil, err
 		}
@@ -98,8 +98,22 @@ func (n *Network) DrawnSigners(fsys disk.FS) (addresses []common.Address, err er
 	return slices.Compact(addresses), err
 }
 
-func readKeyFile(fsys disk.FS, path string) ([]byte, error) {
-	const maxBytes = 1 << 16
+// SignersInUse returns the addresses of the keys that this directory gives the sequencers now. It needs no password.
+func (n *Network) SignersInUse(fsys disk.FS) (addresses []common.Address, err error) {
+	for _, name := range n.Names(Sequencer) {
+		text, err := readSmallFile(fsys, filepath.Join(n.Dir, keyFile(name, "signer")))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		if address, isKey := addressOfSigner(text); isKey {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses, nil
+}
+
+func readSmallFile(fsys disk.FS, path string) ([]byte, error) {
+	const maxBytes = 64 << 20
 	file, err := fsys.OpenFile(path, os.O_RDONLY)
 	if err != nil {
 		return nil, err

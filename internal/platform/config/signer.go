@@ -203,6 +203,15 @@ func (n *Network) ReplaceSigningKey(name string) (common.Address, error) {
 		return common.Address{}, fmt.Errorf("%s: %w; to change the password too, move that file away first", path, err)
 	}
 	address, content := newSigner(password)
+	err = n.noteLocked(func(notes *Notes) { // The files may be deleted while their receipts can still be claimed.
+		if replaced, isKey := addressOfSigner(old); isKey {
+			notes.AddSigner(replaced)
+		}
+		notes.AddSigner(address)
+	})
+	if err != nil {
+		return common.Address{}, err
+	}
 	copies := map[string][]byte{keyFile(name, "signer."+address.Hex()): content}
 	if !wasLost {
 		copies[keyFile(name, "signer.before-"+address.Hex())] = old

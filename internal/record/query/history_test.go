@@ -126,7 +126,7 @@ func TestAStatementSaysWhetherItsPeriodIsPruned(t *testing.T) {
 
 func TestAnArchiveKeepsWhatItsRetentionWouldPrune(t *testing.T) {
 	g, dir := storetest.LongGame(t), t.TempDir()
-	must(t, verdictstore.KeepForGood(dir))
+	must(t, verdictstore.KeepForGood(disk.OS, dir))
 	storetest.Fill(t, g, dir, 1, g.Height)
 	store := storetest.OpenStore(t, g, dir, 1)
 	t.Cleanup(func() { store.Close() })

@@ -12,7 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// maxOldPayments bounds OldPayments, which whoever has a predecessor's key could otherwise fill with tiny penalties.
+// maxOldPayments bounds OldPayments, which whoever has a discarded key could otherwise fill with tiny penalties.
 const maxOldPayments = 1 << 22
 
 // An issuer is the network that signed a receipt: thisNetwork, or a predecessor, counted from 1.
@@ -124,8 +124,15 @@ func (s *State) wasOldSigner(address common.Address) bool {
 	})
 }
 
+// isTrusted reports whether a predecessor's receipt is signed by a key whose claims its fund does not limit.
+func (s *State) isTrusted(by issuer, r *promise.Receipt) bool {
+	trusted := s.estates[by-1].Trusted
+	return len(trusted) > 0 && r.Verify(s.domainOf(by), trusted) == nil
+}
+
 // checkOldClaim is check for the claim of a predecessor's valid receipt.
-func (e *evidence) checkOldClaim(by issuer, p *promise.Promise) (done bool, err error) {
+func (e *evidence) checkOldClaim(by issuer, r *promise.Receipt) (done bool, err error) {
+	p := &r.Promise
 	hash := p.Hash()
 	_, isJudged := e.oldVerdicts[hash]
 	if isJudged || e.tracked[hash] != nil || e.estates[by-1].HonoredAt(p.Sequence, hash) > 0 {
@@ -135,13 +142,13 @@ func (e *evidence) checkOldClaim(by issuer, p *promise.Promise) (done bool, err 
 		return false, err
 	}
 	missed, isKnown := e.missedInEstate(by, p)
-	penalty := cappedPenalty(p)
+	isFundSpent := new(cappedPenalty(p)).Gt(&e.Funds[by-1]) || len(e.OldPayments) >= maxOldPayments
 	switch estate := &e.estates[by-1]; {
 	case p.Sequence < estate.OldestSequence && p.Deadline <= estate.DoubtfulUntil:
 		return false, refusal.Pruned.Because("promise %d may have been judged in a block that is lost", p.Sequence)
 	case missed == 0 && !isKnown:
 		return false, refusal.Pruned.Because("a block of promise %d was on no disk that this network inherited", p.Sequence)
-	case missed != 0 && (penalty.Gt(&e.Funds[by-1]) || len(e.OldPayments) >= maxOldPayments):
+	case missed != 0 && isFundSpent && !e.isTrusted(by, r):
 		return false, refusal.ClaimExpired.Because("the fund for the receipts of this predecessor is spent")
 	}
 	return false, nil

@@ -54,7 +54,7 @@ func openCheckpointFiles(dir string, options disk.Options) (*store.Checkpoints, 
 }
 
 func openCheckpointer(network *config.Network, name, dir string, blocks *recordstore.Store) (*checkpointer, error) {
-	keepsAll, err := isKeptForGood(dir)
+	keepsAll, err := IsKeptForGood(disk.OS, dir)
 	if err != nil {
 		return nil, err
 	}

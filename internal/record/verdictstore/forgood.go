@@ -12,14 +12,15 @@ import (
 const archiveFile = "record-archive"
 
 // KeepForGood makes each later Open of a data directory keep all blocks.
-func KeepForGood(dir string) error {
-	if isMarked, err := isKeptForGood(dir); isMarked || err != nil {
+func KeepForGood(fsys disk.FS, dir string) error {
+	if isMarked, err := IsKeptForGood(fsys, dir); isMarked || err != nil {
 		return err
 	}
-	return disk.WriteFile(filepath.Join(dir, archiveFile), func(io.Writer) error { return nil })
+	return disk.WriteFileOn(fsys, filepath.Join(dir, archiveFile), func(io.Writer) error { return nil })
 }
 
-func isKeptForGood(dir string) (bool, error) {
-	marks, err := disk.List(dir, archiveFile)
+// IsKeptForGood reports whether KeepForGood has marked a data directory.
+func IsKeptForGood(fsys disk.FS, dir string) (bool, error) {
+	marks, err := disk.ListOn(fsys, dir, archiveFile)
 	return len(marks) > 0, err
 }

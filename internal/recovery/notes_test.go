@@ -1,0 +1,127 @@
+package recovery
+
+import (
+	"crypto/ecdsa"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
+	"github.com/keelhaul/keelhaul/internal/settlement"
+)
+
+func (w *world) putNotes(notes config.Notes) {
+	text, err := json.Marshal(notes)
+	w.must(err)
+	w.must(writeFile(w.fs, w.path(configDir, config.NotesFile), text))
+}
+
+// succeededWithKey is succeeded for a configuration that has notes, and gives its sequencer a key.
+func succeededWithKey(t *testing.T, inUse *ecdsa.PrivateKey, notes config.Notes, choices Choices) (*world, *rulestest.Game) {
+	w := newWorld(t, members...)
+	w.must(writeFile(w.fs, w.path(configDir, keysDir, "sequencer.signer"), fmt.Appendf(nil, "%x", crypto.FromECDSA(inUse))))
+	w.putNotes(notes)
+	w.putRecord(height, "oracle")
+	w.putFerrow(height)
+	w.must(w.recover(choices))
+	successor := rulestest.NewGame(t, w.network().Genesis, t.TempDir())
+	successor.Body.First = successor.Config.Succession.FirstSequence
+	return w, successor
+}
+
+// paidFor claims a broken old receipt that a key has signed, and returns what the successor pays.
+func (w *world) paidFor(successor *rulestest.Game, key *ecdsa.PrivateKey, penalty uint64) uint64 {
+	p := w.Promise(penalty, 100+successor.Height, w.Leg(rulestest.Ferrow, 50, 0, 1))
+	before := successor.Paid.Uint64()
+	successor.EndBlock(&record.Action{Claim: w.Receipt(p, key)})
+	return successor.Paid.Uint64() - before
+}
+
+func TestAThiefCannotUseUpWhatTheHoldersOfOtherKeysReceiptsAreOwed(t *testing.T) {
+	choices := consent
+	choices.Fund, choices.Stolen = uint256.NewInt(10), []common.Address{rulestest.AddressOf(rulestest.StandbyKey)}
+	w, successor := succeededWithKey(t, rulestest.SignerKey, config.Notes{}, choices)
+	var paid []uint64
+	for _, key := range []*ecdsa.PrivateKey{rulestest.SignerKey, rulestest.StandbyKey, rulestest.StandbyKey, rulestest.SignerKey} {
+		paid = append(paid, w.paidFor(successor, key, 10))
+	}
+	if !slices.Equal(paid, []uint64{10, 10, 0, 10}) {
+		t.Errorf("the claims were paid %v", paid)
+	}
+}
+
+func TestAKeyWhoseRetirementIsLostMakesNoDebts(t *testing.T) {
+	notes := config.Notes{Retired: []common.Address{rulestest.AddressOf(rulestest.SignerKey)}}
+	w, successor := succeededWithKey(t, rulestest.SignerKey, notes, consent)
+	for _, key := range []*ecdsa.PrivateKey{rulestest.SignerKey, rulestest.StandbyKey} {
+		if paid := w.paidFor(successor, key, 1_000_000); paid != 0 || !successor.Ledger.Debt.IsZero() {
+			t.Errorf("%d wei were paid, and %s are owed", paid, successor.Ledger.Debt.Dec())
+		}
+	}
+}
+
+func TestTheReceiptsOfADeletedKeyBindInASuccessor(t *testing.T) {
+	notes := config.Notes{Signers: []common.Address{rulestest.AddressOf(rulestest.UnlistedKey)}}
+	w, successor := succeededWithKey(t, rulestest.SignerKey, notes, consent)
+	if paid := w.paidFor(successor, rulestest.UnlistedKey, 7); paid != 7 {
+		t.Errorf("%d wei were paid", paid)
+	}
+}
+
+func TestASuccessorBeginsUnderTheReleaseThatOnlyLostBlocksHadStarted(t *testing.T) {
+	for recorded, noted := range map[genesis.Release]genesis.Release{genesis.Release3: genesis.Release5, genesis.Release4: 0} {
+		g := rulestest.SmallGenesis()
+		g.Release = recorded
+		w := worldOf(t, rulestest.NewGame(t, g, t.TempDir()), members)
+		w.putNotes(config.Notes{Release: noted})
+		w.putRecord(height, "oracle")
+		if release := w.plan(consent).founding.End.Release(); release != genesis.Release5 {
+			t.Errorf("release %d is followed by release %d", recorded, release)
+		}
+	}
+}
+
+func TestAPauseAndItsEndOutliveAllLogs(t *testing.T) {
+	pauseNote := func(paused bool) config.Notes {
+		return config.Notes{Pauses: map[string]config.PauseNote{"ferrow": {Paused: paused, TimeMs: 1}}}
+	}
+	for name, c := range map[string]struct {
+		goOn   func(*world)
+		paused int
+	}{
+		"still paused":   {func(*world) {}, 1},
+		"a noted resume": {func(w *world) { w.putNotes(pauseNote(false)) }, 0},
+		"a resume that only a promise shows": {func(w *world) {
+			w.putNotes(config.Notes{})
+			w.AddStatement(w.Promise(1, 5, w.Leg(rulestest.Ferrow, 99, 0, 1)))
+		}, 0},
+	} {
+		w, successor := succeededWithKey(t, rulestest.SignerKey, pauseNote(true), consent)
+		if len(successor.Config.Succession.Paused) != 1 {
+			t.Fatal("the successor has forgotten the pause")
+		}
+		w.Game = successor
+		c.goOn(w)
+		w.EndBlock()
+		for _, member := range members {
+			w.must(disk.RemoveTree(w.fs, w.path(dataDir, member)))
+		}
+		putWholeRecord(w)
+		w.putAnchorsAt(w.Height, members...)
+		w.must(w.recover(Choices{}))
+		log, err := settlement.ReadLog(w.fs, w.Config, w.path(dataDir, members[0]))
+		w.must(err)
+		if ids, _ := (settlement.Past{Logs: []*settlement.StoppedLog{log}}).Paused(rulestest.SmallGenesis()); len(ids) != c.paused {
+			t.Errorf("%s: the new group pauses %v", name, ids)
+		}
+	}
+}

@@ -1,0 +1,50 @@
+package recovery
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/record"
+)
+
+// oldSigners returns every key whose receipts bind in a successor.
+func (p *Plan) oldSigners() ([]genesis.OldSigner, error) {
+	drawn, err := p.record.Network.DrawnSigners(p.record.FS)
+	drawn = append(drawn, p.record.notes.Signers...)
+	slices.SortFunc(drawn, common.Address.Cmp)
+	return p.record.state.OldSigners(slices.Compact(drawn)...), err
+}
+
+// setFund decides whose claimed receipts a successor pays without limit. A thief's receipts look like honest ones, so those of
+// a key that was replaced, retired or stolen share a fund, and cannot use up what the other keys' holders are owed.
+func (p *Plan) setFund(inheritance *record.Inheritance, signers []genesis.OldSigner) error {
+	for _, stolen := range p.choices.Stolen {
+		if !slices.ContainsFunc(signers, func(s genesis.OldSigner) bool { return s.Address == stolen }) {
+			return fmt.Errorf("--stolen names %s, which was no signer of this network", stolen)
+		}
+	}
+	inUse, err := p.record.Network.SignersInUse(p.record.FS)
+	suspects := slices.Concat(p.record.notes.Retired, p.choices.Stolen)
+	for retired := range p.record.state.RetiredSigners {
+		suspects = append(suspects, retired)
+	}
+	estate := &inheritance.Estates[len(inheritance.Estates)-1]
+	estate.Fund.Add(&inheritance.Ledger.Escrow, &inheritance.Ledger.Bond)
+	if p.choices.Fund != nil {
+		estate.Fund = *p.choices.Fund
+	}
+	limitsAll := p.choices.Fund != nil && len(p.choices.Stolen) == 0
+	if !limitsAll && p.nextRelease() >= genesis.Release5 {
+		estate.Trusted = slices.DeleteFunc(inUse, func(key common.Address) bool { return slices.Contains(suspects, key) })
+	}
+	if fund := genesis.InEther(estate.Fund); len(estate.Trusted) == 0 {
+		p.term("pays up to %.4f ether for claims of old receipts", fund)
+	} else {
+		p.term("pays every claim of a receipt signed by %v, and owes what the collateral cannot pay", estate.Trusted)
+		p.term("pays up to %.4f ether for claims of other old keys' receipts", fund)
+	}
+	return err
+}
