@@ -1,13 +1,17 @@
 package gateway
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"math"
+	"slices"
 	"time"
 
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/valyala/fastjson"
 
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
@@ -71,8 +75,10 @@ func readBundle(
 		var limit uint64
 		switch string(name) {
 		case "txs":
-		case "revertingTxHashes", "droppingTxHashes", "builders":
-			// These only permit what never happens here: that a leg reverts or is dropped, or that the bundle is shared.
+		case "revertingTxHashes":
+			err = checkMayRevert(rules, r.Txs, v)
+		case "droppingTxHashes", "builders":
+			// These only permit what never happens here: that a leg is dropped, or that the bundle is shared.
 			err = malformedUnless(isNull(v) || v.Type() == fastjson.TypeArray, string(name)+" is a list")
 		case "replacementUuid":
 			err = malformedUnless(isNull(v), "a promise cannot be replaced or cancelled, so leave out replacementUuid")
@@ -107,6 +113,23 @@ func readBundle(
 	}
 	r.ChooseBlocksAhead(rules, blocksAhead)
 	return r, last <= rules.BlockAt(chain, now.UnixMilli()), err
+}
+
+// checkMayRevert refuses a revertingTxHashes that lacks a leg on an EVM chain. It asks that the bundle be left out if that
+// leg reverts, but a promise comes before the execution.
+func checkMayRevert(rules *genesis.Genesis, txs []ethtx.Tx, list *fastjson.Value) error {
+	if list.Type() != fastjson.TypeArray {
+		return malformedUnless(isNull(list), "revertingTxHashes is a list")
+	}
+	for i := range txs {
+		chain, hash := &rules.Chains[rules.ChainByID(txs[i].ChainID)], crypto.Keccak256Hash(txs[i].Raw).Hex()
+		isHash := func(v *fastjson.Value) bool { return bytes.EqualFold(v.GetStringBytes(), []byte(hash)) }
+		if chain.IsEVM() && !slices.ContainsFunc(list.GetArray(), isHash) {
+			return refusal.Malformed.Because("on %s a bundle lands even if a transaction reverts; to accept that, list %s "+
+				"in revertingTxHashes", chain.Name, hash)
+		}
+	}
+	return nil
 }
 
 func isNull(v *fastjson.Value) bool { return v.Type() == fastjson.TypeNull }

@@ -46,3 +46,28 @@ func TestABundlesLimitsBecomeMaxBlocksAhead(t *testing.T) {
 		}
 	}
 }
+
+func TestABundleThatPermitsNoRevertIsRefusedOnAnEVMChain(t *testing.T) {
+	g := genesis.Default(time.Now())
+	g.Chains[0].UseEVM()
+	g.Chains[0].BaseFee = genesis.EVMBaseFee
+	tx := txtest.Transfer(g.Chains[0].ChainID, 0)
+	for list, want := range map[string]error{"[]": refusal.Malformed, fmt.Sprintf("[%q]", tx.Hash().Hex()): nil, "null": nil} {
+		param := fastjson.MustParse(fmt.Sprintf(`{"txs":["%#x"],"revertingTxHashes":%s}`, must(tx.MarshalBinary()), list))
+		if _, _, err := readBundle(g, []*fastjson.Value{param}, time.Now(), 0); !errors.Is(err, want) {
+			t.Errorf("%s: got %v", list, err)
+		}
+	}
+}
+
+func TestAQuickChainGivesAWalletAllItsBlocks(t *testing.T) {
+	g := genesis.Default(time.Now())
+	tx := txtest.Transfer(g.Chains[0].ChainID, 0)
+	param := fastjson.MustParse(fmt.Sprintf(`{"txs":["%#x"],"blockNumber":"0xffff"}`, must(tx.MarshalBinary())))
+	for slotMs, want := range map[int64]uint64{1900: 8, 1000: 8, 250: 0} { // With 250 ms, 0 stands for more than 8.
+		g.Chains[0].SlotMs = slotMs
+		if r, _, err := readBundle(g, []*fastjson.Value{param}, time.Now(), 0); err != nil || r.MaxBlocksAhead != want {
+			t.Errorf("slots of %d ms: got %+v, %v", slotMs, r, err)
+		}
+	}
+}

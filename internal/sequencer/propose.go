@@ -104,13 +104,13 @@ func (p *proposer) newEntry() *admission.Entry {
 	passed := p.now.Sub(p.accountedUntil).Truncate(time.Millisecond)
 	p.accountedUntil = p.accountedUntil.Add(passed)
 	entry := &admission.Entry{
-		Rules:        p.rules(),
-		ElapsedMs:    millis(passed),
-		TimeMs:       uint64(p.now.UnixMilli()),
-		Stale:        p.settlement.isStale(),
-		AccountsFull: p.keeper.book.Accounts() >= p.network.Tuning.MaxAccounts,
-		Decided:      p.keeper.decided.Index,
+		Rules:     p.rules(),
+		ElapsedMs: millis(passed),
+		TimeMs:    uint64(p.now.UnixMilli()),
+		Stale:     p.settlement.isStale(),
+		Decided:   p.keeper.decided.Index,
 	}
+	entry.LimitAccounts(p.keeper.book.Accounts(), p.network.Tuning.MaxAccounts)
 	// The book has every earlier window of this term before it decides the entry, unless the entry is placed anew.
 	entry.Windows = p.cache.update(p.windows, p.commitMargin)
 	if !p.bookKeepsWindows {

@@ -58,7 +58,7 @@ func Decode(raw []byte) (tx Tx, err error) {
 // Parse reads raw, which must be canonical, with no cryptography and no allocation.
 func (tx *Tx) Parse(raw []byte) error {
 	if len(raw) > MaxBytes {
-		return refusal.TooLarge.Because("a transaction has %d bytes", len(raw))
+		return whyUnreadable(raw)
 	}
 	*tx = Tx{Raw: raw}
 	outer := fields{rest: raw}

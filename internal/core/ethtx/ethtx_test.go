@@ -270,3 +270,10 @@ func BenchmarkRead(b *testing.B) {
 		})
 	}
 }
+
+func TestATransactionWithABlobIsRefusedForItsType(t *testing.T) {
+	raw := append([]byte{types.BlobTxType}, make([]byte, ethtx.MaxBytes)...)
+	if _, err := ethtx.Decode(raw); !errors.Is(err, refusal.Malformed) {
+		t.Errorf("got %v", err)
+	}
+}

@@ -49,6 +49,8 @@ func whyUnreadable(raw []byte) error {
 	case bytes.HasPrefix(raw, []byte{types.SetCodeTxType}):
 		// Delegated code could spend an account's ether or nonces, and so break the promises of its own legs.
 		return refusal.Malformed.Because("no chain takes set-code transactions (EIP-7702); send a " + kinds)
+	case len(raw) > MaxBytes:
+		return refusal.TooLarge.Because("a transaction has %d bytes", len(raw))
 	}
 	return refusal.Malformed.Because("not a " + kinds)
 }

@@ -112,6 +112,11 @@ const GasPerByte = 100
 // ByteLimit returns how many bytes of transactions the sequencers now promise in one block.
 func (c *Chain) ByteLimit() uint64 { return c.GasLimit / GasPerByte }
 
+// Holds reports whether one of the chain's blocks has that much space.
+func (c *Chain) Holds(gas, bytes, positions uint64) bool {
+	return gas <= c.GasLimit && bytes <= c.ByteLimit() && positions <= MaxPositions
+}
+
 // PeakByteLimit returns how many bytes of transactions any of the chain's blocks can hold.
 func (c *Chain) PeakByteLimit() uint64 { return c.PeakGasLimit() / GasPerByte }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/rlp"
 	"github.com/holiman/uint256"
 
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/evm"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/promise"
@@ -28,6 +29,17 @@ var (
 // IsReserved reports whether ether that is paid to an address could not be spent.
 func IsReserved(address common.Address) bool {
 	return address == common.Address{} || address == FeeVault || address == DepositVault || address == genesis.Filler
+}
+
+// DestroysEther reports whether a transaction that is no deposit pays an address from which nobody would get the ether back.
+func DestroysEther(g *genesis.Genesis, c *genesis.Chain, tx *ethtx.Tx) bool {
+	switch {
+	case !IsReserved(tx.To) || tx.Creation || tx.Value.IsZero():
+		return false
+	case tx.To == FeeVault:
+		return !c.IsEVM() // There it is the coinbase, and the next block shares what it gets.
+	}
+	return tx.To != common.Address{} || !g.HasFreeEther() // Tests often pay the zero address.
 }
 
 // Payer returns the account whose nonce counts the credits in a chain's table. It can never get a promise, which that

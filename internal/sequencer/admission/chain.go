@@ -127,7 +127,10 @@ func (c *chain) accepts() bool {
 }
 
 // blocksAhead returns how many blocks a request accepts, from the one that is open at its arrival.
-func (c *chain) blocksAhead(r *protocol.Request) promise.BlockNumber {
+func (c *chain) blocksAhead(r *protocol.Request, rules Rules) promise.BlockNumber {
+	if r.MaxBlocksAhead == 0 && r.LastBlock != 0 && rules >= Rules10 {
+		return max(c.defaultBlocksAhead, c.maxBlocksAhead)
+	}
 	return cmp.Or(promise.BlockNumber(r.MaxBlocksAhead), c.defaultBlocksAhead)
 }
 
@@ -139,10 +142,11 @@ func (c *chain) nextNonce(address common.Address) uint64 {
 	return c.accounts.Get(address).Nonce
 }
 
-// addsAccount reports whether a transaction may have a sender, or a recipient of value, that has no final account.
-func (c *chain) addsAccount(tx *ethtx.Tx) bool {
+// addsAccount reports whether a transaction has a sender, or a recipient of value, that has no final account. Unless
+// admitsCalls is set, it is enough that a contract could pay one.
+func (c *chain) addsAccount(tx *ethtx.Tx, admitsCalls bool) bool {
 	paysNewAddress := !tx.Value.IsZero() && !c.accounts.Has(tx.To)
-	return paysNewAddress || c.mayPayStrangers(tx) || !c.accounts.Has(tx.From)
+	return paysNewAddress || (c.mayPayStrangers(tx) && !admitsCalls) || !c.accounts.Has(tx.From)
 }
 
 // tail returns the earliest block that may take another leg, and the space used in it. Once a leg has spilled into a

@@ -53,7 +53,7 @@ func (b *Book) check(e *Entry, r *protocol.Request) Decision {
 		if refused := b.checkSender(r.Txs, i); refused.Refusal != refusal.None {
 			return refused
 		}
-		if chain := b.plan.legs[i].chain; e.AccountsFull && b.chains[chain].addsAccount(&r.Txs[i]) {
+		if chain := b.plan.legs[i].chain; e.AccountsFull && b.chains[chain].addsAccount(&r.Txs[i], e.AdmitsCalls) {
 			return Decision{Refusal: refusal.AccountLimit, Chain: uint8(chain)}
 		}
 	}
@@ -260,10 +260,12 @@ func (b *Book) findBlock(r *protocol.Request, i int) Decision {
 
 	// Space in the first open block costs the base fee, and space in a later block costs more; see price.go.
 	minPrice := c.backlogPrice(g, space)
-	share := g.RecipientShare(c.Chain)
+	share, executesInTime := g.RecipientShare(c.Chain), true
 	if c.IsEVM() { // One token may be a chain's whole trade, and a caller could hide any recipient behind a contract.
 		share = math.MaxUint64
-		minPrice = c.priceOfUnpaidGas(tx, used.unpaidGas+space.unpaidGas, minPrice)
+		var ofExecution uint64
+		ofExecution, executesInTime = b.priceOfExecution(c, tx, space)
+		minPrice = max(ofExecution, c.priceOfUnpaidGas(tx, used.unpaidGas+space.unpaidGas, minPrice))
 	}
 	// recipientUsed is the gas that earlier promises to this recipient take in the block. It is left at 0 where even its
 	// bound is too low for any rule below. c.recipientGas does not apply to a block that is still empty.
@@ -280,21 +282,25 @@ func (b *Book) findBlock(r *protocol.Request, i int) Decision {
 	planned.minPrice = minPrice
 
 	chain := uint8(planned.chain)
-	isAfterLastBlock := r.LastBlock != 0 && tx.ChainID == r.Txs[0].ChainID && block > r.LastBlock
 	acceptable := r.BlocksOn(tx.ChainID)
-	isAfterLastBlock = isAfterLastBlock || acceptable.Max != 0 && block > acceptable.Max
-	blocksAhead := min(c.blocksAhead(r), c.maxBlocksAhead)
+	blocksAhead := min(c.blocksAhead(r, b.Rules), c.maxBlocksAhead)
 	switch tail, _ := c.tail(); {
 	case tail < acceptable.Min: // A leg in a later block would close the tail for everyone else.
 		return Decision{Refusal: refusal.TooEarly, Chain: chain, Leg: uint8(i)}
-	case isAfterLastBlock || !c.holds(space) || block >= c.First+blocksAhead:
+	case isAfterLastBlock(r, tx.ChainID, block) || !c.holds(space) || block >= c.First+blocksAhead:
 		return Decision{Refusal: refusal.BlockFull, Chain: chain}
-	case c.IsEVM() && !c.executesInTime(g, space):
+	case !executesInTime:
 		return Decision{Refusal: refusal.ChainLagging, Chain: chain}
 	case recipientUsed+recipientGas > share:
 		return Decision{Refusal: refusal.AccountBusy, Chain: chain}
 	}
 	return Decision{}
+}
+
+// isAfterLastBlock reports whether a block of one of a request's chains is later than the request has named.
+func isAfterLastBlock(r *protocol.Request, chainID uint64, block promise.BlockNumber) bool {
+	last := r.BlocksOn(chainID).Max
+	return (last != 0 && block > last) || (r.LastBlock != 0 && chainID == r.Txs[0].ChainID && block > r.LastBlock)
 }
 
 // checkPrices checks that each leg pays the price of its space. A refusal names the chain of the dearest leg that does

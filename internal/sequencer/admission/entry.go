@@ -46,11 +46,21 @@ type Entry struct {
 	Registry *genesis.Registry `rlp:"optional,nil"`
 	// DropsFrames, with PlacesAnew, means that the entries after Decided lose their frames, because one is false.
 	DropsFrames bool `rlp:"optional"`
+	// AdmitsCalls, with AccountsFull, means that the tables still have room for the addresses that contracts pay.
+	AdmitsCalls bool `rlp:"optional"`
 
 	// Frames are runs of protocol.AppendRequest. The promises of each frame form one batch.
 	Frames [][]byte `rlp:"-"`
 	// Parsing is optional. It comes from Book.ParseAhead, and saves the book the parsing of Frames.
 	Parsing *Parsing `rlp:"-"`
+}
+
+// LimitAccounts sets AccountsFull and AdmitsCalls, for tables with that many accounts. Nobody knows whom a contract will pay,
+// so calls have a margin beyond the limit. It outlasts the new accounts that are promised, and not final yet.
+func (e *Entry) LimitAccounts(count, limit int64) {
+	const leastMargin = 200_000
+	e.AccountsFull = count >= limit
+	e.AdmitsCalls = e.AccountsFull && e.Rules >= Rules10 && count-limit < max(limit/8, leastMargin)
 }
 
 // DecidesRequests reports whether the entry may give promises or refusals, to its own requests or to waiting ones.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // The book executes no contract. On an EVM chain it charges each included leg the most that it can cost, and pays nobody
@@ -21,6 +22,17 @@ const (
 	fairGasMultiple = 4
 	// unpaidShareDivisor gives the part of a block that is sold as unpaid gas at the usual price.
 	unpaidShareDivisor = 4
+	// suggestedCallGas is the largest gas limit whose unpaid gas the suggested price always buys. All wallets pay that
+	// price, so a wallet's larger call waits for the next block's share instead.
+	suggestedCallGas = 1_000_000
+
+	// Gas that is not final has a bound, which anyone can reach with limits that cost little. Beyond it lies a reserve of
+	// 1/reserveDivisor of that, for legs with at most maxTransferGas, which can run next to no code. Its price rises as that
+	// of a backlog does, and all of it costs 21 ether at the default base fee.
+	reserveDivisor   = 16
+	maxTransferGas   = params.TxGas * 3 / 2 // Some wallets add half to an estimate.
+	reserveSurcharge = 40_000
+	reserveHeadroom  = fullLoad / 16
 )
 
 // mayPayStrangers reports whether a transaction has the gas to run a contract, which could pay any address.
@@ -46,26 +58,100 @@ func (c *chain) unpaidGas(tx *ethtx.Tx) uint64 {
 // priceOfUnpaidGas returns the minimum gas price of a leg, in a block whose legs then have that much unpaid gas. Once
 // the block's share of such gas is gone, the price rises so that a leg surely pays for 1/fairGasMultiple of its limit.
 func (c *chain) priceOfUnpaidGas(tx *ethtx.Tx, unpaidInBlock, usualPrice uint64) uint64 {
-	if c.unpaidGas(tx) == 0 || unpaidInBlock <= c.GasLimit/unpaidShareDivisor {
+	if c.unpaidGas(tx) == 0 || unpaidInBlock <= c.unpaidShare() {
 		return usualPrice
 	}
+	return priceOfLimit(usualPrice, tx.Gas, tx.PaidGas(c.Chain))
+}
+
+// priceOfLimit returns the price at which paidGas costs as much as 1/fairGasMultiple of a gas limit usually does.
+func priceOfLimit(usualPrice, gas, paidGas uint64) uint64 {
 	price := uint256.NewInt(usualPrice)
-	price.MulDivOverflow(price, uint256.NewInt(tx.Gas), uint256.NewInt(fairGasMultiple*tx.PaidGas(c.Chain)))
+	price.MulDivOverflow(price, uint256.NewInt(gas), uint256.NewInt(fairGasMultiple*paidGas))
 	if !price.IsUint64() {
 		return math.MaxUint64
 	}
 	return price.Uint64()
 }
 
-// executesInTime reports whether the slowest contracts would get through the promised gas, and that much more, in two
-// thirds of the grace period. If not, a user could make the chain miss its deadlines, and collect the penalties.
-func (c *chain) executesInTime(g *genesis.Genesis, space usage) bool {
-	gas := space.gas
+// hasShareInNextBlock reports whether the price of a request's legs on this chain is too low only for their unpaid gas in
+// the planned block.
+func (c *chain) hasShareInNextBlock(txs []ethtx.Tx) bool {
+	var space usage
+	for i := range txs {
+		if txs[i].ChainID == c.ChainID {
+			space = space.plus(c.usageOf(&txs[i]))
+		}
+	}
+	_, used := c.blockFor(space)
+	return space.unpaidGas > 0 && space.unpaidGas <= c.unpaidShare() && used.unpaidGas+space.unpaidGas > c.unpaidShare()
+}
+
+func (c *chain) unpaidShare() uint64 { return c.GasLimit / unpaidShareDivisor }
+
+// openGas returns the gas of the promised legs that are not final.
+func (c *chain) openGas() (gas uint64) {
 	for _, b := range c.blocks {
 		if b.Number > c.Final {
 			gas += b.used.gas
 		}
 	}
+	return gas
+}
+
+// maxOpenGas returns the gas that the slowest contracts get through in two thirds of the grace period, to the millisecond.
+// With more, a user could make the chain miss its deadlines, and collect the penalties.
+func maxOpenGas(g *genesis.Genesis) uint64 {
 	graceMs := g.GraceBlocks * uint64(g.SettlementBlockMs)
-	return gas/(slowestGasPerSecond/1000) <= graceMs*2/3
+	return (graceMs*2/3+1)*(slowestGasPerSecond/1000) - 1
+}
+
+// reserveLoad returns the load of that much open gas, which is 1 where the reserve begins, and 2 where it ends.
+func reserveLoad(g *genesis.Genesis, gas uint64) load {
+	limit := maxOpenGas(g)
+	return fullLoad + load(gas-min(gas, limit))*reserveDivisor*fullLoad/load(limit)
+}
+
+// priceOfExecution returns the minimum gas price at which a leg gets geth's time, as part of legs that take that space.
+// isForSale is false if they might not be executed in time.
+func (b *Book) priceOfExecution(c *chain, tx *ethtx.Tx, space usage) (price uint64, isForSale bool) {
+	gas := c.openGas() + space.gas
+	if gas <= maxOpenGas(b.genesis) {
+		return c.BaseFee, true
+	}
+	at := reserveLoad(b.genesis, gas)
+	if b.Rules < Rules10 || at > 2*fullLoad || space.gas > space.positions*maxTransferGas {
+		return 0, false
+	}
+	return c.reservePrice(at, tx.Gas), true
+}
+
+// reservePrice returns the minimum gas price in the reserve, at which a leg surely pays the surcharge on all its gas limit.
+func (c *chain) reservePrice(at load, gas uint64) uint64 {
+	return c.price(reserveSurcharge*gas/params.TxGas, at, plainTransfer)
+}
+
+// suggestedOnEVM raises a suggested price once the unpaid gas of a block, or the gas that may be open, is nearly gone.
+func (c *chain) suggestedOnEVM(g *genesis.Genesis, used usage, usual uint64) uint64 {
+	if used.unpaidGas >= c.unpaidShare()*3/4 {
+		usual = priceOfLimit(usual, suggestedCallGas, params.TxGas)
+	}
+	if gas := c.openGas(); gas >= maxOpenGas(g)/20*19 {
+		return max(usual, c.reservePrice(reserveLoad(g, gas)+reserveHeadroom, maxTransferGas))
+	}
+	return usual
+}
+
+// blockWithUnknownCredits returns the first block that is sealed by a time and not final, in which a contract may have
+// paid anyone, or 0. The chain already shows such a payment.
+func (b *Book) blockWithUnknownCredits(c *chain, unixMs uint64) promise.BlockNumber {
+	const clockSkewMs = 250
+	sealed := b.genesis.BlockAt(b.indexOf(c.ChainID), int64(unixMs)+clockSkewMs)
+	for _, open := range c.blocks {
+		runsCode := c.IsEVM() && open.used.gas > open.used.positions*params.TxGas
+		if runsCode && open.Number > c.Final && open.Number <= sealed {
+			return open.Number
+		}
+	}
+	return 0
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 // newEVMRig returns a rig whose Ferrow has an EVM. Only account 1 has ether there.
@@ -62,4 +63,97 @@ func TestOnlyAFinalBlocksCreditsPayAnyone(t *testing.T) {
 	r.refused(refusal.InsufficientFunds, r.request(spend{from: 2}))
 	r.refused(refusal.InsufficientFunds, r.request(spend{from: 3, value: genesis.Ether(1)}))
 	r.promised(spend{from: 3})
+}
+
+func TestGasThatIsNeverUsedKeepsOutNoTransfer(t *testing.T) {
+	r, next := newEVMRig(t), uint64(0)
+	send := func(gas, price uint64, want refusal.Reason) {
+		t.Helper()
+		request := r.request(spend{from: 1, nonce: next, gas: gas, price: price})
+		request.Penalty.SetOne()
+		if got := r.ask(request).Refusal; got != want {
+			t.Fatalf("leg %d got %v; want %v", next, got, want)
+		} else if got == refusal.None {
+			next++
+		}
+	}
+	for range 34 {
+		send(10e6, 50*gwei, refusal.None)
+	}
+	for spent := uint64(0); spent < 10e18; {
+		price, _ := r.priceOfExecution(r.chains[ferrow], &ethtx.Tx{Gas: 21_000}, plainTransfer)
+		send(21_000, max(price, 20*gwei), refusal.None)
+		spent += price * 21_000
+	}
+	send(21_000, 50*gwei, refusal.Underpriced)
+	price := r.Slot(ferrow, &r.windows[ferrow]).SuggestedGasPrice
+	send(50_000, price, refusal.ChainLagging)
+	send(maxTransferGas, price, refusal.None)
+}
+
+func TestAWalletsCallIsAdmittedAtTheSuggestedPriceOnceTheUnpaidGasIsGone(t *testing.T) {
+	w := &walletRig{rig: newEVMRig(t)}
+	for nonce := range uint64(3) {
+		w.promised(spend{from: 1, nonce: nonce, gas: 12_584_000})
+	}
+	price := w.Slot(ferrow, &w.windows[ferrow]).SuggestedGasPrice
+	w.send(w.call(spend{from: 1, nonce: 3, gas: suggestedCallGas, price: price}))
+	w.send(w.call(spend{from: 1, nonce: 4, gas: ethtx.MaxGas, price: price}))
+	w.expect("5.3 waits")
+	w.windows[ferrow].First = 6
+	w.pass(0)
+	w.expect("5.3 6.0")
+}
+
+func TestARequestWaitsForWhatAContractMayHavePaidBeforeItsArrival(t *testing.T) {
+	w := &walletRig{rig: newEVMRig(t)}
+	for nonce := range uint64(2) {
+		w.promised(spend{from: 1, nonce: nonce, gas: 50_000})
+		w.windows[ferrow].First++
+	}
+	w.timeOfDayMs = uint64(w.genesis.SealMs(ferrow, 5))
+	w.send(w.call(spend{from: 3}), w.call(spend{from: 4}))
+	w.expect("waits waits")
+	w.timeOfDayMs = uint64(w.genesis.SealMs(ferrow, 6))
+	w.finalize(ferrow, protocol.Inclusion{Block: 5, End: 1, Credits: evm.Credits(nil).Append(common.Address{3}, genesis.Ether(1))})
+	w.pass(0)
+	w.expect("7.0 insufficient_funds")
+}
+
+func TestContractsCanBeCalledWithinAMarginBeyondTheAccountLimit(t *testing.T) {
+	const limit = 8e6
+	for count, want := range map[int64]refusal.Reason{limit: refusal.None, limit + 1e6: refusal.AccountLimit} {
+		r := newEVMRig(t)
+		r.finalize(ferrow, protocol.Inclusion{Block: 4, Credits: evm.Credits(nil).Append(common.Address{1}, genesis.Ether(1))})
+		frame := protocol.AppendRequest(nil, r.request(spend{from: 1, to: 2, gas: 50_000, value: genesis.Ether(1)}))
+		e := Entry{Rules: Rules10, Frames: [][]byte{protocol.AppendRequest(frame, r.request(spend{from: 1, gas: 50_000}))}}
+		e.LimitAccounts(count, limit)
+		if d := r.apply(e); d[0].Refusal != refusal.AccountLimit || d[1].Refusal != want {
+			t.Errorf("with %d accounts, a payment to a new one gets %v, and a call %v", count, d[0].Refusal, d[1].Refusal)
+		}
+	}
+}
+
+func TestAKnownContractCanAlwaysBeCalled(t *testing.T) {
+	r := newEVMRig(t)
+	r.finalize(ferrow, protocol.Inclusion{Block: 4, Credits: evm.Credits(nil).Append(common.Address{1}, genesis.Ether(1))})
+	e := Entry{Rules: Rules10, Frames: [][]byte{protocol.AppendRequest(nil, r.request(spend{from: 1, gas: 50_000}))}}
+	e.LimitAccounts(100e6, 50e6)
+	knownbug.Expect(t, 1426, func() error { return errorOf(r.apply(e)[0]) })
+}
+
+func TestACreditCanBeSpentOnASlowChain(t *testing.T) {
+	w := &walletRig{rig: newRig(t, func(g *genesis.Genesis) { g.Chains[ferrow].SlotMs = 12_000 })}
+	finalize := w.credit()
+	w.send(w.call(onCredit))
+	w.pass(10_000)
+	finalize()
+	knownbug.Expect(t, 1570, func() error { return errorOf(w.outcomes[0]) })
+}
+
+func errorOf(d Decision) error {
+	if d.Refusal == refusal.None {
+		return nil
+	}
+	return d.Refusal
 }

@@ -51,15 +51,10 @@ func isDeposit(r *protocol.Request) bool {
 
 // wouldDestroyEther reports whether a transaction pays an address from which nobody would ever get the ether back.
 func (b *Book) wouldDestroyEther(c *chain, tx *ethtx.Tx) bool {
-	switch {
-	case tx.To == payments.DepositVault:
+	if tx.To == payments.DepositVault {
 		return b.Rules >= Rules9 && !b.isAnnounced(tx)
-	case b.Rules < Rules10 || !payments.IsReserved(tx.To) || tx.Creation || tx.Value.IsZero():
-		return false
-	case tx.To == payments.FeeVault:
-		return !c.IsEVM() // There it is the coinbase, and the next block shares what it gets.
 	}
-	return tx.To != common.Address{} || !b.genesis.HasFreeEther() // Tests often pay the zero address.
+	return b.Rules >= Rules10 && payments.DestroysEther(b.genesis, c.Chain, tx)
 }
 
 // isAnnounced reports whether the record awaits a transaction as a deposit.

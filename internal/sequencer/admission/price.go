@@ -44,9 +44,7 @@ func (u usage) plus(v usage) usage {
 func (u usage) weight() uint64 { return max(u.gas, u.bytes*genesis.GasPerByte) }
 
 // holds reports whether one block has that much space.
-func (c *chain) holds(u usage) bool {
-	return u.gas <= c.GasLimit && u.bytes <= c.ByteLimit() && u.positions <= genesis.MaxPositions
-}
+func (c *chain) holds(u usage) bool { return c.Holds(u.gas, u.bytes, u.positions) }
 
 // backlogLoad returns the chain's load if its last open block has that number and usage. The blocks before that one
 // take no more legs, so they count as full.
@@ -125,8 +123,11 @@ func (c *chain) suggestedGasPrice(g *genesis.Genesis) uint64 {
 	if backlog >= fullLoad*9/10 {
 		suggested = c.price(g.BacklogSurcharge, backlog+headroom, plainTransfer)
 	}
+	if c.IsEVM() {
+		return c.suggestedOnEVM(g, used, suggested)
+	}
 	isBusy := func(gas uint64) bool { return c.recipientLoad(g, gas) >= fullLoad*3/4 } // 45% of the share
-	if used.gas == 0 || c.IsEVM() || !isBusy(c.recipientGas.highestBound()) {
+	if used.gas == 0 || !isBusy(c.recipientGas.highestBound()) {
 		return suggested
 	}
 	if most := c.exactRecipientGas().most; isBusy(most) {

@@ -1,6 +1,8 @@
 package admission
 
 import (
+	"slices"
+
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
@@ -12,7 +14,8 @@ import (
 //
 //  1. A request whose nonce is spent, and so a repeat, is answered at once.
 //  2. A request that lacks only its first acceptable block, or the finality of a credit or of its own missed leg, waits
-//     for that. Later requests of its connection that share a sender and a chain with it wait behind it.
+//     for that. So does a wallet's call for the next block's unpaid gas.
+//     Later requests of its connection that share a sender and a chain with it wait behind it.
 //  3. A request whose nonce leaves a gap holds up nobody, since a later one may fill the gap. From the moment at which
 //     the gap is filled, it holds up later requests as in rule 2.
 //  4. Every wait ends within maxWaitMs of the request's arrival.
@@ -54,7 +57,7 @@ func (b *Book) decideNew(e *Entry, r *protocol.Request, batch *Batch) Decision {
 		}
 		return b.admit(r, id, b.nextTx, batch)
 	}
-	cause := b.causeToWait(r, decision, isBehind)
+	cause := b.causeToWait(r, decision, isBehind, b.timeMs)
 	switch {
 	case cause.State == ended:
 		return decision
@@ -75,7 +78,7 @@ func (b *Book) newWaiter(r *protocol.Request) *waiter {
 	// MaxBlocksAhead counts from the arrival, unless the request itself asks for a later block.
 	for i := 0; i < len(r.Txs) && !r.NamesFirstBlock(); i++ {
 		c := b.chainOf(r, i)
-		saved.LastBlocks = append(saved.LastBlocks, c.First+c.blocksAhead(r)-1)
+		saved.LastBlocks = append(saved.LastBlocks, c.First+c.blocksAhead(r, b.Rules)-1)
 	}
 	return newWaiter(saved, r)
 }
@@ -100,7 +103,7 @@ func (b *Book) stillWaits(w *waiter) Decision {
 
 // causeToWait returns what a request may wait for, given what judge has just said of it. The state is ended if no wait
 // would help.
-func (b *Book) causeToWait(r *protocol.Request, judged Decision, isBehind bool) cause {
+func (b *Book) causeToWait(r *protocol.Request, judged Decision, isBehind bool, arrivalMs uint64) cause {
 	switch judged.Refusal {
 	case refusal.NonceTooLow, refusal.Expired, refusal.UnknownChain, refusal.ChainLagging, refusal.Unavailable,
 		refusal.BundleRequired, refusal.UnauthorizedBeneficiary, refusal.Pruned, refusal.Unsupported:
@@ -125,6 +128,24 @@ func (b *Book) causeToWait(r *protocol.Request, judged Decision, isBehind bool) 
 	case reason == refusal.SenderRecovering && tx.Nonce < judged.Number && b.settlementKeepsPace(),
 		reason == refusal.InsufficientFunds && c.awaitsCredits(&tx.From, &b.plan.shortfall):
 		return cause{forFinality, judged.Leg, c.blocks[0].Number}
+	}
+	return b.causeToWaitOnEVM(r, judged, arrivalMs)
+}
+
+// causeToWaitOnEVM is the part of causeToWait that lets a wallet spend the balance, and pay the price, that it was told.
+func (b *Book) causeToWaitOnEVM(r *protocol.Request, judged Decision, arrivalMs uint64) cause {
+	isFromWallet := r.MayWaitForGap
+	switch {
+	case b.Rules < Rules10:
+	case judged.Refusal == refusal.InsufficientFunds:
+		if block := b.blockWithUnknownCredits(b.chains[judged.Chain], arrivalMs); block > 0 {
+			return cause{forFinality, judged.Leg, block}
+		}
+	case judged.Refusal == refusal.Underpriced && isFromWallet && b.chains[judged.Chain].hasShareInNextBlock(r.Txs):
+		leg := slices.IndexFunc(b.plan.legs[:], func(l plannedLeg) bool { return l.chain == int(judged.Chain) })
+		if next := b.plan.legs[leg].block + 1; !isAfterLastBlock(r, r.Txs[leg].ChainID, next) {
+			return cause{forBlock, uint8(leg), next}
+		}
 	}
 	return cause{}
 }
@@ -217,7 +238,7 @@ func (b *Book) resume(epoch promise.Epoch, e *Entry) *Decisions {
 func (b *Book) decideAgain(e *Entry, w *waiter, batch *Batch) (Decision, cause) {
 	r := &w.request
 	id, decision := b.judge(e, r)
-	next := b.causeToWait(r, decision, b.waiting.holdsUp(r, w.ref()))
+	next := b.causeToWait(r, decision, b.waiting.holdsUp(r, w.ref()), w.TimeMs)
 	gapIsOver := next.State == forGap && w.GapEndMs != 0 && b.ClockMs >= w.GapEndMs
 	switch {
 	case next.State != ended && (gapIsOver || b.isOutOfTime(w) || b.isOutOfBlocks(w)):

@@ -19,8 +19,9 @@ import (
 // A walletRig is a rig with a gateway, whose requests may wait.
 type walletRig struct {
 	*rig
-	sent     []*protocol.Request // by the number of the origin, less one
-	outcomes []Decision          // the latest of each
+	sent        []*protocol.Request // by the number of the origin, less one
+	outcomes    []Decision          // the latest of each
+	timeOfDayMs uint64              // the least of each entry
 }
 
 func newWalletRig(t testing.TB) *walletRig {
@@ -51,7 +52,7 @@ func (w *walletRig) send(requests ...*protocol.Request) {
 }
 
 func (w *walletRig) play(e Entry, origins []protocol.Origin) {
-	e.Windows = w.windows
+	e.Windows, e.TimeMs = w.windows, max(e.TimeMs, w.timeOfDayMs)
 	w.log = append(w.log, e.Encode())
 	w.Apply(w.last(), w.decode(w.last().Index), func(decisions *Decisions) {
 		if decisions.Waited != nil {
