@@ -112,6 +112,11 @@ func (c *followChainCmd) show(follower *outsider.Follower) {
 	fmt.Printf("Block %d, %s, is final. %d transactions gave its state, %s.\n", header.Number, hash, follower.Txs, header.StateDigest)
 	for _, address := range c.Account {
 		account := follower.Account(common.Address(address))
+		if follower.MayBeContract(common.Address(address)) {
+			fmt.Printf("  %s has at most %s wei. It has sent no transaction, and the blocks do not say what a contract spends.\n",
+				common.Address(address), account.Balance.Dec())
+			continue
+		}
 		fmt.Printf("  %s has %s wei, and the nonce %d.\n", common.Address(address), account.Balance.Dec(), account.Nonce)
 	}
 }

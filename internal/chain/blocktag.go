@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -40,6 +41,11 @@ func (t *blockTag) UnmarshalJSON(encoded []byte) error {
 	}
 	t.hash = object.BlockHash
 	return nil
+}
+
+// MarshalText encodes a tag that is a number or a name.
+func (t *blockTag) MarshalText() ([]byte, error) {
+	return []byte(cmp.Or(t.name, hexutil.EncodeUint64(uint64(t.number)))), nil
 }
 
 func (t *blockTag) parse(text string) error {
@@ -118,8 +124,8 @@ func (a *api) resolve(ctx context.Context, t *blockTag) (number promise.BlockNum
 	case isHead:
 		return head, true, nil
 	case t.name == "earliest":
-		number, err = a.history.oldest()
-		return number, true, err
+		number, err = a.history.earliest()
+		return number, err == nil, err
 	case t.hash == nil:
 		isShown, err = a.awaitShown(ctx, t.number)
 		return t.number, isShown, err

@@ -81,7 +81,7 @@ func (c *Chain) advanceProofs(now time.Time) {
 func (a *api) provingCurrency(methods jsonrpc.Methods) jsonrpc.Methods {
 	current := jsonrpc.Methods{}
 	for name, method := range methods {
-		if current[name] = method; name == "eth_syncing" || name == "eth_chainId" {
+		if current[name] = method; name == "eth_syncing" || name == "eth_chainId" || name == "keelhaul_mergeFilter" {
 			continue
 		}
 		current[name] = func(ctx context.Context, p jsonrpc.Params) (any, error) {

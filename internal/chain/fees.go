@@ -44,13 +44,16 @@ func (a *api) feeHistory(ctx context.Context, p jsonrpc.Params) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	// The range is [first, end). It never starts in the pruned blocks, unless the newest block asked for does.
+	end := last + 1
+	length := min(end, promise.BlockNumber(count), maxFeeHistory)
 	oldest, err := a.history.oldest()
+	if err == nil && end-length < oldest {
+		oldest, err = a.history.earliest()
+	}
 	if err != nil {
 		return nil, err
 	}
-	// The range is [first, end). It never starts before the oldest block kept, unless the newest block asked for does.
-	end := last + 1
-	length := min(end, promise.BlockNumber(count), maxFeeHistory)
 	first := max(end-length, min(oldest, end-1))
 	fees := feeHistory{
 		Oldest:   hexutil.Uint64(first),

@@ -1,107 +1,65 @@
 package chain
 
 import (
+	"cmp"
 	"context"
-	"sync"
+	"encoding/json"
+	"strconv"
 
-	"github.com/ethereum/go-ethereum/common"
-
+	apitypes "github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
-	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
+// This file answers Ethereum's methods for filters, and the two with which a gateway serves filters and subscriptions.
+// apitypes.Filter explains how they share the work.
+
 const (
-	// filtersPerGeneration bounds the filters. A filter is kept until at least that many others have been created or
-	// polled since its own last poll.
-	filtersPerGeneration = 1 << 15
-	// maxFilterChanges is the most block hashes in one answer of eth_getFilterChanges. The next call gets the rest.
+	// maxFilterChanges is the most block hashes in one poll, and maxChangesBytes bounds its logs. The next poll gets the rest.
 	maxFilterChanges = 1024
+	maxChangesBytes  = 4 << 20
+	// maxFilterBytes is more than the ID and the parameter of any filter that a chain makes.
+	maxFilterBytes = 8 << 10
 )
 
-// errNoFilter has the code that Ethereum's nodes use for it. Only after that code does viem create its filter again.
-var errNoFilter = &jsonrpc.Error{
-	Code:    -32000,
-	Message: "filter not found; create it again",
-	Data:    jsonrpc.ErrorData{Reason: refusal.Malformed.String()},
-}
-
-// A filter is what a client polls with eth_getFilterChanges. A filter of pending transactions never has changes,
-// because those are private.
-type filter struct {
-	isForBlocks bool
-	logs        *logFilter // nil unless it is a filter of logs
-
-	// polling is held throughout a poll, so that polls which overlap do not report the same blocks.
-	polling sync.Mutex
-	// reported is the last block whose hash or logs the client has been given.
-	reported promise.BlockNumber
-}
-
-// A filterTable holds the filters that were used last, by ID. It has two generations: when newer is full, newer
-// replaces older.
-type filterTable struct {
-	mu           sync.Mutex
-	newer, older map[string]*filter
-}
-
-// add keeps a new filter, and returns its ID.
-func (t *filterTable) add(f *filter) string {
+func (a *api) addFilter(f apitypes.Filter) string {
 	id := jsonrpc.NewID()
-	t.put(id, f)
+	a.filters.Merge(id, &f)
 	return id
 }
 
-func (t *filterTable) put(id string, f *filter) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.newer == nil || len(t.newer) == filtersPerGeneration {
-		t.older, t.newer = t.newer, map[string]*filter{}
-	}
-	t.newer[id] = f
-}
-
-func (t *filterTable) get(id string) (f *filter, found bool) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if f, found = t.newer[id]; !found {
-		f, found = t.older[id]
-	}
-	return f, found
-}
-
-func (t *filterTable) remove(id string) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	delete(t.newer, id)
-	delete(t.older, id)
-}
-
-// newLogFilter answers eth_newFilter, whose range may lie in the future.
+// newLogFilter answers eth_newFilter.
 func (a *api) newLogFilter(ctx context.Context, p jsonrpc.Params) (any, error) {
 	f, err := readLogFilter(p)
 	if err != nil {
 		return nil, err
 	}
-	h, err := a.currentHeads(ctx)
+	start, err := a.startOf(ctx, &f)
 	if err != nil {
 		return nil, err
-	}
-	from, isHead := f.FromBlock.among(h)
-	if !isHead {
-		from = f.FromBlock.number
-	}
-	if endsAtNumber := f.ToBlock != nil && f.ToBlock.name == ""; endsAtNumber && from > f.ToBlock.number {
-		return nil, errReversedRange(from, f.ToBlock.number)
 	}
 	if a.geth == nil { // No log can ever match.
 		f = logFilter{}
 	}
-	if err := f.CheckKept(); err != nil {
+	logs, err := json.Marshal(&f)
+	if err := cmp.Or(f.CheckKept(), err); err != nil {
 		return nil, err
 	}
-	return a.filters.add(&filter{logs: &f, reported: h.latest}), nil
+	return a.addFilter(apitypes.Filter{Logs: logs, Next: start}), nil
+}
+
+// startOf returns where the changes of a new filter begin, which is where its present logs end. Its range may lie in the future.
+func (a *api) startOf(ctx context.Context, f *logFilter) (apitypes.LogPlace, error) {
+	h, err := a.currentHeads(ctx)
+	from, isHead := f.FromBlock.among(h)
+	if !isHead {
+		from = f.FromBlock.number
+	}
+	if endsAtNumber := f.ToBlock != nil && f.ToBlock.name == ""; err == nil && endsAtNumber && from > f.ToBlock.number {
+		err = errReversedRange(from, f.ToBlock.number)
+	}
+	return apitypes.LogPlace{Block: f.followedHead(h) + 1}, err
 }
 
 func (a *api) newPendingTransactionFilter(_ context.Context, p jsonrpc.Params) (any, error) {
@@ -109,7 +67,7 @@ func (a *api) newPendingTransactionFilter(_ context.Context, p jsonrpc.Params) (
 	if err := p.Bind(&full); err != nil {
 		return nil, err
 	}
-	return a.filters.add(&filter{}), nil
+	return a.addFilter(apitypes.Filter{}), nil
 }
 
 func (a *api) newBlockFilter(ctx context.Context, p jsonrpc.Params) (any, error) {
@@ -120,65 +78,144 @@ func (a *api) newBlockFilter(ctx context.Context, p jsonrpc.Params) (any, error)
 	if err != nil {
 		return nil, err
 	}
-	return a.filters.add(&filter{isForBlocks: true, reported: h.latest}), nil
+	return a.addFilter(apitypes.Filter{Blocks: true, Next: apitypes.LogPlace{Block: h.latest + 1}}), nil
+}
+
+// changesOf returns the next changes of a filter, and changes nothing.
+func (a *api) changesOf(ctx context.Context, f *apitypes.Filter) (apitypes.FilterChanges, error) {
+	if f.Logs != nil {
+		return a.newLogs(ctx, f)
+	}
+	changes := noChanges(f.Next)
+	h, err := a.currentHeads(ctx)
+	for next := &changes.Next.Block; f.Blocks && *next <= h.latest && len(changes.Results) < maxFilterChanges; *next++ {
+		b, err := a.history.block(*next)
+		if err != nil {
+			return changes, err
+		}
+		changes.Results = append(changes.Results, json.RawMessage(strconv.Quote(b.hash.Hex())))
+	}
+	return changes, err
+}
+
+func noChanges(next apitypes.LogPlace) apitypes.FilterChanges {
+	return apitypes.FilterChanges{Results: []json.RawMessage{}, Next: next}
+}
+
+// newLogs is changesOf for a filter of logs.
+func (a *api) newLogs(ctx context.Context, kept *apitypes.Filter) (changes apitypes.FilterChanges, err error) {
+	f, err := readLogFilter(jsonrpc.Params{kept.Logs})
+	if err != nil {
+		return changes, err
+	}
+	if kept.Next.Block == 0 {
+		start, err := a.startOf(ctx, &f)
+		return noChanges(start), err
+	}
+	h, err := a.currentHeads(ctx)
+	head := f.followedHead(h)
+	if err != nil || head < kept.Next.Block {
+		return noChanges(kept.Next), err
+	}
+	q := logQuery{f.LogCriteria, kept.Next, f.lastBlock(h), maxChangesBytes}
+	if f.FromBlock != nil && f.FromBlock.number > q.from.Block {
+		q.from = apitypes.LogPlace{Block: f.FromBlock.number}
+	}
+	changes, err = a.findLogs(ctx, q)
+	if changes.Next.Block > q.to {
+		changes.Next = apitypes.LogPlace{Block: head + 1}
+	}
+	return changes, err
+}
+
+// followedHead returns the head with which a filter moves on.
+func (f *logFilter) followedHead(h heads) promise.BlockNumber {
+	if f.ToBlock.isFinalHead() {
+		return h.final
+	}
+	return h.latest
+}
+
+// lastBlock returns the last block that may have changes for a filter now. A block that is named by its hash is not new.
+func (f *logFilter) lastBlock(h heads) promise.BlockNumber {
+	if f.BlockHash != nil {
+		return 0
+	}
+	if head, isHead := f.ToBlock.among(h); isHead {
+		return head
+	}
+	return min(f.ToBlock.number, h.latest)
+}
+
+// readFilter answers keelhaul_readFilter.
+func (a *api) readFilter(ctx context.Context, p jsonrpc.Params) (any, error) {
+	var f apitypes.Filter
+	if err := p.Bind(&f); err != nil {
+		return nil, err
+	}
+	return a.changesOf(ctx, &f)
+}
+
+// mergeFilter answers keelhaul_mergeFilter, which is FilterTable.Merge.
+func (a *api) mergeFilter(_ context.Context, p jsonrpc.Params) (any, error) {
+	var id string
+	var f *apitypes.Filter
+	if err := p.Bind(&id, &f); err != nil {
+		return nil, err
+	}
+	if f != nil && len(id)+len(f.Logs) > maxFilterBytes {
+		return nil, refusal.Malformed.Because("no chain has made this filter")
+	}
+	return a.filters.Merge(id, f), nil
+}
+
+// namedFilter returns the filter whose ID is the one parameter of a call.
+func (a *api) namedFilter(p jsonrpc.Params) (id string, f *apitypes.Filter, err error) {
+	if err := p.Bind(&id); err != nil {
+		return "", nil, err
+	}
+	if f = a.filters.Merge(id, nil); f == nil || f.Removed {
+		return "", nil, jsonrpc.ErrNoFilter
+	}
+	return id, f, nil
 }
 
 // filterChanges answers eth_getFilterChanges.
 func (a *api) filterChanges(ctx context.Context, p jsonrpc.Params) (any, error) {
-	var id string
-	if err := p.Bind(&id); err != nil {
-		return nil, err
-	}
-	f, found := a.filters.get(id)
-	if !found {
-		return nil, errNoFilter
-	}
-	fairqueue.Wait(ctx, f.polling.Lock) // The poll that has the lock may need this turn.
-	defer f.polling.Unlock()
-	h, err := a.currentHeads(ctx)
+	id, f, err := a.namedFilter(p)
 	if err != nil {
 		return nil, err
 	}
-	if f.logs != nil && f.logs.BlockHash == nil {
-		logs, reported, err := a.newLogs(ctx, f.logs, f.reported, h)
-		if err == nil {
-			f.reported = reported
-			a.filters.put(id, f)
-		}
-		return logs, err
+	changes, err := a.changesOf(ctx, f)
+	if err != nil {
+		return nil, err
 	}
-	hashes := []common.Hash{}
-	for n := f.reported + 1; f.isForBlocks && n <= h.latest && len(hashes) < maxFilterChanges; n++ {
-		b, err := a.history.block(n)
-		if err != nil {
-			return nil, err
-		}
-		hashes = append(hashes, b.hash)
+	result, err := jsonrpc.ReserveResult(ctx, changes.Results)
+	if err != nil || !a.filters.Advance(id, *f, changes.Next) {
+		return changes.Results[:0], err
 	}
-	f.reported += promise.BlockNumber(len(hashes))
-	a.filters.put(id, f)
-	return hashes, nil
+	return result, nil
 }
 
 // filterLogs answers eth_getFilterLogs.
 func (a *api) filterLogs(ctx context.Context, p jsonrpc.Params) (any, error) {
-	var id string
-	if err := p.Bind(&id); err != nil {
+	_, f, err := a.namedFilter(p)
+	if err != nil {
 		return nil, err
 	}
-	f, found := a.filters.get(id)
-	if !found || f.logs == nil {
-		return nil, errNoFilter
+	if f.Logs == nil {
+		return nil, jsonrpc.ErrNoFilter
 	}
-	return a.allLogs(ctx, f.logs)
+	return a.logs(ctx, jsonrpc.Params{f.Logs})
 }
 
 func (a *api) uninstallFilter(_ context.Context, p jsonrpc.Params) (any, error) {
-	var id string
-	if err := p.Bind(&id); err != nil {
-		return nil, err
+	id, _, err := a.namedFilter(p)
+	if err == jsonrpc.ErrNoFilter {
+		return false, nil
 	}
-	_, found := a.filters.get(id)
-	a.filters.remove(id)
-	return found, nil
+	if err == nil {
+		a.filters.Merge(id, &apitypes.Filter{Removed: true})
+	}
+	return true, err
 }

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -8,7 +9,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 )
 
@@ -40,23 +41,30 @@ func TestPollsThatOverlapReportEachBlockOnce(t *testing.T) {
 
 func TestTheLogsOfAnUnknownFilterAreAnError(t *testing.T) {
 	_, err := serve(t, newReadyRig(t)).api.filterLogs(t.Context(), jsonrpc.Params{[]byte(`"0x1"`)})
-	want(t, "the error", err, error(errNoFilter))
+	want(t, "the error", err, error(jsonrpc.ErrNoFilter))
 }
 
-// A poll of logs gives up its turn while it waits for the engine, and could never end if the next polls held all turns.
-func TestAPollThatWaitsForAnotherHoldsNoTurn(t *testing.T) {
-	s, f := serve(t, newReadyRig(t)), new(filter)
-	params := jsonrpc.Params{[]byte(`"` + s.api.filters.add(f) + `"`)}
-	scheduler := fairqueue.NewScheduler(1)
-	first, second := scheduler.NewTask(fairqueue.Flow{}), scheduler.NewTask(fairqueue.Flow{})
-	f.polling.Lock()
-	second.Resume()
-	go func() {
-		first.Resume()
-		f.polling.Unlock()
-		first.Pause()
-	}()
-	stuck := time.AfterFunc(20*time.Second, second.Pause)
-	_, _ = s.api.filterChanges(fairqueue.With(t.Context(), second), params)
-	want(t, "whether the first poll got a turn by itself", stuck.Stop(), true)
+func TestAPollWhoseClientHasLeftTakesNoChanges(t *testing.T) {
+	s := serve(t, newReadyRig(t))
+	id := call[string](s, "eth_newBlockFilter")
+	s.seal()
+	s.copyRecords()
+	left, leave := context.WithCancel(t.Context())
+	leave()
+	_, _ = s.api.filterChanges(left, jsonrpc.Params{[]byte(`"` + id + `"`)})
+	want(t, "blocks in the next poll", len(call[[]common.Hash](s, "eth_getFilterChanges", id)), 1)
+}
+
+func TestEarliestIsNotTheFirstBlockThatARepairHasBrought(t *testing.T) {
+	s := serve(t, newReadyRig(t))
+	for range 3 {
+		s.seal()
+	}
+	s.copyRecords()
+	want(t, "error", s.api.history.prune(3), nil)
+	s.api.history = historyOf(t, s.log, s.genesis) // Like a new disk, it lacks blocks that it has not pruned.
+	s.api.history.repairedAt.Store(nil)
+	s.wantRefusal(refusal.Unavailable, "eth_getBlockByNumber", "earliest", false)
+	s.wantRefusal(refusal.Unavailable, "eth_feeHistory", 3, "latest", []int{})
+	want(t, "the fees of a block that is there", call[feeHistory](s, "eth_feeHistory", 1, "latest", []int{}).Oldest, 3)
 }

@@ -38,6 +38,8 @@ const (
 	gethSilenceLimit = 2 * time.Second
 	// maxGethLag is by how many blocks geth may trail the order, as it does when the chain's other node is quicker.
 	maxGethLag = 3
+	// timePerGas is how long the slowest contracts take on the slowest host that is fit for an EVM chain.
+	timePerGas = time.Second / 13e6
 )
 
 // A gethEngine is the Engine of an EVM chain. The chain's log is the truth, and geth only a cache of what follows from
@@ -54,8 +56,9 @@ type gethEngine struct {
 	wanted   atomic.Pointer[Order]
 	wake     chan struct{} // tells run that wanted has changed
 	finished atomic.Pointer[finishedOrder]
-	failure  atomic.Pointer[error] // why the last attempt has failed, or nil
-	unfit    atomic.Pointer[error] // the result of the last look at geth's head
+	failure  atomic.Pointer[error]     // why the last attempt has failed, or nil
+	unfit    atomic.Pointer[error]     // the result of the last look at geth's head
+	dueAt    atomic.Pointer[time.Time] // when a geth that works has ended the attempt that is under way, or nil
 }
 
 type finishedOrder struct {
@@ -126,6 +129,15 @@ func (e *gethEngine) checkHead(ctx context.Context) error {
 	return nil
 }
 
+// checkProgress returns an error if an attempt is overdue. geth still names its head while its import hangs, as on a
+// stalled disk.
+func (e *gethEngine) checkProgress() error {
+	if due := e.dueAt.Load(); due != nil && time.Now().After(*due) {
+		return errors.New("geth answers, but is taking too long over a block; check its disk, and that its log is read")
+	}
+	return nil
+}
+
 // checkRoom returns an error once the chain's blocks have reached their bound.
 func (e *gethEngine) checkRoom() error {
 	if e.blocks.FirstWithin(e.maxHistoryBytes) > 0 {
@@ -142,7 +154,7 @@ func (e *gethEngine) run(ctx context.Context) {
 	defer watcher.Wait()
 	watcher.Go(func() {
 		for ; ctx.Err() == nil; rpcclient.Sleep(ctx, gethPollInterval) {
-			e.unfit.Store(new(cmp.Or(e.checkHead(ctx), e.checkRoom())))
+			e.unfit.Store(new(cmp.Or(e.checkHead(ctx), e.checkProgress(), e.checkRoom())))
 		}
 	})
 	_ = handleEach(ctx, e.wake, func(struct{}) error { // It never fails.
@@ -155,6 +167,9 @@ func (e *gethEngine) run(ctx context.Context) {
 
 // attempt executes an order, and publishes the result or the failure.
 func (e *gethEngine) attempt(ctx context.Context, order *Order) (ok bool) {
+	// Until the block is executed, its GasUsed is the sum of its legs' limits.
+	e.dueAt.Store(new(time.Now().Add(gethSilenceLimit + time.Duration(order.Header.GasUsed)*timePerGas)))
+	defer e.dueAt.Store(nil)
 	result, err := e.execute(ctx, order)
 	if err != nil {
 		err = fmt.Errorf("geth cannot execute block %d: %w", order.Header.Number, err)

@@ -7,11 +7,15 @@ import (
 	"fmt"
 	"maps"
 	"runtime"
+	"sync/atomic"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/common/lru"
 
 	"github.com/keelhaul/keelhaul/internal/chain/geth"
+	apitypes "github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
@@ -26,11 +30,15 @@ type gethReads struct {
 	client geth.Client
 	// costly limits the reads that run the EVM or search logs, so that they leave geth the cores to execute blocks.
 	costly *fairqueue.Queue
+	// receipts and logCounts are by a block's hash, for the blocks whose receipts a search of logs has read.
+	receipts  *lru.Cache[common.Hash, []encodedReceipt]
+	logCounts *lru.Cache[common.Hash, uint64]
 }
 
 // methodsWithGeth returns the methods of an EVM chain.
 func (a *api) methodsWithGeth(client geth.Client) jsonrpc.Methods {
 	r := &gethReads{api: a, client: client, costly: fairqueue.NewQueue(max(1, runtime.NumCPU()/4))}
+	r.receipts, r.logCounts = lru.NewCache[common.Hash, []encodedReceipt](keptReceipts), lru.NewCache[common.Hash, uint64](maxLogBlocks)
 	a.geth = r
 	methods := a.methods()
 	maps.Copy(methods, jsonrpc.Methods{
@@ -38,22 +46,33 @@ func (a *api) methodsWithGeth(client geth.Client) jsonrpc.Methods {
 		"eth_getTransactionByHash":    r.ofTransaction("eth_getTransactionByHash"),
 		"eth_getTransactionReceipt":   r.ofTransaction("eth_getTransactionReceipt"),
 		"eth_getRawTransactionByHash": r.rawTransaction,
+		"keelhaul_getPending":         r.pending,
 	})
 	for name, blockAt := range map[string]int{
 		"eth_getBalance": 1, "eth_getTransactionCount": 1, "eth_getCode": 1, "eth_getStorageAt": 2,
 	} {
-		methods[name] = r.ofState(name, blockAt)
+		methods[name] = r.ofState(r.read, name, blockAt)
 	}
-	for _, name := range []string{"eth_call", "eth_estimateGas", "eth_createAccessList"} {
-		methods[name] = r.inTurn(r.ofState(name, 1))
-	}
-	methods["eth_getProof"] = r.inTurn(r.ofState("eth_getProof", 2))
+	methods["eth_call"] = r.ofState(r.execute, "eth_call", 1)
+	methods["eth_estimateGas"] = r.ofSendable("eth_estimateGas", func(result []byte) (gas hexutil.Uint64, err error) {
+		err = json.Unmarshal(result, &gas)
+		return gas, err
+	})
+	methods["eth_createAccessList"] = r.ofSendable("eth_createAccessList", func(result []byte) (hexutil.Uint64, error) {
+		var list struct{ GasUsed hexutil.Uint64 }
+		err := json.Unmarshal(result, &list)
+		return list.GasUsed, err
+	})
+	methods["eth_getProof"] = r.ofState(r.execute, "eth_getProof", 2)
 	for pattern := range a.blockMethods() {
 		method := r.ofBlock(fmt.Sprintf(pattern, "Number"))
 		methods[fmt.Sprintf(pattern, "Number")], methods[fmt.Sprintf(pattern, "Hash")] = byNumber(method), byHash(method)
 	}
 	return methods
 }
+
+// A gethRead is gethReads.read or gethReads.execute.
+type gethRead func(ctx context.Context, shown promise.BlockNumber, method string, params ...any) (jsonrpc.Encoded, error)
 
 // read calls a method of a geth that holds a shown block.
 func (r *gethReads) read(ctx context.Context, shown promise.BlockNumber, method string, params ...any) (jsonrpc.Encoded, error) {
@@ -70,13 +89,17 @@ func (r *gethReads) read(ctx context.Context, shown promise.BlockNumber, method 
 	case err == nil:
 		return jsonrpc.Encoded(result), nil
 	case !isAnswer || answered.Message == "transaction indexing is in progress":
-		return nil, refusal.Unavailable.Because("the execution client of %s is down, or catching up", r.rules.Name)
+		return nil, r.errGethAway()
 	}
 	passed := &jsonrpc.Error{Code: answered.Code, Message: answered.Message}
 	if passed.Code == rpcclient.CodeReverted {
 		_ = json.Unmarshal(answered.Data, &passed.Data.Revert) // A revert need not have data.
 	}
 	return nil, passed
+}
+
+func (r *gethReads) errGethAway() error {
+	return refusal.Unavailable.Because("the execution client of %s is down, or catching up", r.rules.Name)
 }
 
 // readLatest calls a method that looks for a hash in all shown blocks.
@@ -92,11 +115,14 @@ func (r *gethReads) readLatest(ctx context.Context, method string, hash common.H
 func withBlock(p jsonrpc.Params, index int, number promise.BlockNumber) []any {
 	params := append(p.Any(), make([]any, max(0, index+1-len(p)))...)
 	params[index] = hexutil.Uint64(number)
+	for len(params) > index+1 && string(p[len(params)-1]) == "null" { // geth counts even those as too many.
+		params = params[:len(params)-1]
+	}
 	return params
 }
 
 // ofState returns a method that reads the state after the block which its parameter at that index selects.
-func (r *gethReads) ofState(name string, blockAt int) jsonrpc.Method {
+func (r *gethReads) ofState(read gethRead, name string, blockAt int) jsonrpc.Method {
 	return func(ctx context.Context, p jsonrpc.Params) (any, error) {
 		var which *blockTag
 		if blockAt < len(p) {
@@ -108,7 +134,32 @@ func (r *gethReads) ofState(name string, blockAt int) jsonrpc.Method {
 		if err != nil {
 			return nil, err
 		}
-		return r.read(ctx, number, name, withBlock(p, blockAt, number)...)
+		return read(ctx, number, name, withBlock(p, blockAt, number)...)
+	}
+}
+
+// ofSendable returns a method that prepares a transaction for sending. It refuses one that a send would refuse, with the gas
+// that geth's result names.
+func (r *gethReads) ofSendable(name string, gasOf func(result []byte) (hexutil.Uint64, error)) jsonrpc.Method {
+	return func(ctx context.Context, p jsonrpc.Params) (any, error) {
+		var t trial
+		if err := p.Bind(&t.tx, &t.after, new(&t.accounts), new(&t.block)); err != nil {
+			return nil, err
+		}
+		t.tx.Gas = nil
+		if _, err := r.checkAsSent(&t); err != nil {
+			return nil, apitypes.WithGethMessage(err)
+		}
+		result, err := r.ofState(r.execute, name, 1)(ctx, p)
+		if err != nil {
+			return nil, err
+		}
+		gas, err := gasOf(result.(jsonrpc.Encoded))
+		if err == nil && uint64(gas) > t.tx.minGas() {
+			t.tx.Gas = &gas
+			_, err = r.checkAsSent(&t)
+		}
+		return result, apitypes.WithGethMessage(err)
 	}
 }
 
@@ -185,59 +236,25 @@ func (r *gethReads) shows(ctx context.Context, id geth.BlockID) (bool, error) {
 // errReadTimeout has the code and the words of geth's own error.
 var errReadTimeout = &jsonrpc.Error{Code: -32000, Message: fmt.Sprintf("execution aborted (timeout = %v)", geth.ReadTimeout)}
 
-// inTurn returns a method that waits for its turn among the costly reads. The turn ends after geth.ReadTimeout, which
-// geth itself applies only to eth_call.
-func (r *gethReads) inTurn(method jsonrpc.Method) jsonrpc.Method {
-	return func(ctx context.Context, p jsonrpc.Params) (result any, err error) {
-		err = r.costly.Do(ctx, func() error {
-			limited, cancel := context.WithTimeout(ctx, geth.ReadTimeout)
+// execute is read for a method that runs the EVM. It waits for its turn among the costly reads. The turn ends after
+// geth.ReadTimeout, which geth itself applies only to eth_call.
+func (r *gethReads) execute(ctx context.Context, shown promise.BlockNumber, method string, params ...any) (result jsonrpc.Encoded, err error) {
+	err = r.costly.Do(ctx, func() error {
+		limited, cancel := context.WithTimeout(ctx, geth.ReadTimeout)
+		defer cancel()
+		// The call is to blame for a timeout only if geth has answered something else meanwhile.
+		var wasWorking atomic.Bool
+		defer time.AfterFunc(geth.ReadTimeout/2, func() {
+			probing, cancel := context.WithTimeout(limited, geth.ReadTimeout/4)
 			defer cancel()
-			result, err = method(limited, p)
-			if err != nil && limited.Err() != nil && ctx.Err() == nil {
-				return errReadTimeout
-			}
-			return err
-		})
-		return result, err
-	}
-}
-
-// These bound a search for logs. geth bounds nothing, so it gets the range in parts that have each used gasPerLogSearch.
-const (
-	maxLogs         = 10_000
-	maxLogBlocks    = 100_000
-	gasPerLogSearch = 100e6
-)
-
-// searchLogs is api.findLogs.
-func (r *gethReads) searchLogs(ctx context.Context, q logQuery) (logs []json.RawMessage, next promise.BlockNumber, err error) {
-	logs, next = []json.RawMessage{}, max(q.from, 1)
-	for end := min(q.to, next+maxLogBlocks-1) + 1; next < end && len(logs) < maxLogs; {
-		first, gas := next, uint64(0)
-		for ; next < end && gas < gasPerLogSearch; next++ {
-			b, err := r.history.block(next)
-			if err != nil {
-				return nil, 0, err
-			}
-			gas += b.header.GasUsed
+			_, err := r.client.BlockAt(probing, "latest")
+			wasWorking.Store(err == nil)
+		}).Stop()
+		result, err = r.read(limited, shown, method, params...)
+		if err != nil && limited.Err() != nil && ctx.Err() == nil && wasWorking.Load() {
+			return errReadTimeout
 		}
-		if gas == 0 {
-			break
-		}
-		filter := q.Filter()
-		filter["fromBlock"], filter["toBlock"] = hexutil.Uint64(first), hexutil.Uint64(next-1)
-		var found []json.RawMessage
-		err := r.costly.Do(ctx, func() error {
-			result, err := r.read(ctx, next-1, "eth_getLogs", filter)
-			if err != nil {
-				return err
-			}
-			return json.Unmarshal(result, &found)
-		})
-		if err != nil {
-			return nil, 0, err
-		}
-		logs = append(logs, found...)
-	}
-	return logs, next, nil
+		return err
+	})
+	return result, err
 }

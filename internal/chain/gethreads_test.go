@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -8,19 +9,27 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/keelhaul/keelhaul/internal/chain/geth"
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
+	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
 )
 
 // callMockGeth makes a costly read of a geth that has block 0. answer gives the member of the answer to that read.
-func callMockGeth(ctx context.Context, t *testing.T, answer func(context.Context) string) error {
+func callMockGeth(ctx context.Context, t *testing.T, isPaused bool, answer func(context.Context) string) error {
 	g := genesis.Default(genesisTime)
 	g.Chains[0].UseEVM()
 	log, err := disk.Open(t.TempDir(), disk.Options{})
@@ -30,16 +39,17 @@ func callMockGeth(ctx context.Context, t *testing.T, answer func(context.Context
 	block, err := reads.history.block(0)
 	want(t, "error", err, nil)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		io.Copy(io.Discard, r.Body)
+		if body, _ := io.ReadAll(r.Body); body[0] == '{' && !isPaused {
+			fmt.Fprint(w, `{"result":{"number":"0x0"}}`)
+			return
+		}
 		fmt.Fprintf(w, `[{"result":{"number":"0x0","hash":"%s"}},{%s}]`, block.hash.Hex(), answer(r.Context()))
 	}))
 	defer server.Close()
 	reads.client = geth.Client{URL: server.URL, JWTFile: os.DevNull}
 	ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
 	defer cancel()
-	_, err = reads.inTurn(func(ctx context.Context, _ jsonrpc.Params) (any, error) {
-		return reads.read(ctx, 0, "eth_createAccessList")
-	})(ctx, nil)
+	_, err = reads.execute(ctx, 0, "eth_createAccessList")
 	return err
 }
 
@@ -48,7 +58,7 @@ func TestOtherClientsGetTurnsWhileGethWorksOnARead(t *testing.T) {
 	task := scheduler.NewTask(fairqueue.Flow{Client: 1})
 	task.Resume()
 	ended := make(chan struct{})
-	err := callMockGeth(fairqueue.With(t.Context(), task), t, func(ctx context.Context) string {
+	err := callMockGeth(fairqueue.With(t.Context(), task), t, false, func(ctx context.Context) string {
 		go func() {
 			other := scheduler.NewTask(fairqueue.Flow{Client: 2})
 			other.Resume()
@@ -66,7 +76,7 @@ func TestOtherClientsGetTurnsWhileGethWorksOnARead(t *testing.T) {
 }
 
 func TestAReadThatGethWouldNeverEndGivesUpItsTurn(t *testing.T) {
-	err := callMockGeth(t.Context(), t, func(ctx context.Context) string {
+	err := callMockGeth(t.Context(), t, false, func(ctx context.Context) string {
 		<-ctx.Done()
 		return ""
 	})
@@ -74,10 +84,52 @@ func TestAReadThatGethWouldNeverEndGivesUpItsTurn(t *testing.T) {
 }
 
 func TestNoReasonOfARevertIsTakenForAnOutage(t *testing.T) {
-	err := callMockGeth(t.Context(), t, func(context.Context) string {
+	err := callMockGeth(t.Context(), t, false, func(context.Context) string {
 		return `"error":{"code":3,"message":"execution reverted: transaction indexing is in progress"}`
 	})
 	if answer, ok := errors.AsType[*jsonrpc.Error](err); !ok || answer.Code != rpcclient.CodeReverted {
 		t.Errorf("the revert reads as: %v", err)
+	}
+}
+
+func TestAPausedGethIsNoFaultOfTheCall(t *testing.T) {
+	err := callMockGeth(t.Context(), t, true, func(ctx context.Context) string {
+		<-ctx.Done()
+		return ""
+	})
+	want(t, "whether the read is unavailable", errors.Is(err, refusal.Unavailable), true)
+}
+
+func TestAGethThatNamesItsHeadButImportsNothingClosesTheChain(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if body, _ := io.ReadAll(r.Body); !bytes.Contains(body, []byte("latest")) {
+			<-r.Context().Done()
+		}
+		fmt.Fprint(w, `{"result":{"number":"0x0"}}`)
+	}))
+	defer server.Close()
+	s := serve(t, newReadyRig(t))
+	engine := newGethEngine(geth.Client{URL: server.URL, JWTFile: os.DevNull}, s.genesis, 0, s.api.history.blocks, nil)
+	engine.maxHistoryBytes = 1 << 30
+	engine.Execute(&Order{Header: protocol.Header{Number: 1, ParentHash: common.Hash{1}}})
+	ctx, stop := context.WithTimeout(t.Context(), 10*gethSilenceLimit)
+	var running sync.WaitGroup
+	running.Go(func() { engine.run(ctx) })
+	for engine.Err() == nil && ctx.Err() == nil {
+		time.Sleep(gethPollInterval)
+	}
+	if err := engine.Err(); !strings.Contains(fmt.Sprint(err), "too long") {
+		t.Errorf("the engine reports: %v", err)
+	}
+	stop()
+	running.Wait()
+}
+
+func TestThePendingBalanceOfAnEVMChainCountsOpenLegs(t *testing.T) {
+	open := []pendingLegs{{7, []blockstore.Leg{{From: alice.address, Raw: alice.pay(0)}, {}}}}
+	tx, _ := ethtx.Decode(alice.pay(0))
+	_, debit := tx.Cost(genesis.EVMBaseFee)
+	for address, balance := range map[common.Address]uint64{carol: 1e18 + 7, alice.address: 1e18 - debit.Uint64()} {
+		want(t, "the balance", pendingAfter(open, address, *genesis.Ether(1), nil).Balance[0], balance)
 	}
 }

@@ -210,6 +210,24 @@ func (h *history) oldest() (promise.BlockNumber, error) {
 	return h.complete, err
 }
 
+// earliest returns the first block that has not been pruned, whether or not this node holds it now.
+func (h *history) earliest() (promise.BlockNumber, error) {
+	if h.genesis.Chains[h.chain].IsEVM() {
+		return 0, nil
+	}
+	oldest, err := h.oldest()
+	if err != nil || oldest <= h.blocks.Floor() {
+		return oldest, err
+	}
+	if err := h.checkRepaired(); err != nil {
+		return 0, err
+	}
+	if first := max(h.blocks.Floor(), min(h.blocks.Oldest(), promise.BlockNumber(h.kept.first()))); first > 1 {
+		return first, nil
+	}
+	return 0, nil
+}
+
 // block returns a sealed block, or a refusal if the history does not hold the block.
 func (h *history) block(number promise.BlockNumber) (*storedBlock, error) {
 	if number == 0 {

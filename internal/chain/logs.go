@@ -2,7 +2,7 @@ package chain
 
 import (
 	"context"
-	"encoding/json"
+	"fmt"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -42,28 +42,28 @@ func errReversedRange(from, to promise.BlockNumber) error {
 // A logQuery asks for the logs of some shown blocks.
 type logQuery struct {
 	apitypes.LogCriteria
-	from, to promise.BlockNumber
+	from     apitypes.LogPlace
+	to       promise.BlockNumber
+	maxBytes int // once the logs take that much, the search stops even within a block
 }
 
-// findLogs returns the logs of the first blocks of a query, and the block at which it has stopped.
-func (a *api) findLogs(ctx context.Context, q logQuery) (logs []json.RawMessage, next promise.BlockNumber, err error) {
-	if a.geth == nil {
-		return []json.RawMessage{}, q.to + 1, nil
+// maxLogBytes bounds the logs of eth_getLogs, which has no way to ask for a part of a block.
+const maxLogBytes = 48 << 20
+
+// findLogs returns the first logs of a query, and the place at which it has stopped.
+func (a *api) findLogs(ctx context.Context, q logQuery) (apitypes.FilterChanges, error) {
+	if a.geth == nil || q.from.Block > q.to {
+		return noChanges(apitypes.LogPlace{Block: q.to + 1}), nil
 	}
 	return a.geth.searchLogs(ctx, q)
 }
 
-// logs answers eth_getLogs.
+// logs answers eth_getLogs. Its blocks must be shown, because a later one could still get logs.
 func (a *api) logs(ctx context.Context, p jsonrpc.Params) (any, error) {
 	f, err := readLogFilter(p)
 	if err != nil {
 		return nil, err
 	}
-	return a.allLogs(ctx, &f)
-}
-
-// allLogs returns the logs of a filter. Its blocks must be shown, because a later one could still get logs.
-func (a *api) allLogs(ctx context.Context, f *logFilter) (any, error) {
 	first, last := f.FromBlock, f.ToBlock
 	if f.BlockHash != nil {
 		first, last = &blockTag{hash: f.BlockHash}, &blockTag{hash: f.BlockHash}
@@ -79,25 +79,21 @@ func (a *api) allLogs(ctx context.Context, f *logFilter) (any, error) {
 	if from > to {
 		return nil, errReversedRange(from, to)
 	}
-	logs, next, err := a.findLogs(ctx, logQuery{f.LogCriteria, from, to})
-	if err == nil && next <= to {
-		return nil, refusal.TooLarge.Because("the range has too many blocks or logs; ask for blocks %d to %d", from, next-1)
+	found, err := a.findLogs(ctx, logQuery{f.LogCriteria, apitypes.LogPlace{Block: from}, to, maxLogBytes})
+	if err == nil && found.Next.Block <= to {
+		return nil, errTooManyLogs(from, found.Next.Block)
 	}
-	return logs, err
+	return found.Results, err
 }
 
-// newLogs returns a filter's logs in the blocks after reported, and the last block that it has covered.
-func (a *api) newLogs(ctx context.Context, f *logFilter, reported promise.BlockNumber, h heads) (any, promise.BlockNumber, error) {
-	q := logQuery{f.LogCriteria, reported + 1, h.latest}
-	if f.ToBlock.isFinalHead() {
-		q.to = h.final
+// errTooManyLogs refuses a search that has covered only the blocks before end. Indexers look for its words, and take the
+// range from them.
+func errTooManyLogs(from, end promise.BlockNumber) error {
+	detail := fmt.Sprintf("query returned more than %d results, or block range too large. Try with this block range [%#x, %#x].",
+		maxLogs, uint64(from), uint64(end-1))
+	if end == from {
+		detail = fmt.Sprintf("block %d alone has too many such logs; name fewer addresses or topics, or read its "+
+			"transactions' receipts one by one", from)
 	}
-	if f.FromBlock != nil {
-		q.from = max(q.from, f.FromBlock.number)
-	}
-	if f.ToBlock != nil && f.ToBlock.name == "" {
-		q.to = min(q.to, f.ToBlock.number)
-	}
-	logs, next, err := a.findLogs(ctx, q)
-	return logs, max(reported, next-1), err
+	return &refusal.Error{Reason: refusal.TooLarge, Detail: detail, OmitsAdvice: true}
 }

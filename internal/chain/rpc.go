@@ -13,6 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/keelhaul/keelhaul/internal/core/accounts"
+	apitypes "github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
@@ -28,9 +29,10 @@ type api struct {
 	chain          *Chain
 	onLoop         func(context.Context, func()) error // runs a function on the event loop, and waits for it
 	published      func() *progress                    // returns the progress that the event loop last published
+	currentRules   func() *genesis.Genesis             // has the limits of now, which rules may lack
 	showWait       time.Duration                       // the constant showWait, except in tests
 	geth           *gethReads                          // nil on a simulated chain
-	filters        filterTable
+	filters        apitypes.FilterTable
 	addressIndexes addressIndexCache
 	// patientReads counts the reads that are waiting for all of showWait.
 	patientReads atomic.Int64
@@ -77,6 +79,8 @@ func (a *api) methods() jsonrpc.Methods {
 		"eth_getFilterChanges":            a.filterChanges,
 		"eth_getFilterLogs":               a.filterLogs,
 		"eth_uninstallFilter":             a.uninstallFilter,
+		"keelhaul_readFilter":             a.readFilter,
+		"keelhaul_mergeFilter":            a.mergeFilter,
 		"eth_getBlockReceipts":            withPrunedCode(a.blockMethod(a.renderReceipts)),
 	}
 	for name, method := range a.blockMethods() {

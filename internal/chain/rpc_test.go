@@ -46,9 +46,10 @@ func serve(t *testing.T, r *rig) *rpcRig {
 	want(t, "error", err, nil)
 	t.Cleanup(func() { log.Close() })
 	a := &api{
-		rules:   r.state.rules(),
-		history: historyOf(t, log, r.genesis),
-		chain:   r.Chain,
+		rules:        r.state.rules(),
+		history:      historyOf(t, log, r.genesis),
+		chain:        r.Chain,
+		currentRules: func() *genesis.Genesis { return r.genesis },
 		onLoop: func(_ context.Context, f func()) error {
 			f()
 			return nil

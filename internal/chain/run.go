@@ -57,6 +57,8 @@ func run(ctx context.Context, n *node.Node, client *geth.Client) error {
 		onLoop:    n.PublicCall,
 		published: p.published.Load,
 		showWait:  showWait,
+
+		currentRules: n.Net.Current,
 	}
 	methods, runEngine := p.attachEngine(client, reads)
 	n.Mux.Handle("/{$}", &jsonrpc.Server{Methods: reads.provingCurrency(reads.awaitingRepair(methods)), Unrepeatable: apitypes.ChangesFilter})

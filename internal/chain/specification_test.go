@@ -16,6 +16,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/payments"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 )
@@ -129,4 +130,17 @@ func TestAPrunedBlockGetsEthereumsCode(t *testing.T) {
 	e, _ := errors.AsType[*jsonrpc.Error](err)
 	want(t, "the code", e.Code, 4444)
 	want(t, "the reason is pruned", errors.Is(err, refusal.Pruned), true)
+}
+
+func TestATrialRefusesWhatEverySendWould(t *testing.T) {
+	s := serve(t, newReadyRig(t))
+	s.genesis.Chains[0].GasLimit, s.genesis.AccountGasShareBps = 3e6, 1000
+	for reason, tx := range map[refusal.Reason]jsonObject{
+		refusal.Unsupported: {"to": payments.DepositVault},
+		refusal.BlockFull:   {"to": carol, "data": "0x" + strings.Repeat("00", 30_000)},
+		refusal.AccountBusy: {"to": carol, "data": "0x" + strings.Repeat("ff", 10_000)},
+	} {
+		s.wantRefusal(reason, "eth_estimateGas", tx)
+	}
+	s.wantRefusal(refusal.Unsupported, "eth_call", jsonObject{"from": carol, "to": payments.FeeVault, "value": "0x1"})
 }

@@ -15,6 +15,7 @@ import (
 
 	apitypes "github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/payments"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 )
@@ -91,7 +92,8 @@ func (tx *trialTx) asSent(chainID uint64) (*ethtx.Tx, error) {
 		R:          math.MaxBig256, // Only the size of the signature matters.
 		S:          math.MaxBig256,
 	}
-	if tx.MaxFeePerGas != nil { // Otherwise the wallet will choose a cap that covers the tip.
+	sent.GasTipCap = sent.GasFeeCap // The wallet will choose what the trial leaves out so that it fits the rest.
+	if tx.MaxFeePerGas != nil && tx.MaxPriorityFeePerGas != nil {
 		sent.GasTipCap = amountOf(tx.MaxPriorityFeePerGas)
 	}
 	raw, err := types.NewTx(sent).MarshalBinary()
@@ -132,30 +134,58 @@ func (a *api) trialMethod(prepare func(*trialTx) any) jsonrpc.Method {
 	}
 }
 
-// try returns the reason why a transaction would be refused.
+// try returns the reason why a transaction would be refused on a simulated chain.
 func (a *api) try(ctx context.Context, t *trial) error {
-	if err := t.tx.checkFields(a.rules.ChainID); err != nil {
-		return err
-	}
-	tx, err := t.tx.asSent(a.rules.ChainID)
+	tx, err := a.checkAsSent(t)
 	if err != nil {
-		return err
-	}
-	baseFee := uint64(*cmp.Or(t.block.BaseFeePerGas, new(hexutil.Uint64(a.rules.BaseFee))))
-	if tx.FeeCap.IsZero() {
-		baseFee = 0
-	}
-	if err := tx.Check(baseFee); err != nil {
 		return err
 	}
 	if len(bytesOf(t.accounts[tx.To].Code)) > 0 {
 		return refusal.Unsupported.Because("the state override gives the recipient code")
 	}
-	if needed := t.tx.minGas(); needed > a.rules.GasLimit {
-		return refusal.BlockFull.Because("the transaction needs %d gas, and a block has %d", needed, a.rules.GasLimit)
-	}
 	cost := tx.MaxCost()
 	return a.checkFunds(ctx, t, cost.ToBig())
+}
+
+// checkAsSent returns a trial's transaction, or the refusal that it would get from any sender at any time.
+func (a *api) checkAsSent(t *trial) (*ethtx.Tx, error) {
+	if err := t.tx.checkFields(a.rules.ChainID); err != nil {
+		return nil, err
+	}
+	tx, err := t.tx.asSent(a.rules.ChainID)
+	if err != nil {
+		return nil, err
+	}
+	g := a.currentRules()
+	rules := g.Chains[a.history.chain]
+	rules.BaseFee = uint64(*cmp.Or(t.block.BaseFeePerGas, new(hexutil.Uint64(rules.BaseFee))))
+	if tx.FeeCap.IsZero() {
+		rules.BaseFee = 0
+	}
+	if err := tx.CheckFor(&rules); err != nil {
+		return nil, err
+	}
+	gas, bytes := tx.Gas, uint64(len(tx.Raw))
+	if !rules.IsEVM() { // Tools give a call far more gas than it needs.
+		gas = t.tx.minGas()
+	}
+	switch {
+	case tx.To == payments.DepositVault:
+		return nil, errBadRecipient("the deposit vault takes only a transfer that was announced; sign that with 21,000 gas")
+	case payments.DestroysEther(g, &rules, tx):
+		return nil, errBadRecipient("nobody could ever spend ether at the recipient's address")
+	case !rules.Holds(gas, bytes, 1):
+		return nil, refusal.BlockFull.Because("the transaction needs %d gas and %d bytes, and a block has %d and %d",
+			gas, bytes, rules.GasLimit, rules.ByteLimit())
+	case !rules.IsEVM() && gas > g.RecipientShare(&rules):
+		return nil, refusal.AccountBusy.Because("the transaction needs %d gas, and a recipient's share of a block is %d",
+			gas, g.RecipientShare(&rules))
+	}
+	return tx, nil
+}
+
+func errBadRecipient(detail string) error {
+	return &refusal.Error{Reason: refusal.Unsupported, Detail: detail, OmitsAdvice: true}
 }
 
 // checkFunds refuses a trial whose block is not shown, or whose sender cannot pay cost after that block.

@@ -3,10 +3,12 @@ package gateway
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -46,10 +48,15 @@ func TestARelayedReadOutlastsTheEvictionOfItsNewConnection(t *testing.T) {
 	}
 }
 
+// A node of release 4 moves a filter on as it answers.
 func TestAFilterPollWhoseAnswerIsLostIsNotRepeated(t *testing.T) {
 	s := newTestNetwork(t)
 	var polls atomic.Int32
-	chain := &http.Server{Handler: http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+	chain := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if body, _ := io.ReadAll(r.Body); !strings.Contains(string(body), "eth_getFilterChanges") {
+			io.WriteString(w, `{"jsonrpc":"2.0","id":1,"error":{"code":-32601,"message":"no such method"}}`)
+			return
+		}
 		polls.Add(1)
 		panic(http.ErrAbortHandler)
 	})}

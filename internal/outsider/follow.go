@@ -179,3 +179,8 @@ func (f *Follower) executeUpTo(ctx context.Context, last promise.BlockNumber) er
 		return err
 	})
 }
+
+// MayBeContract reports whether an address may have had code. Its Account then lacks what that code has spent and created.
+func (f *Follower) MayBeContract(address common.Address) bool {
+	return f.rules.Chains[f.index].IsEVM() && (f.Account(address).Nonce == 0 || address == genesis.Filler)
+}

@@ -29,3 +29,17 @@ func TestAFollowerLeavesADeadGatewayOrGivesUp(t *testing.T) {
 		}
 	}
 }
+
+func TestAFollowerOfAnEVMChainDoesNotVouchForAContract(t *testing.T) {
+	for _, isEVM := range []bool{false, true} {
+		g := rulestest.SmallGenesis()
+		if isEVM {
+			g.Chains[0].UseEVM()
+		}
+		mirror, err := chain.NewMirror(g, 0, nil)
+		rulestest.Must(t, err)
+		if got := (&Follower{Mirror: mirror, rules: g}).MayBeContract([20]byte{1}); got != isEVM {
+			t.Errorf("with an EVM: %v; in doubt: %v", isEVM, got)
+		}
+	}
+}

@@ -11,13 +11,14 @@
   wallets wait until the chain answers, for up to four minutes, which is within ethers' own timeout of 300 s. They are
   `eth_blockNumber`, `eth_getTransactionReceipt`, `eth_getTransactionByHash`, `eth_subscribe`, the `latest` nonce, and
   the `finalized` or `safe` block. An outage can outlast any wait, and ethers does not catch its own timeout or a closed
-  connection either. The reads for filters do not wait: those of logs and pending transactions never have results.
+  connection either. The calls that make, poll and remove filters wait in the same way.
 - **Cost:** In an outage of a chain or of settlement these reads hang, where they failed at once, and so does a batch
   that holds one, with any send in it. They keep their connection and 64 KiB each, and a gateway that is stopped
   meanwhile takes its whole 12 s.
-- **Test:** `TestAWalletsPollsOutlastAnOutage`, which fails without the fix. `TestAPollForAReceiptOutlastsItsChain` is
+- **Test:** `TestAWalletsPollsOutlastAnOutage` and `TestAFilterGivesEachBlockOnceThroughAFault`.
+  `TestAPollForAReceiptOutlastsItsChain` is
   expected to fail.
 - **Limit:** ethers does not catch the errors of its background polls, which end a Node process. A gateway makes
   them wait through an outage, but they still fail after four minutes, or if their connection is closed, as when one
-  address has more of them waiting than it may have connections. The reads for log and pending filters fail at once.
+  address has more of them waiting than it may have connections.
   Handle `unhandledRejection`.

@@ -1,12 +1,12 @@
-# 424. A filter's poll that "had no effect" uses up blocks, which are never reported
+# 424. A filter's poll that got no answer used up blocks, which were never reported
 
 - **State:** fixed
 - **Found by:** an independent tester
-- **How it showed:** With Ferrow paused for 7 s, `eth_getFilterChanges` got `unavailable`, whose message says that the
-  call had no effect. The next poll skipped blocks.
-- **Cause:** The chain ran the call when it resumed, after the gateway had given up. The gateway answered as for any
-  read.
-- **Fix:** `eth_getFilterChanges` and `eth_uninstallFilter` get `outcome_unknown` if the chain does not answer, with the
-  advice to read the skipped blocks by number. As with an Ethereum node, a lost answer still loses its changes.
-- **Cost:** none
-- **Test:** `TestAFilterPollWhoseAnswerIsLostIsNotRepeated`, which fails without the fix. The tester's script now passes.
+- **How it showed:** With the chain paused for 7 s, a poll failed, and the next one skipped blocks. The first fix only
+  changed the error to `outcome_unknown`.
+- **Cause:** The chain moved the filter on when it resumed, after the gateway had given up.
+- **Fix:** [Filters are values](../filters-as-values.md), and only the node that answers the client moves one on, if that
+  client is still there and has room.
+- **Cost:** See 1342. As on Ethereum, an answer that is lost between the gateway and the client takes its changes with it,
+  since a poll acknowledges nothing.
+- **Test:** `TestAFilterGivesEachBlockOnceThroughAFault`, `TestAPollWhoseClientHasLeftTakesNoChanges`

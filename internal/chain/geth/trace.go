@@ -46,6 +46,12 @@ func (c Client) BalanceChanges(ctx context.Context, b Block) (map[common.Address
 	return changes, nil
 }
 
+// Receipts returns a block's receipts as its root covers them, which is a small part of their size in JSON.
+func (c Client) Receipts(ctx context.Context, block common.Hash) (receipts []hexutil.Bytes, err error) {
+	err = c.callLocally(ctx, &receipts, "debug_getRawReceipts", block)
+	return receipts, err
+}
+
 // encode returns the block's RLP. There a legacy transaction is a list, and any other is a string.
 func (b Block) encode() []byte {
 	txs := make([]any, len(b.Txs))

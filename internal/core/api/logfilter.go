@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 )
@@ -12,8 +13,7 @@ import (
 // ChangesFilter names the methods that change a filter as they answer, so that a second call has another result.
 var ChangesFilter = map[string]bool{"eth_getFilterChanges": true, "eth_uninstallFilter": true}
 
-// A LogCriteria is the part of an Ethereum log filter that selects logs within a block. The chains have no logs, so it
-// is decoded only to refuse a filter that is malformed.
+// A LogCriteria is the part of an Ethereum log filter that selects logs within a block.
 type LogCriteria struct {
 	Address oneOrMany[common.Address]
 	Topics  []oneOrMany[common.Hash]
@@ -33,6 +33,39 @@ func (c *LogCriteria) Check() error {
 	return nil
 }
 
+// Matches reports whether the criteria select a log. As in geth, null among a topic's alternatives allows any value.
+func (c *LogCriteria) Matches(log *types.Log) bool {
+	if len(c.Topics) > len(log.Topics) || !c.Address.allows(log.Address) {
+		return false
+	}
+	for i, topic := range c.Topics {
+		if !topic.allows(log.Topics[i]) {
+			return false
+		}
+	}
+	return true
+}
+
+// BloomTest returns a function that is false only for a block in which the criteria select no log.
+func (c *LogCriteria) BloomTest() func(*types.Bloom) bool {
+	conditions := [][]types.Bloom{c.Address.blooms()}
+	for _, topic := range c.Topics {
+		conditions = append(conditions, topic.blooms())
+	}
+	return func(block *types.Bloom) bool {
+		isInBlock := func(value types.Bloom) bool {
+			for i, bits := range value {
+				if bits&^block[i] != 0 {
+					return false
+				}
+			}
+			return true
+		}
+		isUnmet := func(values []types.Bloom) bool { return values != nil && !slices.ContainsFunc(values, isInBlock) }
+		return *block != types.Bloom{} && !slices.ContainsFunc(conditions, isUnmet)
+	}
+}
+
 // Filter returns the criteria as the parameter of eth_getLogs, to which the caller adds the blocks.
 func (c *LogCriteria) Filter() map[string]any {
 	return map[string]any{"address": c.Address, "topics": c.Topics}
@@ -50,7 +83,27 @@ func (c *LogCriteria) CheckKept() error {
 }
 
 // A oneOrMany is a JSON array, whose brackets may be left out if it has one item.
-type oneOrMany[T any] []*T
+type oneOrMany[T interface {
+	comparable
+	Bytes() []byte
+}] []*T
+
+func (list oneOrMany[T]) allows(value T) bool {
+	return len(list) == 0 || slices.ContainsFunc(list, func(item *T) bool { return item == nil || *item == value })
+}
+
+// blooms returns the bloom filter of each item. It returns nil if the list allows any value, or is too long to be worth testing.
+func (list oneOrMany[T]) blooms() (blooms []types.Bloom) {
+	if slices.Contains(list, nil) || len(list) > maxKeptCriteria {
+		return nil
+	}
+	for _, item := range list {
+		var bloom types.Bloom
+		bloom.Add((*item).Bytes())
+		blooms = append(blooms, bloom)
+	}
+	return blooms
+}
 
 func (list *oneOrMany[T]) UnmarshalJSON(encoded []byte) error {
 	if encoded[0] == '[' || string(encoded) == "null" {

@@ -2,11 +2,13 @@ package ethrpc
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
-	"strings"
+	"iter"
+	"syscall"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/core/api"
+	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 )
 
@@ -15,8 +17,6 @@ const (
 	standbyHedgeDelay = 250 * time.Millisecond
 	// wholeBlockHedgeDelay replaces it for a read that keeps a healthy node busy for long.
 	wholeBlockHedgeDelay = 3 * time.Second
-	// filterNodeTimeout is how long a call about a filter waits for each of two nodes.
-	filterNodeTimeout = 2 * time.Second
 )
 
 // chainNodes calls a chain's node, or whichever of its two nodes answers.
@@ -33,40 +33,48 @@ func (c *chainNodes) call(ctx context.Context, isWholeBlock bool, result any, me
 	switch urls := c.urls(); {
 	case len(urls) == 1:
 		return jsonrpc.Call(ctx, urls[0], result, method, params...)
-	case api.ChangesFilter[method] || method == "eth_getFilterLogs":
-		return callOwnerOfFilter(ctx, urls, result, method, params...)
 	case isWholeBlock:
 		return c.wholeBlocks.Call(ctx, result, method, params...)
 	}
 	return c.reads.Call(ctx, result, method, params...)
 }
 
-// callOwnerOfFilter asks both nodes in turn, because only the one that made a filter has it. If that one is lost, the
-// other's answer tells the client to make the filter again, as after a restart.
-func callOwnerOfFilter(ctx context.Context, urls []string, result any, method string, params ...any) error {
-	var outcome error
-	wasDenied := false
-	for _, url := range urls {
-		attempt, cancel := context.WithTimeout(ctx, filterNodeTimeout)
-		err := jsonrpc.Call(attempt, url, result, method, params...)
-		cancel()
-		isDenied := deniesFilter(result, err)
-		if !isDenied && !jsonrpc.Inconclusive(err) {
-			return err
-		}
-		// A node that has not answered may have run the call, which the other's refusal must not hide.
-		if _, wasAnswer := errors.AsType[*jsonrpc.Error](outcome); isDenied || (!wasDenied && (outcome == nil || wasAnswer)) {
-			outcome, wasDenied = err, isDenied
-		}
-	}
-	return outcome
+// A nodeAnswer is the outcome of a call at one node.
+type nodeAnswer struct {
+	url    string
+	result json.RawMessage
+	err    error
 }
 
-// deniesFilter reports whether a node's answer says that it has no such filter.
-func deniesFilter(result any, err error) bool {
-	if answer, isAnswer := errors.AsType[*jsonrpc.Error](err); isAnswer {
-		return strings.HasPrefix(answer.Message, "filter not found")
+// callEach calls all nodes at once, and yields the outcomes as they come.
+func (c *chainNodes) callEach(ctx context.Context, method string, params ...any) iter.Seq[nodeAnswer] {
+	urls := c.urls()
+	answers := make(chan nodeAnswer, len(urls))
+	for _, url := range urls {
+		go func() {
+			task := fairqueue.Of(ctx).Fork()
+			defer task.End()
+			a := nodeAnswer{url: url}
+			a.err = jsonrpc.Call(fairqueue.With(ctx, task), url, &a.result, method, params...)
+			answers <- a
+		}()
 	}
-	encoded, isRelayed := result.(*jsonrpc.Encoded)
-	return err == nil && isRelayed && string(*encoded) == "false"
+	return func(yield func(nodeAnswer) bool) {
+		for range urls {
+			var a nodeAnswer
+			fairqueue.Wait(ctx, func() { a = <-answers })
+			if !yield(a) {
+				return
+			}
+		}
+	}
+}
+
+// isStopped reports whether a call has failed because no process listens at the node's address.
+func isStopped(err error) bool { return errors.Is(err, syscall.ECONNREFUSED) }
+
+// lacksMethod reports whether a call has failed because the node is of the release before.
+func lacksMethod(err error) bool {
+	answer, isAnswer := errors.AsType[*jsonrpc.Error](err)
+	return isAnswer && answer.Code == jsonrpc.CodeNoMethod
 }

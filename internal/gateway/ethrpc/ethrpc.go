@@ -7,13 +7,14 @@
 //
 // ethrpc.go lists the methods and relays the reads. send.go implements eth_sendRawTransaction, and sync.go implements
 // eth_sendRawTransactionSync. Each such call is one request, which only the book orders.
-// lookup.go implements eth_getTransactionByHash,
+// lookup.go implements eth_getTransactionByHash, filters.go the filters,
 // subscribe.go implements eth_subscribe, and polls.go makes the reads with which wallets wait outlast an outage.
 package ethrpc
 
 import (
 	"context"
 	"errors"
+	"maps"
 	"strings"
 	"time"
 
@@ -41,7 +42,9 @@ const (
 	callTimeout = 5 * time.Second
 	// wholeBlockTimeout replaces callTimeout for a call that reads all of a block's transactions, which can be 100 MB.
 	wholeBlockTimeout = 30 * time.Second
-	// silenceDivisor gives the part of either timeout after which a read counts as waiting for a silent chain. Such
+	// pastAccountTimeout replaces it for a call that may have a simulated chain index 128 full blocks, which takes 4.5 s.
+	pastAccountTimeout = 20 * time.Second
+	// silenceDivisor gives the part of any timeout after which a read counts as waiting for a silent chain. Such
 	// reads would fill their address's connections long before the first of them has failed.
 	silenceDivisor = 10
 	// stallDelay is the same for a call that waits for legs, or for a block that is due. A chain whose disk stalls
@@ -57,12 +60,12 @@ var relayedMethods = []string{
 	"eth_baseFee", "eth_blockNumber", "eth_feeHistory", "eth_gasPrice", "eth_getHeaderByHash",
 	"eth_getBlockByHash", "eth_getBlockByNumber", "eth_getBlockReceipts",
 	"eth_getBlockTransactionCountByHash", "eth_getBlockTransactionCountByNumber", "eth_getCode",
-	"eth_getFilterChanges", "eth_getFilterLogs", "eth_getHeaderByNumber", "eth_getLogs", "eth_getStorageAt",
+	"eth_getHeaderByNumber", "eth_getLogs", "eth_getStorageAt",
 	"eth_getTransactionByBlockHashAndIndex", "eth_getTransactionByBlockNumberAndIndex", "eth_getTransactionReceipt",
 	"eth_getUncleByBlockHashAndIndex", "eth_getUncleByBlockNumberAndIndex", "eth_getUncleCountByBlockHash",
 	"eth_getUncleCountByBlockNumber",
-	"eth_maxPriorityFeePerGas", "eth_newBlockFilter", "eth_newFilter", "eth_newPendingTransactionFilter", "eth_syncing",
-	"eth_uninstallFilter", "net_listening", "net_version", "web3_clientVersion",
+	"eth_maxPriorityFeePerGas", "eth_syncing",
+	"net_listening", "net_version", "web3_clientVersion",
 }
 
 // A Backend takes a wallet's requests to the sequencers. The gateway implements it.
@@ -101,6 +104,7 @@ type endpoint struct {
 	pollTimeout time.Duration
 	// headerPolls lets the calls that wait for the same block share one polling loop.
 	headerPolls singleflight.Group
+	filters     api.FilterTable
 	// sending enforces maxSending.
 	sending *semaphore.Weighted
 }
@@ -118,6 +122,7 @@ func (all *Endpoints) newEndpoint(chain int) *endpoint {
 		resolver:    all.Resolver,
 		sendTimeout: forwarder.UnknownAfter,
 		pollTimeout: pollTimeout,
+		filters:     api.FilterTable{GenerationBytes: filterBytes},
 		sending:     semaphore.NewWeighted(maxSending),
 
 		wholeBlockReads: fairqueue.NewQueue(maxWholeBlockReads),
@@ -158,6 +163,7 @@ func (e *endpoint) server() *jsonrpc.Server {
 	for name, method := range methods {
 		methods[name] = e.outlasting(name, method)
 	}
+	maps.Copy(methods, e.filterMethods())
 	return &jsonrpc.Server{
 		Methods: methods,
 		Ordered: map[string]jsonrpc.Ordered{
@@ -177,24 +183,22 @@ func (e *endpoint) relay(ctx context.Context, method string, p jsonrpc.Params) (
 	if readsWholeBlock(method, p) {
 		return e.relayWholeBlock(ctx, method, p)
 	}
-	if api.ChangesFilter[method] {
-		return e.relayOnce(ctx, method, p)
+	timeout := callTimeout
+	if !e.isEVM() && readsPastAccount(method, p) {
+		timeout = pastAccountTimeout
 	}
 	var result jsonrpc.Encoded
-	err := e.read(ctx, callTimeout, &result, method, p.Any()...)
+	err := e.read(ctx, timeout, &result, method, p.Any()...)
 	return result, err
 }
 
-// relayOnce is relay for a call that changes a filter. A second copy would find that the first has left it nothing to
-// report. If the chain gives no answer, it may still have run the call, which "unavailable" would deny.
-func (e *endpoint) relayOnce(ctx context.Context, method string, p jsonrpc.Params) (any, error) {
-	var result jsonrpc.Encoded
-	err := e.read(jsonrpc.WithoutRepeats(ctx), callTimeout, &result, method, p.Any()...)
-	if _, answered := errors.AsType[*jsonrpc.Error](err); err != nil && !answered {
-		return nil, refusal.OutcomeUnknown.Because("no answer has come from the node of %s, but it may have run the "+
-			"call, so a filter may skip blocks; read those by number", e.name)
+// readsPastAccount reports whether a call reads an account after a block that it names by number or hash.
+func readsPastAccount(method string, p jsonrpc.Params) bool {
+	switch method {
+	case "eth_getBalance", "eth_getTransactionCount", "eth_call", "eth_estimateGas", "eth_createAccessList":
+		return len(p) > 1 && strings.Contains(string(p[1]), `"0x`)
 	}
-	return result, err
+	return false
 }
 
 // readsWholeBlock reports whether a call reads all of a block's transactions.
@@ -224,7 +228,11 @@ func (e *endpoint) read(ctx context.Context, timeout time.Duration, result any, 
 	defer ratelimit.Of(ctx).BeginLongWait(timeout / silenceDivisor)()
 	err := e.reads.DoInTime(ctx, func() error { return e.nodes.call(ctx, timeout == wholeBlockTimeout, result, method, params...) })
 	if _, answered := errors.AsType[*jsonrpc.Error](err); err != nil && !answered {
-		return refusal.Unavailable.Because("the node of %s does not answer", e.name)
+		return e.errSilent()
 	}
 	return err
+}
+
+func (e *endpoint) errSilent() error {
+	return refusal.Unavailable.Because("the node of %s does not answer", e.name)
 }

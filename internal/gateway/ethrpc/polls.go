@@ -45,13 +45,20 @@ func isPoll(method string, p jsonrpc.Params) bool {
 	return false
 }
 
-// outlasting returns a method that repeats a poll until the nodes that it needs answer. A poll never ends in
-// "unavailable", which from a send means that nothing was admitted, and so could make a wallet pay again.
+// outlasting returns a method that makes its polls patiently.
 func (e *endpoint) outlasting(name string, method jsonrpc.Method) jsonrpc.Method {
 	return func(ctx context.Context, p jsonrpc.Params) (any, error) {
-		if !isPoll(name, p) {
-			return method(ctx, p)
+		if isPoll(name, p) {
+			return e.patiently(method)(ctx, p)
 		}
+		return method(ctx, p)
+	}
+}
+
+// patiently returns a method that repeats a poll until the nodes that it needs answer. A poll never ends in
+// "unavailable", which from a send means that nothing was admitted, and so could make a wallet pay again.
+func (e *endpoint) patiently(method jsonrpc.Method) jsonrpc.Method {
+	return func(ctx context.Context, p jsonrpc.Params) (any, error) {
 		left := e.pollTimeout - jsonrpc.Age(ctx)
 		ctx, cancel := whileConnected(ctx, time.Now().Add(left))
 		defer cancel()

@@ -15,6 +15,7 @@ import (
 
 	"github.com/coder/websocket"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
@@ -133,9 +134,9 @@ func TestAFilterPollThatHasRunIsNotRefusedForItsClientsMemory(t *testing.T) {
 	t.Parallel()
 	chain := httptest.NewServer(jsonrpc.Handler(jsonrpc.Methods{
 		"eth_getFilterChanges": func(_ context.Context, p jsonrpc.Params) (any, error) {
-			var bytes int
+			var bytes hexutil.Uint
 			err := p.Bind(&bytes)
-			return strings.Repeat("0", bytes), err
+			return strings.Repeat("0", int(bytes)), err
 		},
 	}))
 	defer chain.Close()
@@ -145,8 +146,8 @@ func TestAFilterPollThatHasRunIsNotRefusedForItsClientsMemory(t *testing.T) {
 	limits.AddressMemoryMiB = 1
 	// There is no room to read the chain's answer, or none to keep both results.
 	for url, batch := range map[string][][]any{
-		"http://" + serveWithLimits(t, Server(r.network, 0, r), limits): {{1 << 20}},
-		r.serveImpatiently(t): {{33 << 20}, {33 << 20}},
+		"http://" + serveWithLimits(t, Server(r.network, 0, r), limits): {{"0x100000"}},
+		r.serveImpatiently(t): {{"0x2100000"}, {"0x2100000"}},
 	} {
 		answers, err := rpcclient.Transport(rpcclient.Direct).Batch(t.Context(), url, "eth_getFilterChanges", batch)
 		if err != nil {

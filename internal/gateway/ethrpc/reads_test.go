@@ -487,3 +487,19 @@ func TestALookUpSaysThatAPromiseBroke(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAReadOfAPastAccountMayTakeLongerThanOthers(t *testing.T) {
+	t.Parallel()
+	chain := httptest.NewServer(jsonrpc.Handler(jsonrpc.Methods{
+		"eth_getBalance": func(ctx context.Context, _ jsonrpc.Params) (any, error) {
+			rpcclient.Sleep(ctx, callTimeout+time.Second)
+			return "0x1", nil
+		},
+	}))
+	defer chain.Close()
+	r := newReadRig(t)
+	r.network.Nodes[0].HTTP = chain.Listener.Addr().String()
+	if err := jsonrpc.Call(t.Context(), r.url, nil, "eth_getBalance", common.Address{}, "0x1"); err != nil {
+		t.Error(err)
+	}
+}

@@ -1,6 +1,7 @@
 package ethrpc
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -27,56 +28,86 @@ func (e *endpoint) subscribe(ctx context.Context, p jsonrpc.Params) (any, error)
 	stream := &jsonrpc.Stream{Notification: "eth_subscription", Next: noResults}
 	switch topic {
 	case "logs":
-		var criteria api.LogCriteria
-		if err := p.Bind(&topic, new(&criteria)); err != nil {
+		var logs logSubscription
+		if err := p.Bind(&topic, new(&logs)); err != nil {
 			return nil, err
 		}
-		if err := criteria.Check(); err != nil || !e.isEVM() {
+		if err := logs.Check(); err != nil || !e.isEVM() {
 			return stream, err
 		}
-		if err := criteria.CheckKept(); err != nil {
-			return nil, err
-		}
-		return stream, e.followBlocks(ctx, stream, e.logsOfBlock(&criteria))
+		return stream, e.followLogs(ctx, stream, &logs)
 	case "newPendingTransactions":
 		return stream, p.Bind(&topic, new(*bool))
 	case "newHeads":
-		return stream, e.followBlocks(ctx, stream, func(ctx context.Context, number promise.BlockNumber) ([]json.RawMessage, error) {
-			header, err := e.awaitHeader(ctx, number)
-			return []json.RawMessage{header}, err
-		})
+		return stream, e.followHeads(ctx, stream)
 	}
 	return nil, refusal.Malformed.Because(`subscribe to "newHeads", "logs" or "newPendingTransactions"`)
 }
 
-// blockResults waits for a block, and returns a subscription's results for it.
-type blockResults func(context.Context, promise.BlockNumber) ([]json.RawMessage, error)
-
-// followBlocks makes a stream give the results of each block after the latest.
-func (e *endpoint) followBlocks(ctx context.Context, stream *jsonrpc.Stream, results blockResults) error {
+// followHeads makes a stream give the header of each block after the latest.
+func (e *endpoint) followHeads(ctx context.Context, stream *jsonrpc.Stream) error {
 	var latest hexutil.Uint64
 	stream.Next = func(ctx context.Context) ([]json.RawMessage, error) {
 		latest++
-		return results(ctx, promise.BlockNumber(latest))
+		header, err := e.awaitHeader(ctx, promise.BlockNumber(latest))
+		return []json.RawMessage{header}, err
 	}
 	return e.read(ctx, callTimeout, &latest, "eth_blockNumber")
 }
 
-// logsOfBlock returns the results of a subscription to logs. They outlast an outage of the chain, and skip no block.
-func (e *endpoint) logsOfBlock(criteria *api.LogCriteria) blockResults {
-	return func(ctx context.Context, number promise.BlockNumber) (logs []json.RawMessage, err error) {
-		if _, err := e.awaitHeader(ctx, number); err != nil {
+// A logSubscription is the parameter of a subscription to logs, which is that of a filter. The chain checks its blocks.
+type logSubscription struct {
+	api.LogCriteria
+	FromBlock, ToBlock, BlockHash *string
+}
+
+// followLogs makes a stream give what the polls of a new filter would. It outlasts an outage of the chain.
+func (e *endpoint) followLogs(ctx context.Context, stream *jsonrpc.Stream, logs *logSubscription) (err error) {
+	var filter api.Filter
+	filter.Logs, err = json.Marshal(logs)
+	if err := cmp.Or(logs.CheckKept(), err); err != nil {
+		return err
+	}
+	stream.Next = func(ctx context.Context) ([]json.RawMessage, error) {
+		if _, err := e.awaitHeader(ctx, filter.Next.Block); err != nil {
 			return nil, err
 		}
-		filter := criteria.Filter()
-		filter["fromBlock"], filter["toBlock"] = hexutil.Uint64(number), hexutil.Uint64(number)
-		for {
-			if err = e.read(ctx, callTimeout, &logs, "eth_getLogs", filter); !isOutage(err) || ctx.Err() != nil {
-				return logs, err
+		for backoff := minPollInterval; ctx.Err() == nil; backoff = min(2*backoff, maxPollInterval) {
+			changes, err := e.readLogs(ctx, &filter, &logs.LogCriteria)
+			if err != nil && !isOutage(err) {
+				return nil, err
 			}
-			fairqueue.Wait(ctx, func() { rpcclient.Sleep(ctx, pollPause) })
+			if err == nil && changes.Next != filter.Next { // A filter of final logs stays until the block is final.
+				filter.Next = changes.Next
+				return changes.Results, nil
+			}
+			fairqueue.Wait(ctx, func() { rpcclient.Sleep(ctx, backoff) })
 		}
+		return nil, ctx.Err()
 	}
+	start, err := e.readLogs(ctx, &filter, &logs.LogCriteria)
+	filter.Next = start.Next
+	return err
+}
+
+// readLogs returns the changes of a filter that has yet to start, or whose next block is shown. A node of release 4 is
+// asked for the logs of that one block.
+func (e *endpoint) readLogs(ctx context.Context, f *api.Filter, criteria *api.LogCriteria) (changes api.FilterChanges, err error) {
+	if err = e.read(ctx, callTimeout, &changes, "keelhaul_readFilter", f); !lacksMethod(err) {
+		return changes, err
+	}
+	block, query := hexutil.Uint64(f.Next.Block), criteria.Filter()
+	switch {
+	case f.Next.Index > 0:
+		err = e.errSilent()
+	case block == 0:
+		err = e.read(ctx, callTimeout, &block, "eth_blockNumber")
+	default:
+		query["fromBlock"], query["toBlock"] = block, block
+		err = e.read(ctx, callTimeout, &changes.Results, "eth_getLogs", query)
+	}
+	changes.Next.Block = promise.BlockNumber(block) + 1
+	return changes, err
 }
 
 // noResults is the Next of a stream that stays silent.

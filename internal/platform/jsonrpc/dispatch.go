@@ -2,7 +2,6 @@ package jsonrpc
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"log/slog"
 	"runtime"
@@ -303,7 +302,8 @@ func (d *dispatcher) run(ctx context.Context, m *message, method Method, params 
 	if ctx.Err() != nil { // The client left while the call waited for its turn.
 		return nil, refusal.Unavailable
 	}
-	ctx = fairqueue.With(ctx, task)
+	room := &resultRoom{dispatcher: d, message: m, task: task}
+	ctx = context.WithValue(fairqueue.With(ctx, task), resultRoomKey{}, room)
 	result, err = method(ctx, params)
 	if err != nil {
 		return nil, err
@@ -311,23 +311,10 @@ func (d *dispatcher) run(ctx context.Context, m *message, method Method, params 
 	if stream, ok := result.(*Stream); ok {
 		return subscribe(ctx, m, stream)
 	}
-	text, ok := result.(Encoded)
-	if !ok {
-		text, err = json.Marshal(result)
-		if err != nil {
-			return nil, err
-		}
-	}
-	if err := CheckResultSize(len(text)); err != nil {
+	text, err := room.take(result)
+	if err != nil {
 		return nil, err
 	}
-	size := int64(len(text))
-	waiting := d.resultBytes.Add(size)
-	if waiting > max(maxResultBytes, size) || !d.client.Hold(task, size) {
-		d.resultBytes.Add(-size)
-		return nil, errNoRoomForResult
-	}
-	m.resultBytes.Add(size)
 	return text, nil
 }
 

@@ -32,6 +32,9 @@ type Error = rpcclient.Error
 // ErrorData is the data member of an Error.
 type ErrorData = rpcclient.ErrorData
 
+// ErrNoFilter has the code that Ethereum's nodes use for it. Only after that code does viem create its filter again.
+var ErrNoFilter = newError(-32000, refusal.Malformed, "filter not found; create it again")
+
 func newError(code int, reason refusal.Reason, format string, args ...any) *Error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, args...), Data: ErrorData{Reason: reason.String()}}
 }

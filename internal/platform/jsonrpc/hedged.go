@@ -120,10 +120,10 @@ func Inconclusive(err error) bool {
 	return unanswered || errors.Is(err, refusal.Unavailable) || errors.Is(err, refusal.OutcomeUnknown)
 }
 
-// anotherNodeMayAnswer reports whether err is inconclusive, or is about one node's disk, pruned blocks or load.
+// anotherNodeMayAnswer reports whether err is inconclusive, or is about one node's disk, pruned blocks, load or release.
 func anotherNodeMayAnswer(err error) bool {
 	e, answered := errors.AsType[*Error](err)
-	isInternal := answered && e.Code == CodeInternal
+	isInternal := answered && (e.Code == CodeInternal || e.Code == CodeNoMethod)
 	isBusy := errors.Is(err, refusal.Overloaded) || errors.Is(err, refusal.RateLimited)
 	isLocalToNode := isInternal || errors.Is(err, refusal.Pruned) || isBusy
 	return isLocalToNode || Inconclusive(err)

@@ -1,0 +1,108 @@
+package chain
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/holiman/uint256"
+
+	apitypes "github.com/keelhaul/keelhaul/internal/core/api"
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// pendingLegs are those of a block that is not shown yet.
+type pendingLegs struct {
+	block promise.BlockNumber
+	legs  []blockstore.Leg
+}
+
+// pending answers keelhaul_getPending(cursor, sender, recipient), once the chain has got to that cursor.
+func (r *gethReads) pending(ctx context.Context, p jsonrpc.Params) (any, error) {
+	var promised protocol.Cursor
+	var sender common.Address
+	var recipient *common.Address
+	if err := p.Bind(&promised, &sender, &recipient); err != nil {
+		return nil, err
+	}
+	if !r.awaitStatus(ctx, briefShowWait, func(p *progress) bool { return p.cursor.Compare(promised) >= 0 }) {
+		return nil, r.errCatchingUp()
+	}
+	var shown promise.BlockNumber
+	var open []pendingLegs
+	err := r.readState(ctx, func(s *State) {
+		shown = s.shown
+		for _, b := range slices.Concat(s.sealed, s.unsealed) {
+			if b.Header.Number > shown {
+				open = append(open, pendingLegs{b.Header.Number, b.legs})
+			}
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	var balance hexutil.U256
+	if err := r.readAccount(ctx, &balance, "eth_getBalance", sender, shown); err != nil {
+		return nil, err
+	}
+	pending := pendingAfter(open, sender, uint256.Int(balance), recipient)
+	if recipient != nil && pending.AnyCall > 0 {
+		var code hexutil.Bytes
+		err = r.readAccount(ctx, &code, "eth_getCode", *recipient, shown)
+		pending.RecipientHasCode = len(code) > 0
+	}
+	return pending, err
+}
+
+func (r *gethReads) readAccount(ctx context.Context, result any, method string, address common.Address, shown promise.BlockNumber) error {
+	encoded, err := r.read(ctx, shown, method, address, hexutil.Uint64(shown))
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(encoded, result)
+}
+
+// pendingAfter sums up the open legs for a sender that has that balance before them.
+func pendingAfter(open []pendingLegs, sender common.Address, balance uint256.Int, recipient *common.Address) *apitypes.Pending {
+	var pending apitypes.Pending
+	var debits uint256.Int
+	for _, b := range open {
+		for _, leg := range b.legs {
+			var tx ethtx.Tx
+			if tx.Parse(leg.Raw) != nil { // Only a void fails.
+				continue
+			}
+			runsCode := tx.Gas > params.TxGas
+			if runsCode {
+				pending.AnyCall = b.block
+			}
+			if tx.Creation && recipient != nil && *recipient == crypto.CreateAddress(leg.From, tx.Nonce) {
+				pending.Creation = b.block
+			}
+			if tx.To == sender && !tx.Creation {
+				balance.Add(&balance, &tx.Value)
+			}
+			if leg.From != sender {
+				continue
+			}
+			_, debit := tx.Cost(genesis.EVMBaseFee)
+			debits.Add(&debits, &debit)
+			if runsCode {
+				pending.OwnCall = b.block
+			}
+		}
+	}
+	if balance.Gt(&debits) {
+		pending.Balance = hexutil.U256(*balance.Sub(&balance, &debits))
+	}
+	return &pending
+}

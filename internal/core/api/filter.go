@@ -1,0 +1,101 @@
+package api
+
+import (
+	"cmp"
+	"encoding/json"
+	"sync"
+
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// A Filter says what a client follows on a chain, and how far it has come. It is a plain value, from which either node of
+// the chain can compute the next changes, any number of times. Only the node that hands those to the client moves the
+// filter on. So a call between two nodes may be lost or repeated, and the copies of a filter merge to the furthest one.
+type Filter struct {
+	// Blocks is set for a filter of blocks, and Logs is the parameter of a filter of logs. A filter of pending
+	// transactions has neither, and never has changes, because those are private.
+	Blocks bool            `json:"blocks,omitzero"`
+	Logs   json.RawMessage `json:"logs,omitempty"`
+	// Next is the first place that the client has not been given. It is zero in a filter that has yet to start.
+	Next    LogPlace `json:"next"`
+	Removed bool     `json:"removed,omitzero"`
+}
+
+// A LogPlace is a place among the logs of a chain.
+type LogPlace struct {
+	Block promise.BlockNumber `json:"block"`
+	Index uint                `json:"index"`
+}
+
+// Compare orders places as the chain does.
+func (p LogPlace) Compare(q LogPlace) int {
+	return cmp.Or(cmp.Compare(p.Block, q.Block), cmp.Compare(p.Index, q.Index))
+}
+
+// FilterChanges is the result of keelhaul_readFilter: all that a filter selects from its Next up to this one.
+type FilterChanges struct {
+	Results []json.RawMessage `json:"results"`
+	Next    LogPlace          `json:"next"`
+}
+
+// filtersPerGeneration bounds a FilterTable. A filter is kept until at least that many others have been used since it was.
+const filtersPerGeneration = 1 << 15
+
+// A FilterTable holds the filters that were used last, by ID. It has two generations: when newer is full, newer replaces
+// older. A removed filter stays in the table, so that a late copy cannot bring it back.
+type FilterTable struct {
+	// GenerationBytes, unless it is 0, also ends a generation once its Logs take that much.
+	GenerationBytes int
+
+	mu           sync.Mutex
+	newer, older map[string]Filter
+	newerBytes   int
+}
+
+// Merge takes a copy of a filter, or nil, and returns what the table then holds under that ID, or nil.
+func (t *FilterTable) Merge(id string, other *Filter) *Filter {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	f, found := t.get(id)
+	switch {
+	case other == nil && !found:
+		return nil
+	case other == nil, f.Removed:
+	case !found, other.Removed:
+		f = *other
+	case other.Next.Compare(f.Next) > 0:
+		f.Next = other.Next
+	}
+	t.put(id, f)
+	return &f
+}
+
+// Advance moves the filter f on to next. It returns false if another poll has moved or removed it first.
+func (t *FilterTable) Advance(id string, f Filter, next LogPlace) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if held, found := t.get(id); found && (held.Removed || held.Next != f.Next) {
+		return false
+	}
+	f.Next = next
+	t.put(id, f)
+	return true
+}
+
+func (t *FilterTable) get(id string) (f Filter, found bool) {
+	if f, found = t.newer[id]; !found {
+		f, found = t.older[id]
+	}
+	return f, found
+}
+
+func (t *FilterTable) put(id string, f Filter) {
+	if _, found := t.newer[id]; !found {
+		isFull := len(t.newer) == filtersPerGeneration || (t.GenerationBytes > 0 && t.newerBytes >= t.GenerationBytes)
+		if t.newer == nil || isFull {
+			t.older, t.newer, t.newerBytes = t.newer, map[string]Filter{}, 0
+		}
+		t.newerBytes += len(f.Logs)
+	}
+	t.newer[id] = f
+}

@@ -1,0 +1,160 @@
+package ethrpc
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/api"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// A filterRig is a chain of two nodes, whose filters give the numbers of blocks.
+type filterRig struct {
+	*testing.T
+	head  atomic.Uint64
+	nodes [2]filterNode
+	id    string
+}
+
+type filterNode struct {
+	*httptest.Server
+	filters  atomic.Pointer[api.FilterTable]
+	isSilent atomic.Bool
+	// outage is how many more reads of a filter the node refuses.
+	outage atomic.Int64
+}
+
+// newFilterRig returns a rig, and the gateway at which it has made a filter.
+func newFilterRig(t *testing.T) (r *filterRig, gateway string) {
+	r = &filterRig{T: t}
+	for i := range r.nodes {
+		n := &r.nodes[i]
+		n.restart()
+		n.Server = httptest.NewServer(jsonrpc.Handler(r.methodsOf(n)))
+		t.Cleanup(n.Close)
+	}
+	gateway = r.newGateway()
+	if err := jsonrpc.Call(t.Context(), gateway, &r.id, "eth_newBlockFilter"); err != nil {
+		t.Fatal(err)
+	}
+	return r, gateway
+}
+
+func (n *filterNode) restart() { n.filters.Store(new(api.FilterTable)) }
+
+func (r *filterRig) methodsOf(n *filterNode) jsonrpc.Methods {
+	methods := jsonrpc.Methods{
+		"eth_newBlockFilter": func(context.Context, jsonrpc.Params) (any, error) {
+			id := jsonrpc.NewID()
+			n.filters.Load().Merge(id, &api.Filter{Blocks: true, Next: api.LogPlace{Block: 1}})
+			return id, nil
+		},
+		"keelhaul_mergeFilter": func(_ context.Context, p jsonrpc.Params) (any, error) {
+			var id string
+			var f *api.Filter
+			err := p.Bind(&id, &f)
+			return n.filters.Load().Merge(id, f), err
+		},
+		"keelhaul_readFilter": func(_ context.Context, p jsonrpc.Params) (any, error) {
+			var f api.Filter
+			if p.Bind(&f) != nil || n.outage.Add(-1) >= 0 {
+				return nil, refusal.Unavailable
+			}
+			changes := api.FilterChanges{Next: f.Next}
+			for ; changes.Next.Block <= promise.BlockNumber(r.head.Load()); changes.Next.Block++ {
+				changes.Results = append(changes.Results, fmt.Append(nil, changes.Next.Block))
+			}
+			return changes, nil
+		},
+	}
+	for name, method := range methods {
+		methods[name] = func(ctx context.Context, p jsonrpc.Params) (any, error) {
+			if n.isSilent.Load() {
+				<-ctx.Done()
+				return nil, refusal.Unavailable
+			}
+			return method(ctx, p)
+		}
+	}
+	return methods
+}
+
+func (r *filterRig) newGateway() string {
+	e := newEndpoint(&config.Network{Genesis: genesis.Default(time.Now())}, 0, nil)
+	e.nodes = newChainNodes(func() []string { return []string{r.nodes[0].URL, r.nodes[1].URL} })
+	gateway := httptest.NewServer(e.server())
+	r.Cleanup(gateway.Close)
+	return gateway.URL
+}
+
+// wantNextBlock adds a block, which must be all that a poll gives.
+func (r *filterRig) wantNextBlock(gateway string) {
+	r.Helper()
+	want := fmt.Sprint([]uint64{r.head.Add(1)})
+	var changes json.RawMessage
+	if err := jsonrpc.Call(r.Context(), gateway, &changes, "eth_getFilterChanges", r.id); string(changes) != want {
+		r.Fatalf("the poll gave %s and %v; want %s", changes, err, want)
+	}
+}
+
+func TestAFilterGivesEachBlockOnceThroughAFault(t *testing.T) {
+	for name, fault := range map[string]func(n, other *filterNode){
+		"a node restarts":   func(n, _ *filterNode) { n.restart() },
+		"a node stops":      func(n, _ *filterNode) { n.Close() },
+		"a node is silent":  func(n, _ *filterNode) { n.isSilent.Store(true) },
+		"a geth is down":    func(n, _ *filterNode) { n.outage.Store(1000) },
+		"both restart":      func(n, other *filterNode) { n.restart(); other.restart() },
+		"both are catching": func(n, other *filterNode) { n.outage.Store(1); other.outage.Store(1) },
+	} {
+		for node := range 2 {
+			t.Run(fmt.Sprint(name, node), func(t *testing.T) {
+				t.Parallel()
+				r, gateway := newFilterRig(t)
+				r.wantNextBlock(gateway)
+				fault(&r.nodes[node], &r.nodes[1-node])
+				r.wantNextBlock(gateway)
+				r.wantNextBlock(gateway)
+			})
+		}
+	}
+}
+
+func TestAFilterIsTheSameAtEveryGateway(t *testing.T) {
+	r, first := newFilterRig(t)
+	second := r.newGateway()
+	for _, gateway := range []string{second, first, first, second} {
+		r.wantNextBlock(gateway)
+	}
+	for i, gateway := range []string{first, second} {
+		var wasThere bool
+		if err := jsonrpc.Call(t.Context(), gateway, &wasThere, "eth_uninstallFilter", r.id); err != nil || wasThere != (i == 0) {
+			t.Errorf("removal %d gave %v and %v", i, wasThere, err)
+		}
+	}
+}
+
+func TestAFilterIsDeniedOnlyIfNoRunningNodeCanHaveIt(t *testing.T) {
+	r, gateway := newFilterRig(t)
+	e := newEndpoint(&config.Network{Genesis: genesis.Default(time.Now())}, 0, nil)
+	e.nodes = newChainNodes(func() []string { return []string{r.nodes[0].URL, r.nodes[1].URL} })
+	r.nodes[0].isSilent.Store(true)
+	r.nodes[1].restart()
+	if _, _, err := e.mergeFilter(t.Context(), r.id, time.Second); !errors.Is(err, refusal.Unavailable) {
+		t.Errorf("beside a silent node: %v", err)
+	}
+	r.nodes[0].isSilent.Store(false)
+	r.nodes[0].Close()
+	if err := jsonrpc.Call(t.Context(), gateway, nil, "eth_getFilterChanges", "0x1"); !errors.Is(err, refusal.Malformed) {
+		t.Errorf("beside a stopped node: %v", err)
+	}
+}
