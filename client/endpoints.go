@@ -326,6 +326,9 @@ func (m method) attempt(ctx context.Context, node string, calls []*rpcCall, tran
 			c.err = c.accept(answers[i].Result)
 		}
 		c.isTurnedAway = err != nil && isWrongRequest(c.err)
+		if objection, _ := errors.AsType[*Error](c.err); c.isTurnedAway {
+			objection.TurnedAway = true
+		}
 		if errors.Is(c.err, promise.ErrInvalidReceipt) || errors.Is(c.err, ErrNetworkReplaced) {
 			c.rejection = c.err
 		}

@@ -36,6 +36,8 @@ type PayoutOptions struct {
 	Amount *big.Int
 	// Nonce, if it is set, makes the call safe to repeat, since only one payout can have it. The default is the next.
 	Nonce *uint64
+	// Tag, beside Nonce, is that of the Payout which is repeated. Without it, an equal payout of another call counts too.
+	Tag uint64
 }
 
 // A PayoutStatus says how far a payout has come.
@@ -63,6 +65,8 @@ type Payout struct {
 	Time time.Time
 	// BlockNumber is the chain's block that has credited it, or zero.
 	BlockNumber promise.BlockNumber
+	// Tag tells equal payouts of different calls apart. Only Client.Payout sets it.
+	Tag uint64
 }
 
 // UnmarshalJSON reads an item of keelhaul_getPayouts.
@@ -138,22 +142,22 @@ func (r *Record) findPayout(ctx context.Context, address common.Address, a ledge
 // SendPayout sends a signed payout, and returns once it is in the record. It is safe to repeat. A node that was silent may
 // still forward its copy, so from then on every refusal that may pass is ErrOutcomeUnknown, until the nonce is used.
 func (r *Record) SendPayout(ctx context.Context, order *promise.Payout) error {
-	return r.sendPayout(ctx, order, false)
+	return r.sendPayout(ctx, order, 0)
 }
 
-// sendPayout is SendPayout. With isTagged, an equal payout of another call does not count as this one.
-func (r *Record) sendPayout(ctx context.Context, order *promise.Payout, isTagged bool) error {
+// sendPayout is SendPayout. With a tag other than 0, an equal payout of another call does not count as this one.
+func (r *Record) sendPayout(ctx context.Context, order *promise.Payout, tag uint64) error {
 	const mayRepeat = true
 	call := &rpcCall{params: []any{order, mayRepeat}, accept: decodeInto(nil), alsoForGood: []Reason{ErrUnknownChain}}
-	if isTagged {
-		call.params = append(call.params, hexutil.Uint64(rand.Uint64()|1))
+	if tag != 0 {
+		call.params = append(call.params, hexutil.Uint64(tag))
 	}
 	id := payoutID(order.Account, order.Nonce)
 	_, call.mayHaveRun = r.unresolvedPayouts.find(id)
 	r.nodes.callAll(ctx, method{name: "keelhaul_payout", ifUnanswered: ErrOutcomeUnknown, limits: []limit{readLimit}}, []*rpcCall{call})
 	switch {
 	case errors.Is(call.err, ErrOutcomeUnknown):
-		r.unresolvedPayouts.add(id, sentCopies{})
+		r.unresolvedPayouts.add(id, sentCopies{payout: new(pendingPayout(order, tag))})
 	case errors.Is(call.err, ErrAlreadyKnown):
 		return nonceIsTaken(order, order.Nonce+1)
 	}
@@ -187,7 +191,7 @@ func (r *Record) awaitPayersTurn(ctx context.Context, account common.Address) (d
 
 // Payout moves ether that the ledger has paid to the key's address onto a chain. It returns once the payout is in the
 // record, and WaitForPayout waits for the chain. With ErrOutcomeUnknown it returns the payout too: repeat the call with
-// that Nonce.
+// that Nonce and Tag.
 //
 // Calls for one key take turns. If another process takes the nonce first, even for an equal payout, the error is ErrNonceTooLow.
 func (c *Client) Payout(ctx context.Context, key *ecdsa.PrivateKey, options PayoutOptions) (Payout, error) {
@@ -201,10 +205,13 @@ func (c *Client) Payout(ctx context.Context, key *ecdsa.PrivateKey, options Payo
 		return c.payOut(ctx, key, options)
 	}
 	p, err := c.payOut(ctx, key, options)
-	_, isUnresolved := c.unresolvedPayouts.find(payoutID(address, *options.Nonce))
+	sent, isUnresolved := c.unresolvedPayouts.find(payoutID(address, *options.Nonce))
 	isSettled := err == nil || errors.Is(err, ErrNonceTooLow) || errors.Is(err, ErrUnknownChain) || errors.Is(err, ErrMalformed)
+	if objection, _ := errors.AsType[*Error](err); objection != nil && objection.TurnedAway {
+		isSettled = false
+	}
 	if isUnresolved && !isSettled && !errors.Is(err, ErrOutcomeUnknown) {
-		return Payout{Account: address, Nonce: *options.Nonce}, fmt.Errorf("%w: the payout could not be sent again: %v", ErrOutcomeUnknown, err)
+		return *sent.payout, fmt.Errorf("%w: the payout could not be sent again: %v", ErrOutcomeUnknown, err)
 	}
 	return p, err
 }
@@ -220,7 +227,17 @@ func (c *Client) payOut(ctx context.Context, key *ecdsa.PrivateKey, options Payo
 	}
 	order := &promise.Payout{Account: address, Nonce: *cmp.Or(options.Nonce, &account.Nonce), To: *cmp.Or(options.To, &address)}
 	if order.Nonce < account.Nonce {
-		return c.repeatedPayout(ctx, account, order, &options)
+		earlier, err := c.repeatedPayout(ctx, account, order, &options)
+		if err != nil || options.Tag == 0 {
+			return earlier, err
+		}
+		// Only the record knows whose that equal payout is.
+		earlier.Tag, order.ChainID = options.Tag, earlier.ChainID
+		order.Amount.SetFromBig(earlier.Amount)
+		if err := order.Sign(c.Network().Domain, key); err != nil {
+			return Payout{}, err
+		}
+		return earlier, c.sendPayout(ctx, order, options.Tag)
 	}
 	chain, err := c.Chain(ctx, options.Chain)
 	if err != nil {
@@ -240,13 +257,21 @@ func (c *Client) payOut(ctx context.Context, key *ecdsa.PrivateKey, options Payo
 	if err := order.Sign(c.Network().Domain, key); err != nil {
 		return Payout{}, err
 	}
-	if err = c.sendPayout(ctx, order, options.Nonce == nil && account.hasRelease5); err != nil && !errors.Is(err, ErrOutcomeUnknown) {
+	tag := options.Tag
+	if options.Nonce == nil && account.hasRelease5 {
+		tag = rand.Uint64() | 1
+	}
+	if err = c.sendPayout(ctx, order, tag); err != nil && !errors.Is(err, ErrOutcomeUnknown) {
 		return Payout{}, err
 	}
+	return pendingPayout(order, tag), err
+}
+
+func pendingPayout(order *promise.Payout, tag uint64) Payout {
 	return Payout{
-		Hash: order.Hash(), Account: address, To: order.To, Nonce: order.Nonce, ChainID: order.ChainID,
-		Amount: order.Amount.ToBig(), Status: PayoutPending,
-	}, err
+		Hash: order.Hash(), Account: order.Account, To: order.To, Nonce: order.Nonce, ChainID: order.ChainID,
+		Amount: order.Amount.ToBig(), Status: PayoutPending, Tag: tag,
+	}
 }
 
 // repeatedPayout returns the payout that has the order's nonce already, if it is one that the options describe.

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"math/big"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"sync"
@@ -141,5 +142,31 @@ func TestAWaitFindsAnOldPayoutAndPassesAGatewayThatIsCutOff(t *testing.T) {
 	defer cancel()
 	if p, err := c.WaitForPayout(ctx, Payout{}); err != nil || p.BlockNumber != 9 {
 		t.Errorf("got %+v, %v", p, err)
+	}
+}
+
+func TestTheRepeatOfAPayoutWithItsTagTakesNoEqualOneForItsOwn(t *testing.T) {
+	equal := object{"nonce": "0x0", "chainId": "0x1", "to": network.Signers[0], "amount": "0x7"}
+	c := clientOf(nodeWith(t, jsonrpc.Methods{
+		"keelhaul_getPayouts": scripted(accountAt(1, equal)), "keelhaul_payout": scripted(true, refusal.AlreadyKnown),
+	}))
+	for _, want := range []error{nil, ErrNonceTooLow} {
+		if _, err := c.Payout(t.Context(), key, PayoutOptions{Chain: "ferrow", Nonce: new(uint64), Tag: 3}); !errors.Is(err, want) {
+			t.Errorf("got %v, want %v", err, want)
+		}
+	}
+}
+
+func TestARevokedKeyLeavesAPayoutUnknown(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(http.StatusUnauthorized)
+		w.Write([]byte(`{"jsonrpc":"2.0","id":null,"error":{"code":-32602,"message":"no such key","data":{"reason":"malformed"}}}`))
+	}))
+	defer server.Close()
+	c, sent := clientOf(server.URL), pendingPayout(&promise.Payout{Account: network.Signers[0]}, 3)
+	c.unresolvedPayouts.add(payoutID(sent.Account, 0), sentCopies{payout: &sent})
+	got, err := c.Payout(t.Context(), key, PayoutOptions{Chain: "ferrow", Nonce: new(uint64)})
+	if !errors.Is(err, ErrOutcomeUnknown) || got.Hash != sent.Hash {
+		t.Errorf("got %+v, %v", got, err)
 	}
 }

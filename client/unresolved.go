@@ -40,6 +40,8 @@ type sentCopies struct {
 	sent  *Options
 	// haveOtherLimits is set if an earlier call had other options, so that its copies may expire later.
 	haveOtherLimits bool
+	// payout is set instead of all that if the copies are those of a payout.
+	payout *Payout
 }
 
 // differFrom reports whether some of the copies may expire later than the others. Those of a payout have no options.

@@ -36,6 +36,7 @@ type chainExit struct {
 	// mayAbandon is the most ether that the operator lets end with the chain.
 	mayAbandon          uint256.Int
 	mayAbandonContracts bool
+	isBeforeRelease5    bool
 
 	follower *outsider.Follower // nil if no node of the chain is up
 }
@@ -64,6 +65,7 @@ func (e *chainExit) check(ctx context.Context) error {
 	if overview.Release < genesis.Release4 {
 		return fmt.Errorf("the balances on %s would be lost; run keelhaul admin finish-upgrade first", e.name)
 	}
+	e.isBeforeRelease5 = overview.Release < genesis.Release5
 	isUp := func(n monitor.Node) bool {
 		node, _ := e.Node(n.Name)
 		return n.Role == config.ChainRole && node.ChainName() == e.name && n.State != monitor.Down
@@ -154,6 +156,9 @@ func (e *chainExit) finish(ctx context.Context) error {
 			sum.Add(&sum, &a.Balance)
 		}
 		tx := &record.OperatorTx{Kind: record.ReturnBalances, Chain: &record.ChainTerms{Name: e.name}, Balances: string(balances)}
+		if tx.Amount = e.highestSupply(status); tx.Amount.IsZero() {
+			tx.Amount.SetOne() // Zero is no bound.
+		}
 		if err := e.sendNext(ctx, tx); err != nil {
 			return err
 		}
@@ -161,6 +166,16 @@ func (e *chainExit) finish(ctx context.Context) error {
 	fmt.Printf("Moved %d balances, %s ether in all, to the ledger. Their owners spend them with keelhaul payout.\n",
 		len(due), inEther(sum.ToBig()))
 	return nil
+}
+
+// highestSupply returns the most that a chain can hold when it is emptied. One that seems down may yet credit its pending
+// payouts, and only from release 5 on does the record refuse to empty it then.
+func (e *chainExit) highestSupply(status *exitStatus) uint256.Int {
+	supply := uint256.Int(status.Supply)
+	if e.isBeforeRelease5 {
+		supply.Add(&supply, (*uint256.Int)(&status.Pending))
+	}
+	return supply
 }
 
 // awaitRest waits until no balance on the closed chain can change any more, and brings the follower there.

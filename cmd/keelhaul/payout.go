@@ -46,19 +46,20 @@ type payoutFlags struct {
 	To     *checkedAddress `placeholder:"ADDRESS" help:"The recipient on that chain (default: the key's own address)."`
 	Amount etherAmount     `placeholder:"ETHER" help:"The amount (default: the whole balance)."`
 	Nonce  *uint64         `placeholder:"N" help:"The payout's nonce (default: the next). With it, the command pays once however often it is run."`
+	Tag    uint64          `placeholder:"N" help:"With --nonce, the tag that an earlier run has printed. It tells that run's payout from an equal one."`
 	Wait   bool            `help:"Wait until the ether can be spent."`
 	JSON   bool            `help:"Print the result as JSON: {hash, nonce, chainId, to, amount, status, blockNumber}."`
 }
 
 func (f *payoutFlags) payOut(ctx context.Context, gateways *client.Client, key *ecdsa.PrivateKey) error {
-	options := client.PayoutOptions{Chain: strings.ToLower(f.Chain), To: (*common.Address)(f.To), Nonce: f.Nonce}
+	options := client.PayoutOptions{Chain: strings.ToLower(f.Chain), To: (*common.Address)(f.To), Nonce: f.Nonce, Tag: f.Tag}
 	if !f.Amount.wei.IsZero() {
 		options.Amount = f.Amount.wei.ToBig()
 	}
 	p, err := gateways.Payout(ctx, key, options)
 	if errors.Is(err, client.ErrOutcomeUnknown) {
 		return promisedError{fmt.Errorf("%w\nThe payout may still take effect. To be sure that it does so once, "+
-			"repeat this command with --nonce %d", err, p.Nonce)}
+			"repeat this command with %s", err, repeatFlags(p.Nonce, p.Tag))}
 	} else if err != nil {
 		return f.unlessRepeated(err)
 	}
@@ -72,10 +73,10 @@ func (f *payoutFlags) payOut(ctx context.Context, gateways *client.Client, key *
 	case errors.Is(err, client.ErrPayoutReturned):
 		return err
 	case err != nil:
-		return promisedError{fmt.Errorf("%w\nTo go on waiting, repeat this command with --nonce %d", err, p.Nonce)}
+		return promisedError{fmt.Errorf("%w\nTo go on waiting, repeat this command with %s", err, repeatFlags(p.Nonce, p.Tag))}
 	case f.JSON:
 		if err := printPayout(&p); err != nil {
-			return promisedError{fmt.Errorf("%w\nThe payout is made. To see it again, repeat this command with --nonce %d", err, p.Nonce)}
+			return promisedError{fmt.Errorf("%w\nThe payout is made. To see it again, repeat this command with %s", err, repeatFlags(p.Nonce, p.Tag))}
 		}
 	case f.Wait:
 		fmt.Printf("Block %d of %s has credited it, and it can be spent.\n", p.BlockNumber, options.Chain)
@@ -87,11 +88,19 @@ func (f *payoutFlags) payOut(ctx context.Context, gateways *client.Client, key *
 // still arrive, so that is a promisedError unless it rules them out.
 func (f *payoutFlags) unlessRepeated(err error) error {
 	reason, _ := errors.AsType[client.Reason](err)
-	if f.Nonce == nil || reason.IsForGood() || reason == client.ErrUnknownChain {
+	if f.Nonce == nil || (reason.IsForGood() || reason == client.ErrUnknownChain) && !saysNothingOfRequest(err) {
 		return err
 	}
 	return promisedError{fmt.Errorf("%w\nThis run has paid nothing. If an earlier one had this nonce, its payout may be made "+
-		"all the same, so go on only with --nonce %d", err, *f.Nonce)}
+		"all the same, so go on only with %s", err, repeatFlags(*f.Nonce, f.Tag))}
+}
+
+// repeatFlags returns the flags that repeat a payout.
+func repeatFlags(nonce, tag uint64) string {
+	if tag == 0 {
+		return fmt.Sprintf("--nonce %d", nonce)
+	}
+	return fmt.Sprintf("--nonce %d --tag %d", nonce, tag)
 }
 
 func printPayout(p *client.Payout) error {

@@ -248,6 +248,9 @@ func (c *sendCmd) advise(err error, txs []*types.Transaction, flags string) erro
 
 // saysNothingOfRequest reports whether a request that was paid long ago could get err too.
 func saysNothingOfRequest(err error) bool {
+	if objection, _ := errors.AsType[*client.Error](err); objection != nil && objection.TurnedAway {
+		return true
+	}
 	reason, _ := errors.AsType[client.Reason](err)
 	return slices.Contains([]client.Reason{client.ErrUnavailable, client.ErrOverloaded, client.ErrRateLimited, client.ErrPruned}, reason)
 }

@@ -79,7 +79,7 @@ const (
 	RemoveChain
 	// DepositSurety takes an amount, and ChainTerms with only a name.
 	DepositSurety
-	// ReturnBalances takes Balances, and ChainTerms with only a name.
+	// ReturnBalances takes Balances, and ChainTerms with only a name. An Amount is the highest supply for which it holds.
 	ReturnBalances
 	// Refund takes an amount, its owner as the Signer, and ChainTerms with only a name. See transit.Chain.Stray.
 	Refund

@@ -108,7 +108,7 @@ export type KeelhaulActions = {
   getBalance(parameters: { address: Address }): Promise<bigint>
   /**
    * Moves ether that the ledger has paid to the account onto a chain, and returns once the payout is in the record. After
-   * `outcome_unknown`, repeat the call with the error's `expectedNonce` as its `nonce`.
+   * `outcome_unknown`, repeat the call with the error's `expectedNonce` as its `nonce`, and with its `tag`.
    */
   payout(parameters: PayoutOptions & { account?: LocalAccount }): Promise<Payout>
   /**
@@ -188,7 +188,7 @@ export function keelhaulActions(config: KeelhaulConfig = {}) {
       payout: withReason(async ({ account = client.account, ...options }) => {
         if (account?.type !== 'local') throw new KeelhaulError('malformed', 'payout needs a local account')
         return payer.payout(account, options)
-      }, ['account', 'chain', 'to', 'amount', 'nonce']),
+      }, ['account', 'chain', 'to', 'amount', 'nonce', 'tag']),
       waitForPayout: withReason((p) => payer.wait(p.payout, p.signal), ['payout', 'signal']),
       getPayouts: withReason(({ address }) => payer.payouts(address), ['address']),
       getTransactionStatus: withReason(({ hash }) => readHistory(() => transactionStatus(pool, gateways, hash)), ['hash']),

@@ -326,6 +326,7 @@ async function send<T>(
       call.outcome = { error: error as Error }
       if (error instanceof InvalidReceiptError || error instanceof NetworkReplacedError) call.rejection = error
       call.isTurnedAway = isWholeRefusal && isWrongRequest(error)
+      if (call.isTurnedAway) Object.assign(error as KeelhaulError, { turnedAway: true })
       const wouldRepeat = call.isTurnedAway || error instanceof InvalidReceiptError || isReason(error, 'pruned')
       if (wouldRepeat) call.ruledOut.add(node)
     }

@@ -27,6 +27,10 @@ export class KeelhaulError extends Error {
    * transactions, with another salt, or to others. Send the request again in a few seconds to learn which.
    */
   declare mayBePromised?: boolean
+  /** The `tag` with which to repeat a payout that has ended in `outcome_unknown`. */
+  declare tag?: bigint
+  /** Set if the node has objected to the whole message, such as to its API key. The reason then says nothing of the call. */
+  declare turnedAway?: boolean
   /** The request's signed transactions. After `outcome_unknown`, send them again with the same options. */
   declare txs?: readonly Hex[]
   /** The absolute options with which `txs` were sent. Bound transactions are admitted with no other terms. */
@@ -76,6 +80,7 @@ export function isBusy(error: unknown): boolean {
 
 /** Reports whether an error is a refusal that every copy of a call gets, however late it arrives. */
 export function isForGood(error: unknown): boolean {
+  if (error instanceof KeelhaulError && error.turnedAway) return false
   const isInvalid = isReason(error, 'malformed', 'bad_signature', 'too_large', 'fee_too_low', 'gas_too_low', 'invalid_receipt')
   return isInvalid || isReason(error, 'claim_expired', 'no_conflict', 'nonce_too_low', 'already_known')
 }

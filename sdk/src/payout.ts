@@ -29,6 +29,8 @@ export type PayoutOptions = {
   amount?: bigint
   /** Makes the call safe to repeat, since only one payout can have it. @default the next */
   nonce?: bigint | number
+  /** Beside `nonce`, that of the error which is repeated. Without it, an equal payout of another call counts too. */
+  tag?: bigint
 }
 
 /** A payout that is in the record. */
@@ -105,7 +107,7 @@ export class Payer {
     } catch (cause) {
       if (!this.unresolved.has(id) || rulesOutPayout(cause) || isReason(cause, 'outcome_unknown')) throw cause
       const error = new KeelhaulError('outcome_unknown', `outcome_unknown: the payout could not be sent again: ${cause}`, { cause })
-      throw Object.assign(error, { expectedNonce: Number(nonce) })
+      throw Object.assign(error, { expectedNonce: Number(nonce), tag: options.tag })
     }
   }
 
@@ -117,35 +119,35 @@ export class Payer {
     const network = await this.gateways.network((network) => !!find(network))
     const chain = find(network)
     if (!chain) throw new KeelhaulError('unknown_chain', `unknown_chain: the network has no chain ${options.chain}`)
-    if (nonce < account.nonce) {
-      const earlier = await this.find(signer.address, account, nonce)
-      if (earlier.chainId === chain.chainId && isAddressEqual(earlier.to, to) && earlier.amount === (options.amount ?? earlier.amount))
-        return earlier
-      throw nonceIsTaken(nonce)
+    const earlier = nonce < account.nonce ? await this.find(signer.address, account, nonce) : undefined
+    if (earlier) {
+      if (earlier.chainId !== chain.chainId || !isAddressEqual(earlier.to, to) || earlier.amount !== (options.amount ?? earlier.amount))
+        throw nonceIsTaken(nonce)
+      if (!options.tag) return earlier // Otherwise only the record knows whose that equal payout is.
     }
-    const amount = options.amount ?? account.balance - (chain.engine === 'evm' ? account.balance % gwei : 0n)
+    const amount = options.amount ?? earlier?.amount ?? account.balance - (chain.engine === 'evm' ? account.balance % gwei : 0n)
     if (amount === 0n && options.amount === undefined)
       throw new KeelhaulError('insufficient_funds', `insufficient_funds: ${signer.address} has nothing to pay out to ${chain.name}`)
 
     const message = { account: signer.address, nonce, chainId: chain.chainId, to, amount }
     const domain = { name: 'Keelhaul', version: '1', chainId: network.domain.chainId, salt: network.domain.salt }
     const signature = await signer.signTypedData({ domain, types, primaryType: 'Payout', message })
-    await this.send({ ...message, signature }, options.nonce === undefined && account.hasRelease5)
-    return { hash: hashStruct({ types, primaryType: 'Payout', data: message }), ...message, status: 'pending' }
+    const isNew = options.nonce === undefined && account.hasRelease5
+    await this.send({ ...message, signature }, isNew ? BigInt(Math.floor(Math.random() * Number.MAX_SAFE_INTEGER)) + 1n : options.tag)
+    return earlier ?? { hash: hashStruct({ types, primaryType: 'Payout', data: message }), ...message, status: 'pending' }
   }
 
-  /** Sends a signed payout. With `isTagged`, an equal payout of another call does not count as this one. */
-  private async send(order: { account: Address; nonce: bigint; signature: Hex }, isTagged: boolean) {
+  /** Sends a signed payout. With a tag, an equal payout of another call does not count as this one. */
+  private async send(order: { account: Address; nonce: bigint; signature: Hex }, tag: bigint | undefined) {
     const id = `${order.account} ${order.nonce}` as const
     const mayRepeat = true
-    const tag = isTagged ? [BigInt(Math.floor(Math.random() * Number.MAX_SAFE_INTEGER)) + 1n] : []
-    const call = new RpcCall([order, mayRepeat, ...tag], () => {}, this.unresolved.has(id))
+    const call = new RpcCall([order, mayRepeat, ...(tag ? [tag] : [])], () => {}, this.unresolved.has(id))
     call.isRuledOutBy = rulesOutPayout
     await this.turns.take(() => this.record.batch({ name: 'keelhaul_payout', writes: true }, [call]))
     const { error } = call.outcome
     if (isReason(error, 'outcome_unknown')) {
       this.unresolved.add(id)
-      error.expectedNonce = Number(order.nonce)
+      Object.assign(error, { expectedNonce: Number(order.nonce), tag })
     }
     if (error) throw isReason(error, 'already_known') ? nonceIsTaken(order.nonce) : error
   }

@@ -235,8 +235,9 @@ export function cloneCalls(calls: readonly Call[]): Call[] {
     refuseUnknown(call, Object.keys(fields))
     const clone = Object.fromEntries(Object.entries(fields).filter(([, value]) => value !== null)) as Call
     if (!isHex(clone.data ?? '0x')) throw new KeelhaulError('malformed', "a call's data must be in 0x-hex")
-    // Without a recipient, a call creates a contract from its data. One without code would lose the value.
-    if (!clone.to && (clone.data ?? '0x') === '0x') throw new KeelhaulError('malformed', 'a call needs an address as its `to`')
+    // Without a recipient, a call creates a contract from its data. If that is only a memo, the value is lost.
+    if (!clone.to && (clone.value || (clone.data ?? '0x') === '0x'))
+      throw new KeelhaulError('malformed', 'a call needs an address as its `to`')
     if (calls.length > maxLegs || (clone.data ?? '').length > 2 * maxDataBytes)
       throw new KeelhaulError('too_large', `send at most ${maxLegs} calls, each within 128 KiB`)
     return clone

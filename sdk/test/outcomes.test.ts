@@ -118,5 +118,18 @@ test('a send is repeated with the same options, bind included', async (t) => {
 test('a payment without a recipient is not signed', async (t) => {
   const client = await clientOf(t, { keelhaul_slots: () => [], eth_getTransactionCount: () => '0x0', keelhaul_promise: () => 'block_full' })
   for (const to of ['', null, undefined] as unknown as Hex[])
-    await assert.rejects(client.send({ account: signer, calls: [{ chain: '1', to, value: 1n, gas: 100_000n }] }), { reason: 'malformed' })
+    for (const data of ['0x', '0x00000007'] as const)
+      await assert.rejects(client.send({ account: signer, calls: [{ chain: '1', to, data, value: 1n, gas: 100_000n }] }), { reason: 'malformed' })
+})
+
+test('the repeat of a payout with its tag does not take an equal one for its own', async (t) => {
+  const { address } = signer
+  const equal = { hash: '0x01', account: address, to: address, nonce: 0n, chainId: network.chains[0]?.chainId, amount: 7n, status: 'pending' }
+  const client = await clientOf(t, {
+    keelhaul_getPayouts: () => ({ balance: 9n, paidOut: 7n, nonce: 1n, release: 5n, payouts: [equal] }),
+    keelhaul_payout: (_order, _mayRepeat, tag) => (tag === '0x1' ? '0x01' : 'already_known'),
+  })
+  const repeat = (tag: bigint) => client.payout({ account: signer, chain: '1', nonce: 0n, tag })
+  assert.equal((await repeat(1n)).amount, 7n)
+  await assert.rejects(repeat(2n), { reason: 'nonce_too_low' })
 })

@@ -77,6 +77,12 @@ func TestAChainLeavesOnlyOnceItsBalancesAreInTheLedger(t *testing.T) {
 	g.SealPayouts(ferrow, 0, payout)
 	endBlock()
 
+	for counted, want := range map[uint64]error{500: refusal.Malformed, 540: nil} {
+		last := returnOf(g, nil)
+		last.OperatorTx.Amount.SetUint64(counted)
+		rulestest.Must(t, last.OperatorTx.Sign(g.Genesis, rulestest.OperatorKey))
+		wantCheck(g, last, false, want)
+	}
 	forged := returnOf(g, of(rulestest.Bob, 1))
 	forged.OperatorTx.Balances = string(of(rulestest.Bob, 2))
 	wantCheck(g, forged, false, refusal.BadSignature)

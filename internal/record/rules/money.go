@@ -107,7 +107,11 @@ func (s *State) checkReturn(tx *record.OperatorTx) error {
 	if !s.ConservesEther() || tx.Kind != record.ReturnBalances || tx.Chain == nil || s.genesis.ChainByName(tx.Chain.Name) < 0 {
 		return refusal.Malformed.Saying("balances move only from a chain that is named, under release 4, and off test networks")
 	}
-	if err := s.Transit.CheckReturn(s.genesis, s.genesis.ChainByName(tx.Chain.Name), evm.Credits(tx.Balances)); err != nil {
+	chain := s.genesis.ChainByName(tx.Chain.Name)
+	if s.Release() >= genesis.Release5 && !tx.Amount.IsZero() && tx.Amount.Lt(new(s.Transit.Supply(s.genesis, chain))) {
+		return refusal.Malformed.Saying("%s has credited payouts since its balances were counted; count them again", tx.Chain.Name)
+	}
+	if err := s.Transit.CheckReturn(s.genesis, chain, evm.Credits(tx.Balances)); err != nil {
 		return refusal.Malformed.Saying("%v", err)
 	}
 	return nil
