@@ -88,9 +88,9 @@ func (c *removeStandbyCmd) Run(ctx context.Context, parent *adminCmd) error {
 		return fmt.Errorf("%s has no standby", c.Chain)
 	}
 	standby := names[1]
-	if overview := monitor.New(network, 2*time.Second).Poll(ctx); !isNodeReady(overview, c.Chain) && isNodeReady(overview, standby) {
-		return fmt.Errorf("nothing was changed, because %s is not ready, so the chain depends on %s; start or replace %[1]s first",
-			c.Chain, standby)
+	alone := monitor.Reliance{Nodes: names[:1], Needed: 1, Leaving: standby}
+	if err := monitor.New(network, 2*time.Second).CheckFit(ctx, alone); err != nil {
+		return fmt.Errorf("nothing was changed, because the chain depends on %s; mend or replace %s first: %w", standby, c.Chain, err)
 	}
 	if parent.Dir != "" {
 		if err := devnet.StopNodeAt(ctx, parent.Dir, standby); err != nil {

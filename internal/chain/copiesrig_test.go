@@ -22,6 +22,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
 	"github.com/keelhaul/keelhaul/internal/rollup/copies"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -116,6 +117,7 @@ func (r *copiesRig) startKeepers(names ...string) {
 		k := copies.NewKeeper(copies.Config{
 			Genesis: r.genesis, Tuning: &r.tuning, Chain: r.state.rules().Name, Dir: r.copyDirs[name],
 			Fetch: r.fetch, Net: reporter{r, name}, Logger: slog.New(slog.DiscardHandler),
+			Final: func() (blockstore.ID, bool) { return blockstore.ID{}, false },
 		})
 		ctx, cancel := context.WithCancel(context.Background())
 		ended := make(chan error)

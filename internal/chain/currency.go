@@ -57,6 +57,7 @@ func (c *Chain) onHeads(from string, heads *protocol.Heads) {
 
 // advanceProofs must follow process.publish, because the reads that it lets go use the published progress.
 func (c *Chain) advanceProofs(now time.Time) {
+	c.outliveTwin(now)
 	s, f := c.state, &c.finality
 	c.proofs = slices.DeleteFunc(c.proofs, func(proof *currencyProof) bool {
 		if proof.askedAt.IsZero() {
@@ -77,6 +78,24 @@ func (c *Chain) advanceProofs(now time.Time) {
 	})
 }
 
+// outliveTwin ends the need for proofs, once the twin has been removed and the node is known to be current.
+func (c *Chain) outliveTwin(now time.Time) {
+	switch t := &c.twin; {
+	case c.hasTwin():
+		t.listedAt = now
+	case !t.mayBeAhead.Load():
+	case c.finality.provenAt.After(t.listedAt):
+		t.mayBeAhead.Store(false)
+	default:
+		c.proofWanted.Store(true)
+	}
+}
+
+// mayTrailUnawares reports whether the node has not heard settlement for so long that its twin may have gone on alone.
+func (c *Chain) mayTrailUnawares(now time.Time) bool {
+	return c.twin.mayBeAhead.Load() && now.Sub(c.finality.heightAt) > currencyWait
+}
+
 // provingCurrency returns methods that wait for a currencyProof before they run, while the chain has a standby.
 func (a *api) provingCurrency(methods jsonrpc.Methods) jsonrpc.Methods {
 	current := jsonrpc.Methods{}
@@ -85,7 +104,7 @@ func (a *api) provingCurrency(methods jsonrpc.Methods) jsonrpc.Methods {
 			continue
 		}
 		current[name] = func(ctx context.Context, p jsonrpc.Params) (any, error) {
-			if a.chain.hasTwin() {
+			if a.chain.twin.mayBeAhead.Load() {
 				if err := a.awaitCurrency(ctx); err != nil {
 					return nil, err
 				}

@@ -162,7 +162,8 @@ func (p *process) status() (bool, map[string]any) {
 		extra["problem"] = err.Error()
 		return false, extra
 	}
-	return p.Ready() && p.answersReads() && isRepaired && p.keepers.wereWhole, extra
+	isCurrent := p.answersReads() && !p.mayTrailUnawares(time.Now())
+	return p.Ready() && isCurrent && isRepaired && p.keepers.wereWhole, extra
 }
 
 func (p *process) registerMetrics(n *node.Node) {

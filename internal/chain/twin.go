@@ -31,6 +31,10 @@ type twin struct {
 	isSilent bool
 	// outageEnd is when a status last came after a long time without one. The member may not have heard the twin yet.
 	outageEnd time.Time
+	// mayBeAhead is set while there is a twin, and after its removal until settlement has proven that the node has all
+	// that the twin may have shown. Any goroutine may read it. listedAt is when the twin was last known to exist.
+	mayBeAhead atomic.Bool
+	listedAt   time.Time
 
 	closed   promise.BlockNumber // the highest Ping.Closed so far
 	closedAt time.Time           // when it last rose
@@ -47,6 +51,9 @@ func (c *Chain) findTwin(topology *config.Topology, self string) {
 		}
 	}
 	c.twin.exists.Store(c.twin.name != "")
+	if c.hasTwin() {
+		c.twin.mayBeAhead.Store(true)
+	}
 }
 
 func (c *Chain) hasTwin() bool { return c.twin.exists.Load() }

@@ -84,5 +84,5 @@ func (m *Member) isWellFormed(request *protocol.EraRequest) bool {
 	}
 	held := &request.Held
 	isInRange := protocol.EraOf(held.Basis.Term) <= request.Reached && request.Reached < protocol.MaxEra
-	return isInRange && len(held.Paused) <= len(m.genesis.Chains)
+	return isInRange && len(held.Paused) <= len(m.machine.genesis.Chains)
 }

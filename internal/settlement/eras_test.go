@@ -3,6 +3,7 @@ package settlement
 import (
 	"encoding/hex"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -100,5 +101,15 @@ func TestErasKeepTheirFormatOnDisk(t *testing.T) {
 		if got := hex.EncodeToString(record.Encode(value)); got != want {
 			t.Errorf("%T is stored as %s, want %s", value, got, want)
 		}
+	}
+}
+
+func TestChainsThatWereAddedCanBePausedToo(t *testing.T) {
+	r := newRig()
+	grown := *r.machine.genesis
+	grown.Chains = append(slices.Clone(grown.Chains), grown.Chains[0])
+	r.machine.genesis = &grown
+	if !r.isWellFormed(&protocol.EraRequest{Held: protocol.Held{Paused: make([]uint64, len(grown.Chains))}}) {
+		t.Error("a request that pauses every chain is dropped")
 	}
 }

@@ -93,15 +93,23 @@ func Run(ctx context.Context, n *node.Node) error {
 	queries.ProveWith(func(ctx context.Context) (uint64, error) { return findEnd(ctx, n, member) })
 	n.Leaving = func(time.Time) bool { return log.PrepareToStop() }
 	gate := newCopyGate(time.Now(), hasLargeCopies(n.DataDir))
-	hasCopies, keepers, stopKeepers := copies.Host(n, gate.turn)
+	finalBlocks := func() []protocol.ChainFinality {
+		if !queries.Healthy() {
+			return nil
+		}
+		return writer.SettlementStatus().Chains
+	}
+	inventory, keepers, stopKeepers := copies.Host(n, finalBlocks, gate.turn)
 	defer stopKeepers()
 	n.Status = func() (bool, map[string]any) {
 		status := queries.Status()
+		held, hasCopies := inventory()
+		status["copies"] = held
 		status["leader"], status["unheard"], status["replicas"] = log.Leading(), log.Unheard(), log.List()
 		if electorate.problem != "" {
 			status["problem"] = electorate.problem
 		}
-		return queries.Healthy() && own.canVouch() && hasCopies(), status
+		return queries.Healthy() && own.canVouch() && hasCopies, status
 	}
 	api := &actionAPI{store: store, queries: queries, timeout: SubmitTimeout(n.Net.Genesis)}
 	api.forward = func(ctx context.Context, action *protocol.ForwardedAction) {

@@ -33,6 +33,8 @@ const (
 	OldBlocks = "old-blocks"
 	// PrunedBefore names the transfer in which a keeper tells a chain before which block it has pruned its copy.
 	PrunedBefore = "pruned-before"
+	// OldestCopied names the transfer in which a keeper tells another the first block of its copy, or 0.
+	OldestCopied = "oldest-copied"
 	// ChainCheckpoint names the transfer in which a chain gives a keeper its checkpoint, or a keeper gives it back. A
 	// keeper that has none sends nothing.
 	ChainCheckpoint = "chain-checkpoint"

@@ -59,6 +59,12 @@ type nodeStatus struct {
 	// Problem says what keeps the node from serving, if only the operator can mend it, and what to do.
 	Problem string
 
+	// Unlinked names the peers that the node dials in vain.
+	Unlinked []string
+
+	// Copies comes from a settlement member, and is nil before release 5.
+	Copies []api.Copy
+
 	// GatewayNames comes from a sequencer.
 	GatewayNames []string
 

@@ -148,6 +148,7 @@ func summarize(network *config.Network, nodes []config.Node, now time.Time, stat
 	o.checkLists(nodes, statuses)
 	o.checkCertificates(network, now, statuses)
 	o.checkReach(slices.Concat(byRole[config.Sequencer], byRole[config.Settlement], byRole[config.Gateway]))
+	o.checkFitness(newSurvey(nodes, statuses))
 	o.checkCrowding(byRole[config.Gateway])
 	return o
 }

@@ -109,7 +109,7 @@ func (g *Group) awaitReady(ctx context.Context, node config.Node) error {
 	for seenAt := time.Now(); ctx.Err() == nil; rpcclient.Sleep(ctx, pollInterval) {
 		switch state := g.monitor.StateOf(ctx, node); {
 		case state == monitor.Ready:
-			return nil
+			return g.monitor.CheckFit(ctx, monitor.Reliance{Nodes: []string{node.Name}, Needed: 1})
 		case state == monitor.NotReady:
 			seenAt = time.Now()
 		case time.Since(seenAt) > absenceLimit:
@@ -142,9 +142,10 @@ func (g *Group) Leave(ctx context.Context, name string) (*protocol.ReplicaList, 
 	}
 	// The leader knows who has the log. Only the nodes know whether they have all else, such as the chains' copies.
 	rest := &protocol.ReplicaList{Voters: slices.DeleteFunc(slices.Clone(list.Voters), func(v string) bool { return v == name })}
-	isReady := func(voter string) bool { return g.monitor.StateOf(ctx, g.network.Locate(voter)) == monitor.Ready }
-	if list.Votes(name) && !rest.IsMajority(isReady) {
-		return nil, fmt.Errorf("nothing was changed, because no majority of %v is ready; see keelhaul status", rest.Voters)
+	if list.Votes(name) {
+		if err := g.monitor.CheckFit(ctx, monitor.Reliance{Nodes: rest.Voters, Needed: rest.Majority(), Leaving: name}); err != nil {
+			return nil, fmt.Errorf("nothing was changed, because no majority of %v is ready: %w", rest.Voters, err)
+		}
 	}
 	return g.change(ctx, order)
 }

@@ -183,6 +183,7 @@ func (n *Node) takeStatus() (status, error) {
 	}
 	if n.Transport != nil {
 		fields["peerVersions"] = n.Transport.Versions()
+		fields["unlinked"] = n.Transport.Unlinked()
 	}
 	if n.Net.Locate(n.Name) != n.Node {
 		fields["moved"] = true

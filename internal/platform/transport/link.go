@@ -43,6 +43,8 @@ type link struct {
 	deliver Deliver
 	// isRemoved is set once the peer has left the network, and ends the dialling.
 	isRemoved atomic.Bool
+	// downSince is when the link began to dial, or nil while it is connected or unused.
+	downSince atomic.Pointer[time.Time]
 
 	// mu keeps the bytes of different messages from interleaving. It is never held while waiting for the peer.
 	mu sync.Mutex
@@ -164,8 +166,10 @@ func (l *link) run() {
 	t := l.transport
 	for failures := 1; t.ctx.Err() == nil && !l.isRemoved.Load(); failures++ {
 		told := len(t.network.Removed())
+		l.downSince.CompareAndSwap(nil, new(time.Now()))
 		conn, err := t.dial(t.ctx, l.peer, hello{})
 		if err == nil {
+			l.downSince.Store(nil)
 			connected := time.Now()
 			ctx, end := context.WithCancel(t.ctx)
 			if vouchesForRemovals(t.self) {

@@ -40,6 +40,7 @@ func (t *Transport) Fetch(
 	if err == nil {
 		defer conn.close()
 		defer context.AfterFunc(ctx, conn.close)()
+		defer t.closeAtRevocation(from, conn.stripes[0])()
 		chunks := &chunkReader{envelopes: newEnvelopeReader(idleTimeoutConn{conn, t, peer.Role})}
 		err = read(bufio.NewReaderSize(chunks, writeBytes))
 	}

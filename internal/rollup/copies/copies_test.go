@@ -7,7 +7,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
-	"log/slog"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -20,7 +19,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protobuf"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
 )
@@ -100,10 +98,7 @@ func (s *source) fetch(ctx context.Context, _, name string, argument []byte, rea
 func TestAFullCopyReportsNoBlockUntilACheckpointMakesRoom(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newSource(t)
-		k := NewKeeper(Config{
-			Genesis: s.genesis, Tuning: &config.Tuning{RetainMiB: 1}, Chain: s.genesis.Chains[0].Name, Dir: t.TempDir(),
-			Fetch: s.fetch, Net: s, Logger: slog.New(slog.DiscardHandler),
-		})
+		k := NewKeeper(s.keeperConfig())
 		k.slackBytes = 256 << 10
 		ctx, cancel := context.WithCancel(t.Context())
 		ended := make(chan error)

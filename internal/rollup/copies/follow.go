@@ -26,7 +26,7 @@ type follower struct {
 // follow reads the feed until it breaks off.
 func (f *follower) follow(ctx context.Context) error {
 	f.reported, f.hasSkipped = protocol.Copied{}, false
-	defer f.missedChain.Store(true)
+	defer f.isFed.Store(false)
 	argument := protobuf.Encode(&f.appended)
 	node, ctx, release := f.feeders.use(ctx)
 	defer release()
@@ -89,11 +89,9 @@ func (f *follower) endBatch(in *bufio.Reader) error {
 		}
 		f.durable = f.appended
 	}
-	if *manifest == (Manifest{}) {
-		f.missedChain.Store(true)
-	}
+	f.isFed.Store(*manifest != Manifest{})
 	report := f.durable
-	report.IsWhole = f.whole.Load() != nil
+	report.IsWhole = f.holding.reaches(0)
 	if report != f.reported || report.Last > manifest.Final.Number {
 		f.reported = report
 		for _, node := range f.feeders.running(time.Now()) {

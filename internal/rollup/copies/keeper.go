@@ -2,7 +2,6 @@ package copies
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,6 +50,10 @@ type Config struct {
 	Fetch   Fetch
 	Net     protocol.Sender
 	Logger  *slog.Logger
+	// Final returns the chain's last final block by the record. That is not known while this node catches up.
+	Final func() (final blockstore.ID, isKnown bool)
+	// Peers returns the other keepers.
+	Peers func() []string
 	// LoadTurn, if set, passes one token among a node's keepers. Only its holder reads what its copy held before the
 	// start, because all of them at once would hold up the disk's fsyncs for a second.
 	LoadTurn chan struct{}
@@ -68,9 +71,11 @@ type Keeper struct {
 	checkpoint atomic.Uint64            // the block of the copy's checkpoint, or 0 if it has none
 	isLoaded   atomic.Bool              // whether the blocks from before the start are indexed
 	isFull     atomic.Bool              // whether the copy has reached its bound, and takes no more
-	// whole is the last Manifest for which the copy had all that the chain could give, or nil.
-	whole       atomic.Pointer[Manifest]
-	missedChain atomic.Bool // whether the chain has been down, or not checked against settlement, since the start
+	isFed      atomic.Bool              // whether a feed is open, from a node that has been checked against settlement
+	holding    holding
+	unbroken   unbrokenBlocks // what canRebuild need not look at again; for the goroutine that completes the copy
+	// hasAskedInVain is set while the chain is away, and no other keeper has what the copy lacks.
+	hasAskedInVain atomic.Bool
 }
 
 // NewKeeper returns a Keeper that does nothing before Run.
@@ -84,15 +89,6 @@ func NewKeeper(c Config) *Keeper {
 	return k
 }
 
-// Whole returns the last final block at which the copy had all that the chain could give, or 0.
-func (k *Keeper) Whole() promise.BlockNumber {
-	return cmp.Or(k.whole.Load(), new(Manifest)).Final.Number
-}
-
-// Ready reports whether the copy has been whole since the start. So that a failing chain keeps no other node from being
-// ready, it is also true once the chain has been missed. Such a chain waits for its copies before it is ready itself.
-func (k *Keeper) Ready() bool { return k.whole.Load() != nil || k.missedChain.Load() }
-
 // Run keeps the copy up to date until ctx ends or the disk fails. It takes new blocks at once, while it still reads the
 // old ones, so a large copy does not hold up finality after a restart.
 func (k *Keeper) Run(ctx context.Context) error {
@@ -104,12 +100,25 @@ func (k *Keeper) Run(ctx context.Context) error {
 	repairer := NewRepairer(k.store, rules, k.fetchFromFeeder, []string{k.Chain})
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.Go(func() error { return Repeat(ctx, redialDelay, (&follower{Keeper: k, log: log}).follow) })
-	workers.Go(func() error { return Repeat(ctx, upkeepInterval, k.prune) })
+	workers.Go(func() error {
+		return Repeat(ctx, upkeepInterval, func(ctx context.Context) error {
+			k.Describe() // Blocks fall due even if nobody asks.
+			return k.prune(ctx)
+		})
+	})
 	workers.Go(func() error {
 		if err := k.loadInTurn(ctx); err != nil || ctx.Err() != nil {
 			return err
 		}
+		fetch := AsChain(k.Fetch, k.Chain)
+		peers := &peerCopier{Keeper: k, fetch: fetch, repairer: NewRepairer(k.store, rules, fetch, nil), log: log}
+		peers.postpone()
 		return Repeat(ctx, feedInterval, func(ctx context.Context) error {
+			if !k.isFed.Load() {
+				return onlyDiskError(peers.completeIfDue(ctx))
+			}
+			defer peers.postpone()
+			k.hasAskedInVain.Store(false)
 			return onlyDiskError(k.complete(ctx, repairer, log))
 		})
 	})
@@ -162,6 +171,7 @@ func (k *Keeper) complete(ctx context.Context, repairer *Repairer, log *disk.Log
 	if *m == (Manifest{}) {
 		return nil
 	}
+	k.holding.noteOffer(m.Oldest)
 	var err error
 	if uint64(m.Checkpoint) > k.checkpoint.Load() {
 		read := func(in *bufio.Reader) error { return k.saveCheckpoint(ctx, in, log) }
@@ -171,14 +181,40 @@ func (k *Keeper) complete(ctx context.Context, repairer *Repairer, log *disk.Log
 		return err
 	}
 	err = errors.Join(err, repairer.Repair(ctx, m.Oldest, m.Final))
-	// The blocks must go back to the copy's checkpoint, or else to the genesis.
-	next := promise.BlockNumber(k.checkpoint.Load()) + 1
-	if err == nil && (next > m.Final.Number || k.store.Current(next) != nil) {
-		if k.whole.Swap(m) == nil {
-			k.Logger.Info("a chain's copy is whole", "chain", k.Chain, "block", m.Final.Number)
-		}
+	if err == nil {
+		k.proveWhole(m.Final.Number)
 	}
 	return err
+}
+
+// canRebuild reports whether the copy has every block from its checkpoint, or else from the genesis, up to a final one.
+func (k *Keeper) canRebuild(final promise.BlockNumber) bool {
+	checkpoint, losses := promise.BlockNumber(k.checkpoint.Load()), k.store.Losses()
+	u := &k.unbroken
+	if u.after != checkpoint || u.losses != losses {
+		*u = unbrokenBlocks{after: checkpoint, last: checkpoint, losses: losses}
+	}
+	for u.last < final && k.store.Current(u.last+1) != nil {
+		u.last++
+	}
+	return u.last >= final
+}
+
+// unbrokenBlocks are consecutive blocks that a Store had when it had that many losses.
+type unbrokenBlocks struct {
+	after, last promise.BlockNumber
+	losses      uint64
+}
+
+// proveWhole follows a repair that has succeeded. It reports whether the copy is whole.
+func (k *Keeper) proveWhole(final promise.BlockNumber) bool {
+	if !k.canRebuild(final) {
+		return false
+	}
+	if k.holding.prove(final) {
+		k.Logger.Info("a chain's copy is whole", "chain", k.Chain, "block", final)
+	}
+	return true
 }
 
 // saveCheckpoint replaces the copy's checkpoint, once the whole of a later one has arrived.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
 )
 
 // keeperConfig returns the Config of a keeper that copies from s.
@@ -19,6 +20,7 @@ func (s *source) keeperConfig() Config {
 	return Config{
 		Genesis: s.genesis, Tuning: &config.Tuning{RetainMiB: 1}, Chain: s.genesis.Chains[0].Name, Dir: s.t.TempDir(),
 		Fetch: s.fetch, Net: s, Logger: slog.New(slog.DiscardHandler),
+		Final: func() (blockstore.ID, bool) { return blockstore.ID{}, false },
 	}
 }
 
