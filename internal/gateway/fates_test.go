@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -241,5 +242,67 @@ func TestARepeatIsNotRefusedForGoodWhileNoLeaderCanGiveItsReceipt(t *testing.T) 
 	s.serve("ferrow", past{hasLanded: true}.chain())
 	if answer := s.post("/", "keelhaul_promise", `[{"txs":[`+quoted(oldTx)+`]}]`); answer.gist() != "unavailable" {
 		t.Errorf("the answer is %s", answer.gist())
+	}
+}
+
+func TestAStatementComesFromTheOracleThatReachesFurthest(t *testing.T) {
+	for _, query := range []string{"[{}]", `[{"cursor":null}]`} {
+		s := newTestNetwork(t)
+		var oldest atomic.Uint64 // Whichever oracle is asked next has one more block.
+		oldest.Store(101)
+		oracle := jsonrpc.Methods{"keelhaul_getStatement": func(_ context.Context, p jsonrpc.Params) (any, error) {
+			from := hexutil.Uint64(oldest.Add(^uint64(0)))
+			var before *hexutil.Uint64
+			if p.Bind(new(any), &before) == nil && before != nil && from >= *before {
+				return nil, refusal.Pruned
+			}
+			return map[string]any{"pruned": from > 99, "fromBlock": from}, nil
+		}}
+		s.serve("oracle-1", oracle)
+		s.serve("oracle-2", oracle)
+		if answer := s.post("/", "keelhaul_getStatement", query); !strings.Contains(string(answer.Result), `"pruned":false`) {
+			t.Errorf("%s gives %s, %v", query, answer.Result, answer.Error)
+		}
+	}
+}
+
+func TestAClaimedPromiseKeepsItsVerdictWhileItsStatementIsMissing(t *testing.T) {
+	s := newTestNetwork(t)
+	found := map[string]any{"promise": json.RawMessage(oldPromise.AppendJSON(nil)), "status": "broken", "missed": 1, "recorded": "0x0"}
+	s.serve("oracle-1", jsonrpc.Methods{"keelhaul_findPromise": always(found, nil)})
+	s.startLeader("sequencer-1", &fakeLeader{epoch: 1, next: 2, script: past{}.decide})
+	if answer := s.post("/", "keelhaul_getTransactionStatus", fmt.Sprintf("[%q]", oldTx.Hash())); answer.gist() != "broken:missed" {
+		t.Errorf("the answer is %s", answer.gist())
+	}
+}
+
+func TestATransactionIsNotCalledMissedWhileARequestForItWaits(t *testing.T) {
+	s := newTestNetwork(t)
+	s.serve("oracle-1", past{verdict: "broken"}.oracle("oracle-1"))
+	s.startLeader("sequencer-1", &fakeLeader{epoch: 1, next: 2, script: func(r *protocol.Request) (o protocol.Outcome) {
+		if r.ID == oldPromise.RequestID {
+			o.Refusal = refusal.Unavailable
+		}
+		return o
+	}})
+	if answer := s.post("/", "keelhaul_getTransactionStatus", fmt.Sprintf("[%q]", oldTx.Hash())); answer.gist() != "unavailable" {
+		t.Errorf("the answer is %s", answer.gist())
+	}
+}
+
+func TestARefusalNamesNoNonceThatCountsADoubtfulLeg(t *testing.T) {
+	s, queries := newTestNetwork(t), 0
+	s.startLeader("sequencer-1", &fakeLeader{epoch: 1, script: func(r *protocol.Request) protocol.Outcome {
+		if r.Kind == protocol.KindPromise {
+			return protocol.Outcome{Refusal: refusal.NonceTooLow, Nonces: protocol.NoncesUnsettled, Number: 2}
+		}
+		if queries++; queries < 3 {
+			return protocol.Outcome{Refusal: refusal.SenderRecovering, Number: 2}
+		}
+		return protocol.Outcome{Number: 1}
+	}})
+	answer := s.post("/", "keelhaul_promise", `[{"txs":[`+quoted(oldTx)+`]}]`)
+	if data := string(must(json.Marshal(answer.Error.Data))); !strings.Contains(data, `xpectedNonce":"0x1"`) {
+		t.Errorf("the refusal has %s", data)
 	}
 }

@@ -51,6 +51,7 @@ type gateway struct {
 	leaderTakesTerms atomic.Bool
 	// leaderLog is the Log of the last leader's heartbeat.
 	leaderLog atomic.Uint64
+	slots     slotMemory
 	// nextHeartbeat is nil while no call waits for the leader's next heartbeat.
 	nextHeartbeat atomic.Pointer[awaitedHeartbeat]
 }
@@ -117,6 +118,7 @@ func (g *gateway) Receive(now time.Time, from string, message any) {
 		g.leaderTakesTerms.CompareAndSwap(false, heartbeat.TakesTerms)
 		g.leaderSigner.Store(&heartbeat.Signer)
 		g.leaderLog.Store(uint64(heartbeat.Log))
+		g.slots.note(now, heartbeat.Slots)
 		g.noteRestarts()
 		if awaited := g.nextHeartbeat.Swap(nil); awaited != nil {
 			awaited.slots = g.Slots()
@@ -175,7 +177,7 @@ func (g *gateway) sendReplies(answered time.Time, results []forwarder.Result[rep
 			continue
 		}
 		g.metrics.forward.Observe(answered.Sub(target.decoded).Seconds())
-		g.finish(target, results[i].Outcome.Nonces, result, err)
+		g.finish(target, &results[i].Outcome, result, err)
 	}
 }
 

@@ -156,6 +156,9 @@ type fakeLeader struct {
 	// log and next are the Log and the NextSequence of its heartbeats.
 	log  protocol.Era
 	next promise.Sequence
+	// final and clockAhead go into the first chain's slot.
+	final      promise.BlockNumber
+	clockAhead time.Duration
 
 	node     *node.Node
 	key      *ecdsa.PrivateKey
@@ -168,6 +171,9 @@ func (l *fakeLeader) Flush(time.Time) {}
 func (l *fakeLeader) Tick(time.Time) {
 	slots := slices.Repeat([]protocol.OpenSlot{{OpenBlock: 9, GasLeft: 1000, Accepting: true}}, 6)
 	slots[0].CommitCursor = protocol.Cursor{Block: 9, Next: 4}
+	if slots[0].FinalBlock = l.final; l.clockAhead > 0 {
+		slots[0].TimeMs = uint64(time.Now().Add(l.clockAhead).UnixMilli())
+	}
 	l.node.Transport.Send("gateway-1", &protocol.Heartbeat{Epoch: l.epoch, Leading: true, Slots: slots, Log: l.log, NextSequence: l.next})
 }
 

@@ -23,8 +23,6 @@ const (
 	statusTimeout = 1800 * time.Millisecond
 	// detailTimeout limits a call without which there is still an answer.
 	detailTimeout = 500 * time.Millisecond
-	// furtherBlocks is how much further back another oracle must reach to count. All prune at slightly different times.
-	furtherBlocks = 60
 )
 
 // history answers the methods that look promises up by a transaction's hash or by their beneficiary.
@@ -46,7 +44,10 @@ func (g *gateway) mountHistory(methods jsonrpc.Methods) {
 
 // ReceiptAfter implements resolver.Sequencers.
 func (g *gateway) ReceiptAfter(ctx context.Context, txHash common.Hash, after promise.Sequence) (*promise.Receipt, error) {
-	end, err := g.feed.NextSequence(ctx, g.askLeader)
+	end, err := g.feed.NextSequence(ctx, func(ctx context.Context) error {
+		_, err := g.LatestReceipt(ctx, txHash)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -55,12 +56,6 @@ func (g *gateway) ReceiptAfter(ctx context.Context, txHash common.Hash, after pr
 
 // WereOverridden implements resolver.Sequencers.
 func (g *gateway) WereOverridden() bool { return g.leaderLog.Load() > 0 }
-
-// askLeader waits for the leader's answer to a query that finds nothing.
-func (g *gateway) askLeader(ctx context.Context) error {
-	_, err := g.LatestReceipt(ctx, common.Hash{})
-	return err
-}
 
 // A transactionStatus is the result of keelhaul_getTransactionStatus.
 type transactionStatus struct {
@@ -149,21 +144,21 @@ func (h history) statement(ctx context.Context, p jsonrpc.Params) (any, error) {
 		return nil, err
 	}
 	result, err := h.oracles.method("keelhaul_getStatement", h.oracles.read, refusal.Unavailable)(ctx, p)
-	if err != nil || fastjson.Exists(query, "cursor") {
+	if err != nil || fastjson.Exists(query, "cursor", "place") {
 		return result, err
 	}
-	page := result.(jsonrpc.Encoded)
-	var period struct {
-		Pruned    bool
-		FromBlock hexutil.Uint64
-	}
-	if json.Unmarshal(page, &period) == nil && period.Pruned {
-		before := max(period.FromBlock, furtherBlocks+2) - furtherBlocks
-		ctx, cancel := context.WithTimeout(ctx, relayTimeout)
-		defer cancel()
-		if err := resolver.UnlessAllPruned(h.oracles.read(ctx, &page, "keelhaul_getStatement", query, before)); err != nil {
-			return nil, err
+	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
+	defer cancel()
+	for page := result.(jsonrpc.Encoded); ; {
+		var period struct {
+			Pruned    bool
+			FromBlock hexutil.Uint64
+		}
+		if json.Unmarshal(page, &period) != nil || !period.Pruned || period.FromBlock <= 1 {
+			return page, nil
+		}
+		if err := h.oracles.read(ctx, &page, "keelhaul_getStatement", query, period.FromBlock); err != nil {
+			return page, resolver.UnlessAllPruned(err)
 		}
 	}
-	return page, nil
 }

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/valyala/fastjson"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -31,7 +30,7 @@ func (g *gateway) server() *jsonrpc.Server {
 	events := newEventSource(g.node.Net)
 	methods := jsonrpc.Methods{
 		"keelhaul_network":     g.knowingChains(networkMethod(g.node.Net, g.leaderSigner.Load, oracles, settlement)),
-		"keelhaul_slots":       g.slotsMethod,
+		"keelhaul_slots":       g.slotsMethod(oracles),
 		"keelhaul_subscribe":   g.withSequenced(events.subscribe),
 		"keelhaul_unsubscribe": jsonrpc.Unsubscribe,
 		"keelhaul_getEvents":   events.getEvents,
@@ -84,51 +83,4 @@ func (g *gateway) receiptMethod(ctx context.Context, params []*fastjson.Value) (
 		}
 	}
 	return nil, refusal.Malformed.Because(`the method takes a request id, 32 bytes of 0x-hex, and optionally "latest"`)
-}
-
-// slotsMethod implements keelhaul_slots, from the chains' open blocks in the leader's last heartbeat.
-func (g *gateway) slotsMethod(ctx context.Context, p jsonrpc.Params) (any, error) {
-	if err := p.Bind(); err != nil {
-		return nil, err
-	}
-	g.stalls.awaitCatchUp(ctx) // Clients that have left this gateway come back as soon as this method answers.
-	var known []protocol.OpenSlot
-	var knownAt time.Time
-	if err := g.node.PublicCall(ctx, func() { known, knownAt = g.Slots(), g.SlotsAt() }); err != nil {
-		return nil, refusal.Unavailable
-	}
-	now := time.Now()
-	rules := g.node.Net.Current()
-	var slots []map[string]any
-	for i, chain := range rules.Chains {
-		if !chain.IsOpen() {
-			continue
-		}
-		// If no leader is known, the chain is reported as not accepting requests.
-		slot := protocol.OpenSlot{
-			OpenBlock:         rules.BlockAt(i, now.UnixMilli()) + 1,
-			TimeMs:            uint64(now.UnixMilli()),
-			ClosedUntilMs:     uint64(now.Add(g.node.Net.Tuning.Cutoff).UnixMilli()),
-			MinGasPrice:       chain.BaseFee,
-			SuggestedGasPrice: chain.BaseFee,
-		}
-		if i < len(known) {
-			slot = known[i]
-			ageMs := uint64(max(0, now.Sub(knownAt).Milliseconds()))
-			slot.TimeMs += ageMs
-			slot.ClosedUntilMs += ageMs
-		}
-		slots = append(slots, map[string]any{
-			"chainId": hexutil.Uint64(chain.ChainID), "openBlock": hexutil.Uint64(slot.OpenBlock),
-			"gasLeft": hexutil.Uint64(slot.GasLeft), "accepting": slot.Accepting,
-			"minGasPrice":       hexutil.Uint64(slot.MinGasPrice),
-			"suggestedGasPrice": hexutil.Uint64(slot.SuggestedGasPrice),
-			"maxPenalty":        slot.MaxPenalty.Hex(),
-			"timeMs":            hexutil.Uint64(slot.TimeMs),
-			"closedUntilMs":     hexutil.Uint64(slot.ClosedUntilMs),
-			"openSinceMs":       hexutil.Uint64(slot.OpenSinceMs),
-			"finalBlock":        hexutil.Uint64(slot.FinalBlock),
-		})
-	}
-	return slots, nil
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -58,9 +59,9 @@ func (r *outcomeReader) replyTo(ended *forwarder.Result[replyTarget]) (any, erro
 
 // finish answers a request for a promise that the Forwarder has ended. Every refusal of such a request passes through
 // here, whichever method took it.
-func (g *gateway) finish(target *replyTarget, nonces protocol.Nonces, result any, err error) {
+func (g *gateway) finish(target *replyTarget, o *protocol.Outcome, result any, err error) {
 	if err != nil {
-		refused := &resolver.Refusal{Request: target.request, Err: err, Nonces: nonces, IsPayment: target.isPayment}
+		refused := &resolver.Refusal{Request: target.request, Err: err, Nonces: o.Nonces, Leg: int(o.Leg), IsPayment: target.isPayment}
 		if refused.NeedsCheck() {
 			go g.finishOnceChecked(*target, refused)
 			return
@@ -72,7 +73,8 @@ func (g *gateway) finish(target *replyTarget, nonces protocol.Nonces, result any
 
 func (g *gateway) finishOnceChecked(target replyTarget, refused *resolver.Refusal) {
 	timeout := statusTimeout
-	if target.isPayment { // A wallet asks no other gateway, and does not ask again.
+	// A wallet asks no other gateway, and does not ask again. And no other gateway would learn a nonce sooner.
+	if target.isPayment || refused.Nonces == protocol.NoncesUnsettled && errors.Is(refused.Err, refusal.NonceTooLow) {
 		timeout = max(timeout, forwarder.UnknownAfter-time.Since(target.decoded))
 	}
 	// The call's own task may be serving the other calls of its batch. A client that has closed only its sending side

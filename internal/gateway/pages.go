@@ -49,6 +49,33 @@ type pageReader struct {
 	fetches map[pagePlace]*pageFetch
 	// kept lists the unfiltered fetches whose page was full, oldest first. Such a page cannot change.
 	kept []*pageFetch
+	// head is what the last fetch has said of the record's end. That is the one part of a full page which changes.
+	head recordHead
+}
+
+// A recordHead is an oracle's newest settlement block.
+type recordHead struct {
+	block hexutil.Uint64
+	// The oracle has had the block since judgedAt, and said so at heardAt.
+	judgedAt, heardAt time.Time
+}
+
+// headLifetime is for how long a recordHead counts as current.
+const headLifetime = 250 * time.Millisecond
+
+// stampWithHead gives a page that may have been kept the record's present end. If no oracle tells that, it takes the last one.
+func (r *pageReader) stampWithHead(ctx context.Context, topic string, page *api.Events) {
+	r.mu.Lock()
+	isStale := time.Since(r.head.heardAt) > headLifetime
+	r.mu.Unlock()
+	if isStale {
+		_, _ = r.read(ctx, topic, api.Cursor{})
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.head.block >= page.SettlementBlock {
+		page.SettlementBlock, page.AgeMs = r.head.block, hexutil.Uint64(time.Since(r.head.judgedAt).Milliseconds())
+	}
 }
 
 // A pagePlace says where a page begins. Only readers with a filter share a fetch with each other, because an oracle
@@ -233,10 +260,10 @@ func (r *pageReader) finish(f *pageFetch) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	close(f.done)
-	if f.err != nil {
-		if before := r.keptBefore(f.place); before != nil {
-			before.fullBefore = 0
-		}
+	if r.head.heardAt = time.Now(); f.err == nil {
+		r.head.block, r.head.judgedAt = f.page.SettlementBlock, time.Now().Add(-time.Duration(f.page.AgeMs)*time.Millisecond)
+	} else if before := r.keptBefore(f.place); before != nil {
+		before.fullBefore = 0
 	}
 	isReusable := f.err == nil && f.page.More && f.place.hasFrom && !f.place.filtered
 	if !isReusable {

@@ -27,12 +27,16 @@ const eventsInAPage = jsonrpc.StreamBytes / 450
 // beneficiary that is asked for. serveEvents returns a gateway's source of events, and the count of calls served.
 func serveEvents(t *testing.T, delay time.Duration) (*eventSource, *atomic.Int64) {
 	s, calls := newTestNetwork(t), new(atomic.Int64)
+	var height atomic.Uint64
 	getEvents := func(_ context.Context, p jsonrpc.Params) (any, error) {
 		var topic string
 		var beneficiaries *[]common.Address
 		page := api.Events{More: true}
 		if err := p.Bind(&topic, &page.Next, &beneficiaries); err != nil {
 			return nil, err
+		}
+		if page.Next.From == nil { // The record's end moves on whenever it is asked for.
+			return json.RawMessage((&api.Events{SettlementBlock: hexutil.Uint64(height.Add(1))}).Encode()), nil
 		}
 		if beneficiaries != nil {
 			for _, beneficiary := range *beneficiaries {
@@ -198,4 +202,14 @@ func TestAReaderKeepsUpWithFullLoadThroughADistantOracle(t *testing.T) {
 
 func TestAReaderKeepsUpWithFullLoadThroughAnOracleOnAnotherContinent(t *testing.T) {
 	knownbug.Expect(t, 29, func() error { return readASecondOfFullLoad(t, 150*time.Millisecond) })
+}
+
+func TestAKeptPageNamesThePresentEndOfTheRecord(t *testing.T) {
+	source, calls := serveEvents(t, 0)
+	cursor := api.Cursor{From: new(hexutil.Uint64(1))}
+	first := readPage(t, source, cursor)
+	time.Sleep(2 * headLifetime)
+	if again := readPage(t, source, cursor); again.SettlementBlock <= first.SettlementBlock || calls.Load() != 1 {
+		t.Errorf("after %d fetches, the page names block %d", calls.Load(), again.SettlementBlock)
+	}
 }

@@ -63,6 +63,9 @@ func (s *eventSource) getEvents(ctx context.Context, p jsonrpc.Params) (any, err
 	if err != nil {
 		return nil, err
 	}
+	if page.More {
+		s.stampWithHead(ctx, topic, &page)
+	}
 	page.Genesis = s.genesis
 	return jsonrpc.Encoded(page.Encode()), nil
 }

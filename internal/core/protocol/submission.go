@@ -155,6 +155,8 @@ const (
 	NoncesTaken
 	// NoncesUnknown means that the book has promised none of them, but lacks a chain's accounts, as after an override.
 	NoncesUnknown
+	// NoncesUnsettled is NoncesTaken for a sender whose next nonce counts a leg that may have missed its block.
+	NoncesUnsettled
 )
 
 // Ticket returns the number by which a later Answer names the request. It is valid only with WaitMs.

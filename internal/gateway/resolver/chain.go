@@ -3,7 +3,6 @@ package resolver
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -50,9 +49,9 @@ func (c chain) read(ctx context.Context, result any, method string, params ...an
 	return c.nodesOf(c.index).Read(ctx, result, method, params...)
 }
 
-// isDue reports whether a block should have sealed by the gateway's clock, which may be slow.
+// isDue reports whether a block should have sealed by now.
 func (c chain) isDue(block promise.BlockNumber) bool {
-	return c.index < 0 || time.Now().UnixMilli() >= c.rules.SealMs(c.index, block)
+	return c.index < 0 || c.sequencers.LatestTime().UnixMilli() >= c.rules.SealMs(c.index, block)
 }
 
 // legBlock returns the block, whether open, sealed or pruned, in which the chain has a transaction, or 0.

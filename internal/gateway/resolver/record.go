@@ -1,6 +1,7 @@
 package resolver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -41,27 +42,16 @@ type Search struct {
 	older error
 }
 
-// searchRecord asks an oracle for a transaction's newest promise. If that finds none and has pruned, it asks the others.
-func (r *Resolver) searchRecord(ctx context.Context, hash common.Hash, options api.FindOptions) (*Search, error) {
+// searchRecord asks an oracle for a transaction's newest promise. With mustKnow, it passes over the oracles that find none
+// and lack a part of the record.
+func (r *Resolver) searchRecord(ctx context.Context, hash common.Hash, options api.FindOptions, mustKnow bool) (*Search, error) {
 	s := new(Search)
-	find := func(ctx context.Context, mustKnow bool) error {
-		var answer api.FoundPromise
-		err := r.askOracles(ctx, &answer, "keelhaul_findPromise", hash, mustKnow, options)
-		if errors.Is(err, refusal.Malformed) { // During an upgrade, the oracle may know no options yet.
-			err = r.askOracles(ctx, &answer, "keelhaul_findPromise", hash, mustKnow)
-		}
-		if err == nil {
-			s.answer = answer
-		}
-		return err
+	err := r.askOracles(ctx, &s.answer, "keelhaul_findPromise", hash, mustKnow, options)
+	if errors.Is(err, refusal.Malformed) { // During an upgrade, the oracle may know no options yet.
+		err = r.askOracles(ctx, &s.answer, "keelhaul_findPromise", hash, mustKnow)
 	}
-	if find(ctx, false) != nil {
-		return nil, errNoOracle
-	}
-	if s.answer.Promise == nil && s.answer.IsPruned {
-		briefly, cancel := context.WithTimeout(ctx, 2*sourceTimeout)
-		defer cancel()
-		s.older = UnlessAllPruned(find(briefly, true))
+	if err != nil {
+		return nil, err
 	}
 	if s.answer.Promise == nil {
 		return s, nil
@@ -71,6 +61,18 @@ func (r *Resolver) searchRecord(ctx context.Context, hash common.Hash, options a
 		return nil, refusal.Unavailable.Because("an oracle sent a malformed promise; tell the operator")
 	}
 	return s, nil
+}
+
+// searchOlder continues a search that has found nothing, at the oracles that have more of the record.
+func (r *Resolver) searchOlder(ctx context.Context, hash common.Hash, options api.FindOptions, s *Search) *Search {
+	if s.Promise != nil || !s.answer.IsPruned {
+		return s
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*sourceTimeout)
+	defer cancel()
+	older, err := r.searchRecord(ctx, hash, options, true)
+	s.older = UnlessAllPruned(err)
+	return cmp.Or(older, s)
 }
 
 // UnlessAllPruned takes the error of a hedged call for an old part of the record. It returns nil if the call succeeded, or
@@ -92,7 +94,16 @@ func (r *Resolver) askOracles(ctx context.Context, result any, method string, pa
 
 // searchNewer continues a search of the record in the sequencers' promises, from the very number at which it ended.
 func (r *Resolver) searchNewer(ctx context.Context, hash common.Hash, recorded *Search) (*Search, error) {
-	newer, err := r.sequencers.ReceiptAfter(ctx, hash, promise.Sequence(recorded.answer.Recorded))
+	after := promise.Sequence(recorded.answer.Recorded)
+	if recorded.Promise != nil { // A claim can bring a promise into the record before its statement does.
+		after = max(after, recorded.Promise.Sequence)
+	}
+	var newer *promise.Receipt
+	var err error
+	poll(ctx, func() bool {
+		newer, err = r.sequencers.ReceiptAfter(ctx, hash, after)
+		return !errors.Is(err, refusal.Unavailable)
+	})
 	switch {
 	case newer != nil:
 		return &Search{Promise: &newer.Promise, Receipt: newer, Status: Pending}, nil
@@ -119,12 +130,17 @@ func (r *Resolver) NewestPromise(ctx context.Context, hash common.Hash) (*Search
 }
 
 func (r *Resolver) newestPromise(ctx context.Context, hash common.Hash, options api.FindOptions) (*Search, error) {
-	s, err := r.searchRecord(ctx, hash, options)
+	s, err := r.searchRecord(ctx, hash, options, false)
 	switch {
-	case err != nil || s.Status == Honored:
-		return s, err
+	case err != nil:
+		return nil, errNoOracle
+	case s.Status == Honored:
+		return s, nil
 	case s.Status != Pending || options.MayBeBehind:
-		return r.searchNewer(ctx, hash, s)
+		if s, err = r.searchNewer(ctx, hash, s); err != nil {
+			return nil, err
+		}
+		return r.searchOlder(ctx, hash, options, s), nil
 	case len(s.Promise.Legs) == 1: // The block that frees its nonce also gives it a verdict.
 		return s, nil
 	}

@@ -22,8 +22,9 @@ type Refusal struct {
 	// Request has its senders recovered.
 	Request *protocol.Request
 	Err     error
-	// Nonces is what the book has said with the refusal.
+	// Nonces and Leg are what the book has said with the refusal.
 	Nonces protocol.Nonces
+	Leg    int
 	// IsPayment is set for a wallet's transaction. A wallet takes "nonce too low" to mean that another one has the nonce,
 	// whereas other clients look their transactions up after it.
 	IsPayment bool
@@ -36,7 +37,7 @@ func (f *Refusal) NeedsCheck() bool {
 	case refusal.None, refusal.AlreadyKnown, refusal.OutcomeUnknown, refusal.Pruned, refusal.Overloaded, refusal.Malformed:
 		return false
 	case refusal.NonceTooLow:
-		return f.IsPayment
+		return f.IsPayment || f.Nonces == protocol.NoncesUnsettled
 	case refusal.Unavailable:
 		if f.Nonces == protocol.NoncesUnchecked { // No leader has seen the request, and the next may have its receipt.
 			return f.IsPayment
@@ -82,26 +83,53 @@ func (r *Resolver) Check(ctx context.Context, f *Refusal) (*Search, error) {
 		return nil, f.inDoubt()
 	}
 	defer release()
-	if f.Nonces != protocol.NoncesFree {
-		answers, doubts := make([]error, len(f.Request.Txs)), make([]error, len(f.Request.Txs))
-		checking, stop := context.WithCancel(ctx)
-		defer stop()
-		inParallel(checking, len(answers), func(ctx context.Context, i int) {
-			var isKnown bool
-			if isKnown, answers[i] = r.checkLeg(ctx, f, i); !isKnown {
-				doubts[i] = f.inDoubt()
-			} else if answers[i] != nil {
-				stop()
-			}
-		})
-		if err := cmp.Or(append(answers, doubts...)...); err != nil {
-			return nil, err
-		}
+	leg, answer := f.Leg, f.Err
+	if f.Nonces != protocol.NoncesFree && (f.IsPayment || !errors.Is(f.Err, refusal.NonceTooLow)) {
+		leg, answer = r.checkLegs(ctx, f)
 	}
-	if f.deniesPromise() {
+	switch {
+	case errors.Is(answer, refusal.NonceTooLow) && f.Nonces == protocol.NoncesUnsettled && leg < len(f.Request.Txs):
+		return nil, r.withSettledNonce(ctx, &f.Request.Txs[leg], leg)
+	case answer == f.Err && f.deniesPromise():
 		return r.checkNeverPromised(ctx, f)
 	}
-	return nil, f.Err
+	return nil, answer
+}
+
+// checkLegs returns the true answer as far as a request's transactions decide it, and the index of the one that it concerns.
+func (r *Resolver) checkLegs(ctx context.Context, f *Refusal) (leg int, answer error) {
+	answers, doubts := make([]error, len(f.Request.Txs)), make([]error, len(f.Request.Txs))
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	inParallel(ctx, len(answers), func(ctx context.Context, i int) {
+		var isKnown bool
+		if isKnown, answers[i] = r.checkLeg(ctx, f, i); !isKnown {
+			doubts[i] = f.inDoubt()
+		} else if answers[i] != nil {
+			stop()
+		}
+	})
+	for i, answer := range answers {
+		if answer != nil {
+			return i, answer
+		}
+	}
+	return f.Leg, cmp.Or(append(doubts, f.Err)...)
+}
+
+// withSettledNonce refuses a transaction whose nonce is taken, once it is known which nonce the sender must use instead.
+func (r *Resolver) withSettledNonce(ctx context.Context, tx *ethtx.Tx, leg int) error {
+	var next uint64
+	var err error
+	poll(ctx, func() bool {
+		next, err = r.sequencers.Nonce(ctx, r.chain(tx.ChainID).index, tx.From)
+		return !errors.Is(err, refusal.SenderRecovering)
+	})
+	if err != nil || tx.Nonce >= next {
+		return refusal.SenderRecovering.Because("the nonce of txs[%d] may be spent, even by that very transaction", leg)
+	}
+	detail := fmt.Sprintf("the next nonce of the sender of txs[%d] is %d", leg, next)
+	return &refusal.Error{Reason: refusal.NonceTooLow, Detail: detail, ChainID: tx.ChainID, ExpectedNonce: next}
 }
 
 // checkLeg returns the error that must replace a refusal because of the request's transaction i, if any.
@@ -166,7 +194,10 @@ func (r *Resolver) askBook(ctx context.Context, f *Refusal, c chain, tx *ethtx.T
 	next, err := r.sequencers.Nonce(ctx, c.index, tx.From)
 	switch {
 	case err != nil && !errors.Is(err, refusal.SenderRecovering):
-		return cmp.Or(f.Nonces, protocol.NoncesUnknown), 0
+		if f.Nonces == protocol.NoncesTaken || f.Nonces == protocol.NoncesUnsettled {
+			return protocol.NoncesTaken, 0
+		}
+		return protocol.NoncesUnknown, 0
 	case tx.Nonce < next:
 		return protocol.NoncesTaken, next
 	}
@@ -177,7 +208,11 @@ func (r *Resolver) askBook(ctx context.Context, f *Refusal, c chain, tx *ethtx.T
 // leaves a trace only in the record. The leader's archive keeps each promise until it is there, so the two ranges join.
 func (r *Resolver) checkNeverPromised(ctx context.Context, f *Refusal) (*Search, error) {
 	id := f.Request.DeriveID()
-	s, err := r.searchRecord(ctx, f.Request.Txs[0].Hash, api.FindOptions{RequestID: &id})
+	hash, options := f.Request.Txs[0].Hash, api.FindOptions{RequestID: &id}
+	s, err := r.searchRecord(ctx, hash, options, false)
+	if err == nil {
+		s = r.searchOlder(ctx, hash, options, s)
+	}
 	switch {
 	case err != nil, s.Promise != nil && s.Promise.RequestID != id:
 		return nil, f.inDoubt()

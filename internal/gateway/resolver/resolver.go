@@ -52,12 +52,14 @@ type Sequencers interface {
 	// LatestReceipt returns the receipt of the newest promise for a transaction alone, or nil if it has no recent one.
 	LatestReceipt(ctx context.Context, txHash common.Hash) (*promise.Receipt, error)
 	// ReceiptAfter returns the receipt of the newest promise after a sequence number that has a transaction as any of its
-	// legs, or nil.
+	// legs, or nil. It fails with refusal.Unavailable while a request with the transaction waits in the book.
 	ReceiptAfter(ctx context.Context, txHash common.Hash, after promise.Sequence) (*promise.Receipt, error)
 	// CommitCursor returns the end of a chain's promised legs, as of the leader's last answer or later.
 	CommitCursor(ctx context.Context, chain int) (protocol.Cursor, error)
 	// WereOverridden reports whether the leader's log has had a predecessor, whose last promises it may lack.
 	WereOverridden() bool
+	// LatestTime returns the time by the leader's clock, or by the gateway's if that is ahead.
+	LatestTime() time.Time
 }
 
 // Nodes are the nodes of one chain.

@@ -36,8 +36,8 @@ const (
 type history struct {
 	*Service
 	index *finder.Index
-	// inherited returns the promises that a successor has judged in its block 1.
-	inherited func() map[common.Hash][]*promise.Promise
+	// inherited returns the promises that a successor has judged in its block 1, by the keys that the index would give them.
+	inherited func() map[finder.Key][]*promise.Promise
 	scan      *recordstore.Scan // Each query sets it, in its own copy of the history.
 }
 
@@ -51,19 +51,35 @@ func (q *Service) MethodsWith(index *finder.Index) jsonrpc.Methods {
 	return methods
 }
 
-// indexInherited returns the promises that a predecessor has left open, by the hashes of their legs.
-func (q *Service) indexInherited() map[common.Hash][]*promise.Promise {
+// indexInherited returns the promises that a predecessor has left open, by their legs and by their beneficiaries.
+func (q *Service) indexInherited() map[finder.Key][]*promise.Promise {
 	if q.genesis.Succession == nil {
 		return nil
 	}
 	inheritance, _ := record.DecodeInheritance(q.genesis.Succession.Inheritance()) // The rules have decoded it before.
-	byHash := map[common.Hash][]*promise.Promise{}
+	byKey := map[finder.Key][]*promise.Promise{}
 	for i, p := range inheritance.Open {
+		add := func(key finder.Key) { byKey[key] = append(byKey[key], &inheritance.Open[i]) }
+		add(finder.OfAddress(p.Beneficiary))
 		for _, leg := range p.Legs {
-			byHash[leg.TxHash] = append(byHash[leg.TxHash], &inheritance.Open[i])
+			add(finder.OfHash(leg.TxHash))
 		}
 	}
-	return byHash
+	return byKey
+}
+
+// inheritedPromises returns the wanted promises under a key that a successor has judged in its block 1.
+func (h history) inheritedPromises(key finder.Key, isWanted func(*promise.Promise) bool) (found []judgedPromise, err error) {
+	for _, p := range h.inherited()[key] {
+		j := judgedPromise{Promise: *p}
+		if err := h.addVerdict(&j, 1); err != nil {
+			return nil, err
+		}
+		if isWanted(p) && j.verdict != nil {
+			found = append(found, j)
+		}
+	}
+	return found, nil
 }
 
 // find is finder.Index.Find, once the index has had the time to reach block last.
@@ -84,16 +100,15 @@ func errUnsearched(blocks store.Span) error {
 // A judgedPromise is a promise in the record, with its verdict so far.
 type judgedPromise struct {
 	promise.Promise
-	// verdict is nil if it depends on blocks that are pruned.
 	verdict *record.Verdict
 	owed    uint256.Int
+	// mayBeClaimed is false if no claim of it has had an effect.
+	mayBeClaimed bool
 }
 
 // statusAt returns the promise's status at the end of a block.
 func (j *judgedPromise) statusAt(height uint64) string {
 	switch {
-	case j.verdict == nil:
-		return "unknown"
 	case j.verdict.JudgedAt == 0 || j.verdict.JudgedAt > height:
 		return "pending"
 	case j.verdict.Missed == 0:
@@ -102,18 +117,45 @@ func (j *judgedPromise) statusAt(height uint64) string {
 	return "broken"
 }
 
-// addVerdict completes a judgedPromise.
-func (h history) addVerdict(j *judgedPromise) error {
+// addVerdict completes a judgedPromise that a block holds. It leaves the verdict nil if that is a claim without effect.
+func (h history) addVerdict(j *judgedPromise, block uint64) error {
 	hash := j.Hash()
 	_, err := h.answer(func(s *rules.State) (_ any, err error) {
 		j.verdict, err = h.store.VerdictThrough(h.scan, s, j.Sequence, hash)
-		j.owed = s.Ledger.Owed(hash)
+		_, wasTracked := h.scan.Forgotten(hash)
+		j.owed, j.mayBeClaimed = s.Ledger.Owed(hash), wasTracked || s.Tracks(hash)
 		return nil, err
 	})
 	if errors.Is(err, refusal.Pruned) {
-		return nil
+		j.verdict, err = h.storedVerdict(&j.Promise, block)
 	}
 	return err
+}
+
+// storedVerdict returns the verdict on a statement of a block, or nil. It is for one that was recorded so late that the blocks
+// of its legs are pruned, so that the rules cannot judge it again.
+func (h history) storedVerdict(p *promise.Promise, recordedAt uint64) (*record.Verdict, error) {
+	hash := p.Hash()
+	if logged, _, _ := h.scan.Statement(p.Sequence); logged == nil || logged.Hash() != hash {
+		return nil, nil
+	}
+	holdsIt := func(span record.Span) bool { return uint64(p.Sequence-span.First) < span.Count }
+	for block := recordedAt; block <= max(recordedAt, p.Deadline); block++ {
+		stored, _, err := h.blocks.BlockVerdicts(block)
+		if err != nil {
+			return nil, err
+		}
+		verdict := &record.Verdict{Sequence: p.Sequence, PromiseHash: hash, Penalty: p.Penalty, JudgedAt: block}
+		for _, broken := range stored.Broken {
+			if broken.PromiseHash == hash {
+				verdict.Missed = broken.Missed
+			}
+		}
+		if verdict.Missed != 0 || slices.ContainsFunc(stored.HonoredInLog(), holdsIt) {
+			return verdict, nil
+		}
+	}
+	return nil, refusal.Pruned.Because("the verdict on promise %d", p.Sequence)
 }
 
 // promisesAt returns the wanted promises of a place. Of the claims, it returns those that have taken effect.
@@ -127,9 +169,11 @@ func (h history) promisesAt(place finder.Place, isWanted func(*promise.Promise) 
 		if place.Part() != finder.Claims {
 			h.scan.Current, h.scan.CurrentAt = &j.Promise, place.Block()
 		}
-		err = h.addVerdict(&j)
-		if j.verdict != nil || place.Part() != finder.Claims {
+		switch err = h.addVerdict(&j, place.Block()); {
+		case j.verdict != nil:
 			found = append(found, j)
+		case err == nil && place.Part() != finder.Claims: // Its block has just been pruned.
+			err = refusal.Pruned
 		}
 		return err == nil
 	}
@@ -187,26 +231,28 @@ func (h history) newestPromise(ctx context.Context, txHash common.Hash, requestI
 		hasLeg := slices.ContainsFunc(p.Legs, func(leg promise.Leg) bool { return leg.TxHash == txHash })
 		return hasLeg && (requestID == nil || p.RequestID == *requestID)
 	}
-	for _, p := range h.inherited()[txHash] {
-		j := &judgedPromise{Promise: *p}
-		if err := h.addVerdict(j); err != nil {
-			return nil, err
-		}
-		if isWanted(p) && j.verdict != nil && (newest == nil || p.Sequence > newest.Sequence) {
-			newest = j
+	inherited, err := h.inheritedPromises(finder.OfHash(txHash), isWanted)
+	if err != nil {
+		return nil, err
+	}
+	consider := func(promises []judgedPromise, block uint64) {
+		for i, p := range promises {
+			if newest == nil || p.Sequence > newest.Sequence {
+				newest, newestAt = &promises[i], block
+			}
 		}
 	}
+	consider(inherited, 0)
 	for _, place := range places {
 		promises, err := h.promisesAt(place, isWanted)
 		if err != nil && !errors.Is(err, refusal.Pruned) {
 			return nil, err
 		}
-		for i, p := range promises {
-			if p.verdict != nil && (newest == nil || p.Sequence > newest.Sequence) {
-				newest, newestAt = &promises[i], place.Block()
-			}
-		}
+		consider(promises, place.Block())
 		fairqueue.Of(ctx).Yield()
+	}
+	if n := len(unsearched); n > 0 && newest == nil && h.blocks.IsLost(unsearched) {
+		first, unsearched = unsearched[n-1].Last+1, nil // The gap will stay, so the record counts as pruned up to its end.
 	}
 	found := &api.FoundPromise{Recorded: quantity(head.Recorded), IsPruned: first > 1}
 	if found.IsPruned || h.genesis.Succession != nil {

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"errors"
@@ -20,8 +21,10 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/platform/store"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/finder"
+	"github.com/keelhaul/keelhaul/internal/record/rules"
 	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
 	"github.com/keelhaul/keelhaul/internal/record/verdictstore"
 	"github.com/keelhaul/keelhaul/internal/record/verdictstore/storetest"
@@ -187,4 +190,73 @@ func BenchmarkStatement(b *testing.B) {
 		rows += len(statementOf(b, url, rulestest.Alice, time.Time{}).Rows)
 	}
 	b.ReportMetric(float64(rows)/b.Elapsed().Seconds(), "rows/s")
+}
+
+func TestAPromiseThatIsClaimedBeforeItsStatementStaysAtItsClaim(t *testing.T) {
+	g := rulestest.SmallGame(t)
+	p := g.Promise(7, 6, g.Leg(rulestest.Ferrow, 1, 0, 1))
+	g.EndBlock(g.ClaimOf(p))
+	g.EndBlock()
+	g.AddStatement(p)
+	g.EndBlock()
+	url := serveHistory(t, g, 99)
+	if rows := statementOf(t, url, rulestest.Alice, time.Time{}).Rows; len(rows) != 1 || rows[0].SettlementBlock != 1 {
+		t.Errorf("the whole period has %+v", rows)
+	}
+	if rows := statementOf(t, url, rulestest.Alice, time.UnixMilli(int64(g.Blocks[1].TimeMs))).Rows; len(rows) != 0 {
+		t.Errorf("the period after the claim has %+v", rows)
+	}
+}
+
+func TestAPromiseKeepsItsVerdictWhenOnlyItsLegsBlockIsPruned(t *testing.T) {
+	g := rulestest.SmallGame(t)
+	kept := g.Promise(1, 4, g.Leg(rulestest.Ferrow, 1, 0, 1))
+	g.Seal(rulestest.Ferrow, 1)
+	g.Seal(rulestest.Quay, bytes.Repeat([]byte{9}, 40_000)...) // That fills the first file of the record.
+	g.EndBlock()
+	g.AddStatement(kept)
+	g.AddStatement(g.Promise(1, 4, g.Leg(rulestest.Ferrow, 1, 1, 2)))
+	g.EndBlock()
+	for g.Height < 200 {
+		g.Seal(rulestest.Quay, bytes.Repeat([]byte{9}, 50)...)
+		g.EndBlock()
+	}
+	s := statementOf(t, serveHistory(t, g, 1), rulestest.Alice, time.Time{})
+	if !s.Pruned || len(s.Rows) != 3 || s.Rows[0].Status != client.Honored || s.Rows[1].Status != client.Broken {
+		t.Errorf("the statement is %+v", s)
+	}
+}
+
+func TestAGapThatStaysCountsAsPruned(t *testing.T) {
+	g := storetest.LongGame(t)
+	q := readyServiceOf(t, g, 99)
+	storetest.DamageBlock(t, q.store.Dir(), g.Blocks[20])
+	url := serveIndexed(t, q)
+	var found api.FoundPromise
+	if err := jsonrpc.Call(t.Context(), url, &found, "keelhaul_findPromise", common.Hash{9, 9}); !errors.Is(err, refusal.Unavailable) {
+		t.Errorf("before a repair, the search gives %v", err)
+	}
+	lacksAll := func(_ context.Context, _ store.Span, read func(*bufio.Reader) error) error {
+		return read(bufio.NewReader(bytes.NewReader(make([]byte, 8))))
+	}
+	_, _ = q.blocks.Repair(t.Context(), q.blocks.Holes(), []store.Peer{lacksAll}, nil)
+	must(t, jsonrpc.Call(t.Context(), url, &found, "keelhaul_findPromise", common.Hash{9, 9}))
+	if !found.IsPruned || uint64(found.SinceMs) != g.Blocks[21].TimeMs {
+		t.Errorf("the search gives %+v", found)
+	}
+}
+
+func TestASuccessorFindsAndListsThePromisesThatItHasJudged(t *testing.T) {
+	old := rulestest.SmallGame(t)
+	open := old.AddStatement(old.Promise(8, 6, old.Leg(rulestest.Ferrow, 1, 0, 1)))
+	old.EndBlock()
+	g := old.Successor(t, 1000, rules.ChainRemains{})
+	g.EndBlock()
+	url := serveHistory(t, g, 99)
+	var found api.FoundPromise
+	must(t, jsonrpc.Call(t.Context(), url, &found, "keelhaul_findPromise", rulestest.TxOf(1)))
+	rows := statementOf(t, url, rulestest.Alice, time.Time{}).Rows
+	if found.Status != "broken" || len(rows) != 2 || rows[0].Promise.Hash() != open.Hash() || rows[1].Kind != "penalty" {
+		t.Errorf("the promise is %q, and the statement has %+v", found.Status, rows)
+	}
 }

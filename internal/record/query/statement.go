@@ -22,6 +22,9 @@ import (
 // A page of a statement has about statementBytes of rows, from at most statementPlaces places.
 const statementBytes, statementPlaces = 512 << 10, 1024
 
+// inheritedPlace is where a successor's statement lists the promises that its predecessor has left open, before their penalties.
+var inheritedPlace = finder.At(1, finder.Claims)
+
 // kinds names the causes for which a balance changes.
 var kinds = map[ledger.Cause]string{
 	ledger.Penalty: "penalty", ledger.Repayment: "repayment", ledger.Reward: "reward", ledger.Withdrawn: "withdrawal",
@@ -57,8 +60,8 @@ type statementPeriod struct {
 	Closing   string   `json:"closing"`
 }
 
-// getStatement answers keelhaul_getStatement. If the second parameter is a block, an oracle whose statement would not
-// begin before that block answers pruned, which makes a gateway ask the next oracle.
+// getStatement answers keelhaul_getStatement. If the second parameter is a block, an oracle whose statement is pruned
+// and would not begin before that block answers pruned, which makes a gateway ask the next oracle.
 func (h history) getStatement(ctx context.Context, p jsonrpc.Params) (_ any, err error) {
 	var query statementQuery
 	var before *quantity
@@ -76,7 +79,7 @@ func (h history) getStatement(ctx context.Context, p jsonrpc.Params) (_ any, err
 		if page.statementPeriod, err = h.period(ctx, *query.Beneficiary, uint64(query.SinceMs)); err != nil {
 			return nil, err
 		}
-		if before != nil && page.FromBlock >= *before {
+		if before != nil && page.IsPruned && page.FromBlock >= *before {
 			return nil, refusal.Pruned
 		}
 		query.Cursor = &statementCursor{Place: quantity(finder.At(uint64(page.FromBlock), 0)), ToBlock: page.ToBlock}
@@ -133,6 +136,11 @@ func (h history) appendRows(
 	} else if len(unsearched) > 0 {
 		return nil, nil, errUnsearched(unsearched[0])
 	}
+	isLastPage := len(places) < statementPlaces
+	if i, isListed := slices.BinarySearch(places, inheritedPlace); !isListed && i < statementPlaces && from <= inheritedPlace &&
+		at.ToBlock > 0 && h.inherited()[finder.OfAddress(account)] != nil {
+		places = slices.Insert(places, i, inheritedPlace)
+	}
 	separator := ""
 	for _, place := range places {
 		rows, err := h.rowsAt(place, account, uint64(at.ToBlock))
@@ -150,7 +158,7 @@ func (h history) appendRows(
 		}
 		fairqueue.Of(ctx).Yield()
 	}
-	if len(places) == statementPlaces {
+	if !isLastPage {
 		return text, &at, nil
 	}
 	return text, nil, nil
@@ -183,24 +191,33 @@ func (h history) rowsAt(place finder.Place, account common.Address, height uint6
 	return rows, err
 }
 
-// firstPromisesAt returns an account's promises of one place, so that a statement has each promise once: at its place in
-// the promise log or, if the log lacks it, at its first claim.
-func (h history) firstPromisesAt(place finder.Place, account common.Address) ([]judgedPromise, error) {
-	var claimed []common.Hash
-	return h.promisesAt(place, func(p *promise.Promise) bool {
-		if p.Beneficiary != account || place.Part() != finder.Claims {
-			return p.Beneficiary == account
+// firstPromisesAt returns an account's promises that enter the record at one place, by their statement or by a claim. No later
+// block changes that, so pages and adjacent periods have each promise once.
+func (h history) firstPromisesAt(place finder.Place, account common.Address) (first []judgedPromise, err error) {
+	isOwn := func(p *promise.Promise) bool { return p.Beneficiary == account }
+	if place == inheritedPlace {
+		if first, err = h.inheritedPromises(finder.OfAddress(account), isOwn); err != nil {
+			return nil, err
 		}
-		hash := p.Hash()
-		logged, _, _ := h.blocks.Statement(p.Sequence) // Any failure shows when the verdict is read.
-		isRepeat := (logged != nil && logged.Hash() == hash) || slices.Contains(claimed, hash) || h.isClaimedBefore(place, p)
-		claimed = append(claimed, hash)
-		return !isRepeat
-	})
+	}
+	promises, err := h.promisesAt(place, isOwn)
+	for _, p := range promises {
+		isRepeat := p.mayBeClaimed && h.isRecordedBefore(place, &p.Promise)
+		if place.Part() == finder.Claims {
+			hash := p.Hash()
+			logged, loggedAt, _ := h.blocks.Statement(p.Sequence) // Any failure has shown when the verdict was read.
+			isRepeat = isRepeat || !p.mayBeClaimed || (logged != nil && loggedAt <= place.Block() && logged.Hash() == hash) ||
+				slices.ContainsFunc(first, func(other judgedPromise) bool { return other.verdict.PromiseHash == hash })
+		}
+		if !isRepeat {
+			first = append(first, p)
+		}
+	}
+	return first, err
 }
 
-// isClaimedBefore reports whether a retained block before a place has a claim of a promise.
-func (h history) isClaimedBefore(place finder.Place, p *promise.Promise) bool {
+// isRecordedBefore reports whether a retained block before a place has a promise.
+func (h history) isRecordedBefore(place finder.Place, p *promise.Promise) bool {
 	if len(p.Legs) == 0 {
 		return false
 	}

@@ -137,6 +137,9 @@ func (e *evidence) noteError(err error) {
 	}
 }
 
+// Tracks reports whether the state remembers a promise by its hash, as it does after a claim.
+func (s *State) Tracks(hash common.Hash) bool { return s.tracked[hash] != nil }
+
 // Verdict returns the verdict of a promise, which may be pending, or nil if the promise is not in the record. It serves
 // keelhaul_getVerdict ("Reading the record"). The State keeps nothing of an untracked promise once judged, so
 // Verdict repeats step 4 on the same evidence.

@@ -2,63 +2,26 @@ package rules_test
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"errors"
-	"slices"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
-	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/rules"
 	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
-	"github.com/keelhaul/keelhaul/internal/record/transit"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-const ferrow, claimsUntil = rulestest.Ferrow, 100
+const ferrow, claimsUntil = rulestest.Ferrow, rulestest.ClaimsUntil
 
-// succeed returns a successor of g, in which Ferrow has the given history, and Quay that of the record. It keeps the
-// signing keys, so that only the domain tells two networks' receipts apart.
 func succeed(t *testing.T, g *rulestest.Game, fund uint64, history rules.ChainRemains) *rulestest.Game {
-	t.Helper()
-	inheritance, err := g.Bequeath(remainsOf(g, fund, history))
-	rulestest.Must(t, err)
-	file, next := inheritance.Encode(), *g.Config
-	next.Succession = &genesis.Succession{
-		Heads:           []genesis.Head{{ChainID: g.Config.Chains[ferrow].ChainID, Number: history.Head}, genesis.Head(g.Headers[1])},
-		FirstSequence:   g.Body.First + 1000,
-		ClaimsUntil:     claimsUntil,
-		InheritanceHash: sha256.Sum256(file),
-	}
-	if g.Config.Succession != nil {
-		next.Succession.Predecessors = slices.Clone(g.Config.Succession.Predecessors)
-	}
-	next.Succession.Predecessors = append(next.Succession.Predecessors,
-		genesis.Predecessor{Genesis: g.Genesis, Signers: g.OldSigners()})
-	rulestest.Must(t, next.Succession.SetInheritance(file))
-	successor := rulestest.NewGame(t, &next, t.TempDir())
-	successor.Body.First = next.Succession.FirstSequence
-	return successor
+	return g.Successor(t, fund, history)
 }
 
-// remainsOf returns the whole record of a game, and Quay's blocks, with a history of Ferrow.
-func remainsOf(g *rulestest.Game, fund uint64, history rules.ChainRemains) *rules.Remains {
-	quay := g.Headers[rulestest.Quay].Number
-	return &rules.Remains{
-		Read: func(n uint64) (*record.Block, *record.BlockVerdicts, error) {
-			return g.Blocks[n-1], g.Verdicts[n-1], nil
-		},
-		First:  1,
-		Chains: []rules.ChainRemains{history, {Shared: quay, Head: quay}},
-		Fund:   *uint256.NewInt(fund),
-
-		NoteMismatch: func(int, transit.Mismatch) {},
-	}
-}
+var remainsOf = (*rulestest.Game).Remains
 
 // blockOf returns a chain's block with the given test transactions.
 func blockOf(number uint64, txs ...byte) record.HashRun {

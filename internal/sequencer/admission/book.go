@@ -126,10 +126,15 @@ type Decision struct {
 	AnySalt bool
 	// IsCopy is set if the gateway has sent this very request before, and the book admitted it then.
 	IsCopy bool
+	// earlierSinceMs leaves out the earlier promises that were made before that time on the book's clock.
+	earlierSinceMs uint64
 }
 
 // Matches reports whether promise i of a batch is an earlier promise of the decision's request.
 func (d *Decision) Matches(batch *Batch, i int) bool {
+	if batch.clockMs < d.earlierSinceMs {
+		return false
+	}
 	if batch.RequestID(i) == *d.Earlier {
 		return true
 	}
@@ -400,10 +405,19 @@ func (b *Book) orEarlierPromise(r *protocol.Request, decision Decision) Decision
 		}
 		id = b.broken.renewedID(r, b.ClockMs)
 	}
+	if decision.WaitMs > 0 {
+		decision.earlierSinceMs = b.rememberedThroughAWait()
+	}
 	decision.Earlier = new(*id)
 	decision.AnySalt = r.AnySalt && *id == r.ID
 	decision.IsCopy = r.Kind == protocol.KindPromise && b.admitted.has(r.Origin)
 	return decision
+}
+
+// rememberedThroughAWait returns the time of the oldest promise that keeps a waiting request from getting a second one. An
+// older promise is no answer to that request, which may yet be admitted.
+func (b *Book) rememberedThroughAWait() uint64 {
+	return max(b.ClockMs+maxWaitMs(b.genesis), retryWindowMs) - retryWindowMs
 }
 
 // admit gives the promise that check has planned, and adds it to batch. It cannot fail, except by an assertion.

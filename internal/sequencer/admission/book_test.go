@@ -145,6 +145,9 @@ func (r *rig) answer(frame *Decisions, d Decision) Decision {
 		r.Fatalf("promise %d is indexed, and cannot be read: %v", sequence, err)
 	}
 	if !d.Matches(batch, int(sequence-batch.First)) {
+		if batch.clockMs < d.earlierSinceMs {
+			return d
+		}
 		r.Fatalf("promise %d is another request's", sequence)
 	}
 	return Decision{Number: uint64(sequence), Batch: batch, IsCopy: d.IsCopy}

@@ -110,9 +110,14 @@ func (b *Book) noncesOf(r *protocol.Request) protocol.Nonces {
 		switch tx, index := &r.Txs[i], b.indexOf(r.Txs[i].ChainID); {
 		case index < 0: // No transaction of that chain has ever been admitted.
 		case !b.chains[index].hasTrueAccounts():
-			nonces = protocol.NoncesUnknown
-		case tx.Nonce < b.chains[index].nextNonce(tx.From):
-			return protocol.NoncesTaken
+			if nonces == protocol.NoncesFree {
+				nonces = protocol.NoncesUnknown
+			}
+		case tx.Nonce >= b.chains[index].nextNonce(tx.From):
+		case b.chains[index].isRecovering(tx.From):
+			return protocol.NoncesUnsettled
+		default:
+			nonces = protocol.NoncesTaken
 		}
 	}
 	return nonces

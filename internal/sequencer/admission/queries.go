@@ -20,7 +20,7 @@ func (b *Book) answerReceiptQuery(r *protocol.Request) Decision {
 	case r.AnySalt:
 		return Decision{Refusal: refusal.Unavailable}
 	}
-	return b.orEarlierPromise(r, Decision{Refusal: refusal.Unavailable})
+	return b.orEarlierPromise(r, Decision{Refusal: refusal.Unavailable, earlierSinceMs: b.rememberedThroughAWait()})
 }
 
 // hasLostANonce reports whether a leg that is not in doubt has taken one of a waiting request's nonces.

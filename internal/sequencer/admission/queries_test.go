@@ -70,3 +70,37 @@ func TestALookUpDoesNotDenyARequestThatWaits(t *testing.T) {
 		t.Fatalf("a refused transaction gives %+v", d)
 	}
 }
+
+func TestAWaitingRepeatIsNotAnsweredWithAPromiseThatItMayReplace(t *testing.T) {
+	w := newWalletRig(t)
+	first := w.call(spend{from: 1})
+	w.send(first)
+	w.finalize(ferrow, protocol.Inclusion{Block: 5})
+	w.windows[ferrow].First = 6
+	w.pass(retryWindowMs + 500)
+	repeat := *first
+	repeat.Origin, repeat.Blocks = protocol.Origin{}, []protocol.BlockRange{{ChainID: w.genesis.Chains[ferrow].ChainID, Min: 7}}
+	if w.send(&repeat); w.String() != "5.0 waits" {
+		t.Fatalf("the outcomes are %s", w)
+	}
+	w.refused(refusal.Unavailable, &protocol.Request{Kind: protocol.KindReceipt, ID: first.DeriveID()})
+	w.windows[ferrow].First = 7
+	if w.pass(0); w.String() != "5.0 7.0" {
+		t.Errorf("the outcomes are %s", w)
+	}
+}
+
+func TestARefusalSaysWhatTheBookKnowsOfItsNonces(t *testing.T) {
+	w := newWalletRig(t)
+	expect := func(want protocol.Nonces, s spend) {
+		t.Helper()
+		if d := w.ask(w.request(s)); d.Nonces != want {
+			t.Errorf("the decision is %+v", d)
+		}
+	}
+	w.promised(spend{from: 1})
+	expect(protocol.NoncesFree, spend{from: 1, nonce: 2})
+	expect(protocol.NoncesTaken, spend{from: 1, to: 3})
+	w.windows[ferrow].Due = 5
+	expect(protocol.NoncesUnsettled, spend{from: 1, to: 3})
+}

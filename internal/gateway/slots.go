@@ -1,0 +1,130 @@
+package gateway
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+const (
+	// finalBlockTimeout is short, because clients take a gateway that is slow to give its slots for dead.
+	finalBlockTimeout = 250 * time.Millisecond
+	// minStopForGap is the shortest stop after which a chain leaves a gap in its slots.
+	minStopForGap = 5 * time.Minute
+)
+
+// A slotMemory keeps what stays true of the leaders' heartbeats when no leader is heard. Any goroutine may use it.
+type slotMemory struct {
+	// leaderAheadMs is by how much the last leader's clock was ahead of this gateway's.
+	leaderAheadMs atomic.Int64
+	// finals holds, for each chain, one more than its highest block that is known to be final, or 0.
+	finals [genesis.MaxChains]atomic.Uint64
+}
+
+func (m *slotMemory) note(now time.Time, slots []protocol.OpenSlot) {
+	for i := range min(len(slots), len(m.finals)) {
+		m.noteFinal(i, slots[i].FinalBlock)
+		if slots[i].TimeMs > 0 {
+			m.leaderAheadMs.Store(int64(slots[i].TimeMs) - now.UnixMilli())
+		}
+	}
+}
+
+func (m *slotMemory) noteFinal(chain int, block promise.BlockNumber) {
+	known := &m.finals[chain]
+	for old := known.Load(); old <= uint64(block) && !known.CompareAndSwap(old, uint64(block)+1); old = known.Load() {
+	}
+}
+
+func (m *slotMemory) final(chain int) (block promise.BlockNumber, isKnown bool) {
+	after := m.finals[chain].Load()
+	return promise.BlockNumber(max(after, 1) - 1), after > 0
+}
+
+// LatestTime implements resolver.Sequencers.
+func (g *gateway) LatestTime() time.Time {
+	return time.Now().Add(time.Duration(max(0, g.slots.leaderAheadMs.Load())) * time.Millisecond)
+}
+
+// slotsMethod returns keelhaul_slots, which gives the chains' open blocks as of the leader's last heartbeat.
+func (g *gateway) slotsMethod(oracles relay) jsonrpc.Method {
+	return func(ctx context.Context, p jsonrpc.Params) (any, error) {
+		if err := p.Bind(); err != nil {
+			return nil, err
+		}
+		g.stalls.awaitCatchUp(ctx) // Clients that have left this gateway come back as soon as this method answers.
+		rules := g.node.Net.Current()
+		g.slots.learnUnknownFinals(ctx, rules, oracles)
+		var known []protocol.OpenSlot
+		var knownAt time.Time
+		if err := g.node.PublicCall(ctx, func() { known, knownAt = g.Slots(), g.SlotsAt() }); err != nil {
+			return nil, refusal.Unavailable
+		}
+		now := time.Now()
+		var slots []map[string]any
+		for i, chain := range rules.Chains {
+			if !chain.IsOpen() {
+				continue
+			}
+			final, _ := g.slots.final(i)
+			slot := g.slotWithoutLeader(rules, i, final, now)
+			if i < len(known) {
+				slot = known[i]
+				ageMs := uint64(max(0, now.Sub(knownAt).Milliseconds()))
+				slot.TimeMs += ageMs
+				slot.ClosedUntilMs += ageMs
+			}
+			slots = append(slots, map[string]any{
+				"chainId": hexutil.Uint64(chain.ChainID), "openBlock": hexutil.Uint64(slot.OpenBlock),
+				"gasLeft": hexutil.Uint64(slot.GasLeft), "accepting": slot.Accepting,
+				"minGasPrice":       hexutil.Uint64(slot.MinGasPrice),
+				"suggestedGasPrice": hexutil.Uint64(slot.SuggestedGasPrice),
+				"maxPenalty":        slot.MaxPenalty.Hex(),
+				"timeMs":            hexutil.Uint64(slot.TimeMs),
+				"closedUntilMs":     hexutil.Uint64(slot.ClosedUntilMs),
+				"openSinceMs":       hexutil.Uint64(slot.OpenSinceMs),
+				"finalBlock":        hexutil.Uint64(final),
+			})
+		}
+		return slots, nil
+	}
+}
+
+// learnUnknownFinals asks the oracles for the final blocks of which no leader has told this gateway.
+func (m *slotMemory) learnUnknownFinals(ctx context.Context, rules *genesis.Genesis, oracles relay) {
+	ctx, cancel := context.WithTimeout(ctx, finalBlockTimeout)
+	defer cancel()
+	for i, chain := range rules.Chains {
+		if _, isKnown := m.final(i); isKnown || !chain.IsOpen() {
+			continue
+		}
+		var final struct{ Number hexutil.Uint64 }
+		if oracles.read(ctx, &final, "keelhaul_getFinalBlock", hexutil.Uint64(chain.ChainID)) != nil {
+			return
+		}
+		m.noteFinal(i, promise.BlockNumber(final.Number))
+	}
+}
+
+// slotWithoutLeader returns a slot that does not accept requests.
+func (g *gateway) slotWithoutLeader(rules *genesis.Genesis, chain int, final promise.BlockNumber, now time.Time) protocol.OpenSlot {
+	open := rules.BlockAt(chain, now.UnixMilli()) + 1
+	if now.UnixMilli()-rules.SealMs(chain, final+1) > minStopForGap.Milliseconds() { // The clock would count the gap's slots.
+		open = final + 1
+	}
+	return protocol.OpenSlot{
+		OpenBlock:         open,
+		TimeMs:            uint64(now.UnixMilli()),
+		ClosedUntilMs:     uint64(now.Add(g.node.Net.Tuning.Cutoff).UnixMilli()),
+		MinGasPrice:       rules.Chains[chain].BaseFee,
+		SuggestedGasPrice: rules.Chains[chain].BaseFee,
+	}
+}

@@ -1,0 +1,52 @@
+package gateway
+
+import (
+	"encoding/json"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+func (s *testNetwork) firstSlot() (slot struct {
+	FinalBlock hexutil.Uint64
+	Accepting  bool
+}) {
+	var slots []json.RawMessage
+	if err := json.Unmarshal(s.post("/", "keelhaul_slots", "[]").Result, &slots); err != nil || json.Unmarshal(slots[0], &slot) != nil {
+		s.t.Fatal(slots, err)
+	}
+	return slot
+}
+
+func TestTheFinalBlockIsKnownWithoutALeader(t *testing.T) {
+	s := newTestNetwork(t)
+	stopOracle := s.serve("oracle-1", jsonrpc.Methods{"keelhaul_getFinalBlock": always(map[string]string{"number": "0x3"}, nil)})
+	if slot := s.firstSlot(); slot.FinalBlock != 3 {
+		t.Errorf("before any leader, the slot is %+v", slot)
+	}
+	stopOracle()
+	s.startLeader("sequencer-1", &fakeLeader{epoch: 1, final: 7})()
+	for s.firstSlot().Accepting {
+		time.Sleep(tick)
+	}
+	if slot := s.firstSlot(); slot.FinalBlock != 7 {
+		t.Errorf("after the leader, the slot is %+v", slot)
+	}
+}
+
+func TestAGatewayWithASlowClockDoesNotCallADuePromiseOpen(t *testing.T) {
+	s := newTestNetwork(t)
+	p := oldPromise
+	p.Legs = []promise.Leg{{ChainID: ferrow, TxHash: oldTx.Hash(), BlockNumber: s.Genesis.BlockAt(0, time.Now().Add(time.Hour).UnixMilli())}}
+	found := map[string]any{"promise": json.RawMessage(p.AppendJSON(nil)), "status": "pending"}
+	s.serve("oracle-1", jsonrpc.Methods{"keelhaul_findPromise": always(found, nil)})
+	s.startLeader("sequencer-1", &fakeLeader{epoch: 1, clockAhead: 2 * time.Hour})
+	if answer := s.post("/", "keelhaul_getTransactionStatus", fmt.Sprintf("[%q]", oldTx.Hash())); answer.gist() != "unavailable" {
+		t.Errorf("with a silent chain, the answer is %s", answer.gist())
+	}
+}
