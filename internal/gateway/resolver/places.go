@@ -31,7 +31,9 @@ func (p *sharedPlaces) take(ctx context.Context) (release func(), ok bool) {
 	}
 	p.taken++
 	p.byPrincipal[principal]++
+	endWait := ratelimit.Of(ctx).BeginLongWait(sourceTimeout) // Its reads may each be too short to count as one.
 	return func() {
+		endWait()
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		p.taken--

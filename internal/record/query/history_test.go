@@ -217,11 +217,13 @@ func TestAPromiseKeepsItsVerdictWhenOnlyItsLegsBlockIsPruned(t *testing.T) {
 	g.AddStatement(kept)
 	g.AddStatement(g.Promise(1, 4, g.Leg(rulestest.Ferrow, 1, 1, 2)))
 	g.EndBlock()
-	for g.Height < 200 {
+	q := readyServiceOf(t, g, 1)
+	for first := uint64(1); first == 1; first, _ = q.blocks.Range() {
 		g.Seal(rulestest.Quay, bytes.Repeat([]byte{9}, 50)...)
 		g.EndBlock()
+		must(t, q.store.Add(g.Blocks[g.Height-1]))
 	}
-	s := statementOf(t, serveHistory(t, g, 1), rulestest.Alice, time.Time{})
+	s := statementOf(t, serveIndexed(t, q), rulestest.Alice, time.Time{})
 	if !s.Pruned || len(s.Rows) != 3 || s.Rows[0].Status != client.Honored || s.Rows[1].Status != client.Broken {
 		t.Errorf("the statement is %+v", s)
 	}
