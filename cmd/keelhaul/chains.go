@@ -135,11 +135,6 @@ func (c *addChainCmd) Run(ctx context.Context, parent *adminCmd) error {
 		printEngineInstructions(s.Current(), []config.Node{added})
 		return nil
 	}
-	if c.EVM {
-		if err := devnet.AddEngine(parent.Dir, c.Name); err != nil {
-			return err
-		}
-	}
 	if _, err := devnet.StartNodeAt(ctx, parent.Dir, c.Name); err != nil {
 		return err
 	}
@@ -209,16 +204,26 @@ func (c *setChainCmd) Run(ctx context.Context, parent *adminCmd) error {
 		return errors.New("name what is to change, with --gas-limit or --fee-recipient")
 	}
 	s, err := parent.connectForChains(ctx)
-	if err == nil {
-		err = s.changeChains(ctx, record.SetChain, terms)
-	}
 	if err != nil {
+		return err
+	}
+	if chain := s.chain(c.Name); hasTerms(chain, terms) {
+		fmt.Printf("%s has the gas limit %d and the fee recipient %s already.\n", c.Name, chain.GasLimit, chain.FeeRecipient)
+		return s.awaitGateways(ctx)
+	}
+	if err := s.changeChains(ctx, record.SetChain, terms); err != nil {
 		return err
 	}
 	chain := s.chain(c.Name)
 	fmt.Printf("From its block %d on, %s has the gas limit %d and the fee recipient %s.\n",
 		chain.Earlier[len(chain.Earlier)-1].Last+1, c.Name, chain.GasLimit, chain.FeeRecipient)
 	return nil
+}
+
+// hasTerms reports whether a chain, which may be nil, is open and would not be changed by set-chain.
+func hasTerms(c *genesis.Chain, terms *record.ChainTerms) bool {
+	return c != nil && c.IsOpen() && cmp.Or(terms.GasLimit, c.GasLimit) == c.GasLimit &&
+		*cmp.Or(terms.FeeRecipient, &c.FeeRecipient) == c.FeeRecipient
 }
 
 type removeChainCmd struct {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -54,7 +53,11 @@ type refundCmd struct {
 }
 
 func (c *refundCmd) Run(ctx context.Context) error {
-	chain := &record.ChainTerms{Name: strings.ToLower(c.From)}
+	network, err := c.load()
+	if err != nil {
+		return err
+	}
+	chain := &record.ChainTerms{Name: spelling(c.From, network.ChainNames())}
 	return c.send(ctx, &record.OperatorTx{Kind: record.Refund, Amount: c.Ether.wei, Signer: common.Address(c.To), Chain: chain})
 }
 

@@ -62,10 +62,13 @@ func (c *depositCmd) Run(ctx context.Context) error {
 	if !isFunded {
 		return c.send(ctx, tx)
 	}
-	if !isRepeat {
-		if tx.Funding, err = c.signTransfer(ctx, s, tx.Purpose()); err != nil {
-			return err
-		}
+	if isRepeat {
+		err = c.checkRepeat(deposits[*c.Nonce])
+	} else {
+		tx.Funding, err = c.signTransfer(ctx, s, tx.Purpose())
+	}
+	if err != nil {
+		return err
 	}
 	for nonce, d := range deposits {
 		if bytes.Equal(d.Tx, tx.Funding) {
@@ -81,6 +84,27 @@ func (c *depositCmd) Run(ctx context.Context) error {
 	return s.showAfterTx(ctx)
 }
 
+// checkRepeat fails if the flags name another payer, or another chain, than the deposit that has their nonce.
+func (c *depositCmd) checkRepeat(d *fundedDeposit) error {
+	transfer, err := ethtx.Decode(d.Tx)
+	if err != nil {
+		return err
+	}
+	payer := transfer.From
+	if c.Key != nil {
+		key, err := parsePrivateKey(*c.Key)
+		if err != nil {
+			return err
+		}
+		payer = crypto.PubkeyToAddress(key.PublicKey)
+	}
+	if payer != transfer.From || (c.From != "" && !strings.EqualFold(c.From, d.chain)) {
+		return fmt.Errorf("this deposit was not made: nonce %d belongs to one that %s pays on %s; run the command without --nonce",
+			d.OperatorNonce, transfer.From, d.chain)
+	}
+	return nil
+}
+
 // signTransfer returns the transaction that pays the deposit.
 func (c *depositCmd) signTransfer(ctx context.Context, s *settlementClient, purpose transit.Purpose) ([]byte, error) {
 	gateways, err := client.Dial(ctx, c.gatewaysOf(s.Network)...)
@@ -94,7 +118,7 @@ func (c *depositCmd) signTransfer(ctx context.Context, s *settlementClient, purp
 	chains := slices.DeleteFunc(slices.Clone(gateways.Network().Chains), func(chain client.Chain) bool { return chain.Name == c.Surety })
 	if err == nil && c.From != "" {
 		chains = make([]client.Chain, 1)
-		chains[0], err = gateways.Chain(ctx, strings.ToLower(c.From))
+		chains[0], err = gateways.Chain(ctx, spellingIn(gateways.Network(), c.From))
 	}
 	if err != nil {
 		return nil, err

@@ -65,7 +65,7 @@ func (f *limitFlags) options(
 	for _, b := range f.Block {
 		i := slices.IndexFunc(chainIDs, func(id uint64) bool {
 			chain, _ := gateways.Network().ChainByID(id) // A repeat's chain may have been removed since.
-			return chain.Name == b.chain
+			return chain.Name == spellingIn(gateways.Network(), b.chain)
 		})
 		if i < 0 {
 			return o, fmt.Errorf("--block names %q, on which the request has no leg", b.chain)
@@ -122,7 +122,7 @@ func (b *blockFlag) UnmarshalText(text []byte) error {
 	if !isRange {
 		last = first
 	}
-	b.chain = strings.ToLower(chain)
+	b.chain = chain
 	if chain == "" || first+last == "" || !parseBound(first, &b.first) || !parseBound(last, &b.last) {
 		return fmt.Errorf("%q is not a chain with a block or a range of blocks, such as ferrow=17 or ferrow=17..19", text)
 	}

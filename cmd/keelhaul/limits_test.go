@@ -48,7 +48,7 @@ func TestTheAdviceAfterAnUnknownOutcomeHasTheLimits(t *testing.T) {
 		t.Error(advice)
 	}
 	send, err := parseCommand("send --block Quay=5 --block otterby=6.." + flags)
-	if err != nil || !slices.Equal(send.Block, []blockFlag{{"quay", 5, 5}, {"otterby", 6, 0}, {"ferrow", 0, 17}}) {
+	if err != nil || !slices.Equal(send.Block, []blockFlag{{"Quay", 5, 5}, {"otterby", 6, 0}, {"ferrow", 0, 17}}) {
 		t.Errorf("got %v, %v", send.Block, err)
 	}
 }

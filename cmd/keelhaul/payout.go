@@ -52,7 +52,7 @@ type payoutFlags struct {
 }
 
 func (f *payoutFlags) payOut(ctx context.Context, gateways *client.Client, key *ecdsa.PrivateKey) error {
-	options := client.PayoutOptions{Chain: strings.ToLower(f.Chain), To: (*common.Address)(f.To), Nonce: f.Nonce, Tag: f.Tag}
+	options := client.PayoutOptions{Chain: spellingIn(gateways.Network(), f.Chain), To: (*common.Address)(f.To), Nonce: f.Nonce, Tag: f.Tag}
 	if !f.Amount.wei.IsZero() {
 		options.Amount = f.Amount.wei.ToBig()
 	}

@@ -6,12 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"slices"
 	"strings"
 
 	"github.com/alecthomas/kong"
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/ops/replicas"
@@ -86,7 +84,7 @@ func join(ctx context.Context, parent *adminCmd, group *replicas.Group, node con
 		}
 	}
 	if node.Role == config.Sequencer {
-		if err := changeSigner(ctx, parent.configDir(), node.Name, record.AddSigner); err != nil {
+		if err := addSigner(ctx, parent.configDir(), node.Name); err != nil {
 			return nil, err
 		}
 	}
@@ -105,79 +103,51 @@ func (c *removeReplicaCmd) Run(ctx context.Context, parent *adminCmd, command *k
 		return err
 	}
 	defer group.Close()
+	s, err := (&settlementFlags{configFlags{Config: parent.configDir()}}).connect()
+	if err != nil {
+		return err
+	}
+	var keys signingKeys
+	if role == config.Sequencer {
+		keys = s.findSigningKeys(ctx, c.Name)
+	}
 	list, err := group.Leave(ctx, c.Name)
 	if err != nil {
 		return err
 	}
-	if err := c.dismiss(ctx, parent, role); err != nil {
+	if err := c.dismiss(ctx, parent, s, keys.leaving); err != nil {
 		return fmt.Errorf("%w\n%s has lost its vote, but not its keys; repeat this command", err, c.Name)
 	}
 	fmt.Printf("Removed %s. %s\n", c.Name, describeVoters(list))
 	if parent.Dir == "" {
 		fmt.Printf("Stop it for good, and ship the new %s to every host, which revokes its certificate.\n", config.TopologyFile)
 	}
+	if role == config.Sequencer {
+		return s.checkNoOtherSigner(ctx, keys.staying)
+	}
 	return nil
 }
 
 // dismiss stops a replica that has left its log's list, and takes the power from its keys.
-func (c *removeReplicaCmd) dismiss(ctx context.Context, parent *adminCmd, role config.Role) error {
-	network, err := config.Load(parent.configDir())
-	if err != nil || network.IsRemoved(c.Name) {
-		return err
-	}
-	if parent.Dir != "" {
+func (c *removeReplicaCmd) dismiss(ctx context.Context, parent *adminCmd, s *settlementClient, signers []common.Address) error {
+	network := s.Network
+	if parent.Dir != "" && !network.IsRemoved(c.Name) {
 		if err := devnet.StopNodeAt(ctx, parent.Dir, c.Name); err != nil {
 			return err
 		}
 	}
-	if role == config.Sequencer {
-		err := changeSigner(ctx, network.Dir, c.Name, record.RetireSigner)
-		if errors.Is(err, errNoSigningKey) {
-			fmt.Printf("%v\nRetire its signer with keelhaul collateral retire-signer.\n", err)
-		} else if err != nil {
+	for _, signer := range signers {
+		if err := s.changeSigner(ctx, signer, record.RetireSigner); err != nil {
 			return err
 		}
+	}
+	if network.IsRemoved(c.Name) {
+		return nil
 	}
 	if _, isListed := network.Node(c.Name); !isListed {
 		return config.RevokeName(network.Dir, c.Name)
 	}
 	return config.RemoveNode(network.Dir, c.Name)
-}
-
-var errNoSigningKey = errors.New("the sequencer's signer is not known here")
-
-// changeSigner registers or retires a sequencer's signing key, unless that has been done.
-func changeSigner(ctx context.Context, configDir, sequencer string, kind record.OperatorTxKind) error {
-	flags := settlementFlags{configFlags{Config: configDir}}
-	s, err := flags.connect()
-	if err != nil {
-		return err
-	}
-	key, err := s.SigningKey(sequencer)
-	if err != nil {
-		return fmt.Errorf("%w: %w", errNoSigningKey, err)
-	}
-	address := crypto.PubkeyToAddress(key.PublicKey)
-	isDone := func() bool {
-		isActive, err := s.isActiveSigner(ctx, address)
-		return err == nil && isActive == (kind == record.AddSigner)
-	}
-	if isDone() {
-		return nil
-	}
-	// The transaction of a command that was interrupted may get there first.
-	if err := s.sendNext(ctx, &record.OperatorTx{Kind: kind, Signer: address}); err != nil && !isDone() {
-		return err
-	}
-	return nil
-}
-
-func (s *settlementClient) isActiveSigner(ctx context.Context, address common.Address) (bool, error) {
-	type retiredSigner struct{ Address common.Address }
-	var listed []common.Address
-	var retired []retiredSigner
-	err := cmp.Or(s.call(ctx, &listed, "keelhaul_getSigners"), s.call(ctx, &retired, "keelhaul_getRetiredSigners"))
-	return slices.Contains(listed, address) && !slices.Contains(retired, retiredSigner{address}), err
 }
 
 func describeVoters(list *protocol.ReplicaList) string {

@@ -11,7 +11,6 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
-	"github.com/keelhaul/keelhaul/internal/core/payments"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/ops/monitor"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
@@ -49,14 +48,14 @@ func (*finishUpgradeCmd) Run(ctx context.Context, parent *adminCmd) error {
 }
 
 // awaitNewRules gives the sequencers and the gateways a moment to hear of the release. Only under its rules is a quote for a
-// transfer to the deposit vault refused as unsupported.
+// transfer to the filler refused as unsupported.
 func awaitNewRules(ctx context.Context, network *config.Network) {
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()
 	_ = registry.Fetch(ctx, network) // At worst, the wait lasts its whole time.
 	chains := network.Current().Chains
 	open := slices.IndexFunc(chains, func(c genesis.Chain) bool { return c.IsOpen() })
-	leg := map[string]any{"chainId": chains[max(open, 0)].ChainID, "to": payments.DepositVault, "gas": params.TxGas}
+	leg := map[string]any{"chainId": chains[max(open, 0)].ChainID, "to": genesis.Filler, "value": "0x1", "gas": params.TxGas}
 	quote := map[string]any{"legs": []any{leg}}
 	for _, gateway := range network.Of(config.Gateway) {
 		for ctx.Err() == nil && !errors.Is(jsonrpc.Call(ctx, gateway.URL(), nil, "keelhaul_quote", quote), refusal.Unsupported) {

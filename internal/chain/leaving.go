@@ -19,7 +19,10 @@ const longestFarewell = time.Second
 const lastCheckpointWait = 2 * time.Second
 
 // A departure says how far an orderly stop has come. Its times are zero until then.
-type departure struct{ askedAt, announcedAt, toldLeaderAt time.Time }
+type departure struct {
+	askedAt, announcedAt, toldLeaderAt time.Time
+	engine                             engineOutage
+}
 
 // notePong is given each Ping that the node answers.
 func (d *departure) notePong(now time.Time, answered *protocol.Ping) {
@@ -38,9 +41,11 @@ func (c *Chain) hasSaidFarewell(now time.Time) bool {
 	return hasPassed(d.toldLeaderAt, farewellTime) || hasPassed(d.announcedAt, longestFarewell)
 }
 
-// intent returns Pong.Intent.
-func (c *Chain) intent() protocol.Intent {
-	if c.departure.announcedAt.IsZero() {
+// intent returns Pong.Intent. It notes whether geth has stopped, so it must precede isStalled.
+func (c *Chain) intent(now time.Time) protocol.Intent {
+	d := &c.departure
+	d.engine.note(now, c.engine.Err())
+	if d.announcedAt.IsZero() && !d.engine.beganWithin(now, engineRestartLimit) {
 		return protocol.Staying
 	}
 	return protocol.Leaving

@@ -320,8 +320,8 @@ func (c *Chain) sendPong(now time.Time, r *replica) {
 		Held:      s.heldAfter(ping.Final),
 		Sealed:    s.closed,
 		Sequence:  c.highestSequence(),
-		Intent:    c.intent(),
-		Stalled:   c.engine.Err() != nil,
+		Intent:    c.intent(now),
+		Stalled:   c.isStalled(now),
 		CutOff:    c.isCutOff(now),
 		Forgotten: s.sealed[0].Header.Number,
 	})

@@ -3,6 +3,7 @@ package settlement
 import (
 	"slices"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -80,6 +81,9 @@ func (m *Member) takeEraRequest(from string, request *protocol.EraRequest) {
 func (m *Member) isWellFormed(request *protocol.EraRequest) bool {
 	order := request.Override
 	if order != nil && (order.Replaces > request.Reached || max(len(order.Founders), len(order.Voters)) > len(m.sequencers)) {
+		return false
+	}
+	if order != nil && m.machine.writer.SettlementStatus().Release >= genesis.Release5 && !order.IsFromOperator(m.genesis) {
 		return false
 	}
 	held := &request.Held

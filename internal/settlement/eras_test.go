@@ -2,15 +2,20 @@ package settlement
 
 import (
 	"encoding/hex"
+	"errors"
 	"reflect"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -112,4 +117,32 @@ func TestChainsThatWereAddedCanBePausedToo(t *testing.T) {
 	if !r.isWellFormed(&protocol.EraRequest{Held: protocol.Held{Paused: make([]uint64, len(grown.Chains))}}) {
 		t.Error("a request that pauses every chain is dropped")
 	}
+}
+
+func TestOnlyTheOperatorOrdersAnOverride(t *testing.T) {
+	r := newRig()
+	operator, _ := crypto.GenerateKey()
+	sequencer, _ := crypto.GenerateKey()
+	r.status.Release, r.genesis.Operator = genesis.Release5, crypto.PubkeyToAddress(operator.PublicKey)
+	var forged, genuine protocol.OverrideOrder
+	must(t, forged.Sign(r.genesis, sequencer))
+	must(t, genuine.Sign(r.genesis, operator))
+	changed := protocol.OverrideOrder{Voters: []string{"sequencer-1"}, Signature: genuine.Signature}
+	for i, order := range []*protocol.OverrideOrder{{}, &forged, &changed, &genuine} {
+		eras := r.askForEras("sequencer-1", protocol.EraRequest{Override: order})
+		if tookEffect := eras.Override.Era > 0; tookEffect != (order == &genuine) {
+			t.Fatalf("that order %d took effect is %t", i, tookEffect)
+		}
+	}
+}
+
+func TestOneSequencerCannotUseUpTheEras(t *testing.T) {
+	knownbug.Expect(t, 1520, func() error {
+		r := newRig()
+		r.askForEras("sequencer-1", protocol.EraRequest{Ticket: 7, Reached: protocol.MaxEra - 1})
+		if r.askForEras("sequencer-2", protocol.EraRequest{Ticket: 8}).Ticket != 8 {
+			return errors.New("the other sequencers get no era any more")
+		}
+		return nil
+	})
 }

@@ -106,6 +106,10 @@ func Run(ctx context.Context, n *node.Node) error {
 		held, hasCopies := inventory()
 		status["copies"] = held
 		status["leader"], status["unheard"], status["replicas"] = log.Leading(), log.Unheard(), log.List()
+		if status["problem"] == nil && disk.IsNearlyFull(n.DataDir) {
+			status["problem"] = "its disk is nearly full, and no promises are made while that holds for most members; " +
+				"make room, or lower tuning.retain_mib"
+		}
 		if electorate.problem != "" {
 			status["problem"] = electorate.problem
 		}

@@ -62,6 +62,10 @@ func (g *Genesis) FundingOf(chain int) Funding {
 	if !g.Chains[chain].IsEVM() {
 		return g.Funding()
 	}
+	return g.derived().evmFunding()
+}
+
+func (g *Genesis) evmFunding() Funding {
 	alloc := map[common.Address]*uint256.Int{}
 	for _, account := range testAccounts {
 		alloc[common.HexToAddress(account)] = g.InitialBalance

@@ -3,16 +3,13 @@
 package genesis
 
 import (
-	"encoding/json"
 	"errors"
-	"maps"
 	"math"
 	"math/big"
 	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/promise"
@@ -28,6 +25,9 @@ const MaxPositions = 1 << 20
 
 // DefaultBlocksAhead is the maxBlocksAhead of a request that does not set one.
 const DefaultBlocksAhead = 3
+
+// defaultLargePenalty is the default of Genesis.LargePenalty.
+const defaultLargePenalty = 0.05e18
 
 // wholeBps is 100% in basis points.
 const wholeBps = 10_000
@@ -107,6 +107,8 @@ type Genesis struct {
 	RegistryVersion uint64 `json:"-"`
 	// founding is nil unless With made this Genesis.
 	founding *Genesis
+	// frozen is nil before Freeze.
+	frozen *derived
 
 	// Release is the release with which the network starts. The record says which one is in force later.
 	Release Release `json:"release,omitzero"`
@@ -158,7 +160,7 @@ func Default(start time.Time) *Genesis {
 		ChainExposureBps:       20,
 		BeneficiaryExposureBps: 100,
 		AccountGasShareBps:     5000,
-		LargePenalty:           uint256.NewInt(0.05e18),
+		LargePenalty:           uint256.NewInt(defaultLargePenalty),
 		LossMemoryBlocks:       300,
 		BacklogSurcharge:       48,
 		RecipientSurcharge:     500,
@@ -173,10 +175,7 @@ func Default(start time.Time) *Genesis {
 }
 
 // Hash identifies the network. The hash covers the values, and not the layout of genesis.json.
-func (g *Genesis) Hash() common.Hash {
-	canonical, _ := json.Marshal(g.Founding()) // A Genesis has no field that can fail to encode.
-	return crypto.Keccak256Hash(canonical)
-}
+func (g *Genesis) Hash() common.Hash { return g.derived().hash() }
 
 // Domain returns the EIP-712 domain of the network's receipts.
 func (g *Genesis) Domain() promise.Domain {
@@ -225,7 +224,14 @@ func (g *Genesis) Validate() error {
 	requireAmount("largePenalty", g.LargePenalty, maxAmountBits)
 	require(g.LossMemoryBlocks > 0, "set lossMemoryBlocks above 0")
 	requireAmount("initialBalance", g.InitialBalance, maxAmountBits)
-	for _, address := range slices.SortedFunc(maps.Keys(g.Alloc), common.Address.Cmp) {
+	var misfunded []common.Address
+	for address, balance := range g.Alloc {
+		if balance == nil || balance.BitLen() > maxAmountBits {
+			misfunded = append(misfunded, address)
+		}
+	}
+	slices.SortFunc(misfunded, common.Address.Cmp)
+	for _, address := range misfunded {
 		requireAmount("the alloc of "+address.Hex(), g.Alloc[address], maxAmountBits)
 	}
 	requireShare("chainExposureBps", g.ChainExposureBps)

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/params"
 )
 
 // These bound the genesis time to the years 2001 to 2286, which no time in another unit falls between.
@@ -44,7 +45,21 @@ func (g *Genesis) Mistakes() error {
 	for i := range g.Chains {
 		g.findChainMistakes(&p, &g.Chains[i])
 	}
+	if g.Release >= Release5 && g.Succession == nil { // Other networks had their values before these checks existed.
+		g.findCollateralMistakes(&p)
+	}
 	return errors.Join(p...)
+}
+
+func (g *Genesis) findCollateralMistakes(p *problems) {
+	p.require(!g.LargePenalty.Gt(g.MaxPenalty) || !g.LargePenalty.GtUint64(defaultLargePenalty),
+		"lower largePenalty to at most maxPenalty, or a failing chain sells the largest penalties too")
+	backsTransfer := func(c Chain) bool {
+		penalty := float64(params.TxGas) * float64(c.BaseFee) * float64(g.PenaltyMultiple)
+		return g.Escrow.Float64() >= min(penalty, g.MaxPenalty.Float64())
+	}
+	p.require(g.Testing || slices.ContainsFunc(g.Chains, backsTransfer),
+		"raise escrow, which is in wei: it backs no transfer, and so not even the one that would pay a deposit")
 }
 
 func (g *Genesis) findChainMistakes(p *problems, c *Chain) {

@@ -21,6 +21,8 @@ type Copied struct {
 	Hash  common.Hash         `pb:"3"` // of block Last
 	// IsWhole says that the keeper has fetched the checkpoint and the older blocks too, so it could rebuild the chain.
 	IsWhole bool `pb:"4"`
+	// LacksSpace says that the keeper's disk is nearly full.
+	LacksSpace bool `pb:"190"`
 }
 
 const (

@@ -99,4 +99,6 @@ type OverrideOrder struct {
 	Replaces Era      `pb:"1"`
 	Founders []uint64 `pb:"2"`
 	Voters   []string `pb:"35" rlp:"optional"`
+	// Signature is the operator's. Settlement's leader checks it from genesis.Release5 on, and does not store it.
+	Signature []byte `pb:"191" rlp:"-"`
 }

@@ -84,7 +84,7 @@ func (d *dashboard) currentOverview() []byte {
 	if askedAt.Sub(d.polledAt) >= overviewMaxAge {
 		d.polledAt = time.Now()
 		// The poll is shared, so it must not end with the request that happened to start it.
-		overview := d.monitor.Poll(context.Background())
+		overview := d.monitor.Poll(context.Background()).Public()
 		d.overview, _ = json.Marshal(overview) // An Overview has no field that can fail to encode.
 	}
 	return d.overview

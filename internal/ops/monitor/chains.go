@@ -37,6 +37,9 @@ func (o *Overview) addChains(g *genesis.Genesis, nodes []config.Node, isCurrent 
 			if add(c.Name); !hasNode && g.RegistryVersion > 0 {
 				o.report("%s has no node in this %s; copy the latest, or repeat keelhaul admin add-chain", c.Name, config.TopologyFile)
 			}
+		case !c.IsOpen() && !c.HasLeft():
+			o.report("%s is closed but has not left, so its ether cannot move; unless keelhaul admin remove-chain still runs, "+
+				"repeat it", c.Name)
 		case c.HasLeft() && hasNode:
 			o.report("%s has left, but is still in this %s; copy the latest, or repeat keelhaul admin remove-chain", c.Name,
 				config.TopologyFile)

@@ -1,7 +1,7 @@
 // Package monitor observes a network from outside, through its nodes' /status and its gateways' /metrics, and sums up
 // the network's state. Both keelhaul status and the dashboard show that summary.
 //
-// A Monitor runs nothing between polls and needs no key. An Overview holds no address, so it may be shown to anyone.
+// A Monitor runs nothing between polls and needs no key. Overview.Public holds no host or path, so anyone may see it.
 package monitor
 
 import (
@@ -56,6 +56,8 @@ type nodeStatus struct {
 	BadSettings     bool
 	// Certificate is nil for an oracle that has none, and for a node of release 1.
 	Certificate *config.CertificateStatus
+	// HTTPSExpires is set if a gateway's certificate for its clients expires soon.
+	HTTPSExpires time.Time
 	// Problem says what keeps the node from serving, if only the operator can mend it, and what to do.
 	Problem string
 
@@ -81,6 +83,7 @@ type nodeStatus struct {
 	// These fields come from a sequencer. A gateway fills Epoch too.
 	Epoch, Sequence, Outstanding uint64
 	Registered                   bool
+	Signer                       common.Address
 	StoredSigner                 *common.Address
 	ActiveSigners                []common.Address
 	Chains                       []api.ChainHealth

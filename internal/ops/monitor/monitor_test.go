@@ -99,11 +99,18 @@ func TestProblems(t *testing.T) {
 		"quay could not restart, because its TLS keys or certificates cannot be loaded": func(s []*nodeStatus) {
 			s[quay].BadCertificates = true
 		},
-		"quay could not restart, because of a change to its network.toml or genesis.json": func(s []*nodeStatus) {
+		"quay could not restart, because of a change to its network.toml, genesis.json or inheritance.bin": func(s []*nodeStatus) {
 			s[quay].BadSettings = true
 		},
 		"second does not hear first, which an election may need": func(s []*nodeStatus) {
 			s[second].Unheard = []string{"first"}
+		},
+		"no sequencer has the active signer " + common.Address{2}.Hex() + "; ship its key, or run keelhaul collateral retire-signer": func(s []*nodeStatus) {
+			s[first].ActiveSigners = []common.Address{{1}, {2}}
+		},
+		"gateway's certificate for HTTPS expires on 2030-01-02; renew it, and restart the gateway": func(s []*nodeStatus) {
+			s[gateway].Certificate = &config.CertificateStatus{Expires: time.Now().AddDate(5, 0, 0)}
+			s[gateway].HTTPSExpires = time.Date(2030, 1, 2, 0, 0, 0, 0, time.UTC)
 		},
 		"oracle is not ready": func(s []*nodeStatus) {
 			s[oracle].Ready = false
@@ -117,7 +124,7 @@ func TestProblems(t *testing.T) {
 				Name: node.Name, Ready: true, Registered: true, Leader: i == first || i == member,
 				Chains:  []api.ChainHealth{{Name: "quay", Accepting: i == first}},
 				Genesis: network.Genesis.Hash(), Addresses: network.AddressDigest(),
-				StoredSigner: &common.Address{1}, ActiveSigners: []common.Address{{1}},
+				Signer: common.Address{1}, StoredSigner: &common.Address{1}, ActiveSigners: []common.Address{{1}},
 				VerdictTotals: VerdictTotals{Ether: Ether{Bond: 100}},
 			})
 		}
@@ -130,7 +137,7 @@ func TestProblems(t *testing.T) {
 		if got := overview.Problems; !slices.Equal(got, want) {
 			t.Errorf("the problems are %q, want %q", got, want)
 		}
-		needsDeposit := strings.Contains(problem, " ether") || strings.Contains(problem, "collateral")
+		needsDeposit := strings.Contains(problem, " ether") || strings.Contains(problem, "of collateral")
 		if overview.IsHealthy(false) != (problem == "") || overview.IsHealthy(true) != (problem == "" || needsDeposit) {
 			t.Errorf("%q holds up the wrong restarts", problem)
 		}

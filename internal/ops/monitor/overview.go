@@ -36,6 +36,18 @@ type Overview struct {
 
 	// collateralProblems counts the Problems that only a deposit mends.
 	collateralProblems int
+	// quoted has, by the index of each problem that is in a node's own words, that node's name.
+	quoted map[int]string
+}
+
+// Public returns the Overview without the nodes' own words, which may name hosts, ports and paths.
+func (o *Overview) Public() *Overview {
+	public := *o
+	public.Problems = slices.Clone(o.Problems)
+	for i, name := range o.quoted {
+		public.Problems[i] = name + " has a problem, which keelhaul status describes"
+	}
+	return &public
 }
 
 // A State says whether a node serves.
@@ -109,11 +121,12 @@ type Ether struct {
 // summarize builds an Overview. The list of statuses has one entry for each node, which is nil if the node did not
 // answer.
 func summarize(network *config.Network, nodes []config.Node, now time.Time, statuses []*nodeStatus) *Overview {
-	o := &Overview{TimeMs: now.UnixMilli(), Problems: []string{}}
+	o := &Overview{TimeMs: now.UnixMilli(), Problems: []string{}, quoted: map[int]string{}}
 	statuses = o.dropOtherNetworks(network.Genesis.Hash(), statuses)
 	for _, isOfSettlement := range []bool{true, false} { // The other nodes' problems may only follow from settlement's.
 		for i, s := range statuses {
 			if s != nil && s.Problem != "" && (nodes[i].Role == config.Settlement) == isOfSettlement {
+				o.quoted[len(o.Problems)] = s.Name
 				o.report("%s: %s", s.Name, s.Problem)
 			}
 		}
@@ -146,6 +159,7 @@ func summarize(network *config.Network, nodes []config.Node, now time.Time, stat
 	}
 	o.checkTopologies(network, statuses)
 	o.checkLists(nodes, statuses)
+	o.checkSigners(byRole[config.Sequencer], len((&config.Topology{Nodes: nodes}).Of(config.Sequencer)))
 	o.checkCertificates(network, now, statuses)
 	o.checkReach(slices.Concat(byRole[config.Sequencer], byRole[config.Settlement], byRole[config.Gateway]))
 	o.checkFitness(newSurvey(nodes, statuses))
@@ -323,7 +337,7 @@ func (o *Overview) addNode(node config.Node, s *nodeStatus) {
 		o.report("%s could not restart, because its TLS keys or certificates cannot be loaded", n.Name)
 	}
 	if s != nil && s.BadSettings {
-		o.report("%s could not restart, because of a change to its network.toml or genesis.json", n.Name)
+		o.report("%s could not restart, because of a change to its network.toml, genesis.json or inheritance.bin", n.Name)
 	}
 	o.Nodes = append(o.Nodes, n)
 }

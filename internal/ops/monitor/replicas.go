@@ -7,9 +7,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
 
-// renewalNotice is how long before a certificate expires the operator is told.
-const renewalNotice = 90 * 24 * time.Hour
-
 // checkLists reports where a leader's list of replicas differs from network.toml.
 func (o *Overview) checkLists(nodes []config.Node, statuses []*nodeStatus) {
 	file := config.Topology{Nodes: nodes}
@@ -35,13 +32,21 @@ func (o *Overview) checkLists(nodes []config.Node, statuses []*nodeStatus) {
 // checkCertificates reports each node whose certificate expires soon, or that trusts other authorities than this
 // directory does.
 func (o *Overview) checkCertificates(network *config.Network, now time.Time, statuses []*nodeStatus) {
+	if own, err := network.Identity(config.OperatorName); err == nil && own.Status().Expires.Sub(now) < config.RenewalNotice {
+		o.report("the operator's certificate expires on %s; renew it with keelhaul key certificate",
+			own.Status().Expires.Format(time.DateOnly))
+	}
 	authorities := network.AuthoritiesDigest()
 	for _, s := range statuses {
 		if s == nil || s.Certificate == nil {
 			continue
 		}
-		if expires := s.Certificate.Expires; expires.Sub(now) < renewalNotice {
+		if expires := s.Certificate.Expires; expires.Sub(now) < config.RenewalNotice {
 			o.report("%s's certificate expires on %s; renew it with keelhaul key certificate", s.Name, expires.Format(time.DateOnly))
+		}
+		if !s.HTTPSExpires.IsZero() {
+			o.report("%s's certificate for HTTPS expires on %s; renew it, and restart the gateway", s.Name,
+				s.HTTPSExpires.Format(time.DateOnly))
 		}
 		if authorities != "" && s.Certificate.Authorities != authorities {
 			o.report("%s has another ca.crt, and so may refuse a node or accept a revoked one", s.Name)

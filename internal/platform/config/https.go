@@ -61,10 +61,42 @@ func (n *Network) reissueHTTPS(gateway Node) error {
 	if mismatch == nil {
 		return nil
 	}
-	if wasGenerated := current.Leaf.Issuer.CommonName == gateway.Name; !wasGenerated {
+	if !IsGenerated(gateway, current.Leaf) {
 		return fmt.Errorf("%w; first put a certificate for %s in %s", mismatch, host, keyFile(gateway.Name, "https.crt"))
 	}
-	files := map[string][]byte{TrustFile: n.trustedCertificatesExcept(gateway.Name)}
+	return n.recertify(gateway, &current, n.trustedCertificatesExcept(gateway.Name))
+}
+
+// RenewalNotice is how long before a certificate that Keelhaul has made expires the operator is told.
+const RenewalNotice = 90 * 24 * time.Hour
+
+// IsGenerated reports whether Keelhaul has made a gateway's certificate for HTTPS.
+func IsGenerated(gateway Node, c *x509.Certificate) bool { return c.Issuer.CommonName == gateway.Name }
+
+// IsDueForRenewal reports whether a gateway's certificate for HTTPS expires soon. One from a public authority may last
+// only weeks, and is usually renewed when a third of that is left.
+func IsDueForRenewal(gateway Node, c *x509.Certificate) bool {
+	left := time.Until(c.NotAfter)
+	return left < RenewalNotice && (IsGenerated(gateway, c) || left < c.NotAfter.Sub(c.NotBefore)/4)
+}
+
+// renewHTTPS replaces a node's generated certificate if that is due. The old one stays trusted, because the gateway
+// serves it until it restarts.
+func (n *Network) renewHTTPS(node Node) error {
+	settings, _ := n.PublicTLS(node) // A certificate from an authority may be only on its host.
+	if settings == nil {
+		return nil
+	}
+	current := &settings.Certificates[0]
+	if !IsGenerated(node, current.Leaf) || !IsDueForRenewal(node, current.Leaf) {
+		return nil
+	}
+	return n.recertify(node, current, append(n.trustedCertificatesExcept(node.Name), encodeCertificate(current.Leaf.Raw)...))
+}
+
+// recertify gives a gateway a new certificate with the current one's key. The TrustFile gets it after those in trusted.
+func (n *Network) recertify(gateway Node, current *tls.Certificate, trusted []byte) error {
+	files := map[string][]byte{TrustFile: trusted}
 	certifyHost(files, gateway, current.PrivateKey.(crypto.Signer)) // Every key that TLS accepts can sign.
 	// The trust file comes first, because a move that is run again after a crash looks only at the gateway's own file.
 	if err := replaceFile(filepath.Join(n.Dir, TrustFile), files[TrustFile], 0o600); err != nil {

@@ -37,21 +37,41 @@ type Network struct {
 
 // Load reads and checks the configuration directory dir.
 func Load(dir string) (*Network, error) {
-	n := &Network{Dir: dir, Genesis: new(genesis.Genesis), Topology: Topology{Tuning: DefaultTuning()}}
-	path := filepath.Join(dir, GenesisFile)
+	var loaded watchedFile
+	loaded.refresh(filepath.Join(dir, GenesisFile))
+	g, err := loadGenesis(dir)
+	if err != nil {
+		return nil, err
+	}
+	n, err := loadWithGenesis(dir, g)
+	if err == nil {
+		n.reloader.restart.genesis = loaded
+	}
+	return n, err
+}
+
+func loadGenesis(dir string) (*genesis.Genesis, error) {
+	g, path := new(genesis.Genesis), filepath.Join(dir, GenesisFile)
 	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, fmt.Errorf("%w; if the network exists, copy that file from any of its hosts, "+
 			"and otherwise make a configuration with keelhaul init", err)
 	}
-	if err = textfile.DecodeJSON(text, n.Genesis); err == nil {
-		err = n.Genesis.Validate()
+	if err = textfile.DecodeJSON(text, g); err == nil {
+		err = g.Validate()
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	path = filepath.Join(dir, TopologyFile)
-	text, err = textfile.Read(path)
+	g.Freeze()
+	return g, nil
+}
+
+// loadWithGenesis is Load for a directory whose genesis has been read.
+func loadWithGenesis(dir string, g *genesis.Genesis) (*Network, error) {
+	n := &Network{Dir: dir, Genesis: g, Topology: Topology{Tuning: DefaultTuning()}}
+	path := filepath.Join(dir, TopologyFile)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, err
 	}

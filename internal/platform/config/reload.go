@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/BurntSushi/toml"
@@ -20,8 +19,7 @@ const reloadInterval = time.Second
 
 // A reloader follows changes to network.toml while a node runs. The tuning changes only at a restart.
 type reloader struct {
-	// loadable holds the inputs for which CanLoadAgain last reported true.
-	loadable atomic.Value
+	restart restartCheck
 
 	mu sync.Mutex
 	// readAt is when the file was last read.
@@ -131,31 +129,6 @@ func (n *Network) URLs(role Role) func() []string {
 		}
 		return urls
 	}
-}
-
-// CanLoadAgain reports whether a restart of a node would accept the directory's genesis.json and network.toml as they
-// are now.
-func (n *Network) CanLoadAgain(self Node) bool {
-	if n.reloader == nil {
-		return true
-	}
-	// Monitoring asks several times a second, and loading takes a millisecond.
-	genesisText, _ := textfile.Read(filepath.Join(n.Dir, GenesisFile)) // If a file cannot be read, Load fails.
-	topologyText, _ := textfile.Read(filepath.Join(n.Dir, TopologyFile))
-	inputs := [3]string{self.Name, string(genesisText), string(topologyText)}
-	if n.reloader.loadable.Load() == inputs {
-		return true
-	}
-	again, err := Load(n.Dir)
-	if err != nil {
-		return false
-	}
-	listed, _ := again.Node(self.Name)
-	if listed.Name != self.Name || listed.Role != self.Role || again.Genesis.Hash() != n.Genesis.Hash() {
-		return false
-	}
-	n.reloader.loadable.Store(inputs)
-	return true
 }
 
 // reloadIfDue reads the file again if reloadInterval has passed. It ignores a file that is missing or invalid, because

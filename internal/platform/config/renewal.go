@@ -59,6 +59,9 @@ func RenewCertificates(dir string, names ...string) error {
 				after = generationOf(old.certificate.Leaf)
 			}
 			issuer.issue(files, owner, after)
+			if err := n.renewHTTPS(owner); err != nil {
+				return err
+			}
 		}
 		return replaceFiles(dir, files)
 	})

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -77,11 +78,14 @@ func (s *Shipment) add(root, dir string, isWanted func(name string) bool, mode f
 	return err
 }
 
+// keyKind matches what follows a node's name in the names of its files in the keys directory.
+var keyKind = regexp.MustCompile(`^((https\.)?(crt|key)|signer(\.(before-)?0x[[:xdigit:]]+)?)$`)
+
 // ownerOfKey returns the node to which a file of the keys directory belongs. A name may hold a dot, so the longest that
 // matches is the owner.
 func (n *Network) ownerOfKey(file string) (owner string) {
 	for _, node := range n.Nodes {
-		if strings.HasPrefix(file, node.Name+".") && len(node.Name) > len(owner) {
+		if kind, hasName := strings.CutPrefix(file, node.Name+"."); hasName && keyKind.MatchString(kind) && len(node.Name) > len(owner) {
 			owner = node.Name
 		}
 	}

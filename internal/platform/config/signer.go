@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/ethereum/go-ethereum/accounts/keystore"
 	"github.com/ethereum/go-ethereum/common"
@@ -69,6 +70,22 @@ func (n *Network) SigningKey(name string) (*ecdsa.PrivateKey, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return key, nil
+}
+
+// SignersOf returns the addresses of all readable signing keys that the directory has for a sequencer, earlier ones included.
+func (n *Network) SignersOf(name string) (signers []common.Address) {
+	password, _ := readPassword()
+	entries, _ := os.ReadDir(filepath.Join(n.Dir, keysDir))
+	for _, entry := range entries {
+		if !strings.HasPrefix(entry.Name()+".", name+".signer.") {
+			continue
+		}
+		text, _ := os.ReadFile(filepath.Join(n.Dir, keysDir, entry.Name()))
+		if key, err := decodeSigner(text, password); err == nil {
+			signers = append(signers, crypto.PubkeyToAddress(key.PublicKey))
+		}
+	}
+	return signers
 }
 
 // decodeSigner decodes the file of a signing key. Its errors omit their causes, because a cause may quote the key.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -181,6 +182,9 @@ func (n *Node) takeStatus() (status, error) {
 	if n.identity != nil {
 		fields["certificate"] = n.identity.Status()
 	}
+	if c := n.publicCertificate(); c != nil && config.IsDueForRenewal(n.Node, c) {
+		fields["httpsExpires"] = c.NotAfter
+	}
 	if n.Transport != nil {
 		fields["peerVersions"] = n.Transport.Versions()
 		fields["unlinked"] = n.Transport.Unlinked()
@@ -214,6 +218,23 @@ func (n *Node) takeStatus() (status, error) {
 	}
 	text, err := json.Marshal(fields)
 	return status{ready: fields["ready"] == true, text: append(text, '\n')}, err
+}
+
+// publicCertificate returns the certificate with which the node serves HTTPS, or nil.
+func (n *Node) publicCertificate() *x509.Certificate {
+	if n.publicTLS == nil {
+		return nil
+	}
+	return n.publicTLS.Certificates[0].Leaf
+}
+
+// certificatesExpire returns when the first of the certificates ends that Keelhaul has made for the node.
+func (n *Node) certificatesExpire() time.Time {
+	first := n.identity.Status().Expires
+	if c := n.publicCertificate(); c != nil && config.IsGenerated(n.Node, c) && c.NotAfter.Before(first) {
+		return c.NotAfter
+	}
+	return first
 }
 
 // canLoadCertificates reports whether the files that claimPorts read would still let the node start.

@@ -86,8 +86,8 @@ func (n *Node) routeMetrics(registry *prometheus.Registry) {
 	if n.identity != nil {
 		n.Metrics.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "keelhaul_certificate_expiry_timestamp_seconds",
-			Help: "When other nodes will stop accepting this node's certificate.",
-		}, func() float64 { return float64(n.identity.Status().Expires.Unix()) })
+			Help: "When this node's certificate expires, or its generated one for HTTPS if that is sooner.",
+		}, func() float64 { return float64(n.certificatesExpire().Unix()) })
 	}
 	n.registerWorkMetrics()
 	scrapes := &snapshot[[]byte]{take: func() ([]byte, error) { return n.scrape(registry) }, pause: metricsInterval}

@@ -54,16 +54,17 @@ func (r *Replica) Voters() []string { return r.list.Voters }
 // Majority returns how many voters form a quorum.
 func (r *Replica) Majority() int { return r.list.Majority() }
 
-// Peers returns the other replicas that the list or the configuration has, except those that the list has removed. The
+// Peers returns the other voters, and the replicas of the configuration that the list has not removed. The
 // caller must not change the result.
 func (r *Replica) Peers() []string { return r.others }
 
 // SetConfigured tells the replica which replicas network.toml has. That gives none of them a vote, but a unanimous
-// election waits to hear from each; see nonvoters.go.
+// election waits to hear from each; see nonvoters.go. A replica becomes a learner only once every node has its entry, so
+// a learner that the file lacks is one that the operator has given up.
 func (r *Replica) SetConfigured(names []string) {
 	r.configured = names
 	r.others = nil
-	for _, name := range slices.Concat(r.list.Voters, r.list.Learners, names) {
+	for _, name := range slices.Concat(r.list.Voters, names) {
 		isPeer := name != r.Self && !r.list.HasRemoved(name)
 		if isPeer && !slices.Contains(r.others, name) && r.idOf(name) != raft.None {
 			r.others = append(r.others, name)

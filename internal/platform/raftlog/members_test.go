@@ -277,3 +277,19 @@ func TestACheckpointCarriesTheListOnlyIfItHasChanged(t *testing.T) {
 		t.Errorf("the checkpoint gives %q, %+v and %v", machine.data, restored, err)
 	}
 }
+
+func TestRestartedVotersWaitForADeadLearnerOnlyUntilItsEntryIsDeleted(t *testing.T) {
+	g := newListGroup(t, "a", "b", "c")
+	g.addLearner("d")
+	g.nodes["d"].isCut = true
+	for _, name := range g.founders {
+		g.start(name, g.nodes[name].entries)
+	}
+	if leader := g.run(20 * time.Second); leader != nil {
+		t.Fatal(leader.Self, "leads without a replica that may have become a voter")
+	}
+	for _, name := range g.founders {
+		g.nodes[name].SetConfigured(g.founders)
+	}
+	g.must(Remove, "d")
+}

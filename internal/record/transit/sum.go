@@ -28,9 +28,4 @@ func (t *Transit) Sum(g *genesis.Genesis, l *ledger.Ledger) uint256.Int {
 }
 
 // Allocated sums the balances that the genesis gives to named addresses on a chain.
-func Allocated(g *genesis.Genesis, chain int) (sum uint256.Int) {
-	for _, balance := range g.FundingOf(chain).Alloc {
-		sum.Add(&sum, balance)
-	}
-	return sum
-}
+func Allocated(g *genesis.Genesis, chain int) uint256.Int { return g.Allocated(chain) }

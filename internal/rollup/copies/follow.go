@@ -92,6 +92,7 @@ func (f *follower) endBatch(in *bufio.Reader) error {
 	f.isFed.Store(*manifest != Manifest{})
 	report := f.durable
 	report.IsWhole = f.holding.reaches(0)
+	report.LacksSpace = disk.IsNearlyFull(f.Dir)
 	if report != f.reported || report.Last > manifest.Final.Number {
 		f.reported = report
 		for _, node := range f.feeders.running(time.Now()) {

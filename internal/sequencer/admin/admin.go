@@ -205,6 +205,13 @@ func (o *Operator) orderOverride(ctx context.Context, statuses []sequencer.Admin
 	defer cancel()
 	order := sequencer.PlanOverride(statuses)
 	order.Voters = o.network.VotersOfOverride()
+	key, err := o.network.SigningKey(config.OperatorName)
+	if err == nil {
+		err = order.Sign(o.network.Genesis, key)
+	}
+	if err != nil {
+		return sequencer.AdminStatus{}, fmt.Errorf("nothing was overridden: %w", err)
+	}
 	for ; ctx.Err() == nil; time.Sleep(pollInterval) {
 		statuses, _ = o.sendToAll(ctx, sequencer.AdminRequest{Override: order}) // Those that fail are asked again.
 		for _, status := range statuses {

@@ -3,7 +3,6 @@ package devnet
 import (
 	"fmt"
 	"net/netip"
-	"os"
 	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/chain/geth"
@@ -42,16 +41,15 @@ func EngineArgs(node config.Node, configDir, dataDir string, listen netip.AddrPo
 	return engine, []string{"--engine", client.URL, "--jwt", client.JWTFile}
 }
 
-// AddEngine gives a geth to the nodes of a chain that the genesis does not list. The network must know that before any
-// node runs, and knows it by the geth's directory.
-func AddEngine(dir, chain string) error { return os.MkdirAll(DataDir(dir, EngineName(chain)), 0o700) }
-
 // newMembers returns the member for a node, after that for its geth if it has one. That takes the node's own port on
 // the next loopback address, and so needs no room in the network's range.
 func (n *Network) newMembers(g *genesis.Genesis, node config.Node) []*member {
 	m := n.newMember(node)
-	_, err := os.Stat(DataDir(n.dir, EngineName(node.ChainName())))
-	if isAddedEVM := err == nil && node.Role == config.ChainRole; !isAddedEVM && !HasEngine(g, node) {
+	saved := config.Network{Dir: n.Config.Dir, Genesis: g}
+	if err := saved.LoadChains(); err != nil {
+		n.log.Warn("cannot tell whether an added chain needs a geth", "error", err)
+	}
+	if !HasEngine(saved.Current(), node) {
 		return []*member{m}
 	}
 	own, _ := netip.ParseAddrPort(node.HTTP) // keelhaul engine refuses the result if this fails.

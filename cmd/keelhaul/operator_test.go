@@ -1,0 +1,60 @@
+package main
+
+import (
+	"io"
+	"math/big"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/payments"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/record"
+)
+
+func TestARepeatedSetChainHasNothingToDo(t *testing.T) {
+	chain := &genesis.Chain{GasLimit: 5, FeeRecipient: common.Address{1}}
+	for terms, want := range map[*record.ChainTerms]bool{
+		{GasLimit: 5}: true, {FeeRecipient: &common.Address{1}}: true,
+		{GasLimit: 6}: false, {GasLimit: 5, FeeRecipient: new(common.Address)}: false,
+	} {
+		if hasTerms(chain, terms) != want || hasTerms(nil, terms) {
+			t.Errorf("that the chain has %+v should be %t", terms, want)
+		}
+	}
+}
+
+func TestADepositOfAnotherPayerIsNoRepeat(t *testing.T) {
+	own, other := strings.Repeat("1", 64), strings.Repeat("2", 64)
+	key, _ := parsePrivateKey(own)
+	transfer := &types.LegacyTx{Gas: 21000, GasPrice: big.NewInt(1), To: &payments.DepositVault}
+	raw, _ := types.MustSignNewTx(key, types.NewEIP155Signer(big.NewInt(1)), transfer).MarshalBinary()
+	for c, isRepeat := range map[*depositCmd]bool{{Key: &own, From: "Quay"}: true, {Key: &other}: false, {Key: &own, From: "ferrow"}: false} {
+		if err := c.checkRepeat(&fundedDeposit{Tx: raw, chain: "quay"}); (err == nil) != isRepeat {
+			t.Errorf("with the key %s and the chain %q: %v", *c.Key, c.From, err)
+		}
+	}
+}
+
+func TestFinishUpgradeWaitsForARuleOfThisRelease(t *testing.T) {
+	var asked atomic.Value
+	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		asked.Store(string(body))
+	}))
+	defer gateway.Close()
+	nodes := []config.Node{{Role: config.Gateway, HTTP: gateway.Listener.Addr().String()}}
+	awaitNewRules(t.Context(), &config.Network{Genesis: genesis.Default(time.Now()), Topology: config.Topology{Nodes: nodes}})
+	quote, _ := asked.Load().(string)
+	paysFiller := strings.Contains(quote, strings.ToLower(genesis.Filler.Hex())) && strings.Contains(quote, `"value"`)
+	if genesis.LatestRelease != genesis.Release5 || !paysFiller {
+		t.Errorf("release %d is probed with %s", genesis.LatestRelease, quote)
+	}
+}
