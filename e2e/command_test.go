@@ -279,7 +279,7 @@ func TestDemo(t *testing.T) {
 }
 
 // TestBenchOnTheSmokeWorkload runs the smoke workload, in which the leader changes and a chain lags. The audit must
-// find every promise honored or paid (G1).
+// find every promise honored (G1, G26).
 func TestBenchOnTheSmokeWorkload(t *testing.T) {
 	t.Parallel()
 	dir, port := harness.Reserve(t)
@@ -298,5 +298,5 @@ func TestBenchOnTheSmokeWorkload(t *testing.T) {
 	check(t, expect(report.Receipts > 0 && report.Honored+report.Broken >= report.Receipts,
 		"not every receipt has a verdict: %+v", report))
 	check(t, expect(len(report.Faults) == 2 && report.LeaderChanges > 0, "the faults did not strike: %+v", report))
-	check(t, expect(report.Broken > 0 && report.Paid != "0", "the lag broke nothing, or nothing was paid: %+v", report))
+	check(t, expect(report.Broken == 0 && report.Paid == "0", "a lag of seconds broke a promise: %+v", report))
 }

@@ -79,21 +79,32 @@ func (g *gateway) awaitAccepting(t *testing.T, chain int, want bool) {
 	})
 }
 
-// TestALagBreaksABundleAndItIsPaidOnce makes one of a bundle's two legs miss its block. The whole penalty is paid once,
-// even if the holder also claims it (G2), and the sender is refused on that chain until the miss is final (G13).
-func TestALagBreaksABundleAndItIsPaidOnce(t *testing.T) {
+// TestAShortLagDelaysAReceiptAndItsBlock delays a leg until after its block is due. Its receipt waits for the leg (G22),
+// and so does the block. The sender is refused on that chain until the block is final (G13).
+func TestAShortLagDelaysAReceiptAndItsBlock(t *testing.T) {
 	t.Parallel()
 	network := harness.Start(t, devnet.Options{Genesis: func(g *genesis.Genesis) { g.GraceBlocks = longGrace }})
 	g := connect(t, network.Gateway(0))
 	a := g.newAccount()
-	// Settlement is paused so that the miss does not become final yet.
+	// Settlement is paused so that the block does not become final yet.
 	_, resume := inject(t, network, devnet.Fault{Do: "pause", Target: "settlement"})
-	r, heal := promiseAsQuayLags(t, network, g, bundle(a.nextTx(ferrow), a.peekTx(quay)))
+	lagged := bundle(a.nextTx(ferrow), a.nextTx(quay))
+	heal := admitAsQuayLags(t, network, g, lagged)
+	heal()
+	next := bundle(a.nextTx(quay))
+	g.refuses(t, next, -32003, "sender_recovering")
+	resume()
+	g.checkHonored(t, g.promise(t, lagged), g.awaitAnswer(t, next, noRefusal))
+}
 
-	harness.Eventually(t, "the promised block of Quay seals", func() error {
-		sealed := lastSealed(t, network, quay)
-		return expect(sealed >= r.Promise.Legs[1].BlockNumber, "the last block is %d", sealed)
-	})
+// TestALagBreaksABundleAndItIsPaidOnce makes one of a bundle's two legs miss its block. The whole penalty is paid once,
+// even if the holder also claims it (G2).
+func TestALagBreaksABundleAndItIsPaidOnce(t *testing.T) {
+	t.Parallel()
+	network := harness.Start(t, devnet.Options{Genesis: func(g *genesis.Genesis) { g.GraceBlocks = 12 }})
+	g := connect(t, network.Gateway(0))
+	a := g.newAccount()
+	r, heal := promiseAsQuayLags(t, network, g, bundle(a.nextTx(ferrow), a.peekTx(quay)))
 	g.awaitAccepting(t, quay, false)
 	answers, err := g.post(bundle(g.newAccount().nextTx(quay)))
 	check(t, err)
@@ -102,8 +113,6 @@ func TestALagBreaksABundleAndItIsPaidOnce(t *testing.T) {
 
 	heal()
 	afresh := bundle(a.nextTx(quay))
-	g.refuses(t, afresh, -32003, "sender_recovering")
-	resume()
 	equal(t, "whether the leg on Ferrow was included", g.isIncluded(t, r.Promise.Legs[0]), true)
 	equal(t, "whether the leg on Quay was included", g.isIncluded(t, r.Promise.Legs[1]), false)
 	v := g.awaitVerdict(t, r)
@@ -116,21 +125,34 @@ func TestALagBreaksABundleAndItIsPaidOnce(t *testing.T) {
 	g.awaitCollateral(t, new(big.Int).Sub(ether(1_000_000), r.Promise.Penalty.ToBig()))
 }
 
-// promiseAsQuayLags makes Quay lag by 60 s, and gets a promise for the request before the sequencers detect the lag. A
-// leg of that promise on Quay therefore arrives too late for its block. If the request is refused, promiseAsQuayLags
-// ends the lag and tries again. The caller ends the lag with heal.
-func promiseAsQuayLags(
-	t *testing.T, network *harness.Network, g *gateway, r request,
-) (receipt *promise.Receipt, heal func()) {
+// admitAsQuayLags makes Quay lag by 60 s, and has the request admitted before the sequencers detect the lag. Quay lacks
+// the leg, so no receipt is given. If the request is refused, admitAsQuayLags ends the lag and tries again. The caller ends
+// the lag with heal.
+func admitAsQuayLags(t *testing.T, network *harness.Network, g *gateway, r request) (heal func()) {
 	harness.Eventually(t, "a request is quicker than the lag's detection", func() error {
 		g.awaitAccepting(t, quay, true)
 		_, heal = inject(t, network, devnet.Fault{Do: "lag", Target: "quay", Ms: 60_000})
 		answers, err := g.post(r)
 		check(t, err)
-		if receipt = answers[0].Result; receipt == nil {
+		check(t, expect(answers[0].Result == nil, "a receipt was given while Quay lacked its leg"))
+		isAdmitted := answers[0].reason() == "outcome_unknown"
+		if !isAdmitted {
 			heal()
 		}
-		return expect(receipt != nil, "%w", answers[0].Error)
+		return expect(isAdmitted, "%w", answers[0].Error)
+	})
+	return heal
+}
+
+// promiseAsQuayLags is admitAsQuayLags, and returns the receipt once Quay has sealed the block without the second leg.
+func promiseAsQuayLags(
+	t *testing.T, network *harness.Network, g *gateway, r request,
+) (receipt *promise.Receipt, heal func()) {
+	heal = admitAsQuayLags(t, network, g, r)
+	receipt = g.awaitAnswer(t, r, noRefusal)
+	harness.Eventually(t, "the promised block of Quay seals", func() error {
+		sealed := lastSealed(t, network, quay)
+		return expect(sealed >= receipt.Promise.Legs[1].BlockNumber, "the last block is %d", sealed)
 	})
 	return receipt, heal
 }

@@ -88,6 +88,8 @@ A few terms recur:
   much, but existing networks have none.
 - [same-blocks.md](same-blocks.md): A node with a twin seals only blocks whose payments it knows, and waits out a split
   until just before the deadline.
+- [one-rule-for-sealing.md](one-rule-for-sealing.md): A chain seals what the decided log shows complete, and otherwise waits until
+  just before the deadline. Receipts wait for an fsync at their chains. Early permits are gone.
 - [standbys.md](standbys.md): Both nodes of a chain seal, with no election. Gateways hold requests while a lone one restarts.
 - [eras.md](eras.md): Settlement issues the sequencers' eras, and an override starts an empty log.
 - [one-bad-chain.md](one-bad-chain.md): Restarted sequencers with intact anchors do without silent chains, and believe a

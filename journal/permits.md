@@ -3,7 +3,8 @@
 We had turned down three remedies for promises that break at a failover, each for its cost in speed. All three are now
 in, with a fourth for a follower that is behind. This file says what each closes, and why the rest cannot be closed.
 
-[absent-follower.md](absent-follower.md) later replaced the fourth.
+[absent-follower.md](absent-follower.md) later replaced the fourth, and [one-rule-for-sealing.md](one-rule-for-sealing.md) made the
+chains wait after all.
 
 ## What was built
 

@@ -2,7 +2,7 @@
 // it collects and spends the penalties of the promises that broke, and reconciles its accounts to the wei.
 //
 //	go run ./client/marketmaker http://127.0.0.1:8545 http://127.0.0.1:8546
-//	keelhaul fault --dir D lag quay --ms 3000 --for 4s      # in another terminal, to break a promise
+//	keelhaul fault --dir D pause quay --for 35s             # in another terminal, to break a promise
 package main
 
 import (

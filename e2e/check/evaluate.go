@@ -25,8 +25,6 @@ const (
 	afterOutageSeconds = 3
 	// outageGapMs bounds the bench's longest gap, whose start is not known. The longest outage lasts 5 s.
 	outageGapMs = (5 + afterOutageSeconds) * 1000
-	// lagPaymentMs is the longest wait from a lagging chain's seal to the payment for a missed leg (G26).
-	lagPaymentMs = 5000
 	// catchUpSeconds is the longest time from a sequencer's loading its log to its being trusted (G23).
 	catchUpSeconds = 6
 	// secondsBeforeFault is how far ahead a promise's block can be: three slots, and a second for the cut-off. A fault
@@ -104,7 +102,7 @@ var scheduleRules = []scheduleRule{
 	},
 	{text: "G18, G28 one loss breaks nothing, within 500 ms", only: []string{"single"}, check: oneLossIsHarmless},
 	{text: "G26 a chain's fault harms no other chain", only: []string{"combined"}, check: otherChainsAreUnharmed},
-	{text: "G26 a lag is paid within 5 s", only: []string{"combined"}, check: lagIsPaidSoon},
+	{text: "G26 a lag of seconds breaks nothing", only: []string{"combined"}, check: lagBreaksNothing},
 	{text: "G23 replicas catch up, sequencers within 6 s", check: replicasCatchUp},
 	{text: "G23 no node dies unless it is killed", check: noNodeDies},
 	{
@@ -259,16 +257,16 @@ func otherChainsAreUnharmed(e *evidence) (bool, string) {
 	return len(unexcused) == 0, figures
 }
 
-// lagIsPaidSoon requires that the workload's first fault, a lag, made some legs miss, and that all were paid in time.
-func lagIsPaidSoon(e *evidence) (bool, string) {
+// lagBreaksNothing requires that the workload's first fault, a lag far below the grace period, made no leg miss.
+func lagBreaksNothing(e *evidence) (bool, string) {
 	lag := e.workload.Faults[0]
-	var waits []float64
-	for _, m := range e.report.Misses {
+	var misses []miss
+	for _, m := range e.allMisses() {
 		if m.Chain == lag.Target && m.From < lag.At+lag.For {
-			waits = append(waits, m.PaidWithinMs)
+			misses = append(misses, m)
 		}
 	}
-	return len(waits) > 0 && slices.Max(waits) <= lagPaymentMs, fmt.Sprintf("%v ms", waits)
+	return len(misses) == 0, fmt.Sprintf("misses: %v", misses)
 }
 
 // replicasCatchUp requires that every sequencer and settlement member became trusted after each of its starts. Only the

@@ -74,7 +74,7 @@ func passingEvidence(t *testing.T, name string) *evidence {
 	}
 	switch name {
 	case "combined": // quay lags from 16.3 s to 24.3 s, and ferrow is down from 48 s to 51 s.
-		e.report.Misses = []miss{{"quay", 17, 18, 5000}, {"ferrow", 41, 42, 9000}, {"quay", 24.5, 25, 9000}}
+		e.report.Misses = []miss{{"ferrow", 41, 42, 9000}, {"quay", 24.5, 25, 9000}}
 		e.recorderMisses = []miss{{"ferrow", 51, 52, 0}}
 	case "outages":
 		e.report.LongestGapMs = 8000
@@ -175,7 +175,6 @@ var failingEdits = []ruleEdits{
 	}},
 	{"G26 a lag", "combined", []evidenceEdit{
 		addMiss(miss{"quay", 24, 25, 5001}),
-		{"the lag breaks nothing", func(e *evidence) { e.report.Misses = e.report.Misses[1:] }},
 	}},
 	{"G23 replicas catch up", "single", []evidenceEdit{
 		addToLog("sequencer-1", startLine(100, 7)+trustLine(106.1)),

@@ -22,7 +22,7 @@ type act []step
 // standbyChain gets a standby in the first of changeActs. No later fault of one of its nodes may break a promise.
 const standbyChain = "quay"
 
-// changeActs follow the upgrade. The lags are there to break promises, so that payouts never run dry. A rewind goes
+// changeActs follow the upgrade. The halt of holm breaks promises, whose penalties are then paid out. A rewind goes
 // back to the start of the load, and so to a disk of the old release, with the old list of replicas. Members and
 // oracles lose their disks early, while the record is still quick to fetch.
 var changeActs = []act{

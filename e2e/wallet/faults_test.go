@@ -69,10 +69,7 @@ func (u *user) call(result any, method string, params ...any) error {
 
 // trySend sends a legacy transfer of 1 wei with the user's data once, through eth_sendRawTransaction.
 func (u *user) trySend(nonce uint64) (hash common.Hash, err error) {
-	tx := types.MustSignNewTx(u.key, u.signer, &types.LegacyTx{
-		Nonce: nonce, To: &recipient, Value: big.NewInt(1), Data: u.data, Gas: ethtx.IntrinsicGas(u.data, false),
-		GasPrice: big.NewInt(1e9),
-	})
+	tx := u.sign(nonce)
 	raw, _ := tx.MarshalBinary()
 	err = u.call(&hash, "eth_sendRawTransaction", hexutil.Bytes(raw))
 	if errors.Is(err, refusal.AlreadyKnown) { // An earlier attempt, whose outcome was unknown, has the promise.
@@ -118,28 +115,33 @@ func (u *user) crash(network *harness.Network, fault string, want int) {
 	}
 }
 
+func shortGrace(g *genesis.Genesis) { g.GraceBlocks = 12 }
+
 // TestATransactionWhosePromiseBrokeIsPromisedAfresh lets a wallet's transaction miss its block. When the wallet sends
 // the same transaction again, it gets a new promise and is included (G43).
 func TestATransactionWhosePromiseBrokeIsPromisedAfresh(t *testing.T) {
 	t.Parallel()
-	network := harness.Start(t, devnet.Options{})
+	network := harness.Start(t, devnet.Options{Genesis: shortGrace})
 	c, err := client.Dial(t.Context(), network.Gateway(0))
 	must(t, err)
 	u := newUser(t, network)
 
-	var hash common.Hash
 	var heal func(context.Context) error
 	harness.Eventually(t, "a promise is made before the sequencers notice the lag", func() error {
 		_, heal, err = network.Inject(t.Context(), devnet.Fault{Do: "lag", Target: "ferrow", Ms: 60_000})
 		must(t, err)
-		hash, err = u.trySend(0)
-		if err != nil {
-			must(t, heal(t.Context()))
+		if _, err = u.trySend(0); errors.Is(err, refusal.OutcomeUnknown) { // Ferrow lacks the leg.
+			return nil
 		}
+		must(t, heal(t.Context()))
+		return fmt.Errorf("the answer is %v", err)
+	})
+	hash := u.sign(0).Hash()
+	var first *promise.Receipt
+	harness.Eventually(t, "the receipt is given at its deadline", func() error {
+		first, err = c.GetReceipt(t.Context(), promise.RequestID([]common.Hash{hash}, common.Hash{}))
 		return err
 	})
-	first, err := c.GetReceipt(t.Context(), promise.RequestID([]common.Hash{hash}, common.Hash{}))
-	must(t, err)
 	if verdict, err := c.WaitVerdict(t.Context(), first); err != nil || verdict.Status != client.Broken {
 		t.Fatalf("the verdict is %+v: %v", verdict, err)
 	}
@@ -228,4 +230,11 @@ func TestTheExampleClaimsEveryHiddenPromise(t *testing.T) {
 	if out := run(t, example, network.Gateway(0)); !strings.Contains(out, "all 100 were judged") {
 		t.Error(out)
 	}
+}
+
+func (u *user) sign(nonce uint64) *types.Transaction {
+	return types.MustSignNewTx(u.key, u.signer, &types.LegacyTx{
+		Nonce: nonce, To: &recipient, Value: big.NewInt(1), Data: u.data, Gas: ethtx.IntrinsicGas(u.data, false),
+		GasPrice: big.NewInt(1e9),
+	})
 }

@@ -14,13 +14,13 @@ import (
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
 
-// TestAMarketMakerIsPaidAndReconcilesThroughAFailover runs client/marketmaker, kills the leader, and makes Quay lag
+// TestAMarketMakerIsPaidAndReconcilesThroughAFailover runs client/marketmaker, kills the leader, and halts Quay
 // (G1, G48, G49).
 func TestAMarketMakerIsPaidAndReconcilesThroughAFailover(t *testing.T) {
 	t.Parallel()
 	binary := filepath.Join(t.TempDir(), "marketmaker")
 	run(t, "go", "build", "-o", binary, "./client/marketmaker")
-	network := harness.Start(t, devnet.Options{})
+	network := harness.Start(t, devnet.Options{Genesis: shortGrace})
 	log, err := os.Create(binary + ".log")
 	must(t, err)
 	defer log.Close()
@@ -48,12 +48,12 @@ func TestAMarketMakerIsPaidAndReconcilesThroughAFailover(t *testing.T) {
 	must(t, err)
 	harness.Eventually(t, "a swap of the next leader is honored", func() error { return printed(2, honored) })
 	must(t, restart(ctx))
-	harness.Eventually(t, "a lag breaks a swap", func() error {
-		_, undo, err := network.Inject(ctx, devnet.Fault{Do: "lag", Target: "quay", Ms: 3000})
+	harness.Eventually(t, "a halt breaks a swap", func() error {
+		_, undo, err := network.Inject(ctx, devnet.Fault{Do: "pause", Target: "quay"})
 		must(t, err)
-		time.Sleep(4 * time.Second)
+		time.Sleep(16 * time.Second)
 		must(t, undo(ctx))
-		for range 50 { // Quay must open again before another lag can catch a swap.
+		for range 50 { // Quay must open again before another halt can catch a swap.
 			if printed(1, "is broken") != nil {
 				time.Sleep(100 * time.Millisecond)
 			}

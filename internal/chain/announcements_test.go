@@ -35,7 +35,7 @@ func (r *rig) postAll() (blocks []protocol.Header) {
 
 func TestALoneNodeWithoutWhichSettlementGoesOnPaysNoFormerRecipient(t *testing.T) {
 	r := newAnnouncedRig(t)
-	r.deliver("a", &protocol.Ping{SettlementHeight: 1})
+	r.deliver("a", &protocol.Ping{SettlementHeight: 1, Closed: 3})
 	r.legs(2, 0, alice.pay(0))
 	r.run(3 * slot)
 	want(t, "the last closed block", r.state.closed, 3)
@@ -48,8 +48,9 @@ func TestALoneNodeWithoutWhichSettlementGoesOnPaysNoFormerRecipient(t *testing.T
 func TestBlocksThatWereSealedWithoutNewsArePostedOnlyOnceConfirmed(t *testing.T) {
 	unchanged, changed := newAnnouncedRig(t), newAnnouncedRig(t)
 	for _, r := range []*rig{unchanged, changed} {
+		r.deliver("a", &protocol.Ping{Closed: 3})
 		r.run(3 * slot)
-		want(t, "the last block of a node that hears nobody", r.sealed(), 3)
+		want(t, "the last block of a node that hears no member", r.sealed(), 3)
 		want(t, "the blocks that it posts", len(r.postAll()), 1)
 	}
 	unchanged.runWithAnnouncements(statusInterval, 0)

@@ -3,7 +3,6 @@ package chain
 import (
 	"bufio"
 	"bytes"
-	"errors"
 	"fmt"
 	"math/big"
 	"reflect"
@@ -22,7 +21,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
 	"github.com/keelhaul/keelhaul/internal/testing/clocktest"
 	"github.com/keelhaul/keelhaul/internal/testing/fuzztest"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -251,29 +249,9 @@ func TestTheChainDoesNotSealRightAfterASuspensionOrAJumpOfItsClock(t *testing.T)
 	want(t, "sealed with legs on their way", r.sealed(), 0)
 }
 
-// A chain that is short of processor time reads a follower's Ping long before it has verified the leader's legs.
-func TestASealWaitsBrieflyForLegsThatHaveBeenAnnounced(t *testing.T) {
-	r := newReadyRig(t)
-	r.run(slot / 2)
-	r.pingAll(protocol.Cursor{Block: 1, Next: 1})
-	verified := r.beginVerifying(1, alice.pay(0))
-	r.run(slot)
-	want(t, "sealed without the announced leg", r.sealed(), 0)
-	r.deliver("a", verified)
-	r.run(tick)
-	want(t, "sealed once it has the leg", r.sealed(), 1)
-	wantHashes(t, r.state.block(1).Hashes, alice.pay(0))
-
-	r.pingAll(protocol.Cursor{Block: 2, Next: 1})
-	r.beginVerifying(2, alice.pay(1))
-	r.run(slot + slot/2)
-	want(t, "sealed although the next leg never came", r.sealed(), 3)
-	want(t, "ready", r.Ready(), true)
-}
-
 // The chain was up to date, or paused, until just before the seal. It has no leg in verification.
 func TestASealWaitsForAFirstLegThatIsOnlyAnnounced(t *testing.T) {
-	const beforeSeal = stalledStreamLimit / 2
+	const beforeSeal = 250 * time.Millisecond
 	for _, wasPaused := range []bool{false, true} {
 		r := newReadyRig(t)
 		announcedAt := genesisTime.Add(slot - beforeSeal)
@@ -308,43 +286,23 @@ func (r *rig) beginVerifying(block promise.BlockNumber, tx []byte) any {
 	return p.verifyIfNew(&protocol.Legs{After: r.state.Cursor(), Block: block, Txs: [][]byte{tx}})
 }
 
-// The followers announce legs, but do not hear the chain's pulls.
-func TestASealWaitsOnlyWhileLegsComeIn(t *testing.T) {
+// A chain that is short of processor time reads a follower's Pings long before it has verified the leader's legs.
+func TestAChainThatIsSecondsBehindWithItsLegsDropsNone(t *testing.T) {
 	r := newReadyRig(t)
-	r.deliver("a", r.beginVerifying(1, alice.pay(0)))
-	r.run(slot / 2)
-	r.pingAll(protocol.Cursor{Block: 1, Next: 2})
-	r.run(slot / 2)
-	want(t, "sealed on time", r.sealed(), 1)
-
-	r.pingAll(protocol.Cursor{Block: 2, Next: 100})
-	const pause = stalledStreamLimit / 2
-	for position := range promise.Position((slot + 2*pause) / pause) {
-		r.legs(2, position, bob.pay(uint64(position)))
-		r.run(pause)
-	}
-	want(t, "sealed while legs come in", r.sealed(), 1)
-	r.run(pause)
-	want(t, "sealed once they have stopped", r.sealed(), 2)
-}
-
-func TestAChainThatIsSecondsBehindWithItsLegsDropsThem(t *testing.T) {
-	r := newReadyRig(t)
-	r.pingAll(protocol.Cursor{Block: 1, Next: 1})
 	verified := r.beginVerifying(1, alice.pay(0))
-	r.run(2*slot + slot/2)
+	for range 10 {
+		r.pingAll(protocol.Cursor{Block: 1, Next: 1})
+		r.runWithSettlement(slot, protocol.Cursor{})
+	}
 	r.deliver("a", verified)
-	knownbug.Expect(t, 315, func() error {
-		if r.Counts.Late > 0 {
-			return errors.New("the chain has sealed the block without the leg that it was verifying")
-		}
-		return nil
-	})
+	r.run(tick)
+	wantHashes(t, r.state.block(1).Hashes, alice.pay(0))
 }
 
 func TestAnEarlierPauseDoesNotDelayTheSeal(t *testing.T) {
 	r := newReadyRig(t)
 	r.now = genesisTime.Add(slot / 2)
+	r.deliver("a", &protocol.Ping{Closed: 1})
 	r.run(slot / 2)
 	want(t, "sealed", r.sealed(), 1)
 }
@@ -373,11 +331,12 @@ func TestAfterALongStopEveryBlockIsSealedAndPosted(t *testing.T) {
 	const overdue = 10_000
 	r := newRig(t)
 	r.now = r.now.Add(overdue * slot)
-	r.run(2 * catchUpLimit)
+	r.run(2 * listeningTime)
 	want(t, "sealed before any settlement status", r.sealed(), 0)
 	r.settlementStatus(0, 0)
 	r.pingAll(protocol.Cursor{})
-	r.run(catchUpLimit + tick)
+	r.proveStatus()
+	r.run(tick)
 	_, posts := drain[protocol.PostBlocks](r)
 	want(t, "posts before the sync", len(posts), 0)
 	r.synced()
@@ -417,7 +376,7 @@ func TestAnEmptyDiskWaitsForAcceptedBlocksAndRebuilds(t *testing.T) {
 	r.now = earlier.now
 	r.pingAll(protocol.Cursor{})
 	r.settlementStatus(0, 1)
-	r.run(2 * catchUpLimit)
+	r.run(2 * listeningTime)
 	r.settlementStatusWithHash(1, first.hash, 2)
 	_, pongs := drain[protocol.Pong](r)
 	isServing := r.State() != nil || r.sealed() > 0 || len(pongs) > 0

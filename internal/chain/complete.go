@@ -13,17 +13,26 @@ import (
 
 // lastComplete returns the last block that the node knows to be complete.
 func (c *Chain) lastComplete() promise.BlockNumber {
-	cursor := c.state.Cursor()
-	complete := cursor.Block - 1
+	closed := c.closedByLog
 	for _, r := range c.sources.replicas {
-		closed := c.closedBy(r)
-		// After an override, the twin may have legs that no sequencer knows.
-		twinHasMore := c.twin.lastLeg.Compare(cursor) > 0 && c.twin.lastLeg.Block <= closed
-		if !c.isAhead(r) && !twinHasMore {
-			complete = max(complete, closed)
+		if !c.isAhead(r) {
+			closed = max(closed, c.closedBy(r))
 		}
 	}
-	return complete
+	left := c.state.Cursor().Block - 1 // The stream of legs never returns to a block.
+	if c.twinHasMore() && c.twin.lastLeg.Block <= closed {
+		return left // After an override, the twin may have legs that no sequencer knows.
+	}
+	return max(left, closed)
+}
+
+// noteClosed raises closedByLog, which thus outlasts the sequencers that have shown it.
+func (c *Chain) noteClosed() {
+	for _, r := range c.sources.replicas {
+		if !c.isAhead(r) {
+			c.closedByLog = max(c.closedByLog, r.lastPing.Closed)
+		}
+	}
 }
 
 // closedBy returns the last block in which no leg can follow a replica's last Ping. After a long stop, Ping.Closed stays

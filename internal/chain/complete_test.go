@@ -43,25 +43,3 @@ func TestAfterAPauseADeposedLeaderAndALaggingFollowerEndNoWait(t *testing.T) {
 	r.run(tick)
 	wantHashes(t, r.state.head().Hashes, alice.pay(0))
 }
-
-func TestOnlyALeaderWithAMajorityEndsTheWaitForAFailover(t *testing.T) {
-	for name, c := range map[string]struct {
-		third protocol.Ping
-		seals bool
-	}{
-		"the third follows it":            {protocol.Ping{Term: 1}, true},
-		"the third has lost it too":       {protocol.Ping{Term: 1, Behind: true, FailingOver: true}, false},
-		"the third follows its successor": {protocol.Ping{Term: 2}, false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			r := newReadyRig(t)
-			for r.now.Before(genesisTime.Add(slot + time.Second)) {
-				r.deliver("a", &protocol.Ping{Term: 1, Leading: true})
-				r.deliver("b", &protocol.Ping{Term: c.third.Term, Behind: true, FailingOver: true})
-				r.deliver("c", &c.third)
-				r.run(25 * time.Millisecond)
-			}
-			want(t, "whether the block is sealed", r.sealed() == 1, c.seals)
-		})
-	}
-}

@@ -41,6 +41,7 @@ type finality struct {
 	// offered is the last block that the node or its twin is known to have posted to anyone. So it may be final.
 	offered   promise.BlockNumber
 	announced announcements
+	pace      settlementPace
 
 	attestation  *protocol.Attestation // the newest, or nil
 	heightOnDisk uint64                // a settlement height that the disk had noted when the chain started
@@ -143,7 +144,9 @@ func (c *Chain) onSettlementStatus(now time.Time, from string, status *protocol.
 	}
 	c.keepers.follow(status.Members)
 	f.oldSince = time.Time{}
-	c.noteTwinProgress(now, status)
+	c.twin.lastLeg = status.TwinLeg
+	due := s.genesis.BlockAt(s.chain, status.AskedAt(now).UnixMilli())
+	f.pace.note(now, dueMark{due, status.Height}, s.genesis.GraceBlocks)
 	f.announced.note(now, status, s.latestRules)
 	if status.Height > f.height {
 		f.behindSince = time.Time{}
@@ -212,7 +215,7 @@ func (c *Chain) stopAtFork(now time.Time) {
 // accepts no legs in such a phase, so markUnchecked also stops the stream of legs.
 func (c *Chain) markUnchecked(now time.Time, next phase) {
 	c.phase = next
-	c.caughtUp = false
+	c.caughtUp, c.closedByLog = false, 0
 	if ls := &c.sources; ls.source != nil {
 		c.stopStream(now, ls.source)
 		ls.source = nil

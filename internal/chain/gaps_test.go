@@ -11,11 +11,15 @@ import (
 
 // resumeAfter lets the chain go on after a pause, with sequencers that have closed the blocks up to closed.
 func (r *rig) resumeAfter(pause time.Duration, closed promise.BlockNumber) {
-	r.now = r.now.Add(pause - catchUpLimit)
-	for range catchUpLimit/tick + 50 {
+	r.now = r.now.Add(pause - listeningTime)
+	for range listeningTime/tick + 50 {
 		for _, name := range []string{"a", "b", "c"} {
-			r.deliver(name, &protocol.Ping{SentMs: uint64(r.now.UnixMilli()), Closed: closed})
+			r.deliver(name, &protocol.Ping{SentMs: uint64(r.now.UnixMilli()), Closed: max(closed, r.lastClosed())})
 		}
+		r.deliver("l1", &protocol.SettlementStatus{
+			AskedMs: uint64(r.now.UnixMilli()), ProvenMs: uint64(r.now.UnixMilli()), Release: r.finality.release,
+			Chains: []protocol.ChainFinality{{FinalHash: r.state.block(0).hash}},
+		})
 		r.run(tick)
 	}
 }

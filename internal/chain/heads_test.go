@@ -23,6 +23,7 @@ func TestLatestIsNeverOlderThanABlockThatMayBeFinal(t *testing.T) {
 			s.api.published = func() *progress { return new(s.progress()) }
 			filter := call[string](s, "eth_newBlockFilter")
 			s.legs(1, 0, alice.pay(0))
+			s.deliver("a", &protocol.Ping{Closed: 1})
 			s.run(slot)
 			s.synced()
 			want(t, "the latest block while no other was posted", call[hexutil.Uint64](s, "eth_blockNumber"), 0)

@@ -10,9 +10,9 @@ import (
 )
 
 // A receipt waits until its chains have acknowledged its legs (G22). An acknowledgement says that the chain has the legs
-// in memory, and will not seal without them. It says neither that they are valid nor that they are durable. So the
-// goroutine that reads the leader's connection can give it at once, while the legs gather in an inbox: verifying and
-// storing them is far cheaper for many together. No receipt then waits for a verification, a seal or a checkpoint.
+// on its disk (received.go), and will not seal without them. It does not say that they are valid. So the goroutine that
+// reads the leader's connection can give it, while the legs gather in an inbox: verifying and executing them is far
+// cheaper for many together. No receipt then waits for a verification, a seal or a checkpoint.
 
 const (
 	// gatherTime is how long acknowledged legs wait for more. Any other message ends the wait, so that a Ping measures
@@ -44,6 +44,9 @@ type inbox struct {
 // receive is given a peer's messages on the goroutine that has read them, and returns those that the event loop should
 // get now.
 func (p *process) receive(from string, messages []any) []any {
+	if !p.saveNewLegs(time.Now().UnixMilli(), messages) {
+		return nil
+	}
 	in, isKnown := p.inboxes.Load(from)
 	if !isKnown {
 		in, _ = p.inboxes.LoadOrStore(from, &inbox{process: p, from: from})
@@ -94,7 +97,6 @@ func (in *inbox) add(now time.Time, messages []any) (isTaken, isFull bool) {
 	isFirst := len(in.waiting) == 0
 	if isFirst {
 		in.batches++
-		in.verifying.Add(1)
 	}
 	in.waiting, in.bytes = append(in.waiting, messages...), in.bytes+bytes
 	if last != nil {
@@ -116,7 +118,7 @@ func (in *inbox) willAccept(now time.Time, legs *protocol.Legs) bool {
 	start := protocol.Cursor{Block: legs.Block, Next: legs.First}
 	isWhole := start == legs.After || (legs.Block > legs.After.Block && legs.First == 0)
 	leavesNoGap := chain.cursor.Compare(legs.After) >= 0 || in.end == legs.After
-	due := chain.genesis.BlockAt(chain.index, now.Add(pauseThreshold).UnixMilli())
+	due := chain.genesis.BlockAt(chain.index, now.UnixMilli())
 	isOpen := due < legs.Block && legs.Block <= due+protocol.MaxInclusions/2
 	return legs.Leading && chain.isSealing && isWhole && leavesNoGap && isOpen
 }
@@ -140,7 +142,6 @@ func (in *inbox) handle(now time.Time, batch []any, end protocol.Cursor) {
 	for _, message := range batch {
 		in.Receive(now, in.from, message)
 	}
-	in.verifying.Add(-1)
 	cursor := in.state.Cursor()
 	if cursor == end {
 		in.sources.hasNewLegs = false

@@ -23,6 +23,7 @@ func testInbox(t *testing.T, test func(*testing.T, *inboxRig)) {
 		time.Sleep(time.Until(r.now))
 		r.process = &process{Chain: r.Chain, rules: r.state.rules(), onLoop: func(f func(time.Time)) { r.events <- f }}
 		r.process.network = &config.Network{Genesis: r.genesis}
+		r.process.saveLegs = func([]*protocol.Legs) bool { return true }
 		r.process.publish()
 		test(t, r)
 		r.runLoop()
@@ -54,6 +55,7 @@ func TestAcknowledgedLegsHoldBackTheSealAndAreWitnessed(t *testing.T) {
 	testInbox(t, func(t *testing.T, r *inboxRig) {
 		want(t, "acknowledged", r.read(1, 0) && r.read(1, 1), true)
 		want(t, "the highest sequence number", r.testify().Sequence, 2)
+		r.deliver("b", &protocol.Ping{CommitCursor: protocol.Cursor{Block: 1, Next: 2}, Closed: 1})
 		r.run(slot + 10*tick)
 		want(t, "the last sealed block", r.state.head().Header.Number, 0)
 		r.runLoop()
@@ -67,9 +69,13 @@ func TestLegsThatTheChainMayDropAreNotAcknowledgedAtOnce(t *testing.T) {
 		"after a gap":         func(r *inboxRig) bool { return r.read(1, 1) || r.read(1, 2) },
 		"after a later gap":   func(r *inboxRig) bool { return !r.read(1, 0) || r.read(1, 2) || r.read(1, 3) },
 		"for a distant block": func(r *inboxRig) bool { return r.read(1+protocol.MaxInclusions, 0) },
-		"just before the seal": func(r *inboxRig) bool {
-			time.Sleep(slot - pauseThreshold)
+		"once the seal is due": func(r *inboxRig) bool {
+			time.Sleep(slot)
 			return r.read(1, 0)
+		},
+		"if the disk fails": func(r *inboxRig) bool {
+			r.process.saveLegs = func([]*protocol.Legs) bool { return false }
+			return r.read(1, 0) || len(r.events) > 0
 		},
 		"during a rebuild": func(r *inboxRig) bool {
 			r.phase = rebuilding

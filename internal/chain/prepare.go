@@ -60,6 +60,5 @@ func (p *process) verifyIfNew(message any) any {
 	if !isLegs || p.published.Load().cursor.Compare(legs.End()) >= 0 {
 		return message
 	}
-	p.verifying.Add(1)
 	return &VerifiedLegs{legs, verify(legs.Txs, legs.Hints, p.rules)}
 }

@@ -2,12 +2,10 @@ package chain
 
 import (
 	"bytes"
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -20,12 +18,12 @@ func newRestartedRig(t *testing.T) *rig {
 }
 
 func TestARestartedChainFetchesItsLostLegsBeforeItSeals(t *testing.T) {
-	const lost = 6 // The lost legs take three times catchUpLimit to arrive.
+	const lost = 6 // The lost legs take three times listeningTime to arrive.
 	r := newRestartedRig(t)
 	var txs [][]byte
 	for position := range promise.Position(lost) {
 		r.pingAll(protocol.Cursor{Block: 1, Next: lost})
-		r.run(catchUpLimit / 2)
+		r.run(listeningTime / 2)
 		txs = append(txs, alice.pay(uint64(position)))
 		r.legs(1, position, txs[position])
 	}
@@ -35,34 +33,26 @@ func TestARestartedChainFetchesItsLostLegsBeforeItSeals(t *testing.T) {
 }
 
 func TestASourceThatTricklesCannotHaltARestartedChain(t *testing.T) {
-	const gap = 250 * time.Millisecond
-	paused := newReadyRig(t)
-	paused.now = paused.now.Add(slot + tick)
-	for r, limit := range map[*rig]time.Duration{newRestartedRig(t): restartWait, paused: refetchLimit} {
-		for position := range promise.Position(limit / gap) {
-			want(t, "sealed before the limit", r.sealed(), 0)
-			r.pingAll(protocol.Cursor{Block: 1, Next: 1000})
-			r.legs(1, position, alice.pay(uint64(position)))
-			r.run(gap)
-		}
-		r.run(tick)
-		due := promise.BlockNumber(1 + limit/slot)
-		want(t, "sealed at the limit", r.sealed(), due)
-		r.run(slot)
-		want(t, "sealed on time from then on", r.sealed(), due+1)
+	r := newRestartedRig(t)
+	for position := range promise.Position(27) {
+		want(t, "sealed while the deadline is far", r.sealed(), 0)
+		r.pingAll(protocol.Cursor{Block: 1, Next: 1000})
+		r.deliver("b", &protocol.Legs{Block: 1, First: position, Deadline: heldDeadline, Txs: [][]byte{alice.pay(uint64(position))}})
+		r.runWithSettlement(time.Second, protocol.Cursor{})
 	}
+	want(t, "sealed before the deadline", r.sealed() > 0, true)
 }
 
 // sealsLostLeg lets the sequencers stay silent for some time after the start of a chain that has lost a leg, and
 // reports whether the leg is in its block all the same.
 func sealsLostLeg(t *testing.T, silence time.Duration) bool {
 	r := newRestartedRig(t)
-	r.ping("c", protocol.Cursor{}) // One sequencer is behind, and knows nothing of the leg.
+	r.deliver("c", &protocol.Ping{}) // One sequencer is behind, and knows nothing of the leg.
 	r.run(silence)
 	r.pingAll(protocol.Cursor{Block: 1, Next: 1})
 	r.run(tick)
 	r.legs(1, 0, alice.pay(0))
-	r.run(catchUpLimit)
+	r.run(listeningTime)
 	return len(r.state.block(1).Hashes) == 1
 }
 
@@ -96,12 +86,12 @@ func newRigThatHoldsALeg(t *testing.T, overdue time.Duration) *rig {
 
 func TestARestartedChainWithoutSequencersSealsOnlyAsFarAsItHoldsLegs(t *testing.T) {
 	r := newRigThatHoldsALeg(t, tick)
-	r.run(time.Minute)
+	r.runWithSettlement(30*time.Second, protocol.Cursor{})
 	want(t, "sealed", r.sealed(), 1)
 	r.pingAll(protocol.Cursor{Block: 2, Next: 1})
 	r.run(tick)
 	r.legs(2, 0, alice.pay(1))
-	r.run(catchUpLimit)
+	r.run(listeningTime)
 	wantHashes(t, r.state.block(1).Hashes, alice.pay(0))
 	wantHashes(t, r.state.block(2).Hashes, alice.pay(1))
 }
@@ -115,40 +105,29 @@ func TestARestartedChainThatReachesOneSequencerGoesOnSealing(t *testing.T) {
 	want(t, "ready", r.Ready(), true)
 }
 
-// The chain cannot know that the block had a second leg, and seals it in time for the first.
 func TestABlockThatLostSomeOfItsLegsWaitsForTheSequencers(t *testing.T) {
 	r := newRigThatHoldsALeg(t, tick)
-	r.run(restartWait + time.Second)
+	r.runWithSettlement(25*time.Second, protocol.Cursor{})
 	r.pingAll(protocol.Cursor{Block: 1, Next: 2})
 	r.run(tick)
 	r.legs(1, 1, alice.pay(1))
-	r.run(catchUpLimit)
-	knownbug.Expect(t, 4, func() error {
-		if len(r.state.block(1).Hashes) < 2 {
-			return errors.New("the chain sealed without a leg that it had lost in a power cut")
-		}
-		return nil
-	})
+	r.run(listeningTime)
+	wantHashes(t, r.state.block(1).Hashes, alice.pay(0), alice.pay(1))
 }
 
 func TestARestartedChainDoesNotWaitUntilItsOwnLegsMissTheirDeadline(t *testing.T) {
 	for _, outage := range []time.Duration{0, 35 * time.Second} { // how long settlement was down too
 		for _, hearsAMinority := range []bool{false, true} {
 			r := newRigThatHoldsALeg(t, outage+18*time.Second)
-			r.run(catchUpLimit)
 			if hearsAMinority {
-				r.ping("a", protocol.Cursor{Block: 1, Next: 1})
+				r.deliver("a", &protocol.Ping{CommitCursor: protocol.Cursor{Block: 1, Next: 1}})
 			}
-			for blocksLeft := uint64(12); blocksLeft >= 10; blocksLeft-- {
+			for blocksLeft := uint64(12); blocksLeft >= mostSpareBlocks; blocksLeft-- {
 				want(t, "sealed early", r.sealed(), 0)
-				noneFinal := []protocol.ChainFinality{{FinalHash: r.state.block(0).hash}}
-				r.deliver("l1", &protocol.SettlementStatus{
-					Height: heldDeadline - blocksLeft, Chains: noneFinal, AskedMs: uint64(r.now.UnixMilli()),
-				})
-				r.run(tick)
+				r.statusAt(heldDeadline-blocksLeft, 0)
+				r.run(time.Second)
 			}
-			want(t, "sealed the leg's block", r.sealed() > 0, true)
-			want(t, "sealed later blocks", r.sealed() > 1, hearsAMinority)
+			want(t, "the last block", r.sealed(), 1)
 		}
 	}
 }
@@ -167,32 +146,43 @@ func TestARestartedChainDoesNotWaitOutTheLaterDeadlinesOfABlock(t *testing.T) {
 		r.now = r.now.Add(time.Duration(height) * time.Second)
 		noneFinal := []protocol.ChainFinality{{FinalHash: r.state.block(0).hash}}
 		r.deliver("l1", &protocol.SettlementStatus{Height: height, Chains: noneFinal, AskedMs: uint64(r.now.UnixMilli())})
-		r.run(2 * catchUpLimit)
+		r.run(2 * listeningTime)
 		want(t, "sealed the block", r.sealed() > 0, seals)
 	}
 }
 
-func TestARestartedChainAllowsForTheBlocksThatItHasNotHeardOfYet(t *testing.T) {
-	r := newRigThatHoldsALeg(t, 17*time.Second)
+// statusAt delivers a status without a final block, which has been on its way for some time.
+func (r *rig) statusAt(height uint64, age time.Duration) {
 	noneFinal := []protocol.ChainFinality{{FinalHash: r.state.block(0).hash}}
-	asked := r.now
-	r.run(4 * time.Second)
-	r.deliver("l1", &protocol.SettlementStatus{
-		Height: heldDeadline - 13, Chains: noneFinal, AskedMs: uint64(asked.UnixMilli()),
-	})
-	r.run(tick)
+	r.deliver("l1", &protocol.SettlementStatus{Height: height, Chains: noneFinal, AskedMs: uint64(r.now.Add(-age).UnixMilli())})
+}
+
+func TestARestartedChainAllowsForTheBlocksThatItHasNotHeardOfYet(t *testing.T) {
+	r := newRigThatHoldsALeg(t, 5*time.Second)
+	r.run(12 * time.Second)
+	for range 2 {
+		r.statusAt(heldDeadline-13, 12*time.Second)
+		r.run(listeningTime)
+	}
 	want(t, "sealed the leg's block", r.sealed(), 1)
+}
+
+func TestAChainThatStartsJustBeforeADeadlineSealsAtOnce(t *testing.T) {
+	r := newRigThatHoldsALeg(t, 28*time.Second)
+	r.statusAt(heldDeadline-2, 0)
+	r.run(tick)
+	want(t, "the last block", r.sealed(), 1)
 }
 
 func TestAChainThatRestartsNearADeadlineStillWaitsForTheFirstPings(t *testing.T) {
 	r := newRigThatHoldsALeg(t, 21*time.Second)
 	noneFinal := []protocol.ChainFinality{{FinalHash: r.state.block(0).hash}}
 	r.deliver("l1", &protocol.SettlementStatus{Height: heldDeadline - 9, Chains: noneFinal})
-	r.run(catchUpLimit / 2)
+	r.run(listeningTime / 2)
 	r.pingAll(protocol.Cursor{Block: 1, Next: 2})
 	r.run(tick)
 	r.legs(1, 1, alice.pay(1))
-	r.run(catchUpLimit)
+	r.run(listeningTime)
 	wantHashes(t, r.state.block(1).Hashes, alice.pay(0), alice.pay(1))
 }
 
@@ -203,7 +193,7 @@ func TestARestartedChainWaitsForItsLostLegsHoweverLongSettlementWasDownToo(t *te
 		r.pingAll(protocol.Cursor{Block: 1, Next: 2})
 		r.run(tick)
 		r.legs(1, 1, alice.pay(1))
-		r.run(catchUpLimit)
+		r.run(listeningTime)
 		wantHashes(t, r.state.block(1).Hashes, alice.pay(0), alice.pay(1))
 	}
 }
@@ -212,7 +202,7 @@ func TestLegsForLaterBlocksDoNotProlongTheWaitOfARestartedChain(t *testing.T) {
 	r := newRestartedRig(t)
 	r.pingAll(protocol.Cursor{Block: 2, Next: 1000})
 	r.legs(2, 0, alice.pay(0))
-	r.run(catchUpLimit)
+	r.run(listeningTime)
 	want(t, "sealed", r.sealed(), 1)
 }
 
@@ -222,12 +212,12 @@ func TestARestartedChainDoesNotTrustSequencersThatHaveRestartedToo(t *testing.T)
 		for _, name := range []string{"a", "b", "c"} {
 			r.deliver(name, &protocol.Ping{SentMs: uint64(r.now.UnixMilli()), Behind: true})
 		}
-		r.run(catchUpLimit)
+		r.run(listeningTime)
 	}
 	r.pingAll(protocol.Cursor{Block: 1, Next: 1})
 	r.run(tick)
 	r.legs(1, 0, alice.pay(0))
-	r.run(catchUpLimit)
+	r.run(listeningTime)
 	wantHashes(t, r.state.block(1).Hashes, alice.pay(0))
 }
 

@@ -190,9 +190,10 @@ func (r *rig) run(d time.Duration) {
 	}
 }
 
-// seal runs until the next block is sealed, durable and copied.
+// seal takes the next block to be complete, and runs until it is sealed, durable and copied.
 func (r *rig) seal() *block {
 	for next := r.sealed() + 1; r.sealed() < next; {
+		r.closedByLog = max(r.closedByLog, next)
 		r.run(tick)
 	}
 	r.synced()

@@ -667,7 +667,7 @@ func TestARestartedChainDoesNotAnswerFromADeposedLeadersStatus(t *testing.T) {
 	s.api.chain = s.Chain
 	s.settlementStatus(0, 0)
 	s.ping("a", protocol.Cursor{})
-	s.run(catchUpLimit + tick)
+	s.run(listeningTime + tick)
 	want(t, "sealing", s.Ready(), true)
 	s.wantRefusal(refusal.Unavailable, "eth_blockNumber")
 	s.wantRefusal(refusal.Unavailable, "eth_getTransactionCount", alice.address, "finalized")

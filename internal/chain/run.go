@@ -48,7 +48,7 @@ func run(ctx context.Context, n *node.Node, client *geth.Client) error {
 	p.publish()
 	p.registerMetrics(n)
 	n.Status, n.Leaving = p.status, p.prepareToStop
-	p.onLoop, n.Prepare = n.Do, p.receive
+	p.onLoop, p.saveLegs, n.Prepare = n.Do, store.saveLegs, p.receive
 	n.FollowTopology(p.followTopology)
 	reads := &api{
 		rules:     p.rules,
@@ -87,6 +87,7 @@ type process struct {
 	inboxes   sync.Map              // the *inbox of each peer, by name
 	streaming atomic.Pointer[inbox] // the one that last got legs of the leader's stream
 	onLoop    func(func(now time.Time))
+	saveLegs  func([]*protocol.Legs) (ok bool)
 }
 
 // progress is what other goroutines may know about the chain, as of the event loop's last Flush.
@@ -120,6 +121,7 @@ func (c *Chain) progress() progress {
 func (p *process) Tick(now time.Time) {
 	p.Chain.Tick(now)
 	p.fetchIfTrailing(now)
+	p.disk.keptElsewhere.Store(uint64(p.lastKeptElsewhere()))
 	p.disk.attestation.newest.Store(p.finality.attestation)
 	p.disk.voucher.newest.Store(p.acknowledged.voucher())
 	if s := p.State(); s != nil {

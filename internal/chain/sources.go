@@ -17,6 +17,8 @@ const (
 	// silenceLimit is the time of four Pings. A replica stops counting as live once it has been silent for this much
 	// longer than another replica. silenceLimit is also how often an unwanted stream is told to stop.
 	silenceLimit = 100 * time.Millisecond
+	// pingLifetime is how long a replica counts as heard after its last Ping.
+	pingLifetime = 5 * time.Second
 	// rewindInterval is how often the leader may be asked to rewind its stream while another replica is the source.
 	rewindInterval = 500 * time.Millisecond
 
@@ -38,7 +40,6 @@ type legSources struct {
 	pulledAt       time.Time // when the source was last asked for legs
 	emptyPulls     int       // the pulls since a source last delivered, or since the chain was last up to date
 	behindSince    time.Time // since when the chain has been behind without getting a leg; zero if it is not behind
-	flowedAt       time.Time // when legs last arrived without a gap, or the chain was last up to date
 	replacedSlowAt time.Time // when a source was last replaced for being slow
 	leader         string    // Legs.Leader of the last new legs
 	hasNewLegs     bool      // legs have arrived since the last LegsAck
@@ -110,7 +111,7 @@ func (ls *legSources) suggestedTip(baseFee uint64) uint64 {
 // hearsCurrent reports whether some replica is current, and has pinged lately.
 func (ls *legSources) hearsCurrent(now time.Time) bool {
 	return slices.ContainsFunc(ls.replicas, func(r *replica) bool {
-		return r.isCurrent() && now.Sub(r.lastPingAt) <= refetchLimit
+		return r.isCurrent() && now.Sub(r.lastPingAt) <= pingLifetime
 	})
 }
 
@@ -139,7 +140,7 @@ func (c *Chain) onPing(now time.Time, r *replica, ping *protocol.Ping) {
 		f.behindSince = now
 	}
 	// The book has dropped the legs of final blocks, which a trailing node may lack.
-	if afterFinal := (protocol.Cursor{Block: ping.Final + 1}); c.hasTwin() && ping.CommitCursor.Compare(afterFinal) < 0 {
+	if afterFinal := (protocol.Cursor{Block: ping.Final + 1}); ping.CommitCursor.Compare(afterFinal) < 0 {
 		r.lastPing.CommitCursor = afterFinal
 	}
 	c.suggestedTip.Store(c.sources.suggestedTip(c.state.rules().BaseFee))
@@ -182,14 +183,10 @@ func (c *Chain) onLegs(now time.Time, r *replica, legs *VerifiedLegs) {
 		}
 		return
 	}
-	ls.flowedAt = now
 	if r == ls.source {
 		ls.emptyPulls = 0
 	}
-	// MaxInclusions, the most blocks of a chain that may have open promises, serves here as a generous limit on the
-	// distance from the current block. No honest promise is this far ahead. Accepting such a leg would close every
-	// earlier block to further legs.
-	if legs.Block > s.genesis.BlockAt(s.chain, now.UnixMilli())+protocol.MaxInclusions {
+	if isTooFarAhead(legs.Legs, s.genesis.BlockAt(s.chain, now.UnixMilli())) {
 		c.Counts.Rejected += uint64(len(legs.Txs))
 		return
 	}
@@ -221,7 +218,6 @@ func (c *Chain) chooseSource(now time.Time) {
 		// margin, and then endanger every later leg.
 		ls.behindSince = time.Time{}
 		ls.emptyPulls = 0
-		ls.flowedAt = now
 	} else if ls.behindSince.IsZero() {
 		ls.behindSince = now
 	}

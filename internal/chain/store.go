@@ -62,6 +62,9 @@ type diskStore struct {
 	ages        *blockAges // Only the goroutine that prunes uses it.
 	attestation *proofFile[protocol.Attestation]
 	voucher     *proofFile[protocol.Voucher]
+	received    *receivedLegs
+	// keptElsewhere is the last block whose legs received need not keep.
+	keptElsewhere atomic.Uint64
 
 	waiting atomic.Pointer[func()] // the callback for the next fsync
 	wake    chan struct{}          // wakes the goroutine that fsyncs
@@ -129,6 +132,13 @@ func openStore(n *node.Node, chain int) (*diskStore, *State, error) {
 	}
 	if err = d.blocks.Load(); err == nil {
 		err = d.shrink(options.SegmentBytes)
+	}
+	if err == nil {
+		d.received, err = openReceivedLegs(filepath.Join(n.DataDir, receivedDir), options, func(legs *protocol.Legs) {
+			if at := state.Cursor(); !state.needsRebuild && at.Compare(legs.After) >= 0 && at.Compare(legs.End()) < 0 {
+				state.acceptLegs(&VerifiedLegs{Legs: legs}, d, new(Counts))
+			}
+		})
 	}
 	if err != nil {
 		return nil, nil, errors.Join(err, d.close())
@@ -206,7 +216,9 @@ func (d *diskStore) start() (stop func() error) {
 	ticker := time.NewTicker(pruneInterval)
 	workers.Go(func() { d.failOnError(handleEach(ctx, d.wake, func(struct{}) error { return d.fsync() })) })
 	workers.Go(func() {
-		tick := func(time.Time) error { return errors.Join(d.saveProofs(false), d.indexAndPrune()) }
+		tick := func(time.Time) error {
+			return errors.Join(d.saveProofs(false), d.received.prune(promise.BlockNumber(d.keptElsewhere.Load())), d.indexAndPrune())
+		}
 		d.failOnError(handleEach(ctx, ticker.C, tick))
 	})
 	workers.Go(func() {
@@ -307,6 +319,11 @@ func (d *diskStore) failOnError(err error) (ok bool) {
 	return err == nil
 }
 
+// saveLegs stops the node if it cannot make the legs durable.
+func (d *diskStore) saveLegs(list []*protocol.Legs) (ok bool) {
+	return d.failOnError(d.received.save(list))
+}
+
 // Fail implements Store.
 func (d *diskStore) Fail(err error) { d.node.Fail(err) }
 
@@ -386,6 +403,9 @@ func (d *diskStore) writeCheckpoint(ctx context.Context, c *Checkpoint, bytesPer
 }
 
 // close closes the files.
-func (d *diskStore) close() error {
-	return errors.Join(d.blocks.Close(), d.history.pruned.log.Close(), d.history.prunedByTwin.log.Close())
+func (d *diskStore) close() (err error) {
+	if d.received != nil {
+		err = d.received.close()
+	}
+	return errors.Join(err, d.blocks.Close(), d.history.pruned.log.Close(), d.history.prunedByTwin.log.Close())
 }

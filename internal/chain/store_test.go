@@ -181,3 +181,19 @@ func TestTheHighestPromiseBeyondDamageIsRemembered(t *testing.T) {
 		want(t, "the highest sequence number", state.sequence, 100*finalBlocks)
 	}
 }
+
+func TestAcknowledgedLegsOutlastTheLossOfTheLogsUnsyncedEnd(t *testing.T) {
+	r, d := newPrunableStore(t)
+	next := protocol.Cursor{Block: finalBlocks + 1}
+	legs := &protocol.Legs{After: next, Block: next.Block, Deadline: 40, Txs: [][]byte{alice.pay(finalBlocks)}}
+	afterAGap := &protocol.Legs{After: protocol.Cursor{Block: next.Block, Next: 2}, Block: next.Block + 1, Txs: [][]byte{bob.pay(0)}}
+	want(t, "saved", d.saveLegs([]*protocol.Legs{legs, afterAGap}), true)
+	want(t, "error", errors.Join(d.received.prune(finalBlocks), d.close()), nil)
+
+	d, state, err := r.open(0)
+	want(t, "error", err, nil)
+	defer d.close()
+	want(t, "the cursor", state.Cursor(), legs.End())
+	want(t, "the deadline", state.unsealed[0].deadline, 40)
+	wantHashes(t, state.unsealed[0].Hashes, legs.Txs...)
+}

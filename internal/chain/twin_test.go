@@ -16,20 +16,16 @@ const standby = "ferrow.standby"
 func newTwinRig(t *testing.T) *rig {
 	r := newReadyRig(t)
 	r.findTwin(&config.Topology{Nodes: []config.Node{{Name: standby, Role: config.ChainRole}}}, "ferrow")
-	r.legs(1, 0, alice.pay(0))
+	r.deliver("b", &protocol.Legs{Block: 1, Deadline: heldDeadline, Txs: [][]byte{alice.pay(0)}})
 	return r
 }
 
 // runWithSettlement advances the clock while settlement makes blocks, and says how far the twin's legs go.
 func (r *rig) runWithSettlement(d time.Duration, twinLeg protocol.Cursor) {
-	r.runWithStatuses(d, twinLeg, false)
-}
-
-func (r *rig) runWithStatuses(d time.Duration, twinLeg protocol.Cursor, twinIsSilent bool) {
 	for end := r.now.Add(d); r.now.Before(end); r.run(statusInterval) {
 		r.deliver("l1", &protocol.SettlementStatus{
 			Height: uint64(r.now.Sub(genesisTime).Seconds()), AskedMs: uint64(r.now.UnixMilli()), TwinLeg: twinLeg,
-			Chains: []protocol.ChainFinality{{FinalHash: r.state.block(0).hash}}, TwinIsSilent: twinIsSilent,
+			Chains: []protocol.ChainFinality{{FinalHash: r.state.block(0).hash}},
 		})
 	}
 }
@@ -51,35 +47,21 @@ func TestATwinSealsOnTimeOnlyWhatIsComplete(t *testing.T) {
 
 func TestWithoutSequencersTheTwinWithMoreLegsSealsFirst(t *testing.T) {
 	ahead, behind := newTwinRig(t), newTwinRig(t)
-	ahead.runWithSettlement(slot+time.Second, protocol.Cursor{})
-	want(t, "the last block of the node that has more", ahead.sealed(), 1)
-
 	twinLeg := protocol.Cursor{Block: 1, Next: 2}
-	behind.runWithSettlement(slot+25*time.Second, twinLeg)
+	ahead.runWithSettlement(slot+27*time.Second, protocol.Cursor{})
+	behind.runWithSettlement(slot+27*time.Second, twinLeg)
+	want(t, "the last block of the node that has more", ahead.sealed(), 1)
 	want(t, "the last block of the node that has less", behind.sealed(), 0)
-	behind.runWithSettlement(2*time.Second, twinLeg)
-	want(t, "whether it has given up on its twin, well before the deadline", behind.sealed() > 0, true)
-}
-
-func TestANodeThatReachesOnlySettlementWaitsOutAPartition(t *testing.T) {
-	healed, lasting := newTwinRig(t), newTwinRig(t)
-	healed.runWithStatuses(slot+25*time.Second, protocol.Cursor{}, true)
-	want(t, "the last block while a missing leg could meet its deadline", healed.sealed(), 0)
-	healed.legs(1, 1, alice.pay(1))
-	healed.deliver("a", &protocol.Ping{CommitCursor: protocol.Cursor{Block: 1, Next: 2}, Closed: 1})
-	healed.run(tick)
-	wantHashes(t, healed.state.block(1).Hashes, alice.pay(0), alice.pay(1))
-
-	lasting.runWithStatuses(slot+27*time.Second, protocol.Cursor{}, true)
-	want(t, "whether it has given up, well before the deadline", lasting.sealed() > 0, true)
+	behind.runWithSettlement(time.Second, twinLeg)
+	want(t, "its last block once it has given up on its twin, before the deadline", behind.sealed(), 1)
 }
 
 func TestANodeHoldsBackNoLegBeyondItsDeadline(t *testing.T) {
 	r := newTwinRig(t)
 	r.state.unsealed[0].deadline = 25
-	r.runWithStatuses(20*time.Second, protocol.Cursor{}, true)
+	r.runWithSettlement(20*time.Second, protocol.Cursor{})
 	want(t, "the last block at height 20", r.sealed(), 0)
-	r.runWithStatuses(1500*time.Millisecond, protocol.Cursor{}, true)
+	r.runWithSettlement(1500*time.Millisecond, protocol.Cursor{})
 	want(t, "whether it has given up at height 21", r.sealed() > 0, true)
 }
 

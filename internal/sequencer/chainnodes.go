@@ -66,6 +66,35 @@ func (c *chainLink) ownStatus(now time.Time) protocol.ChainStatus {
 	return best
 }
 
+// received returns how far the chain has acknowledged legs. best is its bestStatus. Of two nodes, both must have the legs,
+// unless one is down or too far behind to get promises by itself.
+func (c *chainLink) received(now time.Time, best *protocol.ChainStatus, lagLimit time.Duration) protocol.Cursor {
+	cursor := acknowledged(best)
+	for _, n := range c.nodes {
+		cursor = later(cursor, n.acked)
+	}
+	for _, n := range c.nodes {
+		if own := n.ownStatus(now); len(c.nodes) > 1 && own.Known && !n.isGone() && own.DelayMs <= millis(lagLimit) {
+			cursor = earlier(cursor, later(n.acked, acknowledged(&own)))
+		}
+	}
+	return cursor
+}
+
+func later(a, b protocol.Cursor) protocol.Cursor {
+	if a.Compare(b) > 0 {
+		return a
+	}
+	return b
+}
+
+func earlier(a, b protocol.Cursor) protocol.Cursor {
+	if a.Compare(b) < 0 {
+		return a
+	}
+	return b
+}
+
 // A chainPeer is a node with its chain.
 type chainPeer struct {
 	chain int

@@ -109,3 +109,29 @@ func TestAnIdleLogClosesEachBlockOfAChainWithAStandbyBeforeItsSeal(t *testing.T)
 		}
 	}
 }
+
+func TestAReceiptWaitsForBothNodesOfItsChainWhileBothAreLive(t *testing.T) {
+	names := []string{"ferrow", "ferrow.standby"}
+	for first, second := range []int{1, 0} {
+		r := newRig(t)
+		r.chains.setNodes(&config.Topology{Nodes: []config.Node{{Name: names[1], Role: config.ChainRole}}})
+		r.run(heartbeatInterval)
+		for _, name := range names {
+			r.Receive(r.now, name, &protocol.Pong{ID: r.chains.link(name).nextPing - 1, ChainMs: uint64(r.now.UnixMilli())})
+		}
+		expectWait := func(when string, next promise.Position, want bool) {
+			t.Helper()
+			clear(r.outbox.deliveries)
+			if waits := r.outbox.awaits(awaitedLegs{end: protocol.Cursor{Block: 9, Next: next}}); waits != want {
+				t.Errorf("%s, the receipt waits: %t", when, waits)
+			}
+		}
+		r.Receive(r.now, names[first], &protocol.LegsAck{Cursor: protocol.Cursor{Block: 9, Next: 2}})
+		expectWait("while one node has the leg", 1, true)
+		r.Receive(r.now, names[second], &protocol.LegsAck{Cursor: protocol.Cursor{Block: 9, Next: 1}})
+		expectWait("once both have it", 1, false)
+		expectWait("while one lacks the next leg", 2, true)
+		r.run(r.network.Tuning.LagLimit + 3*heartbeatInterval)
+		expectWait("once that node has fallen silent", 2, false)
+	}
+}

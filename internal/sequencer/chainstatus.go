@@ -84,7 +84,7 @@ func (cm *chainMonitor) allKnown(except admission.ChainSet) bool {
 // A chainLink holds what one replica knows of a chain.
 type chainLink struct {
 	name    string
-	ack     protocol.Cursor // the furthest that a node has reported in a LegsAck
+	ack     protocol.Cursor // the furthest that every node has reported in a LegsAck
 	nodes   []*nodeLink     // the chain's own node, and then its standby if it has one
 	reports []report        // the newest report of each peer
 }
@@ -92,7 +92,8 @@ type chainLink struct {
 // A nodeLink holds what one replica knows of one of a chain's nodes.
 type nodeLink struct {
 	name   string
-	stream legStream // Only legStreams uses it.
+	stream legStream       // Only legStreams uses it.
+	acked  protocol.Cursor // the furthest that the node has reported in a LegsAck
 
 	nextPing   uint64         // the ID of the next ping
 	unanswered []ping         // the pings with the IDs just before nextPing, oldest first
@@ -158,7 +159,6 @@ func (cm *chainMonitor) ping(leading bool, settlementHeight uint64, openSlot fun
 			Final:             cm.keeper.book.Final(i),
 			Closed:            max(cm.keeper.book.FirstOpen(i), 1) - 1,
 			Leading:           leading,
-			Term:              cm.Replica.Term(),
 			SuggestedGasPrice: openSlot(i).SuggestedGasPrice,
 			Skipped:           max(cm.keeper.book.Fence, 1) - 1,
 			Behind:            cm.keeper.mayLackSignedLegs(),
@@ -254,10 +254,13 @@ func isPlausible(m *protocol.Pong) bool {
 	return len(m.Held) <= 2*protocol.MaxInclusions && m.ChainMs < maxMs && max(m.Sealed, m.Forgotten) < maxBlock
 }
 
-func (c *chainLink) handleAck(m *protocol.LegsAck) {
-	if m.Cursor.Compare(c.ack) > 0 {
-		c.ack = m.Cursor
+func (c *chainPeer) handleAck(m *protocol.LegsAck) {
+	c.acked = later(c.acked, m.Cursor)
+	byAll := c.acked
+	for _, n := range c.nodes {
+		byAll = earlier(byAll, n.acked)
 	}
+	c.ack = later(c.ack, byAll)
 }
 
 // handleDisconnect notes that the chain's connection has closed.

@@ -265,7 +265,7 @@ func (c *cluster) deliver(sent envelope) {
 		c.heldLegs = append(c.heldLegs, protocol.Cursor{Block: m.Block, Next: m.First + promise.Position(len(m.Txs))})
 	case *protocol.Ping:
 		chain := g.ChainByName(sent.to)
-		pong := &protocol.Pong{ID: m.ID, ChainMs: uint64(nowMs), Sealed: g.BlockAt(chain, nowMs), Intent: protocol.Staying}
+		pong := &protocol.Pong{ID: m.ID, ChainMs: uint64(nowMs), Sealed: min(g.BlockAt(chain, nowMs), m.Closed), Intent: protocol.Staying}
 		if chain == 0 {
 			pong.Held = slices.Clone(c.heldLegs)
 		}

@@ -80,9 +80,6 @@ func (d *decider) decide() {
 	if !d.opened {
 		d.openTerm()
 	}
-	if d.proposer.commitIsSlow() {
-		defer d.permits.giveBackEarly() // The committed entries may still use theirs.
-	}
 	for budget := decidedBytesPerFlush; len(d.keeper.held) > 0; {
 		next := d.keeper.held[0]
 		if next.at.Index > d.confirmed {
@@ -127,7 +124,7 @@ func (d *decider) confirmNext() {
 		d.proposer.allowForLinks()
 		d.placeAnew()
 	default:
-		if d.permits.useEarly(source.at.Index); !d.permits.cover(source.at.Index) {
+		if !d.permits.cover(source.at.Index) {
 			d.permits.askFor(d.lastOnTime())
 		}
 		if d.permits.cover(source.at.Index) {

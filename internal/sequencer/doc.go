@@ -19,7 +19,7 @@
 //  2. Replicate (package raftlog). The entry is committed once a majority of the replicas has fsynced it.
 //     Meanwhile the leader checks the frames' senders (checks.go).
 //  3. Decide (decide.go). The leader checks that the commit was not too late for the entry's block windows, and gets
-//     a permit from a majority (permits.go, earlypermits.go). Then every replica's book turns each request into a
+//     a permit from a majority (permits.go). Then every replica's book turns each request into a
 //     promise or a refusal (bookkeeper.go).
 //  4. Deliver (delivery.go). The leader sends the legs of the new promises to their chains, which acknowledge them.
 //  5. Sign (sign.go, answers.go, replies.go). While the legs travel, the leader signs one batch for each frame, off

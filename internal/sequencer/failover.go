@@ -5,12 +5,8 @@ import "time"
 // longestFailover is the time that G17 allows for a failover.
 const longestFailover = 3 * time.Second
 
-// A failoverWatch tells whether the chains should hold back their seals for a failover.
-//
-// A successor must keep the blocks of the last entries that its predecessor may have decided, and can deliver their legs
-// only after a commit of its own. A block's cut-off leaves time for that if the other replicas are near and up to date.
-// If one of them must first catch up, or is slow or distant, the chains wait. So the rare slow failover delays a seal,
-// and no block has to close early in case one comes. See journal/absent-follower.md.
+// A failoverWatch tells a chain of release 4 when to hold back its seals for a failover. A later chain waits for the
+// decided log in any case, so this goes when protocol.OldestVersion passes 12.
 type failoverWatch struct {
 	since      time.Time // when the replica began to hold entries of a lost leader, or zero if it holds none
 	isUnderWay bool      // the value of protocol.Ping.FailingOver

@@ -67,12 +67,14 @@ func TestWhatADeadLeaderHadNoPermitForIsPlacedAnew(t *testing.T) {
 }
 
 // The two that restart have forgotten their permits. For all that the third knows, they decided the entry without it.
-func TestTheDeathOfTheLeaderAndAFollowerBreaksPromisesInFlight(t *testing.T) {
+// So the request keeps its block, which no Ping may call closed before it has announced the leg.
+func TestTheDeathOfTheLeaderAndAFollowerKeepsTheBlocksOfPromisesInFlight(t *testing.T) {
 	c := newCluster(t)
 	leader, follower := c.leader(), c.follower()
 	c.kill(follower)
 	leader.slow = true
 	open := c.propose()
+	c.expectNoClosingWithoutALeg(open)
 	c.run(20 * clusterStep)
 	c.kill(leader)
 	c.runUntil(c.seal(open).Add(100 * time.Millisecond))
@@ -83,22 +85,21 @@ func TestTheDeathOfTheLeaderAndAFollowerBreaksPromisesInFlight(t *testing.T) {
 	if placed.Next != 1 {
 		t.Fatalf("the book ends at %+v, without the request", placed)
 	}
-	knownbug.Expect(t, 225, func() error {
-		if placed.Block == open {
-			return fmt.Errorf("the request got a promise for block %d, which had sealed", open)
+}
+
+// expectNoClosingWithoutALeg fails the test if a Ping would let the first chain seal a block without its first leg.
+func (c *cluster) expectNoClosingWithoutALeg(block promise.BlockNumber) {
+	c.loses = func(sent envelope) bool {
+		if ping, isPing := sent.message.(*protocol.Ping); isPing && sent.to == "ferrow" && ping.Closed >= block && ping.CommitCursor.Next == 0 {
+			c.t.Fatalf("%s lets the chain seal block %d without the leg", sent.from, block)
 		}
-		return nil
-	})
+		return false
+	}
 }
 
 func TestALeaderDecidesNothingWithoutAPermit(t *testing.T) {
 	c := newCluster(t)
-	c.loses = func(sent envelope) bool {
-		if m, isRaft := sent.message.(*protocol.Raft); isRaft {
-			m.PermitGiven = 0
-		}
-		return isA[*protocol.Permit](sent)
-	}
+	c.loses = isA[*protocol.Permit]
 	open := c.propose()
 	c.runUntil(c.seal(open))
 	if len(c.outputs) > 0 {
@@ -130,14 +131,15 @@ func TestAReplicaGivesNoPermitForATermThatItHasLeft(t *testing.T) {
 
 func TestTheLastPromiseOfALeaderOutlastsAnElectionOnSlowDisks(t *testing.T) {
 	c := newCluster(t)
-	c.network.Tuning.Cutoff = 500 * time.Millisecond // These chains do not hold back their seals for a failover.
 	c.runUntil(c.seal(2).Add(-330 * time.Millisecond))
 	open := c.propose()
+	c.expectNoClosingWithoutALeg(open)
 	c.killAfterDecision()
 	c.stalled = true
 	c.run(400 * time.Millisecond)
 	c.stalled = false
 	c.run(time.Second)
+	c.outputs = nil // The leg has left after its block was due, but before any Ping let the chain seal it.
 	c.expectLegsIn(open)
 }
 

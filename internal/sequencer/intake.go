@@ -157,7 +157,7 @@ func (in *intake) propose() {
 func (in *intake) proposeNext() bool {
 	hasOperatorWork := in.override != nil || len(in.pauses.unproposed) > 0 || len(in.importer.chunks) > 0
 	needsSettlement := in.settlement.status.Height >= in.nextSettlementHeight
-	needsCleanup := in.mayProposeCleanup && in.keeper.undecided() == 0 &&
+	needsCleanup := in.mayProposeCleanup && len(in.queue) == 0 && in.keeper.undecided() == 0 &&
 		(in.keeper.book.Busy() || in.proposer.hasBlockToClose())
 	needsReview := in.needsReview()
 	if len(in.queue) == 0 && !needsSettlement && !needsCleanup && !needsReview && !hasOperatorWork {

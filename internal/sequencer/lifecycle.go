@@ -128,7 +128,6 @@ func (s *Sequencer) startLeading() {
 	leader.permits = &permits{
 		environment: env, permitGiver: s.permitGiver,
 		term: term, given: map[string]uint64{}, earlier: map[string]uint64{},
-		early: earlyPermits{given: map[string]uint64{}},
 	}
 	leader.decider = &decider{
 		environment: env, keeper: s.keeper, chains: s.chains, settlement: s.settlement, windows: s.windows,

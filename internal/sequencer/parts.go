@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 	"github.com/keelhaul/keelhaul/promise"
@@ -18,17 +19,24 @@ import (
 // that name those chains, and another part follows as each chain catches up. The batch is signed only once.
 // A deferred receipt cannot be built from that part, which lacks the promise itself.
 //
-// A chain that is down, or over Tuning.LagLimit behind, gets no new promises, and its last ones are not held back.
+// A chain that is down, or over Tuning.LagLimit behind, gets no new promises. Its last receipts wait for as long as a
+// gateway does, and their clients are then told to ask again. Once a promise's deadline has passed, nothing can change
+// its verdict, and its receipt may leave in any case.
 
-// slowChainDelay is the delay above which a chain is slow.
-const slowChainDelay = 15 * time.Millisecond
+const (
+	// slowChainDelay is the delay above which a chain is slow.
+	slowChainDelay = 15 * time.Millisecond
+	// maxReceiptWait is how long a receipt waits for its chains.
+	maxReceiptWait = maxRepeatWait
+)
 
 // An outbox holds the decided replies until their chains have the legs.
 type outbox struct {
 	*environment
-	keeper *bookkeeper
-	eras   *eraView
-	chains *chainMonitor
+	keeper     *bookkeeper
+	eras       *eraView
+	chains     *chainMonitor
+	settlement *settlementView
 
 	replies    []*Reply // the replies of which nothing has left, oldest first
 	partlySent []*Reply // the replies whose receipts have left, except for those that name a slow chain
@@ -61,6 +69,8 @@ type awaitedLegs struct {
 	chain   int
 	chainID uint64
 	end     protocol.Cursor
+	// received is chainDelivery.received, as of the reply's last part.
+	received protocol.Cursor
 }
 
 func mayRepeat(d admission.Decision) bool { return d.Earlier != nil }
@@ -75,7 +85,7 @@ func (o *outbox) legsToAwait(awaitsAll bool) []awaitedLegs {
 	for chain := range links {
 		end := o.keeper.book.CommitCursor(chain)
 		if (awaitsAll || end != o.ends[chain]) && links[chain].ack.Compare(end) < 0 {
-			awaited = append(awaited, awaitedLegs{chain, chains[chain].ChainID, end})
+			awaited = append(awaited, awaitedLegs{chain: chain, chainID: chains[chain].ChainID, end: end})
 		}
 		o.ends[chain] = end
 	}
@@ -92,16 +102,12 @@ type chainDelivery struct {
 func (cm *chainMonitor) delivery(chain int) chainDelivery {
 	link := &cm.links[chain]
 	own, best := link.ownStatus(cm.now), link.bestStatus(cm.now)
+	afterFinal := protocol.Cursor{Block: cm.keeper.book.Final(chain) + 1}
 	return chainDelivery{
-		received:  acknowledged(&best),
+		received:  later(link.received(cm.now, &best, cm.network.Tuning.LagLimit), afterFinal),
 		isSlow:    !own.Known || own.DelayMs > millis(slowChainDelay),
 		isFailing: !best.Known || best.DelayMs > millis(cm.network.Tuning.LagLimit) || link.disconnected(),
 	}
-}
-
-// awaits reports whether receipts must still wait for the legs.
-func (d chainDelivery) awaits(legs awaitedLegs) bool {
-	return !d.isFailing && d.received.Compare(legs.end) < 0
 }
 
 // delivery returns chainMonitor.delivery, which is costly, and is therefore computed at most once in a release.
@@ -114,24 +120,29 @@ func (o *outbox) delivery(chain int) chainDelivery {
 	return delivery
 }
 
-// isEmpty reports whether every decided frame has been passed to the host in full.
-func (o *outbox) isEmpty() bool { return len(o.replies) == 0 && len(o.partlySent) == 0 }
+// isEmpty reports whether every decided frame has been passed to the host, except for the receipts that wait for a
+// failing chain. A successor can give those as well as this replica.
+func (o *outbox) isEmpty() bool {
+	return len(o.replies) == 0 && !slices.ContainsFunc(o.partlySent, func(reply *Reply) bool { return reply.wait == waitIsShort })
+}
 
 // release passes the replies whose legs have arrived to the host, which answers the gateways. Each gateway's
 // replies leave in order.
 func (o *outbox) release() {
-	if o.isEmpty() {
+	if len(o.replies)+len(o.partlySent) == 0 {
 		return
 	}
 	clear(o.deliveries)
 	for _, reply := range o.partlySent {
-		before := len(reply.awaited)
+		chains, wait := len(reply.awaited), reply.wait
 		o.updateAwaited(reply)
-		if len(reply.awaited) < before {
+		if len(reply.awaited) < chains || reply.wait > wait {
 			o.sendPart(reply)
 		}
 	}
-	o.partlySent = slices.DeleteFunc(o.partlySent, func(reply *Reply) bool { return len(reply.awaited) == 0 })
+	o.partlySent = slices.DeleteFunc(o.partlySent, func(reply *Reply) bool {
+		return len(reply.awaited) == 0 || reply.wait == waitIsOver || reply.rest.isSent.Load()
+	})
 
 	waiting := make([]string, 0, 8) // the gateways of which a reply stays
 	o.replies = slices.DeleteFunc(o.replies, func(reply *Reply) bool {
@@ -154,24 +165,46 @@ func (o *outbox) release() {
 
 // awaitsQuickChain reports whether a reply is likely to become whole so soon that it should not leave in parts.
 func (o *outbox) awaitsQuickChain(reply *Reply) bool {
-	isQuick := func(legs awaitedLegs) bool { return o.awaits(legs) && !o.delivery(legs.chain).isSlow }
+	isQuick := func(legs awaitedLegs) bool { return o.expectsSoon(legs) && !o.delivery(legs.chain).isSlow }
 	return slices.ContainsFunc(reply.awaited, isQuick) && elapsed(reply.times.decided, o.now) <= slowChainDelay
 }
 
 func (o *outbox) awaits(legs awaitedLegs) bool {
-	return o.chains.links[legs.chain].ack.Compare(legs.end) < 0 && o.delivery(legs.chain).awaits(legs)
+	return o.chains.links[legs.chain].ack.Compare(legs.end) < 0 && o.delivery(legs.chain).received.Compare(legs.end) < 0
 }
 
-// updateAwaited removes from reply.awaited the chains that have the legs, or are no longer waited for.
+// expectsSoon reports whether legs are awaited from a chain that is not failing.
+func (o *outbox) expectsSoon(legs awaitedLegs) bool {
+	return o.awaits(legs) && !o.delivery(legs.chain).isFailing
+}
+
+// A waitStage says how far a reply's wait for its chains has gone.
+type waitStage uint8
+
+const (
+	waitIsShort waitStage = iota
+	waitIsLong            // the awaited chains are failing, so the Repeats wait no more unless a receipt does
+	waitIsOver            // the receipts that still wait give way to outcome_unknown
+)
+
+// updateAwaited removes from reply.awaited the chains that have the legs, and advances reply.wait.
 func (o *outbox) updateAwaited(reply *Reply) {
-	isOverdue := elapsed(reply.times.decided, o.now) > o.network.Tuning.LagLimit
-	reply.awaited = slices.DeleteFunc(reply.awaited, func(legs awaitedLegs) bool { return isOverdue || !o.awaits(legs) })
+	reply.awaited = slices.DeleteFunc(reply.awaited, func(legs awaitedLegs) bool { return !o.awaits(legs) })
+	switch waited := elapsed(reply.times.decided, o.now); {
+	case waited > maxReceiptWait:
+		reply.wait = waitIsOver
+	case waited > o.network.Tuning.LagLimit || !slices.ContainsFunc(reply.awaited, o.expectsSoon):
+		reply.wait = waitIsLong
+	}
 }
 
 // sendPart gives the host a copy of a reply as it stands now, because the host reads it on another goroutine.
 func (o *outbox) sendPart(reply *Reply) {
 	part := *reply
-	part.awaited = slices.Clone(reply.awaited)
+	part.awaited, part.settlementHeight = slices.Clone(reply.awaited), o.settlement.height()
+	for i, legs := range part.awaited {
+		part.awaited[i].received = o.delivery(legs.chain).received
+	}
 	o.host.Reply(&part)
 	reply.isFollowUp = true
 }
@@ -183,35 +216,49 @@ type restOfAnswer struct {
 	answer   *protocol.Answer
 	repeats  *Repeats
 	err      error
+
+	isSent atomic.Bool // no later part has anything to add
 }
 
-// takePart returns the next answer, which defers the receipts that name an awaited chain, and keeps only the deferred
+// takePart returns the next answer, which defers the receipts that must still wait, and keeps only the deferred
 // outcomes. It returns nil in place of a late answer that would defer everything again.
-func (r *restOfAnswer) takePart(awaited []awaitedLegs) *protocol.Answer {
+func (r *restOfAnswer) takePart(reply *Reply) (answer *protocol.Answer, holdsReceipts bool) {
 	part := *r.answer
 	r.answer.Late = true
 	r.answer.Outcomes = nil
 	var scratch promise.Promise
 	for i, outcome := range part.Outcomes {
-		if outcome.Deferred || namesAwaitedChain(&outcome, awaited, &scratch) {
+		switch isHeld := reply.holdsBack(&outcome, &scratch); {
+		case isHeld && reply.wait == waitIsOver:
+			part.Outcomes[i] = protocol.Outcome{Refusal: refusal.OutcomeUnknown}
+		case isHeld || outcome.Deferred:
+			holdsReceipts = holdsReceipts || isHeld
 			r.answer.Outcomes = append(r.answer.Outcomes, outcome)
 			part.Outcomes[i] = protocol.Outcome{Deferred: true}
 		}
 	}
 	if part.Late && len(r.answer.Outcomes) == len(part.Outcomes) {
-		return nil
+		return nil, holdsReceipts
 	}
-	return &part
+	return &part, holdsReceipts
 }
 
-// namesAwaitedChain reports whether an outcome is a promise with a leg on an awaited chain, and reads it into scratch.
-func namesAwaitedChain(outcome *protocol.Outcome, awaited []awaitedLegs, scratch *promise.Promise) bool {
-	if len(outcome.Statement) == 0 || len(awaited) == 0 {
+// undelivered says which receipts may not leave yet.
+type undelivered struct {
+	awaited          []awaitedLegs // the chains that may lack legs of a frame's promises, new or repeated
+	settlementHeight uint64
+}
+
+// holdsBack reports whether an outcome is an open promise with a leg that its chain lacks. It reads it into scratch.
+func (u *undelivered) holdsBack(outcome *protocol.Outcome, scratch *promise.Promise) bool {
+	if len(outcome.Statement) == 0 || len(u.awaited) == 0 {
 		return false
 	}
 	in := wire.Reader{Rest: outcome.Statement}
 	in.Statement(scratch, outcome.Sequence())
-	return slices.ContainsFunc(scratch.Legs, func(leg promise.Leg) bool {
-		return slices.ContainsFunc(awaited, func(legs awaitedLegs) bool { return legs.chainID == leg.ChainID })
+	return u.settlementHeight <= scratch.Deadline && slices.ContainsFunc(scratch.Legs, func(leg promise.Leg) bool {
+		start := protocol.Cursor{Block: leg.BlockNumber, Next: leg.Position}
+		lacks := func(legs awaitedLegs) bool { return legs.chainID == leg.ChainID && legs.received.Compare(start) <= 0 }
+		return slices.ContainsFunc(u.awaited, lacks)
 	})
 }

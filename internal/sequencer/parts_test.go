@@ -11,16 +11,17 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/ethtx/txtest"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/gateway/forwarder"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
 // A testGateway takes requests to a cluster's leader through a real forwarder, and signs the leader's replies.
 type testGateway struct {
 	*cluster
-	forwarder *forwarder.Forwarder[string]
-	signer    Signer
+	forwarder  *forwarder.Forwarder[string]
+	signer     Signer
+	heartbeats uint64
 }
 
 func newTestGateway(c *cluster) *testGateway {
@@ -30,9 +31,14 @@ func newTestGateway(c *cluster) *testGateway {
 	}
 	g := &testGateway{cluster: c, signer: Signer{Domain: c.network.Genesis.Domain(), Key: key}}
 	g.forwarder = forwarder.New[string](g, 1)
-	heartbeat := &protocol.Heartbeat{Epoch: promise.Epoch(c.leader().Replica.Term()), Leading: true}
-	g.forwarder.Receive(c.now, c.leader().name, heartbeat)
+	g.hearLeader()
 	return g
+}
+
+func (g *testGateway) hearLeader() {
+	g.heartbeats++
+	heartbeat := &protocol.Heartbeat{Epoch: promise.Epoch(g.leader().Replica.Term()), Leading: true, Counter: g.heartbeats}
+	g.forwarder.Receive(g.now, g.leader().name, heartbeat)
 }
 
 func (g *testGateway) Send(to string, message any) {
@@ -57,7 +63,9 @@ func (g *testGateway) submit(name string, nonce uint64, chains ...int) {
 func (g *testGateway) expectReceipts(within time.Duration, want ...string) {
 	g.t.Helper()
 	g.forwarder.Flush(g.now)
-	g.run(within)
+	if g.run(within); within >= time.Second/2 { // The forwarder would give up a leader that is silent for long.
+		g.hearLeader()
+	}
 	for _, part := range g.parts {
 		answer, _, err := g.signer.Answer(part)
 		if err != nil {
@@ -70,7 +78,9 @@ func (g *testGateway) expectReceipts(within time.Duration, want ...string) {
 	g.parts = nil
 	var got []string
 	for _, result := range g.forwarder.Flush(g.now) {
-		if len(result.Outcome.Statement) == 0 || len(result.Batches) == 0 {
+		if result.Outcome.Refusal == refusal.OutcomeUnknown {
+			result.Tag += ": unknown"
+		} else if len(result.Outcome.Statement) == 0 || len(result.Batches) == 0 {
 			g.t.Fatalf("%s got %+v", result.Tag, result.Outcome)
 		}
 		got = append(got, result.Tag)
@@ -121,18 +131,25 @@ func TestALeaderThatIsCutFromAChainDelaysNoReceiptOfAnother(t *testing.T) {
 	g.expectReceipts(clusterStep, "other")
 }
 
-func TestAChainThatLagsTooMuchForPromisesIsNotWaitedFor(t *testing.T) {
+func TestNoReceiptLeavesWhileAFailingChainLacksItsLeg(t *testing.T) {
 	c := newCluster(t)
+	g := newTestGateway(c)
+	g.submit("delivered", 0, 0)
 	c.loses = func(sent envelope) bool { return sent.to == "ferrow" }
-	open := c.propose()
-	c.run(c.network.Tuning.LagLimit + 2*heartbeatInterval)
-	c.expectPromises(open)
-	knownbug.Expect(t, 17, func() error {
-		if len(c.heldLegs) == 0 {
-			return fmt.Errorf("a receipt for block %d is signed, and only the sequencers have its leg", open)
-		}
-		return nil
-	})
+	g.expectReceipts(8 * clusterStep)
+	c.acknowledge(0)
+	g.expectReceipts(clusterStep, "delivered")
+
+	g.submit("lacking", 1, 0)
+	g.expectReceipts(time.Second)
+	g.submit("delivered", 0, 0)
+	g.expectReceipts(8*clusterStep, "delivered")
+	g.expectReceipts(maxReceiptWait-time.Second, "lacking: unknown")
+
+	g.submit("lacking", 1, 0)
+	g.expectReceipts(time.Second / 2)
+	c.acknowledge(0)
+	g.expectReceipts(clusterStep, "lacking")
 }
 
 func TestABurstOfLaterPartsCrowdsOutNoReply(t *testing.T) {

@@ -25,7 +25,6 @@ type permits struct {
 	wanted  uint64            // the highest index that the leader has asked for
 	given   map[string]uint64 // for each replica, the highest index that it has permitted in this term
 	earlier map[string]uint64 // for each replica, a bound on the indexes that it permitted in earlier terms
-	early   earlyPermits
 }
 
 // A permitGiver answers the leaders that ask this replica for permits.
@@ -34,7 +33,6 @@ type permitGiver struct {
 	keeper *bookkeeper
 
 	permitted uint64 // the highest index for which this replica has given a permit since its start
-	early     earlyGrant
 }
 
 // give returns this replica's answer to a leader, or nil if the replica may give none. A suspect replica may have
@@ -44,7 +42,6 @@ func (g *permitGiver) give(m *protocol.WantPermit) *protocol.Permit {
 	if !trusted || m.Term != g.Replica.Term() {
 		return nil
 	}
-	g.enterTerm(m.Term)
 	permit := &protocol.Permit{Term: m.Term, Index: m.Index, Earlier: max(g.permitted, barrier)}
 	g.permitted = max(g.permitted, m.Index)
 	return permit

@@ -38,7 +38,6 @@ type proposer struct {
 	accountedUntil time.Time
 	lastProposed   uint64          // the index of this leader's last entry
 	lastDrop       uint64          // that of its last entry with DropsFrames
-	earlyIndex     uint64          // that of the entry that is being sent, if it may get an early permit
 	lastRules      admission.Rules // the version of that entry
 	uncommitted    []proposal      // one for each entry that is proposed and not yet committed, oldest first
 	entryBuffer    []byte          // the last entry, whose memory the next one reuses
@@ -84,11 +83,11 @@ func (p *proposer) wouldBlameAChainForAPause() bool {
 	return false
 }
 
-// hasBlockToClose reports whether an entry would close a block of a chain with a standby. Its nodes seal on time only
-// what the decided log has closed, since a leader that went by its clock might have been deposed without knowing.
+// hasBlockToClose reports whether an entry would close a block. A chain seals only what the decided log has closed,
+// since a leader that went by its clock might have been deposed without knowing.
 func (p *proposer) hasBlockToClose() bool {
 	for chain := range p.keeper.book.Genesis().Running {
-		if len(p.windows.chains.links[chain].nodes) == 1 || chain >= len(p.cache.windows) {
+		if chain >= len(p.cache.windows) {
 			continue
 		}
 		window := p.windows.blockWindow(chain, p.commitMargin)
@@ -153,12 +152,7 @@ func (p *proposer) proposeEntry(entry *admission.Entry, checks ...*Check) {
 	at := raftlog.EntryID{Index: p.Replica.Last().Index + 1, Term: p.Replica.Term()}
 	p.host.Proposing(at, p.entryBuffer, checks)
 	p.sharer.assignChecks(at.Index, checks)
-	if p.isKeepingUp() {
-		p.earlyIndex = at.Index
-	}
-	accepted := p.Replica.Propose(p.entryBuffer)
-	p.earlyIndex = 0
-	if !accepted {
+	if accepted := p.Replica.Propose(p.entryBuffer); !accepted {
 		panic("a leader could not propose") // The waiting replies would no longer match the log.
 	}
 	p.uncommitted = append(p.uncommitted, proposal{p.now, p.commitMargin, entry.PlacesAnew, p.cache.windows, checks})

@@ -58,7 +58,8 @@ type followerLease struct {
 	askedAt time.Time
 }
 
-// A pendingRelease waits for the legs of all promises up to an entry, on the same terms as a receipt does.
+// A pendingRelease waits for the legs of all promises up to an entry. Unlike a receipt it does not wait for a
+// failing chain, which would hold up the promises of all others (G26).
 type pendingRelease struct {
 	through protocol.Decided
 	since   time.Time
@@ -156,7 +157,7 @@ func (r *releaser) releaseDelivered() {
 	clear(r.outbox.deliveries)
 	for ; len(r.pending) > 0; r.pending = r.pending[1:] {
 		oldest := &r.pending[0]
-		if elapsed(oldest.since, r.now) <= r.network.Tuning.LagLimit && slices.ContainsFunc(oldest.awaited, r.outbox.awaits) {
+		if elapsed(oldest.since, r.now) <= r.network.Tuning.LagLimit && slices.ContainsFunc(oldest.awaited, r.outbox.expectsSoon) {
 			break
 		}
 		r.released = oldest.through

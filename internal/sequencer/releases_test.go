@@ -62,6 +62,8 @@ func TestAPromiseIsShownOnlyOnceItsChainsHaveTheLegs(t *testing.T) {
 	c.run(2 * releaseLease)
 	messages = 0
 	g.submit("unread", 0, 1)
+	g.expectReceipts(8 * clusterStep)
+	c.acknowledge(1)
 	if g.expectReceipts(time.Second, "unread"); messages > 0 {
 		t.Errorf("%d messages were sent after the readers had gone", messages)
 	}

@@ -45,6 +45,7 @@ type Repeats struct {
 	submit  protocol.Submit // without its requests
 	archive *admission.Archive
 	list    []repeat
+	undelivered
 }
 
 // A repeat is a request that the book refused, and the promise that it most likely got before.
@@ -151,6 +152,12 @@ func (s *Signer) AnswerLate(repeats *Repeats) (*protocol.Answer, error) {
 			answer.Outcomes = append(answer.Outcomes, protocol.Outcome{Refusal: refusal.OutcomeUnknown})
 		default:
 			answer.addRepeat(r, earlier)
+		}
+	}
+	var scratch promise.Promise
+	for i := range answer.Outcomes {
+		if repeats.holdsBack(&answer.Outcomes[i], &scratch) {
+			answer.Outcomes[i] = protocol.Outcome{Refusal: refusal.OutcomeUnknown}
 		}
 	}
 	return answer.Answer, nil

@@ -82,11 +82,12 @@ func New(network *config.Network, name string, log Log, seed uint64, host Host, 
 	s.chains = newChainMonitor(env, s.keeper, seed)
 	s.streams = &legStreams{environment: env, keeper: s.keeper, chains: s.chains}
 	s.eras = &eraView{environment: env, keeper: s.keeper}
-	s.outbox = &outbox{
-		environment: env, keeper: s.keeper, eras: s.eras, chains: s.chains, deliveries: map[int]chainDelivery{},
-	}
 	s.settlement = &settlementView{
 		environment: env, keeper: s.keeper, eras: s.eras, members: network.CurrentTopology().Names(config.Settlement),
+	}
+	s.outbox = &outbox{
+		environment: env, keeper: s.keeper, eras: s.eras, chains: s.chains, settlement: s.settlement,
+		deliveries: map[int]chainDelivery{},
 	}
 	s.windows = &windowChooser{environment: env, keeper: s.keeper, chains: s.chains, settlement: s.settlement}
 	s.witnesses = &witnesses{
@@ -211,9 +212,6 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 		s.receiveSharedWork(from, message)
 	case *protocol.Resigned:
 		s.announcer.handleResignation(m)
-	case *protocol.Raft:
-		s.Replica.Receive(now, from, m)
-		s.readPermit(from, m)
 	case *protocol.WantPermit:
 		if permit := s.permitGiver.give(m); permit != nil {
 			s.host.Send(from, permit)
@@ -252,7 +250,6 @@ func (s *Sequencer) Tick(now time.Time) {
 		return
 	}
 	s.peers = s.Replica.Peers()
-	s.Replica.SetStamp(s.stampPermit)
 	s.Replica.AdvanceTerm(s.log.Era.FirstTerm()) // An empty log begins with the terms of its era.
 	s.settlement.askIfDue()
 	s.witnesses.consult()

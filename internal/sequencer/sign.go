@@ -28,9 +28,8 @@ type Reply struct {
 	logged       loggedFrame    // where the frame was proposed; takeReply checks the decided frame against it
 	unheld       protocol.Basis // as in protocol.Answer
 	isRevised    bool           // as in protocol.Answer
-	// awaited lists the chains that still lack legs of the frame's promises, new or repeated. A receipt that names such
-	// a chain is held back.
-	awaited []awaitedLegs
+	undelivered
+	wait waitStage
 	// rest is shared by the parts of a decided reply. Only the Signer changes it.
 	rest *restOfAnswer
 	// isFollowUp is set in each part but the first.
@@ -83,9 +82,16 @@ func (s *Signer) Answer(reply *Reply) (*protocol.Answer, *Repeats, error) {
 	if s.Prepare(reply); rest.err != nil {
 		return nil, nil, rest.err
 	}
-	part := rest.takePart(reply.awaited)
-	if len(reply.awaited) > 0 {
+	if rest.isSent.Load() {
+		return nil, nil, nil
+	}
+	part, holdsReceipts := rest.takePart(reply)
+	if holdsReceipts || (rest.repeats != nil && len(reply.awaited) > 0 && reply.wait == waitIsShort) {
 		return part, nil, nil
+	}
+	rest.isSent.Store(true)
+	if rest.repeats != nil {
+		rest.repeats.undelivered = reply.undelivered
 	}
 	return part, rest.repeats, nil
 }

@@ -30,6 +30,8 @@ type windowChooser struct {
 	lastClosed     []closing    // by chain
 	// firstProposed has, by chain, the furthest first open block that an undecided entry of this replica may bring.
 	firstProposed []promise.BlockNumber
+	// allFinalAt has, by chain, when an overdue block last waited for the log, with all earlier ones final.
+	allFinalAt []time.Time
 }
 
 // addChain makes room for the book's next chain.
@@ -37,6 +39,7 @@ func (w *windowChooser) addChain() {
 	w.gasPricePeaks = append(w.gasPricePeaks, recentPeak{})
 	w.lastClosed = append(w.lastClosed, closing{})
 	w.firstProposed = append(w.firstProposed, 0)
+	w.allFinalAt = append(w.allFinalAt, time.Time{})
 }
 
 func (w *windowChooser) setBookIsComplete(isComplete bool) { w.bookIsComplete = isComplete }
@@ -112,7 +115,11 @@ func (w *windowChooser) chooseWindow(chain int, commitMargin time.Duration) (adm
 
 	silence := elapsed(link.lastAlive(), w.now)
 	delay := max(silence, backlog+commitMargin, time.Duration(status.DelayMs)*time.Millisecond)
-	window.Healthy = delay <= tuning.SilenceLimit && finalityLag <= tuning.FinalityLimit && !link.disconnected()
+	if firstUnfinal >= w.keeper.book.FirstOpen(chain) && finalityLag > tuning.LagLimit {
+		w.allFinalAt[chain] = w.now
+	}
+	ownLag := min(finalityLag, elapsed(w.allFinalAt[chain], w.now)) // To wait for the log is no trouble of the chain.
+	window.Healthy = delay <= tuning.SilenceLimit && ownLag <= tuning.FinalityLimit && !link.disconnected()
 	lifetimeMs := min(g.SealMs(chain, window.First)-closedUntilMs, g.SealMs(chain, window.Due+1)-chainMs)
 	return window, time.Duration(max(lifetimeMs, 1)) * time.Millisecond
 }

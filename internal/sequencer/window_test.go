@@ -108,6 +108,7 @@ func TestALegThatMissedItsBlockStopsItsSenderAfterAStallOfAnyLength(t *testing.T
 		c.loses = func(sent envelope) bool {
 			switch m := sent.message.(type) {
 			case *protocol.Pong:
+				m.Sealed = c.network.Genesis.BlockAt(0, c.now.UnixMilli())
 				m.Forgotten = max(m.Sealed, 8) - 8
 			case *protocol.SettlementStatus:
 				m.Accepted = 1
@@ -167,5 +168,22 @@ func TestADeadlineAllowsForTheTimeThatAStatusWasOnItsWay(t *testing.T) {
 		if got := r.windows.blockWindow(0, 0).SealHeight; got+1 < before || got > before+1 {
 			t.Errorf("%s expects the seal at height %d, want about %d", r.name, got, before)
 		}
+	}
+}
+
+func TestAChainWhoseBlocksWaitForTheLogStaysHealthy(t *testing.T) {
+	c := newCluster(t)
+	leader := c.leader()
+	c.loses = func(sent envelope) bool {
+		if status, isStatus := sent.message.(*protocol.SettlementStatus); isStatus {
+			status.Chains[0].Final = min(c.network.Genesis.BlockAt(0, c.now.UnixMilli()), leader.keeper.book.FirstOpen(0)-1)
+		}
+		return false
+	}
+	c.stalled = true
+	c.propose()
+	c.run(6 * time.Second)
+	if window := leader.windows.blockWindow(0, 0); !window.Healthy {
+		t.Errorf("the block window is %+v", window)
 	}
 }

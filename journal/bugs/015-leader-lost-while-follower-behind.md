@@ -6,11 +6,10 @@
   receipt for 1.1 to 2.1 s, and 36 to 227 promises broke.
 - **Cause:** The successor can commit, and so deliver the dead leader's last entries, only once the follower has caught
   up. Their blocks had 270 ms left.
-- **Fix:** A chain holds back its seal, for up to 3 s, while a sequencer says that it has entries of a lost leader. That
-  replaced a first fix, which closed blocks 3 s early whenever a follower was absent. The gap itself remains: it was 1.4
-  and 1.6 s after pauses of 9 s at full load. See [absent-follower.md](../absent-follower.md).
+- **Fix:** No promise breaks any more. A chain waits until the decided log shows the block complete, or until just before the deadline.
+  See [one-rule-for-sealing.md](../one-rule-for-sealing.md). The gap itself remains: it was 1.4 and 1.6 s after pauses of 9 s at
+  full load. [absent-follower.md](../absent-follower.md) has two earlier fixes.
 - **Cost:** In such a failover, a block is sealed late.
-- **Test:** `TestLosingTheLeaderWhileAFollowerIsAbsentBreaksNoPromise`, `TestASealWaitsOnlyForAFailoverAndNotForLong`
-  and `TestAFollowersAbsenceClosesNoBlockEarly`. `TestAFollowerThatStaysBehindHoldsUpAFailover` is expected to fail.
-- **Known issue:** If the leader is lost while another sequencer is far behind, service waits until that one has caught
-  up. The last promises break, and are paid, if that takes over 3 s.
+- **Test:** `TestLosingTheLeaderWhileAFollowerIsAbsentBreaksNoPromise` and `TestABlockWaitsForSilentSequencers`.
+  `TestAFollowerThatStaysBehindHoldsUpAFailover` is expected to fail.
+- **Known issue:** If the leader is lost while another sequencer is far behind, service waits until that one has caught up.

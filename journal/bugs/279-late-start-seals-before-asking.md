@@ -6,7 +6,7 @@
   three healthy sequencers held them and the deadline was 8 blocks away.
 - **Cause:** Since the fix of bug 4, a chain that hears no sequencer seals the legs that it holds once their deadline is
   near. If settlement's status came before the first Ping, it did so in that very tick.
-- **Fix:** Such a chain waits for at least 1 s, as every other chain that catches up does.
-- **Cost:** A chain that starts in the last second before a deadline, with no sequencer, may miss it.
-- **Test:** `TestAChainThatRestartsNearADeadlineStillWaitsForTheFirstPings`, which fails without the fix. The tester's
-  script now passes. `TestARestartedChainDoesNotWaitUntilItsOwnLegsMissTheirDeadline` now lets that second pass first.
+- **Fix:** A chain gives up waiting only four settlement blocks before the deadline. In its first second it does so only with two left,
+  which finality needs.
+- **Cost:** A chain that starts that late seals at once with the legs that it holds.
+- **Test:** `TestAChainThatRestartsNearADeadlineStillWaitsForTheFirstPings` and `TestAChainThatStartsJustBeforeADeadlineSealsAtOnce`.

@@ -7,6 +7,7 @@
 - **Cause:** The other follower had given an early permit, and the leader stopped before the 3 ms after which it gives such
   permits back. That is read from the code, and not traced. We do not know why release 2 won that race. A bisection with two runs
   for each commit named an unrelated one.
-- **Fix:** A replica whose write has failed runs on for 100 ms, as with a stalled disk, and only then stops.
-- **Cost:** Its successor may start 100 ms later.
+- **Fix:** Early permits are deleted, and a block waits for the successor; see [one-rule-for-sealing.md](../one-rule-for-sealing.md).
+  That replaced a first fix, in which the replica ran on for 100 ms to give those permits back.
+- **Cost:** One more round trip for each receipt.
 - **Test:** `TestALeaderWhoseDiskIsFullStopsWithoutAcknowledging`, unchanged.

@@ -7,10 +7,7 @@
 - **Cause:** Only the paused follower's socket had the entry, so no sequencer asked the chain to hold its seal. The follower timed
   its early permit from when it read the question. We inferred that from the election's outcome, and the test reproduces it.
   Our first traces misled us, because the seed told another story in a build with prints and without the race detector.
-- **Fix:** After a silence of 100 ms, a follower gives an early permit only for a question that echoes one of its later envelopes.
-  The first fix gave none for 100 ms instead. An independent review broke that in the test, with a follower that needs longer
-  to read its socket. On real processes at 500 requests a second, it then paused both followers and the leader 26 times, and woke
-  the followers first. Two of 58,872 promises broke, in one round, and were paid. That fits
-  [bug 18](018-paused-leader-signs-for-sealed-blocks.md), since an ordinary permit is still given for an old question. It was not traced.
-- **Cost:** One more round trip for the requests of the first round trip after a silence, or in a new term.
-- **Test:** `TestAnEntryThatWaitedInAPausedFollowersSocketIsPlacedAnew`
+- **Fix:** At first a follower gave no early permit for a question that might have waited in its socket. Early permits have since been
+  deleted. See [one-rule-for-sealing.md](../one-rule-for-sealing.md).
+- **Cost:** One more round trip for each receipt.
+- **Test:** `TestALeaderDecidesNothingWithoutAPermit` and `TestAPauseOfAllSequencersInsideADecisionBreaksNoPromise`.

@@ -48,12 +48,6 @@ type Raft struct {
 
 	Message []byte  `pb:"18"` // the encoded raft message; empty if only the fields above are sent
 	Entries []Entry `pb:"19"` // Message's entries, kept apart so that the sender's event loop need not copy them
-
-	// In PermitRound of Term, the sequencers' leader wants an early permit up to PermitWanted, or a follower gives one up
-	// to PermitGiven. A later round cancels what the earlier ones gave beyond its PermitWanted.
-	PermitRound  uint64 `pb:"20"`
-	PermitWanted uint64 `pb:"21"`
-	PermitGiven  uint64 `pb:"22"`
 }
 
 // An Entry is one entry of a Raft log.

@@ -15,7 +15,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 )
 
-// faultDuration is longer than the time from any promise to its block's seal, so a lag of this length makes a leg miss.
+// faultDuration is longer than the time from any promise to its block's seal, so a lag of this length delays a block.
 const faultDuration = 6 * time.Second
 
 // A TestNetwork carries out the dashboard's buttons on a network that keelhaul up, demo or bench runs.

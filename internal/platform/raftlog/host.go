@@ -172,10 +172,6 @@ func (h *nodeHost) writeLoop() {
 		}
 		start := time.Now()
 		if err := h.files.Write(writes); err != nil {
-			// The replica first meets the failure as a stall of its disk. So a leader takes back what it has asked of its
-			// followers for this write, which its death would make permanent (G19).
-			const stallBeforeStop = 100 * time.Millisecond
-			time.Sleep(stallBeforeStop)
 			h.failDisk(err)
 			return
 		}

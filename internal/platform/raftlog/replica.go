@@ -105,7 +105,6 @@ type Replica struct {
 	id      uint64 // id is the replica's raft ID: its index in Members, plus one.
 	host    Host
 	machine StateMachine
-	stamp   func(*protocol.Raft)
 	raft    *raft.RawNode
 	store   *store
 	random  *rand.Rand

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/ops/dashboard"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
@@ -23,7 +24,9 @@ import (
 const (
 	// openAtKill is how many promises are made just before the leader is killed.
 	openAtKill = 50
-	// timeout ends a demo that is stuck. The demo normally takes under half a minute.
+	// graceBlocks is shorter than the default, so that the demo need not wait long for a deadline.
+	graceBlocks = 10
+	// timeout ends a demo that is stuck. The demo normally takes about half a minute.
 	timeout = 2 * time.Minute
 )
 
@@ -49,7 +52,8 @@ func Run(ctx context.Context, dir string, out io.Writer) (err error) {
 	defer release()
 	s := &demo{out: out, dir: dir}
 	fmt.Fprintln(out, "Starting a network on this machine. Every node is a process with its own sockets and files.")
-	if s.network, err = devnet.Up(ctx, devnet.Options{Dir: dir, Port: port}); err != nil {
+	shortGrace := func(g *genesis.Genesis) { g.GraceBlocks = graceBlocks }
+	if s.network, err = devnet.Up(ctx, devnet.Options{Dir: dir, Port: port, Genesis: shortGrace}); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, s.network.Stop()) }()
@@ -108,7 +112,7 @@ func (s *demo) promiseKept(ctx context.Context) error {
 		took.Seconds()*1000)
 	s.printPromise(r)
 	for i := range r.Promise.Legs {
-		if err := s.checkInclusion(ctx, r, i, true); err != nil {
+		if err := s.checkInclusion(ctx, r, i); err != nil {
 			return err
 		}
 	}
@@ -182,23 +186,26 @@ func (s *demo) unsealed(receipts []*promise.Receipt, at time.Time) (count int) {
 }
 
 func (s *demo) quayLags(ctx context.Context) error {
-	r, heal, err := s.swapIntoLag(ctx)
+	r, err := s.bobsSwap(ctx)
 	if err != nil {
 		return err
 	}
-	s.printf("Quay starts to receive its transactions %v late. Before the sequencer can notice, Bob gets this promise:",
-		lag)
+	_, heal, err := s.network.Inject(ctx, devnet.Fault{Do: "pause", Target: "quay"})
+	if err != nil {
+		return err
+	}
+	s.printf("Bob gets this promise, and then Quay stands still until its deadline has passed:")
 	s.printPromise(r)
-	if err := errors.Join(s.checkInclusion(ctx, r, 0, true), s.checkInclusion(ctx, r, 1, false)); err != nil {
+	if err := s.checkInclusion(ctx, r, 0); err != nil {
+		return err
+	}
+	if _, err := s.verdict(ctx, r, client.Broken); err != nil {
 		return err
 	}
 	if _, err := s.askForSwap(ctx); !errors.Is(err, client.ErrChainLagging) {
 		return errors.Join(errors.New("a swap that needs the lagging chain was not refused for that"), err)
 	}
 	s.printf("By now the lag is known, and new swaps that need Quay are refused with %s.", client.ErrChainLagging)
-	if _, err := s.verdict(ctx, r, client.Broken); err != nil {
-		return err
-	}
 	paid, err := s.keelhaul.Balance(ctx, r.Promise.Beneficiary)
 	if err != nil {
 		return err

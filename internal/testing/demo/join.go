@@ -38,7 +38,7 @@ func (s *demo) rollupJoins(ctx context.Context) error {
 	s.printf("%.1f s later, with no node or client restarted, Carol holds a promise for a swap on Ferrow and Skerry:",
 		time.Since(began).Seconds())
 	s.printPromise(r)
-	if err := errors.Join(s.checkInclusion(ctx, r, 1, true), s.checkInclusion(ctx, r, 0, true)); err != nil {
+	if err := errors.Join(s.checkInclusion(ctx, r, 1), s.checkInclusion(ctx, r, 0)); err != nil {
 		return err
 	}
 	verdict, err := s.verdict(ctx, r, client.Honored)

@@ -18,12 +18,8 @@ import (
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
-	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 	"github.com/keelhaul/keelhaul/promise"
 )
-
-// lag is longer than the time from any promise to its seal.
-const lag = 10 * time.Second
 
 // askForSwap asks once for a swap from a new key, which has funds on a local network. The client chooses the fee.
 func (s *demo) askForSwap(ctx context.Context) (*promise.Receipt, error) {
@@ -59,26 +55,17 @@ func (s *demo) swap(ctx context.Context) (r *promise.Receipt, took time.Duration
 	}
 }
 
-// swapIntoLag makes Quay lag, and gets a promise before the sequencer notices the lag. On a slow machine that may take
-// several attempts.
-func (s *demo) swapIntoLag(ctx context.Context) (r *promise.Receipt, heal func(context.Context) error, err error) {
-	fault := devnet.Fault{Do: "lag", Target: "quay", Ms: int(lag.Milliseconds())}
+// bobsSwap gets a promise for a swap of a new user, whose key the demo keeps.
+func (s *demo) bobsSwap(ctx context.Context) (r *promise.Receipt, err error) {
 	if s.bob, err = crypto.GenerateKey(); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	for {
-		if _, heal, err = s.network.Inject(ctx, fault); err != nil {
-			return nil, nil, err
-		}
-		r, err = s.askForSwapOf(ctx, s.bob)
-		if !errors.Is(err, client.ErrChainLagging) {
-			return r, heal, err
-		}
-		if err := heal(ctx); err != nil {
-			return nil, nil, err
-		}
 		if err := s.awaitAccepting(ctx); err != nil {
-			return nil, nil, err
+			return nil, err
+		}
+		if r, err = s.askForSwapOf(ctx, s.bob); !errors.Is(err, client.ErrChainLagging) {
+			return r, err
 		}
 	}
 }
@@ -113,9 +100,8 @@ func (s *demo) printPromise(r *promise.Receipt) {
 	s.printf("    or %.10s… is paid %s ether.", r.Promise.Beneficiary.Hex(), ether(r.Promise.Penalty.ToBig()))
 }
 
-// checkInclusion waits for the block of leg i, and reads it as a wallet would. It fails unless the leg's inclusion is
-// as want says, and otherwise prints the outcome.
-func (s *demo) checkInclusion(ctx context.Context, r *promise.Receipt, i int, want bool) error {
+// checkInclusion waits for the block of leg i, and reads it as a wallet would. It fails unless the leg is in its place.
+func (s *demo) checkInclusion(ctx context.Context, r *promise.Receipt, i int) error {
 	leg := r.Promise.Legs[i]
 	url := s.gateway + "/chain/" + s.chains[i].Name
 	var block *struct{ Transactions []common.Hash }
@@ -129,15 +115,10 @@ func (s *demo) checkInclusion(ctx context.Context, r *promise.Receipt, i int, wa
 			return err
 		}
 	}
-	included := slices.Index(block.Transactions, leg.TxHash) == int(leg.Position)
-	outcome := "without its leg"
-	if included {
-		outcome = fmt.Sprintf("with its leg at position %d", leg.Position)
+	if slices.Index(block.Transactions, leg.TxHash) != int(leg.Position) {
+		return fmt.Errorf("%s block %d sealed without its leg", s.chainName(i), leg.BlockNumber)
 	}
-	if included != want {
-		return fmt.Errorf("%s block %d sealed %s", s.chainName(i), leg.BlockNumber, outcome)
-	}
-	s.printf("%s block %d has sealed, %s.", s.chainName(i), leg.BlockNumber, outcome)
+	s.printf("%s block %d has sealed, with its leg at position %d.", s.chainName(i), leg.BlockNumber, leg.Position)
 	return nil
 }
 

@@ -100,7 +100,7 @@ func (w *sealWatcher) Receive(now time.Time, from string, message any) {
 	w.Actor.Receive(now, from, message)
 }
 
-func TestASealWaitsOnlyForAFailoverAndNotForLong(t *testing.T) {
+func TestASealWaitsOnlyForAFailoverAndAtMostForTheGracePeriod(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
 		fault       func(s story)
@@ -109,7 +109,7 @@ func TestASealWaitsOnlyForAFailoverAndNotForLong(t *testing.T) {
 		"no majority is left": {func(s story) {
 			s.do("kill sequencer-2")
 			s.loseLeaderAfterDecision()
-		}, 2500, 3100},
+		}, 8000, 10_200},
 		"a follower is cut off from a leader that serves": {func(s story) {
 			sequencers := s.nodesOf(config.Sequencer)
 			for s.do("send alice chains=(ferrow)"); s.sequencers[1].log.Pending() == 0; {
@@ -123,7 +123,7 @@ func TestASealWaitsOnlyForAFailoverAndNotForLong(t *testing.T) {
 		s.runToCutoff()
 		c.fault(s)
 		var longest millis
-		for range 800 {
+		for range 1500 {
 			s.runFor(10)
 			chain := s.chains[0]
 			longest = max(longest, millis(chain.clock().UnixMilli()-s.Genesis.SealMs(0, sealed()+1)))

@@ -177,7 +177,9 @@ func TestAFailoverThatNeedsASlowDiskTakesOneTermAndEightWrites(t *testing.T) {
 			s.runFor(later)
 			term := slow.log.Term()
 			s.do("kill sequencer-1")
-			if gap, terms := s.timeUntilPromise(s.now), slow.log.Term()-term; gap > 8*write+forMessages || terms > 1 {
+			gap, terms := s.timeUntilPromise(s.now), slow.log.Term()-term
+			forFalseFrames := 2 * write * millis(s.counts["false frame"]) // Any story may draw that second fault.
+			if gap > 8*write+forFalseFrames+forMessages || terms > 1 {
 				t.Errorf("with writes of %v at %s, it took %v and %d terms", write.duration(), slow.Name, gap.duration(), terms)
 			}
 		}

@@ -60,10 +60,14 @@ func TestAClaimOfTheLastReceiptBeforeAnOverrideIsJudgedAndPaidRightly(t *testing
 		s.scenario = disaster
 		s.dropFromSequencers(func(m any) bool {
 			_, isStatements := m.(*protocol.Statements)
-			_, isLegs := m.(*protocol.Legs)
-			return isStatements || (isLegs && verdict == "broken")
+			return isStatements
 		})
 		s.expect("request alice chains=(ferrow)", "promise 1,")
+		if verdict == "broken" { // The chain loses the leg too.
+			s.do("kill ferrow")
+			s.do("wipe ferrow")
+			s.do("restart ferrow")
+		}
 		s.do("kill sequencer-3")
 		s.restartFrom(s.sequencers[0].diskCopies[0], s.sequencers[1].diskCopies[0])
 		s.dropFromSequencers(func(any) bool { return false })

@@ -20,7 +20,7 @@ import (
 //     cut off from its peers, and is back before the stall ends. No promise may break.
 //   - Stall and dead leader: the leader is killed during a stall. No promise may break, unless the leader dies in the
 //     stall's first moments, and then only what was in flight and unsigned.
-//   - All killed, for 0.2 to 5 s: only what was in flight and unsigned may break.
+//   - All killed, for 0.2 to 5 s: only what was in flight and unsigned may break, and only near the grace period.
 //   - All paused, for 0.2 to 5 s: no promise may break. While followers deliver, those may that the leader had decided
 //     and not yet signed (bug 18).
 //   - Storm with stalls: a storm, under its usual rules, with stalls among its faults.
@@ -298,11 +298,18 @@ func (w *world) playDeadLeader(leader *replica) {
 	}
 	w.runFor(killAt)
 	w.note("the leader is killed during a stall", "node", leader.Name)
-	if killAt < lastDecisionsWithin {
+	if killAt < lastDecisionsWithin && w.outlastsTheChainsWait(longest) {
 		w.judge.recordDeath(leader.log.Term())
 	}
 	w.outage(leader.node, true, between(w.planRand, 1, 3000))
 	w.runFor(longest - killAt)
+}
+
+// outlastsTheChainsWait reports whether an outage of the sequencers, with the election after it, can last until a chain
+// must seal for the deadlines that it holds. A shorter one may break no promise.
+func (w *world) outlastsTheChainsWait(outage millis) bool {
+	const spareBlocks, election = 4, 500
+	return outage+election > millis(w.Genesis.GraceBlocks-spareBlocks)*millis(w.Genesis.SettlementBlockMs)
 }
 
 // playAllKilled kills all sequencers just after a decision. They restart 0.2 to 5 s later, up to 300 ms apart.
@@ -314,7 +321,9 @@ func (w *world) playAllKilled() {
 	for _, s := range w.sequencers {
 		term = max(term, s.log.Term())
 	}
-	w.judge.recordDeath(term)
+	if w.outlastsTheChainsWait(lasts + spread) {
+		w.judge.recordDeath(term)
+	}
 	for _, s := range w.sequencers {
 		w.outage(s.node, true, lasts+between(w.planRand, 0, spread))
 	}
@@ -325,8 +334,8 @@ func (w *world) playAllPaused() {
 	lasts := between(w.planRand, 200, 5000)
 	spread := pick[millis](w.planRand, 50, 0, 10)
 	w.runToJustAfterDecision("all are paused")
-	if leader := w.leader(config.Sequencer); leader != nil && w.Tuning.ShareMiBPerSecond == alwaysShare {
-		// The decision ends only when a follower has sent the legs, so this pause is the one of bug 18.
+	if leader := w.leader(config.Sequencer); leader != nil && w.Tuning.ShareMiBPerSecond == alwaysShare && w.outlastsTheChainsWait(lasts) {
+		// The decision ends only when a follower has sent the legs.
 		w.judge.recordPause(leader)
 	}
 	for _, s := range w.sequencers {

@@ -2,15 +2,18 @@ package sim
 
 import (
 	"cmp"
+	"errors"
 	"io"
 	"math"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 // TestStalls plays the scenarios that RunStalls describes. It builds each world itself instead of calling RunStalls, so
@@ -244,4 +247,19 @@ func plantSilentResignation(s *sequencerNode) {
 		}
 		return message
 	}
+}
+
+// The chains' blocks have waited for the log, and a chain that is so far from final gets no promises.
+func TestAStallOfOverHalfTheGracePeriodRefusesNoRequest(t *testing.T) {
+	t.Parallel()
+	s := newStory(t)
+	s.do("stall-disks")
+	s.runFor(3500)
+	s.do("heal")
+	knownbug.Expect(t, 1740, func() error {
+		if answer := s.do("request alice chains=(ferrow)"); !strings.HasPrefix(answer, "promise") {
+			return errors.New("just after the stall, a request is " + answer)
+		}
+		return nil
+	})
 }

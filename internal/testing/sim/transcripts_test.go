@@ -14,6 +14,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
@@ -34,7 +35,7 @@ func TestTranscripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		for seed := range uint64(seeds) {
 			t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-				datadriven.RunTest(t, path, newTranscript(seed).run)
+				datadriven.RunTest(t, path, newTranscriptWithLongGrace(seed).run)
 			})
 		}
 	})
@@ -48,13 +49,13 @@ func TestTranscriptsCatchPlantedBugs(t *testing.T) {
 		plant         func(*sequencerNode)
 	}{
 		{"leader_dies.txt", "request", plantForgetfulFollowers},
-		{"chain_lags.txt", "verdict", func(s *sequencerNode) { s.legsDelay = 2000 }},
-		{"disks_stall.txt", "verdict", plantEntryEdit(keepOldWindows)},
+		{"chain_lags.txt", "verdict", plantUnannouncedLegs},
+		{"disks_stall.txt", "sealed", plantEntryEdit(keepOldWindows)},
 		{"leader_deposed.txt", "signed-by", plantAssumedMajority},
 		{"disk_wiped.txt", "status", func(s *sequencerNode) { s.plantBug = plantFalseTrust }},
 	} {
 		t.Run(bug.file, func(t *testing.T) {
-			tr := newTranscript(0)
+			tr := newTranscriptWithLongGrace(0)
 			for _, s := range tr.sequencers {
 				bug.plant(s)
 			}
@@ -73,6 +74,18 @@ func TestTranscriptsCatchPlantedBugs(t *testing.T) {
 				t.Errorf("the bug changed the output of no %q command", bug.command)
 			}
 		})
+	}
+}
+
+// plantUnannouncedLegs makes Pings close a block without a word of its legs, which they overtake.
+func plantUnannouncedLegs(s *sequencerNode) {
+	s.legsDelay = 2000
+	observe := s.filterMessage
+	s.filterMessage = func(message any) any {
+		if ping, isPing := message.(*protocol.Ping); isPing {
+			ping.CommitCursor = protocol.Cursor{}
+		}
+		return observe(message)
 	}
 }
 
@@ -157,9 +170,17 @@ func (u *transcriptUser) answered() bool {
 	return u.receipt != u.earlierReceipt || u.refusals > u.earlierRefusals
 }
 
-// newTranscript returns a network with three sequencers, three settlement members, and the chains Ferrow and Quay.
-func newTranscript(seed uint64) *transcript {
+// newTranscriptWithLongGrace returns a network in which, as by default, an outage of 3 s takes under half the grace period.
+func newTranscriptWithLongGrace(seed uint64) *transcript {
 	g := smallGenesis()
+	g.GraceBlocks *= 2
+	return newTranscriptFrom(g, seed)
+}
+
+// newTranscript returns a network with three sequencers, three settlement members, and the chains Ferrow and Quay.
+func newTranscript(seed uint64) *transcript { return newTranscriptFrom(smallGenesis(), seed) }
+
+func newTranscriptFrom(g *genesis.Genesis, seed uint64) *transcript {
 	g.SlotMs = 500
 	g.Chains = g.Chains[:2]
 	g.Chains[1].Name = "quay"

@@ -1,13 +1,11 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 // playAtTheWorstInstant plays a seed in which no promise may break. Its one fault comes inside a leader's Flush, when
@@ -36,29 +34,18 @@ func playAtTheWorstInstant(t *testing.T, seed uint64, fault func(*world)) []Viol
 	return slices.DeleteFunc(violations, func(v Violation) bool { return v.Rule == Resumes })
 }
 
-// breakByPausingSequencers stops all sequencers inside a decision until the block has sealed, and returns the promise
-// that breaks. No design avoids that; see journal/permits.md.
-func breakByPausingSequencers(t *testing.T, seed uint64) error {
-	violations := playAtTheWorstInstant(t, seed, func(w *world) {
-		for _, n := range w.nodesOf(config.Sequencer) {
-			w.pause(n, 4000)
-		}
-	})
-	if i := slices.IndexFunc(violations, func(v Violation) bool { return v.Rule == HarmlessStall }); i >= 0 {
-		return fmt.Errorf("%s", violations[i].Detail)
+// The pause lasts until long after the block is due. A sequencer measures time by the longer of its two clocks, so to it
+// a suspension of its machine is such a pause too.
+func TestAPauseOfAllSequencersInsideADecisionBreaksNoPromise(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(10) {
+		violations := playAtTheWorstInstant(t, seed, func(w *world) {
+			for _, n := range w.nodesOf(config.Sequencer) {
+				w.pause(n, 3500)
+			}
+		})
+		report(t, seed, Result{Violations: violations})
 	}
-	return nil
-}
-
-func TestAPauseOfAllSequencersInsideADecision(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, 18, func() error { return breakByPausingSequencers(t, 0) })
-}
-
-// A sequencer measures time by the longer of its two clocks, so to it a suspension is a pause.
-func TestASuspensionOfOnlyTheSequencersInsideADecision(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, 32, func() error { return breakByPausingSequencers(t, 1) })
 }
 
 // A chain that was paused too waits for the legs of its overdue blocks.
@@ -87,16 +74,16 @@ func TestAJumpOfTheChainsClocksInsideADecisionBreaksNoPromise(t *testing.T) {
 	}
 }
 
-// A restarted replica has forgotten its permits, so the entries in flight must keep their blocks.
-func TestTheDeathOfAllSequencersBreaksPromisesInFlight(t *testing.T) {
+// A restarted replica has forgotten its permits, so the entries in flight keep their blocks, which must wait for them.
+func TestTheDeathOfAllSequencersInsideADecisionBreaksNoPromise(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, 19, func() error {
-		for seed := range uint64(20) {
-			result := newWorldOf([]scenario{allKilled}, seed, nil).play()
-			if broken := result.Counts["broken, in flight and unsigned at a death"]; broken > 0 {
-				return fmt.Errorf("seed %d made %d promises for blocks that had sealed", seed, broken)
+	for seed := range uint64(10) {
+		violations := playAtTheWorstInstant(t, seed, func(w *world) {
+			for _, n := range w.nodesOf(config.Sequencer) {
+				w.pause(n, 10)
+				w.chains[0].after(1, func() { w.outage(n, true, 3000) })
 			}
-		}
-		return nil
-	})
+		})
+		report(t, seed, Result{Violations: violations})
+	}
 }

@@ -183,11 +183,13 @@ func (w *world) mayMiss(p *judgedPromise, leg promise.Leg) bool {
 		})
 	}
 	switch {
-	case slices.Contains(victims, chain) || w.wasSplit(chain, incidents): // G26
+	case slices.Contains(victims, chain): // G26
 		return true
 	case hasHarm(misled): // G29
 		return true
 	case !w.hitMajority(incidents, config.Sequencer): // G18, G21, G28
+		return false
+	case !hasHarm(ordered) && w.sequencersBackAt(seal) < seal+w.longestHold(): // The block waits for them (G19, G22).
 		return false
 	case hasHarm(impaired) ||
 		slices.ContainsFunc(incidents, func(i *incident) bool { return i.name == isolation.name }):
@@ -196,25 +198,18 @@ func (w *world) mayMiss(p *judgedPromise, leg promise.Leg) bool {
 	// A stall breaks nothing (G19), and a death only what no user held (G22).
 	signedAt, wasHeld := w.users.signedAt[p.Hash()]
 	wasHeldInTime := wasHeld && signedAt < seal-w.Tuning.LagLimit
-	return (hasHarm(lost, ordered) && !wasHeldInTime) || w.diedInStall(p, seal)
+	return hasHarm(lost, ordered) && !wasHeldInTime
 }
 
-// diedInStall reports whether a stall kept a request in flight beyond a seal, and a majority of the sequencers then died
-// in that stall. They forget their permits, so the request gets the block that has sealed (G22, bug 225).
-func (w *world) diedInStall(p *judgedPromise, seal moment) bool {
-	until := seal
-	for _, i := range w.during(seal, seal) {
-		if i.harm == stalled && len(i.nodes.of(config.Sequencer)) > 0 {
-			until = max(until, i.healed)
+// sequencersBackAt returns when the faults of sequencers that a seal fell into, and those that followed without a break,
+// had settled.
+func (w *world) sequencersBackAt(seal moment) moment {
+	for _, i := range w.incidents {
+		if i.began <= seal && len(i.nodes.of(config.Sequencer)) > 0 {
+			seal = max(seal, i.settled)
 		}
 	}
-	if p.held.Receipt != nil {
-		until = min(until, p.held.got)
-	}
-	deaths := slices.DeleteFunc(w.during(seal, until), func(i *incident) bool {
-		return i.began <= seal || i.harm != lost || slices.Contains([]string{isolation.name, absence.name, "pause"}, i.name)
-	})
-	return w.isMajority(w.victimsOf(deaths), config.Sequencer)
+	return seal
 }
 
 // mayLoseBlock reports whether a fault after the seal may have cost a leg its block, or made that block final too late.

@@ -37,19 +37,7 @@ func (n *node) isVictim(incidents []*incident) bool {
 	return !n.IsStandby() && (len(hit) == len(n.twins()) || isMisled)
 }
 
-// wasSplit reports whether a partition took one node of a chain away from the sequencers, together with settlement, for
-// longer than that node holds back a block. An isolation names only one of its sides, but harms both: the other node then
-// gets the legs, and cannot post them (G28).
-func (w *world) wasSplit(chain *node, incidents []*incident) bool {
-	return slices.ContainsFunc(incidents, func(i *incident) bool {
-		hasANode := len(i.nodes.without(chain.twins())) < len(i.nodes)
-		hasSettlement := 2*len(i.nodes.of(config.Settlement)) > len(i.among.of(config.Settlement))
-		lacksSequencers := 2*len(i.nodes.of(config.Sequencer)) < len(i.among.of(config.Sequencer))
-		return i.name == isolation.name && hasANode && hasSettlement && lacksSequencers && i.healed-i.began > w.longestHold()
-	})
-}
-
-// longestHold returns for how long a node holds back a block whose legs may be at its twin.
+// longestHold returns for how long a node holds back a block that it does not know to be complete.
 func (w *world) longestHold() time.Duration {
 	return time.Duration(int64(w.Genesis.GraceBlocks-5)*w.Genesis.SettlementBlockMs) * time.Millisecond
 }
