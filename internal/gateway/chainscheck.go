@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
@@ -21,6 +22,8 @@ import (
 const (
 	// chainsCheckTimeout bounds one question to settlement, and chainsCheckPause is the least time between two.
 	chainsCheckTimeout, chainsCheckPause = 2 * time.Second, 20 * time.Millisecond
+	// leaderSilence is how long after a heartbeat its list of chains counts as present.
+	leaderSilence = 500 * time.Millisecond
 	// maxChainsQuestions bounds the calls that wait for the next answer.
 	maxChainsQuestions = 4096
 )
@@ -28,6 +31,8 @@ const (
 // A chainsCheck asks settlement for the version of the list of chains, once for all the calls that wait.
 type chainsCheck struct {
 	network *config.Network
+	// latest is the list that settlement last gave, or nil.
+	latest atomic.Pointer[genesis.Registry]
 
 	mu        sync.Mutex
 	waiting   []chainsQuestion
@@ -68,6 +73,9 @@ func (c *chainsCheck) run() {
 		ctx, cancel := context.WithTimeout(context.Background(), chainsCheckTimeout)
 		latest, err := registry.Read(ctx, c.network)
 		cancel()
+		if err == nil {
+			c.latest.Store(latest)
+		}
 		for _, q := range questions {
 			q.answer(err == nil && q.version >= latest.Version)
 		}
@@ -81,6 +89,26 @@ func (c *chainsCheck) take() (questions []chainsQuestion) {
 	defer c.mu.Unlock()
 	questions, c.waiting, c.isRunning = c.waiting, nil, len(c.waiting) > 0
 	return questions
+}
+
+// presentChains returns the rules with the chains that clients are told of. A gateway that hears no leader may lack one.
+func (g *gateway) presentChains(ctx context.Context) *genesis.Genesis {
+	rules := g.node.Net.Current()
+	if heard := g.lastHeartbeat.Load(); heard == nil || time.Since(heard.at) < leaderSilence {
+		return rules
+	}
+	return g.chainsCheck.newest(ctx, rules)
+}
+
+// newest returns the rules with settlement's chains, unless settlement is slow to name them.
+func (c *chainsCheck) newest(ctx context.Context, rules *genesis.Genesis) *genesis.Genesis {
+	asking, answered := context.WithTimeout(ctx, leaderSilence)
+	c.ask(rules, func(bool) { answered() })
+	fairqueue.Wait(ctx, func() { <-asking.Done() })
+	if latest := c.latest.Load(); latest != nil && latest.Version > rules.RegistryVersion {
+		return rules.With(latest)
+	}
+	return rules
 }
 
 // refuseUnder ends the first step of an Ordered method with an error that was found under rules.

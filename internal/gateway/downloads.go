@@ -41,7 +41,7 @@ func (g *gateway) serveDownloads(mux *http.ServeMux) {
 			return
 		}
 		w.Header().Set("Content-Type", "application/json")
-		json.NewEncoder(w).Encode(network.Current().Registry())
+		json.NewEncoder(w).Encode(g.presentChains(r.Context()).Registry())
 	})
 	relay := &downloadRelay{network: network, failedAt: map[string]time.Time{}}
 	for _, path := range []string{api.InheritancePath, api.RecordPath, api.StoredRecordPath} {

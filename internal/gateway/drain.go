@@ -4,10 +4,19 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/gateway/ethrpc"
 )
 
-// drainTimeout bounds a shutdown. The longest call is eth_sendRawTransactionSync, which takes up to 8 s.
-const drainTimeout = 12 * time.Second
+// drainTimeout bounds a shutdown. The longest call is eth_sendRawTransactionSync on the slowest chain.
+func drainTimeout(rules *genesis.Genesis) time.Duration {
+	longest := 8 * time.Second
+	for chain := range rules.Running {
+		longest = max(longest, ethrpc.InclusionTimeout(rules, chain))
+	}
+	return longest + 4*time.Second
+}
 
 // contextUntilDrained returns a context that outlives ctx until the gateway has answered the calls that it started.
 func (g *gateway) contextUntilDrained(ctx context.Context) context.Context {
@@ -23,7 +32,7 @@ func (g *gateway) contextUntilDrained(ctx context.Context) context.Context {
 // another gateway. A WebSocket may never stop sending, so its last calls are neither started nor answered. Its client
 // sends those calls to another gateway when the WebSocket closes.
 func (g *gateway) drain(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
+	ctx, cancel := context.WithTimeout(ctx, drainTimeout(g.node.Net.Current()))
 	defer cancel()
 	var finishing sync.WaitGroup
 	finishing.Go(func() { g.node.FinishHTTP(ctx) })

@@ -52,6 +52,8 @@ type gateway struct {
 	// leaderLog is the Log of the last leader's heartbeat.
 	leaderLog atomic.Uint64
 	slots     slotMemory
+	// lastHeartbeat is nil until a leader has been heard.
+	lastHeartbeat atomic.Pointer[heardHeartbeat]
 	// nextHeartbeat is nil while no call waits for the leader's next heartbeat.
 	nextHeartbeat atomic.Pointer[awaitedHeartbeat]
 }
@@ -119,6 +121,7 @@ func (g *gateway) Receive(now time.Time, from string, message any) {
 		g.leaderSigner.Store(&heartbeat.Signer)
 		g.leaderLog.Store(uint64(heartbeat.Log))
 		g.slots.note(now, heartbeat.Slots)
+		g.lastHeartbeat.Store(&heardHeartbeat{heartbeat, now})
 		g.noteRestarts()
 		if awaited := g.nextHeartbeat.Swap(nil); awaited != nil {
 			awaited.slots = g.Slots()

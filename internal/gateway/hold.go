@@ -39,7 +39,7 @@ func (h *restartHold) keep(batch []*pendingRequest) []*pendingRequest {
 		return batch
 	}
 	return slices.DeleteFunc(batch, func(p *pendingRequest) bool {
-		if p.err != nil || p.kind != protocol.KindPromise || !(h.namesRestartingChain(p) || h.followsHeld(p)) {
+		if p.err != nil || !(h.namesRestartingChain(p) || h.followsHeld(p)) {
 			return false
 		}
 		p.data = nil // It is encoded again, with a later origin.
@@ -50,8 +50,12 @@ func (h *restartHold) keep(batch []*pendingRequest) []*pendingRequest {
 }
 
 func (h *restartHold) namesRestartingChain(p *pendingRequest) bool {
-	for i := range p.request.Txs {
-		if slices.Contains(h.chainIDs, p.request.Txs[i].ChainID) {
+	legs := p.request.Txs
+	if p.kind == protocol.KindQuote {
+		legs = p.request.Drafts
+	}
+	for i := range legs {
+		if slices.Contains(h.chainIDs, legs[i].ChainID) {
 			return true
 		}
 	}

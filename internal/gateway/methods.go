@@ -29,8 +29,8 @@ func (g *gateway) server() *jsonrpc.Server {
 	settlement := newRelay(g.node.Net, config.Settlement)
 	events := newEventSource(g.node.Net)
 	methods := jsonrpc.Methods{
-		"keelhaul_network":     g.knowingChains(networkMethod(g.node.Net, g.leaderSigner.Load, oracles, settlement)),
 		"keelhaul_slots":       g.slotsMethod(oracles),
+		"keelhaul_network":     g.knowingChains(networkMethod(g.node.Net, g.presentChains, g.leaderSigner.Load, oracles, settlement)),
 		"keelhaul_subscribe":   g.withSequenced(events.subscribe),
 		"keelhaul_unsubscribe": jsonrpc.Unsubscribe,
 		"keelhaul_getEvents":   events.getEvents,

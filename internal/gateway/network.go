@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
@@ -177,7 +178,9 @@ func (l *signerList) headTime() time.Time { return time.UnixMilli(int64(l.head.T
 
 // networkMethod returns the implementation of keelhaul_network. It tries the sources of the signers in the given order.
 // The answer settles the key that the caller names, and the leader's, which a caller that names none is about to meet.
-func networkMethod(network *config.Network, leaderSigner func() *common.Address, sources ...relay) jsonrpc.Method {
+func networkMethod(
+	network *config.Network, present func(context.Context) *genesis.Genesis, leaderSigner func() *common.Address, sources ...relay,
+) jsonrpc.Method {
 	genesis := network.Genesis
 	domain := genesis.Domain()
 	predecessors, oldClaimsUntil := describePredecessors(network)
@@ -201,7 +204,7 @@ func networkMethod(network *config.Network, leaderSigner func() *common.Address,
 		if err != nil {
 			return nil, err
 		}
-		chains, removedChains := describeChains(network.Current())
+		chains, removedChains := describeChains(present(ctx))
 		gateways := []string{}
 		if network.Tuning.ListGateways {
 			gateways = network.URLs(config.Gateway)()

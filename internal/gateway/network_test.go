@@ -136,7 +136,7 @@ func TestTheNetworkStatesTheBlockOfItsSigners(t *testing.T) {
 	defer member.Close()
 	network := &config.Network{Genesis: genesis.Default(time.Now())}
 	gateway := httptest.NewServer(jsonrpc.Handler(jsonrpc.Methods{
-		"keelhaul_network": networkMethod(network, noLeader, relayTo(member.URL)),
+		"keelhaul_network": networkMethod(network, defaultChains, noLeader, relayTo(member.URL)),
 	}))
 	defer gateway.Close()
 	var got struct{ ListedAt hexutil.Uint64 }
@@ -148,7 +148,7 @@ func TestTheNetworkStatesTheBlockOfItsSigners(t *testing.T) {
 func TestTheNetworkNamesTheCallsAPIKey(t *testing.T) {
 	hash := sha256.Sum256([]byte("secret"))
 	server := &http.Server{Handler: jsonrpc.Handler(jsonrpc.Methods{
-		"keelhaul_network": networkMethod(&config.Network{Genesis: genesis.Default(time.Now())}, noLeader,
+		"keelhaul_network": networkMethod(&config.Network{Genesis: genesis.Default(time.Now())}, defaultChains, noLeader,
 			signersAt(t, 10)),
 	})}
 	defer server.Close()
@@ -222,7 +222,7 @@ func TestAKeyIsLeftOutOnlyByAProvenList(t *testing.T) {
 		"known keys outlast that outage": {oldKey, oldKey, silent, 9},
 	} {
 		leaders := oldKey
-		method := networkMethod(&config.Network{Genesis: genesis.Default(time.Now())},
+		method := networkMethod(&config.Network{Genesis: genesis.Default(time.Now())}, defaultChains,
 			func() *common.Address { return leaders }, behind, c.member)
 		must(method(t.Context(), nil)) // The gateway now has a recent list to fall back on.
 		leaders = c.leaders

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"sync"
 	"time"
 
@@ -70,6 +71,9 @@ func newPendingRequest(ctx context.Context, r *protocol.Request) *pendingRequest
 	r.MayWait = true
 	r.Client, r.Connection = ratelimit.Of(ctx).Identity()
 	p.size += rangeOverhead * len(r.Blocks)
+	if r.NamesBlocksAhead {
+		p.size += binary.MaxVarintLen64
+	}
 	if r.NeedsRelease3() {
 		p.size += txOverhead // That also holds a penalty and a beneficiary.
 	}
@@ -330,6 +334,7 @@ func (g *gateway) enqueue(p *pendingRequest, reply jsonrpc.Reply) {
 		client = nil // An old query does no harm, and a long call makes queries while its client is silent.
 	}
 	p.arrived = g.stalls.earliestArrival(time.Now(), client.InputAge)
+	g.lastHeartbeat.Load().fixTerms(g.node.Net.Current(), p.request, p.arrived)
 	p.reply = reply
 	g.recovery.enqueue(p)
 }

@@ -46,7 +46,7 @@ const optionNames = "maxBlocksAhead, blocks, expiresAtMs, penalty, minPenalty, a
 var options = map[string]func(*fastjson.Value, *protocol.Request) error{
 	"maxBlocksAhead": func(v *fastjson.Value, r *protocol.Request) error {
 		n, ok := readQuantity(v)
-		r.MaxBlocksAhead = genesis.MaxBlocksAhead
+		r.MaxBlocksAhead, r.NamesBlocksAhead = genesis.MaxBlocksAhead, true
 		if n.LtUint64(genesis.MaxBlocksAhead) {
 			r.MaxBlocksAhead = n.Uint64()
 		}
@@ -62,6 +62,7 @@ var options = map[string]func(*fastjson.Value, *protocol.Request) error{
 	"minPenalty": func(v *fastjson.Value, r *protocol.Request) error {
 		var ok bool
 		r.MinPenalty, ok = readQuantity(v)
+		r.TakesAnyPenalty = r.MinPenalty.IsZero()
 		return malformedUnless(ok, "minPenalty is a hex quantity of wei")
 	},
 	"acceptLowerPenalty": func(v *fastjson.Value, r *protocol.Request) (err error) {

@@ -124,6 +124,7 @@ func (k *bookkeeper) decideThrough(index uint64) {
 func (k *bookkeeper) decideEntry(held *heldEntry) {
 	held.Windows = held.windowSource.Windows
 	held.Stale = held.windowSource.Stale
+	held.Restarting = held.windowSource.Restarting
 	held.TimeMs = held.windowSource.TimeMs
 	k.decided = held.at
 	k.partlyDecided = held.windowSource != held

@@ -36,7 +36,7 @@ func (s *Sequencer) heartbeat() {
 		s.leadership.permits.askAgain()
 	}
 	s.chains.failover.update(s.keeper)
-	s.chains.sendReport(s.offer.measure(), slow)
+	s.chains.sendReport(s.windows.withPeaks(s.offer.measure()), slow)
 	s.chains.ping(leading, s.settlement.height(), s.openSlot)
 	if slow || s.intake != nil {
 		s.sendGatewayHeartbeats()
@@ -69,6 +69,7 @@ func (s *Sequencer) sendGatewayHeartbeats() {
 		Held:            s.eras.known.Held.Basis,
 		NextSequence:    s.releaser.nextSequence(),
 		TakesTerms:      s.TakesTerms(),
+		HasRelease5:     s.HasRelease5(),
 	}
 	oldestWaiting := map[string]protocol.FrameID{}
 	if heartbeat.Leading {
@@ -88,6 +89,9 @@ func (s *Sequencer) sendGatewayHeartbeats() {
 
 // TakesTerms reports whether every replica can read the requests that protocol.Request.NeedsRelease3 describes.
 func (s *Sequencer) TakesTerms() bool { return s.keeper.book.Rules >= admission.Rules8 }
+
+// HasRelease5 is TakesTerms for protocol.Request.NeedsRelease5.
+func (s *Sequencer) HasRelease5() bool { return s.keeper.book.Rules >= admission.Rules10 }
 
 // findOldestWaiting stores in oldest, for each gateway, the first unanswered frame of the gateway's last session. The
 // stages that a frame passes are given from the last to the first.

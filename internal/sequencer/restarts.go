@@ -48,6 +48,16 @@ func (c *chainLink) isAway(now time.Time, lagLimit time.Duration) (isAway bool) 
 	return isAway
 }
 
+// restarting returns Entry.Restarting, given the windows of all chains.
+func (w *windowChooser) restarting(windows admission.BlockWindows) (chains []uint8) {
+	for chain, window := range windows.All {
+		if window.First == 0 && w.chains.links[chain].isRestarting(w.now, w.network.Tuning.LagLimit, window) {
+			chains = append(chains, uint8(chain))
+		}
+	}
+	return chains
+}
+
 // isRestarting returns OpenSlot.Restarting for a chain with that window.
 func (c *chainLink) isRestarting(now time.Time, lagLimit time.Duration, window *admission.BlockWindow) bool {
 	a := &c.nodes[0].absence

@@ -194,6 +194,7 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 	case *protocol.ChainStatusReport:
 		s.chains.handleReport(from, m)
 		s.offer.handleReport(from, m)
+		s.windows.learnPeaks(m.PricePeaks)
 
 	case *protocol.WantHighestSequence:
 		s.witnesses.testify(from)

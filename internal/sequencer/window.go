@@ -246,30 +246,3 @@ type closing struct {
 	block promise.BlockNumber
 	byMs  uint64
 }
-
-// peakSeconds is how long the suggested gas price stays up. The price falls at every cut-off, and whoever fills the
-// blocks raises the price again a moment later. A wallet that was given the price of that moment would be refused.
-const peakSeconds = 30
-
-// A recentPeak tracks the highest value of the last peakSeconds. It is a ring with the highest value of each second.
-type recentPeak [peakSeconds]struct {
-	second int64
-	value  uint64
-}
-
-// observe adds a value, and returns the peak.
-func (p *recentPeak) observe(now time.Time, value uint64) (peak uint64) {
-	second := now.Unix()
-	current := &p[second%peakSeconds]
-	if current.second != second {
-		current.second = second
-		current.value = 0
-	}
-	current.value = max(current.value, value)
-	for _, earlier := range p {
-		if earlier.second > second-peakSeconds && earlier.second <= second {
-			peak = max(peak, earlier.value)
-		}
-	}
-	return peak
-}

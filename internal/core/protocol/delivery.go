@@ -130,6 +130,15 @@ type ChainStatusReport struct {
 	Chains []ChainStatus    `pb:"2"`
 	// UsedMillicores is the processor time that the sender uses, in thousandths of a core.
 	UsedMillicores uint64 `pb:"30"`
+	// PricePeaks lets a replica that has just started suggest the prices that its peers do.
+	PricePeaks []PricePeak `pb:"181"`
+}
+
+// A PricePeak is the highest suggested gas price that a chain has recently had, with its Unix time.
+type PricePeak struct {
+	Chain  uint8  `pb:"1"`
+	Price  uint64 `pb:"2"`
+	Second uint64 `pb:"3"`
 }
 
 // A ChainStatus is what one sequencer knows of one chain. Held, Sealed and Sequence are as in Pong.

@@ -46,6 +46,14 @@ type Request struct {
 	AnySalt bool
 	Origin  Origin
 
+	// ClosedUntilMs, unless it is 0, is the OpenSlot.ClosedUntilMs of the request's arrival at its gateway.
+	// MaxBlocksAhead counts from the blocks that were open then.
+	ClosedUntilMs uint64
+	// NamesBlocksAhead means that the client has chosen MaxBlocksAhead. It stays in the gateway.
+	NamesBlocksAhead bool
+	// TakesAnyPenalty means that the request names a MinPenalty of zero.
+	TakesAnyPenalty bool
+
 	// Blocks has the acceptable blocks of some of the legs' chains.
 	Blocks []BlockRange
 	// ExpiresAtMs is the Unix time after which no copy of the request is admitted, or 0 for no limit.
@@ -113,9 +121,11 @@ const (
 	flagRenews
 	flagMayWait // Client and Connection follow
 	flagMayWaitForGap
-	flagLimits // ExpiresAtMs and Blocks follow
-	flagCover  // Penalty and Beneficiary follow
-	allFlags   = 1<<iota - 1
+	flagLimits  // ExpiresAtMs and Blocks follow
+	flagCover   // Penalty and Beneficiary follow
+	flagArrival // ClosedUntilMs follows
+	flagTakesAnyPenalty
+	allFlags = 1<<iota - 1
 )
 
 func flagIf(isSet bool, flag uint64) uint64 {
@@ -130,7 +140,7 @@ func appendOptions(b []byte, r *Request) []byte {
 	hasLimits := r.ExpiresAtMs != 0 || len(r.Blocks) > 0
 	b = wire.AppendUint(b, flagIf(r.AnySalt, flagAnySalt)|flagIf(r.TakesLess, flagTakesLess)|flagIf(r.Renews, flagRenews)|
 		flagIf(r.MayWait, flagMayWait)|flagIf(r.MayWaitForGap, flagMayWaitForGap)|flagIf(hasLimits, flagLimits)|
-		flagIf(r.namesCover(), flagCover))
+		flagIf(r.namesCover(), flagCover)|flagIf(r.ClosedUntilMs != 0, flagArrival)|flagIf(r.TakesAnyPenalty, flagTakesAnyPenalty))
 	if r.MayWait {
 		b = wire.AppendUint(wire.AppendUint(b, uint64(r.Client)), r.Connection)
 	}
@@ -142,6 +152,9 @@ func appendOptions(b []byte, r *Request) []byte {
 	}
 	if r.namesCover() {
 		b = append(wire.AppendAmount(b, &r.Penalty), r.Beneficiary[:]...)
+	}
+	if r.ClosedUntilMs != 0 {
+		b = wire.AppendUint(b, r.ClosedUntilMs)
 	}
 	return b
 }
@@ -169,7 +182,16 @@ func readOptions(in *wire.Reader, r *Request) {
 			in.Fail()
 		}
 	}
+	r.TakesAnyPenalty = flags&flagTakesAnyPenalty != 0
+	if flags&flagArrival != 0 {
+		if r.ClosedUntilMs = in.UpTo(math.MaxInt64); r.ClosedUntilMs == 0 { // NeedsRelease5 would miss such a request.
+			in.Fail()
+		}
+	}
 }
+
+// NeedsRelease5 reports whether a replica of an earlier release cannot read the request.
+func (r *Request) NeedsRelease5() bool { return r.ClosedUntilMs != 0 || r.TakesAnyPenalty }
 
 // An Origin is a request's place among all that one gateway process has forwarded.
 type Origin struct {
@@ -253,7 +275,7 @@ func ReadRequest(in *wire.Reader, r *Request) {
 	readOptions(in, r)
 	salt := in.Amount()
 	r.Salt = salt.Bytes32()
-	if r.MinPenalty = in.Amount(); r.MinPenalty.IsZero() {
+	if r.MinPenalty = in.Amount(); r.MinPenalty.IsZero() && !r.TakesAnyPenalty {
 		r.MinPenalty = r.Penalty
 	}
 	r.MaxBlocksAhead = in.UpTo(genesis.MaxBlocksAhead)

@@ -43,6 +43,8 @@ type Heartbeat struct {
 	NextSequence promise.Sequence `pb:"115"`
 	// TakesTerms says that the sender's book takes the requests that Request.NeedsRelease3 describes.
 	TakesTerms bool `pb:"110"`
+	// HasRelease5 says the same of Request.NeedsRelease5.
+	HasRelease5 bool `pb:"180"`
 }
 
 // HeartbeatAck answers a Heartbeat. It lets a leader notice that it has lost gateways which a follower still reaches.

@@ -182,7 +182,7 @@ var reasons = [Count]struct {
 	},
 	TooEarly: {
 		"too_early", WrongState,
-		"the first acceptable block is too far ahead to wait for; send the request when at most 4 blocks must close before it",
+		"the first acceptable block is too far ahead to wait for; send the request at most 8 s, or four of the network's slots, before that block opens",
 		"A block that `blocks` names as `min` is too far ahead to [wait](#requests-that-wait) for.",
 	},
 	BundleRequired: {

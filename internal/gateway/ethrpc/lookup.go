@@ -21,7 +21,7 @@ func (e *endpoint) transactionByHash(ctx context.Context, method string, p jsonr
 	if err := p.Bind(&hash); err != nil {
 		return nil, err
 	}
-	deadline := time.Now().Add(e.inclusionTimeout())
+	deadline := time.Now().Add(InclusionTimeout(e.genesis, e.chain))
 	waiting, stopWaiting := whileConnected(ctx, deadline)
 	defer stopWaiting()
 	reading, stopReading := whileConnected(ctx, deadline.Add(callTimeout))

@@ -34,7 +34,7 @@ const (
 // sendRawTransactionSync implements eth_sendRawTransactionSync, of EIP-7966. It waits for the promise regardless of the
 // timeout, so a timeout error means that the transaction has a promise.
 func (e *endpoint) sendRawTransactionSync(ctx context.Context, params []*fastjson.Value) (jsonrpc.Start, error) {
-	timeout := e.inclusionTimeout()
+	timeout := InclusionTimeout(e.genesis, e.chain)
 	if len(params) == 2 {
 		timeout = readTimeout(params[1], timeout)
 		params = params[:1]
@@ -62,10 +62,10 @@ func (e *endpoint) sendRawTransactionSync(ctx context.Context, params []*fastjso
 	}, nil
 }
 
-// inclusionTimeout returns the longest that a call waits for a promised transaction to land. A quick chain gets
+// InclusionTimeout returns the longest that a call waits for a promised transaction to land. A quick chain gets
 // no less than others, since a wait in the book, or for settlement, takes as long there.
-func (e *endpoint) inclusionTimeout() time.Duration {
-	slotMs := max(e.genesis.SlotMs, e.genesis.Slot(e.chain))
+func InclusionTimeout(rules *genesis.Genesis, chain int) time.Duration {
+	slotMs := max(rules.SlotMs, rules.Slot(chain))
 	return time.Duration((genesis.DefaultBlocksAhead+1)*slotMs) * time.Millisecond
 }
 

@@ -3,6 +3,7 @@ package jsonrpc
 import (
 	"context"
 	"encoding/json"
+	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
@@ -28,6 +29,9 @@ func (r *resultRoom) take(result any) (text Encoded, err error) {
 	}
 	if err := CheckResultSize(len(text)); err != nil {
 		return nil, err
+	}
+	if spare := cap(text) - len(text); spare > max(len(text)/8, flushBytes) { // Nobody would be charged for it.
+		text = slices.Clone(text)
 	}
 	d, size := r.dispatcher, int64(len(text))
 	if more := size - r.bytes; more > 0 {

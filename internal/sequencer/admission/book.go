@@ -200,7 +200,7 @@ func (b *Book) Decide(at checkpoint.EntryID, e *Entry, decided func(*Decisions))
 	b.nextTx = txRef{entry: at.Index}
 	b.applyFacts(epoch, e)
 	if e.ReviewsWaiting {
-		b.review()
+		b.review(e)
 	}
 	parsed := b.parsed(e)
 	legs, lookups := len(parsed.txs), b.newLookups(parsed.txs)

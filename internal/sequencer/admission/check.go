@@ -283,11 +283,14 @@ func (b *Book) findBlock(r *protocol.Request, i int) Decision {
 
 	chain := uint8(planned.chain)
 	acceptable := r.BlocksOn(tx.ChainID)
-	blocksAhead := min(c.blocksAhead(r, b.Rules), c.maxBlocksAhead)
+	last := min(b.lastBlockFor(r, planned.chain), c.First+c.maxBlocksAhead-1)
 	switch tail, _ := c.tail(); {
-	case tail < acceptable.Min: // A leg in a later block would close the tail for everyone else.
+	case tail < acceptable.Min && (block < acceptable.Min || !b.expiresBeforeOpening(r)):
+		// A leg in a later block would close the tail for everyone else, which only one that does not fit may do.
 		return Decision{Refusal: refusal.TooEarly, Chain: chain, Leg: uint8(i)}
-	case isAfterLastBlock(r, tx.ChainID, block) || !c.holds(space) || block >= c.First+blocksAhead:
+	case c.First > last: // Its blocks have closed on its way here.
+		return Decision{Refusal: refusal.Unavailable}
+	case isAfterLastBlock(r, tx.ChainID, block) || !c.holds(space) || block > last:
 		return Decision{Refusal: refusal.BlockFull, Chain: chain}
 	case !executesInTime:
 		return Decision{Refusal: refusal.ChainLagging, Chain: chain}

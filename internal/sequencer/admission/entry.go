@@ -46,6 +46,8 @@ type Entry struct {
 	Registry *genesis.Registry `rlp:"optional,nil"`
 	// DropsFrames, with PlacesAnew, means that the entries after Decided lose their frames, because one is false.
 	DropsFrames bool `rlp:"optional"`
+	// Restarting has the indexes of the chains that should soon be back. Requests that wait go on waiting for them.
+	Restarting []uint8 `rlp:"optional"`
 	// AdmitsCalls, with AccountsFull, means that the tables still have room for the addresses that contracts pay.
 	AdmitsCalls bool `rlp:"optional"`
 

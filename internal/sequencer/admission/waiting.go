@@ -3,6 +3,8 @@ package admission
 import (
 	"slices"
 
+	"slices"
+
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
@@ -18,7 +20,8 @@ import (
 //     Later requests of its connection that share a sender and a chain with it wait behind it.
 //  3. A request whose nonce leaves a gap holds up nobody, since a later one may fill the gap. From the moment at which
 //     the gap is filled, it holds up later requests as in rule 2.
-//  4. Every wait ends within maxWaitMs of the request's arrival.
+//  4. A request that waits goes on waiting while one of its chains restarts.
+//  5. Every wait ends within maxWaitMs of the request's arrival.
 //
 // So a request waits only for time or for earlier requests, except under rule 3, and no two can wait for each other. A
 // waiting request reserves nothing. It is decided under the block windows of the entry in which its wait ends.
@@ -75,10 +78,8 @@ func (b *Book) decideNew(e *Entry, r *protocol.Request, batch *Batch) Decision {
 
 func (b *Book) newWaiter(r *protocol.Request) *waiter {
 	saved := savedWaiter{Entry: b.nextTx.entry, FirstTx: b.nextTx.number, ClockMs: b.ClockMs, TimeMs: b.timeMs}
-	// MaxBlocksAhead counts from the arrival, unless the request itself asks for a later block.
-	for i := 0; i < len(r.Txs) && !r.NamesFirstBlock(); i++ {
-		c := b.chainOf(r, i)
-		saved.LastBlocks = append(saved.LastBlocks, c.First+c.blocksAhead(r, b.Rules)-1)
+	for i := 0; i < len(r.Txs) && (b.Rules >= Rules10 || !r.NamesFirstBlock()); i++ {
+		saved.LastBlocks = append(saved.LastBlocks, b.lastBlockFor(r, b.indexOf(r.Txs[i].ChainID)))
 	}
 	return newWaiter(saved, r)
 }
@@ -166,10 +167,10 @@ func (c cause) refusal(judged Decision, otherwise refusal.Reason) Decision {
 }
 
 // review makes the waiting requests ready whose cause to wait may have passed, or whose time is up.
-func (b *Book) review() {
+func (b *Book) review(e *Entry) {
 	var due []*waiter
 	for _, w := range b.waiting.all {
-		if b.isOutOfTime(w) || b.isOutOfBlocks(w) || b.hasExpired(&w.request) || b.causeHasPassed(w) {
+		if b.isOutOfTime(w) || b.isOutOfBlocks(w) || b.hasExpired(&w.request) || b.causeHasPassed(e, w) {
 			due = append(due, w)
 		}
 	}
@@ -178,7 +179,7 @@ func (b *Book) review() {
 	}
 }
 
-func (b *Book) causeHasPassed(w *waiter) bool {
+func (b *Book) causeHasPassed(e *Entry, w *waiter) bool {
 	tx := &w.request.Txs[w.Cause.Leg]
 	c := b.chains[b.indexOf(tx.ChainID)]
 	switch w.Cause.State {
@@ -190,6 +191,17 @@ func (b *Book) causeHasPassed(w *waiter) bool {
 	case forBlock:
 		tail, _ := c.tail()
 		return tail >= w.Cause.Block
+	case forChain:
+		return !b.namesRestartingChain(e, &w.request)
+	}
+	return false
+}
+
+func (b *Book) namesRestartingChain(e *Entry, r *protocol.Request) bool {
+	for i := 0; i < len(r.Txs) && len(e.Restarting) > 0; i++ {
+		if slices.Contains(e.Restarting, uint8(b.indexOf(r.Txs[i].ChainID))) {
+			return true
+		}
 	}
 	return false
 }
@@ -239,6 +251,9 @@ func (b *Book) decideAgain(e *Entry, w *waiter, batch *Batch) (Decision, cause) 
 	r := &w.request
 	id, decision := b.judge(e, r)
 	next := b.causeToWait(r, decision, b.waiting.holdsUp(r, w.ref()), w.TimeMs)
+	if decision.Refusal == refusal.ChainLagging && b.namesRestartingChain(e, r) {
+		next = cause{State: forChain}
+	}
 	gapIsOver := next.State == forGap && w.GapEndMs != 0 && b.ClockMs >= w.GapEndMs
 	switch {
 	case next.State != ended && (gapIsOver || b.isOutOfTime(w) || b.isOutOfBlocks(w)):

@@ -30,6 +30,7 @@ const (
 	forGap                       // the nonces before that of a leg
 	forFinality                  // the closing of a block's legs, among which may be a credit or the sender's missed leg
 	forBlock                     // the opening of a block
+	forChain                     // the end of a restart of one of its chains
 )
 
 // A cause is a waitState, with the leg and the block that it concerns.

@@ -1,0 +1,74 @@
+package admission
+
+import (
+	"testing"
+
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+)
+
+func TestBlocksAheadCountFromTheArrivalAtTheGateway(t *testing.T) {
+	r := newRig(t)
+	late := r.request(spend{from: 1})
+	late.MaxBlocksAhead, late.ClosedUntilMs = 1, uint64(r.genesis.SealMs(ferrow, 3)) // Block 4 was open, and now 5 is.
+	r.refused(refusal.Unavailable, late)
+	late.MaxBlocksAhead = 2
+	r.at(promiseOf(r.ask(late)).Legs[0], 5, 0)
+}
+
+func TestARequestWithAFirstBlockKeepsItsLastWhileItWaits(t *testing.T) {
+	w := newWalletRig(t)
+	finalize := w.credit()
+	request := w.call(onCredit)
+	request.MaxBlocksAhead, request.Blocks = 1, []protocol.BlockRange{{ChainID: request.Txs[0].ChainID, Min: 6}}
+	w.send(request)
+	w.expect("waits")
+	w.windows[ferrow].First = 7
+	finalize()
+	w.expect("unavailable")
+}
+
+func TestABundleGetsItsQuotedBlocksThoughOneLegSpills(t *testing.T) {
+	r := newRig(t)
+	r.promised(spend{from: 9, gas: 60_000})
+	bundle := func(gas uint64) *protocol.Request {
+		request := r.request(spend{from: 1, gas: gas}, spend{chain: quay, from: 1})
+		request.Blocks = []protocol.BlockRange{
+			{ChainID: request.Txs[0].ChainID, Min: 6, Max: 6}, {ChainID: request.Txs[1].ChainID, Min: 5, Max: 5},
+		}
+		return request
+	}
+	r.refused(refusal.TooEarly, bundle(21_000)) // A leg that fits block 5 must not close it.
+	legs := promiseOf(r.ask(bundle(40_000))).Legs
+	r.at(legs[0], 6, 0)
+	r.at(legs[1], 5, 0)
+}
+
+func TestAMinimumPenaltyOfZeroMakesThePenaltyACap(t *testing.T) {
+	r := newRig(t)
+	request := r.request(spend{from: 1})
+	request.Penalty = *uint256.NewInt(1e17)
+	r.refused(refusal.PenaltyTooLow, request)
+	request.TakesAnyPenalty = true
+	if d := r.ask(request); d.Batch == nil {
+		t.Fatal(d.Refusal)
+	}
+}
+
+func TestARequestGoesOnWaitingWhileItsChainRestarts(t *testing.T) {
+	for comesBack, want := range map[bool]string{true: "6.0", false: "chain_lagging"} {
+		w := newWalletRig(t)
+		finalize := w.credit()
+		w.send(w.call(onCredit))
+		w.windows[ferrow].First = 0
+		w.play(Entry{ElapsedMs: 500, ReviewsWaiting: true, Restarting: []uint8{ferrow}}, nil)
+		w.expect("waits")
+		if comesBack {
+			w.windows[ferrow].First = 6
+		}
+		finalize()
+		w.expect(want)
+	}
+}
