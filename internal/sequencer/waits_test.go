@@ -18,7 +18,7 @@ func (c *cluster) submitWith(r protocol.Request) {
 	if err != nil {
 		c.t.Fatal(err)
 	}
-	r.Txs, r.MaxBlocksAhead, r.MayWait = []ethtx.Tx{tx}, 1, true
+	r.Txs, r.MaxBlocksAhead, r.MayWait = []ethtx.Tx{tx}, max(r.MaxBlocksAhead, 1), true
 	leader := c.leader()
 	leader.Receive(c.now, "gateway", &protocol.Submit{
 		Incarnation: 1, Session: 1, Epoch: promise.Epoch(leader.Replica.Term()), Requests: protocol.AppendRequest(nil, &r),
@@ -59,7 +59,7 @@ func TestARequestThatExpiresInAShortStallIsNotAdmitted(t *testing.T) {
 func TestAWaitThatEndsInAStallGetsNoBlockThatHasClosedSince(t *testing.T) {
 	c := newCluster(t)
 	first := c.openNextBlock() + 1
-	c.submitWith(protocol.Request{Blocks: []protocol.BlockRange{{ChainID: c.network.Genesis.Chains[0].ChainID, Min: first}}})
+	c.submitWith(protocol.Request{MaxBlocksAhead: 2, Blocks: []protocol.BlockRange{{ChainID: c.network.Genesis.Chains[0].ChainID, Min: first}}})
 	// The stall begins once the entry that would end the wait has been proposed.
 	for leader := c.leader(); !c.stalled; c.step() {
 		c.stalled = leader.intake.reviewedAt.Equal(c.now) && leader.windows.blockWindow(0, 0).First == first

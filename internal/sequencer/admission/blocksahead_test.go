@@ -22,7 +22,7 @@ func TestARequestWithAFirstBlockKeepsItsLastWhileItWaits(t *testing.T) {
 	w := newWalletRig(t)
 	finalize := w.credit()
 	request := w.call(onCredit)
-	request.MaxBlocksAhead, request.Blocks = 1, []protocol.BlockRange{{ChainID: request.Txs[0].ChainID, Min: 6}}
+	request.MaxBlocksAhead, request.Blocks = 1, []protocol.BlockRange{{ChainID: w.genesis.Chains[ferrow].ChainID, Min: 6}}
 	w.send(request)
 	w.expect("waits")
 	w.windows[ferrow].First = 7
@@ -32,16 +32,16 @@ func TestARequestWithAFirstBlockKeepsItsLastWhileItWaits(t *testing.T) {
 
 func TestABundleGetsItsQuotedBlocksThoughOneLegSpills(t *testing.T) {
 	r := newRig(t)
-	r.promised(spend{from: 9, gas: 60_000})
+	r.promised(spend{from: 9, gas: 30_000})
 	bundle := func(gas uint64) *protocol.Request {
 		request := r.request(spend{from: 1, gas: gas}, spend{chain: quay, from: 1})
 		request.Blocks = []protocol.BlockRange{
-			{ChainID: request.Txs[0].ChainID, Min: 6, Max: 6}, {ChainID: request.Txs[1].ChainID, Min: 5, Max: 5},
+			{ChainID: r.genesis.Chains[ferrow].ChainID, Min: 6, Max: 6}, {ChainID: r.genesis.Chains[quay].ChainID, Min: 5, Max: 5},
 		}
 		return request
 	}
 	r.refused(refusal.TooEarly, bundle(21_000)) // A leg that fits block 5 must not close it.
-	legs := promiseOf(r.ask(bundle(40_000))).Legs
+	legs := promiseOf(r.ask(bundle(70_000))).Legs
 	r.at(legs[0], 6, 0)
 	r.at(legs[1], 5, 0)
 }

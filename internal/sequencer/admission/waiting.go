@@ -3,8 +3,6 @@ package admission
 import (
 	"slices"
 
-	"slices"
-
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
