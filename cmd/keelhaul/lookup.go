@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -44,7 +45,26 @@ func (c *lookupCmd) Run(ctx context.Context) error {
 		chain, _ := gateways.Network().ChainByID(leg.ChainID)
 		fmt.Printf("  %s block %d, position %d: %s\n", chain.Name, leg.BlockNumber, leg.Position, leg.TxHash)
 	}
+	if status.Stage != client.StagePromised {
+		printReverts(ctx, gateways, p)
+	}
 	return nil
+}
+
+// revertsTimeout is how long a command waits to hear whether legs have reverted. A gateway would wait through an outage.
+const revertsTimeout = 5 * time.Second
+
+// printReverts names the legs that have reverted, or may have, which no verdict tells.
+func printReverts(ctx context.Context, gateways *client.Client, p *promise.Promise) {
+	ctx, cancel := context.WithTimeout(ctx, revertsTimeout)
+	defer cancel()
+	for _, leg := range p.Legs {
+		if hasReverted, err := gateways.HasReverted(ctx, leg); err != nil {
+			fmt.Printf("The chain of %s does not say whether that has reverted.\n", leg.TxHash)
+		} else if hasReverted {
+			fmt.Printf("%s has reverted or run out of gas, so it has paid only its fee.\n", leg.TxHash)
+		}
+	}
 }
 
 type sequencedCmd struct {

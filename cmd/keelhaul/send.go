@@ -131,6 +131,7 @@ func (c *sendCmd) report(ctx context.Context, gateways *client.Client, receipt *
 	verdict, failure := gateways.WaitVerdict(ctx, receipt)
 	if failure == nil {
 		fmt.Println(explain(receipt, verdict))
+		printReverts(ctx, gateways, &receipt.Promise)
 	}
 	return errors.Join(err, failure)
 }

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -53,12 +54,26 @@ func TestEVMChains(t *testing.T) {
 	t.Run("dashboard", func(t *testing.T) { theDashboardsSwapGetsPromises(t, network) })
 	t.Run("pack", aPackedHostRunsGeth)
 	t.Run("terms", func(t *testing.T) { aBoundBundleRunsOnGeth(t, network) })
+	t.Run("reverts", func(t *testing.T) { theCommandsNameALegThatReverts(t, network) })
 	t.Run("faults", func(t *testing.T) { faultsCostNoFinalBlock(t, network) })
 	t.Run("import", func(t *testing.T) { aSecondGethReachesTheSameHead(t, network) })
 }
 
 // tenthKey is that of the tenth account of the test mnemonic.
 const tenthKey = "2a871d0798f97d79848a013d4936a73bf4cc922c825d33c1cf7073dff6d409c6"
+
+func theCommandsNameALegThatReverts(t *testing.T, network *harness.Network) {
+	const precompile = "0x0000000000000000000000000000000000000001" // It needs more gas than a transfer has.
+	sent := run(t, harness.Binary, "send", "quay", "--url", network.Gateway(0), "--key", tenthKey, "--to", precompile, "--wait")
+	before, _, found := strings.Cut(sent, " has reverted or")
+	if !found {
+		t.Fatalf("send printed: %s", sent)
+	}
+	hash := before[strings.LastIndex(before, "0x"):]
+	if shown := run(t, harness.Binary, "lookup", hash, "--url", network.Gateway(0)); !strings.Contains(shown, " has reverted or") {
+		t.Errorf("lookup printed: %s", shown)
+	}
+}
 
 func quayURL(network *harness.Network) string { return network.Gateway(0) + "/chain/quay" }
 

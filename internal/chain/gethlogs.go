@@ -68,6 +68,7 @@ func (s *logSearch) searchPart(ctx context.Context) error {
 		if b.header.GasUsed == 0 {
 			continue
 		}
+		fairqueue.Of(ctx).Yield()
 		header, err := evm.Decode(b.header.Executed)
 		if err != nil {
 			return err

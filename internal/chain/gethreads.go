@@ -115,9 +115,6 @@ func (r *gethReads) readLatest(ctx context.Context, method string, hash common.H
 func withBlock(p jsonrpc.Params, index int, number promise.BlockNumber) []any {
 	params := append(p.Any(), make([]any, max(0, index+1-len(p)))...)
 	params[index] = hexutil.Uint64(number)
-	for len(params) > index+1 && string(p[len(params)-1]) == "null" { // geth counts even those as too many.
-		params = params[:len(params)-1]
-	}
 	return params
 }
 

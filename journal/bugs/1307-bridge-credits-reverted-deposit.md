@@ -7,7 +7,7 @@
 - **Cause:** `verifyPayment` dates from before EVM chains, when every included transfer paid.
 - **Fix:** The library refuses a recipient with code on its own chain. No contract can see another chain, so there the
   relayer demands a vault that has no code and has sent a transaction. A least gas limit would not do, since data or state
-  can make a contract revert too.
+  can make a contract revert too. `lookup` and `send --wait` print a line for a leg that has reverted.
 - **Cost:** `verifyPayment` is `view`, and the example takes no contract as its vault. Another relayer must make the same
-  check for a foreign EVM chain. `lookup` and `send --wait` still do not say that an honored leg reverted.
-- **Test:** `contracts/test/bridge.test.js`
+  check for a foreign EVM chain.
+- **Test:** `contracts/test/bridge.test.js`, `TestEVMChains`

@@ -134,7 +134,11 @@ func (e *endpoint) trialMethod(name, defaultBlock string) jsonrpc.Method {
 			return e.relay(ctx, name, p)
 		}
 		try := func(pending *api.Pending) (result jsonrpc.Encoded, err error) {
-			err = e.read(ctx, callTimeout, &result, name, p[0], t.block, t.overridesWith(&pending.Balance), t.blockOverride)
+			params := []any{p[0], t.block, t.overridesWith(&pending.Balance)}
+			if t.blockOverride != nil { // geth's eth_createAccessList takes none, not even null.
+				params = append(params, t.blockOverride)
+			}
+			err = e.read(ctx, callTimeout, &result, name, params...)
 			return result, err
 		}
 		pending, err := e.pending(ctx, t.sender(), t.tx.To)

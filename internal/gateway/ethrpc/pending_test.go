@@ -28,7 +28,7 @@ func TestPendingCountsOpenPromisesInBalancesAndTrials(t *testing.T) {
 	const (
 		sender     = `"0x0000000000000000000000000000000000000001"`
 		tx         = `{"from":` + sender + `,"value":"0x8"}`
-		overridden = `["pending",{` + sender + `:{"balance":"0x7"}},null]`
+		overridden = `["pending",{` + sender + `:{"balance":"0x7"}}]`
 	)
 	for _, c := range []struct{ method, params, want string }{
 		{"eth_getBalance", sender + `,"pending"`, `"0x7"`},
