@@ -64,12 +64,12 @@ func main() {
 	if len(os.Args) == 1 {
 		os.Args = append(os.Args, "--help")
 	}
-	command := kong.Parse(new(cli),
+	command := kong.Parse(new(cli), append(decimalNumbers(),
 		kong.Name("keelhaul"),
 		kong.Description("A shared sequencer whose promises of inclusion are kept or paid for."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.ShortUsageOnError(),
-	)
+	)...)
 	// Parsing opens the files that are named, which can block. So signals are caught only from here on.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()

@@ -13,11 +13,25 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
+	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/payments"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/record"
 )
+
+func TestSendFindsAChainWhoseNameHasCapitals(t *testing.T) {
+	network := &client.Network{Chains: []client.Chain{{Name: "Quay", ChainID: 1}, {Name: "ferrow", ChainID: 2}}}
+	var send sendCmd
+	send.Chains = []string{"Quay", "quay", "Ferrow"}
+	ids := send.findChains(network)
+	_, calls, err := send.calls(new(client.Options))
+	for i, want := range []client.Chain{network.Chains[0], network.Chains[0], network.Chains[1]} {
+		if err != nil || ids[i] != want.ChainID || calls[i].Chain != want.Name {
+			t.Fatalf("the legs are for %v, in %+v: %v", ids, calls, err)
+		}
+	}
+}
 
 func TestARepeatedSetChainHasNothingToDo(t *testing.T) {
 	chain := &genesis.Chain{GasLimit: 5, FeeRecipient: common.Address{1}}

@@ -19,7 +19,7 @@ func (c *sendCmd) printQuote(ctx context.Context, gateways *client.Client, calle
 	if c.Wait || c.Out != "" || len(c.Block) > 0 {
 		return errors.New("--quote prices the open blocks and sends nothing, so leave out --block, --out and --wait")
 	}
-	options, err := c.options(ctx, gateways, called, c.chainIDs(gateways.Network()))
+	options, err := c.options(ctx, gateways, called, c.findChains(gateways.Network()))
 	if err != nil {
 		return err
 	}

@@ -142,7 +142,7 @@ func (c *sendCmd) requestPromise(ctx context.Context, gateways *client.Client, c
 		return nil, errors.New("a signed transaction names its own chain; give either chains or --tx")
 	}
 	network := gateways.Network()
-	options, err := c.options(ctx, gateways, called, c.chainIDs(network))
+	options, err := c.options(ctx, gateways, called, c.findChains(network))
 	if err != nil {
 		return nil, c.advise(err, nil, "")
 	}
@@ -153,11 +153,12 @@ func (c *sendCmd) requestPromise(ctx context.Context, gateways *client.Client, c
 	return c.signAndSend(ctx, gateways, options)
 }
 
-// chainIDs returns the chain of each leg.
-func (c *sendCmd) chainIDs(network *client.Network) (ids []uint64) {
+// findChains returns the chain of each leg, and spells c.Chains as the network does.
+func (c *sendCmd) findChains(network *client.Network) (ids []uint64) {
 	ids = c.Tx.chainIDs()
-	for _, name := range c.Chains {
-		chain, _ := network.Chain(strings.ToLower(name)) // The Pipeline refuses an unknown name.
+	for i, name := range c.Chains {
+		c.Chains[i] = spellingIn(network, name)
+		chain, _ := network.Chain(c.Chains[i]) // The Pipeline refuses an unknown name.
 		ids = append(ids, chain.ChainID)
 	}
 	return ids
@@ -191,7 +192,7 @@ func (c *sendCmd) calls(options *client.Options) (*ecdsa.PrivateKey, []client.Ca
 	for _, chain := range c.Chains {
 		to := cmp.Or((*common.Address)(c.To), new(crypto.PubkeyToAddress(key.PublicKey)))
 		calls = append(calls, client.Call{
-			Chain: strings.ToLower(chain), To: *to, Value: c.Value.wei.ToBig(), Data: c.Data.Bytes,
+			Chain: chain, To: *to, Value: c.Value.wei.ToBig(), Data: c.Data.Bytes,
 			Gas: c.Gas, Tip: tip, MaxGasPrice: c.MaxGasPrice.wei,
 		})
 	}

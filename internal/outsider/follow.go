@@ -2,6 +2,7 @@ package outsider
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -106,13 +107,15 @@ func (f *Follower) number() promise.BlockNumber {
 	return header.Number
 }
 
+var errNoFinalBlock = errors.New("no further block of the chain has become final, so its nodes may be down")
+
 // repeat calls try until it is done, or fails for good.
 func (f *Follower) repeat(ctx context.Context, try func() (isDone bool, err error)) error {
-	for lastSuccess := time.Now(); ; {
+	for lastBlockAt := time.Now(); ; {
 		before := f.number()
 		isDone, err := try()
-		if err == nil || f.number() > before {
-			lastSuccess = time.Now()
+		if f.number() > before {
+			lastBlockAt = time.Now()
 		}
 		if err != nil && len(f.Others) > 0 {
 			f.gateway, f.Others = f.Others[0], append(f.Others[1:], f.gateway)
@@ -122,8 +125,8 @@ func (f *Follower) repeat(ctx context.Context, try func() (isDone bool, err erro
 			return err
 		case isDone || ctx.Err() != nil:
 			return ctx.Err()
-		case err != nil && f.Patience > 0 && time.Since(lastSuccess) > f.Patience:
-			return fmt.Errorf("gave up after %s without a block: %w", f.Patience, err)
+		case f.Patience > 0 && time.Since(lastBlockAt) > f.Patience:
+			return fmt.Errorf("gave up after %s without a block: %w", f.Patience, cmp.Or(err, errNoFinalBlock))
 		case err != nil && f.OnDelay != nil:
 			f.OnDelay(err)
 		}

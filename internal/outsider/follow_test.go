@@ -43,3 +43,14 @@ func TestAFollowerOfAnEVMChainDoesNotVouchForAContract(t *testing.T) {
 		}
 	}
 }
+
+func TestAFollowerGivesUpOnAChainThatMakesNoBlocks(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	mirror, err := chain.NewMirror(rulestest.SmallGenesis(), 0, nil)
+	rulestest.Must(t, err)
+	f := &Follower{Mirror: mirror, Patience: time.Nanosecond}
+	if err := f.repeat(ctx, func() (bool, error) { return false, nil }); !errors.Is(err, errNoFinalBlock) {
+		t.Error(err)
+	}
+}
