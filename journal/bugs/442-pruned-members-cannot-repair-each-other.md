@@ -8,8 +8,11 @@
   neither serve a block nor add one.
 - **Fix:** Damage is a hole. Members fill each other's holes by hash, without a state or a leader, before any election.
   A block older than the look-back stops nobody, even if every member lacks it. See [holes.md](../holes.md).
-- **Cost:** Damage to the Raft logs of most members needs `keelhaul recover`.
-- **Test:** `TestPrunedRecordsWithDamageInDifferentBlocksGiveAWholeOne`,
+  Damage no longer gathers unseen: members, oracles and chains keep reading their blocks, and repair what they find.
+- **Cost:** Reads of up to 1 MiB a second for the record and for each chain. The page cache can hide damage for an hour, and
+  for longer in a log's newest file. Damage to the Raft logs of most members needs `keelhaul recover`.
+- **Test:** `TestDamageThatNobodyReadsIsFoundAndRepaired`, `TestARepairerFindsDamageThatNobodyReads`,
+  `TestPrunedRecordsWithDamageInDifferentBlocksGiveAWholeOne`,
   `TestSettlementRepairsWhatItCanProveAfterAllMembersHaveStopped` and
   `TestARecentBlockThatNoMemberHasKeepsTheNodeDownAndNamesTheCommand`.
 - **Limit:** The rules read the last 420 blocks or so. If one of those is damaged on every member, settlement stays down

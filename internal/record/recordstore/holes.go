@@ -72,6 +72,15 @@ func (s *Store) HolesWithin(first, last uint64) (holes []store.Span) {
 	return holes
 }
 
+// Reread implements disk.Scrubbed.
+func (s *Store) Reread(number uint64) (bytes int) {
+	stored, _ := s.log.ReadInto(number, nil) // The log makes a damaged block a hole.
+	return len(stored)
+}
+
+// Uncache implements disk.Scrubbed.
+func (s *Store) Uncache() { s.log.Uncache() }
+
 // Send is store.Log.Send, for another Store's Repair.
 func (s *Store) Send(w io.Writer, want store.Span) error { return s.log.Send(w, want) }
 

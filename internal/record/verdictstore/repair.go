@@ -9,6 +9,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/store"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/recordstore"
@@ -57,10 +58,13 @@ func (s *Store) repairState(ctx context.Context, peers []store.Peer) error {
 	return s.regainState(ctx)
 }
 
-// KeepRepairing fills the holes of a Whole Store, beside the writer, until ctx ends. Every error is ErrFatal.
+// KeepRepairing finds and fills the holes of a Whole Store, beside the writer, until ctx ends. Every error is ErrFatal.
 func (s *Store) KeepRepairing(ctx context.Context, peers func() []store.Peer) error {
 	var askedAt time.Time
+	var scrubber disk.Scrubber
 	for ctx.Err() == nil {
+		first, last := s.blocks.Range()
+		scrubber.Step(time.Now(), s.blocks, first, last)
 		holes := s.blocks.HolesWithin(1, s.Head().Height)
 		isWorthAsking := !s.blocks.IsLost(holes) || time.Since(askedAt) >= lostInterval
 		if len(holes) > 0 && isWorthAsking && s.Phase() == Whole {

@@ -276,3 +276,20 @@ func TestBlocksWithoutAStateDoNotGiveWayToAShorterRecord(t *testing.T) {
 	must(t, f.Repair(t.Context(), peerOf(other, intact)))
 	wantState(t, f, g)
 }
+
+func TestDamageThatNobodyReadsIsFoundAndRepaired(t *testing.T) {
+	g := rulestest.SmallGame(t)
+	g.EndBlocksUntil(40)
+	f, peer := storetest.FilledStore(t, g, 99, g.Height), storetest.FilledStore(t, g, 99, g.Height)
+	storetest.DamageBlock(t, f.Dir(), g.Blocks[2])
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	sendOnce := func(ctx context.Context, want store.Span, read func(*bufio.Reader) error) error {
+		defer cancel()
+		return peerOf(peer, intact)[0](ctx, want, read)
+	}
+	must(t, f.KeepRepairing(ctx, func() []store.Peer { return []store.Peer{sendOnce} }))
+	_, err := f.Blocks().Block(3)
+	must(t, err)
+}

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 var (
@@ -58,4 +60,28 @@ func (s *Store) explain(p Part, err error) error {
 		}
 	}
 	return fmt.Errorf("block %d: %w: %w", p.Start.Block, ErrDamaged, err)
+}
+
+// Reread implements disk.Scrubbed.
+func (s *Store) Reread(number uint64) (bytes int) {
+	var record []byte
+	if b := s.Current(promise.BlockNumber(number)); b != nil {
+		for _, p := range b.Parts {
+			record, _ = s.Read(p, record) // Read makes a damaged block a hole.
+			bytes += len(record)
+		}
+	}
+	return bytes
+}
+
+// Uncache implements disk.Scrubbed.
+func (s *Store) Uncache() {
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	unlock := s.lock()
+	logs := s.logs()
+	unlock()
+	for _, l := range logs {
+		l.Uncache()
+	}
 }

@@ -60,6 +60,7 @@ type Repairer struct {
 	fetch         Fetch
 	peers         []string // in the order in which to ask
 	maxBlockBytes int
+	scrubber      disk.Scrubber
 
 	// The last pass that got its answers covered the blocks from first to last, when the Store had that many losses.
 	first, last promise.BlockNumber
@@ -82,8 +83,10 @@ func (r *Repairer) SetPeers(peers []string) {
 }
 
 // Repair confirms the blocks from first up to the final block last, newest first, and fetches the missing ones. It
-// skips what an earlier call has covered. If it succeeds, most peers lack any block that is still missing.
+// skips what an earlier call has covered, but reads a part of that again. If it succeeds, most peers lack any block that is
+// still missing.
 func (r *Repairer) Repair(ctx context.Context, first promise.BlockNumber, last blockstore.ID) error {
+	r.scrubber.Step(time.Now(), r.store, uint64(r.store.Oldest()), uint64(last.Number))
 	losses, from := r.store.Losses(), first
 	isRetryDue := !r.retryAt.IsZero() && time.Now().After(r.retryAt)
 	if losses == r.losses && first >= r.first && !isRetryDue {
