@@ -54,6 +54,13 @@ func (c *followRecordCmd) Run(ctx context.Context, parent *followCmd) error {
 	}
 	slog.SetDefault(n.Logger)
 	fmt.Printf("Following the network whose receipts have the salt %s. The oracle answers at %s.\n", network.Genesis.Hash(), n.URL())
+	watching, stop := context.WithCancel(ctx)
+	defer stop()
+	go func() {
+		if err := gateway.AwaitReplacement(watching, network.Genesis); err != nil {
+			n.Fail(fmt.Errorf("%w; to follow it, give a new --data", err))
+		}
+	}()
 	return oracle.Run(ctx, n)
 }
 
@@ -81,6 +88,7 @@ func (c *followChainCmd) Run(ctx context.Context, parent *followCmd) error {
 	}
 	trying, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
+	go func() { giveUp(gateway.AwaitReplacement(trying, follower.Rules())) }()
 	var warnedAt, stuckSince time.Time
 	var stuckAt common.Hash
 	follower.OnDelay = func(err error) {

@@ -75,7 +75,20 @@ func (g *Gateway) Follow(ctx context.Context, name string, oracleURLs ...string)
 }
 
 // Advance waits for a later final block, and executes all blocks up to it. The state is then the one that is final.
-func (f *Follower) Advance(ctx context.Context) error {
+func (f *Follower) Advance(ctx context.Context) error { return f.explain(ctx, f.advance(ctx)) }
+
+// explain blames no chain for blocks that differ because a successor has undone others.
+func (f *Follower) explain(ctx context.Context, err error) error {
+	if errors.Is(err, ErrMismatch) {
+		return cmp.Or(f.gateway.checkNotReplaced(ctx, f.rules), err)
+	}
+	return err
+}
+
+// Rules returns those of the network that f follows.
+func (f *Follower) Rules() *genesis.Genesis { return f.rules }
+
+func (f *Follower) advance(ctx context.Context) error {
 	var final finalBlock
 	err := f.repeat(ctx, func() (bool, error) {
 		ctx, cancel := context.WithTimeout(ctx, silenceTimeout)
@@ -94,7 +107,7 @@ func (f *Follower) Advance(ctx context.Context) error {
 		return err
 	}
 	if f.number() > last { // The state that replaced the pruned blocks is a later one.
-		return f.Advance(ctx)
+		return f.advance(ctx)
 	}
 	if _, hash := f.Head(); hash != final.Hash {
 		return fmt.Errorf("%w: its block %d has the hash %s, and the record's has %s", ErrMismatch, last, hash, final.Hash)
