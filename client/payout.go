@@ -103,6 +103,12 @@ type ledgerAccount struct {
 	Payouts
 	// hasRelease5 says that the nodes take a payout's tag, and find a payout by its nonce.
 	hasRelease5 bool
+	// unusedNonces are those below Nonce whose payouts a recovery has lost.
+	unusedNonces []hexutil.Uint64
+}
+
+func (a ledgerAccount) hasUsed(nonce uint64) bool {
+	return nonce < a.Nonce && !slices.Contains(a.unusedNonces, hexutil.Uint64(nonce))
 }
 
 // Payouts returns an account's balance in the ledger, and its latest payouts.
@@ -116,12 +122,13 @@ func (r *Record) readAccount(ctx context.Context, params ...any) (ledgerAccount,
 		Balance, PaidOut hexutil.Big
 		Nonce, Release   hexutil.Uint64
 		Payouts          []Payout
+		UnusedNonces     []hexutil.Uint64
 	}
 	if err := r.nodes.read(ctx, &in, "keelhaul_getPayouts", params...); err != nil {
 		return ledgerAccount{}, err
 	}
 	payouts := Payouts{in.Balance.ToInt(), in.PaidOut.ToInt(), uint64(in.Nonce), in.Payouts}
-	return ledgerAccount{payouts, genesis.Release(in.Release) >= genesis.Release5}, nil
+	return ledgerAccount{payouts, genesis.Release(in.Release) >= genesis.Release5, in.UnusedNonces}, nil
 }
 
 // findPayout returns the payout of an address whose nonce is below that of its account.
@@ -226,7 +233,7 @@ func (c *Client) payOut(ctx context.Context, key *ecdsa.PrivateKey, options Payo
 		return Payout{}, err
 	}
 	order := &promise.Payout{Account: address, Nonce: *cmp.Or(options.Nonce, &account.Nonce), To: *cmp.Or(options.To, &address)}
-	if order.Nonce < account.Nonce {
+	if account.hasUsed(order.Nonce) {
 		earlier, err := c.repeatedPayout(ctx, account, order, &options)
 		if err != nil || options.Tag == 0 {
 			return earlier, err
@@ -333,7 +340,7 @@ func (r *Record) WaitForPayout(ctx context.Context, p Payout) (Payout, error) {
 		account, err := r.readAccount(ctx, p.Account)
 		if err != nil && !isTransient(err) {
 			return p, err
-		} else if err != nil || account.Nonce <= p.Nonce {
+		} else if err != nil || !account.hasUsed(p.Nonce) {
 			continue
 		}
 		switch found, err := r.findPayout(ctx, p.Account, account, p.Nonce); {

@@ -46,7 +46,8 @@ the file had 10.0 MB. By proportion it has about 390 MB at full load with the de
 Decoding points into the file, so a node holds it once. Keeping only the positions would have been smaller, but then an
 honored promise reads as `unknown` until someone claims it again.
 
-**A verdict that needs a lost block is refused**, as `pruned`. To pay it would be bug 444 again.
+**A verdict that needs a lost block is refused**, as `pruned`. To pay it would be bug 444 again. Release 5 pays it all
+the same, and limits the fund to replaced keys; see bug 1503.
 
 **The fund is a cap, and no separate account.** Its default is all the collateral, since that is what backed the old
 receipts. The chains' budgets would be too little: if a chain goes back a day, every promise of that day breaks.

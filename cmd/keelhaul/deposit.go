@@ -24,6 +24,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/payments"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/internal/record"
@@ -55,20 +56,27 @@ func (c *depositCmd) Run(ctx context.Context) error {
 	}
 	deposits, etherMoves, err := s.fundedDeposits(ctx)
 	if err != nil {
-		return err
+		return c.unlessRepeated(err)
 	}
 	isRepeat := c.Nonce != nil && deposits[*c.Nonce] != nil
+	if c.Nonce != nil && (!isRepeat || deposits[*c.Nonce].Paid) {
+		if isMade, err := wasMadeInPredecessor(s.Network, tx, *c.Nonce); err != nil {
+			return promisedError{err}
+		} else if isMade {
+			fmt.Printf("Deposit %d was made before the recovery, and has been kept.\n", *c.Nonce)
+			return s.showAfterTx(ctx)
+		}
+	}
 	isFunded := isRepeat || c.From != "" || c.Key != nil || (etherMoves && !s.Genesis.Testing)
 	if !isFunded {
 		return c.send(ctx, tx)
 	}
 	if isRepeat {
-		err = c.checkRepeat(deposits[*c.Nonce])
-	} else {
-		tx.Funding, err = c.signTransfer(ctx, s, tx.Purpose())
-	}
-	if err != nil {
-		return err
+		if err := c.checkRepeat(deposits[*c.Nonce]); err != nil {
+			return err
+		}
+	} else if tx.Funding, err = c.signTransfer(ctx, s, tx.Purpose()); err != nil {
+		return c.unlessRepeated(err)
 	}
 	for nonce, d := range deposits {
 		if bytes.Equal(d.Tx, tx.Funding) {
@@ -103,6 +111,45 @@ func (c *depositCmd) checkRepeat(d *fundedDeposit) error {
 			d.OperatorNonce, transfer.From, d.chain)
 	}
 	return nil
+}
+
+// unlessRepeated returns a failure that came before anything was sent. For a repeat, that says nothing of the earlier run.
+func (c *depositCmd) unlessRepeated(err error) error {
+	if c.Nonce == nil {
+		return err
+	}
+	return promisedError{fmt.Errorf("%w\nThis run has paid nothing. An earlier one may have, so go on only with --nonce %d", err, *c.Nonce)}
+}
+
+// wasMadeInPredecessor reports whether a deposit has taken effect, although its operator transaction was lost. A transfer does
+// not name that transaction's nonce, so only the operator's notes tell equal deposits apart.
+func wasMadeInPredecessor(network *config.Network, tx *record.OperatorTx, nonce uint64) (bool, error) {
+	if network.Genesis.Succession == nil {
+		return false, nil
+	}
+	notes, err := network.ReadNotes(disk.OS)
+	if err = errors.Join(err, network.LoadInheritance()); err != nil {
+		return false, err
+	}
+	inheritance, err := record.DecodeInheritance(network.Genesis.Succession.Inheritance())
+	if err != nil {
+		return false, err
+	}
+	return findUnannounced(inheritance.Unannounced, notes, tx, nonce)
+}
+
+func findUnannounced(kept []transit.Unannounced, notes *config.Notes, tx *record.OperatorTx, nonce uint64) (isFound bool, doubt error) {
+	for _, d := range kept {
+		switch noted, isNoted := notes.Deposits[d.TxHash]; {
+		case d.Amount != tx.Amount || d.Purpose != tx.Purpose():
+		case !isNoted:
+			doubt = fmt.Errorf("the recovery has kept an equal deposit of %s, in the transaction %s, so nothing was "+
+				"paid now; to make a further deposit, leave out --nonce", d.From, d.TxHash)
+		case noted == nonce:
+			return true, nil
+		}
+	}
+	return false, doubt
 }
 
 // signTransfer returns the transaction that pays the deposit.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"path/filepath"
 
 	"github.com/alecthomas/kong"
 
@@ -79,8 +80,10 @@ func (f anchorsFlag) anchorDir() (string, error) {
 
 func (c *nodeCmd) Run(ctx context.Context, command *kong.Context) error {
 	defer node.FlushLog()
-	role := config.Role(command.Command())
-	n, err := node.Open(c.configDir(), c.Name, c.Data, role)
+	if err := checkNoRecoveryIsPending(filepath.Dir(c.configDir())); err != nil {
+		return err
+	}
+	n, err := node.Open(c.configDir(), c.Name, c.Data, config.Role(command.Command()))
 	if err != nil {
 		return err
 	}

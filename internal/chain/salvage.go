@@ -27,7 +27,7 @@ type Salvage struct {
 	// FinalPayments has the payments of those blocks, which their legs do not tell.
 	FinalPayments map[promise.BlockNumber]genesis.EncodedPayments
 	// Limit, unless it is nil, is the last block to take. Without it, the legs that no block has sealed are taken too,
-	// except on an EVM chain, whose blocks only an engine can seal.
+	// except on an EVM chain, whose blocks only an engine can seal. See OpenLegs.
 	Limit *promise.BlockNumber
 }
 
@@ -171,8 +171,9 @@ func (s *Salvage) openRecords(head blockstore.ID) (records [][]byte, err error) 
 	var most *StoppedDisk
 	var parts []blockstore.Part
 	for _, d := range s.Disks {
-		if d.log != nil && d.Last() == head.Number && head.Number < d.limit {
-			if open := slices.Concat(d.blocks.Unsealed()...); len(open) > len(parts) {
+		hasHead := d.blocks.Find(head) != nil || s.idOf(&d.Saved.Final) == head
+		if d.log != nil && hasHead && d.Last() == head.Number && head.Number < d.limit {
+			if open := slices.Concat(d.blocks.Unsealed()...); most == nil || positionsIn(open) > positionsIn(parts) {
 				most, parts = d, open
 			}
 		}
@@ -187,6 +188,13 @@ func (s *Salvage) openRecords(head blockstore.ID) (records [][]byte, err error) 
 		records = append(records, record)
 	}
 	return records, nil
+}
+
+func positionsIn(parts []blockstore.Part) (positions uint32) {
+	for _, p := range parts {
+		positions += p.Hashes
+	}
+	return positions
 }
 
 // sealOpenBlocks seals the legs that the chain had received for later blocks, as it would have after a restart. If it
@@ -333,15 +341,19 @@ func (r *Remains) BlocksAfter(after promise.BlockNumber, visit func(promise.Bloc
 	})
 }
 
+func salvageOptions(fsys disk.FS, retainBytes int64) disk.Options {
+	options := blockstore.LogOptions(retainBytes)
+	options.FS, options.Urgent = fsys, true
+	return options
+}
+
 // Write durably writes the accounts and all surviving blocks into an empty directory. That directory then serves as a
 // keeper's copy, or as the chain's data directory.
 func (r *Remains) Write(fsys disk.FS, dir string, retainBytes int64) error {
 	if err := disk.MakeDir(fsys, dir); err != nil {
 		return err
 	}
-	options := blockstore.LogOptions(retainBytes)
-	options.FS, options.Urgent = fsys, true
-	blocks := blockstore.New(r.Genesis, filepath.Join(dir, copies.BlocksDir), options)
+	blocks := blockstore.New(r.Genesis, filepath.Join(dir, copies.BlocksDir), salvageOptions(fsys, retainBytes))
 	if err := errors.Join(r.walk(1, blocks.Add), blocks.Sync(), blocks.Close()); err != nil {
 		return err
 	}
@@ -358,9 +370,7 @@ func (r *Remains) WriteUnsettled(fsys disk.FS, dir string, retainBytes int64) (e
 			return err
 		}
 	}
-	options := blockstore.LogOptions(retainBytes)
-	options.FS, options.Urgent = fsys, true
-	log, err := disk.Open(filepath.Join(dir, logDir), options)
+	log, err := disk.Open(filepath.Join(dir, logDir), salvageOptions(fsys, retainBytes))
 	if err != nil {
 		return err
 	}

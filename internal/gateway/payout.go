@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
@@ -29,11 +30,14 @@ func mountPayouts(methods jsonrpc.Methods, oracles, settlement relay) {
 		}
 		send := func(ctx context.Context, result any, _ string, _ ...any) error {
 			if mayRepeat == nil || !*mayRepeat {
-				var account struct{ Nonce, Release hexutil.Uint64 }
+				var account struct {
+					Nonce, Release hexutil.Uint64
+					UnusedNonces   []hexutil.Uint64
+				}
 				if err := settlement.read(ctx, &account, "keelhaul_getPayouts", order.Account); err != nil {
 					return err
 				}
-				mayRepeat = new(order.Nonce >= uint64(account.Nonce))
+				mayRepeat = new(order.Nonce >= uint64(account.Nonce) || slices.Contains(account.UnusedNonces, hexutil.Uint64(order.Nonce)))
 				if tag == nil && genesis.Release(account.Release) >= genesis.Release5 {
 					tag = new(hexutil.Uint64(rand.Uint64() | 1))
 				}

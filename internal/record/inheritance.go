@@ -41,6 +41,8 @@ type Inheritance struct {
 	Estates []Estate
 	// Transit agrees with the inherited chains. It is nil before release 3.
 	Transit *transit.Transit `rlp:"optional,nil"`
+	// Unannounced has the deposits that OperatorTxs lacks, and that have taken effect all the same. No rule reads it.
+	Unannounced []transit.Unannounced `rlp:"optional"`
 }
 
 // An Estate is the evidence by which one predecessor's receipts are judged.
@@ -61,6 +63,12 @@ type Estate struct {
 	Chains []ChainEvidence
 	// Trusted has the keys that were in use at the end. It is empty before release 5.
 	Trusted []common.Address `rlp:"optional"`
+	// Unstated has the sequence numbers without a statement, as far as Verdicts has all that were paid of them.
+	Unstated []Span `rlp:"optional"`
+	// IntactAt is a settlement block after which all undone blocks of the chains became final. Unexplained has what accounts
+	// were awarded since then by blocks that have not survived, in order.
+	IntactAt    uint64           `rlp:"optional"`
+	Unexplained []ledger.Account `rlp:"optional"`
 }
 
 // An HonoredSpan is a range of recorded promises that one settlement block judged as honored.
@@ -71,12 +79,20 @@ type HonoredSpan struct {
 
 // ChainEvidence says what a predecessor's chain had at each position.
 type ChainEvidence struct {
-	// Head is the predecessor's last block. Later blocks are a successor's, and keep none of these promises.
+	// Head is the predecessor's last block. Later blocks are a successor's.
 	Head promise.BlockNumber
 	// Known lists the ranges of blocks whose content survived, and Blocks has those that are not empty. Both are in order.
 	Known  []BlockRange
 	Blocks []HashRun
+	// LastUndone, unless it is 0, ends the blocks after Head that were final in the surviving record.
+	LastUndone promise.BlockNumber `rlp:"optional"`
+	// LastCarried, unless it is 0, ends the blocks after Head for which an EVM chain had legs. Only its engine can seal those,
+	// so the successor does, and its record says what they keep.
+	LastCarried promise.BlockNumber `rlp:"optional"`
 }
+
+// Has reports whether a sequence number lies in the span.
+func (s Span) Has(sequence promise.Sequence) bool { return uint64(sequence-s.First) < s.Count }
 
 // A BlockRange is a range of a chain's blocks, with both its ends.
 type BlockRange struct{ First, Last promise.BlockNumber }
@@ -125,7 +141,7 @@ func (e *Estate) HonoredAt(sequence promise.Sequence, hash common.Hash) uint64 {
 	run := lastAtOrBefore(e.Statements, uint64(sequence), numberOfRun)
 	span := lastAtOrBefore(e.Honored, uint64(sequence), func(s HonoredSpan) uint64 { return uint64(s.Span.First) })
 	isRecorded := run != nil && run.Has(uint64(sequence)-run.Number, hash)
-	if !isRecorded || span == nil || uint64(sequence-span.Span.First) >= span.Span.Count {
+	if !isRecorded || span == nil || !span.Span.Has(sequence) {
 		return 0
 	}
 	return span.JudgedAt

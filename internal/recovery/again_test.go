@@ -8,6 +8,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
 	"github.com/keelhaul/keelhaul/internal/settlement"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -61,5 +62,30 @@ func TestRecoveriesThatKnowNothingOfEachOtherGiveOtherNumbersAndEras(t *testing.
 	}
 	if era >= protocol.MaxEra || sequence >= record.MaxSequence/2 {
 		t.Errorf("era %d or number %d is out of range", era, sequence)
+	}
+}
+
+// The first new group has made blocks, but none that shows its jump. Its configuration is lost, and the clock has gone back.
+func TestARecoveryWithoutATraceOfAnEarlierOneRepeatsNoNumber(t *testing.T) {
+	g := rulestest.SmallGenesis()
+	g.TimeMs = 1000 // the time of a game's first block
+	w := worldOf(t, rulestest.NewGame(t, g, t.TempDir()), members)
+	w.putRecord(height, "oracle")
+	w.putAnchors(members...)
+	w.putFerrow(height)
+	first := w.plan(Choices{})
+	_, sequence := first.past().Beyond(w.Config)
+
+	w.EndBlocksUntil(height + 5)
+	w.must(disk.RemoveTree(w.fs, w.path(dataDir, "oracle")))
+	putWholeRecord(w)
+	w.editTopology(func(n *config.Network) { n.SettlementGroup = first.next.SettlementGroup })
+	w.putAnchorsAt(w.Height, members...)
+	w.editTopology(func(n *config.Network) { n.SettlementGroup = 0 })
+	if plan := w.plan(Choices{}); plan.Outcome != Successor {
+		t.Errorf("with the later group's anchors:\n%s", plan)
+	}
+	if _, next := w.plan(Choices{End: w.Height}).past().Beyond(w.Config); next < sequence+protocol.MaxUnrecorded {
+		t.Errorf("with --end, number %d follows number %d", next, sequence)
 	}
 }

@@ -88,6 +88,8 @@ func (p *Plan) stageData(ctx context.Context, in *installation) error {
 			chain := p.next.Genesis.ChainOfNode(node.Name)
 			if err = p.writeChain(in.fsys, chain, dir); err == nil && p.Outcome == NewGroup {
 				err = p.chains[chain].WriteUnsettled(in.fsys, dir, p.next.Tuning.RetainMiB<<20)
+			} else if err == nil {
+				err = p.carried[chain].Write(in.fsys, dir, p.next.Tuning.RetainMiB<<20)
 			}
 		}
 		if err == nil {

@@ -9,6 +9,9 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+
 	"github.com/keelhaul/keelhaul/internal/chain"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -139,6 +142,28 @@ func (p *Plan) adoptGaps() error {
 		}
 	}
 	p.next.Genesis = p.rules()
+	return nil
+}
+
+// carryOpenLegs hands the legs that the salvage could not seal on to the successor's chains.
+func (p *Plan) carryOpenLegs() error {
+	p.carried = map[int]chain.OpenLegs{}
+	var awaited []common.Hash
+	for _, tx := range p.record.state.OperatorTxs {
+		awaited = append(awaited, crypto.Keccak256Hash(tx.Funding))
+	}
+	for i, c := range p.rules().Running {
+		open, err := p.chains[i].OpenLegs(awaited)
+		if err != nil {
+			return fmt.Errorf("%s: %w", c.Name, err)
+		}
+		if p.nextRelease() < genesis.Release5 { // Its rules would call them missed.
+			open = chain.OpenLegs{IsCut: open.IsCut || open.Last > 0}
+		}
+		if p.carried[i] = open; open.IsCut {
+			p.loss("legs that %s had received and not sealed: their promises break, and a bundle's other legs may land", c.Name)
+		}
+	}
 	return nil
 }
 

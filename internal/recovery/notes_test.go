@@ -25,10 +25,14 @@ func (w *world) putNotes(notes config.Notes) {
 	w.must(writeFile(w.fs, w.path(configDir, config.NotesFile), text))
 }
 
+func (w *world) putKey(inUse *ecdsa.PrivateKey) {
+	w.must(writeFile(w.fs, w.path(configDir, keysDir, "sequencer.signer"), fmt.Appendf(nil, "%x", crypto.FromECDSA(inUse))))
+}
+
 // succeededWithKey is succeeded for a configuration that has notes, and gives its sequencer a key.
 func succeededWithKey(t *testing.T, inUse *ecdsa.PrivateKey, notes config.Notes, choices Choices) (*world, *rulestest.Game) {
 	w := newWorld(t, members...)
-	w.must(writeFile(w.fs, w.path(configDir, keysDir, "sequencer.signer"), fmt.Appendf(nil, "%x", crypto.FromECDSA(inUse))))
+	w.putKey(inUse)
 	w.putNotes(notes)
 	w.putRecord(height, "oracle")
 	w.putFerrow(height)

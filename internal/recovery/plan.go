@@ -67,6 +67,8 @@ type Plan struct {
 	choices Choices
 	record  *mergedRecord
 	chains  []*chain.Remains
+	// carried has, by chain, the legs that a successor seals.
+	carried map[int]chain.OpenLegs
 	// mayEndEarly is true unless the record provably has the last final block, and undoesFinality if a final transaction
 	// may not come back.
 	mayEndEarly, undoesFinality bool
@@ -240,7 +242,7 @@ func (s *Survey) hasEveryAnchor() bool {
 func (p *Plan) salvageChains(ctx context.Context, onlyFinal bool) error {
 	err := p.salvageChainsBy(ctx, p.record.state.OldestNeeded(), onlyFinal)
 	if err == nil && !onlyFinal {
-		err = p.record.judgeArchived(ctx, p.firstUndone())
+		err = p.record.judgeArchived(ctx, p.lastIntact().OldestNeeded())
 	}
 	// A chain that ends before the look-back may end with blocks that never became final. Only the older record tells.
 	isInDoubt := func(c *chain.Remains) bool { return !c.FollowsRecord() }
@@ -250,18 +252,18 @@ func (p *Plan) salvageChains(ctx context.Context, onlyFinal bool) error {
 	return err
 }
 
-// firstUndone returns a settlement block before which no promise names a final block that the chains may have lost.
-func (p *Plan) firstUndone() uint64 {
+// lastIntact returns the latest known state in which no block had become final that the chains may have lost.
+func (p *Plan) lastIntact() *rules.State {
 	for _, state := range append([]*rules.State{p.record.state}, p.record.checkpoints()...) {
 		isKept := true
 		for i := range min(len(state.Chains), len(p.chains)) {
 			isKept = isKept && (p.rules().Chains[i].HasLeft() || state.Chains[i].Final.Header.Number <= p.chains[i].LastProven())
 		}
 		if isKept {
-			return state.OldestNeeded()
+			return state
 		}
 	}
-	return 1
+	return rules.NewState(p.record.Network.Genesis)
 }
 
 // salvageChainsBy is salvageChains by what the settlement blocks from first on show as final.
@@ -301,6 +303,13 @@ func (p *Plan) past() settlement.Past {
 	past := settlement.Past{
 		Sequence: max(p.record.state.Recorded, promise.Sequence(p.record.Network.SettlementGroup)),
 		Age:      p.age(),
+	}
+	// A group that has promised has made blocks, so a whole record ends later than any recovery that it has been through.
+	if last, _, _ := p.record.read(p.record.state.Height); last != nil {
+		recorded := time.UnixMilli(int64(last.TimeMs)).Sub(time.UnixMilli(p.next.Genesis.TimeMs))
+		if recorded <= settlement.MaxRecoveryAge {
+			past.Age = max(past.Age, recorded)
+		}
 	}
 	for _, l := range p.record.logs {
 		if l.Last.Index > 0 {

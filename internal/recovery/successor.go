@@ -27,11 +27,11 @@ func (p *Plan) planSuccessor(ctx context.Context) error {
 	if err := p.salvageChains(ctx, false); err != nil {
 		return err
 	}
-	if err := p.adoptGaps(); err != nil {
+	if err := errors.Join(p.adoptGaps(), p.carryOpenLegs()); err != nil {
 		return err
 	}
 	state := p.record.state
-	remains := &rules.Remains{Read: p.record.read, First: p.record.first(), NoteMismatch: p.noteMismatch}
+	remains := &rules.Remains{Read: p.record.read, First: p.record.first(), Intact: p.lastIntact(), NoteMismatch: p.noteMismatch}
 	for chain := range p.chains {
 		history, err := p.historyOf(chain)
 		if err != nil {
@@ -57,6 +57,9 @@ func (p *Plan) planSuccessor(ctx context.Context) error {
 		return err
 	}
 	p.noteAdvances(inheritance)
+	for _, d := range inheritance.Unannounced {
+		p.term("keeps the deposit of %s wei that %s has made on %s", d.Amount.Dec(), d.From, p.rules().Chains[d.Chain].Name)
+	}
 	g := p.next.Genesis
 	p.founding = &settlement.Founding{Genesis: g, End: rules.NewState(g)}
 	p.terms = append(p.terms,
@@ -93,7 +96,7 @@ func (p *Plan) noteLostRecord() {
 // historyOf describes what a successor continues of a chain, and notes what is lost of it.
 func (p *Plan) historyOf(chain int) (rules.ChainRemains, error) {
 	name, final := p.next.Genesis.Chains[chain].Name, p.finalOf(chain)
-	history := rules.ChainRemains{Head: p.chains[chain].Head().Number}
+	history := rules.ChainRemains{Head: p.chains[chain].Head().Number, LastCarried: p.carried[chain].Last}
 	history.Shared = min(final, p.chains[chain].LastProven())
 	if p.rules().Chains[chain].HasLeft() {
 		return history, nil

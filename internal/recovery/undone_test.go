@@ -153,3 +153,33 @@ func TestASuccessorOwesWhatItsCollateralCannotPay(t *testing.T) {
 		t.Errorf("the debt is %d wei", debt)
 	}
 }
+
+// A backup ends before two promises, and the surviving record begins long after them. Bob's was broken, and Alice's is undone.
+func TestAnUndonePromiseThatNoSurvivingBlockHasIsPaidOnceOnAClaim(t *testing.T) {
+	w := newWorld(t, members...)
+	w.putKey(rulestest.SignerKey)
+	w.putRecord(height, "oracle")
+	w.putFerrow(height - 1)
+	undone := w.AddStatement(w.Promise(3, height+5, w.Leg(rulestest.Ferrow, height+2, 0, 1)))
+	finalizeAnotherBlock(w)
+	w.Seal(rulestest.Ferrow, 1)
+	paid := w.PayBob(rulestest.Ferrow, 5)
+	archiveBeyondLookback(w)
+	w.must(disk.RemoveTree(w.fs, w.path("archive")))
+	w.putRecord(w.Height, members[0])
+	w.must(w.recover(consent))
+	successor := rulestest.NewGame(t, w.network().Genesis, t.TempDir())
+	for range 2 {
+		successor.EndBlock(w.ClaimOf(undone), w.ClaimOf(paid))
+	}
+	if got := successor.Paid.Uint64(); got != 3 {
+		t.Errorf("the successor has paid %d wei", got)
+	}
+}
+
+func TestAReceiptThatWasNeverStatedCanBeClaimedHoweverLateTheSuccession(t *testing.T) {
+	w, successor := succeededWithKey(t, rulestest.SignerKey, config.Notes{}, consent)
+	lost := w.Promise(3, 1, w.Leg(rulestest.Quay, 1, 0, 1))
+	successor.EndBlock(w.ClaimOf(lost))
+	successor.WantVerdict(lost, 1, 1)
+}

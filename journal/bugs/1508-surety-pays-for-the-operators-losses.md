@@ -1,6 +1,6 @@
 # 1508. A surety repaid promises that the operator had lost
 
-- **State:** fixed
+- **State:** partly fixed
 - **Found by:** an independent check, by reading
 - **How it showed:** Claims of receipts that an override had lost, or that a stolen key had signed, were charged to the
   chain. It was also reported as 1566.
@@ -10,4 +10,7 @@
   never delivered is still charged. No rule can tell that from a chain that ignores it: if the charge needed the chain's
   signed acknowledgement, receipts would have to wait for that.
 - **Cost:** The operator bears those penalties.
-- **Test:** `TestASuretyRepaysOnlyAPromiseThatTheSequencersHaveStated`
+- **Test:** `TestASuretyRepaysOnlyAPromiseThatTheSequencersHaveStated`. `TestASuretyRepaysNoLegThatWasLostWithTheSequencers` is
+  expected to fail.
+- **Still open:** The stated legs. To excuse all misses before an override was rejected: a chain's team sees the sequencers die,
+  and could then miss its own promises at the operator's cost.

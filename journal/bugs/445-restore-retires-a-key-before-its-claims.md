@@ -11,5 +11,7 @@
 - **Cost:** none
 - **Test:** `TestASuccessorPaysTheReceiptOfAKeyThatOnlyALostBlockAdded` and
   `TestASuccessorRefusesTheOldReceiptsThatDoNotBind`.
-- **Limit:** If a stolen key's retirement is lost, a successor cannot tell the thief's receipts from that key's honest
-  ones. `keelhaul recover apply --fund` bounds what both are paid.
+- **Limit:** A successor cannot tell a thief's receipts from the honest ones of the same key, whose signatures are alike.
+  `--fund` bounds what both are paid. It binds only keys that were replaced, retired by the record or by `notes.json`, or
+  named with `--stolen`, so a thief cannot use up what the holders of other receipts are owed. See
+  `TestAThiefCannotUseUpWhatTheHoldersOfOtherKeysReceiptsAreOwed` and `TestAKeyWhoseRetirementIsLostMakesNoDebts`.

@@ -1,6 +1,6 @@
 # 701. A second recovery gives the sequence numbers and the eras of a lost settlement group again
 
-- **State:** limit
+- **State:** fixed
 - **Found by:** the simulation, before any release had the fault
 - **How it showed:** A new group jumped by 2^40, gave receipts, and lost its disks. Its successor began 2^22 *below* those
   receipts. A second new group was planned with exactly the first one's numbers, for which the bond can be slashed.
@@ -11,10 +11,11 @@
   that rises by 2^31, and an era that rises by 2, for each second of the network's age. A clock that is behind what has
   survived is ignored, and the margins count. A random jump was rejected: half of the time the later group would lie
   below the earlier one, and a surviving witness of that would keep it down.
+  No clock is needed any more. The later group's anchors bear its stamp, so an older configuration gets a successor with a
+  random genesis. With `--end`, the age is at least that of the record's last block. This was also reported as 1581.
 - **Cost:** After a recovery that jumps, epochs have 16 digits. If the network is over 48 days old, sequence numbers then
   exceed 2^53, so the gauges that show them are rounded, to 8 after a year.
 - **Test:** `TestARecoveryJumpsBeyondEarlierOnesOfWhichOnlyTheConfigurationIsLeft`,
-  `TestRecoveriesThatKnowNothingOfEachOtherGiveOtherNumbersAndEras`.
-- **Limit:** A recovery that is given no trace of an earlier one, on a clock that has gone back to that one's time or
-  before it, can give its numbers again. Its inputs are then those that the earlier one had, or could have had, so no
-  rule can make it choose the higher numbers.
+  `TestRecoveriesThatKnowNothingOfEachOtherGiveOtherNumbersAndEras`, `TestARecoveryWithoutATraceOfAnEarlierOneRepeatsNoNumber`.
+- **Limit:** A recovery that is given only the earlier one's own inputs, old anchors included, cannot know of it. That is a
+  rollback of every disk and every anchor, as in bug 418.

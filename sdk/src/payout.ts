@@ -60,7 +60,7 @@ export type Payouts = {
 }
 
 /** A result of `keelhaul_getPayouts`. From release 5 on, the nodes take a payout's tag, and find a payout by its nonce. */
-type LedgerAccount = Payouts & { hasRelease5: boolean }
+type LedgerAccount = Payouts & { hasRelease5: boolean; hasUsed: (nonce: bigint) => boolean }
 
 /** Moves ether from the ledger to the chains. */
 export class Payer {
@@ -77,7 +77,7 @@ export class Payer {
   ) {}
 
   async payouts(address: Address): Promise<Payouts> {
-    const { hasRelease5: _, ...account } = await this.account(address)
+    const { hasRelease5: _, hasUsed: _hasUsed, ...account } = await this.account(address)
     return account
   }
 
@@ -119,7 +119,7 @@ export class Payer {
     const network = await this.gateways.network((network) => !!find(network))
     const chain = find(network)
     if (!chain) throw new KeelhaulError('unknown_chain', `unknown_chain: the network has no chain ${options.chain}`)
-    const earlier = nonce < account.nonce ? await this.find(signer.address, account, nonce) : undefined
+    const earlier = account.hasUsed(nonce) ? await this.find(signer.address, account, nonce) : undefined
     if (earlier) {
       if (earlier.chainId !== chain.chainId || !isAddressEqual(earlier.to, to) || earlier.amount !== (options.amount ?? earlier.amount))
         throw nonceIsTaken(nonce)
@@ -166,7 +166,7 @@ export class Payer {
       signal?.throwIfAborted()
       try {
         const account = await this.account(payout.account)
-        if (account.nonce <= payout.nonce) continue
+        if (!account.hasUsed(payout.nonce)) continue
         const found = await this.find(payout.account, account, payout.nonce)
         if (found.hash !== payout.hash) throw nonceIsTaken(payout.nonce)
         if (found.status === 'returned')
@@ -202,7 +202,9 @@ function nonceIsTaken(nonce: bigint): KeelhaulError {
   return new KeelhaulError('nonce_too_low', `nonce_too_low: another payout has nonce ${nonce}, so this one was not made`)
 }
 
-function parseAccount({ balance, paidOut, nonce, payouts, release }: Wire<Payouts> & { release?: Hex }): LedgerAccount {
+function parseAccount(account: Wire<Payouts> & { release?: Hex; unusedNonces?: Hex[] }): LedgerAccount {
+  const { balance, paidOut, nonce, payouts, release, unusedNonces = [] } = account
+  const hasUsed = (asked: bigint) => asked < BigInt(nonce) && !unusedNonces.some((unused) => BigInt(unused) === asked)
   const parse = (p: Wire<Payout>): Payout => ({
     hash: p.hash,
     account: p.account,
@@ -214,5 +216,5 @@ function parseAccount({ balance, paidOut, nonce, payouts, release }: Wire<Payout
     ...(p.blockNumber ? { blockNumber: BigInt(p.blockNumber) } : {}),
   })
   const hasRelease5 = Number(release) >= 5
-  return { balance: BigInt(balance), paidOut: BigInt(paidOut), nonce: BigInt(nonce), payouts: payouts.map(parse), hasRelease5 }
+  return { balance: BigInt(balance), paidOut: BigInt(paidOut), nonce: BigInt(nonce), payouts: payouts.map(parse), hasRelease5, hasUsed }
 }

@@ -36,7 +36,7 @@ func (q *Service) getPayouts(ctx context.Context, p jsonrpc.Params) (any, error)
 		return object{
 			"balance": wei(s.Ledger.Balance(address)), "paidOut": wei(a.PaidOut), "advance": wei(a.Advance),
 			"nonce": quantity(a.Nonce), "payouts": mapSlice(payouts, describePayout), "settlementBlock": quantity(s.Height),
-			"release": quantity(s.Release()),
+			"release": quantity(s.Release()), "unusedNonces": mapSlice(a.Unused, func(n *uint64) quantity { return quantity(*n) }),
 		}, nil
 	})
 }
@@ -68,7 +68,7 @@ func (q *Service) RefuseIfRecorded(ctx context.Context, order *promise.Payout) e
 // RefuseIfForgotten returns a refusal if nobody can tell any more whether a payout is the one that has used its nonce.
 func (q *Service) RefuseIfForgotten(order *promise.Payout) error {
 	_, err := q.answer(func(s *rules.State) (any, error) {
-		isUsed := s.Transit != nil && order.Nonce < s.Transit.Account(order.Account).Nonce
+		isUsed := s.Transit != nil && s.Transit.Account(order.Account).HasUsed(order.Nonce)
 		if isUsed && s.Transit.Find(order.Account, order.Nonce) == nil {
 			return nil, refusal.Pruned.Saying("the record no longer holds payout %d of %s, which may be this one; check its recipient",
 				order.Nonce, order.Account)

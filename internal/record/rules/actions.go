@@ -64,6 +64,9 @@ func (e *evidence) checkClaim(by issuer, r *promise.Receipt) (done bool, err err
 	if e.isRecorded(p) {
 		return true, nil
 	}
+	if e.now <= e.claimsUntil(p) {
+		return false, nil
+	}
 	return false, e.checkInTime(by, p)
 }
 

@@ -60,15 +60,16 @@ func (s *State) ApplyBlock(b *record.Block, history History) (*record.BlockVerdi
 		return nil, err
 	}
 	s.beginCount()
-	hasSkipped := b.First > s.Recorded+1
+	expected := s.Recorded + 1
 	s.Height = b.Number
 	s.Hash = b.Hash
 	s.Recorded = b.First + promise.Sequence(b.Count) - 1
 	a := &blockApplier{evidence: evidence{State: s, history: history, block: b, now: b.Number}}
 
-	a.applyRollups(b)    // step 1
+	a.applyRollups(b) // step 1
+	a.noteSkip(expected)
 	a.applyStatements(b) // step 2
-	a.noteSpans(hasSkipped)
+	a.noteSpans(b.First > expected)
 	for _, encoded := range b.Actions {
 		a.applyAction(encoded) // step 3
 	}
@@ -119,7 +120,7 @@ func (a *blockApplier) applyRollups(b *record.Block) {
 		r.Body = nil // No later rule needs it.
 		t.Final = r
 		if r.Count() > 0 {
-			t.Awaiting = append(t.Awaiting, finalRollup{r, b.Number})
+			t.Awaiting = append(t.Awaiting, finalRollup{r, b.Number, a.carriedUntil(chain, r.Header.Number)})
 		}
 	}
 }
@@ -162,6 +163,9 @@ func (a *blockApplier) applyStatements(b *record.Block) {
 
 // noteStated moves each chain's Stated past the legs of a statement.
 func (a *blockApplier) noteStated(p *promise.Promise) {
+	if a.Skips != nil {
+		a.Skips.LastDeadline = min(p.Deadline, a.Height)
+	}
 	for i := range p.Legs {
 		leg := &p.Legs[i]
 		chain := a.genesis.ChainByID(leg.ChainID)
@@ -189,10 +193,14 @@ func (a *blockApplier) dropStatedRollups() {
 	for i := range a.Chains {
 		t := &a.Chains[i]
 		t.Awaiting = slices.DeleteFunc(t.Awaiting, func(r finalRollup) bool {
-			end := protocol.Cursor{Block: r.Rollup.Header.Number, Next: promise.Position(r.Rollup.Count())}
-			return end.Compare(t.Stated) <= 0
+			return t.hasStated(&r.Rollup) && a.Height >= r.KeptUntil
 		})
 	}
+}
+
+// hasStated reports whether the statements have passed all positions of a block.
+func (t *chainTip) hasStated(r *record.Rollup) bool {
+	return protocol.Cursor{Block: r.Header.Number, Next: promise.Position(r.Count())}.Compare(t.Stated) <= 0
 }
 
 // track opens a promise as a tracked promise (step 4). If reserve is false, as for a claim, the promise is unbacked: no
@@ -245,7 +253,7 @@ func (a *blockApplier) judgeOpen() {
 func (a *blockApplier) judgeTracked() {
 	a.Tracked = slices.DeleteFunc(a.Tracked, func(t *trackedPromise) bool {
 		p := &t.Promise
-		if t.Verdict.JudgedAt == 0 && (t.Issuer != thisNetwork || a.due(p.Deadline, p.Legs)) {
+		if t.Verdict.JudgedAt == 0 && a.isDue(t) {
 			t.Verdict.JudgedAt = a.Height
 			t.Verdict.Missed = a.judge(p, t.Reserved, t.IsUnstated, t.Issuer)
 			if t.Verdict.Missed == 0 {
@@ -255,9 +263,9 @@ func (a *blockApplier) judgeTracked() {
 			}
 		}
 		if t.Issuer != thisNetwork {
-			return a.releaseOld(t)
+			return t.Verdict.JudgedAt > 0 && a.releaseOld(t)
 		}
-		canBeClaimedAgain := a.Height < a.lastClaimBlock(p.Deadline)
+		canBeClaimedAgain := a.Height < a.claimsUntil(p)
 		statementMayCome := a.Recorded < p.Sequence
 		if canBeClaimedAgain || statementMayCome {
 			return false
@@ -266,6 +274,15 @@ func (a *blockApplier) judgeTracked() {
 		a.verdicts.Forgotten = append(a.verdicts.Forgotten, t.Verdict)
 		return true
 	})
+}
+
+// isDue is due for a tracked promise, which may be a predecessor's.
+func (s *State) isDue(t *trackedPromise) bool {
+	if t.Issuer == thisNetwork {
+		return s.due(t.Promise.Deadline, t.Promise.Legs)
+	}
+	isAwaited := func(leg promise.Leg) bool { return s.isCarried(issuer(len(s.estates)), &leg) && !s.final(&leg) }
+	return s.Height >= s.lookback || !slices.ContainsFunc(t.Promise.Legs, isAwaited)
 }
 
 // judge gives one due promise its verdict (step 4), and pays the penalty if the promise is broken. It returns a bit for

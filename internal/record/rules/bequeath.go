@@ -24,6 +24,8 @@ type Remains struct {
 	First uint64
 	// Chains follows the order of the genesis.
 	Chains []ChainRemains
+	// Intact, unless it is nil, is an earlier state in which none of the chains' lost blocks had become final yet.
+	Intact *State
 	// Fund becomes the Fund of this network's record.Estate.
 	Fund uint256.Int
 	// NoteMismatch is called for each chain, with whatever cannot be put right there.
@@ -37,6 +39,8 @@ type ChainRemains struct {
 	// Later has those blocks after Shared that have survived, in order, and Head is the last block.
 	Later []record.HashRun
 	Head  promise.BlockNumber
+	// LastCarried is that of record.ChainEvidence.
+	LastCarried promise.BlockNumber
 	// Survivor is nil if the chain has left.
 	Survivor *transit.Survivor
 }
@@ -59,6 +63,7 @@ func (s *State) OldSigners(drawn ...common.Address) (signers []genesis.OldSigner
 // state and remains give the same inheritance, so anyone who has them can check it.
 func (s *State) Bequeath(remains *Remains) (*record.Inheritance, error) {
 	b := &bequest{State: s, remains: remains, open: map[promise.Sequence]bool{}, broken: map[common.Hash]record.Verdict{}}
+	b.paid = amounts{}
 	b.estate = record.Estate{Height: s.Height, Fund: remains.Fund, Chains: make([]record.ChainEvidence, len(s.Chains))}
 	if err := b.addLedger(); err != nil {
 		return nil, err
@@ -70,11 +75,12 @@ func (s *State) Bequeath(remains *Remains) (*record.Inheritance, error) {
 		return nil, err
 	}
 	for chain, c := range remains.Chains {
-		b.estate.Chains[chain].Head = c.Head
+		b.estate.Chains[chain].Head, b.estate.Chains[chain].LastCarried = c.Head, c.LastCarried
 		for _, block := range c.Later {
 			b.estate.Chains[chain].Add(block)
 		}
 	}
+	b.addLosses()
 	b.result.Estates = append(b.result.Estates, b.estate)
 	slices.SortFunc(b.result.Verdicts, func(x, y record.Verdict) int { return x.PromiseHash.Cmp(y.PromiseHash) })
 	return &b.result, nil
@@ -88,7 +94,8 @@ type bequest struct {
 	estate  record.Estate // this network's
 
 	open   map[promise.Sequence]bool      // the untracked promises that have no verdict
-	broken map[common.Hash]record.Verdict // without their penalties
+	broken map[common.Hash]record.Verdict // with what was paid at once in the place of their penalties
+	paid   amounts                        // the penalties in the blocks after Remains.Intact
 	// nextHole is the first lost block after the one that is being read, or 0. No earlier block hides a payment.
 	nextHole uint64
 }
@@ -134,6 +141,7 @@ func (b *bequest) addTransit(l *ledger.Ledger) error {
 	for chain, m := range mismatches {
 		b.remains.NoteMismatch(chain, m)
 	}
+	b.result.Unannounced = ended.Unannounced
 	return checkReconciled(before, b.result.Transit.Sum(b.genesis, l), mismatches)
 }
 
@@ -145,6 +153,7 @@ func (b *bequest) addEarlierEstates() {
 		return
 	}
 	b.estate.FirstSequence = succession.FirstSequence
+	b.result.Unannounced = append(b.result.Unannounced, slices.DeleteFunc(inheritanceOf(b.genesis).Unannounced, b.isUndone)...)
 	if b.Height >= succession.ClaimsUntil {
 		b.result.Estates = slices.Repeat([]record.Estate{{OldestSequence: succession.FirstSequence}}, len(b.estates))
 		return
@@ -156,6 +165,16 @@ func (b *bequest) addEarlierEstates() {
 	b.result.Verdicts = slices.Collect(maps.Values(b.oldVerdicts))
 }
 
+// isUndone reports whether a chain has gone back to before a deposit's transfer.
+func (b *bequest) isUndone(d transit.Unannounced) bool {
+	survivor := b.remains.Chains[d.Chain].Survivor
+	if survivor == nil {
+		return false
+	}
+	nonce, _ := survivor.Account(d.From)
+	return nonce <= d.Nonce
+}
+
 // cutEarlierEstates ends each earlier network's chains where the surviving ones end. The inheritance does not say which
 // honored promises had a leg beyond that, so it gives up all such verdicts, and a claim judges each promise anew.
 func (b *bequest) cutEarlierEstates() {
@@ -163,8 +182,9 @@ func (b *bequest) cutEarlierEstates() {
 		estate := &b.result.Estates[i]
 		estate.Chains = slices.Clone(estate.Chains)
 		for chain := range estate.Chains {
-			if shared := b.remains.Chains[chain].Shared; shared < estate.Chains[chain].Head {
-				estate.Chains[chain].Head, estate.Statements, estate.Honored = shared, nil, nil
+			c, shared := &estate.Chains[chain], b.remains.Chains[chain].Shared
+			if lastSealed := max(c.Head, min(c.LastCarried, b.Chains[chain].Final.Header.Number)); shared < lastSealed {
+				c.Head, estate.Statements, estate.Honored = min(c.Head, shared), nil, nil
 				b.result.Verdicts = slices.DeleteFunc(b.result.Verdicts, func(v record.Verdict) bool { return v.Missed == 0 })
 			}
 		}
@@ -201,7 +221,7 @@ func (b *bequest) addOpenAndTracked() {
 		}
 	}
 	b.result.Open = append(b.result.Open, unbacked...)
-	// Only at block 0 are a predecessor's promises still open, and then there are no others.
+	// At block 0 all open promises are a predecessor's.
 	b.result.OpenIssuer = uint(len(b.estates) + 1)
 	if b.Height == 0 && len(b.Tracked) > 0 {
 		b.result.OpenIssuer = uint(b.Tracked[0].Issuer)
@@ -239,7 +259,10 @@ func (b *bequest) addBlocks() error {
 		}
 		for _, v := range verdicts.Broken {
 			b.broken[v.PromiseHash] = record.Verdict{
-				Sequence: v.Sequence, PromiseHash: v.PromiseHash, JudgedAt: number, Missed: v.Missed,
+				Sequence: v.Sequence, PromiseHash: v.PromiseHash, JudgedAt: number, Missed: v.Missed, Penalty: v.Paid,
+			}
+			if b.remains.Intact != nil && number > b.remains.Intact.Height {
+				b.paid.add(v.Beneficiary, v.Paid)
 			}
 		}
 		for _, v := range verdicts.Forgotten { // A claimed promise may have been paid before its statement came.

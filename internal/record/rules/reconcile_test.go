@@ -1,6 +1,7 @@
 package rules_test
 
 import (
+	"fmt"
 	"maps"
 	"reflect"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/record/rules"
 	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
 	"github.com/keelhaul/keelhaul/internal/record/transit"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 // mismatchOf returns what a successor could not put right of Ferrow's history.
@@ -116,4 +118,36 @@ func TestASuccessorReturnsTheBalancesOfAChainWhoseRemovalIsLost(t *testing.T) {
 	history.Survivor.Balances = maps.All(map[common.Address]uint256.Int{rulestest.Bob: *uint256.NewInt(500)})
 	wantMismatch(t, old, history, transit.Mismatch{})
 	wantBob(t, succeed(t, old, 0, history), 500)
+}
+
+func TestAPayoutThatASuccessorHasLostCanBeRepeatedAfterALaterOneHasSurvived(t *testing.T) {
+	old := publicGame(t)
+	old.PayBob(ferrow, 100)
+	old.SealPayouts(ferrow, 0, old.PayoutOf(1, ferrow, 30))
+	g := succeed(t, old, 0, survivorAt(0, old.Headers[ferrow]))
+	restart(t, g)
+	repeat := g.PayoutOf(0, rulestest.Quay, 20)
+	g.EndBlock(repeat, repeat, g.PayoutOf(0, ferrow, 1), g.PayoutOf(1, ferrow, 30))
+	restart(t, g)
+	wantCheck(g, repeat, true, nil)
+	wantBob(t, g, 50, transit.Pending, transit.Credited)
+}
+
+func TestAPendingPayoutIsNotTakenForAnotherThatTheChainHasCredited(t *testing.T) {
+	old := publicGame(t)
+	old.PayBob(ferrow, 100)
+	old.EndBlock(old.PayoutOf(0, ferrow, 20))
+	old.SealPayouts(ferrow, 0, old.PayoutOf(1, ferrow, 30))
+	wantBob(t, succeed(t, old, 0, survivorAt(0, old.Headers[ferrow])), 50, transit.Pending, transit.Credited)
+}
+
+func TestEtherThatLostBlocksHadAwardedExistsOnce(t *testing.T) {
+	knownbug.Expect(t, 1555, func() error {
+		old := publicGame(t)
+		old.SealPayouts(ferrow, 0, old.PayoutOf(0, ferrow, 30))
+		if escrow := succeed(t, old, 0, survivorAt(0, old.Headers[ferrow])).Ledger.Escrow.Uint64(); escrow != 970 {
+			return fmt.Errorf("a chain has paid out 30 of the escrow's 1,000 wei, and the escrow still has %d", escrow)
+		}
+		return nil
+	})
 }

@@ -8,6 +8,7 @@
 //   - chains.go adds, changes and removes chains, in steps 3 and 4.
 //   - money.go moves ether between the ledger and the chains, and inclusions.go keeps what the sequencers must learn.
 //   - splits.go judges the reports of split bundles, in step 3.
+//   - skips.go keeps the receipts claimable that an override has lost.
 //   - evidence.go looks legs and statements up in the record, for steps 3 and 4 and for queries.
 //   - successor.go judges a predecessor's receipts, by the inheritance that bequeath.go makes; see docs/recovery.md.
 //
@@ -122,6 +123,8 @@ type savedState struct {
 	Transit *transit.Transit `rlp:"optional,nil"`
 	// Splits is nil until a block has been applied under release 3.
 	Splits *splitState `rlp:"optional,nil"`
+	// Skips is nil until a block has been applied under release 5.
+	Skips *skipState `rlp:"optional,nil"`
 }
 
 // A Tally counts promises since the genesis.
@@ -151,6 +154,8 @@ type chainTip struct {
 type finalRollup struct {
 	Rollup  record.Rollup
 	FinalAt uint64
+	// KeptUntil is the last block that can take the claim of a lost promise with a leg in this one, or 0.
+	KeptUntil uint64 `rlp:"optional"`
 }
 
 // A trackedPromise is a promise that step 4 tracks by its hash: it was claimed before its statement was recorded, its

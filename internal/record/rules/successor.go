@@ -56,9 +56,7 @@ func (s *State) inherit(in *record.Inheritance) {
 	s.Ledger.Restore(in.Accounts)
 	s.Transit = in.Transit
 	s.startTransit(0)
-	for i := range s.Ledger.Withdrawals {
-		s.Ledger.Withdrawals[i].Due = s.withdrawalDue()
-	}
+	s.postponeWithdrawals()
 	for _, estate := range in.Estates {
 		s.Funds = append(s.Funds, estate.Fund)
 	}
@@ -71,15 +69,25 @@ func (s *State) inherit(in *record.Inheritance) {
 	for i := range in.Open {
 		// A promise whose blocks have not survived gets no verdict, as its claim would get none.
 		by := issuer(in.OpenIssuer)
+		for by > 1 && s.Release() >= genesis.Release5 && in.Open[i].Sequence < in.Estates[by-1].FirstSequence {
+			by-- // It still waited for a carried block when the next network ended too.
+		}
 		if missed, isKnown := s.missedInEstate(by, &in.Open[i]); isKnown || missed != 0 {
 			s.track(&in.Open[i], true).Issuer = by
 		}
 	}
 }
 
+// postponeWithdrawals treats every announced withdrawal as if it were announced now.
+func (s *State) postponeWithdrawals() {
+	for i := range s.Ledger.Withdrawals {
+		s.Ledger.Withdrawals[i].Due = s.withdrawalDue()
+	}
+}
+
 // withdrawalDue returns when a withdrawal that is announced now is due: once no receipt that counts on it can be claimed.
 func (s *State) withdrawalDue() uint64 {
-	due := s.Height + s.lookback
+	due := max(s.Height+s.lookback, s.skipsUntil())
 	if s.genesis.Succession != nil {
 		return max(due, s.genesis.Succession.ClaimsUntil)
 	}
@@ -138,20 +146,60 @@ func (e *evidence) checkOldClaim(by issuer, r *promise.Receipt) (done bool, err 
 	if isJudged || e.tracked[hash] != nil || e.estates[by-1].HonoredAt(p.Sequence, hash) > 0 {
 		return true, nil
 	}
-	if err := e.checkOldInTime(by, p); err != nil {
+	isTrusted := e.isTrusted(by, r)
+	isReopened := isTrusted && e.isOwedLate(by, p)
+	if err := e.checkOldInTime(by, p); err != nil && !isReopened {
 		return false, err
 	}
 	missed, isKnown := e.missedInEstate(by, p)
 	isFundSpent := new(cappedPenalty(p)).Gt(&e.Funds[by-1]) || len(e.OldPayments) >= maxOldPayments
 	switch estate := &e.estates[by-1]; {
-	case p.Sequence < estate.OldestSequence && p.Deadline <= estate.DoubtfulUntil:
+	case p.Sequence < estate.OldestSequence && p.Deadline <= estate.DoubtfulUntil && !isReopened:
 		return false, refusal.Pruned.Because("promise %d may have been judged in a block that is lost", p.Sequence)
 	case missed == 0 && !isKnown:
 		return false, refusal.Pruned.Because("a block of promise %d was on no disk that this network inherited", p.Sequence)
-	case missed != 0 && isFundSpent && !e.isTrusted(by, r):
+	case missed != 0 && isFundSpent && !isTrusted:
 		return false, refusal.ClaimExpired.Because("the fund for the receipts of this predecessor is spent")
 	}
 	return false, nil
+}
+
+// evidenceOf returns what an estate has of a leg's chain, or nil.
+func (s *State) evidenceOf(estate *record.Estate, leg *promise.Leg) *record.ChainEvidence {
+	if chain := s.genesis.ChainByID(leg.ChainID); chain >= 0 && chain < len(estate.Chains) {
+		return &estate.Chains[chain]
+	}
+	return nil
+}
+
+// isCarried reports whether a leg's block was open when its issuer ended, and was handed on with the legs that it had.
+func (s *State) isCarried(by issuer, leg *promise.Leg) bool {
+	c := s.evidenceOf(&s.estates[by-1], leg)
+	return c != nil && c.Head < leg.BlockNumber && leg.BlockNumber <= c.LastCarried
+}
+
+// carriedUntil returns the last settlement block in which a chain's block can decide a predecessor's receipt, or 0.
+func (s *State) carriedUntil(chain int, block promise.BlockNumber) uint64 {
+	for _, estate := range s.estates {
+		if chain < len(estate.Chains) && block <= estate.Chains[chain].LastCarried {
+			return s.genesis.Succession.ClaimsUntil
+		}
+	}
+	return 0
+}
+
+// keepsOld is record.ChainEvidence.Keeps for a predecessor's leg. A carried one is looked up in the network that came next.
+func (s *State) keepsOld(by issuer, leg *promise.Leg) (isKept, isKnown bool) {
+	switch c := s.evidenceOf(&s.estates[by-1], leg); {
+	case c == nil:
+		return false, true
+	case !s.isCarried(by, leg) || leg.TxHash == common.Hash{}:
+		return c.Keeps(leg)
+	case int(by) < len(s.estates):
+		return s.keepsOld(by+1, leg)
+	}
+	r := s.awaiting(leg)
+	return r != nil && r.Rollup.At(leg.Position) == leg.TxHash, true
 }
 
 // checkOldInTime is checkInTime for a predecessor's promise. Its deadline is never compared with a height of this
@@ -172,11 +220,8 @@ func (e *evidence) checkOldInTime(by issuer, p *promise.Promise) error {
 func (s *State) missedInEstate(by issuer, p *promise.Promise) (legs uint16, isKnown bool) {
 	isKnown = true
 	for i := range p.Legs {
-		isKept, isDecided := false, true
-		if chain := s.genesis.ChainByID(p.Legs[i].ChainID); chain >= 0 && chain < len(s.estates[by-1].Chains) {
-			isKept, isDecided = s.estates[by-1].Chains[chain].Keeps(&p.Legs[i])
-			isDecided = isDecided || s.Release() >= genesis.Release5
-		}
+		isKept, isDecided := s.keepsOld(by, &p.Legs[i])
+		isDecided = isDecided || s.Release() >= genesis.Release5
 		if isDecided && !isKept {
 			legs |= 1 << i
 		}

@@ -257,3 +257,34 @@ func TestAReceiptWhoseBlockNoDiskHadIsPaid(t *testing.T) {
 		}
 	}
 }
+
+func TestLegsThatAnEVMChainHandsOnAreJudgedByTheSuccessorsBlock(t *testing.T) {
+	old := rulestest.SmallGame(t)
+	open := old.AddStatement(old.Promise(1, 6, old.Leg(ferrow, 1, 0, 1)))
+	undelivered := old.AddStatement(old.Promise(2, 6, old.Leg(ferrow, 1, 3, 4)))
+	old.EndBlock()
+	late, later := old.Promise(4, 6, old.Leg(ferrow, 1, 1, 2)), old.Promise(8, 6, old.Leg(ferrow, 1, 2, 3))
+	g := succeed(t, old, 1000, rules.ChainRemains{LastCarried: 1})
+	g.EndBlock()
+	g.WantVerdict(open, 0, 0)
+	g.Seal(ferrow, 1, 2, 3)
+	g.AddStatement(g.Promise(0, 6, g.Leg(ferrow, 9, 0, 9)))
+	g.EndBlock()
+	g.WantVerdict(open, 2, 0)
+	g.WantVerdict(undelivered, 2, 1)
+	g.EndBlocksUntil(50)
+	restart(t, g)
+	g.EndBlock(old.ClaimOf(late))
+	g.WantVerdict(late, 51, 0)
+	second := succeed(t, g, 1000, rules.ChainRemains{Shared: 1, Head: 1})
+	second.EndBlock(old.ClaimOf(later))
+	second.WantVerdict(later, 1, 0)
+	wantPaid(t, second, 2)
+	undone := succeed(t, g, 1000, rules.ChainRemains{})
+	undone.EndBlock(old.ClaimOf(late))
+	undone.WantVerdict(late, 1, 1)
+
+	halted := succeed(t, old, 1000, rules.ChainRemains{LastCarried: 1})
+	halted.EndBlocksUntil(rules.LookbackBlocks(old.Config))
+	wantPaid(t, halted, 3)
+}

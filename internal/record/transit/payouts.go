@@ -42,8 +42,16 @@ type Account struct {
 	Recent []*Payout
 	// AdvancedOn says which chains have credited the advance. It is nil before release 4.
 	AdvancedOn []Share `rlp:"optional"`
+	// Unused has the nonces below Nonce whose payouts a predecessor has lost, and that can be used again.
+	Unused []uint64 `rlp:"optional"`
 
-	recordedNonce uint64 // during Reconcile, Nonce as the surviving record had it
+	recordedNonce uint64          // during Reconcile, Nonce as the surviving record had it
+	survived      map[uint64]bool // during Reconcile, the nonces that only the chains remember
+}
+
+// HasUsed reports whether a payout with that nonce has taken effect.
+func (a *Account) HasUsed(nonce uint64) bool {
+	return nonce < a.Nonce && !slices.Contains(a.Unused, nonce)
 }
 
 // A Stage says how far a payout has come.
@@ -83,7 +91,7 @@ func (t *Transit) Account(address common.Address) *Account {
 // Find returns an address's payout with that nonce, or nil if there is none yet, or it is no longer kept.
 func (t *Transit) Find(address common.Address, nonce uint64) *Payout {
 	a := t.Account(address)
-	if nonce >= a.Nonce {
+	if !a.HasUsed(nonce) {
 		return nil
 	}
 	for _, kept := range [][]*Payout{a.Recent, t.Earlier} {
@@ -120,7 +128,7 @@ func (t *Transit) CheckPayout(g *genesis.Genesis, l *ledger.Ledger, order *promi
 		return true, nil
 	case isRecorded:
 		return false, RefuseRepeat(order)
-	case order.Nonce < a.Nonce:
+	case a.HasUsed(order.Nonce):
 		return false, a.refuseNonce(refusal.NonceTooLow, order)
 	case order.Nonce > a.Nonce:
 		return false, a.refuseNonce(refusal.NonceTooHigh, order)
@@ -196,6 +204,11 @@ func (t *Transit) debit(l *ledger.Ledger, p *Payout) (advance uint256.Int) {
 	a.Advance.Add(&a.Advance, &advance)
 	a.displace()
 	a.Recent = append(a.Recent, p)
+	a.sort()
+	a.Unused = slices.DeleteFunc(a.Unused, func(nonce uint64) bool { return nonce == order.Nonce })
+	if len(a.Unused) == 0 {
+		a.Unused = nil // An empty list has another encoding.
+	}
 	return advance
 }
 

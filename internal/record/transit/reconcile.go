@@ -28,6 +28,8 @@ type Predecessor struct {
 	PurposeOf func(*Deposit) Purpose
 	// Survivors follows the order of the chains. That of a chain whose balances count no more is nil.
 	Survivors []*Survivor
+	// Unannounced is set by Reconcile, to the deposits that only the chains remember.
+	Unannounced []Unannounced
 }
 
 // A Survivor is what a successor continues of one chain.
@@ -94,8 +96,23 @@ func (t *Transit) Reconcile(p *Predecessor) []Mismatch {
 		r.finishExit()
 		mismatches[r.index] = r.mismatch
 	}
+	if p.IsRelease4 && !slices.ContainsFunc(mismatches, func(m Mismatch) bool { return m.Undebited > 0 }) {
+		t.freeUnusedNonces()
+	}
 	p.Ledger.TakeEntries() // They belong to no block.
 	return mismatches
+}
+
+// freeUnusedNonces lets each account make the payouts again that were lost before a chain had credited them, although a later
+// one has survived. Every credited payout must be known.
+func (t *Transit) freeUnusedNonces() {
+	for _, a := range t.Accounts {
+		for nonce := a.recordedNonce; nonce < a.Nonce && len(a.Unused) < maxQueued; nonce++ {
+			if !a.survived[nonce] {
+				a.Unused = append(a.Unused, nonce)
+			}
+		}
+	}
 }
 
 func (r *reconciler) reconcilePayouts() {
@@ -103,7 +120,9 @@ func (r *reconciler) reconcilePayouts() {
 	if count < r.Credited {
 		r.mismatch.Lost = r.Credited - count - r.undoPayouts(count, listed)
 	}
-	for len(r.queue) > 0 && r.Credited < count {
+	// The record may end on the other side of a fork, or in entries that were never committed.
+	replacesNext := func(p *Payout) bool { return p.Index == r.Credited && p.Order != r.queue[0].Order }
+	for len(r.queue) > 0 && r.Credited < count && !slices.ContainsFunc(listed, replacesNext) {
 		r.creditNext(r.survivor.Head.Number)
 	}
 	listed = slices.DeleteFunc(listed, func(p *Payout) bool { return p.Index >= count })
@@ -175,12 +194,15 @@ func (r *reconciler) debitLaterPayouts(listed []*Payout) (found uint64) {
 			}
 			continue
 		}
-		if p.Index < next || p.Order.Nonce < a.recordedNonce || !p.Order.IsSigned(domain) {
+		isRecorded := p.Order.Nonce < a.recordedNonce && a.HasUsed(p.Order.Nonce)
+		if p.Index < next || isRecorded || !p.Order.IsSigned(domain) {
 			continue
 		}
 		advance := r.transit.debit(r.Ledger, p)
-		a = r.transit.Account(p.Order.Account)
-		a.sort()
+		if a = r.transit.Account(p.Order.Account); a.survived == nil {
+			a.survived = map[uint64]bool{}
+		}
+		a.survived[p.Order.Nonce] = true
 		r.PaidIn.Add(&r.PaidIn, &p.Order.Amount)
 		r.Advanced.Add(&r.Advanced, &advance)
 		if r.IsRelease4 && !advance.IsZero() {

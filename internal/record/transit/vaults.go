@@ -16,6 +16,12 @@ type Transfer struct {
 	Purpose Purpose
 }
 
+// An Unannounced deposit has taken effect in a successor, although its operator transaction is lost.
+type Unannounced struct {
+	Transfer
+	Chain uint64 // an index into the registry
+}
+
 // undoDeposits returns the landed deposits that the surviving chain has not paid. Those that it still can pay are awaited
 // again.
 func (r *reconciler) undoDeposits() (undone []Deposit) {
@@ -69,6 +75,7 @@ func (r *reconciler) land(d Deposit) {
 }
 
 func (r *reconciler) landUnannounced(t Transfer) {
+	r.Unannounced = append(r.Unannounced, Unannounced{t, uint64(r.index)})
 	if !r.IsRelease4 && r.transit.guaranteed(r.Rules, t.Purpose) != nil {
 		t.Purpose = "" // Anyone may have sent it, and a surety of 1 wei would close a chain.
 	}

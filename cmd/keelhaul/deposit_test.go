@@ -1,0 +1,65 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
+	"github.com/keelhaul/keelhaul/internal/record/transit"
+)
+
+func TestADepositThatASuccessorHasKeptIsNotPaidAgain(t *testing.T) {
+	network := &config.Network{Dir: t.TempDir()}
+	tx := &record.OperatorTx{Kind: record.DepositBond, Nonce: 3, Amount: *uint256.NewInt(400), Funding: []byte("a transfer")}
+	var kept transit.Unannounced
+	kept.TxHash, kept.Amount, kept.Purpose = crypto.Keccak256Hash(tx.Funding), tx.Amount, tx.Purpose()
+	find := func(nonce uint64) (bool, error) {
+		notes, err := network.ReadNotes(disk.OS)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return findUnannounced([]transit.Unannounced{kept}, notes, tx, nonce)
+	}
+	if _, err := find(3); err == nil {
+		t.Error("without a note, the command does not stop")
+	}
+	noteOperatorTx(network, tx)
+	for nonce, want := range map[uint64]bool{3: true, 4: false} {
+		if isFound, err := find(nonce); isFound != want || err != nil {
+			t.Errorf("nonce %d gives %t and %v", nonce, isFound, err)
+		}
+	}
+}
+
+func TestARepeatedDepositThatReachesNoMemberIsNotCalledRefused(t *testing.T) {
+	dir := t.TempDir()
+	topology := config.Topology{Tuning: config.DefaultTuning()}
+	g := rulestest.SmallGenesis()
+	for name, role := range map[string]config.Role{
+		"gateway": config.Gateway, "sequencer": config.Sequencer, "member": config.Settlement, "oracle": config.Oracle,
+		g.Chains[0].Name: config.ChainRole, g.Chains[1].Name: config.ChainRole,
+	} {
+		node := config.Node{Name: name, Role: role, HTTP: fmt.Sprint("127.0.0.1:", 1+len(topology.Nodes))}
+		if role.HasPeerPort() {
+			node.Peer = node.HTTP + "0"
+		}
+		topology.Nodes = append(topology.Nodes, node)
+	}
+	_, err := config.Create(dir, g, topology)
+	rulestest.Must(t, err)
+	ended, cancel := context.WithCancel(t.Context()) // No call is made.
+	cancel()
+	command := new(depositCmd)
+	command.Config, command.Nonce = dir, new(uint64)
+	if err := command.Run(ended); !errors.As(err, new(promisedError)) {
+		t.Errorf("got %v", err)
+	}
+}

@@ -1,0 +1,92 @@
+package rules
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/record/ledger"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// This file opens the claim window again for the promises that a predecessor has lost or undone. Their holders had no cause to
+// claim them in time.
+
+// addLosses names the sequence numbers that have no statement, and the final blocks that are undone. It also adds the
+// payments whose statements have not survived, so that no late claim gets them again.
+func (b *bequest) addLosses() {
+	for _, k := range b.openSkips() {
+		b.estate.Unstated = append(b.estate.Unstated, k.Numbers)
+	}
+	b.estate.Unstated = append(b.estate.Unstated, record.Span{First: b.Recorded + 1, Count: uint64(record.MaxSequence - b.Recorded)})
+	for chain, c := range b.remains.Chains {
+		if final := b.Chains[chain].Final.Header.Number; c.Head < final && b.remains.Intact != nil {
+			b.estate.Chains[chain].LastUndone = final
+		}
+	}
+	if slices.ContainsFunc(b.estate.Chains, func(c record.ChainEvidence) bool { return c.LastUndone > 0 }) {
+		b.estate.IntactAt, b.estate.Unexplained = b.remains.Intact.Height, b.unexplained()
+	}
+	for _, v := range b.result.Verdicts {
+		delete(b.broken, v.PromiseHash)
+	}
+	b.result.Verdicts = slices.AppendSeq(b.result.Verdicts, maps.Values(b.broken))
+}
+
+// unexplained returns what each account has been awarded since Remains.Intact, beyond the penalties in surviving blocks.
+func (b *bequest) unexplained() (accounts []ledger.Account) {
+	explained := b.remains.Intact.awards()
+	for address, awarded := range b.awards() {
+		explained.add(address, b.paid[address])
+		if known := explained[address]; awarded.Gt(&known) {
+			accounts = append(accounts, ledger.Account{Address: address, Balance: *awarded.Sub(&awarded, &known)})
+		}
+	}
+	sortAccounts(accounts)
+	return accounts
+}
+
+// amounts has wei by account.
+type amounts map[common.Address]uint256.Int
+
+func (m amounts) add(address common.Address, amount uint256.Int) {
+	m[address] = *amount.Add(&amount, new(m[address]))
+}
+
+// awards returns all that the ledger has ever credited to each account, or owes it.
+func (s *State) awards() amounts {
+	all := amounts{}
+	for _, a := range s.Ledger.Accounts() {
+		all.add(a.Address, a.Balance)
+	}
+	for _, debt := range s.Ledger.Debts {
+		all.add(debt.Beneficiary, debt.Amount)
+	}
+	if s.Transit != nil {
+		for _, a := range s.Transit.Accounts {
+			all.add(a.Address, *new(uint256.Int).Sub(&a.PaidOut, &a.Advance))
+		}
+	}
+	return all
+}
+
+// isOwedLate reports whether a predecessor has lost a promise's statement, or the final block of one of its legs, and cannot
+// have paid it in a block that has not survived.
+func (s *State) isOwedLate(by issuer, p *promise.Promise) bool {
+	estate := &s.estates[by-1]
+	if slices.ContainsFunc(estate.Unstated, func(numbers record.Span) bool { return numbers.Has(p.Sequence) }) {
+		return true
+	}
+	isUndone := func(leg promise.Leg) bool {
+		c := s.evidenceOf(estate, &leg)
+		return c != nil && c.Head < leg.BlockNumber && leg.BlockNumber <= c.LastUndone
+	}
+	i, isListed := slices.BinarySearchFunc(estate.Unexplained, p.Beneficiary, func(a ledger.Account, address common.Address) int {
+		return a.Address.Cmp(address)
+	})
+	mayBePaid := isListed && !estate.Unexplained[i].Balance.Lt(new(cappedPenalty(p)))
+	return p.Deadline > estate.IntactAt && slices.ContainsFunc(p.Legs, isUndone) && !mayBePaid
+}

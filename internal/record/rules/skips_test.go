@@ -1,0 +1,93 @@
+package rules_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
+)
+
+func TestAReceiptThatAnOverrideHasLostIsJudgedRightlyLongAfterItsDeadline(t *testing.T) {
+	g := rulestest.SmallGame(t)
+	kept := g.Promise(1, 6, g.Leg(ferrow, 1, 0, 1))
+	broken := g.Promise(2, 6, g.Leg(ferrow, 1, 1, 2))
+	claimedInTime := g.Promise(4, 6, g.Leg(ferrow, 1, 2, 3))
+	keptAfterSkip := g.Promise(8, 44, g.Leg(ferrow, 2, 0, 4))
+	g.Seal(ferrow, 1)
+	g.EndBlock(g.ClaimOf(claimedInTime))
+	g.EndBlocksUntil(39)
+	g.EndBlock(g.OperatorTxOf(record.Withdraw, 996, common.Address{}))
+	g.Body.First += 1000
+	g.EndBlock()
+	g.Seal(ferrow, 4)
+	g.Seal(ferrow, 5)
+	g.AddStatement(g.Promise(0, 46, g.Leg(ferrow, 3, 0, 5)))
+	for _, height := range []uint64{100, 150} {
+		g.EndBlocksUntil(height)
+		restart(t, g)
+		g.EndBlock(g.ClaimOf(kept), g.ClaimOf(broken), g.ClaimOf(claimedInTime), g.ClaimOf(keptAfterSkip))
+		wantPaid(t, g, 2+4)
+	}
+	g.WantVerdict(kept, 101, 0)
+	g.WantVerdict(keptAfterSkip, 101, 0)
+	if escrow := g.Ledger.Escrow.Uint64(); escrow != 994 {
+		t.Errorf("a withdrawal has left %d wei for such claims", escrow)
+	}
+}
+
+func TestASkipOpensNoOtherWindow(t *testing.T) {
+	for release, ofLost := range map[genesis.Release]error{genesis.Release4: refusal.ClaimExpired, genesis.Release5: nil} {
+		config := rulestest.SmallGenesis()
+		config.Release, config.SettlementBlockMs = release, 60*60*1000
+		g := rulestest.NewGame(t, config, t.TempDir())
+		g.EndBlocksUntil(40)
+		hidden := g.Promise(1, 45, g.Leg(ferrow, 1, 1, 2))
+		g.AddStatement(g.Promise(0, 45, g.Leg(ferrow, 1, 0, 1)))
+		lost, backdated := g.Promise(1, 45, g.Leg(ferrow, 1, 2, 3)), g.Promise(1, 6, g.Leg(ferrow, 1, 2, 4))
+		g.EndBlock()
+		g.Body.First += 1000
+		g.EndBlocksUntil(41 + 7*24)
+		wantCheck(g, g.ClaimOf(lost), false, ofLost)
+		wantCheck(g, g.ClaimOf(hidden), false, refusal.ClaimExpired)
+		wantCheck(g, g.ClaimOf(backdated), false, refusal.ClaimExpired)
+		g.EndBlock()
+		wantCheck(g, g.ClaimOf(lost), false, refusal.ClaimExpired)
+	}
+}
+
+func TestASplitBeforeAnOverrideIsPaid(t *testing.T) {
+	knownbug.Expect(t, 1557, func() error {
+		s := newSwap(splitGame(t, genesis.Release5), 0)
+		seal(ferrow, s)
+		s.Body.First += 1000
+		s.EndBlock()
+		s.passPosition()
+		_, err := s.Check(s.report(0), s.Store)
+		return err
+	})
+}
+
+func TestASuretyRepaysNoLegThatWasLostWithTheSequencers(t *testing.T) {
+	knownbug.Expect(t, 1508, func() error {
+		g := publicGame(t)
+		transfer := g.TransferOf(rulestest.Quay, 0, 300)
+		g.EndBlock(g.DepositOf(record.DepositSurety, 300, transfer, &record.ChainTerms{Name: "ferrow"}))
+		g.SealTransfer(rulestest.Quay, transfer)
+		g.AddStatement(g.Promise(10, 5, g.Leg(ferrow, 1, 0, 1)))
+		g.EndBlock()
+		g.Seal(ferrow)
+		g.EndBlock()
+		g.Body.First += 1000
+		g.EndBlock()
+		if left := g.Transit.Chains[ferrow].Surety.Amount.Uint64(); left != 300 {
+			return fmt.Errorf("the surety has %d of 300 wei", left)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,12 @@
+# 1723. A successor dropped an EVM chain's open legs, and so split bundles
+
+- **State:** fixed
+- **Found by:** an independent check
+- **How it showed:** With all disks intact, one leg landed and the other never did.
+- **Cause:** Only an engine can seal such legs, and `recover` runs none.
+- **Fix:** The legs go into the chain's new directory, and its node seals them. The successor judges their promises by those
+  blocks, which it keeps until `claimsUntil`.
+- **Cost:** Those verdicts come a few blocks after block 1.
+- **Test:** `TestLegsThatAnEVMChainHandsOnAreJudgedByTheSuccessorsBlock`,
+  `TestAnEVMChainsOpenLegsComeFromTheDiskThatHasTheMost`
+- **Limit:** The legs end before a deposit whose announcement is lost, and the plan says so.
