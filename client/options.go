@@ -97,6 +97,9 @@ func (c *Client) AbsoluteOptions(ctx context.Context, o Options, called time.Tim
 	if o.MaxBlocksAhead == 0 && o.ExpiresIn == 0 {
 		return o, nil
 	}
+	if err := c.refreshNetworkIfStale(ctx); err != nil { // A gap may have moved the slots.
+		return o, err
+	}
 	clock, err := c.readClock(ctx, chainIDs, called)
 	if err != nil {
 		return o, err

@@ -300,6 +300,9 @@ func (c *Client) repeatedPayout(ctx context.Context, account ledgerAccount, orde
 // WaitForPayout is Record.WaitForPayout, but also waits until the sequencers count the ether, so that it can be spent.
 func (c *Client) WaitForPayout(ctx context.Context, p Payout) (Payout, error) {
 	p, err := c.Record.WaitForPayout(ctx, p)
+	if err != nil {
+		return p, err
+	}
 	for ; err == nil || isTransient(err) && ctx.Err() == nil; rpcclient.Sleep(ctx, recordPollInterval/4) {
 		var isSpendable bool
 		if isSpendable, err = c.isSpendable(ctx, &p); isSpendable {
@@ -334,13 +337,21 @@ func (c *Client) isSpendable(ctx context.Context, p *Payout) (isSpendable bool, 
 }
 
 // WaitForPayout waits, also through outages, until a final block has credited a payout, or ctx ends. If the chain closes
-// first, the error is ErrPayoutReturned.
+// first, the error is ErrPayoutReturned. If the record goes on lacking the payout, as a successor's may, it is
+// ErrOutcomeUnknown.
 func (r *Record) WaitForPayout(ctx context.Context, p Payout) (Payout, error) {
+	var lackedFor time.Duration
 	for ; ctx.Err() == nil; rpcclient.Sleep(ctx, recordPollInterval) {
 		account, err := r.readAccount(ctx, p.Account)
 		if err != nil && !isTransient(err) {
 			return p, err
-		} else if err != nil || !account.hasUsed(p.Nonce) {
+		} else if err != nil {
+			continue
+		}
+		if !account.hasUsed(p.Nonce) {
+			if lackedFor += recordPollInterval; lackedFor > callTimeout {
+				return p, fmt.Errorf("%w: payout %d is not in the record; dial again, and repeat it with that nonce", ErrOutcomeUnknown, p.Nonce)
+			}
 			continue
 		}
 		switch found, err := r.findPayout(ctx, p.Account, account, p.Nonce); {

@@ -170,3 +170,13 @@ func TestARevokedKeyLeavesAPayoutUnknown(t *testing.T) {
 		t.Errorf("got %+v, %v", got, err)
 	}
 }
+
+func TestTheWaitForAPayoutThatTheRecordLacksEnds(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), 6*callTimeout)
+	defer cancel()
+	c := clientOf(nodeWith(t, jsonrpc.Methods{"keelhaul_getPayouts": scripted(accountAt(0))}))
+	if _, err := c.WaitForPayout(ctx, Payout{}); !errors.Is(err, ErrOutcomeUnknown) {
+		t.Error(err)
+	}
+}

@@ -6,11 +6,13 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"maps"
 	"math/big"
 	"net/http/httptest"
 	"os"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
@@ -78,5 +80,22 @@ func TestTheRefusalOfARequestThatHasWaitedIsBelieved(t *testing.T) {
 	defer server.Close()
 	if _, err := clientOf(server.URL).Promise(t.Context(), txs, Options{}); !errors.Is(err, ErrUnderpriced) || copies.Load() != 1 {
 		t.Errorf("after %d copies: %v", copies.Load(), err)
+	}
+}
+
+func TestAnIdleClientCountsBlocksAfterAGap(t *testing.T) {
+	afterGap, now := maps.Clone(networkJSON), hexutil.Uint64(started.UnixMilli()+1_001_000)
+	afterGap["chains"] = []object{{
+		"name": "ferrow", "chainId": "0x1", "baseFee": hexutil.Uint64(1e8), "offsetMs": hexutil.Uint64(400_000),
+		"gaps": []object{{"beforeBlock": "0x64", "lengthMs": hexutil.Uint64(400_000)}},
+	}}
+	c := clientOf(nodeWith(t, jsonrpc.Methods{
+		"keelhaul_network": scripted(afterGap),
+		"keelhaul_slots":   scripted([]object{{"chainId": "0x1", "timeMs": now, "closedUntilMs": now, "maxPenalty": "0x1"}}),
+	}))
+	c.networkFetchedMs.Store(0)
+	o, err := c.AbsoluteOptions(t.Context(), Options{MaxBlocksAhead: 1}, time.Now(), 1)
+	if err != nil || o.Blocks[0].Max > 301 {
+		t.Errorf("while block 301 is open, the request accepts %+v: %v", o.Blocks, err)
 	}
 }

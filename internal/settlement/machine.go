@@ -185,7 +185,7 @@ func (m *Machine) Apply(at raftlog.EntryID, data []byte) {
 		m.takePiece(&e.Pieces[i])
 	}
 	for _, action := range e.Actions {
-		if id := crypto.Keccak256Hash(action); !m.actions[id] && len(m.Open.Actions) < record.MaxActions {
+		if id := m.identityOf(action); !m.actions[id] && len(m.Open.Actions) < record.MaxActions {
 			m.actions[id] = true
 			m.Open.Actions = append(m.Open.Actions, action)
 		}

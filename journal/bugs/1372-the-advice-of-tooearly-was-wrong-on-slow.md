@@ -1,6 +1,6 @@
 # 1372. The advice of too_early was wrong on slow chains
 
-- **State:** fixed
+- **State:** limit
 - **Found by:** an independent check
 - **How it showed:** With slots of 12 s, even the next block got "send the request when at most 4 blocks must close
   before it".

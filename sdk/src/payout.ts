@@ -1,5 +1,5 @@
 import { type Address, type Hash, hashStruct, type Hex, isAddressEqual, type LocalAccount } from 'viem'
-import { type EndpointPool, RpcCall } from './endpoint-pool.js'
+import { callTimeoutMs, type EndpointPool, RpcCall } from './endpoint-pool.js'
 import { isForGood, isReason, isTransient, KeelhaulError } from './errors.js'
 import type { Gateways } from './gateways.js'
 import type { Network } from './network.js'
@@ -162,11 +162,18 @@ export class Payer {
   }
 
   async wait(payout: Payout, signal?: AbortSignal): Promise<Payout> {
-    for (; ; await sleep(pollIntervalMs)) {
+    for (let lackedMs = 0; ; await sleep(pollIntervalMs)) {
       signal?.throwIfAborted()
+      if (lackedMs > callTimeoutMs) {
+        const message = `outcome_unknown: payout ${payout.nonce} is not in the record; make a new client, and repeat it with that nonce`
+        throw Object.assign(new KeelhaulError('outcome_unknown', message), { expectedNonce: Number(payout.nonce) })
+      }
       try {
         const account = await this.account(payout.account)
-        if (!account.hasUsed(payout.nonce)) continue
+        if (!account.hasUsed(payout.nonce)) {
+          lackedMs += pollIntervalMs
+          continue
+        }
         const found = await this.find(payout.account, account, payout.nonce)
         if (found.hash !== payout.hash) throw nonceIsTaken(payout.nonce)
         if (found.status === 'returned')

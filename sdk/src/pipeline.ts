@@ -234,7 +234,9 @@ export function cloneCalls(calls: readonly Call[]): Call[] {
     const fields = { chain, to, value, data, gas, tip, maxGasPrice }
     refuseUnknown(call, Object.keys(fields))
     const clone = Object.fromEntries(Object.entries(fields).filter(([, value]) => value !== null)) as Call
-    if (!isHex(clone.data ?? '0x')) throw new KeelhaulError('malformed', "a call's data must be in 0x-hex")
+    if (!isHex(clone.data ?? '0x') || (clone.data ?? '').length % 2)
+      throw new KeelhaulError('malformed', "a call's data must be whole bytes in 0x-hex")
+    if ([Number.NaN, '', false].includes(clone.value as never)) throw new KeelhaulError('malformed', "a call's value is no number")
     // Without a recipient, a call creates a contract from its data. If that is only a memo, the value is lost.
     if (!clone.to && (clone.value || (clone.data ?? '0x') === '0x'))
       throw new KeelhaulError('malformed', 'a call needs an address as its `to`')

@@ -133,3 +133,15 @@ test('the repeat of a payout with its tag does not take an equal one for its own
   assert.equal((await repeat(1n)).amount, 7n)
   await assert.rejects(repeat(2n), { reason: 'nonce_too_low' })
 })
+
+test('the wait for a payout that the record lacks ends', async (t) => {
+  const client = await clientOf(t, { keelhaul_getPayouts: () => ({ balance: 9n, paidOut: 0n, nonce: 0n, payouts: [] }), keelhaul_payout: () => '0x01' })
+  const payout = await client.payout({ account: signer, chain: '1' })
+  await assert.rejects(client.waitForPayout({ payout, signal: AbortSignal.timeout(60_000) }), { reason: 'outcome_unknown' })
+})
+
+test('a value that is no number, or half a byte of data, is not signed', async (t) => {
+  const client = await clientOf(t, { keelhaul_slots: () => [], eth_getTransactionCount: () => '0x0', keelhaul_promise: () => 'block_full' })
+  for (const wrong of [{ value: Number.NaN }, { value: '' }, { data: '0x123' }] as object[])
+    await assert.rejects(client.send({ account: signer, calls: [{ chain: '1', to: signer.address, ...wrong }] }), { reason: 'malformed' })
+})

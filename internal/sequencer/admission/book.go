@@ -292,6 +292,7 @@ func (b *Book) applySettlementStatus(status *SettlementStatus) {
 		if c.closing() {
 			b.closing.Add(i)
 		}
+		c.Budget.Surety.clearJudged(status)
 		if newHeight && c.window.Healthy {
 			c.Budget.refill(&b.limits)
 		}

@@ -18,6 +18,9 @@ type surety struct {
 	// cleared after OwedFor more settlement blocks, which before Rules10 must find the chain healthy.
 	Owed    uint256.Int
 	OwedFor uint64
+	// Those verdicts are in, and Owed is cleared sooner, once the record has LastOwed and, by chain, the AwaitedBlocks.
+	LastOwed      promise.Sequence      `rlp:"optional"`
+	AwaitedBlocks []promise.BlockNumber `rlp:"optional"`
 }
 
 // update takes the amount from a settlement status, which is nil if the chain has no surety.
@@ -64,12 +67,38 @@ func (b *Book) countOwed(c *chain, block *block) {
 	isDue := p.Deadline <= b.Height || !slices.ContainsFunc(p.Legs, isOpen)
 	if !isDue || p.Sequence > b.Recorded {
 		c.Budget.Surety.lose(b.genesis, new(exposureOf(b.genesis, &p.Penalty)))
+		b.awaitVerdict(&c.Budget.Surety, p)
 	}
 }
+
+// awaitVerdict notes what the record must have before it has judged a promise.
+func (b *Book) awaitVerdict(s *surety, p *promise.Promise) {
+	awaited := make([]promise.BlockNumber, len(b.chains)) // A checkpoint may share the old list.
+	copy(awaited, s.AwaitedBlocks)
+	for _, leg := range p.Legs {
+		chain := b.indexOf(leg.ChainID)
+		awaited[chain] = max(awaited[chain], leg.BlockNumber)
+	}
+	s.LastOwed, s.AwaitedBlocks = max(s.LastOwed, p.Sequence), awaited
+}
+
+// clearJudged ends what the surety owes if a status has all those verdicts, which its amount then reflects.
+func (s *surety) clearJudged(status *SettlementStatus) {
+	for chain, block := range s.AwaitedBlocks {
+		if block > 0 && (chain >= len(status.Chains) || block > status.Chains[chain].Final) {
+			return
+		}
+	}
+	if s.LastOwed != 0 && s.LastOwed <= status.Recorded {
+		s.clear()
+	}
+}
+
+func (s *surety) clear() { *s = surety{IsPledged: s.IsPledged, Amount: s.Amount} }
 
 // passBlock counts a settlement block.
 func (s *surety) passBlock() {
 	if s.OwedFor = max(s.OwedFor, 1) - 1; s.OwedFor == 0 {
-		s.Owed.Clear()
+		s.clear()
 	}
 }
