@@ -16,8 +16,12 @@ tells nobody of the events in between. Subscriptions had a second loop, with oth
 
 A filter is its criteria and the next place, which is a block and the index of a log. Reading its changes changes nothing,
 so either node can do it, any number of times. The gateway moves the filter on once it has room for the answer, and gives
-both nodes a copy. Copies merge to the furthest, so a lost message can repeat a change at another gateway, but never skip one.
+both nodes a copy. Copies merge to the newest.
 A subscription is such a filter, which only its socket holds.
+
+At first a gateway went on from any copy that it found. The simulation then showed repeated blocks in 4 of 60 seeds, whose
+reader picks a gateway for each poll. No gateway can tell after a restart whether another one had gone further. To end the
+filter would make viem lose events. So one poll fails with `outcome_unknown`, after which viem and ethers poll on.
 
 Two gateways that are polled at the same moment may both give a change. Preventing that needs an agreement between two
 nodes of which one may be silent. With a node of release 4, the gateway relays polls as before.

@@ -163,7 +163,7 @@ func (a *api) mergeFilter(_ context.Context, p jsonrpc.Params) (any, error) {
 	if err := p.Bind(&id, &f); err != nil {
 		return nil, err
 	}
-	if f != nil && len(id)+len(f.Logs) > maxFilterBytes {
+	if f != nil && len(id)+len(f.Logs)+len(f.Holder) > maxFilterBytes {
 		return nil, refusal.Malformed.Because("no chain has made this filter")
 	}
 	return a.filters.Merge(id, f), nil
@@ -191,7 +191,7 @@ func (a *api) filterChanges(ctx context.Context, p jsonrpc.Params) (any, error) 
 		return nil, err
 	}
 	result, err := jsonrpc.ReserveResult(ctx, changes.Results)
-	if err != nil || !a.filters.Advance(id, *f, changes.Next) {
+	if err != nil || !a.filters.Replace(id, f.At(changes.Next, "")) {
 		return changes.Results[:0], err
 	}
 	return result, nil

@@ -7,4 +7,5 @@
 - **Fix:** [Filters are values](../filters-as-values.md), of which both nodes and the gateway have a copy. A filter is
   denied only if no running node can have it.
 - **Cost:** Up to three rounds of calls for a poll, and 0.5 s more while one node is silent.
+  After a restart of a lone node, one poll gets `outcome_unknown`; see 1781.
 - **Test:** `TestAFilterGivesEachBlockOnceThroughAFault`, `TestAFilterIsDeniedOnlyIfNoRunningNodeCanHaveIt`

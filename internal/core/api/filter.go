@@ -10,7 +10,7 @@ import (
 
 // A Filter says what a client follows on a chain, and how far it has come. It is a plain value, from which either node of
 // the chain can compute the next changes, any number of times. Only the node that hands those to the client moves the
-// filter on. So a call between two nodes may be lost or repeated, and the copies of a filter merge to the furthest one.
+// filter on. So a call between two nodes may be lost or repeated, and the copies of a filter merge to the newest one.
 type Filter struct {
 	// Blocks is set for a filter of blocks, and Logs is the parameter of a filter of logs. A filter of pending
 	// transactions has neither, and never has changes, because those are private.
@@ -19,6 +19,17 @@ type Filter struct {
 	// Next is the first place that the client has not been given. It is zero in a filter that has yet to start.
 	Next    LogPlace `json:"next"`
 	Removed bool     `json:"removed,omitzero"`
+	// Version rises with each change, and Holder names the process of the gateway that made the last one.
+	Version uint64 `json:"version"`
+	Holder  string `json:"holder,omitzero"`
+	// MayRepeat means that the client has been told that it may get a change twice.
+	MayRepeat bool `json:"mayRepeat,omitzero"`
+}
+
+// At returns the filter's next version, which is at that place.
+func (f Filter) At(next LogPlace, holder string) Filter {
+	f.Next, f.Holder, f.Version = next, holder, f.Version+1
+	return f
 }
 
 // A LogPlace is a place among the logs of a chain.
@@ -61,23 +72,20 @@ func (t *FilterTable) Merge(id string, other *Filter) *Filter {
 	case other == nil && !found:
 		return nil
 	case other == nil, f.Removed:
-	case !found, other.Removed:
+	case !found, other.Removed, cmp.Or(cmp.Compare(other.Version, f.Version), other.Next.Compare(f.Next)) > 0:
 		f = *other
-	case other.Next.Compare(f.Next) > 0:
-		f.Next = other.Next
 	}
 	t.put(id, f)
 	return &f
 }
 
-// Advance moves the filter f on to next. It returns false if another poll has moved or removed it first.
-func (t *FilterTable) Advance(id string, f Filter, next LogPlace) bool {
+// Replace stores the next version of a filter. It returns false if another poll has changed or removed the filter first.
+func (t *FilterTable) Replace(id string, f Filter) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if held, found := t.get(id); found && (held.Removed || held.Next != f.Next) {
+	if held, found := t.get(id); found && (held.Removed || held.Version >= f.Version) {
 		return false
 	}
-	f.Next = next
 	t.put(id, f)
 	return true
 }

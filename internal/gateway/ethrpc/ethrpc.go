@@ -105,6 +105,7 @@ type endpoint struct {
 	// headerPolls lets the calls that wait for the same block share one polling loop.
 	headerPolls singleflight.Group
 	filters     api.FilterTable
+	holder      string // stands for this endpoint in a Filter.Holder
 	// sending enforces maxSending.
 	sending *semaphore.Weighted
 }
@@ -123,6 +124,7 @@ func (all *Endpoints) newEndpoint(chain int) *endpoint {
 		sendTimeout: forwarder.UnknownAfter,
 		pollTimeout: pollTimeout,
 		filters:     api.FilterTable{GenerationBytes: filterBytes},
+		holder:      jsonrpc.NewID(),
 		sending:     semaphore.NewWeighted(maxSending),
 
 		wholeBlockReads: fairqueue.NewQueue(maxWholeBlockReads),

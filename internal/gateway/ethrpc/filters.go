@@ -15,18 +15,25 @@ import (
 
 // The gateway and each node of the chain keep a copy of a filter, as api.Filter describes. So it outlasts a restart of any
 // of them, and may be polled at any gateway.
+//
+// A client gets changes only once a node has the version that follows them, and every node if its holder is new. So a
+// version is surely the newest if all nodes have shown their copies, or if one still names this gateway as the holder.
+// Otherwise another gateway may have gone further. The filter then goes on all the same, after one poll has said so.
 
 const (
 	// filterBytes is FilterTable.GenerationBytes.
 	filterBytes = 8 << 20
-	// spreadTimeout is how long an answer waits for the first node to take the filter that it has changed.
-	spreadTimeout = time.Second
+	// copyTimeout is how long a poll waits for a node to take a filter, or for a second node to show its copy.
+	copyTimeout = 2 * time.Second
 	// maxDeliveryAge is the age beyond which a poll that has waited through an outage takes no changes. viem drops an
 	// answer after 10 s, and on a WebSocket it does not say so.
 	maxDeliveryAge = 8 * time.Second
 )
 
 var noChanges = []json.RawMessage{}
+
+var errMayRepeat = &refusal.Error{Reason: refusal.OutcomeUnknown, OmitsAdvice: true, Detail: "a node of the chain is away " +
+	"or has restarted; poll again: the filter skips nothing, but may repeat changes that another gateway has given"}
 
 // filterMethods returns the methods for filters. All but eth_getFilterLogs outlast an outage.
 func (e *endpoint) filterMethods() jsonrpc.Methods {
@@ -46,31 +53,32 @@ func (e *endpoint) newFilter(ctx context.Context, method string, p jsonrpc.Param
 	if err := e.read(ctx, callTimeout, &id, method, p.Any()...); err != nil {
 		return "", err
 	}
-	if f, oldNodes, _ := e.mergeFilter(ctx, id, callTimeout); f == nil && oldNodes == nil {
-		return "", e.errSilent()
-	}
-	if len(e.nodes.urls()) > 1 {
-		e.spreadFilter(ctx, id)
+	f, err := e.findFilter(ctx, id)
+	if f.Filter != nil {
+		e.filters.Replace(id, f.At(f.Next, e.holder))
+		e.spreadFilter(ctx, id, false)
+	} else if f.oldNodes == nil {
+		return "", cmp.Or(err, e.errSilent())
 	}
 	return id, nil
 }
 
-// ofFilter returns a method whose one parameter is a filter's ID. answer gets nil if there is no such filter.
-func (e *endpoint) ofFilter(name string, answer func(ctx context.Context, id string, f *api.Filter) (any, error)) jsonrpc.Method {
+// ofFilter returns a method whose one parameter is a filter's ID. answer also runs if there is no such filter.
+func (e *endpoint) ofFilter(name string, answer func(ctx context.Context, id string, f foundFilter) (any, error)) jsonrpc.Method {
 	return func(ctx context.Context, p jsonrpc.Params) (any, error) {
 		var id string
 		if err := p.Bind(&id); err != nil {
 			return nil, err
 		}
-		f, oldNodes, err := e.mergeFilter(ctx, id, callTimeout)
-		for i := 0; f == nil && i < len(oldNodes); i++ {
-			if result, err := e.askOldNode(ctx, oldNodes[i], name, id); err != jsonrpc.ErrNoFilter {
+		f, err := e.findFilter(ctx, id)
+		for i := 0; f.Filter == nil && i < len(f.oldNodes); i++ {
+			if result, err := e.askOldNode(ctx, f.oldNodes[i], name, id); err != jsonrpc.ErrNoFilter {
 				return result, err
 			}
 		}
 		switch {
-		case f != nil && f.Removed:
-			f = nil
+		case f.Filter != nil && f.Removed:
+			f.Filter = nil
 		case err != nil:
 			return nil, err
 		}
@@ -81,12 +89,12 @@ func (e *endpoint) ofFilter(name string, answer func(ctx context.Context, id str
 // filterChanges implements eth_getFilterChanges.
 func (e *endpoint) filterChanges(call context.Context, p jsonrpc.Params) (any, error) {
 	attempts := 0
-	attempt := e.ofFilter("eth_getFilterChanges", func(ctx context.Context, id string, f *api.Filter) (any, error) {
-		if f == nil {
+	attempt := e.ofFilter("eth_getFilterChanges", func(ctx context.Context, id string, f foundFilter) (any, error) {
+		if f.Filter == nil {
 			return nil, jsonrpc.ErrNoFilter
 		}
 		var changes api.FilterChanges
-		err := e.read(ctx, callTimeout, &changes, "keelhaul_readFilter", f)
+		err := e.read(ctx, callTimeout, &changes, "keelhaul_readFilter", f.Filter)
 		if lacksMethod(err) { // Only the chain's other node is upgraded.
 			return nil, e.errSilent()
 		}
@@ -95,10 +103,12 @@ func (e *endpoint) filterChanges(call context.Context, p jsonrpc.Params) (any, e
 			return noChanges, err
 		}
 		result, err := jsonrpc.ReserveResult(call, changes.Results)
-		if err != nil || !e.filters.Advance(id, *f, changes.Next) {
+		if err != nil {
+			return nil, err
+		}
+		if hasMoved, err := e.moveFilter(ctx, id, f, changes.Next); !hasMoved {
 			return noChanges, err
 		}
-		e.spreadFilter(ctx, id)
 		return result, nil
 	})
 	return e.patiently(func(ctx context.Context, p jsonrpc.Params) (any, error) {
@@ -109,55 +119,108 @@ func (e *endpoint) filterChanges(call context.Context, p jsonrpc.Params) (any, e
 	})(call, p)
 }
 
-func (e *endpoint) filterLogs(ctx context.Context, _ string, f *api.Filter) (any, error) {
-	if f == nil || f.Logs == nil {
+// moveFilter moves a filter on, unless another poll has. If it succeeds, the caller must give the client the changes before next.
+func (e *endpoint) moveFilter(ctx context.Context, id string, f foundFilter, next api.LogPlace) (bool, error) {
+	if !f.isNewest && !f.MayRepeat {
+		told := f.At(f.Next, e.holder)
+		told.MayRepeat = true
+		e.filters.Replace(id, told)
+		e.spreadFilter(ctx, id, false)
+		return false, errMayRepeat
+	}
+	moved := f.At(next, e.holder)
+	if !e.filters.Replace(id, moved) {
+		return false, nil
+	}
+	isCopied := e.spreadFilter(ctx, id, f.Holder != e.holder && !f.MayRepeat)
+	if !isCopied && e.filters.Replace(id, moved.At(f.Next, f.Holder)) {
+		e.spreadFilter(ctx, id, false)
+		return false, e.errSilent()
+	}
+	return true, nil
+}
+
+func (e *endpoint) filterLogs(ctx context.Context, _ string, f foundFilter) (any, error) {
+	if f.Filter == nil || f.Logs == nil {
 		return nil, jsonrpc.ErrNoFilter
 	}
 	return e.relay(ctx, "eth_getLogs", jsonrpc.Params{f.Logs})
 }
 
-func (e *endpoint) uninstallFilter(ctx context.Context, id string, f *api.Filter) (any, error) {
-	if f != nil {
+func (e *endpoint) uninstallFilter(ctx context.Context, id string, f foundFilter) (any, error) {
+	if f.Filter != nil {
 		e.filters.Merge(id, &api.Filter{Removed: true})
-		e.spreadFilter(ctx, id)
+		e.spreadFilter(ctx, id, false)
 	}
-	return f != nil, nil
+	return f.Filter != nil, nil
 }
 
-// spreadFilter gives the chain's nodes the gateway's copy of a filter. A node that misses it gets it with the next poll.
-func (e *endpoint) spreadFilter(ctx context.Context, id string) {
-	_, _, _ = e.mergeFilter(ctx, id, spreadTimeout)
+// spreadFilter gives the chain's nodes the gateway's copy of a filter, and reports whether one has taken it, or all.
+func (e *endpoint) spreadFilter(ctx context.Context, id string, needsAll bool) bool {
+	taken, failed := 0, 0
+	e.mergeAtNodes(ctx, copyTimeout, id, e.filters.Merge(id, nil), func(a nodeAnswer) time.Duration {
+		if a.err != nil {
+			failed++
+		} else if taken++; !needsAll {
+			return standbyHedgeDelay
+		}
+		return copyTimeout
+	})
+	return taken > 0 && (failed == 0 || !needsAll)
 }
 
-// mergeFilter exchanges the gateway's copy of a filter for those of the chain's nodes, and returns the furthest, or nil.
-// It fails if no node answers, or if the only copy may be at a silent one. oldNodes are those of release 4.
-func (e *endpoint) mergeFilter(ctx context.Context, id string, timeout time.Duration) (f *api.Filter, oldNodes []string, err error) {
+// A foundFilter is the newest copy of a filter that a gateway can find.
+type foundFilter struct {
+	*api.Filter          // nil if there is none
+	isNewest    bool     // whether no other gateway can have gone further
+	oldNodes    []string // the URLs of the nodes of release 4
+}
+
+// findFilter asks the chain's nodes for their copies of a filter. It fails if none answers, or if the only copy may be at a
+// silent one.
+func (e *endpoint) findFilter(ctx context.Context, id string) (f foundFilter, err error) {
+	f.Filter = e.filters.Merge(id, nil)
+	var answered, mayBeElsewhere, lacksACopy, namesThisHolder bool
+	e.mergeAtNodes(ctx, callTimeout, id, nil, func(a nodeAnswer) time.Duration {
+		var theirs *api.Filter
+		switch {
+		case lacksMethod(a.err):
+			answered, f.oldNodes = true, append(f.oldNodes, a.url)
+			return callTimeout
+		case cmp.Or(a.err, json.Unmarshal(a.result, &theirs)) == nil:
+			answered, f.Filter = true, e.filters.Merge(id, theirs)
+		case !isStopped(a.err):
+			mayBeElsewhere = true
+		}
+		switch {
+		case theirs == nil:
+			lacksACopy = true
+			return callTimeout
+		case theirs.Holder == e.holder:
+			namesThisHolder = true
+		case !f.MayRepeat:
+			return copyTimeout
+		}
+		return standbyHedgeDelay
+	})
+	if !answered || (f.Filter == nil && mayBeElsewhere) {
+		return f, e.errSilent()
+	}
+	f.isNewest = namesThisHolder || !lacksACopy
+	return f, nil
+}
+
+// mergeAtNodes calls keelhaul_mergeFilter at each node. take gets each outcome, and says how long to wait for the rest.
+func (e *endpoint) mergeAtNodes(ctx context.Context, timeout time.Duration, id string, f *api.Filter, take func(nodeAnswer) time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	defer ratelimit.Of(ctx).BeginLongWait(stallDelay)()
-	f = e.filters.Merge(id, nil)
-	var answered, mayBeElsewhere bool
-	err = e.reads.DoInTime(ctx, func() error {
+	_ = e.reads.DoInTime(ctx, func() error { // If it gets no turn, take gets no answer.
 		for a := range e.nodes.callEach(ctx, "keelhaul_mergeFilter", id, f) {
-			var theirs *api.Filter
-			switch {
-			case lacksMethod(a.err):
-				answered, oldNodes = true, append(oldNodes, a.url)
-			case cmp.Or(a.err, json.Unmarshal(a.result, &theirs)) == nil:
-				answered, f = true, e.filters.Merge(id, theirs)
-			case !isStopped(a.err):
-				mayBeElsewhere = true
-			}
-			if answered && f != nil {
-				defer time.AfterFunc(standbyHedgeDelay, cancel).Stop()
-			}
+			defer time.AfterFunc(take(a), cancel).Stop()
 		}
 		return nil
 	})
-	if err != nil || !answered || (f == nil && mayBeElsewhere) {
-		return f, oldNodes, e.errSilent()
-	}
-	return f, oldNodes, nil
 }
 
 // askOldNode relays a call about a filter to a node of release 4, which has the only copy, and moves it on as it answers.

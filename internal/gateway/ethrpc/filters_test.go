@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http/httptest"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -109,12 +110,11 @@ func (r *filterRig) wantNextBlock(gateway string) {
 
 func TestAFilterGivesEachBlockOnceThroughAFault(t *testing.T) {
 	for name, fault := range map[string]func(n, other *filterNode){
-		"a node restarts":   func(n, _ *filterNode) { n.restart() },
-		"a node stops":      func(n, _ *filterNode) { n.Close() },
-		"a node is silent":  func(n, _ *filterNode) { n.isSilent.Store(true) },
-		"a geth is down":    func(n, _ *filterNode) { n.outage.Store(1000) },
-		"both restart":      func(n, other *filterNode) { n.restart(); other.restart() },
-		"both are catching": func(n, other *filterNode) { n.outage.Store(1); other.outage.Store(1) },
+		"a node restarts":      func(n, _ *filterNode) { n.restart() },
+		"a node stops":         func(n, _ *filterNode) { n.Close() },
+		"a node is silent":     func(n, _ *filterNode) { n.isSilent.Store(true) },
+		"a geth is down":       func(n, _ *filterNode) { n.outage.Store(1000) },
+		"both are catching up": func(n, other *filterNode) { n.outage.Store(1); other.outage.Store(1) },
 	} {
 		for node := range 2 {
 			t.Run(fmt.Sprint(name, node), func(t *testing.T) {
@@ -144,17 +144,40 @@ func TestAFilterIsTheSameAtEveryGateway(t *testing.T) {
 }
 
 func TestAFilterIsDeniedOnlyIfNoRunningNodeCanHaveIt(t *testing.T) {
+	t.Parallel()
 	r, gateway := newFilterRig(t)
 	e := newEndpoint(&config.Network{Genesis: genesis.Default(time.Now())}, 0, nil)
 	e.nodes = newChainNodes(func() []string { return []string{r.nodes[0].URL, r.nodes[1].URL} })
 	r.nodes[0].isSilent.Store(true)
 	r.nodes[1].restart()
-	if _, _, err := e.mergeFilter(t.Context(), r.id, time.Second); !errors.Is(err, refusal.Unavailable) {
+	if _, err := e.findFilter(t.Context(), r.id); !errors.Is(err, refusal.Unavailable) {
 		t.Errorf("beside a silent node: %v", err)
 	}
 	r.nodes[0].isSilent.Store(false)
 	r.nodes[0].Close()
 	if err := jsonrpc.Call(t.Context(), gateway, nil, "eth_getFilterChanges", "0x1"); !errors.Is(err, refusal.Malformed) {
 		t.Errorf("beside a stopped node: %v", err)
+	}
+}
+
+func TestAFilterSaysOnceThatItMayRepeatAndSkipsNothing(t *testing.T) {
+	for name, fault := range map[string]func(*filterRig){
+		"both nodes restart": func(r *filterRig) { r.nodes[0].restart(); r.nodes[1].restart() },
+		"one node stops":     func(r *filterRig) { r.nodes[0].Close() },
+	} {
+		r, first := newFilterRig(t)
+		second := r.newGateway()
+		r.wantNextBlock(second)
+		fault(r)
+		r.head.Add(1)
+		if err := jsonrpc.Call(t.Context(), first, nil, "eth_getFilterChanges", r.id); !errors.Is(err, refusal.OutcomeUnknown) {
+			t.Errorf("%s: a gateway that may be behind answered with %v", name, err)
+		}
+		var blocks []int
+		if err := jsonrpc.Call(t.Context(), first, &blocks, "eth_getFilterChanges", r.id); !slices.Contains(blocks, 2) {
+			t.Errorf("%s: the next poll gave %v and %v", name, blocks, err)
+		}
+		r.wantNextBlock(second)
+		r.wantNextBlock(first)
 	}
 }
