@@ -1,9 +1,9 @@
 package chain
 
 import (
-	"slices"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/payments"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -12,7 +12,7 @@ import (
 
 // The record decides a block's payouts, fee recipient and gas limit, and announces them a little ahead. A node that has
 // not heard from settlement cannot know that there was no such news. So it closes its blocks on time, but seals each
-// only once a status covers it. If settlement seems to be down, the node seals on without that, and posts those blocks
+// only once a status covers it. If settlement seems to be down, an EVM chain seals on without that, and posts those blocks
 // only once a status has confirmed them. It discards any that name a wrong fee recipient or gas limit.
 
 // announcements says up to which time a node has heard all that the record decides about its blocks.
@@ -52,7 +52,7 @@ func (c *Chain) knowsNextPayments() bool {
 	switch {
 	case s.hasMissedPayouts():
 		return false
-	case c.settlementSeemsLost():
+	case c.mustSealForASuccessor():
 		return true
 	case c.hasTwin() && listIsCutShort && len(s.uncreditedPayouts()) < payments.MaxPayouts:
 		return false // The twin may know more of the list, which goes on once the sealed blocks are final.
@@ -60,17 +60,15 @@ func (c *Chain) knowsNextPayments() bool {
 	return c.isAnnounced(s.head().Header.Number + 1)
 }
 
-// settlementSeemsLost reports whether the node gets no status, and no sequencer has had a later one. A successor may then
-// be needed, which can take only the sealed blocks of an EVM chain. A node that has a twin first waits for a grace
-// period, since one of the two must rebuild if they differ even in a payout.
-func (c *Chain) settlementSeemsLost() bool {
-	g, f, patience := c.state.genesis, &c.finality, protocol.RelayAfter
-	if c.hasTwin() {
+// mustSealForASuccessor reports whether the chain has an EVM, and settlement seems lost: the node gets no status, and the
+// sequencers tell of no new block either. A successor can take only the sealed blocks of such a chain. The node first waits
+// for a grace period if it has missed a settlement block, or has a twin that may know more, since it may have to rebuild.
+func (c *Chain) mustSealForASuccessor() bool {
+	g, f, now, patience := c.state.genesis, &c.finality, c.tickedAt, protocol.RelayAfter
+	if c.hasTwin() || f.heightInPings > f.height {
 		patience = time.Duration(int64(g.GraceBlocks)*g.SettlementBlockMs) * time.Millisecond
 	}
-	knowsMore := func(r *replica) bool { return r.lastPing.SettlementHeight > f.height }
-	goesOn := !f.behindSince.IsZero() || slices.ContainsFunc(c.sources.replicas, knowsMore)
-	return !goesOn && c.tickedAt.Sub(f.heightAt) > patience
+	return c.state.rules().IsEVM() && min(now.Sub(f.heightAt), now.Sub(f.heightInPingsAt)) > patience
 }
 
 // isOutdated reports whether a sealed block has not been posted, and has other parameters than the record gives it.
@@ -79,12 +77,25 @@ func (c *Chain) isOutdated(number promise.BlockNumber) bool {
 	if number <= c.finality.offered || number > s.head().Header.Number {
 		return false
 	}
-	sealed := &s.block(number).Header
-	wanted := *sealed
-	wanted.SetParameters(s.parameters())
-	// A block's legs may have needed more than the limit. On an EVM chain, the header no longer shows how much.
-	hasOtherLimit := wanted.GasLimit != sealed.GasLimit && (!s.rules().IsEVM() || len(s.block(number).Hashes) == 0)
-	return hasOtherLimit || wanted.FeeRecipient != sealed.FeeRecipient
+	b := s.block(number)
+	wanted := b.Header
+	if wanted.SetParameters(s.parameters()); wanted.GasLimit != b.Header.GasLimit && s.rules().IsEVM() {
+		// The legs may have reserved more than the limit, which the header of an executed block no longer shows.
+		wanted.GasUsed = b.reservedGas()
+		wanted.SetParameters(s.parameters())
+	}
+	return wanted.GasLimit != b.Header.GasLimit || wanted.FeeRecipient != b.Header.FeeRecipient
+}
+
+// reservedGas returns the sum of the gas limits of an EVM block's legs.
+func (b *block) reservedGas() (gas uint64) {
+	for _, leg := range b.legs {
+		var tx ethtx.Tx
+		if isVoid := tx.Parse(leg.Raw) != nil; !isVoid {
+			gas += tx.Gas
+		}
+	}
+	return gas
 }
 
 // mayPost reports whether a sealed block is known to follow the record.

@@ -2,7 +2,9 @@ package chain
 
 import (
 	"testing"
+	"time"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 )
 
@@ -46,7 +48,7 @@ func TestALoneNodeWithoutWhichSettlementGoesOnPaysNoFormerRecipient(t *testing.T
 }
 
 func TestBlocksThatWereSealedWithoutNewsArePostedOnlyOnceConfirmed(t *testing.T) {
-	unchanged, changed := newAnnouncedRig(t), newAnnouncedRig(t)
+	unchanged, changed := newAnnouncedEVMRig(t), newAnnouncedEVMRig(t)
 	for _, r := range []*rig{unchanged, changed} {
 		r.deliver("a", &protocol.Ping{Closed: 3})
 		r.run(3 * slot)
@@ -63,4 +65,31 @@ func TestBlocksThatWereSealedWithoutNewsArePostedOnlyOnceConfirmed(t *testing.T)
 		changed.deliver("l1", &protocol.SettlementStatus{Height: 7, Chains: final})
 	}
 	want(t, "whether it rebuilds from block 1", changed.target != nil && changed.target.Number == 1, true)
+}
+
+// newAnnouncedEVMRig is newAnnouncedRig for a chain that the genesis gives an EVM.
+func newAnnouncedEVMRig(t *testing.T) *rig {
+	r := newAnnouncedRig(t)
+	r.genesis.Chains[0].Engine, r.genesis.Chains[0].GasLimit = genesis.EVM, 100e6
+	return r
+}
+
+func TestAnEVMChainThatMissedSettlementsLastBlockSealsOnceSettlementSeemsLost(t *testing.T) {
+	r := newAnnouncedEVMRig(t)
+	for height := range uint64(60) {
+		r.deliver("a", &protocol.Ping{SettlementHeight: height + 1, Closed: 3})
+		r.run(time.Second)
+	}
+	want(t, "the last block while settlement goes on", r.sealed(), 1)
+	r.run(30 * time.Second)
+	want(t, "the last block a grace period after its end", r.sealed(), 3)
+}
+
+func TestAnEVMBlockWithLegsIsNotPostedWithAFormerGasLimit(t *testing.T) {
+	r := newAnnouncedEVMRig(t)
+	r.legs(2, 0, alice.pay(0))
+	r.deliver("a", &protocol.Ping{Closed: 2})
+	r.run(2 * slot)
+	r.state.latestRules, _ = r.genesis.SetChain(0, r.genesis.Chains[0].GasLimit/2, alice.address, 1)
+	want(t, "whether block 2 is outdated", r.isOutdated(2), true)
 }

@@ -48,6 +48,9 @@ type finality struct {
 	oldSince     time.Time             // since when every status has lacked something that the chain knows, or zero
 	behindSince  time.Time             // when a Ping first had a higher height, or zero if height has risen since
 
+	heightInPings   uint64    // the highest Ping.SettlementHeight
+	heightInPingsAt time.Time // when it last rose
+
 	relay        string    // the follower that passed on the answer to the newest question
 	relayedAt    time.Time // when it did
 	relayAskedAt time.Time // when the chain asked that question
@@ -145,6 +148,10 @@ func (c *Chain) onSettlementStatus(now time.Time, from string, status *protocol.
 	c.keepers.follow(status.Members)
 	f.oldSince = time.Time{}
 	c.twin.lastLeg = status.TwinLeg
+	if status.HearsTwin { // This node's network.toml may not list it yet.
+		c.twin.listedAt = now
+		c.twin.mayBeAhead.Store(true)
+	}
 	due := s.genesis.BlockAt(s.chain, status.AskedAt(now).UnixMilli())
 	f.pace.note(now, dueMark{due, status.Height}, s.genesis.GraceBlocks)
 	f.announced.note(now, status, s.latestRules)

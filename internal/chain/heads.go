@@ -39,11 +39,11 @@ func (a *api) heads() (heads, error) {
 }
 
 // currentHeads returns heads whose latest block is no older than any that was final at the call. It waits only while a
-// block has been posted, and settlement has not said what became of it.
+// block has been posted, and settlement has not said what became of it. That wait outlasts an election there.
 func (a *api) currentHeads(ctx context.Context) (heads, error) {
 	began, offered := time.Now(), a.published().offered
 	isCurrent := func(p *progress) bool { return !p.caughtUp || p.shown >= offered || a.isProvenSince(p, began) }
-	if !a.awaitStatus(ctx, freshStatusWait, isCurrent) {
+	if !a.awaitStatus(ctx, a.showWait*(currencyWait/showWait), freshStatusWait, isCurrent) {
 		return heads{}, a.errNoWord()
 	}
 	return a.heads()
@@ -51,7 +51,7 @@ func (a *api) currentHeads(ctx context.Context) (heads, error) {
 
 // awaitShown reports whether a block is shown. It waits for one that may be on its way to settlement.
 func (a *api) awaitShown(ctx context.Context, number promise.BlockNumber) (bool, error) {
-	if !a.awaitStatus(ctx, briefShowWait, func(p *progress) bool { return number <= p.shown || number > p.sealed }) {
+	if !a.awaitStatus(ctx, a.showWait, briefShowWait, func(p *progress) bool { return number <= p.shown || number > p.sealed }) {
 		return false, a.errNoWord()
 	}
 	return number <= a.published().shown, nil
@@ -61,7 +61,7 @@ func (a *api) awaitShown(ctx context.Context, number promise.BlockNumber) (bool,
 // is not known to be final.
 func (a *api) awaitFreshStatus(ctx context.Context) error {
 	began, sealed := time.Now(), a.published().sealed
-	if !a.awaitStatus(ctx, freshStatusWait, func(p *progress) bool { return p.final >= sealed || a.isProvenSince(p, began) }) {
+	if !a.awaitStatus(ctx, a.showWait, freshStatusWait, func(p *progress) bool { return p.final >= sealed || a.isProvenSince(p, began) }) {
 		return refusal.Unavailable.Because("%s has no word from settlement on which blocks are final; "+
 			"those up to %d are", a.rules.Name, a.published().final)
 	}
@@ -79,8 +79,8 @@ func (a *api) isProvenSince(p *progress, since time.Time) bool {
 
 // awaitStatus reports whether the progress comes to meet a condition in time. briefWait is for a read beyond
 // maxPatientReads.
-func (a *api) awaitStatus(ctx context.Context, briefWait time.Duration, isMet func(*progress) bool) bool {
-	began, wait := time.Now(), a.showWait
+func (a *api) awaitStatus(ctx context.Context, wait, briefWait time.Duration, isMet func(*progress) bool) bool {
+	began := time.Now()
 	if a.patientReads.Add(1) <= maxPatientReads {
 		defer a.patientReads.Add(-1)
 	} else {

@@ -2,9 +2,12 @@ package chain
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 )
@@ -39,4 +42,26 @@ func TestLatestIsNeverOlderThanABlockThatMayBeFinal(t *testing.T) {
 			want(t, "the latest nonce", call[hexutil.Uint64](s, "eth_getTransactionCount", alice.address, "latest"), 1)
 		})
 	}
+}
+
+func TestAReadOfTheLatestBlockOutlastsAnElectionAtSettlement(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		elected := time.Now().Add(2 * time.Second)
+		a := &api{rules: new(genesis.Chain), chain: new(Chain), showWait: showWait, published: func() *progress {
+			if time.Now().Before(elected) {
+				return &progress{caughtUp: true, sealed: 1, offered: 1}
+			}
+			return &progress{caughtUp: true, sealed: 1, offered: 1, shown: 1}
+		}}
+		heads, err := a.currentHeads(t.Context())
+		want(t, "error", err, nil)
+		want(t, "the latest block", heads.latest, 1)
+	})
+}
+
+func TestANodeLearnsFromSettlementThatAStandbyMayBeAheadOfIt(t *testing.T) {
+	r := newReadyRig(t)
+	r.deliver("l1", &protocol.SettlementStatus{HearsTwin: true, Chains: []protocol.ChainFinality{{FinalHash: r.state.block(0).hash}}})
+	r.advanceProofs(r.now)
+	want(t, "whether its reads need a proof", r.twin.mayBeAhead.Load(), true)
 }

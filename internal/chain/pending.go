@@ -34,7 +34,7 @@ func (r *gethReads) pending(ctx context.Context, p jsonrpc.Params) (any, error) 
 	if err := p.Bind(&promised, &sender, &recipient); err != nil {
 		return nil, err
 	}
-	if !r.awaitStatus(ctx, briefShowWait, func(p *progress) bool { return p.cursor.Compare(promised) >= 0 }) {
+	if !r.awaitStatus(ctx, r.showWait, briefShowWait, func(p *progress) bool { return p.cursor.Compare(promised) >= 0 }) {
 		return nil, r.errCatchingUp()
 	}
 	var shown promise.BlockNumber

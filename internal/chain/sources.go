@@ -139,6 +139,9 @@ func (c *Chain) onPing(now time.Time, r *replica, ping *protocol.Ping) {
 	if f := &c.finality; ping.SettlementHeight > f.height && f.behindSince.IsZero() {
 		f.behindSince = now
 	}
+	if f := &c.finality; ping.SettlementHeight > f.heightInPings {
+		f.heightInPings, f.heightInPingsAt = ping.SettlementHeight, now
+	}
 	// The book has dropped the legs of final blocks, which a trailing node may lack.
 	if afterFinal := (protocol.Cursor{Block: ping.Final + 1}); ping.CommitCursor.Compare(afterFinal) < 0 {
 		r.lastPing.CommitCursor = afterFinal

@@ -1,6 +1,8 @@
 package chain
 
 import (
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +10,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 const standby = "ferrow.standby"
@@ -99,20 +102,30 @@ func TestANodeThatIsCutOffWhenAPayoutFallsDueSealsItsTwinsBlocks(t *testing.T) {
 	want(t, "the recipient's gain", cutOff.gainOf(dave), 1)
 }
 
-func TestWhileSettlementIsDownATwinSavesItsLegsAndAtLastSealsThem(t *testing.T) {
-	down, cutOff := newPayingTwinRig(t), newPayingTwinRig(t)
-	down.run(slot)
-	down.legs(2, 0, alice.pay(0))
-	down.synced = nil
-	down.run(slot)
-	want(t, "the last block", down.sealed(), 1)
-	want(t, "whether block 2 was synced when it closed", down.synced != nil, true)
-	down.run(30 * time.Second)
-	want(t, "the last block after the grace period", down.sealed(), 10)
+func TestWhileSettlementIsDownATwinSavesItsLegsAndGuessesNoPayouts(t *testing.T) {
+	r := newPayingTwinRig(t)
+	r.run(slot)
+	r.legs(2, 0, alice.pay(0))
+	r.synced = nil
+	r.run(slot)
+	want(t, "whether block 2 was synced when it closed", r.synced != nil, true)
+	r.run(time.Minute)
+	want(t, "the last block", r.sealed(), 1)
+}
 
-	cutOff.deliver("a", &protocol.Ping{Closed: 10, SettlementHeight: 1})
-	cutOff.run(time.Minute)
-	want(t, "that of a node without which settlement goes on", cutOff.sealed(), 1)
+func TestTwinsSealTheSameBlocksUnderAFarOffClockAtSettlement(t *testing.T) {
+	early, late := newPayingTwinRig(t), newPayingTwinRig(t)
+	for r, hearsAfter := range map[*rig]time.Duration{early: 3 * slot, late: 4 * slot} {
+		r.runWithAnnouncements(hearsAfter, time.Hour)
+		r.orderPayout(0, dave, uint256.NewInt(1))
+		r.runWithAnnouncements(8*slot-hearsAfter, time.Hour)
+	}
+	knownbug.Expect(t, 1102, func() error {
+		if early.state.block(5).hash != late.state.block(5).hash {
+			return errors.New("each node has credited the payout in the first block after it heard of it")
+		}
+		return nil
+	})
 }
 
 func TestATwinSealsNoBlockBeforeItHasAChangeOfItsChain(t *testing.T) {
@@ -211,4 +224,15 @@ func TestATwinSaysThatItIsCutOffOnlyWhileSettlementGoesOnWithoutIt(t *testing.T)
 	want(t, "cut off after that", isCutOff(protocol.RelayAfter, 4), true)
 	r.runWithSettlement(statusInterval, protocol.Cursor{})
 	want(t, "cut off after a new status", isCutOff(0, 6), false)
+}
+
+func TestANodeThatReachesNoSequencerAsksItsTwinForLegs(t *testing.T) {
+	r := newTwinRig(t)
+	r.runWithSettlement(slot+25*time.Second, protocol.Cursor{Block: 1, Next: 2})
+	knownbug.Expect(t, 1576, func() error {
+		if asked, _ := drain[protocol.PullLegs](r); !slices.Contains(asked, standby) {
+			return errors.New("the node will seal without a leg that it knows its twin to have")
+		}
+		return nil
+	})
 }

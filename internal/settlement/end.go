@@ -100,6 +100,8 @@ func (m *Member) answerWantStatus(
 	}
 	if want.Progress != nil {
 		status.TwinLeg, status.TwinIsSilent = m.lastLegs.ofTwin(now, asker)
+	} else if _, isSilent := m.lastLegs.ofTwin(now, asker); !isSilent {
+		status.HearsTwin = true
 	}
 	switch p := m.proofs[asker]; {
 	case p == nil || now.Sub(p.began) > query.ProofTimeout:

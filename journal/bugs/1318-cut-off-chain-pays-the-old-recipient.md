@@ -6,9 +6,10 @@
   old recipient, and became final.
 - **Cause:** A lone node took the lack of news for proof that there was none. Only a node with a twin waited for a status that
   covers the block, and even that one gave up after the grace period.
-- **Fix:** Every node now waits for that status. If no sequencer hears settlement either, the node still seals, because a
-  successor can take only the sealed blocks of an EVM chain. But it posts such a block only once a status has confirmed it, and
-  rebuilds if the block has the wrong parameters. `internal/chain/announcements.go` has all of this.
+- **Fix:** Every node now waits for that status. If no sequencer hears settlement either, an EVM chain still seals, because a
+  successor can take only its sealed blocks. But it posts such a block only once a status has confirmed it, and
+  rebuilds if the block has the wrong parameters. `internal/chain/announcements.go` has all of this. A restart forgets which blocks were posted,
+  which does no harm: those had been confirmed, and reads wait until all that was due at the start is final.
 - **Cost:** After an outage of settlement, a chain's backlog can become final one settlement block later. A chain whose clock is
   over a second ahead of settlement's leader seals late, by at most four settlement blocks.
 - **Test:** `TestALoneNodeWithoutWhichSettlementGoesOnPaysNoFormerRecipient` and

@@ -156,6 +156,8 @@ type SettlementStatus struct {
 	TwinLeg Cursor `pb:"41"`
 	// TwinIsSilent says that the member has not heard that node lately, so TwinLeg may be out of date.
 	TwinIsSilent bool `pb:"125"`
+	// HearsTwin tells a node that knows of no other node of its chain that the member has lately heard one.
+	HearsTwin bool `pb:"199"`
 	// AnnouncedMs says that no later settlement block will make a payment or a change of a chain due by that time. Only
 	// a chain gets it. See DuePayments.
 	AnnouncedMs uint64 `pb:"137"`

@@ -227,7 +227,8 @@ func (s *Store) Err() error {
 	return s.main.failed
 }
 
-// insert adds a block to the index. Unless the block is withdrawn, it becomes current.
+// insert adds a block to the index. Unless the block is withdrawn, it becomes current. It goes before older withdrawn
+// ones, since an EVM block that was sealed again with other parameters can have the hash of the one that it replaces.
 func (s *Store) insert(b *Block) {
 	number := b.Header.Number
 	if number < s.floor {
@@ -237,7 +238,7 @@ func (s *Store) insert(b *Block) {
 		s.oldest = number
 	}
 	s.bytes += b.bytes
-	if first := s.blocks[number]; b.withdrawn && first != nil {
+	if first := s.blocks[number]; b.withdrawn && first != nil && !first.withdrawn {
 		b.rival, first.rival = first.rival, b
 		return
 	}
