@@ -161,6 +161,7 @@ A few terms recur:
   never changes. A chain leaves once the record provably has all its promises, judged.
 - [subscriptions.md](subscriptions.md): Each subscriber has a cursor, and is served with pages from an oracle.
 - [sequenced.md](sequenced.md): Followers sign and serve the stream of promises, and the leader only says how far they may.
+- [pruned-index.md](pruned-index.md): Chains and members index pruned transactions, and fill their gaps from each other.
 - [resolver.md](resolver.md): One resolver in the gateway says whether a request was paid, and says no only with proof.
 - [finding-promises.md](finding-promises.md): Oracles index hashes and addresses in sorted files, and leaders keep their
   signatures.

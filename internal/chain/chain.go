@@ -37,7 +37,6 @@
 //   - store.go and rebuild.go implement Store on a real disk, and migrate.go opens one of version 1.
 //   - history.go and index.go find old blocks and transactions in the log, and age.go tells which may be pruned.
 //   - repair.go fills the holes of the history, and prunedindex.go and latest.go remember pruned transactions.
-//   - firstkept.go tells lost blocks from pruned ones after a restart.
 //   - rpc.go, blocktag.go, render.go, fees.go, calls.go and filters.go serve Ethereum's JSON-RPC.
 //   - usage.go describes blocks for /status, and accounts.go sends the accounts to a sequencer after an override.
 package chain

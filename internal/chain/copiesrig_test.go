@@ -128,7 +128,7 @@ func (r *copiesRig) startKeepers(names ...string) {
 		}
 		r.offer(name, map[string]func([]byte, io.Writer) error{
 			protocol.OldBlocks: k.ServeOldBlocks, protocol.ChainCheckpoint: k.ServeCheckpoint,
-			protocol.PrunedBefore: k.ServeFloor,
+			protocol.PrunedBefore: k.ServeFloor, protocol.PrunedTables: k.ServeIndex,
 		})
 	}
 	time.Sleep(slot)

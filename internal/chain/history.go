@@ -12,6 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
+	"github.com/keelhaul/keelhaul/internal/rollup/prunedindex"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -22,15 +23,13 @@ import (
 // While a block may be missing that a keeper has, history denies nothing: it refuses the lookups that find nothing.
 type history struct {
 	blocks  *blockstore.Store
-	pruned  *prunedIndex
+	pruned  *prunedindex.Index
 	genesis *genesis.Genesis
 	chain   int
-	// prunedByTwin may be nil; see twinindex.go.
-	prunedByTwin *prunedIndex
 	// errRepairing is the refusal for whatever may be in a block that a repair will bring.
 	errRepairing error
 	written      writtenLegs
-	kept         firstKept
+	kept         blockstore.FirstKept
 
 	queueMu sync.Mutex          // guards queue; the Store's lock is taken before it
 	queue   []*blockstore.Block // the blocks that have become current, and are not indexed yet
@@ -68,7 +67,7 @@ func (b *storedBlock) size() (bytes uint64) { return b.positions() * common.Hash
 func (b *storedBlock) positions() uint64 { return uint64(blockstore.Positions(b.parts)) }
 
 // newHistory returns the history of a Store that has no blocks yet.
-func newHistory(blocks *blockstore.Store, pruned *prunedIndex, g *genesis.Genesis, chain int) *history {
+func newHistory(blocks *blockstore.Store, pruned *prunedindex.Index, g *genesis.Genesis, chain int) *history {
 	h := &history{blocks: blocks, pruned: pruned, genesis: g, chain: chain}
 	h.errRepairing = refusal.Unavailable.Because("%s is fetching older blocks from its copies", g.Chains[chain].Name)
 	blocks.OnCurrent(func(b *blockstore.Block) {
@@ -222,7 +221,7 @@ func (h *history) earliest() (promise.BlockNumber, error) {
 	if err := h.checkRepaired(); err != nil {
 		return 0, err
 	}
-	if first := max(h.blocks.Floor(), min(h.blocks.Oldest(), promise.BlockNumber(h.kept.first()))); first > 1 {
+	if first := max(h.blocks.Floor(), min(h.blocks.Oldest(), h.kept.Block())); first > 1 {
 		return first, nil
 	}
 	return 0, nil
@@ -245,7 +244,7 @@ func (h *history) block(number promise.BlockNumber) (*storedBlock, error) {
 	if err := h.checkRepaired(); err != nil && number >= h.blocks.Floor() {
 		return nil, err
 	}
-	if (number > h.blocks.Oldest() || h.kept.includes(number)) && number >= h.blocks.Floor() {
+	if (number > h.blocks.Oldest() || number >= h.kept.Block()) && number >= h.blocks.Floor() {
 		return nil, errLost(number)
 	}
 	return nil, h.explain(number, blockstore.ErrPruned)
@@ -273,11 +272,25 @@ func (h *history) lookUp(hash common.Hash) (p location, found, isSealed bool, er
 	if p, found, isSealed, err = h.lookUpRetained(hash); found || err != nil {
 		return p, found, isSealed, err
 	}
-	p.block, found, err = h.pruned.find(hash)
-	if !found && err == nil && h.prunedByTwin != nil {
-		p.block, found, err = h.prunedByTwin.find(hash)
+	oldest, err := h.oldest()
+	if err != nil || h.genesis.Chains[h.chain].IsEVM() { // Such a chain prunes nothing, and geth has its index.
+		return p, false, true, err
 	}
-	return p, found, true, err
+	block, gaps, err := h.pruned.Find(hash, oldest)
+	switch {
+	case gaps == nil:
+		return location{block: block}, block > 0, true, err
+	case !h.pruned.IsHopeless(gaps):
+		return p, false, true, h.errRepairing
+	}
+	return p, false, true, refusal.Pruned.Saying("no node knows any longer which transactions blocks %d to %d had, and no other "+
+		"block has that hash", gaps[0].First, gaps[len(gaps)-1].End-1)
+}
+
+// isFillingIndex reports whether the index of pruned blocks has a gap that other nodes may be able to fill.
+func (h *history) isFillingIndex() bool {
+	gaps := h.pruned.Gaps(prunedindex.Span{End: h.kept.Block()})
+	return gaps != nil && !h.pruned.IsHopeless(gaps)
 }
 
 func (h *history) lookUpRetained(hash common.Hash) (p location, found, isSealed bool, err error) {

@@ -80,7 +80,8 @@ func (d *diskStore) transfers(ctx context.Context) map[string]func(argument []by
 			}
 			return err
 		},
-		protocol.OldBlocks: func(argument []byte, w io.Writer) error { return copies.ServeOldBlocks(d.blocks, argument, w) },
+		protocol.PrunedTables: d.serveIndex,
+		protocol.OldBlocks:    func(argument []byte, w io.Writer) error { return copies.ServeOldBlocks(d.blocks, argument, w) },
 		protocol.ChainCheckpoint: func(_ []byte, w io.Writer) error {
 			saved := d.saved.Load()
 			err := copies.ServeCheckpoint(d.checkpointPath(), w)
@@ -94,10 +95,10 @@ func (d *diskStore) transfers(ctx context.Context) map[string]func(argument []by
 
 // offerTransfers lets the keepers copy the disk. Nobody else may, because it holds legs that are not public yet.
 func (d *diskStore) offerTransfers(ctx context.Context) {
-	d.node.Transport.Offer(protocol.PrunedIndex, d.servePrunedIndex)
 	for name, serve := range d.transfers(ctx) {
 		d.node.Transport.Offer(name, func(asker config.Node, argument []byte, w io.Writer) error {
-			if asker.Role != config.Settlement {
+			isTwinsIndex := name == protocol.PrunedTables && asker.ChainName() == d.node.ChainName()
+			if asker.Role != config.Settlement && !isTwinsIndex {
 				return transport.ErrForbidden
 			}
 			return serve(argument, w)

@@ -14,11 +14,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/rollup/prunedindex"
 )
-
-// hashPrefix returns the first 8 bytes of a hash. Two transactions share them only if a sender searches for such a pair,
-// which misleads nobody but that sender.
-func hashPrefix(hash common.Hash) uint64 { return binary.BigEndian.Uint64(hash[:]) }
 
 // A payment names a transaction, and the row of its sender in the table of accounts.
 type payment struct {
@@ -32,7 +29,7 @@ const latestPageRows = 1 << 10
 // latestPayments remembers each sender's latest final transaction for ever, in 8 bytes for each account. A wallet that
 // sends it again is then never told that another transaction has spent the nonce. No block hash depends on it.
 type latestPayments struct {
-	pages [][]uint64 // by row, a hashPrefix or 0
+	pages [][]uint64 // by row, a prunedindex.HashPrefix or 0
 	// waiting has the payments of the blocks that became final while a checkpoint was reading the pages. The history
 	// still has those blocks.
 	waiting [][]payment
@@ -106,13 +103,13 @@ func (l *latestPayments) read(in *bufio.Reader) error {
 // notePayment adds a transaction that the accounts reflect to the payments of its block.
 func (s *State) notePayment(b *block, tx *ethtx.Tx) {
 	if row, found := s.accounts.Row(&tx.From); found {
-		b.payments = append(b.payments, payment{row, hashPrefix(tx.Hash)})
+		b.payments = append(b.payments, payment{row, prunedindex.HashPrefix(tx.Hash)})
 	}
 }
 
 func (s *State) isLatestPayment(sender common.Address, hash common.Hash) bool {
 	row, found := s.accounts.Row(&sender)
-	return found && hashPrefix(hash) != 0 && s.latest.get(row) == hashPrefix(hash)
+	return found && prunedindex.HashPrefix(hash) != 0 && s.latest.get(row) == prunedindex.HashPrefix(hash)
 }
 
 // isLatestPayment answers keelhaul_isLatestPayment: whether a transaction, however old, is its sender's latest final one.

@@ -21,6 +21,7 @@ type StoppedDisk struct {
 	Saved Checkpoint
 
 	fsys           disk.FS
+	dir            string
 	checkpointPath string // empty if there is no intact checkpoint
 	blocks         *blockstore.Store
 	log            *disk.Log // nil in a copy
@@ -33,7 +34,7 @@ const noLimit = ^promise.BlockNumber(0)
 // OpenStopped opens a chain's data directory or a copy, and changes nothing there.
 func OpenStopped(fsys disk.FS, g *genesis.Genesis, chain int, dir string) (*StoppedDisk, error) {
 	options := disk.Options{FS: fsys, ReadOnly: true, KeepHoles: true}
-	d := &StoppedDisk{fsys: fsys, limit: noLimit, blocks: blockstore.New(g, filepath.Join(dir, copies.BlocksDir), options)}
+	d := &StoppedDisk{fsys: fsys, dir: dir, limit: noLimit, blocks: blockstore.New(g, filepath.Join(dir, copies.BlocksDir), options)}
 	d.Saved.Final = protocol.GenesisHeader(g, chain)
 	for _, name := range []string{version1CheckpointFile, copies.CheckpointFile} {
 		path := filepath.Join(dir, name)

@@ -66,9 +66,6 @@ func (d *diskStore) Rebuild(target RebuildTarget, done func(*State)) {
 // a failure or a crash, the next rebuild uses the blocks that this one has brought.
 func (d *diskStore) rebuild(ctx context.Context, target RebuildTarget) (*State, error) {
 	state, err := d.fetchState(ctx, target)
-	if err == nil {
-		err = copies.OwnDisk(d.orderTwinIndex())
-	}
 	if err != nil {
 		return nil, err
 	}

@@ -14,10 +14,10 @@ func (d *diskStore) repairHistory(ctx context.Context, repairer *copies.Repairer
 	losses, final := d.blocks.Losses(), *d.final.Load()
 	err := repairer.Repair(ctx, 0, final)
 	if err == nil {
-		err = d.copyTwinIndexIfDue(ctx)
+		err = d.fillIndex(ctx, repairer.Peers())
 	}
-	if err == nil && !d.history.isRepaired() && uint64(d.blocks.Oldest()) > max(d.history.kept.first(), 1) {
-		d.history.kept.byKeepers.Store(uint64(repairer.PeersFloor(ctx)))
+	if err == nil && !d.history.isRepaired() && d.blocks.Oldest() > max(d.history.kept.Block(), 1) {
+		d.history.kept.NotePeers(repairer.PeersFloor(ctx))
 	}
 	if d.history.isWholeAfter(final.Number) && err == nil {
 		d.history.noteRepaired(losses)

@@ -27,6 +27,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
+	"github.com/keelhaul/keelhaul/internal/rollup/prunedindex"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -68,9 +69,9 @@ func serve(t *testing.T, r *rig) *rpcRig {
 // historyOf returns the history of a log, with no repair to wait for.
 func historyOf(t testing.TB, log *disk.Log, g *genesis.Genesis) *history {
 	blocks := blockstore.New(g, t.TempDir(), disk.Options{})
-	pruned, err := openPrunedIndex(t.TempDir(), 0)
+	pruned, err := prunedindex.Open(disk.OS, t.TempDir(), 0)
 	want(t, "error", err, nil)
-	t.Cleanup(func() { pruned.log.Close() })
+	t.Cleanup(func() { pruned.Close() })
 	h := newHistory(blocks, pruned, g, 0)
 	blocks.Follow(log, 0)
 	h.noteRepaired(0)
@@ -301,11 +302,11 @@ func TestPruningKeepsWholeBlocksAndWhatARestartNeeds(t *testing.T) {
 	s.wantRefusal(refusal.Pruned, "eth_getBlockByNumber", "0x2", false)
 	wantHashes(t, call[hashedBlock](s, "eth_getBlockByNumber", "earliest", false).Transactions, alice.pay(2))
 
-	keptPath := filepath.Join(t.TempDir(), firstKeptFile)
-	h.kept.load(keptPath)
-	want(t, "error", h.kept.update(h.blocks), nil)
+	keptDir := t.TempDir()
+	h.kept.Load(keptDir)
+	want(t, "error", h.kept.Update(h.blocks), nil)
 	s.api.history = historyOf(t, s.log, s.genesis) // A restart finds the seal of block 1 without its legs.
-	s.api.history.kept.load(keptPath)
+	s.api.history.kept.Load(keptDir)
 	s.wantRefusal(refusal.Pruned, "eth_getBlockByNumber", "0x1", false)
 	wantHashes(t, call[hashedBlock](s, "eth_getBlockByNumber", "0x3", false).Transactions, alice.pay(2))
 }

@@ -159,7 +159,7 @@ func (p *process) status() (bool, map[string]any) {
 		extra["problem"] = errBeyondRepair.Error()
 	}
 	isRepaired := p.disk.history.isRepaired()
-	extra["repairing"], extra["wholeCopies"] = !isRepaired, p.keepers.wholeCopies()
+	extra["repairing"], extra["wholeCopies"] = !isRepaired || p.disk.history.isFillingIndex(), p.keepers.wholeCopies()
 	if err := p.engine.Err(); err != nil {
 		extra["problem"] = err.Error()
 		return false, extra

@@ -354,11 +354,11 @@ func (r *Remains) Write(fsys disk.FS, dir string, retainBytes int64) error {
 		return err
 	}
 	blocks := blockstore.New(r.Genesis, filepath.Join(dir, copies.BlocksDir), salvageOptions(fsys, retainBytes))
-	if err := errors.Join(r.walk(1, blocks.Add), blocks.Sync(), blocks.Close()); err != nil {
+	if err := errors.Join(r.walk(1, blocks.Add), r.writeIndex(fsys, dir, retainBytes, blocks), blocks.Sync(), blocks.Close()); err != nil {
 		return err
 	}
 	s := stateAt(r.Genesis, r.Chain, r.Head(), r.state.accounts, 0)
-	s.basis, s.sequence = r.state.basis, r.state.sequence
+	s.basis, s.sequence, s.latest.pages = r.state.basis, r.state.sequence, r.state.latest.pages
 	return disk.WriteFileOn(fsys, filepath.Join(dir, copies.CheckpointFile), s.Checkpoint(0).Write)
 }
 

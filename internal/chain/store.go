@@ -20,6 +20,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
 	"github.com/keelhaul/keelhaul/internal/rollup/copies"
+	"github.com/keelhaul/keelhaul/internal/rollup/prunedindex"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -34,10 +35,8 @@ const (
 
 // A chain's data directory holds these names.
 const (
-	logDir         = "blocks"
-	prunedIndexDir = "pruned"
-	agesFile       = "ages"
-	firstKeptFile  = "first-kept"
+	logDir   = "blocks"
+	agesFile = "ages"
 )
 
 // pruneInterval is how often the history is indexed, pruned and repaired in the background.
@@ -113,17 +112,12 @@ func openStore(n *node.Node, chain int) (*diskStore, *State, error) {
 			return nil, nil, errors.Join(fmt.Errorf("open %s: %w", n.DataDir, err), log.Close())
 		}
 	}
-	pruned, err := openPrunedIndex(filepath.Join(n.DataDir, prunedIndexDir), d.retainBytes())
+	pruned, err := prunedindex.Open(disk.OS, n.DataDir, d.retainBytes())
 	if err != nil {
 		return nil, nil, errors.Join(err, log.Close())
 	}
-	prunedByTwin, err := openPrunedIndex(filepath.Join(n.DataDir, twinIndexDir), d.retainBytes())
-	if err != nil {
-		return nil, nil, errors.Join(err, log.Close(), pruned.log.Close())
-	}
 	d.log, d.history, d.feed = log, newHistory(d.blocks, pruned, n.Net.Current(), chain), copies.NewFeed(d.blocks)
-	d.history.prunedByTwin = prunedByTwin
-	d.history.kept.load(filepath.Join(n.DataDir, firstKeptFile))
+	d.history.kept.Load(n.DataDir)
 	d.history.written.note(state.heldAfter(state.final)...)
 	d.blocks.Follow(log, state.rebuilt)
 	d.final.Store(new(state.finalID()))
@@ -131,7 +125,7 @@ func openStore(n *node.Node, chain int) (*diskStore, *State, error) {
 		d.grownBytes += int64(log.Len(number))
 	}
 	if err = d.blocks.Load(); err == nil {
-		err = d.shrink(options.SegmentBytes)
+		err = errors.Join(d.migrateIndex(), d.shrink(options.SegmentBytes))
 	}
 	if err == nil {
 		d.received, err = openReceivedLegs(filepath.Join(n.DataDir, receivedDir), options, func(legs *protocol.Legs) {
@@ -158,7 +152,7 @@ func (d *diskStore) shrink(segmentBytes int64) error {
 		return nil
 	}
 	err := d.indexAndPrune()
-	if errors.Is(err, syscall.ENOSPC) { // The blocks must go without entering the index of pruned ones.
+	if errors.Is(err, syscall.ENOSPC) { // The keepers will fill the gap that this leaves in the index of pruned blocks.
 		err = d.history.prune(d.floorAfter(0))
 	}
 	if err != nil {
@@ -253,6 +247,7 @@ func (d *diskStore) publish(p copies.Progress) {
 	if saved := d.saved.Load(); saved.bytes > 0 {
 		p.Checkpoint = saved.block
 	}
+	p.FirstKept = d.history.kept.Block()
 	d.feed.Publish(p)
 }
 
@@ -260,7 +255,7 @@ func (d *diskStore) publish(p copies.Progress) {
 // restart needs.
 func (d *diskStore) indexAndPrune() (err error) {
 	network := d.node.Net
-	defer func() { err = errors.Join(err, d.history.kept.update(d.blocks)) }()
+	defer func() { err = errors.Join(err, d.history.kept.Update(d.blocks)) }()
 	var expired promise.BlockNumber
 	if mark := d.newestMark.Load(); mark != nil {
 		maxAge := uint64(network.Tuning.RetainFor.Milliseconds() / network.Genesis.SettlementBlockMs)
@@ -270,7 +265,8 @@ func (d *diskStore) indexAndPrune() (err error) {
 		return errors.Join(err, d.history.indexFrom(min(expired+1, d.saved.Load().block)))
 	}
 	floor := d.floorAfter(expired)
-	if err := errors.Join(err, d.history.pruned.cover(d.blocks, floor, max(floor, d.saved.Load().block))); err != nil {
+	final := prunedindex.Span{End: max(floor, d.saved.Load().block)}
+	if err := errors.Join(err, d.history.pruned.Cover(d.blocks, final, floor)); err != nil {
 		return err
 	}
 	return d.history.prune(floor)
@@ -407,5 +403,5 @@ func (d *diskStore) close() (err error) {
 	if d.received != nil {
 		err = d.received.close()
 	}
-	return errors.Join(err, d.blocks.Close(), d.history.pruned.log.Close(), d.history.prunedByTwin.log.Close())
+	return errors.Join(err, d.blocks.Close(), d.history.pruned.Close())
 }

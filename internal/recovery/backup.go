@@ -199,9 +199,13 @@ func (b *backup) copyBlocks(ctx context.Context, chain int, final blockstore.ID)
 	name := g.Chains[chain].Name
 	options := blockstore.LogOptions(b.network.Tuning.RetainMiB << 20)
 	blocks := blockstore.New(g, filepath.Join(copies.Dir(b.dir, name), copies.BlocksDir), options)
+	repairer := copies.NewRepairer(blocks, &g.Chains[chain], copies.AsChain(b.fetch, name), members)
 	err := blocks.Load()
 	if err == nil {
-		err = copies.NewRepairer(blocks, &g.Chains[chain], copies.AsChain(b.fetch, name), members).Repair(ctx, 1, final)
+		err = repairer.Repair(ctx, 1, final)
+	}
+	if first := blocks.CompleteFrom(final.Number); err == nil && first > 1 {
+		err = repairer.CopyIndex(ctx, copies.Dir(b.dir, name), b.network.Tuning.RetainMiB<<20, first)
 	}
 	return errors.Join(err, blocks.Close())
 }

@@ -26,5 +26,6 @@ type Heads struct {
 	Posted promise.BlockNumber `pb:"164"` // the last block that it knows either node to have posted
 }
 
-// PrunedIndex names the transfer in which one node of a chain gives the other its index of pruned transactions.
-const PrunedIndex = "pruned-index"
+// PrunedTables names the transfer in which a chain's nodes and its keepers give each other parts of their indexes of pruned
+// transactions.
+const PrunedTables = "pruned-tables"

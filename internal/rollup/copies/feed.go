@@ -43,6 +43,7 @@ type Progress struct {
 	Final      blockstore.ID
 	Sealed     promise.BlockNumber
 	Checkpoint promise.BlockNumber // as in Manifest
+	FirstKept  promise.BlockNumber // as in blockstore.FirstKept
 }
 
 // A Feed sends a chain's new log records to its keepers, block after block.
@@ -120,7 +121,7 @@ func (s *subscriber) interval() time.Duration {
 func (s *subscriber) sendBatch(p Progress) (hasMore bool, err error) {
 	var manifest Manifest
 	if store := s.feed.store; p.Generation > 0 {
-		manifest = Manifest{p.Final, store.Oldest(), store.Floor(), p.Checkpoint}
+		manifest = Manifest{p.Final, store.Oldest(), max(store.Floor(), min(p.FirstKept, store.Oldest())), p.Checkpoint}
 		s.seek(p)
 		if hasMore, err = s.sendRecords(p); err != nil {
 			return false, err

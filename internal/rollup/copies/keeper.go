@@ -21,6 +21,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
+	"github.com/keelhaul/keelhaul/internal/rollup/prunedindex"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -63,15 +64,18 @@ type Config struct {
 type Keeper struct {
 	Config
 	store      *blockstore.Store
+	index      *prunedindex.Index // nil until isLoaded
+	kept       blockstore.FirstKept
 	feeders    *feeders
 	outages    outageWatch
 	slackBytes int64 // unprunableBytes, except in tests
 
-	manifest   atomic.Pointer[Manifest] // the last that the chain has sent
-	checkpoint atomic.Uint64            // the block of the copy's checkpoint, or 0 if it has none
-	isLoaded   atomic.Bool              // whether the blocks from before the start are indexed
-	isFull     atomic.Bool              // whether the copy has reached its bound, and takes no more
-	isFed      atomic.Bool              // whether a feed is open, from a node that has been checked against settlement
+	manifest   atomic.Pointer[Manifest]      // the last that the chain has sent
+	checkpoint atomic.Uint64                 // the block of the copy's checkpoint, or 0 if it has none
+	repaired   atomic.Pointer[blockstore.ID] // the final block of the last repair that has succeeded, or nil
+	isLoaded   atomic.Bool                   // whether the blocks from before the start are indexed
+	isFull     atomic.Bool                   // whether the copy has reached its bound, and takes no more
+	isFed      atomic.Bool                   // whether a feed is open, from a node that has been checked against settlement
 	holding    holding
 	unbroken   unbrokenBlocks // what canRebuild need not look at again; for the goroutine that completes the copy
 	// hasAskedInVain is set while the chain is away, and no other keeper has what the copy lacks.
@@ -122,7 +126,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 			return onlyDiskError(k.complete(ctx, repairer, log))
 		})
 	})
-	if err := errors.Join(workers.Wait(), k.store.Close()); err != nil {
+	if err := errors.Join(workers.Wait(), k.store.Close(), k.closeIndex()); err != nil {
 		return fmt.Errorf("keep the copy of %s: %w", k.Chain, err)
 	}
 	return nil
@@ -160,7 +164,10 @@ func (k *Keeper) load() error {
 		return err
 	}
 	k.checkpoint.Store(uint64(head.Final.Number))
-	err = k.store.Load()
+	k.kept.Load(k.Dir)
+	if err = k.store.Load(); err == nil {
+		k.index, err = prunedindex.Open(disk.OS, k.Dir, k.Tuning.RetainMiB<<20)
+	}
 	k.isLoaded.Store(err == nil)
 	return err
 }
@@ -181,6 +188,9 @@ func (k *Keeper) complete(ctx context.Context, repairer *Repairer, log *disk.Log
 		return err
 	}
 	err = errors.Join(err, repairer.Repair(ctx, m.Oldest, m.Final))
+	if err == nil {
+		err = k.completeIndex(ctx, k.fetchFromFeeder, []string{k.Chain}, m.Oldest, m.Final)
+	}
 	if err == nil {
 		k.proveWhole(m.Final.Number)
 	}
@@ -266,13 +276,12 @@ func (r *peerReader) Read(p []byte) (int, error) {
 // prune frees what the chain has pruned, and more if the chain retains far more than this node's RetainMiB. It never
 // frees what a rebuild needs. If the copy exceeds its bound all the same, it refuses the feed.
 func (k *Keeper) prune(context.Context) error {
-	// Only all its blocks give an EVM chain's contracts and their storage.
 	maxBytes, floor := k.Tuning.EVMHistoryMiB<<20+k.slackBytes, promise.BlockNumber(0)
-	if chain := k.Genesis.ChainByName(k.Chain); chain < 0 || !k.Genesis.Chains[chain].IsEVM() {
+	if k.prunes() {
 		maxBytes = k.Tuning.RetainMiB<<20 + k.slackBytes
 		floor = max(k.manifest.Load().Floor, k.store.FirstWithin(maxBytes))
 	}
-	err := k.store.Prune(min(floor, promise.BlockNumber(k.checkpoint.Load())))
+	err := k.indexAndPrune(min(floor, promise.BlockNumber(k.checkpoint.Load())))
 	isFull := k.store.Size() > maxBytes+k.slackBytes
 	if wasFull := k.isFull.Swap(isFull); isFull && !wasFull {
 		k.Logger.Error("a chain's copy is full, and takes no blocks; give all nodes the same tuning.retain_mib",

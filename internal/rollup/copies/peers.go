@@ -43,6 +43,9 @@ func (p *peerCopier) completeIfDue(ctx context.Context) error {
 	if err := p.repairer.Repair(ctx, first, final); err != nil {
 		return err
 	}
+	if err := p.completeIndex(ctx, p.fetch, peers, first, final); err != nil {
+		return err
+	}
 	for _, peer := range peers {
 		if p.canRebuild(final.Number) {
 			break
