@@ -111,9 +111,12 @@ func (c *Chain) InFlight() (sum uint256.Int) {
 	return sum
 }
 
-// Arriving returns the credits of as many pending payouts as one block can have.
+// maxArriving is four times as many payouts as a chain with slots of 2 s credits while a request may wait.
+const maxArriving = 16 * payments.MaxPayouts
+
+// Arriving returns the credits of the first pending payouts.
 func (c *Chain) Arriving() (credits evm.Credits) {
-	for _, p := range c.queue[:min(len(c.queue), payments.MaxPayouts)] {
+	for _, p := range c.queue[:min(len(c.queue), maxArriving)] {
 		credits = credits.Append(p.Order.To, &p.Order.Amount)
 	}
 	return credits

@@ -31,6 +31,8 @@ type chain struct {
 	recipientGas *recipientGas
 	// sumsCreditsFor counts down from entriesAfterQuestion. No decision depends on it.
 	sumsCreditsFor int
+	// arrivingTo sums Arriving by recipient. It is nil until a request needs it.
+	arrivingTo map[common.Address]uint256.Int
 }
 
 // openSums sum up the open legs of a chain by address.
@@ -258,7 +260,7 @@ func (c *chain) isRecovering(address common.Address) bool {
 
 // applyFinality records which legs of the newly final blocks were included. The cleanup closes the legs later.
 func (c *chain) applyFinality(status *ChainFinality, height uint64) {
-	c.Arriving = status.Arriving
+	c.Arriving, c.arrivingTo = status.Arriving, nil
 	c.Budget.Surety.update(status.Surety)
 	c.importIfCreditsAreLost(status)
 	for _, inclusion := range status.Inclusions {

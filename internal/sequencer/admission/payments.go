@@ -32,15 +32,18 @@ func (c *chain) applyEmptyBlock(inclusion *protocol.Inclusion) {
 	}
 }
 
-// awaitsPayout reports whether payouts that are on their way bring an address at least an amount.
-func (c *chain) awaitsPayout(address *common.Address, amount *uint256.Int) bool {
-	var sum uint256.Int
-	for to, arriving := range evm.Credits(c.Arriving).All {
-		if to == *address {
-			sum.Add(&sum, &arriving)
+// awaitsPayout reports whether payouts are on their way to an address, and bring it at least an amount. From Rules10 on, the
+// credits of open legs count too.
+func (b *Book) awaitsPayout(c *chain, address *common.Address, amount *uint256.Int) bool {
+	if c.arrivingTo == nil {
+		c.arrivingTo = map[common.Address]uint256.Int{}
+		for to, arriving := range evm.Credits(c.Arriving).All {
+			sum := c.arrivingTo[to]
+			c.arrivingTo[to] = *sum.Add(&sum, &arriving)
 		}
 	}
-	return !sum.Lt(amount)
+	sum, isPaid := c.arrivingTo[*address]
+	return !sum.Lt(amount) || isPaid && b.Rules >= Rules10 && c.awaitsCredits(address, sum.Sub(amount, &sum))
 }
 
 // isDeposit reports whether a request only pays the deposit vault. Its penalty may be lowered to nothing, or else an escrow

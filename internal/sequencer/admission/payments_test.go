@@ -196,3 +196,12 @@ func TestAPenaltyThatASuretyHasRepaidIsNotCountedAgain(t *testing.T) {
 	r.sendStatus()
 	r.sells("penalties after a new deposit", r.buyAll(ordinaryPrice, ferrow), 3)
 }
+
+func TestARequestWaitsForAPayoutAndACreditThatItNeedsTogether(t *testing.T) {
+	w := newWalletRig(t)
+	w.credit()
+	w.status.Chains[ferrow].Arriving = string(oneEtherFor(1))
+	w.sendStatus()
+	w.send(w.call(spend{from: 1, value: uint256.NewInt(2.25e18)}))
+	w.expect("waits")
+}

@@ -121,7 +121,7 @@ func (b *Book) causeToWait(r *protocol.Request, judged Decision, isBehind bool, 
 		return cause{forBlock, judged.Leg, r.BlocksOn(tx.ChainID).Min}
 	case reason == refusal.NonceTooHigh && r.MayWaitForGap && isFirstOfSender(r, leg):
 		return cause{State: forGap, Leg: judged.Leg}
-	case reason == refusal.InsufficientFunds && c.awaitsPayout(&tx.From, &b.plan.shortfall):
+	case reason == refusal.InsufficientFunds && b.awaitsPayout(c, &tx.From, &b.plan.shortfall):
 		return cause{forFinality, judged.Leg, c.Final + 1}
 	case len(c.blocks) == 0: // Nothing is left to become final.
 	case reason == refusal.SenderRecovering && tx.Nonce < judged.Number && b.settlementKeepsPace(),

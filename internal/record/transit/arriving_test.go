@@ -1,0 +1,18 @@
+package transit
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestThePayoutsOfSeveralBlocksAreArriving(t *testing.T) {
+	var c Chain
+	c.queue = slices.Grow(c.queue, longQueue)[:longQueue]
+	count := 0
+	for range c.Arriving().All {
+		count++
+	}
+	if count != longQueue {
+		t.Errorf("%d of %d payouts are arriving", count, longQueue)
+	}
+}
