@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -21,8 +20,6 @@ import (
 const (
 	// statusTimeout is below the 2 s after which a client leaves a silent gateway.
 	statusTimeout = 1800 * time.Millisecond
-	// detailTimeout limits a call without which there is still an answer.
-	detailTimeout = 500 * time.Millisecond
 )
 
 // history answers the methods that look promises up by a transaction's hash or by their beneficiary.
@@ -113,28 +110,12 @@ func (h history) receiptOf(ctx context.Context, found *resolver.Search) *promise
 	if found.Receipt != nil {
 		return found.Receipt
 	}
-	p := found.Promise
-	briefly, cancel := context.WithTimeout(ctx, detailTimeout) // Find needs a leader, and Rebuild does not.
-	defer cancel()
-	receipt, err := h.feed.Find(briefly, p.Legs[0].TxHash, p.Sequence, p.Sequence+1)
-	if receipt == nil && (found.Status != resolver.Pending || errors.Is(err, refusal.Pruned)) { // Otherwise it may not be released.
-		receipt = h.feed.Rebuild(ctx, p.Sequence, func(first promise.Sequence, count uint32) []byte {
-			var statements hexutil.Bytes
-			h.askOraclesIfQuick(ctx, &statements, "keelhaul_getPromiseLog", hexutil.Uint64(first), hexutil.Uint64(count))
-			return statements
-		})
-	}
-	if receipt == nil || receipt.Promise.Hash() != p.Hash() {
-		return nil
-	}
-	return receipt
-}
-
-// askOraclesIfQuick makes a call that can only improve an answer. After a failure, result is as it was.
-func (h history) askOraclesIfQuick(ctx context.Context, result any, method string, params ...any) {
-	ctx, cancel := context.WithTimeout(ctx, detailTimeout)
-	defer cancel()
-	_ = h.oracles.read(ctx, result, method, params...)
+	return h.feed.Receipt(ctx, found.Promise, found.Status != resolver.Pending, func(first promise.Sequence, count uint32) []byte {
+		var statements hexutil.Bytes
+		// Without the statements, the answer has the bare promise.
+		_ = h.oracles.read(ctx, &statements, "keelhaul_getPromiseLog", hexutil.Uint64(first), hexutil.Uint64(count))
+		return statements
+	})
 }
 
 // statement implements keelhaul_getStatement. If one oracle has pruned a part of the period, another may have it.

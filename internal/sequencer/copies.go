@@ -22,6 +22,9 @@ func (h *nodeHost) prepare(from string, messages []any) []any {
 		case *protocol.HasFrame:
 			h.appends.Hear(time.Now(), from, m)
 			return true
+		case *protocol.Signatures:
+			h.signer.kept.AddShared(m.Kept)
+			return true
 		case *protocol.Raft:
 			h.copies.Restore(time.Now(), m)
 		}

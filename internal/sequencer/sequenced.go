@@ -3,11 +3,9 @@ package sequencer
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"errors"
 	"io"
 	"math"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,10 +17,9 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protobuf"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
-	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/transport"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
-	"github.com/keelhaul/keelhaul/internal/sequencer/signatures"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -41,6 +38,8 @@ var errNoRelease = errors.New("this sequencer has no leader, is behind it, or ha
 type promiseStreamer struct {
 	transfers atomic.Int32
 	latest    atomic.Pointer[publishedRelease]
+	// decided is how far the book has come while this replica serves as the leader, and otherwise nil.
+	decided atomic.Pointer[release]
 	// signing lets the transfers to several gateways share one signature. A batch's first sequence number selects a lock.
 	signing [61]sync.Mutex
 }
@@ -58,42 +57,23 @@ func (h *nodeHost) publish(r release) {
 
 func (h *nodeHost) offerSequenced() {
 	h.streamer.latest.Store(&publishedRelease{superseded: make(chan struct{})})
-	h.offerGateways(protocol.SequencedTransfer, func(want protocol.WantSequenced, w io.Writer) error {
+	turns := fairqueue.NewScheduler(searchCores)
+	offerGateways(h, protocol.ReceiptsTransfer, func(want protocol.WantReceipts, w io.Writer) error {
+		task := turns.NewTask(fairqueue.Flow{})
+		defer task.End()
+		return h.streamer.serveSearches(&h.signer, task, want.Searches, w.(flushWriter))
+	})
+	offerGateways(h, protocol.SequencedTransfer, func(want protocol.WantSequenced, w io.Writer) error {
 		return h.streamer.serve(&h.signer, want, w.(flushWriter))
 	})
 }
 
-// retainDivisor gives the part of Tuning.RetainMiB that old signatures may take. That lasts as long as the record does,
-// unless batches have fewer than two promises on average.
-const retainDivisor = 4
-
-// keepSignatures keeps the signatures of new batches on the disk for gateways, until stop is called.
-func (h *nodeHost) keepSignatures() (stop func()) {
-	kept := &signatures.Log{
-		FS: disk.OS, Dir: filepath.Join(h.DataDir, signatures.Dir), MaxBytes: h.Net.Tuning.RetainMiB << 20 / retainDivisor,
-	}
-	h.signer.kept = kept
-	h.offerGateways(protocol.SignatureTransfer, func(want protocol.WantSequenced, w io.Writer) error {
-		if found := kept.Find(want.From); found != nil {
-			return protobuf.Write(w, found)
-		}
-		return nil
-	})
-	ctx, cancel := context.WithCancel(context.Background())
-	var writer sync.WaitGroup
-	writer.Go(func() { kept.Run(ctx, h.Logger) })
-	return func() {
-		cancel()
-		writer.Wait()
-	}
-}
-
-func (h *nodeHost) offerGateways(name string, serve func(protocol.WantSequenced, io.Writer) error) {
+func offerGateways[Want any](h *nodeHost, name string, serve func(Want, io.Writer) error) {
 	h.Transport.Offer(name, func(asker config.Node, argument []byte, w io.Writer) error {
 		if asker.Role != config.Gateway {
 			return transport.ErrForbidden
 		}
-		var want protocol.WantSequenced
+		var want Want
 		if err := protobuf.Decode(argument, &want); err != nil {
 			return err
 		}

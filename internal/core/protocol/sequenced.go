@@ -10,6 +10,7 @@ import (
 var releaseRoutes = []Route{
 	{248, WantReleases{}, sequencer, sequencer},
 	{249, Released{}, sequencer, sequencer},
+	{171, Signatures{}, sequencer, sequencer},
 }
 
 // WantReleases goes regularly from a follower that has readers to the leader. The leader answers with its latest
@@ -61,4 +62,30 @@ type KeptSignature struct {
 	Count     uint32            `pb:"3"`
 	RootStart [8]byte           `pb:"4"` // the first bytes of the batch's root
 	Signature promise.Signature `pb:"5"`
+}
+
+// Signatures goes from a leader to the other sequencers, so that its receipts can be fetched again without it.
+type Signatures struct {
+	Kept []KeptSignature `pb:"1"`
+}
+
+// ReceiptsTransfer answers many look-ups of a gateway at once. Its argument is a WantReceipts, and it has one FoundReceipt for
+// each search. A gateway of release 4 uses SequencedTransfer and SignatureTransfer for each look-up instead.
+const ReceiptsTransfer = "receipts"
+
+// MaxSearches is the most searches in a WantReceipts.
+const MaxSearches = 512
+
+// WantReceipts lists searches, each with a TxHash and an End.
+type WantReceipts struct {
+	Searches []WantSequenced `pb:"1"`
+}
+
+// A FoundReceipt answers one search. With neither IsSearched nor IsPruned, the sender is behind or has no leader.
+type FoundReceipt struct {
+	IsSearched bool             `pb:"1"`
+	IsPruned   bool             `pb:"2"`
+	Batches    []SequencedBatch `pb:"3"`
+	// Kept may come in place of a search for a single promise. That promise may not be released yet.
+	Kept *KeptSignature `pb:"4"`
 }

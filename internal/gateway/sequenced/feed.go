@@ -33,7 +33,8 @@ const (
 // A Feed is one gateway's stream of signed promises. Any goroutine may call its methods.
 type Feed struct {
 	sources
-	history history
+	history   history
+	questions questions
 
 	mu sync.Mutex
 	// window holds the promises just before next. Its elements never change, so a part of it may be read without mu.
@@ -52,6 +53,7 @@ func New(sequencers Fetcher) *Feed {
 	f := &Feed{advanced: make(chan struct{})}
 	f.sources.fetcher = sequencers
 	f.history.fetches, f.history.searches = fairqueue.NewQueue(maxFetches), fairqueue.NewQueue(maxSearches)
+	f.questions.places = fairqueue.NewQueue(maxQuestions)
 	return f
 }
 

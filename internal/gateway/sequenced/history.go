@@ -6,8 +6,6 @@ import (
 	"sort"
 	"sync"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/promise"
@@ -22,7 +20,7 @@ const (
 	batchOverhead = 256
 	// promisesPerRead is about how many promises of a page are encoded for a reader at once.
 	promisesPerRead = 96
-	// maxFetches bounds the transfers of pages that are under way, and maxSearches those of Find.
+	// maxFetches bounds the transfers of pages that are under way, and maxSearches those of searchAlone.
 	maxFetches, maxSearches = 2, 16
 )
 
@@ -102,31 +100,4 @@ func (f *Feed) fetchPage(ctx context.Context, want protocol.WantSequenced) error
 		f.history.add(p)
 	}
 	return err
-}
-
-// Find returns the receipt of the last promise in a range that has a transaction as a leg, or nil. It waits until the
-// range is released, and does not make the gateway follow the stream.
-func (f *Feed) Find(ctx context.Context, txHash common.Hash, from, end promise.Sequence) (found *promise.Receipt, err error) {
-	if from >= end || txHash == (common.Hash{}) {
-		return nil, nil
-	}
-	search := func(m *protocol.Sequenced) error {
-		for i := range m.Batches {
-			receipts, err := receiptsOf(&m.Batches[i])
-			if err != nil {
-				return err
-			}
-			for j, r := range receipts {
-				hasLeg := slices.ContainsFunc(r.Promise.Legs, func(leg promise.Leg) bool { return leg.TxHash == txHash })
-				if hasLeg && from <= r.Promise.Sequence && r.Promise.Sequence < end {
-					found = &receipts[j]
-				}
-			}
-		}
-		return nil
-	}
-	err = f.history.searches.Do(ctx, func() error {
-		return f.fetch(ctx, protocol.WantSequenced{From: from, End: end, TxHash: txHash}, search)
-	})
-	return found, err
 }

@@ -37,6 +37,7 @@ type sequencers struct {
 	silent       string
 	asked        []string // for each transfer
 	open         int
+	isRelease4   bool
 }
 
 // play runs a test on a clock of its own.
@@ -85,7 +86,10 @@ func batchAt(first promise.Sequence) protocol.SequencedBatch {
 	return b
 }
 
-func (s *sequencers) Fetch(ctx context.Context, name, _ string, argument []byte, read func(*bufio.Reader) error) error {
+func (s *sequencers) Fetch(ctx context.Context, name, transfer string, argument []byte, read func(*bufio.Reader) error) error {
+	if transfer == protocol.ReceiptsTransfer {
+		return s.serveSearches(name, argument, read)
+	}
 	var want protocol.WantSequenced
 	if err := protobuf.Decode(argument, &want); err != nil {
 		return err
@@ -236,7 +240,7 @@ func TestAFilteredReaderLearnsHowFarItHasCome(t *testing.T) {
 func TestASearchAtASilentSequencerHoldsNoTurn(t *testing.T) {
 	play(t, func(t *testing.T, s *sequencers) {
 		s.promise(10)
-		s.with(func() { s.silent = s.ranked(time.Now())[0].name })
+		s.with(func() { s.silent, s.isRelease4 = s.ranked(time.Now())[0].name, true })
 		turns := fairqueue.NewScheduler(1)
 		searcher, other := turns.NewTask(fairqueue.Flow{Client: 1}), turns.NewTask(fairqueue.Flow{Client: 2})
 		searcher.Resume()

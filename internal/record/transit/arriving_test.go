@@ -7,7 +7,7 @@ import (
 
 func TestThePayoutsOfSeveralBlocksAreArriving(t *testing.T) {
 	var c Chain
-	c.queue = slices.Grow(c.queue, longQueue)[:longQueue]
+	c.queue = slices.Repeat([]*Payout{{}}, longQueue)
 	count := 0
 	for range c.Arriving().All {
 		count++

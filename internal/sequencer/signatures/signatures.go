@@ -1,4 +1,4 @@
-// Package signatures keeps the signatures that a sequencer has made. The record has every promise but no signature, so a
+// Package signatures keeps the signatures that the leaders have made. The record has every promise but no signature, so a
 // gateway needs both to rebuild an old receipt.
 //
 // The log is a directory of segments, each named after its first sequence number, with records of one size. Nothing is
@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -48,9 +49,30 @@ type Log struct {
 	FS       disk.FS
 	Dir      string
 	MaxBytes int64
+	// Sign, unless it is nil, returns what signatures it can for a range of promises that has none.
+	Sign func(from, end promise.Sequence) []protocol.KeptSignature
+	// Share, unless it is nil, gets the signatures of Add and Sign, for the AddShared of other logs.
+	Share func([]protocol.KeptSignature)
 
-	mu        sync.Mutex
-	unwritten []protocol.KeptSignature
+	mu sync.Mutex
+	// own and shared wait to be written.
+	own, shared []protocol.KeptSignature
+}
+
+// Of returns what a Log keeps of a signed batch.
+func Of(b promise.Batch, signature promise.Signature) protocol.KeptSignature {
+	return protocol.KeptSignature{
+		First: b.FirstSequence, Epoch: b.Epoch, Count: b.Count, RootStart: [8]byte(b.Root[:]), Signature: signature,
+	}
+}
+
+func endOf(kept *protocol.KeptSignature) promise.Sequence {
+	return kept.First + promise.Sequence(kept.Count)
+}
+
+func sorted(signatures []protocol.KeptSignature) []protocol.KeptSignature {
+	slices.SortFunc(signatures, func(a, b protocol.KeptSignature) int { return cmp.Compare(a.First, b.First) })
+	return signatures
 }
 
 // Add keeps a batch's signature. The nil Log keeps nothing.
@@ -60,29 +82,68 @@ func (l *Log) Add(b promise.Batch, signature promise.Signature) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.unwritten) < maxUnwritten {
-		l.unwritten = append(l.unwritten, protocol.KeptSignature{
-			First: b.FirstSequence, Epoch: b.Epoch, Count: b.Count, RootStart: [8]byte(b.Root[:]), Signature: signature,
-		})
+	if len(l.own) < maxUnwritten {
+		l.own = append(l.own, Of(b, signature))
 	}
+}
+
+// AddShared keeps the signatures of another sequencer.
+func (l *Log) AddShared(signatures []protocol.KeptSignature) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.shared) < maxUnwritten {
+		l.shared = append(l.shared, signatures...)
+	}
+}
+
+// takeUnwritten returns the waiting signatures in order, with those that Sign has for their holes from next on.
+func (l *Log) takeUnwritten(next promise.Sequence) []protocol.KeptSignature {
+	l.mu.Lock()
+	own, shared := l.own, l.shared
+	l.own, l.shared = nil, nil
+	l.mu.Unlock()
+	for _, kept := range append(sorted(slices.Concat(own, shared)), protocol.KeptSignature{First: math.MaxUint64}) {
+		if next < kept.First && l.Sign != nil {
+			own = append(own, l.Sign(next, kept.First)...)
+		}
+		next = max(next, endOf(&kept))
+	}
+	if len(own) > 0 && l.Share != nil {
+		l.Share(own)
+	}
+	return sorted(slices.Concat(own, shared))
+}
+
+// writtenEnd returns the sequence number after the last record on the disk, or 0.
+func (l *Log) writtenEnd() promise.Sequence {
+	segments, _ := disk.ListOn(l.FS, l.Dir, segmentSuffix)
+	if len(segments) == 0 {
+		return 0
+	}
+	var end promise.Sequence
+	for record := range slices.Chunk(l.recordsAround(segments[len(segments)-1], math.MaxUint64), recordBytes) {
+		if kept := decode(record); kept != nil {
+			end = max(end, endOf(kept))
+		}
+	}
+	return end
 }
 
 // Run writes the signatures until ctx ends.
 func (l *Log) Run(ctx context.Context, log *slog.Logger) {
 	var last error
+	next := l.writtenEnd()
 	for isLast := false; !isLast; {
 		select {
 		case <-time.After(writeInterval):
 		case <-ctx.Done():
 			isLast = true
 		}
-		l.mu.Lock()
-		signatures := l.unwritten
-		l.unwritten = nil
-		l.mu.Unlock()
+		signatures := l.takeUnwritten(next)
 		if len(signatures) == 0 {
 			continue
 		}
+		next = max(next, endOf(&signatures[len(signatures)-1]))
 		err := l.write(signatures)
 		if err != nil && last == nil {
 			log.Warn("cannot keep signatures, so later look-ups will give these promises unsigned", "error", err)
@@ -97,7 +158,6 @@ func (l *Log) segmentFrom(first promise.Sequence) string {
 
 // write appends signatures to the last segment or, if that is full, to a new one.
 func (l *Log) write(signatures []protocol.KeptSignature) error {
-	slices.SortFunc(signatures, func(a, b protocol.KeptSignature) int { return cmp.Compare(a.First, b.First) })
 	records := make([]byte, 0, len(signatures)*recordBytes)
 	for i := range signatures {
 		start := len(records)
@@ -143,14 +203,22 @@ func (l *Log) Find(sequence promise.Sequence) *protocol.KeptSignature {
 	segments, _ := disk.ListOn(l.FS, l.Dir, segmentSuffix)
 	end, _ := slices.BinarySearch(segments, l.segmentFrom(sequence+1))
 	for _, segment := range slices.Backward(segments[max(0, end-2):end]) { // The last may begin with a straggler.
-		if found := l.findIn(segment, sequence); found != nil {
-			return found
+		for record := range slices.Chunk(l.recordsAround(segment, sequence), recordBytes) {
+			// Decoding every record would take most of a look-up's time.
+			first, count := promise.Sequence(binary.BigEndian.Uint64(record)), promise.Sequence(binary.BigEndian.Uint32(record[16:]))
+			if first > sequence || sequence-first >= count {
+				continue
+			}
+			if kept := decode(record); kept != nil {
+				return kept
+			}
 		}
 	}
 	return nil
 }
 
-func (l *Log) findIn(segment string, sequence promise.Sequence) *protocol.KeptSignature {
+// recordsAround returns the records of a segment among which that of a promise must be.
+func (l *Log) recordsAround(segment string, sequence promise.Sequence) []byte {
 	f, err := l.FS.OpenFile(segment, os.O_RDONLY)
 	if err != nil {
 		return nil
@@ -166,12 +234,7 @@ func (l *Log) findIn(segment string, sequence promise.Sequence) *protocol.KeptSi
 		kept := decode(read(i, 1))
 		return kept != nil && kept.First > sequence
 	})
-	for record := range slices.Chunk(read(max(0, after-maxDisorder), 2*maxDisorder), recordBytes) {
-		if kept := decode(record); kept != nil && kept.First <= sequence && sequence-kept.First < promise.Sequence(kept.Count) {
-			return kept
-		}
-	}
-	return nil
+	return read(max(0, after-maxDisorder), 2*maxDisorder)
 }
 
 // decode returns nil for a damaged record.

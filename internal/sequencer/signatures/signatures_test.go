@@ -8,6 +8,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -34,6 +35,26 @@ func TestSignaturesAreFoundUntilPrunedOrDamaged(t *testing.T) {
 		kept := l.Find(sequence)
 		if (kept != nil) != isKept || (isKept && (kept.Signature[0] != byte(nth) || kept.Epoch != 7 || kept.RootStart[0] != 9)) {
 			t.Fatalf("promise %d has %+v", sequence, kept)
+		}
+	}
+}
+
+func TestALeaderFillsItsHolesAndSharesItsSignatures(t *testing.T) {
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+	follower := &Log{FS: disk.OS, Dir: t.TempDir(), MaxBytes: 1 << 20}
+	leader := &Log{FS: disk.OS, Dir: t.TempDir(), MaxBytes: 1 << 20, Share: follower.AddShared}
+	leader.AddShared([]protocol.KeptSignature{{First: 1, Count: 2}})
+	leader.Run(stopped, slog.Default())
+	leader.Sign = func(from, end promise.Sequence) []protocol.KeptSignature {
+		return []protocol.KeptSignature{{First: from, Count: uint32(min(end, 9) - from)}}
+	}
+	leader.Add(promise.Batch{FirstSequence: 5, Count: 2}, promise.Signature{})
+	leader.Run(stopped, slog.Default())
+	follower.Run(stopped, slog.Default())
+	for sequence := promise.Sequence(1); sequence < 11; sequence++ {
+		if kept := follower.Find(sequence); (kept != nil) != (3 <= sequence && sequence < 9) {
+			t.Errorf("promise %d has %+v", sequence, kept)
 		}
 	}
 }

@@ -1,0 +1,63 @@
+package sequenced
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/protobuf"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// serveSearches serves protocol.ReceiptsTransfer. The silent sequencer is cut off from its leader.
+func (s *sequencers) serveSearches(name string, argument []byte, read func(*bufio.Reader) error) error {
+	var want protocol.WantReceipts
+	if err := protobuf.Decode(argument, &want); err != nil || s.isRelease4 {
+		return errors.New("no such transfer")
+	}
+	s.with(func() { s.asked = append(s.asked, name) })
+	time.Sleep(50 * time.Millisecond)
+	var out bytes.Buffer
+	for _, search := range want.Searches {
+		var found protocol.FoundReceipt
+		switch b := batchAt(search.From - (search.From-1)%batchSize); {
+		case name == s.silent:
+		case search.From < s.oldest:
+			found.IsPruned = true
+			found.Kept = &protocol.KeptSignature{First: b.Batch.FirstSequence, Count: batchSize, RootStart: [8]byte(b.Batch.Root[:])}
+		default:
+			found.IsSearched, found.Batches = true, []protocol.SequencedBatch{b}
+		}
+		protobuf.Write(&out, &found)
+	}
+	return read(bufio.NewReader(&out))
+}
+
+func TestManyLookUpsShareFewTransfersAndAvoidAFollowerThatIsCutOff(t *testing.T) {
+	play(t, func(t *testing.T, s *sequencers) {
+		s.with(func() { s.oldest, s.next, s.silent = 101, 251, s.ranked(time.Now())[0].name })
+		statementsOf := func(first promise.Sequence, _ uint32) []byte { return batchAt(first).Statements }
+		for _, maxTransfers := range []int{4, 2} {
+			var lookUps sync.WaitGroup
+			for first := promise.Sequence(1); first < 251; first += batchSize {
+				receipts, _ := receiptsOf(new(batchAt(first)))
+				for _, r := range receipts {
+					lookUps.Go(func() {
+						if s.Receipt(t.Context(), &r.Promise, false, statementsOf) == nil {
+							t.Errorf("promise %d has no receipt", r.Promise.Sequence)
+						}
+					})
+				}
+			}
+			lookUps.Wait()
+			if len(s.asked) > maxTransfers {
+				t.Errorf("the transfers went to %v", s.asked)
+			}
+			s.asked = nil
+		}
+	})
+}
