@@ -25,8 +25,9 @@ import (
 // This file lets gateways fetch a receipt again: from the archive while that has the promise, and later from a kept signature.
 
 const (
-	// searchCores is the share of a core that all look-ups together may take.
-	searchCores = 0.08
+	// searchCores is the share of a core that all look-ups together may take. Its average over searchBurst counts, so
+	// that a few thousand at once are not held up.
+	searchCores, searchBurst = 0.08, 8 * time.Second
 	// searchWait is how long a look-up waits for its promises to be released, before its gateway tries another sequencer.
 	searchWait = 400 * time.Millisecond
 	// retainDivisor gives the part of Tuning.RetainMiB that old signatures may take. That lasts as long as the record does,

@@ -57,7 +57,7 @@ func (h *nodeHost) publish(r release) {
 
 func (h *nodeHost) offerSequenced() {
 	h.streamer.latest.Store(&publishedRelease{superseded: make(chan struct{})})
-	turns := fairqueue.NewScheduler(searchCores)
+	turns := fairqueue.NewScheduler(searchCores).WithBurst(searchBurst)
 	offerGateways(h, protocol.ReceiptsTransfer, func(want protocol.WantReceipts, w io.Writer) error {
 		task := turns.NewTask(fairqueue.Flow{})
 		defer task.End()

@@ -47,6 +47,7 @@ const (
 type Scheduler struct {
 	// cores is the tasks' share of the processor.
 	cores float64
+	burst time.Duration
 	// turns has one permit for each task that may run at once.
 	turns *Queue
 	// long bounds the calls of Long that are under way.
@@ -61,7 +62,13 @@ type Scheduler struct {
 // time, and under sustained load none runs for half of the time.
 func NewScheduler(cores float64) *Scheduler {
 	atOnce := int(math.Ceil(cores))
-	return &Scheduler{cores: cores, turns: NewQueue(atOnce), long: NewQueue(atOnce)}
+	return &Scheduler{cores: cores, burst: burst, turns: NewQueue(atOnce), long: NewQueue(atOnce)}
+}
+
+// WithBurst sets how far a new scheduler may run ahead of its share.
+func (s *Scheduler) WithBurst(ahead time.Duration) *Scheduler {
+	s.burst = ahead
+	return s
 }
 
 // endTurn charges for a turn, and releases the permit with which the turn was held. If the tasks have run more than a
@@ -74,7 +81,7 @@ func (s *Scheduler) endTurn(turn *Permit) {
 	// A turn costs took/cores of wall time. The cost counts from paidUntil, or from the turn's start if that is later,
 	// so that idle time earns no credit. All times here are relative to now, so the turn's start is -took.
 	ahead := max(s.paidUntil.Sub(now), -took) + time.Duration(float64(took)/s.cores)
-	ahead = min(ahead, burst+maxThrottle)
+	ahead = min(ahead, s.burst+maxThrottle)
 	s.paidUntil = now.Add(ahead)
 	s.mu.Unlock()
 
@@ -84,8 +91,8 @@ func (s *Scheduler) endTurn(turn *Permit) {
 		}
 		turn.releaseAfter(took)
 	}
-	if ahead > burst {
-		time.AfterFunc(ahead-burst, passOn)
+	if ahead > s.burst {
+		time.AfterFunc(ahead-s.burst, passOn)
 		return
 	}
 	passOn()
