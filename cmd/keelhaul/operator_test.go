@@ -1,14 +1,9 @@
 package main
 
 import (
-	"io"
 	"math/big"
-	"net/http"
-	"net/http/httptest"
 	"strings"
-	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -16,7 +11,6 @@ import (
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/payments"
-	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/record"
 )
 
@@ -54,21 +48,5 @@ func TestADepositOfAnotherPayerIsNoRepeat(t *testing.T) {
 		if err := c.checkRepeat(&fundedDeposit{Tx: raw, chain: "quay"}); (err == nil) != isRepeat {
 			t.Errorf("with the key %s and the chain %q: %v", *c.Key, c.From, err)
 		}
-	}
-}
-
-func TestFinishUpgradeWaitsForARuleOfThisRelease(t *testing.T) {
-	var asked atomic.Value
-	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		body, _ := io.ReadAll(r.Body)
-		asked.Store(string(body))
-	}))
-	defer gateway.Close()
-	nodes := []config.Node{{Role: config.Gateway, HTTP: gateway.Listener.Addr().String()}}
-	awaitNewRules(t.Context(), &config.Network{Genesis: genesis.Default(time.Now()), Topology: config.Topology{Nodes: nodes}})
-	quote, _ := asked.Load().(string)
-	paysFiller := strings.Contains(quote, strings.ToLower(genesis.Filler.Hex())) && strings.Contains(quote, `"value"`)
-	if genesis.LatestRelease != genesis.Release5 || !paysFiller {
-		t.Errorf("release %d is probed with %s", genesis.LatestRelease, quote)
 	}
 }

@@ -2,20 +2,14 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"slices"
 	"time"
 
-	"github.com/ethereum/go-ethereum/params"
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
-	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/ops/monitor"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
-	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
-	"github.com/keelhaul/keelhaul/internal/platform/registry"
 	"github.com/keelhaul/keelhaul/internal/record"
 )
 
@@ -42,24 +36,9 @@ func (*finishUpgradeCmd) Run(ctx context.Context, parent *adminCmd) error {
 		}
 	}
 	note(s.Network, func(n *config.Notes) { n.Release = release })
-	awaitNewRules(trustingGateways(ctx, s.Network), s.Network)
+	if err := nodes.AwaitLatestRules(ctx); err != nil {
+		return err
+	}
 	fmt.Printf("Release %d is in force. No node can go back to an earlier one.\n", release)
 	return nil
-}
-
-// awaitNewRules gives the sequencers and the gateways a moment to hear of the release. Only under its rules is a quote for a
-// transfer to the filler refused as unsupported.
-func awaitNewRules(ctx context.Context, network *config.Network) {
-	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
-	defer cancel()
-	_ = registry.Fetch(ctx, network) // At worst, the wait lasts its whole time.
-	chains := network.Current().Chains
-	open := slices.IndexFunc(chains, func(c genesis.Chain) bool { return c.IsOpen() })
-	leg := map[string]any{"chainId": chains[max(open, 0)].ChainID, "to": genesis.Filler, "value": "0x1", "gas": params.TxGas}
-	quote := map[string]any{"legs": []any{leg}}
-	for _, gateway := range network.Of(config.Gateway) {
-		for ctx.Err() == nil && !errors.Is(jsonrpc.Call(ctx, gateway.URL(), nil, "keelhaul_quote", quote), refusal.Unsupported) {
-			time.Sleep(20 * time.Millisecond)
-		}
-	}
 }

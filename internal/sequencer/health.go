@@ -10,6 +10,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
+	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -61,6 +62,7 @@ func (s *Sequencer) status() (ready bool, extra map[string]any) {
 		"outstanding":   s.keeper.book.Outstanding(time.Now().UnixMilli()),
 		"chains":        chains,
 		"replicas":      s.Replica.List(),
+		"earlierRules":  s.keeper.book.Rules < admission.LatestRules,
 		"unheard":       s.Replica.Unheard(),
 		"signer":        *s.key.address,
 		"registered":    s.settlement.status != nil && !s.key.isInactive(),

@@ -82,7 +82,7 @@ type nodeStatus struct {
 
 	// These fields come from a sequencer. A gateway fills Epoch too.
 	Epoch, Sequence, Outstanding uint64
-	Registered                   bool
+	Registered, EarlierRules     bool
 	Signer                       common.Address
 	StoredSigner                 *common.Address
 	ActiveSigners                []common.Address

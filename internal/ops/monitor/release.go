@@ -1,10 +1,13 @@
 package monitor
 
 import (
+	"context"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 )
 
 // CheckAllRun returns an error that names each node which is not known to run the release.
@@ -21,4 +24,19 @@ func (o *Overview) CheckAllRun(release genesis.Release) error {
 		return fmt.Errorf("every node must run release %d first, but %s", release, strings.Join(others, ", "))
 	}
 	return nil
+}
+
+// AwaitLatestRules waits until no sequencer leads under the rules of an earlier release, and the gateways have heard that.
+func (m *Monitor) AwaitLatestRules(ctx context.Context) error {
+	for began := time.Now(); ctx.Err() == nil; {
+		leader := m.await(ctx, func(s *nodeStatus) bool { return !s.Leader || !s.EarlierRules })
+		if leader == "" {
+			break
+		}
+		if time.Since(began) > chainsPatience {
+			return fmt.Errorf("the release is in the record, but has not reached %s; see keelhaul status", leader)
+		}
+	}
+	rpcclient.Sleep(ctx, settleTime)
+	return ctx.Err()
 }
