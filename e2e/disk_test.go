@@ -222,7 +222,8 @@ func (s *loadedNetwork) auditOverrides(overrides ...override) {
 			spans := slices.ContainsFunc(overrides, func(d override) bool {
 				return r.Scheduled < saved.At(d.done.UnixMilli()) && r.Done() > saved.At(d.ordered.UnixMilli())
 			})
-			forgotten := spans && r.Kind == workload.Duplicate && r.Refusal == refusal.ChainLagging
+			isClosedOrLanded := r.Refusal == refusal.ChainLagging || r.Refusal == refusal.NonceTooLow
+			forgotten := spans && r.Kind == workload.Duplicate && isClosedOrLanded
 			if forgotten {
 				continue
 			}
