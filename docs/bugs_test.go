@@ -22,9 +22,10 @@ var (
 
 // beyondTests says, for each open bug that no test shows, why none does.
 var beyondTests = map[string]string{
-	"33": "no way to cause it is known",
-	"47": "it is a list of runs that were not made",
-	"48": "it is a latency, which depends on the machine",
+	"1530": "no way to cause it is known",
+	"33":   "no way to cause it is known",
+	"47":   "it is a list of runs that were not made",
+	"48":   "it is a latency, which depends on the machine",
 }
 
 // A bug is what a file of journal/bugs says of itself.

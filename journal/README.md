@@ -80,6 +80,7 @@ A few terms recur:
   changed.
 - [retries-and-lost-legs.md](retries-and-lost-legs.md): Repeats of an old batch share one signature and wait before they
   are declined. A restarted chain holds back its seals while a sequencer still has legs for them.
+- [paying-after-a-loss.md](paying-after-a-loss.md): What an override or a successor has lost is paid, and only once.
 - [successors.md](successors.md): Settlement never goes back. Anchors reveal a rollback, and an offline command makes a
   new group or a successor network.
 - [holes.md](holes.md): Damage is a hole, which is repaired by hash before any election.
