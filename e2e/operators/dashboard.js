@@ -18,11 +18,15 @@ const shows = (selector, hasText) => page.locator(selector, { hasText }).first()
 const text = (selector) => page.locator(selector).innerText();
 const isHealthy = () => shows("#health.good", "All 16 nodes are ready");
 
+const endsARequest = async (response) =>
+  response.request().postData()?.includes('"keelhaul_promise"') &&
+  (await response.json()).error?.data.reason !== "outcome_unknown";
+
 // send presses a button until a promise is made. On a slow machine, a request may be refused first.
 async function send(button) {
   for (;;) {
     await isHealthy();
-    const answered = page.waitForResponse((response) => response.request().postData()?.includes('"keelhaul_promise"'));
+    const answered = page.waitForResponse(endsARequest);
     await page.click(button);
     const answer = await (await answered).json();
     if (answer.result) return answer.result;

@@ -15,7 +15,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 )
 
-// faultDuration is longer than the time from any promise to its block's seal, so a lag of this length delays a block.
+// faultDuration is longer than the time from any promise to its block's seal, so a lag that outlasts the grace period
+// by this much makes a leg miss.
 const faultDuration = 6 * time.Second
 
 // A TestNetwork carries out the dashboard's buttons on a network that keelhaul up, demo or bench runs.
@@ -100,16 +101,17 @@ func (c *controls) signSwap(w http.ResponseWriter, r *http.Request) {
 }
 
 func (c *controls) killLeader(w http.ResponseWriter, _ *http.Request) {
-	serveFault(w, func(applied func([]string)) error { return c.network.KillLeader(faultDuration, applied) })
+	serveFault(w, faultDuration, func(applied func([]string)) error { return c.network.KillLeader(faultDuration, applied) })
 }
 
 func (c *controls) lagChain(w http.ResponseWriter, r *http.Request) {
-	chain := r.PathValue("chain")
-	serveFault(w, func(applied func([]string)) error { return c.network.LagChain(chain, faultDuration, applied) })
+	chain, g := r.PathValue("chain"), c.rules()
+	duration := time.Duration(int64(g.GraceBlocks)*g.SettlementBlockMs)*time.Millisecond + faultDuration
+	serveFault(w, duration, func(applied func([]string)) error { return c.network.LagChain(chain, duration, applied) })
 }
 
 // serveFault answers with the affected nodes as soon as the fault is in force. The fault is undone after the answer.
-func serveFault(w http.ResponseWriter, inject func(applied func(nodes []string)) error) {
+func serveFault(w http.ResponseWriter, duration time.Duration, inject func(applied func(nodes []string)) error) {
 	affected := make(chan []string, 1)
 	failed := make(chan error, 1)
 	go func() {
@@ -119,7 +121,7 @@ func serveFault(w http.ResponseWriter, inject func(applied func(nodes []string))
 	}()
 	select {
 	case nodes := <-affected:
-		json.NewEncoder(w).Encode(map[string]any{"nodes": nodes, "seconds": faultDuration.Seconds()})
+		json.NewEncoder(w).Encode(map[string]any{"nodes": nodes, "seconds": duration.Seconds()})
 	case err := <-failed:
 		http.Error(w, err.Error(), http.StatusConflict)
 	}

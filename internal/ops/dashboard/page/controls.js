@@ -1,6 +1,6 @@
 // This module runs the buttons of a local test network. The gateway decides whether the page shows them.
 
-import { callGateway, request } from "./api.js";
+import { callGateway, request, sleep } from "./api.js";
 import { logEvent } from "./events.js";
 import { follow } from "./trace.js";
 import { byId, html, show, capitalize } from "./render.js";
@@ -24,15 +24,26 @@ function send(beforeSending) {
   follow(async () => {
     const txs = await postControl(`swap/${chain}`);
     await beforeSending(chain);
-    const receipt = await callGateway("keelhaul_promise", { txs });
+    const receipt = await askForPromise(txs);
     byId("lookup").query.value = receipt.promise.requestId;
     return receipt;
   });
 }
 
+// askForPromise asks again while the outcome is unknown, as it is until a lagging chain has its leg or the deadline comes.
+async function askForPromise(txs) {
+  for (; ; await sleep(250)) {
+    try {
+      return await callGateway("keelhaul_promise", { txs });
+    } catch (error) {
+      if (error.reason !== "outcome_unknown") throw error;
+    }
+  }
+}
+
 async function lag(chain) {
   const { seconds } = await postControl(`lag/${chain}`);
-  logEvent("", `you made ${chain} lag for ${seconds} s`);
+  logEvent("", `you made ${chain} lag for ${seconds} s; the receipt waits for it until the deadline`);
 }
 
 async function kill() {
