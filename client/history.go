@@ -28,6 +28,16 @@ const (
 	StageBroken   Stage = "broken"
 )
 
+// A LegFate says what has become of a transaction whose promise has broken.
+type LegFate string
+
+// An open transaction may still land, in a late block or under a newer promise. Only a missed one is safe to pay anew.
+const (
+	LegLanded LegFate = "landed"
+	LegMissed LegFate = "missed"
+	LegOpen   LegFate = "open"
+)
+
 // A TransactionStatus describes a transaction's newest promise.
 type TransactionStatus struct {
 	Stage   Stage
@@ -36,10 +46,12 @@ type TransactionStatus struct {
 	Receipt *promise.Receipt
 	// Paid is what the beneficiary has received, in wei.
 	Paid *big.Int
+	// Legs has the fate of each leg of a broken promise.
+	Legs []LegFate
 }
 
 // TransactionStatus finds the newest promise that has a transaction as a leg, for as long as the oracles keep the record.
-// It returns nil if there is none.
+// It returns nil if there is none, and ErrPruned if only the transaction's chain may still know of one.
 func (c *Client) TransactionStatus(ctx context.Context, txHash common.Hash) (status *TransactionStatus, err error) {
 	accept := func(text json.RawMessage) error {
 		v, err := fastjson.ParseBytes(text)
@@ -53,6 +65,9 @@ func (c *Client) TransactionStatus(ctx context.Context, txHash common.Hash) (sta
 		}
 		if !slices.ContainsFunc(found.Promise.Legs, func(leg promise.Leg) bool { return leg.TxHash == txHash }) {
 			return errors.New("the promise is for another transaction")
+		}
+		for _, fate := range v.GetArray("legs") {
+			found.Legs = append(found.Legs, LegFate(fate.GetStringBytes()))
 		}
 		if v.Exists("receipt", "signature") {
 			if found.Receipt, err = c.readSigned(ctx, v.Get("receipt")); err != nil {

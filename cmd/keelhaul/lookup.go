@@ -15,7 +15,7 @@ import (
 
 type lookupCmd struct {
 	TxHash common.Hash `arg:"" name:"tx-hash" help:"The hash of any leg."`
-	JSON   bool        `help:"Print the result as JSON: {stage, receipt, paid}, with paid as a decimal string."`
+	JSON   bool        `help:"Print the result as JSON: {stage, receipt, paid, legs}, with paid as a decimal string."`
 	nodeFlags
 }
 
@@ -29,7 +29,7 @@ func (c *lookupCmd) Run(ctx context.Context) error {
 		return err
 	}
 	if status == nil {
-		return fmt.Errorf("%s has no promise, or only one that the oracles have pruned", c.TxHash)
+		return fmt.Errorf("%s has no promise, or only a broken one that the oracles have pruned", c.TxHash)
 	}
 	p := &status.Promise
 	if c.JSON {
@@ -37,7 +37,7 @@ func (c *lookupCmd) Run(ctx context.Context) error {
 		if status.Receipt != nil {
 			receipt = status.Receipt
 		}
-		return json.NewEncoder(os.Stdout).Encode(map[string]any{"stage": status.Stage, "receipt": receipt, "paid": status.Paid.String()})
+		return json.NewEncoder(os.Stdout).Encode(map[string]any{"stage": status.Stage, "receipt": receipt, "paid": status.Paid.String(), "legs": status.Legs})
 	}
 	fmt.Printf("Promise %d is %s. Its penalty is %s ether, of which %s has been paid %s.\n",
 		p.Sequence, status.Stage, inEther(p.Penalty.ToBig()), p.Beneficiary, inEther(status.Paid))
@@ -45,10 +45,19 @@ func (c *lookupCmd) Run(ctx context.Context) error {
 		chain, _ := gateways.Network().ChainByID(leg.ChainID)
 		fmt.Printf("  %s block %d, position %d: %s\n", chain.Name, leg.BlockNumber, leg.Position, leg.TxHash)
 	}
+	for i, fate := range status.Legs {
+		fmt.Printf("Transaction %d %s.\n", i+1, fateTexts[fate])
+	}
 	if status.Stage != client.StagePromised {
 		printReverts(ctx, gateways, p)
 	}
 	return nil
+}
+
+var fateTexts = map[client.LegFate]string{
+	client.LegLanded: "has landed, so do not pay again",
+	client.LegOpen:   "may still land, so do not pay again yet",
+	client.LegMissed: "has missed its block, and lands only if it is sent again",
 }
 
 // revertsTimeout is how long a command waits to hear whether legs have reverted. A gateway would wait through an outage.

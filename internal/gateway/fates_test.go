@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strings"
 	"sync/atomic"
@@ -16,6 +17,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -305,4 +307,43 @@ func TestARefusalNamesNoNonceThatCountsADoubtfulLeg(t *testing.T) {
 	if data := string(must(json.Marshal(answer.Error.Data))); !strings.Contains(data, `xpectedNonce":"0x1"`) {
 		t.Errorf("the refusal has %s", data)
 	}
+}
+
+func TestPendingCountsNoLegThatItsChainHasShownAsMissed(t *testing.T) {
+	for shown, want := range map[string]string{"0x8": `"0x1"`, "0x9": `"0x0"`} {
+		s, chain := newTestNetwork(t), past{}.chain()
+		chain["eth_blockNumber"] = always(shown, nil)
+		s.serve("ferrow", chain)
+		s.startLeader("sequencer-1", &fakeLeader{epoch: 1, closesChains: true, script: past{hasLanded: true}.decide})
+		if answer := s.post("/chain/ferrow", "eth_getTransactionCount", fmt.Sprintf(`[%q,"pending"]`, common.Address{1})); answer.gist() != want {
+			t.Errorf("with a leg in block 9, and block %s shown, the nonce is %s", shown, answer.gist())
+		}
+	}
+}
+
+// checkLookUp fails if the look-up of the old transaction has an unwanted answer.
+func (s *testNetwork) checkLookUp(unwanted string) func() error {
+	return func() error {
+		if s.post("/", "keelhaul_getTransactionStatus", fmt.Sprintf("[%q]", oldTx.Hash())).gist() == unwanted {
+			return errors.New("the answer is " + unwanted)
+		}
+		return nil
+	}
+}
+
+func TestAPromiseWhoseLegLandsLateIsNotCalledBroken(t *testing.T) {
+	s := past{verdict: "broken", atDeadline: true, hasLanded: true}.start(t)
+	knownbug.Expect(t, 1565, s.checkLookUp("broken:landed"))
+}
+
+func TestAnUnknownHashIsRuledOutWhileTheLeadersLogStalls(t *testing.T) {
+	s := newTestNetwork(t)
+	s.serve("oracle-1", past{}.oracle("oracle-1"))
+	s.startLeader("sequencer-1", &fakeLeader{epoch: 1, next: 2, unanswered: make(chan struct{})})
+	knownbug.Expect(t, 1584, s.checkLookUp("unavailable"))
+}
+
+func TestAnUnknownHashIsRuledOutWhileAnOracleThatPrunesIsAway(t *testing.T) {
+	s := past{pruned: "oracle-1 oracle-2", away: "oracle-2"}.start(t)
+	knownbug.Expect(t, 1751, s.checkLookUp("unavailable"))
 }

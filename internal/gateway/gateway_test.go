@@ -157,8 +157,9 @@ type fakeLeader struct {
 	log  protocol.Era
 	next promise.Sequence
 	// final and clockAhead go into the first chain's slot.
-	final      promise.BlockNumber
-	clockAhead time.Duration
+	final        promise.BlockNumber
+	clockAhead   time.Duration
+	closesChains bool
 
 	node     *node.Node
 	key      *ecdsa.PrivateKey
@@ -169,7 +170,7 @@ type fakeLeader struct {
 func (l *fakeLeader) Flush(time.Time) {}
 
 func (l *fakeLeader) Tick(time.Time) {
-	slots := slices.Repeat([]protocol.OpenSlot{{OpenBlock: 9, GasLeft: 1000, Accepting: true}}, 6)
+	slots := slices.Repeat([]protocol.OpenSlot{{OpenBlock: 9, GasLeft: 1000, Accepting: !l.closesChains}}, 6)
 	slots[0].CommitCursor = protocol.Cursor{Block: 9, Next: 4}
 	if slots[0].FinalBlock = l.final; l.clockAhead > 0 {
 		slots[0].TimeMs = uint64(time.Now().Add(l.clockAhead).UnixMilli())

@@ -25,6 +25,8 @@ const (
 type slotMemory struct {
 	// leaderAheadMs is by how much the last leader's clock was ahead of this gateway's.
 	leaderAheadMs atomic.Int64
+	// isClosed is set for each chain that the last leader gave no promises.
+	isClosed [genesis.MaxChains]atomic.Bool
 	// finals holds, for each chain, one more than its highest block that is known to be final, or 0.
 	finals [genesis.MaxChains]atomic.Uint64
 }
@@ -32,6 +34,7 @@ type slotMemory struct {
 func (m *slotMemory) note(now time.Time, slots []protocol.OpenSlot) {
 	for i := range min(len(slots), len(m.finals)) {
 		m.noteFinal(i, slots[i].FinalBlock)
+		m.isClosed[i].Store(!slots[i].Accepting)
 		if slots[i].TimeMs > 0 {
 			m.leaderAheadMs.Store(int64(slots[i].TimeMs) - now.UnixMilli())
 		}
@@ -48,6 +51,9 @@ func (m *slotMemory) final(chain int) (block promise.BlockNumber, isKnown bool) 
 	after := m.finals[chain].Load()
 	return promise.BlockNumber(max(after, 1) - 1), after > 0
 }
+
+// IsClosed implements ethrpc.Backend.
+func (g *gateway) IsClosed(chain int) bool { return g.slots.isClosed[chain].Load() }
 
 // LatestTime implements resolver.Sequencers.
 func (g *gateway) LatestTime() time.Time {

@@ -1,6 +1,6 @@
 # 600. A member whose record is cut short while it runs can call a verdict `pruned`
 
-- **State:** fixed
+- **State:** partly fixed
 - **Found by:** the simulation of whole nodes, with seed 187 at `60bcabc1`
 - **How it showed:** A running member's file of the record was cut to 512 bytes. The member filled one hole and stayed
   ready. Later it answered `pruned` for the verdict on an early promise, all through 30 s of asking, although it had
@@ -11,6 +11,8 @@
   And a hole is never `pruned`, on a chain either. It is `unavailable`, with the blocks that the node lacks, so callers
   ask another node. A chain notes its first block that is not pruned in the file `first-kept`, so a restart knows a hole
   at the start too. It calls a block `pruned` only if it has pruned that itself, or if a keeper says so: an empty disk asks them.
+- **Still open:** A block that every node has lost has no error of its own. `TestAClientStopsAskingForABlockThatEveryCopyHasLost`
+  is expected to fail.
 - **Cost:** One request to each member for each such block. After a restart the node no longer knows those hashes, so
   only the other nodes serve those blocks. A client that asks for a block that every node has lost tries until its
   deadline. A chain writes one small file whenever it prunes. If no keeper answers a chain with an empty disk, pruned blocks are

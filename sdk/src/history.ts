@@ -19,6 +19,8 @@ export type TransactionStatus = {
   receipt: Receipt | null
   /** What the beneficiary has received, in wei. */
   paid: bigint
+  /** For a broken promise, what has become of each leg's transaction. Only a missed one is safe to pay anew. */
+  legs?: ('landed' | 'missed' | 'open')[]
 }
 
 /** A promise in an `AccountStatement`. Its time is that of the settlement block that recorded it. */
@@ -27,7 +29,7 @@ export type PromiseRow = {
   timeMs: bigint
   settlementBlock: bigint
   promise: Statement
-  /** The status at the end of the period. It is `unknown` if the promise's block is pruned. */
+  /** The status at the end of the period. Only an oracle from before release 5 says `unknown`. */
   status: 'unknown' | 'pending' | 'honored' | 'broken'
   judgedMs?: bigint
 }
@@ -61,13 +63,13 @@ export type AccountStatement = {
 
 export function transactionStatus(pool: EndpointPool, gateways: Gateways, hash: Hash): Promise<TransactionStatus | null> {
   const txHash = parseData(hash)
-  const accept = async (found: { stage: TransactionStatus['stage']; receipt: Wire<Receipt>; paid: string } | null) => {
+  const accept = async (found: (Pick<TransactionStatus, 'stage' | 'legs'> & { receipt: Wire<Receipt>; paid: string }) | null) => {
     if (found === null) return null
     const promise = parseStatement(found.receipt.promise)
     if (!promise.legs.some((leg) => leg.txHash === txHash)) throw new Error('the promise is for another transaction')
     const receipt = found.receipt.signature ? parseReceipt(found.receipt) : null
     if (receipt) await gateways.verifySigned(receipt)
-    return { stage: found.stage, promise, receipt, paid: parseQuantity(found.paid, 256) }
+    return { stage: found.stage, promise, receipt, paid: parseQuantity(found.paid, 256), ...(found.legs && { legs: found.legs }) }
   }
   return pool.call({ name: 'keelhaul_getTransactionStatus' }, accept, txHash)
 }

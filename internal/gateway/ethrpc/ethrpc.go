@@ -78,6 +78,8 @@ type Backend interface {
 	Promise(ctx context.Context, request *protocol.Request, reply func(*promise.Receipt, error))
 	// SendBundle is eth_sendBundle, for a bundle that waits for a gap in its nonces as a transaction does.
 	SendBundle(ctx context.Context, params []*fastjson.Value) (jsonrpc.Start, error)
+	// IsClosed reports whether a chain gets no promises, as when the leader does not hear it.
+	IsClosed(chain int) bool
 	// Balance returns an address's balance on a chain after all open promises, which is what a request may spend.
 	Balance(ctx context.Context, chain int, address common.Address) (*uint256.Int, error)
 }

@@ -64,6 +64,8 @@ func (b *checkingBackend) Promise(ctx context.Context, r *protocol.Request, repl
 
 func (*checkingBackend) WereOverridden() bool { return false }
 
+func (*checkingBackend) IsClosed(int) bool { return false }
+
 func (*checkingBackend) LatestTime() time.Time { return time.Now() }
 
 func (*checkingBackend) ReceiptAfter(context.Context, common.Hash, promise.Sequence) (*promise.Receipt, error) {

@@ -39,7 +39,27 @@ func (e *endpoint) transactionCount(ctx context.Context, p jsonrpc.Params) (any,
 	if err == nil && e.isEVM() && (nonce == 0 || address == genesis.Filler) {
 		return e.relay(ctx, "eth_getTransactionCount", p)
 	}
+	if shown := new(hexutil.Uint64); err == nil && e.readIfNoLegIsOpen(ctx, shown, "eth_getTransactionCount", address) {
+		return *shown, nil
+	}
 	return hexutil.Uint64(nonce), err
+}
+
+// readIfNoLegIsOpen follows an answer of a leader that may not hear the chain, and so may count a leg that has missed. If
+// the chain has shown every block with a promise, it reads an account there, and reports true.
+func (e *endpoint) readIfNoLegIsOpen(ctx context.Context, result any, method string, address common.Address) bool {
+	if !e.backend.IsClosed(e.chain) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, stallDelay/2)
+	defer cancel()
+	var shown hexutil.Uint64
+	if e.read(ctx, callTimeout, &shown, "eth_blockNumber") != nil {
+		return false
+	}
+	promised, err := e.backend.CommitCursor(ctx, e.chain)
+	isAheadOfBook := 0 < promised.Block && promised.Block <= promise.BlockNumber(shown)
+	return err == nil && isAheadOfBook && e.read(ctx, callTimeout, result, method, address, shown) == nil
 }
 
 // balance implements eth_getBalance.
@@ -56,7 +76,7 @@ func (e *endpoint) balance(ctx context.Context, p jsonrpc.Params) (any, error) {
 func (e *endpoint) pending(ctx context.Context, sender common.Address, recipient *common.Address) (pending api.Pending, err error) {
 	if !e.isEVM() {
 		balance, err := e.backend.Balance(ctx, e.chain, sender)
-		if err == nil {
+		if err == nil && !e.readIfNoLegIsOpen(ctx, &pending.Balance, "eth_getBalance", sender) {
 			pending.Balance = hexutil.U256(*balance)
 		}
 		return pending, err

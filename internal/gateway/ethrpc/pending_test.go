@@ -58,3 +58,5 @@ func TestPendingCountsOpenPromisesInBalancesAndTrials(t *testing.T) {
 		}
 	}
 }
+
+func (balanceLeader) IsClosed(int) bool { return false }
