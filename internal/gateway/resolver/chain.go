@@ -99,8 +99,10 @@ func (c chain) fateOfLeg(
 	ctx context.Context, hash common.Hash, block promise.BlockNumber,
 ) (_ Fate, landedIn promise.BlockNumber, err error) {
 	var shown hexutil.Uint64
-	if err := c.read(ctx, &shown, "eth_blockNumber"); err != nil {
-		return Unknown, 0, err
+	if block > 0 {
+		if err := c.read(ctx, &shown, "eth_blockNumber"); err != nil {
+			return Unknown, 0, err
+		}
 	}
 	if promise.BlockNumber(shown) < block {
 		return Open, 0, nil

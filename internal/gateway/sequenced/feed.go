@@ -35,6 +35,7 @@ type Feed struct {
 	sources
 	history   history
 	questions questions
+	built     builtBatches
 
 	mu sync.Mutex
 	// window holds the promises just before next. Its elements never change, so a part of it may be read without mu.

@@ -3,6 +3,7 @@ package sequenced
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -20,16 +21,16 @@ func (f *Feed) Find(ctx context.Context, txHash common.Hash, from, end promise.S
 	want := protocol.WantSequenced{From: from, End: end, TxHash: txHash}
 	switch found := f.search(ctx, want, false); {
 	case found.IsSearched:
-		return lastReceiptIn(found.Batches, want)
+		return f.lastReceiptIn(found.Batches, want)
 	case found.IsPruned:
 		return nil, refusal.Pruned.Because("the sequencers no longer have promise %d", from)
 	}
 	return nil, errNoSource
 }
 
-func lastReceiptIn(batches []protocol.SequencedBatch, want protocol.WantSequenced) (found *promise.Receipt, err error) {
+func (f *Feed) lastReceiptIn(batches []protocol.SequencedBatch, want protocol.WantSequenced) (found *promise.Receipt, err error) {
 	for i := range batches {
-		receipts, err := receiptsOf(&batches[i])
+		receipts, err := f.built.get(batches[i].Signature, func() ([]promise.Receipt, error) { return receiptsOf(&batches[i]) })
 		if err != nil {
 			return nil, err
 		}
@@ -50,13 +51,12 @@ func (f *Feed) Receipt(
 ) *promise.Receipt {
 	want := protocol.WantSequenced{From: p.Sequence, End: p.Sequence + 1, TxHash: p.Legs[0].TxHash}
 	found := f.search(ctx, want, isJudged)
-	receipt, _ := lastReceiptIn(found.Batches, want)
+	receipt, _ := f.lastReceiptIn(found.Batches, want)
 	if kept := found.Kept; receipt == nil && kept != nil && (isJudged || found.IsPruned) {
-		receipts, err := receiptsUnderOwnRoot(&protocol.SequencedBatch{
-			Batch:     promise.Batch{Epoch: kept.Epoch, FirstSequence: kept.First, Count: kept.Count},
-			Signature: kept.Signature, Statements: statementsOf(kept.First, kept.Count),
+		receipts, _ := f.built.get(kept.Signature, func() ([]promise.Receipt, error) {
+			return rebuild(kept, statementsOf(kept.First, kept.Count))
 		})
-		if nth := uint64(p.Sequence - kept.First); err == nil && nth < uint64(len(receipts)) && [8]byte(receipts[0].Batch.Root[:]) == kept.RootStart {
+		if nth := uint64(p.Sequence - kept.First); nth < uint64(len(receipts)) {
 			receipt = &receipts[nth]
 		}
 	}
@@ -64,4 +64,30 @@ func (f *Feed) Receipt(
 		return nil
 	}
 	return receipt
+}
+
+func rebuild(kept *protocol.KeptSignature, statements []byte) ([]promise.Receipt, error) {
+	receipts, err := receiptsUnderOwnRoot(&protocol.SequencedBatch{
+		Batch:     promise.Batch{Epoch: kept.Epoch, FirstSequence: kept.First, Count: kept.Count},
+		Signature: kept.Signature, Statements: statements,
+	})
+	if err != nil || [8]byte(receipts[0].Batch.Root[:]) != kept.RootStart {
+		return nil, errBadBatch
+	}
+	return receipts, nil
+}
+
+// builtBatches holds the receipts of some batches, because look-ups of one batch come together, and each needs its whole tree.
+type builtBatches [32]atomic.Pointer[[]promise.Receipt]
+
+func (b *builtBatches) get(signature promise.Signature, build func() ([]promise.Receipt, error)) ([]promise.Receipt, error) {
+	place := &b[int(signature[0])%len(b)]
+	if known := place.Load(); known != nil && (*known)[0].Signature == signature {
+		return *known, nil
+	}
+	receipts, err := build()
+	if err == nil {
+		place.Store(&receipts)
+	}
+	return receipts, err
 }

@@ -29,6 +29,7 @@ func (s *sequencers) serveSearches(name string, argument []byte, read func(*bufi
 		case search.From < s.oldest:
 			found.IsPruned = true
 			found.Kept = &protocol.KeptSignature{First: b.Batch.FirstSequence, Count: batchSize, RootStart: [8]byte(b.Batch.Root[:])}
+			found.Kept.Signature = b.Signature
 		default:
 			found.IsSearched, found.Batches = true, []protocol.SequencedBatch{b}
 		}

@@ -83,6 +83,7 @@ func batchAt(first promise.Sequence) protocol.SequencedBatch {
 		b.Statements = wire.AppendStatement(b.Statements, p)
 	}
 	b.Batch.Root = promise.NewTree(promise.HashAll(promises)).Root()
+	copy(b.Signature[:], b.Batch.Root[:])
 	return b
 }
 
