@@ -8,14 +8,14 @@ Many from 175 on were caused by an earlier fix, or were left over by one. The nu
 A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
 [known issues](../../README.md#known-issues) say what remains of the others. `go test ./docs -rewrite` writes this index.
 
-Of 626 bugs, 585 are fixed, 16 are limits, 19 are partly fixed and 6 are open.
+Of 781 bugs, 731 are fixed, 19 are limits, 22 are partly fixed and 9 are open.
 
 | number | bug | state |
 | --- | --- | --- |
 | 1 | [A chain that crashes during a rebuild forgets its highest promise](001-rebuild-forgets-highest-promise.md) | fixed |
 | 2 | [An override can give a position twice, and cannot reopen a chain that lost its disk](002-override-limits.md) | fixed |
 | 3 | [With five settlement members, a queued truncation can remove bytes that the record points at](003-queued-truncation-removes-record.md) | fixed |
-| 4 | [A chain acknowledges legs before they are durable, and may seal without them](004-chain-seals-without-acknowledged-legs.md) | partly fixed |
+| 4 | [A chain acknowledges legs before they are durable, and may seal without them](004-chain-seals-without-acknowledged-legs.md) | fixed |
 | 5 | [Clients can accept a retired key's receipt that nobody can claim](005-retired-key-unclaimable.md) | fixed |
 | 6 | [A request is refused, and is executed all the same](006-refused-and-executed.md) | limit |
 | 7 | [`eth_sendBundle` promises a later block than `blockNumber` or `maxTimestamp` allows](007-bundle-gets-later-block.md) | fixed |
@@ -28,9 +28,9 @@ Of 626 bugs, 585 are fixed, 16 are limits, 19 are partly fixed and 6 are open.
 | 14 | [Small wrong answers](014-small-wrong-answers.md) | fixed |
 | 15 | [Losing the leader while a follower is behind breaks promises, and can take over 3 s](015-leader-lost-while-follower-behind.md) | partly fixed |
 | 16 | [Losing the leader just after a disk stall breaks promises](016-leader-lost-just-after-a-stall.md) | fixed |
-| 17 | [Receipts that clients hold break when all sequencers vanish](017-held-receipts-break-when-all-die.md) | partly fixed |
-| 18 | [A paused leader signs receipts for blocks that have sealed](018-paused-leader-signs-for-sealed-blocks.md) | open |
-| 19 | [Promises are born broken after a leader dies in a stall, or all die](019-born-broken-after-a-death.md) | partly fixed |
+| 17 | [Receipts that clients hold break when all sequencers vanish](017-held-receipts-break-when-all-die.md) | fixed |
+| 18 | [A paused leader signs receipts for blocks that have sealed](018-paused-leader-signs-for-sealed-blocks.md) | fixed |
+| 19 | [Promises are born broken after a leader dies in a stall, or all die](019-born-broken-after-a-death.md) | fixed |
 | 20 | [An overload after an outage may never end](020-slow-leader-keeps-the-lead.md) | fixed |
 | 21 | [Old repeats get `outcome_unknown` instead of their promise](021-old-repeats-declined.md) | partly fixed |
 | 22 | [On slow disks almost nothing is served](022-slow-disks-serve-nothing.md) | partly fixed |
@@ -43,7 +43,7 @@ Of 626 bugs, 585 are fixed, 16 are limits, 19 are partly fixed and 6 are open.
 | 29 | [Unfiltered subscribers can fall behind for good at full load](029-unfiltered-subscribers-fall-behind.md) | partly fixed |
 | 30 | [The limits on restarts and on resuming after a stall are missed](030-limits-on-restarts.md) | partly fixed |
 | 31 | [A relayed call waits for its whole deadline if one server errs and the next is paused](031-relayed-call-waits-for-paused-node.md) | fixed |
-| 32 | [Suspending the machine, or a jump of a chain's clock, breaks promises](032-suspension-or-clock-jump.md) | partly fixed |
+| 32 | [Suspending the machine, or a jump of a chain's clock, breaks promises](032-suspension-or-clock-jump.md) | fixed |
 | 33 | [Four failures in long runs were never explained](033-never-explained.md) | partly fixed |
 | 34 | [Whoever holds a bundle can land one leg alone, or make itself the beneficiary](034-one-leg-alone.md) | fixed |
 | 35 | [Account tables grow without bound, until the sequencers run out of memory](035-account-tables-without-bound.md) | fixed |
@@ -133,7 +133,7 @@ Of 626 bugs, 585 are fixed, 16 are limits, 19 are partly fixed and 6 are open.
 | 110 | [A silent source of a checkpoint stops service for over 5 s](110-silent-checkpoint-source.md) | fixed |
 | 1100 | [A look-up says `broken` for a transaction that has a newer promise](1100-broken-hides-a-newer-promise.md) | fixed |
 | 1101 | [Another's chain can run without the surety that it should need](1101-chain-escapes-its-surety.md) | fixed |
-| 1102 | [A chain's two nodes seal different blocks if one misses a payout](1102-cut-off-twin-misses-a-payout.md) | fixed |
+| 1102 | [A chain's two nodes seal different blocks if one misses a payout](1102-cut-off-twin-misses-a-payout.md) | partly fixed |
 | 1103 | [Three fault tests allow more than they should](1103-three-judges-allow-too-much.md) | fixed |
 | 1104 | [On a busy host, the rolling upgrade refused a few requests](1104-upgrade-refuses-on-a-busy-host.md) | fixed |
 | 111 | [A disk stall on an oracle or a settlement member freezes its whole HTTP port](111-stall-freezes-http-port.md) | fixed |
@@ -150,7 +150,7 @@ Of 626 bugs, 585 are fixed, 16 are limits, 19 are partly fixed and 6 are open.
 | 1141 | [A look-up's stage goes back from `included` to `promised`](1141-included-goes-back-to-promised.md) | fixed |
 | 1142 | [Batches that wait in the book take all of a client's turns](1142-waiting-batches-take-all-turns.md) | fixed |
 | 1143 | [Too many relayed reads cost a client its connection, and its other answers](1143-relayed-reads-cost-a-connection.md) | fixed |
-| 1144 | [The first read of an account 128 full blocks back may get `unavailable`](1144-first-deep-read-times-out.md) | limit |
+| 1144 | [The first read of an account 128 full blocks back could get `unavailable`](1144-first-deep-read-times-out.md) | fixed |
 | 115 | [Resent wallet transactions are requested again strictly one at a time](115-resends-answered-one-by-one.md) | fixed |
 | 116 | [One unreadable spot in the leader's old log keeps a follower from catching up](116-unreadable-log-blocks-catch-up.md) | fixed |
 | 1160 | [A wallet's spent nonce gets `outcome_unknown` during a chain's restart](1160-spent-nonce-unknown-in-a-restart.md) | fixed |
@@ -181,56 +181,150 @@ Of 626 bugs, 585 are fixed, 16 are limits, 19 are partly fixed and 6 are open.
 | 129 | [A stranger's 40 TLS handshakes a second keep a restarted follower or gateway out for 17 s or more](129-costly-handshakes-lock-out-peers.md) | fixed |
 | 130 | [Anyone can use up a sender's rate at a quiet gateway, by repeating its requests](130-repeats-use-up-senders-rate.md) | fixed |
 | 1300 | [A leader that woke from a pause made a chain with a standby seal short](1300-resumed-leader-makes-a-chain-seal-short.md) | fixed |
+| 1301 | [A backup whose link dropped reported success without an EVM chain's blocks](1301-cut-backup-succeeds.md) | fixed |
+| 1302 | [A new member counted as caught up without its copy of an added chain](1302-new-member-lacked-an-added-chain.md) | fixed |
+| 1303 | [`remove-member` removed a chain's last copy](1303-last-copy-of-a-chain-removed.md) | fixed |
 | 1304 | [After a failed fsync, a restarted node took unwritten data for durable](1304-failed-fsync-is-taken-for-durable.md) | fixed |
 | 1305 | [A payout was refused with `block_full`, and made all the same](1305-refused-payout-is-made.md) | fixed |
 | 1306 | [A payout that the client reported as refused was made afterwards](1306-refused-payout-is-made-later.md) | fixed |
 | 1307 | [The example bridge credited a deposit that reverted](1307-bridge-credits-reverted-deposit.md) | fixed |
+| 1308 | [A successor never paid undone promises that only an archive had](1308-undone-promises-in-an-archive-are-unpaid.md) | fixed |
+| 1309 | [`recover` took its own old result for one that had never run](1309-recover-takes-its-old-result-for-unstarted.md) | fixed |
 | 131 | [In the TypeScript SDK, one call with `data: null` ends the process](131-typescript-bad-call-kills-process.md) | fixed |
+| 1310 | [A moved member's old directory and anchor proved a false end](1310-moved-members-anchor-proves-a-false-end.md) | fixed |
+| 1311 | [The escrow could leave a successor before old receipts were claimed](1311-escrow-leaves-a-successor-before-old-claims.md) | fixed |
+| 1312 | [A successor said "the fund is spent" while its escrow was full](1312-fund-ignores-later-deposits.md) | fixed |
+| 1313 | [A second recovery ignored the copies of inherited blocks](1313-second-recovery-ignores-inherited-blocks.md) | fixed |
+| 1314 | [A deposit that was repeated in a successor was paid twice](1314-deposit-repeated-in-a-successor.md) | fixed |
+| 1315 | [A new group lacked the blocks that only an archive had](1315-new-group-drops-archived-blocks.md) | fixed |
 | 1316 | [An oracle that lost the oldest file of its record called those blocks pruned](1316-lost-first-file-reads-as-pruned.md) | fixed |
 | 1317 | [A `set-chain` during a long outage of the chain overrode all later ones for as long again](1317-set-chain-in-an-outage-outlasts-later-ones.md) | fixed |
 | 1318 | [A chain that missed settlement around a `set-chain` paid its fees to the old recipient](1318-cut-off-chain-pays-the-old-recipient.md) | fixed |
 | 1319 | [`remove-chain` destroyed ether in a contract that the credits had missed](1319-removal-overlooks-a-contracts-ether.md) | fixed |
 | 132 | [One wrong field in `keelhaul_network` crashes the program that uses the Go client](132-go-panics-on-lying-gateway.md) | fixed |
 | 1320 | [A transfer to the fee vault of a simulated chain was promised and lost](1320-transfer-to-fee-vault-is-lost.md) | fixed |
+| 1321 | [A bundle that had landed was told to name a later block](1321-paid-bundle-gets-block-full.md) | fixed |
+| 1322 | [A bound leg that was promised or final got `bundle_required`](1322-bound-leg-gets-bundle-required.md) | fixed |
+| 1323 | [After an override, the repeat of a final request was refused](1323-paid-request-refused-after-an-override.md) | fixed |
 | 1324 | [Two equal payouts were both confirmed, and one was made](1324-equal-payouts-confirmed-one-made.md) | fixed |
+| 1325 | [A request whose penalty was paid later got `expired`](1325-admitted-request-called-expired.md) | fixed |
+| 1326 | [After `recover`, every pruned transaction read as null](1326-recover-forgets-pruned-transactions.md) | fixed |
+| 1327 | [One flipped bit made pruned transactions read as null](1327-damaged-index-denies-transactions.md) | fixed |
+| 1328 | [Pruning on a full disk made final transactions read as null](1328-pruning-on-a-full-disk-denies-transactions.md) | fixed |
+| 1329 | [`remove-standby` removed a chain's only working node](1329-remove-standby-took-the-working-node.md) | fixed |
 | 133 | [`keelhaul verdict` and `claim` ignore Ctrl-C and SIGTERM while they wait for standard input](133-commands-ignore-signals.md) | fixed |
 | 1330 | [A chain that was cut off from settlement answered `latest` without a final payment](1330-latest-is-older-than-the-final-block.md) | fixed |
+| 1331 | [A look-up went final, null, final while an oracle restarted](1331-look-up-null-while-the-archive-is-away.md) | fixed |
+| 1332 | [A successor gave null for inherited promises](1332-successor-denies-inherited-promises.md) | fixed |
+| 1333 | [A request for the next block only was executed in a later one](1333-a-request-for-the-next-block-only-was.md) | fixed |
+| 1334 | [A waiting request with a first block lost its last](1334-a-waiting-request-with-a-first-block-lost.md) | fixed |
 | 1335 | [In the SDK, a second `outcome_unknown` had no `options`](1335-second-unknown-loses-options.md) | fixed |
+| 1336 | [`eth_sendBundle` ignored `revertingTxHashes` on an EVM chain](1336-bundle-that-permits-no-revert.md) | fixed |
+| 1337 | [A gateway that was cut off hid an added chain from clients](1337-a-gateway-that-was-cut-off-hid-an.md) | fixed |
 | 1338 | [`keelhaul payout --json` exited with 1 after it had paid](1338-payout-made-but-exits-1.md) | fixed |
 | 1339 | [The flags that `send` printed for a resend failed once the chain had left](1339-resend-fails-after-chain-left.md) | fixed |
 | 134 | [A leader that can send but no longer hears its followers leaves a gap of up to 0.7 s](134-deaf-leader-gap.md) | fixed |
+| 1340 | [The stream of receipts skipped its first promises](1340-the-stream-of-receipts-skipped-its-first-promises.md) | fixed |
+| 1341 | [After a lost disk, `eth_getLogs` from `earliest` lacked the older events](1341-earliest-after-a-lost-disk.md) | fixed |
+| 1342 | [With a standby, a filter was called forgotten while its node was only slow](1342-filter-forgotten-beside-a-standby.md) | fixed |
+| 1343 | [A filter of final logs lost events](1343-filter-of-final-logs.md) | fixed |
+| 1344 | [A subscription to logs ignored its range](1344-subscription-ignores-its-range.md) | fixed |
+| 1345 | [A statement had a penalty without its promise](1345-statement-drops-a-claimed-promise.md) | fixed |
+| 1346 | [A statement said `pruned` although an archive had its period](1346-statement-pruned-although-archived.md) | fixed |
+| 1347 | [A statement gave an honored promise the status `unknown`](1347-statement-calls-a-promise-unknown.md) | fixed |
+| 1348 | [A look-up gave the old promise of a leg that was promised anew](1348-look-up-gives-the-older-promise.md) | fixed |
+| 1349 | [A broken transaction read as null after 72 s](1349-broken-transaction-reads-null.md) | fixed |
 | 135 | [A wallet's repeat can wait 8 s for `outcome_unknown`](135-wallet-answer-after-5s.md) | fixed |
+| 1350 | [Without settlement, the resend of a final payment got `unavailable`](1350-final-payment-gets-unavailable.md) | fixed |
+| 1351 | [A replaced transaction was told to wait a slot or two](1351-replaced-transaction-gets-sender-recovering.md) | fixed |
+| 1352 | [A refusal's `expectedNonce` counted a leg that had missed](1352-expected-nonce-counts-a-missed-leg.md) | fixed |
+| 1353 | [`keelhaul_slots` said `finalBlock: 0` while no leader was heard](1353-final-block-zero-without-a-leader.md) | fixed |
+| 1354 | [A chain's new node took pruned blocks for lost ones](1354-new-node-takes-pruned-blocks-for-lost.md) | fixed |
 | 1355 | [The wait for a credited payout failed with `pruned` after 16 more](1355-credited-payout-ends-in-pruned.md) | fixed |
+| 1356 | [A request that spent a pending payout was refused if over 64 waited](1356-spend-of-the-65th-payout-is-refused.md) | fixed |
+| 1357 | [The `latest` balance of an EVM chain could not be spent at once](1357-latest-balance-cannot-be-spent.md) | fixed |
+| 1358 | [`status` was green while links that a failover needs were cut](1358-status-green-with-spare-links-cut.md) | fixed |
+| 1359 | [`status` was green with a `network.toml` with which no node could restart](1359-status-green-though-none-can-restart.md) | fixed |
 | 136 | [When a gateway sends a frame again, a sender's earlier request can be admitted after its later one](136-resend-admits-out-of-order.md) | fixed |
+| 1360 | [Nothing warned that the gateways' certificates for HTTPS expire](1360-https-certificates-expired-unannounced.md) | fixed |
+| 1361 | [`recover` took the predecessor's archive for the successor's](1361-predecessors-archive-forces-a-successor.md) | fixed |
 | 1362 | [A deposit whose nonce was used was awaited for ever, and blocked the next](1362-dead-deposit-blocks-the-next.md) | fixed |
 | 1363 | [`remove-chain` called the pending payouts of a chain that was down lost](1363-removal-calls-pending-payouts-lost.md) | fixed |
+| 1364 | [A contract's `pending` nonce was always 0](1364-pending-nonce-of-a-contract.md) | fixed |
+| 1365 | [`follow chain --account` showed ether that a contract had paid out](1365-follower-shows-spent-ether.md) | fixed |
+| 1366 | [The suggested fee ignored the price of unpaid gas](1366-suggested-fee-ignores-unpaid-gas.md) | fixed |
+| 1367 | [A call after its contract's promised creation was estimated as a transfer](1367-estimate-ignores-a-promised-creation.md) | fixed |
+| 1368 | [An EVM chain estimated a transaction that it would refuse](1368-estimate-of-a-refused-transaction.md) | fixed |
+| 1369 | [`eth_estimateGas` passed transactions that every send refuses](1369-trial-passes-what-sends-refuse.md) | fixed |
 | 137 | [A subscriber that reads steadily is disconnected as if it had read nothing for 10 s](137-steady-subscriber-disconnected.md) | fixed |
+| 1370 | [A bundle that asked for its quoted blocks expired](1370-a-bundle-that-asked-for-its-quoted-blocks.md) | fixed |
+| 1371 | [A minimum penalty of zero was read as the whole penalty](1371-a-minimum-penalty-of-zero-was-read-as.md) | fixed |
+| 1372 | [The advice of too_early was wrong on slow chains](1372-the-advice-of-tooearly-was-wrong-on-slow.md) | limit |
+| 1373 | [A quote ignored the tip and the minimum penalty](1373-a-quote-ignored-the-tip-and-the-minimum.md) | fixed |
+| 1374 | [verify rejected a penalty between a minimum and a cap](1374-verify-rejected-a-penalty-between-a-minimum-and.md) | fixed |
+| 1375 | [The repeat of a request with a small penalty ended as unknown](1375-the-repeat-of-a-request-with-a-small.md) | fixed |
+| 1376 | [A chain's removal wrote an action that the specified rules skip](1376-long-action-was-not-specified.md) | fixed |
+| 1377 | [A full page of events kept the `settlementBlock` and `ageMs` of its first reader](1377-kept-page-has-a-frozen-age.md) | fixed |
 | 1378 | [A client that hung up got other clients' pages of events refused](1378-reader-that-hangs-up-fails-others.md) | fixed |
 | 1379 | [A contract's reason for a revert was taken for an outage of geth](1379-revert-is-taken-for-an-outage.md) | fixed |
 | 138 | [`admin replace` moves a TLS gateway without a certificate for its new host](138-replace-breaks-https-gateway.md) | fixed |
+| 1380 | [Indexers did not know the error for too many logs](1380-indexers-and-the-range-error.md) | fixed |
 | 1381 | [Twenty `OPTIONS *` requests hung an HTTPS gateway until its restart](1381-options-hangs-an-https-gateway.md) | fixed |
 | 1382 | [Each request with oversized headers froze an HTTPS gateway for half a second](1382-long-headers-freeze-an-https-gateway.md) | fixed |
 | 1383 | [Slow downloads of a chain's state filled its disk](1383-slow-downloads-fill-a-chains-disk.md) | fixed |
 | 1384 | [After a 15 s outage of a chain's node, its reads stayed down](1384-reads-stay-down-after-an-outage.md) | fixed |
+| 1385 | [`remove-sequencer` left the removed machine's signing key active](1385-removed-sequencer-kept-its-key.md) | fixed |
 | 1386 | [`verify` called a receipt valid that had a second, forged `promise`](1386-verify-accepts-a-doubled-member.md) | fixed |
+| 1387 | [`recover` panicked on a successor that had added a chain](1387-recover-panics-after-an-added-chain.md) | fixed |
+| 1388 | [`recover apply` wrote a successor that no node could load](1388-successor-without-a-chains-node.md) | fixed |
+| 1389 | [A successor kept its chains closed for the length of a lost gap](1389-successor-closed-for-a-lost-gap.md) | fixed |
 | 139 | [Standard Ethereum reads that need no EVM do not exist at /chain/NAME](139-ethereum-methods-missing.md) | fixed |
 | 1390 | [A page of actions that held a payout could not be read](1390-page-with-a-payout-panics.md) | fixed |
+| 1391 | [With 100,000 funded addresses, the oracle never became ready](1391-large-alloc-stopped-the-oracle.md) | fixed |
 | 1392 | [A node whose files had filled its disk could not start with a lower `retain_mib`](1392-full-disk-cannot-be-pruned.md) | fixed |
+| 1393 | [A removed standby that still ran kept its chain from becoming final](1393-removed-standby-stopped-its-chain.md) | fixed |
+| 1394 | [A new sequencer that died without a vote kept the restarted voters down](1394-dead-learner-kept-sequencers-down.md) | fixed |
+| 1395 | [A new member that died without a vote kept the restarted voters down](1395-dead-learner-kept-settlement-down.md) | fixed |
+| 1397 | [One block with many logs stopped subscriptions and filters](1397-many-logs-stop-subscriptions.md) | fixed |
 | 1398 | [While geth worked on one slow read, the chain's node answered nobody](1398-slow-read-blocks-a-chains-port.md) | fixed |
 | 1399 | [One `eth_createAccessList` every 5 s made other clients' estimates fail](1399-access-list-shuts-out-estimates.md) | fixed |
 | 140 | [An oracle or member that once cannot open `fold.checkpoint` erases its record](140-unreadable-file-erases-record.md) | fixed |
 | 1400 | [A free `eth_call` of 28 bytes wrote 4 MB to geth's log](1400-free-reads-fill-the-log-of-geth.md) | fixed |
+| 1401 | [A frozen geth went unnoticed, and its promises broke](1401-stalled-log-freezes-geth.md) | fixed |
+| 1402 | [Gas that was never used kept out transfers at any fee](1402-unused-gas-keeps-out-transfers.md) | fixed |
 | 1403 | [With any `Upgrade` header, a chain's downloads were free of the rate limit](1403-upgrade-header-makes-downloads-free.md) | fixed |
 | 1404 | [An idle WebSocket kept half a MiB of parsed headers](1404-parsed-headers-escape-the-memory-limit.md) | fixed |
+| 1405 | [Slow readers held twice the memory limit](1405-slow-readers-held-twice-the-memory-limit.md) | fixed |
+| 1406 | [One address's look-ups took half a core at every sequencer](1406-look-ups-storm-the-sequencers.md) | fixed |
+| 1407 | [Downloads took no turns](1407-downloads-took-no-turns.md) | fixed |
 | 1408 | [`remove-chain` hung if its gateway died](1408-removal-hangs-on-a-dead-gateway.md) | fixed |
 | 1409 | [A wait for a payout never ended at a gateway that was cut off](1409-payout-wait-hangs-at-cut-off-gateway.md) | fixed |
 | 141 | [A chain that once cannot open `accounts.v1` erases all its transactions](141-unreadable-file-erases-chain.md) | fixed |
+| 1410 | [The stream of receipts never ended](1410-the-stream-of-receipts-never-ended.md) | fixed |
+| 1411 | [Look-ups held up payments in the SDK](1411-lookups-held-up-payments-in-the-sdk.md) | fixed |
 | 1412 | [A repeat with the options that the client had returned never ended in `expired`](1412-expired-request-stays-unknown.md) | fixed |
+| 1413 | [`pack` shipped a removed standby's key to its chain's host](1413-pack-shipped-a-standbys-key.md) | fixed |
+| 1414 | [The public dashboard showed a node's private addresses and paths](1414-dashboard-showed-addresses.md) | fixed |
+| 1415 | [`keelhaul up` failed once an added EVM chain's geth had lost its directory](1415-up-failed-without-geths-directory.md) | fixed |
 | 1416 | [geth could not start in a directory with a long path](1416-geth-cannot-start-in-a-long-directory.md) | fixed |
+| 1417 | [With a long election timeout, one silent leader broke promises](1417-long-election-timeout-breaks-promises.md) | fixed |
+| 1418 | [A node that did not know of its standby won with blocks that lacked legs](1418-node-that-does-not-know-its-standby-seals-short.md) | fixed |
+| 1419 | [`remove-member` left a majority that could not copy a chain](1419-majority-that-cannot-copy-a-chain.md) | fixed |
 | 142 | [If one settlement member's clock is a week ahead for a moment, every node erases the record's history](142-one-members-clock-erases-record.md) | fixed |
+| 1420 | [`remove-standby` was accepted while no peer could reach the other node](1420-remove-standby-behind-a-firewall.md) | fixed |
+| 1421 | [`admin pause` failed once more chains were paused than the genesis had](1421-pause-failed-after-add-chain.md) | fixed |
 | 1422 | [After `init --https`, `collateral deposit` and `remove-chain` failed](1422-operator-commands-fail-with-https.md) | fixed |
+| 1423 | [The rolling restart refused an EVM chain's requests](1423-restart-of-geth-refused-requests.md) | fixed |
+| 1424 | [The restart of a chain refused the requests that waited](1424-the-restart-of-a-chain-refused-the-requests.md) | fixed |
 | 1425 | [Penalties that a surety had repaid were subtracted from it again](1425-repaid-loss-eats-a-new-surety.md) | fixed |
+| 1426 | [At `max_accounts`, an EVM chain refused every contract call](1426-account-limit-refuses-calls.md) | partly fixed |
+| 1427 | [A request that had waited over 2 s was never repriced](1427-a-request-that-had-waited-over-2-s.md) | fixed |
+| 1428 | [The receipts of a failover could not be fetched again](1428-receipts-of-a-failover-are-not-kept.md) | fixed |
+| 1429 | [400 look-ups at once gave receipts without signatures](1429-concurrent-look-ups-lose-signatures.md) | fixed |
 | 143 | [The receipt of a final transaction turns from `pruned` to null](143-pruned-transaction-reads-null.md) | limit |
+| 1430 | [While a follower was cut off, look-ups took 500 ms and lost their signatures](1430-cut-off-follower-costs-signatures.md) | fixed |
+| 1431 | [No command could pay out, deposit or send to a chain named `Quay`](1431-chain-with-capitals.md) | fixed |
+| 1432 | [A blob transaction was refused as `too_large`](1432-blob-refused-as-too-large.md) | fixed |
 | 144 | [`keelhaul archive` says "up to date" if the directory holds an earlier network's archive](144-archive-of-old-network-says-up-to-date.md) | fixed |
 | 145 | [Restored sequencers give a position twice if its chain is silent for a moment](145-restored-sequencers-give-position-twice.md) | fixed |
 | 146 | [A third override within about an hour signs a lost sequence number again](146-later-override-repeats-numbers.md) | fixed |
@@ -238,19 +332,36 @@ Of 626 bugs, 585 are fixed, 16 are limits, 19 are partly fixed and 6 are open.
 | 148 | [After a chain's fast clock is corrected, the sequencers promise a block that is over a minute away](148-far-promises-after-chain-clock-step.md) | fixed |
 | 149 | [A withdrawal falls due while the sequencers are down, and a promise that is recorded afterwards has no reserve](149-late-statement-has-no-reserve.md) | fixed |
 | 150 | [After a key rotation, a settlement member that is cut off refuses a valid claim](150-cut-off-member-refuses-valid-claim.md) | fixed |
-| 1501 | [Ether that a contract sent to the deposit vault was lost for good](1501-contract-burns-ether-in-deposit-vault.md) | fixed |
+| 1501 | [Ether that a contract sent to the deposit vault was lost for good](1501-contract-burns-ether-in-deposit-vault.md) | partly fixed |
 | 1502 | [`remove-chain` ended a chain's contracts with no stop, and its copies were erased](1502-removal-ends-contracts-unannounced.md) | fixed |
+| 1503 | [A successor left valid receipts unpaid](1503-successor-leaves-receipts-unpaid.md) | limit |
+| 1504 | [A receipt that an override had lost lapsed after five minutes](1504-lost-receipts-lapse-after-five-minutes.md) | fixed |
+| 1505 | [A successor can undo final transactions, and misplace ether](1505-successor-undoes-and-misplaces.md) | limit |
 | 1506 | [After a power cut, damage to the last second of a member's Raft log passed for a torn write](1506-damage-passes-for-a-torn-write.md) | fixed |
-| 1508 | [A surety repaid promises that the operator had lost](1508-surety-pays-for-the-operators-losses.md) | fixed |
+| 1508 | [A surety repaid promises that the operator had lost](1508-surety-pays-for-the-operators-losses.md) | partly fixed |
 | 151 | [After a key rotation, `keelhaul verify` calls the old key's receipts invalid](151-old-receipts-invalid-after-rotation.md) | fixed |
+| 1510 | [A promise that an override had lost looked like none](1510-lost-promise-reads-null.md) | fixed |
+| 1513 | [Small departures from Ethereum's nodes](1513-small-departures-from-ethereum.md) | open |
+| 1515 | [Full disks stopped all members at once, with promises open](1515-full-disks-stopped-all-members.md) | fixed |
 | 152 | [A gateway whose clock is slow confirms a wallet's resend of a broken promise](152-slow-gateway-confirms-broken-resend.md) | fixed |
+| 1520 | [One hostile sequencer could order an override, and can use up the eras](1520-one-sequencer-orders-overrides.md) | partly fixed |
+| 1529 | [A genesis with an escrow of 1,000 wei, or a `largePenalty` above `maxPenalty`, was accepted](1529-absurd-collateral-in-a-genesis.md) | fixed |
 | 153 | [While one oracle is behind, a wallet's resend of a broken promise is confirmed](153-wallet-resend-trusts-lagging-oracle.md) | fixed |
+| 1530 | [A simulated successor once called a promise honored whose leg had not landed](1530-simulated-successor-honored-a-lost-leg.md) | open |
 | 1532 | [The simulation's judge reads for so long that the record is pruned meanwhile](1532-judge-outlasts-the-record.md) | fixed |
 | 154 | [A gateway whose clock is slow executes a bundle whose last block has sealed](154-slow-gateway-executes-expired-bundle.md) | fixed |
 | 155 | [While one oracle restarts, the gateway passes on the other's `pruned`](155-pruned-final-while-oracle-restarts.md) | fixed |
+| 1555 | [Ether that a successor counts as an advance exists twice](1555-an-advance-exists-twice.md) | open |
+| 1557 | [Splits and hidden receipts must be reported within minutes](1557-splits-and-hidden-receipts-lapse.md) | partly fixed |
+| 1559 | [A promise that was pruned looked like none](1559-pruned-promise-reads-null.md) | fixed |
 | 156 | [While the clock of settlement's leader is 35 s slow, clients call honest receipts invalid](156-slow-member-clock-voids-receipts.md) | fixed |
 | 1562 | [`keelhaul send` left its bundles unbound](1562-send-leaves-bundles-unbound.md) | fixed |
+| 1568 | [A receipt could not be fetched again while its signer was down](1568-receipt-needs-its-signer.md) | fixed |
+| 1569 | [A successor forgot pauses and `finish-upgrade`](1569-successor-forgets-pauses-and-the-release.md) | fixed |
 | 157 | [After a sequencer outage of four minutes, the documented resend calls a payment that was made an "invalid receipt"](157-resend-after-outage-invalid-receipt.md) | fixed |
+| 1570 | [`pending` ignored promises on an EVM chain, and cannot always be spent on a slow one](1570-pending-credit-on-a-slow-chain.md) | partly fixed |
+| 1576 | [A long split of a chain with a standby breaks promises](1576-split-chain-breaks-promises.md) | partly fixed |
+| 1577 | [A receipt waited for only one of the two nodes of its chain](1577-receipt-waits-for-one-node-of-two.md) | fixed |
 | 158 | [With `salt: null` or `maxBlocksAhead: 3n`, the TypeScript SDK pays, and then throws a TypeError](158-typescript-pays-then-throws.md) | fixed |
 | 159 | [`keelhaul send --out FILE | head -1` pays, and dies before it writes the receipt](159-send-piped-loses-receipt.md) | fixed |
 | 160 | [One bad request in a pipeline fails the valid payments of its batch](160-one-bad-call-fails-its-batch.md) | fixed |
@@ -267,15 +378,59 @@ Of 626 bugs, 585 are fixed, 16 are limits, 19 are partly fixed and 6 are open.
 | 1700 | [The SDK signed a payment without a recipient, and its ether was lost](1700-call-without-to-burns-its-value.md) | fixed |
 | 1701 | [The SDK's documented repeat of a payout got `malformed`](1701-payout-repeat-is-malformed.md) | fixed |
 | 1702 | [In the SDK, the repeat of a paid request with `bind` got `malformed`](1702-repeat-with-bind-is-malformed.md) | fixed |
+| 1703 | [A payout that a successor had lost could never be repeated](1703-lost-payouts-nonce-can-never-pay.md) | fixed |
 | 171 | [The runbook's Prometheus never scrapes gateways that serve TLS](171-tls-gateways-never-scraped.md) | fixed |
 | 172 | [A sender that is over its rate cannot get its existing promise again](172-sender-rate-refuses-repeats.md) | fixed |
+| 1720 | [`recover` overlooked intact disks in deep directories](1720-recover-overlooks-deep-directories.md) | fixed |
+| 1721 | [A successor called the receipts of a deleted key invalid](1721-deleted-keys-void-old-receipts.md) | fixed |
+| 1722 | [An archive oracle pruned after a succession](1722-archive-oracle-prunes-after-a-succession.md) | fixed |
+| 1723 | [A successor dropped an EVM chain's open legs, and so split bundles](1723-successor-drops-an-evm-chains-open-legs.md) | fixed |
+| 1724 | [A repeat got its old, broken receipt, and was then executed](1724-waiting-repeat-gets-its-broken-receipt.md) | fixed |
+| 1725 | [`follow record` ran on after a succession, and called an undone payment honored](1725-outsiders-outlive-a-succession.md) | fixed |
+| 1726 | [A claimed promise that was paid was looked up as `promised`](1726-claimed-promise-reads-as-promised.md) | fixed |
+| 1727 | [An archive with a gap made look-ups of fresh promises `unavailable`](1727-gap-in-an-archive-hides-fresh-promises.md) | fixed |
+| 1728 | [`status` was green while an interrupted `remove-chain` kept a chain's ether frozen](1728-status-green-with-a-closed-chain.md) | fixed |
+| 1729 | [A new group in a successor undid a `resume`](1729-new-group-undoes-a-resume.md) | fixed |
 | 173 | [With the oracles 4 ms away, 2,000 idle subscribers delay everyone's events by 4 to 20 s](173-idle-subscribers-delay-events.md) | fixed |
+| 1730 | [A restart of the sequencers dropped the suggested price](1730-a-restart-of-the-sequencers-dropped-the-suggested.md) | fixed |
+| 1731 | [A gateway that stopped hung up on a call of a slow chain](1731-a-gateway-that-stopped-hung-up-on-a.md) | fixed |
+| 1732 | [On a slightly quick chain, a wallet's transaction had fewer than 8 blocks](1732-quick-chain-gives-too-few-blocks.md) | fixed |
+| 1733 | [A promise was listed in the statements of two adjacent periods](1733-claimed-promise-is-in-two-statements.md) | fixed |
 | 174 | [An override drops promises that the surviving disks hold](174-override-drops-surviving-promises.md) | fixed |
+| 1740 | [After a stall of over half the grace period, requests are refused for a moment longer](1740-refusals-after-a-long-stall.md) | open |
+| 1741 | [An EVM chain that missed settlement's last block never sealed for a successor](1741-evm-chain-never-seals-for-a-successor.md) | fixed |
+| 1742 | [An EVM block that was sealed in an outage of settlement could keep a former gas limit](1742-evm-block-with-a-former-gas-limit.md) | fixed |
+| 1743 | [Final blocks of an EVM chain went back to a discarded header](1743-final-evm-block-shows-a-discarded-header.md) | fixed |
+| 1744 | [A pause of settlement's leader made reads of `latest` unavailable](1744-paused-member-fails-latest-reads.md) | fixed |
 | 175 | [A follower decides a late entry with its old block windows, and stops](175-follower-decides-with-old-windows.md) | fixed |
+| 1750 | [After `recover`, a sender's latest payment was forgotten](1750-recover-forgets-latest-payments.md) | fixed |
 | 176 | [A follower with no room for a checkpoint fetches it again and again](176-full-follower-retries-its-fetch.md) | fixed |
+| 1760 | [A successor took a pending payout for another that the chain had credited](1760-pending-payout-taken-for-another.md) | fixed |
+| 1761 | [`recover` could take the open legs of the twin that had fewer](1761-recover-takes-the-wrong-twins-open-legs.md) | fixed |
+| 1762 | [A node could start in the middle of an interrupted recovery](1762-node-starts-in-an-interrupted-recovery.md) | fixed |
+| 1763 | [The repeat of a paid deposit exited with the code of a refusal](1763-repeated-deposit-exits-as-refused.md) | fixed |
 | 177 | [A block whose promises are already honored reads as null at its chain](177-honored-block-reads-null.md) | fixed |
+| 1770 | [`finish-upgrade` could return before the sequencers applied the new rules](1770-finish-upgrade-returned-early.md) | fixed |
+| 1771 | [A repeated `set-chain` was recorded twice](1771-set-chain-recorded-twice.md) | fixed |
+| 1772 | [`collateral deposit --nonce` took another payer's deposit for its own](1772-deposit-of-another-payer.md) | fixed |
+| 1773 | [`remove-chain` hung if the chain's node died during the removal](1773-remove-chain-hung-when-the-chain-died.md) | fixed |
+| 1774 | [A number with a leading zero was read as octal](1774-leading-zero-was-octal.md) | fixed |
+| 1775 | [After going back to release 4 and forward again, pruned blocks count as lost](1775-going-back-made-pruned-blocks-missing.md) | open |
 | 178 | [A miss that becomes final exactly at its deadline is not charged to the chain's budget](178-miss-at-deadline-uncounted.md) | fixed |
+| 1780 | [While geth was paused, calls were told that their execution took too long](1780-paused-geth-blames-the-call.md) | fixed |
+| 1781 | [After a fault, a filter silently repeated blocks at another gateway](1781-filter-repeats-at-another-gateway.md) | fixed |
+| 1782 | [An EVM chain's blocks do not show the gas limit that `set-chain` has set](1782-evm-header-shows-another-gas-limit.md) | limit |
 | 179 | [A machine that is shipped to under two names refuses most of its nodes after a reboot](179-machine-with-two-names.md) | fixed |
+| 1790 | [remove-chain destroyed more ether than --abandon allowed](1790-removechain-destroyed-more-ether-than-abandon-allowed.md) | fixed |
+| 1791 | [After an outage, two equal payouts were confirmed and one was made](1791-after-an-outage-two-equal-payouts-were-confirmed.md) | fixed |
+| 1792 | [A revoked API key made a paid repeat read as refused](1792-a-revoked-api-key-made-a-paid-repeat.md) | fixed |
+| 1793 | [The wait for a credited payout denied it](1793-the-wait-for-a-credited-payout-denied-it.md) | fixed |
+| 1794 | [The SDK signed a payment with a memo and no recipient](1794-the-sdk-signed-a-payment-with-a-memo.md) | fixed |
+| 1795 | [The wait for a payout that a successor had lost never ended](1795-the-wait-for-a-payout-that-a-successor.md) | fixed |
+| 1796 | [A bundle's repaid penalty was subtracted from a surety again](1796-a-bundles-repaid-penalty-was-subtracted-from-a.md) | fixed |
+| 1797 | [Overlapping calls put one payout into the record ten times](1797-overlapping-calls-put-one-payout-into-the-record.md) | fixed |
+| 1798 | [An idle Go pipeline counted its blocks from before a gap](1798-an-idle-go-pipeline-counted-its-blocks-from.md) | fixed |
+| 1799 | [The SDK signed a value that was no number as zero](1799-the-sdk-signed-a-value-that-was-no.md) | fixed |
 | 180 | [`status` reports health for a node that still listens at its old peer port](180-status-misses-new-peer-port.md) | fixed |
 | 181 | [`status` reports health although a sequencer cannot decrypt its new key](181-status-misses-unopenable-key.md) | fixed |
 | 182 | [`keelhaul up` stops a network whose launch is over five minutes ahead](182-up-stops-before-launch-time.md) | fixed |
@@ -321,7 +476,7 @@ Of 626 bugs, 585 are fixed, 16 are limits, 19 are partly fixed and 6 are open.
 | 222 | [Invalid UTF-8 in a binary WebSocket message comes back in a text message](222-binary-frame-echoed-as-text.md) | fixed |
 | 223 | [After a long stop, a few readers of one settlement block make the oracles' answers wait or fail](223-catch-up-block-reads-stop-proofs.md) | fixed |
 | 224 | [`status` reports health although a changed password no longer opens a sequencer's key](224-status-misses-changed-password.md) | fixed |
-| 225 | [Promises are born broken when a majority of the sequencers restarts](225-two-restarts-break-promises.md) | open |
+| 225 | [Promises are born broken when a majority of the sequencers restarts](225-two-restarts-break-promises.md) | fixed |
 | 226 | [One slightly slow chain delays the receipts of all chains](226-slightly-slow-chain-delays-all.md) | fixed |
 | 227 | [After a pause, a gateway executes old requests that queue behind new ones](227-old-requests-pass-behind-new-ones.md) | fixed |
 | 228 | [After a pause, a gateway executes old requests that did not fit into its sockets](228-large-backlog-counts-as-new.md) | fixed |
@@ -411,7 +566,7 @@ Of 626 bugs, 585 are fixed, 16 are limits, 19 are partly fixed and 6 are open.
 | 312 | [At the public rate limit, the TypeScript SDK's polls crowd out its claims](312-typescript-claims-starve-at-public-rate.md) | fixed |
 | 313 | [The TypeScript SDK sends a gateway more claims at once than it relays, and some expire](313-typescript-claims-swamp-the-gateway.md) | fixed |
 | 314 | [A restarted chain that hears settlement late waits past the deadline of the legs that it holds](314-late-status-makes-chain-miss-deadline.md) | fixed |
-| 315 | [A flood of handshakes on the peer ports broke two promises](315-handshake-flood-broke-promises.md) | partly fixed |
+| 315 | [A flood of handshakes on the peer ports broke two promises](315-handshake-flood-broke-promises.md) | fixed |
 | 316 | [A chain's basis from a lost or invented term outranks the log even after an override](316-basis-outranks-override.md) | fixed |
 | 317 | [A restarted chain waits out the later deadlines of a block](317-later-deadlines-of-a-block.md) | fixed |
 | 318 | [A chain that has lost its disk cannot rebuild while no signing key is active](318-no-rebuild-without-active-key.md) | fixed |
@@ -475,7 +630,7 @@ Of 626 bugs, 585 are fixed, 16 are limits, 19 are partly fixed and 6 are open.
 | 376 | [A reader of events is stuck for good if the gateway's link to the oracles is slow](376-reader-stuck-on-slow-link.md) | fixed |
 | 377 | [`eth_call` ignores its gas limit, and viem's `stateOverride` and `getRawTransaction` fail](377-trials-and-raw-transactions.md) | fixed |
 | 378 | [The sequencers go on selling promises after settlement has gone back to a backup](378-restored-settlement-gets-promises.md) | fixed |
-| 379 | [A healthy chain seals no block for 4 s, waiting for legs that cannot come](379-seal-two-seconds-late.md) | fixed |
+| 379 | [A healthy chain seals no block for 4 s, waiting for legs that cannot come](379-seal-two-seconds-late.md) | limit |
 | 380 | [A settlement leader that hears the others 1 to 2.5 s late keeps the lead, and makes half as many blocks](380-settlement-slow-under-lagging-leader.md) | fixed |
 | 381 | [After `remove-gateway`, `status` no longer names the nodes that lack the new `network.toml`](381-status-hides-old-files.md) | fixed |
 | 382 | [A burst from many accounts makes the Go client turn plain refusals into `outcome_unknown`](382-go-burst-evicts-its-own-calls.md) | fixed |
@@ -520,7 +675,7 @@ Of 626 bugs, 585 are fixed, 16 are limits, 19 are partly fixed and 6 are open.
 | 421 | [The runbook has the operator empty the members' disks that hold the lost blocks](421-runbook-empties-the-newer-disks.md) | fixed |
 | 422 | [After settlement is restored from a backup, the chains never reopen](422-restored-settlement-strands-the-chains.md) | fixed |
 | 423 | [When only the leader's link to a chain is reset, that chain's requests get `chain_lagging` for a moment](423-reset-link-closes-a-healthy-chain.md) | fixed |
-| 424 | [A filter's poll that "had no effect" uses up blocks, which are never reported](424-failed-filter-poll-skips-blocks.md) | fixed |
+| 424 | [A filter's poll that got no answer used up blocks, which were never reported](424-failed-filter-poll-skips-blocks.md) | fixed |
 | 425 | [An honored payment and its block read as null if the chain hears settlement late](425-honored-payment-reads-null.md) | fixed |
 | 426 | [A wallet's repeat of an honored payment gets "nonce too low" once its block is pruned](426-repeat-of-pruned-payment-refused.md) | fixed |
 | 427 | [When all links between the sequencers become slow at once, there are no receipts for 7 s or more](427-sudden-delay-on-all-links.md) | fixed |
@@ -613,7 +768,7 @@ Of 626 bugs, 585 are fixed, 16 are limits, 19 are partly fixed and 6 are open.
 | 671 | [A flood that waits for its answers is shed only after several seconds](671-steady-flood-is-shed-late.md) | fixed |
 | 690 | [A rollback of all data directories that crosses no settlement block goes unnoticed](690-short-rollback-goes-unnoticed.md) | limit |
 | 700 | [A successor puts a part of a lost final block in its place, and calls the undone promises honored](700-successor-replaces-a-final-block.md) | fixed |
-| 701 | [A second recovery gives the sequence numbers and the eras of a lost settlement group again](701-second-recovery-repeats-numbers.md) | limit |
+| 701 | [A second recovery gives the sequence numbers and the eras of a lost settlement group again](701-second-recovery-repeats-numbers.md) | fixed |
 | 730 | [A leader that has just been paused promises sealed blocks of a distant chain](730-old-report-of-a-distant-chain.md) | fixed |
 | 760 | [A wallet's call is told that it was refused, although it won a promise](760-refused-after-winning-a-promise.md) | fixed |
 | 761 | [A client of release 1 stops when the list of chains changes](761-old-clients-reject-changed-chains.md) | open |

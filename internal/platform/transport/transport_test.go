@@ -223,6 +223,7 @@ func TestNodesWithDifferentGenesisFilesRefuseEachOther(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	other.Genesis = new(*other.Genesis) // The loaded one is frozen.
 	other.Genesis.PenaltyMultiple++
 	err = newTransport(t, other, "replica").Fetch(t.Context(), "sequencer", "nothing", nil,
 		func(*bufio.Reader) error { return nil })
