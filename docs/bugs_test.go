@@ -84,7 +84,7 @@ func TestEveryOpenBugIsOnceAmongTheKnownIssues(t *testing.T) {
 	page := knownIssues(t)
 	for _, b := range bugs(t) {
 		want := 0
-		if b.isOpen() {
+		if b.state != "fixed" {
 			want = 1
 		}
 		if links := strings.Count(page, "/"+b.file); links != want {

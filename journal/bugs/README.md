@@ -6,7 +6,7 @@ Many from 175 on were caused by an earlier fix, or were left over by one. The nu
 [list](../bugs.md).
 
 A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
-[known issues](../../README.md#known-issues) say what remains of the others. `go test ./docs -rewrite` writes this index.
+[known issues](../../README.md#known-issues) say what remains of each. `go test ./docs -rewrite` writes this index.
 
 Of 781 bugs, 731 are fixed, 19 are limits, 22 are partly fixed and 9 are open.
 
