@@ -79,7 +79,7 @@ func (l *dishonestSequencer) publish(receipts ...*promise.Receipt) {
 func (l *dishonestSequencer) deliver(block promise.BlockNumber, receipts ...*forgedReceipt) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.legs = &protocol.Legs{Block: block}
+	l.legs = &protocol.Legs{Block: block, Deadline: receipts[0].Promise.Deadline}
 	for _, r := range receipts {
 		l.legs.Txs = append(l.legs.Txs, bundle(r.tx).Txs[0])
 	}

@@ -14,7 +14,8 @@ import (
 
 const (
 	// A node that has been waiting seals a block once mostSpareBlocks are left until its deadline, or fewer with a short
-	// grace period. Finality takes finalityBlocks, the node may hear of a block late, and the members must copy it.
+	// grace period, and an eighth of a long one, whose blocks may be quick.
+	// Finality takes finalityBlocks, the node may hear of a block late, and the members must copy it.
 	mostSpareBlocks = 4
 	finalityBlocks  = 2
 	// listeningTime is how long a node listens after a start, a pause or an outage of settlement, before it believes that
@@ -54,7 +55,7 @@ func (e sealEvidence) spareBlocks() uint64 {
 	if !e.hasListened {
 		return finalityBlocks
 	}
-	spare := max(min(mostSpareBlocks, (max(e.grace, 1)-1)/2), finalityBlocks+1)
+	spare := max(min(mostSpareBlocks, (max(e.grace, 1)-1)/2), finalityBlocks+1, e.grace/8)
 	if e.twinHasMore {
 		spare--
 	}
