@@ -13,7 +13,7 @@ A lone chain sealed by its clock, with four short waits as exceptions. A node wi
 | case | why |
 | --- | --- |
 | The decided log shows it complete. | The usual one. The log closes a block at its cut-off, and an idle leader proposes an entry for that. |
-| It has legs, and four settlement blocks are left until their deadline. | A longer wait would break receipts that clients hold. |
+| It has legs, and four settlement blocks, or an eighth of a longer grace period, are left until their deadline. | A longer wait would break receipts that clients hold. |
 | It has been due for the grace period. | No promise for it can be kept, and payouts need blocks even if the sequencers never return. |
 
 Waits count settlement blocks, so an outage of settlement uses none of them up. A node whose twin has more legs waits one block
@@ -36,7 +36,8 @@ against G26. A look-up can therefore show a receipt whose leg has not arrived. I
 
 - Blocks, verdicts and payouts are late while the sequencers' log stands still, by up to the grace period.
 - A receipt takes one more fsync, and without early permits one more round trip between sequencers. A chain writes each leg twice.
-  We did not measure these at full load.
+  In two alternating runs of each, at 2,000 requests a second on five cores of a busy host, p50 was 4.6 and 8.8 ms with release 4, and
+  12.4 and 13.3 ms with this release. The permit grew by 1.2 ms, and the delivery by 2 ms. We did not measure at full load.
 - When one node of two falls silent, its chain's receipts wait for 300 ms. A stall of a lone chain's disk closes the chain after 300 ms.
 - An idle log gets one entry for each slot of each chain.
 - After an outage of over 15 s, chains open only once their backlog is final ([bug 1740](bugs/1740-refusals-after-a-long-stall.md)).
@@ -47,3 +48,6 @@ against G26. A look-up can therefore show a receipt whose leg has not arrived. I
 - We first counted the wait for the log as trouble of the chain. After a stall of 2 s it then sold no large penalties.
   Health now counts only from when the log closed the block.
 - We first remembered how far blocks were complete after a long stop. A gap renumbers those blocks, so only `Ping.Closed` may be kept.
+
+On real processes, all sequencers were killed for 12 s and then for 50 s. All 14,451 receipts that clients got were honored. Of 408
+promises that no client held, one broke.
