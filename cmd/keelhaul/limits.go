@@ -49,7 +49,7 @@ func (f *limitFlags) check() error {
 func (f *limitFlags) options(
 	ctx context.Context, gateways *client.Client, called time.Time, chainIDs []uint64,
 ) (client.Options, error) {
-	o := client.Options{MinPenalty: f.MinPenalty.wei.ToBig(), Penalty: f.Penalty.orNil(), Salt: f.Salt}
+	o := client.Options{MinPenalty: f.MinPenalty.orNil(), Penalty: f.Penalty.orNil(), Salt: f.Salt}
 	if f.Beneficiary != nil {
 		o.Beneficiary = common.Address(*f.Beneficiary)
 	}
