@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/testing/history"
 	"github.com/keelhaul/keelhaul/internal/testing/workload"
@@ -94,8 +95,17 @@ func insertTx(w *world, chain, block int, tx common.Hash) {
 	w.blocks[chain][block].Hashes = append(w.blocks[chain][block].Hashes, tx)
 }
 
+// changeGasLimit gives the first chain one limit up to block 10, and another after it.
+func changeGasLimit(w *world, before, after uint64) {
+	w.Genesis.Chains[0].Earlier = []genesis.Period{{Last: 10, GasLimit: before}}
+	w.Genesis.Chains[0].GasLimit = after
+}
+
 var answerPlants = []plantedFault{
 	{name: "a forged receipt", rule: ValidAnswers, history: func(w *world) { w.promises[7].Outcome = history.Garbled }},
+	{name: "a chain that does not add up its accounts", rule: ChainsConserve, history: func(w *world) {
+		w.SuppliesError = "unavailable"
+	}},
 	{name: "a duplicate with a new sequence", rule: SamePromise, history: func(w *world) {
 		w.duplicate.Receipt.Sequence += 11
 	}},
@@ -163,6 +173,22 @@ var positionPlants = []plantedFault{
 	{name: "too much gas used", rule: Capacity, blocks: func(w *world) {
 		w.blocks[1][lastBlock].Header.GasUsed = gasLimit + 1
 	}},
+	{name: "too much gas promised under a lowered limit", rule: Capacity, promises: func(w *world) {
+		changeGasLimit(w, 2*gasLimit, gasLimit)
+		w.promises[229].Legs[0].Gas = gasLimit / 2
+	}},
+	{name: "a full block promised just before the limit was lowered", promises: func(w *world) {
+		changeGasLimit(w, 2*gasLimit, gasLimit)
+		w.promises[189].Legs[0].Gas = gasLimit / 2
+	}},
+	{name: "too much gas promised before the limit was raised", rule: Capacity, promises: func(w *world) {
+		changeGasLimit(w, gasLimit, 2*gasLimit)
+		w.promises[9].Legs[0].Gas = gasLimit / 2
+	}},
+	{name: "too much gas used under a lowered limit", rule: Capacity,
+		promises: func(w *world) { changeGasLimit(w, 2*gasLimit, gasLimit) },
+		blocks:   func(w *world) { w.blocks[0][lastBlock].Header.GasUsed = gasLimit + 1 },
+	},
 	{name: "too many bytes", rule: Capacity, promises: func(w *world) {
 		w.promises[9].Legs[0].Bytes = gasLimit/100 - 19*200 + 1
 	}},

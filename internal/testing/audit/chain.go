@@ -30,12 +30,6 @@ type legOutcome struct {
 // never stands for the settlement height of an event that did not happen.
 const never = ^uint64(0)
 
-// gasPerByte relates a block's two limits: a block holds one byte of transactions for each 100 of its gas limit.
-const gasPerByte = 100
-
-// basisPoints is the number of basis points in a whole.
-const basisPoints = 10_000
-
 // A chain reads one rollup's final blocks in order, in step with the legs that were promised on that rollup.
 type chain struct {
 	*auditor
@@ -94,6 +88,7 @@ func (c *chain) checkPosition(r *history.Request, leg *history.Leg) legOutcome {
 	b.position = leg.Position
 	b.sequence = sequence
 	b.byRecipient[leg.Recipient] += uint64(leg.Gas)
+	c.checkRoom(r, leg)
 	if c.block != nil {
 		f.inclusion = c.findLeg(r, leg)
 	}
@@ -149,23 +144,9 @@ func (c *chain) checkHeader() {
 // finishBlock checks the current block's capacity (G9) and content, once all its promises are known.
 func (c *chain) finishBlock() {
 	b := &c.totals
-	gas := c.totals.gas
-	busiest := uint64(0)
 	if c.block != nil {
-		gas = max(gas, c.block.Header.GasUsed)
+		c.checkGasUsed()
 		c.checkContent()
-	}
-	maxBytes := c.PeakGasLimit() / gasPerByte
-	if gas > c.PeakGasLimit() || b.bytes > maxBytes {
-		c.violate(Capacity, "%s block %d has %d gas and %d bytes, and room for %d and %d",
-			c.Name, c.number, gas, b.bytes, c.PeakGasLimit(), maxBytes)
-	}
-	for _, gas := range b.byRecipient {
-		busiest = max(busiest, gas)
-	}
-	if !c.IsEVM() && busiest*basisPoints > c.PeakGasLimit()*c.Genesis.AccountGasShareBps {
-		c.violate(RecipientShare, "one recipient was promised %d of the %d gas of %s block %d",
-			busiest, c.PeakGasLimit(), c.Name, c.number)
 	}
 	clear(b.byRecipient)
 	*b = blockTotals{byRecipient: b.byRecipient}

@@ -58,6 +58,9 @@ func (a *auditor) checkLedger(samples iter.Seq[*history.Collateral]) {
 				o.awarded.Dec(), address, o.balance.Dec())
 		}
 	}
+	if a.SuppliesError != "" {
+		a.violate(ChainsConserve, "the chains' accounts could not be added up: %s", a.SuppliesError)
+	}
 	for _, s := range a.Supplies {
 		if !s.Gain.Eq(s.PaidIn) {
 			a.violate(ChainsConserve, "the accounts of %s have gained %s wei, modulo 2^256, by payouts of %s",

@@ -50,6 +50,8 @@ type Run struct {
 	Registry *genesis.Registry `json:"registry,omitzero"`
 	// Supplies are read at the end of the run, on a test network that has never burned fees.
 	Supplies []Supply `json:"supplies,omitempty"`
+	// SuppliesError says why some of them could not be read.
+	SuppliesError string `json:"suppliesError,omitempty"`
 }
 
 // A Supply is what all accounts of a simulated chain's node have gained together, and what the ledger has paid to its chain.

@@ -2,7 +2,7 @@ package watch
 
 import (
 	"context"
-	"errors"
+	"fmt"
 
 	"github.com/holiman/uint256"
 
@@ -16,13 +16,13 @@ type transit struct {
 	PaidIn     uint256.Int
 }
 
-// readSupplies notes, for each node of a simulated chain that answers, the sum of its accounts, and what the ledger has
-// paid to its chain.
+// readSupplies notes, for each node of a simulated chain, the sum of its accounts, and what the ledger has
+// paid to its chain. Only a node that is down, or still under a fault, may fail to answer.
 func (w *Watcher) readSupplies(ctx context.Context, member string) error {
 	w.run.Supplies = nil
 	for _, node := range w.nodes {
 		chain := w.run.Genesis.ChainOfNode(node.Name)
-		if node.Role != role.Chain || chain < 0 {
+		if node.Role != role.Chain || chain < 0 || w.run.Genesis.Chains[chain].IsEVM() {
 			continue
 		}
 		var before, after []transit
@@ -30,11 +30,15 @@ func (w *Watcher) readSupplies(ctx context.Context, member string) error {
 			FinalBlock quantity
 			Gain       uint256.Int
 		}
-		err := call(ctx, member, &before, "keelhaul_getTransit")
-		if err == nil && call(ctx, node.URL, &own, "keelhaul_getSupply") != nil {
-			continue // It has an EVM, or is down.
+		if err := call(ctx, member, &before, "keelhaul_getTransit"); err != nil {
+			return err
 		}
-		if err := errors.Join(err, call(ctx, member, &after, "keelhaul_getTransit")); err != nil {
+		if err := call(ctx, node.URL, &own, "keelhaul_getSupply"); err != nil && w.isHealthy(node.Name) {
+			return fmt.Errorf("ask %s: %w", node.Name, err)
+		} else if err != nil {
+			continue
+		}
+		if err := call(ctx, member, &after, "keelhaul_getTransit"); err != nil {
 			return err
 		}
 		// The sum must be of a block between two readings of the ledger that agree.
@@ -45,4 +49,19 @@ func (w *Watcher) readSupplies(ctx context.Context, member string) error {
 		w.run.Supplies = append(w.run.Supplies, history.Supply{Node: node.Name, Gain: &own.Gain, PaidIn: &a.PaidIn})
 	}
 	return nil
+}
+
+func (w *Watcher) isHealthy(node string) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.health[node].isHealthy()
+}
+
+// collectSupplies repeats readSupplies until it works, and else tells the audit that the evidence is missing.
+func (w *Watcher) collectSupplies(ctx context.Context) error {
+	err := retry(ctx, w.members, func(url string) error { return w.readSupplies(ctx, url) })
+	if err != nil {
+		w.run.SuppliesError = err.Error()
+	}
+	return err
 }

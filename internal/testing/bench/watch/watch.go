@@ -165,7 +165,7 @@ func (w *Watcher) Follow(ctx context.Context) error {
 	}
 	w.reread(ctx)
 	if g := w.run.Genesis; g.Testing && g.FirstRelease() >= genesis.Release3 && g.Succession == nil {
-		if err := retry(ctx, w.members, func(url string) error { return w.readSupplies(ctx, url) }); err != nil {
+		if err := w.collectSupplies(ctx); err != nil {
 			return fmt.Errorf("add up the chains' accounts: %w", err)
 		}
 	}
