@@ -25,6 +25,8 @@ type StoppedDisk struct {
 	checkpointPath string // empty if there is no intact checkpoint
 	blocks         *blockstore.Store
 	log            *disk.Log // nil in a copy
+	// received has the acknowledged legs, which a power cut may have taken from the log.
+	received []*protocol.Legs
 	// limit is the last block that counts. It is noLimit unless the disk is a predecessor's.
 	limit promise.BlockNumber
 }
@@ -52,10 +54,22 @@ func OpenStopped(fsys disk.FS, g *genesis.Genesis, chain int, dir string) (*Stop
 	case !errors.Is(err, disk.ErrNoRecord):
 		return nil, err
 	}
-	if err := errors.Join(d.blocks.Load(), d.blocks.Err()); err != nil {
+	if err := errors.Join(d.blocks.Load(), d.blocks.Err(), d.readReceived(options)); err != nil {
 		return nil, errors.Join(err, d.Close())
 	}
 	return d, nil
+}
+
+func (d *StoppedDisk) readReceived(options disk.Options) error {
+	log, err := openReceivedLegs(filepath.Join(d.dir, receivedDir), options, func(legs *protocol.Legs) {
+		d.received = append(d.received, legs)
+	})
+	if errors.Is(err, disk.ErrNoRecord) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return log.close()
 }
 
 // Close releases the files.

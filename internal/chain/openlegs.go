@@ -1,6 +1,8 @@
 package chain
 
 import (
+	"bufio"
+	"bytes"
 	"errors"
 	"path/filepath"
 	"slices"
@@ -33,7 +35,7 @@ func (r *Remains) OpenLegs(awaited []common.Hash) (open OpenLegs, err error) {
 		var tx ethtx.Tx
 		return tx.Parse(leg.Raw) == nil && tx.To == payments.DepositVault && !slices.Contains(awaited, leg.Hash)
 	}
-	records, err := r.openRecords(r.state.finalID())
+	records, err := r.unsealedRecords()
 	for _, encoded := range records {
 		record, err := blockstore.Decode(encoded)
 		open.IsCut = record.Run != nil && slices.ContainsFunc(record.Run.Legs, isUnannounced)
@@ -43,6 +45,22 @@ func (r *Remains) OpenLegs(awaited []common.Hash) (open OpenLegs, err error) {
 		open.Last, open.records = max(open.Last, record.Start.Block), append(open.records, encoded)
 	}
 	return open, err
+}
+
+// unsealedRecords is replayOpenLegs on a copy of the state, whose own accounts must stay those of its head.
+func (r *Remains) unsealedRecords() ([][]byte, error) {
+	if head := r.state.finalID(); len(r.receivedAt(head)) == 0 {
+		return r.openRecords(head)
+	}
+	var saved bytes.Buffer
+	if err := r.headState().Checkpoint(0).Write(&saved); err != nil {
+		return nil, err
+	}
+	state, err := ReadFinalState(r.Genesis, r.Chain, bufio.NewReader(&saved))
+	if err != nil {
+		return nil, err
+	}
+	return r.replayOpenLegs(state)
 }
 
 // Write adds the legs to a chain's directory, after Remains.Write.

@@ -54,7 +54,7 @@ type storedLegs struct {
 // log, and the sequencers then supply the rest.
 func openReceivedLegs(dir string, options disk.Options, replay func(*protocol.Legs)) (*receivedLegs, error) {
 	log, err := disk.Open(dir, disk.Options{
-		FS: options.FS, SegmentBytes: min(options.SegmentBytes, maxReceivedSegmentBytes), Urgent: true,
+		FS: options.FS, SegmentBytes: min(options.SegmentBytes, maxReceivedSegmentBytes), Urgent: true, ReadOnly: options.ReadOnly,
 	})
 	if err != nil {
 		return nil, err
@@ -78,6 +78,16 @@ func openReceivedLegs(dir string, options disk.Options, replay func(*protocol.Le
 	}
 	return r, nil
 }
+
+// acceptReceived takes legs from the log of received ones, if they continue the state's.
+func (s *State) acceptReceived(legs *protocol.Legs, store appender) {
+	if at := s.Cursor(); at.Compare(legs.After) >= 0 && at.Compare(legs.End()) < 0 {
+		s.acceptLegs(&VerifiedLegs{Legs: legs}, store, new(Counts))
+	}
+}
+
+// An appender is the part of a Store that takes log records.
+type appender interface{ Append(record []byte) uint64 }
 
 func (r *receivedLegs) noteStart(block promise.BlockNumber, record uint64) {
 	if n := len(r.starts); n == 0 || block > r.starts[n-1].block {

@@ -166,13 +166,58 @@ func (r *Remains) executeUpTo(head blockstore.ID) error {
 	return nil
 }
 
+// endsWith reports whether head is the last sealed block in a disk's log, and later legs there count.
+func (s *Salvage) endsWith(d *StoppedDisk, head blockstore.ID) bool {
+	hasHead := d.blocks.Find(head) != nil || s.idOf(&d.Saved.Final) == head
+	return d.log != nil && hasHead && d.Last() == head.Number && head.Number < d.limit
+}
+
+// receivedAt returns the acknowledged legs after head, from the disks whose last sealed block that is.
+func (s *Salvage) receivedAt(head blockstore.ID) (received []*protocol.Legs) {
+	for _, d := range s.Disks {
+		if d.IsOwn() && s.endsWith(d, head) {
+			received = append(received, d.received...)
+		}
+	}
+	return slices.DeleteFunc(received, func(legs *protocol.Legs) bool { return legs.Block <= head.Number })
+}
+
+// A recordList collects log records.
+type recordList [][]byte
+
+func (l *recordList) Append(record []byte) uint64 {
+	*l = append(*l, slices.Clone(record))
+	return 0
+}
+
+// replayOpenLegs gives a state the legs that follow its final block, and returns their log records.
+func (s *Salvage) replayOpenLegs(state *State) (records recordList, err error) {
+	head := state.finalID()
+	if records, err = s.openRecords(head); err != nil {
+		return nil, err
+	}
+	for _, encoded := range records {
+		record, err := blockstore.Decode(encoded)
+		if err == nil {
+			err = state.replay(0, &record, true)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	state.measureDigests()
+	for _, legs := range s.receivedAt(head) {
+		state.acceptReceived(legs, &records)
+	}
+	return records, nil
+}
+
 // openRecords returns the log records of the unsealed blocks of a disk whose last sealed block is head.
 func (s *Salvage) openRecords(head blockstore.ID) (records [][]byte, err error) {
 	var most *StoppedDisk
 	var parts []blockstore.Part
 	for _, d := range s.Disks {
-		hasHead := d.blocks.Find(head) != nil || s.idOf(&d.Saved.Final) == head
-		if d.log != nil && hasHead && d.Last() == head.Number && head.Number < d.limit {
+		if s.endsWith(d, head) {
 			if open := slices.Concat(d.blocks.Unsealed()...); most == nil || positionsIn(open) > positionsIn(parts) {
 				most, parts = d, open
 			}
@@ -204,22 +249,18 @@ func (r *Remains) sealOpenBlocks() error {
 	if r.Genesis.FirstRelease() >= genesis.Release3 { // Block 0 does not show that the chain shares its fees.
 		s.due = new(protocol.DuePayments)
 	}
-	open, err := r.openRecords(s.finalID())
+	open, err := r.replayOpenLegs(s)
 	if err != nil {
 		return err
 	}
 	records := map[promise.BlockNumber][][]byte{}
 	for _, encoded := range open {
 		record, err := blockstore.Decode(encoded)
-		if err == nil {
-			err = s.replay(0, &record, true)
-		}
 		if err != nil {
 			return err
 		}
 		records[record.Start.Block] = append(records[record.Start.Block], encoded)
 	}
-	s.measureDigests()
 	for len(s.unsealed) > 0 {
 		b := s.nextBlock()
 		if recorded, isFinal := r.FinalPayments[b.Header.Number]; isFinal {
@@ -270,6 +311,9 @@ func (r *Remains) Witnessed() (protocol.Basis, promise.Sequence) {
 	basis, sequence := r.state.basis, r.state.sequence
 	for _, d := range r.Disks {
 		basis, sequence = basis.Max(d.Saved.Basis), max(sequence, d.Saved.Sequence)
+		for _, legs := range d.received {
+			basis, sequence = basis.Max(legs.Basis), max(sequence, legs.Sequence)
+		}
 	}
 	return basis, sequence
 }
@@ -357,9 +401,14 @@ func (r *Remains) Write(fsys disk.FS, dir string, retainBytes int64) error {
 	if err := errors.Join(r.walk(1, blocks.Add), r.writeIndex(fsys, dir, retainBytes, blocks), blocks.Sync(), blocks.Close()); err != nil {
 		return err
 	}
+	return disk.WriteFileOn(fsys, filepath.Join(dir, copies.CheckpointFile), r.headState().Checkpoint(0).Write)
+}
+
+// headState returns a state that begins with the last block.
+func (r *Remains) headState() *State {
 	s := stateAt(r.Genesis, r.Chain, r.Head(), r.state.accounts, 0)
 	s.basis, s.sequence, s.latest.pages = r.state.basis, r.state.sequence, r.state.latest.pages
-	return disk.WriteFileOn(fsys, filepath.Join(dir, copies.CheckpointFile), s.Checkpoint(0).Write)
+	return s
 }
 
 // WriteUnsettled adds to a chain's directory, after Write, the blocks and the legs that follow Limit. The chain checks
@@ -389,6 +438,12 @@ func (r *Remains) WriteUnsettled(fsys disk.FS, dir string, retainBytes int64) (e
 			return err
 		}
 	}
-	_, err = appendAll(r.openRecords(head))
-	return err
+	if _, err = appendAll(r.openRecords(head)); err != nil {
+		return err
+	}
+	received, err := openReceivedLegs(filepath.Join(dir, receivedDir), salvageOptions(fsys, retainBytes), func(*protocol.Legs) {})
+	if err != nil {
+		return err
+	}
+	return errors.Join(received.save(r.receivedAt(head)), received.close())
 }

@@ -1,8 +1,12 @@
 package chain
 
 import (
+	"errors"
 	"reflect"
 	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -57,5 +61,49 @@ func TestAnEVMChainsOpenLegsComeFromTheDiskThatHasTheMost(t *testing.T) {
 	rulestest.Must(t, err)
 	if open, err := remains.OpenLegs(nil); err != nil || !reflect.DeepEqual(open, most) {
 		t.Errorf("got %d log records up to block %d, and %v", len(open.records), open.Last, err)
+	}
+}
+
+// A power cut has taken the leg from the log of blocks, so only the log of received legs has it.
+func TestARecoveryKeepsALegThatWasAcknowledged(t *testing.T) {
+	for _, outcome := range []string{"a successor", "a successor with an EVM", "a new group"} {
+		t.Run(outcome, func(t *testing.T) {
+			r := newDiskRig(t)
+			if outcome == "a successor with an EVM" {
+				r.genesis.Chains[0].Engine = genesis.EVM
+				r.genesis.Alloc = map[common.Address]*uint256.Int{alice.address: genesis.Ether(1)}
+			}
+			d, _, err := r.open(0)
+			rulestest.Must(t, err)
+			legs := &protocol.Legs{After: protocol.Cursor{Block: 1}, Block: 1, Sequence: 9, Deadline: 40, Txs: [][]byte{alice.pay(0)}}
+			rulestest.Must(t, errors.Join(d.received.save([]*protocol.Legs{legs}), d.close()))
+			stopped, err := OpenStopped(disk.OS, r.genesis, 0, r.dir)
+			rulestest.Must(t, err)
+			defer stopped.Close()
+			salvage := Salvage{Genesis: r.genesis, Disks: []*StoppedDisk{stopped}}
+			if outcome == "a new group" {
+				salvage.Limit = new(promise.BlockNumber)
+			}
+			remains, err := salvage.Run()
+			rulestest.Must(t, err)
+			_, sequence := remains.Witnessed()
+			want(t, "the highest sequence number", sequence, legs.Sequence)
+			if outcome == "a successor" {
+				wantHashes(t, remains.state.head().Hashes, legs.Txs...)
+				return
+			}
+
+			r.dir = t.TempDir()
+			open, err := remains.OpenLegs(nil)
+			rulestest.Must(t, errors.Join(err, remains.Write(disk.OS, r.dir, 1<<20), open.Write(disk.OS, r.dir, 1<<20)))
+			if outcome == "a new group" {
+				rulestest.Must(t, remains.WriteUnsettled(disk.OS, r.dir, 1<<20))
+			}
+			d, state, err := r.open(0)
+			rulestest.Must(t, err)
+			defer d.close()
+			want(t, "the cursor", state.Cursor(), legs.End())
+			wantHashes(t, state.unsealed[0].Hashes, legs.Txs...)
+		})
 	}
 }

@@ -181,7 +181,7 @@ func (s *State) heldAfter(after promise.BlockNumber) (heldAfter []protocol.Curso
 
 // acceptLegs executes and stores the new legs of a message, and counts the outcome of each leg. The chain's cursor must
 // have reached legs.After.
-func (s *State) acceptLegs(legs *VerifiedLegs, store Store, counts *Counts) {
+func (s *State) acceptLegs(legs *VerifiedLegs, store appender, counts *Counts) {
 	s.sequence = max(s.sequence, legs.Sequence)
 	s.basis = s.basis.Max(legs.Basis)
 	total := uint64(len(legs.Txs))

@@ -129,8 +129,8 @@ func openStore(n *node.Node, chain int) (*diskStore, *State, error) {
 	}
 	if err == nil {
 		d.received, err = openReceivedLegs(filepath.Join(n.DataDir, receivedDir), options, func(legs *protocol.Legs) {
-			if at := state.Cursor(); !state.needsRebuild && at.Compare(legs.After) >= 0 && at.Compare(legs.End()) < 0 {
-				state.acceptLegs(&VerifiedLegs{Legs: legs}, d, new(Counts))
+			if !state.needsRebuild {
+				state.acceptReceived(legs, d)
 			}
 		})
 	}
