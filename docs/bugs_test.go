@@ -24,6 +24,8 @@ var (
 var beyondTests = map[string]string{
 	"1530": "no way to cause it is known",
 	"33":   "no way to cause it is known",
+	"1603": "it is a weakness of a schedule that make test does not play",
+	"1606": "it is a weakness of a test",
 	"47":   "it is a list of runs that were not made",
 	"48":   "it is a latency, which depends on the machine",
 }

@@ -89,10 +89,22 @@ func (j *judge) checkBindings() {
 		list := h.txs[0].AccessList()
 		isHijacked := len(list) > 0 && !slices.Contains(list[0].StorageKeys, bundleHash(&j.Requests[h.index], h.sender, h.txs))
 		for _, call := range h.calls {
-			if call.Method == methodPromise && call.isDecided() && call.outcome() != "nonce_too_low" { // That reason goes before all others.
+			if call.Method == methodPromise && call.isDecided() && !h.hadSpentNonce(call) {
 				j.expect(staysBound, isHijacked == (call.outcome() == "bundle_required"),
 					"request %d got %s; bound to another: %t", h.index, call.outcome(), isHijacked)
 			}
 		}
 	}
+}
+
+// hadSpentNonce reports whether a call got nonce_too_low, which goes before all other reasons, with a next nonce that one
+// of the request's legs is indeed below.
+func (h *requestHistory) hadSpentNonce(call Call) bool {
+	a, next, _ := reportedNonce(h, call)
+	for i, tx := range h.txs {
+		if call.outcome() == "nonce_too_low" && h.account(i) == a && number(tx.Nonce()) < next {
+			return true
+		}
+	}
+	return false
 }

@@ -81,6 +81,12 @@ func TestAFloodIsHeldThroughTheRenewalOfACut(t *testing.T) {
 	if m.wantServed("through the renewal", light, 350*time.Millisecond); used < 0.99 || flood.failedLate > 0 {
 		t.Errorf("%.1f%% of the capacity is served, and %d calls were refused late", 100*used, flood.failedLate)
 	}
+	knownbug.Expect(t, 26, func() error {
+		if light.longestWait > 100*time.Millisecond {
+			return fmt.Errorf("at the renewal, a light client waits %v (G16)", light.longestWait)
+		}
+		return nil
+	})
 	m.run(2*time.Second, light, flood)
 	m.wantServed("after the renewal", light, 100*time.Millisecond)
 }

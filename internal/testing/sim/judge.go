@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"maps"
 	"math"
 	"math/bits"
 	"slices"
@@ -82,6 +81,8 @@ type judge struct {
 	holders map[logEntryKey]uint64
 	// terms has the term of the entry that was first applied at each index.
 	terms map[logIndexKey]uint64
+	// lostUnseen has the indexes among those whose entries have gone without a trace.
+	lostUnseen map[logIndexKey]bool
 	// books has the first summary of a book that was seen after each entry.
 	books map[raftlog.EntryID]bookSummary
 	// fingerprints has the first fingerprint of a whole book that was seen after an entry.
@@ -132,6 +133,7 @@ func newJudge(w *world) *judge {
 	j := &judge{
 		world:        w,
 		holders:      map[logEntryKey]uint64{},
+		lostUnseen:   map[logIndexKey]bool{},
 		terms:        map[logIndexKey]uint64{},
 		books:        map[raftlog.EntryID]bookSummary{},
 		fingerprints: map[raftlog.EntryID]common.Hash{},
@@ -192,7 +194,12 @@ func (j *judge) applied(r *replica) {
 	}
 	r.lastChecked = p
 	j.durable(r, "applies")
-	if key := (logIndexKey{r.Role, r.disk.log.Era, p.Index}); !agree(j.terms, key, p.Term) {
+	switch key := (logIndexKey{r.Role, r.disk.log.Era, p.Index}); {
+	case agree(j.terms, key, p.Term):
+	case j.lostUnseen[key]:
+		j.counts["expected failure, bug 1608: an applied index is used again"]++
+		j.terms[key], j.lostUnseen[key] = p.Term, false
+	default:
 		j.violate(OneLog, "%s applies entry %v, where another replica had term %d", r.Name, p, j.terms[key])
 	}
 }
@@ -222,9 +229,9 @@ func (j *judge) compareWholeBook(s *sequencerNode, at raftlog.EntryID) {
 	}
 }
 
-// forgetUnseenEnd forgets the sequencers' entries that follow that of the last signed promise, and that no survivor has.
-// Nothing can show their loss, so the sequencers may use those indexes again.
-func (j *judge) forgetUnseenEnd(survivors []*sequencerNode) {
+// noteUnseenEnd notes the sequencers' entries that follow that of the last signed promise, and that no survivor has.
+// Nothing can show their loss, so the sequencers may use those indexes once more (bug 1608).
+func (j *judge) noteUnseenEnd(survivors []*sequencerNode) {
 	var lastSigned promise.Sequence
 	for sequence := range j.signatures {
 		lastSigned = max(lastSigned, sequence)
@@ -235,11 +242,13 @@ func (j *judge) forgetUnseenEnd(survivors []*sequencerNode) {
 			lastSeen = min(lastSeen, at.Index)
 		}
 	}
-	maps.DeleteFunc(j.terms, func(key logIndexKey, term uint64) bool {
+	for key, term := range j.terms {
 		holders := j.holders[logEntryKey{key.role, raftlog.EntryID{Index: key.index, Term: term}}]
 		survives := slices.ContainsFunc(survivors, func(s *sequencerNode) bool { return holders&(1<<s.index) != 0 })
-		return key.role == config.Sequencer && key.index > lastSeen && !survives
-	})
+		if key.role == config.Sequencer && key.index > lastSeen && !survives {
+			j.lostUnseen[key] = true
+		}
+	}
 }
 
 // forgetLog forgets the entries and books seen so far. It is for the loss of every sequencer's disk, after which even

@@ -97,7 +97,7 @@ func (w *world) loseAbruptly(survivors, lost []*sequencerNode) {
 		w.outage(s.node, chance(w.planRand, 50), between(w.planRand, 1, 300))
 		w.harm(s.node)
 	}
-	w.judge.forgetUnseenEnd(survivors)
+	w.judge.noteUnseenEnd(survivors)
 	reached := slices.Clone(lost)
 	for _, s := range survivors {
 		fate := oneOf(w.planRand, []string{"goes on", "restarts", "is down", "is cut off"})

@@ -36,10 +36,10 @@ type reset struct {
 
 // wasCutWhileIdle reports whether an error is the reset of a connection that was idle when its server lost power.
 // Nothing tells a client of that until it uses the connection again.
-func (u *users) wasCutWhileIdle(err error) bool {
+func (net *network) wasCutWhileIdle(err error) bool {
 	const answerInFlight = 10 * time.Millisecond
 	r, isReset := errors.AsType[reset](err)
-	return isReset && slices.ContainsFunc(u.nodes, func(n *node) bool {
+	return isReset && slices.ContainsFunc(net.nodes, func(n *node) bool {
 		return strings.HasPrefix(r.url, n.URL()) && slices.ContainsFunc(n.powerCuts, func(cut time.Time) bool {
 			return cut.After(r.idleSince.Add(-answerInFlight)) && cut.Before(r.at)
 		})

@@ -42,7 +42,7 @@ func (w *world) replaceDisks(i *incident, diskOf func(*node) *memfs.FS) {
 	w.cutPower(i)
 	for _, n := range i.nodes {
 		n.machine.Disk.FS, n.failure = diskOf(n), nil
-		n.hasLostData = true
+		n.lostDataAt = w.now()
 	}
 }
 
@@ -87,7 +87,7 @@ func (w *world) putBackDisks(i *incident) {
 
 func (w *world) damageDisks(i *incident) {
 	for _, n := range i.nodes {
-		n.mayFail, n.hasLostData = true, true
+		n.mayFail, n.lostDataAt = true, w.now()
 		files := filesIn(n.machine.Disk.FS, dataOnDisk)
 		for range min(len(files), oneOf(w.random, 1, 1, 3, 10)) {
 			w.damageFile(n, oneOf(w.random, files...))
@@ -126,6 +126,7 @@ func (w *world) damageFile(n *node, name string) {
 	}
 	must(file.WriteAt(sector[:count], at))
 	check(file.Sync())
+	w.hasDamagedDisks = true
 	n.hasDamagedRecord = n.hasDamagedRecord || path.Dir(name) == dataOnDisk+"/record"
 	w.tell("%s on %s gets %s at %d", name, n, kind, at)
 }
@@ -148,9 +149,9 @@ func filesIn(fsys *memfs.FS, dir string) (files []string) {
 func (w *world) mayHaveLostRecordBlock() bool {
 	members := w.of(config.Settlement)
 	return slices.ContainsFunc(members, func(n *node) bool { return n.hasDamagedRecord }) &&
-		!slices.ContainsFunc(members, func(n *node) bool { return !n.hasLostData })
+		!slices.ContainsFunc(members, func(n *node) bool { return !n.hasLostData() })
 }
 
 func (w *world) mostMembersHaveLostData() bool {
-	return w.isMajority(w.nodes.where(func(n *node) bool { return n.hasLostData }), config.Settlement)
+	return w.isMajority(w.nodes.where(func(n *node) bool { return n.hasLostData() }), config.Settlement)
 }

@@ -43,8 +43,6 @@ const (
 type incident struct {
 	fault
 	nodes nodes
-	// among holds all nodes that the network had at the time. Replicas may have joined since.
-	among nodes
 	// detail says how strong the fault is.
 	detail string
 	// healed is when the fault was undone, and settled is when all nodes were ready again. Both are never until then.
@@ -62,7 +60,7 @@ func (i *incident) atEnd(undo func()) { i.undo = append(i.undo, undo) }
 func (w *world) inject(f fault, victims nodes) *incident {
 	w.users.hurry()
 	time.Sleep(between(w.random, 200*time.Microsecond, 80*time.Millisecond))
-	i := &incident{fault: f, nodes: victims, among: slices.Clone(w.nodes), began: w.now(), healed: never, settled: never}
+	i := &incident{fault: f, nodes: victims, began: w.now(), healed: never, settled: never}
 	w.incidents = append(w.incidents, i)
 	w.judge.counts["fault: "+f.name]++
 	f.begin(w, i)
@@ -254,7 +252,10 @@ func (w *world) failDisks(i *incident) {
 }
 
 func (w *world) skewClocks(i *incident) {
-	offset := between(w.random, 50*time.Millisecond, 5*time.Second) * oneOf[time.Duration](w.random, -1, 1)
+	i.setClocks(between(w.random, 50*time.Millisecond, 5*time.Second) * oneOf[time.Duration](w.random, -1, 1))
+}
+
+func (i *incident) setClocks(offset time.Duration) {
 	for _, n := range i.nodes {
 		n.machine.SetClock(offset)
 		i.atEnd(func() { n.machine.SetClock(0) })

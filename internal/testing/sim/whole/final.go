@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -74,8 +73,10 @@ func (w *world) insist(r rule, n *node, what string, read func() error) {
 		}
 		return err == nil
 	})
-	if !worked && n.Role != config.ChainRole && n.hasLostData && w.mayHaveLostRecordBlock() && isBeyondRepair(err) {
-		r = lostOnEveryMember
+	if !worked && w.isGoneEverywhere(err) && len(w.judge.violations) == 0 {
+		w.judge.expect(noCopyIsLeft, r, "%s does not give %s: %v", n, what, err)
+		w.judge.endedBy = noCopyIsLeft
+		w.judge.counts["stories that end early, because no node has a settlement block"]++
 	}
 	if !worked {
 		w.judge.violate(r, "%s does not give %s: %v", n, what, err)
@@ -152,6 +153,7 @@ func (w *world) readVerdicts(final *outcome) {
 			w.insist(rightVerdict, member, fmt.Sprintf("a claim of promise %d", p.Sequence), func() error {
 				err := call(member.URL(), nil, "keelhaul_claim", p.held.Receipt)
 				if refusalIn(err).Reason == "pruned" && p.isInherited && w.mayHaveLostBlockOf(p) {
+					w.judge.expect(noCopyIsLeft, rightVerdict, "promise %d cannot be claimed: %v", p.Sequence, err)
 					final.unjudged = append(final.unjudged, p)
 					p.request.hadNoAnswer = true // The predecessor may have paid it.
 					return nil
@@ -213,10 +215,8 @@ func (w *world) readChains(final *outcome) {
 				block, err := w.readers.chainBlock(chain, hexutil.Uint64(number))
 				if err == nil {
 					blocks[number] = block
-				} else if err = w.unlessPruned(chain, err); err == nil {
-					w.judge.counts["pruned blocks"]++
 				}
-				return err
+				return w.unlessGone(chain, promise.BlockNumber(number), err)
 			})
 		}
 	}
@@ -255,20 +255,6 @@ func (w *world) tellOutcome(final *outcome) {
 		}
 		w.tell("promise %d: sent %v, held %v, %v, %+v", p.Sequence, p.request.sent, p.held.got, legs, p.verdict)
 	}
-}
-
-// isBeyondRepair reports whether a node says that it lacks a block, and has asked the others for it in vain.
-func isBeyondRepair(err error) bool {
-	return refusalIn(err).Reason == "unavailable" && strings.Contains(err.Error(), "could not repair")
-}
-
-// unlessPruned allows a chain to lack old blocks if it prunes, or if the faults may have hit every copy.
-func (w *world) unlessPruned(chain *node, err error) error {
-	mayBeLost := chain.chainHasLostData() && w.mostMembersHaveLostData()
-	if ((w.prunes || mayBeLost) && refusalIn(err).Reason == "pruned") || (mayBeLost && isBeyondRepair(err)) {
-		return nil
-	}
-	return err
 }
 
 // readRecordedBlocks takes the chains' blocks from the record, which also has those that are pruned or whose chain has left.

@@ -45,7 +45,7 @@ func (u *users) payOutOfOrder(sender *user, legs nodes) {
 // judgeGaps requires that a transaction is accepted once the gap before it is filled, unless a fault is in the way.
 func (w *world) judgeGaps() {
 	for _, waited := range w.users.gapWaits {
-		if waited.obstacle != nil && !w.isLeaving(waited.request) && w.wasCalm(waited) &&
+		if waited.obstacle != nil && !w.isLeaving(waited.request) && w.wasCalm(period{waited.from, waited.until}) &&
 			!w.users.wasCutWhileIdle(waited.obstacle) {
 			w.judge.violate(service, "at %v, a wallet filled its gap, and still got: %v", waited.from, waited.obstacle)
 		}

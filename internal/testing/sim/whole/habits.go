@@ -44,8 +44,9 @@ func (u *users) pay(sender *user, legs nodes) {
 	givesUp := func() bool {
 		return u.isStopped || slices.ContainsFunc(legs, func(n *node) bool { return n.chainID() == u.leavingID })
 	}
-	waits, _ := u.obtain(sender, legs, givesUp)
-	u.waits = append(u.waits, slices.DeleteFunc(waits, func(waited wait) bool { return u.isLeaving(waited.request) })...)
+	if waited, _ := u.obtain(sender, legs, givesUp); !u.isLeaving(waited.request) {
+		u.waits = append(u.waits, waited)
+	}
 }
 
 func (u *users) repeat(sender *user, _ nodes) {

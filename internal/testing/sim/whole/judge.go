@@ -28,9 +28,6 @@ const (
 	commandsWork   rule = "the operator's commands work (G45)"
 )
 
-// lostOnEveryMember stands for a limit of G23. It ends a story, and the tests only count it.
-const lostOnEveryMember rule = "the limit of bug 442: no member has a settlement block intact"
-
 type violation struct {
 	Rule rule
 	Text string
@@ -40,8 +37,12 @@ type violation struct {
 type judge struct {
 	story
 	violations []violation
-	counts     map[string]int
-	facts      map[string]fact
+	// expected has the first violation that each known bug explains.
+	expected map[knownBug]violation
+	// endedBy is the known bug, if any, that explains the first of the violations, after which no story can go on.
+	endedBy knownBug
+	counts  map[string]int
+	facts   map[string]fact
 }
 
 // A fact is the first answer that anyone gave to a question.
@@ -51,7 +52,7 @@ type fact struct {
 }
 
 func newJudge(s story) *judge {
-	return &judge{story: s, counts: map[string]int{}, facts: map[string]fact{}}
+	return &judge{story: s, expected: map[knownBug]violation{}, counts: map[string]int{}, facts: map[string]fact{}}
 }
 
 // maxViolations is how many violations of one seed are kept. The rest mostly follow from those.

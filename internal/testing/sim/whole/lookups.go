@@ -39,7 +39,9 @@ func (r *readers) lookUpHashes(ctx context.Context) {
 			Receipt json.RawMessage
 		}
 		leg := anyOf(held.Legs...)
-		if call(r.walletURL(leg.ChainID), &status, "keelhaul_getTransactionStatus", leg.TxHash) != nil ||
+		url := r.walletURL(leg.ChainID)
+		if r.promises.wasOverriddenSince(q.sent) ||
+			r.lookUp(r.nodeOfChain(leg.ChainID), url, &status, "keelhaul_getTransactionStatus", leg.TxHash) != nil ||
 			r.promises.wasOverriddenSince(q.sent) {
 			continue
 		}

@@ -32,8 +32,9 @@ type money struct {
 	pledgedAt  moment
 	// upgradedMs is when release 3 was known to be in force.
 	upgradedMs int64
-	// lostPayouts is set if a recovery has said that it cannot put some payouts right.
-	lostPayouts bool
+	// lostPayouts is set if a recovery has said that some payouts are neither in the ledger nor on their chain, and
+	// undebitedPayouts if it has said that some are in both.
+	lostPayouts, undebitedPayouts bool
 }
 
 // suretyEther is more than a chain's budget, so the surety causes no refusal.

@@ -49,8 +49,9 @@ func (w *world) judgeTransit(final *outcome) *big.Int {
 	m, member := &w.money, w.of(config.Settlement)[0]
 	isClaimed := w.succeededAt == 0 || call(member.URL(), nil, "keelhaul_claim", m.hidden) == nil
 	paid := w.awarded(m.hidden.Promise.Beneficiary)
-	if m.hidden.Promise.Penalty.CmpBig(paid) != 0 && (isClaimed || paid.Sign() != 0) {
-		w.judge.violate(conservation, "the holder of a hidden receipt was paid %v", paid)
+	if m.hidden.Promise.Penalty.CmpBig(paid) != 0 {
+		w.judge.violateUnless(!isClaimed && paid.Sign() == 0 && w.mostMembersHaveLostData(), noCopyIsLeft, conservation,
+			"the holder of a hidden receipt was paid %v", paid)
 	}
 	missing, gained := new(big.Int), new(big.Int).Neg(paid)
 	for _, key := range w.payers() {
@@ -73,8 +74,10 @@ func (w *world) judgeTransit(final *outcome) *big.Int {
 			gained.Add(gained, w.judgeSurety(final, t.Surety.ToInt()))
 		}
 	}
-	if missing.Sign() != 0 && !m.lostPayouts {
-		w.judge.violate(paidOutOnce, "the ledger has paid out %v wei more than the chains have credited", missing)
+	if missing.Sign() != 0 {
+		wasAnnounced := (missing.Sign() > 0 && m.lostPayouts) || (missing.Sign() < 0 && m.undebitedPayouts)
+		w.judge.violateUnless(wasAnnounced, etherIsMisplaced, paidOutOnce,
+			"the ledger has paid out %v wei more than the chains have credited", missing)
 	}
 	return gained
 }
@@ -110,6 +113,9 @@ func (w *world) judgeOrders(chain *node) *big.Int {
 		}
 		got := w.gainOf(anyOf(chain.twins()...), o.To)
 		mayBeLost := o.acceptedAt <= w.succeededAt && w.mostMembersHaveLostData()
+		if got.Sign() == 0 && mayBeLost {
+			w.judge.expect(noCopyIsLeft, paidOutOnce, "a successor has undone payout %d of %s", o.Nonce, o.Account)
+		}
 		if got.Sign() == 0 && (o.acceptedAt == never || mayBeLost) {
 			continue
 		}

@@ -31,8 +31,15 @@ type network struct {
 	// leavingID is that of the chain that the operator has begun to remove, and departed has its nodes once it has left.
 	leavingID uint64
 	departed  nodes
+	// rosters says which replicas there were at each time, and retired has those that were removed.
+	rosters []*roster
+	retired nodes
 	// incidents holds every fault so far.
 	incidents []*incident
+	// hasDamagedDisks is set once damage has hit a file of any node.
+	hasDamagedDisks bool
+	// distance is the delay of each link to and from the first chain.
+	distance time.Duration
 	// standbys is how many of the first chains have a standby.
 	standbys int
 	// prunes is set if the chains keep only their last few blocks. The record keeps all that a claim could need.
@@ -99,16 +106,20 @@ func (n *network) create(random *rand.Rand, mayPrune bool) {
 		machine.Disk.SyncTime = between(random, 100*time.Microsecond, 4*time.Millisecond)
 		n.nodes = append(n.nodes, &node{Node: listed, network: n, machine: machine})
 	}
+	n.beginRoster(n.nodes)
 	// A chain may be far from the others, although well within tuning.lag_limit.
-	distance := oneOf(random, 0, 5*time.Millisecond, 25*time.Millisecond)
+	n.distance = oneOf(random, 0, 5*time.Millisecond, 25*time.Millisecond)
 	for _, link := range linksBetween(n.of(config.ChainRole)[:1], n.nodes) {
-		link.Delay += distance
+		link.Delay += n.distance
 	}
 	n.tell("nodes %v; slots of %d ms; logs of %d MiB; pruning: %t; %s is %v away",
-		n.nodes, slotsMs, tuning.LogMiB, n.prunes, g.Chains[0].Name, distance)
+		n.nodes, slotsMs, tuning.LogMiB, n.prunes, g.Chains[0].Name, n.distance)
 }
 
 func (n *network) of(role config.Role) nodes { return n.nodes.of(role) }
+
+// everyNode also returns the chains and replicas that have left.
+func (n *network) everyNode() nodes { return slices.Concat(n.nodes, n.departed, n.retired) }
 
 // run runs one of the operator's commands, and returns what it printed.
 func (n *network) run(arguments ...string) (string, error) {
@@ -140,8 +151,8 @@ type node struct {
 	failure error
 	// mayFail is set by a fault to which stopping is a right answer, now or later.
 	mayFail bool
-	// hasLostData is set by a fault that takes synced data.
-	hasLostData bool
+	// lostDataAt is when a fault last took synced data, or 0.
+	lostDataAt moment
 	// hasDamagedRecord is set if damage has hit a file of the node's settlement blocks.
 	hasDamagedRecord bool
 	// powerCuts are the times at which the machine has lost power.
@@ -149,6 +160,8 @@ type node struct {
 }
 
 func (n *node) String() string { return n.Name }
+
+func (n *node) hasLostData() bool { return n.lostDataAt > 0 }
 
 func (n *node) dataDir() string { return "/" + n.Name + dataOnDisk }
 
@@ -186,7 +199,8 @@ func (n *node) startWith(configDir, dataDir string) {
 // noteLateDamage counts it as an incident if a node stops for damage that it has found after the network had settled.
 func (n *node) noteLateDamage() {
 	isUnsettled := func(i *incident) bool { return i.settled == never && slices.Contains(i.nodes, n) }
-	if now := n.network.now(); n.hasLostData && !slices.ContainsFunc(n.network.incidents, isUnsettled) {
+	if now := n.network.now(); n.hasLostData() && !slices.ContainsFunc(n.network.incidents, isUnsettled) {
+		n.network.judge.counts["fault: late damage"]++
 		n.network.incidents = append(n.network.incidents, &incident{
 			fault: fault{name: "late damage", harm: lost}, nodes: nodes{n},
 			began: now, healed: now + restartDelay, settled: never,

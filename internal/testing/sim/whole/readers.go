@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -59,10 +60,36 @@ type readers struct {
 	stop   context.CancelFunc
 	visits sync.WaitGroup
 	feeds  []*feedReader
+	// finalAt has the settlement block in which readers saw each chain's block become final, by that block's hash.
+	finalAt    map[common.Hash]uint64
+	oldRecords []oldRecord
+	// failures has the look-ups that got an error, other than for what the network prunes.
+	failures []attempt
+}
+
+// An oldRecord is what readers saw of a predecessor's record.
+type oldRecord struct {
+	ended   moment
+	finalAt map[common.Hash]uint64
+}
+
+// lookUp calls a method that a node serves, directly or through a gateway, and notes if it fails.
+func (r *readers) lookUp(n *node, url string, result any, method string, params ...any) error {
+	asked := r.now()
+	err := call(url, result, method, params...)
+	isOwed := slices.Contains(r.nodes, n) && (n.Role != config.ChainRole || n.chainID() != r.leavingID) &&
+		(n.Role != config.Settlement || slices.Contains(r.rosters[len(r.rosters)-1].nodes, n))
+	isPruned := r.prunes && refusalIn(err).Reason == "pruned"
+	// Damage is found only when it is read, and the read then gets an error (G24). readEverything judges what stays lost.
+	mayMeetDamage := (refusalIn(err).Reason == "unavailable" && r.hasDamagedDisks) || isBeyondRepair(err)
+	if err != nil && isOwed && !isPruned && !mayMeetDamage && !r.wasCutWhileIdle(err) {
+		r.failures = append(r.failures, attempt{period: period{asked, r.now()}, server: n, err: fmt.Errorf("%s%v: %w", method, params, err)})
+	}
+	return err
 }
 
 func newReaders(n *network, p *promises) *readers {
-	return &readers{network: n, promises: p, shown: map[string]uint64{}}
+	return &readers{network: n, promises: p, shown: map[string]uint64{}, finalAt: map[common.Hash]uint64{}}
 }
 
 // readPause is the longest time between two visits to a node.
@@ -95,7 +122,8 @@ func (r *readers) finish() {
 // beginSuccessor forgets what a successor does not keep: the record, and the blocks of chains that have lost data.
 func (r *readers) beginSuccessor() {
 	r.finish()
-	r.height = 0
+	r.oldRecords = append(r.oldRecords, oldRecord{r.now(), r.finalAt})
+	r.height, r.finalAt = 0, map[common.Hash]uint64{}
 	clear(r.promises.byHash)
 	r.judge.forget("settlement block")
 	r.judge.forget("the verdict")
@@ -108,7 +136,7 @@ func (r *readers) beginSuccessor() {
 	r.start()
 }
 
-// visit reads a node's newest block, and something older. Errors are allowed, but wrong answers are not.
+// visit reads a node's newest block, and something older. judgeWaits judges the errors.
 func (r *readers) visit(n *node) {
 	if n.Role == config.ChainRole {
 		before := r.shown[n.ChainName()]
@@ -133,7 +161,7 @@ func (r *readers) visit(n *node) {
 func isMissing[T any](_ T, err error) bool { return err == errNoSuchBlock }
 
 func (r *readers) settlementBlock(n *node, number any) (block *settlementBlock, err error) {
-	if err := call(n.URL(), &block, "keelhaul_getSettlementBlock", number); err != nil {
+	if err := r.lookUp(n, n.URL(), &block, "keelhaul_getSettlementBlock", number); err != nil {
 		return nil, err
 	}
 	if block == nil {
@@ -146,9 +174,10 @@ func (r *readers) settlementBlock(n *node, number any) (block *settlementBlock, 
 	}
 	for _, final := range block.RollupBlocks {
 		r.witnessChainBlock(n, uint64(final.ChainID), final.Number, final.Hash)
+		r.finalAt[final.Hash] = uint64(block.Number)
 	}
 	var verdicts *blockVerdicts
-	if err = call(n.URL(), &verdicts, "keelhaul_getVerdicts", block.Number); verdicts != nil {
+	if err = r.lookUp(n, n.URL(), &verdicts, "keelhaul_getVerdicts", block.Number); verdicts != nil {
 		question := fmt.Sprintf("the digest of settlement block %d", block.Number)
 		r.judge.witness(oneHistory, n.Name, question, verdicts.Digest)
 	}
@@ -168,7 +197,7 @@ func (n *node) chainID() uint64 {
 // chainBlock asks a chain directly, or through a gateway.
 func (r *readers) chainBlock(n *node, number any) (block *chainBlock, err error) {
 	url := anyOf(n.URL(), r.walletURL(n.chainID()))
-	if err := call(url, &block, "eth_getBlockByNumber", number, false); err != nil {
+	if err := r.lookUp(n, url, &block, "eth_getBlockByNumber", number, false); err != nil {
 		return nil, err
 	}
 	if block == nil {
@@ -186,7 +215,7 @@ func (r *readers) chainBlock(n *node, number any) (block *chainBlock, err error)
 func (r *readers) verdict(n *node, p *promise.Promise) (v verdict, err error) {
 	question := fmt.Sprintf("the verdict on promise %d, %s,", p.Sequence, p.Hash())
 	_, wasJudged := r.judge.facts[question]
-	err = call(n.URL(), &v, "keelhaul_getVerdict", hexutil.Uint64(p.Sequence), p.Hash())
+	err = r.lookUp(n, n.URL(), &v, "keelhaul_getVerdict", hexutil.Uint64(p.Sequence), p.Hash())
 	if err == nil && (wasJudged || v.isJudged()) {
 		r.judge.witness(oneHistory, n.Name, question, v)
 	}

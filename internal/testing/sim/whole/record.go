@@ -85,8 +85,7 @@ func (w *world) judgeVerdicts(final *outcome) {
 			finalAt, isFinal := final.finalAt[final.blocks[leg.ChainID][leg.BlockNumber].Hash]
 			isLate := !isFinal || finalAt > p.Deadline
 			if p.isInherited {
-				// The old record is gone, so only judgeProgress can ask whether the block may have been late.
-				isLate = slices.Contains(p.verdict.MissedLegs, hexutil.Uint(i))
+				isLate = w.wasLateInPredecessor(p, i, final)
 			}
 			// A verdict that has paid in full stands as it is, even if a successor undoes another of its legs.
 			stands := p.isInherited && p.verdict.Status == "broken" && w.mayHaveLostBlockOf(p)
@@ -105,6 +104,48 @@ func (w *world) judgeVerdicts(final *outcome) {
 	}
 }
 
+// wasLateInPredecessor reports whether a leg's block became final after its deadline, by what readers saw of the old record.
+func (w *world) wasLateInPredecessor(p *judgedPromise, index int, final *outcome) bool {
+	leg, isSaidToMiss := p.Legs[index], slices.Contains(p.verdict.MissedLegs, hexutil.Uint(index))
+	if !final.holds(leg) {
+		return isSaidToMiss
+	}
+	old := w.readers.oldRecords[slices.IndexFunc(w.readers.oldRecords, func(r oldRecord) bool { return p.held.got <= r.ended })]
+	finalAt, wasSeen := old.finalAt[final.blocks[leg.ChainID][leg.BlockNumber].Hash]
+	if !wasSeen {
+		// Only judgeMisses can ask whether this block may have been late.
+		w.judge.counts["inherited legs whose blocks nobody saw become final"]++
+		return isSaidToMiss
+	}
+	w.judge.counts["inherited legs that are judged by the old record"]++
+	if isSaidToMiss != (finalAt > p.Deadline) {
+		// The verdict may be gone with the end of the record.
+		w.judge.violateUnless(w.mostMembersHaveLostData(), noCopyIsLeft, rightVerdict,
+			"a block of promise %d, with the deadline %d, was final at %d, and the verdict is %+v", p.Sequence, p.Deadline, finalAt, p.verdict)
+	}
+	return isSaidToMiss
+}
+
+// isSumOfUnlistedPenalties reports whether an amount is, to the wei, what a predecessor would have paid for some of an
+// address's requests that got no answer. A successor inherits such payments, and its record does not list their promises.
+func (w *world) isSumOfUnlistedPenalties(amount *big.Int, address common.Address, final *outcome) bool {
+	sums := []uint64{0}
+	for _, r := range w.users.requests {
+		isListed := slices.ContainsFunc(final.promises, func(p *judgedPromise) bool { return p.request == r })
+		if r.beneficiary() != address || !r.hadNoAnswer || r.sent > w.succeededAt || (isListed && !r.isFromWallet) {
+			continue
+		}
+		for _, sum := range sums {
+			if sum += w.users.penaltyOf(r).Uint64(); sum <= amount.Uint64() {
+				sums = append(sums, sum)
+			}
+		}
+		slices.Sort(sums)
+		sums = slices.Compact(sums)
+	}
+	return amount.IsUint64() && slices.Contains(sums, amount.Uint64())
+}
+
 func (w *world) judgeLedger(final *outcome) {
 	oracle := w.of(config.Oracle)[0]
 	escrow := new(big.Int).Add(w.Genesis.Escrow.ToBig(), genesis.Ether(w.depositedEther).ToBig())
@@ -116,15 +157,10 @@ func (w *world) judgeLedger(final *outcome) {
 				owed.Add(owed, p.verdict.Paid.ToInt())
 			}
 		}
-		// A successor also inherits the payments for promises that no user holds, and that its record does not list.
-		most := new(big.Int).Set(owed)
-		for _, r := range w.users.requests {
-			if r.beneficiary() == u.address && r.hadNoAnswer && r.sent <= w.succeededAt {
-				most.Add(most, w.users.penaltyOf(r))
-			}
-		}
 		paid := w.awarded(u.address)
-		if paid.Cmp(owed) < 0 || paid.Cmp(most) > 0 {
+		extra := new(big.Int).Sub(paid, owed)
+		w.judge.counts["accounts with inherited penalties of unanswered requests"] += extra.Sign()
+		if !w.isSumOfUnlistedPenalties(extra, u.address, final) {
 			w.judge.violate(conservation, "%s was paid %v, and its verdicts add up to %v", u.address, paid, owed)
 		}
 		escrow.Sub(escrow, paid)
@@ -213,12 +249,14 @@ func (w *world) readBack(chain *node, block hexutil.Uint64, tx *types.Transactio
 	w.insist(nothingLost, chain, fmt.Sprintf("transaction %s", tx.Hash()), func() error {
 		var raw *hexutil.Bytes
 		err := call(chain.URL(), &raw, "eth_getRawTransactionByHash", tx.Hash())
-		if err == nil && raw == nil && chain.hasLostData {
-			_, err = w.readers.chainBlock(chain, block) // Such a chain knows no hash of a pruned block (G40).
+		if err == nil && raw == nil && chain.hasLostData() {
+			if _, err = w.readers.chainBlock(chain, block); refusalIn(err).Reason == "pruned" || isBeyondRepair(err) {
+				w.judge.expect(prunedHashIsDenied, nothingLost, "%s denies transaction %s, whose block it lacks", chain, tx.Hash())
+			}
 		}
 		if err == nil && (raw == nil || !bytes.Equal(*raw, must(tx.MarshalBinary()))) {
 			w.judge.violate(nothingLost, "%s denies or garbles its final transaction %s", chain, tx.Hash())
 		}
-		return w.unlessPruned(chain, err)
+		return w.unlessGone(chain, promise.BlockNumber(block), err)
 	})
 }

@@ -14,16 +14,24 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/disk/memfs"
 )
 
+// A roster is a set of nodes whose replicas may have been the voters in a period. During a change, two are in force.
+type roster struct {
+	period
+	nodes nodes
+}
+
+func (n *network) beginRoster(all nodes) {
+	n.rosters = append(n.rosters, &roster{period{n.now(), never}, all})
+}
+
+// finishChange ends the roster before the latest.
+func (n *network) finishChange() { n.rosters[len(n.rosters)-2].until = n.now() }
+
 // changeReplicas adds and removes sequencers or members before a script begins, so that the script's faults meet four
-// voters, founders that have left, and snapshots from before the change. The judge counts majorities among the final
-// replicas.
+// voters, founders that have left, and snapshots from before the change.
 func (w *world) changeReplicas() {
 	role := oneOf(w.random, config.Sequencer, config.Settlement)
 	isCalm := w.random.IntN(2) == 0
-	var upheaval *incident
-	if !isCalm { // A fault that hits a minority of the final replicas may hit a majority of the present ones.
-		upheaval = w.inject(fault{"changes of replicas amid faults", impaired, func(*world, *incident) {}}, w.of(role))
-	}
 	for range 1 + w.random.IntN(5) {
 		var faults sync.WaitGroup
 		if !isCalm {
@@ -38,10 +46,6 @@ func (w *world) changeReplicas() {
 			return
 		}
 		w.takeSnapshot()
-	}
-	if !isCalm {
-		upheaval.nodes, upheaval.settled = w.of(role), w.now()
-		w.heal(upheaval)
 	}
 	if w.random.IntN(4) == 0 {
 		w.replaceCertificates()
@@ -116,7 +120,9 @@ func (w *world) addReplica(role config.Role, faults *sync.WaitGroup) {
 	}
 	added.start()
 	w.nodes = append(slices.Clone(w.nodes), added)
+	w.beginRoster(w.nodes)
 	w.orderUntil(faults, "Added "+name, order...)
+	w.finishChange()
 }
 
 // removeReplica prefers the leader.
@@ -126,12 +132,14 @@ func (w *world) removeReplica(role config.Role, faults *sync.WaitGroup) {
 	leaders := w.of(role).where(func(n *node) bool { return n.status().Leader })
 	leaving := oneOf(w.random, slices.Concat(w.of(role), leaders, leaders)...)
 	leaving.mayFail = true // It cannot start again once it has lost its entry.
+	w.beginRoster(w.nodes.without(nodes{leaving}))
 	if w.orderUntil(faults, "Removed "+leaving.Name, command, leaving.Name) {
+		w.finishChange()
 		time.Sleep(between(w.random, time.Millisecond, 3*time.Second))
 		faults.Wait()
 		leaving.hold()
 		leaving.process.Kill()
-		w.nodes = w.nodes.without(nodes{leaving})
+		w.nodes, w.retired = w.nodes.without(nodes{leaving}), append(w.retired, leaving)
 		w.reloadTopology()
 	}
 }

@@ -38,7 +38,7 @@ func (w *world) followRunbook() {
 
 // restartDamaged restarts the nodes that have found damage (G24), and reports whether there were any.
 func (w *world) restartDamaged(suspects nodes) bool {
-	damaged := suspects.where(func(n *node) bool { return n.hasLostData && n.status().DiskDamaged })
+	damaged := suspects.where(func(n *node) bool { return n.hasLostData() && n.status().DiskDamaged })
 	if len(damaged) > 0 {
 		w.heal(w.inject(kill, damaged))
 	}
@@ -99,8 +99,15 @@ func (w *world) recover(wantsSuccessor bool) {
 		arguments = append(arguments, "--successor")
 	}
 	plan, err := w.run(append([]string{"recover", "plan"}, arguments...)...)
-	w.money.lostPayouts = w.money.lostPayouts || strings.Contains(plan, "payouts that")
+	w.money.lostPayouts = w.money.lostPayouts || strings.Contains(plan, "payouts that the undone blocks")
+	w.money.undebitedPayouts = w.money.undebitedPayouts || strings.Contains(plan, "may pay them a second time")
 	_, advice, _ := strings.Cut(plan, "To accept this")
+	if strings.Contains(advice, "--misplace-ether") {
+		w.judge.violateUnless(w.mostMembersHaveLostData(), etherIsMisplaced, conservation, "a plan asks for --misplace-ether")
+	}
+	if strings.Contains(advice, "--lose-chain-blocks") {
+		w.undidBlocksAt = w.now()
+	}
 	for _, flag := range []string{"--successor", "--lose-chain-blocks", "--misplace-ether"} {
 		if strings.Contains(advice, flag) {
 			arguments = append(arguments, flag)

@@ -52,7 +52,11 @@ func (w *world) play() {
 			return
 		}
 	}
-	w.playWithRollups()
+	if w.isPinned {
+		w.script.play(w)
+	} else {
+		w.playWithRollups()
+	}
 	if !w.settle() {
 		return
 	}
@@ -69,11 +73,16 @@ func (w *world) play() {
 	w.judgeLedger(final)
 	w.judgeStatements(final)
 	if final.lacksBlocks() {
+		// A successor's record has no block of a chain that had left before.
+		if _, isExplained := w.judge.expected[noCopyIsLeft]; !isExplained && (w.succeededAt == 0 || len(w.departed) == 0) {
+			w.judge.violate(nothingLost, "a promised block is neither in the record nor at its chain")
+		}
 		w.judge.counts["stories that are judged only in part, because no disk has some block"]++
 		return
 	}
 	w.judgeRecord(final)
-	w.judgeProgress(final)
+	w.judgeWaits(final)
+	w.judgeMisses(final)
 	w.tellOutcome(final)
 }
 

@@ -24,7 +24,7 @@ func (n *node) twins() nodes {
 }
 
 func (n *node) chainHasLostData() bool {
-	return slices.ContainsFunc(n.twins(), func(twin *node) bool { return twin.hasLostData })
+	return slices.ContainsFunc(n.twins(), (*node).hasLostData)
 }
 
 // isVictim reports whether the incidents excuse a node from its duties. A chain with a standby is excused only if both

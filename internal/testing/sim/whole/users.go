@@ -144,16 +144,32 @@ type heldReceipt struct {
 	got moment
 }
 
-// A wait is the time in which a request had no decision.
+// A wait lasts until a user has a promise, however often the nonce has to change.
 type wait struct {
+	// request is the latest one.
 	request     *request
 	from, until moment
-	// hadWrongNonce is set if the wait ended with that refusal.
-	hadWrongNonce bool
+	// attempts has those that failed.
+	attempts []attempt
 	// needed holds the chains that the user wanted, and the gateways that the user asked.
 	needed nodes
-	// obstacle is the last other error.
+	// obstacle is the last error that was one.
 	obstacle error
+}
+
+// An attempt is a call that has failed.
+type attempt struct {
+	period
+	server *node
+	err    error
+	// isObstacle is set unless the caller's own nonce or connection was out of date.
+	isObstacle bool
+	// isFromWallet is set if the call was eth_sendRawTransaction.
+	isFromWallet bool
+}
+
+func (a attempt) String() string {
+	return fmt.Sprintf("%q from %.3f to %.3f", refusalIn(a.err).Reason, a.from.Seconds(), a.until.Seconds())
 }
 
 func newUsers(n *network, random *rand.Rand) *users {
@@ -209,21 +225,21 @@ func (u *users) awaitService(limit time.Duration) error {
 }
 
 // obtain asks until it has a promise with a leg on each of the given chains. It repeats a request whose outcome is
-// unknown. If it learns of another nonce, it makes a new request, with a wait of its own.
-func (u *users) obtain(sender *user, legs nodes, givesUp func() bool) (waits []wait, err error) {
+// unknown. If it learns of another nonce, it makes a new request.
+func (u *users) obtain(sender *user, legs nodes, givesUp func() bool) (wait, error) {
+	waited := wait{from: u.now(), needed: slices.Clone(legs)}
 	for {
 		r := u.compose(sender, legs, anyAmount())
-		waited := wait{request: r, from: u.now(), needed: slices.Clone(legs)}
-		err = u.insistOn(&waited, givesUp)
-		waits = append(waits, waited)
+		waited.request = r
+		err := u.insistOn(&waited, givesUp)
 		refused := refusalIn(err)
 		switch {
 		case err == nil:
 			sender.pass(r)
 			sender.last = r
-			return waits, nil
+			return waited, nil
 		case givesUp():
-			return waits, err
+			return waited, err
 		}
 		u.noteNonce(sender, uint64(refused.ChainID), uint64(refused.ExpectedNonce))
 		sender.nonces[uint64(refused.ChainID)] = uint64(refused.ExpectedNonce)
@@ -236,20 +252,30 @@ func (u *users) insistOn(waited *wait, givesUp func() bool) error {
 	for {
 		gateway := u.anyGateway()
 		waited.needed = append(waited.needed.without(nodes{gateway}), gateway)
-		err := u.send(waited.request, gateway)
-		waited.until = u.now()
-		waited.hadWrongNonce = isNonceRefusal(refusalIn(err).Reason)
-		if err == nil || waited.hadWrongNonce {
-			return err
+		r, asked := waited.request, u.now()
+		err := u.send(r, gateway)
+		if waited.until = u.now(); err == nil {
+			return nil
 		}
-		if !u.wasCutWhileIdle(err) {
+		reason := refusalIn(err).Reason
+		failed := attempt{
+			period: period{asked, u.now()}, server: gateway, err: err,
+			isObstacle:   !isNonceRefusal(reason) && !u.wasCutWhileIdle(err),
+			isFromWallet: r.isFromWallet && asked == r.sent,
+		}
+		if waited.attempts = append(waited.attempts, failed); failed.isObstacle {
 			waited.obstacle = err
 		}
-		if givesUp() {
+		if isNonceRefusal(reason) || givesUp() {
 			return err
 		}
-		time.Sleep(retryPause + min(waited.until-waited.from, 3*time.Second)/10)
+		time.Sleep(pauseAfter(waited.until - r.sent))
 	}
+}
+
+// pauseAfter returns how long a user who has waited for some time pauses before asking again.
+func pauseAfter(waited time.Duration) time.Duration {
+	return retryPause + min(waited, 3*time.Second)/10
 }
 
 // compose signs transfers to other users.

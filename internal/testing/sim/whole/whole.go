@@ -15,7 +15,8 @@
 //     replicas.go adds and removes sequencers and settlement members.
 //   - users.go, habits.go and sockets.go send requests. readers.go, streams.go and final.go read what is final.
 //   - money.go moves ether between the ledger and the chains, and moneyjudge.go checks that none is made or lost.
-//   - promises.go and record.go judge the answers, and progress.go judges waits and broken promises.
+//   - promises.go and record.go judge the answers, waits.go the waits, and progress.go the broken promises.
+//   - losses.go says which blocks may be gone for good, and known.go lists the bugs that seeds are expected to show.
 package whole
 
 import (
@@ -41,6 +42,8 @@ type Command func(ctx context.Context, arguments []string) error
 // A result is the last line of a seed's story, in JSON.
 type result struct {
 	Violations []violation
+	// Expected has a violation for each known bug that has shown.
+	Expected map[knownBug]violation
 	// Counts says how often each kind of thing happened.
 	Counts map[string]int
 	Trace  uint64
@@ -49,7 +52,8 @@ type result struct {
 // collectionInterval is the simulated time between two collections of garbage.
 const collectionInterval = 20 * time.Second
 
-// Main plays the seed in the program's argument, tells its story on standard error, and ends the program.
+// Main plays the seed in the program's argument, tells its story on standard error, and ends the program. A second
+// argument names a bug whose pinned script is to be played.
 func Main(runtime kernel.Runtime, keelhaul Command) {
 	seed := must(strconv.ParseUint(os.Args[1], 10, 64))
 	check(os.Setenv("HOME", "/home"))
@@ -60,6 +64,9 @@ func Main(runtime kernel.Runtime, keelhaul Command) {
 		w := newWorld(k, keelhaul, seed)
 		w.standbys = standbysOf(seed)
 		w.shareMiBPerSecond = shareMiBPerSecondOf(seed)
+		if len(os.Args) > 2 {
+			w.pin(knownBug(must(strconv.Atoi(os.Args[2]))))
+		}
 		go func() {
 			for range time.Tick(collectionInterval) {
 				k.CollectGarbage()
@@ -70,7 +77,10 @@ func Main(runtime kernel.Runtime, keelhaul Command) {
 			return nil
 		}).Wait()
 		w.judge.counts["simulated seconds"] = int(w.story.now().Seconds())
-		println(string(must(json.Marshal(result{w.judge.violations, w.judge.counts, k.Trace}))))
+		if w.judge.endedBy != 0 {
+			w.judge.violations = nil
+		}
+		println(string(must(json.Marshal(result{w.judge.violations, w.judge.expected, w.judge.counts, k.Trace}))))
 		os.Exit(0)
 	})
 }
@@ -84,8 +94,10 @@ type world struct {
 	script script
 	// changesReplicas is set if replicas come and go before the script begins.
 	changesReplicas bool
-	users           *users
-	readers         *readers
+	// isPinned is set if the story has no faults but those of its script.
+	isPinned bool
+	users    *users
+	readers  *readers
 	// focus holds the nodes at which a storm aims, or nil for all.
 	focus     nodes
 	snapshots []snapshot
@@ -94,6 +106,8 @@ type world struct {
 	// depositedEther is what the operator has added to the escrow.
 	depositedEther uint64
 	money          money
+	// undidBlocksAt is when a recovery last asked for --lose-chain-blocks.
+	undidBlocksAt moment
 }
 
 func newWorld(k *kernel.Kernel, keelhaul Command, seed uint64) *world {

@@ -27,6 +27,7 @@ var (
 	seedCount = flag.Uint64("seeds", 0, "how many seeds to play, instead of a number that suits the machine")
 	step      = flag.Uint64("step", 1, "the distance between seeds; the number of scripts plays only one script")
 	fresh     = flag.Bool("fresh", false, "start at a random seed")
+	keepDir   = flag.String("keep", "", "a directory for the stories of the seeds that fail, as expected or not")
 	coverDir  = flag.String("coverdir", "", "a directory for the nodes' coverage, to be read with go tool covdata")
 )
 
@@ -58,10 +59,10 @@ func dependOnSources() {
 const spinLimit = 5 * time.Minute
 
 // playSeed returns a seed's story and its result. A panic, in a node or anywhere else, counts as a violation.
-func playSeed(program string, seed uint64) (story []byte, r result) {
+func playSeed(program string, seed uint64, pinnedBug ...string) (story []byte, r result) {
 	ctx, cancel := context.WithTimeout(context.Background(), spinLimit)
 	defer cancel()
-	command := exec.CommandContext(ctx, program, fmt.Sprint(seed))
+	command := exec.CommandContext(ctx, program, append([]string{fmt.Sprint(seed)}, pinnedBug...)...)
 	command.Env = []string{"GOMAXPROCS=1", "GOGC=off", "TZ=UTC", "GOCOVERDIR=" + *coverDir}
 	story, err := command.CombinedOutput()
 	story = bytes.TrimSpace(story)
@@ -111,9 +112,14 @@ func TestSeeds(t *testing.T) {
 		if count == 1 {
 			fmt.Printf("%s\n", story)
 		}
-		if len(r.Violations) > 0 && r.Violations[0].Rule == lostOnEveryMember {
-			t.Logf("seed %d shows %s", seed, lostOnEveryMember)
-		} else if len(r.Violations) > 0 {
+		if *keepDir != "" && len(r.Violations)+len(r.Expected) > 0 {
+			check(os.WriteFile(filepath.Join(*keepDir, fmt.Sprint(seed, ".txt")), story, 0o644))
+		}
+		for _, bug := range slices.Sorted(maps.Keys(r.Expected)) {
+			t.Logf("expected failure, bug %d, in seed %d: %s", bug, seed, r.Expected[bug].Text)
+			totals[fmt.Sprint("seeds that show bug ", bug)]++
+		}
+		if len(r.Violations) > 0 {
 			t.Errorf("seed %d breaks %q: %s", seed, r.Violations[0].Rule, r.Violations[0].Text)
 		}
 		for name, n := range r.Counts {

@@ -1,0 +1,19 @@
+package raftlog
+
+import (
+	"testing"
+	"time"
+)
+
+// The simulation cannot play these boundaries, because its disks add to every round trip.
+func TestALeaderIsOutbidExactlyBeyondTheTolerableDelayAndTwiceAnothers(t *testing.T) {
+	r := &Replica{Config: Config{TolerableDelay: time.Second}}
+	for _, c := range []struct{ leader, challenger time.Duration }{{time.Second, 0}, {2 * time.Second, time.Second}} {
+		challenger := offer{isFit: true, gateways: 1, delay: c.challenger}
+		for beyond, want := range map[time.Duration]bool{0: false, time.Microsecond: true} {
+			if got := r.outbids(challenger, offer{isFit: true, gateways: 1, delay: c.leader + beyond}); got != want {
+				t.Errorf("a delay of %v outbids one of %v: %t", c.challenger, c.leader+beyond, got)
+			}
+		}
+	}
+}

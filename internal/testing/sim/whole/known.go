@@ -1,0 +1,60 @@
+package whole
+
+import (
+	"fmt"
+	"slices"
+)
+
+// A knownBug is the number of a file in journal/bugs that is not fixed. A violation that fits its description is an
+// expected failure: the tests print and count it, and pass. The judges have no other way to pass a violation.
+type knownBug int
+
+const (
+	walletIsNotTold    knownBug = 13
+	prunedHashIsDenied knownBug = 143
+	etherIsMisplaced   knownBug = 1597
+	noCopyIsLeft       knownBug = 1599
+	senderInDoubt      knownBug = 1600
+	slowNonceCheck     knownBug = 1601
+	slowAfterSettling  knownBug = 1602
+)
+
+// expect notes a violation that a known bug explains. The story goes on, and is judged to its end.
+func (j *judge) expect(bug knownBug, r rule, format string, arguments ...any) {
+	text := fmt.Sprintf(format, arguments...)
+	j.counts[fmt.Sprint("expected failures by bug ", bug)]++
+	if _, hasShown := j.expected[bug]; !hasShown {
+		j.tell("EXPECTED FAILURE, bug %d, of %q: %s", bug, r, text)
+		j.expected[bug] = violation{r, text}
+	}
+}
+
+// violateUnless notes a violation, which is an expected failure if it fits a known bug.
+func (j *judge) violateUnless(fits bool, bug knownBug, r rule, format string, arguments ...any) {
+	if fits {
+		j.expect(bug, r, format, arguments...)
+	} else {
+		j.violate(r, format, arguments...)
+	}
+}
+
+// explain runs a check that makes no allowance. If that fails, it blames the bugs without whose allowances the check
+// cannot pass, or notes a violation if all of them together are not enough.
+func (j *judge) explain(r rule, suspects []knownBug, check func(allowed []knownBug) error) {
+	failure := check(nil)
+	if failure == nil {
+		return
+	}
+	if err := check(suspects); err != nil {
+		j.violate(r, "%v", err)
+		return
+	}
+	for _, bug := range suspects {
+		others := slices.DeleteFunc(slices.Clone(suspects), func(other knownBug) bool { return other == bug })
+		if check(others) == nil {
+			suspects = others
+		} else {
+			j.expect(bug, r, "%v", failure)
+		}
+	}
+}

@@ -1,0 +1,65 @@
+package whole
+
+import (
+	"slices"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/disk/memfs"
+)
+
+// pinned has a script for each open bug that seeds may show. Its faults are fixed, so no change of code reshuffles them.
+var pinned = map[knownBug]script{
+	etherIsMisplaced:  {"the record forgets a penalty that was paid out", (*world).forgetAPenalty, false},
+	senderInDoubt:     {"a chain's disk stalls across a seal", (*world).stallAChainAcrossASeal, true},
+	slowNonceCheck:    {"a wallet has a stale nonce on a distant chain", (*world).payWithStaleNonces, true},
+	slowAfterSettling: {"all clocks go back", (*world).setClocksBack, true},
+}
+
+// pin replaces a seed's script. The seed still draws the network's shape and the requests.
+func (w *world) pin(bug knownBug) {
+	w.script, w.changesReplicas, w.standbys, w.isPinned = pinned[bug], false, 0, true
+}
+
+func (w *world) forgetAPenalty() {
+	w.nodes.each(func(n *node) { n.mayFail = true })
+	time.Sleep(10 * time.Second) // The payee pays out.
+	beforeTheClaim := replacement("rollback", func(n *node) *memfs.FS { return w.snapshots[0][n.machine.Disk].Restart() })
+	i := w.inject(beforeTheClaim, slices.Concat(w.of(config.Settlement), w.of(config.Oracle)))
+	w.recover(true)
+	if w.heal(i); w.settle() {
+		w.upgradeSuccessor()
+	}
+}
+
+func (w *world) stallAChainAcrossASeal() {
+	w.playThenHurry(diskStall, w.of(config.ChainRole)[:1], w.openFor()+time.Second)
+}
+
+func (w *world) payWithStaleNonces() {
+	const distance = 40 * time.Millisecond
+	chain, sender := w.of(config.ChainRole)[:1], w.users.all[0]
+	for _, link := range linksBetween(chain, w.nodes) {
+		link.Delay += distance - w.distance
+	}
+	w.distance = distance
+	for range 15 {
+		sender.nonces[chain[0].chainID()]--
+		w.users.pay(sender, chain)
+	}
+}
+
+func (w *world) setClocksBack() {
+	ahead := fault{"wrong clock", misled, func(_ *world, i *incident) { i.setClocks(5 * time.Second) }}
+	w.playThenHurry(ahead, w.nodes, 12*time.Second)
+}
+
+// playThenHurry plays one fault, and makes all users ask as soon as the network has settled.
+func (w *world) playThenHurry(f fault, victims nodes, length time.Duration) {
+	i := w.inject(f, victims)
+	time.Sleep(length)
+	if w.heal(i); w.settle() {
+		w.users.hurry()
+		time.Sleep(failoverGap)
+	}
+}

@@ -1,0 +1,43 @@
+package whole
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
+)
+
+// playPinned plays a bug's script on one network after another, until the bug shows. Nothing else may go wrong.
+func playPinned(t *testing.T, bug knownBug) func() error {
+	t.Parallel()
+	dependOnSources()
+	return func() error {
+		for seed := range uint64(60) {
+			_, r := playSeed(program, seed, fmt.Sprint(bug))
+			if len(r.Violations) > 0 {
+				t.Fatalf("seed %d breaks %q: %s", seed, r.Violations[0].Rule, r.Violations[0].Text)
+			}
+			if shown, hasShown := r.Expected[bug]; hasShown {
+				return errors.New(shown.Text)
+			}
+		}
+		return nil
+	}
+}
+
+func TestASuccessorPutsAllEtherWhereItBelongs(t *testing.T) {
+	knownbug.Expect(t, 1597, playPinned(t, etherIsMisplaced))
+}
+
+func TestASenderWhoseLegsAllLandIsServedAsSoonAsOthers(t *testing.T) {
+	knownbug.Expect(t, 1600, playPinned(t, senderInDoubt))
+}
+
+func TestANetworkThatHasSettledServesWithinHalfASecond(t *testing.T) {
+	knownbug.Expect(t, 1602, playPinned(t, slowAfterSettling))
+}
+
+func TestAWalletWithAStaleNonceIsServedWithinHalfASecond(t *testing.T) {
+	knownbug.Expect(t, 1601, playPinned(t, slowNonceCheck))
+}

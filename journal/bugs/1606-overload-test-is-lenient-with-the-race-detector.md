@@ -1,0 +1,9 @@
+# 1606. With the race detector, the test of overload passes though the queue never refuses
+
+- **State:** open
+- **Found by:** an independent review of the tests
+- **How it showed:** `TestInOverloadTheFloodIsRefusedAndOthersAreServed` then counts a refusal by any stage. After
+  failures, its blocks and its flood were changed too.
+- **Cause:** Under the detector, parsing can be so slow that no queue forms.
+- **Fix:** None. A second run, without the detector, demands the queue's refusal.
+- **Known issue:** No test on real processes shows the gateway's queue refusing a flood under the race detector.
