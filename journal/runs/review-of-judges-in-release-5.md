@@ -1,0 +1,23 @@
+# Review of the judges and fault tests that release 5 changed
+
+An independent check read each change to `internal/testing` and `e2e` since release 4. It did not run the changed tests.
+Changes that only add a check are left out.
+
+| Change | Is it as strict as before? |
+| --- | --- |
+| 61e3a22e: networks may begin on release 4, and the upgrade starts from it | Yes. The older releases are still drawn. |
+| ce594e79, 63ababe6: a surety repays no hidden or lost promise | Yes. The rule is new, and the bounds are as exact. |
+| 2796933d: the record is read before the chains | Yes. Every block is still asked of its chain. |
+| 12c14040: `--no-bind` | Yes. The test sends the same twelve transactions. |
+| b27b0bbd: a hijacked request may hear that its nonce is taken | **Looser**, and rightly. Another request must have had that nonce, and a receipt still fails. |
+| 2c21e4aa: a successor may say `pruned` | **Looser**, and rightly. It applies to requests with limits that were sent before the recovery had settled. |
+| 2c21e4aa: the checker passed any `nonce_too_low` | **No.** It now also demands that a leg is below the nonce that the refusal names. |
+| 9b410d50: a duplicate across an override may get `nonce_too_low` | **Looser.** It is bound to the override's time, but nothing checks that the leg had landed. |
+| 3d680695: `wasSplit` and `diedInStall` are gone, and a death or pause excuses less | Stricter. |
+| 3d680695: the failover on slow disks has the shipped cut-off | Yes. Legs may leave after the block is due, but no Ping may close it before them. |
+| 3d680695: a lag breaks nothing in `smoke.json` and `combined` | Stricter on misses. But **no schedule times a payment any more**, and the smoke test's audit no longer sees one. |
+| 3d680695, c2a4426f: tests break promises by longer faults, or with a shorter grace period | Yes. Their assertions on verdicts and payments are kept. |
+| 3d680695: a seal may wait for the grace period | It follows the new rule. |
+| 3d680695: the transcripts have twice the grace period | **Looser.** The case that this avoids is an expected failure of bug 1740. |
+| 3d680695: a failover on a slow disk gets two more writes for each false frame | **No.** The bound was widened, and counts the false frames of the whole story. Without any, it is as before. |
+| 3d680695: the pause of all sequencers lasts 3.5 s and not 4 s | Stricter, since it was an expected failure. The longer pause is no longer played there. |
