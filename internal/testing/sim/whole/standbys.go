@@ -31,10 +31,19 @@ func (n *node) chainHasLostData() bool {
 // nodes were hit, or one's clock (G26, G29).
 func (n *node) isVictim(incidents []*incident) bool {
 	hit := n.twins().where(func(twin *node) bool {
-		return slices.ContainsFunc(incidents, func(i *incident) bool { return slices.Contains(i.nodes, twin) })
+		return slices.ContainsFunc(incidents, twin.wasHitBy)
 	})
-	isMisled := slices.ContainsFunc(incidents, func(i *incident) bool { return i.harm == misled && len(hit.without(i.nodes)) < len(hit) })
+	isMisled := slices.ContainsFunc(incidents, func(i *incident) bool {
+		return i.harm == misled && slices.ContainsFunc(hit, func(twin *node) bool { return twin.wasHitBy(i) })
+	})
 	return !n.IsStandby() && (len(hit) == len(n.twins()) || isMisled)
+}
+
+// wasHitBy reports whether an incident hit the node, or the standby that it has replaced.
+func (n *node) wasHitBy(i *incident) bool {
+	return slices.ContainsFunc(i.nodes, func(hit *node) bool {
+		return hit == n || (n.IsStandby() && hit.IsStandby() && hit.ChainName() == n.ChainName())
+	})
 }
 
 // longestHold returns for how long a node holds back a block that it does not know to be complete.
