@@ -23,6 +23,7 @@ type adminCmd struct {
 	Pause    pauseCmd    `cmd:"" help:"Make no new promises on a chain. Promises that were already made are still delivered."`
 	Resume   pauseCmd    `cmd:"" help:"Make promises on a paused chain again."`
 	Replace  replaceCmd  `cmd:"" help:"Move a node to another machine."`
+	Waive    waiveCmd    `cmd:"" help:"Let restarted members and sequencers go on without nodes that cannot be started."`
 	Override overrideCmd `cmd:"" help:"Start the sequencers on a new log, because promises may be lost."`
 
 	FinishUpgrade finishUpgradeCmd `cmd:"" help:"Start the rules of the release that all nodes run. No node can go back afterwards."`

@@ -129,6 +129,9 @@ func (e *electorate) receive(from string, message any) {
 	switch p := e.peers[i]; message := message.(type) {
 	case *protocol.Raft:
 		if message.Incarnation != p.incarnation {
+			if p.incarnation != 0 {
+				e.witnesses.forget()
+			}
 			*p = peerDisk{name: from, incarnation: message.Incarnation}
 			e.log.SetLogInDoubt(true)
 		}
@@ -140,7 +143,7 @@ func (e *electorate) receive(from string, message any) {
 }
 
 func (e *electorate) hearWitness(name string, height uint64, attestation *protocol.Attestation) {
-	if e.witnesses.hear(name, height, attestation) {
+	if e.witnesses.hear(name, height, attestation) && e.log.Leader() == "" {
 		e.reportedAt = time.Time{} // An election may be waiting for just this node.
 	}
 }
@@ -157,7 +160,10 @@ func (e *electorate) flush(now time.Time) {
 	e.followList()
 	own := e.own.report(e.log)
 	e.witnesses.weighChains(own.Reach)
-	own.Witnessed = e.witnesses.furthest
+	if e.log.Leader() != "" && !e.log.TooFewTrusted() {
+		e.witnesses.forget()
+	}
+	own.Witnessed, own.Cleared = e.witnesses.furthest, slices.Clone(e.witnesses.cleared)
 	reports := map[string]*protocol.DiskReport{e.name: own}
 	for _, p := range e.peers {
 		e.compare(p)
@@ -175,7 +181,7 @@ func (e *electorate) flush(now time.Time) {
 	for _, report := range reports {
 		isNewNetwork = isNewNetwork && report.IsEmpty && report.Witnessed.Height == 0
 	}
-	isFounded := isNewNetwork && e.witnesses.check(now, 0) == nil
+	isFounded := isNewNetwork && e.witnesses.check(now, reports, 0) == nil
 	if isFounded || e.log.CaughtUp() {
 		e.own.noteComplete()
 	}
@@ -190,7 +196,7 @@ func (e *electorate) flush(now time.Time) {
 
 // check returns why a member whose log reaches the given block may not win a unanimous election, or nil.
 func (e *electorate) check(now time.Time, reports map[string]*protocol.DiskReport, reach uint64) error {
-	byDisks, byWitnesses := checkElection(reports, e.log.Voters(), reach), e.witnesses.check(now, reach)
+	byDisks, byWitnesses := checkElection(reports, e.log.Voters(), reach), e.witnesses.check(now, reports, reach)
 	if reach == 0 { // Only the witnesses can tell whether empty disks are a loss, or a new network.
 		return cmp.Or(byWitnesses, byDisks)
 	}

@@ -80,12 +80,12 @@ func Run(ctx context.Context, n *node.Node) error {
 	}
 	member := NewMember(n.Net, n.Name, machine, log, n.Transport)
 	member.attestor = &attestor{network: n.Net.Genesis.Hash(), identity: identity}
-	witnesses := newWitnesses(&n.Net.Topology, member.attestor.isGenuine, time.Now())
+	witnesses := newWitnesses(&n.Net.Topology, n.Net.Current, member.attestor.isGenuine)
 	electorate := newElectorate(n.Name, own, witnesses, log, store, n.Transport)
 	hearOracles(n, electorate)
 	n.FollowTopology(func(t *config.Topology) {
 		member.sequencers = t.NamesAfter(config.Sequencer, member.sequencers)
-		witnesses.sequencers = member.sequencers
+		witnesses.topology = t
 	})
 	raftlog.OfferList(n, func() (*raftlog.Replica, genesis.Release) { return log, writer.SettlementStatus().Release })
 	queries := query.ForMember(n.Net.Genesis, store)

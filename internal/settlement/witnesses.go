@@ -1,76 +1,85 @@
 package settlement
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 )
 
 // Members whose disks and anchors have all gone back, or are all new, cannot tell. The sequencers, chains and oracles can,
-// and say how far they have seen the record. So a unanimous election waits for every one of them that runs. Sequencers
-// and oracles are the operator's, and are believed. A chain is somebody else's, and must show a protocol.Attestation.
+// and say how far they have seen the record. Any one of them may be the last that knows. So a unanimous election waits
+// for each, however long, unless the operator waives it. Sequencers and oracles are the operator's, and are believed. A
+// chain is somebody else's, and must show a protocol.Attestation.
+//
+// A new network need not start all its nodes at once. While nobody knows of any block, most sequencers and half of the
+// chains will do.
 
-const (
-	// sequencerWait is how long the members wait for the sequencers before the chains alone will do. An operator must
-	// not stop its penalties by staying away.
-	sequencerWait = 15 * time.Second
-	// stragglerWait is how much longer they wait for all other witnesses. A running node takes up to 2 s to give up its
-	// link to a machine that has lost power, and to dial again.
-	stragglerWait = 3 * time.Second
-)
+// foundingWait is how long a new network then waits for its other nodes. A running node takes up to 2 s to give up its
+// link to a machine that has lost power, and to dial again.
+const foundingWait = 3 * time.Second
 
-var errAwaitsWitnesses = errors.New("most members have restarted, and must learn from other nodes how far the record " +
-	"went; start most of the sequencers, or half of the chains")
+// An errSilent names the witnesses for which an election waits.
+type errSilent []string
+
+func (e errSilent) Error() string {
+	return fmt.Sprintf("most members have restarted, and must learn from other nodes how far the record went; start %s, "+
+		"or if no member's disk was rolled back, run keelhaul admin waive %s", strings.Join(e, ", "), strings.Join(e, " "))
+}
 
 func errBehind(known protocol.Witnessed, reach uint64) error {
 	return fmt.Errorf("the best log ends with block %d, but later ones are known to %s, so disks were rolled back "+
 		"or have lost data; %s", reach, known.By, recoverAdvice)
 }
 
-// witnesses is what the other roles have told a member since it started.
+// witnesses is what the other roles have told a member.
 type witnesses struct {
-	sequencers, chains, oracles []string
-	isGenuine                   func(*protocol.Attestation) bool
+	topology  *config.Topology        // the newest
+	rules     func() *genesis.Genesis // with the record's list of chains
+	isGenuine func(*protocol.Attestation) bool
 
-	since       time.Time
-	enoughSince time.Time         // when the witnesses that an election needs had been heard, or zero
-	seen        map[string]uint64 // by name, the highest block that a node has reported
-	// unchecked holds, by chain, its newest attestation. It is checked only if it would stop an election.
+	// cleared has the nodes that were heard or waived since the last call of forget.
+	cleared       []string
+	mayFoundSince time.Time // when enough nodes for a new network had been heard, or zero
+	// unchecked holds, by node of a chain, its newest attestation. It is checked only if it would stop an election.
 	unchecked map[string]*protocol.Attestation
 	furthest  protocol.Witnessed // the highest block that is believed
 }
 
-func newWitnesses(topology *config.Topology, isGenuine func(*protocol.Attestation) bool, now time.Time) *witnesses {
-	return &witnesses{
-		sequencers: topology.Names(config.Sequencer),
-		chains:     topology.Names(config.ChainRole),
-		oracles:    topology.Names(config.Oracle),
-		isGenuine:  isGenuine,
-		since:      now,
-		seen:       map[string]uint64{},
-		unchecked:  map[string]*protocol.Attestation{},
-	}
+func newWitnesses(topology *config.Topology, rules func() *genesis.Genesis, isGenuine func(*protocol.Attestation) bool) *witnesses {
+	return &witnesses{topology: topology, rules: rules, isGenuine: isGenuine, unchecked: map[string]*protocol.Attestation{}}
 }
 
 // hear notes a node's report, and returns whether it is that node's first. The attestation may be nil.
 func (w *witnesses) hear(name string, height uint64, attestation *protocol.Attestation) (isFirst bool) {
-	before, hasSpoken := w.seen[name]
-	w.seen[name] = max(before, height)
-	if slices.Contains(w.sequencers, name) || slices.Contains(w.oracles, name) {
+	if n, _ := w.topology.Node(name); n.Role == config.Sequencer || n.Role == config.Oracle {
 		w.believe(protocol.Witnessed{Height: height, By: name})
 	} else if attestation != nil {
 		w.unchecked[name] = attestation
 	}
-	return !hasSpoken
+	return w.clear(name)
 }
+
+// clear ends the wait for a node, and reports whether there was one.
+func (w *witnesses) clear(name string) bool {
+	isNew := !slices.Contains(w.cleared, name)
+	if isNew {
+		w.cleared = append(w.cleared, name)
+	}
+	return isNew
+}
+
+// forget makes the next election hear every node anew, since the record may have gone on. It ends the waivers too.
+func (w *witnesses) forget() { w.cleared, w.mayFoundSince = nil, time.Time{} }
 
 func (w *witnesses) believe(block protocol.Witnessed) {
 	if block.Height > w.furthest.Height {
@@ -78,16 +87,8 @@ func (w *witnesses) believe(block protocol.Witnessed) {
 	}
 }
 
-// weighChains decides which of the chains' reports of blocks after reach are believed. A chain of release 1 has no
-// attestation, so a bare report counts too, if most of several chains agree.
+// weighChains believes the chains that can prove a block after reach.
 func (w *witnesses) weighChains(reach uint64) {
-	var heights []uint64
-	for _, name := range w.chains {
-		heights = append(heights, w.seen[name])
-	}
-	if slices.Sort(heights); len(heights) > 2 {
-		w.believe(protocol.Witnessed{Height: heights[(len(heights)-1)/2], By: "most chains"})
-	}
 	for name, attestation := range w.unchecked {
 		if attestation.Height <= max(reach, w.furthest.Height) {
 			continue
@@ -99,48 +100,63 @@ func (w *witnesses) weighChains(reach uint64) {
 	}
 }
 
+// chains returns the record's running chains, and those of the topology whose addition the record may have lost.
+func (w *witnesses) chains() (names []string) {
+	g := w.rules()
+	for _, c := range g.Running {
+		names = append(names, c.Name)
+	}
+	isRecorded := func(name string) bool { return g.ChainByName(name) >= 0 }
+	return append(names, slices.DeleteFunc(w.topology.ChainNames(), isRecorded)...)
+}
+
+// silent returns the witnesses that neither this member nor, by their reports, the others have cleared.
+func (w *witnesses) silent(reports map[string]*protocol.DiskReport) []string {
+	names := slices.Concat(w.topology.Names(config.Sequencer), w.topology.Names(config.Oracle))
+	for _, chain := range w.chains() {
+		names = append(names, w.topology.NodesOfChain(chain)...)
+	}
+	cleared := slices.Clone(w.cleared)
+	for _, report := range reports {
+		cleared = append(cleared, report.Cleared...)
+	}
+	return slices.DeleteFunc(names, func(name string) bool {
+		_, hasNode := w.topology.Node(name) // add-chain tells the record first, and may have been interrupted.
+		return !hasNode || slices.Contains(cleared, name)
+	})
+}
+
 // check returns why a log that ends with the given block may not win a unanimous election, or nil.
-func (w *witnesses) check(now time.Time, reach uint64) error {
+func (w *witnesses) check(now time.Time, reports map[string]*protocol.DiskReport, reach uint64) error {
 	if w.weighChains(reach); w.furthest.Height > reach {
 		return errBehind(w.furthest, reach)
 	}
-	if !w.hasEnough(now) {
-		return errAwaitsWitnesses
-	}
-	if w.enoughSince.IsZero() {
-		w.enoughSince = now
-	}
-	all := slices.Concat(w.sequencers, w.chains, w.oracles)
-	if w.heard(all) < len(all) && now.Sub(w.enoughSince) < stragglerWait {
-		return errAwaitsWitnesses
+	if silent := w.silent(reports); len(silent) > 0 && (reach > 0 || !w.mayFound(now, silent)) {
+		return errSilent(silent)
 	}
 	return nil
 }
 
-// hasEnough reports whether the witnesses have been heard without which there is no election.
-func (w *witnesses) hasEnough(now time.Time) bool {
-	hasSequencers := 2*w.heard(w.sequencers) > len(w.sequencers)
-	hasChains := 2*w.heard(w.chains) >= len(w.chains)
-	knowsABlock := func(name string) bool { return w.seen[name] > 0 } // On an empty disk it would not.
-	if hasSequencers && slices.ContainsFunc(w.sequencers, knowsABlock) {
-		return true
+// mayFound reports whether a new network may begin without the silent nodes. Each chain has one voice.
+func (w *witnesses) mayFound(now time.Time, silent []string) bool {
+	isHeard := func(name string) bool { return !slices.Contains(silent, name) }
+	hasHeardNode := func(chain string) bool { return slices.ContainsFunc(w.topology.NodesOfChain(chain), isHeard) }
+	sequencers, chains := w.topology.Names(config.Sequencer), w.chains()
+	silentSequencers := slices.DeleteFunc(slices.Clone(sequencers), isHeard)
+	silentChains := slices.DeleteFunc(slices.Clone(chains), hasHeardNode)
+	if 2*len(silentSequencers) >= len(sequencers) || 2*len(silentChains) > len(chains) {
+		return false
 	}
-	return hasChains && (hasSequencers || now.Sub(w.since) >= sequencerWait)
-}
-
-// heard counts those of the nodes that have reported.
-func (w *witnesses) heard(names []string) (count int) {
-	for _, name := range names {
-		if _, hasSpoken := w.seen[name]; hasSpoken {
-			count++
-		}
+	if w.mayFoundSince.IsZero() {
+		w.mayFoundSince = now
 	}
-	return count
+	return now.Sub(w.mayFoundSince) >= foundingWait
 }
 
 // hearOracles passes the oracles' reports to the electorate. Anyone may run an oracle, so only one with a certificate
-// is heard.
+// is heard. It also passes on the operator's waivers.
 func hearOracles(n *node.Node, e *electorate) {
+	raftlog.OfferWaivers(n, func() *raftlog.Replica { return e.log }, func(name string) { e.witnesses.clear(name) })
 	n.Mux.HandleFunc("GET "+protocol.SeenPath, func(w http.ResponseWriter, r *http.Request) {
 		caller := ratelimit.CallingNode(r.Context())
 		height, err := strconv.ParseUint(r.URL.Query().Get("height"), 10, 64)

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/transport"
@@ -16,46 +18,54 @@ import (
 
 func TestWhichWitnessesAnElectionNeedsAndBelieves(t *testing.T) {
 	type seen = map[string]uint64
-	const reach, elects, waits, refuses = 10, "elects", "waits", "refuses"
+	const elects, waits, refuses = "elects", "waits", "refuses"
 	const forged, bare = 99, 50 // Every other height comes with a genuine attestation.
+	// The record lacks the addition of c2, and the topology the removal of c3.
+	rules := &genesis.Genesis{Chains: []genesis.Chain{{Name: "c1"}, {Name: "c3", ClosedAt: 1, RemovedAt: 2}}}
 	topology := new(config.Topology)
-	for _, name := range []string{"s1", "s2", "s3", "c1", "c2", "c3", "o1"} {
+	for name := range strings.FieldsSeq("s1 s2 s3 c1 c1.standby c2 c3 o1") {
 		role := map[byte]config.Role{'s': config.Sequencer, 'c': config.ChainRole, 'o': config.Oracle}[name[0]]
 		topology.Nodes = append(topology.Nodes, config.Node{Name: name, Role: role})
 	}
 	for name, c := range map[string]struct {
-		seen   seen
-		waited time.Duration
-		want   string
+		reach                 uint64
+		silent, clearedByPeer string
+		seen                  seen
+		want                  string
 	}{
-		"nobody, however long":           {nil, time.Hour, waits},
-		"too few of each":                {seen{"s1": 10, "c1": 10}, time.Hour, waits},
-		"everybody":                      {seen{"s1": 10, "s2": 9, "s3": 0, "c1": 9, "c2": 0, "c3": 9, "o1": 9}, 0, elects},
-		"all but an oracle that may run": {seen{"s1": 10, "s2": 9, "s3": 0, "c1": 9, "c2": 0, "c3": 9}, time.Second, waits},
-		"most sequencers":                {seen{"s1": 10, "s2": 0}, stragglerWait, elects},
-		"empty sequencers":               {seen{"s1": 0, "s2": 0}, time.Hour, waits},
-		"a new network less a chain":     {seen{"s1": 0, "s2": 0, "c1": 0, "c2": 0}, stragglerWait, elects},
-		"chains, while sequencers start": {seen{"c1": 9, "c2": 9}, sequencerWait, waits},
-		"chains, with the operator gone": {seen{"c1": 9, "c2": 9}, sequencerWait + stragglerWait, elects},
-		"one chain lies":                 {seen{"s1": 10, "s2": 10, "c1": bare}, stragglerWait, elects},
-		"one chain forges":               {seen{"s1": 10, "s2": 10, "c1": forged}, stragglerWait, elects},
-		"one sequencer knows more":       {seen{"s1": 10, "s2": 10, "s3": 11}, time.Hour, refuses},
-		"one chain knows more":           {seen{"s1": 10, "s2": 10, "c1": 11}, time.Hour, refuses},
-		"one oracle knows more":          {seen{"s1": 10, "s2": 10, "o1": 11}, time.Hour, refuses},
-		"most chains, of release 1":      {seen{"s1": 0, "s2": 0, "c1": bare, "c2": bare}, time.Hour, refuses},
+		"everybody answers":              {reach: 10, want: elects},
+		"a removed chain is silent":      {reach: 10, silent: "c3", want: elects},
+		"an oracle is silent":            {reach: 10, silent: "o1", want: waits},
+		"a sequencer is silent":          {reach: 10, silent: "s3", want: waits},
+		"a standby is silent":            {reach: 10, silent: "c1.standby", want: waits},
+		"an added chain is silent":       {reach: 10, silent: "c2", want: waits},
+		"another member has cleared it":  {reach: 10, silent: "c2", clearedByPeer: "c2", want: elects},
+		"both nodes of one chain lie":    {reach: 10, seen: seen{"c1": bare, "c1.standby": bare}, want: elects},
+		"one chain forges":               {reach: 10, seen: seen{"c1": forged}, want: elects},
+		"one sequencer knows more":       {reach: 10, seen: seen{"s3": 11}, want: refuses},
+		"one chain knows more":           {reach: 10, seen: seen{"c1": 11}, want: refuses},
+		"a waived oracle knows more":     {reach: 10, seen: seen{"o1": 11}, clearedByPeer: "o1", want: refuses},
+		"a new network lacks some nodes": {silent: "s3 c1 c1.standby o1", want: elects},
+		"it lacks most sequencers":       {silent: "s2 s3", want: waits},
+		"it lacks most chains":           {silent: "c1 c1.standby c2", want: waits},
 	} {
-		w := newWitnesses(topology, func(a *protocol.Attestation) bool { return a.Height != forged }, time.Now())
-		for node, height := range c.seen {
-			if w.hear(node, height, nil); height != bare {
-				w.hear(node, height, &protocol.Attestation{Height: height})
+		isGenuine := func(a *protocol.Attestation) bool { return a.Height != forged }
+		w := newWitnesses(topology, func() *genesis.Genesis { return rules }, isGenuine)
+		for _, node := range topology.Nodes {
+			w.hear(node.Name, 0, nil)
+		}
+		w.forget()
+		for _, node := range topology.Nodes {
+			if height := c.seen[node.Name]; height == bare {
+				w.hear(node.Name, height, nil)
+			} else if !slices.Contains(strings.Fields(c.silent), node.Name) {
+				w.hear(node.Name, height, &protocol.Attestation{Height: height})
 			}
 		}
-		var err error
-		for waited := time.Duration(0); waited <= c.waited; waited += time.Second {
-			err = w.check(w.since.Add(waited), reach)
-		}
-		got := elects
-		if errors.Is(err, errAwaitsWitnesses) {
+		reports := map[string]*protocol.DiskReport{"peer": {Cleared: strings.Fields(c.clearedByPeer)}}
+		_ = w.check(time.Now(), reports, c.reach)
+		got, err := elects, w.check(time.Now().Add(time.Hour), reports, c.reach)
+		if errors.As(err, new(errSilent)) {
 			got = waits
 		} else if err != nil && strings.Contains(err.Error(), "keelhaul recover") {
 			got = refuses
@@ -121,7 +131,7 @@ func TestMembersOnNewMachinesFoundNoSecondRecordBesideASequencerThatKnowsTheFirs
 	old := c.data
 	c.data = t.TempDir()
 	c.start(everyone...)
-	time.Sleep(stragglerWait + 4*electionTimeout)
+	time.Sleep(foundingWait + 4*electionTimeout)
 	c.stop(everyone...)
 	if anchors, _ := os.ReadDir(c.path("anchors")); len(anchors) > 0 {
 		t.Fatal("the members have made a block")

@@ -44,6 +44,8 @@ type DiskReport struct {
 	SeesFork    bool        `pb:"8"` // its record differs from that of another member
 	// Witnessed passes on what the member's witnesses know, since a witness may not reach every member.
 	Witnessed Witnessed `pb:"40"`
+	// Cleared names the witnesses that the member has heard for this election, or that the operator has waived.
+	Cleared []string `pb:"164"`
 }
 
 // Witnessed names a block of the record that a node of another role is believed to have seen.

@@ -8,11 +8,11 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/disk/memfs"
 )
 
-// witnessPatience is longer than restarted members wait for any witness.
+// witnessPatience is how long members that must elect no leader are watched.
 const witnessPatience = 22 * time.Second
 
-// rollBackBesideOneWitness takes the members back with their anchors, while only one chain or one oracle that runs knows
-// better. They must elect no leader until their newer disks turn up again (G35).
+// rollBackBesideOneWitness takes the members back with their anchors, while only one chain or one oracle knows better,
+// which may be down. They must elect no leader until their newer disks turn up again (G35).
 func (w *world) rollBackBesideOneWitness() {
 	members, chains := w.of(config.Settlement), w.of(config.ChainRole)
 	witness := oneOf(w.random, slices.Concat(chains, w.of(config.Oracle))...)
@@ -24,8 +24,11 @@ func (w *world) rollBackBesideOneWitness() {
 	victims := slices.Concat(members, chains).without(nodes{witness})
 	absence := w.inject(powerCut, slices.Concat(w.of(config.Sequencer), w.of(config.Oracle)).without(nodes{witness}))
 	rollback := w.inject(goBack, victims)
-	if w.random.IntN(2) == 0 {
+	switch w.random.IntN(3) {
+	case 0:
 		w.heal(w.inject(kill, nodes{witness}))
+	case 1:
+		defer w.heal(w.inject(kill, nodes{witness}))
 	}
 	w.heal(rollback)
 	if await(witnessPatience, func() bool { return slices.ContainsFunc(members, func(n *node) bool { return n.status().Leader }) }) {

@@ -1,0 +1,62 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
+)
+
+// waiverWait allows for an election of the members, and then for one of the sequencers.
+const waiverWait = 20 * time.Second
+
+// Waive lets restarted members and sequencers elect their leaders without some witnesses. It returns once settlement
+// has a leader, and so have the sequencers, unless one of them is waived: they cannot do without each other.
+func (o *Operator) Waive(ctx context.Context, witnesses ...string) error {
+	needsSequencers := true
+	for _, name := range witnesses {
+		n, _ := o.network.Node(name)
+		if !slices.Contains([]config.Role{config.Sequencer, config.ChainRole, config.Oracle}, n.Role) {
+			return fmt.Errorf("there is no sequencer, chain or oracle %q; keelhaul status names the nodes that are awaited", name)
+		}
+		needsSequencers = needsSequencers && n.Role != config.Sequencer
+	}
+	waiver := raftlog.Waiver{Witnesses: witnesses}
+	for deadline := time.Now().Add(waiverWait); ; time.Sleep(pollInterval) {
+		err := o.sendWaiver(ctx, waiver, config.Settlement)
+		if ofSequencers := o.sendWaiver(ctx, waiver, config.Sequencer); err == nil && needsSequencers {
+			err = ofSequencers
+		}
+		if err == nil || ctx.Err() != nil || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
+// sendWaiver sends a waiver to all replicas of a role, and returns an error unless most of them have a leader.
+func (o *Operator) sendWaiver(ctx context.Context, waiver raftlog.Waiver, role config.Role) error {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	names := o.network.Names(role)
+	failures := make([]error, len(names))
+	var requests sync.WaitGroup
+	for i, name := range names {
+		requests.Go(func() {
+			var hasLeader bool
+			if hasLeader, failures[i] = waiver.Send(ctx, o.transport, name); failures[i] == nil && !hasLeader {
+				failures[i] = fmt.Errorf("%s has the waiver, but still no leader; keelhaul status says why", name)
+			}
+		})
+	}
+	requests.Wait()
+	failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil })
+	if 2*len(failures) < len(names) {
+		return nil
+	}
+	return errors.Join(failures...)
+}
