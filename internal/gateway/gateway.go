@@ -16,6 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/gateway/ethrpc"
 	"github.com/keelhaul/keelhaul/internal/gateway/forwarder"
 	"github.com/keelhaul/keelhaul/internal/gateway/sequenced"
+	"github.com/keelhaul/keelhaul/internal/gateway/witness"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
@@ -32,6 +33,7 @@ type gateway struct {
 	submittedUnits int64
 
 	uplink   *uplink
+	witness  *witness.Witness
 	node     *node.Node
 	metrics  *metrics
 	backlog  backlog
@@ -94,6 +96,7 @@ func newGateway(n *node.Node) *gateway {
 	g := &gateway{
 		Forwarder:    forwarder.New[replyTarget](link, rand.Uint64()),
 		uplink:       link,
+		witness:      witness.New(n.Transport),
 		node:         n,
 		metrics:      newMetrics(n),
 		chainsCheck:  &chainsCheck{network: n.Net},
@@ -101,6 +104,7 @@ func newGateway(n *node.Node) *gateway {
 		sockets:      jsonrpc.NewSockets(),
 		feed:         sequenced.New(n.Transport),
 	}
+	g.feed.NoteBasis = g.witness.Note
 	g.wallets = ethrpc.NewEndpoints(n.Net, g)
 	g.history = g.newHistory()
 	g.IsAbandoned = func(t *replyTarget) bool { return t.ctx.Err() != nil }
@@ -113,6 +117,7 @@ func newGateway(n *node.Node) *gateway {
 
 // Receive handles a message from a sequencer. It runs on the event loop.
 func (g *gateway) Receive(now time.Time, from string, message any) {
+	g.witness.Receive(from, message)
 	g.Forwarder.Receive(now, from, message)
 	g.feed.Receive(now, from, message)
 	leader, _ := g.Leader()

@@ -3,6 +3,7 @@ package sequencer
 import (
 	"context"
 	"encoding/binary"
+	"sync/atomic"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -14,11 +15,12 @@ import (
 // If all data directories go back together, the chains and settlement forget the same promises as the sequencers. So
 // each sequencer keeps its last promise in an anchor, which is one more witness (witnesses.go).
 //
-// No receipt waits for an anchor. One that lags, or is lost, only knows less. One that named an entry which a power cut
-// can take would keep a sound network down, so the anchor follows the book, which has only committed entries.
+// No signature leaves before some sequencer's anchor has its promise. An anchor that named an entry which a power cut
+// can take would keep a sound network down, so the anchor follows the book, which has only committed entries. The
+// leader writes its own while the legs travel. The followers write theirs at leisure, and stand in if that one stalls.
 
-// The pause after each write of the anchor is anchorPauseFactor times as long as the write took, within these bounds.
-// The log may share the disk, and a slow disk has few fsyncs to spare.
+// While nothing waits for the anchor, the pause after each write is anchorPauseFactor times as long as the write took,
+// within these bounds. The log may share the disk, and a slow disk has few fsyncs to spare.
 const (
 	anchorPauseFactor = 4
 	minAnchorPause    = 40 * time.Millisecond
@@ -33,6 +35,19 @@ func (w *witnesses) noteLastPromise() {
 	}
 }
 
+// advanceAnchor has the book's last promise written to the anchor, and notes what is durable there.
+func (s *Sequencer) advanceAnchor() {
+	if s.Replica.CaughtUp() {
+		s.witnesses.noteLastPromise()
+		s.outbox.anchoredHere = s.host.Anchor(s.witnesses.anchor, s.intake != nil || !s.outbox.isEmpty())
+	}
+}
+
+// isAnchored reports whether some sequencer's anchor has every promise before next.
+func (o *outbox) isAnchored(next promise.Sequence) bool {
+	return next <= max(o.anchoredHere, o.anchoredAtPeer)+1
+}
+
 // resumeAnchor sets the anchor to what an earlier process or log has left.
 func (w *witnesses) resumeAnchor(last protocol.HighestSequence) { w.anchor = last }
 
@@ -43,6 +58,10 @@ type anchorWriter struct {
 	latest protocol.HighestSequence
 	// unwritten holds latest until run takes it.
 	unwritten chan protocol.HighestSequence
+	// hurry ends the pause between two writes.
+	hurry chan struct{}
+	// durable is the sequence number in the file.
+	durable atomic.Uint64
 }
 
 func openAnchor(fsys disk.FS, path, dataDir string) (*anchorWriter, error) {
@@ -50,26 +69,35 @@ func openAnchor(fsys disk.FS, path, dataDir string) (*anchorWriter, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := &anchorWriter{file: file, unwritten: make(chan protocol.HighestSequence, 1)}
+	a := &anchorWriter{file: file, unwritten: make(chan protocol.HighestSequence, 1), hurry: make(chan struct{}, 1)}
+	a.durable.Store(file.AtStart.Height)
 	a.latest = promiseAt(file.AtStart)
 	return a, nil
 }
 
-// offer has a promise written in place of any that still waits. It never blocks.
-func (a *anchorWriter) offer(last protocol.HighestSequence) {
-	if last == a.latest {
-		return
-	}
-	a.latest = last
-	select {
-	case <-a.unwritten:
-	default:
-	}
-	a.unwritten <- last
+// Anchor is part of Host.
+func (h *nodeHost) Anchor(last protocol.HighestSequence, isAwaited bool) promise.Sequence {
+	return h.anchor.offer(last, isAwaited)
 }
 
-// run writes what is offered, until ctx ends or a write fails.
-func (a *anchorWriter) run(ctx context.Context) error {
+// offer has a promise written in place of any that still waits, and returns the last that is durable. It never blocks.
+func (a *anchorWriter) offer(last protocol.HighestSequence, isAwaited bool) (durable promise.Sequence) {
+	if last != a.latest {
+		a.latest = last
+		select {
+		case <-a.unwritten:
+		default:
+		}
+		a.unwritten <- last
+	}
+	if isAwaited && len(a.unwritten) > 0 && len(a.hurry) == 0 {
+		a.hurry <- struct{}{}
+	}
+	return promise.Sequence(a.durable.Load())
+}
+
+// run writes what is offered, and calls written after each write, until ctx ends or a write fails.
+func (a *anchorWriter) run(ctx context.Context, written func()) error {
 	for {
 		select {
 		case <-ctx.Done():
@@ -79,7 +107,12 @@ func (a *anchorWriter) run(ctx context.Context) error {
 			if err := a.file.Advance(pointOf(last)); err != nil {
 				return err
 			}
-			time.Sleep(min(max(anchorPauseFactor*time.Since(began), minAnchorPause), maxAnchorPause))
+			a.durable.Store(uint64(last.Sequence))
+			written()
+			select {
+			case <-a.hurry:
+			case <-time.After(min(max(anchorPauseFactor*time.Since(began), minAnchorPause), maxAnchorPause)):
+			}
 		}
 	}
 }

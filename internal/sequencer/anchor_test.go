@@ -72,11 +72,11 @@ func TestAnAnchorKeepsTheLastPromiseThroughAPowerCutAndADamagedOneKnowsNone(t *t
 		a := open(fsys)
 		ctx, stop := context.WithCancel(t.Context())
 		ended := make(chan error)
-		go func() { ended <- a.run(ctx) }()
+		go func() { ended <- a.run(ctx, func() {}) }()
 		var last protocol.HighestSequence
 		for i := range uint64(100) {
 			last = protocol.HighestSequence{Sequence: promise.Sequence(i + 1), Basis: protocol.Basis{Index: i + 5, Term: 3}}
-			a.offer(last)
+			a.offer(last, false)
 			time.Sleep(time.Millisecond)
 		}
 		time.Sleep(minAnchorPause)
@@ -95,4 +95,21 @@ func TestAnAnchorKeepsTheLastPromiseThroughAPowerCutAndADamagedOneKnowsNone(t *t
 			t.Errorf("a damaged anchor holds %+v", got)
 		}
 	})
+}
+
+func TestNoReceiptLeavesBeforeSomeAnchorHasItsPromise(t *testing.T) {
+	for first := range 3 {
+		c := newCluster(t)
+		for _, r := range c.replicas {
+			r.anchorStalls = true
+		}
+		c.propose()
+		if c.run(time.Second); len(c.parts) > 0 {
+			t.Fatal("a receipt has left, which a rollback of all data directories would undo unnoticed")
+		}
+		c.replicas[first].anchorStalls = false
+		if c.run(2 * heartbeatInterval); len(c.promisedBlocks()) != 1 {
+			t.Errorf("the anchor of %s has released no receipt", c.replicas[first].name)
+		}
+	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/ethtx/txtest"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/gateway/witness"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/promise"
@@ -41,6 +42,7 @@ type cluster struct {
 	legsTime           time.Duration // how long a leader takes to send one message of legs
 	replyTime          time.Duration // how long a leader takes to pass on one reply
 
+	gateway  *witness.Witness
 	eras     protocol.Eras     // what settlement holds
 	heldLegs []protocol.Cursor // the legs that the first chain holds; the other chains drop theirs
 	outputs  []output          // has only the last part of a reply that leaves in parts
@@ -76,6 +78,9 @@ type replica struct {
 	slow     bool  // the replica's disk finishes no write
 	failure  error // the reason for which the replica has stopped itself
 
+	anchorStalls bool
+	anchored     promise.Sequence
+
 	hardState raftlog.HardState // as last written
 	log       []*pb.Entry       // as last written, from index 1 on
 }
@@ -91,6 +96,7 @@ func (r *replica) SendLegs(chain string, legs *protocol.Legs) {
 }
 
 func (r *replica) Reply(reply *Reply) {
+	r.cluster.gateway.Receive(r.name, &protocol.Answer{Basis: reply.basis})
 	r.cluster.parts = append(r.cluster.parts, reply)
 	if len(reply.awaited) == 0 {
 		r.cluster.outputs = append(r.cluster.outputs, output{at: r.cluster.now, reply: reply})
@@ -108,6 +114,13 @@ func (r *replica) Write(w raftlog.Write) {
 	if len(w.Entries) > 0 {
 		r.log = append(r.log[:w.Entries[0].GetIndex()-1], w.Entries...)
 	}
+}
+
+func (r *replica) Anchor(last protocol.HighestSequence, _ bool) promise.Sequence {
+	if !r.anchorStalls {
+		r.anchored = last.Sequence
+	}
+	return r.anchored
 }
 
 func (r *replica) Fail(err error)   { r.failure = err }
@@ -139,6 +152,7 @@ func newCluster(t *testing.T) *cluster { return newClusterOf(t, "a", "b", "c") }
 func newClusterOf(t *testing.T, names ...string) *cluster {
 	now := time.Now()
 	c := &cluster{t: t, now: now.Add(-time.Duration(now.Nanosecond()))}
+	c.restartGateway()
 	c.network = &config.Network{Genesis: genesis.Default(c.now)}
 	c.network.Tuning = config.DefaultTuning()
 	c.network.Nodes = []config.Node{
@@ -182,6 +196,8 @@ func (c *cluster) start(r *replica) {
 		c.t.Fatal(err)
 	}
 }
+
+func (c *cluster) restartGateway() { c.gateway = witness.New(&replica{cluster: c, name: "gateway"}) }
 
 // seal returns when a block of the first chain seals.
 func (c *cluster) seal(block promise.BlockNumber) time.Time {
@@ -252,6 +268,9 @@ func (r *replica) advanceDisk() {
 func (c *cluster) deliver(sent envelope) {
 	if c.loses != nil && c.loses(sent) {
 		return
+	}
+	if sent.to == "gateway" {
+		c.gateway.Receive(sent.from, sent.message)
 	}
 	g := c.network.Genesis
 	nowMs := c.now.UnixMilli()

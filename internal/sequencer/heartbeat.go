@@ -36,7 +36,9 @@ func (s *Sequencer) heartbeat() {
 		s.leadership.permits.askAgain()
 	}
 	s.chains.failover.update(s.keeper)
-	s.chains.sendReport(s.windows.withPeaks(s.offer.measure()), slow)
+	report := s.windows.withPeaks(s.offer.measure())
+	report.Anchored = s.outbox.anchoredHere
+	s.chains.sendReport(report, slow)
 	s.chains.ping(leading, s.settlement.height(), s.openSlot)
 	if slow || s.intake != nil {
 		s.sendGatewayHeartbeats()
@@ -68,6 +70,7 @@ func (s *Sequencer) sendGatewayHeartbeats() {
 		WantsCopies:     s.load.level >= sharesWork && s.Replica.Current(),
 		Held:            s.eras.known.Held.Basis,
 		NextSequence:    s.releaser.nextSequence(),
+		Applied:         protocol.Basis(s.Replica.Applied()),
 		TakesTerms:      s.TakesTerms(),
 		HasRelease5:     s.HasRelease5(),
 	}

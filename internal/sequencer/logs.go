@@ -153,11 +153,8 @@ func (h *nodeHost) replaceLog(old *raftlog.Files, log Log) error {
 
 // Receive, Tick and Flush make the host the node's actor, on behalf of the sequencer of the latest log.
 func (h *nodeHost) Receive(now time.Time, from string, m any) { h.sequencer.Receive(now, from, m) }
+func (h *nodeHost) Tick(now time.Time)                        { h.sequencer.Tick(now) }
 func (h *nodeHost) Flush(now time.Time) {
 	h.sequencer.Flush(now)
 	h.noteDecided()
-}
-func (h *nodeHost) Tick(now time.Time) {
-	h.sequencer.Tick(now)
-	h.anchor.offer(h.sequencer.witnesses.anchor)
 }

@@ -30,7 +30,7 @@ const (
 	maxReceiptWait = maxRepeatWait
 )
 
-// An outbox holds the decided replies until their chains have the legs.
+// An outbox holds the decided replies until their chains have the legs, and an anchor has the promises.
 type outbox struct {
 	*environment
 	keeper     *bookkeeper
@@ -43,11 +43,13 @@ type outbox struct {
 
 	ends       []protocol.Cursor     // the end of each chain's legs when the last reply was added
 	deliveries map[int]chainDelivery // by chain, during a release
+
+	anchoredHere, anchoredAtPeer promise.Sequence // the last promise in this replica's anchor, and in any other's
 }
 
 // add takes the reply of a frame that the book has just decided.
 func (o *outbox) add(reply *Reply, decisions *admission.Decisions) {
-	reply.Decisions = decisions
+	reply.Decisions, reply.basis, reply.next = decisions, protocol.Basis(o.Replica.Applied()), o.keeper.book.NextSequence
 	reply.isRevised = o.keeper.partlyDecided || reply.endsWaits()
 	if basis := o.keeper.refusalBasis; !o.eras.holds(basis) {
 		reply.unheld = basis
@@ -149,7 +151,7 @@ func (o *outbox) release() {
 		if slices.Contains(waiting, reply.Gateway) {
 			return false
 		}
-		if o.awaitsQuickChain(reply) {
+		if !o.isAnchored(reply.next) || o.awaitsQuickChain(reply) {
 			waiting = append(waiting, reply.Gateway)
 			return false
 		}

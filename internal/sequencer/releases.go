@@ -25,6 +25,7 @@ type release struct {
 	archive *admission.Archive
 	fence   promise.Sequence // as in admission.Book
 	next    promise.Sequence
+	basis   protocol.Basis
 }
 
 // A releaseListener is a Host that serves the stream of signed promises.
@@ -157,7 +158,8 @@ func (r *releaser) releaseDelivered() {
 	clear(r.outbox.deliveries)
 	for ; len(r.pending) > 0; r.pending = r.pending[1:] {
 		oldest := &r.pending[0]
-		if elapsed(oldest.since, r.now) <= r.network.Tuning.LagLimit && slices.ContainsFunc(oldest.awaited, r.outbox.expectsSoon) {
+		awaitsLegs := elapsed(oldest.since, r.now) <= r.network.Tuning.LagLimit && slices.ContainsFunc(oldest.awaited, r.outbox.expectsSoon)
+		if awaitsLegs || !r.outbox.isAnchored(oldest.through.Next) {
 			break
 		}
 		r.released = oldest.through
@@ -187,6 +189,6 @@ func (r *releaser) publishHeard() {
 
 func (r *releaser) publish(through protocol.Decided) {
 	if book := r.keeper.book; r.hasReaders() && r.maySign() {
-		r.listener.publish(release{book.Archive(), book.Fence, through.Next})
+		r.listener.publish(release{book.Archive(), book.Fence, through.Next, r.keeper.basis})
 	}
 }

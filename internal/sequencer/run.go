@@ -64,7 +64,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	running, stop := context.WithCancel(context.WithoutCancel(ctx)) // A node that is leaving still makes promises.
 	defer stop()
 	go func() {
-		if err := h.anchor.run(running); err != nil {
+		if err := h.anchor.run(running, n.Wake); err != nil {
 			h.Fail(err)
 		}
 	}()
@@ -84,6 +84,8 @@ func Run(ctx context.Context, n *node.Node) error {
 	n.Mux.Handle("/{$}", jsonrpc.Handler(jsonrpc.Methods{}))
 	h.followReplicas()
 	n.Transport.Offer(adminTransfer, h.handleAdmin)
+	raftlog.OfferWaivers(n, func() *raftlog.Replica { return h.sequencer.Replica },
+		func(node string) { h.sequencer.witnesses.waive(node) })
 	h.offerSequenced()
 	defer h.keepSignatures()()
 	return n.Run(ctx, h)

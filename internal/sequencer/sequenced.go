@@ -105,7 +105,7 @@ func (s *promiseStreamer) serve(signer *Signer, want protocol.WantSequenced, w f
 			want.From = max(want.From, released.fence)
 		}
 		firsts, next, err := selectBatches(released.archive, want, min(end, released.next))
-		m := &protocol.Sequenced{Next: next}
+		m := &protocol.Sequenced{Next: next, Basis: released.basis}
 		if err == nil {
 			m.Batches, err = s.sign(signer, released.archive, firsts)
 		}

@@ -31,6 +31,9 @@ type Host interface {
 	// Reply sends the Signer's answer to the reply's gateway. A frame's reply may come in parts, which must be answered
 	// in order.
 	Reply(*Reply)
+	// Anchor has a promise written to the node's anchor, at once if isAwaited, and returns the last that is durable there.
+	// It asks for a Flush when that changes.
+	Anchor(last protocol.HighestSequence, isAwaited bool) promise.Sequence
 	// Gateways returns the names of the gateways that are connected now.
 	Gateways() []string
 	// BeginLog replaces the sequencer, which does nothing more, with a new one on an empty log.
@@ -122,6 +125,7 @@ func (s *Sequencer) Flush(now time.Time) {
 	s.replicate()
 	s.outbox.release() // The replies that are ready need not wait for the book.
 	s.decide()
+	s.advanceAnchor()
 	s.deliver(decidedBefore)
 	s.outbox.release()
 
@@ -194,12 +198,15 @@ func (s *Sequencer) Receive(now time.Time, from string, message any) {
 	case *protocol.ChainStatusReport:
 		s.chains.handleReport(from, m)
 		s.offer.handleReport(from, m)
+		s.outbox.anchoredAtPeer = max(s.outbox.anchoredAtPeer, m.Anchored)
 		s.windows.learnPeaks(m.PricePeaks)
 
 	case *protocol.WantHighestSequence:
 		s.witnesses.testify(from)
 	case *protocol.HighestSequence:
 		s.witnesses.handleAnswer(from, *m)
+	case *protocol.PassedOn:
+		s.witnesses.keepPassedOn(from, m)
 	case *protocol.Testimony:
 		s.witnesses.keepTestimony(m)
 
@@ -259,7 +266,6 @@ func (s *Sequencer) Tick(now time.Time) {
 	if caughtUp := s.updateCaughtUp(); !caughtUp {
 		return
 	}
-	s.witnesses.noteLastPromise()
 	s.shareWork()
 	s.streams.streamBacklogs()
 	s.heartbeat()

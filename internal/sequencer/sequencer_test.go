@@ -45,9 +45,14 @@ func (h *recordingHost) Send(to string, message any) {
 	}
 }
 
-func (h *recordingHost) Reply(r *Reply)                            { h.answered = append(h.answered, r.Submit) }
-func (*recordingHost) Gateways() []string                          { return []string{"a", "b"} }
-func (*recordingHost) BeginLog(Log)                                {}
+func (h *recordingHost) Reply(r *Reply)   { h.answered = append(h.answered, r.Submit) }
+func (*recordingHost) Gateways() []string { return []string{"a", "b"} }
+func (*recordingHost) BeginLog(Log)       {}
+
+func (*recordingHost) Anchor(last protocol.HighestSequence, _ bool) promise.Sequence {
+	return last.Sequence
+}
+
 func (*recordingHost) Proposing(raftlog.EntryID, []byte, []*Check) {}
 func (*recordingHost) SendLegs(string, *protocol.Legs)             {}
 func (*recordingHost) Decided(raftlog.EntryID)                     {}

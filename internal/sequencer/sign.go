@@ -22,12 +22,13 @@ type Reply struct {
 	Submit    *protocol.Submit
 	Decisions *admission.Decisions // nil until the frame is decided
 
-	requestCount int            // how many requests Submit holds
-	isJoined     bool           // Submit is a copy, to which the requests of later frames have been added
-	checks       []*Check       // of the frames in Submit
-	logged       loggedFrame    // where the frame was proposed; takeReply checks the decided frame against it
-	unheld       protocol.Basis // as in protocol.Answer
-	isRevised    bool           // as in protocol.Answer
+	requestCount  int              // how many requests Submit holds
+	isJoined      bool             // Submit is a copy, to which the requests of later frames have been added
+	checks        []*Check         // of the frames in Submit
+	logged        loggedFrame      // where the frame was proposed; takeReply checks the decided frame against it
+	basis, unheld protocol.Basis   // as in protocol.Answer
+	next          promise.Sequence // the book's, once the frame was decided
+	isRevised     bool             // as in protocol.Answer
 	undelivered
 	wait waitStage
 	// rest is shared by the parts of a decided reply. Only the Signer changes it.
@@ -112,7 +113,7 @@ func (r *Reply) isReady() bool { return r.rest != nil && r.rest.isSigned.Load() 
 func (s *Signer) wholeAnswer(reply *Reply) (*protocol.Answer, *Repeats, error) {
 	decisions := reply.Decisions
 	answer := newAnswer(reply.Submit, len(decisions.List))
-	answer.Unheld, answer.IsRevised = reply.unheld, reply.isRevised
+	answer.Basis, answer.Unheld, answer.IsRevised = reply.basis, reply.unheld, reply.isRevised
 	for _, origin := range decisions.Waited {
 		answer.Tickets = append(answer.Tickets, origin.Number)
 	}

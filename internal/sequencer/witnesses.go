@@ -2,13 +2,13 @@ package sequencer
 
 import (
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -18,10 +18,10 @@ import (
 // what has reached it. The sequencers elect no leader until every witness has answered, and the candidate's log reaches
 // the latest basis.
 //
-// One chain must not keep the others down (G26). If every sequencer has an anchor, those hold all promises but the last
-// few milliseconds'. Silent chains are then awaited only for silentChainWait, and a report counts only as far as its
-// voucher (vouchers.go) or a second chain bears it out. Without an anchor, any one chain may be the only witness of many
-// promises. Only a chain that cannot have had a promise since the log's end is then left out.
+// The sequencers may have gone back with their anchors, so any one node of a chain may be the only witness of a promise.
+// Each is therefore awaited and believed, unless the operator waives it, or it cannot have had a promise since the log's
+// end. But one chain must not keep the others down (G26). If the gateways prove that the log lacks no promise whose
+// signature has left, a chain counts only as far as its voucher (vouchers.go) goes, and only within silentChainWait.
 //
 // The check comes before the election because a leader writes to every disk at once. Raft would then rank those disks
 // above a newer one that the operator puts back, and the promises on that disk would be lost for good.
@@ -32,6 +32,8 @@ const testimonyLifetime = time.Second
 
 const (
 	silentWitnessWarning    = "not serving: a node that may know a later promise does not answer; start it, or use keelhaul admin override"
+	silentChainWarning      = "not serving: a node that may know a later promise does not answer; start it, or if no sequencer's disk was rolled back, use keelhaul admin waive"
+	unprovenPromiseWarning  = laterPromiseWarning + "; a chain says so without proof, so if no disk was rolled back, use keelhaul admin waive"
 	silentSettlementWarning = "not serving: a node that may know a later promise does not answer; settlement needs a leader, so see what its members report"
 	missingVoterWarning     = "not serving: the best log has a voter that network.toml lacks; restore the newest disk or that entry, or use keelhaul admin override"
 	laterPromiseWarning     = "not serving: others know a later promise; if no other sequencer leads, restore the newest disk or use keelhaul admin override"
@@ -57,11 +59,12 @@ type witnesses struct {
 	anchorHeardAt map[string]time.Time       // by other sequencer, the time of its last answer
 	basis         protocol.Basis             // the latest in any answer
 
-	reported     map[uint8]protocol.HighestSequence // by chain, the furthest that it has answered
+	reported     map[chainWitness]protocol.Basis    // the latest that each has answered
 	vouchers     map[chainWitness]*protocol.Voucher // the last that each has shown, genuine or not
 	voucherKeys  map[string]voucherKey              // by sequencer
 	silentChains admission.ChainSet                 // those of which no node had answered when the log was last checked
-	lacksAnchor  bool                               // some sequencer has answered that its anchor holds no promise
+	passedOn     map[string]*protocol.PassedOn      // by gateway, its last answer
+	waived       map[string]bool                    // the nodes that the operator has waived for this election
 
 	anchor protocol.HighestSequence // the last promise that this node has known, on any disk and in any log
 
@@ -80,12 +83,13 @@ func (w *witnesses) consult() {
 		w.askingSince = time.Time{}
 		w.answeredAt = nil
 		clear(w.anchorHeardAt)
-		w.reported, w.lacksAnchor = nil, false
+		w.reported, w.passedOn, w.waived = nil, nil, nil
 		w.Replica.SetLogInDoubt(true)
 		return
 	}
 	if w.askingSince.IsZero() {
-		w.askingSince, w.reported = w.now, map[uint8]protocol.HighestSequence{}
+		w.askingSince, w.reported = w.now, map[chainWitness]protocol.Basis{}
+		w.passedOn, w.waived = map[string]*protocol.PassedOn{}, map[string]bool{}
 		w.answeredAt, w.vouchers = map[chainWitness]time.Time{}, map[chainWitness]*protocol.Voucher{}
 		w.voucherKeys = map[string]voucherKey{w.Replica.Self: w.voucherKey}
 	}
@@ -99,9 +103,11 @@ func (w *witnesses) consult() {
 		for _, peer := range w.peers {
 			w.host.Send(peer, &protocol.WantHighestSequence{})
 		}
+		for _, gateway := range w.host.Gateways() {
+			w.host.Send(gateway, &protocol.WantPassedOn{Ticket: w.Replica.Incarnations()})
+		}
 	}
 	w.weighAnchor(&w.anchor)
-	w.weighChains()
 	// Only the replica with the best log checks it, because the others may well lack promises.
 	isCleared := w.Replica.DelayedByDoubt() && w.haveAllAnswered() && w.logReachesBasis()
 	if era, _ := w.eras.issuedEra(); isCleared && w.Replica.Term() < era.FirstTerm() {
@@ -109,6 +115,30 @@ func (w *witnesses) consult() {
 		isCleared = false // The votes were for a term of an earlier era.
 	}
 	w.Replica.SetLogInDoubt(!isCleared)
+}
+
+// waive lets the election that is under way do without a node of a chain.
+func (w *witnesses) waive(node string) {
+	if !w.askingSince.IsZero() {
+		w.waived[node] = true
+	}
+}
+
+func (w *witnesses) keepPassedOn(gateway string, m *protocol.PassedOn) {
+	if !w.askingSince.IsZero() {
+		w.passedOn[gateway] = m
+	}
+}
+
+// holdsAllSigned reports whether every gateway has told the present replicas that the log has all that it passed on.
+func (w *witnesses) holdsAllSigned() bool {
+	gateways := slices.Concat(w.chains.topology.Names(config.Gateway), w.host.Gateways())
+	return len(gateways) > 0 && !slices.ContainsFunc(gateways, func(gateway string) bool {
+		m := w.passedOn[gateway]
+		isLeftOut := func(voter string) bool { return !slices.Contains(m.Sequencers, voter) }
+		return m == nil || m.Ticket != w.Replica.Incarnations() || w.logEnd().Before(m.Basis) ||
+			slices.ContainsFunc(w.Replica.Voters(), isLeftOut)
+	})
 }
 
 // testify tells another sequencer what this one's anchor holds.
@@ -148,20 +178,19 @@ func (w *witnesses) keepTestimony(m *protocol.Testimony) {
 	if w.askingSince.IsZero() {
 		return
 	}
+	witness := chainWitness{m.Chain, m.OfStandby}
 	if voucher := m.Voucher; voucher != nil {
-		w.vouchers[chainWitness{m.Chain, m.OfStandby}] = voucher
+		w.vouchers[witness] = voucher
 		for _, key := range w.voucherKeys {
 			w.weighVoucher(voucher, key)
 		}
 	}
 	counts, isHeard := w.rate(&m.HighestSequence)
 	if isHeard {
-		w.answeredAt[chainWitness{m.Chain, m.OfStandby}] = w.now
+		w.answeredAt[witness] = w.now
 	}
-	if before := w.reported[m.Chain]; counts {
-		w.reported[m.Chain] = protocol.HighestSequence{
-			Sequence: max(before.Sequence, m.HighestSequence.Sequence), Basis: before.Basis.Max(m.HighestSequence.Basis),
-		}
+	if counts {
+		w.reported[witness] = w.reported[witness].Max(m.Basis)
 	}
 }
 
@@ -186,26 +215,7 @@ func (w *witnesses) weighAnchor(answer *protocol.HighestSequence) bool {
 	if counts {
 		w.require(answer.Sequence, answer.Basis)
 	}
-	w.lacksAnchor = w.lacksAnchor || answer.Sequence == 0
 	return isHeard
-}
-
-// weighChains requires what the chains have reported. While no anchor is lacking, it leaves out the furthest report.
-func (w *witnesses) weighChains() {
-	var sequences []promise.Sequence
-	var bases []protocol.Basis
-	for _, answer := range w.reported {
-		sequences, bases = append(sequences, answer.Sequence), append(bases, answer.Basis)
-	}
-	slices.Sort(sequences)
-	sort.Slice(bases, func(i, j int) bool { return bases[i].Before(bases[j]) })
-	last := len(sequences) - 2
-	if w.lacksAnchor {
-		last++
-	}
-	if last >= 0 {
-		w.require(sequences[last], bases[last])
-	}
 }
 
 // require notes that the log must hold a promise and its basis.
@@ -242,15 +252,22 @@ func (w *witnesses) haveAllAnswered() bool {
 	if _, isIssued := w.eras.issuedEra(); !isIssued {
 		silent, warning = "settlement", silentSettlementWarning
 	}
-	awaitsChains := w.lacksAnchor || w.now.Sub(w.askingSince) < silentChainWait
+	awaitsChains := !w.holdsAllSigned() || w.now.Sub(w.askingSince) < silentChainWait
+	lacksProven := w.logEnd().Before(w.known())
 	for chain, c := range w.network.Current().Running {
 		w.silentChains.Add(chain)
 		for i, node := range w.chains.topology.NodesOfChain(c.Name) {
-			answeredAt := w.answeredAt[chainWitness{uint8(chain), i > 0}]
-			if w.now.Sub(answeredAt) <= testimonyLifetime {
+			witness := chainWitness{uint8(chain), i > 0}
+			hasAnswered := w.now.Sub(w.answeredAt[witness]) <= testimonyLifetime
+			if hasAnswered {
 				w.silentChains.Remove(chain)
-			} else if silent == "" && awaitsChains && !w.isClosedSinceBook(chain) {
-				silent = node
+			}
+			switch {
+			case silent != "" || !awaitsChains || lacksProven || w.waived[node]:
+			case w.logEnd().Before(w.reported[witness]):
+				silent, warning = node, unprovenPromiseWarning
+			case !hasAnswered && !w.isClosedSinceBook(chain):
+				silent, warning = node, silentChainWarning
 			}
 		}
 	}
@@ -275,11 +292,17 @@ func (w *witnesses) isClosedSinceBook(chain int) bool {
 	return isKnown && w.settlement.hasRecentStatus() && book.FirstOpen(chain) > w.settlement.lastOpenable(chain)
 }
 
-// logReachesBasis reports whether the log goes as far as any witness knows it to, and logs a warning if not. A basis
-// from before the log began is that of an earlier log.
+// logEnd returns the latest basis that the log has. A basis from before the log began is that of an earlier log.
+func (w *witnesses) logEnd() protocol.Basis {
+	return protocol.Basis(w.Replica.Last()).Max(protocol.Basis{Term: w.log.Era.FirstTerm()})
+}
+
+// known returns the latest basis that is proven.
+func (w *witnesses) known() protocol.Basis { return w.basis.Max(w.eras.basis) }
+
+// logReachesBasis reports whether the log goes as far as any witness proves it to, and logs a warning if not.
 func (w *witnesses) logReachesBasis() bool {
-	end := protocol.Basis(w.Replica.Last()).Max(protocol.Basis{Term: w.log.Era.FirstTerm()})
-	known := w.basis.Max(w.eras.basis)
+	end, known := w.logEnd(), w.known()
 	if end.Before(known) {
 		w.warn(laterPromiseWarning, "knownEntry", known, "lastEntry", end)
 		w.noteProblem(laterPromiseWarning)

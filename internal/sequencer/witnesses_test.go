@@ -10,18 +10,55 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 )
 
-func TestBadChainsKeepRestartedSequencersDownOnlyIfAnAnchorIsLackingOrTwoAgree(t *testing.T) {
+func (c *cluster) serves() bool {
+	return slices.ContainsFunc(c.replicas, func(r *replica) bool { return r.Serving() })
+}
+
+// Every sequencer goes back by one promise, with its anchor, and the only chain that has its leg is silent.
+func TestRolledBackSequencersPassOverNoSilentChain(t *testing.T) {
+	for _, gateway := range []string{"runs", "has missed the heartbeats", "is silent", "has restarted"} {
+		c := newCluster(t)
+		c.propose()
+		c.run(200 * time.Millisecond)
+		anchor := c.leader().witnesses.anchor
+		var backups []replica
+		for _, r := range c.replicas {
+			backups = append(backups, replica{hardState: r.hardState, log: slices.Clone(r.log)})
+		}
+		c.loses = func(e envelope) bool { return e.to == "gateway" && gateway == "has missed the heartbeats" }
+		c.propose()
+		if c.run(100 * time.Millisecond); len(c.promisedBlocks()) != 2 {
+			t.Fatal("the second receipt has not left")
+		}
+		for i, r := range c.replicas {
+			r.hardState, r.log = backups[i].hardState, backups[i].log
+			c.start(r)
+			r.witnesses.resumeAnchor(anchor)
+		}
+		if c.inFlight = nil; gateway == "has restarted" {
+			c.restartGateway()
+		}
+		c.loses = func(e envelope) bool { return e.to == "ferrow" || (e.to == "gateway" && gateway == "is silent") }
+		if c.run(4 * time.Second); c.serves() {
+			t.Errorf("the gateway %s, and the second promise's number would be given again", gateway)
+		}
+	}
+}
+
+func TestBadChainsKeepRestartedSequencersDownOnlyWithoutTheGatewaysOrAWaiver(t *testing.T) {
 	for _, test := range []struct {
-		silent, lying []string
-		anchors       int
-		serves        bool
+		silent, lying   []string
+		anchors         int
+		restartsGateway bool
 	}{
-		{silent: []string{"quay", "tallis"}, anchors: 3, serves: true},
-		{lying: []string{"quay"}, anchors: 3, serves: true},
-		{lying: []string{"quay"}, silent: []string{"tallis"}, anchors: 3, serves: true},
+		{silent: []string{"quay", "tallis"}, anchors: 3},
+		{lying: []string{"quay"}, anchors: 3},
+		{lying: []string{"quay"}, silent: []string{"tallis"}, anchors: 3},
 		{lying: []string{"quay", "tallis"}, anchors: 3},
 		{lying: []string{"quay"}, anchors: 2},
 		{silent: []string{"quay"}, anchors: 2},
+		{silent: []string{"quay"}, anchors: 3, restartsGateway: true},
+		{lying: []string{"quay"}, anchors: 3, restartsGateway: true},
 	} {
 		c := newCluster(t)
 		c.propose()
@@ -33,7 +70,9 @@ func TestBadChainsKeepRestartedSequencersDownOnlyIfAnAnchorIsLackingOrTwoAgree(t
 				r.witnesses.resumeAnchor(last)
 			}
 		}
-		c.inFlight = nil
+		if c.inFlight = nil; test.restartsGateway {
+			c.restartGateway()
+		}
 		c.loses = func(e envelope) bool {
 			if answer, isAnswer := e.message.(*protocol.HighestSequence); isAnswer && slices.Contains(test.lying, e.from) {
 				answer.Sequence = last.Sequence + 1
@@ -42,14 +81,17 @@ func TestBadChainsKeepRestartedSequencersDownOnlyIfAnAnchorIsLackingOrTwoAgree(t
 			return slices.Contains(test.silent, e.to)
 		}
 		c.run(silentChainWait + 700*time.Millisecond)
-		if !test.serves {
-			c.run(2 * time.Second)
+		if test.restartsGateway {
+			if c.run(2 * time.Second); c.serves() {
+				t.Fatalf("%+v: a replica serves, although a chain may know a signed promise", test)
+			}
+			for _, r := range c.replicas {
+				r.witnesses.waive("quay")
+			}
+			c.run(silentChainWait + 700*time.Millisecond)
 		}
-		if serves := slices.ContainsFunc(c.replicas, func(r *replica) bool { return r.Serving() }); serves != test.serves {
-			t.Fatalf("%+v: a replica serves: %t", test, serves)
-		}
-		if !test.serves {
-			continue
+		if !c.serves() {
+			t.Fatalf("%+v: no replica serves", test)
 		}
 		c.frames = 0
 		c.proposeOn(1, 0)
@@ -89,8 +131,11 @@ func TestOneChainsVoucherKeepsRolledBackSequencersDownUnlessItIsForged(t *testin
 		for _, r := range c.replicas {
 			backups = append(backups, replica{hardState: r.hardState, log: slices.Clone(r.log)})
 		}
+		unaware := c.gateway // The receipt does not get out, so only the voucher can tell.
+		c.restartGateway()
 		c.proposeOn(0, 1)
 		c.run(100 * time.Millisecond)
+		c.gateway = unaware
 		if voucher.Sequence != anchor.Sequence+1 {
 			t.Fatalf("the chain has promise %d, and the anchor promise %d", voucher.Sequence, anchor.Sequence)
 		}

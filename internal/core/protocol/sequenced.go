@@ -39,8 +39,9 @@ type WantSequenced struct {
 // so silence means that the sender is behind or has no leader.
 type Sequenced struct {
 	Batches  []SequencedBatch `pb:"1"`
-	Next     promise.Sequence `pb:"2"` // where the next message goes on
-	IsPruned bool             `pb:"3"` // the sender no longer has promise Next, and ends the transfer
+	Next     promise.Sequence `pb:"2"`   // where the next message goes on
+	IsPruned bool             `pb:"3"`   // the sender no longer has promise Next, and ends the transfer
+	Basis    Basis            `pb:"164"` // covers the batches
 }
 
 // A SequencedBatch is all that the receipts of a batch can be built from.

@@ -45,6 +45,8 @@ type Heartbeat struct {
 	TakesTerms bool `pb:"110"`
 	// HasRelease5 says the same of Request.NeedsRelease5.
 	HasRelease5 bool `pb:"180"`
+	// Applied is the last entry that the sender has applied. It is zero if the sender sets no Answer.Basis.
+	Applied Basis `pb:"164"`
 }
 
 // HeartbeatAck answers a Heartbeat. It lets a leader notice that it has lost gateways which a follower still reaches.
@@ -119,6 +121,8 @@ type Answer struct {
 	Unheld Basis `pb:"8"`
 	// IsRevised says that a later entry than the requests' own had a part in their outcomes.
 	IsRevised bool `pb:"9"`
+	// Basis covers the promises of a frame's first answer, and of its late ones.
+	Basis Basis `pb:"164"`
 }
 
 // FirstWaitedFrame is the lowest Frame of an Answer with Tickets. No session sends that many frames.

@@ -15,6 +15,8 @@ var witnessesRoutes = []Route{
 	{21, WantHighestSequence{}, sequencer, slices.Concat(chain, sequencer)},
 	{22, HighestSequence{}, slices.Concat(chain, sequencer), sequencer},
 	{23, Testimony{}, sequencer, sequencer},
+	{230, WantPassedOn{}, sequencer, gateway},
+	{231, PassedOn{}, gateway, sequencer},
 	{50, WantAccounts{}, sequencer, chain},
 	{51, Accounts{}, chain, sequencer},
 }
@@ -58,6 +60,19 @@ type HighestSequence struct {
 	// Voucher is the latest that a chain has. VoucherKey is the key of a sequencer's vouchers, which no chain may learn.
 	Voucher    *Voucher    `pb:"65"`
 	VoucherKey common.Hash `pb:"66"`
+}
+
+// WantPassedOn asks a gateway for a PassedOn, whenever the chains are sent a WantHighestSequence.
+type WantPassedOn struct {
+	Ticket uint64 `pb:"1"` // as in EraRequest
+}
+
+// PassedOn says how far the signatures go that a gateway has passed on to clients.
+type PassedOn struct {
+	Ticket uint64 `pb:"1"` // that of the question
+	// Basis covers every promise that these Sequencers have ever sent to the gateway, or to its earlier processes.
+	Basis      Basis    `pb:"2"`
+	Sequencers []string `pb:"3"`
 }
 
 // A Voucher proves that a sequencer has sent a chain legs with that Sequence and Basis. Only sequencers can make or

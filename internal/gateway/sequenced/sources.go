@@ -42,6 +42,9 @@ type Fetcher interface {
 
 // sources chooses the sequencer for each transfer. It spares the leader while any follower works.
 type sources struct {
+	// NoteBasis, if it is set, gets the basis of each message before any reader gets its promises.
+	NoteBasis func(protocol.Basis)
+
 	fetcher Fetcher
 
 	knownMu sync.Mutex
@@ -183,6 +186,9 @@ func (s *sources) transfer(
 			}
 			if silence.Stop(); m.IsPruned {
 				return refusal.Pruned
+			}
+			if s.NoteBasis != nil {
+				s.NoteBasis(m.Basis)
 			}
 			if err := take(m); err != nil {
 				return err

@@ -11,6 +11,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/sequencer"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // A sequencerNode hosts one sequencer. It implements sequencer.Host, and wraps the core as a raftlog.StateMachine.
@@ -146,3 +147,8 @@ func (s *sequencerNode) Reply(reply *sequencer.Reply) {
 func (s *sequencerNode) Gateways() []string { return s.Names(config.Gateway) }
 
 func (*sequencerNode) Proposing(raftlog.EntryID, []byte, []*sequencer.Check) {}
+
+// Anchor is part of sequencer.Host. These nodes keep no anchors, so nothing waits for one.
+func (*sequencerNode) Anchor(last protocol.HighestSequence, _ bool) promise.Sequence {
+	return last.Sequence
+}

@@ -6,7 +6,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 )
 
-// rollBackSequencersBesideOneChain takes the sequencers back with their anchors, while only one chain that runs knows
+// rollBackSequencersBesideOneChain takes the sequencers back with their anchors, while only one chain, up or down, knows
 // the lost promises. They must not serve until their newer disks turn up again (G35).
 func (w *world) rollBackSequencersBesideOneChain() {
 	sequencers, chains := w.of(config.Sequencer), w.of(config.ChainRole)
@@ -24,8 +24,12 @@ func (w *world) rollBackSequencersBesideOneChain() {
 	}
 	goBack, newer := withAnchors("rollback with anchors", w.snapshots[len(w.snapshots)-1])
 	rollback := w.inject(goBack, sequencers)
-	if time.Sleep(time.Second); w.random.IntN(2) == 0 {
+	time.Sleep(time.Second)
+	switch w.random.IntN(3) {
+	case 0:
 		w.heal(w.inject(kill, witness.twins()))
+	case 1:
+		defer w.heal(w.inject(kill, witness.twins()))
 	}
 	w.heal(unheard)
 	w.heal(rollback)
