@@ -209,7 +209,11 @@ func cutAtFirstHole(found []*segment, from uint64) []*segment {
 // renewIndexes gives each segment a whole index, and removes the index files that have no segment. The newest segment
 // comes first, since its index keeps all earlier records if a crash follows.
 func (l *Log) renewIndexes(indexes []string) error {
+	isProven := !slices.ContainsFunc(l.segments, func(s *segment) bool { return len(s.unproven) > 0 })
 	for _, s := range slices.Backward(l.segments) {
+		if !isProven { // An index may name only durable records.
+			break
+		}
 		if s.indexed == len(s.records)+1 && !s.isIndexDamaged {
 			if err := l.syncIndex(s); err != nil {
 				return err

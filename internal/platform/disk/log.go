@@ -69,6 +69,8 @@ type Options struct {
 	KeepHoles bool
 	// MarkStart is for a log with KeepHoles. It makes the loss of the oldest files a hole, which would look like pruning.
 	MarkStart bool
+	// KnownStart stands in for a mark that is lost, unless it is 0.
+	KnownStart uint64
 	// OnLoss is optional, for a log without KeepHoles. Open calls it before it drops records that had been synced, which
 	// no crash makes necessary.
 	OnLoss func() error

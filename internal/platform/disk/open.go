@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"syscall"
 )
 
 // Open opens or creates the log in dir. It checks every record, and drops the first bad record and all later ones,
@@ -44,6 +45,7 @@ func (l *Log) load() error {
 	if err != nil {
 		return err
 	}
+	indexes = slices.DeleteFunc(indexes, isStartMark)
 	found, err := scanSegments(l.fsys, l.dir, l.options.ReadOnly)
 	if err != nil {
 		return err
@@ -96,7 +98,9 @@ func (l *Log) cleanUp(dropped []*segment, indexes []string, holesEnd uint64) err
 		return l.Reset(0)
 	}
 	for _, s := range l.segments {
-		if err := errors.Join(s.rewrite(l.unproven(s)), s.file.Sync()); err != nil {
+		s.unproven = slices.Clone(l.unproven(s))
+		// A file system that copies on write needs room for this, and only a log that opens can be pruned. Sync then does it.
+		if err := s.prove(); err != nil && !(l.options.KeepHoles && errors.Is(err, syscall.ENOSPC)) {
 			return err
 		}
 	}
@@ -124,6 +128,31 @@ func (l *Log) unproven(s *segment) []record {
 		return nil
 	}
 	return s.records[min(max(s.indexed-1, 0), len(s.records)):]
+}
+
+// prove makes the segment durable, including its unproven records.
+func (s *segment) prove() error {
+	err := errors.Join(s.rewrite(s.unproven), s.file.Sync())
+	if err == nil {
+		s.unproven = nil
+	}
+	return err
+}
+
+// proveRest proves what Open had to leave. The caller holds l.flushing.
+func (l *Log) proveRest() error {
+	l.mu.RLock()
+	segments := l.segments
+	l.mu.RUnlock()
+	for _, s := range segments {
+		if len(s.unproven) == 0 {
+			continue
+		}
+		if err := s.prove(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // rewrite writes records again, unchanged. An fsync alone would not make them durable: after a failed writeback, Linux

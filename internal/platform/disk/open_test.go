@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -118,6 +119,74 @@ func TestTheLossOfTheOldestFilesIsAHoleAndPruningIsNot(t *testing.T) {
 			fsys = fsys.PowerCut(0, 0)
 		}
 	}
+}
+
+func TestALostMarkLeavesTheKnownStartOrElseTheFirstSegment(t *testing.T) {
+	for knownStart, holes := range map[uint64][]disk.Span{0: nil, 1: {{First: 1, Last: 3}}} {
+		fsys, options := memfs.New(), disk.Options{KeepHoles: true, MarkStart: true}
+		log := openSmall(t, fsys, options)
+		appendNumbered(t, log, 14)
+		succeed(t, log.Sync())
+
+		// This is also what release 4 leaves: it removes each index that has no segment, and then prunes.
+		fsys = fsys.Restart()
+		segments, err := disk.ListOn(fsys, "log", ".log")
+		succeed(t, err)
+		succeed(t, fsys.Remove(segments[0]))
+		indexes, err := disk.ListOn(fsys, "log", disk.IndexSuffix)
+		succeed(t, err)
+		for _, path := range indexes {
+			if !slices.Contains(segments[1:], strings.TrimSuffix(path, disk.IndexSuffix)) {
+				succeed(t, fsys.Remove(path))
+			}
+		}
+		options.KnownStart = knownStart
+		if got := openSmall(t, fsys, options).Holes(); !slices.Equal(got, holes) {
+			t.Errorf("known start %d: the holes are %v, want %v", knownStart, got, holes)
+		}
+	}
+}
+
+// A copyingFS copies on write, so it takes no write at all while it is full.
+type copyingFS struct {
+	disk.FS
+	isFull bool
+}
+
+func (f *copyingFS) OpenFile(path string, flags int) (disk.File, error) {
+	file, err := f.FS.OpenFile(path, flags)
+	return copyingFile{file, f}, err
+}
+
+type copyingFile struct {
+	disk.File
+	on *copyingFS
+}
+
+func (f copyingFile) WriteAt(p []byte, offset int64) (int, error) {
+	if f.on.isFull && len(p) > 0 {
+		return 0, syscall.ENOSPC
+	}
+	return f.File.WriteAt(p, offset)
+}
+
+func TestALogOpensOnAFullDiskThatCopiesOnWriteAndItsNextSyncCoversAllRecords(t *testing.T) {
+	fsys, options := memfs.New(), disk.Options{KeepHoles: true, MarkStart: true}
+	log := openSmall(t, fsys, options)
+	appendNumbered(t, log, 9)
+	succeed(t, log.Sync())
+	appendNumbered(t, log, 5)
+
+	fsys = fsys.FailedWriteBack()
+	copying := &copyingFS{fsys, true}
+	log = openSmall(t, copying, options)
+	if log.Sync() == nil {
+		t.Error("records that were never written count as synced")
+	}
+	succeed(t, log.Prune(8))
+	copying.isFull = false
+	succeed(t, log.Sync())
+	checkNumbered(t, openSmall(t, fsys.PowerCut(0, 0), options), 8, 14)
 }
 
 // A fullFS has no room for any file to grow.

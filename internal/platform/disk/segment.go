@@ -32,10 +32,12 @@ type segment struct {
 	holes   int   // holes counts the records that are holes.
 
 	// These fields are guarded by Log.flushing.
-	written  int64 // written is the offset up to which file has been written back to the device.
-	synced   int64 // synced is the offset up to which file is durable.
-	indexed  int   // indexed counts the entries of the index file, up to the last intact one.
-	uncached bool  // uncached is set once the segment has been dropped from the page cache.
+	written int64 // written is the offset up to which file has been written back to the device.
+	synced  int64 // synced is the offset up to which file is durable.
+	indexed int   // indexed counts the entries of the index file, up to the last intact one.
+	// unproven has the records that Open could not write again, because the disk was full.
+	unproven []record
+	uncached bool // uncached is set once the segment has been dropped from the page cache.
 
 	isIndexDamaged bool // isIndexDamaged says that the scan found a bad entry among the indexed ones.
 
@@ -84,6 +86,7 @@ func (s *segment) truncateFrom(number uint64) {
 	for _, r := range kept {
 		s.add(r)
 	}
+	s.unproven = slices.DeleteFunc(s.unproven, func(r record) bool { return r.end > s.end() })
 	s.synced = min(s.synced, s.end())
 	s.written = min(s.written, s.end())
 }

@@ -1,18 +1,23 @@
 package disk
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 )
 
 // A log with Options.MarkStart has an empty file, whose name gives the number of the first record that was not pruned.
-// Moving that mark takes no space, so a full disk can still be pruned.
+// Moving that mark takes no space, so a full disk can still be pruned. Release 4 prunes without moving it, but takes it
+// for the index of a lost segment, and removes it at its start.
 const (
-	startSuffix = ".start"
-	startName   = "%020d" + startSuffix
+	startSuffix = ".start" + IndexSuffix
+	startName   = "at-%020d" + startSuffix
 )
+
+func isStartMark(path string) bool { return strings.HasSuffix(path, startSuffix) }
 
 // markStart durably moves the mark to first. It must come before any earlier segment is dropped.
 func (l *Log) markStart(first uint64) error {
@@ -58,7 +63,7 @@ func (l *Log) restoreStart() error {
 	if err != nil || !l.options.MarkStart {
 		return err
 	}
-	first := l.First()
+	first := cmp.Or(l.options.KnownStart, l.First())
 	if len(marks) > 0 { // A backup that is copied over the directory adds an older mark. A foreign name changes nothing.
 		_, _ = fmt.Sscanf(filepath.Base(slices.Max(marks)), startName, &first)
 	}

@@ -35,6 +35,9 @@ func (l *Log) Sync() error {
 	if l.writeBackErr != nil {
 		return l.writeBackErr
 	}
+	if err := l.proveRest(); err != nil {
+		return err
+	}
 	l.syncBegun.Store(true)
 	for _, u := range l.unsynced() {
 		if err := u.file.Sync(); err != nil {

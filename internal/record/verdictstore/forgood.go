@@ -1,14 +1,19 @@
 package verdictstore
 
 import (
+	"bufio"
+	"encoding/binary"
+	"errors"
 	"io"
 	"path/filepath"
+	"syscall"
 
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 )
 
 // archiveFile marks a data directory whose blocks are never pruned. It is a file and not a setting, so that a start with
-// a forgotten flag erases no history. Its content does not matter.
+// a forgotten flag erases no history. Once a store has opened, it holds the number of the first block, so that
+// the loss of the oldest files can never look like pruning.
 const archiveFile = "record-archive"
 
 // KeepForGood makes each later Open of a data directory keep all blocks.
@@ -17,6 +22,27 @@ func KeepForGood(fsys disk.FS, dir string) error {
 		return err
 	}
 	return disk.WriteFileOn(fsys, filepath.Join(dir, archiveFile), func(io.Writer) error { return nil })
+}
+
+// archiveStart returns the first block of an archive, or 0 if that is unknown.
+func archiveStart(dir string) (first uint64) {
+	read := func(in *bufio.Reader) error { return binary.Read(in, binary.BigEndian, &first) }
+	if disk.ReadFileOn(disk.OS, filepath.Join(dir, archiveFile), read) != nil {
+		return 0
+	}
+	return first
+}
+
+// noteArchiveStart stores the first block, if dir is an archive. On a full disk it leaves that to a later start.
+func noteArchiveStart(dir string, first uint64) error {
+	if isArchive, err := IsKeptForGood(disk.OS, dir); !isArchive || archiveStart(dir) == first {
+		return err
+	}
+	write := func(out io.Writer) error { return binary.Write(out, binary.BigEndian, first) }
+	if err := disk.WriteFileOn(disk.OS, filepath.Join(dir, archiveFile), write); !errors.Is(err, syscall.ENOSPC) {
+		return err
+	}
+	return nil
 }
 
 // IsKeptForGood reports whether KeepForGood has marked a data directory.

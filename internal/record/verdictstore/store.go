@@ -128,6 +128,7 @@ func Open(ctx context.Context, network *config.Network, name, dir string, log *s
 	}
 	s.blocks, err = recordstore.Open(filepath.Join(dir, RecordDir), disk.Options{
 		SegmentBytes: segmentBytes(network.Tuning),
+		KnownStart:   archiveStart(dir),
 		// The writeback of a block is paced to end a little before the next block comes.
 		Spread: time.Duration(s.genesis.SettlementBlockMs) * time.Millisecond * 7 / 8,
 	})
@@ -137,7 +138,8 @@ func Open(ctx context.Context, network *config.Network, name, dir string, log *s
 	if s.checkpoints, err = openCheckpointer(network, name, dir, s.blocks); err != nil {
 		return nil, errors.Join(err, s.blocks.Close())
 	}
-	if err = errors.Join(removeOldFiles(dir), s.regainState(ctx)); err == nil && s.Phase() == Whole {
+	first, _ := s.blocks.Range()
+	if err = errors.Join(removeOldFiles(dir), noteArchiveStart(dir, first), s.regainState(ctx)); err == nil && s.Phase() == Whole {
 		err = s.checkpoints.shrink(s.state)
 	}
 	if err != nil {
