@@ -96,7 +96,7 @@ func (s *promiseStreamer) search(signer *Signer, released release, want protocol
 	if err != nil {
 		return &protocol.FoundReceipt{IsPruned: errors.Is(err, admission.ErrForgotten)}
 	}
-	found := &protocol.FoundReceipt{IsSearched: true, Batches: batches}
+	found := &protocol.FoundReceipt{IsSearched: true, Batches: batches, Basis: released.basis}
 	if isOfEarlierLog {
 		found.Kept = signer.kept.Find(want.End - 1)
 	}
@@ -140,7 +140,7 @@ func (h *nodeHost) noteDecided() {
 	if s.intake == nil {
 		h.streamer.decided.CompareAndSwap(last, nil)
 	} else if book := s.keeper.book; last == nil || last.next != book.NextSequence {
-		h.streamer.decided.Store(&release{book.Archive(), book.Fence, book.NextSequence})
+		h.streamer.decided.Store(&release{book.Archive(), book.Fence, book.NextSequence, s.keeper.basis})
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/platform/transport"
 )
 
@@ -104,7 +105,8 @@ func TestOnlyAMemberOfThisNetworkCanAttestAHeight(t *testing.T) {
 	}
 }
 
-// testify stands in for the sequencer and the chain as witnesses, until the test ends. They report c.seen.
+// testify stands in for the sequencer and the chain as witnesses, until the test ends. They report c.seen. It also
+// waives the oracle, which shows no certificate, since it shares its process with other nodes.
 func (c *cluster) testify() {
 	ctx, members := c.t.Context(), c.Names(config.Settlement)
 	for _, name := range []string{"sequencer-1", c.Genesis.Chains[0].Name} {
@@ -119,6 +121,14 @@ func (c *cluster) testify() {
 			}
 		}()
 	}
+	operator, err := transport.New(c.Network, config.OperatorName, slog.New(slog.DiscardHandler))
+	must(c.t, err)
+	context.AfterFunc(ctx, func() { operator.Close() })
+	go func() {
+		for ; ctx.Err() == nil; time.Sleep(3 * reportInterval) {
+			_, _ = raftlog.Waiver{Witnesses: []string{"oracle-1"}}.Send(ctx, operator, members[0]) // It may be down.
+		}
+	}()
 }
 
 func TestMembersOnNewMachinesFoundNoSecondRecordBesideASequencerThatKnowsTheFirst(t *testing.T) {

@@ -88,5 +88,6 @@ type FoundReceipt struct {
 	IsPruned   bool             `pb:"2"`
 	Batches    []SequencedBatch `pb:"3"`
 	// Kept may come in place of a search for a single promise. That promise may not be released yet.
-	Kept *KeptSignature `pb:"4"`
+	Kept  *KeptSignature `pb:"4"`
+	Basis Basis          `pb:"164"` // covers the batches
 }

@@ -103,6 +103,12 @@ func (s *sources) NextSequence(ctx context.Context, askLeader func(context.Conte
 	return awaited.next, nil
 }
 
+func (s *sources) noteBasis(basis protocol.Basis) {
+	if s.NoteBasis != nil {
+		s.NoteBasis(basis)
+	}
+}
+
 func (s *sources) update(name string, change func(*source)) {
 	s.knownMu.Lock()
 	defer s.knownMu.Unlock()
@@ -187,9 +193,7 @@ func (s *sources) transfer(
 			if silence.Stop(); m.IsPruned {
 				return refusal.Pruned
 			}
-			if s.NoteBasis != nil {
-				s.NoteBasis(m.Basis)
-			}
+			s.noteBasis(m.Basis)
 			if err := take(m); err != nil {
 				return err
 			}

@@ -61,6 +61,9 @@ func (w *world) override(reached ...*sequencerNode) {
 		statuses = append(statuses, s.core.AdminStatus())
 	}
 	order := sequencer.PlanOverride(statuses)
+	if err := order.Sign(w.Genesis, keyOf(config.OperatorName)); err != nil {
+		panic(err)
+	}
 	w.await(func() string {
 		for _, s := range reached {
 			if s.disk.log.Era > order.Replaces {

@@ -48,7 +48,6 @@ import (
 	"runtime/debug"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/holiman/uint256"
 
@@ -205,7 +204,7 @@ func newNetwork(g *genesis.Genesis, sequencers, members int) *config.Network {
 	for _, name := range n.Names(config.Sequencer) {
 		g.Signers = append(g.Signers, crypto.PubkeyToAddress(keyOf(name).PublicKey))
 	}
-	g.Operator = common.Address{1}
+	g.Operator = crypto.PubkeyToAddress(keyOf(config.OperatorName).PublicKey)
 	return n
 }
 
