@@ -1,7 +1,7 @@
 # One bad chain stops no other
 
 **Decided:** restarted sequencers whose anchors are all intact do without silent chains, and believe a single chain as
-far as its voucher goes. This holds.
+far as its voucher goes. The vouchers hold. The trust in anchors was replaced; see [silent-witnesses.md](silent-witnesses.md).
 
 ## The problem
 

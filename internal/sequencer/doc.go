@@ -36,8 +36,8 @@
 //   - The legs of a promise reach their chain before its receipt leaves, unless the chain is down or far behind.
 //   - The frames of a gateway's session enter the log in order and without gaps (G12).
 //   - A Reply gets the decisions of its own frame. The leader checks that, and crashes rather than sign a mismatch.
-//   - After most replicas have restarted, none leads until settlement, every chain and every anchor have said which
-//     promises they know, and none serves if it lacks one of them (G4, witnesses.go).
+//   - After most replicas have restarted, none leads until settlement, every anchor, and all chains or all gateways have
+//     said which promises they know, and none serves if it lacks one of them (G4, witnesses.go).
 //
 // # How a promise survives a failover
 //

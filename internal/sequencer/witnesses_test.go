@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 func (c *cluster) serves() bool {
@@ -100,6 +102,28 @@ func TestBadChainsKeepRestartedSequencersDownOnlyWithoutTheGatewaysOrAWaiver(t *
 			t.Errorf("%+v: a healthy chain got no promise", test)
 		}
 	}
+}
+
+func TestALyingChainKeepsNoSequencerDownAfterAPowerCut(t *testing.T) {
+	knownbug.Expect(t, 1588, func() error {
+		c := newCluster(t)
+		end := protocol.Basis(c.leader().Replica.Last())
+		for _, r := range c.replicas {
+			c.start(r)
+		}
+		c.restartGateway()
+		c.inFlight = nil
+		c.loses = func(e envelope) bool {
+			if answer, isAnswer := e.message.(*protocol.HighestSequence); isAnswer && e.from == "quay" {
+				answer.Sequence, answer.Basis = 1, protocol.Basis{Term: end.Term, Index: end.Index + 1000}
+			}
+			return false
+		}
+		if c.run(3 * time.Second); !c.serves() {
+			return errors.New("a report without a voucher needs the operator's waiver")
+		}
+		return nil
+	})
 }
 
 // Every sequencer goes back by one promise, with its anchor, and only one chain has that promise's leg.

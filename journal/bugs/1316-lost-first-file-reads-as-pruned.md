@@ -7,6 +7,5 @@
 - **Fix:** An empty file in the record's directory names the first block that was not pruned, and moves before any segment
   is dropped. A log that begins later has a hole, which is repaired as any other. The lost segment's index could have proved
   the loss too, but may be lost with it.
-- **Cost:** A rename and an fsync of the directory for each pruning. If a node goes back to release 4, prunes, and is
-  upgraded again, the blocks pruned meanwhile count as missing until it next prunes.
+- **Cost:** A rename and an fsync of the directory for each pruning.
 - **Test:** `TestTheLossOfTheOldestFilesIsAHoleAndPruningIsNot`.
