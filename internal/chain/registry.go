@@ -7,14 +7,17 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 	"github.com/keelhaul/keelhaul/internal/platform/registry"
+	"github.com/keelhaul/keelhaul/internal/platform/transport"
 	"github.com/keelhaul/keelhaul/internal/rollup/copies"
 )
 
@@ -38,6 +41,11 @@ func findOwnChain(ctx context.Context, n *node.Node) (int, error) {
 	if index() >= 0 {
 		return index(), nil
 	}
+	stopTestifying, err := testify(ctx, n)
+	if err != nil {
+		return 0, err
+	}
+	defer stopTestifying()
 	for err := registry.Fetch(ctx, n.Net); index() < 0; err = registry.Fetch(ctx, n.Net) {
 		if ctx.Err() != nil {
 			return 0, fmt.Errorf("%s is no chain of the network; add it with keelhaul admin add-chain", n.Name)
@@ -46,6 +54,30 @@ func findOwnChain(ctx context.Context, n *node.Node) (int, error) {
 		rpcclient.Sleep(ctx, registryRetryDelay)
 	}
 	return index(), disk.WriteFile(filepath.Join(n.DataDir, registryFile), registryWriter(n.Net.Current()))
+}
+
+// testify keeps telling the members how far a node has seen the record, until stop is called. Restarted members wait for
+// that, and list no chains meanwhile.
+func testify(ctx context.Context, n *node.Node) (stop func(), err error) {
+	link, err := transport.New(n.Net, n.Name, n.Logger)
+	if err != nil {
+		return nil, err
+	}
+	report := &protocol.WantSettlementStatus{Attestation: loadProof[protocol.Attestation](n.DataDir, "attestation").newest.Load()}
+	ctx, cancel := context.WithCancel(ctx)
+	var teller sync.WaitGroup
+	teller.Go(func() {
+		defer link.Close()
+		for ; ctx.Err() == nil; rpcclient.Sleep(ctx, registryRetryDelay) {
+			for _, member := range n.Net.Names(config.Settlement) {
+				link.Send(member, report)
+			}
+		}
+	})
+	return func() {
+		cancel()
+		teller.Wait()
+	}, nil
 }
 
 func registryWriter(g *genesis.Genesis) func(io.Writer) error {
