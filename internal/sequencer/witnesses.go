@@ -59,12 +59,12 @@ type witnesses struct {
 	anchorHeardAt map[string]time.Time       // by other sequencer, the time of its last answer
 	basis         protocol.Basis             // the latest in any answer
 
-	reported     map[chainWitness]protocol.Basis    // the latest that each has answered
-	vouchers     map[chainWitness]*protocol.Voucher // the last that each has shown, genuine or not
-	voucherKeys  map[string]voucherKey              // by sequencer
-	silentChains admission.ChainSet                 // those of which no node had answered when the log was last checked
-	passedOn     map[string]*protocol.PassedOn      // by gateway, its last answer
-	waived       map[string]bool                    // the nodes that the operator has waived for this election
+	reported     map[chainWitness]protocol.HighestSequence // the latest that each has answered
+	vouchers     map[chainWitness]*protocol.Voucher        // the last that each has shown, genuine or not
+	voucherKeys  map[string]voucherKey                     // by sequencer
+	silentChains admission.ChainSet                        // those of which no node had answered when the log was last checked
+	passedOn     map[string]*protocol.PassedOn             // by gateway, its last answer
+	waived       map[string]bool                           // the nodes that the operator has waived for this election
 
 	anchor protocol.HighestSequence // the last promise that this node has known, on any disk and in any log
 
@@ -88,7 +88,7 @@ func (w *witnesses) consult() {
 		return
 	}
 	if w.askingSince.IsZero() {
-		w.askingSince, w.reported = w.now, map[chainWitness]protocol.Basis{}
+		w.askingSince, w.reported = w.now, map[chainWitness]protocol.HighestSequence{}
 		w.passedOn, w.waived = map[string]*protocol.PassedOn{}, map[string]bool{}
 		w.answeredAt, w.vouchers = map[chainWitness]time.Time{}, map[chainWitness]*protocol.Voucher{}
 		w.voucherKeys = map[string]voucherKey{w.Replica.Self: w.voucherKey}
@@ -189,8 +189,8 @@ func (w *witnesses) keepTestimony(m *protocol.Testimony) {
 	if isHeard {
 		w.answeredAt[witness] = w.now
 	}
-	if counts {
-		w.reported[witness] = w.reported[witness].Max(m.Basis)
+	if before := w.reported[witness]; counts {
+		w.reported[witness] = protocol.HighestSequence{Sequence: max(before.Sequence, m.Sequence), Basis: before.Basis.Max(m.Basis)}
 	}
 }
 
@@ -252,7 +252,8 @@ func (w *witnesses) haveAllAnswered() bool {
 	if _, isIssued := w.eras.issuedEra(); !isIssued {
 		silent, warning = "settlement", silentSettlementWarning
 	}
-	awaitsChains := !w.holdsAllSigned() || w.now.Sub(w.askingSince) < silentChainWait
+	holdsAllSigned := w.holdsAllSigned()
+	awaitsChains := !holdsAllSigned || w.now.Sub(w.askingSince) < silentChainWait
 	lacksProven := w.logEnd().Before(w.known())
 	for chain, c := range w.network.Current().Running {
 		w.silentChains.Add(chain)
@@ -264,10 +265,12 @@ func (w *witnesses) haveAllAnswered() bool {
 			}
 			switch {
 			case silent != "" || !awaitsChains || lacksProven || w.waived[node]:
-			case w.logEnd().Before(w.reported[witness]):
+			case w.logEnd().Before(w.reported[witness].Basis):
 				silent, warning = node, unprovenPromiseWarning
 			case !hasAnswered && !w.isClosedSinceBook(chain):
 				silent, warning = node, silentChainWarning
+			case w.anchor.Sequence == 0 && !holdsAllSigned: // Numbers that an override has skipped come without a basis.
+				w.Replica.RaiseWatermark(uint64(w.reported[witness].Sequence))
 			}
 		}
 	}

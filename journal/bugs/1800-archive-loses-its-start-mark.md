@@ -6,4 +6,4 @@
 - **Cause:** The mark of bug 1316 had the stem of the first segment, and a log without a mark began at its first segment.
 - **Fix:** The mark has another name, and an archive also keeps its first block's number outside the record's directory.
 - **Cost:** None. A node that prunes, and loses both its mark and its oldest files, still takes those for pruned.
-- **Test:** `TestALostMarkLeavesTheKnownStartOrElseTheFirstSegment` and `TestAnArchiveMissesItsOldestFilesThoughTheirMarkIsLostToo`.
+- **Test:** `TestAnArchiveMissesItsOldestFilesThoughTheirMarkIsLostToo`.

@@ -45,7 +45,9 @@ func (l *Log) load() error {
 	if err != nil {
 		return err
 	}
-	indexes = slices.DeleteFunc(indexes, isStartMark)
+	if l.options.MarkStart { // Any other log would not move the mark, and so removes it.
+		indexes = slices.DeleteFunc(indexes, isStartMark)
+	}
 	found, err := scanSegments(l.fsys, l.dir, l.options.ReadOnly)
 	if err != nil {
 		return err
