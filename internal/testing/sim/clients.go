@@ -138,7 +138,7 @@ func (c *clients) answered(a attempt, o *protocol.Outcome, receipt *promise.Rece
 		}
 	case a.ask != protocol.KindPromise:
 	case o.Refusal == refusal.OutcomeUnknown:
-		if a.attempts < maxAttempts {
+		if a.attempts < maxAttempts || a.request == c.probe { // A receipt whose leg is lost comes only after its deadline.
 			c.send(oneOf(c.random, c.gateways), a.request, a.ask)
 		}
 	default:
