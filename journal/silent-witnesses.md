@@ -21,8 +21,8 @@ transfer. Once it has had a heartbeat from every sequencer, that covers its earl
 entry for every gateway, a chain can know only of promises that nobody holds. This also replaced the rules that two chains are
 believed, and that any chain is believed while an anchor is lacking (X88).
 
-A gateway's report only ends a wait, so a faulty one cannot keep the sequencers down while the chains answer. A gateway that was
-taken out of `network.toml` is not asked.
+A gateway's report only ends a wait, so a faulty one cannot keep the sequencers down while the chains answer. A gateway or chain
+that `network.toml` lacks is not awaited.
 
 A wrong guess: answers first carried the book's basis, which moves only after an entry's frames are answered. A test in which the
 gateway misses the heartbeats showed that.

@@ -159,6 +159,9 @@ func newClusterOf(t *testing.T, names ...string) *cluster {
 		{Name: "gateway", Role: config.Gateway},
 		{Name: "settlement", Role: config.Settlement},
 	}
+	for _, chain := range c.network.Genesis.Chains {
+		c.network.Nodes = append(c.network.Nodes, config.Node{Name: chain.Name, Role: config.ChainRole})
+	}
 	for _, name := range names {
 		c.network.Nodes = append(c.network.Nodes, config.Node{Name: name, Role: config.Sequencer})
 	}

@@ -263,8 +263,9 @@ func (w *witnesses) haveAllAnswered() bool {
 			if hasAnswered {
 				w.silentChains.Remove(chain)
 			}
+			_, exists := w.chains.topology.Node(node) // add-chain tells the record first, and may have been interrupted.
 			switch {
-			case silent != "" || !awaitsChains || lacksProven || w.waived[node]:
+			case silent != "" || !awaitsChains || lacksProven || !exists || w.waived[node]:
 			case w.logEnd().Before(w.reported[witness].Basis):
 				silent, warning = node, unprovenPromiseWarning
 			case !hasAnswered && !w.isClosedSinceBook(chain):

@@ -9,7 +9,6 @@
   `network.toml` as proof that it was done.
 - **Fix:** `up` waits neither for a chain without a node, nor for a node without a chain. A local `add-chain` is done
   only once `cluster.json` has the node.
-- **Cost:** none. A limit of G26 remains: a network that has never made a promise waits for every chain when it restarts.
-  If one has no node, repeat `add-chain` with `--config D/config --host 127.0.0.1` while `up` waits, and start again.
+- **Cost:** none. No election waits for a chain that has no node in `network.toml`.
 - **Test:** `TestALocalNetworkStartsAfterInterruptedChangesOfItsChains`,
   `TestARollupJoinsChangesAndLeavesAndNoOtherIsRefused`
