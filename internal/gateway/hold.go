@@ -20,9 +20,10 @@ const (
 
 // A restartHold keeps back the requests for a chain that is restarting, which the leader could only refuse. They have
 // not been sent, so nothing is retried. A later request of the same sender on the same chain stays behind them (G12).
-// recoveryQueue.mu guards it.
+// It also keeps those whose terms need a first heartbeat. recoveryQueue.mu guards it.
 type restartHold struct {
-	chainIDs []uint64 // the chains that are restarting
+	chainIDs []uint64        // the chains that are restarting
+	heard    *heardHeartbeat // nil until a leader has been heard
 	held     []*pendingRequest
 	legs     map[senderOnChain]int // counts the legs of held
 	units    atomic.Int64          // Any goroutine may read it.
@@ -35,11 +36,11 @@ type senderOnChain struct {
 
 // keep takes the requests that must wait out of a batch whose senders are recovered, and returns the rest.
 func (h *restartHold) keep(batch []*pendingRequest) []*pendingRequest {
-	if len(h.chainIDs) == 0 && len(h.held) == 0 {
+	if len(h.chainIDs) == 0 && len(h.held) == 0 && !slices.ContainsFunc(batch, func(p *pendingRequest) bool { return p.awaitsLeader }) {
 		return batch
 	}
 	return slices.DeleteFunc(batch, func(p *pendingRequest) bool {
-		if p.err != nil || !(h.namesRestartingChain(p) || h.followsHeld(p)) {
+		if p.err != nil || !(p.awaitsLeader || h.namesRestartingChain(p) || h.followsHeld(p)) {
 			return false
 		}
 		p.data = nil // It is encoded again, with a later origin.
@@ -90,7 +91,8 @@ func (h *restartHold) isDue(now time.Time) bool {
 		return false
 	}
 	oldest := h.held[0]
-	return !h.namesRestartingChain(oldest) || now.Sub(oldest.arrived) >= maxHold || h.units.Load() > maxHeldUnits
+	mustWait := h.namesRestartingChain(oldest) || oldest.awaitsLeader && h.heard == nil
+	return !mustWait || now.Sub(oldest.arrived) >= maxHold || h.units.Load() > maxHeldUnits
 }
 
 // takeDue returns at most limit requests that go on, oldest first.
@@ -99,6 +101,12 @@ func (h *restartHold) takeDue(now time.Time, limit int) (due []*pendingRequest) 
 		p := h.held[0]
 		h.held[0], h.held = nil, h.held[1:]
 		h.count(p, -1)
+		if h.heard != nil {
+			h.heard.fixTerms(p.request, p.arrived)
+		} else if p.awaitsLeader {
+			p.err = errNoLeaderYet
+		}
+		p.awaitsLeader = false
 		p.arrived = p.arrived.Add(min(now.Sub(p.arrived), maxHold))
 		due = append(due, p)
 	}
@@ -116,5 +124,5 @@ func (g *gateway) noteRestarts() {
 	}
 	g.recovery.mu.Lock()
 	defer g.recovery.mu.Unlock()
-	g.recovery.hold.chainIDs = chainIDs
+	g.recovery.hold.chainIDs, g.recovery.hold.heard = chainIDs, g.lastHeartbeat.Load()
 }

@@ -61,6 +61,8 @@ type pendingRequest struct {
 	size    int       // size is an upper bound on len(data).
 	data    []byte    // data is the encoded request. It is set once the senders are recovered.
 	err     error     // err is the reason for refusing the request, if there is one.
+	// awaitsLeader is set while the terms cannot be fixed, because the gateway has heard no leader.
+	awaitsLeader bool
 }
 
 func newPendingRequest(ctx context.Context, r *protocol.Request) *pendingRequest {
@@ -334,7 +336,12 @@ func (g *gateway) enqueue(p *pendingRequest, reply jsonrpc.Reply) {
 		client = nil // An old query does no harm, and a long call makes queries while its client is silent.
 	}
 	p.arrived = g.stalls.earliestArrival(time.Now(), client.InputAge)
-	g.lastHeartbeat.Load().fixTerms(g.node.Net.Current(), p.request, p.arrived)
+	if hasTermsToFix(p.request) {
+		heard := g.lastHeartbeat.Load()
+		if p.awaitsLeader = heard == nil; heard != nil {
+			heard.fixTerms(p.request, p.arrived.Add(transitAllowance))
+		}
+	}
 	p.reply = reply
 	g.recovery.enqueue(p)
 }

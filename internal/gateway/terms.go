@@ -20,13 +20,15 @@ import (
 var errNeedsUpgrade = refusal.Malformed.Because(
 	"penalty, beneficiary, bound bundles and quotes need release 3, which the operator starts with keelhaul admin finish-upgrade")
 
+var errNoLeaderYet = refusal.Unavailable.Because("this gateway has not heard from a leader yet")
+
 // checkRelease refuses a request that the sequencers may not be able to read yet.
 func (g *gateway) checkRelease(r *protocol.Request) error {
 	switch {
 	case !r.NeedsRelease3() || g.leaderTakesTerms.Load() || g.node.Net.Genesis.FirstRelease() >= genesis.Release3:
 		return nil
 	case g.leaderSigner.Load() == nil:
-		return refusal.Unavailable.Because("this gateway has not heard from a leader yet")
+		return errNoLeaderYet
 	}
 	return errNeedsUpgrade
 }

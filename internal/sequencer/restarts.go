@@ -51,7 +51,7 @@ func (c *chainLink) isAway(now time.Time, lagLimit time.Duration) (isAway bool) 
 // restarting returns Entry.Restarting, given the windows of all chains.
 func (w *windowChooser) restarting(windows admission.BlockWindows) (chains []uint8) {
 	for chain, window := range windows.All {
-		if window.First == 0 && w.chains.links[chain].isRestarting(w.now, w.network.Tuning.LagLimit, window) {
+		if !window.Healthy && w.chains.links[chain].isRestarting(w.now, w.network.Tuning.LagLimit, window) {
 			chains = append(chains, uint8(chain))
 		}
 	}

@@ -9,3 +9,5 @@
   quotes too. Waiting for every lagging chain would have let a dead one hold up requests for the others.
 - **Cost:** An optional field in entries, from `finish-upgrade` on.
 - **Test:** `TestARequestGoesOnWaitingWhileItsChainRestarts`
+- **Later:** An independent check found that a large penalty still got `exposure_limit`, while the chain was open but not healthy.
+  It waits too: `TestALargePenaltyGoesOnWaitingWhileItsChainRestarts`.

@@ -72,3 +72,16 @@ func TestARequestGoesOnWaitingWhileItsChainRestarts(t *testing.T) {
 		w.expect(want)
 	}
 }
+
+func TestALargePenaltyGoesOnWaitingWhileItsChainRestarts(t *testing.T) {
+	w := newWalletRig(t)
+	request := w.call(spend{from: 1, price: 5000 * gwei})
+	request.Penalty, request.Blocks = *uint256.NewInt(1e18), []protocol.BlockRange{{ChainID: w.genesis.Chains[ferrow].ChainID, Min: 6}}
+	w.send(request)
+	w.windows[ferrow].First, w.windows[ferrow].Healthy = 6, false
+	w.play(Entry{ElapsedMs: 500, ReviewsWaiting: true, Restarting: []uint8{ferrow}}, nil)
+	w.expect("waits")
+	w.windows[ferrow].Healthy = true
+	w.pass(500)
+	w.expect("6.0")
+}

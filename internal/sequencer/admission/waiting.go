@@ -249,7 +249,7 @@ func (b *Book) decideAgain(e *Entry, w *waiter, batch *Batch) (Decision, cause) 
 	r := &w.request
 	id, decision := b.judge(e, r)
 	next := b.causeToWait(r, decision, b.waiting.holdsUp(r, w.ref()), w.TimeMs)
-	if decision.Refusal == refusal.ChainLagging && b.namesRestartingChain(e, r) {
+	if (decision.Refusal == refusal.ChainLagging || decision.Refusal == refusal.ExposureLimit) && b.namesRestartingChain(e, r) {
 		next = cause{State: forChain}
 	}
 	gapIsOver := next.State == forGap && w.GapEndMs != 0 && b.ClockMs >= w.GapEndMs
