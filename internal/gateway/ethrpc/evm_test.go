@@ -78,7 +78,8 @@ func TestAnEstimateWaitsOnlyForThePromisedCallsThatMatter(t *testing.T) {
 		"a call that reverts so far":        {pending: own, reverts: true, waits: true},
 		"a further call at pending":         {pending: own, block: "pending", waits: true},
 		"a wallet's further call":           {pending: own, data: "01"},
-		"a plain payment":                   {pending: api.Pending{AnyCall: 7, OwnCall: 7}, block: "pending"},
+		"a plain payment":                   {pending: api.Pending{AnyCall: 7}, block: "pending"},
+		"a payment after a factory's call":  {pending: api.Pending{AnyCall: 7, OwnCall: 7}, waits: true},
 	} {
 		var isShown atomic.Bool
 		url := serveEVM(t, map[string]func(jsonrpc.Params) any{

@@ -99,6 +99,9 @@ func (e *endpoint) filterChanges(call context.Context, p jsonrpc.Params) (any, e
 			return nil, e.errSilent()
 		}
 		isLate := attempts > 1 && jsonrpc.Age(ctx) > maxDeliveryAge
+		if isLate && !e.spreadFilter(ctx, id, false) { // An earlier attempt may have left a node the version after these changes.
+			return nil, e.errSilent()
+		}
 		if err != nil || changes.Next == f.Next || isLate {
 			return noChanges, err
 		}

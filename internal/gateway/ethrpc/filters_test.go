@@ -31,6 +31,8 @@ type filterNode struct {
 	*httptest.Server
 	filters  atomic.Pointer[api.FilterTable]
 	isSilent atomic.Bool
+	// pause is for how long the node falls silent as it takes the next copy.
+	pause atomic.Int64
 	// outage is how many more reads of a filter the node refuses.
 	outage atomic.Int64
 }
@@ -60,10 +62,15 @@ func (r *filterRig) methodsOf(n *filterNode) jsonrpc.Methods {
 			n.filters.Load().Merge(id, &api.Filter{Blocks: true, Next: api.LogPlace{Block: 1}})
 			return id, nil
 		},
-		"keelhaul_mergeFilter": func(_ context.Context, p jsonrpc.Params) (any, error) {
+		"keelhaul_mergeFilter": func(ctx context.Context, p jsonrpc.Params) (any, error) {
 			var id string
 			var f *api.Filter
 			err := p.Bind(&id, &f)
+			if pause := time.Duration(n.pause.Load()); f != nil && n.pause.Swap(0) > 0 {
+				n.isSilent.Store(true)
+				time.AfterFunc(pause, func() { n.isSilent.Store(false) })
+				<-ctx.Done()
+			}
 			return n.filters.Load().Merge(id, f), err
 		},
 		"keelhaul_readFilter": func(_ context.Context, p jsonrpc.Params) (any, error) {
@@ -179,5 +186,25 @@ func TestAFilterSaysOnceThatItMayRepeatAndSkipsNothing(t *testing.T) {
 		}
 		r.wantNextBlock(second)
 		r.wantNextBlock(first)
+	}
+}
+
+func TestAPollThatAPauseHasMadeLateLeavesItsChangesToAnyGateway(t *testing.T) {
+	t.Parallel()
+	r, first := newFilterRig(t)
+	r.head.Add(1)
+	for i := range r.nodes {
+		r.nodes[i].pause.Store(int64(maxDeliveryAge))
+	}
+	var blocks []int
+	for _, gateway := range []string{first, r.newGateway()} {
+		var changes []int
+		if err := jsonrpc.Call(t.Context(), gateway, &changes, "eth_getFilterChanges", r.id); err != nil {
+			t.Fatal(err)
+		}
+		blocks = append(blocks, changes...)
+	}
+	if !slices.Equal(blocks, []int{1}) {
+		t.Errorf("the polls gave %v", blocks)
 	}
 }

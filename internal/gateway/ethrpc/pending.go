@@ -190,7 +190,7 @@ func (e *endpoint) blockThatMatters(t *trial, pending *api.Pending, isNamed bool
 	switch {
 	case !runsCode && (t.hasData() || pending.Creation > 0): // Any call may create the recipient.
 		return e.lastNearCall(pending)
-	case runsCode && isNamed:
+	case !runsCode || isNamed: // The sender's own call may have a factory create the recipient.
 		return pending.OwnCall
 	}
 	return 0
