@@ -8,7 +8,7 @@ Many from 175 on were caused by an earlier fix, or were left over by one. The nu
 A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
 [known issues](../../README.md#known-issues) say what remains of each. `go test ./docs -rewrite` writes this index.
 
-Of 781 bugs, 731 are fixed, 19 are limits, 22 are partly fixed and 9 are open.
+Of 815 bugs, 753 are fixed, 19 are limits, 27 are partly fixed and 16 are open.
 
 | number | bug | state |
 | --- | --- | --- |
@@ -47,7 +47,7 @@ Of 781 bugs, 731 are fixed, 19 are limits, 22 are partly fixed and 9 are open.
 | 33 | [Four failures in long runs were never explained](033-never-explained.md) | partly fixed |
 | 34 | [Whoever holds a bundle can land one leg alone, or make itself the beneficiary](034-one-leg-alone.md) | fixed |
 | 35 | [Account tables grow without bound, until the sequencers run out of memory](035-account-tables-without-bound.md) | fixed |
-| 36 | [One chain can stop all promising by reporting a promise that the sequencers lack](036-one-chain-stops-all.md) | limit |
+| 36 | [One chain can stop all promising by reporting a promise that the sequencers lack](036-one-chain-stops-all.md) | fixed |
 | 37 | [A compromised gateway can name false senders, and collect the penalties](037-gateway-names-false-senders.md) | fixed |
 | 38 | [A dishonest operator, or a stolen signing key, takes all unreserved collateral at once](038-operator-takes-unreserved-collateral.md) | partly fixed |
 | 39 | [A removed gateway keeps its HTTP connections, and a node with an old `network.toml` accepts it again](039-removed-gateway-accepted-again.md) | partly fixed |
@@ -216,7 +216,7 @@ Of 781 bugs, 731 are fixed, 19 are limits, 22 are partly fixed and 9 are open.
 | 1330 | [A chain that was cut off from settlement answered `latest` without a final payment](1330-latest-is-older-than-the-final-block.md) | fixed |
 | 1331 | [A look-up went final, null, final while an oracle restarted](1331-look-up-null-while-the-archive-is-away.md) | fixed |
 | 1332 | [A successor gave null for inherited promises](1332-successor-denies-inherited-promises.md) | fixed |
-| 1333 | [A request for the next block only was executed in a later one](1333-a-request-for-the-next-block-only-was.md) | fixed |
+| 1333 | [A request for the next block only was executed in a later one](1333-a-request-for-the-next-block-only-was.md) | partly fixed |
 | 1334 | [A waiting request with a first block lost its last](1334-a-waiting-request-with-a-first-block-lost.md) | fixed |
 | 1335 | [In the SDK, a second `outcome_unknown` had no `options`](1335-second-unknown-loses-options.md) | fixed |
 | 1336 | [`eth_sendBundle` ignored `revertingTxHashes` on an EVM chain](1336-bundle-that-permits-no-revert.md) | fixed |
@@ -285,6 +285,7 @@ Of 781 bugs, 731 are fixed, 19 are limits, 22 are partly fixed and 9 are open.
 | 1393 | [A removed standby that still ran kept its chain from becoming final](1393-removed-standby-stopped-its-chain.md) | fixed |
 | 1394 | [A new sequencer that died without a vote kept the restarted voters down](1394-dead-learner-kept-sequencers-down.md) | fixed |
 | 1395 | [A new member that died without a vote kept the restarted voters down](1395-dead-learner-kept-settlement-down.md) | fixed |
+| 1396 | [One chain with a standby counts as most chains, and can keep settlement down](1396-one-chain-counts-as-most-chains.md) | fixed |
 | 1397 | [One block with many logs stopped subscriptions and filters](1397-many-logs-stop-subscriptions.md) | fixed |
 | 1398 | [While geth worked on one slow read, the chain's node answered nobody](1398-slow-read-blocks-a-chains-port.md) | fixed |
 | 1399 | [One `eth_createAccessList` every 5 s made other clients' estimates fail](1399-access-list-shuts-out-estimates.md) | fixed |
@@ -338,10 +339,13 @@ Of 781 bugs, 731 are fixed, 19 are limits, 22 are partly fixed and 9 are open.
 | 1504 | [A receipt that an override had lost lapsed after five minutes](1504-lost-receipts-lapse-after-five-minutes.md) | fixed |
 | 1505 | [A successor can undo final transactions, and misplace ether](1505-successor-undoes-and-misplaces.md) | limit |
 | 1506 | [After a power cut, damage to the last second of a member's Raft log passed for a torn write](1506-damage-passes-for-a-torn-write.md) | fixed |
+| 1507 | [Two processes under one node's name can give a position twice](1507-two-processes-under-one-name.md) | open |
 | 1508 | [A surety repaid promises that the operator had lost](1508-surety-pays-for-the-operators-losses.md) | partly fixed |
 | 151 | [After a key rotation, `keelhaul verify` calls the old key's receipts invalid](151-old-receipts-invalid-after-rotation.md) | fixed |
 | 1510 | [A promise that an override had lost looked like none](1510-lost-promise-reads-null.md) | fixed |
+| 1511 | [`pending` counted a leg that its chain had lost](1511-pending-nonce-counts-a-lost-leg.md) | fixed |
 | 1513 | [Small departures from Ethereum's nodes](1513-small-departures-from-ethereum.md) | open |
+| 1514 | [The audit passed over a chain that did not add up its accounts](1514-audit-passes-over-a-chain.md) | fixed |
 | 1515 | [Full disks stopped all members at once, with promises open](1515-full-disks-stopped-all-members.md) | fixed |
 | 152 | [A gateway whose clock is slow confirms a wallet's resend of a broken promise](152-slow-gateway-confirms-broken-resend.md) | fixed |
 | 1520 | [One hostile sequencer could order an override, and can use up the eras](1520-one-sequencer-orders-overrides.md) | partly fixed |
@@ -356,16 +360,38 @@ Of 781 bugs, 731 are fixed, 19 are limits, 22 are partly fixed and 9 are open.
 | 1559 | [A promise that was pruned looked like none](1559-pruned-promise-reads-null.md) | fixed |
 | 156 | [While the clock of settlement's leader is 35 s slow, clients call honest receipts invalid](156-slow-member-clock-voids-receipts.md) | fixed |
 | 1562 | [`keelhaul send` left its bundles unbound](1562-send-leaves-bundles-unbound.md) | fixed |
+| 1565 | [A promise is broken and paid, and its transaction lands afterwards](1565-broken-promise-may-still-land.md) | partly fixed |
 | 1568 | [A receipt could not be fetched again while its signer was down](1568-receipt-needs-its-signer.md) | fixed |
 | 1569 | [A successor forgot pauses and `finish-upgrade`](1569-successor-forgets-pauses-and-the-release.md) | fixed |
 | 157 | [After a sequencer outage of four minutes, the documented resend calls a payment that was made an "invalid receipt"](157-resend-after-outage-invalid-receipt.md) | fixed |
 | 1570 | [`pending` ignored promises on an EVM chain, and cannot always be spent on a slow one](1570-pending-credit-on-a-slow-chain.md) | partly fixed |
 | 1576 | [A long split of a chain with a standby breaks promises](1576-split-chain-breaks-promises.md) | partly fixed |
 | 1577 | [A receipt waited for only one of the two nodes of its chain](1577-receipt-waits-for-one-node-of-two.md) | fixed |
+| 1578 | [G35 excused a rollback of under 50 ms](1578-g35-excused-a-short-rollback.md) | fixed |
+| 1579 | [G35 excused sequencers that passed over a late chain](1579-g35-excused-a-late-chain.md) | fixed |
 | 158 | [With `salt: null` or `maxBlocksAhead: 3n`, the TypeScript SDK pays, and then throws a TypeError](158-typescript-pays-then-throws.md) | fixed |
+| 1580 | [G35 excused members that passed over a silent witness](1580-g35-excused-a-silent-witness.md) | fixed |
+| 1584 | [A look-up is `unavailable` in a stall or in overload](1584-look-up-needs-the-leaders-log.md) | partly fixed |
+| 1586 | [G11 excused a wrong `pending` while the leader did not hear the chain](1586-pending-needs-the-leader-to-hear-the-chain.md) | fixed |
+| 1588 | [Chains that lie can keep restarted sequencers down](1588-lying-chains-keep-sequencers-down.md) | partly fixed |
 | 159 | [`keelhaul send --out FILE | head -1` pays, and dies before it writes the receipt](159-send-piped-loses-receipt.md) | fixed |
+| 1596 | [Changes of replicas amid faults excused every wait and miss](1596-changes-of-replicas-excused-everything.md) | fixed |
+| 1597 | [A successor can misplace ether once most members have lost data](1597-a-successor-can-misplace-ether.md) | open |
+| 1598 | [A failed read of the record ended a seed as passed](1598-a-failed-read-passed-a-seed.md) | fixed |
+| 1599 | [A final block that no disk has is gone](1599-what-no-disk-has-is-gone.md) | limit |
 | 160 | [One bad request in a pipeline fails the valid payments of its batch](160-one-bad-call-fails-its-batch.md) | fixed |
+| 1600 | [A sender is refused until finality, although its legs land](1600-a-sender-is-refused-though-its-legs-land.md) | open |
+| 1601 | [A wallet's "nonce too low" takes about ten round trips to its chain](1601-nonce-too-low-takes-many-round-trips.md) | open |
+| 1602 | [A network that is ready and has served may refuse again for seconds](1602-a-settled-network-still-refuses.md) | open |
+| 1603 | [The schedule `changes` is judged more loosely than the guarantees say](1603-the-schedule-changes-is-judged-loosely.md) | open |
+| 1604 | [The load generator takes back the nonces of a doomed bundle at once](1604-the-load-generator-repairs-nonces-at-once.md) | limit |
+| 1605 | [The model of overload passed a wait of 350 ms in silence](1605-overload-model-passed-350-ms.md) | fixed |
+| 1606 | [With the race detector, the test of overload passes though the queue never refuses](1606-overload-test-is-lenient-with-the-race-detector.md) | open |
+| 1608 | [After the loss of most disks, an applied index of the log may be used again](1608-an-unseen-index-is-used-again.md) | limit |
+| 1609 | [No test had the boundaries at which a leader makes way](1609-boundaries-of-leadership-untested.md) | fixed |
 | 161 | [A bundle in which one leg has a sufficient tip is never repriced](161-bundle-with-tip-never-repriced.md) | fixed |
+| 1610 | [The audit allowed the highest gas limit that a chain ever had](1610-audit-used-the-highest-gas-limit.md) | fixed |
+| 1611 | [The judge took two of five replicas for a majority](1611-two-of-five-excused-as-a-majority.md) | fixed |
 | 162 | [When a gateway is down, the Go client and the commands print the user's API key](162-errors-quote-api-key.md) | fixed |
 | 163 | [After a long disk stall and the leader's death, a request gets a second promise before 60 s are over](163-stall-shortens-repeat-window.md) | fixed |
 | 164 | [After a large bundle has spilled into the next block, the base fee is refused although the first block has room](164-spill-closes-block-with-room.md) | fixed |
@@ -404,6 +430,8 @@ Of 781 bugs, 731 are fixed, 19 are limits, 22 are partly fixed and 9 are open.
 | 1744 | [A pause of settlement's leader made reads of `latest` unavailable](1744-paused-member-fails-latest-reads.md) | fixed |
 | 175 | [A follower decides a late entry with its old block windows, and stops](175-follower-decides-with-old-windows.md) | fixed |
 | 1750 | [After `recover`, a sender's latest payment was forgotten](1750-recover-forgets-latest-payments.md) | fixed |
+| 1751 | [While one oracle is down, an unknown hash is `unavailable` once the record is pruned](1751-absent-oracle-is-taken-for-an-archive.md) | open |
+| 1752 | [`send --penalty` accepted any penalty](1752-penalty-flag-accepted-any-penalty.md) | fixed |
 | 176 | [A follower with no room for a checkpoint fetches it again and again](176-full-follower-retries-its-fetch.md) | fixed |
 | 1760 | [A successor took a pending payout for another that the chain had credited](1760-pending-payout-taken-for-another.md) | fixed |
 | 1761 | [`recover` could take the open legs of the twin that had fewer](1761-recover-takes-the-wrong-twins-open-legs.md) | fixed |
@@ -415,7 +443,7 @@ Of 781 bugs, 731 are fixed, 19 are limits, 22 are partly fixed and 9 are open.
 | 1772 | [`collateral deposit --nonce` took another payer's deposit for its own](1772-deposit-of-another-payer.md) | fixed |
 | 1773 | [`remove-chain` hung if the chain's node died during the removal](1773-remove-chain-hung-when-the-chain-died.md) | fixed |
 | 1774 | [A number with a leading zero was read as octal](1774-leading-zero-was-octal.md) | fixed |
-| 1775 | [After going back to release 4 and forward again, pruned blocks count as lost](1775-going-back-made-pruned-blocks-missing.md) | open |
+| 1775 | [After going back to release 4 and forward again, pruned blocks count as lost](1775-going-back-made-pruned-blocks-missing.md) | fixed |
 | 178 | [A miss that becomes final exactly at its deadline is not charged to the chain's budget](178-miss-at-deadline-uncounted.md) | fixed |
 | 1780 | [While geth was paused, calls were told that their execution took too long](1780-paused-geth-blames-the-call.md) | fixed |
 | 1781 | [After a fault, a filter silently repeated blocks at another gateway](1781-filter-repeats-at-another-gateway.md) | fixed |
@@ -432,9 +460,15 @@ Of 781 bugs, 731 are fixed, 19 are limits, 22 are partly fixed and 9 are open.
 | 1798 | [An idle Go pipeline counted its blocks from before a gap](1798-an-idle-go-pipeline-counted-its-blocks-from.md) | fixed |
 | 1799 | [The SDK signed a value that was no number as zero](1799-the-sdk-signed-a-value-that-was-no.md) | fixed |
 | 180 | [`status` reports health for a node that still listens at its old peer port](180-status-misses-new-peer-port.md) | fixed |
+| 1800 | [An archive that lost its oldest files with their mark called those blocks pruned](1800-archive-loses-its-start-mark.md) | fixed |
+| 1801 | [A node could not start on a full btrfs, so it could not prune](1801-full-btrfs-cannot-be-pruned.md) | fixed |
 | 181 | [`status` reports health although a sequencer cannot decrypt its new key](181-status-misses-unopenable-key.md) | fixed |
+| 1810 | [`keelhaul recover` dropped legs that an intact chain had acknowledged](1810-recover-drops-acknowledged-legs.md) | fixed |
+| 1811 | [The judge forgot the faults of a standby that was replaced later](1811-judge-forgot-a-replaced-standby.md) | fixed |
 | 182 | [`keelhaul up` stops a network whose launch is over five minutes ahead](182-up-stops-before-launch-time.md) | fixed |
 | 183 | [One bad bit erases a chain's later transactions, if settlement has pruned their blocks](183-one-bit-erases-chain-history.md) | fixed |
+| 1830 | [After a pause of its node, a filter skipped a block](1830-after-a-pause-of-its-node-a-filter.md) | fixed |
+| 1831 | [A payment to a contract from a factory was estimated as a transfer](1831-a-payment-to-a-contract-from-a-factory.md) | fixed |
 | 184 | [One host's clock erases a chain's history, if a sequencer runs on that host too](184-one-hosts-clock-erases-chain.md) | fixed |
 | 185 | [A rebuild asks only the sequencers that have pinged, and loses transactions that the others hold](185-rebuild-asks-only-first-sequencer.md) | fixed |
 | 186 | [A disk stall on a chain that prunes freezes its whole HTTP port](186-stall-freezes-chains-port.md) | fixed |
@@ -754,10 +788,10 @@ Of 781 bugs, 731 are fixed, 19 are limits, 22 are partly fixed and 9 are open.
 | 500 | [Commands that edit network.toml erase the operator's comments](500-edits-erase-comments.md) | fixed |
 | 520 | [With a long timeout, a candidate between regions undoes its own election](520-candidate-undoes-its-own-election.md) | fixed |
 | 521 | [A replica on an empty disk that lists only itself leads alone](521-lone-replica-on-an-empty-disk.md) | fixed |
-| 522 | [Members that go back with their anchors fork the record, although other nodes know better](522-members-go-back-with-their-anchors.md) | limit |
+| 522 | [Members that go back with their anchors fork the record, although other nodes know better](522-members-go-back-with-their-anchors.md) | fixed |
 | 540 | [A member of a new Raft group that loses its checkpoint replays its log from the genesis](540-new-group-replays-from-the-genesis.md) | fixed |
 | 541 | [A member on a new machine, whose file lists no other member, founds a second record](541-lone-member-founds-a-second-record.md) | fixed |
-| 600 | [A member whose record is cut short while it runs can call a verdict `pruned`](600-damaged-member-calls-a-verdict-pruned.md) | fixed |
+| 600 | [A member whose record is cut short while it runs can call a verdict `pruned`](600-damaged-member-calls-a-verdict-pruned.md) | partly fixed |
 | 630 | [`pending` counts a leg that its sender has seen to miss](630-pending-counts-a-missed-leg.md) | fixed |
 | 631 | [A transaction that waits in the book reads as null, and then lands](631-waiting-transaction-reads-as-null.md) | fixed |
 | 632 | [A request that waits in the book holds up its client's unrelated requests](632-waiting-request-holds-up-its-client.md) | fixed |
@@ -766,7 +800,7 @@ Of 781 bugs, 731 are fixed, 19 are limits, 22 are partly fixed and 9 are open.
 | 635 | [`exposure_limit` gives advice that does nothing in a batch](635-exposure-limit-gives-useless-advice.md) | fixed |
 | 670 | [A chain's false report of a far number or term outlasts an override](670-false-report-outlasts-an-override.md) | fixed |
 | 671 | [A flood that waits for its answers is shed only after several seconds](671-steady-flood-is-shed-late.md) | fixed |
-| 690 | [A rollback of all data directories that crosses no settlement block goes unnoticed](690-short-rollback-goes-unnoticed.md) | limit |
+| 690 | [A rollback of all data directories that crosses no settlement block goes unnoticed](690-short-rollback-goes-unnoticed.md) | fixed |
 | 700 | [A successor puts a part of a lost final block in its place, and calls the undone promises honored](700-successor-replaces-a-final-block.md) | fixed |
 | 701 | [A second recovery gives the sequence numbers and the eras of a lost settlement group again](701-second-recovery-repeats-numbers.md) | fixed |
 | 730 | [A leader that has just been paused promises sealed blocks of a distant chain](730-old-report-of-a-distant-chain.md) | fixed |
