@@ -57,6 +57,12 @@ func (w *stallWatch) earliestArrival(now time.Time, inputAge func() (time.Durati
 	return now
 }
 
+// StalledFor implements ethrpc.Backend.
+func (g *gateway) StalledFor(ctx context.Context) time.Duration {
+	now := time.Now()
+	return now.Sub(g.stalls.earliestArrival(now, ratelimit.Of(ctx).InputAge))
+}
+
 // awaitCatchUp waits for the rest of catchUpTime after a stall, so that a request which follows the caller's answer counts
 // as new.
 func (w *stallWatch) awaitCatchUp(ctx context.Context) {

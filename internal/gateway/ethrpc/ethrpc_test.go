@@ -44,6 +44,7 @@ var firstChainID = genesis.Default(time.Time{}).Chains[0].ChainID
 type checkingBackend struct {
 	Backend
 	resolver *resolver.Resolver
+	stall    time.Duration
 }
 
 func (b *checkingBackend) Promise(ctx context.Context, r *protocol.Request, reply func(*promise.Receipt, error)) {
@@ -65,6 +66,8 @@ func (b *checkingBackend) Promise(ctx context.Context, r *protocol.Request, repl
 func (*checkingBackend) WereOverridden() bool { return false }
 
 func (*checkingBackend) IsClosed(int) bool { return false }
+
+func (b *checkingBackend) StalledFor(context.Context) time.Duration { return b.stall }
 
 func (*checkingBackend) LatestTime() time.Time { return time.Now() }
 

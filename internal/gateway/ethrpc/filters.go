@@ -88,9 +88,16 @@ func (e *endpoint) ofFilter(name string, answer func(ctx context.Context, id str
 
 // filterChanges implements eth_getFilterChanges.
 func (e *endpoint) filterChanges(call context.Context, p jsonrpc.Params) (any, error) {
-	attempts := 0
+	attempts, unread := 0, e.backend.StalledFor(call)
+	isLate := func() bool {
+		hasWaited := attempts > 1 || unread > 0
+		return (hasWaited && unread+jsonrpc.Age(call) > maxDeliveryAge) || e.backend.StalledFor(call) > maxDeliveryAge
+	}
+	if unread > 0 {
+		jsonrpc.AwaitHangUp(call)
+	}
 	attempt := e.ofFilter("eth_getFilterChanges", func(ctx context.Context, id string, f foundFilter) (any, error) {
-		if f.Filter == nil {
+		if noNodeCanReadIt := len(f.oldNodes) == len(e.nodes.urls()); f.Filter == nil || noNodeCanReadIt {
 			return nil, jsonrpc.ErrNoFilter
 		}
 		var changes api.FilterChanges
@@ -98,11 +105,13 @@ func (e *endpoint) filterChanges(call context.Context, p jsonrpc.Params) (any, e
 		if lacksMethod(err) { // Only the chain's other node is upgraded.
 			return nil, e.errSilent()
 		}
-		isLate := attempts > 1 && jsonrpc.Age(ctx) > maxDeliveryAge
-		if isLate && !e.spreadFilter(ctx, id, false) { // An earlier attempt may have left a node the version after these changes.
-			return nil, e.errSilent()
+		if isLate() {
+			if !e.spreadFilter(ctx, id, false) { // An earlier attempt may have left a node the version after these changes.
+				return nil, e.errSilent()
+			}
+			return noChanges, err
 		}
-		if err != nil || changes.Next == f.Next || isLate {
+		if err != nil || changes.Next == f.Next {
 			return noChanges, err
 		}
 		result, err := jsonrpc.ReserveResult(call, changes.Results)
@@ -159,9 +168,13 @@ func (e *endpoint) uninstallFilter(ctx context.Context, id string, f foundFilter
 }
 
 // spreadFilter gives the chain's nodes the gateway's copy of a filter, and reports whether one has taken it, or all.
+// A node of release 4 does not count, since it keeps no copy that could fall behind.
 func (e *endpoint) spreadFilter(ctx context.Context, id string, needsAll bool) bool {
 	taken, failed := 0, 0
 	e.mergeAtNodes(ctx, copyTimeout, id, e.filters.Merge(id, nil), func(a nodeAnswer) time.Duration {
+		if lacksMethod(a.err) {
+			return copyTimeout
+		}
 		if a.err != nil {
 			failed++
 		} else if taken++; !needsAll {

@@ -5,8 +5,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
+	"net"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -16,6 +19,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -31,6 +35,7 @@ type filterNode struct {
 	*httptest.Server
 	filters  atomic.Pointer[api.FilterTable]
 	isSilent atomic.Bool
+	isOld    atomic.Bool // whether it runs release 4
 	// pause is for how long the node falls silent as it takes the next copy.
 	pause atomic.Int64
 	// outage is how many more reads of a filter the node refuses.
@@ -47,10 +52,14 @@ func newFilterRig(t *testing.T) (r *filterRig, gateway string) {
 		t.Cleanup(n.Close)
 	}
 	gateway = r.newGateway()
-	if err := jsonrpc.Call(t.Context(), gateway, &r.id, "eth_newBlockFilter"); err != nil {
-		t.Fatal(err)
-	}
+	r.makeFilter(gateway)
 	return r, gateway
+}
+
+func (r *filterRig) makeFilter(gateway string) {
+	if err := jsonrpc.Call(r.Context(), gateway, &r.id, "eth_newBlockFilter"); err != nil {
+		r.Fatal(err)
+	}
 }
 
 func (n *filterNode) restart() { n.filters.Store(new(api.FilterTable)) }
@@ -91,14 +100,22 @@ func (r *filterRig) methodsOf(n *filterNode) jsonrpc.Methods {
 				<-ctx.Done()
 				return nil, refusal.Unavailable
 			}
+			if n.isOld.Load() {
+				return nil, &jsonrpc.Error{Code: jsonrpc.CodeNoMethod}
+			}
 			return method(ctx, p)
 		}
 	}
+	methods["eth_getFilterChanges"] = func(context.Context, jsonrpc.Params) (any, error) { return nil, jsonrpc.ErrNoFilter }
 	return methods
 }
 
-func (r *filterRig) newGateway() string {
+func (r *filterRig) newGateway() string { return r.newStalledGateway(0) }
+
+// newStalledGateway returns a gateway at which each call has waited through a stall of that length.
+func (r *filterRig) newStalledGateway(stall time.Duration) string {
 	e := newEndpoint(&config.Network{Genesis: genesis.Default(time.Now())}, 0, nil)
+	e.backend = &checkingBackend{stall: stall}
 	e.nodes = newChainNodes(func() []string { return []string{r.nodes[0].URL, r.nodes[1].URL} })
 	gateway := httptest.NewServer(e.server())
 	r.Cleanup(gateway.Close)
@@ -108,7 +125,11 @@ func (r *filterRig) newGateway() string {
 // wantNextBlock adds a block, which must be all that a poll gives.
 func (r *filterRig) wantNextBlock(gateway string) {
 	r.Helper()
-	want := fmt.Sprint([]uint64{r.head.Add(1)})
+	r.wantChanges(gateway, fmt.Sprint([]uint64{r.head.Add(1)}))
+}
+
+func (r *filterRig) wantChanges(gateway, want string) {
+	r.Helper()
 	var changes json.RawMessage
 	if err := jsonrpc.Call(r.Context(), gateway, &changes, "eth_getFilterChanges", r.id); string(changes) != want {
 		r.Fatalf("the poll gave %s and %v; want %s", changes, err, want)
@@ -207,4 +228,66 @@ func TestAPollThatAPauseHasMadeLateLeavesItsChangesToAnyGateway(t *testing.T) {
 	if !slices.Equal(blocks, []int{1}) {
 		t.Errorf("the polls gave %v", blocks)
 	}
+}
+
+func TestAPollThatHasWaitedThroughALongStallOfItsGatewayTakesNoChanges(t *testing.T) {
+	t.Parallel()
+	r, gateway := newFilterRig(t)
+	r.head.Add(1)
+	r.wantChanges(r.newStalledGateway(13*time.Second), "[]")
+	r.wantChanges(gateway, "[1]")
+	r.wantNextBlock(r.newStalledGateway(time.Second))
+}
+
+func TestAPollWhoseClientHasLeftDuringAStallTakesNoChanges(t *testing.T) {
+	t.Parallel()
+	r, gateway := newFilterRig(t)
+	r.head.Add(1)
+	conn, err := net.Dial("tcp", strings.TrimPrefix(r.newStalledGateway(time.Second), "http://"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	body := fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":"eth_getFilterChanges","params":[%q]}`, r.id)
+	_, sent := fmt.Fprintf(conn, "POST / HTTP/1.1\r\nHost: gateway\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
+	closed := conn.(*net.TCPConn).CloseWrite()
+	if _, read := io.ReadAll(conn); errors.Join(sent, closed, read) != nil {
+		t.Fatal(sent, closed, read)
+	}
+	r.wantChanges(gateway, "[1]")
+}
+
+func TestAFilterChangesGatewaysBesideANodeOfRelease4(t *testing.T) {
+	t.Parallel()
+	for node := range 2 {
+		r, first := newFilterRig(t)
+		r.nodes[node].isOld.Store(true)
+		r.makeFilter(first)
+		r.wantNextBlock(r.newGateway())
+		r.wantNextBlock(first)
+	}
+}
+
+func TestAFilterEndsWhenItsWholeChainGoesBackToRelease4(t *testing.T) {
+	t.Parallel()
+	r, gateway := newFilterRig(t)
+	r.nodes[0].isOld.Store(true)
+	r.nodes[1].isOld.Store(true)
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	if err := jsonrpc.Call(ctx, gateway, nil, "eth_getFilterChanges", r.id); !errors.Is(err, refusal.Malformed) {
+		t.Errorf("the poll gave %v", err)
+	}
+}
+
+func TestAGatewayServesAFilterThatOnlyAnotherGatewayKeeps(t *testing.T) {
+	r, _ := newFilterRig(t)
+	for i := range r.nodes {
+		n := &r.nodes[i]
+		n.Close() // No copy that is still on its way may reach the restarted node.
+		n.restart()
+		n.Server = httptest.NewServer(jsonrpc.Handler(r.methodsOf(n)))
+		t.Cleanup(n.Close)
+	}
+	knownbug.Expect(t, 1835, func() error { return jsonrpc.Call(t.Context(), r.newGateway(), nil, "eth_getFilterChanges", r.id) })
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/gobwas/ws"
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 )
 
@@ -37,6 +38,11 @@ func (d *dispatcher) hangUp(disconnect func()) {
 		grace.Stop()
 		timeout.Stop()
 	})
+}
+
+// AwaitHangUp waits so long that a call's context has ended if its client had hung up before the call was read.
+func AwaitHangUp(ctx context.Context) {
+	fairqueue.Wait(ctx, func() { rpcclient.Sleep(ctx, 2*hangUpGrace) })
 }
 
 var errDismissed = refusal.Unavailable.Because("this node or this address has too many connections, so this one is closing")

@@ -157,3 +157,11 @@ func errorOf(d Decision) error {
 	}
 	return d.Refusal
 }
+
+func TestALargeCallIsAdmittedAtTheSuggestedPriceOfAnIdleChainWithSmallBlocks(t *testing.T) {
+	r := newEVMRig(t)
+	r.chains[ferrow].GasLimit = 30e6
+	call := spend{from: 1, gas: 8_050_000, price: r.Slot(ferrow, &r.windows[ferrow]).SuggestedGasPrice}
+	d := r.apply(Entry{Rules: Rules10, Frames: [][]byte{protocol.AppendRequest(nil, r.request(call))}})[0]
+	knownbug.Expect(t, 1836, func() error { return errorOf(d) })
+}
