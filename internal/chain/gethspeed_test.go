@@ -16,8 +16,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
 )
 
-// BenchmarkSlowContracts measures how fast the engine gets through blocks of the slowest known loops. The book's
-// slowestGasPerSecond must stay below every result.
+// BenchmarkSlowContracts measures how fast the engine gets through blocks of the slowest known loops.
+// genesis.SlowestGasPerSecond must stay below every result.
 func BenchmarkSlowContracts(b *testing.B) {
 	ones := "7f" + strings.Repeat("fd", 32) // PUSH32
 	store := func(offset int, push string) string { return fmt.Sprintf("%s61%04x52", push, offset) }

@@ -3,6 +3,7 @@ package chain
 import (
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -33,6 +34,7 @@ type sealEvidence struct {
 	// by settlement heights from deadline to lastDeadline.
 	held                   promise.BlockNumber
 	deadline, lastDeadline uint64
+	execution              uint64 // how many settlement blocks the engine may need for the held block
 
 	height      uint64 // settlement's, in the last status
 	unheard     uint64 // how many blocks settlement can have made while that status was on its way
@@ -59,7 +61,7 @@ func (e sealEvidence) spareBlocks() uint64 {
 	if e.twinHasMore {
 		spare--
 	}
-	return spare + e.unheard
+	return spare + e.unheard + e.execution
 }
 
 // sealDue applies the rule for sealing.
@@ -84,11 +86,20 @@ func (c *Chain) sealEvidence(now time.Time) sealEvidence {
 	if n := len(s.unsealed); n > 0 {
 		b := s.unsealed[n-1]
 		e.held, e.deadline, e.lastDeadline = b.Header.Number, b.deadline, b.lastDeadline
+		if s.rules().IsEVM() {
+			e.execution = blocksToExecute(g, b.Header.GasUsed) // Until the seal, that is the sum of the legs' limits.
+		}
 	}
 	e.height, e.grace = c.finality.height, g.GraceBlocks
 	e.unheard = uint64(max(0, pace.heardAt.Sub(c.finality.heightAt).Milliseconds()) / g.SettlementBlockMs)
 	e.hasListened, e.twinHasMore = pace.hasListened(now), c.twinHasMore()
 	return e
+}
+
+// blocksToExecute returns how many settlement blocks the slowest contracts take for that much gas, to the nearest.
+func blocksToExecute(g *genesis.Genesis, gas uint64) uint64 {
+	gasPerBlock := genesis.SlowestGasPerSecond / 1000 * uint64(g.SettlementBlockMs)
+	return (gas + gasPerBlock/2) / gasPerBlock
 }
 
 // sealThrough closes the blocks up to last to further legs. Each is sealed as soon as the engine has executed it.

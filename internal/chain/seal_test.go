@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/promise"
@@ -102,5 +103,26 @@ func TestABlockStaysCompleteWhenTheSequencersVanish(t *testing.T) {
 		r.deliver("a", &protocol.Disconnected{})
 		r.run(9 * tick)
 		want(t, "the last block", r.sealed(), 1)
+	})
+}
+
+func TestAnEVMBlockStopsWaitingInTimeForItsExecution(t *testing.T) {
+	withAndWithoutATwin(t, func(t *testing.T, r *rig) {
+		sealable := func(isEVM bool, gas uint64) promise.BlockNumber {
+			rules, before := r.state.rules(), *r.state.rules()
+			defer func() { *rules = before }()
+			if isEVM {
+				rules.UseEVM()
+			}
+			r.state.unsealed[0].Header.GasUsed = gas
+			return r.sealEvidence(r.now).lastSealable()
+		}
+		const nineSeconds = 9 * genesis.SlowestGasPerSecond
+		r.runWithSettlement(slot+16*time.Second, protocol.Cursor{})
+		want(t, "the last block while slow calls have time to spare", sealable(true, nineSeconds), 0)
+		r.runWithSettlement(2*time.Second, protocol.Cursor{})
+		want(t, "the last block with slow calls", sealable(true, nineSeconds), 1)
+		want(t, "the last block with one transfer", sealable(true, 21_000), 0)
+		want(t, "the last block of a chain without contracts", sealable(false, nineSeconds), 0)
 	})
 }

@@ -36,6 +36,9 @@ var testAccounts = [...]string{
 // IsEVM reports whether the chain runs contracts.
 func (c *Chain) IsEVM() bool { return c.Engine == EVM }
 
+// SlowestGasPerSecond is how fast the slowest contracts run; see journal/evm.md.
+const SlowestGasPerSecond = 17_000_000
+
 // UseEVM makes a new chain an EVM chain, with the gas limit that suits one.
 func (c *Chain) UseEVM() {
 	if !c.IsEVM() && c.GasLimit == DefaultGasLimit {

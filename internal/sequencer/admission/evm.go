@@ -15,8 +15,6 @@ import (
 // but by the credits of a final block. evm.Credits explains why no balance in the book is then above the true one.
 
 const (
-	// slowestGasPerSecond is how fast the slowest contracts run; see journal/evm.md.
-	slowestGasPerSecond = 17_000_000
 	// fairGasMultiple is how many times its surely paid gas a leg may reserve without further ado. A token's transfer
 	// asks for 2.4 times. The gas beyond that is unpaid.
 	fairGasMultiple = 4
@@ -103,7 +101,7 @@ func (c *chain) openGas() (gas uint64) {
 // With more, a user could make the chain miss its deadlines, and collect the penalties.
 func maxOpenGas(g *genesis.Genesis) uint64 {
 	graceMs := g.GraceBlocks * uint64(g.SettlementBlockMs)
-	return (graceMs*2/3+1)*(slowestGasPerSecond/1000) - 1
+	return (graceMs*2/3+1)*(genesis.SlowestGasPerSecond/1000) - 1
 }
 
 // reserveLoad returns the load of that much open gas, which is 1 where the reserve begins, and 2 where it ends.
