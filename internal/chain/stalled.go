@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/rollup/copies"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // engineRestartLimit is how long after its stop a geth is expected back.
@@ -35,16 +36,29 @@ func (o *engineOutage) beganWithin(now time.Time, d time.Duration) bool {
 
 // isStalled returns Pong.Stalled. The requests that were on their way when geth stopped are still served.
 func (c *Chain) isStalled(now time.Time) bool {
-	return (c.engine.Err() != nil && !c.departure.engine.beganWithin(now, farewellTime)) || c.keepers.lackSpace()
+	return (c.engine.Err() != nil && !c.departure.engine.beganWithin(now, farewellTime)) || c.keepers.lackSpace(c.keeperLagLimit())
 }
 
-// lackSpace reports whether too few members have room for more blocks. The rest of it is for judging the open promises.
-func (k *keepers) lackSpace() bool {
-	haveSpace := 0
+// keeperLagLimit returns how many blocks a working member's report may be behind another's.
+func (c *Chain) keeperLagLimit() promise.BlockNumber {
+	const limitMs, leastBlocks = 3000, 1
+	return promise.BlockNumber(max(leastBlocks, limitMs/c.state.genesis.Slot(c.state.chain)))
+}
+
+// lackSpace reports whether the quorum needs a member that has no room for more blocks. The rest of its disk is for judging
+// the open promises. A member that is over lagLimit blocks behind is of no use to the quorum, whatever room it had.
+func (k *keepers) lackSpace(lagLimit promise.BlockNumber) bool {
+	var newest promise.BlockNumber
 	for _, report := range k.reports {
-		if !report.LacksSpace {
+		newest = max(newest, report.Last)
+	}
+	haveSpace, isAnyFull := 0, false
+	for _, report := range k.reports {
+		if report.LacksSpace {
+			isAnyFull = true
+		} else if report.Last+lagLimit >= newest {
 			haveSpace++
 		}
 	}
-	return haveSpace < len(k.reports) && haveSpace < copies.Quorum(len(k.reports))
+	return isAnyFull && haveSpace < copies.Quorum(len(k.reports))
 }

@@ -50,3 +50,16 @@ func TestAChainTakesNoPromisesWhileMostMembersLackSpace(t *testing.T) {
 	r.keepers.note("a", new(protocol.Copied))
 	want(t, "stalled once one has room again", r.isStalled(r.now), false)
 }
+
+func TestADeadMemberHasNoSpaceToOffer(t *testing.T) {
+	r := newReadyRig(t)
+	r.keepers = newKeepers([]string{"a", "b", "c"})
+	r.keepers.note("a", &protocol.Copied{Last: 50})
+	want(t, "stalled while no disk is full", r.isStalled(r.now), false)
+	r.keepers.note("b", &protocol.Copied{Last: 50, LacksSpace: true})
+	want(t, "stalled while the third has never reported", r.isStalled(r.now), true)
+	r.keepers.note("c", &protocol.Copied{Last: 20})
+	want(t, "stalled while its report is old", r.isStalled(r.now), true)
+	r.keepers.note("c", &protocol.Copied{Last: 49})
+	want(t, "stalled once it is back", r.isStalled(r.now), false)
+}
