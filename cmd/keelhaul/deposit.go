@@ -15,12 +15,14 @@ import (
 	"strings"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/payments"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
@@ -60,7 +62,7 @@ func (c *depositCmd) Run(ctx context.Context) error {
 	}
 	isRepeat := c.Nonce != nil && deposits[*c.Nonce] != nil
 	if c.Nonce != nil && (!isRepeat || deposits[*c.Nonce].Paid) {
-		if isMade, err := wasMadeInPredecessor(s.Network, tx, *c.Nonce); err != nil {
+		if isMade, err := c.wasMadeInPredecessor(s.Network, tx); err != nil {
 			return promisedError{err}
 		} else if isMade {
 			fmt.Printf("Deposit %d was made before the recovery, and has been kept.\n", *c.Nonce)
@@ -98,19 +100,21 @@ func (c *depositCmd) checkRepeat(d *fundedDeposit) error {
 	if err != nil {
 		return err
 	}
-	payer := transfer.From
+	if fits, err := c.fitsPayer(transfer.From, d.chain); fits || err != nil {
+		return err
+	}
+	return fmt.Errorf("this deposit was not made: nonce %d belongs to one that %s pays on %s; run the command without --nonce",
+		d.OperatorNonce, transfer.From, d.chain)
+}
+
+// fitsPayer reports whether --key and --from, as far as they are given, name that account and that chain.
+func (c *depositCmd) fitsPayer(payer common.Address, chain string) (bool, error) {
 	if c.Key != nil {
-		key, err := parsePrivateKey(*c.Key)
-		if err != nil {
-			return err
+		if key, err := parsePrivateKey(*c.Key); err != nil || crypto.PubkeyToAddress(key.PublicKey) != payer {
+			return false, err
 		}
-		payer = crypto.PubkeyToAddress(key.PublicKey)
 	}
-	if payer != transfer.From || (c.From != "" && !strings.EqualFold(c.From, d.chain)) {
-		return fmt.Errorf("this deposit was not made: nonce %d belongs to one that %s pays on %s; run the command without --nonce",
-			d.OperatorNonce, transfer.From, d.chain)
-	}
-	return nil
+	return c.From == "" || strings.EqualFold(c.From, chain), nil
 }
 
 // unlessRepeated returns a failure that came before anything was sent. For a repeat, that says nothing of the earlier run.
@@ -123,7 +127,7 @@ func (c *depositCmd) unlessRepeated(err error) error {
 
 // wasMadeInPredecessor reports whether a deposit has taken effect, although its operator transaction was lost. A transfer does
 // not name that transaction's nonce, so only the operator's notes tell equal deposits apart.
-func wasMadeInPredecessor(network *config.Network, tx *record.OperatorTx, nonce uint64) (bool, error) {
+func (c *depositCmd) wasMadeInPredecessor(network *config.Network, tx *record.OperatorTx) (bool, error) {
 	if network.Genesis.Succession == nil {
 		return false, nil
 	}
@@ -135,7 +139,23 @@ func wasMadeInPredecessor(network *config.Network, tx *record.OperatorTx, nonce 
 	if err != nil {
 		return false, err
 	}
-	return findUnannounced(inheritance.Unannounced, notes, tx, nonce)
+	kept, err := c.ofThisPayer(network.Genesis, inheritance.Unannounced)
+	if err != nil {
+		return false, err
+	}
+	return findUnannounced(kept, notes, tx, *c.Nonce)
+}
+
+// ofThisPayer returns the kept deposits that fit --key and --from.
+func (c *depositCmd) ofThisPayer(g *genesis.Genesis, kept []transit.Unannounced) (fitting []transit.Unannounced, err error) {
+	for _, d := range kept {
+		if fits, err := c.fitsPayer(d.From, g.Chains[d.Chain].Name); err != nil {
+			return nil, err
+		} else if fits {
+			fitting = append(fitting, d)
+		}
+	}
+	return fitting, nil
 }
 
 func findUnannounced(kept []transit.Unannounced, notes *config.Notes, tx *record.OperatorTx, nonce uint64) (isFound bool, doubt error) {

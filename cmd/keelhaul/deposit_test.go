@@ -63,3 +63,23 @@ func TestARepeatedDepositThatReachesNoMemberIsNotCalledRefused(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAKeptDepositConfirmsNoneOfAnotherPayer(t *testing.T) {
+	g := rulestest.SmallGenesis()
+	kept := transit.Unannounced{Chain: 1}
+	kept.From = rulestest.AddressOf(rulestest.SignerKey)
+	payer, other := fmt.Sprintf("%x", crypto.FromECDSA(rulestest.SignerKey)), fmt.Sprintf("%x", crypto.FromECDSA(rulestest.StandbyKey))
+	for name, c := range map[string]struct {
+		command depositCmd
+		want    int
+	}{
+		"no flags":       {depositCmd{}, 1},
+		"the same flags": {depositCmd{Key: &payer, From: g.Chains[1].Name}, 1},
+		"another key":    {depositCmd{Key: &other}, 0},
+		"another chain":  {depositCmd{Key: &payer, From: g.Chains[0].Name}, 0},
+	} {
+		if got, err := c.command.ofThisPayer(g, []transit.Unannounced{kept}); len(got) != c.want || err != nil {
+			t.Errorf("%s: got %v and %v", name, got, err)
+		}
+	}
+}
