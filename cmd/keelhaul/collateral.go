@@ -197,7 +197,9 @@ func (s *settlementClient) sendSigned(ctx context.Context, tx *record.OperatorTx
 		return err
 	}
 	noteOperatorTx(s.Network, tx)
-	return s.act(ctx, record.RulesOutOperatorTx, nil, "keelhaul_move", hexutil.Bytes((&record.Action{OperatorTx: tx}).Encode()))
+	err = s.act(ctx, record.RulesOutOperatorTx, nil, "keelhaul_move", hexutil.Bytes((&record.Action{OperatorTx: tx}).Encode()))
+	noteOutcome(s.Network, tx, err)
+	return err
 }
 
 // collateral is the result of keelhaul_collateral.

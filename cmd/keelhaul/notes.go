@@ -3,10 +3,12 @@ package main
 import (
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/record"
 )
 
@@ -28,4 +30,16 @@ func noteOperatorTx(network *config.Network, tx *record.OperatorTx) {
 	case len(tx.Funding) > 0:
 		note(network, func(n *config.Notes) { n.Deposits[crypto.Keccak256Hash(tx.Funding)] = tx.Nonce })
 	}
+}
+
+// noteOutcome takes back the note of a retirement that was refused. The notes of earlier tries stay.
+func noteOutcome(network *config.Network, tx *record.OperatorTx, err error) {
+	if tx.Kind != record.RetireSigner || err == nil || jsonrpc.Inconclusive(err) {
+		return
+	}
+	note(network, func(n *config.Notes) {
+		if i := slices.Index(n.Retired, tx.Signer); i >= 0 {
+			n.Retired = slices.Delete(n.Retired, i, i+1)
+		}
+	})
 }

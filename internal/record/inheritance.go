@@ -69,6 +69,14 @@ type Estate struct {
 	// were awarded since then by blocks that have not survived, in order.
 	IntactAt    uint64           `rlp:"optional"`
 	Unexplained []ledger.Account `rlp:"optional"`
+	// Skipped has the promises that an override had lost, and that could still be claimed at the end.
+	Skipped []SkippedSpan `rlp:"optional"`
+}
+
+// A SkippedSpan stands for the promises with those numbers, and with a deadline from FirstDeadline on.
+type SkippedSpan struct {
+	Numbers       Span
+	FirstDeadline uint64
 }
 
 // An HonoredSpan is a range of recorded promises that one settlement block judged as honored.

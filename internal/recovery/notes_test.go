@@ -129,3 +129,14 @@ func TestAPauseAndItsEndOutliveAllLogs(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeyHasNoLimitUntilItIsRetired(t *testing.T) {
+	replaced := []common.Address{rulestest.AddressOf(rulestest.SignerKey)}
+	for _, retired := range [][]common.Address{nil, replaced} {
+		w, successor := succeededWithKey(t, rulestest.UnlistedKey, config.Notes{Signers: replaced, Retired: retired}, consent)
+		w.paidFor(successor, rulestest.SignerKey, 1_000_000)
+		if isLimited := successor.Ledger.Debt.IsZero(); isLimited != (retired != nil) {
+			t.Errorf("with %v retired, the debt is %s", retired, successor.Ledger.Debt.Dec())
+		}
+	}
+}

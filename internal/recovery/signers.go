@@ -19,7 +19,7 @@ func (p *Plan) oldSigners() ([]genesis.OldSigner, error) {
 }
 
 // setFund decides whose claimed receipts a successor pays without limit. A thief's receipts look like honest ones, so those of
-// a key that was replaced, retired or stolen share a fund, and cannot use up what the other keys' holders are owed.
+// a key that was or may have been retired, or was stolen, share a fund, and cannot use up what the other keys' holders are owed.
 func (p *Plan) setFund(inheritance *record.Inheritance, signers []genesis.OldSigner) error {
 	for _, stolen := range p.choices.Stolen {
 		if !slices.ContainsFunc(signers, func(s genesis.OldSigner) bool { return s.Address == stolen }) {
@@ -27,6 +27,12 @@ func (p *Plan) setFund(inheritance *record.Inheritance, signers []genesis.OldSig
 		}
 	}
 	inUse, err := p.record.Network.SignersInUse(p.record.FS)
+	// A key signs on after its file is replaced. If the notes have the key, they would have its retirement too.
+	for _, s := range signers {
+		if slices.Contains(p.record.notes.Signers, s.Address) && !slices.Contains(inUse, s.Address) {
+			inUse = append(inUse, s.Address)
+		}
+	}
 	suspects := slices.Concat(p.record.notes.Retired, p.choices.Stolen)
 	for retired := range p.record.state.RetiredSigners {
 		suspects = append(suspects, retired)

@@ -20,6 +20,7 @@ import (
 func (b *bequest) addLosses() {
 	for _, k := range b.openSkips() {
 		b.estate.Unstated = append(b.estate.Unstated, k.Numbers)
+		b.estate.Skipped = append(b.estate.Skipped, record.SkippedSpan{Numbers: k.Numbers, FirstDeadline: k.FirstDeadline})
 	}
 	b.estate.Unstated = append(b.estate.Unstated, record.Span{First: b.Recorded + 1, Count: uint64(record.MaxSequence - b.Recorded)})
 	for chain, c := range b.remains.Chains {
@@ -71,6 +72,13 @@ func (s *State) awards() amounts {
 		}
 	}
 	return all
+}
+
+// wasSkipped reports whether an override still held a promise's window open when its network ended, whichever key signed it.
+func (s *State) wasSkipped(by issuer, p *promise.Promise) bool {
+	return slices.ContainsFunc(s.estates[by-1].Skipped, func(k record.SkippedSpan) bool {
+		return k.Numbers.Has(p.Sequence) && p.Deadline >= k.FirstDeadline
+	})
 }
 
 // isOwedLate reports whether a predecessor has lost a promise's statement, or the final block of one of its legs, and cannot

@@ -147,7 +147,7 @@ func (e *evidence) checkOldClaim(by issuer, r *promise.Receipt) (done bool, err 
 		return true, nil
 	}
 	isTrusted := e.isTrusted(by, r)
-	isReopened := isTrusted && e.isOwedLate(by, p)
+	isReopened := e.now <= e.genesis.Succession.ClaimsUntil && (e.wasSkipped(by, p) || (isTrusted && e.isOwedLate(by, p)))
 	if err := e.checkOldInTime(by, p); err != nil && !isReopened {
 		return false, err
 	}
