@@ -106,6 +106,9 @@ func (r *Replica) obey(list *protocol.ReplicaList) {
 			r.configureRaft(pb.ConfChangeAddNode, id)
 		}
 	}
+	for _, name := range list.Learners { // At a start, the configuration has not numbered them yet.
+		r.idOf(name)
+	}
 	for i, name := range r.Members {
 		id := uint64(i + 1)
 		learns, isKept := slices.Contains(r.store.members.Learners, id), list.Has(name) || id == r.id

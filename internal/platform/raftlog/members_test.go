@@ -293,3 +293,28 @@ func TestRestartedVotersWaitForADeadLearnerOnlyUntilItsEntryIsDeleted(t *testing
 	}
 	g.must(Remove, "d")
 }
+
+func TestALearnerIsPromotedAfterTheVotersRestart(t *testing.T) {
+	g := newListGroup(t, "a", "b", "c")
+	g.addLearner("d")
+	for _, name := range g.founders {
+		g.start(name, g.nodes[name].entries)
+		g.leader()
+	}
+	g.must(Promote, "d")
+}
+
+func TestTheOnlyCompleteLogWinsAlthoughTheOthersTakeItForALearners(t *testing.T) {
+	g := newListGroup(t, "a", "b", "c")
+	g.addLearner("d")
+	snapshot := g.nodes["a"].entries
+	g.must(Promote, "d")
+	committed := g.leader().Applied()
+	for _, name := range g.founders {
+		g.start(name, snapshot)
+	}
+	g.start("d", g.nodes["d"].entries)
+	if !g.leader().store.holds(committed) {
+		t.Error("the leader lacks a committed entry")
+	}
+}

@@ -29,9 +29,10 @@ func (r *Replica) nonVotersConsent() bool {
 }
 
 // hearNonVoter lets a replica that needs a unanimous election act on the status of a peer without a vote. That peer may
-// be the only one left with entries of its term, so no leader may use the term again.
+// be the only one left with entries of its term, so no leader may use the term again. A replica with an outdated
+// list cannot win, and keeps its term: it would refuse that peer a vote in a term that it has already reached.
 func (r *Replica) hearNonVoter(p *peer) {
-	if !r.isVoter(r.id) || r.Leader() != "" || !r.TooFewTrusted() {
+	if !r.isVoter(r.id) || r.Leader() != "" || !r.TooFewTrusted() || r.hasOutdatedList() {
 		return
 	}
 	r.AdvanceTerm(p.term)
