@@ -3,6 +3,7 @@ package copies
 import (
 	"bufio"
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 // keeperConfig returns the Config of a keeper that copies from s.
@@ -88,4 +90,55 @@ func TestASilentFeedIsReplacedOnlyWhenItsChainIsBackFromAnOutage(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The link gets 800 ms of delay each way. That loses nothing, but is too slow for the handshake of a new feed.
+func TestAFeedOutlastsASuddenRiseInLatency(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSource(t)
+		s.reported.Store(new(protocol.Copied))
+		c := s.keeperConfig()
+		var isSlow atomic.Bool
+		delayHasPassed := make(chan struct{})
+		c.Fetch = func(ctx context.Context, from, name string, argument []byte, read func(*bufio.Reader) error) error {
+			if isSlow.Load() {
+				return context.DeadlineExceeded
+			}
+			return s.fetch(ctx, from, name, argument, func(in *bufio.Reader) error {
+				return read(bufio.NewReader(readerFunc(func(p []byte) (int, error) {
+					n, err := in.Read(p)
+					if isSlow.Load() {
+						<-delayHasPassed
+					}
+					return n, err
+				})))
+			})
+		}
+		k, stop := runKeeper(t, c)
+		defer stop()
+		copiesABlock := func() bool {
+			k.hear(time.Now(), c.Chain, nil)
+			synctest.Wait()
+			sealed := s.seal().Number
+			s.feed.Publish(Progress{Generation: 1, Sealed: sealed})
+			for range 50 {
+				time.Sleep(100 * time.Millisecond)
+				k.hear(time.Now(), c.Chain, nil)
+			}
+			return s.reported.Load().Last == sealed
+		}
+		if !copiesABlock() {
+			t.Fatal("no block is copied over the quick link")
+		}
+		isSlow.Store(true)
+		time.Sleep(800 * time.Millisecond)
+		k.hear(time.Now(), c.Chain, nil)
+		close(delayHasPassed)
+		knownbug.Expect(t, 1828, func() error {
+			if !copiesABlock() {
+				return errors.New("the working feed was ended, and no block is copied")
+			}
+			return nil
+		})
+	})
 }
