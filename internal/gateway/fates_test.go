@@ -31,8 +31,8 @@ type past struct {
 	// refused and nonces are the book's answer to the request.
 	refused refusal.Reason
 	nonces  protocol.Nonces
-	// isLost means that an override has lost the promise.
-	isLost bool
+	// isLost means that an override has lost the promise, and isOverridden that it has lost only newer ones.
+	isLost, isOverridden bool
 	// pruned and away list the names of nodes. hasGap means that the chain's index of pruned blocks lacks block 5.
 	pruned, away string
 	hasGap       bool
@@ -122,7 +122,7 @@ func (p past) start(t *testing.T) *testNetwork {
 		}
 	}
 	leader := &fakeLeader{epoch: 1, next: 2, script: p.decide}
-	if p.isLost {
+	if p.isLost || p.isOverridden {
 		leader.log = 1
 	}
 	s.startLeader("sequencer-1", leader)
@@ -195,6 +195,11 @@ func TestEveryEntranceTellsTheFateOfAnOldRequest(t *testing.T) {
 		"missed":                    {past{verdict: "broken", refused: lagging, nonces: free}, broken + "promise_broken broken:missed"},
 		"missed, chain away":        {past{verdict: "broken", refused: lagging, nonces: free, away: "ferrow"}, broken + "- broken:missed"},
 		"missed, oracles away":      {past{verdict: "broken", refused: lagging, nonces: free, away: oracles}, "chain_lagging unavailable unavailable - - - unavailable"},
+		"missed, then an override":  {past{verdict: "broken", refused: lagging, nonces: unknown, isOverridden: true}, "- - - - - promise_broken broken:missed"},
+		"missed, override, gap":     {past{verdict: "broken", refused: lagging, nonces: unknown, isOverridden: true, hasGap: true}, "- - - - - - broken:missed"},
+		"renewed, lost":             {past{verdict: "broken", hasLanded: true, refused: tooLow, nonces: taken, isOverridden: true}, paid + "found broken:landed"},
+		"renewed, lost, pruned":     {past{verdict: "broken", hasLanded: true, refused: tooLow, nonces: taken, isOverridden: true, pruned: "ferrow"}, paid + "pruned broken:landed"},
+		"renewed, lost, chain away": {past{verdict: "broken", hasLanded: true, refused: lagging, nonces: unknown, isOverridden: true, away: "ferrow"}, inDoubt + "- broken:open"},
 		"late":                      {past{verdict: "broken", atDeadline: true, hasLanded: true, refused: tooLow, nonces: taken}, paid + "found broken:landed"},
 		"late, chain away":          {past{verdict: "broken", atDeadline: true, hasLanded: true, refused: lagging, nonces: taken, away: "ferrow"}, inDoubt + "- broken:open"},
 	} {
@@ -292,6 +297,26 @@ func TestATransactionIsNotCalledMissedWhileARequestForItWaits(t *testing.T) {
 	}
 }
 
+func TestABundlesOtherLegIsNotCalledMissedWhileARequestForItWaits(t *testing.T) {
+	other, bundle := common.Hash{1}, oldPromise
+	bundle.Legs = []promise.Leg{oldPromise.Legs[0], {ChainID: ferrow, BlockNumber: 5, TxHash: other}}
+	found := map[string]any{"promise": json.RawMessage(bundle.AppendJSON(nil)), "status": "broken", "missed": 2, "recorded": "0x1"}
+	for want, ofOther := range map[string]refusal.Reason{"broken:landed:missed": refusal.None, "broken:landed:open": refusal.Unavailable} {
+		s := newTestNetwork(t)
+		s.serve("oracle-1", jsonrpc.Methods{"keelhaul_findPromise": always(found, nil)})
+		s.serve("ferrow", past{}.chain())
+		s.startLeader("sequencer-1", &fakeLeader{epoch: 1, next: 2, script: func(r *protocol.Request) (o protocol.Outcome) {
+			if r.ID == promise.RequestID([]common.Hash{other}, common.Hash{}) {
+				o.Refusal = ofOther
+			}
+			return o
+		}})
+		if answer := s.post("/", "keelhaul_getTransactionStatus", fmt.Sprintf("[%q]", oldTx.Hash())); answer.gist() != want {
+			t.Errorf("the answer is %s, and not %s", answer.gist(), want)
+		}
+	}
+}
+
 func TestARefusalNamesNoNonceThatCountsADoubtfulLeg(t *testing.T) {
 	s, queries := newTestNetwork(t), 0
 	s.startLeader("sequencer-1", &fakeLeader{epoch: 1, script: func(r *protocol.Request) protocol.Outcome {
@@ -323,8 +348,12 @@ func TestPendingCountsNoLegThatItsChainHasShownAsMissed(t *testing.T) {
 
 // checkLookUp fails if the look-up of the old transaction has an unwanted answer.
 func (s *testNetwork) checkLookUp(unwanted string) func() error {
+	return s.checkAnswer("/", "keelhaul_getTransactionStatus", fmt.Sprintf("[%q]", oldTx.Hash()), unwanted)
+}
+
+func (s *testNetwork) checkAnswer(path, method, params, unwanted string) func() error {
 	return func() error {
-		if s.post("/", "keelhaul_getTransactionStatus", fmt.Sprintf("[%q]", oldTx.Hash())).gist() == unwanted {
+		if s.post(path, method, params).gist() == unwanted {
 			return errors.New("the answer is " + unwanted)
 		}
 		return nil
@@ -346,4 +375,14 @@ func TestAnUnknownHashIsRuledOutWhileTheLeadersLogStalls(t *testing.T) {
 func TestAnUnknownHashIsRuledOutWhileAnOracleThatPrunesIsAway(t *testing.T) {
 	s := past{pruned: "oracle-1 oracle-2", away: "oracle-2"}.start(t)
 	knownbug.Expect(t, 1751, s.checkLookUp("unavailable"))
+}
+
+func TestARequestWhosePromiseWasPrunedBeforeItsExpiryIsNotCalledExpired(t *testing.T) {
+	s := past{verdict: "broken", nonces: protocol.NoncesFree, pruned: "oracle-1 oracle-2"}.start(t)
+	knownbug.Expect(t, 1841, s.checkAnswer("/", "keelhaul_promise", `[{"txs":[`+quoted(oldTx)+`],"expiresAtMs":"0x2000"}]`, "expired"))
+}
+
+func TestABrokenTransactionIsNotNullWhileItsArchiveIsAway(t *testing.T) {
+	s := past{verdict: "broken", nonces: protocol.NoncesFree, pruned: "oracle-1", away: "oracle-2"}.start(t)
+	knownbug.Expect(t, 1842, s.checkAnswer("/chain/ferrow", "eth_getTransactionByHash", fmt.Sprintf("[%q]", oldTx.Hash()), "null"))
 }

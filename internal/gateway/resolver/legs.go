@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
@@ -42,7 +43,9 @@ func (r *Resolver) fateInRecord(ctx context.Context, hash common.Hash) Fate {
 	switch s, err := r.newestPromise(ctx, hash, api.FindOptions{MayBeBehind: true}); {
 	case err != nil:
 	case s.Promise != nil:
-		return s.recordedFate(s.indexOf(hash))
+		if fate := s.recordedFate(s.indexOf(hash)); fate != Absent || !r.mayHaveLostPromises() {
+			return fate
+		}
 	case r.isComplete(s):
 		return Absent
 	}
@@ -99,14 +102,39 @@ func (r *Resolver) FatesOfLegs(ctx context.Context, sought common.Hash, s *Searc
 		if fates[i] = s.recordedFate(i); fates[i] == Unknown {
 			fates[i], _, _ = c.fateOfLeg(ctx, leg.TxHash, leg.BlockNumber)
 		}
-		if fates[i] == Absent && leg.TxHash != sought { // The search has ruled out a newer promise only for that one.
-			fates[i] = Unknown
-			if block, err := c.deliveredLegBlock(ctx, leg.TxHash); err == nil {
-				fates[i], _, _ = c.fateOfLeg(ctx, leg.TxHash, block)
-			}
+		switch {
+		case fates[i] != Absent:
+		case leg.TxHash != sought: // The search has ruled out a newer request only for that one.
+			fates[i] = c.fateAfterResend(ctx, leg.TxHash)
+		case r.mayHaveLostPromises() && c.hasNodes():
+			fates[i] = c.fateAfterLoss(ctx, leg)
 		}
 	})
 	return fates
+}
+
+// fateAfterResend returns the fate of a transaction that has missed its block, and may have been sent again.
+func (c chain) fateAfterResend(ctx context.Context, hash common.Hash) (fate Fate) {
+	if _, err := c.sequencers.LatestReceipt(ctx, hash); err != nil { // It fails while a request waits in the book.
+		return Unknown
+	}
+	if block, err := c.deliveredLegBlock(ctx, hash); err == nil {
+		fate, _, _ = c.fateOfLeg(ctx, hash, block)
+	}
+	return fate
+}
+
+// fateAfterLoss returns the fate of a leg that the record calls missed, if the record may lack its block or a newer promise.
+func (c chain) fateAfterLoss(ctx context.Context, leg *promise.Leg) (fate Fate) {
+	block, err := c.legBlock(ctx, leg.TxHash)
+	if err == nil {
+		fate, _, err = c.fateOfLeg(ctx, leg.TxHash, block)
+	}
+	hasGap := block == 0 && errors.Is(err, refusal.Pruned)
+	if hasGap && c.read(ctx, nil, "eth_getHeaderByNumber", hexutil.Uint64(leg.BlockNumber)) == nil {
+		return Absent // The gap in the index of pruned blocks lies before the leg's block.
+	}
+	return fate
 }
 
 // IsIncluded reports whether each leg of a promise is in its block. It says no only if a leg is known to be missing, or not

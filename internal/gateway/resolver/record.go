@@ -182,7 +182,12 @@ func (s *Search) recordedFate(i int) Fate {
 
 // isComplete reports whether a search has covered every promise that was ever made.
 func (r *Resolver) isComplete(s *Search) bool {
-	return !s.answer.IsPruned && r.net.Current().Succession == nil && !r.sequencers.WereOverridden()
+	return !s.answer.IsPruned && !r.mayHaveLostPromises()
+}
+
+// mayHaveLostPromises reports whether the network has had a recovery, after which the record may lack what was kept.
+func (r *Resolver) mayHaveLostPromises() bool {
+	return r.net.Current().Succession != nil || r.sequencers.WereOverridden()
 }
 
 // JudgedFate returns what an oracle's verdict proves of a promise with one leg. It is Unknown if no oracle answers.
