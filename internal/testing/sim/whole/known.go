@@ -17,6 +17,7 @@ const (
 	senderInDoubt      knownBug = 1600
 	slowNonceCheck     knownBug = 1601
 	slowAfterSettling  knownBug = 1602
+	newcomerIsAwaited  knownBug = 1850
 )
 
 // expect notes a violation that a known bug explains. The story goes on, and is judged to its end.

@@ -39,10 +39,24 @@ func (w *world) amidFault(arguments ...string) {
 	i := w.inject(f, victims)
 	time.Sleep(length)
 	w.heal(i)
-	if command.Wait(); err != nil {
+	command.Wait()
+	if w.waiveNewcomer(i); err != nil {
 		w.of(config.Settlement).awaitReady(settleLimit)
 		time.Sleep(failoverGap) // A member is still ready for a moment after it has lost its leader.
 		w.order(arguments...)
+	}
+}
+
+// waiveNewcomer does what restarted replicas ask of the operator, if they wait for an added chain that has yet to start.
+func (w *world) waiveNewcomer(i *incident) {
+	_, isListed := must(config.Load(w.Dir)).Node(newcomer)
+	hasStarted := slices.ContainsFunc(w.nodes, func(n *node) bool { return n.Name == newcomer })
+	if !isListed || hasStarted || !w.hitMajority([]*incident{i}, config.Settlement) {
+		return
+	}
+	for began := w.now(); w.now()-began < settleLimit && len(w.nodes.awaitReady(time.Second)) > 0; {
+		_, err := w.run("admin", "waive", newcomer, "--config", w.Dir)
+		w.judge.expect(newcomerIsAwaited, comesBack, "members may wait for %s, which has never run; its waiver gave %v", newcomer, err)
 	}
 }
 

@@ -80,6 +80,7 @@ func isShortSplit(i *incident) bool { return i.name == shortSplit.name }
 func (w *world) replaceStandby() {
 	twins := w.of(config.ChainRole)[0].twins()
 	chain, old := twins[0], twins[1]
+	defer func(killed moment) { w.replacements = append(w.replacements, period{killed, w.now()}) }(w.now())
 	old.hold()
 	old.process.Kill()
 	w.nodes = w.nodes.without(nodes{old})

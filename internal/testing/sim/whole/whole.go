@@ -87,6 +87,9 @@ func Main(runtime kernel.Runtime, keelhaul Command) {
 
 // A world is one seed's network, with the people around it.
 type world struct {
+	// replacements are the times from the kill of a standby to the start of the next. They excuse no wait for a promise.
+	replacements []period
+
 	*network
 	// random makes the script's choices. They have a stream of their own, so that a change to the nodes' code leaves
 	// most of a seed's story as it was.

@@ -1,0 +1,11 @@
+# 1850. Restarted members wait for an added chain that has never run
+
+- **State:** limit
+- **Found by:** seeds 126 and 45294121840282 of the simulation of whole nodes
+- **How it showed:** In about one seed of 200, most members restarted between `add-chain` and the first start of its
+  node, and settlement stayed down.
+- **Cause:** Since the fix of 522, they wait for every node that could know of later blocks.
+- **Fix:** None exists that keeps 522 fixed: members whose disks have gone back to that moment see just the same, though
+  the node has run and may be the last that knows. The operator starts the node, or waives it, as the members say.
+- **Cost:** Settlement is down until then.
+- **Test:** The simulation waives the node, and counts that as an expected failure.
