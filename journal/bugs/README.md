@@ -8,7 +8,7 @@ Many from 175 on were caused by an earlier fix, or were left over by one. The nu
 A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
 [known issues](../../README.md#known-issues) say what remains of each. `go test ./docs -rewrite` writes this index.
 
-Of 815 bugs, 753 are fixed, 19 are limits, 27 are partly fixed and 16 are open.
+Of 836 bugs, 769 are fixed, 20 are limits, 27 are partly fixed and 20 are open.
 
 | number | bug | state |
 | --- | --- | --- |
@@ -466,11 +466,32 @@ Of 815 bugs, 753 are fixed, 19 are limits, 27 are partly fixed and 16 are open.
 | 1810 | [`keelhaul recover` dropped legs that an intact chain had acknowledged](1810-recover-drops-acknowledged-legs.md) | fixed |
 | 1811 | [The judge forgot the faults of a standby that was replaced later](1811-judge-forgot-a-replaced-standby.md) | fixed |
 | 182 | [`keelhaul up` stops a network whose launch is over five minutes ahead](182-up-stops-before-launch-time.md) | fixed |
+| 1820 | [A late seal left an EVM block no time to execute](1820-late-seal-leaves-no-time-to-execute.md) | fixed |
+| 1821 | [A successor limited the key that was in use, once a change of key had begun](1821-fund-limits-the-key-in-use.md) | fixed |
+| 1822 | [A successor closed the window of a receipt that an override had lost](1822-successor-closes-an-overrides-window.md) | fixed |
+| 1823 | [In a successor, a deposit that was never made was reported as made](1823-successor-confirms-another-payers-deposit.md) | fixed |
+| 1824 | [A dead member counted as having space](1824-dead-member-counts-as-having-space.md) | fixed |
+| 1825 | [A window that a successor had opened again never closed](1825-reopened-window-never-closes.md) | fixed |
+| 1826 | [Restarted voters forgot the learner](1826-restarted-voters-forget-the-learner.md) | fixed |
+| 1827 | [The only current replica never won if the others took it for a learner](1827-newest-replica-never-wins.md) | fixed |
+| 1828 | [A sudden rise in latency to settlement stops a chain's finality](1828-rise-in-latency-ends-finality.md) | fixed |
 | 183 | [One bad bit erases a chain's later transactions, if settlement has pruned their blocks](183-one-bit-erases-chain-history.md) | fixed |
 | 1830 | [After a pause of its node, a filter skipped a block](1830-after-a-pause-of-its-node-a-filter.md) | fixed |
 | 1831 | [A payment to a contract from a factory was estimated as a transfer](1831-a-payment-to-a-contract-from-a-factory.md) | fixed |
+| 1832 | [After a pause of its gateway, viem lost a filter's changes](1832-paused-gateway-makes-a-filter-skip.md) | fixed |
+| 1833 | [While a standby still ran release 4, a filter gave nothing at another gateway](1833-half-upgraded-chain-gives-empty-polls.md) | fixed |
+| 1834 | [After a chain went back to release 4, the polls of its filters hung](1834-going-back-hangs-filters.md) | fixed |
+| 1835 | [After a restart of a lone node, another gateway denies a filter that is still kept](1835-second-gateway-denies-a-kept-filter.md) | open |
+| 1836 | [On an idle chain with small blocks, a large call is always `underpriced` at the suggested price](1836-large-call-is-always-underpriced.md) | open |
+| 1837 | [After an override, a final transaction was called `missed`](1837-landed-leg-missed-after-override.md) | fixed |
+| 1838 | [A successor called a payment `missed` whose ether the recipient held](1838-paid-leg-missed-in-successor.md) | fixed |
+| 1839 | [A bundle's leg was called `missed` while a request for it waited](1839-waiting-leg-called-missed.md) | fixed |
 | 184 | [One host's clock erases a chain's history, if a sequencer runs on that host too](184-one-hosts-clock-erases-chain.md) | fixed |
+| 1840 | [In a successor, the repeat of a credited payout was told that it was not made](1840-tagged-repeat-denies-a-credited-payout.md) | fixed |
+| 1841 | [An admitted request whose expiry outlasts the oracles' retention gets `expired`](1841-admitted-request-expired-after-pruning.md) | open |
+| 1842 | [A broken transaction reads as null while the archive oracle is away](1842-broken-transaction-null-without-archive.md) | open |
 | 185 | [A rebuild asks only the sequencers that have pinged, and loses transactions that the others hold](185-rebuild-asks-only-first-sequencer.md) | fixed |
+| 1850 | [Restarted members wait for an added chain that has never run](1850-restarted-members-wait-for-an-added-chain-that.md) | limit |
 | 186 | [A disk stall on a chain that prunes freezes its whole HTTP port](186-stall-freezes-chains-port.md) | fixed |
 | 187 | [`eth_getTransactionByHash` denies a landed transaction while the sequencers do not answer](187-landed-transaction-reads-null.md) | fixed |
 | 188 | [viem's `watchEvent` fails for ever after its chain restarts](188-viem-watcher-dead-after-chain-restart.md) | fixed |

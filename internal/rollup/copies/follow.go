@@ -30,7 +30,9 @@ func (f *follower) follow(ctx context.Context) error {
 	argument := protobuf.Encode(&f.appended)
 	node, ctx, release := f.feeders.use(ctx)
 	defer release()
-	ctx, endFeed := f.outages.watch(ctx, node)
+	ctx, endFeed := f.outages.watch(ctx, node, func(ctx context.Context) bool {
+		return f.Fetch(ctx, node, "nothing", nil, func(*bufio.Reader) error { return nil }) == nil
+	})
 	defer endFeed()
 	defer func() { f.feeders.noteFailure(time.Now(), node, f.Chain) }()
 	return onlyDiskError(f.Fetch(ctx, node, protocol.NewBlocks, argument, func(in *bufio.Reader) (err error) {

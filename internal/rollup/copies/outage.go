@@ -11,21 +11,27 @@ const outageSilence = 300 * time.Millisecond
 
 // An outageWatch ends a feed that stays silent when its node is heard again after an outage. TCP doubles its wait after
 // each lost packet, so the old connection would be silent for up to as long again, and no block would become final. A
-// timeout cannot do this job, because it would also cut off a chain that is only busy.
+// timeout cannot do this job, because it would also cut off a chain that is only busy. A sudden rise in latency looks
+// like an outage, and may be too much for a handshake. So the feed ends only once another connection has been made.
 type outageWatch struct {
 	mu      sync.Mutex
-	node    string // the feeder
-	endFeed context.CancelFunc
+	node    string    // the feeder
+	replace func()    // ends the feed if its node can be dialled
 	heardAt time.Time // when the feeder last sent a message, or an item of the feed; zero before the first item
 }
 
 // watch returns the context for a new feed from a node.
-func (w *outageWatch) watch(ctx context.Context, node string) (context.Context, context.CancelFunc) {
+func (w *outageWatch) watch(ctx context.Context, node string, canDial func(context.Context) bool) (context.Context, context.CancelFunc) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.node, w.heardAt = node, time.Time{}
-	ctx, w.endFeed = context.WithCancel(ctx)
-	return ctx, w.endFeed
+	ctx, endFeed := context.WithCancel(ctx)
+	w.replace = func() {
+		if canDial(ctx) {
+			endFeed()
+		}
+	}
+	return ctx, endFeed
 }
 
 // noteItem notes that the feed has brought something.
@@ -43,7 +49,7 @@ func (w *outageWatch) noteMessage(now time.Time, node string) {
 		return
 	}
 	if now.Sub(w.heardAt) > outageSilence {
-		w.endFeed()
+		go w.replace()
 	}
 	w.heardAt = now
 }

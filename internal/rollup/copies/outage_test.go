@@ -3,7 +3,6 @@ package copies
 import (
 	"bufio"
 	"context"
-	"errors"
 	"io"
 	"log/slog"
 	"sync/atomic"
@@ -14,7 +13,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 // keeperConfig returns the Config of a keeper that copies from s.
@@ -134,11 +132,8 @@ func TestAFeedOutlastsASuddenRiseInLatency(t *testing.T) {
 		time.Sleep(800 * time.Millisecond)
 		k.hear(time.Now(), c.Chain, nil)
 		close(delayHasPassed)
-		knownbug.Expect(t, 1828, func() error {
-			if !copiesABlock() {
-				return errors.New("the working feed was ended, and no block is copied")
-			}
-			return nil
-		})
+		if !copiesABlock() {
+			t.Error("the working feed was ended, and no block is copied")
+		}
 	})
 }
