@@ -1,7 +1,8 @@
 # What the fixes of release 5 cost
 
-`workloads/steady.json` ran on 16cebb7f and on 4a4488d3 in turn, three times each, on a virtual machine with 32 cores (AMD
-EPYC) that ran nothing else. Latencies are those of one chain, Quay; the others were within 0.2 ms. "Withheld" is the time for
+`workloads/steady.json` ran on 16cebb7f and on newer code in turn: first 4a4488d3, which has the rule for sealing, and then
+c92941ff, whose receipts also wait for the anchor. The runs had a virtual machine with 32 cores (AMD
+EPYC) that ran nothing else. Latencies are those of one chain, Quay. "Withheld" is the time for
 which the host kept the machine's cores waiting. Every audit was clean, and no promise broke.
 
 | run | code | p50, ms | p99, ms | cores of the nodes | chains' writes, MB/s | withheld, s |
@@ -12,9 +13,16 @@ which the host kept the machine's cores waiting. Every audit was clean, and no p
 | 4 | 4a4488d3 | 8.0 | 17.4 | 13.6 | 64 | 40 |
 | 5 | 16cebb7f | 5.5 | 11.7 | 12.6 | 32 | 7 |
 | 6 | 4a4488d3 | 7.1 | 14.0 | 13.8 | 65 | 9 |
+| 7 | 16cebb7f | 5.6 | 14.5 | 12.9 | 31 | 34 |
+| 8 | c92941ff | 8.4 | 18.7 | 13.3 | 64 | 43 |
+| 9 | 16cebb7f | 5.2 | 11.5 | 12.1 | 31 | 13 |
+| 10 | c92941ff | 7.3 | 14.0 | 13.3 | 65 | 4 |
+| 11 | 16cebb7f | 5.2 | 12.6 | 11.8 | 31 | 2 |
+| 12 | c92941ff | 9.0 | 23.7 | 13.6 | 64 | 53 |
 
-On a quiet host, a receipt takes about 1.7 ms longer at p50 and 2.3 ms at p99, and the nodes take one more core. That rests on
-one quiet run of the new code. Its other two missed the target of 15 ms, as the old code's busy run did.
+On a quiet host, a receipt takes about 2 ms longer at p50 and at p99, and the nodes take one more core. That rests on two
+quiet runs of the new code. Its other four missed the target of 15 ms. The old code missed it in one of its two busy runs, so
+the new code has less room on a busy host.
 
-The stages put nearly all of it on the rule for sealing. Delivery, which now ends with the chain's fsync, went from 0.7 to
-1.9 ms at p50, and the permit, which is no longer asked for early, from 0.02 to 0.4 ms.
+The stages put most of it on the rule for sealing. Delivery, which now ends with the chain's fsync, went from 0.7 to
+1.9 ms at p50, and the permit, which is no longer asked for early, from 0.02 to 0.4 ms. With the anchor, delivery takes 2.2 ms.
