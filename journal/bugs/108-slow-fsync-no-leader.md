@@ -23,3 +23,5 @@
   and 200. `TestAFailoverThatNeedsAVerySlowDiskLeavesAShortGap` is expected to fail.
 - **Known issue:** A failover that needs a sequencer whose fsyncs take over about 70 ms leaves a gap of four to eight
   such fsyncs, which can be more than the 500 ms of G18.
+- **Later:** Since the one rule for sealing, a false frame during such a failover can add a ninth write. Its test counts that as
+  an expected failure.

@@ -19,7 +19,7 @@ Changes that only add a check are left out.
 | 3d680695, c2a4426f: tests break promises by longer faults, or with a shorter grace period | Yes. Their assertions on verdicts and payments are kept. |
 | 3d680695: a seal may wait for the grace period | It follows the new rule. |
 | 3d680695: the transcripts have twice the grace period | **Looser.** The case that this avoids is an expected failure of bug 1740. |
-| 3d680695: a failover on a slow disk gets two more writes for each false frame | **No.** The bound was widened, and counts the false frames of the whole story. Without any, it is as before. |
+| 3d680695: a failover on a slow disk gets two more writes for each false frame | **No.** The bound was widened, and counts the false frames of the whole story. The old bound is restored, and the one case beyond it is an expected failure of bug 108. |
 | 3d680695: the pause of all sequencers lasts 3.5 s and not 4 s | Stricter, since it was an expected failure. The longer pause is no longer played there. |
 | 80d49f8d: a wait that ends in a stall accepts two blocks | Yes. It must still get the later block, which its terms now have to allow. |
 | 3584818b, 491fd09e: forged legs carry a deadline, and overrides a signature | Yes. No assertion has changed. |

@@ -178,8 +178,10 @@ func TestAFailoverThatNeedsASlowDiskTakesOneTermAndEightWrites(t *testing.T) {
 			term := slow.log.Term()
 			s.do("kill sequencer-1")
 			gap, terms := s.timeUntilPromise(s.now), slow.log.Term()-term
-			forFalseFrames := 2 * write * millis(s.counts["false frame"]) // Any story may draw that second fault.
-			if gap > 8*write+forFalseFrames+forMessages || terms > 1 {
+			limit := 8*write + forMessages
+			if terms <= 1 && s.counts["false frame"] > 0 && limit < gap && gap <= limit+write {
+				knownbug.Expect(t, 108, func() error { return fmt.Errorf("with a false frame, it took a ninth write: %v", gap.duration()) })
+			} else if gap > limit || terms > 1 {
 				t.Errorf("with writes of %v at %s, it took %v and %d terms", write.duration(), slow.Name, gap.duration(), terms)
 			}
 		}
