@@ -9,3 +9,4 @@
   the node has run and may be the last that knows. The operator starts the node, or waives it, as the members say.
 - **Cost:** Settlement is down until then.
 - **Test:** The simulation waives the node, and counts that as an expected failure.
+- **Elsewhere:** Restarted sequencers wait for it too, if a gateway has restarted with them (seed 90772317342947).

@@ -51,12 +51,12 @@ func (w *world) amidFault(arguments ...string) {
 func (w *world) waiveNewcomer(i *incident) {
 	_, isListed := must(config.Load(w.Dir)).Node(newcomer)
 	hasStarted := slices.ContainsFunc(w.nodes, func(n *node) bool { return n.Name == newcomer })
-	if !isListed || hasStarted || !w.hitMajority([]*incident{i}, config.Settlement) {
+	if !isListed || hasStarted || !(w.hitMajority([]*incident{i}, config.Settlement) || w.hitMajority([]*incident{i}, config.Sequencer)) {
 		return
 	}
 	for began := w.now(); w.now()-began < settleLimit && len(w.nodes.awaitReady(time.Second)) > 0; {
 		_, err := w.run("admin", "waive", newcomer, "--config", w.Dir)
-		w.judge.expect(newcomerIsAwaited, comesBack, "members may wait for %s, which has never run; its waiver gave %v", newcomer, err)
+		w.judge.expect(newcomerIsAwaited, comesBack, "replicas may wait for %s, which has never run; its waiver gave %v", newcomer, err)
 	}
 }
 
