@@ -1,6 +1,6 @@
 # A silent witness may know more
 
-**Decided:** restarted replicas pass over a witness only with a proof that it cannot matter, or on the operator's word. No
+**Decided:** restarted replicas pass over a witness only with a proof that it cannot matter, or on a waiver. No
 signature leaves before an anchor has its promise.
 
 ## The problem
@@ -22,7 +22,7 @@ entry for every gateway, a chain can know only of promises that nobody holds. Th
 believed, and that any chain is believed while an anchor is lacking (X88).
 
 A gateway's report only ends a wait, so a faulty one cannot keep the sequencers down while the chains answer. A gateway or chain
-that `network.toml` lacks is not awaited.
+that `network.toml` lacks is not awaited, unless the chain has a final block or a gateway knows a later entry (bug 1852).
 
 A wrong guess: answers first carried the book's basis, which moves only after an entry's frames are answered. A test in which the
 gateway misses the heartbeats showed that.
@@ -31,7 +31,8 @@ gateway misses the heartbeats showed that.
 
 Anybody may have read a final block, so no set of nodes can prove that none was published. Members therefore wait for all
 witnesses. After a power cut of the whole network, a dead chain or oracle needs `admin waive`. If the operator is gone and
-most members restart, those who run them must take the silent nodes out of their `network.toml`; that path is not tested.
+most members restart, whoever runs one restarts it with `keelhaul settlement --waive NODE,...` (bug 1851). A wrong guess was that
+they could take the silent nodes out of `network.toml`: that file must have a node of each role.
 
 A network with no block at all still begins once most sequencers and half of the chains have answered, and the rest have had 3 s.
 Otherwise every new network would have to start all its nodes at once.

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"path/filepath"
 
@@ -49,6 +50,21 @@ type nodeCmd struct {
 	JWT    string `and:"engine" type:"path" placeholder:"FILE" help:"For an EVM chain, the file jwt.hex in the directory of its geth."`
 	anchorsFlag
 	archiveFlag
+	Waive []string `placeholder:"NODE" help:"For a settlement member: hold the first election after this start without these nodes. If a member's disk was rolled back, this can fork the record."`
+}
+
+// waive gives a member the witnesses that it is to do without.
+func waive(n *node.Node, witnesses []string) error {
+	if len(witnesses) > 0 && n.Role != config.Settlement {
+		return errors.New("--waive is only for a settlement member")
+	}
+	for _, name := range witnesses {
+		if _, exists := n.Net.Node(name); !exists {
+			return fmt.Errorf("--waive names %q, which is no node in network.toml", name)
+		}
+	}
+	n.Waived = witnesses
+	return nil
 }
 
 // archiveFlag is the flag that makes an oracle keep its history.
@@ -85,6 +101,9 @@ func (c *nodeCmd) Run(ctx context.Context, command *kong.Context) error {
 	}
 	n, err := node.Open(c.configDir(), c.Name, c.Data, config.Role(command.Command()))
 	if err != nil {
+		return err
+	}
+	if err := waive(n, c.Waive); err != nil {
 		return err
 	}
 	if err := c.applyTo(n); err != nil {

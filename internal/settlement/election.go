@@ -161,9 +161,9 @@ func (e *electorate) flush(now time.Time) {
 	own := e.own.report(e.log)
 	e.witnesses.weighChains(own.Reach)
 	if e.log.Leader() != "" && !e.log.TooFewTrusted() {
-		e.witnesses.forget()
+		e.witnesses.noteElected()
 	}
-	own.Witnessed, own.Cleared = e.witnesses.furthest, slices.Clone(e.witnesses.cleared)
+	own.Witnessed, own.Cleared = e.witnesses.furthest, e.witnesses.notAwaited()
 	reports := map[string]*protocol.DiskReport{e.name: own}
 	for _, p := range e.peers {
 		e.compare(p)

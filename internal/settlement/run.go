@@ -81,6 +81,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	member := NewMember(n.Net, n.Name, machine, log, n.Transport)
 	member.attestor = &attestor{network: n.Net.Genesis.Hash(), identity: identity}
 	witnesses := newWitnesses(&n.Net.Topology, n.Net.Current, member.attestor.isGenuine)
+	witnesses.waivedAtStart = n.Waived
 	electorate := newElectorate(n.Name, own, witnesses, log, store, n.Transport)
 	hearOracles(n, electorate)
 	n.FollowTopology(func(t *config.Topology) {

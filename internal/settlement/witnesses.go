@@ -16,10 +16,10 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 )
 
-// Members whose disks and anchors have all gone back, or are all new, cannot tell. The sequencers, chains and oracles can,
-// and say how far they have seen the record. Any one of them may be the last that knows. So a unanimous election waits
-// for each, however long, unless the operator waives it. Sequencers and oracles are the operator's, and are believed. A
-// chain is somebody else's, and must show a protocol.Attestation.
+// Members whose disks and anchors have all gone back, or are all new, cannot tell. The sequencers, chains and oracles
+// can, and say how far they have seen the record. Any one of them may be the last that knows. So a unanimous election
+// waits for each, however long, unless the operator or whoever runs a member waives it. Sequencers and oracles are the
+// operator's, and are believed. A chain is somebody else's, and must show a protocol.Attestation.
 //
 // A new network need not start all its nodes at once. While nobody knows of any block, most sequencers and half of the
 // chains will do.
@@ -33,7 +33,8 @@ type errSilent []string
 
 func (e errSilent) Error() string {
 	return fmt.Sprintf("most members have restarted, and must learn from other nodes how far the record went; start %s, "+
-		"or if no member's disk was rolled back, run keelhaul admin waive %s", strings.Join(e, ", "), strings.Join(e, " "))
+		"or if no member's disk was rolled back, run keelhaul admin waive %s; without the operator's key, restart one "+
+		"member with --waive %s", strings.Join(e, ", "), strings.Join(e, " "), strings.Join(e, ","))
 }
 
 func errBehind(known protocol.Witnessed, reach uint64) error {
@@ -47,6 +48,8 @@ type witnesses struct {
 	rules     func() *genesis.Genesis // with the record's list of chains
 	isGenuine func(*protocol.Attestation) bool
 
+	// waivedAtStart has the nodes of --waive, until the member first has a leader. It outlasts the restarts of its peers.
+	waivedAtStart []string
 	// cleared has the nodes that were heard or waived since the last call of forget.
 	cleared       []string
 	mayFoundSince time.Time // when enough nodes for a new network had been heard, or zero
@@ -78,8 +81,17 @@ func (w *witnesses) clear(name string) bool {
 	return isNew
 }
 
-// forget makes the next election hear every node anew, since the record may have gone on. It ends the waivers too.
+// forget makes the next election hear every node anew, since the record may have gone on. It ends the operator's waivers.
 func (w *witnesses) forget() { w.cleared, w.mayFoundSince = nil, time.Time{} }
+
+// noteElected ends all that held for one election.
+func (w *witnesses) noteElected() {
+	w.forget()
+	w.waivedAtStart = nil
+}
+
+// notAwaited returns the nodes that this member has heard, or does without.
+func (w *witnesses) notAwaited() []string { return slices.Concat(w.cleared, w.waivedAtStart) }
 
 func (w *witnesses) believe(block protocol.Witnessed) {
 	if block.Height > w.furthest.Height {
@@ -116,7 +128,7 @@ func (w *witnesses) silent(reports map[string]*protocol.DiskReport) []string {
 	for _, chain := range w.chains() {
 		names = append(names, w.topology.NodesOfChain(chain)...)
 	}
-	cleared := slices.Clone(w.cleared)
+	cleared := w.notAwaited()
 	for _, report := range reports {
 		cleared = append(cleared, report.Cleared...)
 	}

@@ -24,4 +24,10 @@ Changes that only add a check are left out.
 | 80d49f8d: a wait that ends in a stall accepts two blocks | Yes. It must still get the later block, which its terms now have to allow. |
 | 3584818b, 491fd09e: forged legs carry a deadline, and overrides a signature | Yes. No assertion has changed. |
 | 071dd886: the probe repeats after `outcome_unknown` without a limit on attempts | **Looser** by that limit. The time for recovery is unchanged. |
-| f41e4c6e, 29aad4cf: the lone witness may also be down | Stricter. |
+| f41e4c6e, 29aad4cf: the lone witness may also be down | Stricter by that case, but see below. |
+
+A later independent reading found three weaknesses, which remain:
+
+- `rollBackBesideOneWitness` no longer tests the witness. The absent nodes keep the members waiting, whatever it says.
+- `TestWhichWitnessesAnElectionNeedsAndBelieves` no longer checks `foundingWait`.
+- Running gateways can keep `rollBackSequencersBesideOneChain` passing.

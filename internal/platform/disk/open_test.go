@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -116,6 +117,32 @@ func TestTheLossOfTheOldestFilesIsAHoleAndPruningIsNot(t *testing.T) {
 			}
 			checkNumbered(t, log, first+4, 14)
 			fsys = fsys.PowerCut(0, 0)
+		}
+	}
+}
+
+func TestALostMarkLeavesTheKnownStartOrElseTheFirstSegment(t *testing.T) {
+	for knownStart, holes := range map[uint64][]disk.Span{0: nil, 1: {{First: 1, Last: 3}}} {
+		fsys, options := memfs.New(), disk.Options{KeepHoles: true, MarkStart: true}
+		log := openSmall(t, fsys, options)
+		appendNumbered(t, log, 14)
+		succeed(t, log.Sync())
+
+		// This is also what release 4 leaves: it removes each index that has no segment, and then prunes.
+		fsys = fsys.Restart()
+		segments, err := disk.ListOn(fsys, "log", ".log")
+		succeed(t, err)
+		succeed(t, fsys.Remove(segments[0]))
+		indexes, err := disk.ListOn(fsys, "log", disk.IndexSuffix)
+		succeed(t, err)
+		for _, path := range indexes {
+			if !slices.Contains(segments[1:], strings.TrimSuffix(path, disk.IndexSuffix)) {
+				succeed(t, fsys.Remove(path))
+			}
+		}
+		options.KnownStart = knownStart
+		if got := openSmall(t, fsys, options).Holes(); !slices.Equal(got, holes) {
+			t.Errorf("known start %d: the holes are %v, want %v", knownStart, got, holes)
 		}
 	}
 }

@@ -44,6 +44,8 @@ type Node struct {
 	DataDir string
 	// DataState says what Open found in DataDir.
 	DataState manifest.State
+	// Waived names the witnesses that a member does without, until it first has a leader.
+	Waived []string
 	// AnchorDir is where a member or a sequencer keeps its anchor, outside DataDir. See the package anchor.
 	AnchorDir string
 	Logger    *slog.Logger

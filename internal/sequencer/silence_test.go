@@ -1,0 +1,78 @@
+package sequencer
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
+)
+
+// servesWithAnOldFile takes every sequencer back by one promise, to a network.toml that lacks the promise's chain.
+func servesWithAnOldFile(t *testing.T, gatewayKnows, hasFinalBlock bool) bool {
+	c := newCluster(t)
+	c.propose()
+	c.run(200 * time.Millisecond)
+	anchor := c.leader().witnesses.anchor
+	var backups []replica
+	for _, r := range c.replicas {
+		backups = append(backups, replica{hardState: r.hardState, log: slices.Clone(r.log)})
+	}
+	c.propose()
+	c.run(100 * time.Millisecond)
+	c.network.Nodes = slices.DeleteFunc(c.network.Nodes, func(n config.Node) bool { return n.Name == "ferrow" })
+	for i, r := range c.replicas {
+		r.hardState, r.log = backups[i].hardState, backups[i].log
+		c.start(r)
+		r.witnesses.resumeAnchor(anchor)
+	}
+	if c.inFlight = nil; !gatewayKnows {
+		c.restartGateway()
+	}
+	c.loses = func(e envelope) bool {
+		if status, isStatus := e.message.(*protocol.SettlementStatus); isStatus && hasFinalBlock {
+			status.Chains[0].Final = 1
+		}
+		return e.to == "ferrow"
+	}
+	c.run(4 * time.Second)
+	return c.serves()
+}
+
+func TestAnOldFileHidesNoChainThatHasRun(t *testing.T) {
+	if servesWithAnOldFile(t, true, false) {
+		t.Error("a replica serves, although a gateway has seen a later entry")
+	}
+	if servesWithAnOldFile(t, false, true) {
+		t.Error("a replica serves, although the chain has a final block")
+	}
+	knownbug.Expect(t, 1852, func() error {
+		if servesWithAnOldFile(t, false, false) {
+			return errors.New("a promise from before the chain's first final block is forgotten")
+		}
+		return nil
+	})
+}
+
+func TestAGatewayThatStartedWhileASequencerWasDownVouchesForTheLog(t *testing.T) {
+	knownbug.Expect(t, 1855, func() error {
+		c := newCluster(t)
+		c.replicas[slices.IndexFunc(c.replicas, func(r *replica) bool { return !r.Serving() })].dead = true
+		c.propose()
+		c.run(100 * time.Millisecond)
+		c.restartGateway()
+		c.run(500 * time.Millisecond)
+		for _, r := range c.replicas {
+			c.start(r)
+		}
+		c.inFlight = nil
+		c.loses = func(e envelope) bool { return e.to == "quay" }
+		if c.run(silentChainWait + 2*time.Second); !c.serves() {
+			return errors.New("one silent chain keeps the sequencers down")
+		}
+		return nil
+	})
+}
