@@ -8,7 +8,7 @@ Many from 175 on were caused by an earlier fix, or were left over by one. The nu
 A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
 [known issues](../../README.md#known-issues) say what remains of each. `go test ./docs -rewrite` writes this index.
 
-Of 841 bugs, 770 are fixed, 20 are limits, 28 are partly fixed and 23 are open.
+Of 842 bugs, 771 are fixed, 20 are limits, 28 are partly fixed and 23 are open.
 
 | number | bug | state |
 | --- | --- | --- |
@@ -498,6 +498,7 @@ Of 841 bugs, 770 are fixed, 20 are limits, 28 are partly fixed and 23 are open.
 | 1854 | [A chain shows a final block before it has saved the attestation](1854-killed-chain-forgets-its-attestation.md) | open |
 | 1855 | [One dead chain keeps restarted sequencers down, although all gateways kept running](1855-running-gateways-cannot-vouch.md) | open |
 | 186 | [A disk stall on a chain that prunes freezes its whole HTTP port](186-stall-freezes-chains-port.md) | fixed |
+| 1860 | [The renewal of a gateway's certificate could lose a receipt](1860-the-renewal-of-a-gateways-certificate-could-lose.md) | fixed |
 | 187 | [`eth_getTransactionByHash` denies a landed transaction while the sequencers do not answer](187-landed-transaction-reads-null.md) | fixed |
 | 188 | [viem's `watchEvent` fails for ever after its chain restarts](188-viem-watcher-dead-after-chain-restart.md) | fixed |
 | 189 | [A rebuild gives up on the sequencers' logs before it has their newest transactions](189-rebuild-times-out-before-newest.md) | fixed |

@@ -31,3 +31,16 @@ A later independent reading found three weaknesses, which remain:
 - `rollBackBesideOneWitness` no longer tests the witness. The absent nodes keep the members waiting, whatever it says.
 - `TestWhichWitnessesAnElectionNeedsAndBelieves` no longer checks `foundingWait`.
 - Running gateways can keep `rollBackSequencersBesideOneChain` passing.
+
+## A further independent reading
+
+It found these looser than at 12c14040. None has been tightened yet.
+
+- `waiveNewcomer` acts after any fault of a majority, ignores the waiver's error, and adds 30 s to the time for settling.
+- In `e2e/check/terms.go`, a false `nonce_too_low` that names the request's own nonce plus one passes.
+- `closuresAfterLongFaults` is a new allowance, counted as bug 1602.
+- The ninth write of bug 108 passes with a false frame anywhere in the story, and not only in the failover.
+- `lostUnseen` stays set when the old term is applied again, so one later conflict passes.
+
+Besides, the replacement of a standby excuses failed look-ups at every node, expected failures have no ceiling, and bugs 1599
+and 1850 have no pinned story. The change to elections for bug 1827 is safe by reading, but the model lacks it.

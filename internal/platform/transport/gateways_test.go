@@ -126,3 +126,25 @@ func TestANodeWithAnOldFileAndNoPeerRefusesARemovedGateway(t *testing.T) {
 		}
 	})
 }
+
+func TestAGatewayLearnsThatARenewalMayHaveLostAnswers(t *testing.T) {
+	t.Parallel()
+	network, _, inbox := serveSequencer(t)
+	gateway := newTransport(t, network, "gateway")
+	hangups := make(chan struct{}, 64)
+	gateway.DialSequencers(func(from string, messages []any) {
+		if _, isHangup := messages[0].(*protocol.Disconnected); isHangup && from == "sequencer" {
+			hangups <- struct{}{}
+		}
+	})
+	gateway.Send("sequencer", &protocol.Submit{})
+	<-inbox
+	if err := config.RenewCertificates(network.Dir, "gateway"); err != nil {
+		t.Fatal(err)
+	}
+	select {
+	case <-hangups:
+	case <-time.After(20 * time.Second):
+		t.Error("the gateway would go on waiting for answers on its old connection")
+	}
+}

@@ -219,6 +219,9 @@ func (l *link) serveConn(serving context.Context, conn *stripedConn) error {
 	for {
 		select {
 		case next := <-renewed:
+			if l.deliver != nil { // A sequencer ends a gateway's old connection at once, with the answers that are on it.
+				l.deliver(l.peer.Name, []any{&protocol.Disconnected{}})
+			}
 			return l.serveConn(serving, next)
 		case <-ctx.Done():
 			return context.Cause(ctx)
