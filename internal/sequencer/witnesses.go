@@ -263,8 +263,7 @@ func (w *witnesses) haveAllAnswered() bool {
 			if hasAnswered {
 				w.silentChains.Remove(chain)
 			}
-			_, isListed := w.chains.topology.Node(node) // add-chain tells the record first, and may have been interrupted.
-			exists := isListed || w.mayHaveRun(chain)
+			_, exists := w.chains.topology.Node(node) // add-chain tells the record first, and may have been interrupted.
 			switch {
 			case silent != "" || !awaitsChains || lacksProven || !exists || w.waived[node]:
 			case w.logEnd().Before(w.reported[witness].Basis):
@@ -286,16 +285,6 @@ func (w *witnesses) haveAllAnswered() bool {
 		w.noteProblem(warning + "; the node is " + silent)
 	}
 	return silent == ""
-}
-
-// mayHaveRun reports whether a chain that network.toml lacks must be awaited, since that file may have gone back too.
-func (w *witnesses) mayHaveRun(chain int) bool {
-	for _, m := range w.passedOn {
-		if w.logEnd().Before(m.Basis) {
-			return true
-		}
-	}
-	return w.settlement.knows(chain) && w.settlement.status.Chains[chain].Final > 0
 }
 
 // isClosedSinceBook reports whether no later state of this book can have made a promise on a chain. The book's first

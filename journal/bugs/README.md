@@ -8,7 +8,7 @@ Many from 175 on were caused by an earlier fix, or were left over by one. The nu
 A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
 [known issues](../../README.md#known-issues) say what remains of each. `go test ./docs -rewrite` writes this index.
 
-Of 842 bugs, 771 are fixed, 20 are limits, 28 are partly fixed and 23 are open.
+Of 842 bugs, 771 are fixed, 20 are limits, 27 are partly fixed and 24 are open.
 
 | number | bug | state |
 | --- | --- | --- |
@@ -493,7 +493,7 @@ Of 842 bugs, 771 are fixed, 20 are limits, 28 are partly fixed and 23 are open.
 | 185 | [A rebuild asks only the sequencers that have pinged, and loses transactions that the others hold](185-rebuild-asks-only-first-sequencer.md) | fixed |
 | 1850 | [Restarted members wait for an added chain that has never run](1850-restarted-members-wait-for-an-added-chain-that.md) | limit |
 | 1851 | [With the operator gone, restarted members judged nothing and took no claim](1851-absent-operator-stops-all-claims.md) | fixed |
-| 1852 | [Sequencers that go back with their network.toml ignore an added chain](1852-old-file-hides-an-added-chain.md) | partly fixed |
+| 1852 | [Sequencers that go back with their network.toml ignore an added chain](1852-old-file-hides-an-added-chain.md) | open |
 | 1853 | [Empty members pass over silent witnesses after 3 s, and found a second record](1853-empty-members-pass-over-witnesses.md) | open |
 | 1854 | [A chain shows a final block before it has saved the attestation](1854-killed-chain-forgets-its-attestation.md) | open |
 | 1855 | [One dead chain keeps restarted sequencers down, although all gateways kept running](1855-running-gateways-cannot-vouch.md) | open |
