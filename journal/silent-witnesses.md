@@ -22,7 +22,7 @@ entry for every gateway, a chain can know only of promises that nobody holds. Th
 believed, and that any chain is believed while an anchor is lacking (X88).
 
 A gateway's report only ends a wait, so a faulty one cannot keep the sequencers down while the chains answer. A gateway or chain
-that `network.toml` lacks is not awaited, unless the chain has a final block or a gateway knows a later entry (bug 1852).
+that `network.toml` lacks is not awaited (bug 1852).
 
 A wrong guess: answers first carried the book's basis, which moves only after an entry's frames are answered. A test in which the
 gateway misses the heartbeats showed that.
