@@ -19,8 +19,8 @@ const (
 	maxEVMBacklogMs = 5 * 60_000
 )
 
-// MaxBacklogMs returns how much time in empty blocks a chain lets wait for finality. Every gap makes the clients of
-// release 1 connect anew, so a chain leaves none while the blocks are cheap.
+// MaxBacklogMs returns how much time in empty blocks a chain lets wait for finality. Every gap makes the clients
+// fetch the network again, so a chain leaves none while the blocks are cheap.
 func MaxBacklogMs(g *genesis.Genesis, chain int) int64 {
 	if g.Chains[chain].IsEVM() {
 		return maxEVMBacklogMs

@@ -77,14 +77,11 @@ func (l *loadMeter) noteDecided(entry *admission.Entry) {
 func (l *loadMeter) bytesPerSecond() float64 { return l.recentBytes / loadMemory.Seconds() }
 
 // tick updates the level, and returns the time that the replica has run since the last tick.
-func (l *loadMeter) tick(mayShare bool) time.Duration {
+func (l *loadMeter) tick() time.Duration {
 	passed := max(l.now.Sub(l.tickedAt), 0)
 	l.tickedAt = l.now
 	l.recentBytes /= 1 + passed.Seconds()/loadMemory.Seconds()
 	thresholds := l.bytesPerSecond() / l.threshold()
-	if !mayShare {
-		thresholds = 0
-	}
 	if reached := levelAt(thresholds); reached > l.level || l.now.Sub(l.neededAt) > levelDropDelay {
 		l.level = reached
 	}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
-	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 )
 
 // A leader that does everything itself sends each transaction to every follower and to its chain. That is quickest, until
@@ -88,14 +87,14 @@ func (a *assistant) decideConfirmed() {
 	})
 }
 
-// shareWork runs in each tick. A node of release 2 could take no share.
+// shareWork runs in each tick.
 func (s *Sequencer) shareWork() {
 	var roundTrip time.Duration
 	if s.leadership != nil {
 		roundTrip = s.Replica.RoundTrip()
 	}
 	s.load.watchLinks(roundTrip)
-	passed := s.load.tick(s.keeper.book.Rules >= admission.Rules8)
+	passed := s.load.tick()
 	s.streams.endStaleDuties()
 	if s.leadership != nil {
 		s.leadership.sharer.tick(passed)

@@ -193,9 +193,7 @@ func (m *Member) poll(now time.Time) {
 	if isAhead {
 		from = m.ahead
 	}
-	// A sequencer of release 2 would ignore IsAhead.
-	mayAskAhead := m.ahead > 0 && m.machine.writer.SettlementStatus().Release >= genesis.Release3
-	if m.statements != nil || (isAhead && !mayAskAhead) {
+	if m.statements != nil || (isAhead && m.ahead == 0) {
 		return
 	}
 	if sequencer := m.poller.next(now, m.sequencers); sequencer != "" {

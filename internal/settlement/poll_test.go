@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/promise"
@@ -46,11 +45,11 @@ func (s *slowSequencers) Send(to string, message any) {
 }
 
 // playSurge offers the 35 MB a second of 300,000 promises for three seconds, and returns how far settlement is behind.
-func playSurge(release genesis.Release, dead ...string) (*slowSequencers, time.Duration) {
+func playSurge(dead ...string) (*slowSequencers, time.Duration) {
 	const step = 5 * time.Millisecond
 	s := &slowSequencers{rig: newRig(), end: 1, dead: dead, sentBytes: map[string]int{}}
 	s.net, s.sequencers = s, []string{"sequencer-1", "sequencer-2", "sequencer-3"}
-	s.commitTime, s.rig.status.Release = 80*time.Millisecond, release
+	s.commitTime = 80 * time.Millisecond
 	s.statement = wire.AppendStatement(nil, promiseAt(s.genesis, 1))
 	perStep := promise.Sequence(175_000 / len(s.statement))
 	for range 3 * time.Second / step {
@@ -69,7 +68,7 @@ func playSurge(release genesis.Release, dead ...string) (*slowSequencers, time.D
 
 func TestSettlementKeepsUpWithASurgeOverSlowLinksAndSparesTheLeader(t *testing.T) {
 	for _, dead := range []string{"", "sequencer-2"} {
-		s, lag := playSurge(genesis.Release3, dead)
+		s, lag := playSurge(dead)
 		if lag > 400*time.Millisecond || s.sentBytes["sequencer-1"] > s.sentBytes["sequencer-3"]/4 {
 			t.Errorf("with %q dead, settlement is %v behind, and the sequencers sent %v", dead, lag, s.sentBytes)
 		}
@@ -77,13 +76,7 @@ func TestSettlementKeepsUpWithASurgeOverSlowLinksAndSparesTheLeader(t *testing.T
 }
 
 func TestTheLeaderSuppliesStatementsIfNoFollowerDoes(t *testing.T) {
-	if _, lag := playSurge(genesis.Release3, "sequencer-2", "sequencer-3"); lag > 2500*time.Millisecond {
+	if _, lag := playSurge("sequencer-2", "sequencer-3"); lag > 2500*time.Millisecond {
 		t.Errorf("settlement is %v behind", lag)
-	}
-}
-
-func TestNoSequencerOfRelease2IsAskedAhead(t *testing.T) {
-	if s, _ := playSurge(genesis.Release2); s.aheads > 0 {
-		t.Errorf("%d questions were ahead", s.aheads)
 	}
 }

@@ -345,9 +345,6 @@ func (o *Overview) addNode(node config.Node, s *nodeStatus) {
 func (s *nodeStatus) detail(role config.Role) string {
 	switch role {
 	case config.Gateway:
-		if s.ConnectionLimit == 0 { // Release 2 does not say.
-			return fmt.Sprintf("epoch %d", s.Epoch)
-		}
 		return fmt.Sprintf("epoch %d, %d of %d connections", s.Epoch, s.Connections, s.ConnectionLimit)
 	case config.Sequencer:
 		return fmt.Sprintf("epoch %d, at promise %d", s.Epoch, s.Sequence)

@@ -196,8 +196,8 @@ func (w *Watcher) readBalances(ctx context.Context, url string) error {
 	err := inParallel(len(addresses), func(i int) error {
 		balances[i].Address = addresses[i]
 		var account struct{ Balance, PaidOut uint256.Int }
-		if call(ctx, url, &account, "keelhaul_getPayouts", addresses[i]) != nil { // Release 2 has no such method.
-			return call(ctx, url, &balances[i].Paid, "keelhaul_getBalance", addresses[i])
+		if err := call(ctx, url, &account, "keelhaul_getPayouts", addresses[i]); err != nil {
+			return err
 		}
 		balances[i].Paid.Add(&account.Balance, &account.PaidOut)
 		return nil
