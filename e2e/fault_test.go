@@ -80,7 +80,7 @@ func (g *gateway) awaitAccepting(t *testing.T, chain int, want bool) {
 }
 
 // TestAShortLagDelaysAReceiptAndItsBlock delays a leg until after its block is due. Its receipt waits for the leg (G22),
-// and so does the block. The sender is refused on that chain until the block is final (G13).
+// and so does the block. So the leg cannot have missed, and its sender is served before the block is final (G13).
 func TestAShortLagDelaysAReceiptAndItsBlock(t *testing.T) {
 	t.Parallel()
 	network := harness.Start(t, devnet.Options{Genesis: func(g *genesis.Genesis) { g.GraceBlocks = longGrace }})
@@ -91,10 +91,9 @@ func TestAShortLagDelaysAReceiptAndItsBlock(t *testing.T) {
 	lagged := bundle(a.nextTx(ferrow), a.nextTx(quay))
 	heal := admitAsQuayLags(t, network, g, lagged)
 	heal()
-	next := bundle(a.nextTx(quay))
-	g.refuses(t, next, -32003, "sender_recovering")
+	next := g.awaitAnswer(t, bundle(a.nextTx(quay)), noRefusal)
 	resume()
-	g.checkHonored(t, g.promise(t, lagged), g.awaitAnswer(t, next, noRefusal))
+	g.checkHonored(t, g.promise(t, lagged), next)
 }
 
 // TestALagBreaksABundleAndItIsPaidOnce makes one of a bundle's two legs miss its block. The whole penalty is paid once,

@@ -184,7 +184,7 @@ func TestTheWindowAndTheSharingFollowTheLoad(t *testing.T) {
 			l.now = l.now.Add(5 * time.Millisecond)
 			l.recentBytes += float64(700 * requestsPerSecond / 200)
 			l.watchLinks(roundTrip)
-			l.tick(true)
+			l.tick()
 		}
 	}
 	for _, step := range []struct {

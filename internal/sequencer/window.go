@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"math"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -71,7 +72,11 @@ func (w *windowChooser) chooseWindow(chain int, commitMargin time.Duration) (adm
 		due = min(due, status.Sealed)
 	}
 	window := admission.BlockWindow{Due: due}
-	window.HeldAfter, window.Held = w.heldLegs(chain, &status, window.Due)
+	sealed := w.lastPerhapsSealed(chain, &status, due)
+	window.HeldAfter, window.Held = w.heldLegs(chain, &status, sealed)
+	for waiting := sealed + 1; waiting <= due; waiting++ { // Such a block will get all its legs, so none stops its sender.
+		window.Held = append(window.Held, protocol.Cursor{Block: waiting, Next: math.MaxUint32})
+	}
 	// A chain whose blocks do not reach settlement would miss its deadlines, however quickly the chain takes legs.
 	firstUnfinal := w.settlement.status.Chains[chain].Final + 1
 	finalityLag := time.Duration(chainMs-g.SealMs(chain, firstUnfinal)) * time.Millisecond
@@ -168,11 +173,21 @@ func (w *windowChooser) firstOpen(chain int) promise.BlockNumber {
 	return max(w.keeper.book.FirstOpen(chain), w.firstProposed[chain])
 }
 
+// lastPerhapsSealed returns the last of the due blocks that a chain may have sealed. It waits for a block's legs for over
+// half the grace period, but one of release 4 seals by its clock.
+func (w *windowChooser) lastPerhapsSealed(chain int, status *protocol.ChainStatus, due promise.BlockNumber) promise.BlockNumber {
+	if w.keeper.book.Rules < admission.Rules10 {
+		return due
+	}
+	longOverdue := w.network.Current().BlockAt(chain, int64(status.ArrivalMs-status.DelayMs)-w.halfGrace().Milliseconds())
+	return min(due, max(status.Sealed, status.Final, w.settlement.status.Chains[chain].Final, longOverdue))
+}
+
 // heldLegs returns BlockWindow.HeldAfter and BlockWindow.Held. After a long stall, the chain has forgotten blocks that
 // the book does not know to be final, and the book learns that only after it has decided the held entries. So the
 // settlement status stands in for the chain. One that lacks those blocks is stale, or is about to be replaced.
 func (w *windowChooser) heldLegs(
-	chain int, status *protocol.ChainStatus, due promise.BlockNumber,
+	chain int, status *protocol.ChainStatus, sealed promise.BlockNumber,
 ) (after promise.BlockNumber, held []protocol.Cursor) {
 	after = status.Final
 	finality := &w.settlement.status.Chains[chain]
@@ -185,7 +200,7 @@ func (w *windowChooser) heldLegs(
 		}
 	}
 	for _, cursor := range status.Held {
-		if cursor.Block <= due {
+		if cursor.Block <= sealed {
 			held = append(held, cursor)
 		}
 	}

@@ -130,6 +130,27 @@ func TestALegThatMissedItsBlockStopsItsSenderAfterAStallOfAnyLength(t *testing.T
 	}
 }
 
+func TestALateLegWhoseBlockWaitsForItDoesNotStopItsSender(t *testing.T) {
+	c := newCluster(t)
+	c.loses = func(sent envelope) bool {
+		switch sent.message.(type) {
+		case *protocol.Pong, *protocol.LegsAck:
+			return true
+		}
+		return false
+	}
+	c.propose()
+	c.run(3 * time.Second)
+	c.loses = func(envelope) bool { return false }
+	c.run(200 * time.Millisecond)
+	c.propose()
+	c.run(200 * time.Millisecond)
+	reply := c.parts[len(c.parts)-1]
+	if got := reply.Decisions.List[0].Refusal; reply.Submit.Frame != 1 || got != refusal.None {
+		t.Errorf("frame %d got %v", reply.Submit.Frame, got)
+	}
+}
+
 func TestHeldRequestsAreNotPromisedAgainstEscrowThatLeftDuringAStall(t *testing.T) {
 	c := newCluster(t)
 	c.stalled = true

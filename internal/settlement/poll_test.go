@@ -19,7 +19,6 @@ type slowSequencers struct {
 	dead      []string
 	answers   []delayedAnswer
 	sentBytes map[string]int
-	aheads    int
 }
 
 type delayedAnswer struct {

@@ -21,8 +21,8 @@ type BlockWindow struct {
 	// Healthy means that the chain shows no sign of trouble, so it may sell large penalties.
 	Healthy bool
 
-	// The blocks after HeldAfter, up to Due, have reached their seal. Held says how many of their legs the chain has
-	// acknowledged; it leaves out the blocks with none.
+	// The blocks after HeldAfter, up to Due, are due. Held says how many of their legs the chain has acknowledged, or is
+	// sure to wait for; it leaves out the blocks with none.
 	HeldAfter, Due promise.BlockNumber
 	Held           []protocol.Cursor
 
