@@ -32,9 +32,7 @@ func (s *slowSequencers) Send(to string, message any) {
 	if !isQuestion || want.From >= s.end || slices.Contains(s.dead, to) {
 		return
 	}
-	if want.IsAhead {
-		s.aheads++
-	} else if want.From != s.machine.next() {
+	if !want.IsAhead && want.From != s.machine.next() {
 		panic("a question that may get a jump names a number that is not committed")
 	}
 	run := bytes.Repeat(s.statement, min(int(s.end-want.From), 4<<20/len(s.statement)))
