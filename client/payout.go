@@ -65,25 +65,28 @@ type Payout struct {
 	Time time.Time
 	// BlockNumber is the chain's block that has credited it, or zero.
 	BlockNumber promise.BlockNumber
-	// Tag tells equal payouts of different calls apart. Only Client.Payout sets it.
+	// Tag tells equal payouts of different calls apart. It is zero if the call had none.
 	Tag uint64
 }
+
+// isOfCall reports whether the call with a tag may have made the payout. An untagged repeat of that call leaves no tag.
+func (p *Payout) isOfCall(tag uint64) bool { return tag == 0 || p.Tag == 0 || p.Tag == tag }
 
 // UnmarshalJSON reads an item of keelhaul_getPayouts.
 func (p *Payout) UnmarshalJSON(text []byte) error {
 	var in struct {
-		Hash                   common.Hash
-		Account, To            common.Address
-		Nonce, ChainID, TimeMs hexutil.Uint64
-		Amount                 hexutil.Big
-		Status                 PayoutStatus
-		BlockNumber            *hexutil.Uint64
+		Hash                        common.Hash
+		Account, To                 common.Address
+		Nonce, ChainID, TimeMs, Tag hexutil.Uint64
+		Amount                      hexutil.Big
+		Status                      PayoutStatus
+		BlockNumber                 *hexutil.Uint64
 	}
 	err := json.Unmarshal(text, &in)
 	*p = Payout{
 		Hash: in.Hash, Account: in.Account, To: in.To, Nonce: uint64(in.Nonce), ChainID: uint64(in.ChainID),
 		Amount: in.Amount.ToInt(), Status: in.Status, Time: time.UnixMilli(int64(in.TimeMs)),
-		BlockNumber: promise.BlockNumber(*cmp.Or(in.BlockNumber, new(hexutil.Uint64))),
+		BlockNumber: promise.BlockNumber(*cmp.Or(in.BlockNumber, new(hexutil.Uint64))), Tag: uint64(in.Tag),
 	}
 	return err
 }
@@ -234,17 +237,7 @@ func (c *Client) payOut(ctx context.Context, key *ecdsa.PrivateKey, options Payo
 	}
 	order := &promise.Payout{Account: address, Nonce: *cmp.Or(options.Nonce, &account.Nonce), To: *cmp.Or(options.To, &address)}
 	if account.hasUsed(order.Nonce) {
-		earlier, err := c.repeatedPayout(ctx, account, order, &options)
-		if err != nil || options.Tag == 0 {
-			return earlier, err
-		}
-		// Only the record knows whose that equal payout is.
-		earlier.Tag, order.ChainID = options.Tag, earlier.ChainID
-		order.Amount.SetFromBig(earlier.Amount)
-		if err := order.Sign(c.Network().Domain, key); err != nil {
-			return Payout{}, err
-		}
-		return earlier, c.sendPayout(ctx, order, options.Tag)
+		return c.repeatedPayout(ctx, account, order, &options)
 	}
 	chain, err := c.Chain(ctx, options.Chain)
 	if err != nil {
@@ -268,7 +261,14 @@ func (c *Client) payOut(ctx context.Context, key *ecdsa.PrivateKey, options Payo
 	if options.Nonce == nil && account.hasRelease5 {
 		tag = rand.Uint64() | 1
 	}
-	if err = c.sendPayout(ctx, order, tag); err != nil && !errors.Is(err, ErrOutcomeUnknown) {
+	err = c.sendPayout(ctx, order, tag)
+	if errors.Is(err, ErrNonceTooLow) && options.Nonce != nil && tag != 0 { // An untagged repeat may just have arrived.
+		if account, err = c.readAccount(ctx, address); err != nil || !account.hasUsed(order.Nonce) {
+			return pendingPayout(order, tag), fmt.Errorf("%w: a payout has nonce %d, and cannot be read now", ErrOutcomeUnknown, order.Nonce)
+		}
+		return c.repeatedPayout(ctx, account, order, &options)
+	}
+	if err != nil && !errors.Is(err, ErrOutcomeUnknown) {
 		return Payout{}, err
 	}
 	return pendingPayout(order, tag), err
@@ -291,7 +291,8 @@ func (c *Client) repeatedPayout(ctx context.Context, account ledgerAccount, orde
 		return Payout{}, err
 	}
 	chain, _ := c.Network().ChainByID(earlier.ChainID)
-	if chain.Name != options.Chain || earlier.To != order.To || earlier.Amount.Cmp(cmp.Or(options.Amount, earlier.Amount)) != 0 {
+	isEqual := chain.Name == options.Chain && earlier.To == order.To && earlier.Amount.Cmp(cmp.Or(options.Amount, earlier.Amount)) == 0
+	if !isEqual || !earlier.isOfCall(options.Tag) {
 		return Payout{}, nonceIsTaken(order, account.Nonce)
 	}
 	return earlier, nil
@@ -358,7 +359,7 @@ func (r *Record) WaitForPayout(ctx context.Context, p Payout) (Payout, error) {
 		case isTransient(err):
 		case err != nil:
 			return p, err
-		case found.Hash != p.Hash:
+		case found.Hash != p.Hash || !found.isOfCall(p.Tag):
 			return p, fmt.Errorf("%w: another payout has nonce %d", ErrNonceTooLow, p.Nonce)
 		case found.Status == PayoutReturned:
 			return found, ErrPayoutReturned

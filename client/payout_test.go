@@ -146,13 +146,16 @@ func TestAWaitFindsAnOldPayoutAndPassesAGatewayThatIsCutOff(t *testing.T) {
 }
 
 func TestTheRepeatOfAPayoutWithItsTagTakesNoEqualOneForItsOwn(t *testing.T) {
-	equal := object{"nonce": "0x0", "chainId": "0x1", "to": network.Signers[0], "amount": "0x7"}
-	c := clientOf(nodeWith(t, jsonrpc.Methods{
-		"keelhaul_getPayouts": scripted(accountAt(1, equal)), "keelhaul_payout": scripted(true, refusal.AlreadyKnown),
-	}))
-	for _, want := range []error{nil, ErrNonceTooLow} {
-		if _, err := c.Payout(t.Context(), key, PayoutOptions{Chain: "ferrow", Nonce: new(uint64), Tag: 3}); !errors.Is(err, want) {
-			t.Errorf("got %v, want %v", err, want)
+	for tag, want := range map[string]error{"0x3": nil, "0x0": nil, "0x4": ErrNonceTooLow} {
+		recorded := accountAt(1, object{"nonce": "0x0", "chainId": "0x1", "to": network.Signers[0], "amount": "0x7", "status": "credited", "tag": tag})
+		for i, reads := range []jsonrpc.Method{scripted(recorded), scripted(accountAt(0), recorded)} {
+			c := clientOf(nodeWith(t, jsonrpc.Methods{"keelhaul_getPayouts": reads, "keelhaul_payout": scripted(refusal.AlreadyKnown)}))
+			if _, err := c.Payout(t.Context(), key, PayoutOptions{Chain: "ferrow", Nonce: new(uint64), Tag: 3}); !errors.Is(err, want) {
+				t.Errorf("with the tag %s in the record, repeat %d gives %v", tag, i, err)
+			}
+			if _, err := c.Record.WaitForPayout(t.Context(), Payout{Tag: 3}); !errors.Is(err, want) {
+				t.Errorf("with the tag %s in the record, the wait gives %v", tag, err)
+			}
 		}
 	}
 }

@@ -7,9 +7,13 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 )
 
-// transitAllowance is how long a request that is not held may take into the book, with its blocks still counting from its
-// arrival there. So neither a busy host nor a quick failover gets it refused.
-const transitAllowance = time.Second
+const (
+	// transitAllowance is how long a request may take into the book of a healthy network, with its blocks still counting from
+	// its arrival there. So a busy host does not get it refused.
+	transitAllowance = time.Second
+	// maxHeartbeatGap is the time of ten heartbeats.
+	maxHeartbeatGap = 250 * time.Millisecond
+)
 
 // A heardHeartbeat is a leader's heartbeat, with the time of its arrival and the rules of that time.
 type heardHeartbeat struct {
@@ -20,6 +24,15 @@ type heardHeartbeat struct {
 
 // hasTermsToFix reports whether a request needs fixTerms.
 func hasTermsToFix(r *protocol.Request) bool { return r.NamesBlocksAhead || r.TakesAnyPenalty }
+
+// allowance returns the transitAllowance of a request that is read now, or 0 if a fault is known to delay it: the gateway
+// has stood still since the request may have arrived, or has no leader, or one that has fallen silent.
+func (h *heardHeartbeat) allowance(arrived, now time.Time, hasLeader bool) time.Duration {
+	if arrived.Before(now) || !hasLeader || now.Sub(h.at) >= maxHeartbeatGap {
+		return 0
+	}
+	return transitAllowance
+}
 
 // fixTerms makes a request's terms independent of how long it is held or sent again. Its blocks count from a moment.
 func (h *heardHeartbeat) fixTerms(r *protocol.Request, moment time.Time) {

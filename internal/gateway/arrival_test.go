@@ -61,3 +61,15 @@ func TestAStopOutlastsTheLongestCallOfTheSlowestChain(t *testing.T) {
 		t.Errorf("calls are cut off after %v", got)
 	}
 }
+
+func TestARequestThatAFaultDelaysGetsNoAllowance(t *testing.T) {
+	now := time.Now()
+	before := now.Add(-700 * time.Millisecond)
+	heard, silent := &heardHeartbeat{at: now}, &heardHeartbeat{at: before}
+	got := [...]time.Duration{
+		heard.allowance(now, now, true), heard.allowance(before, now, true), heard.allowance(now, now, false), silent.allowance(now, now, true),
+	}
+	if got != [4]time.Duration{transitAllowance} {
+		t.Errorf("with no fault, a stall, no leader and a silent one, the allowances are %v", got)
+	}
+}

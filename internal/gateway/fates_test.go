@@ -9,10 +9,12 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
+	"github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/ethtx/txtest"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
@@ -33,6 +35,9 @@ type past struct {
 	nonces  protocol.Nonces
 	// isLost means that an override has lost the promise, and isOverridden that it has lost only newer ones.
 	isLost, isOverridden bool
+	// brokeEarly and overriddenAtMs are what the book says with "expired".
+	brokeEarly     bool
+	overriddenAtMs uint64
 	// pruned and away list the names of nodes. hasGap means that the chain's index of pruned blocks lacks block 5.
 	pruned, away string
 	hasGap       bool
@@ -104,7 +109,7 @@ func (p past) decide(r *protocol.Request) protocol.Outcome {
 	case r.Kind != protocol.KindPromise:
 		return protocol.Outcome{Number: p.nextNonce()}
 	case r.ExpiresAtMs != 0 && p.nonces == protocol.NoncesFree:
-		return protocol.Outcome{Refusal: refusal.Expired, Nonces: p.nonces}
+		return protocol.Outcome{Refusal: refusal.Expired, Nonces: p.nonces, MayHaveBroken: p.brokeEarly, OverriddenAtMs: p.overriddenAtMs}
 	}
 	return protocol.Outcome{Refusal: p.refused, Nonces: p.nonces, Number: p.nextNonce()}
 }
@@ -188,6 +193,7 @@ func TestEveryEntranceTellsTheFateOfAnOldRequest(t *testing.T) {
 		"paid, lost":                {past{hasLanded: true, refused: lagging, nonces: unknown, isLost: true}, paid + "found pruned"},
 		"paid, lost, chain away":    {past{hasLanded: true, refused: lagging, nonces: unknown, isLost: true, away: "ferrow"}, inDoubt + "- unavailable"},
 		"paid, lost, gap":           {past{hasLanded: true, refused: lagging, nonces: unknown, isLost: true, hasGap: true}, inDoubt + "pruned pruned"},
+		"paid, beyond the index":    {past{verdict: "honored", hasLanded: true, refused: tooLow, nonces: taken, pruned: oracles, hasGap: true}, "nonce_too_low - - pruned pruned pruned pruned"},
 		"replaced":                  {past{isReplaced: true, refused: tooLow, nonces: taken}, replaced + "null null"},
 		"replaced, chain away":      {past{isReplaced: true, refused: tooLow, nonces: taken, away: "ferrow"}, "nonce_too_low nonce_too_low block_full nonce_too_low nonce_too_low - null"},
 		"replaced, override":        {past{isReplaced: true, refused: lagging, nonces: unknown, isLost: true}, replaced + "null null"},
@@ -372,17 +378,81 @@ func TestAnUnknownHashIsRuledOutWhileTheLeadersLogStalls(t *testing.T) {
 	knownbug.Expect(t, 1584, s.checkLookUp("unavailable"))
 }
 
+func (s *testNetwork) wantGist(t *testing.T, path, method, params, want string) {
+	t.Helper()
+	if answer := s.post(path, method, params); answer.gist() != want {
+		t.Errorf("%s gives %s and not %s: %v", method, answer.gist(), want, answer.Error)
+	}
+}
+
 func TestAnUnknownHashIsRuledOutWhileAnOracleThatPrunesIsAway(t *testing.T) {
+	for _, c := range []struct {
+		holds  time.Duration // The oracle that stays holds an hour.
+		prunes bool
+		want   string
+	}{{time.Hour, true, "null"}, {time.Hour, false, "unavailable"}, {5 * time.Hour, true, "unavailable"}} {
+		s := past{away: "oracle-1 oracle-2"}.start(t)
+		var surveys atomic.Int32
+		isAway := make(chan struct{})
+		oracle := func(holds time.Duration, prunes, leaves bool) jsonrpc.Methods {
+			return jsonrpc.Methods{"keelhaul_findPromise": func(_ context.Context, p jsonrpc.Params) (any, error) {
+				if leaves {
+					switch n := surveys.Add(1); {
+					case n == 2:
+						close(isAway)
+						fallthrough
+					case n > 2:
+						return nil, refusal.Unavailable
+					}
+				}
+				if string(p[1]) == "true" {
+					return nil, refusal.Pruned
+				}
+				return api.FoundPromise{Recorded: 1, IsPruned: true, Prunes: prunes, SinceMs: hexutil.Uint64(time.Now().Add(-holds).UnixMilli())}, nil
+			}}
+		}
+		s.serve("oracle-1", oracle(time.Hour, true, false))
+		s.serve("oracle-2", oracle(c.holds, c.prunes, true))
+		defer func() { // The three gateways survey at the same time.
+			<-isAway
+			s.wantGist(t, "/", "keelhaul_getTransactionStatus", fmt.Sprintf("[%q]", oldTx.Hash()), c.want)
+		}()
+	}
+}
+
+func TestANewGatewayDoesWithoutAnAbsentOracleThatPrunes(t *testing.T) {
 	s := past{pruned: "oracle-1 oracle-2", away: "oracle-2"}.start(t)
 	knownbug.Expect(t, 1751, s.checkLookUp("unavailable"))
 }
 
-func TestARequestWhosePromiseWasPrunedBeforeItsExpiryIsNotCalledExpired(t *testing.T) {
-	s := past{verdict: "broken", nonces: protocol.NoncesFree, pruned: "oracle-1 oracle-2"}.start(t)
-	knownbug.Expect(t, 1841, s.checkAnswer("/", "keelhaul_promise", `[{"txs":[`+quoted(oldTx)+`],"expiresAtMs":"0x2000"}]`, "expired"))
+func TestARequestWhosePromiseMayBePrunedOrLostIsNotCalledExpired(t *testing.T) {
+	const oracles = "oracle-1 oracle-2"
+	for _, c := range []struct {
+		past
+		expiresAtMs, want string
+	}{
+		{past{pruned: oracles}, "0x100000", "expired"},
+		{past{pruned: oracles}, "0x2000", "pruned"},
+		{past{pruned: oracles, brokeEarly: true}, "0x100000", "pruned"},
+		{past{pruned: "oracle-1", brokeEarly: true}, "0x100000", "expired"},
+		{past{overriddenAtMs: 0x1000}, "0x2000", "pruned"},
+		{past{overriddenAtMs: 0x1000}, "0x100000", "expired"},
+	} {
+		c.nonces = protocol.NoncesFree
+		c.start(t).wantGist(t, "/", "keelhaul_promise", fmt.Sprintf(`[{"txs":[%s],"expiresAtMs":%q}]`, quoted(oldTx), c.expiresAtMs), c.want)
+	}
 }
 
 func TestABrokenTransactionIsNotNullWhileItsArchiveIsAway(t *testing.T) {
-	s := past{verdict: "broken", nonces: protocol.NoncesFree, pruned: "oracle-1", away: "oracle-2"}.start(t)
-	knownbug.Expect(t, 1842, s.checkAnswer("/chain/ferrow", "eth_getTransactionByHash", fmt.Sprintf("[%q]", oldTx.Hash()), "null"))
+	p := past{verdict: "broken", nonces: protocol.NoncesFree, pruned: "oracle-1", away: "oracle-2"}
+	s, archive := p.start(t), p.oracle("oracle-2")["keelhaul_findPromise"]
+	var isBack atomic.Bool
+	s.serve("oracle-2", jsonrpc.Methods{"keelhaul_findPromise": func(ctx context.Context, params jsonrpc.Params) (any, error) {
+		if isBack.Load() {
+			return archive(ctx, params)
+		}
+		isBack.CompareAndSwap(false, string(params[1]) == "true")
+		return nil, refusal.Unavailable
+	}})
+	s.wantGist(t, "/chain/ferrow", "eth_getTransactionByHash", fmt.Sprintf("[%q]", oldTx.Hash()), "promise_broken")
 }

@@ -54,6 +54,8 @@ type gateway struct {
 	// leaderLog is the Log of the last leader's heartbeat.
 	leaderLog atomic.Uint64
 	slots     slotMemory
+	// hasLeader says whether the Forwarder followed a leader at the last Flush.
+	hasLeader atomic.Bool
 	// lastHeartbeat is nil until a leader has been heard.
 	lastHeartbeat atomic.Pointer[heardHeartbeat]
 	// nextHeartbeat is nil while no call waits for the leader's next heartbeat.
@@ -160,6 +162,8 @@ func (g *gateway) Flush(now time.Time) {
 			go g.sendReplies(now, group)
 		}
 	}
+	leader, _ := g.Leader()
+	g.hasLeader.Store(leader != "")
 	g.recovery.allow(now, g.submittedUnits+g.Room(now))
 	g.metrics.backlog.Set(float64(g.Backlog() + g.recovery.length()))
 }

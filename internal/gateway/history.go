@@ -132,14 +132,22 @@ func (h history) statement(ctx context.Context, p jsonrpc.Params) (any, error) {
 	defer cancel()
 	for page := result.(jsonrpc.Encoded); ; {
 		var period struct {
-			Pruned    bool
-			FromBlock hexutil.Uint64
+			Pruned            bool
+			FromBlock, FromMs hexutil.Uint64
 		}
 		if json.Unmarshal(page, &period) != nil || !period.Pruned || period.FromBlock <= 1 {
 			return page, nil
 		}
-		if err := h.oracles.read(ctx, &page, "keelhaul_getStatement", query, period.FromBlock); err != nil {
-			return page, resolver.UnlessAllPruned(err)
+		var isFound bool
+		ask := func(call resolver.Call) error { return call("keelhaul_getStatement", query, period.FromBlock) }
+		err := h.oracles.reads.DoInTime(ctx, func() (err error) {
+			isFound, err = h.resolver.AskForOlder(ctx, uint64(period.FromMs), &page, ask)
+			return err
+		})
+		if err != nil {
+			return nil, resolver.ErrNoArchive
+		} else if !isFound {
+			return page, nil
 		}
 	}
 }

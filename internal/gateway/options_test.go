@@ -58,3 +58,13 @@ func TestEveryOptionReachesTheBookOrIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestACallInABatchAcceptsALowerPenaltyAsALoneOneDoes(t *testing.T) {
+	s := newTestNetwork(t)
+	s.startLeader("sequencer-1", &fakeLeader{epoch: 1, script: func(r *protocol.Request) protocol.Outcome {
+		reason := map[bool]refusal.Reason{true: refusal.AccountBusy, false: refusal.ExposureLimit}[r.TakesLess]
+		return protocol.Outcome{Refusal: reason, Nonces: protocol.NoncesFree}
+	}})
+	call := `{"jsonrpc":"2.0","id":1,"method":"keelhaul_promise","params":[{"txs":[` + quoted(oldTx) + `]}]}`
+	s.wantFrom("127.0.0.1", "/", "["+call+"]", `"account_busy"`, 1)
+}

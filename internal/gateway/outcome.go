@@ -61,7 +61,10 @@ func (r *outcomeReader) replyTo(ended *forwarder.Result[replyTarget]) (any, erro
 // here, whichever method took it.
 func (g *gateway) finish(target *replyTarget, o *protocol.Outcome, result any, err error) {
 	if err != nil {
-		refused := &resolver.Refusal{Request: target.request, Err: err, Nonces: o.Nonces, Leg: int(o.Leg), IsPayment: target.isPayment}
+		refused := &resolver.Refusal{
+			Request: target.request, Err: err, IsPayment: target.isPayment,
+			Nonces: o.Nonces, Leg: int(o.Leg), MayHaveBroken: o.MayHaveBroken, OverriddenAtMs: o.OverriddenAtMs,
+		}
 		if refused.NeedsCheck() {
 			go g.finishOnceChecked(*target, refused)
 			return

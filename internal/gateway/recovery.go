@@ -335,11 +335,12 @@ func (g *gateway) enqueue(p *pendingRequest, reply jsonrpc.Reply) {
 	if p.kind != protocol.KindPromise {
 		client = nil // An old query does no harm, and a long call makes queries while its client is silent.
 	}
-	p.arrived = g.stalls.earliestArrival(time.Now(), client.InputAge)
+	now := time.Now()
+	p.arrived = g.stalls.earliestArrival(now, client.InputAge)
 	if hasTermsToFix(p.request) {
 		heard := g.lastHeartbeat.Load()
 		if p.awaitsLeader = heard == nil; heard != nil {
-			heard.fixTerms(p.request, p.arrived.Add(transitAllowance))
+			heard.fixTerms(p.request, p.arrived.Add(heard.allowance(p.arrived, now, g.hasLeader.Load())))
 		}
 	}
 	p.reply = reply

@@ -23,6 +23,7 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	n.Mux.Handle("/chain/{chain}", chains)
 	n.Mux.Handle("/chain/{chain}/{$}", chains)
 	g.serveDownloads(n.Mux)
+	go g.wallets.Run(ctx)
 	ports := startProbing(ctx, n)
 	n.Status = func() (bool, map[string]any) {
 		leader, epoch := g.Leader()

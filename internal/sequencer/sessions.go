@@ -76,14 +76,15 @@ func (s *sessions) acceptedSince(gateway string, since time.Time) bool {
 	return false
 }
 
-// advance reports whether a frame is the next of its gateway, and if so counts the frame as accepted.
+// advance reports whether a frame is the next of its gateway and still awaited, and if so counts it as accepted.
 func (s *sessions) advance(now time.Time, gateway string, m *protocol.Submit) bool {
 	from := gatewayIncarnation{gateway, m.Incarnation}
 	current := s.latest[from]
 	if m.Frame == 0 && m.Session > current.number {
 		current = session{number: m.Session}
 	}
-	if m.Epoch != s.epoch || current.number != m.Session || current.nextFrame != m.Frame {
+	isGivenUp := m.GivenUpAtMs != 0 && uint64(now.UnixMilli()) > m.GivenUpAtMs
+	if isGivenUp || m.Epoch != s.epoch || current.number != m.Session || current.nextFrame != m.Frame {
 		return false
 	}
 	current.nextFrame++

@@ -18,10 +18,14 @@
   a wallet's transaction cannot. So the nodes do the same in both. Admitting is this bug. Refusing means that a request
   that was refused once can never be admitted, for any delay is possible. (2) A gateway that is cut off must refuse a
   retry as `unavailable` within 3 s, and no other node hears of that, so the leader must admit the first copy like any
-  request. Only the client knows of both attempts, and both of Keelhaul's clients report `outcome_unknown`.
+  request. Only the client knows of both attempts, and both of Keelhaul's clients report `outcome_unknown`. A copy that
+  is delayed inside the network now dies with its attempt: each frame names the time, on the leader's clock, at which
+  its gateway gives up its last request, and the leader drops it after that.
 - **Cost:** After a stall of 2 s or more, a gateway refuses new requests as `overloaded` for 250 ms.
 - **Test:** `TestARequestThatMayHaveWaitedThroughAStallIsNotForwarded`, `TestARequestThatExpiredDuringAStallIsNotSent`
   and `TestNothingIsSentForAClientThatHasGone`. For a request with an expiry,
   `TestACopyThatWasOnItsWayIsNotAdmittedAfterARefusalElsewhere` and `TestExpiredIsFinalWhateverALaterLeadersClockShows`.
+  For a late frame, `TestAFrameThatItsGatewayHasGivenUpIsDropped` and
+  `TestAFrameEndsOnTheLeadersClockWhenItsRequestsBecomeUnknown`.
 - **Limit:** After no answer or `outcome_unknown`, a copy of a request may be executed although a retry was refused.
   Only `expired` is final, so set `expiresAtMs`. A wallet cannot, and should send the same transaction again.

@@ -14,7 +14,8 @@
   wallet that polls nothing else. One with status 0 would be false, since the nonce is not spent. A true one needs the
   transaction to land, so a gateway would have to send it again unasked. But the user may have read the verdict
   `broken`, and be paying anew with the `pending` nonce. The gateway cannot know that, and its resend would move that
-  nonce on, so that both payments are made.
+  nonce on, so that both payments are made. A resend that a wallet opts into by its URL would leave the default as it
+  is, and so was not built.
 - **Cost:** For as long as the leader remembers a broken promise, a minute or more, a look-up of its transaction is an
   error instead of null. ethers notices a replacement of that transaction only afterwards.
 - **Test:** `TestSyncReturnsThePromiseThatWasKept` and `TestALookUpSaysThatAPromiseBroke`, which fail without the fix.

@@ -16,3 +16,7 @@
 - **Test:** `TestAGapHoldsUpNobodyAndKeepsItsNonceOnceItIsFilled`.
 - **Limit:** G12 holds for each sender on each chain, in the order of nonces. At `/chain/NAME`, a transaction that is
   sent before a lower nonce waits for it. `keelhaul_promise` refuses it instead.
+- **What was tried for the other legs:** A bundle that waited for a gap held up each later request of its connection
+  that would take the nonce of its other leg. That left requests waiting beyond the 3 s of a gap, and failed
+  `TestNoOutcomeDependsOnWhenACreditBecomesFinal`. It also lets a waiting request reserve a nonce, which G10 forbids. So
+  it was dropped.

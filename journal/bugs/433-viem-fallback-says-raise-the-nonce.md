@@ -6,14 +6,16 @@
   `sendTransaction` threw `NonceTooLowError`, and the payee had the ether.
 - **Cause:** Since the fix of bug 60 a repeat gets "already known", as at an Ethereum node. That is true, but viem has
   one error for those words and for "nonce too low", whatever the node.
-- **Fix:** None is possible without a worse bug. The second gateway gets the same call as for
-  ethers' second payment in bug 60, so it cannot tell the two apart, and has three answers. (1) The hash is bug 60: lost
-  payments, with no fault. (2) An error with the words "already known" is this bug. (3) An error without them was
-  tried on the real system, with the message "already_known: promise 1, …". viem no longer advised a higher nonce, but
-  said "Transaction creation failed." of the payment that was made, which is as wrong. And the errors of ethers and
-  `cast`, which pass the message on, lost the words by which software knows that its transaction was accepted. So the
-  attempt was dropped. A message with the words escapes viem's advice only if it also passes for a revert, a wrong fee
-  or a nonce that is too high, all of which are false too. The error's `details` have the gateway's own advice.
+- **Fix:** None is possible without a worse bug. The second gateway gets the same call as for ethers' second payment in
+  bug 60, so it cannot tell the two apart, and has three answers. (1) The hash is bug 60: lost payments, with no fault.
+  (2) An error with the words "already known" is this bug. (3) An error without them was tried on the real system, with
+  the message "already_known: promise 1, …". viem no longer advised a higher nonce, but said "Transaction creation
+  failed." of the payment that was made, which is as wrong. And the errors of ethers and `cast`, which pass the message
+  on, lost the words by which software knows that its transaction was accepted. So the attempt was dropped. A message
+  with the words escapes viem's advice only if it also passes for a revert, a wrong fee or a nonce that is too high, all
+  of which are false too. The error's `details` have the gateway's own advice. Nor can a repeat get the hash if the
+  first answer was not delivered. The answer is lost after its gateway has written it, and HTTP acknowledges no answer,
+  so no node knows of the loss.
 - **Cost:** none
 - **Test:** `TestViemDoesNotTakeARepeatForASpentNonce`, which is expected to fail.
 - **Limit:** viem reports "already known" as `NonceTooLowError`, and advises a higher nonce. With its `fallback`

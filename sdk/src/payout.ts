@@ -45,6 +45,8 @@ export type Payout = {
   status: 'pending' | 'credited' | 'returned'
   /** The chain's block that has credited it. */
   blockNumber?: bigint
+  /** Tells equal payouts of different calls apart. It is absent if the call had none. */
+  tag?: bigint
 }
 
 /** One account of the ledger. Amounts are in wei. */
@@ -119,13 +121,14 @@ export class Payer {
     const network = await this.gateways.network((network) => !!find(network))
     const chain = find(network)
     if (!chain) throw new KeelhaulError('unknown_chain', `unknown_chain: the network has no chain ${options.chain}`)
-    const earlier = account.hasUsed(nonce) ? await this.find(signer.address, account, nonce) : undefined
-    if (earlier) {
-      if (earlier.chainId !== chain.chainId || !isAddressEqual(earlier.to, to) || earlier.amount !== (options.amount ?? earlier.amount))
-        throw nonceIsTaken(nonce)
-      if (!options.tag) return earlier // Otherwise only the record knows whose that equal payout is.
+    const repeated = async (account: LedgerAccount) => {
+      const earlier = await this.find(signer.address, account, nonce)
+      const isEqual = earlier.chainId === chain.chainId && isAddressEqual(earlier.to, to) && earlier.amount === (options.amount ?? earlier.amount)
+      if (!isEqual || !isOfCall(earlier, options.tag)) throw nonceIsTaken(nonce)
+      return earlier
     }
-    const amount = options.amount ?? earlier?.amount ?? account.balance - (chain.engine === 'evm' ? account.balance % gwei : 0n)
+    if (account.hasUsed(nonce)) return repeated(account)
+    const amount = options.amount ?? account.balance - (chain.engine === 'evm' ? account.balance % gwei : 0n)
     if (amount === 0n && options.amount === undefined)
       throw new KeelhaulError('insufficient_funds', `insufficient_funds: ${signer.address} has nothing to pay out to ${chain.name}`)
 
@@ -133,8 +136,17 @@ export class Payer {
     const domain = { name: 'Keelhaul', version: '1', chainId: network.domain.chainId, salt: network.domain.salt }
     const signature = await signer.signTypedData({ domain, types, primaryType: 'Payout', message })
     const isNew = options.nonce === undefined && account.hasRelease5
-    await this.send({ ...message, signature }, isNew ? BigInt(Math.floor(Math.random() * Number.MAX_SAFE_INTEGER)) + 1n : options.tag)
-    return earlier ?? { hash: hashStruct({ types, primaryType: 'Payout', data: message }), ...message, status: 'pending' }
+    const tag = isNew ? BigInt(Math.floor(Math.random() * Number.MAX_SAFE_INTEGER)) + 1n : options.tag
+    try {
+      await this.send({ ...message, signature }, tag)
+    } catch (error) {
+      if (isNew || !tag || !isReason(error, 'nonce_too_low')) throw error
+      const now = await this.account(signer.address).catch(() => undefined) // An untagged repeat may just have arrived.
+      if (now?.hasUsed(nonce)) return repeated(now)
+      const unknown = new KeelhaulError('outcome_unknown', `outcome_unknown: a payout has nonce ${nonce}, and cannot be read now`)
+      throw Object.assign(unknown, { expectedNonce: Number(nonce), tag })
+    }
+    return { hash: hashStruct({ types, primaryType: 'Payout', data: message }), ...message, status: 'pending', ...(tag ? { tag } : {}) }
   }
 
   /** Sends a signed payout. With a tag, an equal payout of another call does not count as this one. */
@@ -175,7 +187,7 @@ export class Payer {
           continue
         }
         const found = await this.find(payout.account, account, payout.nonce)
-        if (found.hash !== payout.hash) throw nonceIsTaken(payout.nonce)
+        if (found.hash !== payout.hash || !isOfCall(found, payout.tag)) throw nonceIsTaken(payout.nonce)
         if (found.status === 'returned')
           throw new KeelhaulError('unknown_chain', "unknown_chain: the payout's chain has closed, so the amount is back in the ledger")
         if (await this.isSpendable(found)) return found
@@ -205,6 +217,11 @@ function rulesOutPayout(error: unknown): boolean {
   return isForGood(error) || isReason(error, 'unknown_chain')
 }
 
+/** Reports whether the call with a tag may have made a payout. An untagged repeat of that call leaves no tag. */
+function isOfCall(payout: Payout, tag: bigint | undefined): boolean {
+  return !tag || !payout.tag || payout.tag === tag
+}
+
 function nonceIsTaken(nonce: bigint): KeelhaulError {
   return new KeelhaulError('nonce_too_low', `nonce_too_low: another payout has nonce ${nonce}, so this one was not made`)
 }
@@ -221,6 +238,7 @@ function parseAccount(account: Wire<Payouts> & { release?: Hex; unusedNonces?: H
     amount: BigInt(p.amount),
     status: p.status,
     ...(p.blockNumber ? { blockNumber: BigInt(p.blockNumber) } : {}),
+    ...(p.tag && BigInt(p.tag) ? { tag: BigInt(p.tag) } : {}),
   })
   const hasRelease5 = Number(release) >= 5
   return { balance: BigInt(balance), paidOut: BigInt(paidOut), nonce: BigInt(nonce), payouts: payouts.map(parse), hasRelease5, hasUsed }

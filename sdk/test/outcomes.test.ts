@@ -56,6 +56,19 @@ test('each confirmed payout has a nonce of its own', async (t) => {
   await assert.rejects(late.payout(order), { reason: 'nonce_too_low' })
 })
 
+test("a repeat and a wait take an untagged payout for their own, but not another call's", async (t) => {
+  const own: Payout = { hash: '0x', account: signer.address, nonce: 0n, chainId: network.domain.chainId + 1n, to: signer.address, amount: 1n, status: 'pending', tag: 3n }
+  for (const [tag, want] of [[3n, 'credited'], [0n, 'credited'], [4n, 'nonce_too_low']] as const) {
+    const recorded = accountAt(1n, { ...own, status: 'credited', blockNumber: 9n, tag })
+    for (const keelhaul_getPayouts of [scripted(recorded), scripted(accountAt(0n), recorded)]) {
+      const client = await clientOf(t, { keelhaul_getPayouts, keelhaul_payout: () => 'already_known', keelhaul_slots: () => [] })
+      const outcome = (call: Promise<Payout>) => call.then(({ status }) => status, ({ reason }) => reason)
+      assert.equal(await outcome(client.payout({ ...order, nonce: 0n, tag: 3n })), want)
+      assert.equal(await outcome(client.waitForPayout({ payout: own })), want)
+    }
+  }
+})
+
 test('a wait finds an old payout, and passes a gateway that is cut off', async (t) => {
   const payout: Payout = { hash: '0x', account: '0x', nonce: 0n, chainId: 1n, to: '0x', amount: 1n, status: 'credited', blockNumber: 9n }
   const gateway = (finalBlock: bigint) =>
@@ -124,7 +137,7 @@ test('a payment without a recipient is not signed', async (t) => {
 
 test('the repeat of a payout with its tag does not take an equal one for its own', async (t) => {
   const { address } = signer
-  const equal = { hash: '0x01', account: address, to: address, nonce: 0n, chainId: network.chains[0]?.chainId, amount: 7n, status: 'pending' }
+  const equal = { hash: '0x01', account: address, to: address, nonce: 0n, chainId: network.chains[0]?.chainId, amount: 7n, status: 'pending', tag: 1n }
   const client = await clientOf(t, {
     keelhaul_getPayouts: () => ({ balance: 9n, paidOut: 7n, nonce: 1n, release: 5n, payouts: [equal] }),
     keelhaul_payout: (_order, _mayRepeat, tag) => (tag === '0x1' ? '0x01' : 'already_known'),

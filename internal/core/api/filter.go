@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"encoding/json"
+	"maps"
 	"sync"
 
 	"github.com/keelhaul/keelhaul/promise"
@@ -24,11 +25,13 @@ type Filter struct {
 	Holder  string `json:"holder,omitzero"`
 	// MayRepeat means that the client has been told that it may get a change twice.
 	MayRepeat bool `json:"mayRepeat,omitzero"`
+	// IsRestored marks the copy that a restarted node has got back from a gateway. Another gateway may have gone further.
+	IsRestored bool `json:"restored,omitzero"`
 }
 
 // At returns the filter's next version, which is at that place.
 func (f Filter) At(next LogPlace, holder string) Filter {
-	f.Next, f.Holder, f.Version = next, holder, f.Version+1
+	f.Next, f.Holder, f.Version, f.IsRestored = next, holder, f.Version+1, false
 	return f
 }
 
@@ -88,6 +91,16 @@ func (t *FilterTable) Replace(id string, f Filter) bool {
 	}
 	t.put(id, f)
 	return true
+}
+
+// All returns a copy of the table.
+func (t *FilterTable) All() map[string]Filter {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	all := make(map[string]Filter, len(t.older)+len(t.newer))
+	maps.Copy(all, t.older)
+	maps.Copy(all, t.newer)
+	return all
 }
 
 func (t *FilterTable) get(id string) (f Filter, found bool) {

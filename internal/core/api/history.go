@@ -22,6 +22,8 @@ type FoundPromise struct {
 	Recorded hexutil.Uint64 `json:"recorded"`
 	// IsPruned says that the oracle no longer has the start of the record.
 	IsPruned bool `json:"pruned"`
+	// Prunes says that the oracle is no archive.
+	Prunes bool `json:"prunes,omitempty"`
 }
 
 // FindOptions is the optional third parameter of keelhaul_findPromise.

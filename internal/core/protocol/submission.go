@@ -94,6 +94,9 @@ type Submit struct {
 	Hints []byte `pb:"25"`
 	// CopiedTo names the followers that have been sent a FrameCopy.
 	CopiedTo []string `pb:"90"`
+	// GivenUpAtMs, unless it is 0, is a time on the leader's clock by which the gateway has given up the frame. The leader
+	// drops a frame that comes later, because its clients may have been refused elsewhere since.
+	GivenUpAtMs uint64 `pb:"185"`
 }
 
 // Answer gives an outcome for each request of a frame, once the frame is committed. The leader may join the session's
@@ -147,6 +150,10 @@ type Outcome struct {
 	Quote *Quote `pb:"110"`
 	// Nonces comes with the refusal of a request for a promise.
 	Nonces Nonces `pb:"170"`
+	// MayHaveBroken and OverriddenAtMs come with refusal.Expired, and with a look-up that finds no receipt. The first says
+	// that a promise from before Request.NearItsEndMs may have broken. The second is the time of the last override, or 0.
+	MayHaveBroken  bool   `pb:"185"`
+	OverriddenAtMs uint64 `pb:"186"`
 }
 
 // Nonces is what the book knows of the nonces of a request that it refuses.

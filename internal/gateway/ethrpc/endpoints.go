@@ -19,13 +19,23 @@ type Endpoints struct {
 	backend  Backend
 	// byChain holds the *endpoint of each chain that has been asked for, by its index.
 	byChain sync.Map
+	// running ends when Run returns.
+	running context.Context
+	stop    context.CancelFunc
 }
 
 // NewEndpoints returns the endpoints of whichever chains the network has, now or later.
 func NewEndpoints(net *config.Network, backend Backend) *Endpoints {
 	all := &Endpoints{net: net, backend: backend}
+	all.running, all.stop = context.WithCancel(context.Background())
 	all.Resolver = resolver.New(net, backend, func(chain int) resolver.Nodes { return all.of(chain) })
 	return all
+}
+
+// Run does the work that no call waits for, until ctx ends.
+func (all *Endpoints) Run(ctx context.Context) {
+	defer all.stop()
+	all.Resolver.SurveyOracles(ctx)
 }
 
 func (all *Endpoints) of(chain int) *endpoint {

@@ -16,6 +16,7 @@ import (
 	"errors"
 	"maps"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -110,13 +111,15 @@ type endpoint struct {
 	headerPolls singleflight.Group
 	filters     api.FilterTable
 	holder      string // stands for this endpoint in a Filter.Holder
+	// startRestoring starts restoreFilters, once.
+	startRestoring func()
 	// sending enforces maxSending.
 	sending *semaphore.Weighted
 }
 
 func (all *Endpoints) newEndpoint(chain int) *endpoint {
 	net := all.net
-	return &endpoint{
+	e := &endpoint{
 		backend:     all.backend,
 		genesis:     net.Current(),
 		sealMs:      func(block promise.BlockNumber) int64 { return net.Current().SealMs(chain, block) },
@@ -133,6 +136,8 @@ func (all *Endpoints) newEndpoint(chain int) *endpoint {
 
 		wholeBlockReads: fairqueue.NewQueue(maxWholeBlockReads),
 	}
+	e.startRestoring = sync.OnceFunc(func() { go e.restoreFilters(all.running) })
+	return e
 }
 
 func (e *endpoint) server() *jsonrpc.Server {

@@ -71,6 +71,9 @@ func (e *endpoint) ofFilter(name string, answer func(ctx context.Context, id str
 			return nil, err
 		}
 		f, err := e.findFilter(ctx, id)
+		if err == nil && f.Filter == nil && f.oldNodes == nil && e.awaitRestore(ctx) {
+			f, err = e.findFilter(ctx, id)
+		}
 		for i := 0; f.Filter == nil && i < len(f.oldNodes); i++ {
 			if result, err := e.askOldNode(ctx, f.oldNodes[i], name, id); err != jsonrpc.ErrNoFilter {
 				return result, err
@@ -195,6 +198,7 @@ type foundFilter struct {
 // findFilter asks the chain's nodes for their copies of a filter. It fails if none answers, or if the only copy may be at a
 // silent one.
 func (e *endpoint) findFilter(ctx context.Context, id string) (f foundFilter, err error) {
+	e.startRestoring()
 	f.Filter = e.filters.Merge(id, nil)
 	var answered, mayBeElsewhere, lacksACopy, namesThisHolder bool
 	e.mergeAtNodes(ctx, callTimeout, id, nil, func(a nodeAnswer) time.Duration {
@@ -209,7 +213,7 @@ func (e *endpoint) findFilter(ctx context.Context, id string) (f foundFilter, er
 			mayBeElsewhere = true
 		}
 		switch {
-		case theirs == nil:
+		case theirs == nil, theirs.IsRestored:
 			lacksACopy = true
 			return callTimeout
 		case theirs.Holder == e.holder:

@@ -19,7 +19,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -29,6 +28,8 @@ type filterRig struct {
 	head  atomic.Uint64
 	nodes [2]filterNode
 	id    string
+	// restores makes new gateways give their filters to restarted nodes, at moments that a test cannot choose.
+	restores bool
 }
 
 type filterNode struct {
@@ -117,6 +118,10 @@ func (r *filterRig) newStalledGateway(stall time.Duration) string {
 	e := newEndpoint(&config.Network{Genesis: genesis.Default(time.Now())}, 0, nil)
 	e.backend = &checkingBackend{stall: stall}
 	e.nodes = newChainNodes(func() []string { return []string{r.nodes[0].URL, r.nodes[1].URL} })
+	e.startRestoring = func() {}
+	if r.restores {
+		go e.restoreFilters(r.Context())
+	}
 	gateway := httptest.NewServer(e.server())
 	r.Cleanup(gateway.Close)
 	return gateway.URL
@@ -282,12 +287,21 @@ func TestAFilterEndsWhenItsWholeChainGoesBackToRelease4(t *testing.T) {
 
 func TestAGatewayServesAFilterThatOnlyAnotherGatewayKeeps(t *testing.T) {
 	r, _ := newFilterRig(t)
+	r.restores = true
+	first, second := r.newGateway(), r.newGateway()
+	r.makeFilter(first)
+	r.wantNextBlock(first)
 	for i := range r.nodes {
-		n := &r.nodes[i]
-		n.Close() // No copy that is still on its way may reach the restarted node.
-		n.restart()
-		n.Server = httptest.NewServer(jsonrpc.Handler(r.methodsOf(n)))
-		t.Cleanup(n.Close)
+		for n := &r.nodes[i]; ; time.Sleep(time.Millisecond) { // No copy that is still on its way may reach the restarted node.
+			if f := n.filters.Load().Merge(r.id, nil); f != nil && f.Next.Block == 2 {
+				n.restart()
+				break
+			}
+		}
 	}
-	knownbug.Expect(t, 1835, func() error { return jsonrpc.Call(t.Context(), r.newGateway(), nil, "eth_getFilterChanges", r.id) })
+	r.head.Add(1)
+	if err := jsonrpc.Call(t.Context(), second, nil, "eth_getFilterChanges", r.id); !errors.Is(err, refusal.OutcomeUnknown) {
+		t.Fatalf("the first poll gave %v, and no warning of repeats", err)
+	}
+	r.wantChanges(second, "[2]")
 }

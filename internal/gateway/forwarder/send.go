@@ -107,9 +107,25 @@ func (f *Forwarder[T]) sendFrame(now time.Time, count int) {
 	f.inFlight = append(f.inFlight, frame)
 	f.sender.Send(f.leader, &protocol.Submit{
 		Incarnation: f.incarnation, Session: f.session, Frame: f.nextFrame, Epoch: f.epoch, Requests: data,
-		Hints: f.joinHints(requests),
+		Hints: f.joinHints(requests), GivenUpAtMs: f.givenUpAtMs(&frame),
 	})
 	f.nextFrame++
+}
+
+// givenUpAtMs returns protocol.Submit.GivenUpAtMs. A dropped frame ends its session, so it lives as long as that may.
+func (f *Forwarder[T]) givenUpAtMs(frame *sentFrame[T]) uint64 {
+	givenUpAt := frame.sent.Add(maxResendTimeout)
+	for i := range frame.requests {
+		if end := frame.requests[i].arrived.Add(UnknownAfter); end.After(givenUpAt) {
+			givenUpAt = end
+		}
+	}
+	for i := range f.slots {
+		if heardMs := f.slots[i].TimeMs; heardMs != 0 {
+			return heardMs + uint64(givenUpAt.Sub(f.lastHeartbeatAt).Milliseconds())
+		}
+	}
+	return 0
 }
 
 func (f *Forwarder[T]) joinHints(requests []request[T]) (hints []byte) {

@@ -147,8 +147,12 @@ func (c chain) fateOf(ctx context.Context, tx *ethtx.Tx, mayBeOnItsWay bool) (Fa
 		return fate, err
 	}
 	var isLatest bool // The chain knows this however old the block is.
-	if err := c.read(ctx, &isLatest, "keelhaul_isLatestPayment", tx.From, tx.Hash); err != nil {
-		return Unknown, err
+	doubt := c.read(ctx, &isLatest, "keelhaul_isLatestPayment", tx.From, tx.Hash, hexutil.Uint64(tx.Nonce))
+	if errors.Is(doubt, refusal.Malformed) { // During an upgrade, the chain may take no nonce yet.
+		doubt = c.read(ctx, &isLatest, "keelhaul_isLatestPayment", tx.From, tx.Hash)
+	}
+	if doubt != nil {
+		return Unknown, doubt
 	}
 	if isLatest {
 		return Landed, nil

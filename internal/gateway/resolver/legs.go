@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -193,8 +194,11 @@ func (r *Resolver) PromisedBlock(
 		return 0, nil
 	}
 	s, err := r.newestPromise(ctx, hash, api.FindOptions{MayBeBehind: true})
-	if err != nil || s.Promise == nil {
-		return 0, cmp.Or(err, gap)
+	if err != nil {
+		return 0, err
+	}
+	if s.Promise == nil {
+		return 0, cmp.Or(gap, s.older)
 	}
 	if block = blockIn(s.Promise); block > 0 && s.recordedFate(s.indexOf(hash)) == Landed {
 		return 0, refusal.Pruned.Because("block %d has the transaction", block)
@@ -209,11 +213,15 @@ func (r *Resolver) ruleOutPromise(ctx context.Context, hash common.Hash, s *Sear
 		return s.older
 	}
 	chains := r.net.Current().Chains
-	found, unknown := make([]error, len(chains)), make([]error, len(chains))
+	found, unknown, gone := make([]error, len(chains)), make([]error, len(chains)), make([]error, len(chains))
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	inParallel(ctx, len(chains), func(ctx context.Context, i int) {
 		if chains[i].HasLeft() {
+			if r.mayHaveLostPromises() || uint64(r.net.Current().SealMs(i, 0)) < uint64(s.answer.SinceMs) {
+				gone[i] = refusal.Pruned.Because("the record has no promise for it, and nobody can rule out an older one on %s, "+
+					"which has been removed", chains[i].Name)
+			}
 			return
 		}
 		c := r.chain(chains[i].ChainID)
@@ -233,7 +241,7 @@ func (r *Resolver) ruleOutPromise(ctx context.Context, hash common.Hash, s *Sear
 				"one, does not answer", chains[i].Name)
 		}
 	})
-	return cmp.Or(append(found, unknown...)...)
+	return cmp.Or(slices.Concat(found, unknown, gone)...)
 }
 
 // maxParallelReads bounds the reads that one call has under way.

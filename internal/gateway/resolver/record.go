@@ -1,7 +1,6 @@
 package resolver
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -25,7 +24,6 @@ const (
 var (
 	errNoOracle    = refusal.Unavailable.Because("no oracle can search the record now")
 	errNoSequencer = refusal.Unavailable.Because("no sequencer can search the promises that are newer than the record now")
-	errNoArchive   = refusal.Unavailable.Because("an oracle that may have more of the record than the others does not answer")
 )
 
 // A Search is the result of a search for a transaction's promise.
@@ -42,17 +40,28 @@ type Search struct {
 	older error
 }
 
-// searchRecord asks an oracle for a transaction's newest promise. With mustKnow, it passes over the oracles that find none
-// and lack a part of the record.
-func (r *Resolver) searchRecord(ctx context.Context, hash common.Hash, options api.FindOptions, mustKnow bool) (*Search, error) {
+// searchRecord asks an oracle for a transaction's newest promise.
+func (r *Resolver) searchRecord(ctx context.Context, hash common.Hash, options api.FindOptions) (*Search, error) {
 	s := new(Search)
-	err := r.askOracles(ctx, &s.answer, "keelhaul_findPromise", hash, mustKnow, options)
-	if errors.Is(err, refusal.Malformed) { // During an upgrade, the oracle may know no options yet.
-		err = r.askOracles(ctx, &s.answer, "keelhaul_findPromise", hash, mustKnow)
-	}
+	call := func(method string, params ...any) error { return r.askOracles(ctx, &s.answer, method, params...) }
+	err := findPromise(call, hash, false, options)
 	if err != nil {
 		return nil, err
 	}
+	return s.withPromise()
+}
+
+// findPromise calls keelhaul_findPromise. With mustKnow, an oracle that finds none and lacks a part of the record fails.
+func findPromise(call Call, hash common.Hash, mustKnow bool, options api.FindOptions) error {
+	err := call("keelhaul_findPromise", hash, mustKnow, options)
+	if errors.Is(err, refusal.Malformed) { // During an upgrade, the oracle may know no options yet.
+		err = call("keelhaul_findPromise", hash, mustKnow)
+	}
+	return err
+}
+
+// withPromise completes a Search that has only an oracle's answer.
+func (s *Search) withPromise() (*Search, error) {
 	if s.answer.Promise == nil {
 		return s, nil
 	}
@@ -70,22 +79,22 @@ func (r *Resolver) searchOlder(ctx context.Context, hash common.Hash, options ap
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*sourceTimeout)
 	defer cancel()
-	older, err := r.searchRecord(ctx, hash, options, true)
-	s.older = UnlessAllPruned(err)
-	return cmp.Or(older, s)
-}
-
-// UnlessAllPruned takes the error of a hedged call for an old part of the record. It returns nil if the call succeeded, or
-// if every oracle has said that it lacks that part.
-func UnlessAllPruned(err error) error {
-	failures := []error{err}
-	if joined, isJoined := err.(interface{ Unwrap() []error }); isJoined {
-		failures = joined.Unwrap()
+	older, isFound := new(Search), false
+	err := r.oracleReads.Do(ctx, func() (err error) {
+		isFound, err = r.AskForOlder(ctx, uint64(s.answer.SinceMs), &older.answer, func(call Call) error {
+			return findPromise(call, hash, true, options)
+		})
+		return err
+	})
+	if err == nil && isFound {
+		if older, err = older.withPromise(); err == nil {
+			return older
+		}
 	}
-	if err != nil && slices.ContainsFunc(failures, func(err error) bool { return !errors.Is(err, refusal.Pruned) }) {
-		return errNoArchive
+	if err != nil {
+		s.older = ErrNoArchive
 	}
-	return nil
+	return s
 }
 
 func (r *Resolver) askOracles(ctx context.Context, result any, method string, params ...any) error {
@@ -130,7 +139,7 @@ func (r *Resolver) NewestPromise(ctx context.Context, hash common.Hash) (*Search
 }
 
 func (r *Resolver) newestPromise(ctx context.Context, hash common.Hash, options api.FindOptions) (*Search, error) {
-	s, err := r.searchRecord(ctx, hash, options, false)
+	s, err := r.searchRecord(ctx, hash, options)
 	switch {
 	case err != nil:
 		return nil, errNoOracle

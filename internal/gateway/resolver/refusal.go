@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 
 	"github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
@@ -22,9 +21,11 @@ type Refusal struct {
 	// Request has its senders recovered.
 	Request *protocol.Request
 	Err     error
-	// Nonces and Leg are what the book has said with the refusal.
-	Nonces protocol.Nonces
-	Leg    int
+	// These are what the book has said with the refusal, in its protocol.Outcome.
+	Nonces         protocol.Nonces
+	Leg            int
+	MayHaveBroken  bool
+	OverriddenAtMs uint64
 	// IsPayment is set for a wallet's transaction. A wallet takes "nonce too low" to mean that another one has the nonce,
 	// whereas other clients look their transactions up after it.
 	IsPayment bool
@@ -155,6 +156,9 @@ func (r *Resolver) checkLeg(ctx context.Context, f *Refusal, i int) (isKnown boo
 		return true, refusal.AlreadyKnown.Because("the transaction is promised for a block")
 	case fate == Open && errors.Is(f.Err, refusal.BundleRequired): // The whole bundle, for which it asks, gets the receipt.
 		return true, nil
+	case isTooLow && errors.Is(err, refusal.Pruned):
+		return true, refusal.Pruned.Saying("the nonce of txs[%d] is spent, and no node knows any longer whether by this very "+
+			"transaction; check its recipient before you pay anew", i)
 	case isTooLow || fate == Unknown && !errors.Is(err, refusal.Pruned):
 		return fate == Absent, nil
 	}
@@ -209,31 +213,22 @@ func (r *Resolver) askBook(ctx context.Context, f *Refusal, c chain, tx *ethtx.T
 func (r *Resolver) checkNeverPromised(ctx context.Context, f *Refusal) (*Search, error) {
 	id := f.Request.DeriveID()
 	hash, options := f.Request.Txs[0].Hash, api.FindOptions{RequestID: &id}
-	s, err := r.searchRecord(ctx, hash, options, false)
+	s, err := r.searchRecord(ctx, hash, options)
 	if err == nil {
 		s = r.searchOlder(ctx, hash, options, s)
 	}
+	admittedSinceMs := f.Request.NearItsEndMs(r.net.Current())
 	switch {
 	case err != nil, s.Promise != nil && s.Promise.RequestID != id:
 		return nil, f.inDoubt()
 	case s.Promise != nil:
 		return s, nil
-	case r.endOfLimits(f.Request) >= uint64(s.answer.SinceMs):
+	case admittedSinceMs < f.OverriddenAtMs:
+		return nil, refusal.Pruned.Saying("the request's limits have passed, and none of its transactions is in a block; " +
+			"an override may have lost a promise for it, so claim its receipt if you hold one")
+	case s.answer.SinceMs == 0, !f.MayHaveBroken && admittedSinceMs >= uint64(s.answer.SinceMs):
 		return nil, f.Err
 	}
 	return nil, cmp.Or(s.older, refusal.Pruned.Saying("the request's limits have passed, and none of its transactions is in a "+
 		"block; the record no longer shows whether it had a promise that broke"))
-}
-
-// endOfLimits returns about the time after which no copy of a request was admitted.
-func (r *Resolver) endOfLimits(request *protocol.Request) uint64 {
-	endMs := cmp.Or(request.ExpiresAtMs, math.MaxUint64)
-	lastOfBundle := protocol.BlockRange{ChainID: request.Txs[0].ChainID, Max: request.LastBlock}
-	for _, blocks := range append([]protocol.BlockRange{lastOfBundle}, request.Blocks...) {
-		const farOff = 1 << 40 // The time of such a block would overflow.
-		if c := r.chain(blocks.ChainID); 0 < blocks.Max && blocks.Max < farOff {
-			endMs = min(endMs, uint64(c.rules.SealMs(c.index, blocks.Max)))
-		}
-	}
-	return endMs
 }

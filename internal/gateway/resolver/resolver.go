@@ -17,6 +17,7 @@ package resolver
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -77,6 +78,9 @@ type Resolver struct {
 	nodesOf     func(chain int) Nodes
 	oracles     *jsonrpc.HedgedCaller
 	oracleReads *fairqueue.Queue
+	oracleURLs  func() []string
+	// retentions has, by the URL of each oracle that is known to prune, the time.Duration of the record that it last held.
+	retentions sync.Map
 
 	checks, optionalChecks sharedPlaces
 }
@@ -84,7 +88,7 @@ type Resolver struct {
 // New returns a Resolver. nodesOf takes a chain's index in the network's present list.
 func New(net *config.Network, sequencers Sequencers, nodesOf func(chain int) Nodes) *Resolver {
 	return &Resolver{
-		net: net, sequencers: sequencers, nodesOf: nodesOf,
+		net: net, sequencers: sequencers, nodesOf: nodesOf, oracleURLs: net.CallURLs(config.Oracle),
 		oracles: jsonrpc.NewHedgedCaller(oracleHedgeDelay, net.CallURLs(config.Oracle)), oracleReads: jsonrpc.NewReadQueue(),
 		checks: sharedPlaces{size: MaxChecks}, optionalChecks: sharedPlaces{size: maxOptionalChecks},
 	}

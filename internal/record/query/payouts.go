@@ -46,6 +46,7 @@ func describePayout(item **transit.Payout) object {
 	result := object{
 		"hash": order.Hash(), "account": order.Account, "nonce": quantity(order.Nonce), "chainId": quantity(order.ChainID),
 		"to": order.To, "amount": wei(order.Amount), "status": p.Stage.String(), "timeMs": quantity(p.TimeMs), "blockNumber": nil,
+		"tag": quantity(p.Tag),
 	}
 	if p.Stage == transit.Credited {
 		result["blockNumber"] = quantity(p.Block)

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"math"
 	"path/filepath"
 	"syscall"
 
@@ -50,3 +51,6 @@ func IsKeptForGood(fsys disk.FS, dir string) (bool, error) {
 	marks, err := disk.ListOn(fsys, dir, archiveFile)
 	return len(marks) > 0, err
 }
+
+// Prunes reports whether the store is no archive.
+func (s *Store) Prunes() bool { return s.checkpoints.maxAge != math.MaxUint64 }

@@ -136,6 +136,9 @@ func (v *view) gaps(s Span) (gaps []Span) {
 // Gaps returns the parts of a span of which the index should know, and does not.
 func (x *Index) Gaps(s Span) []Span { return x.view.Load().gaps(s) }
 
+// HasForgotten reports whether blocks have passed the horizon.
+func (x *Index) HasForgotten() bool { return x.view.Load().horizon > 1 }
+
 // Find returns the block that had a transaction. Otherwise it returns 0, and the gaps before the block end.
 func (x *Index) Find(hash common.Hash, end promise.BlockNumber) (promise.BlockNumber, []Span, error) {
 	v, prefix := x.view.Load(), HashPrefix(hash)

@@ -1,8 +1,6 @@
 package admission
 
 import (
-	"slices"
-
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -31,11 +29,8 @@ func (b *Book) opensAtMs(r *protocol.Request) (ms int64) {
 	return ms
 }
 
-// expiresBeforeOpening reports whether a request's last block on one chain closes before its first on another opens.
-// A quote names such blocks if a leg does not fit its chain's open block.
+// expiresBeforeOpening reports whether a request's limits may end before all its first blocks open. A quote names such
+// blocks if a leg does not fit its chain's open block.
 func (b *Book) expiresBeforeOpening(r *protocol.Request) bool {
-	return b.Rules >= Rules10 && slices.ContainsFunc(r.Blocks, func(blocks protocol.BlockRange) bool {
-		chain := b.indexOf(blocks.ChainID)
-		return chain >= 0 && blocks.Max != 0 && blocks.Max <= b.genesis.BlockAt(chain, b.opensAtMs(r))
-	})
+	return b.Rules >= Rules10 && r.EndOfLimits(b.genesis) <= uint64(b.opensAtMs(r))
 }

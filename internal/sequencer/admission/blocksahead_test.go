@@ -85,3 +85,15 @@ func TestALargePenaltyGoesOnWaitingWhileItsChainRestarts(t *testing.T) {
 	w.pass(500)
 	w.expect("6.0")
 }
+
+func TestALegThatSpillsDoesNotWaitBeyondItsExpiry(t *testing.T) {
+	r := newRig(t)
+	r.promised(spend{from: 9, gas: 30_000})
+	request := r.request(spend{from: 1, gas: 70_000})
+	request.Blocks = []protocol.BlockRange{{ChainID: r.genesis.Chains[ferrow].ChainID, Min: 6}}
+	r.refused(refusal.TooEarly, request)
+	request.ExpiresAtMs = uint64(r.genesis.SealMs(ferrow, 5) - 1000)
+	if d := r.ask(request); d.Batch == nil {
+		t.Error(d.Refusal)
+	}
+}

@@ -41,6 +41,7 @@ type Book struct {
 	batches  []*Batch
 	openLegs legCounts
 	broken   brokenRequests
+	early    earlyPromises
 	origins  origins
 	admitted admittedOrigins
 	waiting  waitingRoom
@@ -93,6 +94,8 @@ type totals struct {
 	HeightClockMs uint64 `rlp:"optional"`
 	// Deposits comes from the latest settlement status.
 	Deposits string `rlp:"optional"`
+	// OverriddenAtMs is the time of day of the last override, or 0. It is not set before Rules10.
+	OverriddenAtMs uint64 `rlp:"optional"`
 }
 
 // A Decision is the outcome of one request: a refusal, a promise, a wait, or the answer to a query.
@@ -104,6 +107,9 @@ type Decision struct {
 	Leg uint8
 	// Nonces comes with the refusal of a request for a promise.
 	Nonces protocol.Nonces
+	// MayHaveBroken and OverriddenAtMs are those of protocol.Outcome.
+	MayHaveBroken  bool
+	OverriddenAtMs uint64
 	// WaitMs, if it is not 0, means that the request waits in the book, for at most that much longer.
 	WaitMs uint32
 	// Number has one of four meanings:
@@ -263,6 +269,9 @@ func (b *Book) applyFacts(epoch promise.Epoch, e *Entry) {
 		b.boundTime()
 	}
 	b.timeMs = min(max(e.TimeMs, b.earliestMs), b.latestMs)
+	if b.Rules >= Rules10 && b.OverriddenIn != 0 && b.OverriddenAtMs == 0 && e.TimeMs != 0 {
+		b.OverriddenAtMs = b.timeMs
+	}
 }
 
 // applySettlementStatus takes the escrow and the chains' final blocks from a status, unless the book has a newer one.
@@ -352,7 +361,7 @@ func (b *Book) decide(e *Entry, r *protocol.Request, batch *Batch) Decision {
 	case protocol.KindPromise:
 		return b.orEarlierPromise(r, b.decideNew(e, r, batch))
 	case protocol.KindReceipt:
-		return b.answerReceiptQuery(r)
+		return b.withDoubts(r, b.answerReceiptQuery(r))
 	case protocol.KindQuote:
 		return b.answerQuote(e, r)
 	}
@@ -390,6 +399,9 @@ func (b *Book) orEarlierPromise(r *protocol.Request, decision Decision) Decision
 	}
 	if r.Kind == protocol.KindPromise && decision.Refusal != refusal.None {
 		decision.Nonces = b.noncesOf(r)
+	}
+	if decision.Refusal == refusal.Expired {
+		decision = b.withDoubts(r, decision)
 	}
 	id := &r.ID
 	if r.Renews {
@@ -469,6 +481,9 @@ func (b *Book) admit(r *protocol.Request, id *common.Hash, first txRef, batch *B
 		b.batches = append(b.batches, batch)
 	}
 	batch.add(p)
+	if b.Rules >= Rules10 && b.timeMs < r.NearItsEndMs(b.genesis) {
+		b.early.add(p.Sequence, b.batches[0].First)
+	}
 	b.openLegs.counts = append(b.openLegs.counts, byte(len(p.Legs)))
 	b.collateral.reserve(&p.Beneficiary, &p.Penalty)
 	b.assertPromise(batch)
@@ -488,7 +503,7 @@ func (b *Book) override(epoch promise.Epoch, o *Override) {
 	b.startCleanup(math.MaxInt)
 	b.settle()
 	b.NextSequence = max(b.NextSequence, o.NextSequence)
-	b.OverriddenIn, b.Fence = epoch, b.NextSequence
+	b.OverriddenIn, b.OverriddenAtMs, b.Fence = epoch, 0, b.NextSequence
 	b.closing = ChainSet{}
 	for i, c := range b.chains[:min(len(b.chains), len(o.Closed))] { // No earlier log has known a later chain.
 		c.skipThrough(o.Closed[i], b.Rules)

@@ -265,7 +265,10 @@ func (b *Book) findBlock(r *protocol.Request, i int) Decision {
 		share = math.MaxUint64
 		var ofExecution uint64
 		ofExecution, executesInTime = b.priceOfExecution(c, tx, space)
-		minPrice = max(ofExecution, c.priceOfUnpaidGas(tx, used.unpaidGas+space.unpaidGas, minPrice))
+		if b.Rules < Rules10 || !c.hasOnlyUnpaidGas(tx, space) {
+			minPrice = c.priceOfUnpaidGas(tx, used.unpaidGas+space.unpaidGas, minPrice)
+		}
+		minPrice = max(ofExecution, minPrice)
 	}
 	// recipientUsed is the gas that earlier promises to this recipient take in the block. It is left at 0 where even its
 	// bound is too low for any rule below. c.recipientGas does not apply to a block that is still empty.

@@ -40,6 +40,7 @@ type savedHead struct {
 	Waiting    []savedWaiter     `rlp:"optional"`
 	Registry   *genesis.Registry `rlp:"optional,nil"` // nil until the chains differ from those of the genesis
 	Admitted   *savedOrigins     `rlp:"optional,nil"` // nil before Rules9, since release 3 could not read it
+	Early      *earlyPromises    `rlp:"optional,nil"` // nil before Rules10
 }
 
 type savedChain struct {
@@ -97,6 +98,7 @@ func (b *Book) captureHead() *capturedHead {
 	}
 	head.Origins = slices.Clone(b.origins)
 	head.Waiting = b.waiting.save()
+	head.Early = b.early.capture()
 	head.Open = slices.Clone(b.openLegs.counts)
 	if b.genesis.RegistryVersion > 0 {
 		head.Registry = b.genesis.Registry()

@@ -114,6 +114,7 @@ func (b *Book) noteBroken(batch *Batch, i int) {
 		request.PromiseHash = p.Hash()
 	}
 	b.broken.add(request)
+	b.early.noteBroken(&p)
 }
 
 // sweep passes up to that many promises in sequence order, releases the penalties that closeLegs has not, and drops

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"math"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/holiman/uint256"
@@ -60,6 +61,13 @@ func (c *chain) priceOfUnpaidGas(tx *ethtx.Tx, unpaidInBlock, usualPrice uint64)
 		return usualPrice
 	}
 	return priceOfLimit(usualPrice, tx.Gas, tx.PaidGas(c.Chain))
+}
+
+// hasOnlyUnpaidGas reports whether a leg, as part of legs that take that space, has all the unpaid gas that is not final. Such
+// a leg may exceed the share, or small blocks would never take a large call at the suggested price.
+func (c *chain) hasOnlyUnpaidGas(tx *ethtx.Tx, space usage) bool {
+	hasUnpaidGas := func(b *block) bool { return b.Number > c.Final && b.used.unpaidGas > 0 }
+	return space.unpaidGas == c.unpaidGas(tx) && !slices.ContainsFunc(c.blocks, hasUnpaidGas)
 }
 
 // priceOfLimit returns the price at which paidGas costs as much as 1/fairGasMultiple of a gas limit usually does.

@@ -163,5 +163,10 @@ func TestALargeCallIsAdmittedAtTheSuggestedPriceOfAnIdleChainWithSmallBlocks(t *
 	r.chains[ferrow].GasLimit = 30e6
 	call := spend{from: 1, gas: 8_050_000, price: r.Slot(ferrow, &r.windows[ferrow]).SuggestedGasPrice}
 	d := r.apply(Entry{Rules: Rules10, Frames: [][]byte{protocol.AppendRequest(nil, r.request(call))}})[0]
-	knownbug.Expect(t, 1836, func() error { return errorOf(d) })
+	if d.Batch == nil {
+		t.Fatal(d.Refusal)
+	}
+	r.windows[ferrow].First++
+	call.nonce++
+	r.refused(refusal.Underpriced, r.request(call)) // Nobody gets that much of every block cheaply.
 }

@@ -38,6 +38,9 @@ func Restore(g *genesis.Genesis, in *checkpoint.Reader) (*Book, error) {
 	b.adopt(g)
 	b.totals = head.Totals
 	b.origins = head.Origins
+	if head.Early != nil {
+		b.early = *head.Early
+	}
 	if head.Admitted != nil {
 		b.admitted = head.Admitted.restore()
 	}

@@ -1,0 +1,94 @@
+package resolver
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/keelhaul/keelhaul/internal/core/api"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
+)
+
+// Oracles hold different lengths of the record. One that is away leaves a question about an old part open, unless it is
+// known to prune about as soon as the oracle that has answered.
+
+// surveyInterval is the pause between two rounds of SurveyOracles.
+const surveyInterval = 5 * time.Second
+
+// ErrNoArchive is the answer to a question that only an absent oracle could settle.
+var ErrNoArchive = refusal.Unavailable.Because("an oracle that may have more of the record than the others does not answer")
+
+// SurveyOracles keeps track of how far back each oracle reaches, until ctx ends.
+func (r *Resolver) SurveyOracles(ctx context.Context) {
+	for ; ctx.Err() == nil; rpcclient.Sleep(ctx, surveyInterval) {
+		for _, url := range r.oracleURLs() {
+			r.survey(ctx, url)
+		}
+	}
+}
+
+func (r *Resolver) survey(ctx context.Context, url string) {
+	ctx, cancel := context.WithTimeout(ctx, surveyInterval)
+	defer cancel()
+	var found api.FoundPromise
+	switch err := jsonrpc.Call(ctx, url, &found, "keelhaul_findPromise", common.Hash{}, false, api.FindOptions{MayBeBehind: true}); {
+	case err != nil:
+	case found.Prunes:
+		r.retentions.Store(url, r.ageOf(uint64(found.SinceMs)))
+	default:
+		r.retentions.Delete(url)
+	}
+}
+
+// ageOf returns how long ago a part of the record begins. 0 stands for the genesis.
+func (r *Resolver) ageOf(sinceMs uint64) time.Duration {
+	return time.Since(time.UnixMilli(cmp.Or(int64(sinceMs), r.net.Genesis.TimeMs)))
+}
+
+// mayHaveMore reports whether an oracle may have the record from well before a time. Oracles with equal settings differ by
+// what they prune at once.
+func (r *Resolver) mayHaveMore(url string, sinceMs uint64) bool {
+	retention, prunes := r.retentions.Load(url)
+	return !prunes || retention.(time.Duration) > r.ageOf(sinceMs)*3/2
+}
+
+// A Call calls a method of an oracle, and keeps the result.
+type Call func(method string, params ...any) error
+
+// AskForOlder runs ask at all oracles, for the part of the record before sinceMs. An oracle that lacks that part
+// must answer refusal.Pruned. If none has it, isFound is false and the error is nil.
+func (r *Resolver) AskForOlder(ctx context.Context, sinceMs uint64, result any, ask func(Call) error) (isFound bool, _ error) {
+	urls := r.oracleURLs()
+	doubts := make([]error, len(urls))
+	var found atomic.Pointer[jsonrpc.Encoded]
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	inParallel(ctx, len(urls), func(ctx context.Context, i int) {
+		isNeeded := r.mayHaveMore(urls[i], sinceMs)
+		if !isNeeded {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, sourceTimeout)
+			defer cancel()
+		}
+		var answer jsonrpc.Encoded
+		err := ask(func(method string, params ...any) error {
+			return jsonrpc.Call(ctx, urls[i], &answer, method, params...)
+		})
+		if err == nil {
+			found.Store(&answer)
+			stop()
+		} else if isNeeded && !errors.Is(err, refusal.Pruned) {
+			doubts[i] = ErrNoArchive
+		}
+	})
+	if answer := found.Load(); answer != nil {
+		return true, rpcclient.DecodeResult([]byte(*answer), result)
+	}
+	return false, cmp.Or(doubts...)
+}

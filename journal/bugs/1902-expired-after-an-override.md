@@ -1,0 +1,15 @@
+# 1902. A request whose promise an override has lost gets `expired`
+
+- **State:** limit
+- **Found by:** an independent check, by reading
+- **How it showed:** The answer said that no copy had been admitted, though its sender may hold a receipt. None of its
+  transactions was in a block.
+- **Cause:** `checkNeverPromised` took the record for complete.
+- **Fix:** The book notes the time of the override. A request whose limits end before that, or within a grace period
+  after it, gets `pruned`. The same holds at the start of a successor. No more is possible: a request does not say when
+  it was first sent, and no node has a trace of such a promise.
+- **Cost:** For 30 s after an override, a new request that expires gets `pruned` too.
+- **Test:** `TestARequestWhosePromiseMayBePrunedOrLostIsNotCalledExpired` and `TestTheBookTellsWhenItWasOverridden`,
+  which fail without the fix.
+- **Limit:** A request whose limits end over a grace period after an override or a recovery gets `expired`, even if that
+  lost a promise for it whose legs all missed. Its receipt can still be claimed.
