@@ -39,6 +39,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	if err != nil {
 		return err
 	}
+	store.ConsultMembers(n.Net, n.Name)
 	members := jsonrpc.NewHedgedCaller(hedgeDelay, n.Net.CallURLs(config.Settlement))
 	ends := &endFinder{members: members, store: store, fail: n.Fail}
 	queries := query.ForOracle(n.Net.Genesis, store)

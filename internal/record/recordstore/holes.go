@@ -95,7 +95,7 @@ func (s *Store) Repair(
 			want = alsoKnown[number]
 		}
 		b, verdicts, err := decode(stored)
-		if err != nil || b.Hash != want {
+		if err != nil || b.Hash != want || (s.Confirm != nil && s.Confirm(ctx, b, verdicts) != nil) {
 			return store.ErrRejected
 		}
 		repaired++

@@ -10,6 +10,7 @@
 package recordstore
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -34,6 +35,9 @@ var ErrFork = errors.New("two different records exist under this genesis; stop t
 // A Store keeps block n as log record n of a store.Log. All indexes stay in memory, at about 3 kB for a busy block, so
 // any lookup takes one read. One goroutine may add blocks, while another prunes, a third repairs, and others read.
 type Store struct {
+	// Confirm, if set, is asked before Repair stores a peer's verdicts, which no hash covers.
+	Confirm func(context.Context, *record.Block, *record.BlockVerdicts) error
+
 	log *store.Log
 
 	mu          sync.RWMutex

@@ -1,11 +1,30 @@
 package verdictstore
 
-import "sync"
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+)
 
 const CheckpointEvery = checkpointEvery
 
 func (s *Store) Mutex() *sync.RWMutex { return &s.mu }
 func (s *Store) SavedAt() uint64      { return s.checkpoints.savedAt }
+
+// Consult is ConsultMembers without a network. A nil member never answers.
+func (s *Store) Consult(members map[string]*Store) {
+	s.consult(&jury{
+		members: func() []string { return slices.Sorted(maps.Keys(members)) },
+		ask: func(ctx context.Context, member string, q question) (*opinion, error) {
+			if members[member] == nil {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			return members[member].opinionOn(q, true), nil
+		},
+	})
+}
 
 // DelayNextSave holds up the write of the checkpoint that was taken last.
 func (s *Store) DelayNextSave() (release func()) {

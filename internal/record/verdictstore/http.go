@@ -44,20 +44,15 @@ func (s *Store) ServeRecord(mux *http.ServeMux, network *config.Network, isReady
 			http.Error(w, "set from to the number of a settlement block, in decimal", http.StatusBadRequest)
 			return
 		}
-		if head := s.Head(); head.Height < from && from != withCheckpoint {
-			fairqueue.Wait(r.Context(), func() {
-				select {
-				case <-head.Superseded:
-				case <-time.After(PollWait(s.genesis)):
-				case <-r.Context().Done():
-				}
-			})
+		if from != withCheckpoint {
+			s.awaitNextBlock(r.Context(), from, PollWait(s.genesis))
 		}
 		for _, name := range network.Removed() {
 			w.Header().Add(removedHeader, name)
 		}
 		serveBlocks(w, r, func(w io.Writer) error { return s.WriteStream(w, from, isReady()) })
 	})
+	mux.HandleFunc("GET "+opinionPath, s.serveOpinions(isReady))
 	mux.HandleFunc("GET "+storedPath, func(w http.ResponseWriter, r *http.Request) {
 		first, firstErr := strconv.ParseUint(r.URL.Query().Get("first"), 10, 64)
 		last, lastErr := strconv.ParseUint(r.URL.Query().Get("last"), 10, 64)

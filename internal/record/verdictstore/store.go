@@ -82,6 +82,7 @@ type Store struct {
 	dir         string
 	log         *slog.Logger
 	blocks      *recordstore.Store
+	jury        *jury
 	checkpoints *checkpointer // Only the writer uses it.
 
 	// mu guards state. It is held from the moment a block is applied until that block can be read, and never

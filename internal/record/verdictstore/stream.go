@@ -101,10 +101,13 @@ func (s *Store) Pull(
 					return fmt.Errorf("its record starts at block %d, and another's earlier", header.Rebuild)
 				}
 			}
-			return s.rebuild(in, header)
+			return s.rebuild(ctx, in, header)
 		}
 		for s.Head().Height < header.Height {
 			b, err := in.block()
+			if err == nil {
+				err = s.jury.confirm(ctx, b.Number, fingerprint{Block: b.Hash})
+			}
 			if err == nil {
 				err = s.checkSource(header, b)
 			}
@@ -159,7 +162,7 @@ func headerOf(ctx context.Context, source Source, from uint64, timeout time.Dura
 
 // rebuild stores the blocks behind a source's checkpoint, and then takes that checkpoint. The Store keeps its own
 // blocks, with a hole between them and the new ones. After a failure it keeps its state, and the blocks that arrived.
-func (s *Store) rebuild(in streamReader, header StreamHeader) error {
+func (s *Store) rebuild(ctx context.Context, in streamReader, header StreamHeader) error {
 	checkpoint, err := in.chunk()
 	if err != nil {
 		return err
@@ -178,6 +181,9 @@ func (s *Store) rebuild(in streamReader, header StreamHeader) error {
 		return s.fatal(err)
 	}
 	err = in.blocksUpTo(state, header.Rebuild, func(b judgedBlock) error {
+		if err := s.jury.confirm(ctx, b.Number, fingerprintOf(b.Hash, b.verdicts)); err != nil {
+			return err
+		}
 		if err := s.checkSource(header, b.Block); err != nil {
 			return err
 		}
