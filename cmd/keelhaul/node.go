@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"path/filepath"
 
@@ -57,11 +56,6 @@ type nodeCmd struct {
 func waive(n *node.Node, witnesses []string) error {
 	if len(witnesses) > 0 && n.Role != config.Settlement {
 		return errors.New("--waive is only for a settlement member")
-	}
-	for _, name := range witnesses {
-		if _, exists := n.Net.Node(name); !exists {
-			return fmt.Errorf("--waive names %q, which is no node in network.toml", name)
-		}
 	}
 	n.Waived = witnesses
 	return nil

@@ -8,20 +8,24 @@ import (
 	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/rlp"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
 )
 
 // maxProofBytes bounds what is read of a file that may be damaged.
 const maxProofBytes = 4096
 
 // A proofFile keeps the newest protocol.Attestation or protocol.Voucher, so that a chain that has restarted can still
-// prove how far the record or the promises went. It is overwritten in place, and fsynced only before a checkpoint. A
-// torn write leaves a proof that nobody accepts.
+// prove how far the record or the promises went. It is overwritten in place. A torn write leaves a claim without a
+// proof, which matters only if the replicas' logs end before it.
 type proofFile[T any] struct {
 	path   string
 	newest atomic.Pointer[T]
 
 	mutex   sync.Mutex
 	written *T
+	durable *T // the last that this process has fsynced
 }
 
 func loadProof[T any](dataDir, name string) *proofFile[T] {
@@ -43,7 +47,7 @@ func (f *proofFile[T]) save(durably bool) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	newest := f.newest.Load()
-	if newest == nil || (newest == f.written && !durably) {
+	if newest == f.durable || (newest == f.written && !durably) {
 		return nil
 	}
 	f.written = newest
@@ -56,11 +60,46 @@ func (f *proofFile[T]) save(durably bool) error {
 		return err
 	}
 	if _, err = file.Write(encoded); err == nil && durably {
-		err = file.Sync()
+		if err = file.Sync(); err == nil && f.durable == nil {
+			err = disk.OS.SyncDir(filepath.Dir(f.path))
+		}
+		if err == nil {
+			f.durable = newest
+		}
 	}
 	return errors.Join(err, file.Close())
 }
 
-func (d *diskStore) saveProofs(durably bool) error {
-	return errors.Join(d.attestation.save(durably), d.voucher.save(durably))
+// savingAttestations passes a peer's messages to receive only once their newest attestation is durable. So the chain
+// shows no block as final that it could not prove after a crash.
+func (d *diskStore) savingAttestations(receive func(string, []any) []any) func(string, []any) []any {
+	return func(from string, messages []any) []any {
+		if !d.saveAttestations(messages) {
+			return nil // The node is stopping.
+		}
+		return receive(from, messages)
+	}
+}
+
+func (d *diskStore) saveAttestations(messages []any) (ok bool) {
+	hasStatus := false
+	for _, message := range messages {
+		if relayed, isRelayed := message.(*protocol.RelayedSettlementStatus); isRelayed {
+			message = relayed.Status
+		}
+		if status, isStatus := message.(*protocol.SettlementStatus); isStatus {
+			hasStatus = true
+			d.keepIfNewest(status.Attestation)
+		}
+	}
+	return !hasStatus || d.failOnError(d.attestation.save(true))
+}
+
+func (d *diskStore) keepIfNewest(a *protocol.Attestation) {
+	for a != nil {
+		known := d.attestation.newest.Load()
+		if (known != nil && known.Height >= a.Height) || d.attestation.newest.CompareAndSwap(known, a) {
+			return
+		}
+	}
 }

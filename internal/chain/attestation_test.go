@@ -1,24 +1,30 @@
 package chain
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 func TestAChainSavesItsAttestationBeforeItShowsAFinalBlock(t *testing.T) {
-	knownbug.Expect(t, 1854, func() error {
-		r, d := newPrunableStore(t)
-		defer d.log.Close()
-		p := &process{Chain: r.Chain, disk: d}
-		r.settlementStatus(1, 1)
-		r.finality.attestation = &protocol.Attestation{Height: 7}
-		p.Flush(r.now)
-		if p.published.Load().final > 0 && loadProof[protocol.Attestation](r.dir, "attestation").newest.Load() == nil {
-			return errors.New("a block is shown as final, and the disk has no attestation")
+	r, d := newPrunableStore(t)
+	defer d.log.Close()
+	status := func(height uint64) *protocol.SettlementStatus {
+		return &protocol.SettlementStatus{Height: height, Attestation: &protocol.Attestation{Height: height}}
+	}
+	var onDisk, synced uint64
+	receive := d.savingAttestations(func(string, []any) []any {
+		if a := loadProof[protocol.Attestation](r.dir, "attestation").newest.Load(); a != nil && d.attestation.durable != nil {
+			onDisk, synced = a.Height, d.attestation.durable.Height
 		}
 		return nil
 	})
+	for _, step := range []struct {
+		message any
+		height  uint64
+	}{{status(7), 7}, {&protocol.RelayedSettlementStatus{Status: status(9)}, 9}, {status(8), 9}} {
+		receive("settlement-1", []any{step.message})
+		want(t, "the height on the disk", onDisk, step.height)
+		want(t, "the height that is fsynced", synced, step.height)
+	}
 }

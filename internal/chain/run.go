@@ -48,7 +48,7 @@ func run(ctx context.Context, n *node.Node, client *geth.Client) error {
 	p.publish()
 	p.registerMetrics(n)
 	n.Status, n.Leaving = p.status, p.prepareToStop
-	p.onLoop, p.saveLegs, n.Prepare = n.Do, store.saveLegs, p.receive
+	p.onLoop, p.saveLegs, n.Prepare = n.Do, store.saveLegs, store.savingAttestations(p.receive)
 	n.FollowTopology(p.followTopology)
 	reads := &api{
 		rules:     p.rules,
@@ -122,7 +122,6 @@ func (p *process) Tick(now time.Time) {
 	p.Chain.Tick(now)
 	p.fetchIfTrailing(now)
 	p.disk.keptElsewhere.Store(uint64(p.lastKeptElsewhere()))
-	p.disk.attestation.newest.Store(p.finality.attestation)
 	p.disk.voucher.newest.Store(p.acknowledged.voucher())
 	if s := p.State(); s != nil {
 		p.disk.noteFinal(p.finality.height, s.finalID())

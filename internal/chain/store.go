@@ -211,7 +211,7 @@ func (d *diskStore) start() (stop func() error) {
 	workers.Go(func() { d.failOnError(handleEach(ctx, d.wake, func(struct{}) error { return d.fsync() })) })
 	workers.Go(func() {
 		tick := func(time.Time) error {
-			return errors.Join(d.saveProofs(false), d.received.prune(promise.BlockNumber(d.keptElsewhere.Load())), d.indexAndPrune())
+			return errors.Join(d.voucher.save(false), d.received.prune(promise.BlockNumber(d.keptElsewhere.Load())), d.indexAndPrune())
 		}
 		d.failOnError(handleEach(ctx, ticker.C, tick))
 	})
@@ -230,7 +230,7 @@ func (d *diskStore) start() (stop func() error) {
 	return func() error {
 		cancel()
 		workers.Wait()
-		return errors.Join(d.saveProofs(false), d.close())
+		return errors.Join(d.voucher.save(false), d.close())
 	}
 }
 
@@ -389,7 +389,7 @@ func (d *diskStore) writeCheckpoint(ctx context.Context, c *Checkpoint, bytesPer
 	}
 	err := disk.WriteFileOn(fsys, d.checkpointPath(), func(w io.Writer) error {
 		writeErr := c.Write(d.log.RateLimitedWriter(ctx, w, bytesPerSecond))
-		return errors.Join(writeErr, d.log.Sync(), d.saveProofs(true))
+		return errors.Join(writeErr, d.log.Sync(), d.voucher.save(true))
 	})
 	if err != nil {
 		return err

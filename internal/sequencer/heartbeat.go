@@ -71,6 +71,7 @@ func (s *Sequencer) sendGatewayHeartbeats() {
 		Held:            s.eras.known.Held.Basis,
 		NextSequence:    s.releaser.nextSequence(),
 		Applied:         protocol.Basis(s.Replica.Applied()),
+		LogEnd:          protocol.Basis(s.Replica.Last()),
 		TakesTerms:      s.TakesTerms(),
 		HasRelease5:     s.HasRelease5(),
 	}

@@ -42,14 +42,14 @@ func (g *permitGiver) give(m *protocol.WantPermit) *protocol.Permit {
 	if !trusted || m.Term != g.Replica.Term() {
 		return nil
 	}
-	permit := &protocol.Permit{Term: m.Term, Index: m.Index, Earlier: max(g.permitted, barrier)}
+	permit := &protocol.Permit{Term: m.Term, Index: m.Index, Earlier: max(g.permitted, barrier), Incarnation: g.Replica.Incarnation()}
 	g.permitted = max(g.permitted, m.Index)
 	return permit
 }
 
 // keep records a replica's answer, if it is for this term.
 func (p *permits) keep(from string, m *protocol.Permit) {
-	if p.term != m.Term {
+	if p.term != m.Term || p.Replica.IsReplaced(from, m.Incarnation) {
 		return
 	}
 	// A replica that has permitted an index before will tell every successor so, just as if it had permitted it now.

@@ -12,6 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
+	"github.com/keelhaul/keelhaul/internal/platform/waiver"
 	"github.com/keelhaul/keelhaul/internal/sequencer/framecopies"
 )
 
@@ -84,7 +85,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	n.Mux.Handle("/{$}", jsonrpc.Handler(jsonrpc.Methods{}))
 	h.followReplicas()
 	n.Transport.Offer(adminTransfer, h.handleAdmin)
-	raftlog.OfferWaivers(n, func() *raftlog.Replica { return h.sequencer.Replica },
+	waiver.Offer(n, func() string { return h.sequencer.Replica.Leader() },
 		func(node string) { h.sequencer.witnesses.waive(node) })
 	h.offerSequenced()
 	defer h.keepSignatures()()

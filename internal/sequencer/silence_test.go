@@ -1,14 +1,12 @@
 package sequencer
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 // servesWithAnOldFile takes every sequencer back by one promise, to a network.toml that lacks the promise's chain.
@@ -43,30 +41,24 @@ func servesWithAnOldFile(t *testing.T, gatewayKnows, hasFinalBlock bool) bool {
 }
 
 func TestAnOldFileHidesNoChainThatHasRun(t *testing.T) {
-	knownbug.Expect(t, 1852, func() error {
-		if servesWithAnOldFile(t, true, false) || servesWithAnOldFile(t, false, true) || servesWithAnOldFile(t, false, false) {
-			return errors.New("a promise of the unlisted chain is forgotten")
-		}
-		return nil
-	})
+	if servesWithAnOldFile(t, true, false) || servesWithAnOldFile(t, false, true) || servesWithAnOldFile(t, false, false) {
+		t.Error("a promise of the unlisted chain is forgotten")
+	}
 }
 
 func TestAGatewayThatStartedWhileASequencerWasDownVouchesForTheLog(t *testing.T) {
-	knownbug.Expect(t, 1855, func() error {
-		c := newCluster(t)
-		c.replicas[slices.IndexFunc(c.replicas, func(r *replica) bool { return !r.Serving() })].dead = true
-		c.propose()
-		c.run(100 * time.Millisecond)
-		c.restartGateway()
-		c.run(500 * time.Millisecond)
-		for _, r := range c.replicas {
-			c.start(r)
-		}
-		c.inFlight = nil
-		c.loses = func(e envelope) bool { return e.to == "quay" }
-		if c.run(silentChainWait + 2*time.Second); !c.serves() {
-			return errors.New("one silent chain keeps the sequencers down")
-		}
-		return nil
-	})
+	c := newCluster(t)
+	c.replicas[slices.IndexFunc(c.replicas, func(r *replica) bool { return !r.Serving() })].dead = true
+	c.propose()
+	c.run(100 * time.Millisecond)
+	c.restartGateway()
+	c.run(500 * time.Millisecond)
+	for _, r := range c.replicas {
+		c.start(r)
+	}
+	c.inFlight = nil
+	c.loses = func(e envelope) bool { return e.to == "quay" }
+	if c.run(silentChainWait + 2*time.Second); !c.serves() {
+		t.Error("one silent chain keeps the sequencers down")
+	}
 }

@@ -135,9 +135,12 @@ func (w *witnesses) holdsAllSigned() bool {
 	gateways := slices.Concat(w.chains.topology.Names(config.Gateway), w.host.Gateways())
 	return len(gateways) > 0 && !slices.ContainsFunc(gateways, func(gateway string) bool {
 		m := w.passedOn[gateway]
-		isLeftOut := func(voter string) bool { return !slices.Contains(m.Sequencers, voter) }
-		return m == nil || m.Ticket != w.Replica.Incarnations() || w.logEnd().Before(m.Basis) ||
-			slices.ContainsFunc(w.Replica.Voters(), isLeftOut)
+		if m == nil || m.Ticket != w.Replica.Incarnations() || w.logEnd().Before(m.Basis) {
+			return true
+		}
+		list := w.Replica.List()
+		wasHeard := func(voter string) bool { return slices.Contains(m.Sequencers, voter) }
+		return !list.IsMajority(wasHeard) || slices.ContainsFunc(m.Unsettled, list.Votes)
 	})
 }
 
@@ -263,9 +266,8 @@ func (w *witnesses) haveAllAnswered() bool {
 			if hasAnswered {
 				w.silentChains.Remove(chain)
 			}
-			_, exists := w.chains.topology.Node(node) // add-chain tells the record first, and may have been interrupted.
 			switch {
-			case silent != "" || !awaitsChains || lacksProven || !exists || w.waived[node]:
+			case silent != "" || !awaitsChains || lacksProven || w.waived[node]:
 			case w.logEnd().Before(w.reported[witness].Basis):
 				silent, warning = node, unprovenPromiseWarning
 			case !hasAnswered && !w.isClosedSinceBook(chain):

@@ -163,7 +163,7 @@ func (e *electorate) flush(now time.Time) {
 	if e.log.Leader() != "" && !e.log.TooFewTrusted() {
 		e.witnesses.noteElected()
 	}
-	own.Witnessed, own.Cleared = e.witnesses.furthest, e.witnesses.notAwaited()
+	own.Witnessed, own.Cleared = e.witnesses.furthest, e.witnesses.notAwaited(own.Reach)
 	reports := map[string]*protocol.DiskReport{e.name: own}
 	for _, p := range e.peers {
 		e.compare(p)
@@ -181,13 +181,13 @@ func (e *electorate) flush(now time.Time) {
 	for _, report := range reports {
 		isNewNetwork = isNewNetwork && report.IsEmpty && report.Witnessed.Height == 0
 	}
-	isFounded := isNewNetwork && e.witnesses.check(now, reports, 0) == nil
+	isFounded := isNewNetwork && e.witnesses.check(reports, 0) == nil
 	if isFounded || e.log.CaughtUp() {
 		e.own.noteComplete()
 	}
 	err := errAwaitsReports
 	if hasAll {
-		err = e.check(now, reports, own.Reach)
+		err = e.check(reports, own.Reach)
 	}
 	e.log.SetLogInDoubt(err != nil)
 	e.steerLeadership()
@@ -195,8 +195,8 @@ func (e *electorate) flush(now time.Time) {
 }
 
 // check returns why a member whose log reaches the given block may not win a unanimous election, or nil.
-func (e *electorate) check(now time.Time, reports map[string]*protocol.DiskReport, reach uint64) error {
-	byDisks, byWitnesses := checkElection(reports, e.log.Voters(), reach), e.witnesses.check(now, reports, reach)
+func (e *electorate) check(reports map[string]*protocol.DiskReport, reach uint64) error {
+	byDisks, byWitnesses := checkElection(reports, e.log.Voters(), reach), e.witnesses.check(reports, reach)
 	if reach == 0 { // Only the witnesses can tell whether empty disks are a loss, or a new network.
 		return cmp.Or(byWitnesses, byDisks)
 	}
@@ -250,7 +250,7 @@ func (e *electorate) noteProblem(now time.Time, reports map[string]*protocol.Dis
 				reach = max(reach, report.Reach)
 			}
 		}
-		e.blockedBy = e.check(now, reports, reach)
+		e.blockedBy = e.check(reports, reach)
 	}
 	if voter := e.log.MissingVoter(); voter != "" {
 		e.blockedBy = fmt.Errorf("the best log has the voter %s, which network.toml lacks; if it was removed, disks were "+

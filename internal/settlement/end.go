@@ -47,11 +47,14 @@ func (m *Member) logEnd(id uint64) *protocol.LogEnd {
 	if !m.log.CaughtUp() {
 		return nil
 	}
-	return &protocol.LogEnd{ID: id, Index: m.log.Last().Index}
+	return &protocol.LogEnd{ID: id, Index: m.log.Last().Index, Incarnation: m.log.Incarnation()}
 }
 
 // takeLogEnd notes another member's answer.
 func (m *Member) takeLogEnd(from string, end *protocol.LogEnd) {
+	if m.log.IsReplaced(from, end.Incarnation) {
+		return
+	}
 	if i := slices.IndexFunc(m.searches, func(s *endSearch) bool { return s.id == end.ID }); i >= 0 {
 		m.searches[i].ends[from] = end.Index
 	}

@@ -15,10 +15,21 @@ const (
 	// terms: at an override, a date in seconds times 2^20. This era lies beyond the year 2120, and they believed no
 	// date after 2106.
 	lastUncountedEra protocol.Era = 5_000_000_000
+	// erasPerLog is how many eras the sequencers get between two overrides. So only the operator can use up all eras.
+	erasPerLog protocol.Era = 1_000_000
 )
 
 // skipUncountedEras moves the counter beyond every term that sequencers can have chosen for themselves.
 func (s *state) skipUncountedEras() { s.Eras.Last = max(s.Eras.Last, lastUncountedEra) }
+
+// lastEraOfLog returns the last era that the sequencers' present log can reach.
+func (s *state) lastEraOfLog() protocol.Era {
+	first := s.Eras.Override.Era
+	if s.Eras.Last >= lastUncountedEra {
+		first = max(first, lastUncountedEra)
+	}
+	return max(first+erasPerLog, s.Eras.Last)
+}
 
 // erasAfter returns the Eras as a request would leave them, and whether it would change them.
 func (m *Machine) erasAfter(request *protocol.EraRequest) (eras protocol.Eras, changed bool) {
@@ -69,7 +80,17 @@ func (m *Machine) skipsLatestLog(to promise.Sequence) bool {
 // takeEraRequest keeps a sequencer's request for the next entry, if it would change anything. Two can wait for each
 // sequencer. One that finds no room is sent again.
 func (m *Member) takeEraRequest(from string, request *protocol.EraRequest) {
-	if request == nil || !slices.Contains(m.sequencers, from) || !m.isWellFormed(request) {
+	if request == nil || !slices.Contains(m.sequencers, from) {
+		return
+	}
+	switch last := m.machine.lastEraOfLog(); {
+	case max(request.Reached, m.machine.Eras.Last) < last:
+	case request.Override == nil:
+		return
+	default: // A hostile sequencer can have raised the terms of the others.
+		request = &protocol.EraRequest{Reached: last, Override: request.Override}
+	}
+	if !m.isWellFormed(request) {
 		return
 	}
 	if _, changes := m.machine.erasAfter(request); changes && len(m.eraRequests) < 2*len(m.sequencers) {

@@ -2,7 +2,6 @@ package settlement
 
 import (
 	"encoding/hex"
-	"errors"
 	"reflect"
 	"slices"
 	"testing"
@@ -15,7 +14,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/record"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -137,12 +135,23 @@ func TestOnlyTheOperatorOrdersAnOverride(t *testing.T) {
 }
 
 func TestOneSequencerCannotUseUpTheEras(t *testing.T) {
-	knownbug.Expect(t, 1520, func() error {
-		r := newRig()
-		r.askForEras("sequencer-1", protocol.EraRequest{Ticket: 7, Reached: protocol.MaxEra - 1})
-		if r.askForEras("sequencer-2", protocol.EraRequest{Ticket: 8}).Ticket != 8 {
-			return errors.New("the other sequencers get no era any more")
-		}
-		return nil
-	})
+	r := newRig()
+	r.askForEras("sequencer-1", protocol.EraRequest{Ticket: 7, Reached: protocol.MaxEra - 1})
+	if r.askForEras("sequencer-2", protocol.EraRequest{Ticket: 8}).Ticket != 8 {
+		t.Fatal("the other sequencers get no era any more")
+	}
+	for reached := protocol.Era(erasPerLog - 1); reached < protocol.MaxEra; reached *= 2 {
+		r.askForEras("sequencer-1", protocol.EraRequest{Ticket: uint64(reached), Reached: reached})
+	}
+	r.Receive(r.now, "sequencer-1", &protocol.Statements{First: 2, Jump: true, Basis: protocol.Basis{Term: protocol.MaxEra.FirstTerm()}})
+	if r.statements != nil {
+		t.Error("statements of the last era are taken")
+	}
+	order := protocol.EraRequest{Reached: protocol.MaxEra - 1, Override: new(protocol.OverrideOrder)}
+	if era := r.askForEras("sequencer-1", order).Override.Era; era != erasPerLog+1 {
+		t.Errorf("the override has era %d", era)
+	}
+	if r.askForEras("sequencer-2", protocol.EraRequest{Ticket: 9}).Ticket != 9 {
+		t.Error("the new log gets no era")
+	}
 }

@@ -39,6 +39,8 @@ type Log interface {
 	Leading() bool
 	Leader() string
 	CaughtUp() bool
+	Incarnation() uint64
+	IsReplaced(name string, incarnation uint64) bool
 	Last() raftlog.EntryID
 	Applied() raftlog.EntryID
 	Pending() int
@@ -261,6 +263,9 @@ func (m *Member) keepsSchedule(now time.Time) bool {
 
 // takeStatements keeps a sequencer's answer for the next entry, unless one that starts no earlier is waiting.
 func (m *Member) takeStatements(from string, answer *protocol.Statements) {
+	if protocol.EraOf(answer.Basis.Term) > m.machine.lastEraOfLog() {
+		return
+	}
 	if answer.End != nil {
 		m.completeness.note(answer.End, m.machine.next())
 	}

@@ -58,6 +58,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	if err != nil {
 		return err
 	}
+	store.ConsultMembers(n.Net, n.Name)
 	writer := newBlockWriter(store, n.Logger)
 	writer.fetchFromPeers(n)
 	machine := NewMachine(n.Net.Genesis, writer)
@@ -81,7 +82,9 @@ func Run(ctx context.Context, n *node.Node) error {
 	member := NewMember(n.Net, n.Name, machine, log, n.Transport)
 	member.attestor = &attestor{network: n.Net.Genesis.Hash(), identity: identity}
 	witnesses := newWitnesses(&n.Net.Topology, n.Net.Current, member.attestor.isGenuine)
-	witnesses.waivedAtStart = n.Waived
+	if err := witnesses.waiveAtStart(n.Waived); err != nil {
+		return errors.Join(err, store.Close(), files.Close())
+	}
 	electorate := newElectorate(n.Name, own, witnesses, log, store, n.Transport)
 	hearOracles(n, electorate)
 	n.FollowTopology(func(t *config.Topology) {

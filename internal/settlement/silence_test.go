@@ -3,12 +3,10 @@ package settlement
 import (
 	"errors"
 	"testing"
-	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 // besideASilentOracle returns a member's witnesses, of which only the sequencer has answered.
@@ -20,25 +18,32 @@ func besideASilentOracle() *witnesses {
 }
 
 func TestAMembersOwnWaiverHoldsForItsFirstElection(t *testing.T) {
-	w, peer, now := besideASilentOracle(), besideASilentOracle(), time.Now()
+	w, peer := besideASilentOracle(), besideASilentOracle()
 	w.waivedAtStart = []string{"s1", "o1"}
 	w.forget() // A peer has restarted.
-	must(t, w.check(now, nil, 10))
-	must(t, peer.check(now, map[string]*protocol.DiskReport{"member": {Cleared: w.notAwaited()}}, 10))
-	if w.hear("o1", 11, nil); w.check(now, nil, 10) == nil {
+	must(t, w.check(nil, 10))
+	must(t, peer.check(map[string]*protocol.DiskReport{"member": {Cleared: w.notAwaited(10)}}, 10))
+	if w.hear("o1", 11, nil); w.check(nil, 10) == nil {
 		t.Error("a waived oracle that knows a later block is not believed")
 	}
-	if w.noteElected(); !errors.As(w.check(now, nil, 11), new(errSilent)) {
+	if w.noteElected(); !errors.As(w.check(nil, 11), new(errSilent)) {
 		t.Error("the waiver holds for a second election")
 	}
 }
 
 func TestEmptyMembersPassOverNoSilentWitness(t *testing.T) {
-	knownbug.Expect(t, 1853, func() error {
-		w, now := besideASilentOracle(), time.Now()
-		if w.check(now, nil, 0) == nil || w.check(now.Add(time.Hour), nil, 0) == nil {
-			return errors.New("the members found a record, although the silent oracle may know one")
-		}
-		return nil
-	})
+	if besideASilentOracle().check(nil, 0) == nil {
+		t.Error("the members found a record, although the silent oracle may know one")
+	}
+}
+
+func TestMembersAwaitARecordedChainThatTheirFileLacks(t *testing.T) {
+	w := newWitnesses(new(config.Topology), func() *genesis.Genesis {
+		return &genesis.Genesis{Chains: []genesis.Chain{{Name: "c1"}}}
+	}, nil)
+	if w.check(nil, 10) == nil {
+		t.Error("the chain is passed over, although the file may have gone back with the log")
+	}
+	w.hear("c1", 10, nil)
+	must(t, w.check(nil, 10))
 }

@@ -2,31 +2,25 @@ package settlement
 
 import (
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/node"
-	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
+	"github.com/keelhaul/keelhaul/internal/platform/waiver"
 )
 
 // Members whose disks and anchors have all gone back, or are all new, cannot tell. The sequencers, chains and oracles
 // can, and say how far they have seen the record. Any one of them may be the last that knows. So a unanimous election
 // waits for each, however long, unless the operator or whoever runs a member waives it. Sequencers and oracles are the
-// operator's, and are believed. A chain is somebody else's, and must show a protocol.Attestation.
-//
-// A new network need not start all its nodes at once. While nobody knows of any block, most sequencers and half of the
-// chains will do.
-
-// foundingWait is how long a new network then waits for its other nodes. A running node takes up to 2 s to give up its
-// link to a machine that has lost power, and to dial again.
-const foundingWait = 3 * time.Second
+// operator's, and are believed. A chain is somebody else's, and must show a protocol.Attestation. One that claims a later
+// block without that counts as silent: it may lie, or its proof's certificate may have been revoked.
 
 // An errSilent names the witnesses for which an election waits.
 type errSilent []string
@@ -50,26 +44,34 @@ type witnesses struct {
 
 	// waivedAtStart has the nodes of --waive, until the member first has a leader. It outlasts the restarts of its peers.
 	waivedAtStart []string
-	// cleared has the nodes that were heard or waived since the last call of forget.
-	cleared       []string
-	mayFoundSince time.Time // when enough nodes for a new network had been heard, or zero
+	// cleared has the nodes that were believed or waived since the last call of forget.
+	cleared []string
+	// claims has the height that each node of a chain has reported since then. It is cleared only if a log goes as far.
+	claims map[string]uint64
 	// unchecked holds, by node of a chain, its newest attestation. It is checked only if it would stop an election.
 	unchecked map[string]*protocol.Attestation
 	furthest  protocol.Witnessed // the highest block that is believed
 }
 
 func newWitnesses(topology *config.Topology, rules func() *genesis.Genesis, isGenuine func(*protocol.Attestation) bool) *witnesses {
-	return &witnesses{topology: topology, rules: rules, isGenuine: isGenuine, unchecked: map[string]*protocol.Attestation{}}
+	return &witnesses{
+		topology: topology, rules: rules, isGenuine: isGenuine,
+		claims: map[string]uint64{}, unchecked: map[string]*protocol.Attestation{},
+	}
 }
 
 // hear notes a node's report, and returns whether it is that node's first. The attestation may be nil.
 func (w *witnesses) hear(name string, height uint64, attestation *protocol.Attestation) (isFirst bool) {
 	if n, _ := w.topology.Node(name); n.Role == config.Sequencer || n.Role == config.Oracle {
 		w.believe(protocol.Witnessed{Height: height, By: name})
-	} else if attestation != nil {
-		w.unchecked[name] = attestation
+		return w.clear(name)
 	}
-	return w.clear(name)
+	if attestation != nil {
+		w.unchecked[name], height = attestation, max(height, attestation.Height)
+	}
+	_, wasHeard := w.claims[name]
+	w.claims[name] = height
+	return !wasHeard
 }
 
 // clear ends the wait for a node, and reports whether there was one.
@@ -81,8 +83,22 @@ func (w *witnesses) clear(name string) bool {
 	return isNew
 }
 
+// waiveAtStart takes the nodes of --waive.
+func (w *witnesses) waiveAtStart(names []string) error {
+	for _, name := range names {
+		if _, isListed := w.topology.Node(name); !isListed && !slices.Contains(w.chains(), name) {
+			return fmt.Errorf("--waive names %q, which is no chain, and no node in network.toml", name)
+		}
+	}
+	w.waivedAtStart = names
+	return nil
+}
+
 // forget makes the next election hear every node anew, since the record may have gone on. It ends the operator's waivers.
-func (w *witnesses) forget() { w.cleared, w.mayFoundSince = nil, time.Time{} }
+func (w *witnesses) forget() {
+	w.cleared = nil
+	clear(w.claims)
+}
 
 // noteElected ends all that held for one election.
 func (w *witnesses) noteElected() {
@@ -90,8 +106,16 @@ func (w *witnesses) noteElected() {
 	w.waivedAtStart = nil
 }
 
-// notAwaited returns the nodes that this member has heard, or does without.
-func (w *witnesses) notAwaited() []string { return slices.Concat(w.cleared, w.waivedAtStart) }
+// notAwaited returns the nodes that this member has heard or does without, if its log ends with the given block.
+func (w *witnesses) notAwaited(reach uint64) []string {
+	names := slices.Concat(w.cleared, w.waivedAtStart)
+	for _, name := range slices.Sorted(maps.Keys(w.claims)) {
+		if w.claims[name] <= max(reach, w.furthest.Height) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
 
 func (w *witnesses) believe(block protocol.Witnessed) {
 	if block.Height > w.furthest.Height {
@@ -123,52 +147,33 @@ func (w *witnesses) chains() (names []string) {
 }
 
 // silent returns the witnesses that neither this member nor, by their reports, the others have cleared.
-func (w *witnesses) silent(reports map[string]*protocol.DiskReport) []string {
+func (w *witnesses) silent(reports map[string]*protocol.DiskReport, reach uint64) []string {
 	names := slices.Concat(w.topology.Names(config.Sequencer), w.topology.Names(config.Oracle))
 	for _, chain := range w.chains() {
 		names = append(names, w.topology.NodesOfChain(chain)...)
 	}
-	cleared := w.notAwaited()
+	cleared := w.notAwaited(reach)
 	for _, report := range reports {
 		cleared = append(cleared, report.Cleared...)
 	}
-	return slices.DeleteFunc(names, func(name string) bool {
-		_, hasNode := w.topology.Node(name) // add-chain tells the record first, and may have been interrupted.
-		return !hasNode || slices.Contains(cleared, name)
-	})
+	return slices.DeleteFunc(names, func(name string) bool { return slices.Contains(cleared, name) })
 }
 
 // check returns why a log that ends with the given block may not win a unanimous election, or nil.
-func (w *witnesses) check(now time.Time, reports map[string]*protocol.DiskReport, reach uint64) error {
+func (w *witnesses) check(reports map[string]*protocol.DiskReport, reach uint64) error {
 	if w.weighChains(reach); w.furthest.Height > reach {
 		return errBehind(w.furthest, reach)
 	}
-	if silent := w.silent(reports); len(silent) > 0 && (reach > 0 || !w.mayFound(now, silent)) {
+	if silent := w.silent(reports, reach); len(silent) > 0 {
 		return errSilent(silent)
 	}
 	return nil
 }
 
-// mayFound reports whether a new network may begin without the silent nodes. Each chain has one voice.
-func (w *witnesses) mayFound(now time.Time, silent []string) bool {
-	isHeard := func(name string) bool { return !slices.Contains(silent, name) }
-	hasHeardNode := func(chain string) bool { return slices.ContainsFunc(w.topology.NodesOfChain(chain), isHeard) }
-	sequencers, chains := w.topology.Names(config.Sequencer), w.chains()
-	silentSequencers := slices.DeleteFunc(slices.Clone(sequencers), isHeard)
-	silentChains := slices.DeleteFunc(slices.Clone(chains), hasHeardNode)
-	if 2*len(silentSequencers) >= len(sequencers) || 2*len(silentChains) > len(chains) {
-		return false
-	}
-	if w.mayFoundSince.IsZero() {
-		w.mayFoundSince = now
-	}
-	return now.Sub(w.mayFoundSince) >= foundingWait
-}
-
 // hearOracles passes the oracles' reports to the electorate. Anyone may run an oracle, so only one with a certificate
 // is heard. It also passes on the operator's waivers.
 func hearOracles(n *node.Node, e *electorate) {
-	raftlog.OfferWaivers(n, func() *raftlog.Replica { return e.log }, func(name string) { e.witnesses.clear(name) })
+	waiver.Offer(n, e.log.Leader, func(name string) { e.witnesses.clear(name) })
 	n.Mux.HandleFunc("GET "+protocol.SeenPath, func(w http.ResponseWriter, r *http.Request) {
 		caller := ratelimit.CallingNode(r.Context())
 		height, err := strconv.ParseUint(r.URL.Query().Get("height"), 10, 64)

@@ -13,8 +13,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
-	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 	"github.com/keelhaul/keelhaul/internal/platform/transport"
+	"github.com/keelhaul/keelhaul/internal/platform/waiver"
 )
 
 func TestWhichWitnessesAnElectionNeedsAndBelieves(t *testing.T) {
@@ -41,12 +41,15 @@ func TestWhichWitnessesAnElectionNeedsAndBelieves(t *testing.T) {
 		"a standby is silent":            {reach: 10, silent: "c1.standby", want: waits},
 		"an added chain is silent":       {reach: 10, silent: "c2", want: waits},
 		"another member has cleared it":  {reach: 10, silent: "c2", clearedByPeer: "c2", want: elects},
-		"both nodes of one chain lie":    {reach: 10, seen: seen{"c1": bare, "c1.standby": bare}, want: elects},
-		"one chain forges":               {reach: 10, seen: seen{"c1": forged}, want: elects},
+		"both nodes of one chain lie":    {reach: 10, seen: seen{"c1": bare, "c1.standby": bare}, want: waits},
+		"one chain forges":               {reach: 10, seen: seen{"c1": forged}, want: waits},
+		"a chain that lies is waived":    {reach: 10, seen: seen{"c1": forged}, clearedByPeer: "c1", want: elects},
+		"a claim that the log reaches":   {reach: forged, seen: seen{"c1": forged, "c2": bare}, want: elects},
+		"a new network is complete":      {want: elects},
 		"one sequencer knows more":       {reach: 10, seen: seen{"s3": 11}, want: refuses},
 		"one chain knows more":           {reach: 10, seen: seen{"c1": 11}, want: refuses},
 		"a waived oracle knows more":     {reach: 10, seen: seen{"o1": 11}, clearedByPeer: "o1", want: refuses},
-		"a new network lacks some nodes": {silent: "s3 c1 c1.standby o1", want: elects},
+		"a new network lacks some nodes": {silent: "s3 c1 c1.standby o1", want: waits},
 		"it lacks most sequencers":       {silent: "s2 s3", want: waits},
 		"it lacks most chains":           {silent: "c1 c1.standby c2", want: waits},
 	} {
@@ -64,8 +67,7 @@ func TestWhichWitnessesAnElectionNeedsAndBelieves(t *testing.T) {
 			}
 		}
 		reports := map[string]*protocol.DiskReport{"peer": {Cleared: strings.Fields(c.clearedByPeer)}}
-		_ = w.check(time.Now(), reports, c.reach)
-		got, err := elects, w.check(time.Now().Add(time.Hour), reports, c.reach)
+		got, err := elects, w.check(reports, c.reach)
 		if errors.As(err, new(errSilent)) {
 			got = waits
 		} else if err != nil && strings.Contains(err.Error(), "keelhaul recover") {
@@ -126,7 +128,7 @@ func (c *cluster) testify() {
 	context.AfterFunc(ctx, func() { operator.Close() })
 	go func() {
 		for ; ctx.Err() == nil; time.Sleep(3 * reportInterval) {
-			_, _ = raftlog.Waiver{Witnesses: []string{"oracle-1"}}.Send(ctx, operator, members[0]) // It may be down.
+			_, _ = waiver.Waiver{Witnesses: []string{"oracle-1"}}.Send(ctx, operator, members[0]) // It may be down.
 		}
 	}()
 }
@@ -141,7 +143,7 @@ func TestMembersOnNewMachinesFoundNoSecondRecordBesideASequencerThatKnowsTheFirs
 	old := c.data
 	c.data = t.TempDir()
 	c.start(everyone...)
-	time.Sleep(foundingWait + 4*electionTimeout)
+	time.Sleep(7 * electionTimeout)
 	c.stop(everyone...)
 	if anchors, _ := os.ReadDir(c.path("anchors")); len(anchors) > 0 {
 		t.Fatal("the members have made a block")

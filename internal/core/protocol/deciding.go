@@ -44,7 +44,8 @@ type WantPermit struct {
 // Permit answers a WantPermit, and repeats its Term and Index. Earlier is at least the highest index that the sequencer
 // has permitted before, in any term.
 type Permit struct {
-	Term    uint64 `pb:"1"`
-	Index   uint64 `pb:"2"`
-	Earlier uint64 `pb:"3"`
+	Term        uint64 `pb:"1"`
+	Index       uint64 `pb:"2"`
+	Earlier     uint64 `pb:"3"`
+	Incarnation uint64 `pb:"210"` // as in Raft
 }

@@ -27,8 +27,9 @@ type WantLogEnd struct {
 
 // LogEnd answers WantLogEnd with the index of the last entry, committed or not.
 type LogEnd struct {
-	ID    uint64 `pb:"1"`
-	Index uint64 `pb:"2"`
+	ID          uint64 `pb:"1"`
+	Index       uint64 `pb:"2"`
+	Incarnation uint64 `pb:"210"` // as in Raft
 }
 
 // DiskReport tells the other members what a member's disk holds, ten times a second. They compare their records by it,

@@ -46,8 +46,21 @@ type Raft struct {
 	NonVoter   bool   `pb:"36"`
 	ToTerm     uint64 `pb:"37"` // the receiver's term, as far as the sender knows
 
+	// HoldersDigest stands for the holders that the sender knows, and is 0 only in release 4. Holders lists them, unless the
+	// receiver has the same. Succeeds is the incarnation among them that holds the sender's own name, or 0.
+	HoldersDigest uint64   `pb:"210"`
+	Holders       []Holder `pb:"211"`
+	Succeeds      uint64   `pb:"212"`
+
 	Message []byte  `pb:"18"` // the encoded raft message; empty if only the fields above are sent
 	Entries []Entry `pb:"19"` // Message's entries, kept apart so that the sender's event loop need not copy them
+}
+
+// A Holder is the process for which the latest recovery barrier under a replica's name was proposed.
+type Holder struct {
+	Name        string `pb:"1"`
+	Incarnation uint64 `pb:"2"`
+	Barrier     Basis  `pb:"3"` // at or shortly before that barrier, which need not be committed
 }
 
 // An Entry is one entry of a Raft log.

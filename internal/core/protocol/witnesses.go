@@ -70,9 +70,11 @@ type WantPassedOn struct {
 // PassedOn says how far the signatures go that a gateway has passed on to clients.
 type PassedOn struct {
 	Ticket uint64 `pb:"1"` // that of the question
-	// Basis covers every promise that these Sequencers have ever sent to the gateway, or to its earlier processes.
+	// Basis covers every promise that the gateway has passed on, and all that the logs of Sequencers held at its start.
 	Basis      Basis    `pb:"2"`
 	Sequencers []string `pb:"3"`
+	// Unsettled names the sequencers from whose earlier processes a promise may still be on its way to the gateway.
+	Unsettled []string `pb:"210"`
 }
 
 // A Voucher proves that a sequencer has sent a chain legs with that Sequence and Basis. Only sequencers can make or

@@ -2,10 +2,11 @@
 //
 // Every signature leaves through some gateway. So a log that reaches as far as all gateways say lacks no signed promise,
 // and the sequencers need not wait for a chain that is down. A gateway has no disk. It can speak for its earlier
-// processes too, once it has heard from each sequencer how far that one's log goes.
+// processes too, once it has heard from most sequencers how far their logs go: one of them holds each signed promise.
 package witness
 
 import (
+	"maps"
 	"slices"
 	"sync"
 
@@ -16,17 +17,25 @@ import (
 type Witness struct {
 	net protocol.Sender
 
-	mu    sync.Mutex
-	basis protocol.Basis
-	// covers says of each sequencer whether basis covers all that it has ever sent to this gateway.
-	covers map[string]bool
-	// tickets has the last question of each sequencer. Nothing that it sent before that is still on its way.
-	tickets map[string]uint64
+	mu         sync.Mutex
+	basis      protocol.Basis
+	term       uint64 // the highest in any heartbeat
+	sequencers map[string]sequencer
+}
+
+// A sequencer is what the gateway has heard from one.
+type sequencer struct {
+	isCovered    bool // The basis reaches an end that its log has had since the gateway started.
+	isOfRelease4 bool
+	// maySend is set from its first heartbeat on. Release 4 asks no question, so a closed connection clears it there.
+	maySend bool
+	// ticket is that of its last question. Nothing that it sent before that is still on its way.
+	ticket uint64
 }
 
 // New returns a Witness that answers through net.
 func New(net protocol.Sender) *Witness {
-	return &Witness{net: net, covers: map[string]bool{}, tickets: map[string]uint64{}}
+	return &Witness{net: net, sequencers: map[string]sequencer{}}
 }
 
 // Note must get the basis of any signatures that do not come through Receive, before they leave.
@@ -34,26 +43,54 @@ func (w *Witness) Note(basis protocol.Basis) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.basis = w.basis.Max(basis)
+	for _, s := range w.sequencers {
+		w.noteFrom(s, basis)
+	}
+}
+
+// noteFrom notes signatures that may have come from s. Release 4 names no basis, so only a later term covers those.
+func (w *Witness) noteFrom(s sequencer, basis protocol.Basis) {
+	if s.isOfRelease4 && basis == (protocol.Basis{}) {
+		basis.Term = w.term + 1
+	}
+	w.basis = w.basis.Max(basis)
 }
 
 // Receive must see each message of a sequencer before the gateway acts on it.
 func (w *Witness) Receive(from string, message any) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	s := w.sequencers[from]
 	switch m := message.(type) {
 	case *protocol.Answer:
-		w.basis = w.basis.Max(m.Basis)
+		w.noteFrom(s, m.Basis)
 	case *protocol.Heartbeat:
-		w.basis, w.covers[from] = w.basis.Max(m.Applied), m.Applied != protocol.Basis{}
-	case *protocol.WantPassedOn:
-		w.tickets[from] = m.Ticket
-		answer := &protocol.PassedOn{Ticket: m.Ticket, Basis: w.basis}
-		for sequencer, ticket := range w.tickets {
-			if ticket == m.Ticket && w.covers[sequencer] {
-				answer.Sequencers = append(answer.Sequencers, sequencer)
-			}
+		w.basis, w.term = w.basis.Max(m.Applied), max(w.term, uint64(m.Epoch))
+		s.maySend, s.isOfRelease4 = true, m.LogEnd == protocol.Basis{}
+		if !s.isCovered && !s.isOfRelease4 {
+			w.basis, s.isCovered = w.basis.Max(m.LogEnd), true
 		}
-		slices.Sort(answer.Sequencers)
-		w.net.Send(from, answer)
+		w.sequencers[from] = s
+	case *protocol.Disconnected:
+		s.maySend = s.maySend && !s.isOfRelease4
+		w.sequencers[from] = s
+	case *protocol.WantPassedOn:
+		s.ticket = m.Ticket
+		w.sequencers[from] = s
+		w.net.Send(from, w.answer(m.Ticket))
 	}
+}
+
+func (w *Witness) answer(ticket uint64) *protocol.PassedOn {
+	answer := &protocol.PassedOn{Ticket: ticket, Basis: w.basis}
+	for _, name := range slices.Sorted(maps.Keys(w.sequencers)) {
+		s := w.sequencers[name]
+		if s.isCovered {
+			answer.Sequencers = append(answer.Sequencers, name)
+		}
+		if s.maySend && s.ticket != ticket {
+			answer.Unsettled = append(answer.Unsettled, name)
+		}
+	}
+	return answer
 }

@@ -24,6 +24,7 @@
 //   - persist.go queues writes, and holds back votes and acknowledgements until those writes are durable.
 //   - store.go is the part of the log that is in memory, which is all that raft sees.
 //   - trust.go decides when a restarted replica may count toward a quorum again.
+//   - names.go lets only one process count under each name.
 //   - members.go keeps the list of replicas, change.go changes it, and admin.go takes the operator's orders to do so.
 //     nonvoters.go guards a unanimous election against a list that has gone back.
 //   - links.go measures round trips and jitter, and election.go has the heartbeats and the timers that follow them.

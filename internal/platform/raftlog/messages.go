@@ -32,7 +32,7 @@ func (r *Replica) Receive(now time.Time, from string, message any) {
 		r.peer(id).silence = electionsUntilLost * r.ElectionTimeout
 		r.expireLeader(id)
 	case *protocol.Raft:
-		if message.LogID != r.LogID {
+		if message.LogID != r.LogID || !r.takeHolders(id, message) {
 			return
 		}
 		r.updatePeer(id, message)
@@ -208,7 +208,7 @@ func (r *Replica) send(m addressed) {
 func (r *Replica) sendEnvelope(to, toIncarnation uint64, message []byte, entries ...protocol.Entry) {
 	s := r.raft.BasicStatus()
 	durable := r.store.entryID(r.durableIndex())
-	r.host.Send(r.Members[to-1], r.addMeasurements(r.peer(to), &protocol.Raft{
+	r.host.Send(r.Members[to-1], r.addMeasurements(r.peer(to), r.addHolders(r.peer(to), &protocol.Raft{
 		LogID:       r.LogID,
 		Incarnation: r.incarnation, ToIncarnation: toIncarnation, Suspect: !r.trusted,
 		CanLead: r.canLead(), Leading: s.RaftState == raft.StateLeader && !r.isCutOff,
@@ -217,5 +217,5 @@ func (r *Replica) sendEnvelope(to, toIncarnation uint64, message []byte, entries
 		DurableIndex: durable.Index, DurableTerm: durable.Term, Installed: r.installed, Watermark: r.watermark,
 		ListDigest: r.digest, NonVoter: !r.isVoter(r.id), ToTerm: r.peer(to).term,
 		Message: message, Entries: entries,
-	}))
+	})))
 }

@@ -112,6 +112,7 @@ type Replica struct {
 
 	membership
 	trust
+	names
 	timers
 	checkpoints
 

@@ -67,6 +67,8 @@ type peer struct {
 	listDigest     uint64 // listDigest is the digest of the peer's list of voters.
 	votesByOwnList bool   // votesByOwnList says that the peer is among them.
 	seenTerm       uint64 // seenTerm is the term that the peer last knew this incarnation to have.
+	holdersDigest  uint64 // holdersDigest stands for the holders that the peer knows.
+	succeeds       uint64 // succeeds is the holder of its own name among those.
 
 	silence time.Duration // silence is the time since the peer's latest envelope, by Replica.clock.
 	link
@@ -213,6 +215,7 @@ func (r *Replica) updatePeer(id uint64, envelope *protocol.Raft) {
 	p.suspect = p.suspect && envelope.Suspect
 	p.isFit, p.canLead = envelope.CanLead, envelope.CanLead && !envelope.NonVoter && r.isVoter(id)
 	p.listDigest, p.votesByOwnList = envelope.ListDigest, !envelope.NonVoter
+	p.holdersDigest, p.succeeds = envelope.HoldersDigest, envelope.Succeeds
 	p.voting = envelope.Voting
 	p.silence = 0
 	r.takeMeasurements(p, envelope)
@@ -316,12 +319,13 @@ func (r *Replica) proposeBarriers() {
 		p := &r.peers[i]
 		// A replica that installs a checkpoint never sees a barrier inside that checkpoint, and needs a new one.
 		hasBarrier := p.barrier.Term == s.GetTerm() && p.barrier.Index > p.installed
-		if p.incarnation == 0 || !p.suspect || hasBarrier {
+		next := EntryID{Index: r.store.last() + 1, Term: s.GetTerm()}
+		if p.incarnation == 0 || !p.suspect || hasBarrier || !r.giveName(uint64(i+1), next) {
 			continue
 		}
 		data := append(binary.BigEndian.AppendUint64(nil, p.incarnation), barrierEntry)
 		if err := r.raft.Propose(data); err == nil {
-			p.barrier = EntryID{Index: r.store.last() + 1, Term: s.GetTerm()}
+			p.barrier = next
 		}
 	}
 }
@@ -356,7 +360,9 @@ func (r *Replica) findOwnBarrier(entries []*pb.Entry) {
 		r.barrierIndex = 0 // The new entries overwrite the barrier.
 	}
 	for _, entry := range entries {
-		if incarnation, ok := decodeBarrier(entry); ok && incarnation == r.incarnation && r.barrierIndex == 0 {
+		incarnation, ok := decodeBarrier(entry)
+		at := protocol.Basis{Index: entry.GetIndex(), Term: entry.GetTerm()}
+		if ok && incarnation == r.incarnation && r.barrierIndex == 0 && r.holdsNameAt(at) {
 			r.barrierIndex = entry.GetIndex()
 		}
 	}

@@ -1,4 +1,5 @@
-package raftlog
+// Package waiver carries the operator's leave to hold a unanimous election without some witnesses.
+package waiver
 
 import (
 	"bufio"
@@ -21,20 +22,31 @@ type Waiver struct {
 }
 
 type waiverAnswer struct {
-	HasLeader bool `pb:"1"`
+	HasLeader bool     `pb:"1"`
+	Unlisted  []string `pb:"2"` // see UnlistedChains
 }
 
 // Send sends the waiver to a replica, and reports whether that replica has a leader, and so had no use for it.
 func (w Waiver) Send(ctx context.Context, operator *transport.Transport, to string) (hasLeader bool, err error) {
-	var answer waiverAnswer
-	read := func(in *bufio.Reader) error { return protobuf.Read(in, &answer) }
-	err = operator.Fetch(ctx, to, waiverTransfer, protobuf.Encode(&w), read)
+	answer, err := w.send(ctx, operator, to)
 	return answer.HasLeader, err
 }
 
-// OfferWaivers makes a node take the operator's waivers while its replica has no leader. Both functions run on the
+// UnlistedChains asks a replica for the running chains that its network.toml lacks, as after an interrupted add-chain.
+func UnlistedChains(ctx context.Context, operator *transport.Transport, of string) ([]string, error) {
+	answer, err := Waiver{}.send(ctx, operator, of)
+	return answer.Unlisted, err
+}
+
+func (w Waiver) send(ctx context.Context, operator *transport.Transport, to string) (answer waiverAnswer, err error) {
+	read := func(in *bufio.Reader) error { return protobuf.Read(in, &answer) }
+	err = operator.Fetch(ctx, to, waiverTransfer, protobuf.Encode(&w), read)
+	return answer, err
+}
+
+// Offer makes a node take the operator's waivers while its replica has no leader. Both functions run on the
 // event loop.
-func OfferWaivers(n *node.Node, replica func() *Replica, waive func(witness string)) {
+func Offer(n *node.Node, leader func() string, waive func(witness string)) {
 	n.Transport.Offer(waiverTransfer, func(asker config.Node, argument []byte, w io.Writer) error {
 		if asker.Name != config.OperatorName {
 			return transport.ErrForbidden
@@ -44,8 +56,13 @@ func OfferWaivers(n *node.Node, replica func() *Replica, waive func(witness stri
 			return err
 		}
 		var answer waiverAnswer
+		for _, chain := range n.Net.Current().Running {
+			if _, isListed := n.Net.CurrentTopology().Node(chain.Name); !isListed {
+				answer.Unlisted = append(answer.Unlisted, chain.Name)
+			}
+		}
 		err := n.Call(context.Background(), func() {
-			if answer.HasLeader = replica().Leader() != ""; answer.HasLeader {
+			if answer.HasLeader = leader() != ""; answer.HasLeader {
 				return
 			}
 			for _, witness := range waiver.Witnesses {

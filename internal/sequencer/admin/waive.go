@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
-	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
+	"github.com/keelhaul/keelhaul/internal/platform/waiver"
 )
 
 // waiverWait allows for an election of the members, and then for one of the sequencers.
@@ -21,15 +21,16 @@ func (o *Operator) Waive(ctx context.Context, witnesses ...string) error {
 	needsSequencers := true
 	for _, name := range witnesses {
 		n, _ := o.network.Node(name)
-		if !slices.Contains([]config.Role{config.Sequencer, config.ChainRole, config.Oracle}, n.Role) {
+		isWitness := slices.Contains([]config.Role{config.Sequencer, config.ChainRole, config.Oracle}, n.Role)
+		if !isWitness && !slices.Contains(o.UnlistedChains(ctx), name) {
 			return fmt.Errorf("there is no sequencer, chain or oracle %q; keelhaul status names the nodes that are awaited", name)
 		}
 		needsSequencers = needsSequencers && n.Role != config.Sequencer
 	}
-	waiver := raftlog.Waiver{Witnesses: witnesses}
+	leave := waiver.Waiver{Witnesses: witnesses}
 	for deadline := time.Now().Add(waiverWait); ; time.Sleep(pollInterval) {
-		err := o.sendWaiver(ctx, waiver, config.Settlement)
-		if ofSequencers := o.sendWaiver(ctx, waiver, config.Sequencer); err == nil && needsSequencers {
+		err := o.sendWaiver(ctx, leave, config.Settlement)
+		if ofSequencers := o.sendWaiver(ctx, leave, config.Sequencer); err == nil && needsSequencers {
 			err = ofSequencers
 		}
 		if err == nil || ctx.Err() != nil || time.Now().After(deadline) {
@@ -38,8 +39,22 @@ func (o *Operator) Waive(ctx context.Context, witnesses ...string) error {
 	}
 }
 
+// UnlistedChains returns the running chains that the network.toml of some replica lacks, as far as the replicas answer.
+func (o *Operator) UnlistedChains(ctx context.Context) []string {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	names := slices.Concat(o.network.Names(config.Settlement), o.network.Names(config.Sequencer))
+	answers := make([][]string, len(names))
+	var requests sync.WaitGroup
+	for i, name := range names {
+		requests.Go(func() { answers[i], _ = waiver.UnlistedChains(ctx, o.transport, name) })
+	}
+	requests.Wait()
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(answers...))))
+}
+
 // sendWaiver sends a waiver to all replicas of a role, and returns an error unless most of them have a leader.
-func (o *Operator) sendWaiver(ctx context.Context, waiver raftlog.Waiver, role config.Role) error {
+func (o *Operator) sendWaiver(ctx context.Context, leave waiver.Waiver, role config.Role) error {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	names := o.network.Names(role)
@@ -48,7 +63,7 @@ func (o *Operator) sendWaiver(ctx context.Context, waiver raftlog.Waiver, role c
 	for i, name := range names {
 		requests.Go(func() {
 			var hasLeader bool
-			if hasLeader, failures[i] = waiver.Send(ctx, o.transport, name); failures[i] == nil && !hasLeader {
+			if hasLeader, failures[i] = leave.Send(ctx, o.transport, name); failures[i] == nil && !hasLeader {
 				failures[i] = fmt.Errorf("%s has the waiver, but still no leader; keelhaul status says why", name)
 			}
 		})

@@ -99,6 +99,9 @@ func httpJSON(ctx context.Context, url string, body, result any) error {
 // awaitService waits until every node is ready, and every gateway shows every chain accepting, except the chains that
 // wait for the operator. It gives up after startTimeout, unless the chains' backlog has shrunk in that time.
 func (n *Network) awaitService(ctx context.Context) error {
+	starting, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go waiveUnlistedChains(starting, n.Config)
 	limit := newStartLimit(time.Now())
 	hasReported := false
 	for {

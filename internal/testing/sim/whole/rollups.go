@@ -49,9 +49,8 @@ func (w *world) amidFault(arguments ...string) {
 
 // waiveNewcomer does what restarted replicas ask of the operator, if they wait for an added chain that has yet to start.
 func (w *world) waiveNewcomer(i *incident) {
-	_, isListed := must(config.Load(w.Dir)).Node(newcomer)
 	hasStarted := slices.ContainsFunc(w.nodes, func(n *node) bool { return n.Name == newcomer })
-	if !isListed || hasStarted || !(w.hitMajority([]*incident{i}, config.Settlement) || w.hitMajority([]*incident{i}, config.Sequencer)) {
+	if hasStarted || !(w.hitMajority([]*incident{i}, config.Settlement) || w.hitMajority([]*incident{i}, config.Sequencer)) {
 		return
 	}
 	for began := w.now(); w.now()-began < settleLimit && len(w.nodes.awaitReady(time.Second)) > 0; {
