@@ -205,7 +205,7 @@ func (r *Replica) updatePeer(id uint64, envelope *protocol.Raft) {
 	p := r.peer(id)
 	if p.incarnation != envelope.Incarnation {
 		r.processReady() // Messages that were made for the old incarnation must not reach the new one.
-		*p = peer{incarnation: envelope.Incarnation, suspect: true}
+		*p = peer{incarnation: envelope.Incarnation, suspect: true, holdersDigest: envelope.HoldersDigest, succeeds: envelope.Succeeds}
 		r.tally = voteTally{}
 		if r.raft.BasicStatus().RaftState == raft.StateLeader {
 			forgetProgress(r.raft, r.store.members, id)
