@@ -17,12 +17,12 @@ anchors (bug 690). In each case a rollback went unnoticed.
 | **Ask the gateways, and else wait** | Chosen. |
 
 Every signature leaves through a gateway. Each gateway keeps in memory the latest entry that came with any answer, heartbeat or
-transfer. Once it has had a heartbeat from every sequencer, that covers its earlier processes too. If the log reaches that
+transfer. Once it has had a heartbeat from most sequencers, that covers its earlier processes too. If the log reaches that
 entry for every gateway, a chain can know only of promises that nobody holds. This also replaced the rules that two chains are
 believed, and that any chain is believed while an anchor is lacking (X88).
 
-A gateway's report only ends a wait, so a faulty one cannot keep the sequencers down while the chains answer. A gateway or chain
-that `network.toml` lacks is not awaited (bug 1852).
+A gateway's report only ends a wait, so a faulty one cannot keep the sequencers down while the chains answer. A gateway
+that `network.toml` lacks is not awaited, but a chain is (bug 1852).
 
 A wrong guess: answers first carried the book's basis, which moves only after an entry's frames are answered. A test in which the
 gateway misses the heartbeats showed that.
@@ -34,8 +34,7 @@ witnesses. After a power cut of the whole network, a dead chain or oracle needs 
 most members restart, whoever runs one restarts it with `keelhaul settlement --waive NODE,...` (bug 1851). A wrong guess was that
 they could take the silent nodes out of `network.toml`: that file must have a node of each role.
 
-A network with no block at all still begins once most sequencers and half of the chains have answered, and the rest have had 3 s.
-Otherwise every new network would have to start all its nodes at once.
+A new network waits for all its nodes too, since empty members cannot know that it is new (bug 1853).
 
 ## Anchors
 

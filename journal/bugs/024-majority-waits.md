@@ -22,3 +22,7 @@
 - **Known issue:** After most sequencers have restarted, nothing is served until every sequencer and settlement
   are up, or the operator overrides. Service also waits if a second sequencer fails
   before a restarted one is ready.
+- **Checked again:** Exact anchors do not end the wait. A receipt waits for one anchor, which may be A's. Even with
+  anchors at a majority, B may have gone back with its own, so the two histories stay alike to B and C. Gateways that
+  have kept running could tell them apart. An election on their word is not tried, and would have to allow for B's
+  forgotten votes too.

@@ -20,10 +20,9 @@
   - *Promises that never fall due.* A signed promise binds whatever its deadline, so an oracle that forgot one could
     miss a penalty, and oracles would disagree. Rejecting far deadlines would let the operator sign receipts that do not
     bind, for any holder who does not check the deadline. The remedy is again a fee, for the space.
-  - *A false record.* Settlement is trusted, and its blocks carry no signatures. Asking a majority of the members over
-    plain HTTP would prove little, and Raft does not survive a hostile replica anyway: a hostile leader can put the
-    false block into every copy. The remedy is a record whose blocks the chains or a quorum sign, a new feature. The
-    three parts that remain were not attempted in code.
+  - *A false record: narrowed.* The operator's oracles now compare each block with all members that answer (bug 1512). One
+    that reaches a single member believes it, as does an outsider's oracle. And a hostile leader can put a false block into
+    every copy. The remedy is a record whose blocks the chains or a quorum sign, which was not attempted.
 - **Cost:** A forwarded action has a new field, in version 9 of the messages between nodes.
 - **Test:** `TestTheOperatorsClaimsCannotCrowdOutAUsersClaim` failed before the fix. Expected to fail, in the order of
   the parts, are `TestTheHolderOfASigningKeyCannotTakeWhatBacksAHiddenPromise`,

@@ -10,3 +10,5 @@
 - **Cost:** none
 - **Test:** `TestALeaderDoesNotHandOverToAReplicaWhoseKeyIsNotActive`, which fails without the fix. The quicker retry
   has no test. The tester's script now passes.
+- **Since then:** A winner without an active key makes way within the 3 s of G17, as
+  `TestWhoeverWinsAnElectionTheOnlyActiveKeyServesInTime` shows.

@@ -1,10 +1,15 @@
 # 1507. Two processes under one node's name can give a position twice
 
-- **State:** open
+- **State:** fixed
 - **Found by:** an independent reading of G4's limits, at `16cebb7f`
-- **How it showed:** In a test, a process makes a majority although a later one with its name has become trusted.
-- **Cause:** A replica believes any incarnation of a peer that calls itself trusted. So each process can be in another majority.
-- **Tried:** Nothing in code. The plan is that envelopes carry each name's latest recovery barrier, and that a process with an earlier
-  one is ignored and stops. To remember only the incarnations that a replica has heard is not enough, since it can acknowledge the
-  barrier of a process that it has never heard.
-- **Test:** `TestAProcessCountsNoMoreOnceAnotherHasItsName`, which is expected to fail.
+- **How it showed:** In a test, a process made a majority although a later one with its name had become trusted.
+- **Cause:** A replica believed any incarnation of a peer that called itself trusted. So each process could be in
+  another majority.
+- **Fix:** Only the process with the latest recovery barrier holds a name. Envelopes spread the holders ahead of that
+  barrier. Replicas ignore the Raft messages, permits and log ends of an earlier process, which stops once it hears of
+  its successor. `internal/platform/raftlog/names.go` has the argument. In a first version, the simulation's late
+  messages of a dead process took the name from the live one.
+- **Cost:** Two numbers in each envelope, and up to a round trip before a restarted replica gets its barrier. A process
+  of release 4 is not checked.
+- **Test:** `TestAProcessCountsNoMoreOnceAnotherHasItsName`, which failed before. `TestStormsWithVoidPositions` has the
+  late messages.

@@ -1,12 +1,16 @@
-# 1520. One hostile sequencer could order an override, and can use up the eras
+# 1520. One hostile sequencer could order an override, and use up the eras
 
-- **State:** partly fixed
+- **State:** limit
 - **Found by:** a review
-- **How it showed:** Only by reading. An override closes all chains.
+- **How it showed:** Only by reading. An override closes all chains. After the last era, no restart of most sequencers
+  and no override succeeded. This file also covers bug 1571.
 - **Cause:** Settlement took both requests from any one sequencer.
-- **Fix:** From release 5 on, settlement takes an override only with the operator's signature.
-- **Left:** One sequencer can still claim the last era, after which no restart of most sequencers and no override succeeds.
-  One lying sequencer or oracle can still keep restarted members down. Eras would need a request from most sequencers, which
-  has not been tried. This file also covers bug 1571.
-- **Cost:** `admin override` needs the operator's signing key.
-- **Test:** `TestOnlyTheOperatorOrdersAnOverride`; `TestOneSequencerCannotUseUpTheEras` is expected to fail
+- **Fix:** From release 5 on, settlement takes an override only with the operator's signature. It gives each log a
+  million eras, and takes no request or statement beyond them, so an override always finds room. A request from most
+  sequencers would not do, since Raft lets one raise the others' terms. What is left: a hostile sequencer can stop its
+  own log until an override, as any replica of Raft can. A lying sequencer or oracle keeps restarted members down until
+  it is stopped, and they are restarted and waive it. Asking it for proofs was not tried: its silence would still need
+  the waiver.
+- **Cost:** `admin override` needs the operator's signing key. After a million restarts of most sequencers, the log
+  needs an override.
+- **Test:** `TestOnlyTheOperatorOrdersAnOverride`, and `TestOneSequencerCannotUseUpTheEras`, which failed before.

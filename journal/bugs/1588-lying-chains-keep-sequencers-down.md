@@ -6,7 +6,9 @@
 - **Cause:** Those reports were believed without a voucher.
 - **Fix:** If the gateways prove that no signed promise is lost, only vouchers count, whatever the anchors hold. Without that
   proof, a bare report may be all that is left of a signed promise, since a crash can take a voucher. It then holds up the
-  election until `admin waive`, which loses nothing. Vouchers that are synced with their legs would end that too.
+  election until `admin waive`, which loses nothing. Syncing the vouchers would not make it safe to ignore
+  such a report: an honest voucher cannot be checked once its sequencer's key is replaced, and a liar could as well keep silent.
+  To skip all that the chain could hold would be safe, and is not built; see [silent witnesses](../silent-witnesses.md).
 - **Cost:** After a power cut of the whole network, one lying chain needs a waiver. It used to be ignored.
 - **Test:** `TestBadChainsKeepRestartedSequencersDownOnlyWithoutTheGatewaysOrAWaiver`, and
   `TestALyingChainKeepsNoSequencerDownAfterAPowerCut`, which is expected to fail.

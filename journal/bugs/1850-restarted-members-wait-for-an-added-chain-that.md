@@ -10,3 +10,6 @@
 - **Cost:** Settlement is down until then.
 - **Test:** The simulation waives the node, and counts that as an expected failure.
 - **Elsewhere:** Restarted sequencers wait for it too, if a gateway has restarted with them (seed 90772317342947).
+- **Checked again:** "A chain that has never run knows nothing" cannot be used, since only the record could say that it
+  has never run, and the record is what may have gone back. Since the fix of bug 1852, the wait begins when the record
+  lists the chain.

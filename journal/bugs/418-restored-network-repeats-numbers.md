@@ -12,3 +12,6 @@
 - **Cost:** One more fsync for each block at each member.
 - **Test:** `TestARolledBackNetworkStaysDownAndItsSuccessorsPayOldReceiptsOnce`.
 - **Limit:** A rollback of every disk and of all anchors cannot be noticed by any node, since it equals an earlier stop.
+- **Checked again:** A node is a function of its disk, its anchor, its clock and its messages. All four are as after a
+  long stop, in which it must serve. A jump of the numbers by the clock would not keep the record from forking.
+  `--anchors` can name storage that no snapshot includes.

@@ -9,6 +9,7 @@
   version, or before its present disk.
 - **Fix:** That part of the fix is undone, because an ordinary fault lost the only copy of those transactions. A chain
   keeps the blocks that its disk holds as final, unless a member contradicts them.
-- **Cost:** A case of bug 364 is open again.
+- **Cost:** It reopened a case of bug 364, which successors have closed since: a disk of a lost history has another
+  genesis, and its manifest is refused. Two histories under one genesis arise only as in bug 418, or by a wrong waiver or `--end`.
 - **Test:** `TestARebuildKeepsTheFinalBlocksThatNoMemberRemembers`, which fails without the fix. The tester's script
   passes.

@@ -14,3 +14,5 @@
   sequencer needs a restart, as the runbook says.
 - **Test:** `TestANewKeyIsNotTakenForARetiredOneWhenTheNewerDisksComeBack`, which fails without the fix. The tester's
   script passes.
+- **Since then:** A sequencer remembers no retirement, and reads only the present status. So that cost is gone, as
+  `TestAKeyThatIsListedAgainNeedsNoRestart` shows.

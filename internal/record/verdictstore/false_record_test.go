@@ -53,12 +53,22 @@ func TestARepairTakesNoVerdictsThatTheOtherMembersDispute(t *testing.T) {
 	invented.Broken = append(invented.Broken, record.PromiseOutcome{Sequence: 1})
 	must(t, hostile.Blocks().Append(g.Blocks[4], &invented))
 
-	f := damagedStore(t, g, 99, 5)
-	f.Consult(map[string]*Store{"1": hostile, "2": honest, "3": honest})
-	_, err = f.Blocks().Repair(t.Context(), f.Blocks().Holes(), append(peerOf(hostile, intact), peerOf(honest, intact)...), nil)
-	must(t, err)
-	got, _, err := f.Blocks().BlockVerdicts(5)
-	if must(t, err); len(got.Broken) != len(genuine.Broken) {
+	isDeceived := func(others *Store) bool {
+		f := damagedStore(t, g, 99, 5)
+		f.Consult(map[string]*Store{"1": hostile, "2": others, "3": others})
+		_, err := f.Blocks().Repair(t.Context(), f.Blocks().Holes(), append(peerOf(hostile, intact), peerOf(honest, intact)...), nil)
+		must(t, err)
+		got, _, err := f.Blocks().BlockVerdicts(5)
+		must(t, err)
+		return len(got.Broken) != len(genuine.Broken)
+	}
+	if isDeceived(honest) {
 		t.Error("the repair has stored one member's false verdict")
 	}
+	knownbug.Expect(t, 1512, func() error {
+		if isDeceived(nil) {
+			return errors.New("a repair believes the only member that answers")
+		}
+		return nil
+	})
 }

@@ -1,0 +1,39 @@
+package witness
+
+import (
+	"reflect"
+	"testing"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+)
+
+type lastMessage struct{ sent any }
+
+func (l *lastMessage) Send(_ string, message any) { l.sent = message }
+
+func TestWhatAGatewayVouchesFor(t *testing.T) {
+	at := func(index uint64) protocol.Basis { return protocol.Basis{Term: 2, Index: index} }
+	first, later := &protocol.Heartbeat{Epoch: 2, Applied: at(4), LogEnd: at(6)}, &protocol.Heartbeat{Epoch: 2, Applied: at(5), LogEnd: at(9)}
+	old, hangUp := &protocol.Heartbeat{Epoch: 2}, &protocol.Disconnected{}
+	a := []string{"a"}
+	for name, test := range map[string]struct {
+		fromA []any
+		want  protocol.PassedOn
+	}{
+		"only the first log's end counts": {[]any{first, later, &protocol.WantPassedOn{Ticket: 7}}, protocol.PassedOn{Basis: at(6), Sequencers: a}},
+		"a has not asked yet":             {[]any{first, hangUp}, protocol.PassedOn{Basis: at(6), Sequencers: a, Unsettled: a}},
+		"release 4 is still connected":    {[]any{old}, protocol.PassedOn{Unsettled: a}},
+		"release 4 has only followed":     {[]any{old, hangUp}, protocol.PassedOn{}},
+		"release 4 has answered":          {[]any{old, &protocol.Answer{}, hangUp}, protocol.PassedOn{Basis: protocol.Basis{Term: 3}}},
+	} {
+		var net lastMessage
+		w := New(&net)
+		for _, message := range test.fromA {
+			w.Receive("a", message)
+		}
+		w.Receive("b", &protocol.WantPassedOn{Ticket: 7})
+		if test.want.Ticket = 7; !reflect.DeepEqual(net.sent, &test.want) {
+			t.Errorf("%s: the answer is %+v, want %+v", name, net.sent, test.want)
+		}
+	}
+}
