@@ -54,12 +54,17 @@ func must[T any](v T, err error) T {
 // newTestNetwork configures a whole network on loopback, and starts only its gateway, gateway-1. The gateway has the
 // limits for load tests in place of the default limits, unless the changes set others.
 func newTestNetwork(t *testing.T, changes ...func(*config.Topology)) *testNetwork {
+	return newTestNetworkOf(t, genesis.LatestRelease, changes...)
+}
+
+func newTestNetworkOf(t *testing.T, first genesis.Release, changes ...func(*config.Topology)) *testNetwork {
 	port, release, err := devnet.ReservePorts()
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(release)
 	genesis := genesis.Default(time.Now())
+	genesis.Release = first
 	hosts := map[config.Role][]string{}
 	nodeCounts := map[config.Role]int{
 		config.Gateway: 1, config.Sequencer: 3, config.ChainRole: 6, config.Settlement: 3, config.Oracle: 2,

@@ -291,6 +291,9 @@ func (g *gateway) checkPromiseRequest(now time.Time, p *pendingRequest) {
 	g.metrics.decode.Observe(now.Sub(p.arrived).Seconds())
 	p.sender = p.request.Txs[0].From
 	p.decoded = now
+	if p.err == nil && p.unlessRepeat == nil && !g.hasRelease3() {
+		p.unlessRepeat = p.request.CheckConsent()
+	}
 	if p.err == nil && p.unlessRepeat == nil && !g.senderLimits.Allow(now, p.sender) {
 		p.unlessRepeat = errSenderLimited
 	}

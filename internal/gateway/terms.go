@@ -22,10 +22,15 @@ var errNeedsUpgrade = refusal.Malformed.Because(
 
 var errNoLeaderYet = refusal.Unavailable.Because("this gateway has not heard from a leader yet")
 
-// checkRelease refuses a request that the sequencers may not be able to read yet.
+// hasRelease3 reports whether the book is known to judge terms and bindings.
+func (g *gateway) hasRelease3() bool {
+	return g.leaderTakesTerms.Load() || g.node.Net.Genesis.FirstRelease() >= genesis.Release3
+}
+
+// checkRelease refuses a request whose rules may not be in force yet.
 func (g *gateway) checkRelease(r *protocol.Request) error {
 	switch {
-	case !r.NeedsRelease3() || g.leaderTakesTerms.Load() || g.node.Net.Genesis.FirstRelease() >= genesis.Release3:
+	case !r.NeedsRelease3() || g.hasRelease3():
 		return nil
 	case g.leaderSigner.Load() == nil:
 		return errNoLeaderYet
