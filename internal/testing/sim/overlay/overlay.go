@@ -46,6 +46,16 @@ func simSorted(children map[canceler]struct{}) []canceler {
 }
 `
 
+const orderOfPointers = `var simPointers = map[any]int{}
+
+$0
+	if abi.TypeFor[T]().Kind() == abi.Pointer {
+		if simPointers[v] == 0 {
+			simPointers[v] = len(simPointers) + 1
+		}
+		return comparableHash(simPointers[v], seed)
+	}`
+
 var edits = []Edit{
 	// Nothing may depend on real time: no preemption, no returning of memory, and no finalizers.
 	{"runtime/proc.go", "newm(sysmon, nil, -1)", ""},
@@ -71,6 +81,10 @@ var edits = []Edit{
 
 	// A node's status has its process ID, whose length would change the timing of packets.
 	{"os/exec.go", "return syscall.Getpid()", "return 1"},
+
+	// A client's ID is the hash of a pointer, and its length would do so too. Libraries size pools by the cores.
+	{"hash/maphash/maphash.go", "func Comparable[T comparable](seed Seed, v T) uint64 {", orderOfPointers},
+	{"runtime/os_linux.go", "numCPUStartup = getCPUCount()", "numCPUStartup = 1"},
 
 	// Contexts are cancelled in the order of their making, and not of their addresses, which any change of code moves.
 	{"context/context.go", `"sync"`, `$0; "maps"; "slices"`},
@@ -143,7 +157,8 @@ func Build(dir, mainPackage string, planted []Edit, flags ...string) (program st
 		return "", err
 	}
 	program = filepath.Join(dir, "simulation")
-	arguments := []string{"build", "-overlay", index, "-tags", "simulation", "-buildvcs=false", "-o", program}
+	// Paths in the program would move its heap, and so reorder the maps that have addresses as keys.
+	arguments := []string{"build", "-trimpath", "-overlay", index, "-tags", "simulation", "-buildvcs=false", "-o", program}
 	build := exec.Command(filepath.Join(root, "bin", "go"), slices.Concat(arguments, flags, []string{mainPackage})...)
 	build.Env = append(os.Environ(), "GOROOT="+root)
 	if output, err := build.CombinedOutput(); err != nil {

@@ -149,6 +149,16 @@ func TestASeedReplaysExactly(t *testing.T) {
 	}
 }
 
+// A program that names its clone tells other stories in another.
+func TestTheSimulationIsTheSameProgramInEveryClone(t *testing.T) {
+	built := must(os.ReadFile(program))
+	for _, dir := range []string{must(os.Getwd()), filepath.Dir(program)} {
+		if bytes.Contains(built, []byte("\x00"+dir)) {
+			t.Errorf("the program contains the path %s", dir)
+		}
+	}
+}
+
 // This bug shows only if machines that vanish lose their packets in flight, and if a break that is paid fails a seed.
 func TestAReceiptThatDoesNotWaitForItsChainsIsCaught(t *testing.T) {
 	dependOnSources()
