@@ -35,16 +35,21 @@ type pool struct {
 	// shares has an entry for each principal that holds anything.
 	shares map[*principal]*share
 	// all has every holding, in a pool that evicts by score alone. It is nil in any other pool.
-	all map[*holding]struct{}
+	all holdingSet
+	// lastSerial is the latest holding's serial number.
+	lastSerial uint64
 	// evictions and lastEviction are as in Usage.
 	evictions    int64
 	lastEviction time.Time
 }
 
+// A holdingSet is keyed by serial numbers and not by addresses, so that a simulation draws the same sample in every run.
+type holdingSet map[uint64]*holding
+
 // A share is all that one principal has of a pool.
 type share struct {
 	used     int64
-	holdings map[*holding]struct{}
+	holdings holdingSet
 }
 
 // A holding is what one connection, or one client on it, has of a pool.
@@ -57,8 +62,9 @@ type holding struct {
 
 	// The pool's lock guards these fields.
 	amount int64
-	// since is when the amount last rose from zero.
-	since time.Time
+	// since is when the amount last rose from zero, and serial is the number that the holding got then.
+	since  time.Time
+	serial uint64
 	// closed is set once the holding has been evicted or has ended. It can then take no more.
 	closed bool
 	// ended is created by an eviction and closed by end, so that the evicting client can wait for the resource.
@@ -77,7 +83,7 @@ func newPool(capacity, principalCapacity int64, evictionScore func(*holding, tim
 // newConnectionPool returns a pool that evicts by score alone.
 func newConnectionPool(capacity, principalCapacity int64, evictionScore func(*holding, time.Time) float64) *pool {
 	p := newPool(capacity, principalCapacity, evictionScore)
-	p.all = map[*holding]struct{}{}
+	p.all = holdingSet{}
 	return p
 }
 
@@ -131,7 +137,7 @@ func (h *holding) hasRoomFor(amount int64) bool {
 }
 
 // candidatesWhenFull returns the holdings of which one must go when the pool is over its capacity.
-func (p *pool) candidatesWhenFull(taker *share) map[*holding]struct{} {
+func (p *pool) candidatesWhenFull(taker *share) holdingSet {
 	if p.all != nil {
 		return p.all
 	}
@@ -146,11 +152,11 @@ func (p *pool) candidatesWhenFull(taker *share) map[*holding]struct{} {
 
 // chooseVictim returns the candidate with the greatest eviction score in a sample of them. A taker in its grace
 // period is the last choice, so that a large message gets past many small holdings at its own address.
-func (p *pool) chooseVictim(candidates map[*holding]struct{}, taker *holding) *holding {
+func (p *pool) chooseVictim(candidates holdingSet, taker *holding) *holding {
 	now := time.Now()
 	victim, greatest := taker, neverEvicted
 	sampled := 0
-	for h := range candidates { // Iteration over a map starts at a random place, which makes this a sample.
+	for _, h := range candidates { // Iteration over a map starts at a random place, which makes this a sample.
 		spared := h == taker && now.Sub(h.since) < gracePeriod
 		if score := p.evictionScore(h, now); score > greatest && !spared {
 			victim, greatest = h, score
@@ -193,22 +199,23 @@ func (h *holding) add(amount int64) {
 	p := h.pool
 	s := p.shares[h.principal]
 	if s == nil {
-		s = &share{holdings: map[*holding]struct{}{}}
+		s = &share{holdings: holdingSet{}}
 		p.shares[h.principal] = s
 	}
 	if h.amount == 0 {
-		h.since = time.Now()
-		s.holdings[h] = struct{}{}
+		p.lastSerial++
+		h.serial, h.since = p.lastSerial, time.Now()
+		s.holdings[h.serial] = h
 		if p.all != nil {
-			p.all[h] = struct{}{}
+			p.all[h.serial] = h
 		}
 	}
 	h.amount += amount
 	s.used += amount
 	p.used += amount
 	if h.amount == 0 {
-		delete(s.holdings, h)
-		delete(p.all, h)
+		delete(s.holdings, h.serial)
+		delete(p.all, h.serial)
 	}
 	if s.used == 0 {
 		delete(p.shares, h.principal)
