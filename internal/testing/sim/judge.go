@@ -196,6 +196,7 @@ func (j *judge) applied(r *replica) {
 	j.durable(r, "applies")
 	switch key := (logIndexKey{r.Role, r.disk.log.Era, p.Index}); {
 	case agree(j.terms, key, p.Term):
+		delete(j.lostUnseen, key) // The entry has survived after all.
 	case j.lostUnseen[key]:
 		j.counts["expected failure, bug 1608: an applied index is used again"]++
 		j.terms[key], j.lostUnseen[key] = p.Term, false

@@ -175,11 +175,11 @@ func TestAFailoverThatNeedsASlowDiskTakesOneTermAndEightWrites(t *testing.T) {
 			slow := s.sequencers[1+later%660/330]
 			slow.diskLatency = write
 			s.runFor(later)
-			term := slow.log.Term()
+			term, earlierFalseFrames := slow.log.Term(), s.counts["false frame"]
 			s.do("kill sequencer-1")
 			gap, terms := s.timeUntilPromise(s.now), slow.log.Term()-term
 			limit := 8*write + forMessages
-			if terms <= 1 && s.counts["false frame"] > 0 && limit < gap && gap <= limit+write {
+			if terms <= 1 && s.counts["false frame"] > earlierFalseFrames && limit < gap && gap <= limit+write {
 				knownbug.Expect(t, 108, func() error { return fmt.Errorf("with a false frame, it took a ninth write: %v", gap.duration()) })
 			} else if gap > limit || terms > 1 {
 				t.Errorf("with writes of %v at %s, it took %v and %d terms", write.duration(), slow.Name, gap.duration(), terms)

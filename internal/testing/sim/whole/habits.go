@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/promise"
@@ -56,7 +57,7 @@ func (u *users) repeat(sender *user, _ nodes) {
 }
 
 func (u *users) overspend(sender *user, legs nodes) {
-	r := u.compose(sender, legs, new(big.Int).Lsh(u.Genesis.InitialBalance.ToBig(), 4))
+	r := u.compose(sender, legs, genesis.Ether(16*userEther).ToBig())
 	r.mustBeRefused = true
 	_ = u.send(r, u.anyGateway())
 }

@@ -51,12 +51,17 @@ func (waited wait) refusedUntil(reason string) (until moment) {
 	return until
 }
 
-// closuresAfterLongFaults returns the times in which a user got chain_lagging, after a fault had kept blocks from becoming
-// final for about half the grace period. Such a chain is closed until a settlement block has made them final.
+// closuresAfterLongFaults returns the times in which a user got chain_lagging, after a fault had kept the blocks of one of
+// its chains from becoming final for about half the grace period. That chain is closed until they are.
 func (w *world) closuresAfterLongFaults(waited wait) (closures []period) {
 	halfGrace := time.Duration(int64(w.Genesis.GraceBlocks/2-3)*w.Genesis.SettlementBlockMs) * time.Millisecond
 	for _, i := range w.incidents {
-		if until := min(waited.refusedUntil("chain_lagging"), w.finalBy(i.settled)); i.settled-i.began > halfGrace && until > i.settled {
+		together := w.during(i.began, i.began)
+		heldUpItsBlocks := w.hitMajority(together, config.Settlement) || w.hitMajority(together, config.Sequencer) ||
+			slices.ContainsFunc(waited.needed.of(config.ChainRole), func(chain *node) bool { return chain.isVictim(together) })
+		twoBlocksLater := i.settled + 2*time.Duration(w.Genesis.SettlementBlockMs)*time.Millisecond
+		until := min(waited.refusedUntil("chain_lagging"), twoBlocksLater)
+		if heldUpItsBlocks && i.settled-i.began > halfGrace && until > i.settled {
 			closures = append(closures, period{i.settled, until})
 		}
 	}

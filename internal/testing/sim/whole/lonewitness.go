@@ -2,6 +2,7 @@ package whole
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
@@ -22,7 +23,7 @@ func (w *world) rollBackBesideOneWitness() {
 
 	goBack, newer := withAnchors("rollback with anchors", disks)
 	victims := slices.Concat(members, chains).without(nodes{witness})
-	absence := w.inject(powerCut, slices.Concat(w.of(config.Sequencer), w.of(config.Oracle)).without(nodes{witness}))
+	absence := w.inject(powerCut, w.nodes.without(slices.Concat(victims, w.of(config.Gateway), nodes{witness})))
 	rollback := w.inject(goBack, victims)
 	switch w.random.IntN(3) {
 	case 0:
@@ -31,12 +32,35 @@ func (w *world) rollBackBesideOneWitness() {
 		defer w.heal(w.inject(kill, nodes{witness}))
 	}
 	w.heal(rollback)
-	if await(witnessPatience, func() bool { return slices.ContainsFunc(members, func(n *node) bool { return n.status().Leader }) }) {
+	if w.electWithout(absence.nodes, members, witnessPatience) {
 		w.judge.violate(oneHistory, "the members have elected a leader, although %s knows later blocks", witness)
 	}
 	comeBack, _ := withAnchors("newer disk", newer)
 	w.heal(w.inject(comeBack, victims))
 	w.heal(absence)
+}
+
+// electWithout reports whether replicas elect a leader within a time, for all of which the operator waives the absent
+// nodes. So only the other witnesses can stop them.
+func (w *world) electWithout(absent, replicas nodes, patience time.Duration) bool {
+	const renewal = 4 * time.Second
+	arguments := []string{"admin", "waive", "--config", w.Dir}
+	for _, n := range absent {
+		arguments = append(arguments, n.Name)
+	}
+	hasLeader := func() bool { return slices.ContainsFunc(replicas, func(n *node) bool { return n.status().Leader }) }
+	for began := w.now(); w.now()-began < patience; {
+		w.insist(commandsWork, replicas[0], "a waiver", func() error {
+			if _, err := w.run(arguments...); err != nil && !strings.Contains(err.Error(), replicas[0].Name+" has the waiver") {
+				return err
+			}
+			return nil
+		})
+		if await(renewal, hasLeader) {
+			return true
+		}
+	}
+	return false
 }
 
 // withAnchors returns a fault that gives nodes the disks and anchors of a snapshot, and where it keeps those it takes.

@@ -64,9 +64,8 @@ func (r *readers) lookUpHashes(ctx context.Context) {
 
 // checkIfSigned verifies a receipt that a look-up has given, unless it has only its promise.
 func (r *readers) checkIfSigned(text json.RawMessage, age time.Duration) {
-	const beyondArchive = 80 * time.Second
 	isSigned := fastjson.Exists(text, "signature")
-	if age > beyondArchive {
+	if age > archiveAge {
 		r.judge.counts[fmt.Sprint("an old promise is found with its signature: ", isSigned)]++
 	}
 	if !isSigned {

@@ -2,7 +2,6 @@ package whole
 
 import (
 	"crypto/ecdsa"
-	"fmt"
 	"math/big"
 	"math/rand/v2"
 	"time"
@@ -11,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
@@ -29,12 +29,23 @@ type money struct {
 	orders []*order
 	// guaranteed is the chain that has had a surety since pledgedAt, or nil.
 	guaranteed *node
+	guarantor  common.Address
 	pledgedAt  moment
+	// sponsors have each been paid newcomerEther, and have passed that on to a user on the added chain.
+	sponsors []common.Address
+	// returned has what each holder had on a public chain when it left, and returnedPayouts what payouts' recipients had.
+	returned        map[common.Address]*big.Int
+	returnedPayouts big.Int
 	// upgradedMs is when release 3 was known to be in force.
 	upgradedMs int64
 	// lostPayouts is set if a recovery has said that some payouts are neither in the ledger nor on their chain, and
 	// undebitedPayouts if it has said that some are in both.
 	lostPayouts, undebitedPayouts bool
+}
+
+// wasAnnounced reports whether a recovery has said that ether would be missing, or the opposite for a negative amount.
+func (m *money) wasAnnounced(missing *big.Int) bool {
+	return (missing.Sign() > 0 && m.lostPayouts) || (missing.Sign() < 0 && m.undebitedPayouts)
 }
 
 // suretyEther is more than a chain's budget, so the surety causes no refusal.
@@ -54,17 +65,10 @@ func (w *world) startPayouts() {
 	m.upgradedMs, m.payee = time.Now().UnixMilli(), crypto.ToECDSAUnsafe(crypto.Keccak256([]byte("payee")))
 	if w.script.keepsRecord && anyOf(true, false) {
 		m.guaranteed = anyOf(w.of(config.ChainRole)...)
-		w.order("collateral", "deposit", fmt.Sprint(suretyEther), "--surety", m.guaranteed.Name)
+		m.guarantor = w.orderDeposit(suretyEther, "--surety", m.guaranteed.Name)
 		m.pledgedAt = w.now()
 	}
-	p := promise.Promise{
-		Sequence: 1 << 61, Beneficiary: crypto.PubkeyToAddress(m.payee.PublicKey), Penalty: *genesis.Ether(1),
-		Deadline: w.readers.height, Legs: []promise.Leg{{ChainID: w.Genesis.Chains[0].ChainID}},
-	}
-	m.hidden = &promise.Receipt{Promise: p, Batch: promise.Batch{Epoch: 1, FirstSequence: p.Sequence, Count: 1, Root: p.Hash()}}
-	m.hidden.Signature = must(w.Genesis.Domain().Sign(m.hidden.Batch, must(w.SigningKey(w.of(config.Sequencer)[0].Name))))
-	member := w.of(config.Settlement)[0]
-	w.insist(rightVerdict, member, "a claim", func() error { return call(member.URL(), nil, "keelhaul_claim", m.hidden) })
+	m.hidden = w.claimHidden(0, crypto.PubkeyToAddress(m.payee.PublicKey), genesis.Ether(1))
 	for _, key := range w.payers() {
 		w.users.running.Go(func() {
 			for !w.users.isStopped {
@@ -76,6 +80,19 @@ func (w *world) startPayouts() {
 	if anyOf(true, false) {
 		w.depositFromChain()
 	}
+}
+
+// claimHidden signs a promise that is broken and in no statement, and claims its penalty.
+func (w *world) claimHidden(index promise.Sequence, beneficiary common.Address, penalty *uint256.Int) *promise.Receipt {
+	p := promise.Promise{
+		Sequence: 1<<61 + index, Beneficiary: beneficiary, Penalty: *penalty,
+		Deadline: w.readers.height, Legs: []promise.Leg{{ChainID: w.Genesis.Chains[0].ChainID, Position: promise.Position(index)}},
+	}
+	hidden := &promise.Receipt{Promise: p, Batch: promise.Batch{Epoch: 1, FirstSequence: p.Sequence, Count: 1, Root: p.Hash()}}
+	hidden.Signature = must(w.Genesis.Domain().Sign(hidden.Batch, must(w.SigningKey(w.of(config.Sequencer)[0].Name))))
+	member := w.of(config.Settlement)[0]
+	w.insist(rightVerdict, member, "a claim", func() error { return call(member.URL(), nil, "keelhaul_claim", hidden) })
+	return hidden
 }
 
 // upgradeSuccessor finishes the upgrade again, as docs/recovery.md says, in case a successor has lost every trace of it.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
@@ -29,10 +30,13 @@ func (w *world) settledAccount(address common.Address) (account ledgerAccount) {
 	return account
 }
 
-// awarded returns all that the ledger has paid to an address.
+// awarded returns all that the ledger has paid to an address, apart from its balance on a chain that has left.
 func (w *world) awarded(address common.Address) *big.Int {
 	account := w.settledAccount(address)
 	sum := new(big.Int).Add(account.Balance.ToInt(), account.PaidOut.ToInt())
+	if returned := w.money.returned[address]; returned != nil {
+		sum.Sub(sum, returned)
+	}
 	return sum.Sub(sum, account.Advance.ToInt())
 }
 
@@ -43,8 +47,21 @@ func (w *world) gainOf(chain *node, address common.Address) *big.Int {
 	return new(big.Int).Sub(balance.ToInt(), w.Genesis.InitialBalance.ToBig())
 }
 
+// A chainTransit is an item in the result of keelhaul_getTransit.
+type chainTransit struct {
+	ChainID                           hexutil.Uint64
+	PaidIn, Deposited, Surety, Supply hexutil.Big
+	Deposits                          []struct{ Tx hexutil.Bytes }
+}
+
+func (w *world) transits() (all []chainTransit) {
+	member := w.of(config.Settlement)[0]
+	w.insist(conservation, member, "what has moved", func() error { return call(member.URL(), &all, "keelhaul_getTransit") })
+	return all
+}
+
 // judgeTransit checks that what has left the ledger is what the chains have got. It returns what the escrow should have
-// gained by deposits from the chains and by a surety, less the payee's penalty.
+// gained by deposits from the chains and by a surety, less the penalties of hidden receipts.
 func (w *world) judgeTransit(final *outcome) *big.Int {
 	m, member := &w.money, w.of(config.Settlement)[0]
 	isClaimed := w.succeededAt == 0 || call(member.URL(), nil, "keelhaul_claim", m.hidden) == nil
@@ -57,26 +74,26 @@ func (w *world) judgeTransit(final *outcome) *big.Int {
 	for _, key := range w.payers() {
 		missing.Add(missing, new(w.settledAccount(crypto.PubkeyToAddress(key.PublicKey))).PaidOut.ToInt())
 	}
-	var transits []struct {
-		ChainID                   hexutil.Uint64
-		PaidIn, Deposited, Surety hexutil.Big
-	}
-	w.insist(conservation, member, "what has moved", func() error { return call(member.URL(), &transits, "keelhaul_getTransit") })
-	for _, t := range transits {
+	gained.Sub(gained, genesis.Ether(uint64(len(m.sponsors))*newcomerEther).ToBig())
+	for _, t := range w.transits() {
 		credited, deposited := t.PaidIn.ToInt(), t.Deposited.ToInt()
 		if uint64(t.ChainID) != w.leavingID { // Only the record can speak for a chain that has left.
 			chain := w.nodeOfChain(uint64(t.ChainID))
 			credited, deposited = w.judgeOrders(chain), w.gainOf(chain, payments.DepositVault)
+		} else if m.returned != nil {
+			credited, deposited = &m.returnedPayouts, m.returned[payments.DepositVault]
 		}
 		missing.Sub(missing, credited)
 		gained.Add(gained, deposited)
 		if m.guaranteed != nil && m.guaranteed.chainID() == uint64(t.ChainID) {
 			gained.Add(gained, w.judgeSurety(final, t.Surety.ToInt()))
+			if w.isPublic { // The surety is among the deposits.
+				gained.Sub(gained, genesis.Ether(suretyEther).ToBig())
+			}
 		}
 	}
 	if missing.Sign() != 0 {
-		wasAnnounced := (missing.Sign() > 0 && m.lostPayouts) || (missing.Sign() < 0 && m.undebitedPayouts)
-		w.judge.violateUnless(wasAnnounced, etherIsMisplaced, paidOutOnce,
+		w.judge.violateUnless(m.wasAnnounced(missing), etherIsMisplaced, paidOutOnce,
 			"the ledger has paid out %v wei more than the chains have credited", missing)
 	}
 	return gained
@@ -86,7 +103,7 @@ func (w *world) judgeTransit(final *outcome) *big.Int {
 // A promise that the operator has hidden or lost is not the chain's miss.
 func (w *world) judgeSurety(final *outcome, left *big.Int) *big.Int {
 	repaid := new(big.Int).Sub(genesis.Ether(suretyEther).ToBig(), left)
-	repaid.Sub(repaid, w.awarded(w.Genesis.Operator)) // That is what came back, if the chain has left.
+	repaid.Sub(repaid, w.awarded(w.money.guarantor)) // That is what came back, if the chain has left.
 	least, most := new(big.Int), new(big.Int)
 	for _, p := range final.promises {
 		isOnChain := func(i hexutil.Uint) bool { return p.Legs[i].ChainID == w.money.guaranteed.chainID() }
@@ -127,6 +144,9 @@ func (w *world) judgeOrders(chain *node) *big.Int {
 		sum.Add(sum, o.Amount.ToBig())
 		w.judge.counts["payouts credited"]++
 	}
+	if w.isPublic { // Its chains do not add up their accounts, so judgeSum does.
+		return sum
+	}
 	for _, twin := range chain.twins() {
 		var supply struct{ Gain hexutil.Big }
 		w.insist(conservation, twin, "accounts that add up", func() error {
@@ -142,9 +162,10 @@ func (w *world) judgeOrders(chain *node) *big.Int {
 }
 
 // beganWithFees reports whether the chains have shared their fees from the start.
-func (w *world) beganWithFees() bool {
-	return append(w.predecessors, w.Genesis)[0].FirstRelease() >= genesis.Release3
-}
+func (w *world) beganWithFees() bool { return w.founding().FirstRelease() >= genesis.Release3 }
+
+// founding returns the genesis of the story's first network.
+func (w *world) founding() *genesis.Genesis { return append(w.predecessors, w.Genesis)[0] }
 
 // expectSpendable checks that the sequencers come to count exactly that balance.
 func (w *world) expectSpendable(chain *node, address common.Address, want *big.Int) {
@@ -160,8 +181,19 @@ func (w *world) expectSpendable(chain *node, address common.Address, want *big.I
 
 // A fee is what one transaction has paid for its gas.
 type fee struct {
-	block  *chainBlock
-	amount *big.Int
+	block *chainBlock
+	tx    *types.Transaction
+}
+
+// share adds the fee recipient's half to its balance, and returns what is left for the operator.
+func (f fee) share(balances map[common.Address]*big.Int) *big.Int {
+	amount := new(big.Int).Sub(f.tx.Cost(), f.tx.Value())
+	if recipient := balances[f.block.Miner]; recipient != nil {
+		half := new(big.Int).Rsh(amount, 1)
+		recipient.Add(recipient, half)
+		amount.Sub(amount, half)
+	}
+	return amount
 }
 
 // judgeFees checks the operator's share of a chain's fees, and adds the fee recipients' shares to their balances.
@@ -173,12 +205,7 @@ func (w *world) judgeFees(chain *node, fees []fee, balances map[common.Address]*
 		if mayBeBurned := !w.beganWithFees() && sealMs < w.money.upgradedMs+noticeMs; mayBeBurned && got.Cmp(want) == 0 {
 			break
 		}
-		want.Add(want, f.amount)
-		if recipient := balances[f.block.Miner]; recipient != nil {
-			half := new(big.Int).Rsh(f.amount, 1)
-			recipient.Add(recipient, half)
-			want.Sub(want, half)
-		}
+		want.Add(want, f.share(balances))
 	}
 	if got.Cmp(want) != 0 {
 		w.judge.violate(conservation, "the operator has got %v in fees at %s, and not %v", got, chain, want)

@@ -44,6 +44,10 @@ type network struct {
 	standbys int
 	// prunes is set if the chains keep only their last few blocks. The record keeps all that a claim could need.
 	prunes bool
+	// isPublic is set unless this is a network for tests, on which every address has ether.
+	isPublic bool
+	// foundingChains is how many chains the first genesis has.
+	foundingChains int
 	// shareMiBPerSecond is the tuning of that name.
 	shareMiBPerSecond float64
 	// predecessors are the networks that this one has succeeded, and succeededAt is when the last of them ended.
@@ -64,7 +68,7 @@ func newNetwork(k *kernel.Kernel, keelhaul Command) *network {
 func (n *network) create(random *rand.Rand, mayPrune bool) {
 	g := genesis.Default(time.Now())
 	g.Testing = true
-	g.InitialBalance = genesis.Ether(1000)
+	g.InitialBalance = genesis.Ether(userEther)
 	g.Chains = g.Chains[:oneOf(random, 2, 2, 3)]
 	g.SlotMs = oneOf[int64](random, 500, 1000, 2000)
 	g.SettlementBlockMs = g.SlotMs / 2
@@ -78,6 +82,9 @@ func (n *network) create(random *rand.Rand, mayPrune bool) {
 	slotsMs := mixSlots(g, random)
 	if !slices.ContainsFunc(g.Chains, func(c genesis.Chain) bool { return c.SlotMs != 0 }) && random.IntN(3) == 0 {
 		g.Release = oneOf(random, 0, genesis.Release2, genesis.Release3, genesis.Release4)
+	}
+	if n.foundingChains = len(g.Chains); n.isPublic {
+		makePublic(g)
 	}
 	tuning := config.DefaultTuning()
 	tuning.Limits = config.LoadTestLimits()
@@ -112,8 +119,8 @@ func (n *network) create(random *rand.Rand, mayPrune bool) {
 	for _, link := range linksBetween(n.of(config.ChainRole)[:1], n.nodes) {
 		link.Delay += n.distance
 	}
-	n.tell("nodes %v; slots of %d ms; logs of %d MiB; pruning: %t; %s is %v away",
-		n.nodes, slotsMs, tuning.LogMiB, n.prunes, g.Chains[0].Name, n.distance)
+	n.tell("nodes %v; slots of %d ms; logs of %d MiB; pruning: %t; public: %t; %s is %v away",
+		n.nodes, slotsMs, tuning.LogMiB, n.prunes, n.isPublic, g.Chains[0].Name, n.distance)
 }
 
 func (n *network) of(role config.Role) nodes { return n.nodes.of(role) }

@@ -85,7 +85,8 @@ func (w *world) handOver() {
 }
 
 func (w *world) deposit() {
-	w.order("collateral", "deposit", "1")
-	w.depositedEther++
+	if w.orderDeposit(1); !w.isPublic {
+		w.depositedEther++
+	}
 	w.depositFromChain()
 }

@@ -11,6 +11,8 @@ import (
 // pinned has a script for each open bug that seeds may show. Its faults are fixed, so no change of code reshuffles them.
 var pinned = map[knownBug]script{
 	etherIsMisplaced:  {"the record forgets a penalty that was paid out", (*world).forgetAPenalty, false},
+	noCopyIsLeft:      {"a chain and all members lose their disks", (*world).loseEveryCopy, false},
+	newcomerIsAwaited: {"the members restart before an added chain has run", (*world).restartBeforeAFirstStart, true},
 	senderInDoubt:     {"a chain's disk stalls across a seal", (*world).stallAChainAcrossASeal, true},
 	slowNonceCheck:    {"a wallet has a stale nonce on a distant chain", (*world).payWithStaleNonces, true},
 	slowAfterSettling: {"all clocks go back", (*world).setClocksBack, true},
@@ -30,6 +32,24 @@ func (w *world) forgetAPenalty() {
 	if w.heal(i); w.settle() {
 		w.upgradeSuccessor()
 	}
+}
+
+func (w *world) loseEveryCopy() {
+	w.nodes.each(func(n *node) { n.mayFail = true })
+	w.outdateSnapshots()
+	empty := replacement("new disk", func(*node) *memfs.FS { return memfs.New() })
+	w.heal(w.inject(empty, slices.Concat(w.of(config.Settlement), w.of(config.ChainRole)[:1])))
+	if w.followRunbook(); w.settle() {
+		w.upgradeSuccessor()
+	}
+}
+
+func (w *world) restartBeforeAFirstStart() {
+	w.order(addNewcomer(w.Genesis.SlotMs)...)
+	i := w.inject(kill, w.of(config.Settlement))
+	w.heal(i)
+	w.waiveNewcomer(i)
+	w.startNewcomer()
 }
 
 func (w *world) stallAChainAcrossASeal() {

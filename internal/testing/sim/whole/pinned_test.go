@@ -30,6 +30,14 @@ func TestASuccessorPutsAllEtherWhereItBelongs(t *testing.T) {
 	knownbug.Expect(t, 1597, playPinned(t, etherIsMisplaced))
 }
 
+func TestAFinalBlockOutlivesTheDisksOfItsChainAndOfAllMembers(t *testing.T) {
+	knownbug.Expect(t, 1599, playPinned(t, noCopyIsLeft))
+}
+
+func TestRestartedMembersDoWithoutAChainThatHasNeverRun(t *testing.T) {
+	knownbug.Expect(t, 1850, playPinned(t, newcomerIsAwaited))
+}
+
 func TestASenderWhoseLegsAllLandIsServedAsSoonAsOthers(t *testing.T) {
 	knownbug.Expect(t, 1600, playPinned(t, senderInDoubt))
 }

@@ -149,7 +149,9 @@ func (w *world) isSumOfUnlistedPenalties(amount *big.Int, address common.Address
 func (w *world) judgeLedger(final *outcome) {
 	oracle := w.of(config.Oracle)[0]
 	escrow := new(big.Int).Add(w.Genesis.Escrow.ToBig(), genesis.Ether(w.depositedEther).ToBig())
+	w.judgeExit(final)
 	escrow.Add(escrow, w.judgeTransit(final))
+	w.judgeSum()
 	for _, u := range w.users.all {
 		owed := new(big.Int)
 		for _, p := range final.promises {
@@ -189,8 +191,15 @@ func (w *world) expectNumber(r rule, n *node, want *big.Int, method string, para
 	})
 }
 
-// judgeChain executes a chain's blocks, and compares the accounts. It also reads each transaction back.
-func (w *world) judgeChain(chain *node, final *outcome) {
+// An execution is what a chain's transactions have done. Its balances lack the shares of the fees.
+type execution struct {
+	nonces   map[common.Address]uint64
+	balances map[common.Address]*big.Int
+	fees     []fee
+}
+
+// execute executes a chain's blocks, as far as they have only promised transactions.
+func (w *world) execute(chain *node, final *outcome) execution {
 	type transfer struct {
 		*types.Transaction
 		from common.Address
@@ -212,8 +221,8 @@ func (w *world) judgeChain(chain *node, final *outcome) {
 	}
 	nonces, balances := map[common.Address]uint64{}, map[common.Address]*big.Int{payments.DepositVault: new(big.Int)}
 	var fees []fee
-	for _, u := range w.users.all {
-		balances[u.address] = w.Genesis.InitialBalance.ToBig()
+	for _, u := range w.holders() {
+		balances[u.address] = w.firstBalance(chain, u)
 	}
 	for _, block := range final.blocks[chain.chainID()][1:] {
 		for position, hash := range block.Transactions {
@@ -227,21 +236,29 @@ func (w *world) judgeChain(chain *node, final *outcome) {
 			tx := cmp.Or(promised[leg], unaccounted[hash])
 			if tx.Transaction == nil || tx.Nonce() != nonces[tx.from] {
 				w.judge.violate(onlyAsPromised, "%+v was not promised, or has the wrong nonce", leg)
-				return
+				return execution{nonces, balances, fees}
 			}
 			nonces[tx.from]++
 			balances[tx.from].Sub(balances[tx.from], tx.Cost())
 			balances[*tx.To()].Add(balances[*tx.To()], tx.Value())
-			fees = append(fees, fee{block, new(big.Int).Sub(tx.Cost(), tx.Value())})
-			w.readBack(chain, block.Number, tx.Transaction)
+			fees = append(fees, fee{block, tx.Transaction})
 		}
 	}
-	w.judgeFees(chain, fees, balances)
-	for _, u := range w.users.all {
-		nonce := new(big.Int).SetUint64(nonces[u.address])
+	return execution{nonces, balances, fees}
+}
+
+// judgeChain executes a chain's blocks, and compares the accounts. It also reads each transaction back.
+func (w *world) judgeChain(chain *node, final *outcome) {
+	want := w.execute(chain, final)
+	for _, f := range want.fees {
+		w.readBack(chain, f.block.Number, f.tx)
+	}
+	w.judgeFees(chain, want.fees, want.balances)
+	for _, u := range w.holders() {
+		nonce := new(big.Int).SetUint64(want.nonces[u.address])
 		w.expectNumber(rightAccounts, chain, nonce, "eth_getTransactionCount", u.address, "latest")
-		w.expectNumber(rightAccounts, chain, balances[u.address], "eth_getBalance", u.address, "latest")
-		w.expectSpendable(chain, u.address, balances[u.address])
+		w.expectNumber(rightAccounts, chain, want.balances[u.address], "eth_getBalance", u.address, "latest")
+		w.expectSpendable(chain, u.address, want.balances[u.address])
 	}
 }
 

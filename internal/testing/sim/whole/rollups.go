@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/netip"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -18,7 +19,7 @@ import (
 
 // A rollup may join before any script, and then meets the same faults as the others. Any may leave afterwards.
 
-const newcomer = "skerry"
+const newcomer, newcomerHost = "skerry", "192.0.2.177"
 
 // amidFault runs a command, often while a fault lasts. If it fails then, it must work once the fault is over.
 func (w *world) amidFault(arguments ...string) {
@@ -40,22 +41,38 @@ func (w *world) amidFault(arguments ...string) {
 	time.Sleep(length)
 	w.heal(i)
 	command.Wait()
-	if w.waiveNewcomer(i); err != nil {
+	if slices.Contains(arguments, "add-chain") {
+		w.waiveNewcomer(i)
+	}
+	if err != nil {
 		w.of(config.Settlement).awaitReady(settleLimit)
 		time.Sleep(failoverGap) // A member is still ready for a moment after it has lost its leader.
 		w.order(arguments...)
 	}
 }
 
-// waiveNewcomer does what restarted replicas ask of the operator, if they wait for an added chain that has yet to start.
+// asksToWaiveNewcomer matches a line in which a replica says that it waits for the added chain.
+var asksToWaiveNewcomer = regexp.MustCompile(`admin waive.*\b` + newcomer)
+
+// waiveNewcomer gives the nodes their usual time to be ready, while an added chain has yet to start. Each group of replicas
+// that has lost its majority may ask the operator once to waive that chain, and the waiver must work.
 func (w *world) waiveNewcomer(i *incident) {
-	hasStarted := slices.ContainsFunc(w.nodes, func(n *node) bool { return n.Name == newcomer })
-	if hasStarted || !(w.hitMajority([]*incident{i}, config.Settlement) || w.hitMajority([]*incident{i}, config.Sequencer)) {
-		return
-	}
-	for began := w.now(); w.now()-began < settleLimit && len(w.nodes.awaitReady(time.Second)) > 0; {
-		_, err := w.run("admin", "waive", newcomer, "--config", w.Dir)
-		w.judge.expect(newcomerIsAwaited, comesBack, "replicas may wait for %s, which has never run; its waiver gave %v", newcomer, err)
+	var unready nodes
+	hasAsked := map[config.Role]bool{}
+	await(settleLimit, func() bool {
+		unready = w.nodes.awaitReady(0)
+		for _, n := range unready {
+			if !hasAsked[n.Role] && asksToWaiveNewcomer.Match(n.output.printed.Bytes()) {
+				hasAsked[n.Role] = true
+				w.judge.violateUnless(w.hitMajority([]*incident{i}, n.Role), newcomerIsAwaited, comesBack,
+					"%s waits for %s, which has never run", n, newcomer)
+				w.order("admin", "waive", newcomer)
+			}
+		}
+		return len(unready) == 0
+	})
+	if len(unready) > 0 {
+		w.judge.violate(comesBack, "%v are not ready before the first start of %s", unready, newcomer)
 	}
 }
 
@@ -80,9 +97,17 @@ const joinLimit = 15 * time.Second
 // addChain adds a chain, and reports whether the story can go on.
 func (w *world) addChain() bool {
 	w.judge.counts["chains added"]++
-	address := netip.MustParseAddr("192.0.2.177")
-	slot := oneOf(w.random, 200, 250, w.Genesis.SlotMs)
-	w.amidFault("admin", "add-chain", newcomer, "--chain-id", "7007", "--slot-ms", fmt.Sprint(slot), "--host", address.String())
+	w.amidFault(addNewcomer(oneOf(w.random, 200, 250, w.Genesis.SlotMs))...)
+	return w.startNewcomer()
+}
+
+func addNewcomer(slotMs int64) []string {
+	return []string{"admin", "add-chain", newcomer, "--chain-id", "7007", "--slot-ms", fmt.Sprint(slotMs), "--host", newcomerHost}
+}
+
+// startNewcomer starts the node of an added chain, and reports whether the story can go on.
+func (w *world) startNewcomer() bool {
+	address := netip.MustParseAddr(newcomerHost)
 	if w.learnChains(); !w.settle() {
 		return false
 	}
@@ -92,6 +117,9 @@ func (w *world) addChain() bool {
 		earlier[added.machine.Disk], earlier[added.machine.Home] = memfs.New(), memfs.New()
 	}
 	absence := w.inject(fault{"first start", lost, func(*world, *incident) { added.start() }}, nodes{added})
+	if w.isPublic {
+		w.fundNewcomer(added)
+	}
 	w.nodes = append(w.nodes, added)
 	began := w.now()
 	if _, err := w.users.obtain(w.users.all[0], nodes{added}, func() bool { return w.now()-began > joinLimit }); err != nil {
@@ -107,6 +135,9 @@ func (w *world) addChain() bool {
 func (w *world) changeChain() {
 	w.judge.counts["chains changed"]++
 	chain, recipient := oneOf(w.random, w.of(config.ChainRole)...), oneOf(w.random, w.users.all...).address
+	if w.isPublic && chain != w.money.guaranteed { // Another recipient would need a surety.
+		recipient = w.Genesis.Operator
+	}
 	w.amidFault("admin", "set-chain", chain.ChainName(), "--gas-limit", oneOf(w.random, "1000000000", "3000000000"),
 		"--fee-recipient", recipient.Hex())
 }
@@ -168,7 +199,8 @@ func (w *world) followFromOutside() {
 
 // playWithRollups plays the script, and around it the coming and going of chains.
 func (w *world) playWithRollups() {
-	if w.random.IntN(3) == 0 && !w.addChain() {
+	staysFunded := !w.isPublic || w.script.keepsRecord // A successor may undo the payouts to an added chain.
+	if w.random.IntN(3) == 0 && staysFunded && !w.addChain() {
 		return
 	}
 	if w.random.IntN(4) == 0 {

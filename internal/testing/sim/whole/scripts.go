@@ -83,6 +83,7 @@ func (w *world) play() {
 	w.judgeRecord(final)
 	w.judgeWaits(final)
 	w.judgeMisses(final)
+	w.resendLate(final)
 	w.tellOutcome(final)
 }
 

@@ -23,6 +23,8 @@ import (
 
 const (
 	userCount = 6
+	// bankerIndex follows those of the operator's own user and of the others.
+	bankerIndex = userCount + 1
 	// callTimeout is beyond the 5 s within which a gateway answers a request that does not wait in the book.
 	callTimeout = 6 * time.Second
 	// retryPause is the least pause before a user asks again.
@@ -51,6 +53,8 @@ type users struct {
 	*network
 	*promises
 	all []*user
+	// banker pays the deposits of a public network, and does nothing else.
+	banker *user
 	// pause is the longest pause between two requests of a user, and dataBytes is the most data in a transaction.
 	pause     time.Duration
 	dataBytes int
@@ -174,7 +178,7 @@ func (a attempt) String() string {
 
 func newUsers(n *network, random *rand.Rand) *users {
 	u := &users{
-		network: n, promises: newPromises(n), hurried: make(chan struct{}),
+		network: n, promises: newPromises(n), hurried: make(chan struct{}), banker: newUser(bankerIndex),
 		pause:     oneOf(random, time.Second, 2*time.Second, 3*time.Second),
 		dataBytes: oneOf(random, 0, 0, 1<<10, 60<<10),
 	}
@@ -182,11 +186,14 @@ func newUsers(n *network, random *rand.Rand) *users {
 		u.dataBytes = 60 << 10 // Only full files are pruned.
 	}
 	for i := range userCount + 1 {
-		key := crypto.ToECDSAUnsafe(crypto.Keccak256([]byte{byte(i)}))
-		address := crypto.PubkeyToAddress(key.PublicKey)
-		u.all = append(u.all, &user{key: key, address: address, nonces: map[uint64]uint64{}})
+		u.all = append(u.all, newUser(i))
 	}
 	return u
+}
+
+func newUser(index int) *user {
+	key := crypto.ToECDSAUnsafe(crypto.Keccak256([]byte{byte(index)}))
+	return &user{key: key, address: crypto.PubkeyToAddress(key.PublicKey), nonces: map[uint64]uint64{}}
 }
 
 // start starts all users but the first, who is the operator's own.
@@ -334,9 +341,12 @@ func (u *users) send(r *request, gateway *node) error {
 			r.hadNoAnswer = true
 			return err
 		}
-	} else if err := call(gateway.URL(), receipt, "keelhaul_promise", r.parameter()); err != nil {
-		u.noteFailure(r, err)
-		return err
+	} else {
+		var err error
+		if receipt, err = u.askForPromise(r, gateway); err != nil {
+			u.noteFailure(r, err)
+			return err
+		}
 	}
 	u.noteReceipt(r, receipt)
 	return nil

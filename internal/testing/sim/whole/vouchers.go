@@ -24,6 +24,9 @@ func (w *world) rollBackSequencersBesideOneChain() {
 	}
 	goBack, newer := withAnchors("rollback with anchors", w.snapshots[len(w.snapshots)-1])
 	rollback := w.inject(goBack, sequencers)
+	if w.random.IntN(3) > 0 { // Gateways that have kept running are witnesses too.
+		w.heal(w.inject(kill, w.of(config.Gateway)))
+	}
 	time.Sleep(time.Second)
 	switch w.random.IntN(3) {
 	case 0:
@@ -33,9 +36,7 @@ func (w *world) rollBackSequencersBesideOneChain() {
 	}
 	w.heal(unheard)
 	w.heal(rollback)
-	w.of(config.Settlement).awaitReady(settleLimit)
-	hasLeader := func() bool { return len(sequencers.where(func(n *node) bool { return n.status().Leader })) > 0 }
-	if await(2*restartLimit, hasLeader) {
+	if w.electWithout(others, sequencers, settleLimit+2*restartLimit) {
 		w.judge.violate(oneHistory, "the sequencers have elected a leader, although %s knows later promises", witness)
 	}
 	comeBack, _ := withAnchors("newer disk", newer)

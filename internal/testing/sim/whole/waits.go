@@ -36,8 +36,9 @@ func (w *world) judgeWaits(final *outcome) {
 	}
 	for _, a := range w.readers.failures {
 		// A node that is away may have a block that its twin has pruned.
+		needsStandby := w.prunes && a.server.ChainName() == w.Genesis.Chains[0].Name && refusalIn(a.err).Reason == "unavailable"
 		lacksStandby := func(p period) bool { return p.from <= a.until && a.from <= p.until+failoverGap }
-		if w.wasCalm(a.period) && !slices.ContainsFunc(w.replacements, lacksStandby) {
+		if w.wasCalm(a.period) && !(needsStandby && slices.ContainsFunc(w.replacements, lacksStandby)) {
 			w.judge.violate(service, "at %v, long after any fault, a look-up at %s got: %v", a.from, a.server, a.err)
 		}
 	}

@@ -15,6 +15,7 @@
 //     replicas.go adds and removes sequencers and settlement members.
 //   - users.go, habits.go and sockets.go send requests. readers.go, streams.go and final.go read what is final.
 //   - money.go moves ether between the ledger and the chains, and moneyjudge.go checks that none is made or lost.
+//     public.go and publicjudge.go have what differs on a public network.
 //   - promises.go and record.go judge the answers, waits.go the waits, and progress.go the broken promises.
 //   - losses.go says which blocks may be gone for good, and known.go lists the bugs that seeds are expected to show.
 package whole
@@ -63,6 +64,7 @@ func Main(runtime kernel.Runtime, keelhaul Command) {
 	kernel.Run(runtime, seed, func(k *kernel.Kernel) {
 		w := newWorld(k, keelhaul, seed)
 		w.standbys = standbysOf(seed)
+		w.isPublic = isPublicSeed(seed)
 		w.shareMiBPerSecond = shareMiBPerSecondOf(seed)
 		if len(os.Args) > 2 {
 			w.pin(knownBug(must(strconv.Atoi(os.Args[2]))))

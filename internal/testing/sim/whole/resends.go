@@ -1,0 +1,61 @@
+package whole
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// archiveAge is when the sequencers have surely forgotten a request.
+const archiveAge = 80 * time.Second
+
+// askForPromise sends a request by either of the two methods that take one.
+func (u *users) askForPromise(r *request, gateway *node) (*promise.Receipt, error) {
+	var answer struct {
+		BundleHash      common.Hash
+		KeelhaulReceipt promise.Receipt
+	}
+	if rand.N(3) > 0 {
+		return &answer.KeelhaulReceipt, call(gateway.URL(), &answer.KeelhaulReceipt, "keelhaul_promise", r.parameter())
+	}
+	u.judge.counts["calls of eth_sendBundle"]++
+	err := call(gateway.URL(), &answer, "eth_sendBundle", r.parameter())
+	if err == nil && answer.BundleHash != answer.KeelhaulReceipt.Promise.RequestID {
+		u.judge.violate(validAnswers, "the bundle %s has the promise %+v", answer.BundleHash, answer.KeelhaulReceipt.Promise)
+	}
+	return &answer.KeelhaulReceipt, err
+}
+
+// resendLate sends paid requests again at the end of a story, some when only the record still knows them. Any answer but
+// the old promise or nonce_too_low would invite the user to pay twice.
+func (w *world) resendLate(final *outcome) {
+	const resends = 20
+	if len(w.judge.violations) == 0 && w.random.IntN(3) == 0 {
+		time.Sleep(final.promises[len(final.promises)/2].request.sent + archiveAge - w.now())
+	}
+	for range resends {
+		p, gateway := anyOf(final.promises...), w.anyGateway()
+		r := p.request
+		if p.verdict.Status != "honored" || r.isFromWallet || len(r.receipts) != 1 || w.isLeaving(r) {
+			continue
+		}
+		w.insist(samePromise, gateway, "an answer to a late resend", func() error {
+			receipt, err := w.users.askForPromise(r, gateway)
+			reason := refusalIn(err).Reason
+			if err != nil && isUndecided(reason) {
+				return err
+			}
+			if w.now()-r.sent > archiveAge {
+				w.judge.counts["resends that the sequencers had forgotten"]++
+			}
+			if reason != "nonce_too_low" && (err != nil || receipt.Promise.Hash() != p.Hash()) {
+				w.judge.violate(samePromise, "promise %d was kept, and its request of %v now gets promise %d or: %v",
+					p.Sequence, r.sent, receipt.Promise.Sequence, err)
+			}
+			return nil
+		})
+	}
+}
