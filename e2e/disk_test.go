@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/keelhaul/keelhaul/e2e/harness"
@@ -207,6 +208,14 @@ func (s *loadedNetwork) auditOverrides(overrides ...override) {
 	dirs, _ := filepath.Glob(filepath.Join(s.output, "history", "*"))
 	saved, err := history.Open(dirs...)
 	check(s.t, err)
+	landed := map[common.Hash]bool{}
+	for _, blocks := range saved.Blocks {
+		for block := range blocks {
+			for _, hash := range block.Hashes {
+				landed[hash] = true
+			}
+		}
+	}
 	var receipts, mayBeLost uint64
 	all := saved.Requests
 	saved.Requests = func(yield func(*history.Request) bool) {
@@ -222,7 +231,8 @@ func (s *loadedNetwork) auditOverrides(overrides ...override) {
 			spans := slices.ContainsFunc(overrides, func(d override) bool {
 				return r.Scheduled < saved.At(d.done.UnixMilli()) && r.Done() > saved.At(d.ordered.UnixMilli())
 			})
-			isClosedOrLanded := r.Refusal == refusal.ChainLagging || r.Refusal == refusal.NonceTooLow
+			hasLanded := slices.ContainsFunc(r.Legs, func(leg history.Leg) bool { return landed[leg.Hash] })
+			isClosedOrLanded := r.Refusal == refusal.ChainLagging || (r.Refusal == refusal.NonceTooLow && hasLanded)
 			forgotten := spans && r.Kind == workload.Duplicate && isClosedOrLanded
 			if forgotten {
 				continue

@@ -30,7 +30,7 @@ func (j *judge) checkAnswers(h *requestHistory) {
 			continue
 		}
 		hash, err := j.Network.verify(r)
-		isValid := err == nil && j.matchesRequest(r, h)
+		isValid := err == nil && j.matchesRequest(r, h) && (call.BundleHash == nil || *call.BundleHash == h.id)
 		j.expect(validReceipts, isValid, "request %d got %s: %v", h.index, call.Result, err)
 		if !isValid {
 			continue
@@ -165,10 +165,7 @@ func (j *judge) checkNonces() {
 				if l.isIncluded && l.request.receipt != nil && l.request.received.Before(call.Sent) {
 					least = max(least, l.nextNonce)
 				}
-				mayBePromised := l.request.mayBeAdmitted && l.request.sent.Before(call.Answered)
-				// The refusal of a bundle also counts the earlier legs of that bundle.
-				isInRefusedBundle := l.request == h && call.Method == methodPromise && l.nextNonce == reported
-				if mayBePromised || isInRefusedBundle {
+				if l.request.mayBeAdmitted && l.request.sent.Before(call.Answered) {
 					most = max(most, l.nextNonce)
 				}
 			}

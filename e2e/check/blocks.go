@@ -94,6 +94,7 @@ func (j *judge) checkInclusions() {
 			}
 			nonces[h.account(i)] = append(nonces[h.account(i)], tx.Nonce())
 			spent.add(h.account(i), new(big.Int).Add(j.fee(tx), tx.Value()))
+			spent.add(account{*tx.To(), location.ChainID}, new(big.Int).Neg(tx.Value()))
 		}
 	}
 	unread := map[account]bool{}

@@ -8,11 +8,14 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/e2e/harness"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
@@ -31,12 +34,20 @@ func must(t *testing.T, err error) {
 
 // recordFaults records clients on a real network, while the leader is killed and then a halted chain breaks promises.
 // Their holders then take payouts, and spend them.
-func recordFaults(t *testing.T) *Recording {
+// If keys are given, the network is public, and only their accounts have ether.
+func recordFaults(t *testing.T, keys ...string) *Recording {
 	network := harness.Start(t, devnet.Options{
 		Genesis: func(g *genesis.Genesis) {
 			g.SlotMs = 500
 			g.SettlementBlockMs = 200
 			g.GraceBlocks = 40
+			if len(keys) > 0 {
+				g.InitialBalance, g.Alloc = new(uint256.Int), map[common.Address]*uint256.Int{}
+				g.Testing = false
+			}
+			for _, key := range keys {
+				g.Alloc[crypto.PubkeyToAddress(crypto.ToECDSAUnsafe(common.FromHex(key)).PublicKey)] = genesis.Ether(10)
+			}
 		},
 	})
 	urls := func(role config.Role) (all []string) {
@@ -48,6 +59,7 @@ func recordFaults(t *testing.T) *Recording {
 	addresses := Addresses{urls(config.Gateway), urls(config.Settlement), urls(config.Oracle), urls(config.ChainRole)}
 	r, err := newRecorder(t.Context(), addresses)
 	must(t, err)
+	must(t, r.useKeys(t.Context(), keys))
 	sending, stop := context.WithCancel(t.Context())
 	defer stop()
 	done := make(chan *Recording, 1)
@@ -65,6 +77,16 @@ func recordFaults(t *testing.T) *Recording {
 		})
 	}
 	steps := []struct{ do, target, verdict string }{{"kill", "leader", "honored"}, {"pause", "quay", "broken"}}
+	if len(keys) > 0 { // A public network has no switches for faults, so the test pauses the chain's process.
+		steps = nil
+		nodes := network.Nodes()
+		quay := nodes[slices.IndexFunc(nodes, func(n devnet.Node) bool { return n.Name == "quay" })]
+		awaitAnswer(methodReceipt, "signature")
+		awaitAnswer(methodVerdict, "honored")
+		must(t, syscall.Kill(quay.PID, syscall.SIGSTOP))
+		awaitAnswer(methodVerdict, "broken")
+		must(t, syscall.Kill(quay.PID, syscall.SIGCONT))
+	}
 	for _, step := range steps {
 		awaitAnswer(methodReceipt, "signature")
 		_, undo, err := network.Inject(t.Context(), devnet.Fault{Do: step.do, Target: step.target})
@@ -106,6 +128,16 @@ func TestAnHonestRecordPassesAndADoctoredOneDoesNot(t *testing.T) {
 	// A halted chain broke these promises, so nothing that happened to the sequencers excuses them.
 	if len(judgeRecording(r, Faults{SequencersOnly: true}).violations[survivesSequencerFaults]) == 0 {
 		t.Errorf("no violation of %q", survivesSequencerFaults)
+	}
+}
+
+func TestAPublicNetworkKeepsItsGuarantees(t *testing.T) {
+	var keys []string
+	for range 12 {
+		keys = append(keys, hexutil.Encode(crypto.FromECDSA(newKey())))
+	}
+	if f := judgeRecording(recordFaults(t, keys...), Faults{}); len(f.violations) > 0 {
+		t.Error(f)
 	}
 }
 
@@ -198,6 +230,20 @@ var doctorings = []doctoring{
 			Request: c.Request, Method: methodNonce, Sent: c.Sent, Answered: c.Answered, Result: []byte(`"0x0"`),
 		})
 	}},
+	{"an unused nonce is said to be taken", pendingNonce, func(r *Recording) {
+		s := newSender(&recorder{own: map[common.Hash]bool{}}, newKey(), 0, nil)
+		refusal := refusalFor("nonce_too_low")
+		refusal.Data.ChainID, refusal.Data.ExpectedNonce = r.Network.Chains[0].ChainID, 1
+		r.Calls = append(r.Calls, Call{Request: len(r.Requests), Method: methodPromise, Sent: r.Start, Answered: r.End, Refusal: refusal})
+		r.Requests = append(r.Requests, s.compose(Request{}, r.Network.Chains[:1]).Request)
+	}},
+	{"an old paid request has expired", samePromise, func(r *Recording) {
+		late := r.End.Add(archiveAge)
+		r.Calls = append(r.Calls, Call{
+			Request: find(r, methodVerdict, "honored").Request, Method: methodPromise, Sent: late, Answered: late, Refusal: refusalFor("expired"),
+		})
+	}},
+	{"a bundle has another hash", validReceipts, func(r *Recording) { find(r, methodPromise, "signature").BundleHash = &common.Hash{1} }},
 	{"service is late", shortGaps, func(r *Recording) { r.Start = r.Start.Add(-4 * time.Second) }},
 	{"a leg is dropped and not paid for", rightVerdicts, func(r *Recording) { ownBlock(r).Own = nil }},
 	{"a leg moves", includedAsPromised, func(r *Recording) { ownBlock(r).Own[0].Position++ }},

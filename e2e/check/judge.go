@@ -164,6 +164,7 @@ func judgeRecording(recording *Recording, faults Faults) *findings {
 	j.checkStream()
 	j.checkStatements()
 	j.checkLookups()
+	j.checkLateResends()
 	return &j.findings
 }
 

@@ -11,7 +11,7 @@
 //   - recorder.go drives a run. sender.go has the clients, and readers.go reads blocks and verdicts. Both make their
 //     calls through rpc.go. membership.go follows the chains and signers that come and go.
 //   - judge.go lists the rules, each with the guarantee that it checks. answers.go, blocks.go, verdicts.go and
-//     deaths.go apply the rules, and receipt.go verifies receipts.
+//     deaths.go apply the rules, and receipt.go verifies receipts. resends.go asks again about old requests.
 //   - In an extended run, payee.go takes and spends payouts, and payouts.go judges them. supply.go, stream.go and
 //     statements.go each record and judge one more guarantee.
 //
@@ -42,7 +42,7 @@ type Addresses struct {
 	Gateways   []string `required:"" placeholder:"URL" help:"The gateways."`
 	Settlement []string `required:"" placeholder:"URL" help:"The settlement members."`
 	Oracles    []string `required:"" placeholder:"URL" help:"The oracles."`
-	Chains     []string `placeholder:"URL" help:"The chains' own nodes, on a test network. This extends the run to payouts, statements, look-ups and the stream."`
+	Chains     []string `placeholder:"URL" help:"The chains' own nodes. This extends the run to payouts, statements, look-ups and the stream."`
 }
 
 // isExtended reports whether the run also tests G50, G51, G53 and G54.
@@ -54,6 +54,7 @@ type runCmd struct {
 	judgeCmd
 	For  time.Duration `default:"1m" help:"How long the clients send requests. SIGINT stops them early."`
 	Rate int           `default:"200" help:"New requests a second. Retries and queries come on top."`
+	Keys []string      `placeholder:"HEX" help:"For a public network, the keys of funded accounts that have never sent. Each sends four requests a second, whatever the rate."`
 }
 
 // Run records clients on a running network, saves the recording, and judges it.
@@ -63,6 +64,9 @@ func (c *runCmd) Run() error {
 	sending, cancel := context.WithTimeout(sending, c.For)
 	defer cancel()
 	r, err := newRecorder(sending, c.Addresses)
+	if err == nil {
+		err = r.useKeys(sending, c.Keys)
+	}
 	if err != nil {
 		return err
 	}

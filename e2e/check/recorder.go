@@ -1,17 +1,21 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"crypto/ecdsa"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"math/big"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/signer/core/apitypes"
 )
 
@@ -23,9 +27,13 @@ const collectTimeout = 2 * time.Minute
 type recorder struct {
 	Addresses
 	domain          apitypes.TypedDataDomain
-	firstBlock      number      // is the first settlement block that the readers read
-	hasQuote        atomic.Bool // is set once a gateway has given a quote
-	initialBalances sync.Map    // caches the results of initialBalance, by chain ID
+	firstBlock      number             // is the first settlement block that the readers read
+	hasQuote        atomic.Bool        // is set once a gateway has given a quote
+	initialBalances sync.Map           // caches the results of initialBalance, by chain ID
+	recipients      [16]common.Address // get all the senders' transfers
+	// fundedKeys are those of the senders on a public network, and funds has what their accounts had at first.
+	fundedKeys []*ecdsa.PrivateKey
+	funds      map[account]*big.Int
 
 	mu        sync.Mutex // guards the fields below
 	recording Recording
@@ -40,8 +48,13 @@ func newRecorder(ctx context.Context, a Addresses) (*recorder, error) {
 		return nil, err
 	}
 	latest, err := await[SettlementBlock](ctx, a.Settlement, "keelhaul_getSettlementBlock", "latest")
+	var recipients [16]common.Address
+	for i := range recipients {
+		rand.Read(recipients[i][:])
+	}
 	return &recorder{
 		Addresses:  a,
+		recipients: recipients,
 		domain:     network.Domain,
 		firstBlock: latest.Number + 1,
 		own:        map[common.Hash]bool{},
@@ -52,6 +65,27 @@ func newRecorder(ctx context.Context, a Addresses) (*recorder, error) {
 			Verdicts:   map[string][]BlockVerdicts{},
 		},
 	}, err
+}
+
+// useKeys makes the senders use accounts that have ether, and have never sent a transaction.
+func (r *recorder) useKeys(ctx context.Context, keys []string) error {
+	r.funds = map[account]*big.Int{}
+	for i, text := range keys {
+		key, err := crypto.HexToECDSA(strings.TrimPrefix(text, "0x"))
+		if err != nil {
+			return fmt.Errorf("key %d: %w", i+1, err)
+		}
+		r.fundedKeys = append(r.fundedKeys, key)
+		address := crypto.PubkeyToAddress(key.PublicKey)
+		for _, chain := range r.presentChains() {
+			balance, err := awaitChain[*hexutil.Big](ctx, r, chain, "eth_getBalance", address, "latest")
+			if err != nil {
+				return err
+			}
+			r.funds[account{address, chain.ChainID}] = balance.ToInt()
+		}
+	}
+	return nil
 }
 
 func (r *recorder) locked(f func()) {
@@ -73,9 +107,13 @@ func (r *recorder) run(sending context.Context, rate int) *Recording {
 	var readers, clients sync.WaitGroup
 	r.startReaders(ctx, &readers)
 	r.recording.Start = time.Now()
-	senders := make([]*sender, max(1, rate/requestsPerSender))
+	keys := r.fundedKeys
+	for len(r.fundedKeys) == 0 && len(keys) < max(1, rate/requestsPerSender) {
+		keys = append(keys, newKey())
+	}
+	senders := make([]*sender, len(keys))
 	for i := range senders {
-		senders[i] = newSender(r, i, &clients)
+		senders[i] = newSender(r, keys[i], i, &clients)
 		clients.Go(func() { senders[i].run(ctx, sending) })
 	}
 	<-sending.Done()
@@ -98,6 +136,11 @@ func (r *recorder) readFinalState(ctx context.Context, senders []*sender) error 
 	var queries sync.WaitGroup
 	for _, s := range senders {
 		queries.Go(func() { r.noteUnfinished(r.readAccounts(ctx, s.address)) })
+	}
+	for _, chain := range r.presentChains() {
+		for _, recipient := range r.recipients {
+			queries.Go(func() { r.noteUnfinished(r.readAccount(ctx, chain, recipient)) })
+		}
 	}
 	queries.Wait()
 	if r.isExtended() {
@@ -177,6 +220,7 @@ func (r *recorder) readAccount(ctx context.Context, chain Chain, address common.
 	if err := errors.Join(nonceErr, leftErr, initialErr); err != nil {
 		return err
 	}
+	initial = cmp.Or(r.funds[account{address, chain.ChainID}], initial)
 	state := Account{address, chain.ChainID, nonce, new(big.Int).Sub(initial, left.ToInt())}
 	r.locked(func() { r.recording.Accounts = append(r.recording.Accounts, state) })
 	return nil

@@ -88,6 +88,8 @@ type Call struct {
 	Sent, Answered time.Time
 	Result         json.RawMessage `json:",omitempty"`
 	Refusal        *Refusal        `json:",omitempty"`
+	// BundleHash is set if a request went out as eth_sendBundle. Result then holds only the answer's receipt.
+	BundleHash *common.Hash `json:",omitempty"`
 }
 
 // outcomeReceipt is the outcome of a call that has a result other than null.
@@ -201,7 +203,7 @@ type Collateral struct {
 type Account struct {
 	Address        common.Address
 	ChainID, Nonce number
-	Spent          *big.Int // is the balance of an unused address minus the balance of this account
+	Spent          *big.Int // is what the account had at first minus what it has
 }
 
 // A Payment is the sum of the penalties that a sender has been paid, less its payouts, as one oracle reports it.

@@ -40,9 +40,13 @@ type sender struct {
 	isPaid  atomic.Bool       // is set once one of the sender's promises has broken
 }
 
-// newSender returns a sender with a new key, whose gateway has the given index.
-func newSender(r *recorder, gateway int, tasks *sync.WaitGroup) *sender {
+func newKey() *ecdsa.PrivateKey {
 	key, _ := crypto.GenerateKey() // GenerateKey fails only if the system has no randomness.
+	return key
+}
+
+// newSender returns a sender whose gateway has the given index.
+func newSender(r *recorder, key *ecdsa.PrivateKey, gateway int, tasks *sync.WaitGroup) *sender {
 	address := crypto.PubkeyToAddress(key.PublicKey)
 	return &sender{recorder: r, key: key, address: address, gateway: gateway, nonces: map[number]number{}, tasks: tasks}
 }
@@ -82,7 +86,11 @@ func (s *sender) run(ctx, sending context.Context) {
 			s.sendInBackground(ctx, request, s.gateway+1)
 		}
 		call := s.sendUntilDecided(ctx, request, s.gateway)
-		s.tasks.Go(func() { s.pollVerdict(ctx, request, call) })
+		s.tasks.Go(func() {
+			if s.pollVerdict(ctx, request, call) == "honored" && rand.N(8) == 0 {
+				s.askLate(ctx, sending, request)
+			}
+		})
 		if call.URL != s.url(s.gateway) {
 			s.gateway++
 		}
@@ -147,8 +155,7 @@ func (s *sender) compose(terms Request, chains []Chain) signedRequest {
 	earlierLegs := map[number]number{} // The key is a chain ID.
 	for _, chain := range chains {
 		chainID := new(big.Int).SetUint64(uint64(chain.ChainID))
-		var recipient common.Address
-		crand.Read(recipient[:])
+		recipient := pick(s.recipients[:])
 		txs = append(txs, types.NewTx(&types.DynamicFeeTx{
 			ChainID:   chainID,
 			Nonce:     uint64(s.nonces[chain.ChainID] + earlierLegs[chain.ChainID]),
@@ -212,15 +219,15 @@ func (s *sender) sendUntilDecided(ctx context.Context, request signedRequest, ga
 }
 
 // pollVerdict asks random oracles and gateways for the verdict on the promise that a call returned, until the verdict
-// is final. It does nothing if the call returned no promise.
-func (s *sender) pollVerdict(ctx context.Context, request signedRequest, call Call) {
+// is final, and returns its status. It does nothing if the call returned no promise.
+func (s *sender) pollVerdict(ctx context.Context, request signedRequest, call Call) (status string) {
 	var receipt Receipt
 	if err := json.Unmarshal(call.Result, &receipt); err != nil {
-		return
+		return ""
 	}
 	hash, err := promiseHash(&receipt)
 	if err != nil {
-		return
+		return ""
 	}
 	urls := slices.Concat(s.Oracles, s.Gateways)
 	for sleep(ctx, 4*time.Second) {
@@ -228,14 +235,20 @@ func (s *sender) pollVerdict(ctx context.Context, request signedRequest, call Ca
 		var verdict Verdict
 		if err := json.Unmarshal(answer.Result, &verdict); err == nil && verdict.isFinal() {
 			s.isPaid.CompareAndSwap(false, verdict.Status == "broken")
-			return
+			return verdict.Status
 		}
 	}
+	return ""
 }
 
 // recordCall makes one call about a request, and adds the call and its answer to the recording.
 func (s *sender) recordCall(ctx context.Context, request signedRequest, url, method string, params ...any) Call {
-	call := makeCall(ctx, request.index, url, method, params...)
+	var call Call
+	if method == methodPromise && s.hasQuote.Load() && rand.N(3) == 0 { // The release that gives quotes also takes bundles.
+		call = callAsBundle(ctx, request, url)
+	} else {
+		call = makeCall(ctx, request.index, url, method, params...)
+	}
 	s.locked(func() { s.recording.Calls = append(s.recording.Calls, call) })
 	return call
 }

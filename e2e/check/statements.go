@@ -88,7 +88,8 @@ func (j *judge) checkStatements() {
 func (j *judge) checkLookups() {
 	for _, h := range j.promised {
 		for _, call := range h.calls {
-			if call.Method != methodLookup || !call.isDecided() {
+			findsNothing := call.outcome() == "pruned" || call.outcome() == "null"
+			if call.Method != methodLookup || !call.isDecided() || (findsNothing && j.mayBePruned(h, call)) {
 				continue
 			}
 			var found struct {

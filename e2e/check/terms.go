@@ -98,7 +98,7 @@ func (j *judge) checkBindings() {
 }
 
 // hadSpentNonce reports whether a call got nonce_too_low, which goes before all other reasons, with a next nonce that one
-// of the request's legs is indeed below.
+// of the request's legs is indeed below. checkNonces requires that some request has used that nonce.
 func (h *requestHistory) hadSpentNonce(call Call) bool {
 	a, next, _ := reportedNonce(h, call)
 	for i, tx := range h.txs {
