@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -19,7 +20,9 @@ func (w *world) allowanceFor(bug knownBug, waited wait, final *outcome) (limit t
 		const heartbeats, roundTrips = 100 * time.Millisecond, 12
 		outages = waited.refusalsOfWallets("nonce_too_low", heartbeats+roundTrips*2*w.distance)
 	case senderInDoubt:
-		outages = w.doubtsOf(waited, final)
+		if w.mayBeInDoubt(waited, final) {
+			outages = w.doubtsOf(waited, final)
+		}
 	case slowAfterSettling:
 		if slices.ContainsFunc(w.incidents, func(i *incident) bool {
 			return i.healed < waited.from && waited.from < i.healed+failoverGap && (len(i.nodes) > 1 || i.harm != lost)
@@ -54,18 +57,31 @@ func (waited wait) refusedUntil(reason string) (until moment) {
 // closuresAfterLongFaults returns the times in which a user got chain_lagging, after a fault had kept the blocks of one of
 // its chains from becoming final for about half the grace period. That chain is closed until they are.
 func (w *world) closuresAfterLongFaults(waited wait) (closures []period) {
-	halfGrace := time.Duration(int64(w.Genesis.GraceBlocks/2-3)*w.Genesis.SettlementBlockMs) * time.Millisecond
 	for _, i := range w.incidents {
 		together := w.during(i.began, i.began)
 		heldUpItsBlocks := w.hitMajority(together, config.Settlement) || w.hitMajority(together, config.Sequencer) ||
 			slices.ContainsFunc(waited.needed.of(config.ChainRole), func(chain *node) bool { return chain.isVictim(together) })
 		twoBlocksLater := i.settled + 2*time.Duration(w.Genesis.SettlementBlockMs)*time.Millisecond
 		until := min(waited.refusedUntil("chain_lagging"), twoBlocksLater)
-		if heldUpItsBlocks && i.settled-i.began > halfGrace && until > i.settled {
+		if heldUpItsBlocks && w.wasLong(i) && until > i.settled {
 			closures = append(closures, period{i.settled, until})
 		}
 	}
 	return closures
+}
+
+// wasLong reports whether an incident lasted for about half the grace period, or longer.
+func (w *world) wasLong(i *incident) bool {
+	return i.settled-i.began > time.Duration(int64(w.Genesis.GraceBlocks/2-3)*w.Genesis.SettlementBlockMs)*time.Millisecond
+}
+
+// mayBeInDoubt reports whether a wait began before release 5, after a miss of its sender, or in the wake of a long fault.
+func (w *world) mayBeInDoubt(waited wait, final *outcome) bool {
+	isOfOldRelease := w.founding().FirstRelease() < genesis.Release5 && w.began.Add(waited.from).UnixMilli() < w.money.upgradedMs
+	return isOfOldRelease || w.hasMissedBefore(waited.request.sender, waited.until, final) ||
+		slices.ContainsFunc(w.incidents, func(i *incident) bool {
+			return w.wasLong(i) && i.began < waited.until && waited.from < w.finalBy(i.settled)
+		})
 }
 
 // hasMissedBefore reports whether a promise that a sender had asked for by some time has broken, or may have been lost.

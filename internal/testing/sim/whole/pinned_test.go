@@ -39,7 +39,9 @@ func TestRestartedMembersDoWithoutAChainThatHasNeverRun(t *testing.T) {
 }
 
 func TestASenderWhoseLegsAllLandIsServedAsSoonAsOthers(t *testing.T) {
-	knownbug.Expect(t, 1600, playPinned(t, senderInDoubt))
+	if err := playPinned(t, senderInDoubt)(); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestANetworkThatHasSettledServesWithinHalfASecond(t *testing.T) {
