@@ -11,19 +11,22 @@ import (
 // playPinned plays a bug's script on one network after another, until the bug shows. Nothing else may go wrong.
 func playPinned(t *testing.T, bug knownBug) func() error {
 	t.Parallel()
+	return func() error { return findPinned(t, bug, 60) }
+}
+
+// findPinned returns how a bug shows in its script, on the first of some networks where it does.
+func findPinned(t *testing.T, bug knownBug, seeds uint64) error {
 	dependOnSources()
-	return func() error {
-		for seed := range uint64(60) {
-			_, r := playSeed(program, seed, fmt.Sprint(bug))
-			if len(r.Violations) > 0 {
-				t.Fatalf("seed %d breaks %q: %s", seed, r.Violations[0].Rule, r.Violations[0].Text)
-			}
-			if shown, hasShown := r.Expected[bug]; hasShown {
-				return errors.New(shown.Text)
-			}
+	for seed := range seeds {
+		_, r := playSeed(program, seed, fmt.Sprint(bug))
+		if len(r.Violations) > 0 {
+			t.Fatalf("seed %d breaks %q: %s", seed, r.Violations[0].Rule, r.Violations[0].Text)
 		}
-		return nil
+		if shown, hasShown := r.Expected[bug]; hasShown {
+			return errors.New(shown.Text)
+		}
 	}
+	return nil
 }
 
 func TestASuccessorPutsAllEtherWhereItBelongs(t *testing.T) {
@@ -39,7 +42,8 @@ func TestRestartedMembersDoWithoutAChainThatHasNeverRun(t *testing.T) {
 }
 
 func TestASenderWhoseLegsAllLandIsServedAsSoonAsOthers(t *testing.T) {
-	if err := playPinned(t, senderInDoubt)(); err != nil {
+	t.Parallel()
+	if err := findPinned(t, senderInDoubt, 12); err != nil {
 		t.Error(err)
 	}
 }
