@@ -2,11 +2,14 @@
 
 - **State:** fixed
 - **Found by:** runs of the simulation of whole nodes in several clones
-- **How it showed:** A seed that passed in one clone could fail in another, and so in CI. The traces of seeds 1 to 3 all
-  differed.
-- **Cause:** The program held its clone's path, which moved every address. A client's ID is the hash of a pointer, and
-  some maps have pointers as keys.
-- **Fix:** The simulation is built with `-trimpath`, so every clone gets the same program, byte for byte. It also hashes
-  pointers by the order of their first use, and sees one core on any machine. The hashing alone left some seeds apart.
-- **Cost:** None in the product. Another Go version, C compiler or kind of processor may still tell other stories.
-- **Test:** `TestTheSimulationIsTheSameProgramInEveryClone`
+- **How it showed:** A seed that passed in one clone could fail in another, and so in CI. Now and then even two runs of
+  one program differed.
+- **Cause:** Three things let the real heap into a story. A node's metrics had its size, and so changed the length of
+  packets. A client's ID is the hash of a pointer. And a full port chose the connection to evict from a map with
+  pointers as keys. The program held its clone's path, which moved the heap.
+- **Fix:** The simulation's metrics about the real process are constant, it hashes pointers by the order of their first
+  use, and it sees one core. A port keys its connections by serial numbers. `-trimpath` gives every clone the same
+  program, byte for byte; that alone was not enough.
+- **Cost:** Eight bytes for each holding of a port. Another version of Go still tells other stories.
+- **Test:** `TestTheSimulationIsTheSameProgramInEveryClone`, and `TestASeedReplaysExactly`, whose second run now has
+  another heap

@@ -86,6 +86,11 @@ var edits = []Edit{
 	{"hash/maphash/maphash.go", "func Comparable[T comparable](seed Seed, v T) uint64 {", orderOfPointers},
 	{"runtime/os_linux.go", "numCPUStartup = getCPUCount()", "numCPUStartup = 1"},
 
+	// So would the figures about the real process among a node's metrics.
+	{"runtime/metrics/sample.go", "func Read(m []Sample) {", "$0\n defer func() { for i := range m { m[i].Value.scalar = 0 } }()"},
+	{"runtime/debug/garbage.go", "func ReadGCStats(stats *GCStats) {", "$0\n if true { return }"},
+	{"runtime/mprof.go", "func ThreadCreateProfile(p []StackRecord) (n int, ok bool) {", "$0\n if true { return 1, false }"},
+
 	// Contexts are cancelled in the order of their making, and not of their addresses, which any change of code moves.
 	{"context/context.go", `"sync"`, `$0; "maps"; "slices"`},
 	{"context/context.go", "type canceler interface {", "$0\n simOrder() int"},

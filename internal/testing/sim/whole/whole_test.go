@@ -141,7 +141,9 @@ func TestASeedReplaysExactly(t *testing.T) {
 		t.Run(script.name, func(t *testing.T) {
 			t.Parallel()
 			story, first := playSeed(program, uint64(seed))
-			again, second := playSeed(program, uint64(seed))
+			renamed := filepath.Join(t.TempDir(), "a-long-name-that-moves-the-heap")
+			check(os.Symlink(program, renamed))
+			again, second := playSeed(renamed, uint64(seed))
 			if first.Trace == 0 || first.Trace != second.Trace || !bytes.Equal(story, again) {
 				t.Errorf("seed %d had the traces %x and %x, or two stories", seed, first.Trace, second.Trace)
 			}
