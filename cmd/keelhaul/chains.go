@@ -39,6 +39,9 @@ type chainFlags struct {
 
 func (f *chainFlags) terms() (*record.ChainTerms, error) {
 	terms := &record.ChainTerms{Name: f.Name, FeeRecipient: (*common.Address)(f.FeeRecipient)}
+	if f.FeeRecipient != nil && slices.Contains(genesis.Reserved, *terms.FeeRecipient) {
+		return nil, fmt.Errorf("nobody can spend from %s; give --fee-recipient another address", terms.FeeRecipient)
+	}
 	if f.GasLimit != nil {
 		if terms.GasLimit = *f.GasLimit; terms.GasLimit == 0 {
 			return nil, errors.New("give --gas-limit a number above 0")

@@ -75,11 +75,10 @@ func (d *StoppedDisk) readReceived(options disk.Options) error {
 // Close releases the files.
 func (d *StoppedDisk) Close() error { return d.blocks.Close() }
 
-// KeepInherited makes a predecessor's disk count only for the blocks that the successor g has inherited.
-func (d *StoppedDisk) KeepInherited(g *genesis.Genesis, chain int) {
-	head, saved := protocol.StartHeader(g, chain), &d.Saved.Final
-	d.limit = head.Number
-	if saved.Number >= head.Number && saved.Hash(g) != head.Hash(g) {
+// KeepInherited makes a predecessor's disk count only for the blocks that the successor g has inherited, up to end.
+func (d *StoppedDisk) KeepInherited(g *genesis.Genesis, chain int, end genesis.End) {
+	d.limit = end.Number
+	if saved := &d.Saved.Final; saved.Number >= end.Number && saved.Hash(g) != end.Hash {
 		d.Saved, d.checkpointPath = Checkpoint{Final: protocol.GenesisHeader(g, chain)}, ""
 	}
 }

@@ -43,6 +43,16 @@ type Inheritance struct {
 	Transit *transit.Transit `rlp:"optional,nil"`
 	// Unannounced has the deposits that OperatorTxs lacks, and that have taken effect all the same. No rule reads it.
 	Unannounced []transit.Unannounced `rlp:"optional"`
+	// Presumed has the promises that count as paid by an Estate's Unexplained.
+	Presumed []PresumedPayment `rlp:"optional"`
+}
+
+// A PresumedPayment is a predecessor's promise that was claimed, and is taken for one that a lost block has paid.
+type PresumedPayment struct {
+	Issuer      uint // counted from 1
+	PromiseHash common.Hash
+	Beneficiary common.Address
+	Penalty     uint256.Int
 }
 
 // An Estate is the evidence by which one predecessor's receipts are judged.

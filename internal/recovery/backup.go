@@ -212,7 +212,7 @@ func (b *backup) copyBlocks(ctx context.Context, chain int, final blockstore.ID)
 
 // checkRestores fails unless a recovery from the sources alone gets the record up to a height, and all its chains.
 func checkRestores(ctx context.Context, sources Sources, height uint64) error {
-	s, err := Inspect(sources)
+	s, err := inspect(sources, new(config.Notes))
 	if err != nil {
 		return err
 	}

@@ -24,17 +24,18 @@ import (
 
 // A chainDir is the data directory of a chain's node, or a copy of the chain.
 type chainDir struct {
-	path, chain     string
-	isOfPredecessor bool
+	path, chain string
+	// generations is 0 for this network's, 1 for its predecessor's, and so on.
+	generations int
 }
 
-func (s *Survey) listCopies(dataDir string, isOfPredecessor bool) error {
+func (s *Survey) listCopies(dataDir string, generations int) error {
 	entries, err := s.FS.ReadDir(copies.Dir(dataDir, ""))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	for _, entry := range entries {
-		s.unopened = append(s.unopened, chainDir{copies.Dir(dataDir, entry.Name()), entry.Name(), isOfPredecessor})
+		s.unopened = append(s.unopened, chainDir{copies.Dir(dataDir, entry.Name()), entry.Name(), generations})
 	}
 	return err
 }
@@ -53,15 +54,16 @@ func (s *Survey) openChains(g *genesis.Genesis) (err error) {
 
 func (s *Survey) openChain(g *genesis.Genesis, index int, found chainDir) error {
 	dir, name := found.path, found.chain
-	if found.isOfPredecessor && index >= len(g.Succession.Heads) { // The chain was lost, and has been added anew.
+	end, isInherited := inheritedEnd(g, index, found.generations)
+	if found.generations > 0 && !isInherited { // The chain was lost, and has been added anew.
 		return nil
 	}
 	d, err := chain.OpenStopped(s.FS, g, index, dir)
 	if err != nil {
 		return s.tolerate(dir, name, err)
 	}
-	if found.isOfPredecessor {
-		d.KeepInherited(g, index)
+	if isInherited {
+		d.KeepInherited(g, index, end)
 	}
 	s.chains[name] = append(s.chains[name], d)
 	s.note(dir, "%s: accounts at block %d, and blocks up to %d", name, d.Saved.Final.Number, d.Last())

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/manifest"
 	"github.com/keelhaul/keelhaul/internal/record"
@@ -20,11 +21,39 @@ func (s *Survey) openForeign(dir string) error {
 		return nil
 	}
 	s.note(dir, "belongs to a predecessor, so only the inherited blocks of chains count")
+	generations := len(succession.Predecessors) - slices.IndexFunc(succession.Predecessors, isOwner)
 	if owner.Role != config.ChainRole {
-		return s.listCopies(dir, true)
+		return s.listCopies(dir, generations)
 	}
-	s.unopened = append(s.unopened, chainDir{dir, genesis.ChainNameOfNode(owner.Node), true})
+	s.unopened = append(s.unopened, chainDir{dir, genesis.ChainNameOfNode(owner.Node), generations})
 	return nil
+}
+
+// endsOf returns the blocks from which a successor continues its chains.
+func endsOf(g *genesis.Genesis) (ends []genesis.End) {
+	for chain := range g.Succession.Heads {
+		head := protocol.StartHeader(g, chain)
+		ends = append(ends, genesis.End{Number: head.Number, Hash: head.Hash(g)})
+	}
+	return ends
+}
+
+// inheritedEnd returns the last block of a chain that has outlived each of the last so many successions.
+func inheritedEnd(g *genesis.Genesis, chain, generations int) (end genesis.End, isInherited bool) {
+	if generations == 0 || chain >= len(g.Succession.Heads) {
+		return end, false
+	}
+	end = endsOf(g)[chain]
+	for _, p := range g.Succession.Predecessors[len(g.Succession.Predecessors)-generations:] {
+		switch {
+		case len(p.Ends) == 0:
+		case chain >= len(p.Ends):
+			return end, false
+		case p.Ends[chain].Number < end.Number:
+			end = p.Ends[chain]
+		}
+	}
+	return end, true
 }
 
 // listArchive lists the archive files in a directory. Files that follow each other are of one record, and are left out

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -106,6 +107,40 @@ func TestAPredecessorsDisksGiveTheInheritedBlocksAndNoOthers(t *testing.T) {
 	}
 }
 
+// The first successor took Ferrow back to block 6, and sealed other blocks from there. Those are lost with the second.
+func TestAThirdRecoveryRevivesNoBlockThatTheFirstHasUndone(t *testing.T) {
+	w := newWorld(t, members...)
+	w.putFerrow(height)
+	mislaid := w.path("mislaid")
+	w.must(w.fs.Rename(w.path(dataDir), mislaid))
+	w.putRecord(height, "oracle")
+	w.putFerrow(5)
+	succeed := func(dirs ...string) {
+		plan := w.planFrom(dirs...)
+		plan.choices = consent
+		w.must(plan.Apply(t.Context(), w.root))
+	}
+	succeed(w.path(dataDir))
+
+	w.Game = rulestest.NewGame(t, w.network().Genesis, t.TempDir())
+	log, err := disk.Open(filepath.Join(w.claim("ferrow"), "blocks"), disk.Options{FS: w.fs, KeepHoles: true})
+	w.must(err)
+	for h := w.Headers[0]; h.Number < 2*height; {
+		h = protocol.Header{
+			ChainID: h.ChainID, Number: h.Number + 1, ParentHash: h.Hash(w.Config), TxRoot: protocol.TxRoot(nil), StateDigest: h.StateDigest,
+		}
+		w.must(log.Append(blockstore.EncodeSeal(&h, 1)))
+	}
+	w.must(errors.Join(log.Sync(), log.Close()))
+	succeed(w.path(dataDir))
+	if head := w.network().Genesis.Succession.Heads[0].Number; head != 2*height {
+		t.Fatalf("the second successor begins at block %d", head)
+	}
+	if plan := w.planFrom(mislaid); plan.chains[0].Head().Number != 6 {
+		t.Errorf("the first network's disk gives block %d", plan.chains[0].Head().Number)
+	}
+}
+
 // archiveBeyondLookback lets the record go on until its promises are beyond the look-back, and archives all of it.
 func archiveBeyondLookback(w *world) {
 	w.EndBlocksUntil(w.Height + 2*rules.LookbackBlocks(w.Config))
@@ -188,6 +223,18 @@ func TestABackupIsCheckedAsARecoveryWouldUseIt(t *testing.T) {
 		if err := checkRestores(t.Context(), sources, height); err == nil || !strings.Contains(err.Error(), lack) {
 			t.Errorf("got %v, want %q", err, lack)
 		}
+	}
+}
+
+func TestABackupNeedsNoNotes(t *testing.T) {
+	w := newWorld(t, members...)
+	w.putRecord(height, "oracle")
+	w.putFerrow(height)
+	w.must(writeFile(w.fs, w.path(configDir, config.NotesFile), []byte("{damaged")))
+	sources := Sources{FS: w.fs, Network: w.network(), Dirs: []string{w.path(dataDir)}}
+	w.must(checkRestores(t.Context(), sources, height))
+	if _, err := Inspect(sources); err == nil || strings.Contains(err.Error(), "--without") {
+		t.Errorf("a recovery gets %v", err)
 	}
 }
 

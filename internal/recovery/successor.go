@@ -39,6 +39,7 @@ func (p *Plan) planSuccessor(ctx context.Context) error {
 		}
 		remains.Chains = append(remains.Chains, history)
 	}
+	remains.HasLostBalances = p.losesBalances
 	inheritance, err := state.Bequeath(remains)
 	if err != nil {
 		return err
@@ -171,6 +172,7 @@ func (p *Plan) makeGenesis(bequest *record.Inheritance, signers []genesis.OldSig
 	}
 	if earlier := old.Genesis.Succession; earlier != nil {
 		succession.Predecessors = slices.Clone(earlier.Predecessors)
+		succession.Predecessors[len(earlier.Predecessors)-1].Ends = endsOf(old.Genesis)
 	}
 	succession.Predecessors = append(succession.Predecessors, predecessor)
 

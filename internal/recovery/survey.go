@@ -88,8 +88,17 @@ type memberLog struct {
 
 // Inspect opens the sources. What is damaged or of another network is noted and left out. The caller must call Close.
 func Inspect(sources Sources) (*Survey, error) {
+	notes, err := sources.Network.ReadNotes(sources.FS)
+	if err != nil {
+		return nil, err
+	}
+	return inspect(sources, notes)
+}
+
+func inspect(sources Sources, notes *config.Notes) (*Survey, error) {
 	s := &Survey{
 		Sources: sources,
+		notes:   notes,
 		anchors: map[string]anchor.Point{},
 		stamps:  map[string][]anchor.Stamp{},
 		chains:  map[string][]*chain.StoppedDisk{},
@@ -102,7 +111,6 @@ func Inspect(sources Sources) (*Survey, error) {
 		s.visited[realPath(dir)] = true
 	}
 	var err error
-	s.notes, err = s.Network.ReadNotes(s.FS)
 	for i := 0; i < len(sources.Dirs) && err == nil; i++ {
 		err = s.searchNamed(filepath.Clean(sources.Dirs[i]))
 	}
@@ -234,9 +242,9 @@ func (s *Survey) openDataDir(dir string, owner manifest.Manifest) error {
 		}
 		return errors.Join(err, s.openRecord(dir, owner))
 	case backupRole:
-		return errors.Join(s.openRecord(dir, owner), s.listCopies(dir, false))
+		return errors.Join(s.openRecord(dir, owner), s.listCopies(dir, 0))
 	case config.Settlement:
-		return errors.Join(s.openRecord(dir, owner), s.readLog(dir, owner), s.listCopies(dir, false))
+		return errors.Join(s.openRecord(dir, owner), s.readLog(dir, owner), s.listCopies(dir, 0))
 	}
 	return nil
 }

@@ -117,17 +117,19 @@ func (p *Plan) noteMismatch(chain int, m transit.Mismatch) {
 			"as far as they have it", m.Deficit.Dec(), name)
 	}
 	if !m.Unreturned.IsZero() {
+		p.losesBalances = true
 		p.loss("the %s wei that %s held when it was removed: no disk here says whose they were", m.Unreturned.Dec(), name)
 	}
 	p.misplacesEther = p.misplacesEther || len(p.Losses) > before
 }
 
-// noteAdvances notes the payouts for which only lost settlement blocks had provided the balances. That ether now exists
-// twice: on the chain that has credited it, and wherever those blocks took it from.
+// noteAdvances notes the payouts for which only lost settlement blocks had provided the balances. Unless the escrow has
+// prepaid it, that ether exists twice: on the chain that has credited it, and wherever those blocks took it from.
 func (p *Plan) noteAdvances(inheritance *record.Inheritance) {
 	t := cmp.Or(inheritance.Transit, transit.New(0))
-	var sum uint256.Int
+	var sum, prepaid uint256.Int
 	for _, a := range t.Accounts {
+		prepaid.Add(&prepaid, &a.Prepaid)
 		sum.Add(&sum, &a.Advance)
 	}
 	for _, a := range inheritance.Accounts { // The first block settles this part.
@@ -138,8 +140,8 @@ func (p *Plan) noteAdvances(inheritance *record.Inheritance) {
 	}
 	if !sum.IsZero() {
 		p.misplacesEther = true
-		p.loss("the source of %s wei that the chains have paid out: it exists twice until those accounts' next payments "+
-			"settle it; repeat any lost withdrawal, and if a chain was removed, use the %s from after that",
-			sum.Dec(), config.TopologyFile)
+		p.loss("the source of %s wei that the chains have paid out: the escrow pays %s wei of it, and any rest exists twice, "+
+			"until those accounts' next payments settle it; repeat any lost withdrawal, and if a chain was removed, use the %s "+
+			"from after that", sum.Dec(), prepaid.Dec(), config.TopologyFile)
 	}
 }

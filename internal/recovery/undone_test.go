@@ -183,3 +183,38 @@ func TestAReceiptThatWasNeverStatedCanBeClaimedHoweverLateTheSuccession(t *testi
 	successor.EndBlock(w.ClaimOf(lost))
 	successor.WantVerdict(lost, 1, 1)
 }
+
+// A lost block has paid Bob 5 wei. That explains one of his four promises, and nothing shows which.
+func TestAPaymentInALostBlockVoidsOnlyAsManyClaimsAsItExplains(t *testing.T) {
+	w := newWorld(t, members...)
+	w.putKey(rulestest.SignerKey)
+	w.putRecord(height, "oracle")
+	w.putFerrow(height - 1)
+	var claims []*record.Action
+	for position := range promise.Position(3) {
+		undone := w.Promise(5, height+5, w.Leg(rulestest.Ferrow, height+2, position, 1))
+		undone.Beneficiary = rulestest.Bob
+		claims = append(claims, w.ClaimOf(w.AddStatement(undone)))
+	}
+	finalizeAnotherBlock(w)
+	w.Seal(rulestest.Ferrow, 1, 1, 1)
+	claims = append(claims, w.ClaimOf(w.PayBob(rulestest.Ferrow, 5)))
+	archiveBeyondLookback(w)
+	w.must(disk.RemoveTree(w.fs, w.path("archive")))
+	w.putRecord(w.Height, members[0])
+	w.must(w.recover(consent))
+	g := rulestest.NewGame(t, w.network().Genesis, t.TempDir())
+	for range 2 {
+		g.EndBlock(claims...)
+		restored, err := rules.Restore(g.Config, g.Checkpoint())
+		w.must(err)
+		g.State = restored
+		g.EndBlock(claims...)
+		_, err = g.Check(claims[0], g.Store)
+		if got := g.Ledger.Balance(rulestest.Bob); got.Uint64() != 20 || !claims[0].IsRuledOutBy(err) {
+			t.Fatalf("Bob has %d wei, and his first claim gets %v", &got, err)
+		}
+		head := g.Headers[rulestest.Ferrow].Number
+		g = g.Successor(t, 0, rules.ChainRemains{Shared: head, Head: head})
+	}
+}

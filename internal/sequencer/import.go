@@ -5,6 +5,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -55,10 +56,17 @@ func (im *importer) ask(chains *chainMonitor) {
 func (im *importer) handleAccounts(chain int, m *protocol.Accounts) {
 	want, isWanted := im.keeper.book.AccountsWanted(chain)
 	c := &im.chains[chain]
-	if isWanted && !c.hasChunk && m.Wanted == want && len(m.Chunk) <= protocol.MaxAccountsBytes {
+	if isWanted && !c.hasChunk && m.Wanted == want && len(m.Chunk) <= protocol.MaxAccountsBytes && im.hasRoom(chain, m) {
 		c.hasChunk, c.early = true, m
 		im.queueIfFinal(chain)
 	}
+}
+
+// hasRoom reports whether a chain's table, as announced and as imported so far, is of a size that honest use can reach. Any
+// other chain stays closed, so that it cannot use up the memory of all sequencers.
+func (im *importer) hasRoom(chain int, m *protocol.Accounts) bool {
+	most := 2 * uint64(max(im.network.Tuning.MaxAccounts, config.DefaultTuning().MaxAccounts))
+	return m.Total <= most && (m.Wanted.Row == 0 || im.keeper.book.AccountsOn(chain) <= most)
 }
 
 // queueIfFinal queues a chain's chunk once the book has the credits that the chunk includes.

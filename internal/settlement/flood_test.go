@@ -51,6 +51,34 @@ func TestTheOperatorsClaimsCannotCrowdOutAUsersClaim(t *testing.T) {
 	}
 }
 
+// The flood fills the queue before the user's claim comes, and goes on after it. A claim's window allows for 150 tries.
 func TestTheOperatorsClaimsFromThousandsOfAddressesCannotCrowdOutAUsersClaim(t *testing.T) {
-	knownbug.Expect(t, 38, func() error { return claimBehindAFlood(t, record.MaxActions) })
+	var q actionQueue
+	flood := func() {
+		for client := range uint64(record.MaxActions + 100) {
+			q.add(1+client, nil)
+		}
+	}
+	for range 20 {
+		flood()
+		q.add(0, []byte("user's claim"))
+		flood()
+		if slices.ContainsFunc(q.take(record.MaxActions), func(action []byte) bool { return action != nil }) {
+			return
+		}
+	}
+	t.Error("each copy of the user's claim is dropped")
+}
+
+func TestAClaimBehindAFloodFromThousandsOfAddressesNeedsNoRetry(t *testing.T) {
+	knownbug.Expect(t, 38, func() error {
+		var q actionQueue
+		for client := range uint64(record.MaxActions + 1) {
+			q.add(client, nil)
+		}
+		if q.length <= record.MaxActions {
+			return errors.New("one address's only claim is dropped, for claims that cost nothing (G37)")
+		}
+		return nil
+	})
 }

@@ -237,10 +237,9 @@ func TestAHiddenReceiptIsPaidOnceThroughAnyMember(t *testing.T) {
 	) {
 		t.Fatalf("the verdict, balance and bond are %s", got)
 	}
-	if err := c.call("settlement-2", nil, "keelhaul_claim", c.sign(promiseAt(c.Genesis, 2))); !errors.Is(
-		err,
-		refusal.ClaimExpired,
-	) {
+	expired := promiseAt(c.Genesis, 2)
+	expired.Sequence = 0 // The record has passed no other number.
+	if err := c.call("settlement-2", nil, "keelhaul_claim", c.sign(expired)); !errors.Is(err, refusal.ClaimExpired) {
 		t.Fatalf("an expired receipt gets %v", err)
 	}
 }

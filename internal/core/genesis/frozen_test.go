@@ -32,7 +32,11 @@ func TestAFrozenGenesisGoesThroughItsAllocOnce(t *testing.T) {
 
 func TestAbsurdCollateralIsAMistakeOnlyInANewGenesis(t *testing.T) {
 	for field, change := range map[string]func(*Genesis){
-		"escrow":       func(g *Genesis) { g.Escrow = uint256.NewInt(1000) },
+		"escrow": func(g *Genesis) { g.Escrow = uint256.NewInt(1000) },
+		"alloc": func(g *Genesis) {
+			g.Alloc = map[common.Address]*uint256.Int{common.HexToAddress("0x4b65656c6861756c000000000000000000000002"): Ether(1)}
+		},
+		"feeRecipient": func(g *Genesis) { g.Chains[0].FeeRecipient = Filler },
 		"largePenalty": func(g *Genesis) { g.LargePenalty = Ether(2) },
 	} {
 		for release, isRefused := range map[Release]bool{Release4: false, Release5: true} {

@@ -47,6 +47,7 @@ func (g *Genesis) Mistakes() error {
 	}
 	if g.Release >= Release5 && g.Succession == nil { // Other networks had their values before these checks existed.
 		g.findCollateralMistakes(&p)
+		g.findReservedAddresses(&p)
 	}
 	return errors.Join(p...)
 }
@@ -60,6 +61,14 @@ func (g *Genesis) findCollateralMistakes(p *problems) {
 	}
 	p.require(g.Testing || slices.ContainsFunc(g.Chains, backsTransfer),
 		"raise escrow, which is in wei: it backs no transfer, and so not even the one that would pay a deposit")
+}
+
+func (g *Genesis) findReservedAddresses(p *problems) {
+	for _, address := range Reserved {
+		p.require(g.Alloc[address] == nil, "remove %s from alloc: nobody can spend from it", address)
+		p.require(!slices.ContainsFunc(g.Chains, func(c Chain) bool { return c.FeeRecipient == address }),
+			"replace the feeRecipient %s: nobody can spend from it", address)
+	}
 }
 
 func (g *Genesis) findChainMistakes(p *problems, c *Chain) {

@@ -41,6 +41,15 @@ type Predecessor struct {
 	Signers []OldSigner `json:"signers"`
 	// EndMs is when the network was replaced, in Unix milliseconds.
 	EndMs int64 `json:"endMs"`
+	// Ends has the blocks from which the next network continued its chains. Those of the last predecessor are the Heads instead.
+	// It is empty if a release before 5 has replaced that next network.
+	Ends []End `json:"ends,omitempty"`
+}
+
+// An End names the last block of a chain that a successor has inherited.
+type End struct {
+	Number promise.BlockNumber `json:"number"`
+	Hash   common.Hash         `json:"hash"`
 }
 
 // An OldSigner is a predecessor's key. Its receipts bind if their deadline is at most LastDeadline.

@@ -6,6 +6,7 @@ package payments
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/params"
@@ -18,17 +19,17 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
-// Nobody has a key for these addresses, so their balances are out of circulation. Both begin with "Keelhaul" in ASCII.
+// Nobody has a key for these addresses, so their balances are out of circulation.
 var (
 	// FeeVault is the coinbase of an EVM chain. Each block pays out as much as the vault has gained before it.
-	FeeVault = common.HexToAddress("0x4b65656c6861756c000000000000000000000001")
+	FeeVault = genesis.FeeVault
 	// DepositVault receives the ether that moves from a chain to the ledger.
-	DepositVault = common.HexToAddress("0x4b65656c6861756c000000000000000000000002")
+	DepositVault = genesis.DepositVault
 )
 
 // IsReserved reports whether ether that is paid to an address could not be spent.
 func IsReserved(address common.Address) bool {
-	return address == common.Address{} || address == FeeVault || address == DepositVault || address == genesis.Filler
+	return address == common.Address{} || slices.Contains(genesis.Reserved, address)
 }
 
 // DestroysEther reports whether a transaction that is no deposit pays an address from which nobody would get the ether back.

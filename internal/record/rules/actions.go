@@ -64,22 +64,32 @@ func (e *evidence) checkClaim(by issuer, r *promise.Receipt) (done bool, err err
 	if e.isRecorded(p) {
 		return true, nil
 	}
-	if e.now <= e.claimsUntil(p) {
+	if e.now <= e.claimsUntil(p) || e.awaitsStatement(r) {
 		return false, nil
 	}
 	return false, e.checkInTime(by, p)
 }
 
+// awaitsStatement reports whether the record has yet to reach the number of a receipt that an active key has signed. The State
+// then still has all that decides it, so from release 5 on it does not lapse.
+func (s *State) awaitsStatement(r *promise.Receipt) bool {
+	return s.Release() >= genesis.Release5 && r.Promise.Sequence > s.Recorded && r.Verify(s.domain, s.signersFor(active)) == nil
+}
+
+// signersFor returns the keys that are registered for a deadline.
+func (s *State) signersFor(deadline uint64) (addresses []common.Address) {
+	for _, signer := range s.Signers {
+		if deadline <= signer.LastDeadline {
+			addresses = append(addresses, signer.Address)
+		}
+	}
+	return addresses
+}
+
 // verify returns a refusal unless a receipt is valid (step 3): it verifies under the domain of this network or of a
 // predecessor, and its signer is registered there for its deadline.
 func (e *evidence) verify(r *promise.Receipt) (issuer, error) {
-	var signers []common.Address
-	for _, s := range e.Signers {
-		if r.Promise.Deadline <= s.LastDeadline {
-			signers = append(signers, s.Address)
-		}
-	}
-	err := r.Verify(e.domain, signers)
+	err := r.Verify(e.domain, e.signersFor(r.Promise.Deadline))
 	if err == nil {
 		return thisNetwork, nil
 	}
@@ -244,6 +254,12 @@ func (a *blockApplier) applyAction(encoded []byte) {
 // claim opens a promise whose claim has been checked. A predecessor's promise is judged in the same block, and if it is
 // broken, it is charged to that predecessor's fund at once, so that the block's other claims see what is left.
 func (a *blockApplier) claim(by issuer, r *promise.Receipt) {
+	if p := &r.Promise; by != thisNetwork && a.explainsLostPayment(by, r) {
+		a.Presumed = append(a.Presumed, record.PresumedPayment{
+			Issuer: uint(by), PromiseHash: p.Hash(), Beneficiary: p.Beneficiary, Penalty: cappedPenalty(p),
+		})
+		return
+	}
 	t := a.track(&r.Promise, false)
 	t.Issuer, t.IsUnstated = by, a.Release() >= genesis.Release5
 	if by == thisNetwork || a.isTrusted(by, r) {

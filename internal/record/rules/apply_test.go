@@ -103,6 +103,7 @@ func TestAStatementIsJudgedOnItsBlockHoweverLateItComes(t *testing.T) {
 	wantBalances(g, balances{escrow: 980, bond: 2000, alice: 20})
 	g.WantVerdict(kept, 61, 0)
 	g.WantVerdict(voided, 61, 1)
+	g.EndBlocksUntil(61 + rules.LookbackBlocks(g.Config))
 	if awaiting := g.Chains[rulestest.Ferrow].Awaiting; len(awaiting) > 0 {
 		t.Fatalf("%d blocks are kept after the statements have passed them", len(awaiting))
 	}
@@ -172,6 +173,7 @@ func TestForgedForeignAndExpiredReceiptsAreRefused(t *testing.T) {
 		wantCheck(g, a, false, refusal.InvalidReceipt)
 	}
 	g.Body.Actions = [][]byte{nil, []byte("junk"), new(record.Action).Encode()}
+	g.AddStatement(g.Promise(0, 2, g.Leg(rulestest.Ferrow, 1, 0, 2)))
 	g.EndBlock(altered, forged, foreign)
 	g.EndBlocksUntil(6)
 	wantCheck(g, g.ClaimOf(p), false, nil)

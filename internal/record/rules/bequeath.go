@@ -28,6 +28,8 @@ type Remains struct {
 	Intact *State
 	// Fund becomes the Fund of this network's record.Estate.
 	Fund uint256.Int
+	// HasLostBalances is that of transit.Predecessor.
+	HasLostBalances bool
 	// NoteMismatch is called for each chain, with whatever cannot be put right there.
 	NoteMismatch func(chain int, m transit.Mismatch)
 }
@@ -135,6 +137,7 @@ func (b *bequest) addTransit(l *ledger.Ledger) error {
 	}
 	ended := &transit.Predecessor{
 		Rules: b.genesis, IsRelease4: b.Release() >= genesis.Release4, Ledger: l, PurposeOf: b.purposeOf, Survivors: survivors,
+		HasLostBalances: b.remains.HasLostBalances,
 	}
 	before := b.result.Transit.Sum(b.genesis, l)
 	mismatches := b.result.Transit.Reconcile(ended)
@@ -158,7 +161,7 @@ func (b *bequest) addEarlierEstates() {
 		b.result.Estates = slices.Repeat([]record.Estate{{OldestSequence: succession.FirstSequence}}, len(b.estates))
 		return
 	}
-	b.result.Estates = slices.Clone(b.estates)
+	b.result.Estates, b.result.Presumed = slices.Clone(b.estates), b.Presumed
 	for i, left := range b.Funds {
 		b.result.Estates[i].Fund = left
 	}

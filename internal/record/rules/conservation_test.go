@@ -107,7 +107,7 @@ func TestAChainLeavesOnlyOnceItsBalancesAreInTheLedger(t *testing.T) {
 }
 
 func TestALongQueueTakesOnlyWholeBalances(t *testing.T) {
-	g := publicGame(t)
+	g := publicGame(t, func(g *genesis.Genesis) { g.Release = genesis.Release4 })
 	g.PayBob(ferrow, 100)
 	for i := range 256 {
 		g.Transit.PayOut(g.Ledger, ferrow, &promise.Payout{Account: common.Address{1, byte(i)}}, g.Height, 0)
@@ -152,14 +152,7 @@ func TestEtherThatAContractPaysToTheDepositVaultCanBeRefunded(t *testing.T) {
 		rulestest.Must(t, tx.Sign(g.Genesis, rulestest.OperatorKey))
 		return &record.Action{OperatorTx: tx}
 	}
-	g.Seal(ferrow)
-	g.EditLastRollup(ferrow, func(r *record.Rollup) {
-		r.Header.Executed = genesis.EncodedHeader(record.Encode(&types.Header{
-			Number: common.Big1, ParentHash: r.Header.ParentHash, Extra: r.Header.TxRoot[:], TxHash: types.EmptyTxsHash,
-		}))
-		r.Body = record.Encode(&evm.Body{Credits: evm.Credits{}.Append(payments.DepositVault, uint256.NewInt(40))})
-	})
-	g.EndBlock()
+	sealCredit(g, payments.DepositVault, 40)
 	restart(t, g)
 	knownbug.Expect(t, 1501, func() error {
 		if _, err := g.Check(refundOf(40), g.Store); err == nil {
@@ -182,4 +175,16 @@ func TestANodeNoticesEtherThatComesFromNowhere(t *testing.T) {
 	if _, err := g.ApplyBlock(b, g.Store); err != nil || g.UnaccountedWei().Int64() != 3 {
 		t.Errorf("got %s wei, %v", g.UnaccountedWei(), err)
 	}
+}
+
+// sealCredit makes Ferrow's first block final, as an EVM's that has no transaction and one credit.
+func sealCredit(g *rulestest.Game, to common.Address, amount uint64) {
+	g.Seal(ferrow)
+	g.EditLastRollup(ferrow, func(r *record.Rollup) {
+		r.Header.Executed = genesis.EncodedHeader(record.Encode(&types.Header{
+			Number: common.Big1, ParentHash: r.Header.ParentHash, Extra: r.Header.TxRoot[:], TxHash: types.EmptyTxsHash,
+		}))
+		r.Body = record.Encode(&evm.Body{Credits: evm.Credits{}.Append(to, uint256.NewInt(amount))})
+	})
+	g.EndBlock()
 }

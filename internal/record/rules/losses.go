@@ -81,20 +81,49 @@ func (s *State) wasSkipped(by issuer, p *promise.Promise) bool {
 	})
 }
 
-// isOwedLate reports whether a predecessor has lost a promise's statement, or the final block of one of its legs, and cannot
-// have paid it in a block that has not survived.
+// isOwedLate reports whether a predecessor has lost a promise's statement, or the final block of one of its legs, and no payment
+// in a lost block is left that could be this promise's.
 func (s *State) isOwedLate(by issuer, p *promise.Promise) bool {
+	isUnstated := slices.ContainsFunc(s.estates[by-1].Unstated, func(numbers record.Span) bool { return numbers.Has(p.Sequence) })
+	return isUnstated || (s.wasUndone(by, p) && !s.mayBePaid(by, p) && !s.isPresumed(p))
+}
+
+func (s *State) wasUndone(by issuer, p *promise.Promise) bool {
 	estate := &s.estates[by-1]
-	if slices.ContainsFunc(estate.Unstated, func(numbers record.Span) bool { return numbers.Has(p.Sequence) }) {
-		return true
-	}
-	isUndone := func(leg promise.Leg) bool {
+	return p.Deadline > estate.IntactAt && slices.ContainsFunc(p.Legs, func(leg promise.Leg) bool {
 		c := s.evidenceOf(estate, &leg)
 		return c != nil && c.Head < leg.BlockNumber && leg.BlockNumber <= c.LastUndone
-	}
-	i, isListed := slices.BinarySearchFunc(estate.Unexplained, p.Beneficiary, func(a ledger.Account, address common.Address) int {
+	})
+}
+
+// mayBePaid reports whether lost blocks have awarded a promise's beneficiary at least its penalty, and more than the
+// penalties that are presumed paid.
+func (s *State) mayBePaid(by issuer, p *promise.Promise) bool {
+	awards := s.estates[by-1].Unexplained
+	i, isListed := slices.BinarySearchFunc(awards, p.Beneficiary, func(a ledger.Account, address common.Address) int {
 		return a.Address.Cmp(address)
 	})
-	mayBePaid := isListed && !estate.Unexplained[i].Balance.Lt(new(cappedPenalty(p)))
-	return p.Deadline > estate.IntactAt && slices.ContainsFunc(p.Legs, isUndone) && !mayBePaid
+	if !isListed || awards[i].Balance.Lt(new(cappedPenalty(p))) {
+		return false
+	}
+	var explained uint256.Int
+	for _, presumed := range s.Presumed {
+		if presumed.Issuer == uint(by) && presumed.Beneficiary == p.Beneficiary {
+			explained.Add(&explained, &presumed.Penalty)
+		}
+	}
+	return explained.Lt(&awards[i].Balance)
+}
+
+func (s *State) isPresumed(p *promise.Promise) bool {
+	hash := p.Hash()
+	return slices.ContainsFunc(s.Presumed, func(presumed record.PresumedPayment) bool { return presumed.PromiseHash == hash })
+}
+
+// explainsLostPayment reports whether a claim's only effect is that its promise is presumed paid. Nothing shows which promises
+// the lost blocks have paid. So a beneficiary's first claims stand for those, and are refused from then on. The rest are paid.
+func (e *evidence) explainsLostPayment(by issuer, r *promise.Receipt) bool {
+	p := &r.Promise
+	return e.now <= e.genesis.Succession.ClaimsUntil && e.wasUndone(by, p) && e.checkOldWindow(by, p) != nil &&
+		!e.isOwedLate(by, p) && !e.isPresumed(p) && e.isTrusted(by, r)
 }

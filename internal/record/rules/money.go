@@ -51,7 +51,7 @@ func (s *State) checkPayout(p *promise.Payout, tag uint64) (done bool, err error
 	if done, err = s.Transit.CheckPayout(s.genesis, s.Ledger, p, tag); done || err != nil || s.Release() < genesis.Release4 {
 		return done, err
 	}
-	return false, s.Transit.CheckTurn(s.genesis, s.Ledger, p)
+	return false, s.Transit.CheckTurn(s.genesis, s.Release(), s.Ledger, p)
 }
 
 // applyPayout gives effect to a checked payout.

@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/holiman/uint256"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/rules"
@@ -142,11 +143,32 @@ func TestAPendingPayoutIsNotTakenForAnotherThatTheChainHasCredited(t *testing.T)
 }
 
 func TestEtherThatLostBlocksHadAwardedExistsOnce(t *testing.T) {
+	old := publicGame(t)
+	old.PayBob(ferrow, 10)
+	lost := old.Promise(50, 9, old.Leg(ferrow, 1, 0, 1))
+	lost.Beneficiary = rulestest.Bob
+	old.SealPayouts(ferrow, 0, old.PayoutOf(0, ferrow, 40))
+	g := succeed(t, old, 1000, survivorAt(0, old.Headers[ferrow]))
+	restart(t, g)
+	wantBalances(g, balances{escrow: 1000 - 40, bond: 2000})
+	if supply := g.Transit.Supply(g.Rules(), ferrow); supply.Uint64() != 500+40 {
+		t.Errorf("only %d wei can leave the chain", &supply)
+	}
+	g = succeed(t, g, 1000, survivorAt(0, old.Headers[ferrow]))
+	g.EndBlock(old.ClaimOf(lost))
+	wantBob(t, g, 10+50-40, transit.Credited)
+	wantBalances(g, balances{escrow: 1000 - 10 - 50, bond: 2000})
+}
+
+// Whoever runs a chain with a surety can sign a payout, and write it on that chain's disk.
+func TestAnotherTeamsDiskTakesNothingFromTheEscrow(t *testing.T) {
+	old := publicGame(t, func(g *genesis.Genesis) { g.Chains[ferrow].FeeRecipient = rulestest.Bob })
+	old.SealPayouts(ferrow, 0, old.PayoutOf(0, ferrow, 30))
+	g := succeed(t, old, 0, survivorAt(0, old.Headers[ferrow]))
+	wantBalances(g, balances{escrow: 1000, bond: 2000})
 	knownbug.Expect(t, 1555, func() error {
-		old := publicGame(t)
-		old.SealPayouts(ferrow, 0, old.PayoutOf(0, ferrow, 30))
-		if escrow := succeed(t, old, 0, survivorAt(0, old.Headers[ferrow])).Ledger.Escrow.Uint64(); escrow != 970 {
-			return fmt.Errorf("a chain has paid out 30 of the escrow's 1,000 wei, and the escrow still has %d", escrow)
+		if unfunded := g.Transit.Chains[ferrow].Advanced; !unfunded.IsZero() {
+			return fmt.Errorf("%d wei on the chain came from nowhere", &unfunded)
 		}
 		return nil
 	})

@@ -55,15 +55,18 @@ func (a *blockApplier) noteSkip(first promise.Sequence) {
 	}
 	for chain := range a.Chains {
 		if hasSkipped || a.followsSkip(chain) {
-			a.Chains[chain].keepUnstated(a.skipsUntil())
+			a.Chains[chain].keepUnstated(a.Height, a.skipsUntil())
 		}
+		// A split can be reported only once a statement has passed its position, which on a quiet chain may take any time.
+		a.Chains[chain].keepUnstated(a.Height-min(a.Height, maxDeadlineLead(a.genesis)), a.Height+a.lookback)
 	}
 }
 
-// keepUnstated makes the blocks that have unstated positions await statements at least until a settlement block.
-func (t *chainTip) keepUnstated(until uint64) {
+// keepUnstated makes the blocks that were final by one settlement block, and have unstated positions, await statements at least
+// until another.
+func (t *chainTip) keepUnstated(finalBy, until uint64) {
 	for i := range t.Awaiting {
-		if r := &t.Awaiting[i]; !t.hasStated(&r.Rollup) {
+		if r := &t.Awaiting[i]; r.FinalAt <= finalBy && !t.hasStated(&r.Rollup) {
 			r.KeptUntil = max(r.KeptUntil, until)
 		}
 	}

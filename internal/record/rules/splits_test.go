@@ -19,6 +19,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/rules"
 	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -219,4 +220,40 @@ func TestNoSplitIsOwedForAnOverrideOrForAPromiseOfRelease2(t *testing.T) {
 	g.EndBlocksUntil(12)
 	late := promiseAlone()
 	late.wantPaidOnce(late.report(0), rulestest.Alice)
+}
+
+func TestASplitOnAQuietChainDoesNotLapseBeforeItCanBeReported(t *testing.T) {
+	s := newSwap(splitGame(t, genesis.Release5), 0)
+	seal(rulestest.Ferrow, s)
+	s.EndBlocksUntil(100)
+	s.passPosition()
+	s.EndBlocksUntil(100 + rules.LookbackBlocks(s.Config))
+	s.wantPaidOnce(s.report(0), rulestest.Alice)
+	for range 50 {
+		s.EndBlock(s.report(0))
+	}
+	if kept := len(s.Chains[rulestest.Ferrow].Awaiting); kept > 0 || s.Paid.Uint64() != splitPenalty {
+		t.Errorf("%d blocks are still kept, and %s wei are paid", kept, &s.Paid)
+	}
+}
+
+func TestASuretyOwesTheSplitsThatItCouldNotRepay(t *testing.T) {
+	s := newSwap(splitGame(t, genesis.Release5), 0)
+	pledge := func(amount uint64) uint64 {
+		s.EndBlock(s.DepositOf(record.DepositSurety, amount, nil, &record.ChainTerms{Name: "ferrow"}))
+		return s.SettlementStatus().Chains[rulestest.Ferrow].Surety.Uint64()
+	}
+	pledge(1)
+	seal(rulestest.Ferrow, s)
+	s.passPosition()
+	s.wantPaidOnce(s.report(0), rulestest.Alice)
+	knownbug.Expect(t, 1518, func() error {
+		if s.Ledger.Escrow.Uint64() < 1000 {
+			return errors.New("a chain has staged a split at the operator's cost")
+		}
+		return nil
+	})
+	if first, second := pledge(2), pledge(10); first != 0 || second != 13-splitPenalty || s.Ledger.Escrow.Uint64() != 1000 {
+		t.Errorf("the surety covers %d and then %d wei, and the escrow has %s", first, second, &s.Ledger.Escrow)
+	}
 }

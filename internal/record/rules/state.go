@@ -125,6 +125,8 @@ type savedState struct {
 	Splits *splitState `rlp:"optional,nil"`
 	// Skips is nil until a block has been applied under release 5.
 	Skips *skipState `rlp:"optional,nil"`
+	// Presumed is that of record.Inheritance, with this network's additions.
+	Presumed []record.PresumedPayment `rlp:"optional"`
 }
 
 // A Tally counts promises since the genesis.
@@ -317,11 +319,7 @@ func (s *State) SettlementStatus() *protocol.SettlementStatus {
 			}
 		}
 	}
-	for _, signer := range s.Signers {
-		if signer.LastDeadline == active {
-			status.Signers = append(status.Signers, signer.Address)
-		}
-	}
+	status.Signers = s.signersFor(active)
 	return status
 }
 

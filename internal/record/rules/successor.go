@@ -54,7 +54,7 @@ func (s *State) indexInheritance(in *record.Inheritance) {
 func (s *State) inherit(in *record.Inheritance) {
 	s.Ledger, s.OperatorTxs = &in.Ledger, in.OperatorTxs
 	s.Ledger.Restore(in.Accounts)
-	s.Transit = in.Transit
+	s.Transit, s.Presumed = in.Transit, in.Presumed
 	s.startTransit(0)
 	s.postponeWithdrawals()
 	for _, estate := range in.Estates {
@@ -148,20 +148,27 @@ func (e *evidence) checkOldClaim(by issuer, r *promise.Receipt) (done bool, err 
 	}
 	isTrusted := e.isTrusted(by, r)
 	isReopened := e.now <= e.genesis.Succession.ClaimsUntil && (e.wasSkipped(by, p) || (isTrusted && e.isOwedLate(by, p)))
-	if err := e.checkOldInTime(by, p); err != nil && !isReopened {
+	if err := e.checkOldWindow(by, p); err != nil && !isReopened && !e.explainsLostPayment(by, r) {
 		return false, err
 	}
 	missed, isKnown := e.missedInEstate(by, p)
 	isFundSpent := new(cappedPenalty(p)).Gt(&e.Funds[by-1]) || len(e.OldPayments) >= maxOldPayments
-	switch estate := &e.estates[by-1]; {
-	case p.Sequence < estate.OldestSequence && p.Deadline <= estate.DoubtfulUntil && !isReopened:
-		return false, refusal.Pruned.Because("promise %d may have been judged in a block that is lost", p.Sequence)
+	switch {
 	case missed == 0 && !isKnown:
 		return false, refusal.Pruned.Because("a block of promise %d was on no disk that this network inherited", p.Sequence)
 	case missed != 0 && isFundSpent && !isTrusted:
 		return false, refusal.ClaimExpired.Because("the fund for the receipts of this predecessor is spent")
 	}
 	return false, nil
+}
+
+// checkOldWindow returns a refusal if a predecessor's promise is late, or may have had its verdict in a lost block.
+func (e *evidence) checkOldWindow(by issuer, p *promise.Promise) error {
+	err := e.checkOldInTime(by, p)
+	if estate := &e.estates[by-1]; err == nil && p.Sequence < estate.OldestSequence && p.Deadline <= estate.DoubtfulUntil {
+		return refusal.Pruned.Because("promise %d may have been judged in a block that is lost", p.Sequence)
+	}
+	return err
 }
 
 // evidenceOf returns what an estate has of a leg's chain, or nil.

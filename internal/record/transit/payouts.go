@@ -27,6 +27,8 @@ const (
 	maxQueued = 4096
 	// longQueue is as many as four blocks credit. See CheckTurn.
 	longQueue = 4 * payments.MaxPayouts
+	// creditsPerPlace is for how many of others' payouts an account waits, for each place beyond longQueue. See hasTurn.
+	creditsPerPlace = 64
 )
 
 // An Account is what is kept of one address's payouts.
@@ -44,6 +46,8 @@ type Account struct {
 	AdvancedOn []Share `rlp:"optional"`
 	// Unused has the nonces below Nonce whose payouts a predecessor has lost, and that can be used again.
 	Unused []uint64 `rlp:"optional"`
+	// Prepaid is the part of Advance that has come out of the escrow, and that AdvancedOn leaves out. It is 0 before release 5.
+	Prepaid uint256.Int `rlp:"optional"`
 
 	recordedNonce uint64          // during Reconcile, Nonce as the surviving record had it
 	survived      map[uint64]bool // during Reconcile, the nonces that only the chains remember
@@ -161,16 +165,33 @@ func RefuseRepeat(order *promise.Payout) error {
 }
 
 // CheckTurn refuses a checked order for a part of a balance while its chain's queue is long. Payouts are free, so one balance
-// could otherwise keep a place in the queue for ever. This way each place beyond longQueue costs a whole balance.
-func (t *Transit) CheckTurn(g *genesis.Genesis, l *ledger.Ledger, order *promise.Payout) error {
+// could otherwise keep a place in the queue for ever. This way each place beyond longQueue costs a whole balance
+// or, from release 5 on, a wait.
+func (t *Transit) CheckTurn(g *genesis.Genesis, release genesis.Release, l *ledger.Ledger, order *promise.Payout) error {
 	chain := g.ChainByID(order.ChainID)
 	rest := excess(excess(l.Balance(order.Account), t.Account(order.Account).Advance), order.Amount)
 	isWhole := rest.IsZero() || (g.Chains[chain].IsEVM() && rest.LtUint64(params.GWei))
-	if queued := len(t.Chains[chain].queue); queued >= longQueue && !isWhole {
+	hasTurn := release >= genesis.Release5 && t.hasTurn(order.Account, chain)
+	if queued := len(t.Chains[chain].queue); queued >= longQueue && !isWhole && !hasTurn {
 		return refusal.BlockFull.Saying("%d payouts wait for %s; pay out the whole balance, or try again later",
 			queued, g.Chains[chain].Name)
 	}
 	return nil
+}
+
+// hasTurn reports whether an account has waited long enough since its last payout on a chain to join a long queue. The longer
+// it has waited, the longer a queue it may join, so those who came after it cannot keep it out. Half of the queue is kept
+// for whole balances.
+func (t *Transit) hasTurn(address common.Address, chain int) bool {
+	c := t.Chains[chain]
+	const places = maxQueued/2 - longQueue
+	taken := max(0, len(c.queue)-longQueue)
+	if taken >= places {
+		return false
+	}
+	wait := uint64(creditsPerPlace * taken * places / (places - taken)) // The last places take millions of accounts to keep.
+	isTooRecent := func(p *Payout) bool { return p.Chain == uint64(chain) && p.Index+wait >= c.Credited }
+	return !slices.ContainsFunc(t.Account(address).Recent, isTooRecent)
 }
 
 func (a *Account) refuseNonce(reason refusal.Reason, order *promise.Payout) error {

@@ -22,6 +22,8 @@ type Predecessor struct {
 	Rules *genesis.Genesis
 	// IsRelease4 says that release 4 was in force, or a later one.
 	IsRelease4 bool
+	// HasLostBalances says that lost blocks have removed a chain with ether, of which no Survivor is left.
+	HasLostBalances bool
 	// Ledger must have no reserves.
 	Ledger *ledger.Ledger
 	// PurposeOf returns what an announced deposit is for.
@@ -98,6 +100,10 @@ func (t *Transit) Reconcile(p *Predecessor) []Mismatch {
 	}
 	if p.IsRelease4 && !slices.ContainsFunc(mismatches, func(m Mismatch) bool { return m.Undebited > 0 }) {
 		t.freeUnusedNonces()
+	}
+	hasLostBalances := p.HasLostBalances || slices.ContainsFunc(mismatches, func(m Mismatch) bool { return !m.Unreturned.IsZero() })
+	if p.IsRelease4 && !hasLostBalances { // An advance may have come from those balances, and then exists once as it is.
+		t.prepayAdvances(p.Ledger)
 	}
 	p.Ledger.TakeEntries() // They belong to no block.
 	return mismatches
@@ -240,26 +246,5 @@ func (r *reconciler) finishExit() {
 		}
 		r.Exit.Stage = Emptied
 		r.mismatch.Unreturned.Clear()
-	}
-}
-
-// A Share is the part of an account's advance that one chain has credited.
-type Share struct {
-	Chain  uint64
-	Amount uint256.Int
-}
-
-// recoup takes an account's advance out of its balance, as far as that goes. The ledger has then paid for that ether, so it
-// becomes a part of its chain's supply.
-func (t *Transit) recoup(l *ledger.Ledger, a *Account) {
-	taken := l.Debit(ledger.Recouped, a.Address, a.Advance)
-	a.Advance.Sub(&a.Advance, &taken)
-	for i := range a.AdvancedOn {
-		share, c := &a.AdvancedOn[i], t.Chains[a.AdvancedOn[i].Chain]
-		part := least(taken, share.Amount)
-		taken, share.Amount, c.Advanced = excess(taken, part), excess(share.Amount, part), excess(c.Advanced, part)
-	}
-	if a.Advance.IsZero() {
-		a.AdvancedOn = nil
 	}
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // Sum adds up the network's ether: the ledger, the sureties, the pending payouts and what each chain has been given, less the
-// advances. No step is clamped at zero, which could hide a mistake.
+// advances that are not prepaid. No step is clamped at zero, which could hide a mistake.
 //
 // The named losses stay in the sum: what a slash has burned, and what a chain that has left did not return. So only test
 // ether, a chain that joined before release 4, and a successor's Mismatch.Deficit change it.
@@ -22,7 +22,7 @@ func (t *Transit) Sum(g *genesis.Genesis, l *ledger.Ledger) uint256.Int {
 		}
 	}
 	for _, a := range t.debtors {
-		sum.Sub(&sum, &a.Advance)
+		sum.Sub(&sum, &a.Advance).Add(&sum, &a.Prepaid)
 	}
 	return sum
 }

@@ -18,6 +18,8 @@ type Surety struct {
 	// the chain needs is still unpaid.
 	Guarantor common.Address
 	Amount    uint256.Int
+	// Owed is what splits have cost beyond Amount, from release 5 on. The next deposits repay it first.
+	Owed uint256.Int `rlp:"optional"`
 }
 
 // IsPledged reports whether a surety, which may be nil, has a guarantor.
@@ -61,6 +63,7 @@ func (c *Chain) pledge(l *ledger.Ledger, d *Deposit) {
 	}
 	if c.Surety.Guarantor == d.From {
 		c.Surety.Amount.Add(&c.Surety.Amount, &d.Amount)
+		c.Surety.Owed = c.Cover(l, c.Surety.Owed)
 	} else {
 		l.Return(d.From, d.Amount)
 	}
@@ -74,6 +77,13 @@ func (c *Chain) Cover(l *ledger.Ledger, penalty uint256.Int) (rest uint256.Int) 
 	l.DepositEscrow(least(penalty, c.Surety.Amount))
 	rest, c.Surety.Amount = excess(penalty, c.Surety.Amount), excess(c.Surety.Amount, penalty)
 	return rest
+}
+
+// Owe has a pledged surety owe what it could not cover.
+func (c *Chain) Owe(rest uint256.Int) {
+	if c.Surety.IsPledged() {
+		c.Surety.Owed.Add(&c.Surety.Owed, &rest)
+	}
 }
 
 // release ends the deposits and the surety of a chain that has left.

@@ -72,6 +72,9 @@ func (t *Transit) Index(chains int) {
 	}
 	for _, a := range t.Accounts {
 		t.accounts[a.Address] = a
+		if len(a.Unused) == 0 {
+			a.Unused = nil // It is decoded as an empty list if Prepaid follows, and that has another encoding.
+		}
 		if !a.Advance.IsZero() {
 			t.debtors = append(t.debtors, a)
 		}

@@ -60,6 +60,9 @@ func (b *Book) AccountsWanted(chain int) (next protocol.WantAccounts, isWanted b
 	return protocol.WantAccounts{Block: c.ImportAfter, Row: c.ImportRow}, c.readyToImport()
 }
 
+// AccountsOn returns how many accounts the book has of one chain.
+func (b *Book) AccountsOn(chain int) uint64 { return uint64(b.chains[chain].accounts.Rows()) }
+
 // skipThrough closes the chain until a block is final, and the book has the accounts as of that block.
 //
 // The skipped blocks are nearly always empty, so the import does not wait for them. If one of them does hold a leg,
