@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -17,6 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
 	"github.com/keelhaul/keelhaul/internal/record/verdictstore"
 	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
+	"github.com/keelhaul/keelhaul/internal/rollup/copies"
 )
 
 // planFrom is plan for a result that is written elsewhere.
@@ -123,15 +123,15 @@ func TestAThirdRecoveryRevivesNoBlockThatTheFirstHasUndone(t *testing.T) {
 	succeed(w.path(dataDir))
 
 	w.Game = rulestest.NewGame(t, w.network().Genesis, t.TempDir())
-	log, err := disk.Open(filepath.Join(w.claim("ferrow"), "blocks"), disk.Options{FS: w.fs, KeepHoles: true})
-	w.must(err)
+	blocks := blockstore.New(w.Config, w.path(dataDir, "ferrow", copies.BlocksDir), disk.Options{FS: w.fs, KeepHoles: true})
+	w.must(blocks.Load())
 	for h := w.Headers[0]; h.Number < 2*height; {
 		h = protocol.Header{
 			ChainID: h.ChainID, Number: h.Number + 1, ParentHash: h.Hash(w.Config), TxRoot: protocol.TxRoot(nil), StateDigest: h.StateDigest,
 		}
-		w.must(log.Append(blockstore.EncodeSeal(&h, 1)))
+		w.must(blocks.Add(blockstore.ID{Number: h.Number, Hash: h.Hash(w.Config)}, [][]byte{blockstore.EncodeSeal(&h, 0)}))
 	}
-	w.must(errors.Join(log.Sync(), log.Close()))
+	w.must(errors.Join(blocks.Sync(), blocks.Close()))
 	succeed(w.path(dataDir))
 	if head := w.network().Genesis.Succession.Heads[0].Number; head != 2*height {
 		t.Fatalf("the second successor begins at block %d", head)

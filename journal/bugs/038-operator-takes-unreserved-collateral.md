@@ -15,18 +15,21 @@
     are a function of the record (R1), so they pay the same in both, and in the honest one they must pay in full.
   - *Filling settlement: narrowed.* One IP address could keep the leader's queue of actions full, so that users' claims
     were dropped. The IP addresses and API keys that send actions now take turns, and a full queue drops an action of
-    the one that has most. So a flood needs thousands of addresses. Beyond that, settlement cannot tell the operator's
+    the one that has most. Among equals a lot decides, anew for each block. A claim's window allows 150 tries, so a flood needs
+    about a million addresses, where 4,096 were enough. Beyond that, settlement cannot tell the operator's
     claims from users', and the remedy is fees, a new feature.
   - *Promises that never fall due.* A signed promise binds whatever its deadline, so an oracle that forgot one could
     miss a penalty, and oracles would disagree. Rejecting far deadlines would let the operator sign receipts that do not
-    bind, for any holder who does not check the deadline. The remedy is again a fee, for the space.
+    bind, for any holder who does not check the deadline. A bound on them would not bound the memory either, since
+    penalties of 1 wei to new addresses grow the ledger for good. The remedy is again a fee, for the space.
   - *A false record: narrowed.* The operator's oracles now compare each block with all members that answer (bug 1512). One
     that reaches a single member believes it, as does an outsider's oracle. And a hostile leader can put a false block into
     every copy. The remedy is a record whose blocks the chains or a quorum sign, which was not attempted.
 - **Cost:** A forwarded action has a new field, in version 9 of the messages between nodes.
-- **Test:** `TestTheOperatorsClaimsCannotCrowdOutAUsersClaim` failed before the fix. Expected to fail, in the order of
+- **Test:** `TestTheOperatorsClaimsCannotCrowdOutAUsersClaim` and
+  `TestTheOperatorsClaimsFromThousandsOfAddressesCannotCrowdOutAUsersClaim` failed before the fix. Expected to fail, in the order of
   the parts, are `TestTheHolderOfASigningKeyCannotTakeWhatBacksAHiddenPromise`,
-  `TestTheOperatorsClaimsFromThousandsOfAddressesCannotCrowdOutAUsersClaim`,
+  `TestAClaimBehindAFloodFromThousandsOfAddressesNeedsNoRetry`,
   `TestAnOracleNeedNotKeepAPromiseThatNeverFallsDue` and `TestOneMemberCannotGiveAnOracleAFalseRecord`.
 - **Known issue:** A dishonest operator, or the thief of a signing key, can take all collateral that is not reserved, so
   only a recorded promise is sure of full payment. It can also overload settlement and the oracles, and an oracle

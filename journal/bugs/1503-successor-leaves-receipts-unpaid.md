@@ -13,4 +13,4 @@
   `TestAReceiptThatWasNeverStatedCanBeClaimedHoweverLateTheSuccession`
 - **Limit:** If settlement blocks that no disk has awarded a beneficiary at least a promise's penalty, that promise may be
   the one that was paid. Both histories leave the same disks, so no rule pays in full and once in both, and the claim is
-  refused. An archive prevents that. Claims end after `--claim-for`, and retired keys have the limit of bug 445.
+  refused. That holds only for as many claims as the award explains; see bug 1884. An archive prevents that. Claims end after `--claim-for`, and retired keys have the limit of bug 445.

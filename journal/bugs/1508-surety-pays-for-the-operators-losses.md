@@ -1,6 +1,6 @@
 # 1508. A surety repaid promises that the operator had lost
 
-- **State:** partly fixed
+- **State:** limit
 - **Found by:** an independent check, by reading
 - **How it showed:** Claims of receipts that an override had lost, or that a stolen key had signed, were charged to the
   chain. It was also reported as 1566.
@@ -12,5 +12,8 @@
 - **Cost:** The operator bears those penalties.
 - **Test:** `TestASuretyRepaysOnlyAPromiseThatTheSequencersHaveStated`. `TestASuretyRepaysNoLegThatWasLostWithTheSequencers` is
   expected to fail.
-- **Still open:** The stated legs. To excuse all misses before an override was rejected: a chain's team sees the sequencers die,
-  and could then miss its own promises at the operator's cost.
+- **Limit:** The stated legs. Take two runs. In one the operator withholds a leg, and in the other the chain receives it and
+  acts as if it had not. Each side can say and sign the same in both, so the records are equal, and any rule charges the same
+  party. In the second run that must be the surety, or its team could farm penalties (G52). An override changes nothing, since
+  the team sees the sequencers die. Only a promise that the chain signs before it is made would differ, and the brief allows a
+  single promiser.

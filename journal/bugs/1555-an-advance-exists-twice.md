@@ -1,13 +1,16 @@
 # 1555. Ether that a successor counts as an advance exists twice
 
-- **State:** open
+- **State:** partly fixed
 - **Found by:** an independent check, by reading
-- **How it showed:** A chain has paid out a penalty that only lost blocks had awarded, and the escrow still holds it until
-  the receipt is claimed again.
+- **How it showed:** A chain had paid out a penalty that only lost blocks had awarded, and the escrow still held it until
+  the receipt was claimed again.
 - **Cause:** The ledger goes back, and the chain does not.
-- **Fix:** None. To charge the escrow at once was rejected without a trial: only the chain's own disk vouches for such a
-  payout, so whoever runs that chain could invent one and take the escrow. It may be safe for the operator's own chains.
-- **Cost:** None.
-- **Test:** `TestEtherThatLostBlocksHadAwardedExistsOnce` is expected to fail.
-- **Still open:** The plan names the amount, and needs `--misplace-ether`. That ether cannot leave its chain until the
-  advance is settled.
+- **Fix:** On the operator's own chains, `recover` takes the advance from the escrow, and it counts in the chain's supply at
+  once. If the penalty is claimed again, the escrow gets it back. Nothing is taken if a removed chain's balances are lost
+  too, since the ether may have come from those.
+- **Cost:** A field in the checkpoint, and `prepaid` in `keelhaul_getPayouts`.
+- **Test:** `TestEtherThatLostBlocksHadAwardedExistsOnce` failed before the fix. The end of
+  `TestAnotherTeamsDiskTakesNothingFromTheEscrow` is expected to fail.
+- **Still open:** A chain with a surety. Its team could write a payout of its own on its disk, and take the escrow. That
+  ether exists twice, and cannot leave its chain, until the advance is settled. The members would have to sign each due
+  payout for the chain to keep, which was not tried. The same holds for an advance beyond the escrow.

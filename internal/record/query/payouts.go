@@ -34,7 +34,7 @@ func (q *Service) getPayouts(ctx context.Context, p jsonrpc.Params) (any, error)
 			}
 		}
 		return object{
-			"balance": wei(s.Ledger.Balance(address)), "paidOut": wei(a.PaidOut), "advance": wei(a.Advance),
+			"balance": wei(s.Ledger.Balance(address)), "paidOut": wei(a.PaidOut), "advance": wei(a.Advance), "prepaid": wei(a.Prepaid),
 			"nonce": quantity(a.Nonce), "payouts": mapSlice(payouts, describePayout), "settlementBlock": quantity(s.Height),
 			"release": quantity(s.Release()), "unusedNonces": mapSlice(a.Unused, func(n *uint64) quantity { return quantity(*n) }),
 		}, nil

@@ -97,7 +97,9 @@ type bequest struct {
 
 	open   map[promise.Sequence]bool      // the untracked promises that have no verdict
 	broken map[common.Hash]record.Verdict // with what was paid at once in the place of their penalties
-	paid   amounts                        // the penalties in the blocks after Remains.Intact
+	paid   amounts                        // the awards in the blocks after Remains.Intact
+	// penalties counts the broken promises in those blocks.
+	penalties uint64
 	// nextHole is the first lost block after the one that is being read, or 0. No earlier block hides a payment.
 	nextHole uint64
 }
@@ -264,9 +266,9 @@ func (b *bequest) addBlocks() error {
 			b.broken[v.PromiseHash] = record.Verdict{
 				Sequence: v.Sequence, PromiseHash: v.PromiseHash, JudgedAt: number, Missed: v.Missed, Penalty: v.Paid,
 			}
-			if b.remains.Intact != nil && number > b.remains.Intact.Height {
-				b.paid.add(v.Beneficiary, v.Paid)
-			}
+		}
+		if b.remains.Intact != nil && number > b.remains.Intact.Height {
+			b.noteAwards(block, verdicts)
 		}
 		for _, v := range verdicts.Forgotten { // A claimed promise may have been paid before its statement came.
 			if v.Missed != 0 {
@@ -294,6 +296,9 @@ func (b *bequest) addBlocks() error {
 	}
 	slices.Reverse(b.estate.Statements)
 	slices.SortFunc(b.estate.Honored, func(x, y record.HonoredSpan) int { return cmp.Compare(x.Span.First, y.Span.First) })
+	if err := b.findOlderRollups(first, rollups); err != nil {
+		return err
+	}
 	for chain := range b.Chains {
 		b.addRollups(chain, rollups[chain])
 	}

@@ -37,8 +37,12 @@ func (b *bequest) addLosses() {
 	b.result.Verdicts = slices.AppendSeq(b.result.Verdicts, maps.Values(b.broken))
 }
 
-// unexplained returns what each account has been awarded since Remains.Intact, beyond the penalties in surviving blocks.
+// unexplained returns what each account has been awarded since Remains.Intact, beyond what the surviving blocks show, if the
+// other blocks have broken any promise.
 func (b *bequest) unexplained() (accounts []ledger.Account) {
+	if b.Broken == b.remains.Intact.Broken+b.penalties {
+		return nil
+	}
 	explained := b.remains.Intact.awards()
 	for address, awarded := range b.awards() {
 		explained.add(address, b.paid[address])
@@ -48,6 +52,52 @@ func (b *bequest) unexplained() (accounts []ledger.Account) {
 	}
 	sortAccounts(accounts)
 	return accounts
+}
+
+// noteAwards counts what a surviving block has awarded. A payout that comes back is no award, so returns count only beside
+// an operator transaction that brings ether from a chain.
+func (b *bequest) noteAwards(block *record.Block, verdicts *record.BlockVerdicts) {
+	b.penalties += uint64(len(verdicts.Broken))
+	for _, v := range verdicts.Broken {
+		b.paid.add(v.Beneficiary, v.Paid)
+	}
+	bringsEther := slices.ContainsFunc(block.Actions, func(encoded []byte) bool {
+		a, err := record.DecodeAction(encoded)
+		return err == nil && a.OperatorTx != nil && (a.OperatorTx.Balances != "" || a.OperatorTx.Kind == record.Refund)
+	})
+	for _, m := range verdicts.Movements {
+		if m.Cause == ledger.Reward || m.Cause == ledger.Withdrawn || (m.Cause == ledger.Returned && bringsEther) {
+			b.paid.add(m.Account, m.Amount)
+		}
+	}
+}
+
+// findOlderRollups adds to each chain's runs the blocks from before the look-back in which an inherited promise has a leg. The
+// kept legs of an undone bundle would otherwise count as missed.
+func (b *bequest) findOlderRollups(first uint64, runs [][]record.HashRun) error {
+	wanted := map[promise.Leg]bool{}
+	for _, p := range b.result.Open {
+		for _, leg := range p.Legs {
+			if chain := b.genesis.ChainByID(leg.ChainID); chain >= 0 && leg.BlockNumber <= b.remains.Chains[chain].Shared && b.awaiting(&leg) == nil {
+				wanted[promise.Leg{ChainID: leg.ChainID, BlockNumber: leg.BlockNumber}] = true
+			}
+		}
+	}
+	for number := first; number < b.OldestNeeded() && len(wanted) > 0; number++ {
+		block, _, err := b.remains.Read(number)
+		if err != nil {
+			return err
+		} else if block == nil {
+			continue
+		}
+		for _, r := range block.Rollups {
+			if wanted[promise.Leg{ChainID: r.Header.ChainID, BlockNumber: r.Header.Number}] {
+				chain := b.genesis.ChainByID(r.Header.ChainID)
+				runs[chain] = append(runs[chain], runOf(&r))
+			}
+		}
+	}
+	return nil
 }
 
 // amounts has wei by account.

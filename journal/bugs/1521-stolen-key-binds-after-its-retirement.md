@@ -1,0 +1,10 @@
+# 1521. A stolen key does harm after its retirement, and the operator's cannot be changed
+
+- **State:** open
+- **Found by:** an independent check, by reading
+- **How it showed:** A retired signing key binds for 900 more settlement blocks. The genesis fixes the operator's key, and
+  nodes' keys are not encrypted.
+- **Cause:** A receipt does not prove when it was signed.
+- **Fix:** None. If a retirement voided any receipt that a client had accepted, the operator could escape its claims (G39),
+  and a thief can sign an equal one. A change of the operator's key is a new feature.
+- **Test:** `TestARetiredKeyTakesNoCollateral` is expected to fail.

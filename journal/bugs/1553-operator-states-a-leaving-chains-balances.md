@@ -1,0 +1,11 @@
+# 1553. The operator states a leaving chain's balances, and users cannot leave by themselves
+
+- **State:** open
+- **Found by:** an independent check, by reading
+- **How it showed:** The record checks only the sum of the balances, and a chain closes without notice. That is also the
+  rest of 1560.
+- **Cause:** The record holds no chain's accounts.
+- **Fix:** None. Users' own exits are a new feature, and a period of notice is of little use without them. The command stops
+  before it loses ether or contracts, and the members keep the blocks, from which the list can be checked afterwards; see
+  bug 1502.
+- **Test:** `TestTheOperatorCannotStateALeavingChainsEtherAsItsOwn` is expected to fail.

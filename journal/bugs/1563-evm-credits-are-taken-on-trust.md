@@ -1,0 +1,11 @@
+# 1563. The sequencers take an EVM chain's credits on trust
+
+- **State:** open
+- **Found by:** an independent check, by reading
+- **How it showed:** A false credit gets promises for legs that cannot pay. Slow contracts can also close the chain to
+  others.
+- **Cause:** Only the chain runs contracts.
+- **Fix:** None. Those legs are misses of that chain, which it could cause anyway, and its surety repays them; see bug 1518.
+  Its standby or a proof from its state would prove nothing, since the same team makes those. The sequencers would have to
+  run each block themselves. A price for gas that is not final was not tried.
+- **Test:** `TestAnEVMBlockWithoutTransactionsCreditsNobody` is expected to fail.
