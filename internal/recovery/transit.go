@@ -120,6 +120,10 @@ func (p *Plan) noteMismatch(chain int, m transit.Mismatch) {
 		p.losesBalances = true
 		p.loss("the %s wei that %s held when it was removed: no disk here says whose they were", m.Unreturned.Dec(), name)
 	}
+	if !m.Unfunded.IsZero() {
+		p.loss("%s wei of the balances that %s held when it was removed: only that chain's disk vouches for the payouts that "+
+			"brought them, so its owners share that loss", m.Unfunded.Dec(), name)
+	}
 	p.misplacesEther = p.misplacesEther || len(p.Losses) > before
 }
 

@@ -12,5 +12,6 @@
 - **Test:** `TestEtherThatLostBlocksHadAwardedExistsOnce` failed before the fix. The end of
   `TestAnotherTeamsDiskTakesNothingFromTheEscrow` is expected to fail.
 - **Still open:** A chain with a surety. Its team could write a payout of its own on its disk, and take the escrow. That
-  ether exists twice, and cannot leave its chain, until the advance is settled. The members would have to sign each due
+  ether exists twice, and cannot leave its chain, until the advance is settled. If lost blocks had removed that chain, its owners share the loss of that much.
+  The members would have to sign each due
   payout for the chain to keep, which was not tried. The same holds for an advance beyond the escrow.

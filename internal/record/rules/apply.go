@@ -306,11 +306,7 @@ func (a *blockApplier) judge(p *promise.Promise, reserved, isUnstated bool, by i
 	if !isUnstated && !isInherited {
 		a.chargeSureties(p, missed)
 	}
-	penalty := cappedPenalty(p)
-	if isUnstated && a.Splits != nil {
-		penalty = a.unpaidBySplits(p)
-	}
-	paid := a.Ledger.Pay(hash, p.Beneficiary, penalty)
+	paid := a.Ledger.Pay(hash, p.Beneficiary, cappedPenalty(p))
 	a.Broken++
 	a.Paid.Add(&a.Paid, &paid)
 	a.verdicts.Broken = append(a.verdicts.Broken, record.PromiseOutcome{

@@ -55,9 +55,6 @@ type paidSplit struct {
 	Missed  uint16 // has a bit for each leg of the bundle
 	// UnstatedOn is the leg's chain ID if no statement had the leg, and otherwise 0.
 	UnstatedOn uint64
-	// LostTx is the leg's hash if an override may have lost its promise, and LostUntil the end of that promise's claim window.
-	LostTx    common.Hash `rlp:"optional"`
-	LostUntil uint64      `rlp:"optional"`
 }
 
 // noteSpans ends step 2. hasSkipped says whether sequence numbers were skipped before this block.
@@ -72,7 +69,7 @@ func (a *blockApplier) noteSpans(hasSkipped bool) {
 		}
 	}
 	s := a.Splits
-	s.Paid = slices.DeleteFunc(s.Paid, func(p paidSplit) bool { return max(p.Height+a.lookback, p.LostUntil) < a.Height })
+	s.Paid = slices.DeleteFunc(s.Paid, func(p paidSplit) bool { return p.Height+a.lookback < a.Height })
 	s.Chains = append(s.Chains, make([]statedPositions, len(a.Chains)-len(s.Chains))...)
 	for i := range s.Chains {
 		c, stated := &s.Chains[i], a.Chains[i].Stated
@@ -146,39 +143,12 @@ func (e *evidence) checkSplit(split *record.Split) (due paidSplit, done bool, er
 	case p != nil && leg.isKeptBy(e.genesis, p, split.OtherTx) && p.Deadline <= span.Height+e.lookback:
 		err = refusal.NoSplit.Because("promise %d has the whole bundle on its terms, and is honored or paid", p.Sequence)
 	case p == nil && span.FollowsSkip:
-		due.UnstatedOn, due.LostTx, due.LostUntil = leg.ChainID, leg.TxHash, e.skipsUntil()
-		err = cmp.Or(e.checkSplitAcrossSkip(&leg, split.OtherTx), e.checkUnstatedLimit(due))
+		err = refusal.NoSplit.Because("the transaction's promise may have been lost in an override; claim its receipt")
 	case p == nil:
 		due.UnstatedOn = leg.ChainID
 		err = e.checkUnstatedLimit(due)
 	}
 	return due, false, err
-}
-
-// checkSplitAcrossSkip returns a refusal unless a leg whose promise may be lost counts as split. From release 5 on it does,
-// until a claim shows that promise, since it is the operator who has lost the proof.
-func (e *evidence) checkSplitAcrossSkip(leg *boundLeg, otherTx []byte) error {
-	if e.skipsUntil() < e.now || e.carriedUntil(leg.chain, leg.BlockNumber) > 0 {
-		return refusal.NoSplit.Because("the transaction's promise may have been lost in an override; claim its receipt")
-	}
-	for _, t := range e.Tracked {
-		if p := &t.Promise; slices.Contains(p.Legs, leg.Leg) && leg.isKeptBy(e.genesis, p, otherTx) && p.Deadline <= e.now+e.lookback {
-			return refusal.NoSplit.Because("promise %d has the whole bundle on its terms, and is honored or paid", p.Sequence)
-		}
-	}
-	return nil
-}
-
-// unpaidBySplits returns the part of a broken promise's penalty that its beneficiary has not got as a split across an override.
-func (s *State) unpaidBySplits(p *promise.Promise) uint256.Int {
-	rest := cappedPenalty(p)
-	for _, split := range s.Splits.Paid {
-		hasItsLeg := func(leg promise.Leg) bool { return leg.TxHash == split.LostTx }
-		if split.LostUntil > 0 && split.Payee == p.Beneficiary && slices.ContainsFunc(p.Legs, hasItsLeg) {
-			rest.Sub(&rest, new(lesser(rest, split.Penalty)))
-		}
-	}
-	return rest
 }
 
 // statementOf returns the statement that has a leg, or nil. Positions are promised in order, so it looks only at the
@@ -282,7 +252,7 @@ func (a *blockApplier) applySplit(split *record.Split) {
 		return
 	}
 	a.Splits.Paid = append(a.Splits.Paid, due)
-	if chain := a.genesis.ChainByID(due.UnstatedOn); chain >= 0 && due.LostUntil == 0 {
+	if chain := a.genesis.ChainByID(due.UnstatedOn); chain >= 0 {
 		if rest := a.Transit.Chains[chain].Cover(a.Ledger, due.Penalty); a.Release() >= genesis.Release5 {
 			a.Transit.Chains[chain].Owe(rest)
 		}

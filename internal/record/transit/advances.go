@@ -32,6 +32,34 @@ func (t *Transit) recoup(l *ledger.Ledger, a *Account) {
 	}
 }
 
+// isTrusted reports whether the chain is the operator's own, so that its disk proves its advances.
+func (r *reconciler) isTrusted() bool { return r.IsRelease4 && r.Surety == nil }
+
+// settleAdvances takes the advances out of their accounts' balances, as the successor's first block would.
+func (r *reconciler) settleAdvances() {
+	if r.IsRelease4 {
+		for _, a := range r.transit.debtors {
+			r.transit.recoup(r.Ledger, a)
+		}
+	}
+}
+
+// held returns the chain's unreturned supply, with its advances.
+func (r *reconciler) held() uint256.Int {
+	advanced := r.Advanced
+	r.Advanced.Clear()
+	defer func() { r.Advanced = advanced }()
+	return r.transit.Unreturned(r.Rules, r.index)
+}
+
+// mayLeave returns how much ether the ledger may still get from the chain.
+func (r *reconciler) mayLeave() uint256.Int {
+	if r.isTrusted() {
+		return r.held()
+	}
+	return r.transit.Unreturned(r.Rules, r.index)
+}
+
 // prepayAdvances takes from the escrow what no balance will settle, so that the ether exists once. Only its own disk vouches
 // for a chain's payouts. So a chain with a surety, whose disk others write, gets nothing this way.
 func (t *Transit) prepayAdvances(l *ledger.Ledger) {

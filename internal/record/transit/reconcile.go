@@ -61,6 +61,8 @@ type Mismatch struct {
 	Deficit uint256.Int
 	// Unreturned is the ether of a removed chain whose owners are not known.
 	Unreturned uint256.Int
+	// Unfunded is what a removed chain's owners lose together, since an advance that only its team vouches for has paid it.
+	Unfunded uint256.Int
 }
 
 // A reconciler does the work of Reconcile for one chain.
@@ -72,6 +74,8 @@ type reconciler struct {
 	survivor *Survivor
 	undone   []Deposit
 	mismatch Mismatch
+	// hasReturned says that returnBalances has moved the balances.
+	hasReturned bool
 }
 
 // Reconcile makes t and the ledger agree with the chains, and returns the mismatch of each.
@@ -88,12 +92,22 @@ func (t *Transit) Reconcile(p *Predecessor) []Mismatch {
 		r := &reconciler{Predecessor: p, Chain: t.Chains[index], transit: t, index: index, survivor: s}
 		r.reconcilePayouts()
 		r.undone = r.undoDeposits()
-		r.landTransfers()
-		r.landByNonces()
 		chains = append(chains, r)
+	}
+	// The balances of one removed chain may settle the advances on another, and only then count in the supply there.
+	for _, isTrusted := range []bool{true, false} {
+		for _, r := range chains {
+			if r.isTrusted() == isTrusted {
+				r.settleAdvances()
+				r.landTransfers()
+				r.landByNonces()
+				r.returnBalances(false)
+			}
+		}
 	}
 	mismatches := make([]Mismatch, len(p.Survivors))
 	for _, r := range chains { // Only now has the ledger all deposits, out of which it can take others back.
+		r.settleAdvances()
 		r.settleVault()
 		r.finishExit()
 		mismatches[r.index] = r.mismatch
@@ -231,20 +245,30 @@ func (a *Account) sort() {
 	slices.SortFunc(a.Recent, func(x, y *Payout) int { return cmp.Compare(x.Order.Nonce, y.Order.Nonce) })
 }
 
-// finishExit moves a removed chain's balances to the ledger, as lost settlement blocks had done.
+func (r *reconciler) hasExit() bool {
+	return r.survivor.WasRemoved && !r.Rules.HasFreeEther() && !r.hasReturned
+}
+
+// finishExit moves a removed chain's balances to the ledger, as lost settlement blocks had done, or else notes their loss.
 func (r *reconciler) finishExit() {
-	if !r.survivor.WasRemoved || r.Rules.HasFreeEther() {
+	if r.returnBalances(true); r.hasExit() {
+		r.mismatch.Unreturned = r.held()
+	}
+}
+
+// returnBalances moves the balances if the chain can have held them. With mayCut, their owners share the loss of what cannot leave.
+func (r *reconciler) returnBalances(mayCut bool) {
+	if !r.hasExit() || r.survivor.Balances == nil || !r.IsRelease4 {
 		return
 	}
-	r.mismatch.Unreturned = r.transit.Unreturned(r.Rules, r.index)
-	if r.survivor.Balances == nil || !r.IsRelease4 {
+	due, sum := r.Exit.Due(r.survivor.Balances)
+	paid := least(sum, r.mayLeave())
+	if sum.Gt(new(r.held())) || (paid != sum && !mayCut) {
 		return
 	}
-	if due, sum := r.Exit.Due(r.survivor.Balances); !sum.Gt(&r.mismatch.Unreturned) {
-		for _, a := range due {
-			r.returnBalance(r.Ledger, a.Address, a.Balance)
-		}
-		r.Exit.Stage = Emptied
-		r.mismatch.Unreturned.Clear()
+	for _, a := range due {
+		a.Balance.MulDivOverflow(&a.Balance, &paid, &sum)
+		r.returnBalance(r.Ledger, a.Address, a.Balance)
 	}
+	r.Exit.Stage, r.hasReturned, r.mismatch.Unfunded = Emptied, true, excess(sum, paid)
 }

@@ -50,7 +50,7 @@ func (r *reconciler) inVault() uint256.Int {
 
 // draw counts up to an amount as deposited, as far as the vault and the chain's supply have it, and returns that.
 func (r *reconciler) draw(amount uint256.Int) uint256.Int {
-	amount = least(least(amount, excess(r.inVault(), r.Deposited)), r.transit.Supply(r.Rules, r.index))
+	amount = least(least(amount, excess(r.inVault(), r.Deposited)), r.mayLeave())
 	r.Deposited.Add(&r.Deposited, &amount)
 	return amount
 }
@@ -75,11 +75,14 @@ func (r *reconciler) land(d Deposit) {
 }
 
 func (r *reconciler) landUnannounced(t Transfer) {
+	if t.Amount = r.draw(t.Amount); t.Amount.IsZero() {
+		return
+	}
 	r.Unannounced = append(r.Unannounced, Unannounced{t, uint64(r.index)})
 	if !r.IsRelease4 && r.transit.guaranteed(r.Rules, t.Purpose) != nil {
 		t.Purpose = "" // Anyone may have sent it, and a surety of 1 wei would close a chain.
 	}
-	if t.Amount = r.draw(t.Amount); !t.Amount.IsZero() && !r.transit.Complete(r.Rules, r.Ledger, t.Purpose, &t.Deposit) {
+	if !r.transit.Complete(r.Rules, r.Ledger, t.Purpose, &t.Deposit) {
 		r.mismatch.Refunded = append(r.mismatch.Refunded, t.Deposit)
 	}
 }
