@@ -113,9 +113,9 @@ func (w *world) payers() []*ecdsa.PrivateKey {
 
 // A ledgerAccount is the result of keelhaul_getPayouts.
 type ledgerAccount struct {
-	Balance, PaidOut, Advance hexutil.Big
-	Nonce                     hexutil.Uint64
-	Payouts                   []struct{ Status string }
+	Balance, PaidOut, Advance, Prepaid hexutil.Big
+	Nonce                              hexutil.Uint64
+	Payouts                            []struct{ Status string }
 }
 
 // payOutOn moves a part of a balance to a chain. It may then replay the order, or send one with another recipient.

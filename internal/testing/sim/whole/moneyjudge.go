@@ -72,7 +72,9 @@ func (w *world) judgeTransit(final *outcome) *big.Int {
 	}
 	missing, gained := new(big.Int), new(big.Int).Neg(paid)
 	for _, key := range w.payers() {
-		missing.Add(missing, new(w.settledAccount(crypto.PubkeyToAddress(key.PublicKey))).PaidOut.ToInt())
+		account := w.settledAccount(crypto.PubkeyToAddress(key.PublicKey))
+		missing.Add(missing, account.PaidOut.ToInt())
+		gained.Sub(gained, account.Prepaid.ToInt())
 	}
 	gained.Sub(gained, genesis.Ether(uint64(len(m.sponsors))*newcomerEther).ToBig())
 	for _, t := range w.transits() {
