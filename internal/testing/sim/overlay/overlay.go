@@ -46,6 +46,14 @@ func simSorted(children map[canceler]struct{}) []canceler {
 }
 `
 
+const orderOfConnections = `
+var simCount int
+
+func simSorted(conns map[*conn]struct{}) []*conn {
+	return slices.SortedFunc(maps.Keys(conns), func(a, b *conn) int { return a.order - b.order })
+}
+`
+
 const orderOfPointers = `var simPointers = map[any]int{}
 
 $0
@@ -97,6 +105,12 @@ var edits = []Edit{
 	{"context/context.go", "type cancelCtx struct {", orderOfContexts + "$0\n order int"},
 	{"context/context.go", "propagateCancel(parent Context, child canceler) {", "$0\n simCount++; c.order = simCount"},
 	{"context/context.go", "for child := range c.children {", "for _, child := range simSorted(c.children) {"},
+
+	// Likewise, an HTTP server closes its connections in the order of their arrival.
+	{"net/http/server.go", "type conn struct {", orderOfConnections + "$0\n order int"},
+	{"net/http/server.go", "s.activeConn[c] = struct{}{}", "$0; simCount++; c.order = simCount"},
+	{"net/http/server.go", "s.activeConn {\n\t\tc.rwc", "simSorted(s.activeConn) {\n c.rwc"},
+	{"net/http/server.go", "s.activeConn {\n\t\tst,", "simSorted(s.activeConn) {\n st,"},
 
 	// The virtual clock also rules sockets' deadlines, and advances while goroutines wait for locks and sockets.
 	{"runtime/time.go", "time_runtimeNow() (sec int64, nsec int32, mono int64) {", "$0\n if true { return simNow() }"},
