@@ -109,8 +109,8 @@ var edits = []Edit{
 	// Likewise, an HTTP server closes its connections in the order of their arrival.
 	{"net/http/server.go", "type conn struct {", orderOfConnections + "$0\n order int"},
 	{"net/http/server.go", "s.activeConn[c] = struct{}{}", "$0; simCount++; c.order = simCount"},
-	{"net/http/server.go", "s.activeConn {\n\t\tc.rwc", "simSorted(s.activeConn) {\n c.rwc"},
-	{"net/http/server.go", "s.activeConn {\n\t\tst,", "simSorted(s.activeConn) {\n st,"},
+	{"net/http/server.go", "c := range s.activeConn {\n\t\tc.rwc", "_, c := range simSorted(s.activeConn) {\n c.rwc"},
+	{"net/http/server.go", "c := range s.activeConn {\n\t\tst,", "_, c := range simSorted(s.activeConn) {\n st,"},
 
 	// The virtual clock also rules sockets' deadlines, and advances while goroutines wait for locks and sockets.
 	{"runtime/time.go", "time_runtimeNow() (sec int64, nsec int32, mono int64) {", "$0\n if true { return simNow() }"},
