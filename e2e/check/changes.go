@@ -25,8 +25,8 @@ func scriptWasPlayed(e *evidence) (bool, string) {
 	return e.outageStart()+outageGapMs/1000 <= end, fmt.Sprintf("%d steps in %.0f s", len(e.facts.Aimed), end)
 }
 
-// changesBreakNothing requires that the outage, or a fault of a chain without a standby, excuses every missed leg. No
-// restart and no order of the operator excuses one.
+// changesBreakNothing requires that a fault of a chain without a standby excuses every missed leg. No restart and no order
+// of the operator excuses one. Nor does the outage, since the blocks wait for the sequencers (G22).
 func changesBreakNothing(e *evidence) (bool, string) {
 	excuses := slices.Clone(e.workload.Faults)
 	for _, aimed := range e.facts.Aimed {
@@ -34,10 +34,7 @@ func changesBreakNothing(e *evidence) (bool, string) {
 			excuses = append(excuses, aimed.fault)
 		}
 	}
-	// A miss is dated by whole seconds, and the outage excuses only the requests that were in flight (G22).
-	outage := e.outageStart()
-	wasInFlight := func(m miss) bool { return math.Floor(outage-1) <= m.From && m.To <= math.Ceil(outage+1) }
-	unexcused := unexcusedMisses(slices.DeleteFunc(e.allMisses(), wasInFlight), excuses)
+	unexcused := unexcusedMisses(e.allMisses(), excuses)
 	return len(unexcused) == 0, fmt.Sprintf("%d broken; unexcused misses: %v", e.brokenPromises(), unexcused)
 }
 
@@ -63,7 +60,7 @@ func changesLeaveShortGaps(e *evidence) (bool, string) {
 var refusalsOfService = []string{"unavailable", "overloaded", "chain_lagging", "unknown_chain"}
 
 // restartsRefuseNothing requires that no request which the recorder sent during a restart was refused for the state of
-// the network. A request that spends a pending payout is left out, since its wait may end with unavailable at any time.
+// the network. Only the wait of a request that spends a pending payout may end with unavailable, as at any time.
 func restartsRefuseNothing(e *evidence) (bool, string) {
 	isEarly := map[int]bool{}
 	for _, spend := range e.recording.Spends {
@@ -71,9 +68,10 @@ func restartsRefuseNothing(e *evidence) (bool, string) {
 	}
 	sent, refused := 0, map[string]int{}
 	for _, call := range e.recording.Calls {
-		if node := e.restartingAt(e.secondOf(call.Sent)); node != "" && call.Method == methodPromise && !isEarly[call.Request] {
+		if node := e.restartingAt(e.secondOf(call.Sent)); node != "" && call.Method == methodPromise {
 			sent++
-			if slices.Contains(refusalsOfService, call.outcome()) {
+			hasWaitedInVain := isEarly[call.Request] && call.outcome() == "unavailable"
+			if slices.Contains(refusalsOfService, call.outcome()) && !hasWaitedInVain {
 				refused[call.outcome()+" for "+node]++
 			}
 		}

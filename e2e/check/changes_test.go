@@ -12,7 +12,7 @@ func addPassingScript(e *evidence) {
 		{fault: fault{"remove-chain", "skerry", 140, 3}}, {fault: fault{"kill", "sequencers", 200, 1}},
 	}
 	e.benchOutput = tallisHasEnded
-	e.report.Misses = []miss{{"quay", 17, 18, 0}, {"ferrow", 119, 120, 0}, {"tallis", 199, 201, 0}}
+	e.report.Misses = []miss{{"quay", 17, 18, 0}, {"ferrow", 119, 120, 0}}
 	e.report.Seconds[199].GapMs = 4000
 	e.findings.gaps = append(e.findings.gaps, gapAt(199.9, 4000))
 	e.recording.End = at(208)
@@ -38,6 +38,7 @@ var failingChanges = []ruleEdits{
 		addMiss(miss{"tallis", 40, 41, 0}),
 		addMiss(miss{standbyChain, 100, 101, 0}),
 		addMiss(miss{"tallis", 198, 199, 0}),
+		addMiss(miss{"tallis", 199, 201, 0}),
 		addMiss(miss{"tallis", 201, 202, 0}),
 		addRecorderMiss(miss{"skerry", 140, 141, 0}),
 	}},

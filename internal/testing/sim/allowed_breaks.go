@@ -33,7 +33,7 @@ func (j *judge) signed(answer *protocol.Answer) {
 // recordDeath records that the leader of a term is killed now.
 func (j *judge) recordDeath(term uint64) { j.deaths = append(j.deaths, death{j.now, term}) }
 
-// A pausedDecision is a pause of all sequencers while a follower may have had legs to deliver.
+// A pausedDecision is a pause of all sequencers that outlasts the chains' wait, while a follower may have had legs to deliver.
 type pausedDecision struct {
 	at millis
 	// next is the first sequence number that the leader had not given.
@@ -66,7 +66,7 @@ func (j *judge) checkBreakAllowed(p *trackedPromise) {
 		return
 	}
 	if slices.ContainsFunc(j.pauses, func(d pausedDecision) bool { return p.Sequence < d.next && (!signed || first.at > d.at) }) {
-		j.counts["broken, decided and unsigned at a pause"]++
+		j.counts["expected failure, bug 1594: broken, decided and unsigned at a pause"]++
 		return
 	}
 	rule := HarmlessStall

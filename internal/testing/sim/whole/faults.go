@@ -251,8 +251,10 @@ func (w *world) failDisks(i *incident) {
 	}
 }
 
+const maxClockSkew = 5 * time.Second
+
 func (w *world) skewClocks(i *incident) {
-	i.setClocks(between(w.random, 50*time.Millisecond, 5*time.Second) * oneOf[time.Duration](w.random, -1, 1))
+	i.setClocks(between(w.random, 50*time.Millisecond, maxClockSkew) * oneOf[time.Duration](w.random, -1, 1))
 }
 
 func (i *incident) setClocks(offset time.Duration) {

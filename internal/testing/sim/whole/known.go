@@ -2,6 +2,7 @@ package whole
 
 import (
 	"fmt"
+	"math"
 	"slices"
 )
 
@@ -18,12 +19,41 @@ const (
 	slowNonceCheck     knownBug = 1601
 	slowAfterSettling  knownBug = 1602
 	newcomerIsAwaited  knownBug = 1850
+	expiryIsInDoubt    knownBug = 1902
 )
+
+// A ceiling bounds how often a known bug may show, so that a new cause cannot hide behind it.
+type ceiling struct {
+	// share is the usual part of the seeds that show it, and perStory is the most failures that it may explain in one.
+	share    float64
+	perStory int
+}
+
+var ceilings = map[knownBug]ceiling{
+	walletIsNotTold:    {0.003, 2 * userCount},
+	prunedHashIsDenied: {0.001, 100},
+	etherIsMisplaced:   {0.003, 4},
+	noCopyIsLeft:       {0.025, 1000}, // It counts each leg, block, claim and payout.
+	senderInDoubt:      {0.005, 2 * userCount},
+	slowNonceCheck:     {0.012, userCount},
+	slowAfterSettling:  {0.005, 2 * userCount},
+	newcomerIsAwaited:  {0.025, 2},
+	expiryIsInDoubt:    {0.03, 2 * userCount},
+}
+
+// mostSeeds returns how many of some seeds may show the bug. Chance alone exceeds that less than once in 10,000 runs.
+func (c ceiling) mostSeeds(played uint64) int {
+	mean := c.share * float64(played)
+	return int(mean + 4*math.Sqrt(mean) + 3)
+}
 
 // expect notes a violation that a known bug explains. The story goes on, and is judged to its end.
 func (j *judge) expect(bug knownBug, r rule, format string, arguments ...any) {
 	text := fmt.Sprintf(format, arguments...)
-	j.counts[fmt.Sprint("expected failures by bug ", bug)]++
+	name := fmt.Sprint("expected failures by bug ", bug)
+	if j.counts[name]++; j.counts[name] > ceilings[bug].perStory {
+		j.violate(r, "bug %d does not explain %d failures in one story: %s", bug, j.counts[name], text)
+	}
 	if _, hasShown := j.expected[bug]; !hasShown {
 		j.tell("EXPECTED FAILURE, bug %d, of %q: %s", bug, r, text)
 		j.expected[bug] = violation{r, text}

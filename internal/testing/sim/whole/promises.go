@@ -73,6 +73,8 @@ func (p *promises) noteFailure(r *request, err error) {
 	case reason == "pruned" && p.net.isLeaving(r) && (len(p.net.departed) > 0 || p.wasOverriddenSince(0)):
 	case reason == "pruned" && r.hasLimits() && p.net.Genesis.Succession != nil && p.wasOverriddenSince(r.sent):
 		// A successor cannot rule out that its predecessor admitted the request, as "expired" would.
+	case reason == "pruned" && r.hasLimits() && p.followsAnOverride(r):
+		j.expect(expiryIsInDoubt, validAnswers, "a request that came after an override got: %v", err)
 	case r.paysVault() && r.mustBeRefused:
 		if reason != "unsupported" {
 			j.violate(validAnswers, "an unannounced deposit got %s: %v", reason, err)
@@ -88,6 +90,15 @@ func (p *promises) noteFailure(r *request, err error) {
 	case !slices.Contains(fitting, reason) && !(r.mustBeRefused && reason == "insufficient_funds"):
 		j.violate(validAnswers, "a sound request got %s: %v", reason, err)
 	}
+}
+
+// followsAnOverride reports whether a request was sent less than a grace period after an override, by any node's clock.
+func (p *promises) followsAnOverride(r *request) bool {
+	window := time.Duration(int64(p.net.Genesis.GraceBlocks)*p.net.Genesis.SettlementBlockMs) * time.Millisecond
+	if slices.ContainsFunc(p.net.incidents, func(i *incident) bool { return i.harm == misled }) {
+		window += maxClockSkew
+	}
+	return p.wasOverriddenSince(max(0, r.sent-window))
 }
 
 // mayHaveLostANonce reports whether another request, which may have been admitted, has one of a request's nonces.

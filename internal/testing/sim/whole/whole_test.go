@@ -130,6 +130,12 @@ func TestSeeds(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(totals)) {
 		t.Logf("%8d %s", totals[name], name)
 	}
+	for bug, c := range ceilings {
+		// A step chooses among the scripts, and may take all the seeds that show a bug.
+		if shown, most := totals[fmt.Sprint("seeds that show bug ", bug)], c.mostSeeds(count**step); shown > most {
+			t.Errorf("%d seeds show bug %d, and at most %d may", shown, bug, most)
+		}
+	}
 	if t.Failed() {
 		t.Log("for a seed's story: go test ./internal/testing/sim/whole -run Seeds -v -seeds 1 -first SEED")
 	}
