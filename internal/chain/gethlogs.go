@@ -27,6 +27,8 @@ const (
 
 	denseLogs   = 8_000
 	logsPerPart = 40_000
+	// dataPerLog is how many bytes of logs' data count as one more log, since their hex is as long as an empty log.
+	dataPerLog = 200
 	// receiptsTimeout limits the reading of a block's receipts. That goes on if the client leaves, so that a block which
 	// takes longer than any client waits is there for the next call.
 	receiptsTimeout = 15 * time.Second
@@ -104,7 +106,7 @@ func (s *logSearch) add(log json.RawMessage) {
 	s.Results, s.bytes = append(s.Results, log), s.bytes+len(log)
 }
 
-// searchInGeth searches the blocks before end.
+// searchInGeth searches the blocks before end, until the results take maxBytes.
 func (s *logSearch) searchInGeth(ctx context.Context, end promise.BlockNumber) error {
 	filter := s.Filter()
 	filter["fromBlock"], filter["toBlock"] = hexutil.Uint64(s.Next.Block), hexutil.Uint64(end-1)
@@ -115,6 +117,12 @@ func (s *logSearch) searchInGeth(ctx context.Context, end promise.BlockNumber) e
 	var found []json.RawMessage
 	err = json.Unmarshal(result, &found)
 	for _, log := range found {
+		if s.bytes >= s.maxBytes {
+			var place struct{ BlockNumber, LogIndex hexutil.Uint64 }
+			err := json.Unmarshal(log, &place)
+			s.Next = apitypes.LogPlace{Block: promise.BlockNumber(place.BlockNumber), Index: uint(place.LogIndex)}
+			return err
+		}
 		s.add(log)
 	}
 	s.Next = apitypes.LogPlace{Block: end}
@@ -175,16 +183,19 @@ func (r *gethReads) receiptsOf(ctx context.Context, b *storedBlock) (receipts []
 	if err != nil || uint64(len(all)) != b.positions() {
 		return nil, r.errGethAway()
 	}
-	var count uint
+	var count, bytes uint
 	for _, encoded := range all {
 		var receipt types.Receipt
 		if err := receipt.UnmarshalBinary(encoded); err != nil {
 			return nil, err
 		}
 		count += uint(len(receipt.Logs))
+		for _, log := range receipt.Logs {
+			bytes += uint(len(log.Data))
+		}
 		receipts = append(receipts, encodedReceipt{encoded, count})
 	}
 	r.receipts.Add(b.hash, receipts)
-	r.logCounts.Add(b.hash, uint64(count))
+	r.logCounts.Add(b.hash, uint64(count+bytes/dataPerLog))
 	return receipts, nil
 }

@@ -126,6 +126,22 @@ func TestFiltersGiveTheLogsThatGethHas(t *testing.T) {
 	}
 }
 
+func TestAPollOfManySmallBlocksIsBoundedInBytes(t *testing.T) {
+	const blocks, logs = 6, 3000
+	r := newGethReadsRig(t)
+	for range blocks {
+		r.sealCreations(fmt.Sprintf("61%04x5b805f5fa16001900380600357", logs))
+	}
+	got := r.follow(jsonObject{}, 1)
+	want(t, "logs", len(got), blocks*logs)
+	for i, text := range got {
+		var log types.Log
+		if err := json.Unmarshal(text, &log); err != nil || log.BlockNumber != uint64(1+i/logs) || log.Index != uint(i%logs) {
+			t.Fatalf("log %d is %s", i, text)
+		}
+	}
+}
+
 func TestAnEVMChainEstimatesNothingThatItWouldRefuse(t *testing.T) {
 	r := newGethReadsRig(t)
 	for reason, tx := range map[error]jsonObject{
