@@ -25,7 +25,8 @@ type Limits struct {
 	// SenderRate is how many new promises one sender of transactions, which is an Ethereum account, may get in a
 	// second.
 	SenderRate int64 `toml:"sender_rate"`
-	// MemoryMiB is how much memory large messages, running methods and their unread results may take together.
+	// MemoryMiB bounds all the memory that clients can make a node hold. Half is for their connections, and so may lower
+	// Connections. A quarter is for small calls, and a quarter for large messages, running methods and unread results.
 	MemoryMiB int64 `toml:"memory_mib"`
 	// AddressMemoryMiB is how much of MemoryMiB one IP address or one API key may take.
 	AddressMemoryMiB int64 `toml:"address_memory_mib"`
@@ -35,7 +36,7 @@ type Limits struct {
 // and heavier users get API keys. Four gateways with 25,000 connections each have room for the clients of one that fails.
 func DefaultLimits() Limits {
 	return Limits{
-		Connections: 36_000, AddressConnections: 100, MemoryMiB: 1024, AddressMemoryMiB: 256,
+		Connections: 36_000, AddressConnections: 100, MemoryMiB: 4096, AddressMemoryMiB: 256,
 		ConnectionRate: 20_000, AddressRate: 500, NodeRate: 500, SenderRate: 25_000,
 	}
 }
@@ -45,7 +46,7 @@ func DefaultLimits() Limits {
 // of an IP address.
 func LoadTestLimits() Limits {
 	return Limits{
-		Connections: 50_000, AddressConnections: 10_000, MemoryMiB: 1024, AddressMemoryMiB: 256,
+		Connections: 50_000, AddressConnections: 10_000, MemoryMiB: 5632, AddressMemoryMiB: 256,
 		ConnectionRate: 20_000, AddressRate: 400_000, NodeRate: 100_000, SenderRate: 25_000,
 	}
 }

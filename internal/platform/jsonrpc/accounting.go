@@ -36,6 +36,10 @@ const (
 	bytesPerParam = 32
 	// freeAnswers is the number of unread answers up to which a client is not charged for its answers.
 	freeAnswers = 256
+	// freeBatch is the most calls in one message whose answers can be free.
+	freeBatch = 32
+	// stalledBytes is charged while a WebSocket's client does not read: its free answers, and its connection's backlog.
+	stalledBytes = freeAnswers*bytesPerAnswer + maxWriteBytes
 
 	// messageTimeout is how long a client may take to finish a message once the message is charged for memory.
 	messageTimeout = 30 * time.Second
@@ -106,7 +110,7 @@ func (d *dispatcher) holdAnswers(m *message) error {
 	if len(m.calls) > 1 && d.callsMethod(m) {
 		answers = d.unwritten.Load()
 	}
-	if answers <= freeAnswers {
+	if answers <= freeAnswers && len(m.calls) <= freeBatch {
 		return nil
 	}
 	bytes := int64(len(m.calls)) * bytesPerAnswer

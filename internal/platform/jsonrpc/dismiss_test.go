@@ -176,6 +176,22 @@ func TestCallsKeepTheirAnswersHoweverManyConnectionsMustMakeRoom(t *testing.T) {
 	}
 }
 
+func TestBusyAddressesKeepNoNewcomerOut(t *testing.T) {
+	const connections = 32
+	s := newCrowdedServer(t, connections, 1024)
+	defer close(s.release)
+	for range 2 * connections { // They take every slot, and all the room for closing connections that they can get.
+		ended := make(chan error, 1)
+		go func() { ended <- jsonrpc.Call(jsonrpc.WithoutRepeats(t.Context()), s.url, nil, "hold") }()
+		select {
+		case <-s.held:
+		case <-ended:
+		}
+	}
+	s.open(1, "", "quick")
+	s.open(2, "", "quick")
+}
+
 func TestAnIdleConnectionMakesRoomWhileNoBusyOneCan(t *testing.T) {
 	s := newCrowdedServer(t, 1, 1024)
 	closing := s.open(1, "", "quick")

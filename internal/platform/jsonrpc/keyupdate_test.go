@@ -1,7 +1,6 @@
 package jsonrpc
 
 import (
-	"context"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hkdf"
@@ -12,14 +11,10 @@ import (
 	"regexp"
 	"strings"
 	"testing"
-	"time"
 
-	"github.com/valyala/fastjson"
 	"golang.org/x/crypto/chacha20poly1305"
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
-	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 // A recordWriter makes a client's TLS 1.3 records (RFC 8446, sections 5.2 and 7), because package tls has no call that
@@ -69,29 +64,33 @@ func TestKeyUpdatesAreChargedToTheirConnection(t *testing.T) {
 	var keyLog strings.Builder
 	p := &port{hasPoller: true, hasTLS: true, keyLog: &keyLog}
 	limits := config.LoadTestLimits()
-	limits.ConnectionRate = 8 // One call is within the connection's burst, and three units are not.
-	delays := make(chan time.Duration, 1)
-	p.serve(t, limits, func(ctx context.Context, params []*fastjson.Value) (Start, error) {
-		delays <- ratelimit.Of(ctx).Delay()
-		return echo(ctx, params)
-	})
+	limits.AddressRate = 5
+	p.serve(t, limits, echo)
 	c := p.dial(t)
 	logged := regexp.MustCompile(`CLIENT_TRAFFIC_SECRET_0 \w+ (\w+)`).FindStringSubmatch(keyLog.String())
 	secret, err := hex.DecodeString(logged[1])
 	must(t, err)
 	// The WebSocket's handshake was the first record.
 	w := &recordWriter{t: t, suite: c.conn.(*tls.Conn).ConnectionState().CipherSuite, secret: secret, sequence: 1}
-	var records []byte
-	for range updates {
-		records = append(records, w.keyUpdate()...)
+	nextRound := func() (records []byte) {
+		for range updates {
+			records = append(records, w.keyUpdate()...)
+		}
+		return append(records, w.record(applicationData, textFrame(echoCall(0, "a")))...)
 	}
-	_, err = c.tcp.Write(append(records, w.record(applicationData, textFrame(echoCall(0, "a")))...))
+	_, err = c.tcp.Write(nextRound())
 	must(t, err)
 	c.expectEchoes(1, func(int) string { return "a" })
-	knownbug.Expect(t, 43, func() error {
-		if <-delays <= 0 {
-			return fmt.Errorf("the node updates its keys %d times for the price of one call (G44)", updates)
+	// A second round is beyond the address's rate, so the node reads nothing after it.
+	for round := 1; ; round++ {
+		if _, err = c.tcp.Write(nextRound()); err == nil {
+			_, err = c.conn.Read(make([]byte, 1024))
 		}
-		return nil
-	})
+		if err != nil {
+			return
+		}
+		if round == 20 {
+			t.Fatalf("the node has updated its keys %d times for the price of %d calls", round*updates, round)
+		}
+	}
 }

@@ -16,7 +16,7 @@ const (
 	// answers are waiting.
 	flushBytes = 64 << 10
 	// maxWriteBytes is the most that is written to a connection at once. The bytes that the kernel does not accept are
-	// copied to the connection's backlog, for which no client is charged.
+	// copied to the connection's backlog.
 	maxWriteBytes = poll.MaxBacklog / 2
 	// maxInlineCalls is the most calls that a socket may have under way and still be served without a goroutine. With
 	// more calls, a goroutine does better, because it writes several answers at once.
@@ -164,7 +164,15 @@ func (k *socket) writeAndWait(frames []byte) error {
 	if k.ctx.Err() != nil || k.hasSentClose {
 		return k.ctx.Err()
 	}
+	isCharged := false
 	for {
+		if !isCharged && k.tcp.Backlog() > 0 {
+			if !k.client.Hold(nil, stalledBytes) {
+				return errOverClientLimit
+			}
+			isCharged = true
+			defer k.client.Release(stalledBytes)
+		}
 		err := k.tcp.Drain(k.ctx, writeTimeout)
 		if err != nil || len(frames) == 0 {
 			return err

@@ -39,6 +39,10 @@ func (n *Node) newPortGuard() *ratelimit.PortGuard {
 	scheduler := fairqueue.NewScheduler(publicCores(n.Role))
 	if n.Role == config.Gateway {
 		guard := ratelimit.NewGatewayGuard(limits, n.Net.APIKeys)
+		if inForce := guard.Connections().Capacity; inForce < limits.Connections {
+			n.Logger.Warn("memory_mib or the limit on open files allows fewer connections than tuning.limits.connections",
+				"allowed", inForce)
+		}
 		n.resources = resourcesOf(guard)
 		n.registerResourceMetrics()
 		go n.Net.Follow(n.stopped, func(current *config.Topology) { guard.SetKeys(current.APIKeys) })
@@ -50,7 +54,7 @@ func (n *Node) newPortGuard() *ratelimit.PortGuard {
 	guard := ratelimit.NewPortGuard(limits, nil)
 	guard.Schedule(scheduler)
 	if n.identity != nil {
-		guard.AcceptNodes(n.Role, n.identity)
+		guard.AcceptNodes(n.Node, n.identity)
 	}
 	return guard
 }

@@ -46,7 +46,7 @@ func becomeGateway(t testing.TB) (*config.Network, net.Listener) {
 
 func serveAs(t testing.TB, network *config.Network, role config.Role, listener net.Listener, handler http.HandlerFunc) {
 	guard := ratelimit.NewPortGuard(config.DefaultLimits(), nil)
-	guard.AcceptNodes(role, must(network.Identity(string(role))))
+	guard.AcceptNodes(config.Node{Name: string(role), Role: role}, must(network.Identity(string(role))))
 	server := &http.Server{Handler: handler}
 	go guard.Serve(server, listener, nil)
 	t.Cleanup(func() { server.Close() })

@@ -14,7 +14,8 @@
 //
 // guard.go has the PortGuard, which accepts connections and gives each request a Client; start there. client.go charges
 // a Client for calls and memory. bucket.go has the token buckets behind all rates, and pool.go shares out memory and
-// connections. dismiss.go ends the connection that must make room, and usage.go tells the operator.
+// connections. memory.go divides memory_mib. dismiss.go ends the connection that must make room, and usage.go tells the
+// operator. records.go charges for what TLS handles by itself.
 // nodeport.go and nodes.go recognize other nodes, scheduling.go connects clients to package fairqueue,
 // load.go measures clients for load shedding, and senders.go limits the promises of each sender. descriptors.go divides
 // the process's file descriptors.
@@ -35,9 +36,9 @@ const (
 	// mistakeUnits is what a mistake costs its connection, so invalid requests get a twentieth of the rate.
 	mistakeUnits = 20
 
-	// unpooledBytes is the memory that each client may hold outside any pool. It is enough for one small call and its
+	// reservedBytes is the memory that each client may take from the reserve. It is enough for one small call and its
 	// result.
-	unpooledBytes = 96 << 10
+	reservedBytes = 96 << 10
 
 	// burst is how far an address, API key or sender may run ahead of its rate before it is refused.
 	burst = time.Second
@@ -63,9 +64,9 @@ type Client struct {
 	viaNode bool
 
 	mu sync.Mutex
-	// held is all the memory that the client holds, in bytes, including the unpooled part.
-	held int64
-	// memory holds the bytes beyond unpooledBytes.
+	// held is all the memory that the client holds, in bytes, and reserved is the part that comes from the reserve.
+	held, reserved int64
+	// memory holds the rest.
 	memory holding
 	// relays holds the client's calls to other nodes that are under way. It is nil before the first.
 	relays *relayGroup
@@ -170,6 +171,7 @@ const (
 	ForPolls
 	ForEvents
 	ForClaims
+	forFraming // forFraming is for WebSockets' handshakes, and for TLS records that carry no data.
 	allowances
 )
 
@@ -181,9 +183,19 @@ func (c *Client) ChargeTo(allowance Allowance, units int) bool {
 	if c == nil || c.viaNode {
 		return true
 	}
+	if units > 0 {
+		c.conn.isUnpaid.Store(false)
+	}
 	now := time.Now()
 	c.conn.calls.spend(now, int64(units), c.guard.limits.ConnectionRate)
 	return c.principal.spent[allowance].take(now, int64(units), c.rate)
+}
+
+// Surcharge charges the principal for a call that has turned out to cost more than it paid.
+func (c *Client) Surcharge(units int64) {
+	if c != nil && !c.viaNode {
+		c.principal.spent[ForCalls].spend(time.Now(), units, c.rate)
+	}
 }
 
 // Overdraw charges the principal for calls that Charge has refused, and reports whether it has overdrawn by less than a
@@ -253,9 +265,13 @@ func (c *Client) Hold(task *fairqueue.Task, bytes int64) bool {
 		return true
 	}
 	c.mu.Lock()
-	evicted, ok := c.take(&c.memory, pooledPart(c.held+bytes)-pooledPart(c.held))
+	reserved := c.guard.reserve.take(min(bytes, reservedBytes-c.reserved))
+	evicted, ok := c.take(&c.memory, bytes-reserved)
 	if ok {
 		c.held += bytes
+		c.reserved += reserved
+	} else {
+		c.guard.reserve.left.Add(reserved)
 	}
 	c.mu.Unlock()
 	c.evict(task, evicted)
@@ -269,14 +285,17 @@ func (c *Client) Release(bytes int64) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if pooled := pooledPart(c.held) - pooledPart(c.held-bytes); pooled > 0 {
+	if c.closed {
+		return
+	}
+	pooled := min(bytes, c.held-c.reserved)
+	if pooled > 0 {
 		c.memory.release(pooled)
 	}
 	c.held -= bytes
+	c.reserved -= bytes - pooled
+	c.guard.reserve.left.Add(bytes - pooled)
 }
-
-// pooledPart returns how many of a client's held bytes count against the pool of memory.
-func pooledPart(held int64) int64 { return max(held-unpooledBytes, 0) }
 
 // take adds amount to one of the client's holdings, as holding.take does. The caller holds c.mu.
 func (c *Client) take(h *holding, amount int64) (evicted []*holding, ok bool) {
@@ -311,6 +330,7 @@ func (c *Client) close() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.closed = true
+	c.guard.reserve.left.Add(c.reserved)
 	if c.pooled {
 		c.memory.end()
 	}

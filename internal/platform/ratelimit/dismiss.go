@@ -15,8 +15,10 @@ const (
 	keyDiscount = 10
 	// dismissalTimeout is how long a dismissed connection is kept for its answers.
 	dismissalTimeout = 10 * time.Second
-	// connectionsPerDismissed bounds the connections that are kept so, beyond the limit on connections.
+	// connectionsPerDismissed bounds the connections that are kept so, beyond the limit on connections. As many again
+	// may be kept that have made room for an address with at most fewConnections.
 	connectionsPerDismissed = 16
+	fewConnections          = 8
 	// deliveryTime is how long an answer that has been written may still be on its way.
 	deliveryTime = time.Second
 )
@@ -27,6 +29,17 @@ func slotScore(h *holding, now time.Time) float64 {
 		return neverEvicted
 	}
 	return idleness(h, now)
+}
+
+// mayReplace reports whether a new connection may take the slot of another. Half of the room for dismissed connections
+// is kept for newcomers whose addresses have few, so that busy addresses cannot use it up by replacing one another.
+func mayReplace(newcomer, victim *holding, now time.Time) bool {
+	c := victim.conn
+	if newcomer.pool.shares[newcomer.principal].used <= fewConnections || !c.mayOweAnswers(now) {
+		return true
+	}
+	dismissed := c.guard.dismissed.usage()
+	return 2*dismissed.Used < dismissed.Capacity
 }
 
 // dismissedScore is the eviction score of a dismissed connection, which an eviction ends at once.

@@ -29,6 +29,9 @@ const maxNodeConnections = 8 * maxRelays
 // maxHeaders bounds the names in a request's headers. Parsed, each takes over 100 bytes for as long as the request lasts.
 const maxHeaders = 100
 
+// responseTimeout is how long a client may take to read a response whose handler sets no deadlines, such as a genesis.
+const responseTimeout = 10 * time.Minute
+
 // A PortGuard enforces the limits on the clients of one port.
 type PortGuard struct {
 	limits config.Limits
@@ -46,6 +49,7 @@ type PortGuard struct {
 	relays          *pool // calls to other nodes that are under way for clients
 	memory          *pool // bytes held for clients' requests
 	nodeMemory      *pool // bytes held for other nodes' own requests
+	reserve         reserve
 
 	// nodes is nil unless AcceptNodes has been called.
 	nodes *nodePort
@@ -84,8 +88,8 @@ func NewGatewayGuard(limits config.Limits, keys []config.APIKey) *PortGuard {
 }
 
 func newPortGuard(limits config.Limits, keys []config.APIKey, descriptorShare int64) *PortGuard {
-	memory, addressMemory := limits.MemoryMiB<<20, limits.AddressMemoryMiB<<20
-	maxConnections := min(limits.Connections, descriptors(descriptorShare))
+	memory, addressMemory := divideMemory(limits.MemoryMiB), limits.AddressMemoryMiB<<20
+	maxConnections := min(limits.Connections, memory.connections, descriptors(descriptorShare))
 	nodeConnections := min(maxNodeConnections, descriptors(nodeShare))
 	relays := MaxRelays()
 	g := &PortGuard{
@@ -93,13 +97,15 @@ func newPortGuard(limits config.Limits, keys []config.APIKey, descriptorShare in
 		addresses:       newTable[[16]byte, principal](1 << 16),
 		nodePrincipals:  newTable[string, principal](1 << 16),
 		connections:     newConnectionPool(maxConnections, limits.AddressConnections, slotScore),
-		dismissed:       newConnectionPool(1+maxConnections/connectionsPerDismissed, limits.AddressConnections, dismissedScore),
+		dismissed:       newConnectionPool(1+2*(maxConnections/connectionsPerDismissed), limits.AddressConnections, dismissedScore),
 		nodeConnections: newPool(nodeConnections, nodeConnections, idleness),
 		relays:          newPool(relays, relays, sizeWeightedByAge),
-		memory:          newPool(memory, addressMemory, sizeWeightedByAge),
+		memory:          newPool(memory.pool, addressMemory, sizeWeightedByAge),
 		nodeMemory:      newPool(addressMemory, addressMemory, sizeWeightedByAge),
 	}
+	g.reserve.left.Store(memory.reserve)
 	g.connections.prepareEviction = (*conn).stopCalls
+	g.connections.mayEvict = mayReplace
 	g.keys.Store(&apiKeys{})
 	g.SetKeys(keys)
 	return g
@@ -222,6 +228,8 @@ type conn struct {
 	load  gauge
 	// isWebSocket is set if the connection's latest request asked for a WebSocket, and hasKey if it had a known API key.
 	isWebSocket, hasKey atomic.Bool
+	// isUnpaid is set from when net/http has read some of a request until something is charged for that request.
+	isUnpaid atomic.Bool
 	// ctx ends when the connection is closed, and ends the contexts of its requests.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -248,18 +256,17 @@ func (c *conn) abort() {
 
 type connKey struct{}
 
-// Serve runs server on a TCP listener, with TLS unless settings is nil, and gives each request its Client.
+// Serve runs server on a TCP listener, with TLS unless settings is nil, and gives each request its Client. A port that
+// accepts nodes also speaks plain HTTP.
 func (g *PortGuard) Serve(server *http.Server, l net.Listener, settings *tls.Config) error {
 	switch {
-	case settings != nil:
-		l = newGreetingListener(listener{Listener: l, guard: g, limitDials: true}, func(c *conn) (net.Conn, error) {
-			secure := tls.Server(c, settings)
-			_ = c.handshake(secure) // net/http gets the same error, and tells a client of plain HTTP what is wrong.
-			return secure, nil
-		})
 	case g.nodes != nil:
 		// Its handshakes take turns, so dials need no limit.
-		l = newGreetingListener(listener{Listener: l, guard: g}, (*conn).negotiate)
+		l = newGreetingListener(listener{Listener: l, guard: g}, func(c *conn) (net.Conn, error) { return c.negotiate(settings) })
+	case settings != nil:
+		l = newGreetingListener(listener{Listener: l, guard: g, limitDials: true}, func(c *conn) (net.Conn, error) {
+			return c.secure(settings), nil
+		})
 	default:
 		// A plain connection costs no more than a request. A limit on dials would only let one client shut out the
 		// nodes and other clients that share its address.
@@ -267,6 +274,7 @@ func (g *PortGuard) Serve(server *http.Server, l net.Listener, settings *tls.Con
 	}
 	server.ReadHeaderTimeout = greetingTimeout
 	server.ReadTimeout = 30 * time.Second
+	server.WriteTimeout = responseTimeout
 	server.IdleTimeout = 2 * time.Minute
 	server.MaxHeaderBytes = 16 << 10
 	server.DisableGeneralOptionsHandler = true // net/http would answer "OPTIONS *" itself, free of any limit.
@@ -277,8 +285,13 @@ func (g *PortGuard) Serve(server *http.Server, l net.Listener, settings *tls.Con
 		return context.WithValue(ctx, connKey{}, c)
 	}
 	server.ConnState = func(accepted net.Conn, state http.ConnState) {
-		if state == http.StateIdle {
-			guarded(accepted).endSession()
+		switch c := guarded(accepted); state {
+		case http.StateActive:
+			c.isUnpaid.Store(true)
+		case http.StateIdle:
+			c.endSession()
+		case http.StateClosed: // net/http closes the connection after each request that it answers itself.
+			c.chargeIfUnpaid()
 		}
 	}
 	next := g.serveInTurns(server.Handler)
@@ -286,10 +299,21 @@ func (g *PortGuard) Serve(server *http.Server, l net.Listener, settings *tls.Con
 	return server.Serve(l)
 }
 
+// chargeIfUnpaid charges for a request that has ended before anything was charged for it, whoever has answered it.
+func (c *conn) chargeIfUnpaid() {
+	if c.isUnpaid.Swap(false) && c.caller.Name == "" {
+		now, limits := time.Now(), &c.guard.limits
+		c.calls.spend(now, mistakeUnits, limits.ConnectionRate)
+		c.address.spent[ForCalls].take(now, 1, limits.AddressRate)
+	}
+}
+
 // serve identifies the client of a request, applies its limits, and calls next with the Client in the request's
 // context.
 func (g *PortGuard) serve(w http.ResponseWriter, r *http.Request, next http.Handler) {
 	conn := r.Context().Value(connKey{}).(*conn)
+	conn.isUnpaid.Store(true) // net/http reports no StateActive for a request that it had buffered already.
+	defer conn.chargeIfUnpaid()
 	c := g.nodeClient(r, conn)
 	if g.schedulesConnections {
 		reattach := conn.detachTask()
@@ -317,14 +341,7 @@ func (g *PortGuard) serve(w http.ResponseWriter, r *http.Request, next http.Hand
 	}
 	served.Add(1)
 	defer served.Add(-1)
-	// The JSON-RPC server charges for its own calls. Any other request, such as /metrics, is rare and costs far more
-	// than a call, so it is charged like a mistake. The empty request with which clients probe costs what a call does.
-	units := mistakeUnits
-	if r.URL.Path == "/" {
-		units = 1
-	}
-	isRPC := hasRPCPath(r) && (r.Method == http.MethodPost || conn.isWebSocket.Load())
-	if !isRPC && !c.Charge(units) {
+	if !c.chargeRequest(r) {
 		c.refuse(w, http.StatusTooManyRequests, refusal.RateLimited, refusal.RateLimited.Error())
 		return
 	}
@@ -334,6 +351,19 @@ func (g *PortGuard) serve(w http.ResponseWriter, r *http.Request, next http.Hand
 		return
 	}
 	next.ServeHTTP(w, r.WithContext(With(r.Context(), c)))
+}
+
+// chargeRequest charges for an HTTP request before it is routed, and reports whether the client can afford it.
+func (c *Client) chargeRequest(r *http.Request) bool {
+	switch isRPC := hasRPCPath(r); {
+	case isRPC && r.Method == http.MethodPost: // The JSON-RPC server charges for its own calls.
+		return true
+	case isRPC && c.conn.isWebSocket.Load():
+		return c.ChargeTo(forFraming, 1)
+	case r.URL.Path == "/": // This is the empty request with which clients probe.
+		return c.Charge(1)
+	}
+	return c.Charge(mistakeUnits) // Any other request, such as /metrics, is rare and costs far more than a call.
 }
 
 // publicClient returns the client of a request that comes from no node. It reports false if the request has an unknown
@@ -357,7 +387,7 @@ func (g *PortGuard) publicClient(r *http.Request, conn *conn) (c *Client, ok boo
 // hasRPCPath reports whether a request is for a path at which JSON-RPC is served.
 func hasRPCPath(r *http.Request) bool {
 	name, isChain := strings.CutPrefix(strings.TrimSuffix(r.URL.Path, "/"), "/chain/")
-	return r.URL.Path == "/" || (isChain && !strings.Contains(name, "/"))
+	return r.URL.Path == "/" || (isChain && name != "" && !strings.Contains(name, "/"))
 }
 
 // apiKeyOf returns the request's API key, or "". The key may be in the URL, because wallets and browsers' WebSockets

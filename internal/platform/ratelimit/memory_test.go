@@ -1,33 +1,47 @@
 package ratelimit
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 func TestClientsHoldNoMoreMemoryThanTheSettingAllows(t *testing.T) {
-	limits := config.DefaultLimits()
-	guard := NewPortGuard(limits, nil)
-	var held int64
-	hold := func(bytes int64) {
-		if guard.newClient(new(conn), new(principal), guard.memory).Hold(nil, bytes) {
-			held += bytes
+	for _, mib := range []int64{384, 1024, config.DefaultLimits().MemoryMiB} {
+		limits := config.DefaultLimits()
+		limits.MemoryMiB = mib
+		guard := NewGatewayGuard(limits, nil)
+		guard.memory.prepareEviction = func(*conn) bool { return false } // These clients have no socket to close.
+		connections := guard.Connections().Capacity
+		held := connections * connectionBytes
+		var clients []*Client
+		for range connections {
+			c := guard.newClient(new(conn), new(principal), guard.memory)
+			clients = append(clients, c)
+			for _, bytes := range []int64{reservedBytes, 1 << 20} {
+				if c.Hold(nil, bytes) {
+					held += bytes
+				}
+			}
+		}
+		if held > mib<<20 {
+			t.Errorf("clients hold %d MiB, and memory_mib is %d", held>>20, mib)
+		}
+		for _, c := range clients {
+			c.Release(c.held / 2)
+			c.close()
+			c.Release(c.held)
+		}
+		if left := guard.reserve.left.Load(); left != mib<<20/4 || guard.Memory().Used != 0 {
+			t.Errorf("with no client left, the reserve has %d bytes, and the pool is at %+v", left, guard.Memory())
 		}
 	}
-	large := limits.MemoryMiB / limits.AddressMemoryMiB
-	for range large {
-		hold(limits.AddressMemoryMiB << 20)
+}
+
+func TestTheDefaultMemoryHasRoomForTheDefaultConnections(t *testing.T) {
+	for _, limits := range []config.Limits{config.DefaultLimits(), config.LoadTestLimits()} {
+		if room := divideMemory(limits.MemoryMiB).connections; room < limits.Connections {
+			t.Errorf("there is room for %d connections of %d", room, limits.Connections)
+		}
 	}
-	knownbug.Expect(t, 43, func() error {
-		for range limits.Connections - large {
-			hold(unpooledBytes)
-		}
-		if held > limits.MemoryMiB<<20 {
-			return fmt.Errorf("clients hold %d MiB, and memory_mib is %d (G44)", held>>20, limits.MemoryMiB)
-		}
-		return nil
-	})
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
@@ -22,19 +23,27 @@ const (
 
 // A nodePort is what a guard needs to recognize other nodes.
 type nodePort struct {
-	role     config.Role
+	self     config.Node
 	identity *config.Identity
 	settings *tls.Config
 }
 
-// AcceptNodes lets the network's other nodes use mutual TLS on a port that otherwise speaks plain HTTP. The role and the
-// identity are this node's. Call it before Serve.
-func (g *PortGuard) AcceptNodes(role config.Role, identity *config.Identity) {
-	g.nodes = &nodePort{role, identity, identity.TLS()}
+// AcceptNodes lets the network's other nodes use mutual TLS on the port of self, whose identity that is. Call it before
+// Serve.
+func (g *PortGuard) AcceptNodes(self config.Node, identity *config.Identity) {
+	g.nodes = &nodePort{self, identity, identity.TLS()}
 }
 
-// negotiate returns c itself if the client speaks plain HTTP, and otherwise the TLS connection on top of c.
-func (c *conn) negotiate() (net.Conn, error) {
+// isFromNode reports whether a greeting is like those of package nodecall. A host may be named like its node, so the
+// name alone does not tell.
+func (p *nodePort) isFromNode(hello *tls.ClientHelloInfo) bool {
+	return hello.ServerName == p.self.Name && len(hello.SupportedProtos) == 0 &&
+		!slices.Contains(hello.SupportedVersions, tls.VersionTLS12)
+}
+
+// negotiate returns c itself if the client speaks plain HTTP, and otherwise the TLS connection on top of c. A client
+// that is no node gets the settings in public, unless those are nil.
+func (c *conn) negotiate(public *tls.Config) (net.Conn, error) {
 	first := make([]byte, 1)
 	if _, err := io.ReadFull(c.Conn, first); err != nil {
 		return nil, err
@@ -45,17 +54,26 @@ func (c *conn) negotiate() (net.Conn, error) {
 	}
 	port := c.guard.nodes
 	limited := &handshakeLimit{conn: c, left: HandshakeBytes}
-	secure := tls.Server(limited, port.settings)
+	records, settings := &recordCounter{Conn: limited}, port.settings
+	secure := tls.Server(records, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if public != nil && !port.isFromNode(hello) {
+			settings = public
+		}
+		return settings, nil
+	}})
 	if err := c.handshake(secure); err != nil {
 		return nil, err
 	}
 	limited.isLifted = true
+	if settings == public {
+		return records.charging(secure), nil
+	}
 	caller, err := port.identity.Recognize(secure.ConnectionState().PeerCertificates[0])
 	if err != nil {
 		return nil, err
 	}
 	// No other node has a reason to call, so any other stays within the limits of its address.
-	if caller.Role == config.Gateway || (caller.Role == config.Oracle && port.role == config.Settlement) {
+	if caller.Role == config.Gateway || (caller.Role == config.Oracle && port.self.Role == config.Settlement) {
 		c.caller = caller
 		c.countForNode(caller.Name)
 		go func() {
@@ -91,6 +109,10 @@ func guarded(accepted net.Conn) *conn {
 	switch c := accepted.(type) {
 	case *tls.Conn:
 		return guarded(c.NetConn())
+	case securedConn:
+		return guarded(c.records)
+	case *recordCounter:
+		return guarded(c.Conn)
 	case *handshakeLimit:
 		return c.conn
 	}

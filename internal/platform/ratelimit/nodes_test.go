@@ -54,7 +54,7 @@ func serveNode(t *testing.T, network *config.Network, role config.Role, guard *P
 		}
 	})}
 	guard.Schedule(fairqueue.NewScheduler(1)) // With only one turn, a turn that is not given back stops the port.
-	guard.AcceptNodes(role, identity)
+	guard.AcceptNodes(config.Node{Name: string(role), Role: role}, identity)
 	go guard.Serve(server, listener, nil)
 	t.Cleanup(func() { server.Close() })
 	return &testPort{t, network, role, listener.Addr().String()}

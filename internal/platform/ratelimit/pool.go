@@ -29,6 +29,8 @@ type pool struct {
 	evictionScore func(h *holding, now time.Time) float64
 	// prepareEviction, unless it is nil, is called with the lock held. If it reports false, the taker is refused instead.
 	prepareEviction func(victim *conn) bool
+	// mayEvict, unless it is nil, limits the victims of a taker. It is called with the lock held.
+	mayEvict func(taker, victim *holding, now time.Time) bool
 
 	mu   sync.Mutex
 	used int64
@@ -157,7 +159,7 @@ func (p *pool) chooseVictim(candidates holdingSet, taker *holding) *holding {
 	victim, greatest := taker, neverEvicted
 	sampled := 0
 	for _, h := range candidates { // Iteration over a map starts at a random place, which makes this a sample.
-		spared := h == taker && now.Sub(h.since) < gracePeriod
+		spared := h == taker && now.Sub(h.since) < gracePeriod || p.mayEvict != nil && !p.mayEvict(taker, h, now)
 		if score := p.evictionScore(h, now); score > greatest && !spared {
 			victim, greatest = h, score
 		}
