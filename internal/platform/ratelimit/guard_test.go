@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/fairqueue"
@@ -85,6 +86,8 @@ func TestEveryRequestThatIsNoJSONRPCIsCharged(t *testing.T) {
 		{"GET /chain/quay/blocks/v1?from=1", "Upgrade: h2c\r\n"},
 		{"GET /chain/quay/state/v1", "Upgrade: websocket\r\n"},
 		{"POST /chain/quay/state/v1", ""},
+		{"POST /chain//", ""},
+		{"GET /", "Upgrade: websocket\r\n"},
 	} {
 		conn, status := serveGateway(t, limits, nil, func(net.Conn) {}).dial(nil), http.StatusOK
 		for i := 0; i < 500 && status == http.StatusOK; i++ {
@@ -92,6 +95,29 @@ func TestEveryRequestThatIsNoJSONRPCIsCharged(t *testing.T) {
 		}
 		if status != http.StatusTooManyRequests {
 			t.Errorf("many of %q end with the status %d", request, status)
+		}
+	}
+}
+
+func TestEveryWayInIsCharged(t *testing.T) {
+	for name, request := range map[string]string{
+		"a bad request line":        "nonsense\r\n\r\n",
+		"no host":                   "POST / HTTP/1.1\r\n\r\n",
+		"another version":           "POST / HTTP/3.0\r\nHost: x\r\n\r\n",
+		"an unknown encoding":       "POST / HTTP/1.1\r\nHost: x\r\nTransfer-Encoding: x\r\n\r\n",
+		"an unknown expectation":    "POST / HTTP/1.1\r\nHost: x\r\nExpect: x\r\n\r\n",
+		"long headers":              "POST / HTTP/1.1\r\nHost: x\r\nCookie: " + strings.Repeat("x", 21<<10) + "\r\n\r\n",
+		"a handler that forgets":    "POST / HTTP/1.0\r\n\r\n",
+		"a path that is redirected": "POST /chain/.. HTTP/1.0\r\n\r\n",
+	} {
+		accepted := make(chan *conn, 1)
+		client := serveGateway(t, config.DefaultLimits(), nil, func(c net.Conn) { accepted <- guarded(c) }).dial(nil)
+		fmt.Fprint(client, request)
+		spent := &(<-accepted).address.spent[ForCalls]
+		for began := time.Now(); spent.paidUntil.Load() == 0; time.Sleep(time.Millisecond) {
+			if time.Since(began) > 10*time.Second {
+				t.Fatalf("%s costs its address nothing", name)
+			}
 		}
 	}
 }
