@@ -89,6 +89,7 @@ func TestAProductionNetworkIsClosedToStrangers(t *testing.T) {
 		harness.Eventually(t, node.Name+" is ready", func() error {
 			return hasStatus(web, "GET", node.URL()+"/readyz", http.StatusOK)
 		})
+		check(t, hasStatus(web, "GET", "https://"+node.HTTP+"/status", http.StatusOK))
 		check(t, hasStatus(web, "POST", node.URL()+"/fault", http.StatusNotFound))
 		check(t, hasStatus(web, "GET", node.URL()+"/debug/pprof/", http.StatusNotFound))
 		if node.Peer != "" {
@@ -104,6 +105,9 @@ func TestAProductionNetworkIsClosedToStrangers(t *testing.T) {
 	check(t, errors.Join(err, expect(counts.Receipts > 0, "nothing was promised over wss")))
 	succeedsWith(t, env, "send", "--url", network.Nodes[0].URL())             // This command uses the Go client, over HTTPS.
 	succeedsWith(t, env, "collateral", "deposit", "1", "--config", configDir) // This comes out of the operator's balance.
+	for _, command := range [][]string{{"collateral", "withdraw", "1"}, {"collateral", "show"}} {
+		succeedsWith(t, env[:1], append(command, "--config", configDir)...) // These trust the directory's certificates.
+	}
 	testNoSecretIsLogged(t, dir, network)
 }
 

@@ -48,7 +48,7 @@ func (c *adminCmd) configDir() string { return cmp.Or(c.Config, devnet.ConfigDir
 
 // operator returns the client for the network's sequencers.
 func (c *adminCmd) operator() (*admin.Operator, error) {
-	network, err := config.Load(c.configDir())
+	network, err := loadNetwork(c.configDir())
 	if err != nil {
 		return nil, err
 	}
@@ -77,7 +77,7 @@ type pauseCmd struct {
 }
 
 func (c *pauseCmd) Run(ctx context.Context, parent *adminCmd, command *kong.Context) error {
-	network, err := config.Load(parent.configDir())
+	network, err := loadNetwork(parent.configDir())
 	if err != nil {
 		return err
 	}

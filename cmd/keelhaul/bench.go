@@ -50,7 +50,7 @@ func (c *benchCmd) Run(ctx context.Context) error {
 	if c.Config == "" {
 		err = c.runLocal(ctx, o)
 	} else {
-		o.Config, err = config.Load(c.Config)
+		o.Config, err = loadNetwork(c.Config)
 		if err == nil {
 			err = bench.Run(ctx, o)
 		}

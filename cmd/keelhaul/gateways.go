@@ -27,7 +27,7 @@ func (c *addGatewayCmd) Run(ctx context.Context, parent *adminCmd) error {
 	if notAHost(c.Host) {
 		return errors.New("give --host as a name or an IP address without a port")
 	}
-	network, err := config.Load(parent.Config)
+	network, err := loadNetwork(parent.Config)
 	if err != nil {
 		return err
 	}
@@ -72,7 +72,7 @@ func (c *removeGatewayCmd) Run(ctx context.Context, parent *adminCmd) error {
 		}
 		return err
 	}
-	network, err := config.Load(parent.Config)
+	network, err := loadNetwork(parent.Config)
 	if err != nil {
 		return err
 	}

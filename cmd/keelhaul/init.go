@@ -37,7 +37,7 @@ type initCmd struct {
 	EVM        []string          `placeholder:"NAME" help:"The chains that run contracts, on go-ethereum."`
 	Workload   string            `type:"path" placeholder:"F" help:"Give the network the chains and rules of this workload file, a load test's limits on clients and ether for every address, for keelhaul bench --config. Never use this in production."`
 	Rate       *float64          `placeholder:"N" help:"Size the blocks, the escrow and the logs for N requests a second. With --workload, scale that as keelhaul bench --rate N does."`
-	HTTPS      bool              `help:"Make the gateways serve TLS, with generated certificates that you can replace later."`
+	HTTPS      bool              `help:"Make all nodes serve TLS, with generated certificates that you can replace later."`
 	Testing    bool              `help:"Let anyone who can reach a node inject faults into it, give every address 1,000 ether, and use a load test's limits on clients. Never use this in production."`
 }
 
@@ -86,7 +86,7 @@ func (c *initCmd) Run(context.Context) error {
 		return err
 	}
 	for i := range nodes {
-		nodes[i].HTTPS = c.HTTPS && nodes[i].Role == config.Gateway
+		nodes[i].HTTPS = c.HTTPS
 	}
 	if _, err := config.Create(c.Dir, g, config.Topology{Tuning: tuning, Nodes: nodes, Zones: c.Zone}); err != nil {
 		return err
@@ -225,6 +225,9 @@ func printInstructions(nodes []config.Node) {
 		for _, node := range nodesByHost[host] {
 			if node.Role == config.ChainRole { // A wildcard would match its standby's keys too.
 				files = append(files, "keys/"+node.Name+".crt", "keys/"+node.Name+".key")
+				if node.HTTPS {
+					files = append(files, "keys/"+node.Name+".https.*")
+				}
 			} else {
 				files = append(files, "keys/"+node.Name+".*")
 			}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/nodecall"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
 
@@ -15,4 +16,13 @@ type configFlags struct {
 
 func (f configFlags) configDir() string { return cmp.Or(f.Config, devnet.ConfigDir(f.Dir)) }
 
-func (f configFlags) load() (*config.Network, error) { return config.Load(f.configDir()) }
+func (f configFlags) load() (*config.Network, error) { return loadNetwork(f.configDir()) }
+
+// loadNetwork reads a configuration directory, for a command that calls that network's nodes.
+func loadNetwork(dir string) (*config.Network, error) {
+	network, err := config.Load(dir)
+	if err == nil {
+		nodecall.Trust(network)
+	}
+	return network, err
+}

@@ -37,7 +37,7 @@ type recordFlags struct {
 
 // locate returns where the record is and where it ends, and a witness of the running network's blocks.
 func (f *recordFlags) locate(ctx context.Context) (source archive.Source, witness archive.Witness, err error) {
-	network, err := config.Load(devnet.ConfigDir(f.Dir))
+	network, err := loadNetwork(devnet.ConfigDir(f.Dir))
 	if err == nil {
 		err = network.LoadInheritance()
 	}

@@ -112,7 +112,7 @@ func (c *adminCmd) networkWithChain(chain string) (network *config.Network, err 
 	if c.Dir != "" {
 		network, err = devnet.LoadRunning(c.Dir)
 	} else {
-		network, err = config.Load(c.Config)
+		network, err = loadNetwork(c.Config)
 	}
 	if err == nil && !slices.Contains(network.ChainNames(), chain) {
 		err = fmt.Errorf("there is no chain %q; use one of %v", chain, network.ChainNames())

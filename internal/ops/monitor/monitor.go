@@ -157,12 +157,12 @@ func (m *Monitor) Poll(ctx context.Context) *Overview {
 	return overview
 }
 
-// statusOf returns a node's status, or nil. If network.toml has turned a gateway's HTTPS on or off, the gateway goes on
+// statusOf returns a node's status, or nil. If network.toml has turned a node's HTTPS on or off, the node goes on
 // as before until it restarts, so it is asked in that way too.
 func (m *Monitor) statusOf(ctx context.Context, node config.Node) *nodeStatus {
 	began := time.Now()
 	s := get(ctx, m.client, m.statusURL(node), readStatus(node.Name))
-	if s != nil || node.Role != config.Gateway {
+	if s != nil || (node.Role != config.Gateway && !node.HTTPS) {
 		return s
 	}
 	ctx, cancel := context.WithDeadline(ctx, began.Add(m.client.Timeout))

@@ -108,7 +108,7 @@ func TestProblems(t *testing.T) {
 		"no sequencer has the active signer " + common.Address{2}.Hex() + "; ship its key, or run keelhaul collateral retire-signer": func(s []*nodeStatus) {
 			s[first].ActiveSigners = []common.Address{{1}, {2}}
 		},
-		"gateway's certificate for HTTPS expires on 2030-01-02; renew it, and restart the gateway": func(s []*nodeStatus) {
+		"gateway's certificate for HTTPS expires on 2030-01-02; renew it, and restart the node": func(s []*nodeStatus) {
 			s[gateway].Certificate = &config.CertificateStatus{Expires: time.Now().AddDate(5, 0, 0)}
 			s[gateway].HTTPSExpires = time.Date(2030, 1, 2, 0, 0, 0, 0, time.UTC)
 		},

@@ -45,7 +45,7 @@ func (o *Overview) checkCertificates(network *config.Network, now time.Time, sta
 			o.report("%s's certificate expires on %s; renew it with keelhaul key certificate", s.Name, expires.Format(time.DateOnly))
 		}
 		if !s.HTTPSExpires.IsZero() {
-			o.report("%s's certificate for HTTPS expires on %s; renew it, and restart the gateway", s.Name,
+			o.report("%s's certificate for HTTPS expires on %s; renew it, and restart the node", s.Name,
 				s.HTTPSExpires.Format(time.DateOnly))
 		}
 		if authorities != "" && s.Certificate.Authorities != authorities {

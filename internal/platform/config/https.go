@@ -14,10 +14,10 @@ import (
 	"time"
 )
 
-// TrustFile holds the self-signed certificates of the gateways that serve TLS, for their clients to trust.
+// TrustFile holds the self-signed certificates of the nodes that serve TLS, for their clients to trust.
 const TrustFile = "gateways.crt"
 
-// issueHTTPS adds to files a self-signed certificate for each gateway that serves TLS. The network's authority does not
+// issueHTTPS adds to files a self-signed certificate for each node that serves TLS. The network's authority does not
 // sign these certificates, because a certificate for a host could then impersonate a node with the host's name.
 func issueHTTPS(files map[string][]byte, t Topology) {
 	for _, n := range t.Nodes {

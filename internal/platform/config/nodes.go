@@ -87,7 +87,9 @@ func (n *Network) entryFor(wanted NewNode) (entry Node, err error) {
 	entry = Node{Name: cmp.Or(wanted.Name, n.NextName(wanted.Role)), Role: wanted.Role}
 	if wanted.Role == Gateway {
 		entry.Name = cmp.Or(wanted.Name, fmt.Sprintf("%s-%s", Gateway, strings.ToLower(rand.Text()[:randomNameLength])))
-		entry.HTTPS = n.Of(Gateway)[0].HTTPS
+	}
+	if peers := n.Of(wanted.Role); len(peers) > 0 {
+		entry.HTTPS = peers[0].HTTPS
 	}
 	if !nodeName.MatchString(entry.Name) && !entry.IsStandby() {
 		return entry, fmt.Errorf("%q is no name for a %s; use up to 63 small letters, digits and hyphens",

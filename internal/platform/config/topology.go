@@ -40,9 +40,9 @@ type Node struct {
 	HTTP string `toml:"http"`
 	// Peer is the host:port that other nodes dial. Gateways and oracles have none.
 	Peer string `toml:"peer,omitempty"`
-	// HTTPS makes a gateway serve its clients over TLS only, with keys/NAME.https.crt and keys/NAME.https.key. It is
-	// off by default because clients must trust the certificate. Turn it on for a public gateway that has no TLS proxy
-	// in front of it.
+	// HTTPS makes the node serve its clients over TLS, with keys/NAME.https.crt and keys/NAME.https.key. A gateway then
+	// serves no plain HTTP. It is off by default because clients must trust the certificate. Turn it on for a public
+	// node that has no TLS proxy in front of it.
 	HTTPS bool `toml:"https,omitempty"`
 }
 
@@ -216,9 +216,6 @@ func (n Node) validate() error {
 	}
 	if _, _, err := net.SplitHostPort(n.Peer); err != nil && n.Role.HasPeerPort() {
 		return fmt.Errorf("set %s's peer to host:port: %w", n.Name, err)
-	}
-	if n.HTTPS && n.Role != Gateway {
-		return fmt.Errorf("remove https from %s; only gateways serve it", n.Name)
 	}
 	return nil
 }

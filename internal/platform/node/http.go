@@ -66,7 +66,7 @@ func (n *Node) loadIdentity() (err error) {
 	}
 	n.identity, err = n.Net.Identity(n.Name)
 	if err != nil && n.Role == config.Oracle {
-		n.Logger.Warn("without its certificate this oracle follows the record over plain HTTP, within a public "+
+		n.Logger.Warn("without its certificate this oracle follows the record within a public "+
 			"client's limits, and no gateway asks it", "error", err)
 		return nil
 	}
@@ -76,6 +76,7 @@ func (n *Node) loadIdentity() (err error) {
 // IdentifyProcess makes the process call other nodes over mutual TLS, as this node. Call it only in a process that runs
 // this node and nothing else.
 func (n *Node) IdentifyProcess() {
+	nodecall.Trust(n.Net)
 	if n.identity != nil {
 		nodecall.Identify(n.Net, n.identity)
 	}

@@ -1,6 +1,6 @@
 // Package nodecall sends the HTTP requests that one node makes to another, such as a gateway's relayed reads and an
 // oracle's fetches of the record. They go to the receiver's HTTP port, over TLS with the certificates of both nodes. The
-// same port serves plain HTTP to everybody else; see ratelimit.PortGuard.AcceptNodes.
+// same port serves HTTP or HTTPS to everybody else; see ratelimit.PortGuard.AcceptNodes.
 //
 // A request is for a node if its URL has config.AddresseeParameter. A process that has an identity never sends such a
 // request in plain text. A process without one, such as a command or an outsider's oracle, is an ordinary client.
@@ -74,6 +74,7 @@ func clientOf(addressee string) *http.Client {
 		d := &dialler{c.identity, name, semaphore.NewWeighted(maxHandshakes)}
 		client, _ = c.clients.LoadOrStore(addressee, &http.Client{Transport: &http.Transport{
 			DialContext:         d.dial,
+			DialTLSContext:      d.dial,
 			MaxIdleConnsPerHost: rpcclient.MaxIdleConnections,
 			IdleConnTimeout:     idleTimeout,
 		}})
@@ -102,7 +103,7 @@ func Dial(ctx context.Context, network *config.Network, name string) (net.Conn, 
 func Do(request *http.Request, plain *http.Client) (*http.Response, error) {
 	client := clientFor(request)
 	if client == nil {
-		return plain.Do(request)
+		return doAsPublic(request, plain)
 	}
 	ratelimit.NameClient(request)
 	ctx := request.Context()
