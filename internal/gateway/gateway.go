@@ -157,6 +157,7 @@ func (g *gateway) Flush(now time.Time) {
 		g.release(now, results)
 		for i := range results {
 			g.chargeSender(now, &results[i])
+			chargeRefusal(&results[i])
 		}
 		for group := range slices.Chunk(results, repliesPerGoroutine) {
 			go g.sendReplies(now, group)

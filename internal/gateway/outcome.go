@@ -150,6 +150,12 @@ func (r *outcomeReader) refusal(o *protocol.Outcome) error {
 	case refusal.Underpriced:
 		detail := fmt.Sprintf("this request must offer %d wei a gas on %s", o.MinGasPrice(), chain.Name)
 		return &refusal.Error{Reason: o.Refusal, Detail: detail, ChainID: chain.ChainID, MinGasPrice: o.MinGasPrice()}
+	case refusal.AccountLimit:
+		if o.MinGasPrice() == 0 {
+			return o.Refusal.Because("on %s", chain.Name)
+		}
+		detail := fmt.Sprintf("on %s, unless the transaction offers %d wei a gas", chain.Name, o.MinGasPrice())
+		return &refusal.Error{Reason: o.Refusal, Detail: detail, ChainID: chain.ChainID, MinGasPrice: o.MinGasPrice()}
 	case refusal.BundleRequired:
 		return o.Refusal.Because("txs[%d] is bound to other legs or terms", o.Leg)
 	case refusal.Unsupported:
@@ -162,7 +168,7 @@ func (r *outcomeReader) refusal(o *protocol.Outcome) error {
 		}
 		return o.Refusal.Because("no fee buys a penalty above %s wei", r.genesis.MaxPenalty.Dec())
 	case refusal.InsufficientFunds, refusal.BlockFull, refusal.AccountBusy, refusal.SenderRecovering,
-		refusal.ChainLagging, refusal.AccountLimit, refusal.TooEarly:
+		refusal.ChainLagging, refusal.TooEarly:
 		return o.Refusal.Because("on %s", chain.Name)
 	}
 	return o.Refusal

@@ -13,7 +13,6 @@ import (
 	"unsafe"
 
 	"github.com/ethereum/go-ethereum/common"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
@@ -29,6 +28,8 @@ const (
 	// maxRepeatWait is how long a repeat may wait in the queue. A gateway gives up after 5 s, and the repeat has
 	// already spent some of that time in the log.
 	maxRepeatWait = 4500 * time.Millisecond
+	// maxHeavyWait is the same for a client that has many there. The queue then stays short enough for the others.
+	maxHeavyWait = 4 * time.Second
 	// The queue's memory is bounded by its number of requests, which is ten seconds of full load, and by its number of
 	// frames.
 	maxQueuedRepeats = 400_000
@@ -52,6 +53,8 @@ type Repeats struct {
 type repeat struct {
 	decision admission.Decision
 	sequence promise.Sequence
+	// isDeclined is set if the repeat gets outcome_unknown, though others of its frame are answered.
+	isDeclined bool
 }
 
 func newRepeats(reply *Reply, list []repeat) *Repeats {
@@ -66,8 +69,8 @@ type repeatQueue struct {
 	signer   *Signer
 	sender   protocol.Sender
 	waiting  chan queuedRepeats
-	capacity *semaphore.Weighted // in requests
-	declined atomic.Uint64       // requests, since the start
+	shares   repeatShares
+	declined atomic.Uint64 // requests, since the start
 }
 
 type queuedRepeats struct {
@@ -77,27 +80,20 @@ type queuedRepeats struct {
 
 func newRepeatQueue(signer *Signer, sender protocol.Sender) *repeatQueue {
 	return &repeatQueue{
-		signer:   signer,
-		sender:   sender,
-		waiting:  make(chan queuedRepeats, maxQueuedFrames),
-		capacity: semaphore.NewWeighted(maxQueuedRepeats),
+		signer:  signer,
+		sender:  sender,
+		waiting: make(chan queuedRepeats, maxQueuedFrames+maxQueuedFrames/lightPart),
+		shares:  repeatShares{byClient: map[uint32]int{}},
 	}
 }
 
 // add queues repeats, or declines them if the queue is full. It never waits.
 func (q *repeatQueue) add(now time.Time, repeats *Repeats) {
-	count := int64(len(repeats.list))
-	fits := q.capacity.TryAcquire(count)
-	if !fits {
+	if !q.shares.take(repeats.list) {
 		q.decline(repeats)
 		return
 	}
-	select {
-	case q.waiting <- queuedRepeats{repeats, now}:
-	default:
-		q.capacity.Release(count)
-		q.decline(repeats)
-	}
+	q.waiting <- queuedRepeats{repeats, now}
 }
 
 // repeatWorkers returns how many goroutines should call repeatQueue.run.
@@ -115,10 +111,13 @@ func (q *repeatQueue) run() error {
 
 // answer sends the late answer to repeats that have just left the queue.
 func (q *repeatQueue) answer(now time.Time, next queuedRepeats) error {
-	defer q.capacity.Release(int64(len(next.list)))
-	if now.Sub(next.since) > maxRepeatWait {
+	defer q.shares.release(next.list)
+	switch waited := now.Sub(next.since); {
+	case waited > maxRepeatWait:
 		q.decline(next.Repeats)
 		return nil
+	case waited > maxHeavyWait:
+		q.declined.Add(q.shares.shedHeavy(next.list))
 	}
 	answer, err := q.signer.AnswerLate(next.Repeats)
 	if err != nil {
@@ -144,6 +143,10 @@ func (s *Signer) AnswerLate(repeats *Repeats) (*protocol.Answer, error) {
 	answer := newAnswer(&repeats.submit, len(repeats.list))
 	answer.Late = true
 	for _, r := range repeats.list {
+		if r.isDeclined {
+			answer.Outcomes = append(answer.Outcomes, protocol.Outcome{Refusal: refusal.OutcomeUnknown})
+			continue
+		}
 		earlier, err := s.signedBatchOf(repeats.archive, r.sequence)
 		switch {
 		case err != nil:

@@ -18,6 +18,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/core/wire"
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint"
 	"github.com/keelhaul/keelhaul/internal/platform/checkpoint/memlog"
 	"github.com/keelhaul/keelhaul/internal/sequencer/admission"
@@ -294,19 +295,38 @@ func TestARepeatBehindTooManyOthersIsDeclined(t *testing.T) {
 	})
 }
 
+// repeatOf returns the Repeats of a frame in which each of these clients repeats the first request.
+func (o *outage) repeatOf(clients ...uint32) *Repeats {
+	var frame [][]byte
+	for _, client := range clients {
+		var r protocol.Request
+		protocol.ReadRequest(&wire.Reader{Rest: o.requests[0]}, &r)
+		r.MayWait, r.Client = true, client
+		frame = append(frame, protocol.AppendRequest(nil, &r))
+	}
+	_, repeats, err := o.queue.signer.Answer(o.decide(frame))
+	o.check(err)
+	return repeats
+}
+
 func TestAFloodOfOldRepeatsLeavesRoomForAnotherClientsRepeat(t *testing.T) {
+	const flooder, honest = 1, 2
 	o := newOutage(t)
-	now, flood, honest := time.Now(), o.repeat(0), o.repeat(oldBatchSize)
-	flood.Gateway, honest.Gateway = "a", "b"
+	now, flood := time.Now(), o.repeatOf(flooder)
 	for range maxQueuedFrames {
 		o.queue.add(now, flood)
 	}
-	o.answers = nil
-	knownbug.Expect(t, 43, func() error {
-		o.queue.add(now, honest)
-		if len(o.answers) > 0 && o.answers[0].Outcomes[0].Refusal == refusal.OutcomeUnknown {
-			return errors.New("copies of one request, which pay no fee, get another's repeat declined (G44)")
+	o.queue.add(now, o.repeatOf(flooder, honest))
+	for len(o.queue.waiting) > 0 {
+		o.check(o.queue.answer(now, <-o.queue.waiting))
+		if o.answers[len(o.answers)-1].Outcomes[0].Refusal == refusal.None {
+			now = now.Add(10 * time.Millisecond) // Only a repeat that gets its promise takes time.
 		}
-		return nil
-	})
+	}
+	for _, answer := range o.answers {
+		if got := answer.Outcomes; len(got) == 2 && got[0].Refusal == refusal.OutcomeUnknown && got[1].Sequence() == 1 {
+			return
+		}
+	}
+	t.Error("copies of one request, which pay no fee, get another client's repeat declined")
 }

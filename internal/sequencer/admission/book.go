@@ -116,7 +116,7 @@ type Decision struct {
 	//   - With WaitMs, it is the number of the request's origin.
 	//   - With a Batch, it is the promise's sequence number.
 	//   - For a nonce query, NonceTooLow and NonceTooHigh, it is the sender's next nonce.
-	//   - For Underpriced, it is the minimum gas price.
+	//   - For Underpriced and AccountLimit, it is the minimum gas price.
 	Number uint64
 	// Batch holds the promise. It is nil if no promise was given.
 	Batch *Batch
@@ -125,6 +125,8 @@ type Decision struct {
 	// Quote is the answer to a request for one.
 	Quote *protocol.Quote
 
+	// Client is that of the request, and is set with Earlier.
+	Client uint32
 	// Earlier is the request's ID if the request may have got a promise before. If Decisions.FindEarlier finds that
 	// promise, the client gets it instead of this decision.
 	Earlier *common.Hash
@@ -413,6 +415,7 @@ func (b *Book) orEarlierPromise(r *protocol.Request, decision Decision) Decision
 		if b.checkNoncesAreFree(r).Refusal == refusal.None {
 			if b.admitted.has(r.Origin) {
 				decision.Earlier, decision.AnySalt, decision.IsCopy = new(r.ID), true, true
+				decision.Client = r.Client
 			}
 			return decision
 		}
@@ -421,7 +424,7 @@ func (b *Book) orEarlierPromise(r *protocol.Request, decision Decision) Decision
 	if decision.WaitMs > 0 {
 		decision.earlierSinceMs = b.rememberedThroughAWait()
 	}
-	decision.Earlier = new(*id)
+	decision.Earlier, decision.Client = new(*id), r.Client
 	decision.AnySalt = r.AnySalt && *id == r.ID
 	decision.IsCopy = r.Kind == protocol.KindPromise && b.admitted.has(r.Origin)
 	return decision

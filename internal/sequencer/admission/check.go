@@ -54,7 +54,10 @@ func (b *Book) check(e *Entry, r *protocol.Request) Decision {
 			return refused
 		}
 		if chain := b.plan.legs[i].chain; e.AccountsFull && b.chains[chain].addsAccount(&r.Txs[i], e.AdmitsCalls) {
-			return Decision{Refusal: refusal.AccountLimit, Chain: uint8(chain)}
+			c := b.chains[chain]
+			if price, offered := c.accountPrice(e), r.Txs[i].GasPrice(c.HeaderBaseFee()); price == 0 || offered.LtUint64(price) {
+				return Decision{Refusal: refusal.AccountLimit, Chain: uint8(chain), Number: price}
+			}
 		}
 	}
 	p.Penalty.Mul(&p.Penalty, uint256.NewInt(g.PenaltyMultiple))

@@ -50,6 +50,8 @@ type Entry struct {
 	Restarting []uint8 `rlp:"optional"`
 	// AdmitsCalls, with AccountsFull, means that the tables still have room for the addresses that contracts pay.
 	AdmitsCalls bool `rlp:"optional"`
+	// AccountPrice, with AccountsFull, is the gas price that still adds an account, in base fees. If it is 0, none does.
+	AccountPrice uint32 `rlp:"optional"`
 
 	// Frames are runs of protocol.AppendRequest. The promises of each frame form one batch.
 	Frames [][]byte `rlp:"-"`
@@ -57,12 +59,19 @@ type Entry struct {
 	Parsing *Parsing `rlp:"-"`
 }
 
-// LimitAccounts sets AccountsFull and AdmitsCalls, for tables with that many accounts. Nobody knows whom a contract will pay,
+// LimitAccounts sets the fields for account tables with that many accounts. Nobody knows whom a contract will pay,
 // so calls have a margin beyond the limit. It outlasts the new accounts that are promised, and not final yet.
+//
+// Twice that margin is for sale, at a price that doubles 15 times on the way. So whoever has filled the tables at the base
+// fee cannot afford to shut everybody else out.
 func (e *Entry) LimitAccounts(count, limit int64) {
-	const leastMargin = 200_000
+	const leastMargin, firstPrice, pricesPerMargin = 200_000, 100, 8
 	e.AccountsFull = count >= limit
-	e.AdmitsCalls = e.AccountsFull && e.Rules >= Rules10 && count-limit < max(limit/8, leastMargin)
+	excess, margin := count-limit, max(limit/8, leastMargin)
+	if e.AccountsFull && e.Rules >= Rules10 && excess < 2*margin {
+		e.AdmitsCalls = excess < margin
+		e.AccountPrice = firstPrice << (excess * pricesPerMargin / margin)
+	}
 }
 
 // DecidesRequests reports whether the entry may give promises or refusals, to its own requests or to waiting ones.

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"math"
+	"math/bits"
 
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/holiman/uint256"
@@ -104,6 +105,14 @@ func (c *chain) price(surcharge uint64, at load, space usage) uint64 {
 		return math.MaxUint64
 	}
 	return price.Uint64()
+}
+
+// accountPrice returns the minimum gas price for adding an account to full tables, or 0 if no price is enough.
+func (c *chain) accountPrice(e *Entry) uint64 {
+	if overflow, price := bits.Mul64(uint64(e.AccountPrice), c.BaseFee); overflow == 0 {
+		return price
+	}
+	return 0
 }
 
 // plainTransfer is the space of the transaction for which prices are quoted.

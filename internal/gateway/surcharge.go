@@ -1,0 +1,22 @@
+package gateway
+
+import (
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/gateway/forwarder"
+	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
+)
+
+// A request that the book refuses has taken room in the log, and pays no fee. If it has at least largeUnits, its client
+// pays refusalSurcharge times its units more.
+const largeUnits, refusalSurcharge = 8, 4
+
+func chargeRefusal(r *forwarder.Result[replyTarget]) {
+	switch r.Outcome.Refusal {
+	case refusal.None, refusal.OutcomeUnknown, refusal.Unavailable, refusal.Overloaded, refusal.ChainLagging,
+		refusal.SenderRecovering, refusal.ExposureLimit: // The client is not the cause.
+	default:
+		if r.Tag.units >= largeUnits {
+			ratelimit.Of(r.Tag.ctx).Surcharge(refusalSurcharge * r.Tag.units)
+		}
+	}
+}

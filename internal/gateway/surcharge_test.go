@@ -1,0 +1,40 @@
+package gateway
+
+import (
+	"net"
+	"net/http"
+	"testing"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/gateway/forwarder"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
+)
+
+func TestALargeRequestThatTheBookRefusesCostsItsClientMore(t *testing.T) {
+	for reason, isFree := range map[refusal.Reason]bool{
+		refusal.None: true, refusal.ChainLagging: true, refusal.InsufficientFunds: false, refusal.NonceTooHigh: false,
+	} {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		hasRateLeft := make(chan bool, 1)
+		server := &http.Server{Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			target := replyTarget{ctx: r.Context(), units: 2048}
+			chargeRefusal(&forwarder.Result[replyTarget]{Tag: target, Outcome: protocol.Outcome{Refusal: reason}})
+			hasRateLeft <- ratelimit.Of(r.Context()).Charge(1)
+		})}
+		go ratelimit.NewGatewayGuard(config.DefaultLimits(), nil).Serve(server, listener, nil)
+		t.Cleanup(func() { server.Close() })
+		response, err := http.Get("http://" + listener.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		response.Body.Close()
+		if got := <-hasRateLeft; got != isFree {
+			t.Errorf("after %q, whether the client has any rate left is %t", reason.String(), got)
+		}
+	}
+}
