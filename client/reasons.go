@@ -45,6 +45,7 @@ const (
 	// repeated payout gets this too.
 	ErrAlreadyKnown Reason = "already_known"
 	// The sender, or a recipient of value, is new to the chain, and the network has as many accounts as it can hold.
+	// If a higher price would be admitted, the error has data.chainId and data.minGasPrice.
 	ErrAccountLimit Reason = "account_limit"
 	// Only at /chain/NAME: the transaction missed its promised block, and has no newer promise.
 	ErrPromiseBroken Reason = "promise_broken"

@@ -77,12 +77,12 @@ var routes = []string{
 }
 
 var (
-	methodName = regexp.MustCompile(`^(eth|keelhaul|net|web3|debug|txpool|admin)_[\w%]+$|^rpc\.\w+$`)
+	methodName = regexp.MustCompile(`^(eth|keelhaul|net|web3|debug|txpool|admin)_[[:alnum:]%]+$|^rpc\.\w+$`)
 	routePart  = regexp.MustCompile(`^([A-Z]+ )?/[\w{][\w/.{}$]*$`)
 )
 
-// notMethods are the names of notifications, and the start of two methods' names.
-var notMethods = []string{"eth_subscription", "keelhaul_subscription", "eth_getBlockBy"}
+// notMethods are notifications, the start of two methods' names, a metric, and a name with which nodes probe.
+var notMethods = []string{"eth_subscription", "keelhaul_subscription", "eth_getBlockBy", "keelhaul_ready", "rpc.probe"}
 
 func TestEveryMethodAndRouteOfTheSourceIsListed(t *testing.T) {
 	listed := slices.Clone(notMethods)

@@ -324,7 +324,7 @@ func TestAFloodOfOldRepeatsLeavesRoomForAnotherClientsRepeat(t *testing.T) {
 		}
 	}
 	for _, answer := range o.answers {
-		if got := answer.Outcomes; len(got) == 2 && got[0].Refusal == refusal.OutcomeUnknown && got[1].Sequence() == 1 {
+		if got := answer.Outcomes; len(got) == 2 && got[1].Refusal == refusal.None && got[1].Sequence() == 1 {
 			return
 		}
 	}

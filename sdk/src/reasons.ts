@@ -43,6 +43,7 @@ export type NodeReason =
   // repeated payout gets this too.
   | 'already_known'
   // The sender, or a recipient of value, is new to the chain, and the network has as many accounts as it can hold.
+  // If a higher price would be admitted, the error has data.chainId and data.minGasPrice.
   | 'account_limit'
   // Only at /chain/NAME: the transaction missed its promised block, and has no newer promise.
   | 'promise_broken'

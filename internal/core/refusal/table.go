@@ -168,7 +168,8 @@ var reasons = [Count]struct {
 	AccountLimit: {
 		"account_limit", WrongState,
 		"the network has no room for new addresses; use ones that have sent or received on this chain, or ask the operator",
-		"The sender, or a recipient of value, is new to the chain, and the network has [as many accounts as it can hold](operating.md#manyaccounts).",
+		"The sender, or a recipient of value, is new to the chain, and the network has [as many accounts as it can hold](operating.md#manyaccounts). " +
+			"If a higher price would be admitted, the error has `data.chainId` and `data.minGasPrice`.",
 	},
 	PromiseBroken: {
 		"promise_broken", WrongState,

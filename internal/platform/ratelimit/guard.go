@@ -34,7 +34,8 @@ const responseTimeout = 10 * time.Minute
 
 // A PortGuard enforces the limits on the clients of one port.
 type PortGuard struct {
-	limits config.Limits
+	limits    config.Limits
+	isGateway bool
 	// addresses holds the principals of client addresses, by addressKey.
 	addresses table[[16]byte, principal]
 	// nodePrincipals holds the principals of other nodes, and of the users for whom gateways relay calls.
@@ -84,7 +85,9 @@ func NewPortGuard(limits config.Limits, keys []config.APIKey) *PortGuard {
 // NewGatewayGuard is NewPortGuard for a node that no other node calls, and whose clients may therefore have most of its
 // file descriptors.
 func NewGatewayGuard(limits config.Limits, keys []config.APIKey) *PortGuard {
-	return newPortGuard(limits, keys, gatewayClientShare)
+	g := newPortGuard(limits, keys, gatewayClientShare)
+	g.isGateway = true
+	return g
 }
 
 func newPortGuard(limits config.Limits, keys []config.APIKey, descriptorShare int64) *PortGuard {
@@ -355,7 +358,7 @@ func (g *PortGuard) serve(w http.ResponseWriter, r *http.Request, next http.Hand
 
 // chargeRequest charges for an HTTP request before it is routed, and reports whether the client can afford it.
 func (c *Client) chargeRequest(r *http.Request) bool {
-	switch isRPC := hasRPCPath(r); {
+	switch isRPC := c.guard.hasRPCPath(r); {
 	case isRPC && r.Method == http.MethodPost: // The JSON-RPC server charges for its own calls.
 		return true
 	case isRPC && c.conn.isWebSocket.Load():
@@ -385,9 +388,9 @@ func (g *PortGuard) publicClient(r *http.Request, conn *conn) (c *Client, ok boo
 }
 
 // hasRPCPath reports whether a request is for a path at which JSON-RPC is served.
-func hasRPCPath(r *http.Request) bool {
+func (g *PortGuard) hasRPCPath(r *http.Request) bool {
 	name, isChain := strings.CutPrefix(strings.TrimSuffix(r.URL.Path, "/"), "/chain/")
-	return r.URL.Path == "/" || (isChain && name != "" && !strings.Contains(name, "/"))
+	return r.URL.Path == "/" || (g.isGateway && isChain && name != "" && !strings.Contains(name, "/"))
 }
 
 // apiKeyOf returns the request's API key, or "". The key may be in the URL, because wallets and browsers' WebSockets

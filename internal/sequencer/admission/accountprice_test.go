@@ -30,7 +30,7 @@ func TestFullTablesSellFurtherAccountsAtARisingPrice(t *testing.T) {
 			t.Errorf("with %d accounts, the price that was named gets %v", count, d.Refusal)
 		}
 	}
-	if d := newRig(t).applyWithAccounts(62.5e6, spend{from: 1, price: 1e15}); d.Refusal != refusal.AccountLimit || d.Number != 0 {
+	if d := newRig(t).applyWithAccounts(62.5e6, spend{from: 1, price: 1e12}); d.Refusal != refusal.AccountLimit || d.Number != 0 {
 		t.Errorf("a quarter beyond the limit, a request gets %v and the price %d", d.Refusal, d.Number)
 	}
 }
