@@ -22,6 +22,8 @@ var (
 
 // beyondTests says, for each open bug that no test shows, why none does.
 var beyondTests = map[string]string{
+	"1516": "it is growth over days",
+	"1924": "it is in the SDK, whose tests cannot be marked as expected to fail here",
 	"1530": "no way to cause it is known",
 	"33":   "no way to cause it is known",
 	"1603": "it is a weakness of a schedule that make test does not play",

@@ -18,4 +18,5 @@
   `TestARepeatBehindTooManyOthersIsDeclined` is expected to fail. The tester's script passed once with the whole fix. It
   had failed before the runs were made smaller.
 - **Known issue:** If clients repeat more old requests at once than the leader can sign again in 4.5 s, the rest get
-  `outcome_unknown`. They get their promise when they ask again.
+  `outcome_unknown`. They get their promise when they ask again. Among several clients, those with many repeats get it
+  after 4 s, so that the others are answered.

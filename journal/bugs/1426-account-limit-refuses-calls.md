@@ -4,9 +4,9 @@
 - **Found by:** an independent check
 - **How it showed:** A known account could not take its ether out of a known contract.
 - **Cause:** Any contract may pay a new address, and the book cannot tell.
-- **Fix:** Calls go on until the tables are an eighth, or 200,000 rows if that is more, beyond the limit. Transfers cannot
-  use that margin.
+- **Fix:** Calls go on until the tables are an eighth, or 200,000 rows if that is more, beyond the limit. For as much again,
+  a call is admitted if it pays the price of a new account (bug 1517).
 - **Cost:** An optional field in the log, and that much more memory.
-- **Test:** `TestContractsCanBeCalledWithinAMarginBeyondTheAccountLimit`
-- **Still open:** Contracts that pay so many new addresses stop all calls as before. `TestAKnownContractCanAlwaysBeCalled`
-  is expected to fail.
+- **Test:** `TestContractsCanBeCalledWithinAMarginBeyondTheAccountLimit`, `TestACallBeyondItsMarginCanPayThePriceOfAnAccount`
+- **Still open:** Contracts that pay so many new addresses make calls cost 25,600 base fees or more, and at last stop
+  them. `TestAKnownContractCanAlwaysBeCalled` is expected to fail.

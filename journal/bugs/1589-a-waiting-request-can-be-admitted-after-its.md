@@ -1,0 +1,10 @@
+# 1589. A waiting request can be admitted after its client has left
+
+- **State:** open
+- **Found by:** reading the journal and the documents
+- **How it showed:** A request may wait in the book for 8.5 s, also once its connection has closed. G10 says so.
+- **Cause:** Nothing tells the book that the client has gone.
+- **Fix:** None was built. It needs a new kind of entry in the log. It would also only shorten the time: a server cannot
+  tell a client that has left from one that has closed its sending side and still reads, and a withdrawal can lose the
+  race with the admission. `expiresAtMs` bounds the wait exactly.
+- **Test:** `TestAWaitingRequestIsWithdrawnWhenItsClientLeaves` is expected to fail.
