@@ -60,7 +60,7 @@ func (w *world) judgeSum() {
 	sum.Add(sum, &w.money.returnedPayouts)
 	for _, address := range addresses {
 		account := w.settledAccount(address)
-		sum.Add(sum, account.Balance.ToInt()).Sub(sum, account.Advance.ToInt())
+		sum.Add(sum, account.Balance.ToInt()).Sub(sum, account.Advance.ToInt()).Add(sum, account.Prepaid.ToInt())
 	}
 	for _, t := range w.transits() {
 		held := new(big.Int)
