@@ -9,5 +9,5 @@
   members lost data after that block was due. A successor may undo a block only after its plan has asked for
   `--lose-chain-blocks`. Each such block, claim and undone payout is printed and counted. The judge does not read the
   disks, so it cannot tell whether one still had a copy.
-- **Test:** `TestSeeds`
+- **Test:** `TestAFinalBlockOutlivesTheDisksOfItsChainAndOfAllMembers` is expected to fail, and `TestSeeds` counts the cases.
 - **Limit:** Once a chain and most members have lost a final block, nothing may be left to bring it back.

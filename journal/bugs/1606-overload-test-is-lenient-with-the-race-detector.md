@@ -5,5 +5,6 @@
 - **How it showed:** `TestInOverloadTheFloodIsRefusedAndOthersAreServed` then counts a refusal by any stage. After
   failures, its blocks and its flood were changed too.
 - **Cause:** Under the detector, parsing can be so slow that no queue forms.
-- **Fix:** None. A second run, without the detector, demands the queue's refusal.
+- **Fix:** None. A second run, without the detector, demands the queue's refusal, and `make test` has that run.
+  An independent check found no other allowance in the test. A stricter run under the detector was not tried.
 - **Known issue:** No test on real processes shows the gateway's queue refusing a flood under the race detector.

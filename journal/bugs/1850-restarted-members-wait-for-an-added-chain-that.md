@@ -8,7 +8,8 @@
 - **Fix:** None exists that keeps 522 fixed: members whose disks have gone back to that moment see just the same, though
   the node has run and may be the last that knows. The operator starts the node, or waives it, as the members say.
 - **Cost:** Settlement is down until then.
-- **Test:** The simulation waives the node, and counts that as an expected failure.
+- **Test:** `TestRestartedMembersDoWithoutAChainThatHasNeverRun` is expected to fail. Seeds waive the node only once a
+  replica has asked for that, and count it.
 - **Elsewhere:** Restarted sequencers wait for it too, if a gateway has restarted with them (seed 90772317342947).
 - **Checked again:** "A chain that has never run knows nothing" cannot be used, since only the record could say that it
   has never run, and the record is what may have gone back. Since the fix of bug 1852, the wait begins when the record
