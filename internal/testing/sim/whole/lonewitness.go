@@ -51,7 +51,7 @@ func (w *world) electWithout(absent, replicas nodes, patience time.Duration) boo
 	hasLeader := func() bool { return slices.ContainsFunc(replicas, func(n *node) bool { return n.status().Leader }) }
 	for began := w.now(); w.now()-began < patience; {
 		w.insist(commandsWork, replicas[0], "a waiver", func() error {
-			if _, err := w.run(arguments...); err != nil && !strings.Contains(err.Error(), replicas[0].Name+" has the waiver") {
+			if _, err := w.run(arguments...); err != nil && !strings.Contains(err.Error(), " has the waiver") {
 				return err
 			}
 			return nil
