@@ -11,5 +11,6 @@
   refuse new users sooner than today. A wallet that pays the suggested fee is therefore still refused at the limit. Rows
   on disk were not tried.
 - **Cost:** An optional field in the log, and up to a quarter more rows.
-- **Test:** `TestFullTablesSellFurtherAccountsAtARisingPrice`. `TestFullTablesTakeANewAccountAtTheSuggestedPrice` is
+- **Test:** `TestFullTablesSellFurtherAccountsAtARisingPrice`, which fails without the fix.
+  `TestFullTablesTakeANewAccountAtTheSuggestedPrice` is
   expected to fail.

@@ -9,5 +9,6 @@
 - **Fix:** As much room again is kept for newcomers whose address has at most eight connections. That lets in 225 a
   second at the default limits. Further addresses can use that up too, and behind a proxy all clients are one address.
 - **Cost:** A sixteenth more connections may be closing.
-- **Test:** `TestBusyAddressesKeepNoNewcomerOut`. `TestManyAddressesWithOneBusyConnectionKeepNoNewcomerOut` is expected
+- **Test:** `TestBusyAddressesKeepNoNewcomerOut`, which fails without the fix.
+  `TestManyAddressesWithOneBusyConnectionKeepNoNewcomerOut` is expected
   to fail.
