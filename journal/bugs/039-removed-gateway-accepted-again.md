@@ -11,7 +11,10 @@
   each node that it is connected to. A member also names them in each answer to an oracle that follows the record. So
   one replica with the new file is enough: every node that is connected to it, directly or through other replicas, knows
   within seconds. Chains and gateways are not believed.
-  - *What is left cannot be closed.* Take a node that no such replica reaches. Its file, its disk and every message that
+  - *Other certificates.* Any other revocation, also of the operator's certificate, counts once most members or most
+    sequencers tell of it (`TestANodeWithAnOldFileLearnsAnyRevocationFromMostMembers`). A replaced authority, and a gateway's
+    own view, still need the new files.
+  - *What is left costs availability to close, and was not tried.* Take a node that no such replica reaches. Its file, its disk and every message that
     it gets are the same as in a network where nothing was removed, and there it must accept the gateway. To tell the
     two apart it would have to hear from the operator's directory, or from all replicas, before it accepts any gateway.
     One dead machine would then be an outage, against G18 and G28.

@@ -31,6 +31,9 @@ type reloader struct {
 	// removed holds every revocation that any version of the file has had, or that another node has told of, so that
 	// an older copy of the file undoes none.
 	removed []string
+	// told has the last revocations that each replica has named, and hearsay those that HearRemoved has added.
+	told    map[string][]string
+	hearsay []string
 }
 
 // CurrentTopology returns what network.toml held at most a second ago. The pointer changes only when the file
@@ -100,8 +103,7 @@ func (n *Network) Removed() []string {
 // they outlast a restart.
 func (n *Network) RemovedInFile() int { return len(n.CurrentTopology().revocations()) }
 
-// LearnRemoved adds the revocations of gateways that a trusted node knows. This node's network.toml may be older. Only
-// the file revokes a node of another role, so that no replica can shut out the others.
+// LearnRemoved adds the revocations of gateways that a trusted node knows. This node's network.toml may be older.
 func (n *Network) LearnRemoved(revocations []string) {
 	if n.reloader == nil {
 		return

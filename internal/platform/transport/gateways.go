@@ -106,7 +106,7 @@ func (l *link) tellOfRemovals(ctx context.Context, told int) {
 		case <-ctx.Done():
 			return
 		}
-		if known := len(t.network.Removed()); known > told {
+		if known := len(t.network.RemovedToTell()); known > told {
 			if t.Fetch(ctx, l.peer.Name, removalsTransfer, nil, awaitEnd) == nil {
 				told = known
 			}

@@ -165,7 +165,7 @@ func (l *link) open() {
 func (l *link) run() {
 	t := l.transport
 	for failures := 1; t.ctx.Err() == nil && !l.isRemoved.Load(); failures++ {
-		told := len(t.network.Removed())
+		told := len(t.network.RemovedToTell())
 		l.downSince.CompareAndSwap(nil, new(time.Now()))
 		conn, err := t.dial(t.ctx, l.peer, hello{})
 		if err == nil {
@@ -212,14 +212,19 @@ func (l *link) serveConn(serving context.Context, conn *stripedConn) error {
 		go func() { cancel(conn.watch(ctx)) }()
 	}
 	renewed := make(chan *stripedConn)
+	moving, stopMoving := context.WithCancel(ctx)
+	defer stopMoving()
 	if l.peer.Role.HasPeerPort() {
 		go l.renew(ctx, conn, renewed)
+		go l.followMove(moving, renewed)
 	}
 	var batch []byte
 	for {
 		select {
 		case next := <-renewed:
-			if l.deliver != nil { // A sequencer ends a gateway's old connection at once, with the answers that are on it.
+			stopMoving()
+			time.AfterFunc(handshakeTimeout, conn.close) // A revoked or replaced peer may not do so.
+			if l.deliver != nil {                        // A sequencer ends a gateway's old connection at once, with the answers that are on it.
 				l.deliver(l.peer.Name, []any{&protocol.Disconnected{}})
 			}
 			return l.serveConn(serving, next)

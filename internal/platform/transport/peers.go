@@ -65,9 +65,38 @@ func (l *link) renew(ctx context.Context, conn *stripedConn, renewed chan<- *str
 		conn.close()
 		return
 	}
+	passOn(ctx, next, renewed)
+}
+
+// moveCheckInterval is how often a connected link looks whether its peer has another address.
+const moveCheckInterval = time.Second
+
+// followMove dials a successor for a connection, once the peer answers at a new address. Its old process may still run,
+// and keep the connection open.
+func (l *link) followMove(ctx context.Context, renewed chan<- *stripedConn) {
+	t := l.transport
+	address := t.network.Locate(l.peer.Name).Peer
+	ticker := time.NewTicker(moveCheckInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		if t.network.Locate(l.peer.Name).Peer == address {
+			continue
+		}
+		if next, err := t.dial(ctx, l.peer, hello{}); err == nil {
+			passOn(ctx, next, renewed)
+			return
+		}
+	}
+}
+
+func passOn(ctx context.Context, next *stripedConn, renewed chan<- *stripedConn) {
 	select {
 	case renewed <- next:
-		time.AfterFunc(handshakeTimeout, conn.close) // The holder of a revoked certificate may not do so.
 	case <-ctx.Done():
 		next.close()
 	}

@@ -86,7 +86,7 @@ func (t *Transport) authenticateAndServe(conn *tls.Conn, deliver Deliver) error 
 		return err
 	}
 	if vouchesForRemovals(peer) {
-		t.network.LearnRemoved(h.RemovedGateways)
+		t.network.HearRemoved(peer.Name, h.RemovedGateways)
 	}
 	if h.Stripe == 0 {
 		defer t.closeAtRevocation(peer.Name, stripe{conn, in.in})()

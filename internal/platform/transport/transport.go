@@ -130,7 +130,7 @@ func (t *Transport) dial(ctx context.Context, peer config.Node, h hello) (*strip
 	conn := &stripedConn{stripes: make([]stripe, t.stripesTo(peer))}
 	errs := make([]error, len(conn.stripes))
 	h.ConnID = rand.Uint64()
-	h.RemovedGateways = t.network.Removed()
+	h.RemovedGateways = t.network.RemovedToTell()
 	h.Members = t.membersSharedWith(peer)
 	began := time.Now()
 	conn.stripes[0], errs[0] = t.dialStripe(ctx, peer, h, connectTimeout)

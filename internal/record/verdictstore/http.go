@@ -47,7 +47,7 @@ func (s *Store) ServeRecord(mux *http.ServeMux, network *config.Network, isReady
 		if from != withCheckpoint {
 			s.awaitNextBlock(r.Context(), from, PollWait(s.genesis))
 		}
-		for _, name := range network.Removed() {
+		for _, name := range network.RemovedToTell() {
 			w.Header().Add(removedHeader, name)
 		}
 		serveBlocks(w, r, func(w io.Writer) error { return s.WriteStream(w, from, isReady()) })
@@ -113,6 +113,6 @@ func get(ctx context.Context, network *config.Network, member, query string, rea
 	if response.StatusCode != http.StatusOK {
 		return fmt.Errorf("%s answers %s", url, response.Status)
 	}
-	network.LearnRemoved(response.Header.Values(removedHeader))
+	network.HearRemoved(member, response.Header.Values(removedHeader))
 	return read(bufio.NewReader(response.Body))
 }
