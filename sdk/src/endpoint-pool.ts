@@ -1,5 +1,5 @@
 import { type Hex, sha256, stringToBytes } from 'viem'
-import { InvalidReceiptError, isForGood, isReason, isWrongRequest, KeelhaulError, NetworkReplacedError, type Reason } from './errors.js'
+import { InvalidReceiptError, isBusy, isForGood, isReason, isWrongRequest, KeelhaulError, NetworkReplacedError, type Reason } from './errors.js'
 import { Return, Silences } from './failover.js'
 import { Overflow } from './overflow.js'
 import { pacer, sleep, Turns } from './pacing.js'
@@ -271,6 +271,11 @@ function giveUp<T>(method: Method, call: RpcCall<T>) {
   call.outcome = { error: new KeelhaulError(reason, `${reason}: gave up on ${method.name} after: ${cause}`, { cause }) }
 }
 
+/** Reports whether this is a browser, whose `fetch` posts a request again by itself if a connection closes without an answer. */
+function mayResendUnseen(): boolean {
+  return 'XMLHttpRequest' in globalThis || 'WorkerGlobalScope' in globalThis
+}
+
 /** Returns the calls whose latest attempt was not conclusive, in their order. */
 function toSendAgain<T>(method: Method, calls: RpcCall<T>[]): RpcCall<T>[] {
   const pending: RpcCall<T>[] = []
@@ -279,7 +284,9 @@ function toSendAgain<T>(method: Method, calls: RpcCall<T>[]): RpcCall<T>[] {
     if (!error || (isReason(error, 'expired') && call.isRuledOutBy(error))) continue
     // Browsers do not tell whether a request that failed had been sent.
     const unanswered = !isRefusal(error) || isReason(error, 'outcome_unknown')
-    call.mayHaveRun ||= unanswered && method.writes === true
+    // These refusals come before anyone has looked for an earlier copy.
+    const mayHideCopy = (isBusy(error) || isReason(error, 'unavailable')) && mayResendUnseen()
+    call.mayHaveRun ||= (unanswered || mayHideCopy) && method.writes === true
     const nodeFailed = unanswered || call.isTurnedAway || isReason(error, 'unavailable', 'pruned')
     // The cause of a refusal may pass before an earlier attempt arrives. Whether a nonce that is too low stays so is
     // for `explainSpentNonce` to find out.

@@ -158,3 +158,11 @@ test('a value that is no number, or half a byte of data, is not signed', async (
   for (const wrong of [{ value: Number.NaN }, { value: '' }, { data: '0x123' }] as object[])
     await assert.rejects(client.send({ account: signer, calls: [{ chain: '1', to: signer.address, ...wrong }] }), { reason: 'malformed' })
 })
+
+test('in a browser, the refusal of a busy gateway does not end a write, which may have been sent twice', async (t) => {
+  const client = await clientOf(t, { keelhaul_getPayouts: () => accountAt(0n), keelhaul_payout: scripted('rate_limited', 'rate_limited', true) })
+  await assert.rejects(client.payout(order), { reason: 'rate_limited' })
+  Object.assign(globalThis, { XMLHttpRequest: {} })
+  t.after(() => void Reflect.deleteProperty(globalThis, 'XMLHttpRequest'))
+  assert.equal((await client.payout(order)).status, 'pending')
+})

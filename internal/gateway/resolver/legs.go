@@ -107,7 +107,7 @@ func (r *Resolver) FatesOfLegs(ctx context.Context, sought common.Hash, s *Searc
 		case fates[i] != Absent:
 		case leg.TxHash != sought: // The search has ruled out a newer request only for that one.
 			fates[i] = c.fateAfterResend(ctx, leg.TxHash)
-		case r.mayHaveLostPromises() && c.hasNodes():
+		case r.mayHaveLostPromises():
 			fates[i] = c.fateAfterLoss(ctx, leg)
 		}
 	})
