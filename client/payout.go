@@ -167,7 +167,9 @@ func (r *Record) sendPayout(ctx context.Context, order *promise.Payout, tag uint
 	r.nodes.callAll(ctx, method{name: "keelhaul_payout", ifUnanswered: ErrOutcomeUnknown, limits: []limit{readLimit}}, []*rpcCall{call})
 	switch {
 	case errors.Is(call.err, ErrOutcomeUnknown):
-		r.unresolvedPayouts.add(id, sentCopies{payout: new(pendingPayout(order, tag))})
+		sent := sentCopies{payout: new(pendingPayout(order, tag))}
+		r.unresolvedPayouts.add(id, sent)
+		r.unresolvedPayouts.add(idOfCall(id, tag), sent)
 	case errors.Is(call.err, ErrAlreadyKnown):
 		return nonceIsTaken(order, order.Nonce+1)
 	}
@@ -176,6 +178,11 @@ func (r *Record) sendPayout(ctx context.Context, order *promise.Payout, tag uint
 
 func payoutID(account common.Address, nonce uint64) common.Hash {
 	return common.BytesToHash(binary.BigEndian.AppendUint64(account[:], nonce))
+}
+
+// idOfCall tells apart the calls that have sent payouts under one payoutID.
+func idOfCall(id common.Hash, tag uint64) common.Hash {
+	return crypto.Keccak256Hash(binary.BigEndian.AppendUint64(id[:], tag))
 }
 
 func nonceIsTaken(order *promise.Payout, next uint64) error {
@@ -215,13 +222,19 @@ func (c *Client) Payout(ctx context.Context, key *ecdsa.PrivateKey, options Payo
 		return c.payOut(ctx, key, options)
 	}
 	p, err := c.payOut(ctx, key, options)
-	sent, isUnresolved := c.unresolvedPayouts.find(payoutID(address, *options.Nonce))
+	id := payoutID(address, *options.Nonce)
+	sent, isUnresolved := c.unresolvedPayouts.find(idOfCall(id, options.Tag))
+	if !isUnresolved {
+		sent, isUnresolved = c.unresolvedPayouts.find(id)
+	}
 	isSettled := err == nil || errors.Is(err, ErrNonceTooLow) || errors.Is(err, ErrUnknownChain) || errors.Is(err, ErrMalformed)
 	if objection, _ := errors.AsType[*Error](err); objection != nil && objection.TurnedAway {
 		isSettled = false
 	}
 	if isUnresolved && !isSettled && !errors.Is(err, ErrOutcomeUnknown) {
-		return *sent.payout, fmt.Errorf("%w: the payout could not be sent again: %v", ErrOutcomeUnknown, err)
+		p = *sent.payout
+		p.Tag = options.Tag
+		return p, fmt.Errorf("%w: the payout could not be sent again: %v", ErrOutcomeUnknown, err)
 	}
 	return p, err
 }

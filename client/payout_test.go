@@ -183,3 +183,28 @@ func TestTheWaitForAPayoutThatTheRecordLacksEnds(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestARepeatThatStaysUnknownReturnsItsOwnPayout(t *testing.T) {
+	var giveUp atomic.Pointer[context.CancelFunc]
+	c := clientOf(nodeWith(t, jsonrpc.Methods{
+		"keelhaul_getPayouts": scripted(accountAt(0), accountAt(0), refusal.Overloaded),
+		"keelhaul_payout": func(context.Context, jsonrpc.Params) (any, error) {
+			(*giveUp.Load())()
+			return nil, refusal.OutcomeUnknown
+		},
+	}))
+	pay := func(options PayoutOptions) Payout {
+		ctx, cancel := context.WithCancel(t.Context())
+		giveUp.Store(&cancel)
+		p, err := c.Payout(ctx, key, options)
+		if !errors.Is(err, ErrOutcomeUnknown) {
+			t.Fatal(err)
+		}
+		return p
+	}
+	first := pay(PayoutOptions{Chain: "ferrow", Amount: big.NewInt(1)})
+	pay(PayoutOptions{Chain: "ferrow", Amount: big.NewInt(2)})
+	if again := pay(PayoutOptions{Chain: "ferrow", Nonce: &first.Nonce, Tag: first.Tag}); again.Tag != first.Tag || again.Hash != first.Hash {
+		t.Errorf("got %+v, want %+v", again, first)
+	}
+}

@@ -18,6 +18,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -137,4 +138,15 @@ func TestARetiredKeysReceiptIsNotCalledForgedWithoutASettlementBlock(t *testing.
 	if err := n.Verify(receipt); err == nil || !strings.Contains(err.Error(), "fetch the network again") {
 		t.Errorf("the client says %v", err)
 	}
+}
+
+func TestACheckAgainstAnOldListOfSignersRejectsWhatTheyMayNotBind(t *testing.T) {
+	saved := network
+	saved.Settlement = SettlementHead{Number: 500, Time: started.Add(500 * time.Second)}
+	knownbug.Expect(t, 1573, func() error {
+		if r := receipt(); saved.Check(r, Request{Txs: txs}) == nil {
+			return saved.checkSignerLasts(&r.Promise)
+		}
+		return nil
+	})
 }

@@ -196,6 +196,7 @@ func TestEveryEntranceTellsTheFateOfAnOldRequest(t *testing.T) {
 		"paid, beyond the index":    {past{verdict: "honored", hasLanded: true, refused: tooLow, nonces: taken, pruned: oracles, hasGap: true}, "nonce_too_low - - pruned pruned pruned pruned"},
 		"replaced":                  {past{isReplaced: true, refused: tooLow, nonces: taken}, replaced + "null null"},
 		"replaced, chain away":      {past{isReplaced: true, refused: tooLow, nonces: taken, away: "ferrow"}, "nonce_too_low nonce_too_low block_full nonce_too_low nonce_too_low - null"},
+		"replaced, bound, away":     {past{isReplaced: true, refused: refusal.BundleRequired, nonces: taken, away: "ferrow"}, "nonce_too_low - - nonce_too_low"},
 		"replaced, override":        {past{isReplaced: true, refused: lagging, nonces: unknown, isLost: true}, replaced + "null null"},
 		"replaced after a miss":     {past{verdict: "broken", isReplaced: true, refused: refusal.SenderRecovering, nonces: taken}, replaced + "promise_broken broken:missed"},
 		"missed":                    {past{verdict: "broken", refused: lagging, nonces: free}, broken + "promise_broken broken:missed"},
@@ -455,4 +456,14 @@ func TestABrokenTransactionIsNotNullWhileItsArchiveIsAway(t *testing.T) {
 		return nil, refusal.Unavailable
 	}})
 	s.wantGist(t, "/chain/ferrow", "eth_getTransactionByHash", fmt.Sprintf("[%q]", oldTx.Hash()), "promise_broken")
+}
+
+func TestAGatewayThatHasHeardNobodyDoesNotSayThatNoBlockIsFinal(t *testing.T) {
+	s := newTestNetwork(t)
+	knownbug.Expect(t, 1910, func() error {
+		if strings.Contains(s.post("/", "keelhaul_slots", "[]").gist(), `"finalBlock":"0x0"`) {
+			return errors.New("it says so")
+		}
+		return nil
+	})
 }

@@ -8,7 +8,8 @@
   after another.
 - **Fix:** None. One method of the chain could answer them all. The judge allows 12 round trips and 100 ms for that
   refusal, and counts it. It counts as bug 13 the 3 s for which a wallet's next transaction waits after a broken
-  promise.
+  promise. Leaving out one question and asking two at once was tried. With a chain 40 ms away the wallet still waited
+  530 ms, so that was dropped.
 - **Test:** `TestAWalletWithAStaleNonceIsServedWithinHalfASecond` is expected to fail.
 - **Known issue:** `eth_sendRawTransaction` with a spent nonce is refused only after about ten round trips between the
   gateway and the chain.

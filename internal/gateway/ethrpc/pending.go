@@ -15,6 +15,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/gateway/forwarder"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -81,10 +82,17 @@ func (e *endpoint) pending(ctx context.Context, sender common.Address, recipient
 		}
 		return pending, err
 	}
-	// Without a leader, the legs that have reached the chain must do. Those of a receipt were sent there before it left.
-	brief, cancel := context.WithTimeout(ctx, stallDelay)
+	// A lone node has the legs of every receipt, so it can answer without a leader. One of two may lack what its twin has taken.
+	isAlone, timeout := len(e.nodes.urls()) == 1, forwarder.UnavailableAfter
+	if isAlone {
+		timeout = stallDelay
+	}
+	waiting, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	promised, _ := e.backend.CommitCursor(brief, e.chain)
+	promised, err := e.backend.CommitCursor(waiting, e.chain)
+	if err != nil && !isAlone {
+		return pending, err
+	}
 	if err = e.read(ctx, callTimeout, &pending, "keelhaul_getPending", promised, sender, recipient); lacksMethod(err) {
 		err = e.read(ctx, callTimeout, &pending.Balance, "eth_getBalance", sender, "latest")
 	}

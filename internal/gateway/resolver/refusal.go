@@ -170,6 +170,8 @@ func (r *Resolver) checkLeg(ctx context.Context, f *Refusal, i int) (isKnown boo
 	switch isSpent := tx.Nonce < landedNext; {
 	case fate == Unknown:
 		return err == nil && !isSpent && nonces != protocol.NoncesTaken, nil
+	case fate == Absent && err != nil && f.Nonces == protocol.NoncesTaken && !errors.Is(f.Err, refusal.SenderRecovering):
+		detail = fmt.Sprintf("another transaction has the nonce of txs[%d]", i) // The book's word must do.
 	case fate == Absent && !isSpent:
 		return true, nil
 	case fate == Absent && nonces != protocol.NoncesTaken && f.IsPayment:
