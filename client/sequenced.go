@@ -39,6 +39,7 @@ var (
 func (c *Client) Sequenced(ctx context.Context, filter SequencedFilter) iter.Seq2[*promise.Receipt, error] {
 	return func(yield func(*promise.Receipt, error) bool) {
 		s := &sequencedStream{client: c, SequencedFilter: filter, yield: yield, began: time.Now()}
+		s.timelyUntil = s.began.Add(promptStart)
 		var err error
 		// The pool is the stream's own, because a gateway that has no promises to show may serve other calls well.
 		pool := rpcclient.NewPool(c.gateways.urls)
@@ -61,11 +62,13 @@ type sequencedStream struct {
 	client *Client
 	yield  func(*promise.Receipt, error) bool
 	began  time.Time
+	// timelyUntil is the last moment at which a gateway's first position still covers the start of the loop.
+	timelyUntil time.Time
 }
 
-// hasMissedStart reports whether only the record can still tell where the stream starts.
+// hasMissedStart reports whether it is too late for a gateway to choose where the stream starts.
 func (s *sequencedStream) hasMissedStart() bool {
-	return s.From == 0 && time.Since(s.began) > promptStart
+	return s.From == 0 && time.Now().After(s.timelyUntil)
 }
 
 // follow reads from one gateway until something fails.
@@ -73,18 +76,29 @@ func (s *sequencedStream) follow(ctx context.Context, gateway string) error {
 	if err := s.client.checkNotReplaced(ctx); err != nil {
 		return err
 	}
-	if s.hasMissedStart() {
+	if s.From == 0 && time.Since(s.began) > promptStart {
+		s.timelyUntil = time.Now().Add(attemptTimeout)
+		err := s.subscribe(ctx, gateway, s.timelyUntil.Sub(s.began))
+		if cannotTell := errors.Is(err, ErrPruned) || errors.Is(err, ErrMalformed) || errors.Is(err, errLateStart); s.From > 0 || !cannotTell {
+			return err
+		}
 		from, err := s.client.positionAt(ctx, "promises", s.began)
 		if err != nil {
 			return err
 		}
 		s.From = promise.Sequence(max(from, 1))
 	}
+	return s.subscribe(ctx, gateway, 0)
+}
+
+// subscribe reads one subscription. If age is not 0, it asks to start that long ago.
+func (s *sequencedStream) subscribe(ctx context.Context, gateway string, age time.Duration) error {
 	options := struct {
 		ChainID  hexutil.Uint64 `json:"chainId,omitzero"`
 		From     hexutil.Uint64 `json:"from,omitzero"`
+		AgeMs    hexutil.Uint64 `json:"ageMs,omitzero"`
 		Progress bool           `json:"progress"`
-	}{hexutil.Uint64(s.ChainID), hexutil.Uint64(s.From), true}
+	}{hexutil.Uint64(s.ChainID), hexutil.Uint64(s.From), hexutil.Uint64(age.Milliseconds()), true}
 	take := func(result *fastjson.Value) error { return s.take(ctx, result) }
 	return publicError(rpcclient.Subscribe(ctx, gateway, attemptTimeout, take, "keelhaul_subscribe", "sequenced", options))
 }

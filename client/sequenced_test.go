@@ -46,6 +46,8 @@ func TestAStreamOfReceiptsThatStartsLateSkipsNone(t *testing.T) {
 			var options map[string]any
 			if err := p.Bind(new(string), &options); err != nil || options["from"] == hexutil.EncodeUint64(7) {
 				return nil, refusal.Pruned
+			} else if options["ageMs"] != nil { // So says a gateway of release 4.
+				return nil, refusal.Malformed
 			}
 			time.Sleep(2 * promptStart)
 			return idleAt("0x9"), nil
@@ -69,5 +71,23 @@ func TestAStreamOfReceiptsEndsInAnotherNetwork(t *testing.T) {
 	c.networkFetchedMs.Store(time.Now().Add(time.Second - networkTTL).UnixMilli())
 	if err := endOfStream(t, c, SequencedFilter{From: 9}); !errors.Is(err, ErrNetworkReplaced) {
 		t.Error(err)
+	}
+}
+
+func TestAStreamOfReceiptsThatStartsLateNeedsNoRecord(t *testing.T) {
+	server := httptest.NewServer(jsonrpc.Handler(jsonrpc.Methods{
+		"keelhaul_network": scripted(networkJSON), "keelhaul_getSettlementBlock": scripted(refusal.Pruned),
+		"keelhaul_subscribe": func(_ context.Context, p jsonrpc.Params) (any, error) {
+			var options struct{ AgeMs hexutil.Uint64 }
+			if json.Unmarshal(p[1], &options) == nil && int64(options.AgeMs) > (promptStart+attemptTimeout).Milliseconds()-1 {
+				return nil, refusal.UnknownChain
+			}
+			time.Sleep(2 * promptStart)
+			return idleAt("0x9"), nil
+		},
+	}))
+	defer server.Close()
+	if err := endOfStream(t, clientOf(server.URL), SequencedFilter{}); !errors.Is(err, ErrUnknownChain) {
+		t.Errorf("the stream never asked its gateway for the promises since its start: %v", err)
 	}
 }

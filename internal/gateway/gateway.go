@@ -128,6 +128,7 @@ func (g *gateway) Receive(now time.Time, from string, message any) {
 		g.leaderSigner.Store(&heartbeat.Signer)
 		g.leaderLog.Store(uint64(heartbeat.Log))
 		g.slots.note(now, heartbeat.Slots)
+		g.feed.NoteNext(now, heartbeat.NextSequence)
 		g.lastHeartbeat.Store(&heardHeartbeat{heartbeat, now, g.node.Net.Current()})
 		g.noteRestarts()
 		if awaited := g.nextHeartbeat.Swap(nil); awaited != nil {

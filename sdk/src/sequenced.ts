@@ -52,19 +52,30 @@ export async function* sequenced(
       throw new Error(`the gateway went on with promise ${position} in place of ${next}`)
     next = position
   }
-  const hasMissedStart = () => next === undefined && performance.now() - beganMs > promptStartMs
+  /** The last moment at which a gateway's first position still covers the start of the loop. */
+  let timelyUntilMs = beganMs + promptStartMs
+  /** Is set once a gateway could not tell where the loop has started. */
+  let needsRecord = false
   const sockets = { haveOpened: false, failingSinceMs: beganMs }
   const pace = pacer()
   for (let attempt = 0; ; attempt++) {
     signal?.throwIfAborted()
     void pool.keepListed()
     const urls = pool.socketUrls()
+    let ageMs: bigint | undefined
     try {
-      if (hasMissedStart()) next = (await unlessAborted(record.positionAt('promises', beganMs), signal)) || 1n
-      const options = { chainId: hexOf(chainId), from: hexOf(next), progress: true }
+      if (next === undefined && needsRecord) next = (await unlessAborted(record.positionAt('promises', beganMs), signal)) || 1n
+      if (next === undefined && performance.now() - beganMs > promptStartMs) {
+        timelyUntilMs = performance.now() + silenceMs
+        ageMs = BigInt(Math.ceil(timelyUntilMs - beganMs))
+      }
+      const options = { chainId: hexOf(chainId), from: hexOf(next), ageMs: hexOf(ageMs), progress: true }
       const onOpen = () => (sockets.haveOpened = true)
       for await (const result of notifications(urls[attempt % urls.length] as string, options, signal, onOpen)) {
-        if (hasMissedStart()) break
+        if (next === undefined && performance.now() > timelyUntilMs) {
+          needsRecord = ageMs !== undefined
+          break
+        }
         if ('next' in result) {
           skipTo(parseQuantity(result.next))
           await answers(gateways.network(), signal)
@@ -78,7 +89,8 @@ export async function* sequenced(
         await pace()
       }
     } catch (error) {
-      if (endsStream(error)) throw error
+      if (next === undefined && ageMs !== undefined && isReason(error, 'pruned', 'malformed')) needsRecord = true
+      else if (endsStream(error)) throw error
     }
     if (signal?.aborted || (attempt + 1) % urls.length !== 0) continue
     // A WebSocket does not tell why its handshake was refused, but a call over HTTP does.

@@ -12,12 +12,13 @@ import { scripted, serve } from './support.js'
 const limit = () => AbortSignal.timeout(30_000)
 
 /** Returns a client of a gateway that is slow to start a stream, and that ends one with a `from` by naming that. */
-async function slowGateway(t: TestContext) {
+async function slowGateway(t: TestContext, ifAsksForAge = 'malformed') {
   const block = { number: 80n, timeMs: 1n, settlementBlockMs: 1000n, firstSequence: 5n, statementCount: 2n }
   const sockets = new (createRequire(import.meta.url)('ws').WebSocketServer)({ noServer: true })
   const subscribe = (socket: WebSocket) =>
     socket.addEventListener('message', async ({ data }) => {
-      const { from } = JSON.parse(String(data)).params[1]
+      const { from, ageMs } = JSON.parse(String(data)).params[1]
+      if (ageMs) return socket.send(JSON.stringify({ error: { message: ageMs, data: { reason: ifAsksForAge } } }))
       await sleep(600)
       const message = from ? { error: { message: from, data: { reason: 'pruned' } } } : { params: { result: { next: '0x9' } } }
       socket.send(JSON.stringify(message))
@@ -35,6 +36,10 @@ async function slowGateway(t: TestContext) {
 
 test('a stream of receipts that starts late skips none', async (t) => {
   await assert.rejects((await slowGateway(t)).sequenced({ signal: limit() }).next(), { message: '0x7' })
+})
+
+test('a stream of receipts that starts late needs no record', async (t) => {
+  await assert.rejects((await slowGateway(t, 'unknown_chain')).sequenced({ signal: limit() }).next(), { reason: 'unknown_chain' })
 })
 
 test('a stream of receipts ends when its key is revoked, or the network is replaced', async (t) => {

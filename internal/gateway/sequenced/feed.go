@@ -32,6 +32,7 @@ const (
 
 // A Feed is one gateway's stream of signed promises. Any goroutine may call its methods.
 type Feed struct {
+	timeline
 	sources
 	history   history
 	questions questions

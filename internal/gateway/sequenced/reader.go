@@ -36,6 +36,8 @@ type Options struct {
 	ChainID *hexutil.Uint64 `json:"chainId"`
 	// From is the first sequence number. Nil stands for the next to come.
 	From *hexutil.Uint64 `json:"from"`
+	// AgeMs, in place of From, starts the stream at least that long ago.
+	AgeMs *hexutil.Uint64 `json:"ageMs"`
 	// Progress asks for results of the form {next}, which name the From with which to resume.
 	Progress bool `json:"progress"`
 }
@@ -60,6 +62,13 @@ type Reader struct {
 // NewReader returns a Reader once it is known to be able to start. Without Options.From, the reader gets every promise
 // whose request is sent after that.
 func (f *Feed) NewReader(ctx context.Context, options Options) (*Reader, error) {
+	if options.From == nil && options.AgeMs != nil {
+		from, err := f.positionAt(time.Now(), uint64(*options.AgeMs))
+		if err != nil {
+			return nil, err
+		}
+		options.From = new(hexutil.Uint64(from))
+	}
 	f.enter()
 	defer f.leave()
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
