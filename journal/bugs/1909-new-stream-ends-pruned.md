@@ -1,6 +1,6 @@
 # 1909. A new stream of receipts that is slow to start ends with `pruned`, or stalls
 
-- **State:** fixed
+- **State:** partly fixed
 - **Found by:** an independent check
 - **How it showed:** It ended at once after an override, in a successor, or after a long outage. It gave nothing while
   settlement was down.
@@ -12,3 +12,5 @@
 - **Cost:** One more option of the subscription.
 - **Test:** `TestAStreamOfReceiptsThatStartsLateNeedsNoRecord`, which fails without the fix, its counterpart in the SDK,
   and `TestAPositionInThePastIsNeverTooLate`.
+- **Still open:** A stream that is opened while every node is down for over a minute still ends with `pruned`.
+  `TestAStreamThatBeganInAPowerCutFindsItsStart` is expected to fail.
