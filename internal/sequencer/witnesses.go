@@ -260,7 +260,7 @@ func (w *witnesses) haveAllAnswered() bool {
 	lacksProven := w.logEnd().Before(w.known())
 	for chain, c := range w.network.Current().Running {
 		w.silentChains.Add(chain)
-		for i, node := range w.chains.topology.NodesOfChain(c.Name) {
+		for i, node := range w.chains.topology.WitnessesOfChain(c.Name) {
 			witness := chainWitness{uint8(chain), i > 0}
 			hasAnswered := w.now.Sub(w.answeredAt[witness]) <= testimonyLifetime
 			if hasAnswered {

@@ -37,6 +37,12 @@ func TestEmptyMembersPassOverNoSilentWitness(t *testing.T) {
 	}
 }
 
+func TestMembersAwaitNoChainThatTheOperatorHasRemoved(t *testing.T) {
+	beforeTheRemoval := &genesis.Genesis{Chains: []genesis.Chain{{Name: "c1"}}}
+	w := newWitnesses(&config.Topology{Revoked: []string{"c1"}}, func() *genesis.Genesis { return beforeTheRemoval }, nil)
+	must(t, w.check(nil, 10))
+}
+
 func TestMembersAwaitARecordedChainThatTheirFileLacks(t *testing.T) {
 	w := newWitnesses(new(config.Topology), func() *genesis.Genesis {
 		return &genesis.Genesis{Chains: []genesis.Chain{{Name: "c1"}}}

@@ -150,7 +150,7 @@ func (w *witnesses) chains() (names []string) {
 func (w *witnesses) silent(reports map[string]*protocol.DiskReport, reach uint64) []string {
 	names := slices.Concat(w.topology.Names(config.Sequencer), w.topology.Names(config.Oracle))
 	for _, chain := range w.chains() {
-		names = append(names, w.topology.NodesOfChain(chain)...)
+		names = append(names, w.topology.WitnessesOfChain(chain)...)
 	}
 	cleared := w.notAwaited(reach)
 	for _, report := range reports {

@@ -29,6 +29,15 @@ func (t *Topology) NodesOfChain(chain string) []string {
 	return names
 }
 
+// WitnessesOfChain is NodesOfChain, but empty once the operator has removed the chain's nodes, which nobody hears again. A
+// restarted replica may learn of that removal only after its election.
+func (t *Topology) WitnessesOfChain(chain string) []string {
+	if slices.Contains(t.Revoked, chain) {
+		return nil
+	}
+	return t.NodesOfChain(chain)
+}
+
 // ChainNames returns the names of the chains that have a node, in the order of the file.
 func (t *Topology) ChainNames() []string {
 	return slices.DeleteFunc(t.Names(ChainRole), func(name string) bool { return name != genesis.ChainNameOfNode(name) })

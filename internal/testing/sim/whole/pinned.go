@@ -8,14 +8,18 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/disk/memfs"
 )
 
-// pinned has a script for each open bug that seeds may show. Its faults are fixed, so no change of code reshuffles them.
+// removedChainIsAwaited is fixed, and so explains no violation. It only names a script.
+const removedChainIsAwaited = 1941
+
+// pinned has a script for each bug that seeds have shown. Its faults are fixed, so no change of code reshuffles them.
 var pinned = map[knownBug]script{
-	etherIsMisplaced:  {"the record forgets a penalty that was paid out", (*world).forgetAPenalty, false},
-	noCopyIsLeft:      {"a chain and all members lose their disks", (*world).loseEveryCopy, false},
-	newcomerIsAwaited: {"the members restart before an added chain has run", (*world).restartBeforeAFirstStart, true},
-	senderInDoubt:     {"a chain's disk stalls across a seal", (*world).stallAChainAcrossASeal, true},
-	slowNonceCheck:    {"a wallet has a stale nonce on a distant chain", (*world).payWithStaleNonces, true},
-	slowAfterSettling: {"all clocks go back", (*world).setClocksBack, true},
+	etherIsMisplaced:      {"the record forgets a penalty that was paid out", (*world).forgetAPenalty, false},
+	noCopyIsLeft:          {"a chain and all members lose their disks", (*world).loseEveryCopy, false},
+	newcomerIsAwaited:     {"the members restart before an added chain has run", (*world).restartBeforeAFirstStart, true},
+	removedChainIsAwaited: {"the members lose power after a chain has left", (*world).cutPowerAfterARemoval, true},
+	senderInDoubt:         {"a chain's disk stalls across a seal", (*world).stallAChainAcrossASeal, true},
+	slowNonceCheck:        {"a wallet has a stale nonce on a distant chain", (*world).payWithStaleNonces, true},
+	slowAfterSettling:     {"all clocks go back", (*world).setClocksBack, true},
 }
 
 // pin replaces a seed's script. The seed still draws the network's shape and the requests.
@@ -50,6 +54,11 @@ func (w *world) restartBeforeAFirstStart() {
 	w.heal(i)
 	w.waiveNewcomer(i)
 	w.startNewcomer()
+}
+
+func (w *world) cutPowerAfterARemoval() {
+	w.removeChainBy(func(arguments ...string) { w.order(arguments...) })
+	w.heal(w.inject(powerCut, w.of(config.Settlement)))
 }
 
 func (w *world) stallAChainAcrossASeal() {

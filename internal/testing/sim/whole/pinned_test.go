@@ -41,6 +41,13 @@ func TestRestartedMembersDoWithoutAChainThatHasNeverRun(t *testing.T) {
 	knownbug.Expect(t, 1850, playPinned(t, newcomerIsAwaited))
 }
 
+func TestRestartedMembersDoWithoutAChainThatHasLeft(t *testing.T) {
+	t.Parallel()
+	if err := findPinned(t, removedChainIsAwaited, 6); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestASenderWhoseLegsAllLandIsServedAsSoonAsOthers(t *testing.T) {
 	t.Parallel()
 	if err := findPinned(t, senderInDoubt, 12); err != nil {

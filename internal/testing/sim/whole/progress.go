@@ -82,7 +82,7 @@ func (w *world) mayMiss(p *judgedPromise, leg promise.Leg) bool {
 		return true
 	case !w.hitMajority(incidents, config.Sequencer): // G18, G21, G28
 		return false
-	case !hasHarm(ordered) && w.sequencersBackAt(seal) < seal+w.longestHold(): // The block waits for them (G19, G22).
+	case !hasHarm(ordered) && !w.wasLogLostAt(seal) && w.sequencersBackAt(seal) < seal+w.longestHold(): // The block waits for them (G19, G22).
 		return false
 	case hasHarm(impaired) ||
 		slices.ContainsFunc(incidents, func(i *incident) bool { return i.name == isolation.name }):
@@ -92,6 +92,13 @@ func (w *world) mayMiss(p *judgedPromise, leg promise.Leg) bool {
 	signedAt, wasHeld := w.users.signedAt[p.Hash()]
 	wasHeldInTime := wasHeld && signedAt < seal-w.Tuning.LagLimit
 	return hasHarm(lost, ordered) && !wasHeldInTime
+}
+
+// wasLogLostAt reports whether a seal fell into an outage in which most sequencers lost data, and which an override ended.
+func (w *world) wasLogLostAt(seal moment) bool {
+	outage := w.during(seal, w.sequencersBackAt(seal))
+	return slices.ContainsFunc(outage, func(i *incident) bool { return i.harm == ordered }) &&
+		w.isMajority(w.nodes.where(func(n *node) bool { return n.lostDataAt >= outage[0].began }), config.Sequencer)
 }
 
 // sequencersBackAt returns when the faults of sequencers that a seal fell into, and those that followed without a break,

@@ -142,13 +142,20 @@ func (w *world) changeChain() {
 		"--fee-recipient", recipient.Hex())
 }
 
-// removeChain removes any chain. Every promise on it must have its verdict by then, and the rest must go on without it.
+// removeChain removes any chain. The rest must go on without it, also after a restart.
 func (w *world) removeChain() {
+	if w.removeChainBy(w.amidFault); w.settle() {
+		w.heal(w.inject(oneOf(w.random, kill, powerCut), w.of(w.drawNode().Role)))
+	}
+}
+
+// removeChainBy has run remove any chain. Every promise on it must have its verdict by then.
+func (w *world) removeChainBy(run func(arguments ...string)) {
 	w.judge.counts["chains removed"]++
 	name := oneOf(w.random, w.of(config.ChainRole)...).ChainName()
 	leaving := w.nodes.where(func(n *node) bool { return n.ChainName() == name })
 	w.leavingID = leaving[0].chainID()
-	w.amidFault("admin", "remove-chain", name)
+	run("admin", "remove-chain", name)
 	w.nodes, w.departed = w.nodes.without(leaving), leaving
 	for _, n := range leaving {
 		n.hold()
@@ -165,9 +172,6 @@ func (w *world) removeChain() {
 				return err
 			})
 		}
-	}
-	if w.settle() {
-		w.heal(w.inject(oneOf(w.random, kill, powerCut), w.of(w.drawNode().Role)))
 	}
 }
 
