@@ -5,6 +5,9 @@ import (
 	"math"
 	"slices"
 	"strings"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
 )
 
 // This file has the schedule rules that apply only to the schedule "changes", whose script is in script.go.
@@ -60,7 +63,7 @@ func changesLeaveShortGaps(e *evidence) (bool, string) {
 var refusalsOfService = []string{"unavailable", "overloaded", "chain_lagging", "unknown_chain"}
 
 // restartsRefuseNothing requires that no request which the recorder sent during a restart was refused for the state of
-// the network. Only the wait of a request that spends a pending payout may end with unavailable, as at any time.
+// the network. A request may get unavailable only if it waits for a pending payout, or its own terms end its wait.
 func restartsRefuseNothing(e *evidence) (bool, string) {
 	isEarly := map[int]bool{}
 	for _, spend := range e.recording.Spends {
@@ -70,13 +73,24 @@ func restartsRefuseNothing(e *evidence) (bool, string) {
 	for _, call := range e.recording.Calls {
 		if node := e.restartingAt(e.secondOf(call.Sent)); node != "" && call.Method == methodPromise {
 			sent++
-			hasWaitedInVain := isEarly[call.Request] && call.outcome() == "unavailable"
+			hasWaitedInVain := call.outcome() == "unavailable" && (isEarly[call.Request] || e.mayLoseItsBlocks(call, node))
 			if slices.Contains(refusalsOfService, call.outcome()) && !hasWaitedInVain {
 				refused[call.outcome()+" for "+node]++
 			}
 		}
 	}
 	return sent > 0 && len(refused) == 0, fmt.Sprintf("%d requests; refused: %v", sent, refused)
+}
+
+// mayLoseItsBlocks reports whether a call's request names maxBlocksAhead, and has a leg on a chain that is restarting.
+func (e *evidence) mayLoseItsBlocks(call Call, restarting string) bool {
+	request := e.recording.Requests[call.Request]
+	return request.MaxBlocksAhead > 0 && slices.ContainsFunc(request.Txs, func(raw hexutil.Bytes) bool {
+		var tx types.Transaction
+		return tx.UnmarshalBinary(raw) == nil && slices.ContainsFunc(e.recording.Network.Chains, func(c Chain) bool {
+			return c.Name == restarting && uint64(c.ChainID) == tx.ChainId().Uint64()
+		})
+	})
 }
 
 // restartingAt returns the node that the operator was restarting at a second of the load, or the empty string.

@@ -66,7 +66,7 @@ type Chain struct {
 // A Request is the parameter of keelhaul_promise.
 type Request struct {
 	Txs            []hexutil.Bytes `json:"txs"`
-	MaxBlocksAhead number          `json:"maxBlocksAhead"`
+	MaxBlocksAhead number          `json:"maxBlocksAhead,omitzero"`
 	Salt           common.Hash     `json:"salt"`
 	Penalty        number          `json:"penalty,omitzero"`
 	Beneficiary    common.Address  `json:"beneficiary,omitzero"`

@@ -145,7 +145,7 @@ func (s *sender) sign(chains []Chain) signedRequest { return s.add(s.compose(Req
 // compose signs the transfers of sign. If terms names a penalty, they are bound.
 func (s *sender) compose(terms Request, chains []Chain) signedRequest {
 	request, isBound := signedRequest{Request: terms, firstChain: chains[0]}, terms.Penalty != 0
-	request.MaxBlocksAhead = number(1 + rand.N(3))
+	request.MaxBlocksAhead = number(rand.N(4)) // Zero names none.
 	leastGas := params.TxGas
 	if isBound {
 		leastGas += bindingGas
