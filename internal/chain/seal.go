@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"slices"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
@@ -19,6 +20,9 @@ const (
 	// Finality takes finalityBlocks, the node may hear of a block late, and the members must copy it.
 	mostSpareBlocks = 4
 	finalityBlocks  = 2
+	// gracesForTwin is how many grace periods a node waits for a twin that has more legs. Only the twin knows their
+	// deadlines, which are later than usual in a bundle with a slower chain, and after a pause of settlement.
+	gracesForTwin = 2
 	// listeningTime is how long a node listens after a start, a pause or an outage of settlement, before it believes that
 	// it has heard whatever its sockets, its twin and the sequencers had to say.
 	listeningTime = time.Second
@@ -82,7 +86,11 @@ func (c *Chain) sealEvidence(now time.Time) sealEvidence {
 		return e
 	}
 	s, g, pace := c.state, c.state.genesis, &c.finality.pace
-	e.expired = min(pace.expired, g.BlockAt(s.chain, now.UnixMilli()-int64(g.GraceBlocks-finalityBlocks)*g.SettlementBlockMs))
+	patience := g.GraceBlocks
+	if c.twinHasMore() {
+		patience *= gracesForTwin
+	}
+	e.expired = min(pace.dueSince(patience-1), g.BlockAt(s.chain, now.UnixMilli()-int64(patience-finalityBlocks)*g.SettlementBlockMs))
 	if n := len(s.unsealed); n > 0 {
 		b := s.unsealed[n-1]
 		e.held, e.deadline, e.lastDeadline = b.Header.Number, b.deadline, b.lastDeadline
@@ -127,8 +135,7 @@ func (c *Chain) hasCaughtUp(now time.Time) bool {
 type settlementPace struct {
 	heardAt    time.Time // when the last status came
 	heardSince time.Time // since when statuses have come without a break of listeningTime
-	marks      []dueMark // one for each height of the last grace period, oldest first
-	expired    promise.BlockNumber
+	marks      []dueMark // one for each height of the last gracesForTwin grace periods, oldest first
 }
 
 // A dueMark says that a block was due by a settlement height.
@@ -146,9 +153,20 @@ func (p *settlementPace) note(now time.Time, mark dueMark, grace uint64) {
 	if n := len(p.marks); n > 0 && p.marks[n-1].height == mark.height {
 		p.marks = p.marks[:n-1]
 	}
-	for p.marks = append(p.marks, mark); p.marks[0].height+grace-1 <= mark.height; p.marks = p.marks[1:] {
-		p.expired = p.marks[0].block
+	p.marks = append(p.marks, mark)
+	for len(p.marks) > 1 && p.marks[1].height+gracesForTwin*grace <= mark.height {
+		p.marks = p.marks[1:]
 	}
+}
+
+// dueSince returns the last block that has been due for that many settlement blocks, or 0.
+func (p *settlementPace) dueSince(blocks uint64) promise.BlockNumber {
+	for _, mark := range slices.Backward(p.marks) {
+		if mark.height+blocks <= p.marks[len(p.marks)-1].height {
+			return mark.block
+		}
+	}
+	return 0
 }
 
 // hears goes by the wall clock, since the monotonic one does not show a suspension of the machine.

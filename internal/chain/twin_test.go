@@ -59,6 +59,16 @@ func TestWithoutSequencersTheTwinWithMoreLegsSealsFirst(t *testing.T) {
 	want(t, "its last block once it has given up on its twin, before the deadline", behind.sealed(), 1)
 }
 
+func TestANodeWithNoneOfItsTwinsLegsLetsTheTwinSealFirst(t *testing.T) {
+	r := newReadyRig(t)
+	r.findTwin(&config.Topology{Nodes: []config.Node{{Name: standby, Role: config.ChainRole}}}, "ferrow")
+	twinLeg := protocol.Cursor{Block: 1, Next: 1}
+	r.runWithSettlement(slot+50*time.Second, twinLeg)
+	want(t, "the last block while the twin's leg may have a later deadline", r.sealed(), 0)
+	r.runWithSettlement(11*time.Second, twinLeg)
+	want(t, "whether the node has given up on a twin that never seals", r.sealed() > 0, true)
+}
+
 func TestANodeHoldsBackNoLegBeyondItsDeadline(t *testing.T) {
 	r := newTwinRig(t)
 	r.state.unsealed[0].deadline = 25
