@@ -231,6 +231,7 @@ func (r *copiesRig) tryRebuild() error {
 	if err == nil {
 		want(r.t, "the accounts", state.accounts.Digest(), r.state.head().Header.StateDigest)
 		want(r.t, "the highest sequence number", state.sequence, r.state.sequence)
+		r.disk.resume(state)
 		r.state = state
 		r.Counts.Rebuilds++
 	}

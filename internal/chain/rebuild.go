@@ -54,10 +54,19 @@ func (d *diskStore) Rebuild(target RebuildTarget, done func(*State)) {
 		}
 		d.node.Logger.Info("rebuilt", "block", target.Number, "took", time.Since(started))
 		d.node.Post(func(time.Time) {
-			d.grownBytes = 0
+			d.resume(state)
 			done(state)
 		})
 		return nil
+	}
+}
+
+// resume gives a rebuilt state the acknowledged legs of its later blocks, which no sequencer may have any more. It runs on
+// the event loop.
+func (d *diskStore) resume(state *State) {
+	d.grownBytes = 0
+	if err := d.received.each(func(_ uint64, legs *protocol.Legs) { state.acceptReceived(legs, d) }); err != nil {
+		d.node.Logger.Warn("some received legs must come from the sequencers again", "error", err)
 	}
 }
 

@@ -82,6 +82,19 @@ func TestAChainsTransactionsOutliveItsDiskAndTheSequencersLogs(t *testing.T) {
 	}
 }
 
+func TestARebuildKeepsTheAcknowledgedLegsOfLaterBlocks(t *testing.T) {
+	withCopies(t, func(t *testing.T, r *copiesRig) {
+		r.grow(2)
+		legs := &protocol.Legs{After: protocol.Cursor{Block: 2, Next: 1}, Block: 3, Txs: [][]byte{paymentOf(3)}}
+		want(t, "error", r.disk.received.save([]*protocol.Legs{legs}), nil)
+		r.stopChain()
+		want(t, "error", os.RemoveAll(filepath.Join(r.dir, logDir)), nil)
+		r.startChain()
+		want(t, "error", r.tryRebuild(), nil)
+		want(t, "the end of the legs, with no sequencer's help", r.state.Cursor(), legs.End())
+	})
+}
+
 func TestARebuildNeedsNoKeeperThatHasEveryBlock(t *testing.T) {
 	withCopies(t, func(t *testing.T, r *copiesRig) {
 		r.stopKeepers("l2")

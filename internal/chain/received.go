@@ -60,23 +60,37 @@ func openReceivedLegs(dir string, options disk.Options, replay func(*protocol.Le
 		return nil, err
 	}
 	r := &receivedLegs{log: log}
-	for number := log.First(); number < log.Next(); number++ {
+	err = r.each(func(record uint64, legs *protocol.Legs) {
+		r.noteStart(legs.Block, record)
+		replay(legs)
+	})
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("%s: %w", dir, err), log.Close())
+	}
+	return r, nil
+}
+
+// each passes the legs of each log record to visit, in the order in which they came.
+func (r *receivedLegs) each(visit func(record uint64, legs *protocol.Legs)) error {
+	for number, end := r.log.First(), r.log.Next(); number < end; number++ {
 		var s storedLegs
-		encoded, err := log.Read(number)
+		encoded, err := r.log.Read(number)
+		if number < r.log.First() {
+			continue // It was pruned meanwhile.
+		}
 		if err == nil {
 			err = rlp.DecodeBytes(encoded, &s)
 		}
 		if err != nil {
-			return nil, errors.Join(fmt.Errorf("read log record %d of %s: %w", number, dir, err), log.Close())
+			return fmt.Errorf("read log record %d: %w", number, err)
 		}
-		r.noteStart(s.Block, number)
-		replay(&protocol.Legs{
+		visit(number, &protocol.Legs{
 			After: protocol.Cursor{Block: s.AfterBlock, Next: s.AfterNext}, Block: s.Block, First: s.First,
 			Sequence: s.Sequence, Basis: s.Basis, Deadline: s.Deadline, LastDeadline: s.LastDeadline,
 			PeakGasLimit: s.PeakGasLimit, Txs: s.Txs,
 		})
 	}
-	return r, nil
+	return nil
 }
 
 // acceptReceived takes legs from the log of received ones, if they continue the state's.
