@@ -212,5 +212,5 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The account tables have {{ $value | humanize }} rows, or will within an hour. Each takes 64 bytes in every sequencer."
+          summary: "The account tables have {{ $value | humanize }} rows, or will within an hour. Each takes up to 55 bytes in every sequencer."
           runbook: docs/operating.md#manyaccounts

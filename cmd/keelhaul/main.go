@@ -54,7 +54,7 @@ type cli struct {
 
 	Collateral collateralCmd `cmd:"" group:"The game" help:"Show, deposit or withdraw the operator's collateral, and change the operator's signers."`
 	Follow     followCmd     `cmd:"" group:"The game" help:"From a gateway's URL alone, run an oracle or execute a chain's blocks."`
-	Replay     replayCmd     `cmd:"" group:"The game" help:"Recompute all verdicts from a stopped network's settlement record."`
+	Replay     replayCmd     `cmd:"" group:"The game" help:"Recompute all verdicts from a network's settlement record."`
 	Archive    archiveCmd    `cmd:"" group:"The game" help:"Export the settlement record as immutable, checksummed files."`
 
 	Version versionCmd `cmd:"" help:"Print the version of this program."`

@@ -14,3 +14,7 @@
   shows the other three, because no way to cause them is known.
 - **Known issue:** In long runs on separate machines, promises twice broke without a known cause, and were paid. A
   follower once stayed behind for two minutes.
+- **Also reported as 1531, 1533, 1534, 1536, 1538 and 1540:** These events of earlier releases left no logs, and were
+  not reproduced: two failed audits on an overloaded machine, a gap of 13 s after a restart, one `nonce_too_high` after
+  a pause, a batch that had no answer 700 ms after SIGTERM, and a soak whose memory may still have grown at 7,354 MiB.
+  The 13 promises that broke at a kill of all sequencers fit bugs 17 and 19, which are fixed.

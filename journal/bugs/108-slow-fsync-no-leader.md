@@ -25,3 +25,5 @@
   such fsyncs, which can be more than the 500 ms of G18.
 - **Later:** Since the one rule for sealing, a false frame during such a failover can add a ninth write. Its test counts that as
   an expected failure.
+- **Also reported as 1528:** With quick disks, a silent leader left gaps of up to 231 ms, and a death in a surge 434 ms.
+  Both are within G18.

@@ -26,3 +26,15 @@ the new code has less room on a busy host.
 
 The stages put most of it on the rule for sealing. Delivery, which now ends with the chain's fsync, went from 0.7 to
 1.9 ms at p50, and the permit, which is no longer asked for early, from 0.02 to 0.4 ms. With the anchor, delivery takes 2.2 ms.
+
+## Stalls
+
+stalls.json ran in turn on 16cebb7f and 62a7b55f, three times each. No promise broke, and all six audits were clean.
+
+| commit | p50, ms | refused around the stall of 2 s | refused in all |
+| --- | --- | --- | --- |
+| 16cebb7f | 6.1, 5.5, 5.7 | 4,442, 4,287, 4,616 | 235,186, 226,070, 236,901 |
+| 62a7b55f | 8.6, 9.3, 8.5 | 20,733, 20,389, 21,848 | 261,184, 261,662, 263,667 |
+
+A quarter of that load accepts only the next block. The likely cause of the further refusals is the fix of bug 1333: such a request
+is now refused once its block has closed, where it used to get a later one, and its sender's next nonces are then too high.

@@ -1,0 +1,10 @@
+# 1524. A geth that loses its disk closes its chain for long
+
+- **State:** open
+- **Found by:** a review of the journal
+- **How it showed:** It is fed every block again, which takes about a third of the chain's age. Without a standby the
+  chain is closed meanwhile, and its open promises break and are paid.
+- **Cause:** Only blocks are copied, and never geth's state.
+- **Fix:** None was tried. It needs the snapshots of geth's state that pruning an EVM chain needs too.
+- **Cost:** none
+- **Test:** None. The time grows with the chain's age.
