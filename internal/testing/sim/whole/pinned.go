@@ -72,7 +72,7 @@ func (w *world) payWithStaleNonces() {
 		link.Delay += distance - w.distance
 	}
 	w.distance = distance
-	for range 15 {
+	for range ceilings[slowNonceCheck].perStory {
 		sender.nonces[chain[0].chainID()]--
 		w.users.pay(sender, chain)
 	}
