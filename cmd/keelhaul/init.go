@@ -31,7 +31,7 @@ type initCmd struct {
 	Settlement []string          `required:"" placeholder:"HOST" help:"A host for each settlement member."`
 	Oracles    []string          `required:"" placeholder:"HOST" help:"A host for each oracle."`
 	Zone       map[string]string `placeholder:"HOST=ZONE" mapsep:"," help:"The zone of each host. With several zones, none may hold most sequencers, most members, or both nodes of a chain."`
-	Port       int               `default:"8545" help:"The first of up to 100 ports on each host."`
+	Port       int               `default:"8545" help:"The first of up to 100 ports on each host, or 200 with over 39 chains."`
 	Alloc      []allocation      `placeholder:"ADDRESS=ETHER" help:"Give an address that much ether on every chain. No other address starts with any, except on a network for tests."`
 	Chain      []chainChoice     `placeholder:"NAME:ID[:SLOT_MS]" help:"Begin with this chain, in place of the six default ones. Repeat it for each chain. A slot is 200 to 12000 ms, and 2000 by default."`
 	EVM        []string          `placeholder:"NAME" help:"The chains that run contracts, on go-ethereum."`
