@@ -35,7 +35,7 @@ var changeActs = []act{
 		admin("add-member --name settlement-4"), strike("wipe", "oracle-1", 1),
 		cutOff("leader", "settlement", 4), strike("pause", "brindle", 3),
 	},
-	{untilFit(admin("remove-member settlement-4")), strike("cut", "follower", 4), cutOff(standbyChain, "settlement", 5)},
+	{adminWithin(10*time.Second, "remove-member settlement-4"), strike("cut", "follower", 4), cutOff(standbyChain, "settlement", 5)},
 	{
 		strike("wipe", "leader", 1), strike("wipe", settlementLeader, 1),
 		strike("rewind", "oracle-2", 1), strike("isolate", standbyChain, 4),
@@ -53,18 +53,6 @@ var changeActs = []act{
 		after(9, cutOff("gateway-1", "sequencer", 3)), after(18, strike("wipe", "gateway-2", 2)),
 		after(24, strike("kill", "leader", 1)), after(27, strike("kill", settlementLeader, 1)),
 	},
-}
-
-// untilFit repeats an order that is refused, with nothing changed, while a fault of the same act makes it unsafe.
-func untilFit(order step) step {
-	const patience = 10 * time.Second
-	return func(p *player) error {
-		for began := time.Now(); ; time.Sleep(time.Second) {
-			if err := order(p); err == nil || !strings.Contains(err.Error(), "nothing was changed") || time.Since(began) > patience {
-				return err
-			}
-		}
-	}
 }
 
 // outageAct ends the script. It is the only act that takes down more nodes than the network tolerates.
@@ -134,11 +122,19 @@ func after(seconds float64, s step) step {
 }
 
 // admin returns the step that runs `keelhaul admin`, of the release that is installed.
-func admin(order string) step {
+func admin(order string) step { return adminWithin(0, order) }
+
+// adminWithin is admin for an order that is refused, with nothing changed, while a fault of its act makes it unsafe.
+func adminWithin(patience time.Duration, order string) step {
 	return func(p *player) error {
 		args := strings.Fields(order)
 		return p.note(args[0], strings.Join(args[1:], " "), func() error {
-			return run(p.installed(), append([]string{"admin", "--dir", p.networkDir}, args...)...)
+			for began := time.Now(); ; time.Sleep(time.Second) {
+				err := run(p.installed(), append([]string{"admin", "--dir", p.networkDir}, args...)...)
+				if err == nil || !strings.Contains(err.Error(), "nothing was changed") || time.Since(began) > patience {
+					return err
+				}
+			}
 		})
 	}
 }
