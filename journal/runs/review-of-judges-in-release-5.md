@@ -26,7 +26,7 @@ Changes that only add a check are left out.
 | 071dd886: the probe repeats after `outcome_unknown` without a limit on attempts | **Looser** by that limit. The time for recovery is unchanged. |
 | f41e4c6e, 29aad4cf: the lone witness may also be down | Stricter by that case, but see below. |
 
-A later independent reading found three weaknesses, which remain:
+A later independent reading found three weaknesses:
 
 - `rollBackBesideOneWitness` no longer tests the witness. The absent nodes keep the members waiting, whatever it says.
 - `TestWhichWitnessesAnElectionNeedsAndBelieves` no longer checks `foundingWait`.
@@ -34,7 +34,7 @@ A later independent reading found three weaknesses, which remain:
 
 ## A further independent reading
 
-It found these looser than at 12c14040. None has been tightened yet.
+It found these looser than at 12c14040.
 
 - `waiveNewcomer` acts after any fault of a majority, ignores the waiver's error, and adds 30 s to the time for settling.
 - In `e2e/check/terms.go`, a false `nonce_too_low` that names the request's own nonce plus one passes.
@@ -44,3 +44,40 @@ It found these looser than at 12c14040. None has been tightened yet.
 
 Besides, the replacement of a standby excuses failed look-ups at every node, expected failures have no ceiling, and bugs 1599
 and 1850 have no pinned story. The change to elections for bug 1827 is safe by reading, but the model lacks it.
+
+## What has been tightened since
+
+| Judge | Now |
+| --- | --- |
+| `waiveNewcomer` | A replica must have asked for the waiver, and its group must have lost its majority. Each group gets one, which must work, and all nodes must be ready within the usual 30 s. |
+| The checker's `nonce_too_low` | A request that may have been admitted must have used the nonce. A doctored recording tests that. |
+| `auditOverrides` | A duplicate may get `nonce_too_low` only if one of its legs is in a block. |
+| `closuresAfterLongFaults` | The fault must have hit the user's chain or a majority, and the allowance ends two settlement blocks after it has settled. |
+| The ninth write of bug 108 | The false frame must come after the leader's death. |
+| `lostUnseen` | An index is closed once its old term is applied again. |
+| Look-ups while a standby is replaced | Only `unavailable` passes, about that chain, on a network that prunes. |
+| Expected failures | Each bug has a ceiling for one story, and one for the share of seeds. The simulation of cores still has none. |
+| Bugs 1599 and 1850 | Each has a pinned story. |
+| Bug 1600 | It explains a wait only before release 5, after a miss, or after a fault of about half the grace period. |
+| The two rollbacks beside one witness | The operator waives every absent node, and the gateways mostly restart with the sequencers. So the witness alone keeps the replicas down. |
+
+These changes are looser, and still need a second reader:
+
+- A request with limits may get `pruned` within a grace period after an override. That is counted as bug 1902.
+- A promise that nobody held may miss if most sequencers lost data and an override ended the outage, even one of under 25 s.
+  No disk had its legs (seed 5884346658619).
+- In the schedule `changes`, the operator repeats `remove-member` for up to 10 s, since the command now refuses while a link
+  is cut. A request that names `maxBlocksAhead` may get `unavailable` while its own chain restarts (bug 1333). A quarter of
+  the checker's requests now name none, and may not.
+
+## A second reading of the remaining changes
+
+| Change | Is it as strict as before? |
+| --- | --- |
+| 3d680695: `lagBreaksNothing` replaces `lagIsPaidSoon` in `evaluate.go` | Stricter on misses, the recorder's too. But no rule reads `paidWithinMs` now, so no schedule times a payment. |
+| 3d680695: `script.go` | Yes, since only a comment changed. But promises now break late in the script, so payouts meet fewer of its faults. |
+| 55551572: `TestAPollThatWaitsForAnotherHoldsNoTurn` is gone | Yes. The chain's lock that it tested is gone too. |
+| fc39e5a8: after both nodes of a chain restart, a poll may fail once and then repeat | **Looser**, and rightly: nothing can show that the gateway's copy is the newest. The test demands the error and the new block, but puts no bound on what is repeated. |
+| 40b9b304, e993c29d: tests of polls | Yes. They only add cases, of which one is an expected failure of bug 1835. |
+| `TestAShortLagDelaysAReceiptAndItsBlock` demands a receipt, and not `sender_recovering` | Stricter. The receipt must come before finality resumes. |
+| d731e74a: the escrow lacks what it has prepaid | Yes. The judge takes that figure from the node, but on a public network the sum of all ether checks it. |
