@@ -72,7 +72,7 @@ func (w *world) payWithStaleNonces() {
 		link.Delay += distance - w.distance
 	}
 	w.distance = distance
-	for range ceilings[slowNonceCheck].perStory {
+	for range ceilings[slowNonceCheck].perStory - 2 { // The other users may meet the bug too.
 		sender.nonces[chain[0].chainID()]--
 		w.users.pay(sender, chain)
 	}

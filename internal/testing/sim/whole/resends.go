@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -12,8 +13,8 @@ import (
 // archiveAge is when the sequencers have surely forgotten a request.
 const archiveAge = 80 * time.Second
 
-// askForPromise sends a request by either of the two methods that take one.
-func (u *users) askForPromise(r *request, gateway *node) (*promise.Receipt, error) {
+// askForPromise sends a request by either of the two methods that take one. Only eth_sendBundle names lastBlock, unless it is 0.
+func (u *users) askForPromise(r *request, gateway *node, lastBlock promise.BlockNumber) (*promise.Receipt, error) {
 	var answer struct {
 		BundleHash      common.Hash
 		KeelhaulReceipt promise.Receipt
@@ -22,7 +23,10 @@ func (u *users) askForPromise(r *request, gateway *node) (*promise.Receipt, erro
 		return &answer.KeelhaulReceipt, call(gateway.URL(), &answer.KeelhaulReceipt, "keelhaul_promise", r.parameter())
 	}
 	u.judge.counts["calls of eth_sendBundle"]++
-	err := call(gateway.URL(), &answer, "eth_sendBundle", r.parameter())
+	err := call(gateway.URL(), &answer, "eth_sendBundle", struct {
+		promiseParameter
+		BlockNumber hexutil.Uint64 `json:"blockNumber,omitempty"`
+	}{r.parameter(), hexutil.Uint64(lastBlock)})
 	if err == nil && answer.BundleHash != answer.KeelhaulReceipt.Promise.RequestID {
 		u.judge.violate(validAnswers, "the bundle %s has the promise %+v", answer.BundleHash, answer.KeelhaulReceipt.Promise)
 	}
@@ -42,8 +46,12 @@ func (w *world) resendLate(final *outcome) {
 		if p.verdict.Status != "honored" || r.isFromWallet || len(r.receipts) != 1 || w.isLeaving(r) {
 			continue
 		}
+		var lastBlock promise.BlockNumber
+		if !r.hasLimits() && !r.isBound {
+			lastBlock = p.Legs[0].BlockNumber
+		}
 		w.insist(samePromise, gateway, "an answer to a late resend", func() error {
-			receipt, err := w.users.askForPromise(r, gateway)
+			receipt, err := w.users.askForPromise(r, gateway, lastBlock)
 			reason := refusalIn(err).Reason
 			if err != nil && isUndecided(reason) {
 				return err

@@ -343,7 +343,7 @@ func (u *users) send(r *request, gateway *node) error {
 		}
 	} else {
 		var err error
-		if receipt, err = u.askForPromise(r, gateway); err != nil {
+		if receipt, err = u.askForPromise(r, gateway, 0); err != nil {
 			u.noteFailure(r, err)
 			return err
 		}
