@@ -81,3 +81,4 @@ These changes are looser, and still need a second reader:
 | 40b9b304, e993c29d: tests of polls | Yes. They only add cases, of which one is an expected failure of bug 1835. |
 | `TestAShortLagDelaysAReceiptAndItsBlock` demands a receipt, and not `sender_recovering` | Stricter. The receipt must come before finality resumes. |
 | d731e74a: the escrow lacks what it has prepaid | Yes. The judge takes that figure from the node, but on a public network the sum of all ether checks it. |
+| b65ac030: the story of bug 1601 tries fewer stale nonces on each network | Yes. The bug must still show, and now stays under its ceiling. |
