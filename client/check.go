@@ -32,7 +32,8 @@ var errMayExpire = fmt.Errorf("%w", errUnfairTimes)
 // Check verifies offline that the receipt binds the operator and that it answers the request. The promise must have the
 // request's transactions as its legs, the beneficiary that Options describes, a fair penalty and deadline,
 // and must meet the request's options. If request.Answered is zero, Check does not check how far ahead the blocks are,
-// or how much of the claim window is left. Every error wraps promise.ErrInvalidReceipt.
+// or how much of the claim window is left. Otherwise n.Settlement, if it is set, must be so recent that the receipt binds
+// even if its key has been retired since. Every error wraps promise.ErrInvalidReceipt.
 func (n *Network) Check(r *promise.Receipt, request Request) error {
 	isOfPredecessor := request.Answered.IsZero() && n.PredecessorOf(r) != nil
 	verify := n.verifySigner
@@ -193,14 +194,14 @@ func (n *Network) checkTimes(p *promise.Promise, request Request, isCurrent bool
 		return fmt.Errorf("%w: its deadline is settlement block %d, and should be at most %d",
 			errUnfairTimes, deadline, latest)
 	}
-	if isCurrent {
+	knowsArrival := !request.Answered.IsZero()
+	if isCurrent || knowsArrival && !n.Settlement.Time.IsZero() {
 		if err := n.checkSignerLasts(p); err != nil {
 			return err
 		}
 	}
 	blocksAhead := min(cmp.Or(request.MaxBlocksAhead, genesis.DefaultBlocksAhead), genesis.MaxBlocksAhead)
 	ahead := time.Duration(blocksAhead) * n.longestSlot(p.Legs)
-	knowsArrival := !request.Answered.IsZero()
 	if knowsArrival && seal.Sub(request.Answered) > ahead+maxClockSkew {
 		return fmt.Errorf("%w: its last block seals only at %s; if that is soon, set this machine's clock",
 			errUnfairTimes, seal)
@@ -264,8 +265,8 @@ func (n *Network) checkSignerLasts(p *promise.Promise) error {
 	inBlocks := func(d time.Duration) uint64 { return uint64((d + n.SettlementBlock - 1) / n.SettlementBlock) }
 	last := max(n.Settlement.Number, n.listedAt) + 2*n.GraceBlocks + inBlocks(slots*n.Slot) + inBlocks(allowance)
 	if p.Deadline > last {
-		return fmt.Errorf("%w: its deadline is settlement block %d, and its signer is known to bind only up to %d",
-			errUnfairTimes, p.Deadline, last)
+		return fmt.Errorf("%w: its deadline is settlement block %d, and its signer is known to bind only up to %d; "+
+			"check it against a newer network before you pay again", errUnfairTimes, p.Deadline, last)
 	}
 	return nil
 }

@@ -143,6 +143,10 @@ func TestARetiredKeysReceiptIsNotCalledForgedWithoutASettlementBlock(t *testing.
 func TestACheckAgainstAnOldListOfSignersRejectsWhatTheyMayNotBind(t *testing.T) {
 	saved := network
 	saved.Settlement = SettlementHead{Number: 500, Time: started.Add(500 * time.Second)}
+	err := saved.Check(receipt(), Request{Txs: txs, Answered: time.Now()})
+	if !errors.Is(err, promise.ErrInvalidReceipt) || !strings.Contains(err.Error(), "newer network") {
+		t.Errorf("a receipt that has just arrived got %v", err)
+	}
 	knownbug.Expect(t, 1573, func() error {
 		if r := receipt(); saved.Check(r, Request{Txs: txs}) == nil {
 			return saved.checkSignerLasts(&r.Promise)

@@ -132,7 +132,8 @@ function checkSignerLasts(network: CurrentNetwork, receipt: Receipt) {
   const { deadline } = receipt.promise
   const last = network.listedAt + lead
   const flaw = `its deadline is settlement block ${deadline}, and its signer is known to bind only up to ${last}`
-  if (deadline > last) throw new InvalidReceiptError('deadline', flaw, receipt)
+  const advice = 'check it against a newer network before you pay again'
+  if (deadline > last) throw new InvalidReceiptError('deadline', `${flaw}; ${advice}`, receipt)
 }
 
 function hashPair(a: Hash, b: Hash): Hash {
@@ -143,7 +144,8 @@ function hashPair(a: Hash, b: Hash): Hash {
  * Verifies offline that the receipt binds the operator and that it answers the request. The promise must have the
  * request's transactions as its legs, the beneficiary that `Options` describes, a fair penalty and deadline,
  * and must meet the request's options. `answeredMs` is the time at which the receipt arrived. Without it, this function
- * does not check how far ahead the blocks are, or how much of the claim window is left.
+ * does not check how far ahead the blocks are, or how much of the claim window is left. With it, the network's settlement
+ * block, if it has one, must be so recent that the receipt binds even if its key has been retired since.
  */
 export async function checkReceipt(network: Network, receipt: Receipt, request: Request, answeredMs?: number) {
   if (answeredMs !== undefined) network = { ...network, predecessors: [] } // They answer no request any more.
@@ -158,6 +160,8 @@ export async function checkReceipt(network: Network, receipt: Receipt, request: 
   }
   if (belowFloor) throw belowFloor
   if (await oldSignerOf(network, receipt)) return
+  if (answeredMs !== undefined && network.settlement)
+    checkSignerLasts({ ...network, listedAt: network.settlement.number }, receipt)
   checkTimes(network, receipt, request, { answeredMs, lost: lostBlocks(network, receipt) })
 }
 

@@ -98,6 +98,14 @@ test('a saved network accepts a receipt from after an outage', async () => {
   await assert.rejects(checkReceipt(saved, tooEarly, { txs }, Date.now()), { flaw: 'deadline' })
 })
 
+test('a new receipt is not accepted on the word of an old list of signers', async () => {
+  const { promise } = parseReceipt(good)
+  const saved = { ...network, settlement: { number: 0n, timeMs: genesisTimeMs - 1000n * network.settlementBlockMs } }
+  const receipt = await sign(signer, domain, { ...promise, deadline: promise.deadline + 1000n })
+  await checkReceipt(saved, receipt, { txs })
+  await assert.rejects(checkReceipt(saved, receipt, { txs }, Date.now()), /newer network/)
+})
+
 test('an old receipt stays valid after its key has left the list', async () => {
   const { promise } = parseReceipt(good)
   const receipt = await sign(signer, domain, promise)
