@@ -64,6 +64,8 @@ type sequencedStream struct {
 	began  time.Time
 	// timelyUntil is the last moment at which a gateway's first position still covers the start of the loop.
 	timelyUntil time.Time
+	// isCounted is set while From comes from a count of settlement's blocks, which goes too far back after an outage.
+	isCounted bool
 }
 
 // hasMissedStart reports whether it is too late for a gateway to choose where the stream starts.
@@ -86,8 +88,16 @@ func (s *sequencedStream) follow(ctx context.Context, gateway string) error {
 		if err != nil {
 			return err
 		}
-		s.From = promise.Sequence(max(from, 1))
+		s.From, s.isCounted = promise.Sequence(max(from, 1)), true
 	}
+	if err := s.subscribe(ctx, gateway, 0); !s.isCounted || !errors.Is(err, ErrPruned) {
+		return err
+	}
+	from, err := s.client.sequenceByTimes(ctx, s.began)
+	if err != nil && !errors.Is(err, ErrPruned) {
+		return err
+	}
+	s.From, s.isCounted = max(from, s.From), false
 	return s.subscribe(ctx, gateway, 0)
 }
 
@@ -108,6 +118,7 @@ func (s *sequencedStream) take(ctx context.Context, result *fastjson.Value) erro
 	if s.hasMissedStart() {
 		return errLateStart
 	}
+	s.isCounted = false
 	if text := result.GetStringBytes("next"); text != nil {
 		next, err := hexutil.DecodeUint64(string(text))
 		if err != nil {

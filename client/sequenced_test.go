@@ -41,6 +41,7 @@ func TestAStreamOfReceiptsThatStartsLateSkipsNone(t *testing.T) {
 		"keelhaul_network": scripted(networkJSON),
 		"keelhaul_getSettlementBlock": scripted(object{
 			"number": "0x320", "settlementBlockMs": "0x3e8", "firstSequence": "0x5", "statementCount": "0x2",
+			"timeMs": hexutil.Uint64(time.Now().Add(time.Hour).UnixMilli()),
 		}),
 		"keelhaul_subscribe": func(_ context.Context, p jsonrpc.Params) (any, error) {
 			var options map[string]any
@@ -89,5 +90,34 @@ func TestAStreamOfReceiptsThatStartsLateNeedsNoRecord(t *testing.T) {
 	defer server.Close()
 	if err := endOfStream(t, clientOf(server.URL), SequencedFilter{}); !errors.Is(err, ErrUnknownChain) {
 		t.Errorf("the stream never asked its gateway for the promises since its start: %v", err)
+	}
+}
+
+func TestAStreamThatBeganInAPowerCutFindsItsStart(t *testing.T) {
+	cutMs := time.Now().Add(-time.Minute).UnixMilli()
+	server := httptest.NewServer(jsonrpc.Handler(jsonrpc.Methods{
+		"keelhaul_network": scripted(networkJSON),
+		// Block n has promise n. Block 800 is the first after the power cut.
+		"keelhaul_getSettlementBlock": func(_ context.Context, p jsonrpc.Params) (any, error) {
+			number, timeMs := hexutil.Uint64(800), time.Now().UnixMilli()
+			if json.Unmarshal(p[0], &number) == nil {
+				timeMs = cutMs
+			}
+			return blockSummary{number, hexutil.Uint64(timeMs), number, 1, 1000}, nil
+		},
+		"keelhaul_subscribe": func(_ context.Context, p jsonrpc.Params) (any, error) {
+			var options struct{ From, AgeMs hexutil.Uint64 }
+			if json.Unmarshal(p[1], &options) == nil && options.From == 800 {
+				return nil, refusal.UnknownChain
+			} else if options.From+options.AgeMs > 0 {
+				return nil, refusal.Pruned
+			}
+			time.Sleep(2 * promptStart)
+			return nil, refusal.Unavailable
+		},
+	}))
+	defer server.Close()
+	if err := endOfStream(t, clientOf(server.URL), SequencedFilter{}); !errors.Is(err, ErrUnknownChain) {
+		t.Errorf("the stream never asked for the promises since the power cut: %v", err)
 	}
 }

@@ -241,7 +241,18 @@ func (r *Record) positionAt(ctx context.Context, topic string, moment time.Time)
 	return uint64(block.Number) + 1, nil
 }
 
-// keptBlockBefore bisects the blocks between a pruned one and the latest, for one from before a moment. Counting goes
+// sequenceByTimes returns a closer position among the promises than positionAt, but relies on the blocks' times.
+func (r *Record) sequenceByTimes(ctx context.Context, moment time.Time) (promise.Sequence, error) {
+	latest, err := r.readBlock(ctx, "latest")
+	if err != nil {
+		return 0, err
+	}
+	spare := time.Duration(spareBlocks*latest.SettlementBlockMs) * time.Millisecond
+	block, err := r.keptBlockBefore(ctx, moment.Add(-spare), 0, latest)
+	return promise.Sequence(block.FirstSequence + block.StatementCount), err
+}
+
+// keptBlockBefore bisects the blocks between a pruned one and the latest, for the last before a moment. Counting goes
 // too far back if settlement was down and made no blocks. Only the blocks' times can show that, so they must show it
 // twice: against this machine's clock, and against the latest block's time.
 func (r *Record) keptBlockBefore(
@@ -251,17 +262,23 @@ func (r *Record) keptBlockBefore(
 		return blockSummary{}, fmt.Errorf("%w: settlement has made no block since the stream was opened", ErrUnavailable)
 	}
 	beforeMs := min(moment.UnixMilli(), int64(latest.TimeMs)-time.Since(moment).Milliseconds())
+	var found blockSummary
 	for tooNew := latest.Number; pruned+1 < tooNew; {
 		middle := (pruned + tooNew) / 2
 		block, err := r.readBlock(ctx, middle)
 		switch {
 		case errors.Is(err, ErrPruned):
 			pruned = middle
-		case err != nil || int64(block.TimeMs) <= beforeMs:
+		case err != nil:
 			return block, err
+		case int64(block.TimeMs) <= beforeMs:
+			found, pruned = block, middle
 		default:
 			tooNew = middle
 		}
+	}
+	if found.Number > 0 {
+		return found, nil
 	}
 	return blockSummary{}, fmt.Errorf("%w: the record no longer reaches back to the stream's opening", ErrPruned)
 }

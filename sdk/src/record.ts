@@ -251,8 +251,15 @@ export class SettlementRecord {
     return topic === 'promises' ? block.nextSequence : block.number + 1n
   }
 
+  /** Returns a closer position among the promises than `positionAt`, but relies on the blocks' times. */
+  async sequenceByTimes(momentMs: number): Promise<bigint | undefined> {
+    const latest = await this.readBlock('latest')
+    const spareMs = Number(spareBlocks * latest.intervalMs)
+    return (await this.keptBlockBefore(momentMs - spareMs, 0n, latest).catch(ignoreIfPruned))?.nextSequence
+  }
+
   /**
-   * Bisects the blocks between a pruned one and the latest, for one from before a moment. Counting goes too far back if
+   * Bisects the blocks between a pruned one and the latest, for the last before a moment. Counting goes too far back if
    * settlement was down and made no blocks. Only the blocks' times can show that, so they must show it twice: against
    * this machine's clock, and against the latest block's time.
    */
@@ -261,13 +268,15 @@ export class SettlementRecord {
     if (latest.timeMs <= Date.now() - elapsedMs)
       throw new KeelhaulError('unavailable', 'unavailable: settlement has made no block since the stream was opened')
     const beforeMs = Math.min(Date.now(), latest.timeMs) - elapsedMs
+    let found: BlockSummary | undefined
     for (let tooNew = latest.number; pruned + 1n < tooNew; ) {
       const middle = (pruned + tooNew) / 2n
       const block = await this.readBlock(middle).catch(ignoreIfPruned)
       if (!block) pruned = middle
-      else if (block.timeMs <= beforeMs) return block
+      else if (block.timeMs <= beforeMs) [found, pruned] = [block, middle]
       else tooNew = middle
     }
+    if (found) return found
     throw new KeelhaulError('pruned', "pruned: the record no longer reaches back to the stream's opening")
   }
 

@@ -56,6 +56,8 @@ export async function* sequenced(
   let timelyUntilMs = beganMs + promptStartMs
   /** Is set once a gateway could not tell where the loop has started. */
   let needsRecord = false
+  /** Is set while `next` comes from a count of settlement's blocks, which goes too far back after an outage. */
+  let count: 'untried' | 'pruned' | undefined
   const sockets = { haveOpened: false, failingSinceMs: beganMs }
   const pace = pacer()
   for (let attempt = 0; ; attempt++) {
@@ -64,7 +66,13 @@ export async function* sequenced(
     const urls = pool.socketUrls()
     let ageMs: bigint | undefined
     try {
-      if (next === undefined && needsRecord) next = (await unlessAborted(record.positionAt('promises', beganMs), signal)) || 1n
+      if (next === undefined && needsRecord) {
+        next = (await unlessAborted(record.positionAt('promises', beganMs), signal)) || 1n
+        count = 'untried'
+      } else if (count === 'pruned') {
+        next = (await unlessAborted(record.sequenceByTimes(beganMs), signal)) ?? next
+        count = undefined
+      }
       if (next === undefined && performance.now() - beganMs > promptStartMs) {
         timelyUntilMs = performance.now() + silenceMs
         ageMs = BigInt(Math.ceil(timelyUntilMs - beganMs))
@@ -76,6 +84,7 @@ export async function* sequenced(
           needsRecord = ageMs !== undefined
           break
         }
+        count = undefined
         if ('next' in result) {
           skipTo(parseQuantity(result.next))
           await answers(gateways.network(), signal)
@@ -90,6 +99,7 @@ export async function* sequenced(
       }
     } catch (error) {
       if (next === undefined && ageMs !== undefined && isReason(error, 'pruned', 'malformed')) needsRecord = true
+      else if (count === 'untried' && isReason(error, 'pruned')) count = 'pruned'
       else if (endsStream(error)) throw error
     }
     if (signal?.aborted || (attempt + 1) % urls.length !== 0) continue

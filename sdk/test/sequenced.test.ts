@@ -12,8 +12,9 @@ import { scripted, serve } from './support.js'
 const limit = () => AbortSignal.timeout(30_000)
 
 /** Returns a client of a gateway that is slow to start a stream, and that ends one with a `from` by naming that. */
-async function slowGateway(t: TestContext, ifAsksForAge = 'malformed') {
-  const block = { number: 80n, timeMs: 1n, settlementBlockMs: 1000n, firstSequence: 5n, statementCount: 2n }
+async function slowGateway(t: TestContext, ifAsksForAge = 'malformed', changesOfBlock = (_tag: string) => ({})) {
+  const timeMs = BigInt(Date.now() + 3_600_000)
+  const block = { number: 80n, timeMs, settlementBlockMs: 1000n, firstSequence: 5n, statementCount: 2n }
   const sockets = new (createRequire(import.meta.url)('ws').WebSocketServer)({ noServer: true })
   const subscribe = (socket: WebSocket) =>
     socket.addEventListener('message', async ({ data }) => {
@@ -26,8 +27,9 @@ async function slowGateway(t: TestContext, ifAsksForAge = 'malformed') {
   const url = await serve(
     t,
     async (request, response) => {
-      const [{ id, method }] = (await json(request)) as [{ id: number; method: string }]
-      response.end(`[{"id":${id},"result":${toJson(method === 'keelhaul_network' ? network : block)}}]`)
+      const [{ id, method, params }] = (await json(request)) as [{ id: number; method: string; params: [string] }]
+      const result = method === 'keelhaul_network' ? network : { ...block, ...changesOfBlock(params[0]) }
+      response.end(`[{"id":${id},"result":${toJson(result)}}]`)
     },
     (request, socket, head) => sockets.handleUpgrade(request, socket, head, subscribe),
   )
@@ -40,6 +42,11 @@ test('a stream of receipts that starts late skips none', async (t) => {
 
 test('a stream of receipts that starts late needs no record', async (t) => {
   await assert.rejects((await slowGateway(t, 'unknown_chain')).sequenced({ signal: limit() }).next(), { reason: 'unknown_chain' })
+})
+
+test('a stream that began in a power cut finds its start', async (t) => {
+  const keelhaul = await slowGateway(t, 'pruned', (tag) => (tag === 'latest' ? {} : { number: tag, timeMs: 1n, firstSequence: tag }))
+  await assert.rejects(keelhaul.sequenced({ signal: limit() }).next(), { message: '0x51' }) // Block 79 ends there.
 })
 
 test('a stream of receipts ends when its key is revoked, or the network is replaced', async (t) => {

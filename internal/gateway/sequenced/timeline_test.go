@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -19,13 +18,4 @@ func TestAPositionInThePastIsNeverTooLate(t *testing.T) {
 			t.Errorf("%d ms ago gives %d, %v", ageMs, got, err)
 		}
 	}
-}
-
-func TestAStreamThatBeganInAPowerCutFindsItsStart(t *testing.T) {
-	var line timeline
-	line.NoteNext(time.Now(), 7)
-	knownbug.Expect(t, 1909, func() error {
-		_, err := line.positionAt(time.Now(), 70_000)
-		return err
-	})
 }
