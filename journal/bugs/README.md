@@ -8,7 +8,7 @@ Many from 175 on were caused by an earlier fix, or were left over by one. The nu
 A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
 [known issues](../../README.md#known-issues) say what remains of each. `go test ./docs -rewrite` writes this index.
 
-Of 842 bugs, 771 are fixed, 20 are limits, 27 are partly fixed and 24 are open.
+Of 896 bugs, 812 are fixed, 29 are limits, 34 are partly fixed and 21 are open.
 
 | number | bug | state |
 | --- | --- | --- |
@@ -339,32 +339,49 @@ Of 842 bugs, 771 are fixed, 20 are limits, 27 are partly fixed and 24 are open.
 | 1504 | [A receipt that an override had lost lapsed after five minutes](1504-lost-receipts-lapse-after-five-minutes.md) | fixed |
 | 1505 | [A successor can undo final transactions, and misplace ether](1505-successor-undoes-and-misplaces.md) | limit |
 | 1506 | [After a power cut, damage to the last second of a member's Raft log passed for a torn write](1506-damage-passes-for-a-torn-write.md) | fixed |
-| 1507 | [Two processes under one node's name can give a position twice](1507-two-processes-under-one-name.md) | open |
-| 1508 | [A surety repaid promises that the operator had lost](1508-surety-pays-for-the-operators-losses.md) | partly fixed |
+| 1507 | [Two processes under one node's name can give a position twice](1507-two-processes-under-one-name.md) | fixed |
+| 1508 | [A surety repaid promises that the operator had lost](1508-surety-pays-for-the-operators-losses.md) | limit |
+| 1509 | [A chain's disk has no copy in the first moments of an upgrade from 818bb0a](1509-a-chains-disk-has-no-copy-in-the.md) | limit |
 | 151 | [After a key rotation, `keelhaul verify` calls the old key's receipts invalid](151-old-receipts-invalid-after-rotation.md) | fixed |
 | 1510 | [A promise that an override had lost looked like none](1510-lost-promise-reads-null.md) | fixed |
 | 1511 | [`pending` counted a leg that its chain had lost](1511-pending-nonce-counts-a-lost-leg.md) | fixed |
+| 1512 | [A repair takes one member's verdicts on trust](1512-a-repair-takes-one-members-verdicts-on-trust.md) | partly fixed |
 | 1513 | [Small departures from Ethereum's nodes](1513-small-departures-from-ethereum.md) | open |
 | 1514 | [The audit passed over a chain that did not add up its accounts](1514-audit-passes-over-a-chain.md) | fixed |
 | 1515 | [Full disks stopped all members at once, with promises open](1515-full-disks-stopped-all-members.md) | fixed |
+| 1516 | [Some stores grow without bound](1516-some-stores-grow-without-bound.md) | open |
+| 1517 | [Anyone with ether can fill the account tables](1517-anyone-with-ether-can-fill-the-account-tables.md) | partly fixed |
+| 1518 | [A hostile chain can take penalties, and fill the sequencers' tables](1518-hostile-chain-takes-penalties.md) | partly fixed |
 | 152 | [A gateway whose clock is slow confirms a wallet's resend of a broken promise](152-slow-gateway-confirms-broken-resend.md) | fixed |
-| 1520 | [One hostile sequencer could order an override, and can use up the eras](1520-one-sequencer-orders-overrides.md) | partly fixed |
+| 1520 | [One hostile sequencer could order an override, and use up the eras](1520-one-sequencer-orders-overrides.md) | limit |
+| 1521 | [A stolen key does harm after its retirement, and the operator's cannot be changed](1521-stolen-key-binds-after-its-retirement.md) | open |
+| 1522 | [Only gateways can serve TLS](1522-only-gateways-can-serve-tls.md) | fixed |
+| 1523 | [An override breaks the promises whose legs it drops](1523-an-override-breaks-the-promises-whose-legs-it.md) | limit |
+| 1524 | [A geth that loses its disk closes its chain for long](1524-a-geth-that-loses-its-disk-closes-its.md) | open |
+| 1527 | [An override can keep chains closed for over 45 s](1527-an-override-can-keep-chains-closed-for-over.md) | open |
 | 1529 | [A genesis with an escrow of 1,000 wei, or a `largePenalty` above `maxPenalty`, was accepted](1529-absurd-collateral-in-a-genesis.md) | fixed |
 | 153 | [While one oracle is behind, a wallet's resend of a broken promise is confirmed](153-wallet-resend-trusts-lagging-oracle.md) | fixed |
 | 1530 | [A simulated successor once called a promise honored whose leg had not landed](1530-simulated-successor-honored-a-lost-leg.md) | open |
 | 1532 | [The simulation's judge reads for so long that the record is pruned meanwhile](1532-judge-outlasts-the-record.md) | fixed |
+| 1535 | [Requests are refused for 25 s after a stall](1535-requests-are-refused-for-25-s-after-a.md) | limit |
 | 154 | [A gateway whose clock is slow executes a bundle whose last block has sealed](154-slow-gateway-executes-expired-bundle.md) | fixed |
 | 155 | [While one oracle restarts, the gateway passes on the other's `pruned`](155-pruned-final-while-oracle-restarts.md) | fixed |
-| 1555 | [Ether that a successor counts as an advance exists twice](1555-an-advance-exists-twice.md) | open |
+| 1553 | [The operator states a leaving chain's balances, and users cannot leave by themselves](1553-operator-states-a-leaving-chains-balances.md) | open |
+| 1555 | [Ether that a successor counts as an advance exists twice](1555-an-advance-exists-twice.md) | partly fixed |
 | 1557 | [Splits and hidden receipts must be reported within minutes](1557-splits-and-hidden-receipts-lapse.md) | partly fixed |
+| 1558 | [A binding is ignored until release 3 is in force](1558-a-binding-is-ignored-until-release-3-is.md) | fixed |
 | 1559 | [A promise that was pruned looked like none](1559-pruned-promise-reads-null.md) | fixed |
 | 156 | [While the clock of settlement's leader is 35 s slow, clients call honest receipts invalid](156-slow-member-clock-voids-receipts.md) | fixed |
 | 1562 | [`keelhaul send` left its bundles unbound](1562-send-leaves-bundles-unbound.md) | fixed |
+| 1563 | [The sequencers take an EVM chain's credits on trust](1563-evm-credits-are-taken-on-trust.md) | open |
 | 1565 | [A promise is broken and paid, and its transaction lands afterwards](1565-broken-promise-may-still-land.md) | partly fixed |
 | 1568 | [A receipt could not be fetched again while its signer was down](1568-receipt-needs-its-signer.md) | fixed |
 | 1569 | [A successor forgot pauses and `finish-upgrade`](1569-successor-forgets-pauses-and-the-release.md) | fixed |
 | 157 | [After a sequencer outage of four minutes, the documented resend calls a payment that was made an "invalid receipt"](157-resend-after-outage-invalid-receipt.md) | fixed |
 | 1570 | [`pending` ignored promises on an EVM chain, and cannot always be spent on a slow one](1570-pending-credit-on-a-slow-chain.md) | partly fixed |
+| 1573 | [An offline check accepts a key that was retired after its list of signers was saved](1573-offline-checks-trust-an-old-list.md) | partly fixed |
+| 1574 | [`memory_mib` does not bound what clients hold](1574-memorymib-does-not-bound-what-clients-hold.md) | fixed |
+| 1575 | [A call gets `exposure_limit` in a batch, and a receipt alone](1575-a-batch-has-another-default-penalty.md) | open |
 | 1576 | [A long split of a chain with a standby breaks promises](1576-split-chain-breaks-promises.md) | partly fixed |
 | 1577 | [A receipt waited for only one of the two nodes of its chain](1577-receipt-waits-for-one-node-of-two.md) | fixed |
 | 1578 | [G35 excused a rollback of under 50 ms](1578-g35-excused-a-short-rollback.md) | fixed |
@@ -374,19 +391,26 @@ Of 842 bugs, 771 are fixed, 20 are limits, 27 are partly fixed and 24 are open.
 | 1584 | [A look-up is `unavailable` in a stall or in overload](1584-look-up-needs-the-leaders-log.md) | partly fixed |
 | 1586 | [G11 excused a wrong `pending` while the leader did not hear the chain](1586-pending-needs-the-leader-to-hear-the-chain.md) | fixed |
 | 1588 | [Chains that lie can keep restarted sequencers down](1588-lying-chains-keep-sequencers-down.md) | partly fixed |
+| 1589 | [A waiting request can be admitted after its client has left](1589-a-waiting-request-can-be-admitted-after-its.md) | open |
 | 159 | [`keelhaul send --out FILE | head -1` pays, and dies before it writes the receipt](159-send-piped-loses-receipt.md) | fixed |
+| 1590 | [Sixteen accounts could keep everybody's partial payouts out](1590-others-block-partial-payouts.md) | fixed |
+| 1591 | [Busy addresses keep newcomers out of a full gateway](1591-busy-addresses-keep-newcomers-out-of-a-full.md) | partly fixed |
+| 1593 | [After a long split of a chain's two nodes, the judge passed any missed leg](1593-after-a-long-split-of-a-chains-two.md) | fixed |
+| 1594 | [A pause of all sequencers until the deadlines breaks decided promises](1594-a-pause-of-all-sequencers-until-the-deadlines.md) | limit |
+| 1595 | [The judge passed a promise for a sealed block if most sequencers died in a stall](1595-the-judge-passed-a-promise-for-a-sealed.md) | fixed |
 | 1596 | [Changes of replicas amid faults excused every wait and miss](1596-changes-of-replicas-excused-everything.md) | fixed |
-| 1597 | [A successor can misplace ether once most members have lost data](1597-a-successor-can-misplace-ether.md) | open |
+| 1597 | [A successor can misplace ether once most members have lost data](1597-a-successor-can-misplace-ether.md) | partly fixed |
 | 1598 | [A failed read of the record ended a seed as passed](1598-a-failed-read-passed-a-seed.md) | fixed |
 | 1599 | [A final block that no disk has is gone](1599-what-no-disk-has-is-gone.md) | limit |
 | 160 | [One bad request in a pipeline fails the valid payments of its batch](160-one-bad-call-fails-its-batch.md) | fixed |
-| 1600 | [A sender is refused until finality, although its legs land](1600-a-sender-is-refused-though-its-legs-land.md) | open |
+| 1600 | [A sender is refused until finality, although its legs land](1600-a-sender-is-refused-though-its-legs-land.md) | fixed |
 | 1601 | [A wallet's "nonce too low" takes about ten round trips to its chain](1601-nonce-too-low-takes-many-round-trips.md) | open |
 | 1602 | [A network that is ready and has served may refuse again for seconds](1602-a-settled-network-still-refuses.md) | open |
-| 1603 | [The schedule `changes` is judged more loosely than the guarantees say](1603-the-schedule-changes-is-judged-loosely.md) | open |
+| 1603 | [The schedule `changes` is judged more loosely than the guarantees say](1603-the-schedule-changes-is-judged-loosely.md) | partly fixed |
 | 1604 | [The load generator takes back the nonces of a doomed bundle at once](1604-the-load-generator-repairs-nonces-at-once.md) | limit |
 | 1605 | [The model of overload passed a wait of 350 ms in silence](1605-overload-model-passed-350-ms.md) | fixed |
 | 1606 | [With the race detector, the test of overload passes though the queue never refuses](1606-overload-test-is-lenient-with-the-race-detector.md) | open |
+| 1607 | [The test of a failover on slow disks did not have the shipped cut-off](1607-the-test-of-a-failover-on-slow-disks.md) | fixed |
 | 1608 | [After the loss of most disks, an applied index of the log may be used again](1608-an-unseen-index-is-used-again.md) | limit |
 | 1609 | [No test had the boundaries at which a leader makes way](1609-boundaries-of-leadership-untested.md) | fixed |
 | 161 | [A bundle in which one leg has a sufficient tip is never repriced](161-bundle-with-tip-never-repriced.md) | fixed |
@@ -430,7 +454,7 @@ Of 842 bugs, 771 are fixed, 20 are limits, 27 are partly fixed and 24 are open.
 | 1744 | [A pause of settlement's leader made reads of `latest` unavailable](1744-paused-member-fails-latest-reads.md) | fixed |
 | 175 | [A follower decides a late entry with its old block windows, and stops](175-follower-decides-with-old-windows.md) | fixed |
 | 1750 | [After `recover`, a sender's latest payment was forgotten](1750-recover-forgets-latest-payments.md) | fixed |
-| 1751 | [While one oracle is down, an unknown hash is `unavailable` once the record is pruned](1751-absent-oracle-is-taken-for-an-archive.md) | open |
+| 1751 | [While one oracle is down, an unknown hash is `unavailable` once the record is pruned](1751-absent-oracle-is-taken-for-an-archive.md) | partly fixed |
 | 1752 | [`send --penalty` accepted any penalty](1752-penalty-flag-accepted-any-penalty.md) | fixed |
 | 176 | [A follower with no room for a checkpoint fetches it again and again](176-full-follower-retries-its-fetch.md) | fixed |
 | 1760 | [A successor took a pending payout for another that the chain had credited](1760-pending-payout-taken-for-another.md) | fixed |
@@ -481,36 +505,66 @@ Of 842 bugs, 771 are fixed, 20 are limits, 27 are partly fixed and 24 are open.
 | 1832 | [After a pause of its gateway, viem lost a filter's changes](1832-paused-gateway-makes-a-filter-skip.md) | fixed |
 | 1833 | [While a standby still ran release 4, a filter gave nothing at another gateway](1833-half-upgraded-chain-gives-empty-polls.md) | fixed |
 | 1834 | [After a chain went back to release 4, the polls of its filters hung](1834-going-back-hangs-filters.md) | fixed |
-| 1835 | [After a restart of a lone node, another gateway denies a filter that is still kept](1835-second-gateway-denies-a-kept-filter.md) | open |
-| 1836 | [On an idle chain with small blocks, a large call is always `underpriced` at the suggested price](1836-large-call-is-always-underpriced.md) | open |
+| 1835 | [After a restart of a lone node, another gateway denies a filter that is still kept](1835-second-gateway-denies-a-kept-filter.md) | fixed |
+| 1836 | [On an idle chain with small blocks, a large call is always `underpriced` at the suggested price](1836-large-call-is-always-underpriced.md) | fixed |
 | 1837 | [After an override, a final transaction was called `missed`](1837-landed-leg-missed-after-override.md) | fixed |
 | 1838 | [A successor called a payment `missed` whose ether the recipient held](1838-paid-leg-missed-in-successor.md) | fixed |
 | 1839 | [A bundle's leg was called `missed` while a request for it waited](1839-waiting-leg-called-missed.md) | fixed |
 | 184 | [One host's clock erases a chain's history, if a sequencer runs on that host too](184-one-hosts-clock-erases-chain.md) | fixed |
 | 1840 | [In a successor, the repeat of a credited payout was told that it was not made](1840-tagged-repeat-denies-a-credited-payout.md) | fixed |
-| 1841 | [An admitted request whose expiry outlasts the oracles' retention gets `expired`](1841-admitted-request-expired-after-pruning.md) | open |
-| 1842 | [A broken transaction reads as null while the archive oracle is away](1842-broken-transaction-null-without-archive.md) | open |
+| 1841 | [An admitted request whose expiry outlasts the oracles' retention gets `expired`](1841-admitted-request-expired-after-pruning.md) | fixed |
+| 1842 | [A broken transaction reads as null while the archive oracle is away](1842-broken-transaction-null-without-archive.md) | fixed |
 | 185 | [A rebuild asks only the sequencers that have pinged, and loses transactions that the others hold](185-rebuild-asks-only-first-sequencer.md) | fixed |
 | 1850 | [Restarted members wait for an added chain that has never run](1850-restarted-members-wait-for-an-added-chain-that.md) | limit |
 | 1851 | [With the operator gone, restarted members judged nothing and took no claim](1851-absent-operator-stops-all-claims.md) | fixed |
-| 1852 | [Sequencers that go back with their network.toml ignore an added chain](1852-old-file-hides-an-added-chain.md) | open |
-| 1853 | [Empty members pass over silent witnesses after 3 s, and found a second record](1853-empty-members-pass-over-witnesses.md) | open |
-| 1854 | [A chain shows a final block before it has saved the attestation](1854-killed-chain-forgets-its-attestation.md) | open |
-| 1855 | [One dead chain keeps restarted sequencers down, although all gateways kept running](1855-running-gateways-cannot-vouch.md) | open |
+| 1852 | [Sequencers that go back with their network.toml ignore an added chain](1852-old-file-hides-an-added-chain.md) | fixed |
+| 1853 | [Empty members pass over silent witnesses after 3 s, and found a second record](1853-empty-members-pass-over-witnesses.md) | fixed |
+| 1854 | [A chain shows a final block before it has saved the attestation](1854-killed-chain-forgets-its-attestation.md) | fixed |
+| 1855 | [One dead chain keeps restarted sequencers down, although all gateways kept running](1855-running-gateways-cannot-vouch.md) | fixed |
 | 186 | [A disk stall on a chain that prunes freezes its whole HTTP port](186-stall-freezes-chains-port.md) | fixed |
 | 1860 | [The renewal of a gateway's certificate could lose a receipt](1860-the-renewal-of-a-gateways-certificate-could-lose.md) | fixed |
+| 1861 | [Members pass over a chain whose attestation they cannot check](1861-members-pass-over-a-chain-whose-attestation-they.md) | fixed |
+| 1862 | [A moved node stays out for as long as its old process exists](1862-a-moved-node-stays-out-for-as-long.md) | fixed |
 | 187 | [`eth_getTransactionByHash` denies a landed transaction while the sequencers do not answer](187-landed-transaction-reads-null.md) | fixed |
 | 188 | [viem's `watchEvent` fails for ever after its chain restarts](188-viem-watcher-dead-after-chain-restart.md) | fixed |
+| 1880 | [A vault was accepted in `alloc`, and as a fee recipient](1880-vault-in-alloc-or-as-fee-recipient.md) | fixed |
+| 1881 | [A third recovery revived blocks that the first had undone](1881-third-recovery-revives-undone-blocks.md) | fixed |
+| 1882 | [A damaged `notes.json` failed every backup](1882-damaged-notes-fail-a-backup.md) | fixed |
+| 1883 | [A successor from an old backup keeps its chains closed while they catch up](1883-old-backup-keeps-chains-closed.md) | limit |
+| 1884 | [One payment in a lost block voided all of a beneficiary's undone receipts](1884-one-lost-payment-voids-all-claims.md) | fixed |
+| 1885 | [A removed chain's returned balances voided their owners' claims in a successor](1885-returned-balance-voids-claims.md) | fixed |
+| 1886 | [A successor listed the kept legs of an old undone bundle as missed](1886-successor-calls-kept-legs-missed.md) | fixed |
+| 1887 | [One advance made a successor destroy a removed chain's balances, or a deposit](1887-an-advance-destroys-balances-and-deposits.md) | fixed |
 | 189 | [A rebuild gives up on the sequencers' logs before it has their newest transactions](189-rebuild-times-out-before-newest.md) | fixed |
 | 190 | [`replay` and `archive` take another network's disk without a warning](190-replay-takes-another-networks-disk.md) | fixed |
+| 1900 | [The wait for a payout takes an equal payout of another call for its own](1900-wait-takes-another-calls-payout.md) | fixed |
+| 1901 | [A repeat with its tag denies a payout that a repeat without the tag has made](1901-tagged-repeat-denies-an-untagged-one.md) | fixed |
+| 1902 | [A request whose promise an override has lost gets `expired`](1902-expired-after-an-override.md) | limit |
+| 1903 | [An old payment on a removed chain reads as null](1903-removed-chains-payment-reads-null.md) | fixed |
+| 1904 | [A leg that does not fit the open block waits for its quoted block until it has expired](1904-spilled-leg-waits-beyond-its-expiry.md) | fixed |
+| 1905 | [In a browser, the SDK reports payments as refused that are made](1905-browser-resend-reads-as-refused.md) | fixed |
+| 1906 | [The Go client gives one payout another's tag](1906-payout-gets-anothers-tag.md) | fixed |
+| 1907 | [In a partition, an EVM chain's pending balance omits a promised payment](1907-evm-pending-balance-omits-a-promise.md) | fixed |
+| 1908 | [While its chain is down, a bound leg whose nonce is spent gets `bundle_required`](1908-spent-nonce-gets-bundle-required.md) | fixed |
+| 1909 | [A new stream of receipts that is slow to start ends with `pruned`, or stalls](1909-new-stream-ends-pruned.md) | fixed |
 | 191 | [While settlement is down, polls for receipts keep every other read of a chain waiting](191-receipt-polls-starve-reads.md) | fixed |
+| 1910 | [After a power cut, `keelhaul_slots` gives the `finalBlock` 0](1910-slots-say-final-block-zero.md) | open |
 | 192 | [After a power cut of a chain and the sequencers, the chain seals without the last receipt's leg](192-chain-trusts-restarted-sequencers.md) | fixed |
+| 1920 | [Redirects, handshakes and malformed requests cost nothing](1920-redirects-handshakes-and-malformed-requests-cost-nothing.md) | fixed |
+| 1921 | [A poll of an EVM chain's logs has no bound in bytes](1921-a-poll-of-an-evm-chains-logs-has.md) | fixed |
+| 1922 | [Large batches that wait take all of a client's turns](1922-large-batches-that-wait-take-all-of-a.md) | open |
+| 1923 | [An address with over 50 WebSockets loses some when a chain falls silent](1923-an-address-with-over-50-websockets-loses-some.md) | open |
+| 1924 | [A silent gateway can hold a finished Node.js program for 10 s](1924-a-silent-gateway-can-hold-a-finished-nodejs.md) | open |
 | 193 | [A restarted chain takes back blocks that it has shown, if it hears only a deposed settlement leader](193-restarted-chain-believes-deposed-leader.md) | fixed |
 | 194 | [Restored sequencers that have noticed a lost promise sign its number again after a rolling restart](194-restart-forgets-the-witness.md) | fixed |
+| 1940 | [A seed's story differs between two clones of one commit](1940-a-seeds-story-differs-between-two-clones-of.md) | fixed |
+| 1941 | [After a power cut, the members waited for a chain that had been removed](1941-after-a-power-cut-the-members-waited-for.md) | fixed |
 | 195 | [After a chain's false report, an override leaves the sequencers unable to elect, for good](195-false-report-wrecks-the-override.md) | fixed |
 | 196 | [After a stall of the sequencers' disks, followers stop with "two different histories"](196-follower-stops-after-stall.md) | fixed |
 | 197 | [While a chain is cut off from settlement, the resend of a broken promise is "already known"](197-already-known-for-broken-promise.md) | fixed |
 | 198 | [A busy gateway that was paused executes requests whose clients have left](198-paused-gateway-forwards-old-requests.md) | fixed |
+| 1980 | [The twin that lacks a leg seals an empty block before its deadline](1980-the-twin-that-lacks-a-leg-seals-an.md) | fixed |
+| 1981 | [A rebuild drops the legs that a chain has acknowledged](1981-a-rebuild-drops-the-legs-that-a-chain.md) | fixed |
 | 199 | [On SIGTERM a gateway drops the receipts of a client that is behind in reading](199-sigterm-resets-unread-answers.md) | fixed |
 | 200 | [With 4,096 open files, a burst of reads makes a gateway reset its clients](200-read-burst-resets-clients.md) | fixed |
 | 201 | [Behind a load balancer, a wallet's concurrent transfers are refused as "nonce too high"](201-gap-filled-at-other-gateway.md) | fixed |
@@ -832,7 +886,7 @@ Of 842 bugs, 771 are fixed, 20 are limits, 27 are partly fixed and 24 are open.
 | 701 | [A second recovery gives the sequence numbers and the eras of a lost settlement group again](701-second-recovery-repeats-numbers.md) | fixed |
 | 730 | [A leader that has just been paused promises sealed blocks of a distant chain](730-old-report-of-a-distant-chain.md) | fixed |
 | 760 | [A wallet's call is told that it was refused, although it won a promise](760-refused-after-winning-a-promise.md) | fixed |
-| 761 | [A client of release 1 stops when the list of chains changes](761-old-clients-reject-changed-chains.md) | open |
+| 761 | [A client of release 1 stops when the list of chains changes](761-old-clients-reject-changed-chains.md) | limit |
 | 800 | [An edit of network.toml during an upgrade keeps the old release from starting](800-an-edit-closes-the-way-back.md) | fixed |
 | 801 | [A network with zones cannot get a gateway on a new host](801-no-gateway-on-a-new-host-of-a-zone.md) | fixed |
 | 802 | [After an outage of settlement, the node that lacks legs can win with its short block](802-short-block-wins-after-an-outage.md) | fixed |
