@@ -72,6 +72,14 @@ type Payout struct {
 // isOfCall reports whether the call with a tag may have made the payout. An untagged repeat of that call leaves no tag.
 func (p *Payout) isOfCall(tag uint64) bool { return tag == 0 || p.Tag == 0 || p.Tag == tag }
 
+// isCopyOf reports whether the payout is a copy of one that was sent. A repeat for the whole balance may sign another amount.
+func (p *Payout) isCopyOf(sent *Payout) bool {
+	if p.Hash == sent.Hash {
+		return p.isOfCall(sent.Tag)
+	}
+	return sent.Tag != 0 && p.Tag == sent.Tag && p.ChainID == sent.ChainID && p.To == sent.To
+}
+
 // UnmarshalJSON reads an item of keelhaul_getPayouts.
 func (p *Payout) UnmarshalJSON(text []byte) error {
 	var in struct {
@@ -275,7 +283,8 @@ func (c *Client) payOut(ctx context.Context, key *ecdsa.PrivateKey, options Payo
 		tag = rand.Uint64() | 1
 	}
 	err = c.sendPayout(ctx, order, tag)
-	if errors.Is(err, ErrNonceTooLow) && options.Nonce != nil && tag != 0 { // An untagged repeat may just have arrived.
+	if errors.Is(err, ErrNonceTooLow) && options.Nonce != nil && (tag != 0 || options.Amount == nil) {
+		// A copy with no tag, or another amount, may just have arrived.
 		if account, err = c.readAccount(ctx, address); err != nil || !account.hasUsed(order.Nonce) {
 			return pendingPayout(order, tag), fmt.Errorf("%w: a payout has nonce %d, and cannot be read now", ErrOutcomeUnknown, order.Nonce)
 		}
@@ -372,7 +381,7 @@ func (r *Record) WaitForPayout(ctx context.Context, p Payout) (Payout, error) {
 		case isTransient(err):
 		case err != nil:
 			return p, err
-		case found.Hash != p.Hash || !found.isOfCall(p.Tag):
+		case !found.isCopyOf(&p):
 			return p, fmt.Errorf("%w: another payout has nonce %d", ErrNonceTooLow, p.Nonce)
 		case found.Status == PayoutReturned:
 			return found, ErrPayoutReturned

@@ -45,8 +45,8 @@ type Verdict struct {
 	// Paid is what the beneficiary received, in wei. It is zero unless the promise is Broken.
 	Paid *big.Int
 	// MissedLegs holds the indexes of the legs that were not final at their positions by the deadline. If
-	// SettlementBlock has reached the deadline, such a leg may still land, so look its transaction up
-	// before you pay anew.
+	// SettlementBlock has reached the deadline, or the promise is a predecessor's, such a leg may still land, so look its
+	// transaction up before you pay anew.
 	MissedLegs []int
 	// SettlementBlock is the block at which the promise was judged, or zero until then.
 	SettlementBlock uint64

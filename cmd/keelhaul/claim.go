@@ -34,14 +34,14 @@ func (c *claimCmd) Run(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()
 	verdict, _ := record.Verdict(ctx, receipt)
-	fmt.Println(afterClaim(receipt, verdict))
+	fmt.Println(afterClaim(receipt, verdict, c.mayBeInherited(ctx, receipt, verdict)))
 	return nil
 }
 
 // afterClaim says what is left to happen to a promise that is in the record. v may be out of date, or zero.
-func afterClaim(receipt *promise.Receipt, v client.Verdict) string {
+func afterClaim(receipt *promise.Receipt, v client.Verdict, mayBeInherited bool) string {
 	if v.Status == client.Honored || v.Status == client.Broken {
-		return explain(receipt, v)
+		return explain(receipt, v, mayBeInherited)
 	}
 	return "There is nothing more to do; keelhaul verdict --wait shows its verdict. Only if the operator had hidden it " +
 		"is no escrow reserved for it, so that its penalty may become a debt."

@@ -81,6 +81,17 @@ func (c *addSignerCmd) Validate() error {
 type retireSignerCmd addSignerCmd
 
 func (c *retireSignerCmd) Run(ctx context.Context) error {
+	s, err := c.connect()
+	if err != nil {
+		return err
+	}
+	if address := common.Address(c.Address); c.Nonce == nil && s.isSpareSigner(ctx, address) {
+		if err := s.Note(discarding(address)); err != nil {
+			return err
+		}
+		fmt.Printf("%s is not registered. It is noted as given up, so a successor will treat it as retired.\n", address)
+		return nil
+	}
 	return c.send(ctx, &record.OperatorTx{Kind: record.RetireSigner, Signer: common.Address(c.Address)})
 }
 

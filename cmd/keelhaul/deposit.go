@@ -50,7 +50,7 @@ func (c *depositCmd) Run(ctx context.Context) error {
 		return err
 	}
 	ctx = trustingGateways(ctx, s.Network)
-	tx := &record.OperatorTx{Kind: record.DepositEscrow, Amount: c.Ether.wei}
+	tx := &record.OperatorTx{Kind: record.DepositEscrow, Amount: c.Ether.wei, Tag: c.Tag}
 	if c.Bond {
 		tx.Kind = record.DepositBond
 	} else if c.Surety != "" {
@@ -160,8 +160,10 @@ func (c *depositCmd) ofThisPayer(g *genesis.Genesis, kept []transit.Unannounced)
 
 func findUnannounced(kept []transit.Unannounced, notes *config.Notes, tx *record.OperatorTx, nonce uint64) (isFound bool, doubt error) {
 	for _, d := range kept {
+		tags := notes.DepositTags[d.TxHash]
+		isAnothers := tx.Tag != 0 && len(tags) > 0 && tags[0] != 0 && tags[0] != tx.Tag
 		switch noted, isNoted := notes.Deposits[d.TxHash]; {
-		case d.Amount != tx.Amount || d.Purpose != tx.Purpose():
+		case d.Amount != tx.Amount || d.Purpose != tx.Purpose() || isAnothers:
 		case !isNoted:
 			doubt = fmt.Errorf("the recovery has kept an equal deposit of %s, in the transaction %s, so nothing was "+
 				"paid now; to make a further deposit, leave out --nonce", d.From, d.TxHash)

@@ -9,8 +9,10 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/holiman/uint256"
 
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/record"
 	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
 	"github.com/keelhaul/keelhaul/internal/record/transit"
@@ -80,6 +82,38 @@ func TestAKeptDepositConfirmsNoneOfAnotherPayer(t *testing.T) {
 	} {
 		if got, err := c.command.ofThisPayer(g, []transit.Unannounced{kept}); len(got) != c.want || err != nil {
 			t.Errorf("%s: got %v and %v", name, got, err)
+		}
+	}
+}
+
+func TestAKeptDepositConfirmsOnlyOneCommand(t *testing.T) {
+	unknown, refused := context.DeadlineExceeded, &jsonrpc.Error{Code: refusal.NonceTooLow.Code()}
+	for name, c := range map[string]struct {
+		outcomes []error // of the commands with the tags 1, 2 and so on, which signed the same transfer
+		owner    uint64
+	}{
+		"one command":            {[]error{unknown}, 1},
+		"the second was refused": {[]error{unknown, refused}, 1},
+		"the first was refused":  {[]error{refused, unknown}, 2},
+		"the second succeeded":   {[]error{unknown, nil}, 2},
+		"neither knows":          {[]error{unknown, unknown}, 1},
+	} {
+		network := &config.Network{Dir: t.TempDir()}
+		tx := &record.OperatorTx{Kind: record.DepositBond, Nonce: 3, Amount: *uint256.NewInt(400), Funding: []byte("a transfer")}
+		var kept transit.Unannounced
+		kept.TxHash, kept.Amount, kept.Purpose = crypto.Keccak256Hash(tx.Funding), tx.Amount, tx.Purpose()
+		for _, outcome := range c.outcomes {
+			tx.Tag++
+			noteOperatorTx(network, tx)
+			noteOutcome(network, tx, outcome)
+		}
+		notes, err := network.ReadNotes(disk.OS)
+		rulestest.Must(t, err)
+		for tx.Tag = range uint64(4) {
+			isFound, err := findUnannounced([]transit.Unannounced{kept}, notes, tx, 3)
+			if isFound != (tx.Tag == 0 || tx.Tag == c.owner) || err != nil {
+				t.Errorf("%s: the tag %d gives %t and %v", name, tx.Tag, isFound, err)
+			}
 		}
 	}
 }

@@ -83,7 +83,7 @@ func TestTheAdviceOnAPenaltyNamesATipThatBuysIt(t *testing.T) {
 }
 
 func TestClaimDoesNotWarnOfAPromiseThatIsJudged(t *testing.T) {
-	text := afterClaim(new(promise.Receipt), client.Verdict{Status: client.Honored})
+	text := afterClaim(new(promise.Receipt), client.Verdict{Status: client.Honored}, false)
 	if !strings.Contains(text, "is honored") || strings.Contains(text, "debt") {
 		t.Error(text)
 	}

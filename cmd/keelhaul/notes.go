@@ -7,6 +7,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/crypto"
 
+	"github.com/keelhaul/keelhaul/internal/ops/monitor"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/record"
@@ -28,18 +29,41 @@ func noteOperatorTx(network *config.Network, tx *record.OperatorTx) {
 	case tx.Kind == record.RetireSigner:
 		note(network, func(n *config.Notes) { n.Retired = append(n.Retired, tx.Signer) })
 	case len(tx.Funding) > 0:
-		note(network, func(n *config.Notes) { n.Deposits[crypto.Keccak256Hash(tx.Funding)] = tx.Nonce })
+		hash := crypto.Keccak256Hash(tx.Funding)
+		note(network, func(n *config.Notes) {
+			n.Deposits[hash], n.DepositTags[hash] = tx.Nonce, append(n.DepositTags[hash], tx.Tag)
+		})
 	}
 }
 
-// noteOutcome takes back the note of a retirement that was refused. The notes of earlier tries stay.
+// noteOutcome takes back the note of a retirement or a deposit that was refused. The notes of earlier tries stay. A deposit
+// that is in the record belongs to this command alone.
 func noteOutcome(network *config.Network, tx *record.OperatorTx, err error) {
-	if tx.Kind != record.RetireSigner || err == nil || jsonrpc.Inconclusive(err) {
-		return
+	switch hash := crypto.Keccak256Hash(tx.Funding); {
+	case err == nil && len(tx.Funding) > 0 && tx.Tag != 0:
+		note(network, func(n *config.Notes) { n.Deposits[hash], n.DepositTags[hash] = tx.Nonce, []uint64{tx.Tag} })
+	case err == nil || jsonrpc.Inconclusive(err):
+	case len(tx.Funding) > 0:
+		note(network, func(n *config.Notes) { n.DepositTags[hash] = withoutLast(n.DepositTags[hash], tx.Tag) })
+	case tx.Kind == record.RetireSigner:
+		note(network, func(n *config.Notes) { n.Retired = withoutLast(n.Retired, tx.Signer) })
 	}
-	note(network, func(n *config.Notes) {
-		if i := slices.Index(n.Retired, tx.Signer); i >= 0 {
-			n.Retired = slices.Delete(n.Retired, i, i+1)
+}
+
+func withoutLast[T comparable](list []T, unwanted T) []T {
+	for i, item := range slices.Backward(list) {
+		if item == unwanted {
+			return slices.Delete(list, i, i+1)
 		}
-	})
+	}
+	return list
+}
+
+// notePauses notes the pauses that the leader shows, which may have been ordered by an earlier release or from another directory.
+func notePauses(notes *config.Notes, overview *monitor.Overview) {
+	for _, chain := range overview.Chains {
+		if chain.Paused && notes.Pauses[chain.Name].TimeMs < overview.TimeMs {
+			notes.Pauses[chain.Name] = config.PauseNote{Paused: true, TimeMs: overview.TimeMs}
+		}
+	}
 }

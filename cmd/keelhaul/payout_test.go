@@ -56,6 +56,7 @@ func TestAPayoutThatMayBeMadeDoesNotExitAsARefusal(t *testing.T) {
 		{refusal.NonceTooLow, new(uint64), false},
 	} {
 		flags := payoutFlags{Chain: "quay", Nonce: c.nonce, JSON: true}
+		flags.Amount.wei.SetUint64(9)
 		if err := flags.payOut(t.Context(), dialStub(t, c.answer), rulestest.BobKey); err == nil || exitsWith3(err) != c.mayBeMade {
 			t.Errorf("%+v: got %#v", c, err)
 		}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/ops/monitor"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/record"
 )
 
@@ -67,6 +68,9 @@ func (s *settlementClient) changeSigner(ctx context.Context, address common.Addr
 		return err == nil && slices.Contains(active, address) == (kind == record.AddSigner)
 	}
 	if isDone() {
+		if kind == record.RetireSigner {
+			note(s.Network, discarding(address))
+		}
 		return nil
 	}
 	// The transaction of a command that was interrupted may get there first.
@@ -82,4 +86,19 @@ func (s *settlementClient) activeSigners(ctx context.Context) ([]common.Address,
 	var retired []retiredSigner
 	err := cmp.Or(s.call(ctx, &listed, "keelhaul_getSigners"), s.call(ctx, &retired, "keelhaul_getRetiredSigners"))
 	return slices.DeleteFunc(listed, func(a common.Address) bool { return slices.Contains(retired, retiredSigner{a}) }), err
+}
+
+// isSpareSigner reports whether this directory has drawn a key that neither the record nor a sequencer's file has now.
+func (s *settlementClient) isSpareSigner(ctx context.Context, address common.Address) bool {
+	notes, errOfNotes := s.ReadNotes(disk.OS)
+	inUse, err := s.SignersInUse(disk.OS)
+	if cmp.Or(errOfNotes, err) != nil || !slices.Contains(notes.Signers, address) || slices.Contains(inUse, address) {
+		return false
+	}
+	var listed []common.Address
+	return s.call(ctx, &listed, "keelhaul_getSigners") == nil && !slices.Contains(listed, address)
+}
+
+func discarding(address common.Address) func(*config.Notes) {
+	return func(n *config.Notes) { n.Discarded = append(without(n.Discarded, []common.Address{address}), address) }
 }

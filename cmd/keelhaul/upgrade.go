@@ -39,6 +39,8 @@ func (*finishUpgradeCmd) Run(ctx context.Context, parent *adminCmd) error {
 	if err := nodes.AwaitLatestRules(ctx); err != nil {
 		return err
 	}
+	overview = nodes.Poll(ctx)
+	note(s.Network, func(n *config.Notes) { notePauses(n, overview) })
 	fmt.Printf("Release %d is in force. No node can go back to an earlier one.\n", release)
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/promise"
@@ -31,7 +32,7 @@ func (c *verdictCmd) Run(ctx context.Context) error {
 		return err
 	}
 	if !c.JSON {
-		fmt.Println(explain(receipt, v))
+		fmt.Println(explain(receipt, v, c.mayBeInherited(ctx, receipt, v)))
 		return nil
 	}
 	result := map[string]any{
@@ -46,8 +47,20 @@ func (c *verdictCmd) Run(ctx context.Context) error {
 	return json.NewEncoder(os.Stdout).Encode(result)
 }
 
-// explain returns a sentence that describes the verdict on a receipt's promise.
-func explain(receipt *promise.Receipt, v client.Verdict) string {
+// mayBeInherited is true of a broken promise, unless a gateway shows that no predecessor has signed it.
+func (f nodeFlags) mayBeInherited(ctx context.Context, receipt *promise.Receipt, v client.Verdict) bool {
+	if v.Status != client.Broken {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	urls, _ := f.urls() // open has reported any error.
+	gateways, err := client.Dial(ctx, urls...)
+	return err != nil || gateways.Network().PredecessorOf(receipt) != nil
+}
+
+// explain returns a sentence that describes the verdict on a receipt's promise. A predecessor's deadline counts other blocks.
+func explain(receipt *promise.Receipt, v client.Verdict, mayBeInherited bool) string {
 	p := &receipt.Promise
 	switch v.Status {
 	case client.Honored:
@@ -55,8 +68,8 @@ func explain(receipt *promise.Receipt, v client.Verdict) string {
 	case client.Broken:
 		text := fmt.Sprintf("Promise %d is broken: legs %v missed, and %s was paid %s ether in settlement block %d.",
 			p.Sequence, v.MissedLegs, p.Beneficiary, inEther(v.Paid), v.SettlementBlock)
-		if v.SettlementBlock >= p.Deadline {
-			text += " It was judged at its deadline, so those legs may still land when their chain is back." +
+		if v.SettlementBlock >= p.Deadline || mayBeInherited {
+			text += " Their blocks may only have been late, so those legs may still land when their chain is back." +
 				" Look up each leg's txHash once its block is final, before you pay anew."
 		}
 		return text

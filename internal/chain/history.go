@@ -287,6 +287,12 @@ func (h *history) lookUp(hash common.Hash) (p location, found, isSealed bool, er
 		"block has that hash", gaps[0].First, gaps[len(gaps)-1].End-1)
 }
 
+// isIndexedFrom reports whether lookUp finds every transaction of a block and of all later ones.
+func (h *history) isIndexedFrom(first promise.BlockNumber) (bool, error) {
+	oldest, err := h.oldest()
+	return h.pruned.Knows(prunedindex.Span{First: first, End: oldest}), err
+}
+
 // isFillingIndex reports whether the index of pruned blocks has a gap that other nodes may be able to fill.
 func (h *history) isFillingIndex() bool {
 	gaps := h.pruned.Gaps(prunedindex.Span{End: h.kept.Block()})

@@ -144,3 +144,23 @@ func TestARecoveredChainRemembersItsPrunedTransactions(t *testing.T) {
 		}
 	})
 }
+
+func TestAChainSaysFromWhichBlockItsIndexIsWhole(t *testing.T) {
+	withCopies(t, func(t *testing.T, r *copiesRig) {
+		wantIndexed := func(first promise.BlockNumber, wanted bool) {
+			isIndexed, err := r.disk.history.isIndexedFrom(first)
+			want(t, fmt.Sprint("block ", first, " gives ", err), isIndexed && err == nil, wanted)
+		}
+		r.grow(90)
+		r.checkpoint()
+		r.loseChain()
+		want(t, "error", r.disk.repairHistory(t.Context(), r.repairer), nil)
+		want(t, "the first block is pruned", errors.Is(r.readPayment(1), refusal.Pruned), true)
+		wantIndexed(1, true)
+		r.stopChain()
+		want(t, "error", os.RemoveAll(filepath.Join(r.dir, "pruned")), nil)
+		r.startChain()
+		wantIndexed(1, false)
+		wantIndexed(90, true)
+	})
+}

@@ -63,6 +63,7 @@ func (a *api) methods() jsonrpc.Methods {
 		"eth_getRawTransactionByHash": a.transactionMethod(func(tx *includedTx) any { return hexutil.Bytes(tx.Raw) }),
 		"keelhaul_getLegBlock":        a.legBlock,
 		"keelhaul_isLatestPayment":    a.isLatestPayment,
+		"keelhaul_isIndexedFrom":      a.isIndexedFrom,
 		"keelhaul_hasReached":         a.hasReached,
 		"keelhaul_getSupply":          a.supply,
 
@@ -283,6 +284,18 @@ func (a *api) legBlock(ctx context.Context, p jsonrpc.Params) (any, error) {
 		return nil, err
 	}
 	return hexutil.Uint64(number), err
+}
+
+// isIndexedFrom answers keelhaul_isIndexedFrom: whether legBlock finds every transaction of a block and of all later ones.
+func (a *api) isIndexedFrom(_ context.Context, p jsonrpc.Params) (any, error) {
+	var first hexutil.Uint64
+	if err := p.Bind(&first); err != nil {
+		return nil, err
+	}
+	if _, err := a.heads(); err != nil {
+		return nil, err
+	}
+	return a.history.isIndexedFrom(promise.BlockNumber(first))
 }
 
 // hasReached answers keelhaul_hasReached: whether the chain has got to a block and position in its stream of legs. Each

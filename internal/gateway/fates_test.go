@@ -460,10 +460,7 @@ func TestABrokenTransactionIsNotNullWhileItsArchiveIsAway(t *testing.T) {
 
 func TestAGatewayThatHasHeardNobodyDoesNotSayThatNoBlockIsFinal(t *testing.T) {
 	s := newTestNetwork(t)
-	knownbug.Expect(t, 1910, func() error {
-		if strings.Contains(s.post("/", "keelhaul_slots", "[]").gist(), `"finalBlock":"0x0"`) {
-			return errors.New("it says so")
-		}
-		return nil
-	})
+	if slots := s.post("/", "keelhaul_slots", "[]").gist(); strings.Contains(slots, "finalBlock") || !strings.Contains(slots, "openBlock") {
+		t.Errorf("the answer is %s", slots)
+	}
 }

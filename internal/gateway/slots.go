@@ -80,8 +80,8 @@ func (g *gateway) slotsMethod(oracles relay) jsonrpc.Method {
 			if !chain.IsOpen() {
 				continue
 			}
-			final, _ := g.slots.final(i)
-			slot := g.slotWithoutLeader(rules, i, final, now)
+			final, isFinalKnown := g.slots.final(i)
+			slot := g.slotWithoutLeader(rules, i, now)
 			if i < len(known) {
 				slot = known[i]
 				ageMs := uint64(max(0, now.Sub(knownAt).Milliseconds()))
@@ -97,8 +97,10 @@ func (g *gateway) slotsMethod(oracles relay) jsonrpc.Method {
 				"timeMs":            hexutil.Uint64(slot.TimeMs),
 				"closedUntilMs":     hexutil.Uint64(slot.ClosedUntilMs),
 				"openSinceMs":       hexutil.Uint64(slot.OpenSinceMs),
-				"finalBlock":        hexutil.Uint64(final),
 			})
+			if isFinalKnown {
+				slots[len(slots)-1]["finalBlock"] = hexutil.Uint64(final)
+			}
 		}
 		return slots, nil
 	}
@@ -121,9 +123,10 @@ func (m *slotMemory) learnUnknownFinals(ctx context.Context, rules *genesis.Gene
 }
 
 // slotWithoutLeader returns a slot that does not accept requests.
-func (g *gateway) slotWithoutLeader(rules *genesis.Genesis, chain int, final promise.BlockNumber, now time.Time) protocol.OpenSlot {
+func (g *gateway) slotWithoutLeader(rules *genesis.Genesis, chain int, now time.Time) protocol.OpenSlot {
 	open := rules.BlockAt(chain, now.UnixMilli()) + 1
-	if now.UnixMilli()-rules.SealMs(chain, final+1) > minStopForGap.Milliseconds() { // The clock would count the gap's slots.
+	final, isKnown := g.slots.final(chain)
+	if isKnown && now.UnixMilli()-rules.SealMs(chain, final+1) > minStopForGap.Milliseconds() { // The clock would count the gap's slots.
 		open = final + 1
 	}
 	return protocol.OpenSlot{

@@ -3,11 +3,14 @@ package recovery
 import (
 	"bufio"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -86,8 +89,8 @@ func claimForBackup(network *config.Network, dir string) (io.Closer, error) {
 	owner := manifest.Of(network, config.Node{Role: backupRole})
 	entries, err := disk.OS.ReadDir(dir)
 	state, foreign := owner.Check(disk.OS, dir)
-	isComplete, _ := exists(disk.OS, filepath.Join(dir, config.GenesisFile)) // ReadDir has reported any error.
-	if err == nil && len(entries) > 0 && (foreign != nil || state == manifest.Unclaimed || isComplete) {
+	entries = slices.DeleteFunc(entries, func(e fs.DirEntry) bool { return e.Name() == manifest.StagedFile })
+	if err == nil && len(entries) > 0 && (foreign != nil || state == manifest.Unclaimed || !lacksGenesis(network, dir)) {
 		err = fmt.Errorf("%s is not empty; give each backup a directory of its own", dir)
 	}
 	if err == nil {
@@ -97,6 +100,12 @@ func claimForBackup(network *config.Network, dir string) (io.Closer, error) {
 		return nil, errors.Join(err, lock.Close())
 	}
 	return lock, nil
+}
+
+// lacksGenesis reports whether the last file of a backup is missing, or was written only in part.
+func lacksGenesis(network *config.Network, dir string) bool {
+	found, err := readFile(disk.OS, filepath.Join(dir, config.GenesisFile))
+	return errors.Is(err, fs.ErrNotExist) || err == nil && !json.Valid(found) && disk.IsRemnant(found, network.GenesisText())
 }
 
 // attempt adds what the directory lacks, and checks the result.

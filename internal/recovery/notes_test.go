@@ -140,3 +140,18 @@ func TestAKeyHasNoLimitUntilItIsRetired(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeyThatWasGivenUpHasALimitUntilItIsRegistered(t *testing.T) {
+	drawn := rulestest.AddressOf(rulestest.UnlistedKey)
+	for _, isRegistered := range []bool{false, true} {
+		notes := config.Notes{Signers: []common.Address{drawn}, Discarded: []common.Address{drawn}}
+		if isRegistered {
+			notes.AddSigner(drawn)
+		}
+		w, successor := succeededWithKey(t, rulestest.SignerKey, notes, consent)
+		w.paidFor(successor, rulestest.UnlistedKey, 1_000_000)
+		if successor.Ledger.Debt.IsZero() == isRegistered {
+			t.Errorf("with %+v, the debt is %s", notes, successor.Ledger.Debt.Dec())
+		}
+	}
+}

@@ -33,7 +33,7 @@ func (p *Plan) setFund(inheritance *record.Inheritance, signers []genesis.OldSig
 			inUse = append(inUse, s.Address)
 		}
 	}
-	suspects := slices.Concat(p.record.notes.Retired, p.choices.Stolen)
+	suspects := slices.Concat(p.record.notes.Retired, p.record.notes.Discarded, p.choices.Stolen)
 	for retired := range p.record.state.RetiredSigners {
 		suspects = append(suspects, retired)
 	}

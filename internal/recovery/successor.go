@@ -89,6 +89,10 @@ func (p *Plan) noteLostRecord() {
 		p.undoesFinality = true
 		p.loss("any transactions that only lost settlement blocks made FINAL, unless a surviving disk has their blocks")
 	}
+	if oldest := p.record.state.OldestNeeded(); oldest > 1 {
+		p.loss("the verdicts before settlement block %d, where the look-back begins: a successor calls them pruned, and what "+
+			"was paid stays paid", oldest)
+	}
 	if p.record.holes() > 0 {
 		p.loss("the verdicts in %d damaged settlement blocks; what was paid in them stays paid", p.record.holes())
 	}

@@ -8,7 +8,7 @@ export type Verdict = {
   paid: bigint
   /**
    * The indexes of the legs that were not final at their positions by the deadline. If `settlementBlock` has reached
-   * the deadline, such a leg may still land, so look its transaction up before you pay anew.
+   * the deadline, or the promise is a predecessor's, such a leg may still land, so look its transaction up before you pay anew.
    */
   missedLegs: number[]
   /** The settlement block at which the promise was judged, or null until then. */

@@ -140,8 +140,8 @@ export class Payer {
     try {
       await this.send({ ...message, signature }, tag)
     } catch (error) {
-      if (isNew || !tag || !isReason(error, 'nonce_too_low')) throw error
-      const now = await this.account(signer.address).catch(() => undefined) // An untagged repeat may just have arrived.
+      if (options.nonce === undefined || (!tag && options.amount !== undefined) || !isReason(error, 'nonce_too_low')) throw error
+      const now = await this.account(signer.address).catch(() => undefined) // Another copy may just have arrived.
       if (now?.hasUsed(nonce)) return repeated(now)
       const unknown = new KeelhaulError('outcome_unknown', `outcome_unknown: a payout has nonce ${nonce}, and cannot be read now`)
       throw Object.assign(unknown, { expectedNonce: Number(nonce), tag })
@@ -187,7 +187,7 @@ export class Payer {
           continue
         }
         const found = await this.find(payout.account, account, payout.nonce)
-        if (found.hash !== payout.hash || !isOfCall(found, payout.tag)) throw nonceIsTaken(payout.nonce)
+        if (!isCopy(found, payout)) throw nonceIsTaken(payout.nonce)
         if (found.status === 'returned')
           throw new KeelhaulError('unknown_chain', "unknown_chain: the payout's chain has closed, so the amount is back in the ledger")
         if (await this.isSpendable(found)) return found
@@ -203,8 +203,8 @@ export class Payer {
    */
   private async isSpendable({ chainId, blockNumber }: Payout): Promise<boolean> {
     if (blockNumber === undefined) return false
-    const accept = (slots: { chainId: Hex; finalBlock: Hex; accepting: boolean }[]) => {
-      if (slots.every((slot) => BigInt(slot.chainId) !== chainId || BigInt(slot.finalBlock) >= blockNumber)) return true
+    const accept = (slots: { chainId: Hex; finalBlock?: Hex; accepting: boolean }[]) => {
+      if (slots.every((slot) => BigInt(slot.chainId) !== chainId || BigInt(slot.finalBlock ?? 0) >= blockNumber)) return true
       if (slots.some((slot) => slot.accepting)) return false
       throw new Error('the gateway may not hear the sequencers')
     }
@@ -215,6 +215,12 @@ export class Payer {
 /** Reports whether an error shows that no copy of a payout can be made. A chain that has closed never opens again. */
 function rulesOutPayout(error: unknown): boolean {
   return isForGood(error) || isReason(error, 'unknown_chain')
+}
+
+/** Reports whether a payout in the record is a copy of one that was sent. A repeat for the whole balance may sign another amount. */
+function isCopy(found: Payout, sent: Payout): boolean {
+  if (found.hash === sent.hash) return isOfCall(found, sent.tag)
+  return !!sent.tag && found.tag === sent.tag && found.chainId === sent.chainId && isAddressEqual(found.to, sent.to)
 }
 
 /** Reports whether the call with a tag may have made a payout. An untagged repeat of that call leaves no tag. */

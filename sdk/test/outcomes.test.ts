@@ -69,6 +69,18 @@ test("a repeat and a wait take an untagged payout for their own, but not another
   }
 })
 
+test("copies of a whole balance's payout may differ in their amount", async (t) => {
+  const own: Payout = { hash: '0x', account: signer.address, nonce: 0n, chainId: network.domain.chainId + 1n, to: signer.address, amount: 1n, status: 'pending' }
+  const recorded = accountAt(1n, { ...own, hash: '0x01', amount: 5n, status: 'credited', blockNumber: 9n, tag: 3n })
+  const outcome = (call: Promise<Payout>) => call.then(({ amount }) => amount, ({ reason }) => reason)
+  for (const tag of [undefined, 3n, 4n]) {
+    const keelhaul_getPayouts = scripted(accountAt(0n), recorded)
+    const client = await clientOf(t, { keelhaul_getPayouts, keelhaul_payout: () => 'nonce_too_low', keelhaul_slots: () => [] })
+    assert.equal(await outcome(client.payout({ account: signer, chain: '1', nonce: 0n, tag })), tag === 4n ? 'nonce_too_low' : 5n)
+    assert.equal(await outcome(client.waitForPayout({ payout: { ...own, tag } })), tag === 3n ? 5n : 'nonce_too_low')
+  }
+})
+
 test('a wait finds an old payout, and passes a gateway that is cut off', async (t) => {
   const payout: Payout = { hash: '0x', account: '0x', nonce: 0n, chainId: 1n, to: '0x', amount: 1n, status: 'credited', blockNumber: 9n }
   const gateway = (finalBlock: bigint) =>

@@ -14,8 +14,11 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/keelhaul/keelhaul/internal/core/evm"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
 )
 
 // geth's directory holds these files, beside its database.
@@ -70,6 +73,9 @@ func Command(ctx context.Context, program, dir string, listen netip.AddrPort, g 
 	if output, err := command(ctx, "init", genesisFile).CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("geth init in %s: %w\n%s", dir, err, output)
 	}
+	if err := removeLeftovers(dir); err != nil { // init would have failed if another geth ran here.
+		return nil, err
+	}
 	return command(context.WithoutCancel(ctx),
 		"--gcmode", "archive", "--syncmode", "full", "--history.transactions", "0", "--cache", "1024",
 		"--config", settingsFile, "--networkid", fmt.Sprint(g.Chains[chain].ChainID),
@@ -98,11 +104,31 @@ func writeFiles(dir string, wantedGenesis []byte) error {
 	}
 	isEmpty := !slices.ContainsFunc(files, func(f os.DirEntry) bool { return f.Name() != "lost+found" })
 	found, err := os.ReadFile(filepath.Join(dir, genesisFile))
-	if isOwn := err == nil && bytes.HasPrefix(wantedGenesis, found); !isOwn && !isEmpty { // A crash may cut the file short.
+	if isOwn := err == nil && disk.IsRemnant(found, wantedGenesis); !isOwn && !isEmpty {
 		return fmt.Errorf("%s is not the directory of this chain's geth; choose that one, or an empty one", dir)
 	}
-	return errors.Join(
-		os.WriteFile(filepath.Join(dir, genesisFile), wantedGenesis, 0o644),
-		os.WriteFile(filepath.Join(dir, settingsFile), []byte(settings), 0o644),
-	)
+	if !bytes.Equal(found, wantedGenesis) { // It says whose the directory is, so it is durable before any other file.
+		file, err := os.Create(filepath.Join(dir, genesisFile))
+		if err != nil {
+			return err
+		}
+		_, err = file.Write(wantedGenesis)
+		if err := errors.Join(err, file.Sync(), file.Close(), disk.OS.SyncDir(dir)); err != nil {
+			return err
+		}
+	}
+	return os.WriteFile(filepath.Join(dir, settingsFile), []byte(settings), 0o644)
+}
+
+// removeLeftovers removes what geth writes without an fsync, and makes anew only if it is missing: a secret that is not
+// whole, and its stores of peers and of blobs, which are never used.
+func removeLeftovers(dir string) error {
+	const secretBytes = 32
+	path := filepath.Join(dir, jwtFile)
+	if text, err := os.ReadFile(path); err == nil && len(common.FromHex(strings.TrimSpace(string(text)))) != secretBytes {
+		if err := os.Remove(path); err != nil {
+			return err
+		}
+	}
+	return errors.Join(os.RemoveAll(filepath.Join(dir, "geth", "nodes")), os.RemoveAll(filepath.Join(dir, "geth", "blobpool")))
 }

@@ -1,7 +1,9 @@
 package geth_test
 
 import (
+	"io/fs"
 	"net/netip"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -12,8 +14,10 @@ import (
 	"github.com/keelhaul/keelhaul/internal/testing/gethtest"
 )
 
+var launch = time.Now()
+
 func startIn(t *testing.T, dir string) *gethtest.Geth {
-	g := genesis.Default(time.Now())
+	g := genesis.Default(launch)
 	g.Chains[0].UseEVM()
 	return gethtest.Start(t, dir, g, 0)
 }
@@ -44,5 +48,30 @@ func TestACallThatRevertsWritesNothingToTheLog(t *testing.T) {
 	started.Kill()
 	if log := started.Log.String(); strings.Contains(log, "eth_call") {
 		t.Errorf("the log has the call:\n%s", log)
+	}
+}
+
+func TestGethStartsAfterAPowerCutHasTakenItsFirstWrites(t *testing.T) {
+	for name, keptLength := range map[string]int64{"empty": 0, "zeroed": 1} {
+		t.Run(name, func(t *testing.T) {
+			dir := t.TempDir()
+			startIn(t, dir).Kill()
+			err := filepath.Walk(dir, func(path string, file fs.FileInfo, err error) error {
+				switch {
+				case err != nil:
+				case file.Name() == "chaindata": // geth fsyncs its database.
+					return filepath.SkipDir
+				case file.Mode().IsRegular():
+					return os.WriteFile(path, make([]byte, keptLength*file.Size()), 0)
+				}
+				return err
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
+			if _, err := startIn(t, dir).BlockAt(t.Context(), "latest"); err != nil {
+				t.Error(err)
+			}
+		})
 	}
 }

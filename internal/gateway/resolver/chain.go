@@ -86,8 +86,8 @@ func (c chain) receiptBlock(ctx context.Context, hash common.Hash) (promise.Bloc
 	var receipt struct{ BlockNumber hexutil.Uint64 }
 	err := c.read(ctx, &receipt, "eth_getTransactionReceipt", hash)
 	if errors.Is(err, refusal.Pruned) { // Either the transaction's block is pruned, or the index of such blocks has a gap.
-		if block, _ := c.legBlock(ctx, hash); block > 0 {
-			return block, nil
+		if block, err := c.legBlock(ctx, hash); block > 0 || err != nil {
+			return block, err
 		}
 	}
 	return promise.BlockNumber(receipt.BlockNumber), err
@@ -110,13 +110,24 @@ func (c chain) fateOfLeg(
 	if landedIn, err = c.receiptBlock(ctx, hash); landedIn > 0 {
 		return Landed, landedIn, nil
 	}
-	if err == nil && block > 0 { // This call fails if the block is pruned, and so may be beyond the index.
-		err = c.read(ctx, nil, "eth_getHeaderByNumber", hexutil.Uint64(block))
+	if block > 0 && (err == nil || errors.Is(err, refusal.Pruned)) {
+		err = c.checkKnowsFrom(ctx, block)
 	}
 	if err != nil {
 		return Unknown, 0, err
 	}
 	return Absent, 0, nil
+}
+
+// checkKnowsFrom fails unless the chain knows the transactions of a block and of all later ones. Its index of pruned blocks
+// has a horizon, and may have gaps.
+func (c chain) checkKnowsFrom(ctx context.Context, block promise.BlockNumber) error {
+	var isIndexed bool
+	err := c.read(ctx, nil, "eth_getHeaderByNumber", hexutil.Uint64(block))
+	if errors.Is(err, refusal.Pruned) && c.read(ctx, &isIndexed, "keelhaul_isIndexedFrom", hexutil.Uint64(block)) == nil && isIndexed {
+		return nil
+	}
+	return err
 }
 
 // provenFateOfLeg is fateOfLeg, except that it waits for a block that is due. Open ends a wallet's resends, so it must not

@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
@@ -132,7 +131,7 @@ func (c chain) fateAfterLoss(ctx context.Context, leg *promise.Leg) (fate Fate) 
 		fate, _, err = c.fateOfLeg(ctx, leg.TxHash, block)
 	}
 	hasGap := block == 0 && errors.Is(err, refusal.Pruned)
-	if hasGap && c.read(ctx, nil, "eth_getHeaderByNumber", hexutil.Uint64(leg.BlockNumber)) == nil {
+	if hasGap && c.checkKnowsFrom(ctx, leg.BlockNumber) == nil {
 		return Absent // The gap in the index of pruned blocks lies before the leg's block.
 	}
 	return fate

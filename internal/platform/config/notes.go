@@ -22,12 +22,16 @@ type Notes struct {
 	// Signers has each key that may have been registered, and Retired each whose retirement was ordered.
 	Signers []common.Address `json:"signers,omitempty"`
 	Retired []common.Address `json:"retired,omitempty"`
+	// Discarded has each key that was given up while it was not registered.
+	Discarded []common.Address `json:"discarded,omitempty"`
 	// Release is the latest whose start was ordered.
 	Release genesis.Release `json:"release,omitempty"`
 	// Pauses has the last confirmed pause or resume of each chain, by its name.
 	Pauses map[string]PauseNote `json:"pauses,omitempty"`
 	// Deposits has the operator nonce of each deposit, by the hash of the transfer that pays it.
 	Deposits map[common.Hash]uint64 `json:"deposits,omitempty"`
+	// DepositTags has the tags of the commands that may have announced each transfer. It counts as the first one's.
+	DepositTags map[common.Hash][]uint64 `json:"depositTags,omitempty"`
 }
 
 // A PauseNote says when a chain was paused or resumed, in Unix milliseconds.
@@ -36,8 +40,9 @@ type PauseNote struct {
 	TimeMs int64 `json:"timeMs"`
 }
 
-// AddSigner adds a key to Signers, unless it is there.
+// AddSigner adds a key to Signers, unless it is there, and takes it out of Discarded.
 func (notes *Notes) AddSigner(address common.Address) {
+	notes.Discarded = slices.DeleteFunc(notes.Discarded, func(a common.Address) bool { return a == address })
 	if !slices.Contains(notes.Signers, address) {
 		notes.Signers = append(notes.Signers, address)
 	}
@@ -45,7 +50,7 @@ func (notes *Notes) AddSigner(address common.Address) {
 
 // ReadNotes returns the notes, which are empty if there is no file.
 func (n *Network) ReadNotes(fsys disk.FS) (*Notes, error) {
-	notes := &Notes{Pauses: map[string]PauseNote{}, Deposits: map[common.Hash]uint64{}}
+	notes := &Notes{Pauses: map[string]PauseNote{}, Deposits: map[common.Hash]uint64{}, DepositTags: map[common.Hash][]uint64{}}
 	path := filepath.Join(n.Dir, NotesFile)
 	text, err := readSmallFile(fsys, path)
 	if err == nil {

@@ -29,6 +29,9 @@ import (
 // directory. Each store in the directory also has a version of its own.
 const Format = 1
 
+// StagedFile may be left behind by a Write that has failed.
+const StagedFile = "manifest.new"
+
 const (
 	filePrefix, fileSuffix = "manifest-", ".owner"
 	maxFileBytes           = 1 << 16
@@ -146,7 +149,7 @@ func (m Manifest) Write(fsys disk.FS, dir string) error {
 
 // replaceContent gives path a new file, so that a copy of the directory that was made with hard links keeps its own.
 func replaceContent(fsys disk.FS, path string, content []byte) error {
-	f, err := fsys.OpenFile(filepath.Join(filepath.Dir(path), "manifest.new"), os.O_WRONLY|os.O_CREATE)
+	f, err := fsys.OpenFile(filepath.Join(filepath.Dir(path), StagedFile), os.O_WRONLY|os.O_CREATE)
 	if err != nil {
 		return err
 	}

@@ -136,6 +136,12 @@ func (v *view) gaps(s Span) (gaps []Span) {
 // Gaps returns the parts of a span of which the index should know, and does not.
 func (x *Index) Gaps(s Span) []Span { return x.view.Load().gaps(s) }
 
+// Knows reports whether the index has the transactions of every block of a span.
+func (x *Index) Knows(s Span) bool {
+	v := x.view.Load()
+	return s.isEmpty() || s.First >= v.horizon && v.gaps(s) == nil
+}
+
 // HasForgotten reports whether blocks have passed the horizon.
 func (x *Index) HasForgotten() bool { return x.view.Load().horizon > 1 }
 

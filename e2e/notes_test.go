@@ -1,0 +1,45 @@
+package e2e
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/keelhaul/keelhaul/e2e/harness"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/testing/devnet"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
+)
+
+func TestTheNotesLearnOfAnOldPauseAndOfAKeyThatIsGivenUp(t *testing.T) {
+	t.Parallel()
+	old := startOldNetwork(t, releaseBefore)
+	dir := devnet.ConfigDir(old.dir)
+	for _, node := range old.nodes {
+		old.restartWith(harness.Binary, node.Name)
+	}
+	output, err := command(t, old.binary, "admin", "--config", dir, "pause", "quay").CombinedOutput()
+	check(t, expect(err == nil, "the pause has failed: %s", output))
+	knownbug.Expect(t, 1968, func() error {
+		notes, err := (&config.Network{Dir: dir}).ReadNotes(disk.OS)
+		check(t, err)
+		return expect(notes.Pauses["quay"].Paused, "a recovery from a backup would not know of the pause")
+	})
+	succeeds(t, "admin", "--config", dir, "finish-upgrade")
+
+	draw := func() common.Address {
+		_, printed, _ := strings.Cut(succeeds(t, "key", "signer", "--config", dir, "--name", "sequencer-3"), "0x")
+		return common.HexToAddress(printed[:40])
+	}
+	spare, inUse := draw(), draw()
+	succeeds(t, "collateral", "retire-signer", "--config", dir, spare.Hex())
+	fails(t, "signer", "collateral", "retire-signer", "--config", dir, inUse.Hex())
+
+	notes, err := (&config.Network{Dir: dir}).ReadNotes(disk.OS)
+	check(t, err)
+	check(t, expect(slices.Equal(notes.Discarded, []common.Address{spare}), "the keys %v are given up", notes.Discarded))
+	check(t, expect(notes.Pauses["quay"].Paused && len(notes.Pauses) == 1, "the pauses are %v", notes.Pauses))
+}

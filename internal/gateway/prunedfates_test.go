@@ -1,0 +1,48 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
+)
+
+func TestAMissedLegStaysMissedOnceItsBlockIsPruned(t *testing.T) {
+	for name, p := range map[string]past{
+		"judged at its deadline":            {verdict: "broken", atDeadline: true},
+		"and with a gap in the index":       {verdict: "broken", atDeadline: true, hasGap: true},
+		"with a gap, and after an override": {verdict: "broken", hasGap: true, isOverridden: true},
+	} {
+		for isIndexed, want := range map[bool]string{true: "broken:missed", false: "broken:open"} {
+			s, chain := newTestNetwork(t), p.chain()
+			chain["eth_getHeaderByNumber"], chain["keelhaul_isIndexedFrom"] = always(nil, refusal.Pruned), always(isIndexed, nil)
+			s.serve("oracle-1", p.oracle("oracle-1"))
+			s.serve("ferrow", chain)
+			leader := &fakeLeader{epoch: 1, next: 2, script: p.decide}
+			if p.isOverridden {
+				leader.log = 1
+			}
+			s.startLeader("sequencer-1", leader)
+			if got := s.post("/", "keelhaul_getTransactionStatus", fmt.Sprintf("[%q]", oldTx.Hash())).gist(); got != want {
+				t.Errorf("%s: the answer is %s, and not %s", name, got, want)
+			}
+		}
+	}
+}
+
+func TestALegBeyondTheIndexIsNotCalledOpen(t *testing.T) {
+	p := past{verdict: "broken", atDeadline: true}
+	s, chain := newTestNetwork(t), p.chain()
+	chain["eth_getHeaderByNumber"], chain["keelhaul_isIndexedFrom"] = always(nil, refusal.Pruned), always(false, nil)
+	s.serve("oracle-1", p.oracle("oracle-1"))
+	s.serve("ferrow", chain)
+	s.startLeader("sequencer-1", &fakeLeader{epoch: 1, next: 2, script: p.decide})
+	knownbug.Expect(t, 1964, func() error {
+		if s.post("/", "keelhaul_getTransactionStatus", fmt.Sprintf("[%q]", oldTx.Hash())).gist() == "broken:open" {
+			return errors.New("it is")
+		}
+		return nil
+	})
+}
