@@ -30,6 +30,7 @@ var beyondTests = map[string]string{
 	"33":   "no way to cause it is known",
 	"1603": "it is a weakness of a schedule that make test does not play",
 	"1606": "it is a weakness of a test",
+	"1942": "its seeds replay only at their commits, and no script for them is known",
 	"47":   "it is a list of runs that were not made",
 	"48":   "it is a latency, which depends on the machine",
 }
