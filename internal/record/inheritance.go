@@ -47,12 +47,12 @@ type Inheritance struct {
 	Presumed []PresumedPayment `rlp:"optional"`
 }
 
-// A PresumedPayment is a predecessor's promise that was claimed, and is taken for one that a lost block has paid.
+// A PresumedPayment is the part of a claimed promise's penalty that counts as paid by a predecessor's lost block.
 type PresumedPayment struct {
 	Issuer      uint // counted from 1
 	PromiseHash common.Hash
 	Beneficiary common.Address
-	Penalty     uint256.Int
+	Amount      uint256.Int
 }
 
 // An Estate is the evidence by which one predecessor's receipts are judged.

@@ -72,7 +72,7 @@ type Plan struct {
 	// mayEndEarly is true unless the record provably has the last final block, and undoesFinality if a final transaction
 	// may not come back.
 	mayEndEarly, undoesFinality bool
-	losesBalances               bool     // whether no disk has the balances of a removed chain
+	ownerless                   []int    // the removed chains whose balances no disk has
 	misplacesEther              bool     // whether too little has survived to put all ether where it belongs
 	terms                       []string // what a successor does for the users of this network
 

@@ -39,7 +39,7 @@ func (p *Plan) planSuccessor(ctx context.Context) error {
 		}
 		remains.Chains = append(remains.Chains, history)
 	}
-	remains.HasLostBalances = p.losesBalances
+	remains.Ownerless = p.ownerless
 	inheritance, err := state.Bequeath(remains)
 	if err != nil {
 		return err
@@ -57,7 +57,7 @@ func (p *Plan) planSuccessor(ctx context.Context) error {
 	if err := p.addMissingNodes(); err != nil {
 		return err
 	}
-	p.noteAdvances(inheritance)
+	p.noteAdvances(state.Transit, inheritance)
 	for _, d := range inheritance.Unannounced {
 		p.term("keeps the deposit of %s wei that %s has made on %s", d.Amount.Dec(), d.From, p.rules().Chains[d.Chain].Name)
 	}

@@ -117,35 +117,47 @@ func (p *Plan) noteMismatch(chain int, m transit.Mismatch) {
 			"as far as they have it", m.Deficit.Dec(), name)
 	}
 	if !m.Unreturned.IsZero() {
-		p.losesBalances = true
+		p.ownerless = append(p.ownerless, chain)
 		p.loss("the %s wei that %s held when it was removed: no disk here says whose they were", m.Unreturned.Dec(), name)
 	}
 	if !m.Unfunded.IsZero() {
 		p.loss("%s wei of the balances that %s held when it was removed: only that chain's disk vouches for the payouts that "+
-			"brought them, so its owners share that loss", m.Unfunded.Dec(), name)
+			"brought them, so its owners get that only as those are settled", m.Unfunded.Dec(), name)
+	}
+	if !m.Covered.IsZero() {
+		p.loss("the payouts that brought %s wei of the balances of %s: the escrow pays for them", m.Covered.Dec(), name)
 	}
 	p.misplacesEther = p.misplacesEther || len(p.Losses) > before
 }
 
 // noteAdvances notes the payouts for which only lost settlement blocks had provided the balances. Unless the escrow has
 // prepaid it, that ether exists twice: on the chain that has credited it, and wherever those blocks took it from.
-func (p *Plan) noteAdvances(inheritance *record.Inheritance) {
-	t := cmp.Or(inheritance.Transit, transit.New(0))
-	var sum, prepaid uint256.Int
-	for _, a := range t.Accounts {
-		prepaid.Add(&prepaid, &a.Prepaid)
-		sum.Add(&sum, &a.Advance)
+// The advances in earlier, which may be nil, are those of other recoveries.
+func (p *Plan) noteAdvances(earlier *transit.Transit, inheritance *record.Inheritance) {
+	earlier = cmp.Or(earlier, transit.New(0))
+	balances := map[common.Address]uint256.Int{}
+	for _, a := range inheritance.Accounts {
+		balances[a.Address] = a.Balance
 	}
-	for _, a := range inheritance.Accounts { // The first block settles this part.
-		if advance := &t.Account(a.Address).Advance; advance.Lt(&a.Balance) {
-			a.Balance = *advance
+	var prepaid, twice uint256.Int
+	addRise := func(sum, from, to *uint256.Int) {
+		if to.Gt(from) {
+			sum.Add(sum, to).Sub(sum, from)
 		}
-		sum.Sub(&sum, &a.Balance)
 	}
-	if !sum.IsZero() {
+	for _, a := range cmp.Or(inheritance.Transit, transit.New(0)).Accounts {
+		before, settled := earlier.Account(a.Address), balances[a.Address] // The first block takes the balance.
+		addRise(&prepaid, &before.Prepaid, &a.Prepaid)
+		addRise(&twice, settled.Add(&settled, new(before.Unfunded())), new(a.Unfunded()))
+	}
+	if !prepaid.IsZero() {
 		p.misplacesEther = true
-		p.loss("the source of %s wei that the chains have paid out: the escrow pays %s wei of it, and any rest exists twice, "+
-			"until those accounts' next payments settle it; repeat any lost withdrawal, and if a chain was removed, use the %s "+
-			"from after that", sum.Dec(), prepaid.Dec(), config.TopologyFile)
+		p.loss("the source of %s wei that the chains have paid out: any lost balances, and then the escrow, pay for it; if a chain "+
+			"was removed, use the %s from after that", prepaid.Dec(), config.TopologyFile)
+	}
+	if !twice.IsZero() {
+		p.misplacesEther = true
+		p.loss("the source of %s wei that the chains have paid out: it exists twice, until those accounts' next payments settle "+
+			"it; repeat any lost withdrawal, and if a chain was removed, use the %s from after that", twice.Dec(), config.TopologyFile)
 	}
 }

@@ -107,7 +107,7 @@ func TestAnAdvanceThatNoBalanceCoversStopsTheRecovery(t *testing.T) {
 		}
 		inheritance.Transit.Index(0)
 		var p Plan
-		if p.noteAdvances(inheritance); p.misplacesEther != stops {
+		if p.noteAdvances(nil, inheritance); p.misplacesEther != stops {
 			t.Errorf("with a balance of %d, the losses are %q", balance, p.Losses)
 		}
 	}

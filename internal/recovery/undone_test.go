@@ -184,7 +184,7 @@ func TestAReceiptThatWasNeverStatedCanBeClaimedHoweverLateTheSuccession(t *testi
 	successor.WantVerdict(lost, 1, 1)
 }
 
-// A lost block has paid Bob 5 wei. That explains one of his four promises, and nothing shows which.
+// A lost block has paid Bob 5 wei. That explains one of his four promises, and nothing shows which. He claims it last.
 func TestAPaymentInALostBlockVoidsOnlyAsManyClaimsAsItExplains(t *testing.T) {
 	w := newWorld(t, members...)
 	w.putKey(rulestest.SignerKey)
@@ -192,7 +192,7 @@ func TestAPaymentInALostBlockVoidsOnlyAsManyClaimsAsItExplains(t *testing.T) {
 	w.putFerrow(height - 1)
 	var claims []*record.Action
 	for position := range promise.Position(3) {
-		undone := w.Promise(5, height+5, w.Leg(rulestest.Ferrow, height+2, position, 1))
+		undone := w.Promise(4, height+5, w.Leg(rulestest.Ferrow, height+2, position, 1))
 		undone.Beneficiary = rulestest.Bob
 		claims = append(claims, w.ClaimOf(w.AddStatement(undone)))
 	}
@@ -210,8 +210,8 @@ func TestAPaymentInALostBlockVoidsOnlyAsManyClaimsAsItExplains(t *testing.T) {
 		w.must(err)
 		g.State = restored
 		g.EndBlock(claims...)
-		_, err = g.Check(claims[0], g.Store)
-		if got := g.Ledger.Balance(rulestest.Bob); got.Uint64() != 20 || !claims[0].IsRuledOutBy(err) {
+		done, err := g.Check(claims[0], g.Store)
+		if got := g.Ledger.Balance(rulestest.Bob); got.Uint64() != 3*4+5 || !done {
 			t.Fatalf("Bob has %d wei, and his first claim gets %v", &got, err)
 		}
 		head := g.Headers[rulestest.Ferrow].Number

@@ -11,6 +11,7 @@
 - **Cost:** The operator pays for kept promises whose blocks it has lost.
 - **Test:** `TestAReceiptWhoseBlockNoDiskHadIsPaid`, `TestASuccessorOwesWhatItsCollateralCannotPay`,
   `TestAReceiptThatWasNeverStatedCanBeClaimedHoweverLateTheSuccession`
-- **Limit:** If settlement blocks that no disk has awarded a beneficiary at least a promise's penalty, that promise may be
-  the one that was paid. Both histories leave the same disks, so no rule pays in full and once in both, and the claim is
-  refused. That holds only for as many claims as the award explains; see bug 1884. An archive prevents that. Claims end after `--claim-for`, and retired keys have the limit of bug 445.
+- **Limit:** Nothing shows which promises were paid by settlement blocks that no disk has. Different histories leave the same
+  disks, so no rule pays in full and once in all. What a beneficiary has certainly got counts towards its undone promises, though it may
+  have been for others. What is in doubt is paid again. See bugs 2006 and 2007. An archive prevents both. Claims end after
+  `--claim-for`, and retired keys have the limit of bug 445.

@@ -6,12 +6,13 @@
   the receipt was claimed again.
 - **Cause:** The ledger goes back, and the chain does not.
 - **Fix:** On the operator's own chains, `recover` takes the advance from the escrow, and it counts in the chain's supply at
-  once. If the penalty is claimed again, the escrow gets it back. Nothing is taken if a removed chain's balances are lost
-  too, since the ether may have come from those.
+  once. If the penalty is claimed again, the escrow gets it back. A removed chain's lost balances pay first,
+  since the ether may have come from those. Bugs 2000 to 2005 corrected this fix.
 - **Cost:** A field in the checkpoint, and `prepaid` in `keelhaul_getPayouts`.
 - **Test:** `TestEtherThatLostBlocksHadAwardedExistsOnce` failed before the fix. The end of
   `TestAnotherTeamsDiskTakesNothingFromTheEscrow` is expected to fail.
 - **Still open:** A chain with a surety. Its team could write a payout of its own on its disk, and take the escrow. That
-  ether exists twice, and cannot leave its chain, until the advance is settled. If lost blocks had removed that chain, its owners share the loss of that much.
+  ether exists twice, and cannot leave its chain, until the account's next payments settle it.
+  If lost blocks had removed that chain, its owners go without that much until then.
   The members would have to sign each due
   payout for the chain to keep, which was not tried. The same holds for an advance beyond the escrow.

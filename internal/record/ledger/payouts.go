@@ -26,3 +26,18 @@ func (l *Ledger) TakeEscrow(amount uint256.Int) uint256.Int { return take(&l.Esc
 
 // TakeBond is TakeEscrow for the bond.
 func (l *Ledger) TakeBond(amount uint256.Int) uint256.Int { return take(&l.Bond, amount) }
+
+// CancelWithdrawals cancels up to an amount of the announced withdrawals, oldest first, and returns how much.
+func (l *Ledger) CancelWithdrawals(amount uint256.Int) uint256.Int {
+	cancelled := take(&l.Announced, amount)
+	for len(l.Withdrawals) > 0 && !amount.IsZero() {
+		w := &l.Withdrawals[0]
+		if take(&amount, take(&w.Amount, amount)); w.Amount.IsZero() {
+			l.Withdrawals = l.Withdrawals[1:]
+		}
+	}
+	return cancelled
+}
+
+// Entries returns what TakeEntries would. The caller must not change the result.
+func (l *Ledger) Entries() []Entry { return l.entries }

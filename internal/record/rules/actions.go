@@ -254,11 +254,8 @@ func (a *blockApplier) applyAction(encoded []byte) {
 // claim opens a promise whose claim has been checked. A predecessor's promise is judged in the same block, and if it is
 // broken, it is charged to that predecessor's fund at once, so that the block's other claims see what is left.
 func (a *blockApplier) claim(by issuer, r *promise.Receipt) {
-	if p := &r.Promise; by != thisNetwork && a.explainsLostPayment(by, r) {
-		a.Presumed = append(a.Presumed, record.PresumedPayment{
-			Issuer: uint(by), PromiseHash: p.Hash(), Beneficiary: p.Beneficiary, Penalty: cappedPenalty(p),
-		})
-		return
+	if by != thisNetwork {
+		a.presumePaid(by, &r.Promise)
 	}
 	t := a.track(&r.Promise, false)
 	t.Issuer, t.IsUnstated = by, a.Release() >= genesis.Release5

@@ -72,6 +72,7 @@ func (s *State) ApplyBlock(b *record.Block, history History) (*record.BlockVerdi
 	a.noteSpans(b.First > expected)
 	for _, encoded := range b.Actions {
 		a.applyAction(encoded) // step 3
+		a.repayAdvances()
 	}
 	a.judgeOpen()           // step 4, the untracked promises
 	a.judgeTracked()        // step 4, the tracked promises
@@ -83,6 +84,7 @@ func (s *State) ApplyBlock(b *record.Block, history History) (*record.BlockVerdi
 	}
 	if s.Transit != nil {
 		s.Transit.EndBlock(s.genesis, s.Ledger, s.ConservesEther())
+		a.repayAdvances()
 	}
 	if a.err != nil {
 		return nil, fmt.Errorf("judge block %d: %w", b.Number, a.err)
@@ -108,6 +110,8 @@ type blockApplier struct {
 	payouts  []*promise.Payout // those that have taken effect
 	// hasDeposited is set by a deposit, which leaves no entry in the ledger if it is for a surety.
 	hasDeposited bool
+	// examined counts the ledger's entries that repayAdvances has seen.
+	examined int
 }
 
 // applyRollups is step 1: the block's rollup blocks become final.
@@ -306,7 +310,7 @@ func (a *blockApplier) judge(p *promise.Promise, reserved, isUnstated bool, by i
 	if !isUnstated && !isInherited {
 		a.chargeSureties(p, missed)
 	}
-	paid := a.Ledger.Pay(hash, p.Beneficiary, cappedPenalty(p))
+	paid := a.payPenalty(by, hash, p)
 	a.Broken++
 	a.Paid.Add(&a.Paid, &paid)
 	a.verdicts.Broken = append(a.verdicts.Broken, record.PromiseOutcome{

@@ -28,8 +28,8 @@ type Remains struct {
 	Intact *State
 	// Fund becomes the Fund of this network's record.Estate.
 	Fund uint256.Int
-	// HasLostBalances is that of transit.Predecessor.
-	HasLostBalances bool
+	// Ownerless is that of transit.Predecessor.
+	Ownerless []int
 	// NoteMismatch is called for each chain, with whatever cannot be put right there.
 	NoteMismatch func(chain int, m transit.Mismatch)
 }
@@ -98,21 +98,21 @@ type bequest struct {
 	open   map[promise.Sequence]bool      // the untracked promises that have no verdict
 	broken map[common.Hash]record.Verdict // with what was paid at once in the place of their penalties
 	paid   amounts                        // the awards in the blocks after Remains.Intact
-	// penalties counts the broken promises in those blocks.
-	penalties uint64
+	// penalties sums the penalties among them.
+	penalties uint256.Int
 	// nextHole is the first lost block after the one that is being read, or 0. No earlier block hides a payment.
 	nextHole uint64
 }
 
 func (b *bequest) addLedger() error {
-	l := &ledger.Ledger{Totals: b.Ledger.Totals, Debts: slices.Clone(b.Ledger.Debts)}
+	l := &ledger.Ledger{Totals: b.Ledger.Totals, Debts: slices.Clone(b.Ledger.Debts), Withdrawals: slices.Clone(b.Ledger.Withdrawals)}
 	l.Restore(b.Ledger.Accounts())
 	l.Reserved.Clear() // The successor opens the promises anew.
 	l.Unbacked.Clear()
 	if err := b.addTransit(l); err != nil {
 		return err
 	}
-	b.result.Ledger = ledger.Ledger{Totals: l.Totals, Debts: l.Debts, Withdrawals: b.Ledger.Withdrawals}
+	b.result.Ledger = ledger.Ledger{Totals: l.Totals, Debts: l.Debts, Withdrawals: l.Withdrawals}
 	b.result.OperatorTxs = b.OperatorTxs
 	b.result.Accounts = l.Accounts()
 	sortAccounts(b.result.Accounts)
@@ -139,7 +139,7 @@ func (b *bequest) addTransit(l *ledger.Ledger) error {
 	}
 	ended := &transit.Predecessor{
 		Rules: b.genesis, IsRelease4: b.Release() >= genesis.Release4, Ledger: l, PurposeOf: b.purposeOf, Survivors: survivors,
-		HasLostBalances: b.remains.HasLostBalances,
+		Ownerless: slices.Clone(b.remains.Ownerless),
 	}
 	before := b.result.Transit.Sum(b.genesis, l)
 	mismatches := b.result.Transit.Reconcile(ended)

@@ -37,36 +37,58 @@ func (b *bequest) addLosses() {
 	b.result.Verdicts = slices.AppendSeq(b.result.Verdicts, maps.Values(b.broken))
 }
 
-// unexplained returns what each account has been awarded since Remains.Intact, beyond what the surviving blocks show, if the
-// other blocks have broken any promise.
+// unexplained returns the penalties that each account has certainly got since Remains.Intact, in blocks that have not survived.
+// That is its gain in those blocks, less all that they have awarded to anybody for other causes.
 func (b *bequest) unexplained() (accounts []ledger.Account) {
-	if b.Broken == b.remains.Intact.Broken+b.penalties {
-		return nil
-	}
-	explained := b.remains.Intact.awards()
+	intact := b.remains.Intact
+	explained := intact.awards()
+	explained.add(b.genesis.Operator, above(b.withdrawn(), intact.withdrawn()))
+	gains, sum := amounts{}, uint256.Int{}
 	for address, awarded := range b.awards() {
 		explained.add(address, b.paid[address])
-		if known := explained[address]; awarded.Gt(&known) {
-			accounts = append(accounts, ledger.Account{Address: address, Balance: *awarded.Sub(&awarded, &known)})
+		gains[address] = above(awarded, explained[address])
+		sum.Add(&sum, new(gains[address]))
+	}
+	lostPenalties := above(above(b.penalized(), intact.penalized()), b.penalties)
+	for address, gain := range gains {
+		if certain := above(gain, above(sum, lostPenalties)); !certain.IsZero() {
+			accounts = append(accounts, ledger.Account{Address: address, Balance: certain})
 		}
 	}
 	sortAccounts(accounts)
 	return accounts
 }
 
+// penalized sums the penalties that were paid at once, or are still owed.
+func (s *State) penalized() uint256.Int { return *new(uint256.Int).Add(&s.Paid, &s.Ledger.Debt) }
+
+// withdrawn sums the withdrawals that wait no longer.
+func (s *State) withdrawn() (sum uint256.Int) {
+	for i := range s.OperatorTxs {
+		if tx := &s.OperatorTxs[i]; tx.Kind == record.Withdraw {
+			sum.Add(&sum, &tx.Amount)
+		}
+	}
+	return above(sum, s.Ledger.Announced)
+}
+
+// above returns a - b, or zero if b is larger.
+func above(a, b uint256.Int) uint256.Int { return *a.Sub(&a, new(lesser(a, b))) }
+
 // noteAwards counts what a surviving block has awarded. A payout that comes back is no award, so returns count only beside
 // an operator transaction that brings ether from a chain.
 func (b *bequest) noteAwards(block *record.Block, verdicts *record.BlockVerdicts) {
-	b.penalties += uint64(len(verdicts.Broken))
 	for _, v := range verdicts.Broken {
-		b.paid.add(v.Beneficiary, v.Paid)
+		penalty := b.Ledger.Owed(v.PromiseHash)
+		b.paid.add(v.Beneficiary, *penalty.Add(&penalty, &v.Paid))
+		b.penalties.Add(&b.penalties, &penalty)
 	}
 	bringsEther := slices.ContainsFunc(block.Actions, func(encoded []byte) bool {
 		a, err := record.DecodeAction(encoded)
 		return err == nil && a.OperatorTx != nil && (a.OperatorTx.Balances != "" || a.OperatorTx.Kind == record.Refund)
 	})
 	for _, m := range verdicts.Movements {
-		if m.Cause == ledger.Reward || m.Cause == ledger.Withdrawn || (m.Cause == ledger.Returned && bringsEther) {
+		if m.Cause == ledger.Reward || (m.Cause == ledger.Returned && bringsEther) {
 			b.paid.add(m.Account, m.Amount)
 		}
 	}
@@ -131,49 +153,16 @@ func (s *State) wasSkipped(by issuer, p *promise.Promise) bool {
 	})
 }
 
-// isOwedLate reports whether a predecessor has lost a promise's statement, or the final block of one of its legs, and no payment
-// in a lost block is left that could be this promise's.
-func (s *State) isOwedLate(by issuer, p *promise.Promise) bool {
-	isUnstated := slices.ContainsFunc(s.estates[by-1].Unstated, func(numbers record.Span) bool { return numbers.Has(p.Sequence) })
-	return isUnstated || (s.wasUndone(by, p) && !s.mayBePaid(by, p) && !s.isPresumed(p))
+// wasUnstated reports whether a predecessor has lost a promise's statement.
+func (s *State) wasUnstated(by issuer, p *promise.Promise) bool {
+	return slices.ContainsFunc(s.estates[by-1].Unstated, func(numbers record.Span) bool { return numbers.Has(p.Sequence) })
 }
 
+// wasUndone reports whether a predecessor has lost the final block of one of a promise's legs.
 func (s *State) wasUndone(by issuer, p *promise.Promise) bool {
 	estate := &s.estates[by-1]
 	return p.Deadline > estate.IntactAt && slices.ContainsFunc(p.Legs, func(leg promise.Leg) bool {
 		c := s.evidenceOf(estate, &leg)
 		return c != nil && c.Head < leg.BlockNumber && leg.BlockNumber <= c.LastUndone
 	})
-}
-
-// mayBePaid reports whether lost blocks have awarded a promise's beneficiary at least its penalty, and more than the
-// penalties that are presumed paid.
-func (s *State) mayBePaid(by issuer, p *promise.Promise) bool {
-	awards := s.estates[by-1].Unexplained
-	i, isListed := slices.BinarySearchFunc(awards, p.Beneficiary, func(a ledger.Account, address common.Address) int {
-		return a.Address.Cmp(address)
-	})
-	if !isListed || awards[i].Balance.Lt(new(cappedPenalty(p))) {
-		return false
-	}
-	var explained uint256.Int
-	for _, presumed := range s.Presumed {
-		if presumed.Issuer == uint(by) && presumed.Beneficiary == p.Beneficiary {
-			explained.Add(&explained, &presumed.Penalty)
-		}
-	}
-	return explained.Lt(&awards[i].Balance)
-}
-
-func (s *State) isPresumed(p *promise.Promise) bool {
-	hash := p.Hash()
-	return slices.ContainsFunc(s.Presumed, func(presumed record.PresumedPayment) bool { return presumed.PromiseHash == hash })
-}
-
-// explainsLostPayment reports whether a claim's only effect is that its promise is presumed paid. Nothing shows which promises
-// the lost blocks have paid. So a beneficiary's first claims stand for those, and are refused from then on. The rest are paid.
-func (e *evidence) explainsLostPayment(by issuer, r *promise.Receipt) bool {
-	p := &r.Promise
-	return e.now <= e.genesis.Succession.ClaimsUntil && e.wasUndone(by, p) && e.checkOldWindow(by, p) != nil &&
-		!e.isOwedLate(by, p) && !e.isPresumed(p) && e.isTrusted(by, r)
 }

@@ -176,18 +176,18 @@ func TestAnotherTeamsDiskTakesNothingFromTheEscrow(t *testing.T) {
 
 // Lost blocks gave Bob 100 wei, which he paid out to Ferrow. He deposited 40 from there, and Ferrow was then removed.
 func TestAnAdvanceCostsARemovedChainsOwnersNoMoreThanItself(t *testing.T) {
-	for recipient, want := range map[common.Address]struct{ bob, unfunded uint64 }{{}: {280, 0}, rulestest.Bob: {230, 100}} {
+	for _, recipient := range []common.Address{{}, rulestest.Bob} {
 		old := publicGame(t, func(g *genesis.Genesis) { g.Chains[ferrow].FeeRecipient = recipient })
 		old.SealPayouts(ferrow, 0, old.PayoutOf(0, ferrow, 100))
 		history := survivorAt(40, old.Headers[ferrow])
 		s := history.Survivor
 		s.Transfers = []transit.Transfer{{Deposit: transit.Deposit{From: rulestest.Bob, Amount: uint256.Int{40}}, Purpose: transit.ForBond}}
 		s.WasRemoved, s.Balances = true, maps.All(map[common.Address]uint256.Int{rulestest.Bob: {280}, rulestest.Reporter: {280}})
-		wantMismatch(t, old, history, transit.Mismatch{Unfunded: uint256.Int{want.unfunded}})
+		wantMismatch(t, old, history, transit.Mismatch{})
 		g := succeed(t, old, 0, history)
 		g.EndBlock()
-		wantBob(t, g, want.bob-100, transit.Credited)
-		wantBalances(g, balances{escrow: 1000, bond: 2040, reporter: want.bob})
+		wantBob(t, g, 280-100, transit.Credited)
+		wantBalances(g, balances{escrow: 1000, bond: 2040, reporter: 280})
 	}
 }
 

@@ -147,8 +147,8 @@ func (e *evidence) checkOldClaim(by issuer, r *promise.Receipt) (done bool, err 
 		return true, nil
 	}
 	isTrusted := e.isTrusted(by, r)
-	isReopened := e.now <= e.genesis.Succession.ClaimsUntil && (e.wasSkipped(by, p) || (isTrusted && e.isOwedLate(by, p)))
-	if err := e.checkOldWindow(by, p); err != nil && !isReopened && !e.explainsLostPayment(by, r) {
+	isReopened := e.now <= e.genesis.Succession.ClaimsUntil && (e.wasSkipped(by, p) || (isTrusted && (e.wasUnstated(by, p) || e.wasUndone(by, p))))
+	if err := e.checkOldWindow(by, p); err != nil && !isReopened {
 		return false, err
 	}
 	missed, isKnown := e.missedInEstate(by, p)

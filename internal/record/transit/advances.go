@@ -1,6 +1,7 @@
 package transit
 
 import (
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/record/ledger"
@@ -14,22 +15,57 @@ type Share struct {
 	Amount uint256.Int
 }
 
-// recoup takes an account's advance out of its balance, as far as that goes. The ledger has then paid for that ether, so it
-// becomes a part of its chain's supply, or goes back to the escrow that has prepaid it.
-func (t *Transit) recoup(l *ledger.Ledger, a *Account) {
-	taken := l.Debit(ledger.Recouped, a.Address, a.Advance)
-	a.Advance.Sub(&a.Advance, &taken)
-	for i := range a.AdvancedOn {
-		share, c := &a.AdvancedOn[i], t.Chains[a.AdvancedOn[i].Chain]
-		part := least(taken, share.Amount)
-		taken, share.Amount, c.Advanced = excess(taken, part), excess(share.Amount, part), excess(c.Advanced, part)
-	}
-	repaid := least(taken, a.Prepaid)
-	a.Prepaid.Sub(&a.Prepaid, &repaid)
-	l.DepositEscrow(repaid)
-	if a.Advance.IsZero() {
+// Unfunded returns the part of the advance that nobody has paid for yet.
+func (a *Account) Unfunded() uint256.Int { return excess(a.Advance, a.Prepaid) }
+
+// spendable returns how much of its balance the account can pay out.
+func (a *Account) spendable(l *ledger.Ledger) uint256.Int {
+	return excess(l.Balance(a.Address), a.Unfunded())
+}
+
+// fund makes up to an amount of a share a part of its chain's supply, and returns how much.
+func (t *Transit) fund(share *Share, amount uint256.Int) uint256.Int {
+	c, part := t.Chains[share.Chain], least(amount, share.Amount)
+	share.Amount, c.Advanced = excess(share.Amount, part), excess(c.Advanced, part)
+	return part
+}
+
+// settle lowers the advance by an amount.
+func (a *Account) settle(amount uint256.Int) {
+	if a.Advance.Sub(&a.Advance, &amount).IsZero() {
 		a.AdvancedOn = nil
 	}
+}
+
+// recoup takes the unfunded part of an account's advance out of its balance, as far as that goes.
+func (t *Transit) recoup(l *ledger.Ledger, a *Account) {
+	taken := l.Debit(ledger.Recouped, a.Address, a.Unfunded())
+	rest := taken
+	for i := range a.AdvancedOn {
+		rest = excess(rest, t.fund(&a.AdvancedOn[i], rest))
+	}
+	a.settle(taken)
+}
+
+// Repay takes a payment that may repeat one of a lost block. As far as it was prepaid, it goes back to the escrow.
+func (t *Transit) Repay(l *ledger.Ledger, address common.Address, paid uint256.Int) {
+	if a := t.accounts[address]; a != nil && !a.Prepaid.IsZero() {
+		taken := l.Debit(ledger.Recouped, address, least(least(paid, a.Prepaid), a.spendable(l)))
+		a.settlePrepaid(taken)
+		l.DepositEscrow(taken)
+	}
+}
+
+// CancelPrepaidWithdrawals counts what the operator has got from the escrow already towards its announced withdrawals.
+func (t *Transit) CancelPrepaidWithdrawals(l *ledger.Ledger, operator common.Address) {
+	if a := t.accounts[operator]; a != nil && !a.Prepaid.IsZero() {
+		a.settlePrepaid(l.CancelWithdrawals(a.Prepaid))
+	}
+}
+
+func (a *Account) settlePrepaid(amount uint256.Int) {
+	a.Prepaid.Sub(&a.Prepaid, &amount)
+	a.settle(amount)
 }
 
 // isTrusted reports whether the chain is the operator's own, so that its disk proves its advances.
@@ -60,19 +96,50 @@ func (r *reconciler) mayLeave() uint256.Int {
 	return r.transit.Unreturned(r.Rules, r.index)
 }
 
-// prepayAdvances takes from the escrow what no balance will settle, so that the ether exists once. Only its own disk vouches
-// for a chain's payouts. So a chain with a surety, whose disk others write, gets nothing this way.
-func (t *Transit) prepayAdvances(l *ledger.Ledger) {
+// setOffAdvances settles each advance on a removed chain out of what its account had there.
+func (r *reconciler) setOffAdvances() {
+	for i := range r.Owed {
+		owed, a := &r.Owed[i].Balance, r.transit.Account(r.Owed[i].Address)
+		var sum uint256.Int
+		for k := range a.AdvancedOn {
+			if share := &a.AdvancedOn[k]; share.Chain == uint64(r.index) {
+				sum.Add(&sum, new(r.transit.fund(share, excess(*owed, sum))))
+			}
+		}
+		a.settle(sum)
+		owed.Sub(owed, &sum)
+		r.Exit.Returned.Add(&r.Exit.Returned, &sum)
+	}
+}
+
+// prepayAdvances pays for this recovery's advances that no balance has settled, so that their ether exists once. Only its own
+// disk vouches for a chain's payouts. So on a chain with a surety, whose disk others write, only the operator's count.
+func (t *Transit) prepayAdvances(p *Predecessor) {
 	for _, a := range t.debtors {
-		for i := range a.AdvancedOn {
-			share, c := &a.AdvancedOn[i], t.Chains[a.AdvancedOn[i].Chain]
-			if c.Surety != nil {
+		t.recoup(p.Ledger, a)
+		isOperator := a.Address == p.Rules.Operator
+		for i := a.recordedShares; i < len(a.AdvancedOn); i++ {
+			share := &a.AdvancedOn[i]
+			if t.Chains[share.Chain].Surety != nil && !isOperator {
 				continue
 			}
-			uncovered := excess(excess(a.Advance, a.Prepaid), l.Balance(a.Address))
-			part := l.TakeEscrow(least(uncovered, share.Amount))
-			share.Amount, c.Advanced = excess(share.Amount, part), excess(c.Advanced, part)
-			a.Prepaid.Add(&a.Prepaid, &part)
+			prepay := func(amount uint256.Int) { a.Prepaid.Add(&a.Prepaid, new(t.fund(share, amount))) }
+			if isOperator {
+				prepay(p.Ledger.TakeEscrow(least(share.Amount, excess(p.Ledger.Announced, a.Prepaid))))
+			}
+			prepay(t.takeOwnerless(p, share.Amount))
+			prepay(p.Ledger.TakeEscrow(share.Amount))
 		}
 	}
+	t.CancelPrepaidWithdrawals(p.Ledger, p.Rules.Operator)
+}
+
+// takeOwnerless takes up to an amount of the lost balances, from which an advance may have come, and returns what it took.
+func (t *Transit) takeOwnerless(p *Predecessor, amount uint256.Int) (taken uint256.Int) {
+	for _, chain := range p.Ownerless {
+		part, exit := least(excess(amount, taken), t.Unreturned(p.Rules, chain)), &t.Chains[chain].Exit
+		exit.Returned.Add(&exit.Returned, &part)
+		taken.Add(&taken, &part)
+	}
+	return taken
 }

@@ -84,6 +84,7 @@ func (t *Transit) CheckReturn(g *genesis.Genesis, chain int, balances evm.Credit
 func (c *Chain) Return(l *ledger.Ledger, balances evm.Credits) {
 	for address, amount := range balances.All {
 		c.returnBalance(l, address, amount)
+		c.Exit.Last = address
 	}
 	if len(balances) == 0 {
 		c.Exit.Stage = Emptied
@@ -92,7 +93,6 @@ func (c *Chain) Return(l *ledger.Ledger, balances evm.Credits) {
 
 func (c *Chain) returnBalance(l *ledger.Ledger, address common.Address, amount uint256.Int) {
 	l.Return(address, amount)
-	c.Exit.Last = address
 	c.Exit.Returned.Add(&c.Exit.Returned, &amount)
 }
 
@@ -106,4 +106,40 @@ func (e *Exit) Due(all iter.Seq2[common.Address, uint256.Int]) (due []ledger.Acc
 	}
 	slices.SortFunc(due, func(a, b ledger.Account) int { return a.Address.Cmp(b.Address) })
 	return due, sum
+}
+
+// payOwners returns as much of each chain's Owed as its supply has.
+func (t *Transit) payOwners(g *genesis.Genesis, l *ledger.Ledger) {
+	for i, c := range t.Chains {
+		if len(c.Owed) > 0 {
+			c.shareOut(l, t.Unreturned(g, i))
+		}
+	}
+}
+
+func (c *Chain) sumOwed() (sum uint256.Int) {
+	for i := range c.Owed {
+		sum.Add(&sum, &c.Owed[i].Balance)
+	}
+	return sum
+}
+
+// shareOut returns up to an amount of Owed, in proportion. What one share is rounded down by goes to the later ones.
+func (c *Chain) shareOut(l *ledger.Ledger, amount uint256.Int) {
+	if amount.IsZero() {
+		return
+	}
+	sum := c.sumOwed()
+	amount = least(amount, sum)
+	var rest []ledger.Account
+	for _, a := range c.Owed {
+		var part uint256.Int
+		part.MulDivOverflow(&a.Balance, &amount, &sum)
+		c.returnBalance(l, a.Address, part)
+		amount, sum = excess(amount, part), excess(sum, a.Balance)
+		if a.Balance = excess(a.Balance, part); !a.Balance.IsZero() {
+			rest = append(rest, a)
+		}
+	}
+	c.Owed = rest
 }

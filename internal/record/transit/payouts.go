@@ -46,11 +46,12 @@ type Account struct {
 	AdvancedOn []Share `rlp:"optional"`
 	// Unused has the nonces below Nonce whose payouts a predecessor has lost, and that can be used again.
 	Unused []uint64 `rlp:"optional"`
-	// Prepaid is the part of Advance that has come out of the escrow, and that AdvancedOn leaves out. It is 0 before release 5.
+	// Prepaid is the part of Advance that a recovery has paid for, and that AdvancedOn leaves out. It is 0 before release 5.
 	Prepaid uint256.Int `rlp:"optional"`
 
-	recordedNonce uint64          // during Reconcile, Nonce as the surviving record had it
-	survived      map[uint64]bool // during Reconcile, the nonces that only the chains remember
+	recordedNonce  uint64          // during Reconcile, Nonce as the surviving record had it
+	recordedShares int             // during Reconcile, how many of AdvancedOn are from earlier recoveries
+	survived       map[uint64]bool // during Reconcile, the nonces that only the chains remember
 }
 
 // HasUsed reports whether a payout with that nonce has taken effect.
@@ -145,7 +146,7 @@ func (t *Transit) CheckPayout(g *genesis.Genesis, l *ledger.Ledger, order *promi
 	if err := payments.CheckPayout(&g.Chains[chain], order); err != nil {
 		return false, refusal.Malformed.Because("%v", err)
 	}
-	switch balance := excess(l.Balance(a.Address), a.Advance); {
+	switch balance := a.spendable(l); {
 	case order.Amount.Gt(&balance):
 		return false, refusal.InsufficientFunds.Saying("%s has %s wei in the ledger, and the payout is of %s",
 			a.Address, balance.Dec(), order.Amount.Dec())
@@ -169,7 +170,7 @@ func RefuseRepeat(order *promise.Payout) error {
 // or, from release 5 on, a wait.
 func (t *Transit) CheckTurn(g *genesis.Genesis, release genesis.Release, l *ledger.Ledger, order *promise.Payout) error {
 	chain := g.ChainByID(order.ChainID)
-	rest := excess(excess(l.Balance(order.Account), t.Account(order.Account).Advance), order.Amount)
+	rest := excess(t.Account(order.Account).spendable(l), order.Amount)
 	isWhole := rest.IsZero() || (g.Chains[chain].IsEVM() && rest.LtUint64(params.GWei))
 	hasTurn := release >= genesis.Release5 && t.hasTurn(order.Account, chain)
 	if queued := len(t.Chains[chain].queue); queued >= longQueue && !isWhole && !hasTurn {
@@ -279,6 +280,7 @@ func (t *Transit) EndBlock(g *genesis.Genesis, l *ledger.Ledger, hasExits bool) 
 		t.recoup(l, a)
 		return a.Advance.IsZero()
 	})
+	t.payOwners(g, l)
 }
 
 // Due returns what a chain must pay, after the settlement block of that height.

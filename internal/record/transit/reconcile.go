@@ -22,8 +22,8 @@ type Predecessor struct {
 	Rules *genesis.Genesis
 	// IsRelease4 says that release 4 was in force, or a later one.
 	IsRelease4 bool
-	// HasLostBalances says that lost blocks have removed a chain with ether, of which no Survivor is left.
-	HasLostBalances bool
+	// Ownerless has the chains that lost blocks have removed, and whose balances no disk has. Reconcile adds those with a Survivor.
+	Ownerless []int
 	// Ledger must have no reserves.
 	Ledger *ledger.Ledger
 	// PurposeOf returns what an announced deposit is for.
@@ -61,8 +61,10 @@ type Mismatch struct {
 	Deficit uint256.Int
 	// Unreturned is the ether of a removed chain whose owners are not known.
 	Unreturned uint256.Int
-	// Unfunded is what a removed chain's owners lose together, since an advance that only its team vouches for has paid it.
+	// Unfunded is what a removed chain's owners go without, until the advances that only its team vouches for are settled.
 	Unfunded uint256.Int
+	// Covered is what the escrow pays of a removed chain's balances, for the Undebited payouts.
+	Covered uint256.Int
 }
 
 // A reconciler does the work of Reconcile for one chain.
@@ -74,15 +76,13 @@ type reconciler struct {
 	survivor *Survivor
 	undone   []Deposit
 	mismatch Mismatch
-	// hasReturned says that returnBalances has moved the balances.
-	hasReturned bool
 }
 
 // Reconcile makes t and the ledger agree with the chains, and returns the mismatch of each.
 func (t *Transit) Reconcile(p *Predecessor) []Mismatch {
 	t.Index(len(p.Survivors))
 	for _, a := range t.Accounts {
-		a.recordedNonce = a.Nonce
+		a.recordedNonce, a.recordedShares = a.Nonce, len(a.AdvancedOn)
 	}
 	var chains []*reconciler
 	for index, s := range p.Survivors {
@@ -95,29 +95,30 @@ func (t *Transit) Reconcile(p *Predecessor) []Mismatch {
 		chains = append(chains, r)
 	}
 	// The balances of one removed chain may settle the advances on another, and only then count in the supply there.
-	for _, isTrusted := range []bool{true, false} {
-		for _, r := range chains {
-			if r.isTrusted() == isTrusted {
-				r.settleAdvances()
-				r.landTransfers()
-				r.landByNonces()
-				r.returnBalances(false)
-			}
-		}
+	trusted := slices.DeleteFunc(slices.Clone(chains), func(r *reconciler) bool { return !r.isTrusted() })
+	for _, r := range append(trusted, slices.DeleteFunc(slices.Clone(chains), (*reconciler).isTrusted)...) {
+		r.listBalances()
+		r.settleAdvances()
+		r.landTransfers()
+		r.landByNonces()
+		r.shareOut(r.Ledger, r.mayLeave())
 	}
-	mismatches := make([]Mismatch, len(p.Survivors))
 	for _, r := range chains { // Only now has the ledger all deposits, out of which it can take others back.
 		r.settleAdvances()
 		r.settleVault()
 		r.finishExit()
+	}
+	if p.IsRelease4 {
+		t.prepayAdvances(p)
+		t.payOwners(p.Rules, p.Ledger)
+	}
+	mismatches := make([]Mismatch, len(p.Survivors))
+	for _, r := range chains {
+		r.mismatch.Unfunded = r.sumOwed()
 		mismatches[r.index] = r.mismatch
 	}
 	if p.IsRelease4 && !slices.ContainsFunc(mismatches, func(m Mismatch) bool { return m.Undebited > 0 }) {
 		t.freeUnusedNonces()
-	}
-	hasLostBalances := p.HasLostBalances || slices.ContainsFunc(mismatches, func(m Mismatch) bool { return !m.Unreturned.IsZero() })
-	if p.IsRelease4 && !hasLostBalances { // An advance may have come from those balances, and then exists once as it is.
-		t.prepayAdvances(p.Ledger)
 	}
 	p.Ledger.TakeEntries() // They belong to no block.
 	return mismatches
@@ -245,30 +246,30 @@ func (a *Account) sort() {
 	slices.SortFunc(a.Recent, func(x, y *Payout) int { return cmp.Compare(x.Order.Nonce, y.Order.Nonce) })
 }
 
-func (r *reconciler) hasExit() bool {
-	return r.survivor.WasRemoved && !r.Rules.HasFreeEther() && !r.hasReturned
+func (r *reconciler) hasExit() bool { return r.survivor.WasRemoved && !r.Rules.HasFreeEther() }
+
+func (r *reconciler) knowsOwners() bool { return r.survivor.Balances != nil && r.IsRelease4 }
+
+// listBalances makes a removed chain owe its balances, which lost settlement blocks had moved to the ledger.
+func (r *reconciler) listBalances() {
+	if !r.hasExit() || !r.knowsOwners() {
+		return
+	}
+	if due, _ := r.Exit.Due(r.survivor.Balances); len(due) > 0 {
+		r.Owed, r.Exit.Last = append(r.Owed, due...), due[len(due)-1].Address
+	}
+	r.Exit.Stage = Emptied
+	r.setOffAdvances()
 }
 
-// finishExit moves a removed chain's balances to the ledger, as lost settlement blocks had done, or else notes their loss.
+// finishExit returns what it can of a removed chain's balances, or else notes their loss.
 func (r *reconciler) finishExit() {
-	if r.returnBalances(true); r.hasExit() {
-		r.mismatch.Unreturned = r.held()
+	if r.hasExit() && !r.knowsOwners() {
+		r.mismatch.Unreturned, r.Ownerless = r.held(), append(r.Ownerless, r.index)
 	}
-}
-
-// returnBalances moves the balances if the chain can have held them. With mayCut, their owners share the loss of what cannot leave.
-func (r *reconciler) returnBalances(mayCut bool) {
-	if !r.hasExit() || r.survivor.Balances == nil || !r.IsRelease4 {
-		return
+	if r.isTrusted() && r.mismatch.Undebited > 0 {
+		r.mismatch.Covered = r.Ledger.TakeEscrow(excess(r.sumOwed(), r.held()))
+		r.PaidIn.Add(&r.PaidIn, &r.mismatch.Covered)
 	}
-	due, sum := r.Exit.Due(r.survivor.Balances)
-	paid := least(sum, r.mayLeave())
-	if sum.Gt(new(r.held())) || (paid != sum && !mayCut) {
-		return
-	}
-	for _, a := range due {
-		a.Balance.MulDivOverflow(&a.Balance, &paid, &sum)
-		r.returnBalance(r.Ledger, a.Address, a.Balance)
-	}
-	r.Exit.Stage, r.hasReturned, r.mismatch.Unfunded = Emptied, true, excess(sum, paid)
+	r.shareOut(r.Ledger, r.mayLeave())
 }

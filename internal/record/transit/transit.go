@@ -21,6 +21,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/evm"
 	"github.com/keelhaul/keelhaul/internal/core/payments"
+	"github.com/keelhaul/keelhaul/internal/record/ledger"
 )
 
 // A Transit is the state of all payouts and deposits. It is not safe for concurrent use. Its fields are exported only for
@@ -56,6 +57,8 @@ type Chain struct {
 	Exit Exit `rlp:"optional"`
 	// Stray is what contracts have paid to the deposit vault since release 5, less the refunds.
 	Stray uint256.Int `rlp:"optional"`
+	// Owed has the balances that a successor could not return of this removed chain. They follow as its advances are settled.
+	Owed []ledger.Account `rlp:"optional"`
 
 	queue []*Payout // the pending payouts, in order
 }

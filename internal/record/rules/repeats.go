@@ -1,0 +1,67 @@
+package rules
+
+import (
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/record/ledger"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+// This file keeps a successor from paying again what a lost settlement block has paid.
+
+// presumePaid counts the penalties that lost blocks have paid to a beneficiary towards its claim, if those blocks can have
+// judged it. Nothing shows which promises they were for, but the sum comes out the same in any order of claims.
+func (a *blockApplier) presumePaid(by issuer, p *promise.Promise) {
+	awards := a.estates[by-1].Unexplained
+	i, isListed := slices.BinarySearchFunc(awards, p.Beneficiary, func(a ledger.Account, address common.Address) int {
+		return a.Address.Cmp(address)
+	})
+	if !isListed || awards[i].Balance.Lt(new(cappedPenalty(p))) || a.wasUnstated(by, p) || a.checkOldWindow(by, p) == nil {
+		return
+	}
+	left := awards[i].Balance
+	for _, presumed := range a.Presumed {
+		if presumed.Issuer == uint(by) && presumed.Beneficiary == p.Beneficiary {
+			left = above(left, presumed.Amount)
+		}
+	}
+	if !left.IsZero() {
+		a.Presumed = append(a.Presumed, record.PresumedPayment{
+			Issuer: uint(by), PromiseHash: p.Hash(), Beneficiary: p.Beneficiary, Amount: lesser(left, cappedPenalty(p)),
+		})
+	}
+}
+
+// payPenalty pays what a broken promise's beneficiary has not got yet, and returns what Ledger.Pay does.
+func (a *blockApplier) payPenalty(by issuer, hash common.Hash, p *promise.Promise) uint256.Int {
+	due := cappedPenalty(p)
+	if by == thisNetwork {
+		return a.Ledger.Pay(hash, p.Beneficiary, due)
+	}
+	if i := slices.IndexFunc(a.Presumed, func(presumed record.PresumedPayment) bool { return presumed.PromiseHash == hash }); i >= 0 {
+		due = above(due, a.Presumed[i].Amount)
+	}
+	paid := a.Ledger.Pay(hash, p.Beneficiary, due)
+	if a.Transit != nil {
+		a.Transit.Repay(a.Ledger, p.Beneficiary, paid)
+	}
+	return paid
+}
+
+// repayAdvances settles prepaid advances by the block's latest withdrawals, rewards and returns, which may repeat lost ones.
+// Once the window for a predecessor's receipts has closed, nothing counts as a repeat.
+func (a *blockApplier) repayAdvances() {
+	if a.Transit == nil || a.genesis.Succession == nil || a.Height > a.genesis.Succession.ClaimsUntil {
+		return
+	}
+	a.Transit.CancelPrepaidWithdrawals(a.Ledger, a.genesis.Operator)
+	for ; a.examined < len(a.Ledger.Entries()); a.examined++ {
+		if e := a.Ledger.Entries()[a.examined]; e.Cause == ledger.Reward || e.Cause == ledger.Returned {
+			a.Transit.Repay(a.Ledger, e.Account, e.Amount)
+		}
+	}
+}

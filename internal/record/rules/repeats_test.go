@@ -1,0 +1,111 @@
+package rules_test
+
+import (
+	"maps"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/record"
+	"github.com/keelhaul/keelhaul/internal/record/rules"
+	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
+	"github.com/keelhaul/keelhaul/internal/record/transit"
+)
+
+func TestAPrepaidAdvanceTakesNoPenaltyOfTheSuccessorsOwn(t *testing.T) {
+	old := publicGame(t)
+	old.SealPayouts(ferrow, 0, old.PayoutOf(0, ferrow, 40))
+	g := succeed(t, old, 0, survivorAt(0, old.Headers[ferrow]))
+	g.PayBob(rulestest.Quay, 30)
+	wantBob(t, g, 30, transit.Credited)
+	g.EndBlock(g.PayoutOf(1, ferrow, 30))
+	wantBob(t, g, 0, transit.Credited, transit.Pending)
+}
+
+func TestALostWithdrawalLeavesTheEscrowOnce(t *testing.T) {
+	for _, isAnnounced := range []bool{true, false} {
+		old := publicGame(t)
+		if isAnnounced {
+			old.EndBlock(old.OperatorTxOf(record.Withdraw, 400, common.Address{}))
+		}
+		payout := old.PayoutOf(0, ferrow, 300)
+		payout.Payout.Account = old.Config.Operator
+		must(t, payout.Payout.Sign(old.Config.Domain(), rulestest.OperatorKey))
+		old.SealPayouts(ferrow, 0, payout)
+		g := succeed(t, old, 0, survivorAt(0, old.Headers[ferrow]))
+		if !isAnnounced {
+			g.EndBlock(g.OperatorTxOf(record.Withdraw, 400, common.Address{}))
+		}
+		restart(t, g)
+		if backing := g.Ledger.Backing(); backing.Uint64() != 600 {
+			t.Errorf("%d wei back promises", &backing)
+		}
+		g.EndBlocksUntil(g.Ledger.Withdrawals[0].Due)
+		wantBalances(g, balances{escrow: 600, bond: 2000})
+	}
+}
+
+// removedFerrow returns the history of a chain that lost blocks have removed, with two owners.
+func removedFerrow(g *rulestest.Game, ofBob, ofReporter uint64) rules.ChainRemains {
+	history := survivorAt(0, g.Headers[ferrow])
+	history.Survivor.WasRemoved = true
+	history.Survivor.Balances = maps.All(map[common.Address]uint256.Int{rulestest.Bob: {ofBob}, rulestest.Reporter: {ofReporter}})
+	return history
+}
+
+func TestAPrunedPayoutCostsARemovedChainsOwnersNothing(t *testing.T) {
+	old := publicGame(t)
+	old.SealPayouts(ferrow, 1)
+	g := succeed(t, old, 0, removedFerrow(old, 7, 500))
+	wantBob(t, g, 7)
+	wantBalances(g, balances{escrow: 1000 - 7, bond: 2000, reporter: 500})
+}
+
+// Ferrow has a surety. Bob has paid a lost penalty of 100 wei out to it, and has spent 70.
+func TestASettledAdvanceGoesToTheOwnersOfItsRemovedChain(t *testing.T) {
+	old := publicGame(t, func(g *genesis.Genesis) { g.Chains[ferrow].FeeRecipient = rulestest.Bob })
+	lost := old.Promise(100, 9, old.Leg(ferrow, 1, 0, 1))
+	lost.Beneficiary = rulestest.Bob
+	old.SealPayouts(ferrow, 0, old.PayoutOf(0, ferrow, 100))
+	g := succeed(t, old, 1000, removedFerrow(old, 30, 570))
+	restart(t, g)
+	g.EndBlock(old.ClaimOf(lost))
+	wantBob(t, g, 30, transit.Credited)
+	wantBalances(g, balances{escrow: 900, bond: 2000, reporter: 570})
+}
+
+// Lost blocks have removed Quay, whose balances no disk has, and Bob has paid his out to Ferrow.
+func TestLostBalancesPayForAnAdvanceForGood(t *testing.T) {
+	old := publicGame(t)
+	old.SealPayouts(ferrow, 0, old.PayoutOf(0, ferrow, 500))
+	remains := remainsOf(old, 0, survivorAt(0, old.Headers[ferrow]))
+	remains.Chains[rulestest.Quay] = survivorAt(0, old.Headers[rulestest.Quay])
+	remains.Chains[rulestest.Quay].Survivor.WasRemoved = true
+	in, err := old.Bequeath(remains)
+	must(t, err)
+	in.Ledger.Restore(in.Accounts)
+	in.Transit.Reconcile(&transit.Predecessor{
+		Rules: old.Config, IsRelease4: true, Ledger: &in.Ledger, Survivors: []*transit.Survivor{remains.Chains[ferrow].Survivor, nil},
+	})
+	if supply := in.Transit.Supply(old.Config, ferrow); in.Ledger.Escrow.Uint64() != 1000 || supply.Uint64() != 1000 {
+		t.Errorf("after two recoveries the escrow is %d, and Ferrow's supply %d", &in.Ledger.Escrow, &supply)
+	}
+}
+
+func TestADepositLandsOnceThoughItsChainGetsASuretyInTheRecovery(t *testing.T) {
+	old := publicGame(t)
+	remains := remainsOf(old, 0, rules.ChainRemains{})
+	surety := record.OperatorTx{Kind: record.DepositSurety, Chain: &record.ChainTerms{Name: old.Config.Chains[ferrow].Name}}
+	for chain, purpose := range []transit.Purpose{transit.ForBond, surety.Purpose()} {
+		remains.Chains[chain] = survivorAt(60, old.Headers[chain])
+		d := transit.Deposit{From: rulestest.Bob, Amount: uint256.Int{30}}
+		remains.Chains[chain].Survivor.Transfers = []transit.Transfer{{Deposit: d, Purpose: purpose}}
+	}
+	in, err := old.Bequeath(remains)
+	must(t, err)
+	if bond := in.Ledger.Bond.Uint64(); bond != 2030 {
+		t.Errorf("the bond is %d", bond)
+	}
+}
