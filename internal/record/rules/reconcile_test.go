@@ -172,6 +172,13 @@ func TestAnotherTeamsDiskTakesNothingFromTheEscrow(t *testing.T) {
 		}
 		return nil
 	})
+	g.PayBob(rulestest.Quay, 5)
+	knownbug.Expect(t, 2005, func() error {
+		if left := g.Ledger.Balance(rulestest.Bob); left.Uint64() != 5 {
+			return fmt.Errorf("the advance has left %d wei of a new penalty", &left)
+		}
+		return nil
+	})
 }
 
 // Lost blocks gave Bob 100 wei, which he paid out to Ferrow. He deposited 40 from there, and Ferrow was then removed.
