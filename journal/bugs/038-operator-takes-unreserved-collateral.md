@@ -21,7 +21,9 @@
   - *Promises that never fall due.* A signed promise binds whatever its deadline, so an oracle that forgot one could
     miss a penalty, and oracles would disagree. Rejecting far deadlines would let the operator sign receipts that do not
     bind, for any holder who does not check the deadline. A bound on them would not bound the memory either, since
-    penalties of 1 wei to new addresses grow the ledger for good. The remedy is again a fee, for the space.
+    penalties of 1 wei to new addresses grow the ledger for good. We tried to judge a promise at once if its deadline
+    is over 2^20 blocks away. It was paid, but stayed in memory, since its receipt can be claimed until after the deadline. With
+    the promise forgotten too, that claim paid it a second time. So we dropped the change. The remedy is again a fee, for the space.
   - *A false record: narrowed.* The operator's oracles now compare each block with all members that answer (bug 1512). One
     that reaches a single member believes it, as does an outsider's oracle. And a hostile leader can put a false block into
     every copy. The remedy is a record whose blocks the chains or a quorum sign, which was not attempted.

@@ -9,3 +9,5 @@
 - **Cost:** A kind of operator transaction.
 - **Test:** `TestEtherThatAContractPaysToTheDepositVaultCanBeRefunded`
 - **Still open:** The owner must ask the operator, and what was sent before release 5 is not counted.
+  No automatic refund was built. The record has a block's transactions and the vault's gain, but not which call paid. The sender
+  may be a relayer, and the contract may have destroyed itself, so a refund to either could lose for good what now only waits.
