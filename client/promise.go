@@ -92,7 +92,7 @@ func (c *Client) promiseAll(ctx context.Context, requests []*Future) {
 	if len(calls) == 0 {
 		return
 	}
-	m := method{name: "keelhaul_promise", ifUnanswered: ErrOutcomeUnknown, limits: []limit{requestLimit}}
+	m := method{name: "keelhaul_promise", ifUnanswered: ErrOutcomeUnknown, limits: limitsOfRequests(calls)}
 	m.isUrgent, m.mayWait = true, true
 	c.gateways.callAll(ctx, m, calls)
 	lookups, cancel := context.WithTimeout(ctx, callTimeout)

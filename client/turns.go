@@ -18,6 +18,8 @@ const (
 	// nonceTurns is how many of the requestTurns may go to the pending nonces of one chain. These are retried while the
 	// chain's accounts are imported, and must then leave turns for the other chains.
 	nonceTurns = 32
+	// largeTurns is how many of the requestTurns may go to batches that may be too large to give up their turn while they wait.
+	largeTurns = 40
 	// readTurns is how many reads of the record or of the chains, and reports of conflicts, are under way at once.
 	readTurns = 32
 	// chainTurns is how many of the readTurns may go to one chain, and streamTurns how many to streams of events.
@@ -37,6 +39,21 @@ type limit struct {
 var requestLimit, readLimit = limit{"requests", requestTurns}, limit{"reads", readTurns}
 
 var historyLimits = []limit{{"history", historyTurns}, readLimit}
+
+// limitsOfRequests returns the limits of a batch of calls that ask for promises.
+func limitsOfRequests(calls []*rpcCall) []limit {
+	const callBytes, legBytes = 500, 100 // These bound the JSON around the transactions.
+	size := len(calls) * callBytes
+	for _, c := range calls {
+		for _, tx := range c.request.Txs {
+			size += 2*int(tx.Size()) + legBytes
+		}
+	}
+	if size > maxSharedBytes {
+		return []limit{{"large", largeTurns}, requestLimit}
+	}
+	return []limit{requestLimit}
+}
 
 // A turn is one batch's right to be under way.
 type turn struct {
