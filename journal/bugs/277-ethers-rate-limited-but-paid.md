@@ -1,6 +1,6 @@
 # 277. Over its rate limit, ethers says `rate_limited` of a payment that is made
 
-- **State:** limit
+- **State:** partly fixed
 - **Found by:** an independent tester
 - **How it showed:** `broadcastTransaction` threw `rate_limited`, though the transaction was promised and landed.
 - **Cause:** Bug 248 by another path. At the edge of the limit, `eth_blockNumber` or `eth_chainId` was refused, and the
@@ -17,10 +17,14 @@
   change, 2 of 20 made payments ended in `rate_limited`. With it, the waiting calls filled the address's connections, and
   1 of 20 ended in a reset connection, as did nearly all of the flood. No call got `rate_limited`, against the documented
   limits. That only trades one false failure for another, so it was dropped.
+- **Also fixed:** A flood from the wallet's address no longer refuses these calls on the wallet's own connection. Quiet
+  connections share a further twentieth of the rate for them (`TestAFloodLeavesQuietConnectionsASmallOverdraft`). Answering
+  all of them from memory would mean that no flood of them gets `rate_limited`.
 - **Cost:** A client that floods a gateway with these two methods has all its other calls refused. Its rate is the same.
 - **Test:** `TestTheRateLimitRefusesASendBeforeTheReadsThatGoWithIt` and
   `TestALargeBatchLeavesRoomForTheReadsThatGoWithASend`, which fail without the fix. The tester's script now passes.
   `TestASendAtOneGatewayIsNotDeniedByTheRateLimitOfAnother` is expected to fail.
 - **Limit:** ethers reports the error of an `eth_blockNumber` as that of the transaction that it was sent with. If
-  a proxy spreads a wallet's calls over gateways, or the wallet floods one with that call, `rate_limited` can thus be
+  a proxy spreads a wallet's calls over gateways on connections that carry a flood,
+  or the wallet floods one with that call, `rate_limited` can thus be
   thrown for a payment that is made. Send the same signed transaction again, not a new one.

@@ -67,6 +67,8 @@ type principal struct {
 	dials bucket
 	// overdraft counts the part of ForCalls that was spent through Client.Overdraw.
 	overdraft bucket
+	// quietOverdraft counts what quiet connections have got beyond that.
+	quietOverdraft bucket
 	// turns gives each call that waits in Client.AwaitPoll the time of its next attempt.
 	turns bucket
 	// load counts the units that have no answer yet: see Client.Begin.
@@ -226,6 +228,8 @@ type conn struct {
 	caller config.Node
 	// unread holds the byte that showed whether the client speaks TLS, until Read has returned it.
 	unread []byte
+	// messages measures the connection against quietRate.
+	messages bucket
 	// calls measures the connection against its own rate.
 	calls bucket
 	load  gauge
