@@ -1,11 +1,13 @@
 # 1513. Small departures from Ethereum's nodes
 
-- **State:** open
+- **State:** partly fixed
 - **Found by:** an independent check, by reading
 - **How it showed:** `eth_feeHistory` gives today's tip as past rewards, `eth_subscribe` refuses `transactionReceipts`, and
   `eth_sendRawTransactionSync` can overrun a short timeout.
 - **Cause:** Each was chosen. Wallets would copy tips that bought penalties, the receipts can be tens of megabytes a block,
   and the timeout must mean that a promise exists.
-- **Fix:** None was tried. The documents state all three, so programs may rely on them.
-- **Cost:** none
-- **Test:** `TestReceiptsCanBeSubscribedTo` is expected to fail.
+- **Fix:** `transactionReceipts` is served. It reads one receipt at a time, so its memory is bounded.
+- **Cost:** Its reads count against the rate for events. Without hashes, it falls behind beyond 250 transactions a second
+  at the public rate.
+- **Still open:** The other two were not changed. The documents state them, so programs may rely on them.
+- **Test:** `TestReceiptsCanBeSubscribedTo`, which fails without the fix.

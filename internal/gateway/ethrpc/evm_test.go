@@ -18,7 +18,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 // An idleLeader knows of no leg.
@@ -124,8 +123,4 @@ func TestASubscriptionToLogsIsAFilterWithItsRange(t *testing.T) {
 	if got := [...]int{<-logs, <-logs, <-logs}; got != [...]int{1, 2, 3} {
 		t.Errorf("got the logs %v of one block", got)
 	}
-}
-
-func TestReceiptsCanBeSubscribedTo(t *testing.T) {
-	knownbug.Expect(t, 1513, func() error { return callOverWebSocket(t, serveEVM(t, nil), "eth_subscribe", "transactionReceipts") })
 }

@@ -40,8 +40,14 @@ func (e *endpoint) subscribe(ctx context.Context, p jsonrpc.Params) (any, error)
 		return stream, p.Bind(&topic, new(*bool))
 	case "newHeads":
 		return stream, e.followHeads(ctx, stream)
+	case "transactionReceipts":
+		var filter receiptFilter
+		if err := p.Bind(&topic, new(&filter)); err != nil {
+			return nil, err
+		}
+		return stream, e.followReceipts(ctx, stream, filter.TransactionHashes)
 	}
-	return nil, refusal.Malformed.Because(`subscribe to "newHeads", "logs" or "newPendingTransactions"`)
+	return nil, refusal.Malformed.Because(`subscribe to "newHeads", "logs", "transactionReceipts" or "newPendingTransactions"`)
 }
 
 // followHeads makes a stream give the header of each block after the latest.
