@@ -80,6 +80,10 @@ func (p *Payout) isCopyOf(sent *Payout) bool {
 	return sent.Tag != 0 && p.Tag == sent.Tag && p.ChainID == sent.ChainID && p.To == sent.To
 }
 
+// errUntagged is for a call with a tag that finds an equal payout with none.
+var errUntagged = fmt.Errorf("%w: an equal payout without a tag has that nonce, and a further repeat will not tell whose it is; "+
+	"if you never repeated this payout without its tag, it was not made", ErrOutcomeUnknown)
+
 // UnmarshalJSON reads an item of keelhaul_getPayouts.
 func (p *Payout) UnmarshalJSON(text []byte) error {
 	var in struct {
@@ -317,6 +321,10 @@ func (c *Client) repeatedPayout(ctx context.Context, account ledgerAccount, orde
 	if !isEqual || !earlier.isOfCall(options.Tag) {
 		return Payout{}, nonceIsTaken(order, account.Nonce)
 	}
+	if options.Tag != 0 && earlier.Tag == 0 {
+		earlier.Tag = options.Tag
+		return earlier, errUntagged
+	}
 	return earlier, nil
 }
 
@@ -383,6 +391,8 @@ func (r *Record) WaitForPayout(ctx context.Context, p Payout) (Payout, error) {
 			return p, err
 		case !found.isCopyOf(&p):
 			return p, fmt.Errorf("%w: another payout has nonce %d", ErrNonceTooLow, p.Nonce)
+		case p.Tag != 0 && found.Tag == 0:
+			return p, errUntagged
 		case found.Status == PayoutReturned:
 			return found, ErrPayoutReturned
 		case found.Status == PayoutCredited:

@@ -146,7 +146,7 @@ func TestAWaitFindsAnOldPayoutAndPassesAGatewayThatIsCutOff(t *testing.T) {
 }
 
 func TestTheRepeatOfAPayoutWithItsTagTakesNoEqualOneForItsOwn(t *testing.T) {
-	for tag, want := range map[string]error{"0x3": nil, "0x0": nil, "0x4": ErrNonceTooLow} {
+	for tag, want := range map[string]error{"0x3": nil, "0x0": ErrOutcomeUnknown, "0x4": ErrNonceTooLow} {
 		recorded := accountAt(1, object{"nonce": "0x0", "chainId": "0x1", "to": network.Signers[0], "amount": "0x7", "status": "credited", "tag": tag})
 		for i, reads := range []jsonrpc.Method{scripted(recorded), scripted(accountAt(0), recorded)} {
 			c := clientOf(nodeWith(t, jsonrpc.Methods{"keelhaul_getPayouts": reads, "keelhaul_payout": scripted(refusal.AlreadyKnown)}))

@@ -125,6 +125,7 @@ export class Payer {
       const earlier = await this.find(signer.address, account, nonce)
       const isEqual = earlier.chainId === chain.chainId && isAddressEqual(earlier.to, to) && earlier.amount === (options.amount ?? earlier.amount)
       if (!isEqual || !isOfCall(earlier, options.tag)) throw nonceIsTaken(nonce)
+      if (options.tag && !earlier.tag) throw new UntaggedError(nonce, options.tag)
       return earlier
     }
     if (account.hasUsed(nonce)) return repeated(account)
@@ -188,11 +189,12 @@ export class Payer {
         }
         const found = await this.find(payout.account, account, payout.nonce)
         if (!isCopy(found, payout)) throw nonceIsTaken(payout.nonce)
+        if (payout.tag && !found.tag) throw new UntaggedError(payout.nonce, payout.tag)
         if (found.status === 'returned')
           throw new KeelhaulError('unknown_chain', "unknown_chain: the payout's chain has closed, so the amount is back in the ledger")
         if (await this.isSpendable(found)) return found
       } catch (error) {
-        if (!isTransient(error)) throw error
+        if (!isTransient(error) || error instanceof UntaggedError) throw error
       }
     }
   }
@@ -226,6 +228,15 @@ function isCopy(found: Payout, sent: Payout): boolean {
 /** Reports whether the call with a tag may have made a payout. An untagged repeat of that call leaves no tag. */
 function isOfCall(payout: Payout, tag: bigint | undefined): boolean {
   return !tag || !payout.tag || payout.tag === tag
+}
+
+/** A call with a tag has found an equal payout with none. */
+class UntaggedError extends KeelhaulError {
+  constructor(nonce: bigint, tag: bigint) {
+    const finding = `an equal payout without a tag has nonce ${nonce}, and a further repeat will not tell whose it is`
+    super('outcome_unknown', `outcome_unknown: ${finding}; if you never repeated this payout without its tag, it was not made`)
+    Object.assign(this, { expectedNonce: Number(nonce), tag })
+  }
 }
 
 function nonceIsTaken(nonce: bigint): KeelhaulError {

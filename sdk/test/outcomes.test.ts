@@ -56,9 +56,9 @@ test('each confirmed payout has a nonce of its own', async (t) => {
   await assert.rejects(late.payout(order), { reason: 'nonce_too_low' })
 })
 
-test("a repeat and a wait take an untagged payout for their own, but not another call's", async (t) => {
+test('a repeat and a wait take only a payout with their tag for their own', async (t) => {
   const own: Payout = { hash: '0x', account: signer.address, nonce: 0n, chainId: network.domain.chainId + 1n, to: signer.address, amount: 1n, status: 'pending', tag: 3n }
-  for (const [tag, want] of [[3n, 'credited'], [0n, 'credited'], [4n, 'nonce_too_low']] as const) {
+  for (const [tag, want] of [[3n, 'credited'], [0n, 'outcome_unknown'], [4n, 'nonce_too_low']] as const) {
     const recorded = accountAt(1n, { ...own, status: 'credited', blockNumber: 9n, tag })
     for (const keelhaul_getPayouts of [scripted(recorded), scripted(accountAt(0n), recorded)]) {
       const client = await clientOf(t, { keelhaul_getPayouts, keelhaul_payout: () => 'already_known', keelhaul_slots: () => [] })
