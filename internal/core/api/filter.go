@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"maps"
+	"slices"
 	"sync"
 
 	"github.com/keelhaul/keelhaul/promise"
@@ -27,6 +28,13 @@ type Filter struct {
 	MayRepeat bool `json:"mayRepeat,omitzero"`
 	// IsRestored marks the copy that a restarted node has got back from a gateway. Another gateway may have gone further.
 	IsRestored bool `json:"restored,omitzero"`
+}
+
+// A KeptFilter is an entry of a FilterTable.
+type KeptFilter struct {
+	ID string
+	Filter
+	lastUse uint64
 }
 
 // At returns the filter's next version, which is at that place.
@@ -62,7 +70,8 @@ type FilterTable struct {
 	GenerationBytes int
 
 	mu           sync.Mutex
-	newer, older map[string]Filter
+	newer, older map[string]KeptFilter
+	uses         uint64
 	newerBytes   int
 }
 
@@ -93,30 +102,32 @@ func (t *FilterTable) Replace(id string, f Filter) bool {
 	return true
 }
 
-// All returns a copy of the table.
-func (t *FilterTable) All() map[string]Filter {
+// All returns a copy of the table, beginning with the filter that was used last.
+func (t *FilterTable) All() []KeptFilter {
 	t.mu.Lock()
-	defer t.mu.Unlock()
-	all := make(map[string]Filter, len(t.older)+len(t.newer))
+	all := make(map[string]KeptFilter, len(t.older)+len(t.newer))
 	maps.Copy(all, t.older)
 	maps.Copy(all, t.newer)
-	return all
+	t.mu.Unlock()
+	return slices.SortedFunc(maps.Values(all), func(a, b KeptFilter) int { return cmp.Compare(b.lastUse, a.lastUse) })
 }
 
-func (t *FilterTable) get(id string) (f Filter, found bool) {
-	if f, found = t.newer[id]; !found {
-		f, found = t.older[id]
+func (t *FilterTable) get(id string) (Filter, bool) {
+	kept, found := t.newer[id]
+	if !found {
+		kept, found = t.older[id]
 	}
-	return f, found
+	return kept.Filter, found
 }
 
 func (t *FilterTable) put(id string, f Filter) {
 	if _, found := t.newer[id]; !found {
 		isFull := len(t.newer) == filtersPerGeneration || (t.GenerationBytes > 0 && t.newerBytes >= t.GenerationBytes)
 		if t.newer == nil || isFull {
-			t.older, t.newer, t.newerBytes = t.newer, map[string]Filter{}, 0
+			t.older, t.newer, t.newerBytes = t.newer, map[string]KeptFilter{}, 0
 		}
 		t.newerBytes += len(f.Logs)
 	}
-	t.newer[id] = f
+	t.uses++
+	t.newer[id] = KeptFilter{id, f, t.uses}
 }

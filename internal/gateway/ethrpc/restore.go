@@ -3,6 +3,7 @@ package ethrpc
 import (
 	"context"
 	"encoding/json"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,8 +24,8 @@ const (
 	markerInterval = 500 * time.Millisecond
 	// restoreTime is how long the other gateways get for their copies, before a filter is denied.
 	restoreTime = markerInterval + copyTimeout
-	// maxRestoreCalls bounds the copies that are on their way to one node.
-	maxRestoreCalls = 8
+	// These bound the copies that are on their way to one node.
+	maxRestoreBatches, filtersPerBatch = 4, 128
 )
 
 // restoreFilters gives each node that restarts the gateway's filters, until ctx ends.
@@ -48,18 +49,34 @@ func (e *endpoint) restoreFiltersAt(ctx context.Context, url string) error {
 	if err := merge(&marker, e.holder, nil); err != nil || marker != nil {
 		return err
 	}
-	calls, untilFailure := errgroup.WithContext(ctx)
-	calls.SetLimit(maxRestoreCalls)
-	for id, f := range e.filters.All() {
-		if untilFailure.Err() == nil {
-			f.IsRestored = true
-			calls.Go(func() error { return merge(nil, id, &f) })
+	// The filters in use go first, since another gateway may be asked for them. They also go last, since a full table drops
+	// those that it got first.
+	filters := e.filters.All()
+	for range 2 {
+		if err := sendFilters(ctx, url, filters); err != nil {
+			return err
 		}
-	}
-	if err := calls.Wait(); err != nil {
-		return err
+		slices.Reverse(filters)
 	}
 	return merge(nil, e.holder, &api.Filter{Removed: true, Version: uint64(time.Now().UnixMilli())})
+}
+
+func sendFilters(ctx context.Context, url string, filters []api.KeptFilter) error {
+	calls, untilFailure := errgroup.WithContext(ctx)
+	calls.SetLimit(maxRestoreBatches)
+	for batch := range slices.Chunk(filters, filtersPerBatch) {
+		calls.Go(func() error {
+			var params [][]any
+			for _, f := range batch {
+				f.IsRestored = true
+				params = append(params, []any{f.ID, f.Filter})
+			}
+			ctx, cancel := context.WithTimeout(untilFailure, copyTimeout)
+			defer cancel()
+			return jsonrpc.CallEach(ctx, url, "keelhaul_mergeFilter", params)
+		})
+	}
+	return calls.Wait()
 }
 
 // awaitRestore waits for the other gateways' copies if a node may have just restarted, and reports whether it has waited.

@@ -42,6 +42,17 @@ func Call(ctx context.Context, url string, result any, method string, params ...
 	return nodeTransport.Call(ctx, url, result, method, params...)
 }
 
+// CallEach is Call for a batch with one call for each list of params. It drops the results, and returns the first error.
+func CallEach(ctx context.Context, url, method string, params [][]any) error {
+	answers, err := nodeTransport.Batch(ctx, url, method, params)
+	for _, answer := range answers {
+		if answer.Error != nil {
+			return answer.Error
+		}
+	}
+	return err
+}
+
 type withoutRepeatsKey struct{}
 
 // WithoutRepeats returns a context for a call that is not safe to repeat. Such a call fails if its connection ends,
