@@ -58,6 +58,9 @@ func (f *payoutFlags) payOut(ctx context.Context, gateways *client.Client, key *
 	}
 	p, err := gateways.Payout(ctx, key, options)
 	if errors.Is(err, client.ErrOutcomeUnknown) {
+		if isRecorded := !p.Time.IsZero(); isRecorded {
+			return promisedError{err}
+		}
 		return promisedError{fmt.Errorf("%w\nThe payout may still take effect. To be sure that it does so once, "+
 			"repeat this command with %s", err, repeatFlags(p.Nonce, p.Tag))}
 	} else if err != nil {
