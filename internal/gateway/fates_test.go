@@ -391,7 +391,8 @@ func TestAnUnknownHashIsRuledOutWhileAnOracleThatPrunesIsAway(t *testing.T) {
 		holds  time.Duration // The oracle that stays holds an hour.
 		prunes bool
 		want   string
-	}{{time.Hour, true, "null"}, {time.Hour, false, "unavailable"}, {5 * time.Hour, true, "unavailable"}} {
+	}{{time.Hour, true, "null"}, {time.Hour, false, "unavailable"}, {5 * time.Hour, true, "unavailable"},
+		{80 * time.Minute, true, "unavailable"}, {40 * time.Minute, true, "null"}} {
 		s := past{away: "oracle-1 oracle-2"}.start(t)
 		var surveys atomic.Int32
 		isAway := make(chan struct{})
@@ -409,7 +410,8 @@ func TestAnUnknownHashIsRuledOutWhileAnOracleThatPrunesIsAway(t *testing.T) {
 				if string(p[1]) == "true" {
 					return nil, refusal.Pruned
 				}
-				return api.FoundPromise{Recorded: 1, IsPruned: true, Prunes: prunes, SinceMs: hexutil.Uint64(time.Now().Add(-holds).UnixMilli())}, nil
+				return api.FoundPromise{Recorded: 1, IsPruned: true, Prunes: prunes, Retention: holds.String(),
+					SinceMs: hexutil.Uint64(time.Now().Add(-holds).UnixMilli())}, nil
 			}}
 		}
 		s.serve("oracle-1", oracle(time.Hour, true, false))

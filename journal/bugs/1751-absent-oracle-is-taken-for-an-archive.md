@@ -7,7 +7,7 @@
 - **Cause:** The fixes of bugs 1331 and 1346 wait for any oracle that may be an archive, and a gateway cannot tell which
   are.
 - **Fix:** Each gateway asks each oracle every 5 s whether it prunes, and how far back it reaches
-  (`resolver/archives.go`). It does without one that prunes, and that held at most half as much again as the oracle
+  (`resolver/archives.go`). It does without one that has the others' settings, and that held at most half as much again as the oracle
   which answers.
 - **Test:** `TestAnUnknownHashIsRuledOutWhileAnOracleThatPrunesIsAway`, which fails without the fix.
 - **Still open:** A gateway that has never heard the absent oracle must take it for an archive.

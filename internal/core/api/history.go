@@ -24,6 +24,8 @@ type FoundPromise struct {
 	IsPruned bool `json:"pruned"`
 	// Prunes says that the oracle is no archive.
 	Prunes bool `json:"prunes,omitempty"`
+	// Retention is equal at oracles whose settings for pruning are.
+	Retention string `json:"retention,omitempty"`
 }
 
 // FindOptions is the optional third parameter of keelhaul_findPromise.

@@ -16,13 +16,20 @@ import (
 )
 
 // Oracles hold different lengths of the record. One that is away leaves a question about an old part open, unless it is
-// known to prune about as soon as the oracle that has answered.
+// known to lack that part, or to prune as the others do.
 
 // surveyInterval is the pause between two rounds of SurveyOracles.
 const surveyInterval = 5 * time.Second
 
 // ErrNoArchive is the answer to a question that only an absent oracle could settle.
 var ErrNoArchive = refusal.Unavailable.Because("an oracle that may have more of the record than the others does not answer")
+
+// A retention describes an oracle that prunes, and the record that it last held.
+type retention struct {
+	settings string
+	sinceMs  uint64
+	length   time.Duration
+}
 
 // SurveyOracles keeps track of how far back each oracle reaches, until ctx ends.
 func (r *Resolver) SurveyOracles(ctx context.Context) {
@@ -40,7 +47,7 @@ func (r *Resolver) survey(ctx context.Context, url string) {
 	switch err := jsonrpc.Call(ctx, url, &found, "keelhaul_findPromise", common.Hash{}, false, api.FindOptions{MayBeBehind: true}); {
 	case err != nil:
 	case found.Prunes:
-		r.retentions.Store(url, r.ageOf(uint64(found.SinceMs)))
+		r.retentions.Store(url, retention{found.Retention, uint64(found.SinceMs), r.ageOf(uint64(found.SinceMs))})
 	default:
 		r.retentions.Delete(url)
 	}
@@ -54,8 +61,17 @@ func (r *Resolver) ageOf(sinceMs uint64) time.Duration {
 // mayHaveMore reports whether an oracle may have the record from well before a time. Oracles with equal settings differ by
 // what they prune at once.
 func (r *Resolver) mayHaveMore(url string, sinceMs uint64) bool {
-	retention, prunes := r.retentions.Load(url)
-	return !prunes || retention.(time.Duration) > r.ageOf(sinceMs)*3/2
+	stored, prunes := r.retentions.Load(url)
+	if !prunes {
+		return true
+	}
+	its, isLikeOthers := stored.(retention), true
+	for _, url := range r.oracleURLs() {
+		if other, prunes := r.retentions.Load(url); prunes && other.(retention).settings != its.settings {
+			isLikeOthers = false
+		}
+	}
+	return its.sinceMs < sinceMs && (!isLikeOthers || its.length > r.ageOf(sinceMs)*3/2)
 }
 
 // A Call calls a method of an oracle, and keeps the result.

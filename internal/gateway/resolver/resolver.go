@@ -79,7 +79,7 @@ type Resolver struct {
 	oracles     *jsonrpc.HedgedCaller
 	oracleReads *fairqueue.Queue
 	oracleURLs  func() []string
-	// retentions has, by the URL of each oracle that is known to prune, the time.Duration of the record that it last held.
+	// retentions has, by the URL of each oracle that is known to prune, its retention.
 	retentions sync.Map
 
 	checks, optionalChecks sharedPlaces

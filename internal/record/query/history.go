@@ -255,6 +255,7 @@ func (h history) newestPromise(ctx context.Context, txHash common.Hash, requestI
 		first, unsearched = unsearched[n-1].Last+1, nil // The gap will stay, so the record counts as pruned up to its end.
 	}
 	found := &api.FoundPromise{Recorded: quantity(head.Recorded), IsPruned: first > 1, Prunes: h.store.Prunes()}
+	found.Retention = h.store.Retention()
 	if found.IsPruned || h.genesis.Succession != nil {
 		sinceMs, _ := h.blocks.TimeOf(first) // It may just have been pruned.
 		found.SinceMs = quantity(cmp.Or(sinceMs, uint64(time.Now().UnixMilli())))

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"path/filepath"
@@ -54,3 +55,8 @@ func IsKeptForGood(fsys disk.FS, dir string) (bool, error) {
 
 // Prunes reports whether the store is no archive.
 func (s *Store) Prunes() bool { return s.checkpoints.maxAge != math.MaxUint64 }
+
+// Retention describes the store's settings for pruning.
+func (s *Store) Retention() string {
+	return fmt.Sprintf("%d blocks, %d bytes", s.checkpoints.maxAge, s.checkpoints.maxBytes)
+}
