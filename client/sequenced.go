@@ -79,8 +79,11 @@ func (s *sequencedStream) follow(ctx context.Context, gateway string) error {
 		return err
 	}
 	if s.From == 0 && time.Since(s.began) > promptStart {
-		s.timelyUntil = time.Now().Add(attemptTimeout)
-		err := s.subscribe(ctx, gateway, s.timelyUntil.Sub(s.began))
+		asked := time.Now()
+		err := s.subscribeLate(ctx, gateway, attemptTimeout)
+		if s.From == 0 && errors.Is(err, ErrPruned) { // The allowance may have reached back over an override.
+			err = s.subscribeLate(ctx, gateway, max(promptStart, time.Since(asked)*3/2))
+		}
 		if cannotTell := errors.Is(err, ErrPruned) || errors.Is(err, ErrMalformed) || errors.Is(err, errLateStart); s.From > 0 || !cannotTell {
 			return err
 		}
@@ -99,6 +102,12 @@ func (s *sequencedStream) follow(ctx context.Context, gateway string) error {
 	}
 	s.From, s.isCounted = max(from, s.From), false
 	return s.subscribe(ctx, gateway, 0)
+}
+
+// subscribeLate subscribes from the start of the loop, and allows for a delay on the way to the gateway.
+func (s *sequencedStream) subscribeLate(ctx context.Context, gateway string, allowance time.Duration) error {
+	s.timelyUntil = time.Now().Add(allowance)
+	return s.subscribe(ctx, gateway, s.timelyUntil.Sub(s.began))
 }
 
 // subscribe reads one subscription. If age is not 0, it asks to start that long ago.

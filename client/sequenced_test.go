@@ -8,6 +8,7 @@ import (
 	"errors"
 	"maps"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -119,5 +120,26 @@ func TestAStreamThatBeganInAPowerCutFindsItsStart(t *testing.T) {
 	defer server.Close()
 	if err := endOfStream(t, clientOf(server.URL), SequencedFilter{}); !errors.Is(err, ErrUnknownChain) {
 		t.Errorf("the stream never asked for the promises since the power cut: %v", err)
+	}
+}
+
+func TestAStreamThatStartsLateReachesBackOverNoOverride(t *testing.T) {
+	var refused atomic.Uint64
+	server := httptest.NewServer(jsonrpc.Handler(jsonrpc.Methods{
+		"keelhaul_network": scripted(networkJSON), "keelhaul_getSettlementBlock": scripted(refusal.Pruned),
+		"keelhaul_subscribe": func(_ context.Context, p jsonrpc.Params) (any, error) {
+			var options struct{ AgeMs hexutil.Uint64 }
+			if json.Unmarshal(p[1], &options) != nil || options.AgeMs == 0 {
+				time.Sleep(2 * promptStart)
+				return idleAt("0x9"), nil
+			} else if refused.CompareAndSwap(0, uint64(options.AgeMs)) {
+				return nil, refusal.Pruned
+			}
+			return nil, refusal.UnknownChain
+		},
+	}))
+	defer server.Close()
+	if err := endOfStream(t, clientOf(server.URL), SequencedFilter{}); !errors.Is(err, ErrUnknownChain) {
+		t.Errorf("the stream only asked to go back %d ms: %v", refused.Load(), err)
 	}
 }

@@ -56,6 +56,8 @@ export async function* sequenced(
   let timelyUntilMs = beganMs + promptStartMs
   /** Is set once a gateway could not tell where the loop has started. */
   let needsRecord = false
+  /** Replaces `silenceMs` as the allowance for the way to a gateway, once that may have reached back over an override. */
+  let closeAllowanceMs: number | undefined
   /** Is set while `next` comes from a count of settlement's blocks, which goes too far back after an outage. */
   let count: 'untried' | 'pruned' | undefined
   const sockets = { haveOpened: false, failingSinceMs: beganMs }
@@ -64,6 +66,7 @@ export async function* sequenced(
     signal?.throwIfAborted()
     void pool.keepListed()
     const urls = pool.socketUrls()
+    const triedMs = performance.now()
     let ageMs: bigint | undefined
     try {
       if (next === undefined && needsRecord) {
@@ -74,7 +77,7 @@ export async function* sequenced(
         count = undefined
       }
       if (next === undefined && performance.now() - beganMs > promptStartMs) {
-        timelyUntilMs = performance.now() + silenceMs
+        timelyUntilMs = performance.now() + (closeAllowanceMs ?? silenceMs)
         ageMs = BigInt(Math.ceil(timelyUntilMs - beganMs))
       }
       const options = { chainId: hexOf(chainId), from: hexOf(next), ageMs: hexOf(ageMs), progress: true }
@@ -98,7 +101,10 @@ export async function* sequenced(
         await pace()
       }
     } catch (error) {
-      if (next === undefined && ageMs !== undefined && isReason(error, 'pruned', 'malformed')) needsRecord = true
+      const askedForAge = next === undefined && ageMs !== undefined
+      if (askedForAge && !closeAllowanceMs && isReason(error, 'pruned'))
+        closeAllowanceMs = Math.max(promptStartMs, 1.5 * (performance.now() - triedMs))
+      else if (askedForAge && isReason(error, 'pruned', 'malformed')) needsRecord = true
       else if (count === 'untried' && isReason(error, 'pruned')) count = 'pruned'
       else if (endsStream(error)) throw error
     }
