@@ -8,5 +8,6 @@
   that its own can cost.
 - **Cost:** Such a read waits for a heartbeat of the leader.
 - **Test:** `TestThePendingBalanceOfAnEVMChainCountsOpenLegs`
-- **Still open:** With slots over 4 s, a request that spends a pending credit can get `unavailable`. A longer wait would
-  break the 9.5 s of G16, on which the timeouts of clients rest. `TestACreditCanBeSpentOnASlowChain` is expected to fail.
+- **Still open:** With slots over 4 s, a request that spends a pending credit can get `unavailable`. An attempt scaled the wait to
+  the longest slot, and the book then admitted the request. It was dropped, because a wait of up to 28 s
+  breaks the 9.5 s of G16, on which the timeouts of clients rest. `TestACreditCanBeSpentOnASlowChain` is expected to fail.
