@@ -37,6 +37,8 @@ export type Method = {
   retryPauseMs?: number
   /** The caller has one of these turns, and lends it while the call waits: in the book, or after refusals that settle nothing. */
   turns?: Turns
+  /** No further attempt begins once this has aborted. */
+  signal?: AbortSignal | undefined
 }
 
 export type Outcome<T> = { result: T; error?: undefined } | { error: Error }
@@ -214,6 +216,7 @@ export class EndpointPool {
         break
       }
       if (!nodeWorks && this.preferred % this.urls.length === node) this.preferred = (node + 1) % this.urls.length
+      if (method.signal?.aborted) break
       if (method.retryPauseMs) await sleep(method.retryPauseMs)
       if ((attempt + 1) % this.urls.length !== 0) continue
       if (method.brief) break

@@ -1,7 +1,7 @@
 import type { Address, Hash, Hex } from 'viem'
 import { asKeelhaulError, isBusy, isTransient, isReason, KeelhaulError } from './errors.js'
 import { hashPromise, parseQuantity, parseStatement, type Receipt, type Wire } from './receipt.js'
-import { type EndpointPool, RpcCall } from './endpoint-pool.js'
+import { type EndpointPool, type Method, RpcCall } from './endpoint-pool.js'
 import type { Filter, Judged, Reading, Recorded, Verdict } from './events.js'
 import { Feed } from './feed.js'
 import { sleep, Turns, unlessAborted } from './pacing.js'
@@ -64,19 +64,19 @@ export class SettlementRecord {
   constructor(private readonly pool: EndpointPool) {}
 
   /** Reads a verdict in its turn, unless `throwIfUnwanted` throws by then. */
-  verdict(receipt: Receipt, throwIfUnwanted = () => {}): Promise<Verdict> {
+  verdict(receipt: Receipt, throwIfUnwanted = () => {}, signal?: AbortSignal): Promise<Verdict> {
     void this.pool.keepListed()
     return this.polls.take(() => {
       throwIfUnwanted()
-      return this.readVerdict(receipt).catch((error) => {
+      return this.readVerdict(receipt, { signal }).catch((error) => {
         if (isBusy(error)) this.polls.pause(pollPauseMs)
         throw error
       })
     })
   }
 
-  private async readVerdict({ promise }: Receipt, { brief = false } = {}): Promise<Verdict> {
-    return this.pool.call({ name: 'keelhaul_getVerdict', brief }, parseVerdict, promise.sequence, hashPromise(promise))
+  private async readVerdict({ promise }: Receipt, how: Pick<Method, 'brief' | 'signal'>): Promise<Verdict> {
+    return this.pool.call({ name: 'keelhaul_getVerdict', ...how }, parseVerdict, promise.sequence, hashPromise(promise))
   }
 
   /** Reports whether the receipt's promise is in the record, or enters it within `claimDelayMs`. */
@@ -149,7 +149,7 @@ export class SettlementRecord {
       // An operator could hide a promise by giving it a sequence number that was pruned long ago. So `pruned` is
       // final only after the promise has been claimed, and the claim has had time to take effect.
       let pruned: unknown
-      const verdict = await this.verdict(receipt, throwIfUnwanted).catch((error) => {
+      const verdict = await this.verdict(receipt, throwIfUnwanted, signal).catch((error) => {
         if (!isReason(error, 'pruned')) return ignoreIfTransient(error)
         pruned = error
       })
@@ -218,7 +218,7 @@ export class SettlementRecord {
       if (signal?.aborted) return // It was aborted while it waited for its turn.
       void this.pool.keepListed()
       const params = beneficiaries ? [topic, cursor, beneficiaries()] : [topic, cursor]
-      const page = await this.pool.call({ name: 'keelhaul_getEvents', retryPauseMs }, accept, ...params)
+      const page = await this.pool.call({ name: 'keelhaul_getEvents', retryPauseMs, signal }, accept, ...params)
       genesis ??= page.genesis
       // A successor's record starts anew, so the history that the cursor points into is gone.
       if (page.genesis !== genesis)

@@ -113,3 +113,12 @@ test('verdicts are read while claims are rate-limited', { timeout: 30_000 }, asy
   })
   await Promise.all(Array.from({ length: 50 }, () => keelhaul.waitForVerdict({ receipt, signal: t.signal })))
 })
+
+test('an aborted wait does not retry its read, which would keep the program alive', async (t) => {
+  const [ending, reads] = [new AbortController(), [] as unknown[]]
+  const keelhaul_getVerdict = () => reads.push(ending.abort()) && 'unavailable'
+  const keelhaul = await clientOf(t, { keelhaul_getVerdict })
+  await assert.rejects(keelhaul.waitForVerdict({ receipt, signal: ending.signal }))
+  await sleep(500)
+  assert.equal(reads.length, 1)
+})
