@@ -268,7 +268,7 @@ func (b *Book) findBlock(r *protocol.Request, i int) Decision {
 		share = math.MaxUint64
 		var ofExecution uint64
 		ofExecution, executesInTime = b.priceOfExecution(c, tx, space)
-		if b.Rules < Rules10 || !c.hasOnlyUnpaidGas(tx, space) {
+		if b.Rules < Rules10 || !c.mayExceedShare(tx, space) {
 			minPrice = c.priceOfUnpaidGas(tx, used.unpaidGas+space.unpaidGas, minPrice)
 		}
 		minPrice = max(ofExecution, minPrice)

@@ -2,7 +2,6 @@ package admission
 
 import (
 	"math"
-	"slices"
 
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/holiman/uint256"
@@ -63,11 +62,20 @@ func (c *chain) priceOfUnpaidGas(tx *ethtx.Tx, unpaidInBlock, usualPrice uint64)
 	return priceOfLimit(usualPrice, tx.Gas, tx.PaidGas(c.Chain))
 }
 
-// hasOnlyUnpaidGas reports whether a leg, as part of legs that take that space, has all the unpaid gas that is not final. Such
-// a leg may exceed the share, or small blocks would never take a large call at the suggested price.
-func (c *chain) hasOnlyUnpaidGas(tx *ethtx.Tx, space usage) bool {
-	hasUnpaidGas := func(b *block) bool { return b.Number > c.Final && b.used.unpaidGas > 0 }
-	return space.unpaidGas == c.unpaidGas(tx) && !slices.ContainsFunc(c.blocks, hasUnpaidGas)
+// mayExceedShare reports whether a leg, as part of legs that take that space, may exceed the share of unpaid gas. It may if no
+// block's share could hold it, and little other unpaid gas is open. Small blocks would otherwise never take a large call at
+// the suggested price.
+func (c *chain) mayExceedShare(tx *ethtx.Tx, space usage) bool {
+	if space.unpaidGas != c.unpaidGas(tx) || space.unpaidGas <= c.unpaidShare() {
+		return false
+	}
+	var others uint64
+	for _, b := range c.blocks {
+		if b.Number > c.Final {
+			others += b.used.unpaidGas
+		}
+	}
+	return others <= c.unpaidShare()/2
 }
 
 // priceOfLimit returns the price at which paidGas costs as much as 1/fairGasMultiple of a gas limit usually does.

@@ -170,3 +170,14 @@ func TestALargeCallIsAdmittedAtTheSuggestedPriceOfAnIdleChainWithSmallBlocks(t *
 	call.nonce++
 	r.refused(refusal.Underpriced, r.request(call)) // Nobody gets that much of every block cheaply.
 }
+
+func TestALargeCallIsAdmittedBesideASmallOne(t *testing.T) {
+	r := newEVMRig(t)
+	r.chains[ferrow].GasLimit = 30e6
+	for nonce, gas := range []uint64{155_000, 8_200_000} {
+		call := spend{from: 1, nonce: uint64(nonce), gas: gas, price: r.Slot(ferrow, &r.windows[ferrow]).SuggestedGasPrice}
+		if d := r.apply(Entry{Rules: Rules10, Frames: [][]byte{protocol.AppendRequest(nil, r.request(call))}})[0]; d.Batch == nil {
+			t.Fatal(gas, d.Refusal)
+		}
+	}
+}
