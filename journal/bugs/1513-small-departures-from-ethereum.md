@@ -11,3 +11,4 @@
   at the public rate.
 - **Still open:** The other two were not changed. The documents state them, so programs may rely on them.
 - **Test:** `TestReceiptsCanBeSubscribedTo`, which fails without the fix.
+  `TestSyncKeepsAShortTimeoutWhileTheLeaderIsSlow` is expected to fail.
