@@ -15,7 +15,9 @@
   with the words escapes viem's advice only if it also passes for a revert, a wrong fee or a nonce that is too high, all
   of which are false too. The error's `details` have the gateway's own advice. Nor can a repeat get the hash if the
   first answer was not delivered. The answer is lost after its gateway has written it, and HTTP acknowledges no answer,
-  so no node knows of the loss.
+  so no node knows of the loss. An attempt gave a repeat the hash if the first call had been canceled before its answer. In
+  a test it missed a client's closing, which looks like that of a client that closes its sending side and still reads the
+  hash. It could not help at a second gateway either, and was dropped.
 - **Cost:** none
 - **Test:** `TestViemDoesNotTakeARepeatForASpentNonce`, which is expected to fail.
 - **Limit:** viem reports "already known" as `NonceTooLowError`, and advises a higher nonce. With its `fallback`

@@ -17,7 +17,7 @@ import (
 )
 
 // A slowLeader refuses each request after half a second.
-type slowLeader struct{ Backend }
+type slowLeader struct{ idleLeader }
 
 func (slowLeader) Promise(_ context.Context, _ *protocol.Request, reply func(*promise.Receipt, error)) {
 	time.AfterFunc(500*time.Millisecond, func() { reply(nil, refusal.ChainLagging) })
