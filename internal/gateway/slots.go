@@ -80,7 +80,7 @@ func (g *gateway) slotsMethod(oracles relay) jsonrpc.Method {
 			if !chain.IsOpen() {
 				continue
 			}
-			final, isFinalKnown := g.slots.final(i)
+			final, _ := g.slots.final(i)
 			slot := g.slotWithoutLeader(rules, i, now)
 			if i < len(known) {
 				slot = known[i]
@@ -97,10 +97,8 @@ func (g *gateway) slotsMethod(oracles relay) jsonrpc.Method {
 				"timeMs":            hexutil.Uint64(slot.TimeMs),
 				"closedUntilMs":     hexutil.Uint64(slot.ClosedUntilMs),
 				"openSinceMs":       hexutil.Uint64(slot.OpenSinceMs),
+				"finalBlock":        hexutil.Uint64(final),
 			})
-			if isFinalKnown {
-				slots[len(slots)-1]["finalBlock"] = hexutil.Uint64(final)
-			}
 		}
 		return slots, nil
 	}

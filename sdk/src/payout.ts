@@ -205,8 +205,8 @@ export class Payer {
    */
   private async isSpendable({ chainId, blockNumber }: Payout): Promise<boolean> {
     if (blockNumber === undefined) return false
-    const accept = (slots: { chainId: Hex; finalBlock?: Hex; accepting: boolean }[]) => {
-      if (slots.every((slot) => BigInt(slot.chainId) !== chainId || BigInt(slot.finalBlock ?? 0) >= blockNumber)) return true
+    const accept = (slots: { chainId: Hex; finalBlock: Hex; accepting: boolean }[]) => {
+      if (slots.every((slot) => BigInt(slot.chainId) !== chainId || BigInt(slot.finalBlock) >= blockNumber)) return true
       if (slots.some((slot) => slot.accepting)) return false
       throw new Error('the gateway may not hear the sequencers')
     }
