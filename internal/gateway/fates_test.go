@@ -193,6 +193,7 @@ func TestEveryEntranceTellsTheFateOfAnOldRequest(t *testing.T) {
 		"paid, lost":                {past{hasLanded: true, refused: lagging, nonces: unknown, isLost: true}, paid + "found pruned"},
 		"paid, lost, chain away":    {past{hasLanded: true, refused: lagging, nonces: unknown, isLost: true, away: "ferrow"}, inDoubt + "- unavailable"},
 		"paid, lost, gap":           {past{hasLanded: true, refused: lagging, nonces: unknown, isLost: true, hasGap: true}, inDoubt + "pruned pruned"},
+		"paid long ago, lagging":    {past{verdict: "honored", hasLanded: true, refused: lagging, nonces: taken, pruned: oracles, hasGap: true}, "pruned pruned pruned pruned pruned pruned pruned"},
 		"paid, beyond the index":    {past{verdict: "honored", hasLanded: true, refused: tooLow, nonces: taken, pruned: oracles, hasGap: true}, "nonce_too_low - - pruned pruned pruned pruned"},
 		"replaced":                  {past{isReplaced: true, refused: tooLow, nonces: taken}, replaced + "null null"},
 		"replaced, chain away":      {past{isReplaced: true, refused: tooLow, nonces: taken, away: "ferrow"}, "nonce_too_low nonce_too_low block_full nonce_too_low nonce_too_low - null"},

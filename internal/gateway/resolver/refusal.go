@@ -157,8 +157,7 @@ func (r *Resolver) checkLeg(ctx context.Context, f *Refusal, i int) (isKnown boo
 	case fate == Open && errors.Is(f.Err, refusal.BundleRequired): // The whole bundle, for which it asks, gets the receipt.
 		return true, nil
 	case isTooLow && errors.Is(err, refusal.Pruned):
-		return true, refusal.Pruned.Saying("the nonce of txs[%d] is spent, and no node knows any longer whether by this very "+
-			"transaction; check its recipient before you pay anew", i)
+		return true, errSpentLongAgo(i)
 	case isTooLow || fate == Unknown && !errors.Is(err, refusal.Pruned):
 		return fate == Absent, nil
 	}
@@ -168,6 +167,8 @@ func (r *Resolver) checkLeg(ctx context.Context, f *Refusal, i int) (isKnown boo
 	landedNext, err := c.nextNonce(briefly, tx.From)
 	detail := fmt.Sprintf("txs[%d] itself is promised or in a block", i)
 	switch isSpent := tx.Nonce < landedNext; {
+	case fate == Unknown && isSpent && nonces == protocol.NoncesTaken:
+		return true, errSpentLongAgo(i)
 	case fate == Unknown:
 		return err == nil && !isSpent && nonces != protocol.NoncesTaken, nil
 	case fate == Absent && err != nil && f.Nonces == protocol.NoncesTaken && !errors.Is(f.Err, refusal.SenderRecovering):
@@ -185,6 +186,11 @@ func (r *Resolver) checkLeg(ctx context.Context, f *Refusal, i int) (isKnown boo
 	}
 	expected := max(promisedNext, landedNext, tx.Nonce+1)
 	return true, &refusal.Error{Reason: refusal.NonceTooLow, Detail: detail, ChainID: tx.ChainID, ExpectedNonce: expected}
+}
+
+func errSpentLongAgo(leg int) error {
+	return refusal.Pruned.Saying("the nonce of txs[%d] is spent, and no node knows any longer whether by this very "+
+		"transaction; check its recipient before you pay anew", leg)
 }
 
 // askBook returns what the book knows of the nonce of one of a refused request's transactions. If it had to ask, it also
