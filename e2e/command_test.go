@@ -22,19 +22,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
 
-// command prepares a program that gets SIGTERM when its test ends, and SIGKILL if the test process dies.
-func command(t *testing.T, argv ...string) *exec.Cmd {
-	ctx, cancel := context.WithTimeout(t.Context(), 5*harness.Timeout)
-	cmd := exec.CommandContext(ctx, argv[0], argv[1:]...)
-	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
-	cmd.WaitDelay = harness.Timeout
-	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	t.Cleanup(func() {
-		cancel()
-		_ = cmd.Wait() // The test may have waited already.
-	})
-	return cmd
-}
+var command = harness.Command
 
 // keelhaul returns a keelhaul command with the given arguments, which has not been started.
 func keelhaul(t *testing.T, args ...string) *exec.Cmd {
@@ -44,11 +32,7 @@ func keelhaul(t *testing.T, args ...string) *exec.Cmd {
 // succeeds runs keelhaul, checks that the command succeeds, and returns its standard output.
 func succeeds(t *testing.T, args ...string) string {
 	t.Helper()
-	cmd := keelhaul(t, args...)
-	cmd.Stderr = t.Output()
-	output, err := cmd.Output()
-	check(t, expect(err == nil, "keelhaul %v: %w\n%s", args, err, output))
-	return string(output)
+	return harness.Succeeds(t, harness.Binary, args...)
 }
 
 // fails runs keelhaul, and checks that the command fails and prints the advice.

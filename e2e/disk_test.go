@@ -9,14 +9,12 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/hexutil"
 
 	"github.com/keelhaul/keelhaul/e2e/harness"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
-	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/testing/audit"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 	"github.com/keelhaul/keelhaul/internal/testing/history"
@@ -54,31 +52,10 @@ func TestEveryRoleComesBackOnAnyDiskAlsoAfterPruning(t *testing.T) {
 	check(t, s.KeepDisks())
 	harmEveryRole()
 	for _, node := range s.Nodes() {
-		harness.Eventually(t, node.Name+" has pruned", func() error { return hasPruned(t, node) })
+		harness.Eventually(t, node.Name+" has pruned", func() error { return harness.HasPruned(t, node) })
 	}
 	harmEveryRole()
 	missedOnly(t, s.audit(), "brindle")
-}
-
-// hasPruned returns nil if a node has deleted the start of its history, or keeps no history.
-func hasPruned(t *testing.T, node devnet.Node) error {
-	var err error
-	const first = hexutil.Uint64(1)
-	switch node.Role {
-	case config.Sequencer:
-		segments, _ := filepath.Glob(filepath.Join(node.DataDir, "log", "*.log"))
-		hasFirst := len(segments) == 0 || strings.HasPrefix(strings.TrimLeft(filepath.Base(segments[0]), "0"), "1.")
-		return expect(!hasFirst, "its log is %v", segments)
-	case config.ChainRole:
-		err = jsonrpc.Call(t.Context(), node.URL, nil, "eth_getBlockByNumber", first, false)
-	case config.Settlement:
-		err = jsonrpc.Call(t.Context(), node.URL, nil, "keelhaul_getSettlementBlock", first)
-	case config.Oracle:
-		err = jsonrpc.Call(t.Context(), node.URL, nil, "keelhaul_getVerdicts", first)
-	default:
-		return nil
-	}
-	return expect(errors.Is(err, refusal.Pruned), "asked for block 1, it answers %v", err)
 }
 
 // TestOnlyAFullCopyBringsServiceBack leaves one sequencer empty and one stale while the only full copy is paused.

@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -55,21 +54,6 @@ func staysDown(t *testing.T, dir string) {
 	fails(t, "stop all nodes", "recover", "plan", "--dir", dir)
 }
 
-// hiddenLike returns a receipt that the network in dir has signed, for a position that stayed empty in another's block.
-func hiddenLike(t *testing.T, dir string, model *promise.Receipt, position promise.Position) *promise.Receipt {
-	network, err := config.Load(devnet.ConfigDir(dir))
-	check(t, err)
-	key, err := network.SigningKey("sequencer-1")
-	check(t, err)
-	p := model.Promise
-	p.Legs = slices.Clone(p.Legs)
-	p.Legs[0].Position = position
-	r := &promise.Receipt{Promise: p, Batch: promise.Batch{FirstSequence: p.Sequence, Count: 1, Root: p.Hash()}}
-	r.Signature, err = network.Genesis.Domain().Sign(r.Batch, key)
-	check(t, err)
-	return r
-}
-
 func fileOf(t *testing.T, r *promise.Receipt) string {
 	text, err := json.Marshal(r)
 	path := filepath.Join(t.TempDir(), "receipt.json")
@@ -90,7 +74,7 @@ func TestARolledBackNetworkStaysDownAndItsSuccessorsPayOldReceiptsOnce(t *testin
 	}
 	early := g.promise(t, bundle(alice.nextTx(ferrow)))
 	g.checkHonored(t, early)
-	paidEarly, claimedLast := hiddenLike(t, dir, early, 7), hiddenLike(t, dir, early, 8)
+	paidEarly, claimedLast := harness.HiddenLike(t, dir, early, 7), harness.HiddenLike(t, dir, early, 8)
 	succeeds(t, "claim", "--dir", dir, fileOf(t, paidEarly))
 	succeeds(t, "admin", "--dir", dir, "pause", "tallis")
 	stop()

@@ -12,14 +12,11 @@ import (
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
 
-// releaseBefore is the commit of the release before this one.
-const releaseBefore = "16cebb7f"
-
 // TestTheReleaseBeforeIsUpgradedWithNoStop upgrades every node of that release in turn, under its own load and audit.
 // One node of each role goes back, and the replicas among them lead. Then all run this release, and its rules start.
 func TestTheReleaseBeforeIsUpgradedWithNoStop(t *testing.T) {
 	t.Parallel()
-	old := startOldNetwork(t, releaseBefore)
+	old := startOldNetwork(t, harness.ReleaseBefore)
 	s := old.loadedNetwork
 	s.startLoad(old.binary, withoutOffsets(t, backgroundWorkload), devnet.ConfigDir(old.dir))
 	admin := func(args ...string) []string { return append([]string{"admin", "--dir", old.dir}, args...) }

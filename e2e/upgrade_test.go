@@ -84,7 +84,7 @@ type oldNetwork struct {
 }
 
 func startOldNetwork(t *testing.T, commit string) *oldNetwork {
-	n := &oldNetwork{binary: buildCommit(t, commit), byHand: map[string]*exec.Cmd{}}
+	n := &oldNetwork{binary: harness.BuildCommit(t, commit), byHand: map[string]*exec.Cmd{}}
 	dir, port := harness.Reserve(t)
 	n.dir, n.up = dir, command(t, n.binary, "up", "--dir", dir, "--port", strconv.Itoa(port))
 	check(t, n.up.Start())
@@ -96,15 +96,6 @@ func startOldNetwork(t *testing.T, commit string) *oldNetwork {
 	n.loadedNetwork = &loadedNetwork{t: t, output: t.TempDir(), gateway: connect(t, n.nodes[0].URL)}
 	n.account = n.gateway.newAccount()
 	return n
-}
-
-// buildCommit builds the command as it was at a commit of this repository.
-func buildCommit(t *testing.T, commit string) string {
-	dir := t.TempDir()
-	const script = `git -C .. archive "$0" | tar -xC "$1" && cd "$1" && go build ./cmd/keelhaul`
-	output, err := command(t, "bash", "-o", "pipefail", "-c", script, commit, dir).CombinedOutput()
-	check(t, expect(err == nil, "building %s, which needs a clone with its history: %w\n%s", commit, err, output))
-	return filepath.Join(dir, "keelhaul")
 }
 
 // withoutOffsets returns a copy of a workload that fits the genesis of keelhaul up.

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -38,9 +37,7 @@ func TestMain(m *testing.M) { harness.Main(m) }
 // TestEVMChains runs dapps.test.js, then takes geth and its chain away in several ways, and at last has a second geth
 // import all that has happened.
 func TestEVMChains(t *testing.T) {
-	link := filepath.Join(filepath.Dir(harness.Binary), "geth")
-	must(t, os.Symlink(gethtest.Program(t), link))
-	t.Cleanup(func() { os.Remove(link) })
+	harness.LinkGeth(t, harness.Binary)
 	harness.InstallNodeModules(t, "../..")
 	sdk := filepath.Join(t.TempDir(), "sdk.mjs")
 	run(t, "node_modules/.bin/esbuild", "sdk/src/index.ts", "--bundle", "--format=esm", "--outfile="+sdk)

@@ -5,9 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -21,7 +19,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/testing/devnet"
-	"github.com/keelhaul/keelhaul/internal/testing/gethtest"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -41,9 +38,7 @@ func newPerson(name string) person {
 // TestEtherMovesBetweenTheLedgerAndBothKindsOfChain runs a network where only a banker has ether, and the escrow is empty.
 // Quay has an EVM, and Tallis is simulated (G50, G51).
 func TestEtherMovesBetweenTheLedgerAndBothKindsOfChain(t *testing.T) {
-	link := filepath.Join(filepath.Dir(harness.Binary), "geth")
-	must(t, os.Symlink(gethtest.Program(t), link))
-	t.Cleanup(func() { os.Remove(link) })
+	harness.LinkGeth(t, harness.Binary)
 	banker, user, team := newPerson("banker"), newPerson("user"), newPerson("team")
 	network := harness.Start(t, devnet.Options{EVM: []string{"quay"}, Genesis: func(g *genesis.Genesis) {
 		g.Chains = g.Chains[g.ChainByName("quay"):][:2]

@@ -41,8 +41,14 @@ func EngineArgs(node config.Node, configDir, dataDir string, listen netip.AddrPo
 	return engine, []string{"--engine", client.URL, "--jwt", client.JWTFile}
 }
 
-// newMembers returns the member for a node, after that for its geth if it has one. That takes the node's own port on
-// the next loopback address, and so needs no room in the network's range.
+// EngineAddress returns where a node's geth listens. It takes the node's own port on the next loopback address, and so
+// needs no room in the network's range.
+func EngineAddress(node config.Node) netip.AddrPort {
+	own, _ := netip.ParseAddrPort(node.HTTP) // keelhaul engine refuses the result if this fails.
+	return netip.AddrPortFrom(own.Addr().Next(), own.Port())
+}
+
+// newMembers returns the member for a node, after that for its geth if it has one.
 func (n *Network) newMembers(g *genesis.Genesis, node config.Node) []*member {
 	m := n.newMember(node)
 	saved := config.Network{Dir: n.Config.Dir, Genesis: g}
@@ -52,8 +58,7 @@ func (n *Network) newMembers(g *genesis.Genesis, node config.Node) []*member {
 	if !HasEngine(saved.Current(), node) {
 		return []*member{m}
 	}
-	own, _ := netip.ParseAddrPort(node.HTTP) // keelhaul engine refuses the result if this fails.
-	listen, name := netip.AddrPortFrom(own.Addr().Next(), own.Port()), EngineName(node.Name)
+	listen, name := EngineAddress(node), EngineName(node.Name)
 	args, nodeFlags := EngineArgs(node, n.Config.Dir, DataDir(n.dir, name), listen)
 	engine := Node{Name: name, Role: Engine, URL: "http://" + listen.String(), DataDir: DataDir(n.dir, name)}
 	engine.Argv, m.Argv = append([]string{n.binary}, args...), append(m.Argv, nodeFlags...)

@@ -1,0 +1,69 @@
+package harness
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/keelhaul/keelhaul/internal/testing/gethtest"
+)
+
+// ReleaseBefore is the commit of the release before this one.
+const ReleaseBefore = "16cebb7f"
+
+// Command prepares a program that gets SIGTERM when its test ends, and SIGKILL if the test process dies.
+func Command(t *testing.T, argv ...string) *exec.Cmd {
+	ctx, cancel := context.WithTimeout(t.Context(), 5*Timeout)
+	cmd := exec.CommandContext(ctx, argv[0], argv[1:]...)
+	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
+	cmd.WaitDelay = Timeout
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	t.Cleanup(func() {
+		cancel()
+		_ = cmd.Wait() // The test may have waited already.
+	})
+	return cmd
+}
+
+// Succeeds runs a program, checks that it succeeds, and returns its standard output.
+func Succeeds(t *testing.T, program string, args ...string) string {
+	t.Helper()
+	cmd := Command(t, append([]string{program}, args...)...)
+	cmd.Stderr = t.Output()
+	output, err := cmd.Output()
+	if err != nil {
+		t.Fatalf("%s %v: %v\n%s", filepath.Base(program), args, err, output)
+	}
+	return string(output)
+}
+
+// BuildCommit builds the keelhaul command as it was at a commit of this repository.
+func BuildCommit(t *testing.T, commit string) string {
+	t.Helper()
+	dir := t.TempDir()
+	const script = `git -C "$(git rev-parse --show-toplevel)" archive "$0" | tar -xC "$1" &&
+		cd "$1" && go build -trimpath -o bin/ ./cmd/keelhaul`
+	if output, err := Command(t, "bash", "-o", "pipefail", "-c", script, commit, dir).CombinedOutput(); err != nil {
+		t.Fatalf("building %s, which needs a clone with its history: %v\n%s", commit, err, output)
+	}
+	return filepath.Join(dir, "bin", "keelhaul")
+}
+
+// LinkGeth puts geth beside a keelhaul command until the test ends.
+func LinkGeth(t *testing.T, binary string) {
+	t.Helper()
+	link := filepath.Join(filepath.Dir(binary), "geth")
+	Must(t, os.Symlink(gethtest.Program(t), link))
+	t.Cleanup(func() { os.Remove(link) })
+}
+
+// Must fails the test at once if err is not nil.
+func Must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}

@@ -1,0 +1,225 @@
+package life
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/big"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/params"
+
+	"github.com/keelhaul/keelhaul/e2e/harness"
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/testing/devnet"
+)
+
+// This file has what the operator does, by docs/operating.md and docs/recovery.md, and what befalls the machines.
+
+const archiveOracle, addedChain = "oracle-2", "skerry"
+
+// trustVariable names the gateways' certificates to the commands of release 4. Those of this release find them unaided.
+const trustVariable = "SSL_CERT_FILE"
+
+// addNode runs a command that adds a node, and starts the node.
+func (l *life) addNode(command string) {
+	l.lastPort++
+	l.Run(command, fmt.Sprintf("--host %s --http-port %d --peer-port %d", devnet.Loopback, l.lastPort, l.lastPort+config.PeerPortOffset))
+	l.Start()
+}
+
+func (l *life) wipe(names ...string) {
+	for _, name := range names {
+		harness.Must(l.t, os.RemoveAll(devnet.DataDir(l.Dir, name)))
+	}
+}
+
+func (l *life) addStandbys() {
+	l.addNode("admin add-standby ferrow")
+	l.addNode("admin add-standby quay")
+}
+
+// deposit has the operator fill the escrow with ether from Alice. The transfer's fee comes back to the operator.
+func (l *life) deposit() {
+	l.pay(alice, l.operator, ether(3))
+	l.audit()
+	l.Run("collateral deposit 2 --from ferrow")
+	l.move(account{"ferrow", l.operator}, account{"ferrow", genesis.DepositVault}, ether(2))
+	l.add(escrow, ether(2))
+}
+
+func (l *life) removeChain(name string) {
+	l.Run("admin remove-chain", name)
+	l.Stop(name)
+	l.chains = slices.DeleteFunc(l.chains, func(chain string) bool { return chain == name })
+	for a, wei := range l.balances {
+		if a.place == name {
+			l.add(account{ledger, a.address}, wei)
+			delete(l.balances, a)
+		}
+	}
+}
+
+func (l *life) addChain() {
+	l.addNode("admin add-chain " + addedChain + " --chain-id 7007 --slot-ms 400")
+	l.dial()
+	l.chains = append(l.chains, addedChain)
+	l.payOut(alice, alice.address, ether(10), addedChain)
+}
+
+func (l *life) payOutEverywhere() {
+	l.payOut(bob, alice.address, big.NewInt(7*params.GWei), l.chains...)
+}
+
+// moveNode gives a node another address and an empty disk.
+func (l *life) moveNode(name string) {
+	l.Kill(name)
+	l.wipe(name)
+	l.Run("admin replace", name, "--host 127.0.0.2")
+	l.Start()
+}
+
+func (l *life) rotateKey() {
+	const name = "sequencer-1"
+	signer := func() string {
+		key, err := l.Config().SigningKey(name)
+		harness.Must(l.t, err)
+		return crypto.PubkeyToAddress(key.PublicKey).Hex()
+	}
+	old := signer()
+	l.Run("key signer --name", name)
+	l.Run("collateral add-signer", signer())
+	l.Stop(name)
+	l.Run("collateral retire-signer", old)
+	l.Start()
+}
+
+func (l *life) upgrade() {
+	l.Binary = harness.Binary
+	l.t.Setenv(trustVariable, "")
+	for _, role := range []config.Role{config.Gateway, config.Sequencer, config.Settlement, config.Oracle, config.ChainRole} {
+		for _, node := range l.Config().Nodes {
+			if node.Role == role {
+				l.Stop(node.Name)
+				l.Start()
+				l.trade()
+			}
+		}
+	}
+	l.audit()
+	l.Run("admin finish-upgrade")
+}
+
+// awaitPruning waits for the nodes that prune blocks. So few promises do not fill a segment of a sequencer's log.
+func (l *life) awaitPruning() {
+	network := l.Config()
+	for _, node := range network.Nodes {
+		if node.Role != config.Sequencer && node.Name != archiveOracle && !devnet.HasEngine(network.Genesis, node) {
+			harness.Eventually(l.t, node.Name+" has pruned", func() error {
+				return harness.HasPruned(l.t, devnet.Node{Role: node.Role, URL: node.URL()})
+			})
+		}
+	}
+}
+
+// loseEachHost treats the nodes as three hosts. One crashes, one hangs and one loses its disks, while the users trade on.
+func (l *life) loseEachHost() {
+	l.Kill("gateway-2", "sequencer-1", "settlement-1", "ferrow.standby", "quay", "quay.engine")
+	l.tradeToVerdict()
+	l.Start()
+	l.audit()
+
+	hanging := []string{"sequencer-2", "settlement-2", archiveOracle, "quay.standby", "quay.standby.engine"}
+	func() {
+		l.Signal(syscall.SIGSTOP, hanging...)
+		defer l.Signal(syscall.SIGCONT, hanging...)
+		l.tradeToVerdict()
+	}()
+	l.Start()
+	l.audit()
+
+	burnt := []string{"gateway-1", "sequencer-3", "settlement-3", "oracle-1", "ferrow", "quay", "quay.engine"}
+	l.trade()
+	l.Kill(burnt...)
+	l.wipe(burnt...)
+	l.trade()
+	l.payOutEverywhere()
+	l.Start()
+}
+
+// tradeToVerdict stands in for the audit while a chain's node is away. A pruned block is then unavailable, as that node
+// may still have it.
+func (l *life) tradeToVerdict() {
+	l.trade()
+	l.try("a promise is honored during a fault", func(ctx context.Context) error {
+		return l.checkVerdict(ctx, l.receipts[len(l.receipts)-1])
+	})
+}
+
+func (l *life) cutPower() {
+	l.Kill(l.Running()...)
+	harness.Must(l.t, config.EditTopology(devnet.ConfigDir(l.Dir), shareCertificate))
+	l.Start()
+}
+
+// shareCertificate has every node on the gateways' host serve HTTPS, with a gateway's certificate for that host.
+func shareCertificate(network *config.Network) (err error) {
+	for i, node := range network.Nodes {
+		if node.HTTPS || node.Host() != devnet.Loopback {
+			continue
+		}
+		network.Nodes[i].HTTPS = true
+		for _, suffix := range []string{".https.crt", ".https.key"} {
+			keys := filepath.Join(network.Dir, "keys")
+			err = errors.Join(err, os.Link(filepath.Join(keys, "gateway-1"+suffix), filepath.Join(keys, node.Name+suffix)))
+		}
+	}
+	return err
+}
+
+func (l *life) backUp() {
+	l.backup = l.t.TempDir()
+	l.Run("backup --out", l.backup)
+}
+
+// formNewGroup recovers from the loss of two members' disks. Their anchors prove that the record is whole.
+func (l *life) formNewGroup() {
+	l.audit()
+	l.Stop(l.Running()...)
+	l.wipe("settlement-1", "settlement-2")
+	domain := l.client.Network().Domain
+	l.t.Log(harness.Succeeds(l.t, l.Binary, "recover", "apply", "--dir", l.Dir))
+	l.Start()
+	if l.dial(); l.client.Network().Domain != domain {
+		l.t.Fatal("the new group has another domain")
+	}
+}
+
+// succeed goes on from a backup and the chains' disks. Only those know of the last trade.
+func (l *life) succeed() {
+	l.backUp()
+	l.try("the record's end is known", func(ctx context.Context) error {
+		collateral, err := l.client.Collateral(ctx)
+		l.inheritedUpTo = collateral.SettlementBlock
+		return err
+	})
+	l.trade()
+	l.audit()
+	l.Kill(l.Running()...)
+	next, domain := filepath.Join(l.t.TempDir(), "next"), l.client.Network().Domain
+	command := []string{"recover apply --successor --lose-chain-blocks --out", next, l.backup}
+	for _, chain := range l.chains {
+		command = append(command, devnet.DataDir(l.Dir, chain))
+	}
+	l.t.Log(l.Run(command...))
+	l.MoveTo(next)
+	l.Start()
+	if l.dial(); l.client.Network().Domain == domain {
+		l.t.Fatal("the successor has the old domain")
+	}
+}
