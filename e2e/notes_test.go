@@ -16,7 +16,7 @@ import (
 
 func TestTheNotesLearnOfAnOldPauseAndOfAKeyThatIsGivenUp(t *testing.T) {
 	t.Parallel()
-	old := startOldNetwork(t, releaseBefore)
+	old := startOldNetwork(t, harness.ReleaseBefore)
 	dir := devnet.ConfigDir(old.dir)
 	for _, node := range old.nodes {
 		old.restartWith(harness.Binary, node.Name)
