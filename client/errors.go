@@ -44,7 +44,8 @@ type Error struct {
 	ChainID uint64
 	// ExpectedNonce is the nonce that the chain needs next. It is set with ErrNonceTooLow and ErrNonceTooHigh.
 	ExpectedNonce uint64
-	// MinGasPrice is the gas price, in wei, that this request had to offer. It is set with ErrUnderpriced.
+	// MinGasPrice is the gas price, in wei, that this request had to offer. It is set with ErrUnderpriced, and with
+	// ErrAccountLimit if any price is enough.
 	MinGasPrice uint64
 	// MayBePromised is set with ErrNonceTooLow if the nonce is promised and not yet final. It may then be promised to
 	// these very transactions, with another salt, or to others. Send the request again in a few seconds to learn which.

@@ -134,7 +134,8 @@ func toSignAgain(n *Network, requests []*Future, floors map[uint64]uint64) (agai
 		switch {
 		case !refused:
 			continue
-		case refusal.Reason == ErrUnderpriced && future.mayPay(n, refusal.ChainID, refusal.MinGasPrice):
+		case (refusal.Reason == ErrUnderpriced || refusal.Reason == ErrAccountLimit) &&
+			future.mayPay(n, refusal.ChainID, refusal.MinGasPrice):
 			floors[refusal.ChainID] = max(floors[refusal.ChainID], withHeadroom(refusal.MinGasPrice))
 		case refusal.Reason == ErrNonceTooHigh && hasGap[refusal.ChainID]:
 		default:

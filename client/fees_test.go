@@ -4,6 +4,7 @@
 package client
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"math/big"
@@ -30,6 +31,8 @@ const baseFee = 1e8
 type market struct {
 	mu      sync.Mutex
 	minimum func(nonce uint64) uint64
+	// reason replaces ErrUnderpriced, if it is set.
+	reason Reason
 	// suggested is the suggested price. Zero makes keelhaul_slots fail.
 	suggested uint64
 	// quotes counts the calls of keelhaul_slots.
@@ -93,7 +96,7 @@ func (m *market) promise(param json.RawMessage) (result any, refusal object) {
 		return nil, object{"reason": ErrNonceTooHigh, "chainId": "0x1", "expectedNonce": hexutil.Uint64(next)}
 	}
 	if pricePaid(tx) < m.minimum(next) {
-		return nil, object{"reason": ErrUnderpriced, "chainId": "0x1", "minGasPrice": hexutil.Uint64(m.minimum(next))}
+		return nil, object{"reason": cmp.Or(m.reason, ErrUnderpriced), "chainId": "0x1", "minGasPrice": hexutil.Uint64(m.minimum(next))}
 	}
 	m.promised = append(m.promised, tx)
 	return receipt(func(p *promise.Promise) {
@@ -283,5 +286,15 @@ func TestALaterGatewayCannotChangeAChain(t *testing.T) {
 		if network.isSameNetwork(&other) {
 			t.Errorf("%+v passes for %+v", other.Chains[0], network.Chains[0])
 		}
+	}
+}
+
+func TestThePriceOfANewAccountIsPaidUpToTheCeiling(t *testing.T) {
+	p := (&market{minimum: flat(params.GWei), suggested: baseFee, reason: ErrAccountLimit}).pipeline(t)
+	if err := sendTogether(p, Call{MaxGasPrice: baseFee})[0]; !errors.Is(err, ErrAccountLimit) {
+		t.Errorf("a call that may not pay gets %v", err)
+	}
+	if err := sendTogether(p, Call{})[0]; err != nil {
+		t.Error(err)
 	}
 }

@@ -92,6 +92,12 @@ func TestAProductionNetworkIsClosedToStrangers(t *testing.T) {
 		check(t, hasStatus(web, "GET", "https://"+node.HTTP+"/status", http.StatusOK))
 		check(t, hasStatus(web, "POST", node.URL()+"/fault", http.StatusNotFound))
 		check(t, hasStatus(web, "GET", node.URL()+"/debug/pprof/", http.StatusNotFound))
+		plain := http.StatusNotFound
+		if node.Role == config.Gateway { // Only a gateway serves no plain HTTP.
+			plain = http.StatusBadRequest
+		}
+		check(t, hasStatus(web, "POST", "http://"+node.HTTP+"/fault", plain))
+		check(t, hasStatus(web, "GET", "http://"+node.HTTP+"/debug/pprof/", plain))
 		if node.Peer != "" {
 			testPeerPort(t, node, foreign)
 		}
@@ -99,7 +105,7 @@ func TestAProductionNetworkIsClosedToStrangers(t *testing.T) {
 	check(t, hasStatus(web, "GET", "http://"+network.Nodes[0].HTTP+"/readyz", http.StatusBadRequest))
 
 	report := filepath.Join(t.TempDir(), "report.json")
-	succeedsWith(t, env, "bench", "--workload", workload, "--config", configDir, "--dir", t.TempDir(),
+	succeedsWith(t, env[:1], "bench", "--workload", workload, "--config", configDir, "--dir", t.TempDir(),
 		"--report", report)
 	counts, err := readJSON[struct{ Receipts int }](report)
 	check(t, errors.Join(err, expect(counts.Receipts > 0, "nothing was promised over wss")))

@@ -55,6 +55,17 @@ func (c *certificateCmd) Run(ctx context.Context) error {
 	if err := config.RenewCertificates(c.configDir(), c.Names...); err != nil {
 		return err
 	}
+	// Any other node may have a certificate from an authority only on its host, which shipping would overwrite.
+	for _, node := range m.AwaitingHTTPS(ctx) {
+		if len(c.Names) > 0 && !slices.Contains(c.Names, node.Name) {
+			continue
+		}
+		if isIssued, err := config.IssueFirstHTTPS(c.configDir(), node); err != nil {
+			return err
+		} else if isIssued {
+			fmt.Printf("Made %s a certificate for HTTPS, which it serves once that is shipped and it restarts.\n", node.Name)
+		}
+	}
 	fmt.Println("Renewed. Ship the configuration, which nodes take up with no restart, and run keelhaul key revoke.")
 	return nil
 }

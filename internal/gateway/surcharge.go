@@ -13,9 +13,9 @@ const largeUnits, refusalSurcharge = 8, 4
 func chargeRefusal(r *forwarder.Result[replyTarget]) {
 	switch r.Outcome.Refusal {
 	case refusal.None, refusal.OutcomeUnknown, refusal.Unavailable, refusal.Overloaded, refusal.ChainLagging,
-		refusal.SenderRecovering, refusal.ExposureLimit: // The client is not the cause.
+		refusal.SenderRecovering, refusal.AccountLimit, refusal.Pruned: // The client is not the cause.
 	default:
-		if r.Tag.units >= largeUnits {
+		if r.Tag.units >= largeUnits && r.Outcome.Refusal.Kind() != refusal.NoCapacity { // Others use up capacity too.
 			ratelimit.Of(r.Tag.ctx).Surcharge(refusalSurcharge * r.Tag.units)
 		}
 	}

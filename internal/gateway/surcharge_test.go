@@ -15,6 +15,8 @@ import (
 func TestALargeRequestThatTheBookRefusesCostsItsClientMore(t *testing.T) {
 	for reason, isFree := range map[refusal.Reason]bool{
 		refusal.None: true, refusal.ChainLagging: true, refusal.InsufficientFunds: false, refusal.NonceTooHigh: false,
+		refusal.Underpriced: true, refusal.BlockFull: true, refusal.AccountBusy: true, refusal.AccountLimit: true,
+		refusal.CollateralExhausted: true, refusal.ExposureLimit: true,
 	} {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
@@ -22,8 +24,18 @@ func TestALargeRequestThatTheBookRefusesCostsItsClientMore(t *testing.T) {
 		}
 		hasRateLeft := make(chan bool, 1)
 		server := &http.Server{Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-			target := replyTarget{ctx: r.Context(), units: 2048}
-			chargeRefusal(&forwarder.Result[replyTarget]{Tag: target, Outcome: protocol.Outcome{Refusal: reason}})
+			refuse := func(units int64) {
+				target := replyTarget{ctx: r.Context(), units: units}
+				chargeRefusal(&forwarder.Result[replyTarget]{Tag: target, Outcome: protocol.Outcome{Refusal: reason}})
+			}
+			for range 4 { // These fit in one burst, like the requests behind an underpriced one.
+				refuse(120)
+			}
+			if !ratelimit.Of(r.Context()).Charge(1) {
+				t.Errorf("after one burst of %q, the client cannot try again", reason.String())
+			}
+			refuse(120)
+			refuse(2048)
 			hasRateLeft <- ratelimit.Of(r.Context()).Charge(1)
 		})}
 		go ratelimit.NewGatewayGuard(config.DefaultLimits(), nil).Serve(server, listener, nil)

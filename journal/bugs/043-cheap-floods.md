@@ -16,7 +16,8 @@
     filling the log takes over a hundred addresses. Keeping refusals out of the log would need the leader to decide
     before it replicates, and charging for them would need accounts for clients. Both are new designs. Such a
     flood now [queues at its gateway](../standing-queue.md), where other clients overtake it. A refused request
-    of 8 KiB or more costs five times its units, so the flood needs five times the addresses.
+    of 8 KiB or more costs five times its units, so the flood needs five times the addresses. That leaves out
+    refusals for price or capacity, which honest clients get too (bug 2050).
   - *Resent wallet transactions: fixed.* Two addresses and a slow chain, or slow oracles, could fill the 4,096 places in
     which resends wait, and others' resends then got `outcome_unknown`. There are now 8,192, and a client must leave as
     many free as it holds.

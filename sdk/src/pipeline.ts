@@ -149,7 +149,8 @@ export class Pipeline {
         continue
       }
       const { chainId = 0n, minGasPrice = 0n } = outcome.error as KeelhaulError
-      const paysMore = isReason(outcome.error, 'underpriced') && mayAnyPay(request.drafts, chainId, minGasPrice)
+      const namesPrice = isReason(outcome.error, 'underpriced') || isReason(outcome.error, 'account_limit')
+      const paysMore = namesPrice && mayAnyPay(request.drafts, chainId, minGasPrice)
       const isBehindGap = isReason(outcome.error, 'nonce_too_high') && chainsWithGap.has(chainId)
       if (paysMore) floors.set(chainId, max(floors.get(chainId) ?? 0n, withHeadroom(minGasPrice)))
       if (paysMore || isBehindGap) {

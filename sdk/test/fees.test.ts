@@ -39,6 +39,8 @@ class Market {
   readonly promised: Offer[] = []
   /** How often `keelhaul_slots` was called. */
   quotes = 0
+  /** The refusal of too low a price. */
+  reason: Reason = 'underpriced'
   private readonly network: Network = {
     domain: { chainId: 9n, salt: zeroHash },
     signers: [signer.address],
@@ -105,7 +107,7 @@ class Market {
     const offer = { nonce, value, gas, price }
     this.offered.push(offer)
     if (nonce !== this.promised.length) return refusal('nonce_too_high', { expectedNonce: toHex(this.promised.length) })
-    if (price < this.minimum(nonce)) return refusal('underpriced', { minGasPrice: this.minimum(nonce) })
+    if (price < this.minimum(nonce)) return refusal(this.reason, { minGasPrice: this.minimum(nonce) })
     this.promised.push(offer)
     const txHash = keccak256(tx)
     const receipt = await sign(signer, this.network.domain, {
@@ -192,6 +194,14 @@ describe('repricing', () => {
 test('a pipeline goes on after a price that it will not pay', async (t) => {
   const { send } = await new Market(flat(gwei), baseFee).connect(t)
   await assert.rejects(send({ maxGasPrice: baseFee }), { reason: 'underpriced', chainId: 1n, minGasPrice: gwei })
+  await send()
+})
+
+test('the price of a new account is paid up to the ceiling', async (t) => {
+  const market = new Market(flat(gwei), baseFee)
+  market.reason = 'account_limit'
+  const { send } = await market.connect(t)
+  await assert.rejects(send({ maxGasPrice: baseFee }), { reason: 'account_limit', minGasPrice: gwei })
   await send()
 })
 

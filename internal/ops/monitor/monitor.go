@@ -8,8 +8,8 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -24,6 +24,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/internal/platform/nodecall"
 )
 
@@ -77,7 +78,7 @@ type nodeStatus struct {
 	// These fields come from a gateway.
 	Unreachable, Full            []string
 	Connections, ConnectionLimit int64
-	// otherScheme is set for a gateway that has answered, but not by the scheme that network.toml gives.
+	// otherScheme is set for a node that has answered, but not by the scheme that network.toml gives.
 	otherScheme bool
 
 	// These fields come from a sequencer. A gateway fills Epoch too.
@@ -111,14 +112,9 @@ func (m *Monitor) reloadTrustedCertificates() {
 	if m.client.Transport != nil && bytes.Equal(trusted, m.trusted) {
 		return
 	}
-	roots, err := x509.SystemCertPool()
-	if err != nil {
-		roots = x509.NewCertPool()
-	}
-	roots.AppendCertsFromPEM(trusted)
 	m.trusted = trusted
 	m.client.Transport = &http.Transport{
-		TLSClientConfig:    &tls.Config{RootCAs: roots},
+		TLSClientConfig:    rpcclient.SettingsTrusting(trusted),
 		IdleConnTimeout:    maxPollGap,
 		DisableCompression: true,
 	}
@@ -131,18 +127,25 @@ func (m *Monitor) Poll(ctx context.Context) *Overview {
 	nodes := m.network.CurrentNodes()
 	statuses := make([]*nodeStatus, len(nodes))
 	counters := make([]*gatewayCounters, len(nodes))
+	distrust := make([]error, len(nodes))
 	var requests sync.WaitGroup
 	for i, node := range nodes {
 		url := node.URL()
-		requests.Go(func() { statuses[i] = m.statusOf(ctx, node) })
+		requests.Go(func() { statuses[i], distrust[i] = m.probe(ctx, node) })
 		if node.Role == config.Gateway {
-			requests.Go(func() { counters[i] = get(ctx, m.client, url+"/metrics", readCounters) })
+			requests.Go(func() { counters[i], _ = get(ctx, m.client, url+"/metrics", readCounters) })
 		}
 	}
 	requests.Wait()
 
 	m.learnChains(ctx, statuses)
 	overview := summarize(m.network, nodes, now, statuses)
+	for i, err := range distrust {
+		if err != nil {
+			overview.quoted[len(overview.Problems)] = nodes[i].Name
+			overview.report("%s's certificate for HTTPS is not trusted here: %v", nodes[i].Name, err)
+		}
+	}
 	latest := map[string]*gatewayCounters{}
 	for i, c := range counters {
 		if c != nil {
@@ -157,28 +160,48 @@ func (m *Monitor) Poll(ctx context.Context) *Overview {
 	return overview
 }
 
-// statusOf returns a node's status, or nil. If network.toml has turned a node's HTTPS on or off, the node goes on
-// as before until it restarts, so it is asked in that way too.
+// statusOf returns a node's status, or nil.
 func (m *Monitor) statusOf(ctx context.Context, node config.Node) *nodeStatus {
+	s, _ := m.probe(ctx, node)
+	return s
+}
+
+// probe returns a node's status or nil, and what is wrong with its certificate for HTTPS. If network.toml has turned a
+// node's HTTPS on or off, the node goes on as before until it restarts, so it is asked in that way too.
+func (m *Monitor) probe(ctx context.Context, node config.Node) (s *nodeStatus, distrust error) {
 	began := time.Now()
-	s := get(ctx, m.client, m.statusURL(node), readStatus(node.Name))
+	s, err := get(ctx, m.client, m.statusURL(node), readStatus(node.Name))
 	if s != nil || (node.Role != config.Gateway && !node.HTTPS) {
-		return s
+		return s, nil
+	}
+	if failed, ok := errors.AsType[*tls.CertificateVerificationError](err); ok && !nodecall.LacksHTTPS(node, err) {
+		distrust = failed.Err
 	}
 	ctx, cancel := context.WithDeadline(ctx, began.Add(m.client.Timeout))
 	defer cancel()
 	node.HTTPS = !node.HTTPS
-	if s = get(ctx, m.client, m.statusURL(node), readStatus(node.Name)); s != nil {
-		s.otherScheme = true
+	if s, _ = get(ctx, m.client, m.statusURL(node), readStatus(node.Name)); s != nil {
+		s.otherScheme = distrust == nil
 	}
-	return s
+	return s, distrust
+}
+
+// AwaitingHTTPS returns the running nodes for which network.toml has turned HTTPS on, and which do not serve it yet.
+func (m *Monitor) AwaitingHTTPS(ctx context.Context) (awaiting []config.Node) {
+	nodes := m.network.CurrentNodes()
+	for i, s := range m.statuses(ctx, nodes) {
+		if s != nil && s.otherScheme && nodes[i].HTTPS {
+			awaiting = append(awaiting, nodes[i])
+		}
+	}
+	return awaiting
 }
 
 // GatewayNames returns the names that the sequencers know gateways to have or to have had. It may repeat names, and
 // returns none if no sequencer answers.
 func (m *Monitor) GatewayNames(ctx context.Context) (names []string) {
 	for _, node := range m.network.Of(config.Sequencer) {
-		if s := get(ctx, m.client, m.statusURL(node), readStatus(node.Name)); s != nil {
+		if s, _ := get(ctx, m.client, m.statusURL(node), readStatus(node.Name)); s != nil {
 			names = append(names, s.GatewayNames...)
 		}
 	}
@@ -193,24 +216,25 @@ func (m *Monitor) IsRunning(ctx context.Context, node config.Node) bool {
 
 func (m *Monitor) statusURL(node config.Node) string { return nodecall.URL(m.network, node, "/status") }
 
-// get fetches a URL and decodes the body with read. It returns nil if the node gives no valid answer.
-func get[T any](ctx context.Context, client *http.Client, url string, read func(io.Reader) (*T, error)) *T {
+// get fetches a URL and decodes the body with read. It returns nil if the node gives no valid answer, and the
+// error if there was one.
+func get[T any](ctx context.Context, client *http.Client, url string, read func(io.Reader) (*T, error)) (*T, error) {
 	ctx, cancel := context.WithTimeout(ctx, client.Timeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
-		return nil
+		return nil, err
 	}
-	response, err := nodecall.Do(request, client)
+	response, err := nodecall.Probe(request, client)
 	if err != nil {
-		return nil
+		return nil, err
 	}
 	defer response.Body.Close()
 	answer, err := read(io.LimitReader(response.Body, maxAnswerBytes))
 	if err != nil || response.StatusCode != http.StatusOK {
-		return nil
+		return nil, err
 	}
-	return answer
+	return answer, nil
 }
 
 // readStatus returns a decoder for /status that accepts only an answer from the named node.

@@ -153,10 +153,11 @@ func TestAGatewayThatHasYetToRestartWithHTTPSIsNotDown(t *testing.T) {
 	network := &config.Network{Dir: t.TempDir(), Genesis: g, Topology: config.Topology{Nodes: []config.Node{
 		{Name: "gateway", Role: config.Gateway, HTTP: server.Listener.Addr().String(), HTTPS: true},
 	}}}
-	problems := strings.Join(New(network, time.Minute).Poll(t.Context()).Problems, "\n")
-	namesCauses := strings.Contains(problems, "setting of https") && strings.Contains(problems, "certificates")
-	if !namesCauses || strings.Contains(problems, "is down") {
-		t.Errorf("the problems are %q", problems)
+	o := New(network, time.Minute).Poll(t.Context())
+	problems := strings.Join(o.Problems, "\n")
+	namesCauses := strings.Contains(fmt.Sprint(o.Notes), "setting of https") && strings.Contains(problems, "certificates")
+	if !namesCauses || strings.Contains(problems, "is down") || strings.Contains(problems, "setting of https") {
+		t.Errorf("the problems are %q, and the notes %q", problems, o.Notes)
 	}
 }
 

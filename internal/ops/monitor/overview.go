@@ -18,6 +18,8 @@ type Overview struct {
 	TimeMs int64 `json:"timeMs"`
 	// Problems describes what is wrong, with the most serious problem first.
 	Problems []string `json:"problems"`
+	// Notes describes what is left to do, and harms nothing meanwhile.
+	Notes []string `json:"notes,omitempty"`
 	// Leader is the name of the sequencer that serves requests. It is empty if no sequencer does.
 	Leader string `json:"leader"`
 	Epoch  uint64 `json:"epoch"`
@@ -331,7 +333,7 @@ func (o *Overview) addNode(node config.Node, s *nodeStatus) {
 		o.report("%s could not lead after a restart, because its key file holds no active signing key", n.Name)
 	}
 	if s != nil && s.otherScheme {
-		o.report("%s has not restarted with the setting of https in this network.toml", n.Name)
+		o.Notes = append(o.Notes, n.Name+" has not restarted with the setting of https in this network.toml")
 	}
 	if s != nil && s.BadCertificates {
 		o.report("%s could not restart, because its TLS keys or certificates cannot be loaded", n.Name)

@@ -32,6 +32,9 @@ func (o *Overview) Print(w io.Writer) error {
 	if len(o.Problems) == 0 {
 		fmt.Fprintf(out, "All %d nodes are ready, and every chain gets promises.\n", len(o.Nodes))
 	}
+	for _, note := range o.Notes {
+		fmt.Fprintln(out, "NOTE:", note)
+	}
 	for _, problem := range o.Problems {
 		fmt.Fprintln(out, "PROBLEM:", problem)
 	}

@@ -8,8 +8,10 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"errors"
 	"fmt"
 	"net"
+	"os"
 	"path/filepath"
 	"time"
 )
@@ -28,6 +30,23 @@ func issueHTTPS(files map[string][]byte, t Topology) {
 		files[keyFile(n.Name, "https.key")] = encodeKey(key)
 		certifyHost(files, n, key)
 	}
+}
+
+// IssueFirstHTTPS generates a node's certificate for HTTPS, unless the configuration directory dir has a certificate or a
+// key for that. It reports whether it has.
+func IssueFirstHTTPS(dir string, node Node) (isIssued bool, err error) {
+	err = EditTopology(dir, func(n *Network) error {
+		for _, kind := range []string{"https.crt", "https.key"} {
+			if _, err := os.Lstat(filepath.Join(dir, keyFile(node.Name, kind))); !errors.Is(err, os.ErrNotExist) {
+				return err
+			}
+		}
+		files := map[string][]byte{TrustFile: n.trustedCertificatesExcept(node.Name)}
+		issueHTTPS(files, Topology{Nodes: []Node{node}})
+		isIssued = true
+		return replaceFiles(dir, files)
+	})
+	return isIssued, err
 }
 
 // certifyHost adds to files a self-signed certificate for the gateway's host, and appends it to the TrustFile there.

@@ -91,8 +91,10 @@ func appendErrorObject(b []byte, e Error) []byte {
 		switch e.Data.Reason {
 		case refusal.NonceTooLow.String(), refusal.NonceTooHigh.String():
 			b = fmt.Appendf(b, `,"chainId":"%s","expectedNonce":"%s"`, e.Data.ChainID, e.Data.ExpectedNonce)
-		case refusal.Underpriced.String():
-			b = fmt.Appendf(b, `,"chainId":"%s","minGasPrice":"%s"`, e.Data.ChainID, e.Data.MinGasPrice)
+		case refusal.Underpriced.String(), refusal.AccountLimit.String():
+			if e.Data.MinGasPrice > 0 || e.Data.Reason == refusal.Underpriced.String() {
+				b = fmt.Appendf(b, `,"chainId":"%s","minGasPrice":"%s"`, e.Data.ChainID, e.Data.MinGasPrice)
+			}
 		}
 		b = append(b, '}')
 	} else if e.Data.TxHash != (common.Hash{}) {

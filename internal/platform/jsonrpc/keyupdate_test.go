@@ -7,10 +7,14 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"encoding/hex"
+	"errors"
 	"fmt"
+	"io"
 	"regexp"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/crypto/chacha20poly1305"
 
@@ -59,38 +63,59 @@ func (w *recordWriter) keyUpdate() []byte {
 	return record
 }
 
-func TestKeyUpdatesAreChargedToTheirConnection(t *testing.T) {
-	const updates = 15
+// updatesPerRound stays within the 16 records in a row that package tls takes without data.
+const updatesPerRound = 15
+
+// dialToUpdateKeys connects to a new port. Each call of round sends updatesPerRound key updates, and then one call.
+func dialToUpdateKeys(t *testing.T, limits config.Limits) (c *client, round func() error) {
 	var keyLog strings.Builder
 	p := &port{hasPoller: true, hasTLS: true, keyLog: &keyLog}
-	limits := config.LoadTestLimits()
-	limits.AddressRate = 5
 	p.serve(t, limits, echo)
-	c := p.dial(t)
+	c = p.dial(t)
 	logged := regexp.MustCompile(`CLIENT_TRAFFIC_SECRET_0 \w+ (\w+)`).FindStringSubmatch(keyLog.String())
 	secret, err := hex.DecodeString(logged[1])
 	must(t, err)
 	// The WebSocket's handshake was the first record.
 	w := &recordWriter{t: t, suite: c.conn.(*tls.Conn).ConnectionState().CipherSuite, secret: secret, sequence: 1}
-	nextRound := func() (records []byte) {
-		for range updates {
+	return c, func() error {
+		var records []byte
+		for range updatesPerRound {
 			records = append(records, w.keyUpdate()...)
 		}
-		return append(records, w.record(applicationData, textFrame(echoCall(0, "a")))...)
+		_, err := c.tcp.Write(append(records, w.record(applicationData, textFrame(echoCall(0, "a")))...))
+		return err
 	}
-	_, err = c.tcp.Write(nextRound())
-	must(t, err)
+}
+
+func TestKeyUpdatesAreChargedToTheirConnection(t *testing.T) {
+	limits := config.LoadTestLimits()
+	limits.ConnectionRate = 3000 // An update costs 20 units, so a round takes a tenth of a second.
+	c, round := dialToUpdateKeys(t, limits)
+	began := time.Now()
+	for range 18 { // The burst, and the last rounds, are not waited for.
+		must(t, round())
+		c.expectEchoes(1, func(int) string { return "a" })
+	}
+	if took := time.Since(began); took < time.Second {
+		t.Errorf("the connection was not slowed: its key updates took only %v", took)
+	}
+}
+
+func TestKeyUpdatesAreChargedToTheirAddress(t *testing.T) {
+	limits := config.LoadTestLimits()
+	limits.AddressRate = 5
+	c, round := dialToUpdateKeys(t, limits)
+	must(t, round())
 	c.expectEchoes(1, func(int) string { return "a" })
-	// A second round is beyond the address's rate, so the node reads nothing after it.
-	for round := 1; ; round++ {
-		if _, err = c.tcp.Write(nextRound()); err == nil {
+	for range 20 { // A second round is beyond the address's rate, so the node hangs up.
+		err := round()
+		if err == nil {
 			_, err = c.conn.Read(make([]byte, 1024))
 		}
-		if err != nil {
+		if errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE) {
 			return
 		}
-		if round == 20 {
-			t.Fatalf("the node has updated its keys %d times for the price of %d calls", round*updates, round)
-		}
+		must(t, err)
 	}
+	t.Fatal("the node goes on updating its keys beyond the address's rate")
 }

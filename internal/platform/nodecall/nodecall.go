@@ -101,6 +101,15 @@ func Dial(ctx context.Context, network *config.Network, name string) (net.Conn, 
 
 // Do sends a request once. It is sent with the plain client if it is not between two nodes.
 func Do(request *http.Request, plain *http.Client) (*http.Response, error) {
+	response, err := Probe(request, plain)
+	if err != nil {
+		return retryAsOperator(request, err)
+	}
+	return response, nil
+}
+
+// Probe is Do, but fails as any public client would at a node that has yet to restart with HTTPS.
+func Probe(request *http.Request, plain *http.Client) (*http.Response, error) {
 	client := clientFor(request)
 	if client == nil {
 		return doAsPublic(request, plain)

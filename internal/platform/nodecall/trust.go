@@ -1,36 +1,90 @@
 package nodecall
 
 import (
+	"context"
+	"crypto/tls"
+	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
 	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 	"github.com/keelhaul/keelhaul/internal/platform/process"
 )
 
-// trustFile returns the path of this process's config.TrustFile, which is nil until Trust.
-var trustFile = process.Local(func() *atomic.Pointer[string] { return new(atomic.Pointer[string]) })
+// trusted returns the network whose config.TrustFile this process trusts, which is nil until Trust.
+var trusted = process.Local(func() *atomic.Pointer[config.Network] { return new(atomic.Pointer[config.Network]) })
 
 // Trust makes the requests that this process sends as a public client trust the network's generated certificates.
-func Trust(network *config.Network) {
-	trustFile().Store(new(filepath.Join(network.Dir, config.TrustFile)))
+func Trust(network *config.Network) { trusted().Store(network) }
+
+// trustedCertificates reads the file each time, because a command may call a node that it has just added.
+func trustedCertificates() []byte {
+	network := trusted().Load()
+	if network == nil {
+		return nil
+	}
+	certificates, _ := os.ReadFile(filepath.Join(network.Dir, config.TrustFile)) // It exists only if any were generated.
+	return certificates
 }
+
+// PublicSettings returns the settings for a connection that this process dials by itself, as a public client.
+func PublicSettings() *tls.Config { return rpcclient.SettingsTrusting(trustedCertificates()) }
 
 // doAsPublic sends a request that is not between two nodes.
 func doAsPublic(request *http.Request, plain *http.Client) (*http.Response, error) {
-	path := trustFile().Load()
-	if path == nil || request.URL.Scheme != "https" {
+	if request.URL.Scheme != "https" {
 		return plain.Do(request)
 	}
-	certificates, err := os.ReadFile(*path) // A command may call a node that it has just added.
-	if err != nil {
+	certificates := trustedCertificates()
+	if certificates == nil {
 		return plain.Do(request)
 	}
 	if plain == http.DefaultClient {
 		plain = rpcclient.HTTPClient
 	}
 	return plain.Do(request.WithContext(rpcclient.Trusting(request.Context(), certificates)))
+}
+
+// LacksHTTPS reports whether err says that a node has shown a public client the certificate that is meant for other
+// nodes. It does so until it restarts with HTTPS. The certificate proves nothing, since anybody can show it.
+func LacksHTTPS(node config.Node, err error) bool {
+	failed, ok := errors.AsType[*tls.CertificateVerificationError](err)
+	if !ok || node.Role == config.Gateway {
+		return false
+	}
+	shown := failed.UnverifiedCertificates[0]
+	return shown.Subject.CommonName == node.Name && !config.IsGenerated(node, shown)
+}
+
+// retryAsOperator sends a request again, over mutual TLS, if its handshake has failed because the node has yet to restart
+// with HTTPS. In any other case, or without the operator's key, it returns failure.
+func retryAsOperator(request *http.Request, failure error) (*http.Response, error) {
+	network := trusted().Load()
+	if _, ok := errors.AsType[*tls.CertificateVerificationError](failure); !ok || network == nil {
+		return nil, failure
+	}
+	for _, node := range network.CurrentNodes() {
+		if node.HTTP != request.URL.Host || !LacksHTTPS(node, failure) {
+			continue
+		}
+		identity, err := network.Identity(config.OperatorName)
+		if err != nil {
+			break
+		}
+		ctx := request.Context()
+		request = request.Clone(context.WithValue(ctx, requestContextKey{}, ctx))
+		if request.GetBody != nil {
+			if request.Body, err = request.GetBody(); err != nil {
+				return nil, err
+			}
+		}
+		d := &dialler{identity, node.Name, semaphore.NewWeighted(1)}
+		return (&http.Client{Transport: &http.Transport{DialTLSContext: d.dial, DisableKeepAlives: true}}).Do(request)
+	}
+	return nil, failure
 }

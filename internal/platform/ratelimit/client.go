@@ -174,7 +174,8 @@ const (
 	ForPolls
 	ForEvents
 	ForClaims
-	forFraming // forFraming is for WebSockets' handshakes, and for TLS records that carry no data.
+	forFraming    // forFraming is for WebSockets' handshakes, and for TLS records that carry no data.
+	forSurcharges // forSurcharges counts the surcharges that were waived.
 	allowances
 )
 
@@ -202,10 +203,19 @@ func (c *Client) Spend(allowance Allowance) bool {
 	return c == nil || c.viaNode || c.principal.spent[allowance].take(time.Now(), 1, c.rate)
 }
 
-// Surcharge charges the principal for a call that has turned out to cost more than it paid.
+// A principal is spared surcharges of up to sparedBursts bursts in each sparedPeriod.
+const sparedBursts, sparedPeriod = 4, 20 * time.Second
+
+// Surcharge charges the principal for a call that has turned out to cost more than it paid. Its first surcharges are
+// waived, so that a client can correct its calls and send them again at once.
 func (c *Client) Surcharge(units int64) {
-	if c != nil && !c.viaNode {
-		c.principal.spent[ForCalls].spend(time.Now(), units, c.rate)
+	if c == nil || c.viaNode {
+		return
+	}
+	if now, spared := time.Now(), &c.principal.spent[forSurcharges]; spared.debt(now) < sparedPeriod {
+		spared.spend(now, units*int64(sparedPeriod/(sparedBursts*burst)), c.rate)
+	} else {
+		c.principal.spent[ForCalls].spend(now, units, c.rate)
 	}
 }
 

@@ -87,6 +87,10 @@ func TestEveryRequestThatIsNoJSONRPCIsCharged(t *testing.T) {
 		{"GET /chain/quay/state/v1", "Upgrade: websocket\r\n"},
 		{"POST /chain/quay/state/v1", ""},
 		{"POST /chain//", ""},
+		{"POST /chain/.", ""},
+		{"POST /chain/../", ""},
+		{"POST /chain%2Fquay", ""},
+		{"POST /chain/quay%2F", ""},
 		{"GET /", "Upgrade: websocket\r\n"},
 	} {
 		conn, status := serveGateway(t, limits, nil, func(net.Conn) {}).dial(nil), http.StatusOK

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
 
 	"github.com/keelhaul/keelhaul/internal/core/evm"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
@@ -49,4 +50,21 @@ func TestFullTablesTakeANewAccountAtTheSuggestedPrice(t *testing.T) {
 	r := newRig(t)
 	d := r.applyWithAccounts(50e6, spend{from: 1, price: r.Slot(ferrow, &r.windows[ferrow]).SuggestedGasPrice})
 	knownbug.Expect(t, 1517, func() error { return errorOf(d) })
+}
+
+func TestAQuoteHasThePriceOfANewRecipient(t *testing.T) {
+	for _, c := range []struct {
+		count           int64
+		value, baseFees uint64
+		refusal         refusal.Reason
+	}{{49e6, 1, 1, refusal.None}, {50e6, 0, 1, refusal.None}, {51e6, 1, 200, refusal.None}, {63e6, 1, 0, refusal.AccountLimit}} {
+		r := newRig(t)
+		quote := &protocol.Request{Kind: protocol.KindQuote, Drafts: r.request(spend{from: 1, to: 3, value: uint256.NewInt(c.value)}).Txs}
+		e := Entry{Rules: Rules10, Frames: [][]byte{protocol.AppendRequest(nil, quote)}}
+		e.LimitAccounts(c.count, 50e6)
+		d := r.apply(e)[0]
+		if d.Refusal != c.refusal || d.Quote != nil && d.Quote.Legs[0].GasPrice.Uint64() != c.baseFees*r.chains[ferrow].BaseFee {
+			t.Errorf("%+v gets %v and the quote %+v", c, d.Refusal, d.Quote)
+		}
+	}
 }

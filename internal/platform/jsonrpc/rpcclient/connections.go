@@ -101,12 +101,17 @@ type trustKey struct{}
 
 // Trusting returns a context whose calls trust these PEM certificates, beside the system's.
 func Trusting(ctx context.Context, certificates []byte) context.Context {
+	return context.WithValue(ctx, trustKey{}, SettingsTrusting(certificates))
+}
+
+// SettingsTrusting returns a client's settings that trust these PEM certificates, beside the system's.
+func SettingsTrusting(certificates []byte) *tls.Config {
 	roots, err := x509.SystemCertPool()
 	if err != nil {
 		roots = x509.NewCertPool()
 	}
 	roots.AppendCertsFromPEM(certificates)
-	return context.WithValue(ctx, trustKey{}, &tls.Config{RootCAs: roots})
+	return &tls.Config{RootCAs: roots}
 }
 
 func dialTLS(ctx context.Context, network, address string) (net.Conn, error) {

@@ -13,6 +13,7 @@ import (
 	"github.com/gobwas/ws"
 
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/platform/nodecall"
 	"github.com/keelhaul/keelhaul/internal/platform/poll"
 )
 
@@ -50,6 +51,9 @@ func dialSocket(ctx context.Context, from *net.Dialer, url string, poller *poll.
 	}}
 	if rest, isHTTP := strings.CutPrefix(url, "http"); isHTTP {
 		url = "ws" + rest
+	}
+	if strings.HasPrefix(url, "wss:") {
+		dialer.TLSConfig = nodecall.PublicSettings()
 	}
 	conn, early, _, err := dialer.Dial(ctx, url)
 	if err != nil {
