@@ -60,6 +60,12 @@ func TestAPayoutThatMayBeMadeDoesNotExitAsARefusal(t *testing.T) {
 		if err := flags.payOut(t.Context(), dialStub(t, c.answer), rulestest.BobKey); err == nil || exitsWith3(err) != c.mayBeMade {
 			t.Errorf("%+v: got %#v", c, err)
 		}
+		// An earlier copy of a whole balance's payout may have had another amount, and so may have used the nonce.
+		whole := payoutFlags{Chain: "quay", Nonce: c.nonce, JSON: true}
+		mayBeMade := c.mayBeMade || c.answer == refusal.NonceTooLow
+		if err := whole.payOut(t.Context(), dialStub(t, c.answer), rulestest.BobKey); err == nil || exitsWith3(err) != mayBeMade {
+			t.Errorf("%+v, for the whole balance: got %#v", c, err)
+		}
 	}
 }
 

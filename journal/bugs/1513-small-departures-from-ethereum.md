@@ -10,5 +10,5 @@
 - **Cost:** Its reads count against the rate for events. Without hashes, it falls behind beyond 250 transactions a second
   at the public rate.
 - **Still open:** The other two were not changed. The documents state them, so programs may rely on them.
-- **Test:** `TestReceiptsCanBeSubscribedTo`, which fails without the fix.
+- **Test:** `TestReceiptsCanBeSubscribedTo`.
   `TestSyncKeepsAShortTimeoutWhileTheLeaderIsSlow` is expected to fail.

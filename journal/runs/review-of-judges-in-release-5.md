@@ -82,3 +82,41 @@ These changes are looser, and still need a second reader:
 | `TestAShortLagDelaysAReceiptAndItsBlock` demands a receipt, and not `sender_recovering` | Stricter. The receipt must come before finality resumes. |
 | d731e74a: the escrow lacks what it has prepaid | Yes. The judge takes that figure from the node, but on a public network the sum of all ether checks it. |
 | b65ac030: the story of bug 1601 tries fewer stale nonces on each network | Yes. The bug must still show, and now stays under its ceiling. |
+
+## A second reading of the changes since fb845271
+
+An independent reading of a314035a. Nothing was run for it. Changes that only add a check are left out.
+
+| Test | Change | As strict or looser | What would make it strict |
+| --- | --- | --- | --- |
+| `TestWhichWitnessesAnElectionNeedsAndBelieves` | Three cases now wait, and three are new. The hour's wait is gone. | As strict. Each old `elects` has a new case that must elect, and `check` has no clock. But the product is weaker: one lying chain now stops an election until a waiver. | - |
+| `TestForgedForeignAndExpiredReceiptsAreRefused` | Another promise takes the expired receipt's number. | As strict. The case without it now must not lapse, and has its own test. But this test demands the refusal that `TestAHiddenReceiptWithAnotherPromisesNumberDoesNotLapse` calls bug 1557. | Use a receipt that should lapse, such as a retired key's. |
+| `TestAHiddenReceiptIsPaidOnceThroughAnyMember` | The expired receipt has the number 0. | **Slightly looser.** No sequencer signs that number. | State a promise first, and use a number that the record has passed. |
+| `TestAStatementIsJudgedOnItsBlockHoweverLateItComes` | Kept blocks must be gone a look-back later, not at once. | **Looser** by that time. The verdicts are checked as before. | Demand also that they are kept until the block before their release. |
+| `TestALongQueueTakesOnlyWholeBalances` | It runs under release 4 only. | **Looser.** Release 5's new test demands only that a partial payout gets in. | Under release 5, demand `block_full` for an account without a turn, and a place for its whole balance. |
+| The flood from thousands of addresses (bug 38) | It passes if one of 20 copies gets in, and calls the queue directly. | **Looser.** It lost the path through `Receive` and the bound on the claim's place. Its draw has no seed. The new expected failure checks only the queue's length, so a fix that keeps the bound cannot pass it. | Keep `claimBehindAFlood(t, record.MaxActions)` as the expected failure, over fixed draws. |
+| `TestAPayoutThatMayBeMadeDoesNotExitAsARefusal` | It names an amount. | **Looser.** The default, a whole balance, is no longer tested, and that is the path which the fix of bug 1963 changed. | Run all four cases with and without an amount. Without one, `nonce_too_low` must exit with 3 unless the record shows another payout. |
+| `TestMembersOnNewMachinesFoundNoSecondRecord…` | It watches for 7 election timeouts, not `foundingWait` and 4. | As strict, since that wait is gone. | - |
+| `TestAChainSavesItsAttestationBeforeItShowsAFinalBlock` | It calls `savingAttestations`, not the process. | **Looser.** It would pass if the process did not use that wrapper. | Feed the status to a process, and compare what is published with the disk. |
+| `TestAFloodOfOldRepeatsLeavesRoomForAnotherClientsRepeat` | Two clients in one frame replace two gateways. | Stricter, since it demands the promise. It assumes that a refusal takes no time. | Keep the case of two gateways. |
+| `TestAShortLagDelaysAReceiptAndItsBlock` | It demands a receipt before finality resumes. | As strict. But `awaitAnswer` passes over refusals on the way. | Fail on any `sender_recovering`. |
+| `TestTheOperatorsCommands` | The expired receipt has the number 1. | As strict. | - |
+| `restartsRefuseNothing` | A request with `maxBlocksAhead` may get `unavailable` while its chain restarts. | **Looser**, like the limit that G30 has gained, for three quarters of the requests, however short the restart. Stricter for early spends. | Excuse it only if its last block had closed before the answer. |
+| The schedule `changes` | `remove-member` is repeated for 10 s. | **Looser.** The removal may now come after the faults that it should meet, and any "nothing was changed" passes. | Accept only the refusal for the cut link, only while it is cut, and overlap the removal with a fault that allows it. |
+| `changesBreakNothing` | The outage excuses no miss. | Stricter. | - |
+| `checkLookups` | `pruned` or null passes after 80 s, if statements were pruned. | **Looser** in form, but only the new late look-ups are that old. Null is a denial. | Accept null only as a counted known bug. |
+| The checker's senders | 16 recipients replace a new one for each transfer. | Stricter on balances. **The workload is lighter:** these transfers add almost no accounts. | Give some transfers a new recipient. |
+| `checkNonces`, `auditOverrides` | Each has lost an excuse. | Stricter. | - |
+| `awaitService` of local networks | It waives chains that the file lacks. | As strict: this is `keelhaul up`'s own behaviour. No test that starts so can see the wait of bug 1852. | - |
+| `noteFailure` (bug 1902) | `pruned` passes within a grace period after an override. | **Looser**, but counted and with a ceiling. Any wrong clock in the story adds 5 s, and the bug has no pinned story. | Count only clocks that were wrong then, and pin a story. |
+| `mayMiss` with `wasLogLostAt` | A seal before the override that ends an outage no longer has to wait. | **Looser**, and not counted. It does not check that no disk had the leg. | Count it as bug 1523, with a ceiling, and only if no node of the chain had the leg. |
+| `payWithStaleNonces` (bug 1601) | 4 payments, not 15. | **Looser.** The workload was cut to fit the new ceiling, which the rule forbids. | Restore 15, and give the pinned story its own ceiling. |
+| `TestASenderWhoseLegsAllLandIsServedAsSoonAsOthers` | It must pass on 12 networks. The expected failure searched 60. | **Looser** than the old test with its marker removed. | Play all 60. |
+| `waiveNewcomer` | It waives only when asked. | Stricter on waivers. But it now waits up to `settleLimit` after every fault during `add-chain`, before `settle` waits again. | Give both one deadline. |
+| `electWithout` | The absent nodes are waived, and the members' readiness is not awaited apart. | Stricter. But one replica's "has the waiver" hides the others' errors, and no control shows an election without the witness. | Add that control. |
+| `judgeOrders`, `readSupply` | A public network's chains give no sum. | As strict in the simulation, where `judgeSum` replaces it. The checker has no sum there. | - |
+| `mayBeInDoubt`, `closuresAfterLongFaults`, `judgeWaits`, `lostUnseen`, the ninth write, the ceilings | Excuses are narrower. | Stricter. But a ceiling grows with `-step`, and always allows three seeds. | - |
+| `judgeTransit` | The escrow lacks what is `prepaid`. | **Looser** on test networks, where it takes the node's word. Since the fix of bug 2003, `prepaid` also counts ether that the escrow never paid. | Compute it from the lost verdicts. |
+
+Since that reading, `payWithStaleNonces` makes 15 payments again, and the test of payouts' exits also covers a whole balance. The
+other looser rows stand. Another reader found that `filterRig` now stubs the restoring of filters, so no test on it notices if that goes.
