@@ -67,6 +67,8 @@ type Payout struct {
 	BlockNumber promise.BlockNumber
 	// Tag tells equal payouts of different calls apart. It is zero if the call had none.
 	Tag uint64
+	// TagLost says that a successor has the payout from its chain, which keeps no tags. It counts for any call then.
+	TagLost bool
 }
 
 // isOfCall reports whether the call with a tag may have made the payout. An untagged repeat of that call leaves no tag.
@@ -93,12 +95,13 @@ func (p *Payout) UnmarshalJSON(text []byte) error {
 		Amount                      hexutil.Big
 		Status                      PayoutStatus
 		BlockNumber                 *hexutil.Uint64
+		TagLost                     bool
 	}
 	err := json.Unmarshal(text, &in)
 	*p = Payout{
 		Hash: in.Hash, Account: in.Account, To: in.To, Nonce: uint64(in.Nonce), ChainID: uint64(in.ChainID),
 		Amount: in.Amount.ToInt(), Status: in.Status, Time: time.UnixMilli(int64(in.TimeMs)),
-		BlockNumber: promise.BlockNumber(*cmp.Or(in.BlockNumber, new(hexutil.Uint64))), Tag: uint64(in.Tag),
+		BlockNumber: promise.BlockNumber(*cmp.Or(in.BlockNumber, new(hexutil.Uint64))), Tag: uint64(in.Tag), TagLost: in.TagLost,
 	}
 	return err
 }
@@ -321,7 +324,7 @@ func (c *Client) repeatedPayout(ctx context.Context, account ledgerAccount, orde
 	if !isEqual || !earlier.isOfCall(options.Tag) {
 		return Payout{}, nonceIsTaken(order, account.Nonce)
 	}
-	if options.Tag != 0 && earlier.Tag == 0 {
+	if options.Tag != 0 && earlier.Tag == 0 && !earlier.TagLost {
 		earlier.Tag = options.Tag
 		return earlier, errUntagged
 	}
@@ -391,7 +394,7 @@ func (r *Record) WaitForPayout(ctx context.Context, p Payout) (Payout, error) {
 			return p, err
 		case !found.isCopyOf(&p):
 			return p, fmt.Errorf("%w: another payout has nonce %d", ErrNonceTooLow, p.Nonce)
-		case p.Tag != 0 && found.Tag == 0:
+		case p.Tag != 0 && found.Tag == 0 && !found.TagLost:
 			return p, errUntagged
 		case found.Status == PayoutReturned:
 			return found, ErrPayoutReturned

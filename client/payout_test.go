@@ -160,6 +160,20 @@ func TestTheRepeatOfAPayoutWithItsTagTakesNoEqualOneForItsOwn(t *testing.T) {
 	}
 }
 
+func TestARepeatAcceptsAnEqualPayoutWhoseTagIsLost(t *testing.T) {
+	recorded := accountAt(1, object{"nonce": "0x0", "chainId": "0x1", "to": network.Signers[0], "amount": "0x7", "status": "credited", "tagLost": true})
+	c := clientOf(nodeWith(t, jsonrpc.Methods{"keelhaul_getPayouts": scripted(recorded)}))
+	if _, err := c.Payout(t.Context(), key, PayoutOptions{Chain: "ferrow", Nonce: new(uint64), Tag: 3}); err != nil {
+		t.Errorf("the repeat gives %v", err)
+	}
+	for hash, want := range map[byte]error{0: nil, 1: ErrNonceTooLow} {
+		sent := Payout{Hash: [32]byte{hash}, ChainID: 1, To: network.Signers[0], Tag: 3}
+		if _, err := c.Record.WaitForPayout(t.Context(), sent); !errors.Is(err, want) {
+			t.Errorf("the wait for %s gives %v", sent.Hash, err)
+		}
+	}
+}
+
 func TestARevokedKeyLeavesAPayoutUnknown(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		w.WriteHeader(http.StatusUnauthorized)

@@ -47,6 +47,8 @@ export type Payout = {
   blockNumber?: bigint
   /** Tells equal payouts of different calls apart. It is absent if the call had none. */
   tag?: bigint
+  /** Says that a successor has the payout from its chain, which keeps no tags. It counts for any call then. */
+  tagLost?: boolean
 }
 
 /** One account of the ledger. Amounts are in wei. */
@@ -125,7 +127,7 @@ export class Payer {
       const earlier = await this.find(signer.address, account, nonce)
       const isEqual = earlier.chainId === chain.chainId && isAddressEqual(earlier.to, to) && earlier.amount === (options.amount ?? earlier.amount)
       if (!isEqual || !isOfCall(earlier, options.tag)) throw nonceIsTaken(nonce)
-      if (options.tag && !earlier.tag) throw new UntaggedError(nonce, options.tag)
+      if (options.tag && !earlier.tag && !earlier.tagLost) throw new UntaggedError(nonce, options.tag)
       return earlier
     }
     if (account.hasUsed(nonce)) return repeated(account)
@@ -189,7 +191,7 @@ export class Payer {
         }
         const found = await this.find(payout.account, account, payout.nonce)
         if (!isCopy(found, payout)) throw nonceIsTaken(payout.nonce)
-        if (payout.tag && !found.tag) throw new UntaggedError(payout.nonce, payout.tag)
+        if (payout.tag && !found.tag && !found.tagLost) throw new UntaggedError(payout.nonce, payout.tag)
         if (found.status === 'returned')
           throw new KeelhaulError('unknown_chain', "unknown_chain: the payout's chain has closed, so the amount is back in the ledger")
         if (await this.isSpendable(found)) return found
@@ -256,6 +258,7 @@ function parseAccount(account: Wire<Payouts> & { release?: Hex; unusedNonces?: H
     status: p.status,
     ...(p.blockNumber ? { blockNumber: BigInt(p.blockNumber) } : {}),
     ...(p.tag && BigInt(p.tag) ? { tag: BigInt(p.tag) } : {}),
+    ...(p.tagLost ? { tagLost: true } : {}),
   })
   const hasRelease5 = Number(release) >= 5
   return { balance: BigInt(balance), paidOut: BigInt(paidOut), nonce: BigInt(nonce), payouts: payouts.map(parse), hasRelease5, hasUsed }

@@ -58,8 +58,8 @@ test('each confirmed payout has a nonce of its own', async (t) => {
 
 test('a repeat and a wait take only a payout with their tag for their own', async (t) => {
   const own: Payout = { hash: '0x', account: signer.address, nonce: 0n, chainId: network.domain.chainId + 1n, to: signer.address, amount: 1n, status: 'pending', tag: 3n }
-  for (const [tag, want] of [[3n, 'credited'], [0n, 'outcome_unknown'], [4n, 'nonce_too_low']] as const) {
-    const recorded = accountAt(1n, { ...own, status: 'credited', blockNumber: 9n, tag })
+  for (const [tag, tagLost, want] of [[3n, false, 'credited'], [0n, false, 'outcome_unknown'], [0n, true, 'credited'], [4n, false, 'nonce_too_low']] as const) {
+    const recorded = accountAt(1n, { ...own, status: 'credited', blockNumber: 9n, tag, tagLost })
     for (const keelhaul_getPayouts of [scripted(recorded), scripted(accountAt(0n), recorded)]) {
       const client = await clientOf(t, { keelhaul_getPayouts, keelhaul_payout: () => 'already_known', keelhaul_slots: () => [] })
       const outcome = (call: Promise<Payout>) => call.then(({ status }) => status, ({ reason }) => reason)

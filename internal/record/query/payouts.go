@@ -48,6 +48,9 @@ func describePayout(item **transit.Payout) object {
 		"to": order.To, "amount": wei(order.Amount), "status": p.Stage.String(), "timeMs": quantity(p.TimeMs), "blockNumber": nil,
 		"tag": quantity(p.Tag),
 	}
+	if p.TagLost {
+		result["tagLost"] = true
+	}
 	if p.Stage == transit.Credited {
 		result["blockNumber"] = quantity(p.Block)
 	}

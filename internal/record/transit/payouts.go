@@ -83,10 +83,9 @@ type Payout struct {
 	Block promise.BlockNumber
 	// Tag is that of its action.
 	Tag uint64 `rlp:"optional"`
+	// TagLost says that a successor has rebuilt the payout from its chain's header, which has no tag.
+	TagLost bool `rlp:"optional"`
 }
-
-// hasLostTag reports whether a successor has rebuilt the payout from its chain's header, which has no tag.
-func (p *Payout) hasLostTag() bool { return p.RecordedAt == 0 && p.Tag == 0 }
 
 // Account returns an address's payouts. The caller must not change the result.
 func (t *Transit) Account(address common.Address) *Account {
@@ -132,7 +131,7 @@ func (t *Transit) CheckPayout(g *genesis.Genesis, l *ledger.Ledger, order *promi
 	earlier := t.Find(order.Account, order.Nonce)
 	isRecorded := earlier != nil && earlier.Order.Hash() == order.Hash()
 	switch {
-	case isRecorded && (tag == 0 || tag == earlier.Tag || earlier.hasLostTag()):
+	case isRecorded && (tag == 0 || tag == earlier.Tag || earlier.TagLost):
 		return true, nil
 	case isRecorded:
 		return false, RefuseRepeat(order)

@@ -164,7 +164,7 @@ func (r *reconciler) listedPayouts() (listed []*Payout) {
 			if order.ChainID == h.ChainID {
 				listed = append(listed, &Payout{
 					Order: order, Chain: uint64(r.index), Index: paid.PayoutCount - uint64(len(paid.Payouts)-i),
-					TimeMs: h.Time(r.Rules, r.index) * 1000, Stage: Credited, Block: h.Number,
+					TimeMs: h.Time(r.Rules, r.index) * 1000, Stage: Credited, Block: h.Number, TagLost: r.IsRelease4,
 				})
 			}
 		}
