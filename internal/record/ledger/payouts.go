@@ -38,6 +38,3 @@ func (l *Ledger) CancelWithdrawals(amount uint256.Int) uint256.Int {
 	}
 	return cancelled
 }
-
-// Entries returns what TakeEntries would. The caller must not change the result.
-func (l *Ledger) Entries() []Entry { return l.entries }

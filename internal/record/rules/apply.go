@@ -72,7 +72,7 @@ func (s *State) ApplyBlock(b *record.Block, history History) (*record.BlockVerdi
 	a.noteSpans(b.First > expected)
 	for _, encoded := range b.Actions {
 		a.applyAction(encoded) // step 3
-		a.repayAdvances()
+		a.cancelRepeatedWithdrawals()
 	}
 	a.judgeOpen()           // step 4, the untracked promises
 	a.judgeTracked()        // step 4, the tracked promises
@@ -84,7 +84,6 @@ func (s *State) ApplyBlock(b *record.Block, history History) (*record.BlockVerdi
 	}
 	if s.Transit != nil {
 		s.Transit.EndBlock(s.genesis, s.Ledger, s.ConservesEther())
-		a.repayAdvances()
 	}
 	if a.err != nil {
 		return nil, fmt.Errorf("judge block %d: %w", b.Number, a.err)
@@ -110,8 +109,6 @@ type blockApplier struct {
 	payouts  []*promise.Payout // those that have taken effect
 	// hasDeposited is set by a deposit, which leaves no entry in the ledger if it is for a surety.
 	hasDeposited bool
-	// examined counts the ledger's entries that repayAdvances has seen.
-	examined int
 }
 
 // applyRollups is step 1: the block's rollup blocks become final.

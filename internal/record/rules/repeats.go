@@ -52,16 +52,10 @@ func (a *blockApplier) payPenalty(by issuer, hash common.Hash, p *promise.Promis
 	return paid
 }
 
-// repayAdvances settles prepaid advances by the block's latest withdrawals, rewards and returns, which may repeat lost ones.
-// Once the window for a predecessor's receipts has closed, nothing counts as a repeat.
-func (a *blockApplier) repayAdvances() {
-	if a.Transit == nil || a.genesis.Succession == nil || a.Height > a.genesis.Succession.ClaimsUntil {
-		return
-	}
-	a.Transit.CancelPrepaidWithdrawals(a.Ledger, a.genesis.Operator)
-	for ; a.examined < len(a.Ledger.Entries()); a.examined++ {
-		if e := a.Ledger.Entries()[a.examined]; e.Cause == ledger.Reward || e.Cause == ledger.Returned {
-			a.Transit.Repay(a.Ledger, e.Account, e.Amount)
-		}
+// cancelRepeatedWithdrawals settles the operator's prepaid advance by its withdrawals, which may repeat lost ones.
+// Once the window for a predecessor's receipts has closed, none counts as a repeat.
+func (a *blockApplier) cancelRepeatedWithdrawals() {
+	if a.Transit != nil && a.genesis.Succession != nil && a.Height <= a.genesis.Succession.ClaimsUntil {
+		a.Transit.CancelPrepaidWithdrawals(a.Ledger, a.genesis.Operator)
 	}
 }

@@ -109,3 +109,23 @@ func TestADepositLandsOnceThoughItsChainGetsASuretyInTheRecovery(t *testing.T) {
 		t.Errorf("the bond is %d", bond)
 	}
 }
+
+// withoutQuaysOwners returns the inheritance after lost blocks have removed Quay, whose balances no disk has.
+func withoutQuaysOwners(t *testing.T, old *rulestest.Game, ofFerrow rules.ChainRemains) *record.Inheritance {
+	remains := remainsOf(old, 0, ofFerrow)
+	remains.Chains[rulestest.Quay] = survivorAt(0, old.Headers[rulestest.Quay])
+	remains.Chains[rulestest.Quay].Survivor.WasRemoved = true
+	in, err := old.Bequeath(remains)
+	must(t, err)
+	in.Ledger.Restore(in.Accounts)
+	return in
+}
+
+func TestAnAccountOwesNothingOfWhatLostBalancesHavePaid(t *testing.T) {
+	old := publicGame(t)
+	old.SealPayouts(ferrow, 0, old.PayoutOf(0, ferrow, 500))
+	in := withoutQuaysOwners(t, old, survivorAt(0, old.Headers[ferrow]))
+	if a := in.Transit.Account(rulestest.Bob); !a.Advance.IsZero() || !a.Prepaid.IsZero() {
+		t.Errorf("the advance is %d, and %d are prepaid", &a.Advance, &a.Prepaid)
+	}
+}

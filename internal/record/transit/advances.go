@@ -47,7 +47,7 @@ func (t *Transit) recoup(l *ledger.Ledger, a *Account) {
 	a.settle(taken)
 }
 
-// Repay takes a payment that may repeat one of a lost block. As far as it was prepaid, it goes back to the escrow.
+// Repay takes a penalty that may repeat one of a lost block. As far as it was prepaid, it goes back to the escrow.
 func (t *Transit) Repay(l *ledger.Ledger, address common.Address, paid uint256.Int) {
 	if a := t.accounts[address]; a != nil && !a.Prepaid.IsZero() {
 		taken := l.Debit(ledger.Recouped, address, least(least(paid, a.Prepaid), a.spendable(l)))
@@ -127,7 +127,7 @@ func (t *Transit) prepayAdvances(p *Predecessor) {
 			if isOperator {
 				prepay(p.Ledger.TakeEscrow(least(share.Amount, excess(p.Ledger.Announced, a.Prepaid))))
 			}
-			prepay(t.takeOwnerless(p, share.Amount))
+			a.settle(t.fund(share, t.takeOwnerless(p, share.Amount)))
 			prepay(p.Ledger.TakeEscrow(share.Amount))
 		}
 	}

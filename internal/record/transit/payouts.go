@@ -46,7 +46,7 @@ type Account struct {
 	AdvancedOn []Share `rlp:"optional"`
 	// Unused has the nonces below Nonce whose payouts a predecessor has lost, and that can be used again.
 	Unused []uint64 `rlp:"optional"`
-	// Prepaid is the part of Advance that a recovery has paid for, and that AdvancedOn leaves out. It is 0 before release 5.
+	// Prepaid is the part of Advance that the escrow has paid for, and that AdvancedOn leaves out. It is 0 before release 5.
 	Prepaid uint256.Int `rlp:"optional"`
 
 	recordedNonce  uint64          // during Reconcile, Nonce as the surviving record had it
