@@ -129,3 +129,12 @@ func TestAnAccountOwesNothingOfWhatLostBalancesHavePaid(t *testing.T) {
 		t.Errorf("the advance is %d, and %d are prepaid", &a.Advance, &a.Prepaid)
 	}
 }
+
+func TestLostBalancesPayForAnAdvanceOnARemovedChain(t *testing.T) {
+	old := publicGame(t)
+	old.SealPayouts(ferrow, 0, old.PayoutOf(0, ferrow, 300))
+	in := withoutQuaysOwners(t, old, removedFerrow(old, 400, 400))
+	if balance := in.Ledger.Balance(rulestest.Bob); balance.Uint64() != 400 || in.Ledger.Escrow.Uint64() != 1000 {
+		t.Errorf("Bob has %d, and the escrow is %d", &balance, &in.Ledger.Escrow)
+	}
+}

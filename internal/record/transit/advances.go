@@ -106,9 +106,28 @@ func (r *reconciler) setOffAdvances() {
 				sum.Add(&sum, new(r.transit.fund(share, excess(*owed, sum))))
 			}
 		}
+		if !sum.IsZero() && (r.isTrusted() || a.Address == r.Rules.Operator) {
+			r.setOffs = append(r.setOffs, setOff{a.Address, sum, *owed})
+		}
 		a.settle(sum)
 		owed.Sub(owed, &sum)
 		r.Exit.Returned.Add(&r.Exit.Returned, &sum)
+	}
+}
+
+// A setOff is an advance that was taken out of its account's balance on the removed chain that had credited it.
+type setOff struct {
+	account         common.Address
+	amount, balance uint256.Int
+}
+
+// refundSetOffs lets lost balances pay for the set-offs whose source the ledger has not got back from another chain.
+func (t *Transit) refundSetOffs(p *Predecessor) {
+	for _, s := range p.setOffs {
+		missing := least(s.amount, excess(s.balance, p.Ledger.Balance(s.account)))
+		if refund := t.takeOwnerless(p, missing); !refund.IsZero() {
+			p.Ledger.Return(s.account, refund)
+		}
 	}
 }
 

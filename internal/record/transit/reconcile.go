@@ -32,6 +32,8 @@ type Predecessor struct {
 	Survivors []*Survivor
 	// Unannounced is set by Reconcile, to the deposits that only the chains remember.
 	Unannounced []Unannounced
+
+	setOffs []setOff
 }
 
 // A Survivor is what a successor continues of one chain.
@@ -111,6 +113,7 @@ func (t *Transit) Reconcile(p *Predecessor) []Mismatch {
 	if p.IsRelease4 {
 		t.prepayAdvances(p)
 		t.payOwners(p.Rules, p.Ledger)
+		t.refundSetOffs(p)
 	}
 	mismatches := make([]Mismatch, len(p.Survivors))
 	for _, r := range chains {
