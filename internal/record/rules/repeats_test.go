@@ -138,3 +138,13 @@ func TestLostBalancesPayForAnAdvanceOnARemovedChain(t *testing.T) {
 		t.Errorf("Bob has %d, and the escrow is %d", &balance, &in.Ledger.Escrow)
 	}
 }
+
+func TestAPrunedWithdrawalLeavesTheEscrowOnce(t *testing.T) {
+	old := publicGame(t)
+	old.EndBlock(old.OperatorTxOf(record.Withdraw, 600, common.Address{}))
+	old.SealPayouts(ferrow, 1)
+	g := succeed(t, old, 0, removedFerrow(old, 600, 500))
+	if backing := g.Ledger.Backing(); backing.Uint64() != 400 {
+		t.Errorf("%d wei back promises", &backing)
+	}
+}

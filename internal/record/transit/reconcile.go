@@ -273,6 +273,7 @@ func (r *reconciler) finishExit() {
 	if r.isTrusted() && r.mismatch.Undebited > 0 {
 		r.mismatch.Covered = r.Ledger.TakeEscrow(excess(r.sumOwed(), r.held()))
 		r.PaidIn.Add(&r.PaidIn, &r.mismatch.Covered)
+		r.Ledger.CancelWithdrawals(r.mismatch.Covered) // They may be where those payouts came from.
 	}
 	r.shareOut(r.Ledger, r.mayLeave())
 }
