@@ -125,7 +125,8 @@ func (p *Plan) noteMismatch(chain int, m transit.Mismatch) {
 			"brought them, so its owners get that only as those are settled", m.Unfunded.Dec(), name)
 	}
 	if !m.Covered.IsZero() {
-		p.loss("the payouts that brought %s wei of the balances of %s: the escrow pays for them", m.Covered.Dec(), name)
+		p.loss("the payouts that brought %s wei of the balances of %s: the escrow pays for them, and as much of any announced "+
+			"withdrawals is cancelled", m.Covered.Dec(), name)
 	}
 	p.misplacesEther = p.misplacesEther || len(p.Losses) > before
 }
