@@ -131,6 +131,9 @@ func (b *bequest) addTransit(l *ledger.Ledger) error {
 	}
 	if b.Transit != nil {
 		b.result.Transit = b.Transit.Clone()
+		if s := b.genesis.Succession; s != nil && b.Height >= s.ClaimsUntil { // Nothing can repeat their payments any more.
+			b.result.Transit.WriteOffPrepaid()
+		}
 	} else if slices.ContainsFunc(survivors, func(s *transit.Survivor) bool { return s != nil && s.Head.Payments != "" }) {
 		b.result.Transit = transit.New(0)
 		b.result.Transit.Join(b.genesis)

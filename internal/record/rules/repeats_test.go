@@ -148,3 +148,19 @@ func TestAPrunedWithdrawalLeavesTheEscrowOnce(t *testing.T) {
 		t.Errorf("%d wei back promises", &backing)
 	}
 }
+
+func TestASecondRecoveryInheritsNoPrepaidAdvanceAfterItsWindow(t *testing.T) {
+	old := publicGame(t)
+	payout := old.PayoutOf(0, ferrow, 300)
+	payout.Payout.Account = old.Config.Operator
+	must(t, payout.Payout.Sign(old.Config.Domain(), rulestest.OperatorKey))
+	old.SealPayouts(ferrow, 0, payout)
+	g := succeed(t, old, 0, survivorAt(0, old.Headers[ferrow]))
+	g.EndBlocksUntil(max(g.Height, g.Config.Succession.ClaimsUntil) + 1)
+	g.EndBlock(g.OperatorTxOf(record.Withdraw, 200, common.Address{}))
+	in, err := g.Bequeath(remainsOf(g, 0, survivorAt(0, g.Headers[ferrow])))
+	must(t, err)
+	if in.Ledger.Announced.Uint64() != 200 {
+		t.Errorf("%d wei are being withdrawn", &in.Ledger.Announced)
+	}
+}

@@ -63,6 +63,13 @@ func (t *Transit) CancelPrepaidWithdrawals(l *ledger.Ledger, operator common.Add
 	}
 }
 
+// WriteOffPrepaid ends every prepaid advance. The operator bears them.
+func (t *Transit) WriteOffPrepaid() {
+	for _, a := range t.Accounts {
+		a.settlePrepaid(a.Prepaid)
+	}
+}
+
 func (a *Account) settlePrepaid(amount uint256.Int) {
 	a.Prepaid.Sub(&a.Prepaid, &amount)
 	a.settle(amount)
