@@ -46,10 +46,24 @@ func (a *blockApplier) payPenalty(by issuer, hash common.Hash, p *promise.Promis
 		due = above(due, a.Presumed[i].Amount)
 	}
 	paid := a.Ledger.Pay(hash, p.Beneficiary, due)
-	if a.Transit != nil {
+	if a.Transit != nil && !a.followsAdvance(by, p) {
 		a.Transit.Repay(a.Ledger, p.Beneficiary, paid)
 	}
 	return paid
+}
+
+// followsAdvance reports whether all of a promise's legs were due after its beneficiary's advance was paid out. Its penalty
+// cannot have been the source of that.
+func (a *blockApplier) followsAdvance(by issuer, p *promise.Promise) bool {
+	untilMs, isKnown := a.Transit.Account(p.Beneficiary).AdvancedUntilMs()
+	return isKnown && !slices.ContainsFunc(p.Legs, func(leg promise.Leg) bool {
+		c, chain := a.evidenceOf(&a.estates[by-1], &leg), a.genesis.ChainByID(leg.ChainID)
+		if c == nil {
+			return true
+		}
+		delayMs := a.genesis.Chains[chain].DelayMs(min(leg.BlockNumber, c.Head)) // A later gap may be a successor's.
+		return uint64(a.genesis.UndelayedSealMs(chain, leg.BlockNumber))+delayMs < untilMs
+	})
 }
 
 // cancelRepeatedWithdrawals settles the operator's prepaid advance by its withdrawals, which may repeat lost ones.

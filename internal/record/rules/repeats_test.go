@@ -1,6 +1,7 @@
 package rules_test
 
 import (
+	"fmt"
 	"maps"
 	"testing"
 
@@ -12,6 +13,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/record/rules"
 	"github.com/keelhaul/keelhaul/internal/record/rules/rulestest"
 	"github.com/keelhaul/keelhaul/internal/record/transit"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 func TestAPrepaidAdvanceTakesNoPenaltyOfTheSuccessorsOwn(t *testing.T) {
@@ -163,4 +166,32 @@ func TestASecondRecoveryInheritsNoPrepaidAdvanceAfterItsWindow(t *testing.T) {
 	if in.Ledger.Announced.Uint64() != 200 {
 		t.Errorf("%d wei are being withdrawn", &in.Ledger.Announced)
 	}
+}
+
+func TestAPrepaidAdvanceTakesNoPenaltyFromAfterItsPayout(t *testing.T) {
+	for block, want := range map[promise.BlockNumber]uint64{1: 0, 50: 100} {
+		old := publicGame(t)
+		lost := old.Promise(100, 9, old.Leg(rulestest.Quay, block, 0, 1))
+		lost.Beneficiary = rulestest.Bob
+		old.SealPayouts(ferrow, 0, old.PayoutOf(0, ferrow, 100))
+		g := succeed(t, old, 1000, survivorAt(0, old.Headers[ferrow]))
+		g.EndBlock(old.ClaimOf(lost))
+		wantBob(t, g, want, transit.Credited)
+	}
+}
+
+// Bob has paid out the lost penalty of a promise that he does not claim again.
+func TestAPrepaidAdvanceTakesOnlyItsOwnPenalty(t *testing.T) {
+	old := publicGame(t)
+	unpaid := old.Promise(30, 9, old.Leg(rulestest.Quay, 1, 0, 1))
+	unpaid.Beneficiary = rulestest.Bob
+	old.SealPayouts(ferrow, 0, old.PayoutOf(0, ferrow, 100))
+	g := succeed(t, old, 1000, survivorAt(0, old.Headers[ferrow]))
+	g.EndBlock(old.ClaimOf(unpaid))
+	knownbug.Expect(t, 2085, func() error {
+		if left := g.Ledger.Balance(rulestest.Bob); left.Uint64() != 30 {
+			return fmt.Errorf("the advance has left %d wei of another penalty", &left)
+		}
+		return nil
+	})
 }

@@ -18,6 +18,16 @@ type Share struct {
 // Unfunded returns the part of the advance that nobody has paid for yet.
 func (a *Account) Unfunded() uint256.Int { return excess(a.Advance, a.Prepaid) }
 
+// AdvancedUntilMs returns a time by which the chains had credited the advance, if the account still keeps its last payout.
+func (a *Account) AdvancedUntilMs() (untilMs uint64, isKnown bool) {
+	for _, p := range a.Recent {
+		if p.TagLost {
+			untilMs, isKnown = max(untilMs, p.TimeMs+1000), true // A header's time is in whole seconds.
+		}
+	}
+	return untilMs, isKnown
+}
+
 // spendable returns how much of its balance the account can pay out.
 func (a *Account) spendable(l *ledger.Ledger) uint256.Int {
 	return excess(l.Balance(a.Address), a.Unfunded())
