@@ -46,15 +46,10 @@ func (h *nodeHost) Reply(reply *Reply) {
 
 // answer sends a reply's answer to the gateway. Unless the reply is ready, it runs on a goroutine of replyQueues.
 func (h *nodeHost) answer(reply *Reply) {
-	answer, repeats, err := h.signer.Answer(reply)
+	repeats, err := h.postPart(reply)
 	if err != nil {
 		h.Fail(err)
 		return
-	}
-	if answer != nil && sharingLevel(h.sharing.Load()) >= sharesWork {
-		h.Transport.PostUnfinished(reply.Gateway, answer, answer.OmitTrees)
-	} else if answer != nil {
-		h.Transport.Post(reply.Gateway, answer)
 	}
 	if repeats != nil {
 		h.repeats.add(time.Now(), repeats)
@@ -62,4 +57,16 @@ func (h *nodeHost) answer(reply *Reply) {
 	if !reply.isFollowUp && !reply.endsWaits() {
 		h.stages.observe(reply)
 	}
+}
+
+func (h *nodeHost) postPart(reply *Reply) (*Repeats, error) {
+	reply.rest.sending.Lock()
+	defer reply.rest.sending.Unlock()
+	answer, repeats, err := h.signer.Answer(reply)
+	if answer != nil && sharingLevel(h.sharing.Load()) >= sharesWork {
+		h.Transport.PostUnfinished(reply.Gateway, answer, answer.OmitTrees)
+	} else if answer != nil {
+		h.Transport.Post(reply.Gateway, answer)
+	}
+	return repeats, err
 }

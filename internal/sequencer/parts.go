@@ -185,7 +185,7 @@ type waitStage uint8
 
 const (
 	waitIsShort waitStage = iota
-	waitIsLong            // the awaited chains are failing, so the Repeats wait no more unless a receipt does
+	waitIsLong            // the awaited chains are failing
 	waitIsOver            // the receipts that still wait give way to outcome_unknown
 )
 
@@ -219,30 +219,48 @@ type restOfAnswer struct {
 	repeats  *Repeats
 	err      error
 
+	// sending is held from the taking of a part until it is sent, because a gateway needs the parts in order.
+	sending     sync.Mutex
+	undelivered // as of the reply's last part, and so is wait
+	wait        waitStage
+
 	isSent atomic.Bool // no later part has anything to add
 }
 
 // takePart returns the next answer, which defers the receipts that must still wait, and keeps only the deferred
 // outcomes. It returns nil in place of a late answer that would defer everything again.
-func (r *restOfAnswer) takePart(reply *Reply) (answer *protocol.Answer, holdsReceipts bool) {
+func (r *restOfAnswer) takePart() *protocol.Answer {
 	part := *r.answer
 	r.answer.Late = true
 	r.answer.Outcomes = nil
 	var scratch promise.Promise
 	for i, outcome := range part.Outcomes {
-		switch isHeld := reply.holdsBack(&outcome, &scratch); {
-		case isHeld && reply.wait == waitIsOver:
+		switch isHeld := r.holdsBack(&outcome, &scratch); {
+		case isHeld && r.wait == waitIsOver:
 			part.Outcomes[i] = protocol.Outcome{Refusal: refusal.OutcomeUnknown}
 		case isHeld || outcome.Deferred:
-			holdsReceipts = holdsReceipts || isHeld
 			r.answer.Outcomes = append(r.answer.Outcomes, outcome)
 			part.Outcomes[i] = protocol.Outcome{Deferred: true}
 		}
 	}
+	r.isSent.Store(len(r.answer.Outcomes) == 0)
 	if part.Late && len(r.answer.Outcomes) == len(part.Outcomes) {
-		return nil, holdsReceipts
+		return nil
 	}
-	return &part, holdsReceipts
+	return &part
+}
+
+// fill puts the outcomes of the late answer to the reply's Repeats in their places.
+func (r *restOfAnswer) fill(late *protocol.Answer) {
+	outcomes := late.Outcomes
+	for i := range r.answer.Outcomes {
+		if place := &r.answer.Outcomes[i]; place.Deferred {
+			if *place, outcomes = outcomes[0], outcomes[1:]; len(place.Statement) > 0 {
+				place.Batch += uint16(len(r.answer.Batches))
+			}
+		}
+	}
+	r.answer.Batches = slices.Concat(r.answer.Batches, late.Batches)
 }
 
 // undelivered says which receipts may not leave yet.

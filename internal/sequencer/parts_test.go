@@ -67,12 +67,18 @@ func (g *testGateway) expectReceipts(within time.Duration, want ...string) {
 		g.hearLeader()
 	}
 	for _, part := range g.parts {
-		answer, _, err := g.signer.Answer(part)
+		answer, repeats, err := g.signer.Answer(part)
 		if err != nil {
 			g.t.Fatal(err)
 		}
 		if answer != nil {
 			g.forwarder.Receive(g.now, g.leader().name, answer)
+		}
+		if repeats != nil {
+			if answer, err = g.signer.AnswerLate(repeats); err != nil {
+				g.t.Fatal(err)
+			}
+			repeats.Deliver(answer, func(_ string, part any) { g.forwarder.Receive(g.now, g.leader().name, part) })
 		}
 	}
 	g.parts = nil
@@ -82,6 +88,8 @@ func (g *testGateway) expectReceipts(within time.Duration, want ...string) {
 			result.Tag += ": unknown"
 		} else if len(result.Outcome.Statement) == 0 || len(result.Batches) == 0 {
 			g.t.Fatalf("%s got %+v", result.Tag, result.Outcome)
+		} else if b := result.Batches[result.Outcome.Batch].Batch; uint64(result.Outcome.Sequence()-b.FirstSequence) >= uint64(b.Count) {
+			g.t.Fatalf("%s got promise %d with the batch %+v", result.Tag, result.Outcome.Sequence(), b)
 		}
 		got = append(got, result.Tag)
 	}
@@ -150,6 +158,27 @@ func TestNoReceiptLeavesWhileAFailingChainLacksItsLeg(t *testing.T) {
 	g.expectReceipts(time.Second / 2)
 	c.acknowledge(0)
 	g.expectReceipts(clusterStep, "lacking")
+}
+
+func TestAnOldRepeatWaitsOnlyForItsOwnChains(t *testing.T) {
+	c := newCluster(t)
+	g := newTestGateway(c)
+	c.loses = func(sent envelope) bool { return sent.to == "ferrow" }
+	c.run(2 * heartbeatInterval)
+	g.submit("lacking", 0, 0)
+	g.submit("other", 0, 1)
+	g.expectReceipts(8 * clusterStep)
+	c.acknowledge(1)
+	g.expectReceipts(clusterStep, "other")
+
+	g.signer.newer = nil // A new leader has not signed those promises.
+	g.submit("lacking", 0, 0)
+	g.submit("other", 0, 1)
+	g.submit("new", 1, 0)
+	g.expectReceipts(50*time.Millisecond, "other")
+	g.expectReceipts(time.Second)
+	c.acknowledge(0)
+	g.expectReceipts(clusterStep, "lacking", "lacking", "new")
 }
 
 func TestABurstOfLaterPartsCrowdsOutNoReply(t *testing.T) {

@@ -46,7 +46,7 @@ type Repeats struct {
 	submit  protocol.Submit // without its requests
 	archive *admission.Archive
 	list    []repeat
-	undelivered
+	rest    *restOfAnswer
 }
 
 // A repeat is a request that the book refused, and the promise that it most likely got before.
@@ -58,9 +58,22 @@ type repeat struct {
 }
 
 func newRepeats(reply *Reply, list []repeat) *Repeats {
-	repeats := &Repeats{Gateway: reply.Gateway, submit: *reply.Submit, archive: reply.Decisions.Archive, list: list}
+	repeats := &Repeats{Gateway: reply.Gateway, submit: *reply.Submit, archive: reply.Decisions.Archive, list: list, rest: reply.rest}
 	repeats.submit.Requests = nil
 	return repeats
+}
+
+// Deliver sends the late answer. A receipt whose chain still lacks its leg is left to a later part of the reply.
+func (r *Repeats) Deliver(late *protocol.Answer, send func(to string, message any)) {
+	if r.rest != nil {
+		r.rest.sending.Lock()
+		defer r.rest.sending.Unlock()
+		r.rest.fill(late)
+		late = r.rest.takePart()
+	}
+	if late != nil {
+		send(r.Gateway, late)
+	}
 }
 
 // A repeatQueue gives Repeats their late answers. Its goroutines are fewer than the cores, so however many old
@@ -123,7 +136,7 @@ func (q *repeatQueue) answer(now time.Time, next queuedRepeats) error {
 	if err != nil {
 		return err
 	}
-	q.sender.Send(next.Gateway, answer)
+	next.Deliver(answer, q.sender.Send)
 	return nil
 }
 
@@ -133,7 +146,7 @@ func (q *repeatQueue) decline(repeats *Repeats) {
 	answer := newAnswer(&repeats.submit, 0)
 	answer.Late = true
 	answer.Outcomes = slices.Repeat([]protocol.Outcome{{Refusal: refusal.OutcomeUnknown}}, len(repeats.list))
-	q.sender.Send(repeats.Gateway, answer.Answer)
+	repeats.Deliver(answer.Answer, q.sender.Send)
 }
 
 // AnswerLate builds the late answer, which is the second answer to a frame and holds the deferred outcomes. (A late
@@ -155,12 +168,6 @@ func (s *Signer) AnswerLate(repeats *Repeats) (*protocol.Answer, error) {
 			answer.Outcomes = append(answer.Outcomes, protocol.Outcome{Refusal: refusal.OutcomeUnknown})
 		default:
 			answer.addRepeat(r, earlier)
-		}
-	}
-	var scratch promise.Promise
-	for i := range answer.Outcomes {
-		if repeats.holdsBack(&answer.Outcomes[i], &scratch) {
-			answer.Outcomes[i] = protocol.Outcome{Refusal: refusal.OutcomeUnknown}
 		}
 	}
 	return answer.Answer, nil

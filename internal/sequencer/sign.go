@@ -73,7 +73,7 @@ type signedTree struct {
 // again, its outcome is deferred: it is left to a second answer, the late answer. Answer then also returns those
 // requests as Repeats, whose late answer must be sent after this answer.
 //
-// For a part of a reply, the receipts that name an awaited chain are deferred too, and the Repeats come with the last
+// For a part of a reply, the receipts that name an awaited chain are deferred too, and the Repeats come with the first
 // part. The answer is nil if the part has nothing new.
 func (s *Signer) Answer(reply *Reply) (*protocol.Answer, *Repeats, error) {
 	rest := reply.rest
@@ -86,15 +86,9 @@ func (s *Signer) Answer(reply *Reply) (*protocol.Answer, *Repeats, error) {
 	if rest.isSent.Load() {
 		return nil, nil, nil
 	}
-	part, holdsReceipts := rest.takePart(reply)
-	if holdsReceipts || (rest.repeats != nil && len(reply.awaited) > 0 && reply.wait == waitIsShort) {
-		return part, nil, nil
-	}
-	rest.isSent.Store(true)
-	if rest.repeats != nil {
-		rest.repeats.undelivered = reply.undelivered
-	}
-	return part, rest.repeats, nil
+	repeats := rest.repeats
+	rest.repeats, rest.undelivered, rest.wait = nil, reply.undelivered, reply.wait
+	return rest.takePart(), repeats, nil
 }
 
 // Prepare does the costly part of Answer in advance, at most once for a reply. The signature stays in this process

@@ -142,7 +142,7 @@ func (s *sequencerNode) Reply(reply *sequencer.Reply) {
 		}
 		if repeats != nil {
 			s.counts["late answer"]++
-			s.after(between(s.random, 1, 20), func() { s.Send(reply.Gateway, must(s.signer.AnswerLate(repeats))) })
+			s.after(between(s.random, 1, 20), func() { repeats.Deliver(must(s.signer.AnswerLate(repeats)), s.Send) })
 		}
 	})
 }
