@@ -81,6 +81,7 @@ var (
 	powerCut  = fault{"power cut", lost, (*world).cutPower}
 	stop      = fault{"orderly stop", lost, (*world).stop}
 	diskStall = fault{"disk stall", stalled, (*world).stallDisks}
+	muteness  = fault{"muteness", impaired, func(w *world, i *incident) { i.cut(linksFrom(i.nodes, w.nodes)) }}
 	isolation = fault{"isolation", lost, func(w *world, i *incident) { i.cut(linksBetween(i.nodes, w.nodes)) }}
 )
 
@@ -90,7 +91,7 @@ var passingFaults = []fault{
 	{"power cut amid writes", lost, (*world).cutPowerAmidWrites},
 	{"pause", lost, (*world).pause},
 	{"deafness", impaired, func(w *world, i *incident) { i.cut(linksFrom(w.nodes, i.nodes)) }},
-	{"muteness", impaired, func(w *world, i *incident) { i.cut(linksFrom(i.nodes, w.nodes)) }},
+	muteness,
 	{"partial cut", impaired, func(w *world, i *incident) { i.cut(w.drawLinks(i)) }},
 	{"delay", impaired, (*world).delay},
 	{"narrow links", impaired, (*world).narrow},

@@ -287,4 +287,16 @@ func (w *world) readRecordedBlocks(final *outcome) {
 			return err
 		})
 	}
+	if len(w.departed) > 0 && w.succeededAt == 0 {
+		w.voidLastBlocks(final.blocks[w.leavingID])
+	}
+}
+
+// voidLastBlocks takes the blocks after the last final one of a chain that has left to be empty, and never final. The
+// judges then require that each promise for them is paid, and that a fault explains its break.
+func (w *world) voidLastBlocks(blocks []*chainBlock) {
+	for number := len(blocks) - 1; number > 0 && blocks[number] == nil; number-- {
+		w.judge.counts["blocks that were not final when their chain left"]++
+		blocks[number] = &chainBlock{Number: hexutil.Uint64(number)}
+	}
 }

@@ -8,8 +8,11 @@ import (
 	"github.com/keelhaul/keelhaul/internal/platform/disk/memfs"
 )
 
-// removedChainIsAwaited is fixed, and so explains no violation. It only names a script.
-const removedChainIsAwaited = 1941
+// These bugs are fixed, and so explain no violation. They only name scripts.
+const (
+	removedChainIsAwaited = 1941
+	muteChainLeaves       = 1942
+)
 
 // pinned has a script for each bug that seeds have shown. Its faults are fixed, so no change of code reshuffles them.
 var pinned = map[knownBug]script{
@@ -17,6 +20,7 @@ var pinned = map[knownBug]script{
 	noCopyIsLeft:          {"a chain and all members lose their disks", (*world).loseEveryCopy, false},
 	newcomerIsAwaited:     {"the members restart before an added chain has run", (*world).restartBeforeAFirstStart, true},
 	removedChainIsAwaited: {"the members lose power after a chain has left", (*world).cutPowerAfterARemoval, true},
+	muteChainLeaves:       {"a chain leaves before its last blocks are final", (*world).removeAMuteChain, true},
 	senderInDoubt:         {"a chain's disk stalls across a seal", (*world).stallAChainAcrossASeal, true},
 	slowNonceCheck:        {"a wallet has a stale nonce on a distant chain", (*world).payWithStaleNonces, true},
 	slowAfterSettling:     {"all clocks go back", (*world).setClocksBack, true},
@@ -59,6 +63,17 @@ func (w *world) restartBeforeAFirstStart() {
 func (w *world) cutPowerAfterARemoval() {
 	w.removeChainBy(func(arguments ...string) { w.order(arguments...) })
 	w.heal(w.inject(powerCut, w.of(config.Settlement)))
+}
+
+func (w *world) removeAMuteChain() {
+	if w.isPublic { // The command would wait for the chain's balances.
+		return
+	}
+	w.removeChainBy(func(arguments ...string) {
+		i := w.inject(muteness, w.nodeOfChain(w.leavingID).twins())
+		w.order(arguments...)
+		w.heal(i)
+	})
 }
 
 func (w *world) stallAChainAcrossASeal() {

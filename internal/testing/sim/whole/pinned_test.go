@@ -48,6 +48,13 @@ func TestRestartedMembersDoWithoutAChainThatHasLeft(t *testing.T) {
 	}
 }
 
+func TestAChainThatLeavesWhileItIsMuteHasItsLastPromisesPaid(t *testing.T) {
+	t.Parallel()
+	if err := findPinned(t, muteChainLeaves, 6); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestASenderWhoseLegsAllLandIsServedAsSoonAsOthers(t *testing.T) {
 	t.Parallel()
 	if err := findPinned(t, senderInDoubt, 12); err != nil {

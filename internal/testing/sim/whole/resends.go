@@ -7,6 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
+	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -54,6 +55,7 @@ func (w *world) resendLate(final *outcome) {
 			receipt, err := w.users.askForPromise(r, gateway, lastBlock)
 			reason := refusalIn(err).Reason
 			if err != nil && isUndecided(reason) {
+				w.restartDamaged(w.of(config.Sequencer)) // The leader reads the promise, and so finds any damage (G24).
 				return err
 			}
 			if w.now()-r.sent > archiveAge {
