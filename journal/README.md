@@ -284,6 +284,7 @@ has the latest figures.
   at twice the load on one machine is worse than release 2's.
 - [runs/figures-of-release-4.md](runs/figures-of-release-4.md): Release 4 meets 15 ms on a quiet host, and every workload
   had a clean audit. One run stalled for seconds with no fault.
+- [runs/seeds-of-release-5.md](runs/seeds-of-release-5.md): Fresh seeds of whole nodes by commit, and what failed.
 
 ## Old words, for readers of old commits
 

@@ -1,0 +1,15 @@
+# Fresh seeds of whole nodes for release 5
+
+Each run was `go test ./internal/testing/sim/whole -run TestSeeds -fresh -seeds N`. Expected failures of open bugs are not
+counted. About 1,600 earlier seeds had left the two failures of bug 1942.
+
+| Commit | Seeds | Failures |
+|---|---|---|
+| a314035a | 60 | 0 |
+| b18da09b | 60 | 0 |
+| 42413a5d | 120 | 0 |
+| 33e3b3d6 | 120 | 0 |
+| 9d283bf7 | 120 | 1 (bug 1943) |
+| with the fixes of 1942 and 1943 | 96 | 0 |
+
+That is far from the 5,000 in a row that issue 55 asks for.
