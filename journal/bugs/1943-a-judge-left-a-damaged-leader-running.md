@@ -9,4 +9,4 @@
   and whose status says so. The resend must then get its answer. The nodes are unchanged: such a leader does not hand
   over by itself.
 - **Cost:** none
-- **Test:** None is pinned. The seed replays at its commit.
+- **Test:** `TestAResendIsAnsweredOnceADamagedLeaderHasRestarted`, which fails without the fix.

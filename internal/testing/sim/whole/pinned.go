@@ -12,6 +12,7 @@ import (
 const (
 	removedChainIsAwaited = 1941
 	muteChainLeaves       = 1942
+	resendFindsDamage     = 1943
 )
 
 // pinned has a script for each bug that seeds have shown. Its faults are fixed, so no change of code reshuffles them.
@@ -21,6 +22,7 @@ var pinned = map[knownBug]script{
 	newcomerIsAwaited:     {"the members restart before an added chain has run", (*world).restartBeforeAFirstStart, true},
 	removedChainIsAwaited: {"the members lose power after a chain has left", (*world).cutPowerAfterARemoval, true},
 	muteChainLeaves:       {"a chain leaves before its last blocks are final", (*world).removeAMuteChain, true},
+	resendFindsDamage:     {"the leader's old promises are damaged", (*world).damageOldPromises, true},
 	senderInDoubt:         {"a chain's disk stalls across a seal", (*world).stallAChainAcrossASeal, true},
 	slowNonceCheck:        {"a wallet has a stale nonce on a distant chain", (*world).payWithStaleNonces, true},
 	slowAfterSettling:     {"all clocks go back", (*world).setClocksBack, true},
@@ -74,6 +76,21 @@ func (w *world) removeAMuteChain() {
 		w.order(arguments...)
 		w.heal(i)
 	})
+}
+
+// damageOldPromises does damage that only the late resends find.
+func (w *world) damageOldPromises() {
+	time.Sleep(25 * time.Second) // The promises reach the disk.
+	w.heal(w.inject(fault{"damage of old promises", impaired, func(w *world, i *incident) {
+		for _, n := range i.nodes {
+			n.mayFail, n.lostDataAt = true, w.now()
+			for _, name := range filesIn(n.machine.Disk.FS, dataOnDisk+"/state-0/statements") {
+				for range 20 {
+					w.damageFile(n, name)
+				}
+			}
+		}
+	}}, w.of(config.Sequencer).where(func(n *node) bool { return n.status().Leader })))
 }
 
 func (w *world) stallAChainAcrossASeal() {

@@ -55,6 +55,13 @@ func TestAChainThatLeavesWhileItIsMuteHasItsLastPromisesPaid(t *testing.T) {
 	}
 }
 
+func TestAResendIsAnsweredOnceADamagedLeaderHasRestarted(t *testing.T) {
+	t.Parallel()
+	if err := findPinned(t, resendFindsDamage, 6); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestASenderWhoseLegsAllLandIsServedAsSoonAsOthers(t *testing.T) {
 	t.Parallel()
 	if err := findPinned(t, senderInDoubt, 12); err != nil {
