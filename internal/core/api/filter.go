@@ -85,7 +85,9 @@ func (t *FilterTable) Merge(id string, other *Filter) *Filter {
 		return nil
 	case other == nil, f.Removed:
 	case !found, other.Removed, cmp.Or(cmp.Compare(other.Version, f.Version), other.Next.Compare(f.Next)) > 0:
+		wasLost := !found || f.IsRestored
 		f = *other
+		f.IsRestored = f.IsRestored && wasLost
 	}
 	t.put(id, f)
 	return &f
