@@ -53,7 +53,6 @@ func (c *Client) Quote(ctx context.Context, options Options, calls ...Call) (*Qu
 		quote.Legs = append(quote.Legs, QuotedLeg{ChainID: chain.ChainID, Gas: gas})
 		legs = append(legs, map[string]any{
 			"chainId": hexutil.Uint64(chain.ChainID), "to": call.To, "gas": hexutil.Uint64(gas), "data": hexutil.Bytes(call.Data),
-			"value": (*hexutil.Big)(cmp.Or(call.Value, new(big.Int))),
 		})
 	}
 	var in struct {

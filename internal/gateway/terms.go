@@ -91,7 +91,7 @@ func describeQuote(r *protocol.Request, quote *protocol.Quote) map[string]any {
 	return map[string]any{"legs": legs, "penalty": quote.Penalty.Hex(), "maxPenalty": quote.MaxPenalty.Hex()}
 }
 
-const quoteShape = "{legs: [{chainId, to, gas, data?, value?}], penalty?}, with 1 to 16 legs"
+const quoteShape = "{legs: [{chainId, to, gas, data?}], penalty?}, with 1 to 16 legs"
 
 // readQuoteRequest reads the parameter of keelhaul_quote.
 func readQuoteRequest(rules *genesis.Genesis, params []*fastjson.Value) (*protocol.Request, error) {
@@ -135,14 +135,9 @@ func readDraft(leg *fastjson.Value) ([]byte, error) {
 			tx.ChainID = new(big.Int).SetUint64(id)
 		case name == "gas":
 			tx.Gas, err = readPositive(name, v)
-		case name != "to" && name != "data" && name != "value":
-			err = refusal.Malformed.Because("%.32q, in legs, is not one of chainId, to, gas, data and value", name)
+		case name != "to" && name != "data":
+			err = refusal.Malformed.Because("%.32q, in legs, is not one of chainId, to, gas and data", name)
 		case isNull(v):
-		case name == "value": // Any value but zero may add the recipient's account.
-			value, isQuantity := readQuantity(v)
-			if ok = isQuantity; ok && value.IsZero() {
-				tx.Value = nil
-			}
 		case name == "to":
 			tx.To = new(common.Address)
 			*tx.To, ok = readAddress(v)
@@ -150,7 +145,7 @@ func readDraft(leg *fastjson.Value) ([]byte, error) {
 			tx.Data, ok = jsonrpc.Bytes(v)
 		}
 		if !ok {
-			return refusal.Malformed.Because("a leg's to is an address, and its data and value are 0x-hex")
+			return refusal.Malformed.Because("a leg's to is an address, and its data is 0x-hex")
 		}
 		return err
 	})

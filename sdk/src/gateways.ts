@@ -14,7 +14,6 @@ import {
 import { chainById, isSameNetwork, type Network, parseNetwork, parseSlot, type Slot, withChainsOf } from './network.js'
 import { haveSameLimits, type Options, type Request, unmetOption } from './options.js'
 import { hashBatch, parseQuantity, parseReceipt, type Receipt, requestId as requestIdOf, type Wire } from './receipt.js'
-import { maxSharedBytes } from './overflow.js'
 import { Turns } from './pacing.js'
 import type { SettlementRecord } from './record.js'
 import { signerOf } from './signer.js'
@@ -31,8 +30,6 @@ const networkTtlMs = 10_000
  * halted chain holds up no promise on another.
  */
 const maxLookups = 32
-/** How many turns may go to batches that are too large to lend their turn while they wait in the book. */
-const maxLargeBatches = 40
 
 /** For how long the client believes that a chain does not exist. */
 const unknownChainTtlMs = 100
@@ -51,7 +48,6 @@ export class Gateways {
   private readonly unresolved = new UnresolvedRequests()
   private readonly clock = new SequencersClock(() => this.slots())
   private readonly lookupTurns = new Turns(maxLookups)
-  private readonly largeTurns = new Turns(maxLargeBatches)
 
   constructor(
     private readonly pool: EndpointPool,
@@ -112,8 +108,7 @@ export class Gateways {
     }
     const calls = sendings.map(({ call }) => call)
     const method = { name: 'keelhaul_promise', writes: true, mayRunLate: true, urgent: true, turns: this.turns }
-    const send = () => this.pool.batch(method, calls)
-    await (hexLengthOf(requests) > maxSharedBytes ? this.inLargeTurn(send) : send())
+    await this.pool.batch(method, calls)
     const needsLookup = (call: RpcCall<Receipt>) =>
       isReason(call.outcome.error, 'nonce_too_low') && (call.mayHaveRun || !areNew)
     const explainErrors = async () => {
@@ -164,12 +159,6 @@ export class Gateways {
       ? new KeelhaulError('outcome_unknown', `outcome_unknown: the request could not be sent again: ${cause}`)
       : new KeelhaulError(reason, message)
     return Object.assign(error, { cause, txs, options: asRepeatOf(earlier, asked)?.sent ?? absolute ?? asked })
-  }
-
-  /** Adds one of the turns for large batches to the caller's, which it lends while it waits for that. */
-  private inLargeTurn(work: () => Promise<void>): Promise<void> {
-    if (!this.largeTurns.areAllTaken) return this.largeTurns.take(work)
-    return this.turns.standAside(() => this.largeTurns.take(() => this.turns.take(work)))
   }
 
   /** Exchanges the caller's turn for one of the few in which a chain may be waited for. */
@@ -283,8 +272,4 @@ function asRepeatOf(earlier: SentCopies | undefined, asked: Options): SentCopies
   if (!earlier || !(haveSameLimits(asked, earlier.asked) || haveSameLimits(asked, earlier.sent))) return undefined
   const { minPenalty, penalty, beneficiary } = asked
   return { ...earlier, sent: { ...earlier.sent, minPenalty, penalty, beneficiary } }
-}
-
-function hexLengthOf(requests: Request[]): number {
-  return requests.flatMap(({ txs }) => txs).reduce((length, tx) => length + tx.length, 0)
 }

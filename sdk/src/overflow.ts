@@ -3,7 +3,7 @@ import { type Turns, unlessAborted } from './pacing.js'
 /** How long a batch of requests keeps its turn while others wait for one. */
 const yieldAfterMs = 100
 /** The size of the largest batch that shares a WebSocket. On a slow link it delays the others. */
-export const maxSharedBytes = 16 << 10
+const maxSharedBytes = 16 << 10
 /** How long a WebSocket may take to open, before its calls use HTTP instead. */
 const openTimeoutMs = 1_000
 /** How long after its dial a WebSocket that has failed is tried again. */

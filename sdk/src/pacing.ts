@@ -35,10 +35,6 @@ export class Turns {
     return this.waiting.length > 0
   }
 
-  get areAllTaken(): boolean {
-    return this.running === this.limit
-  }
-
   /** Runs `work` in its turn. The work may wait for another turn only while it stands aside. */
   async take<T>(work: () => Promise<T>): Promise<T> {
     await this.enter()

@@ -25,8 +25,8 @@ export function prepareQuote(pool: EndpointPool, gateways: Gateways, given: Send
   const { options, isBound } = cloneSendOptions(givenOptions, calls)
   return async (): Promise<Quote> => {
     const { network, drafts } = await draftCalls(gateways, calls)
-    const legs = drafts.map(({ call: { to, data, value }, chain: { chainId }, gas }) => {
-      return { chainId, to, data, value: BigInt(value ?? 0), gas: isBound ? withBindingGas(gas) : gas }
+    const legs = drafts.map(({ call: { to, data }, chain: { chainId }, gas }) => {
+      return { chainId, to, data, gas: isBound ? withBindingGas(gas) : gas }
     })
     const accept = (quote: Wire<Quote>) => ({
       legs: legs.map(({ chainId, gas }, i) => {

@@ -65,18 +65,6 @@ test('look-ups on a halted chain leave turns for other calls', async (t) => {
   await resends
 })
 
-test('large batches that wait leave turns for other calls', async (t) => {
-  let answer: Reason = 'unavailable'
-  const keelhaul = await clientOf(t, { keelhaul_promise: () => answer, keelhaul_getReceipt: () => null })
-  const large = await signer.signTransaction({ chainId: 1, maxFeePerGas: 1n, data: `0x${'00'.repeat(9000)}` })
-  const pay = () => assert.rejects(keelhaul.promise({ txs: [large] }), { reason: 'malformed' })
-  const payments = Promise.all(Array.from({ length: 64 }, pay))
-  await sleep(100)
-  await keelhaul.getReceipt({ requestId: zeroHash }) // If this waits for a payment to end, that payment fails.
-  answer = 'malformed'
-  await payments
-})
-
 test('resends for a halted chain leave turns for other calls', async (t) => {
   let answer: Reason = 'outcome_unknown'
   const keelhaul = await clientOf(t, { keelhaul_promise: () => answer, keelhaul_getReceipt: () => null })

@@ -3,6 +3,7 @@ package ethrpc
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -74,6 +75,11 @@ func (s *receiptStream) nextSought(ctx context.Context) ([]json.RawMessage, erro
 		return nil, s.advance(ctx)
 	}
 	results, block, err := s.receiptOf(ctx, s.sought[s.asked])
+	if errors.Is(err, refusal.Pruned) { // It is older than the stream, unless the stream's own block is pruned by now.
+		s.sought = slices.Delete(s.sought, s.asked, s.asked+1)
+		_, err = s.awaitHeader(ctx, promise.BlockNumber(s.block))
+		return nil, err
+	}
 	if block == 0 || block > s.block {
 		s.asked++
 	} else {

@@ -11,12 +11,14 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/valyala/fastjson"
 
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
 )
 
 func TestReceiptsCanBeSubscribedTo(t *testing.T) {
 	// Each block has two transactions, whose hashes begin with the block's number and their index.
+	pruned := common.MaxHash
 	url := serveEVM(t, map[string]func(jsonrpc.Params) any{
 		"eth_blockNumber":                      func(jsonrpc.Params) any { return "0x1" },
 		"eth_getHeaderByNumber":                func(jsonrpc.Params) any { return json.RawMessage("{}") },
@@ -33,12 +35,15 @@ func TestReceiptsCanBeSubscribedTo(t *testing.T) {
 			if err := p.Bind(&hash); err != nil || hash[0] == 0 {
 				return err
 			}
+			if hash == pruned {
+				return refusal.Pruned
+			}
 			return map[string]any{"transactionHash": hash, "blockNumber": hexutil.Uint64(hash[0])}
 		},
 	})
 	for _, c := range []struct{ named, want []common.Hash }{
 		{nil, []common.Hash{{2, 0}, {2, 1}, {3, 0}}},
-		{[]common.Hash{{4, 1}, {1, 0}, {0, 1}, {2, 1}, {2, 1}}, []common.Hash{{2, 1}, {4, 1}}},
+		{[]common.Hash{{4, 1}, pruned, {1, 0}, {0, 1}, {2, 1}, {2, 1}}, []common.Hash{{2, 1}, {4, 1}}},
 	} {
 		var got []common.Hash
 		err := rpcclient.Subscribe(t.Context(), url, time.Minute, func(list *fastjson.Value) error {

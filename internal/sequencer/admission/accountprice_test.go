@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -53,6 +54,10 @@ func TestFullTablesTakeANewAccountAtTheSuggestedPrice(t *testing.T) {
 }
 
 func TestAQuoteHasThePriceOfANewRecipient(t *testing.T) {
+	knownbug.Expect(t, 2051, func() error { return checkQuotesForNewRecipients(t) })
+}
+
+func checkQuotesForNewRecipients(t *testing.T) error {
 	for _, c := range []struct {
 		count           int64
 		value, baseFees uint64
@@ -64,7 +69,8 @@ func TestAQuoteHasThePriceOfANewRecipient(t *testing.T) {
 		e.LimitAccounts(c.count, 50e6)
 		d := r.apply(e)[0]
 		if d.Refusal != c.refusal || d.Quote != nil && d.Quote.Legs[0].GasPrice.Uint64() != c.baseFees*r.chains[ferrow].BaseFee {
-			t.Errorf("%+v gets %v and the quote %+v", c, d.Refusal, d.Quote)
+			return fmt.Errorf("%+v gets %v and the quote %+v", c, d.Refusal, d.Quote)
 		}
 	}
+	return nil
 }

@@ -147,13 +147,8 @@ func (c *chain) nextNonce(address common.Address) uint64 {
 // addsAccount reports whether a transaction has a sender, or a recipient of value, that has no final account. Unless
 // admitsCalls is set, it is enough that a contract could pay one.
 func (c *chain) addsAccount(tx *ethtx.Tx, admitsCalls bool) bool {
-	return c.addsRecipient(tx, admitsCalls) || !c.accounts.Has(tx.From)
-}
-
-// addsRecipient is addsAccount without regard to the sender.
-func (c *chain) addsRecipient(tx *ethtx.Tx, admitsCalls bool) bool {
 	paysNewAddress := !tx.Value.IsZero() && !c.accounts.Has(tx.To)
-	return paysNewAddress || (c.mayPayStrangers(tx) && !admitsCalls)
+	return paysNewAddress || (c.mayPayStrangers(tx) && !admitsCalls) || !c.accounts.Has(tx.From)
 }
 
 // tail returns the earliest block that may take another leg, and the space used in it. Once a leg has spilled into a

@@ -27,12 +27,6 @@ func (b *Book) answerQuote(e *Entry, r *protocol.Request) Decision {
 		}
 		planned := &b.plan.legs[i]
 		c, price := b.chains[planned.chain], uint256.NewInt(planned.minPrice)
-		if e.AccountsFull && e.Rules >= Rules10 && c.addsRecipient(&draft.Txs[i], e.AdmitsCalls) {
-			if c.accountPrice(e) == 0 {
-				return Decision{Refusal: refusal.AccountLimit, Chain: uint8(planned.chain)}
-			}
-			price.SetUint64(max(planned.minPrice, c.accountPrice(e)))
-		}
 		quote.Legs = append(quote.Legs, protocol.QuotedLeg{Block: planned.block, GasPrice: *price})
 		quote.MaxPenalty = least(quote.MaxPenalty, b.maxPenalty(planned.chain, c.window.Healthy))
 		weight := uint256.NewInt(draft.Txs[i].PaidGas(c.Chain))

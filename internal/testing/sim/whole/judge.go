@@ -39,6 +39,8 @@ type judge struct {
 	violations []violation
 	// expected has the first violation that each known bug explains.
 	expected map[knownBug]violation
+	// provoked is how often a pinned script triggers its bug, on top of the ceiling.
+	provoked map[knownBug]int
 	// endedBy is the known bug, if any, that explains the first of the violations, after which no story can go on.
 	endedBy knownBug
 	counts  map[string]int

@@ -51,7 +51,7 @@ func (c ceiling) mostSeeds(played uint64) int {
 func (j *judge) expect(bug knownBug, r rule, format string, arguments ...any) {
 	text := fmt.Sprintf(format, arguments...)
 	name := fmt.Sprint("expected failures by bug ", bug)
-	if j.counts[name]++; j.counts[name] > ceilings[bug].perStory {
+	if j.counts[name]++; j.counts[name] > ceilings[bug].perStory+j.provoked[bug] {
 		j.violate(r, "bug %d does not explain %d failures in one story: %s", bug, j.counts[name], text)
 	}
 	if _, hasShown := j.expected[bug]; !hasShown {

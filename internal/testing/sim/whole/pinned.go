@@ -98,13 +98,14 @@ func (w *world) stallAChainAcrossASeal() {
 }
 
 func (w *world) payWithStaleNonces() {
-	const distance = 40 * time.Millisecond
+	const distance, payments = 40 * time.Millisecond, 15
 	chain, sender := w.of(config.ChainRole)[:1], w.users.all[0]
 	for _, link := range linksBetween(chain, w.nodes) {
 		link.Delay += distance - w.distance
 	}
 	w.distance = distance
-	for range ceilings[slowNonceCheck].perStory - 2 { // The other users may meet the bug too.
+	w.judge.provoked = map[knownBug]int{slowNonceCheck: payments}
+	for range payments {
 		sender.nonces[chain[0].chainID()]--
 		w.users.pay(sender, chain)
 	}
