@@ -8,7 +8,7 @@ Many from 175 on were caused by an earlier fix, or were left over by one. The nu
 A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
 [known issues](../../README.md#known-issues) say what remains of each. `go test ./docs -rewrite` writes this index.
 
-Of 896 bugs, 812 are fixed, 29 are limits, 34 are partly fixed and 21 are open.
+Of 934 bugs, 845 are fixed, 28 are limits, 44 are partly fixed and 17 are open.
 
 | number | bug | state |
 | --- | --- | --- |
@@ -346,7 +346,7 @@ Of 896 bugs, 812 are fixed, 29 are limits, 34 are partly fixed and 21 are open.
 | 1510 | [A promise that an override had lost looked like none](1510-lost-promise-reads-null.md) | fixed |
 | 1511 | [`pending` counted a leg that its chain had lost](1511-pending-nonce-counts-a-lost-leg.md) | fixed |
 | 1512 | [A repair takes one member's verdicts on trust](1512-a-repair-takes-one-members-verdicts-on-trust.md) | partly fixed |
-| 1513 | [Small departures from Ethereum's nodes](1513-small-departures-from-ethereum.md) | open |
+| 1513 | [Small departures from Ethereum's nodes](1513-small-departures-from-ethereum.md) | partly fixed |
 | 1514 | [The audit passed over a chain that did not add up its accounts](1514-audit-passes-over-a-chain.md) | fixed |
 | 1515 | [Full disks stopped all members at once, with promises open](1515-full-disks-stopped-all-members.md) | fixed |
 | 1516 | [Some stores grow without bound](1516-some-stores-grow-without-bound.md) | open |
@@ -548,33 +548,71 @@ Of 896 bugs, 812 are fixed, 29 are limits, 34 are partly fixed and 21 are open.
 | 1908 | [While its chain is down, a bound leg whose nonce is spent gets `bundle_required`](1908-spent-nonce-gets-bundle-required.md) | fixed |
 | 1909 | [A new stream of receipts that is slow to start ends with `pruned`, or stalls](1909-new-stream-ends-pruned.md) | fixed |
 | 191 | [While settlement is down, polls for receipts keep every other read of a chain waiting](191-receipt-polls-starve-reads.md) | fixed |
-| 1910 | [After a power cut, `keelhaul_slots` gives the `finalBlock` 0](1910-slots-say-final-block-zero.md) | open |
+| 1910 | [After a power cut, `keelhaul_slots` gives the `finalBlock` 0](1910-slots-say-final-block-zero.md) | partly fixed |
 | 192 | [After a power cut of a chain and the sequencers, the chain seals without the last receipt's leg](192-chain-trusts-restarted-sequencers.md) | fixed |
 | 1920 | [Redirects, handshakes and malformed requests cost nothing](1920-redirects-handshakes-and-malformed-requests-cost-nothing.md) | fixed |
 | 1921 | [A poll of an EVM chain's logs has no bound in bytes](1921-a-poll-of-an-evm-chains-logs-has.md) | fixed |
-| 1922 | [Large batches that wait take all of a client's turns](1922-large-batches-that-wait-take-all-of-a.md) | open |
+| 1922 | [Large batches that wait take all of a client's turns](1922-large-batches-that-wait-take-all-of-a.md) | partly fixed |
 | 1923 | [An address with over 50 WebSockets loses some when a chain falls silent](1923-an-address-with-over-50-websockets-loses-some.md) | open |
-| 1924 | [A silent gateway can hold a finished Node.js program for 10 s](1924-a-silent-gateway-can-hold-a-finished-nodejs.md) | open |
+| 1924 | [A silent gateway can hold a finished Node.js program for 10 s](1924-a-silent-gateway-can-hold-a-finished-nodejs.md) | partly fixed |
 | 193 | [A restarted chain takes back blocks that it has shown, if it hears only a deposed settlement leader](193-restarted-chain-believes-deposed-leader.md) | fixed |
 | 194 | [Restored sequencers that have noticed a lost promise sign its number again after a rolling restart](194-restart-forgets-the-witness.md) | fixed |
 | 1940 | [A seed's story differs between two clones of one commit](1940-a-seeds-story-differs-between-two-clones-of.md) | fixed |
 | 1941 | [After a power cut, the members waited for a chain that had been removed](1941-after-a-power-cut-the-members-waited-for.md) | fixed |
+| 1942 | [A repeat waited for another request's chain, and a judge lacked a chain that leaves mute](1942-two-fresh-seeds-of-whole-nodes-fail-for.md) | fixed |
+| 1943 | [A judge left a damaged leader running, and blamed its answer to a late resend](1943-a-judge-left-a-damaged-leader-running.md) | fixed |
 | 195 | [After a chain's false report, an override leaves the sequencers unable to elect, for good](195-false-report-wrecks-the-override.md) | fixed |
 | 196 | [After a stall of the sequencers' disks, followers stop with "two different histories"](196-follower-stops-after-stall.md) | fixed |
+| 1960 | [After a power cut, a new geth never started again](1960-geth-never-starts-after-a-power-cut.md) | fixed |
+| 1961 | [`keelhaul verdict` did not warn that a carried leg may still land](1961-verdict-omits-may-still-land.md) | fixed |
+| 1962 | [A deposit that a successor had kept confirmed a new, equal one](1962-kept-deposit-confirms-another.md) | fixed |
+| 1963 | [The repeat of a whole balance's payout got `nonce_too_low` although it was made](1963-whole-balance-payout-denied.md) | fixed |
+| 1964 | [A missed leg read `open` again once its block was pruned](1964-missed-leg-reads-open-again.md) | partly fixed |
+| 1965 | [After a full disk, the retry of `backup` was refused with "not empty"](1965-backup-refuses-its-retry.md) | fixed |
+| 1966 | [A key that was drawn and never registered could not be retired](1966-unregistered-key-cannot-be-retired.md) | fixed |
+| 1967 | [A successor's plan said that no verdict would be lost](1967-plan-hides-lost-verdicts.md) | fixed |
+| 1968 | [A successor from a backup reopened a chain that release 4's tool had paused](1968-pause-of-release-4-has-no-note.md) | partly fixed |
 | 197 | [While a chain is cut off from settlement, the resend of a broken promise is "already known"](197-already-known-for-broken-promise.md) | fixed |
 | 198 | [A busy gateway that was paused executes requests whose clients have left](198-paused-gateway-forwards-old-requests.md) | fixed |
 | 1980 | [The twin that lacks a leg seals an empty block before its deadline](1980-the-twin-that-lacks-a-leg-seals-an.md) | fixed |
 | 1981 | [A rebuild drops the legs that a chain has acknowledged](1981-a-rebuild-drops-the-legs-that-a-chain.md) | fixed |
+| 1982 | [A gateway's first filter gets `outcome_unknown` on a healthy network](1982-a-gateways-first-filter-gets-outcomeunknown-on-a.md) | fixed |
+| 1983 | [One pruned hash ends a subscription to receipts](1983-one-pruned-hash-ends-a-subscription-to-receipts.md) | fixed |
 | 199 | [On SIGTERM a gateway drops the receipts of a client that is behind in reading](199-sigterm-resets-unread-answers.md) | fixed |
 | 200 | [With 4,096 open files, a burst of reads makes a gateway reset its clients](200-read-burst-resets-clients.md) | fixed |
+| 2000 | [A successor counted a lost withdrawal twice, and refused every request](2000-lost-withdrawal-stops-a-successor.md) | fixed |
+| 2001 | [One pruned payout made a successor destroy a removed chain's balances](2001-pruned-payout-destroys-balances.md) | fixed |
+| 2002 | [A successor cut a removed chain's balances by an advance, and collected that too](2002-settled-advance-still-cuts-balances.md) | fixed |
+| 2003 | [A second successor took an inherited advance from the escrow](2003-second-successor-burns-escrow.md) | fixed |
+| 2004 | [A successor landed one deposit twice](2004-successor-lands-a-deposit-twice.md) | fixed |
+| 2005 | [A successor's own penalty went back to the escrow](2005-advance-takes-a-new-penalty.md) | partly fixed |
+| 2006 | [One penalty in a pruned block voided two claims](2006-one-lost-penalty-voids-two-claims.md) | fixed |
+| 2007 | [A stranger's penalty voided the claims of a removed chain's owners](2007-strangers-penalty-voids-claims.md) | fixed |
 | 201 | [Behind a load balancer, a wallet's concurrent transfers are refused as "nonce too high"](201-gap-filled-at-other-gateway.md) | fixed |
 | 202 | [Refused wallet transactions get past the rate limit several times over](202-credit-wait-multiplies-requests.md) | fixed |
 | 203 | [After a lost connection to a chain, a block filter skips blocks and no call fails](203-resent-filter-poll-skips-blocks.md) | fixed |
+| 2030 | [A repeat with its tag takes another process's untagged payout for its own](2030-tagged-repeat-takes-an-untagged-payout.md) | fixed |
+| 2031 | [A gateway denies a filter while another restores thousands of old ones](2031-filter-denied-while-old-ones-are-restored.md) | fixed |
+| 2032 | [A broken promise reads as null while an oracle that prunes later restarts](2032-broken-promise-null-while-an-oracle-restarts.md) | fixed |
+| 2033 | [A stream that is opened just after an override ends with `pruned`](2033-new-stream-after-an-override.md) | fixed |
+| 2034 | [One small call in each block keeps a large call `underpriced`](2034-large-call-underpriced-beside-one-user.md) | fixed |
+| 2035 | [The repeat of a bundle from beyond the index is `unavailable` for ever](2035-old-bundle-unavailable-for-ever.md) | fixed |
 | 204 | [Four addresses switch off the wait for nonce gaps for every wallet](204-held-slots-taken.md) | fixed |
 | 205 | [Held transactions lose the order in which they were sent](205-held-transactions-lose-their-order.md) | limit |
+| 2050 | [The surcharge got a client's retry after `underpriced` refused](2050-surcharge-refuses-an-honest-retry.md) | fixed |
+| 2051 | [A quote leaves out the price of a new account](2051-quote-omits-the-price-of-an-account.md) | partly fixed |
+| 2052 | [`POST /chain/.` was never refused beyond the address's rate](2052-redirects-are-never-refused.md) | fixed |
+| 2053 | [`bench --config` did not trust the generated certificates](2053-bench-ignores-the-trust-file.md) | fixed |
+| 2054 | [Turning HTTPS on for running members broke commands and the loop of restarts](2054-https-cannot-be-turned-on-for-running-members.md) | fixed |
 | 206 | [Lookups of promised transactions hold up a WebSocket's sends until the next block](206-lookups-hold-up-websocket.md) | fixed |
 | 207 | [`keelhaul send --out PIPE` and `verify --network PIPE` ignore SIGTERM](207-named-pipe-ignores-signals.md) | fixed |
 | 208 | [One paused gateway holds a pipeline for two minutes](208-large-batch-waits-for-paused-gateway.md) | fixed |
+| 2080 | [In a successor, the repeat of a credited payout said that it was not made](2080-successor-denies-a-made-payout.md) | fixed |
+| 2081 | [A prepaid advance gave a user's balance on another chain to the escrow](2081-prepaid-advance-takes-later-ether.md) | fixed |
+| 2082 | [A successor cut a removed chain's balance by an advance that lost balances should pay](2082-set-off-skips-lost-balances.md) | fixed |
+| 2083 | [A withdrawal whose payout was pruned counted twice in a successor](2083-covered-withdrawal-counts-twice.md) | fixed |
+| 2084 | [A second recovery cancelled a withdrawal for an advance whose window had closed](2084-second-recovery-cancels-a-withdrawal.md) | fixed |
+| 2085 | [A prepaid advance takes the penalty of another promise of the predecessor](2085-advance-takes-another-old-penalty.md) | partly fixed |
 | 209 | [A payment ends in `malformed`, and is made all the same](209-paid-but-malformed-after-401.md) | fixed |
 | 210 | [After pruning, a resend says that a payment that was made was never included](210-pruned-payment-called-not-included.md) | fixed |
 | 211 | [The advice of `keelhaul send` makes a payment that `--min-penalty` forbade](211-resend-hint-drops-limits.md) | fixed |
@@ -643,7 +681,7 @@ Of 896 bugs, 812 are fixed, 29 are limits, 34 are partly fixed and 21 are open.
 | 274 | [One flipped bit in a block's length still makes `replay` and `archive` stop early without an error](274-one-bit-still-shortens-replay.md) | fixed |
 | 275 | [`keelhaul archive` says "up to date" although an older file of the archive is cut short or missing](275-archive-misses-damaged-files.md) | fixed |
 | 276 | [`keelhaul up` kills a gateway that is still answering its last calls](276-up-kills-draining-gateway.md) | fixed |
-| 277 | [Over its rate limit, ethers says `rate_limited` of a payment that is made](277-ethers-rate-limited-but-paid.md) | limit |
+| 277 | [Over its rate limit, ethers says `rate_limited` of a payment that is made](277-ethers-rate-limited-but-paid.md) | partly fixed |
 | 278 | [After its clock is set back, a gateway that had restarted eight times has its node tokens refused](278-gateway-locked-out-after-clock-correction.md) | fixed |
 | 279 | [A chain that restarts near a deadline seals at once, without asking the sequencers for its legs](279-late-start-seals-before-asking.md) | fixed |
 | 280 | [Restarted sequencers wait for a long dead chain, if they had restarted once soon after it died](280-restart-waits-for-long-dead-chain.md) | fixed |
