@@ -1,10 +1,12 @@
 package witness
 
 import (
+	"fmt"
 	"reflect"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 type lastMessage struct{ sent any }
@@ -36,4 +38,22 @@ func TestWhatAGatewayVouchesFor(t *testing.T) {
 			t.Errorf("%s: the answer is %+v, want %+v", name, net.sent, test.want)
 		}
 	}
+}
+
+func TestAGatewayRequiresNoEntryThatOnlyOneOfThreeSequencersHad(t *testing.T) {
+	committed := protocol.Basis{Term: 2, Index: 4}
+	var net lastMessage
+	w := New(&net)
+	w.Receive("a", &protocol.Heartbeat{Epoch: 2, Applied: committed, LogEnd: protocol.Basis{Term: 2, Index: 6}})
+	w.Receive("b", &protocol.Heartbeat{Epoch: 2, Applied: committed, LogEnd: committed})
+	w.Receive("c", &protocol.Heartbeat{Epoch: 2, Applied: committed, LogEnd: committed})
+	for _, restarted := range []string{"a", "b", "c"} {
+		w.Receive(restarted, &protocol.WantPassedOn{Ticket: 7})
+	}
+	knownbug.Expect(t, 2072, func() error {
+		if required := net.sent.(*protocol.PassedOn).Basis; committed.Before(required) {
+			return fmt.Errorf("the gateway requires entry %d, but no majority had one after %d", required.Index, committed.Index)
+		}
+		return nil
+	})
 }
