@@ -8,7 +8,7 @@ Many from 175 on were caused by an earlier fix, or were left over by one. The nu
 A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
 [known issues](../../README.md#known-issues) say what remains of each. `go test ./docs -rewrite` writes this index.
 
-Of 934 bugs, 845 are fixed, 28 are limits, 44 are partly fixed and 17 are open.
+Of 937 bugs, 845 are fixed, 28 are limits, 44 are partly fixed and 20 are open.
 
 | number | bug | state |
 | --- | --- | --- |
@@ -606,6 +606,9 @@ Of 934 bugs, 845 are fixed, 28 are limits, 44 are partly fixed and 17 are open.
 | 2054 | [Turning HTTPS on for running members broke commands and the loop of restarts](2054-https-cannot-be-turned-on-for-running-members.md) | fixed |
 | 206 | [Lookups of promised transactions hold up a WebSocket's sends until the next block](206-lookups-hold-up-websocket.md) | fixed |
 | 207 | [`keelhaul send --out PIPE` and `verify --network PIPE` ignore SIGTERM](207-named-pipe-ignores-signals.md) | fixed |
+| 2070 | [The old process of a moved node never stops](2070-the-old-process-of-a-moved-node-never.md) | open |
+| 2072 | [A gateway requires an entry that only one sequencer had](2072-a-gateway-requires-an-entry-that-only-one.md) | open |
+| 2073 | [A member that only lags disputes a true block](2073-a-member-that-only-lags-disputes-a-true.md) | open |
 | 208 | [One paused gateway holds a pipeline for two minutes](208-large-batch-waits-for-paused-gateway.md) | fixed |
 | 2080 | [In a successor, the repeat of a credited payout said that it was not made](2080-successor-denies-a-made-payout.md) | fixed |
 | 2081 | [A prepaid advance gave a user's balance on another chain to the escrow](2081-prepaid-advance-takes-later-ether.md) | fixed |

@@ -120,3 +120,6 @@ An independent reading of a314035a. Nothing was run for it. Changes that only ad
 
 Since that reading, `payWithStaleNonces` makes 15 payments again, and the test of payouts' exits also covers a whole balance. The
 other looser rows stand. Another reader found that `filterRig` now stubs the restoring of filters, so no test on it notices if that goes.
+`TestAnAdvanceCostsARemovedChainsOwnersNoMoreThanItself` and `TestAPaymentInALostBlockVoidsOnlyAsManyClaimsAsItExplains` have each
+lost a case that another test still has. Nobody has read `voidLastBlocks`, the restart of a damaged leader in `resends.go`, or
+what `TestLife` tolerates.

@@ -1,7 +1,7 @@
 # Fresh seeds of whole nodes for release 5
 
 Each run was `go test ./internal/testing/sim/whole -run TestSeeds -fresh -seeds N`. Expected failures of open bugs are not
-counted. About 1,600 earlier seeds had left the two failures of bug 1942.
+counted. Of 1,603 earlier seeds, 11 had failed: two by bug 1942, and the others by bug 1941 and three mistakes of the judges.
 
 | Commit | Seeds | Failures |
 |---|---|---|
@@ -11,5 +11,6 @@ counted. About 1,600 earlier seeds had left the two failures of bug 1942.
 | 33e3b3d6 | 120 | 0 |
 | 9d283bf7 | 120 | 1 (bug 1943) |
 | with the fixes of 1942 and 1943 | 96 | 0 |
+| 9b5da1c6 | 90 | 0 |
 
 That is far from the 5,000 in a row that issue 55 asks for.

@@ -1,0 +1,10 @@
+# 2073. A member that only lags disputes a true block
+
+- **State:** open
+- **Found by:** an independent check, by reading
+- **How it showed:** In a test with one member current, one a block behind and one out of reach, an oracle refused a
+  true block until the second had it.
+- **Cause:** The fix of bug 1512 counts a ready member that lacks a block against it.
+- **Fix:** None was tried. Without that rule, one member could invent a block beyond the others' heads.
+- **Cost:** none
+- **Test:** `TestAMemberThatOnlyLagsHoldsUpNoTrueBlock` is expected to fail.
