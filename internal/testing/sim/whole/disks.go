@@ -155,3 +155,16 @@ func (w *world) mayHaveLostRecordBlock() bool {
 func (w *world) mostMembersHaveLostData() bool {
 	return w.isMajority(w.nodes.where(func(n *node) bool { return n.hasLostData() }), config.Settlement)
 }
+
+// contentOf reads a file up to the zeros that make it longer than its content.
+func contentOf(fsys *memfs.FS, name string) (content []byte) {
+	file := must(fsys.OpenFile(name, os.O_RDONLY))
+	defer file.Close()
+	for part := make([]byte, 256<<10); ; {
+		count, _ := file.ReadAt(part, int64(len(content))) // It fails only at the end.
+		if !slices.ContainsFunc(part[:count], func(b byte) bool { return b != 0 }) {
+			return content
+		}
+		content = append(content, part[:count]...)
+	}
+}

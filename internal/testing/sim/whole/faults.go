@@ -48,6 +48,8 @@ type incident struct {
 	// healed is when the fault was undone, and settled is when all nodes were ready again. Both are never until then.
 	began, healed, settled moment
 	undo                   []func()
+	// receivedLegs has, for an override or a recovery, the bytes that each chain's nodes then had in their logs of legs.
+	receivedLegs map[uint64][]byte
 }
 
 const never moment = 1000 * time.Hour
@@ -63,6 +65,9 @@ func (w *world) inject(f fault, victims nodes) *incident {
 	i := &incident{fault: f, nodes: victims, began: w.now(), healed: never, settled: never}
 	w.incidents = append(w.incidents, i)
 	w.judge.counts["fault: "+f.name]++
+	if f.harm == ordered {
+		i.receivedLegs = w.readReceivedLegs()
+	}
 	f.begin(w, i)
 	w.tell("BEGIN %v", i)
 	return i

@@ -40,6 +40,17 @@ func (w *world) rollBackBesideOneWitness() {
 	w.heal(absence)
 }
 
+// electWithoutOracles is the control of the rollbacks: if no witness knows better, the same waivers let members elect.
+func (w *world) electWithoutOracles() {
+	members := w.of(config.Settlement)
+	absence := w.inject(powerCut, slices.Concat(w.of(config.Oracle), w.of(config.Sequencer)))
+	w.heal(w.inject(powerCut, members))
+	if !w.electWithout(absence.nodes, members, witnessPatience) {
+		w.judge.violate(comesBack, "the members elect no leader, although %v are waived", absence.nodes)
+	}
+	w.heal(absence)
+}
+
 // electWithout reports whether replicas elect a leader within a time, for all of which the operator waives the absent
 // nodes. So only the other witnesses can stop them.
 func (w *world) electWithout(absent, replicas nodes, patience time.Duration) bool {

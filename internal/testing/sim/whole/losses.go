@@ -1,6 +1,7 @@
 package whole
 
 import (
+	"bytes"
 	"regexp"
 	"slices"
 	"strconv"
@@ -60,4 +61,30 @@ func (w *world) unlessGone(chain *node, block promise.BlockNumber, err error) er
 // have lost every copy of one.
 func (w *world) mayHaveUndone(leg promise.Leg) bool {
 	return w.sealOf(leg) < w.undidBlocksAt && w.mayHaveLostEveryCopy(w.nodeOfChain(leg.ChainID), 0)
+}
+
+// readReceivedLegs returns the bytes of the chains' logs of received legs, by the chain's ID.
+func (w *world) readReceivedLegs() map[uint64][]byte {
+	logs := map[uint64][]byte{}
+	for _, chain := range w.of(config.ChainRole) {
+		for _, n := range chain.twins() {
+			for _, name := range filesIn(n.machine.Disk.FS, dataOnDisk+"/received") {
+				logs[chain.chainID()] = append(logs[chain.chainID()], contentOf(n.machine.Disk.FS, name)...)
+			}
+		}
+	}
+	return logs
+}
+
+// wasDropped reports whether a leg was only in a log that the operator gave up. Its seal fell into an outage in which
+// most sequencers lost data, nobody held its receipt, and no node of its chain had it at the order that ended the outage.
+func (w *world) wasDropped(p *judgedPromise, index int) bool {
+	leg := p.Legs[index]
+	seal := w.sealOf(leg)
+	outage := w.during(seal, w.sequencersBackAt(seal))
+	order := slices.IndexFunc(outage, func(i *incident) bool { return i.harm == ordered })
+	_, wasHeld := w.users.signedAt[p.Hash()]
+	return order >= 0 && !wasHeld &&
+		w.isMajority(w.nodes.where(func(n *node) bool { return n.lostDataAt >= outage[0].began }), config.Sequencer) &&
+		!bytes.Contains(outage[order].receivedLegs[leg.ChainID], p.request.parameter().Txs[index])
 }

@@ -64,6 +64,7 @@ func (w *world) transits() (all []chainTransit) {
 // gained by deposits from the chains and by a surety, less the penalties of hidden receipts.
 func (w *world) judgeTransit(final *outcome) *big.Int {
 	m, member := &w.money, w.of(config.Settlement)[0]
+	w.judgePrepaid(w.settledAccount(m.hidden.Promise.Beneficiary)) // The claim below repays its advance.
 	isClaimed := w.succeededAt == 0 || call(member.URL(), nil, "keelhaul_claim", m.hidden) == nil
 	paid := w.awarded(m.hidden.Promise.Beneficiary)
 	if m.hidden.Promise.Penalty.CmpBig(paid) != 0 {
@@ -74,7 +75,7 @@ func (w *world) judgeTransit(final *outcome) *big.Int {
 	for _, key := range w.payers() {
 		account := w.settledAccount(crypto.PubkeyToAddress(key.PublicKey))
 		missing.Add(missing, account.PaidOut.ToInt())
-		gained.Sub(gained, account.Prepaid.ToInt())
+		gained.Sub(gained, w.judgePrepaid(account))
 	}
 	gained.Sub(gained, genesis.Ether(uint64(len(m.sponsors))*newcomerEther).ToBig())
 	for _, t := range w.transits() {
@@ -99,6 +100,18 @@ func (w *world) judgeTransit(final *outcome) *big.Int {
 			"the ledger has paid out %v wei more than the chains have credited", missing)
 	}
 	return gained
+}
+
+// judgePrepaid returns how much of an account's advance the escrow has paid, which must be all of it from release 4 on.
+// judgeLedger checks the advance against the verdicts. Only a successor can have one.
+func (w *world) judgePrepaid(account ledgerAccount) *big.Int {
+	advance, prepaid := account.Advance.ToInt(), account.Prepaid.ToInt()
+	mayHaveLostUpgrade := w.founding().FirstRelease() < genesis.Release4 && (prepaid.Sign() == 0 || len(w.predecessors) > 1)
+	if order := prepaid.Cmp(advance); order > 0 || order < 0 && !mayHaveLostUpgrade || advance.Sign() > 0 && w.succeededAt == 0 {
+		w.judge.violate(conservation, "after %d recoveries, the escrow has paid %v of an advance of %v", len(w.predecessors), prepaid, advance)
+	}
+	w.judge.counts["accounts with a prepaid advance"] += prepaid.Sign()
+	return prepaid
 }
 
 // judgeSurety checks that a surety has repaid the penalties of its chain's misses and no others, and returns their sum.

@@ -4,12 +4,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/disk/memfs"
 )
 
-// These bugs are fixed, and so explain no violation. They only name scripts.
+// These bugs explain no violation. They only name scripts.
 const (
+	witnessesAreAwaited   = 1852
 	removedChainIsAwaited = 1941
 	muteChainLeaves       = 1942
 	resendFindsDamage     = 1943
@@ -25,6 +28,9 @@ var pinned = map[knownBug]script{
 	resendFindsDamage:     {"the leader's old promises are damaged", (*world).damageOldPromises, true},
 	senderInDoubt:         {"a chain's disk stalls across a seal", (*world).stallAChainAcrossASeal, true},
 	slowNonceCheck:        {"a wallet has a stale nonce on a distant chain", (*world).payWithStaleNonces, true},
+	legsAreDropped:        {"all sequencers lose legs that they could not send", (*world).loseUnsentLegs, false},
+	expiryIsInDoubt:       {"requests expire after an override", (*world).expireAfterAnOverride, false},
+	witnessesAreAwaited:   {"the members restart without their oracles", (*world).electWithoutOracles, true},
 	slowAfterSettling:     {"all clocks go back", (*world).setClocksBack, true},
 }
 
@@ -108,6 +114,26 @@ func (w *world) payWithStaleNonces() {
 	for range payments {
 		sender.nonces[chain[0].chainID()]--
 		w.users.pay(sender, chain)
+	}
+}
+
+func (w *world) loseUnsentLegs() {
+	sequencers := w.of(config.Sequencer)
+	w.heal(w.inject(fault{"new disk", lost, func(w *world, i *incident) {
+		i.cut(linksFrom(sequencers, w.of(config.ChainRole)))
+		w.users.hurry()
+		time.Sleep(w.Tuning.LagLimit / 2) // Some promises may reach the record, and no chain counts as failing yet.
+		w.replaceDisks(i, func(*node) *memfs.FS { return memfs.New() })
+	}}, sequencers))
+	time.Sleep(operatorPatience)
+	w.override()
+}
+
+func (w *world) expireAfterAnOverride() {
+	if w.loseUnsentLegs(); w.settle() {
+		r := w.users.compose(w.users.all[0], w.of(config.ChainRole)[:1], anyAmount())
+		r.limits.ExpiresAtMs = hexutil.Uint64(time.Now().Add(-time.Second).UnixMilli())
+		w.users.sendUntilDecided(r)
 	}
 }
 

@@ -8,16 +8,19 @@ import (
 	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
+// pinnedNetworks is on how many networks a script is played at most.
+const pinnedNetworks uint64 = 60
+
 // playPinned plays a bug's script on one network after another, until the bug shows. Nothing else may go wrong.
 func playPinned(t *testing.T, bug knownBug) func() error {
 	t.Parallel()
-	return func() error { return findPinned(t, bug, 60) }
+	return func() error { return findPinned(t, bug) }
 }
 
 // findPinned returns how a bug shows in its script, on the first of some networks where it does.
-func findPinned(t *testing.T, bug knownBug, seeds uint64) error {
+func findPinned(t *testing.T, bug knownBug) error {
 	dependOnSources()
-	for seed := range seeds {
+	for seed := range pinnedNetworks {
 		_, r := playSeed(program, seed, fmt.Sprint(bug))
 		if len(r.Violations) > 0 {
 			t.Fatalf("seed %d breaks %q: %s", seed, r.Violations[0].Rule, r.Violations[0].Text)
@@ -27,6 +30,43 @@ func findPinned(t *testing.T, bug knownBug, seeds uint64) error {
 		}
 	}
 	return nil
+}
+
+// passPinned plays a script whose bug must not show. It takes at least that many networks, and goes on until the event
+// that the script is for has been counted.
+func passPinned(t *testing.T, bug knownBug, least uint64, event string) {
+	t.Parallel()
+	dependOnSources()
+	events := 0
+	judge := func(seed uint64, _ []byte, r result) bool {
+		if len(r.Violations) > 0 {
+			t.Errorf("seed %d breaks %q: %s", seed, r.Violations[0].Rule, r.Violations[0].Text)
+		}
+		if shown, hasShown := r.Expected[bug]; hasShown {
+			t.Errorf("seed %d: %s", seed, shown.Text)
+		}
+		events += r.Counts[event]
+		return true
+	}
+	playSeeds(program, 0, 1, least, judge, fmt.Sprint(bug))
+	for seed := least; events == 0 && seed < pinnedNetworks; seed++ {
+		playSeeds(program, seed, 1, 1, judge, fmt.Sprint(bug))
+	}
+	if events == 0 {
+		t.Errorf("no story has counted %q", event)
+	}
+}
+
+func TestAnOverrideDropsNoLeg(t *testing.T) {
+	knownbug.Expect(t, 1523, playPinned(t, legsAreDropped))
+}
+
+func TestARequestThatExpiresAfterAnOverrideIsToldSo(t *testing.T) {
+	knownbug.Expect(t, 1902, playPinned(t, expiryIsInDoubt))
+}
+
+func TestMembersElectOnceTheAbsentWitnessesAreWaived(t *testing.T) {
+	passPinned(t, witnessesAreAwaited, 3, "fault: power cut")
 }
 
 func TestASuccessorPutsAllEtherWhereItBelongs(t *testing.T) {
@@ -42,31 +82,19 @@ func TestRestartedMembersDoWithoutAChainThatHasNeverRun(t *testing.T) {
 }
 
 func TestRestartedMembersDoWithoutAChainThatHasLeft(t *testing.T) {
-	t.Parallel()
-	if err := findPinned(t, removedChainIsAwaited, 6); err != nil {
-		t.Error(err)
-	}
+	passPinned(t, removedChainIsAwaited, 6, "chains removed")
 }
 
 func TestAChainThatLeavesWhileItIsMuteHasItsLastPromisesPaid(t *testing.T) {
-	t.Parallel()
-	if err := findPinned(t, muteChainLeaves, 6); err != nil {
-		t.Error(err)
-	}
+	passPinned(t, muteChainLeaves, 6, "blocks that were not final when their chain left")
 }
 
 func TestAResendIsAnsweredOnceADamagedLeaderHasRestarted(t *testing.T) {
-	t.Parallel()
-	if err := findPinned(t, resendFindsDamage, 6); err != nil {
-		t.Error(err)
-	}
+	passPinned(t, resendFindsDamage, 6, "restarts for damage that a resend found")
 }
 
 func TestASenderWhoseLegsAllLandIsServedAsSoonAsOthers(t *testing.T) {
-	t.Parallel()
-	if err := findPinned(t, senderInDoubt, 12); err != nil {
-		t.Error(err)
-	}
+	passPinned(t, senderInDoubt, pinnedNetworks, "fault: disk stall")
 }
 
 func TestANetworkThatHasSettledServesWithinHalfASecond(t *testing.T) {

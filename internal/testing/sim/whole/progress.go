@@ -16,6 +16,8 @@ func (w *world) judgeMisses(final *outcome) {
 			case w.mayMiss(p, leg) || w.mayLoseBlock(leg, final):
 			case !final.holds(leg) && w.mayHaveUndone(leg):
 				w.judge.expect(noCopyIsLeft, nothingLost, "a successor has undone %+v", leg)
+			case !final.holds(leg) && w.wasDropped(p, int(index)):
+				w.judge.expect(legsAreDropped, noNeedlessLoss, "an override has dropped %+v", leg)
 			default:
 				w.judge.violate(noNeedlessLoss, "promise %d, asked for at %v and held from %v, missed %+v, due at %v",
 					p.Sequence, p.request.sent, p.held.got, leg, w.sealOf(leg))
@@ -40,8 +42,8 @@ func (w *world) hitMajority(incidents []*incident, role config.Role) bool {
 }
 
 // during returns the incidents from which the network had not settled at some time in a period.
-func (w *world) during(from, until moment) []*incident {
-	return slices.DeleteFunc(slices.Clone(w.incidents), func(i *incident) bool {
+func (n *network) during(from, until moment) []*incident {
+	return slices.DeleteFunc(slices.Clone(n.incidents), func(i *incident) bool {
 		return i.began > until || i.settled < from
 	})
 }
@@ -82,7 +84,7 @@ func (w *world) mayMiss(p *judgedPromise, leg promise.Leg) bool {
 		return true
 	case !w.hitMajority(incidents, config.Sequencer): // G18, G21, G28
 		return false
-	case !hasHarm(ordered) && !w.wasLogLostAt(seal) && w.sequencersBackAt(seal) < seal+w.longestHold(): // The block waits for them (G19, G22).
+	case !hasHarm(ordered) && w.sequencersBackAt(seal) < seal+w.longestHold(): // The block waits for them (G19, G22).
 		return false
 	case hasHarm(impaired) ||
 		slices.ContainsFunc(incidents, func(i *incident) bool { return i.name == isolation.name }):
@@ -92,13 +94,6 @@ func (w *world) mayMiss(p *judgedPromise, leg promise.Leg) bool {
 	signedAt, wasHeld := w.users.signedAt[p.Hash()]
 	wasHeldInTime := wasHeld && signedAt < seal-w.Tuning.LagLimit
 	return hasHarm(lost, ordered) && !wasHeldInTime
-}
-
-// wasLogLostAt reports whether a seal fell into an outage in which most sequencers lost data, and which an override ended.
-func (w *world) wasLogLostAt(seal moment) bool {
-	outage := w.during(seal, w.sequencersBackAt(seal))
-	return slices.ContainsFunc(outage, func(i *incident) bool { return i.harm == ordered }) &&
-		w.isMajority(w.nodes.where(func(n *node) bool { return n.lostDataAt >= outage[0].began }), config.Sequencer)
 }
 
 // sequencersBackAt returns when the faults of sequencers that a seal fell into, and those that followed without a break,

@@ -95,7 +95,11 @@ func (p *promises) noteFailure(r *request, err error) {
 // followsAnOverride reports whether a request was sent less than a grace period after an override, by any node's clock.
 func (p *promises) followsAnOverride(r *request) bool {
 	window := time.Duration(int64(p.net.Genesis.GraceBlocks)*p.net.Genesis.SettlementBlockMs) * time.Millisecond
-	if slices.ContainsFunc(p.net.incidents, func(i *incident) bool { return i.harm == misled }) {
+	metWrongClock := func(order *incident) bool { // The book's time stays ahead until the clocks have caught up with it.
+		return order.harm == ordered &&
+			slices.ContainsFunc(p.net.during(order.began-maxClockSkew, order.settled), func(i *incident) bool { return i.harm == misled })
+	}
+	if slices.ContainsFunc(p.net.during(r.sent-window-maxClockSkew, p.net.now()), metWrongClock) {
 		window += maxClockSkew
 	}
 	return p.wasOverriddenSince(max(0, r.sent-window))

@@ -55,7 +55,9 @@ func (w *world) resendLate(final *outcome) {
 			receipt, err := w.users.askForPromise(r, gateway, lastBlock)
 			reason := refusalIn(err).Reason
 			if err != nil && isUndecided(reason) {
-				w.restartDamaged(w.of(config.Sequencer)) // The leader reads the promise, and so finds any damage (G24).
+				if w.restartDamaged(w.of(config.Sequencer)) { // The leader reads the promise, and so finds any damage (G24).
+					w.judge.counts["restarts for damage that a resend found"]++
+				}
 				return err
 			}
 			if w.now()-r.sent > archiveAge {

@@ -75,7 +75,7 @@ func playSeed(program string, seed uint64, pinnedBug ...string) (story []byte, r
 }
 
 // playSeeds plays seeds on all cores, and reports them one at a time until report returns false.
-func playSeeds(program string, first, step, count uint64, report func(seed uint64, story []byte, r result) bool) {
+func playSeeds(program string, first, step, count uint64, report func(seed uint64, story []byte, r result) bool, pinnedBug ...string) {
 	var players sync.WaitGroup
 	var mu sync.Mutex
 	var taken atomic.Uint64
@@ -83,7 +83,7 @@ func playSeeds(program string, first, step, count uint64, report func(seed uint6
 		players.Go(func() {
 			for i := taken.Add(1) - 1; i < count; i = taken.Add(1) - 1 {
 				seed := first + i*step
-				story, r := playSeed(program, seed)
+				story, r := playSeed(program, seed, pinnedBug...)
 				mu.Lock()
 				if !report(seed, story, r) {
 					taken.Store(count)
@@ -132,7 +132,7 @@ func TestSeeds(t *testing.T) {
 	}
 	for bug, c := range ceilings {
 		// A step chooses among the scripts, and may take all the seeds that show a bug.
-		if shown, most := totals[fmt.Sprint("seeds that show bug ", bug)], c.mostSeeds(count**step); shown > most {
+		if shown, most := totals[fmt.Sprint("seeds that show bug ", bug)], c.mostSeeds(count*min(*step, uint64(len(scripts)))); shown > most {
 			t.Errorf("%d seeds show bug %d, and at most %d may", shown, bug, most)
 		}
 	}
