@@ -130,7 +130,7 @@ func (c *sendCmd) report(ctx context.Context, gateways *client.Client, receipt *
 	}
 	verdict, failure := gateways.WaitVerdict(ctx, receipt)
 	if failure == nil {
-		fmt.Println(explain(receipt, verdict, false))
+		fmt.Println(explain(receipt, verdict, c.mayBeInherited(ctx, receipt, verdict)))
 		printReverts(ctx, gateways, &receipt.Promise)
 	}
 	return errors.Join(err, failure)
