@@ -43,6 +43,8 @@ type pager struct {
 	scanned int       // how many events have been examined, whether or not they passed the filter
 	// selected, unless it is nil, holds the only beneficiaries whose events pass the filter.
 	selected map[common.Address]bool
+	// presumed is what a predecessor's lost blocks have paid. A verdict counts that, whereas a block's outcomes do not.
+	presumed []record.PresumedPayment
 }
 
 // getEvents implements keelhaul_getEvents. Its third parameter selects the events of several beneficiaries, so that a
@@ -123,6 +125,7 @@ func (q *Service) eventsPage(
 		store:    q.blocks,
 		task:     fairqueue.Of(ctx),
 		selected: selected,
+		presumed: head.Presumed,
 		Events:   api.Events{SettlementBlock: quantity(head.Height), AgeMs: quantity(age.Milliseconds())},
 	}
 	if cursor != nil {
@@ -260,13 +263,16 @@ func (p *pager) addHonored(first promise.Sequence, count uint64) error {
 }
 
 func (p *pager) addVerdict(v *record.PromiseOutcome) {
-	status, missed := "honored", []byte("[]")
+	status, missed, paid := "honored", []byte("[]"), v.Paid
 	if v.Missed != 0 {
 		status = "broken"
+		if i := slices.IndexFunc(p.presumed, func(lost record.PresumedPayment) bool { return lost.PromiseHash == v.PromiseHash }); i >= 0 {
+			paid.Add(&paid, &p.presumed[i].Amount)
+		}
 		missed, _ = json.Marshal(legIndexes(v.Missed)) // cannot fail for numbers
 	}
 	const format = `{"sequence":"%#x","promiseHash":"%#x","beneficiary":"%#x","status":%q,"paid":%q,` +
 		`"missedLegs":%s,"settlementBlock":"%s"}`
-	p.add(fmt.Appendf(nil, format, v.Sequence, v.PromiseHash[:], v.Beneficiary[:], status, wei(v.Paid), missed,
+	p.add(fmt.Appendf(nil, format, v.Sequence, v.PromiseHash[:], v.Beneficiary[:], status, wei(paid), missed,
 		*p.from))
 }
