@@ -7,7 +7,7 @@
 - **Cause:** Each was chosen. Wallets would copy tips that bought penalties, the receipts can be tens of megabytes a block,
   and the timeout must mean that a promise exists.
 - **Fix:** `transactionReceipts` is served. It reads one receipt at a time, so its memory is bounded.
-- **Cost:** Its reads count against the rate for events. Without hashes, it falls behind beyond 250 transactions a second
+- **Cost:** Its reads have a rate of their own. Without hashes, it falls behind beyond 250 transactions a second
   at the public rate.
 - **Still open:** The other two were not changed. The documents state them, so programs may rely on them.
 - **Test:** `TestReceiptsCanBeSubscribedTo`.

@@ -116,10 +116,10 @@ func (s *receiptStream) receiptOf(ctx context.Context, hash common.Hash) ([]json
 	return []json.RawMessage{json.RawMessage("[" + string(receipt) + "]")}, landed.BlockNumber, err
 }
 
-// readInTurn reads within the client's rate for events, and outlasts an outage of the chain.
+// readInTurn reads within the client's rate for receipts, and outlasts an outage of the chain.
 func (s *receiptStream) readInTurn(ctx context.Context, result any, method string, params ...any) error {
 	for backoff := minPollInterval; ctx.Err() == nil; backoff = min(2*backoff, maxPollInterval) {
-		if ratelimit.Of(ctx).Spend(ratelimit.ForEvents) {
+		if ratelimit.Of(ctx).Spend(ratelimit.ForReceipts) {
 			if err := s.read(ctx, callTimeout, result, method, params...); !isOutage(err) {
 				return err
 			}

@@ -1,8 +1,10 @@
 package ethrpc
 
 import (
+	"context"
 	"encoding/json"
 	"io"
+	"net/http/httptest"
 	"slices"
 	"testing"
 	"time"
@@ -11,9 +13,12 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/valyala/fastjson"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
+	"github.com/keelhaul/keelhaul/internal/platform/ratelimit"
 )
 
 func TestReceiptsCanBeSubscribedTo(t *testing.T) {
@@ -54,6 +59,26 @@ func TestReceiptsCanBeSubscribedTo(t *testing.T) {
 		}, "eth_subscribe", "transactionReceipts", map[string]any{"transactionHashes": c.named})
 		if !slices.Equal(got, c.want) {
 			t.Errorf("got %x and %v, want %x", got, err, c.want)
+		}
+	}
+}
+
+func TestASubscriptionToReceiptsLeavesTheRateForEvents(t *testing.T) {
+	ctx := newClientWithRate(t, 1)
+	chain := httptest.NewServer(jsonrpc.Handler(jsonrpc.Methods{
+		"eth_getTransactionReceipt": func(context.Context, jsonrpc.Params) (any, error) { return nil, nil },
+	}))
+	defer chain.Close()
+	s := receiptStream{endpoint: newEndpoint(&config.Network{Genesis: genesis.Default(time.Now())}, 0, idleLeader{})}
+	s.nodes = newChainNodes(func() []string { return []string{chain.URL} })
+	for range 2 { // That is all that the rate allows at once.
+		if _, _, err := s.receiptOf(ctx, common.Hash{1}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, allowance := range []ratelimit.Allowance{ratelimit.ForCalls, ratelimit.ForPolls, ratelimit.ForEvents, ratelimit.ForClaims} {
+		if !ratelimit.Of(ctx).ChargeTo(allowance, 1) {
+			t.Errorf("the subscription has spent the allowance %d", allowance)
 		}
 	}
 }

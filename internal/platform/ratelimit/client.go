@@ -174,6 +174,7 @@ const (
 	ForPolls
 	ForEvents
 	ForClaims
+	ForReceipts   // ForReceipts is for the reads of subscriptions to receipts, which take all that they can get.
 	forFraming    // forFraming is for WebSockets' handshakes, and for TLS records that carry no data.
 	forSurcharges // forSurcharges counts the surcharges that were waived.
 	allowances
