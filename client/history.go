@@ -36,6 +36,8 @@ const (
 	LegLanded LegFate = "landed"
 	LegMissed LegFate = "missed"
 	LegOpen   LegFate = "open"
+	// LegPruned says that the transaction's chain no longer knows whether it has landed.
+	LegPruned LegFate = "pruned"
 )
 
 // A TransactionStatus describes a transaction's newest promise.

@@ -58,6 +58,7 @@ var fateTexts = map[client.LegFate]string{
 	client.LegLanded: "has landed, so do not pay again",
 	client.LegOpen:   "may still land, so do not pay again yet",
 	client.LegMissed: "has missed its block, and lands only if it is sent again",
+	client.LegPruned: "is older than its chain remembers, so check its recipient before you pay anew",
 }
 
 // revertsTimeout is how long a command waits to hear whether legs have reverted. A gateway would wait through an outage.

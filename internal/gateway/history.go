@@ -67,6 +67,7 @@ type transactionStatus struct {
 // fateNames are the values of transactionStatus.Legs. A transaction is called missed only with proof.
 var fateNames = map[resolver.Fate]string{
 	resolver.Landed: "landed", resolver.Absent: "missed", resolver.Open: "open", resolver.Unknown: "open",
+	resolver.Forgotten: "pruned",
 }
 
 // transactionStatus implements keelhaul_getTransactionStatus.

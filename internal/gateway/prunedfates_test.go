@@ -1,12 +1,10 @@
 package gateway
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 func TestAMissedLegStaysMissedOnceItsBlockIsPruned(t *testing.T) {
@@ -15,7 +13,7 @@ func TestAMissedLegStaysMissedOnceItsBlockIsPruned(t *testing.T) {
 		"and with a gap in the index":       {verdict: "broken", atDeadline: true, hasGap: true},
 		"with a gap, and after an override": {verdict: "broken", hasGap: true, isOverridden: true},
 	} {
-		for isIndexed, want := range map[bool]string{true: "broken:missed", false: "broken:open"} {
+		for isIndexed, want := range map[bool]string{true: "broken:missed", false: "broken:pruned"} {
 			s, chain := newTestNetwork(t), p.chain()
 			chain["eth_getHeaderByNumber"], chain["keelhaul_isIndexedFrom"] = always(nil, refusal.Pruned), always(isIndexed, nil)
 			s.serve("oracle-1", p.oracle("oracle-1"))
@@ -32,17 +30,12 @@ func TestAMissedLegStaysMissedOnceItsBlockIsPruned(t *testing.T) {
 	}
 }
 
-func TestALegBeyondTheIndexIsNotCalledOpen(t *testing.T) {
+func TestALegIsNotCalledPrunedWhileItsIndexMayKnowIt(t *testing.T) {
 	p := past{verdict: "broken", atDeadline: true}
 	s, chain := newTestNetwork(t), p.chain()
-	chain["eth_getHeaderByNumber"], chain["keelhaul_isIndexedFrom"] = always(nil, refusal.Pruned), always(false, nil)
+	chain["eth_getHeaderByNumber"], chain["keelhaul_isIndexedFrom"] = always(nil, refusal.Pruned), always(nil, refusal.Unavailable)
 	s.serve("oracle-1", p.oracle("oracle-1"))
 	s.serve("ferrow", chain)
 	s.startLeader("sequencer-1", &fakeLeader{epoch: 1, next: 2, script: p.decide})
-	knownbug.Expect(t, 1964, func() error {
-		if s.post("/", "keelhaul_getTransactionStatus", fmt.Sprintf("[%q]", oldTx.Hash())).gist() == "broken:open" {
-			return errors.New("it is")
-		}
-		return nil
-	})
+	s.wantGist(t, "/", "keelhaul_getTransactionStatus", fmt.Sprintf("[%q]", oldTx.Hash()), "broken:open")
 }

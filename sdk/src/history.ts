@@ -20,7 +20,7 @@ export type TransactionStatus = {
   /** What the beneficiary has received, in wei. */
   paid: bigint
   /** For a broken promise, what has become of each leg's transaction. Only a missed one is safe to pay anew. */
-  legs?: ('landed' | 'missed' | 'open')[]
+  legs?: ('landed' | 'missed' | 'open' | 'pruned')[]
 }
 
 /** A promise in an `AccountStatement`. Its time is that of the settlement block that recorded it. */

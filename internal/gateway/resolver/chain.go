@@ -25,6 +25,8 @@ const (
 	Open
 	// Landed means that it is in a block that is shown or pruned.
 	Landed
+	// Forgotten means that its chain no longer knows which transactions its block had. Only FatesOfLegs gives it.
+	Forgotten
 )
 
 // A chain is one chain as a source.
@@ -119,15 +121,20 @@ func (c chain) fateOfLeg(
 	return Absent, 0, nil
 }
 
+var errBeyondIndex = refusal.Pruned.Because("the chain no longer knows which transactions the block had")
+
 // checkKnowsFrom fails unless the chain knows the transactions of a block and of all later ones. Its index of pruned blocks
 // has a horizon, and may have gaps.
 func (c chain) checkKnowsFrom(ctx context.Context, block promise.BlockNumber) error {
 	var isIndexed bool
 	err := c.read(ctx, nil, "eth_getHeaderByNumber", hexutil.Uint64(block))
-	if errors.Is(err, refusal.Pruned) && c.read(ctx, &isIndexed, "keelhaul_isIndexedFrom", hexutil.Uint64(block)) == nil && isIndexed {
-		return nil
+	if !errors.Is(err, refusal.Pruned) || c.read(ctx, &isIndexed, "keelhaul_isIndexedFrom", hexutil.Uint64(block)) != nil {
+		return err
 	}
-	return err
+	if !isIndexed {
+		return errBeyondIndex
+	}
+	return nil
 }
 
 // provenFateOfLeg is fateOfLeg, except that it waits for a block that is due. Open ends a wallet's resends, so it must not

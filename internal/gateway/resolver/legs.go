@@ -99,42 +99,51 @@ func (r *Resolver) FatesOfLegs(ctx context.Context, sought common.Hash, s *Searc
 	inParallel(ctx, len(fates), func(ctx context.Context, i int) {
 		leg := &s.Promise.Legs[i]
 		c := r.chain(leg.ChainID)
+		var err error
 		if fates[i] = s.recordedFate(i); fates[i] == Unknown {
-			fates[i], _, _ = c.fateOfLeg(ctx, leg.TxHash, leg.BlockNumber)
+			fates[i], _, err = c.fateOfLeg(ctx, leg.TxHash, leg.BlockNumber)
 		}
 		switch {
 		case fates[i] != Absent:
 		case leg.TxHash != sought: // The search has ruled out a newer request only for that one.
-			fates[i] = c.fateAfterResend(ctx, leg.TxHash)
+			fates[i], err = c.fateAfterResend(ctx, leg)
 		case r.mayHaveLostPromises():
-			fates[i] = c.fateAfterLoss(ctx, leg)
+			fates[i], err = c.fateAfterLoss(ctx, leg)
+		}
+		if errors.Is(err, errBeyondIndex) {
+			fates[i] = Forgotten
 		}
 	})
 	return fates
 }
 
-// fateAfterResend returns the fate of a transaction that has missed its block, and may have been sent again.
-func (c chain) fateAfterResend(ctx context.Context, hash common.Hash) (fate Fate) {
-	if _, err := c.sequencers.LatestReceipt(ctx, hash); err != nil { // It fails while a request waits in the book.
-		return Unknown
+// fateAfterResend returns the fate of a leg that has missed its block, and whose transaction may have been sent again.
+func (c chain) fateAfterResend(ctx context.Context, leg *promise.Leg) (Fate, error) {
+	if _, err := c.sequencers.LatestReceipt(ctx, leg.TxHash); err != nil { // It fails while a request waits in the book.
+		return Unknown, err
 	}
-	if block, err := c.deliveredLegBlock(ctx, hash); err == nil {
-		fate, _, _ = c.fateOfLeg(ctx, hash, block)
-	}
-	return fate
+	block, err := c.deliveredLegBlock(ctx, leg.TxHash)
+	return c.fateAfterMiss(ctx, leg, block, err)
 }
 
 // fateAfterLoss returns the fate of a leg that the record calls missed, if the record may lack its block or a newer promise.
-func (c chain) fateAfterLoss(ctx context.Context, leg *promise.Leg) (fate Fate) {
+func (c chain) fateAfterLoss(ctx context.Context, leg *promise.Leg) (Fate, error) {
 	block, err := c.legBlock(ctx, leg.TxHash)
+	return c.fateAfterMiss(ctx, leg, block, err)
+}
+
+// fateAfterMiss returns the fate of a missed leg's transaction, given the results of legBlock.
+func (c chain) fateAfterMiss(ctx context.Context, leg *promise.Leg, block promise.BlockNumber, err error) (Fate, error) {
+	fate := Unknown
 	if err == nil {
 		fate, _, err = c.fateOfLeg(ctx, leg.TxHash, block)
 	}
-	hasGap := block == 0 && errors.Is(err, refusal.Pruned)
-	if hasGap && c.checkKnowsFrom(ctx, leg.BlockNumber) == nil {
-		return Absent // The gap in the index of pruned blocks lies before the leg's block.
+	if hasGap := block == 0 && errors.Is(err, refusal.Pruned); hasGap {
+		if err = c.checkKnowsFrom(ctx, leg.BlockNumber); err == nil {
+			return Absent, nil // The gap in the index of pruned blocks lies before the leg's block.
+		}
 	}
-	return fate
+	return fate, err
 }
 
 // IsIncluded reports whether each leg of a promise is in its block. It says no only if a leg is known to be missing, or not
