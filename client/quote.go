@@ -57,8 +57,10 @@ func (c *Client) Quote(ctx context.Context, options Options, calls ...Call) (*Qu
 	}
 	var in struct {
 		Legs []struct {
-			BlockNumber hexutil.Uint64
-			GasPrice    hexutil.Big
+			BlockNumber       hexutil.Uint64
+			GasPrice          hexutil.Big
+			GasPriceWithValue *hexutil.Big
+			RefusesValue      bool
 		}
 		MaxPenalty hexutil.Big
 	}
@@ -77,7 +79,15 @@ func (c *Client) Quote(ctx context.Context, options Options, calls ...Call) (*Qu
 		return nil, fmt.Errorf("%w: the gateway has quoted other legs", ErrUnavailable)
 	}
 	for i, leg := range in.Legs {
-		if err := drafts[i].offer(leg.GasPrice.ToInt()); err != nil {
+		lowest := &leg.GasPrice
+		if value := calls[i].Value; value != nil && value.Sign() > 0 {
+			if chain := drafts[i].chain; leg.RefusesValue {
+				return nil, &Error{Reason: ErrAccountLimit, ChainID: chain.ChainID,
+					Message: fmt.Sprintf("account_limit: %s has no room for the new address %s", chain.Name, calls[i].To)}
+			}
+			lowest = cmp.Or(leg.GasPriceWithValue, lowest)
+		}
+		if err := drafts[i].offer(lowest.ToInt()); err != nil {
 			return nil, err
 		}
 		quote.Legs[i].BlockNumber, quote.Legs[i].GasPrice = promise.BlockNumber(leg.BlockNumber), drafts[i].price

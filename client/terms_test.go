@@ -26,6 +26,8 @@ func TestAQuoteDescribesTheRequestThatWouldBeSent(t *testing.T) {
 	var cases []struct {
 		Name                                       string
 		Tip, Wanted, MinPenalty, GasPrice, Penalty *big.Int
+		Value, GasPriceWithValue                   *big.Int
+		RefusesValue                               bool
 		MaxGasPrice                                uint64
 		Refusal                                    Reason
 	}
@@ -33,12 +35,15 @@ func TestAQuoteDescribesTheRequestThatWouldBeSent(t *testing.T) {
 	if err := errors.Join(err, json.Unmarshal(text, &cases)); err != nil {
 		t.Fatal(err)
 	}
-	c := clientOf(gateway(t, "keelhaul_quote", object{
-		"legs":    []object{{"blockNumber": "0x1f5", "gasPrice": hexutil.Uint64(2e8)}},
-		"penalty": hexutil.Uint64(42e12), "maxPenalty": hexutil.Uint64(1e15),
-	}))
 	for _, want := range cases {
-		call := Call{Chain: "ferrow", Tip: want.Tip, MaxGasPrice: want.MaxGasPrice}
+		leg := object{
+			"blockNumber": "0x1f5", "gasPrice": hexutil.Uint64(2e8),
+			"gasPriceWithValue": (*hexutil.Big)(want.GasPriceWithValue), "refusesValue": want.RefusesValue,
+		}
+		c := clientOf(gateway(t, "keelhaul_quote", object{
+			"legs": []object{leg}, "penalty": hexutil.Uint64(42e12), "maxPenalty": hexutil.Uint64(1e15),
+		}))
+		call := Call{Chain: "ferrow", Value: want.Value, Tip: want.Tip, MaxGasPrice: want.MaxGasPrice}
 		got, err := c.Quote(t.Context(), Options{Penalty: want.Wanted, MinPenalty: want.MinPenalty}, call)
 		if reason, _ := errors.AsType[Reason](err); reason != want.Refusal {
 			t.Errorf("%s: %v", want.Name, err)

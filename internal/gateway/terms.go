@@ -87,6 +87,11 @@ func describeQuote(r *protocol.Request, quote *protocol.Quote) map[string]any {
 		legs = append(legs, map[string]any{
 			"chainId": hexutil.Uint64(r.Drafts[i].ChainID), "blockNumber": hexutil.Uint64(leg.Block), "gasPrice": leg.GasPrice.Hex(),
 		})
+		if leg.RefusesValue {
+			legs[i]["refusesValue"] = true
+		} else if leg.GasPrice.LtUint64(leg.AccountPrice) {
+			legs[i]["gasPriceWithValue"] = hexutil.Uint64(leg.AccountPrice)
+		}
 	}
 	return map[string]any{"legs": legs, "penalty": quote.Penalty.Hex(), "maxPenalty": quote.MaxPenalty.Hex()}
 }

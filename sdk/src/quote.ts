@@ -18,6 +18,11 @@ export type Quote = {
   maxPenalty: bigint
 }
 
+/** The result of `keelhaul_quote`, which does not know whether a leg has value. */
+type WireQuote = Omit<Wire<Quote>, 'legs'> & {
+  legs: { blockNumber: string; gasPrice: string; gasPriceWithValue?: string; refusesValue?: boolean }[]
+}
+
 /** Copies the parameters of a quote, and returns the function that asks for it. */
 export function prepareQuote(pool: EndpointPool, gateways: Gateways, given: SendOptions & { calls: readonly Call[] }) {
   const { calls: givenCalls, ...givenOptions } = given
@@ -28,16 +33,23 @@ export function prepareQuote(pool: EndpointPool, gateways: Gateways, given: Send
     const legs = drafts.map(({ call: { to, data }, chain: { chainId }, gas }) => {
       return { chainId, to, data, gas: isBound ? withBindingGas(gas) : gas }
     })
-    const accept = (quote: Wire<Quote>) => ({
+    const accept = (quote: WireQuote) => ({
+      refused: drafts.find(({ call }, i) => call.value && quote.legs[i]?.refusesValue),
       legs: legs.map(({ chainId, gas }, i) => {
-        const { blockNumber, gasPrice } = quote.legs[i] ?? {}
-        return { chainId, gas, blockNumber: parseQuantity(blockNumber), gasPrice: parseQuantity(gasPrice, 256) }
+        const { blockNumber, gasPrice, gasPriceWithValue } = quote.legs[i] ?? {}
+        const lowest = calls[i]?.value ? (gasPriceWithValue ?? gasPrice) : gasPrice
+        return { chainId, gas, blockNumber: parseQuantity(blockNumber), gasPrice: parseQuantity(lowest, 256) }
       }),
       penalty: parseQuantity(quote.penalty, 256),
       maxPenalty: parseQuantity(quote.maxPenalty, 256),
     })
     const ask = (penalty?: bigint) => pool.call({ name: 'keelhaul_quote', urgent: true }, accept, { legs, penalty })
-    const quote = await ask(options.penalty && 1n) // The least penalty raises no price, and is on sale whenever any is.
+    // The least penalty raises no price, and is on sale whenever any is.
+    const { refused, ...quote } = await ask(options.penalty && 1n)
+    if (refused) {
+      const message = `account_limit: ${refused.chain.name} has no room for the new address ${refused.call.to}`
+      throw Object.assign(new KeelhaulError('account_limit', message), { chainId: refused.chain.chainId })
+    }
     quote.legs.forEach((leg, i) => setPrice(drafts[i] as Draft, leg.gasPrice))
     if (options.penalty) raisePrices({ network, drafts, isBound }, options.penalty)
     quote.legs.forEach((leg, i) => (leg.gasPrice = (drafts[i] as Draft).price))

@@ -15,8 +15,9 @@ test('a quote describes the request that would be sent', async (t) => {
   const quoted = { legs: [{ blockNumber: 41n, gasPrice: 200_000_000n }], penalty: 42n * 10n ** 12n, maxPenalty: 10n ** 15n }
   const keelhaul = await clientOf(t, { keelhaul_quote: () => quoted })
   for (const want of JSON.parse(text, (_, v) => (typeof v === 'number' ? BigInt(v) : v))) {
-    const { tip, maxGasPrice, minPenalty, wanted } = want
-    const quote = keelhaul.quote({ calls: [{ chain: '1', to: zeroAddress, tip, maxGasPrice }], minPenalty, penalty: wanted })
+    const { value, tip, maxGasPrice, minPenalty, wanted, gasPriceWithValue, refusesValue } = want
+    quoted.legs.forEach((leg) => Object.assign(leg, { gasPriceWithValue, refusesValue }))
+    const quote = keelhaul.quote({ calls: [{ chain: '1', to: zeroAddress, value, tip, maxGasPrice }], minPenalty, penalty: wanted })
     const got = await quote.then((q) => [q.legs[0]?.gasPrice, q.penalty]).catch((error: KeelhaulError) => error.reason)
     assert.deepEqual(got, want.refusal ?? [want.gasPrice, want.penalty], want.name)
   }

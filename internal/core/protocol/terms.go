@@ -24,6 +24,10 @@ type Quote struct {
 type QuotedLeg struct {
 	Block    promise.BlockNumber `pb:"1"`
 	GasPrice uint256.Int         `pb:"2"`
+	// If the tables are full, and value would give the recipient an account, a leg with value must also offer AccountPrice.
+	// RefusesValue says instead that no price is enough.
+	AccountPrice uint64 `pb:"236"`
+	RefusesValue bool   `pb:"237"`
 }
 
 // Payee returns the beneficiary of the request's promise.

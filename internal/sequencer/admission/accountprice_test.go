@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -53,24 +52,36 @@ func TestFullTablesTakeANewAccountAtTheSuggestedPrice(t *testing.T) {
 	knownbug.Expect(t, 1517, func() error { return errorOf(d) })
 }
 
-func TestAQuoteHasThePriceOfANewRecipient(t *testing.T) {
-	knownbug.Expect(t, 2051, func() error { return checkQuotesForNewRecipients(t) })
+func (r *rig) quoteWithAccounts(count int64, s spend) Decision {
+	quote := &protocol.Request{Kind: protocol.KindQuote, Drafts: r.request(s).Txs}
+	e := Entry{Rules: Rules10, Frames: [][]byte{protocol.AppendRequest(nil, quote)}}
+	e.LimitAccounts(count, 50e6)
+	return r.apply(e)[0]
 }
 
-func checkQuotesForNewRecipients(t *testing.T) error {
-	for _, c := range []struct {
-		count           int64
-		value, baseFees uint64
-		refusal         refusal.Reason
-	}{{49e6, 1, 1, refusal.None}, {50e6, 0, 1, refusal.None}, {51e6, 1, 200, refusal.None}, {63e6, 1, 0, refusal.AccountLimit}} {
-		r := newRig(t)
-		quote := &protocol.Request{Kind: protocol.KindQuote, Drafts: r.request(spend{from: 1, to: 3, value: uint256.NewInt(c.value)}).Txs}
-		e := Entry{Rules: Rules10, Frames: [][]byte{protocol.AppendRequest(nil, quote)}}
-		e.LimitAccounts(c.count, 50e6)
-		d := r.apply(e)[0]
-		if d.Refusal != c.refusal || d.Quote != nil && d.Quote.Legs[0].GasPrice.Uint64() != c.baseFees*r.chains[ferrow].BaseFee {
-			return fmt.Errorf("%+v gets %v and the quote %+v", c, d.Refusal, d.Quote)
+func TestAQuoteHasThePriceOfANewRecipient(t *testing.T) {
+	one := uint256.NewInt(1)
+	for _, count := range []int64{49e6, 51e6, 57e6, 63e6} {
+		for _, s := range []spend{{to: 3}, {to: 3, value: one}, {to: 1, value: one}, {to: 3, gas: 50_000}, {to: 3, gas: 50_000, value: one}} {
+			r := newEVMRig(t)
+			r.finalize(ferrow, protocol.Inclusion{Block: 4, Credits: evm.Credits(nil).Append(common.Address{1}, genesis.Ether(1))})
+			s.from, s.price = 1, r.chains[ferrow].BaseFee
+			var quoted uint64 // It stays 0 if no price is enough.
+			if d := r.quoteWithAccounts(count, s); d.Refusal != refusal.AccountLimit {
+				switch leg := d.Quote.Legs[0]; {
+				case s.value == nil:
+					quoted = leg.GasPrice.Uint64()
+				case !leg.RefusesValue:
+					quoted = max(leg.GasPrice.Uint64(), leg.AccountPrice)
+				}
+			}
+			needed := s.price
+			if d := r.applyWithAccounts(count, s); d.Refusal != refusal.None {
+				needed = d.Number
+			}
+			if quoted != needed {
+				t.Errorf("with %d accounts, %+v is quoted %d, and needs %d", count, s, quoted, needed)
+			}
 		}
 	}
-	return nil
 }

@@ -27,7 +27,20 @@ func (b *Book) answerQuote(e *Entry, r *protocol.Request) Decision {
 		}
 		planned := &b.plan.legs[i]
 		c, price := b.chains[planned.chain], uint256.NewInt(planned.minPrice)
-		quote.Legs = append(quote.Legs, protocol.QuotedLeg{Block: planned.block, GasPrice: *price})
+		leg := protocol.QuotedLeg{Block: planned.block}
+		// These are the cases of addsAccount. A draft does not show whether its leg will have value.
+		switch tx, ofAccount := &draft.Txs[i], c.accountPrice(e); {
+		case !e.AccountsFull:
+		case c.mayPayStrangers(tx) && !e.AdmitsCalls:
+			if ofAccount == 0 {
+				return Decision{Refusal: refusal.AccountLimit, Chain: uint8(planned.chain)}
+			}
+			price.SetUint64(max(planned.minPrice, ofAccount))
+		case !c.accounts.Has(tx.To):
+			leg.AccountPrice, leg.RefusesValue = ofAccount, ofAccount == 0
+		}
+		leg.GasPrice = *price
+		quote.Legs = append(quote.Legs, leg)
 		quote.MaxPenalty = least(quote.MaxPenalty, b.maxPenalty(planned.chain, c.window.Healthy))
 		weight := uint256.NewInt(draft.Txs[i].PaidGas(c.Chain))
 		weight.Mul(weight, uint256.NewInt(b.genesis.PenaltyMultiple))
