@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 func TestAMissedLegStaysMissedOnceItsBlockIsPruned(t *testing.T) {
@@ -38,4 +40,10 @@ func TestALegIsNotCalledPrunedWhileItsIndexMayKnowIt(t *testing.T) {
 	s.serve("ferrow", chain)
 	s.startLeader("sequencer-1", &fakeLeader{epoch: 1, next: 2, script: p.decide})
 	s.wantGist(t, "/", "keelhaul_getTransactionStatus", fmt.Sprintf("[%q]", oldTx.Hash()), "broken:open")
+}
+
+func TestADistantExpiryDeniesNoPromiseThatAnOverrideMayHaveLost(t *testing.T) {
+	s := past{overriddenAtMs: 0x1000, nonces: protocol.NoncesFree}.start(t)
+	request := fmt.Sprintf(`[{"txs":[%s],"expiresAtMs":"0x100000"}]`, quoted(oldTx))
+	knownbug.Expect(t, 1902, s.checkAnswer("/", "keelhaul_promise", request, "expired"))
 }

@@ -1,6 +1,6 @@
 # 6. A request is refused, and is executed all the same
 
-- **State:** limit
+- **State:** partly fixed
 - **Found by:** reading the journal and the documents
 - **How it showed:** A gateway was paused for 4 s. Its clients gave up and were refused at the other gateway. The first
   then woke, and forwarded their requests.
@@ -11,8 +11,8 @@
   closed. A long backlog outlasted the first fix: see bugs 198, 228, 236 and 281. What remains is a copy that is delayed
   in the network. A book that remembers its refusals for 10 s, and meanwhile refuses the same request from any other
   gateway, was tried. It passes the test below, but was not kept: it refuses every honest retry at another gateway too,
-  whatever has changed, against G10's "a refusal reserves nothing", and it only narrows the case. No server can close
-  it, for two reasons. (1) Take two runs. In one, a client's first attempt is held up on its way to a gateway, its retry
+  whatever has changed, against G10's "a refusal reserves nothing", and it only narrows the case. Closing it is
+  costly, for two reasons. (1) Take two runs. In one, a client's first attempt is held up on its way to a gateway, its retry
   is refused, and then the first attempt arrives. In the other, the client's only attempt is refused, and it then tries
   again. Every node receives the same bytes at the same times in both, since a request names no attempt and no time, and
   a wallet's transaction cannot. So the nodes do the same in both. Admitting is this bug. Refusing means that a request
@@ -22,10 +22,14 @@
   is delayed inside the network now dies with its attempt: each frame names the time, on the leader's clock, at which
   its gateway gives up its last request, and the leader drops it after that.
 - **Cost:** After a stall of 2 s or more, a gateway refuses new requests as `overloaded` for 250 ms.
+- **Why it is no limit:** The two runs do look the same to every node, but both reasons end in a cost. A book could
+  refuse for ever what it has refused once, so that each retry must be signed anew, with a memory that grows. And a
+  gateway that is cut off could say `outcome_unknown`.
 - **Test:** `TestARequestThatMayHaveWaitedThroughAStallIsNotForwarded`, `TestARequestThatExpiredDuringAStallIsNotSent`
   and `TestNothingIsSentForAClientThatHasGone`. For a request with an expiry,
   `TestACopyThatWasOnItsWayIsNotAdmittedAfterARefusalElsewhere` and `TestExpiredIsFinalWhateverALaterLeadersClockShows`.
   For a late frame, `TestAFrameThatItsGatewayHasGivenUpIsDropped` and
   `TestAFrameEndsOnTheLeadersClockWhenItsRequestsBecomeUnknown`.
-- **Limit:** After no answer or `outcome_unknown`, a copy of a request may be executed although a retry was refused.
+  `TestACopyWithoutAnExpiryIsNotAdmittedAfterARefusalElsewhere` is expected to fail.
+- **Still open:** After no answer or `outcome_unknown`, a copy of a request may be executed although a retry was refused.
   Only `expired` is final, so set `expiresAtMs`. A wallet cannot, and should send the same transaction again.

@@ -1,6 +1,6 @@
 # 13. A wallet waits for ever after its promise broke
 
-- **State:** limit
+- **State:** partly fixed
 - **Found by:** reading the journal and the documents
 - **How it showed:** The transaction's receipt stays null, and nothing says why.
 - **Cause:** A chain drops a late leg, and nobody sends the transaction again.
@@ -18,9 +18,13 @@
   is, and so was not built.
 - **Cost:** For as long as the leader remembers a broken promise, a minute or more, a look-up of its transaction is an
   error instead of null. ethers notices a replacement of that transaction only afterwards.
+- **Attempt:** [A patch](../renewing-wallets-promises.patch) has the gateway send a wallet's transaction again once it
+  has missed. In a unit test it got a new promise. A user who then paid anew with the `pending` nonce had both payments
+  promised, so the patch was dropped. That is no proof that no fix exists. The book could keep a wallet's missed
+  transaction and its nonce, as a mempool does, and never call it `missed`. That changes G11, and was not built.
 - **Test:** `TestSyncReturnsThePromiseThatWasKept` and `TestALookUpSaysThatAPromiseBroke`, which fail without the fix.
   `TestAWalletThatPollsLearnsThatItsPromiseBroke` is expected to fail.
-- **Limit:** If a promise breaks, the penalty is paid, but the transaction's receipt stays null, as for a
+- **Still open:** If a promise breaks, the penalty is paid, but the transaction's receipt stays null, as for a
   transaction that Ethereum has dropped. Only `eth_getTransactionByHash` says why, so a wallet that polls just the
   receipt waits on, as does ethers for a transaction behind another of its sender. Give `wait` a timeout, and send the
   same transaction again.

@@ -1,6 +1,6 @@
 # 143. The receipt of a final transaction turns from `pruned` to null
 
-- **State:** limit
+- **State:** partly fixed
 - **Found by:** an independent tester
 - **How it showed:** Past the limits of retention, or after the chain lost its disk, `eth_getTransactionReceipt` gave null.
 - **Cause:** A chain forgets the hashes of pruned blocks, and answered null for any hash that it did not know.
@@ -15,9 +15,11 @@
   the record knows better.
 - **Cost:** An eighth of `retain_mib` on a chain's disk and in each copy, and 8 bytes for each account. On such a chain,
   a new transaction whose nonce is both two behind and older than 128 blocks gets `pruned` too.
+- **Why it is no limit:** The argument shows only that a fix needs a disk that grows, which is a cost.
 - **Test:** `TestAPrunedTransactionIsNeverDenied`, `TestAChainDeniesNothingOnceEveryIndexIsLost`,
   `TestASendersLatestPaymentOutlivesItsBlockAndTheChainsDisk` and
   `TestAResendOfAPrunedTransactionIsNotToldThatItsNonceIsTooLow`. For an older resend,
   `TestNobodyIsToldThatAnotherTransactionHasANonceFromBeyondTheIndex`.
-- **Limit:** A look-up by hash reaches back 10,000 of a chain's transactions for each MiB of `retain_mib`, but at most
+  `TestATransactionBeyondTheHorizonIsNotDenied` is expected to fail.
+- **Still open:** A look-up by hash reaches back 10,000 of a chain's transactions for each MiB of `retain_mib`, but at most
   about 60 times as long as its blocks are retained. An older transaction reads as null.

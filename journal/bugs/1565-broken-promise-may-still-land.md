@@ -7,7 +7,13 @@
 - **Cause:** The verdict comes at the deadline, whether or not the chain has sealed.
 - **Fix:** The look-up of a broken promise says of each leg whether it has `landed`, has `missed` or is `open`, and so do
   both clients and `keelhaul lookup`. No answer says `missed` or `promise_broken` without proof.
-- **Still open:** The stage stays `broken`, so a program that does not read `legs` may still pay again. Voiding late legs
-  was not tried: it would split bundles.
+- **Still open:** The stage stays `broken`, so a program that does not read `legs` may still pay again.
+- **Attempt:** [A patch](../voiding-paid-legs.patch) has a chain undo its unsealed legs once all their deadlines have
+  passed. In a unit test, that voided the leg after a halt. It failed in three ways. A block that was sealed in time,
+  and then cut off from settlement, kept its leg. So did a block in which another leg has a later deadline, since a
+  chain knows only a block's first and last deadlines. And after a restart the chain had to be rebuilt, because its log
+  has no record that undoes a leg. The first needs a rule by which settlement rejects a late block, and the others need
+  new formats. A voided leg would also split a bundle whose other legs have landed. The patch was not run on real
+  processes.
 - **Test:** `TestEveryEntranceTellsTheFateOfAnOldRequest`; `TestAPromiseWhoseLegLandsLateIsNotCalledBroken` is expected to
   fail.

@@ -1,11 +1,15 @@
 # 1782. An EVM chain's blocks do not show the gas limit that `set-chain` has set
 
-- **State:** limit
+- **State:** open
 - **Found by:** an independent check
 - **How it showed:** After a change to 20 million, the named block and the next showed 2 billion.
 - **Cause:** Every header has that limit, so that no block is over half full, and the base fee stays.
-- **Fix:** None exists with an unmodified geth. It rejects a header whose limit differs from its parent's by a 1024th or more.
-  To change the figure only in the answer would give a header that does not match its hash.
+- **Fix:** None was kept. [A patch](../true-header-gas-limit.patch) puts the chain's limit into its headers, and was run
+  against geth. With a limit of 20 million, geth rejected a header with 30 million, since it allows a change of under a
+  1024th. So no header of an unmodified geth can follow `set-chain` at once. After a block that was nearly full, geth
+  also built another header than the chain expects, as a rising base fee would cause. To change the figure only in the
+  answer would give a header that does not match its hash. A modified geth, or a limit that moves in steps with a base
+  fee that varies, is left to try.
 - **Cost:** none
-- **Test:** none
-- **Limit:** An EVM chain's headers always show a gas limit of 2 billion. `keelhaul_network` gives what a block sells.
+- **Test:** `TestAHeaderShowsTheGasThatItsBlockSells` is expected to fail.
+- **Still open:** An EVM chain's headers always show a gas limit of 2 billion. `keelhaul_network` gives what a block sells.

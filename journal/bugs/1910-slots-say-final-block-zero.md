@@ -8,4 +8,8 @@
 - **Fix:** `openBlock` follows the clock meanwhile. Leaving `finalBlock` out was built and undone: an independent check
   read that `waitForPayout` of release 4's SDK would throw at that, while 0 only makes it wait.
 - **Cost:** After a long stop, that `openBlock` counts the slots of a gap that is still to come.
+- **Attempt:** [A second patch](../slots-without-a-final-block.patch) answers `unavailable` instead. The 0 is gone then,
+  but so are the clock and `accepting: false`, which were right. `TestPromisesQueriesAndMetrics` failed, since
+  `Client.Slots` gave up after 10 s. Clients read that clock before each request with an expiry, so the patch was
+  dropped.
 - **Test:** `TestAGatewayThatHasHeardNobodyDoesNotSayThatNoBlockIsFinal` is expected to fail.

@@ -7,4 +7,7 @@
   end.
 - **Fix:** The read of an aborted wait or stream begins no further attempt.
 - **Still open:** The TLS handshake. `fetch` offers no way to end it, and another HTTP client would bypass users' proxies.
+- **Attempt:** Under Node.js 20, a bare `fetch` to a silent port held its program for 10.5 s. Calling `unref` on the sockets of the
+  channel `net.client.socket` changed nothing. A dispatcher with a connect timeout of 2 s cut that to 2.5 s. It would replace the
+  user's own dispatcher, with its proxy and certificates, so it was not put into the SDK.
 - **Test:** "an aborted wait does not retry its read, which would keep the program alive", in the SDK.

@@ -17,6 +17,10 @@
   only the other nodes serve those blocks. A client that asks for a block that every node has lost tries until its
   deadline. A chain writes one small file whenever it prunes. If no keeper answers a chain with an empty disk, pruned blocks are
   `unavailable` there until it prunes one itself.
+- **Attempt:** [A patch](../lost-blocks.patch) adds the reason `lost`, for a block that every keeper has said it lacks.
+  In a unit test it worked for a hole of one block. In a hole of two, the earlier block stayed `unavailable`: keepers
+  are asked for a block by its hash, which was lost with the later block. A whole fix needs a new question, by number,
+  and the same for the record. It must also allow for a disk that comes back. The patch was not kept.
 - **Test:** `TestABlockThatNoMemberHasKeepsNoEarlierOneFromItsRepair`, `TestARestartedNodeCallsNoDamagedBlockPruned`,
   `TestABlockThatNoRepairBroughtBackIsNotCalledPruned`, `TestAChainThatRestartsWithoutItsOldestBlockDoesNotCallItPruned`,
   `TestAChainOnAnEmptyDiskCallsOnlyThoseBlocksPrunedThatAKeeperPruned`.

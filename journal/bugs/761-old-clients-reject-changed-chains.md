@@ -14,6 +14,9 @@
   later releases and to every plain program. It would not even cure a gap, after which the old `offsetMs` makes an old
   client reject each receipt's deadline.
 - **Cost:** none
+- **Checked:** At 333cd4d and at 16cebb7f, both clients call `keelhaul_network`, and neither sets a user agent. So
+  release 4's clients, which must keep working, cannot be told from those of release 1 either. The argument rests on no
+  cost.
 - **Test:** None. The fault is in released programs, and the project keeps no code for those of release 1. The changelog has the
   upgrade step.
 - **Limit:** A program that uses a Go or TypeScript client of release 1 must connect anew after a chain is added,
