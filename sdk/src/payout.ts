@@ -90,7 +90,8 @@ export class Payer {
   }
 
   /** Makes a payout. An account's calls take turns, so that each gets a nonce of its own. */
-  async payout(signer: LocalAccount, options: PayoutOptions): Promise<Payout> {
+  async payout(signer: LocalAccount, given: PayoutOptions): Promise<Payout> {
+    const options = withBigints(given, 'tag')
     const { nonce = 0n } = options
     if (!(typeof nonce === 'bigint' || Number.isSafeInteger(nonce)) || typeof (options.amount ?? 0n) !== 'bigint')
       throw new KeelhaulError('malformed', 'malformed: amount is a bigint, and nonce a whole number')
@@ -176,7 +177,8 @@ export class Payer {
     throw new KeelhaulError('pruned', `pruned: the record is past nonce ${nonce}, and holds no payout with it; check the recipient before you pay anew`)
   }
 
-  async wait(payout: Payout, signal?: AbortSignal): Promise<Payout> {
+  async wait(given: Payout, signal?: AbortSignal): Promise<Payout> {
+    const payout = withBigints(given, 'tag', 'nonce', 'chainId')
     for (let lackedMs = 0; ; await sleep(pollIntervalMs)) {
       signal?.throwIfAborted()
       if (lackedMs > callTimeoutMs) {
@@ -214,6 +216,19 @@ export class Payer {
     }
     return this.turns.take(() => this.gatewayPool.call({ name: 'keelhaul_slots' }, accept))
   }
+}
+
+/** Returns a copy in which the named members are bigints. JSON has none, so they may come back as numbers or strings. */
+function withBigints<T extends object>(given: T, ...names: (keyof T & string)[]): T {
+  const copy = { ...given }
+  for (const name of names) {
+    const value: unknown = given[name] ?? undefined
+    if (value === undefined) continue
+    const isExact = typeof value === 'bigint' || typeof value === 'string' || Number.isSafeInteger(value)
+    if (!isExact || !/^(\d+|0x[\da-f]+)$/i.test(String(value))) throw new KeelhaulError('malformed', `malformed: ${name} is a whole number`)
+    Object.assign(copy, { [name]: BigInt(String(value)) })
+  }
+  return copy
 }
 
 /** Reports whether an error shows that no copy of a payout can be made. A chain that has closed never opens again. */
