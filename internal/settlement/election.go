@@ -128,7 +128,7 @@ func (e *electorate) receive(from string, message any) {
 	}
 	switch p := e.peers[i]; message := message.(type) {
 	case *protocol.Raft:
-		if message.Incarnation != p.incarnation {
+		if message.Incarnation != p.incarnation && e.log.Admits(from, message) {
 			if p.incarnation != 0 {
 				e.witnesses.forget()
 			}

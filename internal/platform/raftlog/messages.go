@@ -32,7 +32,7 @@ func (r *Replica) Receive(now time.Time, from string, message any) {
 		r.peer(id).silence = electionsUntilLost * r.ElectionTimeout
 		r.expireLeader(id)
 	case *protocol.Raft:
-		if message.LogID != r.LogID || !r.takeHolders(id, message) {
+		if !r.Admits(from, message) {
 			return
 		}
 		r.updatePeer(id, message)
@@ -48,6 +48,12 @@ func (r *Replica) Receive(now time.Time, from string, message any) {
 			r.unheard = message.Unheard
 		}
 	}
+}
+
+// Admits learns the holders in an envelope, and reports whether Receive takes its sender for the process of that name.
+func (r *Replica) Admits(from string, envelope *protocol.Raft) bool {
+	id := r.idOf(from)
+	return id != 0 && envelope.LogID == r.LogID && r.takeHolders(id, envelope)
 }
 
 // decode returns the raft message in an envelope from the given peer. It returns nil if the envelope has no message, or
@@ -207,7 +213,7 @@ func (r *Replica) send(m addressed) {
 // sendEnvelope sends a peer this replica's status, together with an encoded raft message if message is not empty.
 func (r *Replica) sendEnvelope(to, toIncarnation uint64, message []byte, entries ...protocol.Entry) {
 	s := r.raft.BasicStatus()
-	durable := r.store.entryID(r.durableIndex())
+	durable := r.Durable()
 	r.host.Send(r.Members[to-1], r.addMeasurements(r.peer(to), r.addHolders(r.peer(to), &protocol.Raft{
 		LogID:       r.LogID,
 		Incarnation: r.incarnation, ToIncarnation: toIncarnation, Suspect: !r.trusted,

@@ -111,6 +111,9 @@ func (r *Replica) Synced(now time.Time, count int) {
 	}
 }
 
+// Durable returns the last entry that is on the disk. The replica has acknowledged no later one.
+func (r *Replica) Durable() EntryID { return r.store.entryID(r.durableIndex()) }
+
 // durableIndex returns the index up to which the disk agrees with the store.
 func (r *Replica) durableIndex() uint64 {
 	index := r.store.last()

@@ -1,0 +1,43 @@
+package settlement
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
+)
+
+// An idleHost sends and writes nothing.
+type idleHost struct{ raftlog.Host }
+
+func (idleHost) Send(string, any)    {}
+func (idleHost) Write(raftlog.Write) {}
+func (idleHost) Wake()               {}
+
+func TestAMovedMembersOldProcessHasNoPartInAnElection(t *testing.T) {
+	const old, successor = 11, 13
+	c := raftlog.Config{Members: []string{"a", "moved", "c"}, Self: "a", ElectionTimeout: time.Second, Log: slog.New(slog.DiscardHandler)}
+	log, err := raftlog.New(time.Now(), c, raftlog.Stored{First: 1, Next: 1}, idleHost{}, nil)
+	must(t, err)
+	e := &electorate{name: c.Self, log: log, witnesses: besideASilentOracle()}
+	receive := func(message any) {
+		e.receive("moved", message)
+		log.Receive(time.Now(), "moved", message)
+	}
+	holder := protocol.Holder{Name: "moved", Incarnation: successor, Barrier: protocol.Basis{Term: 2, Index: 9}}
+	receive(&protocol.Raft{Incarnation: successor, Suspect: true, HoldersDigest: 1, Holders: []protocol.Holder{holder}})
+	ofEmptyDisk := &protocol.DiskReport{Incarnation: successor, IsEmpty: true}
+	receive(ofEmptyDisk)
+	e.witnesses.clear("o1") // The operator waives it.
+
+	receive(&protocol.Raft{Incarnation: old, HoldersDigest: 1})
+	receive(&protocol.DiskReport{Incarnation: old, IsIntact: true})
+	if got := e.peers[0].report; got != ofEmptyDisk {
+		t.Errorf("the vote of an empty disk counts with the report %+v", got)
+	}
+	if err := e.witnesses.check(nil, 10); err != nil {
+		t.Error("the witnesses and the waiver are forgotten:", err)
+	}
+}
