@@ -76,6 +76,11 @@ func (n *Node) Run(ctx context.Context, actor Actor) error {
 	go n.forwardPublicCalls()
 	if n.peer != nil {
 		go n.Transport.Serve(n.peer, n.receive)
+		go func() {
+			if err := n.Transport.AwaitDisplacement(); err != nil {
+				n.Fail(err)
+			}
+		}()
 	}
 	if n.Role == config.Gateway {
 		n.Transport.DialSequencers(n.receive)

@@ -43,6 +43,8 @@ type link struct {
 	deliver Deliver
 	// isRemoved is set once the peer has left the network, and ends the dialling.
 	isRemoved atomic.Bool
+	// wasHeard is set when a message of the peer arrives, and cleared by findRival.
+	wasHeard atomic.Bool
 	// downSince is when the link began to dial, or nil while it is connected or unused.
 	downSince atomic.Pointer[time.Time]
 
@@ -167,7 +169,7 @@ func (l *link) run() {
 	for failures := 1; t.ctx.Err() == nil && !l.isRemoved.Load(); failures++ {
 		told := len(t.network.RemovedToTell())
 		l.downSince.CompareAndSwap(nil, new(time.Now()))
-		conn, err := t.dial(t.ctx, l.peer, hello{})
+		conn, err := l.dialUnlessDisplaced()
 		if err == nil {
 			l.downSince.Store(nil)
 			connected := time.Now()

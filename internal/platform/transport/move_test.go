@@ -1,15 +1,14 @@
 package transport
 
 import (
-	"errors"
 	"net"
+	"os"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 func TestALinkDialsAMovedNodeAlthoughItsOldProcessRuns(t *testing.T) {
@@ -36,30 +35,52 @@ func TestALinkDialsAMovedNodeAlthoughItsOldProcessRuns(t *testing.T) {
 	conn.Close()
 }
 
-func TestAMovedNodesOldProcessDoesNotTakeItsLinkBack(t *testing.T) {
+func TestOnlyTheOldProcessOfAMovedNodeGivesWay(t *testing.T) {
 	t.Parallel()
-	network, _, inbox := serveSequencer(t)
-	isHeard := func(process *Transport, index uint64) bool {
-		for end := time.Now().Add(20 * time.Second); time.Now().Before(end); {
-			select {
-			case got := <-inbox:
-				if m, isDecided := got.message.(*protocol.Decided); isDecided && m.Index == index {
-					return true
-				}
-			case <-time.After(20 * time.Millisecond):
-				process.Send("sequencer", &protocol.Decided{Index: index})
-			}
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
 		}
-		return false
 	}
-	old := newTransport(t, network, "replica")
-	if !isHeard(old, 1) || !isHeard(newTransport(t, network, "replica"), 2) {
-		t.Fatal("a process is not heard")
+	listen := func() net.Listener {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		check(err)
+		return listener
 	}
-	knownbug.Expect(t, 2070, func() error {
-		if isHeard(old, 3) {
-			return errors.New("the old process has ended its successor's connection")
+	ofPeer, ofOld, ofSuccessor := listen(), listen(), listen()
+	original := createNetwork(t, ofPeer.Addr().String())
+	start := func(name string, own, ofReplica net.Listener) (*Transport, <-chan error) {
+		dir := t.TempDir()
+		check(os.CopyFS(dir, os.DirFS(original.Dir)))
+		check(config.EditTopology(dir, func(n *config.Network) error {
+			n.Nodes[slices.IndexFunc(n.Nodes, func(n config.Node) bool { return n.Name == "replica" })].Peer = ofReplica.Addr().String()
+			return nil
+		}))
+		network, err := config.Load(dir)
+		check(err)
+		process, ended := newTransport(t, network, name), make(chan error, 1)
+		go process.Serve(own, func(string, []any) {})
+		go func() { ended <- process.AwaitDisplacement() }()
+		return process, ended
+	}
+	// The third sequencer is down, and nobody hears anybody.
+	_, peerEnded := start("sequencer", ofPeer, ofSuccessor)
+	successor, successorEnded := start("replica", ofSuccessor, ofSuccessor)
+	old, oldEnded := start("replica", ofOld, ofOld)
+	select {
+	case err := <-oldEnded:
+		if _, refused := old.linkTo("sequencer").dialUnlessDisplaced(); err == nil || refused == nil {
+			t.Errorf("the old process ends with %v, and its dial with %v", err, refused)
 		}
-		return nil
-	})
+	case err := <-successorEnded:
+		t.Error("the successor has stopped:", err)
+	case err := <-peerEnded:
+		t.Error("a node that has not moved has stopped:", err)
+	case <-time.After(2 * time.Minute):
+		t.Error("the old process runs on")
+	}
+	if successor.isDisplaced.Load() {
+		t.Error("the successor dials nobody")
+	}
 }

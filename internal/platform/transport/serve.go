@@ -180,6 +180,9 @@ func (t *Transport) receive(conn *stripedConn, peer config.Node, deliver Deliver
 	var bytes int
 	deliverBatch := func() {
 		if len(batch) > 0 {
+			if l := (*t.links.Load())[peer.Name]; l != nil {
+				l.wasHeard.Store(true)
+			}
 			filter.forward(batch)
 			clear(batch)
 			batch = batch[:0]

@@ -36,16 +36,22 @@ func (t *Transport) Fetch(
 	ctx context.Context, from, name string, argument []byte, read func(*bufio.Reader) error,
 ) error {
 	peer := t.network.Locate(from)
-	conn, err := t.dial(ctx, peer, hello{Transfer: name, Argument: argument})
+	peer.Name = from // An error names even an unknown node.
+	return t.fetch(ctx, peer, name, argument, read)
+}
+
+// fetch is Fetch for the address in peer.
+func (t *Transport) fetch(ctx context.Context, peer config.Node, name string, argument []byte, read func(*bufio.Reader) error) error {
+	conn, err := t.dialAt(ctx, peer, hello{Transfer: name, Argument: argument})
 	if err == nil {
 		defer conn.close()
 		defer context.AfterFunc(ctx, conn.close)()
-		defer t.closeAtRevocation(from, conn.stripes[0])()
+		defer t.closeAtRevocation(peer.Name, conn.stripes[0])()
 		chunks := &chunkReader{envelopes: newEnvelopeReader(idleTimeoutConn{conn, t, peer.Role})}
 		err = read(bufio.NewReaderSize(chunks, writeBytes))
 	}
 	if err != nil {
-		return fmt.Errorf("fetch %s from %s: %w", name, from, err)
+		return fmt.Errorf("fetch %s from %s: %w", name, peer.Name, err)
 	}
 	return nil
 }

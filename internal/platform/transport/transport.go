@@ -18,7 +18,7 @@
 //
 // transport.go dials, and serve.go accepts connections and delivers their messages. peers.go adds and ends links as
 // nodes join and leave, and gateways.go has the two-way links of gateways. transfer.go streams data that is too large
-// for a message, and fault.go injects failures for tests.
+// for a message, moved.go ends the old process of a moved replica, and fault.go injects failures for tests.
 package transport
 
 import (
@@ -73,6 +73,8 @@ type Transport struct {
 	gateways sync.Map
 	faults   faults
 	usage
+	// isDisplaced is set while the peers dial another process in place of this one (moved.go).
+	isDisplaced atomic.Bool
 
 	// mu guards the fields below.
 	mu sync.Mutex
@@ -122,9 +124,15 @@ func newOfRelease(own *release, network *config.Network, name string, log *slog.
 // Close ends every connection.
 func (t *Transport) Close() { t.close() }
 
-// dial opens a striped connection to a peer. It dials the first stripe alone, because a peer that is down is dialled
-// many times a second. It then dials the other stripes in parallel.
+// dial opens a striped connection to a peer, at the address that network.toml now has.
 func (t *Transport) dial(ctx context.Context, peer config.Node, h hello) (*stripedConn, error) {
+	peer.Peer = t.network.Locate(peer.Name).Peer
+	return t.dialAt(ctx, peer, h)
+}
+
+// dialAt is dial for the address in peer. It dials the first stripe alone, because a peer that is down is dialled
+// many times a second. It then dials the other stripes in parallel.
+func (t *Transport) dialAt(ctx context.Context, peer config.Node, h hello) (*stripedConn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	conn := &stripedConn{stripes: make([]stripe, t.stripesTo(peer))}
@@ -170,7 +178,7 @@ func (t *Transport) dialStripe(ctx context.Context, peer config.Node, h hello, t
 	if t.self.Role == config.Gateway {
 		dialer.KeepAliveConfig = gatewayKeepAlive
 	}
-	raw, err := dialer.DialContext(ctx, "tcp", t.network.Locate(peer.Name).Peer)
+	raw, err := dialer.DialContext(ctx, "tcp", peer.Peer)
 	if err != nil {
 		return stripe{}, err
 	}
