@@ -4,12 +4,17 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/disk"
 	"github.com/keelhaul/keelhaul/internal/platform/raftlog"
 )
 
 // TolerableDelay is the sequencers' raftlog.Config.TolerableDelay. A request may need six round trips, which must stay
 // below the 3 s of a failover.
 const TolerableDelay = 450 * time.Millisecond
+
+// damageHandicap is added to the delay of a replica with a damaged disk, which may be unable to answer repeats. It then
+// makes way for a sound replica, and still takes over from one that cannot lead at all.
+const damageHandicap = 2 * TolerableDelay
 
 // An offerMeter measures the sequencer's part of what this replica could deliver as the leader: the gateways that it
 // reaches (reach.go), and the processor time that it can have (processors.go). Package raftlog judges the leader by it.
@@ -30,7 +35,11 @@ func (o *offerMeter) measure() *protocol.ChainStatusReport {
 	gateways, roundTrip := o.reach.useful()
 	leads := o.Replica.Leader() == o.Replica.Self
 	// A request takes one round trip to its gateway for two between the sequencers.
-	o.Replica.SetReach(raftlog.Reach{Gateways: len(gateways), Delay: roundTrip/2 + o.processors.delay(leads)})
+	delay := roundTrip/2 + o.processors.delay(leads)
+	if disk.FoundDamage() {
+		delay += damageHandicap
+	}
+	o.Replica.SetReach(raftlog.Reach{Gateways: len(gateways), Delay: delay})
 	return &protocol.ChainStatusReport{UsedMillicores: uint64(1000 * o.processors.used)}
 }
 

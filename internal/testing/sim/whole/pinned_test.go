@@ -89,8 +89,8 @@ func TestAChainThatLeavesWhileItIsMuteHasItsLastPromisesPaid(t *testing.T) {
 	passPinned(t, muteChainLeaves, 6, "blocks that were not final when their chain left")
 }
 
-func TestAResendIsAnsweredOnceADamagedLeaderHasRestarted(t *testing.T) {
-	passPinned(t, resendFindsDamage, 6, "restarts for damage that a resend found")
+func TestAResendIsAnsweredOnceADamagedLeaderHasHandedOver(t *testing.T) {
+	passPinned(t, resendFindsDamage, 6, "resends that found damage")
 }
 
 func TestASenderWhoseLegsAllLandIsServedAsSoonAsOthers(t *testing.T) {

@@ -55,8 +55,13 @@ func (w *world) resendLate(final *outcome) {
 			receipt, err := w.users.askForPromise(r, gateway, lastBlock)
 			reason := refusalIn(err).Reason
 			if err != nil && isUndecided(reason) {
-				if w.restartDamaged(w.of(config.Sequencer)) { // The leader reads the promise, and so finds any damage (G24).
-					w.judge.counts["restarts for damage that a resend found"]++
+				// The leader reads the promise, and so finds any damage (G24). It hands over if another is sound.
+				all := w.of(config.Sequencer)
+				if len(all.where(func(n *node) bool { return n.status().DiskDamaged })) > 0 {
+					w.judge.counts["resends that found damage"]++
+				}
+				if len(all.where(func(n *node) bool { return n.status().Ready })) == 0 {
+					w.restartDamaged(all)
 				}
 				return err
 			}
