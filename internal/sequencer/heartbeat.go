@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -71,7 +72,7 @@ func (s *Sequencer) sendGatewayHeartbeats() {
 		Held:            s.eras.known.Held.Basis,
 		NextSequence:    s.releaser.nextSequence(),
 		Applied:         protocol.Basis(s.Replica.Applied()),
-		LogEnd:          protocol.Basis(s.Replica.Last()),
+		LogEnd:          protocol.Basis(cmp.Or(s.Replica.Durable(), s.Replica.Last())),
 		TakesTerms:      s.TakesTerms(),
 		HasRelease5:     s.HasRelease5(),
 	}

@@ -104,7 +104,7 @@ func (w *witnesses) consult() {
 			w.host.Send(peer, &protocol.WantHighestSequence{})
 		}
 		for _, gateway := range w.host.Gateways() {
-			w.host.Send(gateway, &protocol.WantPassedOn{Ticket: w.Replica.Incarnations()})
+			w.host.Send(gateway, &protocol.WantPassedOn{Ticket: w.Replica.Incarnations(), LogEnd: w.logEnd()})
 		}
 	}
 	w.weighAnchor(&w.anchor)

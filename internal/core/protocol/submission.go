@@ -45,7 +45,7 @@ type Heartbeat struct {
 	TakesTerms bool `pb:"110"`
 	// HasRelease5 says the same of Request.NeedsRelease5.
 	HasRelease5 bool `pb:"180"`
-	// LogEnd is the last entry of the sender's log, committed or not. It is zero if Applied is.
+	// LogEnd is the last entry on the sender's disk, committed or not. If the disk has none, it is the last of its log.
 	LogEnd Basis `pb:"210"`
 	// Applied is the last entry that the sender has applied. It is zero if the sender sets no Answer.Basis.
 	Applied Basis `pb:"164"`

@@ -65,6 +65,8 @@ type HighestSequence struct {
 // WantPassedOn asks a gateway for a PassedOn, whenever the chains are sent a WantHighestSequence.
 type WantPassedOn struct {
 	Ticket uint64 `pb:"1"` // as in EraRequest
+	// LogEnd is that of the asker. The answer leaves out the Sequencers whose logs went further.
+	LogEnd Basis `pb:"235"`
 }
 
 // PassedOn says how far the signatures go that a gateway has passed on to clients.

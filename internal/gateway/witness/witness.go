@@ -6,6 +6,7 @@
 package witness
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -25,7 +26,7 @@ type Witness struct {
 
 // A sequencer is what the gateway has heard from one.
 type sequencer struct {
-	isCovered    bool // The basis reaches an end that its log has had since the gateway started.
+	firstEnd     protocol.Basis // where its log ended when the gateway first heard of that, or zero
 	isOfRelease4 bool
 	// maySend is set from its first heartbeat on. Release 4 asks no question, so a closed connection clears it there.
 	maySend bool
@@ -67,9 +68,7 @@ func (w *Witness) Receive(from string, message any) {
 	case *protocol.Heartbeat:
 		w.basis, w.term = w.basis.Max(m.Applied), max(w.term, uint64(m.Epoch))
 		s.maySend, s.isOfRelease4 = true, m.LogEnd == protocol.Basis{}
-		if !s.isCovered && !s.isOfRelease4 {
-			w.basis, s.isCovered = w.basis.Max(m.LogEnd), true
-		}
+		s.firstEnd = cmp.Or(s.firstEnd, m.LogEnd)
 		w.sequencers[from] = s
 	case *protocol.Disconnected:
 		s.maySend = s.maySend && !s.isOfRelease4
@@ -77,15 +76,18 @@ func (w *Witness) Receive(from string, message any) {
 	case *protocol.WantPassedOn:
 		s.ticket = m.Ticket
 		w.sequencers[from] = s
-		w.net.Send(from, w.answer(m.Ticket))
+		w.net.Send(from, w.answer(m.Ticket, m.LogEnd))
 	}
 }
 
-func (w *Witness) answer(ticket uint64) *protocol.PassedOn {
+// answer names only the sequencers whose logs ended by logEnd. Any majority will do, and the others may have had entries
+// that were never committed.
+func (w *Witness) answer(ticket uint64, logEnd protocol.Basis) *protocol.PassedOn {
 	answer := &protocol.PassedOn{Ticket: ticket, Basis: w.basis}
 	for _, name := range slices.Sorted(maps.Keys(w.sequencers)) {
 		s := w.sequencers[name]
-		if s.isCovered {
+		if s.firstEnd != (protocol.Basis{}) && !logEnd.Before(s.firstEnd) {
+			answer.Basis = answer.Basis.Max(s.firstEnd)
 			answer.Sequencers = append(answer.Sequencers, name)
 		}
 		if s.maySend && s.ticket != ticket {

@@ -1,12 +1,10 @@
 package witness
 
 import (
-	"fmt"
 	"reflect"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
-	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 type lastMessage struct{ sent any }
@@ -33,7 +31,7 @@ func TestWhatAGatewayVouchesFor(t *testing.T) {
 		for _, message := range test.fromA {
 			w.Receive("a", message)
 		}
-		w.Receive("b", &protocol.WantPassedOn{Ticket: 7})
+		w.Receive("b", &protocol.WantPassedOn{Ticket: 7, LogEnd: at(9)})
 		if test.want.Ticket = 7; !reflect.DeepEqual(net.sent, &test.want) {
 			t.Errorf("%s: the answer is %+v, want %+v", name, net.sent, test.want)
 		}
@@ -48,12 +46,9 @@ func TestAGatewayRequiresNoEntryThatOnlyOneOfThreeSequencersHad(t *testing.T) {
 	w.Receive("b", &protocol.Heartbeat{Epoch: 2, Applied: committed, LogEnd: committed})
 	w.Receive("c", &protocol.Heartbeat{Epoch: 2, Applied: committed, LogEnd: committed})
 	for _, restarted := range []string{"a", "b", "c"} {
-		w.Receive(restarted, &protocol.WantPassedOn{Ticket: 7})
+		w.Receive(restarted, &protocol.WantPassedOn{Ticket: 7, LogEnd: committed})
 	}
-	knownbug.Expect(t, 2072, func() error {
-		if required := net.sent.(*protocol.PassedOn).Basis; committed.Before(required) {
-			return fmt.Errorf("the gateway requires entry %d, but no majority had one after %d", required.Index, committed.Index)
-		}
-		return nil
-	})
+	if want := (&protocol.PassedOn{Ticket: 7, Basis: committed, Sequencers: []string{"b", "c"}}); !reflect.DeepEqual(net.sent, want) {
+		t.Errorf("the answer is %+v, want %+v", net.sent, want)
+	}
 }

@@ -1,0 +1,29 @@
+package sequencer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/core/protocol"
+)
+
+func TestAHeartbeatNamesNoEntryThatAPowerCutWouldTake(t *testing.T) {
+	c := newCluster(t)
+	leader := c.leader()
+	c.stalled = true
+	written := protocol.Basis(leader.Replica.Last())
+	var named protocol.Basis
+	c.loses = func(e envelope) bool {
+		if m, isHeartbeat := e.message.(*protocol.Heartbeat); isHeartbeat {
+			named = named.Max(m.LogEnd)
+		}
+		return false
+	}
+	c.propose()
+	if c.run(100 * time.Millisecond); !written.Before(protocol.Basis(leader.Replica.Last())) {
+		t.Fatal("no entry waits for the disks")
+	}
+	if written.Before(named) || named.Before(protocol.Basis(leader.Replica.Applied())) {
+		t.Errorf("the heartbeats name the entry %v, and the disks end with %v at most", named, written)
+	}
+}
