@@ -245,5 +245,9 @@ func (e *endpoint) read(ctx context.Context, timeout time.Duration, result any, 
 }
 
 func (e *endpoint) errSilent() error {
+	if len(e.nodes.urls()) > 1 {
+		return refusal.Unavailable.Because("a node of %s does not answer; the other is down too, or lacks what was asked for, "+
+			"such as a pruned block", e.name)
+	}
 	return refusal.Unavailable.Because("the node of %s does not answer", e.name)
 }
