@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/chain/geth"
@@ -56,7 +55,7 @@ func (c *engineCmd) Run(ctx context.Context) error {
 	if err := os.Chdir(command.Dir); err != nil {
 		return err
 	}
-	return syscall.Exec(command.Path, command.Args, command.Env)
+	return replaceProcess(command.Path, command.Args, command.Env)
 }
 
 func findGeth() (string, error) {
