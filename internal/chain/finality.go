@@ -42,6 +42,7 @@ type finality struct {
 	offered   promise.BlockNumber
 	announced announcements
 	pace      settlementPace
+	questions protocol.ProofQuestions
 
 	attestation  *protocol.Attestation // the newest, or nil
 	heightOnDisk uint64                // a settlement height that the disk had noted when the chain started
@@ -85,6 +86,7 @@ func (c *Chain) requestSettlementStatus(now time.Time) {
 		ViaFollowers: !f.hearsLeader(now), SentMs: uint64(now.UnixMilli()), WithProof: withProof,
 		Seen: max(f.height, f.heightOnDisk), Attestation: f.attestation, Progress: c.progressForMembers(),
 	}
+	f.questions.Note(now, want)
 	for _, member := range f.members {
 		c.net.Send(member, want)
 	}
@@ -186,7 +188,7 @@ func (c *Chain) onSettlementStatus(now time.Time, from string, status *protocol.
 		c.markUnchecked(now, discarded)
 	default:
 		s.finalize(reported.Final)
-		if provenAt := status.ProvenAt(now); provenAt.After(f.provenAt) {
+		if provenAt := f.questions.ProvenAt(now, status); provenAt.After(f.provenAt) {
 			f.provenAt = provenAt
 		}
 		s.shown = max(s.shown, f.accepted)
@@ -207,7 +209,7 @@ func (c *Chain) onOldStatus(now time.Time, status *protocol.SettlementStatus) {
 		f.oldSince = now
 	}
 	c.proofWanted.Store(true)
-	if status.ProvenAt(now).After(f.oldSince) {
+	if f.questions.ProvenAt(now, status).After(f.oldSince) {
 		c.stopAtFork(now)
 	}
 }

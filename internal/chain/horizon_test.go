@@ -30,3 +30,12 @@ func TestNobodyIsToldThatAnotherTransactionHasANonceFromBeyondTheIndex(t *testin
 		want(t, "a recent nonce", call[bool](s, method, alice.address, other, nonce), false)
 	}
 }
+
+func TestTheHeldNonceCountsLegsThatAreNotShownYet(t *testing.T) {
+	s := serve(t, newReadyRig(t))
+	s.legs(1, 0, alice.pay(0), bob.pay(0), alice.pay(1), alice.pay(2))
+	want(t, "after an open block", call[hexutil.Uint64](s, "keelhaul_getHeldNonce", alice.address), 3)
+	s.seal()
+	want(t, "after a sealed one", call[hexutil.Uint64](s, "keelhaul_getHeldNonce", bob.address), 1)
+	want(t, "without a leg", call[hexutil.Uint64](s, "keelhaul_getHeldNonce", common.Address{1}), 0)
+}

@@ -26,6 +26,19 @@ type pendingLegs struct {
 	legs  []blockstore.Leg
 }
 
+// heldNonce answers keelhaul_getHeldNonce(sender): the nonce after all the legs that the chain holds, shown or not.
+func (a *api) heldNonce(ctx context.Context, p jsonrpc.Params) (any, error) {
+	var sender common.Address
+	if err := p.Bind(&sender); err != nil {
+		return nil, err
+	}
+	var next uint64
+	if err := a.readState(ctx, func(s *State) { next = s.accounts.Get(sender).Nonce }); err != nil {
+		return nil, err
+	}
+	return hexutil.Uint64(next), nil
+}
+
 // pending answers keelhaul_getPending(cursor, sender, recipient), once the chain has got to that cursor.
 func (r *gethReads) pending(ctx context.Context, p jsonrpc.Params) (any, error) {
 	var promised protocol.Cursor

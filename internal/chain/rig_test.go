@@ -134,8 +134,11 @@ func newReadyRig(t testing.TB) *rig {
 	return r
 }
 
-// deliver passes a message to the chain, and lets the chain act on it.
+// deliver passes a message to the chain, and lets the chain act on it. A proof counts as asked for.
 func (r *rig) deliver(from string, message any) {
+	if status, ok := message.(*protocol.SettlementStatus); ok && status.ProvenMs == uint64(r.now.UnixMilli()) {
+		r.finality.questions.Note(r.now, &protocol.WantSettlementStatus{WithProof: true})
+	}
 	r.Receive(r.now, from, message)
 	r.Flush(r.now)
 }

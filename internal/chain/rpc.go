@@ -62,6 +62,7 @@ func (a *api) methods() jsonrpc.Methods {
 		"eth_getTransactionReceipt":   a.transactionMethod(a.renderReceipt),
 		"eth_getRawTransactionByHash": a.transactionMethod(func(tx *includedTx) any { return hexutil.Bytes(tx.Raw) }),
 		"keelhaul_getLegBlock":        a.legBlock,
+		"keelhaul_getHeldNonce":       a.heldNonce,
 		"keelhaul_isLatestPayment":    a.isLatestPayment,
 		"keelhaul_isIndexedFrom":      a.isIndexedFrom,
 		"keelhaul_hasReached":         a.hasReached,

@@ -127,7 +127,7 @@ func (g *gateway) Receive(now time.Time, from string, message any) {
 		g.leaderTakesTerms.CompareAndSwap(false, heartbeat.TakesTerms)
 		g.leaderSigner.Store(&heartbeat.Signer)
 		g.leaderLog.Store(uint64(heartbeat.Log))
-		g.slots.note(now, heartbeat.Slots)
+		g.slots.note(now, heartbeat.Slots, g.node.Net.Tuning.Cutoff)
 		g.feed.NoteNext(now, heartbeat.NextSequence)
 		g.lastHeartbeat.Store(&heardHeartbeat{heartbeat, now, g.node.Net.Current()})
 		g.noteRestarts()

@@ -161,9 +161,10 @@ type fakeLeader struct {
 	// log and next are the Log and the NextSequence of its heartbeats.
 	log  protocol.Era
 	next promise.Sequence
-	// final and clockAhead go into the first chain's slot.
+	// final, clockAhead and chainAhead go into the first chain's slot.
 	final        promise.BlockNumber
 	clockAhead   time.Duration
+	chainAhead   time.Duration
 	closesChains bool
 
 	node     *node.Node
@@ -179,6 +180,9 @@ func (l *fakeLeader) Tick(time.Time) {
 	slots[0].CommitCursor = protocol.Cursor{Block: 9, Next: 4}
 	if slots[0].FinalBlock = l.final; l.clockAhead > 0 {
 		slots[0].TimeMs = uint64(time.Now().Add(l.clockAhead).UnixMilli())
+	}
+	if l.chainAhead > 0 {
+		slots[0].ClosedUntilMs = uint64(time.Now().Add(l.chainAhead).UnixMilli())
 	}
 	l.node.Transport.Send("gateway-1", &protocol.Heartbeat{Epoch: l.epoch, Leading: true, Slots: slots, Log: l.log, NextSequence: l.next})
 }

@@ -25,16 +25,21 @@ const (
 type slotMemory struct {
 	// leaderAheadMs is by how much the last leader's clock was ahead of this gateway's.
 	leaderAheadMs atomic.Int64
+	// chainAheadMs is the most by which each chain's clock was ahead of this gateway's, when it last got promises.
+	chainAheadMs [genesis.MaxChains]atomic.Int64
 	// isClosed is set for each chain that the last leader gave no promises.
 	isClosed [genesis.MaxChains]atomic.Bool
 	// finals holds, for each chain, one more than its highest block that is known to be final, or 0.
 	finals [genesis.MaxChains]atomic.Uint64
 }
 
-func (m *slotMemory) note(now time.Time, slots []protocol.OpenSlot) {
+func (m *slotMemory) note(now time.Time, slots []protocol.OpenSlot, cutoff time.Duration) {
 	for i := range min(len(slots), len(m.finals)) {
 		m.noteFinal(i, slots[i].FinalBlock)
 		m.isClosed[i].Store(!slots[i].Accepting)
+		if slots[i].Accepting {
+			m.chainAheadMs[i].Store(int64(slots[i].ClosedUntilMs) - now.Add(cutoff).UnixMilli())
+		}
 		if slots[i].TimeMs > 0 {
 			m.leaderAheadMs.Store(int64(slots[i].TimeMs) - now.UnixMilli())
 		}
@@ -58,6 +63,11 @@ func (g *gateway) IsClosed(chain int) bool { return g.slots.isClosed[chain].Load
 // LatestTime implements resolver.Sequencers.
 func (g *gateway) LatestTime() time.Time {
 	return time.Now().Add(time.Duration(max(0, g.slots.leaderAheadMs.Load())) * time.Millisecond)
+}
+
+// ChainTime implements resolver.Sequencers.
+func (g *gateway) ChainTime(chain int) time.Time {
+	return time.Now().Add(time.Duration(g.slots.chainAheadMs[chain].Load()) * time.Millisecond)
 }
 
 // slotsMethod returns keelhaul_slots, which gives the chains' open blocks as of the leader's last heartbeat.

@@ -40,12 +40,21 @@ func TestTheFinalBlockIsKnownWithoutALeader(t *testing.T) {
 }
 
 func TestAGatewayWithASlowClockDoesNotCallADuePromiseOpen(t *testing.T) {
+	lookUpAtASilentChain(t, &fakeLeader{epoch: 1, clockAhead: 2 * time.Hour})
+}
+
+func TestAPromiseThatIsDueByItsChainsClockIsNotCalledOpen(t *testing.T) {
+	lookUpAtASilentChain(t, &fakeLeader{epoch: 1, chainAhead: 2 * time.Hour})
+}
+
+// lookUpAtASilentChain looks up a promise whose block seals in an hour, by the gateway's clock.
+func lookUpAtASilentChain(t *testing.T, leader *fakeLeader) {
 	s := newTestNetwork(t)
 	p := oldPromise
 	p.Legs = []promise.Leg{{ChainID: ferrow, TxHash: oldTx.Hash(), BlockNumber: s.Genesis.BlockAt(0, time.Now().Add(time.Hour).UnixMilli())}}
 	found := map[string]any{"promise": json.RawMessage(p.AppendJSON(nil)), "status": "pending"}
 	s.serve("oracle-1", jsonrpc.Methods{"keelhaul_findPromise": always(found, nil)})
-	s.startLeader("sequencer-1", &fakeLeader{epoch: 1, clockAhead: 2 * time.Hour})
+	s.startLeader("sequencer-1", leader)
 	if answer := s.post("/", "keelhaul_getTransactionStatus", fmt.Sprintf("[%q]", oldTx.Hash())); answer.gist() != "unavailable" {
 		t.Errorf("with a silent chain, the answer is %s", answer.gist())
 	}

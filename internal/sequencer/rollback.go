@@ -86,7 +86,7 @@ func (v *settlementView) checkForRollback(status *protocol.SettlementStatus) {
 	}
 	if !reported.lacks(check.known) {
 		*check = rollbackCheck{}
-	} else if status.ProvenAt(v.now).After(check.began) {
+	} else if v.questions.ProvenAt(v.now, status).After(check.began) {
 		check.isProven = true
 		v.warn("not promising: "+rollbackProblem, "height", status.Height)
 	}

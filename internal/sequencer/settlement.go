@@ -31,7 +31,8 @@ type settlementView struct {
 	// awaited is a promise that the book held at some settlement height. It shows how long statements wait.
 	awaited awaitedStatement
 
-	rollback rollbackCheck
+	rollback  rollbackCheck
+	questions protocol.ProofQuestions
 	// heightInLog is the highest settlement block that the log had when the replica started, or nil until it is needed.
 	heightInLog *uint64
 }
@@ -60,6 +61,7 @@ func (v *settlementView) ask(request *protocol.EraRequest) {
 	for i := range v.network.Current().Chains {
 		want.Final = append(want.Final, v.finalInBook(i))
 	}
+	v.questions.Note(v.now, want)
 	for _, member := range v.members {
 		v.host.Send(member, want)
 	}

@@ -173,14 +173,9 @@ type SettlementStatus struct {
 
 // AskedAt returns when the question was sent, for its sender, who gets the answer now. A link that lags delivers a
 // steady flow of answers, and only this time shows how late they are.
-func (s *SettlementStatus) AskedAt(now time.Time) time.Time { return sentAt(now, s.AskedMs) }
-
-// ProvenAt is AskedAt for the question that ProvenMs names.
-func (s *SettlementStatus) ProvenAt(now time.Time) time.Time { return sentAt(now, s.ProvenMs) }
-
-// sentAt returns the time of a SentMs, which is never after now, even if the clock has been set back.
-func sentAt(now time.Time, sentMs uint64) time.Time {
-	return now.Add(-now.Sub(time.UnixMilli(int64(sentMs))).Abs())
+// It is never after now, even if the clock has been set back.
+func (s *SettlementStatus) AskedAt(now time.Time) time.Time {
+	return now.Add(-now.Sub(time.UnixMilli(int64(s.AskedMs))).Abs())
 }
 
 // RelayedSettlementStatus passes each new status on to the other sequencers, so that the leader needs no connection to

@@ -69,6 +69,8 @@ func (*checkingBackend) IsClosed(int) bool { return false }
 
 func (b *checkingBackend) StalledFor(context.Context) time.Duration { return b.stall }
 
+func (*checkingBackend) ChainTime(int) time.Time { return time.Now() }
+
 func (*checkingBackend) LatestTime() time.Time { return time.Now() }
 
 func (*checkingBackend) ReceiptAfter(context.Context, common.Hash, promise.Sequence) (*promise.Receipt, error) {

@@ -56,6 +56,11 @@ func (c chain) isDue(block promise.BlockNumber) bool {
 	return c.index < 0 || c.sequencers.LatestTime().UnixMilli() >= c.rules.SealMs(c.index, block)
 }
 
+// mayHaveSealed reports whether a block is due, be it only by the chain's own clock.
+func (c chain) mayHaveSealed(block promise.BlockNumber) bool {
+	return c.isDue(block) || c.sequencers.ChainTime(c.index).UnixMilli() >= c.rules.SealMs(c.index, block)
+}
+
 // legBlock returns the block, whether open, sealed or pruned, in which the chain has a transaction, or 0.
 func (c chain) legBlock(ctx context.Context, hash common.Hash, reached ...any) (promise.BlockNumber, error) {
 	var block *hexutil.Uint64
@@ -176,6 +181,16 @@ func (c chain) fateOf(ctx context.Context, tx *ethtx.Tx, mayBeOnItsWay bool) (Fa
 		return Landed, nil
 	}
 	return fate, err
+}
+
+// heldNonce returns the nonce after a sender's promised legs that the chain holds, or 0. It stands in for a silent leader,
+// since no receipt leaves before its chains have the legs.
+func (c chain) heldNonce(ctx context.Context, sender common.Address) uint64 {
+	var next hexutil.Uint64
+	if c.read(ctx, &next, "keelhaul_getHeldNonce", sender) != nil {
+		return 0
+	}
+	return uint64(next)
 }
 
 // nextNonce returns a sender's next nonce after the shown blocks.

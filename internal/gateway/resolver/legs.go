@@ -157,7 +157,7 @@ func (r *Resolver) IsIncluded(ctx context.Context, p *promise.Promise) (bool, er
 		leg := &p.Legs[i]
 		c := r.chain(leg.ChainID)
 		switch block, err := c.receiptBlock(ctx, leg.TxHash); {
-		case err != nil && c.isDue(leg.BlockNumber): // The clock may be slow, so it decides only if the chain is silent.
+		case err != nil && c.mayHaveSealed(leg.BlockNumber): // The clock may be slow, so it decides only if the chain is silent.
 			unknown[i] = refusal.Unavailable.Because("it has a promise, but chain %d does not say now whether block %d has the leg",
 				leg.ChainID, leg.BlockNumber)
 		case block != leg.BlockNumber:

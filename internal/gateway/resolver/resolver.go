@@ -61,6 +61,8 @@ type Sequencers interface {
 	WereOverridden() bool
 	// LatestTime returns the time by the leader's clock, or by the gateway's if that is ahead.
 	LatestTime() time.Time
+	// ChainTime returns the latest time that a chain's clock may show.
+	ChainTime(chain int) time.Time
 }
 
 // Nodes are the nodes of one chain.

@@ -303,6 +303,8 @@ func (b *Book) judge(e *Entry, r *protocol.Request) (id *common.Hash, decision D
 		return id, Decision{Refusal: refusal.Unavailable}
 	case b.hasExpired(r):
 		return id, b.unlessForgotten(r.Txs, b.refuseExpired(r))
+	case b.Rules >= Rules10 && b.mayHaveExpired(e, r):
+		return id, Decision{Refusal: refusal.Unavailable}
 	}
 	if decision = b.check(e, r); decision.Refusal != refusal.None {
 		decision = b.unlessForgotten(r.Txs, b.preferSpentNonce(r.Txs, decision))

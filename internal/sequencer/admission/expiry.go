@@ -34,6 +34,15 @@ func (b *Book) timeHasPassed(r *protocol.Request) bool {
 	return r.ExpiresAtMs != 0 && (r.ExpiresAtMs < b.timeMs || r.ExpiresAtMs <= b.ExpiredMs)
 }
 
+// maxCredibleLeadMs is how far the leader's clock can be ahead of all the chains' and still be the right one.
+const maxCredibleLeadMs = 3_600_000
+
+// mayHaveExpired reports whether a request's time has passed by the leader's clock, although not by the chains'. Either
+// may be wrong, so the request is neither admitted nor refused for good.
+func (b *Book) mayHaveExpired(e *Entry, r *protocol.Request) bool {
+	return r.ExpiresAtMs != 0 && r.ExpiresAtMs < e.TimeMs && e.TimeMs <= b.timeMs+maxCredibleLeadMs
+}
+
 // hasExpired reports whether a request's time, or the cut-off of one of its last blocks, has passed.
 func (b *Book) hasExpired(r *protocol.Request) bool {
 	return b.timeHasPassed(r) || slices.ContainsFunc(r.Blocks, func(blocks protocol.BlockRange) bool {

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -310,6 +312,9 @@ func TestExpiredIsFinalWhateverALaterLeadersClockShows(t *testing.T) {
 		{"a repeat of the first", now + 1, now, nonce(0), refusal.None},
 		{"one whose nonce is taken", now + 1, now, rival(0), refusal.NonceTooLow},
 		{"an early one at a leader that is a day ahead", now + day, now + 60_000, spend{from: 3}, refusal.None},
+		{"a late one beside slow chains", now + 9000, now + 6000, spend{from: 5}, refusal.Unavailable},
+		{"its copy, if it was the leader that was fast", now, now + 6000, spend{from: 5}, refusal.None},
+		{"a late repeat of that", now + 9000, now + 6000, spend{from: 5}, refusal.None},
 	} {
 		if d := ask(c.clock, c.expiry, c.spend); d.Refusal != c.want || (d.Batch != nil) != (c.want == refusal.None) {
 			t.Errorf("%s got %+v", c.name, d)
@@ -319,6 +324,19 @@ func TestExpiredIsFinalWhateverALaterLeadersClockShows(t *testing.T) {
 	if d := ask(1, now+1000, spend{from: 4}); d.Refusal != refusal.Expired {
 		t.Errorf("a late request at a leader that is far behind the chains got %+v", d)
 	}
+}
+
+func TestASlowLeaderAdmitsNothingThatHasExpiredByTheChainsClocks(t *testing.T) {
+	r := newRig(t)
+	r.windows[ferrow].Due, r.windows[quay].Due = 4, 4
+	r.windows[ferrow].First, r.windows[quay].First = 6, 6 // The chains' clocks have passed the cut-off of block 5.
+	request := r.request(nonce(0))
+	request.ExpiresAtMs = uint64(max(r.genesis.SealMs(ferrow, 4), r.genesis.SealMs(quay, 4))) + 1
+	var bug error
+	if d := r.apply(Entry{TimeMs: 1, Frames: [][]byte{protocol.AppendRequest(nil, request)}})[0]; d.Batch != nil {
+		bug = errors.New("the request was admitted")
+	}
+	knownbug.Expect(t, 2161, func() error { return bug })
 }
 
 func TestABrokenPromiseSaltsTheNext(t *testing.T) {

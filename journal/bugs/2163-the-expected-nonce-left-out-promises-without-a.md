@@ -1,0 +1,12 @@
+# 2163. The expected nonce left out promises without a leader
+
+- **State:** fixed
+- **Found by:** an independent check
+- **How it showed:** With all sequencers down, `nonce_too_low` named the nonce 1, although 1 to 3 were promised, and
+  landed later (G11).
+- **Cause:** The gateway then knew only the nonce after the shown blocks. Since seals wait for the sequencers, promised
+  legs stay unshown throughout an outage.
+- **Fix:** It asks the chain for the legs that it holds. Those include every leg that has a receipt.
+- **Cost:** One more read for such a refusal.
+- **Test:** `TestTheExpectedNonceCountsPromisesWhileNoLeaderAnswers` and `TestTheHeldNonceCountsLegsThatAreNotShownYet`,
+  which failed before the fix.
