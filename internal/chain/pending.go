@@ -20,6 +20,9 @@ import (
 	"github.com/keelhaul/keelhaul/promise"
 )
 
+// maxCodeReads bounds the recipients of open legs whose code one call reads. Any other is taken for a contract.
+const maxCodeReads = 64
+
 // pendingLegs are those of a block that is not shown yet.
 type pendingLegs struct {
 	block promise.BlockNumber
@@ -67,11 +70,25 @@ func (r *gethReads) pending(ctx context.Context, p jsonrpc.Params) (any, error) 
 	if err := r.readAccount(ctx, &balance, "eth_getBalance", sender, shown); err != nil {
 		return nil, err
 	}
-	pending := pendingAfter(open, sender, uint256.Int(balance), recipient)
+	hasCode := map[common.Address]bool{}
+	pending := pendingAfter(open, sender, uint256.Int(balance), recipient, func(address common.Address) bool {
+		if _, isKnown := hasCode[address]; !isKnown {
+			if recipient == nil || len(hasCode) == maxCodeReads {
+				return true
+			}
+			var code hexutil.Bytes
+			hasCode[address] = r.readAccount(ctx, &code, "eth_getCode", address, shown) != nil || len(code) > 0
+		}
+		return hasCode[address]
+	})
 	if recipient != nil && pending.AnyCall > 0 {
 		var code hexutil.Bytes
 		err = r.readAccount(ctx, &code, "eth_getCode", *recipient, shown)
 		pending.RecipientHasCode = len(code) > 0
+		if nonce := new(hexutil.Uint64); err == nil && len(code) == 0 {
+			err = r.readAccount(ctx, nonce, "eth_getTransactionCount", *recipient, shown)
+			pending.RecipientIsWallet = *nonce > 0
+		}
 	}
 	return pending, err
 }
@@ -85,7 +102,9 @@ func (r *gethReads) readAccount(ctx context.Context, result any, method string, 
 }
 
 // pendingAfter sums up the open legs for a sender that has that balance before them.
-func pendingAfter(open []pendingLegs, sender common.Address, balance uint256.Int, recipient *common.Address) *apitypes.Pending {
+func pendingAfter(
+	open []pendingLegs, sender common.Address, balance uint256.Int, recipient *common.Address, mayHaveCode func(common.Address) bool,
+) *apitypes.Pending {
 	var pending apitypes.Pending
 	var debits uint256.Int
 	for _, b := range open {
@@ -94,7 +113,9 @@ func pendingAfter(open []pendingLegs, sender common.Address, balance uint256.Int
 			if tx.Parse(leg.Raw) != nil { // Only a void fails.
 				continue
 			}
-			runsCode := tx.Gas > params.TxGas
+			// An earlier call may create the leg's recipient. As in a trial, a stranger's call counts only for a leg with data.
+			mayBeCreated := pending.OwnCall > 0 || pending.AnyCall > 0 && (leg.From != sender || len(tx.Data()) > 0)
+			runsCode := tx.Gas > params.TxGas && (tx.Creation || mayBeCreated || mayHaveCode(tx.To))
 			if runsCode {
 				pending.AnyCall = b.block
 			}

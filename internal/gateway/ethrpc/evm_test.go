@@ -16,6 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/api"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 )
@@ -66,19 +67,24 @@ func TestAnEVMChainKnowsWhatTheBookDoesNotOfAPendingAccount(t *testing.T) {
 
 func TestAnEstimateWaitsOnlyForThePromisedCallsThatMatter(t *testing.T) {
 	own := api.Pending{AnyCall: 7, OwnCall: 7, RecipientHasCode: true}
+	toWallet := api.Pending{AnyCall: 7, OwnCall: 7, RecipientIsWallet: true}
 	for name, c := range map[string]struct {
 		pending        api.Pending
 		data           string
 		block          any
 		reverts, waits bool
+		lacksFunds     bool
 	}{
-		"a call of an address without code": {pending: api.Pending{AnyCall: 7}, data: "01", waits: true},
-		"a payment to a promised contract":  {pending: api.Pending{AnyCall: 7, Creation: 7}, waits: true},
-		"a call that reverts so far":        {pending: own, reverts: true, waits: true},
-		"a further call at pending":         {pending: own, block: "pending", waits: true},
-		"a wallet's further call":           {pending: own, data: "01"},
-		"a plain payment":                   {pending: api.Pending{AnyCall: 7}, block: "pending"},
-		"a payment after a factory's call":  {pending: api.Pending{AnyCall: 7, OwnCall: 7}, waits: true},
+		"a call of an address without code":  {pending: api.Pending{AnyCall: 7}, data: "01", waits: true},
+		"a payment to a promised contract":   {pending: api.Pending{AnyCall: 7, Creation: 7}, waits: true},
+		"a call that reverts so far":         {pending: own, reverts: true, waits: true},
+		"a further call at pending":          {pending: own, block: "pending", waits: true},
+		"a wallet's further call":            {pending: own, data: "01"},
+		"a plain payment":                    {pending: api.Pending{AnyCall: 7}, block: "pending"},
+		"a payment after a factory's call":   {pending: api.Pending{AnyCall: 7, OwnCall: 7}, waits: true},
+		"a payment to a wallet after a call": {pending: toWallet},
+		"the same with a memo":               {pending: toWallet, data: "01"},
+		"the same with what the call pays":   {pending: toWallet, lacksFunds: true, waits: true},
 	} {
 		var isShown atomic.Bool
 		url := serveEVM(t, map[string]func(jsonrpc.Params) any{
@@ -87,6 +93,9 @@ func TestAnEstimateWaitsOnlyForThePromisedCallsThatMatter(t *testing.T) {
 			"eth_estimateGas": func(jsonrpc.Params) any {
 				if c.reverts && !isShown.Load() {
 					return &jsonrpc.Error{Code: 3, Message: "execution reverted"}
+				}
+				if c.lacksFunds && !isShown.Load() {
+					return refusal.InsufficientFunds
 				}
 				return isShown.Load()
 			},

@@ -177,7 +177,8 @@ func (e *endpoint) trialMethod(name, defaultBlock string) jsonrpc.Method {
 		if awaited == 0 {
 			result, err := try(&pending)
 			// A promised call, such as an approval, may be all that the transaction lacks.
-			if awaited = e.lastNearCall(&pending); awaited == 0 || !failedInEVM(err) {
+			mayPassLater := failedInEVM(err) || pending.RecipientIsWallet && errors.Is(err, refusal.InsufficientFunds)
+			if awaited = e.lastNearCall(&pending); awaited == 0 || !mayPassLater {
 				return result, err
 			}
 		}
@@ -194,11 +195,11 @@ func (e *endpoint) trialMethod(name, defaultBlock string) jsonrpc.Method {
 // blockThatMatters returns a block without which a trial could succeed with a wrong result, or 0. A wallet that names no
 // block does not wait for each of its own calls, or it could send only one in each slot.
 func (e *endpoint) blockThatMatters(t *trial, pending *api.Pending, isNamed bool) promise.BlockNumber {
-	runsCode := t.tx.To == nil || pending.RecipientHasCode
+	mayBeCreated := t.tx.To != nil && !pending.RecipientHasCode && !pending.RecipientIsWallet
 	switch {
-	case !runsCode && (t.hasData() || pending.Creation > 0): // Any call may create the recipient.
+	case mayBeCreated && (t.hasData() || pending.Creation > 0): // Any call may create the recipient.
 		return e.lastNearCall(pending)
-	case !runsCode || isNamed: // The sender's own call may have a factory create the recipient.
+	case mayBeCreated || isNamed: // The sender's own call may have a factory create the recipient.
 		return pending.OwnCall
 	}
 	return 0

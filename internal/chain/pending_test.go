@@ -1,0 +1,38 @@
+package chain
+
+import (
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
+	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
+	"github.com/keelhaul/keelhaul/promise"
+)
+
+func TestATransferWithSpareGasIsNoCall(t *testing.T) {
+	contract, plain := common.Address{1}, common.Address{2}
+	leg := func(from wallet, to *common.Address, data ...byte) blockstore.Leg {
+		raw := from.pay(0, func(tx *types.DynamicFeeTx) { tx.To, tx.Gas, tx.Data = to, 100_000, data })
+		return blockstore.Leg{From: from.address, Raw: raw}
+	}
+	for name, c := range map[string]struct {
+		legs             []blockstore.Leg // one for each block from 1 on
+		anyCall, ownCall promise.BlockNumber
+	}{
+		"padded gas and memos":         {[]blockstore.Leg{leg(bob, &plain, 1), leg(alice, &plain), leg(alice, &plain, 1)}, 0, 0},
+		"a payment to a contract":      {[]blockstore.Leg{leg(alice, &contract)}, 1, 1},
+		"after a creation":             {[]blockstore.Leg{leg(alice, nil, 1), leg(alice, &plain)}, 2, 2},
+		"after a stranger's call":      {[]blockstore.Leg{leg(bob, &contract), leg(alice, &plain)}, 1, 0},
+		"data after a stranger's call": {[]blockstore.Leg{leg(bob, &contract), leg(alice, &plain, 1)}, 2, 2},
+	} {
+		var open []pendingLegs
+		for i := range c.legs {
+			open = append(open, pendingLegs{promise.BlockNumber(i + 1), c.legs[i : i+1]})
+		}
+		got := pendingAfter(open, alice.address, *genesis.Ether(1), &plain, func(a common.Address) bool { return a == contract })
+		want(t, name+": any call", got.AnyCall, c.anyCall)
+		want(t, name+": own call", got.OwnCall, c.ownCall)
+	}
+}
