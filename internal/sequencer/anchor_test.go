@@ -34,6 +34,7 @@ func TestAnyOneAnchorKeepsSequencersDownWhoseDisksAllWentBack(t *testing.T) {
 				c.start(r)
 			}
 			c.inFlight = nil
+			c.eras.Held = protocol.Held{} // Settlement would otherwise be a witness too.
 			c.replicas[witness].witnesses.resumeAnchor(anchored)
 
 			c.loses = func(e envelope) bool { // The votes arrive long before the anchor's answer.

@@ -37,3 +37,11 @@ It stopped at `remove-member`, which release 5 refuses while a link is cut. With
 400 requests a second on six busy cores. Neither judge found a violation. In the last run all rules held but two about time:
 the p99 was 121 ms, and a gateway's restart left a gap of 822 ms. The two runs before had no gap over 377 ms. The busy
 cores are the likely cause, but that was not shown.
+
+## Regression tests that were written after their fixes
+
+One part of each fix was taken out again, and the bug's test run. It then failed for bugs 36, 522, 1307, 1376, 1513, 1522, 1781,
+1790 to 1792, 1794, 1795, 1797, 1799, 1961, 1966, 1968, 2031, 2032 and 2035. Bug 1793 shares its test with 1792, and had no such run.
+
+`TestAnyOneAnchorKeepsSequencersDownWhoseDisksAllWentBack`, of bug 690, still passed with the anchors ignored, because its
+settlement was a witness too. It now has no other witness, and fails without them.
