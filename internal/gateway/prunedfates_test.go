@@ -3,6 +3,7 @@ package gateway
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
@@ -46,4 +47,10 @@ func TestADistantExpiryDeniesNoPromiseThatAnOverrideMayHaveLost(t *testing.T) {
 	s := past{overriddenAtMs: 0x1000, nonces: protocol.NoncesFree}.start(t)
 	request := fmt.Sprintf(`[{"txs":[%s],"expiresAtMs":"0x100000"}]`, quoted(oldTx))
 	knownbug.Expect(t, 1902, s.checkAnswer("/", "keelhaul_promise", request, "expired"))
+}
+
+func TestARequestThatHasJustExpiredNeedsNoOracle(t *testing.T) {
+	s := past{away: "oracle-1 oracle-2", nonces: protocol.NoncesFree}.start(t)
+	request := fmt.Sprintf(`[{"txs":[%s],"expiresAtMs":"%#x"}]`, quoted(oldTx), time.Now().UnixMilli()-1)
+	knownbug.Expect(t, 2125, s.checkAnswer("/", "keelhaul_promise", request, "unavailable"))
 }

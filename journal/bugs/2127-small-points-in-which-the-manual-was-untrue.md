@@ -1,0 +1,11 @@
+# 2127. Small points in which the manual was untrue or silent
+
+- **State:** partly fixed
+- **Found by:** an independent tester
+- **How it showed:** `send` exits with 1, and not 80, for mistakes such as `--quote --wait`. The changelog left out that
+  the SDK refuses a creation with value. The late repeat of a paid request on a removed chain gets `pruned` or
+  `outcome_unknown`, while a look-up says `final`.
+- **Cause:** `send` makes those checks after its flags are parsed. Neither client looks a transaction up to settle a
+  repeat.
+- **Fix:** The changelog has the missing line. The exit code and the clients are unchanged.
+- **Test:** `TestEveryMistakeInTheFlagsOfSendExitsWith80` is expected to fail.
