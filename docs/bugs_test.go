@@ -17,15 +17,12 @@ var (
 	bugTitle = regexp.MustCompile(`^# (\d+)\. (.*)`)
 	bugState = regexp.MustCompile(`(?m)^- \*\*State:\*\* (fixed|limit|partly fixed|open)$`)
 
-	expectedFailure = regexp.MustCompile(`knownbug\.Expect\([\w.]+, (\d+),`)
+	expectedFailure = regexp.MustCompile(`(?:knownbug\.Expect|knownBug)\([\w.]+, (\d+),`)
 )
 
 // beyondTests says, for each open bug that no test shows, why none does.
 var beyondTests = map[string]string{
-	"1516": "it is growth over days",
-	"1924": "it is in the SDK, whose tests cannot be marked as expected to fail here",
 	"1524": "it is a time that grows over days",
-	"1527": "it is a time, which depends on the machine",
 	"1530": "no way to cause it is known",
 	"33":   "no way to cause it is known",
 	"1603": "it is a weakness of a schedule that make test does not play",

@@ -92,7 +92,7 @@ func anchors(t *testing.T, path string) []string {
 	return all
 }
 
-// inTestFiles returns the first group of each match of pattern in the repository's Go tests.
+// inTestFiles returns the first group of each match of pattern in the repository's tests.
 func inTestFiles(t *testing.T, pattern *regexp.Regexp) []string {
 	t.Helper()
 	var groups []string
@@ -103,7 +103,7 @@ func inTestFiles(t *testing.T, pattern *regexp.Regexp) []string {
 		if entry.IsDir() && slices.Contains([]string{".git", "node_modules", "run"}, entry.Name()) {
 			return filepath.SkipDir
 		}
-		if strings.HasSuffix(path, "_test.go") {
+		if strings.HasSuffix(path, "_test.go") || strings.HasSuffix(path, ".test.ts") {
 			groups = append(groups, submatches(pattern, read(t, path))...)
 		}
 		return nil

@@ -55,8 +55,8 @@ func lastSealed(t *testing.T, network *harness.Network, chain int) promise.Block
 const noRefusal = ""
 
 // awaitAnswer repeats a request until the request is refused for the given reason. With the reason noRefusal, it waits
-// until the request is promised, and returns the receipt.
-func (g *gateway) awaitAnswer(t *testing.T, r request, reason string) *promise.Receipt {
+// until the request is promised, and returns the receipt. A forbidden reason on the way fails the test.
+func (g *gateway) awaitAnswer(t *testing.T, r request, reason string, forbidden ...string) *promise.Receipt {
 	t.Helper()
 	var got answer
 	harness.Eventually(t, "the answer changes", func() error {
@@ -65,6 +65,7 @@ func (g *gateway) awaitAnswer(t *testing.T, r request, reason string) *promise.R
 			return err
 		}
 		got = answers[0]
+		check(t, expect(!slices.Contains(forbidden, got.reason()), "the request got %s", got.reason()))
 		return expect(got.reason() == reason, "the reason is %q, want %q", got.reason(), reason)
 	})
 	return got.Result
@@ -91,7 +92,7 @@ func TestAShortLagDelaysAReceiptAndItsBlock(t *testing.T) {
 	lagged := bundle(a.nextTx(ferrow), a.nextTx(quay))
 	heal := admitAsQuayLags(t, network, g, lagged)
 	heal()
-	next := g.awaitAnswer(t, bundle(a.nextTx(quay)), noRefusal)
+	next := g.awaitAnswer(t, bundle(a.nextTx(quay)), noRefusal, "sender_recovering")
 	resume()
 	g.checkHonored(t, g.promise(t, lagged), next)
 }

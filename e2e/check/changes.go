@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -41,9 +42,8 @@ func changesBreakNothing(e *evidence) (bool, string) {
 	return len(unexcused) == 0, fmt.Sprintf("%d broken; unexcused misses: %v", e.brokenPromises(), unexcused)
 }
 
-// changesLeaveShortGaps requires that no gap which ended before the outage exceeded singleLossGapMs. It takes the
-// bench's gaps. The recorder's would measure its own clients, which send nothing while a paused gateway or a restarting
-// chain holds one of their requests.
+// changesLeaveShortGaps requires that no gap which ended before the outage exceeded singleLossGapMs. The
+// recorder's clients send nothing while one of their requests is held, so their gaps count only if none can have been.
 func changesLeaveShortGaps(e *evidence) (bool, string) {
 	var longest float64
 	var tooLong []string
@@ -56,13 +56,31 @@ func changesLeaveShortGaps(e *evidence) (bool, string) {
 			tooLong = append(tooLong, fmt.Sprintf("%.0f ms at %d s", second.GapMs, i))
 		}
 	}
+	for _, g := range e.findings.gaps {
+		from, to := e.secondOf(g.start), e.secondOf(g.start.Add(g.length))
+		if g.length > singleLossGapMs*time.Millisecond && to < e.outageStart() && !e.mayHoldRequests(from, to) {
+			tooLong = append(tooLong, fmt.Sprintf("the recorder's %d ms at %.0f s", g.length.Milliseconds(), from))
+		}
+	}
 	return longest > 0 && len(tooLong) == 0, fmt.Sprintf("gap %.0f ms; too long: %q", longest, tooLong)
+}
+
+// mayHoldRequests reports whether a gateway was paused, or a chain had a fault or a restart, between two seconds of the load.
+func (e *evidence) mayHoldRequests(from, to float64) bool {
+	faults := slices.Clone(e.workload.Faults)
+	for _, aimed := range e.facts.Aimed {
+		faults = append(faults, aimed.fault)
+	}
+	return slices.ContainsFunc(faults, func(f fault) bool {
+		_, isChain := e.chainNamed(f.Target)
+		return (isChain || f.Do == "pause" && strings.HasPrefix(f.Target, "gateway")) && f.At <= to && from <= f.At+f.For
+	})
 }
 
 // refusalsOfService are the reasons that blame the network. The others may be right for a sender whose leg has missed.
 var refusalsOfService = []string{"unavailable", "overloaded", "chain_lagging", "unknown_chain"}
 
-// restartsRefuseNothing requires that no request which the recorder sent during a restart was refused for the state of
+// restartsRefuseNothing requires that no request which was sent during a restart was refused for the state of
 // the network. A request may get unavailable only if it waits for a pending payout, or its own terms end its wait.
 func restartsRefuseNothing(e *evidence) (bool, string) {
 	isEarly := map[int]bool{}
@@ -73,24 +91,52 @@ func restartsRefuseNothing(e *evidence) (bool, string) {
 	for _, call := range e.recording.Calls {
 		if node := e.restartingAt(e.secondOf(call.Sent)); node != "" && call.Method == methodPromise {
 			sent++
-			hasWaitedInVain := call.outcome() == "unavailable" && (isEarly[call.Request] || e.mayLoseItsBlocks(call, node))
+			hasWaitedInVain := call.outcome() == "unavailable" && (isEarly[call.Request] || e.hasLostItsBlocks(call, node))
 			if slices.Contains(refusalsOfService, call.outcome()) && !hasWaitedInVain {
 				refused[call.outcome()+" for "+node]++
+			}
+		}
+	}
+	for i, second := range e.report.Seconds {
+		node := e.restartingAt(float64(i) + 0.5)
+		_, isChain := e.chainNamed(node)
+		for _, reason := range refusalsOfService {
+			count := second.Refused[reason]
+			mayNameOneBlock := isChain && reason == "unavailable" && float64(count) <= e.workload.NextBlockOnly*float64(second.Offered)
+			if node != "" && count > 0 && !mayNameOneBlock {
+				refused["the bench's "+reason+" for "+node] += count
 			}
 		}
 	}
 	return sent > 0 && len(refused) == 0, fmt.Sprintf("%d requests; refused: %v", sent, refused)
 }
 
-// mayLoseItsBlocks reports whether a call's request names maxBlocksAhead, and has a leg on a chain that is restarting.
-func (e *evidence) mayLoseItsBlocks(call Call, restarting string) bool {
+// hasLostItsBlocks reports whether a call's request has a leg on a chain that is restarting, and names a maxBlocksAhead
+// whose last block had closed before the answer.
+func (e *evidence) hasLostItsBlocks(call Call, restarting string) bool {
+	const cutoffMs = 320 // A block closes this long before its seal.
 	request := e.recording.Requests[call.Request]
-	return request.MaxBlocksAhead > 0 && slices.ContainsFunc(request.Txs, func(raw hexutil.Bytes) bool {
-		var tx types.Transaction
-		return tx.UnmarshalBinary(raw) == nil && slices.ContainsFunc(e.recording.Network.Chains, func(c Chain) bool {
-			return c.Name == restarting && uint64(c.ChainID) == tx.ChainId().Uint64()
+	chain, isChain := e.chainNamed(restarting)
+	if !isChain || request.MaxBlocksAhead == 0 {
+		return false
+	}
+	lastClosedAt := func(t time.Time) number {
+		return (number(t.UnixMilli()) + cutoffMs - e.recording.Network.GenesisTimeMs - chain.OffsetMs) / chain.SlotMs
+	}
+	return lastClosedAt(call.Answered) >= lastClosedAt(call.Sent)+request.MaxBlocksAhead &&
+		slices.ContainsFunc(request.Txs, func(raw hexutil.Bytes) bool {
+			var tx types.Transaction
+			return tx.UnmarshalBinary(raw) == nil && uint64(chain.ChainID) == tx.ChainId().Uint64()
 		})
-	})
+}
+
+func (e *evidence) chainNamed(name string) (_ Chain, exists bool) {
+	for _, c := range e.recording.Network.Chains {
+		if c.Name == name {
+			return c, true
+		}
+	}
+	return Chain{}, false
 }
 
 // restartingAt returns the node that the operator was restarting at a second of the load, or the empty string.

@@ -1,6 +1,13 @@
 package main
 
-import "github.com/keelhaul/keelhaul/internal/testing/audit"
+import (
+	"math/big"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/keelhaul/keelhaul/internal/testing/audit"
+)
 
 const tallisHasEnded = `msg="a node has ended; its argv" node=tallis how="exit status 0"` + "\n"
 
@@ -16,8 +23,15 @@ func addPassingScript(e *evidence) {
 	e.report.Seconds[199].GapMs = 4000
 	e.findings.gaps = append(e.findings.gaps, gapAt(199.9, 4000))
 	e.recording.End = at(208)
-	e.recording.Network.Chains = []Chain{{Name: "tallis"}}
-	e.recording.Calls = []Call{refusedAt(31, "nonce_too_low"), refusedAt(33, "unavailable")}
+	e.recording.Network.Chains = []Chain{{Name: "tallis", ChainID: 7, SlotMs: 2000}}
+	e.recording.Network.GenesisTimeMs = number(at(0).UnixMilli())
+	leg, _ := types.NewTx(&types.DynamicFeeTx{ChainID: big.NewInt(7)}).MarshalBinary()
+	e.recording.Requests = []Request{{Txs: []hexutil.Bytes{leg}, MaxBlocksAhead: 1}}
+	e.report.Seconds[41] = benchSecond{Offered: 100, Refused: map[string]int{"unavailable": 25}}
+	e.findings.gaps = append(e.findings.gaps, gapAt(41, 900), gapAt(50, 500))
+	tooLate := refusedAt(40.5, "unavailable")
+	tooLate.Answered = at(41.7)
+	e.recording.Calls = []Call{refusedAt(31, "nonce_too_low"), refusedAt(33, "unavailable"), tooLate}
 }
 
 func refusedAt(second float64, reason string) Call {
@@ -45,11 +59,15 @@ var failingChanges = []ruleEdits{
 	{"G18, G20, G31 ", "changes", []evidenceEdit{
 		{"a restart leaves a long gap", func(e *evidence) { e.report.Seconds[41].GapMs = 500.1 }},
 		{"the last act leaves a long gap", func(e *evidence) { e.report.Seconds[198].GapMs = 500.1 }},
+		addGap(31, 501),
 		{"no gap was measured", func(e *evidence) { e.report.Seconds = nil }},
 	}},
 	{"G22 ", "changes", []evidenceEdit{addGap(200, 4001)}},
 	{"G30 a rolling", "changes", []evidenceEdit{
 		{"a request is refused", func(e *evidence) { e.recording.Calls[0] = refusedAt(41, "chain_lagging") }},
+		{"a request is refused while its block is open", func(e *evidence) { e.recording.Calls[2].Answered = at(41.6) }},
+		{"the bench is refused for a gateway", func(e *evidence) { e.report.Seconds[30] = e.report.Seconds[41] }},
+		{"the bench is refused for later blocks too", func(e *evidence) { e.report.Seconds[41].Refused["unavailable"]++ }},
 		{"no request is sent", func(e *evidence) { e.recording.Calls = nil }},
 	}},
 	{"G30, G31, G46 ", "changes", []evidenceEdit{

@@ -14,6 +14,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/holiman/uint256"
 
@@ -312,5 +313,18 @@ func forge(r *Recording, edit func(receipt, first *Receipt)) {
 			p.Signature[crypto.RecoveryIDOffset] += signatureVBase
 			r.Calls[i].Result, _ = json.Marshal(p)
 		}
+	}
+}
+
+func TestASenderLeavesAGapOnOneChain(t *testing.T) {
+	s := newSender(&recorder{own: map[common.Hash]bool{}}, newKey(), 0, nil)
+	var nonces []uint64
+	for _, raw := range s.signBehindAGap([]Chain{{ChainID: 1}, {ChainID: 2}}).Txs {
+		var tx types.Transaction
+		must(t, tx.UnmarshalBinary(raw))
+		nonces = append(nonces, tx.Nonce())
+	}
+	if slices.Sort(nonces); !slices.Equal(nonces, []uint64{0, 3}) || s.nonces[1]+s.nonces[2] != 0 {
+		t.Errorf("the legs have the nonces %v, and the sender's next are %v", nonces, s.nonces)
 	}
 }

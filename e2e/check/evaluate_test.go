@@ -64,7 +64,7 @@ func passingEvidence(t *testing.T, name string) *evidence {
 		},
 	}
 	e.report.Phases[1].LatencyMs.P99 = 14.99
-	e.report.Seconds = slices.Repeat([]benchSecond{{GapMs: 500}}, 300)
+	e.report.Seconds = slices.Repeat([]benchSecond{{GapMs: 500, Refused: map[string]int{}}}, 300)
 	for _, timed := range w.Faults {
 		e.report.Faults = append(e.report.Faults, benchFault{At: timed.At})
 	}

@@ -50,7 +50,9 @@ type benchReport struct {
 
 // A benchSecond holds the bench's figures for one second of the load.
 type benchSecond struct {
-	GapMs float64 `json:"gapMs"` // is the longest gap between receipts that began in it
+	GapMs   float64        `json:"gapMs"` // is the longest gap between receipts that began in it
+	Offered int            `json:"offered"`
+	Refused map[string]int `json:"refused"` // counts its valid requests by the reason for their refusal
 }
 
 // A miss stands for the legs that missed their blocks on one chain, among the requests that were first sent between two

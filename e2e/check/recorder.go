@@ -30,7 +30,7 @@ type recorder struct {
 	firstBlock      number             // is the first settlement block that the readers read
 	hasQuote        atomic.Bool        // is set once a gateway has given a quote
 	initialBalances sync.Map           // caches the results of initialBalance, by chain ID
-	recipients      [16]common.Address // get all the senders' transfers
+	recipients      [16]common.Address // get half of the senders' transfers
 	// fundedKeys are those of the senders on a public network, and funds has what their accounts had at first.
 	fundedKeys []*ecdsa.PrivateKey
 	funds      map[account]*big.Int

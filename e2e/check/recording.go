@@ -49,6 +49,7 @@ type Network struct {
 	PenaltyMultiple, MaxPenalty *hexutil.Big
 	Chains, RemovedChains       []Chain
 	RetiredSigners              []RetiredSigner
+	GenesisTimeMs               number
 }
 
 // A RetiredSigner is a key that binds only for deadlines up to LastDeadline.
@@ -61,6 +62,7 @@ type RetiredSigner struct {
 type Chain struct {
 	Name                       string
 	ChainID, GasLimit, BaseFee number
+	OffsetMs, SlotMs           number
 }
 
 // A Request is the parameter of keelhaul_promise.

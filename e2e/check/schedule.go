@@ -89,6 +89,8 @@ type workload struct {
 		Seconds float64 `json:"seconds"`
 	} `json:"phases"`
 	Faults []fault `json:"faults"`
+	// NextBlockOnly is the share of the requests that accept only the first open block.
+	NextBlockOnly float64 `json:"nextBlockOnly"`
 }
 
 // A fault is one injected failure. At is in seconds from the start of the load, and For is its length in seconds.

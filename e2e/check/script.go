@@ -35,7 +35,10 @@ var changeActs = []act{
 		admin("add-member --name settlement-4"), strike("wipe", "oracle-1", 1),
 		cutOff("leader", "settlement", 4), strike("pause", "brindle", 3),
 	},
-	{adminWithin(10*time.Second, "remove-member settlement-4"), strike("cut", "follower", 4), cutOff(standbyChain, "settlement", 5)},
+	{ // The order is refused while the link is cut, and for the 2 s that it may take to come back.
+		adminWithin(7*time.Second, "remove-member settlement-4"), strike("cut", "follower", 4),
+		cutOff(standbyChain, "settlement", 5), strike("kill", "oracle-2", 12),
+	},
 	{
 		strike("wipe", "leader", 1), strike("wipe", settlementLeader, 1),
 		strike("rewind", "oracle-2", 1), strike("isolate", standbyChain, 4),
@@ -124,14 +127,15 @@ func after(seconds float64, s step) step {
 // admin returns the step that runs `keelhaul admin`, of the release that is installed.
 func admin(order string) step { return adminWithin(0, order) }
 
-// adminWithin is admin for an order that is refused, with nothing changed, while a fault of its act makes it unsafe.
+// adminWithin is admin for an order that is refused while the members lack their link with standbyChain.
 func adminWithin(patience time.Duration, order string) step {
 	return func(p *player) error {
 		args := strings.Fields(order)
 		return p.note(args[0], strings.Join(args[1:], " "), func() error {
 			for began := time.Now(); ; time.Sleep(time.Second) {
+				mayBeRefused := time.Since(began) < patience
 				err := run(p.installed(), append([]string{"admin", "--dir", p.networkDir}, args...)...)
-				if err == nil || !strings.Contains(err.Error(), "nothing was changed") || time.Since(began) > patience {
+				if err == nil || !mayBeRefused || !strings.Contains(err.Error(), "lacks a link with "+standbyChain) {
 					return err
 				}
 			}

@@ -84,6 +84,8 @@ func (s *sender) run(ctx, sending context.Context) {
 			s.sendInBackground(ctx, s.sign(chains), s.gateway+1)
 		case 1: // The same request goes to two gateways at once.
 			s.sendInBackground(ctx, request, s.gateway+1)
+		case 2:
+			s.sendInBackground(ctx, s.signBehindAGap(chains), s.gateway+rand.N(2))
 		}
 		call := s.sendUntilDecided(ctx, request, s.gateway)
 		s.tasks.Go(func() {
@@ -142,6 +144,15 @@ func (s *sender) probe(ctx, sending context.Context, request signedRequest, chai
 // start at the sender's next nonces. sign does not advance those nonces, so two calls give conflicting requests.
 func (s *sender) sign(chains []Chain) signedRequest { return s.add(s.compose(Request{}, chains)) }
 
+// signBehindAGap is sign for a sender that has not heard of a refusal: on one chain, the nonces are too high even if
+// the request of sign is promised. The network must refuse all legs, and take no nonce on the other chains (G9, G10).
+func (s *sender) signBehindAGap(chains []Chain) signedRequest {
+	id, skipped := pick(chains).ChainID, number(len(chains)+1)
+	s.nonces[id] += skipped
+	defer func() { s.nonces[id] -= skipped }()
+	return s.sign(chains)
+}
+
 // compose signs the transfers of sign. If terms names a penalty, they are bound.
 func (s *sender) compose(terms Request, chains []Chain) signedRequest {
 	request, isBound := signedRequest{Request: terms, firstChain: chains[0]}, terms.Penalty != 0
@@ -156,6 +167,9 @@ func (s *sender) compose(terms Request, chains []Chain) signedRequest {
 	for _, chain := range chains {
 		chainID := new(big.Int).SetUint64(uint64(chain.ChainID))
 		recipient := pick(s.recipients[:])
+		if rand.N(2) == 0 { // This transfer adds an account.
+			crand.Read(recipient[:])
+		}
 		txs = append(txs, types.NewTx(&types.DynamicFeeTx{
 			ChainID:   chainID,
 			Nonce:     uint64(s.nonces[chain.ChainID] + earlierLegs[chain.ChainID]),

@@ -86,10 +86,17 @@ func (j *judge) checkStatements() {
 // checkLookups checks that a leg's hash finds its promise once the client has the receipt, and never at a stage that
 // contradicts the verdict.
 func (j *judge) checkLookups() {
+	denied := 0
 	for _, h := range j.promised {
 		for _, call := range h.calls {
 			findsNothing := call.outcome() == "pruned" || call.outcome() == "null"
-			if call.Method != methodLookup || !call.isDecided() || (findsNothing && j.mayBePruned(h, call)) {
+			if call.Method != methodLookup || !call.isDecided() {
+				continue
+			}
+			if findsNothing && j.mayBePruned(h, call) {
+				if call.outcome() == "null" {
+					denied++
+				}
 				continue
 			}
 			var found struct {
@@ -103,5 +110,8 @@ func (j *judge) checkLookups() {
 				"promise %d, received at %s, is %s, and at %s its leg's hash found %s %.100s", h.receipt.Promise.Sequence,
 				timeOfDay(h.received), h.verdict, timeOfDay(call.Answered), call.outcome(), call.Result)
 		}
+	}
+	if denied > 0 {
+		j.addFigure("expected failure, bug 143: %d look-ups of pruned promises got null", denied)
 	}
 }

@@ -1,9 +1,16 @@
 package chain
 
 import (
+	"context"
+	"path/filepath"
 	"testing"
+	"time"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/node"
+	"github.com/keelhaul/keelhaul/internal/testing/devnet"
 )
 
 func TestAChainSavesItsAttestationBeforeItShowsAFinalBlock(t *testing.T) {
@@ -26,5 +33,30 @@ func TestAChainSavesItsAttestationBeforeItShowsAFinalBlock(t *testing.T) {
 		receive("settlement-1", []any{step.message})
 		want(t, "the height on the disk", onDisk, step.height)
 		want(t, "the height that is fsynced", synced, step.height)
+	}
+}
+
+func TestAChainsNodeSavesAnAttestationBeforeItsEventLoopSeesIt(t *testing.T) {
+	port, release, err := devnet.ReservePorts()
+	want(t, "error", err, nil)
+	defer release()
+	g, host, topology := genesis.Default(time.Now()), []string{devnet.Loopback}, config.Topology{Tuning: config.DefaultTuning()}
+	g.Chains = g.Chains[:1]
+	topology.Nodes, err = devnet.Place(g, map[config.Role][]string{
+		config.Gateway: host, config.Sequencer: host, config.ChainRole: host, config.Settlement: host, config.Oracle: host,
+	}, port)
+	want(t, "error", err, nil)
+	network, err := config.Create(t.TempDir(), g, topology)
+	want(t, "error", err, nil)
+	n, err := node.Open(network.Dir, g.Chains[0].Name, filepath.Join(t.TempDir(), "data"), config.ChainRole)
+	want(t, "error", err, nil)
+	n.AnchorDir = t.TempDir()
+	stopped, stop := context.WithCancel(t.Context())
+	stop() // Nothing else can then save the attestation.
+	want(t, "error", Run(stopped, n), nil)
+
+	n.Prepare("settlement-1", []any{&protocol.SettlementStatus{Height: 7, Attestation: &protocol.Attestation{Height: 7}}})
+	if a := loadProof[protocol.Attestation](n.DataDir, "attestation").newest.Load(); a == nil || a.Height != 7 {
+		t.Errorf("the disk has the attestation %+v", a)
 	}
 }

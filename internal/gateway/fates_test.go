@@ -463,8 +463,12 @@ func TestABrokenTransactionIsNotNullWhileItsArchiveIsAway(t *testing.T) {
 
 func TestAGatewayThatHasHeardNobodyDoesNotSayThatNoBlockIsFinal(t *testing.T) {
 	s := newTestNetwork(t)
+	slots := s.post("/", "keelhaul_slots", "[]").gist()
+	if !strings.Contains(slots, "openBlock") {
+		t.Errorf("the answer is %s", slots)
+	}
 	knownbug.Expect(t, 1910, func() error {
-		if strings.Contains(s.post("/", "keelhaul_slots", "[]").gist(), `"finalBlock":"0x0"`) {
+		if strings.Contains(slots, `"finalBlock":"0x0"`) {
 			return errors.New("the final block is 0")
 		}
 		return nil

@@ -309,6 +309,26 @@ func (o *outage) repeatOf(clients ...uint32) *Repeats {
 	return repeats
 }
 
+func TestAFloodOfOldRepeatsLeavesRoomForAnotherGatewaysRepeat(t *testing.T) {
+	o := newOutage(t)
+	now, flood, honest := time.Now(), o.repeat(0), o.repeat(oldBatchSize)
+	flood.Gateway, honest.Gateway, honest.list[0].decision.Client = "a", "b", 1
+	for range maxQueuedFrames {
+		o.queue.add(now, flood)
+	}
+	o.queue.add(now, honest)
+	for len(o.queue.waiting) > 0 {
+		o.check(o.queue.answer(now, <-o.queue.waiting))
+		if got := o.answers[len(o.answers)-1].Outcomes[0]; got.Refusal == refusal.None {
+			if got.Sequence() == oldBatchSize+1 {
+				return
+			}
+			now = now.Add(10 * time.Millisecond) // Only a repeat that gets its promise takes time.
+		}
+	}
+	t.Error("copies of one request, which pay no fee, get another gateway's repeat declined")
+}
+
 func TestAFloodOfOldRepeatsLeavesRoomForAnotherClientsRepeat(t *testing.T) {
 	const flooder, honest = 1, 2
 	o := newOutage(t)

@@ -1,10 +1,13 @@
 package sequencer
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 func TestALateReportEndsNoHoldForARestartingChain(t *testing.T) {
@@ -60,4 +63,29 @@ func TestALeaderBlamesNoChainForItsOwnPause(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestTheBookLearnsOfARestartBeforeTheUpgradeIsFinished(t *testing.T) {
+	c := newCluster(t)
+	leader, chain, isDown := c.leader(), c.network.Genesis.Chains[0].Name, false
+	c.loses = func(sent envelope) bool {
+		if pong, isPong := sent.message.(*protocol.Pong); isPong && sent.from == chain {
+			pong.Intent = protocol.Leaving
+		}
+		return isDown && sent.from == chain
+	}
+	c.run(150 * time.Millisecond)
+	isDown = true
+	c.run(500 * time.Millisecond)
+	if len(leader.leadership.proposer.newEntry().Restarting) != 1 {
+		t.Fatal("under release 5, an entry does not name the restarting chain")
+	}
+	c.network.Genesis.Release, leader.leadership.proposer.settlement.status.Release = genesis.Release4, genesis.Release4
+	leader.leadership.proposer.lastRules, leader.leadership.proposer.keeper.book.Rules = 0, 0
+	knownbug.Expect(t, 1424, func() error {
+		if len(leader.leadership.proposer.newEntry().Restarting) == 0 {
+			return errors.New("the requests that wait for a restarting chain get chain_lagging (G30)")
+		}
+		return nil
+	})
 }

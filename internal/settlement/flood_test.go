@@ -16,7 +16,7 @@ import (
 // claimBehindAFlood fills the leader's queue from that many addresses, and fails unless a user's claim is then recorded
 // within one round of turns. A member forwards only valid actions, and a signing key can make any number of those. The
 // leader does not look into forwarded actions, so any bytes can stand for them here.
-func claimBehindAFlood(t *testing.T, addresses uint64) error {
+func claimBehindAFlood(t *testing.T, addresses, draw uint64) error {
 	r := newRig()
 	flood := func(from uint64) {
 		for i := from; i < from+record.MaxActions; i++ {
@@ -26,6 +26,7 @@ func claimBehindAFlood(t *testing.T, addresses uint64) error {
 	}
 	claim := []byte("user's claim")
 	flood(0)
+	r.actions.draw = draw
 	r.Receive(r.now, "settlement-2", &protocol.ForwardedAction{Action: claim})
 	flood(record.MaxActions)
 	r.advance(time.Minute, nil)
@@ -45,40 +46,29 @@ func claimBehindAFlood(t *testing.T, addresses uint64) error {
 
 func TestTheOperatorsClaimsCannotCrowdOutAUsersClaim(t *testing.T) {
 	for _, addresses := range []uint64{1, 1000} {
-		if err := claimBehindAFlood(t, addresses); err != nil {
+		if err := claimBehindAFlood(t, addresses, 1); err != nil {
 			t.Errorf("from %d addresses: %v", addresses, err)
 		}
 	}
 }
 
-// The flood fills the queue before the user's claim comes, and goes on after it. A claim's window allows for 150 tries.
+// draws is how many of the leader's lots a test tries. A claim's window allows for 150.
+const draws = 20
+
+// The flood fills the queue before the user's claim comes, and goes on after it.
 func TestTheOperatorsClaimsFromThousandsOfAddressesCannotCrowdOutAUsersClaim(t *testing.T) {
-	var q actionQueue
-	flood := func() {
-		for client := range uint64(record.MaxActions + 100) {
-			q.add(1+client, nil)
+	for draw := range uint64(3) {
+		if err := claimBehindAFlood(t, record.MaxActions, 1+draw); err != nil {
+			t.Errorf("with draw %d: %v", 1+draw, err)
 		}
 	}
-	for range 20 {
-		flood()
-		q.add(0, []byte("user's claim"))
-		flood()
-		if slices.ContainsFunc(q.take(record.MaxActions), func(action []byte) bool { return action != nil }) {
-			return
-		}
-	}
-	t.Error("each copy of the user's claim is dropped")
 }
 
 func TestAClaimBehindAFloodFromThousandsOfAddressesNeedsNoRetry(t *testing.T) {
-	knownbug.Expect(t, 38, func() error {
-		var q actionQueue
-		for client := range uint64(record.MaxActions + 1) {
-			q.add(client, nil)
+	knownbug.Expect(t, 38, func() (err error) {
+		for draw := uint64(1); draw <= draws && err == nil; draw++ {
+			err = claimBehindAFlood(t, 2*record.MaxActions, draw)
 		}
-		if q.length <= record.MaxActions {
-			return errors.New("one address's only claim is dropped, for claims that cost nothing (G37)")
-		}
-		return nil
+		return err
 	})
 }

@@ -237,8 +237,15 @@ func TestAHiddenReceiptIsPaidOnceThroughAnyMember(t *testing.T) {
 	) {
 		t.Fatalf("the verdict, balance and bond are %s", got)
 	}
+	c.unpublished.Store(3)
+	c.publish()
 	expired := promiseAt(c.Genesis, 2)
-	expired.Sequence = 0 // The record has passed no other number.
+	c.until("the record has passed the receipt's number", func() bool {
+		var stated struct{ Status string }
+		return c.call("oracle-1", &stated, "keelhaul_getVerdict", "0x2", expired.Hash()) == nil && stated.Status == "broken"
+	})
+	c.agree()
+	expired.RequestID[0]++
 	if err := c.call("settlement-2", nil, "keelhaul_claim", c.sign(expired)); !errors.Is(err, refusal.ClaimExpired) {
 		t.Fatalf("an expired receipt gets %v", err)
 	}

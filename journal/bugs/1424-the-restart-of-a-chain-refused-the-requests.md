@@ -1,6 +1,6 @@
 # 1424. The restart of a chain refused the requests that waited
 
-- **State:** fixed
+- **State:** partly fixed
 - **Found by:** an independent check
 - **How it showed:** A spend of a promised credit got `chain_lagging` 0.6 s after the SIGTERM, and so did quotes, while
   new transfers were served.
@@ -11,3 +11,7 @@
 - **Test:** `TestARequestGoesOnWaitingWhileItsChainRestarts`
 - **Later:** An independent check found that a large penalty still got `exposure_limit`, while the chain was open but not healthy.
   It waits too: `TestALargePenaltyGoesOnWaitingWhileItsChainRestarts`.
+- **Still open:** Before `admin finish-upgrade`, and so during the upgrade from release 4, such a request is still refused.
+  The schedule `changes` showed one, among 9,554 requests that were sent during restarts. The book must then decide as
+  release 4 does. A gateway could ask again, which was not tried. `TestTheBookLearnsOfARestartBeforeTheUpgradeIsFinished`
+  is expected to fail.

@@ -8,4 +8,4 @@
 - **Fix:** None was tried. Pruning an EVM chain is a feature, and the oracle needs its index on disk. Refusing a payout
   would withhold a penalty. An overridden log may be the only evidence of lost promises, and only a command of the
   operator leaves one.
-- **Test:** none
+- **Test:** `TestAPayoutAddsNoRowToFullTables` is expected to fail. No test shows the other three stores.

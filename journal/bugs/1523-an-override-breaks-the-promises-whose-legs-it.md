@@ -7,4 +7,4 @@
 - **Fix:** None is possible: only the lost log had those legs. A receipt that a client holds is not affected, since its
   legs were on their chains' disks before it left (bug 17).
 - **Cost:** none
-- **Test:** The simulation's overrides.
+- **Test:** `TestAnOverrideDropsNoLeg` is expected to fail.

@@ -7,4 +7,4 @@
 - **Cause:** Only blocks are copied, and never geth's state.
 - **Fix:** None was tried. It needs the snapshots of geth's state that pruning an EVM chain needs too.
 - **Cost:** none
-- **Test:** None. The time grows with the chain's age.
+- **Test:** None. The time grows with the chain's age, and a test's chain is fed again within moments.

@@ -6,4 +6,4 @@
 - **Cause:** The new log imports every account of every chain before it promises.
 - **Fix:** None was tried. The manual now says that the import comes on top.
 - **Cost:** none
-- **Test:** None. The time depends on the machine.
+- **Test:** `TestASenderNeedNotWaitForTheImportOfAllOtherAccounts` is expected to fail. It shows the cause, and not the time.

@@ -14,6 +14,7 @@
   patch was dropped. A bound on how far ahead a request's limits may end would make the doubt end too. It would refuse
   requests that release 4 takes, and is left to try.
 - **Test:** `TestARequestWhosePromiseMayBePrunedOrLostIsNotCalledExpired` and `TestTheBookTellsWhenItWasOverridden`,
-  which fail without the fix. `TestADistantExpiryDeniesNoPromiseThatAnOverrideMayHaveLost` is expected to fail.
+  which fail without the fix. `TestADistantExpiryDeniesNoPromiseThatAnOverrideMayHaveLost` is expected to fail. So is
+  `TestARequestThatExpiresAfterAnOverrideIsToldSo`, which shows the cost.
 - **Still open:** A request whose limits end over a grace period after an override or a recovery gets `expired`, even if that
   lost a promise for it whose legs all missed. Its receipt can still be claimed.

@@ -10,4 +10,5 @@
 - **Attempt:** Under Node.js 20, a bare `fetch` to a silent port held its program for 10.5 s. Calling `unref` on the sockets of the
   channel `net.client.socket` changed nothing. A dispatcher with a connect timeout of 2 s cut that to 2.5 s. It would replace the
   user's own dispatcher, with its proxy and certificates, so it was not put into the SDK.
-- **Test:** "an aborted wait does not retry its read, which would keep the program alive", in the SDK.
+- **Test:** "an aborted wait does not retry its read, which would keep the program alive", in the SDK. The test
+  "an aborted wait ends its TLS handshake, which would keep the program alive" is expected to fail.

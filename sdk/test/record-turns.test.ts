@@ -1,12 +1,14 @@
 import { hashPromise, keelhaulActions, parseReceipt } from '@keelhaul/sdk'
 import assert from 'node:assert/strict'
+import { once } from 'node:events'
+import { type AddressInfo, createServer, type Socket } from 'node:net'
 import { json } from 'node:stream/consumers'
 import { test } from 'node:test'
 import { createClient, http, zeroAddress } from 'viem'
 import { sleep } from '../src/pacing.js'
 import { toJson } from '../src/receipt.js'
 import { clientOf, good } from './mock-network.js'
-import { serve } from './support.js'
+import { knownBug, serve } from './support.js'
 
 const receipt = parseReceipt(good)
 const honored = { status: 'honored', paid: 0n, missedLegs: [], settlementBlock: 1n }
@@ -121,4 +123,21 @@ test('an aborted wait does not retry its read, which would keep the program aliv
   await assert.rejects(keelhaul.waitForVerdict({ receipt, signal: ending.signal }))
   await sleep(500)
   assert.equal(reads.length, 1)
+})
+
+test('an aborted wait ends its TLS handshake, which would keep the program alive', async (t) => {
+  const [ending, silent] = [new AbortController(), createServer().listen(0, '127.0.0.1')]
+  t.after(() => silent.close())
+  await once(silent, 'listening')
+  const url = `https://127.0.0.1:${(silent.address() as AddressInfo).port}`
+  const { keelhaul } = createClient({ transport: http(url) }).extend(keelhaulActions())
+  const ended = assert.rejects(keelhaul.waitForVerdict({ receipt, signal: ending.signal }))
+  const [socket] = (await once(silent, 'connection')) as [Socket]
+  t.after(() => socket.destroy())
+  silent.on('connection', (later: Socket) => later.destroy())
+  socket.resume()
+  ending.abort()
+  await ended
+  await sleep(200)
+  knownBug(t, 1924, !socket.closed)
 })

@@ -41,3 +41,9 @@ export function serveMethods(t: TestContext, methods: Methods): Promise<string> 
 export function scripted(...script: unknown[]) {
   return () => (script.length > 1 ? script.shift() : script[0])
 }
+
+/** Marks a test as expected to fail. It passes while an open bug shows, and fails once that is gone. */
+export function knownBug(t: TestContext, bug: number, shows: boolean) {
+  if (!shows) throw new Error(`bug ${bug} no longer shows: make this an ordinary test, and update journal/bugs`)
+  t.diagnostic(`expected failure, bug ${bug}`)
+}

@@ -115,12 +115,12 @@ func (r *filterRig) newGateway() string { return r.newStalledGateway(0) }
 
 // newStalledGateway returns a gateway at which each call has waited through a stall of that length.
 func (r *filterRig) newStalledGateway(stall time.Duration) string {
-	e := newEndpoint(&config.Network{Genesis: genesis.Default(time.Now())}, 0, nil)
-	e.backend = &checkingBackend{stall: stall}
+	all := NewEndpoints(&config.Network{Genesis: genesis.Default(time.Now())}, &checkingBackend{stall: stall})
+	r.Cleanup(all.stop)
+	e := all.of(0)
 	e.nodes = newChainNodes(func() []string { return []string{r.nodes[0].URL, r.nodes[1].URL} })
-	e.startRestoring = func() {}
-	if r.restores {
-		go e.restoreFilters(r.Context())
+	if !r.restores {
+		all.stop()
 	}
 	gateway := httptest.NewServer(e.server())
 	r.Cleanup(gateway.Close)

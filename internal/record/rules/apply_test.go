@@ -103,7 +103,11 @@ func TestAStatementIsJudgedOnItsBlockHoweverLateItComes(t *testing.T) {
 	wantBalances(g, balances{escrow: 980, bond: 2000, alice: 20})
 	g.WantVerdict(kept, 61, 0)
 	g.WantVerdict(voided, 61, 1)
-	g.EndBlocksUntil(61 + rules.LookbackBlocks(g.Config))
+	g.EndBlocksUntil(60 + rules.LookbackBlocks(g.Config))
+	if len(g.Chains[rulestest.Ferrow].Awaiting) == 0 {
+		t.Fatal("the block is released less than a look-back after its statements")
+	}
+	g.EndBlock()
 	if awaiting := g.Chains[rulestest.Ferrow].Awaiting; len(awaiting) > 0 {
 		t.Fatalf("%d blocks are kept after the statements have passed them", len(awaiting))
 	}
@@ -173,13 +177,13 @@ func TestForgedForeignAndExpiredReceiptsAreRefused(t *testing.T) {
 		wantCheck(g, a, false, refusal.InvalidReceipt)
 	}
 	g.Body.Actions = [][]byte{nil, []byte("junk"), new(record.Action).Encode()}
-	g.AddStatement(g.Promise(0, 2, g.Leg(rulestest.Ferrow, 1, 0, 2)))
-	g.EndBlock(altered, forged, foreign)
+	g.EndBlock(altered, forged, foreign, g.OperatorTxOf(record.RetireSigner, 0, rulestest.AddressOf(rulestest.StandbyKey)))
+	ofRetiredKey := &record.Action{Claim: g.Receipt(p, rulestest.StandbyKey)}
 	g.EndBlocksUntil(6)
-	wantCheck(g, g.ClaimOf(p), false, nil)
+	wantCheck(g, ofRetiredKey, false, nil)
 	g.EndBlock()
-	wantCheck(g, g.ClaimOf(p), false, refusal.ClaimExpired)
-	g.EndBlock(g.ClaimOf(p))
+	wantCheck(g, ofRetiredKey, false, refusal.ClaimExpired)
+	g.EndBlock(ofRetiredKey)
 	wantBalances(g, balances{escrow: 1000, bond: 2000})
 	if v, err := g.Verdict(p.Sequence, p.Hash(), g.Store); v != nil || err != nil {
 		t.Fatalf("a promise that is not in the record has verdict %v, %v", v, err)

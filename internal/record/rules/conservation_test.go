@@ -117,6 +117,19 @@ func TestALongQueueTakesOnlyWholeBalances(t *testing.T) {
 	wantCheck(g, g.PayoutOf(0, rulestest.Quay, 99), false, nil)
 }
 
+func TestALongQueueTakesOnlyTheWholeBalanceOfAnAccountWithoutATurn(t *testing.T) {
+	g := publicGame(t)
+	g.PayBob(ferrow, 100)
+	for i := range 256 {
+		g.Transit.PayOut(g.Ledger, ferrow, &promise.Payout{Account: common.Address{1, byte(i)}}, g.Height, 0)
+	}
+	wantCheck(g, g.PayoutOf(0, ferrow, 1), false, nil)
+	g.EndBlock(g.PayoutOf(0, ferrow, 1))
+	wantCheck(g, g.PayoutOf(1, ferrow, 98), false, refusal.BlockFull)
+	wantCheck(g, g.PayoutOf(1, ferrow, 99), false, nil)
+	wantCheck(g, g.PayoutOf(1, rulestest.Quay, 98), false, nil)
+}
+
 func TestASuretyRepaysOnlyAPromiseThatTheSequencersHaveStated(t *testing.T) {
 	for release, whileUnstated := range map[genesis.Release]uint64{genesis.Release4: 290, genesis.Release5: 300} {
 		g := publicGame(t, func(g *genesis.Genesis) { g.Release = release })

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -84,4 +85,19 @@ func TestAQuoteHasThePriceOfANewRecipient(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAPayoutAddsNoRowToFullTables(t *testing.T) {
+	r := newRig(t)
+	if d := r.applyWithAccounts(63e6, spend{from: 1}); d.Refusal != refusal.AccountLimit {
+		t.Fatalf("a new sender gets %v", d.Refusal)
+	}
+	before := r.Accounts()
+	r.finalize(ferrow, protocol.Inclusion{Block: 3, Credits: oneEtherFor(1)})
+	knownbug.Expect(t, 1516, func() error {
+		if r.Accounts() > before {
+			return errors.New("payouts make the tables grow beyond max_accounts (G42)")
+		}
+		return nil
+	})
 }

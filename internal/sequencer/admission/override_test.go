@@ -9,6 +9,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/accounts"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -75,4 +76,25 @@ func TestALegInASkippedBlockStartsTheImportAgain(t *testing.T) {
 		}
 		r.at(r.promised(spend{from: 1, nonce: 1}).Legs[0], 8, 0)
 	}
+}
+
+func TestASenderNeedNotWaitForTheImportOfAllOtherAccounts(t *testing.T) {
+	r := newRig(t)
+	table := accounts.New(r.genesis.Funding())
+	for sender := range byte(10) {
+		table.Transfer(common.Address{sender + 1}, common.Address{}, uint256.NewInt(1), new(uint256.Int))
+	}
+	r.apply(Entry{Override: &Override{NextSequence: 1000, Closed: []promise.BlockNumber{0, 0}}})
+	last := uint32(table.Rows()) - 1
+	for row := range last {
+		r.apply(Entry{AccountsChunk: r.chunkOf(table, row)})
+	}
+	knownbug.Expect(t, 1527, func() error {
+		if d := r.applyWithAccounts(0, spend{from: 1, nonce: 1}); d.Refusal != refusal.None {
+			return d.Refusal
+		}
+		return nil
+	})
+	r.apply(Entry{AccountsChunk: r.chunkOf(table, last)})
+	r.promised(spend{from: 2, nonce: 1})
 }
