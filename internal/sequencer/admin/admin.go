@@ -67,11 +67,23 @@ func (o *Operator) sendToAll(ctx context.Context, request sequencer.AdminRequest
 	failures := make([]error, len(names))
 	var requests sync.WaitGroup
 	for i, name := range names {
-		requests.Go(func() { statuses[i], failures[i] = request.Send(ctx, o.transport, name) })
+		requests.Go(func() { statuses[i], failures[i] = o.send(ctx, request, name) })
 	}
 	requests.Wait()
 	isEmpty := func(status sequencer.AdminStatus) bool { return status.Name == "" }
 	return slices.DeleteFunc(statuses, isEmpty), errors.Join(failures...)
+}
+
+// send sends a request to one replica. During an upgrade that may be of release 4, which takes no signed order. Settlement
+// needs none until the upgrade is finished.
+func (o *Operator) send(ctx context.Context, request sequencer.AdminRequest, to string) (sequencer.AdminStatus, error) {
+	status, err := request.Send(ctx, o.transport, to)
+	if err == nil || request.Override == nil {
+		return status, err
+	}
+	unsigned := *request.Override
+	unsigned.Signature = nil
+	return sequencer.AdminRequest{Override: &unsigned}.Send(ctx, o.transport, to)
 }
 
 // awaitRunningReplicas is pollStatuses, but asks again for a while if a replica does not answer, unless that replica is
