@@ -40,7 +40,7 @@ func (n *Network) NewSigners() (addresses []common.Address, files map[string][]b
 }
 
 // PlaceChain adds a chain's node to a successor's topology, on the host of the first member. It writes nothing, and adds
-// the node's certificate to files.
+// the node's certificates to files.
 func (n *Network) PlaceChain(next *Topology, name string, files map[string][]byte) (Node, error) {
 	host, _, _ := net.SplitHostPort(n.Of(Settlement)[0].HTTP) // Load has checked the address.
 	node, err := (&Network{Dir: n.Dir, Topology: *next}).entryFor(NewNode{Name: name, Role: ChainRole, Host: host})
@@ -52,6 +52,10 @@ func (n *Network) PlaceChain(next *Topology, name string, files map[string][]byt
 		return node, err
 	}
 	issuer.issue(files, node, 0)
+	if node.HTTPS && files[TrustFile] == nil {
+		files[TrustFile] = n.trustedCertificatesExcept(name)
+	}
+	issueHTTPS(files, Topology{Nodes: []Node{node}})
 	next.Nodes = append(slices.Clone(next.Nodes), node)
 	return node, nil
 }
