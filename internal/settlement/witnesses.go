@@ -27,7 +27,7 @@ type errSilent []string
 
 func (e errSilent) Error() string {
 	return fmt.Sprintf("most members have restarted, and must learn from other nodes how far the record went; start %s, "+
-		"or if no member's disk was rolled back, run keelhaul admin waive %s; without the operator's key, restart one "+
+		"each with its certificate, or if no member's disk was rolled back, run keelhaul admin waive %s; without the operator's key, restart one "+
 		"member with --waive %s", strings.Join(e, ", "), strings.Join(e, " "), strings.Join(e, ","))
 }
 

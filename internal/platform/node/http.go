@@ -59,9 +59,15 @@ func (n *Node) newPortGuard() *ratelimit.PortGuard {
 	return guard
 }
 
+// isOutsider reports whether the node is an oracle that follows the record through a gateway.
+func (n *Node) isOutsider() bool {
+	_, followsGateway := n.Net.Node(config.AnyGateway)
+	return followsGateway
+}
+
 // loadIdentity reads the node's certificate. An oracle may have none, because anyone may run one.
 func (n *Node) loadIdentity() (err error) {
-	if _, followsGateway := n.Net.Node(config.AnyGateway); followsGateway {
+	if n.isOutsider() {
 		return nil
 	}
 	n.identity, err = n.Net.Identity(n.Name)
@@ -186,6 +192,9 @@ func (n *Node) takeStatus() (status, error) {
 	}
 	if n.identity != nil {
 		fields["certificate"] = n.identity.Status()
+	} else if n.Role == config.Oracle && !n.isOutsider() {
+		fields["problem"] = "it runs without its certificate, so restarted members would wait for it in vain; " +
+			"ship its keys, and restart it"
 	}
 	if c := n.publicCertificate(); c != nil && config.IsDueForRenewal(n.Node, c) {
 		fields["httpsExpires"] = c.NotAfter
@@ -251,7 +260,7 @@ func (n *Node) canLoadCertificates() bool {
 		}
 	}
 	_, err := n.Net.PublicTLS(listed)
-	if err == nil && n.Role != config.Oracle {
+	if err == nil && !n.isOutsider() {
 		_, err = n.Net.Identity(n.Name)
 	}
 	return err == nil
