@@ -93,6 +93,7 @@ A few terms recur:
   just before the deadline. Receipts wait for an fsync at their chains. Early permits are gone.
 - [standbys.md](standbys.md): Both nodes of a chain seal, with no election. Gateways hold requests while a lone one restarts.
 - [eras.md](eras.md): Settlement issues the sequencers' eras, and an override starts an empty log.
+- [waits-tried.md](waits-tried.md): Seven prototypes that end a wait were dropped as unsafe or unfinished.
 - [silent-witnesses.md](silent-witnesses.md): No election passes over a silent witness without a proof or a waiver.
 - [one-bad-chain.md](one-bad-chain.md): Restarted sequencers with intact anchors do without silent chains, and believe a
   single chain as far as it has a proof.

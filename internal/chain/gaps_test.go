@@ -1,11 +1,13 @@
 package chain
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -68,4 +70,18 @@ func TestAChainSealsOnlySoFarWhileSettlementTakesNothing(t *testing.T) {
 			t.Errorf("release %d: the last block is %+v, want %d", release, r.state.head().Header, want)
 		}
 	}
+}
+
+func TestASuccessorFromAnOldBackupSealsFewBlocksBeforeItsFirstPromise(t *testing.T) {
+	g := genesis.Default(genesisTime)
+	g.Succession = &genesis.Succession{
+		Heads:        make([]genesis.Head, len(g.Chains)),
+		Predecessors: []genesis.Predecessor{{EndMs: genesisTime.Add(24 * time.Hour).UnixMilli()}},
+	}
+	knownbug.Expect(t, 1883, func() error {
+		if closed := protocol.LastOldBlock(g, 0); closed >= protocol.LastOpenable(g, 0, maxBacklogBlocks) {
+			return fmt.Errorf("the chain opens only once it is near block %d", closed)
+		}
+		return nil
+	})
 }

@@ -246,3 +246,15 @@ func TestANodeThatReachesNoSequencerAsksItsTwinForLegs(t *testing.T) {
 		return nil
 	})
 }
+
+func TestALoneChainDoesNotWaitForLegsThatCannotCome(t *testing.T) {
+	r := newReadyRig(t)
+	r.deliver("a", &protocol.Ping{CommitCursor: protocol.Cursor{Block: 1, Next: 1}, Closed: 3})
+	r.runWithSettlement(3*slot, protocol.Cursor{})
+	knownbug.Expect(t, 379, func() error {
+		if r.sealed() == 0 {
+			return errors.New("block 1 is two slots late, for a leg of which no receipt can have left")
+		}
+		return nil
+	})
+}

@@ -7,6 +7,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 // besideASilentOracle returns a member's witnesses, of which only the sequencer has answered.
@@ -52,4 +53,11 @@ func TestMembersAwaitARecordedChainThatTheirFileLacks(t *testing.T) {
 	}
 	w.hear("c1", 10, nil)
 	must(t, w.check(nil, 10))
+}
+
+func TestAWaivedOracleNeedsAProofToKeepTheMembersDown(t *testing.T) {
+	w := besideASilentOracle()
+	w.hear("o1", 1<<40, nil)
+	w.clear("o1")
+	knownbug.Expect(t, 1520, func() error { return w.check(nil, 10) })
 }

@@ -24,5 +24,5 @@
   before a restarted one is ready.
 - **Checked again:** Exact anchors do not end the wait. A receipt waits for one anchor, which may be A's. Even with
   anchors at a majority, B may have gone back with its own, so the two histories stay alike to B and C. Gateways that
-  have kept running could tell them apart. An election on their word is not tried, and would have to allow for B's
-  forgotten votes too.
+  have kept running could tell them apart. In a [trial](../waits-tried.md), two of three served on their word. It was not
+  safe against A's late signatures.

@@ -8,3 +8,4 @@
   disks first.
 - **Cost:** none
 - **Test:** `TestADiskOfVersion1IsUploadedOnce`
+- **Checked again:** The limit holds. The disk can fail before any program has read it, and then its data is nowhere.

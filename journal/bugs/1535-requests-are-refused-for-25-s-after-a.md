@@ -13,3 +13,5 @@
   outcome is unknown.
 - **Cost:** none
 - **Test:** `workloads/stalls.json`
+- **Checked again:** The limit holds. The first transaction is promised, and a chain takes only one for each nonce, so a
+  promise for the second would have to break.

@@ -4,8 +4,10 @@
 - **Found by:** a review of the guarantees
 - **How it showed:** G28's limits allowed it if one node reaches only the sequencers, and the other only settlement.
 - **Cause:** No node passes legs or blocks from one side to the other.
-- **Fix:** A receipt now waits for both live nodes (bug 1577), and the node that reaches settlement waits for its missing legs until just
-  before the deadline. A relay for longer splits was not built.
+- **Fix:** A receipt now waits for both live nodes (bug 1577), and the node that reaches settlement waits for its
+  missing legs until just before the deadline. In a [trial](../waits-tried.md), a relay between the twins kept the
+  promises of a longer split. It was too unfinished to ship, and does not help if the twins are cut off from each other
+  too.
 - **Cost:** Blocks are late during the split.
 - **Test:** `TestWithoutSequencersTheTwinWithMoreLegsSealsFirst` and `TestSeeds`. `TestANodeThatReachesNoSequencerAsksItsTwinForLegs` is
   expected to fail.

@@ -1,12 +1,14 @@
 # 1883. A successor from an old backup keeps its chains closed while they catch up
 
-- **State:** limit
+- **State:** open
 - **Found by:** an independent check, by reading
 - **How it showed:** A chain that goes back seals an empty block for each slot since, and gets no promise meanwhile.
 - **Cause:** The predecessor may have promised any block up to its end.
-- **Fix:** None.
+- **Fix:** None was tried.
 - **Cost:** None.
-- **Test:** None.
-- **Limit:** No two receipts may name one position, and no disk says which were given. So the first new promise lies beyond
-  all those blocks. Ethereum's block numbers are consecutive, so each of them must be sealed first. [A gap](../gaps.md)
-  moves only times, and would promise the old numbers again. Only the time for each block can shrink.
+- **Test:** `TestASuccessorFromAnOldBackupSealsFewBlocksBeforeItsFirstPromise` is expected to fail. By the rules that it
+  computes, a day's old backup needs about 43,000 blocks of 2 s. The wait has not been timed on real processes.
+- **Checked again:** The first new promise must lie beyond every block that the predecessor can have promised, and
+  Ethereum's block numbers are consecutive. That proves only that those blocks are sealed before the promise lands. It
+  could be given sooner, with a later deadline, and the record could take [a run of empty blocks](../gaps.md) as one
+  item.
