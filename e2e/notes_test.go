@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -28,6 +30,11 @@ func TestTheNotesLearnOfAnOldPauseAndOfAKeyThatIsGivenUp(t *testing.T) {
 		check(t, err)
 		return expect(notes.Pauses["quay"].Paused, "a recovery from a backup would not know of the pause")
 	})
+	succeeds(t, "backup", "--config", dir, "--out", t.TempDir())
+	noted, err := (&config.Network{Dir: dir}).ReadNotes(disk.OS)
+	check(t, err)
+	check(t, expect(noted.Pauses["quay"].Paused, "the backup has not noted the pause"))
+	check(t, os.Remove(filepath.Join(dir, config.NotesFile)))
 	succeeds(t, "admin", "--config", dir, "finish-upgrade")
 
 	draw := func() common.Address {

@@ -21,6 +21,7 @@ func (c *backupCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	noteChangedPauses(ctx, network)
 	fmt.Printf("%s holds the record and every chain up to settlement block %d, %s.\n", c.Out, head.Height, head.Hash)
 	fmt.Println("No node starts on a backup. To use it, name it in keelhaul recover.")
 	return nil

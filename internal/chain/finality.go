@@ -160,7 +160,7 @@ func (c *Chain) onSettlementStatus(now time.Time, from string, status *protocol.
 	if status.Height > f.height {
 		f.behindSince = time.Time{}
 	}
-	f.height, f.release, s.due = status.Height, status.Release, reported.Due
+	f.height, f.release, s.due = status.Height, status.Release, withFormerTimes(now, reported.Due)
 	if askedAt := status.AskedAt(now); askedAt.After(f.heightAt) {
 		f.heightAt = askedAt
 	}

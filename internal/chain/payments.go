@@ -1,6 +1,9 @@
 package chain
 
 import (
+	"slices"
+	"time"
+
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
@@ -28,6 +31,22 @@ func (s *State) nextPayments(b *block) genesis.EncodedPayments {
 		payouts = append(payouts, next.Payout)
 	}
 	return s.paymentsWith(b, payouts)
+}
+
+// withFormerTimes gives the overdue payouts their times back, unless those have yet to come. A node that catches up would
+// otherwise credit a payout in a block from before it was made, and a successor dates it by that block.
+func withFormerTimes(now time.Time, reported *protocol.DuePayments) *protocol.DuePayments {
+	if reported == nil || len(reported.Payouts) == 0 {
+		return reported
+	}
+	due := *reported
+	due.Payouts = slices.Clone(due.Payouts)
+	for i := range due.Payouts {
+		if p := &due.Payouts[i]; p.FormerDueMs <= uint64(now.UnixMilli()) {
+			p.DueMs = max(p.DueMs, p.FormerDueMs)
+		}
+	}
+	return &due
 }
 
 // uncreditedPayouts returns the payouts that no sealed block has, as far as they are known.

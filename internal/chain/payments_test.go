@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -175,5 +176,19 @@ func BenchmarkPaymentsAtASeal(b *testing.B) {
 	for b.Loop() {
 		s.nextPayments(s.unsealed[0])
 		s.digestAfter(s.unsealed[0], credits)
+	}
+}
+
+func TestANodeThatCatchesUpCreditsNoPayoutBeforeItsTime(t *testing.T) {
+	for dueIn, count := range map[promise.BlockNumber]int64{2: 0, 5000: 1} { // The second time is of a clock that was far ahead.
+		r := newPayingRig(t)
+		r.orderPayout(dueIn, dave, uint256.NewInt(1))
+		overdue := &r.due.Payouts[0]
+		overdue.DueMs, overdue.FormerDueMs = 0, overdue.DueMs
+		r.now = time.UnixMilli(r.genesis.SealMs(0, 3))
+		r.settlementStatus(0, 0)
+		first := new(block)
+		first.Header.Number = 1
+		want(t, "the payouts of block 1", int64(len(payments.Decode(r.state.nextPayments(first)).Payouts)), count)
 	}
 }

@@ -25,6 +25,7 @@ func (p *Plan) survivorOf(chain int) (*transit.Survivor, error) {
 	if isErased && hasBalances && !p.rules().HasFreeEther() { // Lost blocks may have started release 4, and emptied it.
 		t := cmp.Or(state.Transit, transit.New(0))
 		t.Extend(len(p.chains))
+		p.ownerless = append(p.ownerless, chain)
 		p.noteMismatch(chain, transit.Mismatch{Unreturned: t.Unreturned(p.rules(), chain)})
 	}
 	if isErased || !hasBalances {
@@ -117,7 +118,6 @@ func (p *Plan) noteMismatch(chain int, m transit.Mismatch) {
 			"as far as they have it", m.Deficit.Dec(), name)
 	}
 	if !m.Unreturned.IsZero() {
-		p.ownerless = append(p.ownerless, chain)
 		p.loss("the %s wei that %s held when it was removed: no disk here says whose they were", m.Unreturned.Dec(), name)
 	}
 	if !m.Unfunded.IsZero() {
@@ -125,8 +125,8 @@ func (p *Plan) noteMismatch(chain int, m transit.Mismatch) {
 			"brought them, so its owners get that only as those are settled", m.Unfunded.Dec(), name)
 	}
 	if !m.Covered.IsZero() {
-		p.loss("the payouts that brought %s wei of the balances of %s: the escrow pays for them, and as much of any announced "+
-			"withdrawals is cancelled", m.Covered.Dec(), name)
+		p.loss("the payouts that brought %s wei of the balances of %s: the operator's balance in the ledger pays for them, "+
+			"and then the escrow, which cancels as much of any announced withdrawals", m.Covered.Dec(), name)
 	}
 	p.misplacesEther = p.misplacesEther || len(p.Losses) > before
 }

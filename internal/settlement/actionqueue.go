@@ -26,55 +26,64 @@ type actionLine struct {
 // add queues an action. If the queue is full, the client with the most actions loses its newest, which its member will
 // forward again. Among equals a lot decides, so that neither coming first nor sending often helps.
 func (q *actionQueue) add(client uint64, action []byte) {
-	if len(action) > record.MaxActionBytes && !q.hasRoomForLong(client) {
-		return
-	}
 	own := slices.IndexFunc(q.lines, func(line actionLine) bool { return line.client == client })
 	if own < 0 {
 		own, q.lines = len(q.lines), append(q.lines, actionLine{client: client})
 	}
-	q.lines[own].actions = append(q.lines[own].actions, action)
-	if q.length < record.MaxActions {
-		q.length++
+	if isLong(action) && q.lines[own].longActions() > 0 {
 		return
 	}
-	longest := q.longestLine()
-	line := &q.lines[longest]
-	line.actions = slices.Delete(line.actions, len(line.actions)-1, len(line.actions))
-	if len(line.actions) == 0 {
-		q.lines = slices.Delete(q.lines, longest, longest+1)
+	q.lines[own].actions = append(q.lines[own].actions, action)
+	if q.length++; isLong(action) && q.longActions() > maxLongActions {
+		loser := q.lineWithMost(actionLine.longActions)
+		q.drop(loser, slices.IndexFunc(q.lines[loser].actions, isLong))
+	} else if q.length > record.MaxActions {
+		loser := q.lineWithMost(func(line actionLine) int { return len(line.actions) })
+		q.drop(loser, len(q.lines[loser].actions)-1)
 	}
 }
 
-// longestLine returns the index of the line with the most actions, and of those the one with the highest lot.
-func (q *actionQueue) longestLine() (longest int) {
+// drop removes the action at an index of a line.
+func (q *actionQueue) drop(line, index int) {
+	q.length--
+	if q.lines[line].actions = slices.Delete(q.lines[line].actions, index, index+1); len(q.lines[line].actions) == 0 {
+		q.lines = slices.Delete(q.lines, line, line+1)
+	}
+}
+
+// lineWithMost returns the index of the line with the highest count, and of those the one with the highest lot.
+func (q *actionQueue) lineWithMost(count func(actionLine) int) (index int) {
 	if q.draw == 0 {
 		q.draw = rand.Uint64()
 	}
 	most, highest := 0, uint64(0)
 	for i, line := range q.lines {
 		lot := rand.NewPCG(q.draw, q.draw^line.client).Uint64()
-		if n := len(line.actions); n > most || (n == most && lot > highest) {
-			longest, most, highest = i, n, lot
+		if n := count(line); n > most || (n == most && lot > highest) {
+			index, most, highest = i, n, lot
 		}
 	}
-	return longest
+	return index
 }
 
-// maxLongActions bounds the queued actions beyond record.MaxActionBytes, which are splits and lists of balances.
+// maxLongActions bounds the queued long actions. Each client may have one, and a lot decides among too many clients.
 const maxLongActions = 8
 
-// hasRoomForLong reports whether a client may queue such an action. Each client may have one.
-func (q *actionQueue) hasRoomForLong(client uint64) bool {
-	count := 0
-	for _, line := range q.lines {
-		if slices.ContainsFunc(line.actions, func(a []byte) bool { return len(a) > record.MaxActionBytes }) {
-			if count++; line.client == client {
-				return false
-			}
-		}
+// isLong reports whether an action exceeds record.MaxActionBytes, as only splits and lists of balances may.
+func isLong(action []byte) bool { return len(action) > record.MaxActionBytes }
+
+func (line actionLine) longActions() int {
+	if slices.ContainsFunc(line.actions, isLong) {
+		return 1
 	}
-	return count < maxLongActions
+	return 0
+}
+
+func (q *actionQueue) longActions() (count int) {
+	for _, line := range q.lines {
+		count += line.longActions()
+	}
+	return count
 }
 
 // take removes up to that many actions, one from each client in turn.

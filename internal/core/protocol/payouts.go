@@ -28,7 +28,9 @@ func NoticeMs(g *genesis.Genesis) uint64 { return uint64(max(g.SettlementBlockMs
 // A DuePayout is a payout that the ledger has debited.
 type DuePayout struct {
 	Payout promise.Payout `pb:"1"`
-	DueMs  uint64         `pb:"2"`
+	// DueMs becomes 0 after a grace period, in case settlement's clock was far ahead. FormerDueMs then has what it was.
+	DueMs       uint64 `pb:"2"`
+	FormerDueMs uint64 `pb:"245"`
 }
 
 // Credits returns what the block's payments add to the chain's accounts.

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 )
@@ -34,6 +36,16 @@ func (l *Ledger) CancelWithdrawals(amount uint256.Int) uint256.Int {
 		w := &l.Withdrawals[0]
 		if take(&amount, take(&w.Amount, amount)); w.Amount.IsZero() {
 			l.Withdrawals = l.Withdrawals[1:]
+		}
+	}
+	return cancelled
+}
+
+// CancelDebt cancels up to an amount of what is unpaid of a promise's penalty, and returns how much.
+func (l *Ledger) CancelDebt(promise common.Hash, amount uint256.Int) (cancelled uint256.Int) {
+	if i := slices.IndexFunc(l.Debts, func(d Debt) bool { return d.Promise == promise }); i >= 0 {
+		if cancelled = take(&l.Debt, take(&l.Debts[i].Amount, amount)); l.Debts[i].Amount.IsZero() {
+			l.Debts = slices.Delete(l.Debts, i, i+1)
 		}
 	}
 	return cancelled

@@ -47,22 +47,22 @@ func (a *blockApplier) payPenalty(by issuer, hash common.Hash, p *promise.Promis
 	}
 	paid := a.Ledger.Pay(hash, p.Beneficiary, due)
 	if a.Transit != nil && !a.followsAdvance(by, p) {
-		a.Transit.Repay(a.Ledger, p.Beneficiary, paid)
+		a.Transit.Repay(a.Ledger, hash, p.Beneficiary, paid)
 	}
 	return paid
 }
 
-// followsAdvance reports whether all of a promise's legs were due after its beneficiary's advance was paid out. Its penalty
+// followsAdvance reports whether one of a promise's legs was due after its beneficiary's advance was paid out. Its penalty
 // cannot have been the source of that.
 func (a *blockApplier) followsAdvance(by issuer, p *promise.Promise) bool {
-	untilMs, isKnown := a.Transit.Account(p.Beneficiary).AdvancedUntilMs()
-	return isKnown && !slices.ContainsFunc(p.Legs, func(leg promise.Leg) bool {
+	untilMs, isKnown := a.advancedUntilMs[p.Beneficiary]
+	return isKnown && slices.ContainsFunc(p.Legs, func(leg promise.Leg) bool {
 		c, chain := a.evidenceOf(&a.estates[by-1], &leg), a.genesis.ChainByID(leg.ChainID)
 		if c == nil {
-			return true
+			return false
 		}
 		delayMs := a.genesis.Chains[chain].DelayMs(min(leg.BlockNumber, c.Head)) // A later gap may be a successor's.
-		return uint64(a.genesis.UndelayedSealMs(chain, leg.BlockNumber))+delayMs < untilMs
+		return uint64(a.genesis.UndelayedSealMs(chain, leg.BlockNumber))+delayMs >= untilMs
 	})
 }
 

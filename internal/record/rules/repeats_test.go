@@ -195,3 +195,56 @@ func TestAPrepaidAdvanceTakesOnlyItsOwnPenalty(t *testing.T) {
 		return nil
 	})
 }
+
+func TestARepeatedPenaltyBecomesNoDebt(t *testing.T) {
+	old := publicGame(t, func(g *genesis.Genesis) { g.Escrow, g.Bond = uint256.NewInt(100), uint256.NewInt(10) })
+	lost := old.Promise(130, 9, old.Leg(rulestest.Quay, 1, 0, 1))
+	lost.Beneficiary = rulestest.Bob
+	old.SealPayouts(ferrow, 0, old.PayoutOf(0, ferrow, 100))
+	g := succeed(t, old, 1000, survivorAt(0, old.Headers[ferrow]))
+	g.EndBlock(old.ClaimOf(lost))
+	wantBob(t, g, 10, transit.Credited)
+	wantBalances(g, balances{debt: 20})
+}
+
+// Lost blocks have removed Quay, and Bob has paid its surety out to Ferrow.
+func TestTheSuretyOfAChainWhoseRemovalIsLostComesBackOnce(t *testing.T) {
+	old := publicGame(t)
+	old.Transit.Chains[rulestest.Quay].Surety = &transit.Surety{Guarantor: rulestest.Bob, Amount: uint256.Int{300}}
+	old.SealPayouts(ferrow, 0, old.PayoutOf(0, ferrow, 300))
+	quay := withoutQuaysOwners(t, old, survivorAt(0, old.Headers[ferrow])).Transit.Chains[rulestest.Quay]
+	if !quay.Surety.Amount.IsZero() || !quay.Exit.Returned.IsZero() {
+		t.Errorf("the surety still has %d wei, and others have paid %d", &quay.Surety.Amount, &quay.Exit.Returned)
+	}
+}
+
+func TestLaterPayoutsDoNotHideTheTimeOfAnAdvance(t *testing.T) {
+	old := publicGame(t)
+	later := old.Promise(100, 9, old.Leg(rulestest.Quay, 1, 0, 1), old.Leg(rulestest.Quay, 50, 0, 1))
+	later.Beneficiary = rulestest.Bob
+	old.SealPayouts(ferrow, 0, old.PayoutOf(0, ferrow, 100))
+	for _, payouts := range []uint64{0, 17} {
+		g := succeed(t, old, 1000, survivorAt(0, old.Headers[ferrow]))
+		g.PayBob(rulestest.Quay, payouts)
+		for i := range payouts {
+			payout := g.PayoutOf(1+i, ferrow, 1)
+			g.EndBlock(payout)
+			g.SealPayouts(ferrow, 1+i, payout)
+		}
+		restart(t, g)
+		g.EndBlock(old.ClaimOf(later))
+		if got := g.Ledger.Balance(rulestest.Bob); got.Uint64() != 100 {
+			t.Errorf("after %d payouts, Bob gets %d wei", payouts, &got)
+		}
+	}
+}
+
+func TestAPrunedPayoutOfAFinishedWithdrawalLeavesTheEscrowAlone(t *testing.T) {
+	old := publicGame(t)
+	old.EndBlock(old.OperatorTxOf(record.Withdraw, 600, common.Address{}))
+	old.EndBlocksUntil(old.Ledger.Withdrawals[0].Due)
+	old.SealPayouts(ferrow, 1)
+	g := succeed(t, old, 0, removedFerrow(old, 600, 500))
+	wantBob(t, g, 600)
+	wantBalances(g, balances{escrow: 400, bond: 2000, reporter: 500})
+}

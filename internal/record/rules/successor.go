@@ -26,6 +26,8 @@ type inherited struct {
 	estates []record.Estate
 	// oldVerdicts has the inheritance's Verdicts and the state's OldPayments, by promise hash.
 	oldVerdicts map[common.Hash]record.Verdict
+	// advancedUntilMs is that of the inherited transit.Transit. Later payouts displace those that tell it.
+	advancedUntilMs map[common.Address]uint64
 }
 
 // inheritanceOf decodes the inheritance of a genesis, or returns nil if the network is no successor. The genesis
@@ -44,6 +46,9 @@ func inheritanceOf(g *genesis.Genesis) *record.Inheritance {
 // indexInheritance fills s.inherited.
 func (s *State) indexInheritance(in *record.Inheritance) {
 	s.estates = in.Estates
+	if in.Transit != nil {
+		s.advancedUntilMs = in.Transit.AdvancedUntilMs()
+	}
 	s.oldVerdicts = map[common.Hash]record.Verdict{}
 	for _, v := range slices.Concat(in.Verdicts, s.OldPayments) {
 		s.oldVerdicts[v.PromiseHash] = v

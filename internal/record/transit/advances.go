@@ -18,14 +18,18 @@ type Share struct {
 // Unfunded returns the part of the advance that nobody has paid for yet.
 func (a *Account) Unfunded() uint256.Int { return excess(a.Advance, a.Prepaid) }
 
-// AdvancedUntilMs returns a time by which the chains had credited the advance, if the account still keeps its last payout.
-func (a *Account) AdvancedUntilMs() (untilMs uint64, isKnown bool) {
-	for _, p := range a.Recent {
-		if p.TagLost {
-			untilMs, isKnown = max(untilMs, p.TimeMs+1000), true // A header's time is in whole seconds.
+// AdvancedUntilMs returns, for each account with a prepaid advance, a time by which the chains had credited that. It leaves
+// out an account that no longer keeps the payout.
+func (t *Transit) AdvancedUntilMs() map[common.Address]uint64 {
+	untilMs := map[common.Address]uint64{}
+	for _, a := range t.Accounts {
+		for _, p := range a.Recent {
+			if p.TagLost && !a.Prepaid.IsZero() {
+				untilMs[a.Address] = max(untilMs[a.Address], p.TimeMs+1000) // A header's time is in whole seconds.
+			}
 		}
 	}
-	return untilMs, isKnown
+	return untilMs
 }
 
 // spendable returns how much of its balance the account can pay out.
@@ -57,9 +61,11 @@ func (t *Transit) recoup(l *ledger.Ledger, a *Account) {
 	a.settle(taken)
 }
 
-// Repay takes a penalty that may repeat one of a lost block. As far as it was prepaid, it goes back to the escrow.
-func (t *Transit) Repay(l *ledger.Ledger, address common.Address, paid uint256.Int) {
+// Repay takes a penalty that may repeat one of a lost block. As far as it was prepaid, its debt is cancelled, and then
+// what was paid goes back to the escrow.
+func (t *Transit) Repay(l *ledger.Ledger, promiseHash common.Hash, address common.Address, paid uint256.Int) {
 	if a := t.accounts[address]; a != nil && !a.Prepaid.IsZero() {
+		a.settlePrepaid(l.CancelDebt(promiseHash, a.Prepaid))
 		taken := l.Debit(ledger.Recouped, address, least(least(paid, a.Prepaid), a.spendable(l)))
 		a.settlePrepaid(taken)
 		l.DepositEscrow(taken)
@@ -124,7 +130,7 @@ func (r *reconciler) setOffAdvances() {
 			}
 		}
 		if !sum.IsZero() && (r.isTrusted() || a.Address == r.Rules.Operator) {
-			r.setOffs = append(r.setOffs, setOff{a.Address, sum, *owed})
+			r.setOffs = append(r.setOffs, setOff{a.Address, sum, *owed, a.lastSurvivedOn(r.index)})
 		}
 		a.settle(sum)
 		owed.Sub(owed, &sum)
@@ -136,12 +142,41 @@ func (r *reconciler) setOffAdvances() {
 type setOff struct {
 	account         common.Address
 	amount, balance uint256.Int
+	lastNonce       uint64 // of the account's last payout to that chain
+}
+
+// lastSurvivedOn returns the highest nonce among the payouts that only a certain chain remembers.
+func (a *Account) lastSurvivedOn(chain int) (last uint64) {
+	for nonce, p := range a.survived {
+		if p.Chain == uint64(chain) {
+			last = max(last, nonce)
+		}
+	}
+	return last
+}
+
+// keptSince returns the least that a set-off's account must have in the ledger: the balances that came back after its last
+// payout to that chain, less its later payouts, as far as those are paid for.
+func (t *Transit) keptSince(p *Predecessor, s setOff) uint256.Int {
+	a := t.Account(s.account)
+	kept := a.Unfunded()
+	for _, other := range p.setOffs {
+		if other.account == s.account && other.lastNonce >= s.lastNonce {
+			kept.Add(&kept, &other.balance)
+		}
+	}
+	for nonce, payout := range a.survived {
+		if nonce > s.lastNonce {
+			kept = excess(kept, payout.Order.Amount)
+		}
+	}
+	return kept
 }
 
 // refundSetOffs lets lost balances pay for the set-offs whose source the ledger has not got back from another chain.
 func (t *Transit) refundSetOffs(p *Predecessor) {
 	for _, s := range p.setOffs {
-		missing := least(s.amount, excess(s.balance, p.Ledger.Balance(s.account)))
+		missing := least(s.amount, excess(t.keptSince(p, s), p.Ledger.Balance(s.account)))
 		if refund := t.takeOwnerless(p, missing); !refund.IsZero() {
 			p.Ledger.Return(s.account, refund)
 		}

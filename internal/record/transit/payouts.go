@@ -49,9 +49,9 @@ type Account struct {
 	// Prepaid is the part of Advance that the escrow has paid for, and that AdvancedOn leaves out. It is 0 before release 5.
 	Prepaid uint256.Int `rlp:"optional"`
 
-	recordedNonce  uint64          // during Reconcile, Nonce as the surviving record had it
-	recordedShares int             // during Reconcile, how many of AdvancedOn are from earlier recoveries
-	survived       map[uint64]bool // during Reconcile, the nonces that only the chains remember
+	recordedNonce  uint64             // during Reconcile, Nonce as the surviving record had it
+	recordedShares int                // during Reconcile, how many of AdvancedOn are from earlier recoveries
+	survived       map[uint64]*Payout // during Reconcile, the payouts that only the chains remember, by nonce
 }
 
 // HasUsed reports whether a payout with that nonce has taken effect.
@@ -289,7 +289,7 @@ func (t *Transit) Due(g *genesis.Genesis, chain int, height uint64) *protocol.Du
 	for _, p := range c.queue[:min(len(c.queue), protocol.MaxDuePayouts)] {
 		next := protocol.DuePayout{Payout: p.Order, DueMs: p.TimeMs + protocol.NoticeMs(g)}
 		if height > p.RecordedAt+g.GraceBlocks { // A leader's clock that was far ahead must not hold up the queue.
-			next.DueMs = 0
+			next.DueMs, next.FormerDueMs = 0, next.DueMs
 		}
 		due.Payouts = append(due.Payouts, next)
 	}

@@ -34,6 +34,8 @@ type Predecessor struct {
 	Unannounced []Unannounced
 
 	setOffs []setOff
+	// withdrawn is what the operator has in the surviving ledger, less its payouts.
+	withdrawn uint256.Int
 }
 
 // A Survivor is what a successor continues of one chain.
@@ -65,7 +67,7 @@ type Mismatch struct {
 	Unreturned uint256.Int
 	// Unfunded is what a removed chain's owners go without, until the advances that only its team vouches for are settled.
 	Unfunded uint256.Int
-	// Covered is what the escrow pays of a removed chain's balances, for the Undebited payouts.
+	// Covered is what the operator pays of a removed chain's balances, for the Undebited payouts.
 	Covered uint256.Int
 }
 
@@ -96,6 +98,7 @@ func (t *Transit) Reconcile(p *Predecessor) []Mismatch {
 		r.undone = r.undoDeposits()
 		chains = append(chains, r)
 	}
+	p.withdrawn = p.Ledger.Balance(p.Rules.Operator)
 	// The balances of one removed chain may settle the advances on another, and only then count in the supply there.
 	trusted := slices.DeleteFunc(slices.Clone(chains), func(r *reconciler) bool { return !r.isTrusted() })
 	for _, r := range append(trusted, slices.DeleteFunc(slices.Clone(chains), (*reconciler).isTrusted)...) {
@@ -111,6 +114,7 @@ func (t *Transit) Reconcile(p *Predecessor) []Mismatch {
 		r.finishExit()
 	}
 	if p.IsRelease4 {
+		t.releaseRemoved(p)
 		t.prepayAdvances(p)
 		t.payOwners(p.Rules, p.Ledger)
 		t.refundSetOffs(p)
@@ -127,12 +131,21 @@ func (t *Transit) Reconcile(p *Predecessor) []Mismatch {
 	return mismatches
 }
 
+// releaseRemoved returns the sureties of the chains that lost blocks have removed. An advance may have come from them.
+func (t *Transit) releaseRemoved(p *Predecessor) {
+	for chain, s := range p.Survivors {
+		if (s != nil && s.WasRemoved) || slices.Contains(p.Ownerless, chain) {
+			t.Chains[chain].release(p.Ledger)
+		}
+	}
+}
+
 // freeUnusedNonces lets each account make the payouts again that were lost before a chain had credited them, although a later
 // one has survived. Every credited payout must be known.
 func (t *Transit) freeUnusedNonces() {
 	for _, a := range t.Accounts {
 		for nonce := a.recordedNonce; nonce < a.Nonce && len(a.Unused) < maxQueued; nonce++ {
-			if !a.survived[nonce] {
+			if a.survived[nonce] == nil {
 				a.Unused = append(a.Unused, nonce)
 			}
 		}
@@ -224,9 +237,9 @@ func (r *reconciler) debitLaterPayouts(listed []*Payout) (found uint64) {
 		}
 		advance := r.transit.debit(r.Ledger, p)
 		if a = r.transit.Account(p.Order.Account); a.survived == nil {
-			a.survived = map[uint64]bool{}
+			a.survived = map[uint64]*Payout{}
 		}
-		a.survived[p.Order.Nonce] = true
+		a.survived[p.Order.Nonce] = p
 		r.PaidIn.Add(&r.PaidIn, &p.Order.Amount)
 		r.Advanced.Add(&r.Advanced, &advance)
 		if r.IsRelease4 && !advance.IsZero() {
@@ -271,9 +284,17 @@ func (r *reconciler) finishExit() {
 		r.mismatch.Unreturned, r.Ownerless = r.held(), append(r.Ownerless, r.index)
 	}
 	if r.isTrusted() && r.mismatch.Undebited > 0 {
-		r.mismatch.Covered = r.Ledger.TakeEscrow(excess(r.sumOwed(), r.held()))
-		r.PaidIn.Add(&r.PaidIn, &r.mismatch.Covered)
-		r.Ledger.CancelWithdrawals(r.mismatch.Covered) // They may be where those payouts came from.
+		r.cover(excess(r.sumOwed(), r.held()))
 	}
 	r.shareOut(r.Ledger, r.mayLeave())
+}
+
+// cover has the operator pay for the chain's unknown payouts. Its withdrawals may be where those came from, so the finished
+// ones pay first, and then the escrow in the place of the announced ones.
+func (r *reconciler) cover(amount uint256.Int) {
+	ofBalance := r.Ledger.Debit(ledger.Recouped, r.Rules.Operator, least(amount, r.withdrawn))
+	ofEscrow := r.Ledger.TakeEscrow(excess(amount, ofBalance))
+	r.withdrawn = excess(r.withdrawn, ofBalance)
+	r.Ledger.CancelWithdrawals(ofEscrow)
+	r.PaidIn.Add(&r.PaidIn, r.mismatch.Covered.Add(&ofBalance, &ofEscrow))
 }

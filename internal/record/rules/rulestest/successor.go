@@ -20,11 +20,18 @@ const ClaimsUntil = 100
 // signing keys, so that only the domain tells two networks' receipts apart.
 func (g *Game) Successor(t *testing.T, fund uint64, history rules.ChainRemains) *Game {
 	t.Helper()
-	inheritance, err := g.Bequeath(g.Remains(fund, history))
+	heads := []genesis.Head{{ChainID: g.Config.Chains[Ferrow].ChainID, Number: history.Head}, genesis.Head(g.Headers[Quay])}
+	return g.SuccessorFrom(t, *g.Config, g.Remains(fund, history), heads)
+}
+
+// SuccessorFrom returns a successor of g with the rules of next, whose chains go on from those heads.
+func (g *Game) SuccessorFrom(t *testing.T, next genesis.Genesis, remains *rules.Remains, heads []genesis.Head) *Game {
+	t.Helper()
+	inheritance, err := g.Bequeath(remains)
 	Must(t, err)
-	file, next := inheritance.Encode(), *g.Config
+	file := inheritance.Encode()
 	next.Succession = &genesis.Succession{
-		Heads:           []genesis.Head{{ChainID: g.Config.Chains[Ferrow].ChainID, Number: history.Head}, genesis.Head(g.Headers[1])},
+		Heads:           heads,
 		FirstSequence:   g.Body.First + 1000,
 		ClaimsUntil:     ClaimsUntil,
 		InheritanceHash: sha256.Sum256(file),
