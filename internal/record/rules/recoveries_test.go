@@ -58,14 +58,16 @@ func (e *economy) backUp() []byte {
 	return e.Checkpoint()
 }
 
-// recoverFrom starts a successor from a backup of the record, and the chains as they are now.
-func (e *economy) recoverFrom(backup []byte) {
+// recoverFrom starts a successor from a backup of the record, and the chains as they are now. It returns what is left of the
+// balances that were lost with the record.
+func (e *economy) recoverFrom(backup []byte) (ownerless int64) {
 	var err error
 	e.State, err = rules.Restore(e.Config, backup)
 	must(e.t, err)
 	next, remains := e.Rules().Refounded(), e.Remains(1e9, rules.ChainRemains{})
 	remains.Chains = nil
 	var heads []genesis.Head
+	var unlisted []int
 	for chain, c := range e.chains {
 		s := &transit.Survivor{Head: e.Headers[chain], Headers: c.headers, WasRemoved: c.isRemoved}
 		s.Transfers = c.transfersBeyond(weiOf(e.Transit.Chains[chain].Deposited))
@@ -77,6 +79,9 @@ func (e *economy) recoverFrom(backup []byte) {
 			s = nil
 		} else if c.isRemoved {
 			next.Chains[chain].ClosedAt, next.Chains[chain].RemovedAt = e.Height+1, e.Height+1
+			if !c.isListed {
+				unlisted = append(unlisted, chain)
+			}
 		}
 		final := e.Chains[chain].Final.Header.Number
 		remains.Chains = append(remains.Chains, rules.ChainRemains{Shared: final, Head: e.Headers[chain].Number, Survivor: s})
@@ -87,6 +92,10 @@ func (e *economy) recoverFrom(backup []byte) {
 	e.t.Log("a successor begins")
 	restart(e.t, e.Game)
 	e.checkSum()
+	for _, chain := range unlisted {
+		ownerless += weiOf(e.Transit.Unreturned(e.Rules(), chain))
+	}
+	return ownerless
 }
 
 // transfersBeyond returns the deposits that follow the first ones with that sum.
@@ -103,12 +112,16 @@ func (e *economy) lose(backup []byte) {
 	for _, h := range e.holders {
 		h.recent.left = weiOf(e.Ledger.Balance(h.address)) + e.awaits(h)
 	}
-	e.recoverFrom(backup)
+	ownerless := e.recoverFrom(backup)
 	for _, h := range e.holders {
 		r := h.recent
 		// What nothing brings back is gone, unless it was paid out (bug 1599). And a payout may be put down to another
-		// source than it had (bugs 1597 and 2085).
-		h.least -= min(r.late+r.unlisted+r.prepaid, r.left+r.claimable+r.listed+weiOf(e.Transit.Account(h.address).Unfunded()))
+		// source than it had (bugs 1597, 2005, 2085 and 2146).
+		mistaken := min(r.claimable, r.late+r.prepaid)
+		if ownerless == 0 { // Others' advances may have used up this holder's lost balances.
+			mistaken = r.claimable
+		}
+		h.least -= min(r.late+r.unlisted+r.prepaid, r.left+mistaken+r.listed+weiOf(e.Transit.Account(h.address).Unfunded()))
 		h.most += r.charged
 		if r.hasOwnerless { // Lost balances may have paid for what is then claimed again (bug 2081).
 			h.most += r.claimable
