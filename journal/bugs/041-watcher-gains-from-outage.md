@@ -18,7 +18,8 @@
     It would also have left the larger gain, from a chain that answers but is cut off from settlement: whether that
     outage will outlast the deadline shows only 30 s after the promise.
   - Only the bound can change: `chainExposureBps`, `silence_limit` and `finality_limit` lower it, and refuse more honest
-    requests.
+    requests. [Selling one largest penalty at once](../one-large-penalty-at-once.patch), and not 25, was tried too. The watcher
+    still gained, and three tests of what honest users can buy failed.
 - **Cost:** none
 - **Test:** `TestAWatcherGainsNothingFromAnOutageThatItSeesFirst` is expected to fail.
 - **Known issue:** Someone who notices a chain's outage before the leader does can buy promises that will break, and

@@ -14,7 +14,8 @@
   - A recipient's share is a billion gas, and G9 forbids going beyond it. If q is under 10 gwei, the whole share costs
     under 10 ether, and the wallet's transfer to that recipient must be refused. So q must be at least 100 base fees, at
     all times. With today's price curve it must be 501.
-  - We tried that constant suggestion. The wallet's transfer is then admitted, whatever the attacker does with 10 ether.
+  - We tried [that constant suggestion](../constant-suggestion.patch).
+    The wallet's transfer is then admitted, whatever the attacker does with 10 ether.
     But it is exactly what the other half of this bug, the cheap raising, achieves at its worst, and it would last for
     ever. Every wallet would pay 500 times the price on an idle chain, and any transaction of over 100,000 gas would
     need a large penalty, which is often not on sale. It would also contradict

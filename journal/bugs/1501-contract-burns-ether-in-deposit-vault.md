@@ -8,6 +8,7 @@
   [The sum](../sum-of-all-ether.md) says why that needs the operator.
 - **Cost:** A kind of operator transaction.
 - **Test:** `TestEtherThatAContractPaysToTheDepositVaultCanBeRefunded`
-- **Still open:** The owner must ask the operator, and what was sent before release 5 is not counted.
-  No automatic refund was built. The record has a block's transactions and the vault's gain, but not which call paid. The sender
-  may be a relayer, and the contract may have destroyed itself, so a refund to either could lose for good what now only waits.
+- **Still open:** The owner must ask the operator, and what was sent before release 5 is not counted. [An automatic
+  refund](../refund-to-the-sender.patch) to a block's only sender was built and dropped. The vault's gain is only the
+  chain's word (bug 1563), so in a unit test one false credit moved the chain's whole supply to that sender's balance. The
+  sender may also be a relayer, and a block with two senders does not say who paid.

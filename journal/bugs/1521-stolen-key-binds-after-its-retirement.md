@@ -7,4 +7,6 @@
 - **Cause:** A receipt does not prove when it was signed.
 - **Fix:** None. If a retirement voided any receipt that a client had accepted, the operator could escape its claims (G39),
   and a thief can sign an equal one. A change of the operator's key is a new feature.
+  [A retirement that acts at once](../retirement-at-once.patch) was tried. This bug's test then held, but honest receipts got
+  `invalid_receipt`, and `TestARetiredKeyBindsForWhatItCouldSignWhileListed` failed. Encrypting keys was not tried.
 - **Test:** `TestARetiredKeyTakesNoCollateral` is expected to fail.

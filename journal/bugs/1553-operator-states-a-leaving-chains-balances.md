@@ -7,5 +7,6 @@
 - **Cause:** The record holds no chain's accounts.
 - **Fix:** None. Users' own exits are a new feature, and a period of notice is of little use without them. The command stops
   before it loses ether or contracts, and the members keep the blocks, from which the list can be checked afterwards; see
-  bug 1502.
+  bug 1502. Nothing was tried in code: the record has neither a simulated chain's transactions nor a root of its accounts,
+  so a rule has nothing to check the list against until those exits bring one.
 - **Test:** `TestTheOperatorCannotStateALeavingChainsEtherAsItsOwn` is expected to fail.

@@ -16,3 +16,8 @@
   If lost blocks had removed that chain, its owners go without that much until then.
   The members would have to sign each due
   payout for the chain to keep, which was not tried. The same holds for an advance beyond the escrow.
+- **Attempt:** [The surety prepaid](../surety-prepays.patch) its chain's advances, and got the repeats back. The ether
+  then existed once, as far as the surety went, and a forged payout took nothing from the escrow. But an honest guarantor
+  lost each advance that nothing repeats: 30 of 300 wei in a unit test. Four of 100 random histories failed, three with a
+  loss and one with a wrong sum. Those histories also showed that a lost deposit out of such an advance stays in the
+  vault, as far as it exceeds the supply.

@@ -4,6 +4,9 @@
 - **Found by:** an independent check
 - **How it showed:** By reading. The changelog also did not say that the upgrade ends open filters.
 - **Cause:** A backup has no pauses, and that tool writes no notes.
-- **Fix:** `finish-upgrade` notes the pauses that the leader shows. A network that loses all its logs before that has no
-  trace of the pause. The changelog names the filters.
-- **Test:** `TestTheNotesLearnOfAnOldPauseAndOfAKeyThatIsGivenUp`, which was written after the fix.
+- **Fix:** `finish-upgrade` and `backup` note the pauses that the leader shows, and the end of a noted one.
+- **Test:** `TestTheNotesLearnOfAnOldPauseAndOfAKeyThatIsGivenUp`. Its check of `backup` failed before that fix, and its
+  check before either command is expected to fail.
+- **Cost:** A backup ends with a poll of the nodes, and waits seconds for a silent one.
+- **Still open:** A pause after the last of those commands. It is only in the sequencers' logs, so once all are lost the
+  disks equal those of a chain that was never paused.

@@ -9,3 +9,5 @@
   (bug 2081). An advance on a chain with a surety is not prepaid, and still takes any payment; see bug 1555.
 - **Cost:** The operator bears an advance that nothing repeats.
 - **Test:** `TestAPrepaidAdvanceTakesNoPenaltyOfTheSuccessorsOwn` failed before the fix.
+- **Still open:** A chain with a surety. Letting the surety prepay spared the new penalty, but moved the loss to the
+  guarantor; see bug 1555.

@@ -59,7 +59,7 @@ func (e *economy) backUp() []byte {
 }
 
 // recoverFrom starts a successor from a backup of the record, and the chains as they are now. It returns what is left of the
-// balances that were lost with the record.
+// balances that were lost with the record, less the payouts to them since the backup, which may be advances themselves.
 func (e *economy) recoverFrom(backup []byte) (ownerless int64) {
 	var err error
 	e.State, err = rules.Restore(e.Config, backup)
@@ -80,7 +80,7 @@ func (e *economy) recoverFrom(backup []byte) (ownerless int64) {
 		} else if c.isRemoved {
 			next.Chains[chain].ClosedAt, next.Chains[chain].RemovedAt = e.Height+1, e.Height+1
 			if !c.isListed {
-				unlisted = append(unlisted, chain)
+				unlisted, ownerless = append(unlisted, chain), ownerless+weiOf(e.Transit.Chains[chain].PaidIn)
 			}
 		}
 		final := e.Chains[chain].Final.Header.Number
@@ -93,7 +93,7 @@ func (e *economy) recoverFrom(backup []byte) (ownerless int64) {
 	restart(e.t, e.Game)
 	e.checkSum()
 	for _, chain := range unlisted {
-		ownerless += weiOf(e.Transit.Unreturned(e.Rules(), chain))
+		ownerless += weiOf(e.Transit.Unreturned(e.Rules(), chain)) - weiOf(e.Transit.Chains[chain].PaidIn)
 	}
 	return ownerless
 }
@@ -117,11 +117,11 @@ func (e *economy) lose(backup []byte) {
 		r := h.recent
 		// What nothing brings back is gone, unless it was paid out (bug 1599). And a payout may be put down to another
 		// source than it had (bugs 1597, 2005, 2085 and 2146).
-		mistaken := min(r.claimable, r.late+r.prepaid)
-		if ownerless == 0 { // Others' advances may have used up this holder's lost balances.
-			mistaken = r.claimable
+		atRisk := r.left + weiOf(e.Transit.Account(h.address).Unfunded())
+		if ownerless > 0 { // Lost balances have paid for the new advances, which therefore take no claim.
+			atRisk -= max(0, r.claimable-r.prepaid)
 		}
-		h.least -= min(r.late+r.unlisted+r.prepaid, r.left+mistaken+r.listed+weiOf(e.Transit.Account(h.address).Unfunded()))
+		h.least -= min(r.late+r.unlisted+r.prepaid, max(0, atRisk))
 		h.most += r.charged
 		if r.hasOwnerless { // Lost balances may have paid for what is then claimed again (bug 2081).
 			h.most += r.claimable
@@ -265,4 +265,21 @@ func TestAChainThatSealsOnAfterItsRemovalReturnsNoBalanceTwice(t *testing.T) {
 	if left := weiOf(e.Transit.Unreturned(e.Rules(), rulestest.Quay)); left != 300 {
 		t.Errorf("lost balances have paid %d wei, and only 200 are proven", 500-left)
 	}
+}
+
+// Bob's balance comes back in part at first, because another's advance on that chain is open. He had paid all of it on.
+func TestABalanceThatComesBackLateRepaysItsPrepaidPayout(t *testing.T) {
+	e := newEconomy(t, 2)
+	backup, other := e.backUp(), e.holders[2]
+	for other.recent.claimable == 0 {
+		e.breakPromise(other, ferrow)
+	}
+	e.payOut(other, guaranteed, other.recent.claimable)
+	e.chains[guaranteed].add(other.address, -other.recent.claimable)
+	e.chains[guaranteed].add(rulestest.Bob, other.recent.claimable)
+	e.remove(guaranteed, true)
+	e.payOut(e.bob(), ferrow, 500+other.recent.claimable)
+	e.lose(backup)
+	e.repeatAll()
+	wantBob(t, e.Game, 0, transit.Credited)
 }

@@ -66,10 +66,15 @@ func (t *Transit) recoup(l *ledger.Ledger, a *Account) {
 func (t *Transit) Repay(l *ledger.Ledger, promiseHash common.Hash, address common.Address, paid uint256.Int) {
 	if a := t.accounts[address]; a != nil && !a.Prepaid.IsZero() {
 		a.settlePrepaid(l.CancelDebt(promiseHash, a.Prepaid))
-		taken := l.Debit(ledger.Recouped, address, least(least(paid, a.Prepaid), a.spendable(l)))
-		a.settlePrepaid(taken)
-		l.DepositEscrow(taken)
+		a.repay(l, paid)
 	}
+}
+
+// repay returns a payment to the escrow, as far as the account's advance was prepaid.
+func (a *Account) repay(l *ledger.Ledger, paid uint256.Int) {
+	taken := l.Debit(ledger.Recouped, a.Address, least(least(paid, a.Prepaid), a.spendable(l)))
+	a.settlePrepaid(taken)
+	l.DepositEscrow(taken)
 }
 
 // CancelPrepaidWithdrawals counts what the operator has got from the escrow already towards its announced withdrawals.

@@ -108,11 +108,13 @@ func (e *Exit) Due(all iter.Seq2[common.Address, uint256.Int]) (due []ledger.Acc
 	return due, sum
 }
 
-// payOwners returns as much of each chain's Owed as its supply has.
+// payOwners returns as much of each chain's Owed as its supply has. That repeats what lost blocks have returned.
 func (t *Transit) payOwners(g *genesis.Genesis, l *ledger.Ledger) {
 	for i, c := range t.Chains {
 		if len(c.Owed) > 0 {
-			c.shareOut(l, t.Unreturned(g, i))
+			for _, returned := range c.shareOut(l, t.Unreturned(g, i)) {
+				t.Account(returned.Address).repay(l, returned.Balance)
+			}
 		}
 	}
 }
@@ -124,10 +126,11 @@ func (c *Chain) sumOwed() (sum uint256.Int) {
 	return sum
 }
 
-// shareOut returns up to an amount of Owed, in proportion. What one share is rounded down by goes to the later ones.
-func (c *Chain) shareOut(l *ledger.Ledger, amount uint256.Int) {
+// shareOut returns up to an amount of Owed, in proportion, and lists the shares. What one is rounded down by goes to the
+// later ones.
+func (c *Chain) shareOut(l *ledger.Ledger, amount uint256.Int) (shares []ledger.Account) {
 	if amount.IsZero() {
-		return
+		return nil
 	}
 	sum := c.sumOwed()
 	amount = least(amount, sum)
@@ -136,10 +139,12 @@ func (c *Chain) shareOut(l *ledger.Ledger, amount uint256.Int) {
 		var part uint256.Int
 		part.MulDivOverflow(&a.Balance, &amount, &sum)
 		c.returnBalance(l, a.Address, part)
+		shares = append(shares, ledger.Account{Address: a.Address, Balance: part})
 		amount, sum = excess(amount, part), excess(sum, a.Balance)
 		if a.Balance = excess(a.Balance, part); !a.Balance.IsZero() {
 			rest = append(rest, a)
 		}
 	}
 	c.Owed = rest
+	return shares
 }
