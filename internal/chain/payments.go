@@ -36,7 +36,7 @@ func (s *State) nextPayments(b *block) genesis.EncodedPayments {
 // withFormerTimes gives the overdue payouts their times back, unless those have yet to come. A node that catches up would
 // otherwise credit a payout in a block from before it was made, and a successor dates it by that block.
 func withFormerTimes(now time.Time, reported *protocol.DuePayments) *protocol.DuePayments {
-	if reported == nil || len(reported.Payouts) == 0 {
+	if reported == nil || !slices.ContainsFunc(reported.Payouts, func(p protocol.DuePayout) bool { return p.FormerDueMs > 0 }) {
 		return reported
 	}
 	due := *reported

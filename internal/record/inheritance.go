@@ -107,6 +107,20 @@ type ChainEvidence struct {
 	// LastCarried, unless it is 0, ends the blocks after Head for which an EVM chain had legs. Only its engine can seal those,
 	// so the successor does, and its record says what they keep.
 	LastCarried promise.BlockNumber `rlp:"optional"`
+	// Waits says, in the order of the blocks, how long the surviving record went without them. It is empty before release 5.
+	Waits []Wait `rlp:"optional"`
+}
+
+// A Wait says that neither a chain's Block nor a later one was final in the settlement block Until.
+type Wait struct {
+	Block promise.BlockNumber
+	Until uint64
+}
+
+// WasLate reports whether the surviving record proves that a block was not final by a deadline.
+func (c *ChainEvidence) WasLate(block promise.BlockNumber, deadline uint64) bool {
+	wait := lastAtOrBefore(c.Waits, uint64(block), func(w Wait) uint64 { return uint64(w.Block) })
+	return wait != nil && deadline <= wait.Until
 }
 
 // Has reports whether a sequence number lies in the span.

@@ -8,5 +8,5 @@
 - **Fix:** The record marks such a payout as `tagLost`, and both clients accept it if it is equal, as `keelhaul_payout` does.
   The mark replaces a guess, which also covered untagged payouts that were pending in a recovery.
 - **Cost:** A field in the checkpoint and in `keelhaul_getPayouts`. If two calls sent equal payouts with one nonce, and no disk
-  has the tag, the repeats of both are confirmed.
+  has the tag, the repeats of both are confirmed. A repeat for the whole balance names no amount, so any counts as equal.
 - **Test:** `TestARepeatAcceptsAnEqualPayoutWhoseTagIsLost` failed before the fix. The SDK has a counterpart.

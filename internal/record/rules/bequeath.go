@@ -292,6 +292,9 @@ func (b *bequest) addBlocks() error {
 		for _, r := range block.Rollups {
 			chain := b.genesis.ChainByID(r.Header.ChainID)
 			rollups[chain] = append(rollups[chain], runOf(&r))
+			if r.Count() > 0 {
+				b.addWait(chain, r.Header.Number, number-1)
+			}
 		}
 	}
 	if b.estate.DoubtfulUntil > 0 {
@@ -344,12 +347,21 @@ func (b *bequest) addRollups(chain int, runs []record.HashRun) {
 	for _, r := range b.Chains[chain].Awaiting {
 		if r.FinalAt < b.OldestNeeded() {
 			runs = append(runs, runOf(&r.Rollup))
+			b.addWait(chain, r.Rollup.Header.Number, r.FinalAt-1)
 		}
 	}
+	b.addWait(chain, b.Chains[chain].Final.Header.Number+1, b.Height)
+	slices.SortFunc(b.estate.Chains[chain].Waits, func(x, y record.Wait) int { return cmp.Compare(x.Block, y.Block) })
 	slices.SortFunc(runs, func(x, y record.HashRun) int { return cmp.Compare(x.Number, y.Number) })
 	for _, run := range runs {
 		if run.Number <= uint64(b.remains.Chains[chain].Shared) {
 			b.estate.Chains[chain].Add(run)
 		}
+	}
+}
+
+func (b *bequest) addWait(chain int, block promise.BlockNumber, until uint64) {
+	if c := &b.estate.Chains[chain]; b.Release() >= genesis.Release4 { // The successor then begins under release 5.
+		c.Waits = append(c.Waits, record.Wait{Block: block, Until: until})
 	}
 }

@@ -226,15 +226,16 @@ func (e *evidence) checkOldInTime(by issuer, p *promise.Promise) error {
 	return nil
 }
 
-// missedInEstate returns a bit for each leg that the inheritance shows not to be at its position, whenever its block
-// became final. If isKnown is false, the block of some other leg has not survived. From release 5 on, such a leg counts
+// missedInEstate returns a bit for each leg that the inheritance shows not to be at its position, or not final
+// by the deadline. If isKnown is false, the block of some other leg has not survived. From release 5 on, such a leg counts
 // as missed, since it is the operator who has lost the proof.
 func (s *State) missedInEstate(by issuer, p *promise.Promise) (legs uint16, isKnown bool) {
 	isKnown = true
 	for i := range p.Legs {
 		isKept, isDecided := s.keepsOld(by, &p.Legs[i])
 		isDecided = isDecided || s.Release() >= genesis.Release5
-		if isDecided && !isKept {
+		c := s.evidenceOf(&s.estates[by-1], &p.Legs[i])
+		if (isDecided && !isKept) || (c != nil && c.WasLate(p.Legs[i].BlockNumber, p.Deadline)) {
 			legs |= 1 << i
 		}
 		isKnown = isKnown && isDecided

@@ -288,3 +288,20 @@ func TestLegsThatAnEVMChainHandsOnAreJudgedByTheSuccessorsBlock(t *testing.T) {
 	halted.EndBlocksUntil(rules.LookbackBlocks(old.Config))
 	wantPaid(t, halted, 3)
 }
+
+// The promises have no statements, and the record ends with block 8.
+func TestASuccessorPaysAPromiseWhoseDeadlineTheOldRecordShowsAsMissed(t *testing.T) {
+	for _, c := range []struct{ deadline, finalAt, paid uint64 }{{5, 5, 0}, {5, 6, 7}, {5, 9, 7}, {8, 9, 7}, {9, 9, 0}} {
+		old := rulestest.SmallGame(t)
+		p := old.Promise(7, c.deadline, old.Leg(ferrow, 1, 0, 1))
+		history := rules.ChainRemains{Later: []record.HashRun{blockOf(1, 1)}, Head: 1}
+		if old.EndBlocksUntil(c.finalAt - 1); c.finalAt <= 8 {
+			old.Seal(ferrow, 1)
+			history = rules.ChainRemains{Shared: 1, Head: 1}
+		}
+		old.EndBlocksUntil(8)
+		g := succeed(t, old, 1000, history)
+		g.EndBlock(old.ClaimOf(p))
+		wantPaid(t, g, c.paid)
+	}
+}
