@@ -118,8 +118,55 @@ An independent reading of a314035a. Nothing was run for it. Changes that only ad
 | `mayBeInDoubt`, `closuresAfterLongFaults`, `judgeWaits`, `lostUnseen`, the ninth write, the ceilings | Excuses are narrower. | Stricter. But a ceiling grows with `-step`, and always allows three seeds. | - |
 | `judgeTransit` | The escrow lacks what is `prepaid`. | **Looser** on test networks, where it takes the node's word. Since the fix of bug 2003, `prepaid` also counts ether that the escrow never paid. | Compute it from the lost verdicts. |
 
-Since that reading, `payWithStaleNonces` makes 15 payments again, and the test of payouts' exits also covers a whole balance. The
-other looser rows stand. Another reader found that `filterRig` now stubs the restoring of filters, so no test on it notices if that goes.
 `TestAnAdvanceCostsARemovedChainsOwnersNoMoreThanItself` and `TestAPaymentInALostBlockVoidsOnlyAsManyClaimsAsItExplains` have each
-lost a case that another test still has. Nobody has read `voidLastBlocks`, the restart of a damaged leader in `resends.go`, or
-what `TestLife` tolerates.
+lost a case that another test still has. Another reader found that `filterRig` stubbed the restoring of filters.
+
+## What became of those findings
+
+These changes have had no second reader.
+
+| Test | Now |
+| --- | --- |
+| `TestForgedForeignAndExpiredReceiptsAreRefused` | The receipt that lapses is a retired key's. |
+| `TestAHiddenReceiptIsPaidOnceThroughAnyMember` | The expired receipt has a number that the record has passed. So it depends on the refusal of bug 1557. |
+| `TestAStatementIsJudgedOnItsBlockHoweverLateItComes` | The block must be kept until the settlement block before its release. |
+| The long queue of payouts | A second test demands the refusal and the place under release 5. |
+| The flood of bug 38 | Both tests go through `Receive` again, with the bound on the claim's place and fixed draws. The expected failure has twice as many addresses, so that a draw drops the claim. |
+| The exits of payouts, and `payWithStaleNonces` | A whole balance is tested, and there are 15 payments again. |
+| The chain's attestation | A second test uses what `Run` gives the node. It fails without the wrapper. |
+| The flood of old repeats | The case of two gateways is back, with a client at each. |
+| `TestAShortLagDelaysAReceiptAndItsBlock` | Any `sender_recovering` fails it. |
+| `filterRig` | The gateway starts the restoring itself, and a test fails if it does not. |
+| `restartsRefuseNothing` | The request's last block must have closed before the answer. The bench's refusals count too (bug 1603). |
+| `remove-member` in `changes` | Only the refusal for the cut link passes, for an attempt that begins within 2 s of the cut's end. An oracle is down until after that. |
+| `checkLookups` | Null for a pruned promise is counted and printed as bug 143. It has **no ceiling**. |
+| The checker's senders | Half of their transfers have a new recipient. They also leave gaps in nonces (bug 1604). |
+| `noteFailure` (bug 1902) | Only a clock that was wrong around the override adds 5 s. The bug has a pinned story. |
+| `mayMiss` | The miss is counted as bug 1523, with a ceiling and a pinned story. Nobody may have held the receipt, and no node of the chain may have had the leg on its disk. |
+| `TestASenderWhoseLegsAllLandIsServedAsSoonAsOthers` | It plays all 60 networks, and passes. |
+| `judgeTransit` | `prepaid` must equal the advance, which is checked against the verdicts. A network that began before release 4 may have none, or a part after two recoveries, so **there the node's word still counts**. |
+| `electWithout` | A pinned story shows that the waivers let members elect. One replica's answer can **still hide** the others' errors. |
+| The ceilings | `-step` raises them at most by the number of scripts. |
+| `waiveNewcomer` | Unchanged. It fails unless all nodes are ready within one `settleLimit`, so the later wait excuses no slow node. |
+
+The schedule `changes` was played twice, at 400 requests a second on three cores. Both runs missed the latency of G41, which needs
+a whole machine. The second kept every other rule. In the first, G30 failed for three requests, all before `finish-upgrade`:
+
+- One had waited in the book when its chain restarted. Bug 1424 is reopened for that.
+- Two with used nonces got `unavailable` after 2 s at a new gateway, just as the other gateway stopped. The sequencers, members,
+  oracles and chains ran release 4. The cause was not traced.
+
+## A second reading of the changes since a314035a
+
+| Change | Is it as strict as before? |
+| --- | --- |
+| `voidLastBlocks` | Yes. It fills only the last blocks of a chain that has left. Each promise for them must be broken and paid, and a fault must explain that. |
+| The restart of a damaged leader in `resends.go` | Yes. It needs damage that a fault has done, and comes after waits and misses are judged. Since the leader hands over, it happens only if no sequencer is ready. |
+| The pinned stories of those two | **No.** They passed even if no story met the case. One must now count it. |
+| `provoked` | Yes. Only the story of bug 1601 sets it, to one failure for each payment that it makes. |
+| `TestAPayoutThatMayBeMadeDoesNotExitAsARefusal` | Yes. It has no case in which the record shows another payout. |
+| `TestLife` | It is new. Wrong verdicts and places fail at once. It takes `pruned` only for a block older than `retain_for`, or for a predecessor's promise whose window had closed. It repeats every other error, and **waits for balances to agree**, so it notices no passing refusal or wrong balance. |
+| `TestAGatewayThatHasHeardNobodyDoesNotSayThatNoBlockIsFinal` | **No.** It lost its check of `openBlock` when it became an expected failure. That is back. |
+| `TestALargeRequestThatTheBookRefusesCostsItsClientMore` | It follows the new rule, under which six more refusals are free. |
+| The tests of tagged payouts, key updates, closed ports and batches of repeats | Stricter. `TestKeyUpdatesAreChargedToTheirConnection` has only a lower bound on time, which a slow machine can meet by itself. |
+| The other changes | They add cases, follow a new place of a message, or move helpers into `e2e/harness`. |
