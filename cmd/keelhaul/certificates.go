@@ -66,6 +66,17 @@ func (c *certificateCmd) Run(ctx context.Context) error {
 			fmt.Printf("Made %s a certificate for HTTPS, which it serves once that is shipped and it restarts.\n", node.Name)
 		}
 	}
+	network, err := c.load()
+	if err != nil {
+		return err
+	}
+	for _, status := range m.Poll(ctx).Nodes {
+		isChosen := len(c.Names) == 0 || slices.Contains(c.Names, status.Name)
+		if isChosen && status.State == monitor.Down && network.LacksHTTPSCertificate(status.Name) {
+			fmt.Printf("%s is down, and got no certificate for HTTPS. Unless its host has one, start it without https, and then "+
+				"turn that on and run this again.\n", status.Name)
+		}
+	}
 	fmt.Println("Renewed. Ship the configuration, which nodes take up with no restart, and run keelhaul key revoke.")
 	return nil
 }

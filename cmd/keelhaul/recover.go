@@ -166,6 +166,9 @@ func (c *recoverApplyCmd) Run(ctx context.Context) error {
 }
 
 func (c *recoverApplyCmd) apply(ctx context.Context, root string) error {
+	if c.Dir == "" && filepath.Clean(c.configDir()) == devnet.ConfigDir(root) {
+		return fmt.Errorf("%s holds the configuration to recover, and may hold the data of an earlier recovery; choose another --out", root)
+	}
 	survey, err := c.inspect()
 	if err != nil {
 		return err

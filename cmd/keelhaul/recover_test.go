@@ -21,3 +21,11 @@ func TestNoNodeStartsInTheMiddleOfARecovery(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestASecondRecoveryNeedsAnotherDirectory(t *testing.T) {
+	command := recoverApplyCmd{Out: t.TempDir()}
+	command.Config = filepath.Join(command.Out, "config")
+	if err := command.Run(t.Context()); err == nil || !strings.Contains(err.Error(), "choose another --out") {
+		t.Errorf("got %v", err)
+	}
+}

@@ -140,3 +140,10 @@ func (n *Network) PublicTLS(node Node) (*tls.Config, error) {
 	// HTTP/2 is not offered, because the limits apply to each connection and HTTP/2 puts any number of requests on one.
 	return &tls.Config{Certificates: []tls.Certificate{cert}, NextProtos: []string{"http/1.1"}}, nil
 }
+
+// LacksHTTPSCertificate reports whether a node is to serve HTTPS, and the directory has no certificate for that.
+func (n *Network) LacksHTTPSCertificate(name string) bool {
+	node, _ := n.Node(name)
+	_, err := os.Lstat(filepath.Join(n.Dir, keyFile(name, "https.crt")))
+	return node.HTTPS && errors.Is(err, os.ErrNotExist)
+}

@@ -146,6 +146,10 @@ func replaceFiles(dir string, files map[string][]byte) error {
 // replaceFile replaces a file atomically and durably. After a power cut, the file has its old content or its new
 // content. The caller holds the lock on the configuration directory.
 func replaceFile(path string, content []byte, mode os.FileMode) error {
+	// A link to a key or a certificate is not followed, because its target may serve something else.
+	if target, err := filepath.EvalSymlinks(path); err == nil && (filepath.Base(path) == TopologyFile || filepath.Ext(path) == ".json") {
+		path = target
+	}
 	if err := os.WriteFile(path+".new", content, mode); err != nil {
 		return err
 	}

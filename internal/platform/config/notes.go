@@ -1,9 +1,11 @@
 package config
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"path/filepath"
 	"slices"
@@ -12,6 +14,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/platform/disk"
+	"github.com/keelhaul/keelhaul/internal/platform/textfile"
 )
 
 // NotesFile holds the Notes in the operator's directory. No node reads it.
@@ -53,6 +56,9 @@ func (n *Network) ReadNotes(fsys disk.FS) (*Notes, error) {
 	notes := &Notes{Pauses: map[string]PauseNote{}, Deposits: map[common.Hash]uint64{}, DepositTags: map[common.Hash][]uint64{}}
 	path := filepath.Join(n.Dir, NotesFile)
 	text, err := readSmallFile(fsys, path)
+	if err == nil {
+		text, err = io.ReadAll(textfile.NewReader(bytes.NewReader(text)))
+	}
 	if err == nil {
 		err = json.Unmarshal(text, notes)
 	}

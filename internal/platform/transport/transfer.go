@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
@@ -56,13 +57,18 @@ func (t *Transport) fetch(ctx context.Context, peer config.Node, name string, ar
 	return nil
 }
 
+const notOffered = "this node does not offer that"
+
+// IsNotOffered reports whether Fetch has failed because the peer lacks the transfer. Only an error's text crosses the wire.
+func IsNotOffered(err error) bool { return err != nil && strings.Contains(err.Error(), notOffered) }
+
 // serveTransfer runs the transfer that the hello names, and then tells the peer whether it succeeded.
 func (t *Transport) serveTransfer(conn *stripedConn, peer config.Node, h hello) error {
 	t.mu.Lock()
 	transfer := t.offers[h.Transfer]
 	t.mu.Unlock()
 	out := &chunkWriter{conn: idleTimeoutConn{conn, t, peer.Role}}
-	err := errors.New("this node does not offer that")
+	err := errors.New(notOffered)
 	if transfer != nil {
 		buffered := &promptWriter{bufio.NewWriterSize(out, writeBytes), time.Now()}
 		err = transfer(peer, h.Argument, buffered)

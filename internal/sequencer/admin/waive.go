@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/platform/transport"
 	"github.com/keelhaul/keelhaul/internal/platform/waiver"
 )
 
@@ -69,9 +70,22 @@ func (o *Operator) sendWaiver(ctx context.Context, leave waiver.Waiver, role con
 		})
 	}
 	requests.Wait()
-	failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil })
-	if 2*len(failures) < len(names) {
+	return unlessMostSucceed(failures)
+}
+
+// unlessMostSucceed joins the replicas' results, unless most are nil. It does not count those of release 4, which take no
+// waiver.
+func unlessMostSucceed(results []error) error {
+	lead := 0
+	for _, err := range results {
+		if err == nil {
+			lead++
+		} else if !transport.IsNotOffered(err) {
+			lead--
+		}
+	}
+	if lead > 0 {
 		return nil
 	}
-	return errors.Join(failures...)
+	return errors.Join(results...)
 }
