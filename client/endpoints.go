@@ -141,11 +141,15 @@ type rpcCall struct {
 	err    error
 	// mayHaveRun is set once an attempt has ended without telling whether the call took effect.
 	mayHaveRun bool
+	// isNew is set if the call asks for a promise for transactions that were never sent before.
+	isNew bool
 	// alsoForGood has the reasons that rule out every copy of this call, beside those that do so for any.
 	alsoForGood []Reason
 	// isTurnedAway is set if err is one node's objection to the whole message, such as to its API key. That says
 	// nothing about the call.
 	isTurnedAway bool
+	// wasPruned is set once a node has said that it no longer knows the answer.
+	wasPruned bool
 	// rejection is why the latest receipt or network that a node sent was rejected.
 	rejection error
 	// request is set if the call asks for a promise.
@@ -246,12 +250,20 @@ func (e *endpoints) callAll(ctx context.Context, m method, pending []*rpcCall) {
 	}
 }
 
+// codeOfExpired is the JSON-RPC code that a gateway gives with ErrExpired.
+const codeOfExpired = -32003
+
 // toSendAgain returns the calls whose latest attempt was not conclusive, in their order.
 func (m method) toSendAgain(calls []*rpcCall) (again []*rpcCall) {
 	for _, c := range calls {
 		refusal, answered := errors.AsType[*Error](c.err)
 		switch {
 		case c.err == nil, answered && refusal.Receipt != nil, errors.Is(c.err, ErrExpired) && c.isRefusedForGood():
+			continue
+		case answered && refusal.LimitsPassed && c.isNew && !c.mayHaveRun: // It cannot have had a promise.
+			c.err = &Error{Code: codeOfExpired, Reason: ErrExpired, Message: "expired: the request's limits have passed"}
+			continue
+		case answered && refusal.LimitsPassed && refusal.Reason == ErrPruned && slices.Contains(c.alsoForGood, ErrExpired):
 			continue
 		case neverSent(c.err), c.isTurnedAway, errors.Is(c.err, ErrUnavailable), errors.Is(c.err, ErrPruned):
 			// This attempt has certainly had no effect, and another node may do better.
@@ -274,6 +286,7 @@ func (m method) toSendAgain(calls []*rpcCall) (again []*rpcCall) {
 func (e *endpoints) dropHopeless(m method, calls []*rpcCall, node string) (rest []*rpcCall) {
 	for _, c := range calls {
 		pruned := errors.Is(c.err, ErrPruned)
+		c.wasPruned = c.wasPruned || pruned
 		wouldRepeat := pruned || c.isTurnedAway || errors.Is(c.err, promise.ErrInvalidReceipt)
 		if wouldRepeat && !slices.Contains(c.ruledOut, node) {
 			c.ruledOut = append(c.ruledOut, node)
@@ -391,6 +404,7 @@ func publicError(err error) error {
 		ChainID:       uint64(e.Data.ChainID),
 		ExpectedNonce: uint64(e.Data.ExpectedNonce),
 		MinGasPrice:   uint64(e.Data.MinGasPrice),
+		LimitsPassed:  e.Data.LimitsPassed,
 	}
 }
 

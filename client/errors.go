@@ -50,6 +50,9 @@ type Error struct {
 	// MayBePromised is set with ErrNonceTooLow if the nonce is promised and not yet final. It may then be promised to
 	// these very transactions, with another salt, or to others. Send the request again in a few seconds to learn which.
 	MayBePromised bool
+	// LimitsPassed is set with ErrPruned if no copy of the request will be admitted, and none of its transactions is in a
+	// block. Only whether it had a promise that broke is unknown.
+	LimitsPassed bool
 	// TurnedAway is set if the node has objected to the whole message, such as to its API key. The Reason then says nothing
 	// of the call, or of an earlier copy of it.
 	TurnedAway bool

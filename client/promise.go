@@ -82,7 +82,7 @@ func (c *Client) promiseAll(ctx context.Context, requests []*Future) {
 		if f.err == nil {
 			calls = append(calls, &rpcCall{
 				params: []any{param}, accept: c.acceptReceipt(f, check),
-				mayHaveRun: isUnresolved, alsoForGood: c.alsoForGood(f), request: &f.request,
+				mayHaveRun: isUnresolved, isNew: f.calls != nil, alsoForGood: c.alsoForGood(f), request: &f.request,
 			})
 			sent = append(sent, f)
 		} else if isUnresolved {
@@ -103,6 +103,8 @@ func (c *Client) promiseAll(ctx context.Context, requests []*Future) {
 		mayBeIncluded := calls[i].mayHaveRun || f.calls == nil
 		if errors.Is(f.err, ErrNonceTooLow) && mayBeIncluded {
 			f.err = c.explainSpentNonce(lookups, f, calls[i])
+		} else if f.err != nil && mayBeIncluded && calls[i].wasPruned {
+			f.err = c.unlessIncluded(lookups, f.request.Txs, f.err)
 		}
 		switch {
 		case errors.Is(f.err, ErrOutcomeUnknown):

@@ -47,7 +47,8 @@ const (
 	// The sender, or a recipient of value, is new to the chain, and the network has as many accounts as it can hold.
 	// If a higher price would be admitted, the error has data.chainId and data.minGasPrice.
 	ErrAccountLimit Reason = "account_limit"
-	// Only at /chain/NAME: the transaction missed its promised block, and has no newer promise.
+	// The transaction missed its promised block, and has no newer promise. keelhaul_promise gives it only in place of
+	// expired.
 	ErrPromiseBroken Reason = "promise_broken"
 	// expiresAtMs has passed, or the cut-off of a block that blocks names as max. This is final.
 	ErrExpired Reason = "expired"

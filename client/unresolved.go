@@ -14,6 +14,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc/rpcclient"
+	"github.com/keelhaul/keelhaul/promise"
 )
 
 // This file holds what a Client does about requests whose outcome it has not learned.
@@ -71,9 +72,9 @@ func (c *Client) recall(f *Future) (isUnresolved bool) {
 // limit may not have expired, a chain may be added, and the leader may yet hear that a deposit is announced.
 func (c *Client) alsoForGood(f *Future) []Reason {
 	paysVault := func(tx *types.Transaction) bool { return tx.To() != nil && *tx.To() == depositVault }
-	reasons := make([]Reason, 0, 3)
+	reasons := make([]Reason, 0, 4)
 	if !f.copies.haveOtherLimits {
-		reasons = append(reasons, ErrExpired)
+		reasons = append(reasons, ErrExpired, ErrPromiseBroken) // A request gets the second only in place of the first.
 	}
 	if !slices.ContainsFunc(f.request.chainIDs(), c.Network().lacksChain) {
 		reasons = append(reasons, ErrUnknownChain)
@@ -144,6 +145,26 @@ func (c *Client) explainSpentNonce(ctx context.Context, f *Future, call *rpcCall
 		}
 		rpcclient.Sleep(ctx, recordPollInterval)
 	}
+}
+
+// unlessIncluded replaces the doubt about a request that the sequencers have forgotten, as on a removed chain, with
+// ErrAlreadyIncluded if the record shows one of txs in a block.
+func (c *Client) unlessIncluded(ctx context.Context, txs []*types.Transaction, doubt error) error {
+	if !errors.Is(doubt, ErrPruned) && !errors.Is(doubt, ErrOutcomeUnknown) && !errors.Is(doubt, ErrUnavailable) {
+		return doubt
+	}
+	for i, tx := range txs {
+		status, err := c.TransactionStatus(ctx, tx.Hash())
+		if err != nil || status == nil {
+			continue
+		}
+		leg := slices.IndexFunc(status.Promise.Legs, func(leg promise.Leg) bool { return leg.TxHash == tx.Hash() })
+		if status.Stage == StageIncluded || status.Stage == StageFinal || leg < len(status.Legs) && status.Legs[leg] == LegLanded {
+			return fmt.Errorf("%w: transaction %d of the request, %s, is in a block; do not repeat that transaction, and look "+
+				"up any others, which may have missed their blocks", ErrAlreadyIncluded, i, tx.Hash())
+		}
+	}
+	return doubt
 }
 
 // usesNonceTwice reports whether two of txs have the same chain, sender and nonce. No copy of such a request can be

@@ -68,7 +68,7 @@ func (f *limitFlags) options(
 			return chain.Name == spellingIn(gateways.Network(), b.chain)
 		})
 		if i < 0 {
-			return o, fmt.Errorf("--block names %q, on which the request has no leg", b.chain)
+			return o, flagError{fmt.Errorf("--block names %q, on which the request has no leg", b.chain)}
 		}
 		o.Blocks = append(o.Blocks, client.BlockRange{ChainID: chainIDs[i], Min: b.first, Max: b.last})
 	}

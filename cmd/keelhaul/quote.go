@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"math/big"
 	"os"
@@ -16,9 +15,6 @@ import (
 
 // printQuote implements send --quote.
 func (c *sendCmd) printQuote(ctx context.Context, gateways *client.Client, called time.Time) error {
-	if c.Wait || c.Out != "" || len(c.Block) > 0 {
-		return errors.New("--quote prices the open blocks and sends nothing, so leave out --block, --out and --wait")
-	}
 	options, err := c.options(ctx, gateways, called, c.findChains(gateways.Network()))
 	if err != nil {
 		return err

@@ -50,10 +50,26 @@ type promisedError struct{ error }
 
 func (promisedError) ExitCode() int { return 3 }
 
+// A flagError is a mistake in the flags that the parser does not notice. It has the exit code of those that it does.
+type flagError struct{ error }
+
+func (flagError) ExitCode() int { return 80 }
+
+// checkFlags finds the mistakes that show without the network.
+func (c *sendCmd) checkFlags() error {
+	switch {
+	case len(c.Tx) > 0 && len(c.Chains) > 0:
+		return errors.New("a signed transaction names its own chain; give either chains or --tx")
+	case c.Quote && (c.Wait || c.Out != "" || len(c.Block) > 0):
+		return errors.New("--quote prices the open blocks and sends nothing, so leave out --block, --out and --wait")
+	}
+	return c.check()
+}
+
 func (c *sendCmd) Run(ctx context.Context) error {
 	called := time.Now()
-	if err := c.check(); err != nil {
-		return err
+	if err := c.checkFlags(); err != nil {
+		return flagError{err}
 	}
 	if err := c.checkOut(); err != nil {
 		return fmt.Errorf("nothing was sent, because the receipt could not be saved: %w", err)
@@ -138,9 +154,6 @@ func (c *sendCmd) report(ctx context.Context, gateways *client.Client, receipt *
 
 // requestPromise gets a promise for the transactions of --tx, or else for new transactions that it builds and signs.
 func (c *sendCmd) requestPromise(ctx context.Context, gateways *client.Client, called time.Time) (*promise.Receipt, error) {
-	if len(c.Tx) > 0 && len(c.Chains) > 0 {
-		return nil, errors.New("a signed transaction names its own chain; give either chains or --tx")
-	}
 	network := gateways.Network()
 	options, err := c.options(ctx, gateways, called, c.findChains(network))
 	if err != nil {
@@ -182,7 +195,7 @@ func (c *sendCmd) calls(options *client.Options) (*ecdsa.PrivateKey, []client.Ca
 		key, err = crypto.HexToECDSA(strings.TrimPrefix(*c.Key, "0x"))
 	}
 	if err != nil {
-		return nil, nil, errors.New("give the private key as 64 hex digits")
+		return nil, nil, flagError{errors.New("give the private key as 64 hex digits")}
 	}
 	var tip *big.Int
 	if c.Tip.wei > 0 {
@@ -228,6 +241,9 @@ func (c *sendCmd) signAndSend(
 func (c *sendCmd) advise(err error, txs []*types.Transaction, flags string) error {
 	isPromised := err == nil || errors.Is(err, client.ErrAlreadyKnown) || errors.Is(err, client.ErrAlreadyIncluded)
 	isSettled := isPromised || errors.Is(err, client.ErrNonceTooLow)
+	refusal, _ := errors.AsType[*client.Error](err)
+	isOver := errors.Is(err, client.ErrExpired) || errors.Is(err, client.ErrPromiseBroken) ||
+		refusal != nil && refusal.Reason == client.ErrPruned && refusal.LimitsPassed
 	switch {
 	case errors.Is(err, client.ErrOutcomeUnknown):
 		err = fmt.Errorf("%w\nIt may have been promised. To find out without paying twice, send it again with", err)
@@ -236,12 +252,12 @@ func (c *sendCmd) advise(err error, txs []*types.Transaction, flags string) erro
 			err = fmt.Errorf("%w --tx %#x", err, raw)
 		}
 		err = fmt.Errorf("%w%s", err, flags)
-	case len(c.Tx) > 0 && errors.Is(err, client.ErrExpired):
+	case len(c.Tx) > 0 && isOver:
 		err = fmt.Errorf("%w\nThis settles an earlier attempt too, if that had the same --block and --expires-at", err)
 	case len(c.Tx) > 0 && !isSettled:
 		// This process cannot know of an earlier one's attempts.
 		err = fmt.Errorf("%w\nIf an earlier attempt ended in outcome_unknown, that attempt may still be promised", err)
-		if saysNothingOfRequest(err) {
+		if saysNothingOfRequest(err) || errors.Is(err, client.ErrSenderRecovering) { // The leg in doubt may be its own.
 			err = promisedError{err}
 		}
 	}

@@ -35,7 +35,8 @@ type past struct {
 	nonces  protocol.Nonces
 	// isLost means that an override has lost the promise, and isOverridden that it has lost only newer ones.
 	isLost, isOverridden bool
-	// brokeEarly and overriddenAtMs are what the book says with "expired".
+	// neverPromised, brokeEarly and overriddenAtMs are what the book says with "expired".
+	neverPromised  bool
 	brokeEarly     bool
 	overriddenAtMs uint64
 	// pruned and away list the names of nodes. hasGap means that the chain's index of pruned blocks lacks block 5.
@@ -109,7 +110,10 @@ func (p past) decide(r *protocol.Request) protocol.Outcome {
 	case r.Kind != protocol.KindPromise:
 		return protocol.Outcome{Number: p.nextNonce()}
 	case r.ExpiresAtMs != 0 && p.nonces == protocol.NoncesFree:
-		return protocol.Outcome{Refusal: refusal.Expired, Nonces: p.nonces, MayHaveBroken: p.brokeEarly, OverriddenAtMs: p.overriddenAtMs}
+		return protocol.Outcome{
+			Refusal: refusal.Expired, Nonces: p.nonces,
+			NeverPromised: p.neverPromised, MayHaveBroken: p.brokeEarly, OverriddenAtMs: p.overriddenAtMs,
+		}
 	}
 	return protocol.Outcome{Refusal: p.refused, Nonces: p.nonces, Number: p.nextNonce()}
 }

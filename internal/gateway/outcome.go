@@ -64,6 +64,7 @@ func (g *gateway) finish(target *replyTarget, o *protocol.Outcome, result any, e
 		refused := &resolver.Refusal{
 			Request: target.request, Err: err, IsPayment: target.isPayment,
 			Nonces: o.Nonces, Leg: int(o.Leg), MayHaveBroken: o.MayHaveBroken, OverriddenAtMs: o.OverriddenAtMs,
+			NeverPromised: o.NeverPromised,
 		}
 		if refused.NeedsCheck() {
 			go g.finishOnceChecked(*target, refused)

@@ -50,6 +50,12 @@ func TestADistantExpiryDeniesNoPromiseThatAnOverrideMayHaveLost(t *testing.T) {
 }
 
 func TestARequestThatHasJustExpiredNeedsNoOracle(t *testing.T) {
+	p := past{away: "oracle-1 oracle-2", nonces: protocol.NoncesFree, neverPromised: true}
+	request := fmt.Sprintf(`[{"txs":[%s],"expiresAtMs":"%#x"}]`, quoted(oldTx), time.Now().UnixMilli()-1)
+	p.start(t).wantGist(t, "/", "keelhaul_promise", request, "expired")
+}
+
+func TestALateRequestNeedsNoOracleAfterAnUpgrade(t *testing.T) {
 	s := past{away: "oracle-1 oracle-2", nonces: protocol.NoncesFree}.start(t)
 	request := fmt.Sprintf(`[{"txs":[%s],"expiresAtMs":"%#x"}]`, quoted(oldTx), time.Now().UnixMilli()-1)
 	knownbug.Expect(t, 2125, s.checkAnswer("/", "keelhaul_promise", request, "unavailable"))

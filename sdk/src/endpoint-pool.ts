@@ -55,6 +55,10 @@ export class RpcCall<T> {
   requestId?: () => Hex
   /** The error is one node's objection to the whole message, such as to its API key. That says nothing of the call. */
   isTurnedAway = false
+  /** The call asks for a promise for transactions that were never sent before. */
+  isNew = false
+  /** A node has said that it no longer knows the answer. */
+  wasPruned = false
   /** The nodes that would only answer the same again: `pruned`, an invalid receipt, or turning the message away. */
   readonly ruledOut = new Set<string>()
   /** Reports whether a refusal rules out the copies that nodes may still hold. */
@@ -74,7 +78,10 @@ export class RpcCall<T> {
 type Answer = {
   id: number
   result?: unknown
-  error?: { message: string; data?: { reason?: Reason; chainId?: Hex; expectedNonce?: Hex; minGasPrice?: Hex } }
+  error?: {
+    message: string
+    data?: { reason?: Reason; chainId?: Hex; expectedNonce?: Hex; minGasPrice?: Hex; limitsPassed?: boolean }
+  }
 }
 
 /**
@@ -285,6 +292,12 @@ function toSendAgain<T>(method: Method, calls: RpcCall<T>[]): RpcCall<T>[] {
   for (const call of calls) {
     const { error } = call.outcome
     if (!error || (isReason(error, 'expired') && call.isRuledOutBy(error))) continue
+    if (isReason(error, 'unavailable', 'pruned') && error.limitsPassed) {
+      const hadNoPromise = call.isNew && !call.mayHaveRun && !mayResendUnseen()
+      if (hadNoPromise) call.outcome = { error: new KeelhaulError('expired', "expired: the request's limits have passed") }
+      if (hadNoPromise || call.isRuledOutBy(error)) continue
+    }
+    call.wasPruned ||= isReason(error, 'pruned')
     // Browsers do not tell whether a request that failed had been sent.
     const unanswered = !isRefusal(error) || isReason(error, 'outcome_unknown')
     // These refusals come before anyone has looked for an earlier copy.
@@ -353,5 +366,6 @@ function resultOf(answer?: Answer): unknown {
   if (data.chainId) error.chainId = BigInt(data.chainId)
   if (data.expectedNonce) error.expectedNonce = Number(data.expectedNonce)
   if (data.minGasPrice) error.minGasPrice = BigInt(data.minGasPrice)
+  if (data.limitsPassed) error.limitsPassed = true
   throw error
 }

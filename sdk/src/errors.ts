@@ -27,6 +27,11 @@ export class KeelhaulError extends Error {
    * transactions, with another salt, or to others. Send the request again in a few seconds to learn which.
    */
   declare mayBePromised?: boolean
+  /**
+   * Set with `pruned` if no copy of the request will be admitted, and none of its transactions is in a block. Only whether
+   * it had a promise that broke is unknown.
+   */
+  declare limitsPassed?: boolean
   /** The `tag` with which to repeat a payout that has ended in `outcome_unknown`. */
   declare tag?: bigint
   /** Set if the node has objected to the whole message, such as to its API key. The reason then says nothing of the call. */

@@ -17,7 +17,7 @@ import { hashBatch, parseQuantity, parseReceipt, type Receipt, requestId as requ
 import { Turns } from './pacing.js'
 import type { SettlementRecord } from './record.js'
 import { signerOf } from './signer.js'
-import { chainIdOf, explainSpentNonce, rulesOutRequest, type SentCopies, UnresolvedRequests } from './unresolved.js'
+import { chainIdOf, explainSpentNonce, rulesOutRequest, type SentCopies, UnresolvedRequests, unlessIncluded } from './unresolved.js'
 import { type CurrentNetwork, checkFoundReceipt, checkNewReceipt, verifySigner } from './verify.js'
 
 /**
@@ -99,6 +99,7 @@ export class Gateways {
         }
         const call = new RpcCall([{ ...sent, acceptLowerPenalty: true }], accept, earlier !== undefined)
         call.isRuledOutBy = (error) => isForGood(error) || rulesOutRequest(error, this.known as Network, request.txs, copies)
+        call.isNew = areNew
         call.requestId = () => requestIdOf(request.txs.map((tx) => keccak256(tx)), request.salt)
         return { request, copies, call }
       }
@@ -109,8 +110,10 @@ export class Gateways {
     const calls = sendings.map(({ call }) => call)
     const method = { name: 'keelhaul_promise', writes: true, mayRunLate: true, urgent: true, turns: this.turns }
     await this.pool.batch(method, calls)
+    const isForgotten = (call: RpcCall<Receipt>) =>
+      call.wasPruned && isReason(call.outcome.error, 'pruned', 'outcome_unknown', 'unavailable')
     const needsLookup = (call: RpcCall<Receipt>) =>
-      isReason(call.outcome.error, 'nonce_too_low') && (call.mayHaveRun || !areNew)
+      (isReason(call.outcome.error, 'nonce_too_low') || isForgotten(call)) && (call.mayHaveRun || !areNew)
     const explainErrors = async () => {
       const lookups = { pool: this.pool, network: this.known as Network, endMs: Date.now() + callTimeoutMs }
       for (const { request, copies, call } of sendings) {
@@ -118,7 +121,9 @@ export class Gateways {
           call.outcome = checkOptions(lookups.network, call.outcome.result, copies.sent, belowFloor.get(call.outcome.result))
         let error = call.outcome.error as KeelhaulError | undefined
         if (!error) continue
-        if (needsLookup(call))
+        if (needsLookup(call) && isForgotten(call))
+          error = await unlessIncluded(this.pool, request.txs, error)
+        else if (needsLookup(call))
           error = await explainSpentNonce(lookups, request.txs, error, call.mayHaveRun, copies.firstSentMs)
         if (error.reason === 'outcome_unknown') this.unresolved.add(request, copies)
         if (error.reason === 'expired') {

@@ -69,7 +69,9 @@ function idOf({ txs, salt }: Request): Hash {
  * have expired, a chain may be added, and the leader may yet hear that a deposit is announced.
  */
 export function rulesOutRequest(error: Error, network: Network, txs: readonly Hex[], copies: SentCopies): boolean {
-  if (isReason(error, 'expired')) return !copies.haveOtherLimits
+  // A request gets such a `pruned`, and `promise_broken`, only in place of `expired`.
+  if (isReason(error, 'pruned') && error.limitsPassed) return !copies.haveOtherLimits
+  if (isReason(error, 'expired', 'promise_broken')) return !copies.haveOtherLimits
   if (isReason(error, 'unsupported')) return txs.every((tx) => fieldsOf(tx).to?.toLowerCase() !== depositVault)
   return isReason(error, 'unknown_chain') && txs.every((tx) => chainById(network, chainIdOf(tx)))
 }
@@ -123,6 +125,29 @@ export async function explainSpentNonce(
   }
 }
 
+/**
+ * Replaces the doubt about a request that the sequencers have forgotten, as on a removed chain, with `already_included` if
+ * the record shows one of `txs` in a block.
+ */
+export async function unlessIncluded(pool: EndpointPool, txs: readonly Hex[], doubt: KeelhaulError): Promise<KeelhaulError> {
+  type Status = { stage: string; legs?: string[]; receipt: { promise: { legs: { txHash: Hash }[] } } }
+  for (const [i, hash] of txs.map((tx) => keccak256(tx)).entries()) {
+    const hasLanded = (status: Status | null) => {
+      const fate = status?.legs?.[status.receipt.promise.legs.findIndex((leg) => leg.txHash === hash)]
+      return status?.stage === 'included' || status?.stage === 'final' || fate === 'landed'
+    }
+    const isIncluded = await pool.call({ name: 'keelhaul_getTransactionStatus' }, hasLanded, hash).catch(() => false)
+    if (isIncluded) return alreadyIncluded(i, hash, 'a block')
+  }
+  return doubt
+}
+
+function alreadyIncluded(index: number, hash: Hash, place: string): KeelhaulError {
+  const fact = `transaction ${index} of the request, ${hash}, is in ${place}`
+  const advice = 'do not repeat that transaction, and look up any others, which may have missed their blocks'
+  return new KeelhaulError('already_included', `already_included: ${fact}; ${advice}`)
+}
+
 /** Reports whether two of `txs` have the same chain, sender and nonce. No copy of such a request can be admitted. */
 async function usesNonceTwice(txs: readonly Hex[]): Promise<boolean> {
   const uses = new Set<string>()
@@ -153,11 +178,7 @@ async function isReplaced({ pool, network }: Lookups, txs: readonly Hex[], first
     const finalNonce = await pool.call({ name: 'eth_getTransactionCount', path }, readNonce, sender, 'finalized')
     const readBlock = (included: { blockNumber: Hex } | null) => included && parseQuantity(included.blockNumber)
     const block = await pool.call({ name: 'eth_getTransactionReceipt', path }, readBlock, keccak256(tx))
-    if (block !== null) {
-      const place = `transaction ${i} of the request, ${keccak256(tx)}, is in block ${block} of ${chain}`
-      const advice = 'do not repeat that transaction, and look up any others, which may have missed their blocks'
-      throw new KeelhaulError('already_included', `already_included: ${place}; ${advice}`)
-    }
+    if (block !== null) throw alreadyIncluded(i, keccak256(tx), `block ${block} of ${chain}`)
     if (finalNonce > nonce) spentOn.add(path)
   }
   // A chain answers a look-up of a pruned transaction as if the transaction had never been included.

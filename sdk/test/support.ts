@@ -30,6 +30,7 @@ export function serveMethods(t: TestContext, methods: Methods): Promise<string> 
     const calls = (await json(request)) as { id: number; method: string; params: never[] }[]
     const answers = calls.map(({ id, method, params }) => {
       const result = methods[method]?.(...params)
+      if (result instanceof Object && 'error' in result) return { id, ...result }
       const isReason = typeof result === 'string' && !result.startsWith('0x')
       return isReason ? { id, error: { message: result, data: { reason: result } } } : { id, result }
     })

@@ -156,6 +156,8 @@ type Outcome struct {
 	// that a promise from before Request.NearItsEndMs may have broken. The second is the time of the last override, or 0.
 	MayHaveBroken  bool   `pb:"185"`
 	OverriddenAtMs uint64 `pb:"186"`
+	// NeverPromised comes with refusal.Expired if the book rules out even a promise that has broken.
+	NeverPromised bool `pb:"260"`
 }
 
 // Nonces is what the book knows of the nonces of a request that it refuses.

@@ -174,7 +174,7 @@ var reasons = [Count]struct {
 	PromiseBroken: {
 		"promise_broken", WrongState,
 		"the transaction missed its promised block, and will not land unless it is sent again; the penalty is paid",
-		"Only at `/chain/NAME`: the transaction missed its promised block, and has no newer promise.",
+		"The transaction missed its promised block, and has no newer promise. `keelhaul_promise` gives it only in place of `expired`.",
 	},
 	Expired: {
 		"expired", WrongState,

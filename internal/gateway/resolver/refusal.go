@@ -24,6 +24,7 @@ type Refusal struct {
 	// These are what the book has said with the refusal, in its protocol.Outcome.
 	Nonces         protocol.Nonces
 	Leg            int
+	NeverPromised  bool
 	MayHaveBroken  bool
 	OverriddenAtMs uint64
 	// IsPayment is set for a wallet's transaction. A wallet takes "nonce too low" to mean that another one has the nonce,
@@ -51,9 +52,11 @@ func (f *Refusal) deniesPromise() bool {
 	return errors.Is(f.Err, refusal.Expired) || f.Err == ErrLastBlockSealed
 }
 
-// isOptional reports whether the book has not seen the request, and the refusal only asks for the same call again.
+// isOptional reports whether the refusal stands if no source answers. That is so if the book vouches for it, or if the book
+// has not seen the request, and the refusal only asks for the same call again.
 func (f *Refusal) isOptional() bool {
-	return f.Nonces == protocol.NoncesUnchecked && (errors.Is(f.Err, refusal.Unavailable) || errors.Is(f.Err, refusal.RateLimited))
+	return f.NeverPromised ||
+		f.Nonces == protocol.NoncesUnchecked && (errors.Is(f.Err, refusal.Unavailable) || errors.Is(f.Err, refusal.RateLimited))
 }
 
 // inDoubt returns the answer for when no source can tell.
@@ -72,6 +75,17 @@ func (f *Refusal) inDoubt() error {
 // Check returns the true answer to a refused request: an error, or else the promise that the request got longer ago than
 // the leader remembers. It only reads, and makes no further request for a promise.
 func (r *Resolver) Check(ctx context.Context, f *Refusal) (*Search, error) {
+	earlier, err := r.check(ctx, f)
+	isDoubt := errors.Is(err, refusal.Unavailable) || errors.Is(err, refusal.Pruned)
+	if doubt, ok := errors.AsType[*refusal.Error](err); ok && isDoubt && f.deniesPromise() && f.Nonces == protocol.NoncesFree {
+		marked := *doubt
+		marked.LimitsPassed = true
+		return nil, &marked
+	}
+	return earlier, err
+}
+
+func (r *Resolver) check(ctx context.Context, f *Refusal) (*Search, error) {
 	places := &r.checks
 	if f.isOptional() {
 		var cancel context.CancelFunc
@@ -237,7 +251,7 @@ func (r *Resolver) checkNeverPromised(ctx context.Context, f *Refusal) (*Search,
 	case admittedSinceMs < f.OverriddenAtMs:
 		return nil, refusal.Pruned.Saying("the request's limits have passed, and none of its transactions is in a block; " +
 			"an override may have lost a promise for it, so claim its receipt if you hold one")
-	case s.answer.SinceMs == 0, !f.MayHaveBroken && admittedSinceMs >= uint64(s.answer.SinceMs):
+	case f.NeverPromised, s.answer.SinceMs == 0, !f.MayHaveBroken && admittedSinceMs >= uint64(s.answer.SinceMs):
 		return nil, f.Err
 	}
 	return nil, cmp.Or(s.older, refusal.Pruned.Saying("the request's limits have passed, and none of its transactions is in a "+

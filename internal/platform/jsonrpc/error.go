@@ -60,6 +60,7 @@ func errorObject(err error) Error {
 		object.Data.ChainID = hexutil.Uint64(e.ChainID)
 		object.Data.ExpectedNonce = hexutil.Uint64(e.ExpectedNonce)
 		object.Data.MinGasPrice = hexutil.Uint64(e.MinGasPrice)
+		object.Data.LimitsPassed = e.LimitsPassed
 	}
 	return object
 }
@@ -95,6 +96,9 @@ func appendErrorObject(b []byte, e Error) []byte {
 			if e.Data.MinGasPrice > 0 || e.Data.Reason == refusal.Underpriced.String() {
 				b = fmt.Appendf(b, `,"chainId":"%s","minGasPrice":"%s"`, e.Data.ChainID, e.Data.MinGasPrice)
 			}
+		}
+		if e.Data.LimitsPassed {
+			b = append(b, `,"limitsPassed":true`...)
 		}
 		b = append(b, '}')
 	} else if e.Data.TxHash != (common.Hash{}) {

@@ -96,6 +96,9 @@ type totals struct {
 	Deposits string `rlp:"optional"`
 	// OverriddenAtMs is the time of day of the last override, or 0. It is not set before Rules10.
 	OverriddenAtMs uint64 `rlp:"optional"`
+	// UnbrokenSinceMs is a time of day after that at which each broken promise was made. It is 0 if promises were made
+	// before Rules10, since the book does not know which of those have broken.
+	UnbrokenSinceMs uint64 `rlp:"optional"`
 }
 
 // New returns the book of a network that has made no promises. The book's archive has no access to a disk, so it cannot
@@ -154,6 +157,9 @@ func (b *Book) applyFacts(epoch promise.Epoch, e *Entry) {
 		}
 	}
 	b.Rules = max(b.Rules, e.Rules)
+	if b.Rules >= Rules10 && b.NextSequence == 1 {
+		b.UnbrokenSinceMs = 1
+	}
 	b.ClockMs += e.ElapsedMs
 	if e.Registry != nil {
 		b.adopt(b.genesis.With(e.Registry))
@@ -323,6 +329,7 @@ func (b *Book) orEarlierPromise(r *protocol.Request, decision Decision) Decision
 	}
 	if decision.Refusal == refusal.Expired {
 		decision = b.withDoubts(r, decision)
+		decision.NeverPromised = !decision.MayHaveBroken && b.noneBrokeSince(r.NearItsEndMs(b.genesis))
 	}
 	id := &r.ID
 	if r.Renews {

@@ -115,6 +115,9 @@ func (b *Book) noteBroken(batch *Batch, i int) {
 	}
 	b.broken.add(request)
 	b.early.noteBroken(&p)
+	if b.UnbrokenSinceMs > 0 {
+		b.UnbrokenSinceMs = max(b.UnbrokenSinceMs, b.latestMs+1)
+	}
 }
 
 // sweep passes up to that many promises in sequence order, releases the penalties that closeLegs has not, and drops

@@ -18,7 +18,8 @@ type Decision struct {
 	Leg uint8
 	// Nonces comes with the refusal of a request for a promise.
 	Nonces protocol.Nonces
-	// MayHaveBroken and OverriddenAtMs are those of protocol.Outcome.
+	// NeverPromised, MayHaveBroken and OverriddenAtMs are those of protocol.Outcome.
+	NeverPromised  bool
 	MayHaveBroken  bool
 	OverriddenAtMs uint64
 	// WaitMs, if it is not 0, means that the request waits in the book, for at most that much longer.

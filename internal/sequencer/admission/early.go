@@ -82,3 +82,8 @@ func (b *Book) withDoubts(r *protocol.Request, d Decision) Decision {
 	d.MayHaveBroken, d.OverriddenAtMs = b.early.mayHaveBroken(&r.ID), b.OverriddenAtMs
 	return d
 }
+
+// noneBrokeSince reports whether the book knows that no promise which was made from that time on has broken or was lost.
+func (b *Book) noneBrokeSince(timeMs uint64) bool {
+	return b.OverriddenIn == 0 && b.UnbrokenSinceMs > 0 && max(timeMs, 1) >= b.UnbrokenSinceMs
+}

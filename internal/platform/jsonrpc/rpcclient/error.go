@@ -26,6 +26,7 @@ type ErrorData struct {
 	ChainID       hexutil.Uint64 `json:"chainId"`
 	ExpectedNonce hexutil.Uint64 `json:"expectedNonce"`
 	MinGasPrice   hexutil.Uint64 `json:"minGasPrice"`
+	LimitsPassed  bool           `json:"limitsPassed,omitempty"`
 	// TxHash is sent in place of the whole object, in the timeout error of EIP-7966.
 	TxHash common.Hash `json:"-"`
 	// Revert is sent in place of the whole object with CodeReverted. It is what the contract returned, in 0x-hex.
