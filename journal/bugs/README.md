@@ -8,7 +8,7 @@ Many from 175 on were caused by an earlier fix, or were left over by one. The nu
 A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
 [known issues](../../README.md#known-issues) say what remains of each. `go test ./docs -rewrite` writes this index.
 
-Of 937 bugs, 845 are fixed, 28 are limits, 44 are partly fixed and 20 are open.
+Of 968 bugs, 876 are fixed, 15 are limits, 54 are partly fixed and 23 are open.
 
 | number | bug | state |
 | --- | --- | --- |
@@ -17,14 +17,14 @@ Of 937 bugs, 845 are fixed, 28 are limits, 44 are partly fixed and 20 are open.
 | 3 | [With five settlement members, a queued truncation can remove bytes that the record points at](003-queued-truncation-removes-record.md) | fixed |
 | 4 | [A chain acknowledges legs before they are durable, and may seal without them](004-chain-seals-without-acknowledged-legs.md) | fixed |
 | 5 | [Clients can accept a retired key's receipt that nobody can claim](005-retired-key-unclaimable.md) | fixed |
-| 6 | [A request is refused, and is executed all the same](006-refused-and-executed.md) | limit |
+| 6 | [A request is refused, and is executed all the same](006-refused-and-executed.md) | partly fixed |
 | 7 | [`eth_sendBundle` promises a later block than `blockNumber` or `maxTimestamp` allows](007-bundle-gets-later-block.md) | fixed |
 | 8 | [A settlement member reports ready while far behind](008-member-ready-while-behind.md) | fixed |
 | 9 | [A node whose disk corrupts data still reports ready](009-corrupt-node-reports-ready.md) | fixed |
 | 10 | [Impossible void positions, or impossible Raft messages, crash the sequencers](010-unchecked-peer-messages.md) | fixed |
 | 11 | [The TypeScript client's two ways of sending do not share nonces](011-typescript-nonces-not-shared.md) | fixed |
 | 12 | [Ethereum reads that are wrong or fail](012-ethereum-reads.md) | fixed |
-| 13 | [A wallet waits for ever after its promise broke](013-wallet-waits-after-broken-promise.md) | limit |
+| 13 | [A wallet waits for ever after its promise broke](013-wallet-waits-after-broken-promise.md) | partly fixed |
 | 14 | [Small wrong answers](014-small-wrong-answers.md) | fixed |
 | 15 | [Losing the leader while a follower is behind breaks promises, and can take over 3 s](015-leader-lost-while-follower-behind.md) | partly fixed |
 | 16 | [Losing the leader just after a disk stall breaks promises](016-leader-lost-just-after-a-stall.md) | fixed |
@@ -316,13 +316,13 @@ Of 937 bugs, 845 are fixed, 28 are limits, 44 are partly fixed and 20 are open.
 | 1421 | [`admin pause` failed once more chains were paused than the genesis had](1421-pause-failed-after-add-chain.md) | fixed |
 | 1422 | [After `init --https`, `collateral deposit` and `remove-chain` failed](1422-operator-commands-fail-with-https.md) | fixed |
 | 1423 | [The rolling restart refused an EVM chain's requests](1423-restart-of-geth-refused-requests.md) | fixed |
-| 1424 | [The restart of a chain refused the requests that waited](1424-the-restart-of-a-chain-refused-the-requests.md) | fixed |
+| 1424 | [The restart of a chain refused the requests that waited](1424-the-restart-of-a-chain-refused-the-requests.md) | partly fixed |
 | 1425 | [Penalties that a surety had repaid were subtracted from it again](1425-repaid-loss-eats-a-new-surety.md) | fixed |
 | 1426 | [At `max_accounts`, an EVM chain refused every contract call](1426-account-limit-refuses-calls.md) | partly fixed |
 | 1427 | [A request that had waited over 2 s was never repriced](1427-a-request-that-had-waited-over-2-s.md) | fixed |
 | 1428 | [The receipts of a failover could not be fetched again](1428-receipts-of-a-failover-are-not-kept.md) | fixed |
 | 1429 | [400 look-ups at once gave receipts without signatures](1429-concurrent-look-ups-lose-signatures.md) | fixed |
-| 143 | [The receipt of a final transaction turns from `pruned` to null](143-pruned-transaction-reads-null.md) | limit |
+| 143 | [The receipt of a final transaction turns from `pruned` to null](143-pruned-transaction-reads-null.md) | partly fixed |
 | 1430 | [While a follower was cut off, look-ups took 500 ms and lost their signatures](1430-cut-off-follower-costs-signatures.md) | fixed |
 | 1431 | [No command could pay out, deposit or send to a chain named `Quay`](1431-chain-with-capitals.md) | fixed |
 | 1432 | [A blob transaction was refused as `too_large`](1432-blob-refused-as-too-large.md) | fixed |
@@ -340,7 +340,7 @@ Of 937 bugs, 845 are fixed, 28 are limits, 44 are partly fixed and 20 are open.
 | 1505 | [A successor can undo final transactions, and misplace ether](1505-successor-undoes-and-misplaces.md) | limit |
 | 1506 | [After a power cut, damage to the last second of a member's Raft log passed for a torn write](1506-damage-passes-for-a-torn-write.md) | fixed |
 | 1507 | [Two processes under one node's name can give a position twice](1507-two-processes-under-one-name.md) | fixed |
-| 1508 | [A surety repaid promises that the operator had lost](1508-surety-pays-for-the-operators-losses.md) | limit |
+| 1508 | [A surety repaid promises that the operator had lost](1508-surety-pays-for-the-operators-losses.md) | partly fixed |
 | 1509 | [A chain's disk has no copy in the first moments of an upgrade from 818bb0a](1509-a-chains-disk-has-no-copy-in-the.md) | limit |
 | 151 | [After a key rotation, `keelhaul verify` calls the old key's receipts invalid](151-old-receipts-invalid-after-rotation.md) | fixed |
 | 1510 | [A promise that an override had lost looked like none](1510-lost-promise-reads-null.md) | fixed |
@@ -353,10 +353,10 @@ Of 937 bugs, 845 are fixed, 28 are limits, 44 are partly fixed and 20 are open.
 | 1517 | [Anyone with ether can fill the account tables](1517-anyone-with-ether-can-fill-the-account-tables.md) | partly fixed |
 | 1518 | [A hostile chain can take penalties, and fill the sequencers' tables](1518-hostile-chain-takes-penalties.md) | partly fixed |
 | 152 | [A gateway whose clock is slow confirms a wallet's resend of a broken promise](152-slow-gateway-confirms-broken-resend.md) | fixed |
-| 1520 | [One hostile sequencer could order an override, and use up the eras](1520-one-sequencer-orders-overrides.md) | limit |
+| 1520 | [One hostile sequencer could order an override, and use up the eras](1520-one-sequencer-orders-overrides.md) | partly fixed |
 | 1521 | [A stolen key does harm after its retirement, and the operator's cannot be changed](1521-stolen-key-binds-after-its-retirement.md) | open |
 | 1522 | [Only gateways can serve TLS](1522-only-gateways-can-serve-tls.md) | fixed |
-| 1523 | [An override breaks the promises whose legs it drops](1523-an-override-breaks-the-promises-whose-legs-it.md) | limit |
+| 1523 | [An override breaks the promises whose legs it drops](1523-an-override-breaks-the-promises-whose-legs-it.md) | open |
 | 1524 | [A geth that loses its disk closes its chain for long](1524-a-geth-that-loses-its-disk-closes-its.md) | open |
 | 1527 | [An override can keep chains closed for over 45 s](1527-an-override-can-keep-chains-closed-for-over.md) | open |
 | 1529 | [A genesis with an escrow of 1,000 wei, or a `largePenalty` above `maxPenalty`, was accepted](1529-absurd-collateral-in-a-genesis.md) | fixed |
@@ -396,7 +396,7 @@ Of 937 bugs, 845 are fixed, 28 are limits, 44 are partly fixed and 20 are open.
 | 1590 | [Sixteen accounts could keep everybody's partial payouts out](1590-others-block-partial-payouts.md) | fixed |
 | 1591 | [Busy addresses keep newcomers out of a full gateway](1591-busy-addresses-keep-newcomers-out-of-a-full.md) | partly fixed |
 | 1593 | [After a long split of a chain's two nodes, the judge passed any missed leg](1593-after-a-long-split-of-a-chains-two.md) | fixed |
-| 1594 | [A pause of all sequencers until the deadlines breaks decided promises](1594-a-pause-of-all-sequencers-until-the-deadlines.md) | limit |
+| 1594 | [A pause of all sequencers until the deadlines breaks decided promises](1594-a-pause-of-all-sequencers-until-the-deadlines.md) | partly fixed |
 | 1595 | [The judge passed a promise for a sealed block if most sequencers died in a stall](1595-the-judge-passed-a-promise-for-a-sealed.md) | fixed |
 | 1596 | [Changes of replicas amid faults excused every wait and miss](1596-changes-of-replicas-excused-everything.md) | fixed |
 | 1597 | [A successor can misplace ether once most members have lost data](1597-a-successor-can-misplace-ether.md) | partly fixed |
@@ -407,7 +407,7 @@ Of 937 bugs, 845 are fixed, 28 are limits, 44 are partly fixed and 20 are open.
 | 1601 | [A wallet's "nonce too low" takes about ten round trips to its chain](1601-nonce-too-low-takes-many-round-trips.md) | open |
 | 1602 | [A network that is ready and has served may refuse again for seconds](1602-a-settled-network-still-refuses.md) | open |
 | 1603 | [The schedule `changes` is judged more loosely than the guarantees say](1603-the-schedule-changes-is-judged-loosely.md) | partly fixed |
-| 1604 | [The load generator takes back the nonces of a doomed bundle at once](1604-the-load-generator-repairs-nonces-at-once.md) | limit |
+| 1604 | [The load generator takes back the nonces of a doomed bundle at once](1604-the-load-generator-repairs-nonces-at-once.md) | fixed |
 | 1605 | [The model of overload passed a wait of 350 ms in silence](1605-overload-model-passed-350-ms.md) | fixed |
 | 1606 | [With the race detector, the test of overload passes though the queue never refuses](1606-overload-test-is-lenient-with-the-race-detector.md) | open |
 | 1607 | [The test of a failover on slow disks did not have the shipped cut-off](1607-the-test-of-a-failover-on-slow-disks.md) | fixed |
@@ -471,7 +471,7 @@ Of 937 bugs, 845 are fixed, 28 are limits, 44 are partly fixed and 20 are open.
 | 178 | [A miss that becomes final exactly at its deadline is not charged to the chain's budget](178-miss-at-deadline-uncounted.md) | fixed |
 | 1780 | [While geth was paused, calls were told that their execution took too long](1780-paused-geth-blames-the-call.md) | fixed |
 | 1781 | [After a fault, a filter silently repeated blocks at another gateway](1781-filter-repeats-at-another-gateway.md) | fixed |
-| 1782 | [An EVM chain's blocks do not show the gas limit that `set-chain` has set](1782-evm-header-shows-another-gas-limit.md) | limit |
+| 1782 | [An EVM chain's blocks do not show the gas limit that `set-chain` has set](1782-evm-header-shows-another-gas-limit.md) | open |
 | 179 | [A machine that is shipped to under two names refuses most of its nodes after a reboot](179-machine-with-two-names.md) | fixed |
 | 1790 | [remove-chain destroyed more ether than --abandon allowed](1790-removechain-destroyed-more-ether-than-abandon-allowed.md) | fixed |
 | 1791 | [After an outage, two equal payouts were confirmed and one was made](1791-after-an-outage-two-equal-payouts-were-confirmed.md) | fixed |
@@ -530,7 +530,7 @@ Of 937 bugs, 845 are fixed, 28 are limits, 44 are partly fixed and 20 are open.
 | 1880 | [A vault was accepted in `alloc`, and as a fee recipient](1880-vault-in-alloc-or-as-fee-recipient.md) | fixed |
 | 1881 | [A third recovery revived blocks that the first had undone](1881-third-recovery-revives-undone-blocks.md) | fixed |
 | 1882 | [A damaged `notes.json` failed every backup](1882-damaged-notes-fail-a-backup.md) | fixed |
-| 1883 | [A successor from an old backup keeps its chains closed while they catch up](1883-old-backup-keeps-chains-closed.md) | limit |
+| 1883 | [A successor from an old backup keeps its chains closed while they catch up](1883-old-backup-keeps-chains-closed.md) | open |
 | 1884 | [One payment in a lost block voided all of a beneficiary's undone receipts](1884-one-lost-payment-voids-all-claims.md) | fixed |
 | 1885 | [A removed chain's returned balances voided their owners' claims in a successor](1885-returned-balance-voids-claims.md) | fixed |
 | 1886 | [A successor listed the kept legs of an old undone bundle as missed](1886-successor-calls-kept-legs-missed.md) | fixed |
@@ -539,7 +539,7 @@ Of 937 bugs, 845 are fixed, 28 are limits, 44 are partly fixed and 20 are open.
 | 190 | [`replay` and `archive` take another network's disk without a warning](190-replay-takes-another-networks-disk.md) | fixed |
 | 1900 | [The wait for a payout takes an equal payout of another call for its own](1900-wait-takes-another-calls-payout.md) | fixed |
 | 1901 | [A repeat with its tag denies a payout that a repeat without the tag has made](1901-tagged-repeat-denies-an-untagged-one.md) | fixed |
-| 1902 | [A request whose promise an override has lost gets `expired`](1902-expired-after-an-override.md) | limit |
+| 1902 | [A request whose promise an override has lost gets `expired`](1902-expired-after-an-override.md) | partly fixed |
 | 1903 | [An old payment on a removed chain reads as null](1903-removed-chains-payment-reads-null.md) | fixed |
 | 1904 | [A leg that does not fit the open block waits for its quoted block until it has expired](1904-spilled-leg-waits-beyond-its-expiry.md) | fixed |
 | 1905 | [In a browser, the SDK reports payments as refused that are made](1905-browser-resend-reads-as-refused.md) | fixed |
@@ -567,7 +567,7 @@ Of 937 bugs, 845 are fixed, 28 are limits, 44 are partly fixed and 20 are open.
 | 1961 | [`keelhaul verdict` did not warn that a carried leg may still land](1961-verdict-omits-may-still-land.md) | fixed |
 | 1962 | [A deposit that a successor had kept confirmed a new, equal one](1962-kept-deposit-confirms-another.md) | fixed |
 | 1963 | [The repeat of a whole balance's payout got `nonce_too_low` although it was made](1963-whole-balance-payout-denied.md) | fixed |
-| 1964 | [A missed leg read `open` again once its block was pruned](1964-missed-leg-reads-open-again.md) | partly fixed |
+| 1964 | [A missed leg read `open` again once its block was pruned](1964-missed-leg-reads-open-again.md) | fixed |
 | 1965 | [After a full disk, the retry of `backup` was refused with "not empty"](1965-backup-refuses-its-retry.md) | fixed |
 | 1966 | [A key that was drawn and never registered could not be retired](1966-unregistered-key-cannot-be-retired.md) | fixed |
 | 1967 | [A successor's plan said that no verdict would be lost](1967-plan-hides-lost-verdicts.md) | fixed |
@@ -600,14 +600,14 @@ Of 937 bugs, 845 are fixed, 28 are limits, 44 are partly fixed and 20 are open.
 | 204 | [Four addresses switch off the wait for nonce gaps for every wallet](204-held-slots-taken.md) | fixed |
 | 205 | [Held transactions lose the order in which they were sent](205-held-transactions-lose-their-order.md) | limit |
 | 2050 | [The surcharge got a client's retry after `underpriced` refused](2050-surcharge-refuses-an-honest-retry.md) | fixed |
-| 2051 | [A quote leaves out the price of a new account](2051-quote-omits-the-price-of-an-account.md) | partly fixed |
+| 2051 | [A quote left out the price of a new account](2051-quote-omits-the-price-of-an-account.md) | fixed |
 | 2052 | [`POST /chain/.` was never refused beyond the address's rate](2052-redirects-are-never-refused.md) | fixed |
 | 2053 | [`bench --config` did not trust the generated certificates](2053-bench-ignores-the-trust-file.md) | fixed |
 | 2054 | [Turning HTTPS on for running members broke commands and the loop of restarts](2054-https-cannot-be-turned-on-for-running-members.md) | fixed |
 | 206 | [Lookups of promised transactions hold up a WebSocket's sends until the next block](206-lookups-hold-up-websocket.md) | fixed |
 | 207 | [`keelhaul send --out PIPE` and `verify --network PIPE` ignore SIGTERM](207-named-pipe-ignores-signals.md) | fixed |
-| 2070 | [The old process of a moved node never stops](2070-the-old-process-of-a-moved-node-never.md) | open |
-| 2072 | [A gateway requires an entry that only one sequencer had](2072-a-gateway-requires-an-entry-that-only-one.md) | open |
+| 2070 | [The old process of a moved node never stops](2070-the-old-process-of-a-moved-node-never.md) | fixed |
+| 2072 | [A gateway requires an entry that only one sequencer had](2072-a-gateway-requires-an-entry-that-only-one.md) | fixed |
 | 2073 | [A member that only lags disputes a true block](2073-a-member-that-only-lags-disputes-a-true.md) | open |
 | 208 | [One paused gateway holds a pipeline for two minutes](208-large-batch-waits-for-paused-gateway.md) | fixed |
 | 2080 | [In a successor, the repeat of a credited payout said that it was not made](2080-successor-denies-a-made-payout.md) | fixed |
@@ -618,14 +618,45 @@ Of 937 bugs, 845 are fixed, 28 are limits, 44 are partly fixed and 20 are open.
 | 2085 | [A prepaid advance takes the penalty of another promise of the predecessor](2085-advance-takes-another-old-penalty.md) | partly fixed |
 | 209 | [A payment ends in `malformed`, and is made all the same](209-paid-but-malformed-after-401.md) | fixed |
 | 210 | [After pruning, a resend says that a payment that was made was never included](210-pruned-payment-called-not-included.md) | fixed |
+| 2100 | [A moved member's old process reports for its successor in an election](2100-old-process-reports-in-an-election.md) | fixed |
+| 2101 | [A leader with a damaged archive does not hand over](2101-damaged-leader-stays.md) | fixed |
+| 2102 | [A pruned block beside a dead standby reads as a silent chain](2102-pruned-beside-a-dead-standby.md) | fixed |
+| 2103 | [geth can outlive a parent that is killed](2103-geth-outlives-its-parent.md) | fixed |
+| 2104 | [With HTTPS, a successor that gives a chain a node never starts](2104-https-successor-never-starts.md) | fixed |
+| 2105 | [`status` is green beside an oracle that restarted members cannot hear](2105-oracle-without-a-certificate.md) | fixed |
 | 211 | [The advice of `keelhaul send` makes a payment that `--min-penalty` forbade](211-resend-hint-drops-limits.md) | fixed |
 | 212 | [A new stream skips events if settlement's clock steps ahead before its first page](212-stream-skips-after-clock-step.md) | fixed |
+| 2120 | [`send --wait` did not warn that a carried leg may still land](2120-send-wait-did-not-warn-that-a-carried.md) | fixed |
+| 2121 | [A verdict's event left out what a lost block had paid](2121-a-verdicts-event-left-out-what-a-lost.md) | fixed |
+| 2122 | [A subscription to receipts took its client's rate for events](2122-a-subscription-to-receipts-took-its-clients-rate.md) | fixed |
+| 2123 | [A payout was called not made if its tag had been through JSON](2123-a-payout-was-called-not-made-if-its.md) | fixed |
+| 2124 | [A wallet that pads its gas got one promise in each slot](2124-a-wallet-that-pads-its-gas-got-one.md) | fixed |
+| 2125 | [Without an oracle, a late request stops its sender for 10 s](2125-without-an-oracle-a-late-request-stops-its.md) | partly fixed |
+| 2126 | [An estimate that waits gets its wallet's next transaction refused](2126-an-estimate-that-waits-gets-its-wallets-next.md) | partly fixed |
+| 2127 | [Small points in which the manual was untrue or silent](2127-small-points-in-which-the-manual-was-untrue.md) | fixed |
 | 213 | [A host name outside ASCII makes the operator's commands panic](213-host-outside-ascii.md) | fixed |
 | 214 | [After a restore, an oracle that holds the lost history stays ready](214-oracle-of-lost-history-stays-ready.md) | fixed |
+| 2140 | [A successor owed a penalty again that it had prepaid](2140-repeated-penalty-becomes-a-debt.md) | fixed |
+| 2141 | [Eight addresses could keep others' long reports out of the record](2141-eight-addresses-keep-long-reports-out.md) | fixed |
+| 2142 | [A successor returned a removed chain's surety a second time](2142-surety-comes-back-twice.md) | fixed |
+| 2143 | [A successor refunded a set-off twice, out of another user's ether](2143-set-off-is-refunded-twice.md) | fixed |
+| 2144 | [A successor paid a penalty twice if its payout had waited for a chain that was down](2144-backdated-payout-pays-a-penalty-twice.md) | fixed |
+| 2145 | [A finished withdrawal whose payout was pruned counted twice in a successor](2145-finished-withdrawal-counts-twice.md) | fixed |
+| 2146 | [An advance takes the balance of a chain that was removed after its payout](2146-advance-takes-a-chain-removed-later.md) | open |
+| 2147 | [A successor returned the rest of a balance that its owner had paid out already](2147-late-balance-comes-back-twice.md) | fixed |
+| 2148 | [A successor called a promise honored whose deadline the old record showed as missed](2148-successor-honors-a-missed-deadline.md) | fixed |
 | 215 | [Posts that followers relay fill the links between members, and settlement stops](215-relayed-posts-choke-settlement.md) | fixed |
 | 216 | [A deposit that is repeated as advised is confirmed, though another took its nonce](216-repeated-deposit-confirmed-but-lost.md) | fixed |
+| 2160 | [A clock that is set back made an old proof count as new](2160-a-clock-that-is-set-back-made-an.md) | fixed |
+| 2161 | [Slow chains got expired requests executed](2161-slow-chains-got-expired-requests-executed.md) | partly fixed |
+| 2162 | [A fast chain made a stage go back](2162-a-fast-chain-made-a-stage-go-back.md) | fixed |
+| 2163 | [The expected nonce left out promises without a leader](2163-the-expected-nonce-left-out-promises-without-a.md) | fixed |
+| 2164 | [An override failed during an upgrade](2164-an-override-failed-during-an-upgrade.md) | fixed |
 | 217 | [A retired key can sign a promise of a coming block, and `keelhaul verify` accepts it](217-retired-key-forges-for-ever.md) | fixed |
 | 218 | [After two large bundles have spilled, the base fee is refused although the first block has room](218-second-spill-refuses-base-fee.md) | fixed |
+| 2180 | [A resend in doubt exited as a refusal](2180-a-resend-in-doubt-exited-as-a-refusal.md) | fixed |
+| 2181 | [An expired request stayed unknown for ever](2181-an-expired-request-stayed-unknown.md) | fixed |
+| 2182 | [Small errors in the operator's manual and tools](2182-small-errors-in-the-operators-manual-and-tools.md) | fixed |
 | 219 | [A node waits up to 5 ms for each line of its log](219-logging-waits-for-its-file.md) | fixed |
 | 220 | [A bundle that uses one nonce twice is told that the nonce is spent](220-duplicate-nonce-called-spent.md) | fixed |
 | 221 | [`eth_call` and `eth_estimateGas` refuse a transaction whose `data` is null](221-null-data-refused.md) | fixed |
@@ -737,7 +768,7 @@ Of 937 bugs, 845 are fixed, 28 are limits, 44 are partly fixed and 20 are open.
 | 327 | [After a stolen key has slashed the bond, the runbook's key change waits five minutes for each key, and fails](327-key-change-hangs-after-slash.md) | fixed |
 | 328 | [The TypeScript SDK drops the API key in a transport's header](328-sdk-drops-transport-headers.md) | fixed |
 | 329 | [A repeat with a higher `minPenalty` gets an error that explains nothing](329-repeat-with-higher-min-penalty.md) | fixed |
-| 330 | [If a chain fails at the wrong instant, ethers' `wait()` ends the whole process](330-ethers-wait-unhandled-rejection.md) | limit |
+| 330 | [If a chain fails at the wrong instant, ethers' `wait()` ends the whole process](330-ethers-wait-unhandled-rejection.md) | partly fixed |
 | 331 | [A member's disk of a lost history is elected if another member restarts too, and overwrites final blocks](331-lost-history-wins-after-a-restart.md) | fixed |
 | 332 | [`status` is green although the two followers cannot reach each other](332-status-misses-cut-between-followers.md) | fixed |
 | 333 | [A `--testing` network that is opened to the public as the runbook says can be stopped by anyone](333-opened-test-network-keeps-fault-switch.md) | fixed |
@@ -786,7 +817,7 @@ Of 937 bugs, 845 are fixed, 28 are limits, 44 are partly fixed and 20 are open.
 | 376 | [A reader of events is stuck for good if the gateway's link to the oracles is slow](376-reader-stuck-on-slow-link.md) | fixed |
 | 377 | [`eth_call` ignores its gas limit, and viem's `stateOverride` and `getRawTransaction` fail](377-trials-and-raw-transactions.md) | fixed |
 | 378 | [The sequencers go on selling promises after settlement has gone back to a backup](378-restored-settlement-gets-promises.md) | fixed |
-| 379 | [A healthy chain seals no block for 4 s, waiting for legs that cannot come](379-seal-two-seconds-late.md) | limit |
+| 379 | [A healthy chain seals no block for 4 s, waiting for legs that cannot come](379-seal-two-seconds-late.md) | open |
 | 380 | [A settlement leader that hears the others 1 to 2.5 s late keeps the lead, and makes half as many blocks](380-settlement-slow-under-lagging-leader.md) | fixed |
 | 381 | [After `remove-gateway`, `status` no longer names the nodes that lack the new `network.toml`](381-status-hides-old-files.md) | fixed |
 | 382 | [A burst from many accounts makes the Go client turn plain refusals into `outcome_unknown`](382-go-burst-evicts-its-own-calls.md) | fixed |
