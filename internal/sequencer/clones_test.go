@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 func TestAProcessCountsNoMoreOnceAnotherHasItsName(t *testing.T) {
@@ -32,4 +34,22 @@ func TestAProcessCountsNoMoreOnceAnotherHasItsName(t *testing.T) {
 	if c.run(time.Second); len(c.promisedBlocks()) > 0 {
 		t.Error("the earlier process has made a majority for a promise")
 	}
+}
+
+// bootOldMachine lets a process of release 4 ask for a follower's name, and returns why that follower has stopped.
+func bootOldMachine(t *testing.T, release genesis.Release) error {
+	c := newClusterWith(t, func(g *genesis.Genesis) { g.Release = release }, "a", "b", "c")
+	leader := c.leader()
+	moved := c.replicas[(slices.Index(c.replicas, leader)+1)%len(c.replicas)]
+	leader.Receive(c.now, moved.name, &protocol.Raft{LogID: leader.Replica.LogID, Incarnation: 11, Suspect: true})
+	leader.Flush(c.now)
+	c.run(time.Second)
+	return moved.failure
+}
+
+func TestAnOldMachineOfRelease4DoesNotStopItsSuccessor(t *testing.T) {
+	if err := bootOldMachine(t, genesis.Release5); err != nil {
+		t.Error("after the upgrade:", err)
+	}
+	knownbug.Expect(t, 2165, func() error { return bootOldMachine(t, genesis.Release4) })
 }

@@ -150,10 +150,15 @@ func (r *replica) work(d time.Duration) {
 func newCluster(t *testing.T) *cluster { return newClusterOf(t, "a", "b", "c") }
 
 func newClusterOf(t *testing.T, names ...string) *cluster {
+	return newClusterWith(t, func(*genesis.Genesis) {}, names...)
+}
+
+func newClusterWith(t *testing.T, edit func(*genesis.Genesis), names ...string) *cluster {
 	now := time.Now()
 	c := &cluster{t: t, now: now.Add(-time.Duration(now.Nanosecond()))}
 	c.restartGateway()
 	c.network = &config.Network{Genesis: genesis.Default(c.now)}
+	edit(c.network.Genesis)
 	c.network.Tuning = config.DefaultTuning()
 	c.network.Nodes = []config.Node{
 		{Name: "gateway", Role: config.Gateway},

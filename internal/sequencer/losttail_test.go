@@ -7,6 +7,23 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 )
 
+func TestAHeartbeatNamesAnEntryThatIsOnDiskAndNotCommitted(t *testing.T) {
+	c := newCluster(t)
+	leader := c.leader()
+	var named protocol.Basis
+	c.loses = func(e envelope) bool {
+		if m, isHeartbeat := e.message.(*protocol.Heartbeat); isHeartbeat && e.from == leader.name {
+			named = m.LogEnd
+		}
+		_, isRaft := e.message.(*protocol.Raft)
+		return isRaft
+	}
+	c.propose()
+	if c.run(100 * time.Millisecond); !protocol.Basis(leader.Replica.Applied()).Before(named) {
+		t.Errorf("the heartbeat names the entry %v, and the disk ends with %v", named, leader.Replica.Last())
+	}
+}
+
 func TestAHeartbeatNamesNoEntryThatAPowerCutWouldTake(t *testing.T) {
 	c := newCluster(t)
 	leader := c.leader()

@@ -12,10 +12,6 @@ import (
 // below the 3 s of a failover.
 const TolerableDelay = 450 * time.Millisecond
 
-// damageHandicap is added to the delay of a replica with a damaged disk, which may be unable to answer repeats. It then
-// makes way for a sound replica, and still takes over from one that cannot lead at all.
-const damageHandicap = 2 * TolerableDelay
-
 // An offerMeter measures the sequencer's part of what this replica could deliver as the leader: the gateways that it
 // reaches (reach.go), and the processor time that it can have (processors.go). Package raftlog judges the leader by it.
 type offerMeter struct {
@@ -36,10 +32,7 @@ func (o *offerMeter) measure() *protocol.ChainStatusReport {
 	leads := o.Replica.Leader() == o.Replica.Self
 	// A request takes one round trip to its gateway for two between the sequencers.
 	delay := roundTrip/2 + o.processors.delay(leads)
-	if disk.FoundDamage() {
-		delay += damageHandicap
-	}
-	o.Replica.SetReach(raftlog.Reach{Gateways: len(gateways), Delay: delay})
+	o.Replica.SetReach(raftlog.Reach{Gateways: len(gateways), Delay: delay, IsDamaged: disk.FoundDamage()})
 	return &protocol.ChainStatusReport{UsedMillicores: uint64(1000 * o.processors.used)}
 }
 

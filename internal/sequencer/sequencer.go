@@ -257,6 +257,9 @@ func (s *Sequencer) Tick(now time.Time) {
 	if s.isOverridden() {
 		return
 	}
+	if s.HasRelease5() {
+		s.Replica.RequireNames()
+	}
 	s.peers = s.Replica.Peers()
 	s.Replica.AdvanceTerm(s.log.Era.FirstTerm()) // An empty log begins with the terms of its era.
 	s.settlement.askIfDue()

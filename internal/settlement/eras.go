@@ -3,7 +3,6 @@ package settlement
 import (
 	"slices"
 
-	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/promise"
 )
@@ -104,7 +103,7 @@ func (m *Member) isWellFormed(request *protocol.EraRequest) bool {
 	if order != nil && (order.Replaces > request.Reached || max(len(order.Founders), len(order.Voters)) > len(m.sequencers)) {
 		return false
 	}
-	if order != nil && m.machine.writer.SettlementStatus().Release >= genesis.Release5 && !order.IsFromOperator(m.genesis) {
+	if order != nil && m.hasRelease5() && !order.IsFromOperator(m.genesis) {
 		return false
 	}
 	held := &request.Held

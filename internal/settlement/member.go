@@ -41,6 +41,7 @@ type Log interface {
 	CaughtUp() bool
 	Incarnation() uint64
 	IsReplaced(name string, incarnation uint64) bool
+	RequireNames()
 	Last() raftlog.EntryID
 	Applied() raftlog.EntryID
 	Pending() int
@@ -151,7 +152,16 @@ func (m *Member) gather(now time.Time, from string, message any) {
 }
 
 // Tick advances the log's timers.
-func (m *Member) Tick(now time.Time) { m.log.Tick(now) }
+func (m *Member) Tick(now time.Time) {
+	if m.hasRelease5() {
+		m.log.RequireNames()
+	}
+	m.log.Tick(now)
+}
+
+func (m *Member) hasRelease5() bool {
+	return m.machine.writer.SettlementStatus().Release >= genesis.Release5
+}
 
 // Flush applies what is committed, and on the leader starts the next entry.
 func (m *Member) Flush(now time.Time) {

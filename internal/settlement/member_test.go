@@ -51,6 +51,7 @@ type rigLog struct{ *rig }
 func (rigLog) Receive(time.Time, string, any) {}
 func (rigLog) Tick(time.Time)                 {}
 func (rigLog) Incarnation() uint64            { return 1 }
+func (rigLog) RequireNames()                  {}
 func (rigLog) IsReplaced(string, uint64) bool { return false }
 func (rigLog) CaughtUp() bool                 { return true }
 func (rigLog) Leader() string                 { return "settlement-3" }

@@ -82,6 +82,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	member := NewMember(n.Net, n.Name, machine, log, n.Transport)
 	member.attestor = &attestor{network: n.Net.Genesis.Hash(), identity: identity}
 	witnesses := newWitnesses(&n.Net.Topology, n.Net.Current, member.attestor.isGenuine)
+	witnesses.hasRelease5 = member.hasRelease5
 	if err := witnesses.waiveAtStart(n.Waived); err != nil {
 		return errors.Join(err, store.Close(), files.Close())
 	}

@@ -40,6 +40,8 @@ type Reach struct {
 	Gateways int
 	// Delay is what the links from those gateways, and a shortage of processors, would add to each commit.
 	Delay time.Duration
+	// IsDamaged says that the replica may be unable to answer repeats, and should make way for an equal one that is sound.
+	IsDamaged bool
 }
 
 // leaderJudge is the state of the rule.
@@ -61,7 +63,12 @@ type bid struct {
 }
 
 // SetReach gives the state machine's part of the replica's offer.
-func (r *Replica) SetReach(reach Reach) { r.reach = reach }
+func (r *Replica) SetReach(reach Reach) {
+	if reach.IsDamaged { // Only just intolerable, so that one more gateway outweighs it.
+		reach.Delay += r.TolerableDelay * 101 / 100
+	}
+	r.reach = reach
+}
 
 // SetUnfitToLead says whether the state machine could not do its work if this replica led. An unfit leader makes way,
 // and no leader hands over to an unfit replica. It may still win an election, because it may have the only complete log.

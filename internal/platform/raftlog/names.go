@@ -20,8 +20,8 @@ import (
 //     takes the name from no later one.
 //   - A suspect process that has lost the name needs another barrier, since its rival may have acknowledged more.
 //
-// A replica of release 4 knows nothing of this. It is never ignored, and a process whose barrier it has proposed names
-// itself the holder.
+// A replica of release 4 knows nothing of this. Until RequireNames it is never ignored, and a process whose barrier it
+// has proposed names itself the holder.
 
 var errReplaced = errors.New("another process has taken this node's name; if the node was moved or its machine cloned, " +
 	"run only one of them")
@@ -32,7 +32,12 @@ type names struct {
 	// holdersDigest stands for holders, in any order.
 	holdersDigest uint64
 	heldSince     protocol.Basis // heldSince is the barrier with which this process last took its name.
+	areRequired   bool           // see RequireNames
 }
+
+// RequireNames makes the replica ignore processes of release 4. Once the upgrade is finished, only a machine that was
+// replaced can run one.
+func (n *names) RequireNames() { n.areRequired = true }
 
 // holderOf returns the holder of a name, which is zero if none is known.
 func (n *names) holderOf(name string) protocol.Holder {
@@ -88,6 +93,9 @@ func (r *Replica) addHolders(p *peer, envelope *protocol.Raft) *protocol.Raft {
 
 // takeHolders learns the holders in an envelope, and reports whether its sender counts. If not, the next envelope says why.
 func (r *Replica) takeHolders(from uint64, envelope *protocol.Raft) bool {
+	if r.areRequired && envelope.HoldersDigest == 0 {
+		return false
+	}
 	for _, holder := range envelope.Holders {
 		r.noteHolder(holder)
 	}

@@ -17,3 +17,18 @@ func TestALeaderIsOutbidExactlyBeyondTheTolerableDelayAndTwiceAnothers(t *testin
 		}
 	}
 }
+
+func TestADamagedLeaderGivesUpNoGateway(t *testing.T) {
+	r := &Replica{Config: Config{TolerableDelay: 450 * time.Millisecond}}
+	r.SetReach(Reach{Delay: time.Millisecond, IsDamaged: true})
+	for _, gateways := range []uint64{2, 10} {
+		damaged := offer{isFit: true, gateways: gateways, delay: r.reach.Delay}
+		sound := offer{isFit: true, gateways: gateways, delay: time.Millisecond}
+		if !r.outbids(sound, damaged) {
+			t.Errorf("with %d gateways each, the damaged leader stays", gateways)
+		}
+		if sound.gateways--; r.outbids(sound, damaged) {
+			t.Errorf("the damaged leader gives up one of %d gateways", gateways)
+		}
+	}
+}

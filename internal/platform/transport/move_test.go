@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"errors"
 	"net"
 	"os"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 func TestALinkDialsAMovedNodeAlthoughItsOldProcessRuns(t *testing.T) {
@@ -83,4 +85,19 @@ func TestOnlyTheOldProcessOfAMovedNodeGivesWay(t *testing.T) {
 	if successor.isDisplaced.Load() {
 		t.Error("the successor dials nobody")
 	}
+}
+
+func TestTheNodeOfAChainWatchesForItsSuccessor(t *testing.T) {
+	t.Parallel()
+	node := newTransport(t, createNetwork(t, "127.0.0.1:1"), string(config.ChainRole))
+	ended := make(chan error, 1)
+	go func() { ended <- node.AwaitDisplacement() }()
+	knownbug.Expect(t, 2166, func() error {
+		select {
+		case <-ended:
+			return errors.New("it has stopped watching at once")
+		case <-time.After(time.Minute):
+			return nil
+		}
+	})
 }
