@@ -12,7 +12,7 @@ func TestOnlyAFewLongActionsAreQueuedAndShortOnesPassThem(t *testing.T) {
 	for i := range uint64(100) {
 		q.add(i/2, long)
 	}
-	q.add(0, []byte{1})
+	q.add(q.lines[0].client, []byte{1}) // A lot has decided which clients are queued.
 	if q.length != maxLongActions+1 || len(q.lines) != maxLongActions {
 		t.Errorf("%d actions of %d clients are queued", q.length, len(q.lines))
 	}
