@@ -130,6 +130,6 @@ func TestThePendingBalanceOfAnEVMChainCountsOpenLegs(t *testing.T) {
 	tx, _ := ethtx.Decode(alice.pay(0))
 	_, debit := tx.Cost(genesis.EVMBaseFee)
 	for address, balance := range map[common.Address]uint64{carol: 1e18 + 7, alice.address: 1e18 - debit.Uint64()} {
-		want(t, "the balance", pendingAfter(open, address, *genesis.Ether(1), nil, func(common.Address) bool { return true }).Balance[0], balance)
+		want(t, "the balance", pendingAfter(open, address, *genesis.Ether(1), nil, func(common.Address) accountKind { return contractAccount }).Balance[0], balance)
 	}
 }

@@ -70,27 +70,40 @@ func (r *gethReads) pending(ctx context.Context, p jsonrpc.Params) (any, error) 
 	if err := r.readAccount(ctx, &balance, "eth_getBalance", sender, shown); err != nil {
 		return nil, err
 	}
-	hasCode := map[common.Address]bool{}
-	pending := pendingAfter(open, sender, uint256.Int(balance), recipient, func(address common.Address) bool {
-		if _, isKnown := hasCode[address]; !isKnown {
-			if recipient == nil || len(hasCode) == maxCodeReads {
-				return true
-			}
-			var code hexutil.Bytes
-			hasCode[address] = r.readAccount(ctx, &code, "eth_getCode", address, shown) != nil || len(code) > 0
+	kinds := map[common.Address]accountKind{}
+	pending := pendingAfter(open, sender, uint256.Int(balance), recipient, func(address common.Address) accountKind {
+		if _, isKnown := kinds[address]; !isKnown && recipient != nil && len(kinds) < maxCodeReads {
+			kinds[address], _ = r.kindOf(ctx, address, shown)
 		}
-		return hasCode[address]
+		return kinds[address]
 	})
 	if recipient != nil && pending.AnyCall > 0 {
-		var code hexutil.Bytes
-		err = r.readAccount(ctx, &code, "eth_getCode", *recipient, shown)
-		pending.RecipientHasCode = len(code) > 0
-		if nonce := new(hexutil.Uint64); err == nil && len(code) == 0 {
-			err = r.readAccount(ctx, nonce, "eth_getTransactionCount", *recipient, shown)
-			pending.RecipientIsWallet = *nonce > 0
-		}
+		var kind accountKind
+		kind, err = r.kindOf(ctx, *recipient, shown)
+		pending.RecipientHasCode, pending.RecipientIsWallet = kind == contractAccount, kind == walletAccount
 	}
 	return pending, err
+}
+
+// An accountKind says whether a payment to an account runs code.
+type accountKind uint8
+
+const (
+	contractAccount accountKind = iota // It has code, or is unknown.
+	unusedAccount                      // A call may yet create it.
+	walletAccount                      // It has a nonce and no code, so nothing can create it.
+)
+
+func (r *gethReads) kindOf(ctx context.Context, address common.Address, shown promise.BlockNumber) (accountKind, error) {
+	var code hexutil.Bytes
+	if err := r.readAccount(ctx, &code, "eth_getCode", address, shown); err != nil || len(code) > 0 {
+		return contractAccount, err
+	}
+	var nonce hexutil.Uint64
+	if err := r.readAccount(ctx, &nonce, "eth_getTransactionCount", address, shown); err != nil || nonce == 0 {
+		return unusedAccount, err
+	}
+	return walletAccount, nil
 }
 
 func (r *gethReads) readAccount(ctx context.Context, result any, method string, address common.Address, shown promise.BlockNumber) error {
@@ -103,10 +116,11 @@ func (r *gethReads) readAccount(ctx context.Context, result any, method string, 
 
 // pendingAfter sums up the open legs for a sender that has that balance before them.
 func pendingAfter(
-	open []pendingLegs, sender common.Address, balance uint256.Int, recipient *common.Address, mayHaveCode func(common.Address) bool,
+	open []pendingLegs, sender common.Address, balance uint256.Int, recipient *common.Address, kindOf func(common.Address) accountKind,
 ) *apitypes.Pending {
 	var pending apitypes.Pending
 	var debits uint256.Int
+	created := map[common.Address]bool{}
 	for _, b := range open {
 		for _, leg := range b.legs {
 			var tx ethtx.Tx
@@ -115,12 +129,16 @@ func pendingAfter(
 			}
 			// An earlier call may create the leg's recipient. As in a trial, a stranger's call counts only for a leg with data.
 			mayBeCreated := pending.OwnCall > 0 || pending.AnyCall > 0 && (leg.From != sender || len(tx.Data()) > 0)
-			runsCode := tx.Gas > params.TxGas && (tx.Creation || mayBeCreated || mayHaveCode(tx.To))
+			runsCode := tx.Gas > params.TxGas && (tx.Creation || created[tx.To] || kindOf(tx.To) == contractAccount ||
+				mayBeCreated && kindOf(tx.To) == unusedAccount)
 			if runsCode {
 				pending.AnyCall = b.block
 			}
-			if tx.Creation && recipient != nil && *recipient == crypto.CreateAddress(leg.From, tx.Nonce) {
-				pending.Creation = b.block
+			if tx.Creation {
+				address := crypto.CreateAddress(leg.From, tx.Nonce)
+				if created[address] = true; recipient != nil && *recipient == address {
+					pending.Creation = b.block
+				}
 			}
 			if tx.To == sender && !tx.Creation {
 				balance.Add(&balance, &tx.Value)

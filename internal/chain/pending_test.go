@@ -5,6 +5,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/rollup/blockstore"
@@ -12,7 +13,8 @@ import (
 )
 
 func TestATransferWithSpareGasIsNoCall(t *testing.T) {
-	contract, plain := common.Address{1}, common.Address{2}
+	contract, plain, used := common.Address{1}, common.Address{2}, common.Address{3}
+	kinds := map[common.Address]accountKind{contract: contractAccount, plain: unusedAccount, used: walletAccount}
 	leg := func(from wallet, to *common.Address, data ...byte) blockstore.Leg {
 		raw := from.pay(0, func(tx *types.DynamicFeeTx) { tx.To, tx.Gas, tx.Data = to, 100_000, data })
 		return blockstore.Leg{From: from.address, Raw: raw}
@@ -26,12 +28,14 @@ func TestATransferWithSpareGasIsNoCall(t *testing.T) {
 		"after a creation":             {[]blockstore.Leg{leg(alice, nil, 1), leg(alice, &plain)}, 2, 2},
 		"after a stranger's call":      {[]blockstore.Leg{leg(bob, &contract), leg(alice, &plain)}, 1, 0},
 		"data after a stranger's call": {[]blockstore.Leg{leg(bob, &contract), leg(alice, &plain, 1)}, 2, 2},
+		"a memo to a wallet after one": {[]blockstore.Leg{leg(bob, &contract), leg(alice, &used, 1)}, 1, 0},
+		"after a stranger's creation":  {[]blockstore.Leg{leg(bob, nil, 1), leg(alice, new(crypto.CreateAddress(bob.address, 0)))}, 2, 2},
 	} {
 		var open []pendingLegs
 		for i := range c.legs {
 			open = append(open, pendingLegs{promise.BlockNumber(i + 1), c.legs[i : i+1]})
 		}
-		got := pendingAfter(open, alice.address, *genesis.Ether(1), &plain, func(a common.Address) bool { return a == contract })
+		got := pendingAfter(open, alice.address, *genesis.Ether(1), &plain, func(a common.Address) accountKind { return kinds[a] })
 		want(t, name+": any call", got.AnyCall, c.anyCall)
 		want(t, name+": own call", got.OwnCall, c.ownCall)
 	}

@@ -1,12 +1,14 @@
 package gateway
 
 import (
+	"encoding/json"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/core/protocol"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
@@ -59,4 +61,17 @@ func TestALateRequestNeedsNoOracleAfterAnUpgrade(t *testing.T) {
 	s := past{away: "oracle-1 oracle-2", nonces: protocol.NoncesFree}.start(t)
 	request := fmt.Sprintf(`[{"txs":[%s],"expiresAtMs":"%#x"}]`, quoted(oldTx), time.Now().UnixMilli()-1)
 	knownbug.Expect(t, 2125, s.checkAnswer("/", "keelhaul_promise", request, "unavailable"))
+}
+
+func TestABundlesOtherLegIsNotCalledMissedBeyondTheIndex(t *testing.T) {
+	bundle := oldPromise
+	bundle.Legs = append(bundle.Legs[:1:1], bundle.Legs[0])
+	bundle.Legs[1].TxHash[0]++
+	found := map[string]any{"promise": json.RawMessage(bundle.AppendJSON(nil)), "status": "broken", "missed": 2, "recorded": "0x1"}
+	s, chain := newTestNetwork(t), past{}.chain()
+	chain["eth_getHeaderByNumber"], chain["keelhaul_isIndexedFrom"] = always(nil, refusal.Pruned), always(false, nil)
+	s.serve("oracle-1", jsonrpc.Methods{"keelhaul_findPromise": always(found, nil)})
+	s.serve("ferrow", chain)
+	s.startLeader("sequencer-1", &fakeLeader{epoch: 1, next: 2, script: past{}.decide})
+	s.wantGist(t, "/", "keelhaul_getTransactionStatus", fmt.Sprintf("[%q]", oldTx.Hash()), "broken:landed:pruned")
 }

@@ -26,7 +26,9 @@ type slotMemory struct {
 	// leaderAheadMs is by how much the last leader's clock was ahead of this gateway's.
 	leaderAheadMs atomic.Int64
 	// chainAheadMs is the most by which each chain's clock was ahead of this gateway's, when it last got promises.
-	chainAheadMs [genesis.MaxChains]atomic.Int64
+	// hasChainClock says that it has got some since the gateway's start.
+	hasChainClock [genesis.MaxChains]atomic.Bool
+	chainAheadMs  [genesis.MaxChains]atomic.Int64
 	// isClosed is set for each chain that the last leader gave no promises.
 	isClosed [genesis.MaxChains]atomic.Bool
 	// finals holds, for each chain, one more than its highest block that is known to be final, or 0.
@@ -39,6 +41,7 @@ func (m *slotMemory) note(now time.Time, slots []protocol.OpenSlot, cutoff time.
 		m.isClosed[i].Store(!slots[i].Accepting)
 		if slots[i].Accepting {
 			m.chainAheadMs[i].Store(int64(slots[i].ClosedUntilMs) - now.Add(cutoff).UnixMilli())
+			m.hasChainClock[i].Store(true)
 		}
 		if slots[i].TimeMs > 0 {
 			m.leaderAheadMs.Store(int64(slots[i].TimeMs) - now.UnixMilli())
@@ -66,8 +69,8 @@ func (g *gateway) LatestTime() time.Time {
 }
 
 // ChainTime implements resolver.Sequencers.
-func (g *gateway) ChainTime(chain int) time.Time {
-	return time.Now().Add(time.Duration(g.slots.chainAheadMs[chain].Load()) * time.Millisecond)
+func (g *gateway) ChainTime(chain int) (time.Time, bool) {
+	return time.Now().Add(time.Duration(g.slots.chainAheadMs[chain].Load()) * time.Millisecond), g.slots.hasChainClock[chain].Load()
 }
 
 // slotsMethod returns keelhaul_slots, which gives the chains' open blocks as of the leader's last heartbeat.

@@ -45,6 +45,7 @@ func TestAGatewayWithASlowClockDoesNotCallADuePromiseOpen(t *testing.T) {
 
 func TestAPromiseThatIsDueByItsChainsClockIsNotCalledOpen(t *testing.T) {
 	lookUpAtASilentChain(t, &fakeLeader{epoch: 1, chainAhead: 2 * time.Hour})
+	lookUpAtASilentChain(t, &fakeLeader{epoch: 1, closesChains: true}) // The gateway has never learned that clock.
 }
 
 // lookUpAtASilentChain looks up a promise whose block seals in an hour, by the gateway's clock.

@@ -10,3 +10,5 @@
   leg reads `pruned`. The horizon itself is bug 143.
 - **Test:** `TestAMissedLegStaysMissedOnceItsBlockIsPruned`, which failed before each part of the fix.
   `TestALegIsNotCalledPrunedWhileItsIndexMayKnowIt` and `TestAChainSaysFromWhichBlockItsIndexIsWhole`.
+- **Checked again:** A bundle's other leg that had missed, and then landed, read `missed` beyond the index. It reads
+  `pruned` now: `TestABundlesOtherLegIsNotCalledMissedBeyondTheIndex`.

@@ -11,3 +11,6 @@
   to an address without a nonce still waits for its sender's calls of contracts, and with data for anyone's.
 - **Test:** `TestATransferWithSpareGasIsNoCall` and `TestAnEstimateWaitsOnlyForThePromisedCallsThatMatter`, which failed
   before the fix.
+- **Checked again:** A first version let a call at `pending` skip a payment to a contract that a stranger had just
+  created, and made memos to wallets wait after any call. `TestATransferWithSpareGasIsNoCall` has both cases. A payment
+  without data to a contract that a stranger's factory is just creating still counts as no call.

@@ -10,3 +10,5 @@
 - **Cost:** One more read for such a refusal.
 - **Test:** `TestTheExpectedNonceCountsPromisesWhileNoLeaderAnswers` and `TestTheHeldNonceCountsLegsThatAreNotShownYet`,
   which failed before the fix.
+- **Checked again:** A first version asked one node of the chain, and an independent check showed that only its twin may
+  have the legs. Both are asked now. Nodes of release 4 cannot tell.

@@ -113,7 +113,6 @@ type endpoint struct {
 	holder      string // stands for this endpoint in a Filter.Holder
 	// startRestoring starts restoreFilters, once.
 	startRestoring func()
-	held           heldTrials
 	// sending enforces maxSending.
 	sending *semaphore.Weighted
 }

@@ -69,7 +69,7 @@ func (*checkingBackend) IsClosed(int) bool { return false }
 
 func (b *checkingBackend) StalledFor(context.Context) time.Duration { return b.stall }
 
-func (*checkingBackend) ChainTime(int) time.Time { return time.Now() }
+func (*checkingBackend) ChainTime(int) (time.Time, bool) { return time.Now(), true }
 
 func (*checkingBackend) LatestTime() time.Time { return time.Now() }
 

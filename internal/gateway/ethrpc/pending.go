@@ -182,7 +182,6 @@ func (e *endpoint) trialMethod(name, defaultBlock string) jsonrpc.Method {
 				return result, err
 			}
 		}
-		defer e.held.add(t.sender(), awaited)()
 		if err := e.awaitPromisedBlock(ctx, awaited); err != nil {
 			return nil, err
 		}

@@ -37,7 +37,7 @@ func (e *endpoint) sendRawTransaction(ctx context.Context, params []*fastjson.Va
 	}, nil
 }
 
-// send makes the request for tx without waiting, and calls done once with the result. If there is a receipt, done
+// send makes the one request for tx without waiting, and calls done once with the result. If there is a receipt, done
 // runs on a goroutine of its own, and so may block. If the request was forwarded, tx has its hash and sender by then.
 func (e *endpoint) send(ctx context.Context, tx *ethtx.Tx, done func(*promise.Receipt, error)) {
 	if !e.sending.TryAcquire(1) {
@@ -52,7 +52,7 @@ func (e *endpoint) send(ctx context.Context, tx *ethtx.Tx, done func(*promise.Re
 	}
 	request.ChooseBlocksAhead(e.genesis, genesis.MaxBlocksAhead)
 	started := time.Now()
-	e.forward(ctx, request, func(receipt *promise.Receipt, err error) {
+	e.backend.Promise(ctx, request, func(receipt *promise.Receipt, err error) {
 		*tx = request.Txs[0]
 		go func() {
 			ctx, cancel := context.WithTimeout(ctx, max(e.sendTimeout-time.Since(started), e.sendTimeout/explainDivisor))

@@ -3,6 +3,7 @@ package resolver
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -10,6 +11,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/ethtx"
 	"github.com/keelhaul/keelhaul/internal/core/genesis"
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
+	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
 	"github.com/keelhaul/keelhaul/promise"
 )
 
@@ -58,7 +60,11 @@ func (c chain) isDue(block promise.BlockNumber) bool {
 
 // mayHaveSealed reports whether a block is due, be it only by the chain's own clock.
 func (c chain) mayHaveSealed(block promise.BlockNumber) bool {
-	return c.isDue(block) || c.sequencers.ChainTime(c.index).UnixMilli() >= c.rules.SealMs(c.index, block)
+	if c.isDue(block) {
+		return true
+	}
+	latest, isKnown := c.sequencers.ChainTime(c.index)
+	return !isKnown || latest.UnixMilli() >= c.rules.SealMs(c.index, block)
 }
 
 // legBlock returns the block, whether open, sealed or pruned, in which the chain has a transaction, or 0.
@@ -186,11 +192,15 @@ func (c chain) fateOf(ctx context.Context, tx *ethtx.Tx, mayBeOnItsWay bool) (Fa
 // heldNonce returns the nonce after a sender's promised legs that the chain holds, or 0. It stands in for a silent leader,
 // since no receipt leaves before its chains have the legs.
 func (c chain) heldNonce(ctx context.Context, sender common.Address) uint64 {
-	var next hexutil.Uint64
-	if c.read(ctx, &next, "keelhaul_getHeldNonce", sender) != nil {
+	if !c.hasNodes() {
 		return 0
 	}
-	return uint64(next)
+	urls := c.net.ChainURLs(c.rules.Chains[c.index].Name)() // Either node may be the only one with the legs.
+	held := make([]hexutil.Uint64, len(urls))
+	inParallel(ctx, len(urls), func(ctx context.Context, i int) {
+		_ = jsonrpc.Call(ctx, urls[i], &held[i], "keelhaul_getHeldNonce", sender) // A silent node counts for nothing.
+	})
+	return uint64(slices.Max(append(held, 0)))
 }
 
 // nextNonce returns a sender's next nonce after the shown blocks.

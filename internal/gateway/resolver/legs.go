@@ -20,19 +20,29 @@ import (
 // fateOf returns the fate of a transaction whose promise is not at hand. Its chain knows best. While that is away, the
 // record may know too.
 func (r *Resolver) fateOf(ctx context.Context, tx *ethtx.Tx, mayBeOnItsWay bool) (Fate, error) {
-	c := r.chain(tx.ChainID)
-	briefly, cancel := context.WithTimeout(ctx, sourceTimeout)
-	defer cancel()
-	fate, err := c.fateOf(briefly, tx, mayBeOnItsWay)
-	if err == nil {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	chainsTurn, endTurn := context.WithTimeout(ctx, sourceTimeout)
+	defer endTurn()
+	var fate, recorded Fate
+	var err error
+	inParallel(ctx, 2, func(ctx context.Context, source int) {
+		if source == 0 {
+			defer endTurn()
+			if fate, err = r.chain(tx.ChainID).fateOf(ctx, tx, mayBeOnItsWay); err == nil {
+				stop()
+			}
+		} else if fairqueue.Wait(ctx, func() { <-chainsTurn.Done() }); ctx.Err() == nil {
+			if recorded = r.fateInRecord(ctx, tx.Hash); recorded != Unknown {
+				stop()
+			}
+		}
+	})
+	switch {
+	case err == nil:
 		return fate, nil
-	}
-	wasSlow := briefly.Err() != nil
-	if fate := r.fateInRecord(ctx, tx.Hash); fate != Unknown {
-		return fate, nil
-	}
-	if wasSlow {
-		return c.fateOf(ctx, tx, mayBeOnItsWay)
+	case recorded != Unknown:
+		return recorded, nil
 	}
 	return Unknown, err
 }
@@ -138,12 +148,13 @@ func (c chain) fateAfterMiss(ctx context.Context, leg *promise.Leg, block promis
 	if err == nil {
 		fate, _, err = c.fateOfLeg(ctx, leg.TxHash, block)
 	}
-	if hasGap := block == 0 && errors.Is(err, refusal.Pruned); hasGap {
-		if err = c.checkKnowsFrom(ctx, leg.BlockNumber); err == nil {
-			return Absent, nil // The gap in the index of pruned blocks lies before the leg's block.
-		}
+	if block > 0 || fate != Absent && !errors.Is(err, refusal.Pruned) {
+		return fate, err
 	}
-	return fate, err
+	if err := c.checkKnowsFrom(ctx, leg.BlockNumber); err != nil {
+		return Unknown, err
+	}
+	return Absent, nil // The horizon of the index of pruned blocks, and any gap in it, lie before the leg's block.
 }
 
 // IsIncluded reports whether each leg of a promise is in its block. It says no only if a leg is known to be missing, or not

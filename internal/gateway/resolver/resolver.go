@@ -62,7 +62,7 @@ type Sequencers interface {
 	// LatestTime returns the time by the leader's clock, or by the gateway's if that is ahead.
 	LatestTime() time.Time
 	// ChainTime returns the latest time that a chain's clock may show.
-	ChainTime(chain int) time.Time
+	ChainTime(chain int) (latest time.Time, isKnown bool)
 }
 
 // Nodes are the nodes of one chain.
