@@ -51,6 +51,10 @@ type earnings struct {
 	listed, unlisted int64
 	// hasOwnerless says that there is a chain of the latter kind.
 	hasOwnerless bool
+	// paidTo has the payouts to each chain. refundable sums those to a listed chain that has left since, and a surety that
+	// has come back. paidOn sums the payouts that followed the first of these.
+	paidTo             [3]int64
+	refundable, paidOn int64
 	// charged is what the holder's surety has repaid.
 	charged int64
 	// prepaid is the prepaid advance at the backup, and left is what the holder has not paid out at the loss.
@@ -194,6 +198,9 @@ func (e *economy) payOut(h *holder, chain int, wei int64) {
 	e.EndBlock()
 	c.payouts, c.headers = append(c.payouts, a), append(c.headers, e.Headers[chain])
 	c.add(h.address, wei)
+	if h.recent.paidTo[chain] += wei; h.recent.refundable > 0 {
+		h.recent.paidOn += wei
+	}
 }
 
 func (e *economy) transfer(to *holder, chain int) {
@@ -250,6 +257,7 @@ func (e *economy) remove(chain int, isListed bool) {
 	}
 	if chain == guaranteed {
 		e.bob().recent.listed += e.surety()
+		e.bob().recent.refundable += e.surety()
 	}
 	endBlock(e.ChainTxOf(record.RemoveChain, terms))
 	due, _ := new(transit.Exit).Due(maps.All(c.balances))
@@ -263,6 +271,7 @@ func (e *economy) remove(chain int, isListed bool) {
 	for _, h := range e.holders {
 		if c.isListed {
 			h.recent.listed += weiOf(c.balances[h.address])
+			h.recent.refundable += min(h.recent.paidTo[chain], weiOf(c.balances[h.address]))
 		} else {
 			h.recent.hasOwnerless = true
 			h.recent.unlisted += weiOf(c.balances[h.address])

@@ -119,12 +119,17 @@ func (e *economy) lose(backup []byte) {
 		// source than it had (bugs 1597, 2005, 2085 and 2146).
 		atRisk := r.left + weiOf(e.Transit.Account(h.address).Unfunded())
 		if ownerless > 0 { // Lost balances have paid for the new advances, which therefore take no claim.
-			atRisk -= max(0, r.claimable-r.prepaid)
+			safe := r.claimable
+			if r.paidTo[guaranteed] == 0 || e.Transit.Chains[guaranteed].Surety == nil { // Nor do they take what is refundable.
+				safe = max(safe, r.refundable)
+			}
+			atRisk -= max(0, safe-r.prepaid)
 		}
 		h.least -= min(r.late+r.unlisted+r.prepaid, max(0, atRisk))
 		h.most += r.charged
 		if r.hasOwnerless { // Lost balances may have paid for what is then claimed again (bug 2081).
 			h.most += r.claimable
+			h.most += min(r.refundable, r.paidOn) // No disk says that it was paid on (bugs 2150 and 2151).
 		}
 	}
 }
@@ -218,8 +223,8 @@ func (e *economy) awaits(h *holder) (wei int64) {
 }
 
 // Bob's ether goes from a chain whose balances are lost to one that is removed next, and on to Ferrow.
-func TestLostBalancesPayOnceForEtherThatHasMovedTwice(t *testing.T) {
-	for _, paid := range [][2]int64{{0, 0}, {0, 800}, {0, 600}, {0, 100}, {100, 700}} {
+func TestLostBalancesPayForEtherThatHasMovedTwice(t *testing.T) {
+	for paid, want := range map[[2]int64]int64{{0, 0}: 800, {0, 800}: 200, {0, 600}: 300, {0, 100}: 700, {100, 700}: 200} {
 		e := newEconomy(t, 1)
 		backup := e.backUp()
 		e.remove(rulestest.Quay, false)
@@ -228,7 +233,7 @@ func TestLostBalancesPayOnceForEtherThatHasMovedTwice(t *testing.T) {
 		e.remove(guaranteed, true)
 		e.payOut(e.bob(), ferrow, paid[1])
 		e.lose(backup)
-		if left := weiOf(e.Ledger.Balance(rulestest.Bob)); left != 800-paid[1] {
+		if left := weiOf(e.Ledger.Balance(rulestest.Bob)); left != want {
 			t.Errorf("with payouts of %v before and after, Bob has %d wei left", paid, left)
 		}
 	}

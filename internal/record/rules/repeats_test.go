@@ -207,17 +207,6 @@ func TestARepeatedPenaltyBecomesNoDebt(t *testing.T) {
 	wantBalances(g, balances{debt: 20})
 }
 
-// Lost blocks have removed Quay, and Bob has paid its surety out to Ferrow.
-func TestTheSuretyOfAChainWhoseRemovalIsLostComesBackOnce(t *testing.T) {
-	old := publicGame(t)
-	old.Transit.Chains[rulestest.Quay].Surety = &transit.Surety{Guarantor: rulestest.Bob, Amount: uint256.Int{300}}
-	old.SealPayouts(ferrow, 0, old.PayoutOf(0, ferrow, 300))
-	quay := withoutQuaysOwners(t, old, survivorAt(0, old.Headers[ferrow])).Transit.Chains[rulestest.Quay]
-	if !quay.Surety.Amount.IsZero() || !quay.Exit.Returned.IsZero() {
-		t.Errorf("the surety still has %d wei, and others have paid %d", &quay.Surety.Amount, &quay.Exit.Returned)
-	}
-}
-
 func TestLaterPayoutsDoNotHideTheTimeOfAnAdvance(t *testing.T) {
 	old := publicGame(t)
 	later := old.Promise(100, 9, old.Leg(rulestest.Quay, 1, 0, 1), old.Leg(rulestest.Quay, 50, 0, 1))

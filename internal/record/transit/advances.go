@@ -160,9 +160,9 @@ func (a *Account) lastSurvivedOn(chain int) (last uint64) {
 	return last
 }
 
-// keptSince returns the least that a set-off's account must have in the ledger: the balances that came back after its last
-// payout to that chain, less its later payouts, as far as those are paid for.
-func (t *Transit) keptSince(p *Predecessor, s setOff) uint256.Int {
+// keptSince returns what a set-off's account should have in the ledger: the balances that came back after its last payout to
+// that chain. Its later payouts may have come from those, so only the rest is proven.
+func (t *Transit) keptSince(p *Predecessor, s *setOff, onlyProven bool) uint256.Int {
 	a := t.Account(s.account)
 	kept := a.Unfunded()
 	for _, other := range p.setOffs {
@@ -171,7 +171,7 @@ func (t *Transit) keptSince(p *Predecessor, s setOff) uint256.Int {
 		}
 	}
 	for nonce, payout := range a.survived {
-		if nonce > s.lastNonce {
+		if onlyProven && nonce > s.lastNonce {
 			kept = excess(kept, payout.Order.Amount)
 		}
 	}
@@ -179,26 +179,45 @@ func (t *Transit) keptSince(p *Predecessor, s setOff) uint256.Int {
 }
 
 // refundSetOffs lets lost balances pay for the set-offs whose source the ledger has not got back from another chain.
+// The proven refunds come first, so the doubtful ones take only what would go to nobody.
 func (t *Transit) refundSetOffs(p *Predecessor) {
-	for _, s := range p.setOffs {
-		missing := least(s.amount, excess(t.keptSince(p, s), p.Ledger.Balance(s.account)))
-		if refund := t.takeOwnerless(p, missing); !refund.IsZero() {
-			p.Ledger.Return(s.account, refund)
+	for _, onlyProven := range []bool{true, false} {
+		for i := range p.setOffs {
+			s := &p.setOffs[i]
+			missing := least(s.amount, excess(t.keptSince(p, s, onlyProven), p.Ledger.Balance(s.account)))
+			s.amount = excess(s.amount, t.refundOwnerless(p, s.account, missing))
 		}
 	}
 }
 
-// prepayAdvances pays for this recovery's advances that no balance has settled, so that their ether exists once. Only its own
-// disk vouches for a chain's payouts. So on a chain with a surety, whose disk others write, only the operator's count.
+// refundOwnerless gives an account up to an amount of the lost balances, and returns how much.
+func (t *Transit) refundOwnerless(p *Predecessor, account common.Address, amount uint256.Int) uint256.Int {
+	refund := t.takeOwnerless(p, amount)
+	if !refund.IsZero() {
+		p.Ledger.Return(account, refund)
+	}
+	return refund
+}
+
+// provenShares returns the shares of this recovery's advance that others may pay for. Only its own disk vouches for a
+// chain's payouts. So on a chain with a surety, whose disk others write, only the operator's count.
+func (t *Transit) provenShares(p *Predecessor, a *Account) (shares []*Share, sum uint256.Int) {
+	for i := a.recordedShares; i < len(a.AdvancedOn); i++ {
+		if share := &a.AdvancedOn[i]; t.Chains[share.Chain].Surety == nil || a.Address == p.Rules.Operator {
+			shares = append(shares, share)
+			sum.Add(&sum, &share.Amount)
+		}
+	}
+	return shares, sum
+}
+
+// prepayAdvances pays for this recovery's advances that no balance has settled, so that their ether exists once.
 func (t *Transit) prepayAdvances(p *Predecessor) {
 	for _, a := range t.debtors {
 		t.recoup(p.Ledger, a)
 		isOperator := a.Address == p.Rules.Operator
-		for i := a.recordedShares; i < len(a.AdvancedOn); i++ {
-			share := &a.AdvancedOn[i]
-			if t.Chains[share.Chain].Surety != nil && !isOperator {
-				continue
-			}
+		shares, _ := t.provenShares(p, a)
+		for _, share := range shares {
 			prepay := func(amount uint256.Int) { a.Prepaid.Add(&a.Prepaid, new(t.fund(share, amount))) }
 			if isOperator {
 				prepay(p.Ledger.TakeEscrow(least(share.Amount, excess(p.Ledger.Announced, a.Prepaid))))

@@ -114,10 +114,13 @@ func (t *Transit) Reconcile(p *Predecessor) []Mismatch {
 		r.finishExit()
 	}
 	if p.IsRelease4 {
-		t.releaseRemoved(p)
+		spent := t.releaseRemoved(p)
 		t.prepayAdvances(p)
 		t.payOwners(p.Rules, p.Ledger)
 		t.refundSetOffs(p)
+		for _, surety := range spent { // The advance may as well have come from the lost balances that are left.
+			t.refundOwnerless(p, surety.Address, surety.Balance)
+		}
 	}
 	mismatches := make([]Mismatch, len(p.Survivors))
 	for _, r := range chains {
@@ -132,12 +135,24 @@ func (t *Transit) Reconcile(p *Predecessor) []Mismatch {
 }
 
 // releaseRemoved returns the sureties of the chains that lost blocks have removed. An advance may have come from them.
-func (t *Transit) releaseRemoved(p *Predecessor) {
+// It lists what each has paid of its guarantor's proven shares.
+func (t *Transit) releaseRemoved(p *Predecessor) (spent []ledger.Account) {
 	for chain, s := range p.Survivors {
-		if (s != nil && s.WasRemoved) || slices.Contains(p.Ownerless, chain) {
-			t.Chains[chain].release(p.Ledger)
+		if (s == nil || !s.WasRemoved) && !slices.Contains(p.Ownerless, chain) {
+			continue
 		}
+		c, a := t.Chains[chain], new(Account)
+		if c.Surety != nil {
+			a = t.Account(c.Surety.Guarantor)
+		}
+		t.recoup(p.Ledger, a)
+		_, before := t.provenShares(p, a)
+		c.release(p.Ledger)
+		t.recoup(p.Ledger, a)
+		_, after := t.provenShares(p, a)
+		spent = append(spent, ledger.Account{Address: a.Address, Balance: excess(before, after)})
 	}
+	return spent
 }
 
 // freeUnusedNonces lets each account make the payouts again that were lost before a chain had credited them, although a later
