@@ -23,17 +23,22 @@ func TestTheNotesLearnOfAnOldPauseAndOfAKeyThatIsGivenUp(t *testing.T) {
 	for _, node := range old.nodes {
 		old.restartWith(harness.Binary, node.Name)
 	}
-	output, err := command(t, old.binary, "admin", "--config", dir, "pause", "quay").CombinedOutput()
-	check(t, expect(err == nil, "the pause has failed: %s", output))
-	knownbug.Expect(t, 1968, func() error {
+	orderWithOldTool := func(verb string) {
+		output, err := command(t, old.binary, "admin", "--config", dir, verb, "quay").CombinedOutput()
+		check(t, expect(err == nil, "the %s has failed: %s", verb, output))
+	}
+	isNoted := func() bool {
 		notes, err := (&config.Network{Dir: dir}).ReadNotes(disk.OS)
 		check(t, err)
-		return expect(notes.Pauses["quay"].Paused, "a recovery from a backup would not know of the pause")
-	})
+		return notes.Pauses["quay"].Paused
+	}
+	orderWithOldTool("pause")
+	knownbug.Expect(t, 1968, func() error { return expect(isNoted(), "a recovery from a backup would not know of the pause") })
 	succeeds(t, "backup", "--config", dir, "--out", t.TempDir())
-	noted, err := (&config.Network{Dir: dir}).ReadNotes(disk.OS)
-	check(t, err)
-	check(t, expect(noted.Pauses["quay"].Paused, "the backup has not noted the pause"))
+	check(t, expect(isNoted(), "the backup has not noted the pause"))
+	orderWithOldTool("resume")
+	knownbug.Expect(t, 2152, func() error { return expect(!isNoted(), "a recovery would bring the ended pause back") })
+	orderWithOldTool("pause")
 	check(t, os.Remove(filepath.Join(dir, config.NotesFile)))
 	succeeds(t, "admin", "--config", dir, "finish-upgrade")
 

@@ -8,5 +8,6 @@
 - **Fix:** None. [An attempt](../refund-by-block-times.patch) let lost balances refund each payout that is older than the
   chain's last block, and this bug's test then held. But a chain seals on while its balances move, and for as long as it
   has not heard of its removal. `TestAChainThatSealsOnAfterItsRemovalReturnsNoBalanceTwice` then failed: lost balances
-  paid 500 wei where 200 were proven, and the rest may be others'.
+  paid 500 wei where 200 were proven, and the rest may be others'. A refund out of only what would go to nobody, as for
+  bug 2151, has not been tried.
 - **Test:** `TestAnAdvanceTakesNoBalanceOfAChainThatWasRemovedLater` is expected to fail.

@@ -72,12 +72,14 @@ func TestALateBalanceRepaysAPayoutThatLostBalancesHaveSettled(t *testing.T) {
 	e.payOut(e.bob(), ferrow, 600)
 	had := e.has(e.bob())
 	e.lose(backup)
-	knownbug.Expect(t, 2154, func() error {
+	holds := func() error {
 		if has := e.has(e.bob()); has != had {
 			return fmt.Errorf("%d wei have become %d", had, has)
 		}
 		return nil
-	})
+	}
+	knownbug.Expect(t, 2147, holds)
+	knownbug.Expect(t, 2154, holds)
 }
 
 func TestAWithdrawalThatWasPaidOnLeavesTheEscrowAlone(t *testing.T) {
@@ -91,10 +93,40 @@ func TestAWithdrawalThatWasPaidOnLeavesTheEscrowAlone(t *testing.T) {
 	e.remove(rulestest.Quay, true)
 	e.payOut(e.operator(), ferrow, 50)
 	e.lose(backup)
-	knownbug.Expect(t, 2153, func() error {
+	holds := func() error {
 		if has := weiOf(e.Ledger.Escrow); has != had {
 			return fmt.Errorf("the escrow has %d of %d wei", has, had)
 		}
 		return nil
-	})
+	}
+	knownbug.Expect(t, 2145, holds)
+	knownbug.Expect(t, 2153, holds)
+}
+
+// wantNothing returns an error if Bob, who has paid everything out, has a balance.
+func wantNothing(balance uint256.Int) error {
+	if !balance.IsZero() {
+		return fmt.Errorf("%d wei have come back twice", &balance)
+	}
+	return nil
+}
+
+func TestASuretyThatWasPaidOutComesBackOnce(t *testing.T) {
+	old := publicGame(t)
+	old.Transit.Chains[rulestest.Quay].Surety = &transit.Surety{Guarantor: rulestest.Bob, Amount: uint256.Int{300}}
+	old.SealPayouts(ferrow, 0, old.PayoutOf(0, ferrow, 300))
+	in := withoutQuaysOwners(t, old, survivorAt(0, old.Headers[ferrow]))
+	knownbug.Expect(t, 2142, func() error { return wantNothing(in.Ledger.Balance(rulestest.Bob)) })
+}
+
+func TestASetOffThatWasPaidOnComesBackOnce(t *testing.T) {
+	e := newEconomy(t, 1)
+	backup := e.backUp()
+	e.chains[rulestest.Quay].balances = map[common.Address]uint256.Int{rulestest.Bob: {300}, e.holders[2].address: {200}}
+	e.remove(rulestest.Quay, false)
+	e.payOut(e.bob(), guaranteed, 300)
+	e.remove(guaranteed, true)
+	e.payOut(e.bob(), ferrow, 800)
+	e.lose(backup)
+	knownbug.Expect(t, 2143, func() error { return wantNothing(e.Ledger.Balance(rulestest.Bob)) })
 }
