@@ -32,9 +32,13 @@ func TestWhatTakesThePlaceOfExpiredSettlesAnUnknownOutcome(t *testing.T) {
 		ErrOutcomeUnknown: refusal.Pruned,
 	} {
 		c := clientOf(gateway(t, "keelhaul_promise", refusal.OutcomeUnknown, answer))
+		c.unresolved.add(new(Request{Txs: txs}).id(), new(Future).copies)
 		_, err := c.Promise(t.Context(), txs, Options{})
 		if got, _ := errors.AsType[Reason](err); got != want {
 			t.Errorf("got %v, want %v", err, want)
+		}
+		if isKept := c.recall(&Future{request: Request{Txs: txs}}); isKept != (want == ErrOutcomeUnknown) {
+			t.Errorf("after %v, the next call has the old limits: %t", want, isKept)
 		}
 	}
 }

@@ -106,10 +106,10 @@ func (c *Client) promiseAll(ctx context.Context, requests []*Future) {
 		} else if f.err != nil && mayBeIncluded && calls[i].wasPruned {
 			f.err = c.unlessIncluded(lookups, f.request.Txs, f.err)
 		}
-		switch {
+		switch refusal, _ := errors.AsType[*Error](f.err); {
 		case errors.Is(f.err, ErrOutcomeUnknown):
 			c.unresolved.add(f.request.id(), f.copies)
-		case errors.Is(f.err, ErrExpired):
+		case errors.Is(f.err, ErrExpired), errors.Is(f.err, ErrPromiseBroken), refusal != nil && refusal.LimitsPassed:
 			c.unresolved.remove(f.request.id())
 			c.clock.Store(nil) // The cut-off may have moved, or this machine may have slept.
 		}

@@ -135,7 +135,8 @@ func adminWithin(patience time.Duration, order string) step {
 			for began := time.Now(); ; time.Sleep(time.Second) {
 				mayBeRefused := time.Since(began) < patience
 				err := run(p.installed(), append([]string{"admin", "--dir", p.networkDir}, args...)...)
-				if err == nil || !mayBeRefused || !strings.Contains(err.Error(), "lacks a link with "+standbyChain) {
+				if err == nil || !mayBeRefused || !strings.Contains(err.Error(), "lacks a link with "+standbyChain) ||
+					!strings.Contains(err.Error(), "nothing was changed") {
 					return err
 				}
 			}

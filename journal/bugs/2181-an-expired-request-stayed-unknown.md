@@ -8,3 +8,4 @@
   payment.
 - **Fix:** The gateway marks it with `limitsPassed`. Both answers settle a request where `expired` would.
 - **Test:** `TestWhatTakesThePlaceOfExpiredSettlesAnUnknownOutcome`, and its like in the SDK
+- **Checked again:** Both clients at first kept such a request's old limits for the next call. Only the Go test covers that.

@@ -8,7 +8,7 @@ Many from 175 on were caused by an earlier fix, or were left over by one. The nu
 A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
 [known issues](../../README.md#known-issues) say what remains of each. `go test ./docs -rewrite` writes this index.
 
-Of 968 bugs, 876 are fixed, 15 are limits, 54 are partly fixed and 23 are open.
+Of 978 bugs, 877 are fixed, 15 are limits, 58 are partly fixed and 28 are open.
 
 | number | bug | state |
 | --- | --- | --- |
@@ -632,26 +632,36 @@ Of 968 bugs, 876 are fixed, 15 are limits, 54 are partly fixed and 23 are open.
 | 2123 | [A payout was called not made if its tag had been through JSON](2123-a-payout-was-called-not-made-if-its.md) | fixed |
 | 2124 | [A wallet that pads its gas got one promise in each slot](2124-a-wallet-that-pads-its-gas-got-one.md) | fixed |
 | 2125 | [Without an oracle, a late request stops its sender for 10 s](2125-without-an-oracle-a-late-request-stops-its.md) | partly fixed |
-| 2126 | [An estimate that waits gets its wallet's next transaction refused](2126-an-estimate-that-waits-gets-its-wallets-next.md) | partly fixed |
+| 2126 | [An estimate that waits gets its wallet's next transaction refused](2126-an-estimate-that-waits-gets-its-wallets-next.md) | open |
 | 2127 | [Small points in which the manual was untrue or silent](2127-small-points-in-which-the-manual-was-untrue.md) | fixed |
 | 213 | [A host name outside ASCII makes the operator's commands panic](213-host-outside-ascii.md) | fixed |
 | 214 | [After a restore, an oracle that holds the lost history stays ready](214-oracle-of-lost-history-stays-ready.md) | fixed |
 | 2140 | [A successor owed a penalty again that it had prepaid](2140-repeated-penalty-becomes-a-debt.md) | fixed |
 | 2141 | [Eight addresses could keep others' long reports out of the record](2141-eight-addresses-keep-long-reports-out.md) | fixed |
-| 2142 | [A successor returned a removed chain's surety a second time](2142-surety-comes-back-twice.md) | fixed |
-| 2143 | [A successor refunded a set-off twice, out of another user's ether](2143-set-off-is-refunded-twice.md) | fixed |
+| 2142 | [A successor returned a removed chain's surety a second time](2142-surety-comes-back-twice.md) | partly fixed |
+| 2143 | [A successor refunded a set-off twice, out of another user's ether](2143-set-off-is-refunded-twice.md) | partly fixed |
 | 2144 | [A successor paid a penalty twice if its payout had waited for a chain that was down](2144-backdated-payout-pays-a-penalty-twice.md) | fixed |
-| 2145 | [A finished withdrawal whose payout was pruned counted twice in a successor](2145-finished-withdrawal-counts-twice.md) | fixed |
+| 2145 | [A finished withdrawal whose payout was pruned counted twice in a successor](2145-finished-withdrawal-counts-twice.md) | partly fixed |
 | 2146 | [An advance takes the balance of a chain that was removed after its payout](2146-advance-takes-a-chain-removed-later.md) | open |
-| 2147 | [A successor returned the rest of a balance that its owner had paid out already](2147-late-balance-comes-back-twice.md) | fixed |
+| 2147 | [A successor returned the rest of a balance that its owner had paid out already](2147-late-balance-comes-back-twice.md) | partly fixed |
 | 2148 | [A successor called a promise honored whose deadline the old record showed as missed](2148-successor-honors-a-missed-deadline.md) | fixed |
 | 215 | [Posts that followers relay fill the links between members, and settlement stops](215-relayed-posts-choke-settlement.md) | fixed |
+| 2150 | [A successor took a guarantor's returned surety](2150-successor-takes-a-returned-surety.md) | fixed |
+| 2151 | [The refund of a set-off was cut by a payout that had another source](2151-later-payout-cuts-a-refund.md) | fixed |
+| 2152 | [A successor pauses a chain that release 4's tool has resumed](2152-ended-pause-comes-back.md) | open |
+| 2153 | [A finished withdrawal counts twice in a successor if the operator has paid it on](2153-withdrawal-paid-on-counts-twice.md) | open |
+| 2154 | [A successor returns a balance that was paid out, if lost balances settled that payout](2154-late-balance-repeats-a-settled-payout.md) | open |
 | 216 | [A deposit that is repeated as advised is confirmed, though another took its nonce](216-repeated-deposit-confirmed-but-lost.md) | fixed |
 | 2160 | [A clock that is set back made an old proof count as new](2160-a-clock-that-is-set-back-made-an.md) | fixed |
 | 2161 | [Slow chains got expired requests executed](2161-slow-chains-got-expired-requests-executed.md) | partly fixed |
 | 2162 | [A fast chain made a stage go back](2162-a-fast-chain-made-a-stage-go-back.md) | fixed |
 | 2163 | [The expected nonce left out promises without a leader](2163-the-expected-nonce-left-out-promises-without-a.md) | fixed |
 | 2164 | [An override failed during an upgrade](2164-an-override-failed-during-an-upgrade.md) | fixed |
+| 2165 | [An old machine of release 4 stops its successor](2165-an-old-machine-of-release-4-stops-its.md) | partly fixed |
+| 2166 | [The old process of a moved chain never stops](2166-the-old-process-of-a-moved-chain-never.md) | open |
+| 2167 | [A damaged leader gave up half of the gateways](2167-a-damaged-leader-gave-up-half-of-the.md) | fixed |
+| 2168 | [A chain kept restarted members down with a made-up height](2168-a-chain-kept-restarted-members-down-with-a.md) | fixed |
+| 2169 | [A dead oracle tripled the wait for "nonce too low"](2169-a-dead-oracle-tripled-the-wait-for-nonce.md) | fixed |
 | 217 | [A retired key can sign a promise of a coming block, and `keelhaul verify` accepts it](217-retired-key-forges-for-ever.md) | fixed |
 | 218 | [After two large bundles have spilled, the base fee is refused although the first block has room](218-second-spill-refuses-base-fee.md) | fixed |
 | 2180 | [A resend in doubt exited as a refusal](2180-a-resend-in-doubt-exited-as-a-refusal.md) | fixed |

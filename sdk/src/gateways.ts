@@ -126,7 +126,7 @@ export class Gateways {
         else if (needsLookup(call))
           error = await explainSpentNonce(lookups, request.txs, error, call.mayHaveRun, copies.firstSentMs)
         if (error.reason === 'outcome_unknown') this.unresolved.add(request, copies)
-        if (error.reason === 'expired') {
+        else if (error.reason === 'expired' || error.reason === 'promise_broken' || error.limitsPassed) {
           this.unresolved.remove(request)
           this.clock.forget()
         }

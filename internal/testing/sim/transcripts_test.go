@@ -144,6 +144,7 @@ func (h assumedAcksHost) Send(to string, message any) {
 	h.schedule(1, event{node: h.node, from: h.byName[to], message: &protocol.Raft{
 		Incarnation:   sent.ToIncarnation,
 		ToIncarnation: sent.Incarnation,
+		HoldersDigest: sent.HoldersDigest,
 		Term:          sent.Term,
 		DurableIndex:  last,
 		DurableTerm:   sent.Term,
