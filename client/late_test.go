@@ -32,12 +32,12 @@ func TestWhatTakesThePlaceOfExpiredSettlesAnUnknownOutcome(t *testing.T) {
 		ErrOutcomeUnknown: refusal.Pruned,
 	} {
 		c := clientOf(gateway(t, "keelhaul_promise", refusal.OutcomeUnknown, answer))
-		c.unresolved.add(new(Request{Txs: txs}).id(), new(Future).copies)
+		c.unresolved.add(new(Request{Txs: txs}).id(), sentCopies{sent: new(Options)})
 		_, err := c.Promise(t.Context(), txs, Options{})
 		if got, _ := errors.AsType[Reason](err); got != want {
 			t.Errorf("got %v, want %v", err, want)
 		}
-		if isKept := c.recall(&Future{request: Request{Txs: txs}}); isKept != (want == ErrOutcomeUnknown) {
+		if _, isKept := c.unresolved.find(new(Request{Txs: txs}).id()); isKept != (want == ErrOutcomeUnknown) {
 			t.Errorf("after %v, the next call has the old limits: %t", want, isKept)
 		}
 	}
