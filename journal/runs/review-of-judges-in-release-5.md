@@ -170,3 +170,18 @@ a whole machine. The second kept every other rule. In the first, G30 failed for 
 | `TestALargeRequestThatTheBookRefusesCostsItsClientMore` | It follows the new rule, under which six more refusals are free. |
 | The tests of tagged payouts, key updates, closed ports and batches of repeats | Stricter. `TestKeyUpdatesAreChargedToTheirConnection` has only a lower bound on time, which a slow machine can meet by itself. |
 | The other changes | They add cases, follow a new place of a message, or move helpers into `e2e/harness`. |
+
+## The last changes
+
+An independent reading found the restored judges at least as strict as before, with these exceptions, which stand:
+
+- `wasDropped` also accepts disks that were lost after the seal, in the same outage. That is counted as bug 1523.
+- `TestForgedForeignAndExpiredReceiptsAreRefused` no longer checks the exact block in which an active key's receipt lapses.
+- The flood of bug 38 has 100 fewer addresses, and only half of the checker's transfers share their recipients.
+
+`TestAReceiptThatDoesNotWaitForItsChainsIsCaught` failed, and was wrong itself. Since receipts wait for failing chains too, its edit
+had planted no bug. Why it had still passed was not traced: any failing seed would do. It now removes the wait, and plays the pinned
+story of bug 1523, which caught that in 31 of 31 seeds. It no longer claims that the general seeds do.
+
+The test of long actions assumed who wins their new lot, and a planted acknowledgement lacked the field that bug 2165 requires. Both
+keep their assertions.

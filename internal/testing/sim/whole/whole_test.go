@@ -167,20 +167,20 @@ func TestTheSimulationIsTheSameProgramInEveryClone(t *testing.T) {
 	}
 }
 
-// This bug shows only if machines that vanish lose their packets in flight, and if a break that is paid fails a seed.
+// Chains wait for the log, so this bug breaks a promise only if the log is lost. Without the bug, that story passes.
 func TestAReceiptThatDoesNotWaitForItsChainsIsCaught(t *testing.T) {
 	dependOnSources()
-	bug := overlay.Edit{File: must(filepath.Abs("../../../sequencer/parts.go")), Old: "isFailing: ", New: "$0 true ||"}
+	bug := overlay.Edit{File: must(filepath.Abs("../../../sequencer/parts.go")), Old: "awaits(legs awaitedLegs) bool {\n\treturn ", New: "$0 false &&"}
 	planted := must(overlay.Build(t.TempDir(), module+"cmd/keelhaul", []overlay.Edit{bug}))
-	const enoughSeeds = 600
+	const enoughSeeds = 20
 	isCaught := false
-	playSeeds(planted, 0, uint64(len(scripts)), enoughSeeds, func(seed uint64, _ []byte, r result) bool {
+	playSeeds(planted, 0, 1, enoughSeeds, func(seed uint64, _ []byte, r result) bool {
 		if slices.ContainsFunc(r.Violations, func(v violation) bool { return v.Rule == noNeedlessLoss }) {
 			t.Logf("seed %d catches it", seed)
 			isCaught = true
 		}
 		return !isCaught
-	})
+	}, fmt.Sprint(legsAreDropped))
 	if !isCaught {
 		t.Errorf("none of %d seeds notices", enoughSeeds)
 	}
