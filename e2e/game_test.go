@@ -263,9 +263,10 @@ func TestTheOperatorsCommands(t *testing.T) {
 	for range 600 { // These promises fill a file of the record, so that the file can be pruned.
 		requests = append(requests, bundle(user.nextTx(quay)))
 	}
-	receipts, reason := untilRefusal(front.sendUntilDecided(t, front.post, requests...))
+	_, reason := untilRefusal(front.sendUntilDecided(t, front.post, requests...))
 	equal(t, "the reason for a refusal", reason, "")
-	front.checkHonored(t, receipts[len(receipts)-1])
+	// Checking that many receipts can outlast their blocks, which are pruned in 2 s. This one lands only if all of them did.
+	front.checkHonored(t, front.awaitAnswer(t, bundle(user.nextTx(quay)), noRefusal))
 	g.awaitCollateral("escrow 100, reserved 0, withdrawing 0, bond 10, burned 0, debt 0")
 
 	// The operator signs a promise, hides the promise, and tries to withdraw all collateral.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"net"
 	"strings"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/core/refusal"
 	"github.com/keelhaul/keelhaul/internal/platform/config"
 	"github.com/keelhaul/keelhaul/internal/platform/jsonrpc"
+	"github.com/keelhaul/keelhaul/internal/testing/knownbug"
 )
 
 func TestTheExpectedNonceCountsPromisesWhileNoLeaderAnswers(t *testing.T) {
@@ -33,6 +35,19 @@ func TestTheExpectedNonceCountsPromisesWhileNoLeaderAnswers(t *testing.T) {
 	if answer.gist() != "nonce_too_low" || answer.Error.Data.ExpectedNonce != 4 {
 		t.Errorf("the answer is %+v", answer.Error)
 	}
+}
+
+func TestNoNonceIsExpectedWhileNobodySaysWhichArePromised(t *testing.T) {
+	s := newTestNetwork(t)
+	chain := past{isReplaced: true}.chain()
+	chain["keelhaul_getHeldNonce"] = always(nil, refusal.Unavailable)
+	s.serve("ferrow", chain)
+	knownbug.Expect(t, 2163, func() error {
+		if s.post("/chain/ferrow", "eth_sendRawTransaction", "["+quoted(oldTx)+"]").Error.Data.ExpectedNonce == 1 {
+			return errors.New("the refusal counts only the shown blocks")
+		}
+		return nil
+	})
 }
 
 func TestASlowChainIsAskedOnlyOnceWhileNoOracleAnswers(t *testing.T) {

@@ -1,6 +1,6 @@
 # 2163. The expected nonce left out promises without a leader
 
-- **State:** fixed
+- **State:** partly fixed
 - **Found by:** an independent check
 - **How it showed:** With all sequencers down, `nonce_too_low` named the nonce 1, although 1 to 3 were promised, and
   landed later (G11).
@@ -12,3 +12,5 @@
   which failed before the fix.
 - **Checked again:** A first version asked one node of the chain, and an independent check showed that only its twin may
   have the legs. Both are asked now. Nodes of release 4 cannot tell.
+- **Still open:** A node that does not answer counts for nothing. The script failed once in 37 runs on a busy host, probably for
+  that reason. `TestNoNonceIsExpectedWhileNobodySaysWhichArePromised` is expected to fail.

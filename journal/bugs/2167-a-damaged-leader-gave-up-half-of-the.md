@@ -8,3 +8,4 @@
 - **Fix:** It counts as a hundredth.
 - **Cost:** A damaged leader stays if no sound sequencer reaches as many gateways.
 - **Test:** `TestADamagedLeaderGivesUpNoGateway`, which fails without the fix.
+- **Checked again:** A first version still halved the worth of a damaged follower, which then never took over for a gateway.

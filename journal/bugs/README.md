@@ -8,7 +8,7 @@ Many from 175 on were caused by an earlier fix, or were left over by one. The nu
 A *limit* is a bug whose rest cannot be fixed, or is an accepted cost; the guarantees state it. The
 [known issues](../../README.md#known-issues) say what remains of each. `go test ./docs -rewrite` writes this index.
 
-Of 978 bugs, 877 are fixed, 15 are limits, 58 are partly fixed and 28 are open.
+Of 978 bugs, 876 are fixed, 15 are limits, 59 are partly fixed and 28 are open.
 
 | number | bug | state |
 | --- | --- | --- |
@@ -655,7 +655,7 @@ Of 978 bugs, 877 are fixed, 15 are limits, 58 are partly fixed and 28 are open.
 | 2160 | [A clock that is set back made an old proof count as new](2160-a-clock-that-is-set-back-made-an.md) | fixed |
 | 2161 | [Slow chains got expired requests executed](2161-slow-chains-got-expired-requests-executed.md) | partly fixed |
 | 2162 | [A fast chain made a stage go back](2162-a-fast-chain-made-a-stage-go-back.md) | fixed |
-| 2163 | [The expected nonce left out promises without a leader](2163-the-expected-nonce-left-out-promises-without-a.md) | fixed |
+| 2163 | [The expected nonce left out promises without a leader](2163-the-expected-nonce-left-out-promises-without-a.md) | partly fixed |
 | 2164 | [An override failed during an upgrade](2164-an-override-failed-during-an-upgrade.md) | fixed |
 | 2165 | [An old machine of release 4 stops its successor](2165-an-old-machine-of-release-4-stops-its.md) | partly fixed |
 | 2166 | [The old process of a moved chain never stops](2166-the-old-process-of-a-moved-chain-never.md) | open |

@@ -185,3 +185,7 @@ story of bug 1523, which caught that in 31 of 31 seeds. It no longer claims that
 
 The test of long actions assumed who wins their new lot, and a planted acknowledgement lacked the field that bug 2165 requires. Both
 keep their assertions.
+
+A last reading found the tests of successors' ether stricter on losses and looser on gains: they allow the gains of bugs 2142 and
+2143. Nobody else has read the test of early receipts, or a change to `TestTheOperatorsCommands`. That once read a block too late on
+a busy host, and now checks one more payment of the same sender instead of the last of 600.

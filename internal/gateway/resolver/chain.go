@@ -195,6 +195,8 @@ func (c chain) heldNonce(ctx context.Context, sender common.Address) uint64 {
 	if !c.hasNodes() {
 		return 0
 	}
+	ctx, cancel := context.WithTimeout(ctx, sourceTimeout)
+	defer cancel()
 	urls := c.net.ChainURLs(c.rules.Chains[c.index].Name)() // Either node may be the only one with the legs.
 	held := make([]hexutil.Uint64, len(urls))
 	inParallel(ctx, len(urls), func(ctx context.Context, i int) {

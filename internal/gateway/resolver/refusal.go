@@ -199,7 +199,7 @@ func (r *Resolver) checkLeg(ctx context.Context, f *Refusal, i int) (isKnown boo
 		detail = fmt.Sprintf("a block has used the nonce of txs[%d]", i)
 	}
 	if promisedNext == 0 {
-		promisedNext = c.heldNonce(briefly, tx.From)
+		promisedNext = c.heldNonce(ctx, tx.From)
 	}
 	expected := max(promisedNext, landedNext, tx.Nonce+1)
 	return true, &refusal.Error{Reason: refusal.NonceTooLow, Detail: detail, ChainID: tx.ChainID, ExpectedNonce: expected}

@@ -63,11 +63,19 @@ type bid struct {
 }
 
 // SetReach gives the state machine's part of the replica's offer.
-func (r *Replica) SetReach(reach Reach) {
-	if reach.IsDamaged { // Only just intolerable, so that one more gateway outweighs it.
-		reach.Delay += r.TolerableDelay * 101 / 100
+func (r *Replica) SetReach(reach Reach) { r.reach = reach }
+
+// damageDelay returns the least delay that this replica offers. With damage, outbids finds it only just intolerable, for
+// a leader and a challenger alike. So one more gateway outweighs it.
+func (r *Replica) damageDelay(leads bool) time.Duration {
+	ofChallenger := r.TolerableDelay * 101 / 200
+	switch {
+	case !r.reach.IsDamaged:
+		return 0
+	case leads:
+		return 2 * ofChallenger
 	}
-	r.reach = reach
+	return ofChallenger
 }
 
 // SetUnfitToLead says whether the state machine could not do its work if this replica led. An unfit leader makes way,
@@ -99,7 +107,7 @@ func (r *Replica) updateOffer(leads bool, passed time.Duration) {
 	if remembered := float64(r.offer.delay) * (1 - passed.Seconds()/offerMemory.Seconds()); !leads {
 		delay = max(delay, time.Duration(remembered))
 	}
-	r.offer = offer{isFit: !r.unfit, gateways: uint64(r.reach.Gateways), delay: delay}
+	r.offer = offer{isFit: !r.unfit, gateways: uint64(r.reach.Gateways), delay: max(delay, r.damageDelay(leads))}
 }
 
 // judgeLeader makes this leader give way if it has been outbid for long enough.

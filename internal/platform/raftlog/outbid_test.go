@@ -22,13 +22,17 @@ func TestADamagedLeaderGivesUpNoGateway(t *testing.T) {
 	r := &Replica{Config: Config{TolerableDelay: 450 * time.Millisecond}}
 	r.SetReach(Reach{Delay: time.Millisecond, IsDamaged: true})
 	for _, gateways := range []uint64{2, 10} {
-		damaged := offer{isFit: true, gateways: gateways, delay: r.reach.Delay}
+		damaged := offer{isFit: true, gateways: gateways, delay: r.damageDelay(true)}
+		damagedFollower := offer{isFit: true, gateways: gateways, delay: r.damageDelay(false)}
 		sound := offer{isFit: true, gateways: gateways, delay: time.Millisecond}
 		if !r.outbids(sound, damaged) {
 			t.Errorf("with %d gateways each, the damaged leader stays", gateways)
 		}
 		if sound.gateways--; r.outbids(sound, damaged) {
 			t.Errorf("the damaged leader gives up one of %d gateways", gateways)
+		}
+		if !r.outbids(damagedFollower, sound) || r.outbids(damagedFollower, damaged) {
+			t.Errorf("with %d gateways, a damaged follower leaves one stranded, or relieves its equal", gateways)
 		}
 	}
 }
