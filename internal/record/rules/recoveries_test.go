@@ -129,7 +129,7 @@ func (e *economy) lose(backup []byte) {
 		h.most += r.charged
 		if r.hasOwnerless { // Lost balances may have paid for what is then claimed again (bug 2081).
 			h.most += r.claimable
-			h.most += min(r.refundable, r.paidOn) // No disk says that it was paid on (bugs 2150 and 2151).
+			h.most += min(r.refundable, r.paidOn) // No disk says that it was paid on (bugs 2142 and 2143).
 		}
 	}
 }
