@@ -260,7 +260,8 @@ has the latest figures.
   one wrong answer, and two limits that the judge did not know.
 - [runs/seeds-of-release-3.md](runs/seeds-of-release-3.md): An independent review of shared work, the stream and the book's
   stages, with fresh seeds and planted bugs, found five wrong answers, and no loss or fork.
-- [runs/cost-of-release-5.md](runs/cost-of-release-5.md): The fixes add about 2 ms to a receipt, and one core.
+- [runs/cost-of-release-5.md](runs/cost-of-release-5.md): The fixes add 2 to 3 ms to a receipt, and about one core.
+- [runs/final-check-of-release-5.md](runs/final-check-of-release-5.md): A record at full load, the workloads, and the old scripts.
 - [runs/scripts-of-release-5.md](runs/scripts-of-release-5.md): Of 152 scripts of known bugs, 133 hold, and 17 could not run.
 - [runs/further-finds-in-release-4.md](runs/further-finds-in-release-4.md): The reports of bugs 1703 and 1720 to 1733.
 - [runs/seeds-of-release-4.md](runs/seeds-of-release-4.md): 119,000 fresh seeds of the cores passed, and four of 2,065 stories

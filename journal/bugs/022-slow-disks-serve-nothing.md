@@ -21,3 +21,5 @@
   about 20,000 requests got `outcome_unknown` or `unavailable`, against 9,356 before.
 - **Known issue:** When every write of the sequencers' disks begins to take over about 1.5 s, the requests of the first
   seconds get no receipt within 5 s, and some later ones too. With writes of over 1.8 s, few do.
+- **Worse in release 5:** In two runs each of that script, in turn and on a busy host, release 4 gave no receipt for 178 and 334 of
+  about 19,000 calls, and release 5 for 2,518 and 5,899. In the worst run, 614 requests also showed bug 6. The cause was not traced.

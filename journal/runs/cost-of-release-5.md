@@ -43,6 +43,17 @@ Every request was served, and every audit was clean.
 
 The new code missed 15 ms in all three, although the host withheld little. The old code missed it in two.
 
+With the last fixes, but for two small ones, every request was again served, and every audit clean.
+
+| run | code | p50, ms | p99, ms | cores of the nodes | withheld, s |
+| --- | --- | --- | --- | --- | --- |
+| 19 | 16cebb7f | 5.5 | 13.7 | 13.1 | 14 |
+| 20 | c54e401c | 8.5 | 20.3 | 14.3 | 7 |
+| 21 | 16cebb7f | 5.9 | 13.5 | 13.2 | 30 |
+| 22 | c54e401c | 8.6 | 18.4 | 13.8 | 16 |
+| 23 | 16cebb7f | 5.6 | 12.4 | 12.7 | 7 |
+| 24 | c54e401c | 7.6 | 14.0 | 13.2 | 2 |
+
 ## Stalls
 
 stalls.json ran in turn on 16cebb7f and 62a7b55f, three times each. No promise broke, and all six audits were clean.

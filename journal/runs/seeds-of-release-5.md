@@ -14,3 +14,6 @@ counted. Of 1,603 earlier seeds, 11 had failed: two by bug 1942, and the others 
 | 9b5da1c6 | 90 | 0 |
 
 That is far from the 5,000 in a row that issue 55 asks for.
+
+Nine more runs of 250 seeds followed, from 618998fa to ed3fedf4. One seed failed (bug 2169). Its cause was found from its timings, and
+shown in a unit test. The last 1,000 passed, and 500 of those had the fix.
