@@ -12,7 +12,7 @@ import (
 )
 
 // ReleaseBefore is the commit of the release before this one.
-const ReleaseBefore = "16cebb7f"
+const ReleaseBefore = "3f7daad9"
 
 // Command prepares a program that gets SIGTERM when its test ends, and SIGKILL if the test process dies.
 func Command(t *testing.T, argv ...string) *exec.Cmd {

@@ -16,8 +16,10 @@ const (
 	Release4 Release = 4
 	// Release5 corrects rules of the record and of the book. CHANGELOG.md lists them.
 	Release5 Release = 5
+	// Release6 keeps a cashbook, from which a successor takes its ledger. CHANGELOG.md lists its other rules.
+	Release6 Release = 6
 	// LatestRelease is this program's own release.
-	LatestRelease = Release5
+	LatestRelease = Release6
 )
 
 // FirstRelease returns the release that is in force at block 0.

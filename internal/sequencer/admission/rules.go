@@ -31,8 +31,10 @@ const (
 	Rules9 Rules = 9
 	// Rules10 are the rules of genesis.Release5.
 	Rules10 Rules = 10
+	// Rules11 are the rules of genesis.Release6.
+	Rules11 Rules = 11
 	// LatestRules is the newest version that this release can run.
-	LatestRules = Rules10
+	LatestRules = Rules11
 )
 
 // RulesOf returns the version under which a leader writes while a release is in force.
